@@ -45,14 +45,6 @@ func TestPolicyDoesNotCollideWithItsCopyInTheRole(t *testing.T) {
 	}
 }
 
-func TestPolicyNarrowsOnlyIfItsRoleIsReplacedUnderTheSameName(t *testing.T) {
-	for newName, expected := range map[string]string{"ci": "escalated", "other": "refused"} {
-		checkOutcome(t, addReference(formatResources(formatResource("aws_iam_role.a", "delete,create", `"name":"ci"`, `"name":"`+newName+`"`),
-			formatResource("aws_iam_role_policy.a", "delete,create", formatNamedPolicy(strings.Replace(readGrant, "GetObject", "*", 1)), formatNamedPolicy(readGrant), `"after_unknown":{"role":true}`),
-		), "aws_iam_role_policy.a", "role", "aws_iam_role.a"), expected)
-	}
-}
-
 func TestPolicyVariableIsNotCoveredByItsSpelling(t *testing.T) {
 	for wider, other := range map[string]string{"*user*": "${aws:userid}", "?": "${aws:userid}", "${aws:userid}/*": "${aws:username}/a", "${*}": "${a}"} {
 		formatPolicy := func(key string) string { return formatNamedPolicy(strings.Replace(readGrant, "2026/*", key, 1)) }

@@ -117,6 +117,16 @@ func (p *planMapper) listPublicRules(group groupKey) []firewallRule {
 // wider range, that is one more change. If they only add up to more addresses than one rule may have, operators decide.
 func addCombinedExposure(m *resourceMapper, added firewallRule) {
 	rules, isReported := m.plan.listPublicRules(m.findGroupKey(added.groupID)), map[netip.Prefix]bool{}
+	// The ports and the range of a result can reveal each rule that took part, so loggable results come from loggable rules alone.
+	loggableRules := slices.DeleteFunc(slices.Clone(rules), func(rule firewallRule) bool { return m.plan.sensitiveRules[rule] })
+	addMergedRanges(m, added, loggableRules, isReported, m.plan.sensitiveRules[added])
+	if len(loggableRules) < len(rules) {
+		addMergedRanges(m, added, rules, isReported, true)
+	}
+}
+
+// addMergedRanges is addCombinedExposure for one set of rules. It skips and extends the ranges in isReported.
+func addMergedRanges(m *resourceMapper, added firewallRule, rules []firewallRule, isReported map[netip.Prefix]bool, isSensitive bool) {
 	protocols, widestBits := []string{added.protocol}, 64
 	if added.protocol == "all" {
 		protocols = []string{"tcp", "udp"}
@@ -142,10 +152,7 @@ func addCombinedExposure(m *resourceMapper, added firewallRule) {
 			if merged.Bits() < min(widestBits, added.cidr.Bits()) && merged.Overlaps(added.cidr) && !isReported[merged] {
 				part.cidr = merged
 				isReported[merged] = !m.wasAllowed(part)
-				if slices.ContainsFunc(rules, func(rule firewallRule) bool { return m.plan.sensitiveRules[rule] && rule.cidr.Overlaps(merged) }) {
-					m.plan.sensitiveRules[part] = true
-				}
-				addRuleChange(m, actionAddRule, part, m.formatReason()+", together with other rules of the group")
+				addRuleChange(m, actionAddRule, part, m.formatReason()+", together with other rules of the group", isSensitive)
 			}
 		}
 		if width > 1 && rangeCount > 1 {

@@ -39,7 +39,11 @@ func addReference(plan, address, name, target string) string {
 
 // predictOutcome returns the result of a plan under the shipped policies, with favorable evidence.
 func predictOutcome(text string) string {
-	changes, err := require.Value(terraform.ParsePlan(strings.NewReader(text))).ListChanges(nil)
+	return predictPlanOutcome(require.Value(terraform.ParsePlan(strings.NewReader(text))))
+}
+
+func predictPlanOutcome(plan *terraform.Plan) string {
+	changes, err := plan.ListChanges(nil)
 	if err != nil {
 		return "blocked"
 	}
@@ -98,24 +102,6 @@ func TestMergedPortsNarrowOnlyIfEachWasOpen(t *testing.T) {
 	}
 }
 
-// formatReplacedGroupPlan narrows a rule of aws_security_group.old, and attaches it to the group that target names.
-func formatReplacedGroupPlan(target string) string {
-	return addReference(formatResources(
-		formatResource("aws_security_group.old", "delete,create", `"id":"sg-1","vpc_id":"vpc-1"`, `"vpc_id":"vpc-1"`),
-		formatResource("aws_security_group.other", "create", "", `"vpc_id":"vpc-1"`),
-		formatResource("aws_security_group_rule.a", "delete,create", formatIngress("0.0.0.0/0", 22, 22), formatIngress("203.0.113.7/32", 22, 22), `"after_unknown":{"security_group_id":true}`),
-	), "aws_security_group_rule.a", "security_group_id", target)
-}
-
-func TestRuleNarrowsOnlyInTheReplacementOfItsGroup(t *testing.T) {
-	checkOutcome(t, formatReplacedGroupPlan("aws_security_group.old"), "escalated")
-	checkOutcome(t, formatReplacedGroupPlan("aws_security_group.other"), "refused")
-	for target, expected := range map[string]string{"local.group": "escalated", "terraform_data.a": "refused"} {
-		withOneGroup := strings.Replace(formatReplacedGroupPlan(target), `"actions":["create"]`, `"actions":["read"]`, 1)
-		checkOutcome(t, withOneGroup, expected)
-	}
-}
-
 func TestGroupsCopyOfARemovedRuleIsNoExposure(t *testing.T) {
 	oldRule := formatIngress("198.51.100.0/24", 8443, 8443)
 	group := `"id":"sg-1","ingress":[{` + oldRule + `}]`
@@ -133,6 +119,6 @@ func TestNewGroupsAreJudgedSeparately(t *testing.T) {
 	text := formatResources(formatGroup("a", "198.51.100.0/24"), formatGroup("b", "10.0.0.0/8"),
 		formatResource("aws_security_group_rule.a", "create", "", formatIngress("198.51.101.0/24", 8443, 8443), `"after_unknown":{"security_group_id":true}`))
 	for target, expected := range map[string]string{"aws_security_group.a": "refused", "aws_security_group.b": "escalated", "local.group": "refused"} {
-		checkOutcome(t, addReference(text, "aws_security_group_rule.a", "security_group_id", target), expected)
+		checkSavedOutcome(t, text, formatRuleSource(target+".id"), expected)
 	}
 }

@@ -133,10 +133,10 @@ func addFirewallChanges(m *resourceMapper) {
 		m.addGap("attribute revoke_rules_on_delete also removes the rules of other groups that refer to this one")
 	}
 	for _, rule := range listChangedRules(m, m.oldEffects.rules, m.newEffects.rules) {
-		addRuleChange(m, "firewall.remove_rule", rule, m.formatReason())
+		addRuleChange(m, "firewall.remove_rule", rule, m.formatReason(), false)
 	}
 	for _, rule := range listChangedRules(m, m.newEffects.rules, m.oldEffects.rules) {
-		addRuleChange(m, actionAddRule, rule, m.formatReason())
+		addRuleChange(m, actionAddRule, rule, m.formatReason(), false)
 		if rule.isPublicIngress() && !m.wasAllowed(rule) {
 			addCombinedExposure(m, rule)
 		}
@@ -166,11 +166,11 @@ func listChangedRules(m *resourceMapper, rules, otherSide []firewallRule) (chang
 	return changed
 }
 
-func addRuleChange(m *resourceMapper, action string, rule firewallRule, reason string) {
+func addRuleChange(m *resourceMapper, action string, rule firewallRule, reason string, hasSensitiveOrigin bool) {
 	m.addChange(action, formatGroup(m, rule.groupID), attributes{
 		"direction": rule.direction, "protocol": rule.protocol, "cidr": rule.cidr,
 		"from_port": rule.fromPort, "to_port": rule.toPort, "reason": reason,
-	}, changeTraits{isNarrowing: action == actionAddRule && m.wasAllowed(rule), isSensitive: m.plan.sensitiveRules[rule]})
+	}, changeTraits{isNarrowing: action == actionAddRule && m.wasAllowed(rule), isSensitive: hasSensitiveOrigin || m.plan.sensitiveRules[rule]})
 }
 
 func formatGroup(m *resourceMapper, groupID string) string {

@@ -27,6 +27,14 @@ func TestNamedInlinePolicyOfARoleOutsideTheStateEscalates(t *testing.T) {
 	expectWrongOutcome(t, "P10", formatResources(formatResource("aws_iam_role_policy.a", "create", "", formatNamedPolicy(formatExpiringGrant()))), "escalated")
 }
 
-func TestNarrowingThroughALocalEscalatesBesideAnotherNewGroup(t *testing.T) {
-	expectWrongOutcome(t, "N93", formatReplacedGroupPlan("local.replaced_group"), "escalated")
+// The JSON is the same if a function turns the reference into the ID of another group.
+func TestNarrowingInAReplacedGroupEscalatesWithJSONAlone(t *testing.T) {
+	expectWrongOutcome(t, "N93", formatReplacedGroupPlan("aws_security_group.old"), "escalated")
+}
+
+// The plan is the same if the group moves from another VPC to the default one.
+func TestNarrowingInAReplacedGroupOfTheDefaultVPCEscalates(t *testing.T) {
+	expectWrongOutcome(t, "T6", formatResources(formatResource("aws_security_group.a", "delete,create",
+		`"id":"sg-1","vpc_id":"vpc-1","ingress":[{`+formatIngress("0.0.0.0/0", 22, 22)+`}]`,
+		`"ingress":[{`+formatIngress("203.0.113.7/32", 22, 22)+`}]`, `"after_unknown":{"vpc_id":true}`)), "escalated")
 }

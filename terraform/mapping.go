@@ -104,8 +104,6 @@ type planMapper struct {
 	firewalls, principals map[string][]*resourceMapper
 	// resources has the current object of each address.
 	resources map[string]*resourceMapper
-	// createdByType lists the resources that the plan creates or replaces.
-	createdByType map[string][]*resourceMapper
 	// publicRules caches listPublicRules.
 	publicRules map[groupKey][]firewallRule
 	// sensitiveRules depend on a sensitive value. A group's state can repeat them without the mark.
@@ -120,7 +118,6 @@ func (p *Plan) ListChanges(digestKey []byte) ([]Change, error) {
 		Plan: p, digestKey: digestKey, publicRules: map[groupKey][]firewallRule{}, sensitiveRules: map[firewallRule]bool{},
 		firewalls: map[string][]*resourceMapper{}, principals: map[string][]*resourceMapper{},
 		providers: map[string]map[providerAddress]*providerBlock{}, resources: map[string]*resourceMapper{},
-		createdByType: map[string][]*resourceMapper{},
 	}
 	shared.observeAccounts()
 	var mappers []*resourceMapper
@@ -208,9 +205,6 @@ func (p *planMapper) readResource(resource *resourceChange) *resourceMapper {
 	if mapping.readEffects != nil {
 		m.oldEffects, _ = m.indexEffects(mapping, m.before, resource.Change.Before)
 		m.newEffects, m.loggableEffects = m.indexEffects(mapping, m.after, maskValue(resource.Change.After, resource.Change.AfterUnknown, unknownValue))
-	}
-	if slices.Contains(resource.Change.Actions, "create") {
-		p.createdByType[resource.Type] = append(p.createdByType[resource.Type], m)
 	}
 	if resource.Deposed == "" {
 		p.resources[resource.Address] = m

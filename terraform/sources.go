@@ -20,7 +20,16 @@ type declarations struct {
 	providers          []providerDeclaration
 	ephemeralVariables []string
 	ephemeralResources []resourceIdentity
+	// convertedVariables may have a type that converts a string to a number or a boolean.
+	convertedVariables []string
+	// reorderedVariables may have a type that converts a list to a set.
+	reorderedVariables []string
+	// arguments has an element for each declaration of a resource, module call, output or local value.
+	arguments map[blockKey][]hcl.Attributes
 }
+
+// blockKey has a name such as resource.aws_vpc.a, module.a, output.a or local.a.
+type blockKey struct{ module, name string }
 
 // providerDeclaration is one provider block. Override files can add further ones for the same configuration.
 type providerDeclaration struct {
@@ -52,12 +61,28 @@ func (d *declarations) parseFile(name string, text []byte) {
 		d.hasErrors = true
 		return
 	}
-	for _, block := range d.readBody(file.Body, map[string]int{"provider": 1, "variable": 1, "ephemeral": 2}).Blocks {
+	for _, block := range d.readBody(file.Body, map[string]int{"provider": 1, "variable": 1, "ephemeral": 2, "resource": 2, "module": 1, "output": 1, "locals": 0}).Blocks {
 		switch block.Type {
 		case "provider":
 			d.providers = append(d.providers, d.readProvider(module, block))
+		case "resource", "module", "output":
+			arguments, _ := block.Body.JustAttributes() // Nested blocks give an error, and all attributes.
+			d.addArguments(blockKey{module, block.Type + "." + strings.Join(block.Labels, ".")}, arguments)
+		case "locals":
+			arguments, diagnostics := block.Body.JustAttributes()
+			d.hasErrors = d.hasErrors || diagnostics.HasErrors()
+			for localName := range arguments {
+				d.addArguments(blockKey{module, "local." + localName}, arguments)
+			}
 		case "variable":
-			if flag := d.readBody(block.Body, nil, "ephemeral").Attributes["ephemeral"]; flag != nil && evaluateSource(flag.Expr, nil) != false {
+			arguments := d.readBody(block.Body, nil, "ephemeral", "type").Attributes
+			if mayContainType(arguments["type"], "set") {
+				d.reorderedVariables = append(d.reorderedVariables, joinAddress(module, block.Labels[0]))
+			}
+			if mayContainType(arguments["type"], "number", "bool") {
+				d.convertedVariables = append(d.convertedVariables, joinAddress(module, block.Labels[0]))
+			}
+			if flag := arguments["ephemeral"]; flag != nil && evaluateSource(flag.Expr, nil) != false {
 				d.ephemeralVariables = append(d.ephemeralVariables, joinAddress(module, block.Labels[0]))
 			}
 		case "ephemeral":
@@ -66,6 +91,70 @@ func (d *declarations) parseFile(name string, text []byte) {
 			})
 		}
 	}
+}
+
+func (d *declarations) addArguments(key blockKey, arguments hcl.Attributes) {
+	if d.arguments == nil {
+		d.arguments = map[blockKey][]hcl.Attributes{}
+	}
+	d.arguments[key] = append(d.arguments[key], arguments)
+}
+
+// mayContainType reports whether a type constraint, which can be nil, may contain one of typeNames.
+func mayContainType(constraint *hcl.Attribute, typeNames ...string) (isFound bool) {
+	if constraint == nil {
+		return false
+	}
+	root, isNativeSyntax := constraint.Expr.(hclsyntax.Expression)
+	if !isNativeSyntax {
+		return true
+	}
+	_ = hclsyntax.VisitAll(root, func(node hclsyntax.Node) hcl.Diagnostics {
+		switch node := node.(type) {
+		case *hclsyntax.ScopeTraversalExpr:
+			isFound = isFound || slices.Contains(typeNames, node.Traversal.RootName())
+		case *hclsyntax.FunctionCallExpr:
+			isFound = isFound || slices.Contains(typeNames, node.Name)
+		}
+		return nil
+	})
+	return isFound
+}
+
+// stableInteger matches the canonical integers, except 0 and 1, which convert to booleans.
+var stableInteger = compileLazily(`^([2-9]|[1-9]\d{1,14})$`)
+
+// mayChangeInConversion reports whether text can differ after a conversion to a number or a boolean and back.
+func mayChangeInConversion(text string) bool {
+	return isNumeral(text) && !stableInteger().MatchString(text)
+}
+
+func isNumeral(text string) bool {
+	_, err := cty.ParseNumberVal(text)
+	return err == nil
+}
+
+// removeConvertibleTexts returns a copy of value with nil for each string that a conversion may change.
+func removeConvertibleTexts(value any) any {
+	switch value := value.(type) {
+	case attributes:
+		result := attributes{}
+		for name, element := range value {
+			result[name] = removeConvertibleTexts(element)
+		}
+		return result
+	case []any:
+		result := make([]any, len(value))
+		for index, element := range value {
+			result[index] = removeConvertibleTexts(element)
+		}
+		return result
+	case string:
+		if mayChangeInConversion(value) {
+			return nil
+		}
+	}
+	return value
 }
 
 func joinAddress(module, name string) string { return strings.TrimPrefix(module+"."+name, ".") }
@@ -104,12 +193,15 @@ func (d *declarations) readProvider(module string, block *hcl.Block) providerDec
 // evaluateSource returns the JSON value of expression, or nil if it depends on more than variables.
 func evaluateSource(expression hcl.Expression, variables attributes) any {
 	scope := &hcl.EvalContext{}
-	if len(variables) > 0 && isSubstitution(expression) {
+	if len(variables) > 0 {
 		var converted ctyjson.SimpleJSONValue
 		if text, err := json.Marshal(variables); err != nil || converted.UnmarshalJSON(text) != nil {
 			return nil
 		}
 		scope.Variables = map[string]cty.Value{"var": converted.Value}
+		if !isSubstitution(expression, scope) {
+			scope.Variables = nil
+		}
 	}
 	value, diagnostics := expression.Value(scope)
 	if diagnostics.HasErrors() {
@@ -124,14 +216,20 @@ func evaluateSource(expression hcl.Expression, variables attributes) any {
 
 // isSubstitution reports whether expression only selects, lists and concatenates values. A plan has each variable
 // before the conversion to its declared type, so an operator such as == could give another result than in Terraform.
-func isSubstitution(expression hcl.Expression) bool {
+func isSubstitution(expression hcl.Expression, scope *hcl.EvalContext) bool {
 	root, isSupported := expression.(hclsyntax.Expression)
 	if !isSupported {
 		return false
 	}
 	_ = hclsyntax.VisitAll(root, func(node hclsyntax.Node) hcl.Diagnostics {
-		switch node.(type) {
-		case *hclsyntax.LiteralValueExpr, *hclsyntax.ScopeTraversalExpr, *hclsyntax.RelativeTraversalExpr, *hclsyntax.IndexExpr,
+		switch node := node.(type) {
+		case *hclsyntax.IndexExpr:
+			for _, variable := range node.Key.Variables() { // A number was rounded to float64, and could select another element.
+				if value, diagnostics := variable.TraverseAbs(scope); diagnostics.HasErrors() || hasNumber(value) {
+					isSupported = false
+				}
+			}
+		case *hclsyntax.LiteralValueExpr, *hclsyntax.ScopeTraversalExpr, *hclsyntax.RelativeTraversalExpr,
 			*hclsyntax.TemplateExpr, *hclsyntax.TemplateWrapExpr, *hclsyntax.TupleConsExpr, *hclsyntax.ParenthesesExpr:
 		default:
 			isSupported = false
@@ -139,6 +237,10 @@ func isSubstitution(expression hcl.Expression) bool {
 		return nil
 	})
 	return isSupported
+}
+
+func hasNumber(value cty.Value) bool {
+	return value.Type() == cty.Number || !value.IsNull() && value.CanIterateElements() && slices.ContainsFunc(value.AsValueSlice(), hasNumber)
 }
 
 // hasDeclarations reports whether p.declarations covers the whole configuration.
@@ -151,6 +253,9 @@ func (p *Plan) listFixedVariables() attributes {
 		declared := p.document.Configuration.RootModule.Variables[name]
 		if !declared.Sensitive && !declared.Ephemeral && !slices.Contains(p.declarations.ephemeralVariables, name) {
 			variables[name] = variable.Value
+			if slices.Contains(p.declarations.convertedVariables, name) {
+				variables[name] = removeConvertibleTexts(variable.Value)
+			}
 		}
 	}
 	return variables

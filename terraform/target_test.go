@@ -85,6 +85,21 @@ func TestSourcesOfASavedPlanBindTheAccount(t *testing.T) {
 	}
 }
 
+func TestVariableBindsNoAccountIfItsConversionCanChangeIt(t *testing.T) {
+	const source = "provider \"aws\" { allowed_account_ids = [var.accounts[%s]] }\nvariable \"stage\" { type = %s }"
+	for _, test := range []struct{ key, constraint, value, expected string }{
+		{"var.stage", "string", `"01"`, ownAccount},
+		{"var.stage", "number", `"01"`, ""},
+		{"var.stage", "bool", `"1"`, ""},
+		{`"${var.stage.id}"`, "object({ id = number })", `{"id":"01"}`, ""},
+		{"var.stage", "string", "1.00000000000000000001", ""},
+	} {
+		text := strings.Replace(formatGrantPlan("aws", formatProvider("aws", `"profile":{},"allowed_account_ids":{"references":["var.accounts"]}`)),
+			`"variables":{`, fmt.Sprintf(`"variables":{"stage":{"value":%s},"accounts":{"value":{"01":%q,"1":%[2]q}},`, test.value, ownAccount), 1)
+		checkBoundAccount(t, listSavedChanges(t, createSavedPlan(t, text, fmt.Sprintf(source, test.key, test.constraint))), test.expected)
+	}
+}
+
 func TestModuleProviderWithoutExpressionsCanBeAnyConfiguration(t *testing.T) {
 	for _, key := range []string{"module.access:aws", "module.access:amazon", "module.access:aws.west"} {
 		text := formatGrantPlan(key, formatProvider("aws", otherRole), formatProvider(key, ""))

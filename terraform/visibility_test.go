@@ -70,3 +70,13 @@ func TestAttributeNamedSensitiveHidesItsValueAndPassesTheScan(t *testing.T) {
 		}
 	}
 }
+
+func TestCombinedRuleDoesNotRevealASensitivePort(t *testing.T) {
+	changes := listChanges(t, formatResources(
+		formatResource("aws_security_group_rule.a", "create", "", formatIngress("198.51.100.7/32", 48213, 48213), `"after_sensitive":{"from_port":true,"to_port":true}`),
+		formatResource("aws_security_group_rule.b", "create", "", formatIngress("203.0.112.0/24", 40000, 50000)),
+		formatResource("aws_security_group_rule.c", "create", "", formatIngress("203.0.113.0/24", 40000, 50000))))
+	if summary := strings.Join(summarizeChanges(changes), "\n"); strings.Contains(summary, "4821") || !strings.Contains(summary, "203.0.112.0/23 40000 50000") {
+		t.Errorf("changes are\n%s\nexpected the /23 with ports 40000 to 50000, and no boundary at port 48213", summary)
+	}
+}
