@@ -133,6 +133,15 @@ func (g *Generator) listPolicyRecords() []string {
 	})
 }
 
+// formatPolicyItem returns one record, or an array of two if the log has other policies.
+func (g *Generator) formatPolicyItem() string {
+	shipped, installed := g.formatPolicyHashes(regions[0]), g.formatPolicyHashes(regions[0], g.config.InstalledPolicies...)
+	if shipped == installed {
+		return shipped
+	}
+	return "[" + shipped + "," + installed + "]"
+}
+
 // formatPolicyHashes lists the digest of each shipped policy, or of its domain's replacement.
 func (g *Generator) formatPolicyHashes(registry string, replacements ...*pb.Policy) string {
 	record := fmt.Sprintf(`{"registry":"%s"`, registry)

@@ -44,7 +44,7 @@ func (g *Generator) ListExamples() (map[string]*Case, error) {
 	buildApproval := func(change *pb.Change) bundle.Item {
 		return attestRecord(change, domains.KindApproval, formatApproval(change, "user/alice", "approved"))
 	}
-	policyHash := g.attestContent(domains.KindPolicyHash, "", g.config.NowMs, pretty.Pretty([]byte(g.formatPolicyHashes(regions[0]))))
+	policyHash := g.attestContent(domains.KindPolicyHash, "", g.config.NowMs, pretty.Pretty([]byte(g.formatPolicyItem())))
 
 	examples := map[string]*Case{}
 	for name, example := range map[string]struct {

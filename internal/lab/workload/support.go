@@ -34,6 +34,6 @@ func (g *Generator) FabricateEvidence(change *pb.Change) (*bundle.Bundle, error)
 	return bundle.New([]bundle.Item{
 		attestRecord(domains.KindApproval, change.GetResource(), `{"approver":"user/alice","role":"owner","decision":"approved",`+description+`}`),
 		attestRecord(kind, change.GetResource(), record),
-		attestRecord(domains.KindPolicyHash, "", g.formatPolicyHashes(regions[0])),
+		attestRecord(domains.KindPolicyHash, "", g.formatPolicyItem()),
 	})
 }

@@ -237,3 +237,19 @@ func BenchmarkGenerate(b *testing.B) {
 		})
 	}
 }
+
+func TestEvidenceNamesTheInstalledPolicies(t *testing.T) {
+	config := newConfig(workload.Small)
+	config.InstalledPolicies = domains.ListPolicies()
+	domains.EnableAutomaticWaivers(config.InstalledPolicies)
+	generator := require.Value(workload.New(config))
+	example := require.Value(generator.ListExamples())["commit"]
+	for name, contents := range map[string][][]byte{
+		"example": example.Bundle.Contents, "generated case": require.Value(generator.Generate(0, workload.Options{})).Bundle.Contents,
+		"fabricated evidence": require.Value(generator.FabricateEvidence(example.Change)).Contents,
+	} {
+		if digest := signing.HashPolicy(config.InstalledPolicies[1]).String(); !strings.Contains(string(slices.Concat(contents...)), digest) {
+			t.Errorf("the %s lacks the policy digest %s", name, digest)
+		}
+	}
+}
