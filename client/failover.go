@@ -37,6 +37,8 @@ const (
 	maxDomainBackoff = 5 * time.Second
 	// slowTransferRate, in bytes per second, extends the hedge delay of large transfers.
 	slowTransferRate = 2 << 20
+	// defaultResponseBytes exceeds a page of the log or of a search.
+	defaultResponseBytes = 6 << 20
 )
 
 // errKeepWaiting ends a hedged request that found no reason to distrust the requests in flight.
@@ -61,7 +63,7 @@ type operation[T any] struct {
 	// send makes one request and verifies its answer. silent lists the endpoints with a request in flight.
 	send       func(ctx context.Context, target *endpoint, silent []*endpoint) (T, error)
 	hedgeDelay time.Duration
-	// getMaxBytes, if not nil, bounds an honest response. A longer one no longer counts as progress, so it suppresses no hedge.
+	// getMaxBytes bounds an honest response, by default to defaultResponseBytes. A longer one is no progress, so it suppresses no hedge.
 	getMaxBytes func() uint64
 	// first, if not nil, is asked first.
 	first *endpoint
@@ -124,6 +126,9 @@ type execution[T any] struct {
 // final error, or when every endpoint has made such a claim or failed verification.
 func execute[T any](ctx context.Context, pool *pool, op operation[T]) (T, error) {
 	op.failures = cmp.Or(op.failures, &failureRecord{})
+	if op.getMaxBytes == nil {
+		op.getMaxBytes = func() uint64 { return defaultResponseBytes }
+	}
 	e := &execution[T]{
 		operation: op, pool: pool, answers: make(chan answer[T]),
 		useCount: map[*endpoint]int{}, verdicts: map[*endpoint]error{}, claims: map[serverKey]*claimError{},

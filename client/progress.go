@@ -48,7 +48,7 @@ func (e *execution[T]) cancelSlowerDownloads() bool {
 	count := len(e.inFlight)
 	e.inFlight = slices.DeleteFunc(e.inFlight, func(pending *request) bool {
 		pending.recentBytes = pending.responder.receivedBytes.Swap(0)
-		if pending.totalBytes += uint64(pending.recentBytes); e.getMaxBytes != nil && pending.totalBytes > e.getMaxBytes() {
+		if pending.totalBytes += uint64(pending.recentBytes); pending.totalBytes > e.getMaxBytes() {
 			pending.recentBytes = 0
 		}
 		if pending.recentBytes > 0 && pending.recentBytes <= 2*fastestBytes {

@@ -6,11 +6,13 @@ import (
 	"path/filepath"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -86,4 +88,23 @@ func TestSubmitSearchesOnceItHasRetriedForHalfOfTheWindow(t *testing.T) {
 	if _, err := c.Submit(ctx, request); !errors.Is(err, context.Canceled) || latest.Load().GetMinLedgerTimeMs() == 0 {
 		t.Errorf("error is %v and search is %v, expected a search with min_ledger_time_ms", err, latest.Load())
 	}
+}
+
+func TestNewRequestWithOnlyCreatedAtIsDecidedWithoutTheArchive(t *testing.T) {
+	refuseSearch := func(_ context.Context, request any, honest func() (any, error)) (any, error) {
+		if _, isSearch := request.(*pb.SearchRequest); isSearch {
+			return nil, newMockError(connect.CodeUnavailable)
+		}
+		return honest()
+	}
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(time.UnixMilli(genesistest.CreatedAtMs).Add(time.Hour)))
+		c, _ := newInProcessCluster(newMockLog(), refuseSearch)
+		require.Value(c.Submit(newContext(t, time.Minute), newRequest("unique")))
+		request := newRequest("a")
+		request.IsUniqueToCreatedAt = false
+		violation = getError(c.Submit(newContext(t, time.Minute), request))
+	})
+	knownbug.ExpectFailure(t, "K5x", violation)
 }

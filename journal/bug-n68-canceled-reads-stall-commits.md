@@ -9,3 +9,5 @@ Archived bundles are unpacked in the evidence service's queue, which is bounded 
 **Test.** `TestCanceledRetrievalsStillCountAgainstTheirClient`.
 
 **Cost.** One client retrieves at most 16 bundles at a time from each validator.
+
+A later test found by reading that canceled `Search`, `ReadLog` and `ListEscalations` calls also released their slots before their archive jobs ended. They now wait (`TestCanceledScanWaitsForItsArchiveJobAndStartsNoOther`).

@@ -6,5 +6,6 @@ Known before this round. A validator applies a revocation or a redaction only on
 Those validators cannot tell whether the others are destroyed, or are a quorum behind a partition that has just redacted the item. No rule keeps both properties, and the history stays readable.
 
 **Entries after the draft.** `redact --key` already searches again after the action. A draft that is signed offline cannot grow, because operators sign its list, and only new signatures extend it.
+`governance submit` therefore searches from the last listed entry after the execution, and reports further ones (`redaction.txtar`). That costs one read of a manifest for each entry.
 
 **Test.** `TestValidatorThatIsCutOffServesNoRevokedClient` is expected to fail.

@@ -29,6 +29,8 @@ type Plan struct {
 	// ReferenceTime starts each grant, and is the time until which a deletion needs a backup. ParsePlan sets it from the
 	// local clock, never from the plan, and OpenWorkspace to the time at which the workspace first read the plan.
 	ReferenceTime time.Time
+	// AllowsAnyAge makes OpenWorkspace accept an outdated ReferenceTime. Set it only to record a result, never to submit or gate.
+	AllowsAnyAge bool
 	// Account, if set, names the account of the credentials in the environment, which a plan need not show.
 	Account string
 	// Exemptions, if set, cover changes that ListChanges leaves out. A gate must verify that they are in force.

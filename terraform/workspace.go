@@ -85,7 +85,7 @@ func OpenWorkspace(directory string, plan *Plan) (*Workspace, error) {
 		return nil, fmt.Errorf("%s has %d bytes, expected %d", keyPath, len(key), digestKeyBytes)
 	}
 	reference, err := readReferenceTime(directory)
-	if err == nil {
+	if err == nil && !plan.AllowsAnyAge {
 		err = reference.checkAge(plan)
 	}
 	if err != nil {

@@ -53,6 +53,7 @@ After --failed, the gate passes again with that claim ID. After --applied, it pa
 
 func (r *recordCommand) recordResult(ctx context.Context, app *console.Application, cluster *client.Client, certificatePaths []string) error {
 	if r.plan.path != "" {
+		r.plan.parsed.AllowsAnyAge = true // The gate has checked the age.
 		workspace, err := r.plan.loadWorkspace(pipeline.OpenSubmitted)
 		if err != nil {
 			return err

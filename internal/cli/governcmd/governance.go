@@ -2,6 +2,7 @@ package governcmd
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -128,6 +129,13 @@ func submitDraft(ctx context.Context, app *console.Application, cluster *client.
 		}
 	}
 	decision, err := cluster.SubmitAction(ctx, draft.Signed)
+	if resolution := draft.Signed.GetAction().GetResolution(); resolution != nil && errors.Is(err, client.ErrKeyConflict) {
+		// As in a group, only the opposite answer is a conflict.
+		earlier, lookupErr := cluster.GetResolution(ctx, resolution.GetEscalationIndex())
+		if lookupErr == nil && earlier.GetAction().GetResolution().GetApproved() == resolution.GetApproved() {
+			decision, err = earlier, app.PrintNote(fmt.Sprintf("entry %d has already given the same answer", earlier.Index))
+		}
+	}
 	if err != nil && ctx.Err() != nil {
 		return &console.ExitError{Code: console.ExitNoDecision, Err: fmt.Errorf("no entry in time; the action %s may still take effect: %w", signing.HashAction(draft.Signed.GetAction()), err)}
 	} else if err != nil {
@@ -230,7 +238,10 @@ func newSubmitDraftCommand(app *console.Application) *cobra.Command {
 						return fmt.Errorf("%s and %s: %w", arguments[0], path, err)
 					}
 				}
-				return submitDraft(ctx, app, cluster, merged, &certificate, isForced)
+				if err := submitDraft(ctx, app, cluster, merged, &certificate, isForced); err != nil {
+					return err
+				}
+				return reportUnlistedEntries(command.Context(), app, cluster, merged.Signed.GetAction(), flags.Timeout)
 			})
 		},
 	}

@@ -3,6 +3,8 @@ package governcmd
 import (
 	"context"
 	"errors"
+	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -11,6 +13,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
 	"github.com/pilgrim-cloud/declog/internal/operator/audit"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
@@ -106,4 +109,24 @@ func (r *redactCommand) findEntries(command *cobra.Command, cluster *client.Clie
 		r.firstIndex = index + 1
 		bar.ShowCount(index-searched.FirstIndex, searched.Count)
 	})
+}
+
+// reportUnlistedEntries does nothing unless action is a redaction. It prints a note on the entries after the last listed one that have
+// its items, such as those that were decided while operators signed it. timeout applies to each entry.
+func reportUnlistedEntries(ctx context.Context, app *console.Application, cluster *client.Client, action *pb.Action, timeout time.Duration) error {
+	bundles := action.GetRedaction().GetBundles()
+	if len(bundles) == 0 {
+		return nil
+	}
+	searched := audit.LogRange{FirstIndex: app.SkipPrunedEntries(ctx, cluster, bundles[len(bundles)-1].GetEntryIndex()+1), Timeout: timeout}
+	bar := app.NewProgressBar("entries")
+	entries, err := searched.FindEntriesToRedact(ctx, cluster, action.GetRedaction().GetItemDigests(), func(index uint64) { bar.ShowCount(index-searched.FirstIndex, 0) })
+	bar.Clear()
+	remedy := fmt.Sprintf("extend the redaction with 'declog redact %s'", signing.HashAction(action))
+	if err != nil {
+		return app.PrintNote(fmt.Sprintf("the search for later entries with the redacted items failed (%v); %s", err, remedy))
+	} else if len(entries) > 0 {
+		return app.PrintNote(fmt.Sprintf("validators can still read the redacted items in %d later entries; %s", len(entries), remedy))
+	}
+	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/server/execution"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
 )
 
 var (
@@ -96,7 +97,19 @@ func readHistory[T any](ctx context.Context, backend *Backend, operation func(*a
 	if result, err := operation(service.NewReader()); !errors.Is(err, archive.ErrNotFetched) {
 		return result, err
 	}
-	return callOnLoop(ctx, backend, func(done func(T, error)) { archive.Read(service, operation, done) })
+	return runArchiveJob(ctx, backend, func(done func(T, error)) { archive.Read(service, operation, done) })
+}
+
+// runArchiveJob is callOnLoop for a job that cannot be canceled. A canceled scan waits for it, and so keeps its slot and its lease.
+func runArchiveJob[T any](ctx context.Context, backend *Backend, start func(done func(T, error))) (result T, err error) {
+	if ctx.Err() != nil {
+		return result, ctx.Err()
+	}
+	switch origin, _ := ctx.Value(callerKey{}).(caller); origin.procedure {
+	case declogv1connect.DecisionServiceSearchProcedure, declogv1connect.DecisionServiceReadLogProcedure, declogv1connect.DecisionServiceListEscalationsProcedure:
+		ctx = context.WithoutCancel(ctx)
+	}
+	return callOnLoop(ctx, backend, start)
 }
 
 // readEntry returns an entry that the caller knows to be covered by a view.

@@ -12,6 +12,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
 )
 
 func TestCanceledRetrievalsStillCountAgainstTheirClient(t *testing.T) {
@@ -34,4 +35,21 @@ func TestCanceledRetrievalsStillCountAgainstTheirClient(t *testing.T) {
 			t.Errorf("%d retrievals are running, expected %d", startedCount.Load(), maxConcurrentScans)
 		}
 	})
+}
+
+func TestCanceledScanWaitsForItsArchiveJobAndStartsNoOther(t *testing.T) {
+	for _, procedure := range []string{declogv1connect.DecisionServiceSearchProcedure, declogv1connect.DecisionServiceReadLogProcedure} {
+		synctest.Test(t, func(t *testing.T) {
+			runCallback := func(callback func()) { callback() }
+			backend, startedAt := &Backend{Post: runCallback, PostUrgent: runCallback}, time.Now()
+			ctx, cancel := context.WithTimeout(context.WithValue(t.Context(), callerKey{}, caller{procedure: procedure}), time.Millisecond)
+			defer cancel()
+			for range 2 {
+				_, _ = runArchiveJob(ctx, backend, func(done func(bool, error)) { time.AfterFunc(time.Second, func() { done(true, nil) }) })
+			}
+			if elapsed := time.Since(startedAt); elapsed != time.Second {
+				t.Errorf("%s ended after %v, expected the 1s of one job", procedure, elapsed)
+			}
+		})
+	}
 }
