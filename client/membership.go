@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"sync"
 	"time"
 
@@ -111,11 +112,28 @@ func (c *Client) WaitForHandover(ctx context.Context, epoch uint64, observe func
 		if err := survey.checkEpoch(epoch); err != nil {
 			return err
 		}
+		c.recordHandover(survey.Epoch, incomplete)
 		if observe(survey, incomplete); !incomplete.IsEmpty() {
 			return fmt.Errorf("the validators %q are unreachable or lack history", survey.ListNames(incomplete))
 		}
 		return nil
 	})
+}
+
+// recordHandover reports whether the validators that joined in epoch are complete, or were so in an earlier survey.
+// It saves a positive result in the epoch store, so that a later outage of one of them is no incomplete handover.
+func (c *Client) recordHandover(epoch *genesis.Log, incomplete validatorset.Set) (isComplete bool) {
+	store, joined := c.pool.epochStore, epoch.FindJoinedValidators()
+	if joined.IsEmpty() || store != nil && store.HasHandover(epoch.GetEpoch()) {
+		return true
+	}
+	isComplete = incomplete.Intersect(joined).IsEmpty()
+	if isComplete && store != nil {
+		if err := store.SaveHandover(epoch.GetEpoch()); err != nil {
+			slog.Warn("the epoch store has no record of the complete handover", "epoch", epoch.GetEpoch(), "error", err)
+		}
+	}
+	return isComplete
 }
 
 // WaitUntilSafeToChange returns once the validators' reports show that the membership change from current to next
@@ -131,7 +149,11 @@ func (c *Client) WaitUntilSafeToChange(ctx context.Context, current, next *genes
 		if survey.Epoch.GetEpoch() < current.GetEpoch() {
 			return fmt.Errorf("no validator of epoch %d answers", current.GetEpoch())
 		}
-		if err := current.CheckHandover(next, incomplete); err != nil {
+		err := current.CheckHandover(next, incomplete)
+		if isComplete := c.recordHandover(current, incomplete); err == nil && !isComplete {
+			err = current.CheckJoinedValidators(next, incomplete)
+		}
+		if err != nil {
 			return fmt.Errorf("the validators %q are unreachable or lack history: %w", survey.ListNames(incomplete), err)
 		}
 		return nil

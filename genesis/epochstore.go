@@ -55,6 +55,24 @@ func (s *EpochStore) SaveProofs(log *Log) error {
 	return nil
 }
 
+// SaveHandover records that each validator that joined in epoch has reported a complete history.
+func (s *EpochStore) SaveHandover(epoch uint64) error {
+	if err := durable.CreateDirectory(s.directory, 0o755); err != nil {
+		return err
+	}
+	return durable.WriteFile(s.getHandoverPath(epoch), nil, 0o644)
+}
+
+// HasHandover reports whether SaveHandover has recorded epoch.
+func (s *EpochStore) HasHandover(epoch uint64) bool {
+	_, err := os.Stat(s.getHandoverPath(epoch))
+	return err == nil
+}
+
+func (s *EpochStore) getHandoverPath(epoch uint64) string {
+	return filepath.Join(s.directory, fmt.Sprintf("%d.handover", epoch))
+}
+
 func (s *EpochStore) getPath(epoch uint64) string {
 	return filepath.Join(s.directory, fmt.Sprintf("%d.json", epoch))
 }

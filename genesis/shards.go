@@ -38,9 +38,6 @@ func (s ShardLayout) CountTolerableLosses(validators []int) int {
 // CheckHandover returns an error if the change to next is unsafe while some of l's validators are down or lack history.
 // Nobody can tell whether a new node, key or address works, so the unchanged validators must be a quorum of next.
 func (l *Log) CheckHandover(next *Log, incomplete validatorset.Set) error {
-	if err := l.checkSuccessors(next, incomplete); err != nil {
-		return err
-	}
 	unchangedCount := 0
 	for index, validator := range l.Validators {
 		nextIndex, isFound := next.FindValidatorByKey(validator.GetPublicKey())
@@ -57,15 +54,26 @@ func (l *Log) CheckHandover(next *Log, incomplete validatorset.Set) error {
 	return l.checkRedundancy(next, incomplete)
 }
 
-// checkSuccessors refuses a change while a validator that has taken over another's index in l's epoch is incomplete,
-// because the departed validators are no peers in the next one. A change that removes that successor is permitted.
-func (l *Log) checkSuccessors(next *Log, incomplete validatorset.Set) error {
-	previous := l.FindEpoch(l.GetEpoch() - 1)
-	for index := range incomplete.All() {
+// FindJoinedValidators returns the validators that the previous epoch did not have. It is empty for genesis.
+func (l *Log) FindJoinedValidators() (joined validatorset.Set) {
+	if previous := l.FindEpoch(l.GetEpoch() - 1); previous != nil {
+		for index, validator := range l.Validators {
+			if _, wasMember := previous.FindValidatorByName(validator.GetName()); !wasMember {
+				joined.Add(index)
+			}
+		}
+	}
+	return joined
+}
+
+// CheckJoinedValidators refuses the change to next while a validator that joined in l's epoch is incomplete, because the
+// departed validators are no peers in the next epoch. A change that removes that validator is permitted.
+// The check applies only until the handover of l's epoch has completed once.
+func (l *Log) CheckJoinedValidators(next *Log, incomplete validatorset.Set) error {
+	for index := range incomplete.Intersect(l.FindJoinedValidators()).All() {
 		name := l.Validators[index].GetName()
-		isSuccessor := previous != nil && index < len(previous.Validators) && previous.Validators[index].GetName() != name
-		if _, isContinuing := next.FindValidatorByName(name); isSuccessor && isContinuing {
-			return fmt.Errorf("the handover from %s to %s is not complete", previous.Validators[index].GetName(), name)
+		if _, isContinuing := next.FindValidatorByName(name); isContinuing {
+			return fmt.Errorf("the handover to %s is not complete, or this client's epoch store has no record of it", name)
 		}
 	}
 	return nil

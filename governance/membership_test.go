@@ -114,7 +114,7 @@ func TestChangeWaitsForTheSuccessorOfADepartedValidator(t *testing.T) {
 		isSafe                         bool
 	}{{0, 1, false}, {0, 0, true}, {2, 1, true}} {
 		next, _ := current.ReplaceValidator(test.replacedIndex, 17, 1)
-		if err := current.Log.CheckHandover(next.Log, validatorset.New(test.incompleteIndex)); (err == nil) != test.isSafe {
+		if err := current.Log.CheckJoinedValidators(next.Log, validatorset.New(test.incompleteIndex)); (err == nil) != test.isSafe {
 			t.Errorf("the error is %v for %+v", err, test)
 		}
 	}
