@@ -6,7 +6,10 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/pilgrim-cloud/declog/internal/durable"
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
@@ -50,18 +53,34 @@ func createDirectoryForKeyOwner(directory, keyFile string) error {
 	return nil
 }
 
+var checkWriteAccess = func(directory string) error { return unix.Access(directory, unix.W_OK) }
+
+// ListFirstStartMarkers returns the paths of the markers that exist in the watermark directory and beside the key.
+func (c *Config) ListFirstStartMarkers() (paths []string) {
+	for _, directory := range slices.Compact([]string{c.GetWatermarkDirectory(), getDefaultWatermarkDirectory(c.KeyFile)}) {
+		path := filepath.Join(directory, replica.FirstStartFileName)
+		if _, err := os.Stat(path); err == nil {
+			paths = append(paths, path)
+		}
+	}
+	return paths
+}
+
 // openWatermarkDirectory returns the local location of the watermark, after it has replaced a marker of the first start by a watermark.
 func (n *node) openWatermarkDirectory() (archive.Bucket, error) {
 	bucket := storage.RecordDirectory{ObjectDirectory: storage.NewObjectDirectory(n.fileSystem, n.config.GetWatermarkDirectory())}
-	for _, directory := range []string{n.config.GetWatermarkDirectory(), getDefaultWatermarkDirectory(n.config.KeyFile)} {
-		markerPath := filepath.Join(directory, replica.FirstStartFileName)
-		if _, err := os.Stat(markerPath); err != nil || n.config.IsReadOnly {
+	for _, markerPath := range n.config.ListFirstStartMarkers() {
+		// A marker in a read-only directory outlasts the first start. It must not make a restored backup a witness.
+		isPermanent := checkWriteAccess(filepath.Dir(markerPath)) != nil
+		if n.config.IsReadOnly || isPermanent && storage.HasIdentity(n.fileSystem, n.config.DataDirectory) {
 			continue
 		}
 		if err := archive.CreateWatermark(bucket, n.log.ID); err != nil {
 			return nil, fmt.Errorf("watermark_directory: %w", err)
 		}
-		if err := os.Remove(markerPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if isPermanent {
+			n.logger.Warn("the marker of the first start is read-only; delete it, or a start after the loss of data_directory and watermark_directory counts as the first", "path", markerPath)
+		} else if err := os.Remove(markerPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, fmt.Errorf("the marker of the first start must not outlast it: %w", err)
 		}
 	}

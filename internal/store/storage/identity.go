@@ -7,6 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -22,6 +25,14 @@ type identity struct {
 
 // The log is unreadable without the identity, so there are two copies.
 var identityFileNames = [...]string{"identity.0", "identity.1"}
+
+// HasIdentity reports whether a store has ever been opened in dataDirectory.
+func HasIdentity(fileSystem vfs.FS, dataDirectory string) bool {
+	return slices.ContainsFunc(identityFileNames[:], func(name string) bool {
+		_, err := fileSystem.Stat(fileSystem.PathJoin(dataDirectory, name))
+		return err == nil
+	})
+}
 
 // loadIdentity reads or creates the identity, and rewrites a copy that is missing, corrupt or of an earlier version.
 // An earlier release therefore refuses the directory before it can hold anything that the release would misread.
