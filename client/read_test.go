@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"connectrpc.com/connect"
 
@@ -165,16 +166,18 @@ func TestReadLogRefusesForgedPages(t *testing.T) {
 			if resources, err := collectResources(misledClient.ReadLog(ctx, 0)); resources != "ab" || !errors.Is(err, ErrVerification) {
 				t.Errorf("read %q with error %v, expected ab and ErrVerification", resources, err)
 			}
-			c, _ := startCluster(t, shared, switchAfterFirstRequest(forge), answerHonestly)
-			var resources string
-			for decision, err := range c.FollowLog(ctx, 0) {
-				if resources += require.Value(decision, err).GetProposal().GetChange().GetResource(); len(resources) == 6 {
-					break
+			synctest.Test(t, func(t *testing.T) { // In real time, a slow run rotates back to the forger.
+				c, _ := newInProcessCluster(shared, switchAfterFirstRequest(forge), answerHonestly)
+				var resources string
+				for decision, err := range c.FollowLog(newContext(t, testTimeout), 0) {
+					if resources += require.Value(decision, err).GetProposal().GetChange().GetResource(); len(resources) == 6 {
+						break
+					}
 				}
-			}
-			if failures := c.GetCounters().VerificationFailures; resources != "abcdef" || failures != 1 {
-				t.Errorf("read %q with %d verification failures, expected abcdef and 1", resources, failures)
-			}
+				if failures := c.GetCounters().VerificationFailures; resources != "abcdef" || failures != 1 {
+					t.Errorf("read %q with %d verification failures, expected abcdef and 1", resources, failures)
+				}
+			})
 		})
 	}
 }
