@@ -145,6 +145,19 @@ func ValidateParameterCombination(p *pb.Parameters) error {
 	return nil
 }
 
+// CheckLeaderTimeout returns an error if f faulty leaders in a row could stop commits for more than 10 s.
+// It applies to new configurations only, because earlier releases stored such timeouts.
+func (l *Log) CheckLeaderTimeout() error {
+	// In fourteenths of the timeout, the current term lasts 34, one faulty leader's 42, and each other's 21.
+	// The promise covers five faulty leaders, for which 900 ms suffice.
+	limitMs := max(900, 10_000*14/(34+21*int64(l.ByzantineCount+1)))
+	if timeoutMs := l.Parameters.GetLeaderTimeoutMs(); l.ByzantineCount > 0 && timeoutMs > limitMs {
+		return fmt.Errorf("parameter leader_timeout_ms is %d, expected at most %d with byzantine_count %d: faulty leaders could stop commits for more than 10 s",
+			timeoutMs, limitMs, l.ByzantineCount)
+	}
+	return nil
+}
+
 // checkParameterChange refuses parameters that are safe in a new log, but not with the history of l.
 func (l *Log) checkParameterChange(next *Log) error {
 	before, after := l.Parameters, next.Parameters

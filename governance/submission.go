@@ -45,6 +45,11 @@ func (s State) CheckNewState(next State) error {
 			return fmt.Errorf("set_parameters: %w", err)
 		}
 	}
+	isUpgrade := s.Log.NeedsUpgrade() && !next.Log.NeedsUpgrade() // ListUpgradeOperations may have to raise the timeout.
+	raisesTimeout := next.Log.Parameters.GetLeaderTimeoutMs() > s.Log.Parameters.GetLeaderTimeoutMs()
+	if raisesTimeout && !isUpgrade || next.Log.ByzantineCount > s.Log.ByzantineCount {
+		return next.Log.CheckLeaderTimeout()
+	}
 	return nil
 }
 

@@ -7,7 +7,7 @@ Found by a model that tested membership changes.
 **Cause.** An empty disk starts in epoch 1, and recovery needed only a quorum of that epoch. After growth, that quorum is within `t`. Backups from an earlier epoch do the same, as do two reinstalled founders with one that missed the changes.
 
 **Fix.** Recovery counts *witnesses*: validators that have a local watermark, and whose certificates reach it. Each signer of an epoch's proof has first recorded that height, so it is a witness in the old epoch only if it has the epoch's last block.
-A validator signs only with a quorum of witnesses, or with `N - quorum + f + 1` once all have answered. Either set has an honest signer of any proof. The honest validators with intact hosts are a quorum, so liars have no veto.
+A validator signs only with a quorum of witnesses, or with `N - quorum + f + 1` once all but `f` have answered. Either set has an honest signer of any proof. The first version waited for all, which [gave one validator a veto](bug-c1x-silent-validator-vetoes-reinstalled-hosts.md).
 
 A cut-off, reinstalled committee is in exactly the state of a new one, so only an operator can tell them apart. `init` and `member prepare` write a marker, which the first start replaces with a watermark.
 Clusters that have already grown have watermarks and no markers, so the upgrade protects them. Current validators also deliver the epochs to a reinstalled one.
@@ -21,10 +21,10 @@ Clusters that have already grown have watermarks and no markers, so the upgrade 
 
 **What remains.** Each case also needs a partition from the current committee, or a lost race with its delivery.
 
-- Operators restore the marker on a quorum of an earlier committee, or restore on it backups of version 1, or of version 2 without any entry.
+- Operators restore the marker on `N - quorum + f + 1` members of an earlier committee, or restore on them backups of version 1, or of version 2 without any entry.
 - More liars than the earlier committee's own `f`. With a quorum of its keys they can sign anything for a client that knows only genesis, whatever honest validators do.
 
 **Tests.** `TestReinstalledFoundersSignNoSecondHistory`, `TestReinstalledValidatorsRejoinThroughWitnesses` and `TestBackupAndRestore`.
 
-**Cost.** A cluster that loses most of its watermark directories, as in a move without them, waits for an operator. Reinstalled plus stopped validators beyond `t` wait until the stopped ones return.
+**Cost.** A cluster that loses most of its watermark directories, as in a move without them, waits for an operator. Reinstalled plus stopped validators beyond `t` wait until at most `f` are stopped.
 The first start of a log waits 3.5 s for an absent founder. One new field in a peer message.

@@ -6,13 +6,14 @@ Known from the manual's limits; a model reproduced both parts in the simulators.
 
 **Cause.** All timers scaled with the parameter, however fast the cluster was.
 
-**Fix.** Consensus and the leader monitor use at most 900 ms. The rest of the configured value applies only while changes of the term are slow, by the mechanism of [P18](bug-p18-slow-rounds-start-no-term.md).
+**Fix.** `declog genesis`, drafts and the ingress refuse a new timeout with which `f` faulty leaders exceed 10 s: above 1,842 ms for `f` = 1, down to 900 ms from `f` = 5. They also refuse a higher `f` with such a timeout.
 
-**Rejected.** Refusing larger values in the CLI and the ingress. That breaks documented commands, and leaves stored configurations exposed.
+**Failed.** Capping the timers at 900 ms [stopped clusters on slow links](bug-c3x-configured-leader-timeout-ignored.md).
 
-**Test.** `TestLargestLeaderTimeoutResumesWithinTenSeconds`.
+**Tests.** `TestNewLeaderTimeoutIsLimitedByByzantineCount` and `TestLargestLeaderTimeoutResumesWithinTenSeconds`.
 
-**Cost.** A cluster with a long timeout and occasional slow rounds changes its leader more often. A long timeout still requires a long `responsive_window_ms`, for which a decision can wait for a stopped validator.
+**Cost.** Commands that set a longer timeout now fail. A stored one stays in force and still exceeds the 10 s: `TestStoredLongLeaderTimeoutResumesWithinTenSeconds` is an expected failure.
+A long timeout still requires a long `responsive_window_ms`, for which a decision can wait for a stopped validator.
 
 **Open.** A membership or parameter change closes admission until the pending proposals are decided, for up to `decision_deadline_ms`. Ending that wait early would escalate valid proposals, and carrying them into the next epoch needs new shards, panels and votes. Neither was attempted.
 `TestSlowProposalDoesNotCloseAdmissionDuringAChange` shows it, as an expected failure.

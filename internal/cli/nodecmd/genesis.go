@@ -49,6 +49,9 @@ KEY is a public key as keygen prints it. No private key leaves its host. The log
 			if err != nil {
 				return err
 			}
+			if err := log.CheckLeaderTimeout(); err != nil {
+				return err
+			}
 			if _, err := os.Lstat(f.outputPath); !errors.Is(err, fs.ErrNotExist) {
 				return fmt.Errorf("%s exists; a genesis cannot be generated again, so choose another --output", f.outputPath)
 			}

@@ -23,7 +23,6 @@ type Config struct {
 	// BlockInterval is the shortest time between two proposals.
 	BlockInterval time.Duration
 	// LeaderTimeout is the time without a new certificate after which a replica complains. Other timers derive from it.
-	// Beyond GetBaseTimeout, it applies only while changes of the term are slow.
 	LeaderTimeout time.Duration
 	// SnapshotInterval is the number of blocks between two snapshots.
 	SnapshotInterval uint64

@@ -26,7 +26,7 @@ type termTimer struct {
 	extensionCount int
 	// slowestRecentRound is a decaying maximum of the time between certificates under load.
 	slowestRecentRound time.Duration
-	// fastRoundCount counts the consecutive rounds that took less than half of the base timeout.
+	// fastRoundCount counts the consecutive rounds that took less than half of the configured timeout.
 	fastRoundCount int
 	// suspectedUntil is the time until which the replica complains despite progress.
 	suspectedUntil time.Duration
@@ -77,11 +77,10 @@ func (c *Core) startTermTimer() {
 // down, and the first one after a heal ends the extension. Only a whole cycle of failed terms exceeds the configured timeout.
 func (c *Core) getExtendedTimeout() time.Duration {
 	t := &c.termTimer
-	timeout := min(changesPerTimeout*slices.Min(t.recentChanges[:2]), c.config.LeaderTimeout)
-	if t.failedCount == maxFailedCount {
-		timeout = max(timeout, min(changesPerTimeout*slices.Min(t.recentChanges[:]), maxExtendedTimeout))
+	if t.failedCount < maxFailedCount {
+		return c.config.LeaderTimeout
 	}
-	return timeout
+	return min(changesPerTimeout*slices.Min(t.recentChanges[:]), maxExtendedTimeout)
 }
 
 func (c *Core) restartTermTimer() {
@@ -104,7 +103,7 @@ func (c *Core) recordProgress(certified view) {
 		return
 	}
 	round := c.now - t.progressAt
-	if base := GetBaseTimeout(c.config.LeaderTimeout); round >= base/2 {
+	if base := c.config.LeaderTimeout; round >= base/2 {
 		t.fastRoundCount = 0
 	} else if t.fastRoundCount++; t.fastRoundCount == fastRoundsPerReset {
 		c.timers = deriveTimers(c.config, base)

@@ -9,15 +9,12 @@ const longTermPeriod = 7
 // maxFailedCount is the number of failed terms after which the backoff reaches the leader timeout.
 const maxFailedCount = 7
 
-// maxBaseTimeout is the longest leader timeout with which five faulty leaders in a row are replaced within 10 s.
-const maxBaseTimeout = 900 * time.Millisecond
-
 // maxExtendedTimeout bounds the leader timeout of a cluster in which no term succeeds.
 const maxExtendedTimeout = 6 * time.Second
 
 // timers holds the durations that derive from Config. docs/internals/protocol.md lists their default values.
 type timers struct {
-	// leader is the base timeout, or its extension for the current term.
+	// leader is the configured timeout, or its extension for the current term.
 	leader time.Duration
 	// idle is the time between proposals while there is no work.
 	idle time.Duration
@@ -37,19 +34,14 @@ type timers struct {
 	avoidance time.Duration
 }
 
-// GetBaseTimeout returns the part of the configured leader timeout that applies without evidence of a slow cluster.
-func GetBaseTimeout(leaderTimeout time.Duration) time.Duration {
-	return min(leaderTimeout, maxBaseTimeout)
-}
-
 // GetIdleInterval returns the time between proposals while there is no work.
 func GetIdleInterval(leaderTimeout time.Duration) time.Duration {
-	return GetBaseTimeout(leaderTimeout) * 10 / 7
+	return leaderTimeout * 10 / 7
 }
 
-// deriveTimers gives the leader extendedTimeout if that exceeds the base timeout.
+// deriveTimers gives the leader extendedTimeout if that exceeds the configured timeout.
 func deriveTimers(config Config, extendedTimeout time.Duration) timers {
-	timeout := GetBaseTimeout(config.LeaderTimeout)
+	timeout := config.LeaderTimeout
 	extendedTimeout = max(extendedTimeout, timeout)
 	return timers{
 		leader:        extendedTimeout,

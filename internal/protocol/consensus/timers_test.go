@@ -1,10 +1,12 @@
 package consensus
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -37,17 +39,45 @@ func TestTimeoutShrinksWhenRoundsAreFastAgain(t *testing.T) {
 	c.requireProgress(10 * time.Second)
 }
 
-func TestLargestLeaderTimeoutResumesWithinTenSeconds(t *testing.T) {
+func startWithLeaderTimeout(t *testing.T, leaderTimeout time.Duration) *cluster {
 	c := newCluster(t, 16, 1)
 	for _, node := range c.nodes {
 		node.start()
 		config := node.core.config
-		config.LeaderTimeout = 4 * time.Second
+		config.LeaderTimeout = leaderTimeout
 		node.core = New(config, node.executed)
 	}
 	c.requireProgress(time.Minute)
+	return c
+}
+
+// The timeouts are the limits of genesis.Log.CheckLeaderTimeout.
+func TestLargestLeaderTimeoutResumesWithinTenSeconds(t *testing.T) {
+	for index, timeoutMs := range []time.Duration{1842, 1443, 1186, 1007, 900} {
+		c := startWithLeaderTimeout(t, timeoutMs*time.Millisecond)
+		c.stallLeaders(index + 1)
+		c.requireProgress(10 * time.Second)
+	}
+}
+
+func TestStoredLongLeaderTimeoutResumesWithinTenSeconds(t *testing.T) {
+	c := startWithLeaderTimeout(t, 4*time.Second)
+	honestTerm := c.getTerm() + 5
 	c.stallLeaders(5)
-	c.requireProgress(10 * time.Second)
+	var violation error
+	if c.runFor(10 * time.Second); c.getTerm() < honestTerm {
+		violation = fmt.Errorf("the term is %d after 10 s, expected at least %d", c.getTerm(), honestTerm)
+	}
+	knownbug.ExpectFailure(t, "P24", violation)
+}
+
+func TestSlowRoundsWithinTheConfiguredTimeoutKeepTheLeader(t *testing.T) {
+	c := startWithLeaderTimeout(t, 4*time.Second)
+	term := c.getTerm()
+	c.minSyncDelay = 2500 * time.Millisecond
+	c.runFor(time.Minute)
+	c.requireTerm(term)
+	c.requireProgress(time.Minute)
 }
 
 // Such a complaint would count toward t+1 with those of liars, although the leader has done nothing wrong.

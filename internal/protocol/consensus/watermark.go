@@ -22,6 +22,8 @@ const (
 	RecordAssumed
 	// RecordMissing means that the replica may have signed anything, also the end of this epoch.
 	RecordMissing
+	// RecordCorrupt proves no height, but the record and the data exist, so the host was not reinstalled.
+	RecordCorrupt
 )
 
 // SetWatermark keeps recovery from completing below watermark. The first call must precede the first Tick.
@@ -49,7 +51,8 @@ func (c *Core) CheckWatermark() (isFinal bool, err error) {
 // So the witnesses must share an honest validator with the quorum that would have signed the end.
 func (c *Core) CheckWitnesses() error {
 	required, witnesses := c.committee.GetQuorumSize(), c.recovery.witnesses
-	if c.haveAllReplied() { // No further reply can help, so tolerate f liars instead of t.
+	// The last f replies may never arrive, so from then on tolerate f liars instead of t.
+	if c.recovery.replied.Count()+1+c.config.ByzantineCount >= c.committee.GetSize() {
 		required = min(required, c.committee.GetSize()-required+1+c.config.ByzantineCount)
 	}
 	if c.isWitness() {
@@ -73,16 +76,21 @@ func (c *Core) haveAllReplied() bool { return c.recovery.replied.Count()+1 == c.
 
 // isWitness reports that the replica would know if it had signed the end of this epoch.
 func (c *Core) isWitness() bool {
-	return c.recovery.isComplete || c.recovery.watermark.Local != RecordMissing && c.getCertifiedHeight() >= c.recovery.watermark.Height
+	hasRecord := c.recovery.watermark.Local == RecordPresent || c.recovery.watermark.Local == RecordAssumed
+	return c.recovery.isComplete || hasRecord && c.getCertifiedHeight() >= c.recovery.watermark.Height
 }
 
 // isWatermarkReached does not wait for an unread record if more than t peers, and so an honest one, have passed this check.
 func (c *Core) isWatermarkReached() bool {
 	r := &c.recovery
-	if _, err := c.CheckWatermark(); err != nil || c.CheckWitnesses() != nil {
+	if _, err := c.CheckWatermark(); err != nil {
 		return false
 	}
-	return r.recovered.Count() > c.committee.GetFaultTolerance() || !r.watermark.IsIncomplete && !c.isAwaitingAbsentPeers()
+	hasHonestRecoveredPeer := r.recovered.Count() > c.committee.GetFaultTolerance()
+	if c.CheckWitnesses() != nil {
+		return hasHonestRecoveredPeer && r.watermark.Local == RecordCorrupt
+	}
+	return hasHonestRecoveredPeer || !r.watermark.IsIncomplete && !c.isAwaitingAbsentPeers()
 }
 
 // isAwaitingAbsentPeers delays a start with RecordAssumed while a validator is absent.

@@ -79,7 +79,7 @@ type Mempool struct {
 
 // New returns an empty Mempool.
 func New(config Config) *Mempool {
-	validatorCount, leaderTimeout := config.Log.Committee.GetSize(), consensus.GetBaseTimeout(config.GetLeaderTimeout())
+	validatorCount, leaderTimeout := config.Log.Committee.GetSize(), config.GetLeaderTimeout()
 	m := &Mempool{
 		config: config, pool: newBallotPool(validatorCount), quotas: &quotas{accounts: make([]account, validatorCount)},
 		monitor: leadermonitor.New(validatorCount, config.Log.ByzantineCount, leaderTimeout, consensus.GetIdleInterval(leaderTimeout)),

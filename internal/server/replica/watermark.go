@@ -21,13 +21,13 @@ var errReadOnly = fmt.Errorf("%w: it runs with --read-only", ingress.ErrUnavaila
 
 // loadWatermark keeps consensus from signing until it knows how far earlier runs have come.
 func (r *Replica) loadWatermark() {
-	isPredated := predatesWatermark(r.config.Recovered.Safety)
+	isPredated, hasSafetyState := predatesWatermark(r.config.Recovered.Safety), r.config.Recovered.Safety != nil
 	updateCore := func() {
 		height, err := r.watermark.GetLoadedHeight()
 		if r.config.IsReadOnly {
 			height = math.MaxUint64
 		}
-		r.core.SetWatermark(consensus.Watermark{Height: height, IsIncomplete: err != nil, Local: r.classifyLocalRecord(isPredated)})
+		r.core.SetWatermark(consensus.Watermark{Height: height, IsIncomplete: err != nil, Local: r.classifyLocalRecord(isPredated, hasSafetyState)})
 	}
 	r.watermark = archive.LoadWatermark(newArchiveConfig(r.config), r.config.WatermarkBucket, r.config.WatermarkMemory, func() {
 		updateCore()
@@ -43,8 +43,10 @@ func predatesWatermark(state *pb.SafetyState) bool {
 	return header.GetVersion() == 1 || header.GetVersion() == 2 && header.GetCheckpoint().GetLogSize() == 0
 }
 
-func (r *Replica) classifyLocalRecord(isPredated bool) consensus.LocalRecord {
+func (r *Replica) classifyLocalRecord(isPredated, hasSafetyState bool) consensus.LocalRecord {
 	switch {
+	case r.watermark.IsLocalCopyCorrupt() && hasSafetyState:
+		return consensus.RecordCorrupt
 	case r.watermark.IsLocalCopyInitial(), r.watermark.IsLocalCopyMissing() && isPredated:
 		return consensus.RecordAssumed
 	case r.watermark.IsLocalCopyMissing():
@@ -81,8 +83,8 @@ func (r *Replica) checkWatermark() error {
 	if err := r.core.CheckWitnesses(); err != nil && !r.watermark.IsLocalCopyMissing() {
 		return fmt.Errorf("%w: %w", ingress.ErrUnavailable, err)
 	} else if err != nil {
-		return fmt.Errorf("%w: it has no watermark, and %w; only if its key has never signed in this log, or its data is known to be current, "+
-			"create the file %s in its watermark_directory and restart it", ingress.ErrUnavailable, err, FirstStartFileName)
+		return fmt.Errorf("%w: it has no watermark, and %w; create the empty file %s in its watermark_directory and restart it, "+
+			"but only if its key has never signed in this log, or its data is current, such as a backup from after the cluster's last stop (docs/operations/backup.md)", ingress.ErrUnavailable, err, FirstStartFileName)
 	}
 	return nil
 }

@@ -77,8 +77,8 @@ func (c *watermarkCopy) coversHeight(height uint64) bool {
 	return c.isStored && c.storedHeight >= height
 }
 
-// LoadWatermark starts to read the copies in config.Bucket and, unless it is nil, in local. It calls onLoad after each.
-// memory may be nil.
+// LoadWatermark starts to read the copies in config.Bucket and, unless it is nil, in local. It calls onLoad after each,
+// and after a failed read of local. memory may be nil.
 func LoadWatermark(config Config, local Bucket, memory *WatermarkMemory, onLoad func()) *Watermark {
 	w := &Watermark{logID: config.Log.ID, scheduler: config.Scheduler, logger: config.Logger, onLoad: onLoad, memory: cmp.Or(memory, &WatermarkMemory{})}
 	w.loadedHeight = w.memory.height
@@ -107,6 +107,11 @@ func CreateWatermark(bucket Bucket, logID signing.Digest) error {
 
 // IsLocalCopyMissing reports whether the local copy is absent or unread.
 func (w *Watermark) IsLocalCopyMissing() bool { return w.local != nil && !w.local.isStored }
+
+// IsLocalCopyCorrupt reports whether the local copy exists and cannot be decoded.
+func (w *Watermark) IsLocalCopyCorrupt() bool {
+	return w.local != nil && errors.Is(w.local.loadError, errCorruptObject)
+}
 
 // IsLocalCopyInitial reports whether the local copy has the value of CreateWatermark.
 func (w *Watermark) IsLocalCopyInitial() bool {
@@ -167,6 +172,9 @@ func (w *Watermark) loadCopy(target *watermarkCopy) {
 		}
 		if target.loadError = err; err != nil {
 			w.scheduler.RunAfter(retryDelay, func() { w.loadCopy(target) })
+			if target == w.local {
+				w.onLoad()
+			}
 			return
 		}
 		target.storedHeight, target.isStored, w.loadedHeight = height, isStored, max(w.loadedHeight, height)

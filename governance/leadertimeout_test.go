@@ -1,0 +1,34 @@
+package governance_test
+
+import (
+	"testing"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/governance"
+	"github.com/pilgrim-cloud/declog/internal/require"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing/signingtest"
+)
+
+func TestNewLeaderTimeoutIsLimitedByByzantineCount(t *testing.T) {
+	for _, test := range []struct {
+		validatorCount  int
+		storedMs, newMs int64
+		expectedError   string
+	}{
+		{4, 700, 4000, ""}, {16, 700, 1842, ""}, {16, 700, 1843, "at most 1842 with byzantine_count 1"},
+		{64, 700, 900, ""}, {64, 700, 901, "at most 900 with byzantine_count 5"}, {16, 4000, 4000, ""}, {16, 4000, 3000, ""},
+	} {
+		state := governance.State{Log: genesistest.New(test.validatorCount, signingtest.Verifier{}, func(source *pb.Genesis) {
+			source.Configuration.Parameters.LeaderTimeoutMs = test.storedMs
+			genesis.RaiseDependentParameters(source.Configuration.Parameters)
+		}).Log}
+		_, err := state.DraftChange("", newParameterChange(&pb.Parameters{LeaderTimeoutMs: test.newMs, ResponsiveWindowMs: 20_000}))
+		if test.expectedError == "" {
+			require.NoError(t, err)
+		} else {
+			require.ErrorContains(t, err, test.expectedError)
+		}
+	}
+}
