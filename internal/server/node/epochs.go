@@ -46,6 +46,7 @@ func loadEpochs(config Config, fileSystem vfs.FS, logger *slog.Logger) (*genesis
 }
 
 // selectKey sets n.key and n.self, and returns the node's latest record. That is nil if it has yet to join.
+// While peers has an unknown name, n.self is -1: the node only waits for epochs, so it is not ready before it exits.
 func (n *node) selectKey() (*pb.Validator, error) {
 	key, err := signing.ReadKeyFile(n.config.KeyFile)
 	if err != nil {
@@ -62,7 +63,11 @@ func (n *node) selectKey() (*pb.Validator, error) {
 	for _, n.key = range keys {
 		hasKey := func(validator *pb.Validator) bool { return bytes.Equal(validator.GetPublicKey(), n.key.GetPublicKey()) }
 		if n.self = slices.IndexFunc(peers, hasKey); n.isPeer() {
-			return peers[n.self], nil
+			record := peers[n.self]
+			if len(n.listUnknownPeerNames()) > 0 {
+				n.self = -1
+			}
+			return record, nil
 		}
 	}
 	n.key = key
@@ -75,23 +80,35 @@ func (n *node) checkMembersAreKnown() error {
 	if !n.isPeer() && len(n.config.Seeds) == 0 && n.log.FindFormerOrCurrentValidator(n.key.GetPublicKey()) == nil {
 		errs = append(errs, fmt.Errorf("key_file %s is not the key of a validator in %s; a node that joins later needs seeds, and --read-only after a key rotation needs the epoch store beside genesis", n.config.KeyFile, n.config.Genesis))
 	}
-	unknown := maps.Clone(n.config.Peers)
-	for epoch := n.log.GetEpoch(); epoch >= genesis.Epoch; epoch-- {
-		for _, validator := range n.log.FindEpoch(epoch).Validators {
-			delete(unknown, validator.GetName())
-		}
-	}
-	for _, name := range slices.Sorted(maps.Keys(unknown)) {
+	for _, name := range n.listUnknownPeerNames() {
 		errs = append(errs, fmt.Errorf("peers lists %q, which is not a validator in %s", name, n.config.Genesis))
 	}
 	return errors.Join(errs...)
+}
+
+// listUnknownPeerNames returns the names in peers that no known epoch has. A read-only node also knows the epochs after its backup.
+func (n *node) listUnknownPeerNames() []string {
+	log, unknown := n.log, maps.Clone(n.config.Peers)
+	if n.config.IsReadOnly {
+		if latest, err := n.loadLatestEpoch(); err == nil { // adoptLaterKeys reports the error.
+			log = latest
+		}
+	}
+	for epoch := log.GetEpoch(); epoch >= genesis.Epoch; epoch-- {
+		for _, validator := range log.FindEpoch(epoch).Validators {
+			delete(unknown, validator.GetName())
+		}
+	}
+	return slices.Sorted(maps.Keys(unknown))
 }
 
 // isPeer reports whether the node is a validator, or was one until the last membership change.
 func (n *node) isPeer() bool { return n.self >= 0 }
 
 func (n *node) describeRole() string {
-	switch {
+	switch unknownNames := n.listUnknownPeerNames(); {
+	case len(unknownNames) > 0:
+		return fmt.Sprintf("waiting for an epoch with %q, which peers lists", unknownNames)
 	case !n.isPeer():
 		return "no key of this node is in the committee"
 	case n.peers[n.self].HasDeparted:

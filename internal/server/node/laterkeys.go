@@ -44,7 +44,7 @@ func (n *node) loadLatestEpoch() (*genesis.Log, error) {
 }
 
 // adoptLaterKeys sets n.self and n.peers of a read-only node by the validators' latest keys, and returns its record.
-// It changes nothing and returns nil unless n.key is such a key.
+// It changes nothing and returns nil unless n.key is such a key and all names in peers are known.
 func (n *node) adoptLaterKeys() (*pb.Validator, error) {
 	latest, err := n.loadLatestEpoch()
 	if err != nil {
@@ -61,7 +61,7 @@ func (n *node) adoptLaterKeys() (*pb.Validator, error) {
 		}
 	}
 	self := slices.Index(keys, string(n.key.GetPublicKey()))
-	if self < 0 {
+	if self < 0 || len(n.listUnknownPeerNames()) > 0 {
 		return nil, nil
 	}
 	n.self = self

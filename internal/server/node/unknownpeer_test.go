@@ -1,0 +1,36 @@
+package node_test
+
+import (
+	"context"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/pilgrim-cloud/declog/internal/lab/simnode"
+	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/server/node"
+)
+
+// A rolling restart continues with the next host as soon as a validator is ready.
+func TestValidatorWithUnknownPeerNameExitsWithoutBecomingReady(t *testing.T) {
+	t.Parallel()
+	deployment := createDeployment(t)
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	c := startNodes(t, deployment, vfs.NewMem(), vfs.NewMem(), vfs.NewMem())
+	config := require.Value(node.ReadConfig(deployment.GetNodeConfigPath(3)))
+	config.Peers = map[string]string{"validator-3": config.PeerListen}
+	exited := make(chan error, 1)
+	go func() { exited <- simnode.Run(ctx, config, vfs.NewMem(), slog.New(slog.DiscardHandler)) }()
+	wasReady := false
+	for ; len(exited) == 0; time.Sleep(50 * time.Millisecond) {
+		status, _ := c.GetStatus(ctx, 3)
+		wasReady = wasReady || status.GetReady()
+	}
+	require.ErrorContains(t, <-exited, `peers lists "validator-3"`)
+	if wasReady {
+		t.Error("the validator was ready before it exited")
+	}
+}
