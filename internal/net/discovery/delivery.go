@@ -35,16 +35,21 @@ func formatDeliveryProtocol(logID signing.Digest) string {
 
 func acceptAnyKey([]byte) error { return nil }
 
+// DialReceiver connects to the Receiver on the peer port at address. The handshake fails for another log or protocol version.
+func DialReceiver(ctx context.Context, key signing.PrivateKey, address string, logID signing.Digest, checkServerKey func([]byte) error) (net.Conn, error) {
+	config, err := identity.NewClientConfig(key, checkServerKey)
+	if err != nil {
+		return nil, err
+	}
+	config.NextProtos = []string{formatDeliveryProtocol(logID)}
+	return (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", address)
+}
+
 // DeliverEpochs gives the peer port at address the next proofs of known that it lacks. isCurrent reports that it lacked none.
 func DeliverEpochs(ctx context.Context, key signing.PrivateKey, address string, known *genesis.Log) (isCurrent bool, err error) {
-	config, err := identity.NewClientConfig(key, acceptAnyKey)
-	if err != nil {
-		return false, err
-	}
-	config.NextProtos = []string{formatDeliveryProtocol(known.ID)}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	conn, err := (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", address)
+	conn, err := DialReceiver(ctx, key, address, known.ID, acceptAnyKey)
 	if err != nil {
 		return false, err
 	}

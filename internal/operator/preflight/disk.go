@@ -14,6 +14,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/durable"
 	"github.com/pilgrim-cloud/declog/internal/server/node"
+	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -47,6 +48,14 @@ func checkWatermarkDirectory(config node.Config) Result {
 	probePath := filepath.Join(directory, "preflight")
 	if err := cmp.Or(durable.CreateDirectory(directory, 0o700), durable.WriteFile(probePath, nil, 0o600), os.Remove(probePath)); err != nil {
 		return newResult(name, StatusFail, "watermark_directory: %v", err)
+	}
+	markers, hasData := config.ListFirstStartMarkers(), storage.HasIdentity(vfs.Default, config.DataDirectory)
+	if len(markers) == 0 && !hasData {
+		return newResult(name, StatusWarning, "data_directory is empty and no first start is marked, so the validator can rejoin a log but not begin one; "+
+			"only if its key has never signed in this log, create the empty file %s", filepath.Join(directory, replica.FirstStartFileName))
+	}
+	if len(markers) > 0 && hasData {
+		return newResult(name, StatusWarning, "the validator has started before; delete %q unless you declare another first start", markers)
 	}
 	return newResult(name, StatusPass, "%s is writable", directory)
 }

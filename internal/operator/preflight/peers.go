@@ -13,8 +13,10 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/clock"
+	"github.com/pilgrim-cloud/declog/internal/net/discovery"
 	"github.com/pilgrim-cloud/declog/internal/net/rpc"
 	"github.com/pilgrim-cloud/declog/internal/server/node"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 const (
@@ -32,6 +34,8 @@ type probe struct {
 	err  error
 	// skew is a lower bound on how far the peer's clock is ahead or, if negative, behind.
 	skew time.Duration
+	// lacksSkew means that only the peer port answered, which reports no time.
+	lacksSkew bool
 }
 
 func checkPeers(ctx context.Context, self *node.Identity, timeout time.Duration) []Result {
@@ -60,31 +64,75 @@ func checkPeers(ctx context.Context, self *node.Identity, timeout time.Duration)
 	return summarizeProbes(slices.DeleteFunc(probes, func(p probe) bool { return p.name == "" }), timeout > 0)
 }
 
-// probePeer connects to the peer port, and makes a request to the API, which must have the validator's key.
-func probePeer(ctx context.Context, self *node.Identity, index int) probe {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	peer := self.Peers[index]
-	connection, err := new(net.Dialer).DialContext(ctx, "tcp", peer.Address)
+// probePeer tries each address that the validator would dial. Of several errors, a refused connection has the lowest priority.
+func probePeer(ctx context.Context, self *node.Identity, index int) (result probe) {
+	for _, address := range self.Peers[index].ListAddresses() {
+		current := probeAddress(ctx, self, index, address)
+		if current.err == nil {
+			return current
+		}
+		if result.err == nil || errors.Is(result.err, syscall.ECONNREFUSED) {
+			result = current
+		}
+	}
+	return result
+}
+
+// probeAddress connects to the peer port, and makes a request to the API, which must have the validator's key.
+func probeAddress(ctx context.Context, self *node.Identity, index int, peerAddress string) probe {
+	validator := self.Log.Validators[index]
+	result := probe{name: validator.GetName()}
+	connection, err := (&net.Dialer{Timeout: probeTimeout}).DialContext(ctx, "tcp", peerAddress)
 	if err != nil {
-		return probe{name: peer.Name, err: err}
+		return probe{name: result.name, err: err}
 	}
 	_ = connection.Close() // Nothing was written.
-	result := probe{name: peer.Name}
-	result.skew, result.err = measureSkew(ctx, self, self.Log.Validators[index].GetApiAddress(), peer.PublicKey)
-	return result
+	result.skew, result.err = measureSkew(ctx, self, validator.GetApiAddress(), validator.GetPublicKey())
+	if result.err == nil || errors.Is(result.err, errOtherLog) || peerAddress == validator.GetPeerAddress() {
+		return result
+	}
+	return probeMovedPeer(ctx, self, validator, peerAddress)
+}
+
+// probeMovedPeer checks a validator at an address from peers, which has no API addresses. It tries the log's API port on
+// that host, then the peer port, on which either another preflight or the validator answers.
+func probeMovedPeer(ctx context.Context, self *node.Identity, validator *pb.Validator, peerAddress string) probe {
+	result, addresses := probe{name: validator.GetName()}, []string{peerAddress}
+	host, _, _ := net.SplitHostPort(peerAddress) // The caller has dialed it.
+	if _, apiPort, err := net.SplitHostPort(validator.GetApiAddress()); err == nil {
+		addresses = []string{net.JoinHostPort(host, apiPort), peerAddress}
+	}
+	for _, address := range addresses {
+		if result.skew, result.err = measureSkew(ctx, self, address, validator.GetPublicKey()); result.err == nil || errors.Is(result.err, errOtherLog) {
+			return result
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	connection, err := discovery.DialReceiver(ctx, self.Key, peerAddress, self.Log.ID, newKeyCheck(validator.GetPublicKey()))
+	if err != nil {
+		return probe{name: result.name, err: fmt.Errorf("%s does not answer with its key for this log and protocol version: %w", peerAddress, err)}
+	}
+	_ = connection.Close() // The handshake is the whole check.
+	return probe{name: result.name, lacksSkew: true}
+}
+
+func newKeyCheck(expectedKey []byte) func(key []byte) error {
+	return func(key []byte) error {
+		if !bytes.Equal(key, expectedKey) {
+			return fmt.Errorf("the server has key %x, expected %x", key, expectedKey)
+		}
+		return nil
+	}
 }
 
 func measureSkew(ctx context.Context, self *node.Identity, address string, expectedKey []byte) (time.Duration, error) {
 	if address == "" {
 		return 0, errors.New("genesis has no api_address for it")
 	}
-	transport, err := rpc.NewTransport(self.Key, func(key []byte) error {
-		if !bytes.Equal(key, expectedKey) {
-			return fmt.Errorf("the server has key %x, expected %x", key, expectedKey)
-		}
-		return nil
-	})
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	transport, err := rpc.NewTransport(self.Key, newKeyCheck(expectedKey))
 	if err != nil {
 		return 0, err
 	}
@@ -141,6 +189,10 @@ func summarizeProbes(probes []probe, isAnswerExpected bool) []Result {
 // checkClock fails if the local clock disagrees with most peers.
 func checkClock(answered []probe) Result {
 	const name = "clock"
+	answered = slices.DeleteFunc(slices.Clone(answered), func(p probe) bool { return p.lacksSkew })
+	if len(answered) == 0 {
+		return newResult(name, StatusWarning, "not checked, because no peer answered on the API port in the log")
+	}
 	var skewed []string
 	for _, p := range answered {
 		if p.skew.Abs() > maxClockSkew {

@@ -3,17 +3,19 @@ package node
 import (
 	"context"
 	"log/slog"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/net/discovery"
 	"github.com/pilgrim-cloud/declog/internal/net/transport"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
 // Identity is the position in the log that a configuration gives a node.
 type Identity struct {
-	// Log is the start of the latest epoch that the data directory proves.
+	// Log is the start of the latest epoch that local files or other nodes prove.
 	Log *genesis.Log
 	Key signing.PrivateKey
 	// Self is an index in Peers, which is parallel to Log.ListPeers. For a node that has yet to join,
@@ -33,6 +35,12 @@ func Inspect(ctx context.Context, config Config) (*Identity, error) {
 	if err != nil {
 		return nil, err
 	}
+	if latest := n.discoverLatestEpoch(ctx); latest.GetEpoch() > log.GetEpoch() {
+		log = latest
+		if n, err = newNode(config, log, vfs.Default, nil, logger); err != nil {
+			return nil, err
+		}
+	}
 	if err := n.checkMembersAreKnown(); err != nil {
 		return nil, err
 	}
@@ -40,4 +48,25 @@ func Inspect(ctx context.Context, config Config) (*Identity, error) {
 		return nil, err
 	}
 	return &Identity{Log: log, Key: n.key, Self: n.self, Peers: n.peers}, nil
+}
+
+// discoverLatestEpoch returns the epoch that the node would reach after its start. It ignores sources that fail, as Run does.
+func (n *node) discoverLatestEpoch(ctx context.Context) *genesis.Log {
+	latest, err := n.loadLatestEpoch()
+	if err != nil {
+		latest = n.log
+	}
+	addresses := n.listEpochSources()
+	fetched := make([]*genesis.Log, len(addresses))
+	var requests sync.WaitGroup
+	for index, address := range addresses {
+		requests.Go(func() { fetched[index], _ = discovery.FetchEpochs(ctx, n.key, address, latest) })
+	}
+	requests.Wait()
+	for _, log := range fetched {
+		if log.GetEpoch() > latest.GetEpoch() {
+			latest = log
+		}
+	}
+	return latest
 }

@@ -1,0 +1,66 @@
+package devnet
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/operator/preflight"
+	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/server/node"
+)
+
+// requirePreflightResult runs preflight, and requires a result whose "name status detail" contains expectedText.
+func requirePreflightResult(ctx context.Context, t *testing.T, config node.Config, expectedText string) {
+	t.Helper()
+	results := preflight.RunChecks(ctx, config, 0)
+	if !slices.ContainsFunc(results, func(result preflight.Result) bool {
+		return strings.Contains(result.Name+" "+result.Status+" "+result.Detail, expectedText)
+	}) {
+		t.Errorf("results are %v, expected one with %q", results, expectedText)
+	}
+}
+
+func TestPreflightChecksThePeersOfAMovedCluster(t *testing.T) {
+	ctx, cluster := startRejoinTest(t)
+	moveCluster(ctx, t, cluster)
+	require.NoError(t, cluster.Erase(0))
+	config := require.Value(node.ReadConfig(cluster.deployment.GetNodeConfigPath(0)))
+	requirePreflightResult(ctx, t, config, "peers pass 3 of 3")
+
+	other := proto.CloneOf(cluster.deployment.Log.Genesis)
+	other.Configuration.Parameters.CooldownMs++
+	config.Genesis = filepath.Join(t.TempDir(), genesisFile)
+	require.NoError(t, genesis.WriteFile(config.Genesis, other))
+	requirePreflightResult(ctx, t, config, "peers fail validator-01")
+}
+
+func TestPreflightAcceptsARotatedKeyAfterTheLossOfTheHost(t *testing.T) {
+	ctx, cluster := startRejoinTest(t)
+	d, name := cluster.deployment, cluster.nodes[0].Name
+	changeMembership(ctx, t, cluster, MembershipEdit{Rotated: []string{name}})
+	require.NoError(t, cluster.Erase(0))
+	require.NoError(t, os.Rename(d.getNodePath(name, nodeNextKeyFile), d.getNodePath(name, nodeKeyFile)))
+	config := require.Value(node.ReadConfig(d.GetNodeConfigPath(0)))
+	requirePreflightResult(ctx, t, config, "configuration pass the key is that of validator-00 in epoch 2")
+
+	// No local copy of the epochs remains.
+	config.Genesis, config.WatermarkDirectory = filepath.Join(t.TempDir(), genesisFile), t.TempDir()
+	require.NoError(t, genesis.WriteFile(config.Genesis, d.Log.Genesis))
+	requirePreflightResult(ctx, t, config, "peers pass 3 of 3")
+}
+
+func TestPreflightReportsAMissingFirstStartMarker(t *testing.T) {
+	t.Parallel()
+	d := require.Value(Create(t.Context(), Options{Directory: t.TempDir(), ValidatorCount: 4}))
+	config := require.Value(node.ReadConfig(d.GetNodeConfigPath(0)))
+	requirePreflightResult(t.Context(), t, config, "watermark pass")
+	require.NoError(t, os.RemoveAll(config.GetWatermarkDirectory()))
+	requirePreflightResult(t.Context(), t, config, "create the empty file "+filepath.Join(config.GetWatermarkDirectory(), "first-start"))
+}
