@@ -38,6 +38,8 @@ func requireDecision(t *testing.T, c *Client, resource string) {
 func TestQuietClientUsesOneIngress(t *testing.T) {
 	t.Parallel()
 	c, validators := startCluster(t, newMockLog(), answerHonestly, answerHonestly, answerHonestly)
+	// The first submission would set a mean of about 1 ms, against which scheduling delays make the ingress count as slow.
+	c.pool.meanLatency = float64(time.Hour)
 	for index := range 9 {
 		requireDecision(t, c, fmt.Sprint("resource-", index))
 	}
