@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -107,8 +108,8 @@ func (s *schedule) injectFault(ctx context.Context, kind faultKind, length time.
 	fault.StartMs = time.Now().UnixMilli()
 	s.Logger.Info("injecting fault", "fault", fault.Name, "validators", fault.Validators)
 	err := kind.start(s, ctx, fault.Validators)
-	if err == nil && kind.heal != nil && clock.Sleep(ctx, length) {
-		err = kind.heal(s, ctx, fault.Validators)
+	if kind.heal != nil && ctx.Err() == nil && (err != nil || clock.Sleep(ctx, length)) { // A failed start may have reached some validators.
+		err = errors.Join(err, kind.heal(s, ctx, fault.Validators))
 	}
 	healedAt := time.Now()
 	fault.HealMs = healedAt.UnixMilli()
