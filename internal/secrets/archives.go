@@ -16,6 +16,8 @@ const (
 	segmentBytes, segmentOverlapBytes = 16 << 20, maxObjectBytes
 	// maxFalseMagicCount bounds, for each format, the work on a file that has its magic number many times by chance.
 	maxFalseMagicCount = 4096
+	// maxLookaheadBytes bounds what a decoder reads after the end of a stream, as the header of the next one.
+	maxLookaheadBytes = 16
 )
 
 func isTar(content []byte) bool {
@@ -107,18 +109,40 @@ func (s *Scanner) scanStreams(content []byte, format compressionFormat, depth in
 			if err := convertDecoderError(output.err); err != nil {
 				return err
 			}
-			// These decoders drop their last output. Below depth 0, the scan itself can have truncated the stream.
-			if depth == 0 && hasAnyPrefix(rest, xzMagic, lzmaMagic, zstdMagic) && errors.Is(output.err, io.ErrUnexpectedEOF) {
-				return fmt.Errorf("%w: it is truncated", errUnscannable)
-			}
+		}
+		// Below depth 0, the scan itself can have truncated the stream.
+		if depth == 0 && errors.Is(output.err, io.ErrUnexpectedEOF) && s.hasDroppedOutput(content, len(content)-len(rest), format) {
+			return fmt.Errorf("%w: it is truncated", errUnscannable)
 		}
 		if readCount := input.byteCount - source.Buffered(); output.byteCount <= readCount/2 {
 			falseCount++
 		} else {
-			rest = rest[max(readCount-1, 0):]
+			rest = rest[max(readCount-maxLookaheadBytes, 0):]
 		}
 	}
 	return nil
+}
+
+// hasDroppedOutput reports whether the stream at offset, whose decoder has reached the end of content, has output that was not scanned.
+// The short magic numbers of LZMA and zstd count only at the start of a line.
+func (s *Scanner) hasDroppedOutput(content []byte, offset int, format compressionFormat) bool {
+	const xzFooterMagic = "YZ"
+	stream := content[offset:]
+	if hasAnyPrefix(stream, xzMagic) {
+		return !bytes.Contains(stream[max(len(stream)-maxLookaheadBytes, 0):], []byte(xzFooterMagic))
+	}
+	if offset > 0 && content[offset-1] != '\n' || !hasAnyPrefix(stream, lzmaMagic, zstdMagic) {
+		return false
+	}
+	// zstd takes a line break after a complete frame for a truncated magic number.
+	for end := len(stream) - 1; end > len(stream)-len(zstdMagic) && lineBreakAlphabet[stream[end]]; end-- {
+		if reader, err := format.openReader(stream[:end], bytes.NewReader(stream[:end])); err == nil {
+			if _, err := io.Copy(io.Discard, s.newMeteredReader(reader)); err == nil {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // scanMember leaves a read error in member, because the readable part of a damaged stream can still hold a secret.

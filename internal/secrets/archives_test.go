@@ -58,3 +58,21 @@ func TestMagicNumberInRandomDataIsNotRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestStreamAfterADelimiterIsScanned(t *testing.T) {
+	for name, cutBytes := range map[string]int{"gzip": 8, "xz": 40, "zstd": 8} {
+		compress := encodings[name].encode
+		cleanStream, secretStream := compress(strings.Repeat("no errors\n", 90)), compress(strings.Repeat(generateToken(" ghp_", alphanumerics, 36), 9))
+		for _, delimiter := range []string{"\n", "\r\n", "\n-------\n"} {
+			if err := ScanContent([]byte(cleanStream + delimiter + secretStream)); err == nil || !strings.Contains(err.Error(), "holds a") {
+				t.Errorf("%s after %q: result is %v, expected a finding", name, delimiter, err)
+			}
+			if err := ScanContent([]byte(delimiter + cleanStream + delimiter)); err != nil {
+				t.Errorf("%s without a secret between %q: %v", name, delimiter, err)
+			}
+			if ScanContent([]byte(delimiter+secretStream[:len(secretStream)-cutBytes])) == nil {
+				t.Errorf("truncated %s after %q is accepted", name, delimiter)
+			}
+		}
+	}
+}

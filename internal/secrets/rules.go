@@ -121,12 +121,16 @@ func (s *ruleSet) findMatch(text []byte, start, end int, addWork func(byteCount 
 		first, last := max(start+int(position)-leadingBytes, 0), min(start+int(position)+trailingBytes, len(text))
 		for _, r := range s.rulesByKeyword[keyword] {
 			if r.ID == kubernetesRuleID {
-				offsets, readBytes := findDataMembers(text, start+int(position-length)+1)
+				keywordOffset := start + int(position-length) + 1
+				offsets, readBytes := findDataMembers(text, keywordOffset)
 				if addWork(readBytes) != nil {
 					return false
 				}
 				for _, offset := range offsets {
 					windows = append(windows, &window{r, offset, min(offset+trailingBytes, len(text))})
+				}
+				if hasAnyPrefix(text[keywordOffset:], `"type"`) { // It identifies only its own object as a Secret.
+					continue
 				}
 			}
 			if r.IsAnchored {

@@ -80,3 +80,27 @@ func TestKubernetesSecretIsFoundAtAnyDistanceFromItsKind(t *testing.T) {
 	checkFindings(t, false, data+"---\nkind: Secret\n"+metadata, data+"source:\n  kind: Secret",
 		formatListItem("kind: Secret\n"+metadata)+formatListItem(data+"kind: ConfigMap"), string(require.Value(json.Marshal(configMap))))
 }
+
+func TestSecretKeyIsFoundBetweenAnyDelimiters(t *testing.T) {
+	keyID, secretKey := generateToken("AKIA", upperCaseLetters, 16), generateToken("k7", alphanumerics, 38)
+	for _, delimiter := range "})]<>;.:|&*!?`([{»" {
+		checkFindings(t, true, fmt.Sprintf("AccessKeyId: %s, key %c%s%[2]c", keyID, delimiter, secretKey))
+	}
+	checkFindings(t, true, "AccessKeyId: "+keyID+strings.Repeat("\nanother line", 100)+"\nSecret access key: "+secretKey+".",
+		fmt.Sprintf(`{"ResourceType":"AWS::IAM::AccessKey","ResourceName":%q,"Key":%q}`, keyID, secretKey))
+	for _, format := range []string{"{api_key: %s}", "Client(token=%s)", "|secret: %s|", "`GITLAB_TOKEN=%s`", "[encryption_key=%s]"} {
+		checkFindings(t, true, fmt.Sprintf(format, secretKey))
+		checkFindings(t, false, fmt.Sprintf(format, "config.defaultBillingKey"))
+	}
+}
+
+func TestKubernetesSecretIsFoundAfterCommentsAndOtherMembers(t *testing.T) {
+	password := generateToken("k7", alphanumerics, 13)
+	member := "  db: " + encodeBase64(password)
+	checkFindings(t, true, "kind: Secret # database\ndata:\n"+member, "kind: 'Secret'\ndata:\n"+member, "kind: Secret\ndata: # all\n  # base64\n"+member,
+		"kind: Secret\nstringData:\n  host: db.example.org\n  user: \"{{ .user }}\"\n  db: "+password, "kind: Secret\nstringData:\n  db: P@"+password,
+		`{"kind":"SecretList","items":[{"metadata":{"name":"db"},"data":{"db":"`+encodeBase64(password)+`"},"type":"Opaque"}]}`)
+	checkFindings(t, false, "- kind: Secret\n  stringData:\n    host: db.example.org\n    db: ${PASSWORD}\n  type: kubernetes.io/basic-auth",
+		"kind: Secret\nstringData:\n  host: db.example.org\nmetadata:\n  name: production",
+		`[{"metadata":{"name":"db"},"type":"Opaque"},{"data":{"stage":"production"}}]`)
+}
