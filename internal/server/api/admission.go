@@ -73,7 +73,10 @@ type admission struct {
 
 func newAdmission(config Config, barrier *readBarrier, next http.Handler, errorWriter *connect.ErrorWriter) *admission {
 	perClient := usage{requestCount: 16384, byteCount: max(2*getMaxRequestBytes(config.Log), 32<<20)}
-	return &admission{config: config, barrier: barrier, limiter: newLimiter(perClient), next: next, errorWriter: errorWriter}
+	limiter := newLimiter(perClient)
+	// One client at its limit must leave room for a largest request of another.
+	limiter.totalLimit.byteCount = min(limiter.totalLimit.byteCount, max(config.getMemoryBytes()/transferDivisor, perClient.byteCount/2*3))
+	return &admission{config: config, barrier: barrier, limiter: limiter, next: next, errorWriter: errorWriter}
 }
 
 func (a *admission) ServeHTTP(response http.ResponseWriter, request *http.Request) {

@@ -61,6 +61,8 @@ type Config struct {
 	// Name is empty if the key has never been a validator's.
 	Name string
 	Key  signing.PrivateKey
+	// MemoryBytes is the memory budget, or 0 if the validator shares its process.
+	MemoryBytes int64
 	// GetBackend returns nil while storage is down, and outside the committee.
 	GetBackend func() *Backend
 	// GetUsage returns the counters that the replica does not know: CPU, network and memory.

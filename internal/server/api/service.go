@@ -27,6 +27,7 @@ type service struct {
 	// prepareSlots keeps a burst of submissions from filling the run queue in which the replica's loop waits.
 	prepareSlots *semaphore.Weighted
 	scans        *scanScheduler
+	bundles      *bundleLimiter
 	// calibrationSlot limits the decoding of calibration cases to one core.
 	calibrationSlot *semaphore.Weighted
 	caseOpener      *judge.CaseOpener
@@ -41,7 +42,7 @@ func newService(config Config, barrier *readBarrier) *service {
 	return &service{
 		config: config, barrier: barrier, prepareSlots: prepareSlots, scans: newScanScheduler(prepareSlots),
 		calibrationSlot: semaphore.NewWeighted(1), caseOpener: judge.NewCaseOpener(config.Log.Parameters.GetMaxBundleBytes()),
-		configurations: newConfigurationCache(),
+		configurations: newConfigurationCache(), bundles: newBundleLimiter(config.getMemoryBytes()),
 	}
 }
 
@@ -60,12 +61,12 @@ func (s *service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 	if err != nil {
 		return nil, err
 	}
-	reservation, err := backend.Replica.GetIngress().Reserve(getCaller(ctx).client.Name)
+	getCaller(ctx).sendAcknowledgement()
+	reservation, err := s.reserveSubmission(ctx, backend, int64(proto.Size(request.GetEvidence())))
 	if err != nil {
 		return nil, err
 	}
 	receivedAt := time.Now()
-	getCaller(ctx).sendAcknowledgement()
 	submission, err := s.prepareSubmission(ctx, backend, request)
 	var longScanTime time.Duration
 	if err == nil {

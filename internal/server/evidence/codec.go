@@ -2,6 +2,7 @@ package evidence
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 
@@ -48,10 +49,7 @@ func (v *verifiedBundle) getPackedBytes() []byte {
 // packBundle returns b in packed form, and the bytes to push, which omit the items that peers should have cached.
 func (c *codec) packBundle(b *bundle.Bundle) (verified *verifiedBundle, pushed []byte) {
 	packed := packedBundle{version: packedVersion, contentSize: b.GetSize(), manifest: signing.Marshal(b.Manifest)}
-	joinedBuffer, frameBuffer := acquireBuffer(int(packed.contentSize)), acquireBuffer(int(packed.contentSize))
-	defer recycleBuffer(joinedBuffer)
-	defer recycleBuffer(frameBuffer)
-	joined := (*joinedBuffer)[:0]
+	joinedItems := make([][]byte, 0, len(b.Contents))
 	for index, item := range b.Manifest.GetItems() {
 		digest := signing.Digest(item.GetDigest())
 		cached, isCached := c.cache.findItem(digest, item.GetSize())
@@ -59,19 +57,55 @@ func (c *codec) packBundle(b *bundle.Bundle) (verified *verifiedBundle, pushed [
 			packed.separateIndexes, packed.items = append(packed.separateIndexes, byte(index)), append(packed.items, cached.getPacked())
 			continue
 		}
-		if joined = append(joined, b.Contents[index]...); !isCached {
+		if joinedItems = append(joinedItems, b.Contents[index]); !isCached {
 			c.cache.observeItem(digest, b.Contents[index])
 		}
 	}
-	packed.joined = packContent(joined, (*frameBuffer)[:0])
-	verified = &verifiedBundle{manifest: b.Manifest, complete: packed.marshal()}
+	verified = &verifiedBundle{manifest: b.Manifest, complete: marshalWithJoined(packed, joinedItems)}
 	verified.packed, verified.heldBytes = mustCreate(parsePacked(verified.complete)), uint64(len(verified.complete))
+	packed.joined = verified.packed.joined
 	clear(packed.items)
 	// A small saving is not worth a second copy at each checker and the risk of a cache miss.
 	if savedSize := len(verified.complete) - packed.getSize(); savedSize < len(verified.complete)/16 {
 		return verified, verified.complete
 	}
 	return verified, packed.marshal()
+}
+
+// marshalWithJoined returns the encoding of packed, with joinedItems as its joined section.
+func marshalWithJoined(packed packedBundle, joinedItems [][]byte) []byte {
+	if packed.contentSize > maxPooledSize {
+		return marshalLargeBundle(packed, joinedItems)
+	}
+	joinedBuffer, frameBuffer := acquireBuffer(int(packed.contentSize)), acquireBuffer(int(packed.contentSize))
+	defer recycleBuffer(joinedBuffer)
+	defer recycleBuffer(frameBuffer)
+	joined := (*joinedBuffer)[:0]
+	for _, item := range joinedItems {
+		joined = append(joined, item...)
+	}
+	packed.joined = packContent(joined, (*frameBuffer)[:0])
+	return packed.marshal()
+}
+
+// marshalLargeBundle joins the items within the uncompressed encoding, so that an incompressible bundle is copied only once.
+func marshalLargeBundle(packed packedBundle, joinedItems [][]byte) []byte {
+	packed.joined = nil
+	leading, joinedSize := packed, 0
+	leading.items = nil
+	for _, item := range joinedItems {
+		joinedSize += len(item)
+	}
+	data := leading.appendEncoding(make([]byte, 0, packed.getSize()+joinedSize))
+	binary.BigEndian.PutUint32(data[len(data)-lengthPrefixSize:], uint32(joinedSize))
+	for _, item := range joinedItems {
+		data = append(data, item...)
+	}
+	if joined := data[len(data)-joinedSize:]; isCompressible(joined) {
+		packed.joined = packContent(joined, nil)
+		return packed.marshal()
+	}
+	return appendSections(data, packed.items)
 }
 
 // unpackBundle verifies untrusted packed bytes against manifestDigest. It takes omitted items from the cache,

@@ -2,6 +2,7 @@ package evidence
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
@@ -47,6 +48,18 @@ func packContent(content, buffer []byte) []byte {
 		return content
 	}
 	return frame
+}
+
+// isCompressible reports whether packContent may save space, without a buffer of the size of content.
+func isCompressible(content []byte) bool {
+	buffer, savedSize := acquireBuffer(maxPooledSize), 0
+	defer recycleBuffer(buffer)
+	for chunk := range slices.Chunk(content, compressionWindow) {
+		if savedSize += len(chunk) - len(packContent(chunk, (*buffer)[:0])); savedSize >= len(content)/16 {
+			return true
+		}
+	}
+	return false
 }
 
 // unpackContent returns the size bytes that section holds. If they are compressed, it takes them from the start of *buffer,

@@ -103,8 +103,11 @@ func (p packedBundle) getSize() int {
 func (p packedBundle) marshal() []byte { return p.appendEncoding(make([]byte, 0, p.getSize())) }
 
 func (p packedBundle) appendEncoding(data []byte) []byte {
-	data = binary.BigEndian.AppendUint64(append(data, p.version), p.contentSize)
-	for _, section := range p.listSections() {
+	return appendSections(binary.BigEndian.AppendUint64(append(data, p.version), p.contentSize), p.listSections())
+}
+
+func appendSections(data []byte, sections [][]byte) []byte {
+	for _, section := range sections {
 		data = append(binary.BigEndian.AppendUint32(data, uint32(len(section))), section...)
 	}
 	return data

@@ -62,6 +62,11 @@ func getClient(attempt *pb.Attempt) string {
 // GetIngressHint returns an immutable hint, or nil. It is safe for concurrent use.
 func (in *Ingress) GetIngressHint() *pb.IngressHint { return in.monitor.hint.Load() }
 
+// GetPendingBytes is safe for concurrent use.
+func (in *Ingress) GetPendingBytes(client string) load.PendingBytes {
+	return in.monitor.gate.GetPendingBytes(client)
+}
+
 // HandleLoadReport records the report of a member of the committee.
 func (in *Ingress) HandleLoadReport(peer int, report *pb.LoadReport) {
 	in.monitor.reports.RecordReport(peer, report, in.config.GetElapsed())
@@ -119,6 +124,9 @@ func (m *loadMonitor) removePending(id signing.Digest) {
 func (m *loadMonitor) countPending(attempt pendingAttempt, change int) {
 	m.pendingBytes += int64(change) * int64(attempt.GetEncoding().GetPackedSize())
 	m.gate.AddPending(getClient(attempt.Attempt), change)
+	if size := int(attempt.GetEncoding().GetPackedSize()); size >= load.MinLargeBundleBytes {
+		m.gate.AddPendingBytes(getClient(attempt.Attempt), change*size)
+	}
 	if attempt.isOwn {
 		m.gate.AddOwnPending(getClient(attempt.Attempt), change)
 	}

@@ -19,6 +19,9 @@ const (
 	ownShareFactor = 4
 )
 
+// MinLargeBundleBytes is the size from which bundles are also limited by their bytes.
+const MinLargeBundleBytes = 512 << 10
+
 // ErrOverloaded matches every OverloadError.
 var ErrOverloaded = errors.New("validator is overloaded")
 
@@ -34,7 +37,7 @@ func (e *OverloadError) Error() string {
 
 func (e *OverloadError) Unwrap() error { return ErrOverloaded }
 
-// clientCounts counts proposals by client.
+// clientCounts counts proposals or bytes by client.
 type clientCounts struct {
 	byClient map[string]int
 	total    int
@@ -77,6 +80,8 @@ type Gate struct {
 	unstored, pending clientCounts
 	// ownPending is the part of pending that this validator has submitted.
 	ownPending clientCounts
+	// largeBytes holds the packed sizes of the large bundles in pending.
+	largeBytes clientCounts
 	// recent counts the cluster's decisions, and decays.
 	recent clientCounts
 	// hasRefused is set by a refusal for MaxUnstored.
@@ -89,6 +94,7 @@ func NewGate() *Gate {
 		limits:   Limits{MaxUnstored: maxBurstSize, MaxPending: math.MaxInt32},
 		unstored: clientCounts{byClient: map[string]int{}}, pending: clientCounts{byClient: map[string]int{}},
 		recent: clientCounts{byClient: map[string]int{}}, ownPending: clientCounts{byClient: map[string]int{}},
+		largeBytes: clientCounts{byClient: map[string]int{}},
 	}
 }
 
@@ -119,6 +125,23 @@ func (g *Gate) AddOwnPending(client string, change int) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.ownPending.addCount(client, change)
+}
+
+// AddPendingBytes follows AddPending for a large bundle.
+func (g *Gate) AddPendingBytes(client string, change int) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.largeBytes.addCount(client, change)
+}
+
+// PendingBytes is the packed size of the large bundles that await votes.
+type PendingBytes struct{ ClientBytes, TotalBytes int64 }
+
+// GetPendingBytes returns the sums of AddPendingBytes.
+func (g *Gate) GetPendingBytes(client string) PendingBytes {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return PendingBytes{ClientBytes: int64(g.largeBytes.byClient[client]), TotalBytes: int64(g.largeBytes.total)}
 }
 
 // checkOwnShare leaves the first submission of a client to the ledger, whose limit is higher if some are retries.
@@ -203,7 +226,9 @@ func (g *Gate) Reserve(client string) (*Reservation, error) {
 
 // Reservation is one submission's share of MaxUnstored.
 type Reservation struct {
-	Client     string
+	Client string
+	// OnRelease, if not nil, runs in the first call of Release. It must not block or call the Gate.
+	OnRelease  func()
 	gate       *Gate
 	isReleased bool
 }
@@ -218,5 +243,8 @@ func (r *Reservation) Release() {
 	if !r.isReleased {
 		r.isReleased = true
 		r.gate.unstored.addCount(r.Client, -1)
+		if r.OnRelease != nil {
+			r.OnRelease()
+		}
 	}
 }

@@ -187,7 +187,7 @@ func newNode(config Config, log *genesis.Log, fileSystem vfs.FS, monitor *monito
 		LogID: log.ID, Directory: storage.NewObjectDirectory(fileSystem, config.DataDirectory), IsReadOnly: config.IsReadOnly, Logger: n.logger,
 	})
 	server := api.Config{
-		Log: log, Name: record.GetName(), Key: n.key, Logger: n.logger,
+		Log: log, Name: record.GetName(), Key: n.key, Logger: n.logger, MemoryBytes: n.memoryBudgetBytes,
 		GetBackend: n.backend.Load, GetUsage: n.getUsage, JudgeShadow: n.judgeShadow,
 		ObserveRequest: n.observeRequest, ListFailingDomains: n.results.ListFailingDomains, Escalations: n.escalations,
 	}

@@ -79,8 +79,14 @@ func (c *Coder) Encode(data []byte) (*pb.Encoding, []*pb.Shard) {
 	return &pb.Encoding{ShardRoot: root[:], PackedSize: uint64(len(data))}, shards
 }
 
+// maxPooledDataBytes keeps the codewords of large bundles out of the pool, in which they would count as live memory.
+const maxPooledDataBytes = 2 << 20
+
 // EncodeShard is Encode for a caller that keeps only the shard at index. It does not allocate the others.
 func (c *Coder) EncodeShard(data []byte, index int) (*pb.Encoding, *pb.Shard) {
+	if len(data) > maxPooledDataBytes {
+		return c.encodeShardInStripes(data, index)
+	}
 	word := c.codewords.Get().(*codeword)
 	defer c.codewords.Put(word)
 	c.fillCodeword(word, data)

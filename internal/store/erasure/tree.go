@@ -67,11 +67,8 @@ func computeRoot(leaf signing.Digest, index, leafCount int, proof []byte) (root 
 // hashLeaf binds a shard to the length of the data and to its index.
 func hashLeaf(dataSize uint64, index int, shard []byte) signing.Digest {
 	var buffer [sha256.Size]byte
-	header := append(buffer[:0], rfc6962.RFC6962LeafHashPrefix, signing.FormatVersion)
-	header = binary.BigEndian.AppendUint64(header, dataSize)
-	header = binary.BigEndian.AppendUint16(header, uint16(index))
 	hasher := sha256.New()
-	hasher.Write(header)
+	hasher.Write(appendLeafHeader(buffer[:0], dataSize, index))
 	hasher.Write(shard)
 	return signing.Digest(hasher.Sum(buffer[:0]))
 }
@@ -81,4 +78,9 @@ func hashChildren(left, right signing.Digest) signing.Digest {
 	copy(buffer[1:], left[:])
 	copy(buffer[1+sha256.Size:], right[:])
 	return sha256.Sum256(buffer[:])
+}
+
+func appendLeafHeader(header []byte, dataSize uint64, index int) []byte {
+	header = binary.BigEndian.AppendUint64(append(header, rfc6962.RFC6962LeafHashPrefix, signing.FormatVersion), dataSize)
+	return binary.BigEndian.AppendUint16(header, uint16(index))
 }
