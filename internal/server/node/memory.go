@@ -60,8 +60,10 @@ func countLocalValidators(peers []transport.Peer, self int) int {
 	return count
 }
 
-func readLiveHeapBytes() int64 {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+func readLiveHeapBytes() int64 { return readRuntimeMetric("/gc/heap/live:bytes") }
+
+func readRuntimeMetric(name string) int64 {
+	samples := []metrics.Sample{{Name: name}}
 	metrics.Read(samples)
 	return int64(samples[0].Value.Uint64())
 }
@@ -78,15 +80,15 @@ func tuneGarbageCollector(ctx context.Context, budgetBytes int64) {
 		return
 	}
 	for limit := int64(0); ctx.Err() == nil; clock.Sleep(ctx, clock.GetDelayToTick(memoryLimitInterval)) {
-		if next := computeMemoryLimit(budgetBytes, readLiveHeapBytes()); next != limit {
+		if next := computeMemoryLimit(budgetBytes, readLiveHeapBytes(), readRuntimeMetric("/gc/scan/heap:bytes")); next != limit {
 			limit = next
 			debug.SetMemoryLimit(limit)
 		}
 	}
 }
 
-// computeMemoryLimit exceeds the budget rather than leave less than half of the live heap for garbage:
-// a collector that runs continuously delays the decisions that would free memory.
-func computeMemoryLimit(budgetBytes, liveHeapBytes int64) int64 {
-	return max(budgetBytes-unmanagedBytes, liveHeapBytes/2*3+unmanagedBytes)
+// computeMemoryLimit exceeds the budget rather than leave less than half of the scanned heap for garbage:
+// a collector that runs continuously delays the decisions that would free memory. Evidence has no pointers, so it is not scanned.
+func computeMemoryLimit(budgetBytes, liveHeapBytes, scannedBytes int64) int64 {
+	return max(budgetBytes-unmanagedBytes, liveHeapBytes+min(scannedBytes, liveHeapBytes)/2+unmanagedBytes)
 }

@@ -16,9 +16,15 @@ func TestMemoryBudgetFollowsTheShareOfTheMachine(t *testing.T) {
 
 func TestMemoryLimitLeavesRoomForGarbage(t *testing.T) {
 	for liveMiB, expectedMiB := range map[int64]int64{60: 1952, 1000: 1952, 2000: 3096} {
-		if limitMiB := computeMemoryLimit(2<<30, liveMiB<<20) >> 20; limitMiB != expectedMiB {
+		if limitMiB := computeMemoryLimit(2<<30, liveMiB<<20, liveMiB<<20) >> 20; limitMiB != expectedMiB {
 			t.Errorf("the limit for a live heap of %d MiB is %d MiB, expected %d", liveMiB, limitMiB, expectedMiB)
 		}
+	}
+}
+
+func TestMemoryLimitStaysWithinTheBudgetForEvidenceThatFits(t *testing.T) {
+	if limitMiB := computeMemoryLimit(2<<30, 1700<<20, 50<<20) >> 20; limitMiB != 1952 {
+		t.Errorf("the limit for a live heap of 1700 MiB, of which 50 MiB are scanned, is %d MiB, expected 1952", limitMiB)
 	}
 }
 
