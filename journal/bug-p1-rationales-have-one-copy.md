@@ -4,10 +4,10 @@ Known from the limits in the manual. Rationales were lost when a validator evict
 
 **Cause.** Only the author stores a rationale, and a full hot window evicted regardless of it.
 
-**Fix.** Rationales pass through a spool in the data directory, and eviction waits for that. After the loss of an object store, those in the hot window are uploaded again.
+**Fix.** Rationales pass through a spool in the data directory, and eviction waits for that. After the loss of an object store, those in the hot window are uploaded again. Each validator also copies the previous one's parts of each sealed segment, and restores those of its own index from the next, so they survive a lost store and a replacement. A part mixes the texts of many entries, so no peer gets those of a segment with votes on a redacted entry.
 
-**Open.** Older rationales are still lost with their author's object store or membership. A handover was designed, but not built: a successor would read the digests from the sealed blocks, and ask the departed validator for the texts. A redaction forbids serving a listed entry's rationales to peers, and a departed validator cannot tell which those are, because it has no catalog and cannot read the archive. Erasure coding has the same conflict, because a part mixes the texts of many entries. Both need a format that locates rationales by entry.
+**Open.** They are lost with two adjacent validators, and a departing one takes those along that were not yet sealed and copied. It cannot hand them over, because without a catalog it cannot tell which are redacted. Copies at `t` peers would take 22 times the space, and erasure coding needs a format that locates rationales by entry.
 
-**Test.** `TestRationalesSurviveEvictionDuringAnOutageOfTheObjectStore` and `TestRationalesOfTheHotWindowAreUploadedAgainAfterTheLossOfTheObjectStore`. `TestRationaleSurvivesItsAuthorsDiskAndObjectStore` is expected to fail.
+**Test.** `TestRationalesSurviveEvictionDuringAnOutageOfTheObjectStore` and `TestRationalesOfTheHotWindowAreUploadedAgainAfterTheLossOfTheObjectStore`. `TestRationalesSurviveTheLossOfEachValidatorInTurn` and `TestRationalesOfARedactedEntryAreNotCopied` cover the copies. `TestRationaleSurvivesTheLossOfTwoAdjacentValidators` is expected to fail.
 
-**Cost.** One more local write per segment. The spool is outside the hot window, and grows while the object store is down.
+**Cost.** Rationales take twice the space, and about ten more requests per segment. Copies are not verified, so a liar can store up to 24 MiB per segment at each adjacent validator. One more local write per segment. The spool is outside the hot window, and grows while the object store is down.

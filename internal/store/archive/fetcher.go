@@ -94,11 +94,15 @@ func (f *fetcher) fetchRun(requested run, done func(*decodedRun, error)) {
 	f.startWaiting()
 }
 
-func (f *fetcher) newRequest(requested run, layout layout) *pb.SegmentReadRequest {
+// allocateRequestID adds the nonce, which keeps a response to an earlier process from matching.
+func (f *fetcher) allocateRequestID() uint64 {
 	f.lastRequestID++
+	return f.lastRequestID + binary.BigEndian.Uint64(f.env.Nonce[:])
+}
+
+func (f *fetcher) newRequest(requested run, layout layout) *pb.SegmentReadRequest {
 	return &pb.SegmentReadRequest{
-		// The nonce keeps a response to an earlier process from matching.
-		RequestId: f.lastRequestID + binary.BigEndian.Uint64(f.env.Nonce[:]),
+		RequestId: f.allocateRequestID(),
 		Number:    requested.segment.GetNumber(), HeaderRoot: getHeaderRoot(requested.segment),
 		ShardCount: requested.segment.GetShardCount(), Offset: requested.offset, Length: layout.getRunSize(requested),
 	}

@@ -55,6 +55,22 @@ func TestObjectsAreRebuiltWithoutTheStoredChildren(t *testing.T) {
 	knownbug.ExpectFailure(t, "N17", v.checkEvidence(0, 0))
 }
 
+func TestChildrenThatAnEarlierReleaseOmittedAreStoredAfterAStart(t *testing.T) {
+	t.Parallel()
+	v := newVirtualCluster(newSealedCluster(t, 4, 300))
+	originals, key := v.cluster.readShardObjects(), hashChildren(v.cluster.ledger.GetCatalog()[0])
+	for _, n := range v.cluster.nodes {
+		n.store.AppendShard(&pb.Shard{ShardRoot: key[:]})
+	}
+	v.advanceFor(time.Second)
+	for _, n := range v.cluster.nodes {
+		n.eraseBucket()
+	}
+	v.restartServices((*Service).GetProgress)
+	v.advanceFor(time.Minute)
+	v.checkRebuilt(originals)
+}
+
 // restoreOldCopies leaves all validators but the first without objects, entries and blocks. They keep the shards from firstIndex on.
 func (c *cluster) restoreOldCopies(firstIndex uint64) *virtualCluster {
 	state := c.nodes[0].state.Load()

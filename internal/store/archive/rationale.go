@@ -105,15 +105,27 @@ func packRationales(texts [][]byte) []byte {
 
 // putRationales stores packed as the first part of a segment, from partNumber on, that is absent or equal. It returns that number.
 func (e *environment) putRationales(segmentNumber uint64, partNumber int, packed []byte) (int, error) {
-	for ; ; partNumber++ {
-		key := formatRationaleKey(e.Log.ID, segmentNumber, partNumber, e.formatOwnSuffix())
-		stored, err := e.Bucket.Get(key)
+	return e.putRationalePart(segmentNumber, partNumber, e.formatOwnSuffix(), packed)
+}
+
+// putRationalePart keeps the earlier parts, because they may hold texts that the disk has since lost.
+func (e *environment) putRationalePart(segmentNumber uint64, firstPartNumber int, suffix string, packed []byte) (int, error) {
+	partNumber, isStored, err := e.findRationalePart(segmentNumber, firstPartNumber, suffix, packed)
+	if err == nil && !isStored {
+		err = e.Bucket.Put(formatRationaleKey(e.Log.ID, segmentNumber, partNumber, suffix), packed)
+	}
+	return partNumber, err
+}
+
+// findRationalePart returns the first part, from firstPartNumber on, that is absent or equal to packed.
+func (e *environment) findRationalePart(segmentNumber uint64, firstPartNumber int, suffix string, packed []byte) (partNumber int, isStored bool, err error) {
+	for partNumber = firstPartNumber; ; partNumber++ {
+		stored, err := e.Bucket.Get(formatRationaleKey(e.Log.ID, segmentNumber, partNumber, suffix))
 		if errors.Is(err, fs.ErrNotExist) {
-			stored, err = packed, e.Bucket.Put(key, packed)
+			return partNumber, false, nil
 		}
-		// An earlier part stays, because it may hold texts that the disk has since lost.
 		if err != nil || bytes.Equal(stored, packed) {
-			return partNumber, err
+			return partNumber, err == nil, err
 		}
 	}
 }
@@ -137,7 +149,7 @@ func (r *Reader) ListRationaleSegments(index uint64) (numbers []uint64, err erro
 
 // listOwnerSuffixes includes this validator's predecessors, whose objects an operator may have copied to its bucket.
 func (s *Service) listOwnerSuffixes() []string {
-	suffixes := []string{s.env.formatOwnSuffix(), ""}
+	suffixes := []string{s.env.formatOwnSuffix(), "", s.env.formatSetSuffix(pb.RationaleSet_RATIONALE_SET_RESTORED), s.env.formatSetSuffix(pb.RationaleSet_RATIONALE_SET_COPIED)}
 	for log := s.env.Log; log != nil; log = s.env.Log.FindEpoch(log.GetEpoch() - 1) {
 		for index, validator := range log.Validators {
 			if slices.Contains(s.server.ownIndexes, index) && !slices.Contains(suffixes, formatOwnerSuffix(validator)) {

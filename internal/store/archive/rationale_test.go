@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/internal/knownbug"
@@ -116,10 +117,42 @@ func TestRationalesInBlocksThatASnapshotSkippedAreArchived(t *testing.T) {
 	v.checkRationales()
 }
 
-func TestRationaleSurvivesItsAuthorsDiskAndObjectStore(t *testing.T) {
+func TestRationalesSurviveTheLossOfEachValidatorInTurn(t *testing.T) {
 	t.Parallel()
-	c := newSealedCluster(t, 4, 20)
-	c.destroyNodes(c.nodes[:1])
+	v := newVirtualCluster(newSealedCluster(t, 4, 40))
+	v.advanceFor(30 * time.Second)
+	for index, n := range v.cluster.nodes {
+		store, _, err := storage.Open(storage.Options{FS: vfs.NewMem(), Directory: "/data", LogID: n.fixture.Log.ID, OpenIndex: storage.OpenMemoryIndex})
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, store.Close()) })
+		store.SkipTo(n.ledger.GetCheckpoint().GetHeight(), n.ledger.GetCheckpoint().GetLogSize(), n.ledger.GetFrontier())
+		n.eraseBucket()
+		v.services[index].env.Store = store
+		v.restartServices((*Service).GetProgress)
+		v.advanceFor(time.Minute)
+		v.checkRationales()
+	}
+}
+
+func TestRationalesOfARedactedEntryAreNotCopied(t *testing.T) {
+	t.Parallel()
+	v := newVirtualCluster(newSealedCluster(t, 4, 40))
+	_, entries := v.cluster.getModel()
+	v.cluster.nodes[1].eraseBucket()
+	v.redactEntries(entries[0])
+	v.advanceFor(time.Minute)
+	for _, index := range []uint64{0, v.cluster.getSealedSize() - 1} {
+		numbers := require.Value(readInVirtualTime(v, 1, func(r *Reader) ([]uint64, error) { return r.ListRationaleSegments(index) }))
+		if _, err := v.services[1].FindRationale(numbers, sha256.Sum256(makeRationale(index))); (err == nil) != (index > 0) {
+			t.Errorf("FindRationale of entry %d returned error %v, expected one only for entry 0", index, err)
+		}
+	}
+}
+
+func TestRationaleSurvivesTheLossOfTwoAdjacentValidators(t *testing.T) {
+	t.Parallel()
+	c := newSealedCluster(t, 7, 20)
+	c.destroyNodes(c.nodes[:2])
 	v := newVirtualCluster(c)
 	v.advanceFor(20 * time.Second)
 	numbers := require.Value(readInVirtualTime(v, 0, func(r *Reader) ([]uint64, error) { return r.ListRationaleSegments(0) }))

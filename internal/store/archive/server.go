@@ -24,6 +24,7 @@ type server struct {
 	quotas []readQuota
 	// readHotUnit answers a request with from_hot_tier. It passes done the content, or nil.
 	readHotUnit func(request *pb.SegmentReadRequest, done func([]byte))
+	rationales  *rationaleServer
 	// ownIndexes holds the indexes that this validator has had in any epoch, the latest first.
 	ownIndexes []int
 }
@@ -53,7 +54,7 @@ type readQuota struct {
 func (s *server) serveRead(peer int, request *pb.SegmentReadRequest, respond func(*pb.SegmentReadResponse)) {
 	scheduler, quota := s.env.Scheduler, &s.quotas[peer]
 	response, now := &pb.SegmentReadResponse{RequestId: request.GetRequestId()}, scheduler.GetElapsed()
-	if !s.mayServe(request) || quota.queuedCount >= maxQueuedReads || quota.GetDelay(now) > 0 {
+	if !s.mayServe(peer, request) || quota.queuedCount >= maxQueuedReads || quota.GetDelay(now) > 0 {
 		if peer == s.env.Self {
 			scheduler.RunAfter(0, func() { respond(response) })
 		} else {
@@ -68,6 +69,11 @@ func (s *server) serveRead(peer int, request *pb.SegmentReadRequest, respond fun
 		respond(response)
 	}
 	switch {
+	case request.GetRationaleSet() != pb.RationaleSet_RATIONALE_SET_UNSPECIFIED:
+		s.rationales.servePart(request, response, func() {
+			quota.ChargeBytes(scheduler.GetElapsed(), len(response.GetData()))
+			finish()
+		})
 	case request.GetFromHotTier():
 		s.readHotUnit(request, func(content []byte) {
 			quota.ChargeBytes(scheduler.GetElapsed(), len(content))
@@ -85,8 +91,11 @@ func (e *environment) getMaxReadLength() uint64 {
 	return max(2*e.Log.Parameters.GetMaxBundleBytes(), minReadLimit)
 }
 
-func (s *server) mayServe(request *pb.SegmentReadRequest) bool {
+func (s *server) mayServe(peer int, request *pb.SegmentReadRequest) bool {
 	switch {
+	case request.GetRationaleSet() != pb.RationaleSet_RATIONALE_SET_UNSPECIFIED:
+		isAdjacent := peer == s.rationales.copier.peer || peer == (s.env.Self+1)%s.env.Log.Committee.GetSize()
+		return isAdjacent && request.GetLength() == 0 && request.GetOffset() < maxCopiedParts
 	case request.GetLength() == 0 || request.GetLength() > s.env.getMaxReadLength() || request.GetOffset() > math.MaxInt32 || request.GetShardCount() == 0:
 		return false
 	case request.GetFromHotTier() || len(request.GetAbsentShardRoot()) > 0 && len(request.GetHeaderRoot()) == 0: // It reads no object.

@@ -74,6 +74,9 @@ type Service struct {
 	retention    *retentionScanner
 	anchor       *anchorWriter
 	monitor      *readMonitor
+	units        *unitBuilder
+
+	rationaleCopier, rationaleRestorer *rationaleCopier
 }
 
 // NewService returns a Service that resumes from progress, which may be nil.
@@ -91,8 +94,15 @@ func NewService(config Config, progress *pb.ArchiveProgress) *Service {
 		zeroFilledSegments: slices.Clone(progress.GetZeroFilledSegments()), lostBundles: map[string]bool{},
 	}
 	s.rationales = newRationaleArchiver(env, s.readers, s.writer, progress.GetRationaleHeight())
+	s.rationaleCopier, s.rationaleRestorer = newRationaleCopiers(env, s.fetcher, progress)
+	s.server.rationales = &rationaleServer{
+		env: env, readers: &readerFactory{env: env, fetcher: s.fetcher, caches: s.readers.caches}, archiver: s.rationales, copier: s.rationaleCopier,
+	}
 	restorer := &restorer{env: env, readers: s.readers, repairReaders: s.connectHotTier(), areReadable: s.holdings.areReadable, writer: s.writer, losses: s.losses}
-	s.reconciler = newReconciler(restorer, progress, func() uint64 { return s.sealer.nextNumber }, s.rationales.requestRescan)
+	s.reconciler = newReconciler(restorer, progress, func() uint64 { return s.sealer.nextNumber }, func() {
+		s.rationales.requestRescan()
+		s.rationaleCopier.nextNumber, s.rationaleRestorer.nextNumber = 0, 0
+	})
 	s.anchor = &anchorWriter{env: env}
 	s.reconciler.mayPrune = s.anchor.allowsPruning
 	s.sealer = &sealer{
@@ -116,6 +126,7 @@ func (s *Service) connectHotTier() *readerFactory {
 		env: s.env, readers: readers, areReadable: s.holdings.areReadable, built: newCache[[]byte](cachedStripeCount), waiting: map[uint64][]func(){},
 	}
 	readers.fetcher, s.server.readHotUnit = &repairFetcher{env: s.env, objects: s.fetcher, units: units, losses: s.losses}, units.serveUnit
+	s.units = units
 	return readers
 }
 
@@ -125,6 +136,7 @@ func (s *Service) GetProgress() *pb.ArchiveProgress {
 		NextSegment: s.sealer.nextNumber, UnverifiedSegments: s.reconciler.getUnverified().encode(),
 		NextScrubbedSegment: s.reconciler.scrubNumber, FirstUnprunedSegment: s.reconciler.firstUnprunedNumber,
 		RetentionScan: s.retention.scan, ZeroFilledSegments: slices.Clone(s.losses.zeroFilledSegments),
+		NextCopiedSegment: s.rationaleCopier.nextNumber, NextRestoredSegment: s.rationaleRestorer.nextNumber,
 		CorruptSegments: slices.Clone(s.reconciler.corrupt), RationaleHeight: s.rationales.savedHeight, LostEvidence: s.losses.getLostEvidence(),
 	}
 }
@@ -157,6 +169,9 @@ func (s *Service) Advance(state State) {
 	s.anchor.updateAnchor(state.Certificate, !s.IsComplete())
 	s.reconciler.reconcileObjects()
 	s.rationales.archiveSealed()
+	s.rationaleCopier.copyNextPart()
+	s.rationaleRestorer.copyNextPart()
+	s.units.backfillChildren()
 	s.holdings.publishReport(s.listMissingSegments(), state.MissingEntries)
 	archived := s.sealer.archived
 	if !s.reconciler.unreadable.isEmpty() {

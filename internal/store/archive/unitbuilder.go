@@ -1,7 +1,9 @@
 package archive
 
 import (
+	"cmp"
 	"math"
+	"slices"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/transparency-dev/merkle/compact"
@@ -25,6 +27,8 @@ type unitBuilder struct {
 	built *lru.Cache[runKey, []byte]
 	// waiting holds, by segment number, the callbacks of each build in progress.
 	waiting map[uint64][]func()
+	// isBackfillStarted is set unless backfillChildren is due.
+	isBackfillStarted bool
 }
 
 // hashChildren returns the key under which the store keeps the children of a segment, as if they were a shard.
@@ -47,6 +51,37 @@ func (e *environment) loadChildren(segment *pb.Segment) []*pb.Segment {
 		return nil
 	}
 	return header.GetChildren()
+}
+
+// backfillChildren stores, once per run, the children of the hot segments that another release or validator has built.
+func (u *unitBuilder) backfillChildren() {
+	if u.isBackfillStarted {
+		return
+	}
+	u.isBackfillStarted = true
+	runRead(u.readers, func(r *Reader) (_ struct{}, firstErr error) {
+		for pending := slices.Clone(r.catalog); len(pending) > 0; pending = pending[1:] {
+			segment := pending[0]
+			if segment.GetSubtreeFirstNumber() == segment.GetNumber() {
+				continue
+			}
+			if _, err := u.env.Store.GetBlock(segment.GetEndHeight() - 1); err != nil { // The segment is not hot.
+				continue
+			}
+			children := u.env.loadChildren(segment)
+			if len(children) == 0 {
+				header, err := r.loadHeader(segment)
+				children, firstErr = header.GetChildren(), cmp.Or(firstErr, err)
+				u.env.storeChildren(segment, children)
+			}
+			pending = append(pending, children...)
+		}
+		return struct{}{}, firstErr
+	}, func(_ struct{}, err error) {
+		if err != nil {
+			u.env.Scheduler.RunAfter(maxProbeInterval, func() { u.isBackfillStarted = false })
+		}
+	})
 }
 
 // serveUnit answers a peer only while the reports leave too few objects of the segment, which f liars cannot cause.

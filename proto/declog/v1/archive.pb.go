@@ -21,6 +21,65 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// RationaleSet selects a sequence of parts among the rationales that a validator stores for one segment.
+type RationaleSet int32
+
+const (
+	RationaleSet_RATIONALE_SET_UNSPECIFIED RationaleSet = 0
+	RationaleSet_RATIONALE_SET_OWN         RationaleSet = 1
+	// Uploaded by a release before protocol version 3, whose keys name no owner.
+	RationaleSet_RATIONALE_SET_UNOWNED RationaleSet = 2
+	// Copied from the validator with the previous index.
+	RationaleSet_RATIONALE_SET_COPIED RationaleSet = 3
+	// Restored from the copy of the validator with the next index.
+	RationaleSet_RATIONALE_SET_RESTORED RationaleSet = 4
+)
+
+// Enum value maps for RationaleSet.
+var (
+	RationaleSet_name = map[int32]string{
+		0: "RATIONALE_SET_UNSPECIFIED",
+		1: "RATIONALE_SET_OWN",
+		2: "RATIONALE_SET_UNOWNED",
+		3: "RATIONALE_SET_COPIED",
+		4: "RATIONALE_SET_RESTORED",
+	}
+	RationaleSet_value = map[string]int32{
+		"RATIONALE_SET_UNSPECIFIED": 0,
+		"RATIONALE_SET_OWN":         1,
+		"RATIONALE_SET_UNOWNED":     2,
+		"RATIONALE_SET_COPIED":      3,
+		"RATIONALE_SET_RESTORED":    4,
+	}
+)
+
+func (x RationaleSet) Enum() *RationaleSet {
+	p := new(RationaleSet)
+	*p = x
+	return p
+}
+
+func (x RationaleSet) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RationaleSet) Descriptor() protoreflect.EnumDescriptor {
+	return file_declog_v1_archive_proto_enumTypes[0].Descriptor()
+}
+
+func (RationaleSet) Type() protoreflect.EnumType {
+	return &file_declog_v1_archive_proto_enumTypes[0]
+}
+
+func (x RationaleSet) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RationaleSet.Descriptor instead.
+func (RationaleSet) EnumDescriptor() ([]byte, []int) {
+	return file_declog_v1_archive_proto_rawDescGZIP(), []int{0}
+}
+
 // Segment is the catalog record of a run of history that each validator stores its shard of, as one object.
 // docs/operations/archive.md specifies the formats.
 type Segment struct {
@@ -968,8 +1027,10 @@ type SegmentReadRequest struct {
 	// Asks instead whether the receiver lacks its shard of the bundle with this root in both tiers. The byte range is
 	// the bundle's row, and header_root is empty while the segment is not sealed.
 	AbsentShardRoot []byte `protobuf:"bytes,8,opt,name=absent_shard_root,json=absentShardRoot,proto3" json:"absent_shard_root,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Asks instead for the packed RationaleList of this set whose part number is offset.
+	RationaleSet  RationaleSet `protobuf:"varint,9,opt,name=rationale_set,json=rationaleSet,proto3,enum=declog.v1.RationaleSet" json:"rationale_set,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SegmentReadRequest) Reset() {
@@ -1058,6 +1119,13 @@ func (x *SegmentReadRequest) GetAbsentShardRoot() []byte {
 	return nil
 }
 
+func (x *SegmentReadRequest) GetRationaleSet() RationaleSet {
+	if x != nil {
+		return x.RationaleSet
+	}
+	return RationaleSet_RATIONALE_SET_UNSPECIFIED
+}
+
 // SegmentReadResponse has no data if the peer lacks it or is over its limit for the requester.
 type SegmentReadResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1067,6 +1135,8 @@ type SegmentReadResponse struct {
 	ShardIndex uint32 `protobuf:"varint,3,opt,name=shard_index,json=shardIndex,proto3" json:"shard_index,omitempty"`
 	// The answer to absent_shard_root. It is false if the peer cannot tell.
 	IsShardAbsent bool `protobuf:"varint,4,opt,name=is_shard_absent,json=isShardAbsent,proto3" json:"is_shard_absent,omitempty"`
+	// The answer to rationale_set if the set has no such part, or a redaction withholds it.
+	IsPartAbsent  bool `protobuf:"varint,5,opt,name=is_part_absent,json=isPartAbsent,proto3" json:"is_part_absent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1125,6 +1195,13 @@ func (x *SegmentReadResponse) GetShardIndex() uint32 {
 func (x *SegmentReadResponse) GetIsShardAbsent() bool {
 	if x != nil {
 		return x.IsShardAbsent
+	}
+	return false
+}
+
+func (x *SegmentReadResponse) GetIsPartAbsent() bool {
+	if x != nil {
+		return x.IsPartAbsent
 	}
 	return false
 }
@@ -1552,7 +1629,7 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\fread_request\x18\x01 \x01(\v2\x1d.declog.v1.SegmentReadRequestH\x00R\vreadRequest\x12E\n" +
 	"\rread_response\x18\x02 \x01(\v2\x1e.declog.v1.SegmentReadResponseH\x00R\freadResponse\x121\n" +
 	"\bholdings\x18\x03 \x01(\v2\x13.declog.v1.HoldingsH\x00R\bholdingsB\x06\n" +
-	"\x04body\"\x8d\x02\n" +
+	"\x04body\"\xcb\x02\n" +
 	"\x12SegmentReadRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1f\n" +
@@ -1564,14 +1641,16 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\x06offset\x18\x05 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06length\x18\x06 \x01(\x04R\x06length\x12\"\n" +
 	"\rfrom_hot_tier\x18\a \x01(\bR\vfromHotTier\x12*\n" +
-	"\x11absent_shard_root\x18\b \x01(\fR\x0fabsentShardRoot\"\x91\x01\n" +
+	"\x11absent_shard_root\x18\b \x01(\fR\x0fabsentShardRoot\x12<\n" +
+	"\rrationale_set\x18\t \x01(\x0e2\x17.declog.v1.RationaleSetR\frationaleSet\"\xb7\x01\n" +
 	"\x13SegmentReadResponse\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1f\n" +
 	"\vshard_index\x18\x03 \x01(\rR\n" +
 	"shardIndex\x12&\n" +
-	"\x0fis_shard_absent\x18\x04 \x01(\bR\risShardAbsent\"\x8c\x01\n" +
+	"\x0fis_shard_absent\x18\x04 \x01(\bR\risShardAbsent\x12$\n" +
+	"\x0eis_part_absent\x18\x05 \x01(\bR\fisPartAbsent\"\x8c\x01\n" +
 	"\bHoldings\x12@\n" +
 	"\x10missing_segments\x18\x01 \x03(\v2\x15.declog.v1.IndexRangeR\x0fmissingSegments\x12>\n" +
 	"\x0fmissing_entries\x18\x02 \x01(\v2\x15.declog.v1.IndexRangeR\x0emissingEntries\"\xc3\x04\n" +
@@ -1609,7 +1688,13 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\x06action\x18* \x01(\tR\x06actionB\x10\n" +
 	"\x0e_resolution_ofB\v\n" +
 	"\t_label_ofB\v\n" +
-	"\t_claim_ofB\x9c\x01\n" +
+	"\t_claim_of*\x95\x01\n" +
+	"\fRationaleSet\x12\x1d\n" +
+	"\x19RATIONALE_SET_UNSPECIFIED\x10\x00\x12\x15\n" +
+	"\x11RATIONALE_SET_OWN\x10\x01\x12\x19\n" +
+	"\x15RATIONALE_SET_UNOWNED\x10\x02\x12\x18\n" +
+	"\x14RATIONALE_SET_COPIED\x10\x03\x12\x1a\n" +
+	"\x16RATIONALE_SET_RESTORED\x10\x04B\x9c\x01\n" +
 	"\rcom.declog.v1B\fArchiveProtoP\x01Z8github.com/pilgrim-cloud/declog/proto/declog/v1;declogv1\xa2\x02\x03DXX\xaa\x02\tDeclog.V1\xca\x02\tDeclog\\V1\xe2\x02\x15Declog\\V1\\GPBMetadata\xea\x02\n" +
 	"Declog::V1b\x06proto3"
 
@@ -1625,58 +1710,61 @@ func file_declog_v1_archive_proto_rawDescGZIP() []byte {
 	return file_declog_v1_archive_proto_rawDescData
 }
 
+var file_declog_v1_archive_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_declog_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_declog_v1_archive_proto_goTypes = []any{
-	(*Segment)(nil),                // 0: declog.v1.Segment
-	(*Extent)(nil),                 // 1: declog.v1.Extent
-	(*TreeNode)(nil),               // 2: declog.v1.TreeNode
-	(*SegmentHeader)(nil),          // 3: declog.v1.SegmentHeader
-	(*EntryStripe)(nil),            // 4: declog.v1.EntryStripe
-	(*BlockStripe)(nil),            // 5: declog.v1.BlockStripe
-	(*BlockList)(nil),              // 6: declog.v1.BlockList
-	(*StripeFilters)(nil),          // 7: declog.v1.StripeFilters
-	(*SegmentTrailer)(nil),         // 8: declog.v1.SegmentTrailer
-	(*RationaleList)(nil),          // 9: declog.v1.RationaleList
-	(*ArchiveState)(nil),           // 10: declog.v1.ArchiveState
-	(*SegmentAcknowledgement)(nil), // 11: declog.v1.SegmentAcknowledgement
-	(*ArchiveMessage)(nil),         // 12: declog.v1.ArchiveMessage
-	(*SegmentReadRequest)(nil),     // 13: declog.v1.SegmentReadRequest
-	(*SegmentReadResponse)(nil),    // 14: declog.v1.SegmentReadResponse
-	(*Holdings)(nil),               // 15: declog.v1.Holdings
-	(*ArchiveStatus)(nil),          // 16: declog.v1.ArchiveStatus
-	(*SearchQuery)(nil),            // 17: declog.v1.SearchQuery
-	(*Encoding)(nil),               // 18: declog.v1.Encoding
-	(*Block)(nil),                  // 19: declog.v1.Block
-	(*IndexRange)(nil),             // 20: declog.v1.IndexRange
-	(Outcome)(0),                   // 21: declog.v1.Outcome
+	(RationaleSet)(0),              // 0: declog.v1.RationaleSet
+	(*Segment)(nil),                // 1: declog.v1.Segment
+	(*Extent)(nil),                 // 2: declog.v1.Extent
+	(*TreeNode)(nil),               // 3: declog.v1.TreeNode
+	(*SegmentHeader)(nil),          // 4: declog.v1.SegmentHeader
+	(*EntryStripe)(nil),            // 5: declog.v1.EntryStripe
+	(*BlockStripe)(nil),            // 6: declog.v1.BlockStripe
+	(*BlockList)(nil),              // 7: declog.v1.BlockList
+	(*StripeFilters)(nil),          // 8: declog.v1.StripeFilters
+	(*SegmentTrailer)(nil),         // 9: declog.v1.SegmentTrailer
+	(*RationaleList)(nil),          // 10: declog.v1.RationaleList
+	(*ArchiveState)(nil),           // 11: declog.v1.ArchiveState
+	(*SegmentAcknowledgement)(nil), // 12: declog.v1.SegmentAcknowledgement
+	(*ArchiveMessage)(nil),         // 13: declog.v1.ArchiveMessage
+	(*SegmentReadRequest)(nil),     // 14: declog.v1.SegmentReadRequest
+	(*SegmentReadResponse)(nil),    // 15: declog.v1.SegmentReadResponse
+	(*Holdings)(nil),               // 16: declog.v1.Holdings
+	(*ArchiveStatus)(nil),          // 17: declog.v1.ArchiveStatus
+	(*SearchQuery)(nil),            // 18: declog.v1.SearchQuery
+	(*Encoding)(nil),               // 19: declog.v1.Encoding
+	(*Block)(nil),                  // 20: declog.v1.Block
+	(*IndexRange)(nil),             // 21: declog.v1.IndexRange
+	(Outcome)(0),                   // 22: declog.v1.Outcome
 }
 var file_declog_v1_archive_proto_depIdxs = []int32{
-	1,  // 0: declog.v1.Segment.header:type_name -> declog.v1.Extent
-	2,  // 1: declog.v1.Segment.nodes:type_name -> declog.v1.TreeNode
-	18, // 2: declog.v1.Extent.encoding:type_name -> declog.v1.Encoding
-	0,  // 3: declog.v1.SegmentHeader.children:type_name -> declog.v1.Segment
-	4,  // 4: declog.v1.SegmentHeader.entry_stripes:type_name -> declog.v1.EntryStripe
-	5,  // 5: declog.v1.SegmentHeader.block_stripes:type_name -> declog.v1.BlockStripe
-	1,  // 6: declog.v1.SegmentHeader.filters:type_name -> declog.v1.Extent
-	1,  // 7: declog.v1.EntryStripe.entries:type_name -> declog.v1.Extent
-	2,  // 8: declog.v1.EntryStripe.nodes:type_name -> declog.v1.TreeNode
-	1,  // 9: declog.v1.BlockStripe.blocks:type_name -> declog.v1.Extent
-	19, // 10: declog.v1.BlockList.blocks:type_name -> declog.v1.Block
-	0,  // 11: declog.v1.SegmentTrailer.segment:type_name -> declog.v1.Segment
-	0,  // 12: declog.v1.ArchiveState.catalog:type_name -> declog.v1.Segment
-	11, // 13: declog.v1.ArchiveState.acknowledgements:type_name -> declog.v1.SegmentAcknowledgement
-	13, // 14: declog.v1.ArchiveMessage.read_request:type_name -> declog.v1.SegmentReadRequest
-	14, // 15: declog.v1.ArchiveMessage.read_response:type_name -> declog.v1.SegmentReadResponse
-	15, // 16: declog.v1.ArchiveMessage.holdings:type_name -> declog.v1.Holdings
-	20, // 17: declog.v1.Holdings.missing_segments:type_name -> declog.v1.IndexRange
-	20, // 18: declog.v1.Holdings.missing_entries:type_name -> declog.v1.IndexRange
-	20, // 19: declog.v1.ArchiveStatus.lost_evidence:type_name -> declog.v1.IndexRange
-	21, // 20: declog.v1.SearchQuery.outcome:type_name -> declog.v1.Outcome
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	2,  // 0: declog.v1.Segment.header:type_name -> declog.v1.Extent
+	3,  // 1: declog.v1.Segment.nodes:type_name -> declog.v1.TreeNode
+	19, // 2: declog.v1.Extent.encoding:type_name -> declog.v1.Encoding
+	1,  // 3: declog.v1.SegmentHeader.children:type_name -> declog.v1.Segment
+	5,  // 4: declog.v1.SegmentHeader.entry_stripes:type_name -> declog.v1.EntryStripe
+	6,  // 5: declog.v1.SegmentHeader.block_stripes:type_name -> declog.v1.BlockStripe
+	2,  // 6: declog.v1.SegmentHeader.filters:type_name -> declog.v1.Extent
+	2,  // 7: declog.v1.EntryStripe.entries:type_name -> declog.v1.Extent
+	3,  // 8: declog.v1.EntryStripe.nodes:type_name -> declog.v1.TreeNode
+	2,  // 9: declog.v1.BlockStripe.blocks:type_name -> declog.v1.Extent
+	20, // 10: declog.v1.BlockList.blocks:type_name -> declog.v1.Block
+	1,  // 11: declog.v1.SegmentTrailer.segment:type_name -> declog.v1.Segment
+	1,  // 12: declog.v1.ArchiveState.catalog:type_name -> declog.v1.Segment
+	12, // 13: declog.v1.ArchiveState.acknowledgements:type_name -> declog.v1.SegmentAcknowledgement
+	14, // 14: declog.v1.ArchiveMessage.read_request:type_name -> declog.v1.SegmentReadRequest
+	15, // 15: declog.v1.ArchiveMessage.read_response:type_name -> declog.v1.SegmentReadResponse
+	16, // 16: declog.v1.ArchiveMessage.holdings:type_name -> declog.v1.Holdings
+	0,  // 17: declog.v1.SegmentReadRequest.rationale_set:type_name -> declog.v1.RationaleSet
+	21, // 18: declog.v1.Holdings.missing_segments:type_name -> declog.v1.IndexRange
+	21, // 19: declog.v1.Holdings.missing_entries:type_name -> declog.v1.IndexRange
+	21, // 20: declog.v1.ArchiveStatus.lost_evidence:type_name -> declog.v1.IndexRange
+	22, // 21: declog.v1.SearchQuery.outcome:type_name -> declog.v1.Outcome
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_archive_proto_init() }
@@ -1699,13 +1787,14 @@ func file_declog_v1_archive_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_archive_proto_rawDesc), len(file_declog_v1_archive_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_declog_v1_archive_proto_goTypes,
 		DependencyIndexes: file_declog_v1_archive_proto_depIdxs,
+		EnumInfos:         file_declog_v1_archive_proto_enumTypes,
 		MessageInfos:      file_declog_v1_archive_proto_msgTypes,
 	}.Build()
 	File_declog_v1_archive_proto = out.File

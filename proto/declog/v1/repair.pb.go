@@ -163,8 +163,11 @@ type ArchiveProgress struct {
 	RetentionScan *RetentionScan `protobuf:"bytes,8,opt,name=retention_scan,json=retentionScan,proto3" json:"retention_scan,omitempty"`
 	// Segments whose object may have zeros for lost evidence. Their rebuild is repeated.
 	ZeroFilledSegments []uint64 `protobuf:"varint,9,rep,packed,name=zero_filled_segments,json=zeroFilledSegments,proto3" json:"zero_filled_segments,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The next segments whose rationales are copied from the previous validator, and restored from the next one.
+	NextCopiedSegment   uint64 `protobuf:"varint,10,opt,name=next_copied_segment,json=nextCopiedSegment,proto3" json:"next_copied_segment,omitempty"`
+	NextRestoredSegment uint64 `protobuf:"varint,11,opt,name=next_restored_segment,json=nextRestoredSegment,proto3" json:"next_restored_segment,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ArchiveProgress) Reset() {
@@ -260,6 +263,20 @@ func (x *ArchiveProgress) GetZeroFilledSegments() []uint64 {
 	return nil
 }
 
+func (x *ArchiveProgress) GetNextCopiedSegment() uint64 {
+	if x != nil {
+		return x.NextCopiedSegment
+	}
+	return 0
+}
+
+func (x *ArchiveProgress) GetNextRestoredSegment() uint64 {
+	if x != nil {
+		return x.NextRestoredSegment
+	}
+	return 0
+}
+
 // RetentionScan is the state of the search for expired entries whose configuration or ballots retention has deleted.
 type RetentionScan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -336,7 +353,7 @@ const file_declog_v1_repair_proto_rawDesc = "" +
 	"\n" +
 	"IndexRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x04R\x03end\"\xeb\x03\n" +
+	"\x03end\x18\x02 \x01(\x04R\x03end\"\xcf\x04\n" +
 	"\x0fArchiveProgress\x12!\n" +
 	"\fnext_segment\x18\x01 \x01(\x04R\vnextSegment\x12F\n" +
 	"\x13unverified_segments\x18\x02 \x01(\v2\x15.declog.v1.IndexRangeR\x12unverifiedSegments\x122\n" +
@@ -346,7 +363,10 @@ const file_declog_v1_repair_proto_rawDesc = "" +
 	"\x10rationale_height\x18\x06 \x01(\x04R\x0frationaleHeight\x12:\n" +
 	"\rlost_evidence\x18\a \x01(\v2\x15.declog.v1.IndexRangeR\flostEvidence\x12?\n" +
 	"\x0eretention_scan\x18\b \x01(\v2\x18.declog.v1.RetentionScanR\rretentionScan\x120\n" +
-	"\x14zero_filled_segments\x18\t \x03(\x04R\x12zeroFilledSegments\"\x92\x01\n" +
+	"\x14zero_filled_segments\x18\t \x03(\x04R\x12zeroFilledSegments\x12.\n" +
+	"\x13next_copied_segment\x18\n" +
+	" \x01(\x04R\x11nextCopiedSegment\x122\n" +
+	"\x15next_restored_segment\x18\v \x01(\x04R\x13nextRestoredSegment\"\x92\x01\n" +
 	"\rRetentionScan\x120\n" +
 	"\x14catalog_first_number\x18\x01 \x01(\x04R\x12catalogFirstNumber\x120\n" +
 	"\x14first_retained_index\x18\x02 \x01(\x04R\x12firstRetainedIndex\x12\x1d\n" +
