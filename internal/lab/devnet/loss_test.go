@@ -53,6 +53,17 @@ func TestHistorySurvivesTheLossOfDisksAndObjectStores(t *testing.T) {
 			}
 		}
 	}
+	readRationale := func(validator int, reference client.RationaleReference) error {
+		_, err := cluster.Client.ListServices()[validator].GetRationale(ctx, &pb.GetRationaleRequest{Digest: reference.Digest[:], Index: &reference.Index})
+		return err
+	}
+	waitUntilServed := func(validator int, reference client.RationaleReference) {
+		for err := readRationale(validator, reference); err != nil; err = readRationale(validator, reference) {
+			if !clock.Sleep(ctx, statusPollInterval) {
+				t.Fatalf("validator %d does not serve the rationale of validator %d: %v", validator, reference.Validator, err)
+			}
+		}
+	}
 	// The object store is in the data directory.
 	destroyValidator := func(validator int) {
 		require.NoError(t, cluster.Kill(validator))
@@ -61,6 +72,10 @@ func TestHistorySurvivesTheLossOfDisksAndObjectStores(t *testing.T) {
 
 	for validator := range validatorCount {
 		waitUntilComplete(validator)
+	}
+	references := require.Value(cluster.Client.ListRationales(ctx, require.Value(cluster.Client.GetByIndex(ctx, 0))))
+	for _, reference := range references {
+		waitUntilServed((reference.Validator+1)%validatorCount, reference)
 	}
 	for validator := range lostCount {
 		destroyValidator(validator)
@@ -71,10 +86,13 @@ func TestHistorySurvivesTheLossOfDisksAndObjectStores(t *testing.T) {
 	for validator := range lostCount {
 		waitUntilComplete(validator)
 	}
-	for _, reference := range require.Value(cluster.Client.ListRationales(ctx, require.Value(cluster.Client.GetByIndex(ctx, 0)))) {
-		_, err := cluster.Client.ListServices()[reference.Validator].GetRationale(ctx, &pb.GetRationaleRequest{Digest: reference.Digest[:], Index: &reference.Index})
-		if isLost := reference.Validator < lostCount; isLost != (connect.CodeOf(err) == connect.CodeUnavailable) {
-			t.Errorf("the rationale of validator %d gives the error %v, expected unavailable only after the loss of its disk", reference.Validator, err)
+	for _, reference := range references {
+		if reference.Validator == lostCount-1 {
+			waitUntilServed(reference.Validator, reference)
+		}
+		err := readRationale(reference.Validator, reference)
+		if isLost := reference.Validator < lostCount-1; isLost != (connect.CodeOf(err) == connect.CodeUnavailable) {
+			t.Errorf("the rationale of validator %d gives the error %v, expected unavailable only after the loss of both copies", reference.Validator, err)
 		}
 	}
 	for validator := lostCount + 1; validator < validatorCount; validator++ {
