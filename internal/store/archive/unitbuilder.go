@@ -53,16 +53,22 @@ func (e *environment) loadChildren(segment *pb.Segment) []*pb.Segment {
 	return header.GetChildren()
 }
 
+func hasChildren(segment *pb.Segment) bool {
+	return segment.GetSubtreeFirstNumber() < segment.GetNumber()
+}
+
 // backfillChildren stores, once per run, the children of the hot segments that another release or validator has built.
 func (u *unitBuilder) backfillChildren() {
 	if u.isBackfillStarted {
 		return
 	}
-	u.isBackfillStarted = true
+	if u.isBackfillStarted = true; !slices.ContainsFunc(u.env.getCatalog(), hasChildren) {
+		return
+	}
 	runRead(u.readers, func(r *Reader) (_ struct{}, firstErr error) {
 		for pending := slices.Clone(r.catalog); len(pending) > 0; pending = pending[1:] {
 			segment := pending[0]
-			if segment.GetSubtreeFirstNumber() == segment.GetNumber() {
+			if !hasChildren(segment) {
 				continue
 			}
 			if _, err := u.env.Store.GetBlock(segment.GetEndHeight() - 1); err != nil { // The segment is not hot.
