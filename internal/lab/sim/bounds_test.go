@@ -7,6 +7,11 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 // unmeasuredTypes are bounded by their own packages' tests, or hold what a real node keeps on disk.
@@ -31,6 +36,9 @@ func measureState(value reflect.Value, visited map[uintptr]bool) int {
 	case reflect.String:
 		return value.Len()
 	case reflect.Struct:
+		if value.Type() == reflect.TypeFor[ledger.Snapshot]() {
+			size -= measureEncodedCatalog(value.FieldByName("Parts"))
+		}
 		for index := range value.NumField() {
 			size += measureState(value.Field(index), visited)
 		}
@@ -47,6 +55,19 @@ func measureState(value reflect.Value, visited map[uintptr]bool) int {
 		}
 	}
 	return size
+}
+
+// measureEncodedCatalog returns the size of the segment records in a snapshot's parts. unmeasuredTypes has their decoded form.
+func measureEncodedCatalog(parts reflect.Value) int {
+	var index pb.SnapshotIndex
+	requireNoError(proto.Unmarshal(parts.Index(0).Bytes(), &index))
+	var encoded []byte
+	for number := range int(index.GetStatePartCount()) {
+		encoded = append(encoded, parts.Index(1+number).Bytes()...)
+	}
+	var state pb.SnapshotState
+	requireNoError(proto.Unmarshal(encoded, &state))
+	return proto.Size(&pb.ArchiveState{Catalog: state.GetArchive().GetCatalog()})
 }
 
 func (n *node) measureState() int {
