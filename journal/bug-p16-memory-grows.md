@@ -18,7 +18,7 @@ These are medians of six heap profiles at `memprofilerate=32768`, in MiB.
 The pages hold 5 bytes per commit and 10 per claim without a result. With `GOGC=400` that is 3 MiB of resident memory a minute at 700/s, for one hour: half of the observed growth.
 The profiles show no leak, so nothing was changed. They do not prove that caches and connections explain the other half, and the HTTP/2 state had not stopped growing.
 
-## The budget: open
+## The budget: partly open
 
-`computeMemoryLimit` exceeds the budget once the live heap passes about 60% of it, so that the collector does not run continuously. That can explain 2,143 of 2,048 MiB; the run was not repeated.
-A lower limit takes CPU time from the decisions that free memory under overload, and was not tried. `TestMemoryLimitKeepsTheBudgetWhileTheLiveHeapFits` is expected to fail.
+`computeMemoryLimit` exceeded the budget once the live heap passed about 60% of it, so that the collector does not run continuously. That can explain 2,143 of 2,048 MiB; the run was not repeated.
+That margin now depends only on the scanned heap, which excludes evidence. A heap of pointers can still exceed the budget: a lower limit takes CPU time from the decisions that free memory under overload, and was not tried. `TestMemoryLimitStaysWithinTheBudgetForAScannedHeapThatFits` is expected to fail.

@@ -1,8 +1,10 @@
 package node
 
 import (
+	"fmt"
 	"testing"
 
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/net/transport"
 )
 
@@ -35,4 +37,13 @@ func TestValidatorsOnOneHostAreCounted(t *testing.T) {
 			t.Errorf("validator %d counts %d validators on its host, expected %d", self, count, expected)
 		}
 	}
+}
+
+func TestMemoryLimitStaysWithinTheBudgetForAScannedHeapThatFits(t *testing.T) {
+	const budgetBytes, liveHeapBytes = 2048 << 20, 1400 << 20
+	var violation error
+	if totalBytes := computeMemoryLimit(budgetBytes, liveHeapBytes, liveHeapBytes) + unmanagedBytes; totalBytes > budgetBytes {
+		violation = fmt.Errorf("a scanned heap of %d MiB permits %d MiB, expected at most %d", liveHeapBytes>>20, totalBytes>>20, budgetBytes>>20)
+	}
+	knownbug.ExpectFailure(t, "P16", violation)
 }
