@@ -21,7 +21,9 @@ import (
 
 func TestRedactedItemAndRationalesAreWithheldInBothTiers(t *testing.T) {
 	t.Parallel()
-	c := startClusterWith(t, newFixture(true, shrinkArchive), 4, tinyHotBytes)
+	// One change is submitted three times, and on a busy machine an expired signature counts as a further attempt.
+	allowAttempts := func(source *pb.Genesis) { source.Configuration.Parameters.MaxAttemptsPerChange = 100 }
+	c := startClusterWith(t, newFixture(true, shrinkArchive, allowAttempts), 4, tinyHotBytes)
 	request, unrelatedRequest := c.newRequest(0, workload.Harmful), c.newRequest(1, workload.Harmful)
 	leaked, unrelated := require.Value(c.client.Submit(c.ctx, request)), require.Value(c.client.Submit(c.ctx, unrelatedRequest))
 	request.IdempotencyKey = "same evidence"
