@@ -12,9 +12,11 @@ import (
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/internal/lab/scenario"
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
+	"github.com/pilgrim-cloud/declog/internal/net/discovery"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/node"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 )
 
 // TestBackupAndRestore follows the manual with the default layout, in which the archive is in the data directory.
@@ -123,6 +125,15 @@ func TestBackupIsReadableAfterAKeyRotation(t *testing.T) {
 	}
 	if entryCount != 1 {
 		t.Errorf("ReadLog yielded %d entries, expected 1", entryCount)
+	}
+
+	// A client with only genesis learns the rotated key from the validator that has it.
+	_, err := openClient(t, d, false).GetStatus(ctx, 0)
+	require.NoError(t, err)
+	// A peer must not learn the later epoch, because it would leave that of the backup.
+	peerKey := require.Value(signing.ReadKeyFile(d.getNodePath(cluster.nodes[1].Name, nodeKeyFile)))
+	if epoch := require.Value(discovery.FetchEpochs(ctx, peerKey, d.Log.Validators[0].GetApiAddress(), d.Log)).GetEpoch(); epoch != 1 {
+		t.Errorf("a peer received epoch %d, expected 1", epoch)
 	}
 }
 

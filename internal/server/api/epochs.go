@@ -10,8 +10,12 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-func (s *service) GetEpochs(_ context.Context, request *pb.GetEpochsRequest) (*pb.EpochChain, error) {
+func (s *service) GetEpochs(ctx context.Context, request *pb.GetEpochsRequest) (*pb.EpochChain, error) {
 	proofs := s.config.Log.ListEpochProofs()
+	// A client needs the later proofs to accept the TLS key. A peer would leave the epoch of its backup.
+	if latest := s.config.LatestLog; latest != nil && getCaller(ctx).client.Name != "" {
+		proofs = latest.ListEpochProofs()
+	}
 	proofs = proofs[min(max(request.GetKnownEpoch(), genesis.Epoch)-genesis.Epoch, uint64(len(proofs))):]
 	return &pb.EpochChain{Proofs: proofs[:min(len(proofs), rpc.MaxEpochsPerResponse)]}, nil
 }

@@ -58,6 +58,8 @@ type Backend struct {
 type Config struct {
 	// Log is the start of the latest epoch that the validator knows.
 	Log *genesis.Log
+	// LatestLog is nil unless the validator is read-only. It extends Log by the epochs after the backup.
+	LatestLog *genesis.Log
 	// Name is empty if the key has never been a validator's.
 	Name string
 	Key  signing.PrivateKey

@@ -90,7 +90,7 @@ func (n *node) checkMembersAreKnown() error {
 func (n *node) listUnknownPeerNames() []string {
 	log, unknown := n.log, maps.Clone(n.config.Peers)
 	if n.config.IsReadOnly {
-		if latest, err := n.loadLatestEpoch(); err == nil { // adoptLaterKeys reports the error.
+		if latest, err := n.loadLatestEpoch(); err == nil { // newNode reports the error.
 			log = latest
 		}
 	}

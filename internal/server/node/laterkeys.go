@@ -45,11 +45,7 @@ func (n *node) loadLatestEpoch() (*genesis.Log, error) {
 
 // adoptLaterKeys sets n.self and n.peers of a read-only node by the validators' latest keys, and returns its record.
 // It changes nothing and returns nil unless n.key is such a key and all names in peers are known.
-func (n *node) adoptLaterKeys() (*pb.Validator, error) {
-	latest, err := n.loadLatestEpoch()
-	if err != nil {
-		return nil, err
-	}
+func (n *node) adoptLaterKeys(latest *genesis.Log) (*pb.Validator, error) {
 	records := n.log.ListPeers()
 	keys := make([]string, len(records))
 	for index, record := range records {
@@ -64,6 +60,7 @@ func (n *node) adoptLaterKeys() (*pb.Validator, error) {
 	if self < 0 || len(n.listUnknownPeerNames()) > 0 {
 		return nil, nil
 	}
+	var err error
 	n.self = self
 	n.peers, err = n.config.listPeers(n.log, self)
 	for index := range n.peers {

@@ -164,10 +164,14 @@ func newNode(config Config, log *genesis.Log, fileSystem vfs.FS, monitor *monito
 			return nil, err
 		}
 	}
+	var latestLog *genesis.Log
 	if config.IsReadOnly {
-		adopted, err := n.adoptLaterKeys()
-		if err != nil {
+		if latestLog, err = n.loadLatestEpoch(); err != nil {
 			return nil, fmt.Errorf("read the epochs after the backup: %w", err)
+		}
+		adopted, err := n.adoptLaterKeys(latestLog)
+		if err != nil {
+			return nil, err
 		}
 		record = cmp.Or(adopted, record)
 	}
@@ -187,7 +191,7 @@ func newNode(config Config, log *genesis.Log, fileSystem vfs.FS, monitor *monito
 		LogID: log.ID, Directory: storage.NewObjectDirectory(fileSystem, config.DataDirectory), IsReadOnly: config.IsReadOnly, Logger: n.logger,
 	})
 	server := api.Config{
-		Log: log, Name: record.GetName(), Key: n.key, Logger: n.logger, MemoryBytes: n.memoryBudgetBytes,
+		Log: log, LatestLog: latestLog, Name: record.GetName(), Key: n.key, Logger: n.logger, MemoryBytes: n.memoryBudgetBytes,
 		GetBackend: n.backend.Load, GetUsage: n.getUsage, JudgeShadow: n.judgeShadow,
 		ObserveRequest: n.observeRequest, ListFailingDomains: n.results.ListFailingDomains, Escalations: n.escalations,
 	}
