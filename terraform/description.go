@@ -38,8 +38,8 @@ func (m *resourceMapper) describeResource(isUnmapped bool) (values []byte) {
 	}
 	m.setDigest(isUnmapped)
 	before, after, changed := maps.Clone(m.before), maps.Clone(m.after), r.listChangedAttributes()
-	m.plan.maskProviderTags(before)
-	m.plan.maskProviderTags(after)
+	m.plan.maskProviderTags(before, m.after)
+	m.plan.maskProviderTags(after, m.after)
 	maps.DeleteFunc(before, func(name string, _ any) bool { return after != nil && !slices.Contains(changed, name) })
 	if !isUnmapped { // Each inline rule is a change of its own.
 		for _, direction := range directions {

@@ -122,12 +122,12 @@ func TestDescriptiveValuesAreShownAndOthersWithheld(t *testing.T) {
 }
 
 func TestDerivedProviderTagsAndUserDefinedMapsAreHidden(t *testing.T) {
-	for reference, expectedTag := range map[string]string{"var.marked": "(sensitive)", "local.tags": "(sensitive)", "var.team": "DERIVED"} {
+	for _, reference := range []string{"var.marked", "local.tags", "var.team"} {
 		change := listChanges(t, addMembers(
 			formatCreation("aws_example", `"tags":{"own":"shown"},"tags_all":{"own":"shown","default":"DERIVED"},"keepers":{"name":"a"},"triggers_replace":{"name":"a"}`, ""),
 			`"configuration":{"provider_config":{"aws":{"expressions":{"default_tags":[{"tags":{"references":["`+reference+`"]}}]}}},
 			"root_module":{"variables":{"marked":{"sensitive":true},"team":{}}}}`))[0]
-		expected := fmt.Sprintf(`[%q,"shown","(withheld)","(withheld)"]`, expectedTag)
+		const expected = `["(sensitive)","shown","(withheld)","(withheld)"]`
 		if actual := getDescription(change, "new.[tags_all.default,tags_all.own,keepers.name,triggers_replace.name]"); actual != expected {
 			t.Errorf("values with default tags from %s are %s, expected %s", reference, actual, expected)
 		}

@@ -2,6 +2,7 @@ package terraform_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/pilgrim-cloud/declog/internal/knownbug"
@@ -37,4 +38,15 @@ func TestNarrowingInAReplacedGroupOfTheDefaultVPCEscalates(t *testing.T) {
 	expectWrongOutcome(t, "T6", formatResources(formatResource("aws_security_group.a", "delete,create",
 		`"id":"sg-1","vpc_id":"vpc-1","ingress":[{`+formatIngress("0.0.0.0/0", 22, 22)+`}]`,
 		`"ingress":[{`+formatIngress("203.0.113.7/32", 22, 22)+`}]`, `"after_unknown":{"vpc_id":true}`)), "escalated")
+}
+
+func TestProviderTagKeyFromASensitiveValueIsHidden(t *testing.T) {
+	text := addMembers(formatCreation("aws_example", `"tags_all":{"CONTRACT-7":"a"}`, ""),
+		`"variables":{"key":{"value":"contract-7"}},"configuration":{"root_module":{"variables":{"key":{"sensitive":true}}}}`)
+	const source = "provider \"aws\" {\ndefault_tags { tags = { (upper(var.key)) = \"a\" } }\n}"
+	var violation error
+	if content := listSavedChanges(t, createSavedPlan(t, text, source))[0].GetContent(); strings.Contains(content, "CONTRACT-7") {
+		violation = fmt.Errorf("content %s has the derived key", content)
+	}
+	knownbug.ExpectFailure(t, "T5", violation)
 }

@@ -165,6 +165,7 @@ func (p *Plan) bindSavedPlan(content []byte) error {
 			p.readCallerProviders(text)
 		}
 	}
+	p.hasSensitiveProviderTags = p.mayHaveSensitiveProviderTags()
 	return nil
 }
 

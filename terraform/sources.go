@@ -36,7 +36,8 @@ type providerDeclaration struct {
 	providerAddress
 	localName      string
 	hasDynamicRole bool
-	// arguments includes role_arn of the last assume_role block.
+	hasDynamicTags bool
+	// arguments includes role_arn of the last assume_role block, and tags of the default_tags block.
 	arguments hcl.Attributes
 }
 
@@ -174,17 +175,23 @@ func (d *declarations) readBody(body hcl.Body, labelCounts map[string]int, attri
 }
 
 func (d *declarations) readProvider(module string, block *hcl.Block) providerDeclaration {
-	content := d.readBody(block.Body, map[string]int{"assume_role": 0, "dynamic": 1, "_": 0}, "alias", "access_key", "allowed_account_ids", "region")
+	content := d.readBody(block.Body, map[string]int{"assume_role": 0, "default_tags": 0, "dynamic": 1, "_": 0}, "alias", "access_key", "allowed_account_ids", "default_labels", "region")
 	provider := providerDeclaration{providerAddress: providerAddress{module: module}, localName: block.Labels[0], arguments: content.Attributes}
 	if alias := content.Attributes["alias"]; alias != nil {
 		provider.alias, _ = evaluateSource(alias.Expr, nil).(string)
 		d.hasErrors = d.hasErrors || provider.alias == ""
 	}
 	for _, nested := range content.Blocks {
-		if nested.Type == "assume_role" {
+		switch nested.Type {
+		case "assume_role":
 			provider.arguments["role_arn"] = d.readBody(nested.Body, nil, "role_arn").Attributes["role_arn"]
-		} else if nested.Type == "_" || slices.Contains(credentialArguments, nested.Labels[0]) { // The escaping block "_" can hold dynamic blocks.
-			provider.hasDynamicRole = true
+		case "default_tags":
+			provider.arguments["tags"] = d.readBody(nested.Body, nil, "tags").Attributes["tags"]
+		case "dynamic":
+			provider.hasDynamicRole = provider.hasDynamicRole || slices.Contains(credentialArguments, nested.Labels[0])
+			provider.hasDynamicTags = provider.hasDynamicTags || nested.Labels[0] == "default_tags"
+		default: // The escaping block "_" can hold any argument or block.
+			provider.hasDynamicRole, provider.hasDynamicTags = true, true
 		}
 	}
 	return provider

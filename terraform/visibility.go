@@ -137,36 +137,6 @@ func isPolicyDocument(document attributes) bool {
 
 func formatNumber(number float64) string { return strconv.FormatFloat(number, 'f', -1, 64) }
 
-// maskProviderTags hides the tags that values gets from a provider block, if those may derive from a sensitive value.
-// Providers copy them without the mark.
-func (p *Plan) maskProviderTags(values attributes) {
-	for mergedName, ownName := range map[string]string{"tags_all": "tags", "effective_labels": "labels", "terraform_labels": "labels"} {
-		merged, _ := values[mergedName].(attributes)
-		if merged == nil || !p.hasSensitiveProviderTags {
-			continue
-		}
-		own, _ := values[ownName].(attributes)
-		marks := attributes{}
-		for key := range merged {
-			marks[key] = own[key] == nil
-		}
-		values[mergedName] = maskValue(merged, marks, sensitiveValue)
-	}
-}
-
-// hasReference reports whether the tags in expression have a reference that satisfies isSelected.
-func hasReference(expression any, isSelected func(reference string) bool) bool {
-	switch expression := expression.(type) {
-	case []any:
-		return slices.ContainsFunc(expression, func(element any) bool { return hasReference(element, isSelected) })
-	case attributes:
-		return hasReference(expression["tags"], isSelected) || hasReference(expression["references"], isSelected)
-	case string:
-		return isSelected(expression)
-	}
-	return false
-}
-
 // holdsSecret reports whether text contains a credential, or a value that is marked sensitive anywhere in the plan.
 func (p *Plan) holdsSecret(text string) bool {
 	result, isCached := p.scanResults.Load(text)
@@ -203,26 +173,13 @@ func (p *Plan) collectSensitiveTexts() {
 		p.addSensitiveTexts(resource.Change.Before, resource.Change.BeforeSensitive)
 		p.addSensitiveTexts(resource.Change.After, resource.Change.AfterSensitive)
 	}
-	// origins are the variables and resources that have a sensitive value.
-	origins := map[string]bool{}
 	for _, resource := range p.document.PriorState.Values.RootModule.listResources() {
-		if p.addSensitiveTexts(resource.Values, resource.SensitiveValues); hasMark(resource.SensitiveValues) {
-			origins[instanceKey().ReplaceAllString(resource.Address, "")] = true
-		}
+		p.addSensitiveTexts(resource.Values, resource.SensitiveValues)
 	}
 	for name, variable := range p.document.Configuration.RootModule.Variables {
-		if p.addSensitiveTexts(p.document.Variables[name].Value, variable.Sensitive); variable.Sensitive || variable.Ephemeral {
-			origins["var."+name] = true
-		}
+		p.addSensitiveTexts(p.document.Variables[name].Value, variable.Sensitive)
 	}
-	for _, provider := range p.document.Configuration.Providers {
-		tags := []any{findValue(provider, "expressions.default_tags"), findValue(provider, "expressions.default_labels")}
-		p.hasSensitiveProviderTags = p.hasSensitiveProviderTags || hasReference(tags, func(reference string) bool {
-			kind, _, _ := strings.Cut(reference, ".")
-			hasUnknownOrigin := kind == "local" || kind == "module" || kind == "each" || provider["module_address"] != nil
-			return origins[reference] || kind == "ephemeral" || hasUnknownOrigin && len(origins) > 0
-		})
-	}
+	p.hasSensitiveProviderTags = true // The JSON omits dynamic blocks and calls of sensitive.
 }
 
 func (p *Plan) addSensitiveTexts(value, marks any) {

@@ -1,0 +1,81 @@
+package terraform
+
+import (
+	"slices"
+
+	"github.com/hashicorp/hcl/v2"
+	"github.com/hashicorp/hcl/v2/hclsyntax"
+)
+
+// tagFunctions give a sensitive result only for a sensitive argument.
+var tagFunctions = []string{"format", "join", "lookup", "lower", "merge", "tomap", "tostring", "upper"}
+
+// maskProviderTags hides the tags that values gets from a provider block, unless the plan proves that they derive from no
+// sensitive value. Providers copy them without the mark. An old tag that is not in after can come from any earlier configuration.
+func (p *Plan) maskProviderTags(values, after attributes) {
+	for mergedName, ownName := range map[string]string{"tags_all": "tags", "effective_labels": "labels", "terraform_labels": "labels"} {
+		merged, _ := values[mergedName].(attributes)
+		if merged == nil {
+			continue
+		}
+		own, _ := values[ownName].(attributes)
+		current, _ := after[mergedName].(attributes)
+		marks := attributes{}
+		for key, value := range merged {
+			text, _ := value.(string)
+			marks[key] = own[key] != text && !p.isConstantProviderTag(key, text) && (p.hasSensitiveProviderTags || current[key] != text)
+		}
+		values[mergedName] = maskValue(merged, marks, sensitiveValue)
+	}
+}
+
+func (p *Plan) isConstantProviderTag(key, text string) bool {
+	for _, provider := range p.document.Configuration.Providers {
+		for _, path := range []string{"expressions.default_tags.0.tags.constant_value", "expressions.default_labels.constant_value"} {
+			if tags, _ := findValue(provider, path).(attributes); tags[key] == text {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// mayHaveSensitiveProviderTags is false only if the sources show the tags of all provider blocks to be loggable.
+func (p *Plan) mayHaveSensitiveProviderTags() bool {
+	variables, isVisited := p.listFixedVariables(), map[blockKey]bool{}
+	return !p.hasDeclarations() || slices.ContainsFunc(p.declarations.providers, func(provider providerDeclaration) bool {
+		return provider.hasDynamicTags || slices.ContainsFunc([]string{"tags", "default_labels"}, func(name string) bool {
+			argument := provider.arguments[name]
+			return argument != nil && p.declarations.mayBeSensitive(provider.module, argument.Expr, variables, isVisited)
+		})
+	})
+}
+
+// mayBeSensitive reports whether expression uses more than constants, tagFunctions, the root variables in variables,
+// and local values that consist of those. It skips and extends the local values in isVisited.
+func (d *declarations) mayBeSensitive(module string, expression hcl.Expression, variables attributes, isVisited map[blockKey]bool) (isFound bool) {
+	root, isNativeSyntax := expression.(hclsyntax.Expression)
+	if !isNativeSyntax {
+		return true
+	}
+	_ = hclsyntax.VisitAll(root, func(node hclsyntax.Node) hcl.Diagnostics {
+		call, isCall := node.(*hclsyntax.FunctionCallExpr)
+		isFound = isFound || isCall && !slices.Contains(tagFunctions, call.Name)
+		return nil
+	})
+	return isFound || slices.ContainsFunc(root.Variables(), func(traversal hcl.Traversal) bool {
+		name := joinNames(listSelectors(traversal[1:min(2, len(traversal))]))
+		switch key := (blockKey{module, "local." + name}); {
+		case traversal.RootName() == "var":
+			_, isLoggable := variables[name]
+			return module != "" || !isLoggable
+		case traversal.RootName() != "local" || len(d.arguments[key]) != 1:
+			return traversal.RootName() != "terraform" || name != "workspace"
+		case isVisited[key]:
+			return false
+		default:
+			isVisited[key] = true
+			return d.mayBeSensitive(module, d.arguments[key][0][name].Expr, variables, isVisited)
+		}
+	})
+}
