@@ -63,8 +63,10 @@ func (l *Ledger) trackAuthorizations() {
 		entry := appended.Entry
 		switch action := entry.GetGovernance().GetAction(); {
 		case entry.GetDecision().GetOutcome() == pb.Outcome_OUTCOME_COMMITTED:
+			l.recordCutoff(entry)
 			l.trackCommit(entry)
 		case action.GetResolution().GetApproved():
+			l.recordCutoff(entry)
 			l.trackApproval(action.GetResolution(), entry.GetIndex())
 		case action.GetSuspension() != nil:
 			l.authorizations.withdrawDomain(action.GetSuspension().GetDomain(), entry.GetIndex())
@@ -77,6 +79,7 @@ func (l *Ledger) trackAuthorizations() {
 		}
 	}
 	l.pruneAuthorizations()
+	l.startCutoffs(l.frontier.End())
 }
 
 func (l *Ledger) trackCommit(entry *pb.Entry) {
@@ -132,22 +135,4 @@ func (l *Ledger) pruneAuthorizations() {
 
 func (l *Ledger) getPageExpiryMs(page *authorizationPage) int64 {
 	return max(page.records.usedAtMs+l.log.Parameters.GetExecutionWindowMs(), page.records.retainedUntilMs)
-}
-
-// addAuthorizationCutoff is called at a correction of ledger time. Later commits can keep a page for any time,
-// and a gate cannot tell that an entry with a future date has expired.
-func (l *Ledger) addAuthorizationCutoff() {
-	a, cutoff := &l.authorizations, &pb.AuthorizationCutoff{EndIndex: l.frontier.End()}
-	for _, page := range a.pages {
-		cutoff.ExpiresAtMs = max(cutoff.ExpiresAtMs, l.getPageExpiryMs(page))
-	}
-	if len(a.pages) > 0 && (len(a.Cutoffs) == 0 || a.Cutoffs[len(a.Cutoffs)-1].GetEndIndex() < cutoff.EndIndex) {
-		a.Cutoffs = append(a.Cutoffs, cutoff)
-	}
-}
-
-func (l *Ledger) isAuthorizationExpired(index uint64) bool {
-	return index < l.authorizations.FloorIndex || slices.ContainsFunc(l.authorizations.Cutoffs, func(cutoff *pb.AuthorizationCutoff) bool {
-		return index < cutoff.GetEndIndex() && l.getMonotonicTimeMs() > cutoff.GetExpiresAtMs()
-	})
 }

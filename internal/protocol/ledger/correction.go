@@ -130,7 +130,6 @@ func (l *Ledger) correctTime(targetMs int64) {
 	h.correctionIndexes = slices.Compact(append(slices.Clone(h.correctionIndexes), l.frontier.End()))
 	if l.hasVersion3Rules() {
 		h.startErrorMs += max(l.getMinTimeMs()-targetMs, 0)
-		l.addAuthorizationCutoff()
 	}
 	h.jumpedMs, l.timeMs = h.jumpedMs-distanceMs, targetMs
 	l.countedTimestampMs = min(l.countedTimestampMs, targetMs-maxClockStepMs)

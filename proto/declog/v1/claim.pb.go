@@ -386,7 +386,7 @@ type AuthorizationState struct {
 	Groups []*AuthorizationGroup `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
 	// The fingerprints of the newest unapplied claims on entries below floor_index.
 	ExpiredHolders []byte `protobuf:"bytes,4,opt,name=expired_holders,json=expiredHolders,proto3" json:"expired_holders,omitempty"`
-	// Since version 3: one for each correction of ledger time above floor_index.
+	// Since version 3: the execution windows above floor_index, in log order. They apply to entries before a correction of ledger time.
 	Cutoffs       []*AuthorizationCutoff `protobuf:"bytes,5,rep,name=cutoffs,proto3" json:"cutoffs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -457,7 +457,7 @@ func (x *AuthorizationState) GetCutoffs() []*AuthorizationCutoff {
 	return nil
 }
 
-// AuthorizationCutoff ends the execution windows of the entries below end_index, whatever their dates.
+// AuthorizationCutoff ends the execution windows of the entries from the previous cutoff to below end_index, whatever their dates.
 type AuthorizationCutoff struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	EndIndex uint64                 `protobuf:"varint,1,opt,name=end_index,json=endIndex,proto3" json:"end_index,omitempty"`
