@@ -1,8 +1,10 @@
 package governcmd
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -56,13 +58,13 @@ An existing one keeps the fields that are not given.`,
 				_, isMember := log.FindValidatorByName(arguments[0])
 				logID, isNewValidator = log.ID, validator.GetLineage() != "" && !isMember && log.FindFormerOrCurrentValidator(key.GetPublicKey()) == nil
 			}
-			if isNewValidator {
+			validator.Name, validator.PublicKey = arguments[0], key.GetPublicKey()
+			member := genesis.ProveKey(logID, validator, key)
+			if isNewValidator && !hasKeyProof(outputPath, member.GetKeyProof()) {
 				if err := node.MarkFirstStart(keyPath); err != nil {
 					return err
 				}
 			}
-			validator.Name, validator.PublicKey = arguments[0], key.GetPublicKey()
-			member := genesis.ProveKey(logID, validator, key)
 			if err := textfile.WriteMessage(outputPath, member, 0o644); err != nil || !app.JSONOutput {
 				return err
 			}
@@ -83,6 +85,15 @@ An existing one keeps the fields that are not given.`,
 		cobra.CheckErr(command.MarkFlagRequired(name))
 	}
 	return command
+}
+
+// hasKeyProof reports whether an earlier run has written keyProof to outputPath. The key may have signed since.
+func hasKeyProof(outputPath string, keyProof []byte) bool {
+	if info, err := os.Stat(outputPath); err != nil || !info.Mode().IsRegular() { // A read of a pipe would block.
+		return false
+	}
+	previous := &pb.Member{}
+	return textfile.ReadMessage(outputPath, previous) == nil && bytes.Equal(previous.GetKeyProof(), keyProof)
 }
 
 func newHandoverCommand(app *console.Application) *cobra.Command {
