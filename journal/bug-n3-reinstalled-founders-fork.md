@@ -21,10 +21,11 @@ Clusters that have already grown have watermarks and no markers, so the upgrade 
 
 **What remains.** Each case also needs a partition from the current committee, or a lost race with its delivery.
 
-- Operators restore the marker on `N - quorum + f + 1` members of an earlier committee, or restore on them backups of version 1, or of version 2 without any entry.
+- Operators restore the marker on `N - quorum + f + 1` members of an earlier committee, or restore on them backups of version 1, or of version 2 without any entry. Members that missed the epoch's end count toward that number.
 - More liars than the earlier committee's own `f`. With a quorum of its keys they can sign anything for a client that knows only genesis, whatever honest validators do.
 
 **Tests.** `TestReinstalledFoundersSignNoSecondHistory`, `TestReinstalledValidatorsRejoinThroughWitnesses` and `TestBackupAndRestore`.
+`TestFalseWitnessesDoNotContinueAnEndedEpoch` and `TestBackupOfAnEarlierVersionIsNoFirstStart` show what remains, as expected failures.
 
 **Cost.** A cluster that loses most of its watermark directories, as in a move without them, waits for an operator. Reinstalled plus stopped validators beyond `t` wait until at most `f` are stopped.
 The first start of a log waits 3.5 s for an absent founder. One new field in a peer message.

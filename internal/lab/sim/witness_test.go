@@ -1,12 +1,17 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/store/archive"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 func TestSilentValidatorDoesNotBlockReinstalledValidators(t *testing.T) {
@@ -39,6 +44,52 @@ func TestCorruptLocalWatermarkNeedsMoreThanTRecoveredPeers(t *testing.T) {
 				damaged.start()
 				s.runUntil(commitDeadline, pollInterval, damaged.process.replica.GetIngress().CheckCapacity)
 			})
+		})
+	}
+}
+
+// The four founders are cut off after a growth to 13 validators. One has missed the growth, and three are reinstalled.
+func TestFalseWitnessesDoNotContinueAnEndedEpoch(t *testing.T) {
+	for name, makeFalseWitness := range map[string]func(*simulation, localWatermarks){
+		"repeated first start": func(s *simulation, watermarks localWatermarks) {
+			requireNoError(archive.CreateWatermark(watermarks.openBucket(s.nodes[0]), s.log.ID))
+		},
+		"more liars than the earlier f": func(s *simulation, _ localWatermarks) {
+			s.nodes[0].editConfig = nil // Without a WatermarkBucket, a replica reports itself as a witness.
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var violation error
+			runWithoutHeal(t, func(s *simulation) {
+				spares := s.createGrowingCluster(committee{validatorCount: 4}, 9)
+				watermarks := s.startWithLocalWatermarks(nil)
+				founders := s.nodes[:4]
+				founders[3].kill()
+				for _, entering := range [][]*node{spares[:3], spares[3:]} {
+					s.operator.changeMembership(entering, nil)
+					s.runUntilChanged()
+					s.runFor(5 * time.Second)
+				}
+				s.partition(founders)
+				s.network.dropsMessage = func(message *pb.PeerMessage) bool {
+					isSecondHistory := message.GetConsensus().GetProposal().GetBlock().GetHeader().GetEpoch() == 1
+					if isSecondHistory {
+						violation = errors.New("a founder proposed a block in epoch 1 after its end")
+					}
+					return isSecondHistory // The checker would end the run at its certificate.
+				}
+				for _, n := range founders[:3] {
+					watermarks.reinstall(n, vfs.NewCrashableMem())
+					n.kill()
+				}
+				makeFalseWitness(s, watermarks)
+				for _, n := range founders {
+					n.isByzantine = true // The checker would end the run at the first vote.
+					n.start()
+				}
+				s.runFor(15 * time.Second)
+			})
+			knownbug.ExpectFailure(t, "N3", violation)
 		})
 	}
 }

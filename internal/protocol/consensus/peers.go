@@ -32,6 +32,8 @@ type peerState struct {
 	nextUpdateAt time.Duration
 	// nextResponseAt limits the rate of block responses that bypass SendBlocks.
 	nextResponseAt time.Duration
+	// readOnlyUntil is the expiry of the peer's last report that it is read-only.
+	readOnlyUntil time.Duration
 }
 
 type peerTable struct {
@@ -125,5 +127,6 @@ func (c *Core) sendCertificates(peer int, nonce []byte) {
 	state.nextUpdateAt = c.now + c.config.BlockInterval
 	message := wrapCertificates(c.getCertificates(), nonce)
 	message.GetUpdate().IsRecovered, message.GetUpdate().IsWitness = c.recovery.isComplete, c.isWitness()
+	message.GetUpdate().IsReadOnly = c.recovery.watermark.IsReadOnly
 	c.emitEffect(Send{peer, message})
 }

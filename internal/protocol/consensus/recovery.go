@@ -88,6 +88,9 @@ func (c *Core) advanceRecovery() {
 		r.hasCaughtUp = r.hasCaughtUp || c.isCaughtUp()
 	} else if c.checkPeriod(&r.retransmitAt, r.getNextInterval(c.timers)) {
 		r.interval = r.getNextInterval(c.timers)
+		if r.watermark.IsReadOnly { // CheckReadOnlyPeers needs recent replies.
+			answered = validatorset.Set{}
+		}
 		request := &pb.RecoveryRequest{Nonce: c.config.Nonce[:]}
 		c.sendToOthers(answered, &pb.ConsensusMessage{Body: &pb.ConsensusMessage_RecoveryRequest{RecoveryRequest: request}})
 	}
@@ -128,6 +131,9 @@ func (c *Core) handleCertificateUpdate(peer int, update *pb.CertificateUpdate) e
 	if bytes.Equal(update.GetNonce(), c.config.Nonce[:]) {
 		if !c.recovery.replied.Contains(peer) {
 			c.recovery.repliedAt = c.now
+		}
+		if c.peers.states[peer].readOnlyUntil = 0; update.GetIsReadOnly() {
+			c.peers.states[peer].readOnlyUntil = c.now + c.timers.getProgressTimeout()
 		}
 		if update.GetIsWitness() {
 			c.recovery.witnesses.Add(peer)

@@ -9,6 +9,8 @@ type Watermark struct {
 	// IsIncomplete means that a record which may have a greater height has not been read.
 	IsIncomplete bool
 	Local        LocalRecord
+	// IsReadOnly means that Height is unreachable, so that this run signs nothing.
+	IsReadOnly bool
 }
 
 // LocalRecord is the state of the one record that is never restored from a backup.
@@ -53,7 +55,7 @@ func (c *Core) CheckWitnesses() error {
 	required, witnesses := c.committee.GetQuorumSize(), c.recovery.witnesses
 	// The last f replies may never arrive, so from then on tolerate f liars instead of t.
 	if c.recovery.replied.Count()+1+c.config.ByzantineCount >= c.committee.GetSize() {
-		required = min(required, c.committee.GetSize()-required+1+c.config.ByzantineCount)
+		required = min(required, c.getBlockingCount())
 	}
 	if c.isWitness() {
 		witnesses.Add(c.config.Self)
@@ -62,6 +64,26 @@ func (c *Core) CheckWitnesses() error {
 		return nil
 	}
 	return fmt.Errorf("%d validators with a watermark confirm epoch %d, expected %d", witnesses.Count(), c.committee.Epoch, required)
+}
+
+// CheckReadOnlyPeers returns an error if the validators that have not recently reported to be read-only could form
+// a quorum with f liars. The replica itself must be read-only.
+func (c *Core) CheckReadOnlyPeers() error {
+	readOnlyCount := 1
+	for _, state := range c.peers.states {
+		if c.now < state.readOnlyUntil {
+			readOnlyCount++
+		}
+	}
+	if required := c.getBlockingCount(); readOnlyCount < required {
+		return fmt.Errorf("%d validators are known to be read-only, expected at least %d, so the others may have later entries", readOnlyCount, required)
+	}
+	return nil
+}
+
+// getBlockingCount returns the size of a set that shares an honest validator with every quorum.
+func (c *Core) getBlockingCount() int {
+	return c.committee.GetSize() - c.committee.GetQuorumSize() + 1 + c.config.ByzantineCount
 }
 
 func (c *Core) getCertifiedHeight() uint64 {

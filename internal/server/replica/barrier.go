@@ -11,7 +11,8 @@ import (
 //
 // It waits until the ledger has executed an own ballot that is signed after the call. That ballot's block follows all
 // of those blocks, and they are finalized here even if its own execution is speculative. No clocks are compared.
-// A read-only replica signs no ballot. It passes once it follows no chain, because it then serves a backup, however old.
+// A read-only replica signs no ballot. It passes once it follows no chain and too few validators can sign to continue one,
+// because it then serves a backup, however old.
 func (r *Replica) RunReadBarrier(done func(error)) {
 	earlierSequence, timeout, startedAt := r.outbox.GetSequence(), 4*r.environment.GetOrderingTimeout(), r.environment.GetElapsed()
 	r.requestHeartbeat()
@@ -19,7 +20,11 @@ func (r *Replica) RunReadBarrier(done func(error)) {
 	checkProgress = func() {
 		switch {
 		case r.config.IsReadOnly && r.GetView() != nil && r.finalized.IsCutOff():
-			done(nil)
+			err := r.core.CheckReadOnlyPeers()
+			if err != nil {
+				err = fmt.Errorf("%w: %w", ingress.ErrUnavailable, err)
+			}
+			done(err)
 		case r.GetView() == nil || r.finalized.HasEpochEnded():
 			done(ingress.ErrCatchingUp)
 		case r.outbox.GetExecutedSequence() > earlierSequence && r.GetView().GetLogSize() >= r.finalized.GetCheckpoint().GetLogSize():

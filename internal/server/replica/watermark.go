@@ -27,7 +27,9 @@ func (r *Replica) loadWatermark() {
 		if r.config.IsReadOnly {
 			height = math.MaxUint64
 		}
-		r.core.SetWatermark(consensus.Watermark{Height: height, IsIncomplete: err != nil, Local: r.classifyLocalRecord(isPredated, hasSafetyState)})
+		r.core.SetWatermark(consensus.Watermark{
+			Height: height, IsIncomplete: err != nil, Local: r.classifyLocalRecord(isPredated, hasSafetyState), IsReadOnly: r.config.IsReadOnly,
+		})
 	}
 	r.watermark = archive.LoadWatermark(newArchiveConfig(r.config), r.config.WatermarkBucket, r.config.WatermarkMemory, func() {
 		updateCore()
