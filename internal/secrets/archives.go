@@ -16,6 +16,8 @@ const (
 	segmentBytes, segmentOverlapBytes = 16 << 20, maxObjectBytes
 	// maxFalseMagicCount bounds, for each format, the work on a file that has its magic number many times by chance.
 	maxFalseMagicCount = 4096
+	// maxOpenStreamCount bounds the memory of nested streams that exceed a segment.
+	maxOpenStreamCount = 2
 	// maxLookaheadBytes bounds what a decoder reads after the end of a stream, as the header of the next one.
 	maxLookaheadBytes = 16
 )
@@ -149,7 +151,7 @@ func (s *Scanner) hasDroppedOutput(content []byte, offset int, format compressio
 func (s *Scanner) scanMember(member *meteredReader, depth int) error {
 	var segment bytes.Buffer
 	for lineCount, isFirst := 0, true; ; isFirst = false {
-		readCount, _ := io.CopyN(&segment, member, int64(segmentBytes-segment.Len()))
+		readCount := fillSegment(&segment, member)
 		content, isLast := segment.Bytes(), segment.Len() < segmentBytes
 		switch {
 		case depth >= maxEncodingDepth && len(content) >= minTextLength:
@@ -161,15 +163,38 @@ func (s *Scanner) scanMember(member *meteredReader, depth int) error {
 		case s.decompressedBytes.Add(readCount) > maxDecompressedBytes:
 			return errLargeExpansion
 		}
-		err := s.scanFile(content, depth+1)
+		err := s.scanSegment(content, depth+1)
 		if finding, isFinding := errors.AsType[*Finding](err); isFinding {
 			finding.Line += lineCount
 		}
 		if err != nil || isLast {
 			return err
 		}
-		lineCount += bytes.Count(segment.Next(segmentBytes-segmentOverlapBytes), []byte("\n"))
+		lineCount += bytes.Count(content[:segmentBytes-segmentOverlapBytes], []byte("\n"))
+		segment.Truncate(copy(content, content[segmentBytes-segmentOverlapBytes:]))
 	}
+}
+
+// fillSegment reads until segment has segmentBytes, or member fails. Growth by doubling would end at twice that capacity.
+func fillSegment(segment *bytes.Buffer, member *meteredReader) (readCount int64) {
+	const maxDoublingBytes = 1 << 20
+	initialLength := segment.Len()
+	if _, err := io.CopyN(segment, member, maxDoublingBytes); err == nil {
+		segment.Grow(segmentBytes + bytes.MinRead - segment.Len())
+		_, _ = io.CopyN(segment, member, int64(segmentBytes-segment.Len())) // member keeps the error.
+	}
+	return int64(segment.Len() - initialLength)
+}
+
+func (s *Scanner) scanSegment(content []byte, depth int) error {
+	if len(content) == segmentBytes {
+		if s.openStreamCount == maxOpenStreamCount {
+			return fmt.Errorf("%w: it nests more than %d streams of %d bytes or more", errUnscannable, maxOpenStreamCount, segmentBytes)
+		}
+		s.openStreamCount++
+		defer func() { s.openStreamCount-- }()
+	}
+	return s.scanFile(content, depth)
 }
 
 // scanLargeArchive scans an archive that consists of prefix and rest. Only tar can be read without holding it whole.

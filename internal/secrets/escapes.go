@@ -15,7 +15,9 @@ func unescapeText(text []byte) []byte {
 	if !bytes.ContainsAny(text, "\\%&\x1b") {
 		return text
 	}
-	text = colorSequence.ReplaceAll(text, nil)
+	if bytes.IndexByte(text, '\x1b') >= 0 { // ReplaceAll always copies.
+		text = colorSequence.ReplaceAll(text, nil)
+	}
 	unescaped := make([]byte, 0, len(text))
 	for index := 0; index < len(text); index++ {
 		character := text[index]

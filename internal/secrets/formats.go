@@ -25,8 +25,10 @@ const (
 	compressMagic = "\x1f\x9d\x90"
 	// maxDictionaryBytes is the dictionary size of xz -9. A decoder allocates whatever size a header states.
 	maxDictionaryBytes = 64 << 20
-	zipEncryptionFlag  = 1
-	savedPlanFileName  = "tfplan"
+	// defaultDictionaryBytes is the dictionary size of xz -6 and of zstd -19.
+	defaultDictionaryBytes = 8 << 20
+	zipEncryptionFlag      = 1
+	savedPlanFileName      = "tfplan"
 )
 
 var (
@@ -48,9 +50,9 @@ type compressionFormat struct {
 var compressionFormats = []compressionFormat{
 	{"\x1f\x8b\x08", 1 << 15, func(_ []byte, source io.Reader) (io.Reader, error) { return gzip.NewReader(source) }},
 	{"BZh", 1 << 15, func(_ []byte, source io.Reader) (io.Reader, error) { return bzip2.NewReader(source), nil }},
-	{xzMagic, maxDictionaryBytes, func(_ []byte, source io.Reader) (io.Reader, error) { return xz.NewReader(source) }},
+	{xzMagic, defaultDictionaryBytes, func(_ []byte, source io.Reader) (io.Reader, error) { return xz.NewReader(source) }},
 	{lzmaMagic, maxDictionaryBytes, openLZMA},
-	{zstdMagic, maxDictionaryBytes, func(_ []byte, source io.Reader) (io.Reader, error) {
+	{zstdMagic, defaultDictionaryBytes, func(_ []byte, source io.Reader) (io.Reader, error) {
 		// With a concurrency of 1 it starts no goroutine, so it needs no Close.
 		return zstd.NewReader(source, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(maxDictionaryBytes))
 	}},
@@ -127,6 +129,11 @@ func (s *Scanner) checkXZBlocks(content []byte) error {
 			return errUnsupportedFormat
 		case fields[len(fields)-1] > maxDictionaryCode:
 			return errLargeDictionary
+		default:
+			code := fields[len(fields)-1]
+			if err := s.addWork(max(int(2|code&1)<<(code/2+11)-defaultDictionaryBytes, 0)); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -49,6 +49,8 @@ type Scanner struct {
 	remainingWorkBytes atomic.Int64
 	// decompressedBytes counts for the current item.
 	decompressedBytes atomic.Int64
+	// openStreamCount counts the enclosing streams that hold a decoder and a full segment.
+	openStreamCount int
 }
 
 // NewScanner returns a Scanner that uses up to workerCount goroutines. It stops when ctx ends, or when the bytes that it
@@ -122,18 +124,19 @@ func (s *Scanner) scanText(text []byte, depth int) error {
 			return s.addWork(0)
 		})
 	}
-	if depth < maxEncodingDepth {
-		tasks = append(tasks, func() error {
-			if unescaped := unescapeText(text); len(unescaped) < len(text) {
-				return s.scanText(unescaped, depth+1)
-			}
-			return nil
-		})
-		for _, decode := range decoders {
-			tasks = append(tasks, func() error { return s.scanEncoded(text, decode, depth) })
+	if err := s.runTasks(tasks, len(text) > chunkBytes); err != nil || depth >= maxEncodingDepth {
+		return err
+	}
+	// The decoders run sequentially, so that each depth holds one decoded copy.
+	for _, decode := range decoders {
+		if err := s.scanEncoded(text, decode, depth); err != nil {
+			return err
 		}
 	}
-	return s.runTasks(tasks, len(text) > chunkBytes)
+	if unescaped := unescapeText(text); len(unescaped) < len(text) {
+		return s.scanText(unescaped, depth+1)
+	}
+	return nil
 }
 
 // scanEncoded reports a finding on the line where its encoded part starts.

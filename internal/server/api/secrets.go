@@ -17,55 +17,86 @@ import (
 )
 
 const (
-	// maxShortScanBytes is the work of some tens of milliseconds.
-	maxShortScanBytes = 1 << 20
-	maxLongScans      = 2
-	longScanTimeout   = 2 * time.Minute
+	// maxShortScanBytes is the work of some tens of milliseconds, and maxMediumScanBytes that of a few seconds.
+	maxShortScanBytes, maxMediumScanBytes = 1 << 20, 32 << 20
+	mediumScanTimeout, longScanTimeout    = 5 * time.Second, 2 * time.Minute
+	maxMediumScans, maxLongScans          = 2, 2
+	// longScanMemoryBytes is the share of the memory budget that permits one long scan.
+	longScanMemoryBytes = 512 << 20
 )
 
-// scanScheduler runs the scans for secrets. Large or compressed evidence waits in a queue of its own,
-// in which each client has one turn at a time, so that it delays neither small proposals nor the replica's loop.
+// scanScheduler runs the scans for secrets. One that exceeds the limits of its queue restarts in the next,
+// so that large or compressed evidence delays neither smaller proposals nor the replica's loop.
 type scanScheduler struct {
-	shortSlots, longSlots *semaphore.Weighted
-	// slotsByClient maps the name of a registered client to a *semaphore.Weighted of size 1.
-	slotsByClient sync.Map
+	short, medium, long *scanQueue
 }
 
-func newScanScheduler(shortSlots *semaphore.Weighted) *scanScheduler {
-	return &scanScheduler{shortSlots: shortSlots, longSlots: semaphore.NewWeighted(maxLongScans)}
+// newScanScheduler takes shortSlots, which has size shortSlotCount, and the memory budget, which is 0 if none applies.
+func newScanScheduler(shortSlots *semaphore.Weighted, shortSlotCount, memoryBytes int64) *scanScheduler {
+	longSlotCount, workerCount := int64(maxLongScans), runtime.GOMAXPROCS(0)/(maxLongScans+1)
+	if memoryBytes > 0 {
+		longSlotCount = min(max(memoryBytes/longScanMemoryBytes, 1), maxLongScans)
+	}
+	return &scanScheduler{
+		short: &scanQueue{
+			slots: shortSlots, clientSlotCount: shortSlotCount / 2, maxWorkBytes: maxShortScanBytes, workerCount: 1, timeout: longScanTimeout,
+		},
+		medium: &scanQueue{
+			slots: semaphore.NewWeighted(maxMediumScans), clientSlotCount: 1, maxWorkBytes: maxMediumScanBytes, workerCount: workerCount, timeout: mediumScanTimeout,
+		},
+		long: &scanQueue{
+			slots: semaphore.NewWeighted(longSlotCount), clientSlotCount: 1, maxWorkBytes: math.MaxInt64, workerCount: workerCount, timeout: longScanTimeout,
+		},
+	}
 }
 
-// scanSubmission also returns the time that a long scan and its queue took, which says nothing about the cluster's load.
+// scanSubmission also returns the time after the short scan, which says nothing about the cluster's load.
 func (s *scanScheduler) scanSubmission(ctx context.Context, submission *ingress.Submission, request *pb.SubmitRequest) (longScanTime time.Duration, err error) {
 	if !submission.MayBeOrdered() {
 		return 0, nil
 	}
-	err = runInSlot(ctx, s.shortSlots, func() error {
-		return secrets.NewScanner(ctx, maxShortScanBytes, 1).ScanProposal(request.GetSignedProposal().GetProposal(), request.GetEvidence())
-	})
-	if errors.Is(err, secrets.ErrWorkLimit) {
-		startedAt := time.Now()
-		clientSlot, _ := s.slotsByClient.LoadOrStore(getCaller(ctx).client.Name, semaphore.NewWeighted(1))
-		err = runInSlot(ctx, clientSlot.(*semaphore.Weighted), func() error {
-			return runInSlot(ctx, s.longSlots, func() error { return runLongScan(ctx, request) })
-		})
-		longScanTime = time.Since(startedAt)
-	}
+	longScanTime, err = s.scanRequest(ctx, getCaller(ctx).client.Name, request)
 	if errors.Is(err, secrets.ErrSecret) {
 		err = submission.RefuseUnlessDecided(fmt.Errorf("%w: %w", ingress.ErrInvalid, err))
 	}
 	return longScanTime, err
 }
 
-func runLongScan(ctx context.Context, request *pb.SubmitRequest) error {
-	ctx, cancel := context.WithTimeout(ctx, longScanTimeout)
-	defer cancel()
-	scanner := secrets.NewScanner(ctx, math.MaxInt64, runtime.GOMAXPROCS(0)/(maxLongScans+1))
-	err := scanner.ScanProposal(request.GetSignedProposal().GetProposal(), request.GetEvidence())
-	if errors.Is(err, context.DeadlineExceeded) {
-		return fmt.Errorf("scan the evidence for secrets: %w", err)
+func (s *scanScheduler) scanRequest(ctx context.Context, clientName string, request *pb.SubmitRequest) (longScanTime time.Duration, err error) {
+	if err = s.short.runScan(ctx, clientName, request); !errors.Is(err, secrets.ErrWorkLimit) {
+		return 0, err
 	}
-	return err
+	startedAt := time.Now()
+	if err = s.medium.runScan(ctx, clientName, request); errors.Is(err, secrets.ErrWorkLimit) || errors.Is(err, context.DeadlineExceeded) {
+		err = s.long.runScan(ctx, clientName, request)
+	}
+	if errors.Is(err, context.DeadlineExceeded) {
+		err = fmt.Errorf("scan the evidence for secrets: %w", err)
+	}
+	return time.Since(startedAt), err
+}
+
+// scanQueue lets each client hold or wait for clientSlotCount of its slots.
+type scanQueue struct {
+	slots *semaphore.Weighted
+	// slotsByClient maps the name of a registered client to a *semaphore.Weighted of size clientSlotCount.
+	slotsByClient                 sync.Map
+	clientSlotCount, maxWorkBytes int64
+	workerCount                   int
+	timeout                       time.Duration
+}
+
+func (q *scanQueue) runScan(ctx context.Context, clientName string, request *pb.SubmitRequest) error {
+	return q.runTask(ctx, clientName, func() error {
+		ctx, cancel := context.WithTimeout(ctx, q.timeout)
+		defer cancel()
+		return secrets.NewScanner(ctx, q.maxWorkBytes, q.workerCount).ScanProposal(request.GetSignedProposal().GetProposal(), request.GetEvidence())
+	})
+}
+
+func (q *scanQueue) runTask(ctx context.Context, clientName string, task func() error) error {
+	clientSlots, _ := q.slotsByClient.LoadOrStore(clientName, semaphore.NewWeighted(q.clientSlotCount))
+	return runInSlot(ctx, clientSlots.(*semaphore.Weighted), func() error { return runInSlot(ctx, q.slots, task) })
 }
 
 func runInSlot(ctx context.Context, slots *semaphore.Weighted, task func() error) error {

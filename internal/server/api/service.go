@@ -38,9 +38,10 @@ type service struct {
 }
 
 func newService(config Config, barrier *readBarrier) *service {
-	prepareSlots := semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0), 2)))
+	slotCount := int64(max(runtime.GOMAXPROCS(0), 2))
+	prepareSlots := semaphore.NewWeighted(slotCount)
 	return &service{
-		config: config, barrier: barrier, prepareSlots: prepareSlots, scans: newScanScheduler(prepareSlots),
+		config: config, barrier: barrier, prepareSlots: prepareSlots, scans: newScanScheduler(prepareSlots, slotCount, config.MemoryBytes),
 		calibrationSlot: semaphore.NewWeighted(1), caseOpener: judge.NewCaseOpener(config.Log.Parameters.GetMaxBundleBytes()),
 		configurations: newConfigurationCache(), bundles: newBundleLimiter(config.getMemoryBytes()),
 	}

@@ -1,0 +1,55 @@
+package api
+
+import (
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/secrets"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// occupyQueue starts 8 tasks for each client that block until the test ends, and returns the number that got a slot.
+func occupyQueue(t *testing.T, queue *scanQueue, clientNames ...string) int {
+	started := make(chan struct{}, 8*len(clientNames))
+	for index := range cap(started) {
+		go func() {
+			_ = queue.runTask(t.Context(), clientNames[index%len(clientNames)], func() error { // Only cancellation ends it.
+				started <- struct{}{}
+				<-t.Context().Done()
+				return nil
+			})
+		}()
+	}
+	synctest.Wait()
+	return len(started)
+}
+
+// A scan that waits for an occupied slot is a deadlock, which synctest reports.
+func TestScanDoesNotWaitForLongerScansOrAnotherClientsBacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		scheduler := newScanScheduler(semaphore.NewWeighted(2), 2, 0)
+		occupyQueue(t, scheduler.short, "busy")
+		occupyQueue(t, scheduler.medium, "busy")
+		occupyQueue(t, scheduler.long, "busy", "proposer")
+		for _, lineCount := range []int{0, 100_000} {
+			change := &pb.Change{Content: strings.Repeat("an ordinary line\n", lineCount) + "DB_PASSWORD=example-value"}
+			request := &pb.SubmitRequest{SignedProposal: &pb.SignedProposal{Proposal: &pb.Proposal{Change: change}}}
+			_, err := scheduler.scanRequest(t.Context(), "proposer", request)
+			require.ErrorIs(t, err, secrets.ErrSecret)
+		}
+	})
+}
+
+func TestMemoryBudgetLimitsLongScans(t *testing.T) {
+	for memoryBytes, expectedCount := range map[int64]int{0: 2, 512 << 20: 1, 1 << 30: 2, 8 << 30: 2} {
+		synctest.Test(t, func(t *testing.T) {
+			if scanCount := occupyQueue(t, newScanScheduler(semaphore.NewWeighted(2), 2, memoryBytes).long, "a", "b", "c"); scanCount != expectedCount {
+				t.Errorf("%d long scans run with memoryBytes %d, expected %d", scanCount, memoryBytes, expectedCount)
+			}
+		})
+	}
+}
