@@ -69,7 +69,7 @@ func (n *node) submitFloodingProposals(count, contentBytes int, lifetimeMs int64
 		}
 		proposalID, expiresAtMs := signing.HashProposal(proposal), n.process.replica.GetStatus().GetLedgerTimeMs()+lifetimeMs
 		signed := &pb.SignedProposal{Proposal: proposal, ExpiresAtMs: expiresAtMs, Signature: floodingClientSigner.Sign(signing.BuildProposalMessage(n.log.ID, proposalID, expiresAtMs))}
-		n.requestsByID[proposalID] = &request{simulation: n.simulation, source: source, proposal: proposal, proposalID: proposalID}
+		n.requestsByID[proposalID] = &request{simulation: n.simulation, source: source, proposal: proposal, proposalID: proposalID, staleAtMs: n.getIssuedAtMs() + evidenceLifetime.Milliseconds()}
 		target := n.process.replica.GetIngress()
 		target.Submit(require.Value(target.Prepare(&pb.SubmitRequest{SignedProposal: signed, Evidence: source.Bundle.GetEvidence()})), ingress.Waiter{OnDone: ignoreAnswer})
 	}

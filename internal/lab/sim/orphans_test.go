@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	"github.com/pilgrim-cloud/declog/internal/require"
@@ -85,15 +87,36 @@ func TestOrphanedAttemptsCountTowardTheAttemptLimit(t *testing.T) {
 	})
 }
 
-// The client gives the key to another change before any report is ordered.
+// orphanUnchargeableAttempt gives the orphan's key to another change before any report is ordered.
+func (s *orphanScenario) orphanUnchargeableAttempt() {
+	s.orphanNextAttempt(func() {
+		s.orderCopy(s.leaders[1], 0, time.Minute)
+		s.runFor(200 * time.Millisecond)
+		orphan, _ := forgeAttempt(s.template, 0)
+		s.submit(requestOptions{reusedKey: orphan.GetSignedProposal().GetProposal().GetIdempotencyKey()})
+	})
+}
+
+func TestUnchargedDrawSurvivesRestarts(t *testing.T) {
+	runOrphanScenario(t, func(s *orphanScenario) {
+		s.orphanUnchargeableAttempt()
+		s.checkCallsPerJudge(2)
+		for range 2 {
+			applyFault(s.listHonestNodes(), (*node).cutPower, (*node).start)()
+			s.runFor(4 * time.Second)
+		}
+		s.exhaustAttempts()
+		var violation error
+		if count, limit := countJudgeCalls(s.listHonestNodes()[:1]), s.log.Parameters.GetMaxAttemptsPerChange(); count >= uint64(limit) {
+			violation = fmt.Errorf("a validator judged %d attempts after the orphaned one, expected %d", count, limit-1)
+		}
+		knownbug.ExpectFailure(t, "P4", violation)
+	})
+}
+
 func TestOrphanedAttemptCountsEvenIfTheLedgerCannotChargeIt(t *testing.T) {
 	runOrphanScenario(t, func(s *orphanScenario) {
-		s.orphanNextAttempt(func() {
-			s.orderCopy(s.leaders[1], 0, time.Minute)
-			s.runFor(200 * time.Millisecond)
-			orphan, _ := forgeAttempt(s.template, 0)
-			s.submit(requestOptions{reusedKey: orphan.GetSignedProposal().GetProposal().GetIdempotencyKey()})
-		})
+		s.orphanUnchargeableAttempt()
 		s.checkCallsPerJudge(2)
 		s.exhaustAttempts()
 		s.checkCallsPerJudge(1 + s.log.Parameters.GetMaxAttemptsPerChange())

@@ -2,11 +2,14 @@ package evidence
 
 import (
 	"bytes"
+	"fmt"
 	"math/rand/v2"
 	"runtime"
 	"testing"
 
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/store/erasure"
 )
 
 func TestLargeIncompressibleBundleIsCopiedOnce(t *testing.T) {
@@ -25,4 +28,21 @@ func TestLargeIncompressibleBundleIsCopiedOnce(t *testing.T) {
 	if size := len(marshalWithJoined(packed, [][]byte{content})); size > len(content)*3/4 {
 		t.Errorf("%d bytes, of which half are zero, were packed to %d", len(content), size)
 	}
+}
+
+// The smallest memory_bytes is twice the largest max_bundle_bytes. The test scales both down.
+func TestLargestBundleIsEncodedWithinTheSmallestBudget(t *testing.T) {
+	content := make([]byte, 8<<20)
+	require.Value(rand.NewChaCha8([32]byte{}).Read(content))
+	packed := marshalWithJoined(packedBundle{version: packedVersion, contentSize: uint64(len(content))}, [][]byte{content})
+	_, shards := require.Value(erasure.NewCoder(4, 2)).Encode(packed)
+	heldBytes := len(content) + len(packed)
+	for _, shard := range shards {
+		heldBytes += len(shard.GetData())
+	}
+	var violation error
+	if heldBytes > 2*len(content) {
+		violation = fmt.Errorf("the ingress holds %d bytes for a bundle of %d", heldBytes, len(content))
+	}
+	knownbug.ExpectFailure(t, "N84", violation)
 }
