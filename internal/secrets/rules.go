@@ -1,6 +1,7 @@
 package secrets
 
 import (
+	"cmp"
 	_ "embed"
 	"fmt"
 	"math"
@@ -20,6 +21,8 @@ const (
 	leadingBytes, trailingBytes = 320, 480
 	// These bound the text before a match that can allow it, for AllowedPrefix and for an allowlist.
 	maxPrefixBytes, maxAllowlistPrefixBytes = 32, 160
+	// prefilterSpeedup is a low estimate of how many times faster a prefilter reads than a rule.
+	prefilterSpeedup = 8
 )
 
 // replacedRuleIDs are the rules of gitleaks that rules.toml replaces.
@@ -52,6 +55,29 @@ type rule struct {
 	IsAnchored bool
 	// AllowedPrefix, if set, allows a match that follows a match of it.
 	AllowedPrefix *lazyPattern
+	Prefilter     prefilter
+}
+
+// prefilter states what holds for every match of a rule, so that Regex is not tried on most text with a frequent keyword.
+type prefilter struct {
+	// Regex, if set, matches a part of it. It starts with a literal, which is fast to find.
+	Regex *lazyPattern
+	// RunLength, if not 0, is the exact length of a run of base64 symbols in it.
+	RunLength int
+	// MaxBytes, if not 0, exceeds its length. It then contains the keyword.
+	MaxBytes int
+}
+
+func (p prefilter) mayMatch(text []byte) bool {
+	if p.RunLength == 0 {
+		return p.Regex == nil || p.Regex.load().Match(text)
+	}
+	for start, end := 0, 0; start < len(text); start = end + 1 {
+		if end = base64Alphabet.findEnd(text, start); end-start == p.RunLength {
+			return true
+		}
+	}
+	return false
 }
 
 type allowlist struct {
@@ -69,7 +95,7 @@ type ruleSet struct {
 
 var loadRuleSet = sync.OnceValue(func() *ruleSet {
 	rulesByKeyword := map[string][]*rule{}
-	additionalAllowlists := map[string][]allowlist{}
+	additionsByID := map[string]rule{}
 	for _, source := range []string{additionalRules, gitleaks.DefaultConfig} {
 		var config struct {
 			Rules     []*rule
@@ -79,9 +105,10 @@ var loadRuleSet = sync.OnceValue(func() *ruleSet {
 			panic(fmt.Sprintf("embedded secret rules: %v", err))
 		}
 		for _, r := range config.Rules {
-			r.Allowlists = slices.Concat(r.Allowlists, additionalAllowlists[r.ID], []allowlist{config.Allowlist})
+			r.Allowlists = slices.Concat(r.Allowlists, additionsByID[r.ID].Allowlists, []allowlist{config.Allowlist})
+			r.Prefilter = cmp.Or(r.Prefilter, additionsByID[r.ID].Prefilter)
 			if r.Regex == nil || slices.Contains(replacedRuleIDs, r.ID) {
-				additionalAllowlists[r.ID] = r.Allowlists
+				additionsByID[r.ID] = *r
 				continue
 			}
 			for _, keyword := range r.Keywords {
@@ -118,8 +145,9 @@ func (s *ruleSet) findMatch(text []byte, start, end int, addWork func(byteCount 
 	var windows []*window
 	lastWindows := map[*rule]*window{}
 	s.keywords.Walk(folded, func(position, length, keyword int64) bool {
-		first, last := max(start+int(position)-leadingBytes, 0), min(start+int(position)+trailingBytes, len(text))
 		for _, r := range s.rulesByKeyword[keyword] {
+			first := max(start+int(position)-cmp.Or(r.Prefilter.MaxBytes, leadingBytes), 0)
+			last := min(start+int(position)+cmp.Or(r.Prefilter.MaxBytes, trailingBytes), len(text))
 			if r.ID == kubernetesRuleID {
 				keywordOffset := start + int(position-length) + 1
 				offsets, readBytes := findDataMembers(text, keywordOffset)
@@ -145,8 +173,16 @@ func (s *ruleSet) findMatch(text []byte, start, end int, addWork func(byteCount 
 		return true
 	})
 	for _, w := range windows {
-		if addWork(w.extendToTokens(text)) != nil {
+		workBytes := w.extendToTokens(text)
+		mayMatch := w.rule.Prefilter.mayMatch(text[w.start:w.end])
+		if !mayMatch {
+			workBytes /= prefilterSpeedup
+		}
+		if addWork(workBytes) != nil {
 			break
+		}
+		if !mayMatch {
+			continue
 		}
 		if offset = w.findSecret(text); offset < 0 {
 			continue

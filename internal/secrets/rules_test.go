@@ -104,3 +104,17 @@ func TestKubernetesSecretIsFoundAfterCommentsAndOtherMembers(t *testing.T) {
 		"kind: Secret\nstringData:\n  host: db.example.org\nmetadata:\n  name: production",
 		`[{"metadata":{"name":"db"},"type":"Opaque"},{"data":{"stage":"production"}}]`)
 }
+
+func TestAuditRecordsNeedLittleWork(t *testing.T) {
+	records := strings.Repeat(fmt.Sprintf(`{"accessKeyId":%q,"eventSource":"s3.amazonaws.com","message":%q}`+"\n",
+		generateToken("ASIA", upperCaseLetters, 16), strings.Repeat("no error ", 50)), 100)
+	scanText := func(text string) error {
+		return NewScanner(t.Context(), 4*int64(len(text)), 1).scanText([]byte(text), maxEncodingDepth)
+	}
+	require.NoError(t, scanText(records))
+	for _, token := range []string{generateToken("s.7", alphanumerics, 23), strings.Repeat(generateToken("eyJ", alphanumerics, 30)+".", 2), generateToken("", alphanumerics, 40)} {
+		if _, isFound := errors.AsType[*Finding](ScanContent([]byte(records + `{"accessKeyId":"","x":"` + token + `"}` + records))); !isFound {
+			t.Errorf("%q between audit records is no finding", token)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -36,8 +37,7 @@ func TestScanDoesNotWaitForLongerScansOrAnotherClientsBacklog(t *testing.T) {
 		occupyQueue(t, scheduler.medium, "busy")
 		occupyQueue(t, scheduler.long, "busy", "proposer")
 		for _, lineCount := range []int{0, 100_000} {
-			change := &pb.Change{Content: strings.Repeat("an ordinary line\n", lineCount) + "DB_PASSWORD=example-value"}
-			request := &pb.SubmitRequest{SignedProposal: &pb.SignedProposal{Proposal: &pb.Proposal{Change: change}}}
+			request := newScanRequest(strings.Repeat("an ordinary line\n", lineCount) + "DB_PASSWORD=example-value")
 			_, err := scheduler.scanRequest(t.Context(), "proposer", request)
 			require.ErrorIs(t, err, secrets.ErrSecret)
 		}
@@ -52,4 +52,24 @@ func TestMemoryBudgetLimitsLongScans(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRetryGetsTheResultOfACanceledRequestsLongScan(t *testing.T) {
+	for lastLine, expectedErr := range map[string]error{"the last line": nil, "DB_PASSWORD=example-value": secrets.ErrSecret} {
+		synctest.Test(t, func(t *testing.T) {
+			scheduler := newScanScheduler(semaphore.NewWeighted(2), 2, 0)
+			request := newScanRequest(strings.Repeat("a line of a long log\n", 100_000) + lastLine)
+			ctx, cancel := context.WithCancel(t.Context())
+			cancel()
+			_ = scheduler.runLongScan(ctx, request) // Its caller has left.
+			occupyQueue(t, scheduler.medium, "proposer")
+			occupyQueue(t, scheduler.long, "proposer")
+			_, err := scheduler.scanRequest(t.Context(), "proposer", request)
+			require.ErrorIs(t, err, expectedErr)
+		})
+	}
+}
+
+func newScanRequest(content string) *pb.SubmitRequest {
+	return &pb.SubmitRequest{SignedProposal: &pb.SignedProposal{Proposal: &pb.Proposal{Change: &pb.Change{Content: content}}}}
 }

@@ -9,11 +9,13 @@ import (
 	"sync"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/pilgrim-cloud/declog/internal/secrets"
 	"github.com/pilgrim-cloud/declog/internal/server/ingress"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 )
 
 const (
@@ -22,13 +24,19 @@ const (
 	mediumScanTimeout, longScanTimeout    = 5 * time.Second, 2 * time.Minute
 	maxMediumScans, maxLongScans          = 2, 2
 	// longScanMemoryBytes is the share of the memory budget that permits one long scan.
-	longScanMemoryBytes = 512 << 20
+	longScanMemoryBytes  = 512 << 20
+	maxCachedScanResults = 1024
 )
 
 // scanScheduler runs the scans for secrets. One that exceeds the limits of its queue restarts in the next,
 // so that large or compressed evidence delays neither smaller proposals nor the replica's loop.
 type scanScheduler struct {
 	short, medium, long *scanQueue
+	// resultsByProposal holds the results of long scans, and secrets.ErrWorkLimit for a proposal that needs one.
+	resultsByProposal *lru.Cache[signing.Digest, error]
+	// stopScans cancels the long scans, by the functions passed to addStopHandler.
+	stopScans      context.CancelFunc
+	addStopHandler func(handler func()) (removeHandler func() bool)
 }
 
 // newScanScheduler takes shortSlots, which has size shortSlotCount, and the memory budget, which is 0 if none applies.
@@ -37,7 +45,11 @@ func newScanScheduler(shortSlots *semaphore.Weighted, shortSlotCount, memoryByte
 	if memoryBytes > 0 {
 		longSlotCount = min(max(memoryBytes/longScanMemoryBytes, 1), maxLongScans)
 	}
+	results, _ := lru.New[signing.Digest, error](maxCachedScanResults) // It fails only for a size below 1.
+	ctx, cancel := context.WithCancel(context.Background())
 	return &scanScheduler{
+		resultsByProposal: results, stopScans: cancel,
+		addStopHandler: func(handler func()) func() bool { return context.AfterFunc(ctx, handler) },
 		short: &scanQueue{
 			slots: shortSlots, clientSlotCount: shortSlotCount / 2, maxWorkBytes: maxShortScanBytes, workerCount: 1, timeout: longScanTimeout,
 		},
@@ -67,13 +79,35 @@ func (s *scanScheduler) scanRequest(ctx context.Context, clientName string, requ
 		return 0, err
 	}
 	startedAt := time.Now()
-	if err = s.medium.runScan(ctx, clientName, request); errors.Is(err, secrets.ErrWorkLimit) || errors.Is(err, context.DeadlineExceeded) {
-		err = s.long.runScan(ctx, clientName, request)
+	proposalID := signing.HashProposal(request.GetSignedProposal().GetProposal())
+	err, isCached := s.resultsByProposal.Get(proposalID)
+	if !isCached {
+		err = s.medium.runScan(ctx, clientName, request)
+	}
+	if ctx.Err() == nil && errors.Is(err, context.DeadlineExceeded) || errors.Is(err, secrets.ErrWorkLimit) {
+		s.resultsByProposal.ContainsOrAdd(proposalID, secrets.ErrWorkLimit)
+		err = s.long.runTask(ctx, clientName, func() error { return s.runLongScan(ctx, request) })
 	}
 	if errors.Is(err, context.DeadlineExceeded) {
 		err = fmt.Errorf("scan the evidence for secrets: %w", err)
 	}
 	return time.Since(startedAt), err
+}
+
+// runLongScan continues after ctx ends, and keeps its result for a retry. Clients cancel a silent request sooner than the scan can finish.
+func (s *scanScheduler) runLongScan(ctx context.Context, request *pb.SubmitRequest) error {
+	proposalID := signing.HashProposal(request.GetSignedProposal().GetProposal())
+	err, isCached := s.resultsByProposal.Get(proposalID)
+	if isCached && !errors.Is(err, secrets.ErrWorkLimit) {
+		return err
+	}
+	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer s.addStopHandler(cancel)()
+	if err = s.long.scanProposal(ctx, request); err == nil || errors.Is(err, secrets.ErrSecret) {
+		s.resultsByProposal.Add(proposalID, err)
+	}
+	return err
 }
 
 // scanQueue lets each client hold or wait for clientSlotCount of its slots.
@@ -87,11 +121,13 @@ type scanQueue struct {
 }
 
 func (q *scanQueue) runScan(ctx context.Context, clientName string, request *pb.SubmitRequest) error {
-	return q.runTask(ctx, clientName, func() error {
-		ctx, cancel := context.WithTimeout(ctx, q.timeout)
-		defer cancel()
-		return secrets.NewScanner(ctx, q.maxWorkBytes, q.workerCount).ScanProposal(request.GetSignedProposal().GetProposal(), request.GetEvidence())
-	})
+	return q.runTask(ctx, clientName, func() error { return q.scanProposal(ctx, request) })
+}
+
+func (q *scanQueue) scanProposal(ctx context.Context, request *pb.SubmitRequest) error {
+	ctx, cancel := context.WithTimeout(ctx, q.timeout)
+	defer cancel()
+	return secrets.NewScanner(ctx, q.maxWorkBytes, q.workerCount).ScanProposal(request.GetSignedProposal().GetProposal(), request.GetEvidence())
 }
 
 func (q *scanQueue) runTask(ctx context.Context, clientName string, task func() error) error {

@@ -51,7 +51,9 @@ func TestValidatorRefusesSecrets(t *testing.T) {
 	signedClaim := signing.SignClaim(c.Log.ID, c.ClientKey, claim, time.Now().UnixMilli()+c.Log.Parameters.GetMaxProposalLifetimeMs()/2)
 	requireRefusal("the note: line 1", getError(service.SubmitClaim(c.ctx, &pb.SubmitClaimRequest{SignedClaim: signedClaim})))
 
-	decision := require.Value(c.client.Submit(c.ctx, c.newRequest(1, workload.Valid)))
+	request := c.newRequest(1, workload.Valid)
+	require.Value(service.Submit(c.ctx, require.Value(c.client.SignRequest(request, false)))) // This validator must have the entry before its label.
+	decision := require.Value(c.client.Submit(c.ctx, request))
 	label := require.Value(governance.State{Log: c.Log}.DraftLabel(examplePassword, decision, true))
 	label.Signatures = c.SignAction(label.GetAction(), "operator-0").GetSignatures()
 	requireRefusal("the reason: line 1", getError(service.SubmitAction(c.ctx, &pb.SubmitActionRequest{SignedAction: label})))

@@ -1,0 +1,7 @@
+# E5: the scan multiplied the CPU time of a decision
+
+- Found by a model that tested the scan at the ingress. A regression of the fix of P11.
+- Symptom: with 50 KB of audit records, a decision took 48 to 55 CPU-ms instead of 6.
+- Cause: four rules have keywords in every record, so their regexes read all of the text. That also exceeded the work limit of a short scan, which then restarted.
+- Fix, partial: those rules have a `prefilter` that every match satisfies.
+- Test: `TestAuditRecordsNeedLittleWork`.
