@@ -5,3 +5,4 @@
 - Cause: four rules have keywords in every record, so their regexes read all of the text. That also exceeded the work limit of a short scan, which then restarted.
 - Fix, partial: those rules have a `prefilter` that every match satisfies.
 - Test: `TestAuditRecordsNeedLittleWork`.
+- Remaining cost: 14.3 CPU-ms per decision in the same case (one run on a busy machine). The scan reads such records at about 8 MB/s. Removing it would let the plain API store secrets again.

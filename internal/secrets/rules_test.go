@@ -118,3 +118,16 @@ func TestAuditRecordsNeedLittleWork(t *testing.T) {
 		}
 	}
 }
+
+func TestPathsUserNamesAndDigestsAreNoFinding(t *testing.T) {
+	const eventFormat, secretFormat = `{"accessKeyId":"","key":%q}`, `{"SecretString": "{\"username\": \"appuser\", \"port\": 5432, \"password\": \"REDACTED\", \"db\": \"%s\"}"}`
+	for name, text := range map[string]string{
+		"path":       fmt.Sprintf(eventFormat, "AWSLogs/111122223333/CloudTrail/Digest/x"),
+		"user name":  fmt.Sprintf(secretFormat, ""),
+		"expression": "GITHUB_TOKEN=steps.generateToken.outputs.token",
+		"digest":     `{"sha256":"28b52ffdc6b965febfc5661ec0e12bb45ed14924ab3d9e9d955bcbe0c6ab085e"}`,
+	} {
+		t.Run(name, func(t *testing.T) { checkFindings(t, false, text) })
+	}
+	checkFindings(t, true, fmt.Sprintf(eventFormat, generateToken("ab/12/", alphanumerics, 34)), fmt.Sprintf(secretFormat, "k7Zq2Lm9Xc"))
+}

@@ -12,6 +12,7 @@ import (
 	"io"
 	"math"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"unicode/utf8"
 
@@ -139,6 +140,9 @@ func (s *Scanner) scanText(text []byte, depth int) error {
 	return nil
 }
 
+// digestLengths are the lengths in bytes of common digests, which can start with an archive's magic number by chance.
+var digestLengths = []int{16, 20, 32, 48, 64}
+
 // scanEncoded reports a finding on the line where its encoded part starts.
 func (s *Scanner) scanEncoded(text []byte, decode decoder, depth int) error {
 	for offset, decoded := range decode(text) {
@@ -149,6 +153,9 @@ func (s *Scanner) scanEncoded(text []byte, decode decoder, depth int) error {
 			continue
 		}
 		err := s.scanFile(decoded, depth+1)
+		if errors.Is(err, errUnscannable) && slices.Contains(digestLengths, len(decoded)) && !hasText(decoded) {
+			continue
+		}
 		if finding, isFinding := errors.AsType[*Finding](err); isFinding {
 			finding.Line = 1
 		}

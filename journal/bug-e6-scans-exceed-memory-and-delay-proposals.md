@@ -1,4 +1,4 @@
-# Scans at the ingress exceeded the memory budget and delayed other clients
+# E6: scans at the ingress exceeded the memory budget and delayed other clients
 
 - Found by a model that tested the fix of P11, which added the scan to the ingress.
 - Symptom: two nested xz items of 5 KB took a validator with `memory_bytes` of 512 MiB to 788 MiB. Small proposals waited 7 s behind two large scans, or behind one client's backlog of short scans.
