@@ -5,6 +5,7 @@ import (
 	"archive/zip"
 	"bufio"
 	"bytes"
+	"compress/gzip"
 	"errors"
 	"fmt"
 	"io"
@@ -116,7 +117,8 @@ func (s *Scanner) scanStreams(content []byte, format compressionFormat, depth in
 		if depth == 0 && errors.Is(output.err, io.ErrUnexpectedEOF) && s.hasDroppedOutput(content, len(content)-len(rest), format) {
 			return fmt.Errorf("%w: it is truncated", errUnscannable)
 		}
-		if readCount := input.byteCount - source.Buffered(); output.byteCount <= readCount/2 {
+		isCompleteGzip := output.byteCount > 0 && errors.Is(output.err, gzip.ErrHeader)
+		if readCount := input.byteCount - source.Buffered(); output.byteCount <= readCount/2 && !isCompleteGzip {
 			falseCount++
 		} else {
 			rest = rest[max(readCount-maxLookaheadBytes, 0):]

@@ -76,3 +76,10 @@ func TestStreamAfterADelimiterIsScanned(t *testing.T) {
 		}
 	}
 }
+
+func TestSecretAfterManyShortRecordsIsFound(t *testing.T) {
+	records := strings.Repeat(compressText("ok")+"\n", maxFalseMagicCount) + compressText(strings.Repeat(generateToken(" ghp_", alphanumerics, 36), 9))
+	if err := ScanContent([]byte(records)); err == nil || !strings.Contains(err.Error(), "holds a") {
+		t.Errorf("result is %v, expected a finding", err)
+	}
+}
