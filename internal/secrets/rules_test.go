@@ -124,6 +124,7 @@ func TestPathsUserNamesAndDigestsAreNoFinding(t *testing.T) {
 	for name, text := range map[string]string{
 		"path":       fmt.Sprintf(eventFormat, "AWSLogs/111122223333/CloudTrail/Digest/x"),
 		"user name":  fmt.Sprintf(secretFormat, ""),
+		"token path": "SLACK_TOKEN=vault/kv/teamAlpha/slackBot",
 		"expression": "GITHUB_TOKEN=steps.buildWithDocker.outputs.registryKey",
 		"digest":     `{"sha256":"28b52ffdc6b965febfc5661ec0e12bb45ed14924ab3d9e9d955bcbe0c6ab085e"}`,
 	} {
