@@ -12,3 +12,5 @@ Found by a model that tested the fix of N3. Five of 16 validators were reinstall
 
 **Cost.** The remaining cases of N3 need `f` fewer reinstalled hosts. If `f` exceeds about `t/2`, as with 4 validators and `f` = 1, `t` reinstalled and `f` silent validators still wait:
 the others could be liars and validators that missed the epoch's end.
+
+**Open.** `TestSilentValidatorOfFourDoesNotBlockAReinstalledValidator` shows what remains, as an expected failure.

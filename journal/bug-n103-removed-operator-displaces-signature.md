@@ -1,6 +1,6 @@
 # N103: a removed operator's signature displaced a valid one
 
-Found by a model that followed up other testers' leads.
+Found by a model that followed up the leads of other tests.
 
 **Symptom.** A resolution with enough valid signatures was refused, because one more signer had since been removed.
 

@@ -11,3 +11,5 @@
 **Test.** `TestInvalidMembershipIsRefused` covers the limit.
 
 **Cost.** None.
+
+**Open.** `TestFourValidatorsThatTolerateALiarReplaceOne` shows what remains, as an expected failure.

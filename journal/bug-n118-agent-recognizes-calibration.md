@@ -11,3 +11,5 @@
 **Test.** `TestCalibrationCaseHasTheTimesOfALiveProposal`.
 
 **Cost.** The attestors' signatures in a calibration request do not verify, so an agent that checks them could still tell.
+
+**Open.** `TestAttestationsOfACalibrationCaseVerify` shows what remains, as an expected failure.

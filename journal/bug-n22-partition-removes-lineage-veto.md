@@ -13,3 +13,5 @@ The simulator's earlier tests keep revision 2, from `testdata`, so their inputs 
 **Test.** `TestShippedPoliciesWaitForALineage`: under four faults nothing is decided, and commits resume within 10 s of the lineage's return or of a signed waiver.
 
 **Cost.** Availability: while one lineage is down, no shipped domain commits until it returns or operators sign a waiver. Before, access and firewall changes went on after about a second, for an hour a day. Installing the revision needs new calibration votes.
+
+**Open.** A policy that sets `continue_in_outage` still loses that veto. `TestPartitionKeepsTheVetoWithContinueInOutage` is expected to fail.

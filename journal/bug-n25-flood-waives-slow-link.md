@@ -13,3 +13,5 @@ Unsolicited answers every 400 ms were tried first. They passed the new test, but
 **Test.** `TestOnlyADeadInboundLinkIsAnOutage`.
 
 **Cost.** Above 1 Mbit/s of evidence, a lineage that goes silent with open connections is reported up to 6 s later.
+
+**Open.** `TestLineageWithALongInboundQueueIsNotWaived` shows what remains, as an expected failure.

@@ -15,3 +15,5 @@ Validators confirm rejections first, because they check 64 citations per request
 **Tests.** `TestCommitWaitsForTheConfirmationOfOrderedDissent`, `TestRejectionsThatNobodyConfirmsDelayACommitOnlyOnce`.
 
 **Cost.** Blocks of version 3. A decision that unconfirmed votes could change takes one more exchange of ballots, and liars whose votes are decisive can delay it by 3 s. Confirmations that take longer than that are still ignored.
+
+**Open.** `TestCommitWaitsForSlowConfirmationsOfOrderedDissent` shows what remains, as an expected failure.

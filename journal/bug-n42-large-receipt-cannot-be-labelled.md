@@ -1,6 +1,6 @@
 # N42: a decision with a large receipt could not be labelled or resolved
 
-Found by a model that followed up other testers' leads.
+Found by a model that followed up the leads of other tests.
 
 **Symptom.** After 108 rotations of operator keys, or with 512 long citations in one entry, `label` and `escalations resolve` failed on the size limit. The gate then passed a harmful commit.
 

@@ -11,3 +11,5 @@ Archived bundles are unpacked in the evidence service's queue, which is bounded 
 **Cost.** One client retrieves at most 16 bundles at a time from each validator.
 
 A later test found by reading that canceled `Search`, `ReadLog` and `ListEscalations` calls also released their slots before their archive jobs ended. They now wait (`TestCanceledScanWaitsForItsArchiveJobAndStartsNoOther`).
+
+**Open.** Canceled `GetDecision` and `GetRationale` calls still leave their archive jobs running. `TestCanceledLookupWaitsForItsArchiveJob` is expected to fail.

@@ -11,3 +11,5 @@
 **Test.** `TestJudgeThatWasNeverIdleFailsAndRecovers`.
 
 **Cost.** One more model call per validator at each start and epoch.
+
+**Open.** `TestJudgeWithOnlyCaseErrorsSinceTheStartFails` shows what remains, as an expected failure.

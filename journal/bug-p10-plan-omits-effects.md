@@ -1,6 +1,6 @@
 # A plan does not show all that its application does
 
-Known before this round.
+A known issue of d22e779.
 
 **Symptom.** Ephemeral resources ran unseen, a new inline policy replaces one outside the state, and JSON does not bind the applied file.
 

@@ -1,6 +1,6 @@
 # P12: a validator that is cut off serves revoked clients and redacted bytes (open)
 
-Known before this round. A validator applies a revocation or a redaction only once it has executed it.
+A known issue of d22e779. A validator applies a revocation or a redaction only once it has executed it.
 
 **Failed attempt.** With a read barrier before `GetEvidence` and full certificates, `TestHistorySurvivesTheLossOfDisksAndObjectStores` timed out: it audits the history on the last `t+1` validators, as the archive promises.
 Those validators cannot tell whether the others are destroyed, or are a quorum behind a partition that has just redacted the item. No rule keeps both properties, and the history stays readable.

@@ -17,3 +17,5 @@ A further vote can only add evidence and the order stays, so the probability of 
 A lying validator recognizes a canary by its client, whose signature it must check. That lets it avoid only its own exclusion.
 
 **Cost.** Blocks of version 3.
+
+**Open.** `TestWithheldVotesDelayNoExclusion` shows what remains, as an expected failure.

@@ -11,3 +11,5 @@
 **Test.** The case `models down` of `TestShippedPoliciesWaitForALineage`.
 
 **Cost.** That of the waiting policies.
+
+**Open.** `TestProposalThatCrashesTheAgentsOfALineageDoesNotCommit` shows what remains, as an expected failure.
