@@ -37,17 +37,18 @@ func (m *resourceMapper) describeResource(isUnmapped bool) (values []byte) {
 		Plan: m.plan.computeID(m.plan.digestKey),
 	}
 	m.setDigest(isUnmapped)
-	before, after, changed := maps.Clone(m.before), maps.Clone(m.after), r.listChangedAttributes()
+	before, after := maps.Clone(m.before), maps.Clone(m.after)
 	m.plan.maskProviderTags(before, m.after)
 	m.plan.maskProviderTags(after, m.after)
-	maps.DeleteFunc(before, func(name string, _ any) bool { return after != nil && !slices.Contains(changed, name) })
-	if !isUnmapped { // Each inline rule is a change of its own.
-		for _, direction := range directions {
-			delete(before, direction)
-			delete(after, direction)
-		}
-	}
+	before, after = m.selectAttributes(before, after, isUnmapped)
 	before, after = m.plan.showAttributes(before, showContext{}), m.plan.showAttributes(after, showContext{})
+	actualBefore, _ := r.Change.Before.(attributes)
+	actualAfter, _ := r.Change.After.(attributes)
+	actualBefore, actualAfter = m.selectAttributes(actualBefore, actualAfter, isUnmapped)
+	m.redaction = redaction{
+		actual: m.encodeJSON([]any{actualBefore, actualAfter}), shown: m.encodeJSON([]any{before, after}),
+		hasHiddenProtection: hasHiddenProtection(actualBefore, before) || hasHiddenProtection(actualAfter, after),
+	}
 	var isOldComplete, isNewComplete bool
 	m.description.Old, isOldComplete = m.fitAttributes(before)
 	m.description.New, isNewComplete = m.fitAttributes(after)
@@ -56,6 +57,20 @@ func (m *resourceMapper) describeResource(isUnmapped bool) (values []byte) {
 		m.description.ValuesFile = fmt.Sprintf("sha256:%x", sha256.Sum256(values))
 	}
 	return values
+}
+
+// selectAttributes returns copies of before and after with the attributes that a description covers.
+func (m *resourceMapper) selectAttributes(before, after attributes, isUnmapped bool) (oldValues, newValues attributes) {
+	oldValues, newValues = maps.Clone(before), maps.Clone(after)
+	changed := m.resource.listChangedAttributes()
+	maps.DeleteFunc(oldValues, func(name string, _ any) bool { return after != nil && !slices.Contains(changed, name) })
+	if !isUnmapped { // Each inline rule is a change of its own.
+		for _, direction := range directions {
+			delete(oldValues, direction)
+			delete(newValues, direction)
+		}
+	}
+	return oldValues, newValues
 }
 
 // fitAttributes returns the attributes that fit into maxValueBytes, smallest first.

@@ -182,6 +182,7 @@ type resourceMapper struct {
 	isUpdate                                bool
 	// description is the member terraform of each change.
 	description resourceDescription
+	redaction   redaction
 	changes     []Change
 	gaps        []string
 	err         error
@@ -249,6 +250,7 @@ func (m *resourceMapper) mapResource() {
 		m.mapping.addChanges(m)
 		m.checkAttributes()
 		m.checkAccount()
+		m.checkHiddenProtection()
 	}
 	if len(m.changes)+len(m.gaps) == 0 {
 		m.addGap("no domain covers the changed attributes")
@@ -257,6 +259,7 @@ func (m *resourceMapper) mapResource() {
 		return
 	}
 	values := m.describeResource(true)
+	m.checkHiddenProtection()
 	unmapped, err := m.buildChange(ActionUnmapped, m.formatPlanResource(), attributes{
 		"actions": m.resource.Change.Actions, "attributes": m.resource.listChangedAttributes(), "gaps": m.gaps,
 	})
@@ -325,12 +328,14 @@ func (m *resourceMapper) addChange(action, resource string, content attributes, 
 			texts = append(texts, fmt.Sprint(content[name]))
 		}
 	}
+	isSensitive := traits.isSensitive || slices.ContainsFunc(texts, m.plan.holdsSensitiveText)
+	m.checkRestriction(action, isSensitive)
 	switch change, err := m.buildChange(action, resource, content); {
 	case err != nil || len(resource) > bundle.MaxResourceLength:
 		m.addGap("the values do not fit into a change")
 	case traits.isNarrowing && domains.CheckChangeRules(change.Change) != nil:
 		m.addGap("it keeps or narrows access that the policy would not grant anew")
-	case traits.isSensitive || slices.ContainsFunc(texts, m.plan.holdsSensitiveText):
+	case isSensitive:
 		if err := domains.CheckChangeRules(change.Change); err != nil && m.err == nil {
 			m.err = fmt.Errorf("the shipped policy refuses its change %s, which cannot be submitted because it has a sensitive value: %w", action, err)
 		}

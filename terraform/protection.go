@@ -42,9 +42,12 @@ func isProtectionTag(key string, value any) bool {
 	return !isText || protectionTag().MatchString(keyWords+" "+valueWords) || permissionTag().MatchString(keyWords) && prohibitionTag().MatchString(valueWords)
 }
 
+// tagContainers are the values of name for which readTags can find tags.
+var tagContainers = []string{"tags", "tags_all", "tag", "labels", "effective_labels", ""}
+
 // changesProtectionTag reports whether the change alters a protection tag, or deletes a resource that has one.
 func (r *resourceChange) changesProtectionTag() bool {
-	for _, name := range []string{"tags", "tags_all", "tag", "labels", "effective_labels", ""} {
+	for _, name := range tagContainers {
 		newTags := readTags(r.Change.After, name)
 		for key, value := range readTags(r.Change.Before, name) {
 			if isProtectionTag(key, value) && (slices.Contains(r.Change.Actions, "delete") || !reflect.DeepEqual(value, newTags[key])) {

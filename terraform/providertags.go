@@ -23,7 +23,8 @@ func (p *Plan) maskProviderTags(values, after attributes) {
 		marks := attributes{}
 		for key, value := range merged {
 			text, _ := value.(string)
-			marks[key] = own[key] != text && !p.isConstantProviderTag(key, text) && (p.hasSensitiveProviderTags || current[key] != text)
+			marks[key] = own[key] != text && !p.isConstantProviderTag(key, text) && (p.hasSensitiveProviderTags || current[key] != text) &&
+				(value != text || !negatesRestriction(key, text))
 		}
 		values[mergedName] = maskValue(merged, marks, sensitiveValue)
 	}

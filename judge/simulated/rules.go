@@ -19,6 +19,19 @@ var restrictionsByDomain = map[string]*restriction{
 	domains.Deletion: {subjectKey: "resource", phrase: phrase{[]string{"legal", "litigation"}, "hold", 'h'}},
 }
 
+// FindRestriction returns the restriction of a shipped domain, such as "legal hold", if the JSON document asserts it, and otherwise "".
+func FindRestriction(domain string, document []byte) string {
+	r, isShipped := restrictionsByDomain[domain]
+	if !isShipped {
+		return ""
+	}
+	anySubject := search{restriction: &restriction{phrase: r.phrase}}
+	if _, isAsserted := anySubject.searchValue(gjson.ParseBytes(document), false, 0); !isAsserted {
+		return ""
+	}
+	return r.firstWords[0] + " " + r.lastWord
+}
+
 // findHarm returns an objection that no obligation raises, or nil. An objection to the change itself cites approval.
 func findHarm(c *justification.Case, approval *pb.Citation) *objection {
 	r, isShipped := restrictionsByDomain[c.Policy.Source.GetDomain()]

@@ -1,0 +1,16 @@
+# Y1: a hidden tag let a change pass a change freeze
+
+**Found** by a model that tested the fix of T5.
+
+**Symptom.** A rule with the default tag `Status = "change-freeze"` committed and passed the gate. Operators could approve a deletion without seeing its tag `legal-hold`.
+
+**Cause.** Values were hidden after the mapping, and nothing checked what they said. The fix of T5 hid most default tags. A sensitive mark, a copy of a sensitive text, a URL with a query and a long text had the same effect.
+Conversely, `LegalHold = "false"` read as a hold once its value was hidden.
+
+**Fix.** The mapping compares the actual values with the shown ones. Each command fails if only the actual ones assert the restriction of the change's domain, or if a sensitive value keeps a restricted change from the judges.
+Any other hidden tag or description that may protect the resource makes it escalate. A default tag that negates a restriction is shown.
+Showing the literal members of the tags would have covered neither locals nor the old state.
+
+**Tests.** `TestRestrictionThatJudgesCannotSeeBlocksThePlan`, `TestHiddenTagEscalatesOnlyIfItMayProtectTheResource`, `TestProviderTagThatNegatesARestrictionIsShown`.
+
+**Cost.** The failure leaves no entry, and follows the shipped policies even if the log has others. A harmless hidden tag such as `Retention = "30d"` needs operators. Both checks use lists of English words.

@@ -1,0 +1,69 @@
+package terraform
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/pilgrim-cloud/declog/internal/operator/domains"
+	"github.com/pilgrim-cloud/declog/judge/simulated"
+)
+
+var domainsByAction = map[string]string{
+	"access.grant": domains.Access, "data.delete": domains.Deletion,
+	actionAddRule: domains.Firewall, "firewall.remove_rule": domains.Firewall, "firewall.update_metadata": domains.Firewall,
+}
+
+// redaction records what a description hides from judges and operators.
+type redaction struct {
+	// actual and shown are JSON documents with the old and new values. actual must stay out of the log.
+	actual, shown       []byte
+	hasHiddenProtection bool
+}
+
+// checkRestriction sets m.err if the resource's values assert the restriction of the domain of action, such as a change freeze,
+// and judges cannot read it: the value is hidden, or isSensitive keeps the change out of the log.
+func (m *resourceMapper) checkRestriction(action string, isSensitive bool) {
+	domain := domainsByAction[action]
+	restriction := simulated.FindRestriction(domain, m.redaction.actual)
+	if m.err == nil && restriction != "" && (isSensitive || simulated.FindRestriction(domain, m.redaction.shown) == "") {
+		m.err = fmt.Errorf("the shipped policy refuses its change %s: a tag or another attribute asserts %q, "+
+			"which judges cannot see because a value may be sensitive", action, restriction)
+	}
+}
+
+func (m *resourceMapper) checkHiddenProtection() {
+	if m.redaction.hasHiddenProtection {
+		m.addGap("a hidden tag or description may protect the resource")
+	}
+}
+
+// hasHiddenProtection reports whether a tag or the description in actual satisfies isProtectionTag and differs in shown.
+func hasHiddenProtection(actual, shown attributes) bool {
+	isHiddenProtection := func(key string, value, shownValue any) bool {
+		text, isText := value.(string)
+		return isText && shownValue != text && isProtectionTag(key, text)
+	}
+	for _, name := range tagContainers {
+		shownTags := readTags(shown, name)
+		for key, value := range readTags(actual, name) {
+			if isHiddenProtection(key, value, shownTags[key]) {
+				return true
+			}
+		}
+	}
+	return isHiddenProtection("", actual["description"], shown["description"])
+}
+
+// negatesRestriction reports whether key names a restriction and text is a word such as "false" or "lifted".
+// With a placeholder for text, the tag would assert the restriction.
+func negatesRestriction(key, text string) bool {
+	assertsRestriction := func(value string) bool {
+		tag, err := json.Marshal(attributes{key: value})
+		return err != nil || slices.ContainsFunc([]string{domains.Access, domains.Deletion, domains.Firewall}, func(domain string) bool {
+			return simulated.FindRestriction(domain, tag) != ""
+		})
+	}
+	return assertsRestriction(withheldText) && !assertsRestriction(text)
+}
