@@ -5,4 +5,4 @@
 - Cause: four rules have keywords in every record, so their regexes read all of the text. That also exceeded the work limit of a short scan, which then restarted.
 - Fix, partial: those rules have a `prefilter` that every match satisfies.
 - Test: `TestAuditRecordsNeedLittleWork`.
-- Remaining cost: 14.3 CPU-ms per decision in the same case (one run on a busy machine). The scan reads such records at about 8 MB/s. Removing it would let the plain API store secrets again.
+- Remaining cost: 12.2 CPU-ms per decision and 190 decisions/s, against 6.9 and 249 without the scan (one run each on a busy machine). The scan reads such records at 8 to 10 MB/s. Removing it would let the plain API store secrets again.
