@@ -8,4 +8,4 @@ Found by a model that tested the fix of N3. One of four validators was down, and
 
 **Test.** `TestCorruptLocalWatermarkNeedsMoreThanTRecoveredPeers`.
 
-**Cost.** If such a validator also runs on a backup from an earlier epoch, it trusts more than `t` peers that all lie or have missed that epoch's end.
+**Revised.** That count [permitted a fork](bug-y2-corrupt-watermark-fork.md) and is now `N - quorum + f + 1`. The stall remains if `f` = `t` and the quorums overlap in only `t + 1` validators.

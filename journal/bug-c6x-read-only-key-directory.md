@@ -4,9 +4,8 @@ Found by a model that tested the fixes of consensus and membership. All validato
 
 **Cause.** The fix of N3 required the deletion of the marker beside the key.
 
-**Fix.** A marker in a read-only directory stays, and counts only while the data directory is empty. It therefore never makes a restored backup a witness.
-The validator and `preflight` ask for its deletion.
+**Failed.** Keeping a read-only marker, and counting it only with an empty data directory, [reopened a fork](bug-y3-read-only-marker-fork.md) and was undone.
 
-**Test.** `TestReadOnlyMarkerCountsOnlyForAnEmptyDataDirectory`.
+**Open.** The start and `preflight` refuse such a marker, and say to move it to `watermark_directory`.
 
-**Cost.** Until an operator deletes the marker, a host that loses both its data and its watermark directory lacks the protection of N3. Nothing on it differs from a new host.
+**Test.** `TestFirstStartSucceedsWithAReadOnlyKeyDirectory`, an expected failure.

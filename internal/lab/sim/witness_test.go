@@ -38,9 +38,7 @@ func TestCorruptLocalWatermarkNeedsMoreThanTRecoveredPeers(t *testing.T) {
 				s.createCluster(members)
 				watermarks, damaged := s.startWithLocalWatermarks(nil), s.nodes[0]
 				applyFault(s.nodes[:s.log.Committee.GetFaultTolerance()+1], (*node).kill, nil)
-				bucket := watermarks.openBucket(damaged)
-				keys := require.Value(bucket.List(require.Value(bucket.List(""))[0]))
-				requireNoError(bucket.Put(keys[0], []byte("bad checksum")))
+				watermarks.corruptRecord(damaged)
 				damaged.start()
 				s.runUntil(commitDeadline, pollInterval, damaged.process.replica.GetIngress().CheckCapacity)
 			})
@@ -92,4 +90,53 @@ func TestFalseWitnessesDoNotContinueAnEndedEpoch(t *testing.T) {
 			knownbug.ExpectFailure(t, "N3", violation)
 		})
 	}
+}
+
+func (w localWatermarks) corruptRecord(n *node) {
+	bucket := w.openBucket(n)
+	keys := require.Value(bucket.List(require.Value(bucket.List(""))[0]))
+	requireNoError(bucket.Put(keys[0], []byte("bad checksum")))
+}
+
+// Two of six founders, more than t, keep running in epoch 1. Two others are restored from backups and reach only those.
+func TestCorruptWatermarksDoNotContinueAnEndedEpoch(t *testing.T) {
+	runWithoutHeal(t, func(s *simulation) {
+		spares := s.createGrowingCluster(committee{validatorCount: 6}, 1)
+		watermarks := s.startWithLocalWatermarks(nil)
+		restored, disks := s.nodes[2:4], map[*node]*vfs.MemFS{}
+		for _, n := range restored {
+			disks[n] = n.disk.cloneDurableState()
+		}
+		healPartition := s.partition(s.nodes[4:6])
+		s.operator.changeMembership(spares, nil)
+		s.runUntil(s.getSettlingTimeout(), pollInterval, func() error {
+			if p := s.nodes[0].process; p == nil || p.epoch.GetEpoch() != 2 {
+				return errors.New("node 0 has not entered epoch 2")
+			}
+			return nil
+		})
+		applyFault(restored, (*node).kill, nil)
+		healPartition()
+		s.partition(s.nodes[2:6])
+		s.forbidProposals(1)
+		for _, n := range restored {
+			n.replaceDisk(disks[n])
+			n.eraseBucket()
+			watermarks.corruptRecord(n)
+			n.start()
+		}
+		s.runFor(30 * time.Second)
+	})
+}
+
+func TestSilentValidatorOfFourDoesNotBlockACorruptWatermark(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.createCluster(committee{validatorCount: 4, byzantineCount: 1})
+		watermarks, damaged := s.startWithLocalWatermarks(nil), s.nodes[0]
+		applyFault(s.nodes[:2], (*node).kill, nil)
+		watermarks.corruptRecord(damaged)
+		damaged.start()
+		s.runFor(commitDeadline)
+		knownbug.ExpectFailure(t, "C2x", damaged.process.replica.GetIngress().CheckCapacity())
+	})
 }

@@ -49,6 +49,9 @@ func checkWatermarkDirectory(config node.Config) Result {
 	if err := cmp.Or(durable.CreateDirectory(directory, 0o700), durable.WriteFile(probePath, nil, 0o600), os.Remove(probePath)); err != nil {
 		return newResult(name, StatusFail, "watermark_directory: %v", err)
 	}
+	if err := config.CheckFirstStartMarkers(); err != nil {
+		return newResult(name, StatusFail, "%v", err)
+	}
 	markers, hasData := config.ListFirstStartMarkers(), storage.HasIdentity(vfs.Default, config.DataDirectory)
 	if len(markers) == 0 && !hasData {
 		return newResult(name, StatusWarning, "data_directory is empty and no first start is marked, so the validator can rejoin a log but not begin one; "+

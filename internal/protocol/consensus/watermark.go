@@ -108,10 +108,11 @@ func (c *Core) isWatermarkReached() bool {
 	if _, err := c.CheckWatermark(); err != nil {
 		return false
 	}
-	hasHonestRecoveredPeer := r.recovered.Count() > c.committee.GetFaultTolerance()
 	if c.CheckWitnesses() != nil {
-		return hasHonestRecoveredPeer && r.watermark.Local == RecordCorrupt
+		// N - quorum honest peers can have missed the end of the epoch, so more than t do not suffice here.
+		return r.watermark.Local == RecordCorrupt && r.recovered.Count() >= c.getBlockingCount()
 	}
+	hasHonestRecoveredPeer := r.recovered.Count() > c.committee.GetFaultTolerance()
 	return hasHonestRecoveredPeer || !r.watermark.IsIncomplete && !c.isAwaitingAbsentPeers()
 }
 

@@ -66,22 +66,37 @@ func (c *Config) ListFirstStartMarkers() (paths []string) {
 	return paths
 }
 
+// CheckFirstStartMarkers returns an error if a marker is in a read-only directory.
+// Such a marker would also make a start after the loss of the host count as the first.
+func (c *Config) CheckFirstStartMarkers() error {
+	for _, markerPath := range c.ListFirstStartMarkers() {
+		if err := checkWriteAccess(filepath.Dir(markerPath)); err != nil {
+			return newUndeletableMarkerError(markerPath, err)
+		}
+	}
+	return nil
+}
+
+func newUndeletableMarkerError(markerPath string, cause error) error {
+	return fmt.Errorf("the validator cannot delete the first-start marker %s: %w; "+
+		"move it to a writable watermark_directory if the key has never signed in this log, and otherwise delete it", markerPath, cause)
+}
+
 // openWatermarkDirectory returns the local location of the watermark, after it has replaced a marker of the first start by a watermark.
 func (n *node) openWatermarkDirectory() (archive.Bucket, error) {
 	bucket := storage.RecordDirectory{ObjectDirectory: storage.NewObjectDirectory(n.fileSystem, n.config.GetWatermarkDirectory())}
+	if n.config.IsReadOnly {
+		return bucket, nil
+	}
+	if err := n.config.CheckFirstStartMarkers(); err != nil {
+		return nil, err
+	}
 	for _, markerPath := range n.config.ListFirstStartMarkers() {
-		// A marker in a read-only directory outlasts the first start. It must not make a restored backup a witness.
-		isPermanent := checkWriteAccess(filepath.Dir(markerPath)) != nil
-		if n.config.IsReadOnly || isPermanent && storage.HasIdentity(n.fileSystem, n.config.DataDirectory) {
-			continue
-		}
 		if err := archive.CreateWatermark(bucket, n.log.ID); err != nil {
 			return nil, fmt.Errorf("watermark_directory: %w", err)
 		}
-		if isPermanent {
-			n.logger.Warn("the marker of the first start is read-only; delete it, or a start after the loss of data_directory and watermark_directory counts as the first", "path", markerPath)
-		} else if err := os.Remove(markerPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, fmt.Errorf("the marker of the first start must not outlast it: %w", err)
+		if err := os.Remove(markerPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, newUndeletableMarkerError(markerPath, err)
 		}
 	}
 	return bucket, nil

@@ -4,32 +4,52 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
 )
 
-func TestReadOnlyMarkerCountsOnlyForAnEmptyDataDirectory(t *testing.T) {
-	// File modes do not restrict root, so the test replaces the access check.
+// createNodeWithReadOnlyMarker replaces the access check, because file modes do not restrict root.
+func createNodeWithReadOnlyMarker(t *testing.T) *node {
+	t.Helper()
+	config := Config{KeyFile: filepath.Join(t.TempDir(), "validator.key"), DataDirectory: t.TempDir(), WatermarkDirectory: t.TempDir()}
+	require.NoError(t, os.WriteFile(config.KeyFile, nil, 0o600))
+	require.NoError(t, MarkFirstStart(config.KeyFile))
 	originalCheck := checkWriteAccess
 	t.Cleanup(func() { checkWriteAccess = originalCheck })
-	checkWriteAccess = func(string) error { return syscall.EROFS }
-	for _, hasData := range []bool{false, true} {
-		config := Config{KeyFile: filepath.Join(t.TempDir(), "validator.key"), DataDirectory: t.TempDir(), WatermarkDirectory: t.TempDir()}
-		// os.Remove fails on a directory that is not empty.
-		require.NoError(t, os.MkdirAll(filepath.Join(getDefaultWatermarkDirectory(config.KeyFile), "first-start", "child"), 0o700))
-		if hasData {
-			require.NoError(t, os.WriteFile(filepath.Join(config.DataDirectory, "identity.0"), nil, 0o600))
+	checkWriteAccess = func(directory string) error {
+		if directory == getDefaultWatermarkDirectory(config.KeyFile) {
+			return syscall.EROFS
 		}
-		n := &node{config: config, fileSystem: vfs.Default, log: &genesis.Log{}, logger: slog.New(slog.DiscardHandler)}
-		_, err := n.openWatermarkDirectory()
-		require.NoError(t, err)
-		if hasWatermark := len(require.Value(os.ReadDir(config.WatermarkDirectory))) > 0; hasWatermark == hasData {
-			t.Errorf("hasWatermark is %t with hasData %t", hasWatermark, hasData)
-		}
+		return originalCheck(directory)
 	}
+	return &node{config: config, fileSystem: vfs.Default, log: &genesis.Log{}, logger: slog.New(slog.DiscardHandler)}
+}
+
+func TestReadOnlyMarkerIsRefusedUntilItIsMoved(t *testing.T) {
+	n := createNodeWithReadOnlyMarker(t)
+	if _, err := n.openWatermarkDirectory(); err == nil || !strings.Contains(err.Error(), "move it to a writable watermark_directory") {
+		t.Fatalf("the error is %v, expected a refusal that names the remedy", err)
+	}
+	if entries := require.Value(os.ReadDir(n.config.WatermarkDirectory)); len(entries) > 0 {
+		t.Fatalf("watermark_directory has %v after a refused start, expected no entry", entries)
+	}
+
+	require.NoError(t, os.Rename(n.config.ListFirstStartMarkers()[0], filepath.Join(n.config.WatermarkDirectory, "first-start")))
+	_, err := n.openWatermarkDirectory()
+	require.NoError(t, err)
+	if markers, entries := n.config.ListFirstStartMarkers(), require.Value(os.ReadDir(n.config.WatermarkDirectory)); len(markers) > 0 || len(entries) == 0 {
+		t.Errorf("the markers are %q and watermark_directory has %v, expected only a watermark", markers, entries)
+	}
+}
+
+func TestFirstStartSucceedsWithAReadOnlyKeyDirectory(t *testing.T) {
+	_, err := createNodeWithReadOnlyMarker(t).openWatermarkDirectory()
+	knownbug.ExpectFailure(t, "C6x", err)
 }
