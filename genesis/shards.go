@@ -54,11 +54,12 @@ func (l *Log) CheckHandover(next *Log, incomplete validatorset.Set) error {
 	return l.checkRedundancy(next, incomplete)
 }
 
-// FindJoinedValidators returns the validators that the previous epoch did not have. It is empty for genesis.
+// FindJoinedValidators returns the validators that the previous epoch did not have at their index: new ones, and those
+// that took over a departed validator's index. It is empty for genesis.
 func (l *Log) FindJoinedValidators() (joined validatorset.Set) {
 	if previous := l.FindEpoch(l.GetEpoch() - 1); previous != nil {
 		for index, validator := range l.Validators {
-			if _, wasMember := previous.FindValidatorByName(validator.GetName()); !wasMember {
+			if previousIndex, wasMember := previous.FindValidatorByName(validator.GetName()); !wasMember || previousIndex != index {
 				joined.Add(index)
 			}
 		}

@@ -3,6 +3,8 @@ package governance_test
 import (
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/governance"
@@ -31,4 +33,18 @@ func TestNewLeaderTimeoutIsLimitedByByzantineCount(t *testing.T) {
 			require.ErrorContains(t, err, test.expectedError)
 		}
 	}
+}
+
+func TestUpgradeRaisesTheLeaderTimeoutOnlyAsFarAsRequired(t *testing.T) {
+	source := proto.CloneOf(genesistest.New(16, signingtest.Verifier{}).Log.Genesis)
+	source.Configuration.ProtocolVersion, source.Configuration.Profiles = 0, nil
+	source.Configuration.Parameters.BlockIntervalMs, source.Configuration.Parameters.LeaderTimeoutMs = 500, 1500
+	state := governance.State{Log: require.Value(genesis.New(source, signingtest.Verifier{}))}
+	operations := state.ListUpgradeOperations() // They raise leader_timeout_ms to 2000.
+	require.NoError(t, state.CheckNewState(require.Value(state.ApplyOperations(operations...))))
+
+	changes := operations[1].GetSetParameters()
+	changes.LeaderTimeoutMs, changes.ResponsiveWindowMs = 2001, 16_000
+	_, err := state.DraftChange("", operations...)
+	require.ErrorContains(t, err, "at most 1842 with byzantine_count 1")
 }

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -114,8 +115,20 @@ func TestChangeWaitsForTheSuccessorOfADepartedValidator(t *testing.T) {
 		isSafe                         bool
 	}{{0, 1, false}, {0, 0, true}, {2, 1, true}} {
 		next, _ := current.ReplaceValidator(test.replacedIndex, 17, 1)
-		if err := current.Log.CheckJoinedValidators(next.Log, validatorset.New(test.incompleteIndex)); (err == nil) != test.isSafe {
+		incomplete := validatorset.New(test.incompleteIndex)
+		require.NoError(t, current.Log.CheckHandover(next.Log, incomplete))
+		if err := current.Log.CheckJoinedValidators(next.Log, incomplete); (err == nil) != test.isSafe {
 			t.Errorf("the error is %v for %+v", err, test)
 		}
 	}
+}
+
+func TestChangeWaitsForAValidatorThatMovedToAVacantIndex(t *testing.T) {
+	membership := require.Value(changeMembership(State{Log: fixture.Log}, nil, formatNames(0))).Log.Membership
+	end := &pb.EpochEnd{BlockId: fixture.Log.ID[:], MembershipDigest: genesis.IdentifyMembership(membership)}
+	header := &pb.BlockHeader{Version: signing.FormatVersion, Epoch: genesis.Epoch, Checkpoint: &pb.Checkpoint{LogSize: 1, EpochEnd: end}}
+	current := require.Value(fixture.Log.OpenEpochs(&pb.EpochProof{Membership: membership, Certificate: fixture.CertifyHeader(header)}))
+	// The next change keeps all validators, as a parameter change does.
+	require.ErrorContains(t, current.CheckJoinedValidators(current, validatorset.New(0)), "the handover to validator-15")
+	require.NoError(t, current.CheckJoinedValidators(current, validatorset.New(2)))
 }

@@ -45,9 +45,13 @@ func (s State) CheckNewState(next State) error {
 			return fmt.Errorf("set_parameters: %w", err)
 		}
 	}
-	isUpgrade := s.Log.NeedsUpgrade() && !next.Log.NeedsUpgrade() // ListUpgradeOperations may have to raise the timeout.
-	raisesTimeout := next.Log.Parameters.GetLeaderTimeoutMs() > s.Log.Parameters.GetLeaderTimeoutMs()
-	if raisesTimeout && !isUpgrade || next.Log.ByzantineCount > s.Log.ByzantineCount {
+	exemptTimeoutMs := s.Log.Parameters.GetLeaderTimeoutMs()
+	if s.Log.NeedsUpgrade() && !next.Log.NeedsUpgrade() { // ListUpgradeOperations may have to raise the timeout.
+		raised := proto.CloneOf(s.Log.Parameters)
+		genesis.RaiseDependentParameters(raised)
+		exemptTimeoutMs = raised.GetLeaderTimeoutMs()
+	}
+	if next.Log.Parameters.GetLeaderTimeoutMs() > exemptTimeoutMs || next.Log.ByzantineCount > s.Log.ByzantineCount {
 		return next.Log.CheckLeaderTimeout()
 	}
 	return nil

@@ -7,13 +7,17 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/clock"
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/operator/preflight"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/node"
+	"github.com/pilgrim-cloud/declog/internal/tomlfile"
 )
 
 // requirePreflightResult runs preflight, and requires a result whose "name status detail" contains expectedText.
@@ -63,4 +67,37 @@ func TestPreflightReportsAMissingFirstStartMarker(t *testing.T) {
 	requirePreflightResult(t.Context(), t, config, "watermark pass")
 	require.NoError(t, os.RemoveAll(config.GetWatermarkDirectory()))
 	requirePreflightResult(t.Context(), t, config, "create the empty file "+filepath.Join(config.GetWatermarkDirectory(), "first-start"))
+}
+
+func TestPreflightOfAReinstalledFounderFindsTheEpochsOfAMovedCluster(t *testing.T) {
+	ctx, cluster := startRejoinTest(t)
+	d := cluster.deployment
+	changeMembership(ctx, t, cluster, MembershipEdit{AddedCount: 1})
+	moveCluster(ctx, t, cluster)
+	require.NoError(t, cluster.Erase(0))
+	config := require.Value(node.ReadConfig(d.GetNodeConfigPath(0)))
+	config.Genesis, config.WatermarkDirectory = filepath.Join(t.TempDir(), genesisFile), t.TempDir()
+	require.NoError(t, genesis.WriteFile(config.Genesis, d.Log.Genesis))
+	t.Run("other API ports", func(t *testing.T) {
+		_, err := node.Inspect(ctx, config)
+		knownbug.ExpectFailure(t, "Y8", err)
+	})
+
+	// One peer moves to another host, with the API port of the log.
+	replaceHost := strings.NewReplacer("127.0.0.1", "127.0.0.2").Replace
+	peer := require.Value(node.ReadConfig(d.GetNodeConfigPath(1)))
+	peer.PeerListen, peer.APIListen = replaceHost(peer.PeerListen), replaceHost(d.Log.Validators[1].GetApiAddress())
+	config.Peers[cluster.nodes[1].Name] = peer.PeerListen
+	require.NoError(t, cluster.Kill(1))
+	require.NoError(t, tomlfile.Write(d.GetNodeConfigPath(1), peer))
+	require.NoError(t, cluster.Restart(1))
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	for {
+		_, err := node.Inspect(ctx, config)
+		if err == nil || !clock.Sleep(ctx, 100*time.Millisecond) {
+			require.NoError(t, err)
+			return
+		}
+	}
 }

@@ -62,9 +62,9 @@ func moveCluster(ctx context.Context, t *testing.T, cluster *Cluster) {
 		peers[info.Name], clientConfig.Endpoints = addresses[validator].peerListen, append(clientConfig.Endpoints, addresses[validator].apiListen)
 	}
 	for validator := range cluster.nodes {
-		config := require.Value(node.ReadConfig(d.GetNodeConfigPath(validator)))
+		config := require.Value(node.ReadConfig(d.getNodePath(cluster.nodes[validator].Name, nodeConfigFile)))
 		config.PeerListen, config.APIListen, config.Peers = addresses[validator].peerListen, addresses[validator].apiListen, peers
-		require.NoError(t, tomlfile.Write(d.GetNodeConfigPath(validator), config))
+		require.NoError(t, tomlfile.Write(d.getNodePath(cluster.nodes[validator].Name, nodeConfigFile), config))
 		require.NoError(t, cluster.Restart(validator))
 	}
 	cluster.Client.Close()

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"log/slog"
+	"net"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -56,7 +57,7 @@ func (n *node) discoverLatestEpoch(ctx context.Context) *genesis.Log {
 	if err != nil {
 		latest = n.log
 	}
-	addresses := n.listEpochSources()
+	addresses := append(n.listEpochSources(), n.listMovedAPIAddresses()...)
 	fetched := make([]*genesis.Log, len(addresses))
 	var requests sync.WaitGroup
 	for index, address := range addresses {
@@ -69,4 +70,16 @@ func (n *node) discoverLatestEpoch(ctx context.Context) *genesis.Log {
 		}
 	}
 	return latest
+}
+
+// listMovedAPIAddresses combines each host in peers that differs from the log's with that validator's API port.
+func (n *node) listMovedAPIAddresses() (addresses []string) {
+	for index, peer := range n.log.ListPeers() {
+		host, _, peerErr := net.SplitHostPort(n.config.Peers[peer.GetName()])
+		apiHost, apiPort, apiErr := net.SplitHostPort(peer.GetApiAddress())
+		if peerErr == nil && apiErr == nil && host != apiHost && index != n.self {
+			addresses = append(addresses, net.JoinHostPort(host, apiPort))
+		}
+	}
+	return addresses
 }
