@@ -120,5 +120,10 @@ func TestNewGroupsAreJudgedSeparately(t *testing.T) {
 		formatResource("aws_security_group_rule.a", "create", "", formatIngress("198.51.101.0/24", 8443, 8443), `"after_unknown":{"security_group_id":true}`))
 	for target, expected := range map[string]string{"aws_security_group.a": "refused", "aws_security_group.b": "escalated", "local.group": "refused"} {
 		checkSavedOutcome(t, text, formatRuleSource(target+".id"), expected)
+		if referenced := addReference(text, "aws_security_group_rule.a", "security_group_id", target); expected == "refused" {
+			checkOutcome(t, referenced, expected)
+		} else {
+			t.Run("JSON alone", func(t *testing.T) { expectWrongOutcome(t, "N94", referenced, expected) })
+		}
 	}
 }

@@ -159,7 +159,7 @@ func (r *expressionResolver) resolveTraversal(scope expressionScope, block strin
 			return nil
 		}
 		last := len(scope.calls) - 1
-		return removeConvertibleTexts(r.resolveArgument(expressionScope{scope.calls[:last], scope.calls[last].key}, "module."+scope.calls[last].name, name, rest))
+		return removeConvertibleTexts(r.resolveArgument(expressionScope{scope.calls[:last], scope.calls[last].key}, "module."+scope.calls[last].name, name, rest), nil)
 	case path[0] == "module":
 		return r.resolveOutput(scope, moduleCall{name: name}, rest)
 	case len(rest) == 1 || len(rest) == 2:

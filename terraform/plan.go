@@ -52,6 +52,8 @@ type Plan struct {
 	unplanned                []resourceChange
 	hasSensitiveProviderTags bool
 	sensitiveTexts           map[string]bool
+	// readProviderTags has the tags of each data source aws_default_tags.
+	readProviderTags []attributes
 	// scanResults caches holdsSecret, because the resources of a plan repeat names and values.
 	scanResults sync.Map
 }

@@ -1,7 +1,10 @@
 package terraform
 
 import (
+	"maps"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/hashicorp/hcl/v2"
 	"github.com/hashicorp/hcl/v2/hclsyntax"
@@ -28,6 +31,46 @@ func (p *Plan) maskProviderTags(values, after attributes) {
 		}
 		values[mergedName] = maskValue(merged, marks, sensitiveValue)
 	}
+	for name, value := range values {
+		values[name] = p.maskNestedProviderTags(name, value, after[name])
+	}
+}
+
+// maskNestedProviderTags returns a copy of the attribute name without the provider tags of nested blocks,
+// and without the unproved tags that it copies from a data source.
+func (p *Plan) maskNestedProviderTags(name string, value, after any) any {
+	switch value := value.(type) {
+	case attributes:
+		masked := maps.Clone(value)
+		current, _ := after.(attributes)
+		p.maskProviderTags(masked, current)
+		return masked
+	case []any:
+		masked := make([]any, len(value))
+		for index, element := range value {
+			masked[index] = p.maskNestedProviderTags(name, element, findValue(after, strconv.Itoa(index)))
+		}
+		return masked
+	case string:
+		if p.hasSensitiveProviderTags && p.containsReadProviderTag(name, value) && !negatesRestriction(name, value) {
+			return sensitiveValue
+		}
+	}
+	return value
+}
+
+// containsReadProviderTag reports whether the tag or description name repeats a tag of a data source aws_default_tags that is not constant.
+func (p *Plan) containsReadProviderTag(name, text string) bool {
+	for _, tags := range p.readProviderTags {
+		for key, value := range tags {
+			tag, _ := value.(string)
+			isCopy := key == name && tag == text || name == "description" && len(tag) >= minSecretLength && strings.Contains(text, tag)
+			if isCopy && !p.isConstantProviderTag(key, tag) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (p *Plan) isConstantProviderTag(key, text string) bool {

@@ -2,7 +2,10 @@ package terraform_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
+
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 )
 
 func TestProviderTagIsShownOnlyIfItsOriginIsLoggable(t *testing.T) {
@@ -29,4 +32,26 @@ func TestProviderTagIsShownOnlyIfItsOriginIsLoggable(t *testing.T) {
 			t.Errorf("tags for %s are %s, expected %s", body, actual, expected)
 		}
 	}
+}
+
+func TestCopiesOfAProviderTagAreHidden(t *testing.T) {
+	const dataSource = `"prior_state":{"values":{"root_module":{"resources":[
+		{"address":"data.aws_default_tags.a","mode":"data","type":"aws_default_tags","values":{"tags":{"Owner":"contract-7"}}}]}}}`
+	for _, text := range []string{
+		formatResources(formatResource("aws_instance.a", "delete", `"root_block_device":[{"tags":{"Name":"web"},"tags_all":{"Name":"web","Owner":"contract-7"}}]`, "")),
+		addMembers(formatCreation("aws_example", `"tags":{"Name":"web","Owner":"contract-7"},"tags_all":{"Name":"web","Owner":"contract-7"}`, ""), dataSource),
+		addMembers(formatCreation("aws_example", `"tag_specifications":[{"tags":{"Name":"web","Owner":"contract-7"}}]`, ""), dataSource),
+		addMembers(formatCreation("aws_example", `"name":"web","description":"Owned by contract-7"`, ""), dataSource),
+	} {
+		if content := listChanges(t, text)[0].GetContent(); strings.Contains(content, "contract-7") || !strings.Contains(content, `"web"`) {
+			t.Errorf("content is %s, expected the resource's own value and no provider tag", content)
+		}
+	}
+	t.Run("copy under another name", func(t *testing.T) {
+		var violation error
+		if content := listChanges(t, addMembers(formatCreation("aws_example", `"name":"contract-7"`, ""), dataSource))[0].GetContent(); strings.Contains(content, "contract-7") {
+			violation = fmt.Errorf("content %s has the provider tag", content)
+		}
+		knownbug.ExpectFailure(t, "Y5", violation)
+	})
 }

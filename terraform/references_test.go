@@ -50,7 +50,7 @@ func TestRuleNarrowsOnlyInTheReplacementOfItsGroup(t *testing.T) {
 	}
 	checkSavedOutcome(t, text, formatRuleSource("module.child.ids[1]")+declarations, "refused",
 		"m-child/main.tf", `output "ids" { value = var.ids }`, "m-child/variables.tf", `variable "ids" { type = set(string) }`)
-	checkOutcome(t, text, "refused")
+	checkOutcome(t, formatReplacedGroupPlan("aws_security_group.other", formatResource("aws_security_group.other", "create", "", `"vpc_id":"vpc-1"`)), "refused")
 	source := formatRuleSource("local.id") + `locals { id = aws_security_group.old.id }`
 	checkSavedOutcome(t, text, source, "refused", "m-/override.tf.json", `{"locals":{"id":"${aws_security_group.other.id}"}}`)
 	checkSavedOutcome(t, text, source, "refused", "m-/override.tf", formatRuleSource("aws_security_group.other.id"))
@@ -74,7 +74,11 @@ func TestPolicyNarrowsOnlyIfItsRoleIsReplacedUnderTheSameName(t *testing.T) {
 		), "aws_iam_role_policy.a", "role", "aws_iam_role.a")
 		checkSavedOutcome(t, text, fmt.Sprintf(source, ""), expected)
 		checkSavedOutcome(t, text, fmt.Sprintf(source, "-production"), "refused")
-		checkOutcome(t, text, "refused")
+		if expected == "refused" {
+			checkOutcome(t, text, expected)
+		} else {
+			t.Run("JSON alone", func(t *testing.T) { expectWrongOutcome(t, "N93", text, expected) })
+		}
 	}
 }
 

@@ -20,11 +20,9 @@ type declarations struct {
 	providers          []providerDeclaration
 	ephemeralVariables []string
 	ephemeralResources []resourceIdentity
-	// convertedVariables may have a type that converts a string to a number or a boolean.
-	convertedVariables []string
 	// reorderedVariables may have a type that converts a list to a set.
 	reorderedVariables []string
-	// arguments has an element for each declaration of a resource, module call, output or local value.
+	// arguments has an element for each declaration of a resource, module call, variable, output or local value.
 	arguments map[blockKey][]hcl.Attributes
 }
 
@@ -80,9 +78,7 @@ func (d *declarations) parseFile(name string, text []byte) {
 			if mayContainType(arguments["type"], "set") {
 				d.reorderedVariables = append(d.reorderedVariables, joinAddress(module, block.Labels[0]))
 			}
-			if mayContainType(arguments["type"], "number", "bool") {
-				d.convertedVariables = append(d.convertedVariables, joinAddress(module, block.Labels[0]))
-			}
+			d.addArguments(blockKey{module, "variable." + block.Labels[0]}, arguments)
 			if flag := arguments["ephemeral"]; flag != nil && evaluateSource(flag.Expr, nil) != false {
 				d.ephemeralVariables = append(d.ephemeralVariables, joinAddress(module, block.Labels[0]))
 			}
@@ -135,19 +131,23 @@ func isNumeral(text string) bool {
 	return err == nil
 }
 
-// removeConvertibleTexts returns a copy of value with nil for each string that a conversion may change.
-func removeConvertibleTexts(value any) any {
+// removeConvertibleTexts returns a copy of value with nil for each string that the conversion to constraint may change.
+// A nil constraint stands for an unknown type.
+func removeConvertibleTexts(value any, constraint *hcl.Attribute) any {
+	if constraint != nil && !mayContainType(constraint, "number", "bool") {
+		return value
+	}
 	switch value := value.(type) {
 	case attributes:
 		result := attributes{}
 		for name, element := range value {
-			result[name] = removeConvertibleTexts(element)
+			result[name] = removeConvertibleTexts(element, findElementConstraint(constraint, name))
 		}
 		return result
 	case []any:
 		result := make([]any, len(value))
 		for index, element := range value {
-			result[index] = removeConvertibleTexts(element)
+			result[index] = removeConvertibleTexts(element, findElementConstraint(constraint, ""))
 		}
 		return result
 	case string:
@@ -156,6 +156,31 @@ func removeConvertibleTexts(value any) any {
 		}
 	}
 	return value
+}
+
+// findElementConstraint returns the type of a collection's elements or of an object's member name, and otherwise constraint itself.
+func findElementConstraint(constraint *hcl.Attribute, name string) *hcl.Attribute {
+	if constraint == nil {
+		return nil
+	}
+	call, isCall := constraint.Expr.(*hclsyntax.FunctionCallExpr)
+	if !isCall || len(call.Args) == 0 {
+		return constraint
+	}
+	switch argument := (&hcl.Attribute{Expr: call.Args[0]}); call.Name {
+	case "list", "map", "set":
+		return argument
+	case "optional":
+		return findElementConstraint(argument, name)
+	case "object":
+		members, _ := hcl.ExprMap(argument.Expr)
+		for _, member := range slices.Backward(members) { // The last of several members with one name applies.
+			if hcl.ExprAsKeyword(member.Key) == name {
+				return &hcl.Attribute{Expr: member.Value}
+			}
+		}
+	}
+	return constraint
 }
 
 func joinAddress(module, name string) string { return strings.TrimPrefix(module+"."+name, ".") }
@@ -260,8 +285,10 @@ func (p *Plan) listFixedVariables() attributes {
 		declared := p.document.Configuration.RootModule.Variables[name]
 		if !declared.Sensitive && !declared.Ephemeral && !slices.Contains(p.declarations.ephemeralVariables, name) {
 			variables[name] = variable.Value
-			if slices.Contains(p.declarations.convertedVariables, name) {
-				variables[name] = removeConvertibleTexts(variable.Value)
+			for _, arguments := range p.declarations.arguments[blockKey{"", "variable." + name}] {
+				if constraint := arguments["type"]; constraint != nil {
+					variables[name] = removeConvertibleTexts(variables[name], constraint)
+				}
 			}
 		}
 	}

@@ -91,6 +91,10 @@ func TestVariableBindsNoAccountIfItsConversionCanChangeIt(t *testing.T) {
 		{"var.stage", "string", `"01"`, ownAccount},
 		{"var.stage", "number", `"01"`, ""},
 		{"var.stage", "bool", `"1"`, ""},
+		{"var.stage.id", "object({ id = string, is_production = bool })", `{"id":"01","is_production":false}`, ownAccount},
+		{"var.stage.a.id", "map(object({ id = optional(string), size = number }))", `{"a":{"id":"01","size":"01"}}`, ownAccount},
+		{"var.stage.a.size", "map(object({ id = string, size = optional(number) }))", `{"a":{"id":"01","size":"01"}}`, ""},
+		{"var.stage[0].id", "tuple([object({ id = number })])", `[{"id":"01"}]`, ""},
 		{`"${var.stage.id}"`, "object({ id = number })", `{"id":"01"}`, ""},
 		{"var.stage", "string", "1.00000000000000000001", ""},
 	} {

@@ -175,6 +175,9 @@ func (p *Plan) collectSensitiveTexts() {
 	}
 	for _, resource := range p.document.PriorState.Values.RootModule.listResources() {
 		p.addSensitiveTexts(resource.Values, resource.SensitiveValues)
+		if resource.Type == "aws_default_tags" {
+			p.readProviderTags = append(p.readProviderTags, readTags(resource.Values, "tags"))
+		}
 	}
 	for name, variable := range p.document.Configuration.RootModule.Variables {
 		p.addSensitiveTexts(p.document.Variables[name].Value, variable.Sensitive)
