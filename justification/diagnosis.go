@@ -25,7 +25,12 @@ func (p *Policy) BreaksRule(obligation uint32, change *Change) bool {
 		return false
 	}
 	err = predicate.evaluate(&activation{policy: p, change: change, limitsOperands: true})
-	return errors.Is(err, errPredicateFalse) || errors.Is(err, ErrCostLimit) && !predicate.readsValue
+	if err == nil || predicate.readsValue {
+		return errors.Is(err, errPredicateFalse)
+	}
+	// A change outside the domain that lacks a member of the rule can be of another kind, such as a firewall rule without a CIDR.
+	// CEL exports no type for that error.
+	return !strings.Contains(err.Error(), "predicate: no such key") || p.Matches(change)
 }
 
 // MayMatch reports whether the policy could cover a change with this action and resource, and any content.
