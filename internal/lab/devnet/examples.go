@@ -1,12 +1,15 @@
 package devnet
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
+	"github.com/pilgrim-cloud/declog/internal/operator/domains"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
@@ -33,7 +36,7 @@ func (d *Deployment) NewGenerator() (*workload.Generator, error) {
 	})
 }
 
-// RefreshExamples writes each example that is missing or older than maxExampleAge.
+// RefreshExamples writes each example that is missing, is older than maxExampleAge, or lists the policies of another release.
 // A recent one is kept, so that submitting it again after a restart returns the same decision.
 func (d *Deployment) RefreshExamples() error {
 	generator, err := d.NewGenerator()
@@ -49,11 +52,30 @@ func (d *Deployment) RefreshExamples() error {
 	}
 	for name, example := range examples {
 		path := d.GetExamplePath(name)
-		if info, err := os.Stat(path); err == nil && time.Since(info.ModTime()) < maxExampleAge {
+		if info, err := os.Stat(path); err == nil && time.Since(info.ModTime()) < maxExampleAge && !hasOtherPolicies(path, example.Bundle) {
 			continue
 		}
 		if err := client.WriteProposalFile(path, client.Request{Change: example.Change, Bundle: example.Bundle}); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// hasOtherPolicies reports whether the proposal file at path has a policy-hash item that differs from that of expected.
+func hasOtherPolicies(path string, expected *bundle.Bundle) bool {
+	stored, err := client.ReadProposalFile(path)
+	if err != nil || stored.Bundle == nil {
+		return false
+	}
+	content := findPolicyItem(stored.Bundle)
+	return content != nil && !bytes.Equal(content, findPolicyItem(expected))
+}
+
+func findPolicyItem(evidence *bundle.Bundle) []byte {
+	for index, item := range evidence.Manifest.GetItems() {
+		if item.GetKind() == domains.KindPolicyHash {
+			return evidence.Contents[index]
 		}
 	}
 	return nil
