@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -163,4 +164,32 @@ func TestRationaleSurvivesTheLossOfTwoAdjacentValidators(t *testing.T) {
 		}
 	}
 	knownbug.ExpectFailure(t, "P1", err)
+}
+
+func TestRationalesAreCopiedAgainOnlyFromANewAdjacentValidator(t *testing.T) {
+	t.Parallel()
+	v := newVirtualCluster(newSealedCluster(t, 4, 40))
+	v.advanceFor(time.Minute)
+	log := *v.cluster.fixture.Log
+	log.Validators = slices.Clone(log.Validators)
+	log.Validators[2] = proto.CloneOf(log.Validators[2])
+	log.Validators[2].Name = "moved"
+	progressByService := map[*Service]*pb.ArchiveProgress{}
+	for _, service := range v.services {
+		progressByService[service] = service.GetProgress()
+		service.env.Log = &log
+	}
+	moved, ownText, copiedText := v.services[2].env, []byte("own"), []byte("copied")
+	require.Value(moved.putRationales(0, 0, packRationales([][]byte{ownText})))
+	require.Value(moved.putRationalePart(0, 0, moved.formatSetSuffix(pb.RationaleSet_RATIONALE_SET_COPIED), packRationales([][]byte{copiedText})))
+	v.restartServices(func(stopped *Service) *pb.ArchiveProgress { return progressByService[stopped] })
+	if progress := v.services[0].GetProgress(); progress.GetNextCopiedSegment() == 0 || progress.GetNextRestoredSegment() == 0 {
+		t.Errorf("progress of validator 0 is %v, expected it to resume with its unchanged peers", progress)
+	}
+	v.advanceFor(time.Minute)
+	for index, text := range map[int][]byte{3: ownText, 1: copiedText} {
+		if _, err := v.services[index].FindRationale([]uint64{0}, sha256.Sum256(text)); err != nil {
+			t.Errorf("validator %d lacks the rationale %q: %v", index, text, err)
+		}
+	}
 }

@@ -51,19 +51,28 @@ type copyPosition struct {
 }
 
 // newRationaleCopiers returns one that copies the previous validator's rationales, and one that restores those of
-// this validator's index from the next validator's copy.
+// this validator's index from the next validator's copy. Each begins again if a membership change has replaced its peer.
 func newRationaleCopiers(env *environment, fetcher *fetcher, progress *pb.ArchiveProgress) (copying, restoring *rationaleCopier) {
 	validatorCount := env.Log.Committee.GetSize()
 	copying = &rationaleCopier{
-		env: env, fetcher: fetcher, peer: (env.Self + validatorCount - 1) % validatorCount, nextNumber: progress.GetNextCopiedSegment(),
+		env: env, fetcher: fetcher, peer: (env.Self + validatorCount - 1) % validatorCount,
 		sources: []pb.RationaleSet{pb.RationaleSet_RATIONALE_SET_OWN, pb.RationaleSet_RATIONALE_SET_UNOWNED, pb.RationaleSet_RATIONALE_SET_RESTORED},
 		target:  pb.RationaleSet_RATIONALE_SET_COPIED,
 	}
-	return copying, &rationaleCopier{
-		env: env, fetcher: fetcher, peer: (env.Self + 1) % validatorCount, nextNumber: progress.GetNextRestoredSegment(),
+	restoring = &rationaleCopier{
+		env: env, fetcher: fetcher, peer: (env.Self + 1) % validatorCount,
 		sources: []pb.RationaleSet{pb.RationaleSet_RATIONALE_SET_COPIED}, target: pb.RationaleSet_RATIONALE_SET_RESTORED,
 	}
+	if progress.GetPreviousValidator() == copying.getPeerName() {
+		copying.nextNumber = progress.GetNextCopiedSegment()
+	}
+	if progress.GetNextValidator() == restoring.getPeerName() {
+		restoring.nextNumber = progress.GetNextRestoredSegment()
+	}
+	return copying, restoring
 }
+
+func (c *rationaleCopier) getPeerName() string { return c.env.Log.Validators[c.peer].GetName() }
 
 func (c *rationaleCopier) copyNextPart() {
 	catalog := c.env.getCatalog()

@@ -137,6 +137,7 @@ func (s *Service) GetProgress() *pb.ArchiveProgress {
 		NextScrubbedSegment: s.reconciler.scrubNumber, FirstUnprunedSegment: s.reconciler.firstUnprunedNumber,
 		RetentionScan: s.retention.scan, ZeroFilledSegments: slices.Clone(s.losses.zeroFilledSegments),
 		NextCopiedSegment: s.rationaleCopier.nextNumber, NextRestoredSegment: s.rationaleRestorer.nextNumber,
+		PreviousValidator: s.rationaleCopier.getPeerName(), NextValidator: s.rationaleRestorer.getPeerName(),
 		CorruptSegments: slices.Clone(s.reconciler.corrupt), RationaleHeight: s.rationales.savedHeight, LostEvidence: s.losses.getLostEvidence(),
 	}
 }

@@ -166,8 +166,11 @@ type ArchiveProgress struct {
 	// The next segments whose rationales are copied from the previous validator, and restored from the next one.
 	NextCopiedSegment   uint64 `protobuf:"varint,10,opt,name=next_copied_segment,json=nextCopiedSegment,proto3" json:"next_copied_segment,omitempty"`
 	NextRestoredSegment uint64 `protobuf:"varint,11,opt,name=next_restored_segment,json=nextRestoredSegment,proto3" json:"next_restored_segment,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The names of those two validators.
+	PreviousValidator string `protobuf:"bytes,12,opt,name=previous_validator,json=previousValidator,proto3" json:"previous_validator,omitempty"`
+	NextValidator     string `protobuf:"bytes,13,opt,name=next_validator,json=nextValidator,proto3" json:"next_validator,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ArchiveProgress) Reset() {
@@ -277,6 +280,20 @@ func (x *ArchiveProgress) GetNextRestoredSegment() uint64 {
 	return 0
 }
 
+func (x *ArchiveProgress) GetPreviousValidator() string {
+	if x != nil {
+		return x.PreviousValidator
+	}
+	return ""
+}
+
+func (x *ArchiveProgress) GetNextValidator() string {
+	if x != nil {
+		return x.NextValidator
+	}
+	return ""
+}
+
 // RetentionScan is the state of the search for expired entries whose configuration or ballots retention has deleted.
 type RetentionScan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -353,7 +370,7 @@ const file_declog_v1_repair_proto_rawDesc = "" +
 	"\n" +
 	"IndexRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x04R\x03end\"\xcf\x04\n" +
+	"\x03end\x18\x02 \x01(\x04R\x03end\"\xa5\x05\n" +
 	"\x0fArchiveProgress\x12!\n" +
 	"\fnext_segment\x18\x01 \x01(\x04R\vnextSegment\x12F\n" +
 	"\x13unverified_segments\x18\x02 \x01(\v2\x15.declog.v1.IndexRangeR\x12unverifiedSegments\x122\n" +
@@ -366,7 +383,9 @@ const file_declog_v1_repair_proto_rawDesc = "" +
 	"\x14zero_filled_segments\x18\t \x03(\x04R\x12zeroFilledSegments\x12.\n" +
 	"\x13next_copied_segment\x18\n" +
 	" \x01(\x04R\x11nextCopiedSegment\x122\n" +
-	"\x15next_restored_segment\x18\v \x01(\x04R\x13nextRestoredSegment\"\x92\x01\n" +
+	"\x15next_restored_segment\x18\v \x01(\x04R\x13nextRestoredSegment\x12-\n" +
+	"\x12previous_validator\x18\f \x01(\tR\x11previousValidator\x12%\n" +
+	"\x0enext_validator\x18\r \x01(\tR\rnextValidator\"\x92\x01\n" +
 	"\rRetentionScan\x120\n" +
 	"\x14catalog_first_number\x18\x01 \x01(\x04R\x12catalogFirstNumber\x120\n" +
 	"\x14first_retained_index\x18\x02 \x01(\x04R\x12firstRetainedIndex\x12\x1d\n" +
