@@ -8,4 +8,4 @@ Found by a model that tested the fix of N88.
 
 **Test.** `TestRecoveryDoesNotWaitForTheAnchorsOfAnUnresponsiveStore`.
 
-**Cost.** If more than `t` of the fast stores are stale, a redaction that only slow ones have is not applied.
+**Cost.** Stale stores could hide a redaction, so [X4](bug-x4-recover-prefers-departed-stores.md) limits this to the last `t-f` stores.

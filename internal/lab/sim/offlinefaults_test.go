@@ -199,12 +199,35 @@ func TestRecoveryDoesNotWaitForTheAnchorsOfAnUnresponsiveStore(t *testing.T) {
 	})
 }
 
+func copyObjectStore(n *node) archive.Bucket {
+	backup := storage.NewObjectDirectory(vfs.NewMem(), bucketDirectory)
+	for _, name := range listFiles(n.bucket.files, bucketDirectory) {
+		requireNoError(backup.Put(strings.TrimPrefix(name, bucketDirectory), readFile(n.bucket.files, name)))
+	}
+	return backup
+}
+
+func TestRecoveryWaitsForSlowCurrentStoresBesideStaleOnes(t *testing.T) {
+	runWithArchive(t, committee{validatorCount: 4}, func(s *simulation, buckets []archive.Bucket, _ uint64) {
+		stale := []archive.Bucket{copyObjectStore(s.nodes[0]), copyObjectStore(s.nodes[1])}
+		for endCount := s.nodes[0].getArchiveStatus().GetSealedSegments() + 4; s.nodes[0].getArchiveStatus().GetSealedSegments() < endCount; {
+			s.sealEntries(10)
+		}
+		_, expectedEnd := s.openArchive(buckets[2:]).Archive.GetIndexRange()
+		answerTime := time.Now().Add(7 * time.Second) // OpenOffline's timeout is 5 s.
+		delayRequest := func(string, uint64) error {
+			time.Sleep(time.Until(answerTime))
+			return nil
+		}
+		if _, end := s.openArchive(append(stale, faultyBucket{buckets[2], delayRequest}, faultyBucket{buckets[3], delayRequest})).Archive.GetIndexRange(); end != expectedEnd {
+			s.failf("the archive ends at entry %d, expected %d", end, expectedEnd)
+		}
+	})
+}
+
 func TestRecoveryUsesTheAnchorOfTheOnlyLaggingStore(t *testing.T) {
 	runWithArchive(t, committee{validatorCount: 7, byzantineCount: 1}, func(s *simulation, buckets []archive.Bucket, sealedSize uint64) {
-		backup := storage.NewObjectDirectory(vfs.NewMem(), bucketDirectory)
-		for _, name := range listFiles(s.nodes[0].bucket.files, bucketDirectory) {
-			requireNoError(backup.Put(strings.TrimPrefix(name, bucketDirectory), readFile(s.nodes[0].bucket.files, name)))
-		}
+		backup := copyObjectStore(s.nodes[0])
 		for endCount := s.nodes[0].getArchiveStatus().GetSealedSegments() + 4; s.nodes[0].getArchiveStatus().GetSealedSegments() < endCount; {
 			s.sealEntries(10)
 		}

@@ -16,8 +16,8 @@ import (
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
-// anchorTimeout is the time for which OpenOffline waits for further object stores once t+1+f have returned anchors.
-// Unless more than t of those are stale, they confirm the latest redactions.
+// anchorTimeout is the time for which OpenOffline waits for the last t-f object stores once t+1+f have returned anchors.
+// Any number of those can be stale, but of t+1 current stores, f+1 have then confirmed the latest redactions.
 const anchorTimeout = 5 * time.Second
 
 // Offline reads the archive straight from object stores, without a validator or a data directory. It is safe for concurrent use.
@@ -58,7 +58,8 @@ func OpenOffline(verifier *verify.Verifier, buckets []Bucket, reportError func(b
 				store.isSuspect.Store(false)
 				usableCount++
 			}
-			if timeout = nil; usableCount > log.Committee.GetFaultTolerance()+log.ByzantineCount {
+			tolerance := log.Committee.GetFaultTolerance()
+			if timeout = nil; usableCount > tolerance+log.ByzantineCount && len(outstanding) <= tolerance-log.ByzantineCount {
 				timeout = time.After(anchorTimeout)
 			}
 		case <-timeout:
