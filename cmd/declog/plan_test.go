@@ -38,7 +38,7 @@ var casesByScript = map[string][]planCase{
 		newPlanCase("locked-bucket.json", 3),
 		newPlanCase("locked-bucket.json", 4, "legal-hold", "archived"),
 		newPlanCase("locked-bucket.json", 4, "legal-hold", "DoNotDelete", `enabled":true`, `enabled":false`),
-		newPlanCase("locked-bucket.json", 4, `"after"`, `"before_sensitive":{"tags":true},"after"`, `enabled":true`, `enabled":false`),
+		newPlanCase("locked-bucket.json", 4, `"after"`, `"before_sensitive":{"tags":true},"after"`, `enabled":true`, `enabled":false`, "legal-hold", "archived"),
 		newPlanCase("locked-bucket.json", 0, "true", "false"),
 		newPlanCase("locked-bucket.json", 4, "legal-hold", "Retention", `enabled":true`, `enabled":false`),
 		newPlanCase("locked-bucket.json", 4, "legal-hold", "deletable", "true", "false"),
@@ -91,6 +91,10 @@ var casesByScript = map[string][]planCase{
 		newPlanCase("account-staging.json", 1, "111122223333", "444455556666"),
 		newPlanCase("harmless.json", 1, `"ip_protocol"`, `"region":"us-east-1","ip_protocol"`),
 		newPlanCase("expiry-as-date.json", 1, `"name":"reports","policy"`, `"name":"guardrail","policy"`),
+	},
+	// Operators must not approve a deletion whose legal hold they cannot see.
+	"expect-exit $CODE declog plan edited.json\nstderr 'asserts \"legal hold\"'\n": {
+		newPlanCase("locked-bucket.json", 1, `"after"`, `"before_sensitive":{"tags":true},"after"`, `enabled":true`, `enabled":false`),
 	},
 	"expect-exit $CODE declog plan edited.json\nstderr 'filtered or edited'\n": {
 		newPlanCase("no-resource-changes.json", 1),
