@@ -1,14 +1,19 @@
-# P4: a restart forgets an orphaned draw
+# P4: a restart forgot an orphaned draw
 
-Known from the review of orphaned attempts. Not fixed.
+Known from the review of orphaned attempts.
 
 **Symptom.** A leader orphans a judged attempt, and its client gives the key to another change, so that the ledger cannot count the draw.
-A validator that restarts, or that did not judge the orphan, then judges the change `max_attempts_per_change` more times.
+After a restart, the validators judged the change `max_attempts_per_change` more times.
 
-**Cause.** Only the validators that judged the orphan keep its charge, and only in memory.
+**Cause.** The validator kept its charge only in memory.
 
-**Attempt.** Each safety record listed the uncounted draws, and the judge saw a proposed attempt only after such a record was synced. That fixed the restart,
-for one more fsync per block with attempts. But the changed timing took `TestBacklogAfterAnOutageDrainsAtFullRate` and `TestStateDoesNotGrowWithHistory` over
-their limits, which they also miss with other seeds. Those need a fix first. Binding the other validators needs a new ledger rule.
+**Fix.** Each safety record lists the uncounted draws, by prefixes of their IDs, with what remains of the cooldown. The judge sees a proposed attempt
+only after such a record is synced. A restored draw ends when the ledger counts its proposal, or with the cooldown.
 
-**Tests.** `TestUnchargedDrawSurvivesRestarts` and `TestUnchargedDrawBindsAValidatorThatMissedIt` in `internal/lab/sim` are expected to fail.
+**Still open.** Only the validators that judged the orphan know of a draw that the ledger cannot count, so the others can judge the change's last attempt.
+Closing that needs a new ledger rule. The verdict is not stored, so a retry of the same proposal after a restart calls the judge again.
+
+**Test.** `TestUnchargedDrawSurvivesRestarts` in `internal/lab/sim`.
+
+**Cost.** One more fsync per block with attempts, before their judge calls, and about 35 bytes per uncounted draw in each safety record.
+`SafetyState` has a new field, which earlier records lack.

@@ -95,29 +95,25 @@ func (s *orphanScenario) orphanUnchargeableAttempt() {
 		orphan, _ := forgeAttempt(s.template, 0)
 		s.submit(requestOptions{reusedKey: orphan.GetSignedProposal().GetProposal().GetIdempotencyKey()})
 	})
+	s.checkCallsPerJudge(2)
 }
 
 func TestUnchargedDrawSurvivesRestarts(t *testing.T) {
 	runOrphanScenario(t, func(s *orphanScenario) {
 		s.orphanUnchargeableAttempt()
-		s.checkCallsPerJudge(2)
 		for range 2 {
 			applyFault(s.listHonestNodes(), (*node).cutPower, (*node).start)()
 			s.runFor(4 * time.Second)
 		}
+		s.earlierCallCount = 0
 		s.exhaustAttempts()
-		var violation error
-		if count, limit := countJudgeCalls(s.listHonestNodes()[:1]), s.log.Parameters.GetMaxAttemptsPerChange(); count >= uint64(limit) {
-			violation = fmt.Errorf("a validator judged %d attempts after the orphaned one, expected %d", count, limit-1)
-		}
-		knownbug.ExpectFailure(t, "P4", violation)
+		s.checkCallsPerJudge(s.log.Parameters.GetMaxAttemptsPerChange() - 1)
 	})
 }
 
 func TestOrphanedAttemptCountsEvenIfTheLedgerCannotChargeIt(t *testing.T) {
 	runOrphanScenario(t, func(s *orphanScenario) {
 		s.orphanUnchargeableAttempt()
-		s.checkCallsPerJudge(2)
 		s.exhaustAttempts()
 		s.checkCallsPerJudge(1 + s.log.Parameters.GetMaxAttemptsPerChange())
 	})

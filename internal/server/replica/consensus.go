@@ -104,8 +104,15 @@ func (r *Replica) sendBlocks(peer int, request *pb.BlockRequest) {
 	})
 }
 
+// appendSafety buffers the latest state of consensus with the voter's current draws. The voter sees no block before persistState.
+func (r *Replica) appendSafety() {
+	r.safety.UncountedDraws = r.voter.ListUncountedDraws()
+	r.config.Store.AppendSafety(r.safety)
+}
+
 func (r *Replica) persistState(effect consensus.Persist) {
-	r.config.Store.AppendSafety(effect.State)
+	r.safety = effect.State
+	r.appendSafety()
 	r.voter.SetRoundTime(r.mempool.RecordProposal())
 	startedAt := r.environment.GetElapsed()
 	r.snapshots.RunWhenDurable(func() {

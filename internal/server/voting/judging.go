@@ -78,7 +78,7 @@ func (v *Voter) startJudging(t *task) {
 		return
 	}
 	isProposed := t.admitted == nil && t.predictedDraw != nil && t.proposedAt.Height > v.config.Finalized.GetHeight()
-	if !v.needsJudgment(t) && (!isProposed || !v.draws.chargeDraw(t, v.config.GetElapsed())) {
+	if !v.needsJudgment(t) && (!isProposed || !v.ensureDurableDraw(t)) {
 		return
 	}
 	t.isJudgeStarted, t.judgeStartedAt = true, v.config.GetElapsed()

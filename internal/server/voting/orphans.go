@@ -1,6 +1,7 @@
 package voting
 
 import (
+	"maps"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -14,6 +15,7 @@ func (v *Voter) reconcileDraws(now time.Duration) {
 	parameters := v.config.Log.Parameters
 	reportDelay := v.config.GetLeaderTimeout() + v.config.GetStaggerDelay(v.config.GetOrderingTimeout())
 	v.draws.pruneDraws(now - time.Duration(parameters.GetCooldownMs())*time.Millisecond)
+	maps.DeleteFunc(v.draws.restored, func(_ string, draw restoredDraw) bool { return draw.expiresAt < now })
 	v.unreported = nil
 	for _, draw := range v.draws.ordered {
 		switch age := now - draw.chargedAt; {

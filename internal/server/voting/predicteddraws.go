@@ -17,7 +17,8 @@ type predictedDraws struct {
 	byChange, byProposal map[signing.Digest]*predictedDraw
 	countsByClient       map[string]int
 	// ordered lists the draws by age. It may contain removed ones.
-	ordered []*predictedDraw
+	ordered  []*predictedDraw
+	restored restoredDraws
 }
 
 type predictedDraw struct {
@@ -27,19 +28,22 @@ type predictedDraw struct {
 	chargedAt time.Duration
 	// isCounted is set once a finalized block has counted the draw. It is then kept only for its vote.
 	isCounted, isClientCharged bool
+	isDurable                  bool
 	// reportSequence is that of the latest ballot that has reported the attempt as orphaned, or 0.
 	reportSequence uint64
 }
 
 func newPredictedDraws() predictedDraws {
-	return predictedDraws{byChange: map[signing.Digest]*predictedDraw{}, byProposal: map[signing.Digest]*predictedDraw{}, countsByClient: map[string]int{}}
+	return predictedDraws{
+		byChange: map[signing.Digest]*predictedDraw{}, byProposal: map[signing.Digest]*predictedDraw{}, countsByClient: map[string]int{}, restored: restoredDraws{},
+	}
 }
 
 func (t *task) getClient() string { return t.header.GetSignedProposal().GetProposal().GetClient() }
 
 // chargeDraw reports whether t.predictedDraw may be judged before the ledger has counted it.
 func (d *predictedDraws) chargeDraw(t *task, now time.Duration) bool {
-	if d.byChange[t.predictedDraw.ChangeID] != nil || d.countsByClient[t.getClient()] == maxPredictedDrawsPerClient {
+	if d.byChange[t.predictedDraw.ChangeID] != nil || d.countsByClient[t.getClient()] == maxPredictedDrawsPerClient || d.restored.hasChange(t.predictedDraw.ChangeID) {
 		return false
 	}
 	draw := &predictedDraw{Draw: *t.predictedDraw, task: t, chargedAt: now, isClientCharged: true}
@@ -57,6 +61,7 @@ func (d *predictedDraws) releaseClient(draw *predictedDraw) {
 
 // removeDraw returns the proposal's draw, or nil if it has none.
 func (d *predictedDraws) removeDraw(proposalID signing.Digest) *predictedDraw {
+	delete(d.restored, string(proposalID[:proposalPrefixBytes]))
 	draw := d.byProposal[proposalID]
 	if draw != nil {
 		d.releaseClient(draw)
@@ -69,7 +74,7 @@ func (d *predictedDraws) removeDraw(proposalID signing.Digest) *predictedDraw {
 // hasUncountedDraw reports whether this validator has judged a proposal of the change that the ledger lacks.
 func (d *predictedDraws) hasUncountedDraw(changeID signing.Digest) bool {
 	draw := d.byChange[changeID]
-	return draw != nil && !draw.isCounted
+	return draw != nil && !draw.isCounted || d.restored.hasChange(changeID)
 }
 
 // pruneDraws forgets the draws from before expiredBefore.

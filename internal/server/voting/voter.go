@@ -38,6 +38,8 @@ type Voter struct {
 	participatedAt     time.Duration
 	checks, keyLookups *runloop.Batcher
 	draws              predictedDraws
+	// unwritten lists the draws that wait for writeDraws.
+	unwritten []*predictedDraw
 	// unreported lists the orphaned draws that wait for a ballot.
 	unreported []*predictedDraw
 	delay      voteDelay

@@ -987,10 +987,11 @@ type SafetyState struct {
 	Version      uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Certificates *CertificateSet        `protobuf:"bytes,2,opt,name=certificates,proto3" json:"certificates,omitempty"`
 	// The replica neither votes nor proposes in this view or an earlier one.
-	VotedView     *ConsensusView `protobuf:"bytes,3,opt,name=voted_view,json=votedView,proto3" json:"voted_view,omitempty"`
-	Epoch         uint64         `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	VotedView      *ConsensusView   `protobuf:"bytes,3,opt,name=voted_view,json=votedView,proto3" json:"voted_view,omitempty"`
+	Epoch          uint64           `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	UncountedDraws []*UncountedDraw `protobuf:"bytes,5,rep,name=uncounted_draws,json=uncountedDraws,proto3" json:"uncounted_draws,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SafetyState) Reset() {
@@ -1047,6 +1048,77 @@ func (x *SafetyState) GetVotedView() *ConsensusView {
 func (x *SafetyState) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
+	}
+	return 0
+}
+
+func (x *SafetyState) GetUncountedDraws() []*UncountedDraw {
+	if x != nil {
+		return x.UncountedDraws
+	}
+	return nil
+}
+
+// A proposal that the validator judges before a finalized block has counted it toward the attempt limit of its change.
+type UncountedDraw struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first 8 bytes of the change's ID.
+	ChangePrefix uint64 `protobuf:"fixed64,1,opt,name=change_prefix,json=changePrefix,proto3" json:"change_prefix,omitempty"`
+	// The first 16 bytes of the proposal's ID.
+	ProposalPrefix []byte `protobuf:"bytes,2,opt,name=proposal_prefix,json=proposalPrefix,proto3" json:"proposal_prefix,omitempty"`
+	// What remains of the cooldown.
+	RemainingMs   int64 `protobuf:"varint,3,opt,name=remaining_ms,json=remainingMs,proto3" json:"remaining_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UncountedDraw) Reset() {
+	*x = UncountedDraw{}
+	mi := &file_declog_v1_consensus_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UncountedDraw) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UncountedDraw) ProtoMessage() {}
+
+func (x *UncountedDraw) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_consensus_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UncountedDraw.ProtoReflect.Descriptor instead.
+func (*UncountedDraw) Descriptor() ([]byte, []int) {
+	return file_declog_v1_consensus_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *UncountedDraw) GetChangePrefix() uint64 {
+	if x != nil {
+		return x.ChangePrefix
+	}
+	return 0
+}
+
+func (x *UncountedDraw) GetProposalPrefix() []byte {
+	if x != nil {
+		return x.ProposalPrefix
+	}
+	return nil
+}
+
+func (x *UncountedDraw) GetRemainingMs() int64 {
+	if x != nil {
+		return x.RemainingMs
 	}
 	return 0
 }
@@ -1119,13 +1191,18 @@ const file_declog_v1_consensus_proto_rawDesc = "" +
 	"\ttarget_id\x18\x02 \x01(\fR\btargetId\"y\n" +
 	"\rBlockResponse\x12(\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x10.declog.v1.BlockR\x06blocks\x12>\n" +
-	"\vcertificate\x18\x02 \x01(\v2\x1c.declog.v1.QuorumCertificateR\vcertificate\"\xb5\x01\n" +
+	"\vcertificate\x18\x02 \x01(\v2\x1c.declog.v1.QuorumCertificateR\vcertificate\"\xf8\x01\n" +
 	"\vSafetyState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12=\n" +
 	"\fcertificates\x18\x02 \x01(\v2\x19.declog.v1.CertificateSetR\fcertificates\x127\n" +
 	"\n" +
 	"voted_view\x18\x03 \x01(\v2\x18.declog.v1.ConsensusViewR\tvotedView\x12\x14\n" +
-	"\x05epoch\x18\x04 \x01(\x04R\x05epochB\x9e\x01\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12A\n" +
+	"\x0funcounted_draws\x18\x05 \x03(\v2\x18.declog.v1.UncountedDrawR\x0euncountedDraws\"\x80\x01\n" +
+	"\rUncountedDraw\x12#\n" +
+	"\rchange_prefix\x18\x01 \x01(\x06R\fchangePrefix\x12'\n" +
+	"\x0fproposal_prefix\x18\x02 \x01(\fR\x0eproposalPrefix\x12!\n" +
+	"\fremaining_ms\x18\x03 \x01(\x03R\vremainingMsB\x9e\x01\n" +
 	"\rcom.declog.v1B\x0eConsensusProtoP\x01Z8github.com/pilgrim-cloud/declog/proto/declog/v1;declogv1\xa2\x02\x03DXX\xaa\x02\tDeclog.V1\xca\x02\tDeclog\\V1\xe2\x02\x15Declog\\V1\\GPBMetadata\xea\x02\n" +
 	"Declog::V1b\x06proto3"
 
@@ -1141,7 +1218,7 @@ func file_declog_v1_consensus_proto_rawDescGZIP() []byte {
 	return file_declog_v1_consensus_proto_rawDescData
 }
 
-var file_declog_v1_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_declog_v1_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_declog_v1_consensus_proto_goTypes = []any{
 	(*ConsensusMessage)(nil),     // 0: declog.v1.ConsensusMessage
 	(*ConsensusView)(nil),        // 1: declog.v1.ConsensusView
@@ -1158,8 +1235,9 @@ var file_declog_v1_consensus_proto_goTypes = []any{
 	(*BlockRequest)(nil),         // 12: declog.v1.BlockRequest
 	(*BlockResponse)(nil),        // 13: declog.v1.BlockResponse
 	(*SafetyState)(nil),          // 14: declog.v1.SafetyState
-	(*Block)(nil),                // 15: declog.v1.Block
-	(*QuorumCertificate)(nil),    // 16: declog.v1.QuorumCertificate
+	(*UncountedDraw)(nil),        // 15: declog.v1.UncountedDraw
+	(*Block)(nil),                // 16: declog.v1.Block
+	(*QuorumCertificate)(nil),    // 17: declog.v1.QuorumCertificate
 }
 var file_declog_v1_consensus_proto_depIdxs = []int32{
 	2,  // 0: declog.v1.ConsensusMessage.proposal:type_name -> declog.v1.BlockProposal
@@ -1171,25 +1249,26 @@ var file_declog_v1_consensus_proto_depIdxs = []int32{
 	11, // 6: declog.v1.ConsensusMessage.update:type_name -> declog.v1.CertificateUpdate
 	12, // 7: declog.v1.ConsensusMessage.block_request:type_name -> declog.v1.BlockRequest
 	13, // 8: declog.v1.ConsensusMessage.block_response:type_name -> declog.v1.BlockResponse
-	15, // 9: declog.v1.BlockProposal.block:type_name -> declog.v1.Block
+	16, // 9: declog.v1.BlockProposal.block:type_name -> declog.v1.Block
 	7,  // 10: declog.v1.BlockProposal.timeout_certificate:type_name -> declog.v1.TimeoutCertificate
 	5,  // 11: declog.v1.Timeout.complaint_certificate:type_name -> declog.v1.ComplaintCertificate
-	16, // 12: declog.v1.Timeout.highest_certificate:type_name -> declog.v1.QuorumCertificate
+	17, // 12: declog.v1.Timeout.highest_certificate:type_name -> declog.v1.QuorumCertificate
 	1,  // 13: declog.v1.TimeoutCertificate.certified_views:type_name -> declog.v1.ConsensusView
-	16, // 14: declog.v1.CertificateSet.highest_certificate:type_name -> declog.v1.QuorumCertificate
+	17, // 14: declog.v1.CertificateSet.highest_certificate:type_name -> declog.v1.QuorumCertificate
 	7,  // 15: declog.v1.CertificateSet.timeout_certificate:type_name -> declog.v1.TimeoutCertificate
 	5,  // 16: declog.v1.CertificateSet.complaint_certificate:type_name -> declog.v1.ComplaintCertificate
 	1,  // 17: declog.v1.ProgressReport.certified_view:type_name -> declog.v1.ConsensusView
 	8,  // 18: declog.v1.CertificateUpdate.certificates:type_name -> declog.v1.CertificateSet
-	15, // 19: declog.v1.BlockResponse.blocks:type_name -> declog.v1.Block
-	16, // 20: declog.v1.BlockResponse.certificate:type_name -> declog.v1.QuorumCertificate
+	16, // 19: declog.v1.BlockResponse.blocks:type_name -> declog.v1.Block
+	17, // 20: declog.v1.BlockResponse.certificate:type_name -> declog.v1.QuorumCertificate
 	8,  // 21: declog.v1.SafetyState.certificates:type_name -> declog.v1.CertificateSet
 	1,  // 22: declog.v1.SafetyState.voted_view:type_name -> declog.v1.ConsensusView
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	15, // 23: declog.v1.SafetyState.uncounted_draws:type_name -> declog.v1.UncountedDraw
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_consensus_proto_init() }
@@ -1215,7 +1294,7 @@ func file_declog_v1_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_consensus_proto_rawDesc), len(file_declog_v1_consensus_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
