@@ -8,10 +8,11 @@ import (
 
 // A block vote and its ballot wait for the verdicts on the block's attempts, because a verdict that misses that ballot is ordered
 // a round later. A decision takes about roundsPerDecision rounds, so a wait of up to that fraction of a round pays.
+// The minimum covers the check of the signatures and the sync of the draws.
 // See journal/judging-after-admission.md and journal/round-pacing.md.
 const (
 	roundsPerDecision                    = 4
-	minVoteDelayLimit, maxVoteDelayLimit = 5 * time.Millisecond, 25 * time.Millisecond
+	minVoteDelayLimit, maxVoteDelayLimit = 8 * time.Millisecond, 25 * time.Millisecond
 )
 
 // voteDelay postpones block votes while verdicts are about to be ready. It does nothing for a judge that is too slow for that.
