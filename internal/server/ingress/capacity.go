@@ -50,6 +50,9 @@ func IsDomainWaiting(err error) bool {
 
 // Reserve counts a submission from before Prepare; see Submission.Reservation. It is safe for concurrent use.
 func (in *Ingress) Reserve(client string) (*load.Reservation, error) {
+	if err := in.CheckCapacity(); err != nil { // Otherwise Prepare would take CPU time for a submission that Submit refuses.
+		return nil, err
+	}
 	return in.monitor.gate.Reserve(client)
 }
 
@@ -59,7 +62,7 @@ func (in *Ingress) reserveCapacity(entered *admission) error {
 	err := cmp.Or(in.checkCapacity(), in.config.Debts.CheckClient(client))
 	if err == nil && (entered.Reservation == nil || entered.Reservation.Client != client) {
 		entered.Reservation.Release()
-		entered.Reservation, err = in.Reserve(client)
+		entered.Reservation, err = in.monitor.gate.Reserve(client)
 	}
 	return err
 }

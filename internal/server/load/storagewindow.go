@@ -28,6 +28,10 @@ const (
 	baseDelayLifetime = 4 * time.Second
 	// maxBurstTime is the time for which the queue may exceed its target before the window shrinks.
 	maxBurstTime = 2 * time.Second
+	// For congestionTimeout after the queue has outlasted that, the windows together admit at most congestedFactor times its target.
+	// A cluster that is short of CPU time would need longer for the usual burst than a submission may wait.
+	congestionTimeout = 15 * time.Second
+	congestedFactor   = 1.5
 	// overloadTimeout is the time without a refusal after which an overload has ended.
 	overloadTimeout = 2 * time.Second
 
@@ -59,6 +63,8 @@ type StorageWindow struct {
 	excessTime, fallbackTime time.Duration
 	// limitAge is the time since the last call of limitSize.
 	limitAge time.Duration
+	// congestionTime is what remains of congestionTimeout.
+	congestionTime time.Duration
 	// overloadTime is what remains of overloadTimeout.
 	overloadTime         time.Duration
 	wasClusterOverloaded bool
@@ -195,6 +201,10 @@ func (w *StorageWindow) getTargetLength() float64 {
 	if w.isProbing {
 		return shortQueueFraction * w.getShortQueueLength()
 	}
+	return w.getSteadyTargetLength()
+}
+
+func (w *StorageWindow) getSteadyTargetLength() float64 {
 	return max(w.getMinTargetLength(), baseDelayFactor*w.peakRate*w.baseDelay)
 }
 
@@ -214,6 +224,10 @@ func (w *StorageWindow) resizeWindow(sample Sample, queueLength float64) {
 		w.excessTime += w.delayAge
 	} else if len(sample.Stored) > 0 || sample.UnstoredCount == 0 {
 		w.excessTime = 0
+	}
+	if w.updateCongestion(sample); w.congestionTime > 0 {
+		unlimitedSize = min(unlimitedSize, max(congestedFactor*share*w.getSteadyTargetLength(), minWindowSize))
+		w.size = min(w.size, unlimitedSize)
 	}
 	switch {
 	case sample.IsUnavailable || sample.Oldest.Delay > maxStorageDelay: // Further attempts would probably time out.
@@ -237,6 +251,14 @@ func (w *StorageWindow) resizeWindow(sample Sample, queueLength float64) {
 		w.size = min(2*w.size, unlimitedSize)
 	}
 	w.wasClusterOverloaded = sample.IsClusterOverloaded
+}
+
+// updateCongestion lets no congestion end during an overload, because the refused clients are about to retry.
+func (w *StorageWindow) updateCongestion(sample Sample) {
+	isQueueTooLong := w.excessTime >= maxBurstTime || sample.Oldest.Delay > maxStorageDelay && sample.IsClusterOverloaded
+	if w.congestionTime -= sample.Interval; isQueueTooLong || w.congestionTime > 0 && sample.IsClusterOverloaded {
+		w.congestionTime = congestionTimeout
+	}
 }
 
 func (w *StorageWindow) limitSize(maxSize float64) {
