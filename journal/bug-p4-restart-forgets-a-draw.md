@@ -13,7 +13,8 @@ only after such a record is synced. A restored draw ends when the ledger counts 
 **Still open.** Only the validators that judged the orphan know of a draw that the ledger cannot count, so the others can judge the change's last attempt.
 Closing that needs a new ledger rule. The verdict is not stored, so a retry of the same proposal after a restart calls the judge again.
 
-**Test.** `TestUnchargedDrawSurvivesRestarts` in `internal/lab/sim`.
+**Test.** `TestUnchargedDrawSurvivesRestarts` in `internal/lab/sim`. `TestUnchargedDrawBindsAValidatorThatMissedIt` is expected to fail.
 
 **Cost.** One more fsync per block with attempts, before their judge calls, and about 35 bytes per uncounted draw in each safety record.
+A block vote waits up to 8 ms for verdicts instead of 5, or the fsync would often cost a round.
 `SafetyState` has a new field, which earlier records lack.

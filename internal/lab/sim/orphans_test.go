@@ -95,12 +95,12 @@ func (s *orphanScenario) orphanUnchargeableAttempt() {
 		orphan, _ := forgeAttempt(s.template, 0)
 		s.submit(requestOptions{reusedKey: orphan.GetSignedProposal().GetProposal().GetIdempotencyKey()})
 	})
-	s.checkCallsPerJudge(2)
 }
 
 func TestUnchargedDrawSurvivesRestarts(t *testing.T) {
 	runOrphanScenario(t, func(s *orphanScenario) {
 		s.orphanUnchargeableAttempt()
+		s.checkCallsPerJudge(2)
 		for range 2 {
 			applyFault(s.listHonestNodes(), (*node).cutPower, (*node).start)()
 			s.runFor(4 * time.Second)
@@ -114,6 +114,7 @@ func TestUnchargedDrawSurvivesRestarts(t *testing.T) {
 func TestOrphanedAttemptCountsEvenIfTheLedgerCannotChargeIt(t *testing.T) {
 	runOrphanScenario(t, func(s *orphanScenario) {
 		s.orphanUnchargeableAttempt()
+		s.checkCallsPerJudge(2)
 		s.exhaustAttempts()
 		s.checkCallsPerJudge(1 + s.log.Parameters.GetMaxAttemptsPerChange())
 	})

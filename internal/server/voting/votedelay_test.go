@@ -17,7 +17,7 @@ func (r *delayRecorder) RunAfter(delay time.Duration, _ func()) { r.delay = dela
 
 func TestVoteWaitsForVerdictsForAQuarterOfTheRound(t *testing.T) {
 	for _, testCase := range []struct{ roundMs, judgeMs, expectedMs int64 }{
-		{12, 2, 5}, {12, 8, 0}, {40, 8, 10}, {1000, 8, 25}, {1000, 30, 0},
+		{12, 2, 8}, {12, 9, 0}, {40, 9, 10}, {1000, 8, 25}, {1000, 30, 0},
 	} {
 		recorder, hasVoted := &delayRecorder{}, false
 		delay := voteDelay{scheduler: recorder, roundTime: time.Duration(testCase.roundMs) * time.Millisecond, judgeTime: time.Duration(testCase.judgeMs) * time.Millisecond}
