@@ -32,6 +32,9 @@ const (
 // queueFallback queues the pull or the extra check that an admitted attempt needs at this age, if any.
 func (v *Voter) queueFallback(t *task, age time.Duration) {
 	attempt := t.admitted
+	if t.promptHolders.IsEmpty() && attempt.StoredBy.Count() > v.config.Log.Committee.GetFaultTolerance()+v.config.Log.ByzantineCount {
+		t.promptHolders = attempt.StoredBy
+	}
 	isReader := t.header != nil || v.isAsked(t)
 	checkGroup := (int(t.id[0]) + v.config.Self) % len(v.config.Log.Validators) / checkGroupSize
 	needsCheck := !t.isEvidenceChecked && !attempt.IsAvailable() && attempt.StoredBy.Count() >= v.config.Log.Committee.GetQuorumSize() &&

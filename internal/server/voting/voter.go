@@ -16,6 +16,7 @@ import (
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
 // Voter turns evidence and judgments into this validator's statements. It implements evidence.Handler.
@@ -61,6 +62,8 @@ type task struct {
 
 	// shardSyncNumber is the sync that makes the shard durable; 0 without a shard.
 	shardSyncNumber uint64
+	// promptHolders are the validators that had stored their shards at the first reconciliation at which more than t+f had.
+	promptHolders validatorset.Set
 	// expectsPush is set if the replica was up to date at the admission. pushDueAt is 0 until CountMissingShards sets it.
 	expectsPush bool
 	pushDueAt   time.Duration

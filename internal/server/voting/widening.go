@@ -1,6 +1,8 @@
 package voting
 
 import (
+	"cmp"
+
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
@@ -14,7 +16,8 @@ func (v *Voter) handleWidened(attemptID signing.Digest) {
 		return
 	}
 	if t.header == nil {
-		v.evidence.Require(t.id, t.admitted.Header, t.admitted.StoredBy, false)
+		// A holder that received its push late would also answer late. A further round may ask any holder.
+		v.evidence.Require(t.id, t.admitted.Header, cmp.Or(t.promptHolders, t.admitted.StoredBy), false)
 	}
 	v.startJudging(t)
 }
