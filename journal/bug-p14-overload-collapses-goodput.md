@@ -1,15 +1,20 @@
 # P14: overload collapses goodput when CPU time is short
 
-Known from runs on single-core machines. Not fixed.
+Known from runs on single-core machines. Partly fixed.
 
 **Symptom.** 16 validators on two CPUs decided about 73 proposals per second. At 400 per second they changed leaders 8 times in 25 s, with a gap of 16 s.
 
-**Cause.** A trace of the storage window in the simulator shows a cycle. An unlimited window admits at least 64 submissions per ingress, which is more than such
+**Cause.** A trace of the storage window in the simulator showed a cycle. An unlimited window admits at least 64 submissions per ingress, which is more than such
 a cluster stores within the 5 s that a submission may wait. The window then shrinks, the queue drains, the overload seems over, and the window returns to its burst size.
 
-**Attempt.** After a congestion, the windows together stayed within 1.5 times the queue's target, until 15 s after the overload.
+**Fix.** After a congestion, the windows together stay within 1.5 times the queue's target, until 15 s after the overload. An ingress that is not ready prepares no submission.
 At 300 per second for 60 s, one run each on a busy machine gave 53 entries per second and 3 leader changes, against 46 and 5 before.
-An idle cluster does not know its capacity, so the first burst was still admitted, and `TestBacklogAfterAnOutageDrainsAtFullRate` missed its limit with four of six seeds.
-The failed run of `declog chaos` was not repeated.
 
-**Test.** `TestOnsetOfAFloodKeepsTheGoodputOfVerySlowCPUs` in `internal/lab/sim` is expected to fail.
+A widening also asked holders whose own evidence was late, which took five requests per added validator. It now asks those that stored the attempt first.
+
+**Still open.** An idle cluster does not know its capacity, so the first burst is still admitted. Goodput stays below 90% of the capacity, and leaders still change.
+`TestBacklogAfterAnOutageDrainsAtFullRate` misses its limit with four of the first six seeds. The failed run of `declog chaos` was not repeated.
+
+**Tests.** `TestWindowAdmitsNoFullBurstSoonAfterACongestion` and `TestStragglersCauseNeitherLatencyNorMuchWork`. `TestOnsetOfAFloodKeepsTheGoodputOfVerySlowCPUs` is expected to fail.
+
+**Cost.** For 15 s after a congestion, part of a burst gets a retryable error.
