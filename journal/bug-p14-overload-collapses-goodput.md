@@ -10,10 +10,13 @@ a cluster stores within the 5 s that a submission may wait. The window then shri
 **Fix.** After a congestion, the windows together stay within 1.5 times the queue's target, until 15 s after the overload. An ingress that is not ready prepares no submission.
 At 300 per second for 60 s, one run each on a busy machine gave 53 entries per second and 3 leader changes, against 46 and 5 before.
 
+A long queue also shrank the window to its minimum, as a stall does, so the cluster was idle once the queue had drained. A queue that drains now keeps the window near its target.
+With seeds 0 to 11, `TestFloodKeepsTheGoodputAndEndsWithoutBacklog` measures 102 to 116 decisions per second, against 94 to 111 before; its limit is 99. This was not measured on real processes.
+
 A widening also asked holders whose own evidence was late, which took five requests per added validator. It now asks those that stored the attempt first.
 
 **Still open.** An idle cluster does not know its capacity, so the first burst is still admitted. Goodput stays below 90% of the capacity, and leaders still change.
-`TestBacklogAfterAnOutageDrainsAtFullRate` misses its limit with four of the first six seeds. The failed run of `declog chaos` was not repeated.
+The failed run of `declog chaos` was not repeated.
 
 **Tests.** `TestWindowAdmitsNoFullBurstSoonAfterACongestion` and `TestStragglersCauseNeitherLatencyNorMuchWork`. `TestOnsetOfAFloodKeepsTheGoodputOfVerySlowCPUs` is expected to fail.
 

@@ -14,6 +14,7 @@ only after such a record is synced. A restored draw ends when the ledger counts 
 Closing that needs a new ledger rule. The verdict is not stored, so a retry of the same proposal after a restart calls the judge again.
 
 **Test.** `TestUnchargedDrawSurvivesRestarts` in `internal/lab/sim`. `TestUnchargedDrawBindsAValidatorThatMissedIt` is expected to fail.
+`TestOrphanedAttemptsCountTowardTheAttemptLimit` now discards the stored draws at its restart, or it would pass without the ledger's count.
 
 **Cost.** One more fsync per block with attempts, before their judge calls, and about 35 bytes per uncounted draw in each safety record.
 A block vote waits up to 8 ms for verdicts instead of 5, or the fsync would often cost a round.

@@ -7,6 +7,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -76,7 +77,10 @@ func TestOrphanedAttemptsCountTowardTheAttemptLimit(t *testing.T) {
 		s.orphanNextAttempt(func() { s.orderCopy(s.leaders[1], 0, time.Minute) })
 		s.orphanNextAttempt(func() { s.orderCopy(s.leaders[0], 1, time.Minute) })
 		s.checkCallsPerJudge(1)
-		// After a restart, only the ledger knows of the draw.
+		// After a restart without the stored draws, only the ledger knows of the draw.
+		for _, n := range s.listHonestNodes() {
+			n.editConfig = func(_ *process, config *replica.Config) { config.Recovered.Safety.UncountedDraws = nil }
+		}
 		applyFault(s.listHonestNodes(), (*node).kill, (*node).start)()
 		s.runFor(4 * time.Second)
 		s.earlierCallCount = 0

@@ -147,6 +147,9 @@ func (c *statementColumns) removeBallots() {
 		c.columns[index].slot.columnNumber = 0
 	}
 	c.index.RemoveBallots()
+	if len(c.columns) == 0 { // Otherwise an idle log would keep the buffers of its largest ballots.
+		c.index = ballot.Index{}
+	}
 	clear(c.columns)
 	clear(c.verifiedGroups)
 	c.columns, c.votes, c.columnIndexes = c.columns[:0], c.votes[:0], c.columnIndexes[:0]

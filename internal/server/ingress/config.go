@@ -61,6 +61,8 @@ type Config struct {
 	GetUnusablePeers func() validatorset.Set
 	// GetFreeMemoryBytes, if not nil, returns what remains of the memory budget.
 	GetFreeMemoryBytes func() int64
+	// IsRestart means that an earlier run has voted, so clients may have accumulated a backlog since.
+	IsRestart bool
 	// CheckReadiness returns an ErrUnavailable unless the replica is up to date with a chain that makes progress.
 	CheckReadiness func() error
 }

@@ -51,6 +51,9 @@ func newLoadMonitor(config Config) *loadMonitor {
 		config: config, gate: load.NewGate(), window: load.NewStorageWindow(len(config.Log.Validators)), reports: load.NewReports(config.Self, len(config.Log.Validators)),
 		steering: load.NewSteering(config.Log.Leaders), pending: map[signing.Digest]pendingAttempt{}, sampledAt: config.GetElapsed(),
 	}
+	if config.IsRestart { // The replica can become ready before the first sample.
+		m.gate.SetLimits(load.Limits{MaxUnstored: m.window.RecordOutage(), MaxPending: math.MaxInt32})
+	}
 	m.adoptLedger()
 	return m
 }

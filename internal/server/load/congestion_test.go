@@ -27,3 +27,19 @@ func TestWindowAdmitsNoFullBurstSoonAfterACongestion(t *testing.T) {
 		t.Errorf("the size is %d long after the congestion, expected at least %d", size, normalSize)
 	}
 }
+
+func TestOnlyAStallShrinksTheWindowToItsMinimum(t *testing.T) {
+	const ingressCount, interval, delay = 4, 200 * time.Millisecond, 4 * time.Second
+	for _, storedCount := range []int{0, 20} {
+		window, size := NewStorageWindow(ingressCount), 0
+		for range delay / interval {
+			size, _ = window.Update(Sample{
+				Interval: interval, UnstoredCount: 100, Oldest: Wait{Delay: delay, QueueLength: storedCount * int(delay/interval)},
+				ClusterStoredCount: storedCount, ActiveIngressCount: ingressCount, IsClusterOverloaded: true,
+			})
+		}
+		if isStall := storedCount == 0; (size == minWindowSize) != isStall {
+			t.Errorf("the size is %d with ClusterStoredCount %d, expected %d only in a stall", size, storedCount, minWindowSize)
+		}
+	}
+}

@@ -75,6 +75,12 @@ func NewStorageWindow(validatorCount int) *StorageWindow {
 	return &StorageWindow{validatorCount: validatorCount, size: maxBurstSize, idleTime: overloadTimeout, limitAge: baseDelayLifetime}
 }
 
+// RecordOutage shrinks the window to its minimum, which it returns, for an outage that no Sample reports.
+func (w *StorageWindow) RecordOutage() (size int) {
+	w.limitSize(minWindowSize)
+	return int(w.size)
+}
+
 // HasRefusedRecently reports whether this ingress is overloaded.
 func (w *StorageWindow) HasRefusedRecently() bool { return w.overloadTime > 0 }
 
@@ -230,6 +236,10 @@ func (w *StorageWindow) resizeWindow(sample Sample, queueLength float64) {
 		w.size = min(w.size, unlimitedSize)
 	}
 	switch {
+	case !sample.IsUnavailable && sample.Oldest.Delay > maxStorageDelay && float64(sample.Oldest.QueueLength) > targetLength:
+		// A queue that drains is no stall. With minWindowSize, the cluster would be idle once it has drained.
+		w.size = share * min(w.getSteadyTargetLength(), w.rate*maxStorageDelay.Seconds()/2)
+		w.limitSize(unlimitedSize)
 	case sample.IsUnavailable || sample.Oldest.Delay > maxStorageDelay: // Further attempts would probably time out.
 		w.limitSize(min(w.size, float64(sample.UnstoredCount)) / 2)
 	case sample.IsClusterOverloaded && !w.wasClusterOverloaded: // The waits would show the queue only when it has drained.

@@ -1,7 +1,7 @@
 package archive
 
 import (
-	"bytes"
+	"crypto/sha256"
 	"fmt"
 	"time"
 
@@ -71,9 +71,9 @@ func (e *environment) getAnchorVersion(catalog Catalog) anchorVersion {
 // anchorWriter keeps the anchor of the ledger's catalog and redactions in the bucket, whoever has sealed the segments.
 type anchorWriter struct {
 	env *environment
-	// version and encoded describe the anchor that this run has stored.
+	// version and digest describe the anchor that this run has stored.
 	version anchorVersion
-	encoded []byte
+	digest  [sha256.Size]byte
 	// hasFailed is set if the latest attempt failed. The next one then waits for checkAt.
 	isBusy, hasFailed bool
 	checkAt           time.Duration
@@ -99,16 +99,17 @@ func (w *anchorWriter) updateAnchor(certificate *pb.QuorumCertificate, lacksObje
 		return
 	}
 	w.isBusy = true
-	key, version, encoded := formatSealedAnchorPrefix(w.env.Log.ID)+w.env.formatOwnSuffix(), w.env.getAnchorVersion(catalog), w.encoded
+	key, version, digest := formatSealedAnchorPrefix(w.env.Log.ID)+w.env.formatOwnSuffix(), w.env.getAnchorVersion(catalog), w.digest
 	var err error
 	w.env.Scheduler.RunJob(runloop.PoolArchive, func() {
 		if isCurrent {
-			if stored, readErr := w.env.Bucket.Get(key); readErr == nil && bytes.Equal(stored, encoded) {
+			if stored, readErr := w.env.Bucket.Get(key); readErr == nil && sha256.Sum256(stored) == digest {
 				return
 			}
 		}
+		var encoded []byte
 		if encoded, err = w.env.encodeAnchor(catalog, certificate); err == nil {
-			err = w.env.Bucket.Put(key, encoded)
+			digest, err = sha256.Sum256(encoded), w.env.Bucket.Put(key, encoded)
 		}
 	}, func() {
 		delay := min(maxAnchorCheckInterval, w.env.ScrubInterval)
@@ -117,6 +118,6 @@ func (w *anchorWriter) updateAnchor(certificate *pb.QuorumCertificate, lacksObje
 				w.env.Logger.Warn("the archive's anchor is not stored yet", "error", err)
 			}
 		}
-		w.version, w.encoded, w.isBusy, w.hasFailed, w.checkAt = version, encoded, false, err != nil, w.env.Scheduler.GetElapsed()+delay
+		w.version, w.digest, w.isBusy, w.hasFailed, w.checkAt = version, digest, false, err != nil, w.env.Scheduler.GetElapsed()+delay
 	})
 }
