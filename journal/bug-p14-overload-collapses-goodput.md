@@ -10,8 +10,9 @@ a cluster stores within the 5 s that a submission may wait. The window then shri
 **Fix.** After a congestion, the windows together stay within 1.5 times the queue's target, until 15 s after the overload. An ingress that is not ready prepares no submission.
 At 300 per second for 60 s, one run each on a busy machine gave 53 entries per second and 3 leader changes, against 46 and 5 before.
 
-A long queue also shrank the window to its minimum, as a stall does, so the cluster was idle once the queue had drained. A queue that drains now keeps the window near its target.
-With seeds 0 to 11, `TestFloodKeepsTheGoodputAndEndsWithoutBacklog` measures 102 to 116 decisions per second, against 94 to 111 before; its limit is 99. This was not measured on real processes.
+A long queue also shrank the window to its minimum, as a stall does, so the cluster was idle once the queue had drained. A queue that drains in order now keeps the window near its target.
+Doing so for every long queue starved the pulls in `TestFloodOnFullLinksCausesNoPullStorm`, which fails with seeds 6 and 7 with or without this change.
+With seeds 0 to 7, `TestFloodKeepsTheGoodputAndEndsWithoutBacklog` measures 102 to 116 decisions per second, against 94 to 111 before; its limit is 99. This was not measured on real processes.
 
 A widening also asked holders whose own evidence was late, which took five requests per added validator. It now asks those that stored the attempt first.
 

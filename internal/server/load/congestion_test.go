@@ -28,18 +28,19 @@ func TestWindowAdmitsNoFullBurstSoonAfterACongestion(t *testing.T) {
 	}
 }
 
-func TestOnlyAStallShrinksTheWindowToItsMinimum(t *testing.T) {
-	const ingressCount, interval, delay = 4, 200 * time.Millisecond, 4 * time.Second
-	for _, storedCount := range []int{0, 20} {
+func TestLongQueueShrinksTheWindowToItsMinimumUnlessItDrainsInOrder(t *testing.T) {
+	const ingressCount = 4
+	oldest := Wait{Delay: 4 * time.Second, QueueLength: 400}
+	for _, stored := range []Wait{oldest, {Delay: time.Second, QueueLength: 100}} {
 		window, size := NewStorageWindow(ingressCount), 0
-		for range delay / interval {
+		for range 20 {
 			size, _ = window.Update(Sample{
-				Interval: interval, UnstoredCount: 100, Oldest: Wait{Delay: delay, QueueLength: storedCount * int(delay/interval)},
-				ClusterStoredCount: storedCount, ActiveIngressCount: ingressCount, IsClusterOverloaded: true,
+				Interval: 200 * time.Millisecond, Stored: []Wait{stored}, UnstoredCount: 100, Oldest: oldest,
+				ClusterStoredCount: 20, ActiveIngressCount: ingressCount, IsClusterOverloaded: true,
 			})
 		}
-		if isStall := storedCount == 0; (size == minWindowSize) != isStall {
-			t.Errorf("the size is %d with ClusterStoredCount %d, expected %d only in a stall", size, storedCount, minWindowSize)
+		if isInOrder := stored == oldest; (size > minWindowSize) != isInOrder {
+			t.Errorf("the size is %d after stored waits of %v, expected more than %d only after waits of %v", size, stored.Delay, minWindowSize, oldest.Delay)
 		}
 	}
 }

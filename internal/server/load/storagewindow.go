@@ -236,8 +236,7 @@ func (w *StorageWindow) resizeWindow(sample Sample, queueLength float64) {
 		w.size = min(w.size, unlimitedSize)
 	}
 	switch {
-	case !sample.IsUnavailable && sample.Oldest.Delay > maxStorageDelay && float64(sample.Oldest.QueueLength) > targetLength:
-		// A queue that drains is no stall. With minWindowSize, the cluster would be idle once it has drained.
+	case w.isLongQueueDraining(sample): // With minWindowSize, the cluster would be idle once the queue has drained.
 		w.size = share * min(w.getSteadyTargetLength(), w.rate*maxStorageDelay.Seconds()/2)
 		w.limitSize(unlimitedSize)
 	case sample.IsUnavailable || sample.Oldest.Delay > maxStorageDelay: // Further attempts would probably time out.
@@ -261,6 +260,12 @@ func (w *StorageWindow) resizeWindow(sample Sample, queueLength float64) {
 		w.size = min(2*w.size, unlimitedSize)
 	}
 	w.wasClusterOverloaded = sample.IsClusterOverloaded
+}
+
+// isLongQueueDraining excludes a stall, and old submissions that later ones overtake, as after lost pushes.
+func (w *StorageWindow) isLongQueueDraining(sample Sample) bool {
+	oldest := sample.Oldest
+	return !sample.IsUnavailable && oldest.Delay > maxStorageDelay && float64(oldest.QueueLength) > w.getTargetLength() && w.delay >= oldest.Delay.Seconds()
 }
 
 // updateCongestion lets no congestion end during an overload, because the refused clients are about to retry.
