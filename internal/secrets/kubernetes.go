@@ -17,17 +17,17 @@ const (
 // The distance alone cannot tell them from the data of a ConfigMap in the same file.
 func findDataMembers(text []byte, kindOffset int) (offsets []int, readBytes int) {
 	visitSiblings := visitYAMLSiblings
-	if text[kindOffset] == '"' {
+	if text[kindOffset] == '"' || text[kindOffset] == '\'' {
 		visitSiblings = visitJSONSiblings
 	}
 	start := max(kindOffset-maxObjectBytes, 0)
 	text, kindOffset = text[start:min(kindOffset+maxObjectBytes, len(text))], kindOffset-start
 	for _, step := range []int{-1, 1} {
 		readBytes += visitSiblings(text, kindOffset, step, func(offset int) bool {
-			if hasAnyPrefix(text[offset:], "data:", "stringData:", `"data":`, `"stringData":`) {
+			if hasAnyPrefix(text[offset:], "data:", "stringData:", `"data":`, `"stringData":`, `"data" :`, `"stringData" :`, "'data':", "'stringData':") {
 				offsets = append(offsets, start+offset)
 			}
-			return len(offsets) < maxDataMemberCount && !hasAnyPrefix(text[offset:], "kind:", `"kind":`)
+			return len(offsets) < maxDataMemberCount && !hasAnyPrefix(text[offset:], "kind:", `"kind":`, `"kind" :`, "'kind':")
 		})
 	}
 	return offsets, readBytes
@@ -45,7 +45,7 @@ func visitJSONSiblings(text []byte, memberOffset, step int, visit func(offset in
 			depth += step
 		case text[offset] == '}':
 			depth -= step
-		case text[offset] == '"' && depth == 0 && !visit(offset):
+		case text[offset] == text[memberOffset] && depth == 0 && !visit(offset):
 			return readBytes
 		}
 	}

@@ -2,26 +2,52 @@ package secrets
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"github.com/pilgrim-cloud/declog/internal/knownbug"
 )
 
-func TestKubernetesSecretWithSpacesBeforeColonsIsFound(t *testing.T) {
-	const data = `"data": {"dsn": "b3JhbmdlLXRyYWluLTQ3MTE="}}`
-	if ScanContent([]byte(`{"kind": "Secret", `+data)) == nil {
-		t.Fatal("the scan has no finding without the space")
+const (
+	encodedPassword = "b3JhbmdlLXRyYWluLTQ3MTE="
+	customTypeItem  = `{"data": {"dsn": "` + encodedPassword + `"}, "type": "example.org/v1"}`
+	secretTemplate  = "kind: Secret\nstringData:\n  password: ${PASSWORD}\n  username: postgres\n"
+)
+
+func TestKubernetesSecretIsFoundInOtherSpellings(t *testing.T) {
+	for _, note := range []string{"", strings.Repeat("a note ", 100)} {
+		secret := `{"kind": "Secret", "metadata": {"note": "` + note + `"}, "data": {"a": "", "dsn": "` + encodedPassword + `"}}`
+		checkFindings(t, true, secret, strings.ReplaceAll(secret, ": ", " : "), strings.ReplaceAll(secret, ": ", ":  "), strings.ReplaceAll(secret, `"`, "'"))
 	}
+	checkFindings(t, true, "kind: Secret\ndata:\n# one\n# two\n  dsn: "+encodedPassword,
+		"items:\n- data:\n    dsn: "+encodedPassword+"\n  type: Opaque\n", `{"kind": "SecretList", "items": [`+customTypeItem+`]}`)
+}
+
+func TestNamesAndLogicalIDsAreNoFinding(t *testing.T) {
+	checkFindings(t, false, secretTemplate, "kind: Secret\nstringData:\n  url: https://charts.example.org\n  name: prometheus\n  type: helm\n",
+		"auth: {secret: prod-postgres-k8s-v2-7f9c6d}", `["BackupServiceUploadUserAccessKey7F3B29C4", "SecretAccessKey"]`,
+		`{"arn": "arn:aws:iam::111122223333:user/ci/GithubActionsDeployEC2WithS3KMS1", "accessKeyId": ""}`)
+}
+
+func TestAllowedValueHidesNoSecret(t *testing.T) {
+	password := generateToken("", alphanumerics, 24)
+	checkFindings(t, true, secretTemplate+"  name: prometheus\n  db: "+password, secretTemplate+"  db: postgres", secretTemplate+"  user: "+password,
+		"kind: Secret\nstringData:\n  tls: disabled\n  db: "+password, "kind: Secret\nstringData: {username: postgres, db: "+password+"}",
+		`{"kind":"Secret","stringData":{"username":"postgres","db":"`+password+`"}}`, "auth: {secret: "+password+"}",
+		`{"SecretString": "{\"status\": \"active\", \"db\": \"`+password+`\"}"}`)
+}
+
+func TestListItemOfACustomTypeIsFoundFarFromTheKind(t *testing.T) {
 	var violation error
-	if ScanContent([]byte(`{"kind" : "Secret", `+data)) == nil {
+	if ScanContent([]byte(`{"kind": "SecretList", "items": [`+strings.Repeat(`{"metadata": {}}, `, 100)+customTypeItem+`]}`)) == nil {
 		violation = errors.New("the scan has no finding")
 	}
 	knownbug.ExpectFailure(t, "Z2", violation)
 }
 
-func TestKubernetesTemplateWithOnlyAUserNameIsNoFinding(t *testing.T) {
+func TestKubernetesTemplateWithAPlainSettingIsNoFinding(t *testing.T) {
 	var violation error
-	if ScanContent([]byte("kind: Secret\nstringData:\n  password: ${PASSWORD}\n  username: postgres\n")) != nil {
+	if ScanContent([]byte(secretTemplate+"  environment: production\n")) != nil {
 		violation = errors.New("the scan has a finding, expected none")
 	}
 	knownbug.ExpectFailure(t, "Z3", violation)

@@ -23,6 +23,8 @@ const (
 	maxPrefixBytes, maxAllowlistPrefixBytes = 32, 160
 	// prefilterSpeedup is a low estimate of how many times faster a prefilter reads than a rule.
 	prefilterSpeedup = 8
+	// maxAllowedValueCount bounds the repetitions of one match of a rule with HasSeveralValues.
+	maxAllowedValueCount = 12
 )
 
 // replacedRuleIDs are the rules of gitleaks that rules.toml replaces.
@@ -53,6 +55,8 @@ type rule struct {
 	Allowlists  []allowlist
 	// IsAnchored tries Regex, which starts with ^, only at the start of a keyword. That keeps frequent keywords cheap.
 	IsAnchored bool
+	// HasSeveralValues continues after an allowed value with the next member of the object. Regex must skip a value of asterisks.
+	HasSeveralValues bool
 	// AllowedPrefix, if set, allows a match that follows a match of it.
 	AllowedPrefix *lazyPattern
 	Prefilter     prefilter
@@ -157,7 +161,7 @@ func (s *ruleSet) findMatch(text []byte, start, end int, addWork func(byteCount 
 				for _, offset := range offsets {
 					windows = append(windows, &window{r, offset, min(offset+trailingBytes, len(text))})
 				}
-				if hasAnyPrefix(text[keywordOffset:], `"type"`) { // It identifies only its own object as a Secret.
+				if hasAnyPrefix(text[keywordOffset:], `"type"`, "'type'", "type:") { // It identifies only its own object as a Secret.
 					continue
 				}
 			}
@@ -229,8 +233,31 @@ func (w *window) findSecret(text []byte) int {
 		if w.rule.isSecret(text[:start+secretStart], excerpt[match[0]:match[1]], excerpt[secretStart:secretEnd]) && !isInsideBase64(text, start+match[0], start+secretEnd) {
 			return start + match[0]
 		}
+		if w.rule.HasSeveralValues && w.rule.hasSecretMember(text, start+match[0], min(start+match[1]+trailingBytes, end)) {
+			return start + match[0]
+		}
 	}
 	return -1
+}
+
+// hasSecretMember masks each allowed value in a copy of the object at text[start:end], so that Regex selects the next value.
+func (r *rule) hasSecretMember(text []byte, start, end int) bool {
+	object := string(text[start:end])
+	for range maxAllowedValueCount {
+		match := r.Regex.load().FindStringSubmatchIndex(object)
+		if match == nil {
+			break
+		}
+		valueStart, valueEnd := r.locateSecret(match)
+		if match[0] != 0 || valueStart == 0 { // The object has no further value.
+			break
+		}
+		if r.isSecret(text[:start+valueStart], object[:match[1]], object[valueStart:valueEnd]) && !isInsideBase64(text, start, start+valueEnd) {
+			return true
+		}
+		object = object[:valueStart] + strings.Repeat("*", valueEnd-valueStart) + object[valueEnd:]
+	}
+	return false
 }
 
 // locateSecret returns the range of the first group of match that is not empty, from SecretGroup on, or else that of match.
