@@ -37,6 +37,25 @@ func (m *resourceMapper) checkHiddenProtection() {
 	if m.redaction.hasHiddenProtection {
 		m.addGap("a hidden tag or description may protect the resource")
 	}
+	// One unknown tag makes all of tags_all unknown, as does the absence of any tag.
+	// With one unknown default tag, the provider plans none of them.
+	merged, isKnown := m.after["tags_all"].(attributes)
+	mayOmitDefaults := isKnown && m.plan.hasSensitiveProviderTags && len(merged) == len(readTags(m.resource.Change.After, "tags"))
+	if m.after["tags"] == unknownValue || (m.after["tags_all"] == unknownValue || mayOmitDefaults) && m.plan.mayHaveProviderProtectionTag() {
+		m.addGap("the tags are unknown, and one may protect the resource")
+	}
+}
+
+// mayHaveProviderProtectionTag reports whether a provider block has default tags that are not constant, or that satisfy isProtectionTag.
+func (p *Plan) mayHaveProviderProtectionTag() bool {
+	for _, provider := range p.document.Configuration.Providers {
+		expression := findValue(provider, "expressions.default_tags.0.tags")
+		tags, isConstant := findValue(expression, "constant_value").(attributes)
+		if expression != nil && !isConstant || hasHiddenProtection(attributes{"tags": tags}, nil) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(p.declarations.providers, func(provider providerDeclaration) bool { return provider.hasDynamicTags })
 }
 
 // hasHiddenProtection reports whether a tag or the description in actual satisfies isProtectionTag and differs in shown.

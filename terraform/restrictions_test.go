@@ -63,3 +63,18 @@ func TestProviderTagThatNegatesARestrictionIsShown(t *testing.T) {
 		t.Errorf("tags are %s, expected %s", actual, expected)
 	}
 }
+
+func TestUnknownTagsEscalateIfTheyCanHideAProtectionTag(t *testing.T) {
+	for expressions, expected := range map[string]string{
+		``: "committed",
+		`"default_tags":[{"tags":{"constant_value":{"Team":"network"}}}]`:         "committed",
+		`"default_tags":[{"tags":{"constant_value":{"Status":"change-freeze"}}}]`: "escalated",
+		`"default_tags":[{"tags":{}}]`:                                            "escalated",
+	} {
+		checkOutcome(t, addMembers(formatTaggedRule(`"tags":{}`, `"after_unknown":{"tags":{"Created":true},"tags_all":true}`),
+			`"configuration":{"provider_config":{`+formatProvider("aws", expressions)+`}}`), expected)
+		checkOutcome(t, addMembers(formatTaggedRule(`"tags_all":{}`), `"configuration":{"provider_config":{`+formatProvider("aws", expressions)+`}}`), expected)
+	}
+	checkOutcome(t, formatTaggedRule(`"tags":null`, `"after_unknown":{"tags":true,"tags_all":true}`), "escalated")
+	checkSavedOutcome(t, formatTaggedRule(`"tags":null`, `"after_unknown":{"tags_all":true}`), "provider \"aws\" {\ndynamic \"default_tags\" {}\n}", "escalated")
+}
