@@ -50,3 +50,8 @@ func TestProviderTagKeyFromASensitiveValueIsHidden(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "T5", violation)
 }
+
+// The JSON is the same if a dynamic default_tags block has a change freeze.
+func TestUnknownTagsWithJSONAloneEscalate(t *testing.T) {
+	expectWrongOutcome(t, "Y1", formatTaggedRule(`"tags":{}`, `"after_unknown":{"tags":{"Created":true},"tags_all":true}`), "escalated")
+}
