@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -27,6 +28,8 @@ func (c Config) getMemoryBytes() int64 { return cmp.Or(c.MemoryBytes, defaultMem
 type bundleLimiter struct {
 	maxUnstoredBytes, maxPendingBytes int64
 	unstored                          *semaphore.Weighted
+	// unstoredByClient maps the name of a registered client to a *semaphore.Weighted for its share of unstored.
+	unstoredByClient sync.Map
 }
 
 func newBundleLimiter(memoryBytes int64) *bundleLimiter {
@@ -43,14 +46,23 @@ func (l *bundleLimiter) checkPending(bundleBytes int64, pending load.PendingByte
 		"memory_bytes leaves %d bytes to large bundles that await votes; they have %d, and %d are the client's", l.maxPendingBytes, pending.TotalBytes, pending.ClientBytes)}
 }
 
-// acquireBytes waits instead of refusing, because a retry would repeat the upload. A bundle above the limit passes alone.
+// acquireBytes waits instead of refusing, because a retry would repeat the upload.
+// A client holds or waits for at most 3/4 of the limit, so its backlog does not queue ahead of other clients.
+// A larger bundle counts as that share, so two of them never pass together.
 // Closing stopped also releases the bytes, because a replica that stops abandons its reservations.
-func (l *bundleLimiter) acquireBytes(ctx context.Context, bundleBytes int64, stopped <-chan struct{}) (release func(), err error) {
+func (l *bundleLimiter) acquireBytes(ctx context.Context, clientName string, bundleBytes int64, stopped <-chan struct{}) (release func(), err error) {
 	if bundleBytes < load.MinLargeBundleBytes {
 		return func() {}, nil
 	}
-	bundleBytes = min(bundleBytes, l.maxUnstoredBytes)
+	maxClientBytes := l.maxUnstoredBytes * 3 / 4
+	bundleBytes = min(bundleBytes, maxClientBytes)
+	value, _ := l.unstoredByClient.LoadOrStore(clientName, semaphore.NewWeighted(maxClientBytes))
+	clientShare := value.(*semaphore.Weighted)
+	if err := clientShare.Acquire(ctx, bundleBytes); err != nil {
+		return nil, err
+	}
 	if err := l.unstored.Acquire(ctx, bundleBytes); err != nil {
+		clientShare.Release(bundleBytes)
 		return nil, err
 	}
 	released := make(chan struct{})
@@ -60,17 +72,18 @@ func (l *bundleLimiter) acquireBytes(ctx context.Context, bundleBytes int64, sto
 		case <-stopped:
 		}
 		l.unstored.Release(bundleBytes)
+		clientShare.Release(bundleBytes)
 	}()
 	return func() { close(released) }, nil
 }
 
 // reserveSubmission returns a reservation that also holds the bundle's memory.
 func (s *service) reserveSubmission(ctx context.Context, backend *Backend, bundleBytes int64) (*load.Reservation, error) {
-	release, err := s.bundles.acquireBytes(ctx, bundleBytes, backend.Stopped)
+	client, ingress := getCaller(ctx).client.Name, backend.Replica.GetIngress()
+	release, err := s.bundles.acquireBytes(ctx, client, bundleBytes, backend.Stopped)
 	if err != nil {
 		return nil, err
 	}
-	client, ingress := getCaller(ctx).client.Name, backend.Replica.GetIngress()
 	var reservation *load.Reservation
 	if err = s.bundles.checkPending(bundleBytes, ingress.GetPendingBytes(client)); err == nil {
 		reservation, err = ingress.Reserve(client)

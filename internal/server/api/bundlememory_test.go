@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/load"
 )
@@ -20,12 +21,12 @@ func TestLargeBundleWaitsUntilThePreviousIsStoredOrItsReplicaStops(t *testing.T)
 			t.Helper()
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			defer cancel()
-			if _, err := limiter.acquireBytes(ctx, bundleBytes, stopped); !errors.Is(err, expected) {
+			if _, err := limiter.acquireBytes(ctx, "other", bundleBytes, stopped); !errors.Is(err, expected) {
 				t.Errorf("acquireBytes(%d) = %v, expected %v", bundleBytes, err, expected)
 			}
 		}
 		reservation := require.Value(load.NewGate().Reserve("client"))
-		reservation.OnRelease = require.Value(limiter.acquireBytes(t.Context(), 16*largeBundleBytes, stopped))
+		reservation.OnRelease = require.Value(limiter.acquireBytes(t.Context(), "client", 16*largeBundleBytes, stopped))
 		checkAdmission(largeBundleBytes, context.DeadlineExceeded)
 		checkAdmission(load.MinLargeBundleBytes-1, nil)
 		reservation.Release()
@@ -47,5 +48,32 @@ func TestPendingLargeBundlesLeaveMemoryToOtherClients(t *testing.T) {
 		if pending := gate.GetPendingBytes(client); pending.ClientBytes == 0 || pending.TotalBytes > smallestMemoryBytes/2 {
 			t.Errorf("after the flood of client %q, the pending bytes are %+v", client, pending)
 		}
+	}
+}
+
+// acquireAfterBacklogs requests 600 KB for another client, after each of uploaderNames has requested 10 bundles and released none.
+func acquireAfterBacklogs(t *testing.T, uploaderNames ...string) (err error) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter, stopped := newBundleLimiter(smallestMemoryBytes), t.Context().Done()
+		for _, clientName := range uploaderNames {
+			for range 10 {
+				go func() { _, _ = limiter.acquireBytes(t.Context(), clientName, 9_000_000, stopped) }()
+			}
+		}
+		synctest.Wait()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err = limiter.acquireBytes(ctx, "other", 600_000, stopped)
+	})
+	return err
+}
+
+func TestBacklogsOfTwoClientsLeaveUnstoredBytesToOthers(t *testing.T) {
+	knownbug.ExpectFailure(t, "Z1", acquireAfterBacklogs(t, "first", "second"))
+}
+
+func TestBacklogOfOneClientLeavesUnstoredBytesToOthers(t *testing.T) {
+	if err := acquireAfterBacklogs(t, "uploader"); err != nil {
+		t.Errorf("acquireBytes of another client = %v, expected nil", err)
 	}
 }

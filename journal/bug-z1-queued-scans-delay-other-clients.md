@@ -1,0 +1,15 @@
+# Z1: one client's queued scans delayed other clients' large bundles
+
+Found by a model that tested the fix of N84, which caused it.
+
+**Symptom.** While one client submitted 10 gzip logs of 8.9 MB, another's bundle of 600 KB took 27 s or more.
+
+**Cause.** A request holds its part of the limit on unstored bytes during its secret scan. That FIFO semaphore had no share per client.
+
+**Fix.** A client holds or waits for at most 3/4 of the limit. The other bundle now takes at most 1.6 s, and the burst of N84 peaks at 469 MiB of 512.
+
+**Still open.** A bundle that exceeds the remainder, or queues behind one that does, waits for the scans of one share per client.
+
+**Tests.** `TestBacklogOfOneClientLeavesUnstoredBytesToOthers`. `TestBacklogsOfTwoClientsLeaveUnstoredBytesToOthers` is expected to fail.
+
+**Cost.** A single client has a quarter fewer unstored bytes. Other clients can use that quarter beside a bundle above the limit.
