@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/clock"
@@ -37,6 +38,16 @@ func describeUnavailability(cluster *health.Cluster) string {
 		return "No validator is ready, so entries may be missing."
 	}
 	return ""
+}
+
+// describeSearchUnavailability also returns "" if a validator is read-only. It is never ready, but serves searches.
+func describeSearchUnavailability(cluster *health.Cluster) string {
+	for _, endpoint := range cluster.Endpoints {
+		if strings.Contains(endpoint.Status.GetUnreadyCause(), "it runs with --read-only") {
+			return ""
+		}
+	}
+	return describeUnavailability(cluster)
 }
 
 // describeGap returns "" only if a page with the given range reaches the end of the log.

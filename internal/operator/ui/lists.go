@@ -197,10 +197,10 @@ func (s *Server) fetchSearchPage(ctx context.Context, query *pb.SearchQuery, fir
 
 // checkSearchAvailability asks the validators again before it fails, because the last report can precede their start.
 func (s *Server) checkSearchAvailability(ctx context.Context) error {
-	if describeUnavailability(s.health.Load()) == "" {
+	if describeSearchUnavailability(s.health.Load()) == "" {
 		return nil
 	}
-	if cause := describeUnavailability(health.CollectCluster(context.WithoutCancel(ctx), s.cluster, healthTimeout)); cause != "" {
+	if cause := describeSearchUnavailability(health.CollectCluster(context.WithoutCancel(ctx), s.cluster, healthTimeout)); cause != "" {
 		return errors.New("a search needs a quorum. " + cause)
 	}
 	return nil

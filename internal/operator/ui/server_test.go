@@ -49,6 +49,8 @@ type fixture struct {
 	server     *Server
 	// stopValidators has one element per running validator.
 	stopValidators []context.CancelFunc
+	// restartReadOnly stops all validators, and starts them read-only on their data.
+	restartReadOnly func()
 }
 
 func startServer(t *testing.T, runningCount int) *fixture {
@@ -66,12 +68,32 @@ func startServer(t *testing.T, runningCount int) *fixture {
 	deployment, err := devnet.Create(ctx, devnet.Options{Directory: t.TempDir(), ValidatorCount: 4})
 	requireNoError(t, err)
 	var stopValidators []context.CancelFunc
+	var validators sync.WaitGroup
+	var readOnlyRuns []func() error
 	for index := range runningCount {
-		ctx, stop := context.WithCancel(ctx)
+		validatorContext, stop := context.WithCancel(ctx)
 		stopValidators = append(stopValidators, stop)
 		config, err := node.ReadConfig(deployment.GetNodeConfigPath(index))
 		requireNoError(t, err)
-		start(func() error { return simnode.Run(ctx, config, vfs.NewMem(), slog.New(slog.DiscardHandler)) })
+		fileSystem, logger := vfs.NewMem(), slog.New(slog.DiscardHandler)
+		validators.Add(1)
+		start(func() error {
+			defer validators.Done()
+			return simnode.Run(validatorContext, config, fileSystem, logger)
+		})
+		readOnlyRuns = append(readOnlyRuns, func() error {
+			config.IsReadOnly = true
+			return simnode.Run(ctx, config, fileSystem, logger)
+		})
+	}
+	restartReadOnly := func() {
+		for _, stop := range stopValidators {
+			stop()
+		}
+		validators.Wait()
+		for _, run := range readOnlyRuns {
+			start(run)
+		}
 	}
 	config, err := client.ReadConfig(deployment.GetClientConfigPath())
 	requireNoError(t, err)
@@ -82,7 +104,7 @@ func startServer(t *testing.T, runningCount int) *fixture {
 	requireNoError(t, err)
 	start(func() error { return server.Serve(ctx) })
 
-	return &fixture{ctx: ctx, deployment: deployment, server: server, stopValidators: stopValidators}
+	return &fixture{ctx: ctx, deployment: deployment, server: server, stopValidators: stopValidators, restartReadOnly: restartReadOnly}
 }
 
 func startFixture(t *testing.T) *fixture {
@@ -241,5 +263,17 @@ func TestFollowerBoundsItsMemoryAndReportsItsRange(t *testing.T) {
 	recent := f.listRecent()
 	if len(recent.Rows) != rowsPerPage || recent.FirstIndex != firstIndex+excessCount || recent.Rows[0].Index != recent.FirstIndex || recent.Rows[rowsPerPage-1].Index != recent.EndIndex-1 {
 		t.Errorf("%d recent entries from index %d to %d", len(recent.Rows), recent.FirstIndex, recent.EndIndex)
+	}
+}
+
+func TestSearchSucceedsOnReadOnlyValidators(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	f.restartReadOnly()
+	f.waitForResponse(t, "/api/health", "--read-only")
+	code, _, body := f.sendRequest(t, "/api/search?outcome=committed", func(*http.Request) {})
+	var result page
+	if err := json.Unmarshal(body, &result); err != nil || len(result.Rows) != 1 {
+		t.Errorf("the search returns status %d and %s, expected one row", code, body)
 	}
 }

@@ -157,3 +157,11 @@ func TestEditedAddressShowsItsPageOrTheCause(t *testing.T) {
 		t.Errorf("the selected domain is %q, expected firewall", domain)
 	}
 }
+
+func TestViewIsMarkedAsOutdatedWhileItsRequestHangs(t *testing.T) {
+	t.Parallel()
+	b := startBrowserFixture(t)
+	b.openView("#/health", "4 of 4 validators are ready")
+	require.Value(chromedp.Run(b.tabContext, chromedp.Evaluate[bool](`window.fetch = () => new Promise(() => {}), true`)))
+	b.waitForText("Outdated")
+}

@@ -9,6 +9,8 @@ import { renderSearchForm, renderSearchResults } from "./search.js";
 const POLL_INTERVAL_MS = 1000;
 /** Each list of escalations makes several validators order a ballot. */
 const ESCALATIONS_POLL_INTERVAL_MS = 5000;
+/** A request that takes longer marks its view as outdated. It continues, so that a slow response is still shown. */
+const OUTDATED_TIMEOUT_MS = 5000;
 
 const [view, errorNotice, identity, healthBanner] = ["view", "error", "identity", "health"].map((id) => /** @type {HTMLElement} */ (document.getElementById(id)));
 const searchInput = /** @type {HTMLInputElement} */ (document.getElementById("search"));
@@ -66,6 +68,7 @@ async function followView(title, path, render, signal, intervalMs = POLL_INTERVA
   };
   updateButton.addEventListener("click", showLatest);
   for (; !signal.aborted; await new Promise((resolve) => setTimeout(resolve, intervalMs))) {
+    const outdatedTimer = setTimeout(() => markOutdated(shownText !== ""), OUTDATED_TIMEOUT_MS);
     try {
       latestText = JSON.stringify(await fetchJSON(path, signal));
       const isInUse = pauseInput.checked || content.matches(":is(:hover, :focus-within):has(a)") || getSelection()?.isCollapsed === false;
@@ -80,6 +83,8 @@ async function followView(title, path, render, signal, intervalMs = POLL_INTERVA
       if (!signal.aborted) {
         showError(error);
       }
+    } finally {
+      clearTimeout(outdatedTimer);
     }
   }
 }
