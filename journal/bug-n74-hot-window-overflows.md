@@ -9,3 +9,7 @@ Found by models that tested storage and the archive. The data directory grew unt
 **Tests.** `TestOwnOutageKeepsTheWindowWithinTheIdempotencyWindow` and `TestPreallocationStaysWithinTheMarginOfASmallWindow`.
 
 **Cost.** After such an outage the validator rebuilds those objects from peers. A disk that is full for another reason still needs free space before the store opens.
+
+**Recurrence.** On a busy machine the same outage reached 218 MiB, with a limit of 216. One snapshot trims a partition and the next one deletes its files, so the log grows for up to two snapshot intervals above the threshold, which was the whole window. The healthy validators exceeded their threshold of 3/4 by as much. The threshold is now 7/8, and the run peaked at 203 MiB. The test is `TestOwnOutageLeavesRoomForTwoSnapshotIntervals`. A validator whose uploads lag thus rebuilds objects from peers sooner.
+
+**Open.** Snapshot intervals are not bounded in bytes, so one above 1/8 of the window can still exceed the limit. `TestLogSizeIsBoundedWithLargeSnapshotIntervals` is expected to fail.

@@ -220,7 +220,8 @@ func (s *Store) exceedsWindow(position int, eighthCount uint64) bool {
 }
 
 // advanceWindow starts a partition if the last one is large enough, and trims those that captured does not need.
-// Above the window's size it also trims history that only other validators have archived.
+// Above admissionThreshold it also trims history that only other validators have archived, because the log grows for
+// up to two snapshot intervals before removeEvicted deletes the files.
 // It drops the trimmed partitions that are below the low watermark.
 func (s *Store) advanceWindow(captured *manifest) {
 	w := &s.window
@@ -233,7 +234,7 @@ func (s *Store) advanceWindow(captured *manifest) {
 		oldest, next := w.Partitions[position], w.Partitions[position+1]
 		isSafe := snapshot.contains(*oldest.End) && next.FirstSegment <= captured.ScanStart.getSegment()
 		isDue := s.isArchived(oldest) && s.exceedsWindow(position, evictionThreshold) ||
-			s.isSealed(*oldest.End) && s.exceedsWindow(position, partitionsPerWindow)
+			s.isSealed(*oldest.End) && s.exceedsWindow(position, admissionThreshold)
 		if s.isEvictionSuspended || !isSafe || !isDue {
 			break
 		}

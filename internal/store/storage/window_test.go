@@ -2,6 +2,7 @@ package storage
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/transparency-dev/merkle/proof"
 	"github.com/transparency-dev/merkle/rfc6962"
 
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
 )
 
@@ -165,4 +167,47 @@ func TestFullWindowKeepsTheUnsealedEntriesOfASealedBlock(t *testing.T) {
 			t.Errorf("FirstIndex is %d, expected 1 to %d for the sealed position %+v", firstIndex, sealed.Index, sealed)
 		}
 	}
+}
+
+// checkPeakLogSize writes intervalPercent of the window per snapshot during an outage of the own object store.
+func checkPeakLogSize(t *testing.T, intervalPercent uint64) error {
+	const hotBytes = 1 << 20
+	h, fs := newHistory(60), vfs.NewMem()
+	options := makeOptions(fs, OpenMemoryIndex)
+	options.HotBytes, options.SegmentBytes = hotBytes, defaultSegmentBytes
+	store, _ := openStore(t, options)
+	store.SuspendEviction(false)
+	peakBytes := 0
+	h.runWithLowWatermark(t, store, 1, func(position Position) {
+		for store.GetStoredBytes() < position.Height*hotBytes*intervalPercent/200 {
+			shard := makeShard(position.Height)
+			shard.Data = make([]byte, 4<<10)
+			store.AppendShard(shard)
+		}
+		require.NoError(t, store.Sync())
+		store.SetLowWatermark(Position{Height: position.Height}, Position{})
+		logBytes := 0
+		for _, path := range listFiles(t, fs, testDirectory+"/"+logDirectoryName) {
+			logBytes += len(readFile(t, fs, path))
+		}
+		peakBytes = max(peakBytes, logBytes)
+	})
+	if peakBytes < hotBytes*3/4 {
+		t.Fatalf("the log's peak size is %d bytes, expected at least 3/4 of HotBytes %d", peakBytes, hotBytes)
+	}
+	if peakBytes > hotBytes*9/8 {
+		return fmt.Errorf("with intervalPercent %d the log's peak size is %d bytes, expected at most 9/8 of HotBytes %d", intervalPercent, peakBytes, hotBytes)
+	}
+	return nil
+}
+
+// One snapshot trims a partition and the next one deletes its files, so the log grows for two intervals above the threshold.
+func TestOwnOutageLeavesRoomForTwoSnapshotIntervals(t *testing.T) {
+	for intervalPercent := uint64(7); intervalPercent <= 12; intervalPercent++ {
+		require.NoError(t, checkPeakLogSize(t, intervalPercent))
+	}
+}
+
+func TestLogSizeIsBoundedWithLargeSnapshotIntervals(t *testing.T) {
+	knownbug.ExpectFailure(t, "N74", checkPeakLogSize(t, 28))
 }
