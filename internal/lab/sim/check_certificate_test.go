@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"fmt"
+
 	"github.com/transparency-dev/merkle/rfc6962"
 	"github.com/transparency-dev/merkle/testonly"
 
@@ -11,12 +13,24 @@ import (
 
 // checkFullCertificates builds the full certificate of every decision from the finalized blocks, and verifies it.
 func (c *checker) checkFullCertificates() {
+	if err := c.verifyFullCertificates(0, 0); err != nil {
+		c.failf("%v", err)
+	}
+}
+
+// verifyFullCertificates covers the decisions from firstIndex on, and uses only the blocks from firstHeight on.
+func (c *checker) verifyFullCertificates(firstIndex, firstHeight uint64) error {
 	logSize, tree := c.checkpoint.GetHeader().GetCheckpoint().GetLogSize(), testonly.New(rfc6962.DefaultHasher)
 	for _, decision := range c.entries {
 		tree.AppendData(signing.Marshal(decision.Entry))
 	}
-	getBlock := func(height uint64) (*pb.Block, error) { return c.blocks[c.finalizedIDs[height-1]].Block, nil }
-	for _, decision := range c.entries[:logSize] {
+	getBlock := func(height uint64) (*pb.Block, error) {
+		if height < firstHeight {
+			return nil, fmt.Errorf("height %d is below firstHeight %d", height, firstHeight)
+		}
+		return c.blocks[c.finalizedIDs[height-1]].Block, nil
+	}
+	for _, decision := range c.entries[firstIndex:logSize] {
 		if decision.Entry.GetDecision() == nil {
 			continue
 		}
@@ -30,7 +44,8 @@ func (c *checker) checkFullCertificates() {
 			_, err = c.verifier.VerifyCertificate(certificate)
 		}
 		if err != nil {
-			c.failf("entry %d has no full certificate that verifies: %v", decision.Index, err)
+			return fmt.Errorf("entry %d has no full certificate that verifies: %w", decision.Index, err)
 		}
 	}
+	return nil
 }

@@ -5,7 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
+	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
+	"github.com/pilgrim-cloud/declog/judge"
+	"github.com/pilgrim-cloud/declog/justification"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 // checkRetainedEntriesAreComplete reads only from the archive, because the hot window can still have deleted history.
@@ -51,4 +56,42 @@ func TestRetainedEntriesHaveTheirConfigurationAndBallots(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A ballot's group can also name attempts in blocks below an entry's first_height, and its proof needs those blocks.
+func TestRetainedEntriesHaveTheBlocksOfTheirBallotGroups(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		const retention = 20 * time.Second
+		s.startClusterWithConfig(loadCommittee(committee{validatorCount: 4, retention: retention}), func(p *process, config *replica.Config) {
+			judgeCase := config.Judge
+			// Judgments end together, so that ballots span blocks. Those of validators 2 and 3 end in two batches.
+			config.Judge = func(judged *justification.Case, done func(judge.Judgment, error)) {
+				delay := time.Second - s.now%time.Second
+				if p.validator >= 2 && delay < time.Second/2 {
+					delay += time.Second / 4
+				}
+				p.RunAfter(delay, func() { judgeCase(judged, done) })
+			}
+		})
+		stopLoad := s.startSteadyLoad(20 * time.Millisecond)
+		s.runFor(8 * time.Second)
+		stopLoad()
+		defer s.startSteadyLoad(archiveLoadInterval)()
+		n, firstHeight := s.nodes[0], uint64(1)
+		isPruned := func(height uint64) bool {
+			_, err := readHistory(n, func(r *archive.Reader) (*pb.Block, error) { return r.GetBlock(height) })
+			return errors.Is(err, archive.ErrPruned)
+		}
+		var violation error
+		for deadline := s.now + retention*3/2; violation == nil && s.now < deadline; {
+			for isPruned(firstHeight) {
+				firstHeight++
+			}
+			s.runFor(time.Second) // The scan of that deletion ends.
+			if firstHeight > 1 {
+				violation = s.checker.verifyFullCertificates(n.getArchiveStatus().GetFirstRetainedIndex(), firstHeight)
+			}
+		}
+		knownbug.ExpectFailure(t, "N14", violation)
+	})
 }
