@@ -68,14 +68,14 @@ func TestEndlessResponseFailsAtTheSizeLimit(t *testing.T) {
 	t.Parallel()
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
 		response.Header().Set("Content-Type", "application/proto")
-		_, _ = io.Copy(response, readableConnection{})
+		_, _ = io.CopyN(response, readableConnection{}, 2<<30) // A size ends the test, because the transfer time depends on the load.
 	}))
 	server.EnableHTTP2, server.TLS = true, require.Value(identity.NewServerConfig(getFixture().ValidatorKeys[0], func([]byte) error { return nil }))
 	server.StartTLS()
 	defer server.Close()
 	c := require.Value(New(getFixture().Log, genesistest.ClientName, getFixture().ClientKey, []string{server.Listener.Addr().String()}))
 	defer c.Close()
-	_, err := c.pool.listEndpoints()[0].getService().ReadLog(newContext(t, testTimeout), &pb.ReadLogRequest{})
+	_, err := c.pool.listEndpoints()[0].getService().ReadLog(t.Context(), &pb.ReadLogRequest{})
 	if err == nil || !strings.Contains(err.Error(), "response exceeds the limit") {
 		t.Errorf("error is %v, expected that of the size limit", err)
 	}
