@@ -24,10 +24,21 @@ import (
 // startSteeredCluster returns a client that knows the validator of each endpoint.
 func startSteeredCluster(t *testing.T, behaviors ...behavior) (*Client, []*mockValidator) {
 	c, validators := startCluster(t, newMockLog(), behaviors...)
+	assignValidatorIndexes(c)
+	return c, validators
+}
+
+// newSteeredInProcessCluster is startSteeredCluster without connections.
+func newSteeredInProcessCluster(behaviors ...behavior) (*Client, []*mockValidator) {
+	c, validators := newInProcessCluster(newMockLog(), behaviors...)
+	assignValidatorIndexes(c)
+	return c, validators
+}
+
+func assignValidatorIndexes(c *Client) {
 	for index, target := range c.pool.listEndpoints() {
 		c.pool.current.Load().byValidator[uint32(index)] = target
 	}
-	return c, validators
 }
 
 // countIngresses returns by endpoint how many submissions of a burst begin there.
@@ -59,12 +70,14 @@ func answerLookups(getResponse func() *pb.GetDecisionResponse) behavior {
 
 func TestNewClientRacesTwoValidatorsAndFollowsTheHint(t *testing.T) {
 	t.Parallel()
-	giveHint := answerLookups(func() *pb.GetDecisionResponse { return &pb.GetDecisionResponse{IngressHint: newHint(4, 3, 2)} })
-	c, validators := startSteeredCluster(t, staySilent, giveHint, giveHint, giveHint, giveHint)
-	requireDecision(t, c, "a")
-	if count := validators[2].submitCount.Load(); count != 1 || validators[0].submitCount.Load() != 0 {
-		t.Errorf("the first preferred ingress received %d of %d bundles, expected the only one", count, countSubmits(validators))
-	}
+	synctest.Test(t, func(t *testing.T) {
+		giveHint := answerLookups(func() *pb.GetDecisionResponse { return &pb.GetDecisionResponse{IngressHint: newHint(4, 3, 2)} })
+		c, validators := newSteeredInProcessCluster(staySilent, giveHint, giveHint, giveHint, giveHint)
+		requireDecision(t, c, "a")
+		if count := validators[2].submitCount.Load(); count != 1 || validators[0].submitCount.Load() != 0 {
+			t.Errorf("the first preferred ingress received %d of %d bundles, expected the only one", count, countSubmits(validators))
+		}
+	})
 }
 
 func TestNewClientUploadsOnItsFirstConnectionAndThenFollowsTheHint(t *testing.T) {
@@ -76,10 +89,7 @@ func TestNewClientUploadsOnItsFirstConnectionAndThenFollowsTheHint(t *testing.T)
 			}
 			return alterResponse(func(response *pb.SubmitResponse) { response.IngressHint = hint })(ctx, request, honest)
 		}
-		c, validators := newInProcessCluster(newMockLog(), giveHint, giveHint, giveHint, giveHint)
-		for index, target := range c.pool.listEndpoints() {
-			c.pool.current.Load().byValidator[uint32(index)] = target
-		}
+		c, validators := newSteeredInProcessCluster(giveHint, giveHint, giveHint, giveHint)
 		requireDecision(t, c, "a")
 		requireDecision(t, c, "b")
 		for index, expected := range []int64{2, 1, 0, 0} {
@@ -187,18 +197,20 @@ func TestWaitingCallContinuesAfterTheRunningOneFails(t *testing.T) {
 
 func TestRetryUploadsOnlyWhenItWouldBeAdmitted(t *testing.T) {
 	t.Parallel()
-	var lookupCount atomic.Int64
-	refuseTwice := answerLookups(func() *pb.GetDecisionResponse {
-		if lookupCount.Add(1) > 2 {
-			return nil
+	synctest.Test(t, func(t *testing.T) {
+		var lookupCount atomic.Int64
+		refuseTwice := answerLookups(func() *pb.GetDecisionResponse {
+			if lookupCount.Add(1) > 2 {
+				return nil
+			}
+			return &pb.GetDecisionResponse{RetryAfterMs: 1}
+		})
+		c, validators := newInProcessCluster(newMockLog(), failWith(connect.CodeResourceExhausted), refuseTwice, refuseTwice, refuseTwice)
+		requireDecision(t, c, "a")
+		if count := countSubmits(validators); count != 2 || lookupCount.Load() < 3 {
+			t.Errorf("the bundle was sent %d times after %d lookups, expected 2 after 3", count, lookupCount.Load())
 		}
-		return &pb.GetDecisionResponse{RetryAfterMs: 1}
 	})
-	c, validators := startCluster(t, newMockLog(), failWith(connect.CodeResourceExhausted), refuseTwice, refuseTwice, refuseTwice)
-	requireDecision(t, c, "a")
-	if count := countSubmits(validators); count != 2 || lookupCount.Load() < 3 {
-		t.Errorf("the bundle was sent %d times after %d lookups, expected 2 after 3", count, lookupCount.Load())
-	}
 }
 
 func TestHintedLiarsDelayTheHedgeOnlyOnce(t *testing.T) {
@@ -220,29 +232,31 @@ func TestHintedLiarsDelayTheHedgeOnlyOnce(t *testing.T) {
 
 func TestWaitingDomainDelaysNoOtherSubmission(t *testing.T) {
 	t.Parallel()
-	const waitingCount = 3 * minWindowSize
-	refusals := make(chan struct{}, 1000)
-	refuseWaiting := func(_ context.Context, request any, honest func() (any, error)) (any, error) {
-		upload, _ := request.(*pb.SubmitRequest)
-		lookup, _ := request.(*pb.GetDecisionRequest)
-		if !strings.HasPrefix(cmp.Or(upload.GetSignedProposal().GetProposal(), lookup.GetProposal()).GetChange().GetResource(), "waiting") {
-			return honest()
+	synctest.Test(t, func(t *testing.T) {
+		const waitingCount = 3 * minWindowSize
+		refusals := make(chan struct{}, 1000)
+		refuseWaiting := func(_ context.Context, request any, honest func() (any, error)) (any, error) {
+			upload, _ := request.(*pb.SubmitRequest)
+			lookup, _ := request.(*pb.GetDecisionRequest)
+			if !strings.HasPrefix(cmp.Or(upload.GetSignedProposal().GetProposal(), lookup.GetProposal()).GetChange().GetResource(), "waiting") {
+				return honest()
+			}
+			refusals <- struct{}{}
+			return nil, rpc.NewRetryableError(connect.CodeUnavailable, errors.New("a lineage is down"), time.Second)
 		}
-		refusals <- struct{}{}
-		return nil, rpc.NewRetryableError(connect.CodeUnavailable, errors.New("a lineage is down"), time.Second)
-	}
-	c, validators := startCluster(t, newMockLog(), refuseWaiting, refuseWaiting, refuseWaiting)
-	for index := range waitingCount {
-		go func() { _, _ = c.Submit(t.Context(), newRequest(fmt.Sprint("waiting-", index))) }()
-	}
-	for range 3 * waitingCount {
-		select {
-		case <-refusals:
-		case <-time.After(testTimeout):
-			t.Fatal("the waiting submissions are not retried")
+		c, validators := newInProcessCluster(newMockLog(), refuseWaiting, refuseWaiting, refuseWaiting)
+		for index := range waitingCount {
+			go func() { _, _ = c.Submit(t.Context(), newRequest(fmt.Sprint("waiting-", index))) }()
 		}
-	}
-	if requireDecision(t, c, "other"); c.pool.window.isLimited() || countSubmits(validators) != waitingCount+1 {
-		t.Errorf("the window is limited: %t, after %d uploads; expected no limit and %d", c.pool.window.isLimited(), countSubmits(validators), waitingCount+1)
-	}
+		for range 3 * waitingCount {
+			select {
+			case <-refusals:
+			case <-time.After(testTimeout):
+				t.Fatal("the waiting submissions are not retried")
+			}
+		}
+		if requireDecision(t, c, "other"); c.pool.window.isLimited() || countSubmits(validators) != waitingCount+1 {
+			t.Errorf("the window is limited: %t, after %d uploads; expected no limit and %d", c.pool.window.isLimited(), countSubmits(validators), waitingCount+1)
+		}
+	})
 }

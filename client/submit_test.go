@@ -37,15 +37,17 @@ func requireDecision(t *testing.T, c *Client, resource string) {
 
 func TestQuietClientUsesOneIngress(t *testing.T) {
 	t.Parallel()
-	c, validators := startCluster(t, newMockLog(), answerHonestly, answerHonestly, answerHonestly)
-	// The first submission would set a mean of about 1 ms, against which scheduling delays make the ingress count as slow.
-	c.pool.meanLatency = float64(time.Hour)
-	for index := range 9 {
-		requireDecision(t, c, fmt.Sprint("resource-", index))
-	}
-	if count := validators[0].requestCount.Load(); count != 9 {
-		t.Errorf("the first validator received %d requests, expected 9", count)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		c, validators := newInProcessCluster(newMockLog(), answerHonestly, answerHonestly, answerHonestly)
+		// The first submission would set a mean of about 1 ms, against which scheduling delays make the ingress count as slow.
+		c.pool.meanLatency = float64(time.Hour)
+		for index := range 9 {
+			requireDecision(t, c, fmt.Sprint("resource-", index))
+		}
+		if count := validators[0].requestCount.Load(); count != 9 {
+			t.Errorf("the first validator received %d requests, expected 9", count)
+		}
+	})
 }
 
 // replaceCertificate passes replace a copy of each certificate that a submitter receives.
@@ -83,11 +85,13 @@ func TestSubmitSurvivesTwoFaultyValidators(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c, _ := startCluster(t, shared, testCase.behavior, testCase.behavior, answerHonestly)
-			requireDecision(t, c, name)
-			if counters := c.GetCounters(); counters != testCase.expected {
-				t.Errorf("counters are %+v, expected %+v", counters, testCase.expected)
-			}
+			synctest.Test(t, func(t *testing.T) {
+				c, _ := newInProcessCluster(shared, testCase.behavior, testCase.behavior, answerHonestly)
+				requireDecision(t, c, name)
+				if counters := c.GetCounters(); counters != testCase.expected {
+					t.Errorf("counters are %+v, expected %+v", counters, testCase.expected)
+				}
+			})
 		})
 	}
 }
@@ -115,44 +119,50 @@ func TestServerKeysArePinned(t *testing.T) {
 
 func TestSubmitHedgesAndAvoidsSilentValidator(t *testing.T) {
 	t.Parallel()
-	c, validators := startCluster(t, newMockLog(), staySilent, answerHonestly, answerHonestly)
-	for index := range 4 {
-		requireDecision(t, c, fmt.Sprint("resource-", index))
-	}
-	if hedges, count := c.GetCounters().Hedges, validators[0].requestCount.Load(); hedges != 1 || count != 1 {
-		t.Fatalf("%d hedges and %d requests to the silent validator, expected 1 and 1", hedges, count)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		c, validators := newInProcessCluster(newMockLog(), staySilent, answerHonestly, answerHonestly)
+		for index := range 4 {
+			requireDecision(t, c, fmt.Sprint("resource-", index))
+		}
+		if hedges, count := c.GetCounters().Hedges, validators[0].requestCount.Load(); hedges != 1 || count != 1 {
+			t.Fatalf("%d hedges and %d requests to the silent validator, expected 1 and 1", hedges, count)
+		}
+	})
 }
 
 func TestSubmitHedgesWhenIngressDropsEvidence(t *testing.T) {
 	t.Parallel()
-	shared := newMockLog()
-	dropEvidence := func(ctx context.Context, request any, honest func() (any, error)) (any, error) {
-		shared.setPending(request.(*pb.SubmitRequest), pb.ProposalState_PROPOSAL_STATE_ORDERED)
-		return staySilent(ctx, request, honest)
-	}
-	c, validators := startCluster(t, shared, dropEvidence, answerHonestly)
-	requireDecision(t, c, "a")
-	if count := countSubmits(validators); count != 2 {
-		t.Fatalf("the bundle was sent %d times, expected 2", count)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		shared := newMockLog()
+		dropEvidence := func(ctx context.Context, request any, honest func() (any, error)) (any, error) {
+			shared.setPending(request.(*pb.SubmitRequest), pb.ProposalState_PROPOSAL_STATE_ORDERED)
+			return staySilent(ctx, request, honest)
+		}
+		c, validators := newInProcessCluster(shared, dropEvidence, answerHonestly)
+		requireDecision(t, c, "a")
+		if count := countSubmits(validators); count != 2 {
+			t.Fatalf("the bundle was sent %d times, expected 2", count)
+		}
+	})
 }
 
 func TestSlowJudgesCauseNoSecondBundle(t *testing.T) {
 	t.Parallel()
-	shared, probed := newMockLog(), make(chan struct{}, 16)
-	judgeSlowly := func(_ context.Context, request any, honest func() (any, error)) (any, error) {
-		shared.setPending(request.(*pb.SubmitRequest), pb.ProposalState_PROPOSAL_STATE_STORED)
-		<-probed
-		<-probed
-		return honest()
-	}
-	reportProbe := alterResponse(func(*pb.GetDecisionResponse) { probed <- struct{}{} })
-	c, validators := startCluster(t, shared, judgeSlowly, reportProbe, reportProbe)
-	requireDecision(t, c, "a")
-	if count := countSubmits(validators); count != 1 {
-		t.Fatalf("the bundle was sent %d times, expected 1", count)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		shared, probed := newMockLog(), make(chan struct{}, 16)
+		judgeSlowly := func(_ context.Context, request any, honest func() (any, error)) (any, error) {
+			shared.setPending(request.(*pb.SubmitRequest), pb.ProposalState_PROPOSAL_STATE_STORED)
+			<-probed
+			<-probed
+			return honest()
+		}
+		reportProbe := alterResponse(func(*pb.GetDecisionResponse) { probed <- struct{}{} })
+		c, validators := newInProcessCluster(shared, judgeSlowly, reportProbe, reportProbe)
+		requireDecision(t, c, "a")
+		if count := countSubmits(validators); count != 1 {
+			t.Fatalf("the bundle was sent %d times, expected 1", count)
+		}
+	})
 }
 
 func TestFalseStoredClaimOnlyDelaysTheHedge(t *testing.T) {
@@ -194,14 +204,16 @@ func TestSubmitSignsAgainAfterExpiry(t *testing.T) {
 
 func TestTimeoutNamesTheLastFailure(t *testing.T) {
 	t.Parallel()
-	c, validators := startCluster(t, newMockLog(), failWith(connect.CodeResourceExhausted))
-	_, err := c.Submit(newContext(t, time.Second), newRequest("a"))
-	if !errors.Is(err, context.DeadlineExceeded) || !strings.Contains(err.Error(), "mock says resource_exhausted") {
-		t.Errorf("error is %v, expected a timeout that quotes the validator", err)
-	}
-	if count := validators[0].requestCount.Load(); count > 5 {
-		t.Errorf("%d requests in one second, expected the backoff to allow at most 5", count)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		c, validators := newInProcessCluster(newMockLog(), failWith(connect.CodeResourceExhausted))
+		_, err := c.Submit(newContext(t, time.Second), newRequest("a"))
+		if !errors.Is(err, context.DeadlineExceeded) || !strings.Contains(err.Error(), "mock says resource_exhausted") {
+			t.Errorf("error is %v, expected a timeout that quotes the validator", err)
+		}
+		if count := validators[0].requestCount.Load(); count > 5 {
+			t.Errorf("%d requests in one second, expected the backoff to allow at most 5", count)
+		}
+	})
 }
 
 func TestClientReconnectsAfterRestart(t *testing.T) {
@@ -233,15 +245,17 @@ func TestSubmitDetached(t *testing.T) {
 		"lying ingress":  {claimWithoutStoring, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
-			ctx, shared := newContext(t, testTimeout), newMockLog()
-			c, validators := startCluster(t, shared, testCase.ingress, answerHonestly, answerHonestly)
-			proposalID, err := c.SubmitDetached(ctx, newRequest("a"))
-			if err != nil || shared.pending[proposalID] != pb.ProposalState_PROPOSAL_STATE_STORED {
-				t.Fatalf("error is %v and the state is %v, expected the proposal to be stored", err, shared.pending[proposalID])
-			}
-			if count := countSubmits(validators); count != testCase.expectedSubmits {
-				t.Fatalf("the bundle was sent %d times, expected %d", count, testCase.expectedSubmits)
-			}
+			synctest.Test(t, func(t *testing.T) {
+				ctx, shared := newContext(t, testTimeout), newMockLog()
+				c, validators := newInProcessCluster(shared, testCase.ingress, answerHonestly, answerHonestly)
+				proposalID, err := c.SubmitDetached(ctx, newRequest("a"))
+				if err != nil || shared.pending[proposalID] != pb.ProposalState_PROPOSAL_STATE_STORED {
+					t.Fatalf("error is %v and the state is %v, expected the proposal to be stored", err, shared.pending[proposalID])
+				}
+				if count := countSubmits(validators); count != testCase.expectedSubmits {
+					t.Fatalf("the bundle was sent %d times, expected %d", count, testCase.expectedSubmits)
+				}
+			})
 		})
 	}
 }
