@@ -72,6 +72,9 @@ func reverseGroups(data []byte, groupBytes int) []byte {
 // findHexGroups decodes the sequence that has the most groups of one size. Its last group may be shorter.
 // A single group counts only if it continues a dump, because an address looks the same.
 func findHexGroups(line []byte, previousGroupBytes int) (data []byte, groupBytes int) {
+	if previousGroupBytes == 0 && !mayHaveHexGroups(line) {
+		return nil, 0
+	}
 	var sequence []byte
 	var sequenceGroupBytes, groupCount, maxGroupCount int
 	for field := range bytes.FieldsSeq(line) {
@@ -94,6 +97,20 @@ func findHexGroups(line []byte, previousGroupBytes int) (data []byte, groupBytes
 		}
 	}
 	return data, groupBytes
+}
+
+// mayHaveHexGroups reports whether white space in line may follow two hexadecimal digits, or those and a comma.
+func mayHaveHexGroups(line []byte) bool {
+	const spaceFirstBytes = " \t\v\f\xc2\xe1\xe2\xe3" // In UTF-8.
+	for index := range len(spaceFirstBytes) {
+		separator := []byte{spaceFirstBytes[index]}
+		for field, rest, isFound := bytes.Cut(line, separator); isFound; field, rest, isFound = bytes.Cut(rest, separator) {
+			if field = bytes.TrimSuffix(field, []byte(",")); len(field)-hexAlphabet.findStart(field, len(field)) >= 2 {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // findCharacterCells decodes the cells of four columns that end line, if an address precedes them.

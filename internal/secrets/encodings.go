@@ -61,6 +61,7 @@ var (
 )
 
 // decoder yields the offset and the content of each encoded part of text. It may also yield parts that only look encoded.
+// The next part may overwrite the content.
 type decoder func(text []byte) iter.Seq2[int, []byte]
 
 var decoders = []decoder{
@@ -88,17 +89,32 @@ type runEncoding struct {
 
 func (e runEncoding) decodeRuns(text []byte) iter.Seq2[int, []byte] {
 	return func(yield func(int, []byte) bool) {
+		var decoded []byte
 		for offset, run := range e.alphabet.findRuns(text) {
-			if e.requiredSymbols != "" && !bytes.ContainsAny(run, e.requiredSymbols) {
+			if e.requiredSymbols != "" && !containsAnyByte(run, e.requiredSymbols) {
+				continue
+			}
+			// Digests are frequent, and 32 symbols of base64 are all hexadecimal with a probability below 2^-49.
+			if e.alphabet == base64Alphabet && hexAlphabet.findEnd(run, 0) == len(run) {
 				continue
 			}
 			for alignment := range e.alignmentCount {
-				if decoded, _ := e.appendDecoded(nil, run[alignment:]); !yield(offset, decoded) { // A truncated run gives its prefix.
+				if decoded, _ = e.appendDecoded(decoded[:0], run[alignment:]); !yield(offset, decoded) { // A truncated run gives its prefix.
 					return
 				}
 			}
 		}
 	}
+}
+
+// containsAnyByte is bytes.ContainsAny with vector instructions.
+func containsAnyByte(text []byte, symbols string) bool {
+	for index := range len(symbols) {
+		if bytes.IndexByte(text, symbols[index]) >= 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // findRuns yields the offset and the symbols of each run. One that ends a line continues with the symbols that end the next,
@@ -189,16 +205,23 @@ func decodeQuotedPrintable(text []byte) iter.Seq2[int, []byte] {
 	}
 }
 
+// textSteps holds for each byte a mask and an increment of the length of a text. Branches on random data are mispredicted.
+var textSteps = func() (steps [256]struct{ mask, increment uint8 }) {
+	for character := range steps {
+		if ' ' <= character && character <= '~' || character == '\n' || character == '\r' || character == '\t' {
+			steps[character].mask, steps[character].increment = 0xff, 1
+		}
+	}
+	steps[0].mask = 0xff
+	return steps
+}()
+
 // hasText reports whether content has minTextLength consecutive printable characters. It skips zero bytes, for UTF-16.
 func hasText(content []byte) bool {
-	length := 0
+	var length uint8
 	for _, character := range content {
-		if ' ' <= character && character <= '~' || character == '\n' || character == '\r' || character == '\t' {
-			if length++; length == minTextLength {
-				return true
-			}
-		} else if character != 0 {
-			length = 0
+		if length = length&textSteps[character].mask + textSteps[character].increment; length == minTextLength {
+			return true
 		}
 	}
 	return false

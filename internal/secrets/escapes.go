@@ -12,7 +12,7 @@ var colorSequence = regexp.MustCompile("\x1b\\[[0-9;]*m")
 // unescapeText removes terminal colors and one level of JSON, URL and HTML escapes. An escaped line feed becomes
 // a carriage return, which keeps the line numbers.
 func unescapeText(text []byte) []byte {
-	if !bytes.ContainsAny(text, "\\%&\x1b") {
+	if !containsAnyByte(text, "\\%&\x1b") {
 		return text
 	}
 	if bytes.IndexByte(text, '\x1b') >= 0 { // ReplaceAll always copies.

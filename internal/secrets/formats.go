@@ -60,17 +60,32 @@ var compressionFormats = []compressionFormat{
 	{"x\x01", 1 << 15, openZlib}, {"x\x5e", 1 << 15, openZlib}, {"x\x9c", 1 << 15, openZlib}, {"x\xda", 1 << 15, openZlib},
 }
 
-// hasUnsupportedPrefix recognizes LZ4, 7z, RAR, lzip, lzop and Snappy.
+const lz4Magic = "\x04\x22\x4d\x18"
+
+// unsupportedMagics are those of 7z, RAR, lzip, lzop and Snappy.
+var unsupportedMagics = []string{"7z\xbc\xaf\x27\x1c", "Rar!\x1a\x07", "LZIP\x01", "\x89LZO\x00\r\n", "\xff\x06\x00\x00sNaPpY"}
+
 func hasUnsupportedPrefix(content []byte) bool {
-	if descriptor, isLZ4 := bytes.CutPrefix(content, []byte("\x04\x22\x4d\x18")); isLZ4 {
+	if descriptor, isLZ4 := bytes.CutPrefix(content, []byte(lz4Magic)); isLZ4 {
 		return len(descriptor) > 2 && descriptor[0]&0xc2 == 0x40 && descriptor[1]&0x8f == 0
 	}
-	return hasAnyPrefix(content, "7z\xbc\xaf\x27\x1c", "Rar!\x1a\x07", "LZIP\x01", "\x89LZO\x00\r\n", "\xff\x06\x00\x00sNaPpY")
+	return hasAnyPrefix(content, unsupportedMagics...)
 }
 
+var archiveFirstBytes = func() *alphabet {
+	firstBytes := newAlphabet(lz4Magic[:1])
+	for _, format := range compressionFormats {
+		firstBytes[format.magic[0]] = true
+	}
+	for _, magic := range unsupportedMagics {
+		firstBytes[magic[0]] = true
+	}
+	return firstBytes
+}()
+
 func hasArchivePrefix(content []byte) bool {
-	return hasUnsupportedPrefix(content) ||
-		slices.ContainsFunc(compressionFormats, func(format compressionFormat) bool { return bytes.HasPrefix(content, []byte(format.magic)) })
+	return len(content) > 0 && archiveFirstBytes[content[0]] && (hasUnsupportedPrefix(content) ||
+		slices.ContainsFunc(compressionFormats, func(format compressionFormat) bool { return bytes.HasPrefix(content, []byte(format.magic)) }))
 }
 
 func openZlib(_ []byte, source io.Reader) (io.Reader, error) { return zlib.NewReader(source) }

@@ -10,7 +10,6 @@ import (
 	"strings"
 	"sync"
 
-	ahocorasick "github.com/BobuSumisu/aho-corasick"
 	"github.com/pelletier/go-toml/v2"
 	gitleaks "github.com/zricethezav/gitleaks/v8/config"
 )
@@ -92,8 +91,8 @@ type allowlist struct {
 }
 
 type ruleSet struct {
-	keywords *ahocorasick.Trie
-	// rulesByKeyword is indexed by the number of a pattern in keywords.
+	keywords keywordIndex
+	// rulesByKeyword is indexed by the number of a keyword.
 	rulesByKeyword [][]*rule
 }
 
@@ -120,12 +119,11 @@ var loadRuleSet = sync.OnceValue(func() *ruleSet {
 			}
 		}
 	}
-	set, builder := &ruleSet{}, ahocorasick.NewTrieBuilder()
+	set := &ruleSet{}
 	for keyword, rules := range rulesByKeyword {
-		builder.AddString(keyword)
+		set.keywords.addKeyword(keyword, len(set.rulesByKeyword))
 		set.rulesByKeyword = append(set.rulesByKeyword, rules)
 	}
-	set.keywords = builder.Build()
 	return set
 })
 
@@ -140,23 +138,18 @@ func (s *ruleSet) findMatch(text []byte, start, end int, addWork func(byteCount 
 	if addWork(end-start) != nil {
 		return 0, ""
 	}
-	folded := slices.Clone(text[start:end])
-	for index, character := range folded { // bytes.ToLower would change the offsets in invalid UTF-8.
-		if 'A' <= character && character <= 'Z' {
-			folded[index] += 'a' - 'A'
-		}
-	}
 	var windows []*window
 	lastWindows := map[*rule]*window{}
-	s.keywords.Walk(folded, func(position, length, keyword int64) bool {
-		for _, r := range s.rulesByKeyword[keyword] {
-			first := max(start+int(position)-cmp.Or(r.Prefilter.MaxBytes, leadingBytes), 0)
-			last := min(start+int(position)+cmp.Or(r.Prefilter.MaxBytes, trailingBytes), len(text))
+	for _, match := range s.keywords.findKeywords(text[start:end]) {
+		position, length := match.lastOffset, len(match.text)
+		for _, r := range s.rulesByKeyword[match.number] {
+			first := max(start+position-cmp.Or(r.Prefilter.MaxBytes, leadingBytes), 0)
+			last := min(start+position+cmp.Or(r.Prefilter.MaxBytes, trailingBytes), len(text))
 			if r.ID == kubernetesRuleID {
-				keywordOffset := start + int(position-length) + 1
+				keywordOffset := start + position - length + 1
 				offsets, readBytes := findDataMembers(text, keywordOffset)
 				if addWork(readBytes) != nil {
-					return false
+					return 0, ""
 				}
 				for _, offset := range offsets {
 					windows = append(windows, &window{r, offset, min(offset+trailingBytes, len(text))})
@@ -166,7 +159,7 @@ func (s *ruleSet) findMatch(text []byte, start, end int, addWork func(byteCount 
 				}
 			}
 			if r.IsAnchored {
-				windows = append(windows, &window{r, start + int(position-length) + 1, last})
+				windows = append(windows, &window{r, start + position - length + 1, last})
 			} else if previous := lastWindows[r]; previous != nil && previous.end >= first {
 				previous.end = last
 			} else {
@@ -174,8 +167,7 @@ func (s *ruleSet) findMatch(text []byte, start, end int, addWork func(byteCount 
 				windows = append(windows, lastWindows[r])
 			}
 		}
-		return true
-	})
+	}
 	for _, w := range windows {
 		workBytes := w.extendToTokens(text)
 		mayMatch := w.rule.Prefilter.mayMatch(text[w.start:w.end])
