@@ -145,12 +145,32 @@ func ValidateParameterCombination(p *pb.Parameters) error {
 	return nil
 }
 
+const (
+	// leaderDelayBudget is the promised 10 s, less an allowance for the changes of the term.
+	leaderDelayBudget = 9800 * time.Millisecond
+	// maxFaultyLeaderCount is the number of faulty leaders in a row that the promise covers.
+	maxFaultyLeaderCount = 5
+	// An established term and a new one last this many fourteenths of the leader timeout without progress.
+	establishedTermFourteenths, newTermFourteenths = 34, 21
+)
+
+// GetLongTermBudget returns the time that one faulty leader may take, so that commits resume within 10 s
+// after an established term and the other faulty leaders. It is unlimited if byzantineCount is 0.
+func GetLongTermBudget(leaderTimeout time.Duration, byzantineCount int) time.Duration {
+	if byzantineCount == 0 {
+		return math.MaxInt64
+	}
+	return leaderDelayBudget - leaderTimeout*time.Duration(countStallFourteenths(byzantineCount)-newTermFourteenths)/14
+}
+
+func countStallFourteenths(byzantineCount int) int64 {
+	return establishedTermFourteenths + newTermFourteenths*int64(min(byzantineCount, maxFaultyLeaderCount))
+}
+
 // CheckLeaderTimeout returns an error if f faulty leaders in a row could stop commits for more than 10 s.
 // It applies to new configurations only, because earlier releases stored such timeouts.
 func (l *Log) CheckLeaderTimeout() error {
-	// In fourteenths of the timeout, the current term lasts 34, one faulty leader's 42, and each other's 21.
-	// The promise covers five faulty leaders, for which 900 ms suffice.
-	limitMs := max(900, 10_000*14/(34+21*int64(l.ByzantineCount+1)))
+	limitMs := leaderDelayBudget.Milliseconds() * 14 / countStallFourteenths(l.ByzantineCount)
 	if timeoutMs := l.Parameters.GetLeaderTimeoutMs(); l.ByzantineCount > 0 && timeoutMs > limitMs {
 		return fmt.Errorf("parameter leader_timeout_ms is %d, expected at most %d with byzantine_count %d: faulty leaders could stop commits for more than 10 s",
 			timeoutMs, limitMs, l.ByzantineCount)

@@ -19,8 +19,8 @@ func TestNewLeaderTimeoutIsLimitedByByzantineCount(t *testing.T) {
 		storedMs, newMs int64
 		expectedError   string
 	}{
-		{4, 700, 4000, ""}, {16, 700, 1842, ""}, {16, 700, 1843, "at most 1842 with byzantine_count 1"},
-		{64, 700, 900, ""}, {64, 700, 901, "at most 900 with byzantine_count 5"}, {16, 4000, 4000, ""}, {16, 4000, 3000, ""},
+		{4, 700, 4000, ""}, {16, 700, 2494, ""}, {16, 700, 2495, "at most 2494 with byzantine_count 1"},
+		{64, 700, 987, ""}, {64, 700, 988, "at most 987 with byzantine_count 5"}, {16, 4000, 4000, ""}, {16, 4000, 3000, ""},
 	} {
 		state := governance.State{Log: genesistest.New(test.validatorCount, signingtest.Verifier{}, func(source *pb.Genesis) {
 			source.Configuration.Parameters.LeaderTimeoutMs = test.storedMs
@@ -38,13 +38,13 @@ func TestNewLeaderTimeoutIsLimitedByByzantineCount(t *testing.T) {
 func TestUpgradeRaisesTheLeaderTimeoutOnlyAsFarAsRequired(t *testing.T) {
 	source := proto.CloneOf(genesistest.New(16, signingtest.Verifier{}).Log.Genesis)
 	source.Configuration.ProtocolVersion, source.Configuration.Profiles = 0, nil
-	source.Configuration.Parameters.BlockIntervalMs, source.Configuration.Parameters.LeaderTimeoutMs = 500, 1500
+	source.Configuration.Parameters.BlockIntervalMs, source.Configuration.Parameters.LeaderTimeoutMs = 700, 1500
 	state := governance.State{Log: require.Value(genesis.New(source, signingtest.Verifier{}))}
-	operations := state.ListUpgradeOperations() // They raise leader_timeout_ms to 2000.
+	operations := state.ListUpgradeOperations() // They raise leader_timeout_ms to 2800.
 	require.NoError(t, state.CheckNewState(require.Value(state.ApplyOperations(operations...))))
 
 	changes := operations[1].GetSetParameters()
-	changes.LeaderTimeoutMs, changes.ResponsiveWindowMs = 2001, 16_000
+	changes.LeaderTimeoutMs, changes.ResponsiveWindowMs = 2801, 16_000
 	_, err := state.DraftChange("", operations...)
-	require.ErrorContains(t, err, "at most 1842 with byzantine_count 1")
+	require.ErrorContains(t, err, "at most 2494 with byzantine_count 1")
 }

@@ -6,7 +6,8 @@ Known from the manual's limits; a model reproduced both parts in the simulators.
 
 **Cause.** All timers scaled with the parameter, however fast the cluster was.
 
-**Fix.** `declog genesis`, drafts and the ingress refuse a new timeout with which `f` faulty leaders exceed 10 s: above 1,842 ms for `f` = 1, down to 900 ms from `f` = 5. They also refuse a higher `f` with such a timeout.
+**Fix.** `declog genesis`, drafts and the ingress refuse a new timeout with which `f` faulty leaders exceed 10 s: above 2,494 ms for `f` = 1, down to 987 ms from `f` = 5. They also refuse a higher `f` with such a timeout.
+Near that limit, every seventh term gets between 1.5 and 3 timeouts instead of 3. Without that the limit was 1,842 ms, which refused a timeout of 2 s with `f` = 1.
 
 **Failed.** Capping the timers at 900 ms [stopped clusters on slow links](bug-c3x-configured-leader-timeout-ignored.md).
 

@@ -1,6 +1,10 @@
 package consensus
 
-import "time"
+import (
+	"time"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+)
 
 // longTermPeriod is the number of consecutive terms of which one gets the long start timeout.
 // It exceeds the six terms that the 10 s promise covers, so at most one of those is long.
@@ -16,6 +20,8 @@ const maxExtendedTimeout = 6 * time.Second
 type timers struct {
 	// leader is the configured timeout, or its extension for the current term.
 	leader time.Duration
+	// longStart is the start timeout of every longTermPeriod-th term.
+	longStart time.Duration
 	// idle is the time between proposals while there is no work.
 	idle time.Duration
 	// firstProposal is the time from the start of a term to its first proposal, without backoff.
@@ -43,7 +49,13 @@ func GetIdleInterval(leaderTimeout time.Duration) time.Duration {
 func deriveTimers(config Config, extendedTimeout time.Duration) timers {
 	timeout := config.LeaderTimeout
 	extendedTimeout = max(extendedTimeout, timeout)
+	longStart := 3 * extendedTimeout
+	// A long configured timeout keeps the 10 s promise with a shorter long term. One that breaks it anyway keeps the full term.
+	if budget := genesis.GetLongTermBudget(timeout, config.ByzantineCount); extendedTimeout == timeout && budget >= timeout*3/2 {
+		longStart = min(longStart, budget)
+	}
 	return timers{
+		longStart:     longStart,
 		leader:        extendedTimeout,
 		idle:          GetIdleInterval(timeout),
 		firstProposal: extendedTimeout * 3 / 8,
@@ -62,7 +74,7 @@ func deriveTimers(config Config, extendedTimeout time.Duration) timers {
 // The periodic long term lets a cluster with very slow rounds start nevertheless.
 func (t timers) getStartTimeout(term uint64) time.Duration {
 	if term%longTermPeriod == longTermPeriod-1 {
-		return 3 * t.leader
+		return t.longStart
 	}
 	return t.leader * 3 / 2
 }

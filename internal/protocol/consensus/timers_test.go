@@ -39,29 +39,43 @@ func TestTimeoutShrinksWhenRoundsAreFastAgain(t *testing.T) {
 	c.requireProgress(10 * time.Second)
 }
 
-func startWithLeaderTimeout(t *testing.T, leaderTimeout time.Duration) *cluster {
+func startWithLeaderTimeout(t *testing.T, leaderTimeout time.Duration, byzantineCount int) *cluster {
 	c := newCluster(t, 16, 1)
 	for _, node := range c.nodes {
 		node.start()
 		config := node.core.config
-		config.LeaderTimeout = leaderTimeout
+		config.LeaderTimeout, config.ByzantineCount = leaderTimeout, byzantineCount
 		node.core = New(config, node.executed)
 	}
 	c.requireProgress(time.Minute)
 	return c
 }
 
-// The timeouts are the limits of genesis.Log.CheckLeaderTimeout.
+// leaderTimeoutLimitsMs holds the limits of genesis.Log.CheckLeaderTimeout, from f = 1.
+var leaderTimeoutLimitsMs = []time.Duration{2494, 1805, 1414, 1162, 987}
+
 func TestLargestLeaderTimeoutResumesWithinTenSeconds(t *testing.T) {
-	for index, timeoutMs := range []time.Duration{1842, 1443, 1186, 1007, 900} {
-		c := startWithLeaderTimeout(t, timeoutMs*time.Millisecond)
+	for index, timeoutMs := range leaderTimeoutLimitsMs {
+		c := startWithLeaderTimeout(t, timeoutMs*time.Millisecond, index+1)
 		c.stallLeaders(index + 1)
 		c.requireProgress(10 * time.Second)
 	}
 }
 
+func TestTimeoutsOfFaultyLeadersTotalUnderTenSeconds(t *testing.T) {
+	for index, limitMs := range leaderTimeoutLimitsMs {
+		for timeout := testLeaderTimeout; timeout <= limitMs*time.Millisecond; timeout += time.Millisecond {
+			timers := deriveTimers(Config{LeaderTimeout: timeout, ByzantineCount: index + 1}, 0)
+			longTimeout, usualTimeout := timers.getStartTimeout(longTermPeriod-1), timers.getStartTimeout(0)
+			if total := timers.getProgressTimeout() + longTimeout + time.Duration(index)*usualTimeout; total >= 10*time.Second || longTimeout < usualTimeout {
+				t.Fatalf("with leader timeout %v, %d faulty leaders may take %v, of which the long term has %v", timeout, index+1, total, longTimeout)
+			}
+		}
+	}
+}
+
 func TestStoredLongLeaderTimeoutResumesWithinTenSeconds(t *testing.T) {
-	c := startWithLeaderTimeout(t, 4*time.Second)
+	c := startWithLeaderTimeout(t, 4*time.Second, maxByzantineCount)
 	honestTerm := c.getTerm() + 5
 	c.stallLeaders(5)
 	var violation error
@@ -72,7 +86,7 @@ func TestStoredLongLeaderTimeoutResumesWithinTenSeconds(t *testing.T) {
 }
 
 func TestSlowRoundsWithinTheConfiguredTimeoutKeepTheLeader(t *testing.T) {
-	c := startWithLeaderTimeout(t, 4*time.Second)
+	c := startWithLeaderTimeout(t, 4*time.Second, maxByzantineCount)
 	term := c.getTerm()
 	c.minSyncDelay = 2500 * time.Millisecond
 	c.runFor(time.Minute)
