@@ -4,8 +4,11 @@ Found by a model that tested the fix of N3. One of four validators was down, and
 
 **Cause.** A corrupt record counted as a missing one, which stands for a reinstalled host.
 
-**Fix.** A validator with a corrupt record and a stored safety state again needs only more than `t` recovered peers. It is no witness before that.
+**Fix.** Witnesses only tell a validator whether it may have signed the end of its epoch. A second local file, `watermark.epoch`, now records that. It is written after each start, and before a vote for an epoch's end.
+A validator with a corrupt watermark waits until it has reached that record and more than `t` peers have recovered, as d22e779 promised.
 
-**Test.** `TestCorruptLocalWatermarkNeedsMoreThanTRecoveredPeers`.
+**Failed.** More than `t` peers without that record [permitted a fork](bug-y2-corrupt-watermark-fork.md). `N - quorum + f + 1` peers are a whole quorum if `f` = `t`.
 
-**Revised.** That count [permitted a fork](bug-y2-corrupt-watermark-fork.md) and is now `N - quorum + f + 1`. The stall remains if `f` = `t` and the quorums overlap in only `t + 1` validators.
+**Tests.** `TestSilentValidatorOfFourDoesNotBlockACorruptWatermark` and `TestCorruptLocalWatermarkNeedsMoreThanTRecoveredPeers`.
+
+**Cost.** One more sync for each start and each epoch. If both files are corrupt, or the watermark is corrupt at the upgrade, the larger count applies, and [cannot be lowered](bug-c1x-silent-validator-vetoes-reinstalled-hosts.md).

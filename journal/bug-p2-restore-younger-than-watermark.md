@@ -15,6 +15,8 @@ One validator's watermark can be a block ahead of all other disks. If its own di
 **Rejected.** Waiting for the watermark only in the validator that answers. A quorum without that validator could still continue.
 
 **Open.** If every disk and every watermark directory is rolled back, all validators are in a state from which the log once continued correctly. No algorithm can tell the two runs apart, so only a saved receipt can.
+The other sources of a difference were checked. An external object store keeps a watermark that is at most 5 s old, and is used. A clock cannot tell a restore from a long stop, after which the log must continue.
+File identities change in a permitted move, and survive the rollback of a whole machine. A client's newer checkpoint arrives only after another client may have been answered.
 `TestRestoreOfDisksAndWatermarksIsRefused` shows it, as an expected failure.
 
 **Tests.** `TestWatermarksCoverEveryReceipt` and `TestWatermarksAdmitOneLostDiskAfterAnyPowerLoss`.

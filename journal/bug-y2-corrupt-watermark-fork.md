@@ -4,8 +4,9 @@ Found by a model that tested the fix of C2x. Two of six founders missed a member
 
 **Cause.** A validator with a corrupt watermark trusted more than `t` recovered peers, but `N - quorum` honest ones can have missed the epoch's end.
 
-**Fix.** It needs `N - quorum + f + 1` recovered peers, which include an honest signer of any end of the epoch.
+**Fix.** It must first reach [a second record](bug-c2x-corrupt-watermark-needs-quorum.md), which covers each end of an epoch that it has signed. More than `t` peers then suffice.
+Without that record it needs `N - quorum + f + 1` recovered peers, which include an honest signer of any end of the epoch.
 
-**Test.** `TestCorruptWatermarksDoNotContinueAnEndedEpoch`.
+**Failed.** Always requiring the larger count waited for more peers than promised.
 
-**Cost.** C2x is open again where that count is a whole quorum, as with 4 validators and `f` = 1: `TestSilentValidatorOfFourDoesNotBlockACorruptWatermark` is an expected failure.
+**Test.** `TestCorruptWatermarksDoNotContinueAnEndedEpoch`, with either record corrupt and with both.

@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"path"
 	"testing"
 	"time"
 
@@ -33,16 +34,18 @@ func TestSilentValidatorDoesNotBlockReinstalledValidators(t *testing.T) {
 
 func TestCorruptLocalWatermarkNeedsMoreThanTRecoveredPeers(t *testing.T) {
 	for _, members := range []committee{{validatorCount: 4}, {validatorCount: 7, byzantineCount: 1}} {
-		t.Run(fmt.Sprint(members.validatorCount), func(t *testing.T) {
-			runScenario(t, func(s *simulation) {
-				s.createCluster(members)
-				watermarks, damaged := s.startWithLocalWatermarks(nil), s.nodes[0]
-				applyFault(s.nodes[:s.log.Committee.GetFaultTolerance()+1], (*node).kill, nil)
-				watermarks.corruptRecord(damaged)
-				damaged.start()
-				s.runUntil(commitDeadline, pollInterval, damaged.process.replica.GetIngress().CheckCapacity)
+		for _, names := range corruptionCases {
+			t.Run(fmt.Sprint(members.validatorCount, names), func(t *testing.T) {
+				runScenario(t, func(s *simulation) {
+					s.createCluster(members)
+					watermarks, damaged := s.startWithLocalWatermarks(nil), s.nodes[0]
+					applyFault(s.nodes[:s.log.Committee.GetFaultTolerance()+1], (*node).kill, nil)
+					watermarks.corruptRecords(damaged, names...)
+					damaged.start()
+					s.runUntil(commitDeadline, pollInterval, damaged.process.replica.GetIngress().CheckCapacity)
+				})
 			})
-		})
+		}
 	}
 }
 
@@ -92,14 +95,24 @@ func TestFalseWitnessesDoNotContinueAnEndedEpoch(t *testing.T) {
 	}
 }
 
-func (w localWatermarks) corruptRecord(n *node) {
+// corruptionCases lists the names of the local records that a test corrupts.
+var corruptionCases = [][]string{{"watermark"}, {"watermark", "watermark.epoch"}, {"watermark.epoch"}}
+
+func (w localWatermarks) corruptRecords(n *node, names ...string) {
 	bucket := w.openBucket(n)
-	keys := require.Value(bucket.List(require.Value(bucket.List(""))[0]))
-	requireNoError(bucket.Put(keys[0], []byte("bad checksum")))
+	for _, name := range names {
+		requireNoError(bucket.Put(path.Join(require.Value(bucket.List(""))[0], name), []byte("bad checksum")))
+	}
 }
 
 // Two of six founders, more than t, keep running in epoch 1. Two others are restored from backups and reach only those.
 func TestCorruptWatermarksDoNotContinueAnEndedEpoch(t *testing.T) {
+	for _, names := range corruptionCases {
+		t.Run(fmt.Sprint(names), func(t *testing.T) { checkCorruptRecordsContinueNoEndedEpoch(t, names) })
+	}
+}
+
+func checkCorruptRecordsContinueNoEndedEpoch(t *testing.T, names []string) {
 	runWithoutHeal(t, func(s *simulation) {
 		spares := s.createGrowingCluster(committee{validatorCount: 6}, 1)
 		watermarks := s.startWithLocalWatermarks(nil)
@@ -122,7 +135,7 @@ func TestCorruptWatermarksDoNotContinueAnEndedEpoch(t *testing.T) {
 		for _, n := range restored {
 			n.replaceDisk(disks[n])
 			n.eraseBucket()
-			watermarks.corruptRecord(n)
+			watermarks.corruptRecords(n, names...)
 			n.start()
 		}
 		s.runFor(30 * time.Second)
@@ -134,9 +147,21 @@ func TestSilentValidatorOfFourDoesNotBlockACorruptWatermark(t *testing.T) {
 		s.createCluster(committee{validatorCount: 4, byzantineCount: 1})
 		watermarks, damaged := s.startWithLocalWatermarks(nil), s.nodes[0]
 		applyFault(s.nodes[:2], (*node).kill, nil)
-		watermarks.corruptRecord(damaged)
+		watermarks.corruptRecords(damaged, "watermark")
+		damaged.start()
+		s.runUntil(commitDeadline, pollInterval, damaged.process.replica.GetIngress().CheckCapacity)
+	})
+}
+
+// Without both records, the validator is in the state of a reinstalled one.
+func TestSilentValidatorOfFourDoesNotBlockTwoCorruptRecords(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.createCluster(committee{validatorCount: 4, byzantineCount: 1})
+		watermarks, damaged := s.startWithLocalWatermarks(nil), s.nodes[0]
+		applyFault(s.nodes[:2], (*node).kill, nil)
+		watermarks.corruptRecords(damaged, "watermark", "watermark.epoch")
 		damaged.start()
 		s.runFor(commitDeadline)
-		knownbug.ExpectFailure(t, "C2x", damaged.process.replica.GetIngress().CheckCapacity())
+		knownbug.ExpectFailure(t, "C1x", damaged.process.replica.GetIngress().CheckCapacity())
 	})
 }

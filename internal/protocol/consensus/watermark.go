@@ -26,6 +26,8 @@ const (
 	RecordMissing
 	// RecordCorrupt proves no height, but the record and the data exist, so the host was not reinstalled.
 	RecordCorrupt
+	// RecordEpochsOnly means that the record is corrupt, but Height covers each end of an epoch that the replica has signed.
+	RecordEpochsOnly
 )
 
 // SetWatermark keeps recovery from completing below watermark. The first call must precede the first Tick.
@@ -108,11 +110,14 @@ func (c *Core) isWatermarkReached() bool {
 	if _, err := c.CheckWatermark(); err != nil {
 		return false
 	}
+	hasHonestRecoveredPeer := r.recovered.Count() > c.committee.GetFaultTolerance()
+	if r.watermark.Local == RecordEpochsOnly { // The replica needs no witness to know whether it has signed the end of the epoch.
+		return hasHonestRecoveredPeer
+	}
 	if c.CheckWitnesses() != nil {
 		// N - quorum honest peers can have missed the end of the epoch, so more than t do not suffice here.
 		return r.watermark.Local == RecordCorrupt && r.recovered.Count() >= c.getBlockingCount()
 	}
-	hasHonestRecoveredPeer := r.recovered.Count() > c.committee.GetFaultTolerance()
 	return hasHonestRecoveredPeer || !r.watermark.IsIncomplete && !c.isAwaitingAbsentPeers()
 }
 

@@ -47,6 +47,8 @@ func predatesWatermark(state *pb.SafetyState) bool {
 
 func (r *Replica) classifyLocalRecord(isPredated, hasSafetyState bool) consensus.LocalRecord {
 	switch {
+	case r.watermark.IsLocalCopyCorrupt() && r.watermark.HasEpochRecord():
+		return consensus.RecordEpochsOnly
 	case r.watermark.IsLocalCopyCorrupt() && hasSafetyState:
 		return consensus.RecordCorrupt
 	case r.watermark.IsLocalCopyInitial(), r.watermark.IsLocalCopyMissing() && isPredated:
@@ -68,7 +70,7 @@ func (r *Replica) runAfterWatermark(voted *pb.Checkpoint, callback func()) {
 		callback()
 		return
 	}
-	r.watermark.RunWhenRecorded(r.votedCheckpoint.GetHeight(), callback)
+	r.watermark.RunWhenRecorded(r.votedCheckpoint.GetHeight(), r.votedCheckpoint.GetEpochEnd() != nil, callback)
 }
 
 // checkWatermark returns the reason for which the watermark holds up recovery, or nil.

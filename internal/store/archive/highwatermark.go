@@ -19,6 +19,8 @@ import (
 
 const (
 	watermarkName = "watermark"
+	// epochRecordSuffix follows watermarkName in the key of the epoch record.
+	epochRecordSuffix = ".epoch"
 	// remoteWatermarkInterval bounds the rate of writes, because an object store charges for each request.
 	remoteWatermarkInterval = 5 * time.Second
 )
@@ -34,6 +36,9 @@ type Watermark struct {
 	copies    []*watermarkCopy
 	// local is the element of copies that votes wait for, or nil.
 	local *watermarkCopy
+	// epochRecord is a second local record, or nil. It covers only the checkpoints that end an epoch, so it is rarely written.
+	// If local is corrupt, it still shows whether the validator has signed the end of an epoch.
+	epochRecord *watermarkCopy
 	// loadedHeight is the greatest height that was read.
 	loadedHeight uint64
 	memory       *WatermarkMemory
@@ -55,8 +60,9 @@ func (m *WatermarkMemory) raiseHeight(height uint64) {
 }
 
 type watermarkWaiter struct {
-	height   uint64
-	callback func()
+	height    uint64
+	endsEpoch bool
+	callback  func()
 }
 
 type watermarkCopy struct {
@@ -94,6 +100,10 @@ func LoadWatermark(config Config, local Bucket, memory *WatermarkMemory, onLoad 
 		target.loadError = errReadInProgress
 		w.loadCopy(target)
 	}
+	if local != nil {
+		w.epochRecord = &watermarkCopy{bucket: local, key: key + epochRecordSuffix, pool: runloop.PoolOrdering, retryInterval: retryDelay, loadError: errReadInProgress}
+		w.loadCopy(w.epochRecord)
+	}
 	return w
 }
 
@@ -104,6 +114,15 @@ func CreateWatermark(bucket Bucket, logID signing.Digest) error {
 	}
 	return writeWatermark(bucket, formatWatermarkKey(logID), 0)
 }
+
+// LacksWatermark reports whether bucket is known to have no record of the log. It blocks.
+func LacksWatermark(bucket Bucket, logID signing.Digest) bool {
+	_, err := bucket.Get(formatWatermarkKey(logID))
+	return errors.Is(err, fs.ErrNotExist)
+}
+
+// HasEpochRecord reports whether the loaded height covers each end of an epoch that the validator has signed, even without the local copy.
+func (w *Watermark) HasEpochRecord() bool { return w.epochRecord != nil && w.epochRecord.isStored }
 
 // IsLocalCopyMissing reports whether the local copy is absent or unread.
 func (w *Watermark) IsLocalCopyMissing() bool { return w.local != nil && !w.local.isStored }
@@ -136,21 +155,36 @@ func (w *Watermark) Raise(height uint64) {
 			w.raiseCopy(target, height)
 		}
 	}
+	if w.epochRecord != nil && !w.epochRecord.hasTarget {
+		w.raiseEpochRecord(height)
+	}
+}
+
+// raiseEpochRecord also covers earlier runs, which may have had no such record.
+func (w *Watermark) raiseEpochRecord(height uint64) {
+	w.raiseCopy(w.epochRecord, max(height, w.loadedHeight))
 }
 
 // RunWhenRecorded runs callback once the local copy durably covers height, after the callbacks of earlier calls.
-// Like Raise, it may be called only after start-up recovery.
-func (w *Watermark) RunWhenRecorded(height uint64, callback func()) {
-	if w.local == nil || len(w.waiting) == 0 && w.local.coversHeight(height) {
+// If endsEpoch, it also waits for the epoch record. Like Raise, it may be called only after start-up recovery.
+func (w *Watermark) RunWhenRecorded(height uint64, endsEpoch bool, callback func()) {
+	waiter := watermarkWaiter{height, endsEpoch, callback}
+	if w.local == nil || len(w.waiting) == 0 && w.isRecorded(waiter) {
 		callback()
 		return
 	}
-	w.waiting = append(w.waiting, watermarkWaiter{height, callback})
-	w.raiseCopy(w.local, height)
+	w.waiting = append(w.waiting, waiter)
+	if w.raiseCopy(w.local, height); endsEpoch {
+		w.raiseEpochRecord(height)
+	}
+}
+
+func (w *Watermark) isRecorded(waiter watermarkWaiter) bool {
+	return w.local.coversHeight(waiter.height) && (!waiter.endsEpoch || w.epochRecord.coversHeight(waiter.height))
 }
 
 func (w *Watermark) releaseWaiting() {
-	for len(w.waiting) > 0 && w.local.coversHeight(w.waiting[0].height) {
+	for len(w.waiting) > 0 && w.isRecorded(w.waiting[0]) {
 		callback := w.waiting[0].callback
 		w.waiting = slices.Delete(w.waiting, 0, 1)
 		callback()
@@ -166,7 +200,11 @@ func (w *Watermark) loadCopy(target *watermarkCopy) {
 	var height uint64
 	var isStored bool
 	var err error
-	w.scheduler.RunJob(target.pool, func() { height, isStored, err = readWatermark(target.bucket, w.logID, target.key) }, func() {
+	read := func() { height, isStored, err = readWatermark(target.bucket, w.logID, target.key) }
+	if target == w.epochRecord {
+		read = func() { height, isStored, err = readWatermarkRecord(target.bucket, target.key) }
+	}
+	w.scheduler.RunJob(target.pool, read, func() {
 		if errors.Is(err, errCorruptObject) && target.hasTarget { // A target follows recovery, which peers have vouched for.
 			err = nil
 		}
@@ -230,10 +268,17 @@ func (w *Watermark) GetLocalError() error {
 	if len(w.waiting) == 0 {
 		return nil
 	}
-	if errors.Is(w.local.loadError, errReadInProgress) || errors.Is(w.local.loadError, errCorruptObject) { // The next read ends either.
+	if err := w.local.getBlockingError(); err != nil || !w.waiting[0].endsEpoch {
+		return err
+	}
+	return w.epochRecord.getBlockingError()
+}
+
+func (c *watermarkCopy) getBlockingError() error {
+	if errors.Is(c.loadError, errReadInProgress) || errors.Is(c.loadError, errCorruptObject) { // The next read ends either.
 		return nil
 	}
-	return cmp.Or(w.local.loadError, w.local.writeError)
+	return cmp.Or(c.loadError, c.writeError)
 }
 
 func formatWatermarkKey(logID signing.Digest) string {
@@ -245,21 +290,28 @@ func writeWatermark(bucket Bucket, key string, height uint64) error {
 	return bucket.Put(key, binary.BigEndian.AppendUint32(record, crc32.Checksum(record, castagnoliTable)))
 }
 
-// readWatermark returns the greater of the recorded height and that of the last archived block, and whether either exists.
-func readWatermark(bucket Bucket, logID signing.Digest, key string) (height uint64, isStored bool, err error) {
+func readWatermarkRecord(bucket Bucket, key string) (height uint64, isStored bool, err error) {
 	record, err := bucket.Get(key)
-	if errors.Is(err, fs.ErrNotExist) && key != formatWatermarkKey(logID) { // Releases before protocol version 3 named no owner.
-		key = formatWatermarkKey(logID)
-		record, err = bucket.Get(key)
-	}
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
+		return 0, false, nil
 	case err != nil:
 		return 0, false, err
 	case len(record) != 8+checksumBytes || !hasValidChecksum(record):
 		return 0, false, fmt.Errorf("%s: decode the watermark: %w", key, errCorruptObject)
 	default:
-		height, isStored = binary.BigEndian.Uint64(record), true
+		return binary.BigEndian.Uint64(record), true, nil
+	}
+}
+
+// readWatermark returns the greater of the recorded height and that of the last archived block, and whether either exists.
+func readWatermark(bucket Bucket, logID signing.Digest, key string) (height uint64, isStored bool, err error) {
+	height, isStored, err = readWatermarkRecord(bucket, key)
+	if err == nil && !isStored && key != formatWatermarkKey(logID) { // Releases before protocol version 3 named no owner.
+		height, isStored, err = readWatermarkRecord(bucket, formatWatermarkKey(logID))
+	}
+	if err != nil {
+		return 0, false, err
 	}
 	archivedHeight, err := findLastArchivedHeight(bucket, logID)
 	return max(height, archivedHeight), isStored || archivedHeight > 0, err
