@@ -6,8 +6,8 @@ Found by a model that tested the fix of C9x. It refused a later validator's name
 
 **Fix.** It also asks the hosts in `[peers]`, at the log's API ports.
 
-**Open.** If the API ports have changed too, it needs `seeds`. A running node instead receives the epochs on its peer port, which was not attempted for `preflight`.
+If a name or its own key is still unknown, it listens on the peer port, where validators deliver the epochs as to a running node.
 
-**Test.** `TestPreflightOfAReinstalledFounderFindsTheEpochsOfAMovedCluster`, with an expected failure for the remainder.
+**Test.** `TestPreflightOfAReinstalledFounderFindsTheEpochsOfAMovedCluster`.
 
-**Cost.** One more request for each moved peer.
+**Cost.** One more request for each moved peer. `preflight` takes 10 s to report a wrong name or key.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
 	"github.com/pilgrim-cloud/declog/internal/net/identity"
+	"github.com/pilgrim-cloud/declog/internal/server/node"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
@@ -19,8 +20,9 @@ func NewKeygenCommand(app *console.Application) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "keygen FILE",
 		Short: "Create a key for a client, an attestor, an operator or a validator",
-		Long:  "Write a new Ed25519 private key to FILE, which must not exist, and print its public key in the base64 form of genesis.",
-		Args:  cobra.ExactArgs(1),
+		Long: `Write a new Ed25519 private key to FILE, which must not exist, and print its public key in the base64 form of genesis.
+The file .FILE.unused beside it permits a validator's first start. Keep it out of backups; other keys do not need it.`,
+		Args: cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, arguments []string) error {
 			if certificatePath != "" && filepath.Clean(certificatePath) == filepath.Clean(arguments[0]) {
 				return console.NewUsageError("--tls-certificate names the key file %s", arguments[0])
@@ -28,6 +30,9 @@ func NewKeygenCommand(app *console.Application) *cobra.Command {
 			key := signing.GenerateKey()
 			if err := signing.WriteKeyFile(arguments[0], key); err != nil {
 				return fmt.Errorf("write key: %w", err)
+			}
+			if err := node.MarkKeyUnused(arguments[0]); err != nil {
+				return fmt.Errorf("mark the key as unused: %w", err)
 			}
 			if certificatePath != "" {
 				if err := writeTLSCertificate(certificatePath, key); err != nil {

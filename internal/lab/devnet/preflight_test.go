@@ -13,7 +13,6 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/clock"
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/operator/preflight"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/node"
@@ -78,12 +77,10 @@ func TestPreflightOfAReinstalledFounderFindsTheEpochsOfAMovedCluster(t *testing.
 	config := require.Value(node.ReadConfig(d.GetNodeConfigPath(0)))
 	config.Genesis, config.WatermarkDirectory = filepath.Join(t.TempDir(), genesisFile), t.TempDir()
 	require.NoError(t, genesis.WriteFile(config.Genesis, d.Log.Genesis))
-	t.Run("other API ports", func(t *testing.T) {
-		_, err := node.Inspect(ctx, config)
-		knownbug.ExpectFailure(t, "Y8", err)
-	})
+	require.Value(node.Inspect(ctx, config)) // No API address is known, so validators deliver the epochs to the peer port.
 
-	// One peer moves to another host, with the API port of the log.
+	// No delivery arrives at another peer port. One peer moves to another host, with the API port of the log.
+	config.PeerListen = "127.0.0.1:0"
 	replaceHost := strings.NewReplacer("127.0.0.1", "127.0.0.2").Replace
 	peer := require.Value(node.ReadConfig(d.GetNodeConfigPath(1)))
 	peer.PeerListen, peer.APIListen = replaceHost(peer.PeerListen), replaceHost(d.Log.Validators[1].GetApiAddress())

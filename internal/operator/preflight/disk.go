@@ -12,11 +12,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/durable"
 	"github.com/pilgrim-cloud/declog/internal/server/node"
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
-	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 const (
@@ -28,18 +28,18 @@ const (
 	gibibyte              = 1 << 30
 )
 
-func checkDisk(config node.Config, parameters *pb.Parameters) []Result {
+func checkDisk(config node.Config, self *node.Identity) []Result {
 	if err := os.MkdirAll(config.DataDirectory, 0o700); err != nil {
 		return []Result{newResult("disk", StatusFail, "%v", err)}
 	}
 	return []Result{
-		checkWatermarkDirectory(config),
+		checkWatermarkDirectory(config, self.Self >= 0 && self.Log.GetEpoch() == genesis.Epoch),
 		checkSpace(config.DataDirectory, cmp.Or(config.Archive.HotWindowBytes, storage.DefaultHotBytes)),
-		checkSync(config.DataDirectory, time.Duration(parameters.GetLeaderTimeoutMs())*time.Millisecond/syncsPerLeaderTimeout),
+		checkSync(config.DataDirectory, time.Duration(self.Log.Parameters.GetLeaderTimeoutMs())*time.Millisecond/syncsPerLeaderTimeout),
 	}
 }
 
-func checkWatermarkDirectory(config node.Config) Result {
+func checkWatermarkDirectory(config node.Config, isFounder bool) Result {
 	const name = "watermark"
 	directory := config.GetWatermarkDirectory()
 	if relative, err := filepath.Rel(config.DataDirectory, directory); err == nil && filepath.IsLocal(relative) {
@@ -49,8 +49,10 @@ func checkWatermarkDirectory(config node.Config) Result {
 	if err := cmp.Or(durable.CreateDirectory(directory, 0o700), durable.WriteFile(probePath, nil, 0o600), os.Remove(probePath)); err != nil {
 		return newResult(name, StatusFail, "watermark_directory: %v", err)
 	}
-	if err := config.CheckFirstStartMarkers(); err != nil {
+	if err := config.CheckFirstStartMarkers(); err != nil && isFounder {
 		return newResult(name, StatusFail, "%v", err)
+	} else if err != nil {
+		return newResult(name, StatusWarning, "%v", err)
 	}
 	markers, hasData := config.ListFirstStartMarkers(), storage.HasIdentity(vfs.Default, config.DataDirectory)
 	if len(markers) == 0 && !hasData {

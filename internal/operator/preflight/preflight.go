@@ -40,7 +40,7 @@ func RunChecks(ctx context.Context, config node.Config, peerTimeout time.Duratio
 	}
 	local := slices.Concat(
 		[]Result{describeIdentity(identity), checkKeyFile(config.KeyFile)},
-		checkDisk(config, identity.Log.Parameters),
+		checkDisk(config, identity),
 		checkJudge(ctx, config, identity),
 	)
 	// The ports open only now, because a peer stops listening soon after all hosts have answered it.

@@ -25,7 +25,7 @@ type Identity struct {
 	Peers []transport.Peer
 }
 
-// Inspect makes the checks that Run makes before it opens a port or the store.
+// Inspect makes the checks that Run makes before it opens the store.
 func Inspect(ctx context.Context, config Config) (*Identity, error) {
 	logger := slog.New(slog.DiscardHandler)
 	log, err := loadEpochs(config, vfs.Default, logger)
@@ -42,8 +42,13 @@ func Inspect(ctx context.Context, config Config) (*Identity, error) {
 			return nil, err
 		}
 	}
-	if err := n.checkMembersAreKnown(); err != nil {
-		return nil, err
+	for unknownErr := n.checkMembersAreKnown(); unknownErr != nil; unknownErr = n.checkMembersAreKnown() {
+		if log = n.waitForEpochDelivery(ctx); log == nil {
+			return nil, unknownErr
+		}
+		if n, err = newNode(config, log, vfs.Default, nil, logger); err != nil {
+			return nil, err
+		}
 	}
 	if _, err := n.openBucket(ctx); err != nil {
 		return nil, err
@@ -70,6 +75,25 @@ func (n *node) discoverLatestEpoch(ctx context.Context) *genesis.Log {
 		}
 	}
 	return latest
+}
+
+// waitForEpochDelivery serves the peer port as Run does, and returns the first later epoch that a validator delivers.
+// It returns nil after unknownMemberTimeout, or if the port is unavailable.
+func (n *node) waitForEpochDelivery(ctx context.Context) *genesis.Log {
+	var receiver sync.WaitGroup
+	defer receiver.Wait()
+	ctx, cancel := context.WithTimeout(ctx, unknownMemberTimeout)
+	defer cancel()
+	receiver.Go(func() {
+		defer cancel()
+		_ = n.receiveEpochs(ctx) // The caller reports the unknown members instead.
+	})
+	select {
+	case next := <-n.nextEpochs:
+		return next
+	case <-ctx.Done():
+		return nil
+	}
 }
 
 // listMovedAPIAddresses combines each host in peers that differs from the log's with that validator's API port.

@@ -10,16 +10,18 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/signing/signingtest"
 )
 
 // createNodeWithReadOnlyMarker replaces the access check, because file modes do not restrict root.
 func createNodeWithReadOnlyMarker(t *testing.T) *node {
 	t.Helper()
 	config := Config{KeyFile: filepath.Join(t.TempDir(), "validator.key"), DataDirectory: t.TempDir(), WatermarkDirectory: t.TempDir()}
-	require.NoError(t, os.WriteFile(config.KeyFile, nil, 0o600))
+	require.NoError(t, signing.WriteKeyFile(config.KeyFile, signing.GenerateKey()))
 	require.NoError(t, MarkFirstStart(config.KeyFile))
 	originalCheck := checkWriteAccess
 	t.Cleanup(func() { checkWriteAccess = originalCheck })
@@ -29,7 +31,7 @@ func createNodeWithReadOnlyMarker(t *testing.T) *node {
 		}
 		return originalCheck(directory)
 	}
-	return &node{config: config, fileSystem: vfs.Default, log: &genesis.Log{}, logger: slog.New(slog.DiscardHandler)}
+	return &node{config: config, fileSystem: vfs.Default, log: genesistest.New(4, signingtest.Verifier{}).Log, logger: slog.New(slog.DiscardHandler)}
 }
 
 func TestReadOnlyMarkerIsRefusedUntilItIsMoved(t *testing.T) {
@@ -52,4 +54,15 @@ func TestReadOnlyMarkerIsRefusedUntilItIsMoved(t *testing.T) {
 func TestFirstStartSucceedsWithAReadOnlyKeyDirectory(t *testing.T) {
 	_, err := createNodeWithReadOnlyMarker(t).openWatermarkDirectory()
 	knownbug.ExpectFailure(t, "C6x", err)
+}
+
+func TestLaterValidatorIgnoresAReadOnlyMarker(t *testing.T) {
+	n := createNodeWithReadOnlyMarker(t)
+	committee := *n.log.Committee
+	committee.Epoch++
+	n.log.Committee = &committee
+	require.Value(n.openWatermarkDirectory())
+	if n.config.HasLocalState(n.log.ID) {
+		t.Error("a marker that the validator cannot delete created a watermark")
+	}
 }
