@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -57,6 +58,22 @@ func (s Survey) FindIncomplete() (incomplete validatorset.Set) {
 		}
 	}
 	return incomplete
+}
+
+// findStoppedAfterHandover returns the validators without a status whose complete handover more than f others have recorded.
+func (s Survey) findStoppedAfterHandover() (stopped validatorset.Set) {
+	for index := range s.Epoch.FindJoinedValidators().All() {
+		recordCount := 0
+		for _, status := range s.Statuses {
+			if slices.Contains(status.GetCompletedHandovers(), s.Epoch.Validators[index].GetName()) {
+				recordCount++
+			}
+		}
+		if s.Statuses[index] == nil && recordCount > s.Epoch.ByzantineCount {
+			stopped.Add(index)
+		}
+	}
+	return stopped
 }
 
 // ListNames returns the names of some of the validators.
@@ -150,8 +167,9 @@ func (c *Client) WaitUntilSafeToChange(ctx context.Context, current, next *genes
 			return fmt.Errorf("no validator of epoch %d answers", current.GetEpoch())
 		}
 		err := current.CheckHandover(next, incomplete)
-		if isComplete := c.recordHandover(current, incomplete); err == nil && !isComplete {
-			err = current.CheckJoinedValidators(next, incomplete)
+		awaited := incomplete.Subtract(survey.findStoppedAfterHandover())
+		if isComplete := c.recordHandover(current, awaited); err == nil && !isComplete {
+			err = current.CheckJoinedValidators(next, awaited)
 		}
 		if err != nil {
 			return fmt.Errorf("the validators %q are unreachable or lack history: %w", survey.ListNames(incomplete), err)

@@ -74,7 +74,7 @@ func (l *Log) CheckJoinedValidators(next *Log, incomplete validatorset.Set) erro
 	for index := range incomplete.Intersect(l.FindJoinedValidators()).All() {
 		name := l.Validators[index].GetName()
 		if _, isContinuing := next.FindValidatorByName(name); isContinuing {
-			return fmt.Errorf("the handover to %s is not complete, or this client's epoch store has no record of it", name)
+			return fmt.Errorf("the handover to %s is not complete, or neither this client's epoch store nor more than f validators have a record of it", name)
 		}
 	}
 	return nil

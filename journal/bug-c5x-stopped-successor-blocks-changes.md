@@ -6,9 +6,9 @@ Found by a model that tested the fixes of consensus and membership. A parameter 
 
 **Fix.** A client that sees all joined validators complete writes `EPOCH.handover` to its epoch store. After that they count like any other validator.
 
-**What remains.** A client without that file still refuses, unless the change removes the stopped validator. Closing this needs a record of the handover among the validators, which was not attempted.
-Undoing N104 would accept changes that disconnect a departed validator before its shards have moved.
+For other clients, a joined validator with a complete history reports that to its peers every 2 s, and their statuses list it. A client accepts more than `f` such records for a validator that does not answer.
+The records are in memory. If all but `f` peers restart while the successor is down, only a client with that file can do without `--force`.
 
-**Test.** `TestStoppedSuccessorBlocksNoChangeAfterItsHandover`, with an expected failure for the remainder.
+**Test.** `TestStoppedSuccessorBlocksNoChangeAfterItsHandover`.
 
-**Cost.** One empty file for each epoch in which a validator joins.
+**Cost.** One empty file for each epoch in which a validator joins, one peer message and one status field.

@@ -4,13 +4,13 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/genesis"
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
 )
 
@@ -37,10 +37,14 @@ func checkChange(ctx context.Context, t *testing.T, operator *client.Client, tim
 func TestStoppedSuccessorBlocksNoChangeAfterItsHandover(t *testing.T) {
 	ctx, cluster := startRejoinTest(t)
 	changeMembership(ctx, t, cluster, MembershipEdit{AddedCount: 1, Removed: []string{cluster.nodes[0].Name}})
+	for !slices.Contains(cluster.Client.SurveyValidators(ctx).Statuses[1].GetCompletedHandovers(), "validator-04") {
+		require.NoError(t, ctx.Err())
+		time.Sleep(20 * time.Millisecond)
+	}
 	require.NoError(t, cluster.Kill(4))
 	require.NoError(t, checkChange(ctx, t, openClient(t, cluster.deployment, true), 30*time.Second))
 	t.Run("client that has not observed the handover", func(t *testing.T) {
-		knownbug.ExpectFailure(t, "C5x", checkChange(ctx, t, openClient(t, cluster.deployment, false), 2*time.Second))
+		require.NoError(t, checkChange(ctx, t, openClient(t, cluster.deployment, false), 30*time.Second))
 	})
 }
 

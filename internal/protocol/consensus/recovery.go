@@ -91,9 +91,13 @@ func (c *Core) advanceRecovery() {
 		if r.watermark.IsReadOnly { // CheckReadOnlyPeers needs recent replies.
 			answered = validatorset.Set{}
 		}
-		request := &pb.RecoveryRequest{Nonce: c.config.Nonce[:]}
-		c.sendToOthers(answered, &pb.ConsensusMessage{Body: &pb.ConsensusMessage_RecoveryRequest{RecoveryRequest: request}})
+		c.requestCertificates(answered)
 	}
+}
+
+func (c *Core) requestCertificates(excluded validatorset.Set) {
+	request := &pb.RecoveryRequest{Nonce: c.config.Nonce[:]}
+	c.sendToOthers(excluded, &pb.ConsensusMessage{Body: &pb.ConsensusMessage_RecoveryRequest{RecoveryRequest: request}})
 }
 
 func (r *recovery) getNextInterval(t timers) time.Duration {
@@ -135,6 +139,7 @@ func (c *Core) handleCertificateUpdate(peer int, update *pb.CertificateUpdate) e
 		if c.peers.states[peer].readOnlyUntil = 0; update.GetIsReadOnly() {
 			c.peers.states[peer].readOnlyUntil = c.now + c.timers.getProgressTimeout()
 		}
+		c.peers.states[peer].contactUntil = c.now + c.timers.leader
 		if update.GetIsWitness() {
 			c.recovery.witnesses.Add(peer)
 		}

@@ -101,6 +101,7 @@ func NewServer(config Config) *Server {
 		rpc.NewHandlerOptions(),
 		connect.WithReadMaxBytes(int(getMaxRequestBytes(config.Log))),
 		connect.WithInterceptors(observeHandler(config), connect.UnaryInterceptorFunc(barrier.wrapHandler), attachEpochs(config.Log)),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(barrier.guardRedactableContent)),
 		connect.WithInterceptors(config.Interceptors...),
 	)
 	service := newService(config, barrier)

@@ -98,6 +98,7 @@ type Replica struct {
 	archiver  *archiver
 	retriever *retriever
 	watermark *archive.Watermark
+	handovers handoverRecord
 
 	// votedCheckpoint is the first checkpoint of this run with all that the replica has voted for, or nil before its first vote.
 	votedCheckpoint *pb.Checkpoint
@@ -173,6 +174,8 @@ func (r *Replica) HandleMessage(peer int, message *pb.PeerMessage) {
 		r.prober.handleProbe(peer)
 	case *pb.PeerMessage_ProbeAnswer:
 		r.prober.handleAnswer(peer, body.ProbeAnswer)
+	case *pb.PeerMessage_HandoverReport:
+		r.handovers.completed.Add(peer)
 	case *pb.PeerMessage_SyncRequest:
 		r.transfer.HandleRequest(peer, body.SyncRequest, r.snapshots)
 	case *pb.PeerMessage_SyncResponse:
@@ -214,6 +217,7 @@ func (r *Replica) runMaintenance() {
 	r.history.RunMaintenance()
 	r.shardRepair.RunMaintenance(r.archiver.getSealedSize())
 	r.archiver.runMaintenance(r.getMissingEntries())
+	r.reportHandover()
 	r.stopIfWatermarkFails()
 	r.Tick()
 	r.config.Scheduler.RunAfter(environment.MaintenanceInterval, r.runMaintenance)

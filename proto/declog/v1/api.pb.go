@@ -1558,10 +1558,12 @@ type GetStatusResponse struct {
 	// A membership change is ordered, so no proposal is admitted until the next epoch.
 	EpochEnding bool `protobuf:"varint,31,opt,name=epoch_ending,json=epochEnding,proto3" json:"epoch_ending,omitempty"`
 	// Entries whose shard the validator has yet to obtain or verify, as after a membership change.
-	MissingShards uint64         `protobuf:"varint,32,opt,name=missing_shards,json=missingShards,proto3" json:"missing_shards,omitempty"`
-	Outage        *OutageStatus  `protobuf:"bytes,35,opt,name=outage,proto3" json:"outage,omitempty"`
-	Drift         []*DriftStatus `protobuf:"bytes,40,rep,name=drift,proto3" json:"drift,omitempty"`
-	Archive       *ArchiveStatus `protobuf:"bytes,20,opt,name=archive,proto3" json:"archive,omitempty"`
+	MissingShards uint64 `protobuf:"varint,32,opt,name=missing_shards,json=missingShards,proto3" json:"missing_shards,omitempty"`
+	// The validators that joined or took over an index in this epoch, and have reported a complete history to this one.
+	CompletedHandovers []string       `protobuf:"bytes,33,rep,name=completed_handovers,json=completedHandovers,proto3" json:"completed_handovers,omitempty"`
+	Outage             *OutageStatus  `protobuf:"bytes,35,opt,name=outage,proto3" json:"outage,omitempty"`
+	Drift              []*DriftStatus `protobuf:"bytes,40,rep,name=drift,proto3" json:"drift,omitempty"`
+	Archive            *ArchiveStatus `protobuf:"bytes,20,opt,name=archive,proto3" json:"archive,omitempty"`
 	// Why ready is false.
 	UnreadyCause   string            `protobuf:"bytes,50,opt,name=unready_cause,json=unreadyCause,proto3" json:"unready_cause,omitempty"`
 	FailingDomains []*FailingDomain  `protobuf:"bytes,55,rep,name=failing_domains,json=failingDomains,proto3" json:"failing_domains,omitempty"`
@@ -1698,6 +1700,13 @@ func (x *GetStatusResponse) GetMissingShards() uint64 {
 		return x.MissingShards
 	}
 	return 0
+}
+
+func (x *GetStatusResponse) GetCompletedHandovers() []string {
+	if x != nil {
+		return x.CompletedHandovers
+	}
+	return nil
 }
 
 func (x *GetStatusResponse) GetOutage() *OutageStatus {
@@ -2265,7 +2274,7 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\x10GetEpochsRequest\x12\x1f\n" +
 	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
 	"knownEpoch\"\x12\n" +
-	"\x10GetStatusRequest\"\xc1\x06\n" +
+	"\x10GetStatusRequest\"\xf2\x06\n" +
 	"\x11GetStatusResponse\x12\x1c\n" +
 	"\tvalidator\x18\x01 \x01(\tR\tvalidator\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12)\n" +
@@ -2282,6 +2291,7 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\x05epoch\x18\x1e \x01(\x04R\x05epoch\x12!\n" +
 	"\fepoch_ending\x18\x1f \x01(\bR\vepochEnding\x12%\n" +
 	"\x0emissing_shards\x18  \x01(\x04R\rmissingShards\x12/\n" +
+	"\x13completed_handovers\x18! \x03(\tR\x12completedHandovers\x12/\n" +
 	"\x06outage\x18# \x01(\v2\x17.declog.v1.OutageStatusR\x06outage\x12,\n" +
 	"\x05drift\x18( \x03(\v2\x16.declog.v1.DriftStatusR\x05drift\x122\n" +
 	"\aarchive\x18\x14 \x01(\v2\x18.declog.v1.ArchiveStatusR\aarchive\x12#\n" +

@@ -42,6 +42,7 @@ type PeerMessage struct {
 	//	*PeerMessage_Probe
 	//	*PeerMessage_ProbeAnswer
 	//	*PeerMessage_LoadReport
+	//	*PeerMessage_HandoverReport
 	Body          isPeerMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -228,6 +229,15 @@ func (x *PeerMessage) GetLoadReport() *LoadReport {
 	return nil
 }
 
+func (x *PeerMessage) GetHandoverReport() *HandoverReport {
+	if x != nil {
+		if x, ok := x.Body.(*PeerMessage_HandoverReport); ok {
+			return x.HandoverReport
+		}
+	}
+	return nil
+}
+
 type isPeerMessage_Body interface {
 	isPeerMessage_Body()
 }
@@ -298,6 +308,10 @@ type PeerMessage_LoadReport struct {
 	LoadReport *LoadReport `protobuf:"bytes,50,opt,name=load_report,json=loadReport,proto3,oneof"`
 }
 
+type PeerMessage_HandoverReport struct {
+	HandoverReport *HandoverReport `protobuf:"bytes,60,opt,name=handover_report,json=handoverReport,proto3,oneof"`
+}
+
 func (*PeerMessage_Consensus) isPeerMessage_Body() {}
 
 func (*PeerMessage_Evidence) isPeerMessage_Body() {}
@@ -330,6 +344,45 @@ func (*PeerMessage_ProbeAnswer) isPeerMessage_Body() {}
 
 func (*PeerMessage_LoadReport) isPeerMessage_Body() {}
 
+func (*PeerMessage_HandoverReport) isPeerMessage_Body() {}
+
+// HandoverReport states that the sender, which joined or took over an index in this epoch, has obtained all history.
+type HandoverReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HandoverReport) Reset() {
+	*x = HandoverReport{}
+	mi := &file_declog_v1_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HandoverReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HandoverReport) ProtoMessage() {}
+
+func (x *HandoverReport) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HandoverReport.ProtoReflect.Descriptor instead.
+func (*HandoverReport) Descriptor() ([]byte, []int) {
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{1}
+}
+
 // SyncRequest asks for state that the sender lacks or found corrupt.
 type SyncRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -346,7 +399,7 @@ type SyncRequest struct {
 
 func (x *SyncRequest) Reset() {
 	*x = SyncRequest{}
-	mi := &file_declog_v1_peer_proto_msgTypes[1]
+	mi := &file_declog_v1_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -358,7 +411,7 @@ func (x *SyncRequest) String() string {
 func (*SyncRequest) ProtoMessage() {}
 
 func (x *SyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[1]
+	mi := &file_declog_v1_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -371,7 +424,7 @@ func (x *SyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncRequest.ProtoReflect.Descriptor instead.
 func (*SyncRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{1}
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SyncRequest) GetRequestId() uint64 {
@@ -447,7 +500,7 @@ type SnapshotPartsRequest struct {
 
 func (x *SnapshotPartsRequest) Reset() {
 	*x = SnapshotPartsRequest{}
-	mi := &file_declog_v1_peer_proto_msgTypes[2]
+	mi := &file_declog_v1_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -459,7 +512,7 @@ func (x *SnapshotPartsRequest) String() string {
 func (*SnapshotPartsRequest) ProtoMessage() {}
 
 func (x *SnapshotPartsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[2]
+	mi := &file_declog_v1_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -472,7 +525,7 @@ func (x *SnapshotPartsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPartsRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotPartsRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{2}
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SnapshotPartsRequest) GetSnapshotHeight() uint64 {
@@ -501,7 +554,7 @@ type EntryRangeRequest struct {
 
 func (x *EntryRangeRequest) Reset() {
 	*x = EntryRangeRequest{}
-	mi := &file_declog_v1_peer_proto_msgTypes[3]
+	mi := &file_declog_v1_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -513,7 +566,7 @@ func (x *EntryRangeRequest) String() string {
 func (*EntryRangeRequest) ProtoMessage() {}
 
 func (x *EntryRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[3]
+	mi := &file_declog_v1_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -526,7 +579,7 @@ func (x *EntryRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryRangeRequest.ProtoReflect.Descriptor instead.
 func (*EntryRangeRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{3}
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *EntryRangeRequest) GetFirstIndex() uint64 {
@@ -561,7 +614,7 @@ type BlockRangeRequest struct {
 
 func (x *BlockRangeRequest) Reset() {
 	*x = BlockRangeRequest{}
-	mi := &file_declog_v1_peer_proto_msgTypes[4]
+	mi := &file_declog_v1_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -573,7 +626,7 @@ func (x *BlockRangeRequest) String() string {
 func (*BlockRangeRequest) ProtoMessage() {}
 
 func (x *BlockRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[4]
+	mi := &file_declog_v1_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -586,7 +639,7 @@ func (x *BlockRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockRangeRequest.ProtoReflect.Descriptor instead.
 func (*BlockRangeRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{4}
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BlockRangeRequest) GetLastHeight() uint64 {
@@ -618,7 +671,7 @@ type SyncResponse struct {
 
 func (x *SyncResponse) Reset() {
 	*x = SyncResponse{}
-	mi := &file_declog_v1_peer_proto_msgTypes[5]
+	mi := &file_declog_v1_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -630,7 +683,7 @@ func (x *SyncResponse) String() string {
 func (*SyncResponse) ProtoMessage() {}
 
 func (x *SyncResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[5]
+	mi := &file_declog_v1_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -643,7 +696,7 @@ func (x *SyncResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncResponse.ProtoReflect.Descriptor instead.
 func (*SyncResponse) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{5}
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SyncResponse) GetRequestId() uint64 {
@@ -692,7 +745,7 @@ type SnapshotOffer struct {
 
 func (x *SnapshotOffer) Reset() {
 	*x = SnapshotOffer{}
-	mi := &file_declog_v1_peer_proto_msgTypes[6]
+	mi := &file_declog_v1_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -704,7 +757,7 @@ func (x *SnapshotOffer) String() string {
 func (*SnapshotOffer) ProtoMessage() {}
 
 func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[6]
+	mi := &file_declog_v1_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -717,7 +770,7 @@ func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotOffer.ProtoReflect.Descriptor instead.
 func (*SnapshotOffer) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{6}
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SnapshotOffer) GetHeight() uint64 {
@@ -749,7 +802,7 @@ type EntryRange struct {
 
 func (x *EntryRange) Reset() {
 	*x = EntryRange{}
-	mi := &file_declog_v1_peer_proto_msgTypes[7]
+	mi := &file_declog_v1_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +814,7 @@ func (x *EntryRange) String() string {
 func (*EntryRange) ProtoMessage() {}
 
 func (x *EntryRange) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[7]
+	mi := &file_declog_v1_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +827,7 @@ func (x *EntryRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryRange.ProtoReflect.Descriptor instead.
 func (*EntryRange) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{7}
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *EntryRange) GetFirstIndex() uint64 {
@@ -809,7 +862,7 @@ var File_declog_v1_peer_proto protoreflect.FileDescriptor
 
 const file_declog_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x14declog/v1/peer.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x19declog/v1/consensus.proto\x1a\x18declog/v1/evidence.proto\x1a\x14declog/v1/load.proto\x1a\x13declog/v1/log.proto\x1a\x17declog/v1/mempool.proto\x1a\x16declog/v1/outage.proto\"\xc5\a\n" +
+	"\x14declog/v1/peer.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x19declog/v1/consensus.proto\x1a\x18declog/v1/evidence.proto\x1a\x14declog/v1/load.proto\x1a\x13declog/v1/log.proto\x1a\x17declog/v1/mempool.proto\x1a\x16declog/v1/outage.proto\"\x8b\b\n" +
 	"\vPeerMessage\x12;\n" +
 	"\tconsensus\x18\x01 \x01(\v2\x1b.declog.v1.ConsensusMessageH\x00R\tconsensus\x128\n" +
 	"\bevidence\x18\x02 \x01(\v2\x1a.declog.v1.EvidenceMessageH\x00R\bevidence\x121\n" +
@@ -829,8 +882,10 @@ const file_declog_v1_peer_proto_rawDesc = "" +
 	"\x05probe\x18\x1e \x01(\v2\x10.declog.v1.ProbeH\x00R\x05probe\x12;\n" +
 	"\fprobe_answer\x18\x1f \x01(\v2\x16.declog.v1.ProbeAnswerH\x00R\vprobeAnswer\x128\n" +
 	"\vload_report\x182 \x01(\v2\x15.declog.v1.LoadReportH\x00R\n" +
-	"loadReportB\x06\n" +
-	"\x04body\"\xf0\x01\n" +
+	"loadReport\x12D\n" +
+	"\x0fhandover_report\x18< \x01(\v2\x19.declog.v1.HandoverReportH\x00R\x0ehandoverReportB\x06\n" +
+	"\x04body\"\x10\n" +
+	"\x0eHandoverReport\"\xf0\x01\n" +
 	"\vSyncRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12H\n" +
@@ -884,58 +939,60 @@ func file_declog_v1_peer_proto_rawDescGZIP() []byte {
 	return file_declog_v1_peer_proto_rawDescData
 }
 
-var file_declog_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_declog_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_declog_v1_peer_proto_goTypes = []any{
 	(*PeerMessage)(nil),          // 0: declog.v1.PeerMessage
-	(*SyncRequest)(nil),          // 1: declog.v1.SyncRequest
-	(*SnapshotPartsRequest)(nil), // 2: declog.v1.SnapshotPartsRequest
-	(*EntryRangeRequest)(nil),    // 3: declog.v1.EntryRangeRequest
-	(*BlockRangeRequest)(nil),    // 4: declog.v1.BlockRangeRequest
-	(*SyncResponse)(nil),         // 5: declog.v1.SyncResponse
-	(*SnapshotOffer)(nil),        // 6: declog.v1.SnapshotOffer
-	(*EntryRange)(nil),           // 7: declog.v1.EntryRange
-	(*ConsensusMessage)(nil),     // 8: declog.v1.ConsensusMessage
-	(*EvidenceMessage)(nil),      // 9: declog.v1.EvidenceMessage
-	(*SignedBallot)(nil),         // 10: declog.v1.SignedBallot
-	(*BallotOffer)(nil),          // 11: declog.v1.BallotOffer
-	(*BallotReference)(nil),      // 12: declog.v1.BallotReference
-	(*Ping)(nil),                 // 13: declog.v1.Ping
-	(*PayloadPart)(nil),          // 14: declog.v1.PayloadPart
-	(*AbbreviatedProposal)(nil),  // 15: declog.v1.AbbreviatedProposal
-	(*ArchiveMessage)(nil),       // 16: declog.v1.ArchiveMessage
-	(*Probe)(nil),                // 17: declog.v1.Probe
-	(*ProbeAnswer)(nil),          // 18: declog.v1.ProbeAnswer
-	(*LoadReport)(nil),           // 19: declog.v1.LoadReport
-	(*Block)(nil),                // 20: declog.v1.Block
+	(*HandoverReport)(nil),       // 1: declog.v1.HandoverReport
+	(*SyncRequest)(nil),          // 2: declog.v1.SyncRequest
+	(*SnapshotPartsRequest)(nil), // 3: declog.v1.SnapshotPartsRequest
+	(*EntryRangeRequest)(nil),    // 4: declog.v1.EntryRangeRequest
+	(*BlockRangeRequest)(nil),    // 5: declog.v1.BlockRangeRequest
+	(*SyncResponse)(nil),         // 6: declog.v1.SyncResponse
+	(*SnapshotOffer)(nil),        // 7: declog.v1.SnapshotOffer
+	(*EntryRange)(nil),           // 8: declog.v1.EntryRange
+	(*ConsensusMessage)(nil),     // 9: declog.v1.ConsensusMessage
+	(*EvidenceMessage)(nil),      // 10: declog.v1.EvidenceMessage
+	(*SignedBallot)(nil),         // 11: declog.v1.SignedBallot
+	(*BallotOffer)(nil),          // 12: declog.v1.BallotOffer
+	(*BallotReference)(nil),      // 13: declog.v1.BallotReference
+	(*Ping)(nil),                 // 14: declog.v1.Ping
+	(*PayloadPart)(nil),          // 15: declog.v1.PayloadPart
+	(*AbbreviatedProposal)(nil),  // 16: declog.v1.AbbreviatedProposal
+	(*ArchiveMessage)(nil),       // 17: declog.v1.ArchiveMessage
+	(*Probe)(nil),                // 18: declog.v1.Probe
+	(*ProbeAnswer)(nil),          // 19: declog.v1.ProbeAnswer
+	(*LoadReport)(nil),           // 20: declog.v1.LoadReport
+	(*Block)(nil),                // 21: declog.v1.Block
 }
 var file_declog_v1_peer_proto_depIdxs = []int32{
-	8,  // 0: declog.v1.PeerMessage.consensus:type_name -> declog.v1.ConsensusMessage
-	9,  // 1: declog.v1.PeerMessage.evidence:type_name -> declog.v1.EvidenceMessage
-	10, // 2: declog.v1.PeerMessage.ballot:type_name -> declog.v1.SignedBallot
-	10, // 3: declog.v1.PeerMessage.overdue_ballot:type_name -> declog.v1.SignedBallot
-	11, // 4: declog.v1.PeerMessage.ballot_offer:type_name -> declog.v1.BallotOffer
-	12, // 5: declog.v1.PeerMessage.ballot_request:type_name -> declog.v1.BallotReference
-	13, // 6: declog.v1.PeerMessage.ping:type_name -> declog.v1.Ping
-	13, // 7: declog.v1.PeerMessage.ping_answer:type_name -> declog.v1.Ping
-	14, // 8: declog.v1.PeerMessage.payload_part:type_name -> declog.v1.PayloadPart
-	15, // 9: declog.v1.PeerMessage.abbreviated_proposal:type_name -> declog.v1.AbbreviatedProposal
-	1,  // 10: declog.v1.PeerMessage.sync_request:type_name -> declog.v1.SyncRequest
-	5,  // 11: declog.v1.PeerMessage.sync_response:type_name -> declog.v1.SyncResponse
-	16, // 12: declog.v1.PeerMessage.archive:type_name -> declog.v1.ArchiveMessage
-	17, // 13: declog.v1.PeerMessage.probe:type_name -> declog.v1.Probe
-	18, // 14: declog.v1.PeerMessage.probe_answer:type_name -> declog.v1.ProbeAnswer
-	19, // 15: declog.v1.PeerMessage.load_report:type_name -> declog.v1.LoadReport
-	2,  // 16: declog.v1.SyncRequest.snapshot_parts:type_name -> declog.v1.SnapshotPartsRequest
-	3,  // 17: declog.v1.SyncRequest.entries:type_name -> declog.v1.EntryRangeRequest
-	4,  // 18: declog.v1.SyncRequest.blocks:type_name -> declog.v1.BlockRangeRequest
-	7,  // 19: declog.v1.SyncResponse.entries:type_name -> declog.v1.EntryRange
-	20, // 20: declog.v1.SyncResponse.blocks:type_name -> declog.v1.Block
-	6,  // 21: declog.v1.SyncResponse.later_snapshot:type_name -> declog.v1.SnapshotOffer
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	9,  // 0: declog.v1.PeerMessage.consensus:type_name -> declog.v1.ConsensusMessage
+	10, // 1: declog.v1.PeerMessage.evidence:type_name -> declog.v1.EvidenceMessage
+	11, // 2: declog.v1.PeerMessage.ballot:type_name -> declog.v1.SignedBallot
+	11, // 3: declog.v1.PeerMessage.overdue_ballot:type_name -> declog.v1.SignedBallot
+	12, // 4: declog.v1.PeerMessage.ballot_offer:type_name -> declog.v1.BallotOffer
+	13, // 5: declog.v1.PeerMessage.ballot_request:type_name -> declog.v1.BallotReference
+	14, // 6: declog.v1.PeerMessage.ping:type_name -> declog.v1.Ping
+	14, // 7: declog.v1.PeerMessage.ping_answer:type_name -> declog.v1.Ping
+	15, // 8: declog.v1.PeerMessage.payload_part:type_name -> declog.v1.PayloadPart
+	16, // 9: declog.v1.PeerMessage.abbreviated_proposal:type_name -> declog.v1.AbbreviatedProposal
+	2,  // 10: declog.v1.PeerMessage.sync_request:type_name -> declog.v1.SyncRequest
+	6,  // 11: declog.v1.PeerMessage.sync_response:type_name -> declog.v1.SyncResponse
+	17, // 12: declog.v1.PeerMessage.archive:type_name -> declog.v1.ArchiveMessage
+	18, // 13: declog.v1.PeerMessage.probe:type_name -> declog.v1.Probe
+	19, // 14: declog.v1.PeerMessage.probe_answer:type_name -> declog.v1.ProbeAnswer
+	20, // 15: declog.v1.PeerMessage.load_report:type_name -> declog.v1.LoadReport
+	1,  // 16: declog.v1.PeerMessage.handover_report:type_name -> declog.v1.HandoverReport
+	3,  // 17: declog.v1.SyncRequest.snapshot_parts:type_name -> declog.v1.SnapshotPartsRequest
+	4,  // 18: declog.v1.SyncRequest.entries:type_name -> declog.v1.EntryRangeRequest
+	5,  // 19: declog.v1.SyncRequest.blocks:type_name -> declog.v1.BlockRangeRequest
+	8,  // 20: declog.v1.SyncResponse.entries:type_name -> declog.v1.EntryRange
+	21, // 21: declog.v1.SyncResponse.blocks:type_name -> declog.v1.Block
+	7,  // 22: declog.v1.SyncResponse.later_snapshot:type_name -> declog.v1.SnapshotOffer
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_peer_proto_init() }
@@ -967,8 +1024,9 @@ func file_declog_v1_peer_proto_init() {
 		(*PeerMessage_Probe)(nil),
 		(*PeerMessage_ProbeAnswer)(nil),
 		(*PeerMessage_LoadReport)(nil),
+		(*PeerMessage_HandoverReport)(nil),
 	}
-	file_declog_v1_peer_proto_msgTypes[1].OneofWrappers = []any{
+	file_declog_v1_peer_proto_msgTypes[2].OneofWrappers = []any{
 		(*SyncRequest_SnapshotParts)(nil),
 		(*SyncRequest_Entries)(nil),
 		(*SyncRequest_Blocks)(nil),
@@ -979,7 +1037,7 @@ func file_declog_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_peer_proto_rawDesc), len(file_declog_v1_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
