@@ -9,3 +9,11 @@ Found by a model that tested the archive. Three of four object stores had lost t
 **Test.** `TestRestartedValidatorEvictsOnlyAfterItsPeersHaveReported` and `TestObjectsCountAsMissingUntilTheFirstProbe`.
 
 **Cost.** Nothing is evicted for about 5 s after a start or an epoch change.
+
+**The original script** expects the damage to last, but validators now [rebuild the objects from their disks](bug-n17-objects-not-rebuilt-from-disks.md). With one line that makes those writes fail, it passes, and fails on d22e779:
+
+```diff
+         for path in cluster.list_shard_objects(node_index):
++            os.makedirs(path + ".tmp/occupied")  # The write of a rebuilt object fails.
+             os.remove(path)
+```

@@ -9,3 +9,11 @@ Found by a model that tested the archive. An object was truncated in three of fo
 **Test.** `TestCorruptObjectCountsAsMissingUntilItIsRebuilt`.
 
 **Cost.** One more field in the saved progress.
+
+**The original script** expects the damage to last, but validators now [rebuild the objects from their disks](bug-n17-objects-not-rebuilt-from-disks.md). With one line that makes those writes fail, it passes, and fails on d22e779:
+
+```diff
+         path = cluster.list_shard_objects(node_index)[2]
++        os.makedirs(path + ".tmp/occupied")  # The write of a rebuilt object fails.
+         os.remove(path) if IS_CONTROL else os.truncate(path, 4096)
+```
