@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
@@ -34,18 +35,56 @@ func TestCommitWaitsForTheConfirmationOfOrderedDissent(t *testing.T) {
 	h.requireDecision(h.confirmRequested(result, id), escalated, pb.EscalationReason_ESCALATION_REASON_LINEAGE_DISSENT)
 }
 
-func TestRejectionsThatNobodyConfirmsDelayACommitOnlyOnce(t *testing.T) {
-	h := newHarness(t)
-	h.applyAction(h.signWaiver("lineage-0", 60_000))
+func (h *harness) queueRefutations(validators validatorset.Set, id signing.Digest, rejecters validatorset.Set) {
+	var statement ballot.Statement
+	for rejecter := range rejecters.All() {
+		statement.Confirmations = append(statement.Confirmations, ballot.NewRefutation(rejecter))
+	}
+	h.queueStatement(validators, id, statement)
+}
+
+// orderUnconfirmedDissent returns a proposal that commits unless the rejections of all dissenters are valid.
+func (h *harness) orderUnconfirmedDissent() signing.Digest {
 	id := h.startVoting("key", "network")
 	h.queueDistinctVotes(dissenters, id, newRejection)
-	h.queueVote(everyone.Subtract(firstLineage), id, newEndorsement(""))
+	h.queueVote(everyone.Subtract(dissenters), id, newEndorsement(""))
 	h.executeBlock(0)
-	h.runFor(h.Log.Parameters.GetResponsiveWindowMs() - 2)
-	h.queueDistinctVotes(validatorset.New(0), id, newRejection)
-	h.executeBlock(1)
+	return id
+}
+
+func TestCommitWaitsForSlowConfirmationsOfOrderedDissent(t *testing.T) {
+	h := newHarness(t)
+	id := h.orderUnconfirmedDissent()
+	for range 2 { // Repeated refutations of f liars prove nothing.
+		h.queueRefutations(newSpan(1, 1+h.Log.ByzantineCount), id, validatorset.NewRange(validatorset.MaxValidators))
+		h.executeBlock(0)
+	}
+	h.runFor((MaxDeadlineFactor + 1) * h.Log.Parameters.GetDecisionDeadlineMs())
 	h.requirePending(id)
-	h.requireDecision(h.executeBlock(1), committed, 0)
+	requests := append(h.executeBlock(confirmationRepeatMs/2).NeedConfirmation, h.executeBlock(confirmationRepeatMs/2).NeedConfirmation...)
+	requireIDs(t, "NeedConfirmation", requests, id)
+	h.queueConfirmations(newSpan(9, 16), id)
+	h.requireDecision(h.executeBlock(0), escalated, pb.EscalationReason_ESCALATION_REASON_LINEAGE_DISSENT)
+}
+
+func TestRefutedRejectionsDelayNoCommit(t *testing.T) {
+	h := newHarness(t)
+	id := h.orderUnconfirmedDissent()
+	h.queueRefutations(newSpan(1, 1+h.Log.ByzantineCount), id, validatorset.New(16))
+	h.executeBlock(0)
+	h.requirePending(id)
+	h.queueRefutations(validatorset.New(9), id, validatorset.New(16))
+	h.requireDecision(h.executeBlock(0), committed, 0)
+}
+
+func TestRefutationsHaveNoEffectInVersion2(t *testing.T) {
+	h := newHarness(t)
+	h.blockVersion = version2
+	id := h.startVoting("key", "network")
+	h.queueDistinctVotes(dissenters, id, newRejection)
+	h.queueRefutations(everyone, id, dissenters)
+	h.executeBlock(0)
+	requireEqual(t, "refutation count", len(h.requirePending(id).proposal.refutations), 0)
 }
 
 func TestUnconfirmedRejectionsWithinTheBudgetDelayNoCommit(t *testing.T) {

@@ -5,16 +5,6 @@ import (
 
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
-	"github.com/pilgrim-cloud/declog/validatorset"
-)
-
-const (
-	// confirmationDelayMs gives the votes that are still to come time to make a confirmation request unnecessary.
-	confirmationDelayMs = 100
-	// confirmationRepeatMs is the interval between requests for one proposal.
-	confirmationRepeatMs = 1000
-	// urgentConfirmationRepeatMs replaces it before a confirmation deadline. A validator answers a request with a limited number of confirmations.
-	urgentConfirmationRepeatMs = 100
 )
 
 // markChanged schedules the proposal's evaluation in the current block.
@@ -108,46 +98,6 @@ func (l *Ledger) evaluateVotes(p *proposal) {
 	}
 }
 
-// awaitConfirmations reports whether the tally's result must wait, because the confirmation of ordered votes would change it,
-// and then requests confirmations. Liars can cast votes that nobody confirms, so a proposal waits only once, for responsive_window_ms.
-func (l *Ledger) awaitConfirmations(p *proposal, tally policy.Tally, result policy.Result) (isWaiting bool) {
-	if !l.hasVersion3Rules() || !p.dependsOnConfirmations(tally, result) {
-		return false
-	}
-	isFirstRequest := p.confirmationDeadlineMs == 0
-	if isFirstRequest {
-		p.confirmationDeadlineMs = l.steadyMs + l.log.Parameters.GetResponsiveWindowMs()
-	}
-	if l.steadyMs >= p.confirmationDeadlineMs {
-		return false
-	}
-	if isFirstRequest || p.confirmAtMs <= l.steadyMs {
-		l.setConfirmationTimer(p, min(l.steadyMs+urgentConfirmationRepeatMs, p.confirmationDeadlineMs))
-		l.result.NeedConfirmation = append(l.result.NeedConfirmation, p.available.ID)
-	}
-	return true
-}
-
-// dependsOnConfirmations reports whether the tally has another outcome or reason once all endorsements, or all rejections, are valid.
-func (p *proposal) dependsOnConfirmations(tally policy.Tally, result policy.Result) bool {
-	endorsed, rejected, rejectedBy := tally, tally, p.votes.rejectedBy
-	endorsed.Endorsers = p.votes.endorsedBy
-	rejected.Rejecters, rejected.Outstanding, rejected.Abstainers = rejectedBy, tally.Outstanding.Subtract(rejectedBy), tally.Abstainers.Subtract(rejectedBy)
-	// Another reason alone does not justify a wait for confirmations that were requested before.
-	ignoresReason := p.confirmAtMs != 0 && p.confirmationDeadlineMs == 0
-	changesResult := func(confirmed policy.Tally) bool {
-		other := p.domain.Rule.EvaluateTally(confirmed)
-		return other.Outcome != result.Outcome || other.Reason != result.Reason && !ignoresReason
-	}
-	return endorsed.Endorsers != tally.Endorsers && changesResult(endorsed) || rejected.Rejecters != tally.Rejecters && changesResult(rejected)
-}
-
-// setConfirmationTimer replaces the proposal's timer. A confirmAtMs of 0 cancels it.
-func (l *Ledger) setConfirmationTimer(p *proposal, confirmAtMs int64) {
-	p.confirmAtMs = confirmAtMs
-	l.confirmationTimers.setTimer(p, &p.confirmationTimer, confirmAtMs)
-}
-
 // countEndorsementsBelowThreshold returns how many further endorsements reach the threshold of no stage,
 // and so neither decide the proposal nor make confirmations necessary. Other answers count, because they can make an escalation certain.
 func (p *proposal) countEndorsementsBelowThreshold() int {
@@ -156,26 +106,6 @@ func (p *proposal) countEndorsementsBelowThreshold() int {
 		threshold = min(threshold, stage.Threshold)
 	}
 	return int((threshold-1)/p.domain.maxWeight) - p.votes.getAnswered().Count()
-}
-
-// needsConfirmation reports whether unconfirmed citations matter to a proposal whose tally says to wait.
-func (l *Ledger) needsConfirmation(p *proposal, tally policy.Tally) bool {
-	rule, endorsedBy, rejectedBy := p.domain.Rule, p.votes.endorsedBy, p.votes.rejectedBy
-	if tally.Endorsers == endorsedBy && tally.Rejecters == rejectedBy {
-		return false
-	}
-	confirmed := tally
-	confirmed.Endorsers = endorsedBy
-	if rule.EvaluateTally(confirmed).Outcome != pb.Outcome_OUTCOME_UNSPECIFIED {
-		return true
-	}
-	confirmed.Rejecters, confirmed.Outstanding = rejectedBy, tally.Outstanding.Subtract(rejectedBy)
-	if rule.EvaluateTally(confirmed).Outcome != pb.Outcome_OUTCOME_UNSPECIFIED {
-		return true
-	}
-	// Rejections that rule out a commit count only if they are valid before the endorsements suffice.
-	confirmed.Endorsers, confirmed.Outstanding = validatorset.NewRange(len(l.validators)).Subtract(rejectedBy), validatorset.Set{}
-	return tally.Rejecters != rejectedBy && rule.EvaluateTally(confirmed).Outcome != pb.Outcome_OUTCOME_COMMITTED
 }
 
 // decideProposal appends the proposal's entry to the log, unless the proposal is forged.

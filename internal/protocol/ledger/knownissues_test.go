@@ -41,19 +41,3 @@ func TestProfileOfTwelveHarmfulCasesIsRefuted(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "D1", violation)
 }
-
-func TestCommitWaitsForSlowConfirmationsOfOrderedDissent(t *testing.T) {
-	h := newHarness(t)
-	id := h.startVoting("key", "network")
-	h.queueDistinctVotes(dissenters, id, newRejection)
-	h.queueVote(everyone.Subtract(dissenters), id, newEndorsement(""))
-	h.executeBlock(0)
-	h.runFor(h.Log.Parameters.GetResponsiveWindowMs() - 1)
-	h.requirePending(id)
-	var violation error
-	if result := h.executeBlock(1); len(result.Entries) > 0 {
-		h.requireDecision(result, committed, 0)
-		violation = fmt.Errorf("the proposal committed after %d ms with unconfirmed rejections above the lineage's budget", h.Log.Parameters.GetResponsiveWindowMs())
-	}
-	knownbug.ExpectFailure(t, "N26", violation)
-}

@@ -85,8 +85,10 @@ type proposal struct {
 	// confirmAtMs is the steady clock's time for the next confirmation request, or 0 if none is scheduled.
 	confirmAtMs                    int64
 	confirmationTimer, expiryTimer timerNumber
-	// confirmationDeadlineMs is the steady clock's time from which unconfirmed votes no longer delay the decision, or 0 until they first do.
+	// confirmationDeadlineMs is the steady clock's time from which unconfirmed votes delay only a commit, or 0 until they first delay the decision.
 	confirmationDeadlineMs int64
+	// refutations has at most one element per rejecter, in order of first use.
+	refutations []refutation
 	// extraWaitMs counts toward a canary's wait for votes, in addition to the time of the vote clock.
 	extraWaitMs int64
 	stage

@@ -204,6 +204,12 @@ func (l *Ledger) restoreProposal(message *pb.SnapshotProposal) ([]*Attempt, erro
 	l.addProposal(p)
 	p.votes.restoreMessage(message.GetVotes(), bitmaps)
 	p.votes.excluded = bitmaps.decodeSet(message.GetExcluded())
+	for _, source := range message.GetRefutations() {
+		if int(source.GetRejecter()) >= len(l.validators) {
+			return nil, fmt.Errorf("refutation names validator %d, but there are %d validators", source.GetRejecter(), len(l.validators))
+		}
+		p.refutations = append(p.refutations, refutation{rejecter: int(source.GetRejecter()), refutedBy: bitmaps.decodeSet(source.GetRefutedBy())})
+	}
 	for index, attempt := range attempts {
 		attempt.proposal, attempt.ProposalID = p, p.id
 		if uint32(index+1) == message.GetAvailableAttempt() {

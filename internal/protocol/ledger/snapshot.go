@@ -252,5 +252,11 @@ func (p *proposal) writeMessage(w *wire.Writer) {
 	w.WriteUint64(18, uint64(p.widenedAtMs))
 	w.WriteUint64(19, uint64(p.confirmationDeadlineMs))
 	w.WriteUint64(20, uint64(p.extraWaitMs))
+	for index := range p.refutations {
+		refutationStart := w.BeginMessage(21)
+		w.WriteUint64(1, uint64(p.refutations[index].rejecter))
+		w.WriteSet(2, &p.refutations[index].refutedBy)
+		w.EndMessage(refutationStart)
+	}
 	w.EndMessage(proposalStart)
 }

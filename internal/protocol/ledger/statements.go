@@ -37,6 +37,8 @@ type stagedVotes struct {
 	// isChanged is set if the statements can affect the proposal's evaluation.
 	isChanged bool
 	table     voteTable
+	// refutations stay outside the table, because their effect depends on the block's version.
+	refutations []refutation
 }
 
 func (s *stagedVotes) fitsProposal() bool { return len(s.table.rows) <= cap(s.proposal.votes.rows) }
@@ -156,6 +158,11 @@ func (s *stagedStatements) tallyVotes(staged *stagedVotes) {
 		if table.applyVote(int(vote.validator), &vote.IndexedVote, &s.columns.index, &s.rowCache) {
 			staged.isChanged = true
 		}
+		for _, confirmation := range s.columns.index.GetConfirmations(&vote.IndexedVote) {
+			if rejecter, isRefutation := s.columns.index.ParseRefutation(confirmation); isRefutation {
+				staged.refutations = mergeRefutation(staged.refutations, refutation{rejecter: rejecter, refutedBy: validatorset.New(int(vote.validator))})
+			}
+		}
 	}
 	if s.workingRows = table.rows; staged.fitsProposal() {
 		s.rows = append(s.rows, table.rows...)
@@ -199,6 +206,7 @@ func (l *Ledger) applyStatements() {
 			staged.table.rows = append(p.votes.rows[:0], staged.table.rows...)
 		}
 		p.votes = staged.table
+		l.applyRefutations(p, staged.refutations)
 	}
 	for _, vote := range l.staged.timedVotes {
 		l.recordVoteLatency(vote)

@@ -191,11 +191,10 @@ func (t *voteTable) listUnconfirmed(validator int) []ballot.Confirmation {
 	for _, row := range t.listRows() {
 		var support policy.CitationSupport
 		if row.decodeSupport(&support); !support.IsConfirmed(t.byzantineCount) && !support.CitedBy.Union(support.ConfirmedBy).Contains(validator) {
-			citation := &pb.Citation{Obligation: support.Obligation, Item: row.getKey().getItem(), Location: string(row.getLocation())}
-			unconfirmed = append(unconfirmed, ballot.Confirmation{Verdict: support.Verdict, Citation: citation})
+			unconfirmed = append(unconfirmed, row.buildConfirmation())
 		}
 	}
-	// VERDICT_REJECT is the greater value. A voter confirms only a prefix at a time, and a commit waits for rejections only briefly.
+	// VERDICT_REJECT is the greater value. A voter confirms only a prefix at a time, and a commit waits for rejections.
 	slices.SortStableFunc(unconfirmed, func(a, b ballot.Confirmation) int { return cmp.Compare(b.Verdict, a.Verdict) })
 	return unconfirmed
 }

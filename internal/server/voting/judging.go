@@ -2,7 +2,6 @@ package voting
 
 import (
 	"crypto/sha256"
-	"slices"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/bundle"
@@ -14,12 +13,8 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-const (
-	// maxRationaleBytes is the length beyond which a judge's rationale is not stored.
-	maxRationaleBytes = 64 << 10
-	// maxConfirmationsPerStatement keeps a statement far below the ballot limit; the rest follows in a later one.
-	maxConfirmationsPerStatement = 64
-)
+// maxRationaleBytes is the length beyond which a judge's rationale is not stored.
+const maxRationaleBytes = 64 << 10
 
 // judgment is the part of a task that concerns verdicts.
 type judgment struct {
@@ -54,17 +49,6 @@ type judgment struct {
 	confirmations []ballot.Confirmation
 	// failedCitations did not pass, and are not checked again.
 	failedCitations map[citationKey]bool
-}
-
-type citationKey struct {
-	verdict          pb.Verdict
-	obligation, item uint32
-	location         string
-}
-
-func newCitationKey(confirmation ballot.Confirmation) citationKey {
-	citation := confirmation.Citation
-	return citationKey{confirmation.Verdict, citation.GetObligation(), citation.GetItem(), citation.GetLocation()}
 }
 
 func (v *Voter) needsJudgment(t *task) bool {
@@ -180,56 +164,6 @@ func (v *Voter) checkJudgeTimeout(t *task, now time.Duration) {
 	case t.header == nil && v.isAsked(t) && now-t.admittedAt >= timeout:
 		v.setVote(t, judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_EVIDENCE_MISSING))
 	}
-}
-
-// startConfirming checks the citations of other validators that too few have made or confirmed.
-// The validators that checked the attempt answer the ledger's first request, and every validator answers later ones.
-func (v *Voter) startConfirming(t *task) {
-	t.confirmationRequestCount++
-	if t.judged == nil || t.admitted == nil || t.isConfirming || len(t.confirmations) > 0 || t.confirmationRequestCount == 1 && !t.isEvidenceChecked {
-		return
-	}
-	candidates := slices.DeleteFunc(t.admitted.ListUnconfirmed(v.config.Self), func(candidate ballot.Confirmation) bool {
-		return t.failedCitations[newCitationKey(candidate)]
-	})
-	if len(candidates) == 0 {
-		return
-	}
-	candidates = candidates[:min(len(candidates), maxConfirmationsPerStatement)]
-	t.isConfirming = true
-	judged, unpackBundle := t.judged, t.unpackBundle
-	var errs []error
-	v.checks.RunJob(func() { errs = checkCitations(judged, unpackBundle, candidates) }, func() {
-		t.isConfirming = false
-		v.recycleBundle(t)
-		if t.failedCitations == nil {
-			t.failedCitations = map[citationKey]bool{}
-		}
-		for index, candidate := range candidates {
-			if errs[index] == nil {
-				t.confirmations = append(t.confirmations, candidate)
-			} else {
-				t.failedCitations[newCitationKey(candidate)] = true
-			}
-		}
-		v.markUnsent(t)
-	})
-}
-
-// checkCitations returns the result of each check. unpackBundle is nil if judged has its bundle.
-func checkCitations(judged *justification.Case, unpackBundle func() (*bundle.Bundle, error), candidates []ballot.Confirmation) []error {
-	if unpackBundle != nil {
-		unpacked, err := unpackBundle()
-		if err != nil {
-			return slices.Repeat([]error{err}, len(candidates))
-		}
-		judged = judged.WithBundle(unpacked)
-	}
-	errs := make([]error, len(candidates))
-	for index, candidate := range candidates {
-		errs[index] = justification.CheckCitation(judged, candidate.Verdict, candidate.Citation)
-	}
-	return errs
 }
 
 // CountJudgeCalls returns the number of calls of the judge since the start.

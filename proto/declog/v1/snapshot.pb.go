@@ -849,7 +849,9 @@ type SnapshotProposal struct {
 	// Since version 3. By the steady clock; 0 until unconfirmed votes first delay the decision.
 	ConfirmationDeadlineMs int64 `protobuf:"varint,19,opt,name=confirmation_deadline_ms,json=confirmationDeadlineMs,proto3" json:"confirmation_deadline_ms,omitempty"`
 	// Since version 3, and only for a canary: the waiting time that counts in addition to that of the vote clock.
-	ExtraWaitMs   int64 `protobuf:"varint,20,opt,name=extra_wait_ms,json=extraWaitMs,proto3" json:"extra_wait_ms,omitempty"`
+	ExtraWaitMs int64 `protobuf:"varint,20,opt,name=extra_wait_ms,json=extraWaitMs,proto3" json:"extra_wait_ms,omitempty"`
+	// Since version 3. In order of first use.
+	Refutations   []*SnapshotRefutation `protobuf:"bytes,21,rep,name=refutations,proto3" json:"refutations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1024,6 +1026,66 @@ func (x *SnapshotProposal) GetExtraWaitMs() int64 {
 	return 0
 }
 
+func (x *SnapshotProposal) GetRefutations() []*SnapshotRefutation {
+	if x != nil {
+		return x.Refutations
+	}
+	return nil
+}
+
+type SnapshotRefutation struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Rejecter uint32                 `protobuf:"varint,1,opt,name=rejecter,proto3" json:"rejecter,omitempty"`
+	// Bitmap of the validators that state that the rejecter's citation fails the check.
+	RefutedBy     []byte `protobuf:"bytes,2,opt,name=refuted_by,json=refutedBy,proto3" json:"refuted_by,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotRefutation) Reset() {
+	*x = SnapshotRefutation{}
+	mi := &file_declog_v1_snapshot_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotRefutation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotRefutation) ProtoMessage() {}
+
+func (x *SnapshotRefutation) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_snapshot_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotRefutation.ProtoReflect.Descriptor instead.
+func (*SnapshotRefutation) Descriptor() ([]byte, []int) {
+	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SnapshotRefutation) GetRejecter() uint32 {
+	if x != nil {
+		return x.Rejecter
+	}
+	return 0
+}
+
+func (x *SnapshotRefutation) GetRefutedBy() []byte {
+	if x != nil {
+		return x.RefutedBy
+	}
+	return nil
+}
+
 type SnapshotAttempt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only in version 1, in place of encoded: the parts of the Attempt that SnapshotProposal lacks.
@@ -1048,7 +1110,7 @@ type SnapshotAttempt struct {
 
 func (x *SnapshotAttempt) Reset() {
 	*x = SnapshotAttempt{}
-	mi := &file_declog_v1_snapshot_proto_msgTypes[9]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1122,7 @@ func (x *SnapshotAttempt) String() string {
 func (*SnapshotAttempt) ProtoMessage() {}
 
 func (x *SnapshotAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_snapshot_proto_msgTypes[9]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1135,7 @@ func (x *SnapshotAttempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotAttempt.ProtoReflect.Descriptor instead.
 func (*SnapshotAttempt) Descriptor() ([]byte, []int) {
-	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{9}
+	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SnapshotAttempt) GetExpiresAtMs() int64 {
@@ -1231,7 +1293,7 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"used_at_ms\x18\x02 \x01(\x03R\busedAtMs\x124\n" +
 	"\x17used_at_steady_clock_ms\x18\x1e \x01(\x03R\x13usedAtSteadyClockMs\x12*\n" +
 	"\x11retained_until_ms\x18\x1f \x01(\x03R\x0fretainedUntilMs\x12+\n" +
-	"\x11long_fingerprints\x18  \x01(\bR\x10longFingerprints\"\xe6\x06\n" +
+	"\x11long_fingerprints\x18  \x01(\bR\x10longFingerprints\"\xa7\a\n" +
 	"\x10SnapshotProposal\x12B\n" +
 	"\x0fsigned_proposal\x18\x01 \x01(\v2\x19.declog.v1.SignedProposalR\x0esignedProposal\x12#\n" +
 	"\rpolicy_digest\x18\x02 \x01(\fR\fpolicyDigest\x12!\n" +
@@ -1254,7 +1316,12 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"stageIndex\x12\"\n" +
 	"\rwidened_at_ms\x18\x12 \x01(\x03R\vwidenedAtMs\x128\n" +
 	"\x18confirmation_deadline_ms\x18\x13 \x01(\x03R\x16confirmationDeadlineMs\x12\"\n" +
-	"\rextra_wait_ms\x18\x14 \x01(\x03R\vextraWaitMs\"\xf0\x02\n" +
+	"\rextra_wait_ms\x18\x14 \x01(\x03R\vextraWaitMs\x12?\n" +
+	"\vrefutations\x18\x15 \x03(\v2\x1d.declog.v1.SnapshotRefutationR\vrefutations\"O\n" +
+	"\x12SnapshotRefutation\x12\x1a\n" +
+	"\brejecter\x18\x01 \x01(\rR\brejecter\x12\x1d\n" +
+	"\n" +
+	"refuted_by\x18\x02 \x01(\fR\trefutedBy\"\xf0\x02\n" +
 	"\x0fSnapshotAttempt\x12\"\n" +
 	"\rexpires_at_ms\x18\x01 \x01(\x03R\vexpiresAtMs\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12/\n" +
@@ -1284,7 +1351,7 @@ func file_declog_v1_snapshot_proto_rawDescGZIP() []byte {
 	return file_declog_v1_snapshot_proto_rawDescData
 }
 
-var file_declog_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_declog_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_declog_v1_snapshot_proto_goTypes = []any{
 	(*SnapshotIndex)(nil),         // 0: declog.v1.SnapshotIndex
 	(*SnapshotState)(nil),         // 1: declog.v1.SnapshotState
@@ -1295,61 +1362,63 @@ var file_declog_v1_snapshot_proto_goTypes = []any{
 	(*SnapshotValidator)(nil),     // 6: declog.v1.SnapshotValidator
 	(*SnapshotBucket)(nil),        // 7: declog.v1.SnapshotBucket
 	(*SnapshotProposal)(nil),      // 8: declog.v1.SnapshotProposal
-	(*SnapshotAttempt)(nil),       // 9: declog.v1.SnapshotAttempt
-	(*BlockHeader)(nil),           // 10: declog.v1.BlockHeader
-	(*SuspensionRecord)(nil),      // 11: declog.v1.SuspensionRecord
-	(*ArchiveState)(nil),          // 12: declog.v1.ArchiveState
-	(*ConfigurationVersion)(nil),  // 13: declog.v1.ConfigurationVersion
-	(*OutageState)(nil),           // 14: declog.v1.OutageState
-	(*DriftMonitorState)(nil),     // 15: declog.v1.DriftMonitorState
-	(*ThrottleState)(nil),         // 16: declog.v1.ThrottleState
-	(*AuthorizationState)(nil),    // 17: declog.v1.AuthorizationState
-	(*RedactedItem)(nil),          // 18: declog.v1.RedactedItem
-	(*RedactedBundle)(nil),        // 19: declog.v1.RedactedBundle
-	(*Block)(nil),                 // 20: declog.v1.Block
-	(*SignedAction)(nil),          // 21: declog.v1.SignedAction
-	(*SignedProposal)(nil),        // 22: declog.v1.SignedProposal
-	(EscalationReason)(0),         // 23: declog.v1.EscalationReason
-	(*VoteTable)(nil),             // 24: declog.v1.VoteTable
-	(*Encoding)(nil),              // 25: declog.v1.Encoding
+	(*SnapshotRefutation)(nil),    // 9: declog.v1.SnapshotRefutation
+	(*SnapshotAttempt)(nil),       // 10: declog.v1.SnapshotAttempt
+	(*BlockHeader)(nil),           // 11: declog.v1.BlockHeader
+	(*SuspensionRecord)(nil),      // 12: declog.v1.SuspensionRecord
+	(*ArchiveState)(nil),          // 13: declog.v1.ArchiveState
+	(*ConfigurationVersion)(nil),  // 14: declog.v1.ConfigurationVersion
+	(*OutageState)(nil),           // 15: declog.v1.OutageState
+	(*DriftMonitorState)(nil),     // 16: declog.v1.DriftMonitorState
+	(*ThrottleState)(nil),         // 17: declog.v1.ThrottleState
+	(*AuthorizationState)(nil),    // 18: declog.v1.AuthorizationState
+	(*RedactedItem)(nil),          // 19: declog.v1.RedactedItem
+	(*RedactedBundle)(nil),        // 20: declog.v1.RedactedBundle
+	(*Block)(nil),                 // 21: declog.v1.Block
+	(*SignedAction)(nil),          // 22: declog.v1.SignedAction
+	(*SignedProposal)(nil),        // 23: declog.v1.SignedProposal
+	(EscalationReason)(0),         // 24: declog.v1.EscalationReason
+	(*VoteTable)(nil),             // 25: declog.v1.VoteTable
+	(*Encoding)(nil),              // 26: declog.v1.Encoding
 }
 var file_declog_v1_snapshot_proto_depIdxs = []int32{
-	10, // 0: declog.v1.SnapshotState.header:type_name -> declog.v1.BlockHeader
+	11, // 0: declog.v1.SnapshotState.header:type_name -> declog.v1.BlockHeader
 	5,  // 1: declog.v1.SnapshotState.configurations:type_name -> declog.v1.SnapshotConfiguration
 	6,  // 2: declog.v1.SnapshotState.validators:type_name -> declog.v1.SnapshotValidator
 	7,  // 3: declog.v1.SnapshotState.key_buckets:type_name -> declog.v1.SnapshotBucket
 	7,  // 4: declog.v1.SnapshotState.cooldown_buckets:type_name -> declog.v1.SnapshotBucket
 	7,  // 5: declog.v1.SnapshotState.position_buckets:type_name -> declog.v1.SnapshotBucket
-	11, // 6: declog.v1.SnapshotState.suspensions:type_name -> declog.v1.SuspensionRecord
+	12, // 6: declog.v1.SnapshotState.suspensions:type_name -> declog.v1.SuspensionRecord
 	7,  // 7: declog.v1.SnapshotState.resolution_buckets:type_name -> declog.v1.SnapshotBucket
 	7,  // 8: declog.v1.SnapshotState.cooldown_summaries:type_name -> declog.v1.SnapshotBucket
-	12, // 9: declog.v1.SnapshotState.archive:type_name -> declog.v1.ArchiveState
+	13, // 9: declog.v1.SnapshotState.archive:type_name -> declog.v1.ArchiveState
 	4,  // 10: declog.v1.SnapshotState.drain:type_name -> declog.v1.SnapshotDrain
-	13, // 11: declog.v1.SnapshotState.successor:type_name -> declog.v1.ConfigurationVersion
-	14, // 12: declog.v1.SnapshotState.outage:type_name -> declog.v1.OutageState
-	15, // 13: declog.v1.SnapshotState.drift_monitors:type_name -> declog.v1.DriftMonitorState
-	16, // 14: declog.v1.SnapshotState.throttle:type_name -> declog.v1.ThrottleState
+	14, // 11: declog.v1.SnapshotState.successor:type_name -> declog.v1.ConfigurationVersion
+	15, // 12: declog.v1.SnapshotState.outage:type_name -> declog.v1.OutageState
+	16, // 13: declog.v1.SnapshotState.drift_monitors:type_name -> declog.v1.DriftMonitorState
+	17, // 14: declog.v1.SnapshotState.throttle:type_name -> declog.v1.ThrottleState
 	2,  // 15: declog.v1.SnapshotState.time_history:type_name -> declog.v1.SnapshotTimeHistory
-	17, // 16: declog.v1.SnapshotState.authorizations:type_name -> declog.v1.AuthorizationState
+	18, // 16: declog.v1.SnapshotState.authorizations:type_name -> declog.v1.AuthorizationState
 	7,  // 17: declog.v1.SnapshotState.authorization_buckets:type_name -> declog.v1.SnapshotBucket
-	18, // 18: declog.v1.SnapshotState.redacted_items:type_name -> declog.v1.RedactedItem
-	19, // 19: declog.v1.SnapshotState.redacted_bundles:type_name -> declog.v1.RedactedBundle
+	19, // 18: declog.v1.SnapshotState.redacted_items:type_name -> declog.v1.RedactedItem
+	20, // 19: declog.v1.SnapshotState.redacted_bundles:type_name -> declog.v1.RedactedBundle
 	8,  // 20: declog.v1.SnapshotState.proposals:type_name -> declog.v1.SnapshotProposal
-	20, // 21: declog.v1.SnapshotState.next_block:type_name -> declog.v1.Block
+	21, // 21: declog.v1.SnapshotState.next_block:type_name -> declog.v1.Block
 	3,  // 22: declog.v1.SnapshotTimeHistory.expiry_ranges:type_name -> declog.v1.SnapshotExpiryRange
-	21, // 23: declog.v1.SnapshotDrain.signed_action:type_name -> declog.v1.SignedAction
-	13, // 24: declog.v1.SnapshotConfiguration.version:type_name -> declog.v1.ConfigurationVersion
-	22, // 25: declog.v1.SnapshotProposal.signed_proposal:type_name -> declog.v1.SignedProposal
-	23, // 26: declog.v1.SnapshotProposal.bypass_reason:type_name -> declog.v1.EscalationReason
-	24, // 27: declog.v1.SnapshotProposal.votes:type_name -> declog.v1.VoteTable
-	9,  // 28: declog.v1.SnapshotProposal.attempts:type_name -> declog.v1.SnapshotAttempt
-	23, // 29: declog.v1.SnapshotProposal.abort_reason:type_name -> declog.v1.EscalationReason
-	25, // 30: declog.v1.SnapshotAttempt.encoding:type_name -> declog.v1.Encoding
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	22, // 23: declog.v1.SnapshotDrain.signed_action:type_name -> declog.v1.SignedAction
+	14, // 24: declog.v1.SnapshotConfiguration.version:type_name -> declog.v1.ConfigurationVersion
+	23, // 25: declog.v1.SnapshotProposal.signed_proposal:type_name -> declog.v1.SignedProposal
+	24, // 26: declog.v1.SnapshotProposal.bypass_reason:type_name -> declog.v1.EscalationReason
+	25, // 27: declog.v1.SnapshotProposal.votes:type_name -> declog.v1.VoteTable
+	10, // 28: declog.v1.SnapshotProposal.attempts:type_name -> declog.v1.SnapshotAttempt
+	24, // 29: declog.v1.SnapshotProposal.abort_reason:type_name -> declog.v1.EscalationReason
+	9,  // 30: declog.v1.SnapshotProposal.refutations:type_name -> declog.v1.SnapshotRefutation
+	26, // 31: declog.v1.SnapshotAttempt.encoding:type_name -> declog.v1.Encoding
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_snapshot_proto_init() }
@@ -1371,7 +1440,7 @@ func file_declog_v1_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_snapshot_proto_rawDesc), len(file_declog_v1_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
