@@ -100,7 +100,7 @@ func (c *Client) Judge(ctx context.Context, judged *justification.Case) (judge.J
 func sendCase(send func(*pb.JudgeRequest) error, judged *justification.Case) error {
 	if err := send(&pb.JudgeRequest{Part: &pb.JudgeRequest_Header{Header: &pb.CaseHeader{
 		Change: judged.Change.Change, Policy: judged.Policy.Source, PolicyDigest: "sha256:" + judged.Policy.Digest.String(),
-		Manifest: judged.Bundle.Manifest, ExpiresAtMs: judged.ExpiresAtMs,
+		Manifest: eraseSignatures(judged.Bundle.Manifest), ExpiresAtMs: judged.ExpiresAtMs,
 	}}}); err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/justification"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 // shiftToPresent returns a calibration case as if it were submitted now. Its attestations keep their ages at the expiry,
@@ -26,4 +27,13 @@ func shiftToPresent(c *justification.Case, now time.Time, signatureLifetime time
 		}
 	}
 	return shifted
+}
+
+// eraseSignatures returns a copy with zeros for the attestors' signatures. Those of a shifted case are invalid, so they would identify it.
+func eraseSignatures(manifest *pb.Manifest) *pb.Manifest {
+	erased := proto.CloneOf(manifest)
+	for _, item := range erased.GetItems() {
+		clear(item.GetAttestation().GetSignature())
+	}
+	return erased
 }

@@ -1,12 +1,12 @@
 package remote
 
 import (
+	"bytes"
 	"context"
 	"testing"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/judge"
@@ -14,7 +14,7 @@ import (
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
-func TestAttestationsOfACalibrationCaseVerify(t *testing.T) {
+func TestSignaturesDoNotIdentifyACalibrationCase(t *testing.T) {
 	fixture := genesistest.New(4, signing.Ed25519Verifier{})
 	verifyAttestations := func(c *justification.Case) error {
 		return c.Bundle.VerifyAttestations(fixture.Log.ID, signing.Ed25519Verifier{}, fixture.Log.FindAttestorKey)
@@ -25,11 +25,20 @@ func TestAttestationsOfACalibrationCaseVerify(t *testing.T) {
 	sent := require.Value(generator.BuildJudgeCase(require.Value(generator.Generate(0, workload.Options{}))))
 	sent.JudgeVersion = "v1"
 	require.NoError(t, verifyAttestations(sent))
-	violations := make(chan error, 1)
+	received := make(chan *justification.Case, 2)
 	address := startAgent(t, loopbackAddress, "", nil, judgeFunc(func(ctx context.Context, c *justification.Case) (judge.Judgment, error) {
-		violations <- verifyAttestations(c)
+		received <- c
 		return newRejecter("v1")(ctx, c)
 	}))
-	require.Value(newTestRouter(t, longTimeouts, Config{JudgeVersion: "v1", Address: address}).JudgeShadow(t.Context(), sent))
-	knownbug.ExpectFailure(t, "N118", <-violations)
+	router := newTestRouter(t, longTimeouts, Config{JudgeVersion: "v1", Address: address})
+	require.Value(router.Judge(t.Context(), sent))
+	require.Value(router.JudgeShadow(t.Context(), sent))
+	for _, kind := range []string{"live", "calibration"} {
+		for _, item := range (<-received).Bundle.Manifest.GetItems() {
+			if signature := item.GetAttestation().GetSignature(); signature != nil && !bytes.Equal(signature, make([]byte, signing.SignatureSize)) {
+				t.Errorf("item %q of the %s case has the signature %x, expected zeros", item.GetName(), kind, signature)
+			}
+		}
+	}
+	require.NoError(t, verifyAttestations(sent))
 }
