@@ -85,7 +85,7 @@ func (s State) checkChangeRules(source *pb.Change) (violation error) {
 		violation = nil
 		for index, obligation := range domain.Policy.Source.GetObligations() {
 			if domain.Policy.BreaksRule(uint32(index+1), change) {
-				violation = fmt.Errorf("its change breaks %s of domain %q, which no approval overrides", obligation.GetName(), domain.Name)
+				violation = fmt.Errorf("its change breaks %s of domain %q, which no approval overrides, or lacks a member that this rule reads", obligation.GetName(), domain.Name)
 			}
 		}
 		if violation == nil {

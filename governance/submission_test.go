@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/verify"
@@ -98,7 +97,7 @@ func TestApprovalIsSubjectToExactlyTheRulesForItsResource(t *testing.T) {
 	}
 }
 
-func TestMemberOfAnotherTypeDoesNotEvadeARule(t *testing.T) {
+func TestMissingOrMistypedMemberDoesNotEvadeARule(t *testing.T) {
 	const grant = `{"actions":%s,"duration_hours":%s,"principal":"a","reason":"","resources":["b"]}`
 	const rule = `{%s,"direction":"ingress","from_port":%s,"protocol":"tcp","reason":"","to_port":%[2]s}`
 	for _, test := range []struct {
@@ -110,20 +109,14 @@ func TestMemberOfAnotherTypeDoesNotEvadeARule(t *testing.T) {
 		{"access.grant", fmt.Sprintf(grant, `["s3:GetObject"]`, "8"), false},
 		{"firewall.add_rule", fmt.Sprintf(rule, `"cidr":"0.0.0.0/0"`, `"22"`), true},
 		{"firewall.add_rule", fmt.Sprintf(rule, `"cidr":"203.0.113.7/32"`, `"22"`), true},
-		{"firewall.add_rule", fmt.Sprintf(rule, `"client_group":"sg-1"`, "22"), false},
+		{"firewall.add_rule", fmt.Sprintf(rule, `"cidr_blocks":["0.0.0.0/0"]`, "22"), true},
+		{"firewall.add_rule", fmt.Sprintf(rule, `"client_group":"sg-1"`, "443"), false},
+		{"firewall.add_group_rule", fmt.Sprintf(rule, `"client_group":"sg-1"`, "22"), false},
+		{"access.grant", `{"actions":["s3:GetObject"],"principal":"a","reason":"","resources":["b"]}`, true},
 	} {
 		err := State{Log: fixture.Log}.checkChangeRules(&pb.Change{Action: test.action, Resource: "b", Content: test.content})
 		if (err != nil) != test.isRefused || test.isRefused && !strings.Contains(err.Error(), "breaks") {
 			t.Errorf("%+v: error is %v", test, err)
 		}
 	}
-}
-
-func TestGrantWithoutADurationCannotBeApproved(t *testing.T) {
-	const content = `{"actions":["s3:GetObject"],"principal":"a","reason":"","resources":["b"]}`
-	var violation error
-	if (State{Log: fixture.Log}).checkChangeRules(&pb.Change{Action: "access.grant", Resource: "b", Content: content}) == nil {
-		violation = fmt.Errorf("the grant %s can be approved", content)
-	}
-	knownbug.ExpectFailure(t, "X2", violation)
 }

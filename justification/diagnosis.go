@@ -28,9 +28,7 @@ func (p *Policy) BreaksRule(obligation uint32, change *Change) bool {
 	if err == nil || predicate.readsValue {
 		return errors.Is(err, errPredicateFalse)
 	}
-	// A change outside the domain that lacks a member of the rule can be of another kind, such as a firewall rule without a CIDR.
-	// CEL exports no type for that error.
-	return !strings.Contains(err.Error(), "predicate: no such key") || p.Matches(change)
+	return true // Also for a missing member: an executor's default, such as no expiry or any address, could break the rule.
 }
 
 // MayMatch reports whether the policy could cover a change with this action and resource, and any content.
