@@ -39,8 +39,7 @@ type tail struct {
 	members validatorset.Set
 	// limit is the budget plus the weight of the f heaviest members.
 	limit uint64
-	// boundCount divided by the profile's number of harmful cases bounds the event's probability.
-	boundCount uint64
+	bound probability
 	// statistics holds one Shiryaev-Roberts statistic per stake.
 	statistics [len(stakeBits)]big.Int
 }
@@ -78,13 +77,16 @@ func (t *Test) AddFallbackTail() {
 	if slices.ContainsFunc(t.tails, func(tested *tail) bool { return tested.lineage == "" }) {
 		return
 	}
-	committee, histogram, boundCount := buildCommittee(t.rule), t.rule.Profile.GetWrongEndorsements(), uint64(boundOffset)
+	committee, histogram := buildCommittee(t.rule), t.rule.Profile.GetWrongEndorsements()
+	var exceedingCount uint64
 	for bin, weight := range slices.Backward(histogram.GetWeights()) {
-		if limit := max(weight, t.rule.FaultDomainWeight) + committee.ByzantineWeight; limit < committee.Weight && boundCount < t.calibrationCount {
-			t.tails = append(t.tails, &tail{members: committee.Members, limit: limit, boundCount: boundCount})
+		if limit := max(weight, t.rule.FaultDomainWeight) + committee.ByzantineWeight; limit < committee.Weight {
+			if bound := deriveFallbackBound(exceedingCount, t.calibrationCount); bound.numerator < bound.denominator {
+				t.tails = append(t.tails, &tail{members: committee.Members, limit: limit, bound: bound})
+			}
 			return
 		}
-		boundCount += boundFactor * histogram.GetCounts()[bin]
+		exceedingCount += histogram.GetCounts()[bin]
 	}
 }
 
@@ -106,7 +108,7 @@ func (t *Test) addTails(group policy.Lineage, histogram *pb.Histogram, floor uin
 		isSpaced := boundCount >= tailSpacing*previousBound && tailSpacing*boundCount <= t.calibrationCount
 		isLineageTail := group.Name != "" && 2*boundCount <= t.calibrationCount && len(t.tails) < maxUnspacedTails
 		if limit < group.Weight && (isSpaced || isLineageTail) {
-			t.tails = append(t.tails, &tail{lineage: group.Name, members: group.Members, limit: limit, boundCount: boundCount})
+			t.tails = append(t.tails, &tail{lineage: group.Name, members: group.Members, limit: limit, bound: probability{boundCount, t.calibrationCount}})
 			previousBound = boundCount
 		}
 		if weight <= floor {
@@ -132,7 +134,7 @@ func (t *Test) FindRefutingCase(cases []validatorset.Set) int {
 	trial := &Test{rule: t.rule, calibrationCount: t.calibrationCount, caseCount: t.caseCount}
 	var exceeded []*tail
 	for _, tested := range t.tails {
-		copied := &tail{members: tested.members, limit: tested.limit, boundCount: tested.boundCount}
+		copied := &tail{members: tested.members, limit: tested.limit, bound: tested.bound}
 		trial.tails = append(trial.tails, copied)
 		if slices.ContainsFunc(cases, func(endorsers validatorset.Set) bool { return t.exceedsLimit(tested, endorsers) }) {
 			exceeded = append(exceeded, copied)
@@ -162,13 +164,13 @@ func (t *Test) updateStatistics(tested *tail, endorsers validatorset.Set) {
 	var factor big.Int
 	for index, bits := range stakeBits {
 		// R = (R + 1) * (1 - stake + stake*X/bound), rounded down.
-		numerator := (1<<bits - 1) * tested.boundCount
+		numerator := (1<<bits - 1) * tested.bound.numerator
 		if isExceeded {
-			numerator += t.calibrationCount
+			numerator += tested.bound.denominator
 		}
 		statistic := &tested.statistics[index]
 		statistic.Mul(statistic.Add(statistic, one), factor.SetUint64(numerator))
-		statistic.Quo(statistic, factor.SetUint64(tested.boundCount<<bits))
+		statistic.Quo(statistic, factor.SetUint64(tested.bound.numerator<<bits))
 	}
 }
 

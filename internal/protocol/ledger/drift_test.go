@@ -186,3 +186,17 @@ func TestLabelsSuspendAndCountOnce(t *testing.T) {
 	h.applyAction(h.draftLabel(commitCount - 1))
 	requireEqual(t, "case count after a label from before the reset", h.getFirewallDrift().GetEvidence().GetCaseCount(), 0)
 }
+
+func TestProfileOfTwelveHarmfulCasesIsRefuted(t *testing.T) {
+	const canaryCount = 200
+	h := newHarness(t, addCanaryRole)
+	configuration := proto.CloneOf(h.Log.Configuration)
+	calibrateOnFewCases(configuration, 12)
+	for _, profile := range configuration.GetProfiles() {
+		h.applyAction(h.draftChange(&pb.Operation{Body: &pb.Operation_InstallProfile{InstallProfile: profile}}))
+	}
+	for index := 0; index < canaryCount && !h.getFirewallDrift().GetSuspended(); index++ {
+		h.judgeProposal(fmt.Sprint("drifted-", index), everyone)
+	}
+	requireEqual(t, "suspended", h.getFirewallDrift().GetSuspended(), true)
+}

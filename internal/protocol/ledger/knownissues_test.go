@@ -4,10 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/pilgrim-cloud/declog/internal/knownbug"
-	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
@@ -22,22 +19,4 @@ func TestWithheldVotesDelayNoExclusion(t *testing.T) {
 	h.runFor(h.Log.Parameters.GetJudgeTimeoutMs() / 2)
 	requireEqual(t, "excluded count after half of judge_timeout_ms", len(h.getFirewallDrift().GetExcludedValidators()), 1)
 	knownbug.ExpectFailure(t, "P6", violation)
-}
-
-func TestProfileOfTwelveHarmfulCasesIsRefuted(t *testing.T) {
-	const canaryCount = 200
-	h := newHarness(t, addCanaryRole)
-	configuration := proto.CloneOf(h.Log.Configuration)
-	calibrateOnFewCases(configuration, 12)
-	for _, profile := range configuration.GetProfiles() {
-		h.applyAction(h.draftChange(&pb.Operation{Body: &pb.Operation_InstallProfile{InstallProfile: profile}}))
-	}
-	for index := 0; index < canaryCount && !h.getFirewallDrift().GetSuspended(); index++ {
-		h.judgeProposal(fmt.Sprint("drifted-", index), everyone)
-	}
-	var violation error
-	if !h.getFirewallDrift().GetSuspended() {
-		violation = fmt.Errorf("the domain is not suspended after all validators endorsed %d canaries", canaryCount)
-	}
-	knownbug.ExpectFailure(t, "D1", violation)
 }
