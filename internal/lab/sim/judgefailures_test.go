@@ -20,6 +20,7 @@ type judgeFailure struct {
 	reason        pb.AbstentionReason
 	err           error
 	sparesProbe   bool
+	timesOutEarly bool
 	liveCallCount int
 }
 
@@ -37,7 +38,7 @@ func runJudgeFailureScenario(t *testing.T, script func(s *lineageScenario, failu
 				}
 				judgment, err := judge.Judgment{Vote: judge.NewAbstention(failure.reason)}, failure.err
 				delay := time.Millisecond
-				if failure.reason == pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT {
+				if failure.reason == pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT && !failure.timesOutEarly {
 					delay = time.Duration(s.log.Parameters.GetJudgeTimeoutMs()) * time.Millisecond
 				}
 				p.RunAfter(delay, func() { done(judgment, err) })
@@ -74,12 +75,17 @@ func TestReturningLineageJudgesTheProposalsThatWaited(t *testing.T) {
 }
 
 func TestCaseOnWhichAWorkingJudgeFailsIsNotRepeated(t *testing.T) {
-	runJudgeFailureScenario(t, func(s *lineageScenario, failure *judgeFailure, submit func() *request) {
-		failure.reason, failure.sparesProbe = pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE, true
-		if outcome := submit().waitForOutcome(40 * time.Second); outcome != pb.Outcome_OUTCOME_ESCALATED || failure.liveCallCount != len(s.lineage) {
-			s.failf("the outcome is %v after %d failed calls, expected an escalation after %d", outcome, failure.liveCallCount, len(s.lineage))
-		}
-	})
+	t.Parallel()
+	for _, reason := range []pb.AbstentionReason{pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE, pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT} {
+		t.Run(reason.String(), func(t *testing.T) {
+			runJudgeFailureScenario(t, func(s *lineageScenario, failure *judgeFailure, submit func() *request) {
+				failure.reason, failure.sparesProbe, failure.timesOutEarly = reason, true, true
+				if outcome := submit().waitForOutcome(40 * time.Second); outcome != pb.Outcome_OUTCOME_ESCALATED || failure.liveCallCount != len(s.lineage) {
+					s.failf("the outcome is %v after %d failed calls, expected an escalation after %d", outcome, failure.liveCallCount, len(s.lineage))
+				}
+			})
+		})
+	}
 }
 
 func TestRateLimitExtendsTheDeadline(t *testing.T) {
@@ -124,4 +130,17 @@ func TestOnlyADeadInboundLinkIsAnOutage(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestBacklogOfAReturningLineageExtendsTheDeadline(t *testing.T) {
+	runJudgeFailureScenario(t, func(s *lineageScenario, failure *judgeFailure, submit func() *request) {
+		failure.err = errModelDown
+		pending := submit()
+		s.runFor(6 * time.Second)
+		*failure = judgeFailure{err: &judge.TransientError{IsRateLimit: true, Cause: errors.New("status 429")}, sparesProbe: true}
+		s.runFor(time.Duration(s.log.Parameters.GetDecisionDeadlineMs())*time.Millisecond + 15*time.Second)
+		s.checkOutageEntries(pb.Outcome_OUTCOME_OUTAGE, pb.Outcome_OUTCOME_OUTAGE_ENDED)
+		*failure = judgeFailure{}
+		s.checkCommit(pending, commitDeadline, "")
+	})
 }

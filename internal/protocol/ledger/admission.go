@@ -154,7 +154,7 @@ func (l *Ledger) admitAttempt(ordered *BatchAttempt, candidate *candidate, posit
 	}
 	if p != nil && (l.isStale(p) || p.configuration != l.current) {
 		// A client chooses its expiry, and a leader can withhold a dissent until then. So an expired proposal always counts.
-		l.removeProposal(p, l.isStale(p) && p.needsVotes() || p.votes.hasDissent())
+		l.removeProposal(p, l.isStale(p) && p.needsVotes() || l.hasUsedDraw(p))
 		p = nil
 	}
 	replaced, err := l.findReplacedAttempt(p, signed, ingress)

@@ -16,8 +16,12 @@ func (l *Ledger) isInBacklog(p *proposal, tally policy.Tally) bool {
 		return false
 	}
 	behind := l.responsive.Subtract(p.votes.getVoters())
+	// A judge's failure from during an outage stays in the table while the repeated call is queued.
+	isFromOutage := p.firstPosition.Height <= l.outage.lastHeight
 	for _, row := range p.votes.abstentions {
-		if row.reason == pb.AbstentionReason_ABSTENTION_REASON_EVIDENCE_MISSING {
+		if row.isJudgeFailure() && isFromOutage {
+			behind = behind.Union(row.validators.Intersect(l.responsive).Subtract(l.outage.unusable))
+		} else if row.reason == pb.AbstentionReason_ABSTENTION_REASON_EVIDENCE_MISSING {
 			behind = behind.Union(row.validators.Intersect(l.responsive))
 		}
 	}

@@ -123,6 +123,11 @@ func (l *Ledger) decideProposal(p *proposal, result policy.Result) (isLogged boo
 		l.throttle.addCounts(p, 0, 1)
 	}
 	l.throttle.recordUnjudged(p)
-	l.removeProposal(p, p.isCanary && p.needsVotes() || result.Outcome != pb.Outcome_OUTCOME_COMMITTED && (p.votes.hasDissent() || l.hasVersion3Rules() && p.votes.hasJudgeErrors()))
+	l.removeProposal(p, p.isCanary && p.needsVotes() || result.Outcome != pb.Outcome_OUTCOME_COMMITTED && l.hasUsedDraw(p))
 	return true
+}
+
+// hasUsedDraw reports whether a proposal that ends without a commit starts a cooldown of its change.
+func (l *Ledger) hasUsedDraw(p *proposal) bool {
+	return p.votes.hasDissent() || l.hasVersion3Rules() && p.votes.hasJudgeErrors()
 }

@@ -125,7 +125,7 @@ func (l *Ledger) closeProposals() {
 	l.authenticateOlderThan(0)
 	for _, p := range l.listProposals() {
 		if p.available == nil {
-			l.removeProposal(p, p.votes.hasDissent())
+			l.removeProposal(p, l.hasUsedDraw(p))
 			continue
 		}
 		p.abortReason = pb.EscalationReason_ESCALATION_REASON_EPOCH_ENDED

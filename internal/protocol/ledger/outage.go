@@ -25,6 +25,8 @@ type outageState struct {
 	unusable validatorset.Set
 	// logged holds the latest entry of each outage that has not ended, in the order in which they began.
 	logged []*pb.Outage
+	// lastHeight is that of the latest block that began with a logged outage, or 0.
+	lastHeight uint64
 	// waiver is that of the operators, or nil.
 	waiver *pb.Waiver
 	// expiredWaiver holds it from its expiry by ledger time, which a correction may undo, until waiverEndMs by the steady clock.
@@ -108,6 +110,9 @@ func (l *Ledger) updateOutages(elapsedMs int64) {
 	}
 	if o.unusable.IsEmpty() && len(o.logged) == 0 {
 		return
+	}
+	if len(o.logged) > 0 && l.hasVersion3Rules() {
+		o.lastHeight = l.header.GetHeight()
 	}
 	observed := l.observeOutages()
 	if waived := l.selectWaived(observed); waived != nil {
@@ -247,7 +252,7 @@ func (l *Ledger) selectWaived(observed []*pb.Outage) *pb.Outage {
 
 func (o *outageState) buildState() *pb.OutageState {
 	state := &pb.OutageState{Outages: o.logged, Waiver: o.waiver, Usage: o.budget.buildState(), BlockingScores: o.blocking.BuildState()}
-	state.ExpiredWaiver, state.WaiverEndSteadyClockMs = o.expiredWaiver, o.waiverEndMs
+	state.ExpiredWaiver, state.WaiverEndSteadyClockMs, state.LastHeight = o.expiredWaiver, o.waiverEndMs, o.lastHeight
 	for validator, report := range o.reports {
 		if !report.IsEmpty() {
 			state.Reports = append(state.Reports, &pb.OutageReport{Validator: uint32(validator), UnusableValidators: report.Encode()})
@@ -260,7 +265,7 @@ func (o *outageState) buildState() *pb.OutageState {
 func (l *Ledger) restoreOutages(state *pb.OutageState) error {
 	o := &l.outage
 	o.logged, o.waiver, o.budget, o.blocking = state.GetOutages(), state.GetWaiver(), restoreWaiverBudget(state.GetUsage()), drift.RestoreScores(state.GetBlockingScores())
-	o.expiredWaiver, o.waiverEndMs = state.GetExpiredWaiver(), state.GetWaiverEndSteadyClockMs()
+	o.expiredWaiver, o.waiverEndMs, o.lastHeight = state.GetExpiredWaiver(), state.GetWaiverEndSteadyClockMs(), state.GetLastHeight()
 	bitmaps := &bitmapDecoder{validatorCount: len(o.reports)}
 	for _, report := range state.GetReports() {
 		if int(report.GetValidator()) >= len(o.reports) {

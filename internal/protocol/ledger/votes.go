@@ -34,6 +34,10 @@ type abstention struct {
 	validators        validatorset.Set
 }
 
+func (a abstention) isJudgeFailure() bool {
+	return a.reason == pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE || a.reason == pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT
+}
+
 // applyVote applies the vote and the confirmations of a statement, and reports whether they can affect the
 // proposal's evaluation.
 func (t *voteTable) applyVote(validator int, vote *ballot.IndexedVote, index *ballot.Index, cache *rowCache) (isChanged bool) {
@@ -175,11 +179,12 @@ func (t *voteTable) hasDissent() bool {
 	return !rejecters.IsEmpty() || t.getDissenters().Count() > t.byzantineCount
 }
 
-// hasJudgeErrors is hasDissent for judges that fail on the case, which an agent can do instead of rejecting it.
+// hasJudgeErrors is hasDissent for judges that fail or time out on the case, which an agent can do instead of rejecting it.
+// Timeouts count only beside an honest endorsement: without one, they show slow judges and no disagreement.
 func (t *voteTable) hasJudgeErrors() bool {
 	dissenters := t.getDissenters()
 	for _, row := range t.abstentions {
-		if row.reason == pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE {
+		if row.isJudgeFailure() && (row.reason != pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT || t.endorsedBy.Count() > t.byzantineCount) {
 			dissenters = dissenters.Union(row.validators)
 		}
 	}
