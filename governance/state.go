@@ -3,6 +3,7 @@
 package governance
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -19,8 +20,9 @@ import (
 const (
 	// MaxActionBytes is the size limit of an encoded SignedAction.
 	MaxActionBytes = 96 << 10
-	// MaxActionWithReceiptBytes replaces it for a label or a resolution after AbridgeReceipt. It nearly fills a ballot.
-	MaxActionWithReceiptBytes = 252 << 10
+	// MaxActionWithReceiptBytes replaces it for a label or a resolution after AbridgeReceipt.
+	// It holds an entry in which each of 256 validators makes 16 citations of its own, of the maximum length.
+	MaxActionWithReceiptBytes = 1536 << 10
 	// MaxReasonLength is the limit in bytes on Action.reason.
 	MaxReasonLength = 2048
 	// ResolutionWindowMs is the ledger time for which an escalation can be resolved, or a decision labelled.
@@ -107,7 +109,7 @@ func (s State) checkForm(signed *pb.SignedAction) error {
 	if needsReceipt(action) {
 		maxBytes = MaxActionWithReceiptBytes
 	}
-	if err := checkSize(proto.Size(AbridgeReceipt(signed)), maxBytes); err != nil {
+	if err := cmp.Or(checkSize(proto.Size(AbridgeReceipt(signed)), maxBytes), checkSize(proto.Size(action), MaxActionBytes)); err != nil {
 		return err
 	}
 	if action.GetVersion() != signing.FormatVersion {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/pilgrim-cloud/declog/genesis"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
@@ -35,6 +36,8 @@ type validatorClock struct {
 	isBehind                       bool
 	orderedAtMs, orderedAtSteadyMs int64
 	wideningState
+	// actionPrefix is nil unless the validator is ordering an action in parts. The message is immutable.
+	actionPrefix *pb.SnapshotActionPrefix
 }
 
 // domain holds the clock and the timers of one domain's available proposals.

@@ -84,15 +84,26 @@ func (l *Ledger) pruneConfigurations() {
 func (l *Ledger) applyActions(batch *Batch) {
 	maxBytes := governance.MaxActionBytes
 	if l.hasVersion3Rules() {
-		maxBytes = governance.MaxActionWithReceiptBytes
+		maxBytes = maxBallotActionBytes
 	}
+	l.pruneActionPrefixes()
 	var ingresses validatorset.Set
+	var hasAssembledAction bool
 	for _, record := range batch.Ballots {
 		encoded, ingress := record.Ballot.GetSignedAction(), int(record.Ballot.GetValidator())
 		if len(encoded) == 0 || len(encoded) > maxBytes || !record.IsValid || ingresses.Contains(ingress) {
 			continue
 		}
 		ingresses.Add(ingress)
+		if part := l.decodeActionPart(record.Ballot); part != nil {
+			if part.GetLast() && hasAssembledAction { // A block decodes one such action. The ingress sends the part again.
+				continue
+			}
+			if encoded = l.appendActionPart(record.Ballot, part); encoded == nil {
+				continue
+			}
+			hasAssembledAction = true
+		}
 		signed := &pb.SignedAction{}
 		if signing.Unmarshal(encoded, signed) != nil {
 			continue

@@ -1,23 +1,21 @@
 package ledger
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/governance"
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
-	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
-// labelLargeCommit labels a commit in which each of citerCount validators cites its own locations, of the maximum number and length.
-func labelLargeCommit(t *testing.T, citerCount int) error {
+// draftLargeLabel returns the encoded label of a commit in which each of citerCount validators cites its own locations, of the maximum number and length.
+func draftLargeLabel(t *testing.T, citerCount int) (*harness, []byte) {
 	h := newHarness(t, func(source *pb.Genesis) {
 		for _, policy := range source.GetConfiguration().GetPolicies() {
 			for len(policy.Obligations) < justification.MaxObligations {
@@ -44,17 +42,47 @@ func labelLargeCommit(t *testing.T, citerCount int) error {
 		h.executeBlock(0)
 	}
 	requireEqual(t, "outcome", h.entries[0].Entry.GetDecision().GetOutcome(), committed)
-	h.queueAction(1, governance.AbridgeReceipt(h.draftLabel(0)))
-	if len(h.executeBlock(0).Entries) == 0 {
-		return errors.New("label made no entry")
-	}
-	return nil
+	return h, signing.Marshal(governance.AbridgeReceipt(h.draftLabel(0)))
+}
+
+// orderBallotAction executes a block with a new ballot of validator 1, and returns that ballot.
+func (h *harness) orderBallotAction(signedAction []byte) *pb.SignedBallot {
+	body := &pb.Ballot{Validator: 1, Sequence: h.height + 1, TimestampMs: h.nowMs, SignedAction: signedAction}
+	signed := ballot.Sign(h.Log.Committee.Scope, h.Validators[1], body, nil)
+	h.extraBallots = append(h.extraBallots, signed)
+	h.executeBlock(0)
+	return signed
 }
 
 func TestCommitWith800LongCitationsIsLabelled(t *testing.T) {
-	require.NoError(t, labelLargeCommit(t, 50))
+	h, label := draftLargeLabel(t, 50)
+	h.orderBallotAction(h.ledger.EncodeBallotAction(1, label))
+	requireEqual(t, "entry count", len(h.entries), 2)
 }
 
 func TestCommitThatExceedsABallotIsLabelled(t *testing.T) {
-	knownbug.ExpectFailure(t, "N42", labelLargeCommit(t, validatorCount))
+	h, label := draftLargeLabel(t, validatorCount)
+	abandoned := h.orderBallotAction(h.ledger.EncodeBallotAction(1, make([]byte, len(label))))
+	h.orderBallotAction(h.ledger.EncodeBallotAction(1, label))
+	h.extraBallots = append(h.extraBallots, abandoned)
+	h.executeBlock(0)
+	requireEqual(t, "entry count before the last part", len(h.entries), 1)
+	h.orderBallotAction(h.ledger.EncodeBallotAction(1, label))
+	requireEqual(t, "entry count", len(h.entries), 2)
+	requireEqual(t, "harmful", h.entries[1].Entry.GetGovernance().GetAction().GetLabel().GetHarmful(), true)
+}
+
+func TestActionPartsAreBoundedByVersionSizeAndTime(t *testing.T) {
+	h, oversized := newHarness(t), make([]byte, 2*governance.MaxActionWithReceiptBytes)
+	countStoredBytes := func() int { return len(h.ledger.validators[1].actionPrefix.GetData()) }
+	h.blockVersion = version2
+	h.orderBallotAction(h.ledger.EncodeBallotAction(1, oversized))
+	requireEqual(t, "stored bytes in version 2", countStoredBytes(), 0)
+	h.blockVersion = version3
+	for range len(oversized) / actionPartBytes {
+		h.orderBallotAction(h.ledger.EncodeBallotAction(1, oversized))
+	}
+	requireEqual(t, "stored bytes", countStoredBytes(), governance.MaxActionWithReceiptBytes)
+	h.runFor(actionPrefixLifetimeMs)
+	requireEqual(t, "stored bytes after the lifetime", countStoredBytes(), 0)
 }

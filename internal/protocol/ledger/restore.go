@@ -133,7 +133,7 @@ func (l *Ledger) restoreClocks(state *pb.SnapshotState) error {
 		l.validators[index] = validatorClock{
 			sequence: validator.GetSequence(), timestampMs: validator.GetTimestampMs(),
 			orderedAtMs: validator.GetOrderedAtLedgerTimeMs(), orderedAtSteadyMs: validator.GetOrderedAtSteadyClockMs(),
-			isBehind:      validator.GetClockBehind(),
+			isBehind: validator.GetClockBehind(), actionPrefix: validator.GetActionPrefix(),
 			wideningState: wideningState{voteLatencySumMs: validator.GetVoteLatencySumMs(), wideningUsage: validator.GetWideningUsage()},
 		}
 	}

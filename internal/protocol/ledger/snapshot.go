@@ -180,6 +180,7 @@ func (l *Ledger) buildState() *pb.SnapshotState {
 			Sequence: validator.sequence, TimestampMs: validator.timestampMs,
 			OrderedAtLedgerTimeMs: validator.orderedAtMs, OrderedAtSteadyClockMs: validator.orderedAtSteadyMs,
 			ClockBehind: validator.isBehind, VoteLatencySumMs: validator.voteLatencySumMs, WideningUsage: validator.wideningUsage,
+			ActionPrefix: validator.actionPrefix,
 		})
 	}
 	return state

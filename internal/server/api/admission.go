@@ -19,9 +19,11 @@ import (
 	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
 )
 
-// maxQueryBytes bounds the body of every request except Submit and JudgeCase.
-// It leaves room for a governance action in JSON.
-const maxQueryBytes = 4 * governance.MaxActionBytes
+// maxQueryBytes bounds the body of every request except Submit, JudgeCase and SubmitAction.
+const maxQueryBytes = 384 << 10
+
+// maxActionRequestBytes leaves room for the largest governance action in JSON.
+const maxActionRequestBytes = 2 * governance.MaxActionWithReceiptBytes
 
 // allowedRoles lists for each procedure the roles of which a client needs one.
 var allowedRoles = map[string][]pb.Role{
@@ -146,6 +148,8 @@ func (a *admission) serveAdmitted(response http.ResponseWriter, request *http.Re
 	maxBytes := int64(maxQueryBytes)
 	if isSubmit || request.URL.Path == declogv1connect.DecisionServiceJudgeCaseProcedure {
 		maxBytes = getMaxRequestBytes(a.config.Log)
+	} else if request.URL.Path == declogv1connect.DecisionServiceSubmitActionProcedure {
+		maxBytes = maxActionRequestBytes
 	}
 	if request.ContentLength > maxBytes {
 		return newBodyTooLargeError(maxBytes)

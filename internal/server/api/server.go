@@ -99,7 +99,7 @@ func NewServer(config Config) *Server {
 	barrier := &readBarrier{config: config}
 	options := connect.WithHandlerOptions(
 		rpc.NewHandlerOptions(),
-		connect.WithReadMaxBytes(int(getMaxRequestBytes(config.Log))),
+		connect.WithReadMaxBytes(int(max(getMaxRequestBytes(config.Log), maxActionRequestBytes))),
 		connect.WithInterceptors(observeHandler(config), connect.UnaryInterceptorFunc(barrier.wrapHandler), attachEpochs(config.Log)),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(barrier.guardRedactableContent)),
 		connect.WithInterceptors(config.Interceptors...),

@@ -103,13 +103,13 @@ func (s *ActionSubmitter) HasUnsent() bool {
 	return len(s.queue) > 0 && s.config.Outbox.IsSettled(s.queue[0].sentSequence) && s.config.Outbox.AllowsClaimsAndActions()
 }
 
-// TakeUnsent returns the encoded action for the ballot with this sequence, or nil.
+// TakeUnsent returns the encoded action, or its next part, for the ballot with this sequence, or nil.
 func (s *ActionSubmitter) TakeUnsent(sequence uint64) []byte {
 	if !s.HasUnsent() {
 		return nil
 	}
 	s.queue[0].sentSequence = sequence
-	return s.queue[0].encoded
+	return s.config.Speculative.EncodeBallotAction(s.config.Self, s.queue[0].encoded)
 }
 
 // HandleFinalized answers the actions that a finalized block has applied or rejected.

@@ -209,7 +209,7 @@ type Ballot struct {
 	Statements []byte `protobuf:"bytes,6,opt,name=statements,proto3" json:"statements,omitempty"`
 	// Digest of the IDs of the attempts that the statements refer to, in order.
 	AttemptIdsDigest []byte `protobuf:"bytes,7,opt,name=attempt_ids_digest,json=attemptIdsDigest,proto3" json:"attempt_ids_digest,omitempty"`
-	// An encoded SignedAction, or empty.
+	// An encoded SignedAction or ActionPart, or empty.
 	SignedAction []byte `protobuf:"bytes,8,opt,name=signed_action,json=signedAction,proto3" json:"signed_action,omitempty"`
 	// An encoded Segment of which the validator has stored its shard, or empty.
 	Segment []byte `protobuf:"bytes,9,opt,name=segment,proto3" json:"segment,omitempty"`
@@ -426,6 +426,68 @@ func (x *SignedAction) GetReceipt() *Certificate {
 	return nil
 }
 
+// ActionPart is a range of an encoded SignedAction that exceeds a ballot. It has an effect from blocks of version 3 on.
+// SignedAction must not use its field numbers.
+type ActionPart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Offset        uint32                 `protobuf:"varint,100,opt,name=offset,proto3" json:"offset,omitempty"`
+	Data          []byte                 `protobuf:"bytes,101,opt,name=data,proto3" json:"data,omitempty"`
+	Last          bool                   `protobuf:"varint,102,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ActionPart) Reset() {
+	*x = ActionPart{}
+	mi := &file_declog_v1_log_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ActionPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ActionPart) ProtoMessage() {}
+
+func (x *ActionPart) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_log_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ActionPart.ProtoReflect.Descriptor instead.
+func (*ActionPart) Descriptor() ([]byte, []int) {
+	return file_declog_v1_log_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ActionPart) GetOffset() uint32 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *ActionPart) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *ActionPart) GetLast() bool {
+	if x != nil {
+		return x.Last
+	}
+	return false
+}
+
 type SignedBallot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An encoded Ballot.
@@ -439,7 +501,7 @@ type SignedBallot struct {
 
 func (x *SignedBallot) Reset() {
 	*x = SignedBallot{}
-	mi := &file_declog_v1_log_proto_msgTypes[2]
+	mi := &file_declog_v1_log_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -451,7 +513,7 @@ func (x *SignedBallot) String() string {
 func (*SignedBallot) ProtoMessage() {}
 
 func (x *SignedBallot) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_log_proto_msgTypes[2]
+	mi := &file_declog_v1_log_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -464,7 +526,7 @@ func (x *SignedBallot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedBallot.ProtoReflect.Descriptor instead.
 func (*SignedBallot) Descriptor() ([]byte, []int) {
-	return file_declog_v1_log_proto_rawDescGZIP(), []int{2}
+	return file_declog_v1_log_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SignedBallot) GetBody() []byte {
@@ -498,7 +560,7 @@ type Payload struct {
 
 func (x *Payload) Reset() {
 	*x = Payload{}
-	mi := &file_declog_v1_log_proto_msgTypes[3]
+	mi := &file_declog_v1_log_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -510,7 +572,7 @@ func (x *Payload) String() string {
 func (*Payload) ProtoMessage() {}
 
 func (x *Payload) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_log_proto_msgTypes[3]
+	mi := &file_declog_v1_log_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +585,7 @@ func (x *Payload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payload.ProtoReflect.Descriptor instead.
 func (*Payload) Descriptor() ([]byte, []int) {
-	return file_declog_v1_log_proto_rawDescGZIP(), []int{3}
+	return file_declog_v1_log_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Payload) GetBallots() []*SignedBallot {
@@ -552,7 +614,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_declog_v1_log_proto_msgTypes[4]
+	mi := &file_declog_v1_log_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -564,7 +626,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_log_proto_msgTypes[4]
+	mi := &file_declog_v1_log_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -577,7 +639,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_declog_v1_log_proto_rawDescGZIP(), []int{4}
+	return file_declog_v1_log_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Checkpoint) GetHeight() uint64 {
@@ -641,7 +703,7 @@ type EpochEnd struct {
 
 func (x *EpochEnd) Reset() {
 	*x = EpochEnd{}
-	mi := &file_declog_v1_log_proto_msgTypes[5]
+	mi := &file_declog_v1_log_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -653,7 +715,7 @@ func (x *EpochEnd) String() string {
 func (*EpochEnd) ProtoMessage() {}
 
 func (x *EpochEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_log_proto_msgTypes[5]
+	mi := &file_declog_v1_log_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -666,7 +728,7 @@ func (x *EpochEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochEnd.ProtoReflect.Descriptor instead.
 func (*EpochEnd) Descriptor() ([]byte, []int) {
-	return file_declog_v1_log_proto_rawDescGZIP(), []int{5}
+	return file_declog_v1_log_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *EpochEnd) GetBlockId() []byte {
@@ -700,7 +762,7 @@ type BlockHeader struct {
 
 func (x *BlockHeader) Reset() {
 	*x = BlockHeader{}
-	mi := &file_declog_v1_log_proto_msgTypes[6]
+	mi := &file_declog_v1_log_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -712,7 +774,7 @@ func (x *BlockHeader) String() string {
 func (*BlockHeader) ProtoMessage() {}
 
 func (x *BlockHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_log_proto_msgTypes[6]
+	mi := &file_declog_v1_log_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -725,7 +787,7 @@ func (x *BlockHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockHeader.ProtoReflect.Descriptor instead.
 func (*BlockHeader) Descriptor() ([]byte, []int) {
-	return file_declog_v1_log_proto_rawDescGZIP(), []int{6}
+	return file_declog_v1_log_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BlockHeader) GetVersion() uint32 {
@@ -800,7 +862,7 @@ type QuorumCertificate struct {
 
 func (x *QuorumCertificate) Reset() {
 	*x = QuorumCertificate{}
-	mi := &file_declog_v1_log_proto_msgTypes[7]
+	mi := &file_declog_v1_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -812,7 +874,7 @@ func (x *QuorumCertificate) String() string {
 func (*QuorumCertificate) ProtoMessage() {}
 
 func (x *QuorumCertificate) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_log_proto_msgTypes[7]
+	mi := &file_declog_v1_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -825,7 +887,7 @@ func (x *QuorumCertificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuorumCertificate.ProtoReflect.Descriptor instead.
 func (*QuorumCertificate) Descriptor() ([]byte, []int) {
-	return file_declog_v1_log_proto_rawDescGZIP(), []int{7}
+	return file_declog_v1_log_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *QuorumCertificate) GetHeader() *BlockHeader {
@@ -868,7 +930,7 @@ type EpochProof struct {
 
 func (x *EpochProof) Reset() {
 	*x = EpochProof{}
-	mi := &file_declog_v1_log_proto_msgTypes[8]
+	mi := &file_declog_v1_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -880,7 +942,7 @@ func (x *EpochProof) String() string {
 func (*EpochProof) ProtoMessage() {}
 
 func (x *EpochProof) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_log_proto_msgTypes[8]
+	mi := &file_declog_v1_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -893,7 +955,7 @@ func (x *EpochProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochProof.ProtoReflect.Descriptor instead.
 func (*EpochProof) Descriptor() ([]byte, []int) {
-	return file_declog_v1_log_proto_rawDescGZIP(), []int{8}
+	return file_declog_v1_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *EpochProof) GetMembership() *Membership {
@@ -920,7 +982,7 @@ type EpochChain struct {
 
 func (x *EpochChain) Reset() {
 	*x = EpochChain{}
-	mi := &file_declog_v1_log_proto_msgTypes[9]
+	mi := &file_declog_v1_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -932,7 +994,7 @@ func (x *EpochChain) String() string {
 func (*EpochChain) ProtoMessage() {}
 
 func (x *EpochChain) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_log_proto_msgTypes[9]
+	mi := &file_declog_v1_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -945,7 +1007,7 @@ func (x *EpochChain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochChain.ProtoReflect.Descriptor instead.
 func (*EpochChain) Descriptor() ([]byte, []int) {
-	return file_declog_v1_log_proto_rawDescGZIP(), []int{9}
+	return file_declog_v1_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *EpochChain) GetProofs() []*EpochProof {
@@ -967,7 +1029,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_declog_v1_log_proto_msgTypes[10]
+	mi := &file_declog_v1_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1041,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_log_proto_msgTypes[10]
+	mi := &file_declog_v1_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1054,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_declog_v1_log_proto_rawDescGZIP(), []int{10}
+	return file_declog_v1_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Block) GetHeader() *BlockHeader {
@@ -1038,7 +1100,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_declog_v1_log_proto_msgTypes[11]
+	mi := &file_declog_v1_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1112,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_log_proto_msgTypes[11]
+	mi := &file_declog_v1_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1125,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_declog_v1_log_proto_rawDescGZIP(), []int{11}
+	return file_declog_v1_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Entry) GetVersion() uint32 {
@@ -1162,7 +1224,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_declog_v1_log_proto_msgTypes[12]
+	mi := &file_declog_v1_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1236,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_log_proto_msgTypes[12]
+	mi := &file_declog_v1_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1249,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_declog_v1_log_proto_rawDescGZIP(), []int{12}
+	return file_declog_v1_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Decision) GetSignedProposal() *SignedProposal {
@@ -1308,7 +1370,7 @@ type VoteTable struct {
 
 func (x *VoteTable) Reset() {
 	*x = VoteTable{}
-	mi := &file_declog_v1_log_proto_msgTypes[13]
+	mi := &file_declog_v1_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1320,7 +1382,7 @@ func (x *VoteTable) String() string {
 func (*VoteTable) ProtoMessage() {}
 
 func (x *VoteTable) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_log_proto_msgTypes[13]
+	mi := &file_declog_v1_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1333,7 +1395,7 @@ func (x *VoteTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoteTable.ProtoReflect.Descriptor instead.
 func (*VoteTable) Descriptor() ([]byte, []int) {
-	return file_declog_v1_log_proto_rawDescGZIP(), []int{13}
+	return file_declog_v1_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *VoteTable) GetEndorsedBy() []byte {
@@ -1375,7 +1437,7 @@ type AbstentionRow struct {
 
 func (x *AbstentionRow) Reset() {
 	*x = AbstentionRow{}
-	mi := &file_declog_v1_log_proto_msgTypes[14]
+	mi := &file_declog_v1_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1387,7 +1449,7 @@ func (x *AbstentionRow) String() string {
 func (*AbstentionRow) ProtoMessage() {}
 
 func (x *AbstentionRow) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_log_proto_msgTypes[14]
+	mi := &file_declog_v1_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1400,7 +1462,7 @@ func (x *AbstentionRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbstentionRow.ProtoReflect.Descriptor instead.
 func (*AbstentionRow) Descriptor() ([]byte, []int) {
-	return file_declog_v1_log_proto_rawDescGZIP(), []int{14}
+	return file_declog_v1_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AbstentionRow) GetReason() AbstentionReason {
@@ -1437,7 +1499,7 @@ type CitationRow struct {
 
 func (x *CitationRow) Reset() {
 	*x = CitationRow{}
-	mi := &file_declog_v1_log_proto_msgTypes[15]
+	mi := &file_declog_v1_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1449,7 +1511,7 @@ func (x *CitationRow) String() string {
 func (*CitationRow) ProtoMessage() {}
 
 func (x *CitationRow) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_log_proto_msgTypes[15]
+	mi := &file_declog_v1_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1462,7 +1524,7 @@ func (x *CitationRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CitationRow.ProtoReflect.Descriptor instead.
 func (*CitationRow) Descriptor() ([]byte, []int) {
-	return file_declog_v1_log_proto_rawDescGZIP(), []int{15}
+	return file_declog_v1_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CitationRow) GetVerdict() Verdict {
@@ -1517,7 +1579,7 @@ type Certificate struct {
 
 func (x *Certificate) Reset() {
 	*x = Certificate{}
-	mi := &file_declog_v1_log_proto_msgTypes[16]
+	mi := &file_declog_v1_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1529,7 +1591,7 @@ func (x *Certificate) String() string {
 func (*Certificate) ProtoMessage() {}
 
 func (x *Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_log_proto_msgTypes[16]
+	mi := &file_declog_v1_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1542,7 +1604,7 @@ func (x *Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
 func (*Certificate) Descriptor() ([]byte, []int) {
-	return file_declog_v1_log_proto_rawDescGZIP(), []int{16}
+	return file_declog_v1_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Certificate) GetVersion() uint32 {
@@ -1633,7 +1695,7 @@ type BallotProof struct {
 
 func (x *BallotProof) Reset() {
 	*x = BallotProof{}
-	mi := &file_declog_v1_log_proto_msgTypes[17]
+	mi := &file_declog_v1_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1645,7 +1707,7 @@ func (x *BallotProof) String() string {
 func (*BallotProof) ProtoMessage() {}
 
 func (x *BallotProof) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_log_proto_msgTypes[17]
+	mi := &file_declog_v1_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1658,7 +1720,7 @@ func (x *BallotProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BallotProof.ProtoReflect.Descriptor instead.
 func (*BallotProof) Descriptor() ([]byte, []int) {
-	return file_declog_v1_log_proto_rawDescGZIP(), []int{17}
+	return file_declog_v1_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BallotProof) GetBallot() *SignedBallot {
@@ -1704,7 +1766,12 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	"\n" +
 	"signatures\x18\x02 \x03(\v2\x1c.declog.v1.OperatorSignatureR\n" +
 	"signatures\x120\n" +
-	"\areceipt\x18\x03 \x01(\v2\x16.declog.v1.CertificateR\areceipt\"f\n" +
+	"\areceipt\x18\x03 \x01(\v2\x16.declog.v1.CertificateR\areceipt\"L\n" +
+	"\n" +
+	"ActionPart\x12\x16\n" +
+	"\x06offset\x18d \x01(\rR\x06offset\x12\x12\n" +
+	"\x04data\x18e \x01(\fR\x04data\x12\x12\n" +
+	"\x04last\x18f \x01(\bR\x04last\"f\n" +
 	"\fSignedBallot\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12$\n" +
@@ -1868,82 +1935,83 @@ func file_declog_v1_log_proto_rawDescGZIP() []byte {
 }
 
 var file_declog_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_declog_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_declog_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_declog_v1_log_proto_goTypes = []any{
 	(Outcome)(0),                   // 0: declog.v1.Outcome
 	(EscalationReason)(0),          // 1: declog.v1.EscalationReason
 	(*Ballot)(nil),                 // 2: declog.v1.Ballot
 	(*SignedAction)(nil),           // 3: declog.v1.SignedAction
-	(*SignedBallot)(nil),           // 4: declog.v1.SignedBallot
-	(*Payload)(nil),                // 5: declog.v1.Payload
-	(*Checkpoint)(nil),             // 6: declog.v1.Checkpoint
-	(*EpochEnd)(nil),               // 7: declog.v1.EpochEnd
-	(*BlockHeader)(nil),            // 8: declog.v1.BlockHeader
-	(*QuorumCertificate)(nil),      // 9: declog.v1.QuorumCertificate
-	(*EpochProof)(nil),             // 10: declog.v1.EpochProof
-	(*EpochChain)(nil),             // 11: declog.v1.EpochChain
-	(*Block)(nil),                  // 12: declog.v1.Block
-	(*Entry)(nil),                  // 13: declog.v1.Entry
-	(*Decision)(nil),               // 14: declog.v1.Decision
-	(*VoteTable)(nil),              // 15: declog.v1.VoteTable
-	(*AbstentionRow)(nil),          // 16: declog.v1.AbstentionRow
-	(*CitationRow)(nil),            // 17: declog.v1.CitationRow
-	(*Certificate)(nil),            // 18: declog.v1.Certificate
-	(*BallotProof)(nil),            // 19: declog.v1.BallotProof
-	(*Attempt)(nil),                // 20: declog.v1.Attempt
-	(*Action)(nil),                 // 21: declog.v1.Action
-	(*OperatorSignature)(nil),      // 22: declog.v1.OperatorSignature
-	(*Membership)(nil),             // 23: declog.v1.Membership
-	(*Governance)(nil),             // 24: declog.v1.Governance
-	(*ConfigurationReference)(nil), // 25: declog.v1.ConfigurationReference
-	(*ClaimRecord)(nil),            // 26: declog.v1.ClaimRecord
-	(*SignedProposal)(nil),         // 27: declog.v1.SignedProposal
-	(*Encoding)(nil),               // 28: declog.v1.Encoding
-	(AbstentionReason)(0),          // 29: declog.v1.AbstentionReason
-	(Verdict)(0),                   // 30: declog.v1.Verdict
-	(*Citation)(nil),               // 31: declog.v1.Citation
-	(*Profile)(nil),                // 32: declog.v1.Profile
-	(*Evidence)(nil),               // 33: declog.v1.Evidence
-	(*ConfigurationExcerpt)(nil),   // 34: declog.v1.ConfigurationExcerpt
+	(*ActionPart)(nil),             // 4: declog.v1.ActionPart
+	(*SignedBallot)(nil),           // 5: declog.v1.SignedBallot
+	(*Payload)(nil),                // 6: declog.v1.Payload
+	(*Checkpoint)(nil),             // 7: declog.v1.Checkpoint
+	(*EpochEnd)(nil),               // 8: declog.v1.EpochEnd
+	(*BlockHeader)(nil),            // 9: declog.v1.BlockHeader
+	(*QuorumCertificate)(nil),      // 10: declog.v1.QuorumCertificate
+	(*EpochProof)(nil),             // 11: declog.v1.EpochProof
+	(*EpochChain)(nil),             // 12: declog.v1.EpochChain
+	(*Block)(nil),                  // 13: declog.v1.Block
+	(*Entry)(nil),                  // 14: declog.v1.Entry
+	(*Decision)(nil),               // 15: declog.v1.Decision
+	(*VoteTable)(nil),              // 16: declog.v1.VoteTable
+	(*AbstentionRow)(nil),          // 17: declog.v1.AbstentionRow
+	(*CitationRow)(nil),            // 18: declog.v1.CitationRow
+	(*Certificate)(nil),            // 19: declog.v1.Certificate
+	(*BallotProof)(nil),            // 20: declog.v1.BallotProof
+	(*Attempt)(nil),                // 21: declog.v1.Attempt
+	(*Action)(nil),                 // 22: declog.v1.Action
+	(*OperatorSignature)(nil),      // 23: declog.v1.OperatorSignature
+	(*Membership)(nil),             // 24: declog.v1.Membership
+	(*Governance)(nil),             // 25: declog.v1.Governance
+	(*ConfigurationReference)(nil), // 26: declog.v1.ConfigurationReference
+	(*ClaimRecord)(nil),            // 27: declog.v1.ClaimRecord
+	(*SignedProposal)(nil),         // 28: declog.v1.SignedProposal
+	(*Encoding)(nil),               // 29: declog.v1.Encoding
+	(AbstentionReason)(0),          // 30: declog.v1.AbstentionReason
+	(Verdict)(0),                   // 31: declog.v1.Verdict
+	(*Citation)(nil),               // 32: declog.v1.Citation
+	(*Profile)(nil),                // 33: declog.v1.Profile
+	(*Evidence)(nil),               // 34: declog.v1.Evidence
+	(*ConfigurationExcerpt)(nil),   // 35: declog.v1.ConfigurationExcerpt
 }
 var file_declog_v1_log_proto_depIdxs = []int32{
-	20, // 0: declog.v1.Ballot.attempts:type_name -> declog.v1.Attempt
-	21, // 1: declog.v1.SignedAction.action:type_name -> declog.v1.Action
-	22, // 2: declog.v1.SignedAction.signatures:type_name -> declog.v1.OperatorSignature
-	18, // 3: declog.v1.SignedAction.receipt:type_name -> declog.v1.Certificate
-	4,  // 4: declog.v1.Payload.ballots:type_name -> declog.v1.SignedBallot
-	7,  // 5: declog.v1.Checkpoint.epoch_end:type_name -> declog.v1.EpochEnd
-	6,  // 6: declog.v1.BlockHeader.checkpoint:type_name -> declog.v1.Checkpoint
-	8,  // 7: declog.v1.QuorumCertificate.header:type_name -> declog.v1.BlockHeader
-	23, // 8: declog.v1.EpochProof.membership:type_name -> declog.v1.Membership
-	9,  // 9: declog.v1.EpochProof.certificate:type_name -> declog.v1.QuorumCertificate
-	10, // 10: declog.v1.EpochChain.proofs:type_name -> declog.v1.EpochProof
-	8,  // 11: declog.v1.Block.header:type_name -> declog.v1.BlockHeader
-	9,  // 12: declog.v1.Block.parent_certificate:type_name -> declog.v1.QuorumCertificate
-	14, // 13: declog.v1.Entry.decision:type_name -> declog.v1.Decision
-	24, // 14: declog.v1.Entry.governance:type_name -> declog.v1.Governance
-	25, // 15: declog.v1.Entry.configuration:type_name -> declog.v1.ConfigurationReference
-	26, // 16: declog.v1.Entry.claim:type_name -> declog.v1.ClaimRecord
-	27, // 17: declog.v1.Decision.signed_proposal:type_name -> declog.v1.SignedProposal
+	21, // 0: declog.v1.Ballot.attempts:type_name -> declog.v1.Attempt
+	22, // 1: declog.v1.SignedAction.action:type_name -> declog.v1.Action
+	23, // 2: declog.v1.SignedAction.signatures:type_name -> declog.v1.OperatorSignature
+	19, // 3: declog.v1.SignedAction.receipt:type_name -> declog.v1.Certificate
+	5,  // 4: declog.v1.Payload.ballots:type_name -> declog.v1.SignedBallot
+	8,  // 5: declog.v1.Checkpoint.epoch_end:type_name -> declog.v1.EpochEnd
+	7,  // 6: declog.v1.BlockHeader.checkpoint:type_name -> declog.v1.Checkpoint
+	9,  // 7: declog.v1.QuorumCertificate.header:type_name -> declog.v1.BlockHeader
+	24, // 8: declog.v1.EpochProof.membership:type_name -> declog.v1.Membership
+	10, // 9: declog.v1.EpochProof.certificate:type_name -> declog.v1.QuorumCertificate
+	11, // 10: declog.v1.EpochChain.proofs:type_name -> declog.v1.EpochProof
+	9,  // 11: declog.v1.Block.header:type_name -> declog.v1.BlockHeader
+	10, // 12: declog.v1.Block.parent_certificate:type_name -> declog.v1.QuorumCertificate
+	15, // 13: declog.v1.Entry.decision:type_name -> declog.v1.Decision
+	25, // 14: declog.v1.Entry.governance:type_name -> declog.v1.Governance
+	26, // 15: declog.v1.Entry.configuration:type_name -> declog.v1.ConfigurationReference
+	27, // 16: declog.v1.Entry.claim:type_name -> declog.v1.ClaimRecord
+	28, // 17: declog.v1.Decision.signed_proposal:type_name -> declog.v1.SignedProposal
 	0,  // 18: declog.v1.Decision.outcome:type_name -> declog.v1.Outcome
 	1,  // 19: declog.v1.Decision.escalation_reason:type_name -> declog.v1.EscalationReason
-	28, // 20: declog.v1.Decision.encoding:type_name -> declog.v1.Encoding
-	15, // 21: declog.v1.Decision.votes:type_name -> declog.v1.VoteTable
+	29, // 20: declog.v1.Decision.encoding:type_name -> declog.v1.Encoding
+	16, // 21: declog.v1.Decision.votes:type_name -> declog.v1.VoteTable
 	0,  // 22: declog.v1.Decision.canary_outcome:type_name -> declog.v1.Outcome
-	16, // 23: declog.v1.VoteTable.abstentions:type_name -> declog.v1.AbstentionRow
-	17, // 24: declog.v1.VoteTable.citations:type_name -> declog.v1.CitationRow
-	29, // 25: declog.v1.AbstentionRow.reason:type_name -> declog.v1.AbstentionReason
-	30, // 26: declog.v1.CitationRow.verdict:type_name -> declog.v1.Verdict
-	31, // 27: declog.v1.CitationRow.citation:type_name -> declog.v1.Citation
-	13, // 28: declog.v1.Certificate.entry:type_name -> declog.v1.Entry
-	9,  // 29: declog.v1.Certificate.checkpoint:type_name -> declog.v1.QuorumCertificate
-	32, // 30: declog.v1.Certificate.profile:type_name -> declog.v1.Profile
-	33, // 31: declog.v1.Certificate.evidence:type_name -> declog.v1.Evidence
-	19, // 32: declog.v1.Certificate.ballots:type_name -> declog.v1.BallotProof
-	20, // 33: declog.v1.Certificate.attempts:type_name -> declog.v1.Attempt
-	34, // 34: declog.v1.Certificate.configuration:type_name -> declog.v1.ConfigurationExcerpt
-	10, // 35: declog.v1.Certificate.epochs:type_name -> declog.v1.EpochProof
-	4,  // 36: declog.v1.BallotProof.ballot:type_name -> declog.v1.SignedBallot
+	17, // 23: declog.v1.VoteTable.abstentions:type_name -> declog.v1.AbstentionRow
+	18, // 24: declog.v1.VoteTable.citations:type_name -> declog.v1.CitationRow
+	30, // 25: declog.v1.AbstentionRow.reason:type_name -> declog.v1.AbstentionReason
+	31, // 26: declog.v1.CitationRow.verdict:type_name -> declog.v1.Verdict
+	32, // 27: declog.v1.CitationRow.citation:type_name -> declog.v1.Citation
+	14, // 28: declog.v1.Certificate.entry:type_name -> declog.v1.Entry
+	10, // 29: declog.v1.Certificate.checkpoint:type_name -> declog.v1.QuorumCertificate
+	33, // 30: declog.v1.Certificate.profile:type_name -> declog.v1.Profile
+	34, // 31: declog.v1.Certificate.evidence:type_name -> declog.v1.Evidence
+	20, // 32: declog.v1.Certificate.ballots:type_name -> declog.v1.BallotProof
+	21, // 33: declog.v1.Certificate.attempts:type_name -> declog.v1.Attempt
+	35, // 34: declog.v1.Certificate.configuration:type_name -> declog.v1.ConfigurationExcerpt
+	11, // 35: declog.v1.Certificate.epochs:type_name -> declog.v1.EpochProof
+	5,  // 36: declog.v1.BallotProof.ballot:type_name -> declog.v1.SignedBallot
 	37, // [37:37] is the sub-list for method output_type
 	37, // [37:37] is the sub-list for method input_type
 	37, // [37:37] is the sub-list for extension type_name
@@ -1966,7 +2034,7 @@ func file_declog_v1_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_log_proto_rawDesc), len(file_declog_v1_log_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

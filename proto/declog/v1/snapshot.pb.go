@@ -643,6 +643,8 @@ type SnapshotValidator struct {
 	VoteLatencySumMs int64 `protobuf:"varint,7,opt,name=vote_latency_sum_ms,json=voteLatencySumMs,proto3" json:"vote_latency_sum_ms,omitempty"`
 	// The used part of the validator's budget, as an ingress, for widening late stages.
 	WideningUsage int64 `protobuf:"varint,8,opt,name=widening_usage,json=wideningUsage,proto3" json:"widening_usage,omitempty"`
+	// Since version 3.
+	ActionPrefix  *SnapshotActionPrefix `protobuf:"bytes,9,opt,name=action_prefix,json=actionPrefix,proto3" json:"action_prefix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -733,6 +735,75 @@ func (x *SnapshotValidator) GetWideningUsage() int64 {
 	return 0
 }
 
+func (x *SnapshotValidator) GetActionPrefix() *SnapshotActionPrefix {
+	if x != nil {
+		return x.ActionPrefix
+	}
+	return nil
+}
+
+// SnapshotActionPrefix holds the ordered parts of an incomplete action.
+type SnapshotActionPrefix struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Data  []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	// Those of the ballot with the last of them.
+	Sequence               uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	OrderedAtSteadyClockMs int64  `protobuf:"varint,3,opt,name=ordered_at_steady_clock_ms,json=orderedAtSteadyClockMs,proto3" json:"ordered_at_steady_clock_ms,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
+}
+
+func (x *SnapshotActionPrefix) Reset() {
+	*x = SnapshotActionPrefix{}
+	mi := &file_declog_v1_snapshot_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotActionPrefix) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotActionPrefix) ProtoMessage() {}
+
+func (x *SnapshotActionPrefix) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_snapshot_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotActionPrefix.ProtoReflect.Descriptor instead.
+func (*SnapshotActionPrefix) Descriptor() ([]byte, []int) {
+	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SnapshotActionPrefix) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *SnapshotActionPrefix) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *SnapshotActionPrefix) GetOrderedAtSteadyClockMs() int64 {
+	if x != nil {
+		return x.OrderedAtSteadyClockMs
+	}
+	return 0
+}
+
 // SnapshotBucket holds the times of a part that contains keys, changes or attempt IDs.
 type SnapshotBucket struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -750,7 +821,7 @@ type SnapshotBucket struct {
 
 func (x *SnapshotBucket) Reset() {
 	*x = SnapshotBucket{}
-	mi := &file_declog_v1_snapshot_proto_msgTypes[7]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -762,7 +833,7 @@ func (x *SnapshotBucket) String() string {
 func (*SnapshotBucket) ProtoMessage() {}
 
 func (x *SnapshotBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_snapshot_proto_msgTypes[7]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -775,7 +846,7 @@ func (x *SnapshotBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotBucket.ProtoReflect.Descriptor instead.
 func (*SnapshotBucket) Descriptor() ([]byte, []int) {
-	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{7}
+	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SnapshotBucket) GetOpenedAtMs() int64 {
@@ -858,7 +929,7 @@ type SnapshotProposal struct {
 
 func (x *SnapshotProposal) Reset() {
 	*x = SnapshotProposal{}
-	mi := &file_declog_v1_snapshot_proto_msgTypes[8]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +941,7 @@ func (x *SnapshotProposal) String() string {
 func (*SnapshotProposal) ProtoMessage() {}
 
 func (x *SnapshotProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_snapshot_proto_msgTypes[8]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +954,7 @@ func (x *SnapshotProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotProposal.ProtoReflect.Descriptor instead.
 func (*SnapshotProposal) Descriptor() ([]byte, []int) {
-	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{8}
+	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SnapshotProposal) GetSignedProposal() *SignedProposal {
@@ -1044,7 +1115,7 @@ type SnapshotRefutation struct {
 
 func (x *SnapshotRefutation) Reset() {
 	*x = SnapshotRefutation{}
-	mi := &file_declog_v1_snapshot_proto_msgTypes[9]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1056,7 +1127,7 @@ func (x *SnapshotRefutation) String() string {
 func (*SnapshotRefutation) ProtoMessage() {}
 
 func (x *SnapshotRefutation) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_snapshot_proto_msgTypes[9]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1069,7 +1140,7 @@ func (x *SnapshotRefutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRefutation.ProtoReflect.Descriptor instead.
 func (*SnapshotRefutation) Descriptor() ([]byte, []int) {
-	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{9}
+	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SnapshotRefutation) GetRejecter() uint32 {
@@ -1110,7 +1181,7 @@ type SnapshotAttempt struct {
 
 func (x *SnapshotAttempt) Reset() {
 	*x = SnapshotAttempt{}
-	mi := &file_declog_v1_snapshot_proto_msgTypes[10]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1122,7 +1193,7 @@ func (x *SnapshotAttempt) String() string {
 func (*SnapshotAttempt) ProtoMessage() {}
 
 func (x *SnapshotAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_snapshot_proto_msgTypes[10]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1135,7 +1206,7 @@ func (x *SnapshotAttempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotAttempt.ProtoReflect.Descriptor instead.
 func (*SnapshotAttempt) Descriptor() ([]byte, []int) {
-	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{10}
+	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SnapshotAttempt) GetExpiresAtMs() int64 {
@@ -1276,7 +1347,7 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\x1aordered_at_steady_clock_ms\x18\x03 \x01(\x03R\x16orderedAtSteadyClockMs\"x\n" +
 	"\x15SnapshotConfiguration\x129\n" +
 	"\aversion\x18\x01 \x01(\v2\x1f.declog.v1.ConfigurationVersionR\aversion\x12$\n" +
-	"\x0evote_clocks_ms\x18\x02 \x03(\x03R\fvoteClocksMs\"\xfd\x02\n" +
+	"\x0evote_clocks_ms\x18\x02 \x03(\x03R\fvoteClocksMs\"\xc3\x03\n" +
 	"\x11SnapshotValidator\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12!\n" +
 	"\ftimestamp_ms\x18\x02 \x01(\x03R\vtimestampMs\x128\n" +
@@ -1285,7 +1356,12 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\x1arenewed_at_steady_clock_ms\x18\x05 \x01(\x03R\x16renewedAtSteadyClockMs\x12!\n" +
 	"\fclock_behind\x18\x06 \x01(\bR\vclockBehind\x12-\n" +
 	"\x13vote_latency_sum_ms\x18\a \x01(\x03R\x10voteLatencySumMs\x12%\n" +
-	"\x0ewidening_usage\x18\b \x01(\x03R\rwideningUsage\"\xdf\x01\n" +
+	"\x0ewidening_usage\x18\b \x01(\x03R\rwideningUsage\x12D\n" +
+	"\raction_prefix\x18\t \x01(\v2\x1f.declog.v1.SnapshotActionPrefixR\factionPrefix\"\x82\x01\n" +
+	"\x14SnapshotActionPrefix\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12:\n" +
+	"\x1aordered_at_steady_clock_ms\x18\x03 \x01(\x03R\x16orderedAtSteadyClockMs\"\xdf\x01\n" +
 	"\x0eSnapshotBucket\x12 \n" +
 	"\fopened_at_ms\x18\x01 \x01(\x03R\n" +
 	"openedAtMs\x12\x1c\n" +
@@ -1351,7 +1427,7 @@ func file_declog_v1_snapshot_proto_rawDescGZIP() []byte {
 	return file_declog_v1_snapshot_proto_rawDescData
 }
 
-var file_declog_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_declog_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_declog_v1_snapshot_proto_goTypes = []any{
 	(*SnapshotIndex)(nil),         // 0: declog.v1.SnapshotIndex
 	(*SnapshotState)(nil),         // 1: declog.v1.SnapshotState
@@ -1360,65 +1436,67 @@ var file_declog_v1_snapshot_proto_goTypes = []any{
 	(*SnapshotDrain)(nil),         // 4: declog.v1.SnapshotDrain
 	(*SnapshotConfiguration)(nil), // 5: declog.v1.SnapshotConfiguration
 	(*SnapshotValidator)(nil),     // 6: declog.v1.SnapshotValidator
-	(*SnapshotBucket)(nil),        // 7: declog.v1.SnapshotBucket
-	(*SnapshotProposal)(nil),      // 8: declog.v1.SnapshotProposal
-	(*SnapshotRefutation)(nil),    // 9: declog.v1.SnapshotRefutation
-	(*SnapshotAttempt)(nil),       // 10: declog.v1.SnapshotAttempt
-	(*BlockHeader)(nil),           // 11: declog.v1.BlockHeader
-	(*SuspensionRecord)(nil),      // 12: declog.v1.SuspensionRecord
-	(*ArchiveState)(nil),          // 13: declog.v1.ArchiveState
-	(*ConfigurationVersion)(nil),  // 14: declog.v1.ConfigurationVersion
-	(*OutageState)(nil),           // 15: declog.v1.OutageState
-	(*DriftMonitorState)(nil),     // 16: declog.v1.DriftMonitorState
-	(*ThrottleState)(nil),         // 17: declog.v1.ThrottleState
-	(*AuthorizationState)(nil),    // 18: declog.v1.AuthorizationState
-	(*RedactedItem)(nil),          // 19: declog.v1.RedactedItem
-	(*RedactedBundle)(nil),        // 20: declog.v1.RedactedBundle
-	(*Block)(nil),                 // 21: declog.v1.Block
-	(*SignedAction)(nil),          // 22: declog.v1.SignedAction
-	(*SignedProposal)(nil),        // 23: declog.v1.SignedProposal
-	(EscalationReason)(0),         // 24: declog.v1.EscalationReason
-	(*VoteTable)(nil),             // 25: declog.v1.VoteTable
-	(*Encoding)(nil),              // 26: declog.v1.Encoding
+	(*SnapshotActionPrefix)(nil),  // 7: declog.v1.SnapshotActionPrefix
+	(*SnapshotBucket)(nil),        // 8: declog.v1.SnapshotBucket
+	(*SnapshotProposal)(nil),      // 9: declog.v1.SnapshotProposal
+	(*SnapshotRefutation)(nil),    // 10: declog.v1.SnapshotRefutation
+	(*SnapshotAttempt)(nil),       // 11: declog.v1.SnapshotAttempt
+	(*BlockHeader)(nil),           // 12: declog.v1.BlockHeader
+	(*SuspensionRecord)(nil),      // 13: declog.v1.SuspensionRecord
+	(*ArchiveState)(nil),          // 14: declog.v1.ArchiveState
+	(*ConfigurationVersion)(nil),  // 15: declog.v1.ConfigurationVersion
+	(*OutageState)(nil),           // 16: declog.v1.OutageState
+	(*DriftMonitorState)(nil),     // 17: declog.v1.DriftMonitorState
+	(*ThrottleState)(nil),         // 18: declog.v1.ThrottleState
+	(*AuthorizationState)(nil),    // 19: declog.v1.AuthorizationState
+	(*RedactedItem)(nil),          // 20: declog.v1.RedactedItem
+	(*RedactedBundle)(nil),        // 21: declog.v1.RedactedBundle
+	(*Block)(nil),                 // 22: declog.v1.Block
+	(*SignedAction)(nil),          // 23: declog.v1.SignedAction
+	(*SignedProposal)(nil),        // 24: declog.v1.SignedProposal
+	(EscalationReason)(0),         // 25: declog.v1.EscalationReason
+	(*VoteTable)(nil),             // 26: declog.v1.VoteTable
+	(*Encoding)(nil),              // 27: declog.v1.Encoding
 }
 var file_declog_v1_snapshot_proto_depIdxs = []int32{
-	11, // 0: declog.v1.SnapshotState.header:type_name -> declog.v1.BlockHeader
+	12, // 0: declog.v1.SnapshotState.header:type_name -> declog.v1.BlockHeader
 	5,  // 1: declog.v1.SnapshotState.configurations:type_name -> declog.v1.SnapshotConfiguration
 	6,  // 2: declog.v1.SnapshotState.validators:type_name -> declog.v1.SnapshotValidator
-	7,  // 3: declog.v1.SnapshotState.key_buckets:type_name -> declog.v1.SnapshotBucket
-	7,  // 4: declog.v1.SnapshotState.cooldown_buckets:type_name -> declog.v1.SnapshotBucket
-	7,  // 5: declog.v1.SnapshotState.position_buckets:type_name -> declog.v1.SnapshotBucket
-	12, // 6: declog.v1.SnapshotState.suspensions:type_name -> declog.v1.SuspensionRecord
-	7,  // 7: declog.v1.SnapshotState.resolution_buckets:type_name -> declog.v1.SnapshotBucket
-	7,  // 8: declog.v1.SnapshotState.cooldown_summaries:type_name -> declog.v1.SnapshotBucket
-	13, // 9: declog.v1.SnapshotState.archive:type_name -> declog.v1.ArchiveState
+	8,  // 3: declog.v1.SnapshotState.key_buckets:type_name -> declog.v1.SnapshotBucket
+	8,  // 4: declog.v1.SnapshotState.cooldown_buckets:type_name -> declog.v1.SnapshotBucket
+	8,  // 5: declog.v1.SnapshotState.position_buckets:type_name -> declog.v1.SnapshotBucket
+	13, // 6: declog.v1.SnapshotState.suspensions:type_name -> declog.v1.SuspensionRecord
+	8,  // 7: declog.v1.SnapshotState.resolution_buckets:type_name -> declog.v1.SnapshotBucket
+	8,  // 8: declog.v1.SnapshotState.cooldown_summaries:type_name -> declog.v1.SnapshotBucket
+	14, // 9: declog.v1.SnapshotState.archive:type_name -> declog.v1.ArchiveState
 	4,  // 10: declog.v1.SnapshotState.drain:type_name -> declog.v1.SnapshotDrain
-	14, // 11: declog.v1.SnapshotState.successor:type_name -> declog.v1.ConfigurationVersion
-	15, // 12: declog.v1.SnapshotState.outage:type_name -> declog.v1.OutageState
-	16, // 13: declog.v1.SnapshotState.drift_monitors:type_name -> declog.v1.DriftMonitorState
-	17, // 14: declog.v1.SnapshotState.throttle:type_name -> declog.v1.ThrottleState
+	15, // 11: declog.v1.SnapshotState.successor:type_name -> declog.v1.ConfigurationVersion
+	16, // 12: declog.v1.SnapshotState.outage:type_name -> declog.v1.OutageState
+	17, // 13: declog.v1.SnapshotState.drift_monitors:type_name -> declog.v1.DriftMonitorState
+	18, // 14: declog.v1.SnapshotState.throttle:type_name -> declog.v1.ThrottleState
 	2,  // 15: declog.v1.SnapshotState.time_history:type_name -> declog.v1.SnapshotTimeHistory
-	18, // 16: declog.v1.SnapshotState.authorizations:type_name -> declog.v1.AuthorizationState
-	7,  // 17: declog.v1.SnapshotState.authorization_buckets:type_name -> declog.v1.SnapshotBucket
-	19, // 18: declog.v1.SnapshotState.redacted_items:type_name -> declog.v1.RedactedItem
-	20, // 19: declog.v1.SnapshotState.redacted_bundles:type_name -> declog.v1.RedactedBundle
-	8,  // 20: declog.v1.SnapshotState.proposals:type_name -> declog.v1.SnapshotProposal
-	21, // 21: declog.v1.SnapshotState.next_block:type_name -> declog.v1.Block
+	19, // 16: declog.v1.SnapshotState.authorizations:type_name -> declog.v1.AuthorizationState
+	8,  // 17: declog.v1.SnapshotState.authorization_buckets:type_name -> declog.v1.SnapshotBucket
+	20, // 18: declog.v1.SnapshotState.redacted_items:type_name -> declog.v1.RedactedItem
+	21, // 19: declog.v1.SnapshotState.redacted_bundles:type_name -> declog.v1.RedactedBundle
+	9,  // 20: declog.v1.SnapshotState.proposals:type_name -> declog.v1.SnapshotProposal
+	22, // 21: declog.v1.SnapshotState.next_block:type_name -> declog.v1.Block
 	3,  // 22: declog.v1.SnapshotTimeHistory.expiry_ranges:type_name -> declog.v1.SnapshotExpiryRange
-	22, // 23: declog.v1.SnapshotDrain.signed_action:type_name -> declog.v1.SignedAction
-	14, // 24: declog.v1.SnapshotConfiguration.version:type_name -> declog.v1.ConfigurationVersion
-	23, // 25: declog.v1.SnapshotProposal.signed_proposal:type_name -> declog.v1.SignedProposal
-	24, // 26: declog.v1.SnapshotProposal.bypass_reason:type_name -> declog.v1.EscalationReason
-	25, // 27: declog.v1.SnapshotProposal.votes:type_name -> declog.v1.VoteTable
-	10, // 28: declog.v1.SnapshotProposal.attempts:type_name -> declog.v1.SnapshotAttempt
-	24, // 29: declog.v1.SnapshotProposal.abort_reason:type_name -> declog.v1.EscalationReason
-	9,  // 30: declog.v1.SnapshotProposal.refutations:type_name -> declog.v1.SnapshotRefutation
-	26, // 31: declog.v1.SnapshotAttempt.encoding:type_name -> declog.v1.Encoding
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	23, // 23: declog.v1.SnapshotDrain.signed_action:type_name -> declog.v1.SignedAction
+	15, // 24: declog.v1.SnapshotConfiguration.version:type_name -> declog.v1.ConfigurationVersion
+	7,  // 25: declog.v1.SnapshotValidator.action_prefix:type_name -> declog.v1.SnapshotActionPrefix
+	24, // 26: declog.v1.SnapshotProposal.signed_proposal:type_name -> declog.v1.SignedProposal
+	25, // 27: declog.v1.SnapshotProposal.bypass_reason:type_name -> declog.v1.EscalationReason
+	26, // 28: declog.v1.SnapshotProposal.votes:type_name -> declog.v1.VoteTable
+	11, // 29: declog.v1.SnapshotProposal.attempts:type_name -> declog.v1.SnapshotAttempt
+	25, // 30: declog.v1.SnapshotProposal.abort_reason:type_name -> declog.v1.EscalationReason
+	10, // 31: declog.v1.SnapshotProposal.refutations:type_name -> declog.v1.SnapshotRefutation
+	27, // 32: declog.v1.SnapshotAttempt.encoding:type_name -> declog.v1.Encoding
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_snapshot_proto_init() }
@@ -1440,7 +1518,7 @@ func file_declog_v1_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_snapshot_proto_rawDesc), len(file_declog_v1_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
