@@ -2,6 +2,7 @@ package drift
 
 import (
 	"math/big"
+	"slices"
 
 	"github.com/pilgrim-cloud/declog/policy"
 	"github.com/pilgrim-cloud/declog/validatorset"
@@ -96,6 +97,11 @@ func (t *ExclusionTest) applySteps(steps []scoreStep, endorsers, dissenters vali
 	for validator := range dissenters.All() {
 		t.Scores[validator] = max(t.Scores[validator]-steps[validator].dissentPoints, 0)
 	}
+}
+
+// CloneScores returns a test with a copy of the scores.
+func (t *ExclusionTest) CloneScores() *ExclusionTest {
+	return &ExclusionTest{steps: t.steps, version2Steps: t.version2Steps, Scores: slices.Clone(t.Scores)}
 }
 
 // FindExcluded returns the validators that fail the test. One that recovers leaves the set.

@@ -1,12 +1,14 @@
 package ledger
 
 import (
+	"iter"
+
 	"github.com/pilgrim-cloud/declog/policy"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
-// driftLookaheadIntervalMs is the steady clock's time between two calls of expediteCanaries for one domain.
+// driftLookaheadIntervalMs is the steady clock's time between two examinations of the undecided canaries.
 const driftLookaheadIntervalMs = 500
 
 // decideCanaries decides each domain's canaries once their votes are in, and in order of admission.
@@ -73,8 +75,29 @@ func (l *Ledger) advanceCanaries(d *domain, stepMs int64) {
 			}
 		}
 	}
-	if l.steadyMs%driftLookaheadIntervalMs < stepMs {
+	if l.isLookaheadDue(stepMs) {
 		l.expediteCanaries(d)
+	}
+}
+
+func (l *Ledger) isLookaheadDue(stepMs int64) bool {
+	return l.steadyMs%driftLookaheadIntervalMs < stepMs
+}
+
+// listAvailableCanaries iterates over the domain's pending canaries up to the first unavailable one.
+// The second value is false for a repeated change, which is no independent case.
+func (l *Ledger) listAvailableCanaries(d *domain) iter.Seq2[*proposal, bool] {
+	return func(yield func(*proposal, bool) bool) {
+		isRepeated := map[signing.Digest]bool{}
+		for p := range d.canaries.listValues() {
+			if len(p.attempts) == 0 {
+				continue
+			}
+			if p.available == nil || !yield(p, !isRepeated[p.changeID] && l.cooldown.getCount(p.changeID) == 0) {
+				return
+			}
+			isRepeated[p.changeID] = true
+		}
 	}
 }
 
@@ -87,16 +110,12 @@ func (l *Ledger) expediteCanaries(d *domain) {
 	}
 	var independent []*proposal
 	var cases []validatorset.Set
-	isRepeated := map[signing.Digest]bool{}
-	for p := range d.canaries.listValues() {
-		if len(p.attempts) == 0 {
-			continue
-		}
-		if p.available == nil || l.countMissingVotes(p) > l.log.ByzantineCount && !l.hasEnoughVotes(p) {
+	for p, isIndependent := range l.listAvailableCanaries(d) {
+		if l.countMissingVotes(p) > l.log.ByzantineCount && !l.hasEnoughVotes(p) {
 			break
 		}
-		if !isRepeated[p.changeID] && l.cooldown.getCount(p.changeID) == 0 {
-			independent, cases, isRepeated[p.changeID] = append(independent, p), append(cases, p.votes.endorsedBy), true
+		if isIndependent {
+			independent, cases = append(independent, p), append(cases, p.votes.endorsedBy)
 		}
 	}
 	index := m.test.FindRefutingCase(cases)

@@ -62,3 +62,23 @@ func TestLateEndorsementsOfCanariesStillExclude(t *testing.T) {
 	h.executeBlock(0)
 	requireEqual(t, "excluded count", len(h.getFirewallDrift().GetExcludedValidators()), h.Log.ByzantineCount)
 }
+
+func TestWithheldVotesDelayNoExclusion(t *testing.T) {
+	h := newHarness(t, addCanaryRole)
+	h.startCanaries(35, validatorset.NewRange(1))
+	h.runFor(driftLookaheadIntervalMs)
+	requireEqual(t, "entry count", len(h.entries), 0)
+	for range h.Log.Parameters.GetJudgeTimeoutMs() / driftLookaheadIntervalMs {
+		requireEqual(t, "excluded count", len(h.getFirewallDrift().GetExcludedValidators()), 1)
+		h.runFor(driftLookaheadIntervalMs)
+	}
+	requireEqual(t, "pending count", h.ledger.CountPending(), 0)
+}
+
+func TestEndorsementsThatOvertakeAPendingVoteExcludeNobody(t *testing.T) {
+	h := newHarness(t, addCanaryRole)
+	h.queueVote(newSpan(1, validatorCount), h.startVoting("slow", "slow"), newRejection(""))
+	h.startCanaries(35, validatorset.NewRange(1))
+	h.runFor(2 * driftLookaheadIntervalMs)
+	requireEqual(t, "excluded count", len(h.getFirewallDrift().GetExcludedValidators()), 0)
+}

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -18,8 +19,8 @@ type monitor struct {
 	// deviation also takes refusals, which a slow lineage misses, and which would erase its score in harmfulDeviation.
 	deviation, harmfulDeviation *drift.DeviationTest
 	exclusion                   *drift.ExclusionTest
-	// excluded caches exclusion.FindExcluded.
-	excluded validatorset.Set
+	// excluded is the union of exclusion.FindExcluded and excludedByPending, the latest result of findExcludedByPending.
+	excluded, excludedByPending validatorset.Set
 	// firstIndex is the size of the log at the reset. Labels on earlier entries do not count.
 	firstIndex  uint64
 	isSuspended bool
@@ -121,7 +122,7 @@ func (l *Ledger) buildMonitorStates() []*pb.DriftMonitorState {
 		states = append(states, &pb.DriftMonitorState{
 			ProfileDigest: m.domain.Rule.Digest[:], FirstIndex: m.firstIndex, Suspended: m.isSuspended, Test: m.test.BuildState(),
 			DeviationScores: m.deviation.Scores.BuildState(), ValidatorScores: slices.Clone(m.exclusion.Scores),
-			HarmfulDeviationScores: m.harmfulDeviation.Scores.BuildState(),
+			HarmfulDeviationScores: m.harmfulDeviation.Scores.BuildState(), ExcludedByPending: m.excludedByPending.Encode(),
 		})
 	}
 	return states
@@ -137,8 +138,10 @@ func (l *Ledger) restoreMonitors(states []*pb.DriftMonitorState) error {
 			m.deviation.Scores = drift.RestoreScores(state.GetDeviationScores())
 			m.harmfulDeviation.Scores = drift.RestoreScores(state.GetHarmfulDeviationScores())
 			copy(m.exclusion.Scores, state.GetValidatorScores())
-			m.excluded = m.exclusion.FindExcluded()
-			if err := m.test.RestoreState(state.GetTest()); err != nil {
+			excludedByPending, err := validatorset.Decode(state.GetExcludedByPending(), validatorset.MaxValidators)
+			m.excludedByPending = excludedByPending.Intersect(validatorset.NewRange(len(m.exclusion.Scores)))
+			m.excluded = m.exclusion.FindExcluded().Union(m.excludedByPending)
+			if err := cmp.Or(err, m.test.RestoreState(state.GetTest())); err != nil {
 				return fmt.Errorf("domain %q: %w", m.domain.Name, err)
 			}
 		}

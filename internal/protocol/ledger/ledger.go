@@ -202,7 +202,7 @@ func (l *Ledger) applyBlock(header *pb.BlockHeader, batch *Batch) *Result {
 	result := &Result{}
 	l.header, l.result = header, result
 
-	previousTimeMs := l.timeMs
+	previousTimeMs, previousSteadyMs := l.timeMs, l.steadyMs
 	l.advanceTime(batch)
 	l.applyActions(batch)
 	l.updateOutages(l.timeMs - previousTimeMs)
@@ -215,6 +215,7 @@ func (l *Ledger) applyBlock(header *pb.BlockHeader, batch *Batch) *Result {
 	l.admitAttempts(batch)
 	l.fireTimers()
 	l.decideCanaries()
+	l.anticipateExclusions(l.steadyMs - previousSteadyMs)
 	l.evaluateChanged()
 	l.advanceDrain()
 	l.applyClaims(batch)

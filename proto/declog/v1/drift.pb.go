@@ -242,8 +242,10 @@ type DriftMonitorState struct {
 	ValidatorScores []int32 `protobuf:"varint,6,rep,packed,name=validator_scores,json=validatorScores,proto3" json:"validator_scores,omitempty"`
 	// Since version 3: as deviation_scores, but from canaries and labelled entries alone.
 	HarmfulDeviationScores []*LineageScore `protobuf:"bytes,7,rep,name=harmful_deviation_scores,json=harmfulDeviationScores,proto3" json:"harmful_deviation_scores,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// Since version 3: bitmap of the validators that their votes on undecided canaries exclude.
+	ExcludedByPending []byte `protobuf:"bytes,8,opt,name=excluded_by_pending,json=excludedByPending,proto3" json:"excluded_by_pending,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *DriftMonitorState) Reset() {
@@ -321,6 +323,13 @@ func (x *DriftMonitorState) GetValidatorScores() []int32 {
 func (x *DriftMonitorState) GetHarmfulDeviationScores() []*LineageScore {
 	if x != nil {
 		return x.HarmfulDeviationScores
+	}
+	return nil
+}
+
+func (x *DriftMonitorState) GetExcludedByPending() []byte {
+	if x != nil {
+		return x.ExcludedByPending
 	}
 	return nil
 }
@@ -472,7 +481,7 @@ const file_declog_v1_drift_proto_rawDesc = "" +
 	"case_count\x18\x01 \x01(\x04R\tcaseCount\x12\x1e\n" +
 	"\n" +
 	"statistics\x18\x02 \x03(\fR\n" +
-	"statistics\"\xea\x02\n" +
+	"statistics\"\x9a\x03\n" +
 	"\x11DriftMonitorState\x12%\n" +
 	"\x0eprofile_digest\x18\x01 \x01(\fR\rprofileDigest\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
@@ -481,7 +490,8 @@ const file_declog_v1_drift_proto_rawDesc = "" +
 	"\x04test\x18\x04 \x01(\v2\x19.declog.v1.DriftTestStateR\x04test\x12B\n" +
 	"\x10deviation_scores\x18\x05 \x03(\v2\x17.declog.v1.LineageScoreR\x0fdeviationScores\x12)\n" +
 	"\x10validator_scores\x18\x06 \x03(\x05R\x0fvalidatorScores\x12Q\n" +
-	"\x18harmful_deviation_scores\x18\a \x03(\v2\x17.declog.v1.LineageScoreR\x16harmfulDeviationScores\"~\n" +
+	"\x18harmful_deviation_scores\x18\a \x03(\v2\x17.declog.v1.LineageScoreR\x16harmfulDeviationScores\x12.\n" +
+	"\x13excluded_by_pending\x18\b \x01(\fR\x11excludedByPending\"~\n" +
 	"\rThrottleState\x128\n" +
 	"\x19halved_at_steady_clock_ms\x18\x01 \x01(\x03R\x15halvedAtSteadyClockMs\x123\n" +
 	"\aclients\x18\x02 \x03(\v2\x19.declog.v1.ClientActivityR\aclients\"\x9b\x01\n" +
