@@ -47,6 +47,8 @@ type committee struct {
 	hasShippedPolicies bool
 	// hasFloodingClient registers floodingClientName.
 	hasFloodingClient bool
+	// colludingClientCount registers the first results of getColludingClient.
+	colludingClientCount int
 	// maxPendingPerIngress, if not 0, replaces the default.
 	maxPendingPerIngress uint32
 	// scenarioName is set by loadShippedCommittee.
@@ -91,6 +93,9 @@ func (c committee) getFixture() *genesistest.Fixture {
 				configuration.Clients = append(configuration.Clients, &pb.Client{
 					Name: floodingClientName, PublicKey: floodingClientKey.GetPublicKey(), Roles: []pb.Role{pb.Role_ROLE_PROPOSER},
 				})
+			}
+			for index := range c.colludingClientCount {
+				configuration.Clients = append(configuration.Clients, getColludingClient(index))
 			}
 			if c.maxPendingPerIngress > 0 {
 				configuration.Parameters.MaxPendingPerIngress = c.maxPendingPerIngress

@@ -82,6 +82,41 @@ func (n *node) requireClaimIsAnswered() {
 	n.runUntil(2*time.Second, 10*time.Millisecond, func() error { return answer })
 }
 
+func (s *simulation) checkServiceDuringBursts(submitBurst func(*node)) {
+	term := s.getTerm()
+	for burstIndex := range 30 {
+		applyFault(s.nodes, submitBurst, nil)
+		target := s.nodes[burstIndex%len(s.nodes)]
+		other := s.submit(requestOptions{ingress: target, hedgeDelay: time.Minute})
+		target.requireClaimIsAnswered()
+		if s.runFor(500 * time.Millisecond); other.receipt == nil || other.attemptCount > 1 || s.getTerm() != term {
+			s.failf("after burst %d, %v has %d attempts and the error %v, and the term went from %d to %d; expected a receipt",
+				burstIndex, other, other.attemptCount, other.lastError, term, s.getTerm())
+		}
+	}
+}
+
+func getColludingClient(index int) *pb.Client {
+	name := fmt.Sprintf("colluder-%03d", index)
+	return &pb.Client{Name: name, PublicKey: genesistest.DeriveKey(name).GetPublicKey(), Roles: []pb.Role{pb.Role_ROLE_PROPOSER}}
+}
+
+func TestExpiringClaimsOfColludingClientsDoNotStopOtherClients(t *testing.T) {
+	for _, clientCount := range []int{2, 4, 8, 16, 32, 64} {
+		t.Run(fmt.Sprint(clientCount), func(t *testing.T) {
+			runWithoutHeal(t, func(s *simulation) {
+				s.startCluster(committee{validatorCount: 4, colludingClientCount: clientCount})
+				s.checkServiceDuringBursts(func(n *node) {
+					for index := range 3 * clientCount {
+						client := getColludingClient(index % clientCount)
+						n.submitClaim(n.signClaim(client.GetName(), signingtest.Signer(client.GetPublicKey()), largeClaimIndexCount, 1), ignoreAnswer)
+					}
+				})
+			})
+		})
+	}
+}
+
 func TestRequestsWithoutEffectDoNotStopOtherClients(t *testing.T) {
 	for name, submitBurst := range map[string]func(*node){
 		"expiring claims":    func(n *node) { n.submitLargeClaims(6, 1, 1) },
@@ -91,17 +126,7 @@ func TestRequestsWithoutEffectDoNotStopOtherClients(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runWithoutHeal(t, func(s *simulation) {
 				s.startCluster(committee{validatorCount: 4, hasFloodingClient: true})
-				term := s.getTerm()
-				for burstIndex := range 30 {
-					applyFault(s.nodes, submitBurst, nil)
-					target := s.nodes[burstIndex%len(s.nodes)]
-					other := s.submit(requestOptions{ingress: target, hedgeDelay: time.Minute})
-					target.requireClaimIsAnswered()
-					if s.runFor(500 * time.Millisecond); other.receipt == nil || other.attemptCount > 1 || s.getTerm() != term {
-						s.failf("after burst %d, %v has %d attempts and the error %v, and the term went from %d to %d; expected a receipt",
-							burstIndex, other, other.attemptCount, other.lastError, term, s.getTerm())
-					}
-				}
+				s.checkServiceDuringBursts(submitBurst)
 				s.runFor(commitDeadline)
 				for _, n := range s.nodes {
 					if err := n.process.replica.GetIngress().CheckClient(floodingClientName); err != nil {

@@ -24,6 +24,7 @@ func TestLargeLabelIsOrderedInPartsAcrossALeaderChange(t *testing.T) {
 		signed.Receipt = proto.CloneOf(decided.receipt)
 		signed.GetReceipt().GetCheckpoint().ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, 1000, protowire.BytesType), make([]byte, 1400<<10)))
 
+		s.operator.pending = signed
 		submitter, answer := s.getLeader(s.getTerm()+3).process.replica.GetActionSubmitter(), errors.New("the label has no answer")
 		submitter.SubmitAction(require.Value(submitter.PrepareAction(signed)), func(_ uint64, err error) { answer = err })
 		if s.runFor(100 * time.Millisecond); answer == nil {
