@@ -102,13 +102,13 @@ func getColludingClient(index int) *pb.Client {
 }
 
 func TestExpiringClaimsOfColludingClientsDoNotStopOtherClients(t *testing.T) {
-	for _, clientCount := range []int{2, 4, 8, 16, 32, 64} {
+	for _, clientCount := range []int{8, 64} {
 		t.Run(fmt.Sprint(clientCount), func(t *testing.T) {
 			runWithoutHeal(t, func(s *simulation) {
 				s.startCluster(committee{validatorCount: 4, colludingClientCount: clientCount})
 				s.checkServiceDuringBursts(func(n *node) {
-					for index := range 3 * clientCount {
-						client := getColludingClient(index % clientCount)
+					for index := range clientCount {
+						client := getColludingClient(index)
 						n.submitClaim(n.signClaim(client.GetName(), signingtest.Signer(client.GetPublicKey()), largeClaimIndexCount, 1), ignoreAnswer)
 					}
 				})

@@ -193,7 +193,7 @@ func (s *ClaimSubmitter) HandleFinalized(result *ledger.Result) {
 		index, isAnswered := indexes[claim.requestID]
 		err := errs[claim.requestID]
 		if !isAnswered && err == nil && claim.sentSequence == 0 {
-			err = s.config.Debts.CheckClient(claim.client)
+			err = s.checkUnsent(claim)
 		}
 		isFinished := isAnswered || err != nil
 		if isFinished {
@@ -204,6 +204,14 @@ func (s *ClaimSubmitter) HandleFinalized(result *ledger.Result) {
 	if s.HasUnsent() {
 		s.config.Outbox.RequestBallot()
 	}
+}
+
+// checkUnsent returns an error if a queued claim would only waste this validator's quota of block space.
+func (s *ClaimSubmitter) checkUnsent(claim *queuedClaim) error {
+	if err := s.config.Speculative.CheckClaim(claim.requestID, claim.expiresAtMs); errors.Is(err, ledger.ErrExpired) {
+		return convertClaimError(err)
+	}
+	return s.config.Debts.CheckClient(claim.client)
 }
 
 // Reconcile abandons the claims that were not ordered in time, so that their clients turn to another validator.

@@ -31,7 +31,7 @@ func (d *Debts) RecordBlock(netBytesByClient map[string]int, usedBytes, unusedBy
 	for client, netBytes := range netBytesByClient {
 		d.bytes.addCount(client, max(netBytes, -d.bytes.byClient[client]))
 	}
-	d.maxBytes = max(unusedBytes, 0) / debtDivisor
+	d.maxBytes = max(unusedBytes/debtDivisor, repaidBytesPerBlock) // An ordinary claim can cost a few bytes more than its credit.
 	repaidBytes := max(repaidBytesPerBlock/max(len(d.bytes.byClient), 1), 1)
 	for client, debtBytes := range d.bytes.byClient {
 		remainingBytes := max(min(debtBytes-repaidBytes, usedBytes), 0)
