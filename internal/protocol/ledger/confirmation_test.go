@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
@@ -61,7 +62,7 @@ func TestCommitWaitsForSlowConfirmationsOfOrderedDissent(t *testing.T) {
 	}
 	h.runFor((MaxDeadlineFactor + 1) * h.Log.Parameters.GetDecisionDeadlineMs())
 	h.requirePending(id)
-	requests := append(h.executeBlock(confirmationRepeatMs/2).NeedConfirmation, h.executeBlock(confirmationRepeatMs/2).NeedConfirmation...)
+	requests := slices.Concat(h.executeBlock(confirmationRepeatMs/2).NeedConfirmation, h.executeBlock(confirmationRepeatMs/2).NeedConfirmation)
 	requireIDs(t, "NeedConfirmation", requests, id)
 	h.queueConfirmations(newSpan(9, 16), id)
 	h.requireDecision(h.executeBlock(0), escalated, pb.EscalationReason_ESCALATION_REASON_LINEAGE_DISSENT)
