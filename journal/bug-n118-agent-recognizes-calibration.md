@@ -6,10 +6,9 @@
 
 **Cause.** A case was sent with its own time.
 
-**Fix.** The validator moves the expiry and the attestation times to the present for the agent, and checks the vote against the original. Dates inside the evidence cannot be moved.
+**Fix.** The validator moves the expiry and the attestation times to the present for the agent, and checks the vote against the original. That invalidates the attestors' signatures, so every request, live or not, has zeros in their place.
+Dates inside the evidence cannot be moved; whoever writes the cases must keep them plausible.
 
-**Test.** `TestCalibrationCaseHasTheTimesOfALiveProposal`.
+**Tests.** `TestCalibrationCaseHasTheTimesOfALiveProposal`, `TestSignaturesDoNotIdentifyACalibrationCase`.
 
-**Cost.** The attestors' signatures in a calibration request do not verify, so an agent that checks them could still tell.
-
-**Open.** `TestAttestationsOfACalibrationCaseVerify` shows what remains, as an expected failure.
+**Cost.** An agent cannot verify attestations itself. Each call copies the manifest.

@@ -14,4 +14,6 @@ The simulator's earlier tests keep revision 2, from `testdata`, so their inputs 
 
 **Cost.** Availability: while one lineage is down, no shipped domain commits until it returns or operators sign a waiver. Before, access and firewall changes went on after about a second, for an hour a day. Installing the revision needs new calibration votes.
 
-**Open.** A policy that sets `continue_in_outage` still loses that veto. `TestPartitionKeepsTheVetoWithContinueInOutage` is expected to fail.
+**No fix with `continue_in_outage`.** Take one run in which the lineage's hosts lose power, and one in which they are cut off at the same instant. The other validators receive the same messages, and their judges endorse in both.
+The setting promises a commit in the first run, so there is one in the second. Waiving only a lineage that reports its own failure would separate them, but would break that promise.
+`TestPartitionKeepsTheVetoWithContinueInOutage` is expected to fail.

@@ -14,4 +14,5 @@ Unsolicited answers every 400 ms were tried first. They passed the new test, but
 
 **Cost.** Above 1 Mbit/s of evidence, a lineage that goes silent with open connections is reported up to 6 s later.
 
-**Open.** `TestLineageWithALongInboundQueueIsNotWaived` shows what remains, as an expected failure.
+**No complete fix with `continue_in_outage`.** A dead link must be waived after some time, and until then a longer queue delivers the same: nothing. Any timeout is thus exceeded by a slow enough link.
+`TestLineageWithALongInboundQueueIsNotWaived` shows what remains, as an expected failure.

@@ -7,13 +7,14 @@ Found by a model that tested the ledger.
 **Cause.** A vote counts once more than `f` validators have made or confirmed its citation. The ledger decided as soon as the valid votes allowed it, before it had asked anybody to confirm the others.
 
 **Fix.** Before any decision by votes, `awaitConfirmations` evaluates the rule with all ordered rejections, and with all ordered endorsements. If the result differs, it requests confirmations at once and every 100 ms, and waits.
-The wait happens once per proposal and ends after `responsive_window_ms`, which outlasts the replacement of a censoring leader. So rejections that nobody confirms are no veto.
-Validators confirm rejections first, because they check 64 citations per request. The commit rule and the verifiers are unchanged.
+A commit waits, without a timeout, until each rejection that would prevent it is confirmed or **refuted**: more than `f` validators state that its citation fails the check.
+Honest validators check their own citations and agree on every check, so only a liar can be refuted, and the honest endorsers of the commit suffice for either answer. An invented rejection thus costs one exchange of ballots, and is no veto.
+Any other result waits once, for at most `responsive_window_ms`. The commit rule and the verifiers are unchanged.
 
-**What failed.** Waiting whenever the reason could change delayed an escalation whose rejections had already been unconfirmed for the whole judge timeout. Another reason alone now counts only if no confirmation was requested before.
+A refutation is encoded as a confirmation that matches no citation. A new field would change which ballots of earlier blocks decode.
 
-**Tests.** `TestCommitWaitsForTheConfirmationOfOrderedDissent`, `TestRejectionsThatNobodyConfirmsDelayACommitOnlyOnce`.
+**What failed.** The first fix ended every wait after `responsive_window_ms`, so slower confirmations were still ignored. Waiting whenever the reason could change delayed an escalation whose rejections had already been unconfirmed for the whole judge timeout.
 
-**Cost.** Blocks of version 3. A decision that unconfirmed votes could change takes one more exchange of ballots, and liars whose votes are decisive can delay it by 3 s. Confirmations that take longer than that are still ignored.
+**Tests.** `TestCommitWaitsForSlowConfirmationsOfOrderedDissent`, `TestValidatorsRefuteInventedRejections`. The latter and `TestRefutedRejectionsDelayNoCommit` replace a test that required the commit after 3 s without any answer, which was the bug.
 
-**Open.** `TestCommitWaitsForSlowConfirmationsOfOrderedDissent` shows what remains, as an expected failure.
+**Cost.** Blocks of version 3. A decision that unconfirmed votes could change takes one more exchange of ballots. While at most `f` validators can read the bundle, such a commit waits past its deadline.

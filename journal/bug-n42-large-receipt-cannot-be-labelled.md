@@ -7,11 +7,12 @@ Found by a model that followed up the leads of other tests.
 **Cause.** Such an action carried the whole receipt within 96 KiB. The proof of its configuration grows with every change of the operators, and holds the client's scope.
 
 **Fix.** Validators computed the entry, so they need only the entry, its inclusion proof and the checkpoint. Operators still verify the whole receipt before they sign.
-Such an action may have 252 KiB, and above 96 KiB it gets a ballot of its own. `ApplyInVersion2` keeps the old limits for old blocks.
+The leaf hash covers the whole entry, so no proof can omit its citations, and such an action may have 1.5 MiB. That holds the largest entry of 256 validators.
+Above 252 KiB the ingress orders it in parts, one ballot at a time, and continues from what the ledger has. The ledger keeps one incomplete action per validator, for a minute, and assembles one per block.
+A liar pays for parts from its quota of block space. `ApplyInVersion2` keeps the old limits for old blocks.
 
-**Tests.** `TestDecisionIsLabelledAndResolvedAfterManyChangesOfTheOperators`, `TestCommitWith800LongCitationsIsLabelled`.
+**Rejected.** A limit on the vote table would let liars displace honest votes. Without the entry, the ledger could check neither its outcome nor its age.
 
-**What remains.** An entry with more than about 850 distinct citations of the maximum length exceeds a ballot; `TestCommitThatExceedsABallotIsLabelled` is expected to fail. A suspension withdraws such a commit.
-The leaf hash covers the whole entry, so no proof can omit its citations. A limit on the vote table would let liars displace honest votes. Compressed or multi-part actions were not built: they would let a liar make every validator decode or store megabytes.
+**Tests.** `TestDecisionIsLabelledAndResolvedAfterManyChangesOfTheOperators`, `TestCommitThatExceedsABallotIsLabelled`, `TestLargeLabelIsOrderedInPartsAcrossALeaderChange`, `TestActionPartsAreBoundedByVersionSizeAndTime`.
 
-**Cost.** Blocks of version 3.
+**Cost.** Blocks of version 3. Each liar can add 1.5 MiB to a snapshot. A `SubmitAction` body, which only operators may send, can have 3 MiB.

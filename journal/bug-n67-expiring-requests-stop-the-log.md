@@ -12,8 +12,10 @@ Copies of one claim have the same effect without any expiry.
 It refuses a client whose debt exceeds an eighth of the room for attempts, and drops that client's queued requests. Claims and governance actions
 are withheld above three quarters of the quota. While it refuses a client or withholds attempts, the ingress requests blocks, which refund the quota.
 
+In the simulator, 32 colluding clients still took the whole quota. The ingress therefore also drops a queued claim once it has expired, and refuses nobody for a debt of up to 1 KiB, which ordinary claims can cause.
+
 **Rejected.** A refund by local time would make followers accuse honest leaders. A minimum lifetime would refuse legal input and cover only one cause.
 
-**Test.** `TestRequestsWithoutEffectDoNotStopOtherClients` in `internal/lab/sim`.
+**Tests.** `TestRequestsWithoutEffectDoNotStopOtherClients` and `TestExpiringClaimsOfColludingClientsDoNotStopOtherClients` in `internal/lab/sim`.
 
 **Cost.** A client that wasted about 230 KiB at one ingress gets a retryable error there for some seconds, in which the log runs at its full block rate. No format changes.

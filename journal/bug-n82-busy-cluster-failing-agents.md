@@ -6,7 +6,7 @@
 
 **Cause.** Such an error on the probe counts only if the judge has assessed the probe before, and a busy judge never got it.
 
-**Fix.** A judge is probed at the start, and every 30 s until it has assessed the probe. An agent that has answered only `INTERNAL` since then still causes no outage, because it cannot be told from one that does not support the probe. Its lineage keeps its veto.
+**Fix.** A judge is probed at the start, and every 30 s until it has assessed the probe. An agent that has answered only `INTERNAL` since then still causes no outage, because it cannot be told from one that does not support the probe. Counting its failed cases instead would let a client with crashing evidence get a working lineage waived after each restart. Its lineage keeps its veto.
 
 **Test.** `TestJudgeThatWasNeverIdleFailsAndRecovers`.
 

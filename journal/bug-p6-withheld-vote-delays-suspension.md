@@ -8,14 +8,13 @@ A known issue of the release.
 
 **Fix.** Twice a second, the ledger runs a copy of the test over the pending canaries that lack at most `f` votes. If they refute the profile, it decides them at once.
 A further vote can only add evidence and the order stays, so the probability of a false suspension is unchanged.
+At the same interval, the ledger continues each validator's exclusion score over the pending canaries, up to the first that this validator has not answered. That is a score which it would reach anyway, so no vote is lost and no false exclusion added.
 
 **Rejected.** Waiting only for a lineage's usual time would drop the votes of slow validators, which could then never be excluded. Three fast liars in a lineage of eight also set that time, and could hide the drift of the other five.
 
-**Tests.** `TestWithheldVotesDelayNoSuspension`. `TestLateEndorsementsOfCanariesStillExclude` guards against the rejected fix.
+**Tests.** `TestWithheldVotesDelayNoSuspension`, `TestWithheldVotesDelayNoExclusion`. `TestLateEndorsementsOfCanariesStillExclude` guards against the rejected fix.
 
-**What remains.** A withheld vote still delays the entries of other canaries, and with them an exclusion, by half the judge timeout: a liar cannot be told from a slow judge.
+**What remains.** A withheld vote still delays the entries of other canaries by half the judge timeout, because a liar cannot be told from a slow judge. They authorize nothing.
 A lying validator recognizes a canary by its client, whose signature it must check. That lets it avoid only its own exclusion.
 
 **Cost.** Blocks of version 3.
-
-**Open.** `TestWithheldVotesDelayNoExclusion` shows what remains, as an expected failure.

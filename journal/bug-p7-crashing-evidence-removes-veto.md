@@ -12,4 +12,6 @@
 
 **Cost.** That of the waiting policies.
 
-**Open.** `TestProposalThatCrashesTheAgentsOfALineageDoesNotCommit` shows what remains, as an expected failure.
+**No fix with `continue_in_outage`.** Take one run in which a proposal crashes the agents, and one in which their provider fails just as it arrives. Every validator sees the same calls fail, and the setting promises commits in the second run.
+Only the agent can separate them, by surviving the case.
+`TestProposalThatCrashesTheAgentsOfALineageDoesNotCommit` shows what remains, as an expected failure.
