@@ -29,7 +29,7 @@ func TestRolesOfDifferentAccountsAreDifferentPrincipals(t *testing.T) {
 		{`"profile":{}`, "refused", "escalated"},
 	} {
 		checkOutcome(t, formatAccounts(test.expressions, formatNamedPolicy(readGrant)), test.permanentOutcome)
-		checkOutcome(t, formatAccounts(test.expressions, formatNamedPolicy(formatExpiringGrant())), test.expiringOutcome)
+		checkSavedOutcome(t, formatAccounts(test.expressions, formatNamedPolicy(formatExpiringGrant())), "", test.expiringOutcome)
 	}
 	for reference, expected := range map[string]string{"each.key": "refused", "local.profile": "escalated"} {
 		sharedAlias := strings.NewReplacer(otherRole, `"profile":{"references":["`+reference+`"]}`, `key":"aws"`, `key":"aws.b"`)
@@ -49,5 +49,12 @@ func TestPolicyVariableIsNotCoveredByItsSpelling(t *testing.T) {
 	for wider, other := range map[string]string{"*user*": "${aws:userid}", "?": "${aws:userid}", "${aws:userid}/*": "${aws:username}/a", "${*}": "${a}"} {
 		formatPolicy := func(key string) string { return formatNamedPolicy(strings.Replace(readGrant, "2026/*", key, 1)) }
 		checkOutcome(t, formatResources(formatResource("aws_iam_role_policy.a", "update", formatPolicy(wider), formatPolicy(other))), "refused")
+	}
+}
+
+func TestDateWithoutHyphensIsNoUnixTime(t *testing.T) {
+	for expiry, expected := range map[string]string{"20991231": "refused", "2099365": "refused", fmt.Sprint(time.Now().Add(time.Hour).Unix()): "committed"} {
+		statement := fmt.Sprintf(`{"Condition":{"DateLessThan":{"aws:CurrentTime":%q}},`, expiry) + readGrant[1:]
+		checkOutcome(t, formatResources(formatResource("aws_iam_role_policy.a", "create", "", formatNamedPolicy(statement))), expected)
 	}
 }

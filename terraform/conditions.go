@@ -70,9 +70,10 @@ func readConditions(m *resourceMapper, statement attributes) conditions {
 
 // parseLatestTime reads ISO 8601 dates and Unix times. It returns zero if any value is neither.
 func parseLatestTime(values []string) (latest time.Time) {
+	const minUnixTime = 100_000_000 // A smaller number can also be a date without hyphens, such as 20991231.
 	for _, value := range values {
 		var parsed time.Time
-		if seconds, err := strconv.ParseUint(value, 10, 37); err == nil {
+		if seconds, err := strconv.ParseUint(value, 10, 37); err == nil && seconds >= minUnixTime {
 			parsed = time.Unix(int64(seconds), 0)
 		}
 		for _, layout := range expiryLayouts {

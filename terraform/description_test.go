@@ -52,13 +52,14 @@ func TestResourceInAModuleHasTheTargetOfItsProviderAlias(t *testing.T) {
 		`"configuration":{"provider_config":{`+fmt.Sprintf(provider+","+provider, "aws", "eu-west-1", 111122223333, "aws.production", "us-east-1", 444455556666)+`},
 		"root_module":{"resources":[{"address":"aws_iam_role_policy.a","provider_config_key":"aws"}],
 		"module_calls":{"team":{"module":{"module_calls":{"grants":{"module":{"resources":[{"address":"aws_iam_role_policy.a","provider_config_key":"aws.production"}]}}}}}}}}`)
-	changes := listChanges(t, text)
+	checkBoundAccount(t, listChanges(t, text), "")
+	changes := listSavedChanges(t, createSavedPlan(t, text, ""))
 	const expected = `{"accounts":["444455556666"],"configuration":"aws.production","provider":"registry.opentofu.org/hashicorp/aws","region":"us-east-1"}`
 	if target := getDescription(changes[0], "target"); len(changes) != 1 || target != expected {
 		t.Errorf("target of the first of %d changes is %s, expected %s", len(changes), target, expected)
 	}
 	for _, edit := range [][2]string{{"role/a", "role/b"}, {`key":"aws.production"`, `key":"aws"`}} {
-		if listChanges(t, strings.ReplaceAll(text, edit[0], edit[1]))[0].GetDigest() == changes[0].GetDigest() {
+		if listChanges(t, strings.ReplaceAll(text, edit[0], edit[1]))[0].GetDigest() == listChanges(t, text)[0].GetDigest() {
 			t.Errorf("edit %q keeps the digest", edit)
 		}
 	}
@@ -79,7 +80,7 @@ func TestDynamicRoleCannotReuseACertificate(t *testing.T) {
 		t.Error("another value of the variable keeps the digest")
 	}
 	text = addMembers(text, `"prior_state":{"values":{"root_module":{"resources":[{"mode":"data","type":"aws_caller_identity","values":{"account_id":"444455556666"}}]}}}`)
-	checkSummaries(t, listChangesInAccount(t, text), []string{readSummary + "876000", "unmapped: the state belongs to account 444455556666, not to the target account"})
+	checkSummaries(t, listSavedChanges(t, createSavedPlan(t, text, "")), []string{readSummary + "876000", "unmapped: the state belongs to account 444455556666, not to the target account"})
 }
 
 func TestDeletionUnderAnUnknownAliasLacksTheAccountOfTheEnvironment(t *testing.T) {
@@ -127,8 +128,8 @@ func TestDerivedProviderTagsAndUserDefinedMapsAreHidden(t *testing.T) {
 			formatCreation("aws_example", `"tags":{"own":"shown"},"tags_all":{"own":"shown","default":"DERIVED"},"keepers":{"name":"a"},"triggers_replace":{"name":"a"}`, ""),
 			`"configuration":{"provider_config":{"aws":{"expressions":{"default_tags":[{"tags":{"references":["`+reference+`"]}}]}}},
 			"root_module":{"variables":{"marked":{"sensitive":true},"team":{}}}}`))[0]
-		const expected = `["(sensitive)","shown","(withheld)","(withheld)"]`
-		if actual := getDescription(change, "new.[tags_all.default,tags_all.own,keepers.name,triggers_replace.name]"); actual != expected {
+		const expected = `[{"(withheld)":"(sensitive)","own":"shown"},"(withheld)","(withheld)"]`
+		if actual := getDescription(change, "new.[tags_all,keepers.name,triggers_replace.name]"); actual != expected {
 			t.Errorf("values with default tags from %s are %s, expected %s", reference, actual, expected)
 		}
 	}

@@ -2,7 +2,6 @@ package terraform_test
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/pilgrim-cloud/declog/internal/knownbug"
@@ -17,20 +16,9 @@ func expectWrongOutcome(t *testing.T, bugID, text, expected string) {
 	knownbug.ExpectFailure(t, bugID, violation)
 }
 
-// The JSON is the same if a dynamic block assumes a role of another account after the constant one.
-func TestConstantRoleInJSONAloneDoesNotBindTheAccount(t *testing.T) {
-	text := formatPlan("aws_iam_role_policy", `"actions":["create"],"after":`+formatRolePolicy(formatExpiringGrant()))
-	expectWrongOutcome(t, "P10", addMembers(text, `"configuration":{"provider_config":{`+formatProvider("aws", otherRole)+`}}`), "escalated")
-}
-
 // The plan is the same if the role has a Deny policy of this name outside the state.
 func TestNamedInlinePolicyOfARoleOutsideTheStateEscalates(t *testing.T) {
 	expectWrongOutcome(t, "P10", formatResources(formatResource("aws_iam_role_policy.a", "create", "", formatNamedPolicy(formatExpiringGrant()))), "escalated")
-}
-
-// The JSON is the same if a function turns the reference into the ID of another group.
-func TestNarrowingInAReplacedGroupEscalatesWithJSONAlone(t *testing.T) {
-	expectWrongOutcome(t, "N93", formatReplacedGroupPlan("aws_security_group.old"), "escalated")
 }
 
 // The plan is the same if the group moves from another VPC to the default one.
@@ -40,18 +28,13 @@ func TestNarrowingInAReplacedGroupOfTheDefaultVPCEscalates(t *testing.T) {
 		`"ingress":[{`+formatIngress("203.0.113.7/32", 22, 22)+`}]`, `"after_unknown":{"vpc_id":true}`)), "escalated")
 }
 
-func TestProviderTagKeyFromASensitiveValueIsHidden(t *testing.T) {
-	text := addMembers(formatCreation("aws_example", `"tags_all":{"CONTRACT-7":"a"}`, ""),
-		`"variables":{"key":{"value":"contract-7"}},"configuration":{"root_module":{"variables":{"key":{"sensitive":true}}}}`)
-	const source = "provider \"aws\" {\ndefault_tags { tags = { (upper(var.key)) = \"a\" } }\n}"
-	var violation error
-	if content := listSavedChanges(t, createSavedPlan(t, text, source))[0].GetContent(); strings.Contains(content, "CONTRACT-7") {
-		violation = fmt.Errorf("content %s has the derived key", content)
-	}
-	knownbug.ExpectFailure(t, "T5", violation)
+// With -refresh=false, the plan is the same if the permanent statement was revoked outside Terraform. The update then restores it.
+func TestKeptStatementOfAnOutdatedStateEscalates(t *testing.T) {
+	expectWrongOutcome(t, "P10", formatResources(formatResource("aws_iam_role_policy.a", "update",
+		formatNamedPolicy(readGrant), formatNamedPolicy(readGrant, formatExpiringGrant()))), "escalated")
 }
 
-// The JSON is the same if a dynamic default_tags block has a change freeze.
-func TestUnknownTagsWithJSONAloneEscalate(t *testing.T) {
-	expectWrongOutcome(t, "Y1", formatTaggedRule(`"tags":{}`, `"after_unknown":{"tags":{"Created":true},"tags_all":true}`), "escalated")
+// The document is the same if a filter removed a provider of another account, or a provisioner.
+func TestDocumentWithoutConfigurationEscalates(t *testing.T) {
+	expectWrongOutcome(t, "P10", formatPlan("aws_iam_role_policy", `"actions":["create"],"after":`+formatRolePolicy(formatExpiringGrant())), "escalated")
 }

@@ -192,10 +192,13 @@ func (p *planMapper) readResource(resource *resourceChange) *resourceMapper {
 	m := &resourceMapper{plan: p, resource: resource, providers: p.findProviderBlocks(resource.resourceIdentity, resource.Deposed)}
 	before, after := resource.redactValues()
 	m.before, m.after = readValue[attributes](m, "before", before), readValue[attributes](m, "after", after)
+	m.before, m.after = p.maskDerivedValues(resource, m.before), p.maskDerivedValues(resource, m.after)
 	mapping, isFound := findResourceType(resource)
 	actions := strings.Join(resource.Change.Actions, ",")
 	m.isUpdate = actions == "update"
 	switch {
+	case resource.Mode == "ephemeral" && resource.Type == unknownEphemeralType:
+		m.addGap("the plan can omit ephemeral resources, which run during its application: %s", savedPlanAdvice)
 	case !isFound:
 		m.addGap("resource type %s of provider %s has no mapping", resource.Type, resource.ProviderName)
 	case hasRegularValues(actions, m.before, m.after):
@@ -242,6 +245,8 @@ func (m *resourceMapper) indexEffects(mapping resourceType, redacted attributes,
 func (m *resourceMapper) mapResource() {
 	if m.plan.mayRunProvisioner(m.resource) {
 		m.addGap("a provisioner runs commands")
+	} else if m.plan.mayOmitRemovedBlock(m.resource) {
+		m.addGap("the plan's JSON omits the provisioners of removed blocks: %s, or keep the resource's block with count = 0", savedPlanAdvice)
 	}
 	if m.mapping.addChanges != nil {
 		if m.describeResource(false) != nil {

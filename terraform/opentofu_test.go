@@ -23,15 +23,19 @@ import (
 
 var updateExample = flag.Bool("update", false, "rewrite examples/terraform/plan.json")
 
-// providerConfiguration disables each request that the provider makes on its own, and points it at a local server.
+// providerConfiguration leaves one request, for the account, to a local server. With its last two lines, the JSON alone can commit.
 const providerConfiguration = `provider "aws" {
   region                      = "eu-west-1"
   access_key                  = "example"
   secret_key                  = "example"
-  skip_credentials_validation = true
   skip_metadata_api_check     = true
-  skip_requesting_account_id  = true
+  allowed_account_ids         = ["111122223333"]
+  default_tags {}
 }`
+
+const callerIdentity = `<GetCallerIdentityResponse><GetCallerIdentityResult>
+<Arn>arn:aws:iam::111122223333:user/example</Arn><Account>111122223333</Account>
+</GetCallerIdentityResult></GetCallerIdentityResponse>`
 
 // createPlan runs OpenTofu on a copy of sourceDirectory. The AWS provider is in the directory plugins beside
 // the bin directory of tofu, where conda-forge installs it.
@@ -40,6 +44,10 @@ func createPlan(t *testing.T, sourceDirectory string) []byte {
 	executable, err := exec.LookPath("tofu")
 	require.NoError(t, err)
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.FormValue("Action") == "GetCallerIdentity" {
+			fmt.Fprint(writer, callerIdentity)
+			return
+		}
 		t.Errorf("planning made the request %s %s, expected none", request.Method, request.URL)
 		writer.WriteHeader(http.StatusForbidden)
 	}))

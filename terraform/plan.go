@@ -39,8 +39,8 @@ type Plan struct {
 	document planDocument
 	// digest covers the saved plan, or without one the whole document.
 	digest [sha256.Size]byte
-	// hasConfiguration is set for every plan that Terraform or OpenTofu wrote.
-	hasConfiguration bool
+	// hasConfiguration and hasRootModule are set for every plan that Terraform or OpenTofu wrote.
+	hasConfiguration, hasRootModule bool
 	// configuredResources is indexed by the address without instance keys.
 	configuredResources map[string]*resourceConfiguration
 	// sources are the configuration files. They are nil without an unencrypted saved plan.
@@ -54,14 +54,17 @@ type Plan struct {
 	sensitiveTexts           map[string]bool
 	// readProviderTags has the tags of each data source aws_default_tags.
 	readProviderTags []attributes
+	// tagFlow is empty if the provider tags are loggable, or the sources are unknown.
+	tagFlow tagFlow
 	// scanResults caches holdsSecret, because the resources of a plan repeat names and values.
 	scanResults sync.Map
 }
 
 type planDocument struct {
-	FormatVersion string `json:"format_version"`
-	Errored       bool   `json:"errored"`
-	Applyable     bool   `json:"applyable"`
+	FormatVersion    string `json:"format_version"`
+	TerraformVersion string `json:"terraform_version"`
+	Errored          bool   `json:"errored"`
+	Applyable        bool   `json:"applyable"`
 	// Complete is nil in OpenTofu and before Terraform 1.8.
 	Complete      *bool        `json:"complete"`
 	PlannedValues *stateValues `json:"planned_values"`
@@ -188,7 +191,8 @@ func parsePlan(source io.Reader, isFromSavedPlan bool) (*Plan, error) {
 		}
 	}
 	plan := &Plan{ReferenceTime: time.Now().UTC().Truncate(time.Second), document: document}
-	plan.hasConfiguration = gjson.GetBytes(text, "configuration").Exists()
+	configuration := gjson.GetBytes(text, "configuration")
+	plan.hasConfiguration, plan.hasRootModule = configuration.Exists(), configuration.Get("root_module").Exists()
 	priorResources := document.PriorState.Values.RootModule.listResources()
 	plan.configuredResources = map[string]*resourceConfiguration{}
 	document.Configuration.RootModule.indexResources("", plan.configuredResources)

@@ -29,22 +29,13 @@ type providerBlock struct {
 	hasRegion bool
 	// account is empty unless the role, allowed_account_ids or Plan.Account proves it.
 	account string
-	// unconfirmedAccount is Plan.Account if the JSON shows no credentials, but may omit a dynamic block.
-	unconfirmedAccount string
-	// hasFixedKey is set if an access key in the plan selects the account, which it does not name.
-	hasFixedKey bool
+	// roleAccount is that of the last role in the JSON, which omits a dynamic role after it.
+	roleAccount string
 	// hasUniformCredentials is set unless for_each can give the block's instances different credentials.
 	hasUniformCredentials bool
 	// observedAccounts are those of the caller identities and the resources that were read through this block.
+	// They can contradict account but prove none: with -refresh=false or -target, they come from earlier credentials.
 	observedAccounts []string
-}
-
-// getBoundAccount returns the only account to which the block can apply a change, or "" if the plan does not prove one.
-func (b *providerBlock) getBoundAccount() string {
-	if b.account == "" && len(b.observedAccounts) == 1 && (b.hasFixedKey || b.observedAccounts[0] == b.unconfirmedAccount) {
-		return b.observedAccounts[0]
-	}
-	return b.account
 }
 
 // listProviderBlocks returns the configurations of a provider. They include the default one, if the JSON has none.
@@ -120,14 +111,11 @@ func (p *Plan) readProviderBlock(key string) *providerBlock {
 	switch roles, _ := expressions["assume_role"].([]any); {
 	case len(roles) > 0:
 		role, _ := roles[len(roles)-1].(attributes)
-		block.account = parseAccount(p.evaluateArgument(key, role, "role_arn"))
-	case slices.Equal(credentials, []string{"access_key"}):
-		block.hasFixedKey = isKnownText(p.evaluateArgument(key, expressions, "access_key"))
-	case len(credentials) > 0:
-	case p.hasDeclarations():
+		if block.roleAccount = parseAccount(p.evaluateArgument(key, role, "role_arn")); !p.lacksSources() {
+			block.account = block.roleAccount
+		}
+	case len(credentials) == 0 && p.hasDeclarations():
 		block.account = p.Account
-	default:
-		block.unconfirmedAccount = p.Account
 	}
 	return block
 }
@@ -148,7 +136,7 @@ func (p *Plan) evaluateArgument(key string, expressions attributes, name string)
 	var values []any
 	for _, declared := range p.declarations.providers {
 		if argument := declared.arguments[name]; argument != nil && declared.providerAddress == address && declared.localName == p.document.Configuration.Providers[key]["name"] {
-			values = append(values, evaluateSource(argument.Expr, p.listFixedVariables()))
+			values = append(values, evaluateSource(p.declarations.resolveLocal(argument.Expr), p.listFixedVariables()))
 		}
 	}
 	if len(values) != 1 {

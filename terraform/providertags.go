@@ -23,13 +23,22 @@ func (p *Plan) maskProviderTags(values, after attributes) {
 		}
 		own, _ := values[ownName].(attributes)
 		current, _ := after[mergedName].(attributes)
-		marks := attributes{}
+		masked := attributes{}
 		for key, value := range merged {
 			text, _ := value.(string)
-			marks[key] = own[key] != text && !p.isConstantProviderTag(key, text) && (p.hasSensitiveProviderTags || current[key] != text) &&
-				(value != text || !negatesRestriction(key, text))
+			switch isLoggable := !p.hasSensitiveProviderTags; {
+			case own[key] == text || p.isConstantProviderTag(key, text) || isLoggable && current[key] == text:
+				masked[key] = value
+			case own[key] != nil || isLoggable && current[key] != nil:
+				masked[key] = value
+				if value != text || !negatesRestriction(key, text) {
+					masked[key] = maskValue(value, true, sensitiveValue)
+				}
+			default: // The key can derive from a sensitive value too.
+				masked[withheldText] = sensitiveValue
+			}
 		}
-		values[mergedName] = maskValue(merged, marks, sensitiveValue)
+		values[mergedName] = masked
 	}
 	for name, value := range values {
 		values[name] = p.maskNestedProviderTags(name, value, after[name])

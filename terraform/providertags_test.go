@@ -27,8 +27,11 @@ func TestProviderTagIsShownOnlyIfItsOriginIsLoggable(t *testing.T) {
 		`dynamic "default_tags" { for_each = [1] }`:                "(sensitive)",
 	} {
 		change := listSavedChanges(t, createSavedPlan(t, text, fmt.Sprintf(source, body)))[0]
-		expected := fmt.Sprintf(`["(sensitive)",%q,"constant"]`, expectedTag)
-		if actual := getDescription(change, "[old.tags_all.a,new.tags_all.a,new.tags_all.b]"); actual != expected {
+		expected := `[{"a":"(sensitive)"},{"a":"new","b":"constant"}]`
+		if expectedTag != "new" {
+			expected = `[{"(withheld)":"(sensitive)"},{"(withheld)":"(sensitive)","b":"constant"}]`
+		}
+		if actual := getDescription(change, "[old.tags_all,new.tags_all]"); actual != expected {
 			t.Errorf("tags for %s are %s, expected %s", body, actual, expected)
 		}
 	}
@@ -47,11 +50,50 @@ func TestCopiesOfAProviderTagAreHidden(t *testing.T) {
 			t.Errorf("content is %s, expected the resource's own value and no provider tag", content)
 		}
 	}
-	t.Run("copy under another name", func(t *testing.T) {
+	t.Run("copy under another name with JSON alone", func(t *testing.T) {
 		var violation error
 		if content := listChanges(t, addMembers(formatCreation("aws_example", `"name":"contract-7"`, ""), dataSource))[0].GetContent(); strings.Contains(content, "contract-7") {
 			violation = fmt.Errorf("content %s has the provider tag", content)
 		}
 		knownbug.ExpectFailure(t, "Y5", violation)
 	})
+}
+
+func TestProviderTagKeyFromASensitiveValueIsHidden(t *testing.T) {
+	text := addSensitiveVariable(formatCreation("aws_example", `"tags_all":{"CONTRACT-7":"a"}`, ""), "contract-7")
+	const source = "provider \"aws\" {\ndefault_tags { tags = { (upper(var.a)) = \"a\" } }\n}"
+	for _, change := range append(listSavedChanges(t, createSavedPlan(t, text, source)), listChanges(t, text)...) {
+		if strings.Contains(change.GetContent(), "CONTRACT-7") {
+			t.Errorf("content %s has the derived key", change.GetContent())
+		}
+	}
+}
+
+func TestValuesThatDeriveFromSensitiveDefaultTagsAreHidden(t *testing.T) {
+	const source = `provider "aws" {
+		default_tags { tags = { Owner = %s } }
+	}
+	locals { owner = upper(data.aws_default_tags.a.tags.Owner) }
+	module "child" { owner = local.owner }
+	resource "aws_example" "named" { name = local.owner }
+	resource "aws_example" "tagged" { tags = data.aws_default_tags.a.tags }
+	resource "aws_example" "a" {
+		description = "web"
+		%s
+	}`
+	text := formatCreation("aws_example", `"name":"CONTRACT-7","arn":"arn:aws:a:::CONTRACT-7","description":"web"`, "")
+	for body, isDerived := range map[string]bool{
+		`name = local.owner`: true, `name = module.child.owner`: true, `name = aws_example.named.id`: true, `name = aws_example.tagged.tags["Owner"]`: true,
+		"for_each = { a = local.owner }\nname = each.value": true, "dynamic \"name\" { for_each = [local.owner] }": true,
+		`name = aws_example.tagged.id`: false, `name = module.child.other`: false, "name = var.name\ndepends_on = [aws_example.named]": false,
+	} {
+		for tag, isSensitive := range map[string]bool{`sensitive("contract-7")`: true, `"contract-7"`: false} {
+			content := listSavedChanges(t, createArchive(t, text, map[string]string{
+				"tfconfig/m-/main.tf": fmt.Sprintf(source, tag, body), "tfconfig/m-child/main.tf": `output "owner" { value = var.owner }`,
+			}))[0].GetContent()
+			if strings.Contains(content, "CONTRACT-7") == (isDerived && isSensitive) || !strings.Contains(content, `"web"`) {
+				t.Errorf("content for %q with the tag %s is %s", body, tag, content)
+			}
+		}
+	}
 }

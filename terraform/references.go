@@ -5,6 +5,9 @@ import (
 	"strings"
 )
 
+// modulePrefix matches the module instances at the start of an address.
+var modulePrefix = compileLazily(`^(module\.[^.\[]+(` + instanceKeyPattern + `)?\.)*`)
+
 // findReferencedResource returns the resource of type targetType whose attribute, one of targetAttributes, is the value of
 // the attribute name, or nil. Only the configuration files prove that: the JSON omits the templates and functions around a reference.
 func (m *resourceMapper) findReferencedResource(name, targetType string, targetAttributes ...string) *resourceMapper {
@@ -12,8 +15,14 @@ func (m *resourceMapper) findReferencedResource(name, targetType string, targetA
 		return nil
 	}
 	reference, isResolved := m.plan.declarations.resolveAttribute(m.resource.Address, name)
-	if other := m.plan.resources[reference.address]; isResolved && other != nil && other.resource.Type == targetType &&
-		normalizeProvider(other.resource.ProviderName) == awsProvider && slices.Contains(targetAttributes, reference.attribute) {
+	if !isResolved || !slices.Contains(targetAttributes, reference.attribute) {
+		return nil
+	}
+	return m.plan.findResource(reference.address, targetType)
+}
+
+func (p *planMapper) findResource(address, resourceType string) *resourceMapper {
+	if other := p.resources[address]; other != nil && other.resource.Type == resourceType && normalizeProvider(other.resource.ProviderName) == awsProvider {
 		return other
 	}
 	return nil
@@ -31,7 +40,7 @@ func (m *resourceMapper) findUnchangedText(name string) string {
 // findReplacedGroupID returns the old ID of the group that gets the resource's new rules, or "" unless the plan replaces it within its VPC.
 func (m *resourceMapper) findReplacedGroupID() string {
 	group := m.findGroupResource()
-	if group == nil || group.findUnchangedText("vpc_id") == "" {
+	if group == nil || group.findUnchangedText("vpc_id") == "" && !group.staysInDefaultVPC() {
 		return ""
 	}
 	groupID, _ := group.before["id"].(string)
@@ -43,7 +52,43 @@ func (m *resourceMapper) findGroupResource() *resourceMapper {
 	if m.isSecurityGroup() {
 		return m
 	}
+	if m.plan.sources == nil {
+		return m.findOnlyReferencedGroup()
+	}
 	return m.findReferencedResource("security_group_id", "aws_security_group", "id")
+}
+
+// findOnlyReferencedGroup returns the group whose ID is the only reference of security_group_id in the JSON, or nil.
+// Unlike the name of a role, an ID is random, so no template turns it into that of another group. A function can discard it,
+// but can equally make the CIDR unknown, and either rule escalates.
+func (m *resourceMapper) findOnlyReferencedGroup() *resourceMapper {
+	configured := m.plan.findConfiguration(m.resource.Address)
+	if configured == nil {
+		return nil
+	}
+	references := listElements(findValue(configured.Expressions, "security_group_id.references"))
+	for _, reference := range references {
+		text, _ := reference.(string)
+		instance, isID := strings.CutSuffix(text, ".id")
+		// The JSON also lists the instance and the resource of each attribute.
+		expected := slices.Compact([]any{text, instance, instanceKey().ReplaceAllString(instance, "")})
+		if isID && len(references) == len(expected) && !slices.ContainsFunc(expected, func(name any) bool { return !slices.Contains(references, name) }) {
+			return m.plan.findResource(modulePrefix().FindString(m.resource.Address)+instance, "aws_security_group")
+		}
+	}
+	return nil
+}
+
+// staysInDefaultVPC reports whether a group without the argument vpc_id was in a VPC that the state shows to be the default one.
+func (m *resourceMapper) staysInDefaultVPC() bool {
+	configured, change := m.plan.findConfiguration(m.resource.Address), m.resource.Change
+	vpcID, _ := findValue(change.Before, "vpc_id").(string)
+	if configured == nil || configured.Expressions["vpc_id"] != nil || vpcID == "" || findValue(change.Before, "region") != nil && m.findUnchangedText("region") == "" {
+		return false
+	}
+	return slices.ContainsFunc(m.plan.document.PriorState.Values.RootModule.listResources(), func(vpc stateResource) bool {
+		return vpc.Values["id"] == vpcID && (vpc.Type == "aws_default_vpc" || vpc.Type == "aws_vpc" && vpc.Values["default"] == true)
+	})
 }
 
 func (m *resourceMapper) isSecurityGroup() bool {

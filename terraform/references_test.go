@@ -99,3 +99,23 @@ func TestInstancesOfANewGroupAreJudgedSeparately(t *testing.T) {
 		checkSavedOutcome(t, formatResources(resources...), formatRuleSource(arguments), expected)
 	}
 }
+
+func TestRuleFollowsItsOnlyReferenceWithJSONAlone(t *testing.T) {
+	text := formatReplacedGroupPlan("aws_security_group.old")
+	checkOutcome(t, text, "escalated")
+	checkOutcome(t, strings.Replace(text, `"references":[`, `"references":["var.is_old",`, 1), "refused")
+	checkOutcome(t, strings.Replace(text, "old.id", "old.name", 1), "refused")
+	checkOutcome(t, strings.Replace(text, "vpc-1", "vpc-2", 1), "refused")
+	checkOutcome(t, strings.Replace(text, "0.0.0.0/0", "10.0.0.0/8", 1), "refused")
+}
+
+func TestRuleNarrowsInAGroupThatTheStateShowsInTheDefaultVPC(t *testing.T) {
+	text := addConfiguration(formatResources(formatResource("aws_security_group.a", "delete,create",
+		`"id":"sg-1","vpc_id":"vpc-1","ingress":[{`+formatIngress("0.0.0.0/0", 22, 22)+`}]`,
+		`"ingress":[{`+formatIngress("203.0.113.7/32", 22, 22)+`}]`, `"after_unknown":{"vpc_id":true}`)), "", `{"address":"aws_security_group.a"}`)
+	for values, expected := range map[string]string{
+		`"id":"vpc-1","default":true`: "escalated", `"id":"vpc-1","default":false`: "refused", `"id":"vpc-2","default":true`: "refused",
+	} {
+		checkOutcome(t, addMembers(text, `"prior_state":{"values":{"root_module":{"resources":[{"mode":"data","type":"aws_vpc","values":{`+values+`}}]}}}`), expected)
+	}
+}

@@ -2,6 +2,7 @@ package terraform
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/go-json-experiment/json"
@@ -39,10 +40,16 @@ func (m *resourceMapper) checkHiddenProtection() {
 	}
 	// One unknown tag makes all of tags_all unknown, as does the absence of any tag.
 	// With one unknown default tag, the provider plans none of them.
-	merged, isKnown := m.after["tags_all"].(attributes)
-	mayOmitDefaults := isKnown && m.plan.hasSensitiveProviderTags && len(merged) == len(readTags(m.resource.Change.After, "tags"))
-	if m.after["tags"] == unknownValue || (m.after["tags_all"] == unknownValue || mayOmitDefaults) && m.plan.mayHaveProviderProtectionTag() {
+	merged, isKnown := findValue(maskValue(m.resource.Change.After, m.resource.Change.AfterUnknown, unknownValue), "tags_all").(attributes)
+	keys, ownTags := slices.Collect(maps.Keys(merged)), readTags(m.resource.Change.After, "tags")
+	hasDefaults := slices.ContainsFunc(keys, func(key string) bool { return ownTags[key] == nil })
+	hasUnknownDefault := slices.ContainsFunc(keys, func(key string) bool { return ownTags[key] == nil && merged[key] == unknownValue })
+	mayOmitDefaults := m.after["tags_all"] == unknownValue || hasUnknownDefault || isKnown && m.plan.hasSensitiveProviderTags && !hasDefaults
+	switch {
+	case m.after["tags"] == unknownValue || mayOmitDefaults && m.plan.mayHaveProviderProtectionTag():
 		m.addGap("the tags are unknown, and one may protect the resource")
+	case mayOmitDefaults && m.mayOmitDefaultTags():
+		m.addGap("the plan's JSON can omit default tags that protect the resource: %s, or give the provider a default_tags block, even an empty one", savedPlanAdvice)
 	}
 }
 
@@ -62,7 +69,7 @@ func (p *Plan) mayHaveProviderProtectionTag() bool {
 func hasHiddenProtection(actual, shown attributes) bool {
 	isHiddenProtection := func(key string, value, shownValue any) bool {
 		text, isText := value.(string)
-		return isText && shownValue != text && isProtectionTag(key, text)
+		return isText && shownValue != text && isProtectionTag(key, text) && (shownValue != nil || !negatesRestriction(key, text))
 	}
 	for _, name := range tagContainers {
 		shownTags := readTags(shown, name)

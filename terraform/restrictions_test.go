@@ -56,9 +56,11 @@ func TestHiddenTagEscalatesOnlyIfItMayProtectTheResource(t *testing.T) {
 	}
 }
 
-func TestProviderTagThatNegatesARestrictionIsShown(t *testing.T) {
+func TestProviderTagThatNegatesARestrictionAssertsNone(t *testing.T) {
+	checkOutcome(t, formatTaggedDeletion(`"tags_all":{"LegalHold":"false"}`), "committed")
+	checkOutcome(t, formatTaggedRule(`"tags_all":{"ChangeFreeze":"lifted"}`), "committed")
 	change := listChanges(t, formatTaggedDeletion(`"tags_all":{"LegalHold":"false","ChangeFreeze":"case-17","Other":"false"}`))[0]
-	const expected = `{"ChangeFreeze":"(sensitive)","LegalHold":"false","Other":"(sensitive)"}`
+	const expected = `{"(withheld)":"(sensitive)"}`
 	if actual := getDescription(change, "old.tags_all"); actual != expected {
 		t.Errorf("tags are %s, expected %s", actual, expected)
 	}

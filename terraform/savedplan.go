@@ -165,7 +165,9 @@ func (p *Plan) bindSavedPlan(content []byte) error {
 			p.readCallerProviders(text)
 		}
 	}
-	p.hasSensitiveProviderTags = p.mayHaveSensitiveProviderTags()
+	if p.hasSensitiveProviderTags = p.mayHaveSensitiveProviderTags(); p.hasSensitiveProviderTags {
+		p.tagFlow = p.declarations.computeTagFlow()
+	}
 	return nil
 }
 

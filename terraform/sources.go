@@ -24,6 +24,8 @@ type declarations struct {
 	reorderedVariables []string
 	// arguments has an element for each declaration of a resource, module call, variable, output or local value.
 	arguments map[blockKey][]hcl.Attributes
+	// references has those of each argument of a block. All local values of a module are in the block "locals".
+	references map[blockKey]map[string][]hcl.Traversal
 }
 
 // blockKey has a name such as resource.aws_vpc.a, module.a, output.a or local.a.
@@ -60,7 +62,8 @@ func (d *declarations) parseFile(name string, text []byte) {
 		d.hasErrors = true
 		return
 	}
-	for _, block := range d.readBody(file.Body, map[string]int{"provider": 1, "variable": 1, "ephemeral": 2, "resource": 2, "module": 1, "output": 1, "locals": 0}).Blocks {
+	for _, block := range d.readBody(file.Body, map[string]int{"provider": 1, "variable": 1, "ephemeral": 2, "resource": 2, "data": 2, "module": 1, "output": 1, "locals": 0}).Blocks {
+		d.addReferences(blockKey{module, strings.Join(append([]string{block.Type}, block.Labels...), ".")}, block.Body)
 		switch block.Type {
 		case "provider":
 			d.providers = append(d.providers, d.readProvider(module, block))
@@ -220,6 +223,17 @@ func (d *declarations) readProvider(module string, block *hcl.Block) providerDec
 		}
 	}
 	return provider
+}
+
+// resolveLocal returns the expression of a local value of the root module if expression is a reference to it, and otherwise expression.
+func (d *declarations) resolveLocal(expression hcl.Expression) hcl.Expression {
+	if reference, isReference := expression.(*hclsyntax.ScopeTraversalExpr); isReference && len(reference.Traversal) == 2 && reference.Traversal.RootName() == "local" {
+		name := joinNames(listSelectors(reference.Traversal[1:]))
+		if declared := d.arguments[blockKey{"", "local." + name}]; len(declared) == 1 {
+			return declared[0][name].Expr
+		}
+	}
+	return expression
 }
 
 // evaluateSource returns the JSON value of expression, or nil if it depends on more than variables.

@@ -6,7 +6,9 @@ import (
 	"strings"
 )
 
-var instanceKey = compileLazily(`\[(\d+|"(\\.|[^"\\])*")\]`)
+const instanceKeyPattern = `\[(\d+|"(\\.|[^"\\])*")\]`
+
+var instanceKey = compileLazily(instanceKeyPattern)
 
 // target says where a resource is applied, as far as the plan shows.
 type target struct {
@@ -45,10 +47,10 @@ func (p *Plan) findConfiguration(address string) *resourceConfiguration {
 	return p.configuredResources[instanceKey().ReplaceAllString(address, "")]
 }
 
-// findCommonValue returns the value on which all provider blocks that can apply the resource agree, or "".
-func (m *resourceMapper) findCommonValue(getValue func(*providerBlock) string) string {
-	value := getValue(m.providers[0])
-	if slices.ContainsFunc(m.providers, func(block *providerBlock) bool { return getValue(block) != value }) {
+// findCommonValue returns the value on which all blocks agree, or "".
+func findCommonValue(blocks []*providerBlock, getValue func(*providerBlock) string) string {
+	value := getValue(blocks[0])
+	if slices.ContainsFunc(blocks, func(block *providerBlock) bool { return getValue(block) != value }) {
 		return ""
 	}
 	return value
@@ -59,13 +61,16 @@ func (m *resourceMapper) findBoundAccount() string {
 	if !m.plan.hasConfiguration || normalizeProvider(m.resource.ProviderName) != awsProvider {
 		return m.plan.Account
 	}
-	return m.findCommonValue((*providerBlock).getBoundAccount)
+	return findCommonValue(m.listPossibleProviders(), func(block *providerBlock) string { return block.account })
 }
 
-// sharesAccount reports whether the plan proves that both resources are in one account.
+// sharesAccount reports whether the plan shows both resources in one account. If only roleAccount does, they escalate as unbound.
 func (m *resourceMapper) sharesAccount(other *resourceMapper) bool {
-	account := m.findBoundAccount()
-	return m == other || account != "" && account == other.findBoundAccount() ||
+	findAccount := func(resource *resourceMapper) string {
+		return cmp.Or(resource.findBoundAccount(), findCommonValue(resource.providers, func(block *providerBlock) string { return cmp.Or(block.account, block.roleAccount) }))
+	}
+	account := findAccount(m)
+	return m == other || account != "" && account == findAccount(other) ||
 		len(m.providers) == 1 && m.providers[0].hasUniformCredentials && slices.Equal(m.providers, other.providers)
 }
 
@@ -78,11 +83,11 @@ func (m *resourceMapper) mayShareAccount(other *resourceMapper) bool {
 func (m *resourceMapper) findRegion() string {
 	newRegion, _ := findValue(m.resource.Change.After, "region").(string)
 	oldRegion, _ := findValue(m.resource.Change.Before, "region").(string)
-	return cmp.Or(newRegion, oldRegion, m.findCommonValue(func(block *providerBlock) string { return block.region }))
+	return cmp.Or(newRegion, oldRegion, findCommonValue(m.listPossibleProviders(), func(block *providerBlock) string { return block.region }))
 }
 
 func (m *resourceMapper) findTarget() target {
-	key := m.findCommonValue(func(block *providerBlock) string { return block.key })
+	key := findCommonValue(m.providers, func(block *providerBlock) string { return block.key })
 	result := target{Provider: shortenText(m.resource.ProviderName), Configuration: shortenText(key)}
 	if region := m.findRegion(); region != "" {
 		result.Region, _ = m.plan.showValue(region, showContext{name: "region"}).(string)
@@ -113,8 +118,7 @@ func (m *resourceMapper) checkAccount() {
 	if m.hasUniqueID() {
 		return
 	}
-	p, boundAccount := m.plan, m.findBoundAccount()
-	account := cmp.Or(boundAccount, m.findCommonValue(func(block *providerBlock) string { return block.unconfirmedAccount }))
+	p, account := m.plan, m.findBoundAccount()
 	observed := appendAccount(nil, findValue(m.resource.Change.Before, "arn"))
 	if len(m.providers) == 1 {
 		observed = append(observed, m.providers[0].observedAccounts...)
@@ -125,11 +129,11 @@ func (m *resourceMapper) checkAccount() {
 	switch foreign := slices.DeleteFunc(observed, func(other string) bool { return other == account }); {
 	case account != "" && len(foreign) > 0:
 		m.addGap("the state belongs to account %s, not to the target account", p.showValue(foreign[0], showContext{}))
-	case boundAccount != "" || !p.hasConfiguration:
-	case account != "":
-		m.addGap("the plan's JSON can omit the provider's role, so --account does not bind the account: pass an unencrypted saved plan, or set allowed_account_ids to one constant")
+	case account != "" || !p.hasConfiguration:
+	case !p.hasDeclarations():
+		m.addGap("the plan does not bind the account, because its JSON can omit the provider's role: %s, or set allowed_account_ids to one constant", savedPlanAdvice)
 	default:
-		m.addGap("the plan does not bind the account: pass --account for credentials from the environment, or set the provider's allowed_account_ids to one account; a variable needs the saved plan")
+		m.addGap("the plan does not bind the account: pass --account for credentials from the environment, or set the provider's allowed_account_ids to one account")
 	}
 }
 
@@ -140,8 +144,8 @@ func (m *resourceMapper) checkRegion(arn string) {
 	case len(fields) < 6 || fields[3] == "" || !m.plan.hasConfiguration:
 	case region != "" && region != fields[3]:
 		m.addGap("the state belongs to another region than the target region")
-	case region == "" && slices.ContainsFunc(m.providers, func(block *providerBlock) bool { return !block.hasRegion }):
-		m.addGap("the plan does not bind the region: set the provider's region")
+	case region == "":
+		m.addGap("the plan does not bind the region: set the provider's region to a constant; a variable or a local value needs the saved plan")
 	}
 }
 

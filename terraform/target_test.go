@@ -122,14 +122,15 @@ func TestProviderOfTheSavedPlanOverridesThatOfTheJSON(t *testing.T) {
 	}
 }
 
-func TestCallerIdentityBindsOnlyItsOwnProvider(t *testing.T) {
+// With -target or -refresh=false, the state shows the account of earlier credentials.
+func TestStateBindsNoAccount(t *testing.T) {
 	const accessKey = `"access_key":{"constant_value":"example"}`
-	for _, expressions := range []string{"", accessKey} {
-		for key, expected := range map[string]string{"aws": ownAccount, "aws.production": ""} {
-			text := formatGrantPlan(key, formatProvider("aws", expressions), formatProvider("aws.production", accessKey))
-			checkBoundAccount(t, listChangesInAccount(t, addCallerIdentity(text, ownAccount)), expected)
-		}
+	formatIdentityPlan := func(expressions string) string {
+		return addCallerIdentity(formatGrantPlan("aws", formatProvider("aws", expressions)), ownAccount)
 	}
+	checkBoundAccount(t, listChangesInAccount(t, formatIdentityPlan("")), "")
+	checkBoundAccount(t, listChangesInAccount(t, formatIdentityPlan(accessKey)), "")
+	checkBoundAccount(t, listSavedChanges(t, createSavedPlan(t, formatIdentityPlan(accessKey), "")), "")
 }
 
 func TestDeletionEscalatesUnlessItsARNIsInTheTarget(t *testing.T) {

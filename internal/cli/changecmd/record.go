@@ -25,9 +25,9 @@ func NewRecordCommand(app *console.Application) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "record (CERTIFICATE | --terraform-plan FILE) (--applied | --failed) --claim-id ID --config C",
 		Short: "Record whether the changes that a gate passed were applied",
-		Long: `Run this after applying, with the client, the claim ID and the certificate or plan of the gate.
+		Long: `Run this after applying, with the client, the claim ID and the certificate, or the plan and --account, of the gate.
 After --failed, the gate passes again with that claim ID. After --applied, it passes for nobody.`,
-		Example: `  declog record --terraform-plan tfplan --applied --claim-id "$RUN_ID" --config client.toml`,
+		Example: `  declog record --terraform-plan tfplan --account "$ACCOUNT" --applied --claim-id "$RUN_ID" --config client.toml`,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if record.isApplied == record.isFailed {
 				return console.NewUsageError("expected exactly one of --applied and --failed")

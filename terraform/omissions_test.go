@@ -1,0 +1,74 @@
+package terraform_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/terraform"
+)
+
+const allowedAccount = `"allowed_account_ids":{"constant_value":["` + otherAccount + `"]}`
+
+func addConfiguration(plan, providerExpressions, resources string) string {
+	return addMembers(plan, `"configuration":{"provider_config":{`+formatProvider("aws", providerExpressions)+`},"root_module":{"resources":[`+resources+`]}}`)
+}
+
+// The JSON is the same if a dynamic block assumes a role of another account after the constant one.
+func TestConstantRoleInJSONAloneDoesNotBindTheAccount(t *testing.T) {
+	text := formatPlan("aws_iam_role_policy", `"actions":["create"],"after":`+formatRolePolicy(formatExpiringGrant()))
+	checkOutcome(t, addConfiguration(text, otherRole, ""), "escalated")
+	checkOutcome(t, addConfiguration(text, otherRole+","+allowedAccount, ""), "committed")
+	checkSavedOutcome(t, addConfiguration(text, otherRole, ""), "", "committed")
+}
+
+// The JSON is the same if a dynamic default_tags block has a change freeze, and one of the tags is unknown.
+func TestAbsentDefaultTagsWithJSONAloneEscalate(t *testing.T) {
+	for _, text := range []string{
+		formatTaggedRule(`"tags":{}`, `"after_unknown":{"tags":{"Created":true},"tags_all":true}`),
+		formatTaggedRule(`"tags_all":{}`),
+		formatTaggedRule(`"tags":{"Name":"a","Ignored":"b"},"tags_all":{"Name":"a"}`),
+	} {
+		checkOutcome(t, addConfiguration(text, "", ""), "escalated")
+		checkOutcome(t, addConfiguration(text, `"default_tags":[{}]`, ""), "committed")
+		checkSavedOutcome(t, addConfiguration(text, "", ""), "", "committed")
+		checkSavedOutcome(t, addConfiguration(text, "", ""), "provider \"aws\" {\ndynamic \"default_tags\" {}\n}", "escalated")
+	}
+}
+
+// The JSON is the same if a removed block has a provisioner.
+func TestDeletionWithoutAResourceBlockEscalatesWithJSONAlone(t *testing.T) {
+	text := formatResources(formatResource("aws_security_group_rule.a", "delete", formatIngress("10.0.0.0/8", 22, 22), ""))
+	checkSavedOutcome(t, addConfiguration(text, "", ""), "", "committed")
+	for resources, expected := range map[string]string{"": "escalated", `{"address":"aws_security_group_rule.a"}`: "committed"} {
+		checkOutcome(t, addConfiguration(text, "", resources), expected)
+		plan := require.Value(terraform.ParsePlan(strings.NewReader(addConfiguration(text, "", resources))))
+		plan.Exemptions = &pb.ExemptionList{Exemptions: []*pb.Exemption{{Provider: "hashicorp/aws", ResourceTypes: []string{"*"}, Operations: []string{"delete"}}}}
+		if actual := predictPlanOutcome(plan); actual != expected {
+			t.Errorf("plan with an exemption and the resources [%s] is %s, expected %s", resources, actual, expected)
+		}
+	}
+}
+
+func TestJSONThatCanOmitEphemeralResourcesEscalates(t *testing.T) {
+	text := addConfiguration(formatTaggedRule(`"description":"a"`), "", "")
+	for members, expected := range map[string]string{
+		`"terraform_version":"1.10.0","complete":true,"applyable":true`: "escalated",
+		`"terraform_version":"1.9.8","complete":true,"applyable":true`:  "committed",
+		`"terraform_version":"1.11.5"`:                                  "committed",
+	} {
+		checkOutcome(t, addMembers(text, members), expected)
+		checkSavedOutcome(t, addMembers(text, members), "", "committed")
+	}
+}
+
+// With -refresh=false, the state's ARN can be in another region than the provider's.
+func TestDeletionNeedsAProvedRegion(t *testing.T) {
+	text := addConfiguration(formatPlan("aws_cloudwatch_log_group", `"actions":["delete"],"before":{"arn":"arn:aws:logs:eu-west-1:`+otherAccount+`:log-group:audit"}`),
+		allowedAccount+`,"region":{"references":["local.region"]}`, "")
+	for expression, expected := range map[string]string{`"eu-west-1"`: "committed", `"us-east-1"`: "escalated", `lower("US-EAST-1")`: "escalated", "local.region": "escalated"} {
+		checkSavedOutcome(t, text, fmt.Sprintf("provider \"aws\" { region = local.region }\nlocals { region = %s }", expression), expected)
+	}
+}
