@@ -5,10 +5,12 @@ import (
 	"archive/zip"
 	"bufio"
 	"bytes"
+	"compress/flate"
 	"compress/gzip"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 )
 
 const (
@@ -51,7 +53,19 @@ func (s *Scanner) scanMembers(content []byte, depth int) error {
 			return err
 		}
 	}
+	if depth == 0 {
+		return s.scanRawDeflate(content)
+	}
 	return nil
+}
+
+// scanRawDeflate scans a binary item as a DEFLATE stream without a header. Other data decodes to a few bytes, or to none.
+func (s *Scanner) scanRawDeflate(content []byte) error {
+	const sampleBytes = 64
+	if !slices.ContainsFunc(content[:min(len(content), sampleBytes)], func(character byte) bool { return textSteps[character].increment == 0 }) {
+		return nil
+	}
+	return s.scanMember(s.newMeteredReader(flate.NewReader(bytes.NewReader(content))), 0)
 }
 
 func (s *Scanner) scanTar(source io.Reader, depth int) (isComplete bool, _ error) {

@@ -83,3 +83,10 @@ func TestSecretAfterManyShortRecordsIsFound(t *testing.T) {
 		t.Errorf("result is %v, expected a finding", err)
 	}
 }
+
+func TestSecretInRawDeflateIsFound(t *testing.T) {
+	const zlibHeaderBytes = 2
+	text := strings.Repeat("another line\n", 20)
+	require.NoError(t, ScanContent([]byte(compressWithZlib(text)[zlibHeaderBytes:])))
+	require.ErrorContains(t, ScanContent([]byte(compressWithZlib(text + generateToken("ghp_", alphanumerics, 36))[zlibHeaderBytes:])), "line 21 holds a credential")
+}

@@ -72,6 +72,7 @@ var decoders = []decoder{
 	runEncoding{hexAlphabet, "", 2, hex.AppendDecode}.decodeRuns,
 	runEncoding{newAlphabet(digits + ", \r\n"), digits, 1, appendDecimalBytes}.decodeRuns,
 	runEncoding{newAlphabet(alphanumerics + "%+*-._~:=&@$"), "%", 1, appendFormValue}.decodeRuns,
+	decodeAscii85,
 	decodeHexDumps,
 	decodeCharacterDumps,
 	decodeQuotedPrintable,

@@ -11,6 +11,13 @@ const (
 	maxObjectBytes = 2 << 20
 	// maxDataMemberCount bounds the work on an invalid object that repeats a member.
 	maxDataMemberCount = 4
+	listKind           = "SecretList"
+)
+
+var (
+	dataMembers          = []string{"data:", "stringData:", `"data":`, `"stringData":`, `"data" :`, `"stringData" :`, "'data':", "'stringData':"}
+	kindMembers          = []string{"kind:", `"kind":`, `"kind" :`, "'kind':"}
+	memberPrefixAlphabet = newAlphabet(" \t\r\n{,")
 )
 
 // findDataMembers returns the offsets of data and stringData in the JSON or YAML object that has its member kind at kindOffset.
@@ -20,17 +27,36 @@ func findDataMembers(text []byte, kindOffset int) (offsets []int, readBytes int)
 	if text[kindOffset] == '"' || text[kindOffset] == '\'' {
 		visitSiblings = visitJSONSiblings
 	}
+	if nameOffset := bytes.Index(text[kindOffset:min(kindOffset+len(`"kind" : "`+listKind), len(text))], []byte(listKind)); nameOffset >= 0 {
+		return findItemDataMembers(text, kindOffset, kindOffset+nameOffset+len(listKind), visitSiblings)
+	}
 	start := max(kindOffset-maxObjectBytes, 0)
 	text, kindOffset = text[start:min(kindOffset+maxObjectBytes, len(text))], kindOffset-start
 	for _, step := range []int{-1, 1} {
 		readBytes += visitSiblings(text, kindOffset, step, func(offset int) bool {
-			if hasAnyPrefix(text[offset:], "data:", "stringData:", `"data":`, `"stringData":`, `"data" :`, `"stringData" :`, "'data':", "'stringData':") {
+			if hasAnyPrefix(text[offset:], dataMembers...) {
 				offsets = append(offsets, start+offset)
 			}
-			return len(offsets) < maxDataMemberCount && !hasAnyPrefix(text[offset:], "kind:", `"kind":`, `"kind" :`, "'kind':")
+			return len(offsets) < maxDataMemberCount && !hasAnyPrefix(text[offset:], kindMembers...)
 		})
 	}
 	return offsets, readBytes
+}
+
+// findItemDataMembers is findDataMembers for all items of a SecretList, whose member kind ends at kindEnd.
+// It stops at the kinds of other lists, which bounds the work on nested ones.
+func findItemDataMembers(text []byte, kindOffset, kindEnd int, visitSiblings func([]byte, int, int, func(int) bool) int) (offsets []int, readBytes int) {
+	start := bytes.LastIndex(text[:kindOffset], []byte(listKind)) + 1
+	following, _, _ := bytes.Cut(text[kindEnd:], []byte(listKind))
+	text, kindOffset = text[start:kindEnd+len(following)], kindOffset-start
+	isInList := func(offset int) bool { return !hasAnyPrefix(text[offset:], kindMembers...) }
+	end := min(kindOffset+visitSiblings(text, kindOffset, 1, isInList), len(text))
+	for offset := max(kindOffset-visitSiblings(text, kindOffset, -1, isInList), 1); offset < end; offset++ {
+		if memberPrefixAlphabet[text[offset-1]] && text[offset] != ' ' && hasAnyPrefix(text[offset:], dataMembers...) {
+			offsets = append(offsets, start+offset)
+		}
+	}
+	return offsets, len(text)
 }
 
 func hasAnyPrefix(text []byte, prefixes ...string) bool {

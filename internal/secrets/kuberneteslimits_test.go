@@ -38,16 +38,24 @@ func TestAllowedValueHidesNoSecret(t *testing.T) {
 }
 
 func TestListItemOfACustomTypeIsFoundFarFromTheKind(t *testing.T) {
-	var violation error
-	if ScanContent([]byte(`{"kind": "SecretList", "items": [`+strings.Repeat(`{"metadata": {}}, `, 100)+customTypeItem+`]}`)) == nil {
-		violation = errors.New("the scan has no finding")
-	}
-	knownbug.ExpectFailure(t, "Z2", violation)
+	items := `"items": [` + strings.Repeat(`{"metadata": {"name": "production"}}, `, 100)
+	yamlItems := "items:\n" + strings.Repeat("- metadata:\n    name: production\n", 100)
+	const yamlItem = "- data:\n    dsn: " + encodedPassword + "\n  type: example.org/v1\n"
+	list := `{"kind": "SecretList", ` + items + customTypeItem + `]}`
+	checkFindings(t, true, list, strings.ReplaceAll(list, `"`, "'"), strings.ReplaceAll(list, ": ", " : "),
+		"kind: SecretList\n"+yamlItems+yamlItem, strings.Replace(yamlItems, "\n", "\n"+yamlItem, 1)+"kind: SecretList")
+	checkFindings(t, false, `[{"kind": "SecretList", `+items+`{}]}, `+customTypeItem+`]`, "kind: SecretList\n"+yamlItems+"---\nitems:\n"+yamlItem)
 }
 
-func TestKubernetesTemplateWithAPlainSettingIsNoFinding(t *testing.T) {
+func TestKubernetesTemplateWithACommonSettingIsNoFinding(t *testing.T) {
+	checkFindings(t, false, secretTemplate+"  environment: production", secretTemplate+"  NODE_ENV: development\n  DB_USER: postgres")
+	checkFindings(t, true, secretTemplate+"  environment: production\n  db: supersecret", secretTemplate+"  env: "+encodedPassword, secretTemplate+"  env_key: supersecret")
+}
+
+// A weak password has the same form.
+func TestKubernetesTemplateWithAnotherSettingIsNoFinding(t *testing.T) {
 	var violation error
-	if ScanContent([]byte(secretTemplate+"  environment: production\n")) != nil {
+	if ScanContent([]byte(secretTemplate+"  audience: customers\n")) != nil {
 		violation = errors.New("the scan has a finding, expected none")
 	}
 	knownbug.ExpectFailure(t, "Z3", violation)

@@ -5,6 +5,9 @@ import (
 	"errors"
 	"fmt"
 
+	"google.golang.org/protobuf/reflect/protopath"
+	"google.golang.org/protobuf/reflect/protorange"
+
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -45,10 +48,23 @@ func ScanClaim(claim *pb.Claim) error {
 	return cmp.Or(s.scanPart("the claim ID", []byte(claim.GetClaimId())), s.scanPart("the note", []byte(claim.GetNote())))
 }
 
-// ScanAction returns ErrSecret if the action's reason holds a secret. It skips what the action copies from an entry,
-// so that operators can deny or redact a proposal that holds one.
+// ScanAction returns ErrSecret if the action's reason, or a text that it adds to the configuration, holds a secret. It skips
+// what the action copies from the log, so that operators can deny or redact a proposal that holds one, and remove such a name.
 func ScanAction(action *pb.Action) error {
-	return newUnlimitedScanner().scanPart("the reason", []byte(action.GetReason()))
+	s := newUnlimitedScanner()
+	for index, operation := range action.GetChange().GetOperations() {
+		err := protorange.Range(operation.ProtoReflect(), func(values protopath.Values) error {
+			// An operation that is itself a string names a part of the current configuration.
+			if text, isText := values.Index(-1).Value.Interface().(string); isText && values.Len() > 2 {
+				return s.scanPart(fmt.Sprintf("operation %d (%s)", index+1, values.Path[1].FieldDescriptor().Name()), []byte(text))
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return s.scanPart("the reason", []byte(action.GetReason()))
 }
 
 func (s *Scanner) scanPart(name string, content []byte) error {

@@ -94,9 +94,11 @@ type ruleSet struct {
 	keywords keywordIndex
 	// rulesByKeyword is indexed by the number of a keyword.
 	rulesByKeyword [][]*rule
+	awsSecretKey   *rule
 }
 
 var loadRuleSet = sync.OnceValue(func() *ruleSet {
+	set := &ruleSet{}
 	rulesByKeyword := map[string][]*rule{}
 	additionsByID := map[string]rule{}
 	for _, source := range []string{additionalRules, gitleaks.DefaultConfig} {
@@ -114,12 +116,14 @@ var loadRuleSet = sync.OnceValue(func() *ruleSet {
 				additionsByID[r.ID] = *r
 				continue
 			}
+			if r.ID == awsSecretKeyRuleID {
+				set.awsSecretKey = r
+			}
 			for _, keyword := range r.Keywords {
 				rulesByKeyword[strings.ToLower(keyword)] = append(rulesByKeyword[strings.ToLower(keyword)], r)
 			}
 		}
 	}
-	set := &ruleSet{}
 	for keyword, rules := range rulesByKeyword {
 		set.keywords.addKeyword(keyword, len(set.rulesByKeyword))
 		set.rulesByKeyword = append(set.rulesByKeyword, rules)
@@ -180,15 +184,18 @@ func (s *ruleSet) findMatch(text []byte, start, end int, addWork func(byteCount 
 		if !mayMatch {
 			continue
 		}
-		if offset = w.findSecret(text); offset < 0 {
-			continue
+		if offset = w.findSecret(text); offset >= 0 {
+			return offset, describeRule(w.rule.ID)
 		}
-		if strings.HasPrefix(w.rule.ID, "terraform-") {
-			return offset, planDescription
-		}
-		return offset, fmt.Sprintf("a credential (rule %s)", w.rule.ID)
 	}
 	return 0, ""
+}
+
+func describeRule(ruleID string) string {
+	if strings.HasPrefix(ruleID, "terraform-") {
+		return planDescription
+	}
+	return fmt.Sprintf("a credential (rule %s)", ruleID)
 }
 
 // extendToTokens keeps w from splitting a token, which would miss a long credential, and give a pattern a false word boundary.

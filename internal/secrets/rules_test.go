@@ -132,3 +132,8 @@ func TestPathsUserNamesAndDigestsAreNoFinding(t *testing.T) {
 	}
 	checkFindings(t, true, fmt.Sprintf(eventFormat, generateToken("ab/12/", alphanumerics, 34)), fmt.Sprintf(secretFormat, "k7Zq2Lm9Xc"))
 }
+
+func TestPropertyNameAllowsNoPassword(t *testing.T) {
+	checkFindings(t, true, `password_update="supersecret1"`, `password_type = "k7zq2lm9xc4v"`, `"password_unused": "k7zq2lm9xc4v"`)
+	checkFindings(t, false, `password_date = "20261102"`, `"passwordSetDate": "20261102T100000Z"`, `password_update = "required"`, `password_algorithm = "pbkdf2_sha256"`)
+}

@@ -125,6 +125,7 @@ func (s *Scanner) scanText(text []byte, depth int) error {
 			return s.addWork(0)
 		})
 	}
+	tasks = append(tasks, func() error { return s.scanAWSSecretKeys(text) })
 	if err := s.runTasks(tasks, len(text) > chunkBytes); err != nil || depth >= maxEncodingDepth {
 		return err
 	}

@@ -1,0 +1,69 @@
+package secrets
+
+import (
+	"encoding/ascii85"
+	"iter"
+)
+
+const (
+	ascii85GroupLength = 5
+	// minAscii85Length encodes minTextLength bytes.
+	minAscii85Length = minTextLength / 4 * ascii85GroupLength
+)
+
+var ascii85Alphabet = newAlphabet("!\"#$%&'()*+,-./" + digits + ":;<=>?@" + upperCaseLetters + "[\\]^_`abcdefghijklmnopqrstu")
+
+// decodeAscii85 yields the archives and texts in Ascii85. Compact JSON consists of its symbols, so a run is only sampled for text.
+func decodeAscii85(text []byte) iter.Seq2[int, []byte] {
+	return func(yield func(int, []byte) bool) {
+		for offset, run := range ascii85Alphabet.findRuns(text) {
+			var prefix [8]byte
+			if _, _, _ = ascii85.Decode(prefix[:], run, false); hasArchivePrefix(prefix[:]) && !yield(offset, decodeAscii85Groups(run)) {
+				return
+			}
+			for sample := 0; sample < len(run); sample += minAscii85Length {
+				if start, end := findAscii85Text(run, sample); end > start {
+					if sample = end; !yield(offset, decodeAscii85Groups(run[start:min(end+ascii85GroupLength, len(run))])) {
+						return
+					}
+				}
+			}
+		}
+	}
+}
+
+func decodeAscii85Groups(groups []byte) []byte {
+	decoded := make([]byte, len(groups)+ascii85GroupLength)
+	length, _, _ := ascii85.Decode(decoded, groups, len(groups)%ascii85GroupLength > 1)
+	return decoded[:length]
+}
+
+// findAscii85Text returns a range of at least minAscii85Length symbols that encodes text, and has a group that starts
+// less than one group after sample. Without one, the range is empty.
+func findAscii85Text(run []byte, sample int) (start, end int) {
+	for alignment := range ascii85GroupLength {
+		for start, end = sample+alignment, sample+alignment; isAscii85Text(run, end); {
+			end += ascii85GroupLength
+		}
+		for end > start && isAscii85Text(run, start-ascii85GroupLength) {
+			start -= ascii85GroupLength
+		}
+		if end-start >= minAscii85Length {
+			return start, end
+		}
+	}
+	return 0, 0
+}
+
+// isAscii85Text reports whether run has a group at offset that encodes four printable characters.
+func isAscii85Text(run []byte, offset int) bool {
+	const maxFirstSymbol = 'I'
+	if offset < 0 || offset+ascii85GroupLength > len(run) || run[offset] > maxFirstSymbol {
+		return false
+	}
+	var word uint32
+	for _, symbol := range run[offset : offset+ascii85GroupLength] {
+		word = 85*word + uint32(symbol-'!')
+	}
+	return textSteps[byte(word)].increment&textSteps[byte(word>>8)].increment&textSteps[byte(word>>16)].increment&textSteps[word>>24].increment != 0
+}
