@@ -22,6 +22,7 @@ type modelJudge struct {
 	url, model, apiKey string
 	maxPromptBytes     int
 	httpClient         *http.Client
+	contextBound       contextBound
 }
 
 type chatMessage struct {
@@ -64,23 +65,29 @@ func (m *modelJudge) Judge(ctx context.Context, c *justification.Case) (judge.Ju
 		return judge.Judgment{Vote: vote, Rationale: err.Error(), Version: formatVersion(m.model)}, nil
 	}
 	systemPrompt := buildSystemPrompt(c.Policy)
-	completion, err := m.requestCompletion(ctx, chatRequest{
-		Model: m.model, ResponseFormat: map[string]string{"type": "json_object"},
-		Messages: []chatMessage{{"system", systemPrompt}, {"user", prompt}},
-	})
+	completion, err := m.requestCompletion(ctx, systemPrompt, prompt)
 	if err != nil {
 		return judge.Judgment{}, err
 	}
 	judgment := judge.Judgment{Version: formatVersion(completion.Model)}
-	if judgment.Vote, judgment.Rationale, err = completion.parseVote(systemPrompt + prompt); err != nil {
+	judgment.Vote, judgment.Rationale, err = completion.parseVote(systemPrompt + prompt)
+	if err == nil && judgment.Vote.GetVerdict() != pb.Verdict_VERDICT_ABSTAIN {
+		if err = m.checkPromptIsComplete(ctx, systemPrompt, prompt, completion); err != nil && !errors.Is(err, errTruncated) {
+			return judge.Judgment{}, err
+		}
+	}
+	if err != nil {
 		judgment.Vote, judgment.Rationale = judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUSTIFICATION_FAILED), err.Error()
 	}
 	return judgment, nil
 }
 
 // requestCompletion returns a response with at least one choice.
-func (m *modelJudge) requestCompletion(ctx context.Context, chat chatRequest) (*chatResponse, error) {
-	body, err := json.Marshal(chat)
+func (m *modelJudge) requestCompletion(ctx context.Context, systemPrompt, prompt string) (*chatResponse, error) {
+	body, err := json.Marshal(chatRequest{
+		Model: m.model, ResponseFormat: map[string]string{"type": "json_object"},
+		Messages: []chatMessage{{"system", systemPrompt}, {"user", prompt}},
+	})
 	if err != nil {
 		return nil, err
 	}

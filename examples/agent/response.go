@@ -59,8 +59,8 @@ func decodeCompletion(body []byte) (*chatResponse, error) {
 func (r *chatResponse) parseVote(prompt string) (vote *pb.Vote, rationale string, err error) {
 	choice := r.Choices[0]
 	if actual, minimum := r.Usage.PromptTokens, estimateMinTokens(prompt); actual > 0 && actual < minimum {
-		return nil, "", fmt.Errorf("the server truncated the prompt: usage.prompt_tokens is %d, expected at least %d for %d bytes; raise its context length",
-			actual, minimum, len(prompt))
+		return nil, "", fmt.Errorf("%w: usage.prompt_tokens is %d, expected at least %d for %d bytes; raise its context length",
+			errTruncated, actual, minimum, len(prompt))
 	}
 	switch reason := strings.ToLower(choice.FinishReason); {
 	case choice.Message.Refusal != "":

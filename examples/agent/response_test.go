@@ -12,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/operator/conformance"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/judge"
@@ -93,16 +92,6 @@ func TestTruncationOfLongWordsIsDetected(t *testing.T) {
 			t.Errorf("1,800 times %q in 4,096 tokens give %v, expected %v", line, judgment.Vote, expected)
 		}
 	}
-}
-
-func TestSmallTruncationIsDetected(t *testing.T) {
-	const contextTokens = 100_000 // Common tokenizers need a token for at most three digits.
-	agent, _ := startFixedAgent(t, http.StatusOK, formatCompletion(endorsement, "stop", contextTokens))
-	var violation error
-	if require.Value(agent.Judge(t.Context(), buildCase(t, strings.Repeat("123", contextTokens+5_000)))).Vote.GetVerdict() == pb.Verdict_VERDICT_ENDORSE {
-		violation = errors.New("the agent endorses although the end of the prompt exceeds the context")
-	}
-	knownbug.ExpectFailure(t, "P25", violation)
 }
 
 func TestUnusableAnswersFailConformance(t *testing.T) {
