@@ -2,12 +2,21 @@
 
 A known issue of d22e779.
 
-**Symptom.** Ephemeral resources ran unseen, a new inline policy replaces one outside the state, and JSON does not bind the applied file.
+**Symptom.** Ephemeral resources and provisioners of `removed` blocks ran unseen. A certificate could name the wrong account or region. A new inline policy replaces one outside the state.
 
-**Cause.** `resource_changes` has none of these facts.
+**Cause.** The mapping took what the JSON lacks for absent, and the state for current.
 
-**Fix.** Partial. Ephemeral resources are found in the configuration and escalate, unless their type only reads. The rest is open. The plan of a policy that overwrites an unmanaged one equals that of a harmless one, so only escalating every named policy would help, and such grants are promised to commit. Refusing JSON would end the documented use without Terraform, including the README's example. For the same reason, a constant role in JSON still binds, although a dynamic role could follow it.
+**Fix.** What only the sources rule out escalates without them (`terraform/omissions.go`). Terraform 1.11 omits ephemeral resources from its JSON; OpenTofu 1.11 lists them.
+The state can contradict an account, but binds none. A deletion needs a proved region.
 
-**Test.** `TestEphemeralResourceWithAnEffectEscalates`.
+**Tests.** `omissions_test.go`, `TestStateBindsNoAccount`, `TestEphemeralResourceWithAnEffectEscalates`.
 
-**Cost.** Each plan of a configuration with such a resource needs operators. `knownissues_test.go` has the expected failures.
+**Cost.** Pipelines with the JSON alone or an encrypted plan escalate more, and with Terraform 1.10 or later always. An access key no longer binds an account. CHANGELOG.md has the steps.
+
+**Open**, with expected failures in `knownissues_test.go`. In each case the harmful document equals a harmless one that earlier releases are known to commit:
+
+- A named policy can overwrite an unmanaged one. Only escalating each named grant would help, also in the recommended pipeline.
+- An update restores a kept statement that was revoked outside an outdated state. No plan records `-refresh=false`, so each addition to a policy with a permanent statement would escalate.
+- A document without `configuration` is judged without it. Terraform writes none.
+
+No gate can see which file a later command applies.

@@ -9,5 +9,8 @@
 - The JavaScript client's request timeout of 15 s would have canceled each scan of a highly compressed item, so it gives binary evidence 75 s (`check-client.js`).
 - Cost, from one run each on an overloaded machine: with 4 validators at 100 proposals/s, 17.1 instead of 14.0 CPU-ms per decision, and a median of 131 instead of 121 ms.
   An item of 15.5 MB took 7 to 8 s instead of 1.6 s. A gzip file that expands to 100 MB took 37 s, and hedges made five validators scan it.
-- Open: Ascii85, raw DEFLATE and most passwords with spaces (`TestSecretWithoutARecognizableFormIsFound`). The first two were not attempted. A rule for the last would also refuse messages such as `"password": "must have 12 characters"`, so it applies to a few names only.
+- The scan also reads Ascii85, and an item in raw DEFLATE (`TestSecretInAscii85IsFound`, `TestSecretInRawDeflateIsFound`).
+- Two allowlists had let through what d22e779 refused. A text that lists a key's ID is now searched whole for the secret key, also across a line break (`TestSecretKeyIsFoundAnywhereInATextWithItsID`).
+  `password_update` is no date, and a property's name allows only words and numbers (`TestPropertyNameAllowsNoPassword`).
+- Open: most passwords with spaces (`TestPasswordWithSpacesIsFound`). A rule for them would also refuse messages such as `"password": "must have 12 characters"`, so it applies to a few names only.
   The reported refusal of random base64 did not recur in 1.5 GB of random data.

@@ -7,9 +7,8 @@
 **Cause.** The mapping guessed that a local leads to the plan's only new group, and took a reference in the JSON for the whole expression. The JSON omits templates and functions.
 
 **Fix.** `terraform/expressions.go` follows the expression in the saved plan's sources, through selections only: locals, module variables, outputs, constructors and indexes. Anything else proves nothing.
-No rule on the JSON can work: it is the same for `role.id` and `"${role.id}-production"`.
+No rule on the JSON can work for a role: it is the same for `role.id` and `"${role.id}-production"`.
 
 **Tests.** `TestRuleNarrowsOnlyInTheReplacementOfItsGroup`, `TestPolicyNarrowsOnlyIfItsRoleIsReplacedUnderTheSameName`.
 
-**Cost.** With the JSON alone or an encrypted plan, a narrowing by a separate resource in a replaced group or role is refused again, as in the release,
-and separate rules of new groups count for all of them. `TestNarrowingInAReplacedGroupEscalatesWithJSONAlone` is expected to fail.
+**Cost.** With the JSON alone or an encrypted plan, only a rule's direct reference to its group is followed (N93).

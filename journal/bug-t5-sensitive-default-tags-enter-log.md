@@ -8,8 +8,8 @@
 
 **Fix.** A provider's tag is hidden unless it is a constant of the JSON, or is current while the saved plan's sources build all default tags from constants, locals and loggable root variables.
 
-**Tests.** `TestProviderTagIsShownOnlyIfItsOriginIsLoggable`.
+The key is hidden with the value, because it can derive from a sensitive value too. A hidden protection tag still escalates or blocks the change (Y1).
 
-**Open.** A tag's key is hidden only if it contains a whole sensitive value. `TestProviderTagKeyFromASensitiveValueIsHidden` is expected to fail. Hiding every unproved key would also hide protection tags from operators.
+**Tests.** `TestProviderTagIsShownOnlyIfItsOriginIsLoggable`, `TestProviderTagKeyFromASensitiveValueIsHidden`.
 
-**Cost.** Judges and operators see fewer tag values: with the JSON alone, and in deletions, only constant ones.
+**Cost.** Judges and operators see fewer default tags: with the JSON alone, and in deletions, only constant ones.

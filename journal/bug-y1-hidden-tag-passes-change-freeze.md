@@ -8,10 +8,10 @@
 Conversely, `LegalHold = "false"` read as a hold once its value was hidden.
 
 **Fix.** The mapping compares the actual values with the shown ones. Each command fails if only the actual ones assert the restriction of the change's domain, or if a sensitive value keeps a restricted change from the judges.
-Any other hidden tag or description that may protect the resource makes it escalate. A default tag that negates a restriction is shown.
-One unknown tag, such as `timestamp()`, made all of `tags_all` unknown or removed the default tags from it, and hid a freeze too. That now escalates unless the default tags are constant and harmless. The JSON alone does not show a `dynamic "default_tags"` block.
+Any other hidden tag or description that may protect the resource makes it escalate. A hidden default tag that negates a restriction asserts none.
+One unknown tag, such as `timestamp()`, made all of `tags_all` unknown or removed the default tags from it, and hid a freeze too. That now escalates unless the default tags are constant and harmless. The JSON alone does not show a `dynamic "default_tags"` block, so there a resource without default tags escalates unless its provider has a static block, which excludes a second one.
 Showing the literal members of the tags would have covered neither locals nor the old state.
 
-**Tests.** `TestRestrictionThatJudgesCannotSeeBlocksThePlan`, `TestHiddenTagEscalatesOnlyIfItMayProtectTheResource`, `TestProviderTagThatNegatesARestrictionIsShown`, `TestUnknownTagsEscalateIfTheyCanHideAProtectionTag`.
+**Tests.** `TestRestrictionThatJudgesCannotSeeBlocksThePlan`, `TestHiddenTagEscalatesOnlyIfItMayProtectTheResource`, `TestProviderTagThatNegatesARestrictionAssertsNone`, `TestAbsentDefaultTagsWithJSONAloneEscalate`, `TestUnknownTagsEscalateIfTheyCanHideAProtectionTag`.
 
-**Cost.** The failure leaves no entry, and follows the shipped policies even if the log has others. A harmless hidden tag such as `Retention = "30d"` needs operators. Both checks use lists of English words.
+**Cost.** With the JSON alone, a provider needs `default_tags {}`. The failure leaves no entry, and follows the shipped policies even if the log has others. A harmless hidden tag such as `Retention = "30d"` needs operators. Both checks use lists of English words.

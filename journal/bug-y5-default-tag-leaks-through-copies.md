@@ -7,9 +7,10 @@
 **Cause.** Only the top-level `tags_all` was masked, and a resource's own tags were trusted.
 
 **Fix.** Nested blocks are masked too. Unless the default tags are proved loggable, so is a tag or description that repeats a tag of `aws_default_tags`.
+With a saved plan, `terraform/tagflow.go` follows that data source through locals, modules and resources, and each attribute that it reaches counts as sensitive.
 
-**Test.** `TestCopiesOfAProviderTagAreHidden`.
+**Tests.** `TestCopiesOfAProviderTagAreHidden`, `TestValuesThatDeriveFromSensitiveDefaultTagsAreHidden`.
 
-**Open.** A value of that data source is shown if it is transformed or copied under another name; a subtest is expected to fail. Hiding every text that contains a tag such as `production` would hide names and IAM policies from operators.
+**Open.** The JSON alone omits locals, and no plan has the configuration that set an old value, so a transformed copy is still shown there; a subtest is expected to fail. Hiding all that is not constant would make operators approve unseen values.
 
-**Cost.** Operators see fewer tag values.
+**Cost.** Operators see fewer values.

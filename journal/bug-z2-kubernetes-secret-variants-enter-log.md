@@ -6,4 +6,4 @@
 - Fix: the rule knows these spellings, and both rules continue after up to 11 allowed values.
 - Tests: `TestKubernetesSecretIsFoundInOtherSpellings`, `TestAllowedValueHidesNoSecret`.
 - Cost: up to 12 further regex matches per object. A plain setting after a redacted value is now refused, as it is before one.
-- Open: an item of a `SecretList` with a custom `type` is found only near the list's `kind` (`TestListItemOfACustomTypeIsFoundFarFromTheKind`).
+- An item with a custom `type` has no keyword of its own, so the whole `SecretList` is searched for data members (`TestListItemOfACustomTypeIsFoundFarFromTheKind`).

@@ -6,4 +6,5 @@
 - Fix: narrow allowlists for these forms. In `stringData`, lower-case words are allowed under keys such as `username`, `name` and `host`. The scan continues after an allowed value, because an allowlist alone would hide the password that follows it.
 - Tests: `TestNamesAndLogicalIDsAreNoFinding`, `TestAllowedValueHidesNoSecret`.
 - Cost: a Secret whose password the rules miss is no longer refused merely for its user name.
-- Open: a plain setting under another key, such as `environment: production`, is still refused, because it has the form of a weak password (`TestKubernetesTemplateWithAPlainSettingIsNoFinding`).
+- Common settings, such as `environment` and `DB_USER`, are allowed too (`TestKubernetesTemplateWithACommonSettingIsNoFinding`).
+- Open: a word under any other key is still refused, because it has the form of a weak password (`TestKubernetesTemplateWithAnotherSettingIsNoFinding`).
