@@ -6,17 +6,20 @@ A known issue of d22e779.
 
 **Cause.** The mapping took what the JSON lacks for absent, and the state for current.
 
-**Fix.** What only the sources rule out escalates without them (`terraform/omissions.go`). Terraform 1.11 omits ephemeral resources from its JSON; OpenTofu 1.11 lists them.
-The state can contradict an account, but binds none. A deletion needs a proved region.
+**Fix.** Partial. Ephemeral resources in the configuration escalate, unless their type only reads. An access key binds no account, and a deletion needs a proved region, so with a saved plan neither rests on the state.
+With the JSON alone, a constant role binds only if the state confirms it, and a resource in a module only if all provider blocks agree.
 
-**Tests.** `omissions_test.go`, `TestStateBindsNoAccount`, `TestEphemeralResourceWithAnEffectEscalates`.
+**Tests.** `omissions_test.go`, `TestCallerIdentityConfirmsOnlyAStatedAccountOfItsOwnProvider`, `TestEphemeralResourceWithAnEffectEscalates`.
 
-**Cost.** Pipelines with the JSON alone or an encrypted plan escalate more, and with Terraform 1.10 or later always. An access key no longer binds an account. CHANGELOG.md has the steps.
+**Cost.** More plans need `allowed_account_ids` or the saved plan. CHANGELOG.md has the steps.
 
-**Open**, with expected failures in `knownissues_test.go`. In each case the harmful document equals a harmless one that earlier releases are known to commit:
+**Tried and undone.** With the JSON alone, the mapping escalated each deletion without a resource block, each account that only the state confirms, and each plan of Terraform 1.10 or later, whose JSON omits ephemeral resources.
+The ordinary plans of two other reproductions then no longer committed: one that deletes a secret, and one that adds a statement.
 
-- A named policy can overwrite an unmanaged one. Only escalating each named grant would help, also in the recommended pipeline.
-- An update restores a kept statement that was revoked outside an outdated state. No plan records `-refresh=false`, so each addition to a policy with a permanent statement would escalate.
-- A document without `configuration` is judged without it. Terraform writes none.
+**Open**, with expected failures in `knownissues_test.go`: those three cases, and the following. In each, the harmful document equals a harmless one that has to commit, so no rule on the plan separates them.
+
+- A named policy can overwrite an unmanaged one.
+- An update restores a kept statement that was revoked outside an outdated state. The JSON does not record `-refresh=false`.
+- A document without `configuration` or its `root_module` is judged without it. Terraform writes none.
 
 No gate can see which file a later command applies.

@@ -6,9 +6,6 @@ import (
 	"strings"
 )
 
-// unknownEphemeralType stands for the ephemeral resources that a plan neither lists nor rules out.
-const unknownEphemeralType = "unknown"
-
 // harmlessEphemeralType matches the ephemeral resources that only read or generate a value. Others can run code or create credentials.
 var harmlessEphemeralType = compileLazily(`^(aws_(kms_secrets|secretsmanager_(random_password|secret_version)|ssm_parameter)|random_(bytes|password)|tls_(private|public)_key)$`)
 
@@ -29,8 +26,8 @@ func (p *Plan) listEphemeralChanges() (changes []resourceChange) {
 			delete(resources, instanceKey().ReplaceAllString(listed.Address, ""))
 		}
 	}
-	if p.declarations.hasErrors && p.hasSourceWith("ephemeral") || p.mayOmitEphemeralResources() {
-		resources["ephemeral"] = resourceIdentity{Mode: "ephemeral", Type: unknownEphemeralType}
+	if p.declarations.hasErrors && p.hasSourceWith("ephemeral") {
+		resources["ephemeral"] = resourceIdentity{Mode: "ephemeral", Type: "unknown"}
 	}
 	for _, address := range slices.Sorted(maps.Keys(resources)) {
 		if resource := resources[address]; !harmlessEphemeralType().MatchString(resource.Type) {

@@ -34,7 +34,7 @@ func (p *Plan) ListExemptResources() (exempt []ExemptResource) {
 // findExemption returns nil unless one exemption covers all that the plan does with the resource.
 func (p *Plan) findExemption(r *resourceChange) *pb.Exemption {
 	if len(p.Exemptions.GetExemptions()) == 0 || !r.isManaged() || !r.hasRegularActions() || r.changesProtectionTag() ||
-		p.mayRunProvisioner(r) || p.mayOmitRemovedBlock(r) {
+		p.mayRunProvisioner(r) {
 		return nil
 	}
 	values, names := p.readRequestedValues(r)

@@ -38,3 +38,21 @@ func TestKeptStatementOfAnOutdatedStateEscalates(t *testing.T) {
 func TestDocumentWithoutConfigurationEscalates(t *testing.T) {
 	expectWrongOutcome(t, "P10", formatPlan("aws_iam_role_policy", `"actions":["create"],"after":`+formatRolePolicy(formatExpiringGrant())), "escalated")
 }
+
+// The JSON is the same if a removed block has a provisioner.
+func TestDeletionWithoutAResourceBlockEscalatesWithJSONAlone(t *testing.T) {
+	text := formatResources(formatResource("aws_security_group_rule.a", "delete", formatIngress("10.0.0.0/8", 22, 22), ""))
+	expectWrongOutcome(t, "P10", addConfiguration(text, "", ""), "escalated")
+}
+
+// Terraform's JSON is the same if the configuration has an ephemeral resource.
+func TestJSONThatCanOmitEphemeralResourcesEscalates(t *testing.T) {
+	text := addConfiguration(formatTaggedRule(`"description":"a"`), "", "")
+	expectWrongOutcome(t, "P10", addMembers(text, `"terraform_version":"1.10.0","complete":true,"applyable":true`), "escalated")
+}
+
+// With -target or -refresh=false, the JSON is the same if a dynamic role of another account was added since the state was read.
+func TestOutdatedStateConfirmsNoAccountWithJSONAlone(t *testing.T) {
+	text := formatPlan("aws_iam_role_policy", `"actions":["create"],"after":`+formatRolePolicy(formatExpiringGrant()))
+	expectWrongOutcome(t, "P10", addCallerIdentity(addConfiguration(text, otherRole, ""), otherAccount), "escalated")
+}

@@ -197,8 +197,6 @@ func (p *planMapper) readResource(resource *resourceChange) *resourceMapper {
 	actions := strings.Join(resource.Change.Actions, ",")
 	m.isUpdate = actions == "update"
 	switch {
-	case resource.Mode == "ephemeral" && resource.Type == unknownEphemeralType:
-		m.addGap("the plan can omit ephemeral resources, which run during its application: %s", savedPlanAdvice)
 	case !isFound:
 		m.addGap("resource type %s of provider %s has no mapping", resource.Type, resource.ProviderName)
 	case hasRegularValues(actions, m.before, m.after):
@@ -245,8 +243,6 @@ func (m *resourceMapper) indexEffects(mapping resourceType, redacted attributes,
 func (m *resourceMapper) mapResource() {
 	if m.plan.mayRunProvisioner(m.resource) {
 		m.addGap("a provisioner runs commands")
-	} else if m.plan.mayOmitRemovedBlock(m.resource) {
-		m.addGap("the plan's JSON omits the provisioners of removed blocks: %s, or keep the resource's block with count = 0", savedPlanAdvice)
 	}
 	if m.mapping.addChanges != nil {
 		if m.describeResource(false) != nil {

@@ -10,23 +10,8 @@ import (
 
 const savedPlanAdvice = "pass an unencrypted saved plan"
 
-// versionWithoutEphemeralResources matches the versions of Terraform before 1.10.
-var versionWithoutEphemeralResources = compileLazily(`^(0|1\.\d)\.`)
-
 // lacksSources reports whether the plan has a root module of which only the JSON is known.
 func (p *Plan) lacksSources() bool { return p.hasRootModule && !p.hasDeclarations() }
-
-// mayOmitEphemeralResources reports whether applying the plan can open ephemeral resources that its JSON lacks.
-// OpenTofu lists them. Terraform, which alone sets complete, does not.
-func (p *Plan) mayOmitEphemeralResources() bool {
-	d := &p.document
-	return p.hasRootModule && p.sources == nil && d.Complete != nil && d.Applyable && !versionWithoutEphemeralResources().MatchString(d.TerraformVersion)
-}
-
-// mayOmitRemovedBlock reports whether the deletion of r can run a provisioner that the JSON lacks.
-func (p *Plan) mayOmitRemovedBlock(r *resourceChange) bool {
-	return p.hasRootModule && p.sources == nil && slices.Contains(r.Change.Actions, "delete") && p.findConfiguration(r.Address) == nil
-}
 
 // mayOmitDefaultTags reports whether the resource's provider can have a dynamic default_tags block. A static one excludes that.
 func (m *resourceMapper) mayOmitDefaultTags() bool {

@@ -2,12 +2,7 @@ package terraform_test
 
 import (
 	"fmt"
-	"strings"
 	"testing"
-
-	"github.com/pilgrim-cloud/declog/internal/require"
-	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
-	"github.com/pilgrim-cloud/declog/terraform"
 )
 
 const allowedAccount = `"allowed_account_ids":{"constant_value":["` + otherAccount + `"]}`
@@ -35,32 +30,6 @@ func TestAbsentDefaultTagsWithJSONAloneEscalate(t *testing.T) {
 		checkOutcome(t, addConfiguration(text, `"default_tags":[{}]`, ""), "committed")
 		checkSavedOutcome(t, addConfiguration(text, "", ""), "", "committed")
 		checkSavedOutcome(t, addConfiguration(text, "", ""), "provider \"aws\" {\ndynamic \"default_tags\" {}\n}", "escalated")
-	}
-}
-
-// The JSON is the same if a removed block has a provisioner.
-func TestDeletionWithoutAResourceBlockEscalatesWithJSONAlone(t *testing.T) {
-	text := formatResources(formatResource("aws_security_group_rule.a", "delete", formatIngress("10.0.0.0/8", 22, 22), ""))
-	checkSavedOutcome(t, addConfiguration(text, "", ""), "", "committed")
-	for resources, expected := range map[string]string{"": "escalated", `{"address":"aws_security_group_rule.a"}`: "committed"} {
-		checkOutcome(t, addConfiguration(text, "", resources), expected)
-		plan := require.Value(terraform.ParsePlan(strings.NewReader(addConfiguration(text, "", resources))))
-		plan.Exemptions = &pb.ExemptionList{Exemptions: []*pb.Exemption{{Provider: "hashicorp/aws", ResourceTypes: []string{"*"}, Operations: []string{"delete"}}}}
-		if actual := predictPlanOutcome(plan); actual != expected {
-			t.Errorf("plan with an exemption and the resources [%s] is %s, expected %s", resources, actual, expected)
-		}
-	}
-}
-
-func TestJSONThatCanOmitEphemeralResourcesEscalates(t *testing.T) {
-	text := addConfiguration(formatTaggedRule(`"description":"a"`), "", "")
-	for members, expected := range map[string]string{
-		`"terraform_version":"1.10.0","complete":true,"applyable":true`: "escalated",
-		`"terraform_version":"1.9.8","complete":true,"applyable":true`:  "committed",
-		`"terraform_version":"1.11.5"`:                                  "committed",
-	} {
-		checkOutcome(t, addMembers(text, members), expected)
-		checkSavedOutcome(t, addMembers(text, members), "", "committed")
 	}
 }
 

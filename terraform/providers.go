@@ -29,13 +29,20 @@ type providerBlock struct {
 	hasRegion bool
 	// account is empty unless the role, allowed_account_ids or Plan.Account proves it.
 	account string
-	// roleAccount is that of the last role in the JSON, which omits a dynamic role after it.
-	roleAccount string
+	// unconfirmedAccount is that of the last role in the JSON, or else Plan.Account, if a dynamic block can assume a further role.
+	unconfirmedAccount string
 	// hasUniformCredentials is set unless for_each can give the block's instances different credentials.
 	hasUniformCredentials bool
 	// observedAccounts are those of the caller identities and the resources that were read through this block.
-	// They can contradict account but prove none: with -refresh=false or -target, they come from earlier credentials.
 	observedAccounts []string
+}
+
+// getBoundAccount returns account, or else unconfirmedAccount if the state shows that and no other.
+func (b *providerBlock) getBoundAccount() string {
+	if b.account == "" && slices.Equal(b.observedAccounts, []string{b.unconfirmedAccount}) {
+		return b.unconfirmedAccount
+	}
+	return b.account
 }
 
 // listProviderBlocks returns the configurations of a provider. They include the default one, if the JSON has none.
@@ -111,11 +118,14 @@ func (p *Plan) readProviderBlock(key string) *providerBlock {
 	switch roles, _ := expressions["assume_role"].([]any); {
 	case len(roles) > 0:
 		role, _ := roles[len(roles)-1].(attributes)
-		if block.roleAccount = parseAccount(p.evaluateArgument(key, role, "role_arn")); !p.lacksSources() {
-			block.account = block.roleAccount
+		if block.unconfirmedAccount = parseAccount(p.evaluateArgument(key, role, "role_arn")); !p.lacksSources() {
+			block.account = block.unconfirmedAccount
 		}
-	case len(credentials) == 0 && p.hasDeclarations():
+	case len(credentials) > 0:
+	case p.hasDeclarations():
 		block.account = p.Account
+	default:
+		block.unconfirmedAccount = p.Account
 	}
 	return block
 }

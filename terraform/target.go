@@ -61,13 +61,13 @@ func (m *resourceMapper) findBoundAccount() string {
 	if !m.plan.hasConfiguration || normalizeProvider(m.resource.ProviderName) != awsProvider {
 		return m.plan.Account
 	}
-	return findCommonValue(m.listPossibleProviders(), func(block *providerBlock) string { return block.account })
+	return findCommonValue(m.listPossibleProviders(), (*providerBlock).getBoundAccount)
 }
 
-// sharesAccount reports whether the plan shows both resources in one account. If only roleAccount does, they escalate as unbound.
+// sharesAccount reports whether the plan shows both resources in one account. If only unconfirmedAccount does, they escalate as unbound.
 func (m *resourceMapper) sharesAccount(other *resourceMapper) bool {
 	findAccount := func(resource *resourceMapper) string {
-		return cmp.Or(resource.findBoundAccount(), findCommonValue(resource.providers, func(block *providerBlock) string { return cmp.Or(block.account, block.roleAccount) }))
+		return cmp.Or(resource.findBoundAccount(), findCommonValue(resource.providers, func(block *providerBlock) string { return cmp.Or(block.account, block.unconfirmedAccount) }))
 	}
 	account := findAccount(m)
 	return m == other || account != "" && account == findAccount(other) ||

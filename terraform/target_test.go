@@ -123,14 +123,15 @@ func TestProviderOfTheSavedPlanOverridesThatOfTheJSON(t *testing.T) {
 }
 
 // With -target or -refresh=false, the state shows the account of earlier credentials.
-func TestStateBindsNoAccount(t *testing.T) {
+func TestCallerIdentityConfirmsOnlyAStatedAccountOfItsOwnProvider(t *testing.T) {
 	const accessKey = `"access_key":{"constant_value":"example"}`
-	formatIdentityPlan := func(expressions string) string {
-		return addCallerIdentity(formatGrantPlan("aws", formatProvider("aws", expressions)), ownAccount)
+	for expressions, expected := range map[string]string{"": ownAccount, strings.Replace(otherRole, otherAccount, ownAccount, 1): ownAccount, otherRole: "", accessKey: ""} {
+		for key, expected := range map[string]string{"aws": expected, "aws.production": ""} {
+			text := formatGrantPlan(key, formatProvider("aws", expressions), formatProvider("aws.production", expressions))
+			checkBoundAccount(t, listChangesInAccount(t, addCallerIdentity(text, ownAccount)), expected)
+		}
 	}
-	checkBoundAccount(t, listChangesInAccount(t, formatIdentityPlan("")), "")
-	checkBoundAccount(t, listChangesInAccount(t, formatIdentityPlan(accessKey)), "")
-	checkBoundAccount(t, listSavedChanges(t, createSavedPlan(t, formatIdentityPlan(accessKey), "")), "")
+	checkBoundAccount(t, listSavedChanges(t, createSavedPlan(t, addCallerIdentity(formatGrantPlan("aws", formatProvider("aws", accessKey)), ownAccount), "")), "")
 }
 
 func TestDeletionEscalatesUnlessItsARNIsInTheTarget(t *testing.T) {

@@ -36,8 +36,4 @@ resource "aws_iam_role_policy" "read_reports" {
   })
 }
 
-# The state holds this log group, so the plan deletes it. With a saved plan, the block could be left out:
-# it shows in the JSON that the deletion runs no provisioner.
-resource "aws_cloudwatch_log_group" "legacy" {
-  for_each = {}
-}
+# The state also holds aws_cloudwatch_log_group.legacy. It is absent here, so the plan deletes it.
