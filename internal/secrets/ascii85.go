@@ -7,6 +7,8 @@ import (
 
 const (
 	ascii85GroupLength = 5
+	// rareAscii85Symbols seldom occur in logs. 50 random symbols of Ascii85 lack them all with a probability of 0.2%.
+	rareAscii85Symbols = "<>;^`!#$'*"
 	// minAscii85Length encodes minTextLength bytes.
 	minAscii85Length = minTextLength / 4 * ascii85GroupLength
 )
@@ -16,7 +18,13 @@ var ascii85Alphabet = newAlphabet("!\"#$%&'()*+,-./" + digits + ":;<=>?@" + uppe
 // decodeAscii85 yields the archives and texts in Ascii85. Compact JSON consists of its symbols, so a run is only sampled for text.
 func decodeAscii85(text []byte) iter.Seq2[int, []byte] {
 	return func(yield func(int, []byte) bool) {
+		if !containsAnyByte(text, rareAscii85Symbols) {
+			return
+		}
 		for offset, run := range ascii85Alphabet.findRuns(text) {
+			if !containsAnyByte(run, rareAscii85Symbols) {
+				continue
+			}
 			var prefix [8]byte
 			if _, _, _ = ascii85.Decode(prefix[:], run, false); hasArchivePrefix(prefix[:]) && !yield(offset, decodeAscii85Groups(run)) {
 				return
