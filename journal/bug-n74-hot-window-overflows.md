@@ -12,4 +12,5 @@ Found by models that tested storage and the archive. The data directory grew unt
 
 **Recurrence.** On a busy machine the same outage reached 218 MiB, with a limit of 216. One snapshot trims a partition and the next one deletes its files, so the log grows for up to two snapshot intervals above the threshold, which was the whole window. The healthy validators exceeded their threshold of 3/4 by as much. The threshold is now 7/8, and the run peaked at 203 MiB. The test is `TestOwnOutageLeavesRoomForTwoSnapshotIntervals`. A validator whose uploads lag thus rebuilds objects from peers sooner.
 
-**Open.** Snapshot intervals are not bounded in bytes, so one above 1/8 of the window can still exceed the limit. `TestLogSizeIsBoundedWithLargeSnapshotIntervals` is expected to fail.
+**Large snapshot intervals.** Intervals are not bounded in bytes, so deletion no longer waits for them. Above 15/16 of the window, counting trimmed files, the store saves its latest snapshot again, twice, which trims and deletes. Archived data that no snapshot covers requests a seal, and so a snapshot, at 7/8, and closes admission at the whole window. The tests are `TestLogSizeIsBoundedWithLargeSnapshotIntervals` and `TestArchivedDataThatNoSnapshotCoversFillsTheWindow`.
+Until the next snapshot, both manifests then name the same parts, so a start with a damaged part needs a peer's snapshot. A full window closes only its own ingress, so a validator with a far smaller window than the others can still exceed it with data that is not sealed.

@@ -43,6 +43,8 @@ func (m *manifest) encode() []byte {
 	return encoded
 }
 
+func (m *manifest) getEnd() Position { return Position{m.LogSize, m.Height + 1} }
+
 func formatManifestName(generation uint64) string {
 	return manifestPrefix + formatFileNumber(generation)
 }
@@ -68,6 +70,7 @@ func makePartID(part []byte) partID {
 type snapshotDirectory struct {
 	directory      directory
 	current        *manifest
+	currentParts   [][]byte
 	partNames      map[partID]string // the parts of current
 	currentFiles   []startupFile     // the manifest and the parts of current
 	nextGeneration uint64
@@ -145,7 +148,7 @@ func (d *snapshotDirectory) readParts(names []string) ([][]byte, error) {
 }
 
 func (d *snapshotDirectory) setCurrent(current *manifest, parts [][]byte) {
-	d.current, d.partNames = current, make(map[partID]string, len(parts))
+	d.current, d.currentParts, d.partNames = current, parts, make(map[partID]string, len(parts))
 	d.currentFiles = []startupFile{{d.directory, formatManifestName(current.Generation), current.encode()}}
 	for i, part := range parts {
 		d.partNames[makePartID(part)] = current.PartNames[i]

@@ -171,6 +171,7 @@ func (s *Store) applyManifest(base *manifest) error {
 	s.setTree(tree)
 	s.height, s.safety, s.storedBytes = base.Height, base.Safety, base.StoredBytes
 	s.entryGaps, s.blockGaps = base.EntryGaps, base.BlockGaps
+	s.snapshotEnd = base.getEnd()
 	if s.window = base.Window; len(s.window.Partitions) == 0 {
 		s.window.Partitions = []partition{{}}
 	}

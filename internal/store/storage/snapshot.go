@@ -26,6 +26,35 @@ func (s *Store) SaveSnapshot(height, logSize uint64, parts [][]byte) error {
 	})
 }
 
+// reclaimSpace saves the latest snapshot again if the hot window cannot wait for the next one.
+// One manifest trims a partition, and the following one lets removeEvicted delete its files.
+func (s *Store) reclaimSpace() error {
+	if !s.snapshotMutex.TryLock() { // The next call of Flush repeats the check.
+		return nil
+	}
+	defer s.snapshotMutex.Unlock()
+	return s.runSticky(func() error {
+		for count := 0; count < 2 && s.isReclaimDue(); count++ {
+			current := s.snapshots.current
+			if err := s.writeSnapshot(current.Height, current.LogSize, s.snapshots.currentParts); err != nil {
+				return fmt.Errorf("save the snapshot at height %d again: %w", current.Height, err)
+			}
+		}
+		return nil
+	})
+}
+
+// isReclaimDue requires s.snapshotMutex.
+func (s *Store) isReclaimDue() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	w := &s.window
+	if len(s.snapshots.currentParts) == 0 || !s.exceedsReclaimThreshold() {
+		return false
+	}
+	return w.RemovedBytes < w.getTrimmedBytes() || s.isTrimDue() && w.precedesScan(s.snapshots.current)
+}
+
 func (s *Store) writeSnapshot(height, logSize uint64, parts [][]byte) error {
 	// The manifest is captured first, so the syncs cover everything that it claims.
 	captured, err := s.captureManifest(height, logSize)
@@ -76,6 +105,9 @@ func (s *Store) captureManifest(height, logSize uint64) (*manifest, error) {
 		if block.height > height {
 			captured.ScanStart = min(captured.ScanStart, block.address)
 		}
+	}
+	if height > s.snapshots.current.Height {
+		s.rotatePartition()
 	}
 	s.advanceWindow(captured)
 	s.putKey(keyGeneration, makeGenerationDigest(s.indexIncarnation), encodeNumber(^captured.Generation))

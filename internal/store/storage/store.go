@@ -68,6 +68,7 @@ type Store struct {
 	failure             error
 	height              uint64
 	tree                *compact.Range
+	snapshotEnd         Position            // the history that the latest snapshot covers
 	frontiers           map[uint64][][]byte // by log size, for each size since the latest snapshot
 	blocks              map[signing.Digest]storedBlock
 	safety              []byte // the latest encoded pb.SafetyState; nil if there is none
@@ -150,8 +151,14 @@ func (s *Store) syncLog() error {
 }
 
 // Flush writes the slots of all synced records without fsync. Their keys wait for the next snapshot unless they are many.
+// It also deletes archived history if the files approach the size of the hot window.
 func (s *Store) Flush() error {
-	return s.runWrite(func() error { return s.flushDerived(maxBufferedKeys) })
+	return s.runWrite(func() error {
+		if err := s.flushDerived(maxBufferedKeys); err != nil {
+			return err
+		}
+		return s.reclaimSpace()
+	})
 }
 
 // flushDerived writes the writable slots, and the writable keys if there are at least minKeyCount.

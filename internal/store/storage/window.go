@@ -59,6 +59,8 @@ type window struct {
 	Evicted partition `json:"evicted"`
 	// FirstUntrimmed is the number of the first partition with log segments. Any earlier one has only its keys and slots.
 	FirstUntrimmed uint32 `json:"first_untrimmed,omitempty"`
+	// RemovedBytes is at most the store's byte count at the start of the first log segment whose file exists.
+	RemovedBytes uint64 `json:"removed_bytes,omitempty"`
 }
 
 func (w *window) countTrimmed() int { return max(int(w.FirstUntrimmed)-int(w.Partitions[0].Number), 0) }
@@ -68,6 +70,14 @@ func (w *window) getFirstSegment() uint32 {
 		return 0
 	}
 	return w.Partitions[w.countTrimmed()].FirstSegment
+}
+
+// getTrimmedBytes returns the store's byte count at the start of the first partition with log segments.
+func (w *window) getTrimmedBytes() uint64 { return w.Partitions[w.countTrimmed()].FirstByte }
+
+// precedesScan reports whether a start from m reads no record of the first partition with log segments, which must be closed.
+func (w *window) precedesScan(m *manifest) bool {
+	return w.Partitions[w.countTrimmed()+1].FirstSegment <= m.ScanStart.getSegment()
 }
 
 // getStartIndex returns the end of the entries that depend on the settled partitions before position.
@@ -171,7 +181,7 @@ type WindowUsage struct {
 	IsFull bool
 	// ReserveBytes is what claims may still add. It leaves room for the blocks of an idle log.
 	ReserveBytes uint64
-	// NeedsSeal means that the window is full, and that the oldest data which cannot be deleted awaits a snapshot or a seal.
+	// NeedsSeal means that the window is full or nearly so, and that the oldest data which cannot be deleted awaits a snapshot or a seal.
 	NeedsSeal bool
 	// FirstIndex is the end of the deleted entries.
 	FirstIndex uint64
@@ -193,10 +203,15 @@ func (s *Store) GetWindowUsage() WindowUsage {
 	}
 	end := partitions[pinned].End
 	usage.NeedsSeal = usage.IsFull && (pinned == len(partitions)-1 || end != nil && !s.isSealed(*end))
+	// Archived data also stays until a snapshot covers it, and the interval of snapshots is not bounded in bytes.
+	if uncovered := slices.IndexFunc(partitions[trimmedCount:pinned], func(p partition) bool { return !s.snapshotEnd.contains(*p.End) }); uncovered >= 0 {
+		usage.IsFull = usage.IsFull || s.exceedsWindow(trimmedCount+uncovered, partitionsPerWindow)
+		usage.NeedsSeal = usage.NeedsSeal || s.exceedsWindow(trimmedCount+uncovered, admissionThreshold)
+	}
 	return usage
 }
 
-// The caller of the next six methods holds s.mutex.
+// The caller of the next nine methods holds s.mutex.
 
 // isSealed requires a later block or the index, because a segment can end within the entries of its last block.
 func (s *Store) isSealed(end Position) bool {
@@ -219,26 +234,38 @@ func (s *Store) exceedsWindow(position int, eighthCount uint64) bool {
 	return s.getUsedBytes(position) > s.hotBytes/partitionsPerWindow*eighthCount
 }
 
-// advanceWindow starts a partition if the last one is large enough, and trims those that captured does not need.
-// Above admissionThreshold it also trims history that only other validators have archived, because the log grows for
-// up to two snapshot intervals before removeEvicted deletes the files.
-// It drops the trimmed partitions that are below the low watermark.
-func (s *Store) advanceWindow(captured *manifest) {
+// rotatePartition starts a partition if the last one is large enough.
+func (s *Store) rotatePartition() {
 	w := &s.window
 	if last := w.Partitions[len(w.Partitions)-1]; s.storedBytes-last.FirstByte > s.hotBytes/partitionsPerWindow {
 		next := partition{Number: last.Number + 1, FirstSegment: s.log.startSegment(), FirstByte: s.storedBytes}
 		w.Partitions = append(slices.Clip(w.Partitions), next)
 	}
-	snapshot := Position{captured.LogSize, captured.Height + 1}
-	for position := w.countTrimmed(); w.Partitions[position].End != nil; position++ {
-		oldest, next := w.Partitions[position], w.Partitions[position+1]
-		isSafe := snapshot.contains(*oldest.End) && next.FirstSegment <= captured.ScanStart.getSegment()
-		isDue := s.isArchived(oldest) && s.exceedsWindow(position, evictionThreshold) ||
-			s.isSealed(*oldest.End) && s.exceedsWindow(position, admissionThreshold)
-		if s.isEvictionSuspended || !isSafe || !isDue {
-			break
-		}
-		w.FirstUntrimmed = next.Number
+}
+
+// isTrimDue reports whether the first partition with log segments must lose them. Above admissionThreshold that includes
+// history which only other validators have archived.
+func (s *Store) isTrimDue() bool {
+	position := s.window.countTrimmed()
+	oldest := s.window.Partitions[position]
+	if s.isEvictionSuspended || oldest.End == nil || !s.snapshotEnd.contains(*oldest.End) {
+		return false
+	}
+	return s.isArchived(oldest) && s.exceedsWindow(position, evictionThreshold) || s.isSealed(*oldest.End) && s.exceedsWindow(position, admissionThreshold)
+}
+
+// exceedsReclaimThreshold reports whether the files, including those of trimmed partitions, exceed 15/16 of the hot window.
+func (s *Store) exceedsReclaimThreshold() bool {
+	w := &s.window
+	return s.getUsedBytes(w.countTrimmed())+w.getTrimmedBytes()-w.RemovedBytes > s.hotBytes-s.hotBytes/(2*partitionsPerWindow)
+}
+
+// advanceWindow trims the partitions that captured does not need, and drops the trimmed ones below the low watermark.
+func (s *Store) advanceWindow(captured *manifest) {
+	w := &s.window
+	s.snapshotEnd = captured.getEnd()
+	for s.isTrimDue() && w.precedesScan(captured) {
+		w.FirstUntrimmed = w.Partitions[w.countTrimmed()+1].Number
 	}
 	for w.countTrimmed() > 0 && w.LowWatermark.contains(*w.Partitions[0].End) {
 		w.Evicted, w.Partitions = w.Partitions[0], w.Partitions[1:]
@@ -272,6 +299,9 @@ func (s *Store) removeEvicted(previous *manifest) error {
 			return err
 		}
 		s.removedSegmentCount = endSegment
+		s.mutex.Lock()
+		s.window.RemovedBytes = w.getTrimmedBytes()
+		s.mutex.Unlock()
 	}
 	if w.Evicted.End == nil || w.Partitions[0].Number <= s.removedPartitionCount {
 		return nil

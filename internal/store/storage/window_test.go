@@ -10,7 +10,6 @@ import (
 	"github.com/transparency-dev/merkle/proof"
 	"github.com/transparency-dev/merkle/rfc6962"
 
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
 )
 
@@ -170,7 +169,7 @@ func TestFullWindowKeepsTheUnsealedEntriesOfASealedBlock(t *testing.T) {
 }
 
 // checkPeakLogSize writes intervalPercent of the window per snapshot during an outage of the own object store.
-func checkPeakLogSize(t *testing.T, intervalPercent uint64) error {
+func checkPeakLogSize(t *testing.T, intervalPercent uint64, callsFlush bool) error {
 	const hotBytes = 1 << 20
 	h, fs := newHistory(60), vfs.NewMem()
 	options := makeOptions(fs, OpenMemoryIndex)
@@ -191,6 +190,9 @@ func checkPeakLogSize(t *testing.T, intervalPercent uint64) error {
 			logBytes += len(readFile(t, fs, path))
 		}
 		peakBytes = max(peakBytes, logBytes)
+		if callsFlush {
+			require.NoError(t, store.Flush())
+		}
 	})
 	if peakBytes < hotBytes*3/4 {
 		t.Fatalf("the log's peak size is %d bytes, expected at least 3/4 of HotBytes %d", peakBytes, hotBytes)
@@ -204,10 +206,29 @@ func checkPeakLogSize(t *testing.T, intervalPercent uint64) error {
 // One snapshot trims a partition and the next one deletes its files, so the log grows for two intervals above the threshold.
 func TestOwnOutageLeavesRoomForTwoSnapshotIntervals(t *testing.T) {
 	for intervalPercent := uint64(7); intervalPercent <= 12; intervalPercent++ {
-		require.NoError(t, checkPeakLogSize(t, intervalPercent))
+		require.NoError(t, checkPeakLogSize(t, intervalPercent, false))
 	}
 }
 
+// A replica calls Flush several times a second.
 func TestLogSizeIsBoundedWithLargeSnapshotIntervals(t *testing.T) {
-	knownbug.ExpectFailure(t, "N74", checkPeakLogSize(t, 28))
+	require.NoError(t, checkPeakLogSize(t, 28, true))
+}
+
+func TestArchivedDataThatNoSnapshotCoversFillsTheWindow(t *testing.T) {
+	h := newHistory(4)
+	store, _ := openWindowStore(t, vfs.NewMem(), OpenMemoryIndex)
+	store.SuspendEviction(false)
+	h.runWithLowWatermark(t, store, 1, func(position Position) {
+		for store.GetStoredBytes() < position.Height*windowTestBytes*26/100 {
+			store.AppendShard(makeShard(position.Height))
+		}
+		store.SetLowWatermark(position, position)
+		if usage, expected := store.GetWindowUsage(), position.Height > 3; usage.IsFull != expected || usage.NeedsSeal != expected {
+			t.Errorf("the usage below height %d is %+v, expected IsFull and NeedsSeal to be %t", position.Height, usage, expected)
+		}
+	})
+	if usage := store.GetWindowUsage(); usage.IsFull {
+		t.Errorf("the usage after the second snapshot is %+v, expected IsFull to be false", usage)
+	}
 }
