@@ -12,4 +12,4 @@ Archived bundles are unpacked in the evidence service's queue, which is bounded 
 
 A later test found by reading that canceled `Search`, `ReadLog` and `ListEscalations` calls also released their slots before their archive jobs ended. They now wait (`TestCanceledScanWaitsForItsArchiveJobAndStartsNoOther`).
 
-**Open.** Canceled `GetDecision` and `GetRationale` calls still leave their archive jobs running. `TestCanceledLookupWaitsForItsArchiveJob` is expected to fail.
+The same held for all other procedures. Now each archive job keeps one of 16 slots of its client and procedure until it ends, and every canceled read waits for its job. A canceled submission returns at once, because its search has a deadline. The tests are `TestCanceledLookupWaitsForItsArchiveJob` and `TestArchiveJobsOfCanceledSubmissionsCountAgainstTheirClient`.

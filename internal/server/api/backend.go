@@ -100,16 +100,40 @@ func readHistory[T any](ctx context.Context, backend *Backend, operation func(*a
 	return runArchiveJob(ctx, backend, func(done func(T, error)) { archive.Read(service, operation, done) })
 }
 
-// runArchiveJob is callOnLoop for a job that cannot be canceled. A canceled scan waits for it, and so keeps its slot and its lease.
-func runArchiveJob[T any](ctx context.Context, backend *Backend, start func(done func(T, error))) (result T, err error) {
+// archiveJobSlotSuffix separates the slots of a procedure's archive jobs from those of its scans.
+const archiveJobSlotSuffix = " archive job"
+
+// runArchiveJob is callOnLoop for a job that cannot be canceled. The job keeps one of its client's slots until it ends.
+// A canceled read also waits for it, and so keeps its lease. A submission does not, because it has a deadline.
+func runArchiveJob[T any](ctx context.Context, backend *Backend, start func(done func(T, error))) (zero T, err error) {
 	if ctx.Err() != nil {
-		return result, ctx.Err()
+		return zero, ctx.Err()
 	}
-	switch origin, _ := ctx.Value(callerKey{}).(caller); origin.procedure {
-	case declogv1connect.DecisionServiceSearchProcedure, declogv1connect.DecisionServiceReadLogProcedure, declogv1connect.DecisionServiceListEscalationsProcedure:
-		ctx = context.WithoutCancel(ctx)
+	origin, _ := ctx.Value(callerKey{}).(caller)
+	release, canceled := func() {}, (<-chan struct{})(nil)
+	if origin.lease != nil {
+		if release, err = origin.lease.acquireScanSlot(ctx, origin.procedure+archiveJobSlotSuffix); err != nil {
+			return zero, err
+		}
 	}
-	return callOnLoop(ctx, backend, start)
+	switch origin.procedure {
+	case declogv1connect.DecisionServiceSubmitProcedure, declogv1connect.DecisionServiceSubmitActionProcedure, declogv1connect.DecisionServiceSubmitClaimProcedure:
+		canceled = ctx.Done()
+	}
+	var result T
+	var jobErr error
+	finished := make(chan struct{})
+	go func() {
+		defer close(finished)
+		defer release()
+		result, jobErr = callOnLoop(context.WithoutCancel(ctx), backend, start)
+	}()
+	select {
+	case <-finished:
+		return result, jobErr
+	case <-canceled:
+		return zero, ctx.Err()
+	}
 }
 
 // readEntry returns an entry that the caller knows to be covered by a view.

@@ -51,7 +51,12 @@ func (s *service) findArchivedRationale(ctx context.Context, index uint64, diges
 	if err != nil {
 		return nil, err
 	}
+	release, err := getCaller(ctx).lease.acquireScanSlot(ctx, getCaller(ctx).procedure)
+	if err != nil {
+		return nil, err
+	}
 	text, findErr := backend.Replica.GetArchive().FindRationale(segmentNumbers, digest)
+	release()
 	if !errors.Is(findErr, storage.ErrNotFound) {
 		return text, findErr
 	}

@@ -4,11 +4,12 @@ import (
 	"context"
 	"fmt"
 	"path"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
 )
 
@@ -26,7 +27,27 @@ func TestCanceledLookupWaitsForItsArchiveJob(t *testing.T) {
 					violation = fmt.Errorf("the call returned after %v, while its archive job runs for 1s", elapsed)
 				}
 			})
-			knownbug.ExpectFailure(t, "N68", violation)
+			require.NoError(t, violation)
 		})
 	}
+}
+
+func TestArchiveJobsOfCanceledSubmissionsCountAgainstTheirClient(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var startedCount atomic.Int64
+		limits, stopped := newLimiter(usage{requestCount: 1000}), make(chan struct{})
+		defer close(stopped)
+		countJob := func(func()) { startedCount.Add(1) }
+		backend := &Backend{Stopped: stopped, Post: countJob, PostUrgent: countJob}
+		for range 4 * maxConcurrentScans {
+			origin := caller{procedure: declogv1connect.DecisionServiceSubmitProcedure, lease: require.Value(limits.acquireLease("proposer", 0, nil))}
+			ctx, cancel := context.WithTimeout(context.WithValue(t.Context(), callerKey{}, origin), time.Millisecond)
+			_, err := runArchiveJob(ctx, backend, func(func(bool, error)) {})
+			cancel()
+			require.ErrorIs(t, err, context.DeadlineExceeded)
+		}
+		if startedCount.Load() != maxConcurrentScans {
+			t.Errorf("%d archive jobs are running, expected %d", startedCount.Load(), maxConcurrentScans)
+		}
+	})
 }
