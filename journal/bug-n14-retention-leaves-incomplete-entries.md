@@ -8,6 +8,6 @@ Found by a model that tested the archive. Once retention had deleted a segment, 
 
 **Test.** `TestRetainedEntriesHaveTheirConfigurationAndBallots` and `TestSearchPageReportsAMatchThatRetentionHasDeleted`.
 
-**Cost.** Each validator reads up to 4 million expired entries per deletion. A reader that starts before the scan has passed the incomplete entries can still fail there, as can `audit` at an expired entry that more than 4 million others overtook while it was pending.
+**Cost.** Each validator reads up to 4 million expired entries and their blocks per deletion. A reader that starts before the scan has passed the incomplete entries can still fail there, as can `audit` at an expired entry that more than 4 million others overtook while it was pending.
 
-**Open.** In one of three later runs, all validators reported index 75 before and after an `audit` that failed at entries 76 to 79 with a deleted block. So the scan's delay is not the cause. The scan checks only an entry's `first_height`, but a ballot's group can also name attempts in earlier blocks, and `AttachBallots` needs their IDs to prove the group. `TestRetainedEntriesHaveTheBlocksOfTheirBallotGroups` is expected to fail. An exact fix must decode the ballots in the scan. A fixed margin of blocks could hide entries under a legal hold, which the scan does not know.
+**Recurrence.** One run in three still failed. The scan checked only an entry's `first_height`, but a ballot's group can also name attempts in earlier blocks, and its proof needs their IDs. The scan now decodes the blocks of each entry. If a statement names a deleted block, it collects the entry's ballots as a read does. A fixed margin of blocks was rejected, because it could hide entries under a legal hold. The test is `TestRetainedEntriesHaveTheBlocksOfTheirBallotGroups`.

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
 	"github.com/pilgrim-cloud/declog/judge"
@@ -92,6 +91,8 @@ func TestRetainedEntriesHaveTheBlocksOfTheirBallotGroups(t *testing.T) {
 				violation = s.checker.verifyFullCertificates(n.getArchiveStatus().GetFirstRetainedIndex(), firstHeight)
 			}
 		}
-		knownbug.ExpectFailure(t, "N14", violation)
+		if violation != nil || firstHeight == 1 {
+			s.failf("the first retained height is %d and the error is %v, expected a deletion and no error", firstHeight, violation)
+		}
 	})
 }

@@ -109,11 +109,7 @@ func (s *Source) loadConfiguration(reference *pb.ConfigurationReference) (*genes
 	if log, isCached := s.configurations.Load(reference.GetEntryIndex()); isCached {
 		return log.(*genesis.Log), nil
 	}
-	entry, err := archive.ReadOffline(s.Archive, func(r *archive.Reader) (*pb.Entry, error) { return r.GetEntry(reference.GetEntryIndex()) })
-	if err != nil {
-		return nil, err
-	}
-	log, err := s.Verifier.GetLatestEpoch().OpenVersion(entry.GetGovernance().GetInstalled())
+	log, err := archive.ReadOffline(s.Archive, func(r *archive.Reader) (*genesis.Log, error) { return r.LoadConfiguration(reference) })
 	if err == nil {
 		s.configurations.Store(reference.GetEntryIndex(), log)
 	}

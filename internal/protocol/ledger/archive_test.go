@@ -9,12 +9,16 @@ import (
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
-// acknowledgeSegment executes a block with the validators' acknowledgements, and returns the number of sealed segments.
-func (h *harness) acknowledgeSegment(validators validatorset.Set, segment *pb.Segment, stepMs int64) uint64 {
+func (h *harness) queueAcknowledgements(validators validatorset.Set, segment *pb.Segment) {
 	for validator := range validators.All() {
 		body := &pb.Ballot{Validator: uint32(validator), Segment: signing.Marshal(segment)}
 		h.extraBallots = append(h.extraBallots, ballot.Sign(h.Log.Committee.Scope, h.Validators[validator], body, nil))
 	}
+}
+
+// acknowledgeSegment executes a block with the validators' acknowledgements, and returns the number of sealed segments.
+func (h *harness) acknowledgeSegment(validators validatorset.Set, segment *pb.Segment, stepMs int64) uint64 {
+	h.queueAcknowledgements(validators, segment)
 	h.executeBlock(stepMs)
 	return h.ledger.archive.getSealedCount()
 }

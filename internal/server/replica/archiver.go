@@ -50,17 +50,24 @@ func (a *archiver) publishCatalog() {
 	a.service.CheckSeal()
 	if a.config.Store.AdoptRedactions(a.config.Finalized.GetGovernance()) || catalog.GetEnd().Index != a.sealedSize {
 		a.service.LocateRedactions()
-		a.service.ScanRetention()
+		a.service.ScanRetention(a.getCertificate())
 	}
 	a.service.SetCorrectionIndexes(a.config.Speculative.ListCorrectionIndexes())
 	a.sealedSize, a.steadyClockMs = catalog.GetEnd().Index, a.config.Speculative.GetSteadyClockMs()
+}
+
+func (a *archiver) getCertificate() *pb.QuorumCertificate {
+	if view := a.config.Finalized.GetView(); view != nil {
+		return view.Certificate
+	}
+	return nil
 }
 
 func (a *archiver) getSealedSize() uint64 { return a.sealedSize }
 
 func (a *archiver) runMaintenance(missingEntries *pb.IndexRange) {
 	a.service.LocateRedactions()
-	a.service.ScanRetention()
+	a.service.ScanRetention(a.getCertificate())
 	if !a.config.IsParticipating() {
 		a.service.SuspendEviction()
 		return
@@ -68,10 +75,7 @@ func (a *archiver) runMaintenance(missingEntries *pb.IndexRange) {
 	checkpoint := a.config.Finalized.GetCheckpoint()
 	state := archive.State{
 		Finalized:     storage.Position{Index: checkpoint.GetLogSize(), Height: checkpoint.GetHeight() + 1},
-		SteadyClockMs: a.steadyClockMs, MissingEntries: missingEntries,
-	}
-	if view := a.config.Finalized.GetView(); view != nil {
-		state.Certificate = view.Certificate
+		SteadyClockMs: a.steadyClockMs, MissingEntries: missingEntries, Certificate: a.getCertificate(),
 	}
 	a.service.Advance(state)
 	a.requestAcknowledgement()

@@ -1,15 +1,17 @@
 package archive
 
 import (
+	"errors"
 	"maps"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
@@ -46,13 +48,55 @@ func TestObjectsThatAllStoresLostAreRebuiltFromTheDisks(t *testing.T) {
 func TestObjectsAreRebuiltWithoutTheStoredChildren(t *testing.T) {
 	t.Parallel()
 	v := newVirtualCluster(newSealedCluster(t, 4, 300))
-	key := hashChildren(v.cluster.ledger.GetCatalog()[0])
+	originals, key := v.cluster.readShardObjects(), hashChildren(v.cluster.ledger.GetCatalog()[0])
 	for _, n := range v.cluster.nodes {
 		n.eraseBucket()
 		n.store.AppendShard(&pb.Shard{ShardRoot: key[:]})
 	}
 	v.advanceFor(time.Minute)
-	knownbug.ExpectFailure(t, "N17", v.checkEvidence(0, 0))
+	require.NoError(t, v.checkEvidence(0, 0))
+	v.checkRebuilt(originals)
+}
+
+// The objects of the first children are intact, but only the lost header of their parent lists them.
+func TestChildrenAreRecoveredFromArchivedBlocks(t *testing.T) {
+	t.Parallel()
+	for name, shape := range map[string]workloadShape{"correct clocks": {}, "corrected jump": {jumpHeight: 60, correctionHeight: 100}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			shape.validatorCount, shape.attemptsPerBlock, shape.evidenceBytes = 4, 5, 300
+			c := newCluster(t, clusterOptions{workloadShape: shape, runningCount: 4, segmentBytes: 24 << 10, snapshotInterval: 1})
+			c.appendBlocks(300, 10)
+			v, parent := newVirtualCluster(c), c.ledger.GetCatalog()[0]
+			service := v.services[0]
+			expected := &pb.SegmentHeader{Children: service.env.loadChildren(parent)}
+			for _, other := range v.services {
+				require.NoError(t, other.env.Bucket.Delete(other.env.formatOwnKey(parent)))
+			}
+			service.env.Store = copyBlocks(c.nodes[0], parent.GetFirstHeight())
+			recoveryErr := errors.New("the recovery has not finished")
+			isExpected := func(children []*pb.Segment) bool { return proto.Equal(&pb.SegmentHeader{Children: children}, expected) }
+			recoverChildren(service.units.readers, parent, isExpected, func(_ []*pb.Segment, err error) { recoveryErr = err })
+			v.runFor(time.Minute)
+			require.NoError(t, recoveryErr)
+		})
+	}
+}
+
+// copyBlocks returns a store that has only the node's blocks from firstHeight on.
+func copyBlocks(n *testNode, firstHeight uint64) *storage.Store {
+	store, _, err := storage.Open(storage.Options{FS: n.files, Directory: n.getPath("copy"), LogID: n.fixture.Log.ID, OpenIndex: storage.OpenMemoryIndex})
+	require.NoError(n.t, err)
+	n.t.Cleanup(func() { require.NoError(n.t, store.Close()) })
+	store.SkipTo(firstHeight-1, 0, nil)
+	for height := firstHeight; height <= n.ledger.GetCheckpoint().GetHeight(); height++ {
+		block := require.Value(n.store.GetBlock(height))
+		blockID := signing.HashBlockHeader(block.GetHeader())
+		store.AppendBlock(blockID, block)
+		store.Finalize(height, blockID, 0, nil)
+	}
+	require.NoError(n.t, store.Sync())
+	return store
 }
 
 func TestChildrenThatAnEarlierReleaseOmittedAreStoredAfterAStart(t *testing.T) {

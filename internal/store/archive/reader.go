@@ -10,6 +10,7 @@ import (
 	"github.com/transparency-dev/merkle/compact"
 	"github.com/transparency-dev/merkle/proof"
 
+	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -129,6 +130,18 @@ func (r *Reader) GetEntry(index uint64) (*pb.Entry, error) {
 		return nil, fmt.Errorf("read entry %d: %w", index, err)
 	}
 	return entry, nil
+}
+
+// LoadConfiguration returns the configuration that reference names, or that of genesis if reference is nil.
+func (r *Reader) LoadConfiguration(reference *pb.ConfigurationReference) (*genesis.Log, error) {
+	if reference == nil {
+		return r.env.Log.GetRoot(), nil
+	}
+	entry, err := r.GetEntry(reference.GetEntryIndex())
+	if err != nil {
+		return nil, err
+	}
+	return r.env.Log.OpenVersion(entry.GetGovernance().GetInstalled())
 }
 
 func (r *Reader) locateEntryStripe(index uint64) (*pb.Segment, *pb.EntryStripe, error) {

@@ -20,6 +20,10 @@ type retentionScanner struct {
 	// scan is replaced, never modified.
 	scan   *pb.RetentionScan
 	isBusy bool
+	// certificate is the latest that the replica serves, or nil.
+	certificate *pb.QuorumCertificate
+	// ballots belongs to a job while isBusy is set.
+	ballots *ballotChecker
 	// idleSealedCount is the number of sealed segments at which the scan last found no further expired entry.
 	idleSealedCount uint64
 }
@@ -35,14 +39,14 @@ func (s *retentionScanner) continueScan() {
 		return
 	}
 	s.isBusy = true
-	previous := s.scan
-	runRead(s.readers, func(r *Reader) (*pb.RetentionScan, error) { return r.advanceScan(previous) }, func(scan *pb.RetentionScan, err error) {
+	previous, certificate := s.scan, s.certificate
+	runRead(s.readers, func(r *Reader) (*pb.RetentionScan, error) { return s.advanceScan(r, previous, certificate) }, func(scan *pb.RetentionScan, err error) {
 		delay := checkPause
 		switch {
 		case err != nil:
 			delay = retryDelay
 		case proto.Equal(scan, previous):
-			s.idleSealedCount = catalog.getSealedCount()
+			s.idleSealedCount, s.ballots = catalog.getSealedCount(), nil
 		default:
 			s.publishScan(scan)
 		}
@@ -54,7 +58,7 @@ func (s *retentionScanner) continueScan() {
 }
 
 // advanceScan examines at most one stripe, and returns the new state.
-func (r *Reader) advanceScan(previous *pb.RetentionScan) (*pb.RetentionScan, error) {
+func (s *retentionScanner) advanceScan(r *Reader, previous *pb.RetentionScan, certificate *pb.QuorumCertificate) (*pb.RetentionScan, error) {
 	firstNumber, firstIndex := r.catalog.getFirstRetained()
 	scan := proto.CloneOf(previous)
 	if scan == nil || scan.GetCatalogFirstNumber() != firstNumber {
@@ -69,14 +73,22 @@ func (r *Reader) advanceScan(previous *pb.RetentionScan) (*pb.RetentionScan, err
 		return nil, err
 	}
 	entries, err := r.GetEntries(scan.NextIndex, min(maxStepItems, r.catalog.GetEnd().Index-scan.NextIndex), maxEntryStripeBytes)
-	lacksConfiguration := false
+	if s.ballots == nil || s.ballots.firstHeight != first.GetFirstHeight() {
+		s.ballots = newBallotChecker(s.env, first.GetFirstHeight())
+	}
+	lacksConfiguration, maxDecodedCount := false, s.ballots.decodedCount+maxStepItems
 	for _, entry := range entries {
-		if !r.isExpired(entry) {
+		if !r.isExpired(entry) || s.ballots.decodedCount >= maxDecodedCount {
 			break
 		}
-		configurationIndex, firstHeight := findDependencies(entry)
-		lacksConfiguration = configurationIndex < firstIndex
-		if scan.NextIndex++; lacksConfiguration || firstHeight < first.GetFirstHeight() {
+		configurationIndex, _ := findDependencies(entry)
+		lacksBallots := false
+		if lacksConfiguration = configurationIndex < firstIndex; !lacksConfiguration {
+			if lacksBallots, err = s.ballots.lacksBallots(r, entry, certificate); err != nil {
+				return nil, err
+			}
+		}
+		if scan.NextIndex++; lacksConfiguration || lacksBallots {
 			scan.FirstRetainedIndex = scan.NextIndex
 		}
 	}

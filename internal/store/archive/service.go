@@ -124,6 +124,7 @@ func (s *Service) connectHotTier() *readerFactory {
 	readers := &readerFactory{env: s.env, caches: s.readers.caches}
 	units := &unitBuilder{
 		env: s.env, readers: readers, areReadable: s.holdings.areReadable, built: newCache[[]byte](cachedStripeCount), waiting: map[uint64][]func(){},
+		recoverAt: map[uint64]time.Duration{},
 	}
 	readers.fetcher, s.server.readHotUnit = &repairFetcher{env: s.env, objects: s.fetcher, units: units, losses: s.losses}, units.serveUnit
 	s.units = units
@@ -156,7 +157,11 @@ func (s *Service) CheckSeal() {
 func (s *Service) LocateRedactions() { s.locator.locateRows() }
 
 // ScanRetention advances the first retained index after a deletion. The replica calls it several times a second.
-func (s *Service) ScanRetention() { s.retention.continueScan() }
+// certificate is that of the latest checkpoint whose entries the store has, or nil.
+func (s *Service) ScanRetention(certificate *pb.QuorumCertificate) {
+	s.retention.certificate = certificate
+	s.retention.continueScan()
+}
 
 // SetUploadHandler makes the service call onUpload whenever GetAcknowledgement may have a new result.
 func (s *Service) SetUploadHandler(onUpload func()) { s.sealer.onUpload = onUpload }

@@ -36,7 +36,7 @@ type entrySummary struct {
 
 func summarizeEntry(encoded wire.View) (entrySummary, error) {
 	summary := entrySummary{
-		encoded: encoded, epoch: encoded.GetVarint(entryEpochField), height: encoded.GetVarint(entryHeightField),
+		encoded: encoded, epoch: encoded.GetVarint(entryEpochField), height: findHeight(encoded),
 		timeMs: findTimeMs(encoded), encoding: findEncoding(encoded),
 	}
 	decision := encoded.GetBytes(entryDecisionField)
@@ -65,6 +65,8 @@ func findEncoding(entry wire.View) *pb.Encoding {
 }
 
 func findEntryIndex(entry wire.View) uint64 { return entry.GetVarint(entryIndexField) }
+
+func findHeight(entry wire.View) uint64 { return entry.GetVarint(entryHeightField) }
 
 func findTimeMs(entry wire.View) int64 { return int64(entry.GetVarint(entryTimeField)) }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/transparency-dev/merkle/compact"
@@ -27,6 +28,8 @@ type unitBuilder struct {
 	built *lru.Cache[runKey, []byte]
 	// waiting holds, by segment number, the callbacks of each build in progress.
 	waiting map[uint64][]func()
+	// recoverAt holds, by segment number, the earliest time at which a failed recovery of the children is repeated.
+	recoverAt map[uint64]time.Duration
 	// isBackfillStarted is set unless backfillChildren is due.
 	isBackfillStarted bool
 }
@@ -37,8 +40,8 @@ func hashChildren(segment *pb.Segment) signing.Digest {
 	return signing.Hash("segment children", getHeaderRoot(segment))
 }
 
-// storeChildren keeps the only part of a segment that entries and blocks do not determine, because the seal removes it
-// from the ledger. The record is written after the segment's other data, so it is evicted no earlier.
+// storeChildren keeps the only part of a segment that its own entries and blocks do not determine, which spares a
+// childrenRecovery. The record is written after the segment's other data, so it is evicted no earlier.
 func (e *environment) storeChildren(segment *pb.Segment, children []*pb.Segment) {
 	if key := hashChildren(segment); len(children) > 0 {
 		e.Store.AppendShard(&pb.Shard{ShardRoot: key[:], Data: signing.Marshal(&pb.SegmentHeader{Children: children})})
@@ -190,24 +193,56 @@ func (u *unitBuilder) buildFromSegment(segment *pb.Segment, offset uint64, done 
 }
 
 func (u *unitBuilder) continueBuild(b *builder) {
-	var hasMore bool
-	number := b.sealed.GetNumber()
+	var hasMore, lacksChildren bool
 	u.env.Scheduler.RunJob(runloop.PoolDisk, func() {
 		// A failure leaves the units absent, and the requester asks another validator.
 		if hasMore, _ = b.addItems(Catalog{b.sealed}.GetEnd()); b.isComplete {
 			b.finishHeader(u.env.loadChildren(b.sealed))
-			u.built.Add(runKey{segmentNumber: number, offset: b.header.GetFilters().GetOffset()}, new(packer).packMessage(&b.filters))
-			u.built.Add(runKey{segmentNumber: number, offset: b.segment.GetHeader().GetOffset()}, new(packer).packMessage(&b.header))
+			u.cacheUnit(b.sealed, b.header.GetFilters(), &b.filters)
+			if lacksChildren = hasChildren(b.sealed) && len(b.header.GetChildren()) == 0; !lacksChildren {
+				u.cacheUnit(b.sealed, b.segment.GetHeader(), &b.header)
+			}
 		}
 	}, func() {
-		if hasMore && !b.isComplete {
+		switch {
+		case hasMore && !b.isComplete:
 			u.env.Scheduler.RunAfter(stepPause, func() { u.continueBuild(b) })
-			return
-		}
-		callbacks := u.waiting[number]
-		delete(u.waiting, number)
-		for _, respond := range callbacks {
-			respond()
+		case lacksChildren && u.env.Scheduler.GetElapsed() >= u.recoverAt[b.sealed.GetNumber()]:
+			u.recoverHeader(b)
+		default:
+			u.finishBuild(b)
 		}
 	})
+}
+
+// recoverHeader completes a header that lacks only its children.
+func (u *unitBuilder) recoverHeader(b *builder) {
+	number := b.sealed.GetNumber()
+	hasSealedRoot := func(children []*pb.Segment) bool {
+		b.header.Children = children
+		_, err := b.layout.DeriveShard(b.sealed.GetHeader().GetEncoding(), b.packer.packMessage(&b.header), b.layout.shardIndex)
+		return err == nil
+	}
+	recoverChildren(u.readers, b.sealed, hasSealedRoot, func(children []*pb.Segment, err error) {
+		if err != nil {
+			u.env.Logger.Warn("the children of a segment are not recovered yet", "segment", number, "error", err)
+			u.recoverAt[number] = u.env.Scheduler.GetElapsed() + maxProbeInterval
+		} else {
+			u.env.storeChildren(b.sealed, children)
+			u.cacheUnit(b.sealed, b.sealed.GetHeader(), &b.header)
+		}
+		u.finishBuild(b)
+	})
+}
+
+func (u *unitBuilder) cacheUnit(segment *pb.Segment, extent *pb.Extent, content proto.Message) {
+	u.built.Add(runKey{segmentNumber: segment.GetNumber(), offset: extent.GetOffset()}, new(packer).packMessage(content))
+}
+
+func (u *unitBuilder) finishBuild(b *builder) {
+	callbacks := u.waiting[b.sealed.GetNumber()]
+	delete(u.waiting, b.sealed.GetNumber())
+	for _, respond := range callbacks {
+		respond()
+	}
 }
