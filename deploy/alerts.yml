@@ -155,6 +155,20 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot write to its object store"
           runbook: "docs/operations/monitoring.md#declogarchivefailing"
+      - alert: DeclogArchiveReadFailing
+        expr: declog_archive_read_failing == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot read archived history"
+          runbook: "docs/operations/monitoring.md#declogarchivereadfailing"
+      - alert: DeclogArchiveBuildFailing
+        expr: declog_archive_build_failing == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot build the next archive segment"
+          runbook: "docs/operations/monitoring.md#declogarchivebuildfailing"
       - alert: DeclogHistoryIncomplete
         expr: declog_history_complete == 0
         for: 1h

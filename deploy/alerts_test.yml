@@ -151,6 +151,24 @@ tests:
       - expr: 'sum without (alertname, alertstate, job) (ALERTS{alertname="DeclogArchiveFailing", alertstate="firing"})'
         eval_time: 100m
         exp_samples: [{labels: '{severity="ticket", instance="a"}', value: 1}]
+  - name: DeclogArchiveReadFailing
+    interval: 1m
+    input_series:
+      - {series: 'declog_archive_read_failing{job="declog", instance="a"}', values: 0x29 1x90}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertname="DeclogArchiveReadFailing", alertstate="firing"}[30m])', eval_time: 29m}
+      - expr: 'sum without (alertname, alertstate, job) (ALERTS{alertname="DeclogArchiveReadFailing", alertstate="firing"})'
+        eval_time: 100m
+        exp_samples: [{labels: '{severity="ticket", instance="a"}', value: 1}]
+  - name: DeclogArchiveBuildFailing
+    interval: 1m
+    input_series:
+      - {series: 'declog_archive_build_failing{job="declog", instance="a"}', values: 0x29 1x90}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertname="DeclogArchiveBuildFailing", alertstate="firing"}[30m])', eval_time: 29m}
+      - expr: 'sum without (alertname, alertstate, job) (ALERTS{alertname="DeclogArchiveBuildFailing", alertstate="firing"})'
+        eval_time: 100m
+        exp_samples: [{labels: '{severity="ticket", instance="a"}', value: 1}]
   - name: DeclogHistoryIncomplete
     interval: 1m
     input_series:

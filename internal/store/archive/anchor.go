@@ -41,12 +41,20 @@ func (e *environment) encodeAnchor(catalog Catalog, certificate *pb.QuorumCertif
 }
 
 // putAnchor uploads the anchor of the last segment of catalog, which is not yet sealed.
+// It keeps the anchor of a later segment, which another validator may have written to a shared bucket.
 func (e *environment) putAnchor(catalog Catalog, certificate *pb.QuorumCertificate) error {
 	encoded, err := e.encodeAnchor(catalog, certificate)
 	if err != nil {
 		return err
 	}
-	return e.Bucket.Put(formatAnchorKey(e.Log.ID, catalog.getLast().GetNumber()), encoded)
+	key, stored := formatAnchorKey(e.Log.ID, catalog.getLast().GetNumber()), &pb.ArchiveAnchor{}
+	if content, err := e.Bucket.Get(key); err == nil && signing.Unmarshal(content, stored) == nil {
+		// An anchor has no checksum, so one corrupt field must not make it permanent.
+		if other := Catalog(stored.GetCatalog()); other.getSealedCount() > catalog.getSealedCount() && other.GetEnd().Height > catalog.GetEnd().Height {
+			return nil
+		}
+	}
+	return e.Bucket.Put(key, encoded)
 }
 
 func getCertifiedSize(certificate *pb.QuorumCertificate) uint64 {

@@ -17,6 +17,8 @@ type environment struct {
 	// firstCompleteIndex is the end of the expired entries that lack their configuration or their blocks.
 	firstCompleteIndex atomic.Uint64
 	coders             sync.Map // from [2]uint32{shard count, data shard count} to *erasure.Coder
+	// restoredSetMutex serializes the choice of part numbers in RATIONALE_SET_RESTORED, which has several writers.
+	restoredSetMutex sync.Mutex
 }
 
 // getShardIndex returns the shard that a current validator keeps of data with shardCount shards.

@@ -28,6 +28,8 @@ const (
 	maxDecodeAttempts = 32
 	// attemptsPerSubset random draws per possible subset find the only correct one with probability 1 - e^-8.
 	attemptsPerSubset = 8
+	// maxLiarSearchTime bounds the search for correct rows after the timeout of a fetch.
+	maxLiarSearchTime = 10 * time.Minute
 )
 
 // ErrUnavailable means that too few validators returned correct shards in time. A retry may succeed.
@@ -43,6 +45,11 @@ type fetcher struct {
 	waiting         []*fetch
 	// suspects sent a wrong row or none, and no correct one since. They are asked last.
 	suspects validatorset.Set
+	// liars sent the wrong rows in the latest long search. A correct row does not clear them, because a liar can send those too.
+	liars validatorset.Set
+	// liarSearch is nil, or the fetch whose search continues after its timeout, until liarSearchDeadline.
+	liarSearch         *fetch
+	liarSearchDeadline time.Duration
 }
 
 // readServer answers a read of this validator's own object.
@@ -219,7 +226,8 @@ func (f *fetcher) continueDecoding(current *fetch) {
 
 func (f *fetcher) startDecoding(current *fetch) {
 	current.isDecoding = true
-	rows := sortSuspectsLast(current.rows, f.suspects, func(row receivedRow) int { return row.peer })
+	getPeer := func(row receivedRow) int { return row.peer }
+	rows := sortSuspectsLast(sortSuspectsLast(current.rows, f.suspects, getPeer), f.liars, getPeer)
 	var decoded *decodedRun
 	var wrongPeers validatorset.Set
 	f.env.Scheduler.RunJob(runloop.PoolEvidence, func() { decoded, wrongPeers = current.decodeRows(slices.Clone(rows)) }, func() {
@@ -229,8 +237,16 @@ func (f *fetcher) startDecoding(current *fetch) {
 		if decoded == nil {
 			if f.active.AskAllSources(current.request.GetRequestId()) {
 				f.continueDecoding(current)
+			} else {
+				f.continueLiarSearch(current)
 			}
 			return
+		}
+		if !current.isUnit && current.attemptCount > maxDecodeAttempts {
+			f.liars = wrongPeers
+		}
+		if f.liarSearch == current {
+			f.liarSearch = nil
 		}
 		for _, row := range rows {
 			if !wrongPeers.Contains(row.peer) {
@@ -240,6 +256,23 @@ func (f *fetcher) startDecoding(current *fetch) {
 		current.decoded = decoded
 		f.active.EndRequest(current.request.GetRequestId())
 	})
+}
+
+// continueLiarSearch continues the decoding of one fetch after its timeout, so that a retry knows the liars.
+// It ends once the attempts would have sufficed for f wrong rows.
+func (f *fetcher) continueLiarSearch(current *fetch) {
+	now, neededCount := f.env.Scheduler.GetElapsed(), current.layout.GetDataShardCount()
+	if f.liarSearch == nil {
+		f.liarSearch, f.liarSearchDeadline = current, now+maxLiarSearchTime
+	}
+	correctSubsetCount := countSubsets(max(len(current.rows)-f.env.Log.ByzantineCount, neededCount), neededCount)
+	switch maxAttempts := attemptsPerSubset * countSubsets(len(current.rows), neededCount) / correctSubsetCount; {
+	case f.liarSearch != current:
+	case now < f.liarSearchDeadline && float64(current.attemptCount) < maxAttempts:
+		f.env.Scheduler.RunAfter(stepPause, func() { f.startDecoding(current) })
+	default:
+		f.liarSearch = nil
+	}
 }
 
 // decodeRows runs in a job. It returns the run, or nil, and the peers whose rows proved wrong.

@@ -104,9 +104,9 @@ func TestScrubReplacesAnObjectWithABadSector(t *testing.T) {
 	}
 }
 
-// readWithFiveLiars reads one bundle from the first holderCount of 64 validators. The liars alter only evidence rows,
+// newClusterWithFiveLiars leaves objects to the first holderCount of 64 validators. The liars alter only evidence rows,
 // so no proof exposes them.
-func readWithFiveLiars(t *testing.T, holderCount int) error {
+func newClusterWithFiveLiars(t *testing.T, holderCount int) *virtualCluster {
 	v := newVirtualCluster(newSealedCluster(t, 64, 12))
 	require.NoError(t, v.checkEvidence(0, 0))
 	for _, n := range v.cluster.nodes[1:6] {
@@ -116,15 +116,28 @@ func readWithFiveLiars(t *testing.T, holderCount int) error {
 		n.eraseBucket()
 	}
 	v.decodeTime = maxDecodeAttempts * time.Millisecond
-	return v.checkEvidence(0, 1)
+	return v
 }
 
 func TestReadFetchesMoreRowsAfterAFailedDecoding(t *testing.T) {
 	t.Parallel()
-	require.NoError(t, readWithFiveLiars(t, 48))
+	require.NoError(t, newClusterWithFiveLiars(t, 48).checkEvidence(0, 1))
 }
 
 func TestReadFindsTheOnlyCorrectSubsetOfRows(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "P20", readWithFiveLiars(t, 27))
+	knownbug.ExpectFailure(t, "P20", newClusterWithFiveLiars(t, 27).checkEvidence(0, 1))
+}
+
+func TestRetryUsesTheLiarsThatAnEarlierReadHasFound(t *testing.T) {
+	t.Parallel()
+	v := newClusterWithFiveLiars(t, 28)
+	v.decodeTime = fetchTimeout / 20
+	require.ErrorIs(t, v.checkEvidence(0, 1), ErrUnavailable)
+	v.decodeTime = time.Millisecond
+	v.runFor(maxLiarSearchTime)
+	v.decodeTime = fetchTimeout / 20
+	for index := range uint64(4) {
+		require.NoError(t, v.checkEvidence(0, index))
+	}
 }

@@ -23,6 +23,8 @@ type lossDetector struct {
 	// lostBundles holds the manifest digests of the losses that this run has confirmed, and confirmationCount counts those.
 	lostBundles       map[string]bool
 	confirmationCount uint64
+	// isLoadStarted is set unless loadMarkers is due.
+	isLoadStarted bool
 }
 
 // confirmLoss takes the row of one bundle. It calls done once, in a later turn of the loop.
@@ -42,18 +44,25 @@ func (d *lossDetector) confirmLoss(row run, done func(isLost bool)) {
 		Sources: sources, MissingCount: holderCount - layout.GetDataShardCount() + 1, SpareCount: holderCount,
 		Verify: func(_ int, response *pb.SegmentReadResponse, report func(bool)) { report(response.GetIsShardAbsent()) },
 		Done: func(isLost bool) {
-			if isLost {
-				d.env.Logger.Error("the evidence of an entry is lost: too few validators have a shard", "entry", index, "needed_shards", layout.GetDataShardCount())
-				d.lostEntries = d.lostEntries.join(numberRange{index, index + 1})
-				d.lostBundles[string(findManifestDigest(row.entries[0]))] = true
-				d.confirmationCount++
-				if number := row.segment.GetNumber(); !slices.Contains(d.zeroFilledSegments, number) {
-					d.zeroFilledSegments = append(d.zeroFilledSegments, number)
-				}
+			if !isLost {
+				done(false)
+				return
 			}
-			done(isLost)
+			d.env.Logger.Error("the evidence of an entry is lost: too few validators have a shard", "entry", index, "needed_shards", layout.GetDataShardCount())
+			d.lostBundles[string(findManifestDigest(row.entries[0]))] = true
+			d.confirmationCount++
+			marker := lossMarker{row.segment.GetNumber(), index}
+			d.addLoss(marker)
+			d.putMarker(marker, done)
 		},
 	})
+}
+
+func (d *lossDetector) addLoss(marker lossMarker) {
+	d.lostEntries = d.lostEntries.join(numberRange{marker.entryIndex, marker.entryIndex + 1})
+	if !slices.Contains(d.zeroFilledSegments, marker.segmentNumber) {
+		d.zeroFilledSegments = append(d.zeroFilledSegments, marker.segmentNumber)
+	}
 }
 
 // countHolders counts every validator since firstEpoch, because a departed one may not have handed its shards over.
@@ -72,6 +81,7 @@ func (d *lossDetector) discardSegments(segments numberRange) {
 	if !slices.ContainsFunc(d.zeroFilledSegments, segments.contains) {
 		return
 	}
+	d.deleteMarkers(segments)
 	if d.zeroFilledSegments = slices.DeleteFunc(d.zeroFilledSegments, segments.contains); len(d.zeroFilledSegments) == 0 {
 		d.lostEntries = numberRange{}
 	}

@@ -103,6 +103,23 @@ func TestZeroFilledRowIsRebuiltWhenItsShardsReturn(t *testing.T) {
 	checkLostEvidence(t, v.services[1], nil)
 }
 
+func TestZeroFilledRowIsRebuiltAfterTheLossOfTheProgress(t *testing.T) {
+	t.Parallel()
+	v, originals := newClusterWithEvictedBundle(t)
+	remountObjectStores := v.unmountObjectStores(2)
+	v.cluster.nodes[1].eraseBucket()
+	v.advanceFor(3 * time.Minute)
+	v.restartServices(discardProgress)
+	v.advanceFor(time.Second)
+	checkLostEvidence(t, v.services[1], &pb.IndexRange{End: 1})
+	remountObjectStores()
+	v.advanceFor(2 * time.Minute)
+	v.checkRebuilt(originals)
+	if markers := require.Value(v.services[1].env.listLossMarkers()); len(markers) > 0 {
+		t.Errorf("the loss markers after the rebuild are %v, expected none", markers)
+	}
+}
+
 func TestRebuildKeepsTheStoredRowOfALostBundle(t *testing.T) {
 	t.Parallel()
 	c := newSealedCluster(t, 4, 40)

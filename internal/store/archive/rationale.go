@@ -22,7 +22,7 @@ const maxCachedDigests = 4 * maxSegmentEntries
 
 // decodeRationaleDigests skips what is malformed, as the ledger does.
 func decodeRationaleDigests(env *environment, block *pb.Block) (digests []signing.Digest) {
-	validator, isMember := env.Log.FindEpoch(block.GetHeader().GetEpoch()).FindValidatorByName(env.Log.Validators[env.Self].GetName())
+	validator, isMember := env.Log.FindEpoch(block.GetHeader().GetEpoch()).FindValidatorByName(env.Log.ListPeers()[env.Self].GetName())
 	if !isMember {
 		return nil
 	}

@@ -139,16 +139,25 @@ func isAbsentFromStore(err error) bool {
 	return errors.Is(err, storage.ErrNotFound) || errors.Is(err, storage.ErrCorrupt)
 }
 
-// addTexts adds all texts of the next block that the store has, or none.
-func (a *rationaleArchiver) addTexts(r *Reader, digests []signing.Digest) (err error) {
-	var texts [][]byte
-	scan, isReindexing := &a.scan, a.env.Store.IsReindexing()
+// readRationales omits the texts that the store lacks.
+func (e *environment) readRationales(digests []signing.Digest) (texts [][]byte, err error) {
+	isReindexing := e.Store.IsReindexing()
 	for _, digest := range digests {
-		if text, err := a.env.Store.GetRationale(digest); err == nil {
+		if text, err := e.Store.GetRationale(digest); err == nil {
 			texts = append(texts, text)
 		} else if isReindexing || !isAbsentFromStore(err) {
-			return err
+			return nil, err
 		}
+	}
+	return texts, nil
+}
+
+// addTexts adds all texts of the next block that the store has, or none.
+func (a *rationaleArchiver) addTexts(r *Reader, digests []signing.Digest) error {
+	scan := &a.scan
+	texts, err := a.env.readRationales(digests)
+	if err != nil {
+		return err
 	}
 	if len(texts) > 0 && scan.nextHeight >= scan.segment.GetEndHeight() {
 		if scan.segment, err = r.findSegmentByHeight(scan.nextHeight); err != nil {

@@ -94,15 +94,14 @@ func (e *environment) getMaxReadLength() uint64 {
 func (s *server) mayServe(peer int, request *pb.SegmentReadRequest) bool {
 	switch {
 	case request.GetRationaleSet() != pb.RationaleSet_RATIONALE_SET_UNSPECIFIED:
-		isAdjacent := peer == s.rationales.copier.peer || peer == (s.env.Self+1)%s.env.Log.Committee.GetSize()
-		return isAdjacent && request.GetLength() == 0 && request.GetOffset() < maxCopiedParts
+		return request.GetLength() == 0 && s.rationales.mayServe(peer, request)
 	case request.GetLength() == 0 || request.GetLength() > s.env.getMaxReadLength() || request.GetOffset() > math.MaxInt32 || request.GetShardCount() == 0:
 		return false
 	case request.GetFromHotTier() || len(request.GetAbsentShardRoot()) > 0 && len(request.GetHeaderRoot()) == 0: // It reads no object.
 		return true
 	}
 	// A member without a catalog has lost its disk, and with it the redactions.
-	lacksState := s.env.Self < s.env.Log.Committee.GetSize() && len(s.env.getCatalog()) == 0
+	lacksState := !s.env.isDeparted() && len(s.env.getCatalog()) == 0
 	return !lacksState && !s.env.isWithheld(request)
 }
 

@@ -77,6 +77,7 @@ type Service struct {
 	units        *unitBuilder
 
 	rationaleCopier, rationaleRestorer *rationaleCopier
+	handovers                          []*rationaleHandover
 }
 
 // NewService returns a Service that resumes from progress, which may be nil.
@@ -95,8 +96,10 @@ func NewService(config Config, progress *pb.ArchiveProgress) *Service {
 	}
 	s.rationales = newRationaleArchiver(env, s.readers, s.writer, progress.GetRationaleHeight())
 	s.rationaleCopier, s.rationaleRestorer = newRationaleCopiers(env, s.fetcher, progress)
+	s.handovers = newRationaleHandovers(s.readers, s.fetcher, progress)
 	s.server.rationales = &rationaleServer{
 		env: env, readers: &readerFactory{env: env, fetcher: s.fetcher, caches: s.readers.caches}, archiver: s.rationales, copier: s.rationaleCopier,
+		handovers: s.handovers,
 	}
 	restorer := &restorer{env: env, readers: s.readers, repairReaders: s.connectHotTier(), areReadable: s.holdings.areReadable, writer: s.writer, losses: s.losses}
 	s.reconciler = newReconciler(restorer, progress, func() uint64 { return s.sealer.nextNumber }, func() {
@@ -133,7 +136,7 @@ func (s *Service) connectHotTier() *readerFactory {
 
 // GetProgress returns the argument for the next NewService.
 func (s *Service) GetProgress() *pb.ArchiveProgress {
-	return &pb.ArchiveProgress{
+	progress := &pb.ArchiveProgress{
 		NextSegment: s.sealer.nextNumber, UnverifiedSegments: s.reconciler.getUnverified().encode(),
 		NextScrubbedSegment: s.reconciler.scrubNumber, FirstUnprunedSegment: s.reconciler.firstUnprunedNumber,
 		RetentionScan: s.retention.scan, ZeroFilledSegments: slices.Clone(s.losses.zeroFilledSegments),
@@ -141,6 +144,17 @@ func (s *Service) GetProgress() *pb.ArchiveProgress {
 		PreviousValidator: s.rationaleCopier.getPeerName(), NextValidator: s.rationaleRestorer.getPeerName(),
 		CorruptSegments: slices.Clone(s.reconciler.corrupt), RationaleHeight: s.rationales.savedHeight, LostEvidence: s.losses.getLostEvidence(),
 	}
+	if !slices.ContainsFunc(s.handovers, (*rationaleHandover).isUnfinished) {
+		progress.FinishedHandoverEpoch = s.env.Log.GetEpoch()
+	}
+	if !s.awaitsHandover() {
+		progress.AwaitedHandoverEpoch = s.env.Log.GetEpoch()
+	}
+	return progress
+}
+
+func (s *Service) awaitsHandover() bool {
+	return slices.ContainsFunc(s.handovers, (*rationaleHandover).isAwaited)
 }
 
 // SetCatalog publishes the ledger's catalog, which the caller must not modify. It is safe for concurrent use.
@@ -173,10 +187,14 @@ func (s *Service) SetCorrectionIndexes(indexes []uint64) { s.readers.correctionI
 func (s *Service) Advance(state State) {
 	s.sealer.sealFinalized(state)
 	s.anchor.updateAnchor(state.Certificate, !s.IsComplete())
+	s.losses.loadMarkers()
 	s.reconciler.reconcileObjects()
 	s.rationales.archiveSealed()
 	s.rationaleCopier.copyNextPart()
 	s.rationaleRestorer.copyNextPart()
+	for _, handover := range s.handovers {
+		handover.continueHandover()
+	}
 	s.units.backfillChildren()
 	s.holdings.publishReport(s.listMissingSegments(), state.MissingEntries)
 	archived := s.sealer.archived
@@ -243,9 +261,10 @@ func (s *Service) NeedsSeal() bool {
 	return s.env.Store.GetWindowUsage().NeedsSeal && s.getBucketError() == nil && !s.sealer.isUploaded && s.lowWatermark.isColdTierReadable
 }
 
-// IsComplete reports whether no object of a sealed segment is known to be missing, and all their rationales are uploaded.
+// IsComplete reports whether no object of a sealed segment is known to be missing, and all their rationales are uploaded and handed over.
 func (s *Service) IsComplete() bool {
-	return s.rationales.isComplete() && !slices.ContainsFunc(s.listMissingSegments(), func(missing numberRange) bool { return !missing.isEmpty() })
+	return s.rationales.isComplete() && !s.awaitsHandover() &&
+		!slices.ContainsFunc(s.listMissingSegments(), func(missing numberRange) bool { return !missing.isEmpty() })
 }
 
 // HasCurrentAnchor reports whether a recovery from the bucket would see every seal, deletion and redaction.

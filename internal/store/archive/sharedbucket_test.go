@@ -64,6 +64,18 @@ func TestStaleValidatorKeepsTheLaterAnchorOfASharedBucket(t *testing.T) {
 	}
 }
 
+func TestStaleValidatorKeepsTheAnchorOfALaterUpload(t *testing.T) {
+	t.Parallel()
+	v, bucket := newSharedBucketCluster(t)
+	catalog, certificate := v.services[0].env.getCatalog(), v.cluster.nodes[0].state.Load().Certificate
+	require.NoError(t, v.services[0].env.putAnchor(catalog[:3], certificate))
+	require.NoError(t, v.services[1].env.putAnchor(catalog[:1], certificate))
+	set, errs := readAnchors(verify.New(v.cluster.fixture.Log), &offlineStore{bucket: bucket})
+	if len(set.anchors) != 1 || len(set.anchors[0].GetCatalog()) != 3 {
+		t.Errorf("the bucket has %d anchors and the errors %v, expected one anchor with 3 segments", len(set.anchors), errs)
+	}
+}
+
 func TestStaleValidatorKeepsTheHigherWatermarkOfASharedBucket(t *testing.T) {
 	t.Parallel()
 	v, bucket := newSharedBucketCluster(t)

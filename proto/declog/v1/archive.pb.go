@@ -31,8 +31,10 @@ const (
 	RationaleSet_RATIONALE_SET_UNOWNED RationaleSet = 2
 	// Copied from the validator with the previous index.
 	RationaleSet_RATIONALE_SET_COPIED RationaleSet = 3
-	// Restored from the copy of the validator with the next index.
+	// Restored from the copy of the validator with the next index, or from a departed validator.
 	RationaleSet_RATIONALE_SET_RESTORED RationaleSet = 4
+	// In the hot window of a departed validator.
+	RationaleSet_RATIONALE_SET_HOT RationaleSet = 5
 )
 
 // Enum value maps for RationaleSet.
@@ -43,6 +45,7 @@ var (
 		2: "RATIONALE_SET_UNOWNED",
 		3: "RATIONALE_SET_COPIED",
 		4: "RATIONALE_SET_RESTORED",
+		5: "RATIONALE_SET_HOT",
 	}
 	RationaleSet_value = map[string]int32{
 		"RATIONALE_SET_UNSPECIFIED": 0,
@@ -50,6 +53,7 @@ var (
 		"RATIONALE_SET_UNOWNED":     2,
 		"RATIONALE_SET_COPIED":      3,
 		"RATIONALE_SET_RESTORED":    4,
+		"RATIONALE_SET_HOT":         5,
 	}
 )
 
@@ -1028,7 +1032,9 @@ type SegmentReadRequest struct {
 	// the bundle's row, and header_root is empty while the segment is not sealed.
 	AbsentShardRoot []byte `protobuf:"bytes,8,opt,name=absent_shard_root,json=absentShardRoot,proto3" json:"absent_shard_root,omitempty"`
 	// Asks instead for the packed RationaleList of this set whose part number is offset.
-	RationaleSet  RationaleSet `protobuf:"varint,9,opt,name=rationale_set,json=rationaleSet,proto3,enum=declog.v1.RationaleSet" json:"rationale_set,omitempty"`
+	RationaleSet RationaleSet `protobuf:"varint,9,opt,name=rationale_set,json=rationaleSet,proto3,enum=declog.v1.RationaleSet" json:"rationale_set,omitempty"`
+	// With RATIONALE_SET_HOT, the request is for the blocks from height offset up to, but excluding, this one.
+	EndHeight     uint64 `protobuf:"varint,10,opt,name=end_height,json=endHeight,proto3" json:"end_height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1126,6 +1132,13 @@ func (x *SegmentReadRequest) GetRationaleSet() RationaleSet {
 	return RationaleSet_RATIONALE_SET_UNSPECIFIED
 }
 
+func (x *SegmentReadRequest) GetEndHeight() uint64 {
+	if x != nil {
+		return x.EndHeight
+	}
+	return 0
+}
+
 // SegmentReadResponse has no data if the peer lacks it or is over its limit for the requester.
 type SegmentReadResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1136,7 +1149,10 @@ type SegmentReadResponse struct {
 	// The answer to absent_shard_root. It is false if the peer cannot tell.
 	IsShardAbsent bool `protobuf:"varint,4,opt,name=is_shard_absent,json=isShardAbsent,proto3" json:"is_shard_absent,omitempty"`
 	// The answer to rationale_set if the set has no such part, or a redaction withholds it.
-	IsPartAbsent  bool `protobuf:"varint,5,opt,name=is_part_absent,json=isPartAbsent,proto3" json:"is_part_absent,omitempty"`
+	IsPartAbsent bool `protobuf:"varint,5,opt,name=is_part_absent,json=isPartAbsent,proto3" json:"is_part_absent,omitempty"`
+	// With RATIONALE_SET_HOT, the first block that the answer does not cover, and whether it is known to have a rationale.
+	NextHeight    uint64 `protobuf:"varint,6,opt,name=next_height,json=nextHeight,proto3" json:"next_height,omitempty"`
+	HasNextTexts  bool   `protobuf:"varint,7,opt,name=has_next_texts,json=hasNextTexts,proto3" json:"has_next_texts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1202,6 +1218,20 @@ func (x *SegmentReadResponse) GetIsShardAbsent() bool {
 func (x *SegmentReadResponse) GetIsPartAbsent() bool {
 	if x != nil {
 		return x.IsPartAbsent
+	}
+	return false
+}
+
+func (x *SegmentReadResponse) GetNextHeight() uint64 {
+	if x != nil {
+		return x.NextHeight
+	}
+	return 0
+}
+
+func (x *SegmentReadResponse) GetHasNextTexts() bool {
+	if x != nil {
+		return x.HasNextTexts
 	}
 	return false
 }
@@ -1629,7 +1659,7 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\fread_request\x18\x01 \x01(\v2\x1d.declog.v1.SegmentReadRequestH\x00R\vreadRequest\x12E\n" +
 	"\rread_response\x18\x02 \x01(\v2\x1e.declog.v1.SegmentReadResponseH\x00R\freadResponse\x121\n" +
 	"\bholdings\x18\x03 \x01(\v2\x13.declog.v1.HoldingsH\x00R\bholdingsB\x06\n" +
-	"\x04body\"\xcb\x02\n" +
+	"\x04body\"\xea\x02\n" +
 	"\x12SegmentReadRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1f\n" +
@@ -1642,7 +1672,10 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\x06length\x18\x06 \x01(\x04R\x06length\x12\"\n" +
 	"\rfrom_hot_tier\x18\a \x01(\bR\vfromHotTier\x12*\n" +
 	"\x11absent_shard_root\x18\b \x01(\fR\x0fabsentShardRoot\x12<\n" +
-	"\rrationale_set\x18\t \x01(\x0e2\x17.declog.v1.RationaleSetR\frationaleSet\"\xb7\x01\n" +
+	"\rrationale_set\x18\t \x01(\x0e2\x17.declog.v1.RationaleSetR\frationaleSet\x12\x1d\n" +
+	"\n" +
+	"end_height\x18\n" +
+	" \x01(\x04R\tendHeight\"\xfe\x01\n" +
 	"\x13SegmentReadResponse\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x12\n" +
@@ -1650,7 +1683,10 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\vshard_index\x18\x03 \x01(\rR\n" +
 	"shardIndex\x12&\n" +
 	"\x0fis_shard_absent\x18\x04 \x01(\bR\risShardAbsent\x12$\n" +
-	"\x0eis_part_absent\x18\x05 \x01(\bR\fisPartAbsent\"\x8c\x01\n" +
+	"\x0eis_part_absent\x18\x05 \x01(\bR\fisPartAbsent\x12\x1f\n" +
+	"\vnext_height\x18\x06 \x01(\x04R\n" +
+	"nextHeight\x12$\n" +
+	"\x0ehas_next_texts\x18\a \x01(\bR\fhasNextTexts\"\x8c\x01\n" +
 	"\bHoldings\x12@\n" +
 	"\x10missing_segments\x18\x01 \x03(\v2\x15.declog.v1.IndexRangeR\x0fmissingSegments\x12>\n" +
 	"\x0fmissing_entries\x18\x02 \x01(\v2\x15.declog.v1.IndexRangeR\x0emissingEntries\"\xc3\x04\n" +
@@ -1688,13 +1724,14 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\x06action\x18* \x01(\tR\x06actionB\x10\n" +
 	"\x0e_resolution_ofB\v\n" +
 	"\t_label_ofB\v\n" +
-	"\t_claim_of*\x95\x01\n" +
+	"\t_claim_of*\xac\x01\n" +
 	"\fRationaleSet\x12\x1d\n" +
 	"\x19RATIONALE_SET_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11RATIONALE_SET_OWN\x10\x01\x12\x19\n" +
 	"\x15RATIONALE_SET_UNOWNED\x10\x02\x12\x18\n" +
 	"\x14RATIONALE_SET_COPIED\x10\x03\x12\x1a\n" +
-	"\x16RATIONALE_SET_RESTORED\x10\x04B\x9c\x01\n" +
+	"\x16RATIONALE_SET_RESTORED\x10\x04\x12\x15\n" +
+	"\x11RATIONALE_SET_HOT\x10\x05B\x9c\x01\n" +
 	"\rcom.declog.v1B\fArchiveProtoP\x01Z8github.com/pilgrim-cloud/declog/proto/declog/v1;declogv1\xa2\x02\x03DXX\xaa\x02\tDeclog.V1\xca\x02\tDeclog\\V1\xe2\x02\x15Declog\\V1\\GPBMetadata\xea\x02\n" +
 	"Declog::V1b\x06proto3"
 

@@ -169,8 +169,11 @@ type ArchiveProgress struct {
 	// The names of those two validators.
 	PreviousValidator string `protobuf:"bytes,12,opt,name=previous_validator,json=previousValidator,proto3" json:"previous_validator,omitempty"`
 	NextValidator     string `protobuf:"bytes,13,opt,name=next_validator,json=nextValidator,proto3" json:"next_validator,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The current epoch once its departed validators' rationales are copied, and once the wait for them has ended.
+	FinishedHandoverEpoch uint64 `protobuf:"varint,14,opt,name=finished_handover_epoch,json=finishedHandoverEpoch,proto3" json:"finished_handover_epoch,omitempty"`
+	AwaitedHandoverEpoch  uint64 `protobuf:"varint,15,opt,name=awaited_handover_epoch,json=awaitedHandoverEpoch,proto3" json:"awaited_handover_epoch,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ArchiveProgress) Reset() {
@@ -294,6 +297,20 @@ func (x *ArchiveProgress) GetNextValidator() string {
 	return ""
 }
 
+func (x *ArchiveProgress) GetFinishedHandoverEpoch() uint64 {
+	if x != nil {
+		return x.FinishedHandoverEpoch
+	}
+	return 0
+}
+
+func (x *ArchiveProgress) GetAwaitedHandoverEpoch() uint64 {
+	if x != nil {
+		return x.AwaitedHandoverEpoch
+	}
+	return 0
+}
+
 // RetentionScan is the state of the search for expired entries whose configuration or ballots retention has deleted.
 type RetentionScan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -370,7 +387,7 @@ const file_declog_v1_repair_proto_rawDesc = "" +
 	"\n" +
 	"IndexRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x04R\x03end\"\xa5\x05\n" +
+	"\x03end\x18\x02 \x01(\x04R\x03end\"\x93\x06\n" +
 	"\x0fArchiveProgress\x12!\n" +
 	"\fnext_segment\x18\x01 \x01(\x04R\vnextSegment\x12F\n" +
 	"\x13unverified_segments\x18\x02 \x01(\v2\x15.declog.v1.IndexRangeR\x12unverifiedSegments\x122\n" +
@@ -385,7 +402,9 @@ const file_declog_v1_repair_proto_rawDesc = "" +
 	" \x01(\x04R\x11nextCopiedSegment\x122\n" +
 	"\x15next_restored_segment\x18\v \x01(\x04R\x13nextRestoredSegment\x12-\n" +
 	"\x12previous_validator\x18\f \x01(\tR\x11previousValidator\x12%\n" +
-	"\x0enext_validator\x18\r \x01(\tR\rnextValidator\"\x92\x01\n" +
+	"\x0enext_validator\x18\r \x01(\tR\rnextValidator\x126\n" +
+	"\x17finished_handover_epoch\x18\x0e \x01(\x04R\x15finishedHandoverEpoch\x124\n" +
+	"\x16awaited_handover_epoch\x18\x0f \x01(\x04R\x14awaitedHandoverEpoch\"\x92\x01\n" +
 	"\rRetentionScan\x120\n" +
 	"\x14catalog_first_number\x18\x01 \x01(\x04R\x12catalogFirstNumber\x120\n" +
 	"\x14first_retained_index\x18\x02 \x01(\x04R\x12firstRetainedIndex\x12\x1d\n" +

@@ -1,0 +1,100 @@
+package sim
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/server/replica"
+	"github.com/pilgrim-cloud/declog/internal/store/archive"
+	"github.com/pilgrim-cloud/declog/judge"
+	"github.com/pilgrim-cloud/declog/justification"
+	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/validatorset"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+func formatRationale(validator int, proposalID signing.Digest) string {
+	return fmt.Sprintf("validator %d on %s", validator, proposalID)
+}
+
+func addRationales(p *process, config *replica.Config) {
+	judgeCase := config.Judge
+	config.Judge = func(judged *justification.Case, done func(judge.Judgment, error)) {
+		judgeCase(judged, func(judgment judge.Judgment, err error) {
+			judgment.Rationale = formatRationale(p.validator, judged.ProposalID)
+			done(judgment, err)
+		})
+	}
+}
+
+func (n *node) hasArchivedRationale(decision *verify.Decision, author int) bool {
+	numbers := require.Value(readHistory(n, func(r *archive.Reader) ([]uint64, error) { return r.ListRationaleSegments(decision.Index) }))
+	_, err := n.process.replica.GetArchive().FindRationale(numbers, sha256.Sum256([]byte(formatRationale(author, decision.ProposalID))))
+	return err == nil
+}
+
+// checkHandedOverRationales requires that holders have the rationale of each of the author's endorsements, unless it is redacted.
+func (s *simulation) checkHandedOverRationales(author *node, holders []*node) {
+	checkedCount := 0
+	for _, decision := range s.checker.entries {
+		endorsers, _ := validatorset.Decode(decision.Entry.GetDecision().GetVotes().GetEndorsedBy(), s.committee.validatorCount)
+		if decision.Entry.GetEpoch() != genesis.Epoch || !endorsers.Contains(author.validator) {
+			continue
+		}
+		checkedCount++
+		isStored := slices.ContainsFunc(holders, func(n *node) bool { return n.hasArchivedRationale(decision, author.validator) })
+		if expected := !s.isRedacted(decision.Entry); isStored != expected {
+			s.failf("the rationale of %v on entry %d is stored: %t, expected %t", author, decision.Index, isStored, expected)
+		}
+	}
+	if checkedCount == 0 {
+		s.failf("%v has endorsed no entry", author)
+	}
+}
+
+func (s *simulation) startClusterWithRationales(validatorCount, spareCount int) (spares []*node) {
+	spares = s.createGrowingCluster(committee{validatorCount: validatorCount, retention: longRetention}, spareCount)
+	for _, n := range s.nodes {
+		n.editConfig = addRationales
+	}
+	s.startNodes()
+	s.checkCommitResumes()
+	return spares
+}
+
+func TestSuccessorTakesOverUnsealedRationalesThatAreNotRedacted(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		spares := s.startClusterWithRationales(4, 1)
+		for _, n := range s.nodes[1:] {
+			n.judgeLatency += 200 * time.Millisecond // Each entry has the vote of validator 0.
+		}
+		s.decideLeak().redactBundle()
+		s.checkCommitResumes()
+		s.operator.changeMembership(spares, s.nodes[:1])
+		s.runUntilHandedOver()
+		s.nodes[0].retire()
+		s.checkHandedOverRationales(s.nodes[0], spares)
+	})
+}
+
+func TestEvictedRationalesSurviveTheDepartureOfTwoAdjacentValidators(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		spares := s.startClusterWithRationales(10, 2)
+		stopLoad := s.startSteadyLoad(archiveLoadInterval)
+		s.runUntilEvicted(s.nodes[:2])
+		stopLoad()
+		s.operator.changeMembership(spares, s.nodes[:2])
+		s.runUntilHandedOver()
+		for _, departed := range s.nodes[:2] {
+			departed.retire()
+		}
+		for _, departed := range s.nodes[:2] {
+			s.checkHandedOverRationales(departed, s.nodes[2:])
+		}
+	})
+}

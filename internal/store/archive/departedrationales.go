@@ -1,0 +1,96 @@
+package archive
+
+import (
+	"math"
+	"slices"
+
+	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// maxServedBlocks blocks are decoded for one request of a rationaleHandover.
+const maxServedBlocks = 1024
+
+func (e *environment) isDeparted() bool { return e.Self >= e.Log.Committee.GetSize() }
+
+// serveSuccessor is servePart for a departed validator, which has no catalog. It applies the redactions up to its departure.
+func (s *rationaleServer) serveSuccessor(request *pb.SegmentReadRequest, response *pb.SegmentReadResponse, done func()) {
+	if request.GetRationaleSet() == pb.RationaleSet_RATIONALE_SET_HOT {
+		s.env.Scheduler.RunJob(runloop.PoolDisk, func() {
+			if err := s.readHotPart(numberRange{request.GetOffset(), request.GetEndHeight()}, response); err != nil {
+				s.env.Logger.Warn("rationales cannot be handed over", "height", request.GetOffset(), "error", err)
+			}
+		}, done)
+		return
+	}
+	// The votes on an entry are in its segment or in any earlier one.
+	mayHaveVotes := func(withheld *pb.WithheldBundle) bool {
+		return withheld.GetEnd().GetSegmentNumber() >= request.GetNumber()
+	}
+	if response.IsPartAbsent = slices.ContainsFunc(s.env.Store.GetRedactions().ListBundles(), mayHaveVotes); response.IsPartAbsent {
+		done()
+		return
+	}
+	s.readPart(request, response, len(s.env.Store.GetRedactions().ListBundles()), done)
+}
+
+// readHotPart fills in response with this validator's rationales in a prefix of the blocks in heights.
+func (s *rationaleServer) readHotPart(heights numberRange, response *pb.SegmentReadResponse) error {
+	withheldHeights, err := s.listWithheldHeights()
+	if err != nil {
+		return err
+	}
+	var part [][]byte
+	store, height, partBytes := s.env.Store, heights.first, 0
+	for count := 0; count < maxServedBlocks && height <= store.GetHighestBlockHeight(); count++ {
+		block, err := store.GetBlock(height)
+		nextHeight, texts := height+1, [][]byte(nil)
+		switch {
+		case isAbsentFromStore(err):
+			nextHeight, err = store.SkipMissingBlocks(nextHeight)
+		case err == nil && !slices.ContainsFunc(withheldHeights, func(withheld numberRange) bool { return withheld.contains(height) }):
+			texts, err = s.env.readRationales(decodeRationaleDigests(s.env, block))
+		}
+		if err != nil {
+			return err
+		}
+		if response.HasNextTexts = len(texts) > 0 && (height >= heights.end || partBytes >= maxRationalePartBytes); response.HasNextTexts {
+			break
+		}
+		for _, text := range texts {
+			part, partBytes = append(part, text), partBytes+len(text)
+		}
+		height = nextHeight
+	}
+	if response.NextHeight = height; height > store.GetHighestBlockHeight() {
+		response.NextHeight = math.MaxUint64
+	}
+	if response.IsPartAbsent = len(part) == 0; !response.IsPartAbsent {
+		response.Data = packRationales(part)
+	}
+	return nil
+}
+
+// listWithheldHeights returns ranges that contain each block with a vote on a redacted entry.
+func (s *rationaleServer) listWithheldHeights() (withheld []numberRange, err error) {
+	reader, firstHotIndex := s.readers.newReader(), s.env.Store.GetWindowUsage().FirstIndex
+	for _, redacted := range s.env.Store.GetRedactions().ListBundles() {
+		index := redacted.GetBundle().GetEntryIndex()
+		var entry *pb.Entry
+		// A later entry bounds the height of one that the store has deleted, or has never fetched.
+		for _, minIndex := range []uint64{0, firstHotIndex, s.env.Store.GetFirstRequiredIndex()} {
+			if entry, err = reader.GetEntry(max(index, minIndex)); err == nil {
+				break
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
+		heights := getVoteHeights(entry)
+		if entry.GetIndex() != index {
+			heights.first = 0
+		}
+		withheld = append(withheld, heights)
+	}
+	return withheld, nil
+}
