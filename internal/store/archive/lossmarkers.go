@@ -33,7 +33,7 @@ func (e *environment) listLossMarkers() (markers []lossMarker, err error) {
 
 // loadMarkers adds, once per run, the losses that earlier runs have confirmed.
 func (d *lossDetector) loadMarkers() {
-	if d.isLoadStarted {
+	if d.isLoadStarted || len(d.env.getCatalog()) == 0 { // The sealer confirms the losses of an unsealed segment again.
 		return
 	}
 	d.isLoadStarted = true
