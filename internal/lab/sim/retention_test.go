@@ -61,7 +61,7 @@ func TestRetainedEntriesHaveTheirConfigurationAndBallots(t *testing.T) {
 func TestRetainedEntriesHaveTheBlocksOfTheirBallotGroups(t *testing.T) {
 	runScenario(t, func(s *simulation) {
 		const retention = 20 * time.Second
-		s.startClusterWithConfig(loadCommittee(committee{validatorCount: 4, retention: retention}), func(p *process, config *replica.Config) {
+		s.startClusterWithConfig(committee{validatorCount: 4, retention: retention}, func(p *process, config *replica.Config) {
 			judgeCase := config.Judge
 			// Judgments end together, so that ballots span blocks. Those of validators 2 and 3 end in two batches.
 			config.Judge = func(judged *justification.Case, done func(judge.Judgment, error)) {
