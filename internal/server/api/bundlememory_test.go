@@ -7,7 +7,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/load"
 )
@@ -66,10 +65,6 @@ func acquireAfterBacklogs(t *testing.T, uploaderNames ...string) (err error) {
 		_, err = limiter.acquireBytes(ctx, "other", 600_000, stopped)
 	})
 	return err
-}
-
-func TestBacklogsOfTwoClientsLeaveUnstoredBytesToOthers(t *testing.T) {
-	knownbug.ExpectFailure(t, "Z1", acquireAfterBacklogs(t, "first", "second"))
 }
 
 func TestBacklogOfOneClientLeavesUnstoredBytesToOthers(t *testing.T) {

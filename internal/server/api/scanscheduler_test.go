@@ -6,8 +6,6 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/secrets"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -32,13 +30,13 @@ func occupyQueue(t *testing.T, queue *scanQueue, clientNames ...string) int {
 // A scan that waits for an occupied slot is a deadlock, which synctest reports.
 func TestScanDoesNotWaitForLongerScansOrAnotherClientsBacklog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		scheduler := newScanScheduler(semaphore.NewWeighted(2), 2, 0)
+		scheduler := newScanScheduler(2, 0)
 		occupyQueue(t, scheduler.short, "busy")
 		occupyQueue(t, scheduler.medium, "busy")
 		occupyQueue(t, scheduler.long, "busy", "proposer")
 		for _, lineCount := range []int{0, 100_000} {
 			request := newScanRequest(strings.Repeat("an ordinary line\n", lineCount) + "DB_PASSWORD=example-value")
-			_, err := scheduler.scanRequest(t.Context(), "proposer", request)
+			err := scheduler.scanRequest(t.Context(), "proposer", request)
 			require.ErrorIs(t, err, secrets.ErrSecret)
 		}
 	})
@@ -47,7 +45,7 @@ func TestScanDoesNotWaitForLongerScansOrAnotherClientsBacklog(t *testing.T) {
 func TestMemoryBudgetLimitsLongScans(t *testing.T) {
 	for memoryBytes, expectedCount := range map[int64]int{0: 2, 512 << 20: 1, 1 << 30: 2, 8 << 30: 2} {
 		synctest.Test(t, func(t *testing.T) {
-			if scanCount := occupyQueue(t, newScanScheduler(semaphore.NewWeighted(2), 2, memoryBytes).long, "a", "b", "c"); scanCount != expectedCount {
+			if scanCount := occupyQueue(t, newScanScheduler(2, memoryBytes).long, "a", "b", "c"); scanCount != expectedCount {
 				t.Errorf("%d long scans run with memoryBytes %d, expected %d", scanCount, memoryBytes, expectedCount)
 			}
 		})
@@ -57,14 +55,14 @@ func TestMemoryBudgetLimitsLongScans(t *testing.T) {
 func TestRetryGetsTheResultOfACanceledRequestsLongScan(t *testing.T) {
 	for lastLine, expectedErr := range map[string]error{"the last line": nil, "DB_PASSWORD=example-value": secrets.ErrSecret} {
 		synctest.Test(t, func(t *testing.T) {
-			scheduler := newScanScheduler(semaphore.NewWeighted(2), 2, 0)
+			scheduler := newScanScheduler(2, 0)
 			request := newScanRequest(strings.Repeat("a line of a long log\n", 100_000) + lastLine)
 			ctx, cancel := context.WithCancel(t.Context())
 			cancel()
 			_ = scheduler.runLongScan(ctx, request) // Its caller has left.
 			occupyQueue(t, scheduler.medium, "proposer")
 			occupyQueue(t, scheduler.long, "proposer")
-			_, err := scheduler.scanRequest(t.Context(), "proposer", request)
+			err := scheduler.scanRequest(t.Context(), "proposer", request)
 			require.ErrorIs(t, err, expectedErr)
 		})
 	}

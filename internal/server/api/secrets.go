@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/pilgrim-cloud/declog/internal/secrets"
-	"github.com/pilgrim-cloud/declog/internal/server/ingress"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -39,8 +38,8 @@ type scanScheduler struct {
 	addStopHandler func(handler func()) (removeHandler func() bool)
 }
 
-// newScanScheduler takes shortSlots, which has size shortSlotCount, and the memory budget, which is 0 if none applies.
-func newScanScheduler(shortSlots *semaphore.Weighted, shortSlotCount, memoryBytes int64) *scanScheduler {
+// newScanScheduler takes the memory budget, which is 0 if none applies.
+func newScanScheduler(shortSlotCount, memoryBytes int64) *scanScheduler {
 	longSlotCount, workerCount := int64(maxLongScans), runtime.GOMAXPROCS(0)/(maxLongScans+1)
 	if memoryBytes > 0 {
 		longSlotCount = min(max(memoryBytes/longScanMemoryBytes, 1), maxLongScans)
@@ -51,7 +50,7 @@ func newScanScheduler(shortSlots *semaphore.Weighted, shortSlotCount, memoryByte
 		resultsByProposal: results, stopScans: cancel,
 		addStopHandler: func(handler func()) func() bool { return context.AfterFunc(ctx, handler) },
 		short: &scanQueue{
-			slots: shortSlots, clientSlotCount: shortSlotCount / 2, maxWorkBytes: maxShortScanBytes, workerCount: 1, timeout: longScanTimeout,
+			slots: semaphore.NewWeighted(shortSlotCount), clientSlotCount: shortSlotCount / 2, maxWorkBytes: maxShortScanBytes, workerCount: 1, timeout: longScanTimeout,
 		},
 		medium: &scanQueue{
 			slots: semaphore.NewWeighted(maxMediumScans), clientSlotCount: 1, maxWorkBytes: maxMediumScanBytes, workerCount: workerCount, timeout: mediumScanTimeout,
@@ -62,23 +61,16 @@ func newScanScheduler(shortSlots *semaphore.Weighted, shortSlotCount, memoryByte
 	}
 }
 
-// scanSubmission also returns the time after the short scan, which says nothing about the cluster's load.
-func (s *scanScheduler) scanSubmission(ctx context.Context, submission *ingress.Submission, request *pb.SubmitRequest) (longScanTime time.Duration, err error) {
-	if !submission.MayBeOrdered() {
-		return 0, nil
+// scanRequest needs evidence that matches the proposal, by whose ID it caches results.
+func (s *scanScheduler) scanRequest(ctx context.Context, clientName string, request *pb.SubmitRequest) error {
+	if err := s.short.runScan(ctx, clientName, request); !errors.Is(err, secrets.ErrWorkLimit) {
+		return err
 	}
-	longScanTime, err = s.scanRequest(ctx, getCaller(ctx).client.Name, request)
-	if errors.Is(err, secrets.ErrSecret) {
-		err = submission.RefuseUnlessDecided(fmt.Errorf("%w: %w", ingress.ErrInvalid, err))
-	}
-	return longScanTime, err
+	return s.runLongerScans(ctx, clientName, request)
 }
 
-func (s *scanScheduler) scanRequest(ctx context.Context, clientName string, request *pb.SubmitRequest) (longScanTime time.Duration, err error) {
-	if err = s.short.runScan(ctx, clientName, request); !errors.Is(err, secrets.ErrWorkLimit) {
-		return 0, err
-	}
-	startedAt := time.Now()
+// runLongerScans continues scanRequest after a short scan has reached its work limit.
+func (s *scanScheduler) runLongerScans(ctx context.Context, clientName string, request *pb.SubmitRequest) error {
 	proposalID := signing.HashProposal(request.GetSignedProposal().GetProposal())
 	err, isCached := s.resultsByProposal.Get(proposalID)
 	if !isCached {
@@ -91,7 +83,7 @@ func (s *scanScheduler) scanRequest(ctx context.Context, clientName string, requ
 	if errors.Is(err, context.DeadlineExceeded) {
 		err = fmt.Errorf("scan the evidence for secrets: %w", err)
 	}
-	return time.Since(startedAt), err
+	return err
 }
 
 // runLongScan continues after ctx ends, and keeps its result for a retry. Clients cancel a silent request sooner than the scan can finish.

@@ -22,6 +22,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/net/rpc"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
@@ -62,14 +63,19 @@ func TestValidatorRefusesSecrets(t *testing.T) {
 	}
 }
 
-func TestLongScansDoNotBlockOtherProposals(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 4)
+// buildSlowContent returns a few hundred kilobytes whose scan takes minutes.
+func buildSlowContent(t *testing.T) string {
 	var stream bytes.Buffer
 	writer := gzip.NewWriter(&stream)
 	require.Value(writer.Write(bytes.Repeat([]byte("token"), 1<<20))) // Each keyword starts a search of 8 KiB.
 	require.NoError(t, writer.Close())
-	message := require.Value(c.client.SignRequest(addNoteItem(c.newRequest(0, workload.Valid), strings.Repeat(stream.String(), 40)), false))
+	return strings.Repeat(stream.String(), 40)
+}
+
+func TestLongScansDoNotBlockOtherProposals(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	message := require.Value(c.client.SignRequest(addNoteItem(c.newRequest(0, workload.Valid), buildSlowContent(t)), false))
 
 	floodContext, cancelFlood := context.WithCancel(c.ctx)
 	var calls, acknowledgements sync.WaitGroup
@@ -78,13 +84,7 @@ func TestLongScansDoNotBlockOtherProposals(t *testing.T) {
 	service := connectAs(t, genesistest.ClientName, c.endpoints[0])
 	for range min(runtime.GOMAXPROCS(0), 8) {
 		acknowledgements.Add(1)
-		calls.Go(func() {
-			acknowledge := sync.OnceFunc(acknowledgements.Done)
-			defer acknowledge()
-			if _, err := service.Submit(rpc.RequestAcknowledgement(floodContext, acknowledge), message); floodContext.Err() == nil {
-				t.Errorf("a long scan ended with %v before the other proposals", err)
-			}
-		})
+		calls.Go(func() { submitUntilCanceled(floodContext, t, service, message, acknowledgements.Done) })
 	}
 	acknowledgements.Wait()
 	require.Value(service.Submit(c.ctx, require.Value(c.client.SignRequest(c.newRequest(1, workload.Valid), false))))
@@ -92,4 +92,41 @@ func TestLongScansDoNotBlockOtherProposals(t *testing.T) {
 	defer proposer.Close()
 	largeRequest := addNoteItem(c.newRequest(2, workload.Valid), strings.Repeat("another line\n", 50_000))
 	require.Value(connectAs(t, "proposer", c.endpoints[0]).Submit(c.ctx, require.Value(proposer.SignRequest(largeRequest, false))))
+}
+
+func TestLongScansOfTwoClientsLeaveUnstoredBytesToOthers(t *testing.T) {
+	t.Parallel()
+	const largeBundleBytes = 16 << 20 // Two of them fill the limit on unstored bytes.
+	uploaderNames := []string{"first", "second"}
+	c := startClusterWith(t, genesistest.New(4, signing.Ed25519Verifier{}, func(source *pb.Genesis) {
+		source.Simulation, source.Configuration.Parameters.MaxBundleBytes = true, largeBundleBytes
+		for _, name := range uploaderNames {
+			source.Configuration.Clients = append(source.Configuration.Clients,
+				&pb.Client{Name: name, PublicKey: genesistest.DeriveKey(name).GetPublicKey(), Roles: []pb.Role{pb.Role_ROLE_PROPOSER}})
+		}
+	}), 4, 0)
+	content := buildSlowContent(t)
+	request := addNoteItem(c.newRequest(0, workload.Valid), content+strings.Repeat(" ", largeBundleBytes-len(content)-300_000))
+	uploadContext, cancelUploads := context.WithCancel(c.ctx)
+	var calls, acknowledgements sync.WaitGroup
+	defer calls.Wait()
+	defer cancelUploads()
+	for _, name := range uploaderNames {
+		uploader := require.Value(client.New(c.Log, name, genesistest.DeriveKey(name), c.endpoints))
+		defer uploader.Close()
+		service, message := connectAs(t, name, c.endpoints[0]), require.Value(uploader.SignRequest(request, false))
+		acknowledgements.Add(1)
+		calls.Go(func() { submitUntilCanceled(uploadContext, t, service, message, acknowledgements.Done) })
+	}
+	acknowledgements.Wait()
+	otherRequest := addNoteItem(c.newRequest(1, workload.Valid), strings.Repeat("a further line\n", 50_000))
+	require.Value(connectAs(t, genesistest.ClientName, c.endpoints[0]).Submit(c.ctx, require.Value(c.client.SignRequest(otherRequest, false))))
+}
+
+func submitUntilCanceled(ctx context.Context, t *testing.T, service declogv1connect.DecisionServiceClient, message *pb.SubmitRequest, onAcknowledged func()) {
+	acknowledge := sync.OnceFunc(onAcknowledged)
+	defer acknowledge()
+	if _, err := service.Submit(rpc.RequestAcknowledgement(ctx, acknowledge), message); ctx.Err() == nil {
+		t.Errorf("a long scan ended with %v before the other proposals", err)
+	}
 }

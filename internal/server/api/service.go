@@ -24,10 +24,8 @@ import (
 type service struct {
 	config  Config
 	barrier *readBarrier
-	// prepareSlots keeps a burst of submissions from filling the run queue in which the replica's loop waits.
-	prepareSlots *semaphore.Weighted
-	scans        *scanScheduler
-	bundles      *bundleLimiter
+	scans   *scanScheduler
+	bundles *bundleLimiter
 	// calibrationSlot limits the decoding of calibration cases to one core.
 	calibrationSlot *semaphore.Weighted
 	caseOpener      *judge.CaseOpener
@@ -38,21 +36,11 @@ type service struct {
 }
 
 func newService(config Config, barrier *readBarrier) *service {
-	slotCount := int64(max(runtime.GOMAXPROCS(0), 2))
-	prepareSlots := semaphore.NewWeighted(slotCount)
 	return &service{
-		config: config, barrier: barrier, prepareSlots: prepareSlots, scans: newScanScheduler(prepareSlots, slotCount, config.MemoryBytes),
+		config: config, barrier: barrier, scans: newScanScheduler(int64(max(runtime.GOMAXPROCS(0), 2)), config.MemoryBytes),
 		calibrationSlot: semaphore.NewWeighted(1), caseOpener: judge.NewCaseOpener(config.Log.Parameters.GetMaxBundleBytes()),
 		configurations: newConfigurationCache(), bundles: newBundleLimiter(config.getMemoryBytes()),
 	}
-}
-
-func (s *service) prepareSubmission(ctx context.Context, backend *Backend, request *pb.SubmitRequest) (*ingress.Submission, error) {
-	if err := s.prepareSlots.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	defer s.prepareSlots.Release(1)
-	return backend.Replica.GetIngress().Prepare(request)
 }
 
 func (s *service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.SubmitResponse, error) {
@@ -63,18 +51,8 @@ func (s *service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 		return nil, err
 	}
 	getCaller(ctx).sendAcknowledgement()
-	reservation, err := s.reserveSubmission(ctx, backend, int64(proto.Size(request.GetEvidence())))
+	submission, queuedAt, err := s.prepareSubmission(ctx, backend, request)
 	if err != nil {
-		return nil, err
-	}
-	receivedAt := time.Now()
-	submission, err := s.prepareSubmission(ctx, backend, request)
-	var longScanTime time.Duration
-	if err == nil {
-		longScanTime, err = s.scans.scanSubmission(ctx, submission, request)
-	}
-	if err != nil {
-		reservation.Release()
 		return nil, err
 	}
 	proposalID, detach := submission.ProposalID, request.GetDetach()
@@ -92,7 +70,7 @@ func (s *service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 		if detach {
 			waiter.OnStored = func() { done(outcome{}, nil) }
 		}
-		submission.Reservation, submission.QueueTime = reservation, time.Since(receivedAt)-longScanTime
+		submission.QueueTime = time.Since(queuedAt)
 		cancel = backend.Replica.GetIngress().Submit(submission, waiter)
 	})
 	if !result.isDecided {
