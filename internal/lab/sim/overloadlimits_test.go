@@ -16,7 +16,7 @@ func checkRate(result loadResult, minRate float64) error {
 	return nil
 }
 
-// An idle cluster does not know its capacity, so it admits a full burst, which these CPUs cannot store before it times out.
+// These CPUs cannot store a full burst before it times out.
 func TestOnsetOfAFloodKeepsTheGoodputOfVerySlowCPUs(t *testing.T) {
 	const slowdown = 3
 	const capacity = slowCPUCapacity / slowdown
@@ -24,7 +24,8 @@ func TestOnsetOfAFloodKeepsTheGoodputOfVerySlowCPUs(t *testing.T) {
 		d.limitResources(resourceModel{cpuFactor: slowdown * slowCPUs.cpuFactor})
 		normal := d.offerLoad(capacity*3/4, 15*time.Second)
 		d.requireService(normal, capacity/2, 5*time.Second)
-		knownbug.ExpectFailure(t, "P14", checkRate(d.offerLoad(4*capacity, 15*time.Second), minGoodput*normal.rate))
+		d.requireService(d.offerLoad(4*capacity, 15*time.Second), minGoodput*normal.rate, 10*time.Second)
+		d.requireService(d.offerLoad(4*capacity, 30*time.Second), minGoodput*capacity, 10*time.Second)
 	})
 }
 

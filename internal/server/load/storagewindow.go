@@ -28,6 +28,9 @@ const (
 	baseDelayLifetime = 4 * time.Second
 	// maxBurstTime is the time for which the queue may exceed its target before the window shrinks.
 	maxBurstTime = 2 * time.Second
+	// A wait of maxQueueTime for the ingress's own CPU ends a burst at once, because no network delay can explain it.
+	// A limited window holds that wait below targetQueueTime.
+	maxQueueTime, targetQueueTime = 500 * time.Millisecond, 250 * time.Millisecond
 	// For congestionTimeout after the queue has outlasted that, the windows together admit at most congestedFactor times its target.
 	// A cluster that is short of CPU time would need longer for the usual burst than a submission may wait.
 	congestionTimeout = 15 * time.Second
@@ -113,7 +116,8 @@ func (w *StorageWindow) Update(sample Sample) (size int, delay time.Duration) {
 func (w *StorageWindow) detectDelay(sample Sample) {
 	sample.updateAverage(&w.orderedRate, float64(sample.ClusterOrderedCount)/sample.Interval.Seconds(), 400*time.Millisecond)
 	switch oldest := sample.Oldest; {
-	case w.wasClusterOverloaded || w.orderedRate > 2*(w.peakRate+maxBurstSize) || w.excessTime >= maxBurstTime || sample.IsUnavailable || oldest.Delay > maxStorageDelay:
+	case w.wasClusterOverloaded || w.orderedRate > 2*(w.peakRate+maxBurstSize) || w.excessTime >= maxBurstTime || sample.IsUnavailable ||
+		oldest.Delay > maxStorageDelay || sample.getQueueTime() > maxQueueTime:
 		w.isDelayed = false
 	case oldest.Delay > minPipelineDelay && float64(oldest.QueueLength) < w.peakRate*oldest.Delay.Seconds()/2:
 		w.isDelayed = w.isDelayed || w.limitAge > baseDelayLifetime
@@ -243,7 +247,7 @@ func (w *StorageWindow) resizeWindow(sample Sample, queueLength float64) {
 		w.limitSize(min(w.size, float64(sample.UnstoredCount)) / 2)
 	case sample.IsClusterOverloaded && !w.wasClusterOverloaded: // The waits would show the queue only when it has drained.
 		w.limitSize(share * targetLength)
-	case !w.isLimited && w.excessTime >= maxBurstTime:
+	case !w.isLimited && w.excessTime >= maxBurstTime, !w.isLimited && sample.getQueueTime() > maxQueueTime:
 		w.limitSize(share * targetLength)
 	case !w.isLimited || w.size >= unlimitedSize && w.excessTime == 0 && !w.HasRefusedRecently() && !sample.IsClusterOverloaded:
 		w.size, w.isLimited = unlimitedSize, false
@@ -253,6 +257,8 @@ func (w *StorageWindow) resizeWindow(sample Sample, queueLength float64) {
 		if queueLength <= targetLength && !w.HasRefusedRecently() && !sample.IsClusterOverloaded {
 			change = w.size
 		}
+		// Storage needs only a quorum, so the cluster's queue does not show that this validator falls behind.
+		change = min(change, w.size*(1-float64(sample.getQueueTime())/float64(targetQueueTime)))
 		if change < 0 || sample.HasRefused || w.size < unlimitedSize {
 			w.size = max(w.size+min(max(change, -w.size/2), w.size)*min(w.delayAge.Seconds()/w.delay, 1), minWindowSize)
 		}
