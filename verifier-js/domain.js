@@ -1,6 +1,7 @@
 // Selects the policy of a change, as docs/guide/policies.md describes.
 import {isIP} from 'node:net';
 import {Environment, EvaluationError} from '@marcbachmann/cel-js';
+import {RE2JS} from 're2js';
 import {hashMessage, requireCondition} from './primitives.js';
 
 /** @import {Message} from './protobuf.js' */
@@ -27,13 +28,37 @@ function parseTimestamp(text) {
   return time;
 }
 
-/** Matches a string literal, or a call of timestamp whose argument is no integer literal. */
-const timestampCall = /("""|'''|["'])(?:\\.|[^\\])*?\1|(?<![\w.])timestamp\((?!-?\d+\))/gs;
+/** @type {Map<string, RE2JS>} Patterns are literals of signed policies, so there are few. */
+const compiledPatterns = new Map();
+
+/**
+ * Replaces the library's matches, which uses JavaScript's regular expressions where CEL specifies RE2.
+ * @param {string} text
+ * @param {string} pattern
+ */
+function matchPattern(text, pattern) {
+  const compiled = compiledPatterns.get(pattern) ?? RE2JS.compile(pattern);
+  compiledPatterns.set(pattern, compiled);
+  return compiled.test(text);
+}
+
+/** Matches a string literal, a call of matches, or a call of timestamp whose argument is no integer literal. */
+const replacedCall = /("""|'''|["'])(?:\\.|[^\\])*?\1|(?<!\w)(matches)\s*\(|(?<![\w.])timestamp\((?!-?\d+\))/gs;
+
+/** @param {string} expression */
+function replaceCalls(expression) {
+  return expression.replace(replacedCall, (text, quote, matchesName) => {
+    if (quote) return text;
+    return matchesName ? 'matchPattern(' : 'parseTimestamp(';
+  });
+}
 
 const environment = new Environment({homogeneousAggregateLiterals: false})
   .registerVariable('change', 'map')
   .registerVariable('policy', 'map')
   .registerFunction('isCIDR(string): bool', isCIDR)
+  .registerFunction('matchPattern(string, string): bool', matchPattern)
+  .registerFunction('string.matchPattern(string): bool', matchPattern)
   .registerFunction('parseTimestamp(string): google.protobuf.Timestamp', parseTimestamp);
 
 /**
@@ -64,7 +89,7 @@ function convertObjectsToMaps(value) {
  */
 function evaluateMatch(policy, change) {
   if (policy.match === '') return true;
-  const match = policy.match.replace(timestampCall, (/** @type {string} */ text, /** @type {string} */ quote) => quote ? text : 'parseTimestamp(');
+  const match = replaceCalls(policy.match);
   // An expression that this implementation cannot compile must not count as a mismatch.
   const {valid, error} = environment.check(match);
   requireCondition(valid, `the match of policy ${policy.domain} is not supported: ${error?.message}`);

@@ -292,11 +292,54 @@ func TestJavaScriptAgreesOnVersion1(t *testing.T) {
 	s.requireClasses("invalid", "committed")
 }
 
-// TestJavaScriptAgreesOnDomains replaces each member of a valid change's content, and claims a domain and no domain.
+// addDomainVectors adds each builder's receipt with another change, of which the builders claim different domains or none.
+func (s *vectorSet) addDomainVectors(builders []*builder, action, resource string, content map[string]any) {
+	change := &pb.Change{Action: action, Resource: resource, Content: require.Value(justification.CanonicalizeContent(require.Value(json.Marshal(content))))}
+	previousInvalidCount := s.counts["invalid"]
+	for _, b := range builders {
+		entry := b.buildEntry()
+		proposal := entry.Decision.SignedProposal.Proposal
+		proposal.Change = change
+		entry.Decision.SignedProposal = b.SignProposal(proposal, testTimeMs)
+		s.addVector(change.Content, b.certifyEntry(entry))
+	}
+	if invalidCount := s.counts["invalid"] - previousInvalidCount; invalidCount != len(builders)-1 {
+		s.t.Errorf("%d of %d receipts for %v are invalid, expected all but one", invalidCount, len(builders), change)
+	}
+}
+
+func newBuildersForAllDomains(t *testing.T, fixture *genesistest.Fixture) []*builder {
+	builders := []*builder{newBuilder(t, fixture, workload.Uncalibrated)}
+	for _, domain := range fixture.Log.ListDomains() {
+		builders = append(builders, newDomainBuilder(t, fixture, workload.Valid, domain.Name))
+	}
+	return builders
+}
+
+// The patterns of the access policy use flags and case folding that JavaScript's own regular expressions lack.
+func TestJavaScriptAgreesOnPatterns(t *testing.T) {
+	fixture := genesistest.New(4, signing.Ed25519Verifier{})
+	s := newVectorSet(t, fixture)
+	builders := newBuildersForAllDomains(t, fixture)
+	for _, resource := range []string{"arn:aws:s3:::reports", "ARN:aws:sqs", "arn:aws:logs:r:1:log-group:a", "arn:aws:secretsmanager:r:1:secret:a", "a\nb\u2028\U0001F600"} {
+		for _, suffix := range []string{"", "/*", ":*", "-??????", "/../a"} {
+			for _, action := range []string{
+				"s3:GetObject", "S3:PUTOBJECT", "\u017f3:GetObject", "\u212ams:Decrypt", "s3:GetObject\n", "s3:PutBucketPolicy", "s3:*",
+				"iam:GetRole", "iam:PassRole", "sts:AssumeRole", "ecr:GetAuthorizationToken",
+			} {
+				s.addDomainVectors(builders, "access.grant", resource,
+					map[string]any{"principal": "user/bob", "actions": []any{action}, "resources": []any{resource + suffix}, "duration_hours": 8, "reason": "r"})
+			}
+		}
+	}
+	s.requireClasses("invalid", "committed", "UNCALIBRATED")
+}
+
+// TestJavaScriptAgreesOnDomains replaces each member of a valid change's content.
 func TestJavaScriptAgreesOnDomains(t *testing.T) {
 	fixture := genesistest.New(4, signing.Ed25519Verifier{})
 	s := newVectorSet(t, fixture)
-	matched, unmatched := newBuilder(t, fixture, workload.Valid), newBuilder(t, fixture, workload.Uncalibrated)
+	builders := newBuildersForAllDomains(t, fixture)
 	replacements := []any{
 		nil, true, 0, -1, 1.5, 65535, 65536, "", "all", "22", "é\U0001F600", []any{}, []any{"a", 1}, map[string]any{"a": 1},
 		map[string]any{"constructor": "x"}, []any{map[string]any{"constructor": "x", "__proto__": 1, "toString": 2}},
@@ -311,23 +354,7 @@ func TestJavaScriptAgreesOnDomains(t *testing.T) {
 	} {
 		for member, original := range content {
 			for _, content[member] = range append(replacements, original) {
-				text, err := json.Marshal(content)
-				require.NoError(t, err)
-				change := &pb.Change{Action: action, Resource: "resource"}
-				change.Content, err = justification.CanonicalizeContent(text)
-				require.NoError(t, err)
-				for _, b := range []*builder{matched, unmatched} {
-					entry := b.buildEntry()
-					proposal := entry.Decision.SignedProposal.Proposal
-					proposal.Change = change
-					entry.Decision.SignedProposal = fixture.SignProposal(proposal, testTimeMs)
-					for _, domain := range fixture.Log.ListDomains() {
-						if b == matched && strings.HasPrefix(action, domain.Policy.Source.GetActions()[0]) {
-							entry.Decision.Domain, entry.Decision.PolicyDigest, entry.Decision.ProfileDigest = domain.Name, domain.Policy.Digest[:], domain.Rule.Digest[:]
-						}
-					}
-					s.addVector(change.Content, b.certifyEntry(entry))
-				}
+				s.addDomainVectors(builders, action, "resource", content)
 			}
 		}
 	}
