@@ -56,3 +56,13 @@ func TestOutdatedStateConfirmsNoAccountWithJSONAlone(t *testing.T) {
 	text := formatPlan("aws_iam_role_policy", `"actions":["create"],"after":`+formatRolePolicy(formatExpiringGrant()))
 	expectWrongOutcome(t, "P10", addCallerIdentity(addConfiguration(text, otherRole, ""), otherAccount), "escalated")
 }
+
+// The JSON is the same for merge(var.tags, { Status = "change-freeze", Created = timestamp() }).
+func TestEmptyDefaultTagsFromAVariableCommitWithJSONAlone(t *testing.T) {
+	text := addConfiguration(formatTaggedRule(`"tags_all":{}`), `"default_tags":[{"tags":{"references":["var.tags"]}}]`, "")
+	expectWrongOutcome(t, "CA4", addMembers(text, `"variables":{"tags":{"value":{}}}`), "committed")
+}
+
+func TestRuleWithAMemberOfASensitiveOutputEscalates(t *testing.T) {
+	expectWrongOutcome(t, "CA3", addMembers(formatTaggedRule(`"description":"a"`), `"output_changes":{"a":{"after":["10.1.0.0/24"],"after_sensitive":true}}`), "escalated")
+}

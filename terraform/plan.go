@@ -51,7 +51,11 @@ type Plan struct {
 	// unplanned has a no-op for each resource of the state that a targeted plan leaves out.
 	unplanned                []resourceChange
 	hasSensitiveProviderTags bool
+	hasKnownProviderTags     bool
 	sensitiveTexts           map[string]bool
+	// outputMembers are the strings in sensitive outputs that are collections. One sensitive member marks all others,
+	// so descriptions withhold these, but rules, grants and deletions are still judged.
+	outputMembers map[string]bool
 	// readProviderTags has the tags of each data source aws_default_tags.
 	readProviderTags []attributes
 	// tagFlow is empty if the provider tags are loggable, or the sources are unknown.

@@ -13,6 +13,9 @@ import (
 // tagFunctions give a sensitive result only for a sensitive argument.
 var tagFunctions = []string{"format", "join", "lookup", "lower", "merge", "tomap", "tostring", "upper"}
 
+// impureFunction matches the functions whose result can be unknown although their arguments are known.
+var impureFunction = compileLazily(`^(bcrypt|(plan)?timestamp|template(file|string)|uuid)$|::`)
+
 // maskProviderTags hides the tags that values gets from a provider block, unless the plan proves that they derive from no
 // sensitive value. Providers copy them without the mark. An old tag that is not in after can come from any earlier configuration.
 func (p *Plan) maskProviderTags(values, after attributes) {
@@ -95,25 +98,35 @@ func (p *Plan) isConstantProviderTag(key, text string) bool {
 
 // mayHaveSensitiveProviderTags is false only if the sources show the tags of all provider blocks to be loggable.
 func (p *Plan) mayHaveSensitiveProviderTags() bool {
-	variables, isVisited := p.listFixedVariables(), map[blockKey]bool{}
+	return p.mayHaveOtherTagInputs(p.listFixedVariables(), func(name string) bool { return slices.Contains(tagFunctions, name) })
+}
+
+// mayHaveUnknownProviderTags is false only if the sources show the tags of all provider blocks to be known while planning.
+func (p *Plan) mayHaveUnknownProviderTags() bool {
+	return p.mayHaveOtherTagInputs(p.listFixedVariables(), func(name string) bool { return !impureFunction().MatchString(name) })
+}
+
+// mayHaveOtherTagInputs applies hasOtherInputs to the tags of all provider blocks.
+func (p *Plan) mayHaveOtherTagInputs(variables attributes, isAllowedFunction func(string) bool) bool {
+	isVisited := map[blockKey]bool{}
 	return !p.hasDeclarations() || slices.ContainsFunc(p.declarations.providers, func(provider providerDeclaration) bool {
 		return provider.hasDynamicTags || slices.ContainsFunc([]string{"tags", "default_labels"}, func(name string) bool {
 			argument := provider.arguments[name]
-			return argument != nil && p.declarations.mayBeSensitive(provider.module, argument.Expr, variables, isVisited)
+			return argument != nil && p.declarations.hasOtherInputs(provider.module, argument.Expr, variables, isAllowedFunction, isVisited)
 		})
 	})
 }
 
-// mayBeSensitive reports whether expression uses more than constants, tagFunctions, the root variables in variables,
+// hasOtherInputs reports whether expression uses more than constants, allowed functions, the root variables in variables,
 // and local values that consist of those. It skips and extends the local values in isVisited.
-func (d *declarations) mayBeSensitive(module string, expression hcl.Expression, variables attributes, isVisited map[blockKey]bool) (isFound bool) {
+func (d *declarations) hasOtherInputs(module string, expression hcl.Expression, variables attributes, isAllowedFunction func(string) bool, isVisited map[blockKey]bool) (isFound bool) {
 	root, isNativeSyntax := expression.(hclsyntax.Expression)
 	if !isNativeSyntax {
 		return true
 	}
 	_ = hclsyntax.VisitAll(root, func(node hclsyntax.Node) hcl.Diagnostics {
 		call, isCall := node.(*hclsyntax.FunctionCallExpr)
-		isFound = isFound || isCall && !slices.Contains(tagFunctions, call.Name)
+		isFound = isFound || isCall && !isAllowedFunction(call.Name)
 		return nil
 	})
 	return isFound || slices.ContainsFunc(root.Variables(), func(traversal hcl.Traversal) bool {
@@ -128,7 +141,7 @@ func (d *declarations) mayBeSensitive(module string, expression hcl.Expression, 
 			return false
 		default:
 			isVisited[key] = true
-			return d.mayBeSensitive(module, d.arguments[key][0][name].Expr, variables, isVisited)
+			return d.hasOtherInputs(module, d.arguments[key][0][name].Expr, variables, isAllowedFunction, isVisited)
 		}
 	})
 }

@@ -44,8 +44,10 @@ func (m *resourceMapper) checkHiddenProtection() {
 	keys, ownTags := slices.Collect(maps.Keys(merged)), readTags(m.resource.Change.After, "tags")
 	hasDefaults := slices.ContainsFunc(keys, func(key string) bool { return ownTags[key] == nil })
 	hasUnknownDefault := slices.ContainsFunc(keys, func(key string) bool { return ownTags[key] == nil && merged[key] == unknownValue })
-	mayOmitDefaults := m.after["tags_all"] == unknownValue || hasUnknownDefault || isKnown && m.plan.hasSensitiveProviderTags && !hasDefaults
+	mayOmitDefaults := m.after["tags_all"] == unknownValue || hasUnknownDefault || isKnown && !m.plan.hasKnownProviderTags && !hasDefaults
 	switch {
+	case isKnown && mayOmitDefaults && !m.plan.hasDeclarations() && m.plan.mayHaveProviderProtectionTag():
+		m.addGap("the plan's JSON cannot tell empty default tags from unknown ones, which may protect the resource: %s", savedPlanAdvice)
 	case m.after["tags"] == unknownValue || mayOmitDefaults && m.plan.mayHaveProviderProtectionTag():
 		m.addGap("the tags are unknown, and one may protect the resource")
 	case mayOmitDefaults && m.mayOmitDefaultTags():

@@ -80,3 +80,10 @@ func TestUnknownTagsEscalateIfTheyCanHideAProtectionTag(t *testing.T) {
 	checkOutcome(t, formatTaggedRule(`"tags":null`, `"after_unknown":{"tags":true,"tags_all":true}`), "escalated")
 	checkSavedOutcome(t, formatTaggedRule(`"tags":null`, `"after_unknown":{"tags_all":true}`), "provider \"aws\" {\ndynamic \"default_tags\" {}\n}", "escalated")
 }
+
+func TestKnownDefaultTagsThatAResourceRepeatsCommit(t *testing.T) {
+	text := addConfiguration(formatTaggedRule(`"tags":{"Team":"Data"},"tags_all":{"Team":"Data"}`), `"default_tags":[{"tags":{"references":["local.tags"]}}]`, "")
+	for value, expected := range map[string]string{`title("data")`: "committed", "title(timestamp())": "escalated", "core::uuid()": "escalated", "aws_vpc.a.id": "escalated"} {
+		checkSavedOutcome(t, text, "provider \"aws\" {\ndefault_tags { tags = local.tags }\n}\nlocals { tags = { Team = "+value+" } }", expected)
+	}
+}

@@ -165,6 +165,7 @@ func (p *Plan) bindSavedPlan(content []byte) error {
 			p.readCallerProviders(text)
 		}
 	}
+	p.hasKnownProviderTags = !p.mayHaveUnknownProviderTags()
 	if p.hasSensitiveProviderTags = p.mayHaveSensitiveProviderTags(); p.hasSensitiveProviderTags {
 		p.tagFlow = p.declarations.computeTagFlow()
 	}

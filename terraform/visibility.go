@@ -120,7 +120,7 @@ func (p *Plan) showText(text string, context showContext) any {
 		(identifierName().MatchString(context.name) || !secretName().MatchString(text))
 	isIdentifier := identifierText().MatchString(text) && (!context.isUserDefined || addressText().MatchString(text))
 	isShown := isDescriptive && !context.isSecret && !credentialURL().MatchString(text) || isIdentifier && (!context.isSecret || strings.HasPrefix(text, "arn:"))
-	if !isShown || len(text) > maxShownBytes || p.holdsSensitiveText(text) || p.holdsSecret(fmt.Sprintf("%q:%q", context.name, text)) {
+	if !isShown || len(text) > maxShownBytes || p.outputMembers[text] || p.holdsSensitiveText(text) || p.holdsSecret(fmt.Sprintf("%q:%q", context.name, text)) {
 		return withheldText
 	}
 	return text
@@ -168,13 +168,24 @@ func (p *Plan) containsLongSensitiveText(text string) bool {
 
 // collectSensitiveTexts finds the marked strings, because providers copy values to other attributes without the mark.
 func (p *Plan) collectSensitiveTexts() {
-	p.sensitiveTexts = map[string]bool{}
+	p.sensitiveTexts, p.outputMembers = map[string]bool{}, map[string]bool{}
+	for _, output := range p.document.OutputChanges {
+		if hasMark(output.BeforeSensitive) || hasMark(output.AfterSensitive) {
+			p.addSensitiveOutput(output.Before)
+			p.addSensitiveOutput(output.After)
+		}
+	}
+	for _, output := range p.document.PriorState.Values.Outputs {
+		if output["sensitive"] == true {
+			p.addSensitiveOutput(output["value"])
+		}
+	}
 	for _, resource := range slices.Concat(p.document.ResourceChanges, p.unplanned) {
-		p.addSensitiveTexts(resource.Change.Before, resource.Change.BeforeSensitive)
-		p.addSensitiveTexts(resource.Change.After, resource.Change.AfterSensitive)
+		p.addSensitiveTexts(resource.omitPlainParameter(resource.Change.Before), resource.Change.BeforeSensitive)
+		p.addSensitiveTexts(resource.omitPlainParameter(resource.Change.After), resource.Change.AfterSensitive)
 	}
 	for _, resource := range p.document.PriorState.Values.RootModule.listResources() {
-		p.addSensitiveTexts(resource.Values, resource.SensitiveValues)
+		p.addSensitiveTexts(resource.omitPlainParameter(resource.Values), resource.SensitiveValues)
 		if resource.Type == "aws_default_tags" {
 			p.readProviderTags = append(p.readProviderTags, readTags(resource.Values, "tags"))
 		}
@@ -183,6 +194,42 @@ func (p *Plan) collectSensitiveTexts() {
 		p.addSensitiveTexts(p.document.Variables[name].Value, variable.Sensitive)
 	}
 	p.hasSensitiveProviderTags = true // The JSON omits dynamic blocks and calls of sensitive.
+}
+
+// omitPlainParameter returns values without the value of a managed, unencrypted SSM parameter. The provider marks that
+// whatever it is, and a sensitive origin has a mark of its own.
+func (r resourceIdentity) omitPlainParameter(values any) any {
+	parameter, _ := values.(attributes)
+	if r.Type != "aws_ssm_parameter" || !r.isManaged() || parameter["type"] != "String" && parameter["type"] != "StringList" {
+		return values
+	}
+	parameter = maps.Clone(parameter)
+	delete(parameter, "value")
+	return parameter
+}
+
+func (p *Plan) addSensitiveOutput(value any) {
+	if _, isScalar := formatScalar(value); isScalar {
+		p.addSensitiveTexts(value, true)
+	} else {
+		p.addOutputMembers(value)
+	}
+}
+
+// addOutputMembers skips a whole resource, which has marks of its own.
+func (p *Plan) addOutputMembers(value any) {
+	switch value := value.(type) {
+	case string:
+		p.outputMembers[value] = true
+	case attributes:
+		if value["id"] == nil || value["arn"] == nil {
+			p.addOutputMembers(slices.Collect(maps.Values(value)))
+		}
+	case []any:
+		for _, element := range value {
+			p.addOutputMembers(element)
+		}
+	}
 }
 
 func (p *Plan) addSensitiveTexts(value, marks any) {

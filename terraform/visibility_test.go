@@ -80,3 +80,25 @@ func TestCombinedRuleDoesNotRevealASensitivePort(t *testing.T) {
 		t.Errorf("changes are\n%s\nexpected the /23 with ports 40000 to 50000, and no boundary at port 48213", summary)
 	}
 }
+
+func TestValueOfASensitiveOutputIsHidden(t *testing.T) {
+	for members, expected := range map[string]string{
+		`"output_changes":{"a":{"after":"/hooks/a1","after_sensitive":true}}`:                                 "(withheld)",
+		`"output_changes":{"a":{"before":{"paths":["/hooks/a1"]},"before_sensitive":true}}`:                   "(withheld)",
+		`"prior_state":{"values":{"outputs":{"a":{"value":"/hooks/a1","sensitive":true}}}}`:                   "(withheld)",
+		`"output_changes":{"a":{"after":"/hooks/a1","after_sensitive":false}}`:                                "/hooks/a1",
+		`"output_changes":{"a":{"after":{"id":"a","arn":"arn:a","path":"/hooks/a1"},"after_sensitive":true}}`: "/hooks/a1",
+	} {
+		if actual := getDescription(listChanges(t, addMembers(formatCreation("aws_example", `"path":"/hooks/a1"`, ""), members))[0], "new.path"); actual != expected {
+			t.Errorf("path with %s is %s, expected %s", members, actual, expected)
+		}
+	}
+}
+
+func TestPlainParameterHidesNoOtherResource(t *testing.T) {
+	for parameterType, expected := range map[string]string{"String": "committed", "StringList": "committed", "SecureString": "escalated"} {
+		values := `"type":"` + parameterType + `","value":"production"`
+		checkOutcome(t, formatResources(formatResource("aws_ssm_parameter.a", "no-op", values, values, `"before_sensitive":{"value":true}`, `"after_sensitive":{"value":true}`),
+			formatResource("aws_sqs_queue.a", "delete", `"arn":"arn:aws:sqs:r:1:production-legacy"`, "")), expected)
+	}
+}

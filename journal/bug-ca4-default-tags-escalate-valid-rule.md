@@ -1,0 +1,15 @@
+# CA4: ordinary default tags made a valid rule escalate
+
+**Found** by a model that tested the connectors.
+
+**Symptom.** "The tags are unknown", if the default tags were empty or the rule repeated them. A regression of Y1.
+
+**Cause.** The mapping took tags that may be sensitive for tags that may be unknown.
+
+**Fix.** The sources prove tags known if they consist of constants, root variables, locals and pure functions.
+
+**Test.** `TestKnownDefaultTagsThatAResourceRepeatsCommit`.
+
+**Open.** The JSON of `var.tags` equals that of a `merge` with a freeze and `timestamp()`, so it still escalates, and the reason says why.
+
+**Cost.** None.
