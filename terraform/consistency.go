@@ -9,8 +9,8 @@ import (
 
 // stateValues is the member planned_values of a plan, or the values of its prior state.
 type stateValues struct {
-	RootModule stateModule           `json:"root_module"`
-	Outputs    map[string]attributes `json:"outputs"`
+	RootModule stateModule `json:"root_module"`
+	Outputs    attributes  `json:"outputs"`
 }
 
 type stateModule struct {

@@ -47,7 +47,7 @@ func (m *resourceMapper) checkHiddenProtection() {
 	mayOmitDefaults := m.after["tags_all"] == unknownValue || hasUnknownDefault || isKnown && !m.plan.hasKnownProviderTags && !hasDefaults
 	switch {
 	case isKnown && mayOmitDefaults && !m.plan.hasDeclarations() && m.plan.mayHaveProviderProtectionTag():
-		m.addGap("the plan's JSON cannot tell empty default tags from unknown ones, which may protect the resource: %s", savedPlanAdvice)
+		m.addGap("the plan's JSON omits default tags if the tags are unknown, and one may protect the resource: %s", savedPlanAdvice)
 	case m.after["tags"] == unknownValue || mayOmitDefaults && m.plan.mayHaveProviderProtectionTag():
 		m.addGap("the tags are unknown, and one may protect the resource")
 	case mayOmitDefaults && m.mayOmitDefaultTags():

@@ -176,8 +176,8 @@ func (p *Plan) collectSensitiveTexts() {
 		}
 	}
 	for _, output := range p.document.PriorState.Values.Outputs {
-		if output["sensitive"] == true {
-			p.addSensitiveOutput(output["value"])
+		if findValue(output, "sensitive") == true {
+			p.addSensitiveOutput(findValue(output, "value"))
 		}
 	}
 	for _, resource := range slices.Concat(p.document.ResourceChanges, p.unplanned) {

@@ -86,7 +86,7 @@ func printChangeList(app *console.Application, report changeList) error {
 }
 
 // finishReport prints list, whose changes each have one element of failures. It returns nil if all elements are nil,
-// and otherwise the lowest of their exit codes, which is the most serious.
+// and otherwise the lowest of their exit codes. A denial is final, so it outranks escalations, timeouts and approvals.
 func finishReport(app *console.Application, list changeList, failures []error, successStatus string) error {
 	var codes []int
 	for _, failure := range failures {
@@ -99,6 +99,9 @@ func finishReport(app *console.Application, list changeList, failures []error, s
 	list.Summary = fmt.Sprintf("%d of %d changes %s", len(list.Changes)-len(codes), len(list.Changes), successStatus)
 	if err := printChangeList(app, list); err != nil || len(codes) == 0 {
 		return err
+	}
+	if slices.Min(codes) > console.ExitRefused && slices.Contains(codes, console.ExitDenied) {
+		return &console.ExitError{Code: console.ExitDenied}
 	}
 	return &console.ExitError{Code: slices.Min(codes)}
 }
