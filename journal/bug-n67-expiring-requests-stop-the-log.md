@@ -13,6 +13,7 @@ It refuses a client whose debt exceeds an eighth of the room for attempts, and d
 are withheld above three quarters of the quota. While it refuses a client or withholds attempts, the ingress requests blocks, which refund the quota.
 
 In the simulator, 32 colluding clients still took the whole quota. The ingress therefore also drops a queued claim once it has expired, and refuses nobody for a debt of up to 1 KiB, which ordinary claims can cause.
+While the debts together exceed the unused quota, which takes about nine clients, it refuses any claim above an eighth of that, with a retryable error.
 
 **Rejected.** A refund by local time would make followers accuse honest leaders. A minimum lifetime would refuse legal input and cover only one cause.
 

@@ -102,14 +102,17 @@ func getColludingClient(index int) *pb.Client {
 }
 
 func TestExpiringClaimsOfColludingClientsDoNotStopOtherClients(t *testing.T) {
-	for _, clientCount := range []int{8, 64} {
-		t.Run(fmt.Sprint(clientCount), func(t *testing.T) {
+	const clientCount = 64
+	for _, interval := range []time.Duration{0, 7 * time.Millisecond} {
+		t.Run(interval.String(), func(t *testing.T) {
 			runWithoutHeal(t, func(s *simulation) {
 				s.startCluster(committee{validatorCount: 4, colludingClientCount: clientCount})
 				s.checkServiceDuringBursts(func(n *node) {
 					for index := range clientCount {
 						client := getColludingClient(index)
-						n.submitClaim(n.signClaim(client.GetName(), signingtest.Signer(client.GetPublicKey()), largeClaimIndexCount, 1), ignoreAnswer)
+						s.runAfter(time.Duration(index)*interval, func() {
+							n.submitClaim(n.signClaim(client.GetName(), signingtest.Signer(client.GetPublicKey()), largeClaimIndexCount, 1), ignoreAnswer)
+						})
 					}
 				})
 			})

@@ -1,6 +1,7 @@
 package ingress
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -119,7 +120,7 @@ func (s *ClaimSubmitter) addClaim(claim *queuedClaim) error {
 	if s.bytesByClient[claim.client]+costBytes > maxQueuedClaimBytes-s.byteCount {
 		return fmt.Errorf("%w: %d claims are queued", ErrOverloaded, len(s.claims))
 	}
-	if err := s.config.Debts.CheckClient(claim.client); err != nil {
+	if err := s.checkDebts(claim); err != nil {
 		return err
 	}
 	if err := s.reserveDiskSpace(claim.Claim); err != nil {
@@ -211,7 +212,11 @@ func (s *ClaimSubmitter) checkUnsent(claim *queuedClaim) error {
 	if err := s.config.Speculative.CheckClaim(claim.requestID, claim.expiresAtMs); errors.Is(err, ledger.ErrExpired) {
 		return convertClaimError(err)
 	}
-	return s.config.Debts.CheckClient(claim.client)
+	return s.checkDebts(claim)
+}
+
+func (s *ClaimSubmitter) checkDebts(claim *queuedClaim) error {
+	return cmp.Or(s.config.Debts.CheckClient(claim.client), s.config.Debts.CheckRequestSize(len(claim.encoded)))
 }
 
 // Reconcile abandons the claims that were not ordered in time, so that their clients turn to another validator.

@@ -18,13 +18,15 @@ type Debts struct {
 	mutex    sync.Mutex
 	bytes    clientCounts
 	maxBytes int
+	// isExhausted is set while all debts together exceed the unused quota, and are most of the used one.
+	isExhausted bool
 }
 
 // NewDebts returns Debts without a debtor.
 func NewDebts() *Debts { return &Debts{bytes: clientCounts{byClient: map[string]int{}}} }
 
 // RecordBlock takes each client's cost less its credit in one block, and the used and unused bytes of the quota after it.
-// It reports whether CheckClient refuses any client.
+// It reports whether CheckClient or CheckRequestSize may refuse any client.
 func (d *Debts) RecordBlock(netBytesByClient map[string]int, usedBytes, unusedBytes int) (isRefusing bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -38,7 +40,8 @@ func (d *Debts) RecordBlock(netBytesByClient map[string]int, usedBytes, unusedBy
 		d.bytes.addCount(client, remainingBytes-debtBytes)
 		isRefusing = isRefusing || remainingBytes > d.maxBytes
 	}
-	return isRefusing
+	d.isExhausted = d.bytes.total > max(unusedBytes, usedBytes/2)
+	return isRefusing || d.isExhausted
 }
 
 // CheckClient returns an OverloadError if the debt of client exceeds its share of the unused quota.
@@ -48,6 +51,18 @@ func (d *Debts) CheckClient(client string) error {
 	if debtBytes := d.bytes.byClient[client]; debtBytes > d.maxBytes {
 		return &OverloadError{RetryAfter: maxRetryDelay, Cause: fmt.Sprintf(
 			"%d bytes of requests of client %q were ordered without effect, for example after their expiry; the limit is %d", debtBytes, client, d.maxBytes)}
+	}
+	return nil
+}
+
+// CheckRequestSize returns an OverloadError if many debtors have taken the quota, and one request of byteCount bytes could exceed a client's share of the rest.
+// CheckClient alone would let each further client waste that much once.
+func (d *Debts) CheckRequestSize(byteCount int) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.isExhausted && byteCount > d.maxBytes {
+		return &OverloadError{RetryAfter: maxRetryDelay, Cause: fmt.Sprintf(
+			"the request has %d bytes; the limit is %d while requests without effect hold most of the quota of block space", byteCount, d.maxBytes)}
 	}
 	return nil
 }
