@@ -50,6 +50,13 @@ func (r *callRegistry) runExclusively(ctx context.Context, proposalID signing.Di
 	}
 }
 
+// hasCall reports whether a call for the proposal is running or has ended recently.
+func (r *callRegistry) hasCall(proposalID signing.Digest) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.running[proposalID] != nil || r.recent[proposalID] || r.earlier[proposalID]
+}
+
 func (r *callRegistry) beginCall(proposalID signing.Digest, call *runningCall) (other *runningCall, isRepeated bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

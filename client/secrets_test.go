@@ -1,6 +1,8 @@
 package client
 
 import (
+	"context"
+	"strconv"
 	"testing"
 
 	"github.com/pilgrim-cloud/declog/bundle"
@@ -33,4 +35,17 @@ func TestSecretIsNeverSent(t *testing.T) {
 	if decision := require.Value(c.Submit(ctx, request)); decision.Index != index || countSubmits(validators) != 0 {
 		t.Errorf("the retry has index %d after %d uploads, expected index %d and no upload", decision.Index, countSubmits(validators), index)
 	}
+}
+
+func TestRepeatedRequestIsNotScannedAgain(t *testing.T) {
+	t.Parallel()
+	c, _ := startCluster(t, newMockLog(), answerHonestly, answerHonestly, answerHonestly, answerHonestly)
+	request := newRequest("repeated")
+	require.Value(c.Submit(newContext(t, testTimeout), request))
+	for index := range 10_000 { // These evict the request from the scanner's cache.
+		require.NoError(t, Request{IdempotencyKey: strconv.Itoa(index)}.CheckSecrets())
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel() // A scan would fail.
+	require.NoError(t, c.CheckSecrets(ctx, request))
 }
