@@ -155,6 +155,9 @@ func (a *admission) serveAdmitted(response http.ResponseWriter, request *http.Re
 		return newBodyTooLargeError(maxBytes)
 	}
 	if isSubmit {
+		if err := a.config.checkBundleFits(request.ContentLength / 4 * 3); err != nil { // JSON has the bundle in base64.
+			return err
+		}
 		backend, _, err := getView(a.config)
 		if err != nil {
 			return err

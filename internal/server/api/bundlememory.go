@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/pilgrim-cloud/declog/internal/server/load"
@@ -18,11 +19,22 @@ const (
 	// These are the ratios of the memory budget to the request bodies, to this validator's large bundles that await storage,
 	// and to the cluster's large bundles that await votes. Until it is stored, a bundle exists in several copies, also at every peer.
 	transferDivisor, unstoredDivisor, pendingDivisor = 8, 32, 3
+	// bundleMemoryFactor is the multiple of its size that one bundle takes at its ingress.
+	bundleMemoryFactor = 8
 	// maxUnstoredLargeBytes leaves half of the ingress's limit to small bundles.
 	maxUnstoredLargeBytes = 32 << 20
 )
 
 func (c Config) getMemoryBytes() int64 { return cmp.Or(c.MemoryBytes, defaultMemoryBytes) }
+
+// checkBundleFits refuses a bundle that alone would exceed the memory budget. A validator with a larger one may admit it.
+func (c Config) checkBundleFits(bundleBytes int64) error {
+	const maxOverheadBytes = 1 << 20
+	if maxBytes := c.getMemoryBytes() / bundleMemoryFactor; bundleBytes > maxBytes+maxOverheadBytes {
+		return newError(connect.CodeUnavailable, "the bundle exceeds %d bytes, the most that this validator's memory_bytes of %d permits", maxBytes, c.getMemoryBytes())
+	}
+	return nil
+}
 
 // bundleLimiter bounds the memory of large bundles. The windows of admission count only proposals.
 type bundleLimiter struct {

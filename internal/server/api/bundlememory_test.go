@@ -3,12 +3,19 @@ package api
 import (
 	"context"
 	"errors"
+	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"connectrpc.com/connect"
+
+	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/load"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 const smallestMemoryBytes, largeBundleBytes = 512 << 20, 16 << 20
@@ -70,5 +77,16 @@ func acquireAfterBacklogs(t *testing.T, uploaderNames ...string) (err error) {
 func TestBacklogOfOneClientLeavesUnstoredBytesToOthers(t *testing.T) {
 	if err := acquireAfterBacklogs(t, "uploader"); err != nil {
 		t.Errorf("acquireBytes of another client = %v, expected nil", err)
+	}
+}
+
+func TestBundleThatAloneExceedsTheMemoryBudgetIsRefused(t *testing.T) {
+	const largestBundleBytes = 256 << 20
+	require.NoError(t, Config{MemoryBytes: defaultMemoryBytes}.checkBundleFits(largestBundleBytes+bundle.MaxManifestBytes))
+	ctx := context.WithValue(t.Context(), callerKey{}, caller{client: &genesis.Client{}})
+	request := &pb.SubmitRequest{Evidence: &pb.Evidence{Contents: slices.Repeat([][]byte{make([]byte, largeBundleBytes)}, 5)}}
+	_, _, err := (&service{config: Config{MemoryBytes: smallestMemoryBytes}}).prepareSubmission(ctx, nil, request)
+	if connect.CodeOf(err) != connect.CodeUnavailable || !strings.Contains(err.Error(), "memory_bytes") {
+		t.Errorf("prepareSubmission = %v, expected an unavailable error that names memory_bytes", err)
 	}
 }

@@ -19,6 +19,9 @@ import (
 // queuedAt excludes the time of medium and long scans, which says nothing about the cluster's load.
 func (s *service) prepareSubmission(ctx context.Context, backend *Backend, request *pb.SubmitRequest) (submission *ingress.Submission, queuedAt time.Time, err error) {
 	clientName, bundleBytes := getCaller(ctx).client.Name, int64(proto.Size(request.GetEvidence()))
+	if err := s.config.checkBundleFits(bundleBytes); err != nil {
+		return nil, time.Time{}, err
+	}
 	runShortScan := func() error { return s.scans.short.scanProposal(ctx, request) }
 	// A scan can take minutes, so it precedes the reservation of memory for which other clients' bundles wait.
 	if bundleBytes >= load.MinLargeBundleBytes && backend.Replica.GetIngress().HasUndecidedBundle(request) {

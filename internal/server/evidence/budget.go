@@ -42,6 +42,16 @@ type memory struct {
 	held, unordered budget
 }
 
+// newMemory gives all bundles three quarters of memoryBytes, so one account gets half. That share grows
+// if faultyCount accounts at their limit would otherwise leave no room for a largest bundle.
+func newMemory(memoryBytes, maxBundleBytes uint64, faultyCount, accountCount int) memory {
+	heldCapacity := max(memoryBytes/4*3, min(bundlesPerPush*uint64(2*faultyCount+1), unorderedBundleCount)*maxBundleBytes)
+	return memory{
+		held:      newBudget(heldCapacity, accountCount),
+		unordered: newBudget(min(max(unorderedCapacity, unorderedBundleCount*maxBundleBytes), heldCapacity), accountCount),
+	}
+}
+
 func (m *memory) hasCapacity(r reservation) bool {
 	return m.held.hasCapacity(r.account, r.size) && (r.isOrdered || m.unordered.hasCapacity(r.account, r.size))
 }

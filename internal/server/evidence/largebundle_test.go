@@ -2,14 +2,11 @@ package evidence
 
 import (
 	"bytes"
-	"fmt"
 	"math/rand/v2"
 	"runtime"
 	"testing"
 
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
-	"github.com/pilgrim-cloud/declog/internal/store/erasure"
 )
 
 func TestLargeIncompressibleBundleIsCopiedOnce(t *testing.T) {
@@ -30,19 +27,18 @@ func TestLargeIncompressibleBundleIsCopiedOnce(t *testing.T) {
 	}
 }
 
-// The smallest memory_bytes is twice the largest max_bundle_bytes. The test scales both down.
-func TestLargestBundleIsEncodedWithinTheSmallestBudget(t *testing.T) {
-	content := make([]byte, 8<<20)
-	require.Value(rand.NewChaCha8([32]byte{}).Read(content))
-	packed := marshalWithJoined(packedBundle{version: packedVersion, contentSize: uint64(len(content))}, [][]byte{content})
-	_, shards := require.Value(erasure.NewCoder(4, 2)).Encode(packed)
-	heldBytes := len(content) + len(packed)
-	for _, shard := range shards {
-		heldBytes += len(shard.GetData())
+func TestFaultyPeersStayWithinTheMemoryBudgetAndLeaveRoomForALargestBundle(t *testing.T) {
+	const memoryBytes, maxBundleBytes = 512 << 20, 16 << 20
+	for _, faultyCount := range []int{1, 5} {
+		m := newMemory(memoryBytes, maxBundleBytes, faultyCount, faultyCount+1)
+		for index := range 10_000 {
+			if pushed := (reservation{account: index % faultyCount, size: 1 << 20, isOrdered: true}); m.hasCapacity(pushed) {
+				m.chargeReservation(pushed)
+			}
+		}
+		hasCapacity := m.hasCapacity(reservation{account: faultyCount, size: 2*maxBundleBytes + recordOverhead, isOrdered: true})
+		if m.held.usedBytes > memoryBytes*3/4 || !hasCapacity {
+			t.Errorf("%d faulty peers hold %d of %d bytes, and hasCapacity = %t for the pull of a largest bundle", faultyCount, m.held.usedBytes, memoryBytes, hasCapacity)
+		}
 	}
-	var violation error
-	if heldBytes > 2*len(content) {
-		violation = fmt.Errorf("the ingress holds %d bytes for a bundle of %d", heldBytes, len(content))
-	}
-	knownbug.ExpectFailure(t, "N84", violation)
 }

@@ -2,14 +2,15 @@ package evidence
 
 import "time"
 
-// Memory. The two budgets grow if a log admits bundles too large for them.
+// Memory.
 const (
-	// heldCapacity bounds all bundles in memory. One ingress may use two thirds: 10 s of 2,000 typical bundles a second.
-	heldCapacity = 2 << 30
-	// unorderedCapacity bounds the part of them that is not in the ledger, and the pushes that are not yet verified.
-	unorderedCapacity = 384 << 20
-	// minBudgetBundleCount is the number of largest bundles that each budget holds at least.
-	minBudgetBundleCount = 24
+	// defaultMemoryBytes applies to a validator that shares its process.
+	defaultMemoryBytes = 2 << 30
+	// The bundles that are not in the ledger, and the pushes that are not yet verified, may take unorderedCapacity
+	// or unorderedBundleCount largest bundles.
+	unorderedCapacity, unorderedBundleCount = 384 << 20, 24
+	// bundlesPerPush is the multiple of its bundle's size that a push takes at most, with its shard and its unpacked content.
+	bundlesPerPush = 3
 	// recordOverhead is charged for the bookkeeping of each attempt and job, so that budgets also bound their number.
 	recordOverhead    = 2048
 	itemCacheCapacity = 32 << 20

@@ -10,6 +10,7 @@
 package evidence
 
 import (
+	"cmp"
 	"container/list"
 	"crypto/sha256"
 	"fmt"
@@ -59,7 +60,7 @@ type Handler interface {
 	IsProposed(attemptID signing.Digest) bool
 }
 
-// Config holds the dependencies of a Service. All are required.
+// Config holds the dependencies of a Service. All but MemoryBytes are required.
 type Config struct {
 	Log       *genesis.Log
 	Self      int
@@ -68,6 +69,8 @@ type Config struct {
 	Store     ShardStore
 	Handler   Handler
 	Logger    *slog.Logger
+	// MemoryBytes is the memory budget, or 0 if none applies.
+	MemoryBytes int64
 	// FindConfiguration returns the configuration that an attempt names, or nil if the ledger does not have it.
 	FindConfiguration func(sequence uint64) *genesis.Log
 }
@@ -127,7 +130,6 @@ func NewService(config Config) *Service {
 	committee, parameters := config.Log.Committee, config.Log.Parameters
 	peerCount, accountCount := committee.GetSize(), len(config.Log.ListPeers())+1
 	layouts := newLayouts(config.Log, config.Self)
-	minCapacity := minBudgetBundleCount * parameters.GetMaxBundleBytes()
 	s := &Service{
 		config:          config,
 		evidenceTimeout: time.Duration(parameters.GetEvidenceTimeoutMs()) * time.Millisecond,
@@ -139,10 +141,8 @@ func NewService(config Config) *Service {
 		records:         make(map[signing.Digest]*record),
 		tombstones:      newTombstones(),
 		peers:           make([]peerState, peerCount),
-		memory: memory{
-			held:      newBudget(max(heldCapacity, minCapacity), accountCount),
-			unordered: newBudget(max(unorderedCapacity, minCapacity), accountCount),
-		},
+		memory:          newMemory(uint64(cmp.Or(config.MemoryBytes, defaultMemoryBytes)), parameters.GetMaxBundleBytes(), config.Log.ByzantineCount, accountCount),
+
 		activeVerificationCounts: make([]int, accountCount),
 		computeJobs:              newJobQueue(config.Scheduler, runloop.PoolEvidence, maxRunningComputeJobs, accountCount),
 		diskJobs:                 newJobQueue(config.Scheduler, runloop.PoolDisk, maxRunningDiskJobs, accountCount),

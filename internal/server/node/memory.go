@@ -72,7 +72,7 @@ func readRuntimeMetric(name string) int64 {
 func (n *node) getFreeMemoryBytes() int64 { return n.memoryBudgetBytes/2 - readLiveHeapBytes() }
 
 // tuneGarbageCollector applies the budget until ctx ends. GOGC and GOMEMLIMIT take precedence.
-func tuneGarbageCollector(ctx context.Context, budgetBytes int64) {
+func (n *node) tuneGarbageCollector(ctx context.Context) {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
@@ -80,6 +80,7 @@ func tuneGarbageCollector(ctx context.Context, budgetBytes int64) {
 		return
 	}
 	for limit := int64(0); ctx.Err() == nil; clock.Sleep(ctx, clock.GetDelayToTick(memoryLimitInterval)) {
+		budgetBytes := subtractAllocationMargin(n.memoryBudgetBytes, n.maxBundleBytes.Load())
 		if next := computeMemoryLimit(budgetBytes, readLiveHeapBytes(), readRuntimeMetric("/gc/scan/heap:bytes")); next != limit {
 			limit = next
 			debug.SetMemoryLimit(limit)
@@ -87,8 +88,13 @@ func tuneGarbageCollector(ctx context.Context, budgetBytes int64) {
 	}
 }
 
-// computeMemoryLimit exceeds the budget rather than leave less than half of the scanned heap for garbage:
+// subtractAllocationMargin leaves room for a largest message, because one allocation can pass the runtime's soft limit.
+func subtractAllocationMargin(budgetBytes, maxBundleBytes int64) int64 {
+	return budgetBytes - min(2*maxBundleBytes, budgetBytes/4)
+}
+
+// computeMemoryLimit exceeds the budget rather than leave less than an eighth of the scanned heap for garbage:
 // a collector that runs continuously delays the decisions that would free memory. Evidence has no pointers, so it is not scanned.
 func computeMemoryLimit(budgetBytes, liveHeapBytes, scannedBytes int64) int64 {
-	return max(budgetBytes-unmanagedBytes, liveHeapBytes+min(scannedBytes, liveHeapBytes)/2+unmanagedBytes)
+	return max(budgetBytes-unmanagedBytes, liveHeapBytes+min(scannedBytes, liveHeapBytes)/8+unmanagedBytes)
 }

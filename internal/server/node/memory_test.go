@@ -1,10 +1,8 @@
 package node
 
 import (
-	"fmt"
 	"testing"
 
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/net/transport"
 )
 
@@ -17,7 +15,7 @@ func TestMemoryBudgetFollowsTheShareOfTheMachine(t *testing.T) {
 }
 
 func TestMemoryLimitLeavesRoomForGarbage(t *testing.T) {
-	for liveMiB, expectedMiB := range map[int64]int64{60: 1952, 1000: 1952, 2000: 3096} {
+	for liveMiB, expectedMiB := range map[int64]int64{60: 1952, 1000: 1952, 2000: 2346} {
 		if limitMiB := computeMemoryLimit(2<<30, liveMiB<<20, liveMiB<<20) >> 20; limitMiB != expectedMiB {
 			t.Errorf("the limit for a live heap of %d MiB is %d MiB, expected %d", liveMiB, limitMiB, expectedMiB)
 		}
@@ -41,9 +39,7 @@ func TestValidatorsOnOneHostAreCounted(t *testing.T) {
 
 func TestMemoryLimitStaysWithinTheBudgetForAScannedHeapThatFits(t *testing.T) {
 	const budgetBytes, liveHeapBytes = 2048 << 20, 1400 << 20
-	var violation error
 	if totalBytes := computeMemoryLimit(budgetBytes, liveHeapBytes, liveHeapBytes) + unmanagedBytes; totalBytes > budgetBytes {
-		violation = fmt.Errorf("a scanned heap of %d MiB permits %d MiB, expected at most %d", liveHeapBytes>>20, totalBytes>>20, budgetBytes>>20)
+		t.Errorf("a scanned heap of %d MiB permits %d MiB, expected at most %d", liveHeapBytes>>20, totalBytes>>20, budgetBytes>>20)
 	}
-	knownbug.ExpectFailure(t, "P16", violation)
 }

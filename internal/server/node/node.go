@@ -59,6 +59,8 @@ type node struct {
 	escalations *escalations.Index
 	// memoryBudgetBytes is 0 unless the validator owns the process.
 	memoryBudgetBytes int64
+	// maxBundleBytes is that of the running session.
+	maxBundleBytes atomic.Int64
 	// nextEpochs receives a later epoch from the replica or from a peer.
 	nextEpochs chan *genesis.Log
 	// watermarkMemory outlives the epoch.
@@ -130,7 +132,7 @@ func (n *node) runEpoch(ctx context.Context) (*genesis.Log, error) {
 		})
 	}
 	if n.config.OwnsProcess {
-		go tuneGarbageCollector(serveCtx, n.memoryBudgetBytes)
+		go n.tuneGarbageCollector(serveCtx)
 	}
 	if n.config.PprofListen != "" {
 		group.Go(func() error { return serveProfiles(serveCtx, n.config.PprofListen) })

@@ -135,7 +135,8 @@ func (n *node) startReplica(ctx context.Context, loop *runloop.Loop, config repl
 		config.ProbeJudge, config.GetJudgeConcurrency = n.selectProbeJudge(ctx, loop), n.agents.GetMaxConcurrency
 	}
 	if n.config.OwnsProcess {
-		config.GetFreeMemoryBytes = n.getFreeMemoryBytes
+		n.maxBundleBytes.Store(int64(n.log.Parameters.GetMaxBundleBytes()))
+		config.MemoryBytes, config.GetFreeMemoryBytes = n.memoryBudgetBytes, n.getFreeMemoryBytes
 	}
 	wrapHandler, err := n.wrapReplica(&config)
 	if err != nil {

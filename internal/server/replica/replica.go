@@ -49,6 +49,8 @@ type Config struct {
 	CancelJudge func(judged *justification.Case)
 	// GetJudgeConcurrency, if not nil, returns the limit on the calls of Judge in progress for a judge version, or 0.
 	GetJudgeConcurrency func(judgeVersion string) int
+	// MemoryBytes is the memory budget, or 0 if none applies.
+	MemoryBytes int64
 	// GetFreeMemoryBytes, if not nil, returns what remains of the memory budget.
 	GetFreeMemoryBytes func() int64
 	// ProbeJudge, if not nil, is Judge for the probe case. It must not fail because of the calls of Judge.

@@ -30,6 +30,8 @@ type Config struct {
 	Finalized   *execution.FinalizedLedger
 	Syncer      *environment.Syncer
 	Outbox      Outbox
+	// MemoryBytes is the memory budget, or 0 if none applies.
+	MemoryBytes int64
 	// IsParticipating reports whether the replica may send ballots.
 	IsParticipating func() bool
 	// AppendDraws buffers the result of ListUncountedDraws in the store.

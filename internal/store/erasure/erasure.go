@@ -34,7 +34,7 @@ type Coder struct {
 // codeword holds all shards of one byte string and their Merkle tree.
 type codeword struct {
 	buffer []byte
-	// rows are the shards, each followed by zeros up to a multiple of vectorSize.
+	// rows are the shards. Each may be followed by zeros up to a multiple of vectorSize.
 	rows      [][]byte
 	shardSize int
 	tree      tree
@@ -65,10 +65,14 @@ func (c *Coder) GetShardSize(dataSize uint64) uint64 {
 	return (max(dataSize, 1)-1)/uint64(c.dataShardCount) + 1
 }
 
-// Encode returns the encoding of data and all its shards, which share one buffer.
+// Encode returns the encoding of data and all its shards. They may share the memory of data.
 func (c *Coder) Encode(data []byte) (*pb.Encoding, []*pb.Shard) {
 	var word codeword
-	c.fillCodeword(&word, data)
+	if len(data) > maxPooledDataBytes {
+		c.splitLargeData(&word, data)
+	} else {
+		c.fillCodeword(&word, data)
+	}
 	root := word.tree.getRoot()
 	shards := make([]*pb.Shard, c.shardCount)
 	for index := range shards {
@@ -156,12 +160,27 @@ func (c *Coder) fillCodeword(word *codeword, data []byte) {
 		clear(row[copiedSize:])
 		remaining = remaining[copiedSize:]
 	}
+	c.completeCodeword(word, len(data))
+}
+
+// splitLargeData is fillCodeword without a copy of the rows that data fills. It does not pad the rows.
+func (c *Coder) splitLargeData(word *codeword, data []byte) {
+	word.shardSize = int(c.GetShardSize(uint64(len(data))))
+	sharedSize := len(data) - len(data)%word.shardSize
+	word.buffer = make([]byte, word.shardSize*c.shardCount-sharedSize)
+	copy(word.buffer, data[sharedSize:])
+	word.rows = slices.AppendSeq(slices.Collect(slices.Chunk(data[:sharedSize], word.shardSize)), slices.Chunk(word.buffer, word.shardSize))
+	c.completeCodeword(word, len(data))
+}
+
+// completeCodeword computes the parity rows and the tree.
+func (c *Coder) completeCodeword(word *codeword, dataSize int) {
 	if err := c.encoder.Encode(word.rows); err != nil {
-		panic(fmt.Sprintf("encode %d rows of %d bytes: %v", len(word.rows), rowSize, err))
+		panic(fmt.Sprintf("encode %d rows of %d bytes: %v", len(word.rows), word.shardSize, err))
 	}
 	word.tree.nodes = slices.Grow(word.tree.nodes[:0], 2*c.shardCount)
 	for index, row := range word.rows {
-		word.tree.nodes = append(word.tree.nodes, hashLeaf(uint64(len(data)), index, row[:word.shardSize]))
+		word.tree.nodes = append(word.tree.nodes, hashLeaf(uint64(dataSize), index, row[:word.shardSize]))
 	}
 	word.tree.hashLevels()
 }

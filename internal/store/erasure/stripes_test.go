@@ -26,3 +26,14 @@ func TestShardOfLargeDataIsDerivedWithoutTheCodeword(t *testing.T) {
 		}
 	}
 }
+
+func TestEncodeOfLargeDataAllocatesNoDataShards(t *testing.T) {
+	coder, data := require.Value(NewCoder(64, 22)), make([]byte, 8<<20)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	coder.Encode(data)
+	runtime.ReadMemStats(&after)
+	if allocatedBytes, maxBytes := after.TotalAlloc-before.TotalAlloc, uint64(len(data))*5/2; allocatedBytes > maxBytes {
+		t.Errorf("Encode allocated %d bytes, expected at most %d", allocatedBytes, maxBytes)
+	}
+}
