@@ -236,7 +236,7 @@ var mutants = []mutant{
 	},
 	{
 		"checkers search before a late retry",
-		[]patch{{"internal/server/ingress/lateretry.go", "if in.isIndexConclusive(attestedAtMs) {", "if true {"}},
+		[]patch{{"internal/server/ingress/lateretry.go", "if in.isIndexConclusive(attempt, attestedAtMs) {", "if true {"}},
 		simPackage, "TestLyingIngressCannotHaveALateRetryDecidedAgain", "two decisions",
 	},
 	{

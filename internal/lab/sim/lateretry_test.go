@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	"github.com/pilgrim-cloud/declog/internal/require"
@@ -93,9 +94,13 @@ func (r *request) runUntilKeyIsEvicted() {
 
 // submitAttestedAt submits as a client and attestors whose clocks show issuedAtMs.
 func (s *simulation) submitAttestedAt(issuedAtMs int64) *request {
+	return s.submitAttestedWithHedgeDelay(issuedAtMs, defaultHedgeDelay)
+}
+
+func (s *simulation) submitAttestedWithHedgeDelay(issuedAtMs int64, hedgeDelay time.Duration) *request {
 	source := require.Value(s.getGenerator(s.bundleShape, issuedAtMs).Generate(0, workload.Options{}))
 	r := &request{
-		simulation: s, requestOptions: requestOptions{hedgeDelay: defaultHedgeDelay}, source: source, proposal: buildProposal(source, "retried"),
+		simulation: s, requestOptions: requestOptions{hedgeDelay: hedgeDelay}, source: source, proposal: buildProposal(source, "retried"),
 		createdAtMs: issuedAtMs, staleAtMs: issuedAtMs + evidenceLifetime.Milliseconds(),
 	}
 	r.proposalID, r.signed = signing.HashProposal(r.proposal), s.fixture.SignProposal(r.proposal, issuedAtMs+s.log.Parameters.GetMaxProposalLifetimeMs()/2)
@@ -172,5 +177,70 @@ func TestCheckerDoesNotConfirmAPostdatedAttestation(t *testing.T) {
 			}
 		})
 		s.runUntil(commitDeadline, pollInterval, func() error { return result })
+	})
+}
+
+func TestRetryFindsADecisionThatWasPendingDuringAPeriodWithoutEntries(t *testing.T) {
+	const offset = 3 * time.Minute
+	runScenario(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 4, retention: longRetention})
+		s.checkCommitResumes()
+		restoreJudges := applyFault(s.nodes, func(n *node) { n.judgeLatency = 7 * time.Second }, func(n *node) { n.judgeLatency = 0 })
+		s.offsetAllClocks(offset)
+		s.runFor(6 * time.Second)
+		attestedAt := s.now + offset
+		retried := s.submitAttestedWithHedgeDelay(startTimeMs+attestedAt.Milliseconds(), time.Minute)
+		s.runFor(time.Second)
+		s.offsetAllClocks(0)
+		s.runUntilAnswered()
+		restoreJudges()
+		retried.runUntilKeyIsEvicted()
+		s.runFor(attestedAt - s.now)
+		retried.checkRetry()
+		s.nodes[1].process.replica.GetIngress().ConfirmUndecided(&pb.Attempt{SignedProposal: retried.signed}, retried.proposalID, retried.createdAtMs, func(isUndecided bool) {
+			if isUndecided {
+				s.failf("a checker confirmed that the retry is undecided")
+			}
+		})
+		s.runFor(time.Second)
+	})
+}
+
+// checkNewProposalAfterACorrection returns an error if a checker needs the archive for a proposal with a new attestation.
+func (s *simulation) checkNewProposalAfterACorrection(fastDuration time.Duration) error {
+	s.startCluster(committee{validatorCount: 4, retention: longRetention})
+	s.offsetAllClocks(time.Hour)
+	s.runFor(6 * time.Second)
+	decided := s.submitAttestedAt(startTimeMs + (s.now + time.Hour).Milliseconds())
+	s.runUntilAnswered()
+	s.runFor(fastDuration)
+	s.offsetAllClocks(0)
+	s.runFor(15 * time.Second)
+	decided.runUntilKeyIsEvicted()
+	s.runUntilAnswered()
+	applyFault(s.nodes, (*node).kill, (*node).start)()
+	s.runFor(5 * time.Second)
+	s.stopBuckets(s.nodes)
+	checker, result := s.nodes[0].process, errors.New("the checker did not confirm a new proposal while the object stores were down")
+	checker.replica.GetIngress().ConfirmUndecided(&pb.Attempt{}, signing.Digest{}, checker.GetWallClockMs(), func(isUndecided bool) {
+		if isUndecided {
+			result = nil
+		}
+	})
+	s.runFor(commitDeadline)
+	return result
+}
+
+func TestNewProposalNeedsNoArchiveAfterAShortClockError(t *testing.T) {
+	runWithoutHeal(t, func(s *simulation) {
+		if err := s.checkNewProposalAfterACorrection(3 * time.Second); err != nil {
+			s.failf("%v", err)
+		}
+	})
+}
+
+func TestNewProposalNeedsNoArchiveAfterALongClockError(t *testing.T) {
+	runWithoutHeal(t, func(s *simulation) {
+		knownbug.ExpectFailure(t, "HA2", s.checkNewProposalAfterACorrection(3*time.Minute))
 	})
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/pilgrim-cloud/declog/genesis"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -100,11 +99,7 @@ func (l *Ledger) trackCommit(entry *pb.Entry) {
 
 func (l *Ledger) trackApproval(resolution *pb.Resolution, index uint64) {
 	group := &pb.AuthorizationGroup{Client: resolution.GetProposal().GetClient(), LastIndex: index, EscalationIndex: new(resolution.GetEscalationIndex())}
-	if change, err := genesis.ValidateProposal(resolution.GetProposal()); err == nil {
-		if domain := l.log.MatchDomain(change); domain != nil {
-			group.Domain, group.Attestors = domain.Name, listAcceptedAttestors(l.log, domain)
-		}
-	}
+	assignApprovedDomains(group, l.log, resolution.GetProposal(), l.hasVersion3Rules())
 	l.authorizations.pages.setGroup(index, l.authorizations.addGroup(group), l.getMonotonicTimeMs())
 	if l.mayBeHarmful(resolution.GetEscalationIndex()) {
 		group.Withdrawal = pb.ClaimDenial_CLAIM_DENIAL_LABELLED

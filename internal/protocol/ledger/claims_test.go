@@ -201,6 +201,22 @@ func TestSuspensionWithdrawsOnlyEarlierAuthorizationsForGood(t *testing.T) {
 	h.requireClaim(pb.ClaimDenial_CLAIM_DENIAL_SUSPENDED, proposerName, approval)
 }
 
+func TestSuspensionWithdrawsAnApprovalWhoseContentMatchesNoDomain(t *testing.T) {
+	for version, expected := range map[uint32]pb.ClaimDenial{version2: accepted, version3: pb.ClaimDenial_CLAIM_DENIAL_SUSPENDED} {
+		h, source := newClaimHarness(t), newProposal("key", "network")
+		h.blockVersion, source.Change.Content = version, `{"direction":"egress"}`
+		h.queueEvidence(h.admitAttempt(0, h.newAttempt(source, 60_000)))
+		h.requireDecision(h.executeBlock(0), escalated, pb.EscalationReason_ESCALATION_REASON_UNCALIBRATED)
+		approval := uint64(len(h.entries))
+		h.applyAction(h.draftResolution(approval-1, true))
+		h.applyAction(h.draftSuspension("access"))
+		h.applyAction(h.draftSuspension("firewall"))
+		_, withdrawalIndex := FindWithdrawal(h.current, h.entries[approval].Entry, []*pb.Entry{h.entries[approval+1].Entry, h.entries[approval+2].Entry})
+		h.requireClaim(expected, proposerName, approval)
+		requireEqual(t, "withdrawal by the second suspension", withdrawalIndex != nil && *withdrawalIndex == approval+2, true)
+	}
+}
+
 // forgetAuthorizations gives both ledgers the state that follows a snapshot of format version 1.
 func (h *harness) forgetAuthorizations() {
 	for _, l := range []*Ledger{h.ledger, h.restored} {

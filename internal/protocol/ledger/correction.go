@@ -32,6 +32,9 @@ type timeHistory struct {
 	expiryRanges []expiryRange
 	// correctionIndexes holds the log size at each correction.
 	correctionIndexes []uint64
+	// forgottenOffsetMs is the largest difference between ledger time and the steady clock at the decision of a forgotten key.
+	forgottenOffsetMs int64
+	misdated          *pb.MisdatedKeys
 }
 
 // expiryRange holds the signature expiries that were admissible between two jumps or corrections.
@@ -75,11 +78,14 @@ func (l *Ledger) rememberKey(p *proposal) {
 // pruneKeys forgets the keys whose window has passed by ledger time and by the steady clock. Wrong clocks alone
 // thus make it forget none, and their correction need not revoke the expiries with which clients sign.
 func (l *Ledger) pruneKeys() {
+	l.pruneMisdatedKeys()
 	keys := &l.decidedKeys
 	for index := 0; index < len(keys.buckets) && l.steadyMs-keys.buckets[index].usedAtSteadyMs >= keys.durationMs; {
 		if untilMs := keys.buckets[index].usedAtMs + keys.durationMs; untilMs <= l.timeMs {
 			l.history.forgottenUntilMs = max(l.history.forgottenUntilMs, untilMs)
-			keys.removeBucket(index)
+			if removed := keys.removeBucket(index); l.hasVersion3Rules() && removed.usedAtSteadyMs != 0 { // Claims of version 2 leave it 0.
+				l.history.forgottenOffsetMs = max(l.history.forgottenOffsetMs, removed.usedAtMs-removed.usedAtSteadyMs)
+			}
 		} else {
 			index++
 		}
@@ -125,6 +131,9 @@ func (l *Ledger) hasQuorumBehind() bool {
 
 func (l *Ledger) correctTime(targetMs int64) {
 	h, distanceMs := &l.history, l.timeMs-targetMs
+	if l.hasVersion3Rules() {
+		l.recordMisdatedKeys(targetMs)
+	}
 	l.closeExpiryRange()
 	h.revokeForgottenExpiries()
 	h.correctionIndexes = slices.Compact(append(slices.Clone(h.correctionIndexes), l.frontier.End()))
@@ -187,7 +196,7 @@ func (l *Ledger) checkReplay(attemptID signing.Digest, expiresAtMs int64) error 
 
 func (h *timeHistory) buildState() *pb.SnapshotTimeHistory {
 	state := &pb.SnapshotTimeHistory{JumpedMs: h.jumpedMs, ForgottenUntilMs: h.forgottenUntilMs, FirstAdmissionMs: h.firstAdmissionMs, CorrectionIndexes: h.correctionIndexes}
-	state.StartErrorMs = h.startErrorMs
+	state.StartErrorMs, state.ForgottenOffsetMs, state.MisdatedKeys = h.startErrorMs, h.forgottenOffsetMs, h.misdated
 	for _, r := range h.expiryRanges {
 		state.ExpiryRanges = append(state.ExpiryRanges, &pb.SnapshotExpiryRange{FirstMs: r.firstMs, LastMs: r.lastMs, Revoked: r.isRevoked})
 	}
@@ -196,7 +205,7 @@ func (h *timeHistory) buildState() *pb.SnapshotTimeHistory {
 
 func restoreTimeHistory(state *pb.SnapshotTimeHistory) timeHistory {
 	h := timeHistory{jumpedMs: state.GetJumpedMs(), forgottenUntilMs: state.GetForgottenUntilMs(), firstAdmissionMs: state.GetFirstAdmissionMs(), correctionIndexes: state.GetCorrectionIndexes()}
-	h.startErrorMs = state.GetStartErrorMs()
+	h.startErrorMs, h.forgottenOffsetMs, h.misdated = state.GetStartErrorMs(), state.GetForgottenOffsetMs(), state.GetMisdatedKeys()
 	for _, r := range state.GetExpiryRanges() {
 		h.expiryRanges = append(h.expiryRanges, expiryRange{firstMs: r.GetFirstMs(), lastMs: r.GetLastMs(), isRevoked: r.GetRevoked()})
 	}

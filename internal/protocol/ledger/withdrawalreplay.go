@@ -8,15 +8,11 @@ import (
 // FindWithdrawal lets a reader of the log find the first of laterEntries that withdraws a commit or an approval by a suspension
 // or a revocation. pinned is the whole configuration that authorization names. withdrawalIndex is nil if none does.
 func FindWithdrawal(pinned *genesis.Log, authorization *pb.Entry, laterEntries []*pb.Entry) (reason pb.ClaimDenial, withdrawalIndex *uint64) {
-	proposal, domain := authorization.GetDecision().GetSignedProposal().GetProposal(), pinned.FindDomain(authorization.GetDecision().GetDomain())
+	group := &pb.AuthorizationGroup{Client: authorization.GetDecision().GetSignedProposal().GetProposal().GetClient()}
 	if resolution := authorization.GetGovernance().GetAction().GetResolution(); resolution != nil {
-		proposal = resolution.GetProposal()
-		if change, err := genesis.ValidateProposal(proposal); err == nil {
-			domain = pinned.MatchDomain(change)
-		}
-	}
-	group := &pb.AuthorizationGroup{Client: proposal.GetClient()}
-	if domain != nil {
+		group.Client = resolution.GetProposal().GetClient()
+		assignApprovedDomains(group, pinned, resolution.GetProposal(), true)
+	} else if domain := pinned.FindDomain(authorization.GetDecision().GetDomain()); domain != nil {
 		group.Domain, group.Attestors = domain.Name, listAcceptedAttestors(pinned, domain)
 	}
 	a := &authorizations{AuthorizationState: &pb.AuthorizationState{Groups: []*pb.AuthorizationGroup{group}}, configuration: pinned.Configuration}

@@ -26,7 +26,9 @@ func (a *authorizations) withdrawGroups(reason pb.ClaimDenial, withdrawalIndex u
 }
 
 func (a *authorizations) withdrawDomain(domain string, withdrawalIndex uint64) {
-	a.withdrawGroups(pb.ClaimDenial_CLAIM_DENIAL_SUSPENDED, withdrawalIndex, func(group *pb.AuthorizationGroup) bool { return group.GetDomain() == domain })
+	a.withdrawGroups(pb.ClaimDenial_CLAIM_DENIAL_SUSPENDED, withdrawalIndex, func(group *pb.AuthorizationGroup) bool {
+		return group.GetDomain() == domain || slices.Contains(group.GetCandidateDomains(), domain)
+	})
 }
 
 // withdrawRevoked withdraws what rests on a client or an attestor that the next configuration revokes.
@@ -104,6 +106,25 @@ func listAcceptedAttestors(log *genesis.Log, domain *genesis.Domain) []string {
 		}
 	}
 	return names
+}
+
+// assignApprovedDomains sets the domains and attestors whose suspension or revocation withdraws the approval of the proposal.
+// includesCandidates extends them, for a change that matches no single domain, to all whose policies cover its action and resource.
+func assignApprovedDomains(group *pb.AuthorizationGroup, log *genesis.Log, proposal *pb.Proposal, includesCandidates bool) {
+	change, err := genesis.ValidateProposal(proposal)
+	if err != nil {
+		return
+	}
+	if domain := log.MatchDomain(change); domain != nil {
+		group.Domain, group.Attestors = domain.Name, listAcceptedAttestors(log, domain)
+		return
+	}
+	for _, domain := range log.ListDomains() {
+		if includesCandidates && domain.Policy.MayMatch(change) {
+			group.CandidateDomains = append(group.CandidateDomains, domain.Name)
+			group.Attestors = append(group.Attestors, listAcceptedAttestors(log, domain)...)
+		}
+	}
 }
 
 const harmfulLabelTag, validLabelTag = "harmful-key", "valid-key"

@@ -35,8 +35,9 @@ func (in *Ingress) isWithinWindow(undecidedAtMs int64) bool {
 }
 
 // isIndexConclusive reports whether the store's index has the decision, if there is one, of a proposal with this newest attestation.
-func (in *Ingress) isIndexConclusive(attestedAtMs int64) bool {
-	return in.isWithinWindow(attestedAtMs) && !in.mayPrecedeCorrection(attestedAtMs-in.config.Log.GetIdempotencyWindowMs()/2)
+func (in *Ingress) isIndexConclusive(attempt *pb.Attempt, attestedAtMs int64) bool {
+	isMisdated, _ := in.findMisdatedKey(attempt)
+	return !isMisdated && in.isWithinWindow(attestedAtMs) && !in.mayPrecedeCorrection(attestedAtMs-in.config.Log.GetIdempotencyWindowMs()/2)
 }
 
 // planRetrySearch blocks. It follows the lookup of the key, so that no entry leaves the store unseen in between.
@@ -46,7 +47,7 @@ func (in *Ingress) planRetrySearch(attempt *pb.Attempt, proposalID signing.Diges
 		return retrySearch{}, err
 	}
 	// The search behind a client's statement does not allow for corrections of ledger time.
-	if in.isIndexConclusive(attestedAtMs) || in.isWithinWindow(undecidedAtMs) && len(in.config.Archive.ListCorrectionIndexes()) == 0 {
+	if in.isIndexConclusive(attempt, attestedAtMs) || in.isIndexConclusive(attempt, undecidedAtMs) && len(in.listUnrecordedCorrections()) == 0 {
 		return retrySearch{}, nil
 	}
 	view := in.config.Finalized.GetView()
@@ -54,6 +55,9 @@ func (in *Ingress) planRetrySearch(attempt *pb.Attempt, proposalID signing.Diges
 		return retrySearch{}, ErrCatchingUp
 	}
 	query := search.BuildRetryQuery(in.config.Log, proposalID, undecidedAtMs)
+	if _, wasPending := in.findMisdatedKey(attempt); wasPending { // Its decision can be dated before its attestations.
+		query.FirstTimeMs = 0
+	}
 	index, isFound, err := in.config.Archive.NewReader().FindIndexed(query, view.GetLogSize())
 	switch {
 	case err != nil:
@@ -147,7 +151,7 @@ func (in *Ingress) ConfirmUndecided(attempt *pb.Attempt, proposalID signing.Dige
 		done(false)
 		return
 	}
-	if in.isIndexConclusive(attestedAtMs) {
+	if in.isIndexConclusive(attempt, attestedAtMs) {
 		done(true)
 		return
 	}

@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/genesis"
@@ -59,6 +60,7 @@ type State struct {
 
 // Service is one validator's part in the archive. Its methods are called on the loop unless their comment says otherwise.
 type Service struct {
+	misdatedKeys atomic.Pointer[pb.MisdatedKeys]
 	env          *environment
 	readers      *readerFactory
 	writer       *bucketWriter

@@ -525,8 +525,10 @@ type AuthorizationGroup struct {
 	EscalationIndex *uint64     `protobuf:"varint,6,opt,name=escalation_index,json=escalationIndex,proto3,oneof" json:"escalation_index,omitempty"`
 	Withdrawal      ClaimDenial `protobuf:"varint,7,opt,name=withdrawal,proto3,enum=declog.v1.ClaimDenial" json:"withdrawal,omitempty"`
 	WithdrawalIndex *uint64     `protobuf:"varint,8,opt,name=withdrawal_index,json=withdrawalIndex,proto3,oneof" json:"withdrawal_index,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Since version 3, and only for an approved change that matches no single domain: those whose policies cover its action and resource.
+	CandidateDomains []string `protobuf:"bytes,9,rep,name=candidate_domains,json=candidateDomains,proto3" json:"candidate_domains,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *AuthorizationGroup) Reset() {
@@ -615,6 +617,13 @@ func (x *AuthorizationGroup) GetWithdrawalIndex() uint64 {
 	return 0
 }
 
+func (x *AuthorizationGroup) GetCandidateDomains() []string {
+	if x != nil {
+		return x.CandidateDomains
+	}
+	return nil
+}
+
 var File_declog_v1_claim_proto protoreflect.FileDescriptor
 
 const file_declog_v1_claim_proto_rawDesc = "" +
@@ -646,7 +655,7 @@ const file_declog_v1_claim_proto_rawDesc = "" +
 	"\acutoffs\x18\x05 \x03(\v2\x1e.declog.v1.AuthorizationCutoffR\acutoffs\"V\n" +
 	"\x13AuthorizationCutoff\x12\x1b\n" +
 	"\tend_index\x18\x01 \x01(\x04R\bendIndex\x12\"\n" +
-	"\rexpires_at_ms\x18\x02 \x01(\x03R\vexpiresAtMs\"\xfa\x02\n" +
+	"\rexpires_at_ms\x18\x02 \x01(\x03R\vexpiresAtMs\"\xa7\x03\n" +
 	"\x12AuthorizationGroup\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x16\n" +
 	"\x06domain\x18\x02 \x01(\tR\x06domain\x12\x1c\n" +
@@ -658,7 +667,8 @@ const file_declog_v1_claim_proto_rawDesc = "" +
 	"\n" +
 	"withdrawal\x18\a \x01(\x0e2\x16.declog.v1.ClaimDenialR\n" +
 	"withdrawal\x12.\n" +
-	"\x10withdrawal_index\x18\b \x01(\x04H\x01R\x0fwithdrawalIndex\x88\x01\x01B\x13\n" +
+	"\x10withdrawal_index\x18\b \x01(\x04H\x01R\x0fwithdrawalIndex\x88\x01\x01\x12+\n" +
+	"\x11candidate_domains\x18\t \x03(\tR\x10candidateDomainsB\x13\n" +
 	"\x11_escalation_indexB\x13\n" +
 	"\x11_withdrawal_index*\x85\x01\n" +
 	"\tClaimKind\x12\x1a\n" +

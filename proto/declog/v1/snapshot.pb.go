@@ -377,7 +377,11 @@ type SnapshotTimeHistory struct {
 	// The latest expiry that a signature of a key can have that the duplicate window has forgotten since the last correction.
 	ForgottenUntilMs int64 `protobuf:"varint,30,opt,name=forgotten_until_ms,json=forgottenUntilMs,proto3" json:"forgotten_until_ms,omitempty"`
 	// Since version 3: by how much corrections have shown the log's first ledger time to be ahead.
-	StartErrorMs  int64 `protobuf:"varint,31,opt,name=start_error_ms,json=startErrorMs,proto3" json:"start_error_ms,omitempty"`
+	StartErrorMs int64 `protobuf:"varint,31,opt,name=start_error_ms,json=startErrorMs,proto3" json:"start_error_ms,omitempty"`
+	// Since version 3: the largest difference between ledger time and the steady clock at the decision of a forgotten key.
+	ForgottenOffsetMs int64 `protobuf:"varint,32,opt,name=forgotten_offset_ms,json=forgottenOffsetMs,proto3" json:"forgotten_offset_ms,omitempty"`
+	// Since version 3.
+	MisdatedKeys  *MisdatedKeys `protobuf:"bytes,33,opt,name=misdated_keys,json=misdatedKeys,proto3" json:"misdated_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -454,6 +458,102 @@ func (x *SnapshotTimeHistory) GetStartErrorMs() int64 {
 	return 0
 }
 
+func (x *SnapshotTimeHistory) GetForgottenOffsetMs() int64 {
+	if x != nil {
+		return x.ForgottenOffsetMs
+	}
+	return 0
+}
+
+func (x *SnapshotTimeHistory) GetMisdatedKeys() *MisdatedKeys {
+	if x != nil {
+		return x.MisdatedKeys
+	}
+	return nil
+}
+
+// MisdatedKeys holds the idempotency keys whose decisions a correction of ledger time may have left with misleading dates.
+type MisdatedKeys struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of corrections in blocks before version 3, which this message does not cover.
+	UnrecordedCount uint32 `protobuf:"varint,1,opt,name=unrecorded_count,json=unrecordedCount,proto3" json:"unrecorded_count,omitempty"`
+	// The highest ledger time before a correction.
+	MaxTimeMs int64 `protobuf:"varint,2,opt,name=max_time_ms,json=maxTimeMs,proto3" json:"max_time_ms,omitempty"`
+	// The latest date that a misdated decision can have whose key is not listed, or 0.
+	ForgottenTimeMs int64 `protobuf:"varint,3,opt,name=forgotten_time_ms,json=forgottenTimeMs,proto3" json:"forgotten_time_ms,omitempty"`
+	// The first 8 bytes of the digests of the keys that were decided shortly before a correction, in ascending order.
+	Decided []uint64 `protobuf:"fixed64,4,rep,packed,name=decided,proto3" json:"decided,omitempty"`
+	// The same for the keys that were undecided at a correction.
+	Pending       []uint64 `protobuf:"fixed64,5,rep,packed,name=pending,proto3" json:"pending,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MisdatedKeys) Reset() {
+	*x = MisdatedKeys{}
+	mi := &file_declog_v1_snapshot_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MisdatedKeys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MisdatedKeys) ProtoMessage() {}
+
+func (x *MisdatedKeys) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_snapshot_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MisdatedKeys.ProtoReflect.Descriptor instead.
+func (*MisdatedKeys) Descriptor() ([]byte, []int) {
+	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *MisdatedKeys) GetUnrecordedCount() uint32 {
+	if x != nil {
+		return x.UnrecordedCount
+	}
+	return 0
+}
+
+func (x *MisdatedKeys) GetMaxTimeMs() int64 {
+	if x != nil {
+		return x.MaxTimeMs
+	}
+	return 0
+}
+
+func (x *MisdatedKeys) GetForgottenTimeMs() int64 {
+	if x != nil {
+		return x.ForgottenTimeMs
+	}
+	return 0
+}
+
+func (x *MisdatedKeys) GetDecided() []uint64 {
+	if x != nil {
+		return x.Decided
+	}
+	return nil
+}
+
+func (x *MisdatedKeys) GetPending() []uint64 {
+	if x != nil {
+		return x.Pending
+	}
+	return nil
+}
+
 // SnapshotExpiryRange holds the signature expiries that were admissible between two jumps or corrections.
 type SnapshotExpiryRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -466,7 +566,7 @@ type SnapshotExpiryRange struct {
 
 func (x *SnapshotExpiryRange) Reset() {
 	*x = SnapshotExpiryRange{}
-	mi := &file_declog_v1_snapshot_proto_msgTypes[3]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -478,7 +578,7 @@ func (x *SnapshotExpiryRange) String() string {
 func (*SnapshotExpiryRange) ProtoMessage() {}
 
 func (x *SnapshotExpiryRange) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_snapshot_proto_msgTypes[3]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -491,7 +591,7 @@ func (x *SnapshotExpiryRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotExpiryRange.ProtoReflect.Descriptor instead.
 func (*SnapshotExpiryRange) Descriptor() ([]byte, []int) {
-	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{3}
+	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SnapshotExpiryRange) GetFirstMs() int64 {
@@ -526,7 +626,7 @@ type SnapshotDrain struct {
 
 func (x *SnapshotDrain) Reset() {
 	*x = SnapshotDrain{}
-	mi := &file_declog_v1_snapshot_proto_msgTypes[4]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +638,7 @@ func (x *SnapshotDrain) String() string {
 func (*SnapshotDrain) ProtoMessage() {}
 
 func (x *SnapshotDrain) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_snapshot_proto_msgTypes[4]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,7 +651,7 @@ func (x *SnapshotDrain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotDrain.ProtoReflect.Descriptor instead.
 func (*SnapshotDrain) Descriptor() ([]byte, []int) {
-	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{4}
+	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SnapshotDrain) GetSignedAction() *SignedAction {
@@ -587,7 +687,7 @@ type SnapshotConfiguration struct {
 
 func (x *SnapshotConfiguration) Reset() {
 	*x = SnapshotConfiguration{}
-	mi := &file_declog_v1_snapshot_proto_msgTypes[5]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -599,7 +699,7 @@ func (x *SnapshotConfiguration) String() string {
 func (*SnapshotConfiguration) ProtoMessage() {}
 
 func (x *SnapshotConfiguration) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_snapshot_proto_msgTypes[5]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -612,7 +712,7 @@ func (x *SnapshotConfiguration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotConfiguration.ProtoReflect.Descriptor instead.
 func (*SnapshotConfiguration) Descriptor() ([]byte, []int) {
-	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{5}
+	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SnapshotConfiguration) GetVersion() *ConfigurationVersion {
@@ -651,7 +751,7 @@ type SnapshotValidator struct {
 
 func (x *SnapshotValidator) Reset() {
 	*x = SnapshotValidator{}
-	mi := &file_declog_v1_snapshot_proto_msgTypes[6]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -663,7 +763,7 @@ func (x *SnapshotValidator) String() string {
 func (*SnapshotValidator) ProtoMessage() {}
 
 func (x *SnapshotValidator) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_snapshot_proto_msgTypes[6]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -676,7 +776,7 @@ func (x *SnapshotValidator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotValidator.ProtoReflect.Descriptor instead.
 func (*SnapshotValidator) Descriptor() ([]byte, []int) {
-	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{6}
+	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SnapshotValidator) GetSequence() uint64 {
@@ -755,7 +855,7 @@ type SnapshotActionPrefix struct {
 
 func (x *SnapshotActionPrefix) Reset() {
 	*x = SnapshotActionPrefix{}
-	mi := &file_declog_v1_snapshot_proto_msgTypes[7]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +867,7 @@ func (x *SnapshotActionPrefix) String() string {
 func (*SnapshotActionPrefix) ProtoMessage() {}
 
 func (x *SnapshotActionPrefix) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_snapshot_proto_msgTypes[7]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -780,7 +880,7 @@ func (x *SnapshotActionPrefix) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotActionPrefix.ProtoReflect.Descriptor instead.
 func (*SnapshotActionPrefix) Descriptor() ([]byte, []int) {
-	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{7}
+	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SnapshotActionPrefix) GetData() []byte {
@@ -821,7 +921,7 @@ type SnapshotBucket struct {
 
 func (x *SnapshotBucket) Reset() {
 	*x = SnapshotBucket{}
-	mi := &file_declog_v1_snapshot_proto_msgTypes[8]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -833,7 +933,7 @@ func (x *SnapshotBucket) String() string {
 func (*SnapshotBucket) ProtoMessage() {}
 
 func (x *SnapshotBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_snapshot_proto_msgTypes[8]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -846,7 +946,7 @@ func (x *SnapshotBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotBucket.ProtoReflect.Descriptor instead.
 func (*SnapshotBucket) Descriptor() ([]byte, []int) {
-	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{8}
+	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SnapshotBucket) GetOpenedAtMs() int64 {
@@ -929,7 +1029,7 @@ type SnapshotProposal struct {
 
 func (x *SnapshotProposal) Reset() {
 	*x = SnapshotProposal{}
-	mi := &file_declog_v1_snapshot_proto_msgTypes[9]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -941,7 +1041,7 @@ func (x *SnapshotProposal) String() string {
 func (*SnapshotProposal) ProtoMessage() {}
 
 func (x *SnapshotProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_snapshot_proto_msgTypes[9]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -954,7 +1054,7 @@ func (x *SnapshotProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotProposal.ProtoReflect.Descriptor instead.
 func (*SnapshotProposal) Descriptor() ([]byte, []int) {
-	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{9}
+	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SnapshotProposal) GetSignedProposal() *SignedProposal {
@@ -1115,7 +1215,7 @@ type SnapshotRefutation struct {
 
 func (x *SnapshotRefutation) Reset() {
 	*x = SnapshotRefutation{}
-	mi := &file_declog_v1_snapshot_proto_msgTypes[10]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1127,7 +1227,7 @@ func (x *SnapshotRefutation) String() string {
 func (*SnapshotRefutation) ProtoMessage() {}
 
 func (x *SnapshotRefutation) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_snapshot_proto_msgTypes[10]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1140,7 +1240,7 @@ func (x *SnapshotRefutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRefutation.ProtoReflect.Descriptor instead.
 func (*SnapshotRefutation) Descriptor() ([]byte, []int) {
-	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{10}
+	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SnapshotRefutation) GetRejecter() uint32 {
@@ -1181,7 +1281,7 @@ type SnapshotAttempt struct {
 
 func (x *SnapshotAttempt) Reset() {
 	*x = SnapshotAttempt{}
-	mi := &file_declog_v1_snapshot_proto_msgTypes[11]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1293,7 @@ func (x *SnapshotAttempt) String() string {
 func (*SnapshotAttempt) ProtoMessage() {}
 
 func (x *SnapshotAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_snapshot_proto_msgTypes[11]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +1306,7 @@ func (x *SnapshotAttempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotAttempt.ProtoReflect.Descriptor instead.
 func (*SnapshotAttempt) Descriptor() ([]byte, []int) {
-	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{11}
+	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SnapshotAttempt) GetExpiresAtMs() int64 {
@@ -1329,14 +1429,22 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\x10redacted_bundles\x18M \x03(\v2\x19.declog.v1.RedactedBundleR\x0fredactedBundles\x129\n" +
 	"\tproposals\x18d \x03(\v2\x1b.declog.v1.SnapshotProposalR\tproposals\x12/\n" +
 	"\n" +
-	"next_block\x18e \x01(\v2\x10.declog.v1.BlockR\tnextBlock\"\xa8\x02\n" +
+	"next_block\x18e \x01(\v2\x10.declog.v1.BlockR\tnextBlock\"\x96\x03\n" +
 	"\x13SnapshotTimeHistory\x12\x1b\n" +
 	"\tjumped_ms\x18\x01 \x01(\x03R\bjumpedMs\x12,\n" +
 	"\x12first_admission_ms\x18\x02 \x01(\x03R\x10firstAdmissionMs\x12C\n" +
 	"\rexpiry_ranges\x18\x03 \x03(\v2\x1e.declog.v1.SnapshotExpiryRangeR\fexpiryRanges\x12-\n" +
 	"\x12correction_indexes\x18\x04 \x03(\x04R\x11correctionIndexes\x12,\n" +
 	"\x12forgotten_until_ms\x18\x1e \x01(\x03R\x10forgottenUntilMs\x12$\n" +
-	"\x0estart_error_ms\x18\x1f \x01(\x03R\fstartErrorMs\"c\n" +
+	"\x0estart_error_ms\x18\x1f \x01(\x03R\fstartErrorMs\x12.\n" +
+	"\x13forgotten_offset_ms\x18  \x01(\x03R\x11forgottenOffsetMs\x12<\n" +
+	"\rmisdated_keys\x18! \x01(\v2\x17.declog.v1.MisdatedKeysR\fmisdatedKeys\"\xb9\x01\n" +
+	"\fMisdatedKeys\x12)\n" +
+	"\x10unrecorded_count\x18\x01 \x01(\rR\x0funrecordedCount\x12\x1e\n" +
+	"\vmax_time_ms\x18\x02 \x01(\x03R\tmaxTimeMs\x12*\n" +
+	"\x11forgotten_time_ms\x18\x03 \x01(\x03R\x0fforgottenTimeMs\x12\x18\n" +
+	"\adecided\x18\x04 \x03(\x06R\adecided\x12\x18\n" +
+	"\apending\x18\x05 \x03(\x06R\apending\"c\n" +
 	"\x13SnapshotExpiryRange\x12\x19\n" +
 	"\bfirst_ms\x18\x01 \x01(\x03R\afirstMs\x12\x17\n" +
 	"\alast_ms\x18\x02 \x01(\x03R\x06lastMs\x12\x18\n" +
@@ -1427,76 +1535,78 @@ func file_declog_v1_snapshot_proto_rawDescGZIP() []byte {
 	return file_declog_v1_snapshot_proto_rawDescData
 }
 
-var file_declog_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_declog_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_declog_v1_snapshot_proto_goTypes = []any{
 	(*SnapshotIndex)(nil),         // 0: declog.v1.SnapshotIndex
 	(*SnapshotState)(nil),         // 1: declog.v1.SnapshotState
 	(*SnapshotTimeHistory)(nil),   // 2: declog.v1.SnapshotTimeHistory
-	(*SnapshotExpiryRange)(nil),   // 3: declog.v1.SnapshotExpiryRange
-	(*SnapshotDrain)(nil),         // 4: declog.v1.SnapshotDrain
-	(*SnapshotConfiguration)(nil), // 5: declog.v1.SnapshotConfiguration
-	(*SnapshotValidator)(nil),     // 6: declog.v1.SnapshotValidator
-	(*SnapshotActionPrefix)(nil),  // 7: declog.v1.SnapshotActionPrefix
-	(*SnapshotBucket)(nil),        // 8: declog.v1.SnapshotBucket
-	(*SnapshotProposal)(nil),      // 9: declog.v1.SnapshotProposal
-	(*SnapshotRefutation)(nil),    // 10: declog.v1.SnapshotRefutation
-	(*SnapshotAttempt)(nil),       // 11: declog.v1.SnapshotAttempt
-	(*BlockHeader)(nil),           // 12: declog.v1.BlockHeader
-	(*SuspensionRecord)(nil),      // 13: declog.v1.SuspensionRecord
-	(*ArchiveState)(nil),          // 14: declog.v1.ArchiveState
-	(*ConfigurationVersion)(nil),  // 15: declog.v1.ConfigurationVersion
-	(*OutageState)(nil),           // 16: declog.v1.OutageState
-	(*DriftMonitorState)(nil),     // 17: declog.v1.DriftMonitorState
-	(*ThrottleState)(nil),         // 18: declog.v1.ThrottleState
-	(*AuthorizationState)(nil),    // 19: declog.v1.AuthorizationState
-	(*RedactedItem)(nil),          // 20: declog.v1.RedactedItem
-	(*RedactedBundle)(nil),        // 21: declog.v1.RedactedBundle
-	(*Block)(nil),                 // 22: declog.v1.Block
-	(*SignedAction)(nil),          // 23: declog.v1.SignedAction
-	(*SignedProposal)(nil),        // 24: declog.v1.SignedProposal
-	(EscalationReason)(0),         // 25: declog.v1.EscalationReason
-	(*VoteTable)(nil),             // 26: declog.v1.VoteTable
-	(*Encoding)(nil),              // 27: declog.v1.Encoding
+	(*MisdatedKeys)(nil),          // 3: declog.v1.MisdatedKeys
+	(*SnapshotExpiryRange)(nil),   // 4: declog.v1.SnapshotExpiryRange
+	(*SnapshotDrain)(nil),         // 5: declog.v1.SnapshotDrain
+	(*SnapshotConfiguration)(nil), // 6: declog.v1.SnapshotConfiguration
+	(*SnapshotValidator)(nil),     // 7: declog.v1.SnapshotValidator
+	(*SnapshotActionPrefix)(nil),  // 8: declog.v1.SnapshotActionPrefix
+	(*SnapshotBucket)(nil),        // 9: declog.v1.SnapshotBucket
+	(*SnapshotProposal)(nil),      // 10: declog.v1.SnapshotProposal
+	(*SnapshotRefutation)(nil),    // 11: declog.v1.SnapshotRefutation
+	(*SnapshotAttempt)(nil),       // 12: declog.v1.SnapshotAttempt
+	(*BlockHeader)(nil),           // 13: declog.v1.BlockHeader
+	(*SuspensionRecord)(nil),      // 14: declog.v1.SuspensionRecord
+	(*ArchiveState)(nil),          // 15: declog.v1.ArchiveState
+	(*ConfigurationVersion)(nil),  // 16: declog.v1.ConfigurationVersion
+	(*OutageState)(nil),           // 17: declog.v1.OutageState
+	(*DriftMonitorState)(nil),     // 18: declog.v1.DriftMonitorState
+	(*ThrottleState)(nil),         // 19: declog.v1.ThrottleState
+	(*AuthorizationState)(nil),    // 20: declog.v1.AuthorizationState
+	(*RedactedItem)(nil),          // 21: declog.v1.RedactedItem
+	(*RedactedBundle)(nil),        // 22: declog.v1.RedactedBundle
+	(*Block)(nil),                 // 23: declog.v1.Block
+	(*SignedAction)(nil),          // 24: declog.v1.SignedAction
+	(*SignedProposal)(nil),        // 25: declog.v1.SignedProposal
+	(EscalationReason)(0),         // 26: declog.v1.EscalationReason
+	(*VoteTable)(nil),             // 27: declog.v1.VoteTable
+	(*Encoding)(nil),              // 28: declog.v1.Encoding
 }
 var file_declog_v1_snapshot_proto_depIdxs = []int32{
-	12, // 0: declog.v1.SnapshotState.header:type_name -> declog.v1.BlockHeader
-	5,  // 1: declog.v1.SnapshotState.configurations:type_name -> declog.v1.SnapshotConfiguration
-	6,  // 2: declog.v1.SnapshotState.validators:type_name -> declog.v1.SnapshotValidator
-	8,  // 3: declog.v1.SnapshotState.key_buckets:type_name -> declog.v1.SnapshotBucket
-	8,  // 4: declog.v1.SnapshotState.cooldown_buckets:type_name -> declog.v1.SnapshotBucket
-	8,  // 5: declog.v1.SnapshotState.position_buckets:type_name -> declog.v1.SnapshotBucket
-	13, // 6: declog.v1.SnapshotState.suspensions:type_name -> declog.v1.SuspensionRecord
-	8,  // 7: declog.v1.SnapshotState.resolution_buckets:type_name -> declog.v1.SnapshotBucket
-	8,  // 8: declog.v1.SnapshotState.cooldown_summaries:type_name -> declog.v1.SnapshotBucket
-	14, // 9: declog.v1.SnapshotState.archive:type_name -> declog.v1.ArchiveState
-	4,  // 10: declog.v1.SnapshotState.drain:type_name -> declog.v1.SnapshotDrain
-	15, // 11: declog.v1.SnapshotState.successor:type_name -> declog.v1.ConfigurationVersion
-	16, // 12: declog.v1.SnapshotState.outage:type_name -> declog.v1.OutageState
-	17, // 13: declog.v1.SnapshotState.drift_monitors:type_name -> declog.v1.DriftMonitorState
-	18, // 14: declog.v1.SnapshotState.throttle:type_name -> declog.v1.ThrottleState
+	13, // 0: declog.v1.SnapshotState.header:type_name -> declog.v1.BlockHeader
+	6,  // 1: declog.v1.SnapshotState.configurations:type_name -> declog.v1.SnapshotConfiguration
+	7,  // 2: declog.v1.SnapshotState.validators:type_name -> declog.v1.SnapshotValidator
+	9,  // 3: declog.v1.SnapshotState.key_buckets:type_name -> declog.v1.SnapshotBucket
+	9,  // 4: declog.v1.SnapshotState.cooldown_buckets:type_name -> declog.v1.SnapshotBucket
+	9,  // 5: declog.v1.SnapshotState.position_buckets:type_name -> declog.v1.SnapshotBucket
+	14, // 6: declog.v1.SnapshotState.suspensions:type_name -> declog.v1.SuspensionRecord
+	9,  // 7: declog.v1.SnapshotState.resolution_buckets:type_name -> declog.v1.SnapshotBucket
+	9,  // 8: declog.v1.SnapshotState.cooldown_summaries:type_name -> declog.v1.SnapshotBucket
+	15, // 9: declog.v1.SnapshotState.archive:type_name -> declog.v1.ArchiveState
+	5,  // 10: declog.v1.SnapshotState.drain:type_name -> declog.v1.SnapshotDrain
+	16, // 11: declog.v1.SnapshotState.successor:type_name -> declog.v1.ConfigurationVersion
+	17, // 12: declog.v1.SnapshotState.outage:type_name -> declog.v1.OutageState
+	18, // 13: declog.v1.SnapshotState.drift_monitors:type_name -> declog.v1.DriftMonitorState
+	19, // 14: declog.v1.SnapshotState.throttle:type_name -> declog.v1.ThrottleState
 	2,  // 15: declog.v1.SnapshotState.time_history:type_name -> declog.v1.SnapshotTimeHistory
-	19, // 16: declog.v1.SnapshotState.authorizations:type_name -> declog.v1.AuthorizationState
-	8,  // 17: declog.v1.SnapshotState.authorization_buckets:type_name -> declog.v1.SnapshotBucket
-	20, // 18: declog.v1.SnapshotState.redacted_items:type_name -> declog.v1.RedactedItem
-	21, // 19: declog.v1.SnapshotState.redacted_bundles:type_name -> declog.v1.RedactedBundle
-	9,  // 20: declog.v1.SnapshotState.proposals:type_name -> declog.v1.SnapshotProposal
-	22, // 21: declog.v1.SnapshotState.next_block:type_name -> declog.v1.Block
-	3,  // 22: declog.v1.SnapshotTimeHistory.expiry_ranges:type_name -> declog.v1.SnapshotExpiryRange
-	23, // 23: declog.v1.SnapshotDrain.signed_action:type_name -> declog.v1.SignedAction
-	15, // 24: declog.v1.SnapshotConfiguration.version:type_name -> declog.v1.ConfigurationVersion
-	7,  // 25: declog.v1.SnapshotValidator.action_prefix:type_name -> declog.v1.SnapshotActionPrefix
-	24, // 26: declog.v1.SnapshotProposal.signed_proposal:type_name -> declog.v1.SignedProposal
-	25, // 27: declog.v1.SnapshotProposal.bypass_reason:type_name -> declog.v1.EscalationReason
-	26, // 28: declog.v1.SnapshotProposal.votes:type_name -> declog.v1.VoteTable
-	11, // 29: declog.v1.SnapshotProposal.attempts:type_name -> declog.v1.SnapshotAttempt
-	25, // 30: declog.v1.SnapshotProposal.abort_reason:type_name -> declog.v1.EscalationReason
-	10, // 31: declog.v1.SnapshotProposal.refutations:type_name -> declog.v1.SnapshotRefutation
-	27, // 32: declog.v1.SnapshotAttempt.encoding:type_name -> declog.v1.Encoding
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	20, // 16: declog.v1.SnapshotState.authorizations:type_name -> declog.v1.AuthorizationState
+	9,  // 17: declog.v1.SnapshotState.authorization_buckets:type_name -> declog.v1.SnapshotBucket
+	21, // 18: declog.v1.SnapshotState.redacted_items:type_name -> declog.v1.RedactedItem
+	22, // 19: declog.v1.SnapshotState.redacted_bundles:type_name -> declog.v1.RedactedBundle
+	10, // 20: declog.v1.SnapshotState.proposals:type_name -> declog.v1.SnapshotProposal
+	23, // 21: declog.v1.SnapshotState.next_block:type_name -> declog.v1.Block
+	4,  // 22: declog.v1.SnapshotTimeHistory.expiry_ranges:type_name -> declog.v1.SnapshotExpiryRange
+	3,  // 23: declog.v1.SnapshotTimeHistory.misdated_keys:type_name -> declog.v1.MisdatedKeys
+	24, // 24: declog.v1.SnapshotDrain.signed_action:type_name -> declog.v1.SignedAction
+	16, // 25: declog.v1.SnapshotConfiguration.version:type_name -> declog.v1.ConfigurationVersion
+	8,  // 26: declog.v1.SnapshotValidator.action_prefix:type_name -> declog.v1.SnapshotActionPrefix
+	25, // 27: declog.v1.SnapshotProposal.signed_proposal:type_name -> declog.v1.SignedProposal
+	26, // 28: declog.v1.SnapshotProposal.bypass_reason:type_name -> declog.v1.EscalationReason
+	27, // 29: declog.v1.SnapshotProposal.votes:type_name -> declog.v1.VoteTable
+	12, // 30: declog.v1.SnapshotProposal.attempts:type_name -> declog.v1.SnapshotAttempt
+	26, // 31: declog.v1.SnapshotProposal.abort_reason:type_name -> declog.v1.EscalationReason
+	11, // 32: declog.v1.SnapshotProposal.refutations:type_name -> declog.v1.SnapshotRefutation
+	28, // 33: declog.v1.SnapshotAttempt.encoding:type_name -> declog.v1.Encoding
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_snapshot_proto_init() }
@@ -1518,7 +1628,7 @@ func file_declog_v1_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_snapshot_proto_rawDesc), len(file_declog_v1_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
