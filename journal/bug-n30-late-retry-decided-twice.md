@@ -15,9 +15,9 @@ Found by models that tested the clients and the history. P3 was known before. Ea
 `TestHotWindowBoundsTheDisk`, `TestRetention` and two of four archive seeds then failed with over 5,000 outstanding jobs on a validator.
 So a program on the plain API that signs a false time can still get a second decision. `TestRetryThatSignsAFalseUndecidedTimeGetsTheFirstDecision` is expected to fail.
 
-**Not covered.** A postdated proposal that an earlier release decided. A proposal that stays pending for over ten deadlines after a correction, while the clocks are still behind.
+**Not covered.** A postdated proposal that an earlier release decided.
 
 **Tests.** `internal/server/api/lateretry_test.go`, `TestRetryAfterTheIdempotencyWindowReturnsTheFirstDecision`, `internal/lab/sim/lateretry_test.go`.
 
 **Cost.** A request with `created_at` and no recent attestation is searched for, so it takes longer as the archive grows, and waits while that is unreadable.
-After a correction, each proposal takes a search until ledger time has passed the future dates, and the first after each start needs the archive.
+The fixes of H4 and H5 now apply only to corrections before version 3; see [HA1](bug-ha1-pending-proposal-commits-twice-after-a-correction.md) and [HA2](bug-ha2-correction-makes-every-proposal-search.md).

@@ -1,0 +1,15 @@
+# CA6: an approved grant survived the suspension of `access`
+
+Found by a model that tested the clients and connectors. Revision 3 of the policy exposed it.
+
+**Symptom.** An approved grant of `sts:AssumeRole` passed the gate after the suspension.
+
+**Cause.** The policy escalates such a grant by not matching it, and an approval without a domain was withdrawn by no suspension and no attestor's revocation.
+
+**Fix.** Such an approval belongs to every domain whose policy covers its action and resource, and depends on their attestors.
+
+**What remains.** The entry names no domain, so `search --domain` omits it; `search --action` finds it. Approvals in blocks before version 3 keep the old rule.
+
+**Test.** `TestSuspensionWithdrawsAnApprovalWhoseContentMatchesNoDomain`.
+
+**Cost.** Blocks of version 3.
