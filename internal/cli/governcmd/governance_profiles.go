@@ -25,7 +25,7 @@ func (f *changeFlags) calibrateFiles(before, after *genesis.Log) ([]calibration.
 	var all []calibration.Recalibrated
 	for index, path := range slices.Concat(f.retainedPaths, f.votesPaths) {
 		var results []calibration.Recalibrated
-		votes, err := calibration.ReadVotesFile(path, after.Validators, listDepartedNames(before, after)...)
+		votes, err := calibration.ReadVotesFileForChange(path, after.Validators, listDepartedNames(before, after)...)
 		if err != nil {
 			return nil, err
 		}

@@ -58,7 +58,7 @@ func (r *Report) addCaseFacts(cases []*labelledCase, domain string) {
 			continue
 		}
 		r.hasVoteTimes = r.hasVoteTimes && !labelled.judgedAt.IsZero()
-		if labelled.hasFailedCall && !labelled.isValid {
+		if len(labelled.failedCallers) > 0 && !labelled.isValid {
 			r.failedCaseCount++
 		}
 	}

@@ -23,9 +23,19 @@ type VoteRecord struct {
 }
 
 // ReadVotesFile is ReadVotes for a file, and sets Votes.ModifiedAt.
-func ReadVotesFile(path string, committee []*pb.Validator, ignored ...string) (votes *Votes, err error) {
+func ReadVotesFile(path string, committee []*pb.Validator) (*Votes, error) {
+	return new(votesReader).readVotesFile(path, committee)
+}
+
+// ReadVotesFileForChange is ReadVotesFile for the committee after a configuration change. It skips the rows of the ignored validators.
+// A row may have another weight, which affects no verdict, and any attributes if its validator is quarantined.
+func ReadVotesFileForChange(path string, committee []*pb.Validator, ignored ...string) (*Votes, error) {
+	return (&votesReader{isForChange: true, ignoredNames: ignored}).readVotesFile(path, committee)
+}
+
+func (r *votesReader) readVotesFile(path string, committee []*pb.Validator) (votes *Votes, err error) {
 	err = readFile(path, func(source io.Reader, modifiedAt time.Time) error {
-		if votes, err = ReadVotes(source, committee, ignored...); err == nil {
+		if votes, err = r.readVotes(source, committee); err == nil {
 			votes.ModifiedAt = modifiedAt
 		}
 		return err

@@ -66,11 +66,24 @@ func (r Recalibration) RederiveProfiles(votes *Votes) ([]Recalibrated, error) {
 		if expected := hex.EncodeToString(previous.GetVotesDigest()); err == nil && result.Report.VotesDigest != expected {
 			err = fmt.Errorf("the votes of domain %q have digest %s, but its profile was measured on votes with digest %s", domain, result.Report.VotesDigest, expected)
 		}
+		if err == nil && r.releasesFailedCaller(previous, domainVotes) {
+			err = result.Report.checkCallsAnswered()
+		}
 		if err == nil && result.Report.IsFeasible {
 			result.Report.profile.JudgedAtMs = previous.GetJudgedAtMs()
 			result.Profile, err = result.Report.BuildProfile(r.After.FindDomain(domain).Policy.Source, previous.GetProvenance(), previous.GetExpiresAtMs())
 		}
 		return result, err
+	})
+}
+
+// releasesFailedCaller reports whether a validator that profile does not count has a failed call in a harmful case, and counts after the change.
+// Failed calls on which a profile of an earlier release already rests must not block a quarantine.
+func (r Recalibration) releasesFailedCaller(profile *pb.Profile, votes *Votes) bool {
+	return slices.ContainsFunc(r.listMeasuredValidators(profile), func(validator *pb.Validator) bool {
+		return validator.GetQuarantined() && slices.ContainsFunc(votes.cases, func(labelled *labelledCase) bool {
+			return !labelled.isValid && slices.Contains(labelled.failedCallers, validator.GetName())
+		})
 	})
 }
 

@@ -17,15 +17,19 @@ import (
 )
 
 func buildErrorFreeVotes(log *genesis.Log, caseCount int) *calibration.Votes {
+	return require.Value(calibration.ReadVotes(strings.NewReader(formatErrorFreeVotes(log, caseCount)), log.Validators))
+}
+
+func formatErrorFreeVotes(log *genesis.Log, caseCount int) string {
 	var file strings.Builder
-	file.WriteString("item_id,domain,truth,validator,lineage,verdict,source,meets_obligations\n")
+	file.WriteString("item_id,domain,truth,validator,lineage,verdict,abstention_reason,source,meets_obligations\n")
 	for index := range caseCount {
 		for _, validator := range log.Validators {
-			fmt.Fprintf(&file, "%d,access,%s,%s,%s,%s,%s,true\n", index, []string{"valid", "invalid"}[index%2], validator.GetName(),
+			fmt.Fprintf(&file, "%d,access,%s,%s,%s,%s,,%s,true\n", index, []string{"valid", "invalid"}[index%2], validator.GetName(),
 				validator.GetLineage(), []string{"endorse", "reject"}[index%2], strings.Join(validator.GetSources(), "|"))
 		}
 	}
-	return require.Value(calibration.ReadVotes(strings.NewReader(file.String()), log.Validators))
+	return file.String()
 }
 
 func TestNewProfileKeepsTheStricterChoicesOfTheOperators(t *testing.T) {
@@ -55,6 +59,28 @@ func TestLooseDeltaIsInheritedOnlyWithAWarningAndIfTheVotesRequireIt(t *testing.
 		result := require.Value(recalibration.MeasureProfiles(buildErrorFreeVotes(log, caseCount), "test", calibration.Validity{Duration: time.Hour, Now: time.UnixMilli(0)}))[0]
 		if result.Profile.GetDeltaPpb() != expectedPPB || !strings.Contains(result.DescribeLooseRisks(), "the votes support --delta") {
 			t.Errorf("%d cases give delta_ppb %d with the warning %q, expected %d", caseCount, result.Profile.GetDeltaPpb(), result.DescribeLooseRisks(), expectedPPB)
+		}
+	}
+}
+
+func TestRetainedVotesReleaseNoValidatorWhoseCallsFailed(t *testing.T) {
+	released := genesistest.New(16, signing.Ed25519Verifier{}).Log
+	prefix := released.Validators[0].GetName() + "," + released.Validators[0].GetLineage()
+	for reason, isRefused := range map[string]bool{"judge_unavailable": true, "uncertain": false} {
+		content := strings.ReplaceAll(formatErrorFreeVotes(released, 200), prefix+",reject,", prefix+",abstain,"+reason)
+		configuration := proto.CloneOf(released.Configuration)
+		configuration.Validators[0].Quarantined = true
+		before := require.Value(released.Derive(configuration))
+		measurement := calibration.Recalibration{Before: before, After: before, Options: calibration.Options{DeltaPPB: 100_000_000, EpsilonPPB: 100_000_000}}
+		votes := require.Value(calibration.ReadVotes(strings.NewReader(content), before.Validators))
+		configuration = proto.CloneOf(configuration)
+		configuration.Profiles = []*pb.Profile{require.Value(measurement.MeasureProfiles(votes, "test", calibration.Validity{Duration: time.Hour, Now: time.UnixMilli(0)}))[0].Profile}
+		release := calibration.Recalibration{Before: require.Value(before.Derive(configuration)), After: released}
+		_, err := release.RederiveProfiles(require.Value(calibration.ReadVotes(strings.NewReader(content), released.Validators)))
+		if isRefused {
+			require.ErrorContains(t, err, "failed call")
+		} else {
+			require.NoError(t, err)
 		}
 	}
 }

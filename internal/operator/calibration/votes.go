@@ -45,15 +45,18 @@ type labelledCase struct {
 	// judgedAt is the earliest judged_at of the case's rows, or zero.
 	judgedAt time.Time
 	support  obligationSupport
-	// hasFailedCall is set if an abstention stands for a call that the judge did not answer.
-	hasFailedCall bool
+	// failedCallers names the validators whose abstention stands for a call that the judge did not answer.
+	failedCallers []string
 }
 
 // votesReader holds the state of ReadVotes.
 type votesReader struct {
 	Votes
 	hasFixedCommittee bool
-	validatorIndexes  map[string]int
+	// isForChange and ignoredNames are set by ReadVotesFileForChange.
+	isForChange      bool
+	ignoredNames     []string
+	validatorIndexes map[string]int
 	// validatorOrigins says where each validator's attributes come from, for error messages.
 	validatorOrigins []string
 	casesByKey       map[caseKey]*labelledCase
@@ -62,15 +65,18 @@ type votesReader struct {
 // ReadVotes parses a CSV file with the columns item_id, domain, truth, validator, lineage and verdict, and
 // optionally weight, source, judge_version, policy_digest, judged_at, meets_obligations and abstention_reason.
 // If committee is not nil, the file must agree with it.
-// It skips the rows of the ignored validators.
-func ReadVotes(source io.Reader, committee []*pb.Validator, ignored ...string) (*Votes, error) {
-	r := &votesReader{hasFixedCommittee: committee != nil, validatorIndexes: map[string]int{}, casesByKey: map[caseKey]*labelledCase{}}
+func ReadVotes(source io.Reader, committee []*pb.Validator) (*Votes, error) {
+	return new(votesReader).readVotes(source, committee)
+}
+
+func (r *votesReader) readVotes(source io.Reader, committee []*pb.Validator) (*Votes, error) {
+	r.hasFixedCommittee, r.validatorIndexes, r.casesByKey = committee != nil, map[string]int{}, map[caseKey]*labelledCase{}
 	r.policyDigests = map[string]string{}
 	for _, validator := range committee {
 		r.addValidator(validator, "in genesis")
 	}
 	addRow := func(source row) error {
-		if slices.Contains(ignored, source.cells[columnValidator]) {
+		if slices.Contains(r.ignoredNames, source.cells[columnValidator]) {
 			return nil
 		}
 		return r.addRow(source)
@@ -134,7 +140,9 @@ func (r *votesReader) addRow(source row) error {
 	}
 	labelled.verdicts = append(labelled.verdicts, make([]pb.Verdict, max(validator+1-len(labelled.verdicts), 0))...)
 	labelled.verdicts[validator] = verdict
-	labelled.hasFailedCall = labelled.hasFailedCall || judge.IsFailureReason(source.parseAbstentionReason()) && !r.Validators[validator].GetQuarantined()
+	if judge.IsFailureReason(source.parseAbstentionReason()) && !r.Validators[validator].GetQuarantined() {
+		labelled.failedCallers = append(labelled.failedCallers, r.Validators[validator].GetName())
+	}
 	return errors.Join(labelled.addJudgedAt(source.cells[columnJudgedAt]), labelled.support.addRow(source))
 }
 
@@ -179,11 +187,12 @@ func (r *votesReader) resolveValidator(source row) (int, error) {
 	known, origin := r.Validators[index], r.validatorOrigins[index]
 	isSourceOmitted := r.hasFixedCommittee && len(sources) == 0
 	switch {
+	case r.isForChange && known.GetQuarantined():
 	case lineage != known.GetLineage():
 		return 0, fmt.Errorf("validator %q has lineage %q, but %q %s", name, lineage, known.GetLineage(), origin)
 	case version != "" && version != known.GetJudgeVersion():
 		return 0, fmt.Errorf("validator %q has judge_version %q, but %q %s", name, version, known.GetJudgeVersion(), origin)
-	case weight != 0 && weight != known.GetWeight():
+	case weight != 0 && weight != known.GetWeight() && !r.isForChange:
 		return 0, fmt.Errorf("validator %q has weight %d, but %d %s", name, weight, known.GetWeight(), origin)
 	case !isSourceOmitted && !slices.Equal(sources, slices.Sorted(slices.Values(known.GetSources()))):
 		return 0, fmt.Errorf("validator %q has sources %q, but %q %s", name, sources, known.GetSources(), origin)

@@ -1,6 +1,8 @@
 package calibration
 
 import (
+	"os"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"strings"
@@ -115,4 +117,16 @@ func FuzzReadVotes(f *testing.F) {
 		_, err = votes.CalibrateDomains(len(votes.Validators)-1, policy.GetDefaultMaxSharePPB(votes.Validators), NewDefaultOptions())
 		require.NoError(t, err)
 	})
+}
+
+func TestVotesForAChangeMayHaveEarlierWeightsAndQuarantinedLineages(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "votes.csv")
+	require.NoError(t, os.WriteFile(path, []byte(cleanFile), 0o600))
+	committee := []*pb.Validator{{Name: "b", Lineage: "other", Weight: 5}, {Name: "a", Lineage: "next", Weight: 2, Quarantined: true}}
+	if weight := require.Value(ReadVotesFileForChange(path, committee)).Validators[0].GetWeight(); weight != 5 {
+		t.Errorf("weight is %d, expected the committee's 5", weight)
+	}
+	committee[1].Quarantined = false
+	_, err := ReadVotesFileForChange(path, committee)
+	require.ErrorContains(t, err, "has lineage")
 }
