@@ -41,6 +41,8 @@ assert.equal((await client.getResolution(escalation))?.outcome, 'resolved_approv
 await assert.rejects(client.submit({...request, change: {...request.change, action: ''}}), {code: 'invalid_argument'});
 await assert.rejects(client.submit({...request, change: {...request.change, content: {port: NaN}}}), /no exact JSON form/);
 await assert.rejects(client.submit({...request, createdAtMs: 1}), /idempotency window/);
+const unregisteredKey = generateKeyPairSync('ed25519').privateKey.export({type: 'pkcs8', format: 'pem'});
+await assert.rejects(new Client({...options, key: unregisteredKey}).submit(request, 60_000), {code: 'permission_denied'});
 
 // A server without a validator's key receives no proposal.
 /** @type {Set<string | undefined>} */

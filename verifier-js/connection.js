@@ -87,6 +87,10 @@ export async function callMethod(socket, method, message, signal) {
     const parsed = JSON.parse(Buffer.concat(chunks).toString());
     if (response.statusCode !== 200) throw Object.assign(new APIError(parsed), {epoch: Number(response.headers['declog-epoch'] ?? 1)});
     return parsed;
+  } catch (error) {
+    // In TLS 1.3, the alert follows the handshake, so it comes from the holder of the server's key.
+    if (error instanceof APIError || !/alert bad certificate/.test(String(error))) throw error;
+    throw new APIError({code: 'permission_denied', message: "validators refuse the client's key, which is not registered or was revoked"});
   } finally {
     socket.destroy();
   }
