@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -60,17 +61,26 @@ func (l *LogCommand) addFlags(command *cobra.Command) {
 	command.Flags().Uint64Var(&l.count, "count", 0, "stop after `N` entries; 0 means no limit")
 }
 
+// shortSurveyTimeout bounds the delay by a silent validator if entry 0 is readable.
+const shortSurveyTimeout = time.Second
+
 // SelectFirstIndex starts at the first retained entry unless --from is given.
 func (l *LogCommand) SelectFirstIndex(command *cobra.Command, app *console.Application, cluster *client.Client) {
 	if command.Flags().Changed("from") {
 		return
 	}
-	// One request is cheaper than a survey of all validators. Reading the log reports any other error.
-	ctx, cancel := context.WithTimeout(command.Context(), console.DefaultStatusTimeout)
+	l.FirstIndex = findFirstIndex(command.Context(), cluster.GetByIndex, func(ctx context.Context) uint64 { return app.SkipPrunedEntries(ctx, cluster, 0) })
+}
+
+func findFirstIndex(ctx context.Context, getEntry func(context.Context, uint64) (*verify.Decision, error), surveyFirstIndex func(context.Context) uint64) uint64 {
+	lookupCtx, cancel := context.WithTimeout(ctx, console.DefaultStatusTimeout)
 	defer cancel()
-	if _, err := cluster.GetByIndex(ctx, 0); errors.Is(err, client.ErrNotFound) {
-		l.FirstIndex = app.SkipPrunedEntries(command.Context(), cluster, 0)
+	// One hot window can still have entry 0 after retention has deleted it. Reading the log reports any other error.
+	if _, err := getEntry(lookupCtx, 0); !errors.Is(err, client.ErrNotFound) {
+		ctx, cancel = context.WithTimeout(ctx, shortSurveyTimeout)
+		defer cancel()
 	}
+	return surveyFirstIndex(ctx)
 }
 
 func (l *LogCommand) printEntries(ctx context.Context, cluster *client.Client, output *bufio.Writer, asJSON bool) error {

@@ -155,7 +155,7 @@ func GenerateCases(log *genesis.Log, domains []string, countPerLabel int) ([]Cas
 	if !log.Genesis.GetSimulation() {
 		return nil, errors.New("generated cases require a genesis with simulation set: a profile holds only for traffic like its cases")
 	}
-	generator, err := workload.NewUnsigned(generatorSeed, log.Genesis.GetCreatedAtMs())
+	generator, err := workload.NewUnsigned(generatorSeed, log.Genesis.GetCreatedAtMs(), log.Configuration.GetPolicies()...)
 	if err != nil {
 		return nil, err
 	}

@@ -34,6 +34,9 @@ func (b *Backend) checkNotRedacted(entryIndex uint64, items ...*pb.Item) error {
 		if redacted := state.FindRedactedItem(item.GetDigest()); redacted != nil {
 			return newRedactionError(fmt.Sprintf("item %q", item.GetName()), entryIndex, redacted)
 		}
+		if b.Store.GetRedactions().ContainsItem(item) {
+			return newError(connect.CodeUnavailable, "item %q of entry %d is redacted by an entry that this validator does not have", item.GetName(), entryIndex)
+		}
 	}
 	return nil
 }
@@ -70,7 +73,7 @@ func (s *service) checkRedactedBundles(ctx context.Context, redaction *pb.Redact
 // checkRationaleNotRedacted requires, once anything is redacted, that the rationale belongs to an entry without
 // a redacted item. A rationale is stored by its digest alone, so the request's index is checked against the ballots.
 func (s *service) checkRationaleNotRedacted(ctx context.Context, backend *Backend, digest signing.Digest, index *uint64) error {
-	if len(backend.Replica.GetGovernance().RedactedItems) == 0 {
+	if len(backend.Replica.GetGovernance().RedactedItems)+len(backend.Store.GetRedactions().ListBundles()) == 0 {
 		return nil
 	}
 	if index == nil {

@@ -36,7 +36,7 @@ type Domain struct {
 	Cause       string `json:"cause,omitempty"`
 	Threshold   uint64 `json:"threshold"`
 	TotalWeight uint64 `json:"total_weight"`
-	// Margin is the weight of the usable validators minus Threshold.
+	// Margin is the weight of the usable validators that the domain has not excluded, minus Threshold.
 	Margin int64 `json:"margin"`
 	// BlockingLineages are not waived, and lack the usable weight for their minimums or persistently miss them.
 	BlockingLineages []string `json:"blocking_lineages,omitempty"`
@@ -47,16 +47,21 @@ type Domain struct {
 }
 
 func (a assessor) assessDomain(source *genesis.Domain) Domain {
-	domain := Domain{Name: source.Name}
+	domain, usable := Domain{Name: source.Name}, a.usable
+	for _, drift := range a.status.GetDrift() {
+		if drift.GetDomain() == source.Name {
+			usable = removeNames(a.state.Log, usable, drift.GetExcludedValidators())
+		}
+	}
 	if rule := source.Rule; rule != nil {
 		domain.Threshold, domain.TotalWeight, domain.ProfileExpiresAtMs = rule.Threshold, rule.TotalWeight, rule.Profile.GetExpiresAtMs()
-		domain.Margin = int64(rule.SumWeight(a.usable)) - int64(rule.Threshold)
+		domain.Margin = int64(rule.SumWeight(usable)) - int64(rule.Threshold)
 		domain.ZeroMinimumLineages = rule.ListZeroMinimums()
 		for index, lineage := range rule.Lineages {
 			minimum := rule.Profile.GetLineages()[index].GetMinimum()
 			if a.isWaived(source, lineage.Name) {
 				domain.WaivedLineages = append(domain.WaivedLineages, lineage.Name)
-			} else if rule.SumWeight(lineage.Members.Intersect(a.usable)) < minimum || slices.Contains(a.status.GetOutage().GetBlockingLineages(), lineage.Name) {
+			} else if rule.SumWeight(lineage.Members.Intersect(usable)) < minimum || slices.Contains(a.status.GetOutage().GetBlockingLineages(), lineage.Name) {
 				domain.BlockingLineages = append(domain.BlockingLineages, lineage.Name)
 			}
 		}
@@ -108,7 +113,7 @@ func (a assessor) selectState(domain Domain, rule *policy.Rule) (state, cause st
 	case a.status.GetEpochEnding():
 		return DomainUnavailable, "the epoch is ending, so no proposal is admitted"
 	case domain.Margin < 0:
-		return DomainBlocked, fmt.Sprintf("the validators that respond and have a working judge weigh %d, and the threshold is %d",
+		return DomainBlocked, fmt.Sprintf("the validators that are not excluded, respond and have a working judge weigh %d, and the threshold is %d",
 			int64(domain.Threshold)+domain.Margin, domain.Threshold)
 	case len(domain.BlockingLineages) > 0:
 		return DomainBlocked, "too few endorsements come from " + strings.Join(domain.BlockingLineages, ", ")

@@ -60,17 +60,18 @@ type assessor struct {
 	responsive, usable validatorset.Set
 }
 
-func newAssessor(state governance.State, status *pb.GetStatusResponse) assessor {
-	removeNames := func(set validatorset.Set, names []string) validatorset.Set {
-		for _, name := range names {
-			if index, isFound := state.Log.FindValidatorByName(name); isFound {
-				set.Remove(index)
-			}
+func removeNames(log *genesis.Log, set validatorset.Set, names []string) validatorset.Set {
+	for _, name := range names {
+		if index, isFound := log.FindValidatorByName(name); isFound {
+			set.Remove(index)
 		}
-		return set
 	}
-	responsive := removeNames(validatorset.NewRange(len(state.Log.Validators)), status.GetUnresponsiveValidators())
-	return assessor{state, status, responsive, removeNames(responsive, status.GetOutage().GetUnusableValidators())}
+	return set
+}
+
+func newAssessor(state governance.State, status *pb.GetStatusResponse) assessor {
+	responsive := removeNames(state.Log, validatorset.NewRange(len(state.Log.Validators)), status.GetUnresponsiveValidators())
+	return assessor{state, status, responsive, removeNames(state.Log, responsive, status.GetOutage().GetUnusableValidators())}
 }
 
 // Assess ignores the names in status that state lacks.

@@ -56,3 +56,15 @@ func TestGovernanceAndTimeDetermineTheOtherStates(t *testing.T) {
 		}
 	}
 }
+
+func TestExcludedValidatorsCountOnlyInOtherDomains(t *testing.T) {
+	log := genesistest.New(64, signing.Ed25519Verifier{}).Log
+	drift := &pb.DriftStatus{Domain: log.ListDomains()[0].Name}
+	for _, validator := range log.Validators[:16] {
+		drift.ExcludedValidators = append(drift.ExcludedValidators, validator.GetName())
+	}
+	domains := Assess(governance.State{Log: log}, &pb.GetStatusResponse{Drift: []*pb.DriftStatus{drift}}).Domains
+	if domains[0].State != DomainBlocked || domains[0].Margin != -1 || domains[1].State != DomainActive {
+		t.Errorf("the domains are %+v, expected only the first to be blocked, with margin -1", domains)
+	}
+}

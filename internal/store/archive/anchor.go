@@ -28,6 +28,10 @@ func formatSealedAnchorPrefix(logID signing.Digest) string {
 	return fmt.Sprintf("%s/%s-sealed", formatLogKey(logID), anchorName)
 }
 
+func (e *environment) formatSealedAnchorKey() string {
+	return formatSealedAnchorPrefix(e.Log.ID) + e.formatOwnSuffix()
+}
+
 // encodeAnchor requires that certificate covers the last segment of catalog.
 func (e *environment) encodeAnchor(catalog Catalog, certificate *pb.QuorumCertificate) ([]byte, error) {
 	hashes, err := e.Store.GetNodes(compact.RangeNodes(catalog.GetEnd().Index, getCertifiedSize(certificate), nil))
@@ -107,7 +111,7 @@ func (w *anchorWriter) updateAnchor(certificate *pb.QuorumCertificate, lacksObje
 		return
 	}
 	w.isBusy = true
-	key, version, digest := formatSealedAnchorPrefix(w.env.Log.ID)+w.env.formatOwnSuffix(), w.env.getAnchorVersion(catalog), w.digest
+	key, version, digest := w.env.formatSealedAnchorKey(), w.env.getAnchorVersion(catalog), w.digest
 	var err error
 	w.env.Scheduler.RunJob(runloop.PoolArchive, func() {
 		if isCurrent {

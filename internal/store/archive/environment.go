@@ -13,7 +13,8 @@ import (
 // environment is what all parts of a Service share. It refers to none of them, and jobs may read it.
 type environment struct {
 	Config
-	catalog atomic.Pointer[Catalog]
+	catalog     atomic.Pointer[Catalog]
+	laterAnchor laterAnchor
 	// firstCompleteIndex is the end of the expired entries that lack their configuration or their blocks.
 	firstCompleteIndex atomic.Uint64
 	coders             sync.Map // from [2]uint32{shard count, data shard count} to *erasure.Coder
@@ -50,4 +51,4 @@ func (e *environment) sendMessage(peer int, message *pb.ArchiveMessage) {
 	e.Network.Send(peer, runloop.LaneBulk, &pb.PeerMessage{Body: &pb.PeerMessage_Archive{Archive: message}})
 }
 
-func (e *environment) getCatalog() Catalog { return *e.catalog.Load() }
+func (e *environment) getCatalog() Catalog { return e.laterAnchor.omitDeleted(*e.catalog.Load()) }

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"sort"
 
 	"google.golang.org/protobuf/proto"
@@ -117,5 +118,6 @@ func (r *Reader) skipDeletedConfiguration(startIndex, firstIndex uint64) (index 
 }
 
 func (r *Reader) isExpired(entry []byte) bool {
-	return findTimeMs(entry) < r.catalog.getLast().GetSealedAtMs()-r.env.Log.GetArchiveParameters().GetRetentionMs()
+	latest := cmp.Or(r.env.laterAnchor.catalog.Load(), &r.catalog)
+	return findTimeMs(entry) < latest.getLast().GetSealedAtMs()-r.env.Log.GetArchiveParameters().GetRetentionMs()
 }

@@ -58,9 +58,12 @@ func (r *Redactions) FindBundle(manifestDigest []byte) *pb.RedactedBundle {
 	return r.manifests[string(manifestDigest)]
 }
 
+// ContainsItem reports whether item is redacted.
+func (r *Redactions) ContainsItem(item *pb.Item) bool { return r.items[string(item.GetDigest())] }
+
 // ContainsAnyItem reports whether manifest has a redacted item.
 func (r *Redactions) ContainsAnyItem(manifest *pb.Manifest) bool {
-	return slices.ContainsFunc(manifest.GetItems(), func(item *pb.Item) bool { return r.items[string(item.GetDigest())] })
+	return slices.ContainsFunc(manifest.GetItems(), r.ContainsItem)
 }
 
 // ContainsShardRoot reports whether a redacted entry has the shard root.
@@ -77,7 +80,7 @@ func (s *Store) GetRedactions() *Redactions { return s.redactions.Load() }
 // AdoptRedactions takes the redactions of a finalized state, unless the store has those of a later one.
 // It does not block. A new bundle's range is the whole archive. The next Flush makes the change durable.
 func (s *Store) AdoptRedactions(state governance.State) (isChanged bool) {
-	if known := s.GetRedactions().list; len(state.RedactedItems)+len(state.RedactedBundles) <= len(known.GetItemDigests())+len(known.GetBundles()) {
+	if len(state.RedactedItems)+len(state.RedactedBundles) <= countRedactions(s.GetRedactions().list) {
 		return false
 	}
 	list := &pb.RedactionList{}
@@ -91,6 +94,19 @@ func (s *Store) AdoptRedactions(state governance.State) (isChanged bool) {
 	defer s.mutex.Unlock()
 	s.replaceRedactions(list, s.GetRedactions().ListBundles())
 	return true
+}
+
+func countRedactions(list *pb.RedactionList) int {
+	return len(list.GetItemDigests()) + len(list.GetBundles())
+}
+
+// AdoptRedactionList takes ownership of list, unless the store has the same or later redactions. It does not block.
+func (s *Store) AdoptRedactionList(list *pb.RedactionList) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if countRedactions(list) > countRedactions(s.GetRedactions().list) {
+		s.replaceRedactions(list, nil)
+	}
 }
 
 // UpdateWithheldBundles replaces the records of the same entries. It does not block.

@@ -1,0 +1,32 @@
+package archive
+
+import (
+	"testing"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+func TestBackupAppliesTheRedactionsAndDeletionsOfALaterAnchor(t *testing.T) {
+	t.Parallel()
+	v := newVirtualCluster(newSealedCluster(t, 4, 40))
+	service, item := v.services[0], &pb.Item{Digest: []byte("redacted")}
+	catalog := service.env.getCatalog()
+	anchor := &pb.ArchiveAnchor{Catalog: catalog[1:], Redactions: &pb.RedactionList{ItemDigests: [][]byte{item.GetDigest()}}}
+	require.NoError(t, service.env.Bucket.Put(service.env.formatSealedAnchorKey(), signing.Marshal(anchor)))
+	loadCount := 0
+	if service.SetCatalog(catalog[:3]); service.LoadLaterAnchor(func() { loadCount++ }) {
+		t.Fatal("LoadLaterAnchor returned true before the read")
+	}
+	if v.runFor(time.Minute); loadCount != 1 || !service.LoadLaterAnchor(nil) {
+		t.Fatalf("onLoad ran %d times, expected once and a finished load", loadCount)
+	}
+	if actual, expected := service.GetStatus().GetFirstRetainedIndex(), catalog[1].GetFirstIndex(); actual != expected {
+		t.Errorf("first_retained_index is %d, expected %d", actual, expected)
+	}
+	if !service.env.Store.GetRedactions().ContainsAnyItem(&pb.Manifest{Items: []*pb.Item{item}}) {
+		t.Error("the store lacks the redaction of the anchor")
+	}
+}
