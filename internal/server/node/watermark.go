@@ -25,23 +25,34 @@ func (n *node) openWatermarkDirectory() (archive.Bucket, error) {
 	if n.config.IsReadOnly {
 		return bucket, nil
 	}
+	if err := n.consumeFirstStartMarkers(bucket); err != nil {
+		return nil, err
+	}
+	// A replica that cannot record its votes would count as ready and responsive until its first one fails.
+	if err := archive.CheckWatermarkIsWritable(bucket, n.log.ID); err != nil {
+		return nil, fmt.Errorf("watermark_directory: %w", err)
+	}
+	return bucket, nil
+}
+
+func (n *node) consumeFirstStartMarkers(bucket archive.Bucket) error {
 	if err := n.config.CheckFirstStartMarkers(); err != nil {
 		if n.log.GetEpoch() <= genesis.Epoch {
-			return nil, err
+			return err
 		}
 		// Only founders need a marker. Later validators start through the witnesses among their peers.
 		n.logger.Warn("ignoring the first-start markers", "error", err)
-		return bucket, nil
+		return nil
 	}
 	for _, markerPath := range n.config.ListFirstStartMarkers() {
 		if err := archive.CreateWatermark(bucket, n.log.ID); err != nil {
-			return nil, fmt.Errorf("watermark_directory: %w", err)
+			return fmt.Errorf("watermark_directory: %w", err)
 		}
 		if err := os.Remove(markerPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, newUndeletableMarkerError(markerPath, err)
+			return newUndeletableMarkerError(markerPath, err)
 		}
 	}
-	return bucket, nil
+	return nil
 }
 
 // HasLocalState reports whether the validator has a data directory, or a local watermark of the log.

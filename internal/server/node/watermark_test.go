@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/knownbug"
@@ -64,5 +65,18 @@ func TestLaterValidatorIgnoresAReadOnlyMarker(t *testing.T) {
 	require.Value(n.openWatermarkDirectory())
 	if n.config.HasLocalState(n.log.ID) {
 		t.Error("a marker that the validator cannot delete created a watermark")
+	}
+}
+
+func TestNoSessionStartsWhileTheWatermarkIsUnwritable(t *testing.T) {
+	for _, hasWatermark := range []bool{false, true} {
+		n := &node{config: Config{KeyFile: filepath.Join(t.TempDir(), "validator.key")}, fileSystem: vfs.Default, log: genesistest.New(4, signingtest.Verifier{}).Log}
+		if hasWatermark {
+			generateUnusedKey(t, n.config.KeyFile)
+		}
+		require.Value(n.openWatermarkDirectory())
+		n.fileSystem = errorfs.Wrap(vfs.Default, errorfs.ErrInjected.If(errorfs.Writes))
+		_, err := n.openWatermarkDirectory()
+		require.ErrorContains(t, err, "watermark_directory: injected error")
 	}
 }

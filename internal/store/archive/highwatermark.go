@@ -115,6 +115,18 @@ func CreateWatermark(bucket Bucket, logID signing.Digest) error {
 	return writeWatermark(bucket, formatWatermarkKey(logID), 0)
 }
 
+// CheckWatermarkIsWritable writes the record of the log again or, if it has none, another key. It blocks.
+func CheckWatermarkIsWritable(bucket Bucket, logID signing.Digest) error {
+	key := formatWatermarkKey(logID)
+	record, err := bucket.Get(key)
+	if errors.Is(err, fs.ErrNotExist) {
+		return cmp.Or(bucket.Put(key+".probe", []byte{0}), bucket.Delete(key+".probe"))
+	} else if err != nil {
+		return err
+	}
+	return bucket.Put(key, record)
+}
+
 // LacksWatermark reports whether bucket is known to have no record of the log. It blocks.
 func LacksWatermark(bucket Bucket, logID signing.Digest) bool {
 	_, err := bucket.Get(formatWatermarkKey(logID))
