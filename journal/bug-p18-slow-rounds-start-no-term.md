@@ -12,4 +12,4 @@ Known from the journal; a model reproduced it in both simulators.
 
 **Tests.** `TestTermStartsIfThreeRoundsExceedTheLongTimeout`, `TestTimeoutShrinksWhenRoundsAreFastAgain` and `TestSlowNetworkStillCommits`.
 
-**Cost.** If such a slow period ends during a liar's term, that one term can last up to 18 s. Validators still admit nothing while a round takes more than four configured leader timeouts.
+**Cost.** If a period of slow disks ends during a liar's term, that one term can last up to 18 s. A [heal of the network](bug-ha3-extended-timeout-after-heal.md) is noticed within the term. Validators still admit nothing while a round takes more than four configured leader timeouts.

@@ -15,3 +15,4 @@ Found in [fault runs](promise-runs.md), after admission had been closed for a mi
 - **A checkpoint of 240 entries and a final log of 238.** The recorder reads the final log without the client's `ReadLog`, so that function's early end is not the cause.
   The audit's later answers carry newer checkpoints if a proposal is ordered late. That gives the same report, and the recorder's [last read](promise-runs.md#entries-after-the-final-read) covers it.
 - **A cluster of 64 that never started.** Its logs were not kept; [occupied ports](fault-table.md) remain the suspected cause.
+  Eight first starts of 64 processes in random order committed within 5.4 s of the last process. With 22 peer ports occupied, those validators exited with `address already in use` and no other became ready, which matches the report.

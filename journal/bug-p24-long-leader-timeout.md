@@ -17,4 +17,5 @@ Near that limit, every seventh term gets between 1.5 and 3 timeouts instead of 3
 A long timeout still requires a long `responsive_window_ms`, for which a decision can wait for a stopped validator.
 
 **Open.** A membership or parameter change closes admission until the pending proposals are decided, for up to `decision_deadline_ms`. Ending that wait early would escalate valid proposals, and carrying them into the next epoch needs new shards, panels and votes. Neither was attempted.
+Postponing the change until slow proposals are decided would not help under load, where some are always pending, and would delay the removal of a faulty validator.
 `TestSlowProposalDoesNotCloseAdmissionDuringAChange` shows it, as an expected failure.

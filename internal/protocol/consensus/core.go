@@ -53,6 +53,7 @@ type Core struct {
 	recovery  recovery
 	fetcher   fetcher
 	peers     peerTable
+	latency   latencyMonitor
 }
 
 // New returns a replica whose last executed block is base. Call Restore, if there is stored state, and then Tick.
@@ -89,6 +90,7 @@ func (c *Core) Tick(now time.Duration, demand Demand) (next time.Duration) {
 	c.advanceRecovery()
 	c.advanceExecutor()
 	c.advanceVoter()
+	c.advanceLatencyProbe()
 	c.advanceTermTimer()
 	c.advancePacemaker()
 	c.advanceProposer()
@@ -124,6 +126,10 @@ func (c *Core) HandleMessage(now time.Duration, peer int, message *pb.ConsensusM
 		c.handleBlockRequest(peer, body.BlockRequest)
 	case *pb.ConsensusMessage_BlockResponse:
 		c.handleBlockResponse(peer, body.BlockResponse)
+	case *pb.ConsensusMessage_LatencyProbe:
+		c.handleLatencyProbe(peer, body.LatencyProbe)
+	case *pb.ConsensusMessage_LatencyAnswer:
+		c.handleLatencyAnswer(peer, body.LatencyAnswer)
 	}
 	if err != nil {
 		c.penalizePeer(peer, err)
@@ -133,6 +139,7 @@ func (c *Core) HandleMessage(now time.Duration, peer int, message *pb.ConsensusM
 // HandlePersisted releases the vote or timeout that waited for Persist with token or an earlier one.
 // It returns that vote, whose signature also covers ballotDigest, or nil.
 func (c *Core) HandlePersisted(now time.Duration, token uint64, ballotDigest signing.Digest) *pb.BlockVote {
+	c.latency.finishSync(now, token)
 	if c.hasDiverged {
 		return nil
 	}
@@ -167,13 +174,19 @@ func (c *Core) isLeader() bool { return c.getLeader(c.term) == c.config.Self }
 // persistState writes the safety state and returns the token of the write. votedCheckpoint is nil unless a vote waits for it.
 func (c *Core) persistState(votedCheckpoint *pb.Checkpoint) uint64 {
 	c.lastToken++
-	c.emitEffect(Persist{&pb.SafetyState{
+	c.latency.startSync(c.now, c.lastToken)
+	c.emitEffect(Persist{c.GetSafetyState(), c.lastToken, votedCheckpoint})
+	return c.lastToken
+}
+
+// GetSafetyState returns the state that a Persist would carry now. The host may store it at any time.
+func (c *Core) GetSafetyState() *pb.SafetyState {
+	return &pb.SafetyState{
 		Version:      signing.FormatVersion,
 		Certificates: c.getCertificates(),
 		VotedView:    c.voter.votedView.encode(),
 		Epoch:        c.committee.Epoch,
-	}, c.lastToken, votedCheckpoint})
-	return c.lastToken
+	}
 }
 
 // checkDeadline reports whether deadline has passed. If not, it schedules a Tick for it.

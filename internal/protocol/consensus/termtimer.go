@@ -35,6 +35,8 @@ type termTimer struct {
 	abandonedAt, changeDuration time.Duration
 	// recentChanges holds the last measured values of changeDuration, newest first.
 	recentChanges [longTermPeriod - 1]time.Duration
+	// peerLatencies holds, by peer, the round trip and sync from its last answer to a latency probe in this term.
+	peerLatencies map[int]time.Duration
 	// wasBusy reports that the replica expected another block at progressAt.
 	wasBusy bool
 	// isSkipped reports that the replica has complained because the leader was unreachable from the start.

@@ -39,6 +39,21 @@ func TestTimeoutShrinksWhenRoundsAreFastAgain(t *testing.T) {
 	c.requireProgress(10 * time.Second)
 }
 
+func TestHealEndsTheExtensionWithinAFaultyLeadersTerm(t *testing.T) {
+	c := newCluster(t, 16, 1)
+	c.maxNetworkDelay = 2 * time.Second
+	c.startAll()
+	isBarelyExtended := func(node *simulatedNode) bool { return node.core.timers.leader < maxExtendedTimeout/2 }
+	for slices.ContainsFunc(c.nodes, isBarelyExtended) {
+		if c.runFor(10 * time.Millisecond); c.now > 5*time.Minute {
+			t.Fatalf("the leader timeout is %v after %v, expected an extension", c.nodes[0].core.timers.leader, c.now)
+		}
+	}
+	c.stallLeaders(maxByzantineCount)
+	c.maxNetworkDelay = 2 * time.Millisecond
+	c.requireProgress(10 * time.Second)
+}
+
 func startWithLeaderTimeout(t *testing.T, leaderTimeout time.Duration, byzantineCount int) *cluster {
 	c := newCluster(t, 16, 1)
 	for _, node := range c.nodes {

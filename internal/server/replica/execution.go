@@ -49,6 +49,11 @@ func (r *Replica) finalizeBlock(id signing.Digest, block *pb.Block) {
 		r.config.ObserveEntries(result.Entries)
 	}
 	if result.Snapshot != nil {
+		// After a restart the replica serves only this snapshot, and peers need the certificate that names it.
+		if r.core.GetStatus().IsRecovered {
+			r.safety = r.core.GetSafetyState()
+			r.appendSafety()
+		}
 		r.snapshots.AddSnapshot(result.Snapshot)
 	}
 }

@@ -36,6 +36,8 @@ type ConsensusMessage struct {
 	//	*ConsensusMessage_Update
 	//	*ConsensusMessage_BlockRequest
 	//	*ConsensusMessage_BlockResponse
+	//	*ConsensusMessage_LatencyProbe
+	//	*ConsensusMessage_LatencyAnswer
 	Body          isConsensusMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -159,6 +161,24 @@ func (x *ConsensusMessage) GetBlockResponse() *BlockResponse {
 	return nil
 }
 
+func (x *ConsensusMessage) GetLatencyProbe() *LatencyProbe {
+	if x != nil {
+		if x, ok := x.Body.(*ConsensusMessage_LatencyProbe); ok {
+			return x.LatencyProbe
+		}
+	}
+	return nil
+}
+
+func (x *ConsensusMessage) GetLatencyAnswer() *LatencyProbe {
+	if x != nil {
+		if x, ok := x.Body.(*ConsensusMessage_LatencyAnswer); ok {
+			return x.LatencyAnswer
+		}
+	}
+	return nil
+}
+
 type isConsensusMessage_Body interface {
 	isConsensusMessage_Body()
 }
@@ -199,6 +219,14 @@ type ConsensusMessage_BlockResponse struct {
 	BlockResponse *BlockResponse `protobuf:"bytes,9,opt,name=block_response,json=blockResponse,proto3,oneof"`
 }
 
+type ConsensusMessage_LatencyProbe struct {
+	LatencyProbe *LatencyProbe `protobuf:"bytes,10,opt,name=latency_probe,json=latencyProbe,proto3,oneof"`
+}
+
+type ConsensusMessage_LatencyAnswer struct {
+	LatencyAnswer *LatencyProbe `protobuf:"bytes,11,opt,name=latency_answer,json=latencyAnswer,proto3,oneof"`
+}
+
 func (*ConsensusMessage_Proposal) isConsensusMessage_Body() {}
 
 func (*ConsensusMessage_Vote) isConsensusMessage_Body() {}
@@ -217,6 +245,65 @@ func (*ConsensusMessage_BlockRequest) isConsensusMessage_Body() {}
 
 func (*ConsensusMessage_BlockResponse) isConsensusMessage_Body() {}
 
+func (*ConsensusMessage_LatencyProbe) isConsensusMessage_Body() {}
+
+func (*ConsensusMessage_LatencyAnswer) isConsensusMessage_Body() {}
+
+// LatencyProbe measures a round trip while the leader timeout is extended.
+type LatencyProbe struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The time on the requester's monotonic clock. An answer repeats it.
+	SentAtNs int64 `protobuf:"varint,1,opt,name=sent_at_ns,json=sentAtNs,proto3" json:"sent_at_ns,omitempty"`
+	// In an answer, the duration of the responder's last sync.
+	SyncDurationNs int64 `protobuf:"varint,2,opt,name=sync_duration_ns,json=syncDurationNs,proto3" json:"sync_duration_ns,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *LatencyProbe) Reset() {
+	*x = LatencyProbe{}
+	mi := &file_declog_v1_consensus_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LatencyProbe) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LatencyProbe) ProtoMessage() {}
+
+func (x *LatencyProbe) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_consensus_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LatencyProbe.ProtoReflect.Descriptor instead.
+func (*LatencyProbe) Descriptor() ([]byte, []int) {
+	return file_declog_v1_consensus_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LatencyProbe) GetSentAtNs() int64 {
+	if x != nil {
+		return x.SentAtNs
+	}
+	return 0
+}
+
+func (x *LatencyProbe) GetSyncDurationNs() int64 {
+	if x != nil {
+		return x.SyncDurationNs
+	}
+	return 0
+}
+
 // ConsensusView is ordered by term, then round.
 type ConsensusView struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -228,7 +315,7 @@ type ConsensusView struct {
 
 func (x *ConsensusView) Reset() {
 	*x = ConsensusView{}
-	mi := &file_declog_v1_consensus_proto_msgTypes[1]
+	mi := &file_declog_v1_consensus_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -240,7 +327,7 @@ func (x *ConsensusView) String() string {
 func (*ConsensusView) ProtoMessage() {}
 
 func (x *ConsensusView) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_consensus_proto_msgTypes[1]
+	mi := &file_declog_v1_consensus_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -253,7 +340,7 @@ func (x *ConsensusView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsensusView.ProtoReflect.Descriptor instead.
 func (*ConsensusView) Descriptor() ([]byte, []int) {
-	return file_declog_v1_consensus_proto_rawDescGZIP(), []int{1}
+	return file_declog_v1_consensus_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ConsensusView) GetTerm() uint64 {
@@ -281,7 +368,7 @@ type BlockProposal struct {
 
 func (x *BlockProposal) Reset() {
 	*x = BlockProposal{}
-	mi := &file_declog_v1_consensus_proto_msgTypes[2]
+	mi := &file_declog_v1_consensus_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -293,7 +380,7 @@ func (x *BlockProposal) String() string {
 func (*BlockProposal) ProtoMessage() {}
 
 func (x *BlockProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_consensus_proto_msgTypes[2]
+	mi := &file_declog_v1_consensus_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -306,7 +393,7 @@ func (x *BlockProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockProposal.ProtoReflect.Descriptor instead.
 func (*BlockProposal) Descriptor() ([]byte, []int) {
-	return file_declog_v1_consensus_proto_rawDescGZIP(), []int{2}
+	return file_declog_v1_consensus_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *BlockProposal) GetBlock() *Block {
@@ -335,7 +422,7 @@ type BlockVote struct {
 
 func (x *BlockVote) Reset() {
 	*x = BlockVote{}
-	mi := &file_declog_v1_consensus_proto_msgTypes[3]
+	mi := &file_declog_v1_consensus_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -347,7 +434,7 @@ func (x *BlockVote) String() string {
 func (*BlockVote) ProtoMessage() {}
 
 func (x *BlockVote) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_consensus_proto_msgTypes[3]
+	mi := &file_declog_v1_consensus_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -360,7 +447,7 @@ func (x *BlockVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockVote.ProtoReflect.Descriptor instead.
 func (*BlockVote) Descriptor() ([]byte, []int) {
-	return file_declog_v1_consensus_proto_rawDescGZIP(), []int{3}
+	return file_declog_v1_consensus_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BlockVote) GetBlockId() []byte {
@@ -395,7 +482,7 @@ type Complaint struct {
 
 func (x *Complaint) Reset() {
 	*x = Complaint{}
-	mi := &file_declog_v1_consensus_proto_msgTypes[4]
+	mi := &file_declog_v1_consensus_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -407,7 +494,7 @@ func (x *Complaint) String() string {
 func (*Complaint) ProtoMessage() {}
 
 func (x *Complaint) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_consensus_proto_msgTypes[4]
+	mi := &file_declog_v1_consensus_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -420,7 +507,7 @@ func (x *Complaint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Complaint.ProtoReflect.Descriptor instead.
 func (*Complaint) Descriptor() ([]byte, []int) {
-	return file_declog_v1_consensus_proto_rawDescGZIP(), []int{4}
+	return file_declog_v1_consensus_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Complaint) GetTerm() uint64 {
@@ -450,7 +537,7 @@ type ComplaintCertificate struct {
 
 func (x *ComplaintCertificate) Reset() {
 	*x = ComplaintCertificate{}
-	mi := &file_declog_v1_consensus_proto_msgTypes[5]
+	mi := &file_declog_v1_consensus_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -462,7 +549,7 @@ func (x *ComplaintCertificate) String() string {
 func (*ComplaintCertificate) ProtoMessage() {}
 
 func (x *ComplaintCertificate) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_consensus_proto_msgTypes[5]
+	mi := &file_declog_v1_consensus_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -475,7 +562,7 @@ func (x *ComplaintCertificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComplaintCertificate.ProtoReflect.Descriptor instead.
 func (*ComplaintCertificate) Descriptor() ([]byte, []int) {
-	return file_declog_v1_consensus_proto_rawDescGZIP(), []int{5}
+	return file_declog_v1_consensus_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ComplaintCertificate) GetTerm() uint64 {
@@ -513,7 +600,7 @@ type Timeout struct {
 
 func (x *Timeout) Reset() {
 	*x = Timeout{}
-	mi := &file_declog_v1_consensus_proto_msgTypes[6]
+	mi := &file_declog_v1_consensus_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -525,7 +612,7 @@ func (x *Timeout) String() string {
 func (*Timeout) ProtoMessage() {}
 
 func (x *Timeout) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_consensus_proto_msgTypes[6]
+	mi := &file_declog_v1_consensus_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -538,7 +625,7 @@ func (x *Timeout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeout.ProtoReflect.Descriptor instead.
 func (*Timeout) Descriptor() ([]byte, []int) {
-	return file_declog_v1_consensus_proto_rawDescGZIP(), []int{6}
+	return file_declog_v1_consensus_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Timeout) GetComplaintCertificate() *ComplaintCertificate {
@@ -577,7 +664,7 @@ type TimeoutCertificate struct {
 
 func (x *TimeoutCertificate) Reset() {
 	*x = TimeoutCertificate{}
-	mi := &file_declog_v1_consensus_proto_msgTypes[7]
+	mi := &file_declog_v1_consensus_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -589,7 +676,7 @@ func (x *TimeoutCertificate) String() string {
 func (*TimeoutCertificate) ProtoMessage() {}
 
 func (x *TimeoutCertificate) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_consensus_proto_msgTypes[7]
+	mi := &file_declog_v1_consensus_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -602,7 +689,7 @@ func (x *TimeoutCertificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeoutCertificate.ProtoReflect.Descriptor instead.
 func (*TimeoutCertificate) Descriptor() ([]byte, []int) {
-	return file_declog_v1_consensus_proto_rawDescGZIP(), []int{7}
+	return file_declog_v1_consensus_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TimeoutCertificate) GetTerm() uint64 {
@@ -647,7 +734,7 @@ type CertificateSet struct {
 
 func (x *CertificateSet) Reset() {
 	*x = CertificateSet{}
-	mi := &file_declog_v1_consensus_proto_msgTypes[8]
+	mi := &file_declog_v1_consensus_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +746,7 @@ func (x *CertificateSet) String() string {
 func (*CertificateSet) ProtoMessage() {}
 
 func (x *CertificateSet) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_consensus_proto_msgTypes[8]
+	mi := &file_declog_v1_consensus_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +759,7 @@ func (x *CertificateSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificateSet.ProtoReflect.Descriptor instead.
 func (*CertificateSet) Descriptor() ([]byte, []int) {
-	return file_declog_v1_consensus_proto_rawDescGZIP(), []int{8}
+	return file_declog_v1_consensus_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CertificateSet) GetHighestCertificate() *QuorumCertificate {
@@ -707,7 +794,7 @@ type ProgressReport struct {
 
 func (x *ProgressReport) Reset() {
 	*x = ProgressReport{}
-	mi := &file_declog_v1_consensus_proto_msgTypes[9]
+	mi := &file_declog_v1_consensus_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +806,7 @@ func (x *ProgressReport) String() string {
 func (*ProgressReport) ProtoMessage() {}
 
 func (x *ProgressReport) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_consensus_proto_msgTypes[9]
+	mi := &file_declog_v1_consensus_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +819,7 @@ func (x *ProgressReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressReport.ProtoReflect.Descriptor instead.
 func (*ProgressReport) Descriptor() ([]byte, []int) {
-	return file_declog_v1_consensus_proto_rawDescGZIP(), []int{9}
+	return file_declog_v1_consensus_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ProgressReport) GetTerm() uint64 {
@@ -759,7 +846,7 @@ type RecoveryRequest struct {
 
 func (x *RecoveryRequest) Reset() {
 	*x = RecoveryRequest{}
-	mi := &file_declog_v1_consensus_proto_msgTypes[10]
+	mi := &file_declog_v1_consensus_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +858,7 @@ func (x *RecoveryRequest) String() string {
 func (*RecoveryRequest) ProtoMessage() {}
 
 func (x *RecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_consensus_proto_msgTypes[10]
+	mi := &file_declog_v1_consensus_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +871,7 @@ func (x *RecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryRequest.ProtoReflect.Descriptor instead.
 func (*RecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_consensus_proto_rawDescGZIP(), []int{10}
+	return file_declog_v1_consensus_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RecoveryRequest) GetNonce() []byte {
@@ -810,7 +897,7 @@ type CertificateUpdate struct {
 
 func (x *CertificateUpdate) Reset() {
 	*x = CertificateUpdate{}
-	mi := &file_declog_v1_consensus_proto_msgTypes[11]
+	mi := &file_declog_v1_consensus_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -822,7 +909,7 @@ func (x *CertificateUpdate) String() string {
 func (*CertificateUpdate) ProtoMessage() {}
 
 func (x *CertificateUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_consensus_proto_msgTypes[11]
+	mi := &file_declog_v1_consensus_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -835,7 +922,7 @@ func (x *CertificateUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificateUpdate.ProtoReflect.Descriptor instead.
 func (*CertificateUpdate) Descriptor() ([]byte, []int) {
-	return file_declog_v1_consensus_proto_rawDescGZIP(), []int{11}
+	return file_declog_v1_consensus_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CertificateUpdate) GetCertificates() *CertificateSet {
@@ -885,7 +972,7 @@ type BlockRequest struct {
 
 func (x *BlockRequest) Reset() {
 	*x = BlockRequest{}
-	mi := &file_declog_v1_consensus_proto_msgTypes[12]
+	mi := &file_declog_v1_consensus_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -897,7 +984,7 @@ func (x *BlockRequest) String() string {
 func (*BlockRequest) ProtoMessage() {}
 
 func (x *BlockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_consensus_proto_msgTypes[12]
+	mi := &file_declog_v1_consensus_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -910,7 +997,7 @@ func (x *BlockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockRequest.ProtoReflect.Descriptor instead.
 func (*BlockRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_consensus_proto_rawDescGZIP(), []int{12}
+	return file_declog_v1_consensus_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BlockRequest) GetFirstHeight() uint64 {
@@ -939,7 +1026,7 @@ type BlockResponse struct {
 
 func (x *BlockResponse) Reset() {
 	*x = BlockResponse{}
-	mi := &file_declog_v1_consensus_proto_msgTypes[13]
+	mi := &file_declog_v1_consensus_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -951,7 +1038,7 @@ func (x *BlockResponse) String() string {
 func (*BlockResponse) ProtoMessage() {}
 
 func (x *BlockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_consensus_proto_msgTypes[13]
+	mi := &file_declog_v1_consensus_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -964,7 +1051,7 @@ func (x *BlockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockResponse.ProtoReflect.Descriptor instead.
 func (*BlockResponse) Descriptor() ([]byte, []int) {
-	return file_declog_v1_consensus_proto_rawDescGZIP(), []int{13}
+	return file_declog_v1_consensus_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BlockResponse) GetBlocks() []*Block {
@@ -996,7 +1083,7 @@ type SafetyState struct {
 
 func (x *SafetyState) Reset() {
 	*x = SafetyState{}
-	mi := &file_declog_v1_consensus_proto_msgTypes[14]
+	mi := &file_declog_v1_consensus_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1008,7 +1095,7 @@ func (x *SafetyState) String() string {
 func (*SafetyState) ProtoMessage() {}
 
 func (x *SafetyState) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_consensus_proto_msgTypes[14]
+	mi := &file_declog_v1_consensus_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1021,7 +1108,7 @@ func (x *SafetyState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SafetyState.ProtoReflect.Descriptor instead.
 func (*SafetyState) Descriptor() ([]byte, []int) {
-	return file_declog_v1_consensus_proto_rawDescGZIP(), []int{14}
+	return file_declog_v1_consensus_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SafetyState) GetVersion() uint32 {
@@ -1074,7 +1161,7 @@ type UncountedDraw struct {
 
 func (x *UncountedDraw) Reset() {
 	*x = UncountedDraw{}
-	mi := &file_declog_v1_consensus_proto_msgTypes[15]
+	mi := &file_declog_v1_consensus_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +1173,7 @@ func (x *UncountedDraw) String() string {
 func (*UncountedDraw) ProtoMessage() {}
 
 func (x *UncountedDraw) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_consensus_proto_msgTypes[15]
+	mi := &file_declog_v1_consensus_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +1186,7 @@ func (x *UncountedDraw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UncountedDraw.ProtoReflect.Descriptor instead.
 func (*UncountedDraw) Descriptor() ([]byte, []int) {
-	return file_declog_v1_consensus_proto_rawDescGZIP(), []int{15}
+	return file_declog_v1_consensus_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *UncountedDraw) GetChangePrefix() uint64 {
@@ -1127,7 +1214,7 @@ var File_declog_v1_consensus_proto protoreflect.FileDescriptor
 
 const file_declog_v1_consensus_proto_rawDesc = "" +
 	"\n" +
-	"\x19declog/v1/consensus.proto\x12\tdeclog.v1\x1a\x13declog/v1/log.proto\"\xa1\x04\n" +
+	"\x19declog/v1/consensus.proto\x12\tdeclog.v1\x1a\x13declog/v1/log.proto\"\xa3\x05\n" +
 	"\x10ConsensusMessage\x126\n" +
 	"\bproposal\x18\x01 \x01(\v2\x18.declog.v1.BlockProposalH\x00R\bproposal\x12*\n" +
 	"\x04vote\x18\x02 \x01(\v2\x14.declog.v1.BlockVoteH\x00R\x04vote\x124\n" +
@@ -1137,8 +1224,15 @@ const file_declog_v1_consensus_proto_rawDesc = "" +
 	"\x10recovery_request\x18\x06 \x01(\v2\x1a.declog.v1.RecoveryRequestH\x00R\x0frecoveryRequest\x126\n" +
 	"\x06update\x18\a \x01(\v2\x1c.declog.v1.CertificateUpdateH\x00R\x06update\x12>\n" +
 	"\rblock_request\x18\b \x01(\v2\x17.declog.v1.BlockRequestH\x00R\fblockRequest\x12A\n" +
-	"\x0eblock_response\x18\t \x01(\v2\x18.declog.v1.BlockResponseH\x00R\rblockResponseB\x06\n" +
-	"\x04body\"9\n" +
+	"\x0eblock_response\x18\t \x01(\v2\x18.declog.v1.BlockResponseH\x00R\rblockResponse\x12>\n" +
+	"\rlatency_probe\x18\n" +
+	" \x01(\v2\x17.declog.v1.LatencyProbeH\x00R\flatencyProbe\x12@\n" +
+	"\x0elatency_answer\x18\v \x01(\v2\x17.declog.v1.LatencyProbeH\x00R\rlatencyAnswerB\x06\n" +
+	"\x04body\"V\n" +
+	"\fLatencyProbe\x12\x1c\n" +
+	"\n" +
+	"sent_at_ns\x18\x01 \x01(\x03R\bsentAtNs\x12(\n" +
+	"\x10sync_duration_ns\x18\x02 \x01(\x03R\x0esyncDurationNs\"9\n" +
 	"\rConsensusView\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\"\x87\x01\n" +
@@ -1218,57 +1312,60 @@ func file_declog_v1_consensus_proto_rawDescGZIP() []byte {
 	return file_declog_v1_consensus_proto_rawDescData
 }
 
-var file_declog_v1_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_declog_v1_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_declog_v1_consensus_proto_goTypes = []any{
 	(*ConsensusMessage)(nil),     // 0: declog.v1.ConsensusMessage
-	(*ConsensusView)(nil),        // 1: declog.v1.ConsensusView
-	(*BlockProposal)(nil),        // 2: declog.v1.BlockProposal
-	(*BlockVote)(nil),            // 3: declog.v1.BlockVote
-	(*Complaint)(nil),            // 4: declog.v1.Complaint
-	(*ComplaintCertificate)(nil), // 5: declog.v1.ComplaintCertificate
-	(*Timeout)(nil),              // 6: declog.v1.Timeout
-	(*TimeoutCertificate)(nil),   // 7: declog.v1.TimeoutCertificate
-	(*CertificateSet)(nil),       // 8: declog.v1.CertificateSet
-	(*ProgressReport)(nil),       // 9: declog.v1.ProgressReport
-	(*RecoveryRequest)(nil),      // 10: declog.v1.RecoveryRequest
-	(*CertificateUpdate)(nil),    // 11: declog.v1.CertificateUpdate
-	(*BlockRequest)(nil),         // 12: declog.v1.BlockRequest
-	(*BlockResponse)(nil),        // 13: declog.v1.BlockResponse
-	(*SafetyState)(nil),          // 14: declog.v1.SafetyState
-	(*UncountedDraw)(nil),        // 15: declog.v1.UncountedDraw
-	(*Block)(nil),                // 16: declog.v1.Block
-	(*QuorumCertificate)(nil),    // 17: declog.v1.QuorumCertificate
+	(*LatencyProbe)(nil),         // 1: declog.v1.LatencyProbe
+	(*ConsensusView)(nil),        // 2: declog.v1.ConsensusView
+	(*BlockProposal)(nil),        // 3: declog.v1.BlockProposal
+	(*BlockVote)(nil),            // 4: declog.v1.BlockVote
+	(*Complaint)(nil),            // 5: declog.v1.Complaint
+	(*ComplaintCertificate)(nil), // 6: declog.v1.ComplaintCertificate
+	(*Timeout)(nil),              // 7: declog.v1.Timeout
+	(*TimeoutCertificate)(nil),   // 8: declog.v1.TimeoutCertificate
+	(*CertificateSet)(nil),       // 9: declog.v1.CertificateSet
+	(*ProgressReport)(nil),       // 10: declog.v1.ProgressReport
+	(*RecoveryRequest)(nil),      // 11: declog.v1.RecoveryRequest
+	(*CertificateUpdate)(nil),    // 12: declog.v1.CertificateUpdate
+	(*BlockRequest)(nil),         // 13: declog.v1.BlockRequest
+	(*BlockResponse)(nil),        // 14: declog.v1.BlockResponse
+	(*SafetyState)(nil),          // 15: declog.v1.SafetyState
+	(*UncountedDraw)(nil),        // 16: declog.v1.UncountedDraw
+	(*Block)(nil),                // 17: declog.v1.Block
+	(*QuorumCertificate)(nil),    // 18: declog.v1.QuorumCertificate
 }
 var file_declog_v1_consensus_proto_depIdxs = []int32{
-	2,  // 0: declog.v1.ConsensusMessage.proposal:type_name -> declog.v1.BlockProposal
-	3,  // 1: declog.v1.ConsensusMessage.vote:type_name -> declog.v1.BlockVote
-	4,  // 2: declog.v1.ConsensusMessage.complaint:type_name -> declog.v1.Complaint
-	6,  // 3: declog.v1.ConsensusMessage.timeout:type_name -> declog.v1.Timeout
-	9,  // 4: declog.v1.ConsensusMessage.progress:type_name -> declog.v1.ProgressReport
-	10, // 5: declog.v1.ConsensusMessage.recovery_request:type_name -> declog.v1.RecoveryRequest
-	11, // 6: declog.v1.ConsensusMessage.update:type_name -> declog.v1.CertificateUpdate
-	12, // 7: declog.v1.ConsensusMessage.block_request:type_name -> declog.v1.BlockRequest
-	13, // 8: declog.v1.ConsensusMessage.block_response:type_name -> declog.v1.BlockResponse
-	16, // 9: declog.v1.BlockProposal.block:type_name -> declog.v1.Block
-	7,  // 10: declog.v1.BlockProposal.timeout_certificate:type_name -> declog.v1.TimeoutCertificate
-	5,  // 11: declog.v1.Timeout.complaint_certificate:type_name -> declog.v1.ComplaintCertificate
-	17, // 12: declog.v1.Timeout.highest_certificate:type_name -> declog.v1.QuorumCertificate
-	1,  // 13: declog.v1.TimeoutCertificate.certified_views:type_name -> declog.v1.ConsensusView
-	17, // 14: declog.v1.CertificateSet.highest_certificate:type_name -> declog.v1.QuorumCertificate
-	7,  // 15: declog.v1.CertificateSet.timeout_certificate:type_name -> declog.v1.TimeoutCertificate
-	5,  // 16: declog.v1.CertificateSet.complaint_certificate:type_name -> declog.v1.ComplaintCertificate
-	1,  // 17: declog.v1.ProgressReport.certified_view:type_name -> declog.v1.ConsensusView
-	8,  // 18: declog.v1.CertificateUpdate.certificates:type_name -> declog.v1.CertificateSet
-	16, // 19: declog.v1.BlockResponse.blocks:type_name -> declog.v1.Block
-	17, // 20: declog.v1.BlockResponse.certificate:type_name -> declog.v1.QuorumCertificate
-	8,  // 21: declog.v1.SafetyState.certificates:type_name -> declog.v1.CertificateSet
-	1,  // 22: declog.v1.SafetyState.voted_view:type_name -> declog.v1.ConsensusView
-	15, // 23: declog.v1.SafetyState.uncounted_draws:type_name -> declog.v1.UncountedDraw
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	3,  // 0: declog.v1.ConsensusMessage.proposal:type_name -> declog.v1.BlockProposal
+	4,  // 1: declog.v1.ConsensusMessage.vote:type_name -> declog.v1.BlockVote
+	5,  // 2: declog.v1.ConsensusMessage.complaint:type_name -> declog.v1.Complaint
+	7,  // 3: declog.v1.ConsensusMessage.timeout:type_name -> declog.v1.Timeout
+	10, // 4: declog.v1.ConsensusMessage.progress:type_name -> declog.v1.ProgressReport
+	11, // 5: declog.v1.ConsensusMessage.recovery_request:type_name -> declog.v1.RecoveryRequest
+	12, // 6: declog.v1.ConsensusMessage.update:type_name -> declog.v1.CertificateUpdate
+	13, // 7: declog.v1.ConsensusMessage.block_request:type_name -> declog.v1.BlockRequest
+	14, // 8: declog.v1.ConsensusMessage.block_response:type_name -> declog.v1.BlockResponse
+	1,  // 9: declog.v1.ConsensusMessage.latency_probe:type_name -> declog.v1.LatencyProbe
+	1,  // 10: declog.v1.ConsensusMessage.latency_answer:type_name -> declog.v1.LatencyProbe
+	17, // 11: declog.v1.BlockProposal.block:type_name -> declog.v1.Block
+	8,  // 12: declog.v1.BlockProposal.timeout_certificate:type_name -> declog.v1.TimeoutCertificate
+	6,  // 13: declog.v1.Timeout.complaint_certificate:type_name -> declog.v1.ComplaintCertificate
+	18, // 14: declog.v1.Timeout.highest_certificate:type_name -> declog.v1.QuorumCertificate
+	2,  // 15: declog.v1.TimeoutCertificate.certified_views:type_name -> declog.v1.ConsensusView
+	18, // 16: declog.v1.CertificateSet.highest_certificate:type_name -> declog.v1.QuorumCertificate
+	8,  // 17: declog.v1.CertificateSet.timeout_certificate:type_name -> declog.v1.TimeoutCertificate
+	6,  // 18: declog.v1.CertificateSet.complaint_certificate:type_name -> declog.v1.ComplaintCertificate
+	2,  // 19: declog.v1.ProgressReport.certified_view:type_name -> declog.v1.ConsensusView
+	9,  // 20: declog.v1.CertificateUpdate.certificates:type_name -> declog.v1.CertificateSet
+	17, // 21: declog.v1.BlockResponse.blocks:type_name -> declog.v1.Block
+	18, // 22: declog.v1.BlockResponse.certificate:type_name -> declog.v1.QuorumCertificate
+	9,  // 23: declog.v1.SafetyState.certificates:type_name -> declog.v1.CertificateSet
+	2,  // 24: declog.v1.SafetyState.voted_view:type_name -> declog.v1.ConsensusView
+	16, // 25: declog.v1.SafetyState.uncounted_draws:type_name -> declog.v1.UncountedDraw
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_consensus_proto_init() }
@@ -1287,6 +1384,8 @@ func file_declog_v1_consensus_proto_init() {
 		(*ConsensusMessage_Update)(nil),
 		(*ConsensusMessage_BlockRequest)(nil),
 		(*ConsensusMessage_BlockResponse)(nil),
+		(*ConsensusMessage_LatencyProbe)(nil),
+		(*ConsensusMessage_LatencyAnswer)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1294,7 +1393,7 @@ func file_declog_v1_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_consensus_proto_rawDesc), len(file_declog_v1_consensus_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
