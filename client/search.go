@@ -8,6 +8,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -121,7 +122,7 @@ func mergeSearchPages(pages []searchPage, quorum int) searchPage {
 }
 
 // fetchSearchPage merges the answers of more distinct validators than may lie. If they disagree on whether
-// retention has deleted entries, it asks so many that the honest ones are a majority.
+// retention has deleted entries, or if one lags, it asks so many that the honest ones are a majority.
 func (c *Client) fetchSearchPage(ctx context.Context, request *pb.SearchRequest) (searchPage, error) {
 	pages, knownLogSize := &answerSet[searchPage]{}, c.knownLogSize.Load()
 	getCount := func() int {
@@ -131,13 +132,24 @@ func (c *Client) fetchSearchPage(ctx context.Context, request *pb.SearchRequest)
 		}
 		return c.pool.getMajorityQuorum()
 	}
-	err := collectAnswers(ctx, c.pool, pages, getCount, searchHedgeDelay, func(ctx context.Context, target *endpoint) (searchPage, error) {
+	requestPage := func(ctx context.Context, target *endpoint) (searchPage, error) {
 		return c.requestSearchPage(ctx, target, request, knownLogSize)
-	})
-	if err != nil {
+	}
+	start := time.Now()
+	if err := collectAnswers(ctx, c.pool, pages, getCount, searchHedgeDelay, requestPage); err != nil {
 		return searchPage{}, err
 	}
-	return mergeSearchPages(pages.listValues(), c.pool.getClaimQuorum()), nil
+	selected, quorum := pages.listValues(), c.pool.getClaimQuorum()
+	if hasLaggingPage(selected, request.GetFirstIndex()) {
+		// The pages so far are valid, so the search goes on with them if no majority answers.
+		majorityCtx, cancel := context.WithTimeout(ctx, 2*(time.Since(start)+searchHedgeDelay))
+		defer cancel()
+		if collectAnswers(majorityCtx, c.pool, pages, c.pool.getMajorityQuorum, searchHedgeDelay, requestPage) == nil {
+			quorum = c.pool.getClaimQuorum()
+			selected = selectLeadingPages(pages.listValues(), quorum)
+		}
+	}
+	return mergeSearchPages(selected, quorum), nil
 }
 
 // removeOtherDomains removes the resolutions whose escalation is not in the domain, unless that is empty.

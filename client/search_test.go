@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -136,5 +137,30 @@ func TestSearchHasNoGapWhereOnlyLyingValidatorsHadEntries(t *testing.T) {
 	c, _ := startCluster(t, newMockLog("a", "b", "c"), answerFirstPage(2, 3), answerFirstPage(2, 3), answerFirstPage(1, 1))
 	if resources, err := collectResources(c.Search(newContext(t, testTimeout), nil, 0)); resources != "abc" || err != nil {
 		t.Errorf("found %q with error %v, expected abc", resources, err)
+	}
+}
+
+func TestLyingValidatorsCannotProlongASearch(t *testing.T) {
+	t.Parallel()
+	var isProlonged atomic.Bool
+	advanceByOne := func(_ context.Context, request any, honest func() (any, error)) (any, error) {
+		if search, isSearch := request.(*pb.SearchRequest); isSearch {
+			isProlonged.CompareAndSwap(false, search.GetFirstIndex() > 0)
+			return &pb.SearchResponse{NextIndex: search.GetFirstIndex() + 1, EndIndex: 1 << 60}, nil
+		}
+		return honest()
+	}
+	c, _ := startCluster(t, newMockLog("a"), advanceByOne, advanceByOne, answerHonestly, answerHonestly, answerHonestly)
+	for range 10 {
+		if resources, err := collectResources(c.Search(newContext(t, testTimeout), nil, 0)); resources != "a" || err != nil || isProlonged.Load() {
+			t.Fatalf("found %q with error %v and further pages: %t, expected a in one page", resources, err, isProlonged.Load())
+		}
+	}
+}
+
+func TestPagesThatSkipDeletedEntriesDoNotReplaceCompleteOnes(t *testing.T) {
+	complete, skipping := searchPage{nextIndex: 1, endIndex: 100}, searchPage{nextIndex: 100, endIndex: 100, firstRetainedIndex: 50}
+	if merged := mergeSearchPages(selectLeadingPages([]searchPage{skipping, complete, complete}, 2), 2); merged.nextIndex != 1 || merged.firstRetainedIndex != 0 {
+		t.Errorf("merged page is %+v, expected that of the validators without deletions", merged)
 	}
 }
