@@ -206,6 +206,14 @@ func TestRetryFindsADecisionThatWasPendingDuringAPeriodWithoutEntries(t *testing
 	})
 }
 
+// restartWithoutArchive clears the caches of archived data, and stops the object stores.
+func (s *simulation) restartWithoutArchive() {
+	s.runUntilAnswered()
+	applyFault(s.nodes, (*node).kill, (*node).start)()
+	s.runFor(5 * time.Second)
+	s.stopBuckets(s.nodes)
+}
+
 // checkNewProposalAfterACorrection returns an error if a checker needs the archive for a proposal with a new attestation.
 func (s *simulation) checkNewProposalAfterACorrection(fastDuration time.Duration) error {
 	s.startCluster(committee{validatorCount: 4, retention: longRetention})
@@ -217,10 +225,7 @@ func (s *simulation) checkNewProposalAfterACorrection(fastDuration time.Duration
 	s.offsetAllClocks(0)
 	s.runFor(15 * time.Second)
 	decided.runUntilKeyIsEvicted()
-	s.runUntilAnswered()
-	applyFault(s.nodes, (*node).kill, (*node).start)()
-	s.runFor(5 * time.Second)
-	s.stopBuckets(s.nodes)
+	s.restartWithoutArchive()
 	checker, result := s.nodes[0].process, errors.New("the checker did not confirm a new proposal while the object stores were down")
 	checker.replica.GetIngress().ConfirmUndecided(&pb.Attempt{}, signing.Digest{}, checker.GetWallClockMs(), func(isUndecided bool) {
 		if isUndecided {
@@ -242,5 +247,28 @@ func TestNewProposalNeedsNoArchiveAfterAShortClockError(t *testing.T) {
 func TestNewProposalNeedsNoArchiveAfterALongClockError(t *testing.T) {
 	runWithoutHeal(t, func(s *simulation) {
 		knownbug.ExpectFailure(t, "HA2", s.checkNewProposalAfterACorrection(3*time.Minute))
+	})
+}
+
+func TestRecentUndecidedTimeAvoidsTheSearchAfterACorrection(t *testing.T) {
+	runWithoutHeal(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 4, retention: longRetention})
+		s.offsetAllClocks(time.Minute)
+		s.runFor(6 * time.Second)
+		s.offsetAllClocks(0)
+		s.runFor(2 * time.Minute)
+		first := s.submit(requestOptions{})
+		s.runUntilAnswered()
+		first.runUntilKeyIsEvicted()
+		s.restartWithoutArchive()
+		checker, result := s.nodes[0].process, errors.New("the checker did not accept a recent undecided_at_ms while the object stores were down")
+		attempt := &pb.Attempt{SignedProposal: first.signed, UndecidedAtMs: checker.GetWallClockMs()}
+		attempt.UndecidedSignature = s.fixture.Client.Sign(signing.BuildUndecidedMessage(s.log.ID, signing.Digest{}, attempt.GetUndecidedAtMs()))
+		checker.replica.GetIngress().ConfirmUndecided(attempt, signing.Digest{}, startTimeMs, func(isUndecided bool) {
+			if isUndecided {
+				result = nil
+			}
+		})
+		s.runUntil(commitDeadline, pollInterval, func() error { return result })
 	})
 }

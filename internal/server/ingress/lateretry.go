@@ -46,8 +46,9 @@ func (in *Ingress) planRetrySearch(attempt *pb.Attempt, proposalID signing.Diges
 	if err != nil {
 		return retrySearch{}, err
 	}
-	// The search behind a client's statement does not allow for corrections of ledger time.
-	if in.isIndexConclusive(attempt, attestedAtMs) || in.isIndexConclusive(attempt, undecidedAtMs) && len(in.listUnrecordedCorrections()) == 0 {
+	// The search behind a client's statement misses a proposal that was pending at a correction. If that is unrecorded, only later attestations rule it out.
+	mayBeUnrecorded := len(in.listUnrecordedCorrections()) > 0 && in.mayPrecedeCorrection(attestedAtMs-in.config.Log.GetIdempotencyWindowMs()/2)
+	if in.isIndexConclusive(attempt, attestedAtMs) || in.isIndexConclusive(attempt, undecidedAtMs) && !mayBeUnrecorded {
 		return retrySearch{}, nil
 	}
 	view := in.config.Finalized.GetView()
