@@ -14,10 +14,28 @@ const savedPlanAdvice = "pass an unencrypted saved plan"
 func (p *Plan) lacksSources() bool { return p.hasRootModule && !p.hasDeclarations() }
 
 // mayOmitDefaultTags reports whether the resource's provider can have a dynamic default_tags block. A static one excludes that.
+// The default tags of other resources are the only trace of such a block, and without that condition every plain rule would escalate.
 func (m *resourceMapper) mayOmitDefaultTags() bool {
-	return m.plan.lacksSources() && slices.ContainsFunc(m.listPossibleProviders(), func(block *providerBlock) bool {
+	return m.plan.lacksSources() && m.plan.hasAppliedDefaultTags && slices.ContainsFunc(m.listPossibleProviders(), func(block *providerBlock) bool {
 		return isEmpty(findValue(m.plan.document.Configuration.Providers[block.key], "expressions.default_tags"))
 	})
+}
+
+// detectDefaultTags reports whether a resource of the plan or its state has a tag from its provider.
+func (p *Plan) detectDefaultTags() bool {
+	return slices.ContainsFunc(p.document.ResourceChanges, func(resource resourceChange) bool {
+		return hasDefaultTag(resource.Change.Before) || hasDefaultTag(resource.Change.After)
+	}) || slices.ContainsFunc(p.document.PriorState.Values.RootModule.listResources(), func(resource stateResource) bool { return hasDefaultTag(resource.Values) })
+}
+
+func hasDefaultTag(values any) bool {
+	ownTags := readTags(values, "tags")
+	for key := range readTags(values, "tags_all") {
+		if ownTags[key] == nil {
+			return true
+		}
+	}
+	return false
 }
 
 // listPossibleProviders is m.providers, or all blocks if the JSON can name the wrong one, as it does if a module gives the provider another local name.

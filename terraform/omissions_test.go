@@ -3,6 +3,8 @@ package terraform_test
 import (
 	"fmt"
 	"testing"
+
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 )
 
 const allowedAccount = `"allowed_account_ids":{"constant_value":["` + otherAccount + `"]}`
@@ -21,13 +23,15 @@ func TestConstantRoleInJSONAloneDoesNotBindTheAccount(t *testing.T) {
 
 // The JSON is the same if a dynamic default_tags block has a change freeze, and one of the tags is unknown.
 func TestAbsentDefaultTagsWithJSONAloneEscalate(t *testing.T) {
+	const stateWithDefaultTag = `"prior_state":{"values":{"root_module":{"resources":[{"address":"aws_vpc.a","mode":"managed","type":"aws_vpc","name":"a",` +
+		`"provider_name":"registry.terraform.io/hashicorp/aws","values":{"id":"vpc-0123abcd","tags_all":{"Team":"network"}}}]}}},"complete":false`
 	for _, text := range []string{
 		formatTaggedRule(`"tags":{}`, `"after_unknown":{"tags":{"Created":true},"tags_all":true}`),
 		formatTaggedRule(`"tags_all":{}`),
 		formatTaggedRule(`"tags":{"Name":"a","Ignored":"b"},"tags_all":{"Name":"a"}`),
 	} {
-		checkOutcome(t, addConfiguration(text, "", ""), "escalated")
-		checkOutcome(t, addConfiguration(text, `"default_tags":[{}]`, ""), "committed")
+		checkOutcome(t, addConfiguration(addMembers(text, stateWithDefaultTag), "", ""), "escalated")
+		checkOutcome(t, addConfiguration(addMembers(text, stateWithDefaultTag), `"default_tags":[{}]`, ""), "committed")
 		checkSavedOutcome(t, addConfiguration(text, "", ""), "", "committed")
 		checkSavedOutcome(t, addConfiguration(text, "", ""), "provider \"aws\" {\ndynamic \"default_tags\" {}\n}", "escalated")
 	}
@@ -40,4 +44,17 @@ func TestDeletionNeedsAProvedRegion(t *testing.T) {
 	for expression, expected := range map[string]string{`"eu-west-1"`: "committed", `"us-east-1"`: "escalated", `lower("US-EAST-1")`: "escalated", "local.region": "escalated"} {
 		checkSavedOutcome(t, text, fmt.Sprintf("provider \"aws\" { region = local.region }\nlocals { region = %s }", expression), expected)
 	}
+}
+
+// An ordinary rule without tags has the same JSON as one whose provider has just gained a dynamic block with a freeze and an unknown tag.
+func TestRuleWithoutAnyDefaultTagsCommitsWithJSONAlone(t *testing.T) {
+	checkOutcome(t, addConfiguration(formatTaggedRule(`"tags_all":{}`), "", ""), "committed")
+}
+
+func TestFirstDynamicDefaultTagsEscalateWithJSONAlone(t *testing.T) {
+	var violation error
+	if outcome := predictOutcome(addConfiguration(formatTaggedRule(`"tags_all":{}`), "", "")); outcome != "escalated" {
+		violation = fmt.Errorf("plan is %s, expected escalated", outcome)
+	}
+	knownbug.ExpectFailure(t, "Y1", violation)
 }

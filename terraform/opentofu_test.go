@@ -23,14 +23,13 @@ import (
 
 var updateExample = flag.Bool("update", false, "rewrite examples/terraform/plan.json")
 
-// providerConfiguration leaves one request, for the account, to a local server. With its last two lines, the JSON alone can commit.
+// providerConfiguration leaves one request, for the account, to a local server. With its last line, the JSON alone can commit.
 const providerConfiguration = `provider "aws" {
   region                      = "eu-west-1"
   access_key                  = "example"
   secret_key                  = "example"
   skip_metadata_api_check     = true
   allowed_account_ids         = ["111122223333"]
-  default_tags {}
 }`
 
 const callerIdentity = `<GetCallerIdentityResponse><GetCallerIdentityResult>

@@ -52,6 +52,7 @@ type Plan struct {
 	unplanned                []resourceChange
 	hasSensitiveProviderTags bool
 	hasKnownProviderTags     bool
+	hasAppliedDefaultTags    bool
 	sensitiveTexts           map[string]bool
 	// outputMembers are the strings in sensitive outputs that are collections. One sensitive member marks all others,
 	// so descriptions withhold these, but rules, grants and deletions are still judged.
@@ -207,6 +208,7 @@ func parsePlan(source io.Reader, isFromSavedPlan bool) (*Plan, error) {
 		return nil, fmt.Errorf("%w, so the plan may be filtered or edited; %s", err, advice)
 	}
 	plan.collectSensitiveTexts()
+	plan.hasAppliedDefaultTags = plan.detectDefaultTags()
 	return plan, nil
 }
 

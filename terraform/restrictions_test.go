@@ -4,7 +4,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/pilgrim-cloud/declog/internal/operator/domains"
 	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/judge/simulated"
 	"github.com/pilgrim-cloud/declog/terraform"
 )
 
@@ -85,5 +87,20 @@ func TestKnownDefaultTagsThatAResourceRepeatsCommit(t *testing.T) {
 	text := addConfiguration(formatTaggedRule(`"tags":{"Team":"Data"},"tags_all":{"Team":"Data"}`), `"default_tags":[{"tags":{"references":["local.tags"]}}]`, "")
 	for value, expected := range map[string]string{`title("data")`: "committed", "title(timestamp())": "escalated", "core::uuid()": "escalated", "aws_vpc.a.id": "escalated"} {
 		checkSavedOutcome(t, text, "provider \"aws\" {\ndefault_tags { tags = local.tags }\n}\nlocals { tags = { Team = "+value+" } }", expected)
+	}
+}
+
+func TestWithheldTagThatNegatesARestrictionAssertsNone(t *testing.T) {
+	const sensitiveOutput = `"output_changes":{"flag":{"after":"false","after_sensitive":true}}`
+	for domain, text := range map[string]string{
+		domains.Firewall: formatTaggedRule(`"tags":{"ChangeFreeze":"false"},"tags_all":{"ChangeFreeze":"false"}`),
+		domains.Deletion: formatTaggedDeletion(`"tags":{"LegalHold":"false"},"tags_all":{"LegalHold":"false"}`),
+	} {
+		text = addMembers(text, sensitiveOutput)
+		checkOutcome(t, text, "committed")
+		content := listChanges(t, text)[0].Change.GetContent()
+		if restriction := simulated.FindRestriction(domain, []byte(content)); restriction != "" {
+			t.Errorf("content asserts %q, expected no restriction: %s", restriction, content)
+		}
 	}
 }

@@ -71,6 +71,9 @@ func (p *Plan) showAttributes(values attributes, parent showContext) attributes 
 			name: name, depth: parent.depth + 1, isSecret: parent.isSecret || secretName().MatchString(name),
 			isInherited: parent.isInherited || inheritingName().MatchString(name), isUserDefined: parent.isUserDefined || userDefinedName().MatchString(name),
 		})
+		if text, isText := value.(string); isText && parent.isInherited && shown[name] == withheldText && negatesRestriction(name, text) {
+			delete(shown, name)
+		}
 	}
 	if isMarkedSensitive {
 		// With a boolean, the scan for secrets could not tell the object from a sensitive output in a state.
