@@ -98,7 +98,7 @@ func TestWithheldTagThatNegatesARestrictionAssertsNone(t *testing.T) {
 	} {
 		text = addMembers(text, sensitiveOutput)
 		checkOutcome(t, text, "committed")
-		content := listChanges(t, text)[0].Change.GetContent()
+		content := listChanges(t, text)[0].GetContent()
 		if restriction := simulated.FindRestriction(domain, []byte(content)); restriction != "" {
 			t.Errorf("content asserts %q, expected no restriction: %s", restriction, content)
 		}
