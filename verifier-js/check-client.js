@@ -8,6 +8,7 @@ import {createServer} from 'node:https';
 import {gzipSync} from 'node:zlib';
 import {Client} from './client.js';
 import {createCredentials} from './connection.js';
+import {verifyReceipt} from './receipt.js';
 
 process.chdir(process.argv[2]);
 /** @param {string} path */
@@ -100,3 +101,10 @@ await Promise.all([slowCheck, compressedCheck]);
 // A client that knows only genesis learns of a shorter proposal lifetime.
 runDeclog('governance apply --parameter max_proposal_lifetime_ms=30s --key operators/operator-0.key --key operators/operator-1.key');
 assert.equal((await new Client(options).submit({...request, idempotencyKey: 'later'}, 60_000)).outcome, 'escalated');
+
+// A receipt verifies from genesis alone although its validator omits the proofs that the client has.
+const laterRequest = {...request, idempotencyKey: 'later'};
+const receipt = /** @type {{epochs: unknown[]}} */ ((await new Client(options).submit(laterRequest, 60_000)).receipt);
+const omitting = await startLyingValidator((upload, response) => upload.resume() && response.end(JSON.stringify({certificate: {...receipt, epochs: undefined}})));
+const completed = await new Client({...options, endpoints: [omitting], knownEpochs: receipt.epochs}).submit(laterRequest);
+assert.equal(verifyReceipt(options.genesis, completed.receipt).index, completed.index);

@@ -129,6 +129,8 @@ export class Client {
         const decision = verifyReceipt(genesis, receipt, this.knownEpochs);
         requireCondition(decision.proposalId === proposalId && decision.escalationIndex === escalationIndex, `entry ${decision.index} does not answer the request`);
         this.#adoptEpochs(receipt.epochs ?? []);
+        // verifyReceipt accepts a receipt without the known proofs, but another verifier may have only genesis.
+        if (!receipt.epochs?.length && Number(receipt.checkpoint.header.epoch) > 1) receipt.epochs = this.knownEpochs.slice(0, Number(receipt.checkpoint.header.epoch) - 1);
         return {...decision, receipt};
       } catch (error) {
         if (requestSignal?.aborted) maxRequestMs *= 3;
