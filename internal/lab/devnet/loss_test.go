@@ -4,10 +4,12 @@ import (
 	"context"
 	"math"
 	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
-	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pilgrim-cloud/declog/client"
@@ -17,7 +19,16 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/operator/audit"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 )
+
+// holdsRationaleShard reports whether the first page of segment 0 in dataDirectory has a shard from custodian.
+func holdsRationaleShard(dataDirectory, custodian string) bool {
+	var page pb.RationalePage
+	paths := require.Value(filepath.Glob(filepath.Join(dataDirectory, "archive/*/*/000000000000-rationales-page-0-"+strings.Repeat("?", 16))))
+	return len(paths) > 0 && signing.Unmarshal(require.Value(os.ReadFile(paths[0])), &page) == nil &&
+		slices.ContainsFunc(page.GetShards(), func(shard *pb.RationaleShard) bool { return shard.GetCustodian() == custodian })
+}
 
 // TestHistorySurvivesTheLossOfDisksAndObjectStores destroys t validators and lets them rebuild. It then keeps only
 // those and one other, so that each bundle needs every rebuilt shard.
@@ -57,10 +68,10 @@ func TestHistorySurvivesTheLossOfDisksAndObjectStores(t *testing.T) {
 		_, err := cluster.Client.ListServices()[validator].GetRationale(ctx, &pb.GetRationaleRequest{Digest: reference.Digest[:], Index: &reference.Index})
 		return err
 	}
-	waitUntilServed := func(validator int, reference client.RationaleReference) {
-		for err := readRationale(validator, reference); err != nil; err = readRationale(validator, reference) {
+	waitUntilHeld := func(holder, author int) {
+		for !holdsRationaleShard(cluster.GetDataDirectory(holder), cluster.nodes[author].Name) {
 			if !clock.Sleep(ctx, statusPollInterval) {
-				t.Fatalf("validator %d does not serve the rationale of validator %d: %v", validator, reference.Validator, err)
+				t.Fatalf("validator %d holds no shard of the rationales of validator %d", holder, author)
 			}
 		}
 	}
@@ -75,7 +86,9 @@ func TestHistorySurvivesTheLossOfDisksAndObjectStores(t *testing.T) {
 	}
 	references := require.Value(cluster.Client.ListRationales(ctx, require.Value(cluster.Client.GetByIndex(ctx, 0))))
 	for _, reference := range references {
-		waitUntilServed((reference.Validator+1)%validatorCount, reference)
+		for offset := 1; offset < validatorCount; offset++ {
+			waitUntilHeld((reference.Validator+offset)%validatorCount, reference.Validator)
+		}
 	}
 	for validator := range lostCount {
 		destroyValidator(validator)
@@ -87,12 +100,8 @@ func TestHistorySurvivesTheLossOfDisksAndObjectStores(t *testing.T) {
 		waitUntilComplete(validator)
 	}
 	for _, reference := range references {
-		if reference.Validator == lostCount-1 {
-			waitUntilServed(reference.Validator, reference)
-		}
-		err := readRationale(reference.Validator, reference)
-		if isLost := reference.Validator < lostCount-1; isLost != (connect.CodeOf(err) == connect.CodeUnavailable) {
-			t.Errorf("the rationale of validator %d gives the error %v, expected unavailable only after the loss of both copies", reference.Validator, err)
+		if err := readRationale(reference.Validator, reference); err != nil {
+			t.Errorf("validator %d does not serve its rationale: %v", reference.Validator, err)
 		}
 	}
 	for validator := lostCount + 1; validator < validatorCount; validator++ {

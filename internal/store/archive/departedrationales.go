@@ -1,6 +1,8 @@
 package archive
 
 import (
+	"errors"
+	"io/fs"
 	"math"
 	"slices"
 
@@ -31,7 +33,13 @@ func (s *rationaleServer) serveSuccessor(request *pb.SegmentReadRequest, respons
 		done()
 		return
 	}
-	s.readPart(request, response, len(s.env.Store.GetRedactions().ListBundles()), done)
+	key := formatRationaleKey(s.env.Log.ID, request.GetNumber(), int(request.GetOffset()), s.env.formatSetSuffix(request.GetRationaleSet()))
+	s.env.Scheduler.RunJob(runloop.PoolArchive, func() {
+		packed, err := s.env.Bucket.Get(key)
+		if response.IsPartAbsent = errors.Is(err, fs.ErrNotExist); err == nil {
+			response.Data = packed
+		}
+	}, done)
 }
 
 // readHotPart fills in response with this validator's rationales in a prefix of the blocks in heights.

@@ -20,6 +20,9 @@ type environment struct {
 	coders             sync.Map // from [2]uint32{shard count, data shard count} to *erasure.Coder
 	// restoredSetMutex serializes the choice of part numbers in RATIONALE_SET_RESTORED, which has several writers.
 	restoredSetMutex sync.Mutex
+	// partWriteCount counts the uploads of rationale parts.
+	partWriteCount  atomic.Uint64
+	redactedHeights sync.Map // from the index of a redacted entry to the result of getVoteHeights
 }
 
 // getShardIndex returns the shard that a current validator keeps of data with shardCount shards.
@@ -52,3 +55,5 @@ func (e *environment) sendMessage(peer int, message *pb.ArchiveMessage) {
 }
 
 func (e *environment) getCatalog() Catalog { return e.laterAnchor.omitDeleted(*e.catalog.Load()) }
+
+func (e *environment) countRedactedBundles() int { return len(e.Store.GetRedactions().ListBundles()) }

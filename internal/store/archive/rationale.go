@@ -113,6 +113,7 @@ func (e *environment) putRationalePart(segmentNumber uint64, firstPartNumber int
 	partNumber, isStored, err := e.findRationalePart(segmentNumber, firstPartNumber, suffix, packed)
 	if err == nil && !isStored {
 		err = e.Bucket.Put(formatRationaleKey(e.Log.ID, segmentNumber, partNumber, suffix), packed)
+		e.partWriteCount.Add(1)
 	}
 	return partNumber, err
 }
@@ -130,14 +131,49 @@ func (e *environment) findRationalePart(segmentNumber uint64, firstPartNumber in
 	}
 }
 
+// custodySets hold the rationales of a validator and of its predecessors.
+var custodySets = []pb.RationaleSet{pb.RationaleSet_RATIONALE_SET_OWN, pb.RationaleSet_RATIONALE_SET_UNOWNED, pb.RationaleSet_RATIONALE_SET_RESTORED}
+
+func (e *environment) formatSetSuffix(set pb.RationaleSet) string {
+	switch set {
+	case pb.RationaleSet_RATIONALE_SET_UNOWNED:
+		return ""
+	case pb.RationaleSet_RATIONALE_SET_RESTORED:
+		return e.formatOwnSuffix() + "-restored"
+	default:
+		return e.formatOwnSuffix()
+	}
+}
+
+// putRestoredPart adds a part of segment number to RATIONALE_SET_RESTORED, unless one of custodySets has it.
+func (e *environment) putRestoredPart(number uint64, packed []byte) error {
+	for _, ownSuffix := range []string{e.formatOwnSuffix(), ""} {
+		if _, isStored, err := e.findRationalePart(number, 0, ownSuffix, packed); isStored || err != nil {
+			return err
+		}
+	}
+	e.restoredSetMutex.Lock()
+	defer e.restoredSetMutex.Unlock()
+	suffix := e.formatSetSuffix(pb.RationaleSet_RATIONALE_SET_RESTORED)
+	partNumber, err := e.putRationalePart(number, 0, suffix, packed)
+	if err != nil {
+		return err
+	}
+	return e.deleteIfPruned(number, formatRationaleKey(e.Log.ID, number, partNumber, suffix))
+}
+
 // ListRationaleSegments returns the numbers of the sealed segments that can hold the rationales of an entry.
 func (r *Reader) ListRationaleSegments(index uint64) (numbers []uint64, err error) {
 	entry, err := r.GetEntry(index)
 	if err != nil || entry.GetDecision() == nil {
 		return nil, err
 	}
-	endHeight := min(entry.GetHeight()+1, r.catalog.GetEnd().Height)
-	for height := entry.GetDecision().GetFirstHeight(); height < endHeight; {
+	return r.listSegmentsByHeights(getVoteHeights(entry))
+}
+
+// listSegmentsByHeights returns the numbers of the sealed segments with a block in heights.
+func (r *Reader) listSegmentsByHeights(heights numberRange) (numbers []uint64, err error) {
+	for height := heights.first; height < min(heights.end, r.catalog.GetEnd().Height); {
 		segment, err := r.findSegmentByHeight(height)
 		if err != nil {
 			return nil, err
@@ -149,7 +185,7 @@ func (r *Reader) ListRationaleSegments(index uint64) (numbers []uint64, err erro
 
 // listOwnerSuffixes includes this validator's predecessors, whose objects an operator may have copied to its bucket.
 func (s *Service) listOwnerSuffixes() []string {
-	suffixes := []string{s.env.formatOwnSuffix(), "", s.env.formatSetSuffix(pb.RationaleSet_RATIONALE_SET_RESTORED), s.env.formatSetSuffix(pb.RationaleSet_RATIONALE_SET_COPIED)}
+	suffixes := []string{s.env.formatOwnSuffix(), "", s.env.formatSetSuffix(pb.RationaleSet_RATIONALE_SET_RESTORED)}
 	for log := s.env.Log; log != nil; log = s.env.Log.FindEpoch(log.GetEpoch() - 1) {
 		for index, validator := range log.Validators {
 			if slices.Contains(s.server.ownIndexes, index) && !slices.Contains(suffixes, formatOwnerSuffix(validator)) {

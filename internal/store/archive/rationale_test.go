@@ -5,14 +5,11 @@ import (
 	"crypto/sha256"
 	"errors"
 	"maps"
-	"slices"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -116,80 +113,4 @@ func TestRationalesInBlocksThatASnapshotSkippedAreArchived(t *testing.T) {
 	v := newVirtualCluster(c)
 	v.advanceFor(20 * time.Second)
 	v.checkRationales()
-}
-
-func TestRationalesSurviveTheLossOfEachValidatorInTurn(t *testing.T) {
-	t.Parallel()
-	v := newVirtualCluster(newSealedCluster(t, 4, 40))
-	v.advanceFor(30 * time.Second)
-	for index, n := range v.cluster.nodes {
-		store, _, err := storage.Open(storage.Options{FS: vfs.NewMem(), Directory: "/data", LogID: n.fixture.Log.ID, OpenIndex: storage.OpenMemoryIndex})
-		require.NoError(t, err)
-		t.Cleanup(func() { require.NoError(t, store.Close()) })
-		store.SkipTo(n.ledger.GetCheckpoint().GetHeight(), n.ledger.GetCheckpoint().GetLogSize(), n.ledger.GetFrontier())
-		n.eraseBucket()
-		v.services[index].env.Store = store
-		v.restartServices((*Service).GetProgress)
-		v.advanceFor(time.Minute)
-		v.checkRationales()
-	}
-}
-
-func TestRationalesOfARedactedEntryAreNotCopied(t *testing.T) {
-	t.Parallel()
-	v := newVirtualCluster(newSealedCluster(t, 4, 40))
-	_, entries := v.cluster.getModel()
-	v.cluster.nodes[1].eraseBucket()
-	v.redactEntries(entries[0])
-	v.advanceFor(time.Minute)
-	for _, index := range []uint64{0, v.cluster.getSealedSize() - 1} {
-		numbers := require.Value(readInVirtualTime(v, 1, func(r *Reader) ([]uint64, error) { return r.ListRationaleSegments(index) }))
-		if _, err := v.services[1].FindRationale(numbers, sha256.Sum256(makeRationale(index))); (err == nil) != (index > 0) {
-			t.Errorf("FindRationale of entry %d returned error %v, expected one only for entry 0", index, err)
-		}
-	}
-}
-
-func TestRationaleSurvivesTheLossOfTwoAdjacentValidators(t *testing.T) {
-	t.Parallel()
-	c := newSealedCluster(t, 7, 20)
-	c.destroyNodes(c.nodes[:2])
-	v := newVirtualCluster(c)
-	v.advanceFor(20 * time.Second)
-	numbers := require.Value(readInVirtualTime(v, 0, func(r *Reader) ([]uint64, error) { return r.ListRationaleSegments(0) }))
-	var err error
-	for _, service := range v.services {
-		if _, err = service.FindRationale(numbers, sha256.Sum256(makeRationale(0))); err == nil {
-			break
-		}
-	}
-	knownbug.ExpectFailure(t, "P1", err)
-}
-
-func TestRationalesAreCopiedAgainOnlyFromANewAdjacentValidator(t *testing.T) {
-	t.Parallel()
-	v := newVirtualCluster(newSealedCluster(t, 4, 40))
-	v.advanceFor(time.Minute)
-	log := *v.cluster.fixture.Log
-	log.Validators = slices.Clone(log.Validators)
-	log.Validators[2] = proto.CloneOf(log.Validators[2])
-	log.Validators[2].Name = "moved"
-	progressByService := map[*Service]*pb.ArchiveProgress{}
-	for _, service := range v.services {
-		progressByService[service] = service.GetProgress()
-		service.env.Log = &log
-	}
-	moved, ownText, copiedText := v.services[2].env, []byte("own"), []byte("copied")
-	require.Value(moved.putRationales(0, 0, packRationales([][]byte{ownText})))
-	require.Value(moved.putRationalePart(0, 0, moved.formatSetSuffix(pb.RationaleSet_RATIONALE_SET_COPIED), packRationales([][]byte{copiedText})))
-	v.restartServices(func(stopped *Service) *pb.ArchiveProgress { return progressByService[stopped] })
-	if progress := v.services[0].GetProgress(); progress.GetNextCopiedSegment() == 0 || progress.GetNextRestoredSegment() == 0 {
-		t.Errorf("progress of validator 0 is %v, expected it to resume with its unchanged peers", progress)
-	}
-	v.advanceFor(time.Minute)
-	for index, text := range map[int][]byte{3: ownText, 1: copiedText} {
-		if _, err := v.services[index].FindRationale([]uint64{0}, sha256.Sum256(text)); err != nil {
-			t.Errorf("validator %d lacks the rationale %q: %v", index, text, err)
-		}
-	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -15,28 +16,40 @@ const (
 	handoverTimeout     = time.Hour
 )
 
-// rationaleHandover copies the rationales of a departed validator of which no current validator has a copy: those in
-// its hot window and, if the validator with the next index has departed too, those in its object store.
+// rationaleHandover copies the rationales of a departed validator, because the holders may lack shards of them:
+// first those in its hot window, and then those in its object store.
 type rationaleHandover struct {
 	env     *environment
 	readers *readerFactory
-	// copier has the departed validator as its peer. It runs only if needsBucket is set.
-	copier      *rationaleCopier
-	needsBucket bool
+	fetcher *fetcher
+	peer    int
 	// heights holds the blocks whose rationales remain to be copied from the hot window.
 	heights numberRange
 	// hasTexts is set if the peer has announced a rationale at heights.first.
 	hasTexts bool
-	// position counts the parts of the current segment.
-	position copyPosition
+	// position is the progress with the hot window, and archived that with the object store.
+	position, archived copyPosition
 
 	isStarted, isBusy, isFinished, isOverdue bool
-	startedAt                                time.Duration
+	// answeredAt is the time of the peer's latest answer.
+	startedAt, answeredAt time.Duration
+}
+
+// copyPosition is the progress within one segment. setIndex and partNumber apply to the object store.
+type copyPosition struct {
+	partCounter
+	number, partNumber uint64
+	setIndex           int
+}
+
+// getSuccessorIndex takes the index that a departed validator had in the epoch before log's.
+func getSuccessorIndex(log *genesis.Log, previousIndex int) int {
+	return previousIndex % log.Committee.GetSize()
 }
 
 // findSuccessor returns the validator that takes over the rationales of a departed peer.
 func (e *environment) findSuccessor(peer int) int {
-	return e.findPreviousIndex(peer) % e.Log.Committee.GetSize()
+	return getSuccessorIndex(e.Log, e.findPreviousIndex(peer))
 }
 
 func (e *environment) findPreviousIndex(peer int) int {
@@ -51,12 +64,10 @@ func newRationaleHandovers(readers *readerFactory, fetcher *fetcher, progress *p
 		if env.findSuccessor(peer) != env.Self || progress.GetFinishedHandoverEpoch() == log.GetEpoch() {
 			continue
 		}
-		previous, proofs := log.FindEpoch(log.GetEpoch()-1).Validators, log.ListEpochProofs()
-		_, isCopyKept := log.FindValidatorByName(previous[(env.findPreviousIndex(peer)+1)%len(previous)].GetName())
+		proofs := log.ListEpochProofs()
 		handovers = append(handovers, &rationaleHandover{
-			env: env, readers: readers, needsBucket: !isCopyKept, isOverdue: progress.GetAwaitedHandoverEpoch() == log.GetEpoch(),
+			env: env, readers: readers, fetcher: fetcher, peer: peer, isOverdue: progress.GetAwaitedHandoverEpoch() == log.GetEpoch(),
 			heights: numberRange{1, proofs[len(proofs)-1].GetCertificate().GetHeader().GetCheckpoint().GetHeight() + 1},
-			copier:  &rationaleCopier{env: env, fetcher: fetcher, peer: peer, sources: authoredSets, target: pb.RationaleSet_RATIONALE_SET_RESTORED},
 		})
 	}
 	return handovers
@@ -69,27 +80,27 @@ func (h *rationaleHandover) isAwaited() bool { return !h.isFinished && !h.isOver
 func (h *rationaleHandover) continueHandover() {
 	now, catalog := h.env.Scheduler.GetElapsed(), h.env.getCatalog()
 	if !h.isStarted {
-		h.isStarted, h.startedAt, h.copier.answeredAt = true, now, now
+		h.isStarted, h.startedAt, h.answeredAt = true, now, now
 	}
-	if h.isAwaited() && (now-h.copier.answeredAt > handoverIdleTimeout || now-h.startedAt > handoverTimeout) {
+	if h.isAwaited() && (now-h.answeredAt > handoverIdleTimeout || now-h.startedAt > handoverTimeout) {
 		h.isOverdue = true
-		h.env.Logger.Warn("the handover no longer waits for the rationales of a departed validator", "validator", h.copier.getPeerName())
+		h.env.Logger.Warn("the handover no longer waits for the rationales of a departed validator", "validator", h.env.Log.ListPeers()[h.peer].GetName())
 	}
 	switch {
 	case h.isBusy || h.isFinished:
-	case h.heights.isEmpty() && h.needsBucket && h.copier.nextNumber < catalog.getSealedCount():
-		h.copier.copyNextPart()
+	case h.heights.isEmpty() && h.archived.number < catalog.getSealedCount():
+		h.copyArchivedPart()
 	case h.heights.isEmpty():
 		h.isFinished = true
 	case !h.hasTexts:
 		h.requestTexts(nil)
 	case h.heights.first >= catalog.GetEnd().Height: // The peer is not the cause of this delay.
-		h.copier.answeredAt = now
+		h.answeredAt = now
 	default:
 		h.isBusy = true
 		height := h.heights.first
 		runRead(h.readers, func(r *Reader) (*pb.Segment, error) { return r.findSegmentByHeight(height) }, func(segment *pb.Segment, err error) {
-			switch h.copier.answeredAt = h.env.Scheduler.GetElapsed(); {
+			switch h.answeredAt = h.env.Scheduler.GetElapsed(); {
 			case errors.Is(err, ErrPruned):
 				h.heights.first++
 				h.resumeAfter(0)
@@ -111,28 +122,56 @@ func (h *rationaleHandover) resumeAfter(delay time.Duration) {
 
 // requestTexts copies the next part of segment. With a nil segment it only asks for the height of the next rationale.
 func (h *rationaleHandover) requestTexts(segment *pb.Segment) {
+	request := &pb.SegmentReadRequest{Number: segment.GetNumber(), RationaleSet: pb.RationaleSet_RATIONALE_SET_HOT, Offset: h.heights.first, EndHeight: segment.GetEndHeight()}
+	h.copyPart(request, segment != nil, func(response *pb.SegmentReadResponse) {
+		delay := checkPause
+		if h.finishPart(segment, response); h.heights.first == request.GetOffset() && (segment != nil || !h.hasTexts) { // The peer is faulty.
+			delay = retryDelay
+		}
+		h.resumeAfter(delay)
+	})
+}
+
+func (h *rationaleHandover) copyArchivedPart() {
+	position := &h.archived
+	if firstNumber, _ := h.env.getCatalog().getFirstRetained(); position.number < firstNumber {
+		*position = copyPosition{number: firstNumber}
+	}
+	request := &pb.SegmentReadRequest{Number: position.number, RationaleSet: custodySets[position.setIndex], Offset: position.partNumber}
+	h.copyPart(request, true, func(response *pb.SegmentReadResponse) {
+		if position.partNumber++; len(response.GetData()) == 0 {
+			position.setIndex, position.partNumber = position.setIndex+1, 0
+		} else {
+			position.addPart(uint64(len(response.GetData())))
+		}
+		if position.isFull() || position.setIndex == len(custodySets) {
+			*position = copyPosition{number: position.number + 1}
+		}
+		h.resumeAfter(checkPause)
+	})
+}
+
+// copyPart sends request, uploads the part in the answer if expectsPart is set, and runs next. A failure ends the step instead.
+func (h *rationaleHandover) copyPart(request *pb.SegmentReadRequest, expectsPart bool, next func(*pb.SegmentReadResponse)) {
 	h.isBusy = true
-	request := &pb.SegmentReadRequest{RationaleSet: pb.RationaleSet_RATIONALE_SET_HOT, Offset: h.heights.first, EndHeight: segment.GetEndHeight()}
-	h.copier.requestPart(request, func(response *pb.SegmentReadResponse) {
-		if response == nil {
+	h.fetcher.queryPeer(h.peer, request, func(response *pb.SegmentReadResponse) {
+		packed := response.GetData()
+		if len(packed) > maxPackedPartBytes || len(packed) == 0 && !response.GetIsPartAbsent() {
 			h.resumeAfter(retryDelay)
 			return
 		}
+		h.answeredAt = h.env.Scheduler.GetElapsed()
 		var err error
 		h.env.Scheduler.RunJob(runloop.PoolArchive, func() {
-			if segment != nil && len(response.GetData()) > 0 {
-				err = h.env.putCopiedPart(segment.GetNumber(), h.copier.target, response.GetData())
+			if expectsPart && len(packed) > 0 {
+				err = h.env.putRestoredPart(request.GetNumber(), packed)
 			}
 		}, func() {
 			if err != nil {
 				h.resumeAfter(retryDelay)
-				return
+			} else {
+				next(response)
 			}
-			delay := checkPause
-			if h.finishPart(segment, response); h.heights.first == request.GetOffset() && (segment != nil || !h.hasTexts) { // The peer is faulty.
-				delay = retryDelay
-			}
-			h.resumeAfter(delay)
 		})
 	})
 }
@@ -145,7 +184,7 @@ func (h *rationaleHandover) finishPart(segment *pb.Segment, response *pb.Segment
 	if h.position.number != segment.GetNumber() {
 		h.position = copyPosition{number: segment.GetNumber()}
 	}
-	if h.position.addPart(len(response.GetData())); h.position.isFull() {
+	if h.position.addPart(uint64(len(response.GetData()))); h.position.isFull() {
 		h.heights.first = max(h.heights.first, segment.GetEndHeight())
 	}
 }

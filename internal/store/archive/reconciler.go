@@ -45,6 +45,8 @@ type reconciler struct {
 	mayPrune func(endNumber uint64) bool
 	// onLoss is called when the object store has lost an object, and so may have lost others.
 	onLoss func()
+	// onScrub is called for each segment that the scrub has passed.
+	onScrub func(number uint64)
 
 	isBusy bool
 	// unverified is the rest of the current sweep for missing objects. deferred holds those that the sweep failed on,
@@ -244,6 +246,7 @@ func (r *reconciler) scrubSegment(stored numberRange) {
 		if r.scrubFailureCount++; err != nil && r.scrubFailureCount < maxScrubAttempts {
 			r.scrubAt = finishedAt + period + retryDelay
 		} else {
+			r.onScrub(r.scrubNumber)
 			r.scrubNumber, r.scrubFailureCount = r.scrubNumber+1, 0
 		}
 		r.resumeAfter(checkPause)

@@ -6,6 +6,8 @@ import (
 	"math"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/pilgrim-cloud/declog/internal/net/readquota"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -70,8 +72,8 @@ func (s *server) serveRead(peer int, request *pb.SegmentReadRequest, respond fun
 	}
 	switch {
 	case request.GetRationaleSet() != pb.RationaleSet_RATIONALE_SET_UNSPECIFIED:
-		s.rationales.servePart(request, response, func() {
-			quota.ChargeBytes(scheduler.GetElapsed(), len(response.GetData()))
+		s.rationales.servePart(peer, request, response, func() {
+			quota.ChargeBytes(scheduler.GetElapsed(), proto.Size(response))
 			finish()
 		})
 	case request.GetFromHotTier():

@@ -8,9 +8,12 @@ package archive
 import (
 	"cmp"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
@@ -78,8 +81,9 @@ type Service struct {
 	monitor      *readMonitor
 	units        *unitBuilder
 
-	rationaleCopier, rationaleRestorer *rationaleCopier
-	handovers                          []*rationaleHandover
+	collector         *rationaleCollector
+	rationaleRestorer *rationaleRestorer
+	handovers         []*rationaleHandover
 }
 
 // NewService returns a Service that resumes from progress, which may be nil.
@@ -96,18 +100,21 @@ func NewService(config Config, progress *pb.ArchiveProgress) *Service {
 		env: env, fetcher: s.fetcher, lostEntries: decodeRange(progress.GetLostEvidence()),
 		zeroFilledSegments: slices.Clone(progress.GetZeroFilledSegments()), lostBundles: map[string]bool{},
 	}
-	s.rationales = newRationaleArchiver(env, s.readers, s.writer, progress.GetRationaleHeight())
-	s.rationaleCopier, s.rationaleRestorer = newRationaleCopiers(env, s.fetcher, progress)
-	s.handovers = newRationaleHandovers(s.readers, s.fetcher, progress)
-	s.server.rationales = &rationaleServer{
-		env: env, readers: &readerFactory{env: env, fetcher: s.fetcher, caches: s.readers.caches}, archiver: s.rationales, copier: s.rationaleCopier,
-		handovers: s.handovers,
-	}
+	s.connectRationales(progress)
 	restorer := &restorer{env: env, readers: s.readers, repairReaders: s.connectHotTier(), areReadable: s.holdings.areReadable, writer: s.writer, losses: s.losses}
 	s.reconciler = newReconciler(restorer, progress, func() uint64 { return s.sealer.nextNumber }, func() {
 		s.rationales.requestRescan()
-		s.rationaleCopier.nextNumber, s.rationaleRestorer.nextNumber = 0, 0
+		s.rationaleRestorer.repeatAllSegments()
+		s.collector.repeatAllSegments()
 	})
+	random := rand.New(rand.NewChaCha8(config.Nonce))
+	s.reconciler.onScrub = func(number uint64) {
+		// This costs a request to each peer, so a pass takes a sample.
+		if random.IntN(config.Log.Committee.GetSize()) == 0 {
+			s.rationaleRestorer.repeatSegment(number)
+			s.collector.repeatSegment(number)
+		}
+	}
 	s.anchor = &anchorWriter{env: env}
 	s.reconciler.mayPrune = s.anchor.allowsPruning
 	s.sealer = &sealer{
@@ -122,6 +129,17 @@ func NewService(config Config, progress *pb.ArchiveProgress) *Service {
 	s.SetCorrectionIndexes(nil)
 	s.SuspendEviction()
 	return s
+}
+
+func (s *Service) connectRationales(progress *pb.ArchiveProgress) {
+	// Peers cause these reads, so they do not count in the status.
+	readers := &readerFactory{env: s.env, fetcher: s.fetcher, caches: s.readers.caches}
+	s.rationales = newRationaleArchiver(s.env, s.readers, s.writer, progress.GetRationaleHeight())
+	s.rationaleRestorer = newRationaleRestorer(readers, s.fetcher, progress)
+	s.collector = newRationaleCollector(readers, s.fetcher, s.rationaleRestorer.custodians, progress)
+	s.handovers = newRationaleHandovers(s.readers, s.fetcher, progress)
+	encoded, _ := lru.New[encodedSegmentKey, [][]*pb.RationaleShard](cachedSegmentCount) // It fails only if the size is not positive.
+	s.server.rationales = &rationaleServer{env: s.env, readers: readers, archiver: s.rationales, restorer: s.rationaleRestorer, handovers: s.handovers, encoded: encoded}
 }
 
 // connectHotTier lets peers read units from the store, and returns the readers that fall back to the hot tiers.
@@ -142,10 +160,10 @@ func (s *Service) GetProgress() *pb.ArchiveProgress {
 		NextSegment: s.sealer.nextNumber, UnverifiedSegments: s.reconciler.getUnverified().encode(),
 		NextScrubbedSegment: s.reconciler.scrubNumber, FirstUnprunedSegment: s.reconciler.firstUnprunedNumber,
 		RetentionScan: s.retention.scan, ZeroFilledSegments: slices.Clone(s.losses.zeroFilledSegments),
-		NextCopiedSegment: s.rationaleCopier.nextNumber, NextRestoredSegment: s.rationaleRestorer.nextNumber,
-		PreviousValidator: s.rationaleCopier.getPeerName(), NextValidator: s.rationaleRestorer.getPeerName(),
+		CustodyCount: s.rationaleRestorer.custodyCount, UnrestoredSegments: s.rationaleRestorer.pending.join(s.rationaleRestorer.deferred).encode(),
 		CorruptSegments: slices.Clone(s.reconciler.corrupt), RationaleHeight: s.rationales.savedHeight, LostEvidence: s.losses.getLostEvidence(),
 	}
+	s.collector.saveProgress(progress)
 	if !slices.ContainsFunc(s.handovers, (*rationaleHandover).isUnfinished) {
 		progress.FinishedHandoverEpoch = s.env.Log.GetEpoch()
 	}
@@ -192,8 +210,8 @@ func (s *Service) Advance(state State) {
 	s.losses.loadMarkers()
 	s.reconciler.reconcileObjects()
 	s.rationales.archiveSealed()
-	s.rationaleCopier.copyNextPart()
-	s.rationaleRestorer.copyNextPart()
+	s.rationaleRestorer.restoreNextSegment()
+	s.collector.collectShards()
 	for _, handover := range s.handovers {
 		handover.continueHandover()
 	}
@@ -263,9 +281,9 @@ func (s *Service) NeedsSeal() bool {
 	return s.env.Store.GetWindowUsage().NeedsSeal && s.getBucketError() == nil && !s.sealer.isUploaded && s.lowWatermark.isColdTierReadable
 }
 
-// IsComplete reports whether no object of a sealed segment is known to be missing, and all their rationales are uploaded and handed over.
+// IsComplete reports whether no object of a sealed segment is known to be missing, and all their rationales are uploaded, restored and handed over.
 func (s *Service) IsComplete() bool {
-	return s.rationales.isComplete() && !s.awaitsHandover() &&
+	return s.rationales.isComplete() && s.rationaleRestorer.isComplete() && s.collector.isComplete() && !s.awaitsHandover() &&
 		!slices.ContainsFunc(s.listMissingSegments(), func(missing numberRange) bool { return !missing.isEmpty() })
 }
 

@@ -29,12 +29,14 @@ const (
 	RationaleSet_RATIONALE_SET_OWN         RationaleSet = 1
 	// Uploaded by a release before protocol version 3, whose keys name no owner.
 	RationaleSet_RATIONALE_SET_UNOWNED RationaleSet = 2
-	// Copied from the validator with the previous index.
-	RationaleSet_RATIONALE_SET_COPIED RationaleSet = 3
-	// Restored from the copy of the validator with the next index, or from a departed validator.
+	// The requester's shards of the parts of RATIONALE_SET_OWN, RATIONALE_SET_UNOWNED and RATIONALE_SET_RESTORED.
+	RationaleSet_RATIONALE_SET_ENCODED RationaleSet = 3
+	// Decoded from the holders' shards, or copied from a departed validator.
 	RationaleSet_RATIONALE_SET_RESTORED RationaleSet = 4
 	// In the hot window of a departed validator.
 	RationaleSet_RATIONALE_SET_HOT RationaleSet = 5
+	// The receiver's shards of the parts of the requester and of its predecessors.
+	RationaleSet_RATIONALE_SET_HELD RationaleSet = 6
 )
 
 // Enum value maps for RationaleSet.
@@ -43,17 +45,19 @@ var (
 		0: "RATIONALE_SET_UNSPECIFIED",
 		1: "RATIONALE_SET_OWN",
 		2: "RATIONALE_SET_UNOWNED",
-		3: "RATIONALE_SET_COPIED",
+		3: "RATIONALE_SET_ENCODED",
 		4: "RATIONALE_SET_RESTORED",
 		5: "RATIONALE_SET_HOT",
+		6: "RATIONALE_SET_HELD",
 	}
 	RationaleSet_value = map[string]int32{
 		"RATIONALE_SET_UNSPECIFIED": 0,
 		"RATIONALE_SET_OWN":         1,
 		"RATIONALE_SET_UNOWNED":     2,
-		"RATIONALE_SET_COPIED":      3,
+		"RATIONALE_SET_ENCODED":     3,
 		"RATIONALE_SET_RESTORED":    4,
 		"RATIONALE_SET_HOT":         5,
+		"RATIONALE_SET_HELD":        6,
 	}
 )
 
@@ -776,6 +780,122 @@ func (x *RationaleList) GetTexts() [][]byte {
 	return nil
 }
 
+// RationaleShard is a holder's shard of a packed RationaleList, in the erasure code of its segment.
+type RationaleShard struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The name of the validator that sent it. The holder sets it.
+	Custodian string    `protobuf:"bytes,1,opt,name=custodian,proto3" json:"custodian,omitempty"`
+	Encoding  *Encoding `protobuf:"bytes,2,opt,name=encoding,proto3" json:"encoding,omitempty"`
+	Shard     *Shard    `protobuf:"bytes,3,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The index after the entry of the latest redaction that the list reflects, or 0 if none concerns the segment.
+	RedactionsEndIndex uint64 `protobuf:"varint,4,opt,name=redactions_end_index,json=redactionsEndIndex,proto3" json:"redactions_end_index,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *RationaleShard) Reset() {
+	*x = RationaleShard{}
+	mi := &file_declog_v1_archive_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RationaleShard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RationaleShard) ProtoMessage() {}
+
+func (x *RationaleShard) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_archive_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RationaleShard.ProtoReflect.Descriptor instead.
+func (*RationaleShard) Descriptor() ([]byte, []int) {
+	return file_declog_v1_archive_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *RationaleShard) GetCustodian() string {
+	if x != nil {
+		return x.Custodian
+	}
+	return ""
+}
+
+func (x *RationaleShard) GetEncoding() *Encoding {
+	if x != nil {
+		return x.Encoding
+	}
+	return nil
+}
+
+func (x *RationaleShard) GetShard() *Shard {
+	if x != nil {
+		return x.Shard
+	}
+	return nil
+}
+
+func (x *RationaleShard) GetRedactionsEndIndex() uint64 {
+	if x != nil {
+		return x.RedactionsEndIndex
+	}
+	return 0
+}
+
+// RationalePage is the content of an object with a holder's shards of other validators' rationales.
+type RationalePage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shards        []*RationaleShard      `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RationalePage) Reset() {
+	*x = RationalePage{}
+	mi := &file_declog_v1_archive_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RationalePage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RationalePage) ProtoMessage() {}
+
+func (x *RationalePage) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_archive_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RationalePage.ProtoReflect.Descriptor instead.
+func (*RationalePage) Descriptor() ([]byte, []int) {
+	return file_declog_v1_archive_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *RationalePage) GetShards() []*RationaleShard {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
 // ArchiveState is the ledger's part of the archive.
 type ArchiveState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -796,7 +916,7 @@ type ArchiveState struct {
 
 func (x *ArchiveState) Reset() {
 	*x = ArchiveState{}
-	mi := &file_declog_v1_archive_proto_msgTypes[10]
+	mi := &file_declog_v1_archive_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -808,7 +928,7 @@ func (x *ArchiveState) String() string {
 func (*ArchiveState) ProtoMessage() {}
 
 func (x *ArchiveState) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_archive_proto_msgTypes[10]
+	mi := &file_declog_v1_archive_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -821,7 +941,7 @@ func (x *ArchiveState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveState.ProtoReflect.Descriptor instead.
 func (*ArchiveState) Descriptor() ([]byte, []int) {
-	return file_declog_v1_archive_proto_rawDescGZIP(), []int{10}
+	return file_declog_v1_archive_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ArchiveState) GetCatalog() []*Segment {
@@ -877,7 +997,7 @@ type SegmentAcknowledgement struct {
 
 func (x *SegmentAcknowledgement) Reset() {
 	*x = SegmentAcknowledgement{}
-	mi := &file_declog_v1_archive_proto_msgTypes[11]
+	mi := &file_declog_v1_archive_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -889,7 +1009,7 @@ func (x *SegmentAcknowledgement) String() string {
 func (*SegmentAcknowledgement) ProtoMessage() {}
 
 func (x *SegmentAcknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_archive_proto_msgTypes[11]
+	mi := &file_declog_v1_archive_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -902,7 +1022,7 @@ func (x *SegmentAcknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentAcknowledgement.ProtoReflect.Descriptor instead.
 func (*SegmentAcknowledgement) Descriptor() ([]byte, []int) {
-	return file_declog_v1_archive_proto_rawDescGZIP(), []int{11}
+	return file_declog_v1_archive_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SegmentAcknowledgement) GetValidator() uint32 {
@@ -933,7 +1053,7 @@ type ArchiveMessage struct {
 
 func (x *ArchiveMessage) Reset() {
 	*x = ArchiveMessage{}
-	mi := &file_declog_v1_archive_proto_msgTypes[12]
+	mi := &file_declog_v1_archive_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -945,7 +1065,7 @@ func (x *ArchiveMessage) String() string {
 func (*ArchiveMessage) ProtoMessage() {}
 
 func (x *ArchiveMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_archive_proto_msgTypes[12]
+	mi := &file_declog_v1_archive_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -958,7 +1078,7 @@ func (x *ArchiveMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveMessage.ProtoReflect.Descriptor instead.
 func (*ArchiveMessage) Descriptor() ([]byte, []int) {
-	return file_declog_v1_archive_proto_rawDescGZIP(), []int{12}
+	return file_declog_v1_archive_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ArchiveMessage) GetBody() isArchiveMessage_Body {
@@ -1031,17 +1151,19 @@ type SegmentReadRequest struct {
 	// Asks instead whether the receiver lacks its shard of the bundle with this root in both tiers. The byte range is
 	// the bundle's row, and header_root is empty while the segment is not sealed.
 	AbsentShardRoot []byte `protobuf:"bytes,8,opt,name=absent_shard_root,json=absentShardRoot,proto3" json:"absent_shard_root,omitempty"`
-	// Asks instead for the packed RationaleList of this set whose part number is offset.
+	// Asks instead for the part of this set whose number is offset.
 	RationaleSet RationaleSet `protobuf:"varint,9,opt,name=rationale_set,json=rationaleSet,proto3,enum=declog.v1.RationaleSet" json:"rationale_set,omitempty"`
 	// With RATIONALE_SET_HOT, the request is for the blocks from height offset up to, but excluding, this one.
-	EndHeight     uint64 `protobuf:"varint,10,opt,name=end_height,json=endHeight,proto3" json:"end_height,omitempty"`
+	EndHeight uint64 `protobuf:"varint,10,opt,name=end_height,json=endHeight,proto3" json:"end_height,omitempty"`
+	// With RATIONALE_SET_ENCODED, the number of redacted bundles that the receiver must know.
+	RedactedCount uint64 `protobuf:"varint,11,opt,name=redacted_count,json=redactedCount,proto3" json:"redacted_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SegmentReadRequest) Reset() {
 	*x = SegmentReadRequest{}
-	mi := &file_declog_v1_archive_proto_msgTypes[13]
+	mi := &file_declog_v1_archive_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1053,7 +1175,7 @@ func (x *SegmentReadRequest) String() string {
 func (*SegmentReadRequest) ProtoMessage() {}
 
 func (x *SegmentReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_archive_proto_msgTypes[13]
+	mi := &file_declog_v1_archive_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1066,7 +1188,7 @@ func (x *SegmentReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentReadRequest.ProtoReflect.Descriptor instead.
 func (*SegmentReadRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_archive_proto_rawDescGZIP(), []int{13}
+	return file_declog_v1_archive_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SegmentReadRequest) GetRequestId() uint64 {
@@ -1139,6 +1261,13 @@ func (x *SegmentReadRequest) GetEndHeight() uint64 {
 	return 0
 }
 
+func (x *SegmentReadRequest) GetRedactedCount() uint64 {
+	if x != nil {
+		return x.RedactedCount
+	}
+	return 0
+}
+
 // SegmentReadResponse has no data if the peer lacks it or is over its limit for the requester.
 type SegmentReadResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1151,15 +1280,18 @@ type SegmentReadResponse struct {
 	// The answer to rationale_set if the set has no such part, or a redaction withholds it.
 	IsPartAbsent bool `protobuf:"varint,5,opt,name=is_part_absent,json=isPartAbsent,proto3" json:"is_part_absent,omitempty"`
 	// With RATIONALE_SET_HOT, the first block that the answer does not cover, and whether it is known to have a rationale.
-	NextHeight    uint64 `protobuf:"varint,6,opt,name=next_height,json=nextHeight,proto3" json:"next_height,omitempty"`
-	HasNextTexts  bool   `protobuf:"varint,7,opt,name=has_next_texts,json=hasNextTexts,proto3" json:"has_next_texts,omitempty"`
+	NextHeight   uint64 `protobuf:"varint,6,opt,name=next_height,json=nextHeight,proto3" json:"next_height,omitempty"`
+	HasNextTexts bool   `protobuf:"varint,7,opt,name=has_next_texts,json=hasNextTexts,proto3" json:"has_next_texts,omitempty"`
+	// The answer to RATIONALE_SET_ENCODED and RATIONALE_SET_HELD, and whether the next offset may have shards.
+	RationalePage *RationalePage `protobuf:"bytes,8,opt,name=rationale_page,json=rationalePage,proto3" json:"rationale_page,omitempty"`
+	HasNextPart   bool           `protobuf:"varint,9,opt,name=has_next_part,json=hasNextPart,proto3" json:"has_next_part,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SegmentReadResponse) Reset() {
 	*x = SegmentReadResponse{}
-	mi := &file_declog_v1_archive_proto_msgTypes[14]
+	mi := &file_declog_v1_archive_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +1303,7 @@ func (x *SegmentReadResponse) String() string {
 func (*SegmentReadResponse) ProtoMessage() {}
 
 func (x *SegmentReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_archive_proto_msgTypes[14]
+	mi := &file_declog_v1_archive_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1184,7 +1316,7 @@ func (x *SegmentReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentReadResponse.ProtoReflect.Descriptor instead.
 func (*SegmentReadResponse) Descriptor() ([]byte, []int) {
-	return file_declog_v1_archive_proto_rawDescGZIP(), []int{14}
+	return file_declog_v1_archive_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SegmentReadResponse) GetRequestId() uint64 {
@@ -1236,6 +1368,20 @@ func (x *SegmentReadResponse) GetHasNextTexts() bool {
 	return false
 }
 
+func (x *SegmentReadResponse) GetRationalePage() *RationalePage {
+	if x != nil {
+		return x.RationalePage
+	}
+	return nil
+}
+
+func (x *SegmentReadResponse) GetHasNextPart() bool {
+	if x != nil {
+		return x.HasNextPart
+	}
+	return false
+}
+
 // Holdings is periodic gossip about the shards that the sender may lack.
 type Holdings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1249,7 +1395,7 @@ type Holdings struct {
 
 func (x *Holdings) Reset() {
 	*x = Holdings{}
-	mi := &file_declog_v1_archive_proto_msgTypes[15]
+	mi := &file_declog_v1_archive_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1261,7 +1407,7 @@ func (x *Holdings) String() string {
 func (*Holdings) ProtoMessage() {}
 
 func (x *Holdings) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_archive_proto_msgTypes[15]
+	mi := &file_declog_v1_archive_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1274,7 +1420,7 @@ func (x *Holdings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holdings.ProtoReflect.Descriptor instead.
 func (*Holdings) Descriptor() ([]byte, []int) {
-	return file_declog_v1_archive_proto_rawDescGZIP(), []int{15}
+	return file_declog_v1_archive_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Holdings) GetMissingSegments() []*IndexRange {
@@ -1323,7 +1469,7 @@ type ArchiveStatus struct {
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_declog_v1_archive_proto_msgTypes[16]
+	mi := &file_declog_v1_archive_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1335,7 +1481,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_archive_proto_msgTypes[16]
+	mi := &file_declog_v1_archive_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1348,7 +1494,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_declog_v1_archive_proto_rawDescGZIP(), []int{16}
+	return file_declog_v1_archive_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ArchiveStatus) GetSealedSegments() uint64 {
@@ -1472,7 +1618,7 @@ type SearchQuery struct {
 
 func (x *SearchQuery) Reset() {
 	*x = SearchQuery{}
-	mi := &file_declog_v1_archive_proto_msgTypes[17]
+	mi := &file_declog_v1_archive_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1484,7 +1630,7 @@ func (x *SearchQuery) String() string {
 func (*SearchQuery) ProtoMessage() {}
 
 func (x *SearchQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_archive_proto_msgTypes[17]
+	mi := &file_declog_v1_archive_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1497,7 +1643,7 @@ func (x *SearchQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchQuery.ProtoReflect.Descriptor instead.
 func (*SearchQuery) Descriptor() ([]byte, []int) {
-	return file_declog_v1_archive_proto_rawDescGZIP(), []int{17}
+	return file_declog_v1_archive_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SearchQuery) GetProposalId() []byte {
@@ -1588,7 +1734,7 @@ var File_declog_v1_archive_proto protoreflect.FileDescriptor
 
 const file_declog_v1_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x17declog/v1/archive.proto\x12\tdeclog.v1\x1a\x13declog/v1/log.proto\x1a\x18declog/v1/proposal.proto\x1a\x16declog/v1/repair.proto\"\xd0\x04\n" +
+	"\x17declog/v1/archive.proto\x12\tdeclog.v1\x1a\x18declog/v1/evidence.proto\x1a\x13declog/v1/log.proto\x1a\x18declog/v1/proposal.proto\x1a\x16declog/v1/repair.proto\"\xd0\x04\n" +
 	"\aSegment\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
@@ -1644,7 +1790,14 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\asegment\x18\x03 \x01(\v2\x12.declog.v1.SegmentR\asegment\"?\n" +
 	"\rRationaleList\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
-	"\x05texts\x18\x02 \x03(\fR\x05texts\"\xcd\x02\n" +
+	"\x05texts\x18\x02 \x03(\fR\x05texts\"\xb9\x01\n" +
+	"\x0eRationaleShard\x12\x1c\n" +
+	"\tcustodian\x18\x01 \x01(\tR\tcustodian\x12/\n" +
+	"\bencoding\x18\x02 \x01(\v2\x13.declog.v1.EncodingR\bencoding\x12&\n" +
+	"\x05shard\x18\x03 \x01(\v2\x10.declog.v1.ShardR\x05shard\x120\n" +
+	"\x14redactions_end_index\x18\x04 \x01(\x04R\x12redactionsEndIndex\"B\n" +
+	"\rRationalePage\x121\n" +
+	"\x06shards\x18\x01 \x03(\v2\x19.declog.v1.RationaleShardR\x06shards\"\xcd\x02\n" +
 	"\fArchiveState\x12,\n" +
 	"\acatalog\x18\x01 \x03(\v2\x12.declog.v1.SegmentR\acatalog\x12M\n" +
 	"\x10acknowledgements\x18\x02 \x03(\v2!.declog.v1.SegmentAcknowledgementR\x10acknowledgements\x123\n" +
@@ -1659,7 +1812,7 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\fread_request\x18\x01 \x01(\v2\x1d.declog.v1.SegmentReadRequestH\x00R\vreadRequest\x12E\n" +
 	"\rread_response\x18\x02 \x01(\v2\x1e.declog.v1.SegmentReadResponseH\x00R\freadResponse\x121\n" +
 	"\bholdings\x18\x03 \x01(\v2\x13.declog.v1.HoldingsH\x00R\bholdingsB\x06\n" +
-	"\x04body\"\xea\x02\n" +
+	"\x04body\"\x91\x03\n" +
 	"\x12SegmentReadRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1f\n" +
@@ -1675,7 +1828,8 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\rrationale_set\x18\t \x01(\x0e2\x17.declog.v1.RationaleSetR\frationaleSet\x12\x1d\n" +
 	"\n" +
 	"end_height\x18\n" +
-	" \x01(\x04R\tendHeight\"\xfe\x01\n" +
+	" \x01(\x04R\tendHeight\x12%\n" +
+	"\x0eredacted_count\x18\v \x01(\x04R\rredactedCount\"\xe3\x02\n" +
 	"\x13SegmentReadResponse\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x12\n" +
@@ -1686,7 +1840,9 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\x0eis_part_absent\x18\x05 \x01(\bR\fisPartAbsent\x12\x1f\n" +
 	"\vnext_height\x18\x06 \x01(\x04R\n" +
 	"nextHeight\x12$\n" +
-	"\x0ehas_next_texts\x18\a \x01(\bR\fhasNextTexts\"\x8c\x01\n" +
+	"\x0ehas_next_texts\x18\a \x01(\bR\fhasNextTexts\x12?\n" +
+	"\x0erationale_page\x18\b \x01(\v2\x18.declog.v1.RationalePageR\rrationalePage\x12\"\n" +
+	"\rhas_next_part\x18\t \x01(\bR\vhasNextPart\"\x8c\x01\n" +
 	"\bHoldings\x12@\n" +
 	"\x10missing_segments\x18\x01 \x03(\v2\x15.declog.v1.IndexRangeR\x0fmissingSegments\x12>\n" +
 	"\x0fmissing_entries\x18\x02 \x01(\v2\x15.declog.v1.IndexRangeR\x0emissingEntries\"\xc3\x04\n" +
@@ -1724,14 +1880,15 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\x06action\x18* \x01(\tR\x06actionB\x10\n" +
 	"\x0e_resolution_ofB\v\n" +
 	"\t_label_ofB\v\n" +
-	"\t_claim_of*\xac\x01\n" +
+	"\t_claim_of*\xc5\x01\n" +
 	"\fRationaleSet\x12\x1d\n" +
 	"\x19RATIONALE_SET_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11RATIONALE_SET_OWN\x10\x01\x12\x19\n" +
-	"\x15RATIONALE_SET_UNOWNED\x10\x02\x12\x18\n" +
-	"\x14RATIONALE_SET_COPIED\x10\x03\x12\x1a\n" +
+	"\x15RATIONALE_SET_UNOWNED\x10\x02\x12\x19\n" +
+	"\x15RATIONALE_SET_ENCODED\x10\x03\x12\x1a\n" +
 	"\x16RATIONALE_SET_RESTORED\x10\x04\x12\x15\n" +
-	"\x11RATIONALE_SET_HOT\x10\x05B\x9c\x01\n" +
+	"\x11RATIONALE_SET_HOT\x10\x05\x12\x16\n" +
+	"\x12RATIONALE_SET_HELD\x10\x06B\x9c\x01\n" +
 	"\rcom.declog.v1B\fArchiveProtoP\x01Z8github.com/pilgrim-cloud/declog/proto/declog/v1;declogv1\xa2\x02\x03DXX\xaa\x02\tDeclog.V1\xca\x02\tDeclog\\V1\xe2\x02\x15Declog\\V1\\GPBMetadata\xea\x02\n" +
 	"Declog::V1b\x06proto3"
 
@@ -1748,7 +1905,7 @@ func file_declog_v1_archive_proto_rawDescGZIP() []byte {
 }
 
 var file_declog_v1_archive_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_declog_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_declog_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_declog_v1_archive_proto_goTypes = []any{
 	(RationaleSet)(0),              // 0: declog.v1.RationaleSet
 	(*Segment)(nil),                // 1: declog.v1.Segment
@@ -1761,23 +1918,26 @@ var file_declog_v1_archive_proto_goTypes = []any{
 	(*StripeFilters)(nil),          // 8: declog.v1.StripeFilters
 	(*SegmentTrailer)(nil),         // 9: declog.v1.SegmentTrailer
 	(*RationaleList)(nil),          // 10: declog.v1.RationaleList
-	(*ArchiveState)(nil),           // 11: declog.v1.ArchiveState
-	(*SegmentAcknowledgement)(nil), // 12: declog.v1.SegmentAcknowledgement
-	(*ArchiveMessage)(nil),         // 13: declog.v1.ArchiveMessage
-	(*SegmentReadRequest)(nil),     // 14: declog.v1.SegmentReadRequest
-	(*SegmentReadResponse)(nil),    // 15: declog.v1.SegmentReadResponse
-	(*Holdings)(nil),               // 16: declog.v1.Holdings
-	(*ArchiveStatus)(nil),          // 17: declog.v1.ArchiveStatus
-	(*SearchQuery)(nil),            // 18: declog.v1.SearchQuery
-	(*Encoding)(nil),               // 19: declog.v1.Encoding
-	(*Block)(nil),                  // 20: declog.v1.Block
-	(*IndexRange)(nil),             // 21: declog.v1.IndexRange
-	(Outcome)(0),                   // 22: declog.v1.Outcome
+	(*RationaleShard)(nil),         // 11: declog.v1.RationaleShard
+	(*RationalePage)(nil),          // 12: declog.v1.RationalePage
+	(*ArchiveState)(nil),           // 13: declog.v1.ArchiveState
+	(*SegmentAcknowledgement)(nil), // 14: declog.v1.SegmentAcknowledgement
+	(*ArchiveMessage)(nil),         // 15: declog.v1.ArchiveMessage
+	(*SegmentReadRequest)(nil),     // 16: declog.v1.SegmentReadRequest
+	(*SegmentReadResponse)(nil),    // 17: declog.v1.SegmentReadResponse
+	(*Holdings)(nil),               // 18: declog.v1.Holdings
+	(*ArchiveStatus)(nil),          // 19: declog.v1.ArchiveStatus
+	(*SearchQuery)(nil),            // 20: declog.v1.SearchQuery
+	(*Encoding)(nil),               // 21: declog.v1.Encoding
+	(*Block)(nil),                  // 22: declog.v1.Block
+	(*Shard)(nil),                  // 23: declog.v1.Shard
+	(*IndexRange)(nil),             // 24: declog.v1.IndexRange
+	(Outcome)(0),                   // 25: declog.v1.Outcome
 }
 var file_declog_v1_archive_proto_depIdxs = []int32{
 	2,  // 0: declog.v1.Segment.header:type_name -> declog.v1.Extent
 	3,  // 1: declog.v1.Segment.nodes:type_name -> declog.v1.TreeNode
-	19, // 2: declog.v1.Extent.encoding:type_name -> declog.v1.Encoding
+	21, // 2: declog.v1.Extent.encoding:type_name -> declog.v1.Encoding
 	1,  // 3: declog.v1.SegmentHeader.children:type_name -> declog.v1.Segment
 	5,  // 4: declog.v1.SegmentHeader.entry_stripes:type_name -> declog.v1.EntryStripe
 	6,  // 5: declog.v1.SegmentHeader.block_stripes:type_name -> declog.v1.BlockStripe
@@ -1785,23 +1945,27 @@ var file_declog_v1_archive_proto_depIdxs = []int32{
 	2,  // 7: declog.v1.EntryStripe.entries:type_name -> declog.v1.Extent
 	3,  // 8: declog.v1.EntryStripe.nodes:type_name -> declog.v1.TreeNode
 	2,  // 9: declog.v1.BlockStripe.blocks:type_name -> declog.v1.Extent
-	20, // 10: declog.v1.BlockList.blocks:type_name -> declog.v1.Block
+	22, // 10: declog.v1.BlockList.blocks:type_name -> declog.v1.Block
 	1,  // 11: declog.v1.SegmentTrailer.segment:type_name -> declog.v1.Segment
-	1,  // 12: declog.v1.ArchiveState.catalog:type_name -> declog.v1.Segment
-	12, // 13: declog.v1.ArchiveState.acknowledgements:type_name -> declog.v1.SegmentAcknowledgement
-	14, // 14: declog.v1.ArchiveMessage.read_request:type_name -> declog.v1.SegmentReadRequest
-	15, // 15: declog.v1.ArchiveMessage.read_response:type_name -> declog.v1.SegmentReadResponse
-	16, // 16: declog.v1.ArchiveMessage.holdings:type_name -> declog.v1.Holdings
-	0,  // 17: declog.v1.SegmentReadRequest.rationale_set:type_name -> declog.v1.RationaleSet
-	21, // 18: declog.v1.Holdings.missing_segments:type_name -> declog.v1.IndexRange
-	21, // 19: declog.v1.Holdings.missing_entries:type_name -> declog.v1.IndexRange
-	21, // 20: declog.v1.ArchiveStatus.lost_evidence:type_name -> declog.v1.IndexRange
-	22, // 21: declog.v1.SearchQuery.outcome:type_name -> declog.v1.Outcome
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	21, // 12: declog.v1.RationaleShard.encoding:type_name -> declog.v1.Encoding
+	23, // 13: declog.v1.RationaleShard.shard:type_name -> declog.v1.Shard
+	11, // 14: declog.v1.RationalePage.shards:type_name -> declog.v1.RationaleShard
+	1,  // 15: declog.v1.ArchiveState.catalog:type_name -> declog.v1.Segment
+	14, // 16: declog.v1.ArchiveState.acknowledgements:type_name -> declog.v1.SegmentAcknowledgement
+	16, // 17: declog.v1.ArchiveMessage.read_request:type_name -> declog.v1.SegmentReadRequest
+	17, // 18: declog.v1.ArchiveMessage.read_response:type_name -> declog.v1.SegmentReadResponse
+	18, // 19: declog.v1.ArchiveMessage.holdings:type_name -> declog.v1.Holdings
+	0,  // 20: declog.v1.SegmentReadRequest.rationale_set:type_name -> declog.v1.RationaleSet
+	12, // 21: declog.v1.SegmentReadResponse.rationale_page:type_name -> declog.v1.RationalePage
+	24, // 22: declog.v1.Holdings.missing_segments:type_name -> declog.v1.IndexRange
+	24, // 23: declog.v1.Holdings.missing_entries:type_name -> declog.v1.IndexRange
+	24, // 24: declog.v1.ArchiveStatus.lost_evidence:type_name -> declog.v1.IndexRange
+	25, // 25: declog.v1.SearchQuery.outcome:type_name -> declog.v1.Outcome
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_archive_proto_init() }
@@ -1809,23 +1973,24 @@ func file_declog_v1_archive_proto_init() {
 	if File_declog_v1_archive_proto != nil {
 		return
 	}
+	file_declog_v1_evidence_proto_init()
 	file_declog_v1_log_proto_init()
 	file_declog_v1_proposal_proto_init()
 	file_declog_v1_repair_proto_init()
-	file_declog_v1_archive_proto_msgTypes[12].OneofWrappers = []any{
+	file_declog_v1_archive_proto_msgTypes[14].OneofWrappers = []any{
 		(*ArchiveMessage_ReadRequest)(nil),
 		(*ArchiveMessage_ReadResponse)(nil),
 		(*ArchiveMessage_Holdings)(nil),
 	}
-	file_declog_v1_archive_proto_msgTypes[16].OneofWrappers = []any{}
-	file_declog_v1_archive_proto_msgTypes[17].OneofWrappers = []any{}
+	file_declog_v1_archive_proto_msgTypes[18].OneofWrappers = []any{}
+	file_declog_v1_archive_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_archive_proto_rawDesc), len(file_declog_v1_archive_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -163,17 +163,18 @@ type ArchiveProgress struct {
 	RetentionScan *RetentionScan `protobuf:"bytes,8,opt,name=retention_scan,json=retentionScan,proto3" json:"retention_scan,omitempty"`
 	// Segments whose object may have zeros for lost evidence. Their rebuild is repeated.
 	ZeroFilledSegments []uint64 `protobuf:"varint,9,rep,packed,name=zero_filled_segments,json=zeroFilledSegments,proto3" json:"zero_filled_segments,omitempty"`
-	// The next segments whose rationales are copied from the previous validator, and restored from the next one.
-	NextCopiedSegment   uint64 `protobuf:"varint,10,opt,name=next_copied_segment,json=nextCopiedSegment,proto3" json:"next_copied_segment,omitempty"`
-	NextRestoredSegment uint64 `protobuf:"varint,11,opt,name=next_restored_segment,json=nextRestoredSegment,proto3" json:"next_restored_segment,omitempty"`
-	// The names of those two validators.
-	PreviousValidator string `protobuf:"bytes,12,opt,name=previous_validator,json=previousValidator,proto3" json:"previous_validator,omitempty"`
-	NextValidator     string `protobuf:"bytes,13,opt,name=next_validator,json=nextValidator,proto3" json:"next_validator,omitempty"`
 	// The current epoch once its departed validators' rationales are copied, and once the wait for them has ended.
 	FinishedHandoverEpoch uint64 `protobuf:"varint,14,opt,name=finished_handover_epoch,json=finishedHandoverEpoch,proto3" json:"finished_handover_epoch,omitempty"`
 	AwaitedHandoverEpoch  uint64 `protobuf:"varint,15,opt,name=awaited_handover_epoch,json=awaitedHandoverEpoch,proto3" json:"awaited_handover_epoch,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The shards of peers' rationales that remain to be collected, as of this validator index and number of redacted bundles.
+	RationaleCursors       []*RationaleCursor `protobuf:"bytes,16,rep,name=rationale_cursors,json=rationaleCursors,proto3" json:"rationale_cursors,omitempty"`
+	CollectorIndex         uint32             `protobuf:"varint,17,opt,name=collector_index,json=collectorIndex,proto3" json:"collector_index,omitempty"`
+	CollectedRedactedCount uint64             `protobuf:"varint,18,opt,name=collected_redacted_count,json=collectedRedactedCount,proto3" json:"collected_redacted_count,omitempty"`
+	// The segments whose rationales remain to be restored, for this many validators: this one and its predecessors.
+	UnrestoredSegments *IndexRange `protobuf:"bytes,19,opt,name=unrestored_segments,json=unrestoredSegments,proto3" json:"unrestored_segments,omitempty"`
+	CustodyCount       uint32      `protobuf:"varint,20,opt,name=custody_count,json=custodyCount,proto3" json:"custody_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ArchiveProgress) Reset() {
@@ -269,34 +270,6 @@ func (x *ArchiveProgress) GetZeroFilledSegments() []uint64 {
 	return nil
 }
 
-func (x *ArchiveProgress) GetNextCopiedSegment() uint64 {
-	if x != nil {
-		return x.NextCopiedSegment
-	}
-	return 0
-}
-
-func (x *ArchiveProgress) GetNextRestoredSegment() uint64 {
-	if x != nil {
-		return x.NextRestoredSegment
-	}
-	return 0
-}
-
-func (x *ArchiveProgress) GetPreviousValidator() string {
-	if x != nil {
-		return x.PreviousValidator
-	}
-	return ""
-}
-
-func (x *ArchiveProgress) GetNextValidator() string {
-	if x != nil {
-		return x.NextValidator
-	}
-	return ""
-}
-
 func (x *ArchiveProgress) GetFinishedHandoverEpoch() uint64 {
 	if x != nil {
 		return x.FinishedHandoverEpoch
@@ -309,6 +282,102 @@ func (x *ArchiveProgress) GetAwaitedHandoverEpoch() uint64 {
 		return x.AwaitedHandoverEpoch
 	}
 	return 0
+}
+
+func (x *ArchiveProgress) GetRationaleCursors() []*RationaleCursor {
+	if x != nil {
+		return x.RationaleCursors
+	}
+	return nil
+}
+
+func (x *ArchiveProgress) GetCollectorIndex() uint32 {
+	if x != nil {
+		return x.CollectorIndex
+	}
+	return 0
+}
+
+func (x *ArchiveProgress) GetCollectedRedactedCount() uint64 {
+	if x != nil {
+		return x.CollectedRedactedCount
+	}
+	return 0
+}
+
+func (x *ArchiveProgress) GetUnrestoredSegments() *IndexRange {
+	if x != nil {
+		return x.UnrestoredSegments
+	}
+	return nil
+}
+
+func (x *ArchiveProgress) GetCustodyCount() uint32 {
+	if x != nil {
+		return x.CustodyCount
+	}
+	return 0
+}
+
+// RationaleCursor selects the segments from next_segment on, and repeated_segments.
+type RationaleCursor struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Custodian        string                 `protobuf:"bytes,1,opt,name=custodian,proto3" json:"custodian,omitempty"`
+	NextSegment      uint64                 `protobuf:"varint,2,opt,name=next_segment,json=nextSegment,proto3" json:"next_segment,omitempty"`
+	RepeatedSegments []uint64               `protobuf:"varint,3,rep,packed,name=repeated_segments,json=repeatedSegments,proto3" json:"repeated_segments,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *RationaleCursor) Reset() {
+	*x = RationaleCursor{}
+	mi := &file_declog_v1_repair_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RationaleCursor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RationaleCursor) ProtoMessage() {}
+
+func (x *RationaleCursor) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_repair_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RationaleCursor.ProtoReflect.Descriptor instead.
+func (*RationaleCursor) Descriptor() ([]byte, []int) {
+	return file_declog_v1_repair_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RationaleCursor) GetCustodian() string {
+	if x != nil {
+		return x.Custodian
+	}
+	return ""
+}
+
+func (x *RationaleCursor) GetNextSegment() uint64 {
+	if x != nil {
+		return x.NextSegment
+	}
+	return 0
+}
+
+func (x *RationaleCursor) GetRepeatedSegments() []uint64 {
+	if x != nil {
+		return x.RepeatedSegments
+	}
+	return nil
 }
 
 // RetentionScan is the state of the search for expired entries whose configuration or ballots retention has deleted.
@@ -325,7 +394,7 @@ type RetentionScan struct {
 
 func (x *RetentionScan) Reset() {
 	*x = RetentionScan{}
-	mi := &file_declog_v1_repair_proto_msgTypes[3]
+	mi := &file_declog_v1_repair_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -337,7 +406,7 @@ func (x *RetentionScan) String() string {
 func (*RetentionScan) ProtoMessage() {}
 
 func (x *RetentionScan) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_repair_proto_msgTypes[3]
+	mi := &file_declog_v1_repair_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -350,7 +419,7 @@ func (x *RetentionScan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionScan.ProtoReflect.Descriptor instead.
 func (*RetentionScan) Descriptor() ([]byte, []int) {
-	return file_declog_v1_repair_proto_rawDescGZIP(), []int{3}
+	return file_declog_v1_repair_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RetentionScan) GetCatalogFirstNumber() uint64 {
@@ -387,7 +456,7 @@ const file_declog_v1_repair_proto_rawDesc = "" +
 	"\n" +
 	"IndexRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x04R\x03end\"\x93\x06\n" +
+	"\x03end\x18\x02 \x01(\x04R\x03end\"\xf8\x06\n" +
 	"\x0fArchiveProgress\x12!\n" +
 	"\fnext_segment\x18\x01 \x01(\x04R\vnextSegment\x12F\n" +
 	"\x13unverified_segments\x18\x02 \x01(\v2\x15.declog.v1.IndexRangeR\x12unverifiedSegments\x122\n" +
@@ -397,14 +466,19 @@ const file_declog_v1_repair_proto_rawDesc = "" +
 	"\x10rationale_height\x18\x06 \x01(\x04R\x0frationaleHeight\x12:\n" +
 	"\rlost_evidence\x18\a \x01(\v2\x15.declog.v1.IndexRangeR\flostEvidence\x12?\n" +
 	"\x0eretention_scan\x18\b \x01(\v2\x18.declog.v1.RetentionScanR\rretentionScan\x120\n" +
-	"\x14zero_filled_segments\x18\t \x03(\x04R\x12zeroFilledSegments\x12.\n" +
-	"\x13next_copied_segment\x18\n" +
-	" \x01(\x04R\x11nextCopiedSegment\x122\n" +
-	"\x15next_restored_segment\x18\v \x01(\x04R\x13nextRestoredSegment\x12-\n" +
-	"\x12previous_validator\x18\f \x01(\tR\x11previousValidator\x12%\n" +
-	"\x0enext_validator\x18\r \x01(\tR\rnextValidator\x126\n" +
+	"\x14zero_filled_segments\x18\t \x03(\x04R\x12zeroFilledSegments\x126\n" +
 	"\x17finished_handover_epoch\x18\x0e \x01(\x04R\x15finishedHandoverEpoch\x124\n" +
-	"\x16awaited_handover_epoch\x18\x0f \x01(\x04R\x14awaitedHandoverEpoch\"\x92\x01\n" +
+	"\x16awaited_handover_epoch\x18\x0f \x01(\x04R\x14awaitedHandoverEpoch\x12G\n" +
+	"\x11rationale_cursors\x18\x10 \x03(\v2\x1a.declog.v1.RationaleCursorR\x10rationaleCursors\x12'\n" +
+	"\x0fcollector_index\x18\x11 \x01(\rR\x0ecollectorIndex\x128\n" +
+	"\x18collected_redacted_count\x18\x12 \x01(\x04R\x16collectedRedactedCount\x12F\n" +
+	"\x13unrestored_segments\x18\x13 \x01(\v2\x15.declog.v1.IndexRangeR\x12unrestoredSegments\x12#\n" +
+	"\rcustody_count\x18\x14 \x01(\rR\fcustodyCountJ\x04\b\n" +
+	"\x10\x0e\"\x7f\n" +
+	"\x0fRationaleCursor\x12\x1c\n" +
+	"\tcustodian\x18\x01 \x01(\tR\tcustodian\x12!\n" +
+	"\fnext_segment\x18\x02 \x01(\x04R\vnextSegment\x12+\n" +
+	"\x11repeated_segments\x18\x03 \x03(\x04R\x10repeatedSegments\"\x92\x01\n" +
 	"\rRetentionScan\x120\n" +
 	"\x14catalog_first_number\x18\x01 \x01(\x04R\x12catalogFirstNumber\x120\n" +
 	"\x14first_retained_index\x18\x02 \x01(\x04R\x12firstRetainedIndex\x12\x1d\n" +
@@ -425,24 +499,27 @@ func file_declog_v1_repair_proto_rawDescGZIP() []byte {
 	return file_declog_v1_repair_proto_rawDescData
 }
 
-var file_declog_v1_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_declog_v1_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_declog_v1_repair_proto_goTypes = []any{
 	(*ShardRepairQueue)(nil), // 0: declog.v1.ShardRepairQueue
 	(*IndexRange)(nil),       // 1: declog.v1.IndexRange
 	(*ArchiveProgress)(nil),  // 2: declog.v1.ArchiveProgress
-	(*RetentionScan)(nil),    // 3: declog.v1.RetentionScan
+	(*RationaleCursor)(nil),  // 3: declog.v1.RationaleCursor
+	(*RetentionScan)(nil),    // 4: declog.v1.RetentionScan
 }
 var file_declog_v1_repair_proto_depIdxs = []int32{
 	1, // 0: declog.v1.ShardRepairQueue.ranges:type_name -> declog.v1.IndexRange
 	2, // 1: declog.v1.ShardRepairQueue.archive:type_name -> declog.v1.ArchiveProgress
 	1, // 2: declog.v1.ArchiveProgress.unverified_segments:type_name -> declog.v1.IndexRange
 	1, // 3: declog.v1.ArchiveProgress.lost_evidence:type_name -> declog.v1.IndexRange
-	3, // 4: declog.v1.ArchiveProgress.retention_scan:type_name -> declog.v1.RetentionScan
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	4, // 4: declog.v1.ArchiveProgress.retention_scan:type_name -> declog.v1.RetentionScan
+	3, // 5: declog.v1.ArchiveProgress.rationale_cursors:type_name -> declog.v1.RationaleCursor
+	1, // 6: declog.v1.ArchiveProgress.unrestored_segments:type_name -> declog.v1.IndexRange
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_repair_proto_init() }
@@ -456,7 +533,7 @@ func file_declog_v1_repair_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_repair_proto_rawDesc), len(file_declog_v1_repair_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

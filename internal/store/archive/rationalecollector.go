@@ -1,0 +1,273 @@
+package archive
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// The upload of a page waits for the shards of further custodians for maxPageDelay, and for catchUpPageDelay once a
+// later segment is sealed, so that a slow custodian cannot cause a growing backlog.
+const (
+	maxPageDelay     = 3 * time.Second
+	catchUpPageDelay = 200 * time.Millisecond
+)
+
+// rationaleCollector stores this validator's shard of each peer's rationales of each sealed segment.
+// Each peer has its own cursor and nothing waits for one, because that peer may be faulty.
+type rationaleCollector struct {
+	env     *environment
+	readers *readerFactory
+	fetcher *fetcher
+	cursors []*collectorCursor
+	// backlogEndNumber is the number of sealed segments at the start, or at the latest loss of the object store.
+	backlogEndNumber uint64
+	// The segments of the first redactedCount redacted bundles have been passed to repeatSegment.
+	redactedCount          uint64
+	isListing, isUploading bool
+}
+
+// collectorCursor is the progress with one custodian.
+type collectorCursor struct {
+	peer int
+	// The segments from nextNumber on remain to be collected, and those in repeatedNumbers.
+	nextNumber      uint64
+	repeatedNumbers []uint64
+	// counter has the stored parts of segment number.
+	number  uint64
+	counter partCounter
+	isBusy  bool
+	// backoff doubles with each consecutive refusal.
+	backoff time.Duration
+	// isReset means that the request in progress must not advance the cursor.
+	isReset bool
+	// received is nil, or the shard that awaits its upload.
+	received    *pb.RationaleShard
+	receivedAt  time.Duration
+	hasNextPart bool
+}
+
+// newRationaleCollector starts a successor's cursor no later than that of the validator that has departed.
+func newRationaleCollector(readers *readerFactory, fetcher *fetcher, custodians map[string]int, progress *pb.ArchiveProgress) *rationaleCollector {
+	env, saved := readers.env, progress.GetRationaleCursors()
+	c := &rationaleCollector{env: env, readers: readers, fetcher: fetcher, backlogEndNumber: math.MaxUint64, redactedCount: progress.GetCollectedRedactedCount()}
+	if progress.GetCollectorIndex() != uint32(env.Self) {
+		saved = nil
+	}
+	for peer := range env.Log.Committee.GetSize() {
+		cursor := &collectorCursor{peer: peer}
+		var nextNumbers []uint64
+		for _, other := range saved {
+			if custodians[other.GetCustodian()] == peer {
+				nextNumbers, cursor.repeatedNumbers = append(nextNumbers, other.GetNextSegment()), append(cursor.repeatedNumbers, other.GetRepeatedSegments()...)
+			}
+		}
+		if len(nextNumbers) > 0 {
+			cursor.nextNumber = slices.Min(nextNumbers)
+		}
+		if peer != env.Self {
+			c.cursors = append(c.cursors, cursor)
+		}
+	}
+	return c
+}
+
+func (c *rationaleCollector) saveProgress(progress *pb.ArchiveProgress) {
+	progress.CollectorIndex, progress.CollectedRedactedCount = uint32(c.env.Self), c.redactedCount
+	for _, cursor := range c.cursors {
+		progress.RationaleCursors = append(progress.RationaleCursors, &pb.RationaleCursor{
+			Custodian: c.env.Log.Validators[cursor.peer].GetName(), NextSegment: cursor.nextNumber, RepeatedSegments: slices.Clone(cursor.repeatedNumbers),
+		})
+	}
+}
+
+// isComplete reports whether the backlog of all but t custodians is collected.
+func (c *rationaleCollector) isComplete() bool {
+	laggingCount, endNumber := 0, min(c.backlogEndNumber, c.env.getCatalog().getSealedCount())
+	for _, cursor := range c.cursors {
+		if cursor.nextNumber < endNumber {
+			laggingCount++
+		}
+	}
+	return laggingCount <= c.env.Log.Committee.GetFaultTolerance()
+}
+
+func (c *rationaleCollector) repeatAllSegments() {
+	c.backlogEndNumber = math.MaxUint64
+	for _, cursor := range c.cursors {
+		cursor.nextNumber, cursor.repeatedNumbers, cursor.isReset = 0, nil, true
+	}
+}
+
+func (c *rationaleCollector) repeatSegment(number uint64) {
+	for _, cursor := range c.cursors {
+		if cursor.isReset = cursor.isReset || cursor.number == number; number < cursor.nextNumber && !slices.Contains(cursor.repeatedNumbers, number) {
+			cursor.repeatedNumbers = append(cursor.repeatedNumbers, number)
+		}
+	}
+}
+
+func (c *rationaleCollector) collectShards() {
+	c.backlogEndNumber = min(c.backlogEndNumber, c.env.getCatalog().getSealedCount())
+	c.repeatRedactedSegments()
+	for _, cursor := range c.cursors {
+		c.requestShard(cursor)
+	}
+	c.uploadPage()
+}
+
+// repeatRedactedSegments replaces the shards that a new redaction withholds.
+func (c *rationaleCollector) repeatRedactedSegments() {
+	redacted := c.env.Store.GetRedactions().ListBundles()
+	if c.isListing || uint64(len(redacted)) == c.redactedCount || len(c.env.getCatalog()) == 0 {
+		return
+	}
+	c.isListing = true
+	runRead(c.readers, func(r *Reader) ([]uint64, error) { return r.listRedactedSegments(redacted) }, func(numbers []uint64, err error) {
+		for _, number := range numbers {
+			c.repeatSegment(number)
+		}
+		if err == nil {
+			c.redactedCount = uint64(len(redacted))
+		}
+		c.env.Scheduler.RunAfter(retryDelay, func() { c.isListing = false })
+	})
+}
+
+func (c *collectorCursor) getDueNumber() uint64 {
+	if len(c.repeatedNumbers) > 0 {
+		return c.repeatedNumbers[0]
+	}
+	return c.nextNumber
+}
+
+// selectSegment starts at the first part after a reset or a change of the segment.
+func (c *collectorCursor) selectSegment() {
+	if number := c.getDueNumber(); c.isReset || c.number != number {
+		c.number, c.counter, c.isReset = number, partCounter{}, false
+	}
+}
+
+func (c *collectorCursor) hasSamePage(other *collectorCursor) bool {
+	return c.number == other.number && c.counter.partCount == other.counter.partCount
+}
+
+func (c *rationaleCollector) requestShard(cursor *collectorCursor) {
+	if cursor.isBusy {
+		return
+	}
+	catalog := c.env.getCatalog()
+	firstNumber, _ := catalog.getFirstRetained()
+	cursor.nextNumber = max(cursor.nextNumber, firstNumber)
+	cursor.repeatedNumbers = slices.DeleteFunc(cursor.repeatedNumbers, func(number uint64) bool { return number < firstNumber })
+	if cursor.selectSegment(); cursor.number >= catalog.getSealedCount() {
+		return
+	}
+	cursor.isBusy = true
+	request := &pb.SegmentReadRequest{
+		Number: cursor.number, RationaleSet: pb.RationaleSet_RATIONALE_SET_ENCODED, Offset: cursor.counter.partCount, RedactedCount: uint64(c.env.countRedactedBundles()),
+	}
+	c.fetcher.queryPeer(cursor.peer, request, func(response *pb.SegmentReadResponse) {
+		switch shards := response.GetRationalePage().GetShards(); {
+		case response.GetRationalePage() == nil || len(shards) > 0 && len(shards[0].GetShard().GetData()) > maxPackedPartBytes:
+			cursor.backoff = min(max(2*cursor.backoff, hedgeDelay), retryDelay)
+			c.resumeAfter(cursor, cursor.backoff)
+		case len(shards) == 0:
+			cursor.hasNextPart = false
+			c.finishPart(cursor)
+		default:
+			cursor.received = copyRationaleShard(shards[0], c.env.Log.Validators[cursor.peer].GetName())
+			cursor.receivedAt, cursor.hasNextPart = c.env.Scheduler.GetElapsed(), response.GetHasNextPart()
+		}
+		c.uploadPage()
+	})
+}
+
+// copyRationaleShard omits unknown fields, with which a liar could exceed its limits.
+func copyRationaleShard(received *pb.RationaleShard, custodian string) *pb.RationaleShard {
+	encoding, shard := received.GetEncoding(), received.GetShard()
+	return &pb.RationaleShard{
+		Custodian: custodian, RedactionsEndIndex: received.GetRedactionsEndIndex(),
+		Encoding: &pb.Encoding{ShardRoot: encoding.GetShardRoot(), PackedSize: encoding.GetPackedSize()},
+		Shard:    &pb.Shard{ShardRoot: shard.GetShardRoot(), Index: shard.GetIndex(), Data: shard.GetData(), Proof: shard.GetProof()},
+	}
+}
+
+func (c *rationaleCollector) resumeAfter(cursor *collectorCursor, delay time.Duration) {
+	cursor.received = nil
+	c.env.Scheduler.RunAfter(delay, func() {
+		cursor.isBusy = false
+		c.requestShard(cursor)
+	})
+}
+
+func (c *rationaleCollector) finishPart(cursor *collectorCursor) {
+	cursor.backoff = 0
+	cursor.counter.addPart(cursor.received.GetEncoding().GetPackedSize())
+	if !cursor.isReset && (!cursor.hasNextPart || cursor.counter.isFull()) {
+		cursor.repeatedNumbers = slices.DeleteFunc(cursor.repeatedNumbers, func(number uint64) bool { return number == cursor.number })
+		if cursor.number == cursor.nextNumber {
+			cursor.nextNumber++
+		}
+	}
+	cursor.selectSegment()
+	c.resumeAfter(cursor, checkPause+getTransferTime(uint64(len(cursor.received.GetShard().GetData())*len(c.cursors)), c.env.RepairRate))
+}
+
+// selectBatch returns the cursors of the page that is ready and has the oldest shard.
+func (c *rationaleCollector) selectBatch() (batch []*collectorCursor) {
+	var oldest *collectorCursor
+	for _, cursor := range c.cursors {
+		delay := maxPageDelay
+		if cursor.number+1 < c.env.getCatalog().getSealedCount() {
+			delay = catchUpPageDelay
+		}
+		isAwaited := func(other *collectorCursor) bool { return other.received == nil && other.hasSamePage(cursor) }
+		if cursor.received != nil && (oldest == nil || cursor.receivedAt < oldest.receivedAt) &&
+			(c.env.Scheduler.GetElapsed()-cursor.receivedAt >= delay || !slices.ContainsFunc(c.cursors, isAwaited)) {
+			oldest = cursor
+		}
+	}
+	for _, cursor := range c.cursors {
+		if cursor.received != nil && oldest != nil && cursor.hasSamePage(oldest) {
+			batch = append(batch, cursor)
+		}
+	}
+	return batch
+}
+
+func (c *rationaleCollector) uploadPage() {
+	if c.isUploading {
+		return
+	}
+	batch := c.selectBatch()
+	if c.isUploading = len(batch) > 0; !c.isUploading {
+		return
+	}
+	number, pageNumber := batch[0].number, batch[0].counter.partCount
+	var shards []*pb.RationaleShard
+	for _, cursor := range batch {
+		shards = append(shards, cursor.received)
+	}
+	runRead(c.readers, func(r *Reader) (*pb.Segment, error) { return r.findSegmentByNumber(number) }, func(segment *pb.Segment, err error) {
+		c.env.Scheduler.RunJob(runloop.PoolArchive, func() {
+			if err == nil {
+				err = c.env.extendPage(segment, pageNumber, shards)
+			}
+		}, func() {
+			if err != nil && !errors.Is(err, ErrPruned) {
+				c.env.Scheduler.RunAfter(maxWriteBackoff, func() { c.isUploading = false })
+				return
+			}
+			for _, cursor := range batch {
+				c.finishPart(cursor)
+			}
+			c.isUploading = false
+			c.uploadPage()
+		})
+	})
+}

@@ -1,0 +1,224 @@
+package archive
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/net/hedge"
+	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/validatorset"
+)
+
+// rationaleRestorer decodes the parts in this validator's custody from the holders' shards, after it has lost its
+// object store or its progress, or has become the successor of another validator.
+type rationaleRestorer struct {
+	env     *environment
+	readers *readerFactory
+	fetcher *fetcher
+	// custodians is the result of mapCustodians. It maps custodyCount names to this validator.
+	custodians   map[string]int
+	custodyCount uint32
+	// pending is the rest of the current sweep. An end of math.MaxUint64 stands for the segments that are sealed at its start.
+	// deferred holds the segments that need a silent holder, and isRetry is set while pending came from there.
+	pending, deferred numberRange
+	isRetry, isBusy   bool
+	retryAt           time.Duration
+}
+
+func newRationaleRestorer(readers *readerFactory, fetcher *fetcher, progress *pb.ArchiveProgress) *rationaleRestorer {
+	r := &rationaleRestorer{env: readers.env, readers: readers, fetcher: fetcher, custodians: mapCustodians(readers.env.Log), pending: allNumbers}
+	for _, custodian := range r.custodians {
+		if custodian == r.env.Self {
+			r.custodyCount++
+		}
+	}
+	if r.custodyCount == progress.GetCustodyCount() {
+		r.pending = decodeRange(progress.GetUnrestoredSegments())
+	}
+	return r
+}
+
+func (r *rationaleRestorer) repeatAllSegments() { r.pending, r.isRetry = allNumbers, false }
+
+// repeatSegment does nothing during a sweep.
+func (r *rationaleRestorer) repeatSegment(number uint64) {
+	if r.pending.join(r.deferred).isEmpty() {
+		r.deferred = numberRange{number, number + 1}
+	}
+}
+
+func (r *rationaleRestorer) isComplete() bool {
+	return r.isRetry || r.pending.isEmpty() || len(r.env.getCatalog()) == 0
+}
+
+// isPending excludes a deferred segment, whose holders may be waiting for a part that this validator still has.
+func (r *rationaleRestorer) isPending(number uint64) bool {
+	return !r.isRetry && r.pending.contains(number)
+}
+
+func (r *rationaleRestorer) restoreNextSegment() {
+	if r.isBusy {
+		return
+	}
+	if r.pending.isEmpty() && r.env.Scheduler.GetElapsed() >= r.retryAt {
+		r.pending, r.deferred, r.isRetry = r.deferred, numberRange{}, true
+	}
+	catalog := r.env.getCatalog()
+	firstNumber, _ := catalog.getFirstRetained()
+	if r.pending = r.pending.intersect(numberRange{firstNumber, catalog.getSealedCount()}); r.pending.isEmpty() {
+		return
+	}
+	r.isBusy = true
+	started := r.pending
+	restoration := &rationaleRestoration{rationaleRestorer: r, parts: map[string]*heldPart{}, done: func(err error) {
+		delay := checkPause
+		switch {
+		case errors.Is(err, errSilentHolder):
+			r.deferred, r.retryAt = r.deferred.join(numberRange{started.first, started.first + 1}), r.env.Scheduler.GetElapsed()+maxProbeInterval
+			err = nil
+		case err != nil:
+			delay = retryDelay
+		}
+		if err == nil && r.pending == started {
+			r.pending.first++
+		}
+		r.env.Scheduler.RunAfter(delay, func() {
+			r.isBusy = false
+			r.restoreNextSegment()
+		})
+	}}
+	runRead(r.readers, func(reader *Reader) (*pb.Segment, error) { return reader.findSegmentByNumber(started.first) }, func(segment *pb.Segment, err error) {
+		if restoration.number = segment.GetNumber(); err == nil {
+			restoration.layout, err = r.env.getLayout(segment)
+		}
+		if err != nil {
+			restoration.done(err)
+		} else {
+			restoration.requestPage(0)
+		}
+	})
+}
+
+var errSilentHolder = errors.New("a part needs the shard of a validator that has not answered")
+
+// rationaleRestoration restores the parts of one segment. Holders may have the shards of a part on different pages.
+type rationaleRestoration struct {
+	*rationaleRestorer
+	number uint64
+	layout layout
+	// parts has the key of the shard root.
+	parts map[string]*heldPart
+	// packedBytes is the size of the parts of which each holder has sent a shard.
+	packedBytes     [validatorset.MaxValidators]uint64
+	hasSilentHolder bool
+	done            func(error)
+}
+
+type heldPart struct {
+	encoding *pb.Encoding
+	// shards are verified, and have the key of their index.
+	shards    map[uint32]*pb.Shard
+	holders   validatorset.Set
+	isDecoded bool
+}
+
+// isConfirmed reports whether a correct validator has received the part from a custodian.
+func (r *rationaleRestoration) isConfirmed(part *heldPart) bool {
+	return part.holders.Count() > r.env.Log.ByzantineCount || part.holders.Contains(r.env.Self)
+}
+
+func (r *rationaleRestoration) lacksShards(part *heldPart) bool {
+	return !part.isDecoded && (!r.isConfirmed(part) || len(part.shards) < r.layout.GetDataShardCount())
+}
+
+func (r *rationaleRestoration) listParts() (parts []*heldPart) {
+	for _, root := range slices.Sorted(maps.Keys(r.parts)) {
+		parts = append(parts, r.parts[root])
+	}
+	return parts
+}
+
+// requestPage needs the answers of all but t validators. It waits for the others only while a part lacks shards.
+func (r *rationaleRestoration) requestPage(pageNumber uint64) {
+	request := &pb.SegmentReadRequest{RequestId: r.fetcher.allocateRequestID(), Number: r.number, RationaleSet: pb.RationaleSet_RATIONALE_SET_HELD, Offset: pageNumber}
+	var holders []int
+	for holder := range r.env.Log.Committee.GetSize() {
+		holders = append(holders, holder)
+	}
+	minAnswerCount, answerCount, nextPageCount, byteCount := len(holders)-r.env.Log.Committee.GetFaultTolerance(), 0, 0, uint64(0)
+	endRequest := func() { r.fetcher.queries.EndRequest(request.GetRequestId()) }
+	r.fetcher.startQuery(request, &hedge.Request[*pb.SegmentReadResponse]{
+		Sources: holders, MissingCount: len(holders),
+		Verify: func(holder int, response *pb.SegmentReadResponse, report func(bool)) {
+			if response.GetRationalePage() != nil {
+				byteCount += r.addShards(holder, response.GetRationalePage().GetShards())
+				if answerCount++; response.GetHasNextPart() {
+					nextPageCount++
+				}
+				if answerCount == minAnswerCount {
+					r.env.Scheduler.RunAfter(retryDelay, endRequest)
+				}
+			}
+			if report(true); answerCount >= minAnswerCount && !slices.ContainsFunc(r.listParts(), r.lacksShards) {
+				endRequest()
+			}
+		},
+		Done: func(bool) {
+			if r.hasSilentHolder = r.hasSilentHolder || answerCount < len(holders); answerCount < minAnswerCount {
+				r.done(ErrUnavailable)
+				return
+			}
+			var err error
+			r.env.Scheduler.RunJob(runloop.PoolArchive, func() { err = r.storeParts() }, func() {
+				switch {
+				case err == nil && nextPageCount > r.env.Log.ByzantineCount && pageNumber+1 < maxCustodianParts:
+					r.env.Scheduler.RunAfter(getTransferTime(byteCount, r.env.RepairRate), func() { r.requestPage(pageNumber + 1) })
+				case err == nil && r.hasSilentHolder && slices.ContainsFunc(r.listParts(), func(part *heldPart) bool { return r.isConfirmed(part) && r.lacksShards(part) }):
+					r.done(errSilentHolder)
+				default:
+					r.done(err)
+				}
+			})
+		},
+	})
+}
+
+// addShards ignores what exceeds the limits of extendPage, and returns the size of the rest.
+func (r *rationaleRestoration) addShards(holder int, shards []*pb.RationaleShard) (byteCount uint64) {
+	maxShardCount := 2 * int(r.custodyCount)
+	for _, shard := range shards[:min(len(shards), maxShardCount)] {
+		if r.packedBytes[holder] > uint64(maxShardCount)*(maxCustodianBytes+maxPackedPartBytes) || !r.layout.isValidRationaleShard(shard) {
+			continue
+		}
+		root := string(shard.GetEncoding().GetShardRoot())
+		if r.parts[root] == nil {
+			r.parts[root] = &heldPart{encoding: shard.GetEncoding(), shards: map[uint32]*pb.Shard{}}
+		}
+		r.parts[root].holders.Add(holder)
+		r.parts[root].shards[shard.GetShard().GetIndex()] = shard.GetShard()
+		r.packedBytes[holder] += shard.GetEncoding().GetPackedSize()
+		byteCount += uint64(len(shard.GetShard().GetData()))
+	}
+	return byteCount
+}
+
+// storeParts runs in a job. It skips a part whose shards are no codeword, which only a lying custodian can cause.
+func (r *rationaleRestoration) storeParts() error {
+	for _, part := range r.listParts() {
+		if part.isDecoded || r.lacksShards(part) {
+			continue
+		}
+		packed, _, err := r.layout.Decode(part.encoding, slices.Collect(maps.Values(part.shards)), 0)
+		clear(part.shards)
+		if part.isDecoded = true; err != nil {
+			continue
+		}
+		if err := r.env.putRestoredPart(r.number, packed); err != nil {
+			return err
+		}
+	}
+	return nil
+}

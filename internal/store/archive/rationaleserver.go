@@ -1,0 +1,210 @@
+package archive
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"io/fs"
+	"slices"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// cachedSegmentCount encoded segments let all holders of a new one share a read of the object store.
+const cachedSegmentCount = 2
+
+// rationaleServer answers the rationaleCollectors, rationaleRestorers and rationaleHandovers of peers.
+type rationaleServer struct {
+	env       *environment
+	readers   *readerFactory
+	archiver  *rationaleArchiver
+	restorer  *rationaleRestorer
+	handovers []*rationaleHandover
+	// encoded holds the shards of a segment by part and shard index.
+	encoded *lru.Cache[encodedSegmentKey, [][]*pb.RationaleShard]
+	// queue has at most one request per collector. Only the first is in progress, which bounds the memory and the jobs.
+	queue []shardRequest
+}
+
+type encodedSegmentKey struct {
+	number, partWriteCount uint64
+	redactedCount          int
+}
+
+type shardRequest struct {
+	peer     int
+	request  *pb.SegmentReadRequest
+	response *pb.SegmentReadResponse
+	done     func()
+}
+
+func (s *rationaleServer) mayServe(peer int, request *pb.SegmentReadRequest) bool {
+	switch set, isValidPart := request.GetRationaleSet(), request.GetOffset() < maxCustodianParts; {
+	case s.env.isDeparted():
+		return peer == s.env.findSuccessor(s.env.Self) && (set == pb.RationaleSet_RATIONALE_SET_HOT || isValidPart && slices.Contains(custodySets, set))
+	case peer >= s.env.Log.Committee.GetSize() || !isValidPart:
+		return false
+	case set == pb.RationaleSet_RATIONALE_SET_ENCODED:
+		return !slices.ContainsFunc(s.queue, func(queued shardRequest) bool { return queued.peer == peer })
+	default:
+		return set == pb.RationaleSet_RATIONALE_SET_HELD
+	}
+}
+
+// servePart fills in response, unless the answer may still change.
+func (s *rationaleServer) servePart(peer int, request *pb.SegmentReadRequest, response *pb.SegmentReadResponse, done func()) {
+	switch current := (shardRequest{peer, request, response, done}); {
+	case s.env.isDeparted():
+		s.serveSuccessor(request, response, done)
+	case request.GetRationaleSet() == pb.RationaleSet_RATIONALE_SET_HELD:
+		s.serveRestorer(current)
+	default:
+		if s.queue = append(s.queue, current); len(s.queue) == 1 {
+			s.serveCollector()
+		}
+	}
+}
+
+// serveRestorer returns the shards of a page that are in the peer's custody, except those that predate a redaction.
+func (s *rationaleServer) serveRestorer(current shardRequest) {
+	number, redacted := current.request.GetNumber(), s.env.Store.GetRedactions().ListBundles()
+	runRead(s.readers, func(r *Reader) (uint64, error) {
+		_, ranges, err := r.findRedactedHeights(number, redacted)
+		return getRedactionsEnd(ranges), err
+	}, func(redactionsEnd uint64, err error) {
+		var shards []*pb.RationaleShard
+		var isStored bool
+		s.env.Scheduler.RunJob(runloop.PoolArchive, func() {
+			if err == nil {
+				shards, isStored, err = s.env.readPage(number, current.request.GetOffset())
+			}
+		}, func() {
+			if err == nil && s.env.countRedactedBundles() == len(redacted) {
+				shards = slices.DeleteFunc(shards, func(shard *pb.RationaleShard) bool {
+					return s.restorer.custodians[shard.GetCustodian()] != current.peer || shard.GetRedactionsEndIndex() < redactionsEnd
+				})
+				current.response.RationalePage, current.response.HasNextPart = &pb.RationalePage{Shards: shards}, isStored
+			}
+			current.done()
+		})
+	})
+}
+
+// serveCollector answers the first request of the queue, and then the others.
+func (s *rationaleServer) serveCollector() {
+	current, redacted := s.queue[0], s.env.Store.GetRedactions().ListBundles()
+	number, partNumber := current.request.GetNumber(), current.request.GetOffset()
+	key := encodedSegmentKey{number, s.env.partWriteCount.Load(), len(redacted)}
+	finish := func(parts [][]*pb.RationaleShard, err error) {
+		if err == nil && s.env.countRedactedBundles() == len(redacted) {
+			s.encoded.Add(key, parts)
+			current.response.RationalePage, current.response.HasNextPart = &pb.RationalePage{}, partNumber+1 < uint64(len(parts))
+			if partNumber < uint64(len(parts)) {
+				shards := parts[partNumber]
+				current.response.RationalePage.Shards = []*pb.RationaleShard{shards[getShardIndex(current.peer, uint32(len(shards)))]}
+			}
+		}
+		current.done()
+		if s.queue = slices.Delete(s.queue, 0, 1); len(s.queue) > 0 {
+			s.serveCollector()
+		}
+	}
+	switch parts, isCached := s.encoded.Get(key); {
+	case current.request.GetRedactedCount() > uint64(len(redacted)) || s.restorer.isPending(number) || slices.ContainsFunc(s.handovers, (*rationaleHandover).isAwaited):
+		finish(nil, ErrUnavailable)
+	case isCached:
+		finish(parts, nil)
+	default:
+		s.encodeSegment(number, redacted, finish)
+	}
+}
+
+func (s *rationaleServer) encodeSegment(number uint64, redacted []*pb.WithheldBundle, done func([][]*pb.RationaleShard, error)) {
+	var segment *pb.Segment
+	var ranges []redactedVotes
+	savedHeight := s.archiver.savedHeight
+	runRead(s.readers, func(r *Reader) (_ map[string]bool, err error) {
+		if segment, ranges, err = r.findRedactedHeights(number, redacted); err != nil {
+			return nil, err
+		}
+		if savedHeight < segment.GetEndHeight() || s.isSpooled(number) {
+			return nil, ErrUnavailable
+		}
+		return r.collectRedactedDigests(segment, ranges)
+	}, func(redactedDigests map[string]bool, err error) {
+		var parts [][]*pb.RationaleShard
+		s.env.Scheduler.RunJob(runloop.PoolArchive, func() {
+			if err == nil {
+				parts, err = s.encodeParts(segment, redactedDigests, getRedactionsEnd(ranges))
+			}
+		}, func() { done(parts, err) })
+	})
+}
+
+// isSpooled reports whether a part of the segment may await its upload.
+func (s *rationaleServer) isSpooled(number uint64) bool {
+	parts, err := listSpooledParts(s.env.Store.GetRationaleSpool())
+	return err != nil || len(parts) > 0 && parts[0].segmentNumber <= number
+}
+
+// encodeParts returns the shards of the distinct parts of segment that are in this validator's custody.
+func (s *rationaleServer) encodeParts(segment *pb.Segment, redactedDigests map[string]bool, redactionsEnd uint64) (parts [][]*pb.RationaleShard, err error) {
+	layout, err := s.env.getLayout(segment)
+	if err != nil {
+		return nil, err
+	}
+	var counter partCounter
+	for _, set := range custodySets {
+		for partNumber := 0; ; partNumber++ {
+			packed, err := s.env.Bucket.Get(formatRationaleKey(s.env.Log.ID, segment.GetNumber(), partNumber, s.env.formatSetSuffix(set)))
+			if errors.Is(err, fs.ErrNotExist) {
+				break
+			}
+			if err != nil {
+				return nil, err
+			}
+			if packed = removeRedactedTexts(packed, redactedDigests); packed == nil {
+				continue
+			}
+			if counter.isFull() || len(packed) > maxPackedPartBytes {
+				s.env.Logger.Warn("a part of the rationales exceeds the limits, so peers hold no shard of it", "segment", segment.GetNumber(), "bytes", len(packed))
+				continue
+			}
+			encoding, shards := layout.Encode(packed)
+			if slices.ContainsFunc(parts, func(part []*pb.RationaleShard) bool {
+				return bytes.Equal(part[0].GetEncoding().GetShardRoot(), encoding.GetShardRoot())
+			}) {
+				continue
+			}
+			var part []*pb.RationaleShard
+			for _, shard := range shards {
+				part = append(part, &pb.RationaleShard{Encoding: encoding, Shard: shard, RedactionsEndIndex: redactionsEnd})
+			}
+			parts = append(parts, part)
+			counter.addPart(encoding.GetPackedSize())
+		}
+	}
+	return parts, nil
+}
+
+// removeRedactedTexts returns nil if the part is malformed or no text remains.
+func removeRedactedTexts(packed []byte, redactedDigests map[string]bool) []byte {
+	var part pb.RationaleList
+	if unpackMessage(packed, &part) != nil {
+		return nil
+	}
+	if len(redactedDigests) == 0 {
+		return packed
+	}
+	texts := slices.DeleteFunc(part.GetTexts(), func(text []byte) bool {
+		digest := sha256.Sum256(text)
+		return redactedDigests[string(digest[:])]
+	})
+	if len(texts) == 0 {
+		return nil
+	}
+	return packRationales(texts)
+}

@@ -1,0 +1,120 @@
+package archive
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// The custodian of a rationale is its author or, after that has departed, the successor. It stores the texts in parts.
+// Each other validator holds one shard of each part, in the erasure code of the part's segment. Page P of a segment is
+// the object with the holder's shards of part P of all custodians.
+//
+// No holder can tell whether a part has real rationales, so these limits bound what one custodian stores per segment.
+const (
+	maxCustodianParts  = 64
+	maxCustodianBytes  = 8 * maxRationalePartBytes
+	maxPackedPartBytes = 2 * maxRationalePartBytes
+)
+
+// partCounter counts one custodian's parts of one segment.
+type partCounter struct{ partCount, byteCount uint64 }
+
+func (c *partCounter) addPart(byteCount uint64) {
+	c.partCount, c.byteCount = c.partCount+1, c.byteCount+byteCount
+}
+
+func (c *partCounter) isFull() bool {
+	return c.partCount >= maxCustodianParts || c.byteCount >= maxCustodianBytes
+}
+
+// mapCustodians returns the index of the current custodian by the name of each validator of any epoch.
+func mapCustodians(log *genesis.Log) map[string]int {
+	custodians := map[string]int{}
+	if previous := log.FindEpoch(log.GetEpoch() - 1); previous != nil {
+		for name, previousIndex := range mapCustodians(previous) {
+			index, isMember := log.FindValidatorByName(previous.Validators[previousIndex].GetName())
+			if !isMember {
+				index = getSuccessorIndex(log, previousIndex)
+			}
+			custodians[name] = index
+		}
+	}
+	for index, validator := range log.Validators {
+		custodians[validator.GetName()] = index
+	}
+	return custodians
+}
+
+func (e *environment) formatPageKey(segmentNumber, pageNumber uint64) string {
+	return fmt.Sprintf("%srationales-page-%d%s", formatSegmentPrefix(e.Log.ID, segmentNumber), pageNumber, e.formatOwnSuffix())
+}
+
+// readPage returns no shard if the page is absent or malformed.
+func (e *environment) readPage(segmentNumber, pageNumber uint64) (shards []*pb.RationaleShard, isStored bool, err error) {
+	encoded, err := e.Bucket.Get(e.formatPageKey(segmentNumber, pageNumber))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, false, nil
+	}
+	if page := new(pb.RationalePage); err == nil && signing.Unmarshal(encoded, page) == nil {
+		shards = page.GetShards()
+	}
+	return shards, err == nil, err
+}
+
+func (l layout) isValidRationaleShard(shard *pb.RationaleShard) bool {
+	return shard.GetEncoding().GetPackedSize() <= maxPackedPartBytes && l.VerifyShard(shard.GetEncoding(), shard.GetShard(), int(shard.GetShard().GetIndex())) == nil
+}
+
+// extendPage stores the valid shards of added. It keeps each custodian's first and latest shard for the latest
+// redactions: a custodian that has lost texts may send another part, and a liar any number of them.
+func (e *environment) extendPage(segment *pb.Segment, pageNumber uint64, added []*pb.RationaleShard) error {
+	layout, err := e.getLayout(segment)
+	if err != nil {
+		return err
+	}
+	shards, _, err := e.readPage(segment.GetNumber(), pageNumber)
+	if err != nil {
+		return err
+	}
+	shards = slices.DeleteFunc(shards, func(stored *pb.RationaleShard) bool { return !layout.isValidRationaleShard(stored) })
+	isChanged := false
+	for _, shard := range added {
+		hasCustodian := func(stored *pb.RationaleShard) bool { return stored.GetCustodian() == shard.GetCustodian() }
+		if !layout.isValidRationaleShard(shard) || slices.ContainsFunc(shards, func(stored *pb.RationaleShard) bool { return hasCustodian(stored) && proto.Equal(stored, shard) }) {
+			continue
+		}
+		keptCount := 0
+		shards = slices.DeleteFunc(shards, func(stored *pb.RationaleShard) bool {
+			if !hasCustodian(stored) || stored.GetRedactionsEndIndex() < shard.GetRedactionsEndIndex() {
+				return hasCustodian(stored)
+			}
+			keptCount++
+			return keptCount > 1
+		})
+		shards, isChanged = append(shards, shard), true
+	}
+	if !isChanged {
+		return nil
+	}
+	key := e.formatPageKey(segment.GetNumber(), pageNumber)
+	if err := e.Bucket.Put(key, signing.Marshal(&pb.RationalePage{Shards: shards})); err != nil {
+		return err
+	}
+	return e.deleteIfPruned(segment.GetNumber(), key)
+}
+
+// deleteIfPruned deletes an object whose upload retention has overtaken.
+func (e *environment) deleteIfPruned(segmentNumber uint64, key string) error {
+	if firstNumber, _ := e.getCatalog().getFirstRetained(); segmentNumber < firstNumber {
+		return e.Bucket.Delete(key)
+	}
+	return nil
+}
