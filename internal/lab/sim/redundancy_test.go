@@ -1,10 +1,10 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
 )
 
@@ -47,15 +47,50 @@ func TestRedundancyCountsARepeatedShardOnce(t *testing.T) {
 }
 
 func TestAnyTPlusOneObjectStoresServeHistoryAfterGrowth(t *testing.T) {
-	var readErr error
 	runScenario(t, func(s *simulation) {
 		spares := s.startGrowingCluster(committee{validatorCount: 4, retention: longRetention}, 1)
 		s.operator.changeMembership(spares, nil)
 		s.runUntilHandedOver()
+		s.runUntilSupplemented(s.nodes)
 		s.stopBuckets(s.nodes[1:4])
-		_, readErr = readHistory(s.nodes[0], func(r *archive.Reader) ([]byte, error) { return r.GetPackedBundle(0) })
+		if _, err := readHistory(s.nodes[0], func(r *archive.Reader) ([]byte, error) { return r.GetPackedBundle(0) }); err != nil {
+			s.failf("the read of bundle 0 failed: %v", err)
+		}
 	})
-	knownbug.ExpectFailure(t, "R3", readErr)
+}
+
+func (s *simulation) runUntilSupplemented(nodes []*node) {
+	s.runUntil(time.Minute, time.Second, func() error {
+		for _, n := range nodes {
+			if missingCount := n.getArchiveStatus().GetMissingSupplements(); missingCount > 0 {
+				return fmt.Errorf("%v lacks %d supplements", n, missingCount)
+			}
+		}
+		return nil
+	})
+}
+
+// The supplements of validator 0 are rebuilt after a redaction that those of the others predate.
+func TestAnyTPlusOneObjectStoresAreRecoverableAfterAChangeOfSize(t *testing.T) {
+	for name, sizes := range map[string]struct{ before, after int }{"growth": {4, 5}, "shrink": {7, 6}} {
+		t.Run(name, func(t *testing.T) {
+			runWithoutHeal(t, func(s *simulation) {
+				spares := s.startGrowingCluster(committee{validatorCount: sizes.before, retention: longRetention}, max(sizes.after-sizes.before, 0))
+				leaked := s.decideLeak()
+				sealedSize := s.sealEntries(20)
+				s.operator.changeMembership(spares, s.nodes[sizes.after:])
+				s.runUntilHandedOver()
+				members := s.nodes[:sizes.after]
+				s.runUntilSupplemented(members)
+				leaked.redactBundle()
+				members[0].eraseBucket()
+				s.runFor(30 * time.Second)
+				for _, other := range members[1:] {
+					s.checkRecovery(t, listBuckets([]*node{members[0], other}), sealedSize)
+				}
+			})
+		})
+	}
 }
 
 func TestEpochChangeDoesNotWaitForTheObjectStores(t *testing.T) {

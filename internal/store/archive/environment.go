@@ -17,7 +17,7 @@ type environment struct {
 	laterAnchor laterAnchor
 	// firstCompleteIndex is the end of the expired entries that lack their configuration or their blocks.
 	firstCompleteIndex atomic.Uint64
-	coders             sync.Map // from [2]uint32{shard count, data shard count} to *erasure.Coder
+	coders             sync.Map // from [2]int{shard count, data shard count} to *erasure.Coder
 	// restoredSetMutex serializes the choice of part numbers in RATIONALE_SET_RESTORED, which has several writers.
 	restoredSetMutex sync.Mutex
 	// partWriteCount counts the uploads of rationale parts.
@@ -30,18 +30,26 @@ func getShardIndex(validator int, shardCount uint32) int {
 	return genesis.NewShardLayout(int(shardCount)).GetShardIndex(validator)
 }
 
-// getLayout is safe for concurrent use.
-func (e *environment) getLayout(segment *pb.Segment) (layout, error) {
-	counts := [2]uint32{segment.GetShardCount(), segment.GetDataShardCount()}
-	coder, isCached := e.coders.Load(counts)
-	if !isCached {
-		var err error
-		if coder, err = erasure.NewCoder(int(counts[0]), int(counts[1])); err != nil {
-			return layout{}, err
-		}
+// getCoder is safe for concurrent use.
+func (e *environment) getCoder(shardCount, dataShardCount int) (*erasure.Coder, error) {
+	counts := [2]int{shardCount, dataShardCount}
+	if coder, isCached := e.coders.Load(counts); isCached {
+		return coder.(*erasure.Coder), nil
+	}
+	coder, err := erasure.NewCoder(shardCount, dataShardCount)
+	if err == nil {
 		e.coders.Store(counts, coder)
 	}
-	return layout{coder.(*erasure.Coder), getShardIndex(e.Self, counts[0])}, nil
+	return coder, err
+}
+
+// getLayout is safe for concurrent use.
+func (e *environment) getLayout(segment *pb.Segment) (layout, error) {
+	coder, err := e.getCoder(int(segment.GetShardCount()), int(segment.GetDataShardCount()))
+	if err != nil {
+		return layout{}, err
+	}
+	return layout{coder, getShardIndex(e.Self, segment.GetShardCount())}, nil
 }
 
 func (e *environment) formatOwnKey(segment *pb.Segment) string {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/net/hedge"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	"github.com/pilgrim-cloud/declog/internal/store/erasure"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
@@ -96,9 +97,13 @@ func (f *fetcher) fetchRun(requested run, done func(*decodedRun, error)) {
 		f.env.Scheduler.RunAfter(0, func() { done(nil, err) })
 		return
 	}
-	request, seed := f.newRequest(requested, layout), binary.BigEndian.Uint64(f.env.Nonce[:])
-	f.waiting = append(f.waiting, &fetch{run: requested, layout: layout, request: request, done: done, random: rand.New(rand.NewPCG(seed, f.lastRequestID))})
+	f.waiting = append(f.waiting, f.newFetch(requested, layout, done))
 	f.startWaiting()
+}
+
+func (f *fetcher) newFetch(requested run, layout layout, done func(*decodedRun, error)) *fetch {
+	request, seed := f.newRequest(requested, layout), binary.BigEndian.Uint64(f.env.Nonce[:])
+	return &fetch{run: requested, layout: layout, request: request, done: done, random: rand.New(rand.NewPCG(seed, f.lastRequestID))}
 }
 
 // allocateRequestID adds the nonce, which keeps a response to an earlier process from matching.
@@ -301,23 +306,33 @@ func (f *fetch) decodeRows(rows []receivedRow) (decoded *decodedRun, wrongPeers 
 	for range min(maxDecodeAttempts, 1+maxDecodeBytes/attemptBytes) {
 		isFirstAttempt := f.attemptCount == 0
 		if f.attemptCount++; !isFirstAttempt {
-			f.random.Shuffle(len(rows), func(i, j int) { rows[i], rows[j] = rows[j], rows[i] })
+			shuffleRows(f.random, rows)
 		}
-		selected := f.selectRows(rows)
-		contents, shards, err := f.layout.DecodeRun(f.encodings, selected, f.layout.shardIndex)
-		if err != nil {
-			continue
+		switch decoded = f.decodeSelected(selectRows(f.layout.Coder, rows)); {
+		case decoded == nil:
+		case f.isUnit:
+			return decoded, wrongPeers
+		default:
+			return decoded, f.listWrongPeers(rows, decoded.contents)
 		}
-		if f.isUnit {
-			return &decodedRun{contents, f.layout.appendUnitRow(nil, shards[0])}, wrongPeers
-		}
-		decoded = &decodedRun{contents: contents}
-		for _, shard := range shards {
-			decoded.row = append(decoded.row, shard.GetData()...)
-		}
-		return decoded, f.listWrongPeers(rows, contents)
 	}
 	return nil, wrongPeers
+}
+
+// decodeSelected returns nil unless the rows in selected, by shard index, restore the shard roots.
+func (f *fetch) decodeSelected(selected [][]byte) *decodedRun {
+	contents, shards, err := f.layout.DecodeRun(f.encodings, selected, f.layout.shardIndex)
+	if err != nil {
+		return nil
+	}
+	if f.isUnit {
+		return &decodedRun{contents, f.layout.appendUnitRow(nil, shards[0])}
+	}
+	decoded := &decodedRun{contents: contents}
+	for _, shard := range shards {
+		decoded.row = append(decoded.row, shard.GetData()...)
+	}
+	return decoded
 }
 
 // verifyUnitRows returns the shards of the rows that have a valid proof, and the peers of the others.
@@ -340,8 +355,8 @@ func (f *fetch) verifyUnitRows(rows []receivedRow) (shards []receivedRow, wrongP
 }
 
 // selectRows returns, by shard index, the first t+1 rows with distinct indexes.
-func (f *fetch) selectRows(rows []receivedRow) [][]byte {
-	selected, missingCount := make([][]byte, f.layout.GetShardCount()), f.layout.GetDataShardCount()
+func selectRows(coder *erasure.Coder, rows []receivedRow) [][]byte {
+	selected, missingCount := make([][]byte, coder.GetShardCount()), coder.GetDataShardCount()
 	for _, row := range rows {
 		if missingCount > 0 && selected[row.shardIndex] == nil {
 			selected[row.shardIndex] = row.data
@@ -377,11 +392,17 @@ func (f *fetch) listWrongPeers(rows []receivedRow, contents [][]byte) (wrongPeer
 }
 
 func (f *fetcher) finishFetch(finished *fetch) {
-	var err error
-	if finished.decoded == nil {
-		err = fmt.Errorf("%w: fewer than %d validators returned correct shards of segment %d",
-			ErrUnavailable, finished.layout.GetDataShardCount(), finished.segment.GetNumber())
+	if finished.decoded != nil {
+		finished.done(finished.decoded, nil)
+	} else {
+		f.fetchSupplements(finished, func(decoded *decodedRun) {
+			var err error
+			if decoded == nil {
+				err = fmt.Errorf("%w: fewer than %d validators returned correct shards of segment %d",
+					ErrUnavailable, finished.layout.GetDataShardCount(), finished.segment.GetNumber())
+			}
+			finished.done(decoded, err)
+		})
 	}
-	finished.done(finished.decoded, err)
 	f.startWaiting()
 }

@@ -124,6 +124,9 @@ func (o *Offline) restoreRun(requested run) (*decodedRun, error) {
 			return decoded, nil
 		}
 	}
+	if decoded := f.decodeFromSupplements(o.readers.env, stores); decoded != nil {
+		return decoded, nil
+	}
 	err = fmt.Errorf("%w: fewer than %d object stores returned correct shards of segment %d", ErrUnavailable, layout.GetDataShardCount(), requested.segment.GetNumber())
 	if f.lastErr != nil {
 		err = fmt.Errorf("%w; one failed with: %s", err, f.lastErr.Error())

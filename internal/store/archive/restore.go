@@ -29,27 +29,43 @@ type restorer struct {
 	restoreAt, restoreBackoff time.Duration
 }
 
-// restoration rebuilds this validator's object of one segment from the objects of the others, or from the hot tiers.
+// restoration builds this validator's object or supplement of one segment from the objects of the others, or from the hot tiers.
 // Every row is derived from content that was verified against a root in the sealed header or in an entry.
 type restoration struct {
 	*restorer
 	evidenceRows evidenceRows
 	segment      *pb.Segment
 	layout       layout
-	rows         []byte
-	done         func(error)
+	// needsContents excludes the hot tiers, which give only this validator's rows of evidence.
+	needsContents  bool
+	bytesPerSecond uint64
+	// consumeRun and putResult run in jobs. consumeRun may receive a run several times.
+	consumeRun func(offset uint64, decoded *decodedRun)
+	putResult  func(lostRows evidenceRows) error
+	done       func(error)
 }
 
 // restoreStep copies some rows into the object, and returns their total size.
 type restoreStep func(*Reader) (uint64, error)
 
 func (s *restorer) restoreObject(segment *pb.Segment, done func(error)) {
+	s.readSegment(segment, done, func(r *restoration) {
+		rows := make([]byte, r.layout.getRowsSize(segment))
+		r.consumeRun = func(offset uint64, decoded *decodedRun) { copy(rows[offset:], decoded.row) }
+		r.putResult = func(lostRows evidenceRows) error {
+			return s.env.putObject(segment, r.layout.finishObject([][]byte{rows}, s.env.Log.ID, segment), r.evidenceRows, lostRows)
+		}
+	})
+}
+
+// readSegment runs a restoration, of which configure must set consumeRun and putResult.
+func (s *restorer) readSegment(segment *pb.Segment, done func(error), configure func(*restoration)) {
 	if s.writer.lastError != nil && s.env.Scheduler.GetElapsed() < s.restoreAt {
 		done(errUploadsFail)
 		return
 	}
 	runRead(s.repairReaders, func(r *Reader) (*pb.SegmentHeader, error) { return r.loadHeader(segment) }, func(header *pb.SegmentHeader, err error) {
-		r := &restoration{restorer: s, segment: segment, evidenceRows: evidenceRows{}, done: done}
+		r := &restoration{restorer: s, segment: segment, evidenceRows: evidenceRows{}, bytesPerSecond: s.env.RepairRate, done: done}
 		if err == nil {
 			r.layout, err = s.env.getLayout(segment)
 		}
@@ -57,7 +73,7 @@ func (s *restorer) restoreObject(segment *pb.Segment, done func(error)) {
 			done(err)
 			return
 		}
-		r.rows = make([]byte, r.layout.getRowsSize(segment))
+		configure(r)
 		steps := []restoreStep{r.makeUnitStep(segment.GetHeader()), r.makeUnitStep(header.GetFilters())}
 		for _, stripe := range header.GetBlockStripes() {
 			steps = append(steps, r.makeUnitStep(stripe.GetBlocks()))
@@ -72,7 +88,7 @@ func (s *restorer) restoreObject(segment *pb.Segment, done func(error)) {
 func (r *restoration) copyRun(reader *Reader, source run) (*decodedRun, error) {
 	decoded, err := reader.loadRun(source)
 	if err == nil {
-		copy(r.rows[source.offset:], decoded.row)
+		r.consumeRun(source.offset, decoded)
 	}
 	return decoded, err
 }
@@ -118,7 +134,7 @@ func (r *restoration) runSteps(steps []restoreStep, batchSize int) {
 	}
 	batch, startedAt := steps[:min(len(steps), batchSize)], r.env.Scheduler.GetElapsed()
 	readers, number := r.readers, r.segment.GetNumber()
-	if batchSize == 1 || !r.areReadable(numberRange{number, number + 1}) {
+	if !r.needsContents && (batchSize == 1 || !r.areReadable(numberRange{number, number + 1})) {
 		readers = r.repairReaders
 	}
 	runRead(readers, func(reader *Reader) (totalSize uint64, firstErr error) {
@@ -137,16 +153,14 @@ func (r *restoration) runSteps(steps []restoreStep, batchSize int) {
 			r.done(err)
 			return
 		}
-		nextAt := startedAt + getTransferTime(size*uint64(r.layout.GetDataShardCount()), r.env.RepairRate)
+		nextAt := startedAt + getTransferTime(size*uint64(r.layout.GetDataShardCount()), r.bytesPerSecond)
 		r.env.Scheduler.RunAfter(max(nextAt-r.env.Scheduler.GetElapsed(), 0), func() { r.runSteps(steps[len(batch):], restoreBatchSize) })
 	})
 }
 
 func (r *restoration) uploadObject() {
 	lostRows := r.losses.selectLostRows(r.evidenceRows)
-	r.writer.runWrite(func() error {
-		return r.env.putObject(r.segment, r.layout.finishObject([][]byte{r.rows}, r.env.Log.ID, r.segment), r.evidenceRows, lostRows)
-	}, func(err error) {
+	r.writer.runWrite(func() error { return r.putResult(lostRows) }, func(err error) {
 		if err == nil {
 			r.restoreBackoff = 0
 		} else {

@@ -84,6 +84,8 @@ func (s *server) serveRead(peer int, request *pb.SegmentReadRequest, respond fun
 		})
 	case len(request.GetAbsentShardRoot()) > 0:
 		scheduler.RunJob(runloop.PoolArchive, func() { response.IsShardAbsent = s.isShardAbsent(request) }, finish)
+	case request.GetFromSupplement():
+		scheduler.RunJob(runloop.PoolArchive, func() { response.Data, _ = s.readSupplement(request) }, finish)
 	default: // The requester treats every cause of an empty response alike.
 		scheduler.RunJob(runloop.PoolArchive, func() { response.Data, response.ShardIndex, _ = s.readRange(request) }, finish)
 	}

@@ -80,6 +80,7 @@ type Service struct {
 	anchor       *anchorWriter
 	monitor      *readMonitor
 	units        *unitBuilder
+	supplements  *supplementBuilder
 
 	collector         *rationaleCollector
 	rationaleRestorer *rationaleRestorer
@@ -102,13 +103,16 @@ func NewService(config Config, progress *pb.ArchiveProgress) *Service {
 	}
 	s.connectRationales(progress)
 	restorer := &restorer{env: env, readers: s.readers, repairReaders: s.connectHotTier(), areReadable: s.holdings.areReadable, writer: s.writer, losses: s.losses}
+	s.supplements = newSupplementBuilder(restorer, progress)
 	s.reconciler = newReconciler(restorer, progress, func() uint64 { return s.sealer.nextNumber }, func() {
 		s.rationales.requestRescan()
 		s.rationaleRestorer.repeatAllSegments()
 		s.collector.repeatAllSegments()
+		s.supplements.repeatSegments(allNumbers)
 	})
 	random := rand.New(rand.NewChaCha8(config.Nonce))
 	s.reconciler.onScrub = func(number uint64) {
+		s.supplements.scrubSegment(number)
 		// This costs a request to each peer, so a pass takes a sample.
 		if random.IntN(config.Log.Committee.GetSize()) == 0 {
 			s.rationaleRestorer.repeatSegment(number)
@@ -161,6 +165,7 @@ func (s *Service) GetProgress() *pb.ArchiveProgress {
 		NextScrubbedSegment: s.reconciler.scrubNumber, FirstUnprunedSegment: s.reconciler.firstUnprunedNumber,
 		RetentionScan: s.retention.scan, ZeroFilledSegments: slices.Clone(s.losses.zeroFilledSegments),
 		CustodyCount: s.rationaleRestorer.custodyCount, UnrestoredSegments: s.rationaleRestorer.pending.join(s.rationaleRestorer.deferred).encode(),
+		SupplementEpoch: s.env.Log.GetEpoch(), SupplementRedactedCount: s.supplements.redactedCount, UnsupplementedSegments: s.supplements.getUnverified().encode(),
 		CorruptSegments: slices.Clone(s.reconciler.corrupt), RationaleHeight: s.rationales.savedHeight, LostEvidence: s.losses.getLostEvidence(),
 	}
 	s.collector.saveProgress(progress)
@@ -216,6 +221,7 @@ func (s *Service) Advance(state State) {
 		handover.continueHandover()
 	}
 	s.units.backfillChildren()
+	s.supplements.buildNextSupplement()
 	s.holdings.publishReport(s.listMissingSegments(), state.MissingEntries)
 	archived := s.sealer.archived
 	if !s.reconciler.unreadable.isEmpty() {
@@ -259,7 +265,7 @@ func (s *Service) GetStatus() *pb.ArchiveStatus {
 	status := &pb.ArchiveStatus{
 		SealedSegments: catalog.getSealedCount(), SealedLogSize: catalog.GetEnd().Index,
 		HotBytes: usage.UsedBytes, HotWindowBytes: usage.LimitBytes, HotWindowFull: usage.IsFull, LeastRedundancy: s.holdings.getLeastRedundancy(),
-		FirstHotIndex: usage.FirstIndex, LostEvidence: s.losses.getLostEvidence(),
+		FirstHotIndex: usage.FirstIndex, MissingSupplements: s.supplements.countUnverified(), LostEvidence: s.losses.getLostEvidence(),
 		ReadError: s.monitor.failure.describeLasting(), BuildError: s.sealer.failure.describeLasting(),
 	}
 	status.FirstRetainedIndex = s.NewReader().GetFirstRetainedIndex()

@@ -46,3 +46,6 @@ func (c *Coder) DecodeRun(encodings []*pb.Encoding, rows [][]byte, index int) (d
 
 // CompleteRows fills in all missing rows of a run.
 func (c *Coder) CompleteRows(rows [][]byte) error { return c.encoder.Reconstruct(rows) }
+
+// EncodeRows overwrites the parity rows of rows, which all have the same length.
+func (c *Coder) EncodeRows(rows [][]byte) error { return c.encoder.Encode(rows) }

@@ -1157,8 +1157,10 @@ type SegmentReadRequest struct {
 	EndHeight uint64 `protobuf:"varint,10,opt,name=end_height,json=endHeight,proto3" json:"end_height,omitempty"`
 	// With RATIONALE_SET_ENCODED, the number of redacted bundles that the receiver must know.
 	RedactedCount uint64 `protobuf:"varint,11,opt,name=redacted_count,json=redactedCount,proto3" json:"redacted_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Asks instead for the stripes of the receiver's supplement that cover the byte range.
+	FromSupplement bool `protobuf:"varint,12,opt,name=from_supplement,json=fromSupplement,proto3" json:"from_supplement,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SegmentReadRequest) Reset() {
@@ -1266,6 +1268,13 @@ func (x *SegmentReadRequest) GetRedactedCount() uint64 {
 		return x.RedactedCount
 	}
 	return 0
+}
+
+func (x *SegmentReadRequest) GetFromSupplement() bool {
+	if x != nil {
+		return x.FromSupplement
+	}
+	return false
 }
 
 // SegmentReadResponse has no data if the peer lacks it or is over its limit for the requester.
@@ -1462,9 +1471,11 @@ type ArchiveStatus struct {
 	// The error of a read of sealed entries or blocks from the validators' objects that keeps failing.
 	ReadError string `protobuf:"bytes,30,opt,name=read_error,json=readError,proto3" json:"read_error,omitempty"`
 	// The error for which the validator keeps failing to build its next segment.
-	BuildError    string `protobuf:"bytes,31,opt,name=build_error,json=buildError,proto3" json:"build_error,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BuildError string `protobuf:"bytes,31,opt,name=build_error,json=buildError,proto3" json:"build_error,omitempty"`
+	// Sealed segments of which this validator may lack the supplement that a change of the committee's size requires.
+	MissingSupplements uint64 `protobuf:"varint,32,opt,name=missing_supplements,json=missingSupplements,proto3" json:"missing_supplements,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ArchiveStatus) Reset() {
@@ -1586,6 +1597,13 @@ func (x *ArchiveStatus) GetBuildError() string {
 		return x.BuildError
 	}
 	return ""
+}
+
+func (x *ArchiveStatus) GetMissingSupplements() uint64 {
+	if x != nil {
+		return x.MissingSupplements
+	}
+	return 0
 }
 
 // SearchQuery selects the entries that match all of its non-zero fields.
@@ -1812,7 +1830,7 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\fread_request\x18\x01 \x01(\v2\x1d.declog.v1.SegmentReadRequestH\x00R\vreadRequest\x12E\n" +
 	"\rread_response\x18\x02 \x01(\v2\x1e.declog.v1.SegmentReadResponseH\x00R\freadResponse\x121\n" +
 	"\bholdings\x18\x03 \x01(\v2\x13.declog.v1.HoldingsH\x00R\bholdingsB\x06\n" +
-	"\x04body\"\x91\x03\n" +
+	"\x04body\"\xba\x03\n" +
 	"\x12SegmentReadRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1f\n" +
@@ -1829,7 +1847,8 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\n" +
 	"end_height\x18\n" +
 	" \x01(\x04R\tendHeight\x12%\n" +
-	"\x0eredacted_count\x18\v \x01(\x04R\rredactedCount\"\xe3\x02\n" +
+	"\x0eredacted_count\x18\v \x01(\x04R\rredactedCount\x12'\n" +
+	"\x0ffrom_supplement\x18\f \x01(\bR\x0efromSupplement\"\xe3\x02\n" +
 	"\x13SegmentReadResponse\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x12\n" +
@@ -1845,7 +1864,7 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\rhas_next_part\x18\t \x01(\bR\vhasNextPart\"\x8c\x01\n" +
 	"\bHoldings\x12@\n" +
 	"\x10missing_segments\x18\x01 \x03(\v2\x15.declog.v1.IndexRangeR\x0fmissingSegments\x12>\n" +
-	"\x0fmissing_entries\x18\x02 \x01(\v2\x15.declog.v1.IndexRangeR\x0emissingEntries\"\xc3\x04\n" +
+	"\x0fmissing_entries\x18\x02 \x01(\v2\x15.declog.v1.IndexRangeR\x0emissingEntries\"\xf4\x04\n" +
 	"\rArchiveStatus\x12'\n" +
 	"\x0fsealed_segments\x18\x01 \x01(\x04R\x0esealedSegments\x12&\n" +
 	"\x0fsealed_log_size\x18\x02 \x01(\x04R\rsealedLogSize\x120\n" +
@@ -1862,7 +1881,8 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\n" +
 	"read_error\x18\x1e \x01(\tR\treadError\x12\x1f\n" +
 	"\vbuild_error\x18\x1f \x01(\tR\n" +
-	"buildErrorB\x13\n" +
+	"buildError\x12/\n" +
+	"\x13missing_supplements\x18  \x01(\x04R\x12missingSupplementsB\x13\n" +
 	"\x11_least_redundancy\"\xb2\x03\n" +
 	"\vSearchQuery\x12\x1f\n" +
 	"\vproposal_id\x18\x01 \x01(\fR\n" +

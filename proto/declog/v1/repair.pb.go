@@ -173,8 +173,12 @@ type ArchiveProgress struct {
 	// The segments whose rationales remain to be restored, for this many validators: this one and its predecessors.
 	UnrestoredSegments *IndexRange `protobuf:"bytes,19,opt,name=unrestored_segments,json=unrestoredSegments,proto3" json:"unrestored_segments,omitempty"`
 	CustodyCount       uint32      `protobuf:"varint,20,opt,name=custody_count,json=custodyCount,proto3" json:"custody_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The segments whose supplement for this epoch and number of redacted bundles may be missing.
+	UnsupplementedSegments  *IndexRange `protobuf:"bytes,21,opt,name=unsupplemented_segments,json=unsupplementedSegments,proto3" json:"unsupplemented_segments,omitempty"`
+	SupplementEpoch         uint64      `protobuf:"varint,22,opt,name=supplement_epoch,json=supplementEpoch,proto3" json:"supplement_epoch,omitempty"`
+	SupplementRedactedCount uint64      `protobuf:"varint,23,opt,name=supplement_redacted_count,json=supplementRedactedCount,proto3" json:"supplement_redacted_count,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *ArchiveProgress) Reset() {
@@ -319,6 +323,27 @@ func (x *ArchiveProgress) GetCustodyCount() uint32 {
 	return 0
 }
 
+func (x *ArchiveProgress) GetUnsupplementedSegments() *IndexRange {
+	if x != nil {
+		return x.UnsupplementedSegments
+	}
+	return nil
+}
+
+func (x *ArchiveProgress) GetSupplementEpoch() uint64 {
+	if x != nil {
+		return x.SupplementEpoch
+	}
+	return 0
+}
+
+func (x *ArchiveProgress) GetSupplementRedactedCount() uint64 {
+	if x != nil {
+		return x.SupplementRedactedCount
+	}
+	return 0
+}
+
 // RationaleCursor selects the segments from next_segment on, and repeated_segments.
 type RationaleCursor struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -456,7 +481,7 @@ const file_declog_v1_repair_proto_rawDesc = "" +
 	"\n" +
 	"IndexRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x04R\x03end\"\xf8\x06\n" +
+	"\x03end\x18\x02 \x01(\x04R\x03end\"\xaf\b\n" +
 	"\x0fArchiveProgress\x12!\n" +
 	"\fnext_segment\x18\x01 \x01(\x04R\vnextSegment\x12F\n" +
 	"\x13unverified_segments\x18\x02 \x01(\v2\x15.declog.v1.IndexRangeR\x12unverifiedSegments\x122\n" +
@@ -473,7 +498,10 @@ const file_declog_v1_repair_proto_rawDesc = "" +
 	"\x0fcollector_index\x18\x11 \x01(\rR\x0ecollectorIndex\x128\n" +
 	"\x18collected_redacted_count\x18\x12 \x01(\x04R\x16collectedRedactedCount\x12F\n" +
 	"\x13unrestored_segments\x18\x13 \x01(\v2\x15.declog.v1.IndexRangeR\x12unrestoredSegments\x12#\n" +
-	"\rcustody_count\x18\x14 \x01(\rR\fcustodyCountJ\x04\b\n" +
+	"\rcustody_count\x18\x14 \x01(\rR\fcustodyCount\x12N\n" +
+	"\x17unsupplemented_segments\x18\x15 \x01(\v2\x15.declog.v1.IndexRangeR\x16unsupplementedSegments\x12)\n" +
+	"\x10supplement_epoch\x18\x16 \x01(\x04R\x0fsupplementEpoch\x12:\n" +
+	"\x19supplement_redacted_count\x18\x17 \x01(\x04R\x17supplementRedactedCountJ\x04\b\n" +
 	"\x10\x0e\"\x7f\n" +
 	"\x0fRationaleCursor\x12\x1c\n" +
 	"\tcustodian\x18\x01 \x01(\tR\tcustodian\x12!\n" +
@@ -515,11 +543,12 @@ var file_declog_v1_repair_proto_depIdxs = []int32{
 	4, // 4: declog.v1.ArchiveProgress.retention_scan:type_name -> declog.v1.RetentionScan
 	3, // 5: declog.v1.ArchiveProgress.rationale_cursors:type_name -> declog.v1.RationaleCursor
 	1, // 6: declog.v1.ArchiveProgress.unrestored_segments:type_name -> declog.v1.IndexRange
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	1, // 7: declog.v1.ArchiveProgress.unsupplemented_segments:type_name -> declog.v1.IndexRange
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_repair_proto_init() }
