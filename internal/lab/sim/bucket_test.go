@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"path"
@@ -67,7 +68,7 @@ func (n *node) getHotBytes() uint64 {
 	if n.committee.retention == 0 {
 		return 0
 	}
-	return tinyHotBytes
+	return cmp.Or(n.hotBytes, tinyHotBytes)
 }
 
 func (n *node) getArchiveOptions() archive.Options {

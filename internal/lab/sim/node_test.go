@@ -56,9 +56,11 @@ type node struct {
 	// staysDown makes the heal cut the power of a Byzantine node instead of starting it.
 	staysDown bool
 
-	resources     resourceModel
-	clockOffset   time.Duration
-	judgeLatency  time.Duration
+	resources    resourceModel
+	clockOffset  time.Duration
+	judgeLatency time.Duration
+	// hotBytes replaces tinyHotBytes unless it is 0.
+	hotBytes      uint64
 	diskLatency   time.Duration
 	evidenceDelay time.Duration
 	// inboundDelay holds back every message to the node, like a full queue of its link.

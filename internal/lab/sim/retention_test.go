@@ -2,9 +2,11 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
 	"github.com/pilgrim-cloud/declog/judge"
@@ -95,4 +97,31 @@ func TestRetainedEntriesHaveTheBlocksOfTheirBallotGroups(t *testing.T) {
 			s.failf("the first retained height is %d and the error is %v, expected a deletion and no error", firstHeight, violation)
 		}
 	})
+}
+
+func TestFirstRetainedIndexIsFinalAtADeletion(t *testing.T) {
+	var violation error
+	runScenario(t, func(s *simulation) {
+		const retention = 20 * time.Second
+		s.startCluster(committee{validatorCount: 4, retention: retention})
+		for _, n := range s.nodes {
+			n.judgeLatency = time.Second
+		}
+		defer s.startSteadyLoad(archiveLoadInterval)()
+		n := s.nodes[0]
+		s.runFor(retention)
+		var checkedIndex uint64
+		for deadline := s.now + retention; violation == nil && s.now < deadline; s.runFor(200 * time.Microsecond) {
+			if firstIndex := n.process.replica.GetArchive().NewReader().GetFirstRetainedIndex(); firstIndex != checkedIndex {
+				checkedIndex = firstIndex
+				if _, err := readHistory(n, func(r *archive.Reader) ([]uint64, error) { return r.ListRationaleSegments(firstIndex) }); errors.Is(err, archive.ErrPruned) {
+					violation = fmt.Errorf("the entry at first_retained_index %d lacks its ballots: %w", firstIndex, err)
+				}
+			}
+		}
+		if checkedIndex == 0 {
+			s.failf("retention has deleted nothing")
+		}
+	})
+	knownbug.ExpectFailure(t, "N14", violation)
 }

@@ -1,23 +1,28 @@
 package ledger
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
+// findReplayedSealingTimes returns the index of the correct candidate, or -1. It calls beforeSegment before each segment's blocks.
 // The clock skew peaks before the first replayed block, and still determines the steady clock afterwards.
-func TestSealReplayFindsTheSealingTimesAfterUnknownClockSkew(t *testing.T) {
+func findReplayedSealingTimes(t *testing.T, beforeSegment func(h *harness, number int)) int {
 	const blocksPerSegment, firstNumber = 4, 2
-	h, random := newHarness(t), rand.New(rand.NewPCG(1, 2))
+	h, random := newHarness(t, func(source *pb.Genesis) { source.CreatedAtMs = startTimeMs }), rand.New(rand.NewPCG(1, 2))
 	h.online = validatorset.Set{}
 	replay := NewSealReplay(h.Log, firstNumber)
 	for number, maxSkewMs := range []int64{1, 3000, 1, 1, 1000, 6000, 1, 8000, 1} {
+		beforeSegment(h, number)
 		for offset := range blocksPerSegment {
 			for validator := range everyone.All() {
 				h.extraBallots = append(h.extraBallots, h.signBallot(validator, h.height+1, h.nowMs-random.Int64N(maxSkewMs)+maxSkewMs/3))
@@ -38,10 +43,33 @@ func TestSealReplayFindsTheSealingTimesAfterUnknownClockSkew(t *testing.T) {
 		children = append(children, newSegment(child.GetNumber(), validatorCount))
 	}
 	candidates := slices.Collect(replay.ListCandidates(children, parent))
-	index := slices.IndexFunc(candidates, func(candidate []*pb.Segment) bool {
+	return slices.IndexFunc(candidates, func(candidate []*pb.Segment) bool {
 		return slices.EqualFunc(candidate, expected, func(a, b *pb.Segment) bool { return proto.Equal(a, b) })
 	})
-	if index < 1 {
-		t.Errorf("the sealing times have index %d among %d candidates, expected an index above 0", index, len(candidates))
+}
+
+func TestSealReplayFindsTheSealingTimesAfterUnknownClockSkew(t *testing.T) {
+	if index := findReplayedSealingTimes(t, func(*harness, int) {}); index < 1 {
+		t.Errorf("the sealing times are candidate %d, expected an index above 0", index)
 	}
+}
+
+func TestSealReplayFindsTheSealingTimesAfterALimitedCorrection(t *testing.T) {
+	replayWithClockError := func(errorMs int64) int {
+		return findReplayedSealingTimes(t, func(h *harness, number int) {
+			if number == 3 {
+				h.nowMs -= errorMs
+			} else if number > 3 && len(h.ledger.ListCorrectionIndexes()) == 0 {
+				t.Fatalf("a clock error of %d ms has caused no correction", errorMs)
+			}
+		})
+	}
+	if replayWithClockError(time.Minute.Milliseconds()) < 0 {
+		t.Fatal("no candidate has the sealing times after a correction within the limit")
+	}
+	var violation error
+	if replayWithClockError(yearMs) < 0 {
+		violation = errors.New("no candidate has the sealing times")
+	}
+	knownbug.ExpectFailure(t, "N17", violation)
 }

@@ -6,11 +6,11 @@ func (r *Replica) publishView() {
 	if certificate == nil || (current == nil && !r.IsParticipating() && !r.config.IsReadOnly) {
 		return
 	}
-	if r.config.IsReadOnly && !r.archive.LoadLaterAnchor(r.publishView) {
+	logSize := certificate.GetHeader().GetCheckpoint().GetLogSize()
+	if r.config.IsReadOnly && !r.archive.LoadLaterAnchor(logSize, r.publishView) {
 		return
 	}
 	_, hasGap := r.config.Store.GetEntryGap()
-	logSize := certificate.GetHeader().GetCheckpoint().GetLogSize()
 	if current != nil && current.GetLogSize() == logSize && current.HasAllEntries == !hasGap {
 		return
 	}

@@ -16,6 +16,8 @@ import (
 type laterAnchor struct {
 	// catalog is nil unless the anchor has more sealed segments than the backup.
 	catalog atomic.Pointer[Catalog]
+	// firstIndex is the first entry that catalog retains, and at most the backup's log size.
+	firstIndex atomic.Uint64
 	// The remaining fields are confined to the loop.
 	isLoadStarted, isLoadFinished bool
 }
@@ -30,9 +32,18 @@ func (a *laterAnchor) omitDeleted(catalog Catalog) Catalog {
 	return catalog[max(slices.IndexFunc(catalog, func(segment *pb.Segment) bool { return segment.GetNumber() >= firstNumber }), 0):]
 }
 
-// LoadLaterAnchor makes a read-only replica apply the redactions and deletions that its object store records.
+func (a *laterAnchor) isDeleted(segment *pb.Segment) bool {
+	later := a.catalog.Load()
+	if later == nil {
+		return false
+	}
+	firstNumber, _ := later.getFirstRetained()
+	return segment.GetNumber() < firstNumber
+}
+
+// LoadLaterAnchor makes a read-only replica with logSize entries apply the redactions and deletions that its object store records.
 // It reports whether that has ended. Otherwise the first call's onLoad runs at the end, after at most fetchTimeout.
-func (s *Service) LoadLaterAnchor(onLoad func()) bool {
+func (s *Service) LoadLaterAnchor(logSize uint64, onLoad func()) bool {
 	env, later := s.env, &s.env.laterAnchor
 	if later.isLoadStarted {
 		return later.isLoadFinished
@@ -58,6 +69,8 @@ func (s *Service) LoadLaterAnchor(onLoad func()) bool {
 	}, func() {
 		if catalog := Catalog(anchor.GetCatalog()); err == nil {
 			if env.Store.AdoptRedactionList(anchor.GetRedactions()); catalog.getSealedCount() > env.getCatalog().getSealedCount() {
+				_, firstIndex := catalog.getFirstRetained()
+				later.firstIndex.Store(min(firstIndex, logSize))
 				later.catalog.Store(&catalog)
 				s.retention.idleSealedCount = 0
 			}

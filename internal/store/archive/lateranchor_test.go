@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -17,10 +18,10 @@ func TestBackupAppliesTheRedactionsAndDeletionsOfALaterAnchor(t *testing.T) {
 	anchor := &pb.ArchiveAnchor{Catalog: catalog[1:], Redactions: &pb.RedactionList{ItemDigests: [][]byte{item.GetDigest()}}}
 	require.NoError(t, service.env.Bucket.Put(service.env.formatSealedAnchorKey(), signing.Marshal(anchor)))
 	loadCount := 0
-	if service.SetCatalog(catalog[:3]); service.LoadLaterAnchor(func() { loadCount++ }) {
+	if service.SetCatalog(catalog[:3]); service.LoadLaterAnchor(catalog[2].GetEndIndex(), func() { loadCount++ }) {
 		t.Fatal("LoadLaterAnchor returned true before the read")
 	}
-	if v.runFor(time.Minute); loadCount != 1 || !service.LoadLaterAnchor(nil) {
+	if v.runFor(time.Minute); loadCount != 1 || !service.LoadLaterAnchor(0, nil) {
 		t.Fatalf("onLoad ran %d times, expected once and a finished load", loadCount)
 	}
 	if actual, expected := service.GetStatus().GetFirstRetainedIndex(), catalog[1].GetFirstIndex(); actual != expected {
@@ -28,5 +29,22 @@ func TestBackupAppliesTheRedactionsAndDeletionsOfALaterAnchor(t *testing.T) {
 	}
 	if !service.env.Store.GetRedactions().ContainsAnyItem(&pb.Manifest{Items: []*pb.Item{item}}) {
 		t.Error("the store lacks the redaction of the anchor")
+	}
+}
+
+func TestBackupWhoseSegmentsAreAllDeletedReportsThemAsExpired(t *testing.T) {
+	t.Parallel()
+	v := newVirtualCluster(newSealedCluster(t, 4, 40))
+	service, catalog := v.services[0], v.services[0].env.getCatalog()
+	require.NoError(t, service.env.Bucket.Put(service.env.formatSealedAnchorKey(), signing.Marshal(&pb.ArchiveAnchor{Catalog: catalog[2:]})))
+	logSize := catalog[0].GetEndIndex() + 1
+	service.SetCatalog(catalog[:1])
+	service.LoadLaterAnchor(logSize, func() {})
+	v.runFor(time.Minute)
+	if actual := service.GetStatus().GetFirstRetainedIndex(); actual != logSize {
+		t.Errorf("first_retained_index is %d, expected the backup's log size %d", actual, logSize)
+	}
+	if err := v.checkEvidence(0, 0); !errors.Is(err, ErrPruned) {
+		t.Errorf("the read of bundle 0 returned error %v, expected ErrPruned", err)
 	}
 }

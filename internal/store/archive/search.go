@@ -76,7 +76,7 @@ func (r *Reader) Search(query *pb.SearchQuery, firstIndex, endIndex uint64, maxC
 // GetFirstRetainedIndex returns the index from which retention has kept all entries and what they depend on.
 func (r *Reader) GetFirstRetainedIndex() uint64 {
 	_, index := r.catalog.getFirstRetained()
-	return max(index, r.env.firstCompleteIndex.Load())
+	return max(index, r.env.firstCompleteIndex.Load(), r.env.laterAnchor.firstIndex.Load())
 }
 
 // newSearcher ends the search at the next correction of ledger time, so that the times of its entries do not decrease.

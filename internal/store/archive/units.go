@@ -2,6 +2,7 @@ package archive
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -89,6 +90,9 @@ func newUnitCaches() unitCaches {
 func (r *Reader) loadRun(requested run) (*decodedRun, error) {
 	if decoded := r.fetched[requested.getKey()]; decoded != nil {
 		return decoded, nil
+	}
+	if r.env.laterAnchor.isDeleted(requested.segment) {
+		return nil, fmt.Errorf("segment %d: %w", requested.segment.GetNumber(), ErrPruned)
 	}
 	if !slices.ContainsFunc(r.missing, func(other run) bool { return other.getKey() == requested.getKey() }) {
 		r.missing = append(r.missing, requested)
