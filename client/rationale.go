@@ -10,7 +10,7 @@ import (
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
-// RationaleReference names the free text behind one vote. The validator that voted stores the text, and the next one a copy.
+// RationaleReference names the free text behind one vote. The validator that voted or its successor serves the text.
 type RationaleReference = verify.RationaleReference
 
 // ListRationales returns the rationale digests that validators signed with their votes on a decision.

@@ -11,3 +11,5 @@ Found by a model that tested the archive. Once retention had deleted a segment, 
 **Cost.** Each validator reads up to 4 million expired entries and their blocks per deletion. A reader that starts before the scan has passed the incomplete entries can still fail there, as can `audit` at an expired entry that more than 4 million others overtook while it was pending.
 
 **Recurrence.** One run in three still failed. The scan checked only an entry's `first_height`, but a ballot's group can also name attempts in earlier blocks, and its proof needs their IDs. The scan now decodes the blocks of each entry. If a statement names a deleted block, it collects the entry's ballots as a read does. A fixed margin of blocks was rejected, because it could hide entries under a legal hold. The test is `TestRetainedEntriesHaveTheBlocksOfTheirBallotGroups`.
+
+**Open.** The value is too low between a deletion and its scan. `TestFirstRetainedIndexIsFinalAtADeletion` is expected to fail.

@@ -14,3 +14,4 @@ Found by models that tested storage and the archive. The data directory grew unt
 
 **Large snapshot intervals.** Intervals are not bounded in bytes, so deletion no longer waits for them. Above 15/16 of the window, counting trimmed files, the store saves its latest snapshot again, twice, which trims and deletes. Archived data that no snapshot covers requests a seal, and so a snapshot, at 7/8, and closes admission at the whole window. The tests are `TestLogSizeIsBoundedWithLargeSnapshotIntervals` and `TestArchivedDataThatNoSnapshotCoversFillsTheWindow`.
 Until the next snapshot, both manifests then name the same parts, so a start with a damaged part needs a peer's snapshot. A full window closes only its own ingress, so a validator with a far smaller window than the others can still exceed it with data that is not sealed.
+`TestSmallHotWindowIsKeptWhileLargerOnesAdmitProposals` is expected to fail.

@@ -5,8 +5,8 @@ Found by a model that tested the operator's tools. `node --read-only` served evi
 **Cause.** The replica knew only its ledger, although the anchor in its object store records both.
 
 **Fix.** It reads its sealed anchor before it serves, adopts the redactions, and omits the deleted segments.
-Without a readable anchor it cannot know of either. If retention has deleted all its segments, only its hot window is readable, with `--from`.
+Without a readable anchor it cannot know of either. If retention has deleted all its segments, it reports the anchor's first retained index, and reads of those segments fail as expired.
 
-**Test.** `TestBackupAppliesTheRedactionsAndDeletionsOfALaterAnchor`.
+**Test.** `TestBackupAppliesTheRedactionsAndDeletionsOfALaterAnchor` and `TestBackupWhoseSegmentsAreAllDeletedReportsThemAsExpired`.
 
 **Cost.** The backup lacks the entry of such a redaction, so clients cannot verify the refusal, and `audit` lists the redacted entry as a failure.

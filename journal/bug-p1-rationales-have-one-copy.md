@@ -1,15 +1,19 @@
-# P1: rationales have one copy (partly fixed)
+# P1: rationales had one copy (fixed for sealed ones)
 
 Known from the limits in the manual. Rationales were lost when a validator evicted data that it could not upload, with its object store, and when it left the committee.
 
-**Cause.** Only the author stores a rationale, and a full hot window evicted regardless of it.
+**Cause.** Only the author stored a rationale, and a full hot window evicted regardless of it.
 
-**Fix.** Rationales pass through a spool in the data directory, and eviction waits for that. After the loss of an object store, those in the hot window are uploaded again. Each validator also copies the previous one's parts of each sealed segment, and restores those of its own index from the next, so they survive a lost store and a replacement. A part mixes the texts of many entries, so no peer gets those of a segment with votes on a redacted entry.
+**Fix.** Rationales pass through a spool in the data directory, and eviction waits for that. After a seal, each validator pulls its shard of every peer's parts, in the segment's code, and stores those of all peers in one object. An author that has lost its store, or a successor, decodes the parts again.
 
-**Handover.** A departing validator took along what was not yet sealed and copied. Its successor now copies the rationales of its hot window, and those of its object store if the validator with the copy departs too. `history_complete` waits for that, but a departed validator may be down or faulty, so only until it has been silent for 15 s, and at most an hour. It has no catalog. It finds the blocks with votes on a redacted entry in its hot window, and withholds its archived parts up to the last redacted entry.
+- **Liars.** Each peer has its own cursor and limit, and sealing waits for none. A part is restored only if more than `f` holders have shards with proofs under its root, and clients verify each text against the signed digest.
+- **Redaction.** A shard names the latest redaction that it reflects, and holders withhold older ones. The author then sends shards without the votes on the blocks in which the redacted proposal was pending. Votes that are ordered over 64 blocks after the decision are not recognized.
+- **Handover.** A successor also copies a departed validator's hot window and object store, until that has been silent for 15 s, and at most for an hour.
 
-**Open.** Rationales are lost with the object stores of two adjacent validators, and unsealed ones with their author's disk. Copies at `t` peers would take 22 times the space. Erasure coding would need 4,096 shards per segment, their own repair, and a format that locates rationales by entry. Neither was built.
+**What failed.** A whole copy at the next validator was lost with two adjacent stores, and copies at `t` peers would take 22 times the space. In a first version, an author served no shards while a restoration waited for a silent holder, although it still had the part. `TestInterruptedCollectionOfRationalesResumesWithASilentHolder` covers that.
 
-**Test.** `TestRationalesSurviveEvictionDuringAnOutageOfTheObjectStore` and `TestRationalesOfTheHotWindowAreUploadedAgainAfterTheLossOfTheObjectStore`. `TestRationalesSurviveTheLossOfEachValidatorInTurn` and `TestRationalesOfARedactedEntryAreNotCopied` cover the copies, and `TestSuccessorTakesOverUnsealedRationalesThatAreNotRedacted` and `TestEvictedRationalesSurviveTheDepartureOfTwoAdjacentValidators` the handover. `TestRationaleSurvivesTheLossOfTwoAdjacentValidators` is expected to fail.
+**Open.** Unsealed rationales have one copy, because dispersing each vote's text would cost 4,032 more messages per proposal. So do those that exceed the limit or that a redaction omits. `TestUnsealedRationaleSurvivesTheLossOfItsAuthor` is expected to fail.
 
-**Cost.** The handover from a validator that is down takes at least 15 s. Rationales take twice the space, and about ten more requests per segment. Copies are not verified, so a liar can store up to 24 MiB per segment at each adjacent validator. One more local write per segment. The spool is outside the hot window, and grows while the object store is down.
+**Test.** `TestRationalesAreRestoredFromAnyTPlusOneObjectStores` and the others in `rationaleshards_test.go`, `rationale_test.go` and `rationalehandover_test.go`. `TestHistorySurvivesTheLossOfDisksAndObjectStores` uses real processes.
+
+**Cost.** Rationales take about four times the space; [capacity.md](../docs/operations/capacity.md) has the requests. A liar can make the committee store the shards of up to 80 MiB per segment. `history_complete` also waits for the restoration, and for the shards of all but `t` peers.

@@ -4,11 +4,14 @@ Found by a model that tested the operator's tools. After growth from 4 to 5 vali
 
 **Cause.** A larger committee repeats the shards of earlier data, so those two hold the same one. The status and the eviction check counted holders instead of distinct shards.
 
-**Fix.** That of N10: the status now reports 2.
+**Fix.** The status counts distinct shards, as for N10. If `t+1` objects can be `d` shards short, each validator also stores a supplement: its shard, in the current committee's code, of `d` rows of the segment's code that nobody holds. Any `t+1` stores restore those rows, and so the data, which is verified against the sealed root. That serves a growth and a shrink alike. Reads, repairs and `recover` use supplements only after the objects have not sufficed. The ledger is unchanged.
 
-**Open.** Not every set of `t+1` stores restores data from before a change of the committee's size. No assignment of the sealed shards fixes that at the same size. After growth from 61 to 62, the new validator and any 20 others must have 21 distinct shards, so it would have to hold 21. After a shrink, `t+1` stores hold fewer bytes than the data.
-The Cauchy code has further parity rows, but they have no proof under the sealed root, so every unit would need the subset search of P20, and a shrink would remain. That was not built. A membership change is refused unless earlier data survives `t` losses.
+A supplement's stripe mixes adjacent bundles, so one that is built after a redaction would not match earlier ones. A redaction therefore rebuilds the supplements of its segments.
 
-**Test.** `TestRedundancyCountsARepeatedShardOnce`. `TestAnyTPlusOneObjectStoresServeHistoryAfterGrowth` is expected to fail.
+**Rejected.** A second sealed shard for every holder doubles the space. Further parity rows for the added holders alone do not help after a shrink.
 
-**Cost.** None.
+**Open.** The gap remains until the supplements are built. Each validator reads all earlier data, because a peer's computation cannot be verified. At the full repair rate that would be 64 rebuilds at once, so they share it, and an archive of petabytes never finishes. `TestAnyTPlusOneObjectStoresServeHistoryAtTheEndOfTheHandover` is expected to fail.
+
+**Test.** `TestRedundancyCountsARepeatedShardOnce`, `TestAnyTPlusOneObjectStoresServeHistoryAfterGrowth`, `TestAnyTPlusOneObjectStoresAreRecoverableAfterAChangeOfSize` and `supplement_test.go`. After a real cluster shrank from 7 to 6, `recover` passed with all 15 pairs of stores, and without the fix with none.
+
+**Cost.** `d/(t+1)` more space for earlier data, and the traffic of one rebuild until the supplements are built.

@@ -6,8 +6,8 @@
 
 **Cause.** The copiers resumed from their saved segments although their peers had changed.
 
-**Fix.** The saved progress names both peers. A copier whose peer has another name begins again.
+**Fix.** [Erasure coding](bug-p1-rationales-have-one-copy.md) has replaced the copies. A validator whose index changes collects its shards again.
 
-**Test.** `TestRationalesAreCopiedAgainOnlyFromANewAdjacentValidator`.
+**Test.** `TestRationalesSurviveTheRemovalOfALostValidatorAndTheLossOfItsSuccessor`.
 
-**Cost.** After a membership change, the adjacent validators read all retained rationales of their new peers, and can store a third copy. `ArchiveProgress` has two more fields. `member handover` does not wait for the copies.
+**Cost.** That of P1.

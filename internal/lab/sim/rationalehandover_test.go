@@ -38,10 +38,10 @@ func (n *node) hasArchivedRationale(decision *verify.Decision, author int) bool 
 	return err == nil
 }
 
-// checkHandedOverRationales requires that holders have the rationale of each of the author's endorsements, unless it is redacted.
-func (s *simulation) checkHandedOverRationales(author *node, holders []*node) {
+// checkRationales requires that holders have the rationale of each of the author's endorsements, unless it is redacted.
+func (s *simulation) checkRationales(decisions []*verify.Decision, author *node, holders []*node) {
 	checkedCount := 0
-	for _, decision := range s.checker.entries {
+	for _, decision := range decisions {
 		endorsers, _ := validatorset.Decode(decision.Entry.GetDecision().GetVotes().GetEndorsedBy(), s.committee.validatorCount)
 		if decision.Entry.GetEpoch() != genesis.Epoch || !endorsers.Contains(author.validator) {
 			continue
@@ -78,7 +78,7 @@ func TestSuccessorTakesOverUnsealedRationalesThatAreNotRedacted(t *testing.T) {
 		s.operator.changeMembership(spares, s.nodes[:1])
 		s.runUntilHandedOver()
 		s.nodes[0].retire()
-		s.checkHandedOverRationales(s.nodes[0], spares)
+		s.checkRationales(s.checker.entries, s.nodes[0], spares)
 	})
 }
 
@@ -94,7 +94,25 @@ func TestEvictedRationalesSurviveTheDepartureOfTwoAdjacentValidators(t *testing.
 			departed.retire()
 		}
 		for _, departed := range s.nodes[:2] {
-			s.checkHandedOverRationales(departed, s.nodes[2:])
+			s.checkRationales(s.checker.entries, departed, s.nodes[2:])
+		}
+	})
+}
+
+func TestRationalesSurviveTheRemovalOfALostValidatorAndTheLossOfItsSuccessor(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startClusterWithRationales(8, 0)
+		lost, successor, entryCount := s.nodes[2], s.nodes[7], s.sealEntries(20)
+		s.runFor(10 * time.Second)
+		lost.retire()
+		s.operator.changeMembership(nil, []*node{lost})
+		s.runUntilHandedOver()
+		successor.eraseDisk()
+		successor.eraseBucket()
+		successor.start()
+		s.runFor(40 * time.Second)
+		for _, author := range []*node{lost, successor} {
+			s.checkRationales(s.checker.entries[:entryCount], author, []*node{successor})
 		}
 	})
 }

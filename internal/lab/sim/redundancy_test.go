@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
+	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
 )
 
@@ -57,6 +59,22 @@ func TestAnyTPlusOneObjectStoresServeHistoryAfterGrowth(t *testing.T) {
 			s.failf("the read of bundle 0 failed: %v", err)
 		}
 	})
+}
+
+func TestAnyTPlusOneObjectStoresServeHistoryAtTheEndOfTheHandover(t *testing.T) {
+	var readErr error
+	runScenario(t, func(s *simulation) {
+		spares := s.createGrowingCluster(committee{validatorCount: 4, retention: longRetention}, 1)
+		s.nodes[0].editConfig = func(_ *process, config *replica.Config) { config.ArchiveOptions.RepairRate = 1 << 10 }
+		s.startNodes()
+		s.checkCommitResumes()
+		index := s.sealEntries(20) - 1
+		s.operator.changeMembership(spares, nil)
+		s.runUntilHandedOver()
+		s.stopBuckets(s.nodes[1:4])
+		_, readErr = readHistory(s.nodes[0], func(r *archive.Reader) ([]byte, error) { return r.GetPackedBundle(index) })
+	})
+	knownbug.ExpectFailure(t, "R3", readErr)
 }
 
 func (s *simulation) runUntilSupplemented(nodes []*node) {

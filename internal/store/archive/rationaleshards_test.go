@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -199,4 +200,15 @@ func TestInterruptedCollectionOfRationalesResumesWithASilentHolder(t *testing.T)
 	v.eraseHistory(0)
 	v.advanceFor(time.Minute)
 	v.checkRationales()
+}
+
+func TestUnsealedRationaleSurvivesTheLossOfItsAuthor(t *testing.T) {
+	t.Parallel()
+	v := newDispersedCluster(t, 4)
+	digest := sha256.Sum256(makeRationale(v.cluster.ledger.GetCheckpoint().GetLogSize() - 1))
+	require.Value(v.services[0].env.Store.GetRationale(digest))
+	v.eraseHistory(0)
+	v.advanceFor(time.Minute)
+	_, err := v.services[0].env.Store.GetRationale(digest)
+	knownbug.ExpectFailure(t, "P1", err)
 }
