@@ -33,6 +33,8 @@ const (
 	minBackoff         = 10 * time.Millisecond
 	minOverloadBackoff = 100 * time.Millisecond
 	maxBackoff         = time.Second
+	// maxOverloadBackoff applies once many validators have refused. The retries of waiting calls take their CPU time.
+	maxOverloadBackoff = 3 * time.Second
 	// maxDomainBackoff is long because the submissions to a waiting domain accumulate.
 	maxDomainBackoff = 5 * time.Second
 	// slowTransferRate, in bytes per second, extends the hedge delay of large transfers.
@@ -298,7 +300,7 @@ func (e *execution[T]) recordFailure(failed *request, err error) (time.Duration,
 		return 0, proven.error
 	}
 	e.failures.addFailure(target, err)
-	lowerBound := minBackoff
+	lowerBound, upperBound := minBackoff, maxBackoff
 	switch claim := findClaim(err); {
 	case claim != nil:
 		e.verdicts[target], e.claims[failed.responder.getKey()] = claim, claim
@@ -320,11 +322,14 @@ func (e *execution[T]) recordFailure(failed *request, err error) (time.Duration,
 		if lowerBound = minOverloadBackoff; e.backoff > 0 { // The first validator to name a delay may be a liar.
 			lowerBound = max(lowerBound, 2*rpc.GetRetryDelay(err, maxBackoff))
 		}
+		if e.window != nil && e.window.isLimited() {
+			upperBound = maxOverloadBackoff
+		}
 	default:
 		e.pool.markSuspect(target)
 	}
 	e.pool.retryCount.Add(1)
-	e.backoff = min(max(2*e.backoff, lowerBound), maxBackoff)
+	e.backoff = min(max(2*e.backoff, lowerBound), upperBound)
 	if e.window != nil && e.backoff > minOverloadBackoff { // One refusal may only mean that the load is uneven.
 		if e.window.signalCongestion(target, time.Now()); len(e.inFlight)+len(e.verdicts) == 0 && e.window.isExceeded() { // Yielding would discard the verdicts.
 			return 0, e.failures.wrapError(errYield)

@@ -95,3 +95,26 @@ func TestKeyConflictIsConfirmedDespiteOverloadErrors(t *testing.T) {
 		}
 	})
 }
+
+func TestBackoffIsLongOnlyIfManyValidatorsAreOverloaded(t *testing.T) {
+	c, _ := startCluster(t, newMockLog(), slices.Repeat([]behavior{answerHonestly}, 4)...)
+	for _, testCase := range []struct {
+		code                connect.Code
+		signalQuorum        int
+		expectsLongBackoffs bool
+	}{{connect.CodeResourceExhausted, 1, true}, {connect.CodeResourceExhausted, 5, false}, {connect.CodeUnavailable, 1, false}} {
+		synctest.Test(t, func(t *testing.T) {
+			const duration = 5 * time.Minute
+			ctx, cancel := context.WithTimeout(t.Context(), duration)
+			defer cancel()
+			requestCount := 0
+			_, err := execute(ctx, c.pool, operation[bool]{hedgeDelay: time.Minute, window: newWindow(testCase.signalQuorum), send: func(context.Context, *endpoint, []*endpoint) (bool, error) {
+				requestCount++
+				return false, newMockError(testCase.code)
+			}})
+			if synctest.Wait(); err == nil || (requestCount < int(duration/maxBackoff)) != testCase.expectsLongBackoffs {
+				t.Errorf("%+v: %d requests in %v ended with %v", testCase, requestCount, duration, err)
+			}
+		})
+	}
+}
