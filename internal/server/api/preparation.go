@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -38,7 +37,6 @@ func (s *service) prepareSubmission(ctx context.Context, backend *Backend, reque
 	queuedAt = time.Now()
 	// With a slot for each step, a whole burst would be encoded before its first submission is scanned.
 	err = s.scans.short.runTask(ctx, clientName, func() (err error) {
-		runtime.Gosched() // On one core, the replica's loop would otherwise wait for the whole burst.
 		if submission, err = backend.Replica.GetIngress().Prepare(request); err != nil || !submission.MayBeOrdered() {
 			return err
 		}

@@ -257,8 +257,11 @@ func (w *StorageWindow) resizeWindow(sample Sample, queueLength float64) {
 		if queueLength <= targetLength && !w.HasRefusedRecently() && !sample.IsClusterOverloaded {
 			change = w.size
 		}
-		// Storage needs only a quorum, so the cluster's queue does not show that this validator falls behind.
-		change = min(change, w.size*(1-float64(sample.getQueueTime())/float64(targetQueueTime)))
+		// Storage needs only a quorum, so the cluster's queue hardly shows that this validator falls behind.
+		// If that queue is already short, a smaller window would only spend more of the CPU time on rounds.
+		if queueLength > shortQueueFraction*targetLength {
+			change = min(change, w.size*(1-float64(sample.getQueueTime())/float64(targetQueueTime)))
+		}
 		if change < 0 || sample.HasRefused || w.size < unlimitedSize {
 			w.size = max(w.size+min(max(change, -w.size/2), w.size)*min(w.delayAge.Seconds()/w.delay, 1), minWindowSize)
 		}
