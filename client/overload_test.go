@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -10,6 +11,8 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
@@ -117,4 +120,23 @@ func TestBackoffIsLongOnlyIfManyValidatorsAreOverloaded(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A client with few calls never fills its window, so the retries of many such clients multiply the load.
+func TestRefusedCallAtMostDoublesTheRequests(t *testing.T) {
+	c, _ := startCluster(t, newMockLog(), slices.Repeat([]behavior{answerHonestly}, 16)...)
+	requestCount := 0
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
+		defer cancel()
+		_, err := execute(ctx, c.pool, operation[bool]{hedgeDelay: time.Minute, window: c.pool.window, send: func(context.Context, *endpoint, []*endpoint) (bool, error) {
+			requestCount++
+			return false, newMockError(connect.CodeResourceExhausted)
+		}})
+		if synctest.Wait(); requestCount > 2 {
+			violation = fmt.Errorf("%d requests, expected at most 2: %w", requestCount, err)
+		}
+	})
+	knownbug.ExpectFailure(t, "P14", violation)
 }

@@ -10,10 +10,15 @@ The collector then left half of the live heap for garbage, although evidence cos
 **Fix.** The budget bounds the request bodies, the large bundles that await storage and those that await votes. Packing copies an incompressible bundle once,
 a check encodes in stripes, and the room for garbage follows the scanned heap. The burst now peaks at 467 MiB; with the limits and the packing alone, it took 650.
 
-**Still open.** One bundle passes whatever its size. That of 256 MiB peaks at 2,365 MiB of 2,048, with one read. The budgets for a faulty peer's pushes still ignore `memory_bytes`.
+The data shards of a large bundle share its memory, and the collector's limit leaves room for one largest message. The bundle of 256 MiB now peaks at 1,687 MiB of 2,048;
+without that room it took 2,073. An ingress refuses a bundle above an eighth of its budget. All held evidence may take three quarters of the budget, and one peer's half.
+
+**Still open.** That share grows to `3(2f+1)` largest bundles, at most 24, or faulty peers could fill it and block those bundles. A budget that is too small for this can be exceeded.
+The memory of long secret scans is bounded by their number, and not subtracted from the limits on bundles.
 
 **Tests.** `bundlememory_test.go` in `api`, `largebundle_test.go` in `evidence`, `stripes_test.go` in `erasure` and `memory_test.go` in `node`.
-`TestLargestBundleIsEncodedWithinTheSmallestBudget` is expected to fail.
+`TestFaultyPeersStayWithinTheMemoryBudgetWithTheLargestBundles` is expected to fail.
 
 **Cost.** With 512 MiB, an ingress scans and stores one bundle of 16 MiB at a time, and other bundles of 512 KiB or more wait for it.
 All clients together may have 1.5 times one client's bytes in transfer, instead of three times.
+A bundle above an eighth of `memory_bytes` needs a larger budget.

@@ -1,13 +1,17 @@
 # P15: `judge-overload` fails its gate, and a flood slows quiet clients
 
-Known from the fault table. Not fixed.
+Known from the fault table. The row was wrong and is corrected. The slowdown is open.
 
 **Symptom.** Two of seven runs of `declog bench --validators 16 --table judge-overload` failed `passes_gate` and the return to normal latency. Goodput was 94% or more in all.
 
-**Cause.** In the failed run that was examined, 60 of the 61 slowest proposals were undecided members of one burst of 150, about 30 s after the flood.
-The generator sends its unused share of bursts in the last second, and the row ends 14 s later. The judges take about 93 proposals at a time, for up to 9 s,
-so that burst needs 18 s. No rule of admission can meet this. The workload and the row's limits were left unchanged.
+**Cause.** The row sets the load beside the flood to half of the judges' capacity, but kept bursts of up to 300. The judges take about 100 proposals at a time, for up to 9 s,
+so such a burst is a second overload. With seed 1, a burst of 180 came 15 s before the row's end, and 54 stayed undecided. With seed 2, one of 166 took 27 s.
+Except for one member of a later burst, every other proposal after the flood took under 14 s. No rule of admission can meet the row's limits then.
 
-Quiet clients are admitted during a flood, but when CPU time is short, they wait in the same queues for storage and checks as the flood.
+**Fix.** In a scenario with a flood and limited judges, a burst is at most the judges' idle calls, about 49. The flood, the rate, the share of bursts and all limits are unchanged.
+Seeds 1 and 2 now pass the gate and meet every target. The validators did not change for this.
 
-**Test.** `TestFloodAtMostDoublesTheLatencyOfAQuietClient` in `internal/lab/sim` is expected to fail.
+**Still open.** Quiet clients are admitted during a flood, and an ingress now encodes the clients' submissions in turn. But when CPU time is short, they share the flood's long rounds
+and its queues for storage and checks. In one run at up to four times the capacity, their p99 was 3.2 s, against 5.1 s before.
+
+**Tests.** `TestOnlyTheFloodOverloadsLimitedJudges`. `TestFloodAtMostDoublesTheLatencyOfAQuietClient` is expected to fail.

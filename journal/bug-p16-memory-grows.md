@@ -16,9 +16,21 @@ These are medians of six heap profiles at `memprofilerate=32768`, in MiB.
 | HTTP/2 header tables and write queues | 2.3 | 3.0 | 4.0 | Freed when the connections closed |
 
 The pages hold 5 bytes per commit and 10 per claim without a result. With `GOGC=400` that is 3 MiB of resident memory a minute at 700/s, for one hour: half of the observed growth.
-The profiles show no leak, so nothing was changed. They do not prove that caches and connections explain the other half, and the HTTP/2 state had not stopped growing.
 
-## The budget: partly open
+A second run took 40 minutes, at 100 claimed proposals/s from 200 clients, with execution and cooldown windows of 60 s. These are means of ten profiles, in MiB.
+
+| Allocation | Minutes 3 to 7 | 18 to 22 | 33 to 38 |
+|---|---|---|---|
+| All | 68.2 | 88.4 | 87.7 |
+| `evidence.itemCache`, full at 16 MiB | 11.2 | 17.8 | 16.3 |
+| `storage.recentRecords` | 1.3 | 3.9 | 6.4 |
+| HTTP/2 header tables | 1.9 | 2.2 | 2.9 |
+
+So the growth is the ledger's window and caches that fill slowly, times five, and no leak. Resident memory averaged 488, 491, 510 and 515 MiB in the four periods of 5 minutes from minute 15.
+The header tables of open connections still grew by 0.05 MiB a minute.
+
+## The budget
 
 `computeMemoryLimit` exceeded the budget once the live heap passed about 60% of it, so that the collector does not run continuously. That can explain 2,143 of 2,048 MiB; the run was not repeated.
-That margin now depends only on the scanned heap, which excludes evidence. A heap of pointers can still exceed the budget: a lower limit takes CPU time from the decisions that free memory under overload, and was not tried. `TestMemoryLimitStaysWithinTheBudgetForAScannedHeapThatFits` is expected to fail.
+That margin is now an eighth of the scanned heap, which excludes evidence. The budget thus holds up to a live heap of about 80% at the default, while admission stops at 50%.
+The cost is more CPU time for the collector above 60%, which was not measured. The test is `TestMemoryLimitStaysWithinTheBudgetForAScannedHeapThatFits`.

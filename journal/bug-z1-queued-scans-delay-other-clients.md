@@ -8,8 +8,9 @@ Found by a model that tested the fix of N84, which caused it.
 
 **Fix.** A client holds or waits for at most 3/4 of the limit. The other bundle now takes at most 1.6 s, and the burst of N84 peaks at 469 MiB of 512.
 
-**Still open.** A bundle that exceeds the remainder, or queues behind one that does, waits for the scans of one share per client.
+Two such clients still filled the limit. A large bundle is therefore scanned before it takes any of those bytes. It then waits only for a slot of its own scan queue.
 
-**Tests.** `TestBacklogOfOneClientLeavesUnstoredBytesToOthers`. `TestBacklogsOfTwoClientsLeaveUnstoredBytesToOthers` is expected to fail.
+**Tests.** `TestBacklogOfOneClientLeavesUnstoredBytesToOthers` and `TestLongScansOfTwoClientsLeaveUnstoredBytesToOthers`.
 
 **Cost.** A single client has a quarter fewer unstored bytes. Other clients can use that quarter beside a bundle above the limit.
+A large bundle is hashed once more, and can be refused for load after its scan.

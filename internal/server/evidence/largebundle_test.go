@@ -2,10 +2,12 @@ package evidence
 
 import (
 	"bytes"
+	"fmt"
 	"math/rand/v2"
 	"runtime"
 	"testing"
 
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
 )
 
@@ -41,4 +43,12 @@ func TestFaultyPeersStayWithinTheMemoryBudgetAndLeaveRoomForALargestBundle(t *te
 			t.Errorf("%d faulty peers hold %d of %d bytes, and hasCapacity = %t for the pull of a largest bundle", faultyCount, m.held.usedBytes, memoryBytes, hasCapacity)
 		}
 	}
+}
+
+func TestFaultyPeersStayWithinTheMemoryBudgetWithTheLargestBundles(t *testing.T) {
+	var violation error
+	if capacity := newMemory(defaultMemoryBytes, 256<<20, 5, 65).held.capacity; capacity > defaultMemoryBytes {
+		violation = fmt.Errorf("peers may hold %d bytes, expected at most %d", capacity, uint64(defaultMemoryBytes))
+	}
+	knownbug.ExpectFailure(t, "N84", violation)
 }
