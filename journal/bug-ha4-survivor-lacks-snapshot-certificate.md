@@ -6,8 +6,10 @@ Found by a model that checked recorded histories under faults. An idle cluster w
 
 **Fix.** A replica appends its certificates when it takes a snapshot. The sync that precedes the snapshot's save covers them.
 
-**Limit.** No certificate names a snapshot whose block was finalized in rounds 1 or 2 of a term, until round 3 is certified. If more than `t` disks are lost in that interval and at most `t` holders remain, they could all be lying, so the others still wait.
+No certificate names a snapshot from rounds 1 and 2 of a term until round 3 is certified, nor an epoch's last one before the epoch proof. The replica stores and serves such a snapshot together with its predecessor, which the highest certificate names. Peers install that one and execute the later blocks.
 
-**Test.** `TestBackupsCatchUpFromOneSurvivorThatCrashedAfterASnapshot`.
+**Rejected.** Delaying the save until a certificate names the snapshot fails at an epoch's end, where the votes for that certificate wait for the save.
 
-**Cost.** One more record for each snapshot.
+**Test.** `TestBackupsCatchUpFromOneSurvivorThatCrashedAfterASnapshot`, with all three cases. The latter two were shown only in the simulator.
+
+**Cost.** One more record for each snapshot. In those two cases the predecessor's parts stay on disk, and after a restart in memory, until the next snapshot. Earlier releases cannot read that stored form.

@@ -49,12 +49,13 @@ func (r *Replica) finalizeBlock(id signing.Digest, block *pb.Block) {
 		r.config.ObserveEntries(result.Entries)
 	}
 	if result.Snapshot != nil {
-		// After a restart the replica serves only this snapshot, and peers need the certificate that names it.
+		// After a restart, peers need a certificate that names a stored snapshot.
+		safety := r.core.GetSafetyState()
 		if r.core.GetStatus().IsRecovered {
-			r.safety = r.core.GetSafetyState()
+			r.safety = safety
 			r.appendSafety()
 		}
-		r.snapshots.AddSnapshot(result.Snapshot)
+		r.snapshots.AddSnapshot(result.Snapshot, safety.GetCertificates().GetHighestCertificate().GetHeader().GetCheckpoint())
 	}
 }
 

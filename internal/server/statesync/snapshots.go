@@ -25,13 +25,16 @@ const (
 var ErrLaterEpoch = errors.New("data directory belongs to a later epoch")
 
 // Snapshots saves the ledger's snapshots, serves them, and installs a certified one when the replica is far behind.
-// The stored form has one more part than the ledger's: the shard repair queue and the archive's progress.
+// The stored form is the ledger's parts, those of the predecessor if any, and one with the shard repair queue and the archive's progress.
 type Snapshots struct {
 	config      Config
 	transfer    *Transfer
 	shardRepair *ShardRepair
 	// recent is in ascending order of height.
 	recent []*ledger.Snapshot
+	// predecessor is the snapshot that the highest certificate named when the latest one was taken, if that is an earlier one.
+	// Peers can verify no other until a later checkpoint is certified. After a restart it has only Height and Parts.
+	predecessor *ledger.Snapshot
 	// savedHeight is the height up to which no snapshot is to be saved: the store has a later one, or has skipped it.
 	savedHeight uint64
 	isSaving    bool
@@ -55,11 +58,19 @@ func (s *Snapshots) Restore(storedParts [][]byte) (*ledger.Ledger, *pb.ArchivePr
 		return ledger.New(s.config.Log), nil, nil
 	}
 	lastIndex := len(storedParts) - 1
-	restored, snapshot, err := ledger.Restore(s.config.Log, storedParts[:lastIndex])
+	digests, err := ledger.ListSnapshotParts(ledger.HashSnapshotPart(storedParts[0]), storedParts[0])
+	if err != nil {
+		return nil, nil, err
+	}
+	partCount := min(1+len(digests), lastIndex)
+	restored, snapshot, err := ledger.Restore(s.config.Log, slices.Clone(storedParts[:partCount]))
 	switch other, isOtherEpoch := errors.AsType[*ledger.EpochError](err); {
 	case err == nil:
 		s.recent, s.savedHeight = []*ledger.Snapshot{snapshot}, snapshot.Height
 		s.durableHeight, s.durableLogSize = snapshot.Height, snapshot.LogSize
+		if partCount < lastIndex {
+			s.predecessor = &ledger.Snapshot{Height: restored.GetHeader().GetCheckpoint().GetSnapshotHeight(), Parts: storedParts[partCount:lastIndex]}
+		}
 	case !isOtherEpoch:
 		return nil, nil, err
 	case other.Epoch > s.config.Log.GetEpoch():
@@ -79,8 +90,20 @@ func (s *Snapshots) GetLatest() *ledger.Snapshot {
 	return s.recent[len(s.recent)-1]
 }
 
+// findSnapshot returns the served snapshot at height, or nil.
+func (s *Snapshots) findSnapshot(height uint64) *ledger.Snapshot {
+	for _, snapshot := range append([]*ledger.Snapshot{s.predecessor}, s.recent...) {
+		if snapshot != nil && snapshot.Height == height {
+			return snapshot
+		}
+	}
+	return nil
+}
+
 // AddSnapshot keeps a new snapshot, and saves it at a moment that differs between validators.
-func (s *Snapshots) AddSnapshot(snapshot *ledger.Snapshot) {
+// certified is the checkpoint of the highest certificate, which the store must have once it is synced.
+func (s *Snapshots) AddSnapshot(snapshot *ledger.Snapshot, certified *pb.Checkpoint) {
+	s.predecessor = s.findSnapshot(certified.GetSnapshotHeight())
 	s.recent = append(slices.Clone(s.recent[max(len(s.recent)+1-servedSnapshotCount, 0):]), snapshot)
 	interval := min(time.Duration(s.config.Log.Parameters.GetSnapshotIntervalBlocks())*s.config.GetBlockInterval(), maxSaveDelay)
 	if s.config.Finalized.HasEpochEnded() {
@@ -95,14 +118,18 @@ func (s *Snapshots) saveLatest() {
 		return
 	}
 	s.isSaving = true
-	s.save(snapshot, func() {
+	s.save(snapshot, s.predecessor, func() {
 		s.isSaving = false
 		s.saveLatest()
 	})
 }
 
-func (s *Snapshots) save(snapshot *ledger.Snapshot, done func()) {
-	parts := append(slices.Clone(snapshot.Parts), s.shardRepair.encodeQueue())
+func (s *Snapshots) save(snapshot, predecessor *ledger.Snapshot, done func()) {
+	parts := slices.Clone(snapshot.Parts)
+	if predecessor != nil {
+		parts = append(parts, predecessor.Parts...)
+	}
+	parts = append(parts, s.shardRepair.encodeQueue())
 	// The sync makes the shards durable that the saved queue no longer lists.
 	s.config.Syncer.RunAfterSync(func() {
 		write := func() error { return s.config.Store.SaveSnapshot(snapshot.Height, snapshot.LogSize, parts) }
@@ -117,10 +144,7 @@ func (s *Snapshots) save(snapshot *ledger.Snapshot, done func()) {
 // listParts answers a peer's request, which may be nil.
 func (s *Snapshots) listParts(request *pb.SnapshotPartsRequest) [][]byte {
 	var parts [][]byte
-	for _, snapshot := range s.recent {
-		if request == nil || snapshot.Height != request.GetSnapshotHeight() {
-			continue
-		}
+	if snapshot := s.findSnapshot(request.GetSnapshotHeight()); request != nil && snapshot != nil {
 		for index, size := int(request.GetFirstPart()), 0; index < len(snapshot.Parts) && size < maxResponseBytes; index++ {
 			parts, size = append(parts, snapshot.Parts[index]), size+len(snapshot.Parts[index])
 		}
@@ -217,12 +241,12 @@ func (s *Snapshots) install(restored *ledger.Ledger, snapshot *ledger.Snapshot) 
 	s.shardRepair.AddRange(max(s.config.Finalized.GetCheckpoint().GetLogSize(), s.durableLogSize), snapshot.LogSize)
 	s.config.Store.SkipTo(snapshot.Height, snapshot.LogSize, restored.GetFrontier())
 	s.savedHeight = snapshot.Height
-	s.save(snapshot, func() {
+	s.save(snapshot, nil, func() {
 		s.target = nil
 		if snapshot.Height <= s.config.Finalized.GetHeight() {
 			return
 		}
-		s.recent = []*ledger.Snapshot{snapshot}
+		s.recent, s.predecessor = []*ledger.Snapshot{snapshot}, nil
 		s.config.InstallLedger(restored)
 	})
 }
