@@ -168,3 +168,33 @@ func TestIdleLogKeepsRealTimeWithFewBlocks(t *testing.T) {
 		}
 	})
 }
+
+// A replica with content in its pool reports its progress far more often than an idle one.
+func TestReplacedLeaderDropsOverdueBallots(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 7, byzantineCount: 1})
+		leaders := s.listLeaders(len(s.nodes))
+		replaced, follower, author := leaders[0], leaders[5], leaders[6]
+		unblock := s.blockLinks(leaders[:1], leaders[1:])
+		s.submit(requestOptions{ingress: follower})
+		s.runFor(200 * time.Millisecond) // The leader's last block gets no certificate.
+		author.sendOverdueBallot(leaders[:1], 1<<20, 1<<10)
+		s.runUntilAnswered()
+		unblock()
+		s.runFor(10 * time.Second)
+		reportCounts := map[*node]int{}
+		for _, n := range s.nodes {
+			n.filterMessages(func(sender int, message *pb.PeerMessage) *pb.PeerMessage {
+				if message.GetConsensus().GetProgress() != nil {
+					reportCounts[s.nodes[sender]]++
+				}
+				return message
+			})
+		}
+		s.runFor(30 * time.Second)
+		if s.getLeader(s.getTerm()) == replaced || reportCounts[replaced] > 2*reportCounts[follower] {
+			s.failf("%v sent %d progress reports while %v led, expected another leader and at most twice the %d of %v",
+				replaced, reportCounts[replaced], s.getLeader(s.getTerm()), reportCounts[follower], follower)
+		}
+	})
+}

@@ -175,6 +175,9 @@ func (m *Mempool) HandleFinalized(block *pb.Block, executed *execution.ExecutedB
 // EnterTerm hands the unfinalized ballots to the leader of a new term.
 func (m *Mempool) EnterTerm(term uint64) {
 	m.pool.resetOverdue()
+	if !m.config.isLeader() {
+		m.pool.dropOverdue()
+	}
 	m.payload.enterTerm()
 	m.secondBallot = secondBallotTimer{}
 	m.quotas.enterTerm(term)

@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -131,6 +132,13 @@ func (p *ballotPool) addOverdue(author int, sequence uint64, signed *pb.SignedBa
 
 // resetOverdue accepts each overdue ballot again, because its block may have been orphaned.
 func (p *ballotPool) resetOverdue() { clear(p.overdueSequences) }
+
+// dropOverdue empties the slots of a replica that does not lead. The holders offer their ballots to each leader themselves.
+func (p *ballotPool) dropOverdue() {
+	for author := range p.queues {
+		p.removeOverdueUpTo(author, math.MaxUint64)
+	}
+}
 
 func (p *ballotPool) hasContent() bool { return p.contentCount > 0 || p.taken.hasContent }
 
