@@ -53,10 +53,12 @@ func (o *operator) repeatSubmission(signed *pb.SignedAction) {
 	if o.pending == signed {
 		o.runAfter(o.drawDuration(0, defaultHedgeDelay), func() { o.repeatSubmission(signed) })
 	}
-	p := drawElement(o.simulation, o.nodes).process
-	if p == nil {
-		return
+	if p := drawElement(o.simulation, o.nodes).process; p != nil {
+		o.submitAction(p, signed)
 	}
+}
+
+func (o *operator) submitAction(p *process, signed *pb.SignedAction) {
 	checkAnswer := func(index uint64, err error) {
 		o.tracef("%v: answer to the operator: index %d, error %v", p, index, err)
 		if err != nil && !errors.Is(err, ingress.ErrUnavailable) && !errors.Is(err, ingress.ErrOverloaded) && !p.isByzantine {
