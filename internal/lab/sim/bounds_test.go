@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"math"
 	"reflect"
 	"slices"
 	"strings"
@@ -15,50 +14,68 @@ import (
 )
 
 // unmeasuredTypes are bounded by their own packages' tests, or hold what a real node keeps on disk.
-var unmeasuredTypes = []string{"declogv1.Segment", "storage.Store", "storage.ObjectDirectory", "archive.unitCaches", "archive.builder", "genesis.Log", "evidence.itemCache", "evidence.cachingVerifier", "erasure.Coder", "signing.Committee"}
+var unmeasuredTypes = []string{"declogv1.Segment", "storage.Store", "storage.ObjectDirectory", "archive.unitCaches", "archive.builder", "genesis.Log", "evidence.itemCache", "evidence.cachingVerifier", "erasure.Coder", "signing.Committee", "compact.Range"}
 
-// measureState returns the approximate number of bytes that are reachable from value without following
-// functions, or interfaces other than those of messages and lists.
-func measureState(value reflect.Value, visited map[uintptr]bool) int {
-	size := 0
+// stateField identifies a field of a struct type.
+type stateField struct {
+	owner reflect.Type
+	index int
+}
+
+// stateSizes holds approximate numbers of bytes, each under the innermost field that refers to them.
+type stateSizes map[stateField]int
+
+// addValue adds what is reachable from value without following functions, or interfaces other than those of messages and lists.
+func (sizes stateSizes) addValue(field stateField, value reflect.Value, visited map[uintptr]bool) {
 	switch value.Kind() {
 	case reflect.Pointer:
 		target := value.Type().Elem()
 		isInternal := strings.HasPrefix(target.PkgPath(), "google.golang.org/") || strings.HasSuffix(target.PkgPath(), "/sim") ||
 			strings.HasSuffix(target.PkgPath(), "/adversary") || target.PkgPath() == "log/slog"
 		if value.IsNil() || visited[value.Pointer()] || isInternal || slices.Contains(unmeasuredTypes, target.String()) {
-			return 0
+			return
 		}
 		visited[value.Pointer()] = true
-		return int(target.Size()) + measureState(value.Elem(), visited)
+		sizes[field] += int(target.Size())
+		sizes.addValue(field, value.Elem(), visited)
 	case reflect.Interface:
-		return measureState(value.Elem(), visited)
+		sizes.addValue(field, value.Elem(), visited)
 	case reflect.String:
-		return value.Len()
+		sizes[field] += value.Len()
 	case reflect.Struct:
 		if value.Type() == reflect.TypeFor[ledger.Snapshot]() {
-			size -= measureEncodedCatalog(value.FieldByName("Parts"))
+			parts, _ := value.Type().FieldByName("Parts")
+			sizes[stateField{value.Type(), parts.Index[0]}] -= measureCatalogAndFrontier(value.FieldByIndex(parts.Index))
 		}
 		for index := range value.NumField() {
-			size += measureState(value.Field(index), visited)
+			sizes.addValue(stateField{value.Type(), index}, value.Field(index), visited)
 		}
 	case reflect.Map:
 		for key, element := range value.Seq2() {
-			size += int(key.Type().Size()+element.Type().Size()) + measureState(key, visited) + measureState(element, visited)
+			sizes[field] += int(key.Type().Size() + element.Type().Size())
+			sizes.addValue(field, key, visited)
+			sizes.addValue(field, element, visited)
 		}
 	case reflect.Slice:
-		size = value.Len() * int(value.Type().Elem().Size())
+		sizes[field] += value.Len() * int(value.Type().Elem().Size())
 		fallthrough
 	case reflect.Array:
 		for index := 0; index < value.Len() && value.Type().Elem().Kind() != reflect.Uint8; index++ {
-			size += measureState(value.Index(index), visited)
+			sizes.addValue(field, value.Index(index), visited)
 		}
 	}
-	return size
 }
 
-// measureEncodedCatalog returns the size of the segment records in a snapshot's parts. unmeasuredTypes has their decoded form.
-func measureEncodedCatalog(parts reflect.Value) int {
+func (sizes stateSizes) sumBytes() (byteCount int) {
+	for _, size := range sizes {
+		byteCount += size
+	}
+	return byteCount
+}
+
+// measureCatalogAndFrontier returns the size of the segment records in a snapshot's parts, and of the frontier,
+// which has one hash for each set bit of the log size. unmeasuredTypes has their decoded forms.
+func measureCatalogAndFrontier(parts reflect.Value) int {
 	var index pb.SnapshotIndex
 	requireNoError(proto.Unmarshal(parts.Index(0).Bytes(), &index))
 	var encoded []byte
@@ -67,11 +84,34 @@ func measureEncodedCatalog(parts reflect.Value) int {
 	}
 	var state pb.SnapshotState
 	requireNoError(proto.Unmarshal(encoded, &state))
-	return proto.Size(&pb.ArchiveState{Catalog: state.GetArchive().GetCatalog()})
+	return proto.Size(&pb.ArchiveState{Catalog: state.GetArchive().GetCatalog()}) + proto.Size(&pb.SnapshotState{Frontier: state.GetFrontier()})
 }
 
-func (n *node) measureState() int {
-	return measureState(reflect.ValueOf(n.process.replica), map[uintptr]bool{})
+func (n *node) measureFields() stateSizes {
+	sizes := stateSizes{}
+	sizes.addValue(stateField{}, reflect.ValueOf(n.process.replica), map[uintptr]bool{})
+	return sizes
+}
+
+// measureRetainedState returns the least size of each field while script runs. That leaves out what is in flight,
+// although never all of it is absent at once. A leak is in every sample.
+func (n *node) measureRetainedState(script func()) stateSizes {
+	retained, isRunning := n.measureFields(), true
+	var takeSample func()
+	takeSample = func() {
+		if !isRunning {
+			return
+		}
+		sample := n.measureFields()
+		for field, size := range retained {
+			retained[field] = min(size, sample[field])
+		}
+		n.runAfter(310*time.Millisecond, takeSample)
+	}
+	takeSample()
+	script()
+	isRunning = false
+	return retained
 }
 
 // TestStateDoesNotGrowWithHistory compares the memory of idle replicas after rounds of load, faults and floods.
@@ -80,27 +120,29 @@ func TestStateDoesNotGrowWithHistory(t *testing.T) {
 	runScenario(t, func(s *simulation) {
 		s.startCluster(committee{validatorCount: 7, byzantineCount: 1, window: 30 * time.Second})
 		flooder, observed := s.nodes[6], s.nodes[0]
+		replaceLeader := func() {
+			defer s.partition([]*node{s.getLeader(s.getTerm())})()
+			s.runFor(2 * time.Second)
+		}
 		var sizes []int
 		for _, requestCount := range []int{smallCount, smallCount, largeCount, smallCount} {
 			flooder.setBehaviors(floods...)
 			s.runFor(300 * time.Millisecond)
 			flooder.setBehaviors()
 			s.startLoad(requestCount, 3*time.Second)
-			unblock := s.partition([]*node{s.getLeader(s.getTerm())})
-			s.runFor(2 * time.Second)
-			unblock()
+			replaceLeader()
 			s.runFor(2 * time.Second)
 			s.runUntilAnswered()
 			// The duplicate window and the cooldowns must also pass on the steady clock, which skips the outage.
 			s.runLongOutage(3*time.Hour, 3)
 			s.runFor(45 * time.Second)
 			s.checkCommitResumes()
-			size := math.MaxInt
-			for range 20 { // The minimum leaves out the blocks and ballots that are in flight.
-				s.runFor(110 * time.Millisecond)
-				size = min(size, observed.measureState())
-			}
-			sizes = append(sizes, size)
+			retained := observed.measureRetainedState(func() {
+				// The observed node must not always lead, and the last commit must leave the five snapshots that it serves.
+				replaceLeader()
+				s.runFor(2 * time.Minute)
+			})
+			sizes = append(sizes, retained.sumBytes())
 		}
 		s.tracef("state sizes: %v", sizes)
 		if growth := sizes[3] - slices.Max(sizes[:2]); growth >= largeCount { // One byte per request is a leak.
