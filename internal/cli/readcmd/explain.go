@@ -73,6 +73,9 @@ func explainEntry(ctx context.Context, app *console.Application, cluster *client
 }
 
 func printReferences(app *console.Application, references audit.References) {
+	if resolution := references.Resolution; resolution != nil {
+		app.PrintText("\nresolved in entry %d: %s", resolution.Index, console.EscapeText(resolution.Reason))
+	}
 	if len(references.Denials) > 0 {
 		app.PrintText("\ndenied claims:")
 	}

@@ -25,8 +25,10 @@ const (
 
 // References is what later entries say about a decision, apart from its execution.
 type References struct {
-	Label     *Summary `json:"label,omitempty"`
-	IsHarmful bool     `json:"harmful"`
+	// Resolution is the entry in which operators approved or denied an escalation.
+	Resolution *Summary `json:"resolution,omitempty"`
+	Label      *Summary `json:"label,omitempty"`
+	IsHarmful  bool     `json:"harmful"`
 	// Withdrawal says which entry has withdrawn the commit or the approval.
 	Withdrawal string    `json:"withdrawal,omitempty"`
 	Denials    []Summary `json:"denials,omitempty"`
@@ -54,6 +56,10 @@ func FetchReferences(ctx context.Context, cluster *client.Client, decision *veri
 		return err
 	})
 	authorization, err := cluster.FollowEscalation(ctx, decision)
+	references.AddWarning("It is unknown whether operators have resolved this", err)
+	if err == nil && authorization != decision {
+		references.Resolution = new(SummarizeDecision(authorization))
+	}
 	isAuthorized := err == nil && (authorization.Outcome == pb.Outcome_OUTCOME_COMMITTED || authorization.Outcome == pb.Outcome_OUTCOME_RESOLVED_APPROVED)
 	if isAuthorized {
 		searches.Go(func() (err error) {

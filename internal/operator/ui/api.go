@@ -31,7 +31,6 @@ type entryDetail struct {
 	// Content is the change's JSON as text, because JavaScript would round its large numbers.
 	Content    string                `json:"content"`
 	Validators []audit.ValidatorVote `json:"validators"`
-	Resolution *audit.Summary        `json:"resolution,omitempty"`
 	// Commands resolve an open escalation.
 	Commands []string `json:"commands,omitempty"`
 }
@@ -47,13 +46,11 @@ func (s *Server) getEntry(ctx context.Context, request *http.Request) (any, erro
 		ctx, cancel = context.WithTimeout(ctx, partTimeout)
 		defer cancel()
 	}
-	var resolution *verify.Decision
 	var references audit.References
 	var evidence *bundle.Bundle
 	var execution []audit.Summary
-	var resolutionErr, evidenceErr, executionErr error
+	var evidenceErr, executionErr error
 	var requests sync.WaitGroup
-	requests.Go(func() { resolution, resolutionErr = s.cluster.FollowEscalation(ctx, decision) })
 	requests.Go(func() { execution, executionErr = audit.FetchExecution(ctx, s.cluster, decision) })
 	requests.Go(func() { references = audit.FetchReferences(ctx, s.cluster, decision) })
 	if len(decision.Entry.GetDecision().GetVotes().GetCitations()) > 0 {
@@ -61,12 +58,9 @@ func (s *Server) getEntry(ctx context.Context, request *http.Request) (any, erro
 	}
 	requests.Wait()
 
-	if resolutionErr == nil && resolution != decision {
-		detail.Resolution = new(audit.SummarizeDecision(resolution))
-	} else if decision.Outcome == pb.Outcome_OUTCOME_ESCALATED {
+	if references.Resolution == nil && decision.Outcome == pb.Outcome_OUTCOME_ESCALATED {
 		detail.Commands = s.listResolveCommands(fmt.Sprint(decision.Index))
 	}
-	references.AddWarning("It is unknown whether operators have resolved this", resolutionErr)
 	references.AddWarning("It is unknown whether this was claimed", executionErr)
 	references.AddWarning("The evidence is unavailable", evidenceErr)
 	if detail.Explanation, err = audit.ExplainDecision(decision, evidence); err == nil {
