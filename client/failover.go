@@ -85,6 +85,8 @@ type operation[T any] struct {
 	window *window
 	// failures, if not nil, is shared with the other operations of the same call.
 	failures *failureRecord
+	// siblings, if not nil, is shared with the parallel operations of the same call, which need distinct validators.
+	siblings *siblingRequests
 }
 
 type request struct {
@@ -196,6 +198,11 @@ func (e *execution[T]) run(ctx context.Context) (T, error) {
 			timer.Reset(delay)
 		}
 	}
+	for _, pending := range e.inFlight { // A repeated call would otherwise begin with the same endpoints.
+		if e.isUnconnectedWitness(pending) && time.Since(pending.startedAt) >= e.hedgeDelay {
+			e.pool.markSuspect(pending.target)
+		}
+	}
 	return zero, e.failures.wrapError(ctx.Err())
 }
 
@@ -224,12 +231,18 @@ func (e *execution[T]) recordProgress(firstHedgeAt time.Time) time.Duration {
 	return delay
 }
 
+// isUnconnectedWitness reports whether a request of collectAnswers has no connection yet. Such a request is no load on a validator,
+// and the call ends only with its slowest operation, so it does not count toward maxParallelRequests.
+func (e *execution[T]) isUnconnectedWitness(pending *request) bool {
+	return e.siblings != nil && pending.responder.connection.Load() == nil
+}
+
 func (e *execution[T]) startRequest(ctx context.Context) {
-	if count := len(e.inFlight); count >= maxParallelRequests {
-		if time.Since(e.inFlight[count-1].startedAt) < abandonFactor*e.hedgeDelay {
+	if counted := slices.DeleteFunc(slices.Clone(e.inFlight), e.isUnconnectedWitness); len(counted) >= maxParallelRequests {
+		if time.Since(counted[len(counted)-1].startedAt) < abandonFactor*e.hedgeDelay {
 			return
 		}
-		slowest := slices.MinFunc(e.inFlight, func(a, b *request) int { return cmp.Compare(a.recentBytes, b.recentBytes) })
+		slowest := slices.MinFunc(counted, func(a, b *request) int { return cmp.Compare(a.recentBytes, b.recentBytes) })
 		slowest.cancel()
 		e.pool.markSuspect(slowest.target)
 		e.inFlight = slices.DeleteFunc(e.inFlight, func(pending *request) bool { return pending == slowest })
@@ -244,7 +257,7 @@ func (e *execution[T]) sendRequest(ctx context.Context) {
 	}
 	target := e.first
 	if e.first = nil; target == nil {
-		target = e.pool.selectEndpoint(func(candidate *endpoint) int {
+		target = e.siblings.selectEndpoint(e.pool, func(candidate *endpoint) int {
 			if !e.mayAsk(candidate) || slices.Contains(silent, candidate) {
 				return -1
 			}
@@ -264,6 +277,9 @@ func (e *execution[T]) sendRequest(ctx context.Context) {
 	e.inFlight = append(e.inFlight, started)
 	go func() {
 		value, err := e.send(requestCtx, target, silent)
+		if err != nil {
+			e.siblings.releaseEndpoint(target)
+		}
 		select {
 		case e.answers <- answer[T]{request: started, value: value, err: err}:
 		case <-ctx.Done():

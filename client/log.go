@@ -45,17 +45,9 @@ func (c *Client) ReadLog(ctx context.Context, firstIndex uint64) iter.Seq2[*veri
 // ReadAvailableLog is ReadLog that waits at most maxWait for the confirmation, and calls onStaleEnd if it accepts an end without one.
 func (c *Client) ReadAvailableLog(ctx context.Context, firstIndex uint64, maxWait time.Duration, onStaleEnd func()) iter.Seq2[*verify.Decision, error] {
 	return c.readToEnd(ctx, firstIndex, func() (uint64, error) {
-		timeout := min(maxWait, confirmationTimeout)
-		if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-			timeout = min(timeout, time.Until(deadline)/2)
-		}
-		confirmationCtx, cancel := context.WithTimeout(ctx, timeout)
-		defer cancel()
-		if logSize, err := c.findLogSize(confirmationCtx, pageRequest{requiresCurrent: true}); confirmationCtx.Err() == nil || ctx.Err() != nil {
-			return logSize, err
-		}
-		onStaleEnd()
-		return c.findLogSize(ctx, pageRequest{})
+		return findAvailableEnd(ctx, maxWait, onStaleEnd, func(ctx context.Context, requiresCurrent bool) (uint64, error) {
+			return c.findLogSize(ctx, pageRequest{requiresCurrent: requiresCurrent})
+		})
 	})
 }
 

@@ -141,12 +141,13 @@ func (c *Client) fetchSearchPage(ctx context.Context, request *pb.SearchRequest)
 	}
 	selected, quorum := pages.listValues(), c.pool.getClaimQuorum()
 	if hasLaggingPage(selected, request.GetFirstIndex()) {
-		// The pages so far are valid, so the search goes on with them if no majority answers.
+		// If no majority answers, the search goes on with the leading ones of the pages that have arrived.
 		majorityCtx, cancel := context.WithTimeout(ctx, 2*(time.Since(start)+searchHedgeDelay))
 		defer cancel()
-		if collectAnswers(majorityCtx, c.pool, pages, c.pool.getMajorityQuorum, searchHedgeDelay, requestPage) == nil {
-			quorum = c.pool.getClaimQuorum()
-			selected = selectLeadingPages(pages.listValues(), quorum)
+		_ = collectAnswers(majorityCtx, c.pool, pages, c.pool.getMajorityQuorum, searchHedgeDelay, requestPage)
+		pages.removeFormerValidators(c.pool)
+		if currentQuorum := c.pool.getClaimQuorum(); len(pages.byKey) >= currentQuorum {
+			selected, quorum = selectLeadingPages(pages.listValues(), currentQuorum), currentQuorum
 		}
 	}
 	return mergeSearchPages(selected, quorum), nil

@@ -10,6 +10,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -140,22 +141,49 @@ func TestSearchHasNoGapWhereOnlyLyingValidatorsHadEntries(t *testing.T) {
 	}
 }
 
-func TestLyingValidatorsCannotProlongASearch(t *testing.T) {
-	t.Parallel()
-	var isProlonged atomic.Bool
-	advanceByOne := func(_ context.Context, request any, honest func() (any, error)) (any, error) {
+// advanceByOne answers each search with an empty page of one index, and stores the page's next index.
+func advanceByOne(nextIndex *atomic.Uint64) behavior {
+	return func(_ context.Context, request any, honest func() (any, error)) (any, error) {
 		if search, isSearch := request.(*pb.SearchRequest); isSearch {
-			isProlonged.CompareAndSwap(false, search.GetFirstIndex() > 0)
+			nextIndex.Store(search.GetFirstIndex() + 1)
 			return &pb.SearchResponse{NextIndex: search.GetFirstIndex() + 1, EndIndex: 1 << 60}, nil
 		}
 		return honest()
 	}
-	c, _ := startCluster(t, newMockLog("a"), advanceByOne, advanceByOne, answerHonestly, answerHonestly, answerHonestly)
+}
+
+func TestLyingValidatorsCannotProlongASearch(t *testing.T) {
+	t.Parallel()
+	var lyingPageCount atomic.Uint64
+	c, _ := startCluster(t, newMockLog("a"), advanceByOne(&lyingPageCount), advanceByOne(&lyingPageCount), answerHonestly, answerHonestly, answerHonestly)
 	for range 10 {
-		if resources, err := collectResources(c.Search(newContext(t, testTimeout), nil, 0)); resources != "a" || err != nil || isProlonged.Load() {
-			t.Fatalf("found %q with error %v and further pages: %t, expected a in one page", resources, err, isProlonged.Load())
+		if resources, err := collectResources(c.Search(newContext(t, testTimeout), nil, 0)); resources != "a" || err != nil || lyingPageCount.Load() > 1 {
+			t.Fatalf("found %q with error %v and further pages: %t, expected a in one page", resources, err, lyingPageCount.Load() > 1)
 		}
 	}
+}
+
+// Four of the 2f+1 = 5 validators answer. One of the three honest ones answers only after the liar, so each first quorum includes that.
+func TestLyingValidatorCannotProlongASearchWithoutAMajority(t *testing.T) {
+	t.Parallel()
+	var lyingPageCount atomic.Uint64
+	answerAfterLiar := func(_ context.Context, request any, honest func() (any, error)) (any, error) {
+		if search, isSearch := request.(*pb.SearchRequest); isSearch && lyingPageCount.Load() <= search.GetFirstIndex() {
+			return nil, newMockError(connect.CodeUnavailable)
+		}
+		return honest()
+	}
+	c, _ := startCluster(t, newMockLog("a"), advanceByOne(&lyingPageCount), failWith(connect.CodeUnavailable), answerAfterLiar, answerHonestly, answerHonestly)
+	if resources, err := collectResources(c.Search(newContext(t, 2*testTimeout), nil, 0)); resources != "a" || err != nil {
+		t.Errorf("found %q with error %v, expected a", resources, err)
+	}
+}
+
+func TestLyingValidatorCannotProlongASearchWithOnlyFHonestOnes(t *testing.T) {
+	t.Parallel()
+	c, _ := startCluster(t, newMockLog("a"), advanceByOne(&atomic.Uint64{}), answerHonestly, answerHonestly)
+	_, err := collectResources(c.Search(newContext(t, unansweredTimeout), nil, 0))
+	knownbug.ExpectFailure(t, "CA9", err)
 }
 
 func TestPagesThatSkipDeletedEntriesDoNotReplaceCompleteOnes(t *testing.T) {

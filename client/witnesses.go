@@ -42,6 +42,10 @@ func (s *answerSet[T]) addAnswer(answer sourcedAnswer[T]) {
 
 func (s *answerSet[T]) listValues() []T { return slices.Collect(maps.Values(s.byKey)) }
 
+func (s *answerSet[T]) removeFormerValidators(pool *pool) {
+	maps.DeleteFunc(s.byKey, func(key serverKey, _ T) bool { return !pool.isCurrentValidator(key) })
+}
+
 // countOtherEndpoints returns the number of endpoints that have not answered.
 func (s *answerSet[T]) countOtherEndpoints(pool *pool) (count int) {
 	for _, target := range pool.listEndpoints() {
@@ -53,11 +57,11 @@ func (s *answerSet[T]) countOtherEndpoints(pool *pool) (count int) {
 }
 
 // collectAnswers asks validators in parallel, until answers holds those of getCount distinct ones of the latest epoch.
-// An answer can reveal a membership change, which changes the count.
+// An answer can reveal a membership change, which changes the count. After an error, answers also holds those that had arrived.
 func collectAnswers[T any](ctx context.Context, pool *pool, answers *answerSet[T], getCount func() int, hedgeDelay time.Duration, request func(context.Context, *endpoint) (T, error)) error {
 	failures := &failureRecord{}
 	for backoff := time.Duration(0); ; backoff = min(max(2*backoff, minBackoff), maxBackoff) {
-		maps.DeleteFunc(answers.byKey, func(key serverKey, _ T) bool { return !pool.isCurrentValidator(key) })
+		answers.removeFormerValidators(pool)
 		missingCount := getCount() - len(answers.byKey)
 		if missingCount <= 0 {
 			return nil
@@ -70,6 +74,7 @@ func collectAnswers[T any](ctx context.Context, pool *pool, answers *answerSet[T
 		}
 		op := operation[sourcedAnswer[T]]{
 			send: attachSource(request), hedgeDelay: hedgeDelay, failures: failures, excluded: answers.sources, rankEndpoint: pool.rankWitness,
+			siblings: &siblingRequests{requestCounts: map[*endpoint]int{}},
 		}
 		received := make([]sourcedAnswer[T], missingCount)
 		group, groupCtx := errgroup.WithContext(ctx)
@@ -79,22 +84,36 @@ func collectAnswers[T any](ctx context.Context, pool *pool, answers *answerSet[T
 				return err
 			})
 		}
-		if err := group.Wait(); err != nil && len(answers.byKey) > 0 {
+		err := group.Wait()
+		for _, answer := range received {
+			if answer.source != nil {
+				answers.addAnswer(answer)
+			}
+		}
+		if err != nil && len(answers.byKey) > 0 {
 			return fmt.Errorf("%w; %d validators answered, expected %d", err, len(answers.byKey), getCount())
 		} else if err != nil {
 			return err
-		}
-		for _, answer := range received {
-			answers.addAnswer(answer)
 		}
 	}
 }
 
 // rankWitness prefers the same few random endpoints in every call, so that a client that gates many changes does not connect to every validator.
+// The next one replaces an endpoint that has failed, until that has answered another call. The caller holds p.mutex.
 func (p *pool) rankWitness(target *endpoint, _ bool) int {
-	current := p.current.Load()
-	if slices.Index(current.rotation, target) < max(current.claimQuorum+2, standbyCount) {
-		return 0
+	if !target.avoidUntil.IsZero() {
+		return 2
+	}
+	current, precedingCount := p.current.Load(), 0
+	for _, other := range current.rotation {
+		if other == target {
+			return 0
+		}
+		if other.avoidUntil.IsZero() {
+			if precedingCount++; precedingCount == max(current.claimQuorum+2, standbyCount) {
+				break
+			}
+		}
 	}
 	return 1
 }

@@ -8,6 +8,11 @@
 
 **Fix.** If one page covers far less than another, the client asks `2f+1` validators, and merges the `f+1` pages that cover the most. One of those is honest, and none covers less than every honest one.
 
-**Tests.** `TestLyingValidatorsCannotProlongASearch`, `TestPagesThatSkipDeletedEntriesDoNotReplaceCompleteOnes`.
+A client that reaches fewer waits a few seconds for them, and then selects among the pages that it has. So `f+1` reachable honest validators suffice.
 
-**Cost.** Up to `f` more requests for such a page. A client that reaches fewer than `2f+1` validators waits a few seconds for them, and then uses the pages that it has, so liars can still prolong its search.
+**Tests.** `TestLyingValidatorsCannotProlongASearch`, `TestLyingValidatorCannotProlongASearchWithoutAMajority`, `TestPagesThatSkipDeletedEntriesDoNotReplaceCompleteOnes`.
+
+**Cost.** Up to `f` more requests for such a page.
+
+**No fix exists** for a client that reaches at most `f` honest validators: those could be the liars, so it must not end the search on their word, and a liar that is silent stops it too.
+`TestLyingValidatorCannotProlongASearchWithOnlyFHonestOnes` is an expected failure.
