@@ -33,7 +33,7 @@ Each waiting call also retried every 0.75 s. Under overload a client now backs o
 
 Four simultaneous pairs of runs on 2 CPUs each, with 1,000 clients at 600/s for 36 s, committed 1,288 to 2,188 proposals before and 1,445 to 2,670 after, with 0 to 5 and 2 leader changes.
 With 1,000 clients, handshakes and refused requests took about a quarter of the validators' CPU time, and a third of the decisions came after their call's timeout of 8 s.
-The failed run of `declog chaos` was not repeated.
+The failed run of `declog chaos` was repeated only with 16 validators at 120/s for 40 s, without a violation.
 
 **Tests.** `TestWindowAdmitsNoFullBurstSoonAfterACongestion`, `TestStragglersCauseNeitherLatencyNorMuchWork`, `TestOnsetOfAFloodKeepsTheGoodputOfVerySlowCPUs` and
 `TestBackoffIsLongOnlyIfManyValidatorsAreOverloaded`. `TestRefusedCallAtMostDoublesTheRequests` is expected to fail.
