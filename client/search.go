@@ -82,7 +82,7 @@ func (c *Client) searchLog(ctx context.Context, query *pb.SearchQuery, firstInde
 			if position := slices.IndexFunc(merged.decisions, func(decision *verify.Decision) bool { return decision.Index >= examinedIndex }); position >= 0 {
 				merged.decisions, merged.nextIndex = merged.decisions[:position], examinedIndex
 			}
-			decisions, err := c.removeOtherDomains(ctx, merged.decisions, query.GetDomain())
+			decisions, err := c.removeOtherDomains(ctx, merged.decisions, query)
 			if err != nil {
 				yield(nil, err)
 				return
@@ -153,16 +153,19 @@ func (c *Client) fetchSearchPage(ctx context.Context, request *pb.SearchRequest)
 	return mergeSearchPages(selected, quorum), nil
 }
 
-// removeOtherDomains removes the resolutions whose escalation is not in the domain, unless that is empty.
-func (c *Client) removeOtherDomains(ctx context.Context, decisions []*verify.Decision, domain string) ([]*verify.Decision, error) {
+// removeOtherDomains removes the decisions, and the resolutions of escalations, that are not in query.Domain, unless that is empty.
+func (c *Client) removeOtherDomains(ctx context.Context, decisions []*verify.Decision, query *pb.SearchQuery) ([]*verify.Decision, error) {
 	var kept []*verify.Decision
 	for _, decision := range decisions {
-		if resolution := decision.GetAction().GetResolution(); resolution != nil && domain != "" {
+		if query.GetDomain() != "" && decision.Entry.GetDecision() != nil && !isInDomain(decision, query) {
+			continue
+		}
+		if resolution := decision.GetAction().GetResolution(); resolution != nil && query.GetDomain() != "" {
 			// If retention has deleted the escalation, the resolution may match.
 			escalation, err := c.GetByIndex(ctx, resolution.GetEscalationIndex())
 			if err != nil && !errors.Is(err, ErrNotFound) {
 				return nil, err
-			} else if err == nil && escalation.Entry.GetDecision().GetDomain() != domain {
+			} else if err == nil && !isInDomain(escalation, query) {
 				continue
 			}
 		}

@@ -99,6 +99,7 @@ func TestApprovalIsSubjectToExactlyTheRulesForItsResource(t *testing.T) {
 
 func TestMissingOrMistypedMemberDoesNotEvadeARule(t *testing.T) {
 	const grant = `{"actions":%s,"duration_hours":%s,"principal":"a","reason":"","resources":["b"]}`
+	const publicRule = `{"cidr":"0.0.0.0/0","direction":%s,"from_port":%d,"protocol":%s,"reason":"","to_port":%[2]d}`
 	const rule = `{%s,"direction":"ingress","from_port":%s,"protocol":"tcp","reason":"","to_port":%[2]s}`
 	for _, test := range []struct {
 		action, content string
@@ -112,6 +113,15 @@ func TestMissingOrMistypedMemberDoesNotEvadeARule(t *testing.T) {
 		{"firewall.add_rule", fmt.Sprintf(rule, `"cidr_blocks":["0.0.0.0/0"]`, "22"), true},
 		{"firewall.add_rule", fmt.Sprintf(rule, `"client_group":"sg-1"`, "443"), false},
 		{"firewall.add_group_rule", fmt.Sprintf(rule, `"client_group":"sg-1"`, "22"), false},
+		{"firewall.add_rule", fmt.Sprintf(publicRule, `"egress"`, 22, `"tcp"`), false},
+		{"firewall.add_rule", fmt.Sprintf(publicRule, `null`, 22, `"tcp"`), true},
+		{"firewall.add_rule", fmt.Sprintf(publicRule, `["ingress"]`, 22, `"tcp"`), true},
+		{"firewall.add_rule", fmt.Sprintf(publicRule, `"INGRESS"`, 22, `"tcp"`), true},
+		{"firewall.add_rule", fmt.Sprintf(publicRule, `"ingress"`, 443, `"all"`), true},
+		{"firewall.add_rule", fmt.Sprintf(publicRule, `"ingress"`, 443, `-1`), true},
+		{"access.grant", fmt.Sprintf(grant, `["s3:GetObject"]`, "-1"), true},
+		{"access.grant", fmt.Sprintf(grant, `[]`, "8"), true},
+		{"access.grant", `{"actions":["s3:GetObject"],"duration_hours":8,"principal":"a","reason":"","resources":{"b":"*"}}`, true},
 		{"access.grant", `{"actions":["s3:GetObject"],"principal":"a","reason":"","resources":["b"]}`, true},
 	} {
 		err := State{Log: fixture.Log}.checkChangeRules(&pb.Change{Action: test.action, Resource: "b", Content: test.content})

@@ -8,8 +8,10 @@ Found by a model that tested the clients and connectors. Revision 3 of the polic
 
 **Fix.** Such an approval belongs to every domain whose policy covers its action and resource, and depends on their attestors.
 
-**What remains.** The entry names no domain, so `search --domain` omits it; `search --action` finds it. Approvals in blocks before version 3 keep the old rule.
+The entry names no domain, so `search --domain` omitted it too. With `includes_unmatched`, validators return the decisions without a domain, and the client selects among them by the policies in their receipts.
 
-**Test.** `TestSuspensionWithdrawsAnApprovalWhoseContentMatchesNoDomain`.
+**What remains.** Approvals in blocks before version 3 keep the old rule until they expire, because the ledger has not kept their changes.
+
+**Tests.** `TestSuspensionWithdrawsAnApprovalWhoseContentMatchesNoDomain`, `TestSearchByDomainFindsAChangeThatItsMatchExcludes`.
 
 **Cost.** Blocks of version 3.

@@ -13,6 +13,10 @@ Found by models that tested the clients and the history. P3 was known before. Ea
 
 **Failed attempt for P3.** Validators that ignore `undecided_at_ms` search the archive for each proposal with old evidence, in the ingress and every checker.
 `TestHotWindowBoundsTheDisk`, `TestRetention` and two of four archive seeds then failed with over 5,000 outstanding jobs on a validator.
+A second attempt let only the ingress ignore it. The false retry then got its first decision from an honest ingress, but `TestHotWindowBoundsTheDisk` failed in the same way.
+
+**No fix within a bounded disk.** A false statement and a true one differ only in whether the key is in the archive. A validator must therefore either read the archive for each such proposal, as in both attempts,
+or keep a filter that [grows with the log](bug-k5x-new-proposal-waits-for-object-stores.md). The client gains nothing by lying, since a new idempotency key gives it a second decision too.
 So a program on the plain API that signs a false time can still get a second decision. `TestRetryThatSignsAFalseUndecidedTimeGetsTheFirstDecision` is expected to fail.
 
 **Not covered.** A postdated proposal that an earlier release decided.

@@ -217,7 +217,7 @@ func TestReceiptStaysSmallAfterGovernance(t *testing.T) {
 }
 
 func TestReceiptOfEachDomainFitsItsLimitWithAMeasuredProfile(t *testing.T) {
-	const maxReceiptBytes, maxProfileBytes = 14_300 + ballotDigestBytes, 2_500
+	const maxReceiptBytes, maxProfileBytes = 14_950 + ballotDigestBytes, 2_500
 	fixture, _ := newGovernedFixture(t, 64, 1000)
 	for _, domain := range fixture.Log.ListDomains() {
 		receipt := newDomainBuilder(t, fixture, workload.Valid, domain.Name).buildReceipt()

@@ -42,3 +42,33 @@ func TestSignaturesDoNotIdentifyACalibrationCase(t *testing.T) {
 	}
 	require.NoError(t, verifyAttestations(sent))
 }
+
+func TestAttestationAgeDoesNotIdentifyACalibrationCase(t *testing.T) {
+	const caseCount = 30
+	fixture, now := genesistest.New(4, signing.Ed25519Verifier{}), time.UnixMilli(1_800_000_000_000)
+	generator := require.Value(workload.New(workload.Config{
+		LogID: fixture.Log.ID, Signers: fixture.Attestors, Shape: workload.Small, NowMs: now.Add(-time.Hour).UnixMilli(),
+	}))
+	findNewestMs := func(c *justification.Case) (issuedAtMs int64) {
+		for _, item := range c.Bundle.Manifest.GetItems() {
+			issuedAtMs = max(issuedAtMs, item.GetAttestation().GetIssuedAtMs())
+		}
+		return issuedAtMs
+	}
+	for _, marginMs := range []int64{10_000, 2 * maxDrawnAgeMs} {
+		ages := map[int64]bool{}
+		for number := range uint64(caseCount) {
+			c := require.Value(generator.BuildJudgeCase(require.Value(generator.Generate(number, workload.Options{}))))
+			c.ExpiresAtMs = findNewestMs(c)
+			shifted := shiftToPresent(c, now, time.Duration(findAgeMarginMs(c)-marginMs)*time.Millisecond)
+			ageMs := now.UnixMilli() - findNewestMs(shifted)
+			if unmet := justification.ListUnmetObligations(shifted); len(unmet) > 0 || ageMs < minDrawnAgeMs {
+				t.Fatalf("case %d has an age of %d ms and the unmet obligations %v", number, ageMs, unmet)
+			}
+			ages[ageMs] = true
+		}
+		if len(ages) < caseCount*2/3 {
+			t.Errorf("%d cases have only %d distinct ages", caseCount, len(ages))
+		}
+	}
+}

@@ -133,10 +133,17 @@ func fetchWithdrawal(ctx context.Context, cluster *client.Client, authorization 
 		}
 		pinned = installation.Configuration
 	}
-	if reason, index := ledger.FindWithdrawal(pinned, authorization.Entry, entries); index != nil {
-		return &pb.ClaimRecord{Denial: reason, DeniedIndex: authorization.Index, WithdrawalIndex: index}, nil
+	findDenial := func(isVersion3 bool) *pb.ClaimRecord {
+		if reason, index := ledger.FindWithdrawal(pinned, authorization.Entry, entries, isVersion3); index != nil {
+			return &pb.ClaimRecord{Denial: reason, DeniedIndex: authorization.Index, WithdrawalIndex: index}
+		}
+		return nil
 	}
-	return nil, nil
+	if denial := findDenial(true); denial.GetWithdrawalIndex() == findDenial(false).GetWithdrawalIndex() {
+		return denial, nil
+	}
+	isVersion3, err := isFromVersion3(ctx, cluster, authorization.Entry)
+	return findDenial(isVersion3), err
 }
 
 // fetchDenials returns those that it has found even if it fails.

@@ -48,7 +48,7 @@ func FindFirstApproval(ctx context.Context, cluster *client.Client, query *pb.Se
 
 // BuildQuery returns the validated query. Its errors name the flags of declog search.
 func (f SearchFilter) BuildQuery() (query *pb.SearchQuery, err error) {
-	query = &pb.SearchQuery{Resource: f.Resource, Client: f.Client, Domain: f.Domain, Action: f.Action, Waived: f.IsWaived}
+	query = &pb.SearchQuery{Resource: f.Resource, Client: f.Client, Domain: f.Domain, IncludesUnmatched: f.Domain != "", Action: f.Action, Waived: f.IsWaived}
 	if f.ProposalID != "" {
 		id, err := signing.ParseDigest(f.ProposalID)
 		if err != nil {

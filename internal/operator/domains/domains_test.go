@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/pilgrim-cloud/declog/internal/operator/domains"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -35,7 +36,7 @@ func TestObligationsRequireFreshAttestations(t *testing.T) {
 // A forbidden grant that the policy did not match would escalate, and an approval could then override the rule.
 func TestAccessPolicyMatchesWhatLeastPrivilegeForbids(t *testing.T) {
 	policy := domains.ListPolicies()[0]
-	if rule := policy.GetObligations()[3]; rule.GetName() != "least_privilege" || !strings.Contains(policy.GetMatch(), "|| !"+rule.GetPredicate()+" ||") {
+	if rule := policy.GetObligations()[3]; rule.GetName() != "least_privilege" || !strings.HasSuffix(policy.GetMatch(), "|| !"+rule.GetPredicate()+")") {
 		t.Errorf("the match of policy %s does not negate the predicate of %s", policy.GetDomain(), rule.GetName())
 	}
 }
@@ -49,5 +50,20 @@ func TestIncompleteARNIsAWildcard(t *testing.T) {
 		if err := domains.CheckChangeRules(&pb.Change{Action: "access.grant", Resource: resource, Content: content}); (err != nil) != isForbidden {
 			t.Errorf("a grant on %s has the error %v, expected forbidden = %t", resource, err, isForbidden)
 		}
+	}
+}
+
+// The counts are the highest that revision 2 could endorse.
+func TestLargeGrantStaysWithinTheCostLimit(t *testing.T) {
+	policy := require.Value(justification.CompilePolicy(domains.ListPolicies()[0]))
+	for action, count := range map[string]int{
+		"s3:GetObject": 537, "s3:PutObject": 537, "kms:Decrypt": 574, "sqs:SendMessage": 444, "s3:GetBucketPolicy": 378,
+		"dynamodb:BatchWriteItem": 302, "storage.buckets.getIamPolicy": 253, "ecr:BatchCheckLayerAvailability": 229,
+	} {
+		actions := strings.Join(slices.Repeat([]string{action}, count), `","`)
+		content := fmt.Sprintf(`{"actions":["%s"],"duration_hours":8,"principal":"a","reason":"","resources":["b"]}`, actions)
+		change := &pb.Change{Action: "access.grant", Resource: "b", Content: content}
+		require.NoError(t, policy.EvaluateMatch(require.Value(justification.ParseChange(change))))
+		require.NoError(t, domains.CheckChangeRules(change))
 	}
 }

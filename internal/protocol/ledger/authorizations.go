@@ -58,6 +58,9 @@ func (a *authorizations) addGroup(group *pb.AuthorizationGroup) int {
 
 // trackAuthorizations adds and withdraws authorizations for the block's entries, in log order.
 func (l *Ledger) trackAuthorizations() {
+	if l.hasVersion3Rules() && l.authorizations.FirstVersion3Height == 0 {
+		l.authorizations.FirstVersion3Height = l.header.GetHeight()
+	}
 	for _, appended := range l.result.Entries {
 		entry := appended.Entry
 		switch action := entry.GetGovernance().GetAction(); {

@@ -3,6 +3,7 @@ package ledger
 import (
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
 // MaxDeadlineFactor is the multiple of decision_deadline_ms for which a proposal can wait in the validators' backlogs.
@@ -17,10 +18,10 @@ func (l *Ledger) isInBacklog(p *proposal, tally policy.Tally) bool {
 	}
 	behind := l.responsive.Subtract(p.votes.getVoters())
 	// A judge's failure from during an outage stays in the table while the repeated call is queued.
-	isFromOutage := p.firstPosition.Height <= l.outage.lastHeight
+	recovered := l.outage.findRecoveredSince(p.firstPosition.Height)
 	for _, row := range p.votes.abstentions {
-		if row.isJudgeFailure() && isFromOutage {
-			behind = behind.Union(row.validators.Intersect(l.responsive).Subtract(l.outage.unusable))
+		if row.isJudgeFailure() {
+			behind = behind.Union(row.validators.Intersect(l.responsive).Intersect(recovered))
 		} else if row.reason == pb.AbstentionReason_ABSTENTION_REASON_EVIDENCE_MISSING {
 			behind = behind.Union(row.validators.Intersect(l.responsive))
 		}
@@ -30,4 +31,24 @@ func (l *Ledger) isInBacklog(p *proposal, tally policy.Tally) bool {
 	}
 	tally.Endorsers = tally.Endorsers.Union(behind)
 	return behind.Count() > l.log.ByzantineCount && p.domain.Rule.EvaluateTally(tally).Outcome == pb.Outcome_OUTCOME_COMMITTED
+}
+
+func (o *outageState) recordUnusableHeight(height uint64) {
+	if len(o.lastUnusableHeights) != len(o.reports) {
+		o.lastUnusableHeights = make([]uint64, len(o.reports))
+	}
+	for validator := range o.unusable.All() {
+		o.lastUnusableHeights[validator] = height
+	}
+}
+
+// findRecoveredSince returns the usable validators that were unusable during an outage at height or later. Only they repeat their failed calls.
+func (o *outageState) findRecoveredSince(height uint64) (recovered validatorset.Set) {
+	for validator, lastHeight := range o.lastUnusableHeights {
+		// Outages are updated after a block's admissions.
+		if lastHeight != 0 && lastHeight+1 >= height && !o.unusable.Contains(validator) {
+			recovered.Add(validator)
+		}
+	}
+	return recovered
 }

@@ -118,6 +118,7 @@ func (l *Ledger) expediteCanaries(d *domain) {
 			independent, cases = append(independent, p), append(cases, p.votes.endorsedBy)
 		}
 	}
+	m.test.AddFallbackTail()
 	index := m.test.FindRefutingCase(cases)
 	if index < 0 {
 		return

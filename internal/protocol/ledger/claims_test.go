@@ -205,15 +205,18 @@ func TestSuspensionWithdrawsAnApprovalWhoseContentMatchesNoDomain(t *testing.T) 
 	for version, expected := range map[uint32]pb.ClaimDenial{version2: accepted, version3: pb.ClaimDenial_CLAIM_DENIAL_SUSPENDED} {
 		h, source := newClaimHarness(t), newProposal("key", "network")
 		h.blockVersion, source.Change.Content = version, `{"direction":"egress"}`
+		h.ledger.authorizations.FirstVersion3Height, h.restored.authorizations.FirstVersion3Height = 0, 0 // The harness began with a block of version 3.
 		h.queueEvidence(h.admitAttempt(0, h.newAttempt(source, 60_000)))
 		h.requireDecision(h.executeBlock(0), escalated, pb.EscalationReason_ESCALATION_REASON_UNCALIBRATED)
 		approval := uint64(len(h.entries))
 		h.applyAction(h.draftResolution(approval-1, true))
+		h.blockVersion = version3
 		h.applyAction(h.draftSuspension("access"))
 		h.applyAction(h.draftSuspension("firewall"))
-		_, withdrawalIndex := FindWithdrawal(h.current, h.entries[approval].Entry, []*pb.Entry{h.entries[approval+1].Entry, h.entries[approval+2].Entry})
+		isVersion3 := h.entries[approval].Entry.GetHeight() >= h.ledger.GetFirstVersion3Height()
+		_, withdrawalIndex := FindWithdrawal(h.current, h.entries[approval].Entry, []*pb.Entry{h.entries[approval+1].Entry, h.entries[approval+2].Entry}, isVersion3)
 		h.requireClaim(expected, proposerName, approval)
-		requireEqual(t, "withdrawal by the second suspension", withdrawalIndex != nil && *withdrawalIndex == approval+2, true)
+		requireEqual(t, "withdrawal by the second suspension", withdrawalIndex != nil && *withdrawalIndex == approval+2, expected != accepted)
 	}
 }
 

@@ -32,7 +32,7 @@ type timeHistory struct {
 	expiryRanges []expiryRange
 	// correctionIndexes holds the log size at each correction.
 	correctionIndexes []uint64
-	// forgottenOffsetMs is the largest difference between ledger time and the steady clock at the decision of a forgotten key.
+	// forgottenOffsetMs is the largest difference between ledger time and the steady clock at the decision of a forgotten key that misdated does not cover.
 	forgottenOffsetMs int64
 	misdated          *pb.MisdatedKeys
 }
@@ -83,7 +83,8 @@ func (l *Ledger) pruneKeys() {
 	for index := 0; index < len(keys.buckets) && l.steadyMs-keys.buckets[index].usedAtSteadyMs >= keys.durationMs; {
 		if untilMs := keys.buckets[index].usedAtMs + keys.durationMs; untilMs <= l.timeMs {
 			l.history.forgottenUntilMs = max(l.history.forgottenUntilMs, untilMs)
-			if removed := keys.removeBucket(index); l.hasVersion3Rules() && removed.usedAtSteadyMs != 0 { // Claims of version 2 leave it 0.
+			// Claims of version 2 leave usedAtSteadyMs at 0.
+			if removed := keys.removeBucket(index); l.hasVersion3Rules() && removed.usedAtSteadyMs != 0 && !l.history.coversBucket(removed) {
 				l.history.forgottenOffsetMs = max(l.history.forgottenOffsetMs, removed.usedAtMs-removed.usedAtSteadyMs)
 			}
 		} else {

@@ -211,6 +211,18 @@ func TestOfflineGateRefusesACommitFromDuringAJumpAtItsDate(t *testing.T) {
 	knownbug.ExpectFailure(t, "P9", violation)
 }
 
+func TestEscalationFromDuringAJumpCanBeResolvedAfterTheCorrection(t *testing.T) {
+	h, source := newClaimHarness(t), newProposal("key", "network")
+	h.executeBlock(dayMs)
+	source.Change.Content = "{}"
+	h.queueEvidence(h.admitAttempt(0, h.newAttempt(source, 60_000)))
+	h.requireDecision(h.executeBlock(0), escalated, pb.EscalationReason_ESCALATION_REASON_UNCALIBRATED)
+	denial := h.draftResolution(uint64(len(h.entries)-1), false)
+	h.executeBlock(-dayMs)
+	_, _, err := h.ledger.GetGovernance().Apply(denial, uint64(len(h.entries)), h.ledger.GetTimeMs())
+	knownbug.ExpectFailure(t, "P9", err)
+}
+
 // After an outage, a faulty leader orders 17 new ballots, and only then those that it received before the outage.
 func TestWithheldBallotsCauseNoCorrection(t *testing.T) {
 	h := newHarness(t)

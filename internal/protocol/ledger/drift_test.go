@@ -146,14 +146,26 @@ func calibrateOnFewCases(configuration *pb.Configuration, caseCount int) {
 }
 
 // The 40 endorsers are f in each lineage, so only a tail of the committee can count them.
-func TestProfileOfFewCasesIsRefutedFromVersion3(t *testing.T) {
-	h := newHarness(t, addCanaryRole)
-	h.blockVersion = version2
+func (h *harness) installProfilesOfFewCases() {
 	configuration := proto.CloneOf(h.Log.Configuration)
 	calibrateOnFewCases(configuration, 40)
 	for _, profile := range configuration.GetProfiles() {
 		h.applyAction(h.draftChange(&pb.Operation{Body: &pb.Operation_InstallProfile{InstallProfile: profile}}))
 	}
+}
+
+func TestWithheldVotesDelayNoSuspensionOfAProfileOfFewCases(t *testing.T) {
+	h := newHarness(t, addCanaryRole)
+	h.installProfilesOfFewCases()
+	h.startCanaries(35, validatorset.NewRange(40))
+	h.runFor(driftLookaheadIntervalMs)
+	requireEqual(t, "suspended", h.getFirewallDrift().GetSuspended(), true)
+}
+
+func TestProfileOfFewCasesIsRefutedFromVersion3(t *testing.T) {
+	h := newHarness(t, addCanaryRole)
+	h.blockVersion = version2
+	h.installProfilesOfFewCases()
 	for _, h.blockVersion = range []uint32{version2, version3} {
 		for index := 0; index < 35 && !h.getFirewallDrift().GetSuspended(); index++ {
 			h.judgeProposal(fmt.Sprint("drifted-", h.height), validatorset.NewRange(40))

@@ -34,6 +34,9 @@ func (l *Ledger) isDrainPostponed() bool {
 	if l.drain == nil || len(l.outage.logged) == 0 || l.timeMs-l.drain.GetOrderedAtLedgerTimeMs() >= l.log.Parameters.GetDecisionDeadlineMs() {
 		return false
 	}
+	if l.hasVersion3Rules() && l.timeMs < l.drain.GetOrderedAtLedgerTimeMs() { // A correction must not extend the postponement.
+		return false
+	}
 	// This runs for each attempt, so it must not visit the proposals of the domains that continue.
 	for _, d := range l.domains {
 		if len(l.listAwaitedLineages(d)) == 0 {
@@ -165,7 +168,7 @@ func adaptToEpoch(log *genesis.Log, state *pb.SnapshotState) error {
 	}
 	state.Successor = nil
 	if state.Outage != nil {
-		state.Outage.Reports = nil
+		state.Outage.Reports, state.Outage.LastUnusableHeights = nil, nil
 	}
 	if state.Archive != nil {
 		state.Archive.Acknowledgements, state.Archive.SealRequests = nil, nil

@@ -197,7 +197,7 @@ func TestDrainWaitsForSlowJudges(t *testing.T) {
 	requireEqual(t, "outcome", h.entries[0].Entry.GetDecision().GetOutcome(), committed)
 }
 
-func TestDomainInAnOutageDoesNotCloseAdmissionForTheOthers(t *testing.T) {
+func newHarnessWithAWaitingDeletion(t *testing.T) *harness {
 	h := newHarness(t, useDefaultTimeouts, continueAccessAndFirewall)
 	deletion := newProposal("waiting", "a")
 	deletion.Change = &pb.Change{Action: "data.delete", Resource: "dataset/a", Content: `{"created_before":"2020-01-01T00:00:00Z","reason":"expired"}`}
@@ -206,6 +206,22 @@ func TestDomainInAnOutageDoesNotCloseAdmissionForTheOthers(t *testing.T) {
 	h.queueVote(everyone.Subtract(lastLineage), waiting, newEndorsement(""))
 	h.reportUnusable(lastLineage)
 	h.requirePending(waiting)
+	return h
+}
+
+func TestCorrectionDoesNotPostponeAMembershipChangeInAnOutage(t *testing.T) {
+	h := newHarnessWithAWaitingDeletion(t)
+	h.executeBlock(600_000)
+	h.orderReplacement()
+	h.executeBlock(-600_000)
+	for elapsedMs := int64(0); elapsedMs <= h.Log.Parameters.GetDecisionDeadlineMs() && h.ledger.GetNextMembership() == nil; elapsedMs += 1000 {
+		h.executeBlock(1000)
+	}
+	requireEqual(t, "end of the epoch", h.ledger.GetNextMembership() != nil, true)
+}
+
+func TestDomainInAnOutageDoesNotCloseAdmissionForTheOthers(t *testing.T) {
+	h := newHarnessWithAWaitingDeletion(t)
 	h.orderReplacement()
 	h.runFor(h.Log.Parameters.GetDecisionDeadlineMs() - 1000)
 	admitted := h.startVoting("admitted", "network")

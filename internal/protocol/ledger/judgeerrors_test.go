@@ -16,3 +16,12 @@ func TestErrorsOfJudgesStartTheCooldown(t *testing.T) {
 		requireEqual(t, "NeedsVotes after "+reason.String(), h.requirePending(h.admitProposal("second", "network")).NeedsVotes(), false)
 	}
 }
+
+func TestOutageOfAnotherLineageDoesNotExtendTheDeadline(t *testing.T) {
+	h := newHarness(t, continueAccessAndFirewall)
+	h.requireOutageEntries(h.reportUnusable(lastLineage), "lineage-7 3 true")
+	id := h.startVoting("key", "network")
+	h.queueVote(everyone.Subtract(firstLineage).Subtract(lastLineage), id, newEndorsement(""))
+	h.queueVote(firstLineage.Union(lastLineage), id, newAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE))
+	h.requireDecision(h.runFor(30_000), escalated, pb.EscalationReason_ESCALATION_REASON_DEADLINE)
+}

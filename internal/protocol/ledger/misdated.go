@@ -27,9 +27,10 @@ func (l *Ledger) recordMisdatedKeys(targetMs int64) {
 	if previous == nil {
 		next.UnrecordedCount = uint32(len(h.correctionIndexes))
 	}
-	// Only blocks of version 3 update forgottenOffsetMs. The first condition covers the keys that earlier ones forgot.
-	if h.forgottenUntilMs-l.decidedKeys.durationMs > targetMs || h.forgottenOffsetMs > targetMs-l.steadyMs+minJumpMs {
-		next.ForgottenTimeMs = next.GetMaxTimeMs()
+	// Only blocks of version 3 update forgottenOffsetMs, so it can miss a key that was forgotten before the first recorded correction.
+	isDatedAhead, errorMs := h.forgottenUntilMs-l.decidedKeys.durationMs > targetMs, h.forgottenOffsetMs-(targetMs-l.steadyMs)
+	if errorMs > minJumpMs || isDatedAhead && (previous == nil || errorMs > 0) {
+		next.ForgottenTimeMs, h.forgottenOffsetMs = next.GetMaxTimeMs(), 0
 	}
 	for _, b := range l.decidedKeys.buckets {
 		for record := range slices.Chunk(b.data, len(shortDigest{})) {
@@ -45,11 +46,26 @@ func (l *Ledger) recordMisdatedKeys(targetMs int64) {
 	h.misdated = next
 }
 
-// pruneMisdatedKeys forgets the decided keys once no attestation that preceded them is recent.
+// pruneMisdatedKeys forgets the decided keys once no attestation that preceded them is recent. A later jump of ledger time does not count.
 func (l *Ledger) pruneMisdatedKeys() {
-	if keys := l.history.misdated; len(keys.GetDecided()) > 0 && l.timeMs-keys.GetMaxTimeMs() > l.log.GetIdempotencyWindowMs() {
+	if keys := l.history.misdated; len(keys.GetDecided()) > 0 && min(l.timeMs, l.getMonotonicTimeMs())-keys.GetMaxTimeMs() > l.log.GetIdempotencyWindowMs() {
 		l.history.misdated = &pb.MisdatedKeys{
 			UnrecordedCount: keys.GetUnrecordedCount(), MaxTimeMs: keys.GetMaxTimeMs(), ForgottenTimeMs: keys.GetMaxTimeMs(), Pending: keys.GetPending(),
 		}
 	}
+}
+
+// coversBucket reports whether h.misdated already causes a search for every key of b.
+func (h *timeHistory) coversBucket(b *bucket) bool {
+	if b.usedAtMs <= h.misdated.GetForgottenTimeMs() {
+		return true
+	}
+	for record := range slices.Chunk(b.data, len(shortDigest{})) {
+		_, wasDecided := slices.BinarySearch(h.misdated.GetDecided(), binary.BigEndian.Uint64(record))
+		_, wasPending := slices.BinarySearch(h.misdated.GetPending(), binary.BigEndian.Uint64(record))
+		if !wasDecided && !wasPending {
+			return false
+		}
+	}
+	return true
 }

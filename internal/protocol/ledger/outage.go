@@ -25,8 +25,8 @@ type outageState struct {
 	unusable validatorset.Set
 	// logged holds the latest entry of each outage that has not ended, in the order in which they began.
 	logged []*pb.Outage
-	// lastHeight is that of the latest block that began with a logged outage, or 0.
-	lastHeight uint64
+	// lastUnusableHeights is nil, or holds by validator the height of the latest block in which it was unusable during a logged outage.
+	lastUnusableHeights []uint64
 	// waiver is that of the operators, or nil.
 	waiver *pb.Waiver
 	// expiredWaiver holds it from its expiry by ledger time, which a correction may undo, until waiverEndMs by the steady clock.
@@ -111,9 +111,6 @@ func (l *Ledger) updateOutages(elapsedMs int64) {
 	if o.unusable.IsEmpty() && len(o.logged) == 0 {
 		return
 	}
-	if len(o.logged) > 0 && l.hasVersion3Rules() {
-		o.lastHeight = l.header.GetHeight()
-	}
 	observed := l.observeOutages()
 	if waived := l.selectWaived(observed); waived != nil {
 		waived.Waived = true
@@ -131,6 +128,9 @@ func (l *Ledger) updateOutages(elapsedMs int64) {
 		}
 	}
 	o.logged = slices.DeleteFunc(observed, func(outage *pb.Outage) bool { return len(outage.GetDomains()) == 0 })
+	if len(o.logged) > 0 && l.hasVersion3Rules() {
+		o.recordUnusableHeight(l.header.GetHeight())
+	}
 }
 
 func (l *Ledger) setWaiver(waiver *pb.Waiver) {
@@ -252,7 +252,7 @@ func (l *Ledger) selectWaived(observed []*pb.Outage) *pb.Outage {
 
 func (o *outageState) buildState() *pb.OutageState {
 	state := &pb.OutageState{Outages: o.logged, Waiver: o.waiver, Usage: o.budget.buildState(), BlockingScores: o.blocking.BuildState()}
-	state.ExpiredWaiver, state.WaiverEndSteadyClockMs, state.LastHeight = o.expiredWaiver, o.waiverEndMs, o.lastHeight
+	state.ExpiredWaiver, state.WaiverEndSteadyClockMs, state.LastUnusableHeights = o.expiredWaiver, o.waiverEndMs, slices.Clone(o.lastUnusableHeights)
 	for validator, report := range o.reports {
 		if !report.IsEmpty() {
 			state.Reports = append(state.Reports, &pb.OutageReport{Validator: uint32(validator), UnusableValidators: report.Encode()})
@@ -265,7 +265,7 @@ func (o *outageState) buildState() *pb.OutageState {
 func (l *Ledger) restoreOutages(state *pb.OutageState) error {
 	o := &l.outage
 	o.logged, o.waiver, o.budget, o.blocking = state.GetOutages(), state.GetWaiver(), restoreWaiverBudget(state.GetUsage()), drift.RestoreScores(state.GetBlockingScores())
-	o.expiredWaiver, o.waiverEndMs, o.lastHeight = state.GetExpiredWaiver(), state.GetWaiverEndSteadyClockMs(), state.GetLastHeight()
+	o.expiredWaiver, o.waiverEndMs, o.lastUnusableHeights = state.GetExpiredWaiver(), state.GetWaiverEndSteadyClockMs(), state.GetLastUnusableHeights()
 	bitmaps := &bitmapDecoder{validatorCount: len(o.reports)}
 	for _, report := range state.GetReports() {
 		if int(report.GetValidator()) >= len(o.reports) {

@@ -7,11 +7,12 @@ import (
 
 // FindWithdrawal lets a reader of the log find the first of laterEntries that withdraws a commit or an approval by a suspension
 // or a revocation. pinned is the whole configuration that authorization names. withdrawalIndex is nil if none does.
-func FindWithdrawal(pinned *genesis.Log, authorization *pb.Entry, laterEntries []*pb.Entry) (reason pb.ClaimDenial, withdrawalIndex *uint64) {
+// isVersion3 tells whether the block of authorization has that version.
+func FindWithdrawal(pinned *genesis.Log, authorization *pb.Entry, laterEntries []*pb.Entry, isVersion3 bool) (reason pb.ClaimDenial, withdrawalIndex *uint64) {
 	group := &pb.AuthorizationGroup{Client: authorization.GetDecision().GetSignedProposal().GetProposal().GetClient()}
 	if resolution := authorization.GetGovernance().GetAction().GetResolution(); resolution != nil {
 		group.Client = resolution.GetProposal().GetClient()
-		assignApprovedDomains(group, pinned, resolution.GetProposal(), true)
+		assignApprovedDomains(group, pinned, resolution.GetProposal(), isVersion3)
 	} else if domain := pinned.FindDomain(authorization.GetDecision().GetDomain()); domain != nil {
 		group.Domain, group.Attestors = domain.Name, listAcceptedAttestors(pinned, domain)
 	}
@@ -25,3 +26,6 @@ func FindWithdrawal(pinned *genesis.Log, authorization *pb.Entry, laterEntries [
 	}
 	return group.GetWithdrawal(), group.WithdrawalIndex
 }
+
+// GetFirstVersion3Height returns the height of the first block of version 3, or 0.
+func (l *Ledger) GetFirstVersion3Height() uint64 { return l.authorizations.GetFirstVersion3Height() }

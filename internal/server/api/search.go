@@ -60,7 +60,8 @@ func (s *service) Search(ctx context.Context, request *pb.SearchRequest) (*pb.Se
 	}
 	response := &pb.SearchResponse{NextIndex: result.NextIndex, EndIndex: endIndex}
 	if index := backend.Replica.GetArchive().NewReader().GetFirstRetainedIndex(); index > request.GetFirstIndex() {
-		if oldest, err := backend.readEntry(ctx, index); err != nil || query.GetFirstTimeMs() <= oldest.GetLedgerTimeMs() {
+		if oldest, err := backend.readEntry(ctx, index); err != nil || query.GetFirstTimeMs() <= oldest.GetLedgerTimeMs() ||
+			backend.Replica.GetArchive().MayHaveMisdatedEntry(request.GetFirstIndex(), index, query.GetFirstTimeMs()) {
 			response.FirstRetainedIndex = index
 		}
 	}

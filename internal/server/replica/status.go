@@ -48,6 +48,7 @@ func (r *Replica) GetStatus() *pb.GetStatusResponse {
 			status.UnresponsiveValidators = append(status.UnresponsiveValidators, validator.GetName())
 		}
 	}
+	status.FirstVersion3Height = r.speculative.GetFirstVersion3Height()
 	return status
 }
 

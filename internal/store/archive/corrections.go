@@ -1,6 +1,10 @@
 package archive
 
-import pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+import (
+	"slices"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
 
 // ListCorrectionIndexes returns the argument of SetCorrectionIndexes. It is safe for concurrent use.
 func (s *Service) ListCorrectionIndexes() []uint64 { return *s.readers.correctionIndexes.Load() }
@@ -10,3 +14,10 @@ func (s *Service) SetMisdatedKeys(keys *pb.MisdatedKeys) { s.misdatedKeys.Store(
 
 // GetMisdatedKeys returns the argument of SetMisdatedKeys. It is safe for concurrent use.
 func (s *Service) GetMisdatedKeys() *pb.MisdatedKeys { return s.misdatedKeys.Load() }
+
+// MayHaveMisdatedEntry reports whether a recorded correction lets an entry from firstIndex to below endIndex be dated at timeMs or later,
+// whatever the date of the entry at endIndex. It is safe for concurrent use.
+func (s *Service) MayHaveMisdatedEntry(firstIndex, endIndex uint64, timeMs int64) bool {
+	return timeMs <= s.GetMisdatedKeys().GetMaxTimeMs() &&
+		slices.ContainsFunc(s.ListCorrectionIndexes(), func(index uint64) bool { return firstIndex < index && index <= endIndex })
+}

@@ -76,6 +76,12 @@ func getProposal(entry *pb.Entry) *pb.Proposal {
 	return cmp.Or(entry.GetDecision().GetSignedProposal().GetProposal(), entry.GetGovernance().GetAction().GetResolution().GetProposal())
 }
 
+func matchesDomain(query *pb.SearchQuery, entry *pb.Entry) bool {
+	decision := entry.GetDecision()
+	return query.GetDomain() == "" || query.GetDomain() == decision.GetDomain() || entry.GetGovernance().GetAction().GetResolution() != nil ||
+		query.GetIncludesUnmatched() && decision != nil && decision.GetDomain() == ""
+}
+
 // Matches reports whether query selects entry.
 func Matches(query *pb.SearchQuery, entry *pb.Entry) bool {
 	if timeMs := entry.GetLedgerTimeMs(); timeMs < query.GetFirstTimeMs() || query.GetEndTimeMs() != 0 && timeMs >= query.GetEndTimeMs() {
@@ -87,7 +93,7 @@ func Matches(query *pb.SearchQuery, entry *pb.Entry) bool {
 	if pattern, change := query.GetAction(), getProposal(entry).GetChange(); pattern != "" && (change == nil || !genesis.MatchResource(pattern, change.GetAction())) {
 		return false
 	}
-	if domain := query.GetDomain(); domain != "" && domain != entry.GetDecision().GetDomain() && entry.GetGovernance().GetAction().GetResolution() == nil {
+	if !matchesDomain(query, entry) {
 		return false
 	}
 	if label := entry.GetGovernance().GetAction().GetLabel(); query != nil && query.LabelOf != nil && (label == nil || label.GetEntryIndex() != query.GetLabelOf()) {

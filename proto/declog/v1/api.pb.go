@@ -1569,9 +1569,11 @@ type GetStatusResponse struct {
 	FailingDomains []*FailingDomain  `protobuf:"bytes,55,rep,name=failing_domains,json=failingDomains,proto3" json:"failing_domains,omitempty"`
 	Escalations    *EscalationStatus `protobuf:"bytes,70,opt,name=escalations,proto3" json:"escalations,omitempty"`
 	// The version of the running program, as 'declog version' prints it.
-	Version       string `protobuf:"bytes,71,opt,name=version,proto3" json:"version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Version string `protobuf:"bytes,71,opt,name=version,proto3" json:"version,omitempty"`
+	// The height of the first block of protocol version 3, or 0. It tells which rules produced an entry.
+	FirstVersion3Height uint64 `protobuf:"varint,80,opt,name=first_version3_height,json=firstVersion3Height,proto3" json:"first_version3_height,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -1756,6 +1758,13 @@ func (x *GetStatusResponse) GetVersion() string {
 		return x.Version
 	}
 	return ""
+}
+
+func (x *GetStatusResponse) GetFirstVersion3Height() uint64 {
+	if x != nil {
+		return x.FirstVersion3Height
+	}
+	return 0
 }
 
 // ResourceUsage holds the counters of a validator process since its start.
@@ -2274,7 +2283,7 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\x10GetEpochsRequest\x12\x1f\n" +
 	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
 	"knownEpoch\"\x12\n" +
-	"\x10GetStatusRequest\"\xf2\x06\n" +
+	"\x10GetStatusRequest\"\xa6\a\n" +
 	"\x11GetStatusResponse\x12\x1c\n" +
 	"\tvalidator\x18\x01 \x01(\tR\tvalidator\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12)\n" +
@@ -2298,7 +2307,8 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\runready_cause\x182 \x01(\tR\funreadyCause\x12A\n" +
 	"\x0ffailing_domains\x187 \x03(\v2\x18.declog.v1.FailingDomainR\x0efailingDomains\x12=\n" +
 	"\vescalations\x18F \x01(\v2\x1b.declog.v1.EscalationStatusR\vescalations\x12\x18\n" +
-	"\aversion\x18G \x01(\tR\aversion\"\xec\x01\n" +
+	"\aversion\x18G \x01(\tR\aversion\x122\n" +
+	"\x15first_version3_height\x18P \x01(\x04R\x13firstVersion3Height\"\xec\x01\n" +
 	"\rResourceUsage\x12\x1f\n" +
 	"\vcpu_seconds\x18\x01 \x01(\x01R\n" +
 	"cpuSeconds\x12,\n" +

@@ -1629,9 +1629,11 @@ type SearchQuery struct {
 	// The domain of a decision. A resolution names none, so each one matches: the client looks up its escalation.
 	Domain string `protobuf:"bytes,41,opt,name=domain,proto3" json:"domain,omitempty"`
 	// Change.action: a name, or a prefix followed by "*".
-	Action        string `protobuf:"bytes,42,opt,name=action,proto3" json:"action,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Action string `protobuf:"bytes,42,opt,name=action,proto3" json:"action,omitempty"`
+	// With domain: also the decisions that name no domain. The Go client keeps those whose action and resource the domain's policy covers.
+	IncludesUnmatched bool `protobuf:"varint,43,opt,name=includes_unmatched,json=includesUnmatched,proto3" json:"includes_unmatched,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SearchQuery) Reset() {
@@ -1746,6 +1748,13 @@ func (x *SearchQuery) GetAction() string {
 		return x.Action
 	}
 	return ""
+}
+
+func (x *SearchQuery) GetIncludesUnmatched() bool {
+	if x != nil {
+		return x.IncludesUnmatched
+	}
+	return false
 }
 
 var File_declog_v1_archive_proto protoreflect.FileDescriptor
@@ -1883,7 +1892,7 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\vbuild_error\x18\x1f \x01(\tR\n" +
 	"buildError\x12/\n" +
 	"\x13missing_supplements\x18  \x01(\x04R\x12missingSupplementsB\x13\n" +
-	"\x11_least_redundancy\"\xb2\x03\n" +
+	"\x11_least_redundancy\"\xe1\x03\n" +
 	"\vSearchQuery\x12\x1f\n" +
 	"\vproposal_id\x18\x01 \x01(\fR\n" +
 	"proposalId\x12\x1a\n" +
@@ -1897,7 +1906,8 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\x06waived\x18\x1e \x01(\bR\x06waived\x12\x1e\n" +
 	"\bclaim_of\x18( \x01(\x04H\x02R\aclaimOf\x88\x01\x01\x12\x16\n" +
 	"\x06domain\x18) \x01(\tR\x06domain\x12\x16\n" +
-	"\x06action\x18* \x01(\tR\x06actionB\x10\n" +
+	"\x06action\x18* \x01(\tR\x06action\x12-\n" +
+	"\x12includes_unmatched\x18+ \x01(\bR\x11includesUnmatchedB\x10\n" +
 	"\x0e_resolution_ofB\v\n" +
 	"\t_label_ofB\v\n" +
 	"\t_claim_of*\xc5\x01\n" +

@@ -387,9 +387,11 @@ type AuthorizationState struct {
 	// The fingerprints of the newest unapplied claims on entries below floor_index.
 	ExpiredHolders []byte `protobuf:"bytes,4,opt,name=expired_holders,json=expiredHolders,proto3" json:"expired_holders,omitempty"`
 	// Since version 3: the execution windows above floor_index, in log order. They apply to entries before a correction of ledger time.
-	Cutoffs       []*AuthorizationCutoff `protobuf:"bytes,5,rep,name=cutoffs,proto3" json:"cutoffs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Cutoffs []*AuthorizationCutoff `protobuf:"bytes,5,rep,name=cutoffs,proto3" json:"cutoffs,omitempty"`
+	// The height of the first block of version 3, or 0.
+	FirstVersion3Height uint64 `protobuf:"varint,6,opt,name=first_version3_height,json=firstVersion3Height,proto3" json:"first_version3_height,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *AuthorizationState) Reset() {
@@ -455,6 +457,13 @@ func (x *AuthorizationState) GetCutoffs() []*AuthorizationCutoff {
 		return x.Cutoffs
 	}
 	return nil
+}
+
+func (x *AuthorizationState) GetFirstVersion3Height() uint64 {
+	if x != nil {
+		return x.FirstVersion3Height
+	}
+	return 0
 }
 
 // AuthorizationCutoff ends the execution windows of the entries from the previous cutoff to below end_index, whatever their dates.
@@ -645,14 +654,15 @@ const file_declog_v1_claim_proto_rawDesc = "" +
 	"\x06denial\x18\x02 \x01(\x0e2\x16.declog.v1.ClaimDenialR\x06denial\x12!\n" +
 	"\fdenied_index\x18\x03 \x01(\x04R\vdeniedIndex\x12.\n" +
 	"\x10withdrawal_index\x18\x04 \x01(\x04H\x00R\x0fwithdrawalIndex\x88\x01\x01B\x13\n" +
-	"\x11_withdrawal_index\"\xff\x01\n" +
+	"\x11_withdrawal_index\"\xb3\x02\n" +
 	"\x12AuthorizationState\x12\x1f\n" +
 	"\vfloor_index\x18\x01 \x01(\x04R\n" +
 	"floorIndex\x12.\n" +
 	"\x13first_tracked_index\x18\x02 \x01(\x04R\x11firstTrackedIndex\x125\n" +
 	"\x06groups\x18\x03 \x03(\v2\x1d.declog.v1.AuthorizationGroupR\x06groups\x12'\n" +
 	"\x0fexpired_holders\x18\x04 \x01(\fR\x0eexpiredHolders\x128\n" +
-	"\acutoffs\x18\x05 \x03(\v2\x1e.declog.v1.AuthorizationCutoffR\acutoffs\"V\n" +
+	"\acutoffs\x18\x05 \x03(\v2\x1e.declog.v1.AuthorizationCutoffR\acutoffs\x122\n" +
+	"\x15first_version3_height\x18\x06 \x01(\x04R\x13firstVersion3Height\"V\n" +
 	"\x13AuthorizationCutoff\x12\x1b\n" +
 	"\tend_index\x18\x01 \x01(\x04R\bendIndex\x12\"\n" +
 	"\rexpires_at_ms\x18\x02 \x01(\x03R\vexpiresAtMs\"\xa7\x03\n" +

@@ -1,0 +1,36 @@
+package ledger
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// commitDuringClockError commits a proposal while all clocks are errorMs ahead, and corrects them durationMs later.
+func (h *harness) commitDuringClockError(key string, errorMs, durationMs int64) (fingerprint uint64, decidedAtMs int64) {
+	source := newProposal(key, key)
+	h.executeBlock(errorMs)
+	h.commitAttempt(h.newAttempt(source, 60_000))
+	decidedAtMs = h.ledger.GetTimeMs()
+	h.advanceSteadily(durationMs)
+	h.executeBlock(-errorMs)
+	return FingerprintKey(signing.HashIdempotencyKey(source)), decidedAtMs
+}
+
+func TestShortClockErrorAfterAnEarlierOneMisdatesOnlyItsKeys(t *testing.T) {
+	for _, first := range []struct{ errorMs, durationMs int64 }{{15_000, 1_000}, {dayMs, 1_000}, {dayMs, 180_000}} {
+		h := newHarness(t)
+		h.executeBlock(1_000)
+		fingerprint, decidedAtMs := h.commitDuringClockError("first", first.errorMs, first.durationMs)
+		expectedMs := h.ledger.GetMisdatedKeys().GetForgottenTimeMs()
+		h.advanceSteadily(300_000)
+		h.commitDuringClockError("second", 7*dayMs, 1_000)
+		keys := h.ledger.GetMisdatedKeys()
+		requireEqual(t, "correction count", len(h.ledger.ListCorrectionIndexes()), 2)
+		requireEqual(t, "forgotten_time_ms", keys.GetForgottenTimeMs(), expectedMs)
+		requireEqual(t, "search for the first key", slices.Contains(keys.GetDecided(), fingerprint) || keys.GetForgottenTimeMs() >= decidedAtMs, true)
+		_, decidedAtMs = h.commitDuringClockError("third", 8*dayMs, 180_000)
+		requireEqual(t, "search after a long error", h.ledger.GetMisdatedKeys().GetForgottenTimeMs() >= decidedAtMs, true)
+	}
+}
