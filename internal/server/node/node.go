@@ -20,6 +20,7 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/clock"
 	"github.com/pilgrim-cloud/declog/internal/net/transport"
+	"github.com/pilgrim-cloud/declog/internal/protocol/probe"
 	"github.com/pilgrim-cloud/declog/internal/server/api"
 	"github.com/pilgrim-cloud/declog/internal/server/escalations"
 	"github.com/pilgrim-cloud/declog/internal/server/health"
@@ -42,6 +43,8 @@ type node struct {
 	config     Config
 	fileSystem vfs.FS
 	logger     *slog.Logger
+	// probeBaseline outlasts the epoch.
+	probeBaseline *probe.Baseline
 	// log is the start of the epoch.
 	log *genesis.Log
 	// self is an index in log.ListPeers, or -1.
@@ -82,11 +85,11 @@ func Run(ctx context.Context, config Config, fileSystem vfs.FS, logger *slog.Log
 		return err
 	}
 	defer stopMonitor()
-	watermarkMemory := &archive.WatermarkMemory{}
+	watermarkMemory, probeBaseline := &archive.WatermarkMemory{}, &probe.Baseline{}
 	for err == nil && ctx.Err() == nil {
 		var n *node
 		if n, err = newNode(config, log, fileSystem, monitor, logger); err == nil {
-			n.watermarkMemory = watermarkMemory
+			n.watermarkMemory, n.probeBaseline = watermarkMemory, probeBaseline
 			log, err = n.runEpoch(ctx)
 		}
 	}

@@ -89,6 +89,7 @@ func (p *prober) handleProposed(batch *ledger.Batch) {
 
 func (p *prober) probeJudge() {
 	p.judge.Tick()
+	p.judge.SyncBaseline(p.config.ProbeBaseline, p.host.getJudgeVersion())
 	if p.judge.TakeRecovery() {
 		p.host.handleJudgeRecovery()
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/protocol/consensus"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
+	"github.com/pilgrim-cloud/declog/internal/protocol/probe"
 	"github.com/pilgrim-cloud/declog/internal/server/environment"
 	"github.com/pilgrim-cloud/declog/internal/server/evidence"
 	"github.com/pilgrim-cloud/declog/internal/server/execution"
@@ -55,6 +56,8 @@ type Config struct {
 	GetFreeMemoryBytes func() int64
 	// ProbeJudge, if not nil, is Judge for the probe case. It must not fail because of the calls of Judge.
 	ProbeJudge voting.JudgeFunc
+	// ProbeBaseline, if not nil, is shared with the replicas of the process's other epochs.
+	ProbeBaseline *probe.Baseline
 	// HasSingleCore reports that jobs and sends cannot run in parallel with the loop.
 	HasSingleCore bool
 	// Nonce must differ on every start. It makes the replies to recovery queries fresh.
