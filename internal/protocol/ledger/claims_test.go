@@ -10,6 +10,7 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/governance"
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -217,6 +218,15 @@ func TestSuspensionWithdrawsAnApprovalWhoseContentMatchesNoDomain(t *testing.T) 
 		_, withdrawalIndex := FindWithdrawal(h.current, h.entries[approval].Entry, []*pb.Entry{h.entries[approval+1].Entry, h.entries[approval+2].Entry}, isVersion3)
 		h.requireClaim(expected, proposerName, approval)
 		requireEqual(t, "withdrawal by the second suspension", withdrawalIndex != nil && *withdrawalIndex == approval+2, expected != accepted)
+		if version == version2 {
+			t.Run("approval before the upgrade", func(t *testing.T) {
+				var violation error
+				if !slices.ContainsFunc(h.ledger.authorizations.Groups, isWithdrawn) {
+					violation = fmt.Errorf("the suspension did not withdraw entry %d", approval)
+				}
+				knownbug.ExpectFailure(t, "CA6", violation)
+			})
+		}
 	}
 }
 
