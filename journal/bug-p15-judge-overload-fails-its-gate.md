@@ -1,6 +1,6 @@
 # P15: `judge-overload` fails its gate, and a flood slows quiet clients
 
-Known from the fault table. The row was wrong and is corrected. The slowdown is open.
+Known from the fault table. Both parts are open.
 
 **Symptom.** Two of seven runs of `declog bench --validators 16 --table judge-overload` failed `passes_gate` and the return to normal latency. Goodput was 94% or more in all.
 
@@ -8,11 +8,11 @@ Known from the fault table. The row was wrong and is corrected. The slowdown is 
 so such a burst is a second overload. With seed 1, a burst of 180 came 15 s before the row's end, and 54 stayed undecided. With seed 2, one of 166 took 27 s.
 Except for one member of a later burst, every other proposal after the flood took under 14 s. No rule of admission can meet the row's limits then.
 
-**Fix.** In a scenario with a flood and limited judges, a burst is at most the judges' idle calls, 50 to 60. The flood, the rate, the share of bursts and all limits are unchanged.
-The validators did not change for this. All six runs, with seeds 1, 2, 4 and three times 3, pass the gate. The first with seed 3 missed `normal_after_ms`.
+**Tried and undone.** Commit 7a43baeb limited a burst to the judges' idle calls, 50 to 60. That confirms the cause, but makes the workload easier and fixes nothing in the validators.
+All six runs, with seeds 1, 2, 4 and three times 3, passed the gate. The first with seed 3 missed `normal_after_ms`.
 It was not recorded; in a repetition, the last burst ended 0.1 s before the row did. A proposal that needs a second judge call can take longer than the 14 s that the row waits.
 
 **Still open.** Quiet clients are admitted during a flood, and an ingress now encodes the clients' submissions in turn. But when CPU time is short, they share the flood's long rounds
 and its queues for storage and checks. In one run at up to four times the capacity, their p99 was 3.2 s, against 5.1 s before.
 
-**Tests.** `TestOnlyTheFloodOverloadsLimitedJudges`. `TestFloodAtMostDoublesTheLatencyOfAQuietClient` is expected to fail.
+**Test.** `TestFloodAtMostDoublesTheLatencyOfAQuietClient` is expected to fail.

@@ -47,15 +47,6 @@ func (l *Load) FitToCapacity(log *genesis.Log) {
 	l.Rate = min(l.Rate, l.Capacity/2)
 }
 
-// getMaxBurstSize fits a burst to the idle calls of limited judges if the scenario has a flood.
-// A larger one would be a further overload, which the recovery from the flood must not be measured against.
-func (l Load) getMaxBurstSize() int {
-	if len(l.listFloods()) == 0 || l.Scenario.Judge.MaxConcurrency == 0 {
-		return maxBurstSize
-	}
-	return max(int((l.Capacity-l.Rate)*l.Scenario.Judge.GetLatencyQuantile(0.5).Seconds()), minBurstSize)
-}
-
 // getPanelShare returns the mean share of the validators that judge a proposal first.
 func getPanelShare(log *genesis.Log) float64 {
 	memberCount, panelCount := 0, 0

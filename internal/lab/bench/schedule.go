@@ -28,9 +28,7 @@ type arrivalGroup struct {
 // that keep the total at the rate. The scenario's floods come on top.
 func scheduleGroups(random *rand.Rand, load Load, clientCount int) iter.Seq[arrivalGroup] {
 	clients := rand.NewZipf(random, clientSkew, 1, uint64(clientCount-1))
-	drawBurstSize := func() int {
-		return min(int(minBurstSize*math.Pow(maxBurstSize/minBurstSize, random.Float64())), load.getMaxBurstSize())
-	}
+	drawBurstSize := func() int { return int(minBurstSize * math.Pow(maxBurstSize/minBurstSize, random.Float64())) }
 	drawOffset := func(from, to time.Duration) time.Duration { return from + time.Duration(random.Int64N(int64(to-from))) }
 	return func(yield func(arrivalGroup) bool) {
 		singleCount, burstCount, nextBurstSize := 0, 0, drawBurstSize()
