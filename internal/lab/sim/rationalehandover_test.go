@@ -116,3 +116,29 @@ func TestRationalesSurviveTheRemovalOfALostValidatorAndTheLossOfItsSuccessor(t *
 		}
 	})
 }
+
+func TestVotesOmitTheirRationalesWhileTheSpoolIsFull(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startClusterWithRationales(4, 0)
+		for _, n := range s.nodes[1:] {
+			n.judgeLatency += 200 * time.Millisecond // Each entry has the vote of validator 0.
+		}
+		store := s.nodes[0].process.store
+		checkNextRationale := func(expected bool) {
+			s.runFor(10 * time.Second)
+			probe := s.submit(requestOptions{})
+			s.runUntilAnswered()
+			_, err := store.GetRationale(sha256.Sum256([]byte(formatRationale(0, probe.proposalID))))
+			if (err == nil) != expected {
+				s.failf("GetRationale returned error %v and IsRationaleSpoolFull %t, expected a stored rationale: %t", err, store.IsRationaleSpoolFull(), expected)
+			}
+		}
+		checkNextRationale(true)
+		restart := s.stopBuckets(s.nodes[:1])
+		require.NoError(t, store.GetRationaleSpool().Put("000000000000-part", make([]byte, tinyHotBytes/4)))
+		s.sealEntries(10)
+		checkNextRationale(false)
+		restart()
+		checkNextRationale(true)
+	})
+}

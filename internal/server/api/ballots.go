@@ -32,11 +32,26 @@ func (s *service) completeCertificate(ctx context.Context, backend *Backend, cer
 }
 
 func (b *Backend) attachBallots(ctx context.Context, certificate *pb.Certificate) error {
+	var batch []*pb.Block
+	var batchHeight uint64
+	entry := certificate.GetEntry()
 	getBlock := func(height uint64) (*pb.Block, error) {
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
-		return readHistory(ctx, b, func(r *archive.Reader) (*pb.Block, error) { return r.GetBlock(height) })
+		if height < entry.GetDecision().GetFirstHeight() { // Only the later blocks are read in sequence.
+			return readHistory(ctx, b, func(r *archive.Reader) (*pb.Block, error) { return r.GetBlock(height) })
+		}
+		if height < batchHeight || height-batchHeight >= uint64(len(batch)) {
+			blocks, err := readHistory(ctx, b, func(r *archive.Reader) ([]*pb.Block, error) {
+				return r.GetBlocks(height, max(height, entry.GetHeight())+1)
+			})
+			if err != nil {
+				return nil, err
+			}
+			batch, batchHeight = blocks, height
+		}
+		return batch[height-batchHeight], nil
 	}
 	return verify.New(b.Log).AttachBallots(certificate, getBlock)
 }

@@ -133,13 +133,14 @@ func (v *Voter) cancelJudging(t *task) {
 	}
 }
 
-// storeRationale returns the judgment's vote with the digest of its stored rationale.
+// storeRationale returns the judgment's vote with the digest of its stored rationale. It omits the rationale while
+// the spool is full, because a signed one must never be deleted before its upload.
 func (v *Voter) storeRationale(result judge.Judgment) *pb.Vote {
 	vote := &pb.Vote{
 		Verdict: result.Vote.GetVerdict(), Citations: result.Vote.GetCitations(),
 		AbstentionReason: result.Vote.GetAbstentionReason(), MissingObligation: result.Vote.GetMissingObligation(),
 	}
-	if result.Rationale != "" && len(result.Rationale) <= maxRationaleBytes {
+	if result.Rationale != "" && len(result.Rationale) <= maxRationaleBytes && !v.config.Store.IsRationaleSpoolFull() {
 		digest := sha256.Sum256([]byte(result.Rationale))
 		v.config.Store.AppendRationale(digest, []byte(result.Rationale))
 		vote.RationaleDigest = digest[:]

@@ -18,8 +18,8 @@ const (
 	lateBallotBlocks = 1024
 )
 
-// rationaleArchiver moves the texts behind this validator's votes in sealed blocks to its object store, without erasure coding.
-// No peer can restore them, so this does not depend on the build of the segment. They pass through a spool in the
+// rationaleArchiver moves the texts behind this validator's votes in sealed blocks to its object store.
+// No peer can restore them before that, so this does not depend on the build of the segment. They pass through a spool in the
 // data directory, so an outage of the object store neither loses them nor stops eviction.
 type rationaleArchiver struct {
 	env     *environment
@@ -32,7 +32,7 @@ type rationaleArchiver struct {
 	scan                    rationaleScan
 	isScanning, needsRescan bool
 
-	isSpoolEmpty, isUploading bool
+	isSpoolEmpty, isUploading, isMeasuring bool
 	// nextPartNumber follows the part of segment uploadedNumber that was uploaded last.
 	uploadedNumber uint64
 	nextPartNumber int
@@ -64,7 +64,25 @@ func (a *rationaleArchiver) isComplete() bool {
 	return a.savedHeight >= a.env.getCatalog().GetEnd().Height && (a.isSpoolEmpty && !a.isUploading || len(a.env.getCatalog()) == 0)
 }
 
+// measureSpool does not depend on the uploads, which may hang.
+func (a *rationaleArchiver) measureSpool() {
+	store := a.env.Store
+	wasFull := store.IsRationaleSpoolFull()
+	if a.isMeasuring || a.isSpoolEmpty && !a.isUploading && !wasFull {
+		return
+	}
+	a.isMeasuring = true
+	// uploadSpool repeats the listing, and so handles its errors.
+	a.env.Scheduler.RunJob(runloop.PoolDisk, func() { _ = store.MeasureRationaleSpool() }, func() {
+		if store.IsRationaleSpoolFull() && !wasFull {
+			a.env.Logger.Warn("votes omit their rationales until the spooled ones are uploaded to the object store")
+		}
+		a.env.Scheduler.RunAfter(retryDelay, func() { a.isMeasuring = false })
+	})
+}
+
 func (a *rationaleArchiver) archiveSealed() {
+	a.measureSpool()
 	a.uploadSpool()
 	if a.isScanning || a.savedHeight >= a.env.getCatalog().GetEnd().Height {
 		return

@@ -17,6 +17,9 @@ import (
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
+// maxBatchStripes leaves a part of the fetcher to other reads.
+const maxBatchStripes = maxActiveFetches / 2
+
 // Reader reads history from the local store, and what that lacks from the archive. Its methods may wait for the
 // local disk but never for the network: they return ErrNotFetched instead. It is not safe for concurrent use.
 type Reader struct {
@@ -168,25 +171,39 @@ func (r *Reader) findEntryStripe(index uint64) (*pb.Segment, *pb.EntryStripe, *e
 
 // GetBlock returns the finalized block at height. An archived block has no parent certificate.
 func (r *Reader) GetBlock(height uint64) (*pb.Block, error) {
-	block, err := r.store.GetBlock(height)
-	if err == nil || height >= r.catalog.GetEnd().Height {
-		return block, err
-	}
-	segment, err := r.findSegmentByHeight(height)
+	blocks, err := r.GetBlocks(height, height+1)
 	if err != nil {
 		return nil, err
 	}
-	header, err := r.loadHeader(segment)
-	if err != nil {
-		return nil, err
+	return blocks[0], nil
+}
+
+// GetBlocks returns a nonempty prefix of the blocks from firstHeight up to, but excluding, endHeight. It has one block
+// from the store, or those of up to maxBatchStripes archived stripes, which are fetched at once.
+func (r *Reader) GetBlocks(firstHeight, endHeight uint64) (blocks []*pb.Block, firstErr error) {
+	if block, err := r.store.GetBlock(firstHeight); err == nil || firstHeight >= r.catalog.GetEnd().Height {
+		return []*pb.Block{block}, err
 	}
-	stripes := header.GetBlockStripes()
-	stripe := stripes[slices.IndexFunc(stripes, func(stripe *pb.BlockStripe) bool { return height < stripe.GetEndHeight() })]
-	list, err := loadUnit(r, r.factory.caches.blocks, makeUnitRun(segment, stripe.GetBlocks()), unpackInto)
-	if err != nil {
-		return nil, err
+	endHeight = min(endHeight, r.catalog.GetEnd().Height)
+	for height, stripeCount := firstHeight, 0; height < endHeight && stripeCount < maxBatchStripes; stripeCount++ {
+		segment, err := r.findSegmentByHeight(height)
+		if err != nil {
+			return nil, err
+		}
+		header, err := r.loadHeader(segment)
+		if err != nil {
+			firstErr, height = cmp.Or(firstErr, err), segment.GetEndHeight()
+			continue
+		}
+		stripes := header.GetBlockStripes()
+		stripe := stripes[slices.IndexFunc(stripes, func(stripe *pb.BlockStripe) bool { return height < stripe.GetEndHeight() })]
+		list, err := loadUnit(r, r.factory.caches.blocks, makeUnitRun(segment, stripe.GetBlocks()), unpackInto)
+		if firstErr = cmp.Or(firstErr, err); firstErr == nil {
+			blocks = append(blocks, list.GetBlocks()[uint64(len(list.GetBlocks()))-(stripe.GetEndHeight()-height):]...)
+		}
+		height = stripe.GetEndHeight()
 	}
-	return list.GetBlocks()[uint64(len(list.GetBlocks()))-(stripe.GetEndHeight()-height)], nil
+	return blocks[:min(uint64(len(blocks)), endHeight-firstHeight)], firstErr
 }
 
 // GetPackedBundle returns the packed evidence of a sealed decision, verified against its shard root.

@@ -18,6 +18,9 @@ const (
 	maxProbeInterval = 10 * time.Second
 	// checkPause paces the checks that find an object intact.
 	checkPause = 5 * time.Millisecond
+	// A read that fails is repeated after delays that double from minReadBackoff, until readRetryTimeout after the first attempt.
+	minReadBackoff   = 10 * time.Millisecond
+	readRetryTimeout = 700 * time.Millisecond
 	// maxScrubAttempts keeps one object from holding up the scrub of the others.
 	maxScrubAttempts = 60
 	// The scrub pauses while maxCorruptCount objects await their rebuild.
@@ -150,7 +153,7 @@ func (r *reconciler) inspectObject(number uint64, inspect func(*pb.Segment, layo
 			done(nil, err)
 			return
 		}
-		r.env.Scheduler.RunJob(runloop.PoolArchive, func() { err = inspect(segment, layout) }, func() {
+		r.retryRead(func() error { return inspect(segment, layout) }, r.env.Scheduler.GetElapsed()+readRetryTimeout, minReadBackoff, func(err error) {
 			if err != nil && !isLoss(err) {
 				if err = fmt.Errorf("%w: %w", errUnreadable, err); r.getReadError() == nil {
 					r.env.Logger.Error("reading from the object store failed", "segment", number, "error", err)
@@ -159,6 +162,18 @@ func (r *reconciler) inspectObject(number uint64, inspect func(*pb.Segment, layo
 			}
 			done(segment, err)
 		})
+	})
+}
+
+// retryRead runs read in a job. It hides sporadic errors, each of which would make a whole range of objects count as missing.
+func (r *reconciler) retryRead(read func() error, deadline, backoff time.Duration, done func(error)) {
+	var err error
+	r.env.Scheduler.RunJob(runloop.PoolArchive, func() { err = read() }, func() {
+		if err == nil || isLoss(err) || r.env.Scheduler.GetElapsed()+backoff > deadline {
+			done(err)
+		} else {
+			r.env.Scheduler.RunAfter(backoff, func() { r.retryRead(read, deadline, 2*backoff, done) })
+		}
 	})
 }
 
@@ -200,7 +215,7 @@ func (r *reconciler) sweepSegment(number uint64) {
 // probeBucket checks the first and the last object that are not known to be missing. Without one of them, any other
 // may be lost too.
 func (r *reconciler) probeBucket(stored numberRange) {
-	r.probeAt = r.env.Scheduler.GetElapsed() + min(maxProbeInterval, r.env.ScrubInterval)
+	r.probeAt = r.env.Scheduler.GetElapsed() + min(maxProbeInterval-2*readRetryTimeout, r.env.ScrubInterval)
 	probed, missing := stored, r.getUnverified()
 	if missing.contains(probed.first) {
 		probed.first = missing.end

@@ -103,7 +103,7 @@ func NewService(config Config, progress *pb.ArchiveProgress) *Service {
 	}
 	s.connectRationales(progress)
 	restorer := &restorer{env: env, readers: s.readers, repairReaders: s.connectHotTier(), areReadable: s.holdings.areReadable, writer: s.writer, losses: s.losses}
-	s.supplements = newSupplementBuilder(restorer, progress)
+	s.supplements = newSupplementBuilder(*restorer, progress)
 	s.reconciler = newReconciler(restorer, progress, func() uint64 { return s.sealer.nextNumber }, func() {
 		s.rationales.requestRescan()
 		s.rationaleRestorer.repeatAllSegments()
@@ -138,7 +138,7 @@ func NewService(config Config, progress *pb.ArchiveProgress) *Service {
 func (s *Service) connectRationales(progress *pb.ArchiveProgress) {
 	// Peers cause these reads, so they do not count in the status.
 	readers := &readerFactory{env: s.env, fetcher: s.fetcher, caches: s.readers.caches}
-	s.rationales = newRationaleArchiver(s.env, s.readers, s.writer, progress.GetRationaleHeight())
+	s.rationales = newRationaleArchiver(s.env, s.readers, &bucketWriter{env: s.env}, progress.GetRationaleHeight())
 	s.rationaleRestorer = newRationaleRestorer(readers, s.fetcher, progress)
 	s.collector = newRationaleCollector(readers, s.fetcher, s.rationaleRestorer.custodians, progress)
 	s.handovers = newRationaleHandovers(s.readers, s.fetcher, progress)
@@ -278,8 +278,9 @@ func (s *Service) GetStatus() *pb.ArchiveStatus {
 	return status
 }
 
+// getBucketError has a writer for each kind of object, because a store may refuse only the large ones.
 func (s *Service) getBucketError() error {
-	return cmp.Or(s.writer.lastError, s.reconciler.getReadError())
+	return cmp.Or(s.writer.lastError, s.rationales.writer.lastError, s.supplements.restorer.writer.lastError, s.reconciler.getReadError())
 }
 
 // NeedsSeal reports whether an early end of the open segment would make room in a full hot window.

@@ -15,7 +15,7 @@ import (
 // supplementBuilder uploads this validator's supplements, one at a time. Nothing waits for it.
 type supplementBuilder struct {
 	env      *environment
-	restorer *restorer
+	restorer restorer
 	// pending is the rest of the current sweep, which ends at the first segment of the current epoch.
 	// deferred holds the segments that are checked again at retryAt.
 	pending, deferred numberRange
@@ -25,7 +25,8 @@ type supplementBuilder struct {
 	redactedCount uint64
 }
 
-func newSupplementBuilder(restorer *restorer, progress *pb.ArchiveProgress) *supplementBuilder {
+func newSupplementBuilder(restorer restorer, progress *pb.ArchiveProgress) *supplementBuilder {
+	restorer.writer = &bucketWriter{env: restorer.env}
 	b, log := &supplementBuilder{env: restorer.env, restorer: restorer}, restorer.env.Log
 	b.isNeeded = slices.ContainsFunc(log.Membership.GetEarlierSizes(), func(size uint32) bool {
 		return countExtraRows(genesis.NewShardLayout(int(size)), log.Committee.GetSize()) > 0

@@ -2,16 +2,8 @@ package storage
 
 import "math"
 
-const (
-	spoolDirectoryName = "rationales"
-	// inventorySlotCount bounds the slots that one call of SkipMissingBlocks reads.
-	inventorySlotCount = 4096
-)
-
-// GetRationaleSpool returns the directory in which rationales await their upload. It is outside the hot window.
-func (s *Store) GetRationaleSpool() *ObjectDirectory {
-	return &ObjectDirectory{s.root.getChild(spoolDirectoryName)}
-}
+// inventorySlotCount bounds the slots that one call of SkipMissingBlocks reads.
+const inventorySlotCount = 4096
 
 // IsReindexing reports whether GetShard and GetRationale may return ErrNotFound for a stored record. It does not block.
 func (s *Store) IsReindexing() bool {

@@ -82,6 +82,8 @@ type Store struct {
 	window              window
 	archived            Position
 	isEvictionSuspended bool
+
+	spoolBytes atomic.Uint64
 }
 
 // runRead runs a blocking operation unless the store is closed, and delays Close until it returns.

@@ -1,0 +1,27 @@
+package archive
+
+import (
+	"testing"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+func TestArchivedBlocksOfSeveralSegmentsAreFetchedAtOnce(t *testing.T) {
+	t.Parallel()
+	v := newVirtualCluster(newSealedCluster(t, 4, 40))
+	v.eraseHistory(0)
+	v.decodeTime = 10 * time.Millisecond
+	const firstHeight = 2
+	endHeight := v.services[0].env.getCatalog()[1].GetEndHeight() - 1
+	blocks := require.Value(readInVirtualTime(v, 0, func(r *Reader) ([]*pb.Block, error) { return r.GetBlocks(firstHeight, endHeight) }))
+	if uint64(len(blocks)) != endHeight-firstHeight || v.now >= 3*v.decodeTime {
+		t.Fatalf("GetBlocks returned %d blocks after %v, expected %d after two rounds of fetches", len(blocks), v.now, endHeight-firstHeight)
+	}
+	for offset, block := range blocks {
+		if actual := block.GetHeader().GetHeight(); actual != firstHeight+uint64(offset) {
+			t.Errorf("block %d has height %d, expected %d", offset, actual, firstHeight+offset)
+		}
+	}
+}

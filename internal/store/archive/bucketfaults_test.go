@@ -1,0 +1,74 @@
+package archive
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
+)
+
+// segmentRefusingBucket accepts all objects except those of segments.
+type segmentRefusingBucket struct{ Bucket }
+
+func (b segmentRefusingBucket) Put(key string, data []byte) error {
+	if strings.Contains(key, "-shard-") {
+		return errors.New("the object is too large")
+	}
+	return b.Bucket.Put(key, data)
+}
+
+func TestUploadOfRationalesKeepsTheErrorOfASegment(t *testing.T) {
+	t.Parallel()
+	v := newVirtualCluster(newSealedCluster(t, 4, 40))
+	v.services[0].env.Bucket = segmentRefusingBucket{v.services[0].env.Bucket}
+	v.restartServices(discardProgress)
+	v.advanceFor(10 * time.Second)
+	for range 10 {
+		v.services[0].rationales.requestRescan()
+		if v.advanceFor(time.Second); v.services[0].GetStatus().GetObjectStoreError() == "" {
+			t.Fatal("object_store_error is empty although no segment can be uploaded")
+		}
+	}
+}
+
+// sporadicBucket fails every second range read.
+type sporadicBucket struct {
+	Bucket
+	readCount int
+}
+
+func (b *sporadicBucket) GetRange(key string, offset, length uint64) ([]byte, error) {
+	if b.readCount++; b.readCount%2 == 0 {
+		return nil, errors.New("503 SlowDown")
+	}
+	return b.Bucket.GetRange(key, offset, length)
+}
+
+func TestSporadicReadErrorsLeaveNoObjectMissing(t *testing.T) {
+	t.Parallel()
+	v := newDispersedCluster(t, 4)
+	service := v.services[0]
+	service.env.Bucket = &sporadicBucket{Bucket: service.env.Bucket}
+	service.reconciler.addUnverified(numberRange{0, service.env.getCatalog().getSealedCount()})
+	for range 30 {
+		if v.advanceFor(time.Second); service.GetStatus().GetMissingSegments() > 0 {
+			t.Fatalf("the status is {%v}, expected no missing segment", service.GetStatus())
+		}
+	}
+}
+
+func TestRationaleSpoolIsFullUntilItIsUploaded(t *testing.T) {
+	t.Parallel()
+	c, refusesWrites := newSmallWindowCluster(t), true
+	c.appendBlocks(20, 10)
+	v, n := newVirtualCluster(c), c.nodes[0]
+	v.services[0].env.Bucket = writeRefusingBucket{n.bucket, &refusesWrites}
+	require.NoError(t, n.store.GetRationaleSpool().Put("000000000000-part", make([]byte, smallHotBytes/8+1)))
+	for _, refusesWrites = range []bool{true, false} {
+		if v.advanceFor(20 * time.Second); n.store.IsRationaleSpoolFull() != refusesWrites {
+			t.Errorf("IsRationaleSpoolFull is %t with refusesWrites = %t", !refusesWrites, refusesWrites)
+		}
+	}
+}

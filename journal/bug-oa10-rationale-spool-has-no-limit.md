@@ -1,0 +1,11 @@
+# OA10: the spool of rationales had no limit
+
+Found by a model that tested the operator's tools. While one object store was down, its validator's data directory reached 75 MiB with a window of 24 MiB.
+
+**Cause.** The fix of P1 keeps each signed rationale until its upload, and the validator kept signing more.
+
+**Fix.** While the spool exceeds an eighth of the hot window, votes omit their rationales, and the validator logs that. Deleting spooled texts instead would lose signed ones.
+
+**Test.** `TestVotesOmitTheirRationalesWhileTheSpoolIsFull` and `TestRationaleSpoolIsFullUntilItIsUploaded`.
+
+**Cost.** Those votes have no text. The spool still takes the rationales that were signed before it was full.
