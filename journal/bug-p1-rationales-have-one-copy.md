@@ -16,4 +16,4 @@ Known from the limits in the manual. Rationales were lost when a validator evict
 
 **Test.** `TestRationalesAreRestoredFromAnyTPlusOneObjectStores` and the others in `rationaleshards_test.go`, `rationale_test.go` and `rationalehandover_test.go`. `TestHistorySurvivesTheLossOfDisksAndObjectStores` uses real processes.
 
-**Cost.** Rationales take about four times the space; [capacity.md](../docs/operations/capacity.md) has the requests. A liar can make the committee store the shards of up to 80 MiB per segment. `history_complete` also waits for the restoration, and for the shards of all but `t` peers.
+**Cost.** Rationales take about four times the space; [capacity.md](../docs/operations/capacity.md) has the requests. A liar can make the committee store the shards of up to 80 MiB per segment, in up to 64 objects per holder. `history_complete` also waits for the restoration, and for the shards of all but `t` peers.

@@ -25,7 +25,7 @@ type rationaleServer struct {
 	handovers []*rationaleHandover
 	// encoded holds the shards of a segment by part and shard index.
 	encoded *lru.Cache[encodedSegmentKey, [][]*pb.RationaleShard]
-	// queue has at most one request per collector. Only the first is in progress, which bounds the memory and the jobs.
+	// Only the first request of queue is in progress, because each reads far more than the peer's quota is charged.
 	queue []shardRequest
 }
 
@@ -47,24 +47,43 @@ func (s *rationaleServer) mayServe(peer int, request *pb.SegmentReadRequest) boo
 		return peer == s.env.findSuccessor(s.env.Self) && (set == pb.RationaleSet_RATIONALE_SET_HOT || isValidPart && slices.Contains(custodySets, set))
 	case peer >= s.env.Log.Committee.GetSize() || !isValidPart:
 		return false
-	case set == pb.RationaleSet_RATIONALE_SET_ENCODED:
-		return !slices.ContainsFunc(s.queue, func(queued shardRequest) bool { return queued.peer == peer })
 	default:
-		return set == pb.RationaleSet_RATIONALE_SET_HELD
+		return set == pb.RationaleSet_RATIONALE_SET_ENCODED || set == pb.RationaleSet_RATIONALE_SET_HELD
 	}
 }
 
 // servePart fills in response, unless the answer may still change.
 func (s *rationaleServer) servePart(peer int, request *pb.SegmentReadRequest, response *pb.SegmentReadResponse, done func()) {
-	switch current := (shardRequest{peer, request, response, done}); {
-	case s.env.isDeparted():
+	if s.env.isDeparted() {
 		s.serveSuccessor(request, response, done)
-	case request.GetRationaleSet() == pb.RationaleSet_RATIONALE_SET_HELD:
-		s.serveRestorer(current)
-	default:
-		if s.queue = append(s.queue, current); len(s.queue) == 1 {
-			s.serveCollector()
+		return
+	}
+	added := shardRequest{peer, request, response, done}
+	for position, queued := range s.queue {
+		if position > 0 && queued.peer == peer && queued.request.GetRationaleSet() == request.GetRationaleSet() { // The peer no longer awaits it.
+			s.queue[position] = added
+			queued.done()
+			return
 		}
+	}
+	if s.queue = append(s.queue, added); len(s.queue) == 1 {
+		s.serveFirstRequest()
+	}
+}
+
+func (s *rationaleServer) serveFirstRequest() {
+	current := s.queue[0]
+	respond := current.done
+	current.done = func() {
+		respond()
+		if s.queue = slices.Delete(s.queue, 0, 1); len(s.queue) > 0 {
+			s.serveFirstRequest()
+		}
+	}
+	if current.request.GetRationaleSet() == pb.RationaleSet_RATIONALE_SET_HELD {
+		s.serveRestorer(current)
+	} else {
+		s.serveCollector(current)
 	}
 }
 
@@ -93,9 +112,9 @@ func (s *rationaleServer) serveRestorer(current shardRequest) {
 	})
 }
 
-// serveCollector answers the first request of the queue, and then the others.
-func (s *rationaleServer) serveCollector() {
-	current, redacted := s.queue[0], s.env.Store.GetRedactions().ListBundles()
+// serveCollector returns the peer's shard of a part in this validator's custody.
+func (s *rationaleServer) serveCollector(current shardRequest) {
+	redacted := s.env.Store.GetRedactions().ListBundles()
 	number, partNumber := current.request.GetNumber(), current.request.GetOffset()
 	key := encodedSegmentKey{number, s.env.partWriteCount.Load(), len(redacted)}
 	finish := func(parts [][]*pb.RationaleShard, err error) {
@@ -108,9 +127,6 @@ func (s *rationaleServer) serveCollector() {
 			}
 		}
 		current.done()
-		if s.queue = slices.Delete(s.queue, 0, 1); len(s.queue) > 0 {
-			s.serveCollector()
-		}
 	}
 	switch parts, isCached := s.encoded.Get(key); {
 	case current.request.GetRedactedCount() > uint64(len(redacted)) || s.restorer.isPending(number) || slices.ContainsFunc(s.handovers, (*rationaleHandover).isAwaited):

@@ -212,3 +212,18 @@ func TestUnsealedRationaleSurvivesTheLossOfItsAuthor(t *testing.T) {
 	_, err := v.services[0].env.Store.GetRationale(digest)
 	knownbug.ExpectFailure(t, "P1", err)
 }
+
+func TestFloodOfPageRequestsCausesTwoReads(t *testing.T) {
+	t.Parallel()
+	v, responseCount, pageCount := newDispersedCluster(t, 4), 0, 0
+	for range maxQueuedReads {
+		v.services[1].server.serveRead(2, &pb.SegmentReadRequest{RationaleSet: pb.RationaleSet_RATIONALE_SET_HELD}, func(response *pb.SegmentReadResponse) {
+			if responseCount++; response.GetRationalePage() != nil {
+				pageCount++
+			}
+		})
+	}
+	if v.runFor(time.Second); responseCount != maxQueuedReads || pageCount != 2 {
+		t.Errorf("%d of %d responses have a page, expected 2 of %d", pageCount, responseCount, maxQueuedReads)
+	}
+}
