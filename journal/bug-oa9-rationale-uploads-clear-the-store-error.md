@@ -2,10 +2,10 @@
 
 Found by a model that tested the operator's tools. With a store that refused only segments, `declog_archive_write_failing` was 0 in a third of the samples, so its alert could not fire.
 
-**Cause.** All uploads shared one latest error, which any success cleared.
+**Cause.** All writes shared one latest error, which any success cleared. That also hid a store that refused the deletions of retention.
 
-**Fix.** Segments, rationales and supplements each have their own, and the status reports any of them.
+**Fix.** Segments, rationales, supplements and deletions each have their own, and the status reports any of them.
 
-**Test.** `TestUploadOfRationalesKeepsTheErrorOfASegment`.
+**Test.** `TestUploadOfRationalesKeepsTheErrorOfASegment` and `TestUploadOfASegmentKeepsTheErrorOfADeletion`.
 
 **Cost.** None.

@@ -72,3 +72,20 @@ func TestRationaleSpoolIsFullUntilItIsUploaded(t *testing.T) {
 		}
 	}
 }
+
+type deleteRefusingBucket struct{ Bucket }
+
+func (deleteRefusingBucket) Delete(string) error { return errors.New("403 AccessDenied") }
+
+func TestUploadOfASegmentKeepsTheErrorOfADeletion(t *testing.T) {
+	t.Parallel()
+	v := newDispersedCluster(t, 4)
+	service := v.services[0]
+	service.env.Bucket = deleteRefusingBucket{service.env.Bucket}
+	service.SetCatalog(service.env.getCatalog()[1:])
+	v.advanceFor(5 * time.Second)
+	service.writer.runWrite(func() error { return nil }, func(error) {})
+	if v.runFor(time.Millisecond); !strings.Contains(service.GetStatus().GetObjectStoreError(), "AccessDenied") {
+		t.Errorf("the status is {%v}, expected the error of the deletion", service.GetStatus())
+	}
+}

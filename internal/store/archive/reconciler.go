@@ -78,7 +78,7 @@ type reconciler struct {
 
 func newReconciler(restorer *restorer, progress *pb.ArchiveProgress, getBuiltCount func() uint64, onLoss func()) *reconciler {
 	return &reconciler{
-		env: restorer.env, readers: restorer.repairReaders, writer: restorer.writer, restorer: restorer, onLoss: onLoss,
+		env: restorer.env, readers: restorer.repairReaders, writer: &bucketWriter{env: restorer.env}, restorer: restorer, onLoss: onLoss,
 		getBuiltCount: getBuiltCount, unverified: decodeRange(progress.GetUnverifiedSegments()),
 		scrubNumber: progress.GetNextScrubbedSegment(), firstUnprunedNumber: progress.GetFirstUnprunedSegment(),
 		corrupt: slices.Clone(progress.GetCorruptSegments()), unreadable: numberRange{progress.GetFirstUnprunedSegment(), progress.GetNextSegment()},

@@ -278,14 +278,14 @@ func (s *Service) GetStatus() *pb.ArchiveStatus {
 	return status
 }
 
-// getBucketError has a writer for each kind of object, because a store may refuse only the large ones.
+// getBucketError has a writer for each kind of write, because a store may refuse only large objects, or only deletions.
 func (s *Service) getBucketError() error {
-	return cmp.Or(s.writer.lastError, s.rationales.writer.lastError, s.supplements.restorer.writer.lastError, s.reconciler.getReadError())
+	return cmp.Or(s.writer.lastError, s.reconciler.writer.lastError, s.rationales.writer.lastError, s.supplements.restorer.writer.lastError, s.reconciler.getReadError())
 }
 
 // NeedsSeal reports whether an early end of the open segment would make room in a full hot window.
 func (s *Service) NeedsSeal() bool {
-	return s.env.Store.GetWindowUsage().NeedsSeal && s.getBucketError() == nil && !s.sealer.isUploaded && s.lowWatermark.isColdTierReadable
+	return s.env.Store.GetWindowUsage().NeedsSeal && cmp.Or(s.writer.lastError, s.reconciler.getReadError()) == nil && !s.sealer.isUploaded && s.lowWatermark.isColdTierReadable
 }
 
 // IsComplete reports whether no object of a sealed segment is known to be missing, and all their rationales are uploaded, restored and handed over.
