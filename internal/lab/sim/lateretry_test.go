@@ -118,7 +118,9 @@ func (s *simulation) offsetAllClocks(offset time.Duration) {
 // checkRetry submits r once more, with a new signature.
 func (r *request) checkRetry() {
 	admitter, result := r.nodes[0].process.replica.GetIngress(), errors.New("the retry has no answer")
-	r.signed = nil
+	// The ledger time of an idle log can lag by more than half of the short lifetime.
+	lifetimeMs, ledgerTimeMs := r.log.Parameters.GetMaxProposalLifetimeMs(), r.nodes[0].process.replica.GetLedgerTimeMs()
+	r.signed = r.fixture.SignProposal(r.proposal, min(startTimeMs+r.now.Milliseconds()+lifetimeMs/2, ledgerTimeMs+lifetimeMs))
 	admitter.Submit(require.Value(admitter.Prepare(r.buildMessage())), ingress.Waiter{OnDone: func(index uint64, err error) {
 		if result = err; err == nil && index != r.receipt.GetEntry().GetIndex() {
 			r.failf("the retry is decided at index %d, expected %d", index, r.receipt.GetEntry().GetIndex())

@@ -68,7 +68,7 @@ func (a *rationaleArchiver) isComplete() bool {
 func (a *rationaleArchiver) measureSpool() {
 	store := a.env.Store
 	wasFull := store.IsRationaleSpoolFull()
-	if a.isMeasuring || a.isSpoolEmpty && !a.isUploading && !wasFull {
+	if a.isMeasuring || len(a.env.getCatalog()) == 0 || a.isSpoolEmpty && !a.isUploading && !wasFull {
 		return
 	}
 	a.isMeasuring = true
