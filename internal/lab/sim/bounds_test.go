@@ -66,13 +66,6 @@ func (sizes stateSizes) addValue(field stateField, value reflect.Value, visited 
 	}
 }
 
-func (sizes stateSizes) sumBytes() (byteCount int) {
-	for _, size := range sizes {
-		byteCount += size
-	}
-	return byteCount
-}
-
 // measureCatalogAndFrontier returns the size of the segment records in a snapshot's parts, and of the frontier,
 // which has one hash for each set bit of the log size. unmeasuredTypes has their decoded forms.
 func measureCatalogAndFrontier(parts reflect.Value) int {
@@ -93,25 +86,38 @@ func (n *node) measureFields() stateSizes {
 	return sizes
 }
 
-// measureRetainedState returns the least size of each field while script runs. That leaves out what is in flight,
-// although never all of it is absent at once. A leak is in every sample.
-func (n *node) measureRetainedState(script func()) stateSizes {
-	retained, isRunning := n.measureFields(), true
+// measureRetainedState returns the mean, over nodes, of the sum of each field's least size while script runs.
+// That leaves out what is in flight, although never all of it is absent at once. A leak is in every sample.
+func (s *simulation) measureRetainedState(nodes []*node, script func()) int {
+	const sampleInterval = 730 * time.Millisecond
+	var retained []stateSizes
+	for _, n := range nodes {
+		retained = append(retained, n.measureFields())
+	}
+	isRunning := true
 	var takeSample func()
 	takeSample = func() {
 		if !isRunning {
 			return
 		}
-		sample := n.measureFields()
-		for field, size := range retained {
-			retained[field] = min(size, sample[field])
+		for index, n := range nodes {
+			sample := n.measureFields()
+			for field, size := range retained[index] {
+				retained[index][field] = min(size, sample[field])
+			}
 		}
-		n.runAfter(310*time.Millisecond, takeSample)
+		s.runAfter(sampleInterval, takeSample)
 	}
-	takeSample()
+	s.runAfter(sampleInterval, takeSample)
 	script()
 	isRunning = false
-	return retained
+	byteCount := 0
+	for _, sizes := range retained {
+		for _, size := range sizes {
+			byteCount += size
+		}
+	}
+	return byteCount / len(nodes)
 }
 
 // TestStateDoesNotGrowWithHistory compares the memory of idle replicas after rounds of load, faults and floods.
@@ -119,7 +125,8 @@ func TestStateDoesNotGrowWithHistory(t *testing.T) {
 	const smallCount, largeCount = 50, 1000
 	runScenario(t, func(s *simulation) {
 		s.startCluster(committee{validatorCount: 7, byzantineCount: 1, window: 30 * time.Second})
-		flooder, observed := s.nodes[6], s.nodes[0]
+		// One node does not suffice: a rollback replaces its ledger, and with it any leak in the ledger.
+		flooder, observed := s.nodes[6], s.nodes[:6]
 		replaceLeader := func() {
 			defer s.partition([]*node{s.getLeader(s.getTerm())})()
 			s.runFor(2 * time.Second)
@@ -137,16 +144,16 @@ func TestStateDoesNotGrowWithHistory(t *testing.T) {
 			s.runLongOutage(3*time.Hour, 3)
 			s.runFor(45 * time.Second)
 			s.checkCommitResumes()
-			retained := observed.measureRetainedState(func() {
-				// The observed node must not always lead, and the last commit must leave the five snapshots that it serves.
+			size := s.measureRetainedState(observed, func() {
+				// No node must lead throughout, and the last commit must leave the five snapshots that each serves.
 				replaceLeader()
 				s.runFor(2 * time.Minute)
 			})
-			sizes = append(sizes, retained.sumBytes())
+			sizes = append(sizes, size)
 		}
 		s.tracef("state sizes: %v", sizes)
 		if growth := sizes[3] - slices.Max(sizes[:2]); growth >= largeCount { // One byte per request is a leak.
-			s.failf("the state of %v after each round has %v bytes", observed, sizes)
+			s.failf("the state of nodes 0 to %d after each round has a mean of %v bytes", len(observed)-1, sizes)
 		}
 	})
 }
