@@ -42,6 +42,8 @@ assert.equal((await client.getResolution(escalation))?.outcome, 'resolved_approv
 await assert.rejects(client.submit({...request, change: {...request.change, action: ''}}), {code: 'invalid_argument'});
 await assert.rejects(client.submit({...request, change: {...request.change, content: {port: NaN}}}), /no exact JSON form/);
 await assert.rejects(client.submit({...request, createdAtMs: 1}), /idempotency window/);
+const oversizedRequest = {...request, evidence: [{name: 'oversized', kind: 'note', content: Buffer.alloc(20 << 20, ' ')}]};
+await assert.rejects(client.submit(oversizedRequest, 60_000), {code: 'invalid_argument', message: /max_bundle_bytes is 16777216/});
 const unregisteredKey = generateKeyPairSync('ed25519').privateKey.export({type: 'pkcs8', format: 'pem'});
 await assert.rejects(new Client({...options, key: unregisteredKey}).submit(request, 60_000), {code: 'permission_denied'});
 
@@ -99,8 +101,11 @@ assert.deepEqual(undecidedTimes, [undefined, undefined, String(request.createdAt
 await Promise.all([slowCheck, compressedCheck]);
 
 // A client that knows only genesis learns of a shorter proposal lifetime.
-runDeclog('governance apply --parameter max_proposal_lifetime_ms=30s --key operators/operator-0.key --key operators/operator-1.key');
+runDeclog('governance apply --parameter max_proposal_lifetime_ms=30s --parameter max_bundle_bytes=33554432 --key operators/operator-0.key --key operators/operator-1.key');
 assert.equal((await new Client(options).submit({...request, idempotencyKey: 'later'}, 60_000)).outcome, 'escalated');
+
+// It also learns of a higher max_bundle_bytes, and then uploads the bundle.
+await assert.rejects(new Client(options).submit({...oversizedRequest, change: {...request.change, action: ''}}, 120_000), {code: 'invalid_argument', message: /action/});
 
 // A receipt verifies from genesis alone although its validator omits the proofs that the client has.
 const laterRequest = {...request, idempotencyKey: 'later'};

@@ -71,9 +71,8 @@ export class Client {
   async submit(request, timeoutMs = defaultTimeoutMs) {
     const {proposal, evidence} = buildProposal(this.#options.client, request);
     const proposalId = hashMessage('proposal', 'Proposal', proposal).toString('hex');
-    const getParameters = () => this.#membership.parameters ?? this.#genesis.configuration.parameters;
     // After that time, validators would have to search the archive for each retry.
-    const lastSubmissionAtMs = request.createdAtMs + Number(getParameters().archive?.idempotency_window_ms ?? defaultIdempotencyWindowMs) / 2;
+    const lastSubmissionAtMs = request.createdAtMs + Number(this.#getParameters().archive?.idempotency_window_ms ?? defaultIdempotencyWindowMs) / 2;
     requireCondition(Date.now() < lastSubmissionAtMs,
       `createdAtMs is ${request.createdAtMs}, expected a time in the last half of the idempotency window; search the log for proposal ${proposalId}`);
     // A retry with a later createdAtMs would skip the search for its first decision, unless the key makes it another proposal.
@@ -81,7 +80,7 @@ export class Client {
     const isUniqueToCreatedAt = proposal.idempotency_key.includes(String(createdAtMs));
     requireCondition(!isUniqueToCreatedAt || createdAtMs <= Date.now(), `createdAtMs is ${createdAtMs}, expected a time in the past`);
     const buildMessage = () => ({
-      signed_proposal: signProposal(this.#logId, this.#key, proposal, BigInt(Date.now()) + getParameters().max_proposal_lifetime_ms / 2n),
+      signed_proposal: signProposal(this.#logId, this.#key, proposal, BigInt(Date.now()) + this.#getParameters().max_proposal_lifetime_ms / 2n),
       evidence, ...(isUniqueToCreatedAt ? signUndecidedTime(this.#logId, this.#key, proposal, createdAtMs) : {}),
     });
     return this.#requestDecision('Submit', buildMessage, proposalId, Math.min(Date.now() + timeoutMs, lastSubmissionAtMs));
@@ -156,25 +155,44 @@ export class Client {
    * Sends the message only to a validator of the latest epoch. Any other server may prove that there is a later one.
    * @param {Awaited<ReturnType<typeof openConnection>>} connection
    * @param {string} method
-   * @param {object} message
+   * @param {Message} message
    * @param {AbortSignal} signal
    */
   async #callValidator({socket, serverKey}, method, message, signal) {
     if (this.#membership.validators.some((/** @type {Message} */ validator) => serverKey.equals(validator.public_key))) {
-      return callMethod(socket, method, message, signal);
+      if (!this.#checkBundleSize(message)) return callMethod(socket, method, message, signal);
+      // A validator would refuse the upload with a retryable error. A later epoch may have raised the limit.
+      const sizeError = await this.#fetchEpochs(socket, signal) && this.#checkBundleSize(message);
+      throw sizeError || new Error('the evidence exceeded max_bundle_bytes of an epoch that may have ended');
     }
     await this.#fetchEpochs(socket, signal);
     throw new Error(`key ${serverKey.toString('base64')} was not that of a known validator; the latest epoch is ${this.knownEpochs.length + 1}`);
   }
 
   /**
+   * Returns an error if the evidence exceeds the limit of the latest known epoch, or else null.
+   * @param {Message} message
+   */
+  #checkBundleSize({evidence}) {
+    const bundleBytes = (evidence?.manifest.items ?? []).reduce((/** @type {number} */ sum, /** @type {Message} */ item) => sum + Number(item.size), 0);
+    const maxBytes = this.#getParameters().max_bundle_bytes;
+    return bundleBytes > maxBytes ? new APIError({code: 'invalid_argument', message: `the evidence has ${bundleBytes} bytes, and max_bundle_bytes is ${maxBytes}`}) : null;
+  }
+
+  #getParameters() {
+    return this.#membership.parameters ?? this.#genesis.configuration.parameters;
+  }
+
+  /**
+   * Reports whether the server has answered.
    * @param {import('node:tls').TLSSocket} socket
    * @param {AbortSignal} signal
    */
   async #fetchEpochs(socket, signal) {
     const {knownEpochs} = this;
-    const {proofs = []} = await callMethod(socket, 'GetEpochs', {known_epoch: knownEpochs.length + 1}, signal).catch(() => ({}));
-    this.#adoptEpochs([...knownEpochs, ...proofs]);
+    const response = await callMethod(socket, 'GetEpochs', {known_epoch: knownEpochs.length + 1}, signal).catch(() => null);
+    this.#adoptEpochs([...knownEpochs, ...response?.proofs ?? []]);
+    return response !== null;
   }
 
   /** @param {unknown[]} proofs from epoch 2 on */
