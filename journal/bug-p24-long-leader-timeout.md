@@ -19,3 +19,4 @@ A long timeout still requires a long `responsive_window_ms`, for which a decisio
 **Open.** A membership or parameter change closes admission until the pending proposals are decided, for up to `decision_deadline_ms`. Ending that wait early would escalate valid proposals, and carrying them into the next epoch needs new shards, panels and votes. Neither was attempted.
 Postponing the change until slow proposals are decided would not help under load, where some are always pending, and would delay the removal of a faulty validator.
 `TestSlowProposalDoesNotCloseAdmissionDuringAChange` shows it, as an expected failure.
+The pause is within the documented promise: [membership.md](../docs/operations/membership.md) states that admission pauses for at most `decision_deadline_ms`. The 10 s concern a heal of the network, and pending proposals still commit during the pause.

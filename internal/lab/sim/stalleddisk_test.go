@@ -11,14 +11,15 @@ import (
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
-// stallingScheduler never runs a sync of the write-ahead log once isStalled is set.
+// stallingScheduler never runs a job that the function callerName starts once isStalled is set.
 type stallingScheduler struct {
 	runloop.Scheduler
-	isStalled *bool
+	isStalled  *bool
+	callerName string
 }
 
 func (s stallingScheduler) RunJob(pool runloop.Pool, work, done func()) {
-	if !*s.isStalled || !strings.Contains(string(debug.Stack()), "(*Syncer).startSync") {
+	if !*s.isStalled || !strings.Contains(string(debug.Stack()), s.callerName) {
 		s.Scheduler.RunJob(pool, work, done)
 	}
 }
@@ -29,7 +30,7 @@ func TestStalledDiskIsReportedAndItsBufferIsBounded(t *testing.T) {
 		target, isStalled := s.getLeader(s.getTerm()+2), false
 		var failure error
 		target.editConfig = func(_ *process, config *replica.Config) {
-			config.Scheduler, config.Fail = stallingScheduler{config.Scheduler, &isStalled}, func(err error) { failure = err }
+			config.Scheduler, config.Fail = stallingScheduler{config.Scheduler, &isStalled, "(*Syncer).startSync"}, func(err error) { failure = err }
 		}
 		target.kill()
 		target.start()
@@ -42,6 +43,39 @@ func TestStalledDiskIsReportedAndItsBufferIsBounded(t *testing.T) {
 		target.process.store.AppendRationale(signing.Digest{}, make([]byte, 96<<20))
 		if s.runFor(time.Second); failure == nil {
 			s.failf("%v still buffers writes", target)
+		}
+	})
+}
+
+func TestStalledWatermarkIsReportedAndItsQueueIsBounded(t *testing.T) {
+	runWithoutHeal(t, func(s *simulation) {
+		s.createCluster(committee{validatorCount: 4})
+		s.startWithLocalWatermarks(nil)
+		target, isStalled := s.getLeader(s.getTerm()+2), false
+		addWatermark := target.editConfig
+		var failure error
+		target.editConfig = func(p *process, config *replica.Config) {
+			addWatermark(p, config)
+			config.Scheduler, config.Fail = stallingScheduler{config.Scheduler, &isStalled, "(*Watermark).writeCopy("}, func(err error) { failure = err }
+		}
+		target.kill()
+		target.start()
+		target.runUntilRepaired()
+		isStalled = true
+		s.submit(requestOptions{ingress: s.getLeader(s.getTerm())})
+		s.runFor(7 * time.Second)
+		if status := target.process.replica.GetStatus(); !strings.Contains(status.GetUnreadyCause(), "watermark_directory") || failure != nil {
+			s.failf("unready_cause is %q and the failure is %v, expected a stalled watermark and no failure", status.GetUnreadyCause(), failure)
+		}
+		s.runFor(7 * time.Second)
+		if names := s.getLeader(s.getTerm()).process.replica.GetStatus().GetUnresponsiveValidators(); len(names) != 1 {
+			s.failf("the unresponsive validators are %v, expected only %v", names, target)
+		}
+		isStalled = false // The dropped write still never ends.
+		for deadline := s.now + 30*time.Minute; failure == nil; s.runFor(time.Second) {
+			if s.now > deadline {
+				s.failf("%v still queues votes", target)
+			}
 		}
 	})
 }

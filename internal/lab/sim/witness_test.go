@@ -165,3 +165,48 @@ func TestSilentValidatorOfFourDoesNotBlockTwoCorruptRecords(t *testing.T) {
 		knownbug.ExpectFailure(t, "C1x", damaged.process.replica.GetIngress().CheckCapacity())
 	})
 }
+
+func TestCorruptWatermarkDoesNotBlockARestartedQuorum(t *testing.T) {
+	for _, members := range []committee{{validatorCount: 4}, {validatorCount: 4, byzantineCount: 1}, {validatorCount: 7, byzantineCount: 1}} {
+		t.Run(fmt.Sprint(members.validatorCount, members.byzantineCount), func(t *testing.T) {
+			runScenario(t, func(s *simulation) {
+				s.createCluster(members)
+				watermarks, damaged := s.startWithLocalWatermarks(nil), s.nodes[0]
+				s.runFor(time.Second)
+				applyFault(s.nodes, (*node).kill, nil)
+				watermarks.corruptRecords(damaged, "watermark")
+				for _, n := range s.nodes[:s.log.Committee.GetQuorumSize()] {
+					n.start()
+				}
+				s.runUntil(commitDeadline, pollInterval, damaged.process.replica.GetIngress().CheckCapacity)
+			})
+		})
+	}
+}
+
+// Node 3 has missed an entry, and only node 2 still has a watermark that covers it.
+func TestCorruptWatermarkIsNoWitnessForAReinstalledValidator(t *testing.T) {
+	runWithoutHeal(t, func(s *simulation) {
+		s.createCluster(committee{validatorCount: 4})
+		watermarks, backups := s.startWithLocalWatermarks(nil), map[*node]*vfs.MemFS{}
+		s.runFor(time.Second)
+		s.nodes[3].kill()
+		for _, n := range s.nodes[:3] {
+			backups[n] = n.disk.cloneDurableState()
+		}
+		s.submit(requestOptions{ingress: s.nodes[0]})
+		s.runUntilAnswered()
+		applyFault(s.nodes[:3], (*node).kill, nil)
+		s.runFor(time.Second)
+		s.forbidProposals(1)
+		s.nodes[0].replaceDisk(backups[s.nodes[0]])
+		s.nodes[0].eraseBucket()
+		watermarks.corruptRecords(s.nodes[0], "watermark")
+		watermarks.reinstall(s.nodes[1], backups[s.nodes[1]])
+		s.nodes[2].replaceDisk(backups[s.nodes[2]])
+		for _, n := range s.listOthers(s.nodes[1:2]) {
+			n.start()
+		}
+		s.runFor(5 * time.Second)
+	})
+}

@@ -210,6 +210,6 @@ func (c *cluster) deliver(from, to *simulatedNode, message *pb.ConsensusMessage)
 		return
 	}
 	for isDue := true; isDue; isDue = c.random.Float64() < c.duplicationRate {
-		c.schedule(c.now+c.drawDuration(c.maxNetworkDelay), func() { to.receive(from.validator, message) })
+		c.schedule(c.now+to.receiveDelay+c.drawDuration(c.maxNetworkDelay), func() { to.receive(from.validator, message) })
 	}
 }

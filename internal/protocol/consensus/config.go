@@ -64,4 +64,6 @@ type Status struct {
 	IsTermAbandoned bool
 	// Backoff is the additional time that the leader has because earlier terms have failed.
 	Backoff time.Duration
+	// StartBackoff is the part of Backoff that the leader monitor may grant until the first commit of the term.
+	StartBackoff time.Duration
 }

@@ -139,7 +139,7 @@ func (c *Core) HandleMessage(now time.Duration, peer int, message *pb.ConsensusM
 // HandlePersisted releases the vote or timeout that waited for Persist with token or an earlier one.
 // It returns that vote, whose signature also covers ballotDigest, or nil.
 func (c *Core) HandlePersisted(now time.Duration, token uint64, ballotDigest signing.Digest) *pb.BlockVote {
-	c.latency.finishSync(now, token)
+	c.latency.finishSync(now, token, c.lastToken)
 	if c.hasDiverged {
 		return nil
 	}
@@ -158,6 +158,7 @@ func (c *Core) GetStatus() Status {
 		IsCaughtUp:      c.isCaughtUp(),
 		IsTermAbandoned: c.isTermAbandoned(),
 		Backoff:         c.getBackoff(),
+		StartBackoff:    min(c.getBackoff(), c.timers.getMaxOmissionBackoff(c.term, c.config.LeaderTimeout)),
 	}
 }
 

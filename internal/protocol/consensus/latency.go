@@ -23,10 +23,22 @@ func (m *latencyMonitor) startSync(now time.Duration, token uint64) {
 	}
 }
 
-func (m *latencyMonitor) finishSync(now time.Duration, durableToken uint64) {
+// finishSync continues with the write of lastToken, if that is outstanding.
+func (m *latencyMonitor) finishSync(now time.Duration, durableToken, lastToken uint64) {
 	if m.syncToken != 0 && durableToken >= m.syncToken {
 		m.syncToken, m.syncDuration = 0, now-m.syncStartedAt
+		if lastToken > durableToken {
+			m.startSync(now, lastToken)
+		}
 	}
+}
+
+// getSyncDuration returns the duration of the last sync, or the age of the outstanding one if that is greater.
+func (m *latencyMonitor) getSyncDuration(now time.Duration) time.Duration {
+	if m.syncToken == 0 {
+		return m.syncDuration
+	}
+	return max(m.syncDuration, now-m.syncStartedAt)
 }
 
 func (c *Core) isTimeoutExtended() bool { return c.timers.leader > c.config.LeaderTimeout }
@@ -38,7 +50,10 @@ func (c *Core) advanceLatencyProbe() {
 }
 
 func (c *Core) handleLatencyProbe(peer int, probe *pb.LatencyProbe) {
-	answer := &pb.LatencyProbe{SentAtNs: probe.GetSentAtNs(), SyncDurationNs: int64(c.latency.syncDuration)}
+	if !c.recovery.isComplete { // The replica signs nothing, so it is part of no quorum.
+		return
+	}
+	answer := &pb.LatencyProbe{SentAtNs: probe.GetSentAtNs(), SyncDurationNs: int64(c.latency.getSyncDuration(c.now))}
 	c.emitEffect(Send{peer, &pb.ConsensusMessage{Body: &pb.ConsensusMessage_LatencyAnswer{LatencyAnswer: answer}}})
 }
 
@@ -52,7 +67,7 @@ func (c *Core) handleLatencyAnswer(peer int, answer *pb.LatencyProbe) {
 	if t.peerLatencies == nil {
 		t.peerLatencies = map[int]time.Duration{}
 	}
-	t.peerLatencies[peer], t.peerLatencies[c.config.Self] = c.now-sentAt+min(syncDuration, maxExtendedTimeout), c.latency.syncDuration
+	t.peerLatencies[peer], t.peerLatencies[c.config.Self] = c.now-sentAt+min(syncDuration, maxExtendedTimeout), min(c.latency.getSyncDuration(c.now), maxExtendedTimeout)
 	if len(t.peerLatencies) < c.committee.GetQuorumSize() {
 		return
 	}

@@ -45,6 +45,8 @@ type simulatedNode struct {
 	pausedUntil time.Duration
 	// executionTime is the time from an Execute effect to its result.
 	executionTime time.Duration
+	// receiveDelay is added to the network delay of each incoming message.
+	receiveDelay time.Duration
 
 	executed Base
 	// speculatedID is the block that awaits Finalize or the end of RollBack, or nil.

@@ -131,6 +131,6 @@ func (c *Core) sendCertificates(peer int, nonce []byte) {
 	state.nextUpdateAt = c.now + c.config.BlockInterval
 	message := wrapCertificates(c.getCertificates(), nonce)
 	message.GetUpdate().IsRecovered, message.GetUpdate().IsWitness = c.recovery.isComplete, c.isWitness()
-	message.GetUpdate().IsReadOnly = c.recovery.watermark.IsReadOnly
+	message.GetUpdate().IsReadOnly, message.GetUpdate().IsEpochWitness = c.recovery.watermark.IsReadOnly, c.isEpochWitness()
 	c.emitEffect(Send{peer, message})
 }

@@ -17,6 +17,8 @@ type recovery struct {
 	replied, recovered validatorset.Set
 	// witnesses holds those of replied that have not forgotten the end of the epoch.
 	witnesses validatorset.Set
+	// epochWitnesses holds those that have not forgotten it either, but may have forgotten entries.
+	epochWitnesses validatorset.Set
 	// repliedAt is the time at which replied last grew.
 	repliedAt    time.Duration
 	watermark    Watermark
@@ -142,6 +144,9 @@ func (c *Core) handleCertificateUpdate(peer int, update *pb.CertificateUpdate) e
 		c.peers.states[peer].contactUntil = c.now + c.timers.leader
 		if update.GetIsWitness() {
 			c.recovery.witnesses.Add(peer)
+		}
+		if update.GetIsEpochWitness() {
+			c.recovery.epochWitnesses.Add(peer)
 		}
 		if c.recovery.replied.Add(peer); update.GetIsRecovered() {
 			c.recovery.recovered.Add(peer)

@@ -94,3 +94,9 @@ func (t timers) getBackoff(failedCount int) time.Duration {
 	}
 	return t.leader >> (maxFailedCount - failedCount)
 }
+
+// getMaxOmissionBackoff returns the backoff with which a leader that omits an overdue ballot is replaced within its start timeout.
+// The leader monitor gives it the configured timeout and twice the backoff.
+func (t timers) getMaxOmissionBackoff(term uint64, configuredTimeout time.Duration) time.Duration {
+	return (t.getStartTimeout(term) - configuredTimeout) / 2
+}

@@ -2,11 +2,13 @@ package consensus
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/knownbug"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -52,6 +54,41 @@ func TestHealEndsTheExtensionWithinAFaultyLeadersTerm(t *testing.T) {
 	c.stallLeaders(maxByzantineCount)
 	c.maxNetworkDelay = 2 * time.Millisecond
 	c.requireProgress(10 * time.Second)
+}
+
+// Validator 3 answers latency probes at once, but every quorum needs validator 2, whose messages are slow.
+func TestValidatorThatDoesNotVoteDoesNotEndTheExtension(t *testing.T) {
+	checkProgress := func(t *testing.T, disableVotes func(*simulatedNode)) error {
+		c := startStableCluster(t, 4)
+		disableVotes(c.nodes[3])
+		c.nodes[2].receiveDelay = time.Second
+		c.runFor(time.Minute)
+		term, height := c.getTerm(), c.nodes[0].certifiedHeight
+		if c.runFor(time.Minute); c.getTerm() != term || c.nodes[0].certifiedHeight == height {
+			return fmt.Errorf("%d terms ended and %d blocks were certified in a minute, expected a stable leader", c.getTerm()-term, c.nodes[0].certifiedHeight-height)
+		}
+		return nil
+	}
+	t.Run("stalled disk", func(t *testing.T) {
+		require.NoError(t, checkProgress(t, func(node *simulatedNode) { node.syncedAt = time.Hour }))
+	})
+	t.Run("incomplete recovery", func(t *testing.T) {
+		require.NoError(t, checkProgress(t, func(node *simulatedNode) {
+			node.kill()
+			node.start()
+			node.core.SetWatermark(Watermark{Height: math.MaxUint64})
+		}))
+	})
+	t.Run("liar that takes part only in changes of the term", func(t *testing.T) {
+		knownbug.ExpectFailure(t, "MB2", checkProgress(t, func(node *simulatedNode) {
+			node.adversary = &adversary{rewrite: func(_ *simulatedNode, _ int, message *pb.ConsensusMessage) *pb.ConsensusMessage {
+				if message.GetVote() != nil || message.GetProposal() != nil {
+					return nil
+				}
+				return message
+			}}
+		}))
+	})
 }
 
 func startWithLeaderTimeout(t *testing.T, leaderTimeout time.Duration, byzantineCount int) *cluster {

@@ -60,6 +60,8 @@ func (c *Core) CheckWitnesses() error {
 		required = min(required, c.getBlockingCount())
 	}
 	if c.isWitness() {
+		// A replica without an intact record also relies on the witnesses to remember entries, which these do not.
+		witnesses = witnesses.Union(c.recovery.epochWitnesses)
 		witnesses.Add(c.config.Self)
 	}
 	if !c.isRecoveringWithQuorum() || witnesses.Count() >= required {
@@ -102,6 +104,11 @@ func (c *Core) haveAllReplied() bool { return c.recovery.replied.Count()+1 == c.
 func (c *Core) isWitness() bool {
 	hasRecord := c.recovery.watermark.Local == RecordPresent || c.recovery.watermark.Local == RecordAssumed
 	return c.recovery.isComplete || hasRecord && c.getCertifiedHeight() >= c.recovery.watermark.Height
+}
+
+// isEpochWitness is like isWitness for a replica that has only the record of the ends of epochs.
+func (c *Core) isEpochWitness() bool {
+	return c.recovery.watermark.Local == RecordEpochsOnly && c.getCertifiedHeight() >= c.recovery.watermark.Height
 }
 
 // isWatermarkReached does not wait for an unread record if more than t peers, and so an honest one, have passed this check.

@@ -3,6 +3,7 @@ package mempool
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
@@ -75,6 +76,8 @@ type Mempool struct {
 	// executionStartedAt is the time of the last PrepareBlock, and tickAt the earliest time for the monitor's next tick.
 	executionStartedAt, tickAt time.Duration
 	pingCount                  int
+	// hasCommitInTerm reports that a block of the current term has committed a proposal.
+	hasCommitInTerm bool
 }
 
 // New returns an empty Mempool.
@@ -169,11 +172,15 @@ func (m *Mempool) HandleFinalized(block *pb.Block, executed *execution.ExecutedB
 		m.config.Logger.Warn("leader proposed a block with forged, repeated or malformed ballots", "term", header.GetTerm(), "height", header.GetHeight())
 		m.config.Consensus.SuspectLeader()
 	}
+	if !m.hasCommitInTerm && m.config.Consensus.GetConsensusStatus().Term == header.GetTerm() {
+		m.hasCommitInTerm = slices.ContainsFunc(executed.Result.Entries, func(entry ledger.Entry) bool { return entry.Entry.GetDecision().GetOutcome() == pb.Outcome_OUTCOME_COMMITTED })
+	}
 	m.outbox.handleFinalized(executed.Batch)
 }
 
 // EnterTerm hands the unfinalized ballots to the leader of a new term.
 func (m *Mempool) EnterTerm(term uint64) {
+	m.hasCommitInTerm = false
 	m.pool.resetOverdue()
 	if !m.config.isLeader() {
 		m.pool.dropOverdue()
@@ -209,7 +216,7 @@ func (m *Mempool) Tick(now time.Duration) {
 	}
 	m.overdue.dropSatisfied()
 	m.overdue.requestBallots()
-	allowance := m.config.Consensus.GetConsensusStatus().Backoff + 2*m.pacer.getPacedInterval()
+	allowance := m.getBackoff() + 2*m.pacer.getPacedInterval()
 	actions := m.monitor.Tick(now, m.outbox.listInFlight, allowance, !m.config.Consensus.HasUnfinalizedContent())
 	m.overdue.offerBallots(actions.Offers)
 	if actions.ShouldPublish {
@@ -222,6 +229,15 @@ func (m *Mempool) Tick(now time.Duration) {
 	if actions.ShouldComplain {
 		m.config.Consensus.SuspectLeader()
 	}
+}
+
+// getBackoff grants the whole backoff only to a leader under which commits have resumed.
+func (m *Mempool) getBackoff() time.Duration {
+	status := m.config.Consensus.GetConsensusStatus()
+	if m.hasCommitInTerm {
+		return status.Backoff
+	}
+	return status.StartBackoff
 }
 
 // GetNextTick returns the latest time for the next call of Tick.

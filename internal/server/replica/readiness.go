@@ -28,6 +28,9 @@ func (r *Replica) checkReadiness() error {
 	if err := r.syncer.CheckProgress(); err != nil {
 		return fmt.Errorf("%w: %w", ingress.ErrUnavailable, err)
 	}
+	if err := r.watermark.CheckProgress(); err != nil {
+		return fmt.Errorf("%w: watermark_directory: %w", ingress.ErrUnavailable, err)
+	}
 	if r.GetView() == nil || !r.IsParticipating() || r.finalized.GetTimeMs() == 0 {
 		return ingress.ErrCatchingUp
 	}
@@ -38,10 +41,11 @@ func (r *Replica) checkReadiness() error {
 }
 
 // IsParticipating reports whether the replica may send ballots: it has recovered, is not behind, and the epoch has not ended.
+// A replica whose block votes wait for a stalled watermark sends none, because it would count toward the quorum margin.
 func (r *Replica) IsParticipating() bool {
 	if r.core == nil || r.finalized.HasEpochEnded() {
 		return false
 	}
 	status := r.core.GetStatus()
-	return status.IsRecovered && status.IsCaughtUp
+	return status.IsRecovered && status.IsCaughtUp && r.watermark.CheckProgress() == nil
 }

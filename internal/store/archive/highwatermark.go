@@ -23,6 +23,10 @@ const (
 	epochRecordSuffix = ".epoch"
 	// remoteWatermarkInterval bounds the rate of writes, because an object store charges for each request.
 	remoteWatermarkInterval = 5 * time.Second
+	// stalledWatermarkTime is the wait for a local record beyond which its disk counts as stalled.
+	stalledWatermarkTime = 5 * time.Second
+	// maxStalledWaiterCount bounds the callbacks that wait in memory for a stalled disk.
+	maxStalledWaiterCount = 1024
 )
 
 var errReadInProgress = errors.New("the read is in progress")
@@ -63,6 +67,7 @@ type watermarkWaiter struct {
 	height    uint64
 	endsEpoch bool
 	callback  func()
+	queuedAt  time.Duration
 }
 
 type watermarkCopy struct {
@@ -180,7 +185,7 @@ func (w *Watermark) raiseEpochRecord(height uint64) {
 // RunWhenRecorded runs callback once the local copy durably covers height, after the callbacks of earlier calls.
 // If endsEpoch, it also waits for the epoch record. Like Raise, it may be called only after start-up recovery.
 func (w *Watermark) RunWhenRecorded(height uint64, endsEpoch bool, callback func()) {
-	waiter := watermarkWaiter{height, endsEpoch, callback}
+	waiter := watermarkWaiter{height, endsEpoch, callback, w.scheduler.GetElapsed()}
 	if w.local == nil || len(w.waiting) == 0 && w.isRecorded(waiter) {
 		callback()
 		return
@@ -275,10 +280,24 @@ func (w *Watermark) GetWriteError() error {
 	return nil
 }
 
-// GetLocalError returns the error for which the callbacks of RunWhenRecorded wait, or nil.
+// CheckProgress returns an error while a callback of RunWhenRecorded waits for a stalled disk.
+func (w *Watermark) CheckProgress() error {
+	if len(w.waiting) == 0 {
+		return nil
+	}
+	if duration := w.scheduler.GetElapsed() - w.waiting[0].queuedAt; duration > stalledWatermarkTime {
+		return fmt.Errorf("a write of the watermark has not ended after %v", duration.Round(time.Second))
+	}
+	return nil
+}
+
+// GetLocalError returns the error for which the callbacks of RunWhenRecorded wait, or nil. A stall is one if too many wait.
 func (w *Watermark) GetLocalError() error {
 	if len(w.waiting) == 0 {
 		return nil
+	}
+	if err := w.CheckProgress(); err != nil && len(w.waiting) > maxStalledWaiterCount {
+		return fmt.Errorf("%w, and %d votes await it; the limit is %d", err, len(w.waiting), maxStalledWaiterCount)
 	}
 	if err := w.local.getBlockingError(); err != nil || !w.waiting[0].endsEpoch {
 		return err

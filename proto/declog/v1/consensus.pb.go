@@ -890,9 +890,11 @@ type CertificateUpdate struct {
 	// The sender has recovered, or its certificates reach its local watermark. It has thus not forgotten the end of the epoch.
 	IsWitness bool `protobuf:"varint,4,opt,name=is_witness,json=isWitness,proto3" json:"is_witness,omitempty"`
 	// The sender runs with --read-only, so it signs nothing.
-	IsReadOnly    bool `protobuf:"varint,5,opt,name=is_read_only,json=isReadOnly,proto3" json:"is_read_only,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsReadOnly bool `protobuf:"varint,5,opt,name=is_read_only,json=isReadOnly,proto3" json:"is_read_only,omitempty"`
+	// The sender's local watermark is corrupt, but its certificates reach its record of the ends of epochs that it has signed.
+	IsEpochWitness bool `protobuf:"varint,6,opt,name=is_epoch_witness,json=isEpochWitness,proto3" json:"is_epoch_witness,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CertificateUpdate) Reset() {
@@ -956,6 +958,13 @@ func (x *CertificateUpdate) GetIsWitness() bool {
 func (x *CertificateUpdate) GetIsReadOnly() bool {
 	if x != nil {
 		return x.IsReadOnly
+	}
+	return false
+}
+
+func (x *CertificateUpdate) GetIsEpochWitness() bool {
+	if x != nil {
+		return x.IsEpochWitness
 	}
 	return false
 }
@@ -1271,7 +1280,7 @@ const file_declog_v1_consensus_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12?\n" +
 	"\x0ecertified_view\x18\x02 \x01(\v2\x18.declog.v1.ConsensusViewR\rcertifiedView\"'\n" +
 	"\x0fRecoveryRequest\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\fR\x05nonce\"\xcc\x01\n" +
+	"\x05nonce\x18\x01 \x01(\fR\x05nonce\"\xf6\x01\n" +
 	"\x11CertificateUpdate\x12=\n" +
 	"\fcertificates\x18\x01 \x01(\v2\x19.declog.v1.CertificateSetR\fcertificates\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12!\n" +
@@ -1279,7 +1288,8 @@ const file_declog_v1_consensus_proto_rawDesc = "" +
 	"\n" +
 	"is_witness\x18\x04 \x01(\bR\tisWitness\x12 \n" +
 	"\fis_read_only\x18\x05 \x01(\bR\n" +
-	"isReadOnly\"N\n" +
+	"isReadOnly\x12(\n" +
+	"\x10is_epoch_witness\x18\x06 \x01(\bR\x0eisEpochWitness\"N\n" +
 	"\fBlockRequest\x12!\n" +
 	"\ffirst_height\x18\x01 \x01(\x04R\vfirstHeight\x12\x1b\n" +
 	"\ttarget_id\x18\x02 \x01(\fR\btargetId\"y\n" +
