@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"sync"
@@ -32,6 +33,8 @@ type committee struct {
 	byzantineCount int
 	// heavyWeight, if not 0, is the configured weight of each member of lineage-0. All others have weight 1.
 	heavyWeight uint32
+	// snapshotInterval, if not 0, replaces snapshotIntervalBlocks.
+	snapshotInterval uint64
 	// lineageCount, if not 0, replaces 8.
 	lineageCount int
 	hasPanels    bool
@@ -87,7 +90,7 @@ func (c committee) getFixture() *genesistest.Fixture {
 		return newFixture(c.validatorCount, signingtest.Verifier{}, func(source *pb.Genesis) {
 			configuration := source.GetConfiguration()
 			configuration.ByzantineCount = uint32(c.byzantineCount)
-			configuration.Parameters.SnapshotIntervalBlocks = snapshotIntervalBlocks
+			configuration.Parameters.SnapshotIntervalBlocks = cmp.Or(c.snapshotInterval, snapshotIntervalBlocks)
 			configuration.Policies = c.listPolicies()
 			if c.hasFloodingClient {
 				configuration.Clients = append(configuration.Clients, &pb.Client{

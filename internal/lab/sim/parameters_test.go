@@ -2,6 +2,7 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -45,4 +46,23 @@ func TestShippedProfileSeeds(t *testing.T) {
 		}
 		runRandomFaultsOn(s, loadShippedCommitteeOfSize(validatorCount, "healthy"))
 	}, max(*seedCount/8, 1))
+}
+
+// The acknowledgements of a segment reach the leader in different blocks, which belong to the next segment.
+func TestSealsDoNotKeepAnIdleLogBusy(t *testing.T) {
+	const idleSeconds = 10
+	runScenario(t, func(s *simulation) {
+		s.createCluster(committee{validatorCount: 7, byzantineCount: 1, snapshotInterval: 1})
+		for index, n := range s.nodes {
+			n.diskLatency = time.Duration(index) * time.Millisecond
+		}
+		s.startNodes()
+		s.checkCommitResumes()
+		s.runFor(5 * time.Second)
+		height := len(s.checker.finalizedIDs)
+		s.runFor(idleSeconds * time.Second)
+		if blockCount := len(s.checker.finalizedIDs) - height; blockCount > 4*idleSeconds {
+			s.failf("the idle log finalized %d blocks in %d s, expected at most %d", blockCount, idleSeconds, 4*idleSeconds)
+		}
+	})
 }

@@ -22,6 +22,10 @@ const (
 	maxSegmentEntries   = 1 << 16
 	// snapshotsPerSegment bounds the blocks of a segment, so that an idle log also seals what it has.
 	snapshotsPerSegment = 8
+	// minBlockLimit is the least such bound, from blocks of minBlockLimitVersion on.
+	// It exceeds the blocks that a seal causes, which would otherwise fill the next segment.
+	minBlockLimit        = 64
+	minBlockLimitVersion = 3
 )
 
 const (
@@ -61,6 +65,8 @@ type builder struct {
 	layout layout
 	// weight estimates the size of the object without relying on the compressor.
 	weight uint64
+	// minBlockLimit is 0 until the segment has a block of minBlockLimitVersion.
+	minBlockLimit uint64
 	// isFull means that the segment takes no more items, and isComplete that its stripes are closed too.
 	isFull, isComplete bool
 	readAhead          []queuedEntry
@@ -138,7 +144,7 @@ func (b *builder) hasReachedEnd() bool {
 		return segment.EndIndex >= b.sealed.GetEndIndex() && segment.EndHeight >= b.sealed.GetEndHeight()
 	}
 	return b.weight >= log.GetArchiveParameters().GetSegmentBytes() || segment.EndIndex-segment.FirstIndex >= maxSegmentEntries ||
-		segment.EndHeight-segment.FirstHeight >= snapshotsPerSegment*log.Parameters.GetSnapshotIntervalBlocks()
+		segment.EndHeight-segment.FirstHeight >= max(snapshotsPerSegment*log.Parameters.GetSnapshotIntervalBlocks(), b.minBlockLimit)
 }
 
 func (b *builder) fillReadAhead(endIndex uint64) error {
@@ -247,6 +253,9 @@ func (b *builder) addBlock() error {
 	b.blocks.Blocks, b.blockBytes = append(b.blocks.Blocks, block), b.blockBytes+size
 	checkpoint := stored.GetHeader().GetCheckpoint()
 	b.isFull = checkpoint.GetEndsSegment() && checkpoint.GetHeight()+1 == b.segment.EndHeight
+	if stored.GetHeader().GetVersion() >= minBlockLimitVersion {
+		b.minBlockLimit = minBlockLimit
+	}
 	b.segment.EndHeight++
 	b.weight += b.layout.GetShardSize(size)
 	if b.exceedsStripe(b.blockBytes, maxBlockStripeBytes) {
