@@ -54,6 +54,8 @@ type committee struct {
 	colludingClientCount int
 	// maxPendingPerIngress, if not 0, replaces the default.
 	maxPendingPerIngress uint32
+	// leaderTimeoutMs, if not 0, replaces the default, and raises the responsive window as far as that requires.
+	leaderTimeoutMs int64
 	// scenarioName is set by loadShippedCommittee.
 	scenarioName string
 }
@@ -102,6 +104,10 @@ func (c committee) getFixture() *genesistest.Fixture {
 			}
 			if c.maxPendingPerIngress > 0 {
 				configuration.Parameters.MaxPendingPerIngress = c.maxPendingPerIngress
+			}
+			if c.leaderTimeoutMs > 0 {
+				configuration.Parameters.LeaderTimeoutMs = c.leaderTimeoutMs
+				configuration.Parameters.ResponsiveWindowMs = max(configuration.Parameters.GetResponsiveWindowMs(), 4*c.leaderTimeoutMs)
 			}
 			if c.window > 0 {
 				configuration.Parameters.CooldownMs, configuration.Parameters.MaxProposalLifetimeMs = c.window.Milliseconds(), c.window.Milliseconds()

@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/lab/adversary"
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/operator/domains"
 )
@@ -37,6 +39,41 @@ func TestCommitsResumeDespiteStallingLeadersAndALineageWithoutPower(t *testing.T
 					s.failf("the first commit came %v after the heal, expected at most %v", s.now-healedAt, commitDeadline)
 				}
 				t.Logf("first commit after %v", s.now-healedAt)
+			})
+		})
+	}
+}
+
+// Seven changes of the term have raised the backoff to its maximum, and the only proposal needs the censored lineage.
+func TestCommitsResumeDespiteCensoringLeadersAndTheLargestBackoff(t *testing.T) {
+	for _, members := range []committee{
+		{validatorCount: 64, byzantineCount: 5, leaderTimeoutMs: 700},
+		{validatorCount: 64, byzantineCount: 5, leaderTimeoutMs: 987},
+		{validatorCount: 16, byzantineCount: 1, leaderTimeoutMs: 2494},
+	} {
+		t.Run(fmt.Sprint(members.leaderTimeoutMs), func(t *testing.T) {
+			runWithoutHeal(t, func(s *simulation) {
+				s.startCluster(members)
+				for range 7 {
+					term := s.getTerm()
+					for s.getLeader(term).setPaused(true); s.getTerm() == term; {
+						s.runFor(100 * time.Millisecond)
+					}
+					s.getLeader(term).setPaused(false)
+					s.runFor(700 * time.Millisecond)
+				}
+				healPartition := s.partition(s.nodes[:len(s.nodes)/2])
+				s.runFor(7 * time.Second)
+				term, leaders := s.getTerm(), s.listLeaders(s.log.ByzantineCount+2)
+				for _, liar := range leaders[1 : len(leaders)-1] {
+					liar.setBehaviors(adversary.CensoringLeader)
+				}
+				healPartition()
+				healedAt, r := s.now, s.submit(requestOptions{ingress: leaders[len(leaders)-1]})
+				s.runUntilAnswered()
+				if t.Logf("decision after %v, in terms %d to %d", r.decidedAt-healedAt, term, s.getTerm()); r.decidedAt-healedAt > commitDeadline || countCommits([]*request{r}) != 1 {
+					s.failf("expected a commit within %v of the heal", commitDeadline)
+				}
 			})
 		})
 	}

@@ -173,7 +173,9 @@ func (m *Mempool) HandleFinalized(block *pb.Block, executed *execution.ExecutedB
 		m.config.Consensus.SuspectLeader()
 	}
 	if !m.hasCommitInTerm && m.config.Consensus.GetConsensusStatus().Term == header.GetTerm() {
-		m.hasCommitInTerm = slices.ContainsFunc(executed.Result.Entries, func(entry ledger.Entry) bool { return entry.Entry.GetDecision().GetOutcome() == pb.Outcome_OUTCOME_COMMITTED })
+		m.hasCommitInTerm = slices.ContainsFunc(executed.Result.Entries, func(entry ledger.Entry) bool {
+			return entry.Entry.GetDecision().GetOutcome() == pb.Outcome_OUTCOME_COMMITTED
+		})
 	}
 	m.outbox.handleFinalized(executed.Batch)
 }
