@@ -161,7 +161,7 @@ export class Client {
   async #callValidator({socket, serverKey}, method, message, signal) {
     if (this.#membership.validators.some((/** @type {Message} */ validator) => serverKey.equals(validator.public_key))) {
       if (!this.#checkBundleSize(message)) return callMethod(socket, method, message, signal);
-      // A validator would refuse the upload with a retryable error. A later epoch may have raised the limit.
+      // A later epoch may have raised the limit.
       const sizeError = await this.#fetchEpochs(socket, signal) && this.#checkBundleSize(message);
       throw sizeError || new Error('the evidence exceeded max_bundle_bytes of an epoch that may have ended');
     }
