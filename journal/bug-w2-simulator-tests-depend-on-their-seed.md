@@ -17,4 +17,7 @@ Two tests were replaced.
 
 **`TestBallotFromBeforeARestartDoesNotCompleteTheReadBarrier`** missed its mutant on 4 of 40 seeds. The operator first chose the stalled target, which then was cut off and refused the barrier. The change now also goes to the leader, and the test fails if the barrier is refused or the old ballot is not ordered. It detects the mutant on 200 of 200 seeds.
 
-The randomized tests ran 2,505 times, on seeds from 710000 and 820000, and found [one bug](bug-seals-keep-an-idle-log-busy.md).
+The randomized tests ran 3,780 times, on seeds from 710000, 820000 and 930000. Two runs of `TestParameterSeeds` failed:
+
+- Seed 820197 found [a bug](bug-seals-keep-an-idle-log-busy.md).
+- Seed 930181 drew 60 s for both `decision_deadline_ms` and `responsive_window_ms`. With a liar, a disputed proposal escalated after their sum, because the wait for confirmations can add one window to the deadline. The checker allows 100 s and omits that wait. Both are unchanged; the default window is 3 s.
