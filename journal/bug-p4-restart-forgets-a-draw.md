@@ -7,7 +7,7 @@ After a restart, the validators judged the change `max_attempts_per_change` more
 
 **Cause.** The validator kept its charge only in memory.
 
-**Fix.** Each safety record lists the uncounted draws, by prefixes of their IDs, with what remains of the cooldown. The judge sees a proposed attempt
+**Fix.** Each safety record lists the uncounted draws with what remains of the cooldown. The judge sees a proposed attempt
 only after such a record is synced. A restored draw ends when the ledger counts its proposal, or with the cooldown.
 
 **Still open.** Only the validators that judged the orphan know of a draw that the ledger cannot count, so the others can judge the change's last attempt.
@@ -33,6 +33,6 @@ Requiring `f+1` reports does not suffice: a validator that skipped the decision 
 **Test.** `TestUnchargedDrawSurvivesRestarts` in `internal/lab/sim`. `TestUnchargedDrawBindsAValidatorThatMissedIt` is expected to fail.
 `TestOrphanedAttemptsCountTowardTheAttemptLimit` now discards the stored draws at its restart, or it would pass without the ledger's count.
 
-**Cost.** One more fsync per block with attempts, before their judge calls, and about 35 bytes per uncounted draw in each safety record.
+**Cost.** One more fsync per block with attempts, before their judge calls, and about 50 bytes per uncounted draw in each safety record.
 A block vote waits up to 8 ms for verdicts instead of 5, or the fsync would often cost a round.
 `SafetyState` has a new field, which earlier records lack.

@@ -120,6 +120,23 @@ func TestExpiringClaimsOfColludingClientsDoNotStopOtherClients(t *testing.T) {
 	}
 }
 
+func TestSeveralExpiringClaimsOfEachColludingClientDoNotStopOtherClients(t *testing.T) {
+	t.Parallel()
+	for _, clientCount := range []int{2, 4, 8, 16, 32, 64} {
+		t.Run(fmt.Sprint(clientCount), func(t *testing.T) {
+			runWithoutHeal(t, func(s *simulation) {
+				s.startCluster(committee{validatorCount: 4, colludingClientCount: clientCount})
+				s.checkServiceDuringBursts(func(n *node) {
+					for index := range 3 * clientCount {
+						client := getColludingClient(index % clientCount)
+						n.submitClaim(n.signClaim(client.GetName(), signingtest.Signer(client.GetPublicKey()), largeClaimIndexCount, 1), ignoreAnswer)
+					}
+				})
+			})
+		})
+	}
+}
+
 func TestRequestsWithoutEffectDoNotStopOtherClients(t *testing.T) {
 	for name, submitBurst := range map[string]func(*node){
 		"expiring claims":    func(n *node) { n.submitLargeClaims(6, 1, 1) },

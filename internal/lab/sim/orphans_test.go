@@ -143,3 +143,33 @@ func TestRetryOfAnOrphanedAttemptInheritsItsVerdicts(t *testing.T) {
 		}
 	})
 }
+
+func TestDrawThatWasDecidedDuringAStateTransferDoesNotCountTwice(t *testing.T) {
+	runOrphanScenario(t, func(s *orphanScenario) {
+		absent := s.getLeader(s.getTerm() + 8)
+		earlierCount := countJudgeCalls([]*node{absent})
+		var cutPowerAtJudgeCall func()
+		cutPowerAtJudgeCall = func() {
+			if countJudgeCalls([]*node{absent}) > earlierCount {
+				absent.cutPower()
+			} else {
+				s.runAfter(100*time.Microsecond, cutPowerAtJudgeCall)
+			}
+		}
+		cutPowerAtJudgeCall()
+		s.leaders = s.leaders[1:] // The current leader cannot be the ingress of exhaustAttempts.
+		s.template = s.leaders[0].capturePush()
+		for range 4 {
+			s.leaders[0].runUntilSnapshot()
+		}
+		s.network.dropsMessage = func(message *pb.PeerMessage) bool { return message.GetConsensus().GetBlockResponse() != nil }
+		absent.start()
+		s.runFor(5 * time.Second)
+		s.network.dropsMessage = nil
+		s.runFor(10 * time.Second)
+		s.exhaustAttempts()
+		if count, limit := countJudgeCalls([]*node{absent}), s.log.Parameters.GetMaxAttemptsPerChange(); count != uint64(limit) {
+			s.failf("%v judged %d further attempts, expected %d", absent, count, limit)
+		}
+	})
+}

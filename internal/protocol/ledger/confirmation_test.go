@@ -78,6 +78,19 @@ func TestRefutedRejectionsDelayNoCommit(t *testing.T) {
 	h.requireDecision(h.executeBlock(0), committed, 0)
 }
 
+func TestQuarantineRemovesRefutations(t *testing.T) {
+	h := newHarness(t)
+	id := h.orderUnconfirmedDissent()
+	h.queueRefutations(newSpan(1, 1+h.Log.ByzantineCount), id, validatorset.New(16))
+	h.executeBlock(0)
+	h.applyAction(h.draftChange(newQuarantine("validator-5")))
+	h.queueRefutations(validatorset.New(5, 9), id, validatorset.New(16))
+	h.executeBlock(0)
+	h.requirePending(id)
+	h.queueRefutations(validatorset.New(10), id, validatorset.New(16))
+	h.requireDecision(h.executeBlock(0), committed, 0)
+}
+
 func TestRefutationsHaveNoEffectInVersion2(t *testing.T) {
 	h := newHarness(t)
 	h.blockVersion = version2

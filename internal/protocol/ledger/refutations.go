@@ -40,10 +40,10 @@ func (l *Ledger) applyRefutations(p *proposal, refutations []refutation) {
 	}
 }
 
-// findRefuted returns the rejecters that more than f validators have refuted.
+// findRefuted returns the rejecters that more than f validators have refuted. As with confirmations, excluded validators do not count.
 func (p *proposal) findRefuted() (refuted validatorset.Set) {
 	for _, r := range p.refutations {
-		if r.refutedBy.Count() > p.votes.byzantineCount {
+		if r.refutedBy.Subtract(p.votes.excluded).Count() > p.votes.byzantineCount {
 			refuted.Add(r.rejecter)
 		}
 	}

@@ -3,15 +3,17 @@ package voting
 import (
 	"encoding/binary"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
-// proposalPrefixBytes keeps a client from finding two proposals of which one would settle the draw of the other.
-const proposalPrefixBytes = 16
+// drawLookupInterval is the time between two lookups of the draws whose decisions a snapshot may have skipped.
+const drawLookupInterval = time.Second
 
 // restoredDraw is an uncounted draw of an earlier run.
 type restoredDraw struct {
@@ -19,7 +21,7 @@ type restoredDraw struct {
 	expiresAt    time.Duration
 }
 
-// restoredDraws is indexed by the prefix of the proposal ID.
+// restoredDraws is indexed by the proposal ID.
 type restoredDraws map[string]restoredDraw
 
 func getChangePrefix(changeID signing.Digest) uint64 { return binary.BigEndian.Uint64(changeID[:]) }
@@ -36,7 +38,7 @@ func (d restoredDraws) hasChange(changeID signing.Digest) bool {
 // RestoreDraws takes an earlier run's result of ListUncountedDraws. It must precede the execution of any block.
 func (v *Voter) RestoreDraws(draws []*pb.UncountedDraw) {
 	for _, draw := range draws {
-		v.draws.restored[string(draw.GetProposalPrefix())] = restoredDraw{
+		v.draws.restored[string(draw.GetProposalId())] = restoredDraw{
 			changePrefix: draw.GetChangePrefix(), expiresAt: v.config.GetElapsed() + time.Duration(draw.GetRemainingMs())*time.Millisecond,
 		}
 	}
@@ -45,19 +47,51 @@ func (v *Voter) RestoreDraws(draws []*pb.UncountedDraw) {
 // ListUncountedDraws returns the draws that must survive a restart.
 func (v *Voter) ListUncountedDraws() (draws []*pb.UncountedDraw) {
 	now := v.config.GetElapsed()
-	for _, prefix := range slices.Sorted(maps.Keys(v.draws.restored)) {
-		draw := v.draws.restored[prefix]
-		draws = append(draws, &pb.UncountedDraw{ChangePrefix: draw.changePrefix, ProposalPrefix: []byte(prefix), RemainingMs: (draw.expiresAt - now).Milliseconds()})
+	for _, id := range slices.Sorted(maps.Keys(v.draws.restored)) {
+		draw := v.draws.restored[id]
+		draws = append(draws, &pb.UncountedDraw{ChangePrefix: draw.changePrefix, ProposalId: []byte(id), RemainingMs: (draw.expiresAt - now).Milliseconds()})
 	}
 	for _, draw := range v.draws.ordered {
 		if !draw.isCounted && v.draws.byProposal[draw.ProposalID] == draw {
 			draws = append(draws, &pb.UncountedDraw{
-				ChangePrefix: getChangePrefix(draw.ChangeID), ProposalPrefix: draw.ProposalID[:proposalPrefixBytes],
+				ChangePrefix: getChangePrefix(draw.ChangeID), ProposalId: draw.ProposalID[:],
 				RemainingMs: v.config.Log.Parameters.GetCooldownMs() - (now - draw.chargedAt).Milliseconds(),
 			})
 		}
 	}
 	return draws
+}
+
+// settleSkippedDraws removes the draws whose decisions this validator did not execute, once history repair has stored their entries.
+func (v *Voter) settleSkippedDraws(now time.Duration) {
+	d := &v.draws
+	if now < d.nextLookupAt {
+		return
+	}
+	d.unsettled = slices.DeleteFunc(d.unsettled, func(draw *pb.UncountedDraw) bool {
+		id, err := signing.DecodeDigest(draw.GetProposalId())
+		_, isRestored := d.restored[string(id[:])]
+		return err != nil || !isRestored && d.byProposal[id] == nil
+	})
+	if len(d.unsettled) == 0 {
+		return
+	}
+	var decided []signing.Digest
+	draws := d.unsettled
+	d.nextLookupAt = math.MaxInt64
+	v.config.Scheduler.RunJob(runloop.PoolDisk, func() {
+		for _, draw := range draws {
+			id := signing.Digest(draw.GetProposalId())
+			if _, err := v.config.Store.FindProposal(id); err == nil {
+				decided = append(decided, id)
+			}
+		}
+	}, func() {
+		for _, id := range decided {
+			d.removeDraw(id)
+		}
+		d.nextLookupAt = v.config.GetElapsed() + drawLookupInterval
+	})
 }
 
 // ensureDurableDraw reports whether the draw of a proposed attempt is on the disk. Otherwise it tries to charge and write it,

@@ -16,6 +16,7 @@ func (v *Voter) reconcileDraws(now time.Duration) {
 	reportDelay := v.config.GetLeaderTimeout() + v.config.GetStaggerDelay(v.config.GetOrderingTimeout())
 	v.draws.pruneDraws(now - time.Duration(parameters.GetCooldownMs())*time.Millisecond)
 	maps.DeleteFunc(v.draws.restored, func(_ string, draw restoredDraw) bool { return draw.expiresAt < now })
+	v.settleSkippedDraws(now)
 	v.unreported = nil
 	for _, draw := range v.draws.ordered {
 		switch age := now - draw.chargedAt; {

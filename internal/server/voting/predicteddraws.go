@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
@@ -19,6 +20,9 @@ type predictedDraws struct {
 	// ordered lists the draws by age. It may contain removed ones.
 	ordered  []*predictedDraw
 	restored restoredDraws
+	// unsettled holds the draws that were uncounted when the ledger was last restored. The store is searched for them at nextLookupAt.
+	unsettled    []*pb.UncountedDraw
+	nextLookupAt time.Duration
 }
 
 type predictedDraw struct {
@@ -61,7 +65,7 @@ func (d *predictedDraws) releaseClient(draw *predictedDraw) {
 
 // removeDraw returns the proposal's draw, or nil if it has none.
 func (d *predictedDraws) removeDraw(proposalID signing.Digest) *predictedDraw {
-	delete(d.restored, string(proposalID[:proposalPrefixBytes]))
+	delete(d.restored, string(proposalID[:]))
 	draw := d.byProposal[proposalID]
 	if draw != nil {
 		d.releaseClient(draw)

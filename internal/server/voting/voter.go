@@ -304,6 +304,7 @@ func (v *Voter) adoptAttempt(attempt *ledger.Attempt) {
 
 // AdoptLedger replaces all tasks by those of a restored ledger.
 func (v *Voter) AdoptLedger() {
+	v.draws.unsettled = v.ListUncountedDraws()
 	v.activateParked(math.MaxInt64)
 	for _, t := range v.orderedTasks {
 		if !t.isRemoved && t.admitted != nil && v.config.Speculative.FindAttempt(t.id) == nil {

@@ -1160,8 +1160,7 @@ type UncountedDraw struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first 8 bytes of the change's ID.
 	ChangePrefix uint64 `protobuf:"fixed64,1,opt,name=change_prefix,json=changePrefix,proto3" json:"change_prefix,omitempty"`
-	// The first 16 bytes of the proposal's ID.
-	ProposalPrefix []byte `protobuf:"bytes,2,opt,name=proposal_prefix,json=proposalPrefix,proto3" json:"proposal_prefix,omitempty"`
+	ProposalId   []byte `protobuf:"bytes,2,opt,name=proposal_id,json=proposalId,proto3" json:"proposal_id,omitempty"`
 	// What remains of the cooldown.
 	RemainingMs   int64 `protobuf:"varint,3,opt,name=remaining_ms,json=remainingMs,proto3" json:"remaining_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1205,9 +1204,9 @@ func (x *UncountedDraw) GetChangePrefix() uint64 {
 	return 0
 }
 
-func (x *UncountedDraw) GetProposalPrefix() []byte {
+func (x *UncountedDraw) GetProposalId() []byte {
 	if x != nil {
-		return x.ProposalPrefix
+		return x.ProposalId
 	}
 	return nil
 }
@@ -1302,10 +1301,11 @@ const file_declog_v1_consensus_proto_rawDesc = "" +
 	"\n" +
 	"voted_view\x18\x03 \x01(\v2\x18.declog.v1.ConsensusViewR\tvotedView\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12A\n" +
-	"\x0funcounted_draws\x18\x05 \x03(\v2\x18.declog.v1.UncountedDrawR\x0euncountedDraws\"\x80\x01\n" +
+	"\x0funcounted_draws\x18\x05 \x03(\v2\x18.declog.v1.UncountedDrawR\x0euncountedDraws\"x\n" +
 	"\rUncountedDraw\x12#\n" +
-	"\rchange_prefix\x18\x01 \x01(\x06R\fchangePrefix\x12'\n" +
-	"\x0fproposal_prefix\x18\x02 \x01(\fR\x0eproposalPrefix\x12!\n" +
+	"\rchange_prefix\x18\x01 \x01(\x06R\fchangePrefix\x12\x1f\n" +
+	"\vproposal_id\x18\x02 \x01(\fR\n" +
+	"proposalId\x12!\n" +
 	"\fremaining_ms\x18\x03 \x01(\x03R\vremainingMsB\x9e\x01\n" +
 	"\rcom.declog.v1B\x0eConsensusProtoP\x01Z8github.com/pilgrim-cloud/declog/proto/declog/v1;declogv1\xa2\x02\x03DXX\xaa\x02\tDeclog.V1\xca\x02\tDeclog\\V1\xe2\x02\x15Declog\\V1\\GPBMetadata\xea\x02\n" +
 	"Declog::V1b\x06proto3"
