@@ -51,7 +51,7 @@ var stragglerCases = []stragglerCase{
 	{name: "three paused", faultyCount: 3, apply: func(n *node) { n.setPaused(true) }},
 	{name: "eight down", faultyCount: 8, apply: (*node).cutPower},
 	{name: "eight delayed", faultyCount: 8, apply: delayNode},
-	{name: "liars and eight down", liarCount: 4, faultyCount: 8, apply: (*node).cutPower, limits: &stragglerResult{200 * time.Millisecond, 250 * time.Millisecond, 46, 2, 0}},
+	{name: "liars and eight down", liarCount: 4, faultyCount: 8, apply: (*node).cutPower, limits: &stragglerResult{200 * time.Millisecond, 250 * time.Millisecond, 46, 2, 1}},
 	{name: "late evidence", faultyCount: 32, apply: func(n *node) { n.evidenceDelay = 1500 * time.Millisecond }, limits: &stragglerResult{time.Minute, 2 * time.Second, 42, 1, 0}},
 	{name: "uneven judges", hasUnevenJudges: true, limits: &stragglerResult{100 * time.Millisecond, time.Minute, 33, 2, 0}},
 }
@@ -119,7 +119,10 @@ func (s *simulation) measureStragglers(members committee, c stragglerCase, inter
 			result.slowTraffic += interval
 		}
 		// A proposal waits for its deadline if all working judges have answered and too few of them endorse.
-		isUndecidable := answerCounts[r] >= len(s.nodes)-c.liarCount-c.faultyCount && r.receipt.GetEntry().GetDecision().GetEscalationReason() == pb.EscalationReason_ESCALATION_REASON_DEADLINE
+		reason := r.receipt.GetEntry().GetDecision().GetEscalationReason()
+		isAtDeadline := reason == pb.EscalationReason_ESCALATION_REASON_DEADLINE ||
+			reason == pb.EscalationReason_ESCALATION_REASON_LINEAGE_MINIMUM && latencies[index].Milliseconds() >= s.log.Parameters.GetDecisionDeadlineMs()
+		isUndecidable := answerCounts[r] >= len(s.nodes)-c.liarCount-c.faultyCount && isAtDeadline
 		if isUndecidable {
 			result.undecidableCount++
 		} else if index >= settlingCount {
@@ -144,8 +147,8 @@ func TestStragglersCauseNeitherLatencyNorMuchWork(t *testing.T) {
 				if result.slowTraffic > c.limits.slowTraffic || result.p99 > c.limits.p99 || result.judgeCallCount > c.limits.judgeCallCount || result.pullCount > c.limits.pullCount {
 					s.failf("result is %+v, expected at most %+v", result, *c.limits)
 				}
-				if c.liarCount == 0 && result.undecidableCount > 0 {
-					s.failf("%d proposals escalated at their deadline without a liar, expected 0", result.undecidableCount)
+				if result.undecidableCount > c.limits.undecidableCount {
+					s.failf("%d proposals escalated at their deadline, expected at most %d", result.undecidableCount, c.limits.undecidableCount)
 				}
 			})
 		})
