@@ -82,6 +82,26 @@ func TestSuccessorTakesOverUnsealedRationalesThatAreNotRedacted(t *testing.T) {
 	})
 }
 
+func TestDepartedValidatorWithholdsItsLateVoteOnARedactedEntry(t *testing.T) {
+	for _, delay := range []time.Duration{10 * time.Millisecond, 25 * time.Millisecond, 50 * time.Millisecond, 100 * time.Millisecond} {
+		t.Run(delay.String(), func(t *testing.T) {
+			runScenario(t, func(s *simulation) {
+				spares := s.startClusterWithRationales(7, 1)
+				s.nodes[0].judgeLatency += delay
+				s.decideLeak().redactBundle()
+				s.operator.changeMembership(spares, s.nodes[:1])
+				s.runUntilHandedOver()
+				s.nodes[0].retire()
+				for _, decision := range s.checker.entries {
+					if s.isRedacted(decision.Entry) && spares[0].hasArchivedRationale(decision, 0) {
+						s.failf("the successor has the rationale of redacted entry %d", decision.Index)
+					}
+				}
+			})
+		})
+	}
+}
+
 func TestEvictedRationalesSurviveTheDepartureOfTwoAdjacentValidators(t *testing.T) {
 	runScenario(t, func(s *simulation) {
 		spares := s.startClusterWithRationales(10, 2)

@@ -37,9 +37,21 @@ func (s *rationaleServer) serveSuccessor(request *pb.SegmentReadRequest, respons
 	s.env.Scheduler.RunJob(runloop.PoolArchive, func() {
 		packed, err := s.env.Bucket.Get(key)
 		if response.IsPartAbsent = errors.Is(err, fs.ErrNotExist); err == nil {
-			response.Data = packed
+			s.fillArchivedPart(packed, response)
 		}
 	}, done)
+}
+
+// fillArchivedPart omits the votes on a redacted entry that were ordered after its segment.
+func (s *rationaleServer) fillArchivedPart(packed []byte, response *pb.SegmentReadResponse) {
+	withheldHeights, err := s.listWithheldHeights()
+	if err != nil {
+		s.env.Logger.Warn("rationales cannot be handed over", "error", err)
+		return
+	}
+	if response.Data = removeRedactedTexts(packed, nil, withheldHeights); response.Data == nil {
+		response.Data = packRationales(nil) // An absent part would end the set.
+	}
 }
 
 // readHotPart fills in response with this validator's rationales in a prefix of the blocks in heights.
@@ -49,15 +61,18 @@ func (s *rationaleServer) readHotPart(heights numberRange, response *pb.SegmentR
 		return err
 	}
 	var part [][]byte
+	var partHeights []uint64
 	store, height, partBytes := s.env.Store, heights.first, 0
 	for count := 0; count < maxServedBlocks && height <= store.GetHighestBlockHeight(); count++ {
 		block, err := store.GetBlock(height)
-		nextHeight, texts := height+1, [][]byte(nil)
+		nextHeight, texts, attemptHeights := height+1, [][]byte(nil), []uint64(nil)
 		switch {
 		case isAbsentFromStore(err):
 			nextHeight, err = store.SkipMissingBlocks(nextHeight)
-		case err == nil && !slices.ContainsFunc(withheldHeights, func(withheld numberRange) bool { return withheld.contains(height) }):
-			texts, err = s.env.readRationales(decodeRationaleDigests(s.env, block))
+		case err == nil:
+			texts, attemptHeights, err = s.env.readRationales(slices.DeleteFunc(decodeRationaleDigests(s.env, block), func(digest rationaleDigest) bool {
+				return containsNumber(withheldHeights, digest.attemptHeight)
+			}))
 		}
 		if err != nil {
 			return err
@@ -68,18 +83,18 @@ func (s *rationaleServer) readHotPart(heights numberRange, response *pb.SegmentR
 		for _, text := range texts {
 			part, partBytes = append(part, text), partBytes+len(text)
 		}
-		height = nextHeight
+		height, partHeights = nextHeight, append(partHeights, attemptHeights...)
 	}
 	if response.NextHeight = height; height > store.GetHighestBlockHeight() {
 		response.NextHeight = math.MaxUint64
 	}
 	if response.IsPartAbsent = len(part) == 0; !response.IsPartAbsent {
-		response.Data = packRationales(part)
+		response.Data = packRationales(part, partHeights...)
 	}
 	return nil
 }
 
-// listWithheldHeights returns ranges that contain each block with a vote on a redacted entry.
+// listWithheldHeights returns ranges that contain each block with an attempt of a redacted entry.
 func (s *rationaleServer) listWithheldHeights() (withheld []numberRange, err error) {
 	reader, firstHotIndex := s.readers.newReader(), s.env.Store.GetWindowUsage().FirstIndex
 	for _, redacted := range s.env.Store.GetRedactions().ListBundles() {

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"math"
+	"slices"
 
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -36,4 +37,8 @@ func (r numberRange) join(other numberRange) numberRange {
 		return r
 	}
 	return numberRange{min(r.first, other.first), max(r.end, other.end)}
+}
+
+func containsNumber(ranges []numberRange, value uint64) bool {
+	return slices.ContainsFunc(ranges, func(r numberRange) bool { return r.contains(value) })
 }

@@ -20,8 +20,14 @@ import (
 // maxCachedDigests exceeds the votes of one validator in a few segments.
 const maxCachedDigests = 4 * maxSegmentEntries
 
+// rationaleDigest identifies the text of a vote on an attempt at attemptHeight.
+type rationaleDigest struct {
+	signing.Digest
+	attemptHeight uint64
+}
+
 // decodeRationaleDigests skips what is malformed, as the ledger does.
-func decodeRationaleDigests(env *environment, block *pb.Block) (digests []signing.Digest) {
+func decodeRationaleDigests(env *environment, block *pb.Block) (digests []rationaleDigest) {
 	validator, isMember := env.Log.FindEpoch(block.GetHeader().GetEpoch()).FindValidatorByName(env.Log.ListPeers()[env.Self].GetName())
 	if !isMember {
 		return nil
@@ -39,11 +45,11 @@ func decodeRationaleDigests(env *environment, block *pb.Block) (digests []signin
 	return digests
 }
 
-func appendRationaleDigests(digests []signing.Digest, reader *ballot.Reader, body *pb.Ballot) []signing.Digest {
+func appendRationaleDigests(digests []rationaleDigest, reader *ballot.Reader, body *pb.Ballot) []rationaleDigest {
 	records, _ := reader.Read(body.GetStatements())
 	for index := range records {
 		if digest := reader.GetRationaleDigest(&records[index]); len(digest) == sha256.Size {
-			digests = append(digests, signing.Digest(digest))
+			digests = append(digests, rationaleDigest{signing.Digest(digest), records[index].Position.Height})
 		}
 	}
 	return digests
@@ -63,7 +69,7 @@ type rationaleSource struct {
 
 type blockRationales struct {
 	height  uint64
-	digests []signing.Digest
+	digests []rationaleDigest
 }
 
 func (c *rationaleSource) cacheDigests(height uint64, batch *ledger.Batch) {
@@ -72,7 +78,7 @@ func (c *rationaleSource) cacheDigests(height uint64, batch *ledger.Batch) {
 	if height != c.heights.end || c.digestCount >= maxCachedDigests {
 		c.heights.first, c.blocks, c.digestCount = height, nil, 0
 	}
-	var digests []signing.Digest
+	var digests []rationaleDigest
 	for _, included := range batch.Ballots {
 		if included.Ballot.GetValidator() == uint32(c.env.Self) {
 			digests = appendRationaleDigests(digests, &c.reader, included.Ballot)
@@ -84,7 +90,7 @@ func (c *rationaleSource) cacheDigests(height uint64, batch *ledger.Batch) {
 }
 
 // findDigests also drops the blocks below height.
-func (c *rationaleSource) findDigests(height uint64) (digests []signing.Digest, isCached bool) {
+func (c *rationaleSource) findDigests(height uint64) (digests []rationaleDigest, isCached bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if !c.heights.contains(height) {
@@ -99,8 +105,8 @@ func (c *rationaleSource) findDigests(height uint64) (digests []signing.Digest, 
 	return nil, true
 }
 
-func packRationales(texts [][]byte) []byte {
-	return new(packer).packMessage(&pb.RationaleList{Version: signing.FormatVersion, Texts: texts})
+func packRationales(texts [][]byte, attemptHeights ...uint64) []byte {
+	return new(packer).packMessage(&pb.RationaleList{Version: signing.FormatVersion, Texts: texts, AttemptHeights: attemptHeights})
 }
 
 // putRationales stores packed as the first part of a segment, from partNumber on, that is absent or equal. It returns that number.

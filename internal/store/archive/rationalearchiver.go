@@ -9,7 +9,6 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
-	"github.com/pilgrim-cloud/declog/signing"
 )
 
 const (
@@ -26,6 +25,8 @@ type rationaleArchiver struct {
 	readers *readerFactory
 	writer  *bucketWriter
 	source  *rationaleSource
+	// onMissing receives the segments that may have votes whose texts the data directory lacks.
+	onMissing func(numberRange)
 
 	// savedHeight is the end of the blocks whose rationales are in the spool or in the object store.
 	savedHeight             uint64
@@ -44,9 +45,12 @@ type rationaleScan struct {
 	// The blocks below remoteEndHeight that the store lacks are read from the archive.
 	remoteEndHeight uint64
 	// texts are of blocks of segment.
-	segment   *pb.Segment
-	texts     [][]byte
-	textBytes int
+	segment        *pb.Segment
+	texts          [][]byte
+	attemptHeights []uint64
+	textBytes      int
+	// missingHeights contains the scanned blocks that the store lacks, or of which it lacks a text.
+	missingHeights numberRange
 }
 
 func newRationaleArchiver(env *environment, readers *readerFactory, writer *bucketWriter, savedHeight uint64) *rationaleArchiver {
@@ -95,6 +99,10 @@ func (a *rationaleArchiver) archiveSealed() {
 		if a.isSpoolEmpty = a.isSpoolEmpty && !hasSpooled; len(a.scan.texts) == 0 && !a.needsRescan {
 			a.savedHeight = a.scan.nextHeight
 		}
+		if !a.scan.missingHeights.isEmpty() {
+			a.onMissing(a.env.getCatalog().boundSegments(a.scan.missingHeights))
+			a.scan.missingHeights = numberRange{}
+		}
 		delay := stepPause
 		if err != nil {
 			delay = retryDelay
@@ -130,7 +138,7 @@ func (a *rationaleArchiver) scanBlocks(r *Reader) (hasSpooled bool, err error) {
 }
 
 // readDigests returns the digests in the next block, and the height of the following block that may have some.
-func (a *rationaleArchiver) readDigests(r *Reader) (digests []signing.Digest, nextHeight uint64, err error) {
+func (a *rationaleArchiver) readDigests(r *Reader) (digests []rationaleDigest, nextHeight uint64, err error) {
 	height := a.scan.nextHeight
 	digests, isCached := a.source.findDigests(height)
 	var block *pb.Block
@@ -145,6 +153,7 @@ func (a *rationaleArchiver) readDigests(r *Reader) (digests []signing.Digest, ne
 		block, err = r.GetBlock(height)
 	default:
 		nextHeight, err = a.env.Store.SkipMissingBlocks(height + 1)
+		a.scan.missingHeights = a.scan.missingHeights.join(numberRange{height, nextHeight})
 		return nil, nextHeight, err
 	}
 	if block != nil {
@@ -158,22 +167,22 @@ func isAbsentFromStore(err error) bool {
 }
 
 // readRationales omits the texts that the store lacks.
-func (e *environment) readRationales(digests []signing.Digest) (texts [][]byte, err error) {
+func (e *environment) readRationales(digests []rationaleDigest) (texts [][]byte, attemptHeights []uint64, err error) {
 	isReindexing := e.Store.IsReindexing()
 	for _, digest := range digests {
-		if text, err := e.Store.GetRationale(digest); err == nil {
-			texts = append(texts, text)
+		if text, err := e.Store.GetRationale(digest.Digest); err == nil {
+			texts, attemptHeights = append(texts, text), append(attemptHeights, digest.attemptHeight)
 		} else if isReindexing || !isAbsentFromStore(err) {
-			return nil, err
+			return nil, nil, err
 		}
 	}
-	return texts, nil
+	return texts, attemptHeights, nil
 }
 
 // addTexts adds all texts of the next block that the store has, or none.
-func (a *rationaleArchiver) addTexts(r *Reader, digests []signing.Digest) error {
+func (a *rationaleArchiver) addTexts(r *Reader, digests []rationaleDigest) error {
 	scan := &a.scan
-	texts, err := a.env.readRationales(digests)
+	texts, attemptHeights, err := a.env.readRationales(digests)
 	if err != nil {
 		return err
 	}
@@ -182,6 +191,10 @@ func (a *rationaleArchiver) addTexts(r *Reader, digests []signing.Digest) error 
 			return err
 		}
 	}
+	if len(texts) < len(digests) {
+		scan.missingHeights = scan.missingHeights.join(numberRange{scan.nextHeight, scan.nextHeight + 1})
+	}
+	scan.attemptHeights = append(scan.attemptHeights, attemptHeights...)
 	for _, text := range texts {
 		scan.texts, scan.textBytes = append(scan.texts, text), scan.textBytes+len(text)
 	}
@@ -190,12 +203,12 @@ func (a *rationaleArchiver) addTexts(r *Reader, digests []signing.Digest) error 
 
 // spoolTexts names the part by its content, so that a rescan never replaces one with more texts.
 func (a *rationaleArchiver) spoolTexts() error {
-	scan, packed := &a.scan, packRationales(a.scan.texts)
+	scan, packed := &a.scan, packRationales(a.scan.texts, a.scan.attemptHeights...)
 	key := fmt.Sprintf("%012d-%020d-%.16x", scan.segment.GetNumber(), scan.nextHeight, sha256.Sum256(packed))
 	if err := a.env.Store.GetRationaleSpool().Put(key, packed); err != nil {
 		return err
 	}
-	scan.texts, scan.textBytes = nil, 0
+	scan.texts, scan.attemptHeights, scan.textBytes = nil, nil, 0
 	return nil
 }
 

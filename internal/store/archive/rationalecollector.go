@@ -17,18 +17,22 @@ const (
 	catchUpPageDelay = 200 * time.Millisecond
 )
 
+// custodianTimeout is the time without a part from a custodian after which lost shards are derived from other holders'.
+const custodianTimeout = 2 * time.Second
+
 // rationaleCollector stores this validator's shard of each peer's rationales of each sealed segment.
 // Each peer has its own cursor and nothing waits for one, because that peer may be faulty.
 type rationaleCollector struct {
-	env     *environment
-	readers *readerFactory
-	fetcher *fetcher
-	cursors []*collectorCursor
+	env      *environment
+	readers  *readerFactory
+	fetcher  *fetcher
+	restorer *rationaleRestorer
+	cursors  []*collectorCursor
 	// backlogEndNumber is the number of sealed segments at the start, or at the latest loss of the object store.
 	backlogEndNumber uint64
 	// The segments of the first redactedCount redacted bundles have been passed to repeatSegment.
-	redactedCount          uint64
-	isListing, isUploading bool
+	redactedCount                       uint64
+	isListing, isUploading, isRepairing bool
 }
 
 // collectorCursor is the progress with one custodian.
@@ -49,12 +53,17 @@ type collectorCursor struct {
 	received    *pb.RationaleShard
 	receivedAt  time.Duration
 	hasNextPart bool
+	// unrepaired holds the segments whose shards this validator may have lost. advancedAt is the time of the latest part.
+	unrepaired numberRange
+	advancedAt time.Duration
 }
 
 // newRationaleCollector starts a successor's cursor no later than that of the validator that has departed.
-func newRationaleCollector(readers *readerFactory, fetcher *fetcher, custodians map[string]int, progress *pb.ArchiveProgress) *rationaleCollector {
-	env, saved := readers.env, progress.GetRationaleCursors()
-	c := &rationaleCollector{env: env, readers: readers, fetcher: fetcher, backlogEndNumber: math.MaxUint64, redactedCount: progress.GetCollectedRedactedCount()}
+func newRationaleCollector(restorer *rationaleRestorer, progress *pb.ArchiveProgress) *rationaleCollector {
+	env, saved := restorer.env, progress.GetRationaleCursors()
+	c := &rationaleCollector{
+		env: env, readers: restorer.readers, fetcher: restorer.fetcher, restorer: restorer, backlogEndNumber: math.MaxUint64, redactedCount: progress.GetCollectedRedactedCount(),
+	}
 	if progress.GetCollectorIndex() != uint32(env.Self) {
 		saved = nil
 	}
@@ -62,12 +71,15 @@ func newRationaleCollector(readers *readerFactory, fetcher *fetcher, custodians 
 		cursor := &collectorCursor{peer: peer}
 		var nextNumbers []uint64
 		for _, other := range saved {
-			if custodians[other.GetCustodian()] == peer {
+			if restorer.custodians[other.GetCustodian()] == peer {
 				nextNumbers, cursor.repeatedNumbers = append(nextNumbers, other.GetNextSegment()), append(cursor.repeatedNumbers, other.GetRepeatedSegments()...)
+				cursor.unrepaired = cursor.unrepaired.join(decodeRange(other.GetUnrepairedSegments()))
 			}
 		}
 		if len(nextNumbers) > 0 {
 			cursor.nextNumber = slices.Min(nextNumbers)
+		} else {
+			cursor.unrepaired = allNumbers
 		}
 		if peer != env.Self {
 			c.cursors = append(c.cursors, cursor)
@@ -81,14 +93,18 @@ func (c *rationaleCollector) saveProgress(progress *pb.ArchiveProgress) {
 	for _, cursor := range c.cursors {
 		progress.RationaleCursors = append(progress.RationaleCursors, &pb.RationaleCursor{
 			Custodian: c.env.Log.Validators[cursor.peer].GetName(), NextSegment: cursor.nextNumber, RepeatedSegments: slices.Clone(cursor.repeatedNumbers),
+			UnrepairedSegments: cursor.unrepaired.encode(),
 		})
 	}
 }
 
-// isComplete reports whether the backlog of all but t custodians is collected.
+// isComplete reports whether the backlog of all but t custodians is collected, and the lost shards of the others are repaired.
 func (c *rationaleCollector) isComplete() bool {
 	laggingCount, endNumber := 0, min(c.backlogEndNumber, c.env.getCatalog().getSealedCount())
 	for _, cursor := range c.cursors {
+		if !cursor.unrepaired.intersect(numberRange{cursor.nextNumber, c.env.getCatalog().getSealedCount()}).isEmpty() {
+			return false
+		}
 		if cursor.nextNumber < endNumber {
 			laggingCount++
 		}
@@ -100,6 +116,43 @@ func (c *rationaleCollector) repeatAllSegments() {
 	c.backlogEndNumber = math.MaxUint64
 	for _, cursor := range c.cursors {
 		cursor.nextNumber, cursor.repeatedNumbers, cursor.isReset = 0, nil, true
+	}
+	c.addUnrepaired(allNumbers)
+}
+
+func (c *rationaleCollector) addUnrepaired(numbers numberRange) {
+	for _, cursor := range c.cursors {
+		if cursor.unrepaired.isEmpty() {
+			cursor.advancedAt = c.env.Scheduler.GetElapsed()
+		}
+		cursor.unrepaired = cursor.unrepaired.join(numbers)
+	}
+}
+
+// repairShards derives the lost shards of one segment of a custodian that does not answer.
+// The cursor does not advance, because the custodian may have parts of which no validator holds a shard.
+func (c *rationaleCollector) repairShards() {
+	catalog := c.env.getCatalog()
+	firstNumber, _ := catalog.getFirstRetained()
+	for _, cursor := range c.cursors {
+		cursor.unrepaired = cursor.unrepaired.intersect(numberRange{max(firstNumber, cursor.nextNumber), catalog.getSealedCount()})
+		started := cursor.unrepaired
+		if c.isRepairing || started.isEmpty() || cursor.received != nil || c.env.Scheduler.GetElapsed()-cursor.advancedAt < custodianTimeout {
+			continue
+		}
+		c.isRepairing = true
+		c.restorer.restoreSegment(started.first, cursor.peer, func(err error) {
+			delay := checkPause
+			if err != nil && !errors.Is(err, errSilentHolder) {
+				delay = retryDelay
+			} else if cursor.unrepaired == started {
+				cursor.unrepaired.first++
+			}
+			c.env.Scheduler.RunAfter(delay, func() {
+				c.isRepairing = false
+				c.repairShards()
+			})
+		})
 	}
 }
 
@@ -114,6 +167,7 @@ func (c *rationaleCollector) repeatSegment(number uint64) {
 func (c *rationaleCollector) collectShards() {
 	c.backlogEndNumber = min(c.backlogEndNumber, c.env.getCatalog().getSealedCount())
 	c.repeatRedactedSegments()
+	c.repairShards()
 	for _, cursor := range c.cursors {
 		c.requestShard(cursor)
 	}
@@ -189,12 +243,16 @@ func (c *rationaleCollector) requestShard(cursor *collectorCursor) {
 
 // copyRationaleShard omits unknown fields, with which a liar could exceed its limits.
 func copyRationaleShard(received *pb.RationaleShard, custodian string) *pb.RationaleShard {
-	encoding, shard := received.GetEncoding(), received.GetShard()
+	shard := received.GetShard()
 	return &pb.RationaleShard{
 		Custodian: custodian, RedactionsEndIndex: received.GetRedactionsEndIndex(),
-		Encoding: &pb.Encoding{ShardRoot: encoding.GetShardRoot(), PackedSize: encoding.GetPackedSize()},
+		Encoding: copyEncoding(received.GetEncoding()),
 		Shard:    &pb.Shard{ShardRoot: shard.GetShardRoot(), Index: shard.GetIndex(), Data: shard.GetData(), Proof: shard.GetProof()},
 	}
+}
+
+func copyEncoding(encoding *pb.Encoding) *pb.Encoding {
+	return &pb.Encoding{ShardRoot: encoding.GetShardRoot(), PackedSize: encoding.GetPackedSize()}
 }
 
 func (c *rationaleCollector) resumeAfter(cursor *collectorCursor, delay time.Duration) {
@@ -206,7 +264,7 @@ func (c *rationaleCollector) resumeAfter(cursor *collectorCursor, delay time.Dur
 }
 
 func (c *rationaleCollector) finishPart(cursor *collectorCursor) {
-	cursor.backoff = 0
+	cursor.backoff, cursor.advancedAt = 0, c.env.Scheduler.GetElapsed()
 	cursor.counter.addPart(cursor.received.GetEncoding().GetPackedSize())
 	if !cursor.isReset && (!cursor.hasNextPart || cursor.counter.isFull()) {
 		cursor.repeatedNumbers = slices.DeleteFunc(cursor.repeatedNumbers, func(number uint64) bool { return number == cursor.number })

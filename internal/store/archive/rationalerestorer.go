@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/pilgrim-cloud/declog/internal/net/hedge"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -30,15 +32,26 @@ type rationaleRestorer struct {
 
 func newRationaleRestorer(readers *readerFactory, fetcher *fetcher, progress *pb.ArchiveProgress) *rationaleRestorer {
 	r := &rationaleRestorer{env: readers.env, readers: readers, fetcher: fetcher, custodians: mapCustodians(readers.env.Log), pending: allNumbers}
-	for _, custodian := range r.custodians {
-		if custodian == r.env.Self {
-			r.custodyCount++
-		}
-	}
-	if r.custodyCount == progress.GetCustodyCount() {
+	if r.custodyCount = r.countCustody(r.env.Self); r.custodyCount == progress.GetCustodyCount() {
 		r.pending = decodeRange(progress.GetUnrestoredSegments())
 	}
 	return r
+}
+
+func (r *rationaleRestorer) countCustody(validator int) (count uint32) {
+	for _, custodian := range r.custodians {
+		if custodian == validator {
+			count++
+		}
+	}
+	return count
+}
+
+func (r *rationaleRestorer) addPending(numbers numberRange) {
+	if r.isRetry {
+		r.pending, r.deferred, r.isRetry = numberRange{}, r.deferred.join(r.pending), false
+	}
+	r.pending = r.pending.join(numbers)
 }
 
 func (r *rationaleRestorer) repeatAllSegments() { r.pending, r.isRetry = allNumbers, false }
@@ -73,7 +86,7 @@ func (r *rationaleRestorer) restoreNextSegment() {
 	}
 	r.isBusy = true
 	started := r.pending
-	restoration := &rationaleRestoration{rationaleRestorer: r, parts: map[string]*heldPart{}, done: func(err error) {
+	r.restoreSegment(started.first, r.env.Self, func(err error) {
 		delay := checkPause
 		switch {
 		case errors.Is(err, errSilentHolder):
@@ -89,9 +102,14 @@ func (r *rationaleRestorer) restoreNextSegment() {
 			r.isBusy = false
 			r.restoreNextSegment()
 		})
-	}}
-	runRead(r.readers, func(reader *Reader) (*pb.Segment, error) { return reader.findSegmentByNumber(started.first) }, func(segment *pb.Segment, err error) {
-		if restoration.number = segment.GetNumber(); err == nil {
+	})
+}
+
+// restoreSegment stores the parts of custodian if that is this validator, and otherwise this validator's shards of them.
+func (r *rationaleRestorer) restoreSegment(number uint64, custodian int, done func(error)) {
+	restoration := &rationaleRestoration{rationaleRestorer: r, custodian: custodian, parts: map[string]*heldPart{}, done: done}
+	runRead(r.readers, func(reader *Reader) (*pb.Segment, error) { return reader.findSegmentByNumber(number) }, func(segment *pb.Segment, err error) {
+		if restoration.segment = segment; err == nil {
 			restoration.layout, err = r.env.getLayout(segment)
 		}
 		if err != nil {
@@ -107,8 +125,9 @@ var errSilentHolder = errors.New("a part needs the shard of a validator that has
 // rationaleRestoration restores the parts of one segment. Holders may have the shards of a part on different pages.
 type rationaleRestoration struct {
 	*rationaleRestorer
-	number uint64
-	layout layout
+	custodian int
+	segment   *pb.Segment
+	layout    layout
 	// parts has the key of the shard root.
 	parts map[string]*heldPart
 	// packedBytes is the size of the parts of which each holder has sent a shard.
@@ -123,6 +142,8 @@ type heldPart struct {
 	shards    map[uint32]*pb.Shard
 	holders   validatorset.Set
 	isDecoded bool
+	// redactionsEnd is the lowest redactions_end_index among the holders, so a liar cannot raise it.
+	redactionsEnd uint64
 }
 
 // isConfirmed reports whether a correct validator has received the part from a custodian.
@@ -141,15 +162,22 @@ func (r *rationaleRestoration) listParts() (parts []*heldPart) {
 	return parts
 }
 
-// requestPage needs the answers of all but t validators. It waits for the others only while a part lacks shards.
+// requestPage needs the answers of all but t validators. It waits for the others only while a part lacks shards,
+// or the next page is unconfirmed.
 func (r *rationaleRestoration) requestPage(pageNumber uint64) {
-	request := &pb.SegmentReadRequest{RequestId: r.fetcher.allocateRequestID(), Number: r.number, RationaleSet: pb.RationaleSet_RATIONALE_SET_HELD, Offset: pageNumber}
+	request := &pb.SegmentReadRequest{RequestId: r.fetcher.allocateRequestID(), Number: r.segment.GetNumber(), RationaleSet: pb.RationaleSet_RATIONALE_SET_HELD, Offset: pageNumber}
+	if r.custodian != r.env.Self {
+		request.Custodian = proto.Uint32(uint32(r.custodian))
+	}
 	var holders []int
 	for holder := range r.env.Log.Committee.GetSize() {
 		holders = append(holders, holder)
 	}
 	minAnswerCount, answerCount, nextPageCount, byteCount := len(holders)-r.env.Log.Committee.GetFaultTolerance(), 0, 0, uint64(0)
 	endRequest := func() { r.fetcher.queries.EndRequest(request.GetRequestId()) }
+	needsAnswers := func() bool {
+		return nextPageCount > 0 && nextPageCount <= r.env.Log.ByzantineCount || slices.ContainsFunc(r.listParts(), r.lacksShards)
+	}
 	r.fetcher.startQuery(request, &hedge.Request[*pb.SegmentReadResponse]{
 		Sources: holders, MissingCount: len(holders),
 		Verify: func(holder int, response *pb.SegmentReadResponse, report func(bool)) {
@@ -162,7 +190,7 @@ func (r *rationaleRestoration) requestPage(pageNumber uint64) {
 					r.env.Scheduler.RunAfter(retryDelay, endRequest)
 				}
 			}
-			if report(true); answerCount >= minAnswerCount && !slices.ContainsFunc(r.listParts(), r.lacksShards) {
+			if report(true); answerCount >= minAnswerCount && !needsAnswers() {
 				endRequest()
 			}
 		},
@@ -172,11 +200,11 @@ func (r *rationaleRestoration) requestPage(pageNumber uint64) {
 				return
 			}
 			var err error
-			r.env.Scheduler.RunJob(runloop.PoolArchive, func() { err = r.storeParts() }, func() {
+			r.env.Scheduler.RunJob(runloop.PoolArchive, func() { err = r.storeParts(pageNumber) }, func() {
 				switch {
 				case err == nil && nextPageCount > r.env.Log.ByzantineCount && pageNumber+1 < maxCustodianParts:
 					r.env.Scheduler.RunAfter(getTransferTime(byteCount, r.env.RepairRate), func() { r.requestPage(pageNumber + 1) })
-				case err == nil && r.hasSilentHolder && slices.ContainsFunc(r.listParts(), func(part *heldPart) bool { return r.isConfirmed(part) && r.lacksShards(part) }):
+				case err == nil && r.hasSilentHolder && needsAnswers():
 					r.done(errSilentHolder)
 				default:
 					r.done(err)
@@ -188,15 +216,16 @@ func (r *rationaleRestoration) requestPage(pageNumber uint64) {
 
 // addShards ignores what exceeds the limits of extendPage, and returns the size of the rest.
 func (r *rationaleRestoration) addShards(holder int, shards []*pb.RationaleShard) (byteCount uint64) {
-	maxShardCount := 2 * int(r.custodyCount)
+	maxShardCount := 2 * int(r.countCustody(r.custodian))
 	for _, shard := range shards[:min(len(shards), maxShardCount)] {
 		if r.packedBytes[holder] > uint64(maxShardCount)*(maxCustodianBytes+maxPackedPartBytes) || !r.layout.isValidRationaleShard(shard) {
 			continue
 		}
 		root := string(shard.GetEncoding().GetShardRoot())
 		if r.parts[root] == nil {
-			r.parts[root] = &heldPart{encoding: shard.GetEncoding(), shards: map[uint32]*pb.Shard{}}
+			r.parts[root] = &heldPart{encoding: copyEncoding(shard.GetEncoding()), shards: map[uint32]*pb.Shard{}, redactionsEnd: shard.GetRedactionsEndIndex()}
 		}
+		r.parts[root].redactionsEnd = min(r.parts[root].redactionsEnd, shard.GetRedactionsEndIndex())
 		r.parts[root].holders.Add(holder)
 		r.parts[root].shards[shard.GetShard().GetIndex()] = shard.GetShard()
 		r.packedBytes[holder] += shard.GetEncoding().GetPackedSize()
@@ -206,17 +235,24 @@ func (r *rationaleRestoration) addShards(holder int, shards []*pb.RationaleShard
 }
 
 // storeParts runs in a job. It skips a part whose shards are no codeword, which only a lying custodian can cause.
-func (r *rationaleRestoration) storeParts() error {
+func (r *rationaleRestoration) storeParts(pageNumber uint64) error {
 	for _, part := range r.listParts() {
 		if part.isDecoded || r.lacksShards(part) {
 			continue
 		}
-		packed, _, err := r.layout.Decode(part.encoding, slices.Collect(maps.Values(part.shards)), 0)
+		packed, shard, err := r.layout.Decode(part.encoding, slices.Collect(maps.Values(part.shards)), getShardIndex(r.env.Self, r.segment.GetShardCount()))
 		clear(part.shards)
 		if part.isDecoded = true; err != nil {
 			continue
 		}
-		if err := r.env.putRestoredPart(r.number, packed); err != nil {
+		if r.custodian == r.env.Self {
+			err = r.env.putRestoredPart(r.segment.GetNumber(), packed)
+		} else {
+			err = r.env.extendPage(r.segment, pageNumber, []*pb.RationaleShard{{
+				Custodian: r.env.Log.Validators[r.custodian].GetName(), Encoding: part.encoding, Shard: shard, RedactionsEndIndex: part.redactionsEnd,
+			}})
+		}
+		if err != nil {
 			return err
 		}
 	}

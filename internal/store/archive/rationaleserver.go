@@ -60,7 +60,8 @@ func (s *rationaleServer) servePart(peer int, request *pb.SegmentReadRequest, re
 	}
 	added := shardRequest{peer, request, response, done}
 	for position, queued := range s.queue {
-		if position > 0 && queued.peer == peer && queued.request.GetRationaleSet() == request.GetRationaleSet() { // The peer no longer awaits it.
+		isSameKind := queued.request.GetRationaleSet() == request.GetRationaleSet() && (queued.request.Custodian == nil) == (request.Custodian == nil)
+		if position > 0 && queued.peer == peer && isSameKind { // The peer no longer awaits it.
 			s.queue[position] = added
 			queued.done()
 			return
@@ -87,9 +88,13 @@ func (s *rationaleServer) serveFirstRequest() {
 	}
 }
 
-// serveRestorer returns the shards of a page that are in the peer's custody, except those that predate a redaction.
+// serveRestorer returns the shards of a page that are in one validator's custody, except those that predate a redaction.
 func (s *rationaleServer) serveRestorer(current shardRequest) {
 	number, redacted := current.request.GetNumber(), s.env.Store.GetRedactions().ListBundles()
+	custodian := current.peer
+	if current.request.Custodian != nil {
+		custodian = int(current.request.GetCustodian())
+	}
 	runRead(s.readers, func(r *Reader) (uint64, error) {
 		_, ranges, err := r.findRedactedHeights(number, redacted)
 		return getRedactionsEnd(ranges), err
@@ -103,7 +108,7 @@ func (s *rationaleServer) serveRestorer(current shardRequest) {
 		}, func() {
 			if err == nil && s.env.countRedactedBundles() == len(redacted) {
 				shards = slices.DeleteFunc(shards, func(shard *pb.RationaleShard) bool {
-					return s.restorer.custodians[shard.GetCustodian()] != current.peer || shard.GetRedactionsEndIndex() < redactionsEnd
+					return s.restorer.custodians[shard.GetCustodian()] != custodian || shard.GetRedactionsEndIndex() < redactionsEnd
 				})
 				current.response.RationalePage, current.response.HasNextPart = &pb.RationalePage{Shards: shards}, isStored
 			}
@@ -141,6 +146,7 @@ func (s *rationaleServer) serveCollector(current shardRequest) {
 func (s *rationaleServer) encodeSegment(number uint64, redacted []*pb.WithheldBundle, done func([][]*pb.RationaleShard, error)) {
 	var segment *pb.Segment
 	var ranges []redactedVotes
+	var redactedHeights []numberRange
 	savedHeight := s.archiver.savedHeight
 	runRead(s.readers, func(r *Reader) (_ map[string]bool, err error) {
 		if segment, ranges, err = r.findRedactedHeights(number, redacted); err != nil {
@@ -149,12 +155,20 @@ func (s *rationaleServer) encodeSegment(number uint64, redacted []*pb.WithheldBu
 		if savedHeight < segment.GetEndHeight() || s.isSpooled(number) {
 			return nil, ErrUnavailable
 		}
+		allRanges, err := r.listRedactedHeights(redacted)
+		if err != nil {
+			return nil, err
+		}
+		redactedHeights = nil
+		for _, votes := range allRanges {
+			redactedHeights = append(redactedHeights, votes.numberRange)
+		}
 		return r.collectRedactedDigests(segment, ranges)
 	}, func(redactedDigests map[string]bool, err error) {
 		var parts [][]*pb.RationaleShard
 		s.env.Scheduler.RunJob(runloop.PoolArchive, func() {
 			if err == nil {
-				parts, err = s.encodeParts(segment, redactedDigests, getRedactionsEnd(ranges))
+				parts, err = s.encodeParts(segment, redactedDigests, redactedHeights, getRedactionsEnd(ranges))
 			}
 		}, func() { done(parts, err) })
 	})
@@ -167,7 +181,7 @@ func (s *rationaleServer) isSpooled(number uint64) bool {
 }
 
 // encodeParts returns the shards of the distinct parts of segment that are in this validator's custody.
-func (s *rationaleServer) encodeParts(segment *pb.Segment, redactedDigests map[string]bool, redactionsEnd uint64) (parts [][]*pb.RationaleShard, err error) {
+func (s *rationaleServer) encodeParts(segment *pb.Segment, redactedDigests map[string]bool, redactedHeights []numberRange, redactionsEnd uint64) (parts [][]*pb.RationaleShard, err error) {
 	layout, err := s.env.getLayout(segment)
 	if err != nil {
 		return nil, err
@@ -182,7 +196,7 @@ func (s *rationaleServer) encodeParts(segment *pb.Segment, redactedDigests map[s
 			if err != nil {
 				return nil, err
 			}
-			if packed = removeRedactedTexts(packed, redactedDigests); packed == nil {
+			if packed = removeRedactedTexts(packed, redactedDigests, redactedHeights); packed == nil {
 				continue
 			}
 			if counter.isFull() || len(packed) > maxPackedPartBytes {
@@ -207,20 +221,29 @@ func (s *rationaleServer) encodeParts(segment *pb.Segment, redactedDigests map[s
 }
 
 // removeRedactedTexts returns nil if the part is malformed or no text remains.
-func removeRedactedTexts(packed []byte, redactedDigests map[string]bool) []byte {
-	var part pb.RationaleList
+// Only redactedDigests applies to a part without attempt_heights.
+func removeRedactedTexts(packed []byte, redactedDigests map[string]bool, redactedHeights []numberRange) []byte {
+	var part, kept pb.RationaleList
 	if unpackMessage(packed, &part) != nil {
 		return nil
 	}
-	if len(redactedDigests) == 0 {
+	if len(redactedDigests)+len(redactedHeights) == 0 {
 		return packed
 	}
-	texts := slices.DeleteFunc(part.GetTexts(), func(text []byte) bool {
-		digest := sha256.Sum256(text)
-		return redactedDigests[string(digest[:])]
-	})
-	if len(texts) == 0 {
-		return nil
+	hasHeights := len(part.AttemptHeights) == len(part.Texts)
+	for index, text := range part.Texts {
+		if digest := sha256.Sum256(text); redactedDigests[string(digest[:])] || hasHeights && containsNumber(redactedHeights, part.AttemptHeights[index]) {
+			continue
+		}
+		if kept.Texts = append(kept.Texts, text); hasHeights {
+			kept.AttemptHeights = append(kept.AttemptHeights, part.AttemptHeights[index])
+		}
 	}
-	return packRationales(texts)
+	switch len(kept.Texts) {
+	case 0:
+		return nil
+	case len(part.Texts):
+		return packed
+	}
+	return packRationales(kept.Texts, kept.AttemptHeights...)
 }

@@ -80,6 +80,8 @@ func (e *environment) extendPage(segment *pb.Segment, pageNumber uint64, added [
 	if err != nil {
 		return err
 	}
+	e.pageMutex.Lock()
+	defer e.pageMutex.Unlock()
 	shards, _, err := e.readPage(segment.GetNumber(), pageNumber)
 	if err != nil {
 		return err

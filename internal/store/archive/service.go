@@ -81,6 +81,7 @@ type Service struct {
 	monitor      *readMonitor
 	units        *unitBuilder
 	supplements  *supplementBuilder
+	bucketLosses *lossCounter
 
 	collector         *rationaleCollector
 	rationaleRestorer *rationaleRestorer
@@ -105,11 +106,14 @@ func NewService(config Config, progress *pb.ArchiveProgress) *Service {
 	restorer := &restorer{env: env, readers: s.readers, repairReaders: s.connectHotTier(), areReadable: s.holdings.areReadable, writer: s.writer, losses: s.losses}
 	s.supplements = newSupplementBuilder(*restorer, progress)
 	s.reconciler = newReconciler(restorer, progress, func() uint64 { return s.sealer.nextNumber }, func() {
-		s.rationales.requestRescan()
-		s.rationaleRestorer.repeatAllSegments()
-		s.collector.repeatAllSegments()
-		s.supplements.repeatSegments(allNumbers)
+		s.bucketLosses.recordLoss()
+		s.repeatUploads()
 	})
+	s.bucketLosses = loadLossCounter(env, progress.GetBucketLossCount())
+	if s.bucketLosses.count > progress.GetBucketLossCount() {
+		s.reconciler.addUnverified(numberRange{progress.GetFirstUnprunedSegment(), progress.GetNextSegment()})
+		s.repeatUploads()
+	}
 	random := rand.New(rand.NewChaCha8(config.Nonce))
 	s.reconciler.onScrub = func(number uint64) {
 		s.supplements.scrubSegment(number)
@@ -135,12 +139,24 @@ func NewService(config Config, progress *pb.ArchiveProgress) *Service {
 	return s
 }
 
+// repeatUploads restores what a lost object store held besides the objects of segments.
+func (s *Service) repeatUploads() {
+	s.rationales.requestRescan()
+	s.rationaleRestorer.repeatAllSegments()
+	s.collector.repeatAllSegments()
+	s.supplements.repeatSegments(allNumbers)
+}
+
 func (s *Service) connectRationales(progress *pb.ArchiveProgress) {
 	// Peers cause these reads, so they do not count in the status.
 	readers := &readerFactory{env: s.env, fetcher: s.fetcher, caches: s.readers.caches}
 	s.rationales = newRationaleArchiver(s.env, s.readers, &bucketWriter{env: s.env}, progress.GetRationaleHeight())
 	s.rationaleRestorer = newRationaleRestorer(readers, s.fetcher, progress)
-	s.collector = newRationaleCollector(readers, s.fetcher, s.rationaleRestorer.custodians, progress)
+	s.collector = newRationaleCollector(s.rationaleRestorer, progress)
+	s.rationales.onMissing = func(numbers numberRange) {
+		s.rationaleRestorer.addPending(numbers)
+		s.collector.addUnrepaired(numbers)
+	}
 	s.handovers = newRationaleHandovers(s.readers, s.fetcher, progress)
 	encoded, _ := lru.New[encodedSegmentKey, [][]*pb.RationaleShard](cachedSegmentCount) // It fails only if the size is not positive.
 	s.server.rationales = &rationaleServer{env: s.env, readers: readers, archiver: s.rationales, restorer: s.rationaleRestorer, handovers: s.handovers, encoded: encoded}
@@ -163,7 +179,7 @@ func (s *Service) GetProgress() *pb.ArchiveProgress {
 	progress := &pb.ArchiveProgress{
 		NextSegment: s.sealer.nextNumber, UnverifiedSegments: s.reconciler.getUnverified().encode(),
 		NextScrubbedSegment: s.reconciler.scrubNumber, FirstUnprunedSegment: s.reconciler.firstUnprunedNumber,
-		RetentionScan: s.retention.scan, ZeroFilledSegments: slices.Clone(s.losses.zeroFilledSegments),
+		BucketLossCount: s.bucketLosses.count, RetentionScan: s.retention.scan, ZeroFilledSegments: slices.Clone(s.losses.zeroFilledSegments),
 		CustodyCount: s.rationaleRestorer.custodyCount, UnrestoredSegments: s.rationaleRestorer.pending.join(s.rationaleRestorer.deferred).encode(),
 		SupplementEpoch: s.env.Log.GetEpoch(), SupplementRedactedCount: s.supplements.redactedCount, UnsupplementedSegments: s.supplements.getUnverified().encode(),
 		CorruptSegments: slices.Clone(s.reconciler.corrupt), RationaleHeight: s.rationales.savedHeight, LostEvidence: s.losses.getLostEvidence(),

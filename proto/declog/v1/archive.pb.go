@@ -729,11 +729,13 @@ func (x *SegmentTrailer) GetSegment() *Segment {
 
 // RationaleList is the content of an object with a validator's own rationales.
 type RationaleList struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Texts         [][]byte               `protobuf:"bytes,2,rep,name=texts,proto3" json:"texts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Texts   [][]byte               `protobuf:"bytes,2,rep,name=texts,proto3" json:"texts,omitempty"`
+	// For each text, the height of the attempt that its vote is on. Empty before protocol version 3.
+	AttemptHeights []uint64 `protobuf:"varint,3,rep,packed,name=attempt_heights,json=attemptHeights,proto3" json:"attempt_heights,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RationaleList) Reset() {
@@ -776,6 +778,13 @@ func (x *RationaleList) GetVersion() uint32 {
 func (x *RationaleList) GetTexts() [][]byte {
 	if x != nil {
 		return x.Texts
+	}
+	return nil
+}
+
+func (x *RationaleList) GetAttemptHeights() []uint64 {
+	if x != nil {
+		return x.AttemptHeights
 	}
 	return nil
 }
@@ -1159,8 +1168,10 @@ type SegmentReadRequest struct {
 	RedactedCount uint64 `protobuf:"varint,11,opt,name=redacted_count,json=redactedCount,proto3" json:"redacted_count,omitempty"`
 	// Asks instead for the stripes of the receiver's supplement that cover the byte range.
 	FromSupplement bool `protobuf:"varint,12,opt,name=from_supplement,json=fromSupplement,proto3" json:"from_supplement,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With RATIONALE_SET_HELD, the validator whose parts are requested, if that is not the requester.
+	Custodian     *uint32 `protobuf:"varint,13,opt,name=custodian,proto3,oneof" json:"custodian,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SegmentReadRequest) Reset() {
@@ -1275,6 +1286,13 @@ func (x *SegmentReadRequest) GetFromSupplement() bool {
 		return x.FromSupplement
 	}
 	return false
+}
+
+func (x *SegmentReadRequest) GetCustodian() uint32 {
+	if x != nil && x.Custodian != nil {
+		return *x.Custodian
+	}
+	return 0
 }
 
 // SegmentReadResponse has no data if the peer lacks it or is over its limit for the requester.
@@ -1814,10 +1832,11 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\x06log_id\x18\x01 \x01(\fR\x05logId\x12\x1f\n" +
 	"\vshard_index\x18\x02 \x01(\rR\n" +
 	"shardIndex\x12,\n" +
-	"\asegment\x18\x03 \x01(\v2\x12.declog.v1.SegmentR\asegment\"?\n" +
+	"\asegment\x18\x03 \x01(\v2\x12.declog.v1.SegmentR\asegment\"h\n" +
 	"\rRationaleList\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
-	"\x05texts\x18\x02 \x03(\fR\x05texts\"\xb9\x01\n" +
+	"\x05texts\x18\x02 \x03(\fR\x05texts\x12'\n" +
+	"\x0fattempt_heights\x18\x03 \x03(\x04R\x0eattemptHeights\"\xb9\x01\n" +
 	"\x0eRationaleShard\x12\x1c\n" +
 	"\tcustodian\x18\x01 \x01(\tR\tcustodian\x12/\n" +
 	"\bencoding\x18\x02 \x01(\v2\x13.declog.v1.EncodingR\bencoding\x12&\n" +
@@ -1839,7 +1858,7 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\fread_request\x18\x01 \x01(\v2\x1d.declog.v1.SegmentReadRequestH\x00R\vreadRequest\x12E\n" +
 	"\rread_response\x18\x02 \x01(\v2\x1e.declog.v1.SegmentReadResponseH\x00R\freadResponse\x121\n" +
 	"\bholdings\x18\x03 \x01(\v2\x13.declog.v1.HoldingsH\x00R\bholdingsB\x06\n" +
-	"\x04body\"\xba\x03\n" +
+	"\x04body\"\xeb\x03\n" +
 	"\x12SegmentReadRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1f\n" +
@@ -1857,7 +1876,10 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"end_height\x18\n" +
 	" \x01(\x04R\tendHeight\x12%\n" +
 	"\x0eredacted_count\x18\v \x01(\x04R\rredactedCount\x12'\n" +
-	"\x0ffrom_supplement\x18\f \x01(\bR\x0efromSupplement\"\xe3\x02\n" +
+	"\x0ffrom_supplement\x18\f \x01(\bR\x0efromSupplement\x12!\n" +
+	"\tcustodian\x18\r \x01(\rH\x00R\tcustodian\x88\x01\x01B\f\n" +
+	"\n" +
+	"_custodian\"\xe3\x02\n" +
 	"\x13SegmentReadResponse\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x12\n" +
@@ -2012,6 +2034,7 @@ func file_declog_v1_archive_proto_init() {
 		(*ArchiveMessage_ReadResponse)(nil),
 		(*ArchiveMessage_Holdings)(nil),
 	}
+	file_declog_v1_archive_proto_msgTypes[15].OneofWrappers = []any{}
 	file_declog_v1_archive_proto_msgTypes[18].OneofWrappers = []any{}
 	file_declog_v1_archive_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}

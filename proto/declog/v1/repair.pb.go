@@ -177,8 +177,10 @@ type ArchiveProgress struct {
 	UnsupplementedSegments  *IndexRange `protobuf:"bytes,21,opt,name=unsupplemented_segments,json=unsupplementedSegments,proto3" json:"unsupplemented_segments,omitempty"`
 	SupplementEpoch         uint64      `protobuf:"varint,22,opt,name=supplement_epoch,json=supplementEpoch,proto3" json:"supplement_epoch,omitempty"`
 	SupplementRedactedCount uint64      `protobuf:"varint,23,opt,name=supplement_redacted_count,json=supplementRedactedCount,proto3" json:"supplement_redacted_count,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// The number of losses of the object store that this message reflects.
+	BucketLossCount uint64 `protobuf:"varint,24,opt,name=bucket_loss_count,json=bucketLossCount,proto3" json:"bucket_loss_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ArchiveProgress) Reset() {
@@ -344,14 +346,23 @@ func (x *ArchiveProgress) GetSupplementRedactedCount() uint64 {
 	return 0
 }
 
+func (x *ArchiveProgress) GetBucketLossCount() uint64 {
+	if x != nil {
+		return x.BucketLossCount
+	}
+	return 0
+}
+
 // RationaleCursor selects the segments from next_segment on, and repeated_segments.
 type RationaleCursor struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Custodian        string                 `protobuf:"bytes,1,opt,name=custodian,proto3" json:"custodian,omitempty"`
 	NextSegment      uint64                 `protobuf:"varint,2,opt,name=next_segment,json=nextSegment,proto3" json:"next_segment,omitempty"`
 	RepeatedSegments []uint64               `protobuf:"varint,3,rep,packed,name=repeated_segments,json=repeatedSegments,proto3" json:"repeated_segments,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The segments whose shards are derived from those of other holders if the custodian does not answer.
+	UnrepairedSegments *IndexRange `protobuf:"bytes,4,opt,name=unrepaired_segments,json=unrepairedSegments,proto3" json:"unrepaired_segments,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RationaleCursor) Reset() {
@@ -401,6 +412,13 @@ func (x *RationaleCursor) GetNextSegment() uint64 {
 func (x *RationaleCursor) GetRepeatedSegments() []uint64 {
 	if x != nil {
 		return x.RepeatedSegments
+	}
+	return nil
+}
+
+func (x *RationaleCursor) GetUnrepairedSegments() *IndexRange {
+	if x != nil {
+		return x.UnrepairedSegments
 	}
 	return nil
 }
@@ -481,7 +499,7 @@ const file_declog_v1_repair_proto_rawDesc = "" +
 	"\n" +
 	"IndexRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x04R\x03end\"\xaf\b\n" +
+	"\x03end\x18\x02 \x01(\x04R\x03end\"\xdb\b\n" +
 	"\x0fArchiveProgress\x12!\n" +
 	"\fnext_segment\x18\x01 \x01(\x04R\vnextSegment\x12F\n" +
 	"\x13unverified_segments\x18\x02 \x01(\v2\x15.declog.v1.IndexRangeR\x12unverifiedSegments\x122\n" +
@@ -501,12 +519,14 @@ const file_declog_v1_repair_proto_rawDesc = "" +
 	"\rcustody_count\x18\x14 \x01(\rR\fcustodyCount\x12N\n" +
 	"\x17unsupplemented_segments\x18\x15 \x01(\v2\x15.declog.v1.IndexRangeR\x16unsupplementedSegments\x12)\n" +
 	"\x10supplement_epoch\x18\x16 \x01(\x04R\x0fsupplementEpoch\x12:\n" +
-	"\x19supplement_redacted_count\x18\x17 \x01(\x04R\x17supplementRedactedCountJ\x04\b\n" +
-	"\x10\x0e\"\x7f\n" +
+	"\x19supplement_redacted_count\x18\x17 \x01(\x04R\x17supplementRedactedCount\x12*\n" +
+	"\x11bucket_loss_count\x18\x18 \x01(\x04R\x0fbucketLossCountJ\x04\b\n" +
+	"\x10\x0e\"\xc7\x01\n" +
 	"\x0fRationaleCursor\x12\x1c\n" +
 	"\tcustodian\x18\x01 \x01(\tR\tcustodian\x12!\n" +
 	"\fnext_segment\x18\x02 \x01(\x04R\vnextSegment\x12+\n" +
-	"\x11repeated_segments\x18\x03 \x03(\x04R\x10repeatedSegments\"\x92\x01\n" +
+	"\x11repeated_segments\x18\x03 \x03(\x04R\x10repeatedSegments\x12F\n" +
+	"\x13unrepaired_segments\x18\x04 \x01(\v2\x15.declog.v1.IndexRangeR\x12unrepairedSegments\"\x92\x01\n" +
 	"\rRetentionScan\x120\n" +
 	"\x14catalog_first_number\x18\x01 \x01(\x04R\x12catalogFirstNumber\x120\n" +
 	"\x14first_retained_index\x18\x02 \x01(\x04R\x12firstRetainedIndex\x12\x1d\n" +
@@ -544,11 +564,12 @@ var file_declog_v1_repair_proto_depIdxs = []int32{
 	3, // 5: declog.v1.ArchiveProgress.rationale_cursors:type_name -> declog.v1.RationaleCursor
 	1, // 6: declog.v1.ArchiveProgress.unrestored_segments:type_name -> declog.v1.IndexRange
 	1, // 7: declog.v1.ArchiveProgress.unsupplemented_segments:type_name -> declog.v1.IndexRange
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	1, // 8: declog.v1.RationaleCursor.unrepaired_segments:type_name -> declog.v1.IndexRange
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_repair_proto_init() }

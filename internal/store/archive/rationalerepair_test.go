@@ -1,0 +1,104 @@
+package archive
+
+import (
+	"crypto/sha256"
+	"maps"
+	"testing"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/validatorset"
+)
+
+// saveProgress returns an argument for restartServices that rolls each service's progress back to its present value.
+func (v *virtualCluster) saveProgress() func(*Service) *pb.ArchiveProgress {
+	var saved []*pb.ArchiveProgress
+	for _, service := range v.services {
+		saved = append(saved, service.GetProgress())
+	}
+	return func(service *Service) *pb.ArchiveProgress { return saved[service.env.Self] }
+}
+
+func TestRestoredBackupRestoresLaterRationales(t *testing.T) {
+	t.Parallel()
+	v := newDispersedCluster(t, 4)
+	v.eraseHistory(0)
+	v.restartServices(func(service *Service) *pb.ArchiveProgress {
+		if service.env.Self == 0 { // The backup precedes the first seal.
+			return &pb.ArchiveProgress{CustodyCount: 1}
+		}
+		return service.GetProgress()
+	})
+	v.services[0].reconciler.onScrub, v.services[0].reconciler.onLoss = func(uint64) {}, func() {}
+	v.advanceFor(time.Minute)
+	v.checkRationales()
+}
+
+func TestRepairOfRationalesResumesAfterARestartWithoutASnapshot(t *testing.T) {
+	t.Parallel()
+	v := newDispersedCluster(t, 4)
+	holder, getProgress := v.cluster.nodes[1], v.saveProgress()
+	pages := holder.readBucket("page")
+	holder.eraseBucket()
+	v.advanceFor(time.Minute)
+	for key := range pages { // The crash precedes their upload.
+		require.NoError(t, holder.bucket.Delete(key))
+	}
+	v.restartServices(getProgress)
+	v.advanceFor(30 * time.Second)
+	if actual := holder.readBucket("page"); !maps.Equal(actual, pages) {
+		t.Errorf("%d of %d pages are repaired", len(actual), len(pages))
+	}
+	if v.restartServices((*Service).GetProgress); !v.services[1].rationaleRestorer.isComplete() {
+		t.Error("a restart with current progress repeats the repair")
+	}
+}
+
+func TestShardsOfAnAbsentAuthorAreRepairedFromOtherHolders(t *testing.T) {
+	t.Parallel()
+	v := newDispersedCluster(t, 7)
+	v.cluster.fixture.Log.ByzantineCount = 1
+	v.silentPeers.Add(0)
+	for holder := 1; holder < 7; holder++ {
+		v.eraseHistory(holder)
+		for deadline := v.now + time.Minute; !v.services[holder].IsComplete(); v.advanceFor(maintenanceInterval) {
+			if v.now > deadline {
+				t.Fatalf("IsComplete of validator %d is false after a minute", holder)
+			}
+		}
+	}
+	v.silentPeers = validatorset.Set{}
+	v.eraseHistory(0)
+	v.advanceFor(time.Minute)
+	v.checkRationales()
+}
+
+func TestUnconfirmedPartIsRestoredWhenASilentHolderReturns(t *testing.T) {
+	t.Parallel()
+	v := newDispersedCluster(t, 5)
+	v.cluster.fixture.Log.ByzantineCount = 1
+	v.silentPeers.Add(4)
+	v.eraseHistory(0, 1, 2)
+	v.advanceFor(time.Minute)
+	v.silentPeers = validatorset.Set{}
+	v.advanceFor(time.Minute)
+	v.checkRationales()
+}
+
+func TestShardsOmitAVoteThatIsOrderedLongAfterARedactedDecision(t *testing.T) {
+	t.Parallel()
+	v := newVirtualCluster(newSealedCluster(t, 4, lateVoteBlocks+40))
+	_, entries := v.cluster.getModel()
+	number, redacted, other := v.services[0].env.getCatalog().getSealedCount()-1, []byte("redacted"), []byte("other")
+	packed := packRationales([][]byte{redacted, other}, entries[0].GetDecision().GetFirstHeight(), entries[0].GetHeight()+1)
+	require.Value(v.services[0].env.putRationales(number, 0, packed))
+	v.redactEntries(entries[0])
+	v.advanceFor(time.Minute)
+	v.eraseHistory(0)
+	v.advanceFor(time.Minute)
+	require.Value(v.services[0].FindRationale([]uint64{number}, sha256.Sum256(other)))
+	if _, err := v.services[0].FindRationale([]uint64{number}, sha256.Sum256(redacted)); err == nil {
+		t.Error("the peers hold shards of the rationale of the redacted entry")
+	}
+}
