@@ -55,7 +55,7 @@ func (l *Log) CheckHandover(next *Log, incomplete validatorset.Set) error {
 }
 
 // FindJoinedValidators returns the validators that the previous epoch did not have at their index: new ones, and those
-// that took over a departed validator's index. It is empty for genesis.
+// that took over a departed validator's index. It includes the successors of departed validators, and is empty for genesis.
 func (l *Log) FindJoinedValidators() (joined validatorset.Set) {
 	if previous := l.FindEpoch(l.GetEpoch() - 1); previous != nil {
 		for index, validator := range l.Validators {
@@ -63,9 +63,17 @@ func (l *Log) FindJoinedValidators() (joined validatorset.Set) {
 				joined.Add(index)
 			}
 		}
+		for previousIndex, validator := range previous.Validators {
+			if _, isMember := l.FindValidatorByName(validator.GetName()); !isMember {
+				joined.Add(l.GetSuccessorIndex(previousIndex))
+			}
+		}
 	}
 	return joined
 }
+
+// GetSuccessorIndex returns the validator that takes over the rationales of the one that had previousIndex and has departed.
+func (l *Log) GetSuccessorIndex(previousIndex int) int { return previousIndex % len(l.Validators) }
 
 // CheckJoinedValidators refuses the change to next while a validator that joined in l's epoch is incomplete, because the
 // departed validators are no peers in the next epoch. A change that removes that validator is permitted.

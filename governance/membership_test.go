@@ -123,11 +123,21 @@ func TestChangeWaitsForTheSuccessorOfADepartedValidator(t *testing.T) {
 	}
 }
 
-func TestChangeWaitsForAValidatorThatMovedToAVacantIndex(t *testing.T) {
-	membership := require.Value(changeMembership(State{Log: fixture.Log}, nil, formatNames(0))).Log.Membership
+func openEpochWithout(removedIndex int) *genesis.Log {
+	membership := require.Value(changeMembership(State{Log: fixture.Log}, nil, formatNames(removedIndex))).Log.Membership
 	end := &pb.EpochEnd{BlockId: fixture.Log.ID[:], MembershipDigest: genesis.IdentifyMembership(membership)}
 	header := &pb.BlockHeader{Version: signing.FormatVersion, Epoch: genesis.Epoch, Checkpoint: &pb.Checkpoint{LogSize: 1, EpochEnd: end}}
-	current := require.Value(fixture.Log.OpenEpochs(&pb.EpochProof{Membership: membership, Certificate: fixture.CertifyHeader(header)}))
+	return require.Value(fixture.Log.OpenEpochs(&pb.EpochProof{Membership: membership, Certificate: fixture.CertifyHeader(header)}))
+}
+
+func TestChangeWaitsForTheSuccessorOfTheLastValidator(t *testing.T) {
+	current := openEpochWithout(15)
+	require.ErrorContains(t, current.CheckJoinedValidators(current, validatorset.New(0)), "the handover to "+current.Validators[0].GetName())
+	require.NoError(t, current.CheckJoinedValidators(current, validatorset.New(2)))
+}
+
+func TestChangeWaitsForAValidatorThatMovedToAVacantIndex(t *testing.T) {
+	current := openEpochWithout(0)
 	// The next change keeps all validators, as a parameter change does.
 	require.ErrorContains(t, current.CheckJoinedValidators(current, validatorset.New(0)), "the handover to validator-15")
 	require.NoError(t, current.CheckJoinedValidators(current, validatorset.New(2)))

@@ -137,6 +137,26 @@ func TestRationalesSurviveTheRemovalOfALostValidatorAndTheLossOfItsSuccessor(t *
 	})
 }
 
+func TestAnyTPlusOneObjectStoresRestoreRationalesAfterGrowth(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		spares := s.startClusterWithRationales(4, 1)
+		stopLoad := s.startSteadyLoad(archiveLoadInterval)
+		s.runUntilEvicted(s.nodes[:4])
+		stopLoad()
+		entryCount := s.nodes[1].getArchiveStatus().GetFirstHotIndex()
+		s.operator.changeMembership(spares, nil)
+		s.runUntilHandedOver()
+		s.runUntilSupplemented(s.nodes)
+		for _, n := range s.nodes[1:4] {
+			n.eraseBucket()
+		}
+		s.runFor(time.Minute)
+		for _, author := range s.nodes[1:4] {
+			s.checkRationales(s.checker.entries[:entryCount], author, []*node{author})
+		}
+	})
+}
+
 func TestVotesOmitTheirRationalesWhileTheSpoolIsFull(t *testing.T) {
 	runScenario(t, func(s *simulation) {
 		s.startClusterWithRationales(4, 0)

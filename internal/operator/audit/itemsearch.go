@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync"
 
@@ -20,6 +21,7 @@ const itemSearchParallelism = 16
 
 // FindEntriesToRedact returns the decisions of the range that have any of the items, and that no redaction lists yet.
 // It reads the manifest of each decision, and calls reportProgress with each index.
+// It skips, with a warning, an entry whose evidence is lost.
 func (r LogRange) FindEntriesToRedact(ctx context.Context, cluster *client.Client, itemDigests [][]byte, reportProgress func(index uint64)) ([]*pb.Entry, error) {
 	var mutex sync.Mutex
 	var entries []*pb.Entry
@@ -28,9 +30,7 @@ func (r LogRange) FindEntriesToRedact(ctx context.Context, cluster *client.Clien
 	readErr := r.ReadEntries(groupCtx, cluster, func(decision *verify.Decision) error {
 		reportProgress(decision.Index)
 		group.Go(func() error {
-			ctx, cancel := context.WithTimeout(groupCtx, r.Timeout)
-			defer cancel()
-			isMatch, err := hasUnlistedItem(ctx, cluster, decision, itemDigests)
+			isMatch, err := r.hasUnlistedItem(groupCtx, cluster, decision, itemDigests)
 			if err != nil {
 				return fmt.Errorf("read the manifest of entry %d: %w", decision.Index, err)
 			}
@@ -52,16 +52,39 @@ func (r LogRange) FindEntriesToRedact(ctx context.Context, cluster *client.Clien
 	return entries, readErr
 }
 
-func hasUnlistedItem(ctx context.Context, cluster *client.Client, decision *verify.Decision, itemDigests [][]byte) (bool, error) {
+// manifestSource is implemented by client.Client.
+type manifestSource interface {
+	GetManifest(context.Context, *verify.Decision) (*pb.Manifest, error)
+	SurveyValidators(context.Context) client.Survey
+}
+
+// isReportedLost reports whether more than f validators have index in their range of lost evidence.
+func isReportedLost(survey client.Survey, index uint64) bool {
+	reportCount := 0
+	for _, status := range survey.Statuses {
+		if lost := status.GetArchive().GetLostEvidence(); lost.GetFirst() <= index && index < lost.GetEnd() {
+			reportCount++
+		}
+	}
+	return reportCount > survey.Epoch.ByzantineCount
+}
+
+func (r LogRange) hasUnlistedItem(ctx context.Context, cluster manifestSource, decision *verify.Decision, itemDigests [][]byte) (bool, error) {
 	if decision.Entry.GetDecision() == nil {
 		return false, nil
 	}
 	isSelected := func(digest []byte) bool {
 		return slices.ContainsFunc(itemDigests, func(selected []byte) bool { return bytes.Equal(selected, digest) })
 	}
-	manifest, err := cluster.GetManifest(ctx, decision)
+	readCtx, cancel := context.WithTimeout(ctx, r.Timeout)
+	defer cancel()
+	manifest, err := cluster.GetManifest(readCtx, decision)
 	if refusal, isRedacted := errors.AsType[*client.RedactionError](err); isRedacted {
 		return !refusal.IsListed() && slices.ContainsFunc(refusal.Redaction.GetAction().GetRedaction().GetItemDigests(), isSelected), nil
+	}
+	if err != nil && ctx.Err() == nil && isReportedLost(cluster.SurveyValidators(ctx), decision.Index) {
+		slog.Warn("the redaction omits an entry whose evidence is lost; extend it if that evidence returns", "index", decision.Index, "error", err)
+		return false, nil
 	}
 	return slices.ContainsFunc(manifest.GetItems(), func(item *pb.Item) bool { return isSelected(item.GetDigest()) }), err
 }

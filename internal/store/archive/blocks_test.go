@@ -1,9 +1,11 @@
 package archive
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -24,4 +26,22 @@ func TestArchivedBlocksOfSeveralSegmentsAreFetchedAtOnce(t *testing.T) {
 			t.Errorf("block %d has height %d, expected %d", offset, actual, firstHeight+offset)
 		}
 	}
+}
+
+// Slow fetches stand in for a longer span: the API reads the batches in sequence, and a call ends after callTimeout.
+func TestBlocksOfALongSpanAreReadWithinTheTimeoutOfACall(t *testing.T) {
+	t.Parallel()
+	const callTimeout = 2 * time.Minute
+	v := newVirtualCluster(newSealedCluster(t, 4, 1500))
+	v.eraseHistory(0)
+	v.decodeTime = 8 * time.Second
+	endHeight := v.services[0].env.getCatalog().GetEnd().Height
+	for height := uint64(1); height < endHeight; {
+		height += uint64(len(require.Value(readInVirtualTime(v, 0, func(r *Reader) ([]*pb.Block, error) { return r.GetBlocks(height, endHeight) }))))
+	}
+	var err error
+	if v.now > callTimeout {
+		err = fmt.Errorf("reading %d blocks took %v, limit is %v", endHeight-1, v.now, callTimeout)
+	}
+	knownbug.ExpectFailure(t, "HA6", err)
 }

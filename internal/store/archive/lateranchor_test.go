@@ -48,3 +48,16 @@ func TestBackupWhoseSegmentsAreAllDeletedReportsThemAsExpired(t *testing.T) {
 		t.Errorf("the read of bundle 0 returned error %v, expected ErrPruned", err)
 	}
 }
+
+func TestBackupReadsEvidenceThatWasSealedAfterIt(t *testing.T) {
+	t.Parallel()
+	v := newVirtualCluster(newSealedCluster(t, 4, 40))
+	catalog := v.services[0].env.getCatalog()
+	for _, service := range v.services {
+		require.NoError(t, service.env.Bucket.Put(service.env.formatSealedAnchorKey(), signing.Marshal(&pb.ArchiveAnchor{Catalog: catalog})))
+		service.SetCatalog(nil)
+		service.LoadLaterAnchor(1, func() {})
+	}
+	v.runFor(time.Minute)
+	require.NoError(t, v.checkEvidence(0, 0))
+}

@@ -56,6 +56,9 @@ type collectorCursor struct {
 	// unrepaired holds the segments whose shards this validator may have lost. advancedAt is the time of the latest part.
 	unrepaired numberRange
 	advancedAt time.Duration
+	// outdated holds the segments whose shards predate a change of the committee's size. They are due only while isCaughtUp is set.
+	outdated   numberRange
+	isCaughtUp bool
 }
 
 // newRationaleCollector starts a successor's cursor no later than that of the validator that has departed.
@@ -74,12 +77,16 @@ func newRationaleCollector(restorer *rationaleRestorer, progress *pb.ArchiveProg
 			if restorer.custodians[other.GetCustodian()] == peer {
 				nextNumbers, cursor.repeatedNumbers = append(nextNumbers, other.GetNextSegment()), append(cursor.repeatedNumbers, other.GetRepeatedSegments()...)
 				cursor.unrepaired = cursor.unrepaired.join(decodeRange(other.GetUnrepairedSegments()))
+				cursor.outdated = cursor.outdated.join(decodeRange(other.GetOutdatedSegments()))
 			}
 		}
 		if len(nextNumbers) > 0 {
 			cursor.nextNumber = slices.Min(nextNumbers)
 		} else {
 			cursor.unrepaired = allNumbers
+		}
+		if previous := env.Log.FindEpoch(progress.GetSupplementEpoch()); previous != nil && len(previous.Validators) != len(env.Log.Validators) {
+			cursor.outdated = numberRange{0, cursor.nextNumber}
 		}
 		if peer != env.Self {
 			c.cursors = append(c.cursors, cursor)
@@ -93,7 +100,7 @@ func (c *rationaleCollector) saveProgress(progress *pb.ArchiveProgress) {
 	for _, cursor := range c.cursors {
 		progress.RationaleCursors = append(progress.RationaleCursors, &pb.RationaleCursor{
 			Custodian: c.env.Log.Validators[cursor.peer].GetName(), NextSegment: cursor.nextNumber, RepeatedSegments: slices.Clone(cursor.repeatedNumbers),
-			UnrepairedSegments: cursor.unrepaired.encode(),
+			UnrepairedSegments: cursor.unrepaired.encode(), OutdatedSegments: cursor.outdated.encode(),
 		})
 	}
 }
@@ -112,10 +119,20 @@ func (c *rationaleCollector) isComplete() bool {
 	return laggingCount <= c.env.Log.Committee.GetFaultTolerance()
 }
 
+// countOutdated returns the number of segments with outdated shards, apart from those of t custodians.
+func (c *rationaleCollector) countOutdated() uint64 {
+	counts := []uint64{0} // This validator has no cursor.
+	for _, cursor := range c.cursors {
+		counts = append(counts, max(cursor.outdated.end, cursor.outdated.first)-cursor.outdated.first)
+	}
+	slices.Sort(counts)
+	return counts[len(counts)-1-c.env.Log.Committee.GetFaultTolerance()]
+}
+
 func (c *rationaleCollector) repeatAllSegments() {
 	c.backlogEndNumber = math.MaxUint64
 	for _, cursor := range c.cursors {
-		cursor.nextNumber, cursor.repeatedNumbers, cursor.isReset = 0, nil, true
+		cursor.nextNumber, cursor.repeatedNumbers, cursor.outdated, cursor.isReset = 0, nil, numberRange{}, true
 	}
 	c.addUnrepaired(allNumbers)
 }
@@ -196,6 +213,9 @@ func (c *collectorCursor) getDueNumber() uint64 {
 	if len(c.repeatedNumbers) > 0 {
 		return c.repeatedNumbers[0]
 	}
+	if c.isCaughtUp && !c.outdated.isEmpty() {
+		return c.outdated.first
+	}
 	return c.nextNumber
 }
 
@@ -217,6 +237,7 @@ func (c *rationaleCollector) requestShard(cursor *collectorCursor) {
 	catalog := c.env.getCatalog()
 	firstNumber, _ := catalog.getFirstRetained()
 	cursor.nextNumber = max(cursor.nextNumber, firstNumber)
+	cursor.outdated.first, cursor.isCaughtUp = max(cursor.outdated.first, firstNumber), cursor.nextNumber >= catalog.getSealedCount()
 	cursor.repeatedNumbers = slices.DeleteFunc(cursor.repeatedNumbers, func(number uint64) bool { return number < firstNumber })
 	if cursor.selectSegment(); cursor.number >= catalog.getSealedCount() {
 		return
@@ -245,7 +266,7 @@ func (c *rationaleCollector) requestShard(cursor *collectorCursor) {
 func copyRationaleShard(received *pb.RationaleShard, custodian string) *pb.RationaleShard {
 	shard := received.GetShard()
 	return &pb.RationaleShard{
-		Custodian: custodian, RedactionsEndIndex: received.GetRedactionsEndIndex(),
+		Custodian: custodian, RedactionsEndIndex: received.GetRedactionsEndIndex(), ShardCount: received.GetShardCount(),
 		Encoding: copyEncoding(received.GetEncoding()),
 		Shard:    &pb.Shard{ShardRoot: shard.GetShardRoot(), Index: shard.GetIndex(), Data: shard.GetData(), Proof: shard.GetProof()},
 	}
@@ -270,6 +291,9 @@ func (c *rationaleCollector) finishPart(cursor *collectorCursor) {
 		cursor.repeatedNumbers = slices.DeleteFunc(cursor.repeatedNumbers, func(number uint64) bool { return number == cursor.number })
 		if cursor.number == cursor.nextNumber {
 			cursor.nextNumber++
+		}
+		if cursor.number == cursor.outdated.first && !cursor.outdated.isEmpty() {
+			cursor.outdated.first++
 		}
 	}
 	cursor.selectSegment()

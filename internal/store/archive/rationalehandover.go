@@ -4,7 +4,6 @@ import (
 	"errors"
 	"time"
 
-	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -42,14 +41,9 @@ type copyPosition struct {
 	setIndex           int
 }
 
-// getSuccessorIndex takes the index that a departed validator had in the epoch before log's.
-func getSuccessorIndex(log *genesis.Log, previousIndex int) int {
-	return previousIndex % log.Committee.GetSize()
-}
-
 // findSuccessor returns the validator that takes over the rationales of a departed peer.
 func (e *environment) findSuccessor(peer int) int {
-	return getSuccessorIndex(e.Log, e.findPreviousIndex(peer))
+	return e.Log.GetSuccessorIndex(e.findPreviousIndex(peer))
 }
 
 func (e *environment) findPreviousIndex(peer int) int {

@@ -2,12 +2,14 @@ package archive
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/net/hedge"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -109,10 +111,7 @@ func (r *rationaleRestorer) restoreNextSegment() {
 func (r *rationaleRestorer) restoreSegment(number uint64, custodian int, done func(error)) {
 	restoration := &rationaleRestoration{rationaleRestorer: r, custodian: custodian, parts: map[string]*heldPart{}, done: done}
 	runRead(r.readers, func(reader *Reader) (*pb.Segment, error) { return reader.findSegmentByNumber(number) }, func(segment *pb.Segment, err error) {
-		if restoration.segment = segment; err == nil {
-			restoration.layout, err = r.env.getLayout(segment)
-		}
-		if err != nil {
+		if restoration.segment = segment; err != nil {
 			restoration.done(err)
 		} else {
 			restoration.requestPage(0)
@@ -127,8 +126,7 @@ type rationaleRestoration struct {
 	*rationaleRestorer
 	custodian int
 	segment   *pb.Segment
-	layout    layout
-	// parts has the key of the shard root.
+	// parts has the key of the shard root and the shard count.
 	parts map[string]*heldPart
 	// packedBytes is the size of the parts of which each holder has sent a shard.
 	packedBytes     [validatorset.MaxValidators]uint64
@@ -137,7 +135,8 @@ type rationaleRestoration struct {
 }
 
 type heldPart struct {
-	encoding *pb.Encoding
+	encoding   *pb.Encoding
+	shardCount uint32
 	// shards are verified, and have the key of their index.
 	shards    map[uint32]*pb.Shard
 	holders   validatorset.Set
@@ -152,7 +151,7 @@ func (r *rationaleRestoration) isConfirmed(part *heldPart) bool {
 }
 
 func (r *rationaleRestoration) lacksShards(part *heldPart) bool {
-	return !part.isDecoded && (!r.isConfirmed(part) || len(part.shards) < r.layout.GetDataShardCount())
+	return !part.isDecoded && (!r.isConfirmed(part) || len(part.shards) < genesis.NewShardLayout(int(part.shardCount)).DataCount)
 }
 
 func (r *rationaleRestoration) listParts() (parts []*heldPart) {
@@ -218,16 +217,17 @@ func (r *rationaleRestoration) requestPage(pageNumber uint64) {
 func (r *rationaleRestoration) addShards(holder int, shards []*pb.RationaleShard) (byteCount uint64) {
 	maxShardCount := 2 * int(r.countCustody(r.custodian))
 	for _, shard := range shards[:min(len(shards), maxShardCount)] {
-		if r.packedBytes[holder] > uint64(maxShardCount)*(maxCustodianBytes+maxPackedPartBytes) || !r.layout.isValidRationaleShard(shard) {
+		if r.packedBytes[holder] > uint64(maxShardCount)*(maxCustodianBytes+maxPackedPartBytes) || !r.env.isValidRationaleShard(r.segment, shard) {
 			continue
 		}
-		root := string(shard.GetEncoding().GetShardRoot())
-		if r.parts[root] == nil {
-			r.parts[root] = &heldPart{encoding: copyEncoding(shard.GetEncoding()), shards: map[uint32]*pb.Shard{}, redactionsEnd: shard.GetRedactionsEndIndex()}
+		shardCount := getRationaleShardCount(r.segment, shard)
+		key := fmt.Sprintf("%x-%d", shard.GetEncoding().GetShardRoot(), shardCount)
+		if r.parts[key] == nil {
+			r.parts[key] = &heldPart{shardCount: shardCount, encoding: copyEncoding(shard.GetEncoding()), shards: map[uint32]*pb.Shard{}, redactionsEnd: shard.GetRedactionsEndIndex()}
 		}
-		r.parts[root].redactionsEnd = min(r.parts[root].redactionsEnd, shard.GetRedactionsEndIndex())
-		r.parts[root].holders.Add(holder)
-		r.parts[root].shards[shard.GetShard().GetIndex()] = shard.GetShard()
+		r.parts[key].redactionsEnd = min(r.parts[key].redactionsEnd, shard.GetRedactionsEndIndex())
+		r.parts[key].holders.Add(holder)
+		r.parts[key].shards[shard.GetShard().GetIndex()] = shard.GetShard()
 		r.packedBytes[holder] += shard.GetEncoding().GetPackedSize()
 		byteCount += uint64(len(shard.GetShard().GetData()))
 	}
@@ -240,7 +240,11 @@ func (r *rationaleRestoration) storeParts(pageNumber uint64) error {
 		if part.isDecoded || r.lacksShards(part) {
 			continue
 		}
-		packed, shard, err := r.layout.Decode(part.encoding, slices.Collect(maps.Values(part.shards)), getShardIndex(r.env.Self, r.segment.GetShardCount()))
+		coder, err := r.env.getCommitteeCoder(int(part.shardCount))
+		if err != nil {
+			return err
+		}
+		packed, shard, err := coder.Decode(part.encoding, slices.Collect(maps.Values(part.shards)), getShardIndex(r.env.Self, part.shardCount))
 		clear(part.shards)
 		if part.isDecoded = true; err != nil {
 			continue
@@ -249,7 +253,7 @@ func (r *rationaleRestoration) storeParts(pageNumber uint64) error {
 			err = r.env.putRestoredPart(r.segment.GetNumber(), packed)
 		} else {
 			err = r.env.extendPage(r.segment, pageNumber, []*pb.RationaleShard{{
-				Custodian: r.env.Log.Validators[r.custodian].GetName(), Encoding: part.encoding, Shard: shard, RedactionsEndIndex: part.redactionsEnd,
+				Custodian: r.env.Log.Validators[r.custodian].GetName(), Encoding: part.encoding, Shard: shard, RedactionsEndIndex: part.redactionsEnd, ShardCount: part.shardCount,
 			}})
 		}
 		if err != nil {

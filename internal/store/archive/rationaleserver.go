@@ -182,7 +182,7 @@ func (s *rationaleServer) isSpooled(number uint64) bool {
 
 // encodeParts returns the shards of the distinct parts of segment that are in this validator's custody.
 func (s *rationaleServer) encodeParts(segment *pb.Segment, redactedDigests map[string]bool, redactedHeights []numberRange, redactionsEnd uint64) (parts [][]*pb.RationaleShard, err error) {
-	layout, err := s.env.getLayout(segment)
+	coder, err := s.env.getCommitteeCoder(s.env.Log.Committee.GetSize())
 	if err != nil {
 		return nil, err
 	}
@@ -203,7 +203,7 @@ func (s *rationaleServer) encodeParts(segment *pb.Segment, redactedDigests map[s
 				s.env.Logger.Warn("a part of the rationales exceeds the limits, so peers hold no shard of it", "segment", segment.GetNumber(), "bytes", len(packed))
 				continue
 			}
-			encoding, shards := layout.Encode(packed)
+			encoding, shards := coder.Encode(packed)
 			if slices.ContainsFunc(parts, func(part []*pb.RationaleShard) bool {
 				return bytes.Equal(part[0].GetEncoding().GetShardRoot(), encoding.GetShardRoot())
 			}) {
@@ -211,7 +211,7 @@ func (s *rationaleServer) encodeParts(segment *pb.Segment, redactedDigests map[s
 			}
 			var part []*pb.RationaleShard
 			for _, shard := range shards {
-				part = append(part, &pb.RationaleShard{Encoding: encoding, Shard: shard, RedactionsEndIndex: redactionsEnd})
+				part = append(part, &pb.RationaleShard{Encoding: encoding, Shard: shard, RedactionsEndIndex: redactionsEnd, ShardCount: uint32(len(shards))})
 			}
 			parts = append(parts, part)
 			counter.addPart(encoding.GetPackedSize())

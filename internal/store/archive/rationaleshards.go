@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -9,12 +10,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/store/erasure"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
 // The custodian of a rationale is its author or, after that has departed, the successor. It stores the texts in parts.
-// Each other validator holds one shard of each part, in the erasure code of the part's segment. Page P of a segment is
+// Each other validator holds one shard of each part, in the erasure code of the current committee. Page P of a segment is
 // the object with the holder's shards of part P of all custodians.
 //
 // No holder can tell whether a part has real rationales, so these limits bound what one custodian stores per segment.
@@ -42,7 +44,7 @@ func mapCustodians(log *genesis.Log) map[string]int {
 		for name, previousIndex := range mapCustodians(previous) {
 			index, isMember := log.FindValidatorByName(previous.Validators[previousIndex].GetName())
 			if !isMember {
-				index = getSuccessorIndex(log, previousIndex)
+				index = log.GetSuccessorIndex(previousIndex)
 			}
 			custodians[name] = index
 		}
@@ -69,28 +71,39 @@ func (e *environment) readPage(segmentNumber, pageNumber uint64) (shards []*pb.R
 	return shards, err == nil, err
 }
 
-func (l layout) isValidRationaleShard(shard *pb.RationaleShard) bool {
-	return shard.GetEncoding().GetPackedSize() <= maxPackedPartBytes && l.VerifyShard(shard.GetEncoding(), shard.GetShard(), int(shard.GetShard().GetIndex())) == nil
+func (e *environment) getCommitteeCoder(validatorCount int) (*erasure.Coder, error) {
+	return e.getCoder(validatorCount, genesis.NewShardLayout(validatorCount).DataCount)
+}
+
+func getRationaleShardCount(segment *pb.Segment, shard *pb.RationaleShard) uint32 {
+	return cmp.Or(shard.GetShardCount(), segment.GetShardCount())
+}
+
+// isValidRationaleShard accepts the code of the committee of any epoch.
+func (e *environment) isValidRationaleShard(segment *pb.Segment, shard *pb.RationaleShard) bool {
+	for log := e.Log; log != nil && shard.GetEncoding().GetPackedSize() <= maxPackedPartBytes; log = e.Log.FindEpoch(log.GetEpoch() - 1) {
+		if size := log.Committee.GetSize(); uint32(size) == getRationaleShardCount(segment, shard) {
+			coder, err := e.getCommitteeCoder(size)
+			return err == nil && coder.VerifyShard(shard.GetEncoding(), shard.GetShard(), int(shard.GetShard().GetIndex())) == nil
+		}
+	}
+	return false
 }
 
 // extendPage stores the valid shards of added. It keeps each custodian's first and latest shard for the latest
 // redactions: a custodian that has lost texts may send another part, and a liar any number of them.
 func (e *environment) extendPage(segment *pb.Segment, pageNumber uint64, added []*pb.RationaleShard) error {
-	layout, err := e.getLayout(segment)
-	if err != nil {
-		return err
-	}
 	e.pageMutex.Lock()
 	defer e.pageMutex.Unlock()
 	shards, _, err := e.readPage(segment.GetNumber(), pageNumber)
 	if err != nil {
 		return err
 	}
-	shards = slices.DeleteFunc(shards, func(stored *pb.RationaleShard) bool { return !layout.isValidRationaleShard(stored) })
+	shards = slices.DeleteFunc(shards, func(stored *pb.RationaleShard) bool { return !e.isValidRationaleShard(segment, stored) })
 	isChanged := false
 	for _, shard := range added {
 		hasCustodian := func(stored *pb.RationaleShard) bool { return stored.GetCustodian() == shard.GetCustodian() }
-		if !layout.isValidRationaleShard(shard) || slices.ContainsFunc(shards, func(stored *pb.RationaleShard) bool { return hasCustodian(stored) && proto.Equal(stored, shard) }) {
+		if !e.isValidRationaleShard(segment, shard) || slices.ContainsFunc(shards, func(stored *pb.RationaleShard) bool { return hasCustodian(stored) && proto.Equal(stored, shard) }) {
 			continue
 		}
 		keptCount := 0

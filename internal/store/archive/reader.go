@@ -208,6 +208,11 @@ func (r *Reader) GetBlocks(firstHeight, endHeight uint64) (blocks []*pb.Block, f
 
 // GetPackedBundle returns the packed evidence of a sealed decision, verified against its shard root.
 func (r *Reader) GetPackedBundle(index uint64) ([]byte, error) {
+	// Backups of different times may have too few shards of a bundle that was sealed after them.
+	if own, later := r.catalog, r.env.laterAnchor.catalog.Load(); later != nil && index >= own.GetEnd().Index {
+		r.catalog = *later
+		defer func() { r.catalog = own }()
+	}
 	_, evidence, err := r.findEvidenceRun(index)
 	if err != nil {
 		return nil, err

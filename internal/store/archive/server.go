@@ -105,7 +105,7 @@ func (s *server) mayServe(peer int, request *pb.SegmentReadRequest) bool {
 		return true
 	}
 	// A member without a catalog has lost its disk, and with it the redactions.
-	lacksState := !s.env.isDeparted() && len(s.env.getCatalog()) == 0
+	lacksState := !s.env.isDeparted() && len(s.env.getCatalog()) == 0 && s.env.laterAnchor.catalog.Load() == nil
 	return !lacksState && !s.env.isWithheld(request)
 }
 

@@ -281,7 +281,7 @@ func (s *Service) GetStatus() *pb.ArchiveStatus {
 	status := &pb.ArchiveStatus{
 		SealedSegments: catalog.getSealedCount(), SealedLogSize: catalog.GetEnd().Index,
 		HotBytes: usage.UsedBytes, HotWindowBytes: usage.LimitBytes, HotWindowFull: usage.IsFull, LeastRedundancy: s.holdings.getLeastRedundancy(),
-		FirstHotIndex: usage.FirstIndex, MissingSupplements: s.supplements.countUnverified(), LostEvidence: s.losses.getLostEvidence(),
+		FirstHotIndex: usage.FirstIndex, MissingSupplements: max(s.supplements.countUnverified(), s.collector.countOutdated()), LostEvidence: s.losses.getLostEvidence(),
 		ReadError: s.monitor.failure.describeLasting(), BuildError: s.sealer.failure.describeLasting(),
 	}
 	status.FirstRetainedIndex = s.NewReader().GetFirstRetainedIndex()

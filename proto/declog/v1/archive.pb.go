@@ -789,7 +789,7 @@ func (x *RationaleList) GetAttemptHeights() []uint64 {
 	return nil
 }
 
-// RationaleShard is a holder's shard of a packed RationaleList, in the erasure code of its segment.
+// RationaleShard is a holder's shard of a packed RationaleList.
 type RationaleShard struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The name of the validator that sent it. The holder sets it.
@@ -798,8 +798,10 @@ type RationaleShard struct {
 	Shard     *Shard    `protobuf:"bytes,3,opt,name=shard,proto3" json:"shard,omitempty"`
 	// The index after the entry of the latest redaction that the list reflects, or 0 if none concerns the segment.
 	RedactionsEndIndex uint64 `protobuf:"varint,4,opt,name=redactions_end_index,json=redactionsEndIndex,proto3" json:"redactions_end_index,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The size of the committee whose erasure code applies, or 0 for the code of the segment.
+	ShardCount    uint32 `protobuf:"varint,5,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RationaleShard) Reset() {
@@ -856,6 +858,13 @@ func (x *RationaleShard) GetShard() *Shard {
 func (x *RationaleShard) GetRedactionsEndIndex() uint64 {
 	if x != nil {
 		return x.RedactionsEndIndex
+	}
+	return 0
+}
+
+func (x *RationaleShard) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
 	}
 	return 0
 }
@@ -1836,12 +1845,14 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\rRationaleList\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05texts\x18\x02 \x03(\fR\x05texts\x12'\n" +
-	"\x0fattempt_heights\x18\x03 \x03(\x04R\x0eattemptHeights\"\xb9\x01\n" +
+	"\x0fattempt_heights\x18\x03 \x03(\x04R\x0eattemptHeights\"\xda\x01\n" +
 	"\x0eRationaleShard\x12\x1c\n" +
 	"\tcustodian\x18\x01 \x01(\tR\tcustodian\x12/\n" +
 	"\bencoding\x18\x02 \x01(\v2\x13.declog.v1.EncodingR\bencoding\x12&\n" +
 	"\x05shard\x18\x03 \x01(\v2\x10.declog.v1.ShardR\x05shard\x120\n" +
-	"\x14redactions_end_index\x18\x04 \x01(\x04R\x12redactionsEndIndex\"B\n" +
+	"\x14redactions_end_index\x18\x04 \x01(\x04R\x12redactionsEndIndex\x12\x1f\n" +
+	"\vshard_count\x18\x05 \x01(\rR\n" +
+	"shardCount\"B\n" +
 	"\rRationalePage\x121\n" +
 	"\x06shards\x18\x01 \x03(\v2\x19.declog.v1.RationaleShardR\x06shards\"\xcd\x02\n" +
 	"\fArchiveState\x12,\n" +

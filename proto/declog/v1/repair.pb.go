@@ -361,8 +361,10 @@ type RationaleCursor struct {
 	RepeatedSegments []uint64               `protobuf:"varint,3,rep,packed,name=repeated_segments,json=repeatedSegments,proto3" json:"repeated_segments,omitempty"`
 	// The segments whose shards are derived from those of other holders if the custodian does not answer.
 	UnrepairedSegments *IndexRange `protobuf:"bytes,4,opt,name=unrepaired_segments,json=unrepairedSegments,proto3" json:"unrepaired_segments,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The segments whose shards are in the code of a committee of another size.
+	OutdatedSegments *IndexRange `protobuf:"bytes,5,opt,name=outdated_segments,json=outdatedSegments,proto3" json:"outdated_segments,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RationaleCursor) Reset() {
@@ -419,6 +421,13 @@ func (x *RationaleCursor) GetRepeatedSegments() []uint64 {
 func (x *RationaleCursor) GetUnrepairedSegments() *IndexRange {
 	if x != nil {
 		return x.UnrepairedSegments
+	}
+	return nil
+}
+
+func (x *RationaleCursor) GetOutdatedSegments() *IndexRange {
+	if x != nil {
+		return x.OutdatedSegments
 	}
 	return nil
 }
@@ -521,12 +530,13 @@ const file_declog_v1_repair_proto_rawDesc = "" +
 	"\x10supplement_epoch\x18\x16 \x01(\x04R\x0fsupplementEpoch\x12:\n" +
 	"\x19supplement_redacted_count\x18\x17 \x01(\x04R\x17supplementRedactedCount\x12*\n" +
 	"\x11bucket_loss_count\x18\x18 \x01(\x04R\x0fbucketLossCountJ\x04\b\n" +
-	"\x10\x0e\"\xc7\x01\n" +
+	"\x10\x0e\"\x8b\x02\n" +
 	"\x0fRationaleCursor\x12\x1c\n" +
 	"\tcustodian\x18\x01 \x01(\tR\tcustodian\x12!\n" +
 	"\fnext_segment\x18\x02 \x01(\x04R\vnextSegment\x12+\n" +
 	"\x11repeated_segments\x18\x03 \x03(\x04R\x10repeatedSegments\x12F\n" +
-	"\x13unrepaired_segments\x18\x04 \x01(\v2\x15.declog.v1.IndexRangeR\x12unrepairedSegments\"\x92\x01\n" +
+	"\x13unrepaired_segments\x18\x04 \x01(\v2\x15.declog.v1.IndexRangeR\x12unrepairedSegments\x12B\n" +
+	"\x11outdated_segments\x18\x05 \x01(\v2\x15.declog.v1.IndexRangeR\x10outdatedSegments\"\x92\x01\n" +
 	"\rRetentionScan\x120\n" +
 	"\x14catalog_first_number\x18\x01 \x01(\x04R\x12catalogFirstNumber\x120\n" +
 	"\x14first_retained_index\x18\x02 \x01(\x04R\x12firstRetainedIndex\x12\x1d\n" +
@@ -556,20 +566,21 @@ var file_declog_v1_repair_proto_goTypes = []any{
 	(*RetentionScan)(nil),    // 4: declog.v1.RetentionScan
 }
 var file_declog_v1_repair_proto_depIdxs = []int32{
-	1, // 0: declog.v1.ShardRepairQueue.ranges:type_name -> declog.v1.IndexRange
-	2, // 1: declog.v1.ShardRepairQueue.archive:type_name -> declog.v1.ArchiveProgress
-	1, // 2: declog.v1.ArchiveProgress.unverified_segments:type_name -> declog.v1.IndexRange
-	1, // 3: declog.v1.ArchiveProgress.lost_evidence:type_name -> declog.v1.IndexRange
-	4, // 4: declog.v1.ArchiveProgress.retention_scan:type_name -> declog.v1.RetentionScan
-	3, // 5: declog.v1.ArchiveProgress.rationale_cursors:type_name -> declog.v1.RationaleCursor
-	1, // 6: declog.v1.ArchiveProgress.unrestored_segments:type_name -> declog.v1.IndexRange
-	1, // 7: declog.v1.ArchiveProgress.unsupplemented_segments:type_name -> declog.v1.IndexRange
-	1, // 8: declog.v1.RationaleCursor.unrepaired_segments:type_name -> declog.v1.IndexRange
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	1,  // 0: declog.v1.ShardRepairQueue.ranges:type_name -> declog.v1.IndexRange
+	2,  // 1: declog.v1.ShardRepairQueue.archive:type_name -> declog.v1.ArchiveProgress
+	1,  // 2: declog.v1.ArchiveProgress.unverified_segments:type_name -> declog.v1.IndexRange
+	1,  // 3: declog.v1.ArchiveProgress.lost_evidence:type_name -> declog.v1.IndexRange
+	4,  // 4: declog.v1.ArchiveProgress.retention_scan:type_name -> declog.v1.RetentionScan
+	3,  // 5: declog.v1.ArchiveProgress.rationale_cursors:type_name -> declog.v1.RationaleCursor
+	1,  // 6: declog.v1.ArchiveProgress.unrestored_segments:type_name -> declog.v1.IndexRange
+	1,  // 7: declog.v1.ArchiveProgress.unsupplemented_segments:type_name -> declog.v1.IndexRange
+	1,  // 8: declog.v1.RationaleCursor.unrepaired_segments:type_name -> declog.v1.IndexRange
+	1,  // 9: declog.v1.RationaleCursor.outdated_segments:type_name -> declog.v1.IndexRange
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_repair_proto_init() }
