@@ -8,6 +8,6 @@ Found by a model that tested the history. `audit` failed at an entry that had be
 
 **Open.** The time still grows with the blocks of that period, and a call ends after 2 minutes.
 
-**Test.** `TestArchivedBlocksOfSeveralSegmentsAreFetchedAtOnce`.
+**Test.** `TestArchivedBlocksOfSeveralSegmentsAreFetchedAtOnce`. `TestBlocksOfALongSpanAreReadWithinTheTimeoutOfACall` is expected to fail.
 
 **Cost.** Such a read holds about 4 MiB of blocks.

@@ -4,10 +4,10 @@ Known from the limits in the manual. Rationales were lost when a validator evict
 
 **Cause.** Only the author stored a rationale, and a full hot window evicted regardless of it.
 
-**Fix.** Rationales pass through a spool in the data directory, and eviction waits for that. After a seal, each validator pulls its shard of every peer's parts, in the segment's code, and stores those of all peers in one object. An author that has lost its store, or a successor, decodes the parts again.
+**Fix.** Rationales pass through a spool in the data directory, and eviction waits for that. After a seal, each validator pulls its shard of every peer's parts, in the committee's code, and stores those of all peers in one object. An author that has lost its store, or a successor, decodes the parts again.
 
 - **Liars.** Each peer has its own cursor and limit, and sealing waits for none. A part is restored only if more than `f` holders have shards with proofs under its root, and clients verify each text against the signed digest.
-- **Redaction.** A shard names the latest redaction that it reflects, and holders withhold older ones. The author then sends shards without the votes on the blocks in which the redacted proposal was pending. Votes that are ordered over 64 blocks after the decision are not recognized.
+- **Redaction.** A shard names the latest redaction that it reflects, and holders withhold older ones. The author then sends shards without the votes on the blocks in which the redacted proposal was pending. [AB7](bug-ab7-late-votes-escape-redaction.md) covers later votes.
 - **Handover.** A successor also copies a departed validator's hot window and object store, until that has been silent for 15 s, and at most for an hour.
 
 **What failed.** A whole copy at the next validator was lost with two adjacent stores, and copies at `t` peers would take 22 times the space. In a first version, an author served no shards while a restoration waited for a silent holder, although it still had the part. `TestInterruptedCollectionOfRationalesResumesWithASilentHolder` covers that.
