@@ -49,7 +49,7 @@ func (r *retriever) retrieveBundle(entry *pb.Entry, done func(*bundle.Bundle, er
 		r.environment.Scheduler.RunAfter(environment.MaintenanceInterval, func() { r.retrieveBundle(entry, done) })
 	default:
 		r.evidence.Retrieve(entry, func(restored *bundle.Bundle, err error) {
-			if err != nil && entry.GetIndex() < r.getSealedSize() {
+			if err != nil && entry.GetIndex() < max(r.getSealedSize(), r.archive.GetLaterSealedSize()) {
 				r.retrieveCold(entry, done)
 			} else {
 				done(restored, err)

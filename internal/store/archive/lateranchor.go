@@ -41,6 +41,14 @@ func (a *laterAnchor) isDeleted(segment *pb.Segment) bool {
 	return segment.GetNumber() < firstNumber
 }
 
+// GetLaterSealedSize returns the number of sealed entries in the anchor of LoadLaterAnchor, or 0 if that has no later segment.
+func (s *Service) GetLaterSealedSize() uint64 {
+	if later := s.env.laterAnchor.catalog.Load(); later != nil {
+		return later.GetEnd().Index
+	}
+	return 0
+}
+
 // LoadLaterAnchor makes a read-only replica with logSize entries apply the redactions and deletions that its object store records.
 // It reports whether that has ended. Otherwise the first call's onLoad runs at the end, after at most fetchTimeout.
 func (s *Service) LoadLaterAnchor(logSize uint64, onLoad func()) bool {
