@@ -12,3 +12,5 @@ A validator with a corrupt watermark waits until it has reached that record and 
 **Tests.** `TestSilentValidatorOfFourDoesNotBlockACorruptWatermark` and `TestCorruptLocalWatermarkNeedsMoreThanTRecoveredPeers`.
 
 **Cost.** One more sync for each start and each epoch. If both files are corrupt, or the watermark is corrupt at the upgrade, the larger count applies, and [cannot be lowered](bug-c1x-silent-validator-vetoes-reinstalled-hosts.md).
+
+**Superseded.** More than `t` peers can also have missed an entry, so the larger count [now always applies](bug-mc1-corrupt-watermarks-fork.md). C2x is open again where that count is a whole quorum.

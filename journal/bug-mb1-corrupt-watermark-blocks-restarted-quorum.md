@@ -11,3 +11,5 @@ Found by a model that tested the fix of [C2x](bug-c2x-corrupt-watermark-needs-qu
 **Tests.** `TestCorruptWatermarkDoesNotBlockARestartedQuorum`, `TestCorruptWatermarkIsNoWitnessForAReinstalledValidator`.
 
 **Cost.** One field in a peer message.
+
+**Open** if `N - quorum + f + 1` is a whole quorum, as with 4 validators and `f` = 1, where recovery [could fork the log](bug-mc1-corrupt-watermarks-fork.md).

@@ -10,3 +10,5 @@ Without that record it needs `N - quorum + f + 1` recovered peers, which include
 **Failed.** Always requiring the larger count waited for more peers than promised.
 
 **Test.** `TestCorruptWatermarksDoNotContinueAnEndedEpoch`, with either record corrupt and with both.
+
+**Superseded.** More than `t` peers can also have missed an entry, so the larger count [now always applies](bug-mc1-corrupt-watermarks-fork.md). C2x is open again where that count is a whole quorum.

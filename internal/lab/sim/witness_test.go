@@ -143,14 +143,19 @@ func checkCorruptRecordsContinueNoEndedEpoch(t *testing.T, names []string) {
 }
 
 func TestSilentValidatorOfFourDoesNotBlockACorruptWatermark(t *testing.T) {
+	var violation error
 	runScenario(t, func(s *simulation) {
 		s.createCluster(committee{validatorCount: 4, byzantineCount: 1})
 		watermarks, damaged := s.startWithLocalWatermarks(nil), s.nodes[0]
 		applyFault(s.nodes[:2], (*node).kill, nil)
 		watermarks.corruptRecords(damaged, "watermark")
 		damaged.start()
+		s.runFor(commitDeadline)
+		violation = damaged.process.replica.GetIngress().CheckCapacity()
+		s.nodes[1].start()
 		s.runUntil(commitDeadline, pollInterval, damaged.process.replica.GetIngress().CheckCapacity)
 	})
+	knownbug.ExpectFailure(t, "C2x", violation)
 }
 
 // Without both records, the validator is in the state of a reinstalled one.
@@ -177,6 +182,10 @@ func TestCorruptWatermarkDoesNotBlockARestartedQuorum(t *testing.T) {
 				watermarks.corruptRecords(damaged, "watermark")
 				for _, n := range s.nodes[:s.log.Committee.GetQuorumSize()] {
 					n.start()
+				}
+				if members.byzantineCount == s.log.Committee.GetFaultTolerance() { // The running peers need not include an honest signer.
+					s.runFor(commitDeadline)
+					knownbug.ExpectFailure(t, "MB1", damaged.process.replica.GetIngress().CheckCapacity())
 				}
 				s.runUntil(commitDeadline, pollInterval, damaged.process.replica.GetIngress().CheckCapacity)
 			})

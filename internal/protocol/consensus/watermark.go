@@ -111,20 +111,24 @@ func (c *Core) isEpochWitness() bool {
 	return c.recovery.watermark.Local == RecordEpochsOnly && c.getCertifiedHeight() >= c.recovery.watermark.Height
 }
 
-// isWatermarkReached does not wait for an unread record if more than t peers, and so an honest one, have passed this check.
+// isWatermarkReached maintains the invariant that a replica recovers only with every entry and end of an epoch that it has signed.
+// Either its own record covers them, or it has the certificates of another signer for which the invariant holds.
+// N - quorum honest peers need not be signers, whether or not they have recovered.
+//
+// Given the witnesses, it does not wait for an unread record if more than t peers, and so an honest one, have passed this check.
 func (c *Core) isWatermarkReached() bool {
 	r := &c.recovery
 	if _, err := c.CheckWatermark(); err != nil {
 		return false
 	}
-	hasHonestRecoveredPeer := r.recovered.Count() > c.committee.GetFaultTolerance()
-	if r.watermark.Local == RecordEpochsOnly { // The replica needs no witness to know whether it has signed the end of the epoch.
-		return hasHonestRecoveredPeer
+	hasRecoveredSigner := r.recovered.Count() >= c.getBlockingCount()
+	if r.watermark.Local == RecordEpochsOnly {
+		return hasRecoveredSigner
 	}
 	if c.CheckWitnesses() != nil {
-		// N - quorum honest peers can have missed the end of the epoch, so more than t do not suffice here.
-		return r.watermark.Local == RecordCorrupt && r.recovered.Count() >= c.getBlockingCount()
+		return r.watermark.Local == RecordCorrupt && hasRecoveredSigner
 	}
+	hasHonestRecoveredPeer := r.recovered.Count() > c.committee.GetFaultTolerance()
 	return hasHonestRecoveredPeer || !r.watermark.IsIncomplete && !c.isAwaitingAbsentPeers()
 }
 
