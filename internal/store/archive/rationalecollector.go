@@ -30,6 +30,7 @@ type rationaleCollector struct {
 	cursors  []*collectorCursor
 	// backlogEndNumber is the number of sealed segments at the start, or at the latest loss of the object store.
 	backlogEndNumber uint64
+	backlogStartedAt time.Duration
 	// The segments of the first redactedCount redacted bundles have been passed to repeatSegment.
 	redactedCount                       uint64
 	isListing, isUploading, isRepairing bool
@@ -119,6 +120,15 @@ func (c *rationaleCollector) isComplete() bool {
 	return laggingCount <= c.env.Log.Committee.GetFaultTolerance()
 }
 
+// isStalled reports whether all that isComplete awaits depends on peers that do not answer.
+func (c *rationaleCollector) isStalled() bool {
+	endNumber := min(c.backlogEndNumber, c.env.getCatalog().getSealedCount())
+	return !slices.ContainsFunc(c.cursors, func(cursor *collectorCursor) bool {
+		isAdvancing := c.env.Scheduler.GetElapsed()-max(cursor.advancedAt, c.backlogStartedAt) < fetchTimeout
+		return cursor.nextNumber < endNumber && isAdvancing || !cursor.unrepaired.isEmpty() && !c.restorer.isStalled
+	}) && c.backlogEndNumber != math.MaxUint64
+}
+
 // countOutdated returns the number of segments with outdated shards, apart from those of t custodians.
 func (c *rationaleCollector) countOutdated() uint64 {
 	counts := []uint64{0} // This validator has no cursor.
@@ -182,6 +192,9 @@ func (c *rationaleCollector) repeatSegment(number uint64) {
 }
 
 func (c *rationaleCollector) collectShards() {
+	if c.backlogEndNumber == math.MaxUint64 {
+		c.backlogStartedAt = c.env.Scheduler.GetElapsed()
+	}
 	c.backlogEndNumber = min(c.backlogEndNumber, c.env.getCatalog().getSealedCount())
 	c.repeatRedactedSegments()
 	c.repairShards()

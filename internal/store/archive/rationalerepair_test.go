@@ -2,6 +2,7 @@ package archive
 
 import (
 	"crypto/sha256"
+	"errors"
 	"maps"
 	"testing"
 	"time"
@@ -100,5 +101,36 @@ func TestShardsOmitAVoteThatIsOrderedLongAfterARedactedDecision(t *testing.T) {
 	require.Value(v.services[0].FindRationale([]uint64{number}, sha256.Sum256(other)))
 	if _, err := v.services[0].FindRationale([]uint64{number}, sha256.Sum256(redacted)); err == nil {
 		t.Error("the peers hold shards of the rationale of the redacted entry")
+	}
+}
+
+// unreadableBucket fails each read of a whole object.
+type unreadableBucket struct{ Bucket }
+
+func (unreadableBucket) Get(string) ([]byte, error) {
+	return nil, errors.New("the object store is down")
+}
+
+func TestOnlyALostObjectStoreAwaitsRationalesFromMoreThanTUnavailablePeers(t *testing.T) {
+	t.Parallel()
+	for _, isIntact := range []bool{true, false} {
+		v := newDispersedCluster(t, 4)
+		objects := v.cluster.nodes[2].readBucket("")
+		if v.eraseHistory(2); isIntact {
+			for key, content := range objects {
+				require.NoError(t, v.cluster.nodes[2].bucket.Put(key, []byte(content)))
+			}
+		}
+		v.silentPeers.Add(3)
+		v.services[0].env.Bucket = unreadableBucket{v.services[0].env.Bucket}
+		v.restartServices(func(service *Service) *pb.ArchiveProgress {
+			if service.env.Self == 2 {
+				return nil
+			}
+			return service.GetProgress()
+		})
+		if v.advanceFor(20 * time.Second); v.services[2].IsComplete() != isIntact {
+			t.Errorf("IsComplete is %t with isIntact = %t", !isIntact, isIntact)
+		}
 	}
 }

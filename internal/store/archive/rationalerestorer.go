@@ -30,6 +30,8 @@ type rationaleRestorer struct {
 	pending, deferred numberRange
 	isRetry, isBusy   bool
 	retryAt           time.Duration
+	// isStalled is set if too few validators answered the latest restoration.
+	isStalled bool
 }
 
 func newRationaleRestorer(readers *readerFactory, fetcher *fetcher, progress *pb.ArchiveProgress) *rationaleRestorer {
@@ -109,7 +111,10 @@ func (r *rationaleRestorer) restoreNextSegment() {
 
 // restoreSegment stores the parts of custodian if that is this validator, and otherwise this validator's shards of them.
 func (r *rationaleRestorer) restoreSegment(number uint64, custodian int, done func(error)) {
-	restoration := &rationaleRestoration{rationaleRestorer: r, custodian: custodian, parts: map[string]*heldPart{}, done: done}
+	restoration := &rationaleRestoration{rationaleRestorer: r, custodian: custodian, parts: map[string]*heldPart{}, done: func(err error) {
+		r.isStalled = errors.Is(err, ErrUnavailable)
+		done(err)
+	}}
 	runRead(r.readers, func(reader *Reader) (*pb.Segment, error) { return reader.findSegmentByNumber(number) }, func(segment *pb.Segment, err error) {
 		if restoration.segment = segment; err != nil {
 			restoration.done(err)

@@ -52,6 +52,8 @@ type reconciler struct {
 	onScrub func(number uint64)
 
 	isBusy bool
+	// hasFoundMissingObject is set once a sweep has had to rebuild an object.
+	hasFoundMissingObject bool
 	// unverified is the rest of the current sweep for missing objects. deferred holds those that the sweep failed on,
 	// so that one segment that cannot be restored does not hold up the others.
 	unverified, deferred numberRange
@@ -205,6 +207,7 @@ func (r *reconciler) sweepSegment(number uint64) {
 	}
 	r.inspectObject(number, r.checkTrailer, func(segment *pb.Segment, err error) {
 		if isLoss(err) {
+			r.hasFoundMissingObject = true
 			r.restorer.restoreObject(segment, finish)
 		} else {
 			finish(err)

@@ -81,7 +81,9 @@ type Service struct {
 	monitor      *readMonitor
 	units        *unitBuilder
 	supplements  *supplementBuilder
-	bucketLosses *lossCounter
+
+	bucketLosses  *lossCounter
+	hasLostBucket bool
 
 	collector         *rationaleCollector
 	rationaleRestorer *rationaleRestorer
@@ -141,6 +143,7 @@ func NewService(config Config, progress *pb.ArchiveProgress) *Service {
 
 // repeatUploads restores what a lost object store held besides the objects of segments.
 func (s *Service) repeatUploads() {
+	s.hasLostBucket = true
 	s.rationales.requestRescan()
 	s.rationaleRestorer.repeatAllSegments()
 	s.collector.repeatAllSegments()
@@ -305,8 +308,12 @@ func (s *Service) NeedsSeal() bool {
 }
 
 // IsComplete reports whether no object of a sealed segment is known to be missing, and all their rationales are uploaded, restored and handed over.
+// With an intact object store, it does not await rationales or shards while more than t peers cannot supply them.
 func (s *Service) IsComplete() bool {
-	return s.rationales.isComplete() && s.rationaleRestorer.isComplete() && s.collector.isComplete() && !s.awaitsHandover() &&
+	isIntact := !s.hasLostBucket && !s.reconciler.hasFoundMissingObject
+	isRestored := s.rationaleRestorer.isComplete() || isIntact && s.rationaleRestorer.isStalled
+	isCollected := s.collector.isComplete() || isIntact && s.collector.isStalled()
+	return s.rationales.isComplete() && isRestored && isCollected && !s.awaitsHandover() &&
 		!slices.ContainsFunc(s.listMissingSegments(), func(missing numberRange) bool { return !missing.isEmpty() })
 }
 
