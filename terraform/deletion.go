@@ -44,9 +44,13 @@ func addDeletionChange(m *resourceMapper) {
 		}
 	}
 	checkDeletedCopies(m)
-	if arn := readIdentifier(m, m.before, "arn"); arn != "" {
-		m.checkRegion(arn)
-		m.addChange("data.delete", arn, attributes{"created_before": m.plan.ReferenceTime.UTC().Format(time.RFC3339), "reason": m.formatReason()}, changeTraits{})
+	loggableARN := readIdentifier(m, m.before, "arn")
+	if loggableARN != "" {
+		m.checkRegion(loggableARN)
+	}
+	if arn, _ := findValue(m.resource.Change.Before, "arn").(string); arn != "" {
+		content := attributes{"created_before": m.plan.ReferenceTime.UTC().Format(time.RFC3339), "reason": m.formatReason()}
+		m.addChange("data.delete", arn, content, changeTraits{isSensitive: loggableARN == ""})
 	}
 }
 
@@ -56,7 +60,7 @@ func checkDeletedCopies(m *resourceMapper) {
 		if isEmpty(m.before[name]) {
 			continue
 		}
-		references := string(m.encodeJSON(m.before[name]))
+		references := string(m.encodeJSON(findValue(m.resource.Change.Before, name)))
 		for _, other := range m.plan.document.ResourceChanges {
 			if other.Address == m.resource.Address || !deletesData(other) {
 				continue

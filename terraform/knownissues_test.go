@@ -66,3 +66,8 @@ func TestEmptyDefaultTagsFromAVariableCommitWithJSONAlone(t *testing.T) {
 func TestRuleWithAMemberOfASensitiveOutputEscalates(t *testing.T) {
 	expectWrongOutcome(t, "CA3", addMembers(formatTaggedRule(`"description":"a"`), `"output_changes":{"a":{"after":["10.1.0.0/24"],"after_sensitive":true}}`), "escalated")
 }
+
+// The JSON is the same if local.tags has just gained a change freeze beside a call of timestamp.
+func TestGroupUpdateWithUnknownDefaultTagsFromALocalEscalatesWithJSONAlone(t *testing.T) {
+	expectWrongOutcome(t, "CB4", formatGroupUpdate(`{"references":["local.tags"]}`), "escalated")
+}

@@ -21,6 +21,25 @@ func (m *resourceMapper) mayOmitDefaultTags() bool {
 	})
 }
 
+// inputReference matches each reference that does not name a resource.
+var inputReference = compileLazily(`^(data|local|module|path|terraform|var)\.`)
+
+// hasComputedProviderTags reports whether the JSON shows default tags that use a resource or a function.
+// It shows a function only as an expression that is not constant and has no reference.
+func (p *Plan) hasComputedProviderTags() bool {
+	for _, provider := range p.document.Configuration.Providers {
+		expression, exists := findValue(provider, "expressions.default_tags.0.tags").(attributes)
+		references, _ := expression["references"].([]any)
+		if exists && len(expression) == 0 || slices.ContainsFunc(references, func(reference any) bool {
+			text, _ := reference.(string)
+			return !inputReference().MatchString(text)
+		}) {
+			return true
+		}
+	}
+	return false
+}
+
 // detectDefaultTags reports whether a resource of the plan or its state has a tag from its provider.
 func (p *Plan) detectDefaultTags() bool {
 	return slices.ContainsFunc(p.document.ResourceChanges, func(resource resourceChange) bool {
@@ -28,10 +47,11 @@ func (p *Plan) detectDefaultTags() bool {
 	}) || slices.ContainsFunc(p.document.PriorState.Values.RootModule.listResources(), func(resource stateResource) bool { return hasDefaultTag(resource.Values) })
 }
 
+// hasDefaultTag ignores empty values in tags_all, which the provider plans for the null values in tags.
 func hasDefaultTag(values any) bool {
 	ownTags := readTags(values, "tags")
-	for key := range readTags(values, "tags_all") {
-		if ownTags[key] == nil {
+	for key, value := range readTags(values, "tags_all") {
+		if ownTags[key] == nil && !isEmpty(value) {
 			return true
 		}
 	}

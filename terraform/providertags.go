@@ -2,19 +2,9 @@ package terraform
 
 import (
 	"maps"
-	"slices"
 	"strconv"
 	"strings"
-
-	"github.com/hashicorp/hcl/v2"
-	"github.com/hashicorp/hcl/v2/hclsyntax"
 )
-
-// tagFunctions give a sensitive result only for a sensitive argument.
-var tagFunctions = []string{"format", "join", "lookup", "lower", "merge", "tomap", "tostring", "upper"}
-
-// impureFunction matches the functions whose result can be unknown although their arguments are known.
-var impureFunction = compileLazily(`^(bcrypt|(plan)?timestamp|template(file|string)|uuid)$|::`)
 
 // maskProviderTags hides the tags that values gets from a provider block, unless the plan proves that they derive from no
 // sensitive value. Providers copy them without the mark. An old tag that is not in after can come from any earlier configuration.
@@ -94,54 +84,4 @@ func (p *Plan) isConstantProviderTag(key, text string) bool {
 		}
 	}
 	return false
-}
-
-// mayHaveSensitiveProviderTags is false only if the sources show the tags of all provider blocks to be loggable.
-func (p *Plan) mayHaveSensitiveProviderTags() bool {
-	return p.mayHaveOtherTagInputs(p.listFixedVariables(), func(name string) bool { return slices.Contains(tagFunctions, name) })
-}
-
-// mayHaveUnknownProviderTags is false only if the sources show the tags of all provider blocks to be known while planning.
-func (p *Plan) mayHaveUnknownProviderTags() bool {
-	return p.mayHaveOtherTagInputs(p.listFixedVariables(), func(name string) bool { return !impureFunction().MatchString(name) })
-}
-
-// mayHaveOtherTagInputs applies hasOtherInputs to the tags of all provider blocks.
-func (p *Plan) mayHaveOtherTagInputs(variables attributes, isAllowedFunction func(string) bool) bool {
-	isVisited := map[blockKey]bool{}
-	return !p.hasDeclarations() || slices.ContainsFunc(p.declarations.providers, func(provider providerDeclaration) bool {
-		return provider.hasDynamicTags || slices.ContainsFunc([]string{"tags", "default_labels"}, func(name string) bool {
-			argument := provider.arguments[name]
-			return argument != nil && p.declarations.hasOtherInputs(provider.module, argument.Expr, variables, isAllowedFunction, isVisited)
-		})
-	})
-}
-
-// hasOtherInputs reports whether expression uses more than constants, allowed functions, the root variables in variables,
-// and local values that consist of those. It skips and extends the local values in isVisited.
-func (d *declarations) hasOtherInputs(module string, expression hcl.Expression, variables attributes, isAllowedFunction func(string) bool, isVisited map[blockKey]bool) (isFound bool) {
-	root, isNativeSyntax := expression.(hclsyntax.Expression)
-	if !isNativeSyntax {
-		return true
-	}
-	_ = hclsyntax.VisitAll(root, func(node hclsyntax.Node) hcl.Diagnostics {
-		call, isCall := node.(*hclsyntax.FunctionCallExpr)
-		isFound = isFound || isCall && !isAllowedFunction(call.Name)
-		return nil
-	})
-	return isFound || slices.ContainsFunc(root.Variables(), func(traversal hcl.Traversal) bool {
-		name := joinNames(listSelectors(traversal[1:min(2, len(traversal))]))
-		switch key := (blockKey{module, "local." + name}); {
-		case traversal.RootName() == "var":
-			_, isLoggable := variables[name]
-			return module != "" || !isLoggable
-		case traversal.RootName() != "local" || len(d.arguments[key]) != 1:
-			return traversal.RootName() != "terraform" || name != "workspace"
-		case isVisited[key]:
-			return false
-		default:
-			isVisited[key] = true
-			return d.hasOtherInputs(module, d.arguments[key][0][name].Expr, variables, isAllowedFunction, isVisited)
-		}
-	})
 }

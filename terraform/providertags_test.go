@@ -85,6 +85,8 @@ func TestValuesThatDeriveFromSensitiveDefaultTagsAreHidden(t *testing.T) {
 	for body, isDerived := range map[string]bool{
 		`name = local.owner`: true, `name = module.child.owner`: true, `name = aws_example.named.id`: true, `name = aws_example.tagged.tags["Owner"]`: true,
 		"for_each = { a = local.owner }\nname = each.value": true, "dynamic \"name\" { for_each = [local.owner] }": true,
+		`name = aws_vpc.a.tags_all.Owner`: true, `name = aws_vpc.a[count.index].tags_all.Owner`: true, `name = one(aws_vpc.a[*].tags_all).Owner`: true,
+		`name = each.value["tags_all"].Owner`: true, `name = aws_vpc.a[count.index].id`: false, `name = local.tags_all.Owner`: false,
 		`name = aws_example.tagged.id`: false, `name = module.child.other`: false, "name = var.name\ndepends_on = [aws_example.named]": false,
 	} {
 		for tag, isSensitive := range map[string]bool{`sensitive("contract-7")`: true, `"contract-7"`: false} {

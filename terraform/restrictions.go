@@ -42,7 +42,7 @@ func (m *resourceMapper) checkHiddenProtection() {
 	// With one unknown default tag, the provider plans none of them.
 	merged, isKnown := findValue(maskValue(m.resource.Change.After, m.resource.Change.AfterUnknown, unknownValue), "tags_all").(attributes)
 	keys, ownTags := slices.Collect(maps.Keys(merged)), readTags(m.resource.Change.After, "tags")
-	hasDefaults := slices.ContainsFunc(keys, func(key string) bool { return ownTags[key] == nil })
+	hasDefaults := hasDefaultTag(m.resource.Change.After) && !m.mayKeepOldDefaultTags()
 	hasUnknownDefault := slices.ContainsFunc(keys, func(key string) bool { return ownTags[key] == nil && merged[key] == unknownValue })
 	mayOmitDefaults := m.after["tags_all"] == unknownValue || hasUnknownDefault || isKnown && !m.plan.hasKnownProviderTags && !hasDefaults
 	switch {
@@ -53,6 +53,13 @@ func (m *resourceMapper) checkHiddenProtection() {
 	case mayOmitDefaults && m.mayOmitDefaultTags():
 		m.addGap("the plan's JSON can omit default tags that protect the resource: %s, or give the provider a default_tags block, even an empty one", savedPlanAdvice)
 	}
+}
+
+// mayKeepOldDefaultTags reports whether the planned tags_all can be a copy of the state's, which the provider plans
+// for a security group if a default tag is unknown.
+func (m *resourceMapper) mayKeepOldDefaultTags() bool {
+	return m.isUpdate && m.resource.Type == "aws_security_group" && !slices.Contains(m.resource.listChangedAttributes(), "tags_all") &&
+		(m.plan.hasDeclarations() || m.plan.hasComputedProviderTags())
 }
 
 // mayHaveProviderProtectionTag reports whether a provider block has default tags that are not constant, or that satisfy isProtectionTag.

@@ -33,6 +33,8 @@ func TestRestrictionThatJudgesCannotSeeBlocksThePlan(t *testing.T) {
 		"copy in a key":    addSensitiveVariable(formatTaggedRule(`"tags":{"case-17/change-freeze":"true"}`), "case-17"),
 		"sensitive rule":   addSensitiveVariable(formatTaggedRule(`"tags":{"Status":"change-freeze"}`), "10.1.0.0/24"),
 		"deletion":         formatTaggedDeletion(`"tags_all":{"Retention":"legal-hold case-17"}`),
+		"sensitive ARN": formatResources(formatResource("aws_sqs_queue.a", "delete",
+			`"arn":"arn:aws:sqs:r:1:case-17","tags_all":{"LegalHold":"true"}`, "", `"before_sensitive":{"arn":true}`)),
 		"old provider tag": formatResources(formatResource("aws_security_group.a", "update",
 			`"id":"sg-1","tags_all":{"Status":"change-freeze"}`, `"id":"sg-1","tags_all":{"Status":"open"}`)),
 	} {
@@ -103,4 +105,51 @@ func TestWithheldTagThatNegatesARestrictionAssertsNone(t *testing.T) {
 			t.Errorf("content asserts %q, expected no restriction: %s", restriction, content)
 		}
 	}
+}
+
+func TestNullTagIsNoDefaultTag(t *testing.T) {
+	text := addConfiguration(formatTaggedRule(`"tags":{"Owner":null},"tags_all":{"Owner":""}`), `"default_tags":[{"tags":{}}]`, "")
+	checkOutcome(t, text, "escalated")
+	checkSavedOutcome(t, text, "provider \"aws\" {\ndefault_tags { tags = { ChangeFreeze = true, Created = timestamp() } }\n}", "escalated")
+}
+
+// formatGroupUpdate returns a plan that adds an inline rule and keeps tags_all. tagExpression is the JSON of the default tags.
+func formatGroupUpdate(tagExpression string, otherResources ...string) string {
+	const values = `"id":"sg-1","tags_all":{"Team":"network"}`
+	update := formatResource("aws_security_group.a", "update", values, values+`,"ingress":[{`+formatIngress("10.1.0.0/24", 8443, 8443)+`}]`)
+	return addConfiguration(formatResources(append(otherResources, update)...), allowedAccount+`,"default_tags":[{"tags":`+tagExpression+`}]`, "")
+}
+
+func TestGroupWithUnchangedTagsEscalatesIfADefaultTagCanBeUnknown(t *testing.T) {
+	for expression, expected := range map[string]string{
+		`{}`: "escalated", `{"references":["aws_vpc.a.id"]}`: "escalated", `{"references":["var.tags"]}`: "committed", `{"constant_value":{"Team":"network"}}`: "committed",
+	} {
+		checkOutcome(t, formatGroupUpdate(expression), expected)
+	}
+	const identity = `"mode":"data","type":"aws_region","provider_name":"registry.terraform.io/hashicorp/aws"`
+	text := addMembers(formatGroupUpdate(`{"references":["local.team"]}`, `{"address":"data.aws_region.postponed[1]",`+identity+`,"change":{"actions":["read"]}}`),
+		`"prior_state":{"values":{"root_module":{"resources":[{"address":"data.aws_region.read",`+identity+`},{"address":"data.aws_region.postponed[0]",`+identity+`}]}}}`)
+	for value, isEscalated := range map[string]bool{
+		"timestamp()": true, "aws_vpc.a.id": true, "module.unknown.team": true, "module.absent.team": true, "data.aws_region.postponed[1].name": true,
+		`lower("Network")`: false, "module.known.team": false, "data.aws_region.read.name": false, "basename(path.cwd)": false,
+	} {
+		const output = `output "team" { value = var.team }`
+		changes := listSavedChanges(t, createArchive(t, text, map[string]string{
+			"tfconfig/m-known/main.tf": output, "tfconfig/m-unknown/main.tf": output,
+			"tfconfig/m-/main.tf": `provider "aws" {
+				default_tags { tags = { Team = local.team } }
+			}
+			module "known" { team = "network" }
+			module "unknown" { team = uuid() }
+			locals { team = ` + value + ` }`,
+		}))
+		if hasEscalation(changes) != isEscalated {
+			t.Errorf("changes with the default tag %s are %q, expected an escalation: %t", value, summarizeChanges(changes), isEscalated)
+		}
+	}
+}
+
+func TestDeletionOfASourceAndItsCopyEscalatesWithASensitiveReference(t *testing.T) {
+	checkOutcome(t, formatResources(formatResource("aws_ebs_volume.a", "delete", `"arn":"arn:aws:ec2:r:1:volume/a","id":"vol-1"`, ""),
+		formatResource("aws_ebs_snapshot.a", "delete", `"arn":"arn:aws:ec2:r:1:snapshot/a","volume_id":"vol-1"`, "", `"before_sensitive":{"volume_id":true}`)), "escalated")
 }

@@ -9,7 +9,8 @@ import (
 	"github.com/hashicorp/hcl/v2/hclsyntax"
 )
 
-// The data source aws_default_tags drops the sensitivity marks of a provider's tags. This file follows its value through the sources.
+// The data source aws_default_tags and the attribute tags_all drop the sensitivity marks of a provider's tags.
+// This file follows their values through the sources.
 
 var (
 	generatedID = compileLazily(`^(sg|sgr|vpc|subnet)-[0-9a-f]+$`)
@@ -18,11 +19,15 @@ var (
 )
 
 // listReferences returns the references of each argument of body. Those of nested blocks are under the blocks' type.
+// An argument that satisfies selectsMergedTags gets a reference to aws_default_tags.
 func listReferences(body hcl.Body) map[string][]hcl.Traversal {
 	references := map[string][]hcl.Traversal{}
 	arguments, _ := body.JustAttributes() // Nested blocks give an error, and all attributes.
 	for name, argument := range arguments {
 		references[name] = argument.Expr.Variables()
+		if selectsMergedTags(argument.Expr) {
+			references[name] = append(references[name], hcl.Traversal{hcl.TraverseRoot{Name: "data"}, hcl.TraverseAttr{Name: "aws_default_tags"}})
+		}
 	}
 	if native, isNativeSyntax := body.(*hclsyntax.Body); isNativeSyntax {
 		for _, block := range native.Blocks {
@@ -36,6 +41,41 @@ func listReferences(body hcl.Body) map[string][]hcl.Traversal {
 		}
 	}
 	return references
+}
+
+// selectsMergedTags reports whether expression selects an attribute that includes a provider's tags from any object.
+func selectsMergedTags(expression hcl.Expression) (isFound bool) {
+	hasMergedName := func(steps hcl.Traversal) bool {
+		return slices.ContainsFunc(listSelectors(steps), func(name selector) bool {
+			return name == "tags_all" || name == "effective_labels" || name == "terraform_labels"
+		})
+	}
+	if root, isNativeSyntax := expression.(hclsyntax.Expression); isNativeSyntax {
+		_ = hclsyntax.VisitAll(root, func(node hclsyntax.Node) hcl.Diagnostics {
+			relative, isRelative := node.(*hclsyntax.RelativeTraversalExpr)
+			isFound = isFound || isRelative && hasMergedName(relative.Traversal)
+			return nil
+		})
+	}
+	return isFound || slices.ContainsFunc(expression.Variables(), func(reference hcl.Traversal) bool { return hasMergedName(reference[min(2, len(reference)):]) })
+}
+
+// listReferenceNames returns the root and the attribute names of reference, followed by three empty names.
+func listReferenceNames(reference hcl.Traversal) []string {
+	names := []string{reference.RootName()}
+	for _, step := range reference[1:] {
+		if attribute, isAttribute := step.(hcl.TraverseAttr); isAttribute {
+			names = append(names, attribute.Name)
+		}
+	}
+	return append(names, "", "", "")
+}
+
+// findModuleCall returns the block that calls module.
+func findModuleCall(module string) blockKey {
+	steps := strings.Split(module, ".")
+	callStart := max(len(steps)-2, 0)
+	return blockKey{strings.Join(steps[:callStart], "."), strings.Join(steps[callStart:], ".")}
 }
 
 func (d *declarations) addReferences(key blockKey, body hcl.Body) {
@@ -70,13 +110,7 @@ func (d *declarations) computeTagFlow() tagFlow {
 
 // reachesTags reports whether a reference in the block key selects aws_default_tags or an argument in f.
 func (f tagFlow) reachesTags(key blockKey, reference hcl.Traversal) bool {
-	names := []string{reference.RootName()}
-	for _, step := range reference[1:] {
-		if attribute, isAttribute := step.(hcl.TraverseAttr); isAttribute {
-			names = append(names, attribute.Name)
-		}
-	}
-	names = append(names, "", "", "")
+	names := listReferenceNames(reference)
 	hasArgument := func(block blockKey, name string) bool {
 		return slices.Contains(f[block], name) || name == "" && f[block] != nil
 	}
@@ -87,9 +121,7 @@ func (f tagFlow) reachesTags(key blockKey, reference hcl.Traversal) bool {
 	case "local":
 		return hasArgument(blockKey{key.module, "locals"}, names[1])
 	case "var":
-		steps := strings.Split(key.module, ".")
-		callStart := max(len(steps)-2, 0)
-		return hasArgument(blockKey{strings.Join(steps[:callStart], "."), strings.Join(steps[callStart:], ".")}, names[1])
+		return hasArgument(findModuleCall(key.module), names[1])
 	case "module":
 		return slices.ContainsFunc(slices.Collect(maps.Keys(f)), func(other blockKey) bool {
 			output, isOutput := strings.CutPrefix(other.name, "output.")

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"reflect"
 	"regexp"
 	"slices"
 	"strconv"
@@ -172,15 +173,16 @@ func (p *Plan) containsLongSensitiveText(text string) bool {
 // collectSensitiveTexts finds the marked strings, because providers copy values to other attributes without the mark.
 func (p *Plan) collectSensitiveTexts() {
 	p.sensitiveTexts, p.outputMembers = map[string]bool{}, map[string]bool{}
+	resources := p.indexValuesByARN()
 	for _, output := range p.document.OutputChanges {
 		if hasMark(output.BeforeSensitive) || hasMark(output.AfterSensitive) {
-			p.addSensitiveOutput(output.Before)
-			p.addSensitiveOutput(output.After)
+			p.addSensitiveOutput(output.Before, resources)
+			p.addSensitiveOutput(output.After, resources)
 		}
 	}
 	for _, output := range p.document.PriorState.Values.Outputs {
 		if findValue(output, "sensitive") == true {
-			p.addSensitiveOutput(findValue(output, "value"))
+			p.addSensitiveOutput(findValue(output, "value"), resources)
 		}
 	}
 	for _, resource := range slices.Concat(p.document.ResourceChanges, p.unplanned) {
@@ -211,26 +213,48 @@ func (r resourceIdentity) omitPlainParameter(values any) any {
 	return parameter
 }
 
-func (p *Plan) addSensitiveOutput(value any) {
+// indexValuesByARN returns the old and new values of all resources that have an ARN.
+func (p *Plan) indexValuesByARN() map[string][]attributes {
+	index := map[string][]attributes{}
+	addValues := func(value any) {
+		values, _ := value.(attributes)
+		if arn, _ := values["arn"].(string); arn != "" {
+			index[arn] = append(index[arn], values)
+		}
+	}
+	for _, resource := range p.document.ResourceChanges {
+		addValues(resource.Change.Before)
+		addValues(resource.Change.After)
+	}
+	for _, resource := range p.document.PriorState.Values.RootModule.listResources() {
+		addValues(resource.Values)
+	}
+	return index
+}
+
+func (p *Plan) addSensitiveOutput(value any, resources map[string][]attributes) {
 	if _, isScalar := formatScalar(value); isScalar {
 		p.addSensitiveTexts(value, true)
 	} else {
-		p.addOutputMembers(value)
+		p.addOutputMembers(value, resources)
 	}
 }
 
-// addOutputMembers skips a whole resource, which has marks of its own.
-func (p *Plan) addOutputMembers(value any) {
+// addOutputMembers skips the members that an object shares with the resource of its ARN, which has marks of its own.
+func (p *Plan) addOutputMembers(value any, resources map[string][]attributes) {
 	switch value := value.(type) {
 	case string:
 		p.outputMembers[value] = true
 	case attributes:
-		if value["id"] == nil || value["arn"] == nil {
-			p.addOutputMembers(slices.Collect(maps.Values(value)))
+		arn, _ := value["arn"].(string)
+		for name, member := range value {
+			if value["id"] == nil || !slices.ContainsFunc(resources[arn], func(values attributes) bool { return reflect.DeepEqual(values[name], member) }) {
+				p.addOutputMembers(member, resources)
+			}
 		}
 	case []any:
 		for _, element := range value {
-			p.addOutputMembers(element)
+			p.addOutputMembers(element, resources)
 		}
 	}
 }

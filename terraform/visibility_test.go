@@ -87,7 +87,7 @@ func TestValueOfASensitiveOutputIsHidden(t *testing.T) {
 		`"output_changes":{"a":{"before":{"paths":["/hooks/a1"]},"before_sensitive":true}}`:                   "(withheld)",
 		`"prior_state":{"values":{"outputs":{"a":{"value":"/hooks/a1","sensitive":true}}}}`:                   "(withheld)",
 		`"output_changes":{"a":{"after":"/hooks/a1","after_sensitive":false}}`:                                "/hooks/a1",
-		`"output_changes":{"a":{"after":{"id":"a","arn":"arn:a","path":"/hooks/a1"},"after_sensitive":true}}`: "/hooks/a1",
+		`"output_changes":{"a":{"after":{"id":"a","arn":"arn:a","path":"/hooks/a1"},"after_sensitive":true}}`: "(withheld)",
 	} {
 		if actual := getDescription(listChanges(t, addMembers(formatCreation("aws_example", `"path":"/hooks/a1"`, ""), members))[0], "new.path"); actual != expected {
 			t.Errorf("path with %s is %s, expected %s", members, actual, expected)
@@ -100,5 +100,15 @@ func TestPlainParameterHidesNoOtherResource(t *testing.T) {
 		values := `"type":"` + parameterType + `","value":"production"`
 		checkOutcome(t, formatResources(formatResource("aws_ssm_parameter.a", "no-op", values, values, `"before_sensitive":{"value":true}`, `"after_sensitive":{"value":true}`),
 			formatResource("aws_sqs_queue.a", "delete", `"arn":"arn:aws:sqs:r:1:production-legacy"`, "")), expected)
+	}
+}
+
+func TestSensitiveOutputHidesOnlyMembersThatItsResourceLacks(t *testing.T) {
+	const output = `"output_changes":{"a":{"after":{"id":"a","arn":"arn:a","path":"/hooks/a1"},"after_sensitive":true}}`
+	for values, expected := range map[string]string{`"id":"a","arn":"arn:a","path":"/hooks/a1"`: "/hooks/a1", `"id":"a","arn":"arn:a"`: "(withheld)"} {
+		text := formatResources(formatResource("aws_example.a", "create", "", `"path":"/hooks/a1"`), formatResource("aws_example.b", "no-op", values, values))
+		if actual := getDescription(listChanges(t, addMembers(text, output))[0], "new.path"); actual != expected {
+			t.Errorf("path beside the resource {%s} is %s, expected %s", values, actual, expected)
+		}
 	}
 }
