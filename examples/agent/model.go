@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
+	"sync/atomic"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/judge"
@@ -19,10 +20,13 @@ import (
 
 // modelJudge implements judge.Judge with one chat completion per case.
 type modelJudge struct {
-	url, model, apiKey string
-	maxPromptBytes     int
-	httpClient         *http.Client
-	contextBound       contextBound
+	url, model, apiKey   string
+	maxPromptBytes       int
+	httpClient           *http.Client
+	contextBound         contextBound
+	measurementSemaphore chan struct{}
+	// delayedProbeCount is the number of calls of requestProbe that wait for a rate limit. They take precedence over new cases.
+	delayedProbeCount atomic.Int64
 }
 
 type chatMessage struct {
@@ -50,6 +54,7 @@ func newModelJudge(baseURL, model, apiKey string, maxPromptBytes int) (*modelJud
 	}
 	return &modelJudge{
 		url: parsed.JoinPath("chat/completions").String(), model: model, apiKey: apiKey, maxPromptBytes: maxPromptBytes,
+		measurementSemaphore: make(chan struct{}, 1),
 		// A redirect would send the evidence to a host that the operator did not name.
 		httpClient: &http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }},
 	}, nil
@@ -63,6 +68,9 @@ func (m *modelJudge) Judge(ctx context.Context, c *justification.Case) (judge.Ju
 	if err != nil {
 		vote := judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_UNCERTAIN)
 		return judge.Judgment{Vote: vote, Rationale: err.Error(), Version: formatVersion(m.model)}, nil
+	}
+	if m.delayedProbeCount.Load() > 0 {
+		return judge.Judgment{}, &judge.TransientError{IsRateLimit: true, RetryAfter: defaultRetryDelay, Cause: errors.New("an earlier case waits for the API's rate limit")}
 	}
 	systemPrompt := buildSystemPrompt(c.Policy)
 	completion, err := m.requestCompletion(ctx, systemPrompt, prompt)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,8 @@ import (
 	"sync"
 	"time"
 	"unicode/utf8"
+
+	"github.com/pilgrim-cloud/declog/judge"
 )
 
 const (
@@ -22,16 +25,23 @@ const (
 	maxSplitTokens = 4
 	// contextBoundLifetime limits how long a server that restarts with a shorter context is trusted.
 	contextBoundLifetime = 10 * time.Minute
+	// measurementTimeout bounds a padded request with its retries, and the delay until the next one after a transient error.
+	measurementTimeout = time.Minute
+	// maxProbeAttempts bounds how often a padded or counting request is sent under a rate limit.
+	maxProbeAttempts  = 8
+	defaultRetryDelay = time.Second
 )
 
 var errTruncated = errors.New("the server truncated the prompt")
 
 // contextBound is a lower bound of a model's context length: the most prompt tokens that its server has reported.
 type contextBound struct {
-	mutex                    sync.Mutex
-	model                    string
-	tokenCount, fillerTokens int
-	expiry                   time.Time
+	mutex      sync.Mutex
+	model      string
+	tokenCount int
+	// failedFillerTokens is 0, or the length of the shortest filler that did not show the required context.
+	failedFillerTokens int
+	expiry             time.Time
 }
 
 // addCompletion returns the new bound.
@@ -39,21 +49,39 @@ func (b *contextBound) addCompletion(completion *chatResponse) int {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if completion.Model != b.model || time.Now().After(b.expiry) {
-		b.model, b.tokenCount, b.fillerTokens, b.expiry = completion.Model, 0, 0, time.Now().Add(contextBoundLifetime)
+		b.model, b.tokenCount, b.failedFillerTokens, b.expiry = completion.Model, 0, 0, time.Now().Add(contextBoundLifetime)
 	}
 	b.tokenCount = max(b.tokenCount, completion.Usage.PromptTokens)
 	return b.tokenCount
 }
 
-// reserveFiller returns the length of a filler that can show a context of requiredTokens, or 0 if one was sent or is too long.
-func (b *contextBound) reserveFiller(requiredTokens int) int {
+func (b *contextBound) getTokenCount(model string) int {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if requiredTokens <= b.fillerTokens || requiredTokens > maxFillerTokens {
+	if model != b.model {
 		return 0
 	}
-	b.fillerTokens = min(2*requiredTokens, maxFillerTokens)
-	return b.fillerTokens
+	return b.tokenCount
+}
+
+// chooseFiller returns the length of a filler that can show a context of requiredTokens, or 0 if none is needed or likely to succeed.
+func (b *contextBound) chooseFiller(requiredTokens int) int {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	fillerTokens := min(2*requiredTokens, maxFillerTokens)
+	if requiredTokens <= b.tokenCount || requiredTokens > maxFillerTokens || b.failedFillerTokens > 0 && fillerTokens > b.failedFillerTokens/2 {
+		return 0
+	}
+	return fillerTokens
+}
+
+func (b *contextBound) addFailedFiller(fillerTokens int, isTransient bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.failedFillerTokens = fillerTokens
+	if isTransient && time.Until(b.expiry) > measurementTimeout {
+		b.expiry = time.Now().Add(measurementTimeout)
+	}
 }
 
 // checkPromptIsComplete returns errTruncated if the server dropped any part of the prompt of completion.
@@ -63,14 +91,71 @@ func (m *modelJudge) checkPromptIsComplete(ctx context.Context, systemPrompt, pr
 	if m.contextBound.addCompletion(completion) >= requiredTokens {
 		return nil
 	}
-	if fillerTokens := m.contextBound.reserveFiller(requiredTokens); fillerTokens > 0 {
-		// A server may refuse a prompt that exceeds its context.
-		filled, err := m.requestCompletion(ctx, probeInstructions+strings.Repeat(fillerToken, fillerTokens), prompt)
-		if err == nil && m.contextBound.addCompletion(filled) >= requiredTokens {
-			return nil
+	if m.contextBound.chooseFiller(requiredTokens) > 0 {
+		if err := m.waitForMeasurement(ctx, prompt, requiredTokens); err != nil {
+			return &judge.TransientError{Cause: fmt.Errorf("measure the model's context: %w", err)}
 		}
 	}
+	if m.contextBound.getTokenCount(completion.Model) >= requiredTokens {
+		return nil
+	}
 	return m.compareWithHalves(ctx, systemPrompt, prompt, completion.Usage.PromptTokens)
+}
+
+// waitForMeasurement runs one measureContext at a time. That continues if ctx is cancelled, because other cases need its result.
+func (m *modelJudge) waitForMeasurement(ctx context.Context, prompt string, requiredTokens int) error {
+	select {
+	case m.measurementSemaphore <- struct{}{}:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	done := make(chan struct{})
+	go func() {
+		m.measureContext(context.WithoutCancel(ctx), prompt, requiredTokens)
+		<-m.measurementSemaphore
+		close(done)
+	}()
+	select {
+	case <-done:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// measureContext tries to raise m.contextBound to requiredTokens. A server may refuse or truncate the padded request.
+func (m *modelJudge) measureContext(ctx context.Context, prompt string, requiredTokens int) {
+	fillerTokens := m.contextBound.chooseFiller(requiredTokens)
+	if fillerTokens == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, measurementTimeout)
+	defer cancel()
+	filled, err := m.requestProbe(ctx, probeInstructions+strings.Repeat(fillerToken, fillerTokens), prompt)
+	if err != nil || m.contextBound.addCompletion(filled) < requiredTokens {
+		_, isTransient := errors.AsType[*judge.TransientError](err)
+		m.contextBound.addFailedFiller(fillerTokens, isTransient)
+	}
+}
+
+// requestProbe is requestCompletion with retries under a rate limit, because an error discards the verdict that the probe checks.
+func (m *modelJudge) requestProbe(ctx context.Context, systemPrompt, prompt string) (*chatResponse, error) {
+	for attempt := 1; ; attempt++ {
+		completion, err := m.requestCompletion(ctx, systemPrompt, prompt)
+		transient, isTransient := errors.AsType[*judge.TransientError](err)
+		if !isTransient || !transient.IsRateLimit || attempt == maxProbeAttempts {
+			return completion, err
+		}
+		m.delayedProbeCount.Add(1)
+		select {
+		case <-time.After(cmp.Or(transient.RetryAfter, defaultRetryDelay)):
+		case <-ctx.Done():
+		}
+		m.delayedProbeCount.Add(-1)
+		if ctx.Err() != nil {
+			return nil, err
+		}
+	}
 }
 
 // compareWithHalves uses the server as the tokenizer: the two halves of a truncated prompt have more tokens than actualTokens.
@@ -78,7 +163,7 @@ func (m *modelJudge) compareWithHalves(ctx context.Context, systemPrompt, prompt
 	middle := findSplitOffset(prompt)
 	var tokenCounts [3]int
 	for index, messages := range [][2]string{{systemPrompt, prompt[:middle]}, {probeInstructions, "0" + prompt[middle:]}, {probeInstructions, "0"}} {
-		completion, err := m.requestCompletion(ctx, messages[0], messages[1])
+		completion, err := m.requestProbe(ctx, messages[0], messages[1])
 		if err != nil {
 			return fmt.Errorf("count the prompt's tokens: %w", err)
 		}

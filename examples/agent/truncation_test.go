@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
@@ -78,5 +79,64 @@ func TestShorterContextIsDetectedAfterTheBoundExpires(t *testing.T) {
 	agent.contextBound.model, agent.contextBound.tokenCount = "m", 128_000
 	if judgment := require.Value(agent.Judge(t.Context(), buildCase(t, strings.Repeat("123", 10_000)))); judgment.Vote.GetVerdict() != pb.Verdict_VERDICT_ABSTAIN {
 		t.Errorf("judgment is %+v, expected an abstention", judgment)
+	}
+}
+
+// interceptingTransport answers with status 429 if isRateLimited, which receives the number of the request, starting at 1.
+type interceptingTransport struct {
+	requestCount  atomic.Int64
+	isRateLimited func(requestNumber int64) bool
+}
+
+func (transport *interceptingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if transport.isRateLimited(transport.requestCount.Add(1)) {
+		return &http.Response{StatusCode: http.StatusTooManyRequests, Body: http.NoBody}, request.Body.Close()
+	}
+	return http.DefaultTransport.RoundTrip(request)
+}
+
+func checkEndorsement(t *testing.T, agent *modelJudge, note string) {
+	t.Helper()
+	if judgment, err := agent.Judge(t.Context(), buildCase(t, note)); err != nil || judgment.Vote.GetVerdict() != pb.Verdict_VERDICT_ENDORSE {
+		t.Errorf("judgment is %+v with error %v, expected an endorsement", judgment, err)
+	}
+}
+
+func TestRateLimitedProbeKeepsTheVerdict(t *testing.T) {
+	for contextTokens, expected := range map[int]int64{128_000: 2, 4096: 5} {
+		agent, requestCount := newLimitedJudge(t, contextTokens, func(int) int { return 0 })
+		agent.httpClient.Transport = &interceptingTransport{isRateLimited: func(number int64) bool { return number == 2 || number == 4 }}
+		checkEndorsement(t, agent, "note")
+		if requestCount.Load() != expected {
+			t.Errorf("a context of %d tokens takes %d admitted requests, expected %d", contextTokens, requestCount.Load(), expected)
+		}
+	}
+}
+
+func TestMeasurementContinuesAfterItsCaseIsCancelled(t *testing.T) {
+	agent, requestCount := newLimitedJudge(t, 128_000, func(int) int { return 0 })
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	agent.httpClient.Transport = &interceptingTransport{isRateLimited: func(number int64) bool {
+		if number == 2 {
+			cancel()
+		}
+		return false
+	}}
+	_, _ = agent.Judge(ctx, buildCase(t, "note"))
+	checkEndorsement(t, agent, "note")
+	if requestCount.Load() != 3 {
+		t.Errorf("two cases take %d requests, expected 3", requestCount.Load())
+	}
+}
+
+func TestRefusedFillerDoesNotPreventAShorterOne(t *testing.T) {
+	agent, requestCount := newLimitedJudge(t, 128_000, func(int) int { return 0 })
+	checkEndorsement(t, agent, strings.Repeat("123", 29_000))
+	agent.contextBound.tokenCount = 0
+	requestCount.Store(0)
+	checkEndorsement(t, agent, "note")
+	if requestCount.Load() != 2 {
+		t.Errorf("the small case takes %d requests, expected 2", requestCount.Load())
 	}
 }
