@@ -60,3 +60,15 @@ func TestKubernetesTemplateWithAnotherSettingIsNoFinding(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "Z3", violation)
 }
+
+func TestSettingInAKubernetesSecretIsAllowedOnlyAsAWholeValue(t *testing.T) {
+	const manifest = "apiVersion: v1\nkind: Secret\nmetadata:\n  name: app\nstringData:\n  "
+	password := generateToken("k7Z", alphanumerics, 9)
+	for _, separator := range []string{":", ";uid=sa;", ",", " ", ".", "@", "!"} {
+		checkFindings(t, true, manifest+"AUTH_USER: administrator"+separator+password+"\n", manifest+`DATABASE: "sqlserver`+separator+password+`"`)
+	}
+	for _, setting := range []string{"AUTH_USER: administrator # the default", "DB_HOST: postgres.default.svc:5432", `user: "postmaster@example.com"`} {
+		checkFindings(t, false, manifest+setting+"\n")
+		checkFindings(t, true, manifest+setting+"\n  other: "+password+"\n")
+	}
+}
