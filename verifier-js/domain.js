@@ -42,13 +42,14 @@ function matchPattern(text, pattern) {
   return compiled.test(text);
 }
 
-/** Matches a string literal, a call of matches, or a call of timestamp whose argument is no integer literal. */
-const replacedCall = /("""|'''|["'])(?:\\.|[^\\])*?\1|(?<!\w)(matches)\s*\(|(?<![\w.])timestamp\((?!-?\d+\))/gs;
+/** Matches a comment, a raw or plain string literal, a call of matches, or a call of timestamp whose argument is no integer literal. */
+const replacedCall =
+  /(\/\/[^\n]*|[rR]("""|'''|["']).*?\2|("""|'''|["'])(?:\\.|[^\\])*?\3)|(?<!\w)(matches)(?:\s|\/\/[^\n]*\n)*\(|(?<![\w.])timestamp\((?!-?\d+\))/gs;
 
 /** @param {string} expression */
 function replaceCalls(expression) {
-  return expression.replace(replacedCall, (text, quote, matchesName) => {
-    if (quote) return text;
+  return expression.replace(replacedCall, (text, unchangedText, _rawQuote, _quote, matchesName) => {
+    if (unchangedText) return text;
     return matchesName ? 'matchPattern(' : 'parseTimestamp(';
   });
 }

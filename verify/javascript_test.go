@@ -335,6 +335,21 @@ func TestJavaScriptAgreesOnPatterns(t *testing.T) {
 	s.requireClasses("invalid", "committed", "UNCALIBRATED")
 }
 
+func TestJavaScriptAgreesOnCommentsAndRawStrings(t *testing.T) {
+	fixture := genesistest.New(4, signing.Ed25519Verifier{}, func(source *pb.Genesis) {
+		for _, edited := range source.GetConfiguration().GetPolicies() {
+			edited.Match = "// the team's resources\nchange.resource.matches(\"(?i)^A\") && // the team's pattern\n" +
+				`change.resource != "//" && change.resource.matches(r'(?i)^A\d') && (` + edited.GetMatch() + ")"
+		}
+	})
+	s := newVectorSet(t, fixture)
+	builders := newBuildersForAllDomains(t, fixture)
+	for _, resource := range []string{"a1", "b1"} {
+		s.addDomainVectors(builders, "data.delete", resource, map[string]any{"created_before": "2020-01-01T00:00:00Z", "reason": "r"})
+	}
+	s.requireClasses("invalid", "committed", "UNCALIBRATED")
+}
+
 // TestJavaScriptAgreesOnDomains replaces each member of a valid change's content.
 func TestJavaScriptAgreesOnDomains(t *testing.T) {
 	fixture := genesistest.New(4, signing.Ed25519Verifier{})
