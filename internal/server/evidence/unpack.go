@@ -11,6 +11,14 @@ func (s *Service) Unpack(packed, manifestDigest []byte) (*bundle.Bundle, error) 
 	return unpacked.bundle, err
 }
 
+// GetContentSize returns the uncompressed size of the attempt's bundle, if this validator holds a verified copy.
+func (s *Service) GetContentSize(attemptID signing.Digest) (size uint64, isHeld bool) {
+	if r := s.records[attemptID]; r != nil && r.verified != nil {
+		return r.verified.packed.contentSize, true
+	}
+	return 0, false
+}
+
 // RecycleBundle reuses the memory of the bundle that HandleBundle delivered. Nothing may read its contents afterwards.
 // The attempt must not have been released. The result unpacks a new copy, and is safe for concurrent use.
 func (s *Service) RecycleBundle(attemptID signing.Digest) (unpack func() (*bundle.Bundle, error)) {

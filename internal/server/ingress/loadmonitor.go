@@ -3,6 +3,7 @@ package ingress
 import (
 	"cmp"
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -18,10 +19,16 @@ import (
 // minProposalBytes is the memory that a further pending proposal is assumed to take at least.
 const minProposalBytes = 48 << 10
 
+// contentSizeTimeout is the time after an attempt's storage for which the monitor polls the size of its bundle.
+// A validator that is no reader of the bundle never learns it, and holds only a shard.
+const contentSizeTimeout = 2 * time.Second
+
 type pendingAttempt struct {
 	*pb.Attempt
 	proposalID signing.Digest
 	storedAt   time.Duration
+	// bundleBytes is the packed size, or the uncompressed size if that is known and larger. Readers hold the latter until they vote.
+	bundleBytes int
 	// isOwn means that the attempt counts toward this validator's max_pending_per_ingress.
 	isOwn bool
 }
@@ -42,6 +49,8 @@ type loadMonitor struct {
 	sample       load.Sample
 	sampledAt    time.Duration
 	history      storageHistory
+	// unsizedIDs lists the pending attempts whose uncompressed size updateBundleSizes has yet to read.
+	unsizedIDs []signing.Digest
 	// overtakenUntil is the start of the newest submission that was stored.
 	overtakenUntil time.Duration
 }
@@ -110,11 +119,34 @@ func (m *loadMonitor) handleFinalized(result *ledger.Result) {
 			m.addPending(attempt)
 		}
 	}
+	m.updateBundleSizes(now, m.config.Evidence.GetContentSize)
+}
+
+// updateBundleSizes replaces the packed size of each attempt in unsizedIDs whose bundle has been unpacked.
+func (m *loadMonitor) updateBundleSizes(now time.Duration, getContentSize func(signing.Digest) (uint64, bool)) {
+	m.unsizedIDs = slices.DeleteFunc(m.unsizedIDs, func(id signing.Digest) bool {
+		attempt, isPending := m.pending[id]
+		if !isPending {
+			return true
+		}
+		size, isHeld := getContentSize(id)
+		if int(size) > attempt.bundleBytes {
+			m.countBundleBytes(attempt, -1)
+			attempt.bundleBytes = int(size)
+			m.pending[id] = attempt
+			m.countBundleBytes(attempt, 1)
+		}
+		return isHeld || now-attempt.storedAt > contentSizeTimeout
+	})
 }
 
 func (m *loadMonitor) addPending(attempt *ledger.Attempt) {
 	if m.pending[attempt.ID].Attempt == nil {
-		m.pending[attempt.ID] = pendingAttempt{attempt.Header, attempt.ProposalID, m.config.GetElapsed(), attempt.GetIngresses().Contains(m.config.Self)}
+		m.pending[attempt.ID] = pendingAttempt{
+			Attempt: attempt.Header, proposalID: attempt.ProposalID, storedAt: m.config.GetElapsed(),
+			bundleBytes: int(attempt.Header.GetEncoding().GetPackedSize()), isOwn: attempt.GetIngresses().Contains(m.config.Self),
+		}
+		m.unsizedIDs = append(m.unsizedIDs, attempt.ID)
 		m.countPending(m.pending[attempt.ID], 1)
 	}
 }
@@ -124,12 +156,16 @@ func (m *loadMonitor) removePending(id signing.Digest) {
 	delete(m.pending, id)
 }
 
-func (m *loadMonitor) countPending(attempt pendingAttempt, change int) {
-	m.pendingBytes += int64(change) * int64(attempt.GetEncoding().GetPackedSize())
-	m.gate.AddPending(getClient(attempt.Attempt), change)
-	if size := int(attempt.GetEncoding().GetPackedSize()); size >= load.MinLargeBundleBytes {
-		m.gate.AddPendingBytes(getClient(attempt.Attempt), change*size)
+func (m *loadMonitor) countBundleBytes(attempt pendingAttempt, change int) {
+	m.pendingBytes += int64(change * attempt.bundleBytes)
+	if attempt.bundleBytes >= load.MinLargeBundleBytes {
+		m.gate.AddPendingBytes(getClient(attempt.Attempt), change*attempt.bundleBytes)
 	}
+}
+
+func (m *loadMonitor) countPending(attempt pendingAttempt, change int) {
+	m.gate.AddPending(getClient(attempt.Attempt), change)
+	m.countBundleBytes(attempt, change)
 	if attempt.isOwn {
 		m.gate.AddOwnPending(getClient(attempt.Attempt), change)
 	}
@@ -165,6 +201,7 @@ func (m *loadMonitor) updateLimits(unstored []*admission) {
 	}
 	m.sample, m.sampledAt = load.Sample{}, now
 
+	m.updateBundleSizes(now, m.config.Evidence.GetContentSize)
 	maxUnstored, delay := m.window.Update(sample)
 	report := &pb.LoadReport{
 		MaxPending: m.computeMaxPending(sample.Interval), StorageDelayMs: uint32(delay.Milliseconds()), Overloaded: m.window.HasRefusedRecently(),

@@ -80,7 +80,7 @@ type Gate struct {
 	unstored, pending clientCounts
 	// ownPending is the part of pending that this validator has submitted.
 	ownPending clientCounts
-	// largeBytes holds the packed sizes of the large bundles in pending.
+	// largeBytes holds the sizes of the large bundles in pending.
 	largeBytes clientCounts
 	// recent counts the cluster's decisions, and decays.
 	recent clientCounts
@@ -134,7 +134,7 @@ func (g *Gate) AddPendingBytes(client string, change int) {
 	g.largeBytes.addCount(client, change)
 }
 
-// PendingBytes is the packed size of the large bundles that await votes.
+// PendingBytes is the size in memory of the large bundles that await votes.
 type PendingBytes struct{ ClientBytes, TotalBytes int64 }
 
 // GetPendingBytes returns the sums of AddPendingBytes.
