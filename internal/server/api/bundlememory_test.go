@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -13,9 +14,12 @@ import (
 
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/load"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 )
 
 const smallestMemoryBytes, largeBundleBytes = 512 << 20, 16 << 20
@@ -89,4 +93,16 @@ func TestBundleThatAloneExceedsTheMemoryBudgetIsRefused(t *testing.T) {
 	if connect.CodeOf(err) != connect.CodeUnavailable || !strings.Contains(err.Error(), "memory_bytes") {
 		t.Errorf("prepareSubmission = %v, expected an unavailable error that names memory_bytes", err)
 	}
+}
+
+// The test adds the limits that apply at the same time: request bodies, the copies of one bundle at its ingress, and one push of each peer.
+func TestLimitsOnConcurrentBundlesFitIntoABudgetOfTwelveLargestBundles(t *testing.T) {
+	const bundleBytes, peerCount = smallestMemoryBytes / 12, 3
+	fixture := genesistest.New(peerCount+1, signing.Ed25519Verifier{}, func(source *pb.Genesis) { source.Configuration.Parameters.MaxBundleBytes = bundleBytes })
+	bodyBytes := newAdmission(Config{Log: fixture.Log, MemoryBytes: smallestMemoryBytes}, nil, nil, nil).limiter.totalLimit.byteCount
+	var violation error
+	if totalBytes := bodyBytes + (bundleMemoryFactor-1+peerCount)*bundleBytes; totalBytes > smallestMemoryBytes {
+		violation = fmt.Errorf("the limits permit %d bytes, expected at most %d", totalBytes, smallestMemoryBytes)
+	}
+	knownbug.ExpectFailure(t, "SB3", violation)
 }

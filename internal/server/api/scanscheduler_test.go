@@ -5,7 +5,9 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/secrets"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -70,4 +72,16 @@ func TestRetryGetsTheResultOfACanceledRequestsLongScan(t *testing.T) {
 
 func newScanRequest(content string) *pb.SubmitRequest {
 	return &pb.SubmitRequest{SignedProposal: &pb.SignedProposal{Proposal: &pb.Proposal{Change: &pb.Change{Content: content}}}}
+}
+
+func TestLongScanOfOneClientLeavesASlotToOthersWithTheSmallestBudget(t *testing.T) {
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		queue := newScanScheduler(2, smallestMemoryBytes).long
+		occupyQueue(t, queue, "busy")
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		violation = queue.runScan(ctx, "proposer", newScanRequest("an ordinary line"))
+	})
+	knownbug.ExpectFailure(t, "SB4", violation)
 }

@@ -52,3 +52,19 @@ func TestFaultyPeersStayWithinTheMemoryBudgetWithTheLargestBundles(t *testing.T)
 	}
 	knownbug.ExpectFailure(t, "N84", violation)
 }
+
+func TestPushesOfPeersWithLargerBudgetsLeaveRoomForTheRestOfTheProcess(t *testing.T) {
+	// reservedBytes is what package node assumes for unmanaged memory and for garbage, plus the request bodies of package api.
+	const memoryBytes, reservedBytes, peerCount = 512 << 20, (96 + 96 + 64) << 20, 3
+	m := newMemory(memoryBytes, 16<<20, 1, peerCount)
+	for index := range 10_000 {
+		if pushed := (reservation{account: index % peerCount, size: 1 << 20, isOrdered: true}); m.hasCapacity(pushed) {
+			m.chargeReservation(pushed)
+		}
+	}
+	var violation error
+	if m.held.usedBytes > memoryBytes-reservedBytes {
+		violation = fmt.Errorf("pushes hold %d bytes, expected at most %d", m.held.usedBytes, memoryBytes-reservedBytes)
+	}
+	knownbug.ExpectFailure(t, "SB1", violation)
+}
