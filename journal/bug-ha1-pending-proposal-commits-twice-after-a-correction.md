@@ -10,6 +10,6 @@ Found by a model that recorded and checked client histories.
 
 **Not covered.** Corrections in blocks before version 3, which recorded nothing. An attempt that is checked before a correction and admitted after it, which needs an error below the signature lifetime and an attestation near the limit of postdating.
 
-**Test.** `TestRetryFindsADecisionThatWasPendingDuringAPeriodWithoutEntries`.
+**Test.** `TestRetryFindsADecisionThatWasPendingDuringAPeriodWithoutEntries`. `TestKeyThatIsPendingAtACorrectionIsRecorded` is expected to fail for version 2.
 
 **Cost.** Blocks of version 3. Eight bytes in every snapshot for each such key.

@@ -2,7 +2,7 @@
 
 Found by a model that reviewed the tests. **Open** for the case with liars.
 
-The test now counts those proposals, and permits none without liars. With 4 liars and 8 of 64 validators down, seed 1 has one among 160; seeds 0, 2, 3 and 4 have none.
+The test now counts those proposals, and permits none without liars. With 4 liars and 8 of 64 validators down, about one seed in five to nine has one among 160.
 
 If the endorsements miss a lineage's minimum, the reason at the deadline is `lineage_minimum`. The test overlooked that until a longer safety record changed its timing, and seed 0 had such a proposal.
 It now counts both reasons, and permits one such proposal with liars, where it permitted any number.

@@ -86,6 +86,7 @@ func TestValuesThatDeriveFromSensitiveDefaultTagsAreHidden(t *testing.T) {
 		`name = local.owner`: true, `name = module.child.owner`: true, `name = aws_example.named.id`: true, `name = aws_example.tagged.tags["Owner"]`: true,
 		"for_each = { a = local.owner }\nname = each.value": true, "dynamic \"name\" { for_each = [local.owner] }": true,
 		`name = aws_vpc.a.tags_all.Owner`: true, `name = aws_vpc.a[count.index].tags_all.Owner`: true, `name = one(aws_vpc.a[*].tags_all).Owner`: true,
+		`name = lookup(aws_vpc.a, "tags_all", {}).Owner`: true, `name = lookup(aws_vpc.a, "id", [null, true, 1.5])`: false,
 		`name = each.value["tags_all"].Owner`: true, `name = aws_vpc.a[count.index].id`: false, `name = local.tags_all.Owner`: false,
 		`name = aws_example.tagged.id`: false, `name = module.child.other`: false, "name = var.name\ndepends_on = [aws_example.named]": false,
 	} {
@@ -98,4 +99,17 @@ func TestValuesThatDeriveFromSensitiveDefaultTagsAreHidden(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestSensitiveDefaultTagInAWholeResourceIsHidden(t *testing.T) {
+	const source = `provider "aws" {
+		default_tags { tags = { Owner = sensitive("contract-7") } }
+	}
+	resource "aws_example" "a" { description = jsonencode(aws_vpc.a) }`
+	text := formatCreation("aws_example", `"description":"{\"tags_all\":{\"Owner\":\"contract-7\"}}"`, "")
+	var violation error
+	if content := listSavedChanges(t, createArchive(t, text, map[string]string{"tfconfig/m-/main.tf": source}))[0].GetContent(); strings.Contains(content, "contract-7") {
+		violation = fmt.Errorf("content is %s, expected no sensitive value", content)
+	}
+	knownbug.ExpectFailure(t, "CB7", violation)
 }

@@ -52,8 +52,12 @@ func selectsMergedTags(expression hcl.Expression) (isFound bool) {
 	}
 	if root, isNativeSyntax := expression.(hclsyntax.Expression); isNativeSyntax {
 		_ = hclsyntax.VisitAll(root, func(node hclsyntax.Node) hcl.Diagnostics {
-			relative, isRelative := node.(*hclsyntax.RelativeTraversalExpr)
-			isFound = isFound || isRelative && hasMergedName(relative.Traversal)
+			switch node := node.(type) {
+			case *hclsyntax.RelativeTraversalExpr:
+				isFound = isFound || hasMergedName(node.Traversal)
+			case *hclsyntax.LiteralValueExpr: // A function such as lookup takes the name as a string.
+				isFound = isFound || hasMergedName(hcl.Traversal{hcl.TraverseIndex{Key: node.Val}})
+			}
 			return nil
 		})
 	}

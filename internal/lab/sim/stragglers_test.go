@@ -158,12 +158,14 @@ func TestStragglersCauseNeitherLatencyNorMuchWork(t *testing.T) {
 // The liars and the absent validators use up most of the budget for unusable votes, so a few wrong rejections exceed it.
 func TestStragglersKeepNoProposalUntilItsDeadline(t *testing.T) {
 	t.Parallel()
-	s := newSimulation(1)
-	s.durabilityCheckRate = 0
 	faults := stragglerCase{liarCount: 4, faultyCount: 8, apply: (*node).cutPower}
 	var violation error
-	if result := s.measureStragglers(loadShippedCommittee("healthy"), faults, 25*time.Millisecond, time.Second); result.undecidableCount > 0 {
-		violation = fmt.Errorf("%d valid proposals escalated at their deadline, expected 0", result.undecidableCount)
+	for seed := uint64(0); seed < 4 && violation == nil; seed++ { // Which seeds show it changes with the schedule.
+		s := newSimulation(seed)
+		s.durabilityCheckRate = 0
+		if result := s.measureStragglers(loadShippedCommittee("healthy"), faults, 25*time.Millisecond, time.Second); result.undecidableCount > 0 {
+			violation = fmt.Errorf("with seed %d, %d valid proposals escalated at their deadline, expected 0", seed, result.undecidableCount)
+		}
 	}
 	knownbug.ExpectFailure(t, "W1", violation)
 }

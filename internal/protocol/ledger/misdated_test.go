@@ -1,9 +1,12 @@
 package ledger
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
@@ -33,4 +36,25 @@ func TestShortClockErrorAfterAnEarlierOneMisdatesOnlyItsKeys(t *testing.T) {
 		_, decidedAtMs = h.commitDuringClockError("third", 8*dayMs, 180_000)
 		requireEqual(t, "search after a long error", h.ledger.GetMisdatedKeys().GetForgottenTimeMs() >= decidedAtMs, true)
 	}
+}
+
+// Without a record of its key, no ingress searches for the decision once its attestations look recent.
+func TestKeyThatIsPendingAtACorrectionIsRecorded(t *testing.T) {
+	checkKeyIsRecorded := func(version uint32) error {
+		h, source := newHarness(t), newProposal("a", "a")
+		h.blockVersion = version
+		h.executeBlock(1_000)
+		h.executeBlock(dayMs)
+		h.admitAttempt(0, h.newAttempt(source, 60_000))
+		h.executeBlock(-dayMs)
+		requireEqual(t, "correction count", len(h.ledger.ListCorrectionIndexes()), 1)
+		h.blockVersion = version3
+		h.executeBlock(1)
+		if !slices.Contains(h.ledger.GetMisdatedKeys().GetPending(), FingerprintKey(signing.HashIdempotencyKey(source))) {
+			return errors.New("the ledger has no record of the key")
+		}
+		return nil
+	}
+	require.NoError(t, checkKeyIsRecorded(version3))
+	knownbug.ExpectFailure(t, "HA1", checkKeyIsRecorded(version2))
 }
