@@ -68,6 +68,8 @@ type node struct {
 	nextEpochs chan *genesis.Log
 	// watermarkMemory outlives the epoch.
 	watermarkMemory *archive.WatermarkMemory
+	// pendingWatermarkWrites counts the writes to watermark_directory that have not returned.
+	pendingWatermarkWrites atomic.Int32
 
 	// backend is nil while storage is down.
 	backend       atomic.Pointer[api.Backend]
@@ -154,7 +156,7 @@ func (n *node) runEpoch(ctx context.Context) (*genesis.Log, error) {
 	case err := <-stopped:
 		return next, err
 	case <-time.After(closeTimeout):
-		return nil, fmt.Errorf("data_directory %s did not close within %s", n.config.DataDirectory, closeTimeout)
+		return nil, fmt.Errorf("%s did not close within %s", n.describeStalledDirectory(), closeTimeout)
 	}
 }
 

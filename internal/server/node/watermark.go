@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -19,9 +20,30 @@ func getDefaultWatermarkDirectory(keyFile string) string {
 	return filepath.Join(filepath.Dir(keyFile), "watermarks")
 }
 
+// writeCountingBucket counts the calls of Put that have not returned.
+type writeCountingBucket struct {
+	archive.Bucket
+	pendingCount *atomic.Int32
+}
+
+func (b writeCountingBucket) Put(key string, object []byte) error {
+	b.pendingCount.Add(1)
+	defer b.pendingCount.Add(-1)
+	return b.Bucket.Put(key, object)
+}
+
+// describeStalledDirectory returns the setting and the path of the directory that keeps a session from closing.
+func (n *node) describeStalledDirectory() string {
+	if n.pendingWatermarkWrites.Load() > 0 {
+		return "watermark_directory " + n.config.GetWatermarkDirectory()
+	}
+	return "data_directory " + n.config.DataDirectory
+}
+
 // openWatermarkDirectory returns the local location of the watermark, after it has replaced a marker of the first start by a watermark.
 func (n *node) openWatermarkDirectory() (archive.Bucket, error) {
-	bucket := storage.RecordDirectory{ObjectDirectory: storage.NewObjectDirectory(n.fileSystem, n.config.GetWatermarkDirectory())}
+	directory := storage.RecordDirectory{ObjectDirectory: storage.NewObjectDirectory(n.fileSystem, n.config.GetWatermarkDirectory())}
+	bucket := writeCountingBucket{directory, &n.pendingWatermarkWrites}
 	if n.config.IsReadOnly {
 		return bucket, nil
 	}
