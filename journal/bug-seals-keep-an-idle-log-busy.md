@@ -6,7 +6,7 @@ Found by a model that ran `TestParameterSeeds` on new seeds. With `snapshot_inte
 
 **Fix.** With blocks of version 3, that limit is at least 64 blocks. The limit is part of the format: without the condition on the version, `TestGoldenSegment` failed.
 
-**Limit.** A `segment_bytes` below the size of those blocks could cause the same loop. That was not examined; the default is 16 MiB.
+**Limit.** A `segment_bytes` below the size of those blocks caused [the same loop](bug-mc2-small-segment-bytes.md).
 
 **Test.** `TestSealsDoNotKeepAnIdleLogBusy`.
 

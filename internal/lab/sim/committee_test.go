@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/prototext"
 
+	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/operator/domains"
@@ -35,6 +36,8 @@ type committee struct {
 	heavyWeight uint32
 	// snapshotInterval, if not 0, replaces snapshotIntervalBlocks.
 	snapshotInterval uint64
+	// segmentBytes, if not 0, replaces the default size of an archive segment.
+	segmentBytes uint64
 	// lineageCount, if not 0, replaces 8.
 	lineageCount int
 	hasPanels    bool
@@ -112,6 +115,10 @@ func (c committee) getFixture() *genesistest.Fixture {
 			if c.window > 0 {
 				configuration.Parameters.CooldownMs, configuration.Parameters.MaxProposalLifetimeMs = c.window.Milliseconds(), c.window.Milliseconds()
 				configuration.Parameters.ExecutionWindowMs = c.window.Milliseconds()
+			}
+			if c.segmentBytes > 0 {
+				configuration.Parameters.Archive = genesis.NewDefaultArchiveParameters()
+				configuration.Parameters.Archive.SegmentBytes = c.segmentBytes
 			}
 			if c.retention > 0 {
 				shrinkArchive(configuration.Parameters, c.retention)

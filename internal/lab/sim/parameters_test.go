@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -65,4 +66,20 @@ func TestSealsDoNotKeepAnIdleLogBusy(t *testing.T) {
 			s.failf("the idle log finalized %d blocks in %d s, expected at most %d", blockCount, idleSeconds, 4*idleSeconds)
 		}
 	})
+}
+
+func TestSmallSegmentsAreSealedAtABoundedRate(t *testing.T) {
+	for _, segmentBytes := range []uint64{3, 256} {
+		t.Run(fmt.Sprint(segmentBytes), func(t *testing.T) {
+			runScenario(t, func(s *simulation) {
+				s.createCluster(committee{validatorCount: 4, segmentBytes: segmentBytes})
+				s.startNodes()
+				s.checkCommitResumes()
+				s.runFor(2 * time.Minute)
+				if sealedCount := s.nodes[0].getArchiveStatus().GetSealedSegments(); sealedCount < 1 || sealedCount > 10 {
+					s.failf("the idle log sealed %d segments, expected 1 to 10", sealedCount)
+				}
+			})
+		})
+	}
 }

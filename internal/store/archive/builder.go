@@ -26,6 +26,8 @@ const (
 	// It exceeds the blocks that a seal causes, which would otherwise fill the next segment.
 	minBlockLimit        = 64
 	minBlockLimitVersion = 3
+	// minWeightLimit is the least weight that ends a segment, from the same version on and for the same reason.
+	minWeightLimit = 8 << 10
 )
 
 const (
@@ -65,8 +67,8 @@ type builder struct {
 	layout layout
 	// weight estimates the size of the object without relying on the compressor.
 	weight uint64
-	// minBlockLimit is 0 until the segment has a block of minBlockLimitVersion.
-	minBlockLimit uint64
+	// minBlockLimit and minWeightLimit are 0 until the segment has a block of minBlockLimitVersion.
+	minBlockLimit, minWeightLimit uint64
 	// isFull means that the segment takes no more items, and isComplete that its stripes are closed too.
 	isFull, isComplete bool
 	readAhead          []queuedEntry
@@ -143,7 +145,7 @@ func (b *builder) hasReachedEnd() bool {
 	if b.sealed != nil {
 		return segment.EndIndex >= b.sealed.GetEndIndex() && segment.EndHeight >= b.sealed.GetEndHeight()
 	}
-	return b.weight >= log.GetArchiveParameters().GetSegmentBytes() || segment.EndIndex-segment.FirstIndex >= maxSegmentEntries ||
+	return b.weight >= max(log.GetArchiveParameters().GetSegmentBytes(), b.minWeightLimit) || segment.EndIndex-segment.FirstIndex >= maxSegmentEntries ||
 		segment.EndHeight-segment.FirstHeight >= max(snapshotsPerSegment*log.Parameters.GetSnapshotIntervalBlocks(), b.minBlockLimit)
 }
 
@@ -254,7 +256,7 @@ func (b *builder) addBlock() error {
 	checkpoint := stored.GetHeader().GetCheckpoint()
 	b.isFull = checkpoint.GetEndsSegment() && checkpoint.GetHeight()+1 == b.segment.EndHeight
 	if stored.GetHeader().GetVersion() >= minBlockLimitVersion {
-		b.minBlockLimit = minBlockLimit
+		b.minBlockLimit, b.minWeightLimit = minBlockLimit, minWeightLimit
 	}
 	b.segment.EndHeight++
 	b.weight += b.layout.GetShardSize(size)
@@ -269,7 +271,7 @@ func removeParentCertificate(stored *pb.Block) *pb.Block {
 }
 
 func (b *builder) exceedsStripe(size, maxSize uint64) bool {
-	return size >= min(maxSize, b.env.Log.GetArchiveParameters().GetSegmentBytes()/4)
+	return size > 0 && size >= min(maxSize, b.env.Log.GetArchiveParameters().GetSegmentBytes()/4)
 }
 
 // closeEntryStripe takes the tree nodes from the store, so that no entry is hashed again.
