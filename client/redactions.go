@@ -17,6 +17,9 @@ import (
 // ErrRedacted means that operators have redacted an item that the answer would hold. The client has verified the redaction.
 var ErrRedacted = errors.New("evidence is redacted")
 
+// errUnverifiableRedaction is no ErrRedacted, so an audit counts it as a failure.
+var errUnverifiableRedaction = errors.New("the redaction cannot be verified")
+
 // RedactionError is an ErrRedacted with the verified redaction that caused it.
 type RedactionError struct {
 	// EntryIndex is that of the decision whose evidence was requested.
@@ -44,6 +47,11 @@ func (c *Client) confirmRedaction(ctx context.Context, refusal error, request *p
 		return refusal
 	}
 	redaction, err := c.GetByIndex(ctx, redacted.GetRedactionIndex())
+	if errors.Is(err, ErrNotFound) {
+		return &claimError{kind: errUnverifiableRedaction, text: fmt.Sprintf(
+			"validators report that the evidence of entry %d is redacted by entry %d, which they lack, as a read-only backup from before that entry does",
+			request.GetIndex(), redacted.GetRedactionIndex())}
+	}
 	if err != nil {
 		return fmt.Errorf("fetch the redaction in entry %d: %s", redacted.GetRedactionIndex(), err.Error())
 	}

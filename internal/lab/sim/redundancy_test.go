@@ -119,3 +119,30 @@ func TestEpochChangeDoesNotWaitForTheObjectStores(t *testing.T) {
 		s.runUntilChanged()
 	})
 }
+
+// Refusals must not end a fetch before the rows of t+1 holders arrive, and a silent source must not delay it until its timeout.
+func TestTPlusOneObjectStoresServeEachReadPromptlyAfterAShrink(t *testing.T) {
+	for name, isSilent := range map[string]bool{"silent departed validator": true, "slow holders": false} {
+		t.Run(name, func(t *testing.T) {
+			runWithoutHeal(t, func(s *simulation) {
+				s.startGrowingCluster(committee{validatorCount: 7, retention: longRetention}, 0)
+				sealedSize := s.sealEntries(20)
+				s.operator.changeMembership(nil, s.nodes[6:])
+				s.runUntilHandedOver()
+				s.runUntilSupplemented(s.nodes[:6])
+				if s.stopBuckets(s.nodes[2:]); isSilent {
+					s.nodes[6].retire()
+				} else {
+					s.nodes[0].inboundDelay, s.nodes[1].inboundDelay = 50*time.Millisecond, 50*time.Millisecond
+				}
+				for index := sealedSize - 20; index < sealedSize; index++ {
+					startedAt := s.now
+					_, err := readHistory(s.nodes[2+index%4], func(r *archive.Reader) ([]byte, error) { return r.GetPackedBundle(index) })
+					if duration := s.now - startedAt; err != nil || duration > 5*time.Second {
+						s.failf("the read of bundle %d took %v and returned the error %v, expected success within 5s", index, duration, err)
+					}
+				}
+			})
+		})
+	}
+}

@@ -52,6 +52,21 @@ func (s *rationaleServer) fillArchivedPart(packed []byte, response *pb.SegmentRe
 	if response.Data = removeRedactedTexts(packed, nil, withheldHeights); response.Data == nil {
 		response.Data = packRationales(nil) // An absent part would end the set.
 	}
+	response.Data = s.truncatePart(response.Data)
+}
+
+// truncatePart omits the texts beyond maxPackedPartBytes, because the successor would refuse the part and never request the next.
+func (s *rationaleServer) truncatePart(packed []byte) []byte {
+	if len(packed) <= maxPackedPartBytes {
+		return packed
+	}
+	s.env.Logger.Warn("a part of the rationales exceeds the limit, so its last texts are not handed over", "bytes", len(packed), "limit", maxPackedPartBytes)
+	var part pb.RationaleList
+	if unpackMessage(packed, &part) != nil {
+		return packRationales(nil)
+	}
+	textCount := countFittingTexts(part.Texts)
+	return packRationales(part.Texts[:textCount], part.AttemptHeights[:min(textCount, len(part.AttemptHeights))]...)
 }
 
 // readHotPart fills in response with this validator's rationales in a prefix of the blocks in heights.
@@ -77,7 +92,8 @@ func (s *rationaleServer) readHotPart(heights numberRange, response *pb.SegmentR
 		if err != nil {
 			return err
 		}
-		if response.HasNextTexts = len(texts) > 0 && (height >= heights.end || partBytes >= maxRationalePartBytes); response.HasNextTexts {
+		isFull := partBytes >= maxRationalePartBytes || len(part) > 0 && countFittingTexts(append(part, texts...)) < len(part)+len(texts)
+		if response.HasNextTexts = len(texts) > 0 && (height >= heights.end || isFull); response.HasNextTexts {
 			break
 		}
 		for _, text := range texts {
@@ -89,7 +105,7 @@ func (s *rationaleServer) readHotPart(heights numberRange, response *pb.SegmentR
 		response.NextHeight = math.MaxUint64
 	}
 	if response.IsPartAbsent = len(part) == 0; !response.IsPartAbsent {
-		response.Data = packRationales(part, partHeights...)
+		response.Data = s.truncatePart(packRationales(part, partHeights...))
 	}
 	return nil
 }

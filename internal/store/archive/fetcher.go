@@ -75,8 +75,10 @@ type fetch struct {
 	// pendingReports belong to the rows whose acceptance depends on a decoding.
 	pendingReports []func(isAccepted bool)
 	decoded        *decodedRun
+	// answered holds the peers that have returned a row or a refusal.
+	answered validatorset.Set
 
-	isDecoding bool
+	isDecoding, isFinished bool
 	// attemptCount subsets of the first decodedRowCount rows have failed.
 	attemptCount, decodedRowCount int
 	random                        *rand.Rand
@@ -207,14 +209,24 @@ func (f *fetcher) handleResponse(peer int, response *pb.SegmentReadResponse) {
 	f.queries.HandleResponse(response.GetRequestId(), peer, response)
 }
 
+// recordResponse reports whether response has a well-formed row.
+func (f *fetch) recordResponse(peer int, response *pb.SegmentReadResponse) bool {
+	f.answered.Add(peer)
+	if uint64(len(response.GetData())) != f.request.GetLength() || response.GetShardIndex() >= f.segment.GetShardCount() {
+		return false
+	}
+	f.rows = append(f.rows, receivedRow{peer, int(response.GetShardIndex()), response.GetData()})
+	return true
+}
+
 // addRow accepts all but the last needed row unverified, because only a decoding shows whether rows are correct.
 func (f *fetcher) addRow(current *fetch, peer int, response *pb.SegmentReadResponse, report func(isAccepted bool)) {
-	if uint64(len(response.GetData())) != current.request.GetLength() || response.GetShardIndex() >= current.segment.GetShardCount() {
+	if !current.recordResponse(peer, response) {
 		f.suspects.Add(peer)
 		report(false)
 		return
 	}
-	current.rows = append(current.rows, receivedRow{peer, int(response.GetShardIndex()), response.GetData()})
+	f.scheduleSupplements(current)
 	if current.hedged.MissingCount > 1 {
 		report(true)
 		return
@@ -392,10 +404,10 @@ func (f *fetch) listWrongPeers(rows []receivedRow, contents [][]byte) (wrongPeer
 }
 
 func (f *fetcher) finishFetch(finished *fetch) {
-	if finished.decoded != nil {
+	if finished.isFinished = true; finished.decoded != nil {
 		finished.done(finished.decoded, nil)
 	} else {
-		f.fetchSupplements(finished, func(decoded *decodedRun) {
+		f.continueFailedFetch(finished, func(decoded *decodedRun) {
 			var err error
 			if decoded == nil {
 				err = fmt.Errorf("%w: fewer than %d validators returned correct shards of segment %d",

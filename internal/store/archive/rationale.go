@@ -117,9 +117,13 @@ func (e *environment) putRationales(segmentNumber uint64, partNumber int, packed
 // putRationalePart keeps the earlier parts, because they may hold texts that the disk has since lost.
 func (e *environment) putRationalePart(segmentNumber uint64, firstPartNumber int, suffix string, packed []byte) (int, error) {
 	partNumber, isStored, err := e.findRationalePart(segmentNumber, firstPartNumber, suffix, packed)
+	key := formatRationaleKey(e.Log.ID, segmentNumber, partNumber, suffix)
 	if err == nil && !isStored {
-		err = e.Bucket.Put(formatRationaleKey(e.Log.ID, segmentNumber, partNumber, suffix), packed)
+		err = e.Bucket.Put(key, packed)
 		e.partWriteCount.Add(1)
+	}
+	if err == nil {
+		err = e.deleteIfPruned(segmentNumber, key)
 	}
 	return partNumber, err
 }
@@ -160,12 +164,8 @@ func (e *environment) putRestoredPart(number uint64, packed []byte) error {
 	}
 	e.restoredSetMutex.Lock()
 	defer e.restoredSetMutex.Unlock()
-	suffix := e.formatSetSuffix(pb.RationaleSet_RATIONALE_SET_RESTORED)
-	partNumber, err := e.putRationalePart(number, 0, suffix, packed)
-	if err != nil {
-		return err
-	}
-	return e.deleteIfPruned(number, formatRationaleKey(e.Log.ID, number, partNumber, suffix))
+	_, err := e.putRationalePart(number, 0, e.formatSetSuffix(pb.RationaleSet_RATIONALE_SET_RESTORED), packed)
+	return err
 }
 
 // ListRationaleSegments returns the numbers of the sealed segments that can hold the rationales of an entry.

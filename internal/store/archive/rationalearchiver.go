@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"slices"
 
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
@@ -201,14 +202,30 @@ func (a *rationaleArchiver) addTexts(r *Reader, digests []rationaleDigest) error
 	return nil
 }
 
-// spoolTexts names the part by its content, so that a rescan never replaces one with more texts.
+// countFittingTexts returns the length of the longest prefix of texts whose part is certain to be within maxPackedPartBytes.
+func countFittingTexts(texts [][]byte) int {
+	const framingBytes, maxEncodedBytes = 16, maxPackedPartBytes * 5 / 6 // Snappy can add a sixth.
+	encodedBytes := 0
+	for index, text := range texts {
+		if encodedBytes += len(text) + framingBytes; encodedBytes > maxEncodedBytes {
+			return max(index, 1)
+		}
+	}
+	return len(texts)
+}
+
+// spoolTexts writes one part. It names the part by its content, so that a rescan never replaces one with more texts.
 func (a *rationaleArchiver) spoolTexts() error {
-	scan, packed := &a.scan, packRationales(a.scan.texts, a.scan.attemptHeights...)
+	scan, textCount := &a.scan, countFittingTexts(a.scan.texts)
+	packed := packRationales(scan.texts[:textCount], scan.attemptHeights[:textCount]...)
 	key := fmt.Sprintf("%012d-%020d-%.16x", scan.segment.GetNumber(), scan.nextHeight, sha256.Sum256(packed))
 	if err := a.env.Store.GetRationaleSpool().Put(key, packed); err != nil {
 		return err
 	}
-	scan.texts, scan.attemptHeights, scan.textBytes = nil, nil, 0
+	for _, text := range scan.texts[:textCount] {
+		scan.textBytes -= len(text)
+	}
+	scan.texts, scan.attemptHeights = slices.Delete(scan.texts, 0, textCount), slices.Delete(scan.attemptHeights, 0, textCount)
 	return nil
 }
 

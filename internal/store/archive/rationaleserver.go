@@ -187,6 +187,15 @@ func (s *rationaleServer) encodeParts(segment *pb.Segment, redactedDigests map[s
 		return nil, err
 	}
 	var counter partCounter
+	appendPart := func(encoding *pb.Encoding, shards []*pb.Shard) {
+		var part []*pb.RationaleShard
+		for _, shard := range shards {
+			part = append(part, &pb.RationaleShard{Encoding: encoding, Shard: shard, RedactionsEndIndex: redactionsEnd, ShardCount: uint32(len(shards))})
+		}
+		parts = append(parts, part)
+		counter.addPart(encoding.GetPackedSize())
+	}
+	storedCount := 0
 	for _, set := range custodySets {
 		for partNumber := 0; ; partNumber++ {
 			packed, err := s.env.Bucket.Get(formatRationaleKey(s.env.Log.ID, segment.GetNumber(), partNumber, s.env.formatSetSuffix(set)))
@@ -196,6 +205,7 @@ func (s *rationaleServer) encodeParts(segment *pb.Segment, redactedDigests map[s
 			if err != nil {
 				return nil, err
 			}
+			storedCount++
 			if packed = removeRedactedTexts(packed, redactedDigests, redactedHeights); packed == nil {
 				continue
 			}
@@ -209,13 +219,12 @@ func (s *rationaleServer) encodeParts(segment *pb.Segment, redactedDigests map[s
 			}) {
 				continue
 			}
-			var part []*pb.RationaleShard
-			for _, shard := range shards {
-				part = append(part, &pb.RationaleShard{Encoding: encoding, Shard: shard, RedactionsEndIndex: redactionsEnd, ShardCount: uint32(len(shards))})
-			}
-			parts = append(parts, part)
-			counter.addPart(encoding.GetPackedSize())
+			appendPart(encoding, shards)
 		}
+	}
+	// A holder deletes a shard that predates a redaction only when it receives another for the same page.
+	for redactionsEnd > 0 && len(parts) < storedCount && !counter.isFull() {
+		appendPart(coder.Encode(packRationales(nil)))
 	}
 	return parts, nil
 }

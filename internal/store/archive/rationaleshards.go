@@ -126,6 +126,12 @@ func (e *environment) extendPage(segment *pb.Segment, pageNumber uint64, added [
 	return e.deleteIfPruned(segment.GetNumber(), key)
 }
 
+// putRetained is putReadable followed by deleteIfPruned.
+func (e *environment) putRetained(segmentNumber uint64, key string, object []byte) error {
+	err := putReadable(e.Bucket, key, object)
+	return cmp.Or(err, e.deleteIfPruned(segmentNumber, key))
+}
+
 // deleteIfPruned deletes an object whose upload retention has overtaken.
 func (e *environment) deleteIfPruned(segmentNumber uint64, key string) error {
 	if firstNumber, _ := e.getCatalog().getFirstRetained(); segmentNumber < firstNumber {

@@ -213,5 +213,5 @@ func (e *environment) putObject(segment *pb.Segment, object []byte, rows, lostRo
 		}
 		writeChecksum(object)
 	}
-	return putReadable(e.Bucket, e.formatOwnKey(segment), object)
+	return e.putRetained(segment.GetNumber(), e.formatOwnKey(segment), object)
 }

@@ -159,7 +159,7 @@ func (b *supplementBuilder) buildSupplement(segment *pb.Segment, code supplement
 // replaceSupplement also deletes this validator's supplements for the committees of other sizes.
 func (b *supplementBuilder) replaceSupplement(segment *pb.Segment, supplement []byte) error {
 	log := b.env.Log
-	err := putReadable(b.env.Bucket, b.formatKey(segment, log.Committee.GetSize(), b.env.Self), supplement)
+	err := b.env.putRetained(segment.GetNumber(), b.formatKey(segment, log.Committee.GetSize(), b.env.Self), supplement)
 	for epoch := segment.GetEpoch() + 1; epoch < log.GetEpoch() && err == nil; epoch++ {
 		earlier := log.FindEpoch(epoch)
 		if index, wasMember := earlier.FindValidatorByName(log.Validators[b.env.Self].GetName()); wasMember && len(earlier.Validators) != len(log.Validators) {

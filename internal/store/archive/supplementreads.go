@@ -13,7 +13,60 @@ import (
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
-// fetchSupplements continues a failed fetch with the validators that have returned a row. It passes done the run, or nil.
+// mayUseSupplements reports whether the segment of current has supplements.
+func (f *fetcher) mayUseSupplements(current *fetch) bool {
+	code, err := f.env.getSupplementCode(current.segment, f.env.Log.Committee.GetSize())
+	return err == nil && code.rowCount > 0
+}
+
+// scheduleSupplements tries the supplements unless another row arrives within twice the hedge delay.
+// Otherwise one silent source, such as a departed validator, would delay each fetch by fetchTimeout.
+func (f *fetcher) scheduleSupplements(current *fetch) {
+	rowCount := len(current.rows)
+	if rowCount <= f.env.Log.Committee.GetFaultTolerance() || !f.mayUseSupplements(current) {
+		return
+	}
+	f.env.Scheduler.RunAfter(2*current.hedged.HedgeDelay, func() {
+		if current.isFinished || len(current.rows) > rowCount {
+			return
+		}
+		f.fetchSupplements(current, func(decoded *decodedRun) {
+			if decoded != nil {
+				current.decoded = decoded
+				f.active.EndRequest(current.request.GetRequestId())
+			}
+		})
+	})
+}
+
+// continueFailedFetch passes done the run, or nil. Refusals can end a fetch before its rows arrive, so it first
+// asks the members that have not answered again, for a time that a silent one cannot extend.
+func (f *fetcher) continueFailedFetch(failed *fetch, done func(*decodedRun)) {
+	var sources []int
+	for peer := range f.env.Log.Committee.GetSize() {
+		if !failed.answered.Contains(peer) {
+			sources = append(sources, peer)
+		}
+	}
+	if len(sources) == 0 || len(failed.rows)+len(sources) <= f.env.Log.Committee.GetFaultTolerance() || !f.mayUseSupplements(failed) {
+		f.fetchSupplements(failed, done)
+		return
+	}
+	current := f.newFetch(failed.run, failed.layout, nil) // A search for liars may still use failed.
+	current.rows = slices.Clone(failed.rows)
+	requestID := current.request.GetRequestId()
+	f.env.Scheduler.RunAfter(retryDelay+failed.hedged.HedgeDelay, func() { f.queries.EndRequest(requestID) })
+	f.startQuery(current.request, &hedge.Request[*pb.SegmentReadResponse]{
+		Sources: sources, MissingCount: len(sources),
+		Verify: func(peer int, response *pb.SegmentReadResponse, report func(bool)) {
+			current.recordResponse(peer, response)
+			report(true)
+		},
+		Done: func(bool) { f.fetchSupplements(current, done) },
+	})
+}
+
+// fetchSupplements continues a failed or stalled fetch with the validators that have returned a row. It passes done the run, or nil.
 func (f *fetcher) fetchSupplements(failed *fetch, done func(*decodedRun)) {
 	validatorCount, rows := f.env.Log.Committee.GetSize(), slices.Clone(failed.rows)
 	var sources []int
