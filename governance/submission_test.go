@@ -130,3 +130,32 @@ func TestMissingOrMistypedMemberDoesNotEvadeARule(t *testing.T) {
 		}
 	}
 }
+
+func TestInvalidPortRangeOrUnknownProtocolDoesNotEvadeARule(t *testing.T) {
+	const publicCIDR = "203.0.113.0/24"
+	for _, test := range []struct {
+		cidr, protocol   string
+		fromPort, toPort float64
+		isForbidden      bool
+	}{
+		{publicCIDR, "tcp", -1, -1, true},
+		{publicCIDR, "tcp", -1, 21, true},
+		{publicCIDR, "tcp", 22, -1, true},
+		{publicCIDR, "tcp", 22, 0, true},
+		{publicCIDR, "tcp", 0, 0, true},
+		{publicCIDR, "udp", 23, 21, true},
+		{publicCIDR, "tcp", 22.5, 22.5, true},
+		{"0.0.0.0/0", "132", 443, 443, true},
+		{"0.0.0.0/0", "6", 443, 443, false},
+		{publicCIDR, "TCP", 8080, 8090, false},
+		{publicCIDR, "icmp", 8, -1, false},
+		{publicCIDR, "50", 0, 0, false},
+		{"10.0.0.0/8", "tcp", -1, -1, false},
+	} {
+		content := fmt.Sprintf(`{"cidr":%q,"direction":"ingress","from_port":%v,"protocol":%q,"reason":"","to_port":%v}`, test.cidr, test.fromPort, test.protocol, test.toPort)
+		err := State{Log: fixture.Log}.checkChangeRules(&pb.Change{Action: "firewall.add_rule", Resource: "b", Content: content})
+		if (err != nil) != test.isForbidden {
+			t.Errorf("%s has the error %v, expected forbidden = %t", content, err, test.isForbidden)
+		}
+	}
+}

@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	"github.com/pilgrim-cloud/declog/internal/require"
@@ -147,29 +149,57 @@ func TestRetryOfAnOrphanedAttemptInheritsItsVerdicts(t *testing.T) {
 func TestDrawThatWasDecidedDuringAStateTransferDoesNotCountTwice(t *testing.T) {
 	runOrphanScenario(t, func(s *orphanScenario) {
 		absent := s.getLeader(s.getTerm() + 8)
-		earlierCount := countJudgeCalls([]*node{absent})
-		var cutPowerAtJudgeCall func()
-		cutPowerAtJudgeCall = func() {
-			if countJudgeCalls([]*node{absent}) > earlierCount {
-				absent.cutPower()
-			} else {
-				s.runAfter(100*time.Microsecond, cutPowerAtJudgeCall)
-			}
-		}
-		cutPowerAtJudgeCall()
+		s.cutPowerAtNextJudgeCall(absent)
 		s.leaders = s.leaders[1:] // The current leader cannot be the ingress of exhaustAttempts.
 		s.template = s.leaders[0].capturePush()
-		for range 4 {
-			s.leaders[0].runUntilSnapshot()
-		}
-		s.network.dropsMessage = func(message *pb.PeerMessage) bool { return message.GetConsensus().GetBlockResponse() != nil }
-		absent.start()
-		s.runFor(5 * time.Second)
-		s.network.dropsMessage = nil
-		s.runFor(10 * time.Second)
+		s.restartWithStateTransfer(absent)
 		s.exhaustAttempts()
 		if count, limit := countJudgeCalls([]*node{absent}), s.log.Parameters.GetMaxAttemptsPerChange(); count != uint64(limit) {
 			s.failf("%v judged %d further attempts, expected %d", absent, count, limit)
 		}
 	})
+}
+
+func TestDrawThatExpiredDuringAStateTransferDoesNotCountTwice(t *testing.T) {
+	runOrphanScenario(t, func(s *orphanScenario) {
+		absent := s.getLeader(s.getTerm() + 8)
+		s.cutPowerAtNextJudgeCall(absent)
+		s.leaders = s.leaders[1:]
+		s.orderCopy(s.leaders[0], 0, 3*time.Second)
+		s.restartWithStateTransfer(absent)
+		s.exhaustAttempts()
+		var err error
+		switch count, expected := countJudgeCalls([]*node{absent}), uint64(s.log.Parameters.GetMaxAttemptsPerChange()-1); count {
+		case expected:
+		case expected - 1:
+			err = fmt.Errorf("%v did not judge the last of %d remaining attempts", absent, expected)
+		default:
+			s.failf("%v judged %d further attempts, expected %d", absent, count, expected)
+		}
+		knownbug.ExpectFailure(t, "LB6", err)
+	})
+}
+
+func (s *orphanScenario) cutPowerAtNextJudgeCall(absent *node) {
+	earlierCount := countJudgeCalls([]*node{absent})
+	var cutPowerAtJudgeCall func()
+	cutPowerAtJudgeCall = func() {
+		if countJudgeCalls([]*node{absent}) > earlierCount {
+			absent.cutPower()
+		} else {
+			s.runAfter(100*time.Microsecond, cutPowerAtJudgeCall)
+		}
+	}
+	cutPowerAtJudgeCall()
+}
+
+func (s *orphanScenario) restartWithStateTransfer(absent *node) {
+	for range 4 {
+		s.leaders[0].runUntilSnapshot()
+	}
+	s.network.dropsMessage = func(message *pb.PeerMessage) bool { return message.GetConsensus().GetBlockResponse() != nil }
+	absent.start()
+	s.runFor(5 * time.Second)
+	s.network.dropsMessage = nil
+	s.runFor(10 * time.Second)
 }

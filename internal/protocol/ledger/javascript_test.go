@@ -11,7 +11,10 @@ import (
 
 	"google.golang.org/protobuf/encoding/protojson"
 
+	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/require"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 )
 
 // printOutcomesScript reads a genesis and then one receipt per line.
@@ -26,21 +29,38 @@ func TestJavaScriptVerifiesEveryDecisionOfRandomOperations(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			h := runRandomOperations(t, seed, []uint32{version2, version3}[seed%2])
-			lines := [][]byte{require.Value(protojson.Marshal(h.Log.Genesis))}
-			var expected strings.Builder
-			for index, entry := range h.entries {
-				if decision := entry.Entry.GetDecision(); decision != nil {
-					receipt := h.buildReceipt(uint64(index))
-					receipt.Epochs = h.Log.ListEpochProofs()
-					lines = append(lines, require.Value(protojson.Marshal(receipt)))
-					fmt.Fprintln(&expected, decision.GetOutcome())
-				}
-			}
-			command := exec.Command("node", "--input-type=module", "--eval", printOutcomesScript)
-			command.Stdin = bytes.NewReader(bytes.Join(lines, []byte("\n")))
-			if output, err := command.CombinedOutput(); err != nil || len(lines) == 1 || string(output) != expected.String() {
-				t.Errorf("error is %v and output is\n%s\nexpected\n%s", err, output, expected.String())
-			}
+			h.checkDecisionsInJavaScript()
 		})
+	}
+}
+
+func TestJavaScriptVerifiesTheEscalationOfAChangeOverTheCostLimit(t *testing.T) {
+	h := startHarness(t, genesistest.New(10, signing.Ed25519Verifier{}))
+	actions := strings.Repeat(`"kms:GenerateDataKeyWithoutPlaintext",`, 250)
+	proposal := newProposal("key", "b")
+	proposal.Change.Action = "access.grant"
+	proposal.Change.Content = `{"actions":[` + actions + `"kms:Decrypt"],"duration_hours":8,"principal":"a","reason":"","resources":["b"]}`
+	h.queueEvidence(h.admitAttempt(0, h.newAttempt(proposal, 60_000)))
+	decision := h.requireDecision(h.executeBlock(0), escalated, pb.EscalationReason_ESCALATION_REASON_UNCALIBRATED)
+	requireEqual(t, "domain", decision.GetDomain(), "")
+	h.checkDecisionsInJavaScript()
+}
+
+func (h *harness) checkDecisionsInJavaScript() {
+	h.t.Helper()
+	lines := [][]byte{require.Value(protojson.Marshal(h.Log.Genesis))}
+	var expected strings.Builder
+	for index, entry := range h.entries {
+		if decision := entry.Entry.GetDecision(); decision != nil {
+			receipt := h.buildReceipt(uint64(index))
+			receipt.Epochs = h.Log.ListEpochProofs()
+			lines = append(lines, require.Value(protojson.Marshal(receipt)))
+			fmt.Fprintln(&expected, decision.GetOutcome())
+		}
+	}
+	command := exec.Command("node", "--input-type=module", "--eval", printOutcomesScript)
+	command.Stdin = bytes.NewReader(bytes.Join(lines, []byte("\n")))
+	if output, err := command.CombinedOutput(); err != nil || len(lines) == 1 || string(output) != expected.String() {
+		h.t.Errorf("error is %v and output is\n%s\nexpected\n%s", err, output, expected.String())
 	}
 }

@@ -1,9 +1,12 @@
 package ledger
 
 import (
+	"errors"
 	"testing"
 
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
 func TestErrorsOfJudgesStartTheCooldown(t *testing.T) {
@@ -24,4 +27,24 @@ func TestOutageOfAnotherLineageDoesNotExtendTheDeadline(t *testing.T) {
 	h.queueVote(everyone.Subtract(firstLineage).Subtract(lastLineage), id, newEndorsement(""))
 	h.queueVote(firstLineage.Union(lastLineage), id, newAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE))
 	h.requireDecision(h.runFor(30_000), escalated, pb.EscalationReason_ESCALATION_REASON_DEADLINE)
+}
+
+func TestFinalErrorOfARecoveredLineageDoesNotExtendTheDeadline(t *testing.T) {
+	h := newHarness(t)
+	failure := newAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE)
+	h.reportUnusable(lastLineage)
+	id := h.startVoting("key", "network")
+	h.queueVote(everyone.Subtract(lastLineage), id, newEndorsement(""))
+	h.queueVote(lastLineage, id, failure)
+	h.runFor(h.Log.Parameters.GetDecisionDeadlineMs())
+	h.reportUnusable(validatorset.Set{})
+	h.requireWaitingDomains()
+	h.requirePending(id)
+	h.queueVote(lastLineage, id, failure)
+	h.runFor(2 * h.Log.Parameters.GetDecisionDeadlineMs())
+	var violation error
+	if h.ledger.FindAttempt(id) != nil {
+		violation = errors.New("the proposal is pending twice decision_deadline_ms after the repeated judge calls failed")
+	}
+	knownbug.ExpectFailure(t, "LD3", violation)
 }

@@ -1,0 +1,13 @@
+# LD1: an invalid port range evaded `no_public_exposure`
+
+Found by a model that tested the [fix of LB2](bug-lb2-mistyped-direction-evades-rule.md).
+
+**Symptom.** Operators could approve TCP from a public /24 with the ports -1 to -1 or 22 to 0, which an executor may read as all ports. They could also approve protocol 132, for which AWS ignores the ports.
+
+**Cause.** Only `match` validated the range and the protocol, and an approval skips it.
+
+**Fix.** For a public address, revision 3 requires TCP or UDP with an ascending range of integers that ends between 1 and 65535, or a listed protocol without ports: ICMP, IP-in-IP, GRE, ESP or AH.
+
+**Test.** `TestInvalidPortRangeOrUnknownProtocolDoesNotEvadeARule`.
+
+**Cost.** It needs the new policy revision. Public ingress for SCTP, an unlisted protocol or port 0 alone is refused.
