@@ -46,7 +46,7 @@ func newBuilder(t testing.TB, fixture *genesistest.Fixture, kind workload.Kind) 
 // newDomainBuilder lets the generator choose if domain is empty.
 func newDomainBuilder(t testing.TB, fixture *genesistest.Fixture, kind workload.Kind, domain string) *builder {
 	t.Helper()
-	generator, err := workload.New(workload.Config{Seed: 1, LogID: fixture.Log.ID, Signers: fixture.Attestors, Shape: workload.Small, NowMs: testTimeMs})
+	generator, err := workload.New(workload.Config{Seed: 1, LogID: fixture.Log.ID, Signers: fixture.Attestors, Shape: workload.Small, NowMs: testTimeMs, Policies: fixture.Log.Configuration.GetPolicies()})
 	require.NoError(t, err)
 	labelled, err := generator.Generate(1, workload.Options{Kind: kind, Domain: domain})
 	require.NoError(t, err)
