@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
@@ -181,4 +182,79 @@ func TestVotesOmitTheirRationalesWhileTheSpoolIsFull(t *testing.T) {
 		restart()
 		checkNextRationale(true)
 	})
+}
+
+// startClusterWithFastJudge returns one spare. Each later entry has the vote of validator 0 while that runs.
+func (s *simulation) startClusterWithFastJudge() (spares []*node) {
+	spares = s.createGrowingCluster(committee{validatorCount: 7, retention: longRetention, snapshotInterval: 512}, 1)
+	for index, n := range s.nodes {
+		if n.editConfig = addRationales; index > 0 {
+			n.judgeLatency += 200 * time.Millisecond
+		}
+	}
+	s.startNodes()
+	s.checkCommitResumes()
+	return spares
+}
+
+// restartAcrossRemoval replaces validator 0 with spares while it is down, and restarts it after delay. beforeRemoval runs after the crash.
+func (s *simulation) restartAcrossRemoval(spares []*node, delay time.Duration, beforeRemoval func()) {
+	s.runFor(2 * time.Second)
+	s.nodes[0].kill()
+	s.nodes[0].staysDown = true
+	beforeRemoval()
+	s.operator.changeMembership(spares, s.nodes[:1])
+	s.runUntilChanged()
+	s.runFor(delay)
+	s.nodes[0].staysDown = false
+	s.nodes[0].start()
+	s.runUntilHandedOver()
+	s.runFor(30 * time.Second)
+	s.nodes[0].retire()
+}
+
+func TestValidatorThatRestartsAcrossItsRemovalHandsOverItsRationales(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		spares := s.startClusterWithFastJudge()
+		decisions := s.checker.entries
+		s.restartAcrossRemoval(spares, 0, func() {})
+		s.checkRationales(decisions, s.nodes[0], spares)
+	})
+}
+
+func TestValidatorThatMissesARedactionHandsOverOnlyTheOtherRationales(t *testing.T) {
+	var lossErr error
+	runScenario(t, func(s *simulation) {
+		spares := s.startClusterWithFastJudge()
+		unredacted := s.checker.entries[len(s.checker.entries)-1]
+		s.runFor(2 * time.Second)
+		s.restartAcrossRemoval(spares, 0, s.decideLeak().redactBundle)
+		for _, decision := range s.checker.entries {
+			if s.isRedacted(decision.Entry) && spares[0].hasArchivedRationale(decision, 0) {
+				s.failf("the successor has the rationale of redacted entry %d", decision.Index)
+			}
+		}
+		if !spares[0].hasArchivedRationale(unredacted, 0) {
+			lossErr = fmt.Errorf("the successor lacks the rationale of entry %d", unredacted.Index)
+		}
+	})
+	knownbug.ExpectFailure(t, "FA2", lossErr)
+}
+
+func TestRationalesOfALateHandoverSurviveTheLossOfTheSuccessor(t *testing.T) {
+	var lossErr error
+	runScenario(t, func(s *simulation) {
+		spares := s.startClusterWithFastJudge()
+		successor, decisions := spares[0], s.checker.entries
+		s.restartAcrossRemoval(spares, time.Minute, func() {})
+		s.checkRationales(decisions, s.nodes[0], spares)
+		successor.eraseDisk()
+		successor.eraseBucket()
+		successor.start()
+		s.runFor(time.Minute)
+		if decision := decisions[len(decisions)-1]; !successor.hasArchivedRationale(decision, 0) {
+			lossErr = fmt.Errorf("the successor has not restored the rationale of entry %d", decision.Index)
+		}
+	})
+	knownbug.ExpectFailure(t, "FA3", lossErr)
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -95,4 +96,23 @@ func TestStallIsAttributedToAPendingWatermarkWrite(t *testing.T) {
 	if afterWrite := n.describeStalledDirectory(); afterWrite != "data_directory /data" {
 		t.Errorf("the stalled directory after a write is %q, expected data_directory", afterWrite)
 	}
+}
+
+func TestOnlyAFirstStartMarkerReplacesACorruptWatermark(t *testing.T) {
+	n := &node{config: Config{KeyFile: filepath.Join(t.TempDir(), "validator.key")}, fileSystem: vfs.Default, log: genesistest.New(4, signingtest.Verifier{}).Log}
+	generateUnusedKey(t, n.config.KeyFile)
+	require.Value(n.openWatermarkDirectory())
+	recordPath := require.Value(filepath.Glob(filepath.Join(n.config.GetWatermarkDirectory(), "*", "watermark")))[0]
+	initialRecord, corruptRecord := require.Value(os.ReadFile(recordPath)), []byte("corrupt")
+	checkRecordAfterStart := func(expected []byte) {
+		t.Helper()
+		require.Value(n.openWatermarkDirectory())
+		if actual := require.Value(os.ReadFile(recordPath)); !bytes.Equal(actual, expected) {
+			t.Errorf("the watermark record is %x, expected %x", actual, expected)
+		}
+	}
+	require.NoError(t, os.WriteFile(recordPath, corruptRecord, 0o600))
+	checkRecordAfterStart(corruptRecord)
+	require.NoError(t, MarkFirstStart(n.config.KeyFile))
+	checkRecordAfterStart(initialRecord)
 }

@@ -19,7 +19,7 @@ func (e *environment) isDeparted() bool { return e.Self >= e.Log.Committee.GetSi
 func (s *rationaleServer) serveSuccessor(request *pb.SegmentReadRequest, response *pb.SegmentReadResponse, done func()) {
 	if request.GetRationaleSet() == pb.RationaleSet_RATIONALE_SET_HOT {
 		s.env.Scheduler.RunJob(runloop.PoolDisk, func() {
-			if err := s.readHotPart(numberRange{request.GetOffset(), request.GetEndHeight()}, response); err != nil {
+			if err := s.readHotPart(numberRange{request.GetOffset(), request.GetEndHeight()}, request.GetRedactedCount(), response); err != nil {
 				s.env.Logger.Warn("rationales cannot be handed over", "height", request.GetOffset(), "error", err)
 			}
 		}, done)
@@ -70,7 +70,8 @@ func (s *rationaleServer) truncatePart(packed []byte) []byte {
 }
 
 // readHotPart fills in response with this validator's rationales in a prefix of the blocks in heights.
-func (s *rationaleServer) readHotPart(heights numberRange, response *pb.SegmentReadResponse) error {
+// redactedCount is the successor's number of redacted bundles.
+func (s *rationaleServer) readHotPart(heights numberRange, redactedCount uint64, response *pb.SegmentReadResponse) error {
 	withheldHeights, err := s.listWithheldHeights()
 	if err != nil {
 		return err
@@ -79,16 +80,13 @@ func (s *rationaleServer) readHotPart(heights numberRange, response *pb.SegmentR
 	var partHeights []uint64
 	store, height, partBytes := s.env.Store, heights.first, 0
 	for count := 0; count < maxServedBlocks && height <= store.GetHighestBlockHeight(); count++ {
-		block, err := store.GetBlock(height)
-		nextHeight, texts, attemptHeights := height+1, [][]byte(nil), []uint64(nil)
-		switch {
-		case isAbsentFromStore(err):
-			nextHeight, err = store.SkipMissingBlocks(nextHeight)
-		case err == nil:
-			texts, attemptHeights, err = s.env.readRationales(slices.DeleteFunc(decodeRationaleDigests(s.env, block), func(digest rationaleDigest) bool {
-				return containsNumber(withheldHeights, digest.attemptHeight)
-			}))
+		digests, nextHeight, err := s.readHotDigests(height, redactedCount)
+		if err != nil {
+			return err
 		}
+		texts, attemptHeights, err := s.env.readRationales(slices.DeleteFunc(digests, func(digest rationaleDigest) bool {
+			return containsNumber(withheldHeights, digest.attemptHeight)
+		}))
 		if err != nil {
 			return err
 		}
@@ -108,6 +106,30 @@ func (s *rationaleServer) readHotPart(heights numberRange, response *pb.SegmentR
 		response.Data = s.truncatePart(packRationales(part, partHeights...))
 	}
 	return nil
+}
+
+// readHotDigests returns this validator's digests in the blocks at height, and the next height that may have a block.
+// A departed validator executes no block, so after a restart those since its last snapshot remain unfinalized.
+func (s *rationaleServer) readHotDigests(height, redactedCount uint64) (digests []rationaleDigest, nextHeight uint64, err error) {
+	store := s.env.Store
+	if block, err := store.GetBlock(height); err == nil {
+		return decodeRationaleDigests(s.env, block), height + 1, nil
+	} else if !isAbsentFromStore(err) {
+		return nil, 0, err
+	}
+	blocks, nextUnfinalizedHeight, err := store.GetUnfinalizedBlocks(height)
+	if err != nil {
+		return nil, 0, err
+	}
+	for _, block := range blocks {
+		digests = append(digests, decodeRationaleDigests(s.env, block)...)
+	}
+	if len(digests) > 0 && redactedCount > uint64(s.env.countRedactedBundles()) {
+		s.env.Logger.Warn("this validator has missed a redaction, so its rationales since the last snapshot are not handed over", "height", height)
+		return nil, math.MaxUint64, nil
+	}
+	nextHeight, err = store.SkipMissingBlocks(height + 1)
+	return digests, min(nextHeight, nextUnfinalizedHeight), err
 }
 
 // listWithheldHeights returns ranges that contain each block with an attempt of a redacted entry.

@@ -112,9 +112,9 @@ func LoadWatermark(config Config, local Bucket, memory *WatermarkMemory, onLoad 
 	return w
 }
 
-// CreateWatermark records that a validator has signed nothing in the log, unless bucket has a record. It blocks.
+// CreateWatermark records that a validator has signed nothing in the log, unless bucket has an intact record. It blocks.
 func CreateWatermark(bucket Bucket, logID signing.Digest) error {
-	if _, err := bucket.Get(formatWatermarkKey(logID)); !errors.Is(err, fs.ErrNotExist) {
+	if _, isStored, err := readWatermarkRecord(bucket, formatWatermarkKey(logID)); isStored || err != nil && !errors.Is(err, errCorruptObject) {
 		return err
 	}
 	return writeWatermark(bucket, formatWatermarkKey(logID), 0)

@@ -117,6 +117,7 @@ func (h *rationaleHandover) resumeAfter(delay time.Duration) {
 // requestTexts copies the next part of segment. With a nil segment it only asks for the height of the next rationale.
 func (h *rationaleHandover) requestTexts(segment *pb.Segment) {
 	request := &pb.SegmentReadRequest{Number: segment.GetNumber(), RationaleSet: pb.RationaleSet_RATIONALE_SET_HOT, Offset: h.heights.first, EndHeight: segment.GetEndHeight()}
+	request.RedactedCount = uint64(h.env.countRedactedBundles())
 	h.copyPart(request, segment != nil, func(response *pb.SegmentReadResponse) {
 		delay := checkPause
 		if h.finishPart(segment, response); h.heights.first == request.GetOffset() && (segment != nil || !h.hasTexts) { // The peer is faulty.

@@ -1,6 +1,12 @@
 package storage
 
-import "math"
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
 
 // inventorySlotCount bounds the slots that one call of SkipMissingBlocks reads.
 const inventorySlotCount = 4096
@@ -49,4 +55,36 @@ func (s *Store) skipMissingBlockFiles(firstHeight uint64) (uint64, error) {
 		}
 	}
 	return max(height, firstHeight), err
+}
+
+// GetUnfinalizedBlocks returns the intact blocks at height, unless that is finalized, and the next height
+// with an unfinalized block, or math.MaxUint64.
+func (s *Store) GetUnfinalizedBlocks(height uint64) (blocks []*pb.Block, nextHeight uint64, err error) {
+	var targets []location
+	nextHeight = math.MaxUint64
+	s.mutex.Lock()
+	for _, stored := range s.blocks {
+		switch {
+		case stored.height <= s.height:
+		case stored.height == height:
+			targets = append(targets, stored.location)
+		case stored.height > height:
+			nextHeight = min(nextHeight, stored.height)
+		}
+	}
+	s.mutex.Unlock()
+	slices.SortFunc(targets, func(a, b location) int { return cmp.Compare(a.address, b.address) })
+	for _, target := range targets {
+		var block *pb.Block
+		payload, err := runRead(s, func() ([]byte, error) { return s.log.readPayload(target, kindBlock) })
+		if err == nil {
+			_, block, err = decodeBlock(payload)
+		}
+		if err == nil {
+			blocks = append(blocks, block)
+		} else if !isDataLoss(err) {
+			return nil, 0, err
+		}
+	}
+	return blocks, nextHeight, nil
 }
