@@ -22,7 +22,7 @@ A client does not scan a repeated request again.
 
 **What failed.** Yielding the CPU before each submission changed no latency. A comparison with 64 validators showed nothing: on an oversubscribed host, both versions decided under 200/s.
 
-**Still open.** The rest is the cost of scanning twice. Whether one machine holds 1,000/s again was not measured.
+**Still open.** The rest is the cost of scanning twice. On an idle host, 6446a24 decided 979 to 1,000 of 1,000/s, at 2.3 to 2.8 times the p99 of d22e779.
 
 **Tests.** `TestDigestsAreNotDecodedAsBase64`, `FuzzKeywordIndexMatchesNaiveSearch` and `TestRepeatedRequestIsNotScannedAgain`. The shared slot has no test.
 

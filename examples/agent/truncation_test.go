@@ -3,12 +3,14 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
 
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -139,4 +141,18 @@ func TestRefusedFillerDoesNotPreventAShorterOne(t *testing.T) {
 	if requestCount.Load() != 2 {
 		t.Errorf("the small case takes %d requests, expected 2", requestCount.Load())
 	}
+}
+
+func TestPaddedRequestAboveTheTokenLimitIsAbandonedEarly(t *testing.T) {
+	agent, _ := newLimitedJudge(t, 128_000, func(int) int { return 0 })
+	var paddedCount atomic.Int64
+	agent.httpClient.Transport = &interceptingTransport{isRateLimited: func(int64) bool {
+		return len(agent.measurementSemaphore) > 0 && paddedCount.Add(1) > 0
+	}}
+	checkEndorsement(t, agent, "note")
+	var violation error
+	if count := paddedCount.Load(); count > 3 {
+		violation = fmt.Errorf("the verdict waited for %d padded requests, expected at most 3", count)
+	}
+	knownbug.ExpectFailure(t, "FB3", violation)
 }

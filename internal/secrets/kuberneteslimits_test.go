@@ -72,3 +72,11 @@ func TestSettingInAKubernetesSecretIsAllowedOnlyAsAWholeValue(t *testing.T) {
 		checkFindings(t, true, manifest+setting+"\n  other: "+password+"\n")
 	}
 }
+
+func TestKubernetesTemplateWithAPlaceholderInAHostIsNoFinding(t *testing.T) {
+	var violation error
+	if ScanContent([]byte(secretTemplate+"  host: postgres.${NAMESPACE}.svc.cluster.local\n")) != nil {
+		violation = errors.New("the scan has a finding, expected none")
+	}
+	knownbug.ExpectFailure(t, "FB2", violation)
+}
