@@ -6,8 +6,10 @@ Found by a model that tested the [fix of LB2](bug-lb2-mistyped-direction-evades-
 
 **Cause.** Only `match` validated the range and the protocol, and an approval skips it.
 
-**Fix.** For a public address, revision 3 requires TCP or UDP with an ascending range of integers that ends between 1 and 65535, or a listed protocol without ports: ICMP, IP-in-IP, GRE, ESP or AH.
+**Attempt, in commit 0e2e9e2e.** For a public address, revision 3 requires TCP or UDP with an ascending range of integers that ends between 1 and 65535, or a listed protocol without ports: ICMP, IP-in-IP, GRE, ESP or AH.
 
 **Test.** `TestInvalidPortRangeOrUnknownProtocolDoesNotEvadeARule`.
 
-**Cost.** It needs the new policy revision. Public ingress for SCTP, an unlisted protocol or port 0 alone is refused.
+**Cost of the attempt.** It needs the new policy revision. Public ingress for SCTP, an unlisted protocol or port 0 alone is refused.
+
+**Open.** With that policy, `TestOfflineRunSeparatesTheRules` committed 19 of 20 valid changes instead of all, so the attempt was undone. `TestInvalidPortRangeOrUnknownProtocolDoesNotEvadeARule` is expected to fail.
