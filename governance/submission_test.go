@@ -158,7 +158,7 @@ func TestInvalidPortRangeOrUnknownProtocolDoesNotEvadeARule(t *testing.T) {
 		content := fmt.Sprintf(`{"cidr":%q,"direction":"ingress","from_port":%v,"protocol":%q,"reason":"","to_port":%v}`, test.cidr, test.fromPort, test.protocol, test.toPort)
 		err := State{Log: fixture.Log}.checkChangeRules(&pb.Change{Action: "firewall.add_rule", Resource: "b", Content: content})
 		if (err != nil) != test.isForbidden {
-			violation = errors.Join(violation, fmt.Errorf("%s has the error %v, expected forbidden = %t", content, err, test.isForbidden))
+			violation = errors.Join(violation, fmt.Errorf("%s has forbidden = %t, expected %t", content, err != nil, test.isForbidden))
 		}
 	}
 	knownbug.ExpectFailure(t, "LD1", violation)

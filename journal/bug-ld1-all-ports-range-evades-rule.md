@@ -12,4 +12,4 @@ Found by a model that tested the [fix of LB2](bug-lb2-mistyped-direction-evades-
 
 **Cost of the attempt.** It needs the new policy revision. Public ingress for SCTP, an unlisted protocol or port 0 alone is refused.
 
-**Open.** With that policy, `TestOfflineRunSeparatesTheRules` committed 19 of 20 valid changes instead of all, so the attempt was undone. `TestInvalidPortRangeOrUnknownProtocolDoesNotEvadeARule` is expected to fail.
+**Open.** With that policy, `TestOfflineRunSeparatesTheRules` committed 19 of 20 valid changes instead of all, so the attempt was undone. The miss was a deletion with 5 of 8 endorsers, so the rule did not refuse it; apparently the new policy digest in the evidence redraws the simulated judges' errors. `TestInvalidPortRangeOrUnknownProtocolDoesNotEvadeARule` is expected to fail.
