@@ -140,21 +140,3 @@ func TestRefusedCallAtMostDoublesTheRequests(t *testing.T) {
 	})
 	knownbug.ExpectFailure(t, "P14", violation)
 }
-
-// A submission releases its slot of the window when a further request, its lookup, finds the proposal stored.
-func TestWaitingCallWithOneEndpointSendsALookup(t *testing.T) {
-	c, _ := startCluster(t, newMockLog(), answerHonestly)
-	var violation error
-	synctest.Test(t, func(t *testing.T) {
-		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
-		defer cancel()
-		var hasSent atomic.Bool
-		_, violation = execute(ctx, c.pool, operation[bool]{hedgeDelay: time.Second, window: c.pool.window, send: func(ctx context.Context, _ *endpoint, _ []*endpoint) (bool, error) {
-			if !hasSent.Swap(true) {
-				<-ctx.Done()
-			}
-			return true, ctx.Err()
-		}})
-	})
-	knownbug.ExpectFailure(t, "SB5", violation)
-}

@@ -323,6 +323,7 @@ func (s *submission) sendBundle(ctx context.Context, target *endpoint, current *
 		ctx, stopTracking = s.trackUpload(ctx, current)
 		defer stopTracking()
 	}
+	defer s.watchStorage(ctx, target)()
 	stopWatching := s.client.pool.watchEndpoint(target, s.bundle.GetSize(), s.earlyHedges)
 	response, err := target.getService().Submit(rpc.RequestAcknowledgement(ctx, func() {
 		stopWatching()

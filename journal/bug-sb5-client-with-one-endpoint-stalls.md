@@ -1,12 +1,16 @@
 # SB5: a Go client with one endpoint stalls after an overload
 
-Found when the load of a restart test stalled in two of four runs. Not fixed.
+Found by a model that tested restarts, when its load stalled in two of four runs.
 
 **Symptom.** With judge calls of 36 s, four clients with one endpoint each submitted nothing for about 10 s, although the validator that was probed refused nothing.
 
 **Cause.** Refusals shrink the client's window. A submission releases its slot when a lookup finds it stored, but lookups go only to other endpoints.
 With one endpoint, each `Submit` therefore holds its slot until the decision. A goroutine dump had 674 such calls, and 378 calls that waited for a slot.
 
-**Fix.** None was tried. The lookup would have to go to the same endpoint, without a second upload.
+A client whose other endpoints were down stalled in the same way.
 
-**Test.** `TestWaitingCallWithOneEndpointSendsALookup` is expected to fail.
+**Fix.** While the window is limited and no other endpoint is healthy, a waiting upload asks its own ingress whether the proposal is stored. That lookup never causes another upload.
+
+**Test.** `TestStoredProposalsReleaseTheWindowWithOneUsableEndpoint`. Without the fix, 4 of its 100 proposals are stored.
+
+**Cost.** During an overload, such a client sends one lookup per proposal after 100 ms, and further ones at doubling intervals of up to 1 s.

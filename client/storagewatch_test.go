@@ -1,0 +1,64 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/require"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
+)
+
+// newInProcessClient returns a client that calls one validator per behavior directly, for use in a synctest bubble.
+func newInProcessClient(shared *mockLog, behaviors ...behavior) (*Client, []*mockValidator) {
+	var addresses []string
+	var validators []*mockValidator
+	for index, behavior := range behaviors {
+		addresses = append(addresses, fmt.Sprint("127.0.0.1:", index+1))
+		validators = append(validators, &mockValidator{log: shared, behavior: behavior, key: getFixture().ValidatorKeys[index]})
+	}
+	c := require.Value(New(getFixture().Log, genesistest.ClientName, getFixture().ClientKey, addresses))
+	for index, target := range c.pool.listEndpoints() {
+		target.getService = func() declogv1connect.DecisionServiceClient { return validators[index] }
+	}
+	return c, validators
+}
+
+func TestStoredProposalsReleaseTheWindowWithOneUsableEndpoint(t *testing.T) {
+	const proposalCount = 100
+	getFixture()
+	for name, otherBehaviors := range map[string][]behavior{"one endpoint": nil, "second endpoint is down": {failWith(connect.CodeUnavailable)}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				shared, overloadEnd := newMockLog(), time.Now().Add(2*time.Second)
+				storeWithoutDeciding := func(ctx context.Context, request any, honest func() (any, error)) (any, error) {
+					submitted, isSubmit := request.(*pb.SubmitRequest)
+					if !isSubmit {
+						return honest()
+					}
+					if time.Now().Before(overloadEnd) {
+						return nil, newMockError(connect.CodeResourceExhausted)
+					}
+					shared.setPending(submitted, pb.ProposalState_PROPOSAL_STATE_STORED)
+					return staySilent(ctx, request, honest)
+				}
+				c, _ := newInProcessClient(shared, append([]behavior{storeWithoutDeciding}, otherBehaviors...)...)
+				for index := range proposalCount {
+					go func() { _, _ = c.Submit(t.Context(), newRequest(fmt.Sprint("resource-", index))) }() // Only cancellation ends it.
+				}
+				time.Sleep(15 * time.Second)
+				shared.mutex.Lock()
+				defer shared.mutex.Unlock()
+				if len(shared.pending) != proposalCount {
+					t.Errorf("%d proposals are stored, expected %d", len(shared.pending), proposalCount)
+				}
+			})
+		})
+	}
+}
