@@ -47,10 +47,9 @@ type expressionResolver struct {
 	stepCount    int
 }
 
-// resolveAttribute returns the attribute whose unchanged value is that of the argument name of the resource at address.
-func (d *declarations) resolveAttribute(address, name string) (attributeReference, bool) {
+// parseAddress returns the scope of a resource instance, and a name such as aws_vpc.a or data.aws_vpc.a, which is empty if address is invalid.
+func parseAddress(address string) (scope expressionScope, name string) {
 	traversal, diagnostics := hclsyntax.ParseTraversalAbs([]byte(address), "", hcl.InitialPos)
-	var scope expressionScope
 	path := listSelectors(traversal)
 	for len(path) > 3 && path[0] == "module" {
 		call, length := moduleCall{}, 2
@@ -61,19 +60,34 @@ func (d *declarations) resolveAttribute(address, name string) (attributeReferenc
 		scope.calls, path, traversal = append(scope.calls, call), path[length:], traversal[length:]
 	}
 	if diagnostics.HasErrors() || len(path) < 2 {
-		return attributeReference{}, false
+		return expressionScope{}, ""
 	}
-	if len(path) > 2 {
-		scope.key = path[2]
+	last := len(path) - 1
+	if _, hasKey := traversal[last].(hcl.TraverseIndex); hasKey {
+		scope.key, path = path[last], path[:last]
 	}
+	return scope, joinNames(path)
+}
+
+// formatAddress prefixes name with the address of the module instance.
+func (s expressionScope) formatAddress(name string) string {
+	for _, call := range slices.Backward(s.calls) {
+		name = "module." + call.name + formatInstanceKey(call.key) + "." + name
+	}
+	return name
+}
+
+// resolveAttribute returns the attribute whose unchanged value is that of the argument name of the resource at address.
+func (d *declarations) resolveAttribute(address, name string) (attributeReference, bool) {
+	scope, resourceName := parseAddress(address)
 	resolver := expressionResolver{declarations: d}
-	reference, isResolved := resolver.resolveArgument(scope, "resource."+joinNames(path[:2]), name, nil).(attributeReference)
+	reference, isResolved := resolver.resolveArgument(scope, "resource."+resourceName, name, nil).(attributeReference)
 	return reference, isResolved
 }
 
 // findArguments returns the arguments of a block in the module of scope, or nil if an override file declares it again.
-func (r *expressionResolver) findArguments(scope expressionScope, block string) hcl.Attributes {
-	if declared := r.declarations.arguments[blockKey{scope.formatModule(), block}]; len(declared) == 1 {
+func (d *declarations) findArguments(scope expressionScope, block string) hcl.Attributes {
+	if declared := d.arguments[blockKey{scope.formatModule(), block}]; len(declared) == 1 {
 		return declared[0]
 	}
 	return nil
@@ -81,7 +95,7 @@ func (r *expressionResolver) findArguments(scope expressionScope, block string) 
 
 // resolveArgument applies path to the argument name of block.
 func (r *expressionResolver) resolveArgument(scope expressionScope, block, name string, path []selector) any {
-	if argument := r.findArguments(scope, block)[name]; argument != nil {
+	if argument := r.declarations.findArguments(scope, block)[name]; argument != nil {
 		return r.resolveExpression(scope, block, argument.Expr, path)
 	}
 	return nil
@@ -166,17 +180,14 @@ func (r *expressionResolver) resolveTraversal(scope expressionScope, block strin
 		if len(rest) == 2 {
 			root += formatInstanceKey(rest[0])
 		}
-		for _, call := range slices.Backward(scope.calls) {
-			root = "module." + call.name + formatInstanceKey(call.key) + "." + root
-		}
-		return attributeReference{root, joinNames(rest[len(rest)-1:])}
+		return attributeReference{scope.formatAddress(root), joinNames(rest[len(rest)-1:])}
 	}
 	return nil
 }
 
 // resolveOutput takes a path that starts with the instance key, if call has count or for_each, and the output's name.
 func (r *expressionResolver) resolveOutput(scope expressionScope, call moduleCall, path []selector) any {
-	arguments := r.findArguments(scope, "module."+call.name)
+	arguments := r.declarations.findArguments(scope, "module."+call.name)
 	if len(path) > 0 && (arguments["count"] != nil || arguments["for_each"] != nil) {
 		call.key, path = path[0], path[1:]
 	}

@@ -71,3 +71,8 @@ func TestRuleWithAMemberOfASensitiveOutputEscalates(t *testing.T) {
 func TestGroupUpdateWithUnknownDefaultTagsFromALocalEscalatesWithJSONAlone(t *testing.T) {
 	expectWrongOutcome(t, "CB4", formatGroupUpdate(`{"references":["local.tags"]}`), "escalated")
 }
+
+// The JSON is the same whether or not the list has 0.0.0.0/0 beside its unknown element.
+func TestPublicCIDRInAnUnknownListIsRefusedWithJSONAlone(t *testing.T) {
+	expectWrongOutcome(t, "CB10", formatUnknownListPlan("aws_security_group_rule.a"), "refused")
+}

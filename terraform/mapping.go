@@ -96,6 +96,7 @@ func findResourceType(resource *resourceChange) (resourceType, bool) {
 type planMapper struct {
 	*Plan
 	digestKey []byte
+	evaluator sourceEvaluator
 	// providers caches listProviderBlocks.
 	providers map[string]map[providerAddress]*providerBlock
 	// stateAccounts are those of all ARNs and caller identities in the state.
@@ -117,7 +118,7 @@ func (p *Plan) ListChanges(digestKey []byte) ([]Change, error) {
 	shared := &planMapper{
 		Plan: p, digestKey: digestKey, publicRules: map[groupKey][]firewallRule{}, sensitiveRules: map[firewallRule]bool{},
 		firewalls: map[string][]*resourceMapper{}, principals: map[string][]*resourceMapper{},
-		providers: map[string]map[providerAddress]*providerBlock{}, resources: map[string]*resourceMapper{},
+		providers: map[string]map[providerAddress]*providerBlock{}, resources: map[string]*resourceMapper{}, evaluator: sourceEvaluator{plan: p},
 	}
 	shared.observeAccounts()
 	var mappers []*resourceMapper
@@ -207,6 +208,7 @@ func (p *planMapper) readResource(resource *resourceChange) *resourceMapper {
 	if mapping.readEffects != nil {
 		m.oldEffects, _ = m.indexEffects(mapping, m.before, resource.Change.Before)
 		m.newEffects, m.loggableEffects = m.indexEffects(mapping, m.after, maskValue(resource.Change.After, resource.Change.AfterUnknown, unknownValue))
+		m.addSourceRules()
 	}
 	if resource.Deposed == "" {
 		p.resources[resource.Address] = m

@@ -24,6 +24,8 @@ type declarations struct {
 	reorderedVariables []string
 	// arguments has an element for each declaration of a resource, module call, variable, output or local value.
 	arguments map[blockKey][]hcl.Attributes
+	// nestedBlocks has those of each block in native syntax.
+	nestedBlocks map[blockKey]hclsyntax.Blocks
 	// references has those of each argument of a block. All local values of a module are in the block "locals".
 	references map[blockKey]map[string][]hcl.Traversal
 }
@@ -63,13 +65,15 @@ func (d *declarations) parseFile(name string, text []byte) {
 		return
 	}
 	for _, block := range d.readBody(file.Body, map[string]int{"provider": 1, "variable": 1, "ephemeral": 2, "resource": 2, "data": 2, "module": 1, "output": 1, "locals": 0}).Blocks {
-		d.addReferences(blockKey{module, strings.Join(append([]string{block.Type}, block.Labels...), ".")}, block.Body)
+		key := blockKey{module, strings.Join(append([]string{block.Type}, block.Labels...), ".")}
+		d.addReferences(key, block.Body)
+		d.addNestedBlocks(key, block.Body)
 		switch block.Type {
 		case "provider":
 			d.providers = append(d.providers, d.readProvider(module, block))
 		case "resource", "module", "output":
 			arguments, _ := block.Body.JustAttributes() // Nested blocks give an error, and all attributes.
-			d.addArguments(blockKey{module, block.Type + "." + strings.Join(block.Labels, ".")}, arguments)
+			d.addArguments(key, arguments)
 		case "locals":
 			arguments, diagnostics := block.Body.JustAttributes()
 			d.hasErrors = d.hasErrors || diagnostics.HasErrors()
@@ -77,7 +81,7 @@ func (d *declarations) parseFile(name string, text []byte) {
 				d.addArguments(blockKey{module, "local." + localName}, arguments)
 			}
 		case "variable":
-			arguments := d.readBody(block.Body, nil, "ephemeral", "type").Attributes
+			arguments := d.readBody(block.Body, nil, "default", "ephemeral", "nullable", "sensitive", "type").Attributes
 			if mayContainType(arguments["type"], "set") {
 				d.reorderedVariables = append(d.reorderedVariables, joinAddress(module, block.Labels[0]))
 			}
@@ -86,6 +90,7 @@ func (d *declarations) parseFile(name string, text []byte) {
 				d.ephemeralVariables = append(d.ephemeralVariables, joinAddress(module, block.Labels[0]))
 			}
 		case "ephemeral":
+			d.addArguments(key, d.readBody(block.Body, nil, "count", "for_each").Attributes)
 			d.ephemeralResources = append(d.ephemeralResources, resourceIdentity{
 				Address: joinAddress(module, "ephemeral."+strings.Join(block.Labels, ".")), Mode: "ephemeral", Type: block.Labels[0], Name: block.Labels[1],
 			})
@@ -98,6 +103,15 @@ func (d *declarations) addArguments(key blockKey, arguments hcl.Attributes) {
 		d.arguments = map[blockKey][]hcl.Attributes{}
 	}
 	d.arguments[key] = append(d.arguments[key], arguments)
+}
+
+func (d *declarations) addNestedBlocks(key blockKey, body hcl.Body) {
+	if d.nestedBlocks == nil {
+		d.nestedBlocks = map[blockKey]hclsyntax.Blocks{}
+	}
+	if native, isNativeSyntax := body.(*hclsyntax.Body); isNativeSyntax {
+		d.nestedBlocks[key] = native.Blocks
+	}
 }
 
 // mayContainType reports whether a type constraint, which can be nil, may contain one of typeNames.
