@@ -27,6 +27,8 @@ const (
 	contextBoundLifetime = 10 * time.Minute
 	// measurementTimeout bounds a padded request with its retries, and the delay until the next one after a transient error.
 	measurementTimeout = time.Minute
+	// maxMeasurementDelay bounds how long cases wait for the retries of a padded request, which an API never admits if it exceeds the tokens per minute.
+	maxMeasurementDelay = 2 * time.Second
 	// maxProbeAttempts bounds how often a padded or counting request is sent under a rate limit.
 	maxProbeAttempts  = 8
 	defaultRetryDelay = time.Second
@@ -40,8 +42,8 @@ type contextBound struct {
 	model      string
 	tokenCount int
 	// failedFillerTokens is 0, or the length of the shortest filler that did not show the required context.
-	failedFillerTokens int
-	expiry             time.Time
+	failedFillerTokens    int
+	expiry, failureExpiry time.Time
 }
 
 // addCompletion returns the new bound.
@@ -69,7 +71,8 @@ func (b *contextBound) chooseFiller(requiredTokens int) int {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	fillerTokens := min(2*requiredTokens, maxFillerTokens)
-	if requiredTokens <= b.tokenCount || requiredTokens > maxFillerTokens || b.failedFillerTokens > 0 && fillerTokens > b.failedFillerTokens/2 {
+	isLikelyToFail := b.failedFillerTokens > 0 && fillerTokens > b.failedFillerTokens/2 && time.Now().Before(b.failureExpiry)
+	if requiredTokens <= b.tokenCount || requiredTokens > maxFillerTokens || isLikelyToFail {
 		return 0
 	}
 	return fillerTokens
@@ -78,9 +81,9 @@ func (b *contextBound) chooseFiller(requiredTokens int) int {
 func (b *contextBound) addFailedFiller(fillerTokens int, isTransient bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.failedFillerTokens = fillerTokens
-	if isTransient && time.Until(b.expiry) > measurementTimeout {
-		b.expiry = time.Now().Add(measurementTimeout)
+	b.failedFillerTokens, b.failureExpiry = fillerTokens, b.expiry
+	if isTransient {
+		b.failureExpiry = time.Now().Add(measurementTimeout)
 	}
 }
 
@@ -110,10 +113,13 @@ func (m *modelJudge) waitForMeasurement(ctx context.Context, prompt string, requ
 		return ctx.Err()
 	}
 	done := make(chan struct{})
-	go func() {
-		m.measureContext(context.WithoutCancel(ctx), prompt, requiredTokens)
+	releaseCases := sync.OnceFunc(func() {
 		<-m.measurementSemaphore
 		close(done)
+	})
+	go func() {
+		defer releaseCases()
+		m.measureContext(context.WithoutCancel(ctx), prompt, requiredTokens, releaseCases)
 	}()
 	select {
 	case <-done:
@@ -124,14 +130,24 @@ func (m *modelJudge) waitForMeasurement(ctx context.Context, prompt string, requ
 }
 
 // measureContext tries to raise m.contextBound to requiredTokens. A server may refuse or truncate the padded request.
-func (m *modelJudge) measureContext(ctx context.Context, prompt string, requiredTokens int) {
+// If the retries need more than maxMeasurementDelay, it calls releaseCases and continues without priority over them.
+func (m *modelJudge) measureContext(ctx context.Context, prompt string, requiredTokens int, releaseCases func()) {
 	fillerTokens := m.contextBound.chooseFiller(requiredTokens)
 	if fillerTokens == 0 {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, measurementTimeout)
 	defer cancel()
-	filled, err := m.requestProbe(ctx, probeInstructions+strings.Repeat(fillerToken, fillerTokens), prompt)
+	var totalDelay time.Duration
+	filled, err := m.requestProbe(ctx, probeInstructions+strings.Repeat(fillerToken, fillerTokens), prompt, func(ctx context.Context, delay time.Duration) {
+		if totalDelay += delay; totalDelay <= maxMeasurementDelay {
+			m.postponeCases(ctx, delay)
+			return
+		}
+		m.contextBound.addFailedFiller(fillerTokens, true)
+		releaseCases()
+		waitForDelay(ctx, delay)
+	})
 	if err != nil || m.contextBound.addCompletion(filled) < requiredTokens {
 		_, isTransient := errors.AsType[*judge.TransientError](err)
 		m.contextBound.addFailedFiller(fillerTokens, isTransient)
@@ -139,22 +155,31 @@ func (m *modelJudge) measureContext(ctx context.Context, prompt string, required
 }
 
 // requestProbe is requestCompletion with retries under a rate limit, because an error discards the verdict that the probe checks.
-func (m *modelJudge) requestProbe(ctx context.Context, systemPrompt, prompt string) (*chatResponse, error) {
+func (m *modelJudge) requestProbe(ctx context.Context, systemPrompt, prompt string, waitForRetry func(context.Context, time.Duration)) (*chatResponse, error) {
 	for attempt := 1; ; attempt++ {
 		completion, err := m.requestCompletion(ctx, systemPrompt, prompt)
 		transient, isTransient := errors.AsType[*judge.TransientError](err)
 		if !isTransient || !transient.IsRateLimit || attempt == maxProbeAttempts {
 			return completion, err
 		}
-		m.delayedProbeCount.Add(1)
-		select {
-		case <-time.After(cmp.Or(transient.RetryAfter, defaultRetryDelay)):
-		case <-ctx.Done():
-		}
-		m.delayedProbeCount.Add(-1)
+		waitForRetry(ctx, cmp.Or(transient.RetryAfter, defaultRetryDelay))
 		if ctx.Err() != nil {
 			return nil, err
 		}
+	}
+}
+
+// postponeCases makes Judge refuse new cases during delay.
+func (m *modelJudge) postponeCases(ctx context.Context, delay time.Duration) {
+	m.delayedProbeCount.Add(1)
+	defer m.delayedProbeCount.Add(-1)
+	waitForDelay(ctx, delay)
+}
+
+func waitForDelay(ctx context.Context, delay time.Duration) {
+	select {
+	case <-time.After(delay):
+	case <-ctx.Done():
 	}
 }
 
@@ -163,7 +188,7 @@ func (m *modelJudge) compareWithHalves(ctx context.Context, systemPrompt, prompt
 	middle := findSplitOffset(prompt)
 	var tokenCounts [3]int
 	for index, messages := range [][2]string{{systemPrompt, prompt[:middle]}, {probeInstructions, "0" + prompt[middle:]}, {probeInstructions, "0"}} {
-		completion, err := m.requestProbe(ctx, messages[0], messages[1])
+		completion, err := m.requestProbe(ctx, messages[0], messages[1], m.postponeCases)
 		if err != nil {
 			return fmt.Errorf("count the prompt's tokens: %w", err)
 		}

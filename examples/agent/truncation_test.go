@@ -3,14 +3,12 @@ package main
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
 
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -150,9 +148,8 @@ func TestPaddedRequestAboveTheTokenLimitIsAbandonedEarly(t *testing.T) {
 		return len(agent.measurementSemaphore) > 0 && paddedCount.Add(1) > 0
 	}}
 	checkEndorsement(t, agent, "note")
-	var violation error
 	if count := paddedCount.Load(); count > 3 {
-		violation = fmt.Errorf("the verdict waited for %d padded requests, expected at most 3", count)
+		t.Errorf("the verdict waited for %d padded requests, expected at most 3", count)
 	}
-	knownbug.ExpectFailure(t, "FB3", violation)
+	checkEndorsement(t, agent, "note")
 }
