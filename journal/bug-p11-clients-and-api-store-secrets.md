@@ -12,5 +12,7 @@
 - The scan also reads Ascii85, and an item in raw DEFLATE (`TestSecretInAscii85IsFound`, `TestSecretInRawDeflateIsFound`).
 - Two allowlists had let through what d22e779 refused. A text that lists a key's ID is now searched whole for the secret key, also across a line break (`TestSecretKeyIsFoundAnywhereInATextWithItsID`).
   `password_update` is no date, and a property's name allows only words and numbers (`TestPropertyNameAllowsNoPassword`).
+- In a Kubernetes Secret, a first word of under 8 characters hid the rest of the value, as in `admin:PASSWORD` or a password with spaces (`TestPasswordAfterAShortWordInAKubernetesSecretIsFound`).
+  A harmless value of the first form is now refused too, except under `image` or `scope`. A password with a dot or slash is still missed there, because references have that form.
 - Open: most passwords with spaces (`TestPasswordWithSpacesIsFound`). A rule for them would also refuse messages such as `"password": "must have 12 characters"`, so it applies to a few names only.
   The reported refusal of random base64 did not recur in 1.5 GB of random data.

@@ -74,9 +74,25 @@ func TestSettingInAKubernetesSecretIsAllowedOnlyAsAWholeValue(t *testing.T) {
 }
 
 func TestKubernetesTemplateWithAPlaceholderInAHostIsNoFinding(t *testing.T) {
-	var violation error
-	if ScanContent([]byte(secretTemplate+"  host: postgres.${NAMESPACE}.svc.cluster.local\n")) != nil {
-		violation = errors.New("the scan has a finding, expected none")
+	password := generateToken("k7Z", alphanumerics, 9)
+	for _, setting := range []string{
+		"host: postgres.${NAMESPACE}.svc.cluster.local", "host: postgres.{{ .Release.Namespace }}.svc", "host: postgres-$(STAGE)", "host: postgres:5432/orders",
+		"user: postgres@server01", "database: production.sqlite3", "AUTH_USER: administrator:${PASSWORD}",
+	} {
+		checkFindings(t, false, secretTemplate+"  "+setting+"\n")
+		checkFindings(t, true, secretTemplate+"  "+setting+":"+password+"\n", secretTemplate+"  "+setting+"\n  other: "+password+"\n")
 	}
-	knownbug.ExpectFailure(t, "FB2", violation)
+}
+
+func TestPasswordAfterAShortWordInAKubernetesSecretIsFound(t *testing.T) {
+	password := generateToken("k7Z", alphanumerics, 9)
+	for _, member := range []string{"AUTH_USER: admin:" + password, `auth: "ann@example.com:` + password + `"`, "db-password: correct horse battery staple"} {
+		checkFindings(t, true, secretTemplate+"  "+member+"\n", "kind: Secret\nstringData: {"+member+"}", secretTemplate+"  scope: read:packages\n  "+member)
+	}
+	for _, member := range []string{
+		"AUTH_USER: admin:${PASSWORD}", "AUTH_USER: admin:$ADMIN_PASSWORD", "AUTH_USER: admin:REDACTED", "cache: redis:6379/sessions", "brokers: kafka:9092,kafka2:9092",
+		"url: jdbc:postgresql://db/orders", "key: vault:secret/data/app#key", "contact: mailto:operations@example.com", "image: nginx:stable-alpine", "scope: read:packages",
+	} {
+		checkFindings(t, false, secretTemplate+"  "+member+"\n")
+	}
 }
