@@ -7,3 +7,5 @@ Found by a model that tested the clients. A denied escalation looked open.
 **Fix.** It prints the resolution, and the JSON has `resolution`. `ui` uses the same code.
 
 **Test.** `governance/explain.txtar`.
+
+**Cost.** None: `explain` already fetched the resolution. Its JSON has one more member.

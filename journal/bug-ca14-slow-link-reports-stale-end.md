@@ -7,3 +7,5 @@ Noted as a lead by a model that tested the clients.
 **Fix.** It continues during the unconfirmed read, and then for three times that read's duration, up to half of `--timeout`. A stopped cluster on a fast link still takes 5 s.
 
 **Test.** `TestOnlyAStoppedClusterHasAStaleEnd`.
+
+**Cost.** On a slow link, `audit` needs up to half of `--timeout` to report a stopped cluster.

@@ -7,3 +7,5 @@ Noted as a lead by a model that tested the clients. A bundle of 30 MiB was refus
 **Fix.** It uploads no such bundle. It asks validators for later epochs, which may have raised the limit, and fails with `invalid_argument` once more than `f` have shown none that admits the bundle.
 
 **Test.** `verifier-js/check-client.js`.
+
+**Cost.** The refusal needs answers from more than `f` validators.

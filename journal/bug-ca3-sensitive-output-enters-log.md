@@ -6,10 +6,11 @@
 
 **Cause.** The mapping collected the marks of resources and variables only.
 
-**Fix.** A scalar output counts like any sensitive value. Descriptions also withhold the members of a collection, unless it is a whole resource.
+**Fix.** A scalar output, and each member of a collection, counts like any sensitive value. Members that repeat a whole resource do not, because that has marks of its own.
 
-**Test.** `TestValueOfASensitiveOutputIsHidden`.
+**Tests.** `TestValueOfASensitiveOutputIsHidden`, `TestMembersOfASensitiveOutputStayOutOfAllChanges`.
 
-**Open.** Such a member still appears in a rule, grant or deletion, or inside a longer text. One password marks all its siblings, so hiding those would take ordinary changes from the judges, as in CA5.
+**Open.** Terraform requires the mark on a whole output if one member is sensitive. If a member is sensitive elsewhere, or unknown, descriptions withhold its siblings, but those still appear in a rule, grant or deletion, or inside a longer text.
+The plan is the same whether or not the author also meant them. Hiding them would take ordinary changes from the judges, as in CA5, for example each grant on a bucket that is output beside its access key.
 
-**Cost.** A rule, grant or deletion that contains a sensitive scalar output escalates.
+**Cost.** A rule, grant or deletion that contains such a value escalates.

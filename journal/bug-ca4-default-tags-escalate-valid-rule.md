@@ -10,6 +10,6 @@
 
 **Test.** `TestKnownDefaultTagsThatAResourceRepeatsCommit`.
 
-**Open.** The JSON of `var.tags` equals that of a `merge` with a freeze and `timestamp()`, so it still escalates, and the reason says why.
+**No fix exists for the remainder.** The JSON of `var.tags` equals that of a `merge` with a freeze and `timestamp()`, so it still escalates, and the reason says why. Committing it would reopen Y1.
 
 **Cost.** None.

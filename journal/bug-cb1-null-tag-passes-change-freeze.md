@@ -9,3 +9,5 @@ Found by a model that tested the connectors. It was a regression from the fix of
 **Fix.** `hasDefaultTag` ignores empty values, and is now the only such test.
 
 **Tests.** `TestNullTagIsNoDefaultTag`.
+
+**Cost.** A resource whose only default tags are empty counts as one without any, and escalates if a default tag can be unknown.

@@ -10,3 +10,5 @@ Found by a model that tested the connectors. It was a regression from the fix of
 A failed filler does not prevent one of half its length, and a transient failure counts for one minute.
 
 **Tests.** `TestRateLimitedProbeKeepsTheVerdict`, `TestMeasurementContinuesAfterItsCaseIsCancelled` and `TestRefusedFillerDoesNotPreventAShorterOne`. All use mocks.
+
+**Cost.** The agent postpones new cases while a counting or padded request waits for the rate limit, which caused [FB3](bug-fb3-padded-request-blocks-agent.md).

@@ -9,3 +9,5 @@ Found by a model that tested the connectors. It was a regression from the fix of
 **Fix.** It passes the actual ARN as a sensitive value, so the command fails. The check for a deleted source of a copy had the same mistake, and also reads the actual value.
 
 **Tests.** `TestRestrictionThatJudgesCannotSeeBlocksThePlan` and `TestDeletionOfASourceAndItsCopyEscalatesWithASensitiveReference`.
+
+**Cost.** Such a plan fails without an entry, so operators cannot approve it.

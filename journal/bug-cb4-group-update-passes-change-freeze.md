@@ -13,5 +13,5 @@ and data sources that were read while planning. With the JSON alone, the update 
 
 **Cost.** Such an update also escalates if a default tag is known but comes from a resource, a template function or a `.tf.json` file.
 
-**Open.** The JSON has only the references of `tags = local.tags`, so it is identical with and without the unknown tag. An escalation would affect every group update of that common configuration.
+**No fix exists for the remainder.** The JSON has only the references of `tags = local.tags`, so it is identical with and without the freeze and the unknown tag (compared with OpenTofu 1.11.5). An escalation would affect every group update of that common configuration.
 `TestGroupUpdateWithUnknownDefaultTagsFromALocalEscalatesWithJSONAlone` is expected to fail.

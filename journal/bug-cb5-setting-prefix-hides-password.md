@@ -9,3 +9,5 @@ Found by a model that tested the connectors. It was a regression from the fix of
 **Fix.** The match includes the rest of the value. The allowlist admits only a domain and a port after the word.
 
 **Tests.** `TestSettingInAKubernetesSecretIsAllowedOnlyAsAWholeValue`.
+
+**Cost.** The scan refuses a setting with any other suffix; [FB2](bug-fb2-host-setting-refused.md) admits the common ones again.

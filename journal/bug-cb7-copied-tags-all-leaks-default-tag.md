@@ -7,7 +7,10 @@ Found by a model that tested the connectors. It was a remainder of T5 and Y5.
 **Cause.** The provider drops the mark in `tags_all` too, but the connector followed only `aws_default_tags`.
 
 **Fix.** Each selection of `tags_all`, `effective_labels` or `terraform_labels` counts as a reference to the default tags, as does such a name in a string, for `lookup`.
+So does a whole resource that reaches `jsonencode`, `templatefile` or a like function, also through locals and modules (`terraform/wholeresources.go`). Without the sources, a text that contains `tags_all` is withheld.
 
-**Tests.** `TestValuesThatDeriveFromSensitiveDefaultTagsAreHidden`.
+**Tests.** `TestValuesThatDeriveFromSensitiveDefaultTagsAreHidden`, `TestSensitiveDefaultTagInAWholeResourceIsHidden`.
 
-**Open.** Like Y5, this needs the sources in a saved plan. It does not follow an expression that takes a whole resource and never names the attribute, such as `jsonencode(aws_vpc.a)`.
+**Open.** The remainder of Y5, and a computed attribute name or a `for` over one resource's attributes (`TestSensitiveDefaultTagUnderAComputedNameIsHidden`).
+
+**Cost.** Unless the default tags are proved loggable, values that derive from `tags_all` or from an encoded resource are hidden, and a rule, grant or deletion with one escalates.

@@ -9,3 +9,5 @@ Found by a model that tested the connectors. It was a remainder of CA3.
 **Fix.** It skips only the members that equal the attributes of the resource with that ARN.
 
 **Tests.** `TestSensitiveOutputHidesOnlyMembersThatItsResourceLacks`. One case of `TestValueOfASensitiveOutputIsHidden` expected the leak, and is now stricter.
+
+**Cost.** The other members of such an output are hidden, as in CA3.

@@ -9,3 +9,5 @@ Found by a model that tested the connectors. It was a remainder of CA1.
 **Fix.** It skips comments and raw strings.
 
 **Tests.** `TestJavaScriptAgreesOnCommentsAndRawStrings`.
+
+**Cost.** None.

@@ -7,3 +7,4 @@
 - Test: `TestAuditRecordsNeedLittleWork`.
 - Remaining cost: 12.2 CPU-ms per decision and 190 decisions/s, against 6.9 and 249 without the scan (one run each on a busy machine). The scan reads such records at 8 to 10 MB/s. Removing it would let the plain API store secrets again.
 - A [later fix](bug-scans-lower-one-machine-capacity.md) halved the scan's cost on the reference load. These records were not measured again.
+- The remainder is a cost and breaks no promise, so [performance.md](../docs/reference/performance.md) lists it, and the known issues do not.

@@ -20,6 +20,6 @@ The ordinary plans of two other reproductions then no longer committed: one that
 
 - A named policy can overwrite an unmanaged one.
 - An update restores a kept statement that was revoked outside an outdated state. The JSON does not record `-refresh=false`.
-- A document without `configuration` or its `root_module` is judged without it. Terraform writes none.
+- A document without `configuration` or its `root_module` is refused (`TestPlanWhoseConfigurationWasRemovedIsRefused`), unless it also lacks `terraform_version`, `timestamp` or `planned_values`, as a handwritten one does.
 
 No gate can see which file a later command applies.

@@ -8,7 +8,7 @@
 
 **Fix.** It compares the unredacted values, and resolves the group from the saved plan's sources (T4), including `each` and `count.index`.
 
-**Open.** Without `vpc_id`, the new group is in the default VPC, and the plan shows that the old one was only if its state has that VPC (`TestRuleNarrowsInAGroupThatTheStateShowsInTheDefaultVPC`). Assuming so would let an approval open a port in another VPC.
+**No fix exists for the remainder.** Without `vpc_id`, the new group is in the default VPC, and the plan shows that the old one was only if its state has that VPC (`TestRuleNarrowsInAGroupThatTheStateShowsInTheDefaultVPC`). A group that moves from another VPC to the default one has the same plan, so assuming that would let an approval open a port in another VPC.
 
 **Tests.** `TestRuleNarrowsWithASensitiveVPCOrANewAddress`, `TestInstancesOfANewGroupAreJudgedSeparately`. `TestNarrowingInAReplacedGroupOfTheDefaultVPCEscalates` is expected to fail.
 

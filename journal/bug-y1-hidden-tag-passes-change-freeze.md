@@ -15,6 +15,6 @@ Showing the literal members of the tags would have covered neither locals nor th
 
 **Tests.** `TestRestrictionThatJudgesCannotSeeBlocksThePlan`, `TestHiddenTagEscalatesOnlyIfItMayProtectTheResource`, `TestProviderTagThatNegatesARestrictionAssertsNone`, `TestAbsentDefaultTagsWithJSONAloneEscalate`, `TestUnknownTagsEscalateIfTheyCanHideAProtectionTag`.
 
-**Open.** With the JSON alone, a freeze is missed in a dynamic block that has an unknown tag and was never applied. That JSON equals a plain rule's. `TestFirstDynamicDefaultTagsEscalateWithJSONAlone` is expected to fail.
+**No fix exists for the remainder.** With the JSON alone, a freeze is missed in a dynamic block that has an unknown tag and was never applied. With OpenTofu 1.11.5, that JSON equals a plain rule's in all but its timestamp, and the plain rule has to commit. `TestFirstDynamicDefaultTagsEscalateWithJSONAlone` is expected to fail.
 
 **Cost.** With the JSON alone, a provider needs `default_tags {}` if another has default tags. The failure leaves no entry, and follows the shipped policies even if the log has others. A harmless hidden tag such as `Retention = "30d"` needs operators. Both checks use lists of English words.

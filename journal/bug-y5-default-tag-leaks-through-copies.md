@@ -8,9 +8,12 @@
 
 **Fix.** Nested blocks are masked too. Unless the default tags are proved loggable, so is a tag or description that repeats a tag of `aws_default_tags`.
 With a saved plan, `terraform/tagflow.go` follows that data source through locals, modules and resources, and each attribute that it reaches counts as sensitive.
+An instance key and a member may each be a name or an index, as in `module.m.KEY.output`; the first fix took the key for the output.
+The JSON alone omits locals, and no plan has the configuration that set an old value. There a description withholds each text that contains, in any case, a tag that the plan reads from that data source or a `tags_all`.
 
 **Tests.** `TestCopiesOfAProviderTagAreHidden`, `TestValuesThatDeriveFromSensitiveDefaultTagsAreHidden`.
 
-**Open.** The JSON alone omits locals, and no plan has the configuration that set an old value, so a transformed copy is still shown there; a subtest is expected to fail. Hiding all that is not constant would make operators approve unseen values.
+**Open.** Without the sources, another transformation, such as `substr`, is still shown, and so is a copy in a rule, a grant or the ARN of a deletion (`TestTransformedProviderTagIsHiddenWithJSONAlone`).
+The plan does not say whether the tag was sensitive. Hiding all that is not constant would make operators approve unseen values, and hiding ARNs would escalate each deletion whose name has the environment's.
 
 **Cost.** Operators see fewer values.

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/zclconf/go-cty/cty"
 )
@@ -16,6 +17,8 @@ func convertFromJSON(value, sensitiveMarks any) cty.Value {
 		return convertFromJSON(value, nil).Mark(sensitiveValue)
 	}
 	switch value := value.(type) {
+	case cty.Value:
+		return value
 	case nil:
 		return cty.NullVal(cty.DynamicPseudoType)
 	case string:
@@ -132,8 +135,11 @@ func (p *Plan) indexResourceValues() map[string]map[selector]cty.Value {
 		}
 	}
 	for _, resource := range slices.Concat(p.document.ResourceChanges, p.unplanned) {
-		if change := resource.Change; change.After != nil {
-			values[resource.Address] = convertFromJSON(maskValue(change.After, change.AfterUnknown, unknownValue), change.AfterSensitive)
+		if after, exists := maskValue(resource.Change.After, resource.Change.AfterUnknown, unknownValue).(attributes); exists {
+			if resource.Type == "aws_security_group" && after["id"] == unknownValue {
+				after["id"] = newUnknownID(resource.Address)
+			}
+			values[resource.Address] = convertFromJSON(after, resource.Change.AfterSensitive)
 		}
 	}
 	index := map[string]map[selector]cty.Value{}
@@ -147,4 +153,22 @@ func (p *Plan) indexResourceValues() map[string]map[selector]cty.Value {
 		}
 	}
 	return index
+}
+
+// unknownIDDelimiter encloses the address in the result of newUnknownID.
+const unknownIDDelimiter = "\x00"
+
+// newUnknownID returns the random ID of a new resource. Its known prefix has address, and survives a selection from a collection.
+func newUnknownID(address string) cty.Value {
+	return cty.UnknownVal(cty.String).Refine().NotNull().StringPrefixFull(unknownIDDelimiter + address + unknownIDDelimiter).NewValue()
+}
+
+// parseUnknownID returns the address that newUnknownID put into value, or "".
+func parseUnknownID(value cty.Value) string {
+	if value, _ = value.Unmark(); !value.IsKnown() && value.Type() == cty.String {
+		if parts := strings.Split(value.Range().StringPrefix(), unknownIDDelimiter); len(parts) == 3 && parts[0] == "" {
+			return parts[1]
+		}
+	}
+	return ""
 }

@@ -41,7 +41,7 @@ func (m *resourceMapper) describeResource(isUnmapped bool) (values []byte) {
 	m.plan.maskProviderTags(before, m.after)
 	m.plan.maskProviderTags(after, m.after)
 	before, after = m.selectAttributes(before, after, isUnmapped)
-	before, after = m.plan.showAttributes(before, showContext{}), m.plan.showAttributes(after, showContext{})
+	before, after = m.plan.showAttributes(before, showContext{hasUnknownOrigin: true}), m.plan.showAttributes(after, showContext{hasUnknownOrigin: !m.plan.hasDeclarations()})
 	actualBefore, _ := r.Change.Before.(attributes)
 	actualAfter, _ := r.Change.After.(attributes)
 	actualBefore, actualAfter = m.selectAttributes(actualBefore, actualAfter, isUnmapped)

@@ -33,7 +33,7 @@ var unknownFunction = newVariadicFunction(func([]cty.Value) cty.Value { return c
 
 func newVariadicFunction(computeResult func(arguments []cty.Value) cty.Value) function.Function {
 	return function.New(&function.Spec{
-		VarParam: &function.Parameter{Type: cty.DynamicPseudoType, AllowNull: true},
+		VarParam: &function.Parameter{Type: cty.DynamicPseudoType, AllowNull: true, AllowUnknown: true, AllowDynamicType: true},
 		Type:     function.StaticReturnType(cty.DynamicPseudoType),
 		Impl:     func(arguments []cty.Value, _ cty.Type) (cty.Value, error) { return computeResult(arguments), nil },
 	})
@@ -154,7 +154,7 @@ func (e *sourceEvaluator) evaluateReference(context sourceContext, reference str
 		case "module":
 			return e.evaluateModule(context.selectBlock(reference), name)
 		default:
-			return e.evaluateResource(context.formatAddress(reference))
+			return e.evaluateResource(context, reference)
 		}
 	})
 }
@@ -273,12 +273,16 @@ func (e *sourceEvaluator) listInstanceKeys(context sourceContext) (keys []select
 	return keys, true
 }
 
-func (e *sourceEvaluator) evaluateResource(address string) cty.Value {
+func (e *sourceEvaluator) evaluateResource(context sourceContext, name string) cty.Value {
 	if e.isExact {
 		return cty.DynamicVal
 	}
 	if e.resourceValues == nil {
 		e.resourceValues = e.plan.indexResourceValues()
 	}
-	return combineInstances(e.resourceValues[address])
+	instances, declaration := e.resourceValues[context.formatAddress(name)], context.selectBlock("resource."+name)
+	if len(instances) == 0 && e.evaluateArgument(declaration, "count").RawEquals(cty.Zero) {
+		return cty.EmptyTupleVal
+	}
+	return combineInstances(instances)
 }

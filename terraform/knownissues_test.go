@@ -2,9 +2,11 @@ package terraform_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/pilgrim-cloud/declog/internal/knownbug"
+	"github.com/pilgrim-cloud/declog/terraform"
 )
 
 func expectWrongOutcome(t *testing.T, bugID, text, expected string) {
@@ -63,8 +65,9 @@ func TestEmptyDefaultTagsFromAVariableCommitWithJSONAlone(t *testing.T) {
 	expectWrongOutcome(t, "CA4", addMembers(text, `"variables":{"tags":{"value":{}}}`), "committed")
 }
 
-func TestRuleWithAMemberOfASensitiveOutputEscalates(t *testing.T) {
-	expectWrongOutcome(t, "CA3", addMembers(formatTaggedRule(`"description":"a"`), `"output_changes":{"a":{"after":["10.1.0.0/24"],"after_sensitive":true}}`), "escalated")
+// The plan is the same if the output is sensitive only because of the password.
+func TestRuleWithASiblingOfASensitiveOutputMemberEscalates(t *testing.T) {
+	expectWrongOutcome(t, "CA3", formatRuleWithOutput(`"after":["10.1.0.0/24","password-7"]`), "escalated")
 }
 
 // The JSON is the same if local.tags has just gained a change freeze beside a call of timestamp.
@@ -75,4 +78,27 @@ func TestGroupUpdateWithUnknownDefaultTagsFromALocalEscalatesWithJSONAlone(t *te
 // The JSON is the same whether or not the list has 0.0.0.0/0 beside its unknown element.
 func TestPublicCIDRInAnUnknownListIsRefusedWithJSONAlone(t *testing.T) {
 	expectWrongOutcome(t, "CB10", formatUnknownListPlan("aws_security_group_rule.a"), "refused")
+}
+
+func expectLeak(t *testing.T, bugID string, change terraform.Change, secret string) {
+	t.Helper()
+	var violation error
+	if strings.Contains(change.GetContent(), secret) {
+		violation = fmt.Errorf("content %s has the sensitive text %s", change.GetContent(), secret)
+	}
+	knownbug.ExpectFailure(t, bugID, violation)
+}
+
+// The JSON is the same if the name is a constant local value.
+func TestTransformedProviderTagIsHiddenWithJSONAlone(t *testing.T) {
+	expectLeak(t, "Y5", listChanges(t, addMembers(formatCreation("aws_example", `"name":"contract_7"`, ""), defaultTagsState))[0], "contract_7")
+}
+
+func TestSensitiveDefaultTagUnderAComputedNameIsHidden(t *testing.T) {
+	const source = `provider "aws" {
+		default_tags { tags = { Owner = sensitive("contract-7") } }
+	}
+	resource "aws_example" "a" { name = aws_vpc.a[var.attribute].Owner }`
+	text := formatResources(formatResource("aws_example.a", "create", "", `"name":"contract-7"`), taggedVPC)
+	expectLeak(t, "CB7", listSavedChanges(t, createSavedPlan(t, text, source))[0], "contract-7")
 }

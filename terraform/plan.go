@@ -54,11 +54,13 @@ type Plan struct {
 	hasKnownProviderTags     bool
 	hasAppliedDefaultTags    bool
 	sensitiveTexts           map[string]bool
-	// outputMembers are the strings in sensitive outputs that are collections. One sensitive member marks all others,
-	// so descriptions withhold these, but rules, grants and deletions are still judged.
+	// outputMembers are the strings in an output that Terraform requires to be sensitive because of another member.
+	// Descriptions withhold these, but rules, grants and deletions are still judged.
 	outputMembers map[string]bool
 	// readProviderTags has the tags of each data source aws_default_tags.
 	readProviderTags []attributes
+	// copiedTagValues are the lower-case values of the provider tags that the configuration reads, and that are not constant.
+	copiedTagValues []string
 	// tagFlow is empty if the provider tags are loggable, or the sources are unknown.
 	tagFlow tagFlow
 	// scanResults caches holdsSecret, because the resources of a plan repeat names and values.
@@ -66,9 +68,11 @@ type Plan struct {
 }
 
 type planDocument struct {
-	FormatVersion string `json:"format_version"`
-	Errored       bool   `json:"errored"`
-	Applyable     bool   `json:"applyable"`
+	FormatVersion    string `json:"format_version"`
+	TerraformVersion any    `json:"terraform_version"`
+	Timestamp        any    `json:"timestamp"`
+	Errored          bool   `json:"errored"`
+	Applyable        bool   `json:"applyable"`
 	// Complete is nil in OpenTofu and before Terraform 1.8.
 	Complete      *bool        `json:"complete"`
 	PlannedValues *stateValues `json:"planned_values"`
@@ -82,6 +86,7 @@ type planDocument struct {
 	ActionInvocations         []struct{}             `json:"action_invocations"`
 	DeferredActionInvocations []struct{}             `json:"deferred_action_invocations"`
 	Configuration             planConfiguration      `json:"configuration"`
+	RelevantAttributes        []any                  `json:"relevant_attributes"`
 	Variables                 map[string]struct {
 		Value any `json:"value"`
 	} `json:"variables"`
@@ -122,8 +127,10 @@ type planConfiguration struct {
 type moduleConfiguration struct {
 	Resources   []resourceConfiguration `json:"resources"`
 	ModuleCalls map[string]struct {
-		Module moduleConfiguration `json:"module"`
+		Module      moduleConfiguration `json:"module"`
+		Expressions attributes          `json:"expressions"`
 	} `json:"module_calls"`
+	Outputs   map[string]attributes `json:"outputs"`
 	Variables map[string]struct {
 		Sensitive bool `json:"sensitive"`
 		Ephemeral bool `json:"ephemeral"`

@@ -2,14 +2,21 @@ package terraform
 
 import (
 	"maps"
+	"slices"
 	"strconv"
 	"strings"
+)
+
+var (
+	// ownTagAttributes maps each attribute that includes the tags of a provider to the one that has only those of the resource.
+	ownTagAttributes    = map[string]string{"tags_all": "tags", "effective_labels": "labels", "terraform_labels": "labels"}
+	mergedTagAttributes = slices.Sorted(maps.Keys(ownTagAttributes))
 )
 
 // maskProviderTags hides the tags that values gets from a provider block, unless the plan proves that they derive from no
 // sensitive value. Providers copy them without the mark. An old tag that is not in after can come from any earlier configuration.
 func (p *Plan) maskProviderTags(values, after attributes) {
-	for mergedName, ownName := range map[string]string{"tags_all": "tags", "effective_labels": "labels", "terraform_labels": "labels"} {
+	for mergedName, ownName := range ownTagAttributes {
 		merged, _ := values[mergedName].(attributes)
 		if merged == nil {
 			continue
@@ -84,4 +91,41 @@ func (p *Plan) isConstantProviderTag(key, text string) bool {
 		}
 	}
 	return false
+}
+
+// collectCopiedTagValues reads the data sources aws_default_tags, and each tags_all from which a changed value can derive.
+func (p *Plan) collectCopiedTagValues() {
+	addValues := func(tags, ownTags attributes) {
+		for key, value := range tags {
+			if text, _ := value.(string); text != "" && ownTags[key] != text && !p.isConstantProviderTag(key, text) {
+				p.copiedTagValues = append(p.copiedTagValues, strings.ToLower(text))
+			}
+		}
+	}
+	for _, tags := range p.readProviderTags {
+		addValues(tags, nil)
+	}
+	isRead := map[string]bool{}
+	for _, relevant := range p.document.RelevantAttributes {
+		address, _ := findValue(relevant, "resource").(string)
+		isRead[address] = isRead[address] || hasMergedTagName(listElements(findValue(relevant, "attribute")))
+	}
+	for _, resource := range p.document.ResourceChanges {
+		if isRead[resource.Address] {
+			for mergedName, ownName := range ownTagAttributes {
+				addValues(readTags(resource.Change.After, mergedName), readTags(resource.Change.After, ownName))
+			}
+		}
+	}
+	slices.Sort(p.copiedTagValues)
+	p.copiedTagValues = slices.Compact(p.copiedTagValues)
+}
+
+// mayContainProviderTag reports whether a text of unknown origin repeats one of copiedTagValues, or is an encoded resource.
+func (p *Plan) mayContainProviderTag(text string) bool {
+	text = strings.ToLower(text)
+	isInText := func(value string) bool {
+		return text == value || len(value) >= minSecretLength && strings.Contains(text, value)
+	}
+	return p.hasSensitiveProviderTags && (slices.ContainsFunc(p.copiedTagValues, isInText) || slices.ContainsFunc(mergedTagAttributes, isInText))
 }

@@ -4,9 +4,12 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 )
+
+const defaultTagsState = `"prior_state":{"values":{"root_module":{"resources":[
+		{"address":"data.aws_default_tags.a","mode":"data","type":"aws_default_tags","values":{"tags":{"Owner":"contract-7"}}}]}}}`
+
+var taggedVPC = formatResource("aws_vpc.a", "create", "", `"tags_all":{"Owner":"contract-7"}`, `"after_unknown":{"id":true}`)
 
 func TestProviderTagIsShownOnlyIfItsOriginIsLoggable(t *testing.T) {
 	const source = `provider "aws" {
@@ -38,25 +41,26 @@ func TestProviderTagIsShownOnlyIfItsOriginIsLoggable(t *testing.T) {
 }
 
 func TestCopiesOfAProviderTagAreHidden(t *testing.T) {
-	const dataSource = `"prior_state":{"values":{"root_module":{"resources":[
-		{"address":"data.aws_default_tags.a","mode":"data","type":"aws_default_tags","values":{"tags":{"Owner":"contract-7"}}}]}}}`
 	for _, text := range []string{
 		formatResources(formatResource("aws_instance.a", "delete", `"root_block_device":[{"tags":{"Name":"web"},"tags_all":{"Name":"web","Owner":"contract-7"}}]`, "")),
-		addMembers(formatCreation("aws_example", `"tags":{"Name":"web","Owner":"contract-7"},"tags_all":{"Name":"web","Owner":"contract-7"}`, ""), dataSource),
-		addMembers(formatCreation("aws_example", `"tag_specifications":[{"tags":{"Name":"web","Owner":"contract-7"}}]`, ""), dataSource),
-		addMembers(formatCreation("aws_example", `"name":"web","description":"Owned by contract-7"`, ""), dataSource),
+		addMembers(formatCreation("aws_example", `"tags":{"Name":"web","Owner":"contract-7"},"tags_all":{"Name":"web","Owner":"contract-7"}`, ""), defaultTagsState),
+		addMembers(formatCreation("aws_example", `"tag_specifications":[{"tags":{"Name":"web","Owner":"contract-7"}}]`, ""), defaultTagsState),
+		addMembers(formatCreation("aws_example", `"name":"web","description":"Owned by contract-7"`, ""), defaultTagsState),
+		addMembers(formatCreation("aws_example", `"name":"contract-7","description":"web"`, ""), defaultTagsState),
+		addMembers(formatCreation("aws_example", `"name":"logs-CONTRACT-7","description":"web"`, ""), defaultTagsState),
+		formatCreation("aws_example", `"name":"web","description":"{\"tags_all\":{\"Owner\":\"contract-7\"}}"`, ""),
+		addMembers(formatResources(formatResource("aws_example.a", "create", "", `"name":"contract-7","description":"web"`), taggedVPC),
+			`"relevant_attributes":[{"resource":"aws_vpc.a","attribute":["tags_all","Owner"]}]`),
 	} {
-		if content := listChanges(t, text)[0].GetContent(); strings.Contains(content, "contract-7") || !strings.Contains(content, `"web"`) {
+		if content := listChanges(t, text)[0].GetContent(); strings.Contains(strings.ToLower(content), "contract-7") || !strings.Contains(content, `"web"`) {
 			t.Errorf("content is %s, expected the resource's own value and no provider tag", content)
 		}
 	}
-	t.Run("copy under another name with JSON alone", func(t *testing.T) {
-		var violation error
-		if content := listChanges(t, addMembers(formatCreation("aws_example", `"name":"contract-7"`, ""), dataSource))[0].GetContent(); strings.Contains(content, "contract-7") {
-			violation = fmt.Errorf("content %s has the provider tag", content)
-		}
-		knownbug.ExpectFailure(t, "Y5", violation)
-	})
+	deletion := addMembers(formatResources(formatResource("aws_example.a", "delete", `"name":"logs-contract-7"`, "")), defaultTagsState)
+	saved := createSavedPlan(t, deletion, "provider \"aws\" {\ndefault_tags { tags = sensitive(local.tags) }\n}")
+	if name := getDescription(listSavedChanges(t, saved)[0], "old.name"); name != "(withheld)" {
+		t.Errorf("old name is %s, expected (withheld)", name)
+	}
 }
 
 func TestProviderTagKeyFromASensitiveValueIsHidden(t *testing.T) {
@@ -75,6 +79,14 @@ func TestValuesThatDeriveFromSensitiveDefaultTagsAreHidden(t *testing.T) {
 	}
 	locals { owner = upper(data.aws_default_tags.a.tags.Owner) }
 	module "child" { owner = local.owner }
+	module "keyed" {
+		for_each = var.keys
+		owner    = local.owner
+	}
+	resource "aws_example" "keyed" {
+		for_each = var.keys
+		tags     = data.aws_default_tags.a.tags
+	}
 	resource "aws_example" "named" { name = local.owner }
 	resource "aws_example" "tagged" { tags = data.aws_default_tags.a.tags }
 	resource "aws_example" "a" {
@@ -88,11 +100,14 @@ func TestValuesThatDeriveFromSensitiveDefaultTagsAreHidden(t *testing.T) {
 		`name = aws_vpc.a.tags_all.Owner`: true, `name = aws_vpc.a[count.index].tags_all.Owner`: true, `name = one(aws_vpc.a[*].tags_all).Owner`: true,
 		`name = lookup(aws_vpc.a, "tags_all", {}).Owner`: true, `name = lookup(aws_vpc.a, "id", [null, true, 1.5])`: false,
 		`name = each.value["tags_all"].Owner`: true, `name = aws_vpc.a[count.index].id`: false, `name = local.tags_all.Owner`: false,
+		`name = module.keyed.blue.owner`: true, `name = module.keyed["blue"].owner`: true, `name = module.keyed.owner.other`: false, `name = module.child["owner"].first`: true,
+		`name = aws_example.keyed.blue.tags.Owner`: true, `name = aws_example.tagged["tags"].Owner`: true, `name = aws_example.keyed.blue.id`: false,
 		`name = aws_example.tagged.id`: false, `name = module.child.other`: false, "name = var.name\ndepends_on = [aws_example.named]": false,
 	} {
 		for tag, isSensitive := range map[string]bool{`sensitive("contract-7")`: true, `"contract-7"`: false} {
 			content := listSavedChanges(t, createArchive(t, text, map[string]string{
 				"tfconfig/m-/main.tf": fmt.Sprintf(source, tag, body), "tfconfig/m-child/main.tf": `output "owner" { value = var.owner }`,
+				"tfconfig/m-keyed/main.tf": `output "owner" { value = var.owner }`,
 			}))[0].GetContent()
 			if strings.Contains(content, "CONTRACT-7") == (isDerived && isSensitive) || !strings.Contains(content, `"web"`) {
 				t.Errorf("content for %q with the tag %s is %s", body, tag, content)
@@ -105,11 +120,20 @@ func TestSensitiveDefaultTagInAWholeResourceIsHidden(t *testing.T) {
 	const source = `provider "aws" {
 		default_tags { tags = { Owner = sensitive("contract-7") } }
 	}
-	resource "aws_example" "a" { description = jsonencode(aws_vpc.a) }`
-	text := formatCreation("aws_example", `"description":"{\"tags_all\":{\"Owner\":\"contract-7\"}}"`, "")
-	var violation error
-	if content := listSavedChanges(t, createArchive(t, text, map[string]string{"tfconfig/m-/main.tf": source}))[0].GetContent(); strings.Contains(content, "contract-7") {
-		violation = fmt.Errorf("content is %s, expected no sensitive value", content)
+	locals { networks = { main = aws_vpc.a } }
+	module "child" { vpc = local.networks.main }
+	resource "aws_example" "a" { description = %s }`
+	text := formatResources(formatResource("aws_example.a", "create", "", `"description":"contract-7"`), taggedVPC)
+	for expression, isDerived := range map[string]bool{
+		"jsonencode(aws_vpc.a)": true, `templatefile("a", { vpc = module.child.vpc })`: true, `[for vpc in local.networks : format("%v", vpc)][0]`: true,
+		"jsonencode(aws_vpc.a.id)": false, "jsonencode(values(local.networks)[*].id)": false, "jsonencode([for vpc in local.networks : vpc.id])": false,
+		"jsonencode([module.child.vpc.id, local.networks[var.name].id, keys(local.networks)])": false, `format("%s", lookup(aws_vpc.a, "id", ""))`: false,
+	} {
+		content := listSavedChanges(t, createArchive(t, text, map[string]string{
+			"tfconfig/m-/main.tf": fmt.Sprintf(source, expression), "tfconfig/m-child/main.tf": `output "vpc" { value = var.vpc }`,
+		}))[0].GetContent()
+		if strings.Contains(content, "contract-7") == isDerived {
+			t.Errorf("content for %s is %s, expected a hidden description: %t", expression, content, isDerived)
+		}
 	}
-	knownbug.ExpectFailure(t, "CB7", violation)
 }

@@ -3,6 +3,8 @@ package terraform
 import (
 	"slices"
 	"strings"
+
+	"github.com/zclconf/go-cty/cty"
 )
 
 // modulePrefix matches the module instances at the start of an address.
@@ -52,31 +54,67 @@ func (m *resourceMapper) findGroupResource() *resourceMapper {
 	if m.isSecurityGroup() {
 		return m
 	}
-	if m.plan.sources == nil {
-		return m.findOnlyReferencedGroup()
+	scope, name := parseAddress(m.resource.Address)
+	if configured := m.plan.findConfiguration(m.resource.Address); m.plan.sources == nil && configured != nil {
+		return m.plan.findOnlyReferencedGroup(scope, configured.Expressions["security_group_id"])
 	}
-	return m.findReferencedResource("security_group_id", "aws_security_group", "id")
+	if group := m.findReferencedResource("security_group_id", "aws_security_group", "id"); group != nil || !m.plan.hasDeclarations() {
+		return group
+	}
+	groupID := m.plan.evaluator.computeOnce(sourceContext{}, m.resource.Address+" security_group_id", func() cty.Value {
+		return m.plan.evaluator.evaluateArgument(sourceContext{expressionScope: scope, block: "resource." + name}, "security_group_id")
+	})
+	return m.plan.findResource(parseUnknownID(groupID), "aws_security_group")
 }
 
-// findOnlyReferencedGroup returns the group whose ID is the only reference of security_group_id in the JSON, or nil.
+// findOnlyReferencedGroup returns the group whose ID is the only reference of an expression in the JSON, also through the variables and outputs of modules, or nil.
 // Unlike the name of a role, an ID is random, so no template turns it into that of another group. A function can discard it,
 // but can equally make the CIDR unknown, and either rule escalates.
-func (m *resourceMapper) findOnlyReferencedGroup() *resourceMapper {
-	configured := m.plan.findConfiguration(m.resource.Address)
-	if configured == nil {
-		return nil
-	}
-	references := listElements(findValue(configured.Expressions, "security_group_id.references"))
-	for _, reference := range references {
-		text, _ := reference.(string)
-		instance, isID := strings.CutSuffix(text, ".id")
-		// The JSON also lists the instance and the resource of each attribute.
-		expected := slices.Compact([]any{text, instance, instanceKey().ReplaceAllString(instance, "")})
-		if isID && len(references) == len(expected) && !slices.ContainsFunc(expected, func(name any) bool { return !slices.Contains(references, name) }) {
-			return m.plan.findResource(modulePrefix().FindString(m.resource.Address)+instance, "aws_security_group")
+func (p *planMapper) findOnlyReferencedGroup(scope expressionScope, expression any) *resourceMapper {
+	for range maxResolutionSteps {
+		reference := findOnlyReference(expression)
+		if name, isVariable := strings.CutPrefix(reference, "var."); isVariable && len(scope.calls) > 0 {
+			call := scope.calls[len(scope.calls)-1]
+			scope.calls = scope.calls[:len(scope.calls)-1]
+			expression = p.findModuleConfiguration(scope).ModuleCalls[call.name].Expressions[name]
+		} else if module := modulePrefix().FindString(reference); module != "" {
+			called, _ := parseAddress(module + "output." + reference[len(module):])
+			scope.calls = slices.Concat(scope.calls, called.calls)
+			expression = p.findModuleConfiguration(scope).Outputs[reference[len(module):]]["expression"]
+		} else if instance, isID := strings.CutSuffix(reference, ".id"); isID {
+			return p.findResource(scope.formatAddress(instance), "aws_security_group")
+		} else {
+			break
 		}
 	}
 	return nil
+}
+
+// findOnlyReference returns "" unless expression has one reference. The JSON also lists the instance and the resource or module of each attribute.
+func findOnlyReference(expression any) string {
+	references := listElements(findValue(expression, "references"))
+	for _, reference := range references {
+		text, _ := reference.(string)
+		instance := text[:max(strings.LastIndex(text, "."), 0)]
+		expected := slices.Compact([]any{text, instance, instanceKey().ReplaceAllString(instance, "")})
+		if instance == "var" {
+			expected = []any{text}
+		} else if strings.HasPrefix(instance, "module.") {
+			expected = []any{text, instance}
+		}
+		if len(references) == len(expected) && !slices.ContainsFunc(expected, func(name any) bool { return !slices.Contains(references, name) }) {
+			return text
+		}
+	}
+	return ""
+}
+
+func (p *Plan) findModuleConfiguration(scope expressionScope) moduleConfiguration {
+	module := p.document.Configuration.RootModule
+	for _, call := range scope.calls {
+		module = module.ModuleCalls[call.name].Module
+	}
+	return module
 }
 
 // staysInDefaultVPC reports whether a group without the argument vpc_id was in a VPC that the state shows to be the default one.

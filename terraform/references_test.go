@@ -119,3 +119,28 @@ func TestRuleNarrowsInAGroupThatTheStateShowsInTheDefaultVPC(t *testing.T) {
 		checkOutcome(t, addMembers(text, `"prior_state":{"values":{"root_module":{"resources":[{"mode":"data","type":"aws_vpc","values":{`+values+`}}]}}}`), expected)
 	}
 }
+
+func TestRuleFollowsItsGroupThroughFunctionsAndConditions(t *testing.T) {
+	text := strings.Replace(formatReplacedGroupPlan("aws_security_group.old"), `"after_sensitive":{}`, `"after_unknown":{"id":true}`, 1)
+	const source = "resource \"aws_security_group\" \"unused\" { count = 0 }\nlocals { is_created = true }\n"
+	for expression, expected := range map[string]string{
+		`local.is_created ? concat(aws_security_group.unused[*].id, aws_security_group.old[*].id, [""])[0] : "sg-2"`: "escalated",
+		`try(aws_security_group.old.id, "")`:                                           "escalated",
+		`element([aws_security_group.old.id, aws_security_group.new.id], 1)`:           "refused",
+		`local.is_created ? aws_security_group.new.id : aws_security_group.old.id`:     "refused",
+		`aws_vpc.a.is_default ? aws_security_group.old.id : aws_security_group.new.id`: "refused",
+	} {
+		checkSavedOutcome(t, text, source+formatRuleSource(expression), expected)
+	}
+}
+
+func TestRuleFollowsItsGroupThroughAModuleWithJSONAlone(t *testing.T) {
+	for references, expected := range map[string]string{
+		`"aws_security_group.old.id","aws_security_group.old"`:               "escalated",
+		`"aws_security_group.new.id","aws_security_group.new"`:               "refused",
+		`"aws_security_group.old.id","aws_security_group.old","local.other"`: "refused",
+	} {
+		checkOutcome(t, strings.Replace(formatReplacedGroupPlan("module.a"), `"root_module":{`, `"root_module":{"module_calls":{"a":{
+			"expressions":{"group":{"references":[`+references+`]}},"module":{"outputs":{"id":{"expression":{"references":["var.group"]}}}}}},`, 1), expected)
+	}
+}

@@ -167,6 +167,7 @@ func (p *Plan) bindSavedPlan(content []byte) error {
 	}
 	p.hasKnownProviderTags = !p.mayHaveUnknownProviderTags()
 	if p.hasSensitiveProviderTags = p.mayHaveSensitiveProviderTags(); p.hasSensitiveProviderTags {
+		p.addWholeResourceReferences()
 		p.tagFlow = p.declarations.computeTagFlow()
 	}
 	return nil

@@ -26,8 +26,9 @@ type declarations struct {
 	arguments map[blockKey][]hcl.Attributes
 	// nestedBlocks has those of each block in native syntax.
 	nestedBlocks map[blockKey]hclsyntax.Blocks
-	// references has those of each argument of a block. All local values of a module are in the block "locals".
-	references map[blockKey]map[string][]hcl.Traversal
+	// expressions and references have those of each argument of a block. All local values of a module are in the block "locals".
+	expressions map[blockKey]map[string][]hcl.Expression
+	references  map[blockKey]map[string][]hcl.Traversal
 }
 
 // blockKey has a name such as resource.aws_vpc.a, module.a, output.a or local.a.

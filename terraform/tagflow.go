@@ -18,16 +18,14 @@ var (
 	tagArgument = compileLazily(`^(tag|tags|tags_all|tag_specifications)$`)
 )
 
-// listReferences returns the references of each argument of body. Those of nested blocks are under the blocks' type.
-// An argument that satisfies selectsMergedTags gets a reference to aws_default_tags.
-func listReferences(body hcl.Body) map[string][]hcl.Traversal {
-	references := map[string][]hcl.Traversal{}
+var defaultTagsReference = hcl.Traversal{hcl.TraverseRoot{Name: "data"}, hcl.TraverseAttr{Name: "aws_default_tags"}}
+
+// listExpressions returns the expression of each argument of body. Those of nested blocks are under the blocks' type.
+func listExpressions(body hcl.Body) map[string][]hcl.Expression {
+	expressions := map[string][]hcl.Expression{}
 	arguments, _ := body.JustAttributes() // Nested blocks give an error, and all attributes.
 	for name, argument := range arguments {
-		references[name] = argument.Expr.Variables()
-		if selectsMergedTags(argument.Expr) {
-			references[name] = append(references[name], hcl.Traversal{hcl.TraverseRoot{Name: "data"}, hcl.TraverseAttr{Name: "aws_default_tags"}})
-		}
+		expressions[name] = []hcl.Expression{argument.Expr}
 	}
 	if native, isNativeSyntax := body.(*hclsyntax.Body); isNativeSyntax {
 		for _, block := range native.Blocks {
@@ -35,21 +33,21 @@ func listReferences(body hcl.Body) map[string][]hcl.Traversal {
 			if name == "dynamic" && len(block.Labels) > 0 {
 				name = block.Labels[0]
 			}
-			for _, nested := range listReferences(block.Body) {
-				references[name] = append(references[name], nested...)
+			for _, nested := range listExpressions(block.Body) {
+				expressions[name] = append(expressions[name], nested...)
 			}
 		}
 	}
-	return references
+	return expressions
+}
+
+func hasMergedTagName(path []selector) bool {
+	return slices.ContainsFunc(mergedTagAttributes, func(name string) bool { return slices.Contains(path, selector(name)) })
 }
 
 // selectsMergedTags reports whether expression selects an attribute that includes a provider's tags from any object.
 func selectsMergedTags(expression hcl.Expression) (isFound bool) {
-	hasMergedName := func(steps hcl.Traversal) bool {
-		return slices.ContainsFunc(listSelectors(steps), func(name selector) bool {
-			return name == "tags_all" || name == "effective_labels" || name == "terraform_labels"
-		})
-	}
+	hasMergedName := func(steps hcl.Traversal) bool { return hasMergedTagName(listSelectors(steps)) }
 	if root, isNativeSyntax := expression.(hclsyntax.Expression); isNativeSyntax {
 		_ = hclsyntax.VisitAll(root, func(node hclsyntax.Node) hcl.Diagnostics {
 			switch node := node.(type) {
@@ -82,15 +80,42 @@ func findModuleCall(module string) blockKey {
 	return blockKey{strings.Join(steps[:callStart], "."), strings.Join(steps[callStart:], ".")}
 }
 
+// addReferences gives an argument that satisfies selectsMergedTags a further reference, to aws_default_tags.
 func (d *declarations) addReferences(key blockKey, body hcl.Body) {
 	if d.references == nil {
-		d.references = map[blockKey]map[string][]hcl.Traversal{}
+		d.references, d.expressions = map[blockKey]map[string][]hcl.Traversal{}, map[blockKey]map[string][]hcl.Expression{}
 	}
-	references := listReferences(body)
-	for name, earlier := range d.references[key] {
-		references[name] = append(references[name], earlier...)
+	if d.references[key] == nil {
+		d.references[key], d.expressions[key] = map[string][]hcl.Traversal{}, map[string][]hcl.Expression{}
 	}
-	d.references[key] = references
+	for name, expressions := range listExpressions(body) {
+		d.expressions[key][name] = append(d.expressions[key][name], expressions...)
+		references := d.references[key][name]
+		for _, expression := range expressions {
+			if references = append(references, expression.Variables()...); selectsMergedTags(expression) {
+				references = append(references, defaultTagsReference)
+			}
+		}
+		d.references[key][name] = references
+	}
+}
+
+// findSelectedMember returns the attribute or output that path selects from a resource or module call, or "" for all, and the rest of path.
+// An instance key and a member can each be written as an index or as a name.
+func (d *declarations) findSelectedMember(block blockKey, path []selector) (name string, rest []selector) {
+	if len(path) > 0 && (d.expressions[block]["count"] != nil || d.expressions[block]["for_each"] != nil) {
+		path = path[1:]
+	}
+	if len(path) == 0 {
+		return "", nil
+	}
+	return joinNames(path[:1]), path[1:]
+}
+
+// isSelectedOutput reports whether k is the output name of module, or any of its outputs if name is empty.
+func (k blockKey) isSelectedOutput(module, name string) bool {
+	output, isOutput := strings.CutPrefix(k.name, "output.")
+	return isOutput && k.module == module && (name == "" || name == output)
 }
 
 // tagFlow has the arguments of each block that can derive from aws_default_tags.
@@ -103,7 +128,7 @@ func (d *declarations) computeTagFlow() tagFlow {
 		for key, arguments := range d.references {
 			for name, references := range arguments {
 				isValue := key.name == "locals" || !slices.Contains([]string{"count", "depends_on", "lifecycle"}, name)
-				if isValue && !slices.Contains(flow[key], name) && slices.ContainsFunc(references, func(reference hcl.Traversal) bool { return flow.reachesTags(key, reference) }) {
+				if isValue && !slices.Contains(flow[key], name) && slices.ContainsFunc(references, func(reference hcl.Traversal) bool { return flow.reachesTags(d, key, reference) }) {
 					flow[key], isComplete = append(flow[key], name), false
 				}
 			}
@@ -113,12 +138,12 @@ func (d *declarations) computeTagFlow() tagFlow {
 }
 
 // reachesTags reports whether a reference in the block key selects aws_default_tags or an argument in f.
-func (f tagFlow) reachesTags(key blockKey, reference hcl.Traversal) bool {
-	names := listReferenceNames(reference)
+func (f tagFlow) reachesTags(d *declarations, key blockKey, reference hcl.Traversal) bool {
+	names, path := listReferenceNames(reference), listSelectors(reference)
 	hasArgument := func(block blockKey, name string) bool {
 		return slices.Contains(f[block], name) || name == "" && f[block] != nil
 	}
-	block, attribute := "resource."+names[0]+"."+names[1], names[2]
+	block, nameCount := blockKey{key.module, "resource." + names[0] + "." + names[1]}, 2
 	switch names[0] {
 	case "each":
 		return hasArgument(key, "for_each")
@@ -127,14 +152,15 @@ func (f tagFlow) reachesTags(key blockKey, reference hcl.Traversal) bool {
 	case "var":
 		return hasArgument(findModuleCall(key.module), names[1])
 	case "module":
-		return slices.ContainsFunc(slices.Collect(maps.Keys(f)), func(other blockKey) bool {
-			output, isOutput := strings.CutPrefix(other.name, "output.")
-			return isOutput && other.module == joinAddress(key.module, "module."+names[1]) && (attribute == "" || attribute == output)
-		})
+		block.name = "module." + names[1]
 	case "data":
-		block, attribute = "data."+names[1]+"."+names[2], names[3]
+		block.name, nameCount = "data."+names[1]+"."+names[2], 3
 	}
-	return strings.HasPrefix(block, "data.aws_default_tags.") || f.mayAffectAttribute(blockKey{key.module, block}, attribute)
+	member, _ := d.findSelectedMember(block, path[min(nameCount, len(path)):])
+	if names[0] == "module" {
+		return slices.ContainsFunc(slices.Collect(maps.Keys(f)), func(other blockKey) bool { return other.isSelectedOutput(joinAddress(key.module, block.name), member) })
+	}
+	return strings.HasPrefix(block.name, "data.aws_default_tags.") || f.mayAffectAttribute(block, member)
 }
 
 // mayAffectAttribute reports whether a provider can copy an argument in f to the attribute name, or to any if name is empty.

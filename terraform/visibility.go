@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"math"
-	"reflect"
 	"regexp"
 	"slices"
 	"strconv"
@@ -55,6 +54,8 @@ type showContext struct {
 	name                                 string
 	depth                                int
 	isSecret, isInherited, isUserDefined bool
+	// hasUnknownOrigin is set if the plan lacks the sources that set the value, so that tagFlow does not cover it.
+	hasUnknownOrigin bool
 }
 
 // showAttributes returns the loggable form of values, without those that are not set.
@@ -69,7 +70,7 @@ func (p *Plan) showAttributes(values attributes, parent showContext) attributes 
 			continue
 		}
 		shown[name] = p.showValue(value, showContext{
-			name: name, depth: parent.depth + 1, isSecret: parent.isSecret || secretName().MatchString(name),
+			name: name, depth: parent.depth + 1, hasUnknownOrigin: parent.hasUnknownOrigin, isSecret: parent.isSecret || secretName().MatchString(name),
 			isInherited: parent.isInherited || inheritingName().MatchString(name), isUserDefined: parent.isUserDefined || userDefinedName().MatchString(name),
 		})
 		if text, isText := value.(string); isText && parent.isInherited && shown[name] == withheldText && negatesRestriction(name, text) {
@@ -124,6 +125,7 @@ func (p *Plan) showText(text string, context showContext) any {
 		(identifierName().MatchString(context.name) || !secretName().MatchString(text))
 	isIdentifier := identifierText().MatchString(text) && (!context.isUserDefined || addressText().MatchString(text))
 	isShown := isDescriptive && !context.isSecret && !credentialURL().MatchString(text) || isIdentifier && (!context.isSecret || strings.HasPrefix(text, "arn:"))
+	isShown = isShown && (!context.hasUnknownOrigin || !p.mayContainProviderTag(text))
 	if !isShown || len(text) > maxShownBytes || p.outputMembers[text] || p.holdsSensitiveText(text) || p.holdsSecret(fmt.Sprintf("%q:%q", context.name, text)) {
 		return withheldText
 	}
@@ -173,18 +175,6 @@ func (p *Plan) containsLongSensitiveText(text string) bool {
 // collectSensitiveTexts finds the marked strings, because providers copy values to other attributes without the mark.
 func (p *Plan) collectSensitiveTexts() {
 	p.sensitiveTexts, p.outputMembers = map[string]bool{}, map[string]bool{}
-	resources := p.indexValuesByARN()
-	for _, output := range p.document.OutputChanges {
-		if hasMark(output.BeforeSensitive) || hasMark(output.AfterSensitive) {
-			p.addSensitiveOutput(output.Before, resources)
-			p.addSensitiveOutput(output.After, resources)
-		}
-	}
-	for _, output := range p.document.PriorState.Values.Outputs {
-		if findValue(output, "sensitive") == true {
-			p.addSensitiveOutput(findValue(output, "value"), resources)
-		}
-	}
 	for _, resource := range slices.Concat(p.document.ResourceChanges, p.unplanned) {
 		p.addSensitiveTexts(resource.omitPlainParameter(resource.Change.Before), resource.Change.BeforeSensitive)
 		p.addSensitiveTexts(resource.omitPlainParameter(resource.Change.After), resource.Change.AfterSensitive)
@@ -198,6 +188,8 @@ func (p *Plan) collectSensitiveTexts() {
 	for name, variable := range p.document.Configuration.RootModule.Variables {
 		p.addSensitiveTexts(p.document.Variables[name].Value, variable.Sensitive)
 	}
+	p.collectSensitiveOutputs()
+	p.collectCopiedTagValues()
 	p.hasSensitiveProviderTags = true // The JSON omits dynamic blocks and calls of sensitive.
 }
 
@@ -211,52 +203,6 @@ func (r resourceIdentity) omitPlainParameter(values any) any {
 	parameter = maps.Clone(parameter)
 	delete(parameter, "value")
 	return parameter
-}
-
-// indexValuesByARN returns the old and new values of all resources that have an ARN.
-func (p *Plan) indexValuesByARN() map[string][]attributes {
-	index := map[string][]attributes{}
-	addValues := func(value any) {
-		values, _ := value.(attributes)
-		if arn, _ := values["arn"].(string); arn != "" {
-			index[arn] = append(index[arn], values)
-		}
-	}
-	for _, resource := range p.document.ResourceChanges {
-		addValues(resource.Change.Before)
-		addValues(resource.Change.After)
-	}
-	for _, resource := range p.document.PriorState.Values.RootModule.listResources() {
-		addValues(resource.Values)
-	}
-	return index
-}
-
-func (p *Plan) addSensitiveOutput(value any, resources map[string][]attributes) {
-	if _, isScalar := formatScalar(value); isScalar {
-		p.addSensitiveTexts(value, true)
-	} else {
-		p.addOutputMembers(value, resources)
-	}
-}
-
-// addOutputMembers skips the members that an object shares with the resource of its ARN, which has marks of its own.
-func (p *Plan) addOutputMembers(value any, resources map[string][]attributes) {
-	switch value := value.(type) {
-	case string:
-		p.outputMembers[value] = true
-	case attributes:
-		arn, _ := value["arn"].(string)
-		for name, member := range value {
-			if value["id"] == nil || !slices.ContainsFunc(resources[arn], func(values attributes) bool { return reflect.DeepEqual(values[name], member) }) {
-				p.addOutputMembers(member, resources)
-			}
-		}
-	case []any:
-		for _, element := range value {
-			p.addOutputMembers(element, resources)
-		}
-	}
 }
 
 func (p *Plan) addSensitiveTexts(value, marks any) {
