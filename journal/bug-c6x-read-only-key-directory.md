@@ -12,3 +12,5 @@ Found by a model that tested the fixes of consensus and membership. All validato
 The start and `preflight` refuse the marker, and say to move it to `watermark_directory`.
 
 **Tests.** `TestLaterValidatorIgnoresAReadOnlyMarker`, and `TestFirstStartSucceedsWithAReadOnlyKeyDirectory` as an expected failure.
+
+**Cost.** A founder needs a writable marker. A later validator with a read-only one waits for its peers' witnesses.

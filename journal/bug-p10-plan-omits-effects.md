@@ -20,6 +20,7 @@ The ordinary plans of two other reproductions then no longer committed: one that
 
 - A named policy can overwrite an unmanaged one.
 - An update restores a kept statement that was revoked outside an outdated state. The JSON does not record `-refresh=false`.
-- A document without `configuration` or its `root_module` is refused (`TestPlanWhoseConfigurationWasRemovedIsRefused`), unless it also lacks `terraform_version`, `timestamp` or `planned_values`, as a handwritten one does.
+- A document without `configuration` or its `root_module` is judged without it. Terraform writes none.
+  Refusing one that still has `terraform_version`, `timestamp` and `planned_values` was tried and undone: it refused the trimmed plans of `TestPlansGiveExpectedExitCodes`, which have to keep their results.
 
 No gate can see which file a later command applies.

@@ -12,3 +12,5 @@ Without that record it needs `N - quorum + f + 1` recovered peers, which include
 **Test.** `TestCorruptWatermarksDoNotContinueAnEndedEpoch`, with either record corrupt and with both.
 
 **Superseded.** More than `t` peers can also have missed an entry, so the larger count [now always applies](bug-mc1-corrupt-watermarks-fork.md). C2x is open again where that count is a whole quorum.
+
+**Cost.** Availability: a validator with a corrupt watermark waits for `N - quorum + f + 1` recovered peers, which with 4 validators and `f` = 1 are all three.

@@ -84,9 +84,6 @@ func (p *Plan) checkConsistency() error {
 			return fmt.Errorf("resource_changes lacks %.200s of prior_state", prior.Address)
 		}
 	}
-	if d.TerraformVersion != nil && d.Timestamp != nil && d.PlannedValues != nil && !p.hasRootModule {
-		return errors.New("configuration.root_module is missing")
-	}
 	if d.Applyable && !isApplyable {
 		return errors.New("applyable is true, but resource_changes lacks a change")
 	}

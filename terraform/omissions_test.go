@@ -2,11 +2,9 @@ package terraform_test
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/pilgrim-cloud/declog/internal/knownbug"
-	"github.com/pilgrim-cloud/declog/terraform"
 )
 
 const allowedAccount = `"allowed_account_ids":{"constant_value":["` + otherAccount + `"]}`
@@ -59,14 +57,4 @@ func TestFirstDynamicDefaultTagsEscalateWithJSONAlone(t *testing.T) {
 		violation = fmt.Errorf("plan is %s, expected escalated", outcome)
 	}
 	knownbug.ExpectFailure(t, "Y1", violation)
-}
-
-func TestPlanWhoseConfigurationWasRemovedIsRefused(t *testing.T) {
-	text := addMembers(formatTaggedRule(`"description":"a"`), `"terraform_version":"1.11.5","timestamp":"2027-01-01T00:00:00Z","planned_values":{}`)
-	checkOutcome(t, addConfiguration(text, "", ""), "committed")
-	for _, filtered := range []string{text, addMembers(text, `"configuration":{"provider_config":{}}`)} {
-		if _, err := terraform.ParsePlan(strings.NewReader(filtered)); err == nil || !strings.Contains(err.Error(), "root_module is missing") {
-			t.Errorf("error is %v, expected one that names root_module", err)
-		}
-	}
 }

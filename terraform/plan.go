@@ -68,11 +68,9 @@ type Plan struct {
 }
 
 type planDocument struct {
-	FormatVersion    string `json:"format_version"`
-	TerraformVersion any    `json:"terraform_version"`
-	Timestamp        any    `json:"timestamp"`
-	Errored          bool   `json:"errored"`
-	Applyable        bool   `json:"applyable"`
+	FormatVersion string `json:"format_version"`
+	Errored       bool   `json:"errored"`
+	Applyable     bool   `json:"applyable"`
 	// Complete is nil in OpenTofu and before Terraform 1.8.
 	Complete      *bool        `json:"complete"`
 	PlannedValues *stateValues `json:"planned_values"`
