@@ -4,14 +4,12 @@ Found by a model that tested revision 3 of the policies.
 
 **Symptom.** A grant of 200 long actions escalated as uncalibrated. `declog verify` accepted the receipt, and verifier-js answered `entry names the wrong domain or policy`.
 
-**Cause.** In Go, a `match` that exceeds the CEL cost limit is false. verifier-js computes no cost, so it expected the domain `access`.
+**Cause.** In Go, a `match` that exceeds the CEL cost limit is false. verifier-js computed no cost, so it expected the domain `access`.
 
-**Fix.** For content of over 512 bytes, verifier-js accepts a certified entry without a domain. Its outcome must be an escalation, which authorizes nothing.
+**Fix.** If a `match` holds but its domain is not the certified one, `verifier-js/cost.js` computes an upper bound of its cost on that change. Only a bound above the limit lets the `match` count as false.
 
-**What failed.** Without the size condition, the verifier accepted forged vectors of `TestJavaScriptAgreesOnDomains`.
+**What failed.** Accepting every entry without a domain admitted forged vectors of `TestJavaScriptAgreesOnDomains`. Accepting those with over 512 bytes of content missed nested loops on smaller content, and a second matching policy.
 
-**Test.** `TestJavaScriptVerifiesTheEscalationOfAChangeOverTheCostLimit`.
+**Tests.** `TestJavaScriptVerifiesTheEscalationOfAChangeOverTheCostLimit`, `TestJavaScriptAgreesAtTheCostLimit`.
 
-**Cost.** Only the Go verifier detects a quorum that falsely certifies that a large change has no domain.
-
-**What remains.** verifier-js still refuses a valid receipt if a custom `match` exceeds the limit on smaller content, or while a second policy matches.
+**Cost.** Where the bound exceeds the limit, only the Go verifier detects a quorum that lies about whether the `match` counted.

@@ -14,9 +14,6 @@ import {applyCommitRule, findValidVoters} from './rule.js';
 /** The reasons of the escalations that do not follow from votes. */
 const administrativeReasons = ['ATTEMPT_LIMIT', 'SUSPENDED', 'REVOKED', 'EPOCH_ENDED'].map((name) => `ESCALATION_REASON_${name}`);
 
-/** Up to this size of a change's content, a match is assumed to stay within the CEL cost limit. */
-const maxSmallContentBytes = 512;
-
 /** @param {unknown} genesisJSON */
 export const getLogId = (genesisJSON) => hashMessage('genesis', 'Genesis', decodeMessage('Genesis', genesisJSON)).toString('hex');
 
@@ -58,10 +55,7 @@ function findProfile({validators, profiles}, policyDigest, {version, ledger_time
 function verifyOutcome(configuration, certificate) {
   const {decision} = certificate.entry;
   const {change} = decision.signed_proposal.proposal;
-  const matchedPolicy = matchPolicy(configuration.policies, change);
-  // A match that exceeds the CEL cost limit is false, and this verifier computes no cost. Without a policy, the outcome must be an escalation.
-  const mayExceedCostLimit = Boolean(matchedPolicy?.match) && Buffer.byteLength(change.content) > maxSmallContentBytes;
-  const policy = mayExceedCostLimit && decision.domain === '' ? null : matchedPolicy;
+  const policy = matchPolicy(configuration.policies, change, decision.domain);
   const policyDigest = policy ? hashMessage('policy', 'Policy', policy) : Buffer.alloc(0);
   requireCondition(decision.domain === (policy?.domain ?? '') && policyDigest.equals(decision.policy_digest), 'entry names the wrong domain or policy');
   const profile = findProfile(configuration, policyDigest, certificate.entry);

@@ -1,0 +1,88 @@
+//go:build integration
+
+package verify
+
+import (
+	"fmt"
+	"slices"
+	"sort"
+	"strings"
+	"testing"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/justification"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+const customAction = "custom.apply"
+
+// newFixtureWithMatches gives the first policies customAction, each under one of matches.
+func newFixtureWithMatches(matches ...string) *genesistest.Fixture {
+	return genesistest.New(4, signing.Ed25519Verifier{}, func(source *pb.Genesis) {
+		for index, match := range matches {
+			edited := source.GetConfiguration().GetPolicies()[index]
+			edited.Actions = slices.Sorted(slices.Values(append(edited.Actions, customAction)))
+			edited.Match = fmt.Sprintf("change.action != %q || (%s)", customAction, match)
+		}
+	})
+}
+
+func findDomain(fixture *genesistest.Fixture, content map[string]any) *genesis.Domain {
+	text := require.Value(justification.CanonicalizeContent(require.Value(json.Marshal(content))))
+	return fixture.Log.MatchDomain(require.Value(justification.ParseChange(&pb.Change{Action: customAction, Resource: "a", Content: text})))
+}
+
+func TestJavaScriptAgreesOnLiteralsAndSpacing(t *testing.T) {
+	for match, texts := range map[string][2]string{
+		"timestamp (c.text) > timestamp( 0 )":                       {"2020-01-01T00:00:00.123456789+02:00", "January 1, 2020 00:00:00"},
+		"timestamp // it's\n(c.text) > timestamp(timestamp(1 + 1))": {"2020-01-01T00:00:00Z", "2020-02-30T00:00:00Z"},
+		`c.text.endsWith(r"\") && c.text.matches("(?i)^A")`:         {`a\`, `a"`},
+		"c.text == R'''\"\r\n\\n\\'''":                              {"\"\n\\n\\", "\"\r\n\\n\\"},
+		`bytes(c.text) == br"é\n"`:                                  {`é\n`, "é\n"},
+		`bytes(c.text) == b"é\n"`:                                   {"é\n", `é\n`},
+	} {
+		t.Run(match, func(t *testing.T) {
+			fixture := newFixtureWithMatches("[change.content].all(c, " + match + ")")
+			s := newVectorSet(t, fixture)
+			for _, text := range texts {
+				s.addDomainVectors(newBuildersForAllDomains(t, fixture), customAction, "a", map[string]any{"text": text})
+			}
+			s.requireClasses("invalid", "committed", "UNCALIBRATED")
+		})
+	}
+}
+
+// TestJavaScriptAgreesAtTheCostLimit uses the shortest list that exceeds the limit, alone and beside a second policy that matches.
+func TestJavaScriptAgreesAtTheCostLimit(t *testing.T) {
+	longText := strings.Repeat("a", 400)
+	for _, condition := range []string{
+		"true", "a == b", "b in c.list", "c == c", "c.list.exists_one(d, false) == false", "(c.list + c.list).map(d, [d, d]).filter(d, true) != []",
+		"c.object.all(key, has(c.text) && c.object[key] > -0.5)", "c.text.matches('" + longText + "')", "(c.text + '/').contains(c.text)",
+	} {
+		for _, otherMatches := range [][]string{nil, {"true"}} {
+			t.Run(fmt.Sprintf("%.40s and %d others", condition, len(otherMatches)), func(t *testing.T) {
+				match := "[change.content].all(c, c.list.all(a, c.list.all(b, " + condition + ")))"
+				single, fixture := newFixtureWithMatches(match), newFixtureWithMatches(append([]string{match}, otherMatches...)...)
+				s := newVectorSet(t, fixture)
+				buildContent := func(length int) map[string]any {
+					return map[string]any{"list": make([]int, length), "text": longText, "object": map[string]int{"a": 1, "b": 2}}
+				}
+				excessiveLength := sort.Search(400, func(length int) bool { return findDomain(single, buildContent(length)) == nil })
+				if findDomain(single, buildContent(excessiveLength)) != nil {
+					t.Fatalf("a list of %d elements is within the cost limit", excessiveLength)
+				}
+				builders := newBuildersForAllDomains(t, fixture)
+				s.addDomainVectors(builders, customAction, "a", buildContent(1))
+				// JavaScript only bounds the cost, so above the limit it also accepts the domain that would apply without one.
+				validIndex := 1 + slices.Index(fixture.Log.ListDomains(), findDomain(fixture, buildContent(excessiveLength)))
+				s.addDomainVectors(builders[validIndex:validIndex+1], customAction, "a", buildContent(excessiveLength))
+				s.requireClasses("invalid", "committed", "UNCALIBRATED")
+			})
+		}
+	}
+}
