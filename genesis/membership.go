@@ -84,17 +84,44 @@ func validateAddresses(validator *pb.Validator, isOptional bool) error {
 }
 
 // ListPeers returns the validators, and after them the departed ones: those of the previous epoch that are not in
-// this one. An index in the result identifies a peer. It needs the proofs of l's epoch.
+// this one, and the previous epoch's departed peers whose successor is among those, because it may not have finished the handover.
+// An index in the result identifies a peer. It needs the proofs of l's epoch.
 func (l *Log) ListPeers() []*pb.Validator {
 	peers := slices.Clone(l.Validators)
-	if previous := l.FindEpoch(l.GetEpoch() - 1); previous != nil {
-		for _, validator := range previous.Validators {
-			if _, isContinuing := l.FindValidatorByName(validator.GetName()); !isContinuing && len(peers) < validatorset.MaxValidators {
-				peers = append(peers, validator)
-			}
-		}
+	for _, departed := range l.listDepartedPeers() {
+		peers = append(peers, departed.validator)
 	}
 	return peers
+}
+
+type departedPeer struct {
+	validator      *pb.Validator
+	successorIndex int
+}
+
+func (l *Log) listDepartedPeers() (peers []departedPeer) {
+	previous := l.FindEpoch(l.GetEpoch() - 1)
+	if previous == nil {
+		return nil
+	}
+	var removed validatorset.Set
+	for index, validator := range previous.Validators {
+		if _, isContinuing := l.FindValidatorByName(validator.GetName()); !isContinuing {
+			removed.Add(index)
+			peers = append(peers, departedPeer{validator, l.GetSuccessorIndex(index)})
+		}
+	}
+	if removed.IsEmpty() {
+		return nil
+	}
+	for _, earlier := range previous.listDepartedPeers() {
+		_, isNameUsed := l.FindValidatorByName(earlier.validator.GetName())
+		_, isKeyUsed := l.FindValidatorByKey(earlier.validator.GetPublicKey())
+		if removed.Contains(earlier.successorIndex) && !isNameUsed && !isKeyUsed {
+			peers = append(peers, departedPeer{earlier.validator, l.GetSuccessorIndex(earlier.successorIndex)})
+		}
+	}
+	return peers[:min(len(peers), validatorset.MaxValidators-len(l.Validators))]
 }
 
 // FindPredecessor returns the peer index of the departed validator that had the given index.

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/genesis"
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
@@ -223,7 +222,6 @@ func TestValidatorThatRestartsAcrossItsRemovalHandsOverItsRationales(t *testing.
 }
 
 func TestValidatorThatMissesARedactionHandsOverOnlyTheOtherRationales(t *testing.T) {
-	var lossErr error
 	runScenario(t, func(s *simulation) {
 		spares := s.startClusterWithFastJudge()
 		unredacted := s.checker.entries[len(s.checker.entries)-1]
@@ -235,14 +233,12 @@ func TestValidatorThatMissesARedactionHandsOverOnlyTheOtherRationales(t *testing
 			}
 		}
 		if !spares[0].hasArchivedRationale(unredacted, 0) {
-			lossErr = fmt.Errorf("the successor lacks the rationale of entry %d", unredacted.Index)
+			s.failf("the successor lacks the rationale of entry %d", unredacted.Index)
 		}
 	})
-	knownbug.ExpectFailure(t, "FA2", lossErr)
 }
 
 func TestRationalesOfALateHandoverSurviveTheLossOfTheSuccessor(t *testing.T) {
-	var lossErr error
 	runScenario(t, func(s *simulation) {
 		spares := s.startClusterWithFastJudge()
 		successor, decisions := spares[0], s.checker.entries
@@ -253,8 +249,34 @@ func TestRationalesOfALateHandoverSurviveTheLossOfTheSuccessor(t *testing.T) {
 		successor.start()
 		s.runFor(time.Minute)
 		if decision := decisions[len(decisions)-1]; !successor.hasArchivedRationale(decision, 0) {
-			lossErr = fmt.Errorf("the successor has not restored the rationale of entry %d", decision.Index)
+			s.failf("the successor has not restored the rationale of entry %d", decision.Index)
 		}
 	})
-	knownbug.ExpectFailure(t, "FA3", lossErr)
+}
+
+func TestRationalesSurviveTheLossOfTheSuccessorAtTheEndOfTheHandover(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		spares := s.startClusterWithFastJudge()
+		successor, decisions := spares[0], s.checker.entries
+		s.operator.changeMembership(spares, s.nodes[:1])
+		s.runUntil(repairTimeout, time.Millisecond, successor.findStatusError)
+		s.nodes[0].retire()
+		successor.eraseDisk()
+		successor.eraseBucket()
+		successor.start()
+		s.runFor(time.Minute)
+		s.checkRationales(decisions, s.nodes[0], spares)
+	})
+}
+
+func TestSuccessorReportsTheHandoverOfASilentValidatorAsUnfinished(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		spares := s.startClusterWithFastJudge()
+		s.nodes[0].retire()
+		s.operator.changeMembership(spares, s.nodes[:1])
+		s.runUntilHandedOver()
+		if actual, expected := spares[0].getArchiveStatus().GetUnfinishedHandovers(), []string{s.log.Validators[0].GetName()}; !slices.Equal(actual, expected) {
+			s.failf("unfinished_handovers is %q, expected %q", actual, expected)
+		}
+	})
 }

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"crypto/sha256"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -32,7 +31,6 @@ func TestVotesKeepTheirRationalesInALongOutageOfTheObjectStore(t *testing.T) {
 }
 
 func TestUnsealedRationalesSurviveTheRemovalOfTheSuccessor(t *testing.T) {
-	var lossErr error
 	runScenario(t, func(s *simulation) {
 		s.startClusterWithRationales(10, 0)
 		departed, successor := s.nodes[9], s.nodes[0]
@@ -49,9 +47,8 @@ func TestUnsealedRationalesSurviveTheRemovalOfTheSuccessor(t *testing.T) {
 		s.runUntilHandedOver()
 		s.runFor(time.Minute)
 		if !slices.ContainsFunc(s.nodes[1:9], func(n *node) bool { return n.hasArchivedRationale(decision, 9) }) {
-			lossErr = fmt.Errorf("no validator has the rationale of %v on entry %d", departed, decision.Index)
+			s.failf("no validator has the rationale of %v on entry %d", departed, decision.Index)
 		}
 		departed.retire()
 	})
-	knownbug.ExpectFailure(t, "AB6", lossErr)
 }

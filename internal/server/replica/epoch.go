@@ -22,6 +22,13 @@ type Departed struct {
 	archive  *archive.Service
 }
 
+// isAllowedFromDeparted reports whether a member handles message from a departed validator, which only serves its data
+// and asks which rationales it must withhold.
+func isAllowedFromDeparted(message *pb.PeerMessage) bool {
+	return message.GetEvidence() != nil || message.GetArchive().GetReadResponse() != nil ||
+		message.GetArchive().GetReadRequest().GetRationaleSet() == pb.RationaleSet_RATIONALE_SET_WITHHELD
+}
+
 // StartDeparted uses the log, store, bucket, scheduler, network and logger of config. Self is an index in Log.ListPeers.
 func StartDeparted(config Config) *Departed {
 	return &Departed{archive: archive.NewService(newArchiveConfig(config), nil), evidence: evidence.NewService(evidence.Config{
@@ -29,11 +36,11 @@ func StartDeparted(config Config) *Departed {
 	})}
 }
 
-// HandleMessage answers a request for a shard, and ignores all other messages.
+// HandleMessage answers a request for a shard or for rationales, takes the answers to its own requests, and ignores all other messages.
 func (d *Departed) HandleMessage(peer int, message *pb.PeerMessage) {
 	if message.GetEvidence().GetPullRequest() != nil {
 		d.evidence.HandleMessage(peer, message.GetEvidence())
-	} else if message.GetArchive().GetReadRequest() != nil {
+	} else if message.GetArchive().GetReadRequest() != nil || message.GetArchive().GetReadResponse() != nil {
 		d.archive.HandleMessage(peer, message.GetArchive())
 	}
 }

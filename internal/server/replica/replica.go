@@ -146,8 +146,8 @@ func Start(config Config) (*Replica, error) {
 
 // HandleMessage processes a message from an authenticated peer.
 func (r *Replica) HandleMessage(peer int, message *pb.PeerMessage) {
-	if peer >= r.config.Log.Committee.GetSize() && message.GetEvidence() == nil && message.GetArchive().GetReadResponse() == nil {
-		return // A departed validator only serves shards.
+	if peer >= r.config.Log.Committee.GetSize() && !isAllowedFromDeparted(message) {
+		return
 	}
 	r.setConnected(peer, true)
 	switch body := message.GetBody().(type) {

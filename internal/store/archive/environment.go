@@ -67,3 +67,8 @@ func (e *environment) sendMessage(peer int, message *pb.ArchiveMessage) {
 func (e *environment) getCatalog() Catalog { return e.laterAnchor.omitDeleted(*e.catalog.Load()) }
 
 func (e *environment) countRedactedBundles() int { return len(e.Store.GetRedactions().ListBundles()) }
+
+// countQuorum returns the number of members that answer although t are faulty.
+func (e *environment) countQuorum() int {
+	return e.Log.Committee.GetSize() - e.Log.Committee.GetFaultTolerance()
+}

@@ -122,28 +122,6 @@ func (f *fetcher) newRequest(requested run, layout layout) *pb.SegmentReadReques
 	}
 }
 
-// startQuery sends request, which is not a read of an object, to the sources of query.
-func (f *fetcher) startQuery(request *pb.SegmentReadRequest, query *hedge.Request[*pb.SegmentReadResponse]) {
-	query.HedgeDelay, query.Timeout = retryDelay, fetchTimeout
-	query.Send = func(peer int) { f.sendRequest(peer, request) }
-	query.OnOverdue = func(overdue validatorset.Set) { query.SpareCount += overdue.Count() }
-	f.queries.StartRequest(request.GetRequestId(), query)
-}
-
-// queryPeer is startQuery for one source. It passes done the response, or nil after the timeout.
-func (f *fetcher) queryPeer(peer int, request *pb.SegmentReadRequest, done func(*pb.SegmentReadResponse)) {
-	request.RequestId = f.allocateRequestID()
-	var answer *pb.SegmentReadResponse
-	f.startQuery(request, &hedge.Request[*pb.SegmentReadResponse]{
-		Sources: []int{peer}, MissingCount: 1,
-		Verify: func(_ int, response *pb.SegmentReadResponse, report func(bool)) {
-			answer = response
-			report(true)
-		},
-		Done: func(bool) { done(answer) },
-	})
-}
-
 func (f *fetcher) startWaiting() {
 	for len(f.waiting) > 0 && f.active.CountActive() < maxActiveFetches {
 		started := f.waiting[0]

@@ -1,6 +1,8 @@
 package archive
 
 import (
+	"cmp"
+	"maps"
 	"math"
 	"slices"
 
@@ -41,4 +43,27 @@ func (r numberRange) join(other numberRange) numberRange {
 
 func containsNumber(ranges []numberRange, value uint64) bool {
 	return slices.ContainsFunc(ranges, func(r numberRange) bool { return r.contains(value) })
+}
+
+// listConfirmedRanges returns the numbers that more than liarCount of lists contain.
+func listConfirmedRanges(lists [][]numberRange, liarCount int) (confirmed []numberRange) {
+	countChanges := map[uint64]int{}
+	for _, list := range lists {
+		var coveredEnd uint64
+		for _, r := range slices.SortedFunc(slices.Values(list), func(a, b numberRange) int { return cmp.Compare(a.first, b.first) }) {
+			if r.first = max(r.first, coveredEnd); !r.isEmpty() {
+				countChanges[r.first]++
+				countChanges[r.end]--
+				coveredEnd = r.end
+			}
+		}
+	}
+	listCount, first := 0, uint64(0)
+	for _, boundary := range slices.Sorted(maps.Keys(countChanges)) {
+		if listCount > liarCount {
+			confirmed = append(confirmed, numberRange{first, boundary})
+		}
+		listCount, first = listCount+countChanges[boundary], boundary
+	}
+	return confirmed
 }

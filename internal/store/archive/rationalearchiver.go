@@ -202,18 +202,6 @@ func (a *rationaleArchiver) addTexts(r *Reader, digests []rationaleDigest) error
 	return nil
 }
 
-// countFittingTexts returns the length of the longest prefix of texts whose part is certain to be within maxPackedPartBytes.
-func countFittingTexts(texts [][]byte) int {
-	const framingBytes, maxEncodedBytes = 16, maxPackedPartBytes * 5 / 6 // Snappy can add a sixth.
-	encodedBytes := 0
-	for index, text := range texts {
-		if encodedBytes += len(text) + framingBytes; encodedBytes > maxEncodedBytes {
-			return max(index, 1)
-		}
-	}
-	return len(texts)
-}
-
 // spoolTexts writes one part. It names the part by its content, so that a rescan never replaces one with more texts.
 func (a *rationaleArchiver) spoolTexts() error {
 	scan, textCount := &a.scan, countFittingTexts(a.scan.texts)

@@ -60,6 +60,9 @@ type collectorCursor struct {
 	// outdated holds the segments whose shards predate a change of the committee's size. They are due only while isCaughtUp is set.
 	outdated   numberRange
 	isCaughtUp bool
+	// revised holds the segments that remain to be collected for revisionID of the custodian's rationaleDispersal.
+	revised    numberRange
+	revisionID uint64
 }
 
 // newRationaleCollector starts a successor's cursor no later than that of the validator that has departed.
@@ -226,6 +229,9 @@ func (c *collectorCursor) getDueNumber() uint64 {
 	if len(c.repeatedNumbers) > 0 {
 		return c.repeatedNumbers[0]
 	}
+	if c.isCaughtUp && !c.revised.isEmpty() && c.revised.first < c.nextNumber {
+		return c.revised.first
+	}
 	if c.isCaughtUp && !c.outdated.isEmpty() {
 		return c.outdated.first
 	}
@@ -249,7 +255,7 @@ func (c *rationaleCollector) requestShard(cursor *collectorCursor) {
 	}
 	catalog := c.env.getCatalog()
 	firstNumber, _ := catalog.getFirstRetained()
-	cursor.nextNumber = max(cursor.nextNumber, firstNumber)
+	cursor.nextNumber, cursor.revised.first = max(cursor.nextNumber, firstNumber), max(cursor.revised.first, firstNumber)
 	cursor.outdated.first, cursor.isCaughtUp = max(cursor.outdated.first, firstNumber), cursor.nextNumber >= catalog.getSealedCount()
 	cursor.repeatedNumbers = slices.DeleteFunc(cursor.repeatedNumbers, func(number uint64) bool { return number < firstNumber })
 	if cursor.selectSegment(); cursor.number >= catalog.getSealedCount() {
@@ -307,6 +313,9 @@ func (c *rationaleCollector) finishPart(cursor *collectorCursor) {
 		}
 		if cursor.number == cursor.outdated.first && !cursor.outdated.isEmpty() {
 			cursor.outdated.first++
+		}
+		if cursor.number == cursor.revised.first && !cursor.revised.isEmpty() {
+			cursor.revised.first++
 		}
 	}
 	cursor.selectSegment()

@@ -8,8 +8,8 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-// A departed validator may be shut down or faulty. Service.IsComplete therefore waits for its rationales only until
-// it has been silent for handoverIdleTimeout, and at most for handoverTimeout.
+// A departed validator may be shut down or faulty. Service.IsComplete therefore waits for its rationales only while
+// it has answered within handoverIdleTimeout, and at most for a total of handoverTimeout.
 const (
 	handoverIdleTimeout = fetchTimeout + 5*time.Second
 	handoverTimeout     = time.Hour
@@ -18,20 +18,25 @@ const (
 // rationaleHandover copies the rationales of a departed validator, because the holders may lack shards of them:
 // first those in its hot window, and then those in its object store.
 type rationaleHandover struct {
-	env     *environment
-	readers *readerFactory
-	fetcher *fetcher
-	peer    int
+	env       *environment
+	readers   *readerFactory
+	fetcher   *fetcher
+	dispersal *rationaleDispersal
+	peer      int
 	// heights holds the blocks whose rationales remain to be copied from the hot window.
 	heights numberRange
 	// hasTexts is set if the peer has announced a rationale at heights.first.
 	hasTexts bool
 	// position is the progress with the hot window, and archived that with the object store.
 	position, archived copyPosition
+	// textOffset is the text_offset of the next request.
+	textOffset uint64
 
 	isStarted, isBusy, isFinished, isOverdue bool
-	// answeredAt is the time of the peer's latest answer.
-	startedAt, answeredAt time.Duration
+	// idleDeadline is handoverIdleTimeout after the peer's latest answer.
+	idleDeadline time.Duration
+	// awaitedTime is the total time, up to checkedAt, for which isAwaited was true.
+	awaitedTime, checkedAt time.Duration
 }
 
 // copyPosition is the progress within one segment. setIndex and partNumber apply to the object store.
@@ -43,16 +48,11 @@ type copyPosition struct {
 
 // findSuccessor returns the validator that takes over the rationales of a departed peer.
 func (e *environment) findSuccessor(peer int) int {
-	return e.Log.GetSuccessorIndex(e.findPreviousIndex(peer))
-}
-
-func (e *environment) findPreviousIndex(peer int) int {
-	index, _ := e.Log.FindEpoch(e.Log.GetEpoch() - 1).FindValidatorByName(e.Log.ListPeers()[peer].GetName())
-	return index
+	return mapCustodians(e.Log)[e.Log.ListPeers()[peer].GetName()]
 }
 
 // newRationaleHandovers returns one handover for each departed validator whose successor this validator is.
-func newRationaleHandovers(readers *readerFactory, fetcher *fetcher, progress *pb.ArchiveProgress) (handovers []*rationaleHandover) {
+func newRationaleHandovers(readers *readerFactory, dispersal *rationaleDispersal, progress *pb.ArchiveProgress) (handovers []*rationaleHandover) {
 	env, log := readers.env, readers.env.Log
 	for peer := log.Committee.GetSize(); peer < len(log.ListPeers()); peer++ {
 		if env.findSuccessor(peer) != env.Self || progress.GetFinishedHandoverEpoch() == log.GetEpoch() {
@@ -60,7 +60,7 @@ func newRationaleHandovers(readers *readerFactory, fetcher *fetcher, progress *p
 		}
 		proofs := log.ListEpochProofs()
 		handovers = append(handovers, &rationaleHandover{
-			env: env, readers: readers, fetcher: fetcher, peer: peer, isOverdue: progress.GetAwaitedHandoverEpoch() == log.GetEpoch(),
+			env: env, readers: readers, fetcher: dispersal.fetcher, dispersal: dispersal, peer: peer, isOverdue: progress.GetAwaitedHandoverEpoch() == log.GetEpoch(),
 			heights: numberRange{1, proofs[len(proofs)-1].GetCertificate().GetHeader().GetCheckpoint().GetHeight() + 1},
 		})
 	}
@@ -71,16 +71,28 @@ func (h *rationaleHandover) isUnfinished() bool { return !h.isFinished }
 
 func (h *rationaleHandover) isAwaited() bool { return !h.isFinished && !h.isOverdue }
 
+func (h *rationaleHandover) getPeerName() string { return h.env.Log.ListPeers()[h.peer].GetName() }
+
+func (h *rationaleHandover) extendIdleDeadline() {
+	h.idleDeadline = h.env.Scheduler.GetElapsed() + handoverIdleTimeout
+}
+
+func (h *rationaleHandover) checkTimeouts() {
+	now, wasAwaited := h.env.Scheduler.GetElapsed(), h.isAwaited()
+	if wasAwaited && h.isStarted {
+		h.awaitedTime += now - h.checkedAt
+	} else if wasAwaited {
+		h.extendIdleDeadline()
+	}
+	h.isStarted, h.checkedAt = true, now
+	if h.isOverdue = now >= h.idleDeadline || h.awaitedTime > handoverTimeout; h.isOverdue && wasAwaited {
+		h.env.Logger.Warn("the handover no longer waits for the rationales of a departed validator", "validator", h.getPeerName())
+	}
+}
+
 func (h *rationaleHandover) continueHandover() {
-	now, catalog := h.env.Scheduler.GetElapsed(), h.env.getCatalog()
-	if !h.isStarted {
-		h.isStarted, h.startedAt, h.answeredAt = true, now, now
-	}
-	if h.isAwaited() && (now-h.answeredAt > handoverIdleTimeout || now-h.startedAt > handoverTimeout) {
-		h.isOverdue = true
-		h.env.Logger.Warn("the handover no longer waits for the rationales of a departed validator", "validator", h.env.Log.ListPeers()[h.peer].GetName())
-	}
-	switch {
+	h.checkTimeouts()
+	switch catalog := h.env.getCatalog(); {
 	case h.isBusy || h.isFinished:
 	case h.heights.isEmpty() && h.archived.number < catalog.getSealedCount():
 		h.copyArchivedPart()
@@ -89,14 +101,14 @@ func (h *rationaleHandover) continueHandover() {
 	case !h.hasTexts:
 		h.requestTexts(nil)
 	case h.heights.first >= catalog.GetEnd().Height: // The peer is not the cause of this delay.
-		h.answeredAt = now
+		h.extendIdleDeadline()
 	default:
 		h.isBusy = true
 		height := h.heights.first
 		runRead(h.readers, func(r *Reader) (*pb.Segment, error) { return r.findSegmentByHeight(height) }, func(segment *pb.Segment, err error) {
-			switch h.answeredAt = h.env.Scheduler.GetElapsed(); {
+			switch h.extendIdleDeadline(); {
 			case errors.Is(err, ErrPruned):
-				h.heights.first++
+				h.heights.first, h.textOffset = height+1, 0
 				h.resumeAfter(0)
 			case err != nil:
 				h.resumeAfter(retryDelay)
@@ -117,10 +129,9 @@ func (h *rationaleHandover) resumeAfter(delay time.Duration) {
 // requestTexts copies the next part of segment. With a nil segment it only asks for the height of the next rationale.
 func (h *rationaleHandover) requestTexts(segment *pb.Segment) {
 	request := &pb.SegmentReadRequest{Number: segment.GetNumber(), RationaleSet: pb.RationaleSet_RATIONALE_SET_HOT, Offset: h.heights.first, EndHeight: segment.GetEndHeight()}
-	request.RedactedCount = uint64(h.env.countRedactedBundles())
 	h.copyPart(request, segment != nil, func(response *pb.SegmentReadResponse) {
 		delay := checkPause
-		if h.finishPart(segment, response); h.heights.first == request.GetOffset() && (segment != nil || !h.hasTexts) { // The peer is faulty.
+		if h.finishPart(segment, response); h.heights.first == request.GetOffset() && (segment != nil || !h.hasTexts) { // The peer may be faulty.
 			delay = retryDelay
 		}
 		h.resumeAfter(delay)
@@ -134,13 +145,16 @@ func (h *rationaleHandover) copyArchivedPart() {
 	}
 	request := &pb.SegmentReadRequest{Number: position.number, RationaleSet: custodySets[position.setIndex], Offset: position.partNumber}
 	h.copyPart(request, true, func(response *pb.SegmentReadResponse) {
-		if position.partNumber++; len(response.GetData()) == 0 {
-			position.setIndex, position.partNumber = position.setIndex+1, 0
+		if h.textOffset = response.GetNextTextOffset(); h.textOffset == 0 {
+			position.partNumber++
+		}
+		if len(response.GetData()) == 0 {
+			position.setIndex, position.partNumber, h.textOffset = position.setIndex+1, 0, 0
 		} else {
 			position.addPart(uint64(len(response.GetData())))
 		}
 		if position.isFull() || position.setIndex == len(custodySets) {
-			*position = copyPosition{number: position.number + 1}
+			*position, h.textOffset = copyPosition{number: position.number + 1}, 0
 		}
 		h.resumeAfter(checkPause)
 	})
@@ -149,13 +163,15 @@ func (h *rationaleHandover) copyArchivedPart() {
 // copyPart sends request, uploads the part in the answer if expectsPart is set, and runs next. A failure ends the step instead.
 func (h *rationaleHandover) copyPart(request *pb.SegmentReadRequest, expectsPart bool, next func(*pb.SegmentReadResponse)) {
 	h.isBusy = true
+	request.RedactedCount, request.TextOffset = uint64(h.env.countRedactedBundles()), h.textOffset
 	h.fetcher.queryPeer(h.peer, request, func(response *pb.SegmentReadResponse) {
 		packed := response.GetData()
 		if len(packed) > maxPackedPartBytes || len(packed) == 0 && !response.GetIsPartAbsent() {
+			h.hasTexts = false // The lookup of their segment would extend idleDeadline.
 			h.resumeAfter(retryDelay)
 			return
 		}
-		h.answeredAt = h.env.Scheduler.GetElapsed()
+		h.extendIdleDeadline()
 		var err error
 		h.env.Scheduler.RunJob(runloop.PoolArchive, func() {
 			if expectsPart && len(packed) > 0 {
@@ -164,15 +180,18 @@ func (h *rationaleHandover) copyPart(request *pb.SegmentReadRequest, expectsPart
 		}, func() {
 			if err != nil {
 				h.resumeAfter(retryDelay)
-			} else {
-				next(response)
+				return
 			}
+			if expectsPart && len(packed) > 0 {
+				h.dispersal.addSegment(request.GetNumber(), h.awaitedTime <= handoverTimeout)
+			}
+			next(response)
 		})
 	})
 }
 
 func (h *rationaleHandover) finishPart(segment *pb.Segment, response *pb.SegmentReadResponse) {
-	h.heights.first, h.hasTexts = max(h.heights.first, response.GetNextHeight()), response.GetHasNextTexts()
+	h.heights.first, h.textOffset, h.hasTexts = max(h.heights.first, response.GetNextHeight()), response.GetNextTextOffset(), response.GetHasNextTexts()
 	if segment == nil || len(response.GetData()) == 0 {
 		return
 	}
@@ -180,6 +199,6 @@ func (h *rationaleHandover) finishPart(segment *pb.Segment, response *pb.Segment
 		h.position = copyPosition{number: segment.GetNumber()}
 	}
 	if h.position.addPart(uint64(len(response.GetData()))); h.position.isFull() {
-		h.heights.first = max(h.heights.first, segment.GetEndHeight())
+		h.heights.first, h.textOffset = max(h.heights.first, segment.GetEndHeight()), 0
 	}
 }

@@ -1,13 +1,12 @@
 package archive
 
 import (
-	"fmt"
+	"bytes"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -43,16 +42,19 @@ func TestRationalesBeyondThePartLimitSurviveTheLossOfTheirAuthor(t *testing.T) {
 
 func TestOversizedPartIsHandedOver(t *testing.T) {
 	t.Parallel()
-	texts, response, part := makeOversizedTexts(), &pb.SegmentReadResponse{}, &pb.RationaleList{}
-	newDispersedCluster(t, 4).services[0].server.rationales.fillArchivedPart(packRationales(texts), response)
-	if require.NoError(t, unpackMessage(response.GetData(), part)); len(response.GetData()) > maxPackedPartBytes || len(part.GetTexts()) == 0 {
-		t.Fatalf("the response has %d texts in %d bytes, expected some in at most %d", len(part.GetTexts()), len(response.GetData()), maxPackedPartBytes)
+	texts := makeOversizedTexts()
+	var received [][]byte
+	for textOffset, hasNext := uint64(0), true; hasNext; hasNext = textOffset > 0 {
+		response, part := &pb.SegmentReadResponse{}, &pb.RationaleList{}
+		fillArchivedPart(packRationales(texts), textOffset, nil, response)
+		if require.NoError(t, unpackMessage(response.GetData(), part)); len(response.GetData()) > maxPackedPartBytes || len(part.GetTexts()) == 0 {
+			t.Fatalf("the response has %d texts in %d bytes, expected some in at most %d", len(part.GetTexts()), len(response.GetData()), maxPackedPartBytes)
+		}
+		received, textOffset = append(received, part.GetTexts()...), response.GetNextTextOffset()
 	}
-	var err error
-	if len(part.GetTexts()) < len(texts) {
-		err = fmt.Errorf("the response has %d of %d texts", len(part.GetTexts()), len(texts))
+	if !slices.EqualFunc(received, texts, bytes.Equal) {
+		t.Errorf("the responses have %d texts, expected the %d stored ones", len(received), len(texts))
 	}
-	knownbug.ExpectFailure(t, "AC4", err)
 }
 
 func TestHoldersReplaceTheShardsOfAWhollyRedactedPart(t *testing.T) {

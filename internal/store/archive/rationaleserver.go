@@ -22,7 +22,11 @@ type rationaleServer struct {
 	readers   *readerFactory
 	archiver  *rationaleArchiver
 	restorer  *rationaleRestorer
-	handovers []*rationaleHandover
+	collector *rationaleCollector
+	// withheld is used only by a departed validator.
+	withheld withheldHeights
+	// isCaughtUp is set between Service.Advance and Service.SuspendEviction.
+	isCaughtUp bool
 	// encoded holds the shards of a segment by part and shard index.
 	encoded *lru.Cache[encodedSegmentKey, [][]*pb.RationaleShard]
 	// Only the first request of queue is in progress, because each reads far more than the peer's quota is charged.
@@ -45,10 +49,12 @@ func (s *rationaleServer) mayServe(peer int, request *pb.SegmentReadRequest) boo
 	switch set, isValidPart := request.GetRationaleSet(), request.GetOffset() < maxCustodianParts; {
 	case s.env.isDeparted():
 		return peer == s.env.findSuccessor(s.env.Self) && (set == pb.RationaleSet_RATIONALE_SET_HOT || isValidPart && slices.Contains(custodySets, set))
+	case set == pb.RationaleSet_RATIONALE_SET_WITHHELD:
+		return true
 	case peer >= s.env.Log.Committee.GetSize() || !isValidPart:
 		return false
 	default:
-		return set == pb.RationaleSet_RATIONALE_SET_ENCODED || set == pb.RationaleSet_RATIONALE_SET_HELD
+		return set == pb.RationaleSet_RATIONALE_SET_ENCODED || set == pb.RationaleSet_RATIONALE_SET_HELD || set == pb.RationaleSet_RATIONALE_SET_REVISED
 	}
 }
 
@@ -58,7 +64,16 @@ func (s *rationaleServer) servePart(peer int, request *pb.SegmentReadRequest, re
 		s.serveSuccessor(request, response, done)
 		return
 	}
+	if request.GetRationaleSet() == pb.RationaleSet_RATIONALE_SET_REVISED {
+		response.IsRevisionCollected = s.collector.collectRevision(peer, request)
+		done()
+		return
+	}
 	added := shardRequest{peer, request, response, done}
+	if request.GetRationaleSet() == pb.RationaleSet_RATIONALE_SET_WITHHELD { // It must not wait for a stalled object store.
+		s.serveWithheldHeights(added)
+		return
+	}
 	for position, queued := range s.queue {
 		isSameKind := queued.request.GetRationaleSet() == request.GetRationaleSet() && (queued.request.Custodian == nil) == (request.Custodian == nil)
 		if position > 0 && queued.peer == peer && isSameKind { // The peer no longer awaits it.
@@ -134,7 +149,7 @@ func (s *rationaleServer) serveCollector(current shardRequest) {
 		current.done()
 	}
 	switch parts, isCached := s.encoded.Get(key); {
-	case current.request.GetRedactedCount() > uint64(len(redacted)) || s.restorer.isPending(number) || slices.ContainsFunc(s.handovers, (*rationaleHandover).isAwaited):
+	case current.request.GetRedactedCount() > uint64(len(redacted)) || s.restorer.isPending(number):
 		finish(nil, ErrUnavailable)
 	case isCached:
 		finish(parts, nil)

@@ -19,14 +19,19 @@ import (
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
+func (n *testNode) openEmptyStore() *storage.Store {
+	store, _, err := storage.Open(storage.Options{FS: vfs.NewMem(), Directory: "/data", LogID: n.fixture.Log.ID, OpenIndex: storage.OpenMemoryIndex})
+	require.NoError(n.t, err)
+	n.t.Cleanup(func() { require.NoError(n.t, store.Close()) })
+	store.SkipTo(n.ledger.GetCheckpoint().GetHeight(), n.ledger.GetCheckpoint().GetLogSize(), n.ledger.GetFrontier())
+	return store
+}
+
 // eraseHistory empties the object stores and the hot windows of validators, and restarts all services.
 func (v *virtualCluster) eraseHistory(validators ...int) {
 	for _, index := range validators {
 		n := v.cluster.nodes[index]
-		store, _, err := storage.Open(storage.Options{FS: vfs.NewMem(), Directory: "/data", LogID: n.fixture.Log.ID, OpenIndex: storage.OpenMemoryIndex})
-		require.NoError(n.t, err)
-		n.t.Cleanup(func() { require.NoError(n.t, store.Close()) })
-		store.SkipTo(n.ledger.GetCheckpoint().GetHeight(), n.ledger.GetCheckpoint().GetLogSize(), n.ledger.GetFrontier())
+		store := n.openEmptyStore()
 		store.AdoptRedactionList(v.services[index].env.Store.GetRedactions().GetList())
 		n.eraseBucket()
 		v.services[index].env.Store = store

@@ -88,6 +88,7 @@ type Service struct {
 	collector         *rationaleCollector
 	rationaleRestorer *rationaleRestorer
 	handovers         []*rationaleHandover
+	dispersal         *rationaleDispersal
 }
 
 // NewService returns a Service that resumes from progress, which may be nil.
@@ -160,9 +161,12 @@ func (s *Service) connectRationales(progress *pb.ArchiveProgress) {
 		s.rationaleRestorer.addPending(numbers)
 		s.collector.addUnrepaired(numbers)
 	}
-	s.handovers = newRationaleHandovers(s.readers, s.fetcher, progress)
+	s.dispersal = newRationaleDispersal(s.fetcher, progress)
+	s.handovers = newRationaleHandovers(s.readers, s.dispersal, progress)
 	encoded, _ := lru.New[encodedSegmentKey, [][]*pb.RationaleShard](cachedSegmentCount) // It fails only if the size is not positive.
-	s.server.rationales = &rationaleServer{env: s.env, readers: readers, archiver: s.rationales, restorer: s.rationaleRestorer, handovers: s.handovers, encoded: encoded}
+	s.server.rationales = &rationaleServer{
+		env: s.env, readers: readers, archiver: s.rationales, restorer: s.rationaleRestorer, collector: s.collector, withheld: withheldHeights{fetcher: s.fetcher}, encoded: encoded,
+	}
 }
 
 // connectHotTier lets peers read units from the store, and returns the readers that fall back to the hot tiers.
@@ -188,6 +192,7 @@ func (s *Service) GetProgress() *pb.ArchiveProgress {
 		CorruptSegments: slices.Clone(s.reconciler.corrupt), RationaleHeight: s.rationales.savedHeight, LostEvidence: s.losses.getLostEvidence(),
 	}
 	s.collector.saveProgress(progress)
+	s.dispersal.saveProgress(progress)
 	if !slices.ContainsFunc(s.handovers, (*rationaleHandover).isUnfinished) {
 		progress.FinishedHandoverEpoch = s.env.Log.GetEpoch()
 	}
@@ -229,6 +234,7 @@ func (s *Service) SetCorrectionIndexes(indexes []uint64) { s.readers.correctionI
 
 // Advance starts the background work that is due. The replica calls it several times a second while it is caught up.
 func (s *Service) Advance(state State) {
+	s.server.rationales.isCaughtUp = true
 	s.sealer.sealFinalized(state)
 	s.anchor.updateAnchor(state.Certificate, !s.IsComplete())
 	s.losses.loadMarkers()
@@ -238,6 +244,9 @@ func (s *Service) Advance(state State) {
 	s.collector.collectShards()
 	for _, handover := range s.handovers {
 		handover.continueHandover()
+	}
+	if !s.awaitsHandover() { // Each copied part would restart the collection.
+		s.dispersal.pollHolders()
 	}
 	s.units.backfillChildren()
 	s.supplements.buildNextSupplement()
@@ -251,7 +260,10 @@ func (s *Service) Advance(state State) {
 
 // SuspendEviction keeps all local history until a call of Advance finds that enough validators hold it.
 // The replica calls it while it is not caught up, because it then saves snapshots without calling Advance.
-func (s *Service) SuspendEviction() { s.env.Store.SuspendEviction(true) }
+func (s *Service) SuspendEviction() {
+	s.server.rationales.isCaughtUp = false
+	s.env.Store.SuspendEviction(true)
+}
 
 // GetAcknowledgement returns the record of the next segment to seal if this validator's object of it is durable, or nil.
 func (s *Service) GetAcknowledgement() *pb.Segment { return s.sealer.getAcknowledgement() }
@@ -291,6 +303,11 @@ func (s *Service) GetStatus() *pb.ArchiveStatus {
 	for _, missing := range s.listMissingSegments() {
 		status.MissingSegments += missing.end - missing.first
 	}
+	for _, handover := range s.handovers {
+		if handover.isUnfinished() {
+			status.UnfinishedHandovers = append(status.UnfinishedHandovers, handover.getPeerName())
+		}
+	}
 	if err := s.getBucketError(); err != nil {
 		status.ObjectStoreError = err.Error()
 	}
@@ -307,13 +324,13 @@ func (s *Service) NeedsSeal() bool {
 	return s.env.Store.GetWindowUsage().NeedsSeal && cmp.Or(s.writer.lastError, s.reconciler.getReadError()) == nil && !s.sealer.isUploaded && s.lowWatermark.isColdTierReadable
 }
 
-// IsComplete reports whether no object of a sealed segment is known to be missing, and all their rationales are uploaded, restored and handed over.
+// IsComplete reports whether no object of a sealed segment is known to be missing, and all their rationales are uploaded, restored, handed over and dispersed.
 // With an intact object store, it does not await rationales or shards while more than t peers cannot supply them.
 func (s *Service) IsComplete() bool {
 	isIntact := !s.hasLostBucket && !s.reconciler.hasFoundMissingObject
 	isRestored := s.rationaleRestorer.isComplete() || isIntact && s.rationaleRestorer.isStalled
 	isCollected := s.collector.isComplete() || isIntact && s.collector.isStalled()
-	return s.rationales.isComplete() && isRestored && isCollected && !s.awaitsHandover() &&
+	return s.rationales.isComplete() && isRestored && isCollected && !s.awaitsHandover() && !s.dispersal.isAwaited &&
 		!slices.ContainsFunc(s.listMissingSegments(), func(missing numberRange) bool { return !missing.isEmpty() })
 }
 

@@ -37,6 +37,10 @@ const (
 	RationaleSet_RATIONALE_SET_HOT RationaleSet = 5
 	// The receiver's shards of the parts of the requester and of its predecessors.
 	RationaleSet_RATIONALE_SET_HELD RationaleSet = 6
+	// Asks the receiver to collect its shards of revised_segments again.
+	RationaleSet_RATIONALE_SET_REVISED RationaleSet = 7
+	// A departed validator asks a member for withheld_heights.
+	RationaleSet_RATIONALE_SET_WITHHELD RationaleSet = 8
 )
 
 // Enum value maps for RationaleSet.
@@ -49,6 +53,8 @@ var (
 		4: "RATIONALE_SET_RESTORED",
 		5: "RATIONALE_SET_HOT",
 		6: "RATIONALE_SET_HELD",
+		7: "RATIONALE_SET_REVISED",
+		8: "RATIONALE_SET_WITHHELD",
 	}
 	RationaleSet_value = map[string]int32{
 		"RATIONALE_SET_UNSPECIFIED": 0,
@@ -58,6 +64,8 @@ var (
 		"RATIONALE_SET_RESTORED":    4,
 		"RATIONALE_SET_HOT":         5,
 		"RATIONALE_SET_HELD":        6,
+		"RATIONALE_SET_REVISED":     7,
+		"RATIONALE_SET_WITHHELD":    8,
 	}
 )
 
@@ -1173,12 +1181,17 @@ type SegmentReadRequest struct {
 	RationaleSet RationaleSet `protobuf:"varint,9,opt,name=rationale_set,json=rationaleSet,proto3,enum=declog.v1.RationaleSet" json:"rationale_set,omitempty"`
 	// With RATIONALE_SET_HOT, the request is for the blocks from height offset up to, but excluding, this one.
 	EndHeight uint64 `protobuf:"varint,10,opt,name=end_height,json=endHeight,proto3" json:"end_height,omitempty"`
-	// With RATIONALE_SET_ENCODED, the number of redacted bundles that the receiver must know.
+	// With rationale_set, the number of redacted bundles that the answer must reflect.
 	RedactedCount uint64 `protobuf:"varint,11,opt,name=redacted_count,json=redactedCount,proto3" json:"redacted_count,omitempty"`
 	// Asks instead for the stripes of the receiver's supplement that cover the byte range.
 	FromSupplement bool `protobuf:"varint,12,opt,name=from_supplement,json=fromSupplement,proto3" json:"from_supplement,omitempty"`
 	// With RATIONALE_SET_HELD, the validator whose parts are requested, if that is not the requester.
-	Custodian     *uint32 `protobuf:"varint,13,opt,name=custodian,proto3,oneof" json:"custodian,omitempty"`
+	Custodian *uint32 `protobuf:"varint,13,opt,name=custodian,proto3,oneof" json:"custodian,omitempty"`
+	// With RATIONALE_SET_REVISED, the segments to which the requester has added parts, and an ID that changes with each addition.
+	RevisedSegments *IndexRange `protobuf:"bytes,14,opt,name=revised_segments,json=revisedSegments,proto3" json:"revised_segments,omitempty"`
+	RevisionId      uint64      `protobuf:"varint,15,opt,name=revision_id,json=revisionId,proto3" json:"revision_id,omitempty"`
+	// For a departed validator, the number of texts to skip in the part, or in the block at offset. It includes withheld texts.
+	TextOffset    uint64 `protobuf:"varint,16,opt,name=text_offset,json=textOffset,proto3" json:"text_offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1304,6 +1317,27 @@ func (x *SegmentReadRequest) GetCustodian() uint32 {
 	return 0
 }
 
+func (x *SegmentReadRequest) GetRevisedSegments() *IndexRange {
+	if x != nil {
+		return x.RevisedSegments
+	}
+	return nil
+}
+
+func (x *SegmentReadRequest) GetRevisionId() uint64 {
+	if x != nil {
+		return x.RevisionId
+	}
+	return 0
+}
+
+func (x *SegmentReadRequest) GetTextOffset() uint64 {
+	if x != nil {
+		return x.TextOffset
+	}
+	return 0
+}
+
 // SegmentReadResponse has no data if the peer lacks it or is over its limit for the requester.
 type SegmentReadResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1313,7 +1347,7 @@ type SegmentReadResponse struct {
 	ShardIndex uint32 `protobuf:"varint,3,opt,name=shard_index,json=shardIndex,proto3" json:"shard_index,omitempty"`
 	// The answer to absent_shard_root. It is false if the peer cannot tell.
 	IsShardAbsent bool `protobuf:"varint,4,opt,name=is_shard_absent,json=isShardAbsent,proto3" json:"is_shard_absent,omitempty"`
-	// The answer to rationale_set if the set has no such part, or a redaction withholds it.
+	// The answer to rationale_set if the set has no such part.
 	IsPartAbsent bool `protobuf:"varint,5,opt,name=is_part_absent,json=isPartAbsent,proto3" json:"is_part_absent,omitempty"`
 	// With RATIONALE_SET_HOT, the first block that the answer does not cover, and whether it is known to have a rationale.
 	NextHeight   uint64 `protobuf:"varint,6,opt,name=next_height,json=nextHeight,proto3" json:"next_height,omitempty"`
@@ -1321,8 +1355,14 @@ type SegmentReadResponse struct {
 	// The answer to RATIONALE_SET_ENCODED and RATIONALE_SET_HELD, and whether the next offset may have shards.
 	RationalePage *RationalePage `protobuf:"bytes,8,opt,name=rationale_page,json=rationalePage,proto3" json:"rationale_page,omitempty"`
 	HasNextPart   bool           `protobuf:"varint,9,opt,name=has_next_part,json=hasNextPart,proto3" json:"has_next_part,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// With RATIONALE_SET_REVISED, whether the shards of revision_id are stored.
+	IsRevisionCollected bool `protobuf:"varint,10,opt,name=is_revision_collected,json=isRevisionCollected,proto3" json:"is_revision_collected,omitempty"`
+	// With RATIONALE_SET_WITHHELD, the blocks that may have an attempt of a redacted entry.
+	WithheldHeights *RangeList `protobuf:"bytes,11,opt,name=withheld_heights,json=withheldHeights,proto3" json:"withheld_heights,omitempty"`
+	// The text_offset for the rest of the part, or of the block at next_height. It is 0 if the answer ends at a boundary.
+	NextTextOffset uint64 `protobuf:"varint,12,opt,name=next_text_offset,json=nextTextOffset,proto3" json:"next_text_offset,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SegmentReadResponse) Reset() {
@@ -1418,6 +1458,71 @@ func (x *SegmentReadResponse) GetHasNextPart() bool {
 	return false
 }
 
+func (x *SegmentReadResponse) GetIsRevisionCollected() bool {
+	if x != nil {
+		return x.IsRevisionCollected
+	}
+	return false
+}
+
+func (x *SegmentReadResponse) GetWithheldHeights() *RangeList {
+	if x != nil {
+		return x.WithheldHeights
+	}
+	return nil
+}
+
+func (x *SegmentReadResponse) GetNextTextOffset() uint64 {
+	if x != nil {
+		return x.NextTextOffset
+	}
+	return 0
+}
+
+type RangeList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ranges        []*IndexRange          `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RangeList) Reset() {
+	*x = RangeList{}
+	mi := &file_declog_v1_archive_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RangeList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RangeList) ProtoMessage() {}
+
+func (x *RangeList) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_archive_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RangeList.ProtoReflect.Descriptor instead.
+func (*RangeList) Descriptor() ([]byte, []int) {
+	return file_declog_v1_archive_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *RangeList) GetRanges() []*IndexRange {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
 // Holdings is periodic gossip about the shards that the sender may lack.
 type Holdings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1431,7 +1536,7 @@ type Holdings struct {
 
 func (x *Holdings) Reset() {
 	*x = Holdings{}
-	mi := &file_declog_v1_archive_proto_msgTypes[17]
+	mi := &file_declog_v1_archive_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1443,7 +1548,7 @@ func (x *Holdings) String() string {
 func (*Holdings) ProtoMessage() {}
 
 func (x *Holdings) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_archive_proto_msgTypes[17]
+	mi := &file_declog_v1_archive_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1456,7 +1561,7 @@ func (x *Holdings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holdings.ProtoReflect.Descriptor instead.
 func (*Holdings) Descriptor() ([]byte, []int) {
-	return file_declog_v1_archive_proto_rawDescGZIP(), []int{17}
+	return file_declog_v1_archive_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Holdings) GetMissingSegments() []*IndexRange {
@@ -1501,13 +1606,15 @@ type ArchiveStatus struct {
 	BuildError string `protobuf:"bytes,31,opt,name=build_error,json=buildError,proto3" json:"build_error,omitempty"`
 	// Sealed segments of which this validator may lack the supplement that a change of the committee's size requires.
 	MissingSupplements uint64 `protobuf:"varint,32,opt,name=missing_supplements,json=missingSupplements,proto3" json:"missing_supplements,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The departed validators whose rationales this validator, their successor, has not finished copying.
+	UnfinishedHandovers []string `protobuf:"bytes,33,rep,name=unfinished_handovers,json=unfinishedHandovers,proto3" json:"unfinished_handovers,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_declog_v1_archive_proto_msgTypes[18]
+	mi := &file_declog_v1_archive_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1519,7 +1626,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_archive_proto_msgTypes[18]
+	mi := &file_declog_v1_archive_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1532,7 +1639,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_declog_v1_archive_proto_rawDescGZIP(), []int{18}
+	return file_declog_v1_archive_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ArchiveStatus) GetSealedSegments() uint64 {
@@ -1633,6 +1740,13 @@ func (x *ArchiveStatus) GetMissingSupplements() uint64 {
 	return 0
 }
 
+func (x *ArchiveStatus) GetUnfinishedHandovers() []string {
+	if x != nil {
+		return x.UnfinishedHandovers
+	}
+	return nil
+}
+
 // SearchQuery selects the entries that match all of its non-zero fields.
 type SearchQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1665,7 +1779,7 @@ type SearchQuery struct {
 
 func (x *SearchQuery) Reset() {
 	*x = SearchQuery{}
-	mi := &file_declog_v1_archive_proto_msgTypes[19]
+	mi := &file_declog_v1_archive_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1677,7 +1791,7 @@ func (x *SearchQuery) String() string {
 func (*SearchQuery) ProtoMessage() {}
 
 func (x *SearchQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_archive_proto_msgTypes[19]
+	mi := &file_declog_v1_archive_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1690,7 +1804,7 @@ func (x *SearchQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchQuery.ProtoReflect.Descriptor instead.
 func (*SearchQuery) Descriptor() ([]byte, []int) {
-	return file_declog_v1_archive_proto_rawDescGZIP(), []int{19}
+	return file_declog_v1_archive_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SearchQuery) GetProposalId() []byte {
@@ -1869,7 +1983,7 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\fread_request\x18\x01 \x01(\v2\x1d.declog.v1.SegmentReadRequestH\x00R\vreadRequest\x12E\n" +
 	"\rread_response\x18\x02 \x01(\v2\x1e.declog.v1.SegmentReadResponseH\x00R\freadResponse\x121\n" +
 	"\bholdings\x18\x03 \x01(\v2\x13.declog.v1.HoldingsH\x00R\bholdingsB\x06\n" +
-	"\x04body\"\xeb\x03\n" +
+	"\x04body\"\xef\x04\n" +
 	"\x12SegmentReadRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1f\n" +
@@ -1888,9 +2002,14 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	" \x01(\x04R\tendHeight\x12%\n" +
 	"\x0eredacted_count\x18\v \x01(\x04R\rredactedCount\x12'\n" +
 	"\x0ffrom_supplement\x18\f \x01(\bR\x0efromSupplement\x12!\n" +
-	"\tcustodian\x18\r \x01(\rH\x00R\tcustodian\x88\x01\x01B\f\n" +
+	"\tcustodian\x18\r \x01(\rH\x00R\tcustodian\x88\x01\x01\x12@\n" +
+	"\x10revised_segments\x18\x0e \x01(\v2\x15.declog.v1.IndexRangeR\x0frevisedSegments\x12\x1f\n" +
+	"\vrevision_id\x18\x0f \x01(\x04R\n" +
+	"revisionId\x12\x1f\n" +
+	"\vtext_offset\x18\x10 \x01(\x04R\n" +
+	"textOffsetB\f\n" +
 	"\n" +
-	"_custodian\"\xe3\x02\n" +
+	"_custodian\"\x82\x04\n" +
 	"\x13SegmentReadResponse\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x12\n" +
@@ -1903,10 +2022,16 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"nextHeight\x12$\n" +
 	"\x0ehas_next_texts\x18\a \x01(\bR\fhasNextTexts\x12?\n" +
 	"\x0erationale_page\x18\b \x01(\v2\x18.declog.v1.RationalePageR\rrationalePage\x12\"\n" +
-	"\rhas_next_part\x18\t \x01(\bR\vhasNextPart\"\x8c\x01\n" +
+	"\rhas_next_part\x18\t \x01(\bR\vhasNextPart\x122\n" +
+	"\x15is_revision_collected\x18\n" +
+	" \x01(\bR\x13isRevisionCollected\x12?\n" +
+	"\x10withheld_heights\x18\v \x01(\v2\x14.declog.v1.RangeListR\x0fwithheldHeights\x12(\n" +
+	"\x10next_text_offset\x18\f \x01(\x04R\x0enextTextOffset\":\n" +
+	"\tRangeList\x12-\n" +
+	"\x06ranges\x18\x01 \x03(\v2\x15.declog.v1.IndexRangeR\x06ranges\"\x8c\x01\n" +
 	"\bHoldings\x12@\n" +
 	"\x10missing_segments\x18\x01 \x03(\v2\x15.declog.v1.IndexRangeR\x0fmissingSegments\x12>\n" +
-	"\x0fmissing_entries\x18\x02 \x01(\v2\x15.declog.v1.IndexRangeR\x0emissingEntries\"\xf4\x04\n" +
+	"\x0fmissing_entries\x18\x02 \x01(\v2\x15.declog.v1.IndexRangeR\x0emissingEntries\"\xa7\x05\n" +
 	"\rArchiveStatus\x12'\n" +
 	"\x0fsealed_segments\x18\x01 \x01(\x04R\x0esealedSegments\x12&\n" +
 	"\x0fsealed_log_size\x18\x02 \x01(\x04R\rsealedLogSize\x120\n" +
@@ -1924,7 +2049,8 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"read_error\x18\x1e \x01(\tR\treadError\x12\x1f\n" +
 	"\vbuild_error\x18\x1f \x01(\tR\n" +
 	"buildError\x12/\n" +
-	"\x13missing_supplements\x18  \x01(\x04R\x12missingSupplementsB\x13\n" +
+	"\x13missing_supplements\x18  \x01(\x04R\x12missingSupplements\x121\n" +
+	"\x14unfinished_handovers\x18! \x03(\tR\x13unfinishedHandoversB\x13\n" +
 	"\x11_least_redundancy\"\xe1\x03\n" +
 	"\vSearchQuery\x12\x1f\n" +
 	"\vproposal_id\x18\x01 \x01(\fR\n" +
@@ -1943,7 +2069,7 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\x12includes_unmatched\x18+ \x01(\bR\x11includesUnmatchedB\x10\n" +
 	"\x0e_resolution_ofB\v\n" +
 	"\t_label_ofB\v\n" +
-	"\t_claim_of*\xc5\x01\n" +
+	"\t_claim_of*\xfc\x01\n" +
 	"\fRationaleSet\x12\x1d\n" +
 	"\x19RATIONALE_SET_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11RATIONALE_SET_OWN\x10\x01\x12\x19\n" +
@@ -1951,7 +2077,9 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\x15RATIONALE_SET_ENCODED\x10\x03\x12\x1a\n" +
 	"\x16RATIONALE_SET_RESTORED\x10\x04\x12\x15\n" +
 	"\x11RATIONALE_SET_HOT\x10\x05\x12\x16\n" +
-	"\x12RATIONALE_SET_HELD\x10\x06B\x9c\x01\n" +
+	"\x12RATIONALE_SET_HELD\x10\x06\x12\x19\n" +
+	"\x15RATIONALE_SET_REVISED\x10\a\x12\x1a\n" +
+	"\x16RATIONALE_SET_WITHHELD\x10\bB\x9c\x01\n" +
 	"\rcom.declog.v1B\fArchiveProtoP\x01Z8github.com/pilgrim-cloud/declog/proto/declog/v1;declogv1\xa2\x02\x03DXX\xaa\x02\tDeclog.V1\xca\x02\tDeclog\\V1\xe2\x02\x15Declog\\V1\\GPBMetadata\xea\x02\n" +
 	"Declog::V1b\x06proto3"
 
@@ -1968,7 +2096,7 @@ func file_declog_v1_archive_proto_rawDescGZIP() []byte {
 }
 
 var file_declog_v1_archive_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_declog_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_declog_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_declog_v1_archive_proto_goTypes = []any{
 	(RationaleSet)(0),              // 0: declog.v1.RationaleSet
 	(*Segment)(nil),                // 1: declog.v1.Segment
@@ -1988,19 +2116,20 @@ var file_declog_v1_archive_proto_goTypes = []any{
 	(*ArchiveMessage)(nil),         // 15: declog.v1.ArchiveMessage
 	(*SegmentReadRequest)(nil),     // 16: declog.v1.SegmentReadRequest
 	(*SegmentReadResponse)(nil),    // 17: declog.v1.SegmentReadResponse
-	(*Holdings)(nil),               // 18: declog.v1.Holdings
-	(*ArchiveStatus)(nil),          // 19: declog.v1.ArchiveStatus
-	(*SearchQuery)(nil),            // 20: declog.v1.SearchQuery
-	(*Encoding)(nil),               // 21: declog.v1.Encoding
-	(*Block)(nil),                  // 22: declog.v1.Block
-	(*Shard)(nil),                  // 23: declog.v1.Shard
-	(*IndexRange)(nil),             // 24: declog.v1.IndexRange
-	(Outcome)(0),                   // 25: declog.v1.Outcome
+	(*RangeList)(nil),              // 18: declog.v1.RangeList
+	(*Holdings)(nil),               // 19: declog.v1.Holdings
+	(*ArchiveStatus)(nil),          // 20: declog.v1.ArchiveStatus
+	(*SearchQuery)(nil),            // 21: declog.v1.SearchQuery
+	(*Encoding)(nil),               // 22: declog.v1.Encoding
+	(*Block)(nil),                  // 23: declog.v1.Block
+	(*Shard)(nil),                  // 24: declog.v1.Shard
+	(*IndexRange)(nil),             // 25: declog.v1.IndexRange
+	(Outcome)(0),                   // 26: declog.v1.Outcome
 }
 var file_declog_v1_archive_proto_depIdxs = []int32{
 	2,  // 0: declog.v1.Segment.header:type_name -> declog.v1.Extent
 	3,  // 1: declog.v1.Segment.nodes:type_name -> declog.v1.TreeNode
-	21, // 2: declog.v1.Extent.encoding:type_name -> declog.v1.Encoding
+	22, // 2: declog.v1.Extent.encoding:type_name -> declog.v1.Encoding
 	1,  // 3: declog.v1.SegmentHeader.children:type_name -> declog.v1.Segment
 	5,  // 4: declog.v1.SegmentHeader.entry_stripes:type_name -> declog.v1.EntryStripe
 	6,  // 5: declog.v1.SegmentHeader.block_stripes:type_name -> declog.v1.BlockStripe
@@ -2008,27 +2137,30 @@ var file_declog_v1_archive_proto_depIdxs = []int32{
 	2,  // 7: declog.v1.EntryStripe.entries:type_name -> declog.v1.Extent
 	3,  // 8: declog.v1.EntryStripe.nodes:type_name -> declog.v1.TreeNode
 	2,  // 9: declog.v1.BlockStripe.blocks:type_name -> declog.v1.Extent
-	22, // 10: declog.v1.BlockList.blocks:type_name -> declog.v1.Block
+	23, // 10: declog.v1.BlockList.blocks:type_name -> declog.v1.Block
 	1,  // 11: declog.v1.SegmentTrailer.segment:type_name -> declog.v1.Segment
-	21, // 12: declog.v1.RationaleShard.encoding:type_name -> declog.v1.Encoding
-	23, // 13: declog.v1.RationaleShard.shard:type_name -> declog.v1.Shard
+	22, // 12: declog.v1.RationaleShard.encoding:type_name -> declog.v1.Encoding
+	24, // 13: declog.v1.RationaleShard.shard:type_name -> declog.v1.Shard
 	11, // 14: declog.v1.RationalePage.shards:type_name -> declog.v1.RationaleShard
 	1,  // 15: declog.v1.ArchiveState.catalog:type_name -> declog.v1.Segment
 	14, // 16: declog.v1.ArchiveState.acknowledgements:type_name -> declog.v1.SegmentAcknowledgement
 	16, // 17: declog.v1.ArchiveMessage.read_request:type_name -> declog.v1.SegmentReadRequest
 	17, // 18: declog.v1.ArchiveMessage.read_response:type_name -> declog.v1.SegmentReadResponse
-	18, // 19: declog.v1.ArchiveMessage.holdings:type_name -> declog.v1.Holdings
+	19, // 19: declog.v1.ArchiveMessage.holdings:type_name -> declog.v1.Holdings
 	0,  // 20: declog.v1.SegmentReadRequest.rationale_set:type_name -> declog.v1.RationaleSet
-	12, // 21: declog.v1.SegmentReadResponse.rationale_page:type_name -> declog.v1.RationalePage
-	24, // 22: declog.v1.Holdings.missing_segments:type_name -> declog.v1.IndexRange
-	24, // 23: declog.v1.Holdings.missing_entries:type_name -> declog.v1.IndexRange
-	24, // 24: declog.v1.ArchiveStatus.lost_evidence:type_name -> declog.v1.IndexRange
-	25, // 25: declog.v1.SearchQuery.outcome:type_name -> declog.v1.Outcome
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	25, // 21: declog.v1.SegmentReadRequest.revised_segments:type_name -> declog.v1.IndexRange
+	12, // 22: declog.v1.SegmentReadResponse.rationale_page:type_name -> declog.v1.RationalePage
+	18, // 23: declog.v1.SegmentReadResponse.withheld_heights:type_name -> declog.v1.RangeList
+	25, // 24: declog.v1.RangeList.ranges:type_name -> declog.v1.IndexRange
+	25, // 25: declog.v1.Holdings.missing_segments:type_name -> declog.v1.IndexRange
+	25, // 26: declog.v1.Holdings.missing_entries:type_name -> declog.v1.IndexRange
+	25, // 27: declog.v1.ArchiveStatus.lost_evidence:type_name -> declog.v1.IndexRange
+	26, // 28: declog.v1.SearchQuery.outcome:type_name -> declog.v1.Outcome
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_archive_proto_init() }
@@ -2046,15 +2178,15 @@ func file_declog_v1_archive_proto_init() {
 		(*ArchiveMessage_Holdings)(nil),
 	}
 	file_declog_v1_archive_proto_msgTypes[15].OneofWrappers = []any{}
-	file_declog_v1_archive_proto_msgTypes[18].OneofWrappers = []any{}
 	file_declog_v1_archive_proto_msgTypes[19].OneofWrappers = []any{}
+	file_declog_v1_archive_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_archive_proto_rawDesc), len(file_declog_v1_archive_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -179,8 +179,11 @@ type ArchiveProgress struct {
 	SupplementRedactedCount uint64      `protobuf:"varint,23,opt,name=supplement_redacted_count,json=supplementRedactedCount,proto3" json:"supplement_redacted_count,omitempty"`
 	// The number of losses of the object store that this message reflects.
 	BucketLossCount uint64 `protobuf:"varint,24,opt,name=bucket_loss_count,json=bucketLossCount,proto3" json:"bucket_loss_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The segments with parts from a handover, and the validators that have not confirmed their shards of those.
+	RevisedSegments    *IndexRange `protobuf:"bytes,25,opt,name=revised_segments,json=revisedSegments,proto3" json:"revised_segments,omitempty"`
+	UnconfirmedHolders []string    `protobuf:"bytes,26,rep,name=unconfirmed_holders,json=unconfirmedHolders,proto3" json:"unconfirmed_holders,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ArchiveProgress) Reset() {
@@ -353,6 +356,20 @@ func (x *ArchiveProgress) GetBucketLossCount() uint64 {
 	return 0
 }
 
+func (x *ArchiveProgress) GetRevisedSegments() *IndexRange {
+	if x != nil {
+		return x.RevisedSegments
+	}
+	return nil
+}
+
+func (x *ArchiveProgress) GetUnconfirmedHolders() []string {
+	if x != nil {
+		return x.UnconfirmedHolders
+	}
+	return nil
+}
+
 // RationaleCursor selects the segments from next_segment on, and repeated_segments.
 type RationaleCursor struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -508,7 +525,7 @@ const file_declog_v1_repair_proto_rawDesc = "" +
 	"\n" +
 	"IndexRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x04R\x03end\"\xdb\b\n" +
+	"\x03end\x18\x02 \x01(\x04R\x03end\"\xce\t\n" +
 	"\x0fArchiveProgress\x12!\n" +
 	"\fnext_segment\x18\x01 \x01(\x04R\vnextSegment\x12F\n" +
 	"\x13unverified_segments\x18\x02 \x01(\v2\x15.declog.v1.IndexRangeR\x12unverifiedSegments\x122\n" +
@@ -529,7 +546,9 @@ const file_declog_v1_repair_proto_rawDesc = "" +
 	"\x17unsupplemented_segments\x18\x15 \x01(\v2\x15.declog.v1.IndexRangeR\x16unsupplementedSegments\x12)\n" +
 	"\x10supplement_epoch\x18\x16 \x01(\x04R\x0fsupplementEpoch\x12:\n" +
 	"\x19supplement_redacted_count\x18\x17 \x01(\x04R\x17supplementRedactedCount\x12*\n" +
-	"\x11bucket_loss_count\x18\x18 \x01(\x04R\x0fbucketLossCountJ\x04\b\n" +
+	"\x11bucket_loss_count\x18\x18 \x01(\x04R\x0fbucketLossCount\x12@\n" +
+	"\x10revised_segments\x18\x19 \x01(\v2\x15.declog.v1.IndexRangeR\x0frevisedSegments\x12/\n" +
+	"\x13unconfirmed_holders\x18\x1a \x03(\tR\x12unconfirmedHoldersJ\x04\b\n" +
 	"\x10\x0e\"\x8b\x02\n" +
 	"\x0fRationaleCursor\x12\x1c\n" +
 	"\tcustodian\x18\x01 \x01(\tR\tcustodian\x12!\n" +
@@ -574,13 +593,14 @@ var file_declog_v1_repair_proto_depIdxs = []int32{
 	3,  // 5: declog.v1.ArchiveProgress.rationale_cursors:type_name -> declog.v1.RationaleCursor
 	1,  // 6: declog.v1.ArchiveProgress.unrestored_segments:type_name -> declog.v1.IndexRange
 	1,  // 7: declog.v1.ArchiveProgress.unsupplemented_segments:type_name -> declog.v1.IndexRange
-	1,  // 8: declog.v1.RationaleCursor.unrepaired_segments:type_name -> declog.v1.IndexRange
-	1,  // 9: declog.v1.RationaleCursor.outdated_segments:type_name -> declog.v1.IndexRange
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	1,  // 8: declog.v1.ArchiveProgress.revised_segments:type_name -> declog.v1.IndexRange
+	1,  // 9: declog.v1.RationaleCursor.unrepaired_segments:type_name -> declog.v1.IndexRange
+	1,  // 10: declog.v1.RationaleCursor.outdated_segments:type_name -> declog.v1.IndexRange
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_repair_proto_init() }

@@ -1,0 +1,52 @@
+package archive
+
+import (
+	"github.com/pilgrim-cloud/declog/internal/net/hedge"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/validatorset"
+)
+
+// startQuery sends request, which is not a read of an object, to the sources of query.
+func (f *fetcher) startQuery(request *pb.SegmentReadRequest, query *hedge.Request[*pb.SegmentReadResponse]) {
+	query.HedgeDelay, query.Timeout = retryDelay, fetchTimeout
+	query.Send = func(peer int) { f.sendRequest(peer, request) }
+	query.OnOverdue = func(overdue validatorset.Set) { query.SpareCount += overdue.Count() }
+	f.queries.StartRequest(request.GetRequestId(), query)
+}
+
+// queryPeer is startQuery for one source. It passes done the response, or nil after the timeout.
+func (f *fetcher) queryPeer(peer int, request *pb.SegmentReadRequest, done func(*pb.SegmentReadResponse)) {
+	request.RequestId = f.allocateRequestID()
+	var answer *pb.SegmentReadResponse
+	f.startQuery(request, &hedge.Request[*pb.SegmentReadResponse]{
+		Sources: []int{peer}, MissingCount: 1,
+		Verify: func(_ int, response *pb.SegmentReadResponse, report func(bool)) {
+			answer = response
+			report(true)
+		},
+		Done: func(bool) { done(answer) },
+	})
+}
+
+// queryCommittee sends request to all other members, until accept has returned true for answerCount of them.
+// Otherwise it passes done ErrUnavailable.
+func (f *fetcher) queryCommittee(request *pb.SegmentReadRequest, answerCount int, accept func(*pb.SegmentReadResponse) bool, done func(error)) {
+	request.RequestId = f.allocateRequestID()
+	query := &hedge.Request[*pb.SegmentReadResponse]{
+		MissingCount: answerCount,
+		Verify:       func(_ int, response *pb.SegmentReadResponse, report func(bool)) { report(accept(response)) },
+		Done: func(isComplete bool) {
+			if isComplete {
+				done(nil)
+			} else {
+				done(ErrUnavailable)
+			}
+		},
+	}
+	for member := range f.env.Log.Committee.GetSize() {
+		if member != f.env.Self {
+			query.Sources, query.SpareCount = append(query.Sources, member), query.SpareCount+1
+		}
+	}
+	f.startQuery(request, query)
+}

@@ -1,0 +1,48 @@
+package archive
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+func TestOneLiarNeitherAddsNorRemovesAConfirmedRange(t *testing.T) {
+	t.Parallel()
+	honest := []numberRange{{20, 30}, {5, 8}}
+	for _, lie := range [][]numberRange{nil, {allNumbers, allNumbers}, {{40, 50}, {45, 60}, {30, 20}}} {
+		if actual, expected := listConfirmedRanges([][]numberRange{lie, honest, honest}, 1), []numberRange{{5, 8}, {20, 30}}; !slices.Equal(actual, expected) {
+			t.Errorf("with the lie %v the ranges are %v, expected %v", lie, actual, expected)
+		}
+	}
+}
+
+func TestSuccessorThatUnderstatesTheRedactionsGetsNoRedactedRationale(t *testing.T) {
+	t.Parallel()
+	v := newDispersedCluster(t, 4)
+	_, entries := v.cluster.getModel()
+	v.redactEntries(entries[0])
+	v.advanceFor(10 * time.Second)
+	departed, response, part := v.services[0], &pb.SegmentReadResponse{}, &pb.RationaleList{}
+	departed.env.Store = v.cluster.nodes[0].openEmptyStore() // It has missed the redaction.
+	departed.server.rationales.serveSuccessor(&pb.SegmentReadRequest{RationaleSet: pb.RationaleSet_RATIONALE_SET_OWN}, response, func() {})
+	v.runFor(time.Second)
+	require.NoError(t, unpackMessage(response.GetData(), part))
+	if texts := part.GetTexts(); len(texts) == 0 || slices.ContainsFunc(texts, func(text []byte) bool { return slices.Equal(text, makeRationale(0)) }) {
+		t.Errorf("the part has the texts %q, expected all but that of entry 0", texts)
+	}
+}
+
+func TestWithheldHeightsNeedAQuorumThatIsCaughtUp(t *testing.T) {
+	t.Parallel()
+	v := newDispersedCluster(t, 4)
+	v.services[1].SuspendEviction()
+	var err error
+	v.services[0].server.rationales.withheld.fetchRanges(0, func(_ []numberRange, fetchErr error) { err = fetchErr })
+	if v.runFor(time.Minute); !errors.Is(err, ErrUnavailable) {
+		t.Errorf("fetchRanges returned error %v, expected ErrUnavailable", err)
+	}
+}
