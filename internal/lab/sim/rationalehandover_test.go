@@ -2,6 +2,7 @@ package sim
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -256,16 +257,49 @@ func TestRationalesOfALateHandoverSurviveTheLossOfTheSuccessor(t *testing.T) {
 
 func TestRationalesSurviveTheLossOfTheSuccessorAtTheEndOfTheHandover(t *testing.T) {
 	runScenario(t, func(s *simulation) {
-		spares := s.startClusterWithFastJudge()
-		successor, decisions := spares[0], s.checker.entries
-		s.operator.changeMembership(spares, s.nodes[:1])
-		s.runUntil(repairTimeout, time.Millisecond, successor.findStatusError)
-		s.nodes[0].retire()
+		s.startClusterWithRationales(8, 0)
+		departed, successor := s.nodes[7], s.nodes[0]
+		for _, n := range s.nodes[:7] {
+			n.judgeLatency += 200 * time.Millisecond // The next entry has the vote of departed.
+		}
+		s.checkCommitResumes()
+		decisions := s.checker.entries
+		s.operator.changeMembership(nil, []*node{departed})
+		s.runUntil(repairTimeout, time.Millisecond, func() (err error) {
+			for _, n := range s.nodes[:7] {
+				if err = errors.Join(err, n.findStatusError()); err == nil && n.process.epoch.GetEpoch() == genesis.Epoch {
+					err = fmt.Errorf("%v is in the first epoch", n)
+				}
+			}
+			return err
+		})
+		departed.retire()
 		successor.eraseDisk()
 		successor.eraseBucket()
 		successor.start()
 		s.runFor(time.Minute)
-		s.checkRationales(decisions, s.nodes[0], spares)
+		s.checkRationales(decisions, departed, []*node{successor})
+	})
+}
+
+func TestRationaleOfAVoteThatIsOrderedAfterItsAuthorsCrashIsHandedOver(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		spares := s.startClusterWithFastJudge()
+		author, probe := s.nodes[0], s.submit(requestOptions{ingress: s.nodes[1]})
+		s.runUntil(commitDeadline, 100*time.Microsecond, func() error {
+			_, err := author.process.store.GetRationale(sha256.Sum256([]byte(formatRationale(0, probe.proposalID))))
+			return err
+		})
+		addInboundBlocks := func(count int) {
+			for _, n := range s.nodes[1:] {
+				s.network.links[n.index][author.index].blockCount += count
+			}
+		}
+		addInboundBlocks(1)
+		s.runUntilAnswered()
+		decisions := s.checker.entries
+		s.restartAcrossRemoval(spares, 0, func() { addInboundBlocks(-1) })
+		s.checkRationales(decisions[len(decisions)-1:], author, spares)
 	})
 }
 

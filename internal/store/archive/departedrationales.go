@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"math"
 
+	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -64,9 +65,17 @@ func fillArchivedPart(packed []byte, textOffset uint64, withheld []numberRange, 
 // readHotPart fills in response with a prefix of this validator's rationales in the requested blocks.
 func (s *rationaleServer) readHotPart(request *pb.SegmentReadRequest, withheld []numberRange, response *pb.SegmentReadResponse) error {
 	var part partBuilder
-	store, height, textOffset := s.env.Store, request.GetOffset(), request.GetTextOffset()
-	for count := 0; count < maxServedBlocks && height <= store.GetHighestBlockHeight() && !response.HasNextTexts; count++ {
-		digests, nextHeight, err := s.readHotDigests(height)
+	response.HighestHeight = s.env.Store.GetHighestBlockHeight()
+	height, lastHeight, textOffset := request.GetOffset(), response.HighestHeight, request.GetTextOffset()
+	readDigests := s.readHotDigests
+	if len(request.GetBallots()) > 0 {
+		lastHeight = height
+		readDigests = func(uint64) ([]rationaleDigest, uint64, error) {
+			return s.decodeOwnBallots(request.GetBallots()), height + 1, nil
+		}
+	}
+	for count := 0; count < maxServedBlocks && height <= lastHeight && !response.HasNextTexts; count++ {
+		digests, nextHeight, err := readDigests(height)
 		if err != nil {
 			return err
 		}
@@ -86,7 +95,7 @@ func (s *rationaleServer) readHotPart(request *pb.SegmentReadRequest, withheld [
 			height, textOffset = nextHeight, 0
 		}
 	}
-	if response.NextHeight, response.NextTextOffset = height, textOffset; height > store.GetHighestBlockHeight() {
+	if response.NextHeight, response.NextTextOffset = height, textOffset; height > lastHeight {
 		response.NextHeight = math.MaxUint64
 	}
 	if response.IsPartAbsent = len(part.texts) == 0; !response.IsPartAbsent {
@@ -113,4 +122,26 @@ func (s *rationaleServer) readHotDigests(height uint64) (digests []rationaleDige
 	}
 	nextHeight, err = store.SkipMissingBlocks(height + 1)
 	return digests, min(nextHeight, nextUnfinalizedHeight), err
+}
+
+// decodeOwnBallots ends at a ballot that this validator did not sign in its last epoch.
+// With a forged one, the successor could attribute a withheld text to another attempt.
+func (s *rationaleServer) decodeOwnBallots(ballots []*pb.SignedBallot) (digests []rationaleDigest) {
+	name := s.env.Log.ListPeers()[s.env.Self].GetName()
+	for log := s.env.Log; log != nil; log = s.env.Log.FindEpoch(log.GetEpoch() - 1) {
+		validator, isMember := log.FindValidatorByName(name)
+		if !isMember {
+			continue
+		}
+		var reader ballot.Reader
+		for _, signed := range ballots {
+			body, err := ballot.Verify(log.Committee, signed)
+			if err != nil || body.GetValidator() != uint32(validator) {
+				break
+			}
+			digests = appendRationaleDigests(digests, &reader, body)
+		}
+		break
+	}
+	return digests
 }

@@ -26,11 +26,17 @@ type rationaleDigest struct {
 	attemptHeight uint64
 }
 
-// decodeRationaleDigests skips what is malformed, as the ledger does.
-func decodeRationaleDigests(env *environment, block *pb.Block) (digests []rationaleDigest) {
-	validator, isMember := env.Log.FindEpoch(block.GetHeader().GetEpoch()).FindValidatorByName(env.Log.ListPeers()[env.Self].GetName())
+// decodeRationaleDigests returns the digests in this validator's ballots.
+func decodeRationaleDigests(env *environment, block *pb.Block) []rationaleDigest {
+	_, digests := findRationaleBallots(env, block, env.Self)
+	return digests
+}
+
+// findRationaleBallots returns the ballots of peer that have a rationale, and their digests. It skips what is malformed, as the ledger does.
+func findRationaleBallots(env *environment, block *pb.Block, peer int) (found []*pb.SignedBallot, digests []rationaleDigest) {
+	validator, isMember := env.Log.FindEpoch(block.GetHeader().GetEpoch()).FindValidatorByName(env.Log.ListPeers()[peer].GetName())
 	if !isMember {
-		return nil
+		return nil, nil
 	}
 	var reader ballot.Reader
 	ballots, _ := ballot.DecodePayload(block.GetPayload())
@@ -38,11 +44,15 @@ func decodeRationaleDigests(env *environment, block *pb.Block) (digests []ration
 		if ballot.PeekValidator(signed) != uint32(validator) {
 			continue
 		}
+		earlierCount := len(digests)
 		if body, err := ballot.Decode(signed); err == nil {
 			digests = appendRationaleDigests(digests, &reader, body)
 		}
+		if len(digests) > earlierCount {
+			found = append(found, signed)
+		}
 	}
-	return digests
+	return found, digests
 }
 
 func appendRationaleDigests(digests []rationaleDigest, reader *ballot.Reader, body *pb.Ballot) []rationaleDigest {

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"errors"
+	"math"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
@@ -16,7 +17,7 @@ const (
 )
 
 // rationaleHandover copies the rationales of a departed validator, because the holders may lack shards of them:
-// first those in its hot window, and then those in its object store.
+// first those in its hot window, also of ballots whose block it never received, and then those in its object store.
 type rationaleHandover struct {
 	env       *environment
 	readers   *readerFactory
@@ -25,6 +26,9 @@ type rationaleHandover struct {
 	peer      int
 	// heights holds the blocks whose rationales remain to be copied from the hot window.
 	heights numberRange
+	// lateHeights holds the blocks after the peer's highest that remain to be searched for its ballots.
+	lateHeights numberRange
+	late        lateBallots
 	// hasTexts is set if the peer has announced a rationale at heights.first.
 	hasTexts bool
 	// position is the progress with the hot window, and archived that with the object store.
@@ -94,6 +98,10 @@ func (h *rationaleHandover) continueHandover() {
 	h.checkTimeouts()
 	switch catalog := h.env.getCatalog(); {
 	case h.isBusy || h.isFinished:
+	case !h.lateHeights.isEmpty() && h.lateHeights.first >= catalog.GetEnd().Height:
+		h.extendIdleDeadline()
+	case !h.lateHeights.isEmpty():
+		h.copyLateTexts()
 	case h.heights.isEmpty() && h.archived.number < catalog.getSealedCount():
 		h.copyArchivedPart()
 	case h.heights.isEmpty():
@@ -191,14 +199,22 @@ func (h *rationaleHandover) copyPart(request *pb.SegmentReadRequest, expectsPart
 }
 
 func (h *rationaleHandover) finishPart(segment *pb.Segment, response *pb.SegmentReadResponse) {
-	h.heights.first, h.textOffset, h.hasTexts = max(h.heights.first, response.GetNextHeight()), response.GetNextTextOffset(), response.GetHasNextTexts()
-	if segment == nil || len(response.GetData()) == 0 {
-		return
+	if highest := response.GetHighestHeight(); response.GetNextHeight() == math.MaxUint64 && highest > 0 && highest < h.heights.end {
+		h.lateHeights = numberRange{max(highest, orphanBlocks) - orphanBlocks + 1, min(highest+lateBallotBlocks, h.heights.end)}
 	}
+	h.heights.first, h.textOffset, h.hasTexts = max(h.heights.first, response.GetNextHeight()), response.GetNextTextOffset(), response.GetHasNextTexts()
+	if segment != nil && h.countPart(segment, response) {
+		h.heights.first, h.textOffset = max(h.heights.first, segment.GetEndHeight()), 0
+	}
+}
+
+// countPart reports whether the parts from the hot window have reached the limits of segment.
+func (h *rationaleHandover) countPart(segment *pb.Segment, response *pb.SegmentReadResponse) (isFull bool) {
 	if h.position.number != segment.GetNumber() {
 		h.position = copyPosition{number: segment.GetNumber()}
 	}
-	if h.position.addPart(uint64(len(response.GetData()))); h.position.isFull() {
-		h.heights.first, h.textOffset = max(h.heights.first, segment.GetEndHeight()), 0
+	if len(response.GetData()) > 0 {
+		h.position.addPart(uint64(len(response.GetData())))
 	}
+	return h.position.isFull()
 }

@@ -1191,7 +1191,9 @@ type SegmentReadRequest struct {
 	RevisedSegments *IndexRange `protobuf:"bytes,14,opt,name=revised_segments,json=revisedSegments,proto3" json:"revised_segments,omitempty"`
 	RevisionId      uint64      `protobuf:"varint,15,opt,name=revision_id,json=revisionId,proto3" json:"revision_id,omitempty"`
 	// For a departed validator, the number of texts to skip in the part, or in the block at offset. It includes withheld texts.
-	TextOffset    uint64 `protobuf:"varint,16,opt,name=text_offset,json=textOffset,proto3" json:"text_offset,omitempty"`
+	TextOffset uint64 `protobuf:"varint,16,opt,name=text_offset,json=textOffset,proto3" json:"text_offset,omitempty"`
+	// With RATIONALE_SET_HOT, ballots of the receiver from blocks that it lacks. They count as its only block, at height offset.
+	Ballots       []*SignedBallot `protobuf:"bytes,17,rep,name=ballots,proto3" json:"ballots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1338,6 +1340,13 @@ func (x *SegmentReadRequest) GetTextOffset() uint64 {
 	return 0
 }
 
+func (x *SegmentReadRequest) GetBallots() []*SignedBallot {
+	if x != nil {
+		return x.Ballots
+	}
+	return nil
+}
+
 // SegmentReadResponse has no data if the peer lacks it or is over its limit for the requester.
 type SegmentReadResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1361,8 +1370,10 @@ type SegmentReadResponse struct {
 	WithheldHeights *RangeList `protobuf:"bytes,11,opt,name=withheld_heights,json=withheldHeights,proto3" json:"withheld_heights,omitempty"`
 	// The text_offset for the rest of the part, or of the block at next_height. It is 0 if the answer ends at a boundary.
 	NextTextOffset uint64 `protobuf:"varint,12,opt,name=next_text_offset,json=nextTextOffset,proto3" json:"next_text_offset,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With RATIONALE_SET_HOT, the receiver's highest block.
+	HighestHeight uint64 `protobuf:"varint,13,opt,name=highest_height,json=highestHeight,proto3" json:"highest_height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SegmentReadResponse) Reset() {
@@ -1475,6 +1486,13 @@ func (x *SegmentReadResponse) GetWithheldHeights() *RangeList {
 func (x *SegmentReadResponse) GetNextTextOffset() uint64 {
 	if x != nil {
 		return x.NextTextOffset
+	}
+	return 0
+}
+
+func (x *SegmentReadResponse) GetHighestHeight() uint64 {
+	if x != nil {
+		return x.HighestHeight
 	}
 	return 0
 }
@@ -1983,7 +2001,7 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\fread_request\x18\x01 \x01(\v2\x1d.declog.v1.SegmentReadRequestH\x00R\vreadRequest\x12E\n" +
 	"\rread_response\x18\x02 \x01(\v2\x1e.declog.v1.SegmentReadResponseH\x00R\freadResponse\x121\n" +
 	"\bholdings\x18\x03 \x01(\v2\x13.declog.v1.HoldingsH\x00R\bholdingsB\x06\n" +
-	"\x04body\"\xef\x04\n" +
+	"\x04body\"\xa2\x05\n" +
 	"\x12SegmentReadRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1f\n" +
@@ -2007,9 +2025,10 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\vrevision_id\x18\x0f \x01(\x04R\n" +
 	"revisionId\x12\x1f\n" +
 	"\vtext_offset\x18\x10 \x01(\x04R\n" +
-	"textOffsetB\f\n" +
+	"textOffset\x121\n" +
+	"\aballots\x18\x11 \x03(\v2\x17.declog.v1.SignedBallotR\aballotsB\f\n" +
 	"\n" +
-	"_custodian\"\x82\x04\n" +
+	"_custodian\"\xa9\x04\n" +
 	"\x13SegmentReadResponse\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x12\n" +
@@ -2026,7 +2045,8 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\x15is_revision_collected\x18\n" +
 	" \x01(\bR\x13isRevisionCollected\x12?\n" +
 	"\x10withheld_heights\x18\v \x01(\v2\x14.declog.v1.RangeListR\x0fwithheldHeights\x12(\n" +
-	"\x10next_text_offset\x18\f \x01(\x04R\x0enextTextOffset\":\n" +
+	"\x10next_text_offset\x18\f \x01(\x04R\x0enextTextOffset\x12%\n" +
+	"\x0ehighest_height\x18\r \x01(\x04R\rhighestHeight\":\n" +
 	"\tRangeList\x12-\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x15.declog.v1.IndexRangeR\x06ranges\"\x8c\x01\n" +
 	"\bHoldings\x12@\n" +
@@ -2124,7 +2144,8 @@ var file_declog_v1_archive_proto_goTypes = []any{
 	(*Block)(nil),                  // 23: declog.v1.Block
 	(*Shard)(nil),                  // 24: declog.v1.Shard
 	(*IndexRange)(nil),             // 25: declog.v1.IndexRange
-	(Outcome)(0),                   // 26: declog.v1.Outcome
+	(*SignedBallot)(nil),           // 26: declog.v1.SignedBallot
+	(Outcome)(0),                   // 27: declog.v1.Outcome
 }
 var file_declog_v1_archive_proto_depIdxs = []int32{
 	2,  // 0: declog.v1.Segment.header:type_name -> declog.v1.Extent
@@ -2149,18 +2170,19 @@ var file_declog_v1_archive_proto_depIdxs = []int32{
 	19, // 19: declog.v1.ArchiveMessage.holdings:type_name -> declog.v1.Holdings
 	0,  // 20: declog.v1.SegmentReadRequest.rationale_set:type_name -> declog.v1.RationaleSet
 	25, // 21: declog.v1.SegmentReadRequest.revised_segments:type_name -> declog.v1.IndexRange
-	12, // 22: declog.v1.SegmentReadResponse.rationale_page:type_name -> declog.v1.RationalePage
-	18, // 23: declog.v1.SegmentReadResponse.withheld_heights:type_name -> declog.v1.RangeList
-	25, // 24: declog.v1.RangeList.ranges:type_name -> declog.v1.IndexRange
-	25, // 25: declog.v1.Holdings.missing_segments:type_name -> declog.v1.IndexRange
-	25, // 26: declog.v1.Holdings.missing_entries:type_name -> declog.v1.IndexRange
-	25, // 27: declog.v1.ArchiveStatus.lost_evidence:type_name -> declog.v1.IndexRange
-	26, // 28: declog.v1.SearchQuery.outcome:type_name -> declog.v1.Outcome
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	26, // 22: declog.v1.SegmentReadRequest.ballots:type_name -> declog.v1.SignedBallot
+	12, // 23: declog.v1.SegmentReadResponse.rationale_page:type_name -> declog.v1.RationalePage
+	18, // 24: declog.v1.SegmentReadResponse.withheld_heights:type_name -> declog.v1.RangeList
+	25, // 25: declog.v1.RangeList.ranges:type_name -> declog.v1.IndexRange
+	25, // 26: declog.v1.Holdings.missing_segments:type_name -> declog.v1.IndexRange
+	25, // 27: declog.v1.Holdings.missing_entries:type_name -> declog.v1.IndexRange
+	25, // 28: declog.v1.ArchiveStatus.lost_evidence:type_name -> declog.v1.IndexRange
+	27, // 29: declog.v1.SearchQuery.outcome:type_name -> declog.v1.Outcome
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_archive_proto_init() }
