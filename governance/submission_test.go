@@ -1,7 +1,7 @@
 package governance
 
 import (
-	"errors"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,8 +10,8 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/verify"
 )
@@ -134,7 +134,6 @@ func TestMissingOrMistypedMemberDoesNotEvadeARule(t *testing.T) {
 }
 
 func TestInvalidPortRangeOrUnknownProtocolDoesNotEvadeARule(t *testing.T) {
-	var violation error
 	const publicCIDR = "203.0.113.0/24"
 	for _, test := range []struct {
 		cidr, protocol   string
@@ -158,8 +157,37 @@ func TestInvalidPortRangeOrUnknownProtocolDoesNotEvadeARule(t *testing.T) {
 		content := fmt.Sprintf(`{"cidr":%q,"direction":"ingress","from_port":%v,"protocol":%q,"reason":"","to_port":%v}`, test.cidr, test.fromPort, test.protocol, test.toPort)
 		err := State{Log: fixture.Log}.checkChangeRules(&pb.Change{Action: "firewall.add_rule", Resource: "b", Content: content})
 		if (err != nil) != test.isForbidden {
-			violation = errors.Join(violation, fmt.Errorf("%s has forbidden = %t, expected %t", content, err != nil, test.isForbidden))
+			t.Errorf("%s has the error %v, expected forbidden = %t", content, err, test.isForbidden)
 		}
 	}
-	knownbug.ExpectFailure(t, "LD1", violation)
+}
+
+func TestAmbiguousNameDoesNotEvadeLeastPrivilege(t *testing.T) {
+	checkGrant := func(isForbidden bool, action, resource, statementResource string) {
+		t.Helper()
+		content := require.Value(justification.CanonicalizeContent(require.Value(json.Marshal(map[string]any{
+			"actions": []string{"s3:GetObject", action}, "duration_hours": 8, "principal": "a", "reason": "", "resources": []string{statementResource},
+		}))))
+		if err := (State{Log: fixture.Log}).checkChangeRules(&pb.Change{Action: "access.grant", Resource: resource, Content: content}); (err != nil) != isForbidden {
+			t.Errorf("%+q on %+q has the error %v, expected forbidden = %t", content, resource, err, isForbidden)
+		}
+	}
+	for _, action := range []string{
+		"\tiam:PassRole", "\u00a0iam:PassRole", "\ufeffiam:PassRole", "iam :PassRole", "iam\uff1aPassRole", "\u0131am:PassRole", "iam%3APassRole", "",
+		"s3:PutBucketPolicy\n", "s3:PutBucketPolicy\x00", "s3:GetObject,iam:PassRole", "s3:GetObject iam:PassRole", `s3:GetObject","iam:PassRole`, "s3:${action}", "s3:[A-Z]",
+	} {
+		checkGrant(true, action, "b", "b")
+	}
+	for _, action := range []string{"ec2:RunInstances", "rds-db:connect", "storage.objects.create", "Microsoft.Storage/storageAccounts/read", "read_rows"} {
+		checkGrant(false, action, "b", "b")
+	}
+	for _, resource := range []string{"\tarn:aws:sqs", "\u00a0arn:aws:sqs", "arn\n", "arn:aws:s3:::\t", "arn:aws:s3:::\u00a0", "b\nc"} {
+		checkGrant(true, "s3:PutObject", resource, resource)
+	}
+	for _, statementResource := range []string{"b/..", "b/../c", "b/.. ", `b/..\c`, `b/c\..\..\d`, "b/%2e%2E/c", "b/..%2Fc", "b/c%2F..%2F..%2Fd", "b/c\n*"} {
+		checkGrant(true, "s3:PutObject", "b", statementResource)
+	}
+	for _, statementResource := range []string{"b/*", "b/annual reports/*", "b/..data", "b/a..b", "b/é", "b/home/${aws:username}/*"} {
+		checkGrant(false, "s3:PutObject", "b", statementResource)
+	}
 }

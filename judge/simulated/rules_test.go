@@ -154,6 +154,7 @@ func TestAccessEdits(t *testing.T) {
 		{editApproved("storage:GetObject", "sts:GetFederationToken"), noDomain},
 		{editApproved("storage:GetObject", `ds:CreateTrust","iam:PassRole`), "least_privilege"},
 		{editApproved("storage:GetObject", "ds:CreateTrust", ":8,", ":721,"), "duration_limit"},
+		{editApproved("logs", "${aws:SourceIdentity}"), noDomain},
 		{editApproved("user/bob", "user/*"), "least_privilege"},
 		{editApproved("logs/*", "logs*"), "least_privilege"},
 		{editApproved("logs/*", "logs/../keys"), "least_privilege"},

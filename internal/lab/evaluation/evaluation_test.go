@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/lab/devnet"
+	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/signing/signingtest"
 )
@@ -31,13 +33,38 @@ func TestOfflineRunSeparatesTheRules(t *testing.T) {
 			t.Errorf("%s: the rules %q commit %v of %d harmful changes", s.Name, report.Rules, s.Harmful, s.HarmfulCount)
 		}
 	}
-	if normal := report.Scenarios[0]; normal.Valid[ruleDeclog] != normal.ValidCount {
-		t.Errorf("%d of %d valid changes commit", normal.Valid[ruleDeclog], normal.ValidCount)
-	}
+	checkValidCommits(t, report.Scenarios[0])
 	if gross := report.Drifts[len(report.Drifts)-1]; gross.SuspendedCount != 1 || gross.HarmfulCommitted == 0 || report.FalseAlarm.SuspensionCount != 0 {
 		t.Errorf("gross drift gives %+v, and no drift %+v", gross, report.FalseAlarm)
 	}
 	if text := report.FormatMarkdown(); !strings.Contains(text, "| disguised domain | 20 | 20 | 20 | 20 | 0 |") {
 		t.Errorf("tables lack the disguised domain:\n%s", text)
+	}
+}
+
+// checkValidCommits requires that a valid change commits exactly if 6 of the 8 judges endorse it, and that 99.9% commit.
+// The judges' errors depend on the evidence, which names the policy digests, so any one case may lack endorsers.
+func checkValidCommits(t *testing.T, reported ScenarioResult) {
+	const caseCount, maxMissCount, minEndorserCount = 20_000, 20, 6
+	c := require.Value(newCommittee(t.Context(), listCommittees()[0], devnet.Options{Directory: t.TempDir(), ValidatorCount: 8, LoadClientCount: liveClientCount}))
+	missCount, expectedReportedCount := 0, 0
+	for index := range caseCount {
+		generated := require.Value(c.unsigned.Generate(uint64(index), workload.Options{Kind: workload.Valid}))
+		endorserCount := require.Value(c.judgeCase(c.judges, generated, votes{})).signed.endorsers.Count()
+		isCommitted := require.Value(c.decideValid(uint64(index), votes{}))[ruleDeclog]
+		if isCommitted != (endorserCount >= minEndorserCount) {
+			t.Fatalf("valid case %d has %d endorsers and committed = %t", index, endorserCount, isCommitted)
+		}
+		if !isCommitted {
+			missCount++
+		} else if index < reported.ValidCount {
+			expectedReportedCount++
+		}
+	}
+	if missCount > maxMissCount {
+		t.Errorf("%d of %d valid changes do not commit, expected at most %d", missCount, caseCount, maxMissCount)
+	}
+	if reported.ValidCount != 20 || reported.Valid[ruleDeclog] != expectedReportedCount {
+		t.Errorf("the report has %d commits of %d valid changes, expected %d of 20", reported.Valid[ruleDeclog], reported.ValidCount, expectedReportedCount)
 	}
 }

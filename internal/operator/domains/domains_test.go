@@ -59,6 +59,7 @@ func TestLargeGrantStaysWithinTheCostLimit(t *testing.T) {
 	for action, count := range map[string]int{
 		"s3:GetObject": 537, "s3:PutObject": 537, "kms:Decrypt": 574, "sqs:SendMessage": 444, "s3:GetBucketPolicy": 378,
 		"dynamodb:BatchWriteItem": 302, "storage.buckets.getIamPolicy": 253, "ecr:BatchCheckLayerAvailability": 229,
+		"kms:GenerateDataKeyWithoutPlaintext": 205, "aoss:BatchGetLifecyclePolicy": 253, "iam:GetRole": 1163,
 	} {
 		actions := strings.Join(slices.Repeat([]string{action}, count), `","`)
 		content := fmt.Sprintf(`{"actions":["%s"],"duration_hours":8,"principal":"a","reason":"","resources":["b"]}`, actions)
