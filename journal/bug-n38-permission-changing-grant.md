@@ -14,4 +14,6 @@ A wider denylist was tried first, against the AWS access levels in the data of s
 
 **Cost.** Most write actions now need operators: of the 12,137 in that data, 130 commit. The policy is part of a receipt, so the worst-case receipt of a grant grows by 3.1 KB, and the limit of the size test by 2.95 KB.
 
-**Regression.** At first, grants of about 100 actions exceeded the cost limit of `match`, because CEL charges each action for the length of each pattern. Short patterns now select among the long ones, which accounts for 0.7 KB of the growth. For each of twelve actions, revision 3 endorses at least as many copies as revision 2; see `TestLargeGrantStaysWithinTheCostLimit`. That does not hold for an action that needs most of the patterns: 200 copies of `kms:GenerateDataKeyWithoutPlaintext` now escalate.
+**Regression.** At first, grants of about 100 actions exceeded the cost limit of `match`, because CEL charges each action for the length of each pattern. Short patterns now select among the long ones, which accounts for 0.7 KB of the growth. A model then found that 200 copies of `kms:GenerateDataKeyWithoutPlaintext` still escalated, so only reads now pay for the pattern of credentials.
+For each measured action, revision 3 endorses at least as many copies as revision 2, here 247 against 205; see `TestLargeGrantStaysWithinTheCostLimit`.
+Of the actions that now escalate, a write whose name has a word such as `Policy` or `Attribute` still costs more: operators can approve 200 copies of `ec2:ModifyInstanceAttribute`, where revision 2 committed 262.
