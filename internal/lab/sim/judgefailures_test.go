@@ -144,3 +144,37 @@ func TestBacklogOfAReturningLineageExtendsTheDeadline(t *testing.T) {
 		s.checkCommit(pending, commitDeadline, "")
 	})
 }
+
+func TestRepeatedFailureOfAReturningLineageDoesNotExtendTheDeadline(t *testing.T) {
+	t.Parallel()
+	for name, repeated := range map[string]judgeFailure{
+		"final error":     {reason: pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE, sparesProbe: true},
+		"retryable error": {err: errModelDown, sparesProbe: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runJudgeFailureScenario(t, func(s *lineageScenario, failure *judgeFailure, submit func() *request) {
+				failure.err = errModelDown
+				pending := submit()
+				s.runFor(6 * time.Second)
+				*failure, pending.isBorderline = repeated, true // The checker does not see retryable errors.
+				if outcome := pending.waitForOutcome(time.Duration(s.log.Parameters.GetDecisionDeadlineMs())*time.Millisecond + commitDeadline); outcome != pb.Outcome_OUTCOME_ESCALATED {
+					s.failf("the outcome is %v, expected an escalation", outcome)
+				}
+			})
+		})
+	}
+}
+
+func TestSecondOutageDoesNotEscalateTheBacklog(t *testing.T) {
+	runJudgeFailureScenario(t, func(s *lineageScenario, failure *judgeFailure, submit func() *request) {
+		failure.err = errModelDown
+		pending := submit()
+		s.runFor(6 * time.Second)
+		*failure = judgeFailure{err: &judge.TransientError{IsRateLimit: true, Cause: errors.New("status 429")}, sparesProbe: true}
+		s.runFor(time.Duration(s.log.Parameters.GetDecisionDeadlineMs())*time.Millisecond + 5*time.Second)
+		*failure = judgeFailure{reason: pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE}
+		s.runFor(10 * time.Second)
+		*failure = judgeFailure{}
+		s.checkCommit(pending, commitDeadline, "")
+	})
+}

@@ -3,6 +3,7 @@ package ledger
 import (
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
@@ -18,7 +19,7 @@ func (l *Ledger) isInBacklog(p *proposal, tally policy.Tally) bool {
 	}
 	behind := l.responsive.Subtract(p.votes.getVoters())
 	// A judge's failure from during an outage stays in the table while the repeated call is queued.
-	recovered := l.outage.findRecoveredSince(p.firstPosition.Height)
+	recovered := l.findRepeatingValidators(p)
 	for _, row := range p.votes.abstentions {
 		if row.isJudgeFailure() {
 			behind = behind.Union(row.validators.Intersect(l.responsive).Intersect(recovered))
@@ -31,6 +32,21 @@ func (l *Ledger) isInBacklog(p *proposal, tally policy.Tally) bool {
 	}
 	tally.Endorsers = tally.Endorsers.Union(behind)
 	return behind.Count() > l.log.ByzantineCount && p.domain.Rule.EvaluateTally(tally).Outcome == pb.Outcome_OUTCOME_COMMITTED
+}
+
+// findRepeatingValidators returns the validators that may still have to repeat a call that failed during an outage.
+func (l *Ledger) findRepeatingValidators(p *proposal) validatorset.Set {
+	return l.outage.findRecoveredSince(p.firstPosition.Height).Subtract(p.failureNotices)
+}
+
+// AwaitsRepeatedCall reports whether the attempt's deadline is extended, and the validator's judge failure counts as a queued call.
+func (l *Ledger) AwaitsRepeatedCall(attemptID signing.Digest, validator int) bool {
+	attempt := l.FindAttempt(attemptID)
+	if attempt == nil {
+		return false
+	}
+	p := attempt.proposal
+	return p.available != nil && p.needsVotes() && l.isPastDeadline(p) && l.findRepeatingValidators(p).Contains(validator)
 }
 
 func (o *outageState) recordUnusableHeight(height uint64) {

@@ -1,10 +1,9 @@
 package ledger
 
 import (
-	"errors"
 	"testing"
 
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
+	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
@@ -40,11 +39,13 @@ func TestFinalErrorOfARecoveredLineageDoesNotExtendTheDeadline(t *testing.T) {
 	h.reportUnusable(validatorset.Set{})
 	h.requireWaitingDomains()
 	h.requirePending(id)
-	h.queueVote(lastLineage, id, failure)
-	h.runFor(2 * h.Log.Parameters.GetDecisionDeadlineMs())
-	var violation error
-	if h.ledger.FindAttempt(id) != nil {
-		violation = errors.New("the proposal is pending twice decision_deadline_ms after the repeated judge calls failed")
-	}
-	knownbug.ExpectFailure(t, "LD3", violation)
+	h.queueVote(lastLineage, id, failure) // A retransmission does not show that the repeated call has ended.
+	h.runFor(h.Log.Parameters.GetDecisionDeadlineMs())
+	notice := ballot.Statement{Confirmations: []ballot.Confirmation{ballot.NewFailureNotice()}}
+	h.queueStatement(everyone.Subtract(lastLineage).Union(validatorset.New(7, 15)), id, notice)
+	h.runFor(1_000)
+	requireEqual(t, "wait for validator 15", h.ledger.AwaitsRepeatedCall(id, 15), false)
+	requireEqual(t, "wait for validator 23", h.ledger.AwaitsRepeatedCall(id, 23), true)
+	h.queueStatement(validatorset.New(23), id, notice)
+	h.requireDecision(h.executeBlock(10), escalated, pb.EscalationReason_ESCALATION_REASON_LINEAGE_MINIMUM)
 }

@@ -203,7 +203,7 @@ func (l *Ledger) restoreProposal(message *pb.SnapshotProposal) ([]*Attempt, erro
 	}
 	l.addProposal(p)
 	p.votes.restoreMessage(message.GetVotes(), bitmaps)
-	p.votes.excluded = bitmaps.decodeSet(message.GetExcluded())
+	p.votes.excluded, p.failureNotices = bitmaps.decodeSet(message.GetExcluded()), bitmaps.decodeSet(message.GetFailureNotices())
 	for _, source := range message.GetRefutations() {
 		if int(source.GetRejecter()) >= len(l.validators) {
 			return nil, fmt.Errorf("refutation names validator %d, but there are %d validators", source.GetRejecter(), len(l.validators))

@@ -259,5 +259,6 @@ func (p *proposal) writeMessage(w *wire.Writer) {
 		w.WriteSet(2, &p.refutations[index].refutedBy)
 		w.EndMessage(refutationStart)
 	}
+	w.WriteSet(22, &p.failureNotices)
 	w.EndMessage(proposalStart)
 }

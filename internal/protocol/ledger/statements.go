@@ -37,8 +37,9 @@ type stagedVotes struct {
 	// isChanged is set if the statements can affect the proposal's evaluation.
 	isChanged bool
 	table     voteTable
-	// refutations stay outside the table, because their effect depends on the block's version.
-	refutations []refutation
+	// refutations and failureNotices stay outside the table, because their effect depends on the block's version.
+	refutations    []refutation
+	failureNotices validatorset.Set
 }
 
 func (s *stagedVotes) fitsProposal() bool { return len(s.table.rows) <= cap(s.proposal.votes.rows) }
@@ -161,6 +162,8 @@ func (s *stagedStatements) tallyVotes(staged *stagedVotes) {
 		for _, confirmation := range s.columns.index.GetConfirmations(&vote.IndexedVote) {
 			if rejecter, isRefutation := s.columns.index.ParseRefutation(confirmation); isRefutation {
 				staged.refutations = mergeRefutation(staged.refutations, refutation{rejecter: rejecter, refutedBy: validatorset.New(int(vote.validator))})
+			} else if s.columns.index.IsFailureNotice(confirmation) {
+				staged.failureNotices.Add(int(vote.validator))
 			}
 		}
 	}
@@ -207,6 +210,9 @@ func (l *Ledger) applyStatements() {
 		}
 		p.votes = staged.table
 		l.applyRefutations(p, staged.refutations)
+		if l.hasVersion3Rules() {
+			p.failureNotices.AddAll(&staged.failureNotices)
+		}
 	}
 	for _, vote := range l.staged.timedVotes {
 		l.recordVoteLatency(vote)

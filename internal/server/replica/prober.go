@@ -29,6 +29,7 @@ type proberHost interface {
 	syncProbeWrite(done func())
 	requestHeartbeat()
 	handleJudgeRecovery()
+	queueFailureNotices()
 }
 
 // prober sends and answers the probes behind the reports of lineage outages.
@@ -92,6 +93,9 @@ func (p *prober) probeJudge() {
 	p.judge.SyncBaseline(p.config.ProbeBaseline, p.host.getJudgeVersion())
 	if p.judge.TakeRecovery() {
 		p.host.handleJudgeRecovery()
+	}
+	if p.judge.IsHealthy() {
+		p.host.queueFailureNotices()
 	}
 	p.stateJudgeHealth()
 	if p.config.ProbeJudge == nil || !p.judge.StartProbe() {
@@ -181,5 +185,7 @@ func (r *Replica) syncProbeWrite(done func()) {
 }
 
 func (r *Replica) handleJudgeRecovery() { r.voter.HandleJudgeRecovery() }
+
+func (r *Replica) queueFailureNotices() { r.voter.QueueFailureNotices() }
 
 func (r *Replica) requestHeartbeat() { r.outbox.RequestHeartbeat() }

@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	"github.com/pilgrim-cloud/declog/judge"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -21,7 +22,8 @@ func (v *Voter) handleJudgeFailure(t *task, reason pb.AbstentionReason, err erro
 	}
 	t.awaitsRecovery = err == nil && reason == pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE
 	// A rate limit is a backlog, for which the ledger extends the deadline only if the validator has not abstained.
-	if t.vote == nil && (err == nil || t.retryDelay > 0 && !judge.IsRateLimit(err)) {
+	t.hasFailedSinceRecovery = err == nil || t.retryDelay > 0 && !judge.IsRateLimit(err)
+	if t.vote == nil && t.hasFailedSinceRecovery {
 		if reason != pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT {
 			reason = pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE // The ledger takes a version mismatch as final.
 		}
@@ -41,10 +43,26 @@ func (v *Voter) handleJudgeFailure(t *task, reason pb.AbstentionReason, err erro
 func (v *Voter) HandleJudgeRecovery() {
 	v.activateParked(math.MaxInt64)
 	for _, t := range v.orderedTasks {
+		t.hasFailedSinceRecovery, t.retryDelay = false, 0
 		if t.awaitsRecovery {
 			v.restartJudging(t)
 		}
 	}
+}
+
+// QueueFailureNotices ends the ledger's wait for the repeated calls that have failed too. The judge must have worked
+// since its last failure: otherwise the start of another outage would escalate the backlog.
+func (v *Voter) QueueFailureNotices() {
+	for _, t := range v.orderedTasks {
+		if v.needsFailureNotice(t) && t.sentSequence == 0 && len(t.confirmations) == 0 {
+			t.confirmations = append(t.confirmations, ballot.NewFailureNotice())
+			v.markUnsent(t)
+		}
+	}
+}
+
+func (v *Voter) needsFailureNotice(t *task) bool {
+	return t.hasFailedSinceRecovery && v.config.Speculative.AwaitsRepeatedCall(t.id, v.config.Self)
 }
 
 func (v *Voter) restartJudging(t *task) {

@@ -34,6 +34,8 @@ type judgment struct {
 	inheritedVote *pb.Vote
 	// awaitsRecovery is set if the judge has failed on this case.
 	awaitsRecovery bool
+	// hasFailedSinceRecovery is set if the latest call ended after the judge's last recovery, with a failure that causes an abstention.
+	hasFailedSinceRecovery bool
 	// retryDelay is the backoff after the last failed call, or 0.
 	retryDelay     time.Duration
 	isJudgeStarted bool
@@ -80,7 +82,7 @@ func (v *Voter) callJudge(t *task) {
 	v.judgeCallCount++
 	endWork := v.delay.beginWork()
 	v.config.Judge(t.judged, func(result judge.Judgment, err error) {
-		t.judging = nil
+		t.judging, t.hasFailedSinceRecovery = nil, false
 		v.delay.recordJudgeTime(v.config.GetElapsed() - startedAt)
 		v.judgeQueue.FinishCall(&t.call, err, v.config.GetElapsed())
 		if !t.isRemoved { // Otherwise the call was canceled.

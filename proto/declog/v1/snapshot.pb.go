@@ -1022,9 +1022,11 @@ type SnapshotProposal struct {
 	// Since version 3, and only for a canary: the waiting time that counts in addition to that of the vote clock.
 	ExtraWaitMs int64 `protobuf:"varint,20,opt,name=extra_wait_ms,json=extraWaitMs,proto3" json:"extra_wait_ms,omitempty"`
 	// Since version 3. In order of first use.
-	Refutations   []*SnapshotRefutation `protobuf:"bytes,21,rep,name=refutations,proto3" json:"refutations,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Refutations []*SnapshotRefutation `protobuf:"bytes,21,rep,name=refutations,proto3" json:"refutations,omitempty"`
+	// Since version 3. Bitmap of the validators whose judges have failed on the case since their recovery.
+	FailureNotices []byte `protobuf:"bytes,22,opt,name=failure_notices,json=failureNotices,proto3" json:"failure_notices,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SnapshotProposal) Reset() {
@@ -1200,6 +1202,13 @@ func (x *SnapshotProposal) GetExtraWaitMs() int64 {
 func (x *SnapshotProposal) GetRefutations() []*SnapshotRefutation {
 	if x != nil {
 		return x.Refutations
+	}
+	return nil
+}
+
+func (x *SnapshotProposal) GetFailureNotices() []byte {
+	if x != nil {
+		return x.FailureNotices
 	}
 	return nil
 }
@@ -1477,7 +1486,7 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"used_at_ms\x18\x02 \x01(\x03R\busedAtMs\x124\n" +
 	"\x17used_at_steady_clock_ms\x18\x1e \x01(\x03R\x13usedAtSteadyClockMs\x12*\n" +
 	"\x11retained_until_ms\x18\x1f \x01(\x03R\x0fretainedUntilMs\x12+\n" +
-	"\x11long_fingerprints\x18  \x01(\bR\x10longFingerprints\"\xa7\a\n" +
+	"\x11long_fingerprints\x18  \x01(\bR\x10longFingerprints\"\xd0\a\n" +
 	"\x10SnapshotProposal\x12B\n" +
 	"\x0fsigned_proposal\x18\x01 \x01(\v2\x19.declog.v1.SignedProposalR\x0esignedProposal\x12#\n" +
 	"\rpolicy_digest\x18\x02 \x01(\fR\fpolicyDigest\x12!\n" +
@@ -1501,7 +1510,8 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\rwidened_at_ms\x18\x12 \x01(\x03R\vwidenedAtMs\x128\n" +
 	"\x18confirmation_deadline_ms\x18\x13 \x01(\x03R\x16confirmationDeadlineMs\x12\"\n" +
 	"\rextra_wait_ms\x18\x14 \x01(\x03R\vextraWaitMs\x12?\n" +
-	"\vrefutations\x18\x15 \x03(\v2\x1d.declog.v1.SnapshotRefutationR\vrefutations\"O\n" +
+	"\vrefutations\x18\x15 \x03(\v2\x1d.declog.v1.SnapshotRefutationR\vrefutations\x12'\n" +
+	"\x0ffailure_notices\x18\x16 \x01(\fR\x0efailureNotices\"O\n" +
 	"\x12SnapshotRefutation\x12\x1a\n" +
 	"\brejecter\x18\x01 \x01(\rR\brejecter\x12\x1d\n" +
 	"\n" +
