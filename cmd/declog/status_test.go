@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -152,8 +153,11 @@ func TestStatusReportsTheEffectsOfLostObjectStores(t *testing.T) {
 	for validator := range 4 {
 		path := filepath.Join(c.GetDataDirectory(validator), "archive")
 		require.NoError(t, c.Pause(validator))
-		require.NoError(t, os.RemoveAll(path))
-		require.NoError(t, os.WriteFile(path, nil, 0o600))
+		replaceDirectory := func() error { return errors.Join(os.RemoveAll(path), os.WriteFile(path, nil, 0o600)) }
+		for retryCount := 0; replaceDirectory() != nil && retryCount < 100; retryCount++ {
+			time.Sleep(statusInterval) // SIGSTOP is asynchronous, so the validator can still create a file.
+		}
+		require.NoError(t, replaceDirectory())
 		require.NoError(t, c.Resume(validator))
 	}
 	c.waitForStatus(console.ExitFailure, `firewall cannot commit \(unavailable\): the hot window is full`)
