@@ -21,8 +21,9 @@ var ErrLineageUnavailable = errors.New("a lineage is in an outage")
 type outageState struct {
 	// reports holds, by validator, the unusable_validators of its ordered ballot with the highest sequence.
 	reports []validatorset.Set
-	// unusable holds the validators that the fresh reports of an ordering quorum name.
+	// unusable holds the validators that the reports of an ordering quorum name. Stale reports allow no automatic waiver.
 	unusable validatorset.Set
+	isStale  bool
 	// logged holds the latest entry of each outage that has not ended, in the order in which they began.
 	logged []*pb.Outage
 	// lastUnusableHeights is nil, or holds by validator the height of the latest block in which it was unusable during a logged outage.
@@ -62,7 +63,7 @@ func (l *Ledger) listAwaitedLineages(d *domain) []string {
 	return d.Rule.ListMissedMinimums(l.getUsable(), l.findWaivedLineage(d))
 }
 
-// GetUnusable returns the validators that the fresh reports of an ordering quorum name.
+// GetUnusable returns the validators that the reports of an ordering quorum name.
 func (l *Ledger) GetUnusable() validatorset.Set { return l.outage.unusable }
 
 func (l *Ledger) getUsable() validatorset.Set {
@@ -104,7 +105,11 @@ func (l *Ledger) updateOutages(elapsedMs int64) {
 	}
 	o.budget.prune(l.steadyMs)
 	l.updateWaiver()
-	if unusable := l.findUnusable(); unusable != o.unusable {
+	var previous, unusable validatorset.Set
+	if l.hasVersion3Rules() {
+		previous = o.unusable
+	}
+	if unusable, o.isStale = l.findUnusable(previous); unusable != o.unusable {
 		o.unusable = unusable
 		l.markVotingChanged()
 	}
@@ -112,7 +117,7 @@ func (l *Ledger) updateOutages(elapsedMs int64) {
 		return
 	}
 	observed := l.observeOutages()
-	if waived := l.selectWaived(observed); waived != nil {
+	if waived := l.selectWaived(observed); waived != nil && !o.isStale {
 		waived.Waived = true
 	}
 	// A waiver ends at a lower index than the next one begins.
@@ -253,6 +258,9 @@ func (l *Ledger) selectWaived(observed []*pb.Outage) *pb.Outage {
 func (o *outageState) buildState() *pb.OutageState {
 	state := &pb.OutageState{Outages: o.logged, Waiver: o.waiver, Usage: o.budget.buildState(), BlockingScores: o.blocking.BuildState()}
 	state.ExpiredWaiver, state.WaiverEndSteadyClockMs, state.LastUnusableHeights = o.expiredWaiver, o.waiverEndMs, slices.Clone(o.lastUnusableHeights)
+	if o.isStale {
+		state.StaleUnusableValidators = o.unusable.Encode()
+	}
 	for validator, report := range o.reports {
 		if !report.IsEmpty() {
 			state.Reports = append(state.Reports, &pb.OutageReport{Validator: uint32(validator), UnusableValidators: report.Encode()})
@@ -273,7 +281,7 @@ func (l *Ledger) restoreOutages(state *pb.OutageState) error {
 		}
 		o.reports[report.GetValidator()] = bitmaps.decodeSet(report.GetUnusableValidators())
 	}
-	o.unusable = l.findUnusable()
+	o.unusable, o.isStale = l.findUnusable(bitmaps.decodeSet(state.GetStaleUnusableValidators()))
 	return bitmaps.err
 }
 

@@ -114,6 +114,34 @@ func TestOmittedBallotsProlongNoOutage(t *testing.T) {
 	h.requireOutageEntries(h.runFor(3_001), "lineage-0 0 false")
 }
 
+// executeBlockWithFastClocks executes a block in which the clocks of 22 validators, one more than t, are a minute ahead.
+func (h *harness) executeBlockWithFastClocks() *Result {
+	h.online = newSpan(22, validatorCount)
+	for validator := range newSpan(0, 22).All() {
+		h.extraBallots = append(h.extraBallots, h.signBallot(validator, h.height+1, h.nowMs+60_000))
+	}
+	return h.executeBlock(500)
+}
+
+func TestClockErrorEndsTheAutomaticWaiverButNotTheOutage(t *testing.T) {
+	h := newHarness(t, continueAccessAndFirewall)
+	h.requireOutageEntries(h.reportUnusable(firstLineage), "lineage-0 3 true")
+	h.requireOutageEntries(h.executeBlockWithFastClocks(), "lineage-0 3 false")
+	for range 20 {
+		h.requireOutageEntries(h.executeBlockWithFastClocks())
+	}
+	h.requireWaitingDomains("access", "deletion", "firewall")
+	h.setReports(newSpan(0, 42), firstLineage)
+	h.requireOutageEntries(h.executeBlockWithFastClocks(), "lineage-0 0 false")
+}
+
+func TestClockErrorEndsAnOutageInVersion2(t *testing.T) {
+	h := newHarness(t)
+	h.blockVersion = version2
+	h.reportUnusable(firstLineage)
+	h.requireOutageEntries(h.executeBlockWithFastClocks(), "lineage-0 0 false")
+}
+
 func TestMalformedReportNamesNobody(t *testing.T) {
 	h := newHarness(t, continueAccessAndFirewall)
 	h.requireOutageEntries(h.reportUnusable(firstLineage.Union(validatorset.New(validatorCount))))

@@ -14,20 +14,36 @@ func (o *outageState) recordReport(source *pb.Ballot) {
 	o.reports[source.GetValidator()] = report
 }
 
-// findUnusable returns the validators that the fresh reports of an ordering quorum name. A report is fresh if it was
-// both signed and ordered within the responsive window, so a leader gains nothing by withholding it or its successor.
-func (l *Ledger) findUnusable() (unusable validatorset.Set) {
-	var reportCounts [validatorset.MaxValidators]uint16
-	oldestMs, quorumSize := l.timeMs-l.log.Parameters.GetResponsiveWindowMs(), l.log.Committee.GetQuorumSize()
+// findFreshReporters returns the validators whose reports were both signed and ordered within the responsive window.
+// A leader gains nothing by withholding such a report or its successor.
+func (l *Ledger) findFreshReporters() (reporters validatorset.Set, isQuorum bool) {
+	oldestMs := l.timeMs - l.log.Parameters.GetResponsiveWindowMs()
 	for reporter := range l.responsive.All() {
-		if l.validators[reporter].timestampMs < oldestMs {
-			continue
+		if l.validators[reporter].timestampMs >= oldestMs {
+			reporters.Add(reporter)
 		}
+	}
+	return reporters, reporters.Count() >= l.log.Committee.GetQuorumSize()
+}
+
+// findUnusable returns the validators that the fresh reports of an ordering quorum name. If too few reports are fresh, as at
+// a clock error, it returns as stale those of previous that the latest reports of an ordering quorum still name.
+func (l *Ledger) findUnusable(previous validatorset.Set) (unusable validatorset.Set, isStale bool) {
+	if reporters, isQuorum := l.findFreshReporters(); isQuorum {
+		return l.findReportedByQuorum(reporters), false
+	}
+	return l.findReportedByQuorum(validatorset.NewRange(len(l.validators))).Intersect(previous), true
+}
+
+func (l *Ledger) findReportedByQuorum(reporters validatorset.Set) (reported validatorset.Set) {
+	var reportCounts [validatorset.MaxValidators]uint16
+	quorumSize := l.log.Committee.GetQuorumSize()
+	for reporter := range reporters.All() {
 		for validator := range l.outage.reports[reporter].All() {
 			if reportCounts[validator]++; int(reportCounts[validator]) == quorumSize {
-				unusable.Add(validator)
+				reported.Add(validator)
 			}
 		}
 	}
-	return unusable
+	return reported
 }
