@@ -15,8 +15,10 @@ Found by a model that tested the [fix of LB2](bug-lb2-mistyped-direction-evades-
 
 **Tests.** `TestInvalidPortRangeOrUnknownProtocolDoesNotEvadeARule`, `TestAmbiguousNameDoesNotEvadeLeastPrivilege`, `TestAccessEdits`.
 
-**A wrong test.** The fix was undone once, because `TestOfflineRunSeparatesTheRules` then committed 19 of 20 valid changes. The evidence names the policy digests, so each new digest redraws the simulated judges' errors.
+**Two wrong tests.** The fix was undone once, because `TestOfflineRunSeparatesTheRules` then committed 19 of 20 valid changes. The evidence names the policy digests, so each new digest redraws the simulated judges' errors.
 The miss had 5 of 8 endorsers, where the rule needs 6. With the earlier digests, 3 of 20,000 cases have that too.
 The test now requires, of 20,000 cases, that each commits exactly if it has 6 endorsers, that 99.9% commit, and that the report counts exactly the commits among the first 20.
+
+In `TestValidatorsRefuteInventedRejections`, a scripted judge did not tell the checker of its rejection. That went unnoticed while the commit preceded the rejection's confirmation. It now records it.
 
 **Cost.** It needs the new policy revisions. Public ingress for SCTP, an unlisted protocol or port 0 alone is refused, and so is an action with a space.

@@ -43,6 +43,7 @@ func TestValidatorsRefuteInventedRejections(t *testing.T) {
 				switch slices.Index(s.lineage, p.node) {
 				case 0, 1, 2, 3, 4:
 				case 5:
+					p.requestsByID[c.ProposalID].recordVerdict(p.validator, rejection.GetVerdict())
 					p.RunAfter(0, func() { done(judge.Judgment{Vote: rejection}, nil) })
 				case 6, 7: // They supply the minimum, so all rejections precede the commit.
 					p.RunAfter(500*time.Millisecond, func() { startCall(c, done) })
