@@ -15,6 +15,7 @@ At the same interval, the ledger continues each validator's exclusion score over
 **Tests.** `TestWithheldVotesDelayNoSuspension`, `TestWithheldVotesDelayNoExclusion`. `TestLateEndorsementsOfCanariesStillExclude` guards against the rejected fix.
 
 **What remains.** A withheld vote still delays the entries of other canaries by half the judge timeout, because a liar cannot be told from a slow judge. They authorize nothing.
+An entry is immutable, so an earlier one would lose the late endorsements that exclude a slow validator. `TestWithheldVotesDelayNoEntryOfACanary` is expected to fail.
 A lying validator recognizes a canary by its client, whose signature it must check. That lets it avoid only its own exclusion.
 
 **Cost.** Blocks of version 3.

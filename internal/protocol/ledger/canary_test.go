@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
@@ -50,6 +51,17 @@ func TestWithheldVotesDelayNoSuspension(t *testing.T) {
 	h.startCanaries(15, everyone)
 	h.runFor(500)
 	requireEqual(t, "suspended", h.getFirewallDrift().GetSuspended(), true)
+}
+
+func TestWithheldVotesDelayNoEntryOfACanary(t *testing.T) {
+	h := newHarness(t, addCanaryRole)
+	id := h.startCanaries(1, validatorset.Set{})[0]
+	h.runFor(10_000)
+	var violation error
+	if h.ledger.FindAttempt(id) != nil {
+		violation = fmt.Errorf("a canary that lacks %d votes has no entry after 10 s", h.Log.ByzantineCount)
+	}
+	knownbug.ExpectFailure(t, "P6", violation)
 }
 
 func TestLateEndorsementsOfCanariesStillExclude(t *testing.T) {

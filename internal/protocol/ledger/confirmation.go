@@ -1,6 +1,9 @@
 package ledger
 
 import (
+	"bytes"
+	"slices"
+
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/validatorset"
@@ -38,6 +41,13 @@ func (l *Ledger) awaitConfirmations(p *proposal, tally policy.Tally, result poli
 		l.result.NeedConfirmation = append(l.result.NeedConfirmation, p.available.ID)
 	}
 	return true
+}
+
+// awaitsRedactedEvidence reports whether an overdue wait for confirmations may never end, because no validator obtains a redacted bundle again.
+func (l *Ledger) awaitsRedactedEvidence(p *proposal) bool {
+	return l.steadyMs >= p.confirmationDeadlineMs && l.isPastDeadline(p) && slices.ContainsFunc(l.redactedBundles, func(redacted *pb.RedactedBundle) bool {
+		return bytes.Equal(redacted.GetManifestDigest(), p.signed.GetProposal().GetManifestDigest())
+	})
 }
 
 // confirmRejections returns the tally once every rejection that is not refuted is valid.

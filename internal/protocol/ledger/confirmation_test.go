@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
@@ -66,6 +67,21 @@ func TestCommitWaitsForSlowConfirmationsOfOrderedDissent(t *testing.T) {
 	requireIDs(t, "NeedConfirmation", requests, id)
 	h.queueConfirmations(newSpan(9, 16), id)
 	h.requireDecision(h.executeBlock(0), escalated, pb.EscalationReason_ESCALATION_REASON_LINEAGE_DISSENT)
+}
+
+func TestRedactionLimitsTheWaitForConfirmations(t *testing.T) {
+	h := newHarness(t)
+	id := h.orderUnconfirmedDissent()
+	redactBundle := func(index uint64, manifestDigest []byte) {
+		itemDigest := signing.Hash("item", manifestDigest)
+		decision := &pb.Decision{SignedProposal: &pb.SignedProposal{Proposal: &pb.Proposal{ManifestDigest: manifestDigest}}, Encoding: &pb.Encoding{ShardRoot: manifestDigest}}
+		draft := require.Value(h.ledger.GetGovernance().DraftRedaction("", [][]byte{itemDigest[:]}, &pb.Entry{Index: index, Decision: decision}))
+		h.applyAction(h.SignAction(draft.GetAction(), "operator-0", "operator-1"))
+	}
+	redactBundle(0, id[:])
+	h.runFor(2 * h.Log.Parameters.GetDecisionDeadlineMs())
+	redactBundle(1, h.requirePending(id).Header.GetSignedProposal().GetProposal().GetManifestDigest())
+	requireEqual(t, "escalation reason", h.entries[len(h.entries)-1].Entry.GetDecision().GetEscalationReason(), pb.EscalationReason_ESCALATION_REASON_REVOKED)
 }
 
 func TestRefutedRejectionsDelayNoCommit(t *testing.T) {

@@ -73,6 +73,10 @@ func (l *Ledger) evaluateVotes(p *proposal) {
 	tally := l.buildTally(p)
 	if result := p.domain.Rule.EvaluateTally(tally); result.Outcome != pb.Outcome_OUTCOME_UNSPECIFIED {
 		if l.awaitConfirmations(p, tally, result) {
+			if l.awaitsRedactedEvidence(p) {
+				l.decideProposal(p, policy.Result{Outcome: pb.Outcome_OUTCOME_ESCALATED, Reason: pb.EscalationReason_ESCALATION_REASON_REVOKED})
+				return
+			}
 			// A later stage has higher rejection budgets, so it may commit whatever the confirmations.
 			p.votes.irrelevantCount = min(l.updateStage(p, tally), 0)
 			return
