@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/hashicorp/hcl/v2"
+	"github.com/hashicorp/hcl/v2/ext/customdecode"
 	"github.com/hashicorp/hcl/v2/ext/typeexpr"
 	"github.com/hashicorp/hcl/v2/hclsyntax"
 	"github.com/zclconf/go-cty/cty"
@@ -25,9 +26,21 @@ var sourceFunctions = map[string]function.Function{
 	"tomap":     stdlib.MakeToFunc(cty.Map(cty.DynamicPseudoType)),
 	"toset":     stdlib.MakeToFunc(cty.Set(cty.DynamicPseudoType)),
 	"sensitive": newVariadicFunction(func(arguments []cty.Value) cty.Value { return arguments[0].Mark(sensitiveValue) }),
-	// An argument can fail here and succeed in Terraform, so an error must not select the next one.
-	"try": newVariadicFunction(func(arguments []cty.Value) cty.Value { return arguments[0] }),
+	"try":       tryFunction,
 }
+
+// tryFunction evaluates only its first argument. That can fail here and succeed in Terraform, so an error must not select the next one.
+var tryFunction = function.New(&function.Spec{
+	Params:   []function.Parameter{{Type: customdecode.ExpressionClosureType}},
+	VarParam: &function.Parameter{Type: customdecode.ExpressionClosureType},
+	Type:     function.StaticReturnType(cty.DynamicPseudoType),
+	Impl: func(arguments []cty.Value, _ cty.Type) (cty.Value, error) {
+		if value, diagnostics := customdecode.ExpressionClosureFromVal(arguments[0]).Value(); !diagnostics.HasErrors() {
+			return value, nil
+		}
+		return cty.DynamicVal, nil
+	},
+})
 
 var unknownFunction = newVariadicFunction(func([]cty.Value) cty.Value { return cty.DynamicVal })
 

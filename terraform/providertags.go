@@ -108,7 +108,8 @@ func (p *Plan) collectCopiedTagValues() {
 	isRead := map[string]bool{}
 	for _, relevant := range p.document.RelevantAttributes {
 		address, _ := findValue(relevant, "resource").(string)
-		isRead[address] = isRead[address] || hasMergedTagName(listElements(findValue(relevant, "attribute")))
+		path := findValue(relevant, "attribute") // An empty path stands for the whole resource.
+		isRead[address] = isRead[address] || isEmpty(path) || hasMergedTagName(listElements(path))
 	}
 	for _, resource := range p.document.ResourceChanges {
 		if isRead[resource.Address] {

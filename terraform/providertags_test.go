@@ -51,6 +51,8 @@ func TestCopiesOfAProviderTagAreHidden(t *testing.T) {
 		formatCreation("aws_example", `"name":"web","description":"{\"tags_all\":{\"Owner\":\"contract-7\"}}"`, ""),
 		addMembers(formatResources(formatResource("aws_example.a", "create", "", `"name":"contract-7","description":"web"`), taggedVPC),
 			`"relevant_attributes":[{"resource":"aws_vpc.a","attribute":["tags_all","Owner"]}]`),
+		addMembers(formatResources(formatResource("aws_example.a", "create", "", `"name":"contract-7","description":"web"`), taggedVPC),
+			`"relevant_attributes":[{"resource":"aws_vpc.a","attribute":[]}]`),
 	} {
 		if content := listChanges(t, text)[0].GetContent(); strings.Contains(strings.ToLower(content), "contract-7") || !strings.Contains(content, `"web"`) {
 			t.Errorf("content is %s, expected the resource's own value and no provider tag", content)

@@ -125,10 +125,10 @@ func TestRuleFollowsItsGroupThroughFunctionsAndConditions(t *testing.T) {
 	const source = "resource \"aws_security_group\" \"unused\" { count = 0 }\nlocals { is_created = true }\n"
 	for expression, expected := range map[string]string{
 		`local.is_created ? concat(aws_security_group.unused[*].id, aws_security_group.old[*].id, [""])[0] : "sg-2"`: "escalated",
-		`try(aws_security_group.old.id, "")`:                                           "escalated",
-		`element([aws_security_group.old.id, aws_security_group.new.id], 1)`:           "refused",
-		`local.is_created ? aws_security_group.new.id : aws_security_group.old.id`:     "refused",
-		`aws_vpc.a.is_default ? aws_security_group.old.id : aws_security_group.new.id`: "refused",
+		`try(aws_security_group.old.id, aws_security_group.unused[0].id, "")`:                                        "escalated",
+		`element([aws_security_group.old.id, aws_security_group.new.id], 1)`:                                         "refused",
+		`local.is_created ? aws_security_group.new.id : aws_security_group.old.id`:                                   "refused",
+		`aws_vpc.a.is_default ? aws_security_group.old.id : aws_security_group.new.id`:                               "refused",
 	} {
 		checkSavedOutcome(t, text, source+formatRuleSource(expression), expected)
 	}
