@@ -67,8 +67,13 @@ func loadCommittee(members committee) committee {
 // runWithoutHeal runs script with the continuous checks, but without the final heal.
 func runWithoutHeal(t *testing.T, script func(*simulation)) {
 	t.Helper()
+	runSeedWithoutHeal(t, *firstSeed, script)
+}
+
+func runSeedWithoutHeal(t *testing.T, seed uint64, script func(*simulation)) {
+	t.Helper()
 	t.Parallel()
-	s := newTracedSimulation(*firstSeed)
+	s := newTracedSimulation(seed)
 	s.durabilityCheckRate = 0
 	defer func() {
 		switch cause := recover().(type) {

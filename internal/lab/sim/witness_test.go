@@ -3,14 +3,12 @@ package sim
 import (
 	"errors"
 	"fmt"
-	"path"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/pilgrim-cloud/declog/internal/knownbug"
-	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -98,10 +96,15 @@ func TestFalseWitnessesDoNotContinueAnEndedEpoch(t *testing.T) {
 // corruptionCases lists the names of the local records that a test corrupts.
 var corruptionCases = [][]string{{"watermark"}, {"watermark", "watermark.epoch"}, {"watermark.epoch"}}
 
+const corruptRecord = "bad checksum"
+
+func (localWatermarks) getRecordKey(n *node, name string) string {
+	return fmt.Sprintf("%x/%s", n.log.ID[:8], name)
+}
+
 func (w localWatermarks) corruptRecords(n *node, names ...string) {
-	bucket := w.openBucket(n)
 	for _, name := range names {
-		requireNoError(bucket.Put(path.Join(require.Value(bucket.List(""))[0], name), []byte("bad checksum")))
+		requireNoError(w.openBucket(n).Put(w.getRecordKey(n, name), []byte(corruptRecord)))
 	}
 }
 
@@ -160,6 +163,7 @@ func TestSilentValidatorOfFourDoesNotBlockACorruptWatermark(t *testing.T) {
 
 // Without both records, the validator is in the state of a reinstalled one.
 func TestSilentValidatorOfFourDoesNotBlockTwoCorruptRecords(t *testing.T) {
+	var violation error
 	runScenario(t, func(s *simulation) {
 		s.createCluster(committee{validatorCount: 4, byzantineCount: 1})
 		watermarks, damaged := s.startWithLocalWatermarks(nil), s.nodes[0]
@@ -167,13 +171,17 @@ func TestSilentValidatorOfFourDoesNotBlockTwoCorruptRecords(t *testing.T) {
 		watermarks.corruptRecords(damaged, "watermark", "watermark.epoch")
 		damaged.start()
 		s.runFor(commitDeadline)
-		knownbug.ExpectFailure(t, "C1x", damaged.process.replica.GetIngress().CheckCapacity())
+		violation = damaged.process.replica.GetIngress().CheckCapacity()
+		s.nodes[1].start()
+		s.runUntil(commitDeadline, pollInterval, damaged.process.replica.GetIngress().CheckCapacity)
 	})
+	knownbug.ExpectFailure(t, "C1x", violation)
 }
 
 func TestCorruptWatermarkDoesNotBlockARestartedQuorum(t *testing.T) {
 	for _, members := range []committee{{validatorCount: 4}, {validatorCount: 4, byzantineCount: 1}, {validatorCount: 7, byzantineCount: 1}} {
 		t.Run(fmt.Sprint(members.validatorCount, members.byzantineCount), func(t *testing.T) {
+			var violation error
 			runScenario(t, func(s *simulation) {
 				s.createCluster(members)
 				watermarks, damaged := s.startWithLocalWatermarks(nil), s.nodes[0]
@@ -185,10 +193,12 @@ func TestCorruptWatermarkDoesNotBlockARestartedQuorum(t *testing.T) {
 				}
 				if members.byzantineCount == s.log.Committee.GetFaultTolerance() { // The running peers need not include an honest signer.
 					s.runFor(commitDeadline)
-					knownbug.ExpectFailure(t, "MB1", damaged.process.replica.GetIngress().CheckCapacity())
+					violation = damaged.process.replica.GetIngress().CheckCapacity()
+					s.startNodes()
 				}
 				s.runUntil(commitDeadline, pollInterval, damaged.process.replica.GetIngress().CheckCapacity)
 			})
+			knownbug.ExpectFailure(t, "MB1", violation)
 		})
 	}
 }

@@ -31,6 +31,8 @@ type recovery struct {
 	// skippedView is the highest view in which the replica may have voted or proposed before it started.
 	skippedView view
 	hasCaughtUp bool
+	// minRecordHeight is the result of GetMinRecordHeight.
+	minRecordHeight uint64
 }
 
 // Restore loads what the host stored before a restart, and finalizes again what that proves final.
@@ -117,6 +119,9 @@ func (c *Core) completeRecovery() {
 	c.voter.votedView = maxView(c.voter.votedView, skipped)
 	c.recovery.isComplete, c.recovery.skippedView = true, c.voter.votedView
 	c.recovery.isJointStart = c.recovery.replied.Subtract(c.recovery.recovered).Count()+1 >= c.committee.GetQuorumSize()
+	if !c.recovery.watermark.hasRecord() {
+		c.recovery.minRecordHeight = c.getCertifiedHeight() + 1
+	}
 	c.restartTermTimer()
 	c.config.Logger.Info("completed start-up recovery", "term", c.term, "certified_height", c.highest.getHeight(),
 		"skipped_term", c.voter.votedView.term, "skipped_round", c.voter.votedView.round)

@@ -30,6 +30,13 @@ const (
 	RecordEpochsOnly
 )
 
+func (w Watermark) hasRecord() bool { return w.Local == RecordPresent || w.Local == RecordAssumed }
+
+// GetMinRecordHeight returns the lowest checkpoint height that may replace a missing or corrupt local record after recovery.
+// The certificates of recovery only bound what the replica has signed in this epoch, and checkpoints trail them.
+// A checkpoint above them covers all that, and also proves that the epoch had not ended.
+func (c *Core) GetMinRecordHeight() uint64 { return c.recovery.minRecordHeight }
+
 // SetWatermark keeps recovery from completing below watermark. The first call must precede the first Tick.
 func (c *Core) SetWatermark(watermark Watermark) { c.recovery.watermark = watermark }
 
@@ -102,8 +109,7 @@ func (c *Core) haveAllReplied() bool { return c.recovery.replied.Count()+1 == c.
 
 // isWitness reports that the replica would know if it had signed the end of this epoch.
 func (c *Core) isWitness() bool {
-	hasRecord := c.recovery.watermark.Local == RecordPresent || c.recovery.watermark.Local == RecordAssumed
-	return c.recovery.isComplete || hasRecord && c.getCertifiedHeight() >= c.recovery.watermark.Height
+	return c.recovery.isComplete || c.recovery.watermark.hasRecord() && c.getCertifiedHeight() >= c.recovery.watermark.Height
 }
 
 // isEpochWitness is like isWitness for a replica that has only the record of the ends of epochs.

@@ -45,8 +45,10 @@ type Watermark struct {
 	epochRecord *watermarkCopy
 	// loadedHeight is the greatest height that was read.
 	loadedHeight uint64
-	memory       *WatermarkMemory
-	onLoad       func()
+	// minLocalHeight is set by SetMinLocalHeight.
+	minLocalHeight uint64
+	memory         *WatermarkMemory
+	onLoad         func()
 	// waiting holds the calls of RunWhenRecorded, in their order.
 	waiting []watermarkWaiter
 }
@@ -164,6 +166,15 @@ func (w *Watermark) GetLoadedHeight() (uint64, error) {
 	return w.loadedHeight, nil
 }
 
+// SetMinLocalHeight leaves a missing or corrupt local record in that state until height is reached.
+// A lower record would deny signatures of earlier runs, while a lost one denies none.
+func (w *Watermark) SetMinLocalHeight(height uint64) { w.minLocalHeight = height }
+
+// remainsLost reports whether target is a missing or corrupt local record that height must not replace.
+func (w *Watermark) remainsLost(target *watermarkCopy, height uint64) bool {
+	return (target == w.local || target == w.epochRecord) && target.loadError == nil && !target.isStored && height < w.minLocalHeight
+}
+
 // Raise records in the background that the block at height is finalized.
 func (w *Watermark) Raise(height uint64) {
 	w.memory.raiseHeight(height)
@@ -172,9 +183,13 @@ func (w *Watermark) Raise(height uint64) {
 			w.raiseCopy(target, height)
 		}
 	}
-	if w.epochRecord != nil && !w.epochRecord.hasTarget {
+	if w.epochRecord != nil && !w.isEpochRecordInitialized() {
 		w.raiseEpochRecord(height)
 	}
+}
+
+func (w *Watermark) isEpochRecordInitialized() bool {
+	return w.epochRecord.hasTarget && w.epochRecord.targetHeight >= w.minLocalHeight
 }
 
 // raiseEpochRecord also covers earlier runs, which may have had no such record.
@@ -182,7 +197,7 @@ func (w *Watermark) raiseEpochRecord(height uint64) {
 	w.raiseCopy(w.epochRecord, max(height, w.loadedHeight))
 }
 
-// RunWhenRecorded runs callback once the local copy durably covers height, after the callbacks of earlier calls.
+// RunWhenRecorded runs callback once the local copy durably covers height or remains lost, after the callbacks of earlier calls.
 // If endsEpoch, it also waits for the epoch record. Like Raise, it may be called only after start-up recovery.
 func (w *Watermark) RunWhenRecorded(height uint64, endsEpoch bool, callback func()) {
 	waiter := watermarkWaiter{height, endsEpoch, callback, w.scheduler.GetElapsed()}
@@ -191,13 +206,16 @@ func (w *Watermark) RunWhenRecorded(height uint64, endsEpoch bool, callback func
 		return
 	}
 	w.waiting = append(w.waiting, waiter)
-	if w.raiseCopy(w.local, height); endsEpoch {
+	if w.raiseCopy(w.local, height); endsEpoch || !w.isEpochRecordInitialized() {
 		w.raiseEpochRecord(height)
 	}
 }
 
 func (w *Watermark) isRecorded(waiter watermarkWaiter) bool {
-	return w.local.coversHeight(waiter.height) && (!waiter.endsEpoch || w.epochRecord.coversHeight(waiter.height))
+	permitsVote := func(target *watermarkCopy) bool {
+		return target.coversHeight(waiter.height) || w.remainsLost(target, waiter.height)
+	}
+	return permitsVote(w.local) && (!waiter.endsEpoch || permitsVote(w.epochRecord))
 }
 
 func (w *Watermark) releaseWaiting() {
@@ -243,7 +261,7 @@ func (w *Watermark) loadCopy(target *watermarkCopy) {
 }
 
 func (w *Watermark) writeCopy(target *watermarkCopy) {
-	if target.isBusy || target.loadError != nil || !target.hasTarget || target.coversHeight(target.targetHeight) {
+	if target.isBusy || target.loadError != nil || !target.hasTarget || target.coversHeight(target.targetHeight) || w.remainsLost(target, target.targetHeight) {
 		return
 	}
 	target.isBusy = true

@@ -1,0 +1,172 @@
+package sim
+
+import (
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/require"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/validatorset"
+)
+
+func cloneDisks(nodes []*node) map[*node]*vfs.MemFS {
+	disks := map[*node]*vfs.MemFS{}
+	for _, n := range nodes {
+		disks[n] = n.disk.cloneDurableState()
+	}
+	return disks
+}
+
+// restoreBackup stops the node, gives it a copy of backup, and erases its object store.
+func (n *node) restoreBackup(backup *vfs.MemFS) {
+	n.replaceDisk(backup.CrashClone(vfs.CrashCloneCfg{}))
+	n.eraseBucket()
+}
+
+// Two signers of an entry lose their watermarks, and recover from the third, which lacks the entry's certificate.
+// They are then restored once more, and run with the validator that missed the entry.
+func TestRewrittenWatermarksPermitNoSecondHistory(t *testing.T) {
+	for name, loseRecord := range map[string]func(localWatermarks, *node){
+		"missing": func(w localWatermarks, n *node) { w[n] = vfs.NewCrashableMem() },
+		"corrupt": func(w localWatermarks, n *node) { w.corruptRecords(n, "watermark") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithoutHeal(t, func(s *simulation) {
+				s.createCluster(committee{validatorCount: 4})
+				watermarks := s.startWithLocalWatermarks(nil)
+				s.runFor(time.Second)
+				leader := s.getLeader(s.getTerm())
+				followers, logSize := s.listOthers([]*node{leader}), leader.process.replica.GetView().GetLogSize()
+				restored, lagging := []*node{followers[0], leader}, followers[1]
+				var backups map[*node]*vfs.MemFS
+				var lastHeight uint64
+				s.network.dropsMessage = func(message *pb.PeerMessage) bool {
+					header := message.GetConsensus().GetProposal().GetBlock().GetHeader()
+					if backups == nil && header.GetCheckpoint().GetLogSize() > logSize {
+						backups, lastHeight = cloneDisks(s.nodes), header.GetHeight()
+						lagging.kill()
+					}
+					certified := message.GetConsensus().GetUpdate().GetCertificates().GetHighestCertificate().GetHeader()
+					return backups != nil && (header.GetHeight() > lastHeight || certified.GetHeight() >= lastHeight ||
+						message.GetConsensus().GetTimeout() != nil || message.GetConsensus().GetBlockResponse() != nil)
+				}
+				for last := s.submit(requestOptions{ingress: leader}); last.receipt == nil; {
+					s.runFor(time.Millisecond)
+				}
+				lagging.start()
+				for _, n := range restored {
+					n.restoreBackup(backups[n])
+					loseRecord(watermarks, n)
+					n.start()
+				}
+				s.runFor(3 * time.Second)
+				for _, n := range restored {
+					if n.process.replica.GetView() == nil {
+						s.failf("%v has not recovered", n)
+					}
+				}
+				applyFault(s.nodes, (*node).kill, nil)
+				s.forbidProposals(1)
+				for _, n := range append(restored, lagging) {
+					n.restoreBackup(backups[n])
+					n.start()
+				}
+				s.runFor(10 * time.Second)
+			})
+		})
+	}
+}
+
+// watermarkChecker checks the invariant of docs/internals/protocol.md on the local records of all nodes.
+type watermarkChecker struct {
+	*simulation
+	watermarks  localWatermarks
+	latestEpoch *genesis.Log
+}
+
+// checkRecords fails if an intact record is below an entry or the end of an epoch whose certificate has the node's signature.
+func (c *watermarkChecker) checkRecords() {
+	for _, n := range c.nodes {
+		if p := n.process; p != nil && p.epoch.GetEpoch() > c.latestEpoch.GetEpoch() {
+			c.latestEpoch = p.epoch
+		}
+	}
+	firstHeightsByLogSize, entryHeights, epochEndHeights := map[uint64]uint64{}, map[int]uint64{}, map[int]uint64{}
+	for _, height := range slices.Sorted(maps.Keys(c.checker.blocksByHeight)) {
+		for _, block := range c.checker.blocksByHeight[height] {
+			certificate := block.GetParentCertificate()
+			if certificate == nil || block.GetHeader().GetEpoch() > c.latestEpoch.GetEpoch() {
+				continue
+			}
+			checkpoint, validators := certificate.GetHeader().GetCheckpoint(), c.latestEpoch.FindEpoch(block.GetHeader().GetEpoch()).Validators
+			if _, isKnown := firstHeightsByLogSize[checkpoint.GetLogSize()]; !isKnown {
+				firstHeightsByLogSize[checkpoint.GetLogSize()] = checkpoint.GetHeight()
+			}
+			signers := require.Value(validatorset.Decode(certificate.GetSigners(), len(validators)))
+			for index, validator := range validators {
+				if number := getMemberNumber(validator); signers.Contains(index) {
+					if entryHeights[number] = max(entryHeights[number], firstHeightsByLogSize[checkpoint.GetLogSize()]); checkpoint.GetEpochEnd() != nil {
+						epochEndHeights[number] = checkpoint.GetHeight()
+					}
+				}
+			}
+		}
+	}
+	for _, n := range c.nodes {
+		c.checkRecord(n, "watermark", entryHeights[n.validator])
+		c.checkRecord(n, "watermark.epoch", epochEndHeights[n.validator])
+	}
+	c.runAfter(20*time.Millisecond, c.checkRecords)
+}
+
+func (c *watermarkChecker) checkRecord(n *node, name string, signedHeight uint64) {
+	record, err := c.watermarks.openBucket(n).Get(c.watermarks.getRecordKey(n, name))
+	if err == nil && string(record) != corruptRecord && binary.BigEndian.Uint64(record) < signedHeight {
+		c.failf("%s of %v has height %d, but the node has signed the checkpoint at height %d", name, n, binary.BigEndian.Uint64(record), signedHeight)
+	}
+}
+
+// Any number of nodes lose their records and return to earlier data, during partitions and changes of the epoch.
+func runRandomWatermarkFaults(s *simulation) {
+	s.createGrowingCluster(committee{validatorCount: 4 + s.random.IntN(4), byzantineCount: s.random.IntN(2)}, 0)
+	watermarks := s.startWithLocalWatermarks(nil)
+	(&watermarkChecker{s, watermarks, s.log}).checkRecords()
+	s.allowsUndrained = true
+	for range 12 {
+		backups := cloneDisks(s.nodes)
+		healPartition := s.partition(s.nodes[s.random.IntN(len(s.nodes)):][:s.random.IntN(2)])
+		if s.submit(requestOptions{}); s.operator.pending == nil && s.drawChance(0.3) {
+			s.operator.changeMembership(s.nodes[:1], nil)
+		}
+		s.runFor(s.drawDuration(0, 600*time.Millisecond))
+		for _, index := range s.random.Perm(len(s.nodes))[:1+s.random.IntN(2)] {
+			n := s.nodes[index]
+			if n.kill(); s.drawChance(0.7) {
+				n.restoreBackup(backups[n])
+			}
+			if watermarks[n] = watermarks[n].CrashClone(vfs.CrashCloneCfg{}); s.drawChance(0.4) {
+				watermarks[n] = vfs.NewCrashableMem()
+			} else if s.drawChance(0.7) {
+				watermarks.corruptRecords(n, corruptionCases[s.random.IntN(len(corruptionCases))]...)
+			}
+			n.blockDelay = s.drawDuration(0, 200*time.Millisecond)
+			n.start()
+		}
+		s.runFor(s.drawDuration(0, time.Second))
+		healPartition()
+		s.runFor(s.drawDuration(0, 3*time.Second))
+	}
+}
+
+func TestIntactWatermarkCoversEverySignedCheckpoint(t *testing.T) {
+	for offset := range uint64(24) {
+		t.Run(fmt.Sprint("seed ", *firstSeed+offset), func(t *testing.T) { runSeedWithoutHeal(t, *firstSeed+offset, runRandomWatermarkFaults) })
+	}
+}
