@@ -22,7 +22,7 @@ func TestOnlyAClusterWithoutAnyStateOfItsLogGetsFirstStartMarkers(t *testing.T) 
 			configs = append(configs, require.Value(node.ReadConfig(d.GetNodeConfigPath(index))))
 			require.NoError(t, os.RemoveAll(configs[index].GetWatermarkDirectory()))
 		}
-		require.NoError(t, archive.CreateWatermark(storage.NewObjectDirectory(vfs.Default, configs[3].GetWatermarkDirectory()), watermarkLogID))
+		require.NoError(t, archive.CreateWatermark(storage.NewObjectDirectory(vfs.Default, configs[3].GetWatermarkDirectory()), watermarkLogID, d.Log.Validators[3]))
 		require.NoError(t, d.MarkFirstStartOfEmptyCluster())
 		for index, config := range configs {
 			if markers := config.ListFirstStartMarkers(); len(markers) != expectedCount {

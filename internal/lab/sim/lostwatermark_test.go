@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -123,7 +124,11 @@ func (c *watermarkChecker) checkRecords() {
 		c.checkRecord(n, "watermark", entryHeights[n.validator])
 		c.checkRecord(n, "watermark.epoch", epochEndHeights[n.validator])
 	}
-	c.runAfter(20*time.Millisecond, c.checkRecords)
+}
+
+func (c *watermarkChecker) pollRecords() {
+	c.checkRecords()
+	c.runAfter(20*time.Millisecond, c.pollRecords)
 }
 
 func (c *watermarkChecker) checkRecord(n *node, name string, signedHeight uint64) {
@@ -137,7 +142,7 @@ func (c *watermarkChecker) checkRecord(n *node, name string, signedHeight uint64
 func runRandomWatermarkFaults(s *simulation) {
 	s.createGrowingCluster(committee{validatorCount: 4 + s.random.IntN(4), byzantineCount: s.random.IntN(2)}, 0)
 	watermarks := s.startWithLocalWatermarks(nil)
-	(&watermarkChecker{s, watermarks, s.log}).checkRecords()
+	(&watermarkChecker{s, watermarks, s.log}).pollRecords()
 	s.allowsUndrained = true
 	for range 12 {
 		backups := cloneDisks(s.nodes)
@@ -169,4 +174,29 @@ func TestIntactWatermarkCoversEverySignedCheckpoint(t *testing.T) {
 	for offset := range uint64(24) {
 		t.Run(fmt.Sprint("seed ", *firstSeed+offset), func(t *testing.T) { runSeedWithoutHeal(t, *firstSeed+offset, runRandomWatermarkFaults) })
 	}
+}
+
+// The leader votes for a checkpoint with a new entry, whose block is orphaned. The next term has that log size at a greater height.
+func TestWatermarkCoversTheEntryThatReplacesAnOrphanedOne(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.createCluster(committee{validatorCount: 4})
+		checker := &watermarkChecker{s, s.startWithLocalWatermarks(nil), s.log}
+		term, logSize := s.getTerm(), uint64(len(s.requests))
+		var healPartition func()
+		s.network.dropsMessage = func(message *pb.PeerMessage) bool {
+			header := message.GetConsensus().GetProposal().GetBlock().GetHeader()
+			isOrphan := header.GetTerm() == term && header.GetCheckpoint().GetLogSize() > logSize
+			if isOrphan && healPartition == nil {
+				healPartition = sync.OnceFunc(s.partition([]*node{s.getLeader(term)}))
+			} else if header.GetTerm() > term {
+				healPartition()
+				s.getLeader(term + 2).stop() // The next certificates need the former leader's signature.
+				checker.checkRecords()
+			}
+			return isOrphan
+		}
+		s.submit(requestOptions{ingress: s.getLeader(term + 1)})
+		s.runUntilAnswered()
+		s.network.dropsMessage = nil
+	})
 }

@@ -23,12 +23,16 @@ func (w localWatermarks) openBucket(n *node) archive.Bucket {
 	return storage.RecordDirectory{ObjectDirectory: storage.NewObjectDirectory(w[n], "/watermarks")}
 }
 
+func (n *node) getWatermarkOwner() *pb.Validator {
+	return &pb.Validator{Name: fmt.Sprint("validator-", n.validator)}
+}
+
 // startWithLocalWatermarks starts the created nodes as at their first start. edit may be nil.
 func (s *simulation) startWithLocalWatermarks(edit func(*replica.Config)) localWatermarks {
 	watermarks := localWatermarks{}
 	for _, n := range s.nodes {
 		watermarks[n] = vfs.NewCrashableMem()
-		requireNoError(archive.CreateWatermark(watermarks.openBucket(n), s.log.ID))
+		requireNoError(archive.CreateWatermark(watermarks.openBucket(n), s.log.ID, n.getWatermarkOwner()))
 		n.editConfig = func(p *process, config *replica.Config) {
 			config.WatermarkBucket = watermarks.openBucket(n)
 			config.Fail = func(err error) {

@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"path"
 	"testing"
 	"time"
 
@@ -51,7 +52,7 @@ func TestCorruptLocalWatermarkNeedsMoreThanTRecoveredPeers(t *testing.T) {
 func TestFalseWitnessesDoNotContinueAnEndedEpoch(t *testing.T) {
 	for name, makeFalseWitness := range map[string]func(*simulation, localWatermarks){
 		"repeated first start": func(s *simulation, watermarks localWatermarks) {
-			requireNoError(archive.CreateWatermark(watermarks.openBucket(s.nodes[0]), s.log.ID))
+			requireNoError(archive.CreateWatermark(watermarks.openBucket(s.nodes[0]), s.log.ID, s.nodes[0].getWatermarkOwner()))
 		},
 		"more liars than the earlier f": func(s *simulation, _ localWatermarks) {
 			s.nodes[0].editConfig = nil // Without a WatermarkBucket, a replica reports itself as a witness.
@@ -99,7 +100,7 @@ var corruptionCases = [][]string{{"watermark"}, {"watermark", "watermark.epoch"}
 const corruptRecord = "bad checksum"
 
 func (localWatermarks) getRecordKey(n *node, name string) string {
-	return fmt.Sprintf("%x/%s", n.log.ID[:8], name)
+	return path.Join(path.Dir(archive.FormatLocalWatermarkKey(n.log.ID, n.getWatermarkOwner())), name)
 }
 
 func (w localWatermarks) corruptRecords(n *node, names ...string) {

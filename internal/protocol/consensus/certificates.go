@@ -68,6 +68,9 @@ func (c *Core) mergeComplaintCertificate(certificate *pb.ComplaintCertificate) e
 }
 
 func (c *Core) adoptQuorumCertificate(certified certifiedBlock) {
+	if c.haltIfForked(certified.certificate.GetHeader()) {
+		return
+	}
 	if certifiedView := certified.getView(); certifiedView.isAfter(c.highest.getView()) {
 		checkpointView := view{term: c.term, round: firstCheckpointRound}
 		if checkpointView.isAfter(c.highest.getView()) && !checkpointView.isAfter(certifiedView) {

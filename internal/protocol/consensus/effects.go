@@ -41,6 +41,8 @@ type Persist struct {
 	Token uint64
 	// VotedCheckpoint is that of the block whose vote waits for this write, or nil.
 	VotedCheckpoint *pb.Checkpoint
+	// IsFirstVoteOfTerm means that VotedCheckpoint need not extend that of the previous vote, whose block may be an orphan.
+	IsFirstVoteOfTerm bool
 }
 
 // BuildPayload asks for a call of Core.Propose, before any other event, with at most MaxPayloadBytes.
@@ -78,11 +80,14 @@ type PrefetchBlocks struct{ Blocks []*pb.Block }
 // Core.InstallSnapshot. It is repeated while the snapshot is needed. Blocks may be finalized in the meantime.
 type RequestSnapshot struct{ Checkpoint *pb.Checkpoint }
 
-// Halt reports ErrDiverged. The Core signs and finalizes nothing afterwards, and the host must stop serving.
+// Halt reports ErrDiverged or ErrForked. The Core signs and finalizes nothing afterwards, and the host must stop serving.
 type Halt struct{ Cause error }
 
 // ErrDiverged means that executing the finalized blocks gave another result than a quorum has certified.
 var ErrDiverged = errors.New("the local checkpoint differs from the certified one")
+
+// ErrForked means that a quorum has finalized a chain without a block that the replica has finalized.
+var ErrForked = errors.New("a quorum has certified a second history")
 
 func (Halt) isEffect()            {}
 func (Send) isEffect()            {}

@@ -26,6 +26,11 @@ func getView(config Config) (*Backend, *execution.View, error) {
 		if _, isMember := config.Log.FindValidatorByName(config.Name); !isMember {
 			return nil, nil, fmt.Errorf("this node is not a validator of epoch %d", config.Log.GetEpoch())
 		}
+		if config.CheckStorage != nil {
+			if err := config.CheckStorage(); err != nil {
+				return nil, nil, fmt.Errorf("%w: %w", errStorageDown, err)
+			}
+		}
 		return nil, nil, errStorageDown
 	}
 	view := backend.Replica.GetView()

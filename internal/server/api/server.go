@@ -67,6 +67,8 @@ type Config struct {
 	MemoryBytes int64
 	// GetBackend returns nil while storage is down, and outside the committee.
 	GetBackend func() *Backend
+	// CheckStorage, if not nil, returns the cause for which storage is down, or nil if that is unknown.
+	CheckStorage func() error
 	// GetUsage returns the counters that the replica does not know: CPU, network and memory.
 	GetUsage func() *pb.ResourceUsage
 	// Escalations receives its entries from the node, which also runs its scanner.

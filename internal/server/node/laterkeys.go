@@ -19,14 +19,12 @@ func (n *node) getEpochCopyDirectory() string {
 }
 
 // saveEpochCopy keeps the proofs in the watermark directory, which a restore leaves as it is.
-func (n *node) saveEpochCopy() {
+func (n *node) saveEpochCopy() error {
 	saved, err := storage.ReadEpochs(n.fileSystem, n.getEpochCopyDirectory())
 	if proofs := n.log.ListEpochProofs(); err == nil && len(saved) < len(proofs) {
 		err = storage.WriteEpochs(n.fileSystem, n.getEpochCopyDirectory(), proofs)
 	}
-	if err != nil {
-		n.logger.Warn("watermark_directory has no copy of the epochs", "error", err)
-	}
+	return err
 }
 
 // loadLatestEpoch extends n.log by the proofs in the watermark directory and in the epoch store beside genesis.

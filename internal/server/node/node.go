@@ -29,6 +29,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	"github.com/pilgrim-cloud/declog/internal/version"
 	"github.com/pilgrim-cloud/declog/judge/remote"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
@@ -47,6 +48,8 @@ type node struct {
 	probeBaseline *probe.Baseline
 	// log is the start of the epoch.
 	log *genesis.Log
+	// record is the result of selectKey.
+	record *pb.Validator
 	// self is an index in log.ListPeers, or -1.
 	self  int
 	key   signing.PrivateKey
@@ -66,10 +69,9 @@ type node struct {
 	maxBundleBytes atomic.Int64
 	// nextEpochs receives a later epoch from the replica or from a peer.
 	nextEpochs chan *genesis.Log
-	// watermarkMemory outlives the epoch.
+	// watermarkMemory and watermarkQueue, which runs all operations on watermark_directory, outlive the epoch.
 	watermarkMemory *archive.WatermarkMemory
-	// pendingWatermarkWrites counts the writes to watermark_directory that have not returned.
-	pendingWatermarkWrites atomic.Int32
+	watermarkQueue  *diskQueue
 
 	// backend is nil while storage is down.
 	backend       atomic.Pointer[api.Backend]
@@ -87,11 +89,11 @@ func Run(ctx context.Context, config Config, fileSystem vfs.FS, logger *slog.Log
 		return err
 	}
 	defer stopMonitor()
-	watermarkMemory, probeBaseline := &archive.WatermarkMemory{}, &probe.Baseline{}
+	watermarkMemory, watermarkQueue, probeBaseline := &archive.WatermarkMemory{}, &diskQueue{}, &probe.Baseline{}
 	for err == nil && ctx.Err() == nil {
 		var n *node
 		if n, err = newNode(config, log, fileSystem, monitor, logger); err == nil {
-			n.watermarkMemory, n.probeBaseline = watermarkMemory, probeBaseline
+			n.watermarkMemory, n.watermarkQueue, n.probeBaseline = watermarkMemory, watermarkQueue, probeBaseline
 			log, err = n.runEpoch(ctx)
 		}
 	}
@@ -112,15 +114,19 @@ func (n *node) runEpoch(ctx context.Context) (*genesis.Log, error) {
 	n.logger.Info("starting", "version", version.Get(), "log_id", n.log.ID.String(), "epoch", n.log.GetEpoch(), "role", n.describeRole(),
 		"peer_listen", n.config.PeerListen, "api_listen", n.config.APIListen, "memory_bytes", n.memoryBudgetBytes)
 
-	if !n.config.IsReadOnly {
-		n.saveEpochCopy()
-	}
-
 	// The servers outlive ctx by the time that the drain takes.
 	serveCtx, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopServing()
 	group, serveCtx := errgroup.WithContext(serveCtx)
 	group.Go(func() error { return serveHTTP(serveCtx, n.server, apiListener) })
+	if !n.config.IsReadOnly {
+		group.Go(func() error {
+			if err := n.watermarkQueue.runOperation(serveCtx, n.saveEpochCopy); err != nil {
+				n.logger.Warn("watermark_directory has no copy of the epochs", "error", err)
+			}
+			return nil
+		})
+	}
 	group.Go(func() error {
 		if err := n.checkMembersAreKnown(); err != nil && clock.Sleep(serveCtx, unknownMemberTimeout) {
 			return fmt.Errorf("no later epoch arrived within %v: %w", unknownMemberTimeout, err)
@@ -156,7 +162,7 @@ func (n *node) runEpoch(ctx context.Context) (*genesis.Log, error) {
 	case err := <-stopped:
 		return next, err
 	case <-time.After(closeTimeout):
-		return nil, fmt.Errorf("%s did not close within %s", n.describeStalledDirectory(), closeTimeout)
+		return nil, fmt.Errorf("data_directory %s did not close within %s", n.config.DataDirectory, closeTimeout)
 	}
 }
 
@@ -182,7 +188,7 @@ func newNode(config Config, log *genesis.Log, fileSystem vfs.FS, monitor *monito
 		}
 		record = cmp.Or(adopted, record)
 	}
-	n.logger = logger.With("validator", record.GetName())
+	n.record, n.logger = record, logger.With("validator", record.GetName())
 	if config.OwnsProcess {
 		if n.memoryBudgetBytes, err = n.selectMemoryBudget(); err != nil {
 			return nil, err
@@ -199,7 +205,7 @@ func newNode(config Config, log *genesis.Log, fileSystem vfs.FS, monitor *monito
 	})
 	server := api.Config{
 		Log: log, LatestLog: latestLog, Name: record.GetName(), Key: n.key, Logger: n.logger, MemoryBytes: n.memoryBudgetBytes,
-		GetBackend: n.backend.Load, GetUsage: n.getUsage, JudgeShadow: n.judgeShadow,
+		GetBackend: n.backend.Load, CheckStorage: n.checkWatermarkDisk, GetUsage: n.getUsage, JudgeShadow: n.judgeShadow,
 		ObserveRequest: n.observeRequest, ListFailingDomains: n.results.ListFailingDomains, Escalations: n.escalations,
 	}
 	if err := n.startSimulation(record, &server); err != nil {

@@ -33,7 +33,7 @@ func (n *node) superviseSessions(ctx context.Context) error {
 		if ctx.Err() != nil {
 			return nil
 		}
-		isPermanent := errors.Is(err, replica.ErrRolledBack) || errors.Is(err, consensus.ErrDiverged)
+		isPermanent := errors.Is(err, replica.ErrRolledBack) || errors.Is(err, consensus.ErrDiverged) || errors.Is(err, consensus.ErrForked)
 		// Before the first start, any error but a disk failure is a mistake in the configuration.
 		if isPermanent || !hasStarted && !isDiskFailure(err) && !errors.Is(err, statesync.ErrLaterEpoch) {
 			return err
@@ -59,7 +59,7 @@ func (n *node) runSession(ctx context.Context, onStart func()) error {
 	if err != nil {
 		return err
 	}
-	watermarkBucket, err := n.openWatermarkDirectory()
+	watermarkBucket, err := n.openWatermarkBucket(ctx)
 	if err != nil {
 		return err
 	}

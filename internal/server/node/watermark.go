@@ -1,12 +1,12 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -20,38 +20,40 @@ func getDefaultWatermarkDirectory(keyFile string) string {
 	return filepath.Join(filepath.Dir(keyFile), "watermarks")
 }
 
-// writeCountingBucket counts the calls of Put that have not returned.
-type writeCountingBucket struct {
-	archive.Bucket
-	pendingCount *atomic.Int32
-}
-
-func (b writeCountingBucket) Put(key string, object []byte) error {
-	b.pendingCount.Add(1)
-	defer b.pendingCount.Add(-1)
-	return b.Bucket.Put(key, object)
-}
-
-// describeStalledDirectory returns the setting and the path of the directory that keeps a session from closing.
-func (n *node) describeStalledDirectory() string {
-	if n.pendingWatermarkWrites.Load() > 0 {
-		return "watermark_directory " + n.config.GetWatermarkDirectory()
+// checkWatermarkDisk returns an error while the watermark directory is stalled.
+func (n *node) checkWatermarkDisk() error {
+	if err := n.watermarkQueue.checkProgress(); err != nil {
+		return fmt.Errorf("watermark_directory: %w", err)
 	}
-	return "data_directory " + n.config.DataDirectory
+	return nil
+}
+
+// openWatermarkBucket is openWatermarkDirectory for a session, whose end a stalled disk must not delay.
+func (n *node) openWatermarkBucket(ctx context.Context) (archive.Bucket, error) {
+	if err := n.checkWatermarkDisk(); err != nil {
+		n.logger.Error("the replica waits for a stalled disk", "error", err)
+	}
+	bucket := queuedBucket{runOperation: func(operation func() error) error { return n.watermarkQueue.runOperation(ctx, operation) }}
+	if err := bucket.runOperation(func() (err error) { bucket.Bucket, err = n.openWatermarkDirectory(); return err }); err != nil {
+		return nil, err
+	}
+	return bucket, nil
 }
 
 // openWatermarkDirectory returns the local location of the watermark, after it has replaced a marker of the first start by a watermark.
 func (n *node) openWatermarkDirectory() (archive.Bucket, error) {
-	directory := storage.RecordDirectory{ObjectDirectory: storage.NewObjectDirectory(n.fileSystem, n.config.GetWatermarkDirectory())}
-	bucket := writeCountingBucket{directory, &n.pendingWatermarkWrites}
+	bucket := storage.RecordDirectory{ObjectDirectory: storage.NewObjectDirectory(n.fileSystem, n.config.GetWatermarkDirectory())}
 	if n.config.IsReadOnly {
 		return bucket, nil
+	}
+	if err := archive.MigrateWatermark(bucket, n.log.ID, n.record); err != nil {
+		return nil, fmt.Errorf("watermark_directory: %w", err)
 	}
 	if err := n.consumeFirstStartMarkers(bucket); err != nil {
 		return nil, err
 	}
 	// A replica that cannot record its votes would count as ready and responsive until its first one fails.
-	if err := archive.CheckWatermarkIsWritable(bucket, n.log.ID); err != nil {
+	if err := archive.CheckWatermarkIsWritable(bucket, n.log.ID, n.record); err != nil {
 		return nil, fmt.Errorf("watermark_directory: %w", err)
 	}
 	return bucket, nil
@@ -67,7 +69,7 @@ func (n *node) consumeFirstStartMarkers(bucket archive.Bucket) error {
 		return nil
 	}
 	for _, markerPath := range n.config.ListFirstStartMarkers() {
-		if err := archive.CreateWatermark(bucket, n.log.ID); err != nil {
+		if err := archive.CreateWatermark(bucket, n.log.ID, n.record); err != nil {
 			return fmt.Errorf("watermark_directory: %w", err)
 		}
 		if err := os.Remove(markerPath); err != nil && !errors.Is(err, fs.ErrNotExist) {

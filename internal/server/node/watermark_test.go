@@ -82,22 +82,6 @@ func TestNoSessionStartsWhileTheWatermarkIsUnwritable(t *testing.T) {
 	}
 }
 
-func TestStallIsAttributedToAPendingWatermarkWrite(t *testing.T) {
-	n := &node{config: Config{DataDirectory: "/data", WatermarkDirectory: t.TempDir()}, log: genesistest.New(4, signingtest.Verifier{}).Log}
-	var duringWrite string
-	n.fileSystem = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(errorfs.Op) error {
-		duringWrite = n.describeStalledDirectory()
-		return nil
-	}))
-	require.NoError(t, require.Value(n.openWatermarkDirectory()).Put("log/watermark", []byte{0}))
-	if expected := "watermark_directory " + n.config.WatermarkDirectory; duringWrite != expected {
-		t.Errorf("the stalled directory during a write is %q, expected %q", duringWrite, expected)
-	}
-	if afterWrite := n.describeStalledDirectory(); afterWrite != "data_directory /data" {
-		t.Errorf("the stalled directory after a write is %q, expected data_directory", afterWrite)
-	}
-}
-
 func TestOnlyAFirstStartMarkerReplacesACorruptWatermark(t *testing.T) {
 	n := &node{config: Config{KeyFile: filepath.Join(t.TempDir(), "validator.key")}, fileSystem: vfs.Default, log: genesistest.New(4, signingtest.Verifier{}).Log}
 	generateUnusedKey(t, n.config.KeyFile)

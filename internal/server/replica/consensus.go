@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -91,11 +92,17 @@ func (r *Replica) applyEffects() (hasExecuted bool) {
 			r.snapshots.DownloadSnapshot(effect.Checkpoint)
 		case consensus.Halt:
 			r.executor.SetCertificate(nil) // Otherwise the current Tick would publish a view again.
-			r.environment.Fail(fmt.Errorf("%w; restart the validator to execute the blocks again, and if that fails, "+
-				"start the release of its peers with an empty data directory", effect.Cause))
+			r.environment.Fail(addHaltRemedy(effect.Cause))
 		}
 	}
 	return hasExecuted
+}
+
+func addHaltRemedy(cause error) error {
+	if errors.Is(cause, consensus.ErrForked) {
+		return fmt.Errorf("%w; keep its data directory, which may have entries that the others have lost, and check them with 'declog audit --receipt' (docs/operations/backup.md)", cause)
+	}
+	return fmt.Errorf("%w; restart the validator to execute the blocks again, and if that fails, start the release of its peers with an empty data directory", cause)
 }
 
 func (r *Replica) sendBlocks(peer int, request *pb.BlockRequest) {
@@ -117,7 +124,7 @@ func (r *Replica) persistState(effect consensus.Persist) {
 	startedAt := r.environment.GetElapsed()
 	r.snapshots.RunWhenDurable(func() {
 		// The watermark follows the sync. Otherwise a crash could leave it above the certificates of all disks.
-		r.runAfterWatermark(effect.VotedCheckpoint, func() {
+		r.runAfterWatermark(effect, func() {
 			r.prober.recordSync()
 			r.mempool.RecordSync(r.environment.GetElapsed() - startedAt)
 			r.executor.RunAfterDecoding(func() { r.voter.RunAfterVerdicts(func() { r.sendVote(effect.Token) }) })

@@ -61,11 +61,11 @@ func (r *Replica) classifyLocalRecord(isPredated, hasSafetyState bool) consensus
 }
 
 // runAfterWatermark runs callback once the local watermark covers the entries and the epoch's end of every checkpoint
-// that the replica is about to sign. A receipt or an epoch proof thus implies the watermarks of a quorum. voted may be nil.
-func (r *Replica) runAfterWatermark(voted *pb.Checkpoint, callback func()) {
-	minHeight := r.core.GetMinRecordHeight()
+// that the replica is about to sign. A receipt or an epoch proof thus implies the watermarks of a quorum.
+func (r *Replica) runAfterWatermark(effect consensus.Persist, callback func()) {
+	voted, minHeight := effect.VotedCheckpoint, r.core.GetMinRecordHeight()
 	replacesLostRecord := r.votedCheckpoint.GetHeight() < minHeight && voted.GetHeight() >= minHeight
-	if r.votedCheckpoint == nil || voted.GetLogSize() > r.votedCheckpoint.GetLogSize() || voted.GetEpochEnd() != nil || replacesLostRecord {
+	if effect.IsFirstVoteOfTerm || voted.GetLogSize() > r.votedCheckpoint.GetLogSize() || voted.GetEpochEnd() != nil || replacesLostRecord {
 		r.votedCheckpoint = voted
 	}
 	if r.votedCheckpoint == nil {

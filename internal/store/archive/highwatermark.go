@@ -23,8 +23,8 @@ const (
 	epochRecordSuffix = ".epoch"
 	// remoteWatermarkInterval bounds the rate of writes, because an object store charges for each request.
 	remoteWatermarkInterval = 5 * time.Second
-	// stalledWatermarkTime is the wait for a local record beyond which its disk counts as stalled.
-	stalledWatermarkTime = 5 * time.Second
+	// StalledWatermarkTime is the wait for a local record beyond which its disk counts as stalled.
+	StalledWatermarkTime = 5 * time.Second
 	// maxStalledWaiterCount bounds the callbacks that wait in memory for a stalled disk.
 	maxStalledWaiterCount = 1024
 )
@@ -95,9 +95,10 @@ func (c *watermarkCopy) coversHeight(height uint64) bool {
 func LoadWatermark(config Config, local Bucket, memory *WatermarkMemory, onLoad func()) *Watermark {
 	w := &Watermark{logID: config.Log.ID, scheduler: config.Scheduler, logger: config.Logger, onLoad: onLoad, memory: cmp.Or(memory, &WatermarkMemory{})}
 	w.loadedHeight = w.memory.height
-	key := formatWatermarkKey(w.logID)
+	key := FormatLocalWatermarkKey(w.logID, config.Log.ListPeers()[config.Self])
 	w.copies = []*watermarkCopy{{
-		bucket: config.Bucket, key: key + config.formatOwnSuffix(), pool: runloop.PoolWatermark, interval: remoteWatermarkInterval, retryInterval: maxWriteBackoff,
+		bucket: config.Bucket, key: formatWatermarkKey(w.logID) + config.formatOwnSuffix(),
+		pool: runloop.PoolWatermark, interval: remoteWatermarkInterval, retryInterval: maxWriteBackoff,
 	}}
 	if local != nil {
 		w.local = &watermarkCopy{bucket: local, key: key, pool: runloop.PoolOrdering, retryInterval: retryDelay}
@@ -112,32 +113,6 @@ func LoadWatermark(config Config, local Bucket, memory *WatermarkMemory, onLoad 
 		w.loadCopy(w.epochRecord)
 	}
 	return w
-}
-
-// CreateWatermark records that a validator has signed nothing in the log, unless bucket has an intact record. It blocks.
-func CreateWatermark(bucket Bucket, logID signing.Digest) error {
-	if _, isStored, err := readWatermarkRecord(bucket, formatWatermarkKey(logID)); isStored || err != nil && !errors.Is(err, errCorruptObject) {
-		return err
-	}
-	return writeWatermark(bucket, formatWatermarkKey(logID), 0)
-}
-
-// CheckWatermarkIsWritable writes the record of the log again or, if it has none, another key. It blocks.
-func CheckWatermarkIsWritable(bucket Bucket, logID signing.Digest) error {
-	key := formatWatermarkKey(logID)
-	record, err := bucket.Get(key)
-	if errors.Is(err, fs.ErrNotExist) {
-		return cmp.Or(bucket.Put(key+".probe", []byte{0}), bucket.Delete(key+".probe"))
-	} else if err != nil {
-		return err
-	}
-	return bucket.Put(key, record)
-}
-
-// LacksWatermark reports whether bucket is known to have no record of the log. It blocks.
-func LacksWatermark(bucket Bucket, logID signing.Digest) bool {
-	_, err := bucket.Get(formatWatermarkKey(logID))
-	return errors.Is(err, fs.ErrNotExist)
 }
 
 // HasEpochRecord reports whether the loaded height covers each end of an epoch that the validator has signed, even without the local copy.
@@ -170,9 +145,13 @@ func (w *Watermark) GetLoadedHeight() (uint64, error) {
 // A lower record would deny signatures of earlier runs, while a lost one denies none.
 func (w *Watermark) SetMinLocalHeight(height uint64) { w.minLocalHeight = height }
 
+func (w *Watermark) isLocal(target *watermarkCopy) bool {
+	return target == w.local || target == w.epochRecord
+}
+
 // remainsLost reports whether target is a missing or corrupt local record that height must not replace.
 func (w *Watermark) remainsLost(target *watermarkCopy, height uint64) bool {
-	return (target == w.local || target == w.epochRecord) && target.loadError == nil && !target.isStored && height < w.minLocalHeight
+	return w.isLocal(target) && target.loadError == nil && !target.isStored && height < w.minLocalHeight
 }
 
 // Raise records in the background that the block at height is finalized.
@@ -236,7 +215,7 @@ func (w *Watermark) loadCopy(target *watermarkCopy) {
 	var isStored bool
 	var err error
 	read := func() { height, isStored, err = readWatermark(target.bucket, w.logID, target.key) }
-	if target == w.epochRecord {
+	if w.isLocal(target) {
 		read = func() { height, isStored, err = readWatermarkRecord(target.bucket, target.key) }
 	}
 	w.scheduler.RunJob(target.pool, read, func() {
@@ -251,7 +230,7 @@ func (w *Watermark) loadCopy(target *watermarkCopy) {
 			return
 		}
 		target.storedHeight, target.isStored, w.loadedHeight = height, isStored, max(w.loadedHeight, height)
-		if target != w.local {
+		if !w.isLocal(target) {
 			w.memory.raiseHeight(height)
 		}
 		w.onLoad()
@@ -288,12 +267,15 @@ func (w *Watermark) writeCopy(target *watermarkCopy) {
 	})
 }
 
-// GetWriteError returns an error while the latest write of a copy has failed.
+// GetWriteError returns an error while the latest write of a copy has failed, or the epoch record cannot be written.
 func (w *Watermark) GetWriteError() error {
 	for _, target := range w.copies {
 		if target.writeError != nil {
 			return fmt.Errorf("write the watermark: %w", target.writeError)
 		}
+	}
+	if w.epochRecord != nil && w.epochRecord.getBlockingError() != nil {
+		return fmt.Errorf("write %s in watermark_directory: %w", w.epochRecord.key, w.epochRecord.getBlockingError())
 	}
 	return nil
 }
@@ -303,7 +285,7 @@ func (w *Watermark) CheckProgress() error {
 	if len(w.waiting) == 0 {
 		return nil
 	}
-	if duration := w.scheduler.GetElapsed() - w.waiting[0].queuedAt; duration > stalledWatermarkTime {
+	if duration := w.scheduler.GetElapsed() - w.waiting[0].queuedAt; duration > StalledWatermarkTime {
 		return fmt.Errorf("a write of the watermark has not ended after %v", duration.Round(time.Second))
 	}
 	return nil

@@ -79,22 +79,20 @@ func TestStaleValidatorKeepsTheAnchorOfALaterUpload(t *testing.T) {
 func TestStaleValidatorKeepsTheHigherWatermarkOfASharedBucket(t *testing.T) {
 	t.Parallel()
 	v, bucket := newSharedBucketCluster(t)
-	loadWatermark := func(validator int, local Bucket, expectedHeight uint64) *Watermark {
+	loadWatermark := func(validator int, expectedHeight uint64) *Watermark {
 		t.Helper()
-		watermark := LoadWatermark(v.services[validator].env.Config, local, nil, func() {})
-		v.runFor(time.Second)
+		watermark := v.loadWatermark(validator, nil)
 		if height, err := watermark.GetLoadedHeight(); err != nil || height != expectedHeight {
 			t.Errorf("validator %d loaded height %d with error %v, expected %d", validator, height, err, expectedHeight)
 		}
 		return watermark
 	}
-	// A local copy has the key without an owner, which releases before protocol version 3 also used in the bucket.
-	loadWatermark(2, bucket, 0).Raise(5)
-	v.runFor(time.Second)
-	current, stale := loadWatermark(0, nil, 5), loadWatermark(1, nil, 5)
+	// Releases before protocol version 3 used a key without an owner.
+	require.NoError(t, writeWatermark(bucket, formatWatermarkKey(v.cluster.fixture.Log.ID), 5))
+	current, stale := loadWatermark(0, 5), loadWatermark(1, 5)
 	current.Raise(100)
 	v.runFor(time.Second)
 	stale.Raise(10)
 	v.runFor(time.Second)
-	loadWatermark(0, nil, 100)
+	loadWatermark(0, 100)
 }

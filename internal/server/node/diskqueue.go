@@ -1,0 +1,82 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/store/archive"
+)
+
+// diskQueue runs one disk operation at a time, and lets a caller whose context has ended abandon a stalled one.
+// Later operations still wait for it, so an abandoned write never replaces a later one. The zero value is ready for use.
+type diskQueue struct {
+	running atomic.Pointer[diskOperation]
+}
+
+type diskOperation struct {
+	startedAt time.Time
+	done      chan struct{}
+}
+
+// runOperation returns the error of operation, or that of ctx. In the latter case, operation may still run.
+func (q *diskQueue) runOperation(ctx context.Context, operation func() error) error {
+	own := &diskOperation{startedAt: time.Now(), done: make(chan struct{})}
+	for ; !q.running.CompareAndSwap(nil, own); own.startedAt = time.Now() {
+		if earlier := q.running.Load(); earlier != nil && !earlier.waitUntilDone(ctx) {
+			return ctx.Err()
+		}
+	}
+	var err error
+	go func() {
+		err = operation()
+		q.running.Store(nil)
+		close(own.done)
+	}()
+	if !own.waitUntilDone(ctx) {
+		return ctx.Err()
+	}
+	return err
+}
+
+// waitUntilDone returns false once ctx has ended and the operation counts as stalled.
+func (o *diskOperation) waitUntilDone(ctx context.Context) bool {
+	select {
+	case <-o.done:
+		return true
+	case <-ctx.Done():
+	}
+	select {
+	case <-o.done:
+		return true
+	case <-time.After(archive.StalledWatermarkTime - time.Since(o.startedAt)):
+		return false
+	}
+}
+
+// checkProgress returns an error while an operation is stalled.
+func (q *diskQueue) checkProgress() error {
+	if running := q.running.Load(); running != nil && time.Since(running.startedAt) >= archive.StalledWatermarkTime {
+		return fmt.Errorf("a disk operation has not ended after %v", time.Since(running.startedAt).Round(time.Second))
+	}
+	return nil
+}
+
+// queuedBucket runs Put and Get, the only calls of a replica on its watermark directory, through a diskQueue.
+type queuedBucket struct {
+	archive.Bucket
+	runOperation func(func() error) error
+}
+
+func (b queuedBucket) Put(key string, object []byte) error {
+	return b.runOperation(func() error { return b.Bucket.Put(key, object) })
+}
+
+func (b queuedBucket) Get(key string) ([]byte, error) {
+	var object []byte
+	if err := b.runOperation(func() (err error) { object, err = b.Bucket.Get(key); return err }); err != nil {
+		return nil, err
+	}
+	return object, nil
+}

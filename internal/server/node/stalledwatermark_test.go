@@ -1,0 +1,60 @@
+package node_test
+
+import (
+	"context"
+	"log/slog"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/pilgrim-cloud/declog/governance"
+	"github.com/pilgrim-cloud/declog/internal/lab/simnode"
+	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/server/node"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+func TestStalledWatermarkDiskBlocksNeitherTheNextEpochNorTheShutdown(t *testing.T) {
+	t.Parallel()
+	deployment := createDeployment(t)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*testTimeout)
+	defer cancel()
+	config := require.Value(node.ReadConfig(deployment.GetNodeConfigPath(3)))
+	var isStalled atomic.Bool
+	fileSystem := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isStalled.Load() && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && strings.HasPrefix(operation.Path, config.GetWatermarkDirectory()) {
+			<-t.Context().Done()
+		}
+		return nil
+	}))
+	stopped := make(chan error, 1)
+	nodeCtx, stopNode := context.WithCancel(ctx)
+	defer stopNode()
+	go func() { stopped <- simnode.Run(nodeCtx, config, fileSystem, slog.New(slog.DiscardHandler)) }()
+	c := startNodes(t, deployment, vfs.NewMem(), vfs.NewMem(), vfs.NewMem())
+	waitForStatus(ctx, t, c, 3, (*pb.GetStatusResponse).GetReady)
+
+	isStalled.Store(true)
+	state := require.Value(c.GetGovernance(ctx))
+	change := &pb.Operation_SetParameters{SetParameters: &pb.Parameters{CooldownMs: 2 * state.Log.Parameters.GetCooldownMs()}}
+	draft := require.Value(governance.NewDraft(state, require.Value(state.DraftChange("test", &pb.Operation{Body: change}))))
+	for _, path := range deployment.ListOperatorKeyPaths(state.Log) {
+		require.NoError(t, draft.Sign(require.Value(signing.ReadKeyFile(path))))
+	}
+	require.Value(c.SubmitAction(ctx, draft.Signed))
+	waitForStatus(ctx, t, c, 3, func(status *pb.GetStatusResponse) bool {
+		return status.GetEpoch() == 2 && strings.Contains(status.GetUnreadyCause(), "watermark_directory")
+	})
+
+	stopNode()
+	select {
+	case err := <-stopped:
+		require.NoError(t, err)
+	case <-ctx.Done():
+		t.Error("Run has not returned after the end of its context")
+	}
+}

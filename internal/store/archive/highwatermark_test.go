@@ -1,0 +1,82 @@
+package archive
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/store/storage"
+)
+
+func newWatermarkDirectory() Bucket { return storage.NewObjectDirectory(vfs.NewMem(), "/watermarks") }
+
+func (v *virtualCluster) loadWatermark(validator int, local Bucket) *Watermark {
+	watermark := LoadWatermark(v.services[validator].env.Config, local, nil, func() {})
+	v.runFor(time.Second)
+	return watermark
+}
+
+func TestValidatorsKeepSeparateRecordsInASharedWatermarkDirectory(t *testing.T) {
+	t.Parallel()
+	v, _ := newSharedBucketCluster(t)
+	local := newWatermarkDirectory()
+	current, stale := v.loadWatermark(0, local), v.loadWatermark(1, local)
+	current.Raise(100)
+	v.runFor(time.Second)
+	stale.Raise(10)
+	v.runFor(time.Second)
+	if height := v.loadWatermark(0, local).local.storedHeight; height != 100 {
+		t.Errorf("the local record of validator 0 has height %d, expected 100", height)
+	}
+	if !v.loadWatermark(2, local).IsLocalCopyMissing() {
+		t.Error("validator 2 takes the record of another validator for its own")
+	}
+}
+
+func TestRecordWithoutAnOwnerIsMigratedOnceForEachValidator(t *testing.T) {
+	t.Parallel()
+	v, _ := newSharedBucketCluster(t)
+	local, log := newWatermarkDirectory(), v.cluster.fixture.Log
+	require.NoError(t, writeWatermark(local, formatWatermarkKey(log.ID), 7))
+	for index, owner := range log.Validators {
+		require.NoError(t, MigrateWatermark(local, log.ID, owner))
+		if height, err := v.loadWatermark(index, local).GetLoadedHeight(); height != 7 || err != nil {
+			t.Errorf("validator %d loaded height %d with error %v, expected 7", index, height, err)
+		}
+		require.NoError(t, local.Delete(FormatLocalWatermarkKey(log.ID, owner)))
+		require.NoError(t, MigrateWatermark(local, log.ID, owner))
+		if !v.loadWatermark(index, local).IsLocalCopyMissing() {
+			t.Errorf("the record of the earlier release replaced a lost record of validator %d", index)
+		}
+	}
+}
+
+func TestLocalRecordsDoNotReplaceAnUnreadObjectStore(t *testing.T) {
+	t.Parallel()
+	v, bucket := newSharedBucketCluster(t)
+	v.services[0].env.Bucket = unreadableBucket{bucket}
+	_, err := v.loadWatermark(0, newWatermarkDirectory()).GetLoadedHeight()
+	require.ErrorContains(t, err, "the object store is down")
+}
+
+type epochRecordRefusingBucket struct{ Bucket }
+
+func (b epochRecordRefusingBucket) Put(key string, data []byte) error {
+	if strings.HasSuffix(key, epochRecordSuffix) {
+		return errors.New("bad sector")
+	}
+	return b.Bucket.Put(key, data)
+}
+
+func TestFailedWriteOfTheEpochRecordIsReported(t *testing.T) {
+	t.Parallel()
+	v, _ := newSharedBucketCluster(t)
+	watermark := v.loadWatermark(0, epochRecordRefusingBucket{newWatermarkDirectory()})
+	watermark.Raise(5)
+	v.runFor(time.Second)
+	require.ErrorContains(t, watermark.GetWriteError(), "bad sector")
+}
