@@ -176,7 +176,7 @@ func (c *Core) isLeader() bool { return c.getLeader(c.term) == c.config.Self }
 func (c *Core) persistState(votedCheckpoint *pb.Checkpoint) uint64 {
 	c.lastToken++
 	c.latency.startSync(c.now, c.lastToken)
-	c.emitEffect(Persist{c.GetSafetyState(), c.lastToken, votedCheckpoint, votedCheckpoint != nil && !c.voter.hasVoted})
+	c.emitEffect(Persist{c.GetSafetyState(), c.lastToken, votedCheckpoint})
 	return c.lastToken
 }
 

@@ -41,8 +41,6 @@ type Persist struct {
 	Token uint64
 	// VotedCheckpoint is that of the block whose vote waits for this write, or nil.
 	VotedCheckpoint *pb.Checkpoint
-	// IsFirstVoteOfTerm means that VotedCheckpoint need not extend that of the previous vote, whose block may be an orphan.
-	IsFirstVoteOfTerm bool
 }
 
 // BuildPayload asks for a call of Core.Propose, before any other event, with at most MaxPayloadBytes.

@@ -32,8 +32,6 @@ type voter struct {
 	token   uint64
 	// vote is the signed vote for votedID, once it is durable.
 	vote *pb.ConsensusMessage
-	// hasVoted is set once the write for the term's first vote has started.
-	hasVoted bool
 }
 
 type waitingProposal struct {
@@ -137,7 +135,6 @@ func (c *Core) advanceVoter() {
 	}
 	c.voter.votedView, c.voter.votedID, c.voter.vote = node.getView(), node.id, nil
 	c.voter.token = c.persistState(node.block.GetHeader().GetCheckpoint())
-	c.voter.hasVoted = true
 }
 
 // releaseVote signs and sends the vote if durableToken covers it.

@@ -60,20 +60,33 @@ func (r *Replica) classifyLocalRecord(isPredated, hasSafetyState bool) consensus
 	}
 }
 
-// runAfterWatermark runs callback once the local watermark covers the entries and the epoch's end of every checkpoint
-// that the replica is about to sign. A receipt or an epoch proof thus implies the watermarks of a quorum.
-func (r *Replica) runAfterWatermark(effect consensus.Persist, callback func()) {
-	voted, minHeight := effect.VotedCheckpoint, r.core.GetMinRecordHeight()
+// trackVote returns the checkpoint that the local watermark must cover before the replica signs voted, which may be nil.
+// Blocks without entries do not raise it, so they need no sync and outdate no backup.
+func (r *Replica) trackVote(voted *pb.Checkpoint) *pb.Checkpoint {
+	minHeight := r.core.GetMinRecordHeight()
 	replacesLostRecord := r.votedCheckpoint.GetHeight() < minHeight && voted.GetHeight() >= minHeight
-	if effect.IsFirstVoteOfTerm || voted.GetLogSize() > r.votedCheckpoint.GetLogSize() || voted.GetEpochEnd() != nil || replacesLostRecord {
+	if r.votedCheckpoint == nil || voted.GetLogSize() > r.votedCheckpoint.GetLogSize() || voted.GetEpochEnd() != nil || replacesLostRecord {
 		r.votedCheckpoint = voted
 	}
-	if r.votedCheckpoint == nil {
+	return r.votedCheckpoint
+}
+
+// resetVotedLogSize follows a rollback, after which the voted log size can recur with other entries at a greater height.
+func (r *Replica) resetVotedLogSize() {
+	if r.votedCheckpoint != nil {
+		r.votedCheckpoint = &pb.Checkpoint{Height: r.votedCheckpoint.GetHeight(), EpochEnd: r.votedCheckpoint.GetEpochEnd()}
+	}
+}
+
+// runAfterWatermark runs callback once the local watermark covers checkpoint, a result of trackVote.
+// A receipt or an epoch proof thus implies the watermarks of a quorum.
+func (r *Replica) runAfterWatermark(checkpoint *pb.Checkpoint, callback func()) {
+	if checkpoint == nil {
 		callback()
 		return
 	}
-	r.watermark.SetMinLocalHeight(minHeight)
-	r.watermark.RunWhenRecorded(r.votedCheckpoint.GetHeight(), r.votedCheckpoint.GetEpochEnd() != nil, callback)
+	r.watermark.SetMinLocalHeight(r.core.GetMinRecordHeight())
+	r.watermark.RunWhenRecorded(checkpoint.GetHeight(), checkpoint.GetEpochEnd() != nil, callback)
 }
 
 // checkWatermark returns the reason for which the watermark holds up recovery, or nil.
