@@ -24,7 +24,7 @@ import (
 const (
 	// maxChunkBytes keeps each message below the 4 MiB that gRPC libraries accept by default.
 	maxChunkBytes    = 1 << 20
-	maxResponseBytes = 1 << 20
+	maxResponseBytes = 4 << 20
 	dialTimeout      = 2 * time.Second
 	writeTimeout     = 5 * time.Second
 )
@@ -61,7 +61,7 @@ func NewClient(address, agentKey string, key signing.PrivateKey) (*Client, error
 	}
 	httpClient := &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 	return &Client{transport: transport, service: declogv1connect.NewJudgeServiceClient(httpClient, url,
-		connect.WithGRPC(), rpc.NewClientOptions(), connect.WithReadMaxBytes(maxResponseBytes))}, nil
+		connect.WithGRPC(), rpc.NewClientOptions(), connect.WithCodec(responseCodec{rpc.NewClientCodec()}), connect.WithReadMaxBytes(maxResponseBytes))}, nil
 }
 
 func selectProtocols(hasTLS bool) *http.Protocols {

@@ -37,7 +37,7 @@ func encodeError(err error) error {
 // decodeError is the inverse of encodeError. It also makes a failure of the connection a judge.TransientError.
 func decodeError(err error) error {
 	code := connect.CodeOf(err)
-	if code == connect.CodeDeadlineExceeded || connect.IsWireError(err) && code != connect.CodeUnavailable && code != connect.CodeResourceExhausted {
+	if code == connect.CodeDeadlineExceeded || isRefusedResponse(err) || connect.IsWireError(err) && code != connect.CodeUnavailable && code != connect.CodeResourceExhausted {
 		return err
 	}
 	transient := &judge.TransientError{Cause: fmt.Errorf("%w: %w", ErrUnavailable, err)}

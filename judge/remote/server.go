@@ -119,7 +119,7 @@ func (s service) Judge(ctx context.Context, stream *connect.ClientStream[pb.Judg
 		s.pushback.recordError(time.Now(), err)
 		return nil, encodeError(err)
 	}
-	return &pb.JudgeResponse{JudgeVersion: judgment.Version, Vote: judgment.Vote, Rationale: judgment.Rationale}, nil
+	return &pb.JudgeResponse{JudgeVersion: judgment.Version, Vote: judgment.Vote, Rationale: sanitizeRationale(judgment.Rationale)}, nil
 }
 
 // assembleCase is the inverse of sendCase.

@@ -37,8 +37,11 @@ func NewHandlerOptions() connect.HandlerOption {
 
 // NewClientOptions is the counterpart of NewHandlerOptions.
 func NewClientOptions() connect.ClientOption {
-	return connect.WithClientOptions(connect.WithCodec(binaryCodec{maxResponseFields}), connect.WithAcceptCompression("gzip", nil, nil))
+	return connect.WithClientOptions(connect.WithCodec(NewClientCodec()), connect.WithAcceptCompression("gzip", nil, nil))
 }
+
+// NewClientCodec returns the codec of NewClientOptions.
+func NewClientCodec() connect.Codec { return binaryCodec{maxResponseFields} }
 
 // getFieldLimit returns limit, or more for a request that only an operator may send.
 func getFieldLimit(message any, limit int) int {
