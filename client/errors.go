@@ -30,6 +30,10 @@ var (
 // ErrThrottled means that most of the client's recent proposals were refused. Nothing was admitted: retry after some minutes.
 var ErrThrottled = errors.New("client is throttled")
 
+// ErrMemoryBudget means that the bundle is too large for the memory_bytes of most endpoints. Operators must raise that setting.
+// Another validator may have admitted the proposal.
+var ErrMemoryBudget = errors.New("bundle exceeds the validators' memory budget")
+
 // ErrPending means that the proposal is admitted but undecided.
 var ErrPending = errors.New("proposal is pending")
 
@@ -68,6 +72,9 @@ func findClaim(err error) *claimError {
 	}
 	if failure, hasCode := errors.AsType[*connect.Error](err); hasCode && finalErrors[failure.Code()] != nil && connect.IsWireError(err) {
 		return &claimError{kind: finalErrors[failure.Code()], text: fmt.Sprintf("%.*s", maxClaimLength, failure.Message())}
+	}
+	if failure, hasCode := errors.AsType[*connect.Error](err); hasCode && rpc.IsBundleLimitError(err) {
+		return &claimError{kind: ErrMemoryBudget, text: fmt.Sprintf("%.*s", maxClaimLength, failure.Message())}
 	}
 	if rpc.IsKeyRefused(err) {
 		return &claimError{kind: ErrPermission, text: "permission denied: validators refuse the client's key, which is not registered or was revoked"}

@@ -384,7 +384,8 @@ func (e *execution[T]) findFinalError() error {
 			clear(e.verdicts)
 			return nil
 		}
-		if counts[claim.kind]++; counts[claim.kind] >= e.getClaimQuorum() {
+		// Honest validators can differ in their memory budgets.
+		if counts[claim.kind]++; counts[claim.kind] >= e.getClaimQuorum() && (!errors.Is(claim, ErrMemoryBudget) || 2*counts[claim.kind] > e.pool.countValidators()) {
 			return claim
 		}
 	}

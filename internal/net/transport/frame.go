@@ -26,6 +26,8 @@ const (
 	bufferBytes = 128 << 10
 	// maxFieldCount bounds the memory of a decoded frame, in which a two-byte field can become a struct.
 	maxFieldCount = 1 << 18
+	// minStreamedFrameBytes is the size from which a frame is decoded as it arrives. A smaller one exists in up to three copies.
+	minStreamedFrameBytes = 2 << 20
 )
 
 type buffer [bufferBytes]byte
@@ -132,6 +134,9 @@ func (r *frameReader) readMessage() (*pb.PeerMessage, int, error) {
 	r.isInMessage.Store(true)
 	defer r.isInMessage.Store(false)
 	message := new(pb.PeerMessage)
+	if size >= minStreamedFrameBytes {
+		return message, size, wire.UnmarshalStream(r.source, size, message, maxFieldCount)
+	}
 	if size > bufferBytes {
 		return message, size, r.readLargeBody(size, message)
 	}

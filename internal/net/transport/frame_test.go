@@ -77,6 +77,14 @@ func TestLargeMessageIsWrittenWithoutACopy(t *testing.T) {
 	}
 }
 
+func TestLargeMessageIsReadWithoutACopy(t *testing.T) {
+	encoded := encodeFrame(t, buildMessage(1, 16<<20), bufferBytes)
+	var err error
+	if allocated := measureAllocatedBytes(func() { _, err = decodeFrame(encoded) }); err != nil || allocated > 20<<20 {
+		t.Errorf("reading 16 MiB allocated %d bytes and returned %v", allocated, err)
+	}
+}
+
 func TestFrameOfEmptySubmessagesIsRefused(t *testing.T) {
 	emptyBlock := &pb.SyncResponse{Blocks: []*pb.Block{{}}}
 	response := bytes.Repeat(signing.Marshal(emptyBlock), maxFieldCount)

@@ -69,16 +69,19 @@ type admission struct {
 	config      Config
 	barrier     *readBarrier
 	limiter     *limiter
+	bundles     *bundleLimiter
 	next        http.Handler
 	errorWriter *connect.ErrorWriter
 }
 
-func newAdmission(config Config, barrier *readBarrier, next http.Handler, errorWriter *connect.ErrorWriter) *admission {
-	perClient := usage{requestCount: 16384, byteCount: max(2*getMaxRequestBytes(config.Log), 32<<20)}
+func newAdmission(config Config, barrier *readBarrier, bundles *bundleLimiter, next http.Handler, errorWriter *connect.ErrorWriter) *admission {
+	requestBytes, transferBytes := getMaxRequestBytes(config.Log), config.getMemoryBytes()/transferDivisor
+	// A client may send two largest requests at once if the memory budget has room for them, and otherwise one beside small ones.
+	perClient := usage{requestCount: 16384, byteCount: max(min(2*requestBytes, transferBytes), requestBytes+4<<20, 32<<20)}
 	limiter := newLimiter(perClient)
 	// One client at its limit must leave room for a largest request of another.
-	limiter.totalLimit.byteCount = min(limiter.totalLimit.byteCount, max(config.getMemoryBytes()/transferDivisor, perClient.byteCount/2*3))
-	return &admission{config: config, barrier: barrier, limiter: limiter, next: next, errorWriter: errorWriter}
+	limiter.totalLimit.byteCount = min(limiter.totalLimit.byteCount, max(transferBytes, perClient.byteCount+requestBytes))
+	return &admission{config: config, barrier: barrier, limiter: limiter, bundles: bundles, next: next, errorWriter: errorWriter}
 }
 
 func (a *admission) ServeHTTP(response http.ResponseWriter, request *http.Request) {
@@ -155,14 +158,7 @@ func (a *admission) serveAdmitted(response http.ResponseWriter, request *http.Re
 		return newBodyTooLargeError(maxBytes)
 	}
 	if isSubmit {
-		if err := a.config.checkBundleFits(request.ContentLength / 4 * 3); err != nil { // JSON has the bundle in base64.
-			return err
-		}
-		backend, _, err := getView(a.config)
-		if err != nil {
-			return err
-		}
-		if err := backend.Replica.GetIngress().CheckClient(client.Name); err != nil {
+		if err := a.checkSubmission(client.Name, request.ContentLength/4*3); err != nil { // JSON has the bundle in base64.
 			return err
 		}
 	}
@@ -187,6 +183,19 @@ func (a *admission) serveAdmitted(response http.ResponseWriter, request *http.Re
 	}
 	a.next.ServeHTTP(response, request)
 	return nil
+}
+
+// checkSubmission returns the error that would follow the upload and the scan of a bundle of at least bundleBytes.
+func (a *admission) checkSubmission(clientName string, bundleBytes int64) error {
+	if err := a.config.checkBundleFits(bundleBytes); err != nil {
+		return err
+	}
+	backend, _, err := getView(a.config)
+	if err != nil {
+		return err
+	}
+	ingress := backend.Replica.GetIngress()
+	return cmp.Or(ingress.CheckClient(clientName), a.bundles.checkPending(bundleBytes, ingress.GetPendingBytes(clientName)))
 }
 
 func newBodyTooLargeError(maxBytes int64) error {

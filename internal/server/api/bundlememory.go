@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"connectrpc.com/connect"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/pilgrim-cloud/declog/internal/net/rpc"
 	"github.com/pilgrim-cloud/declog/internal/server/load"
 )
 
@@ -31,7 +31,7 @@ func (c Config) getMemoryBytes() int64 { return cmp.Or(c.MemoryBytes, defaultMem
 func (c Config) checkBundleFits(bundleBytes int64) error {
 	const maxOverheadBytes = 1 << 20
 	if maxBytes := c.getMemoryBytes() / bundleMemoryFactor; bundleBytes > maxBytes+maxOverheadBytes {
-		return newError(connect.CodeUnavailable, "the bundle exceeds %d bytes, the most that this validator's memory_bytes of %d permits", maxBytes, c.getMemoryBytes())
+		return rpc.NewBundleLimitError(fmt.Errorf("the bundle exceeds %d bytes, the most that this validator's memory_bytes of %d permits", maxBytes, c.getMemoryBytes()), maxBytes)
 	}
 	return nil
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/knownbug"
+	"github.com/pilgrim-cloud/declog/internal/net/rpc"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/load"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -90,7 +91,7 @@ func TestBundleThatAloneExceedsTheMemoryBudgetIsRefused(t *testing.T) {
 	ctx := context.WithValue(t.Context(), callerKey{}, caller{client: &genesis.Client{}})
 	request := &pb.SubmitRequest{Evidence: &pb.Evidence{Contents: slices.Repeat([][]byte{make([]byte, largeBundleBytes)}, 5)}}
 	_, _, err := (&service{config: Config{MemoryBytes: smallestMemoryBytes}}).prepareSubmission(ctx, nil, request)
-	if connect.CodeOf(err) != connect.CodeUnavailable || !strings.Contains(err.Error(), "memory_bytes") {
+	if connect.CodeOf(err) != connect.CodeUnavailable || !rpc.IsBundleLimitError(err) || !strings.Contains(err.Error(), "memory_bytes") {
 		t.Errorf("prepareSubmission = %v, expected an unavailable error that names memory_bytes", err)
 	}
 }
@@ -99,7 +100,7 @@ func TestBundleThatAloneExceedsTheMemoryBudgetIsRefused(t *testing.T) {
 func TestLimitsOnConcurrentBundlesFitIntoABudgetOfTwelveLargestBundles(t *testing.T) {
 	const bundleBytes, peerCount = smallestMemoryBytes / 12, 3
 	fixture := genesistest.New(peerCount+1, signing.Ed25519Verifier{}, func(source *pb.Genesis) { source.Configuration.Parameters.MaxBundleBytes = bundleBytes })
-	bodyBytes := newAdmission(Config{Log: fixture.Log, MemoryBytes: smallestMemoryBytes}, nil, nil, nil).limiter.totalLimit.byteCount
+	bodyBytes := newAdmission(Config{Log: fixture.Log, MemoryBytes: smallestMemoryBytes}, nil, nil, nil, nil).limiter.totalLimit.byteCount
 	var violation error
 	if totalBytes := bodyBytes + (bundleMemoryFactor-1+peerCount)*bundleBytes; totalBytes > smallestMemoryBytes {
 		violation = fmt.Errorf("the limits permit %d bytes, expected at most %d", totalBytes, smallestMemoryBytes)

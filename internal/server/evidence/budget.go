@@ -14,7 +14,11 @@ func newBudget(capacity uint64, accountCount int) budget {
 }
 
 func (b *budget) hasCapacity(account int, size uint64) bool {
-	freeBytes := b.capacity - min(b.usedBytes, b.capacity)
+	return b.fitsWithin(b.capacity, account, size)
+}
+
+func (b *budget) fitsWithin(capacity uint64, account int, size uint64) bool {
+	freeBytes := capacity - min(b.usedBytes, capacity)
 	return size <= freeBytes && b.accountBytes[account] <= 2*(freeBytes-size)
 }
 
@@ -37,23 +41,43 @@ type reservation struct {
 	isOrdered bool
 }
 
-// memory holds the budgets. Each validator is the account of what it pushes; Service.fetchAccount is one more.
+// memory holds the budgets. Each validator is the account of what it pushes; Service.fetchAccount is the last.
 type memory struct {
 	held, unordered budget
+	memoryBytes     uint64
+	// bundleCapacity is the part of held.capacity for which the heap has room.
+	bundleCapacity uint64
+	// freeHeapBytes is the argument of the latest call of followHeap.
+	freeHeapBytes int64
+	// fetchReserveBytes is available to fetches of ordered attempts whatever the other accounts hold, so pushes cannot block a largest bundle.
+	fetchReserveBytes uint64
 }
 
-// newMemory gives all bundles three quarters of memoryBytes, so one account gets half. That share grows
-// if faultyCount accounts at their limit would otherwise leave no room for a largest bundle.
-func newMemory(memoryBytes, maxBundleBytes uint64, faultyCount, accountCount int) memory {
-	heldCapacity := max(memoryBytes/4*3, min(bundlesPerPush*uint64(2*faultyCount+1), unorderedBundleCount)*maxBundleBytes)
+// newMemory gives all bundles three quarters of memoryBytes, so one account gets half. A reserve above an eighth of memoryBytes lowers that share.
+func newMemory(memoryBytes, maxBundleBytes uint64, accountCount int) memory {
+	reserveBytes := bundlesPerPush * maxBundleBytes
+	heldCapacity := min(memoryBytes/4*3, memoryBytes/8*7-min(reserveBytes, memoryBytes/8*3))
 	return memory{
-		held:      newBudget(heldCapacity, accountCount),
-		unordered: newBudget(min(max(unorderedCapacity, unorderedBundleCount*maxBundleBytes), heldCapacity), accountCount),
+		held:        newBudget(heldCapacity, accountCount),
+		unordered:   newBudget(min(max(unorderedCapacity, unorderedBundleCount*maxBundleBytes), heldCapacity), accountCount),
+		memoryBytes: memoryBytes, bundleCapacity: heldCapacity, fetchReserveBytes: reserveBytes,
+	}
+}
+
+// followHeap lets bundles take the live heap an eighth of memoryBytes beyond the size at which admission should stop. Admission ignores a
+// validator that commits do not need. freeHeapBytes changes only with a garbage collection, so an equal value does not cover later bundles.
+func (m *memory) followHeap(freeHeapBytes int64) {
+	if freeHeapBytes != m.freeHeapBytes {
+		capacity := max(int64(m.held.usedBytes+m.memoryBytes/8)+freeHeapBytes, int64(m.memoryBytes/4))
+		m.freeHeapBytes, m.bundleCapacity = freeHeapBytes, min(uint64(capacity), m.held.capacity)
 	}
 }
 
 func (m *memory) hasCapacity(r reservation) bool {
-	return m.held.hasCapacity(r.account, r.size) && (r.isOrdered || m.unordered.hasCapacity(r.account, r.size))
+	if r.isOrdered && r.account == len(m.held.accountBytes)-1 && m.held.accountBytes[r.account]+r.size <= m.fetchReserveBytes {
+		return true
+	}
+	return m.held.fitsWithin(m.bundleCapacity, r.account, r.size) && (r.isOrdered || m.unordered.hasCapacity(r.account, r.size))
 }
 
 func (m *memory) chargeReservation(r reservation) {

@@ -102,10 +102,16 @@ func (f *fetchRound) verifyHeldBundle(next func()) {
 	s.verifyInput(r, reserved, input{held: r.verified}, func(result) { next() })
 }
 
+// hasMemoryForBundle avoids the transfers and the decoding of a bundle that would be dropped.
+func (f *fetchRound) hasMemoryForBundle() bool {
+	s, r := f.service, f.record
+	return s.memory.hasCapacity(reservation{account: s.fetchAccount, size: 2 * r.attempt.GetEncoding().GetPackedSize(), isOrdered: r.isRetained()})
+}
+
 func (f *fetchRound) pullBundle(next func()) {
 	s, r := f.service, f.record
 	sources := s.orderSources(r.findBundleHolders())
-	if len(sources) == 0 {
+	if len(sources) == 0 || !f.hasMemoryForBundle() {
 		next()
 		return
 	}
@@ -114,7 +120,7 @@ func (f *fetchRound) pullBundle(next func()) {
 
 func (f *fetchRound) pullShards(next func()) {
 	s, r := f.service, f.record
-	if r.fetch.holders.Count() < s.coder.GetDataShardCount() {
+	if r.fetch.holders.Count() < s.coder.GetDataShardCount() || !f.hasMemoryForBundle() {
 		// Validators that have a shard acknowledge it, also after a restart, so a later round sees them.
 		next()
 		return

@@ -2,12 +2,10 @@ package evidence
 
 import (
 	"bytes"
-	"fmt"
 	"math/rand/v2"
 	"runtime"
 	"testing"
 
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
 )
 
@@ -32,7 +30,7 @@ func TestLargeIncompressibleBundleIsCopiedOnce(t *testing.T) {
 func TestFaultyPeersStayWithinTheMemoryBudgetAndLeaveRoomForALargestBundle(t *testing.T) {
 	const memoryBytes, maxBundleBytes = 512 << 20, 16 << 20
 	for _, faultyCount := range []int{1, 5} {
-		m := newMemory(memoryBytes, maxBundleBytes, faultyCount, faultyCount+1)
+		m := newMemory(memoryBytes, maxBundleBytes, faultyCount+1)
 		for index := range 10_000 {
 			if pushed := (reservation{account: index % faultyCount, size: 1 << 20, isOrdered: true}); m.hasCapacity(pushed) {
 				m.chargeReservation(pushed)
@@ -45,26 +43,32 @@ func TestFaultyPeersStayWithinTheMemoryBudgetAndLeaveRoomForALargestBundle(t *te
 	}
 }
 
-func TestFaultyPeersStayWithinTheMemoryBudgetWithTheLargestBundles(t *testing.T) {
-	var violation error
-	if capacity := newMemory(defaultMemoryBytes, 256<<20, 5, 65).held.capacity; capacity > defaultMemoryBytes {
-		violation = fmt.Errorf("peers may hold %d bytes, expected at most %d", capacity, uint64(defaultMemoryBytes))
-	}
-	knownbug.ExpectFailure(t, "N84", violation)
-}
-
-func TestPushesOfPeersWithLargerBudgetsLeaveRoomForTheRestOfTheProcess(t *testing.T) {
-	// reservedBytes is what package node assumes for unmanaged memory and for garbage, plus the request bodies of package api.
-	const memoryBytes, reservedBytes, peerCount = 512 << 20, (96 + 96 + 64) << 20, 3
-	m := newMemory(memoryBytes, 16<<20, 1, peerCount)
+// fillMemory offers ordered pushes of 1 MiB from peerCount peers in turn, and calls afterPush after each.
+func fillMemory(m *memory, peerCount int, afterPush func()) {
 	for index := range 10_000 {
 		if pushed := (reservation{account: index % peerCount, size: 1 << 20, isOrdered: true}); m.hasCapacity(pushed) {
 			m.chargeReservation(pushed)
 		}
+		afterPush()
 	}
-	var violation error
-	if m.held.usedBytes > memoryBytes-reservedBytes {
-		violation = fmt.Errorf("pushes hold %d bytes, expected at most %d", m.held.usedBytes, memoryBytes-reservedBytes)
+}
+
+func TestFaultyPeersStayWithinTheMemoryBudgetWithTheLargestBundles(t *testing.T) {
+	const maxBundleBytes, fetchAccount = 256 << 20, 64
+	m := newMemory(defaultMemoryBytes, maxBundleBytes, fetchAccount+1)
+	fillMemory(&m, 5, func() {})
+	pulled := reservation{account: fetchAccount, size: 2*maxBundleBytes + recordOverhead, isOrdered: true}
+	if m.held.capacity+pulled.size > defaultMemoryBytes || !m.hasCapacity(pulled) {
+		t.Errorf("peers may hold %d bytes, and hasCapacity = %t for the pull of a largest bundle", m.held.capacity, m.hasCapacity(pulled))
 	}
-	knownbug.ExpectFailure(t, "SB1", violation)
+}
+
+func TestPushesOfPeersWithLargerBudgetsLeaveRoomForTheRestOfTheProcess(t *testing.T) {
+	// reservedBytes is what package node assumes for unmanaged memory and for garbage, plus the request bodies of package api.
+	const memoryBytes, bodyBytes, reservedBytes, peerCount = 512 << 20, 64 << 20, (96 + 96 + 64) << 20, 3
+	m := newMemory(memoryBytes, 16<<20, peerCount+1)
+	fillMemory(&m, peerCount, func() { m.followHeap(memoryBytes/2 - bodyBytes - int64(m.held.usedBytes)) })
+	if m.held.usedBytes > memoryBytes-reservedBytes || m.held.usedBytes < memoryBytes/3 {
+		t.Errorf("pushes hold %d bytes, expected %d to %d", m.held.usedBytes, memoryBytes/3, memoryBytes-reservedBytes)
+	}
 }

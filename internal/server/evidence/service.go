@@ -60,7 +60,7 @@ type Handler interface {
 	IsProposed(attemptID signing.Digest) bool
 }
 
-// Config holds the dependencies of a Service. All but MemoryBytes are required.
+// Config holds the dependencies of a Service. All but MemoryBytes and GetFreeMemoryBytes are required.
 type Config struct {
 	Log       *genesis.Log
 	Self      int
@@ -71,6 +71,8 @@ type Config struct {
 	Logger    *slog.Logger
 	// MemoryBytes is the memory budget, or 0 if none applies.
 	MemoryBytes int64
+	// GetFreeMemoryBytes returns the growth of the live heap that admission may allow.
+	GetFreeMemoryBytes func() int64
 	// FindConfiguration returns the configuration that an attempt names, or nil if the ledger does not have it.
 	FindConfiguration func(sequence uint64) *genesis.Log
 }
@@ -141,7 +143,7 @@ func NewService(config Config) *Service {
 		records:         make(map[signing.Digest]*record),
 		tombstones:      newTombstones(),
 		peers:           make([]peerState, peerCount),
-		memory:          newMemory(uint64(cmp.Or(config.MemoryBytes, defaultMemoryBytes)), parameters.GetMaxBundleBytes(), config.Log.ByzantineCount, accountCount),
+		memory:          newMemory(uint64(cmp.Or(config.MemoryBytes, defaultMemoryBytes)), parameters.GetMaxBundleBytes(), accountCount),
 
 		activeVerificationCounts: make([]int, accountCount),
 		computeJobs:              newJobQueue(config.Scheduler, runloop.PoolEvidence, maxRunningComputeJobs, accountCount),
@@ -183,6 +185,9 @@ func (s *Service) sweepState() {
 	now := s.config.Scheduler.GetElapsed()
 	s.FlushSignatures(func() {})
 	s.expireRecords(now)
+	if s.config.GetFreeMemoryBytes != nil {
+		s.memory.followHeap(s.config.GetFreeMemoryBytes())
+	}
 	s.tombstones.rotateGenerations(now, s.evidenceTimeout)
 	for index := range s.peers {
 		peer := &s.peers[index]

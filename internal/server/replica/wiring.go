@@ -59,7 +59,8 @@ func (r *Replica) connectParts(progress *pb.ArchiveProgress) {
 	keys := ingress.NewKeyIndex(r.environment, r.finalized)
 	r.prober = newProber(&r.config, r, r.environment.GetLeaderTimeout())
 	r.voter, r.evidence = voting.New(voting.Config{
-		Environment: r.environment, Speculative: r.speculative, Finalized: r.finalized, Syncer: r.syncer, Outbox: r.outbox, MemoryBytes: r.config.MemoryBytes,
+		Environment: r.environment, Speculative: r.speculative, Finalized: r.finalized, Syncer: r.syncer, Outbox: r.outbox,
+		MemoryBytes: r.config.MemoryBytes, GetFreeMemoryBytes: r.config.GetFreeMemoryBytes,
 		IsParticipating: r.IsParticipating, AppendDraws: r.appendSafety, IsKeyUnused: keys.IsKeyUnused, RepairShards: r.shardRepair.AddRange,
 		ConfirmUndecided: func(attempt *pb.Attempt, proposalID signing.Digest, attestedAtMs int64, done func(bool)) {
 			r.ingress.ConfirmUndecided(attempt, proposalID, attestedAtMs, done)

@@ -32,6 +32,8 @@ type Config struct {
 	Outbox      Outbox
 	// MemoryBytes is the memory budget, or 0 if none applies.
 	MemoryBytes int64
+	// GetFreeMemoryBytes, if not nil, returns what remains of the memory budget.
+	GetFreeMemoryBytes func() int64
 	// IsParticipating reports whether the replica may send ballots.
 	IsParticipating func() bool
 	// AppendDraws buffers the result of ListUncountedDraws in the store.

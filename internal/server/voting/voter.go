@@ -92,7 +92,7 @@ func New(config Config) (*Voter, *evidence.Service) {
 		checks: runloop.NewBatcher(config.Scheduler, runloop.PoolEvidence), keyLookups: runloop.NewBatcher(config.Scheduler, runloop.PoolDisk),
 	}
 	v.evidence = evidence.NewService(evidence.Config{
-		Log: config.Log, Self: config.Self, Scheduler: config.Scheduler, Network: config.Network, MemoryBytes: config.MemoryBytes,
+		Log: config.Log, Self: config.Self, Scheduler: config.Scheduler, Network: config.Network, MemoryBytes: config.MemoryBytes, GetFreeMemoryBytes: config.GetFreeMemoryBytes,
 		Store: config.Store, Handler: v, Logger: config.Logger, FindConfiguration: config.Finalized.FindConfiguration,
 	})
 	return v, v.evidence
