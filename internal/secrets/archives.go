@@ -116,7 +116,9 @@ func (s *Scanner) scanStreams(content []byte, format compressionFormat, depth in
 		input := s.newMeteredReader(bytes.NewReader(rest))
 		source, output := bufio.NewReader(input), s.newMeteredReader(nil)
 		if output.source, output.err = format.openReader(rest, source); output.err == nil {
-			if err := s.scanMember(output, depth); err != nil {
+			releaseMemory := s.holdMemory(format.decoderBytes)
+			err := s.scanMember(output, depth)
+			if releaseMemory(); err != nil {
 				return err
 			}
 		} else if finding, isFinding := errors.AsType[*Finding](output.err); isFinding {
@@ -210,6 +212,7 @@ func (s *Scanner) scanSegment(content []byte, depth int) error {
 		s.openStreamCount++
 		defer func() { s.openStreamCount-- }()
 	}
+	defer s.holdMemory(cap(content))()
 	return s.scanFile(content, depth)
 }
 

@@ -43,7 +43,7 @@ func decodeDumps(text []byte, decodeLine func(line []byte, previousGroupBytes in
 	}
 }
 
-// splitLines also ends a line at a carriage return, which is what unescapeText makes of a line feed.
+// splitLines also ends a line at a carriage return, which is what unescapeInPlace makes of a line feed.
 func splitLines(text []byte) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		for rest := range bytes.Lines(text) {

@@ -179,7 +179,7 @@ func appendDecimalBytes(decoded, run []byte) ([]byte, error) {
 	return decoded, nil
 }
 
-// appendFormValue leaves a run without encoded spaces to unescapeText.
+// appendFormValue leaves a run without encoded spaces to unescapeInPlace.
 func appendFormValue(decoded, run []byte) ([]byte, error) {
 	if !bytes.ContainsRune(run, '+') {
 		return decoded, nil

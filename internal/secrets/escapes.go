@@ -9,16 +9,34 @@ import (
 
 var colorSequence = regexp.MustCompile("\x1b\\[[0-9;]*m")
 
-// unescapeText removes terminal colors and one level of JSON, URL and HTML escapes. An escaped line feed becomes
+func mayHaveEscapes(text []byte) bool { return containsAnyByte(text, "\\%&\x1b") }
+
+func removeColorsInPlace(text []byte) []byte {
+	output := text[:0]
+	for match := colorSequence.FindIndex(text); match != nil; match = colorSequence.FindIndex(text) {
+		output, text = append(output, text[:match[0]]...), text[match[1]:]
+	}
+	return append(output, text...)
+}
+
+// removeZerosInPlace replaces four zero bytes by a space, and drops fewer.
+func removeZerosInPlace(text []byte) []byte {
+	output, zeroCount := text[:0], 0
+	for _, character := range text {
+		if character != 0 {
+			output, zeroCount = append(output, character), 0
+		} else if zeroCount++; zeroCount%4 == 0 {
+			output = append(output, ' ')
+		}
+	}
+	return output
+}
+
+// unescapeInPlace removes terminal colors and one level of JSON, URL and HTML escapes. An escaped line feed becomes
 // a carriage return, which keeps the line numbers.
-func unescapeText(text []byte) []byte {
-	if !containsAnyByte(text, "\\%&\x1b") {
-		return text
-	}
-	if bytes.IndexByte(text, '\x1b') >= 0 { // ReplaceAll always copies.
-		text = colorSequence.ReplaceAll(text, nil)
-	}
-	unescaped := make([]byte, 0, len(text))
+func unescapeInPlace(text []byte) []byte {
+	text = removeColorsInPlace(text)
+	unescaped := text[:0]
 	for index := 0; index < len(text); index++ {
 		character := text[index]
 		switch {

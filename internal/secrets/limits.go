@@ -19,6 +19,18 @@ func (s *Scanner) addWork(byteCount int) error {
 	return s.getContextError()
 }
 
+// maxOrdinaryMemoryBytes suffices for one compressed stream: its dictionary, a segment and a copy of that.
+const maxOrdinaryMemoryBytes = 3 * segmentBytes
+
+// holdMemory counts a buffer until the call of release.
+func (s *Scanner) holdMemory(byteCount int) (release func()) {
+	if s.heldBytes += byteCount; s.heldBytes > maxOrdinaryMemoryBytes && s.BeforeLargeMemory != nil {
+		s.BeforeLargeMemory()
+		s.BeforeLargeMemory = nil
+	}
+	return func() { s.heldBytes -= byteCount }
+}
+
 // meteredReader counts its bytes as work, and keeps its first error.
 type meteredReader struct {
 	scanner   *Scanner

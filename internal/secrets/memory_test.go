@@ -30,3 +30,17 @@ func TestScanOfAStreamMakesFewCopies(t *testing.T) {
 		t.Errorf("the scan allocated %d times the decompressed size, expected at most 5", copyCount)
 	}
 }
+
+func TestScanOfABinaryItemMakesOneCopyAndKeepsTheItem(t *testing.T) {
+	text := "\x00\x1b[0m" + `\\\\t` + strings.Repeat("!", segmentBytes)
+	content := []byte(text)
+	loadRuleSet()
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	require.NoError(t, newUnlimitedScanner().scanFile(content, 0))
+	runtime.ReadMemStats(&after)
+	require.NoError(t, newUnlimitedScanner().scanFile(content[1:], 0))
+	if copyCount := (after.TotalAlloc - before.TotalAlloc) / segmentBytes; copyCount > 1 || string(content) != text {
+		t.Errorf("the scan allocated %d times the item's size, expected 1; unchanged = %t", copyCount, string(content) == text)
+	}
+}

@@ -14,7 +14,7 @@ func TestTruncatedEscapeIsKeptAsText(t *testing.T) {
 		if err := ScanContent([]byte(text)); err != nil {
 			t.Errorf("%q: %v", text, err)
 		}
-		if unescaped := string(unescapeText([]byte(text))); unescaped != text {
+		if unescaped := string(unescapeInPlace([]byte(text))); unescaped != text {
 			t.Errorf("%q is unescaped to %q", text, unescaped)
 		}
 	}

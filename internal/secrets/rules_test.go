@@ -109,7 +109,7 @@ func TestAuditRecordsNeedLittleWork(t *testing.T) {
 	records := strings.Repeat(fmt.Sprintf(`{"accessKeyId":%q,"eventSource":"s3.amazonaws.com","message":%q}`+"\n",
 		generateToken("ASIA", upperCaseLetters, 16), strings.Repeat("no error ", 50)), 100)
 	scanText := func(text string) error {
-		return NewScanner(t.Context(), 4*int64(len(text)), 1).scanText([]byte(text), maxEncodingDepth)
+		return NewScanner(t.Context(), 4*int64(len(text)), 1).scanText([]byte(text), maxEncodingDepth, false)
 	}
 	require.NoError(t, scanText(records))
 	for _, token := range []string{generateToken("s.7", alphanumerics, 23), strings.Repeat(generateToken("eyJ", alphanumerics, 30)+".", 2), generateToken("", alphanumerics, 40)} {

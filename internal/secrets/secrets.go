@@ -9,7 +9,6 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"io"
 	"math"
 	"runtime"
 	"slices"
@@ -45,6 +44,10 @@ func ScanContent(content []byte) error { return newUnlimitedScanner().scanConten
 
 // Scanner scans one message within limits. It is not safe for concurrent use.
 type Scanner struct {
+	// BeforeLargeMemory, if not nil, is called once, before the scan holds more than maxOrdinaryMemoryBytes. It may block.
+	BeforeLargeMemory func()
+
+	heldBytes          int
 	getContextError    func() error
 	extraWorkers       *semaphore.Weighted
 	remainingWorkBytes atomic.Int64
@@ -93,14 +96,15 @@ func (s *Scanner) scanFile(content []byte, depth int) error {
 		return err
 	}
 	if len(content) == 0 || content[0] < utf8.RuneSelf && bytes.IndexByte(content, 0) < 0 { // It has no byte order mark, and needs no copy.
-		return s.scanText(content, depth)
+		return s.scanText(content, depth, false)
 	}
-	text, err := io.ReadAll(textfile.NewReader(bytes.NewReader(content)))
-	if err != nil {
+	defer s.holdMemory(len(content))()
+	text := bytes.NewBuffer(make([]byte, 0, len(content)+bytes.MinRead))
+	if _, err := text.ReadFrom(textfile.NewReader(bytes.NewReader(content))); err != nil {
 		return err
 	}
 	// Without zero bytes, ASCII is also readable in UTF-16 that has no byte order mark, and in a tar archive.
-	return s.scanText(bytes.ReplaceAll(bytes.ReplaceAll(text, make([]byte, 4), []byte(" ")), []byte{0}, nil), depth)
+	return s.scanText(removeZerosInPlace(text.Bytes()), depth, true)
 }
 
 func isBinaryPrivateKey(content []byte) bool {
@@ -115,7 +119,8 @@ func isBinaryPrivateKey(content []byte) bool {
 }
 
 // scanText searches text, and then the encodings in it. Each transformation keeps the line numbers.
-func (s *Scanner) scanText(text []byte, depth int) error {
+// It may overwrite text if isCopy is set.
+func (s *Scanner) scanText(text []byte, depth int, isCopy bool) error {
 	var tasks []func() error
 	for start := 0; start < len(text); start += chunkBytes {
 		tasks = append(tasks, func() error {
@@ -135,8 +140,15 @@ func (s *Scanner) scanText(text []byte, depth int) error {
 			return err
 		}
 	}
-	if unescaped := unescapeText(text); len(unescaped) < len(text) {
-		return s.scanText(unescaped, depth+1)
+	if !mayHaveEscapes(text) {
+		return nil
+	}
+	if !isCopy {
+		defer s.holdMemory(len(text))()
+		text = bytes.Clone(text)
+	}
+	if unescaped := unescapeInPlace(text); len(unescaped) < len(text) {
+		return s.scanText(unescaped, depth+1, true)
 	}
 	return nil
 }
@@ -153,7 +165,9 @@ func (s *Scanner) scanEncoded(text []byte, decode decoder, depth int) error {
 		if !hasText(decoded) && !hasArchivePrefix(decoded) && !isBinaryPrivateKey(decoded) {
 			continue
 		}
+		releaseMemory := s.holdMemory(len(decoded))
 		err := s.scanFile(decoded, depth+1)
+		releaseMemory()
 		if errors.Is(err, errUnscannable) && slices.Contains(digestLengths, len(decoded)) && !hasText(decoded) {
 			continue
 		}

@@ -47,8 +47,12 @@ func TestScanDoesNotWaitForLongerScansOrAnotherClientsBacklog(t *testing.T) {
 func TestMemoryBudgetLimitsLongScans(t *testing.T) {
 	for memoryBytes, expectedCount := range map[int64]int{0: 2, 512 << 20: 1, 1 << 30: 2, 8 << 30: 2} {
 		synctest.Test(t, func(t *testing.T) {
-			if scanCount := occupyQueue(t, newScanScheduler(2, memoryBytes).long, "a", "b", "c"); scanCount != expectedCount {
-				t.Errorf("%d long scans run with memoryBytes %d, expected %d", scanCount, memoryBytes, expectedCount)
+			queue := newScanScheduler(2, memoryBytes).long
+			if scanCount := occupyQueue(t, queue, "a", "b", "c"); scanCount != maxLongScans {
+				t.Errorf("%d long scans run with memoryBytes %d, expected %d", scanCount, memoryBytes, maxLongScans)
+			}
+			if !queue.largeMemorySlots.TryAcquire(int64(expectedCount)) || queue.largeMemorySlots.TryAcquire(1) {
+				t.Errorf("memoryBytes %d does not permit exactly %d scans with large memory", memoryBytes, expectedCount)
 			}
 		})
 	}
@@ -75,13 +79,29 @@ func newScanRequest(content string) *pb.SubmitRequest {
 }
 
 func TestLongScanOfOneClientLeavesASlotToOthersWithTheSmallestBudget(t *testing.T) {
-	var violation error
 	synctest.Test(t, func(t *testing.T) {
 		queue := newScanScheduler(2, smallestMemoryBytes).long
 		occupyQueue(t, queue, "busy")
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 		defer cancel()
-		violation = queue.runScan(ctx, "proposer", newScanRequest("an ordinary line"))
+		require.NoError(t, queue.largeMemorySlots.Acquire(ctx, 1))
+		require.NoError(t, queue.runScan(ctx, "proposer", newScanRequest(strings.Repeat("\x00", largeBundleBytes))))
+	})
+}
+
+func TestScanWithLargeMemoryDoesNotWaitForAnotherClientsWithTheSmallestBudget(t *testing.T) {
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		queue, request := newScanScheduler(2, smallestMemoryBytes).long, newScanRequest(strings.Repeat("\x00", smallestMemoryBytes/bundleMemoryFactor))
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		require.NoError(t, queue.largeMemorySlots.Acquire(ctx, 1))
+		violation = queue.runScan(ctx, "proposer", request)
+		queue.largeMemorySlots.Release(1)
+		request.SignedProposal.Proposal.Change.Content += "!" // The scanner remembers clean content.
+		if require.NoError(t, queue.runScan(t.Context(), "proposer", request)); !queue.largeMemorySlots.TryAcquire(1) {
+			t.Error("the scan did not release its slot of largeMemorySlots")
+		}
 	})
 	knownbug.ExpectFailure(t, "SB4", violation)
 }

@@ -22,7 +22,7 @@ const (
 	maxShortScanBytes, maxMediumScanBytes = 1 << 20, 32 << 20
 	mediumScanTimeout, longScanTimeout    = 5 * time.Second, 2 * time.Minute
 	maxMediumScans, maxLongScans          = 2, 2
-	// longScanMemoryBytes is the share of the memory budget that permits one long scan.
+	// longScanMemoryBytes is the share of the memory budget that permits one long scan with more than ordinary memory.
 	longScanMemoryBytes  = 512 << 20
 	maxCachedScanResults = 1024
 )
@@ -40,9 +40,9 @@ type scanScheduler struct {
 
 // newScanScheduler takes the memory budget, which is 0 if none applies.
 func newScanScheduler(shortSlotCount, memoryBytes int64) *scanScheduler {
-	longSlotCount, workerCount := int64(maxLongScans), runtime.GOMAXPROCS(0)/(maxLongScans+1)
+	largeMemorySlotCount, workerCount := int64(maxLongScans), runtime.GOMAXPROCS(0)/(maxLongScans+1)
 	if memoryBytes > 0 {
-		longSlotCount = min(max(memoryBytes/longScanMemoryBytes, 1), maxLongScans)
+		largeMemorySlotCount = min(max(memoryBytes/longScanMemoryBytes, 1), maxLongScans)
 	}
 	results, _ := lru.New[signing.Digest, error](maxCachedScanResults) // It fails only for a size below 1.
 	ctx, cancel := context.WithCancel(context.Background())
@@ -56,7 +56,8 @@ func newScanScheduler(shortSlotCount, memoryBytes int64) *scanScheduler {
 			slots: semaphore.NewWeighted(maxMediumScans), clientSlotCount: 1, maxWorkBytes: maxMediumScanBytes, workerCount: workerCount, timeout: mediumScanTimeout,
 		},
 		long: &scanQueue{
-			slots: semaphore.NewWeighted(longSlotCount), clientSlotCount: 1, maxWorkBytes: math.MaxInt64, workerCount: workerCount, timeout: longScanTimeout,
+			slots: semaphore.NewWeighted(maxLongScans), clientSlotCount: 1, maxWorkBytes: math.MaxInt64, workerCount: workerCount, timeout: longScanTimeout,
+			largeMemorySlots: semaphore.NewWeighted(largeMemorySlotCount),
 		},
 	}
 }
@@ -105,6 +106,8 @@ func (s *scanScheduler) runLongScan(ctx context.Context, request *pb.SubmitReque
 // scanQueue lets each client hold or wait for clientSlotCount of its slots.
 type scanQueue struct {
 	slots *semaphore.Weighted
+	// largeMemorySlots, if not nil, limits the scans that have called secrets.Scanner.BeforeLargeMemory.
+	largeMemorySlots *semaphore.Weighted
 	// slotsByClient maps the name of a registered client to a *semaphore.Weighted of size clientSlotCount.
 	slotsByClient                 sync.Map
 	clientSlotCount, maxWorkBytes int64
@@ -119,7 +122,16 @@ func (q *scanQueue) runScan(ctx context.Context, clientName string, request *pb.
 func (q *scanQueue) scanProposal(ctx context.Context, request *pb.SubmitRequest) error {
 	ctx, cancel := context.WithTimeout(ctx, q.timeout)
 	defer cancel()
-	return secrets.NewScanner(ctx, q.maxWorkBytes, q.workerCount).ScanProposal(request.GetSignedProposal().GetProposal(), request.GetEvidence())
+	scanner, hasSlot := secrets.NewScanner(ctx, q.maxWorkBytes, q.workerCount), false
+	if q.largeMemorySlots != nil {
+		scanner.BeforeLargeMemory = func() { hasSlot = q.largeMemorySlots.Acquire(ctx, 1) == nil } // The scan returns the error of ctx.
+		defer func() {
+			if hasSlot {
+				q.largeMemorySlots.Release(1)
+			}
+		}()
+	}
+	return scanner.ScanProposal(request.GetSignedProposal().GetProposal(), request.GetEvidence())
 }
 
 func (q *scanQueue) runTask(ctx context.Context, clientName string, task func() error) error {
