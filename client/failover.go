@@ -83,6 +83,8 @@ type operation[T any] struct {
 	confirmsInParallel bool
 	// window, if not nil, learns of overload errors and repeated failures. While it is exceeded, one ends the operation with errYield.
 	window *window
+	// pacer, if not nil, learns of overload errors, and can postpone a retry.
+	pacer *pacer
 	// failures, if not nil, is shared with the other operations of the same call.
 	failures *failureRecord
 	// siblings, if not nil, is shared with the parallel operations of the same call, which need distinct validators.
@@ -144,14 +146,19 @@ func execute[T any](ctx context.Context, pool *pool, op operation[T]) (T, error)
 
 func (e *execution[T]) run(ctx context.Context) (T, error) {
 	var zero T
-	firstHedgeAt, timer := time.Now().Add(e.hedgeDelay), time.NewTimer(e.hedgeDelay)
+	startedAt := time.Now()
+	firstHedgeAt, timer := startedAt.Add(e.hedgeDelay), time.NewTimer(e.hedgeDelay)
 	defer timer.Stop()
 	e.startRequest(ctx)
 	for ctx.Err() == nil {
 		select {
 		case <-ctx.Done():
 		case <-timer.C:
-			if delay := e.getLocalBacklogDelay(); delay > 0 {
+			delay := e.getLocalBacklogDelay()
+			if len(e.inFlight) == 0 && len(e.verdicts) == 0 {
+				delay = e.pacer.reserveAttempt(startedAt)
+			}
+			if delay > 0 {
 				timer.Reset(delay)
 				continue
 			}
@@ -340,6 +347,9 @@ func (e *execution[T]) recordFailure(failed *request, err error) (time.Duration,
 		}
 		if e.window != nil && e.window.isLimited() {
 			upperBound = maxOverloadBackoff
+		}
+		if e.pacer != nil {
+			e.pacer.recordRefusal(target, lowerBound)
 		}
 	default:
 		e.pool.markSuspect(target)

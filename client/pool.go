@@ -70,6 +70,7 @@ type pool struct {
 	current     atomic.Pointer[epochEndpoints]
 	discoveries singleflight.Group
 	window      *window
+	pacer       *pacer
 	calls       *callRegistry
 
 	mutex        sync.Mutex
@@ -100,7 +101,8 @@ func newPool(verifier *verify.Verifier, key signing.PrivateKey, addresses []stri
 	}
 	created := &pool{
 		key: key, verifier: verifier, configured: slices.Clone(addresses),
-		window: newWindow(min(len(addresses), minPreferredCount)), calls: newCallRegistry(), hedgeCredits: maxHedgeCredits,
+		window: newWindow(min(len(addresses), minPreferredCount)), pacer: newPacer(min(len(addresses), minPreferredCount)),
+		calls: newCallRegistry(), hedgeCredits: maxHedgeCredits,
 	}
 	return created, created.updateEndpoints()
 }

@@ -19,7 +19,7 @@ const (
 	maxConcurrentLookups = 8
 	// The reference hint is replaced after maxReferenceAge, or after minReferenceAge if a later hint or a hedge contradicts it.
 	minReferenceAge, maxReferenceAge = 2 * time.Second, time.Minute
-	referenceHedgeDelay              = 100 * time.Millisecond
+	referenceHedgeDelay              = 400 * time.Millisecond
 	// connectionRaceDelay is the time after which a new client connects to a second validator.
 	connectionRaceDelay = 20 * time.Millisecond
 	// A burst continues at the next ingress after batchSize unstored submissions. That number grows, up to twice, with a storage delay

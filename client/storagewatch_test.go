@@ -16,7 +16,7 @@ import (
 )
 
 // newInProcessClient returns a client that calls one validator per behavior directly, for use in a synctest bubble.
-func newInProcessClient(shared *mockLog, behaviors ...behavior) (*Client, []*mockValidator) {
+func newInProcessClient(shared *mockLog, behaviors ...behavior) *Client {
 	var addresses []string
 	var validators []*mockValidator
 	for index, behavior := range behaviors {
@@ -27,7 +27,7 @@ func newInProcessClient(shared *mockLog, behaviors ...behavior) (*Client, []*moc
 	for index, target := range c.pool.listEndpoints() {
 		target.getService = func() declogv1connect.DecisionServiceClient { return validators[index] }
 	}
-	return c, validators
+	return c
 }
 
 func TestStoredProposalsReleaseTheWindowWithOneUsableEndpoint(t *testing.T) {
@@ -48,7 +48,7 @@ func TestStoredProposalsReleaseTheWindowWithOneUsableEndpoint(t *testing.T) {
 					shared.setPending(submitted, pb.ProposalState_PROPOSAL_STATE_STORED)
 					return staySilent(ctx, request, honest)
 				}
-				c, _ := newInProcessClient(shared, append([]behavior{storeWithoutDeciding}, otherBehaviors...)...)
+				c := newInProcessClient(shared, append([]behavior{storeWithoutDeciding}, otherBehaviors...)...)
 				for index := range proposalCount {
 					go func() { _, _ = c.Submit(t.Context(), newRequest(fmt.Sprint("resource-", index))) }() // Only cancellation ends it.
 				}

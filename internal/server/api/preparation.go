@@ -37,6 +37,11 @@ func (s *service) prepareSubmission(ctx context.Context, backend *Backend, reque
 	queuedAt = time.Now()
 	// With a slot for each step, a whole burst would be encoded before its first submission is scanned.
 	err = s.scans.short.runTask(ctx, clientName, func() (err error) {
+		if bundleBytes < load.MinLargeBundleBytes { // A retry would repeat the upload.
+			if err := reservation.Confirm(time.Since(queuedAt)); err != nil {
+				return err
+			}
+		}
 		if submission, err = backend.Replica.GetIngress().Prepare(request); err != nil || !submission.MayBeOrdered() {
 			return err
 		}

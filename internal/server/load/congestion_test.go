@@ -1,8 +1,13 @@
 package load
 
 import (
+	"math"
+	"slices"
+	"strconv"
 	"testing"
 	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
 )
 
 func TestWindowAdmitsNoFullBurstSoonAfterACongestion(t *testing.T) {
@@ -41,6 +46,40 @@ func TestLongQueueShrinksTheWindowToItsMinimumUnlessItDrainsInOrder(t *testing.T
 		}
 		if isInOrder := stored == oldest; (size > minWindowSize) != isInOrder {
 			t.Errorf("the size is %d after stored waits of %v, expected more than %d only after waits of %v", size, stored.Delay, minWindowSize, oldest.Delay)
+		}
+	}
+}
+
+func TestQueuedSubmissionsAreRefusedOnceTheWindowHasShrunk(t *testing.T) {
+	gate := NewGate()
+	var reservations []*Reservation
+	for range maxBurstSize {
+		reservations = append(reservations, require.Value(gate.Reserve("flooding")))
+	}
+	quiet := require.Value(gate.Reserve("quiet"))
+	gate.SetLimits(Limits{MaxUnstored: minWindowSize, MaxPending: math.MaxInt32})
+	require.NoError(t, quiet.Confirm(2*maxQueueTime))
+	quiet.Release()
+	for _, reservation := range reservations {
+		if require.NoError(t, reservation.Confirm(maxQueueTime)); reservation.Confirm(2*maxQueueTime) != nil {
+			reservation.Release()
+		}
+	}
+	if gate.unstored.total != minWindowSize {
+		t.Errorf("%d submissions remain, expected %d", gate.unstored.total, minWindowSize)
+	}
+}
+
+func TestManyQuietClientsKeepToTheWindowWhileStorageIsSlow(t *testing.T) {
+	for storageDelay, expectedCount := range map[time.Duration]int{time.Second: quietWindowFactor * minWindowSize, maxStorageDelay: minWindowSize} {
+		gate := NewGate()
+		gate.RecordDecisions(slices.Repeat([]string{"busy"}, 100))
+		gate.SetLimits(Limits{MaxUnstored: minWindowSize, MaxPending: math.MaxInt32, StorageDelay: storageDelay})
+		for index := range 1000 {
+			_, _ = gate.Reserve(strconv.Itoa(index)) // Most are refused.
+		}
+		if gate.unstored.total != expectedCount {
+			t.Errorf("%d submissions are admitted at a storage delay of %v, expected %d", gate.unstored.total, storageDelay, expectedCount)
 		}
 	}
 }

@@ -14,7 +14,9 @@ const (
 	minRetryDelay, maxRetryDelay = 50 * time.Millisecond, time.Second
 	// quietWindowFactor enlarges MaxUnstored for a quiet client, by at most minBurstSize.
 	quietWindowFactor = 4
-	pendingRetryDelay = 250 * time.Millisecond
+	// Above maxQuietStorageDelay, quiet clients get no larger window: hundreds of them are a flood too.
+	maxQuietStorageDelay = 1500 * time.Millisecond
+	pendingRetryDelay    = 250 * time.Millisecond
 	// ownShareFactor is the multiple of the unused part of MaxOwn that one client may hold. A lone client gets four fifths.
 	ownShareFactor = 4
 )
@@ -180,7 +182,7 @@ func (g *Gate) hasStorageCapacity(client string) bool {
 		return true
 	}
 	isStartingFlood := g.hasRefused && g.unstored.byClient[client] >= minBurstSize/2
-	if 4*g.recent.sumCapped(client) < 3*g.recent.total && !isStartingFlood {
+	if 4*g.recent.sumCapped(client) < 3*g.recent.total && !isStartingFlood && g.limits.StorageDelay <= maxQuietStorageDelay {
 		limit = min(quietWindowFactor*limit, limit+minBurstSize)
 	}
 	return g.unstored.sumCapped(client) < limit
@@ -231,6 +233,19 @@ type Reservation struct {
 	OnRelease  func()
 	gate       *Gate
 	isReleased bool
+}
+
+// Confirm returns an OverloadError if the submission has waited for the CPU for longer than maxQueueTime, and the current
+// limits would refuse it. At the onset of a flood, the windows admit several seconds of work before they shrink.
+func (r *Reservation) Confirm(queueTime time.Duration) error {
+	if queueTime <= maxQueueTime {
+		return nil
+	}
+	r.gate.mutex.Lock()
+	defer r.gate.mutex.Unlock()
+	r.gate.unstored.addCount(r.Client, -1)
+	defer r.gate.unstored.addCount(r.Client, 1)
+	return r.gate.checkClient(r.Client)
 }
 
 // Release may be called repeatedly, concurrently and on nil.
