@@ -64,11 +64,11 @@ func newMemory(memoryBytes, maxBundleBytes uint64, accountCount int) memory {
 	}
 }
 
-// followHeap lets bundles take the live heap an eighth of memoryBytes beyond the size at which admission should stop. Admission ignores a
+// followHeap lets bundles take the live heap a sixteenth of memoryBytes beyond the size at which admission should stop. Admission ignores a
 // validator that commits do not need. freeHeapBytes changes only with a garbage collection, so an equal value does not cover later bundles.
 func (m *memory) followHeap(freeHeapBytes int64) {
 	if freeHeapBytes != m.freeHeapBytes {
-		capacity := max(int64(m.held.usedBytes+m.memoryBytes/8)+freeHeapBytes, int64(m.memoryBytes/4))
+		capacity := max(int64(m.held.usedBytes+m.memoryBytes/16)+freeHeapBytes, int64(m.memoryBytes/4))
 		m.freeHeapBytes, m.bundleCapacity = freeHeapBytes, min(uint64(capacity), m.held.capacity)
 	}
 }
