@@ -13,11 +13,13 @@ a check encodes in stripes, and the room for garbage follows the scanned heap. T
 The data shards of a large bundle share its memory, and the collector's limit leaves room for one largest message. The bundle of 256 MiB now peaks at 1,687 MiB of 2,048;
 without that room it took 2,073. An ingress refuses a bundle above an eighth of its budget. All held evidence may take three quarters of the budget, and one peer's half.
 
-**Still open.** That share grows to `3(2f+1)` largest bundles, at most 24, or faulty peers could fill it and block those bundles. A budget that is too small for this can be exceeded.
+That share used to grow to `3(2f+1)` largest bundles, beyond the budget, so that faulty peers could not fill it and block those bundles. Pulls now have a reserve of their own instead.
+
+**Still open.** Each peer can hold one unfinished frame of twice `max_bundle_bytes`. With a limit that the peers share, slow liars would delay every honest push.
 The memory of long secret scans is bounded by their number, and not subtracted from the limits on bundles.
 
 **Tests.** `bundlememory_test.go` in `api`, `largebundle_test.go` in `evidence`, `stripes_test.go` in `erasure` and `memory_test.go` in `node`.
-`TestFaultyPeersStayWithinTheMemoryBudgetWithTheLargestBundles` is expected to fail.
+`TestUnfinishedFramesOfFaultyPeersLeaveHalfOfTheMemoryBudget` is expected to fail.
 
 **Cost.** With 512 MiB, an ingress scans and stores one bundle of 16 MiB at a time, and other bundles of 512 KiB or more wait for it.
 All clients together may have 1.5 times one client's bytes in transfer, instead of three times.

@@ -15,4 +15,7 @@ It was not recorded; in a repetition, the last burst ended 0.1 s before the row 
 **Still open.** Quiet clients are admitted during a flood, and an ingress now encodes the clients' submissions in turn. But when CPU time is short, they share the flood's long rounds
 and its queues for storage and checks. In one run at up to four times the capacity, their p99 was 3.2 s, against 5.1 s before.
 
-**Test.** `TestFloodAtMostDoublesTheLatencyOfAQuietClient` is expected to fail.
+**Tests.** `TestFloodAtMostDoublesTheLatencyOfAQuietClient` and `TestBurstAboveTheJudgesConcurrencyIsDecidedWithinTheDrainTime` are expected to fail.
+In the latter, such a burst takes 17.4 s without any flood, which is two judge calls.
+
+**Cost.** None.
