@@ -6,10 +6,11 @@
 
 **Cause.** Such an error on the probe counts only if the judge has assessed the probe before, and a busy judge never got it.
 
-**Fix.** A judge is probed at the start, and every 30 s until it has assessed the probe. An agent that has answered only `INTERNAL` since then still causes no outage, because it cannot be told from one that does not support the probe. Counting its failed cases instead would let a client with crashing evidence get a working lineage waived after each restart. Its lineage keeps its veto.
+**Fix.** A judge is probed at the start, and every 30 s until it has assessed the probe. The validator stores the version and address of that agent, so its errors also count after a restart.
 
-**Test.** `TestJudgeThatWasNeverIdleFailsAndRecovers`.
+**Tests.** `TestJudgeThatWasNeverIdleFailsAndRecovers`, `TestAgentWithOnlyCaseErrorsSinceARestartFails`.
 
-**Cost.** One more model call per validator at each start and epoch.
+**Cost.** One more model call per validator at each start and epoch, and the file `probed-agent` in the data directory.
 
-**Open.** `TestJudgeWithOnlyCaseErrorsSinceTheStartFails` shows what remains, as an expected failure.
+**No fix for an agent that has never assessed the probe.** One that fails on everything answers exactly like a working one that does not support the probe and has so far got only evidence that crashes it.
+Reporting the latter would refuse new proposals, and so the only cases that could end its outage. `TestJudgeWithOnlyCaseErrorsSinceTheStartFails` is expected to fail.

@@ -89,7 +89,9 @@ func Run(ctx context.Context, config Config, fileSystem vfs.FS, logger *slog.Log
 		return err
 	}
 	defer stopMonitor()
-	watermarkMemory, watermarkQueue, probeBaseline := &archive.WatermarkMemory{}, &diskQueue{}, &probe.Baseline{}
+	watermarkMemory, watermarkQueue := &archive.WatermarkMemory{}, &diskQueue{}
+	probeBaseline, waitForBaselineWrites := loadProbeBaseline(config, fileSystem, logger)
+	defer waitForBaselineWrites()
 	for err == nil && ctx.Err() == nil {
 		var n *node
 		if n, err = newNode(config, log, fileSystem, monitor, logger); err == nil {
