@@ -164,7 +164,7 @@ var mutants = []mutant{
 	},
 	{
 		"orphan: a retry inherits the verdict",
-		[]patch{{"internal/server/voting/authentication.go", "t.inheritedVote = draw.task.vote", ""}},
+		[]patch{{"internal/server/voting/judging.go", "v.recordFirstCall(t)", ""}},
 		simPackage, "TestRetryOfAnOrphanedAttemptInheritsItsVerdicts", "further judge calls, expected a refusal after none",
 	},
 	{

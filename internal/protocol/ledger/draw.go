@@ -17,6 +17,12 @@ func (i identity) getDraw() Draw { return Draw{ProposalID: i.id, KeyID: i.keyID,
 // GetDraw identifies the attempt's proposal.
 func (a *Attempt) GetDraw() Draw { return a.proposal.getDraw() }
 
+// HasDraw reports whether the draw's proposal is pending or dormant. Its attempts may be forged.
+func (l *Ledger) HasDraw(draw Draw) bool {
+	p := l.proposals[draw.KeyID]
+	return p != nil && p.id == draw.ProposalID
+}
+
 // NeedsJudgmentOf reports whether the validator's judge is to assess the attempt, provided that it is authentic.
 // Only a proposal's first attempt and its first available one are judged, however many an ingress orders.
 func (a *Attempt) NeedsJudgmentOf(validator int) bool {

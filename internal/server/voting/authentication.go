@@ -18,14 +18,9 @@ func (v *Voter) markAuthentic(t *task) {
 }
 
 // settleDraw ignores a forged attempt, which the ledger admits at first but does not count.
-// Another attempt than the judged one inherits the verdict, so that a retry is no second draw.
 func (v *Voter) settleDraw(t *task) {
-	if !t.isAuthentic || t.admitted == nil || !t.admitted.NeedsVotes() {
-		return
-	}
-	draw := v.draws.removeDraw(t.admitted.ProposalID)
-	if draw != nil && draw.task != t && draw.task.isBundleRead && draw.task.header.GetConfigurationSequence() == t.admitted.Header.GetConfigurationSequence() {
-		t.inheritedVote = draw.task.vote
+	if t.isAuthentic && t.admitted != nil && t.admitted.NeedsVotes() {
+		v.draws.removeDraw(t.admitted.ProposalID)
 	}
 }
 
@@ -35,13 +30,12 @@ func (v *Voter) exceedsAttemptLimit(t *task) bool {
 	return v.draws.hasUncountedDraw(changeID) && v.config.Speculative.IsOutOfDraws(changeID)
 }
 
-// voteWithoutJudge casts the vote that an orphaned attempt determines, and reports whether there is one.
+// voteWithoutJudge reports whether an earlier attempt determines the task's vote, and casts that once it is known.
 func (v *Voter) voteWithoutJudge(t *task) bool {
-	switch {
-	case t.inheritedVote != nil:
-		t.isJudgeStarted, t.judgeStartedAt = true, v.config.GetElapsed()
-		v.checkJudgment(t, judge.Judgment{Vote: t.inheritedVote}, func() {}) // The attempts' expiries may differ.
-	case v.needsJudgment(t) && v.exceedsAttemptLimit(t):
+	if v.inheritJudgment(t) {
+		return true
+	}
+	if v.needsJudgment(t) && v.exceedsAttemptLimit(t) {
 		t.isJudgeStarted = true
 		v.setVote(t, judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_ATTEMPT_LIMIT))
 	}

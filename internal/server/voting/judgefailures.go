@@ -16,15 +16,11 @@ const minJudgeRetryDelay, maxJudgeRetryDelay = 100 * time.Millisecond, 3200 * ti
 // handleJudgeFailure takes a call that ended with err or with a failure reason. A provisional abstention lets the ledger ask further validators.
 // The call is repeated until the proposal is decided, unless the judge attributes the error to the case.
 func (v *Voter) handleJudgeFailure(t *task, reason pb.AbstentionReason, err error) {
-	judgeTimeout := time.Duration(v.config.Log.Parameters.GetJudgeTimeoutMs()) * time.Millisecond
-	if reason == pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT && v.config.GetElapsed()-t.call.GetStartTime() < judgeTimeout {
-		reason = pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE // The agent has given up on the case.
-	}
-	t.awaitsRecovery = err == nil && reason == pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE
+	t.awaitsRecovery = v.isCaseError(t, reason, err)
 	// A rate limit is a backlog, for which the ledger extends the deadline only if the validator has not abstained.
 	t.hasFailedSinceRecovery = err == nil || t.retryDelay > 0 && !judge.IsRateLimit(err)
 	if t.vote == nil && t.hasFailedSinceRecovery {
-		if reason != pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT {
+		if t.awaitsRecovery || reason != pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT {
 			reason = pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE // The ledger takes a version mismatch as final.
 		}
 		v.setVote(t, judge.NewAbstention(reason))
@@ -38,9 +34,20 @@ func (v *Voter) handleJudgeFailure(t *task, reason pb.AbstentionReason, err erro
 	v.config.Scheduler.RunAfter(delay, func() { v.restartJudging(t) })
 }
 
+// isCaseError reports whether the judge attributes the failure of the task's call to the case. After an early timeout, the agent has given up on it.
+func (v *Voter) isCaseError(t *task, reason pb.AbstentionReason, err error) bool {
+	isEarly := v.config.GetElapsed()-t.call.GetStartTime() < time.Duration(v.config.Log.Parameters.GetJudgeTimeoutMs())*time.Millisecond
+	return err == nil && (reason == pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE || reason == pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT && isEarly)
+}
+
 // HandleJudgeRecovery offers the cases on which the judge has failed again, now that a failed probe has shown that they were not the cause.
 // Repeating them without that proof would let a judge that fails instead of rejecting draw until it endorses.
 func (v *Voter) HandleJudgeRecovery() {
+	for _, call := range v.firstCalls.detached {
+		if call.task.awaitsRecovery {
+			call.task.isJudgeStarted, call.task.awaitsRecovery = false, false
+		}
+	}
 	v.activateParked(math.MaxInt64)
 	for _, t := range v.orderedTasks {
 		t.hasFailedSinceRecovery, t.retryDelay = false, 0

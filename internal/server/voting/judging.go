@@ -30,7 +30,7 @@ type judgment struct {
 	predictedDraw *ledger.Draw
 	// clientRank is the number of such attempts of the same client that precede it in the block.
 	clientRank int
-	// inheritedVote is the verdict on an orphaned attempt of the same proposal, or nil.
+	// inheritedVote is the verdict on an earlier attempt of the same proposal, or nil.
 	inheritedVote *pb.Vote
 	// awaitsRecovery is set if the judge has failed on this case.
 	awaitsRecovery bool
@@ -57,7 +57,7 @@ func (v *Voter) needsJudgment(t *task) bool {
 	return t.admitted != nil && t.admitted.NeedsJudgmentOf(v.config.Self)
 }
 
-// startJudging obtains one judgment per attempt; only a call that fails is repeated.
+// startJudging obtains one judgment per proposal; only a call that fails is repeated.
 // The judge is not trusted: its justification is checked before signing.
 func (v *Voter) startJudging(t *task) {
 	if t.judged == nil || t.isJudgeStarted || !t.isAuthentic || !v.config.IsParticipating() || v.voteWithoutJudge(t) {
@@ -68,6 +68,7 @@ func (v *Voter) startJudging(t *task) {
 		return
 	}
 	t.isJudgeStarted, t.judgeStartedAt = true, v.config.GetElapsed()
+	v.recordFirstCall(t)
 	t.call.Client, t.call.Start = t.getClient(), func() { v.callJudge(t) }
 	t.call.Deadline = t.judgeStartedAt + ledger.MaxDeadlineFactor*time.Duration(v.config.Log.Parameters.GetDecisionDeadlineMs())*time.Millisecond
 	v.judgeQueue.AddCall(&t.call, t.judgeStartedAt)
@@ -85,12 +86,13 @@ func (v *Voter) callJudge(t *task) {
 		t.judging, t.hasFailedSinceRecovery = nil, false
 		v.delay.recordJudgeTime(v.config.GetElapsed() - startedAt)
 		v.judgeQueue.FinishCall(&t.call, err, v.config.GetElapsed())
-		if !t.isRemoved { // Otherwise the call was canceled.
+		if !t.isRemoved {
 			v.config.ObserveJudgment(result, err)
 		}
 		switch {
 		case t.isRemoved:
 			v.judgeQueue.RemoveCall(&t.call)
+			v.keepDetachedResult(t, result, err)
 			endWork()
 		case err != nil || judge.IsFailureReason(result.Vote.GetAbstentionReason()):
 			v.handleJudgeFailure(t, result.Vote.GetAbstentionReason(), err)
@@ -115,6 +117,7 @@ func (v *Voter) checkJudgment(t *task, result judge.Judgment, done func()) {
 		default:
 			v.setVote(t, v.storeRationale(result))
 		}
+		v.resumeSuccessor(t)
 		done()
 	})
 }
@@ -126,12 +129,9 @@ func (v *Voter) recycleBundle(t *task) {
 	}
 }
 
-func (v *Voter) cancelJudging(t *task) {
+func (v *Voter) withdrawQueuedCall(t *task) {
 	if v.judgeQueue.RemoveCall(&t.call) {
 		t.isJudgeStarted = false
-	}
-	if t.judging != nil && v.config.CancelJudge != nil {
-		v.config.CancelJudge(t.judging)
 	}
 }
 

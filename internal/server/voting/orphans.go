@@ -17,6 +17,7 @@ func (v *Voter) reconcileDraws(now time.Duration) {
 	v.draws.pruneDraws(now - time.Duration(parameters.GetCooldownMs())*time.Millisecond)
 	maps.DeleteFunc(v.draws.restored, func(_ string, draw restoredDraw) bool { return draw.expiresAt < now })
 	v.settleSkippedDraws(now)
+	v.pruneDetachedCalls()
 	v.unreported = nil
 	for _, draw := range v.draws.ordered {
 		switch age := now - draw.chargedAt; {

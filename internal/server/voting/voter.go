@@ -39,6 +39,7 @@ type Voter struct {
 	participatedAt     time.Duration
 	checks, keyLookups *runloop.Batcher
 	draws              predictedDraws
+	firstCalls         firstCalls
 	// unwritten lists the draws that wait for writeDraws.
 	unwritten []*predictedDraw
 	// unreported lists the orphaned draws that wait for a ballot.
@@ -120,7 +121,8 @@ func (v *Voter) ensureTask(id signing.Digest) *task {
 
 func (v *Voter) removeTask(id signing.Digest) {
 	if t := v.tasks[id]; t != nil {
-		v.cancelJudging(t)
+		v.withdrawQueuedCall(t)
+		v.detachCall(t)
 		t.isRemoved, t.judged, t.earlyBundle, t.unpackBundle = true, nil, nil, nil
 		delete(v.tasks, id)
 	}
@@ -338,7 +340,7 @@ func (v *Voter) Reconcile() {
 			// With evidence, the task ends through HandleExpiry.
 			v.removeTask(t.id)
 		case t.admitted == nil && t.isJudgeStarted && now-t.judgeStartedAt > v.config.GetOrderingTimeout():
-			v.cancelJudging(t) // Its block may never be finalized.
+			v.withdrawQueuedCall(t) // Its block may never be finalized.
 		}
 	}
 	v.fallbacks.runFallbacks()
