@@ -14,6 +14,8 @@ with one lineage 2 s away, goodput fell from 30/s to 10/s. `TestConstantEvidence
 
 **P22.** A rate limit or timeout is no outage, because a flood could otherwise get a healthy lineage waived. A lineage whose model hangs therefore throttles admission.
 An automatic waiver would break the promise that neither rate limits nor timeouts get a healthy lineage waived: until it answers, a slow model looks like one that hangs. Operators can sign a waiver.
+Counting rate limits and timeouts on the probe as failures was tried. `TestPanelWidensPastRateLimitedMembers` then committed without a healthy lineage, and the hanging one was still not waived within 20 s.
+The throttling follows from the commit rule: without a waiver, nothing commits faster than each lineage judges.
 `TestLineageWithAHangingModelIsWaived` is expected to fail.
 
 **Cost.** None.

@@ -5,6 +5,9 @@ import (
 	"time"
 )
 
+// ErrNotSent means that a call failed before the case reached the judge.
+var ErrNotSent = errors.New("the case was not sent")
+
 // TransientError reports that a judge has not assessed a case, for a cause that does not depend on the case.
 type TransientError struct {
 	// IsRateLimit means that the judge works but has no capacity now. Otherwise the judge has failed.

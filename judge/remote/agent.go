@@ -24,7 +24,7 @@ const callsPerConnection = 256
 // ErrUnavailable means that the agent is down or busy and has not assessed the case. The call may be repeated.
 var ErrUnavailable = errors.New("agent is unavailable")
 
-var errBreakerOpen = fmt.Errorf("%w: its circuit breaker is open", ErrUnavailable)
+var errBreakerOpen = fmt.Errorf("%w: its circuit breaker is open, so %w", ErrUnavailable, judge.ErrNotSent)
 
 // agent applies the limits, the circuit breaker and the version check to the calls of one client.
 type agent struct {

@@ -178,3 +178,24 @@ func TestSecondOutageDoesNotEscalateTheBacklog(t *testing.T) {
 		s.checkCommit(pending, commitDeadline, "")
 	})
 }
+
+func TestTransientErrorsDoNotEndTheWaitForABacklog(t *testing.T) {
+	t.Parallel()
+	for name, backlogErr := range map[string]error{
+		"rate limit":           &judge.TransientError{IsRateLimit: true, Cause: errors.New("status 429")},
+		"open circuit breaker": judge.ErrNotSent,
+	} {
+		t.Run(name, func(t *testing.T) {
+			runJudgeFailureScenario(t, func(s *lineageScenario, failure *judgeFailure, submit func() *request) {
+				*failure = judgeFailure{err: errModelDown, sparesProbe: true}
+				pending := submit()
+				s.runFor(2 * time.Second)
+				failure.err = backlogErr
+				s.runFor(time.Duration(s.log.Parameters.GetDecisionDeadlineMs())*time.Millisecond + 5*time.Second)
+				s.checkOutageEntries()
+				*failure = judgeFailure{}
+				s.checkCommit(pending, commitDeadline, "")
+			})
+		})
+	}
+}

@@ -18,11 +18,11 @@ func (l *Ledger) isInBacklog(p *proposal, tally policy.Tally) bool {
 		return false
 	}
 	behind := l.responsive.Subtract(p.votes.getVoters())
-	// A judge's failure from during an outage stays in the table while the repeated call is queued.
-	recovered := l.findRepeatingValidators(p)
+	// A judge's failure stays in the table while the repeated call is queued.
+	repeating := l.findRepeatingValidators(p)
 	for _, row := range p.votes.abstentions {
 		if row.isJudgeFailure() {
-			behind = behind.Union(row.validators.Intersect(l.responsive).Intersect(recovered))
+			behind = behind.Union(row.validators.Intersect(l.responsive).Intersect(repeating))
 		} else if row.reason == pb.AbstentionReason_ABSTENTION_REASON_EVIDENCE_MISSING {
 			behind = behind.Union(row.validators.Intersect(l.responsive))
 		}
@@ -34,9 +34,9 @@ func (l *Ledger) isInBacklog(p *proposal, tally policy.Tally) bool {
 	return behind.Count() > l.log.ByzantineCount && p.domain.Rule.EvaluateTally(tally).Outcome == pb.Outcome_OUTCOME_COMMITTED
 }
 
-// findRepeatingValidators returns the validators that may still have to repeat a call that failed during an outage.
+// findRepeatingValidators returns the usable validators that may still have to repeat a call that failed with a retryable error, or during an outage.
 func (l *Ledger) findRepeatingValidators(p *proposal) validatorset.Set {
-	return l.outage.findRecoveredSince(p.firstPosition.Height).Subtract(p.failureNotices)
+	return l.outage.findRecoveredSince(p.firstPosition.Height).Union(p.retryNotices.Subtract(l.outage.unusable)).Subtract(p.failureNotices)
 }
 
 // AwaitsRepeatedCall reports whether the attempt's deadline is extended, and the validator's judge failure counts as a queued call.

@@ -89,6 +89,8 @@ type proposal struct {
 	confirmationDeadlineMs int64
 	// refutations has at most one element per rejecter, in order of first use.
 	refutations []refutation
+	// retryNotices holds the validators that repeat a failed judge call without waiting for a recovery.
+	retryNotices validatorset.Set
 	// failureNotices holds the validators whose judges have failed on the case since their recovery.
 	failureNotices validatorset.Set
 	// extraWaitMs counts toward a canary's wait for votes, in addition to the time of the vote clock.

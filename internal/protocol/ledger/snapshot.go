@@ -260,5 +260,6 @@ func (p *proposal) writeMessage(w *wire.Writer) {
 		w.EndMessage(refutationStart)
 	}
 	w.WriteSet(22, &p.failureNotices)
+	w.WriteSet(23, &p.retryNotices)
 	w.EndMessage(proposalStart)
 }

@@ -37,9 +37,9 @@ type stagedVotes struct {
 	// isChanged is set if the statements can affect the proposal's evaluation.
 	isChanged bool
 	table     voteTable
-	// refutations and failureNotices stay outside the table, because their effect depends on the block's version.
-	refutations    []refutation
-	failureNotices validatorset.Set
+	// refutations and notices stay outside the table, because their effect depends on the block's version.
+	refutations                  []refutation
+	retryNotices, failureNotices validatorset.Set
 }
 
 func (s *stagedVotes) fitsProposal() bool { return len(s.table.rows) <= cap(s.proposal.votes.rows) }
@@ -162,6 +162,8 @@ func (s *stagedStatements) tallyVotes(staged *stagedVotes) {
 		for _, confirmation := range s.columns.index.GetConfirmations(&vote.IndexedVote) {
 			if rejecter, isRefutation := s.columns.index.ParseRefutation(confirmation); isRefutation {
 				staged.refutations = mergeRefutation(staged.refutations, refutation{rejecter: rejecter, refutedBy: validatorset.New(int(vote.validator))})
+			} else if s.columns.index.IsRetryNotice(confirmation) {
+				staged.retryNotices.Add(int(vote.validator))
 			} else if s.columns.index.IsFailureNotice(confirmation) {
 				staged.failureNotices.Add(int(vote.validator))
 			}
@@ -211,6 +213,7 @@ func (l *Ledger) applyStatements() {
 		p.votes = staged.table
 		l.applyRefutations(p, staged.refutations)
 		if l.hasVersion3Rules() {
+			p.retryNotices.AddAll(&staged.retryNotices)
 			p.failureNotices.AddAll(&staged.failureNotices)
 		}
 	}

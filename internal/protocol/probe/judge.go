@@ -112,5 +112,7 @@ func (d *JudgeDetector) TakeRecovery() bool {
 // HasFailed reports whether the judge fails on the probe case.
 func (d *JudgeDetector) HasFailed() bool { return d.failureCount >= maxFailureCount }
 
-// IsHealthy reports whether a verdict has followed the judge's last error, and TakeRecovery has reported any failed probe.
-func (d *JudgeDetector) IsHealthy() bool { return d.isWorking && !d.isSuspected && !d.hasProbeFailed }
+// IsHealthy reports whether a verdict has followed the judge's last error, and TakeRecovery has nothing to report.
+func (d *JudgeDetector) IsHealthy() bool {
+	return d.isWorking && !d.isSuspected && (!d.hasProbeFailed || !d.hasAssessedProbe)
+}

@@ -2,6 +2,7 @@ package voting
 
 import (
 	"cmp"
+	"errors"
 	"math"
 	"time"
 
@@ -13,17 +14,29 @@ import (
 // A case that the judge did not assess is offered again after a delay that doubles between these bounds.
 const minJudgeRetryDelay, maxJudgeRetryDelay = 100 * time.Millisecond, 3200 * time.Millisecond
 
+// minPersistentErrorCount is the number of consecutive retryable errors from which a case no longer counts as part of a backlog.
+const minPersistentErrorCount = 3
+
 // handleJudgeFailure takes a call that ended with err or with a failure reason. A provisional abstention lets the ledger ask further validators.
 // The call is repeated until the proposal is decided, unless the judge attributes the error to the case.
 func (v *Voter) handleJudgeFailure(t *task, reason pb.AbstentionReason, err error) {
 	t.awaitsRecovery = v.isCaseError(t, reason, err)
+	if err == nil || judge.IsRateLimit(err) {
+		t.errorCount, t.hasFailedSinceRecovery = 0, err == nil
+	} else if !errors.Is(err, judge.ErrNotSent) {
+		t.errorCount++
+		t.hasFailedSinceRecovery = t.errorCount >= minPersistentErrorCount
+	}
 	// A rate limit is a backlog, for which the ledger extends the deadline only if the validator has not abstained.
-	t.hasFailedSinceRecovery = err == nil || t.retryDelay > 0 && !judge.IsRateLimit(err)
-	if t.vote == nil && t.hasFailedSinceRecovery {
+	if t.vote == nil && (err == nil || t.retryDelay > 0 && !judge.IsRateLimit(err)) {
 		if t.awaitsRecovery || reason != pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT {
 			reason = pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE // The ledger takes a version mismatch as final.
 		}
-		v.setVote(t, judge.NewAbstention(reason))
+		abstention := judge.NewAbstention(reason)
+		if err != nil {
+			t.retriedAbstention = abstention
+		}
+		v.setVote(t, abstention)
 	}
 	if t.awaitsRecovery {
 		return
@@ -50,7 +63,7 @@ func (v *Voter) HandleJudgeRecovery() {
 	}
 	v.activateParked(math.MaxInt64)
 	for _, t := range v.orderedTasks {
-		t.hasFailedSinceRecovery, t.retryDelay = false, 0
+		t.hasFailedSinceRecovery, t.retryDelay, t.errorCount = false, 0, 0
 		if t.awaitsRecovery {
 			v.restartJudging(t)
 		}

@@ -34,8 +34,12 @@ type judgment struct {
 	inheritedVote *pb.Vote
 	// awaitsRecovery is set if the judge has failed on this case.
 	awaitsRecovery bool
-	// hasFailedSinceRecovery is set if the latest call ended after the judge's last recovery, with a failure that causes an abstention.
+	// hasFailedSinceRecovery is set if the latest call ended after the judge's last recovery, with a failure that is likely to be due to the case.
 	hasFailedSinceRecovery bool
+	// errorCount is the number of consecutive calls that reached the judge and got a retryable error other than a rate limit.
+	errorCount int
+	// retriedAbstention is the vote that a retryable error has caused, or nil. A retry notice accompanies it.
+	retriedAbstention *pb.Vote
 	// retryDelay is the backoff after the last failed call, or 0.
 	retryDelay     time.Duration
 	isJudgeStarted bool

@@ -1,6 +1,8 @@
 package voting
 
 import (
+	"slices"
+
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -63,7 +65,9 @@ func (v *Voter) TakeStatements(sequence uint64, maxBytes int) []ballot.Statement
 			Stored: isShardDurable && !t.sent.Stored, Checked: t.isChecked && !t.sent.Checked,
 		}
 		if t.vote != t.sent.Vote {
-			statement.Vote = t.vote
+			if statement.Vote = t.vote; t.vote == t.retriedAbstention {
+				statement.Confirmations = append(slices.Clip(t.confirmations), ballot.NewRetryNotice())
+			}
 		}
 		size := statement.GetMaxSize()
 		if size > maxBytes {

@@ -1025,8 +1025,10 @@ type SnapshotProposal struct {
 	Refutations []*SnapshotRefutation `protobuf:"bytes,21,rep,name=refutations,proto3" json:"refutations,omitempty"`
 	// Since version 3. Bitmap of the validators whose judges have failed on the case since their recovery.
 	FailureNotices []byte `protobuf:"bytes,22,opt,name=failure_notices,json=failureNotices,proto3" json:"failure_notices,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Since version 3. Bitmap of the validators that repeat a failed judge call without waiting for a recovery.
+	RetryNotices  []byte `protobuf:"bytes,23,opt,name=retry_notices,json=retryNotices,proto3" json:"retry_notices,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotProposal) Reset() {
@@ -1209,6 +1211,13 @@ func (x *SnapshotProposal) GetRefutations() []*SnapshotRefutation {
 func (x *SnapshotProposal) GetFailureNotices() []byte {
 	if x != nil {
 		return x.FailureNotices
+	}
+	return nil
+}
+
+func (x *SnapshotProposal) GetRetryNotices() []byte {
+	if x != nil {
+		return x.RetryNotices
 	}
 	return nil
 }
@@ -1486,7 +1495,7 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"used_at_ms\x18\x02 \x01(\x03R\busedAtMs\x124\n" +
 	"\x17used_at_steady_clock_ms\x18\x1e \x01(\x03R\x13usedAtSteadyClockMs\x12*\n" +
 	"\x11retained_until_ms\x18\x1f \x01(\x03R\x0fretainedUntilMs\x12+\n" +
-	"\x11long_fingerprints\x18  \x01(\bR\x10longFingerprints\"\xd0\a\n" +
+	"\x11long_fingerprints\x18  \x01(\bR\x10longFingerprints\"\xf5\a\n" +
 	"\x10SnapshotProposal\x12B\n" +
 	"\x0fsigned_proposal\x18\x01 \x01(\v2\x19.declog.v1.SignedProposalR\x0esignedProposal\x12#\n" +
 	"\rpolicy_digest\x18\x02 \x01(\fR\fpolicyDigest\x12!\n" +
@@ -1511,7 +1520,8 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\x18confirmation_deadline_ms\x18\x13 \x01(\x03R\x16confirmationDeadlineMs\x12\"\n" +
 	"\rextra_wait_ms\x18\x14 \x01(\x03R\vextraWaitMs\x12?\n" +
 	"\vrefutations\x18\x15 \x03(\v2\x1d.declog.v1.SnapshotRefutationR\vrefutations\x12'\n" +
-	"\x0ffailure_notices\x18\x16 \x01(\fR\x0efailureNotices\"O\n" +
+	"\x0ffailure_notices\x18\x16 \x01(\fR\x0efailureNotices\x12#\n" +
+	"\rretry_notices\x18\x17 \x01(\fR\fretryNotices\"O\n" +
 	"\x12SnapshotRefutation\x12\x1a\n" +
 	"\brejecter\x18\x01 \x01(\rR\brejecter\x12\x1d\n" +
 	"\n" +

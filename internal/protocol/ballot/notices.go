@@ -1,6 +1,14 @@
 package ballot
 
-const failureNoticeLocation = "failed"
+const retryNoticeLocation, failureNoticeLocation = "retry", "failed"
+
+// NewRetryNotice accompanies an abstention after which the validator calls its judge again. It is encoded like a failure notice.
+func NewRetryNotice() Confirmation { return newItemlessConfirmation(retryNoticeLocation) }
+
+// IsRetryNotice reports whether the confirmation is a result of NewRetryNotice.
+func (x *Index) IsRetryNotice(confirmation IndexedCitation) bool {
+	return string(x.getItemlessLocation(confirmation)) == retryNoticeLocation
+}
 
 // NewFailureNotice states that the validator's judge works, and yet has failed on the case since its last recovery.
 // It is encoded like a refutation, so it has no effect in blocks before version 3.
