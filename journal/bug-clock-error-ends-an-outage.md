@@ -6,10 +6,10 @@ Suspected by a model that tested the ledger, and confirmed in a test of the ledg
 
 **Cause.** A report counts only if it was signed within `responsive_window_ms` of ledger time. Without an ordering quorum of such reports, nobody was unusable.
 
-**Fix.** While no quorum is fresh, a validator stays unusable if the latest reports of a quorum still name it. Stale reports begin no outage and allow no automatic waiver, so a leader that withholds ballots still cannot remove a veto.
+**Fix.** While no quorum is fresh, a validator stays unusable if the latest reports of a quorum still name it. Stale reports allow no automatic waiver, so a leader that withholds ballots still cannot remove a veto.
 
 **Tests.** `TestClockErrorEndsTheAutomaticWaiverButNotTheOutage`, `TestClockErrorEndsAnOutageInVersion2`.
 
-**Not covered.** An outage that begins during such a clock error is logged only after it, because its reports look like withheld ones.
+For an outage that begins during a clock error, see [HB6](bug-hb6-slow-clocks-hide-an-outage.md).
 
 **Cost.** Blocks of version 3, and one bitmap in a snapshot from such a period.

@@ -10,6 +10,9 @@ import (
 // MaxDeadlineFactor is the multiple of decision_deadline_ms for which a proposal can wait in the validators' backlogs.
 const MaxDeadlineFactor = 10
 
+// outageGraceMs is the time that an outage may take to be logged, and a returning lineage to become responsive.
+const outageGraceMs = 10_000
+
 // isInBacklog reports whether the proposal would commit with the endorsements of responsive validators whose judges have
 // not seen it yet. Its deadline would then escalate it for an overload, and not for its content.
 // There must be more than f of them, so that liars cannot postpone a decision.
@@ -17,14 +20,15 @@ func (l *Ledger) isInBacklog(p *proposal, tally policy.Tally) bool {
 	if p.domain.voteMs-p.availableAtMs >= MaxDeadlineFactor*l.log.Parameters.GetDecisionDeadlineMs() {
 		return false
 	}
-	behind := l.responsive.Subtract(p.votes.getVoters())
+	responsive := l.findRecentlyResponsive()
+	behind := responsive.Subtract(p.votes.getVoters())
 	// A judge's failure stays in the table while the repeated call is queued.
 	repeating := l.findRepeatingValidators(p)
 	for _, row := range p.votes.abstentions {
 		if row.isJudgeFailure() {
-			behind = behind.Union(row.validators.Intersect(l.responsive).Intersect(repeating))
+			behind = behind.Union(row.validators.Intersect(responsive).Intersect(repeating))
 		} else if row.reason == pb.AbstentionReason_ABSTENTION_REASON_EVIDENCE_MISSING {
-			behind = behind.Union(row.validators.Intersect(l.responsive))
+			behind = behind.Union(row.validators.Intersect(responsive))
 		}
 	}
 	if l.hasVersion3Rules() { // Confirmations are requested only once they would decide the proposal.
@@ -34,9 +38,27 @@ func (l *Ledger) isInBacklog(p *proposal, tally policy.Tally) bool {
 	return behind.Count() > l.log.ByzantineCount && p.domain.Rule.EvaluateTally(tally).Outcome == pb.Outcome_OUTCOME_COMMITTED
 }
 
-// findRepeatingValidators returns the usable validators that may still have to repeat a call that failed with a retryable error, or during an outage.
+// findRecentlyResponsive includes the validators whose outage may not be logged yet.
+func (l *Ledger) findRecentlyResponsive() validatorset.Set {
+	responsive, oldestMs := l.responsive, l.steadyMs-l.log.Parameters.GetResponsiveWindowMs()-outageGraceMs
+	if !l.hasVersion3Rules() {
+		return responsive
+	}
+	for index := range validatorset.NewRange(len(l.validators)).Subtract(responsive).All() {
+		if validator := &l.validators[index]; validator.sequence > 0 && validator.orderedAtSteadyMs >= oldestMs {
+			responsive.Add(index)
+		}
+	}
+	return responsive
+}
+
+// findRepeatingValidators returns the validators that may still have to repeat a call that failed with a retryable error, or during an outage.
 func (l *Ledger) findRepeatingValidators(p *proposal) validatorset.Set {
-	return l.outage.findRecoveredSince(p.firstPosition.Height).Union(p.retryNotices.Subtract(l.outage.unusable)).Subtract(p.failureNotices)
+	retrying := p.retryNotices
+	if l.findWaivedLineage(p.domain) != "" { // Otherwise the first unusable members of a lineage would end the wait before its outage is logged.
+		retrying = retrying.Subtract(l.outage.unusable)
+	}
+	return l.outage.findRecoveredSince(p.firstPosition.Height).Union(retrying).Subtract(p.failureNotices)
 }
 
 // AwaitsRepeatedCall reports whether the attempt's deadline is extended, and the validator's judge failure counts as a queued call.

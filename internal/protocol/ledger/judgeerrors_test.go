@@ -5,6 +5,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
@@ -48,4 +49,53 @@ func TestFinalErrorOfARecoveredLineageDoesNotExtendTheDeadline(t *testing.T) {
 	requireEqual(t, "wait for validator 23", h.ledger.AwaitsRepeatedCall(id, 23), true)
 	h.queueStatement(validatorset.New(23), id, notice)
 	h.requireDecision(h.executeBlock(10), escalated, pb.EscalationReason_ESCALATION_REASON_LINEAGE_MINIMUM)
+}
+
+// startBacklog returns a proposal that is past its deadline, and waits for lastLineage, whose statement is given.
+func (h *harness) startBacklog(statement ballot.Statement) signing.Digest {
+	id := h.startVoting("key", "network")
+	h.queueVote(everyone.Subtract(lastLineage), id, newEndorsement(""))
+	h.queueStatement(lastLineage, id, statement)
+	h.runFor(h.Log.Parameters.GetDecisionDeadlineMs() + 1_000)
+	h.requirePending(id)
+	return id
+}
+
+// reportGradualOutage makes the members of lastLineage unusable one by one.
+func (h *harness) reportGradualOutage() {
+	for validator := range lastLineage.All() {
+		h.reportUnusable(lastLineage.Intersect(newSpan(0, validator+1)))
+	}
+}
+
+func TestPartitionOfABackloggedLineageEscalatesNothing(t *testing.T) {
+	h := newHarness(t)
+	id := h.startBacklog(ballot.Statement{Stored: true})
+	h.online = everyone.Subtract(lastLineage)
+	h.runFor(8_000)
+	h.reportGradualOutage()
+	h.runFor(60_000)
+	h.requirePending(id)
+	for validator := range lastLineage.All() {
+		h.reportUnusable(lastLineage.Subtract(newSpan(0, validator+1)))
+	}
+	h.runFor(5_000)
+	h.online = everyone
+	h.queueVote(lastLineage, h.requirePending(id).ID, newEndorsement(""))
+	h.requireDecision(h.executeBlock(10), committed, 0)
+}
+
+func TestUnresponsiveValidatorsLeaveTheBacklog(t *testing.T) {
+	h := newHarness(t)
+	h.startBacklog(ballot.Statement{Stored: true})
+	h.online = everyone.Subtract(lastLineage)
+	h.requireDecision(h.runFor(h.Log.Parameters.GetResponsiveWindowMs()+outageGraceMs+1), escalated, pb.EscalationReason_ESCALATION_REASON_LINEAGE_MINIMUM)
+}
+
+func TestGradualFailureOfRetryingJudgesEscalatesNothing(t *testing.T) {
+	h := newHarness(t)
+	failure := newAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE)
+	id := h.startBacklog(ballot.Statement{Vote: failure, Confirmations: []ballot.Confirmation{ballot.NewRetryNotice()}})
+	h.reportGradualOutage()
+	h.requirePending(id)
 }

@@ -21,9 +21,8 @@ var ErrLineageUnavailable = errors.New("a lineage is in an outage")
 type outageState struct {
 	// reports holds, by validator, the unusable_validators of its ordered ballot with the highest sequence.
 	reports []validatorset.Set
-	// unusable holds the validators that the reports of an ordering quorum name. Stale reports allow no automatic waiver.
-	unusable validatorset.Set
-	isStale  bool
+	// unusable holds the validators that the reports of an ordering quorum name. stale is the subset that rests on stale reports.
+	unusable, stale validatorset.Set
 	// logged holds the latest entry of each outage that has not ended, in the order in which they began.
 	logged []*pb.Outage
 	// lastUnusableHeights is nil, or holds by validator the height of the latest block in which it was unusable during a logged outage.
@@ -105,11 +104,9 @@ func (l *Ledger) updateOutages(elapsedMs int64) {
 	}
 	o.budget.prune(l.steadyMs)
 	l.updateWaiver()
-	var previous, unusable validatorset.Set
-	if l.hasVersion3Rules() {
-		previous = o.unusable
-	}
-	if unusable, o.isStale = l.findUnusable(previous); unusable != o.unusable {
+	confirmed, stale := l.findUnusable()
+	o.stale = stale
+	if unusable := confirmed.Union(stale); unusable != o.unusable {
 		o.unusable = unusable
 		l.markVotingChanged()
 	}
@@ -117,7 +114,7 @@ func (l *Ledger) updateOutages(elapsedMs int64) {
 		return
 	}
 	observed := l.observeOutages()
-	if waived := l.selectWaived(observed); waived != nil && !o.isStale {
+	if waived := l.selectWaived(observed); waived != nil && !l.restsOnStaleReports(waived) {
 		waived.Waived = true
 	}
 	// A waiver ends at a lower index than the next one begins.
@@ -258,9 +255,7 @@ func (l *Ledger) selectWaived(observed []*pb.Outage) *pb.Outage {
 func (o *outageState) buildState() *pb.OutageState {
 	state := &pb.OutageState{Outages: o.logged, Waiver: o.waiver, Usage: o.budget.buildState(), BlockingScores: o.blocking.BuildState()}
 	state.ExpiredWaiver, state.WaiverEndSteadyClockMs, state.LastUnusableHeights = o.expiredWaiver, o.waiverEndMs, slices.Clone(o.lastUnusableHeights)
-	if o.isStale {
-		state.StaleUnusableValidators = o.unusable.Encode()
-	}
+	state.StaleUnusableValidators = o.stale.Encode()
 	for validator, report := range o.reports {
 		if !report.IsEmpty() {
 			state.Reports = append(state.Reports, &pb.OutageReport{Validator: uint32(validator), UnusableValidators: report.Encode()})
@@ -281,7 +276,8 @@ func (l *Ledger) restoreOutages(state *pb.OutageState) error {
 		}
 		o.reports[report.GetValidator()] = bitmaps.decodeSet(report.GetUnusableValidators())
 	}
-	o.unusable, o.isStale = l.findUnusable(bitmaps.decodeSet(state.GetStaleUnusableValidators()))
+	o.stale = bitmaps.decodeSet(state.GetStaleUnusableValidators())
+	o.unusable = l.findReported(l.findFreshReporters(), l.log.Committee.GetQuorumSize()).Union(o.stale)
 	return bitmaps.err
 }
 

@@ -135,6 +135,18 @@ func TestClockErrorEndsTheAutomaticWaiverButNotTheOutage(t *testing.T) {
 	h.requireOutageEntries(h.executeBlockWithFastClocks(), "lineage-0 0 false")
 }
 
+func TestSlowClocksHideNoOutage(t *testing.T) {
+	h, slow := newHarness(t, continueAccessAndFirewall), newSpan(0, 11).Subtract(lastLineage)
+	h.online = everyone.Subtract(lastLineage).Subtract(slow)
+	h.setReports(newSpan(0, 58), lastLineage) // Five liars report nobody.
+	for validator := range slow.All() {
+		h.extraBallots = append(h.extraBallots, h.signBallot(validator, h.height+1, h.nowMs-5_000))
+	}
+	h.requireOutageEntries(h.executeBlock(10), "lineage-7 3 false")
+	h.requireOutageEntries(h.runFor(2_000))
+	h.requireWaitingDomains("access", "deletion", "firewall")
+}
+
 func TestClockErrorEndsAnOutageInVersion2(t *testing.T) {
 	h := newHarness(t)
 	h.blockVersion = version2

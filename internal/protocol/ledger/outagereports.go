@@ -16,34 +16,52 @@ func (o *outageState) recordReport(source *pb.Ballot) {
 
 // findFreshReporters returns the validators whose reports were both signed and ordered within the responsive window.
 // A leader gains nothing by withholding such a report or its successor.
-func (l *Ledger) findFreshReporters() (reporters validatorset.Set, isQuorum bool) {
+func (l *Ledger) findFreshReporters() (reporters validatorset.Set) {
 	oldestMs := l.timeMs - l.log.Parameters.GetResponsiveWindowMs()
 	for reporter := range l.responsive.All() {
 		if l.validators[reporter].timestampMs >= oldestMs {
 			reporters.Add(reporter)
 		}
 	}
-	return reporters, reporters.Count() >= l.log.Committee.GetQuorumSize()
+	return reporters
 }
 
-// findUnusable returns the validators that the fresh reports of an ordering quorum name. If too few reports are fresh, as at
-// a clock error, it returns as stale those of previous that the latest reports of an ordering quorum still name.
-func (l *Ledger) findUnusable(previous validatorset.Set) (unusable validatorset.Set, isStale bool) {
-	if reporters, isQuorum := l.findFreshReporters(); isQuorum {
-		return l.findReportedByQuorum(reporters), false
+// findUnusable returns as confirmed the validators that the fresh reports of an ordering quorum name. Clock errors make reports stale, so it
+// returns as stale the others that a quorum of responsive reporters names, more than t of them in fresh reports.
+// While no quorum is fresh, the latest reports of a quorum also keep an unusable validator stale.
+func (l *Ledger) findUnusable() (confirmed, stale validatorset.Set) {
+	fresh, quorumSize := l.findFreshReporters(), l.log.Committee.GetQuorumSize()
+	if confirmed = l.findReported(fresh, quorumSize); !l.hasVersion3Rules() {
+		return confirmed, stale
 	}
-	return l.findReportedByQuorum(validatorset.NewRange(len(l.validators))).Intersect(previous), true
+	if fresh != l.responsive {
+		stale = l.findReported(l.responsive, quorumSize).Intersect(l.findReported(fresh, l.log.Committee.GetFaultTolerance()+1))
+	}
+	if fresh.Count() < quorumSize {
+		stale = stale.Union(l.findReported(validatorset.NewRange(len(l.validators)), quorumSize).Intersect(l.outage.unusable))
+	}
+	return confirmed, stale.Subtract(confirmed)
 }
 
-func (l *Ledger) findReportedByQuorum(reporters validatorset.Set) (reported validatorset.Set) {
+// findReported returns the validators that at least minCount of the reporters name.
+func (l *Ledger) findReported(reporters validatorset.Set, minCount int) (reported validatorset.Set) {
 	var reportCounts [validatorset.MaxValidators]uint16
-	quorumSize := l.log.Committee.GetQuorumSize()
 	for reporter := range reporters.All() {
 		for validator := range l.outage.reports[reporter].All() {
-			if reportCounts[validator]++; int(reportCounts[validator]) == quorumSize {
+			if reportCounts[validator]++; int(reportCounts[validator]) == minCount {
 				reported.Add(validator)
 			}
 		}
 	}
 	return reported
+}
+
+// restsOnStaleReports reports whether withheld ballots could have contributed to the outage, which then gets no automatic waiver.
+func (l *Ledger) restsOnStaleReports(outage *pb.Outage) bool {
+	for index := range l.outage.stale.All() {
+		if l.log.Validators[index].GetLineage() == outage.GetLineage() {
+			return true
+		}
+	}
+	return false
 }

@@ -204,7 +204,7 @@ func (l *Ledger) restoreProposal(message *pb.SnapshotProposal) ([]*Attempt, erro
 	l.addProposal(p)
 	p.votes.restoreMessage(message.GetVotes(), bitmaps)
 	p.votes.excluded, p.failureNotices = bitmaps.decodeSet(message.GetExcluded()), bitmaps.decodeSet(message.GetFailureNotices())
-	p.retryNotices = bitmaps.decodeSet(message.GetRetryNotices())
+	p.retryNotices, p.graceEndMs = bitmaps.decodeSet(message.GetRetryNotices()), message.GetGraceEndMs()
 	for _, source := range message.GetRefutations() {
 		if int(source.GetRejecter()) >= len(l.validators) {
 			return nil, fmt.Errorf("refutation names validator %d, but there are %d validators", source.GetRejecter(), len(l.validators))

@@ -274,7 +274,7 @@ type OutageState struct {
 	WaiverEndSteadyClockMs int64 `protobuf:"varint,21,opt,name=waiver_end_steady_clock_ms,json=waiverEndSteadyClockMs,proto3" json:"waiver_end_steady_clock_ms,omitempty"`
 	// Since version 3: by validator, the height of the latest block in which it was unusable during an outage. Empty before the epoch's first outage.
 	LastUnusableHeights []uint64 `protobuf:"varint,22,rep,packed,name=last_unusable_heights,json=lastUnusableHeights,proto3" json:"last_unusable_heights,omitempty"`
-	// Since version 3: bitmap of the validators that stay unusable while no ordering quorum of reports is fresh.
+	// Since version 3: bitmap of the unusable validators that no ordering quorum of fresh reports names.
 	StaleUnusableValidators []byte `protobuf:"bytes,23,opt,name=stale_unusable_validators,json=staleUnusableValidators,proto3" json:"stale_unusable_validators,omitempty"`
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache

@@ -1026,7 +1026,9 @@ type SnapshotProposal struct {
 	// Since version 3. Bitmap of the validators whose judges have failed on the case since their recovery.
 	FailureNotices []byte `protobuf:"bytes,22,opt,name=failure_notices,json=failureNotices,proto3" json:"failure_notices,omitempty"`
 	// Since version 3. Bitmap of the validators that repeat a failed judge call without waiting for a recovery.
-	RetryNotices  []byte `protobuf:"bytes,23,opt,name=retry_notices,json=retryNotices,proto3" json:"retry_notices,omitempty"`
+	RetryNotices []byte `protobuf:"bytes,23,opt,name=retry_notices,json=retryNotices,proto3" json:"retry_notices,omitempty"`
+	// Since version 3. By the vote clock; 0 unless the proposal has waited for a lineage. The deadline does not apply before it.
+	GraceEndMs    int64 `protobuf:"varint,24,opt,name=grace_end_ms,json=graceEndMs,proto3" json:"grace_end_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1220,6 +1222,13 @@ func (x *SnapshotProposal) GetRetryNotices() []byte {
 		return x.RetryNotices
 	}
 	return nil
+}
+
+func (x *SnapshotProposal) GetGraceEndMs() int64 {
+	if x != nil {
+		return x.GraceEndMs
+	}
+	return 0
 }
 
 type SnapshotRefutation struct {
@@ -1495,7 +1504,7 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"used_at_ms\x18\x02 \x01(\x03R\busedAtMs\x124\n" +
 	"\x17used_at_steady_clock_ms\x18\x1e \x01(\x03R\x13usedAtSteadyClockMs\x12*\n" +
 	"\x11retained_until_ms\x18\x1f \x01(\x03R\x0fretainedUntilMs\x12+\n" +
-	"\x11long_fingerprints\x18  \x01(\bR\x10longFingerprints\"\xf5\a\n" +
+	"\x11long_fingerprints\x18  \x01(\bR\x10longFingerprints\"\x97\b\n" +
 	"\x10SnapshotProposal\x12B\n" +
 	"\x0fsigned_proposal\x18\x01 \x01(\v2\x19.declog.v1.SignedProposalR\x0esignedProposal\x12#\n" +
 	"\rpolicy_digest\x18\x02 \x01(\fR\fpolicyDigest\x12!\n" +
@@ -1521,7 +1530,9 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\rextra_wait_ms\x18\x14 \x01(\x03R\vextraWaitMs\x12?\n" +
 	"\vrefutations\x18\x15 \x03(\v2\x1d.declog.v1.SnapshotRefutationR\vrefutations\x12'\n" +
 	"\x0ffailure_notices\x18\x16 \x01(\fR\x0efailureNotices\x12#\n" +
-	"\rretry_notices\x18\x17 \x01(\fR\fretryNotices\"O\n" +
+	"\rretry_notices\x18\x17 \x01(\fR\fretryNotices\x12 \n" +
+	"\fgrace_end_ms\x18\x18 \x01(\x03R\n" +
+	"graceEndMs\"O\n" +
 	"\x12SnapshotRefutation\x12\x1a\n" +
 	"\brejecter\x18\x01 \x01(\rR\brejecter\x12\x1d\n" +
 	"\n" +
