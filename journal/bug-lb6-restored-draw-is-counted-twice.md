@@ -12,4 +12,4 @@ Found by a model that tested the [fix of P4](bug-p4-restart-forgets-a-draw.md).
 
 **Cost.** A safety record has the whole ID of each such proposal, 16 bytes more.
 
-**What remains.** The draw still counts twice until history repair has fetched the entry, or if the proposal expired without one. Dropping all draws at a snapshot would instead forget real orphans. `TestDrawThatExpiredDuringAStateTransferDoesNotCountTwice` is expected to fail.
+**What remains.** The draw still counts twice until history repair has fetched the entry, or if the proposal expired without one. The cooldown counts by change and names no proposal, so the snapshot is the same whether this proposal expired, or was orphaned while another of its change did. Dropping the draw would permit an extra one in the second case. `TestDrawThatExpiredDuringAStateTransferDoesNotCountTwice` is expected to fail.

@@ -77,6 +77,9 @@ func (l *Ledger) hasResponsiveQuorum() bool {
 
 // advanceTime applies the timestamps of a block's ballots.
 func (l *Ledger) advanceTime(batch *Batch) {
+	if l.hasVersion3Rules() {
+		l.history.recordVersion2Corrections()
+	}
 	var heard validatorset.Set
 	for _, record := range batch.Ballots {
 		if validator := int(record.Ballot.GetValidator()); record.IsValid && record.Ballot.GetSequence() > l.validators[validator].sequence {

@@ -14,8 +14,21 @@ import (
 // FingerprintKey returns the form in which MisdatedKeys holds a key.
 func FingerprintKey(keyID signing.Digest) uint64 { return binary.BigEndian.Uint64(keyID[:]) }
 
-// GetMisdatedKeys returns an immutable message, or nil until a block of version 3 corrects ledger time.
+// GetMisdatedKeys returns an immutable message, or nil until a block of version 3 makes or follows a correction of ledger time.
 func (l *Ledger) GetMisdatedKeys() *pb.MisdatedKeys { return l.history.misdated }
+
+// recordVersion2Corrections bounds the dates from before the corrections of earlier blocks, which recorded no keys. A period
+// of fast clocks may have no entry, but each one with an admission has an expiry range.
+func (h *timeHistory) recordVersion2Corrections() {
+	if h.misdated != nil || len(h.correctionIndexes) == 0 {
+		return
+	}
+	var maxTimeMs int64
+	for _, r := range h.expiryRanges {
+		maxTimeMs = max(maxTimeMs, r.lastMs)
+	}
+	h.misdated = &pb.MisdatedKeys{UnrecordedCount: uint32(len(h.correctionIndexes)), MaxTimeMs: maxTimeMs, ForgottenTimeMs: maxTimeMs}
+}
 
 // recordMisdatedKeys precedes a correction to targetMs.
 func (l *Ledger) recordMisdatedKeys(targetMs int64) {
@@ -24,12 +37,10 @@ func (l *Ledger) recordMisdatedKeys(targetMs int64) {
 		UnrecordedCount: previous.GetUnrecordedCount(), MaxTimeMs: max(previous.GetMaxTimeMs(), l.timeMs), ForgottenTimeMs: previous.GetForgottenTimeMs(),
 		Decided: slices.Clone(previous.GetDecided()), Pending: slices.Clone(previous.GetPending()),
 	}
-	if previous == nil {
-		next.UnrecordedCount = uint32(len(h.correctionIndexes))
-	}
+	isFirstRecorded := int(previous.GetUnrecordedCount()) == len(h.correctionIndexes)
 	// Only blocks of version 3 update forgottenOffsetMs, so it can miss a key that was forgotten before the first recorded correction.
 	isDatedAhead, errorMs := h.forgottenUntilMs-l.decidedKeys.durationMs > targetMs, h.forgottenOffsetMs-(targetMs-l.steadyMs)
-	if errorMs > minJumpMs || isDatedAhead && (previous == nil || errorMs > 0) {
+	if errorMs > minJumpMs || isDatedAhead && (isFirstRecorded || errorMs > 0) {
 		next.ForgottenTimeMs, h.forgottenOffsetMs = next.GetMaxTimeMs(), 0
 	}
 	for _, b := range l.decidedKeys.buckets {

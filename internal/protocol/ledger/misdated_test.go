@@ -1,12 +1,9 @@
 package ledger
 
 import (
-	"errors"
 	"slices"
 	"testing"
 
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
-	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
@@ -38,23 +35,22 @@ func TestShortClockErrorAfterAnEarlierOneMisdatesOnlyItsKeys(t *testing.T) {
 	}
 }
 
-// Without a record of its key, no ingress searches for the decision once its attestations look recent.
+// Without a record of its key or its date, no ingress searches for the decision once its attestations look recent.
 func TestKeyThatIsPendingAtACorrectionIsRecorded(t *testing.T) {
-	checkKeyIsRecorded := func(version uint32) error {
+	for _, version := range []uint32{version2, version3} {
 		h, source := newHarness(t), newProposal("a", "a")
 		h.blockVersion = version
 		h.executeBlock(1_000)
 		h.executeBlock(dayMs)
 		h.admitAttempt(0, h.newAttempt(source, 60_000))
+		admittedAtMs := h.nowMs
 		h.executeBlock(-dayMs)
 		requireEqual(t, "correction count", len(h.ledger.ListCorrectionIndexes()), 1)
+		requireEqual(t, "record in the correcting block", h.ledger.GetMisdatedKeys() != nil, version == version3)
 		h.blockVersion = version3
 		h.executeBlock(1)
-		if !slices.Contains(h.ledger.GetMisdatedKeys().GetPending(), FingerprintKey(signing.HashIdempotencyKey(source))) {
-			return errors.New("the ledger has no record of the key")
-		}
-		return nil
+		keys := h.ledger.GetMisdatedKeys()
+		requireEqual(t, "record of the key", slices.Contains(keys.GetPending(), FingerprintKey(signing.HashIdempotencyKey(source))), version == version3)
+		requireEqual(t, "record of the date", keys.GetForgottenTimeMs() >= admittedAtMs && keys.GetUnrecordedCount() == 1, version == version2)
 	}
-	require.NoError(t, checkKeyIsRecorded(version3))
-	knownbug.ExpectFailure(t, "HA1", checkKeyIsRecorded(version2))
 }
