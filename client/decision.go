@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -49,9 +50,23 @@ func (c *Client) WaitByIndex(ctx context.Context, index uint64) (*verify.Decisio
 }
 
 // WaitByID returns the decision on a proposal as soon as it exists, even if the proposal is not yet known.
-// It does not search the archive.
+// If the first poll has no result, it also searches the archive once, as GetByID does.
 func (c *Client) WaitByID(ctx context.Context, proposalID signing.Digest) (*verify.Decision, error) {
-	return c.waitForDecision(ctx, &pb.GetDecisionRequest{Selector: selectProposal(proposalID)})
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var archived atomic.Pointer[verify.Decision]
+	search := time.AfterFunc(pollTime, func() {
+		if decision, err := c.GetByID(ctx, proposalID); err == nil {
+			archived.Store(decision)
+			cancel()
+		}
+	})
+	defer search.Stop()
+	decision, err := c.waitForDecision(ctx, &pb.GetDecisionRequest{Selector: selectProposal(proposalID)})
+	if found := archived.Load(); found != nil {
+		return found, nil
+	}
+	return decision, err
 }
 
 // GetFullCertificate returns decision with a certificate that also holds the signed ballots and the evidence,

@@ -92,6 +92,9 @@ func TestValidatorsCannotHideAnArchivedDecision(t *testing.T) {
 	if decision, err := c.GetByID(newContext(t, testTimeout), proposalID); err != nil || decision.Index != 2 {
 		t.Errorf("GetByID gave %v and error %v, expected entry 2", decision, err)
 	}
+	if decision, err := c.WaitByID(newContext(t, testTimeout), proposalID); err != nil || decision.Index != 2 {
+		t.Errorf("WaitByID gave %v and error %v, expected entry 2", decision, err)
+	}
 }
 
 func TestSearchReachesTheVerifiedEntriesDespiteStaleValidators(t *testing.T) {

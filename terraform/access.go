@@ -226,11 +226,15 @@ func addGrantChanges(m *resourceMapper) {
 // wasGranted reports whether an inline policy of the principal permitted one action of added before the plan.
 func wasGranted(m *resourceMapper, added grant, action string) bool {
 	added.principal = m.findReplacedPrincipal(added.principal)
-	return slices.ContainsFunc(m.plan.principals[strings.ToLower(added.principal)], func(other *resourceMapper) bool {
-		return m.sharesAccount(other) && slices.ContainsFunc(mergePolicies(other.oldEffects.policies).grants, func(old grant) bool {
-			return old.coversAction(added, action) && old.coversConditions(added.conditions)
-		})
-	})
+	var oldConditions []conditions
+	for _, other := range m.plan.principals[strings.ToLower(added.principal)] {
+		for _, old := range mergePolicies(other.oldEffects.policies).grants {
+			if old.coversAction(added, action) && m.sharesAccount(other) {
+				oldConditions = append(oldConditions, old.conditions)
+			}
+		}
+	}
+	return added.isCoveredByUnion(oldConditions, maxConditionCases)
 }
 
 // checkPolicyName reports a gap if policy can overwrite another one, which AWS does without an error.

@@ -58,3 +58,17 @@ func TestDateWithoutHyphensIsNoUnixTime(t *testing.T) {
 		checkOutcome(t, formatResources(formatResource("aws_iam_role_policy.a", "create", "", formatNamedPolicy(statement))), expected)
 	}
 }
+
+func TestStatementNarrowsTheUnionOfSeveral(t *testing.T) {
+	for _, c := range []struct{ operator, values, expected string }{
+		{"IpAddress", `["10.1.0.0/24","10.2.0.0/24"]`, "escalated"},
+		{"IpAddress", `["10.1.0.0/24","10.3.0.0/24"]`, "refused"},
+		{"ForAllValues:IpAddress", `["10.1.0.0/24","10.2.0.0/24"]`, "refused"},
+	} {
+		formatStatement := func(values string) string {
+			return fmt.Sprintf(`{"Condition":{%q:{"aws:SourceIp":%s}},`, c.operator, values) + readGrant[1:]
+		}
+		checkOutcome(t, formatResources(formatResource("aws_iam_role_policy.a", "update",
+			formatNamedPolicy(formatStatement(`"10.1.0.0/16"`), formatStatement(`"10.2.0.0/16"`)), formatNamedPolicy(formatStatement(c.values)))), c.expected)
+	}
+}

@@ -111,6 +111,27 @@ func (c conditions) coversConditions(other conditions) bool {
 	return c.expiry.IsZero() || !other.expiry.IsZero() && !other.expiry.After(c.expiry)
 }
 
+// maxConditionCases bounds the combinations of values that isCoveredByUnion compares.
+const maxConditionCases = 4096
+
+// isCoveredByUnion reports whether one of alternatives holds whenever c does. It splits each test that holds for any one of its values.
+func (c conditions) isCoveredByUnion(alternatives []conditions, maxCases int) bool {
+	if slices.ContainsFunc(alternatives, func(other conditions) bool { return other.coversConditions(c) }) {
+		return true
+	}
+	for _, test := range slices.Sorted(maps.Keys(c.tests)) {
+		operator, _, _ := strings.Cut(test, " ")
+		if values := c.tests[test]; len(values) > 1 && len(values) <= maxCases && !strings.Contains(operator, "Not") && !strings.HasPrefix(operator, "ForAllValues:") {
+			return !slices.ContainsFunc(values, func(value string) bool {
+				part := conditions{c.expiry, maps.Clone(c.tests)}
+				part.tests[test] = []string{value}
+				return !part.isCoveredByUnion(alternatives, maxCases/len(values))
+			})
+		}
+	}
+	return false
+}
+
 // findImplyingValues returns the values of a test on key that has operator, or a stricter form of it.
 func (c conditions) findImplyingValues(operator, key string) []string {
 	required := strings.TrimSuffix(operator, "IfExists")

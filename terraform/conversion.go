@@ -126,6 +126,9 @@ func combineInstances(instances map[selector]cty.Value) cty.Value {
 	return cty.DynamicVal
 }
 
+// tracedAttributes get the value newUnknownID while they are unknown.
+var tracedAttributes = map[string][]string{"aws_security_group": {"id"}, policyDocumentType: documentResults}
+
 // indexResourceValues returns the planned values of all resources and data sources, by address and instance key.
 func (p *Plan) indexResourceValues() map[string]map[selector]cty.Value {
 	values := map[string]cty.Value{}
@@ -136,8 +139,10 @@ func (p *Plan) indexResourceValues() map[string]map[selector]cty.Value {
 	}
 	for _, resource := range slices.Concat(p.document.ResourceChanges, p.unplanned) {
 		if after, exists := maskValue(resource.Change.After, resource.Change.AfterUnknown, unknownValue).(attributes); exists {
-			if resource.Type == "aws_security_group" && after["id"] == unknownValue {
-				after["id"] = newUnknownID(resource.Address)
+			for _, name := range tracedAttributes[resource.Type] {
+				if after[name] == unknownValue {
+					after[name] = newUnknownID(resource.Address)
+				}
 			}
 			values[resource.Address] = convertFromJSON(after, resource.Change.AfterSensitive)
 		}
@@ -158,7 +163,7 @@ func (p *Plan) indexResourceValues() map[string]map[selector]cty.Value {
 // unknownIDDelimiter encloses the address in the result of newUnknownID.
 const unknownIDDelimiter = "\x00"
 
-// newUnknownID returns the random ID of a new resource. Its known prefix has address, and survives a selection from a collection.
+// newUnknownID returns an unknown string that identifies a resource. Its known prefix has address, and survives a selection from a collection.
 func newUnknownID(address string) cty.Value {
 	return cty.UnknownVal(cty.String).Refine().NotNull().StringPrefixFull(unknownIDDelimiter + address + unknownIDDelimiter).NewValue()
 }

@@ -46,12 +46,13 @@ func (m *resourceMapper) describeResource(isUnmapped bool) (values []byte) {
 	actualAfter, _ := r.Change.After.(attributes)
 	actualBefore, actualAfter = m.selectAttributes(actualBefore, actualAfter, isUnmapped)
 	m.redaction = redaction{
-		actual: m.encodeJSON([]any{actualBefore, actualAfter}), shown: m.encodeJSON([]any{before, after}),
+		actual:              m.encodeJSON([]any{actualBefore, actualAfter, m.listOwnerTags()}),
 		hasHiddenProtection: hasHiddenProtection(actualBefore, before) || hasHiddenProtection(actualAfter, after),
 	}
 	var isOldComplete, isNewComplete bool
 	m.description.Old, isOldComplete = m.fitAttributes(before)
 	m.description.New, isNewComplete = m.fitAttributes(after)
+	m.redaction.shown = m.encodeJSON([]any{m.description.Old, m.description.New})
 	if !isOldComplete || !isNewComplete {
 		values = m.encodeJSON(attributes{"old": before, "new": after})
 		m.description.ValuesFile = fmt.Sprintf("sha256:%x", sha256.Sum256(values))

@@ -194,6 +194,7 @@ func (p *planMapper) readResource(resource *resourceChange) *resourceMapper {
 	before, after := resource.redactValues()
 	m.before, m.after = readValue[attributes](m, "before", before), readValue[attributes](m, "after", after)
 	m.before, m.after = p.maskDerivedValues(resource, m.before), p.maskDerivedValues(resource, m.after)
+	m.before, m.after = p.maskSensitivePolicies(m.before), p.maskSensitivePolicies(m.after)
 	mapping, isFound := findResourceType(resource)
 	actions := strings.Join(resource.Change.Actions, ",")
 	m.isUpdate = actions == "update"
@@ -209,6 +210,7 @@ func (p *planMapper) readResource(resource *resourceChange) *resourceMapper {
 		m.oldEffects, _ = m.indexEffects(mapping, m.before, resource.Change.Before)
 		m.newEffects, m.loggableEffects = m.indexEffects(mapping, m.after, maskValue(resource.Change.After, resource.Change.AfterUnknown, unknownValue))
 		m.addSourceRules()
+		m.addPostponedGrants()
 	}
 	if resource.Deposed == "" {
 		p.resources[resource.Address] = m

@@ -57,6 +57,8 @@ type Plan struct {
 	// outputMembers are the strings in an output that Terraform requires to be sensitive because of another member.
 	// Descriptions withhold these, but rules, grants and deletions are still judged.
 	outputMembers map[string]bool
+	// sensitiveStatements is indexed by the results of listCanonicalStatements.
+	sensitiveStatements map[string]bool
 	// readProviderTags has the tags of each data source aws_default_tags.
 	readProviderTags []attributes
 	// copiedTagValues are the lower-case values of the provider tags that the configuration reads, and that are not constant.

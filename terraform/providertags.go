@@ -26,7 +26,7 @@ func (p *Plan) maskProviderTags(values, after attributes) {
 		masked := attributes{}
 		for key, value := range merged {
 			text, _ := value.(string)
-			switch isLoggable := !p.hasSensitiveProviderTags; {
+			switch isLoggable := !p.hasSensitiveProviderTags && values[ownName] != sensitiveValue; {
 			case own[key] == text || p.isConstantProviderTag(key, text) || isLoggable && current[key] == text:
 				masked[key] = value
 			case own[key] != nil || isLoggable && current[key] != nil:

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/go-json-experiment/json"
 
@@ -30,8 +31,48 @@ func (m *resourceMapper) checkRestriction(action string, isSensitive bool) {
 	restriction := simulated.FindRestriction(domain, m.redaction.actual)
 	if m.err == nil && restriction != "" && (isSensitive || simulated.FindRestriction(domain, m.redaction.shown) == "") {
 		m.err = fmt.Errorf("the shipped policy refuses its change %s: a tag or another attribute asserts %q, "+
-			"which judges cannot see because a value may be sensitive", action, restriction)
+			"which judges cannot see because a value may be sensitive, is too large, or is a tag of its security group, principal or provider", action, restriction)
 	}
+}
+
+// ownerReference says which attribute of a resource has the ID or name of the resource that it changes.
+type ownerReference struct{ attribute, ownerType, ownerAttribute string }
+
+func findOwnerReference(resourceType string) ownerReference {
+	if ownerType, isPolicy := strings.CutSuffix(resourceType, "_policy"); isPolicy {
+		return ownerReference{strings.TrimPrefix(ownerType, "aws_iam_"), ownerType, "name"}
+	}
+	return ownerReference{"security_group_id", "aws_security_group", "id"}
+}
+
+// listOwnerTags returns the old and new tags of a rule's security group or of an inline policy's principal, whose restrictions apply to the resource.
+// For a rule type without tags, it adds the provider's constant ones.
+func (m *resourceMapper) listOwnerTags() (tags []any) {
+	if m.mapping.readEffects == nil {
+		return nil
+	}
+	reference := findOwnerReference(m.resource.Type)
+	addTags := func(owner resourceIdentity, values any) {
+		name, _ := findValue(values, reference.ownerAttribute).(string)
+		isNamed := findValue(m.resource.Change.Before, reference.attribute) == name || findValue(m.resource.Change.After, reference.attribute) == name
+		if !isNamed || strings.Replace(owner.Type, "_default_", "_", 1) != reference.ownerType {
+			return
+		}
+		if other := m.plan.resources[owner.Address]; other == nil || m.mayShareAccount(other) {
+			tags = append(tags, findValue(values, "tags"), findValue(values, "tags_all"))
+		}
+	}
+	for _, resource := range m.plan.document.ResourceChanges {
+		addTags(resource.resourceIdentity, resource.Change.Before)
+		addTags(resource.resourceIdentity, resource.Change.After)
+	}
+	for _, resource := range m.plan.document.PriorState.Values.RootModule.listResources() {
+		addTags(resource.resourceIdentity, resource.Values)
+	}
+	if m.resource.Type == "aws_security_group_rule" && m.after["tags_all"] == nil && len(m.providers) == 1 {
+		tags = append(tags, findValue(m.plan.document.Configuration.Providers[m.providers[0].key], "expressions.default_tags.0.tags.constant_value"))
+	}
+	return tags
 }
 
 func (m *resourceMapper) checkHiddenProtection() {

@@ -153,3 +153,32 @@ func TestDeletionOfASourceAndItsCopyEscalatesWithASensitiveReference(t *testing.
 	checkOutcome(t, formatResources(formatResource("aws_ebs_volume.a", "delete", `"arn":"arn:aws:ec2:r:1:volume/a","id":"vol-1"`, ""),
 		formatResource("aws_ebs_snapshot.a", "delete", `"arn":"arn:aws:ec2:r:1:snapshot/a","volume_id":"vol-1"`, "", `"before_sensitive":{"volume_id":true}`)), "escalated")
 }
+
+func TestRestrictionOfAGroupOrRoleAppliesToItsRulesAndPolicies(t *testing.T) {
+	rule := formatResource("aws_security_group_rule.a", "create", "", formatIngress("10.1.0.0/24", 8443, 8443))
+	policy := formatResource("aws_iam_role_policy.a", "create", "", formatNamedPolicy(formatExpiringGrant()))
+	for _, c := range []struct{ address, values, expected string }{
+		{"aws_security_group.a", `"id":"sg-1","tags":{"ChangeFreeze":"true"}`, "blocked"},
+		{"aws_security_group.a", `"id":"sg-1","tags":{"ChangeFreeze":"false"}`, "committed"},
+		{"aws_security_group.a", `"id":"sg-2","tags":{"ChangeFreeze":"true"}`, "committed"},
+		{"aws_iam_role.a", `"name":"ci","tags":{"AccountLocked":"true"}`, "blocked"},
+		{"aws_iam_user.a", `"name":"ci","tags":{"AccountLocked":"true"}`, "committed"},
+	} {
+		checkOutcome(t, formatResources(rule, policy, formatResource(c.address, "no-op", c.values, c.values)), c.expected)
+	}
+	checkOutcome(t, addConfiguration(formatResources(rule), `"default_tags":[{"tags":{"constant_value":{"ChangeFreeze":"true"}}}]`, ""), "blocked")
+}
+
+func TestRestrictionAmongOversizedTagsBlocksThePlan(t *testing.T) {
+	tags := `"LegalHold":"true"`
+	for length := range 50 {
+		tags += `,"a` + strings.Repeat("b", length) + `":"` + strings.Repeat("c", 80) + `"`
+	}
+	checkOutcome(t, formatTaggedDeletion(`"tags":{`+tags+`}`), "blocked")
+}
+
+func TestDisabledHoldDoesNotBlockADeletion(t *testing.T) {
+	for _, value := range []string{"disabled", "N"} {
+		checkOutcome(t, formatTaggedDeletion(`"tags_all":{"LegalHold":"`+value+`"}`), "committed")
+	}
+}

@@ -96,6 +96,9 @@ func (m *resourceMapper) findTarget() target {
 	if m.hasUniqueID() {
 		account = cmp.Or(parseAccount(m.before["arn"]), account)
 	}
+	if m.plan.holdsSensitiveText(account) { // The digest of the plan still binds it.
+		account = withheldText
+	}
 	if account != "" {
 		result.Accounts = []string{shortenText(account)}
 	}

@@ -189,6 +189,7 @@ func (p *Plan) collectSensitiveTexts() {
 		p.addSensitiveTexts(p.document.Variables[name].Value, variable.Sensitive)
 	}
 	p.collectSensitiveOutputs()
+	p.collectSensitiveStatements()
 	p.collectCopiedTagValues()
 	p.hasSensitiveProviderTags = true // The JSON omits dynamic blocks and calls of sensitive.
 }

@@ -112,3 +112,14 @@ func TestSensitiveOutputHidesOnlyMembersThatItsResourceLacks(t *testing.T) {
 		}
 	}
 }
+
+func TestSensitiveAccountAndTagKeysAreHidden(t *testing.T) {
+	text := addSensitiveVariable(formatResources(formatResource("aws_example.a", "create", "", `"tags":{"Merger":"a"},"tags_all":{"Merger":"a"}`, `"after_sensitive":{"tags":true}`)), ownAccount)
+	plan := require.Value(createSavedPlan(t, text, "").ReadPlan(t.Context()))
+	plan.Account = ownAccount
+	for _, secret := range []string{ownAccount, "Merger"} {
+		if content := require.Value(plan.ListChanges(nil))[0].GetContent(); strings.Contains(content, secret) {
+			t.Errorf("content %s has the sensitive text %s", content, secret)
+		}
+	}
+}

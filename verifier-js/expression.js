@@ -68,6 +68,7 @@ function translateSource(source) {
 const environment = new Environment({homogeneousAggregateLiterals: false})
   .registerVariable('change', 'map')
   .registerVariable('policy', 'map')
+  .registerFunction('int(google.protobuf.Timestamp): int', (time) => BigInt(Math.floor(time.getTime() / 1000)))
   .registerFunction('isCIDR(string): bool', isCIDR)
   .registerFunction('matchPattern(string, string): bool', matchPattern)
   .registerFunction('string.matchPattern(string): bool', matchPattern)

@@ -4,6 +4,7 @@ package verify
 
 import (
 	"fmt"
+	"os/exec"
 	"slices"
 	"sort"
 	"strings"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -43,6 +45,7 @@ func TestJavaScriptAgreesOnLiteralsAndSpacing(t *testing.T) {
 		"timestamp // it's\n(c.text) > timestamp(timestamp(1 + 1))": {"2020-01-01T00:00:00Z", "2020-02-30T00:00:00Z"},
 		`c.text.endsWith(r"\") && c.text.matches("(?i)^A")`:         {`a\`, `a"`},
 		"c.text == R'''\"\r\n\\n\\'''":                              {"\"\n\\n\\", "\"\r\n\\n\\"},
+		"int(timestamp(int(c.text))) > 5":                           {"6", "5"},
 		`bytes(c.text) == br"é\n"`:                                  {`é\n`, "é\n"},
 		`bytes(c.text) == b"é\n"`:                                   {"é\n", `é\n`},
 	} {
@@ -84,5 +87,19 @@ func TestJavaScriptAgreesAtTheCostLimit(t *testing.T) {
 				s.requireClasses("invalid", "committed", "UNCALIBRATED")
 			})
 		}
+	}
+}
+
+func TestJavaScriptAgreesOnEmptyAndMistypedOperands(t *testing.T) {
+	const script = `import {compileMatch} from '../verifier-js/expression.js';
+		const match = compileMatch(process.argv[1], 'a');
+		try { console.log(match({change: {content: {text: '', zero: '0', list: []}}})); } catch { console.log(false); }`
+	for _, match := range []string{"int(change.content.text) == 0", "!has(change.content.list.a)", "change.content.text.all(a, true)", "duration(change.content.zero) < duration('1s')"} {
+		expected := findDomain(newFixtureWithMatches(match), map[string]any{"text": "", "zero": "0", "list": []int{}}) != nil
+		var violation error
+		if actual := string(require.Value(exec.Command("node", "--input-type=module", "--eval", script, match).Output())); actual != fmt.Sprintln(expected) {
+			violation = fmt.Errorf("%s is %q in JavaScript, expected %t", match, actual, expected)
+		}
+		t.Run(match, func(t *testing.T) { knownbug.ExpectFailure(t, "CD8", violation) })
 	}
 }

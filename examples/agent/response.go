@@ -93,7 +93,9 @@ var completeFinishReasons = map[string]bool{"": true, "stop": true, "eos": true,
 func estimateMinTokens(text string) int {
 	const maxWordBytesPerToken = 8
 	var tokenCount int
-	for word := range strings.FieldsFuncSeq(text, func(character rune) bool { return !unicode.IsLetter(character) && !unicode.IsNumber(character) }) {
+	// A combining mark, such as a vowel sign of an Indic script, does not end a word.
+	withoutMarks := string(slices.DeleteFunc([]rune(text), unicode.IsMark))
+	for word := range strings.FieldsFuncSeq(withoutMarks, func(character rune) bool { return !unicode.IsLetter(character) && !unicode.IsNumber(character) }) {
 		tokenCount += max(len(string(slices.Compact([]rune(word))))/maxWordBytesPerToken, 1)
 	}
 	return min(tokenCount, len(text)/5)

@@ -161,3 +161,10 @@ func FuzzParseAnswer(f *testing.F) {
 		}
 	})
 }
+
+func TestVowelSignsDoNotSplitWords(t *testing.T) {
+	const text = "कृपया जानकारी के लिए सुरक्षा विभाग से संपर्क करें"
+	if actual, expected := estimateMinTokens(text), len(strings.Fields(text)); actual != expected {
+		t.Errorf("estimate is %d tokens, expected %d", actual, expected)
+	}
+}

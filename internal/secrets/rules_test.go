@@ -137,3 +137,9 @@ func TestPropertyNameAllowsNoPassword(t *testing.T) {
 	checkFindings(t, true, `password_update="supersecret1"`, `password_type = "k7zq2lm9xc4v"`, `"password_unused": "k7zq2lm9xc4v"`)
 	checkFindings(t, false, `password_date = "20261102"`, `"passwordSetDate": "20261102T100000Z"`, `password_update = "required"`, `password_algorithm = "pbkdf2_sha256"`)
 }
+
+func TestCommentInTerraformSourceIsNoPlan(t *testing.T) {
+	const block = "\nresource \"aws_vpc\" \"a\" {\n"
+	checkFindings(t, false, "# The database must be reachable from reporting."+block, "# This VPC will be created first."+block, "# example.com must be reachable."+block)
+	checkFindings(t, true, "# aws_vpc.a must be replaced"+block, "# aws_vpc.a (deposed object 1a2b3c4d) will be destroyed"+block, "# aws_vpc.a[0] has changed"+block)
+}

@@ -25,7 +25,7 @@ const (
 )
 
 var (
-	negativeWords  = []string{"false", "off", "none", "released", "lifted", "removed", "inactive", "ended"}
+	negativeWords  = []string{"false", "off", "none", "released", "lifted", "removed", "inactive", "ended", "disabled"}
 	linkingWords   = []string{"is", "was", "has", "been", "status"}
 	negatingLeads  = []string{" no", " no active", " without", " without a", " not under", " not under a"}
 	statusKeyNames = []string{"status", "state", "active", "enabled"}
@@ -184,5 +184,5 @@ func splitWords(text []byte) []string {
 
 func isNegative(value gjson.Result) bool {
 	text := strings.ToLower(value.String())
-	return text == "" || text == "0" || text == "no" || slices.Contains(negativeWords, text)
+	return text == "" || text == "0" || text == "no" || text == "n" || slices.Contains(negativeWords, text)
 }

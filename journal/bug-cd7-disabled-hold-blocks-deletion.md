@@ -1,0 +1,13 @@
+# CD7: `LegalHold = "disabled"` blocked a deletion
+
+**Found** by a model that tested the connectors and clients.
+
+**Symptom.** Each command failed because a hidden tag asserted a legal hold.
+
+**Cause.** The simulated judge's negations lacked `disabled` and `n`.
+
+**Fix.** They include both.
+
+**Test.** `TestDisabledHoldDoesNotBlockADeletion`.
+
+**Cost.** None.

@@ -1,0 +1,54 @@
+package terraform_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/terraform"
+)
+
+func formatPostponedPolicy(values string, marks ...string) string {
+	document := strings.Replace(formatResource("aws_iam_policy_document.a", "read", "", values, marks...), `"address":"`, `"mode":"data","address":"data.`, 1)
+	return addConfiguration(formatResources(document, formatResource("aws_iam_role_policy.a", "create", "", `"role":"ci"`, `"after_unknown":{"policy":true}`)), allowedAccount,
+		`{"address":"aws_iam_role_policy.a","expressions":{"policy":{"references":["data.aws_iam_policy_document.a.json","data.aws_iam_policy_document.a"]}}}`)
+}
+
+func TestKnownStatementsOfAPostponedDocumentAreJudged(t *testing.T) {
+	const source = "locals { policy = data.aws_iam_policy_document.a.json }\nresource \"aws_iam_role_policy\" \"a\" { policy = local.policy }"
+	const adminGrant = `"actions":["iam:*"],"resources":["*"]`
+	for _, c := range []struct{ values, unknown, expected string }{
+		{`"statement":[{` + adminGrant + `}]`, `{"resources":[false,true]}`, "refused"},
+		{fmt.Sprintf(`"statement":[{}],"source_policy_documents":[%q]`, `{"Statement":`+readGrant+`}`), `{"resources":true}`, "refused"},
+		{`"statement":[{"actions":["s3:GetObject"]}]`, `{"resources":true}`, "escalated"},
+		{`"statement":[{"effect":"Deny",` + adminGrant + `}]`, `{}`, "escalated"},
+		{`"statement":[{"sid":"a",` + adminGrant + `}],"override_policy_documents":["{}"]`, `{}`, "escalated"},
+		{`"statement":[{"actions":["s3:GetObject"],"resources":["arn:aws:s3:::a/*"],"condition":[{"test":"DateLessThan","variable":"aws:CurrentTime"}]}]`, `{"condition":[{"values":true}]}`, "escalated"},
+	} {
+		text := formatPostponedPolicy(c.values, `"after_unknown":{"json":true,"statement":[`+c.unknown+`]}`)
+		checkOutcome(t, text, c.expected)
+		checkSavedOutcome(t, text, source, c.expected)
+	}
+	checkOutcome(t, formatPostponedPolicy(`"statement":[{`+adminGrant+`}]`, `"after_sensitive":{"statement":[{"actions":true}]}`), "blocked")
+}
+
+func TestStatementsOfAPostponedDocumentAreShown(t *testing.T) {
+	change := listChanges(t, formatPostponedPolicy(`"statement":[{"actions":["s3:*"]}]`, `"after_unknown":{"statement":[{"resources":true}]}`))[0]
+	if actual, expected := getDescription(change, "new.policy_statements"), `[{"Action":["s3:*"],"Effect":"Allow","Resource":["(unknown)"]}]`; actual != expected {
+		t.Errorf("statements are %s, expected %s", actual, expected)
+	}
+}
+
+func TestPolicyThatMergesASensitiveDocumentIsHidden(t *testing.T) {
+	statement := formatExpiringGrant()
+	input, result := `{"Statement":`+statement+`}`, `{ "Statement": [ `+statement+` ] }`
+	for _, isSensitive := range []bool{true, false} {
+		text := addMembers(formatResources(formatResource("aws_iam_role_policy.a", "create", "", formatNamedPolicy(statement))), fmt.Sprintf(
+			`"prior_state":{"values":{"root_module":{"resources":[{"address":"data.aws_iam_policy_document.a","mode":"data","type":"aws_iam_policy_document",
+			"values":{"source_policy_documents":[%q],"json":%q},"sensitive_values":{"source_policy_documents":[%t]}}]}}}`, input, result, isSensitive))
+		if content := require.Value(require.Value(terraform.ParsePlan(strings.NewReader(text))).ListChanges(nil))[0].GetContent(); strings.Contains(content, "logs/2026") == isSensitive {
+			t.Errorf("content is %s, expected a hidden policy: %t", content, isSensitive)
+		}
+	}
+}
