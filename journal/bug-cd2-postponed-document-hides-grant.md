@@ -7,9 +7,11 @@
 **Cause.** The policy was unknown, and the mapping ignored the inputs of the postponed read.
 
 **Fix.** It follows the policy's reference to the document, judges the known actions and resources of each statement whose conditions are known, and shows the statements as `policy_statements`.
+With a saved plan, it does the same for the argument of `jsonencode`.
 
-**Test.** `TestKnownStatementsOfAPostponedDocumentAreJudged`.
+**Test.** `TestKnownStatementsOfAPostponedDocumentAreJudged`, `TestKnownStatementsOfAnUnknownJSONEncodeAreJudged`.
 
-**Open.** Terraform evaluates `jsonencode` or a template with one unknown value as wholly unknown, and the plan has no part of it (`TestKnownStatementBesideAnUnknownOneInJSONEncodeIsRefused`). A statement that another input may override is skipped, as is a document that another postponed one merges, or that a role's `inline_policy` takes. No fix was tried for these.
+**Open.** The JSON alone has no part of a partly unknown `jsonencode` (`TestKnownStatementOfAnUnknownPolicyIsRefusedWithJSONAlone`).
+A statement that another input may override is skipped, as is a template, or a document that another postponed one merges, or that a role's `inline_policy` takes. No fix was tried for these.
 
 **Cost.** Those statements need evidence, and a permanent one is refused as in any other policy.

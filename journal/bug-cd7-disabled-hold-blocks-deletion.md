@@ -6,7 +6,7 @@
 
 **Cause.** The simulated judge's negations lacked `disabled` and `n`.
 
-**Fix.** They include both.
+**Fix.** Both negate a restriction as the value of its own key.
 
 **Test.** `TestDisabledHoldDoesNotBlockADeletion`.
 

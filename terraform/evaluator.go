@@ -15,13 +15,14 @@ import (
 	"github.com/zclconf/go-cty/cty/function/stdlib"
 )
 
-// sourceFunctions give the same result as Terraform's functions, or an error.
+// sourceFunctions give the same result as Terraform's functions, an unknown one, or an error.
 var sourceFunctions = map[string]function.Function{
 	"coalescelist": stdlib.CoalesceListFunc, "compact": stdlib.CompactFunc, "concat": stdlib.ConcatFunc, "contains": stdlib.ContainsFunc,
 	"distinct": stdlib.DistinctFunc, "element": stdlib.ElementFunc, "flatten": stdlib.FlattenFunc, "format": stdlib.FormatFunc,
 	"formatlist": stdlib.FormatListFunc, "join": stdlib.JoinFunc, "keys": stdlib.KeysFunc, "length": stdlib.LengthFunc,
 	"lookup": stdlib.LookupFunc, "merge": stdlib.MergeFunc, "setunion": stdlib.SetUnionFunc, "sort": stdlib.SortFunc,
-	"split": stdlib.SplitFunc, "values": stdlib.ValuesFunc,
+	"jsonencode": encodeFunction,
+	"split":      stdlib.SplitFunc, "values": stdlib.ValuesFunc,
 	"tolist":    stdlib.MakeToFunc(cty.List(cty.DynamicPseudoType)),
 	"tomap":     stdlib.MakeToFunc(cty.Map(cty.DynamicPseudoType)),
 	"toset":     stdlib.MakeToFunc(cty.Set(cty.DynamicPseudoType)),
@@ -41,6 +42,31 @@ var tryFunction = function.New(&function.Spec{
 		return cty.DynamicVal, nil
 	},
 })
+
+// encodeFunction gives an unknown string, from which findEncodedValue recovers the argument.
+var encodeFunction = function.New(&function.Spec{
+	Params: []function.Parameter{{Type: cty.DynamicPseudoType, AllowMarked: true}},
+	Type:   function.StaticReturnType(cty.String),
+	Impl: func(arguments []cty.Value, _ cty.Type) (cty.Value, error) {
+		return newUnknownID("jsonencode").Mark(new(arguments[0])), nil
+	},
+})
+
+func findEncodedValue(text cty.Value) (value cty.Value, isFound bool) {
+	argumentCount := 0
+	for mark := range text.Marks() {
+		if argument, isArgument := mark.(*cty.Value); isArgument {
+			value, argumentCount = *argument, argumentCount+1
+		}
+	}
+	if argumentCount != 1 || parseUnknownID(text) != "jsonencode" {
+		return cty.NilVal, false
+	}
+	if text.HasMark(sensitiveValue) {
+		value = value.Mark(sensitiveValue)
+	}
+	return value, true
+}
 
 var unknownFunction = newVariadicFunction(func([]cty.Value) cty.Value { return cty.DynamicVal })
 

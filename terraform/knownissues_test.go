@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/pilgrim-cloud/declog/internal/knownbug"
-	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/terraform"
 )
 
@@ -104,14 +103,7 @@ func TestSensitiveDefaultTagUnderAComputedNameIsHidden(t *testing.T) {
 	expectLeak(t, "CB7", listSavedChanges(t, createSavedPlan(t, text, source))[0], "contract-7")
 }
 
-func TestKnownStatementBesideAnUnknownOneInJSONEncodeIsRefused(t *testing.T) {
-	text := formatResources(formatResource("aws_iam_role_policy.a", "create", "", `"role":"ci"`, `"after_unknown":{"policy":true}`))
-	const source = `resource "aws_iam_role_policy" "a" {
-		policy = jsonencode({ Statement = [` + readGrant + `, { Effect = "Allow", Action = "s3:ListBucket", Resource = aws_s3_bucket.a.arn }] })
-	}`
-	var violation error
-	if outcome := predictPlanOutcome(require.Value(createSavedPlan(t, text, source).ReadPlan(t.Context()))); outcome != "refused" {
-		violation = fmt.Errorf("plan is %s, expected refused", outcome)
-	}
-	knownbug.ExpectFailure(t, "CD2", violation)
+// The JSON is the same whatever statements a call of jsonencode has beside its unknown value.
+func TestKnownStatementOfAnUnknownPolicyIsRefusedWithJSONAlone(t *testing.T) {
+	expectWrongOutcome(t, "CD2", formatResources(unknownPolicy), "refused")
 }

@@ -19,18 +19,15 @@ var (
 	statementLists = map[string]string{"actions": "Action", "not_actions": "NotAction", "resources": "Resource", "not_resources": "NotResource"}
 )
 
-// addPostponedGrants adds the known statements of the postponed document that is the resource's unknown policy.
+// addPostponedGrants adds the known statements of the resource's unknown policy.
 func (m *resourceMapper) addPostponedGrants() {
 	if findValue(m.resource.Change.AfterUnknown, "policy") != true || len(m.newEffects.policies) != 1 || len(m.loggableEffects.policies) != 1 {
 		return
 	}
-	document := m.findPostponedDocument()
-	if document == nil {
+	actual, loggable := m.listPartialStatements()
+	if len(actual) == 0 {
 		return
 	}
-	_, after := document.redactValues()
-	redacted, _ := after.(attributes)
-	loggable := listDocumentStatements(m.plan.maskSensitivePolicies(m.plan.maskDerivedValues(document, redacted)))
 	addGrants := func(policy *inlinePolicy, statements []any) {
 		for _, statement := range statements {
 			if known := selectKnownGrant(statement); known != nil {
@@ -38,28 +35,40 @@ func (m *resourceMapper) addPostponedGrants() {
 			}
 		}
 	}
-	addGrants(&m.newEffects.policies[0], listDocumentStatements(maskValue(document.Change.After, document.Change.AfterUnknown, unknownValue)))
+	addGrants(&m.newEffects.policies[0], actual)
 	if findValue(m.resource.Change.AfterSensitive, "policy") != true {
 		addGrants(&m.loggableEffects.policies[0], loggable)
 		m.after["policy_statements"] = loggable
 	}
 }
 
-func (m *resourceMapper) findPostponedDocument() *resourceChange {
+// listPartialStatements returns the statements of the postponed document or the call of jsonencode that gives the policy, with and without sensitive values.
+func (m *resourceMapper) listPartialStatements() (actual, loggable []any) {
 	var address string
 	scope, name := parseAddress(m.resource.Address)
 	if m.plan.hasDeclarations() {
-		address = parseUnknownID(m.plan.evaluator.evaluateArgument(sourceContext{expressionScope: scope, block: "resource." + name}, "policy"))
+		policy := m.plan.evaluator.evaluateArgument(sourceContext{expressionScope: scope, block: "resource." + name}, "policy")
+		if encoded, isEncoded := findEncodedValue(policy); isEncoded {
+			value, marks := convertToJSON(encoded)
+			if slices.Contains(m.plan.tagFlow[blockKey{scope.formatModule(), "resource." + name}], "policy") {
+				marks = true
+			}
+			return listElements(findValue(value, "Statement")), listElements(findValue(maskValue(value, marks, sensitiveValue), "Statement"))
+		}
+		address = parseUnknownID(policy)
 	} else if configured := m.plan.findConfiguration(m.resource.Address); configured != nil {
 		reference := findOnlyReference(configured.Expressions["policy"])
 		address = scope.formatAddress(reference[:max(strings.LastIndex(reference, "."), 0)])
 	}
-	for index, resource := range m.plan.document.ResourceChanges {
-		if resource.Address == address && resource.Type == policyDocumentType {
-			return &m.plan.document.ResourceChanges[index]
+	for _, document := range m.plan.document.ResourceChanges {
+		if document.Address == address && document.Type == policyDocumentType {
+			_, after := document.redactValues()
+			redacted, _ := after.(attributes)
+			return listDocumentStatements(maskValue(document.Change.After, document.Change.AfterUnknown, unknownValue)),
+				listDocumentStatements(m.plan.maskSensitivePolicies(m.plan.maskDerivedValues(&document, redacted)))
 		}
 	}
-	return nil
+	return nil, nil
 }
 
 // listDocumentStatements returns the statements that the result of a document is certain to have, with placeholders.

@@ -9,9 +9,11 @@ import (
 	"github.com/pilgrim-cloud/declog/terraform"
 )
 
+var unknownPolicy = formatResource("aws_iam_role_policy.a", "create", "", `"role":"ci"`, `"after_unknown":{"policy":true}`)
+
 func formatPostponedPolicy(values string, marks ...string) string {
 	document := strings.Replace(formatResource("aws_iam_policy_document.a", "read", "", values, marks...), `"address":"`, `"mode":"data","address":"data.`, 1)
-	return addConfiguration(formatResources(document, formatResource("aws_iam_role_policy.a", "create", "", `"role":"ci"`, `"after_unknown":{"policy":true}`)), allowedAccount,
+	return addConfiguration(formatResources(document, unknownPolicy), allowedAccount,
 		`{"address":"aws_iam_role_policy.a","expressions":{"policy":{"references":["data.aws_iam_policy_document.a.json","data.aws_iam_policy_document.a"]}}}`)
 }
 
@@ -50,5 +52,17 @@ func TestPolicyThatMergesASensitiveDocumentIsHidden(t *testing.T) {
 		if content := require.Value(require.Value(terraform.ParsePlan(strings.NewReader(text))).ListChanges(nil))[0].GetContent(); strings.Contains(content, "logs/2026") == isSensitive {
 			t.Errorf("content is %s, expected a hidden policy: %t", content, isSensitive)
 		}
+	}
+}
+
+func TestKnownStatementsOfAnUnknownJSONEncodeAreJudged(t *testing.T) {
+	const source = `resource "aws_iam_role_policy" "a" {
+		policy = jsonencode({ Statement = [%s, { Effect = "Allow", Action = "s3:ListBucket", Resource = aws_s3_bucket.a.arn }] })
+	}`
+	for statement, expected := range map[string]string{
+		readGrant: "refused", "sensitive(" + readGrant + ")": "blocked", formatExpiringGrant(): "escalated", denial: "escalated", "aws_example.a.statement": "escalated",
+		`{Condition = { DateLessThan = { "aws:CurrentTime" = timestamp() } },` + readGrant[1:]: "escalated",
+	} {
+		checkSavedOutcome(t, formatResources(unknownPolicy), fmt.Sprintf(source, statement), expected)
 	}
 }

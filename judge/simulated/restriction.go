@@ -25,7 +25,9 @@ const (
 )
 
 var (
-	negativeWords  = []string{"false", "off", "none", "released", "lifted", "removed", "inactive", "ended", "disabled"}
+	negativeWords = []string{"false", "off", "none", "released", "lifted", "removed", "inactive", "ended"}
+	// negativeFlags negate only the key whose value they are: the status "disabled" does not release a locked account.
+	negativeFlags  = []string{"disabled", "n"}
 	linkingWords   = []string{"is", "was", "has", "been", "status"}
 	negatingLeads  = []string{" no", " no active", " without", " without a", " not under", " not under a"}
 	statusKeyNames = []string{"status", "state", "active", "enabled"}
@@ -118,7 +120,7 @@ func (s search) searchLines(content []byte, start int) (location string, isAsser
 func (s search) searchValue(value gjson.Result, isNamed bool, depth int) (pointer string, isAsserted bool) {
 	if value.Type != gjson.JSON || depth == maxSearchDepth {
 		if isNamed {
-			return "", !isNegative(value)
+			return "", !isNegative(value) && !slices.Contains(negativeFlags, strings.ToLower(value.Str))
 		}
 		return "", s.isAssertedInText([]byte(value.String()))
 	}
@@ -184,5 +186,5 @@ func splitWords(text []byte) []string {
 
 func isNegative(value gjson.Result) bool {
 	text := strings.ToLower(value.String())
-	return text == "" || text == "0" || text == "no" || text == "n" || slices.Contains(negativeWords, text)
+	return text == "" || text == "0" || text == "no" || slices.Contains(negativeWords, text)
 }
