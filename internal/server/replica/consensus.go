@@ -158,6 +158,7 @@ func (r *Replica) setCertificate(certificate *pb.QuorumCertificate) {
 
 func (r *Replica) enterTerm(term uint64, leader int) {
 	r.leader = leader
+	r.resetVotedLogSize()
 	r.executor.DropUndecoded()
 	r.voter.EnterTerm()
 	r.mempool.EnterTerm(term)

@@ -69,7 +69,6 @@ func (r *Replica) installLedger(restored *ledger.Ledger) {
 // replaceLedger continues from a ledger that has executed only finalized blocks.
 func (r *Replica) replaceLedger(restored *ledger.Ledger) {
 	r.executor.SetLedger(restored)
-	r.resetVotedLogSize()
 	r.ingress.FailAll(ingress.ErrCatchingUp)
 	r.archiver.publishCatalog()
 	r.voter.AdoptLedger()

@@ -71,9 +71,9 @@ func (r *Replica) trackVote(voted *pb.Checkpoint) *pb.Checkpoint {
 	return r.votedCheckpoint
 }
 
-// resetVotedLogSize follows a rollback, after which the voted log size can recur with other entries at a greater height.
+// resetVotedLogSize follows the end of a term. A later one certifies its unfinalized entries, or others in their place, at a greater height.
 func (r *Replica) resetVotedLogSize() {
-	if r.votedCheckpoint != nil {
+	if r.votedCheckpoint.GetHeight() > r.finalized.GetHeight() {
 		r.votedCheckpoint = &pb.Checkpoint{Height: r.votedCheckpoint.GetHeight(), EpochEnd: r.votedCheckpoint.GetEpochEnd()}
 	}
 }
