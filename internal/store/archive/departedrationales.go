@@ -43,22 +43,13 @@ func (s *rationaleServer) serveSuccessor(request *pb.SegmentReadRequest, respons
 // After any redaction that excludes a whole part without attempt_heights, which the successor restores from shards.
 // The result can be an empty part, because an absent one would end the set.
 func fillArchivedPart(packed []byte, textOffset uint64, withheld []numberRange, response *pb.SegmentReadResponse) {
-	var stored pb.RationaleList
-	var part partBuilder
-	if unpackMessage(packed, &stored) == nil && (hasAttemptHeights(&stored) || len(withheld) == 0) {
-		for index := textOffset; index < uint64(len(stored.Texts)); index++ {
-			if len(withheld) > 0 && containsNumber(withheld, stored.AttemptHeights[index]) {
-				continue
-			}
-			if !part.copyText(&stored, int(index)) {
-				response.NextTextOffset = index
-				break
-			}
-		}
+	if part := new(pb.RationaleList); unpackMessage(packed, part) == nil {
+		response.Data, response.NextTextOffset = selectTexts(packed, part, textOffset, func(index uint64) bool {
+			return len(withheld) > 0 && (!hasAttemptHeights(part) || containsNumber(withheld, part.AttemptHeights[index]))
+		})
 	}
-	// An unchanged part keeps its encoding, so that the successor recognizes one that it has restored from shards.
-	if response.Data = packed; len(part.texts) < max(len(stored.Texts), 1) {
-		response.Data = part.packTexts()
+	if response.Data == nil {
+		response.Data = packRationales(nil)
 	}
 }
 

@@ -20,6 +20,7 @@ type environment struct {
 	coders             sync.Map // from [2]int{shard count, data shard count} to *erasure.Coder
 	// restoredSetMutex serializes the choice of part numbers in RATIONALE_SET_RESTORED, which has several writers.
 	restoredSetMutex sync.Mutex
+	uploads          uploadTracker
 	// pageMutex serializes extendPage.
 	pageMutex sync.Mutex
 	// partWriteCount counts the uploads of rationale parts.

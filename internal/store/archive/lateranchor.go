@@ -2,12 +2,10 @@ package archive
 
 import (
 	"errors"
-	"fmt"
 	"io/fs"
 	"slices"
 	"sync/atomic"
 
-	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -49,41 +47,35 @@ func (s *Service) GetLaterSealedSize() uint64 {
 	return 0
 }
 
-// LoadLaterAnchor makes a read-only replica with logSize entries apply the redactions and deletions that its object store records.
-// It reports whether that has ended. Otherwise the first call's onLoad runs at the end, after at most fetchTimeout.
+// LoadLaterAnchor makes a read-only replica with logSize entries apply the redactions and deletions that its object store records,
+// or those of more than f peers. It reports whether the replica may serve. Otherwise the first call's onLoad runs then:
+// once its own anchor is read, or without one after peerAnchorTimeout, and at most after fetchTimeout. Later answers still apply.
 func (s *Service) LoadLaterAnchor(logSize uint64, onLoad func()) bool {
-	env, later := s.env, &s.env.laterAnchor
-	if later.isLoadStarted {
-		return later.isLoadFinished
+	later := &s.env.laterAnchor
+	if !later.isLoadStarted {
+		later.isLoadStarted = true
+		loader := &anchorLoader{env: s.env, fetcher: s.fetcher, retention: s.retention, logSize: logSize, onLoad: onLoad}
+		s.env.Scheduler.RunAfter(fetchTimeout, loader.finishLoad)
+		loader.readOwnAnchor()
+		loader.pollPeers()
 	}
-	later.isLoadStarted = true
-	finishLoad := func(err error) {
-		if later.isLoadFinished {
-			return
-		}
-		if later.isLoadFinished = true; err != nil && !errors.Is(err, fs.ErrNotExist) {
-			env.Logger.Warn("redactions and deletions after the backup are unknown, because the anchor is unreadable", "error", err)
-		}
-		onLoad()
-	}
-	env.Scheduler.RunAfter(fetchTimeout, func() { finishLoad(fmt.Errorf("the read has not ended after %v", fetchTimeout)) })
+	return later.isLoadFinished
+}
+
+// readSealedAnchor omits all but the catalog and the redactions.
+func (e *environment) readSealedAnchor() (*pb.ArchiveAnchor, error) {
 	anchor := &pb.ArchiveAnchor{}
-	var err error
-	env.Scheduler.RunJob(runloop.PoolArchive, func() {
-		var encoded []byte
-		if encoded, err = env.Bucket.Get(env.formatSealedAnchorKey()); err == nil {
-			err = signing.Unmarshal(encoded, anchor)
-		}
-	}, func() {
-		if catalog := Catalog(anchor.GetCatalog()); err == nil {
-			if env.Store.AdoptRedactionList(anchor.GetRedactions()); catalog.getSealedCount() > env.getCatalog().getSealedCount() {
-				_, firstIndex := catalog.getFirstRetained()
-				later.firstIndex.Store(min(firstIndex, logSize))
-				later.catalog.Store(&catalog)
-				s.retention.idleSealedCount = 0
-			}
-		}
-		finishLoad(err)
-	})
-	return false
+	encoded, err := e.Bucket.Get(e.formatSealedAnchorKey())
+	if err == nil {
+		err = signing.Unmarshal(encoded, anchor)
+	}
+	return &pb.ArchiveAnchor{Catalog: anchor.GetCatalog(), Redactions: anchor.GetRedactions()}, err
+}
+
+// fillAnchor answers a request with requests_anchor.
+func (e *environment) fillAnchor(response *pb.SegmentReadResponse) {
+	anchor, err := e.readSealedAnchor()
+	if response.IsPartAbsent = errors.Is(err, fs.ErrNotExist); err == nil {
+		response.Data = signing.Marshal(anchor)
+	}
 }

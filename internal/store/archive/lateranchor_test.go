@@ -61,3 +61,50 @@ func TestBackupReadsEvidenceThatWasSealedAfterIt(t *testing.T) {
 	v.runFor(time.Minute)
 	require.NoError(t, v.checkEvidence(0, 0))
 }
+
+func TestBackupWithoutAnAnchorAppliesThoseOfItsPeers(t *testing.T) {
+	t.Parallel()
+	v := newVirtualCluster(newSealedCluster(t, 4, 40))
+	catalog, item := v.services[0].env.getCatalog(), &pb.Item{Digest: []byte("redacted")}
+	anchor := &pb.ArchiveAnchor{Catalog: catalog[1:], Redactions: &pb.RedactionList{ItemDigests: [][]byte{item.GetDigest()}}}
+	for index, service := range v.services {
+		encoded := signing.Marshal(anchor)
+		if index == 0 {
+			encoded = []byte("corrupt")
+		}
+		require.NoError(t, service.env.Bucket.Put(service.env.formatSealedAnchorKey(), encoded))
+		service.SetCatalog(catalog[:3])
+		service.LoadLaterAnchor(catalog[2].GetEndIndex(), func() {})
+	}
+	v.runFor(time.Minute)
+	if actual, expected := v.services[0].GetStatus().GetFirstRetainedIndex(), catalog[1].GetFirstIndex(); actual != expected {
+		t.Errorf("first_retained_index is %d, expected %d", actual, expected)
+	}
+	if !v.services[0].env.Store.GetRedactions().ContainsAnyItem(&pb.Manifest{Items: []*pb.Item{item}}) {
+		t.Error("the store lacks the redaction of the peers' anchors")
+	}
+}
+
+func TestBackupAppliesOnlyWhatMoreThanFPeersRecord(t *testing.T) {
+	t.Parallel()
+	v := newVirtualCluster(newSealedCluster(t, 4, 40))
+	v.cluster.fixture.Log.ByzantineCount = 1
+	service, catalog, redacted, forged := v.services[0], v.services[0].env.getCatalog(), []byte("redacted"), []byte("forged")
+	honest := &pb.ArchiveAnchor{Catalog: catalog[1:], Redactions: &pb.RedactionList{ItemDigests: [][]byte{redacted}}}
+	lie := &pb.ArchiveAnchor{Catalog: catalog[2:], Redactions: &pb.RedactionList{ItemDigests: [][]byte{forged, forged}}}
+	for index, anchor := range []*pb.ArchiveAnchor{{Catalog: catalog[:3]}, lie, honest, honest} {
+		require.NoError(t, v.services[index].env.Bucket.Put(v.services[index].env.formatSealedAnchorKey(), signing.Marshal(anchor)))
+	}
+	v.silentPeers.Add(3) // It starts later.
+	service.SetCatalog(catalog[:3])
+	service.LoadLaterAnchor(catalog[2].GetEndIndex(), func() {})
+	v.runFor(time.Minute)
+	v.silentPeers.Remove(3)
+	v.runFor(2 * time.Second)
+	if actual, expected := service.GetStatus().GetFirstRetainedIndex(), catalog[1].GetFirstIndex(); actual != expected {
+		t.Errorf("first_retained_index is %d, expected %d", actual, expected)
+	}
+	if actual := service.env.Store.GetRedactions().GetList().GetItemDigests(); len(actual) != 1 || string(actual[0]) != string(redacted) {
+		t.Errorf("the redacted items are %q, expected only %q", actual, redacted)
+	}
+}

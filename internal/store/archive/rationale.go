@@ -129,11 +129,8 @@ func (e *environment) putRationalePart(segmentNumber uint64, firstPartNumber int
 	partNumber, isStored, err := e.findRationalePart(segmentNumber, firstPartNumber, suffix, packed)
 	key := formatRationaleKey(e.Log.ID, segmentNumber, partNumber, suffix)
 	if err == nil && !isStored {
-		err = e.Bucket.Put(key, packed)
+		err = e.uploadIfRetained(segmentNumber, func() error { return e.Bucket.Put(key, packed) })
 		e.partWriteCount.Add(1)
-	}
-	if err == nil {
-		err = e.deleteIfPruned(segmentNumber, key)
 	}
 	return partNumber, err
 }

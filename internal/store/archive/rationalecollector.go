@@ -32,8 +32,10 @@ type rationaleCollector struct {
 	backlogEndNumber uint64
 	backlogStartedAt time.Duration
 	// The segments of the first redactedCount redacted bundles have been passed to repeatSegment.
-	redactedCount                       uint64
-	isListing, isUploading, isRepairing bool
+	redactedCount uint64
+	// unsearched holds the segments whose pages may have withheld shards that are not due for replacement.
+	unsearched                                       numberRange
+	isListing, isSearching, isUploading, isRepairing bool
 }
 
 // collectorCursor is the progress with one custodian.
@@ -70,6 +72,7 @@ func newRationaleCollector(restorer *rationaleRestorer, progress *pb.ArchiveProg
 	env, saved := restorer.env, progress.GetRationaleCursors()
 	c := &rationaleCollector{
 		env: env, readers: restorer.readers, fetcher: restorer.fetcher, restorer: restorer, backlogEndNumber: math.MaxUint64, redactedCount: progress.GetCollectedRedactedCount(),
+		unsearched: decodeRange(progress.GetUnsearchedSegments()),
 	}
 	if progress.GetCollectorIndex() != uint32(env.Self) {
 		saved = nil
@@ -200,29 +203,12 @@ func (c *rationaleCollector) collectShards() {
 	}
 	c.backlogEndNumber = min(c.backlogEndNumber, c.env.getCatalog().getSealedCount())
 	c.repeatRedactedSegments()
+	c.searchWithheldShards()
 	c.repairShards()
 	for _, cursor := range c.cursors {
 		c.requestShard(cursor)
 	}
 	c.uploadPage()
-}
-
-// repeatRedactedSegments replaces the shards that a new redaction withholds.
-func (c *rationaleCollector) repeatRedactedSegments() {
-	redacted := c.env.Store.GetRedactions().ListBundles()
-	if c.isListing || uint64(len(redacted)) == c.redactedCount || len(c.env.getCatalog()) == 0 {
-		return
-	}
-	c.isListing = true
-	runRead(c.readers, func(r *Reader) ([]uint64, error) { return r.listRedactedSegments(redacted) }, func(numbers []uint64, err error) {
-		for _, number := range numbers {
-			c.repeatSegment(number)
-		}
-		if err == nil {
-			c.redactedCount = uint64(len(redacted))
-		}
-		c.env.Scheduler.RunAfter(retryDelay, func() { c.isListing = false })
-	})
 }
 
 func (c *collectorCursor) getDueNumber() uint64 {
@@ -286,8 +272,8 @@ func copyRationaleShard(received *pb.RationaleShard, custodian string) *pb.Ratio
 	shard := received.GetShard()
 	return &pb.RationaleShard{
 		Custodian: custodian, RedactionsEndIndex: received.GetRedactionsEndIndex(), ShardCount: received.GetShardCount(),
-		Encoding: copyEncoding(received.GetEncoding()),
-		Shard:    &pb.Shard{ShardRoot: shard.GetShardRoot(), Index: shard.GetIndex(), Data: shard.GetData(), Proof: shard.GetProof()},
+		Encoding: copyEncoding(received.GetEncoding()), FirstAttemptHeight: received.GetFirstAttemptHeight(),
+		Shard: &pb.Shard{ShardRoot: shard.GetShardRoot(), Index: shard.GetIndex(), Data: shard.GetData(), Proof: shard.GetProof()},
 	}
 }
 

@@ -101,3 +101,17 @@ func TestUploadThatEndsAfterRetentionLeavesNoObject(t *testing.T) {
 		t.Errorf("the object %s of a deleted segment remains", key)
 	}
 }
+
+func TestOversizedPartOfAnEarlierReleaseSurvivesTheLossOfItsAuthor(t *testing.T) {
+	t.Parallel()
+	v, texts := newVirtualCluster(newSealedCluster(t, 4, 20)), makeOversizedTexts()
+	require.Value(v.services[1].env.putRationalePart(0, 0, "", packRationales(texts)))
+	v.advanceFor(30 * time.Second)
+	v.eraseHistory(1)
+	v.advanceFor(time.Minute)
+	for _, index := range []int{0, len(texts) - 1} {
+		if !v.hasRationale(1, texts[index]) {
+			t.Errorf("text %d of %d is not restored", index, len(texts))
+		}
+	}
+}

@@ -1,12 +1,73 @@
 package archive
 
 import (
+	"crypto/sha256"
+	"math"
+	"slices"
+
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 // hasAttemptHeights is false for a part of a release before protocol version 3.
 func hasAttemptHeights(part *pb.RationaleList) bool {
 	return len(part.GetAttemptHeights()) == len(part.GetTexts())
+}
+
+// getFirstAttemptHeight returns the value of RationaleShard.first_attempt_height.
+func getFirstAttemptHeight(part *pb.RationaleList) uint64 {
+	switch {
+	case !hasAttemptHeights(part):
+		return 0
+	case len(part.GetTexts()) == 0:
+		return math.MaxUint64
+	}
+	return slices.Min(part.GetAttemptHeights())
+}
+
+// findFirstAttemptHeight is getFirstAttemptHeight for a packed part. It returns 0 for a malformed one.
+func findFirstAttemptHeight(packed []byte) uint64 {
+	var part pb.RationaleList
+	if unpackMessage(packed, &part) != nil {
+		return 0
+	}
+	return getFirstAttemptHeight(&part)
+}
+
+// selectTexts packs as many texts of part from firstIndex on as fit, except the withheld ones. selected is nil without a text,
+// and nextIndex is 0 at the end. An unchanged part keeps its encoding packed, so that copies and shards of it are recognized.
+func selectTexts(packed []byte, part *pb.RationaleList, firstIndex uint64, isWithheld func(index uint64) bool) (selected []byte, nextIndex uint64) {
+	var builder partBuilder
+	for index := firstIndex; index < uint64(len(part.Texts)) && nextIndex == 0; index++ {
+		if !isWithheld(index) && !builder.copyText(part, int(index)) {
+			nextIndex = index
+		}
+	}
+	switch len(builder.texts) {
+	case 0:
+		return nil, 0
+	case len(part.Texts):
+		return packed, 0
+	}
+	return builder.packTexts(), nextIndex
+}
+
+// splitUnredacted returns packed parts with the texts of part, except those of the votes in ranges.
+// Only redactedDigests applies to a part without attempt_heights.
+func splitUnredacted(packed []byte, part *pb.RationaleList, ranges []redactedVotes, redactedDigests map[string]bool) (parts [][]byte) {
+	isRedacted := func(index uint64) bool {
+		if hasAttemptHeights(part) {
+			return slices.ContainsFunc(ranges, func(votes redactedVotes) bool { return votes.contains(part.AttemptHeights[index]) })
+		}
+		digest := sha256.Sum256(part.Texts[index])
+		return redactedDigests[string(digest[:])]
+	}
+	for index, hasNext := uint64(0), true; hasNext; hasNext = index > 0 {
+		var selected []byte
+		if selected, index = selectTexts(packed, part, index, isRedacted); selected != nil {
+			parts = append(parts, selected)
+		}
+	}
+	return parts
 }
 
 // partBuilder collects the texts of a part that is certain to be within maxPackedPartBytes.

@@ -8,7 +8,7 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-// lateVoteBlocks follow the block of a decision, and may have votes on it that were in flight.
+// lateVoteBlocks follow the block of a decision, and have nearly all votes on it that were in flight.
 const lateVoteBlocks = 64
 
 func getVoteHeights(entry *pb.Entry) numberRange {
@@ -25,12 +25,19 @@ func (v redactedVotes) addLateVotes() numberRange {
 	return numberRange{v.first, v.end + lateVoteBlocks}
 }
 
-// getRedactionsEnd returns the value of RationaleShard.redactions_end_index for a part without the votes in ranges.
-func getRedactionsEnd(ranges []redactedVotes) (endIndex uint64) {
+// getRedactionsEnd returns the value of RationaleShard.redactions_end_index for a part with firstAttemptHeight and without the votes in ranges.
+func getRedactionsEnd(ranges []redactedVotes, firstAttemptHeight uint64) (endIndex uint64) {
 	for _, votes := range ranges {
-		endIndex = max(endIndex, votes.redactionIndex+1)
+		if votes.end > firstAttemptHeight {
+			endIndex = max(endIndex, votes.redactionIndex+1)
+		}
 	}
 	return endIndex
+}
+
+// isShardWithheld reports whether the part of shard may have a vote in ranges.
+func isShardWithheld(shard *pb.RationaleShard, ranges []redactedVotes) bool {
+	return shard.GetRedactionsEndIndex() < getRedactionsEnd(ranges, shard.GetFirstAttemptHeight())
 }
 
 // listRedactedHeights omits the entries that retention has deleted.
@@ -56,18 +63,17 @@ func (r *Reader) listRedactedHeights(redacted []*pb.WithheldBundle) (ranges []re
 }
 
 // findRedactedHeights returns segment number, and the results of listRedactedHeights that may have votes in it.
+// A vote can be ordered any number of blocks after its attempt.
 func (r *Reader) findRedactedHeights(number uint64, redacted []*pb.WithheldBundle) (*pb.Segment, []redactedVotes, error) {
 	segment, err := r.findSegmentByNumber(number)
 	if err != nil {
 		return nil, nil, err
 	}
 	ranges, err := r.listRedactedHeights(redacted)
-	return segment, slices.DeleteFunc(ranges, func(heights redactedVotes) bool {
-		return heights.addLateVotes().intersect(numberRange{segment.GetFirstHeight(), segment.GetEndHeight()}).isEmpty()
-	}), err
+	return segment, slices.DeleteFunc(ranges, func(heights redactedVotes) bool { return heights.first >= segment.GetEndHeight() }), err
 }
 
-// listRedactedSegments returns the numbers of the sealed segments that may have votes on an entry of redacted.
+// listRedactedSegments returns the numbers of the sealed segments from the first attempt of an entry of redacted to its lateVoteBlocks.
 func (r *Reader) listRedactedSegments(redacted []*pb.WithheldBundle) (numbers []uint64, err error) {
 	ranges, err := r.listRedactedHeights(redacted)
 	if err != nil {
@@ -93,9 +99,6 @@ func (r *Reader) collectRedactedDigests(segment *pb.Segment, ranges []redactedVo
 	var reader ballot.Reader
 	digests = map[string]bool{}
 	for height := segment.GetFirstHeight(); height < segment.GetEndHeight(); height++ {
-		if !slices.ContainsFunc(ranges, func(heights redactedVotes) bool { return heights.addLateVotes().contains(height) }) {
-			continue
-		}
 		block, err := r.GetBlock(height)
 		firstErr = cmp.Or(firstErr, err) // The loop goes on, so that all missing units are fetched at once.
 		ballots, _ := ballot.DecodePayload(block.GetPayload())

@@ -3,6 +3,7 @@ package archive
 import (
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"maps"
 	"testing"
 	"time"
@@ -132,5 +133,87 @@ func TestOnlyALostObjectStoreAwaitsRationalesFromMoreThanTUnavailablePeers(t *te
 		if v.advanceFor(20 * time.Second); v.services[2].IsComplete() != isIntact {
 			t.Errorf("IsComplete is %t with isIntact = %t", !isIntact, isIntact)
 		}
+	}
+}
+
+func TestScrubRepairsAllPagesOfRationales(t *testing.T) {
+	t.Parallel()
+	v := newDispersedCluster(t, 7)
+	holder := v.cluster.nodes[1]
+	pages := holder.readBucket("page")
+	for key := range pages {
+		require.NoError(t, holder.bucket.Put(key, []byte("corrupt")))
+	}
+	v.services[1].env.ScrubRate = 0
+	v.restartServices((*Service).GetProgress)
+	if v.advanceFor(time.Minute); v.services[1].reconciler.nextPassAt == 0 {
+		t.Fatal("the scrub has not finished a pass")
+	}
+	var err error
+	for key, actual := range holder.readBucket("page") {
+		if actual != pages[key] {
+			err = fmt.Errorf("page %s is not repaired", key)
+		}
+	}
+	require.NoError(t, err)
+}
+
+func TestNoPeerServesShardsOfALateVoteOnARedactedEntry(t *testing.T) {
+	t.Parallel()
+	v := newVirtualCluster(newSealedCluster(t, 4, lateVoteBlocks+40))
+	_, entries := v.cluster.getModel()
+	number, texts := v.services[0].env.getCatalog().getSealedCount()-1, [][]byte{[]byte("redacted")}
+	require.Value(v.services[0].env.putRationales(number, 0, packRationales(texts, entries[0].GetDecision().GetFirstHeight())))
+	v.advanceFor(time.Minute)
+	v.redactEntries(entries[0])
+	v.advanceFor(time.Minute)
+	v.eraseHistory(0)
+	v.advanceFor(time.Minute)
+	var err error
+	if _, findErr := v.services[0].FindRationale([]uint64{number}, sha256.Sum256(texts[0])); findErr == nil {
+		err = errors.New("the holders have served shards of the rationale")
+	}
+	require.NoError(t, err)
+}
+
+func TestOnePassOfTheScrubRestoresAllLostPartsAndPages(t *testing.T) {
+	t.Parallel()
+	v := newVirtualCluster(newSealedCluster(t, 4, 40))
+	for number := range v.services[2].env.getCatalog().getSealedCount() { // Each peer of validator 1 then has pages.
+		require.Value(v.services[2].env.putRationales(number, 0, packRationales([][]byte{[]byte("text")}, 1)))
+	}
+	v.advanceFor(30 * time.Second)
+	author, holder := v.cluster.nodes[0], v.cluster.nodes[1]
+	pages := holder.readBucket("page")
+	for _, lost := range []struct {
+		validator int
+		objects   map[string]string
+	}{{0, author.readBucket("rationales-0")}, {1, pages}} {
+		for key := range lost.objects {
+			require.NoError(t, v.cluster.nodes[lost.validator].bucket.Delete(key))
+		}
+		v.services[lost.validator].env.ScrubRate, v.services[lost.validator].reconciler.scrubNumber = 0, 0
+		v.restartServices((*Service).GetProgress)
+		v.advanceFor(time.Minute)
+	}
+	if v.checkRationales(); len(holder.readBucket("page")) != len(pages) {
+		t.Errorf("%d of %d pages are restored", len(holder.readBucket("page")), len(pages))
+	}
+}
+
+func TestShardsWithALateVoteOnARedactedEntryAreReplaced(t *testing.T) {
+	t.Parallel()
+	v := newVirtualCluster(newSealedCluster(t, 4, lateVoteBlocks+40))
+	_, entries := v.cluster.getModel()
+	number, redacted, other := v.services[0].env.getCatalog().getSealedCount()-1, []byte("redacted"), []byte("other")
+	require.Value(v.services[0].env.putRationales(number, 0, packRationales([][]byte{redacted, other}, entries[0].GetDecision().GetFirstHeight(), entries[0].GetHeight()+1)))
+	v.advanceFor(time.Minute)
+	v.redactEntries(entries[0])
+	v.advanceFor(time.Minute)
+	v.eraseHistory(0)
+	v.advanceFor(time.Minute)
+	require.Value(v.services[0].FindRationale([]uint64{number}, sha256.Sum256(other)))
+	if _, err := v.services[0].FindRationale([]uint64{number}, sha256.Sum256(redacted)); err == nil {
+		t.Error("the peers serve shards of the rationale of the redacted entry")
 	}
 }

@@ -60,11 +60,8 @@ func (r *rationaleRestorer) addPending(numbers numberRange) {
 
 func (r *rationaleRestorer) repeatAllSegments() { r.pending, r.isRetry = allNumbers, false }
 
-// repeatSegment does nothing during a sweep.
 func (r *rationaleRestorer) repeatSegment(number uint64) {
-	if r.pending.join(r.deferred).isEmpty() {
-		r.deferred = numberRange{number, number + 1}
-	}
+	r.deferred = r.deferred.join(numberRange{number, number + 1})
 }
 
 func (r *rationaleRestorer) isComplete() bool {
@@ -259,6 +256,7 @@ func (r *rationaleRestoration) storeParts(pageNumber uint64) error {
 		} else {
 			err = r.env.extendPage(r.segment, pageNumber, []*pb.RationaleShard{{
 				Custodian: r.env.Log.Validators[r.custodian].GetName(), Encoding: part.encoding, Shard: shard, RedactionsEndIndex: part.redactionsEnd, ShardCount: part.shardCount,
+				FirstAttemptHeight: findFirstAttemptHeight(packed),
 			}})
 		}
 		if err != nil {

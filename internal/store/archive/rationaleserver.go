@@ -1,10 +1,6 @@
 package archive
 
 import (
-	"bytes"
-	"crypto/sha256"
-	"errors"
-	"io/fs"
 	"slices"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -15,6 +11,9 @@ import (
 
 // cachedSegmentCount encoded segments let all holders of a new one share a read of the object store.
 const cachedSegmentCount = 2
+
+// cachedDigestSetCount sets of redacted digests let holders that are that many segments apart share a read of the blocks.
+const cachedDigestSetCount = 1024
 
 // rationaleServer answers the rationaleCollectors, rationaleRestorers and rationaleHandovers of peers.
 type rationaleServer struct {
@@ -29,6 +28,8 @@ type rationaleServer struct {
 	isCaughtUp bool
 	// encoded holds the shards of a segment by part and shard index.
 	encoded *lru.Cache[encodedSegmentKey, [][]*pb.RationaleShard]
+	// redactedDigests holds the results of collectRedactedDigests, which reads all blocks of a segment.
+	redactedDigests *lru.Cache[encodedSegmentKey, map[string]bool]
 	// Only the first request of queue is in progress, because each reads far more than the peer's quota is charged.
 	queue []shardRequest
 }
@@ -110,10 +111,10 @@ func (s *rationaleServer) serveRestorer(current shardRequest) {
 	if current.request.Custodian != nil {
 		custodian = int(current.request.GetCustodian())
 	}
-	runRead(s.readers, func(r *Reader) (uint64, error) {
+	runRead(s.readers, func(r *Reader) ([]redactedVotes, error) {
 		_, ranges, err := r.findRedactedHeights(number, redacted)
-		return getRedactionsEnd(ranges), err
-	}, func(redactionsEnd uint64, err error) {
+		return ranges, err
+	}, func(ranges []redactedVotes, err error) {
 		var shards []*pb.RationaleShard
 		var isStored bool
 		s.env.Scheduler.RunJob(runloop.PoolArchive, func() {
@@ -123,7 +124,7 @@ func (s *rationaleServer) serveRestorer(current shardRequest) {
 		}, func() {
 			if err == nil && s.env.countRedactedBundles() == len(redacted) {
 				shards = slices.DeleteFunc(shards, func(shard *pb.RationaleShard) bool {
-					return s.restorer.custodians[shard.GetCustodian()] != custodian || shard.GetRedactionsEndIndex() < redactionsEnd
+					return s.restorer.custodians[shard.GetCustodian()] != custodian || isShardWithheld(shard, ranges)
 				})
 				current.response.RationalePage, current.response.HasNextPart = &pb.RationalePage{Shards: shards}, isStored
 			}
@@ -156,118 +157,4 @@ func (s *rationaleServer) serveCollector(current shardRequest) {
 	default:
 		s.encodeSegment(number, redacted, finish)
 	}
-}
-
-func (s *rationaleServer) encodeSegment(number uint64, redacted []*pb.WithheldBundle, done func([][]*pb.RationaleShard, error)) {
-	var segment *pb.Segment
-	var ranges []redactedVotes
-	var redactedHeights []numberRange
-	savedHeight := s.archiver.savedHeight
-	runRead(s.readers, func(r *Reader) (_ map[string]bool, err error) {
-		if segment, ranges, err = r.findRedactedHeights(number, redacted); err != nil {
-			return nil, err
-		}
-		if savedHeight < segment.GetEndHeight() || s.isSpooled(number) {
-			return nil, ErrUnavailable
-		}
-		allRanges, err := r.listRedactedHeights(redacted)
-		if err != nil {
-			return nil, err
-		}
-		redactedHeights = nil
-		for _, votes := range allRanges {
-			redactedHeights = append(redactedHeights, votes.numberRange)
-		}
-		return r.collectRedactedDigests(segment, ranges)
-	}, func(redactedDigests map[string]bool, err error) {
-		var parts [][]*pb.RationaleShard
-		s.env.Scheduler.RunJob(runloop.PoolArchive, func() {
-			if err == nil {
-				parts, err = s.encodeParts(segment, redactedDigests, redactedHeights, getRedactionsEnd(ranges))
-			}
-		}, func() { done(parts, err) })
-	})
-}
-
-// isSpooled reports whether a part of the segment may await its upload.
-func (s *rationaleServer) isSpooled(number uint64) bool {
-	parts, err := listSpooledParts(s.env.Store.GetRationaleSpool())
-	return err != nil || len(parts) > 0 && parts[0].segmentNumber <= number
-}
-
-// encodeParts returns the shards of the distinct parts of segment that are in this validator's custody.
-func (s *rationaleServer) encodeParts(segment *pb.Segment, redactedDigests map[string]bool, redactedHeights []numberRange, redactionsEnd uint64) (parts [][]*pb.RationaleShard, err error) {
-	coder, err := s.env.getCommitteeCoder(s.env.Log.Committee.GetSize())
-	if err != nil {
-		return nil, err
-	}
-	var counter partCounter
-	appendPart := func(encoding *pb.Encoding, shards []*pb.Shard) {
-		var part []*pb.RationaleShard
-		for _, shard := range shards {
-			part = append(part, &pb.RationaleShard{Encoding: encoding, Shard: shard, RedactionsEndIndex: redactionsEnd, ShardCount: uint32(len(shards))})
-		}
-		parts = append(parts, part)
-		counter.addPart(encoding.GetPackedSize())
-	}
-	storedCount := 0
-	for _, set := range custodySets {
-		for partNumber := 0; ; partNumber++ {
-			packed, err := s.env.Bucket.Get(formatRationaleKey(s.env.Log.ID, segment.GetNumber(), partNumber, s.env.formatSetSuffix(set)))
-			if errors.Is(err, fs.ErrNotExist) {
-				break
-			}
-			if err != nil {
-				return nil, err
-			}
-			storedCount++
-			if packed = removeRedactedTexts(packed, redactedDigests, redactedHeights); packed == nil {
-				continue
-			}
-			if counter.isFull() || len(packed) > maxPackedPartBytes {
-				s.env.Logger.Warn("a part of the rationales exceeds the limits, so peers hold no shard of it", "segment", segment.GetNumber(), "bytes", len(packed))
-				continue
-			}
-			encoding, shards := coder.Encode(packed)
-			if slices.ContainsFunc(parts, func(part []*pb.RationaleShard) bool {
-				return bytes.Equal(part[0].GetEncoding().GetShardRoot(), encoding.GetShardRoot())
-			}) {
-				continue
-			}
-			appendPart(encoding, shards)
-		}
-	}
-	// A holder deletes a shard that predates a redaction only when it receives another for the same page.
-	for redactionsEnd > 0 && len(parts) < storedCount && !counter.isFull() {
-		appendPart(coder.Encode(packRationales(nil)))
-	}
-	return parts, nil
-}
-
-// removeRedactedTexts returns nil if the part is malformed or no text remains.
-// Only redactedDigests applies to a part without attempt_heights.
-func removeRedactedTexts(packed []byte, redactedDigests map[string]bool, redactedHeights []numberRange) []byte {
-	var part, kept pb.RationaleList
-	if unpackMessage(packed, &part) != nil {
-		return nil
-	}
-	if len(redactedDigests)+len(redactedHeights) == 0 {
-		return packed
-	}
-	hasHeights := len(part.AttemptHeights) == len(part.Texts)
-	for index, text := range part.Texts {
-		if digest := sha256.Sum256(text); redactedDigests[string(digest[:])] || hasHeights && containsNumber(redactedHeights, part.AttemptHeights[index]) {
-			continue
-		}
-		if kept.Texts = append(kept.Texts, text); hasHeights {
-			kept.AttemptHeights = append(kept.AttemptHeights, part.AttemptHeights[index])
-		}
-	}
-	switch len(kept.Texts) {
-	case 0:
-		return nil
-	case len(part.Texts):
-		return packed
-	}
-	return packRationales(kept.Texts, kept.AttemptHeights...)
 }

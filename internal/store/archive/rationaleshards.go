@@ -71,6 +71,17 @@ func (e *environment) readPage(segmentNumber, pageNumber uint64) (shards []*pb.R
 	return shards, err == nil, err
 }
 
+// visitPages passes visit the result of readPage for each page up to the first absent one.
+func (e *environment) visitPages(segmentNumber uint64, visit func([]*pb.RationaleShard)) (pageCount uint64, err error) {
+	for ; ; pageCount++ {
+		shards, isStored, err := e.readPage(segmentNumber, pageCount)
+		if !isStored {
+			return pageCount, err
+		}
+		visit(shards)
+	}
+}
+
 func (e *environment) getCommitteeCoder(validatorCount int) (*erasure.Coder, error) {
 	return e.getCoder(validatorCount, genesis.NewShardLayout(validatorCount).DataCount)
 }
@@ -120,22 +131,5 @@ func (e *environment) extendPage(segment *pb.Segment, pageNumber uint64, added [
 		return nil
 	}
 	key := e.formatPageKey(segment.GetNumber(), pageNumber)
-	if err := e.Bucket.Put(key, signing.Marshal(&pb.RationalePage{Shards: shards})); err != nil {
-		return err
-	}
-	return e.deleteIfPruned(segment.GetNumber(), key)
-}
-
-// putRetained is putReadable followed by deleteIfPruned.
-func (e *environment) putRetained(segmentNumber uint64, key string, object []byte) error {
-	err := putReadable(e.Bucket, key, object)
-	return cmp.Or(err, e.deleteIfPruned(segmentNumber, key))
-}
-
-// deleteIfPruned deletes an object whose upload retention has overtaken.
-func (e *environment) deleteIfPruned(segmentNumber uint64, key string) error {
-	if firstNumber, _ := e.getCatalog().getFirstRetained(); segmentNumber < firstNumber {
-		return e.Bucket.Delete(key)
-	}
-	return nil
+	return e.uploadIfRetained(segment.GetNumber(), func() error { return e.Bucket.Put(key, signing.Marshal(&pb.RationalePage{Shards: shards})) })
 }

@@ -18,6 +18,8 @@ const (
 	maxQueuedReads = 2 * maxActiveFetches
 	// minReadLimit exceeds the row of any unit.
 	minReadLimit = 5 << 20
+	// minAnchorCharge accounts for the bytes of an anchor that are read but not sent.
+	minAnchorCharge = 64 << 10
 )
 
 // server answers reads of this validator's objects.
@@ -76,6 +78,11 @@ func (s *server) serveRead(peer int, request *pb.SegmentReadRequest, respond fun
 			quota.ChargeBytes(scheduler.GetElapsed(), proto.Size(response))
 			finish()
 		})
+	case request.GetRequestsAnchor():
+		scheduler.RunJob(runloop.PoolArchive, func() { s.env.fillAnchor(response) }, func() {
+			quota.ChargeBytes(scheduler.GetElapsed(), max(len(response.GetData()), minAnchorCharge))
+			finish()
+		})
 	case request.GetFromHotTier():
 		s.readHotUnit(request, func(content []byte) {
 			quota.ChargeBytes(scheduler.GetElapsed(), len(content))
@@ -99,6 +106,8 @@ func (s *server) mayServe(peer int, request *pb.SegmentReadRequest) bool {
 	switch {
 	case request.GetRationaleSet() != pb.RationaleSet_RATIONALE_SET_UNSPECIFIED:
 		return request.GetLength() == 0 && s.rationales.mayServe(peer, request)
+	case request.GetRequestsAnchor():
+		return request.GetLength() == 0
 	case request.GetLength() == 0 || request.GetLength() > s.env.getMaxReadLength() || request.GetOffset() > math.MaxInt32 || request.GetShardCount() == 0:
 		return false
 	case request.GetFromHotTier() || len(request.GetAbsentShardRoot()) > 0 && len(request.GetHeaderRoot()) == 0: // It reads no object.

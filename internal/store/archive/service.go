@@ -117,17 +117,15 @@ func NewService(config Config, progress *pb.ArchiveProgress) *Service {
 		s.reconciler.addUnverified(numberRange{progress.GetFirstUnprunedSegment(), progress.GetNextSegment()})
 		s.repeatUploads()
 	}
-	random := rand.New(rand.NewChaCha8(config.Nonce))
+	scrubber := &rationaleScrubber{env: env, server: s.server.rationales, fetcher: s.fetcher, random: rand.New(rand.NewChaCha8(config.Nonce))}
 	s.reconciler.onScrub = func(number uint64) {
 		s.supplements.scrubSegment(number)
-		// This costs a request to each peer, so a pass takes a sample.
-		if random.IntN(config.Log.Committee.GetSize()) == 0 {
-			s.rationaleRestorer.repeatSegment(number)
-			s.collector.repeatSegment(number)
-		}
+		scrubber.addSegment(number)
 	}
 	s.anchor = &anchorWriter{env: env}
-	s.reconciler.mayPrune = s.anchor.allowsPruning
+	s.reconciler.mayPrune = func(endNumber uint64) bool {
+		return s.anchor.allowsPruning(endNumber) && !env.uploads.hasUploadBelow(endNumber)
+	}
 	s.sealer = &sealer{
 		env: env, readers: restorer.repairReaders, writer: s.writer, losses: s.losses, requestRestore: s.reconciler.addUnverified,
 		nextNumber: progress.GetNextSegment(), skipCount: 1, onUpload: func() {},
@@ -164,8 +162,10 @@ func (s *Service) connectRationales(progress *pb.ArchiveProgress) {
 	s.dispersal = newRationaleDispersal(s.fetcher, progress)
 	s.handovers = newRationaleHandovers(s.readers, s.dispersal, progress)
 	encoded, _ := lru.New[encodedSegmentKey, [][]*pb.RationaleShard](cachedSegmentCount) // It fails only if the size is not positive.
+	digests, _ := lru.New[encodedSegmentKey, map[string]bool](cachedDigestSetCount)
 	s.server.rationales = &rationaleServer{
-		env: s.env, readers: readers, archiver: s.rationales, restorer: s.rationaleRestorer, collector: s.collector, withheld: withheldHeights{fetcher: s.fetcher}, encoded: encoded,
+		env: s.env, readers: readers, archiver: s.rationales, restorer: s.rationaleRestorer, collector: s.collector, withheld: withheldHeights{fetcher: s.fetcher},
+		encoded: encoded, redactedDigests: digests,
 	}
 }
 

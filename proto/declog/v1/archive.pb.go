@@ -804,12 +804,14 @@ type RationaleShard struct {
 	Custodian string    `protobuf:"bytes,1,opt,name=custodian,proto3" json:"custodian,omitempty"`
 	Encoding  *Encoding `protobuf:"bytes,2,opt,name=encoding,proto3" json:"encoding,omitempty"`
 	Shard     *Shard    `protobuf:"bytes,3,opt,name=shard,proto3" json:"shard,omitempty"`
-	// The index after the entry of the latest redaction that the list reflects, or 0 if none concerns the segment.
+	// The index after the entry of the latest redaction that the list reflects, or 0 if none concerns the custodian's lists of the segment.
 	RedactionsEndIndex uint64 `protobuf:"varint,4,opt,name=redactions_end_index,json=redactionsEndIndex,proto3" json:"redactions_end_index,omitempty"`
 	// The size of the committee whose erasure code applies, or 0 for the code of the segment.
-	ShardCount    uint32 `protobuf:"varint,5,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ShardCount uint32 `protobuf:"varint,5,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	// The minimum of the list's attempt_heights, or 0 if it has none. Each redaction of a later attempt concerns the list.
+	FirstAttemptHeight uint64 `protobuf:"varint,6,opt,name=first_attempt_height,json=firstAttemptHeight,proto3" json:"first_attempt_height,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RationaleShard) Reset() {
@@ -873,6 +875,13 @@ func (x *RationaleShard) GetRedactionsEndIndex() uint64 {
 func (x *RationaleShard) GetShardCount() uint32 {
 	if x != nil {
 		return x.ShardCount
+	}
+	return 0
+}
+
+func (x *RationaleShard) GetFirstAttemptHeight() uint64 {
+	if x != nil {
+		return x.FirstAttemptHeight
 	}
 	return 0
 }
@@ -1193,9 +1202,11 @@ type SegmentReadRequest struct {
 	// For a departed validator, the number of texts to skip in the part, or in the block at offset. It includes withheld texts.
 	TextOffset uint64 `protobuf:"varint,16,opt,name=text_offset,json=textOffset,proto3" json:"text_offset,omitempty"`
 	// With RATIONALE_SET_HOT, ballots of the receiver from blocks that it lacks. They count as its only block, at height offset.
-	Ballots       []*SignedBallot `protobuf:"bytes,17,rep,name=ballots,proto3" json:"ballots,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Ballots []*SignedBallot `protobuf:"bytes,17,rep,name=ballots,proto3" json:"ballots,omitempty"`
+	// Asks instead for the sealed ArchiveAnchor in the receiver's object store, with only its catalog and redactions.
+	RequestsAnchor bool `protobuf:"varint,18,opt,name=requests_anchor,json=requestsAnchor,proto3" json:"requests_anchor,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SegmentReadRequest) Reset() {
@@ -1347,6 +1358,13 @@ func (x *SegmentReadRequest) GetBallots() []*SignedBallot {
 	return nil
 }
 
+func (x *SegmentReadRequest) GetRequestsAnchor() bool {
+	if x != nil {
+		return x.RequestsAnchor
+	}
+	return false
+}
+
 // SegmentReadResponse has no data if the peer lacks it or is over its limit for the requester.
 type SegmentReadResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1356,7 +1374,7 @@ type SegmentReadResponse struct {
 	ShardIndex uint32 `protobuf:"varint,3,opt,name=shard_index,json=shardIndex,proto3" json:"shard_index,omitempty"`
 	// The answer to absent_shard_root. It is false if the peer cannot tell.
 	IsShardAbsent bool `protobuf:"varint,4,opt,name=is_shard_absent,json=isShardAbsent,proto3" json:"is_shard_absent,omitempty"`
-	// The answer to rationale_set if the set has no such part.
+	// The answer to rationale_set if the set has no such part, and to requests_anchor if there is no anchor.
 	IsPartAbsent bool `protobuf:"varint,5,opt,name=is_part_absent,json=isPartAbsent,proto3" json:"is_part_absent,omitempty"`
 	// With RATIONALE_SET_HOT, the first block that the answer does not cover, and whether it is known to have a rationale.
 	NextHeight   uint64 `protobuf:"varint,6,opt,name=next_height,json=nextHeight,proto3" json:"next_height,omitempty"`
@@ -1977,14 +1995,15 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\rRationaleList\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05texts\x18\x02 \x03(\fR\x05texts\x12'\n" +
-	"\x0fattempt_heights\x18\x03 \x03(\x04R\x0eattemptHeights\"\xda\x01\n" +
+	"\x0fattempt_heights\x18\x03 \x03(\x04R\x0eattemptHeights\"\x8c\x02\n" +
 	"\x0eRationaleShard\x12\x1c\n" +
 	"\tcustodian\x18\x01 \x01(\tR\tcustodian\x12/\n" +
 	"\bencoding\x18\x02 \x01(\v2\x13.declog.v1.EncodingR\bencoding\x12&\n" +
 	"\x05shard\x18\x03 \x01(\v2\x10.declog.v1.ShardR\x05shard\x120\n" +
 	"\x14redactions_end_index\x18\x04 \x01(\x04R\x12redactionsEndIndex\x12\x1f\n" +
 	"\vshard_count\x18\x05 \x01(\rR\n" +
-	"shardCount\"B\n" +
+	"shardCount\x120\n" +
+	"\x14first_attempt_height\x18\x06 \x01(\x04R\x12firstAttemptHeight\"B\n" +
 	"\rRationalePage\x121\n" +
 	"\x06shards\x18\x01 \x03(\v2\x19.declog.v1.RationaleShardR\x06shards\"\xcd\x02\n" +
 	"\fArchiveState\x12,\n" +
@@ -2001,7 +2020,7 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\fread_request\x18\x01 \x01(\v2\x1d.declog.v1.SegmentReadRequestH\x00R\vreadRequest\x12E\n" +
 	"\rread_response\x18\x02 \x01(\v2\x1e.declog.v1.SegmentReadResponseH\x00R\freadResponse\x121\n" +
 	"\bholdings\x18\x03 \x01(\v2\x13.declog.v1.HoldingsH\x00R\bholdingsB\x06\n" +
-	"\x04body\"\xa2\x05\n" +
+	"\x04body\"\xcb\x05\n" +
 	"\x12SegmentReadRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1f\n" +
@@ -2026,7 +2045,8 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"revisionId\x12\x1f\n" +
 	"\vtext_offset\x18\x10 \x01(\x04R\n" +
 	"textOffset\x121\n" +
-	"\aballots\x18\x11 \x03(\v2\x17.declog.v1.SignedBallotR\aballotsB\f\n" +
+	"\aballots\x18\x11 \x03(\v2\x17.declog.v1.SignedBallotR\aballots\x12'\n" +
+	"\x0frequests_anchor\x18\x12 \x01(\bR\x0erequestsAnchorB\f\n" +
 	"\n" +
 	"_custodian\"\xa9\x04\n" +
 	"\x13SegmentReadResponse\x12\x1d\n" +

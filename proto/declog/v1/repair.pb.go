@@ -182,6 +182,8 @@ type ArchiveProgress struct {
 	// The segments with parts from a handover, and the validators that have not confirmed their shards of those.
 	RevisedSegments    *IndexRange `protobuf:"bytes,25,opt,name=revised_segments,json=revisedSegments,proto3" json:"revised_segments,omitempty"`
 	UnconfirmedHolders []string    `protobuf:"bytes,26,rep,name=unconfirmed_holders,json=unconfirmedHolders,proto3" json:"unconfirmed_holders,omitempty"`
+	// The segments whose pages remain to be searched for shards that a redaction withholds.
+	UnsearchedSegments *IndexRange `protobuf:"bytes,27,opt,name=unsearched_segments,json=unsearchedSegments,proto3" json:"unsearched_segments,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -370,6 +372,13 @@ func (x *ArchiveProgress) GetUnconfirmedHolders() []string {
 	return nil
 }
 
+func (x *ArchiveProgress) GetUnsearchedSegments() *IndexRange {
+	if x != nil {
+		return x.UnsearchedSegments
+	}
+	return nil
+}
+
 // RationaleCursor selects the segments from next_segment on, and repeated_segments.
 type RationaleCursor struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -525,7 +534,8 @@ const file_declog_v1_repair_proto_rawDesc = "" +
 	"\n" +
 	"IndexRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x04R\x03end\"\xce\t\n" +
+	"\x03end\x18\x02 \x01(\x04R\x03end\"\x96\n" +
+	"\n" +
 	"\x0fArchiveProgress\x12!\n" +
 	"\fnext_segment\x18\x01 \x01(\x04R\vnextSegment\x12F\n" +
 	"\x13unverified_segments\x18\x02 \x01(\v2\x15.declog.v1.IndexRangeR\x12unverifiedSegments\x122\n" +
@@ -548,7 +558,8 @@ const file_declog_v1_repair_proto_rawDesc = "" +
 	"\x19supplement_redacted_count\x18\x17 \x01(\x04R\x17supplementRedactedCount\x12*\n" +
 	"\x11bucket_loss_count\x18\x18 \x01(\x04R\x0fbucketLossCount\x12@\n" +
 	"\x10revised_segments\x18\x19 \x01(\v2\x15.declog.v1.IndexRangeR\x0frevisedSegments\x12/\n" +
-	"\x13unconfirmed_holders\x18\x1a \x03(\tR\x12unconfirmedHoldersJ\x04\b\n" +
+	"\x13unconfirmed_holders\x18\x1a \x03(\tR\x12unconfirmedHolders\x12F\n" +
+	"\x13unsearched_segments\x18\x1b \x01(\v2\x15.declog.v1.IndexRangeR\x12unsearchedSegmentsJ\x04\b\n" +
 	"\x10\x0e\"\x8b\x02\n" +
 	"\x0fRationaleCursor\x12\x1c\n" +
 	"\tcustodian\x18\x01 \x01(\tR\tcustodian\x12!\n" +
@@ -594,13 +605,14 @@ var file_declog_v1_repair_proto_depIdxs = []int32{
 	1,  // 6: declog.v1.ArchiveProgress.unrestored_segments:type_name -> declog.v1.IndexRange
 	1,  // 7: declog.v1.ArchiveProgress.unsupplemented_segments:type_name -> declog.v1.IndexRange
 	1,  // 8: declog.v1.ArchiveProgress.revised_segments:type_name -> declog.v1.IndexRange
-	1,  // 9: declog.v1.RationaleCursor.unrepaired_segments:type_name -> declog.v1.IndexRange
-	1,  // 10: declog.v1.RationaleCursor.outdated_segments:type_name -> declog.v1.IndexRange
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	1,  // 9: declog.v1.ArchiveProgress.unsearched_segments:type_name -> declog.v1.IndexRange
+	1,  // 10: declog.v1.RationaleCursor.unrepaired_segments:type_name -> declog.v1.IndexRange
+	1,  // 11: declog.v1.RationaleCursor.outdated_segments:type_name -> declog.v1.IndexRange
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_repair_proto_init() }
