@@ -39,33 +39,3 @@ func (r *Replica) RunReadBarrier(done func(error)) {
 	}
 	checkProgress()
 }
-
-// RunIsolationCheck runs done on the loop: with nil if the replica has finalized a block within the leader timeout, or has caught up
-// with t peers, or is read-only. Otherwise it may have missed a redaction or a revocation, and done gets an ingress.ErrUnavailable.
-// Unlike RunReadBarrier, it needs no quorum and orders nothing.
-func (r *Replica) RunIsolationCheck(done func(error)) {
-	deadline := r.environment.GetElapsed() + 2*r.environment.GetOrderingTimeout()
-	var repeatCheck func()
-	repeatCheck = func() {
-		if err := r.checkNotIsolated(); err == nil || r.environment.GetElapsed() > deadline {
-			done(err)
-			return
-		}
-		r.Tick()
-		r.config.Scheduler.RunAfter(r.environment.GetBlockInterval(), repeatCheck)
-	}
-	repeatCheck()
-}
-
-func (r *Replica) checkNotIsolated() error {
-	switch {
-	case r.config.IsReadOnly:
-	case !r.core.GetStatus().IsCaughtUp:
-		return ingress.ErrCatchingUp
-	case r.finalized.GetStallDuration() > r.environment.GetLeaderTimeout():
-		if err := r.core.ConfirmPeerContact(r.environment.GetElapsed()); err != nil {
-			return fmt.Errorf("%w: no block was finalized for %v, and %w", ingress.ErrUnavailable, r.finalized.GetStallDuration(), err)
-		}
-	}
-	return nil
-}

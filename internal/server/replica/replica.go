@@ -104,6 +104,7 @@ type Replica struct {
 	retriever *retriever
 	watermark *archive.Watermark
 	handovers handoverRecord
+	pings     pingRecord
 
 	// votedCheckpoint is the first checkpoint of this run with all that the replica has voted for, or nil before its first vote.
 	votedCheckpoint *pb.Checkpoint
@@ -172,7 +173,7 @@ func (r *Replica) HandleMessage(peer int, message *pb.PeerMessage) {
 	case *pb.PeerMessage_Ping:
 		r.config.Network.Send(peer, runloop.LaneOrdering, &pb.PeerMessage{Body: &pb.PeerMessage_PingAnswer{PingAnswer: body.Ping}})
 	case *pb.PeerMessage_PingAnswer:
-		r.mempool.HandlePingAnswer(peer, body.PingAnswer)
+		r.handlePingAnswer(peer, body.PingAnswer)
 	case *pb.PeerMessage_LoadReport:
 		r.ingress.HandleLoadReport(peer, body.LoadReport)
 	case *pb.PeerMessage_Probe:

@@ -48,6 +48,8 @@ type workloadShape struct {
 	// isCompact leaves out what compression cannot remove, such as signatures, so that a long history fits on one disk.
 	isCompact     bool
 	hasRationales bool
+	// The block at lateVoteHeight also has a vote of validator 0 with lateRationale on the first attempt of block 1.
+	lateVoteHeight uint64
 	// All clocks are a day ahead from jumpHeight up to, but excluding, correctionHeight, and that lasts an hour.
 	jumpHeight, correctionHeight uint64
 }
@@ -104,6 +106,8 @@ func (w workloadShape) makeEvidence(index uint64) []byte {
 	_, _ = rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, index))).Read(packed)
 	return packed
 }
+
+const lateRationale = "the rationale of a late vote"
 
 func makeRationale(index uint64) []byte { return fmt.Appendf(nil, "the rationale of entry %d", index) }
 
@@ -174,6 +178,13 @@ func (g *blockGenerator) buildDraft() *draftBlock {
 				digest := sha256.Sum256(makeRationale(index))
 				statements[offset].Vote.RationaleDigest, draft.rationales = digest[:], append(draft.rationales, makeRationale(index))
 			}
+		}
+		if g.height == g.lateVoteHeight && validator == 0 {
+			digest := sha256.Sum256([]byte(lateRationale))
+			late := ballot.Statement{Position: ballot.Position{Height: 1}, Vote: g.makeVote(0)}
+			late.Vote.RationaleDigest, draft.rationales = digest[:], append(draft.rationales, []byte(lateRationale))
+			lateBody := &pb.Ballot{Sequence: g.height - 1, TimestampMs: draft.timeMs} // The ledger ignores a repeated sequence.
+			draft.ballots = append(draft.ballots, ballot.Sign(g.fixture.Log.Committee.Scope, g.signer, lateBody, []ballot.Statement{late}))
 		}
 		draft.ballots = append(draft.ballots, ballot.Sign(g.fixture.Log.Committee.Scope, g.signer, body, statements))
 	}

@@ -104,6 +104,7 @@ func newRationaleCollector(restorer *rationaleRestorer, progress *pb.ArchiveProg
 
 func (c *rationaleCollector) saveProgress(progress *pb.ArchiveProgress) {
 	progress.CollectorIndex, progress.CollectedRedactedCount = uint32(c.env.Self), c.redactedCount
+	progress.UnsearchedSegments = c.unsearched.encode()
 	for _, cursor := range c.cursors {
 		progress.RationaleCursors = append(progress.RationaleCursors, &pb.RationaleCursor{
 			Custodian: c.env.Log.Validators[cursor.peer].GetName(), NextSegment: cursor.nextNumber, RepeatedSegments: slices.Clone(cursor.repeatedNumbers),

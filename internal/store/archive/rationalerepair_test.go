@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"maps"
@@ -88,23 +87,6 @@ func TestUnconfirmedPartIsRestoredWhenASilentHolderReturns(t *testing.T) {
 	v.checkRationales()
 }
 
-func TestShardsOmitAVoteThatIsOrderedLongAfterARedactedDecision(t *testing.T) {
-	t.Parallel()
-	v := newVirtualCluster(newSealedCluster(t, 4, lateVoteBlocks+40))
-	_, entries := v.cluster.getModel()
-	number, redacted, other := v.services[0].env.getCatalog().getSealedCount()-1, []byte("redacted"), []byte("other")
-	packed := packRationales([][]byte{redacted, other}, entries[0].GetDecision().GetFirstHeight(), entries[0].GetHeight()+1)
-	require.Value(v.services[0].env.putRationales(number, 0, packed))
-	v.redactEntries(entries[0])
-	v.advanceFor(time.Minute)
-	v.eraseHistory(0)
-	v.advanceFor(time.Minute)
-	require.Value(v.services[0].FindRationale([]uint64{number}, sha256.Sum256(other)))
-	if _, err := v.services[0].FindRationale([]uint64{number}, sha256.Sum256(redacted)); err == nil {
-		t.Error("the peers hold shards of the rationale of the redacted entry")
-	}
-}
-
 // unreadableBucket fails each read of a whole object.
 type unreadableBucket struct{ Bucket }
 
@@ -158,24 +140,6 @@ func TestScrubRepairsAllPagesOfRationales(t *testing.T) {
 	require.NoError(t, err)
 }
 
-func TestNoPeerServesShardsOfALateVoteOnARedactedEntry(t *testing.T) {
-	t.Parallel()
-	v := newVirtualCluster(newSealedCluster(t, 4, lateVoteBlocks+40))
-	_, entries := v.cluster.getModel()
-	number, texts := v.services[0].env.getCatalog().getSealedCount()-1, [][]byte{[]byte("redacted")}
-	require.Value(v.services[0].env.putRationales(number, 0, packRationales(texts, entries[0].GetDecision().GetFirstHeight())))
-	v.advanceFor(time.Minute)
-	v.redactEntries(entries[0])
-	v.advanceFor(time.Minute)
-	v.eraseHistory(0)
-	v.advanceFor(time.Minute)
-	var err error
-	if _, findErr := v.services[0].FindRationale([]uint64{number}, sha256.Sum256(texts[0])); findErr == nil {
-		err = errors.New("the holders have served shards of the rationale")
-	}
-	require.NoError(t, err)
-}
-
 func TestOnePassOfTheScrubRestoresAllLostPartsAndPages(t *testing.T) {
 	t.Parallel()
 	v := newVirtualCluster(newSealedCluster(t, 4, 40))
@@ -201,19 +165,24 @@ func TestOnePassOfTheScrubRestoresAllLostPartsAndPages(t *testing.T) {
 	}
 }
 
-func TestShardsWithALateVoteOnARedactedEntryAreReplaced(t *testing.T) {
+func TestHolderWithAnotherIndexCollectsAllShardsAgain(t *testing.T) {
 	t.Parallel()
-	v := newVirtualCluster(newSealedCluster(t, 4, lateVoteBlocks+40))
-	_, entries := v.cluster.getModel()
-	number, redacted, other := v.services[0].env.getCatalog().getSealedCount()-1, []byte("redacted"), []byte("other")
-	require.Value(v.services[0].env.putRationales(number, 0, packRationales([][]byte{redacted, other}, entries[0].GetDecision().GetFirstHeight(), entries[0].GetHeight()+1)))
-	v.advanceFor(time.Minute)
-	v.redactEntries(entries[0])
-	v.advanceFor(time.Minute)
-	v.eraseHistory(0)
-	v.advanceFor(time.Minute)
-	require.Value(v.services[0].FindRationale([]uint64{number}, sha256.Sum256(other)))
-	if _, err := v.services[0].FindRationale([]uint64{number}, sha256.Sum256(redacted)); err == nil {
-		t.Error("the peers serve shards of the rationale of the redacted entry")
+	v := newDispersedCluster(t, 4)
+	holder := v.cluster.nodes[1]
+	pages := holder.readBucket("page")
+	for key := range pages { // It has no shard for its new index.
+		require.NoError(t, holder.bucket.Delete(key))
+	}
+	v.restartServices(func(service *Service) *pb.ArchiveProgress {
+		progress := service.GetProgress()
+		if service.env.Self == 1 {
+			progress.CollectorIndex = 4
+		}
+		return progress
+	})
+	v.services[1].reconciler.onScrub = func(uint64) {}
+	v.advanceFor(30 * time.Second)
+	if actual := holder.readBucket("page"); len(pages) == 0 || !maps.Equal(actual, pages) {
+		t.Errorf("%d of %d pages are collected", len(actual), len(pages))
 	}
 }

@@ -1,0 +1,30 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/server/ingress"
+)
+
+func TestValidatorThatFinalizesDelayedBlocksFailsTheIsolationCheck(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 7})
+		lagging := s.nodes[6]
+		defer s.startSteadyLoad(300 * time.Millisecond)()
+		checkWithLatency := func(latency time.Duration, expected error) {
+			for _, n := range s.nodes[:6] {
+				s.network.links[n.index][lagging.index].latency = latency
+			}
+			s.runFor(30 * time.Second)
+			actual := errors.New("the check has not ended")
+			lagging.process.replica.RunIsolationCheck(func(err error) { actual = err })
+			if s.runFor(15 * time.Second); !errors.Is(actual, expected) {
+				s.failf("with an inbound latency of %v, RunIsolationCheck returned error %v, expected %v", latency, actual, expected)
+			}
+		}
+		checkWithLatency(20*time.Second, ingress.ErrUnavailable)
+		checkWithLatency(0, nil)
+	})
+}
