@@ -70,6 +70,8 @@ func (s *rationaleServer) readHotPart(request *pb.SegmentReadRequest, withheld [
 		if err != nil {
 			return err
 		}
+		// Parts end where those of the rationaleArchiver do, so that the successor stores each only once.
+		isBeyondPart := height >= request.GetEndHeight() || part.textBytes >= maxRationalePartBytes
 		for ; textOffset < uint64(len(digests)); textOffset++ {
 			texts, attemptHeights, err := s.env.readRationales(digests[textOffset:][:1])
 			if err != nil {
@@ -78,7 +80,7 @@ func (s *rationaleServer) readHotPart(request *pb.SegmentReadRequest, withheld [
 			if len(texts) == 0 || containsNumber(withheld, attemptHeights[0]) {
 				continue
 			}
-			if response.HasNextTexts = height >= request.GetEndHeight() || !part.addText(texts[0], attemptHeights...); response.HasNextTexts {
+			if response.HasNextTexts = isBeyondPart || !part.addText(texts[0], attemptHeights...); response.HasNextTexts {
 				break
 			}
 		}

@@ -74,17 +74,17 @@ func splitUnredacted(packed []byte, part *pb.RationaleList, ranges []redactedVot
 type partBuilder struct {
 	texts          [][]byte
 	attemptHeights []uint64
-	encodedBytes   int
+	textBytes      int
 }
 
 // addText reports false, and adds nothing, if text does not fit. The first text always fits.
 func (b *partBuilder) addText(text []byte, attemptHeight ...uint64) bool {
 	const framingBytes, maxEncodedBytes = 16, maxPackedPartBytes * 5 / 6 // Snappy can add a sixth.
-	encodedBytes := b.encodedBytes + len(text) + framingBytes
-	if encodedBytes > maxEncodedBytes && len(b.texts) > 0 {
+	textBytes := b.textBytes + len(text)
+	if textBytes+(len(b.texts)+1)*framingBytes > maxEncodedBytes && len(b.texts) > 0 {
 		return false
 	}
-	b.texts, b.attemptHeights, b.encodedBytes = append(b.texts, text), append(b.attemptHeights, attemptHeight...), encodedBytes
+	b.texts, b.attemptHeights, b.textBytes = append(b.texts, text), append(b.attemptHeights, attemptHeight...), textBytes
 	return true
 }
 
