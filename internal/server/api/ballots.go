@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
+	"github.com/pilgrim-cloud/declog/internal/server/ingress"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/verify"
@@ -28,7 +29,7 @@ func (s *service) completeCertificate(ctx context.Context, backend *Backend, cer
 	if err := lease.addBytes(int64(proto.Size(evidence)) + ballot.MaxPayloadBytes); err != nil {
 		return err
 	}
-	return backend.attachBallots(ctx, certificate)
+	return s.slowCollections.attachBallots(ctx, certificate, backend.attachBallots)
 }
 
 func (b *Backend) attachBallots(ctx context.Context, certificate *pb.Certificate) error {
@@ -36,8 +37,12 @@ func (b *Backend) attachBallots(ctx context.Context, certificate *pb.Certificate
 	var batchHeight uint64
 	entry := certificate.GetEntry()
 	getBlock := func(height uint64) (*pb.Block, error) {
-		if err := ctx.Err(); err != nil {
-			return nil, err
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-b.Stopped:
+			return nil, ingress.ErrUnavailable
+		default:
 		}
 		if height < entry.GetDecision().GetFirstHeight() { // Only the later blocks are read in sequence.
 			return readHistory(ctx, b, func(r *archive.Reader) (*pb.Block, error) { return r.GetBlock(height) })

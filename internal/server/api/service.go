@@ -33,6 +33,7 @@ type service struct {
 	configurations *lru.Cache[uint64, *genesis.Log]
 	// submissionCount is the number of Submit calls in progress.
 	submissionCount atomic.Int64
+	slowCollections slowCollections
 }
 
 func newService(config Config, barrier *readBarrier) *service {
