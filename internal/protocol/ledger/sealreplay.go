@@ -87,39 +87,68 @@ func (r *SealReplay) enterEpoch(epoch uint64) {
 // which has its sealing times.
 func (r *SealReplay) ListCandidates(children []*pb.Segment, parent *pb.Segment) iter.Seq[[]*pb.Segment] {
 	return func(yield func([]*pb.Segment) bool) {
-		var previousMs []int64
-		for countedMs := r.maxCountedMs; countedMs >= r.minCountedMs; countedMs-- {
-			steadyMs := r.computeSteadyTimes(countedMs)
-			if slices.Equal(steadyMs, previousMs) {
-				continue
-			}
-			previousMs = steadyMs
-			offsetMs := parent.GetSealedAtSteadyClockMs() - steadyMs[parent.GetNumber()-r.firstNumber]
-			candidate := make([]*pb.Segment, len(children))
-			for index, child := range children {
-				sealIndex := child.GetNumber() - r.firstNumber
-				candidate[index] = proto.CloneOf(child)
-				candidate[index].SealedAtMs, candidate[index].SealedAtSteadyClockMs = r.seals[sealIndex].timeMs, steadyMs[sealIndex]+offsetMs
-			}
-			if !yield(candidate) {
-				return
+		for _, minTimeMs := range r.listCorrectionLimits(children, parent) {
+			var previous []sealingTime
+			for countedMs := r.maxCountedMs; countedMs >= r.minCountedMs; countedMs-- {
+				times := r.computeSealingTimes(countedMs, minTimeMs)
+				if slices.Equal(times, previous) {
+					continue
+				}
+				previous = times
+				offsetMs := parent.GetSealedAtSteadyClockMs() - times[parent.GetNumber()-r.firstNumber].steadyMs
+				candidate := make([]*pb.Segment, len(children))
+				for index, child := range children {
+					sealedAt := times[child.GetNumber()-r.firstNumber]
+					candidate[index] = proto.CloneOf(child)
+					candidate[index].SealedAtMs, candidate[index].SealedAtSteadyClockMs = sealedAt.timeMs, sealedAt.steadyMs+offsetMs
+				}
+				if !yield(candidate) {
+					return
+				}
 			}
 		}
 	}
 }
 
-// computeSteadyTimes returns the steady clock at each seal, relative to the first, at which countedTimestampMs was countedMs.
-func (r *SealReplay) computeSteadyTimes(countedMs int64) []int64 {
-	c, stepCount, steadyMs := clocks{countedTimestampMs: countedMs}, 0, make([]int64, len(r.seals))
+// listCorrectionLimits returns the candidates for the ledger time at which a correction stopped. The first stands for no limit.
+// Ledger time stays at the limit until the clocks pass it, so a record of that period has its value. If no child was sealed
+// in that period, any value between the wrong and the corrected clocks gives the same sealing times.
+func (r *SealReplay) listCorrectionLimits(children []*pb.Segment, parent *pb.Segment) []int64 {
+	limits, recorded := []int64{math.MinInt64}, []int64{parent.GetSealedAtMs(), parent.GetEndTimeMs()}
+	for _, child := range children {
+		recorded = append(recorded, child.GetEndTimeMs())
+	}
+	for _, step := range r.steps {
+		if step.distanceMs > 0 {
+			continue
+		}
+		maxLimitMs := step.timeMs - step.distanceMs - minJumpMs - 1
+		for _, limitMs := range slices.Concat(recorded, []int64{maxLimitMs}) {
+			if step.timeMs < limitMs && limitMs <= maxLimitMs && !slices.Contains(limits, limitMs) {
+				limits = append(limits, limitMs)
+			}
+		}
+	}
+	return limits
+}
+
+// sealingTime has a steady clock that is relative to the first seal.
+type sealingTime struct{ timeMs, steadyMs int64 }
+
+// computeSealingTimes assumes that countedTimestampMs was countedMs at the first seal, and that no correction went below minTimeMs.
+func (r *SealReplay) computeSealingTimes(countedMs, minTimeMs int64) []sealingTime {
+	c, timeMs, stepCount, times := clocks{countedTimestampMs: countedMs}, r.seals[0].timeMs, 0, make([]sealingTime, len(r.seals))
 	for index, seal := range r.seals {
 		for _, step := range r.steps[stepCount:seal.stepCount] {
 			if step.distanceMs < 0 {
-				c.countedTimestampMs = min(c.countedTimestampMs, step.timeMs-maxClockStepMs)
-			} else {
-				c.steadyMs += c.takeSteadyStep(step.distanceMs, step.trailingMs, step.maxGapMs)
+				timeMs = max(step.timeMs, minTimeMs)
+				c.countedTimestampMs = min(c.countedTimestampMs, timeMs-maxClockStepMs)
+			} else if step.timeMs > timeMs {
+				c.steadyMs += c.takeSteadyStep(step.timeMs-timeMs, step.trailingMs, step.maxGapMs)
+				timeMs = step.timeMs
 			}
 		}
-		stepCount, steadyMs[index] = seal.stepCount, c.steadyMs
+		stepCount, times[index] = seal.stepCount, sealingTime{timeMs, c.steadyMs}
 	}
-	return steadyMs
+	return times
 }

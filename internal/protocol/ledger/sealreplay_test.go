@@ -67,8 +67,14 @@ func TestSealReplayFindsTheSealingTimesAfterALimitedCorrection(t *testing.T) {
 	if replayWithClockError(time.Minute.Milliseconds()) < 0 {
 		t.Fatal("no candidate has the sealing times after a correction within the limit")
 	}
-	var violation error
 	if replayWithClockError(yearMs) < 0 {
+		t.Error("no candidate has the sealing times")
+	}
+}
+
+func TestSealReplayFindsALimitOfACorrectionThatNoRecordHas(t *testing.T) {
+	var violation error
+	if findReplayedSealingTimes(t, func(h *harness, number int) { h.nowMs += map[int]int64{3: -yearMs, 6: yearMs}[number] }) < 0 {
 		violation = errors.New("no candidate has the sealing times")
 	}
 	knownbug.ExpectFailure(t, "N17", violation)
