@@ -1,13 +1,12 @@
-# AB7: rationales of late votes on a redacted entry reached peers (partly fixed)
+# AB7: rationales of late votes on a redacted entry reached peers
 
 Found by a model that tested the archive. A departed validator handed over the texts of votes that were ordered after the decision. Shards included those that were ordered over 64 blocks after it.
 
 **Cause.** The filters selected votes by the block that contains them.
 
-**Fix.** A part records the height of the attempt that each vote is on. Authors and departed validators filter by that, in every segment.
+**Fix.** A part records the height of the attempt that each vote is on, and authors and departed validators filter by that. A shard names the lowest of those heights, and a holder withholds it after any redaction of an attempt from there on.
+After a redaction, each holder searches its pages of all later segments, and collects the withheld shards again. A part of an earlier release has no heights, so every earlier redaction concerns it: its author finds the votes in the segment's blocks, and a departed validator withholds it.
 
-**Open.** Parts of earlier releases have no such heights. Holders withhold their existing shards only up to 64 blocks after the decision: withholding all up to the redaction would lose every rationale of an absent author in that period.
+**Test.** `TestDepartedValidatorWithholdsItsLateVoteOnARedactedEntry` and `withheldshards_test.go`.
 
-**Test.** `TestDepartedValidatorWithholdsItsLateVoteOnARedactedEntry` and `TestShardsOmitAVoteThatIsOrderedLongAfterARedactedDecision`.
-
-**Cost.** A few bytes per rationale.
+**Cost.** A few bytes per rationale, and one read of the later pages per redaction. After the redaction of an entry of an earlier release, each validator reads the blocks of that release's later segments in which it has rationales. Those rationales have one copy until their shards are replaced.

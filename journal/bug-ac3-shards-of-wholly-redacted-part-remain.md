@@ -7,3 +7,5 @@ Found by a model that read the archive's code, and reproduced in a unit test. Th
 **Fix.** After a redaction, the custodian adds empty parts until it has as many as it stores.
 
 **Test.** `TestHoldersReplaceTheShardsOfAWhollyRedactedPart`.
+
+**Cost.** Each holder stores a shard of an empty part in place of the old one.

@@ -5,8 +5,8 @@ Found by a model that read the archive's code, and reproduced in unit tests.
 **Cause.** A part ended only between blocks, so over 4 MiB of one validator's rationales in a block could exceed `maxPackedPartBytes`.
 Peers held no shard of that part. A successor refused it and requested it again, so it copied no later part.
 
-**Fix.** The archiver splits such a part. A departed validator ends a part before a block that does not fit, and truncates one that is still too large.
+**Fix.** The archiver splits such a part, and a custodian splits one of an earlier release before it encodes it. A successor's requests have an offset within a part or block. A first fix truncated those, and lost the rest.
 
-**Open.** The truncated texts are not handed over: those of a single unsealed block, or of a part that an earlier release has stored. Requests have no offset within either.
+**Test.** `TestRationalesBeyondThePartLimitSurviveTheLossOfTheirAuthor`, `TestOversizedPartOfAnEarlierReleaseSurvivesTheLossOfItsAuthor` and `TestOversizedPartIsHandedOver`.
 
-**Test.** `TestRationalesBeyondThePartLimitSurviveTheLossOfTheirAuthor`, and `TestOversizedPartIsHandedOver` with an expected failure for the truncation.
+**Cost.** Two fields in peer messages.

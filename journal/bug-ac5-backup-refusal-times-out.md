@@ -7,3 +7,5 @@ Found by a model that tested the archive. It was a remainder of OA8.
 **Fix.** The client reports the cited redaction once enough validators agree, as for any unproven claim. The error is no `ErrRedacted`, so `audit` still lists a failure.
 
 **Test.** `TestRedactionBeyondTheLogIsReportedAsUnverified`.
+
+**Cost.** None.

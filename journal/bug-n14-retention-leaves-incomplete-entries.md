@@ -13,3 +13,4 @@ Found by a model that tested the archive. Once retention had deleted a segment, 
 **Recurrence.** One run in three still failed. The scan checked only an entry's `first_height`, but a ballot's group can also name attempts in earlier blocks, and its proof needs their IDs. The scan now decodes the blocks of each entry. If a statement names a deleted block, it collects the entry's ballots as a read does. A fixed margin of blocks was rejected, because it could hide entries under a legal hold. The test is `TestRetainedEntriesHaveTheBlocksOfTheirBallotGroups`.
 
 **Open.** The value is too low between a deletion and its scan. `TestFirstRetainedIndexIsFinalAtADeletion` is expected to fail.
+No fix was attempted: a higher provisional value could hide held entries, and even a scan before the deletion would not help a reader that got the value just before it. Only expired entries are affected, and a second read succeeds.

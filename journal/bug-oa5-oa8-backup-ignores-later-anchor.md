@@ -2,11 +2,14 @@
 
 Found by a model that tested the operator's tools. `node --read-only` served evidence that was redacted after the backup. Once retention had deleted a segment of the backup, `log`, `search` and `audit` failed.
 
-**Cause.** The replica knew only its ledger, although the anchor in its object store records both.
+**Cause.** The replica knew only its ledger, although the anchors in the object stores record both.
 
-**Fix.** It reads its sealed anchor before it serves, adopts the redactions, and omits the deleted segments.
-Without a readable anchor it cannot know of either. If retention has deleted all its segments, it reports the anchor's first retained index, and reads of those segments fail as expired.
+**Fix.** It reads its sealed anchor before it serves, adopts the redactions, and omits the deleted segments. It also asks each peer for its anchor until that answers, and applies what more than `f` of them record, because its own may be lost, corrupt or stale.
+If retention has deleted all its segments, it reports the anchor's first retained index, and reads of those segments fail as expired.
 
-**Test.** `TestBackupAppliesTheRedactionsAndDeletionsOfALaterAnchor` and `TestBackupWhoseSegmentsAreAllDeletedReportsThemAsExpired`.
+**No fix exists** if neither its own anchor nor those of more than `f` peers record the redaction. The backup is then indistinguishable from one of a log without it, which must be served.
+Nor can a client verify such a redaction, because its entry is not in the backup. `audit` lists the redacted entry as a failure: accepting the validators' word would let them hide evidence from it.
 
-**Cost.** The backup lacks the entry of such a redaction, so clients cannot verify the refusal, and `audit` lists the redacted entry as a failure.
+**Test.** `lateranchor_test.go`. `TestBackupWithTooFewAnchorsAppliesALaterRedaction` and `TestRedactionAfterABackupCountsAsARedactionInAnAudit` are expected to fail.
+
+**Cost.** Without its own anchor, a read-only validator waits up to 2.5 s for its peers before it serves.

@@ -8,12 +8,14 @@ Known from the limits in the manual. Rationales were lost when a validator evict
 
 - **Liars.** Each peer has its own cursor and limit, and sealing waits for none. A part is restored only if more than `f` holders have shards with proofs under its root, and clients verify each text against the signed digest.
 - **Redaction.** A shard names the latest redaction that it reflects, and holders withhold older ones. The author then sends shards without the votes on the blocks in which the redacted proposal was pending. [AB7](bug-ab7-late-votes-escape-redaction.md) covers later votes.
-- **Handover.** A successor also copies a departed validator's hot window and object store, until that has been silent for 15 s, and at most for an hour.
+- **Handover.** A successor also copies a departed validator's hot window and object store, and waits for the [shards of those](bug-fa3-late-handover-has-one-copy.md).
+- **Scrub.** For each segment, a validator verifies its pages, and compares them and its parts with the pages of one random peer. Repairing every segment took a request to each peer, so a first version sampled one in `N`.
 
 **What failed.** A whole copy at the next validator was lost with two adjacent stores, and copies at `t` peers would take 22 times the space. In a first version, an author served no shards while a restoration waited for a silent holder, although it still had the part. `TestInterruptedCollectionOfRationalesResumesWithASilentHolder` covers that.
 
 **Open.** Unsealed rationales have one copy, because dispersing each vote's text would cost 4,032 more messages per proposal. So do those that exceed the limit or that a redaction omits. `TestUnsealedRationaleSurvivesTheLossOfItsAuthor` is expected to fail.
+Any shards that restore a part also reveal a redacted text in it, so a part whose author is gone cannot survive a redaction.
 
 **Test.** `TestRationalesAreRestoredFromAnyTPlusOneObjectStores` and the others in `rationaleshards_test.go`, `rationale_test.go` and `rationalehandover_test.go`. `TestHistorySurvivesTheLossOfDisksAndObjectStores` uses real processes.
 
-**Cost.** Rationales take about four times the space; [capacity.md](../docs/operations/capacity.md) has the requests. A liar can make the committee store the shards of up to 80 MiB per segment, in up to 64 objects per holder. `history_complete` also waits for the restoration, and for the shards of all but `t` peers.
+**Cost.** Rationales take about four times the space; [capacity.md](../docs/operations/capacity.md) has the requests. The scrub also reads all rationales and their shards. A liar can make the committee store the shards of up to 80 MiB per segment, in up to 64 objects per holder. `history_complete` also waits for the restoration, and for the shards of all but `t` peers.

@@ -68,7 +68,7 @@ func TestSealReplayFindsTheSealingTimesAfterALimitedCorrection(t *testing.T) {
 		t.Fatal("no candidate has the sealing times after a correction within the limit")
 	}
 	if replayWithClockError(yearMs) < 0 {
-		t.Error("no candidate has the sealing times")
+		t.Error("no candidate has the sealing times after a correction that stopped at the limit")
 	}
 }
 
