@@ -55,6 +55,8 @@ type judgment struct {
 	confirmations []ballot.Confirmation
 	// failedCitations did not pass, and are not checked again.
 	failedCitations map[citationKey]bool
+	// rationaleSyncNumber is the sync that makes the rationale of vote durable; 0 without one.
+	rationaleSyncNumber uint64
 }
 
 func (v *Voter) needsJudgment(t *task) bool {
@@ -155,7 +157,9 @@ func (v *Voter) storeRationale(result judge.Judgment) *pb.Vote {
 }
 
 func (v *Voter) setVote(t *task, vote *pb.Vote) {
-	t.vote = vote
+	if t.vote = vote; len(vote.GetRationaleDigest()) > 0 {
+		t.rationaleSyncNumber = v.config.Syncer.GetNextSyncNumber()
+	}
 	v.markUnsent(t)
 }
 

@@ -70,7 +70,7 @@ func (v *Voter) TakeStatements(sequence uint64, maxBytes int) []ballot.Statement
 			}
 		}
 		size := statement.GetMaxSize()
-		if size > maxBytes {
+		if size > maxBytes || !v.config.Syncer.IsSynced(t.rationaleSyncNumber) {
 			remaining = append(remaining, t)
 			continue
 		}
