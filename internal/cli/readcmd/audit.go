@@ -75,8 +75,10 @@ func (a *auditCommand) runAudit(command *cobra.Command) error {
 			return fmt.Errorf("--receipt %s: %w", path, err)
 		}
 	}
+	var firstRetainedIndex uint64
 	if !command.Flags().Changed("from") {
-		a.firstIndex = a.SkipPrunedEntries(command.Context(), cluster, 0)
+		firstRetainedIndex = a.SkipPrunedEntries(command.Context(), cluster, 0)
+		a.firstIndex = firstRetainedIndex
 	}
 	progress, err := a.loadProgress(cluster.GetLog().ID.String(), command.Flags().Changed("from"))
 	if err != nil {
@@ -88,10 +90,18 @@ func (a *auditCommand) runAudit(command *cobra.Command) error {
 	if err := a.printProgress(progress); err != nil {
 		return err
 	}
+	if !hasEnd {
+		endIndex = 0
+	}
+	return checkAuditResult(progress, firstRetainedIndex, endIndex)
+}
+
+// checkAuditResult accepts an audit of no entry only at firstRetainedIndex, where a backup ends whose entries have all expired.
+func checkAuditResult(progress *audit.Progress, firstRetainedIndex, minEndIndex uint64) error {
 	switch {
 	case len(progress.Failures) > 0:
 		return fmt.Errorf("%d entries did not verify", len(progress.Failures))
-	case hasEnd && progress.NextIndex < endIndex, progress.NextIndex == progress.FirstIndex && progress.FirstIndex > 0:
+	case progress.NextIndex < minEndIndex, progress.NextIndex == progress.FirstIndex && progress.FirstIndex != firstRetainedIndex:
 		return fmt.Errorf("the log has no entry with index %d", progress.NextIndex)
 	}
 	return nil
