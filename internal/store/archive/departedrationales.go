@@ -27,6 +27,12 @@ func (s *rationaleServer) serveSuccessor(request *pb.SegmentReadRequest, respons
 					s.env.Logger.Warn("rationales cannot be handed over", "height", request.GetOffset(), "error", err)
 				}
 			}, done)
+		case request.GetRationaleSet() == pb.RationaleSet_RATIONALE_SET_SPOOLED:
+			s.env.Scheduler.RunJob(runloop.PoolDisk, func() {
+				if err := s.readSpooledPart(request, withheld, response); err != nil {
+					s.env.Logger.Warn("rationales cannot be handed over", "segment", request.GetNumber(), "error", err)
+				}
+			}, done)
 		default:
 			key := formatRationaleKey(s.env.Log.ID, request.GetNumber(), int(request.GetOffset()), s.env.formatSetSuffix(request.GetRationaleSet()))
 			s.env.Scheduler.RunJob(runloop.PoolArchive, func() {
@@ -37,6 +43,31 @@ func (s *rationaleServer) serveSuccessor(request *pb.SegmentReadRequest, respons
 			}, done)
 		}
 	})
+}
+
+func (s *rationaleServer) readSpooledPart(request *pb.SegmentReadRequest, withheld []numberRange, response *pb.SegmentReadResponse) error {
+	spool := s.env.Store.GetRationaleSpool()
+	parts, err := listSpooledParts(spool)
+	if err != nil {
+		return err
+	}
+	var keys []string
+	response.NextSegment = math.MaxUint64
+	for _, part := range parts {
+		if part.segmentNumber == request.GetNumber() {
+			keys = append(keys, part.key)
+		} else if part.segmentNumber > request.GetNumber() {
+			response.NextSegment = min(response.NextSegment, part.segmentNumber)
+		}
+	}
+	if response.IsPartAbsent = request.GetOffset() >= uint64(len(keys)); response.IsPartAbsent {
+		return nil
+	}
+	packed, err := spool.Get(keys[request.GetOffset()])
+	if err == nil {
+		fillArchivedPart(packed, request.GetTextOffset(), withheld, response)
+	}
+	return err
 }
 
 // fillArchivedPart fills in response with as many texts from textOffset on as a part can have, except the withheld ones.

@@ -42,11 +42,11 @@ func (h *rationaleHandover) copyLateTexts() {
 		})
 		return
 	}
-	h.isBusy = true
+	h.isBusy, h.isInJob = true, true
 	heights := h.lateHeights
 	runRead(h.readers, func(r *Reader) (lateBallots, error) { return r.findLateBallots(heights, h.peer) }, func(found lateBallots, err error) {
 		delay := checkPause
-		switch h.extendIdleDeadline(); {
+		switch {
 		case errors.Is(err, ErrPruned):
 			h.lateHeights.first, delay = heights.first+1, 0
 		case err != nil:

@@ -16,8 +16,11 @@ const (
 	handoverTimeout     = time.Hour
 )
 
+var spooledSets = []pb.RationaleSet{pb.RationaleSet_RATIONALE_SET_SPOOLED}
+
 // rationaleHandover copies the rationales of a departed validator, because the holders may lack shards of them:
-// first those in its hot window, also of ballots whose block it never received, and then those in its object store.
+// first those in its hot window, also of ballots whose block it never received, then those in its spool, and last
+// those in its object store, whose failure may be the reason for its removal.
 type rationaleHandover struct {
 	env       *environment
 	readers   *readerFactory
@@ -31,19 +34,21 @@ type rationaleHandover struct {
 	late        lateBallots
 	// hasTexts is set if the peer has announced a rationale at heights.first.
 	hasTexts bool
-	// position is the progress with the hot window, and archived that with the object store.
-	position, archived copyPosition
+	// position is the progress with the hot window, spooled that with the spool, and archived that with the object store.
+	position, spooled, archived copyPosition
 	// textOffset is the text_offset of the next request.
 	textOffset uint64
 
 	isStarted, isBusy, isFinished, isOverdue bool
+	// isInJob is set during this validator's own reads and uploads, which are no silence of the peer.
+	isInJob bool
 	// idleDeadline is handoverIdleTimeout after the peer's latest answer.
 	idleDeadline time.Duration
 	// awaitedTime is the total time, up to checkedAt, for which isAwaited was true.
 	awaitedTime, checkedAt time.Duration
 }
 
-// copyPosition is the progress within one segment. setIndex and partNumber apply to the object store.
+// copyPosition is the progress within one segment. setIndex and partNumber do not apply to the hot window.
 type copyPosition struct {
 	partCounter
 	number, partNumber uint64
@@ -85,7 +90,9 @@ func (h *rationaleHandover) checkTimeouts() {
 	now, wasAwaited := h.env.Scheduler.GetElapsed(), h.isAwaited()
 	if wasAwaited && h.isStarted {
 		h.awaitedTime += now - h.checkedAt
-	} else if wasAwaited {
+	}
+	// This validator makes no request while it is paused or not caught up.
+	if wasAwaited && (!h.isStarted || h.isInJob || now-h.checkedAt > fetchTimeout+2*retryDelay) {
 		h.extendIdleDeadline()
 	}
 	h.isStarted, h.checkedAt = true, now
@@ -102,8 +109,10 @@ func (h *rationaleHandover) continueHandover() {
 		h.extendIdleDeadline()
 	case !h.lateHeights.isEmpty():
 		h.copyLateTexts()
+	case h.heights.isEmpty() && h.spooled.number < catalog.getSealedCount():
+		h.copyArchivedPart(&h.spooled, spooledSets)
 	case h.heights.isEmpty() && h.archived.number < catalog.getSealedCount():
-		h.copyArchivedPart()
+		h.copyArchivedPart(&h.archived, custodySets)
 	case h.heights.isEmpty():
 		h.isFinished = true
 	case !h.hasTexts:
@@ -111,10 +120,10 @@ func (h *rationaleHandover) continueHandover() {
 	case h.heights.first >= catalog.GetEnd().Height: // The peer is not the cause of this delay.
 		h.extendIdleDeadline()
 	default:
-		h.isBusy = true
+		h.isBusy, h.isInJob = true, true
 		height := h.heights.first
 		runRead(h.readers, func(r *Reader) (*pb.Segment, error) { return r.findSegmentByHeight(height) }, func(segment *pb.Segment, err error) {
-			switch h.extendIdleDeadline(); {
+			switch {
 			case errors.Is(err, ErrPruned):
 				h.heights.first, h.textOffset = height+1, 0
 				h.resumeAfter(0)
@@ -128,6 +137,10 @@ func (h *rationaleHandover) continueHandover() {
 }
 
 func (h *rationaleHandover) resumeAfter(delay time.Duration) {
+	if h.isInJob {
+		h.isInJob = false
+		h.extendIdleDeadline()
+	}
 	h.env.Scheduler.RunAfter(delay, func() {
 		h.isBusy = false
 		h.continueHandover()
@@ -146,12 +159,11 @@ func (h *rationaleHandover) requestTexts(segment *pb.Segment) {
 	})
 }
 
-func (h *rationaleHandover) copyArchivedPart() {
-	position := &h.archived
+func (h *rationaleHandover) copyArchivedPart(position *copyPosition, sets []pb.RationaleSet) {
 	if firstNumber, _ := h.env.getCatalog().getFirstRetained(); position.number < firstNumber {
-		*position = copyPosition{number: firstNumber}
+		*position, h.textOffset = copyPosition{number: firstNumber}, 0
 	}
-	request := &pb.SegmentReadRequest{Number: position.number, RationaleSet: custodySets[position.setIndex], Offset: position.partNumber}
+	request := &pb.SegmentReadRequest{Number: position.number, RationaleSet: sets[position.setIndex], Offset: position.partNumber}
 	h.copyPart(request, true, func(response *pb.SegmentReadResponse) {
 		if h.textOffset = response.GetNextTextOffset(); h.textOffset == 0 {
 			position.partNumber++
@@ -161,8 +173,8 @@ func (h *rationaleHandover) copyArchivedPart() {
 		} else {
 			position.addPart(uint64(len(response.GetData())))
 		}
-		if position.isFull() || position.setIndex == len(custodySets) {
-			*position, h.textOffset = copyPosition{number: position.number + 1}, 0
+		if position.isFull() || position.setIndex == len(sets) {
+			*position, h.textOffset = copyPosition{number: max(position.number+1, response.GetNextSegment())}, 0
 		}
 		h.resumeAfter(checkPause)
 	})
@@ -180,6 +192,7 @@ func (h *rationaleHandover) copyPart(request *pb.SegmentReadRequest, expectsPart
 			return
 		}
 		h.extendIdleDeadline()
+		h.isInJob = true
 		var err error
 		h.env.Scheduler.RunJob(runloop.PoolArchive, func() {
 			if expectsPart && len(packed) > 0 {

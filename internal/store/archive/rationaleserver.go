@@ -49,7 +49,7 @@ type shardRequest struct {
 func (s *rationaleServer) mayServe(peer int, request *pb.SegmentReadRequest) bool {
 	switch set, isValidPart := request.GetRationaleSet(), request.GetOffset() < maxCustodianParts; {
 	case s.env.isDeparted():
-		return peer == s.env.findSuccessor(s.env.Self) && (set == pb.RationaleSet_RATIONALE_SET_HOT || isValidPart && slices.Contains(custodySets, set))
+		return peer == s.env.findSuccessor(s.env.Self) && (set == pb.RationaleSet_RATIONALE_SET_HOT || isValidPart && slices.Contains(slices.Concat(spooledSets, custodySets), set))
 	case set == pb.RationaleSet_RATIONALE_SET_WITHHELD:
 		return true
 	case peer >= s.env.Log.Committee.GetSize() || !isValidPart:

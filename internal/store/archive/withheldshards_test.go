@@ -95,3 +95,17 @@ func TestRedactionAfterTheLossOfAnAuthorSparesLaterSegments(t *testing.T) {
 	v.advanceFor(time.Minute)
 	require.Value(v.services[0].FindRationale([]uint64{1}, sha256.Sum256(makeRationale(v.services[0].env.getCatalog()[1].GetEndIndex()-1))))
 }
+
+func TestRedactionSparesAnEqualTextOnAnotherEntry(t *testing.T) {
+	t.Parallel()
+	v := newVirtualCluster(newSealedCluster(t, 4, 20))
+	_, entries := v.cluster.getModel()
+	text := makeRationale(0)
+	require.Value(v.services[1].env.putRationales(0, 0, packRationales([][]byte{text, text}, entries[0].GetDecision().GetFirstHeight(), entries[0].GetHeight()+1)))
+	v.redactEntries(entries[0])
+	v.advanceFor(time.Minute)
+	v.eraseHistory(1)
+	if v.advanceFor(time.Minute); !v.hasRationale(1, text) {
+		t.Error("the rationale of the other entry is not restored")
+	}
+}

@@ -41,6 +41,8 @@ const (
 	RationaleSet_RATIONALE_SET_REVISED RationaleSet = 7
 	// A departed validator asks a member for withheld_heights.
 	RationaleSet_RATIONALE_SET_WITHHELD RationaleSet = 8
+	// In the spool of a departed validator, which uploads nothing.
+	RationaleSet_RATIONALE_SET_SPOOLED RationaleSet = 9
 )
 
 // Enum value maps for RationaleSet.
@@ -55,6 +57,7 @@ var (
 		6: "RATIONALE_SET_HELD",
 		7: "RATIONALE_SET_REVISED",
 		8: "RATIONALE_SET_WITHHELD",
+		9: "RATIONALE_SET_SPOOLED",
 	}
 	RationaleSet_value = map[string]int32{
 		"RATIONALE_SET_UNSPECIFIED": 0,
@@ -66,6 +69,7 @@ var (
 		"RATIONALE_SET_HELD":        6,
 		"RATIONALE_SET_REVISED":     7,
 		"RATIONALE_SET_WITHHELD":    8,
+		"RATIONALE_SET_SPOOLED":     9,
 	}
 )
 
@@ -1390,6 +1394,8 @@ type SegmentReadResponse struct {
 	NextTextOffset uint64 `protobuf:"varint,12,opt,name=next_text_offset,json=nextTextOffset,proto3" json:"next_text_offset,omitempty"`
 	// With RATIONALE_SET_HOT, the receiver's highest block.
 	HighestHeight uint64 `protobuf:"varint,13,opt,name=highest_height,json=highestHeight,proto3" json:"highest_height,omitempty"`
+	// With RATIONALE_SET_SPOOLED, the next segment with a part, or the maximum value.
+	NextSegment   uint64 `protobuf:"varint,14,opt,name=next_segment,json=nextSegment,proto3" json:"next_segment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1511,6 +1517,13 @@ func (x *SegmentReadResponse) GetNextTextOffset() uint64 {
 func (x *SegmentReadResponse) GetHighestHeight() uint64 {
 	if x != nil {
 		return x.HighestHeight
+	}
+	return 0
+}
+
+func (x *SegmentReadResponse) GetNextSegment() uint64 {
+	if x != nil {
+		return x.NextSegment
 	}
 	return 0
 }
@@ -2048,7 +2061,7 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\aballots\x18\x11 \x03(\v2\x17.declog.v1.SignedBallotR\aballots\x12'\n" +
 	"\x0frequests_anchor\x18\x12 \x01(\bR\x0erequestsAnchorB\f\n" +
 	"\n" +
-	"_custodian\"\xa9\x04\n" +
+	"_custodian\"\xcc\x04\n" +
 	"\x13SegmentReadResponse\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x12\n" +
@@ -2066,7 +2079,8 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	" \x01(\bR\x13isRevisionCollected\x12?\n" +
 	"\x10withheld_heights\x18\v \x01(\v2\x14.declog.v1.RangeListR\x0fwithheldHeights\x12(\n" +
 	"\x10next_text_offset\x18\f \x01(\x04R\x0enextTextOffset\x12%\n" +
-	"\x0ehighest_height\x18\r \x01(\x04R\rhighestHeight\":\n" +
+	"\x0ehighest_height\x18\r \x01(\x04R\rhighestHeight\x12!\n" +
+	"\fnext_segment\x18\x0e \x01(\x04R\vnextSegment\":\n" +
 	"\tRangeList\x12-\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x15.declog.v1.IndexRangeR\x06ranges\"\x8c\x01\n" +
 	"\bHoldings\x12@\n" +
@@ -2109,7 +2123,7 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\x12includes_unmatched\x18+ \x01(\bR\x11includesUnmatchedB\x10\n" +
 	"\x0e_resolution_ofB\v\n" +
 	"\t_label_ofB\v\n" +
-	"\t_claim_of*\xfc\x01\n" +
+	"\t_claim_of*\x97\x02\n" +
 	"\fRationaleSet\x12\x1d\n" +
 	"\x19RATIONALE_SET_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11RATIONALE_SET_OWN\x10\x01\x12\x19\n" +
@@ -2119,7 +2133,8 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\x11RATIONALE_SET_HOT\x10\x05\x12\x16\n" +
 	"\x12RATIONALE_SET_HELD\x10\x06\x12\x19\n" +
 	"\x15RATIONALE_SET_REVISED\x10\a\x12\x1a\n" +
-	"\x16RATIONALE_SET_WITHHELD\x10\bB\x9c\x01\n" +
+	"\x16RATIONALE_SET_WITHHELD\x10\b\x12\x19\n" +
+	"\x15RATIONALE_SET_SPOOLED\x10\tB\x9c\x01\n" +
 	"\rcom.declog.v1B\fArchiveProtoP\x01Z8github.com/pilgrim-cloud/declog/proto/declog/v1;declogv1\xa2\x02\x03DXX\xaa\x02\tDeclog.V1\xca\x02\tDeclog\\V1\xe2\x02\x15Declog\\V1\\GPBMetadata\xea\x02\n" +
 	"Declog::V1b\x06proto3"
 
