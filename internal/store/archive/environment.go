@@ -23,6 +23,8 @@ type environment struct {
 	uploads          uploadTracker
 	// pageMutex serializes extendPage.
 	pageMutex sync.Mutex
+	// bucketAnswerCount counts the reads of objects that returned data or proved a loss.
+	bucketAnswerCount atomic.Uint64
 	// partWriteCount counts the uploads of rationale parts.
 	partWriteCount  atomic.Uint64
 	redactedHeights sync.Map // from the index of a redacted entry to the result of getVoteHeights

@@ -171,7 +171,7 @@ func (r *reconciler) inspectObject(number uint64, inspect func(*pb.Segment, layo
 func (r *reconciler) retryRead(read func() error, deadline, backoff time.Duration, done func(error)) {
 	var err error
 	r.env.Scheduler.RunJob(runloop.PoolArchive, func() { err = read() }, func() {
-		if err == nil || isLoss(err) || r.env.Scheduler.GetElapsed()+backoff > deadline {
+		if r.env.countBucketAnswer(err); err == nil || isLoss(err) || r.env.Scheduler.GetElapsed()+backoff > deadline {
 			done(err)
 		} else {
 			r.env.Scheduler.RunAfter(backoff, func() { r.retryRead(read, deadline, 2*backoff, done) })

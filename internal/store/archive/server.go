@@ -123,6 +123,7 @@ func (s *server) readRange(request *pb.SegmentReadRequest) (data []byte, shardIn
 		shardIndex := getShardIndex(index, request.GetShardCount())
 		key := formatObjectKey(s.env.Log.ID, request.GetNumber(), request.GetHeaderRoot(), shardIndex)
 		if data, err := s.env.Bucket.GetRange(key, request.GetOffset(), request.GetLength()); !errors.Is(err, fs.ErrNotExist) {
+			s.env.countBucketAnswer(err)
 			return data, uint32(shardIndex), err
 		}
 	}

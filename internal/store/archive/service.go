@@ -84,6 +84,7 @@ type Service struct {
 
 	bucketLosses  *lossCounter
 	hasLostBucket bool
+	watchdog      bucketWatchdog
 
 	collector         *rationaleCollector
 	rationaleRestorer *rationaleRestorer
@@ -96,7 +97,7 @@ func NewService(config Config, progress *pb.ArchiveProgress) *Service {
 	config.ScrubInterval = cmp.Or(config.ScrubInterval, 24*time.Hour)
 	config.RepairRate = cmp.Or(config.RepairRate, 64<<20)
 	env := &environment{Config: config}
-	s := &Service{env: env, writer: &bucketWriter{env: env}, server: newServer(env)}
+	s := &Service{env: env, writer: &bucketWriter{env: env}, server: newServer(env), watchdog: bucketWatchdog{env: env}}
 	s.fetcher = newFetcher(env, s.server)
 	s.monitor = &readMonitor{env: env, fetcher: s.fetcher}
 	s.readers = &readerFactory{env: env, fetcher: s.monitor, caches: newUnitCaches()}
@@ -238,6 +239,7 @@ func (s *Service) Advance(state State) {
 	s.sealer.sealFinalized(state)
 	s.anchor.updateAnchor(state.Certificate, !s.IsComplete())
 	s.losses.loadMarkers()
+	s.watchdog.checkAnswers()
 	s.reconciler.reconcileObjects()
 	s.rationales.archiveSealed()
 	s.rationaleRestorer.restoreNextSegment()
@@ -252,7 +254,7 @@ func (s *Service) Advance(state State) {
 	s.supplements.buildNextSupplement()
 	s.holdings.publishReport(s.listMissingSegments(), state.MissingEntries)
 	archived := s.sealer.archived
-	if !s.reconciler.unreadable.isEmpty() {
+	if !s.getUnreadableSegments().isEmpty() {
 		archived = storage.Position{}
 	}
 	s.lowWatermark.releaseHistory(state, archived, s.rationales.savedHeight)
@@ -316,12 +318,12 @@ func (s *Service) GetStatus() *pb.ArchiveStatus {
 
 // getBucketError has a writer for each kind of write, because a store may refuse only large objects, or only deletions.
 func (s *Service) getBucketError() error {
-	return cmp.Or(s.writer.lastError, s.reconciler.writer.lastError, s.rationales.writer.lastError, s.supplements.restorer.writer.lastError, s.reconciler.getReadError())
+	return cmp.Or(s.writer.lastError, s.reconciler.writer.lastError, s.rationales.writer.lastError, s.supplements.restorer.writer.lastError, s.reconciler.getReadError(), s.watchdog.err)
 }
 
 // NeedsSeal reports whether an early end of the open segment would make room in a full hot window.
 func (s *Service) NeedsSeal() bool {
-	return s.env.Store.GetWindowUsage().NeedsSeal && cmp.Or(s.writer.lastError, s.reconciler.getReadError()) == nil && !s.sealer.isUploaded && s.lowWatermark.isColdTierReadable
+	return s.env.Store.GetWindowUsage().NeedsSeal && cmp.Or(s.writer.lastError, s.reconciler.getReadError(), s.watchdog.err) == nil && !s.sealer.isUploaded && s.lowWatermark.isColdTierReadable
 }
 
 // IsComplete reports whether no object of a sealed segment is known to be missing, and all their rationales are uploaded, restored, handed over and dispersed.
@@ -339,5 +341,14 @@ func (s *Service) HasCurrentAnchor() bool { return s.anchor.isCurrent() }
 
 // listMissingSegments returns the sealed segments of which the bucket may lack this validator's object.
 func (s *Service) listMissingSegments() []numberRange {
-	return []numberRange{s.reconciler.getUnverified().join(s.reconciler.unreadable), {s.sealer.getFirstUnstored(), max(s.env.getCatalog().getSealedCount(), s.sealer.getFirstUnstored())}}
+	return []numberRange{s.reconciler.getUnverified().join(s.getUnreadableSegments()), {s.sealer.getFirstUnstored(), max(s.env.getCatalog().getSealedCount(), s.sealer.getFirstUnstored())}}
+}
+
+func (s *Service) getUnreadableSegments() numberRange {
+	if s.watchdog.err == nil {
+		return s.reconciler.unreadable
+	}
+	catalog := s.env.getCatalog()
+	firstNumber, _ := catalog.getFirstRetained()
+	return s.reconciler.unreadable.join(numberRange{firstNumber, min(s.sealer.nextNumber, catalog.getSealedCount())})
 }

@@ -1,0 +1,47 @@
+package archive
+
+import (
+	"testing"
+
+	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+)
+
+// hangingScheduler queues the jobs of runloop.PoolArchive, as if all its workers waited for the object store.
+type hangingScheduler struct {
+	runloop.Scheduler
+	queued *[]func()
+}
+
+func (s hangingScheduler) RunJob(pool runloop.Pool, work, done func()) {
+	if pool == runloop.PoolArchive {
+		*s.queued = append(*s.queued, func() { s.Scheduler.RunJob(pool, work, done) })
+	} else {
+		s.Scheduler.RunJob(pool, work, done)
+	}
+}
+
+func TestHangingObjectStoresCountAsNoHolders(t *testing.T) {
+	t.Parallel()
+	v := newDispersedCluster(t, 4)
+	var queued []func()
+	for _, service := range v.services[1:] {
+		service.env.Scheduler = hangingScheduler{v, &queued}
+	}
+	if v.advanceFor(maxProbeInterval); v.services[1].GetStatus().GetObjectStoreError() == "" {
+		t.Errorf("object_store_error is empty after %v", maxProbeInterval)
+	}
+	v.advanceFor(reportInterval)
+	if redundancy := v.services[0].GetStatus().GetLeastRedundancy(); redundancy != -1 || v.services[0].holdings.areReadable(numberRange{0, 1}) {
+		t.Errorf("least_redundancy is %d, expected -1 and an unreadable segment 0", redundancy)
+	}
+	for _, service := range v.services {
+		service.env.Scheduler = v
+	}
+	for _, runJob := range queued {
+		runJob()
+	}
+	v.advanceFor(2 * reportInterval)
+	if status := v.services[1].GetStatus(); status.GetObjectStoreError() != "" || status.GetLeastRedundancy() != 2 {
+		t.Errorf("the status after the outage is {%v}, expected no error and least_redundancy 2", status)
+	}
+}
