@@ -8,4 +8,7 @@ Found by a model that tested the fix of AD1 with real processes. A validator was
 
 **Test.** `TestSignedRationalesSurviveCrashesOfTheirAuthor`.
 
+Simulated rejections have rationales, so the fix shifts the random stream of the simulator. At one commit, `TestStragglersCauseNeitherLatencyNorMuchWork` then had two proposals of [W1](bug-w1-straggler-test-omits-deadlines.md) against its limit of one.
+Both entries had the votes of all 56 running validators, so none was held back. The test is unchanged.
+
 **Cost.** Such a vote goes with the next ballot if its judgment arrives during a sync.
