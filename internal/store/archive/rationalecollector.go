@@ -59,7 +59,7 @@ type collectorCursor struct {
 	// unrepaired holds the segments whose shards this validator may have lost. advancedAt is the time of the latest part.
 	unrepaired numberRange
 	advancedAt time.Duration
-	// outdated holds the segments whose shards predate a change of the committee's size. They are due only while isCaughtUp is set.
+	// outdated holds the segments whose shards predate a change of the committee's size, or have a late vote on a redacted entry.
 	outdated   numberRange
 	isCaughtUp bool
 	// revised holds the segments that remain to be collected for revisionID of the custodian's rationaleDispersal.
@@ -212,23 +212,24 @@ func (c *rationaleCollector) collectShards() {
 	c.uploadPage()
 }
 
+// getDueNumber prefers new segments, so that a backlog of earlier ones does not leave them without shards.
 func (c *collectorCursor) getDueNumber() uint64 {
-	if len(c.repeatedNumbers) > 0 {
+	switch {
+	case !c.isCaughtUp:
+	case len(c.repeatedNumbers) > 0:
 		return c.repeatedNumbers[0]
-	}
-	if c.isCaughtUp && !c.revised.isEmpty() && c.revised.first < c.nextNumber {
+	case !c.revised.isEmpty() && c.revised.first < c.nextNumber:
 		return c.revised.first
-	}
-	if c.isCaughtUp && !c.outdated.isEmpty() {
+	case !c.outdated.isEmpty():
 		return c.outdated.first
 	}
 	return c.nextNumber
 }
 
-// selectSegment starts at the first part after a reset or a change of the segment.
+// selectSegment leaves a partly collected segment only after a reset, because each seal could otherwise restart it.
 func (c *collectorCursor) selectSegment() {
-	if number := c.getDueNumber(); c.isReset || c.number != number {
-		c.number, c.counter, c.isReset = number, partCounter{}, false
+	if c.isReset || c.counter.partCount == 0 {
+		c.number, c.counter, c.isReset = c.getDueNumber(), partCounter{}, false
 	}
 }
 
@@ -245,6 +246,7 @@ func (c *rationaleCollector) requestShard(cursor *collectorCursor) {
 	cursor.nextNumber, cursor.revised.first = max(cursor.nextNumber, firstNumber), max(cursor.revised.first, firstNumber)
 	cursor.outdated.first, cursor.isCaughtUp = max(cursor.outdated.first, firstNumber), cursor.nextNumber >= catalog.getSealedCount()
 	cursor.repeatedNumbers = slices.DeleteFunc(cursor.repeatedNumbers, func(number uint64) bool { return number < firstNumber })
+	cursor.isReset = cursor.isReset || cursor.number < firstNumber
 	if cursor.selectSegment(); cursor.number >= catalog.getSealedCount() {
 		return
 	}
@@ -304,6 +306,7 @@ func (c *rationaleCollector) finishPart(cursor *collectorCursor) {
 		if cursor.number == cursor.revised.first && !cursor.revised.isEmpty() {
 			cursor.revised.first++
 		}
+		cursor.counter = partCounter{}
 	}
 	cursor.selectSegment()
 	c.resumeAfter(cursor, checkPause+getTransferTime(uint64(len(cursor.received.GetShard().GetData())*len(c.cursors)), c.env.RepairRate))

@@ -3,6 +3,7 @@ package archive
 import (
 	"crypto/sha256"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -107,5 +108,33 @@ func TestRedactionSparesAnEqualTextOnAnotherEntry(t *testing.T) {
 	v.eraseHistory(1)
 	if v.advanceFor(time.Minute); !v.hasRationale(1, text) {
 		t.Error("the rationale of the other entry is not restored")
+	}
+}
+
+func TestRedactionRepeatsOnlyItsOwnSegments(t *testing.T) {
+	t.Parallel()
+	v := newDispersedCluster(t, 4)
+	_, entries := v.cluster.getModel()
+	v.redactEntries(entries[0])
+	v.advanceFor(time.Minute)
+	v.silentPeers.Add(0)
+	v.redactEntries(entries[0], entries[len(entries)-1])
+	v.advanceFor(5 * time.Second)
+	if numbers := v.services[1].collector.cursors[0].repeatedNumbers; len(numbers) == 0 || slices.Contains(numbers, 0) {
+		t.Errorf("the repeated segments are %v, expected only those of the last entry", numbers)
+	}
+}
+
+func TestNewSegmentIsCollectedBeforeRepeatedOnes(t *testing.T) {
+	t.Parallel()
+	v := newDispersedCluster(t, 4)
+	collector, sealedCount := v.services[1].collector, v.services[1].env.getCatalog().getSealedCount()
+	cursor := collector.cursors[0]
+	cursor.nextNumber, collector.env.RepairRate = sealedCount-1, 1 // That rate permits one part.
+	for number := range cursor.nextNumber {
+		collector.repeatSegment(number)
+	}
+	if v.advanceFor(10 * time.Second); cursor.nextNumber != sealedCount {
+		t.Errorf("the next segment is %d, expected %d", cursor.nextNumber, sealedCount)
 	}
 }
