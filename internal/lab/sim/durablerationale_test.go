@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
@@ -18,7 +17,6 @@ import (
 
 // Many verdicts arrive during the sync that precedes a ballot.
 func TestEverySignedRationaleIsDurable(t *testing.T) {
-	var violation error
 	runScenario(t, func(s *simulation) {
 		s.createCluster(committee{validatorCount: 4})
 		authors, checkedCount := map[signing.Digest]*process{}, 0
@@ -41,7 +39,7 @@ func TestEverySignedRationaleIsDurable(t *testing.T) {
 			for _, digest := range listRationaleDigests(message.GetBallot()) {
 				store, _ := s.checker.recoverDurableState(authors[digest])
 				if _, err := store.GetRationale(digest); err != nil {
-					violation = fmt.Errorf("%v sent a vote before its rationale was durable: %w", authors[digest], err)
+					s.failf("%v sent a vote before its rationale was durable: %v", authors[digest], err)
 				}
 				checkedCount++
 			}
@@ -54,7 +52,6 @@ func TestEverySignedRationaleIsDurable(t *testing.T) {
 			s.failf("no ballot had a rationale digest")
 		}
 	})
-	knownbug.ExpectFailure(t, "HB3", violation)
 }
 
 func listRationaleDigests(signed *pb.SignedBallot) (digests []signing.Digest) {
