@@ -348,7 +348,7 @@ func (e *execution[T]) recordFailure(failed *request, err error) (time.Duration,
 		if e.window != nil && e.window.isLimited() {
 			upperBound = maxOverloadBackoff
 		}
-		if e.pacer != nil {
+		if e.pacer != nil && rpc.GetRetryDelay(err, maxBackoff) > maxUnpacedRetryDelay {
 			e.pacer.recordRefusal(target, lowerBound)
 		}
 	default:

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"math"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -9,6 +10,10 @@ import (
 const (
 	// pacingDivisor shortens the interval after an admission, and a refusal doubles it. So a lasting overload costs two refusals per admission.
 	pacingDivisor = 4
+	// With admissionDecayTime, a client may always attempt twice as often as it was recently admitted.
+	admissionDecayTime = 2 * maxOverloadBackoff
+	// Only a refusal that names more than maxUnpacedRetryDelay indicates a shortage of CPU time. One for full judges does not.
+	maxUnpacedRetryDelay = 250 * time.Millisecond
 	// pacingTimeout is the time after the latest refusal at which pacing ends.
 	pacingTimeout = 10 * time.Second
 	// A call asks for its turn later by its age divided by ageDivisor, so the newest goes first, as in window.
@@ -27,6 +32,9 @@ type pacer struct {
 	// jitter is the factor of interval until the next attempt.
 	jitter   float64
 	refusers map[*endpoint]bool
+	// admissionCount is the decayed number of admissions at admittedAt.
+	admissionCount float64
+	admittedAt     time.Time
 }
 
 func newPacer(refusalQuorum int) *pacer {
@@ -45,7 +53,8 @@ func (p *pacer) reserveAttempt(startedAt time.Time) time.Duration {
 		p.interval = 0
 		clear(p.refusers)
 	}
-	if remaining := time.Duration(p.jitter*float64(p.interval)) - now.Sub(p.attemptedAt); p.interval > 0 && remaining > 0 {
+	interval := min(float64(p.interval), float64(maxOverloadBackoff)/(1+p.countRecentAdmissions()))
+	if remaining := time.Duration(p.jitter*interval) - now.Sub(p.attemptedAt); p.interval > 0 && remaining > 0 {
 		// An admission may shorten the interval meanwhile.
 		return min(remaining, congestionInterval) + min(now.Sub(startedAt)/ageDivisor, minOverloadBackoff)
 	}
@@ -66,7 +75,12 @@ func (p *pacer) recordAdmission() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	clear(p.refusers)
+	p.admissionCount, p.admittedAt = p.countRecentAdmissions()+1, time.Now()
 	if p.interval /= pacingDivisor; p.interval < minOverloadBackoff {
 		p.interval = 0
 	}
+}
+
+func (p *pacer) countRecentAdmissions() float64 {
+	return p.admissionCount * math.Exp(-float64(time.Since(p.admittedAt))/float64(admissionDecayTime))
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -12,7 +13,9 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/pilgrim-cloud/declog/internal/net/rpc"
 	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/server/load"
 )
 
 func TestRefusedCallsOfOneClientShareTheirBackoff(t *testing.T) {
@@ -26,7 +29,7 @@ func TestRefusedCallsOfOneClientShareTheirBackoff(t *testing.T) {
 				return honest()
 			}
 			refusalCount.Add(1)
-			return nil, newMockError(connect.CodeResourceExhausted)
+			return nil, rpc.NewRetryableError(connect.CodeResourceExhausted, errOverloaded, time.Second)
 		}
 		c := newInProcessClient(newMockLog(), slices.Repeat([]behavior{refuseDuringOverload}, 16)...)
 		var calls sync.WaitGroup
@@ -64,5 +67,38 @@ func TestPacingNeedsAQuorumOfRefusalsAndEndsWithAdmissions(t *testing.T) {
 			p.recordAdmission()
 		}
 		require.NoError(t, checkPacing(false))
+	})
+}
+
+func TestPacingPermitsTheRecentRateOfAdmissions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const admissionInterval = 150 * time.Millisecond
+		p := newPacer(1)
+		for range 100 {
+			time.Sleep(admissionInterval)
+			p.recordAdmission()
+		}
+		for index := range 10 {
+			p.recordRefusal(&endpoint{}, maxOverloadBackoff)
+			if time.Sleep(admissionInterval); p.reserveAttempt(time.Now()) > 0 {
+				t.Errorf("the attempt after refusal %d must wait for more than %v", index, admissionInterval)
+			}
+		}
+	})
+}
+
+func TestRefusalsForFullJudgesStartNoPacing(t *testing.T) {
+	getFixture()
+	synctest.Test(t, func(t *testing.T) {
+		gate := load.NewGate()
+		gate.SetLimits(load.Limits{MaxUnstored: 1})
+		overload, _ := errors.AsType[*load.OverloadError](gate.CheckClient("client"))
+		c := newInProcessClient(newMockLog(), func(context.Context, any, func() (any, error)) (any, error) {
+			return nil, rpc.NewRetryableError(connect.CodeResourceExhausted, overload, overload.RetryAfter)
+		})
+		_, err := c.Submit(newContext(t, 5*time.Second), newRequest("resource"))
+		if require.ErrorIs(t, err, context.DeadlineExceeded); c.pool.pacer.interval != 0 {
+			t.Errorf("interval is %v, expected 0", c.pool.pacer.interval)
+		}
 	})
 }
