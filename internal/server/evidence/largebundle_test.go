@@ -72,3 +72,17 @@ func TestPushesOfPeersWithLargerBudgetsLeaveRoomForTheRestOfTheProcess(t *testin
 		t.Errorf("pushes hold %d bytes, expected %d to %d", m.held.usedBytes, memoryBytes/3, memoryBytes-reservedBytes)
 	}
 }
+
+func TestOwnPushesAreLimitedAndPeersCannotPreventThem(t *testing.T) {
+	const memoryBytes, self = 512 << 20, 3
+	s := &Service{config: Config{Self: self}, memory: newMemory(memoryBytes, 16<<20, self+2)}
+	fillMemory(&s.memory, self, func() {})
+	s.memory.followHeap(-memoryBytes / 4)
+	pushCount := 0
+	for ; pushCount < 1000 && s.HasMemoryForPush(); pushCount++ {
+		s.memory.chargeReservation(reservation{account: self, size: 1 << 20, isOrdered: true})
+	}
+	if pushCount != 32 {
+		t.Errorf("%d pushes of 1 MiB were permitted, expected 32", pushCount)
+	}
+}

@@ -71,6 +71,12 @@ func (s *Service) Push(attempt *pb.Attempt, encoded *Encoded, recipients Recipie
 	})
 }
 
+// HasMemoryForPush reports whether this validator should admit a further bundle. Its own may always take a sixteenth of the budget, so peers cannot close its ingress.
+func (s *Service) HasMemoryForPush() bool {
+	self := s.config.Self
+	return s.memory.held.accountBytes[self] < s.memory.memoryBytes/16 || s.memory.hasCapacity(reservation{account: self, size: recordOverhead, isOrdered: true})
+}
+
 // HasOpenBatch reports whether the next push would share its messages with earlier ones.
 func (s *Service) HasOpenBatch() bool { return len(s.outgoing.pushes) > 0 }
 

@@ -88,6 +88,9 @@ func (in *Ingress) checkCapacity() error {
 	if err := in.checkWindow(); err != nil {
 		return err
 	}
+	if !in.config.Evidence.HasMemoryForPush() {
+		return &load.OverloadError{RetryAfter: time.Second / 4, Cause: "undecided bundles fill their share of memory_bytes"}
+	}
 	if in.unstoredBytes >= maxUnstoredBytes {
 		return &load.OverloadError{RetryAfter: time.Second / 4, Cause: fmt.Sprintf("%d bundles of %d bytes await storage", len(in.unstored), in.unstoredBytes)}
 	}
