@@ -23,19 +23,32 @@ Ending only the burst left two of five seeds of `TestFloodKeepsTheGoodputAndEnds
 
 Each waiting call also retried every 0.75 s. Under overload a client now backs off for up to 3 s, which saved about a third of the retries of 1,000 clients.
 
-**Still open.** 16 validators on 3 CPUs of a busy machine, with the generator on 3 others, decide about 230 per second. These runs show no clear gain in goodput:
+**Loops with many clients.** Traces and profiles of real processes with 1,000 clients showed four more.
 
-| Load | Decided in time per second, before | After |
-|---|---|---|
-| 16 clients, 2 and 4 times the capacity | 245 and 232 | 203 and 240, without the longer backoff |
-| 1,000 clients, 2 times | | 191, without the longer backoff |
-| 1,000 clients, 4 times | 135, with a generator that lagged by 4 s | 107 to 150 in close variants, with 1 to 6 leader changes |
+- The windows shrank in time, but each ingress still encoded the 200 submissions that it had queued, for up to 4 s. It now checks one against the current limits after a wait of 500 ms.
+- Nearly every client counted as quiet, and got four times the window. That now ends above a storage delay of 1.5 s.
+- A new client whose first request was slow opened up to five connections. It now opens three, and an ingress spaces handshakes.
+- Clients with few calls never fill their windows. While storage is slow, their calls now share one backoff, which halved the refusals.
 
-Four simultaneous pairs of runs on 2 CPUs each, with 1,000 clients at 600/s for 36 s, committed 1,288 to 2,188 proposals before and 1,445 to 2,670 after, with 0 to 5 and 2 leader changes.
-With 1,000 clients, handshakes and refused requests took about a quarter of the validators' CPU time, and a third of the decisions came after their call's timeout of 8 s.
-The failed run of `declog chaos` was repeated only with 16 validators at 120/s for 40 s, without a violation.
+The validators shared 2 CPUs of a busy machine, and the generator had 3 others. Each run lasted 30 s, and each call at most 8 s.
+
+| Validators, clients | Capacity | Offered | Decided in time (leader changes), before | After, with close variants |
+|---|---|---|---|---|
+| 8, 16 | About 245/s | 520/s | | 8,502 (0), 8,995 (0) |
+| | | 1,000/s | | 7,926 (1), 8,562 (1) |
+| 8, 1,000 | About 215/s | 440/s | 6,662 (1), 6,904 (3) | 6,672 (0) |
+| | | 880/s | 2,549 (6), 3,146 (0), 5,950 (2) | 5,318 (0), 5,459 (0) |
+| 16, 1,000 | About 125/s | 220/s | 3,917 (0) | 3,639 (0) |
+| | | 440/s | 671 (4) | 2,623 (0), 2,885 (0) |
+| | | 520/s | | 1,251 (2), 1,737 (0) |
+
+**Still open.** After the first 5 s, 16 clients get about 90% of the capacity in a fourfold flood. 1,000 clients get about 70% with 8 validators, and 20% to 55% with 16, which have an eighth of a CPU each.
+Connections and refusals take a quarter of the CPU time, and few proposals commit while all clients connect. A load just above the capacity, 250/s, decided 7% less than before in one pair of runs.
+The failed run of `declog chaos` was repeated only with 16 validators, without a violation.
 
 **Tests.** `TestWindowAdmitsNoFullBurstSoonAfterACongestion`, `TestStragglersCauseNeitherLatencyNorMuchWork`, `TestOnsetOfAFloodKeepsTheGoodputOfVerySlowCPUs` and
-`TestBackoffIsLongOnlyIfManyValidatorsAreOverloaded`. `TestRefusedCallAtMostDoublesTheRequests` is expected to fail.
+`TestBackoffIsLongOnlyIfManyValidatorsAreOverloaded`; `congestion_test.go` in `load`, `handshakes_test.go` in `api` and `pacer_test.go` in `client`.
+`TestRefusedCallAtMostDoublesTheRequests` is expected to fail.
 
-**Cost.** For 15 s after a congestion, or after a wait of 500 ms for the CPU, part of a burst gets a retryable error. A refused call can resume 3 s after an overload instead of 1 s.
+**Cost.** For 15 s after a congestion, or after a wait of 500 ms for the CPU, part of a burst gets a retryable error. A refused call can resume 3 s after an overload instead of 1 s, and its client's other calls follow it.
+A new client whose first two validators are silent asks a third after 400 ms instead of 100 ms.

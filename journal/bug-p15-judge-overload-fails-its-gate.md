@@ -12,6 +12,9 @@ Except for one member of a later burst, every other proposal after the flood too
 All six runs, with seeds 1, 2, 4 and three times 3, passed the gate. The first with seed 3 missed `normal_after_ms`.
 It was not recorded; in a repetition, the last burst ended 0.1 s before the row did. A proposal that needs a second judge call can take longer than the 14 s that the row waits.
 
+**A wrong divisor.** The judges' capacity ignored domains without panels. Once calibration gave `access` none, the row reported a goodput of 0.80 at about the same rate of commits.
+Goodput now counts every validator for such a domain (`TestGoodputCountsDomainsWithoutPanels`). The offered load still follows the higher estimate, and is unchanged.
+
 **Still open.** Quiet clients are admitted during a flood, and an ingress now encodes the clients' submissions in turn. But when CPU time is short, they share the flood's long rounds
 and its queues for storage and checks. In one run at up to four times the capacity, their p99 was 3.2 s, against 5.1 s before.
 

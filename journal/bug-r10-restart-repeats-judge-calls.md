@@ -10,3 +10,5 @@ Found by a model that tested the operator's tools.
 A fix needs agents that keep a call's result across the validator's restart, which changes the judge protocol.
 
 **Test.** `TestRollingRestartDoesNotRepeatJudgeCalls`, as an expected failure.
+
+**Cost.** None.

@@ -9,8 +9,9 @@ Found by a model that tested the fixes of N84 and Z1. SB1 is fixed, and the othe
 **Cause.** Admission ignores a validator that commits do not need, so only its limit on held evidence protected it, and that was three quarters of the budget. It also read and scanned large bundles that it then refused.
 
 **Fix.** A fixed limit of half still peaked at 643 MiB. The limit now follows the live heap. No bundle is pulled that would be dropped, and the limit on pending bundles is checked before the body is read.
+Bundles of 500 KB still reached 698 MiB once, and the validator's own ingress ignored that limit. It now refuses, and three runs peaked at 447, 455 and 538 MiB. The remaining excess belongs to SB3.
 
-**Test.** `TestPushesOfPeersWithLargerBudgetsLeaveRoomForTheRestOfTheProcess`.
+**Tests.** `TestPushesOfPeersWithLargerBudgetsLeaveRoomForTheRestOfTheProcess` and `TestOwnPushesAreLimitedAndPeersCannotPreventThem`.
 
 ## SB3
 

@@ -11,6 +11,8 @@ A client whose other endpoints were down stalled in the same way.
 
 **Fix.** While the window is limited and no other endpoint is healthy, a waiting upload asks its own ingress whether the proposal is stored. That lookup never causes another upload.
 
+That restart test still misses its load on starved CPUs, for another reason: most of its proposals are refused by design, so its client is throttled before it has sent enough.
+
 **Test.** `TestStoredProposalsReleaseTheWindowWithOneUsableEndpoint`. Without the fix, 4 of its 100 proposals are stored.
 
 **Cost.** During an overload, such a client sends one lookup per proposal after 100 ms, and further ones at doubling intervals of up to 1 s.

@@ -62,6 +62,9 @@ type Load struct {
 	// HasController gives the first generator no clients, so that their retries cannot delay a step. It is off
 	// because it needs a further process. Turn it on for faults at a high rate; see journal/fault-table.md.
 	HasController bool
+
+	// goodputCapacity, if not 0, replaces Capacity as the divisor of goodput. It is lower if only some domains have panels.
+	goodputCapacity float64
 }
 
 // GenerateArrivals returns this generator's part of the reference load, which docs/reference/benchmarks.md describes.

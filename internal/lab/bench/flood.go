@@ -7,6 +7,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/lab/scenario"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
@@ -36,21 +37,31 @@ func (l Load) listFloods() (floods []flood) {
 	return floods
 }
 
-// FitToCapacity sets Capacity to the rate against which goodput is measured. If the scenario has a flood,
-// that is the lower of the validators' and the judges' capacity, and Rate falls to at most half of it.
+// FitToCapacity sets Capacity to Rate. If the scenario has a flood,
+// it is the lower of the validators' and the judges' capacity, and Rate falls to at most half of it.
 func (l *Load) FitToCapacity(log *genesis.Log) {
 	if len(l.listFloods()) == 0 {
 		l.Capacity = l.Rate
 		return
 	}
-	l.Capacity = min(cmp.Or(l.Capacity, l.Rate), l.Scenario.Judge.GetCallCapacity()/getPanelShare(log))
+	l.Capacity = min(cmp.Or(l.Capacity, l.Rate), l.Scenario.Judge.GetCallCapacity()/getPanelShare(log, log.Configuration.GetProfiles()...))
+	l.goodputCapacity = min(l.Capacity, l.Scenario.Judge.GetCallCapacity()/getJudgeShare(log))
 	l.Rate = min(l.Rate, l.Capacity/2)
 }
 
-// getPanelShare returns the mean share of the validators that judge a proposal first.
-func getPanelShare(log *genesis.Log) float64 {
+// getJudgeShare returns the mean share of the validators that judge a proposal first. In a domain without panels, all do.
+func getJudgeShare(log *genesis.Log) (share float64) {
+	profiles := log.Configuration.GetProfiles()
+	for _, profile := range profiles {
+		share += getPanelShare(log, profile)
+	}
+	return cmp.Or(share/float64(max(len(profiles), 1)), 1)
+}
+
+// getPanelShare returns the mean share of the validators in the panels of profiles, or 1 if there is none.
+func getPanelShare(log *genesis.Log, profiles ...*pb.Profile) float64 {
 	memberCount, panelCount := 0, 0
-	for _, profile := range log.Configuration.GetProfiles() {
+	for _, profile := range profiles {
 		for _, encoded := range profile.GetPanels().GetMembers() {
 			members, _ := validatorset.Decode(encoded, len(log.Validators)) // genesis.New has decoded it.
 			memberCount, panelCount = memberCount+members.Count(), panelCount+1

@@ -1,22 +1,23 @@
 package bench
 
 import (
-	"fmt"
 	"testing"
+	"time"
 
 	"github.com/pilgrim-cloud/declog/genesis"
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
+	"github.com/pilgrim-cloud/declog/internal/lab/scenario"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
-func TestPanelShareCountsDomainsWithoutPanels(t *testing.T) {
+func TestGoodputCountsDomainsWithoutPanels(t *testing.T) {
 	log, _ := newLogAndKeys(1)
 	panels := &pb.PanelSet{Members: [][]byte{validatorset.NewRange(len(log.Validators) / 2).Encode()}}
 	configuration := &pb.Configuration{Profiles: []*pb.Profile{{Panels: panels}, {}}}
-	var violation error
-	if share := getPanelShare(&genesis.Log{Validators: log.Validators, Configuration: configuration}); share != 0.75 {
-		violation = fmt.Errorf("share is %v, expected 0.75", share)
+	load := Load{Rate: 100, Duration: time.Minute, Scenario: require.Value(scenario.Load("judge-overload"))}
+	load.FitToCapacity(&genesis.Log{Validators: log.Validators, Configuration: configuration})
+	if callRate, divisor := load.Scenario.Judge.GetCallCapacity(), load.buildTimeline().Capacity; divisor != callRate/0.75 || load.Capacity != callRate/0.5 {
+		t.Errorf("the divisor of goodput is %v and Capacity is %v, expected %v and %v", divisor, load.Capacity, callRate/0.75, callRate/0.5)
 	}
-	knownbug.ExpectFailure(t, "P15", violation)
 }

@@ -32,7 +32,7 @@ type Timeline struct {
 
 func (l Load) buildTimeline() Timeline {
 	steps := l.Scenario.Steps
-	t := Timeline{HasSteps: len(steps) > 0, Goodput: Window{l.Duration / 2, l.Duration}, Capacity: l.Capacity}
+	t := Timeline{HasSteps: len(steps) > 0, Goodput: Window{l.Duration / 2, l.Duration}, Capacity: cmp.Or(l.goodputCapacity, l.Capacity)}
 	for _, step := range steps {
 		if offset := step.GetOffset(l.Duration); offset > t.Recovery.To {
 			t.Recovery = Window{t.Recovery.To, offset}
