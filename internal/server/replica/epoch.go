@@ -23,10 +23,10 @@ type Departed struct {
 }
 
 // isAllowedFromDeparted reports whether a member handles message from a departed validator, which only serves its data
-// and asks which rationales it must withhold.
+// and asks which rationales it must withhold. The archive refuses its requests for other sets.
 func isAllowedFromDeparted(message *pb.PeerMessage) bool {
 	return message.GetEvidence() != nil || message.GetArchive().GetReadResponse() != nil ||
-		message.GetArchive().GetReadRequest().GetRationaleSet() == pb.RationaleSet_RATIONALE_SET_WITHHELD
+		message.GetArchive().GetReadRequest().GetRationaleSet() != pb.RationaleSet_RATIONALE_SET_UNSPECIFIED
 }
 
 // StartDeparted uses the log, store, bucket, scheduler, network and logger of config. Self is an index in Log.ListPeers.

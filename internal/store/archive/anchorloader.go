@@ -113,21 +113,6 @@ func (l *anchorLoader) adoptConfirmed() {
 	}
 }
 
-// listConfirmedValues returns the values that more than liarCount of anchors have, compared by their encoding.
-func listConfirmedValues[T any](anchors []*pb.ArchiveAnchor, liarCount int, listValues func(*pb.ArchiveAnchor) []T, encodeValue func(T) []byte) (confirmed []T) {
-	anchorIndexes := map[string][]int{}
-	for index, anchor := range anchors {
-		for _, value := range listValues(anchor) {
-			if key := string(encodeValue(value)); !slices.Contains(anchorIndexes[key], index) {
-				if anchorIndexes[key] = append(anchorIndexes[key], index); len(anchorIndexes[key]) == liarCount+1 {
-					confirmed = append(confirmed, value)
-				}
-			}
-		}
-	}
-	return confirmed
-}
-
 // adoptCatalog ignores a catalog that is no later than the backup's or the adopted one.
 func (l *anchorLoader) adoptCatalog(catalog Catalog) {
 	later := &l.env.laterAnchor

@@ -27,29 +27,54 @@ func (s *rationaleServer) serveSuccessor(request *pb.SegmentReadRequest, respons
 					s.env.Logger.Warn("rationales cannot be handed over", "height", request.GetOffset(), "error", err)
 				}
 			}, done)
-		case request.GetRationaleSet() == pb.RationaleSet_RATIONALE_SET_SPOOLED:
-			s.env.Scheduler.RunJob(runloop.PoolDisk, func() {
-				if err := s.readSpooledPart(request, withheld, response); err != nil {
-					s.env.Logger.Warn("rationales cannot be handed over", "segment", request.GetNumber(), "error", err)
-				}
-			}, done)
 		default:
-			key := formatRationaleKey(s.env.Log.ID, request.GetNumber(), int(request.GetOffset()), s.env.formatSetSuffix(request.GetRationaleSet()))
-			s.env.Scheduler.RunJob(runloop.PoolArchive, func() {
-				packed, err := s.env.Bucket.Get(key)
-				if response.IsPartAbsent = errors.Is(err, fs.ErrNotExist); err == nil {
-					fillArchivedPart(packed, request.GetTextOffset(), withheld, response)
-				}
-			}, done)
+			s.serveArchivedPart(request, withheld, response, done)
 		}
 	})
 }
 
-func (s *rationaleServer) readSpooledPart(request *pb.SegmentReadRequest, withheld []numberRange, response *pb.SegmentReadResponse) error {
+// serveArchivedPart serves a part from the spool or the object store. A malformed one counts as empty.
+func (s *rationaleServer) serveArchivedPart(request *pb.SegmentReadRequest, withheld []numberRange, response *pb.SegmentReadResponse, done func()) {
+	var packed []byte
+	var err error
+	part := &pb.RationaleList{}
+	finish := func(withheldDigests map[string]bool, err error) {
+		if err != nil {
+			done()
+			return
+		}
+		s.env.Scheduler.RunJob(runloop.PoolDisk, func() {
+			fillArchivedPart(packed, part, request.GetTextOffset(), func(index uint64) bool { return isTextWithheld(part, index, withheld, withheldDigests) }, response)
+		}, done)
+	}
+	pool, isSpooled := runloop.PoolArchive, request.GetRationaleSet() == pb.RationaleSet_RATIONALE_SET_SPOOLED
+	if isSpooled { // The object store may hang.
+		pool = runloop.PoolDisk
+	}
+	s.env.Scheduler.RunJob(pool, func() {
+		if isSpooled {
+			packed, err = s.readSpooledPart(request, response)
+		} else {
+			packed, err = s.env.Bucket.Get(formatRationaleKey(s.env.Log.ID, request.GetNumber(), int(request.GetOffset()), s.env.formatSetSuffix(request.GetRationaleSet())))
+		}
+		if response.IsPartAbsent = errors.Is(err, fs.ErrNotExist); unpackMessage(packed, part) != nil {
+			part.Reset()
+		}
+	}, func() {
+		if len(withheld) > 0 && !hasAttemptHeights(part) {
+			s.withheld.fetchDigests(request.GetNumber(), finish)
+		} else {
+			finish(nil, err)
+		}
+	})
+}
+
+// readSpooledPart also sets next_segment of response.
+func (s *rationaleServer) readSpooledPart(request *pb.SegmentReadRequest, response *pb.SegmentReadResponse) ([]byte, error) {
 	spool := s.env.Store.GetRationaleSpool()
 	parts, err := listSpooledParts(spool)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	var keys []string
 	response.NextSegment = math.MaxUint64
@@ -60,26 +85,15 @@ func (s *rationaleServer) readSpooledPart(request *pb.SegmentReadRequest, withhe
 			response.NextSegment = min(response.NextSegment, part.segmentNumber)
 		}
 	}
-	if response.IsPartAbsent = request.GetOffset() >= uint64(len(keys)); response.IsPartAbsent {
-		return nil
+	if request.GetOffset() >= uint64(len(keys)) {
+		return nil, fs.ErrNotExist
 	}
-	packed, err := spool.Get(keys[request.GetOffset()])
-	if err == nil {
-		fillArchivedPart(packed, request.GetTextOffset(), withheld, response)
-	}
-	return err
+	return spool.Get(keys[request.GetOffset()])
 }
 
-// fillArchivedPart fills in response with as many texts from textOffset on as a part can have, except the withheld ones.
-// After any redaction that excludes a whole part without attempt_heights, which the successor restores from shards.
-// The result can be an empty part, because an absent one would end the set.
-func fillArchivedPart(packed []byte, textOffset uint64, withheld []numberRange, response *pb.SegmentReadResponse) {
-	if part := new(pb.RationaleList); unpackMessage(packed, part) == nil {
-		response.Data, response.NextTextOffset = selectTexts(packed, part, textOffset, func(index uint64) bool {
-			return len(withheld) > 0 && (!hasAttemptHeights(part) || containsNumber(withheld, part.AttemptHeights[index]))
-		})
-	}
-	if response.Data == nil {
+// fillArchivedPart fills in response with the result of selectTexts. That can be an empty part, because an absent one would end the set.
+func fillArchivedPart(packed []byte, part *pb.RationaleList, textOffset uint64, isWithheld func(index uint64) bool, response *pb.SegmentReadResponse) {
+	if response.Data, response.NextTextOffset = selectTexts(packed, part, textOffset, isWithheld); response.Data == nil {
 		response.Data = packRationales(nil)
 	}
 }

@@ -1,6 +1,8 @@
 package archive
 
 import (
+	"slices"
+
 	"github.com/pilgrim-cloud/declog/internal/net/hedge"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/validatorset"
@@ -49,4 +51,19 @@ func (f *fetcher) queryCommittee(request *pb.SegmentReadRequest, answerCount int
 		}
 	}
 	f.startQuery(request, query)
+}
+
+// listConfirmedValues returns the values that more than liarCount of answers have, compared by their encoding.
+func listConfirmedValues[A, T any](answers []A, liarCount int, listValues func(A) []T, encodeValue func(T) []byte) (confirmed []T) {
+	answerIndexes := map[string][]int{}
+	for index, answer := range answers {
+		for _, value := range listValues(answer) {
+			if key := string(encodeValue(value)); !slices.Contains(answerIndexes[key], index) {
+				if answerIndexes[key] = append(answerIndexes[key], index); len(answerIndexes[key]) == liarCount+1 {
+					confirmed = append(confirmed, value)
+				}
+			}
+		}
+	}
+	return confirmed
 }

@@ -24,32 +24,49 @@ func (s *rationaleServer) encodeSegment(number uint64, redacted []*pb.WithheldBu
 		if err != nil {
 			done(nil, err)
 		} else {
-			s.encodeUnredacted(segment, ranges, encodedSegmentKey{number: number, redactedCount: len(redacted)}, done)
+			s.encodeUnredacted(number, ranges, redacted, nil, done)
 		}
 	})
 }
 
 var errNeedsDigests = errors.New("a part without attempt_heights needs the digests of the redacted votes")
 
-// encodeUnredacted reads the blocks of segment only if a part needs them. key is that of redactedDigests.
-func (s *rationaleServer) encodeUnredacted(segment *pb.Segment, ranges []redactedVotes, key encodedSegmentKey, done func([][]*pb.RationaleShard, error)) {
+// encodeUnredacted reads the blocks of segment number only if digests is nil and a part needs it.
+func (s *rationaleServer) encodeUnredacted(number uint64, ranges []redactedVotes, redacted []*pb.WithheldBundle, digests map[string]bool, done func([][]*pb.RationaleShard, error)) {
 	var parts [][]*pb.RationaleShard
 	var err error
-	digests, _ := s.redactedDigests.Get(key)
-	s.env.Scheduler.RunJob(runloop.PoolArchive, func() { parts, err = s.encodeParts(segment.GetNumber(), ranges, digests) }, func() {
+	s.env.Scheduler.RunJob(runloop.PoolArchive, func() { parts, err = s.encodeParts(number, ranges, digests) }, func() {
 		if !errors.Is(err, errNeedsDigests) {
 			done(parts, err)
 			return
 		}
-		runRead(s.readers, func(r *Reader) (map[string]bool, error) { return r.collectRedactedDigests(segment, ranges) }, func(digests map[string]bool, err error) {
+		s.loadRedactedDigests(number, redacted, func(digests map[string]bool, err error) {
 			if err != nil {
 				done(nil, err)
-				return
+			} else {
+				s.encodeUnredacted(number, ranges, redacted, digests, done)
 			}
-			s.redactedDigests.Add(key, digests)
-			s.encodeUnredacted(segment, ranges, key, done)
 		})
 	})
+}
+
+// loadRedactedDigests is collectRedactedDigests with a cache.
+func (s *rationaleServer) loadRedactedDigests(number uint64, redacted []*pb.WithheldBundle, done func(map[string]bool, error)) {
+	key := encodedSegmentKey{number: number, redactedCount: len(redacted)}
+	runRead(s.readers, func(r *Reader) (map[string]bool, error) {
+		if digests, isCached := s.redactedDigests.Get(key); isCached {
+			return digests, nil
+		}
+		segment, ranges, err := r.findRedactedHeights(number, redacted)
+		if err != nil || len(ranges) == 0 {
+			return map[string]bool{}, err
+		}
+		digests, err := r.collectRedactedDigests(segment, ranges)
+		if err == nil {
+			s.redactedDigests.Add(key, digests)
+		}
+		return digests, err
+	}, done)
 }
 
 // isSpooled reports whether a part of the segment may await its upload.

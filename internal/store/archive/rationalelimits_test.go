@@ -46,7 +46,7 @@ func TestOversizedPartIsHandedOver(t *testing.T) {
 	var received [][]byte
 	for textOffset, hasNext := uint64(0), true; hasNext; hasNext = textOffset > 0 {
 		response, part := &pb.SegmentReadResponse{}, &pb.RationaleList{}
-		fillArchivedPart(packRationales(texts), textOffset, nil, response)
+		fillArchivedPart(packRationales(texts), &pb.RationaleList{Texts: texts}, textOffset, func(uint64) bool { return false }, response)
 		if require.NoError(t, unpackMessage(response.GetData(), part)); len(response.GetData()) > maxPackedPartBytes || len(part.GetTexts()) == 0 {
 			t.Fatalf("the response has %d texts in %d bytes, expected some in at most %d", len(part.GetTexts()), len(response.GetData()), maxPackedPartBytes)
 		}

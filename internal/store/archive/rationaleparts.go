@@ -51,16 +51,22 @@ func selectTexts(packed []byte, part *pb.RationaleList, firstIndex uint64, isWit
 	return builder.packTexts(), nextIndex
 }
 
-// splitUnredacted returns packed parts with the texts of part, except those of the votes in ranges.
-// Only redactedDigests applies to a part without attempt_heights.
-func splitUnredacted(packed []byte, part *pb.RationaleList, ranges []redactedVotes, redactedDigests map[string]bool) (parts [][]byte) {
-	isRedacted := func(index uint64) bool {
-		if hasAttemptHeights(part) {
-			return slices.ContainsFunc(ranges, func(votes redactedVotes) bool { return votes.contains(part.AttemptHeights[index]) })
-		}
-		digest := sha256.Sum256(part.Texts[index])
-		return redactedDigests[string(digest[:])]
+// isTextWithheld applies withheldDigests only to a part without attempt_heights.
+func isTextWithheld(part *pb.RationaleList, index uint64, withheldHeights []numberRange, withheldDigests map[string]bool) bool {
+	if hasAttemptHeights(part) {
+		return containsNumber(withheldHeights, part.AttemptHeights[index])
 	}
+	digest := sha256.Sum256(part.Texts[index])
+	return withheldDigests[string(digest[:])]
+}
+
+// splitUnredacted returns packed parts with the texts of part, except those of the votes in ranges.
+func splitUnredacted(packed []byte, part *pb.RationaleList, ranges []redactedVotes, redactedDigests map[string]bool) (parts [][]byte) {
+	var heights []numberRange
+	for _, votes := range ranges {
+		heights = append(heights, votes.numberRange)
+	}
+	isRedacted := func(index uint64) bool { return isTextWithheld(part, index, heights, redactedDigests) }
 	for index, hasNext := uint64(0), true; hasNext; hasNext = index > 0 {
 		var selected []byte
 		if selected, index = selectTexts(packed, part, index, isRedacted); selected != nil {

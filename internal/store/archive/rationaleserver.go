@@ -50,7 +50,7 @@ func (s *rationaleServer) mayServe(peer int, request *pb.SegmentReadRequest) boo
 	switch set, isValidPart := request.GetRationaleSet(), request.GetOffset() < maxCustodianParts; {
 	case s.env.isDeparted():
 		return peer == s.env.findSuccessor(s.env.Self) && (set == pb.RationaleSet_RATIONALE_SET_HOT || isValidPart && slices.Contains(slices.Concat(spooledSets, custodySets), set))
-	case set == pb.RationaleSet_RATIONALE_SET_WITHHELD:
+	case set == pb.RationaleSet_RATIONALE_SET_WITHHELD || set == pb.RationaleSet_RATIONALE_SET_WITHHELD_DIGESTS:
 		return true
 	case peer >= s.env.Log.Committee.GetSize() || !isValidPart:
 		return false
@@ -97,9 +97,12 @@ func (s *rationaleServer) serveFirstRequest() {
 			s.serveFirstRequest()
 		}
 	}
-	if current.request.GetRationaleSet() == pb.RationaleSet_RATIONALE_SET_HELD {
+	switch current.request.GetRationaleSet() {
+	case pb.RationaleSet_RATIONALE_SET_HELD:
 		s.serveRestorer(current)
-	} else {
+	case pb.RationaleSet_RATIONALE_SET_WITHHELD_DIGESTS:
+		s.serveWithheldDigests(current)
+	default:
 		s.serveCollector(current)
 	}
 }

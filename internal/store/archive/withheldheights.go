@@ -1,6 +1,8 @@
 package archive
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -46,10 +48,47 @@ func (w *withheldHeights) fetchRanges(redactedCount uint64, done func([]numberRa
 	})
 }
 
-// serveWithheldHeights answers withheldHeights.fetchRanges. A member that is not caught up may lack redactions.
+// fetchDigests is fetchRanges for a part of segment number that has no attempt_heights.
+func (w *withheldHeights) fetchDigests(number uint64, done func(map[string]bool, error)) {
+	var lists []*pb.DigestList
+	request := &pb.SegmentReadRequest{RationaleSet: pb.RationaleSet_RATIONALE_SET_WITHHELD_DIGESTS, Number: number, RedactedCount: w.redactedCount}
+	w.fetcher.queryCommittee(request, w.fetcher.env.countQuorum(), func(response *pb.SegmentReadResponse) bool {
+		lists = append(lists, response.GetWithheldDigests())
+		return response.GetWithheldDigests() != nil
+	}, func(err error) {
+		digests := map[string]bool{}
+		for _, digest := range listConfirmedValues(lists, w.fetcher.env.Log.ByzantineCount, (*pb.DigestList).GetDigests, func(digest []byte) []byte { return digest }) {
+			digests[string(digest)] = true
+		}
+		done(digests, err)
+	})
+}
+
+func (s *rationaleServer) mayLackRedactions(request *pb.SegmentReadRequest) bool {
+	return !s.isCaughtUp || request.GetRedactedCount() > uint64(s.env.countRedactedBundles())
+}
+
+// serveWithheldDigests answers withheldHeights.fetchDigests.
+func (s *rationaleServer) serveWithheldDigests(current shardRequest) {
+	if s.mayLackRedactions(current.request) {
+		current.done()
+		return
+	}
+	s.loadRedactedDigests(current.request.GetNumber(), s.env.Store.GetRedactions().ListBundles(), func(digests map[string]bool, err error) {
+		if err == nil {
+			current.response.WithheldDigests = &pb.DigestList{}
+			for _, digest := range slices.Sorted(maps.Keys(digests)) {
+				current.response.WithheldDigests.Digests = append(current.response.WithheldDigests.Digests, []byte(digest))
+			}
+		}
+		current.done()
+	})
+}
+
+// serveWithheldHeights answers withheldHeights.fetchRanges.
 func (s *rationaleServer) serveWithheldHeights(current shardRequest) {
 	redacted := s.env.Store.GetRedactions().ListBundles()
-	if !s.isCaughtUp || current.request.GetRedactedCount() > uint64(len(redacted)) {
+	if s.mayLackRedactions(current.request) {
 		current.done()
 		return
 	}

@@ -46,3 +46,20 @@ func TestWithheldHeightsNeedAQuorumThatIsCaughtUp(t *testing.T) {
 		t.Errorf("fetchRanges returned error %v, expected ErrUnavailable", err)
 	}
 }
+
+func TestPartOfAnEarlierReleaseIsHandedOverWithoutItsRedactedText(t *testing.T) {
+	t.Parallel()
+	v := newDispersedCluster(t, 4)
+	_, entries := v.cluster.getModel()
+	v.redactEntries(entries[0])
+	v.advanceFor(10 * time.Second)
+	departed, response, part := v.services[0], &pb.SegmentReadResponse{}, &pb.RationaleList{}
+	require.Value(departed.env.putRationalePart(0, 0, "", packRationales([][]byte{makeRationale(0), []byte("other")})))
+	departed.env.Store = v.cluster.nodes[0].openEmptyStore()
+	departed.server.rationales.serveSuccessor(&pb.SegmentReadRequest{RationaleSet: pb.RationaleSet_RATIONALE_SET_UNOWNED}, response, func() {})
+	v.runFor(time.Second)
+	require.NoError(t, unpackMessage(response.GetData(), part))
+	if texts := part.GetTexts(); len(texts) != 1 || string(texts[0]) != "other" {
+		t.Errorf("the part has the texts %q, expected all but that of entry 0", texts)
+	}
+}

@@ -43,33 +43,37 @@ const (
 	RationaleSet_RATIONALE_SET_WITHHELD RationaleSet = 8
 	// In the spool of a departed validator, which uploads nothing.
 	RationaleSet_RATIONALE_SET_SPOOLED RationaleSet = 9
+	// A departed validator asks a member for the withheld_digests of a segment.
+	RationaleSet_RATIONALE_SET_WITHHELD_DIGESTS RationaleSet = 10
 )
 
 // Enum value maps for RationaleSet.
 var (
 	RationaleSet_name = map[int32]string{
-		0: "RATIONALE_SET_UNSPECIFIED",
-		1: "RATIONALE_SET_OWN",
-		2: "RATIONALE_SET_UNOWNED",
-		3: "RATIONALE_SET_ENCODED",
-		4: "RATIONALE_SET_RESTORED",
-		5: "RATIONALE_SET_HOT",
-		6: "RATIONALE_SET_HELD",
-		7: "RATIONALE_SET_REVISED",
-		8: "RATIONALE_SET_WITHHELD",
-		9: "RATIONALE_SET_SPOOLED",
+		0:  "RATIONALE_SET_UNSPECIFIED",
+		1:  "RATIONALE_SET_OWN",
+		2:  "RATIONALE_SET_UNOWNED",
+		3:  "RATIONALE_SET_ENCODED",
+		4:  "RATIONALE_SET_RESTORED",
+		5:  "RATIONALE_SET_HOT",
+		6:  "RATIONALE_SET_HELD",
+		7:  "RATIONALE_SET_REVISED",
+		8:  "RATIONALE_SET_WITHHELD",
+		9:  "RATIONALE_SET_SPOOLED",
+		10: "RATIONALE_SET_WITHHELD_DIGESTS",
 	}
 	RationaleSet_value = map[string]int32{
-		"RATIONALE_SET_UNSPECIFIED": 0,
-		"RATIONALE_SET_OWN":         1,
-		"RATIONALE_SET_UNOWNED":     2,
-		"RATIONALE_SET_ENCODED":     3,
-		"RATIONALE_SET_RESTORED":    4,
-		"RATIONALE_SET_HOT":         5,
-		"RATIONALE_SET_HELD":        6,
-		"RATIONALE_SET_REVISED":     7,
-		"RATIONALE_SET_WITHHELD":    8,
-		"RATIONALE_SET_SPOOLED":     9,
+		"RATIONALE_SET_UNSPECIFIED":      0,
+		"RATIONALE_SET_OWN":              1,
+		"RATIONALE_SET_UNOWNED":          2,
+		"RATIONALE_SET_ENCODED":          3,
+		"RATIONALE_SET_RESTORED":         4,
+		"RATIONALE_SET_HOT":              5,
+		"RATIONALE_SET_HELD":             6,
+		"RATIONALE_SET_REVISED":          7,
+		"RATIONALE_SET_WITHHELD":         8,
+		"RATIONALE_SET_SPOOLED":          9,
+		"RATIONALE_SET_WITHHELD_DIGESTS": 10,
 	}
 )
 
@@ -1395,9 +1399,11 @@ type SegmentReadResponse struct {
 	// With RATIONALE_SET_HOT, the receiver's highest block.
 	HighestHeight uint64 `protobuf:"varint,13,opt,name=highest_height,json=highestHeight,proto3" json:"highest_height,omitempty"`
 	// With RATIONALE_SET_SPOOLED, the next segment with a part, or the maximum value.
-	NextSegment   uint64 `protobuf:"varint,14,opt,name=next_segment,json=nextSegment,proto3" json:"next_segment,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NextSegment uint64 `protobuf:"varint,14,opt,name=next_segment,json=nextSegment,proto3" json:"next_segment,omitempty"`
+	// With RATIONALE_SET_WITHHELD_DIGESTS, the rationale digests of the votes on withheld_heights.
+	WithheldDigests *DigestList `protobuf:"bytes,15,opt,name=withheld_digests,json=withheldDigests,proto3" json:"withheld_digests,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SegmentReadResponse) Reset() {
@@ -1528,6 +1534,57 @@ func (x *SegmentReadResponse) GetNextSegment() uint64 {
 	return 0
 }
 
+func (x *SegmentReadResponse) GetWithheldDigests() *DigestList {
+	if x != nil {
+		return x.WithheldDigests
+	}
+	return nil
+}
+
+type DigestList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Digests       [][]byte               `protobuf:"bytes,1,rep,name=digests,proto3" json:"digests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DigestList) Reset() {
+	*x = DigestList{}
+	mi := &file_declog_v1_archive_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DigestList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DigestList) ProtoMessage() {}
+
+func (x *DigestList) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_archive_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DigestList.ProtoReflect.Descriptor instead.
+func (*DigestList) Descriptor() ([]byte, []int) {
+	return file_declog_v1_archive_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *DigestList) GetDigests() [][]byte {
+	if x != nil {
+		return x.Digests
+	}
+	return nil
+}
+
 type RangeList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ranges        []*IndexRange          `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
@@ -1537,7 +1594,7 @@ type RangeList struct {
 
 func (x *RangeList) Reset() {
 	*x = RangeList{}
-	mi := &file_declog_v1_archive_proto_msgTypes[17]
+	mi := &file_declog_v1_archive_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +1606,7 @@ func (x *RangeList) String() string {
 func (*RangeList) ProtoMessage() {}
 
 func (x *RangeList) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_archive_proto_msgTypes[17]
+	mi := &file_declog_v1_archive_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +1619,7 @@ func (x *RangeList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeList.ProtoReflect.Descriptor instead.
 func (*RangeList) Descriptor() ([]byte, []int) {
-	return file_declog_v1_archive_proto_rawDescGZIP(), []int{17}
+	return file_declog_v1_archive_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RangeList) GetRanges() []*IndexRange {
@@ -1585,7 +1642,7 @@ type Holdings struct {
 
 func (x *Holdings) Reset() {
 	*x = Holdings{}
-	mi := &file_declog_v1_archive_proto_msgTypes[18]
+	mi := &file_declog_v1_archive_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1597,7 +1654,7 @@ func (x *Holdings) String() string {
 func (*Holdings) ProtoMessage() {}
 
 func (x *Holdings) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_archive_proto_msgTypes[18]
+	mi := &file_declog_v1_archive_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1610,7 +1667,7 @@ func (x *Holdings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holdings.ProtoReflect.Descriptor instead.
 func (*Holdings) Descriptor() ([]byte, []int) {
-	return file_declog_v1_archive_proto_rawDescGZIP(), []int{18}
+	return file_declog_v1_archive_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Holdings) GetMissingSegments() []*IndexRange {
@@ -1663,7 +1720,7 @@ type ArchiveStatus struct {
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_declog_v1_archive_proto_msgTypes[19]
+	mi := &file_declog_v1_archive_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1675,7 +1732,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_archive_proto_msgTypes[19]
+	mi := &file_declog_v1_archive_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1688,7 +1745,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_declog_v1_archive_proto_rawDescGZIP(), []int{19}
+	return file_declog_v1_archive_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ArchiveStatus) GetSealedSegments() uint64 {
@@ -1828,7 +1885,7 @@ type SearchQuery struct {
 
 func (x *SearchQuery) Reset() {
 	*x = SearchQuery{}
-	mi := &file_declog_v1_archive_proto_msgTypes[20]
+	mi := &file_declog_v1_archive_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1840,7 +1897,7 @@ func (x *SearchQuery) String() string {
 func (*SearchQuery) ProtoMessage() {}
 
 func (x *SearchQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_archive_proto_msgTypes[20]
+	mi := &file_declog_v1_archive_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1853,7 +1910,7 @@ func (x *SearchQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchQuery.ProtoReflect.Descriptor instead.
 func (*SearchQuery) Descriptor() ([]byte, []int) {
-	return file_declog_v1_archive_proto_rawDescGZIP(), []int{20}
+	return file_declog_v1_archive_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SearchQuery) GetProposalId() []byte {
@@ -2061,7 +2118,7 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\aballots\x18\x11 \x03(\v2\x17.declog.v1.SignedBallotR\aballots\x12'\n" +
 	"\x0frequests_anchor\x18\x12 \x01(\bR\x0erequestsAnchorB\f\n" +
 	"\n" +
-	"_custodian\"\xcc\x04\n" +
+	"_custodian\"\x8e\x05\n" +
 	"\x13SegmentReadResponse\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x12\n" +
@@ -2080,7 +2137,11 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\x10withheld_heights\x18\v \x01(\v2\x14.declog.v1.RangeListR\x0fwithheldHeights\x12(\n" +
 	"\x10next_text_offset\x18\f \x01(\x04R\x0enextTextOffset\x12%\n" +
 	"\x0ehighest_height\x18\r \x01(\x04R\rhighestHeight\x12!\n" +
-	"\fnext_segment\x18\x0e \x01(\x04R\vnextSegment\":\n" +
+	"\fnext_segment\x18\x0e \x01(\x04R\vnextSegment\x12@\n" +
+	"\x10withheld_digests\x18\x0f \x01(\v2\x15.declog.v1.DigestListR\x0fwithheldDigests\"&\n" +
+	"\n" +
+	"DigestList\x12\x18\n" +
+	"\adigests\x18\x01 \x03(\fR\adigests\":\n" +
 	"\tRangeList\x12-\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x15.declog.v1.IndexRangeR\x06ranges\"\x8c\x01\n" +
 	"\bHoldings\x12@\n" +
@@ -2123,7 +2184,7 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\x12includes_unmatched\x18+ \x01(\bR\x11includesUnmatchedB\x10\n" +
 	"\x0e_resolution_ofB\v\n" +
 	"\t_label_ofB\v\n" +
-	"\t_claim_of*\x97\x02\n" +
+	"\t_claim_of*\xbb\x02\n" +
 	"\fRationaleSet\x12\x1d\n" +
 	"\x19RATIONALE_SET_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11RATIONALE_SET_OWN\x10\x01\x12\x19\n" +
@@ -2134,7 +2195,9 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\x12RATIONALE_SET_HELD\x10\x06\x12\x19\n" +
 	"\x15RATIONALE_SET_REVISED\x10\a\x12\x1a\n" +
 	"\x16RATIONALE_SET_WITHHELD\x10\b\x12\x19\n" +
-	"\x15RATIONALE_SET_SPOOLED\x10\tB\x9c\x01\n" +
+	"\x15RATIONALE_SET_SPOOLED\x10\t\x12\"\n" +
+	"\x1eRATIONALE_SET_WITHHELD_DIGESTS\x10\n" +
+	"B\x9c\x01\n" +
 	"\rcom.declog.v1B\fArchiveProtoP\x01Z8github.com/pilgrim-cloud/declog/proto/declog/v1;declogv1\xa2\x02\x03DXX\xaa\x02\tDeclog.V1\xca\x02\tDeclog\\V1\xe2\x02\x15Declog\\V1\\GPBMetadata\xea\x02\n" +
 	"Declog::V1b\x06proto3"
 
@@ -2151,7 +2214,7 @@ func file_declog_v1_archive_proto_rawDescGZIP() []byte {
 }
 
 var file_declog_v1_archive_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_declog_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_declog_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_declog_v1_archive_proto_goTypes = []any{
 	(RationaleSet)(0),              // 0: declog.v1.RationaleSet
 	(*Segment)(nil),                // 1: declog.v1.Segment
@@ -2171,21 +2234,22 @@ var file_declog_v1_archive_proto_goTypes = []any{
 	(*ArchiveMessage)(nil),         // 15: declog.v1.ArchiveMessage
 	(*SegmentReadRequest)(nil),     // 16: declog.v1.SegmentReadRequest
 	(*SegmentReadResponse)(nil),    // 17: declog.v1.SegmentReadResponse
-	(*RangeList)(nil),              // 18: declog.v1.RangeList
-	(*Holdings)(nil),               // 19: declog.v1.Holdings
-	(*ArchiveStatus)(nil),          // 20: declog.v1.ArchiveStatus
-	(*SearchQuery)(nil),            // 21: declog.v1.SearchQuery
-	(*Encoding)(nil),               // 22: declog.v1.Encoding
-	(*Block)(nil),                  // 23: declog.v1.Block
-	(*Shard)(nil),                  // 24: declog.v1.Shard
-	(*IndexRange)(nil),             // 25: declog.v1.IndexRange
-	(*SignedBallot)(nil),           // 26: declog.v1.SignedBallot
-	(Outcome)(0),                   // 27: declog.v1.Outcome
+	(*DigestList)(nil),             // 18: declog.v1.DigestList
+	(*RangeList)(nil),              // 19: declog.v1.RangeList
+	(*Holdings)(nil),               // 20: declog.v1.Holdings
+	(*ArchiveStatus)(nil),          // 21: declog.v1.ArchiveStatus
+	(*SearchQuery)(nil),            // 22: declog.v1.SearchQuery
+	(*Encoding)(nil),               // 23: declog.v1.Encoding
+	(*Block)(nil),                  // 24: declog.v1.Block
+	(*Shard)(nil),                  // 25: declog.v1.Shard
+	(*IndexRange)(nil),             // 26: declog.v1.IndexRange
+	(*SignedBallot)(nil),           // 27: declog.v1.SignedBallot
+	(Outcome)(0),                   // 28: declog.v1.Outcome
 }
 var file_declog_v1_archive_proto_depIdxs = []int32{
 	2,  // 0: declog.v1.Segment.header:type_name -> declog.v1.Extent
 	3,  // 1: declog.v1.Segment.nodes:type_name -> declog.v1.TreeNode
-	22, // 2: declog.v1.Extent.encoding:type_name -> declog.v1.Encoding
+	23, // 2: declog.v1.Extent.encoding:type_name -> declog.v1.Encoding
 	1,  // 3: declog.v1.SegmentHeader.children:type_name -> declog.v1.Segment
 	5,  // 4: declog.v1.SegmentHeader.entry_stripes:type_name -> declog.v1.EntryStripe
 	6,  // 5: declog.v1.SegmentHeader.block_stripes:type_name -> declog.v1.BlockStripe
@@ -2193,31 +2257,32 @@ var file_declog_v1_archive_proto_depIdxs = []int32{
 	2,  // 7: declog.v1.EntryStripe.entries:type_name -> declog.v1.Extent
 	3,  // 8: declog.v1.EntryStripe.nodes:type_name -> declog.v1.TreeNode
 	2,  // 9: declog.v1.BlockStripe.blocks:type_name -> declog.v1.Extent
-	23, // 10: declog.v1.BlockList.blocks:type_name -> declog.v1.Block
+	24, // 10: declog.v1.BlockList.blocks:type_name -> declog.v1.Block
 	1,  // 11: declog.v1.SegmentTrailer.segment:type_name -> declog.v1.Segment
-	22, // 12: declog.v1.RationaleShard.encoding:type_name -> declog.v1.Encoding
-	24, // 13: declog.v1.RationaleShard.shard:type_name -> declog.v1.Shard
+	23, // 12: declog.v1.RationaleShard.encoding:type_name -> declog.v1.Encoding
+	25, // 13: declog.v1.RationaleShard.shard:type_name -> declog.v1.Shard
 	11, // 14: declog.v1.RationalePage.shards:type_name -> declog.v1.RationaleShard
 	1,  // 15: declog.v1.ArchiveState.catalog:type_name -> declog.v1.Segment
 	14, // 16: declog.v1.ArchiveState.acknowledgements:type_name -> declog.v1.SegmentAcknowledgement
 	16, // 17: declog.v1.ArchiveMessage.read_request:type_name -> declog.v1.SegmentReadRequest
 	17, // 18: declog.v1.ArchiveMessage.read_response:type_name -> declog.v1.SegmentReadResponse
-	19, // 19: declog.v1.ArchiveMessage.holdings:type_name -> declog.v1.Holdings
+	20, // 19: declog.v1.ArchiveMessage.holdings:type_name -> declog.v1.Holdings
 	0,  // 20: declog.v1.SegmentReadRequest.rationale_set:type_name -> declog.v1.RationaleSet
-	25, // 21: declog.v1.SegmentReadRequest.revised_segments:type_name -> declog.v1.IndexRange
-	26, // 22: declog.v1.SegmentReadRequest.ballots:type_name -> declog.v1.SignedBallot
+	26, // 21: declog.v1.SegmentReadRequest.revised_segments:type_name -> declog.v1.IndexRange
+	27, // 22: declog.v1.SegmentReadRequest.ballots:type_name -> declog.v1.SignedBallot
 	12, // 23: declog.v1.SegmentReadResponse.rationale_page:type_name -> declog.v1.RationalePage
-	18, // 24: declog.v1.SegmentReadResponse.withheld_heights:type_name -> declog.v1.RangeList
-	25, // 25: declog.v1.RangeList.ranges:type_name -> declog.v1.IndexRange
-	25, // 26: declog.v1.Holdings.missing_segments:type_name -> declog.v1.IndexRange
-	25, // 27: declog.v1.Holdings.missing_entries:type_name -> declog.v1.IndexRange
-	25, // 28: declog.v1.ArchiveStatus.lost_evidence:type_name -> declog.v1.IndexRange
-	27, // 29: declog.v1.SearchQuery.outcome:type_name -> declog.v1.Outcome
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	19, // 24: declog.v1.SegmentReadResponse.withheld_heights:type_name -> declog.v1.RangeList
+	18, // 25: declog.v1.SegmentReadResponse.withheld_digests:type_name -> declog.v1.DigestList
+	26, // 26: declog.v1.RangeList.ranges:type_name -> declog.v1.IndexRange
+	26, // 27: declog.v1.Holdings.missing_segments:type_name -> declog.v1.IndexRange
+	26, // 28: declog.v1.Holdings.missing_entries:type_name -> declog.v1.IndexRange
+	26, // 29: declog.v1.ArchiveStatus.lost_evidence:type_name -> declog.v1.IndexRange
+	28, // 30: declog.v1.SearchQuery.outcome:type_name -> declog.v1.Outcome
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_archive_proto_init() }
@@ -2235,15 +2300,15 @@ func file_declog_v1_archive_proto_init() {
 		(*ArchiveMessage_Holdings)(nil),
 	}
 	file_declog_v1_archive_proto_msgTypes[15].OneofWrappers = []any{}
-	file_declog_v1_archive_proto_msgTypes[19].OneofWrappers = []any{}
 	file_declog_v1_archive_proto_msgTypes[20].OneofWrappers = []any{}
+	file_declog_v1_archive_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_archive_proto_rawDesc), len(file_declog_v1_archive_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
