@@ -23,6 +23,8 @@ type supplementBuilder struct {
 	isNeeded, isBusy  bool
 	// redactedCount is the number of redacted bundles that pending reflects.
 	redactedCount uint64
+	// lastBuiltNumber is the segment of the latest build. After a failed upload it is built again, which clears the writer's error.
+	lastBuiltNumber uint64
 }
 
 func newSupplementBuilder(restorer restorer, progress *pb.ArchiveProgress) *supplementBuilder {
@@ -99,6 +101,9 @@ func (b *supplementBuilder) buildNextSupplement() {
 	}
 	catalog := b.env.getCatalog()
 	firstNumber, _ := catalog.getFirstRetained()
+	if b.lastBuiltNumber < firstNumber { // Retention has deleted the segment.
+		b.restorer.writer.lastError = nil
+	}
 	isIdle := func() bool { return b.pending.isEmpty() || b.pending.first >= catalog.getSealedCount() }
 	if isIdle() && b.env.Scheduler.GetElapsed() >= b.retryAt {
 		b.pending, b.deferred = b.getUnverified(), numberRange{}
@@ -126,7 +131,8 @@ func (b *supplementBuilder) buildNextSupplement() {
 		if b.pending == started && segment.GetEpoch() == b.env.Log.GetEpoch() {
 			b.pending = numberRange{}
 		}
-		if isLoss(err) {
+		// An upload can fail after it has stored the object.
+		if isLoss(err) || err == nil && b.restorer.writer.lastError != nil && started.first == b.lastBuiltNumber {
 			b.buildSupplement(segment, code, finish)
 		} else {
 			finish(err)
@@ -142,6 +148,7 @@ func (b *supplementBuilder) buildSupplement(segment *pb.Segment, code supplement
 		redactionsEnd = max(redactionsEnd, withheld.GetBundle().GetRedactionIndex()+1)
 	}
 	b.restorer.readSegment(segment, done, func(r *restoration) {
+		b.lastBuiltNumber = segment.GetNumber()
 		_, covered := code.locateRange(numberRange{0, r.layout.getRowsSize(segment)})
 		extraRows := slices.Collect(slices.Chunk(make([]byte, int(covered.end)*code.rowCount), int(covered.end)))
 		r.needsContents, r.bytesPerSecond = true, max(b.env.RepairRate/uint64(b.env.Log.Committee.GetSize()), 1)
