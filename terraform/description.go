@@ -46,7 +46,8 @@ func (m *resourceMapper) describeResource(isUnmapped bool) (values []byte) {
 	actualAfter, _ := r.Change.After.(attributes)
 	actualBefore, actualAfter = m.selectAttributes(actualBefore, actualAfter, isUnmapped)
 	m.redaction = redaction{
-		actual:              m.encodeJSON([]any{actualBefore, actualAfter, m.listOwnerTags()}),
+		actual:              m.encodeJSON([]any{actualBefore, actualAfter}),
+		ownerTags:           m.listOwnerTags(),
 		hasHiddenProtection: hasHiddenProtection(actualBefore, before) || hasHiddenProtection(actualAfter, after),
 	}
 	var isOldComplete, isNewComplete bool

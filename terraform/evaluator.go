@@ -6,77 +6,12 @@ import (
 	"strings"
 
 	"github.com/hashicorp/hcl/v2"
-	"github.com/hashicorp/hcl/v2/ext/customdecode"
 	"github.com/hashicorp/hcl/v2/ext/typeexpr"
 	"github.com/hashicorp/hcl/v2/hclsyntax"
 	"github.com/zclconf/go-cty/cty"
 	"github.com/zclconf/go-cty/cty/convert"
 	"github.com/zclconf/go-cty/cty/function"
-	"github.com/zclconf/go-cty/cty/function/stdlib"
 )
-
-// sourceFunctions give the same result as Terraform's functions, an unknown one, or an error.
-var sourceFunctions = map[string]function.Function{
-	"coalescelist": stdlib.CoalesceListFunc, "compact": stdlib.CompactFunc, "concat": stdlib.ConcatFunc, "contains": stdlib.ContainsFunc,
-	"distinct": stdlib.DistinctFunc, "element": stdlib.ElementFunc, "flatten": stdlib.FlattenFunc, "format": stdlib.FormatFunc,
-	"formatlist": stdlib.FormatListFunc, "join": stdlib.JoinFunc, "keys": stdlib.KeysFunc, "length": stdlib.LengthFunc,
-	"lookup": stdlib.LookupFunc, "merge": stdlib.MergeFunc, "setunion": stdlib.SetUnionFunc, "sort": stdlib.SortFunc,
-	"jsonencode": encodeFunction,
-	"split":      stdlib.SplitFunc, "values": stdlib.ValuesFunc,
-	"tolist":    stdlib.MakeToFunc(cty.List(cty.DynamicPseudoType)),
-	"tomap":     stdlib.MakeToFunc(cty.Map(cty.DynamicPseudoType)),
-	"toset":     stdlib.MakeToFunc(cty.Set(cty.DynamicPseudoType)),
-	"sensitive": newVariadicFunction(func(arguments []cty.Value) cty.Value { return arguments[0].Mark(sensitiveValue) }),
-	"try":       tryFunction,
-}
-
-// tryFunction evaluates only its first argument. That can fail here and succeed in Terraform, so an error must not select the next one.
-var tryFunction = function.New(&function.Spec{
-	Params:   []function.Parameter{{Type: customdecode.ExpressionClosureType}},
-	VarParam: &function.Parameter{Type: customdecode.ExpressionClosureType},
-	Type:     function.StaticReturnType(cty.DynamicPseudoType),
-	Impl: func(arguments []cty.Value, _ cty.Type) (cty.Value, error) {
-		if value, diagnostics := customdecode.ExpressionClosureFromVal(arguments[0]).Value(); !diagnostics.HasErrors() {
-			return value, nil
-		}
-		return cty.DynamicVal, nil
-	},
-})
-
-// encodeFunction gives an unknown string, from which findEncodedValue recovers the argument.
-var encodeFunction = function.New(&function.Spec{
-	Params: []function.Parameter{{Type: cty.DynamicPseudoType, AllowMarked: true}},
-	Type:   function.StaticReturnType(cty.String),
-	Impl: func(arguments []cty.Value, _ cty.Type) (cty.Value, error) {
-		return newUnknownID("jsonencode").Mark(new(arguments[0])), nil
-	},
-})
-
-func findEncodedValue(text cty.Value) (value cty.Value, isFound bool) {
-	argumentCount := 0
-	for mark := range text.Marks() {
-		if argument, isArgument := mark.(*cty.Value); isArgument {
-			value, argumentCount = *argument, argumentCount+1
-		}
-	}
-	if argumentCount != 1 || parseUnknownID(text) != "jsonencode" {
-		return cty.NilVal, false
-	}
-	if text.HasMark(sensitiveValue) {
-		value = value.Mark(sensitiveValue)
-	}
-	return value, true
-}
-
-var unknownFunction = newVariadicFunction(func([]cty.Value) cty.Value { return cty.DynamicVal })
-
-func newVariadicFunction(computeResult func(arguments []cty.Value) cty.Value) function.Function {
-	return function.New(&function.Spec{
-		VarParam: &function.Parameter{Type: cty.DynamicPseudoType, AllowNull: true, AllowUnknown: true, AllowDynamicType: true},
-		Type:     function.StaticReturnType(cty.DynamicPseudoType),
-		Impl:     func(arguments []cty.Value, _ cty.Type) (cty.Value, error) { return computeResult(arguments), nil },
-	})
-}
 
 // sourceEvaluator evaluates the expressions of a saved plan. Whatever it cannot derive is unknown in the result,
 // and whatever derives from a sensitive value has the mark sensitiveValue.

@@ -160,6 +160,9 @@ func (r *expressionResolver) resolveTraversal(scope expressionScope, block strin
 		return nil
 	}
 	name, _ := path[1].(string)
+	if path[0] == "data" && name == "aws_iam_role" && len(path) > 2 { // Only this data source has an ID that its arguments determine.
+		path = append([]selector{"data." + name}, path[2:]...)
+	}
 	switch root, rest := joinNames(path[:2]), path[2:]; {
 	case (root == "each.key" || root == "count.index") && len(rest) == 0:
 		return scope.key

@@ -141,6 +141,9 @@ func addFirewallChanges(m *resourceMapper) {
 			addCombinedExposure(m, rule)
 		}
 	}
+	if m.isUpdate && len(m.changes) == 0 {
+		m.checkFreezeTransition()
+	}
 	if m.isUpdate && len(m.changes)+len(m.gaps) == 0 {
 		groupID, isRule := m.after["security_group_id"].(string)
 		if !isRule {

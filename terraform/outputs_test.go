@@ -1,6 +1,7 @@
 package terraform_test
 
 import (
+	"encoding/base64"
 	"strings"
 	"testing"
 )
@@ -28,4 +29,19 @@ func TestMembersOfASensitiveOutputStayOutOfAllChanges(t *testing.T) {
 
 func TestOutputWithANewPasswordLeavesItsSiblingsToTheJudges(t *testing.T) {
 	checkOutcome(t, formatRuleWithOutput(`"after":{"cidr":"10.1.0.0/24"},"after_unknown":{"password":true}`), "committed")
+}
+
+func TestOutputWithATransformedPasswordLeavesItsSiblingsToTheJudges(t *testing.T) {
+	checkOutcome(t, formatRuleWithOutput(`"after":{"cidr":"10.1.0.0/24","encoded":"`+base64.StdEncoding.EncodeToString([]byte("ann:password-7"))+`"}`), "committed")
+	for _, c := range []struct{ reference, secret, expected string }{
+		{"var.secret", "password-7", "committed"}, {"random_password.a.result", "password-7", "committed"},
+		{"random_password.a.id", "password-7", "escalated"}, {"var.secret", "10.1.0.0/24,other", "escalated"},
+	} {
+		const values = `"id":"none","result":"password-8"`
+		text := addMembers(formatResources(formatResource("aws_security_group_rule.a", "create", "", formatIngress("10.1.0.0/24", 8443, 8443)),
+			formatResource("random_password.a", "no-op", values, values, `"after_sensitive":{"result":true}`)),
+			`"variables":{"secret":{"value":"`+c.secret+`"}},"configuration":{"root_module":{"variables":{"secret":{"sensitive":true}},
+			"outputs":{"a":{"expression":{"references":["`+c.reference+`"]}}}}}`)
+		checkOutcome(t, addSensitiveOutput(text, `"after":{"cidr":"10.1.0.0/24","digest":"0f3a"}`), c.expected)
+	}
 }

@@ -103,3 +103,14 @@ func TestSensitiveCIDROfAnUnknownListIsHidden(t *testing.T) {
 		}
 	}
 }
+
+func TestKnownCIDRsPassThroughLookup(t *testing.T) {
+	for expression, expected := range map[string]string{
+		`lookup({ a = local.mixed }, "a", [])`: "refused", `lookup({ a = aws_eip.a.ranges }, "b", local.mixed)`: "refused",
+		`[lookup({ a = "0.0.0.0/0" }, "a"), ` + unknownCIDR + `]`: "refused", `lookup(sensitive({ a = local.mixed }), "a")`: "blocked",
+		`lookup({ a = [] }, sensitive("b"), local.mixed)`: "blocked",
+		`lookup(aws_eip.a.tags, "a", local.mixed)`:        "escalated", `lookup({ a = [] }, aws_eip.a.id, local.mixed)`: "escalated",
+	} {
+		checkSavedOutcome(t, formatUnknownListPlan("aws_security_group_rule.a"), listDeclarations+formatListSource(expression), expected)
+	}
+}

@@ -2,10 +2,12 @@ package terraform
 
 import (
 	"maps"
+	"reflect"
 	"slices"
 	"strings"
 
 	"github.com/go-json-experiment/json"
+	"github.com/tidwall/gjson"
 )
 
 // The data source aws_iam_policy_document has an unknown result if one input is unknown, and drops the marks of its inputs.
@@ -72,17 +74,45 @@ func (m *resourceMapper) listPartialStatements() (actual, loggable []any) {
 }
 
 // listDocumentStatements returns the statements that the result of a document is certain to have, with placeholders.
-// Another input can override one that has a Sid.
+// A statement replaces the earlier one with its Sid, in the order of sources, blocks and overrides.
 func listDocumentStatements(values any) (statements []any) {
-	for _, element := range listElements(findValue(values, "statement")) {
-		if block, isKnown := element.(attributes); isKnown && (isEmpty(block["sid"]) || isEmpty(findValue(values, "override_policy_documents"))) {
-			statements = append(statements, convertStatementBlock(block))
-		}
+	removeOverridden := func(statement any) {
+		_, isKnown := statement.(attributes)
+		sid := findValue(statement, "Sid")
+		statements = slices.DeleteFunc(statements, func(earlier any) bool {
+			earlierSid := findValue(earlier, "Sid")
+			return !isEmpty(earlierSid) && (!isKnown || hasPlaceholder(sid) || !isEmpty(sid) && hasPlaceholder(earlierSid) || reflect.DeepEqual(sid, earlierSid))
+		})
 	}
-	for _, input := range listDocumentInputs(values) {
-		statements = append(statements, slices.DeleteFunc(parseStatements(input), func(statement any) bool { return !isEmpty(findValue(statement, "Sid")) })...)
+	// Two sources, or two blocks, cannot have the same Sid.
+	for _, input := range append([]any{findValue(values, "source_policy_documents"), findValue(values, "statement")}, listElements(findValue(values, "override_policy_documents"))...) {
+		added := listInputStatements(input)
+		for _, statement := range added {
+			removeOverridden(statement)
+		}
+		statements = append(statements, slices.DeleteFunc(added, func(statement any) bool { return statement == unknownValue })...)
 	}
 	return statements
+}
+
+// listInputStatements takes a policy, a statement block or a list of those. It returns unknownValue for each one that it cannot read.
+func listInputStatements(input any) (statements []any) {
+	switch input := input.(type) {
+	case nil:
+		return nil
+	case []any:
+		for _, element := range input {
+			statements = append(statements, listInputStatements(element)...)
+		}
+		return statements
+	case attributes:
+		return []any{convertStatementBlock(input)}
+	case string:
+		if statements = parseStatements(input); statements != nil {
+			return statements
+		}
+	}
+	return []any{unknownValue}
 }
 
 func listDocumentInputs(values any) (texts []string) {
@@ -108,6 +138,9 @@ func convertStatementBlock(block attributes) attributes {
 	statement := attributes{"Effect": "Allow"}
 	if !isEmpty(block["effect"]) {
 		statement["Effect"] = block["effect"]
+	}
+	if !isEmpty(block["sid"]) {
+		statement["Sid"] = block["sid"]
 	}
 	for name, member := range statementLists {
 		if !isEmpty(block[name]) {
@@ -184,16 +217,55 @@ func listCanonicalStatements(policy string) (texts []string) {
 	return texts
 }
 
-// collectSensitiveStatements records the result of each document that merges a sensitive policy, also through other documents.
 func (p *Plan) collectSensitiveStatements() {
+	var documents []any
+	for _, resource := range p.document.PriorState.Values.RootModule.listResources() {
+		if resource.Type == policyDocumentType {
+			documents = append(documents, resource.Values)
+		}
+	}
 	p.sensitiveStatements = map[string]bool{}
-	documents := slices.DeleteFunc(p.document.PriorState.Values.RootModule.listResources(), func(resource stateResource) bool { return resource.Type != policyDocumentType })
-	isSensitive := func(text string) bool { return p.sensitiveTexts[text] || p.hasSensitiveStatement(text) }
+	p.addSensitiveStatements(documents, p.sensitiveTexts)
+}
+
+// readPreviousDocuments adds the sensitive statements of the documents from which the old policies derive. The plan's JSON lacks those.
+func (p *Plan) readPreviousDocuments(state []byte) {
+	var documents []any
+	sensitiveInputs := map[string]bool{}
+	for _, resource := range gjson.GetBytes(state, `resources.#(type=="`+policyDocumentType+`")#`).Array() {
+		for _, instance := range resource.Get("instances").Array() {
+			documents = append(documents, instance.Get("attributes").Value())
+			for _, path := range instance.Get("sensitive_attributes").Array() {
+				marked := instance.Get("attributes." + path.Get("0.value").Str)
+				if index := path.Get("1.value.value"); index.Exists() {
+					marked = marked.Get(index.String())
+				}
+				for _, input := range marked.Array() {
+					sensitiveInputs[input.Str] = input.Str != ""
+				}
+			}
+		}
+	}
+	p.addSensitiveStatements(documents, sensitiveInputs)
+}
+
+// addSensitiveStatements records the result of each document that merges one of sensitiveInputs, also through other documents,
+// without the statements of its other inputs.
+func (p *Plan) addSensitiveStatements(documents []any, sensitiveInputs map[string]bool) {
 	for previousCount := -1; previousCount < len(p.sensitiveStatements); {
 		previousCount = len(p.sensitiveStatements)
 		for _, document := range documents {
-			if result, _ := document.Values["json"].(string); slices.ContainsFunc(listDocumentInputs(document.Values), isSensitive) {
-				for _, statement := range listCanonicalStatements(result) {
+			inputs := listDocumentInputs(document)
+			if !slices.ContainsFunc(inputs, func(text string) bool { return sensitiveInputs[text] || p.hasSensitiveStatement(text) }) {
+				continue
+			}
+			var otherStatements []string // If one is sensitive, the document that merged it records it.
+			for _, input := range slices.DeleteFunc(inputs, func(text string) bool { return sensitiveInputs[text] }) {
+				otherStatements = append(otherStatements, listCanonicalStatements(input)...)
+			}
+			result, _ := findValue(document, "json").(string)
+			for _, statement := range listCanonicalStatements(result) {
+				if !slices.Contains(otherStatements, statement) {
 					p.sensitiveStatements[statement] = true
 				}
 			}

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/terraform"
 )
@@ -65,4 +66,77 @@ func TestKnownStatementsOfAnUnknownJSONEncodeAreJudged(t *testing.T) {
 	} {
 		checkSavedOutcome(t, formatResources(unknownPolicy), fmt.Sprintf(source, statement), expected)
 	}
+}
+
+func TestUnchangedPolicyOfAnUnknownRoleEscalates(t *testing.T) {
+	const source = "resource \"aws_iam_role_policy\" \"a\" {\nrole = %s\npolicy = jsonencode({ Statement = [%s], Id = timestamp() })\n}"
+	formatRole := func(label, name string) string {
+		return strings.Replace(formatResource("aws_iam_role."+label, "read", "", `"name":"`+name+`"`), `"address":"`, `"mode":"data","address":"data.`, 1)
+	}
+	text := formatResources(formatRole("same", "ci"), formatRole("other", "admin"),
+		formatResource("aws_iam_role_policy.a", "delete,create", formatNamedPolicy(readGrant), `"name":"a"`, `"after_unknown":{"policy":true,"role":true}`))
+	for role, expected := range map[string]string{"data.aws_iam_role.same.id": "escalated", "lower(data.aws_iam_role.same.id)": "escalated", "data.aws_iam_role.other.id": "refused"} {
+		checkSavedOutcome(t, text, fmt.Sprintf(source, role, readGrant), expected)
+		checkSavedOutcome(t, text, fmt.Sprintf(source, role, adminStatement), "refused")
+	}
+}
+
+const adminStatement = `{"Sid":"Admin","Effect":"Allow","Action":"iam:*","Resource":"*"}`
+
+func TestKnownStatementsPassThroughFunctions(t *testing.T) {
+	text := formatPostponedPolicy(`"statement":[{"actions":["iam:*"],"resources":["*"]}]`, `"after_unknown":{"json":true}`)
+	for _, expression := range []string{
+		"one(data.aws_iam_policy_document.a[*].json)", `join("", data.aws_iam_policy_document.a[*].json)`, `lookup({ a = data.aws_iam_policy_document.a.json }, "a")`,
+		`jsonencode({ Statement = [` + adminStatement + `, { Sid = length("text") }] })`,
+	} {
+		checkSavedOutcome(t, text, `resource "aws_iam_role_policy" "a" { policy = `+expression+` }`, "refused")
+	}
+}
+
+func TestStatementWithASidIsJudgedUnlessALaterOneMayOverrideIt(t *testing.T) {
+	formatInput := func(kind, statement string) string {
+		return fmt.Sprintf(`"%s_policy_documents":[%q],`, kind, `{"Statement":`+statement+`}`)
+	}
+	source := formatInput("source", adminStatement)
+	for _, c := range []struct{ values, unknown, expected string }{
+		{source + `"statement":[{"sid":"Other"}]`, ``, "refused"},
+		{formatInput("override", adminStatement) + `"statement":[{"sid":"Admin"}]`, ``, "refused"},
+		{source + `"statement":[{"sid":"Admin"}]`, ``, "escalated"},
+		{source + formatInput("override", `{"Sid":"Admin"}`) + `"statement":[]`, ``, "escalated"},
+		{source + `"statement":[{}]`, `"statement":[{"sid":true}]`, "escalated"},
+		{source + `"statement":null`, `"statement":true`, "escalated"},
+		{source + `"statement":[]`, `"override_policy_documents":true`, "escalated"},
+	} {
+		checkOutcome(t, formatPostponedPolicy(c.values, `"after_unknown":{`+c.unknown+`}`), c.expected)
+	}
+}
+
+func TestPolicyThatIsMergedWithASensitiveDocumentElsewhereIsShown(t *testing.T) {
+	statement := formatExpiringGrant()
+	checkOutcome(t, addMembers(formatResources(formatResource("aws_iam_role_policy.a", "create", "", formatNamedPolicy(statement))), fmt.Sprintf(
+		`"prior_state":{"values":{"root_module":{"resources":[{"address":"data.aws_iam_policy_document.a","mode":"data","type":"aws_iam_policy_document",
+		"values":{"source_policy_documents":[%q,%q],"json":%q},"sensitive_values":{"source_policy_documents":[false,true]}}]}}}`,
+		`{"Statement":`+statement+`}`, `{"Statement":`+denial+`}`, `{"Statement":[`+statement+`,`+denial+`]}`)), "committed")
+}
+
+func TestOldPolicyThatMergedASensitiveDocumentIsHidden(t *testing.T) {
+	const attribute = `{"type":"get_attr","value":"source_policy_documents"}`
+	text := formatResources(formatResource("aws_iam_role_policy.a", "delete", formatNamedPolicy(readGrant), ""))
+	for path, isSensitive := range map[string]bool{
+		attribute: true, attribute + `,{"type":"index","value":{"value":0}}`: true, attribute + `,{"type":"index","value":{"value":1}}`: false,
+	} {
+		state := fmt.Sprintf(`{"resources":[{"type":"aws_iam_policy_document","instances":[{"attributes":{"json":%q,"source_policy_documents":[%[1]q,"{}"]},"sensitive_attributes":[[%s]]}]}]}`,
+			`{"Statement":[`+readGrant+`]}`, path)
+		if content := listSavedChanges(t, createArchive(t, text, map[string]string{"tfstate-prev": state}))[0].GetContent(); strings.Contains(content, "logs/2026") == isSensitive {
+			t.Errorf("content is %s, expected a hidden policy: %t", content, isSensitive)
+		}
+	}
+}
+
+func TestOldPolicyThatMergedASensitiveDocumentIsHiddenWithJSONAlone(t *testing.T) {
+	var violation error
+	if content := listChanges(t, formatResources(formatResource("aws_iam_role_policy.a", "delete", formatNamedPolicy(readGrant), "")))[0].GetContent(); strings.Contains(content, "logs/2026") {
+		violation = fmt.Errorf("content %s shows an old policy of unknown origin", content)
+	}
+	knownbug.ExpectFailure(t, "CE10", violation)
 }

@@ -134,16 +134,26 @@ func (m *resourceMapper) isSecurityGroup() bool {
 }
 
 // findReplacedPrincipal returns the old principal of an inline policy whose new one is unknown only because
-// the plan replaces it under the same name. Otherwise it returns principal.
+// the plan replaces it under the same name, or postpones its data source. Otherwise it returns principal.
 func (m *resourceMapper) findReplacedPrincipal(principal string) string {
 	kind, isUnknown := strings.CutSuffix(principal, "/"+unknownPrincipal)
 	if !isUnknown {
 		return principal
 	}
-	if owner := m.findReferencedResource(kind, "aws_iam_"+kind, "id", "name"); owner != nil {
-		if name := owner.findUnchangedText("name"); name != "" && !mayChangeInConversion(name) {
-			return kind + "/" + name
+	owner := m.findReferencedResource(kind, "aws_iam_"+kind, "id", "name")
+	if owner == nil {
+		// A module's depends_on makes both attributes of an unchanged policy unknown. Either is a gap, so the resource escalates.
+		if findValue(m.resource.Change.AfterUnknown, "policy") == true && len(m.oldEffects.policies) == 1 {
+			return m.oldEffects.policies[0].principal
 		}
+		return principal
 	}
-	return principal
+	name := owner.findUnchangedText("name")
+	if !owner.resource.isManaged() {
+		name, _ = findValue(owner.resource.Change.After, "name").(string)
+	}
+	if name == "" || mayChangeInConversion(name) {
+		return principal
+	}
+	return kind + "/" + name
 }

@@ -22,16 +22,64 @@ type redaction struct {
 	// actual and shown are JSON documents with the old and new values. actual must stay out of the log.
 	actual, shown       []byte
 	hasHiddenProtection bool
+	// ownerTags is the result of listOwnerTags.
+	ownerTags []any
 }
 
 // checkRestriction sets m.err if the resource's values assert the restriction of the domain of action, such as a change freeze,
 // and judges cannot read it: the value is hidden, or isSensitive keeps the change out of the log.
 func (m *resourceMapper) checkRestriction(action string, isSensitive bool) {
 	domain := domainsByAction[action]
-	restriction := simulated.FindRestriction(domain, m.redaction.actual)
-	if m.err == nil && restriction != "" && (isSensitive || simulated.FindRestriction(domain, m.redaction.shown) == "") {
+	if restriction := simulated.FindRestriction(domain, m.redaction.actual); restriction != "" {
+		if isSensitive || simulated.FindRestriction(domain, m.redaction.shown) == "" {
+			m.setRestrictionError(action, restriction)
+		}
+		return
+	}
+	for _, element := range m.redaction.ownerTags {
+		tags, _ := element.(attributes)
+		for key, value := range tags {
+			if restriction := simulated.FindRestriction(domain, m.encodeJSON(attributes{key: value})); restriction != "" {
+				m.checkOwnerTag(action, restriction, key, fmt.Sprint(value))
+			}
+		}
+	}
+}
+
+// These patterns match "KEY = VALUE" after splitWords, with @ for each mention of a restriction.
+var (
+	explicitRestriction = compileLazily(`^((is|in|under) )?@( (active|enabled|status|state|until))? =|= ((in|under) )?@( active| until .*)?$`)
+	descriptiveMention  = compileLazily(`@ (exempt(ion)?|calendar|contact|docs?|runbook)\b`)
+)
+
+// checkOwnerTag handles a tag that mentions restriction. Judges cannot see it, so operators decide if it is ambiguous.
+func (m *resourceMapper) checkOwnerTag(action, restriction, key, value string) {
+	name := key[strings.LastIndexAny(key, ":/")+1:]
+	words := strings.NewReplacer(restriction, "@", strings.ReplaceAll(restriction, " ", ""), "@").Replace(splitWords(name) + " = " + splitWords(value))
+	switch {
+	case explicitRestriction().MatchString(words):
+		m.setRestrictionError(action, restriction)
+	case !descriptiveMention().MatchString(words) || strings.Count(words, "@") > 1:
+		m.addGap("a tag of its security group, principal or provider may assert %q", restriction)
+	}
+}
+
+func (m *resourceMapper) setRestrictionError(action, restriction string) {
+	if m.err == nil {
 		m.err = fmt.Errorf("the shipped policy refuses its change %s: a tag or another attribute asserts %q, "+
 			"which judges cannot see because a value may be sensitive, is too large, or is a tag of its security group, principal or provider", action, restriction)
+	}
+}
+
+// checkFreezeTransition reports a gap if an update begins or ends a change freeze. Judges would refuse it because of that freeze.
+func (m *resourceMapper) checkFreezeTransition() {
+	before := simulated.FindRestriction(domains.Firewall, m.encodeJSON(m.resource.Change.Before))
+	switch after := simulated.FindRestriction(domains.Firewall, m.encodeJSON(m.resource.Change.After)); after {
+	case before:
+	case "":
+		m.addGap("it ends a %s", before)
+	default:
+		m.addGap("it begins a %s", after)
 	}
 }
 

@@ -36,7 +36,7 @@ func TestRestrictionThatJudgesCannotSeeBlocksThePlan(t *testing.T) {
 		"sensitive ARN": formatResources(formatResource("aws_sqs_queue.a", "delete",
 			`"arn":"arn:aws:sqs:r:1:case-17","tags_all":{"LegalHold":"true"}`, "", `"before_sensitive":{"arn":true}`)),
 		"old provider tag": formatResources(formatResource("aws_security_group.a", "update",
-			`"id":"sg-1","tags_all":{"Status":"change-freeze"}`, `"id":"sg-1","tags_all":{"Status":"open"}`)),
+			`"id":"sg-1","tags_all":{"Status":"change-freeze"}`, `"id":"sg-1","tags_all":{"Status":"open"},"ingress":[{`+formatIngress("10.1.0.0/24", 8443, 8443)+`}]`)),
 	} {
 		_, err := require.Value(terraform.ParsePlan(strings.NewReader(text))).ListChanges(nil)
 		if err == nil || !strings.Contains(err.Error(), "shipped policy refuses") || strings.Contains(err.Error(), "case-17") {
@@ -180,5 +180,30 @@ func TestRestrictionAmongOversizedTagsBlocksThePlan(t *testing.T) {
 func TestDisabledHoldDoesNotBlockADeletion(t *testing.T) {
 	for _, value := range []string{"disabled", "N"} {
 		checkOutcome(t, formatTaggedDeletion(`"tags_all":{"LegalHold":"`+value+`"}`), "committed")
+	}
+}
+
+func TestUpdateThatOnlyBeginsOrEndsAChangeFreezeEscalates(t *testing.T) {
+	const frozen = `{"Status":"change-freeze"}`
+	for _, name := range []string{"tags", "tags_all"} {
+		for _, tags := range [][2]string{{frozen, `{}`}, {frozen, `{"Status":"open"}`}, {`{}`, frozen}} {
+			prefix := `"id":"sg-1","` + name + `":`
+			changes, err := require.Value(terraform.ParsePlan(strings.NewReader(formatResources(formatResource("aws_security_group.a", "update", prefix+tags[0], prefix+tags[1]))))).ListChanges(nil)
+			if err != nil || len(changes) != 1 || !strings.Contains(strings.Join(changes[0].Gaps, "\n"), "a change freeze") {
+				t.Errorf("changes for %s %s are %q with error %v, expected only an escalation that names the freeze", name, tags, summarizeChanges(changes), err)
+			}
+		}
+	}
+}
+
+func TestGroupTagBlocksRulesOnlyIfItIsAnExplicitRestriction(t *testing.T) {
+	rule := formatResource("aws_security_group_rule.a", "create", "", formatIngress("10.1.0.0/24", 8443, 8443))
+	for tag, expected := range map[string]string{
+		`"ChangeFreezeExempt":"true"`: "committed", `"change-freeze-calendar":"retail"`: "committed",
+		`"SkipChangeFreeze":"true"`: "escalated", `"Note":"Ask before a change freeze"`: "escalated", `"change-freeze-calendar":"a change freeze in May"`: "escalated",
+		`"acme:change-freeze-until":"May"`: "blocked", `"Status":"CHANGEFREEZE"`: "blocked", `"ChangeFreezeExempt":"true","ChangeFreeze":"true"`: "blocked",
+	} {
+		values := `"id":"sg-1","tags":{` + tag + `}`
+		checkOutcome(t, formatResources(rule, formatResource("aws_security_group.a", "no-op", values, values)), expected)
 	}
 }

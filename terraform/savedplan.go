@@ -26,6 +26,8 @@ const (
 	maxSourceBytes  = 64 << 20
 	// planMember is a protobuf message, and stateMember the prior state.
 	planMember, stateMember = "tfplan", "tfstate"
+	// previousStateMember is the state before the refresh.
+	previousStateMember = "tfstate-prev"
 )
 
 // Field numbers of planfile.proto, which Terraform and OpenTofu share.
@@ -145,7 +147,7 @@ func (p *Plan) bindSavedPlan(content []byte) error {
 	for _, file := range archive.File {
 		isSource := strings.HasPrefix(file.Name, sourceDirectory)
 		switch {
-		case !isSource && file.Name != planMember && file.Name != stateMember:
+		case !isSource && file.Name != planMember && file.Name != stateMember && file.Name != previousStateMember:
 			continue
 		case isSource && file.UncompressedSize64 > remainingBytes:
 			return fmt.Errorf("the configuration exceeds the limit of %d bytes", maxSourceBytes)
@@ -161,6 +163,8 @@ func (p *Plan) bindSavedPlan(content []byte) error {
 			p.declarations.parseFile(file.Name, text)
 		case file.Name == planMember:
 			p.readChangeProviders(text)
+		case file.Name == previousStateMember:
+			p.readPreviousDocuments(text)
 		default:
 			p.readCallerProviders(text)
 		}

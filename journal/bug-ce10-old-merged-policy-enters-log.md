@@ -1,0 +1,15 @@
+# CE10: a merged sensitive policy entered the log at its removal
+
+**Found** by a model that tested the connectors' fixes.
+
+**Symptom.** The plan that removed the policy and its data source logged the old statements.
+
+**Cause.** The old policy has no mark, and the fix of CD4 read only the current documents.
+
+**Fix.** The mapping also reads the documents of the previous state in a saved plan.
+
+**Test.** `TestOldPolicyThatMergedASensitiveDocumentIsHidden`.
+
+**Open.** The JSON lacks that state, as does an encrypted plan, so the old policy looks like any other (`TestOldPolicyThatMergedASensitiveDocumentIsHiddenWithJSONAlone`).
+
+**Cost.** None.
