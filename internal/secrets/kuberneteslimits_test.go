@@ -96,3 +96,11 @@ func TestPasswordAfterAShortWordInAKubernetesSecretIsFound(t *testing.T) {
 		checkFindings(t, false, secretTemplate+"  "+member+"\n")
 	}
 }
+
+func TestNoteOrReferenceInPlaceOfAKubernetesPasswordIsNoFinding(t *testing.T) {
+	checkFindings(t, false, secretTemplate+"  owner: team:platform\n")
+	for _, value := range []string{"set by the pipeline", `"to be replaced"`, "xxx xxx xxx", "see the team vault", "env:DB_PASSWORD"} {
+		checkFindings(t, false, secretTemplate+"  db-password: "+value+"\n")
+		checkFindings(t, true, secretTemplate+"  db-password: "+value+"\n  other: "+generateToken("k7Z", alphanumerics, 9)+"\n")
+	}
+}

@@ -143,3 +143,27 @@ func TestCommentInTerraformSourceIsNoPlan(t *testing.T) {
 	checkFindings(t, false, "# The database must be reachable from reporting."+block, "# This VPC will be created first."+block, "# example.com must be reachable."+block)
 	checkFindings(t, true, "# aws_vpc.a must be replaced"+block, "# aws_vpc.a (deposed object 1a2b3c4d) will be destroyed"+block, "# aws_vpc.a[0] has changed"+block)
 }
+
+func TestStackParametersAndFrameworkKeysAreFound(t *testing.T) {
+	password := generateToken("k7", alphanumerics, 20)
+	formatParameters := func(key, value string) []string {
+		return []string{
+			fmt.Sprintf("{\"ParameterKey\": %q,\n \"ParameterValue\": %q}", key, value), fmt.Sprintf(`{"ParameterValue":%q,"ParameterKey":%q}`, value, key),
+			"ParameterKey=" + key + ",ParameterValue=" + value, "- ParameterKey: " + key + "\n  ParameterValue: " + value,
+		}
+	}
+	checkFindings(t, true, formatParameters("DBPassword", password)...)
+	for key, value := range map[string]string{"DBName": password, "DBPassword": "****", "AdminPassword": "/prod/db/password", "Password": "${PASSWORD}", "PasswordPolicy": password} {
+		checkFindings(t, false, formatParameters(key, value)...)
+	}
+	const endpoint = "Endpoint=sb://a.servicebus.windows.net/;SharedAccessKeyName=RootManageSharedAccessKey;SharedAccessKey="
+	checkFindings(t, true, generateToken(endpoint, alphanumerics, 43)+"=", fmt.Sprintf("SECRET_KEY_BASE=%x", generateBytes(64)), fmt.Sprintf("secret_key_base: %x", generateBytes(64)),
+		`{"name": "SECRET_KEY_BASE", "value": "`+password+`"}`)
+	checkFindings(t, false, endpoint+"<key>", `secret_key_base: <%= ENV["SECRET_KEY_BASE"] %>`)
+}
+
+func TestListOfGrantTypesIsNoFinding(t *testing.T) {
+	for _, grantType := range []string{"refresh_token", "client_credentials", "authorization_code", "implicit", "device_code"} {
+		checkFindings(t, false, `{"grant_types_supported": ["password", "`+grantType+"\"\n]}")
+	}
+}
