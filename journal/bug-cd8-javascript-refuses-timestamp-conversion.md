@@ -6,10 +6,8 @@
 
 **Cause.** The replacement of `timestamp` had only an overload for strings, and the CEL library has no `int` of a timestamp.
 
-**Fix.** `verifier-js/expression.js` registers both.
+**Fix.** `verifier-js/expression.js` registers both. The library also differed from Go for `int("")`, `duration("0")`, `has` on a list and a macro on an empty string, so those calls are replaced too.
 
-**Test.** `TestJavaScriptAgreesOnLiteralsAndSpacing`.
-
-**Open.** The library also differs from Go for `int("")`, `duration("0")`, `has` on a list and `all` on an empty string (`TestJavaScriptAgreesOnEmptyAndMistypedOperands`). No fix was tried.
+**Test.** `TestJavaScriptAgreesOnLiteralsAndSpacing`, `TestJavaScriptAgreesOnEmptyAndMistypedOperands`.
 
 **Cost.** None.

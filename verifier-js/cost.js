@@ -10,7 +10,7 @@ const patternBytesPerCostUnit = 4;
 const allocationCost = 30;
 const macros = ['all', 'exists', 'exists_one', 'filter', 'map'];
 /** The cost of these operators does not depend on their operands' values. */
-const constantOperators = ['value', 'id', '.', '[]', '?:', '&&', '||', '!_', '-_'];
+const constantOperators = ['value', 'id', '.', '[]', '?:', '&&', '||', '!_', '-_', 'hasMember', 'convertToRange'];
 
 /**
  * @param {ASTNode} node

@@ -1,8 +1,10 @@
 // Adapts the CEL library to the language that validators evaluate.
 import {isIP} from 'node:net';
-import {Environment, EvaluationError, TypeError as CELTypeError, evaluate} from '@marcbachmann/cel-js';
+import {Environment, EvaluationError, TypeError as CELTypeError, evaluate, parse} from '@marcbachmann/cel-js';
 import {RE2JS} from 're2js';
 import {requireCondition} from './primitives.js';
+
+const libraryFunctions = {int: parse('int(value)'), uint: parse('uint(value)'), duration: parse('duration(value)')};
 
 /** @param {string} text */
 function isCIDR(text) {
@@ -23,8 +25,20 @@ function parseTimestamp(text) {
   if (!day || !new Date(day).toJSON()?.startsWith(day) || time.getUTCFullYear() < 1 || time.getUTCFullYear() > 9999) {
     throw new EvaluationError(`${JSON.stringify(text)} is not an RFC 3339 timestamp`);
   }
+  if (!/(Z|00:00)$/.test(text)) utcOffsets.set(time, text.slice(-6));
   return time;
 }
+
+/** @type {WeakMap<Date, string>} Validators format a parsed timestamp with its original offset. */
+const utcOffsets = new WeakMap();
+
+/** @param {Date} time */
+function formatTimestamp(time) {
+  const offset = utcOffsets.get(time) ?? 'Z';
+  return new Date(time.getTime() - Date.parse(`1970-01-01T00:00:00${offset}`)).toISOString().replace(/\.?0*Z$/, offset);
+}
+
+const secondsFormat = new Intl.NumberFormat('en', {useGrouping: false, maximumFractionDigits: 20});
 
 /** @type {Map<string, RE2JS>} Patterns are literals of signed policies, so there are few. */
 const compiledPatterns = new Map();
@@ -40,9 +54,56 @@ function matchPattern(text, pattern) {
   return compiled.test(text);
 }
 
+/**
+ * Replaces the library's int and uint, which accept "" and "0b1", and miss an overflow.
+ * @param {'int' | 'uint'} type
+ * @param {unknown} value
+ */
+function convertToInteger(type, value) {
+  if (type === 'int' && value instanceof Date) return BigInt(Math.floor(value.getTime() / 1000));
+  const isInvalidText = typeof value === 'string' && !(type === 'int' ? /^[+-]?\d+$/ : /^\d+$/).test(value);
+  if (isInvalidText || typeof value === 'number' && (type === 'int' ? Math.abs(value) >= 2 ** 63 : value < 0)) {
+    throw new EvaluationError(`${JSON.stringify(value)} is no ${type}`);
+  }
+  return libraryFunctions[type]({value: typeof value === 'string' ? value.replace(/^([+-]?)0+(?=\d)/, '$1') : value});
+}
+
+/**
+ * Replaces the library's duration, which refuses "0" and accepts a unit without a number.
+ * @param {string} text
+ */
+function parseDuration(text) {
+  const value = /^[+-]?0$/.test(text) ? '0s' : text.replace(/[µμ]/g, 'u');
+  const duration = /^[+-]?((\d+(\.\d*)?|\.\d+)([num]?s|m|h))+$/.test(value) ? libraryFunctions.duration({value}) : null;
+  if (!duration || Math.abs(Number(duration.seconds)) > 2 ** 63 / 1e9) throw new EvaluationError(`${JSON.stringify(text)} is not a duration`);
+  return duration;
+}
+
+/**
+ * Replaces the library's has, which is false for a list.
+ * @param {unknown} value
+ * @param {string} name
+ */
+function hasMember(value, name) {
+  if (Array.isArray(value)) throw new EvaluationError(`a list has no member ${name}`);
+  return value instanceof Map ? value.has(name) : value instanceof Object && Object.hasOwn(value, name);
+}
+
+/**
+ * Validators iterate over an empty string or empty bytes as over an empty list.
+ * @param {string | Uint8Array} value
+ */
+function convertEmptyRange(value) {
+  if (value.length > 0) throw new EvaluationError('the range of a macro must be a list or a map');
+  return [];
+}
+
 /** Matches a comment, or a raw or plain literal of a string or of bytes. */
 const commentOrLiteral = /\/\/[^\n]*|([bB]?)(?:[rR]("""|'''|["'])(.*?)\2|("""|'''|["'])(?:\\.|[^\\])*?\4)/gs;
-const literalOrCall = new RegExp(`${commentOrLiteral.source}|(?<!\\w)(matches)\\s*\\(|(?<![\\w.])(timestamp)\\s*\\(`, 'gs');
+const replacedCall = /(?<!\w)(matches)\s*\(|(?<![\w.])(timestamp|duration|u?int)\s*\(|\.\s*(all|exists|exists_one|filter|map)\s*\(|(?<![\w.])has\s*\(([\w\s.[\]]+)\.\s*(\w+)\s*\)/;
+const literalOrCall = new RegExp(`${commentOrLiteral.source}|${replacedCall.source}`, 'gs');
+/** @type {Record<string, string>} */
+const conversionNames = {timestamp: 'parseTimestamp', duration: 'parseDuration', int: 'convertToInt', uint: 'convertToUint'};
 
 /** @param {string} text */
 const escapeBytes = (text) => Buffer.from(text).toString('hex').replace(/../g, '\\x$&');
@@ -59,16 +120,28 @@ function translateSource(source) {
     const literal = rawText === undefined ? normalizeNewlines(text) : `${bytesPrefix}"${normalizeNewlines(rawText).replace(/["\\\n]/g, escapeBytes)}"`;
     return bytesPrefix ? literal.replace(/[^\0-\x7f]+/g, escapeBytes) : literal;
   });
-  return normalized.replace(literalOrCall, (text, _prefix, _rawQuote, _rawText, _quote, matchesName, timestampName) => {
+  return normalized.replace(literalOrCall, (text, _prefix, _rawQuote, _rawText, _quote, matchesName, typeName, macroName, operand, memberName) => {
     if (matchesName) return 'matchPattern(';
-    return timestampName ? 'parseTimestamp(' : text;
+    if (macroName) return `.convertToRange().${macroName}(`;
+    if (memberName) return `hasMember(${operand}, "${memberName}")`;
+    return typeName ? `${conversionNames[typeName]}(` : text;
   });
 }
 
 const environment = new Environment({homogeneousAggregateLiterals: false})
   .registerVariable('change', 'map')
   .registerVariable('policy', 'map')
-  .registerFunction('int(google.protobuf.Timestamp): int', (time) => BigInt(Math.floor(time.getTime() / 1000)))
+  .registerFunction('convertToInt(dyn): int', (value) => convertToInteger('int', value))
+  .registerFunction('convertToUint(dyn): uint', (value) => convertToInteger('uint', value))
+  .registerFunction('list.convertToRange(): dyn', (list) => list)
+  .registerFunction('map.convertToRange(): dyn', (map) => map)
+  .registerFunction('string.convertToRange(): dyn', convertEmptyRange)
+  .registerFunction('bytes.convertToRange(): dyn', convertEmptyRange)
+  .registerFunction('hasMember(dyn, string): bool', hasMember)
+  .registerFunction('parseDuration(string): google.protobuf.Duration', parseDuration)
+  .registerFunction('parseDuration(google.protobuf.Duration): google.protobuf.Duration', (duration) => duration)
+  .registerFunction('string(google.protobuf.Duration): string', ({seconds, nanos}) => `${secondsFormat.format(Number(seconds) + nanos / 1e9)}s`)
+  .registerFunction('string(google.protobuf.Timestamp): string', formatTimestamp)
   .registerFunction('isCIDR(string): bool', isCIDR)
   .registerFunction('matchPattern(string, string): bool', matchPattern)
   .registerFunction('string.matchPattern(string): bool', matchPattern)

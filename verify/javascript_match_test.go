@@ -14,7 +14,6 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -93,13 +92,28 @@ func TestJavaScriptAgreesAtTheCostLimit(t *testing.T) {
 func TestJavaScriptAgreesOnEmptyAndMistypedOperands(t *testing.T) {
 	const script = `import {compileMatch} from '../verifier-js/expression.js';
 		const match = compileMatch(process.argv[1], 'a');
-		try { console.log(match({change: {content: {text: '', zero: '0', list: []}}})); } catch { console.log(false); }`
-	for _, match := range []string{"int(change.content.text) == 0", "!has(change.content.list.a)", "change.content.text.all(a, true)", "duration(change.content.zero) < duration('1s')"} {
-		expected := findDomain(newFixtureWithMatches(match), map[string]any{"text": "", "zero": "0", "list": []int{}}) != nil
-		var violation error
-		if actual := string(require.Value(exec.Command("node", "--input-type=module", "--eval", script, match).Output())); actual != fmt.Sprintln(expected) {
-			violation = fmt.Errorf("%s is %q in JavaScript, expected %t", match, actual, expected)
-		}
-		t.Run(match, func(t *testing.T) { knownbug.ExpectFailure(t, "CD8", violation) })
+		for (const value of JSON.parse(process.argv[2])) {
+			try { console.log(match({change: {content: {value}}})); } catch (failure) { console.log(failure.name === 'EvaluationError' ? false : failure.name); }
+		}`
+	values := []any{
+		"", "0", "-0", "+7", "0b1", "0X1", " 1", "0000000000000000000000001", "9223372036854775808", "1.5s", "-90m", ".5h", "1μs", "s", ".s", "9999999h",
+		"2020-01-01T00:00:00.250Z", "2020-01-01T00:00:00+02:00", 0, 1900000000, nil, true, []int{}, []int{1}, map[string]int{}, map[string]any{"a": nil}, []map[string]int{{"a": 1}},
+	}
+	for _, condition := range []string{
+		"int(V) >= 0", "uint(V) >= 0u", "int(V * 1e10) >= 0", "has(V.a)", "!has(V.a)", "!has(V.a.b)", "has(V[0].a)",
+		"V.all(a, true)", "!V.exists(a, true)", "!V.exists_one(a, true)", "V.map(a, a) == V.filter(a, true)", "duration(V) < duration('1s')", "duration(V) >= duration('0')",
+		"string(timestamp(int(V))).endsWith('0Z') && string(timestamp(int(V))).size() == 20", "string(timestamp(V)) == V", "string(duration(V)) in ['0s', '1.5s', '-5400s', '0.000001s']",
+	} {
+		t.Run(condition, func(t *testing.T) {
+			match := strings.ReplaceAll(condition, "V", "change.content.value")
+			output, err := exec.Command("node", "--input-type=module", "--eval", script, match, string(require.Value(json.Marshal(values)))).Output()
+			require.NoError(t, err)
+			fixture, results := newFixtureWithMatches(match), strings.Fields(string(output))
+			for index, value := range values {
+				if expected := findDomain(fixture, map[string]any{"value": value}) != nil; results[index] != fmt.Sprint(expected) {
+					t.Errorf("the result for %#v is %s in JavaScript, expected %t", value, results[index], expected)
+				}
+			}
+		})
 	}
 }
