@@ -30,6 +30,7 @@ var (
 	negativeFlags  = []string{"disabled", "n"}
 	linkingWords   = []string{"is", "was", "has", "been", "status"}
 	negatingLeads  = []string{" no", " no active", " without", " without a", " not under", " not under a"}
+	tagKeyNames    = []string{"tags", "tags_all", "labels"}
 	statusKeyNames = []string{"status", "state", "active", "enabled"}
 )
 
@@ -94,6 +95,8 @@ func (r *restriction) newSearch(c *justification.Case) search {
 type search struct {
 	*restriction
 	subject string
+	// isTagMap is set while the searched value holds tags, whose keys are arbitrary and name no subject.
+	isTagMap bool
 }
 
 // searchLines reads each line that has a mention as a JSON record or as text. The first mention is at start.
@@ -126,7 +129,7 @@ func (s search) searchValue(value gjson.Result, isNamed bool, depth int) (pointe
 	}
 	isReleased := false
 	if value.IsObject() {
-		if subject := value.Get(s.subjectKey); subject.Type == gjson.String && !s.overlapsSubject(subject.Str) {
+		if subject := value.Get(s.subjectKey); !s.isTagMap && subject.Type == gjson.String && !s.overlapsSubject(subject.Str) {
 			return "", false
 		}
 		memberCount := 0
@@ -142,7 +145,9 @@ func (s search) searchValue(value gjson.Result, isNamed bool, depth int) (pointe
 	value.ForEach(func(key, child gjson.Result) bool {
 		isChildNamed := isNamed || s.hasMention(key.Str)
 		if isChildNamed || s.hasMention(child.Raw) && (!isReleased || child.Type == gjson.JSON) {
-			if pointer, isAsserted = s.searchValue(child, isChildNamed, depth+1); isAsserted {
+			childSearch := s
+			childSearch.isTagMap = slices.Contains(tagKeyNames, strings.ToLower(key.Str))
+			if pointer, isAsserted = childSearch.searchValue(child, isChildNamed, depth+1); isAsserted {
 				pointer = string(jsontext.Pointer("").AppendToken(key.String())) + pointer
 			}
 		}

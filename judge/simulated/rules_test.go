@@ -259,3 +259,12 @@ func FuzzReadEvidence(f *testing.F) {
 		judgeEdit(t, policy, edit{note: note, noteKind: domains.KindApproval}, fileEncodings["compact"])
 	})
 }
+
+func TestTagNamedResourceHidesNoRestriction(t *testing.T) {
+	const tags = `{"change-freeze":"true","resource":"web"}`
+	runEditTests(t, domains.Firewall, []editTest{
+		{editApproved(`"reason"`, `"terraform":{"new":{"tags":`+tags+`}},"reason"`), "change freeze"},
+		{edit{note: `{"resource":"firewall/web","Tags":` + tags + `}`}, "change freeze"},
+		{edit{note: `{"resource":"firewall/db","tags":` + tags + `}`}, ""},
+	})
+}
