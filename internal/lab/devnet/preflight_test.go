@@ -98,3 +98,13 @@ func TestPreflightOfAReinstalledFounderFindsTheEpochsOfAMovedCluster(t *testing.
 		}
 	}
 }
+
+func TestPreflightFailsForTheDataDirectoryOfAnotherValidator(t *testing.T) {
+	ctx, cluster := startRejoinTest(t)
+	require.NoError(t, cluster.Kill(0))
+	require.NoError(t, cluster.Kill(1))
+	config := require.Value(node.ReadConfig(cluster.deployment.GetNodeConfigPath(0)))
+	requirePreflightResult(ctx, t, config, "data pass")
+	config.DataDirectory = require.Value(node.ReadConfig(cluster.deployment.GetNodeConfigPath(1))).DataDirectory
+	requirePreflightResult(ctx, t, config, "data fail data_directory "+config.DataDirectory+": directory belongs to validator 1")
+}

@@ -33,10 +33,25 @@ func checkDisk(config node.Config, self *node.Identity) []Result {
 		return []Result{newResult("disk", StatusFail, "%v", err)}
 	}
 	return []Result{
+		checkDataIdentity(config.DataDirectory, self),
 		checkWatermarkDirectory(config, self.Self >= 0 && self.Log.GetEpoch() == genesis.Epoch),
 		checkSpace(config.DataDirectory, cmp.Or(config.Archive.HotWindowBytes, storage.DefaultHotBytes)),
 		checkSync(config.DataDirectory, time.Duration(self.Log.Parameters.GetLeaderTimeoutMs())*time.Millisecond/syncsPerLeaderTimeout),
 	}
+}
+
+func checkDataIdentity(directory string, self *node.Identity) Result {
+	const name = "data"
+	options := storage.Options{FS: vfs.Default, Directory: directory, LogID: self.Log.ID}
+	if self.Self >= 0 {
+		options.Validator = self.Log.GetMemberNumber(self.Peers[self.Self].Name)
+	} else if storage.HasIdentity(options.FS, directory) {
+		return newResult(name, StatusWarning, "data_directory %s holds a validator's data, and the log does not name the owner of the key yet", directory)
+	}
+	if err := storage.CheckIdentity(options); err != nil {
+		return newResult(name, StatusFail, "data_directory %s: %v", directory, err)
+	}
+	return newResult(name, StatusPass, "%s is empty or belongs to this validator", directory)
 }
 
 func checkWatermarkDirectory(config node.Config, isFounder bool) Result {

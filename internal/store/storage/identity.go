@@ -34,11 +34,34 @@ func HasIdentity(fileSystem vfs.FS, dataDirectory string) bool {
 	})
 }
 
+// CheckIdentity returns the error that Open would report for the identity in options.Directory. It takes no lock and writes nothing.
+func CheckIdentity(options Options) error {
+	_, _, err := readIdentity(directory{fs: options.FS, path: options.Directory}, options)
+	return err
+}
+
 // loadIdentity reads or creates the identity, and rewrites a copy that is missing, corrupt or of an earlier version.
 // An earlier release therefore refuses the directory before it can hold anything that the release would misread.
 func loadIdentity(root directory, options Options) (*identity, error) {
+	loaded, staleNames, err := readIdentity(root, options)
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := binary.Append(nil, binary.BigEndian, loaded)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range staleNames {
+		if err := root.writeChecksummed(name, encoded); err != nil {
+			return nil, err
+		}
+	}
+	return loaded, root.sync()
+}
+
+// readIdentity returns a new identity for an empty directory. staleNames are the files that need to be written.
+func readIdentity(root directory, options Options) (loaded *identity, staleNames []string, err error) {
 	var encoded []byte
-	var staleNames []string
 	for _, name := range identityFileNames {
 		switch payload, version, err := root.readVersioned(name); {
 		case err == nil:
@@ -48,29 +71,23 @@ func loadIdentity(root directory, options Options) (*identity, error) {
 		case isDataLoss(err):
 			staleNames = append(staleNames, name)
 		default:
-			return nil, err
+			return nil, nil, err
 		}
 	}
 	if encoded == nil {
-		var err error
 		if encoded, err = generateIdentity(root, options); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
-	loaded := &identity{}
+	loaded = &identity{}
 	if err := binary.Read(bytes.NewReader(encoded), binary.BigEndian, loaded); err != nil {
-		return nil, fmt.Errorf("decode identity: %w", err)
+		return nil, nil, fmt.Errorf("decode identity: %w", err)
 	}
 	if loaded.LogID != options.LogID || int(loaded.Validator) != options.Validator {
-		return nil, fmt.Errorf("directory belongs to validator %d of log %s, expected validator %d of log %s",
+		return nil, nil, fmt.Errorf("directory belongs to validator %d of log %s, expected validator %d of log %s",
 			loaded.Validator, loaded.LogID, options.Validator, options.LogID)
 	}
-	for _, name := range staleNames {
-		if err := root.writeChecksummed(name, encoded); err != nil {
-			return nil, err
-		}
-	}
-	return loaded, root.sync()
+	return loaded, staleNames, nil
 }
 
 func generateIdentity(root directory, options Options) ([]byte, error) {
