@@ -60,7 +60,8 @@ func (c *Client) ClaimChanges(ctx context.Context, options verify.GateOptions, d
 }
 
 // RecordResult logs whether the client applied the changes that it claimed with claimID, and returns that entry.
-// entryIndexes are those of all decisions of the claim. Repeating it is safe, and keeps the first note.
+// entryIndexes are those of all decisions of the claim. Repeating it is safe: only a failure with a new note gets another entry.
+// A failure after the claim was recorded as applied gives verify.ErrNotClaimed.
 func (c *Client) RecordResult(ctx context.Context, claimID string, isApplied bool, note string, entryIndexes ...uint64) (*verify.Decision, error) {
 	kind := pb.ClaimKind_CLAIM_KIND_FAILED
 	if isApplied {
@@ -70,12 +71,13 @@ func (c *Client) RecordResult(ctx context.Context, claimID string, isApplied boo
 	if err != nil {
 		return nil, err
 	}
-	if _, err := c.findAccepted(ctx, result, pb.ClaimKind_CLAIM_KIND_ACQUIRE); errors.Is(err, ErrNotFound) {
+	granted, err := c.findAccepted(ctx, result, pb.ClaimKind_CLAIM_KIND_ACQUIRE)
+	if errors.Is(err, ErrNotFound) {
 		return nil, fmt.Errorf("%w: %q has not claimed exactly these %d entries with claim ID %q", verify.ErrNotClaimed, c.name, len(result.GetEntryIndexes()), claimID)
 	} else if err != nil {
 		return nil, err
 	}
-	if earlier, err := c.findAccepted(ctx, result, kind); !errors.Is(err, ErrNotFound) {
+	if earlier, err := c.findResult(ctx, result, granted); !errors.Is(err, ErrNotFound) {
 		return earlier, err
 	}
 	recorded, err := c.submitClaim(ctx, result)
@@ -83,11 +85,31 @@ func (c *Client) RecordResult(ctx context.Context, claimID string, isApplied boo
 		return nil, err
 	}
 	if errors.Is(recorded.CheckAccepted(), verify.ErrNotClaimed) { // A concurrent try may have closed the claim.
-		if earlier, err := c.findAccepted(ctx, result, kind); !errors.Is(err, ErrNotFound) {
+		if earlier, err := c.findResult(ctx, result, granted); !errors.Is(err, ErrNotFound) {
 			return earlier, err
 		}
 	}
 	return recorded, recorded.CheckAccepted()
+}
+
+// findResult returns the entry that result repeats, or ErrNotFound.
+func (c *Client) findResult(ctx context.Context, result *pb.Claim, granted *verify.Decision) (*verify.Decision, error) {
+	if result.GetKind() == pb.ClaimKind_CLAIM_KIND_APPLIED {
+		return c.findAccepted(ctx, result, result.GetKind())
+	}
+	entries, err := c.listResults(ctx, result.GetEntryIndexes()[0], granted)
+	if err != nil {
+		return nil, err
+	}
+	for _, entry := range slices.Backward(entries[1:]) {
+		if entry.Outcome == pb.Outcome_OUTCOME_APPLIED {
+			return nil, fmt.Errorf("%w: entry %d records the claim as applied", verify.ErrNotClaimed, entry.Index)
+		}
+		if entry.GetClaim().GetNote() == result.GetNote() {
+			return entry, nil
+		}
+	}
+	return nil, ErrNotFound
 }
 
 // ListExecution returns the entry that granted the claim on decision, followed by the results that its holder recorded.

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -113,4 +114,25 @@ func TestLargestClaimIsAnsweredInJSON(t *testing.T) {
 	requireCode(t, "reader", getError(submitClaim("reader", genesistest.ClientName)), connect.CodePermissionDenied)
 	claim.EntryIndexes = append(claim.EntryIndexes, 1<<42)
 	requireCode(t, "too many indexes", getError(submitClaim("proposer", genesistest.ClientName)), connect.CodeInvalidArgument)
+}
+
+func TestEachFailureWithANewNoteIsRecordedUntilTheClaimIsApplied(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	decision := require.Value(c.client.Submit(c.ctx, c.newRequest(0, workload.Valid)))
+	require.NoError(t, c.claimChanges(c.client, "run", decision))
+	for _, note := range []string{"quota", "quota", "timeout", "timeout"} {
+		require.Value(c.client.RecordResult(c.ctx, "run", false, note, decision.Index))
+	}
+	for _, note := range []string{"done", "repeated"} {
+		require.Value(c.client.RecordResult(c.ctx, "run", true, note, decision.Index))
+	}
+	require.ErrorIs(t, getError(c.client.RecordResult(c.ctx, "run", false, "quota", decision.Index)), verify.ErrNotClaimed)
+	var notes []string
+	for _, entry := range require.Value(c.client.ListExecution(c.ctx, decision)) {
+		notes = append(notes, entry.GetClaim().GetNote())
+	}
+	if expected := []string{"", "quota", "timeout", "done"}; !slices.Equal(notes, expected) {
+		t.Errorf("notes are %q, expected %q", notes, expected)
+	}
 }
