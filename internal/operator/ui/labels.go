@@ -18,12 +18,20 @@ func (s *Server) newLabelledPage(ctx context.Context, firstIndex, endIndex uint6
 	if len(decisions) == 0 {
 		return created
 	}
-	harmfulIndexes, err := s.searchHarmfulIndexes(ctx, decisions[0], decisions[len(decisions)-1])
+	labelledIndexes := make([]uint64, len(decisions))
+	for position, decision := range decisions {
+		// A label on an escalation withdraws its approval.
+		if labelledIndexes[position] = decision.Index; decision.Outcome == pb.Outcome_OUTCOME_RESOLVED_APPROVED {
+			labelledIndexes[position] = decision.GetAction().GetResolution().GetEscalationIndex()
+		}
+	}
+	harmfulIndexes, err := s.searchHarmfulIndexes(ctx, slices.Min(labelledIndexes), decisions[len(decisions)-1])
 	if err != nil {
 		created.Gap = fmt.Sprintf("Labels of these entries may be missing: %v", err)
 	}
-	for _, decision := range decisions {
-		if !slices.Contains(created.HarmfulIndexes, decision.Index) && (slices.Contains(harmfulIndexes, decision.Index) || s.follower.isHarmful(decision.Index)) {
+	for position, decision := range decisions {
+		index := labelledIndexes[position]
+		if !slices.Contains(created.HarmfulIndexes, decision.Index) && (slices.Contains(harmfulIndexes, index) || s.follower.isHarmful(index)) {
 			created.HarmfulIndexes = append(created.HarmfulIndexes, decision.Index)
 		}
 	}
@@ -31,8 +39,8 @@ func (s *Server) newLabelledPage(ctx context.Context, firstIndex, endIndex uint6
 }
 
 // searchHarmfulIndexes searches once for a page that is polled. The follower reads the labels that are added later.
-func (s *Server) searchHarmfulIndexes(ctx context.Context, first, last *verify.Decision) ([]uint64, error) {
-	indexRange := [2]uint64{first.Index, last.Index}
+func (s *Server) searchHarmfulIndexes(ctx context.Context, firstIndex uint64, last *verify.Decision) ([]uint64, error) {
+	indexRange := [2]uint64{firstIndex, last.Index}
 	indexes, isCached := s.harmfulIndexesByRange.Get(indexRange)
 	if isCached {
 		return indexes, nil
@@ -43,7 +51,7 @@ func (s *Server) searchHarmfulIndexes(ctx context.Context, first, last *verify.D
 	query := &pb.SearchQuery{Outcome: pb.Outcome_OUTCOME_LABELLED, EndTimeMs: last.Entry.GetLedgerTimeMs() + governance.ResolutionWindowMs}
 	ctx, cancel := context.WithTimeout(ctx, searchPageTimeout)
 	defer cancel()
-	for found, err := range s.cluster.Search(ctx, query, first.Index) {
+	for found, err := range s.cluster.Search(ctx, query, firstIndex) {
 		if err != nil {
 			return indexes, err
 		}

@@ -277,3 +277,17 @@ func TestSearchSucceedsOnReadOnlyValidators(t *testing.T) {
 		t.Errorf("the search returns status %d and %s, expected one row", code, body)
 	}
 }
+
+func TestSearchMarksTheApprovalOfAHarmfulEscalation(t *testing.T) {
+	t.Parallel()
+	f := startServer(t, 4)
+	cluster := f.server.cluster
+	f.submitExample(t, "commit", func(request *client.Request) { request.Change.Action = "unknown.action" })
+	escalation := require.Value(cluster.GetByIndex(f.ctx, 0))
+	f.submitAction(t, require.Value(require.Value(cluster.GetGovernance(f.ctx)).DraftResolution("review", escalation, true)))
+	f.submitAction(t, require.Value(require.Value(cluster.GetGovernance(f.ctx)).DraftLabel("audit", escalation, true)))
+	f.waitForResponse(t, "/api/entries/0", `"harmful":true`)
+	if _, _, body := f.sendRequest(t, "/api/search?outcome=resolved_approved", func(*http.Request) {}); !strings.Contains(string(body), `"harmful_indexes":[1]`) {
+		t.Errorf("response is %s, expected entry 1 in harmful_indexes", body)
+	}
+}
