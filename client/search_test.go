@@ -10,6 +10,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -193,5 +194,25 @@ func TestPagesThatSkipDeletedEntriesDoNotReplaceCompleteOnes(t *testing.T) {
 	complete, skipping := searchPage{nextIndex: 1, endIndex: 100}, searchPage{nextIndex: 100, endIndex: 100, firstRetainedIndex: 50}
 	if merged := mergeSearchPages(selectLeadingPages([]searchPage{skipping, complete, complete}, 2), 2); merged.nextIndex != 1 || merged.firstRetainedIndex != 0 {
 		t.Errorf("merged page is %+v, expected that of the validators without deletions", merged)
+	}
+}
+
+func TestSearchSelectsTheDomainItselfIfAValidatorIgnoresIncludesUnmatched(t *testing.T) {
+	t.Parallel()
+	shared, request := newMockLog("a"), newRequest("b")
+	request.Change = &pb.Change{Action: "access.grant", Resource: "b", Content: "{}"}
+	shared.decide(&pb.SubmitRequest{SignedProposal: getFixture().SignProposal(require.Value(request.BuildProposal(genesistest.ClientName)), 1), Evidence: request.Bundle.GetEvidence()})
+	c, _ := startCluster(t, shared, func(_ context.Context, request any, honest func() (any, error)) (any, error) {
+		if search, _ := request.(*pb.SearchRequest); search.GetQuery().GetDomain() != "" {
+			return &pb.SearchResponse{NextIndex: 2, EndIndex: 2}, nil
+		}
+		return honest()
+	})
+	var indexes []uint64
+	for decision, err := range c.Search(newContext(t, testTimeout), &pb.SearchQuery{Domain: "access", IncludesUnmatched: true}, 0) {
+		indexes = append(indexes, require.Value(decision, err).Index)
+	}
+	if !slices.Equal(indexes, []uint64{1}) {
+		t.Errorf("Search gave %v, expected entry 1", indexes)
 	}
 }

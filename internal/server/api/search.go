@@ -58,7 +58,7 @@ func (s *service) Search(ctx context.Context, request *pb.SearchRequest) (*pb.Se
 	if err != nil {
 		return nil, err
 	}
-	response := &pb.SearchResponse{NextIndex: result.NextIndex, EndIndex: endIndex}
+	response := &pb.SearchResponse{NextIndex: result.NextIndex, EndIndex: endIndex, IncludesUnmatched: query.GetIncludesUnmatched()}
 	if index := backend.Replica.GetArchive().NewReader().GetFirstRetainedIndex(); index > request.GetFirstIndex() {
 		if oldest, err := backend.readEntry(ctx, index); err != nil || query.GetFirstTimeMs() <= oldest.GetLedgerTimeMs() ||
 			backend.Replica.GetArchive().MayHaveMisdatedEntry(request.GetFirstIndex(), index, query.GetFirstTimeMs()) {

@@ -949,8 +949,10 @@ type SearchResponse struct {
 	EndIndex  uint64 `protobuf:"varint,3,opt,name=end_index,json=endIndex,proto3" json:"end_index,omitempty"`
 	// If not 0, retention has deleted the entries below this index, and some of them may have matched.
 	FirstRetainedIndex uint64 `protobuf:"varint,4,opt,name=first_retained_index,json=firstRetainedIndex,proto3" json:"first_retained_index,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Repeats the field of the query, which validators before protocol version 3 ignore.
+	IncludesUnmatched bool `protobuf:"varint,5,opt,name=includes_unmatched,json=includesUnmatched,proto3" json:"includes_unmatched,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SearchResponse) Reset() {
@@ -1009,6 +1011,13 @@ func (x *SearchResponse) GetFirstRetainedIndex() uint64 {
 		return x.FirstRetainedIndex
 	}
 	return 0
+}
+
+func (x *SearchResponse) GetIncludesUnmatched() bool {
+	if x != nil {
+		return x.IncludesUnmatched
+	}
+	return false
 }
 
 type GetEvidenceRequest struct {
@@ -2246,13 +2255,14 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"firstIndex\x12\x1b\n" +
 	"\tend_index\x18\x03 \x01(\x04R\bendIndex\x12\x1b\n" +
 	"\tmax_count\x18\x04 \x01(\rR\bmaxCount\x12+\n" +
-	"\x12min_ledger_time_ms\x18\x05 \x01(\x03R\x0fminLedgerTimeMs\"\xba\x01\n" +
+	"\x12min_ledger_time_ms\x18\x05 \x01(\x03R\x0fminLedgerTimeMs\"\xe9\x01\n" +
 	"\x0eSearchResponse\x12:\n" +
 	"\fcertificates\x18\x01 \x03(\v2\x16.declog.v1.CertificateR\fcertificates\x12\x1d\n" +
 	"\n" +
 	"next_index\x18\x02 \x01(\x04R\tnextIndex\x12\x1b\n" +
 	"\tend_index\x18\x03 \x01(\x04R\bendIndex\x120\n" +
-	"\x14first_retained_index\x18\x04 \x01(\x04R\x12firstRetainedIndex\"\xa1\x01\n" +
+	"\x14first_retained_index\x18\x04 \x01(\x04R\x12firstRetainedIndex\x12-\n" +
+	"\x12includes_unmatched\x18\x05 \x01(\bR\x11includesUnmatched\"\xa1\x01\n" +
 	"\x12GetEvidenceRequest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1b\n" +
 	"\titem_name\x18\x02 \x01(\tR\bitemName\x12#\n" +
