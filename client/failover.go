@@ -341,6 +341,9 @@ func (e *execution[T]) recordFailure(failed *request, err error) (time.Duration,
 		return e.drawBackoff(), nil
 	case connect.CodeOf(err) == connect.CodeResourceExhausted:
 		e.pool.overloadCount.Add(1)
+		if e.window != nil {
+			e.pool.extendRefusalStreak(target)
+		}
 		e.limitUseCount(target)
 		if lowerBound = minOverloadBackoff; e.backoff > 0 { // The first validator to name a delay may be a liar.
 			lowerBound = max(lowerBound, 2*rpc.GetRetryDelay(err, maxBackoff))

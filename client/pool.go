@@ -44,6 +44,7 @@ type endpoint struct {
 	avoidUntil    time.Time
 	trialInterval time.Duration
 	excess        latencyExcess
+	refusals      refusalStreak
 	// unstoredCount is the number of submissions that began here and are not known to be stored.
 	unstoredCount int
 }
@@ -101,9 +102,9 @@ func newPool(verifier *verify.Verifier, key signing.PrivateKey, addresses []stri
 	}
 	created := &pool{
 		key: key, verifier: verifier, configured: slices.Clone(addresses),
-		window: newWindow(min(len(addresses), minPreferredCount)), pacer: newPacer(min(len(addresses), minPreferredCount)),
-		calls: newCallRegistry(), hedgeCredits: maxHedgeCredits,
+		window: newWindow(min(len(addresses), minPreferredCount)), calls: newCallRegistry(), hedgeCredits: maxHedgeCredits,
 	}
+	created.pacer = newPacer(created.getPacingQuorum)
 	return created, created.updateEndpoints()
 }
 
@@ -117,6 +118,10 @@ func (p *pool) newEndpoint(address string, parameters *pb.Parameters) *endpoint 
 func (p *pool) listEndpoints() []*endpoint { return p.current.Load().endpoints }
 
 func (p *pool) getClaimQuorum() int { return p.current.Load().claimQuorum }
+
+func (p *pool) getPacingQuorum() int {
+	return max(min(len(p.listEndpoints()), minPreferredCount), p.getClaimQuorum())
+}
 
 // countValidators returns an upper bound of the distinct validators behind the endpoints.
 func (p *pool) countValidators() int {

@@ -80,6 +80,28 @@ func TestNewClientRacesTwoValidatorsAndFollowsTheHint(t *testing.T) {
 	})
 }
 
+func TestNewClientAsksAThirdValidatorAfter400Milliseconds(t *testing.T) {
+	getFixture()
+	synctest.Test(t, func(t *testing.T) {
+		startedAt, requestDelays := time.Now(), make(chan time.Duration, 100)
+		recordRequest := func(ctx context.Context, request any, honest func() (any, error)) (any, error) {
+			requestDelays <- time.Since(startedAt)
+			return staySilent(ctx, request, honest)
+		}
+		c, _ := newSteeredInProcessCluster(slices.Repeat([]behavior{recordRequest}, 8)...)
+		c.pool.refreshReference(t.Context(), signing.Digest{})
+		synctest.Wait()
+		var actual []time.Duration
+		for len(requestDelays) > 0 {
+			actual = append(actual, <-requestDelays)
+		}
+		// The third request follows the second by 400 ms.
+		if expected := []time.Duration{0, 20 * time.Millisecond, 420 * time.Millisecond}; !slices.Equal(actual, expected) {
+			t.Errorf("validators were asked after %v, expected %v", actual, expected)
+		}
+	})
+}
+
 func TestNewClientUploadsOnItsFirstConnectionAndThenFollowsTheHint(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		hint := &pb.IngressHint{Epoch: 1, Preferred: []uint32{1, 2, 3}, Spare: []uint32{0}}

@@ -287,6 +287,7 @@ func (s *submission) sendIfNeeded(ctx context.Context, target *endpoint, silent 
 	case response.GetState() == pb.ProposalState_PROPOSAL_STATE_STORED && s.detach:
 		return nil, newPendingClaim(s.proposalID)
 	case response.GetState() == pb.ProposalState_PROPOSAL_STATE_STORED:
+		pool.endRefusalStreaks(silent...)
 		s.releaseSlot(true) // The validators account for the proposals that wait for judges.
 		if len(silent) > 0 {
 			return nil, errKeepWaiting
@@ -373,10 +374,12 @@ func (s *submission) sendBundle(ctx context.Context, target *endpoint, current *
 	case err != nil:
 		return nil, err
 	case s.detach && response.GetCertificate() == nil:
+		s.client.pool.endRefusalStreaks(target)
 		return nil, newPendingClaim(s.proposalID)
 	}
 	decision, err := s.client.verifyProposalCertificate(response.GetCertificate(), s.proposalID)
 	if err == nil {
+		s.client.pool.endRefusalStreaks(target)
 		s.client.pool.recordLatency(target, time.Since(sentAt), time.Now())
 	}
 	return decision, err
