@@ -235,11 +235,12 @@ func (p *pool) acquireIngress(bundleBytes uint64) (*endpoint, time.Duration) {
 	for tier, candidates := range [][]*endpoint{hint.preferred, hint.spare, current.listStandbys()} {
 		for _, candidate := range candidates {
 			cost := [3]int{1, tier, candidate.unstoredCount / batchSize}
-			if candidate.isSuspect(now) {
+			switch {
+			case candidate.isSuspect(now):
 				cost[0] = 3
-			} else if slices.Contains(refusers, candidate) {
+			case slices.Contains(refusers, candidate):
 				cost[0] = 2
-			} else if candidate.unstoredCount < maxCount && !candidate.excess.isSlow(now) && (tier == 0 || tier == 1 && !isCongested && selected.unstoredCount > 0) {
+			case candidate.unstoredCount < maxCount && !candidate.excess.isSlow(now) && (tier == 0 || tier == 1 && !isCongested && selected.unstoredCount > 0):
 				cost = [3]int{}
 			}
 			if selected == nil || slices.Compare(cost[:], lowestCost[:]) < 0 {
