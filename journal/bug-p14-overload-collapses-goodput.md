@@ -27,7 +27,7 @@ Each waiting call also retried every 0.75 s. Under overload a client now backs o
 
 - The windows shrank in time, but each ingress still encoded the 200 submissions that it had queued, for up to 4 s. It now checks one against the current limits after a wait of 500 ms.
 - Nearly every client counted as quiet, and got four times the window. That now ends above a storage delay of 1.5 s.
-- A new client whose first request was slow opened up to five connections. It now opens three, and an ingress spaces handshakes.
+- A new client whose first request was slow opened up to five connections. It now opens three. The runs below also spaced handshakes, which was undone (SC2).
 - Clients with few calls never fill their windows. While storage is slow, their calls now share one backoff, which halved the refusals.
 
 The validators shared 2 CPUs of a busy machine, and the generator had 3 others. Each run lasted 30 s, and each call at most 8 s.
@@ -47,7 +47,7 @@ Connections and refusals take a quarter of the CPU time, and few proposals commi
 The failed run of `declog chaos` was repeated only with 16 validators, without a violation.
 
 **Tests.** `TestWindowAdmitsNoFullBurstSoonAfterACongestion`, `TestStragglersCauseNeitherLatencyNorMuchWork`, `TestOnsetOfAFloodKeepsTheGoodputOfVerySlowCPUs` and
-`TestBackoffIsLongOnlyIfManyValidatorsAreOverloaded`; `congestion_test.go` in `load`, `handshakes_test.go` in `api` and `pacer_test.go` in `client`.
+`TestBackoffIsLongOnlyIfManyValidatorsAreOverloaded`; `congestion_test.go` in `load` and `pacer_test.go` in `client`.
 `TestRefusedCallAtMostDoublesTheRequests` is expected to fail.
 
 **Cost.** For 15 s after a congestion, or after a wait of 500 ms for the CPU, part of a burst gets a retryable error. A refused call can resume 3 s after an overload instead of 1 s, and its client's other calls follow it.

@@ -14,7 +14,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -139,7 +138,6 @@ func (s *Server) Serve(listener net.Listener) error {
 	if err != nil {
 		return err
 	}
-	tlsConfig.GetConfigForClient = newHandshakePacer(runtime.GOMAXPROCS(0)).waitForSlot
 	s.httpServer.TLSConfig = tlsConfig
 	err = s.httpServer.ServeTLS(countingListener{Listener: listener, sentBytes: &s.sentBytes}, "", "")
 	if errors.Is(err, http.ErrServerClosed) {
