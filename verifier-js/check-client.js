@@ -58,11 +58,11 @@ assert.deepEqual([...paths], ['/declog.v1.DecisionService/GetEpochs']);
 server.close();
 
 /**
- * Returns an endpoint that has the key of the first validator.
+ * Returns an endpoint that has the key of a validator.
  * @param {import('node:http').RequestListener} handleRequest
  */
-async function startLyingValidator(handleRequest) {
-  const liar = createServer(createCredentials(createPrivateKey(readFileSync(`nodes/${options.genesis.configuration.validators[0].name}/validator.key`))), handleRequest).listen(0, '127.0.0.1').unref();
+async function startLyingValidator(handleRequest, validatorIndex = 0) {
+  const liar = createServer(createCredentials(createPrivateKey(readFileSync(`nodes/${options.genesis.configuration.validators[validatorIndex].name}/validator.key`))), handleRequest).listen(0, '127.0.0.1').unref();
   await once(liar, 'listening');
   return `127.0.0.1:${/** @type {import('node:net').AddressInfo} */ (liar.address()).port}`;
 }
@@ -81,6 +81,13 @@ await assert.rejects(client.submit(compressedRequest), {code: 'invalid_argument'
 // One validator with two endpoints is no quorum.
 const aliases = await Promise.all([0, 1].map(() => startLyingValidator((_, response) => response.writeHead(404).end('{"code": "not_found"}'))));
 await assert.rejects(new Client({...options, endpoints: aliases}).getResolution(escalation, 1500), {code: 'deadline_exceeded'});
+
+// A call ends once the bundle exceeds the memory budget of most validators.
+const smallBudgets = await Promise.all([0, 1, 2].map((index) => startLyingValidator((upload, response) => (
+  upload.resume() && response.writeHead(503, {'Declog-Bundle-Limit': 1}).end('{"code": "unavailable"}')), index)));
+const unavailable = await Promise.all([2, 3].map((index) => startLyingValidator((upload, response) => upload.resume() && response.writeHead(503).end('{"code": "unavailable"}'), index)));
+await assert.rejects(new Client({...options, endpoints: [...smallBudgets, unavailable[1]]}).submit(request, 60_000), {code: 'memory_budget'});
+await assert.rejects(new Client({...options, endpoints: [...smallBudgets.slice(0, 2), ...unavailable]}).submit(request, 3000), {code: 'deadline_exceeded'});
 
 // A call ends at its timeout although the validator switches protocols.
 const switching = await startLyingValidator(({socket}) => socket.write('HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: other\r\n\r\n'));

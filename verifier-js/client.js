@@ -16,7 +16,7 @@ import {verifyReceipt} from './receipt.js';
 export {APIError};
 
 /** These end a call once more validators than may lie have returned the same one. */
-const finalCodes = ['invalid_argument', 'permission_denied', 'already_exists', 'aborted', 'not_found'];
+const finalCodes = ['invalid_argument', 'permission_denied', 'already_exists', 'aborted', 'not_found', 'memory_budget'];
 const [defaultTimeoutMs, requestTimeoutMs, handshakeTimeoutMs, minBackoffMs, maxBackoffMs] = [300_000, 15_000, 3000, 50, 5000];
 /** After a timeout, an upload extends the next request's by at most its time at this rate, up to the time after which validators end it. */
 const [minUploadBytesPerMs, maxUploadMs] = [64, 60_000];
@@ -141,7 +141,9 @@ export class Client {
           const {code} = error;
           codesByServerKey.set(serverKey, code);
           const agreementCount = this.#membership.validators.filter((/** @type {Message} */ validator) => codesByServerKey.get(validator.public_key.toString('hex')) === code).length;
-          if (agreementCount >= Math.min(Math.max(Number(this.#membership.byzantine_count), 1) + 1, endpoints.length)) throw error;
+          // Honest validators can differ in their memory budgets.
+          const lacksMajority = code === 'memory_budget' && 2 * agreementCount <= Math.min(endpoints.length, this.#membership.validators.length);
+          if (!lacksMajority && agreementCount >= Math.min(Math.max(Number(this.#membership.byzantine_count), 1) + 1, endpoints.length)) throw error;
         }
         lastFailure = `${endpoint}: ${error}`;
         this.#endpointIndex = (endpoints.indexOf(endpoint) + 1) % endpoints.length;

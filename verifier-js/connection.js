@@ -11,7 +11,7 @@ import {requireCondition} from './primitives.js';
 /** Exceeds any receipt and any response of GetEpochs. */
 const maxResponseBytes = 64 << 20;
 
-/** An error of the API. `code` is the name of a gRPC code, such as "invalid_argument". */
+/** An error of the API. `code` is the name of a gRPC code, such as "invalid_argument", or "memory_budget" for a bundle too large for memory_bytes. */
 export class APIError extends Error {
   /** The latest epoch that the server claims to know. */
   epoch = 1;
@@ -85,6 +85,7 @@ export async function callMethod(socket, method, message, signal) {
       chunks.push(chunk);
     }
     const parsed = JSON.parse(Buffer.concat(chunks).toString());
+    if (response.statusCode !== 200 && response.headers['declog-bundle-limit']) parsed.code = 'memory_budget';
     if (response.statusCode !== 200) throw Object.assign(new APIError(parsed), {epoch: Number(response.headers['declog-epoch'] ?? 1)});
     return parsed;
   } catch (error) {
