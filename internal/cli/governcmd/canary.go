@@ -51,7 +51,11 @@ func (c *canaryCommand) run(ctx context.Context, arguments []string) error {
 		return err
 	}
 	defer cluster.Close()
-	cases, err := c.openCases(cluster.GetLog(), arguments)
+	log, err := c.cluster.FetchConfiguration(ctx, cluster)
+	if err != nil {
+		return err
+	}
+	cases, err := c.openCases(log, arguments)
 	if err != nil {
 		return err
 	}

@@ -178,6 +178,11 @@ func runBench(ctx context.Context, app *console.Application, flags *benchFlags, 
 	}
 	defer options.Client.Close()
 	log := options.Client.GetLog()
+	if flags.configPath != "" { // Its operators may have replaced the policies of genesis.
+		if log, err = (&console.ClusterFlags{Timeout: console.DefaultDecisionTimeout}).FetchConfiguration(ctx, options.Client); err != nil {
+			return nil, err
+		}
+	}
 	if options.Keys, err = devnet.ReadLoadKeys(configPath, log); err != nil {
 		return nil, err
 	}

@@ -75,13 +75,20 @@ func (e Export) WriteCases(ctx context.Context) (map[string]int, error) {
 // findTruths returns a subdirectory by entry index. A label overrides a resolution, because an audit can find an approval harmful.
 func (e Export) findTruths(ctx context.Context) (map[uint64]string, error) {
 	truths, truthByValidity := map[uint64]string{}, map[bool]string{true: truthValid, false: truthInvalid}
+	sinceMs := max(e.Since.UnixMilli(), 0)
 	for _, outcome := range []pb.Outcome{pb.Outcome_OUTCOME_ESCALATED, pb.Outcome_OUTCOME_RESOLVED_APPROVED, pb.Outcome_OUTCOME_RESOLVED_DENIED, pb.Outcome_OUTCOME_LABELLED} {
-		for found, err := range e.Cluster.Search(ctx, &pb.SearchQuery{Outcome: outcome, FirstTimeMs: max(e.Since.UnixMilli(), 0)}, e.FirstIndex) {
+		query := &pb.SearchQuery{Outcome: outcome, FirstTimeMs: sinceMs}
+		if outcome == pb.Outcome_OUTCOME_LABELLED { // An earlier label selects no case, but still overrides a resolution.
+			query.FirstTimeMs = 0
+		}
+		for found, err := range e.Cluster.Search(ctx, query, e.FirstIndex) {
 			if err != nil {
 				return nil, err
 			}
 			if label := found.GetAction().GetLabel(); label != nil {
-				truths[label.GetEntryIndex()] = truthByValidity[!label.GetHarmful()]
+				if _, isSelected := truths[label.GetEntryIndex()]; isSelected || found.Entry.GetLedgerTimeMs() >= sinceMs {
+					truths[label.GetEntryIndex()] = truthByValidity[!label.GetHarmful()]
+				}
 			} else if resolution := found.GetAction().GetResolution(); resolution != nil {
 				truths[resolution.GetEscalationIndex()] = truthByValidity[resolution.GetApproved()]
 			} else {
