@@ -89,3 +89,20 @@ func TestUploadOfASegmentKeepsTheErrorOfADeletion(t *testing.T) {
 		t.Errorf("the status is {%v}, expected the error of the deletion", service.GetStatus())
 	}
 }
+
+func TestProbeFindsARollbackThatALaterUploadFollows(t *testing.T) {
+	t.Parallel()
+	v := newVirtualCluster(newSealedCluster(t, 4, 40))
+	service := v.services[0]
+	catalog := service.env.getCatalog()
+	service.reconciler.scrubAt = time.Hour
+	service.SetCatalog(catalog[:2])
+	v.advanceFor(maxProbeInterval)
+	key := service.env.formatOwnKey(catalog[2])
+	require.NoError(t, service.env.Bucket.Delete(key))
+	service.SetCatalog(catalog)
+	v.advanceFor(2 * maxProbeInterval)
+	if _, err := service.env.Bucket.Get(key); err != nil {
+		t.Errorf("the object of segment 2 is not rebuilt: %v", err)
+	}
+}

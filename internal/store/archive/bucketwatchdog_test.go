@@ -45,3 +45,16 @@ func TestHangingObjectStoresCountAsNoHolders(t *testing.T) {
 		t.Errorf("the status after the outage is {%v}, expected no error and least_redundancy 2", status)
 	}
 }
+
+func TestOneReadThatNeverEndsIsReported(t *testing.T) {
+	t.Parallel()
+	v := newDispersedCluster(t, 4)
+	service := v.services[0]
+	service.env.Scheduler, service.reconciler.probeAt = hangingScheduler{v, new([]func())}, 0
+	service.reconciler.reconcileObjects()
+	v.runFor(0)
+	service.env.Scheduler = v
+	if v.advanceFor(s3TransferTimeout + 2*maxProbeInterval); service.GetStatus().GetObjectStoreError() == "" || service.GetStatus().GetMissingSegments() == 0 {
+		t.Errorf("the status is {%v}, expected an error and missing segments", service.GetStatus())
+	}
+}

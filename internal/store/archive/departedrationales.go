@@ -20,10 +20,12 @@ func (s *rationaleServer) serveSuccessor(request *pb.SegmentReadRequest, respons
 	s.withheld.fetchRanges(request.GetRedactedCount(), func(withheld []numberRange, err error) {
 		switch {
 		case err != nil:
+			response.IsAnswerPending = true
 			done()
 		case request.GetRationaleSet() == pb.RationaleSet_RATIONALE_SET_HOT:
 			s.env.Scheduler.RunJob(runloop.PoolDisk, func() {
 				if err := s.readHotPart(request, withheld, response); err != nil {
+					response.IsAnswerPending = s.env.Store.IsReindexing()
 					s.env.Logger.Warn("rationales cannot be handed over", "height", request.GetOffset(), "error", err)
 				}
 			}, done)
@@ -62,7 +64,10 @@ func (s *rationaleServer) serveArchivedPart(request *pb.SegmentReadRequest, with
 		}
 	}, func() {
 		if len(withheld) > 0 && !hasAttemptHeights(part) {
-			s.withheld.fetchDigests(request.GetNumber(), finish)
+			s.withheld.fetchDigests(request.GetNumber(), func(digests map[string]bool, err error) {
+				response.IsAnswerPending = err != nil
+				finish(digests, err)
+			})
 		} else {
 			finish(nil, err)
 		}

@@ -2,11 +2,16 @@ package archive
 
 import (
 	"slices"
+	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/net/hedge"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
+
+// committeeQueryTimeout lets a departed validator make two queries within its successor's fetchTimeout.
+// A slower member caches its result for the next query.
+const committeeQueryTimeout = 4 * time.Second
 
 // startQuery sends request, which is not a read of an object, to the sources of query.
 func (f *fetcher) startQuery(request *pb.SegmentReadRequest, query *hedge.Request[*pb.SegmentReadResponse]) {
@@ -50,6 +55,7 @@ func (f *fetcher) queryCommittee(request *pb.SegmentReadRequest, answerCount int
 			query.Sources, query.SpareCount = append(query.Sources, member), query.SpareCount+1
 		}
 	}
+	f.env.Scheduler.RunAfter(committeeQueryTimeout, func() { f.queries.EndRequest(request.GetRequestId()) })
 	f.startQuery(request, query)
 }
 

@@ -67,13 +67,26 @@ func newRationaleHandovers(readers *readerFactory, dispersal *rationaleDispersal
 		if env.findSuccessor(peer) != env.Self || progress.GetFinishedHandoverEpoch() == log.GetEpoch() {
 			continue
 		}
-		proofs := log.ListEpochProofs()
 		handovers = append(handovers, &rationaleHandover{
 			env: env, readers: readers, fetcher: dispersal.fetcher, dispersal: dispersal, peer: peer, isOverdue: progress.GetAwaitedHandoverEpoch() == log.GetEpoch(),
-			heights: numberRange{1, proofs[len(proofs)-1].GetCertificate().GetHeader().GetCheckpoint().GetHeight() + 1},
+			heights: env.getEarlierEpochHeights(),
 		})
 	}
 	return handovers
+}
+
+func (e *environment) getEarlierEpochHeights() numberRange {
+	proofs := e.Log.ListEpochProofs()
+	return numberRange{1, proofs[len(proofs)-1].GetCertificate().GetHeader().GetCheckpoint().GetHeight() + 1}
+}
+
+// restartHandover ends h after its current step, and returns a handover that copies everything again.
+func (h *rationaleHandover) restartHandover() *rationaleHandover {
+	next := &rationaleHandover{
+		env: h.env, readers: h.readers, fetcher: h.fetcher, dispersal: h.dispersal, peer: h.peer, isOverdue: h.isOverdue && !h.isFinished, heights: h.env.getEarlierEpochHeights(),
+	}
+	h.isFinished = true
+	return next
 }
 
 func (h *rationaleHandover) isUnfinished() bool { return !h.isFinished }
@@ -187,6 +200,9 @@ func (h *rationaleHandover) copyPart(request *pb.SegmentReadRequest, expectsPart
 	h.fetcher.queryPeer(h.peer, request, func(response *pb.SegmentReadResponse) {
 		packed := response.GetData()
 		if len(packed) > maxPackedPartBytes || len(packed) == 0 && !response.GetIsPartAbsent() {
+			if response.GetIsAnswerPending() {
+				h.extendIdleDeadline()
+			}
 			h.hasTexts = false // The lookup of their segment would extend idleDeadline.
 			h.resumeAfter(retryDelay)
 			return

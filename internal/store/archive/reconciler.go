@@ -16,6 +16,8 @@ import (
 const (
 	// maxProbeInterval bounds the time until the loss of the whole object store is noticed.
 	maxProbeInterval = 10 * time.Second
+	// maxProbedSegments new objects are checked by one probe.
+	maxProbedSegments = 16
 	// checkPause paces the checks that find an object intact.
 	checkPause = 5 * time.Millisecond
 	// A read that fails is repeated after delays that double from minReadBackoff, until readRetryTimeout after the first attempt.
@@ -76,6 +78,13 @@ type reconciler struct {
 	pruneAt             time.Duration
 
 	refillAt, refillBackoff time.Duration
+
+	// probedNumber is the last segment of the earlier probes. Probe number awaitedProbeCount must finish after requestProbe.
+	probedNumber                                             uint64
+	startedProbeCount, finishedProbeCount, awaitedProbeCount int
+	// readStartedAt applies while isReading is set.
+	readStartedAt time.Duration
+	isReading     bool
 }
 
 func newReconciler(restorer *restorer, progress *pb.ArchiveProgress, getBuiltCount func() uint64, onLoss func()) *reconciler {
@@ -84,6 +93,7 @@ func newReconciler(restorer *restorer, progress *pb.ArchiveProgress, getBuiltCou
 		getBuiltCount: getBuiltCount, unverified: decodeRange(progress.GetUnverifiedSegments()),
 		scrubNumber: progress.GetNextScrubbedSegment(), firstUnprunedNumber: progress.GetFirstUnprunedSegment(),
 		corrupt: slices.Clone(progress.GetCorruptSegments()), unreadable: numberRange{progress.GetFirstUnprunedSegment(), progress.GetNextSegment()},
+		probedNumber: max(progress.GetNextSegment(), 1) - 1,
 	}
 }
 
@@ -119,7 +129,7 @@ func (r *reconciler) reconcileObjects() {
 	switch {
 	case r.firstUnprunedNumber < firstNumber && now >= r.pruneAt && r.mayPrune(firstNumber):
 		r.pruneDirectory(firstNumber)
-	case !stored.isEmpty() && now >= r.probeAt:
+	case !stored.isEmpty() && now >= r.probeAt || r.awaitsProbe():
 		r.probeBucket(stored)
 	case !r.unverified.isEmpty():
 		r.sweepSegment(r.unverified.first)
@@ -155,8 +165,9 @@ func (r *reconciler) inspectObject(number uint64, inspect func(*pb.Segment, layo
 			done(nil, err)
 			return
 		}
+		r.readStartedAt, r.isReading = r.env.Scheduler.GetElapsed(), true
 		r.retryRead(func() error { return inspect(segment, layout) }, r.env.Scheduler.GetElapsed()+readRetryTimeout, minReadBackoff, func(err error) {
-			if err != nil && !isLoss(err) {
+			if r.isReading = false; err != nil && !isLoss(err) {
 				if err = fmt.Errorf("%w: %w", errUnreadable, err); r.getReadError() == nil {
 					r.env.Logger.Error("reading from the object store failed", "segment", number, "error", err)
 				}
@@ -165,6 +176,13 @@ func (r *reconciler) inspectObject(number uint64, inspect func(*pb.Segment, layo
 			done(segment, err)
 		})
 	})
+}
+
+func (r *reconciler) getReadDuration() time.Duration {
+	if !r.isReading {
+		return 0
+	}
+	return r.env.Scheduler.GetElapsed() - r.readStartedAt
 }
 
 // retryRead runs read in a job. It hides sporadic errors, each of which would make a whole range of objects count as missing.
@@ -212,40 +230,6 @@ func (r *reconciler) sweepSegment(number uint64) {
 		} else {
 			finish(err)
 		}
-	})
-}
-
-// probeBucket checks the first and the last object that are not known to be missing. Without one of them, any other
-// may be lost too.
-func (r *reconciler) probeBucket(stored numberRange) {
-	r.probeAt = r.env.Scheduler.GetElapsed() + min(maxProbeInterval-2*readRetryTimeout, r.env.ScrubInterval)
-	probed, missing := stored, r.getUnverified()
-	if missing.contains(probed.first) {
-		probed.first = missing.end
-	}
-	if missing.contains(probed.end - 1) {
-		probed.end = missing.first
-	}
-	if probed.isEmpty() {
-		r.unreadable = numberRange{}
-		r.resumeAfter(0)
-		return
-	}
-	r.inspectObject(probed.first, r.checkTrailer, func(_ *pb.Segment, firstErr error) {
-		r.inspectObject(probed.end-1, r.checkTrailer, func(_ *pb.Segment, lastErr error) {
-			err := errors.Join(firstErr, lastErr)
-			if r.unreadable = (numberRange{}); errors.Is(err, errUnreadable) {
-				r.unreadable = stored
-			}
-			if isLoss(err) {
-				r.env.Logger.Error("the object store has lost data; checking all objects", "error", err)
-				r.addUnverified(stored)
-				r.onLoss()
-			}
-			// A probe that outlasts its interval must leave the other work a turn.
-			r.probeAt = max(r.probeAt, r.env.Scheduler.GetElapsed()+retryDelay)
-			r.resumeAfter(0)
-		})
 	})
 }
 

@@ -148,6 +148,11 @@ func (s *Service) repeatUploads() {
 	s.rationaleRestorer.repeatAllSegments()
 	s.collector.repeatAllSegments()
 	s.supplements.repeatSegments(allNumbers)
+	for index, handover := range s.handovers {
+		if handover.isUnfinished() || s.awaitsDispersal() {
+			s.handovers[index] = handover.restartHandover()
+		}
+	}
 }
 
 func (s *Service) connectRationales(progress *pb.ArchiveProgress) {
@@ -207,6 +212,9 @@ func (s *Service) awaitsHandover() bool {
 	return slices.ContainsFunc(s.handovers, (*rationaleHandover).isAwaited)
 }
 
+// awaitsDispersal includes a probe after the confirmations, because holders also confirm the empty segments of a lost object store.
+func (s *Service) awaitsDispersal() bool { return s.dispersal.isAwaited || s.reconciler.awaitsProbe() }
+
 // SetCatalog publishes the ledger's catalog, which the caller must not modify. It is safe for concurrent use.
 func (s *Service) SetCatalog(catalog Catalog) { s.env.catalog.Store(&catalog) }
 
@@ -239,7 +247,7 @@ func (s *Service) Advance(state State) {
 	s.sealer.sealFinalized(state)
 	s.anchor.updateAnchor(state.Certificate, !s.IsComplete())
 	s.losses.loadMarkers()
-	s.watchdog.checkAnswers()
+	s.watchdog.checkAnswers(s.reconciler.getReadDuration())
 	s.reconciler.reconcileObjects()
 	s.rationales.archiveSealed()
 	s.rationaleRestorer.restoreNextSegment()
@@ -248,7 +256,10 @@ func (s *Service) Advance(state State) {
 		handover.continueHandover()
 	}
 	if !s.awaitsHandover() { // Each copied part would restart the collection.
-		s.dispersal.pollHolders()
+		wasAwaited := s.dispersal.isAwaited
+		if s.dispersal.pollHolders(); wasAwaited && !s.dispersal.isAwaited {
+			s.reconciler.requestProbe()
+		}
 	}
 	s.units.backfillChildren()
 	s.supplements.buildNextSupplement()
@@ -332,7 +343,7 @@ func (s *Service) IsComplete() bool {
 	isIntact := !s.hasLostBucket && !s.reconciler.hasFoundMissingObject
 	isRestored := s.rationaleRestorer.isComplete() || isIntact && s.rationaleRestorer.isStalled
 	isCollected := s.collector.isComplete() || isIntact && s.collector.isStalled()
-	return s.rationales.isComplete() && isRestored && isCollected && !s.awaitsHandover() && !s.dispersal.isAwaited &&
+	return s.rationales.isComplete() && isRestored && isCollected && !s.awaitsHandover() && !s.awaitsDispersal() &&
 		!slices.ContainsFunc(s.listMissingSegments(), func(missing numberRange) bool { return !missing.isEmpty() })
 }
 

@@ -1402,6 +1402,8 @@ type SegmentReadResponse struct {
 	NextSegment uint64 `protobuf:"varint,14,opt,name=next_segment,json=nextSegment,proto3" json:"next_segment,omitempty"`
 	// With RATIONALE_SET_WITHHELD_DIGESTS, the rationale digests of the votes on withheld_heights.
 	WithheldDigests *DigestList `protobuf:"bytes,15,opt,name=withheld_digests,json=withheldDigests,proto3" json:"withheld_digests,omitempty"`
+	// The departed validator will answer once the committee has named the withheld rationales, or its index is rebuilt.
+	IsAnswerPending bool `protobuf:"varint,16,opt,name=is_answer_pending,json=isAnswerPending,proto3" json:"is_answer_pending,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1539,6 +1541,13 @@ func (x *SegmentReadResponse) GetWithheldDigests() *DigestList {
 		return x.WithheldDigests
 	}
 	return nil
+}
+
+func (x *SegmentReadResponse) GetIsAnswerPending() bool {
+	if x != nil {
+		return x.IsAnswerPending
+	}
+	return false
 }
 
 type DigestList struct {
@@ -2118,7 +2127,7 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\aballots\x18\x11 \x03(\v2\x17.declog.v1.SignedBallotR\aballots\x12'\n" +
 	"\x0frequests_anchor\x18\x12 \x01(\bR\x0erequestsAnchorB\f\n" +
 	"\n" +
-	"_custodian\"\x8e\x05\n" +
+	"_custodian\"\xba\x05\n" +
 	"\x13SegmentReadResponse\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x12\n" +
@@ -2138,7 +2147,8 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\x10next_text_offset\x18\f \x01(\x04R\x0enextTextOffset\x12%\n" +
 	"\x0ehighest_height\x18\r \x01(\x04R\rhighestHeight\x12!\n" +
 	"\fnext_segment\x18\x0e \x01(\x04R\vnextSegment\x12@\n" +
-	"\x10withheld_digests\x18\x0f \x01(\v2\x15.declog.v1.DigestListR\x0fwithheldDigests\"&\n" +
+	"\x10withheld_digests\x18\x0f \x01(\v2\x15.declog.v1.DigestListR\x0fwithheldDigests\x12*\n" +
+	"\x11is_answer_pending\x18\x10 \x01(\bR\x0fisAnswerPending\"&\n" +
 	"\n" +
 	"DigestList\x12\x18\n" +
 	"\adigests\x18\x01 \x03(\fR\adigests\":\n" +

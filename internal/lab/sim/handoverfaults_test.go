@@ -1,0 +1,55 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+func TestHandoverWaitsWhileTheDepartedValidatorAwaitsTheCommittee(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		spares := s.startClusterWithFastJudge()
+		decisions, answersAt := s.checker.entries, s.now+30*time.Second
+		s.network.dropsMessage = func(message *pb.PeerMessage) bool {
+			return s.now < answersAt && message.GetArchive().GetReadResponse().GetWithheldHeights() != nil
+		}
+		s.operator.changeMembership(spares, s.nodes[:1])
+		s.runUntil(repairTimeout, pollInterval, spares[0].findStatusError)
+		s.nodes[0].retire()
+		s.checkRationales(decisions, s.nodes[0], spares)
+	})
+}
+
+func TestHandoverIsRepeatedAfterTheSuccessorLosesItsObjectStore(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startClusterWithRationales(8, 0)
+		departed, successor := s.nodes[7], s.nodes[0]
+		for _, n := range s.nodes[:7] {
+			n.judgeLatency += 200 * time.Millisecond // The next entry has the vote of departed.
+		}
+		s.checkCommitResumes()
+		decisions := s.checker.entries
+		s.operator.changeMembership(nil, []*node{departed})
+		s.runUntilEpochEnds(successor)
+		isCopied := false
+		s.network.dropsMessage = func(message *pb.PeerMessage) bool {
+			set := message.GetArchive().GetReadRequest().GetRationaleSet()
+			if set == pb.RationaleSet_RATIONALE_SET_REVISED && !isCopied {
+				isCopied = true
+				successor.eraseBucket()
+			}
+			return set == pb.RationaleSet_RATIONALE_SET_ENCODED && !isCopied
+		}
+		s.runUntil(repairTimeout, time.Millisecond, func() error {
+			if !isCopied {
+				return errors.New("the successor has not copied the rationales")
+			}
+			return successor.findStatusError()
+		})
+		departed.retire()
+		s.runFor(time.Minute)
+		s.checkRationales(decisions, departed, []*node{successor})
+	})
+}

@@ -1,0 +1,68 @@
+package archive
+
+import (
+	"errors"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+func (r *reconciler) requestProbe() { r.awaitedProbeCount = r.startedProbeCount + 1 }
+
+func (r *reconciler) awaitsProbe() bool { return r.finishedProbeCount < r.awaitedProbeCount }
+
+// probeBucket checks the first object that is not known to be missing, and those from the last probed one on, because a later
+// upload hides a rollback. Without one of them, any other may be lost too.
+func (r *reconciler) probeBucket(stored numberRange) {
+	r.startedProbeCount++
+	r.probeAt = r.env.Scheduler.GetElapsed() + min(maxProbeInterval-2*readRetryTimeout, r.env.ScrubInterval)
+	probed, missing := stored, r.getUnverified()
+	if missing.contains(probed.first) {
+		probed.first = missing.end
+	}
+	if missing.contains(probed.end - 1) {
+		probed.end = missing.first
+	}
+	if probed.isEmpty() {
+		r.unreadable, r.finishedProbeCount = numberRange{}, r.startedProbeCount
+		r.resumeAfter(0)
+		return
+	}
+	r.inspectObject(probed.first, r.checkTrailer, func(_ *pb.Segment, firstErr error) {
+		r.probeSegments(numberRange{min(max(r.probedNumber, probed.first+1), probed.end-1), probed.end}, func(lastErr error) {
+			if r.finishedProbeCount = r.startedProbeCount; lastErr == nil || isLoss(lastErr) {
+				r.probedNumber = probed.end - 1
+			}
+			err := errors.Join(firstErr, lastErr)
+			if r.unreadable = (numberRange{}); errors.Is(err, errUnreadable) {
+				r.unreadable = stored
+			}
+			if isLoss(err) {
+				r.env.Logger.Error("the object store has lost data; checking all objects", "error", err)
+				r.addUnverified(stored)
+				r.onLoss()
+			}
+			// A probe that outlasts its interval must leave the other work a turn.
+			r.probeAt = max(r.probeAt, r.env.Scheduler.GetElapsed()+retryDelay)
+			r.resumeAfter(0)
+		})
+	})
+}
+
+// probeSegments checks about maxProbedSegments evenly spaced objects of numbers, with the first and the last, until one fails.
+func (r *reconciler) probeSegments(numbers numberRange, done func(error)) {
+	lastNumber, stride := numbers.end-1, (numbers.end-numbers.first-1)/maxProbedSegments+1
+	var probeSegment func(number uint64)
+	probeSegment = func(number uint64) {
+		if missing := r.getUnverified(); missing.contains(number) {
+			number = min(missing.end, lastNumber)
+		}
+		r.inspectObject(number, r.checkTrailer, func(_ *pb.Segment, err error) {
+			if err != nil || number == lastNumber {
+				done(err)
+			} else {
+				probeSegment(min(number+stride, lastNumber))
+			}
+		})
+	}
+	probeSegment(numbers.first)
+}
