@@ -6,9 +6,9 @@
 
 **Cause.** The old policy has no mark, and the fix of CD4 read only the current documents.
 
-**Fix.** The mapping also reads the documents of the previous state in a saved plan.
+**Fix.** The mapping also reads the documents of the previous state in a saved plan, with the marks of their inputs and statement blocks.
 
-**Test.** `TestOldPolicyThatMergedASensitiveDocumentIsHidden`.
+**Test.** `TestOldPolicyThatMergedASensitiveDocumentIsHidden`, `TestSensitiveValueOfAnOldStatementBlockIsHidden`.
 
 **Open.** The JSON lacks that state, as does an encrypted plan, so the old policy looks like any other (`TestOldPolicyThatMergedASensitiveDocumentIsHiddenWithJSONAlone`).
 

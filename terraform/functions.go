@@ -112,7 +112,7 @@ func selectOnlyElement(arguments []cty.Value) (cty.Value, error) {
 
 // joinElements is join, but keeps the origin of a single unknown element.
 func joinElements(arguments []cty.Value) (cty.Value, error) {
-	if element, err := selectOnlyElement(arguments); err != nil || parseUnknownID(element) != "" {
+	if element, err := selectOnlyElement(arguments); err != nil || len(arguments) == 2 && parseUnknownID(element) != "" {
 		return element, err
 	}
 	return stdlib.JoinFunc.Call(arguments)

@@ -225,42 +225,42 @@ func (p *Plan) collectSensitiveStatements() {
 		}
 	}
 	p.sensitiveStatements = map[string]bool{}
-	p.addSensitiveStatements(documents, p.sensitiveTexts)
+	p.addSensitiveStatements(documents)
 }
 
-// readPreviousDocuments adds the sensitive statements of the documents from which the old policies derive. The plan's JSON lacks those.
+// readPreviousDocuments adds the sensitive values and statements of the documents from which the old policies derive. The plan's JSON lacks those.
 func (p *Plan) readPreviousDocuments(state []byte) {
 	var documents []any
-	sensitiveInputs := map[string]bool{}
 	for _, resource := range gjson.GetBytes(state, `resources.#(type=="`+policyDocumentType+`")#`).Array() {
 		for _, instance := range resource.Get("instances").Array() {
 			documents = append(documents, instance.Get("attributes").Value())
 			for _, path := range instance.Get("sensitive_attributes").Array() {
-				marked := instance.Get("attributes." + path.Get("0.value").Str)
-				if index := path.Get("1.value.value"); index.Exists() {
-					marked = marked.Get(index.String())
+				marked := instance.Get("attributes")
+				for _, step := range path.Get("#.value").Array() {
+					if step.IsObject() { // An index, with its type.
+						step = step.Get("value")
+					}
+					marked = marked.Get(step.String())
 				}
-				for _, input := range marked.Array() {
-					sensitiveInputs[input.Str] = input.Str != ""
-				}
+				p.addSensitiveTexts(marked.Value(), true)
 			}
 		}
 	}
-	p.addSensitiveStatements(documents, sensitiveInputs)
+	p.addSensitiveStatements(documents)
 }
 
-// addSensitiveStatements records the result of each document that merges one of sensitiveInputs, also through other documents,
+// addSensitiveStatements records the result of each document that merges a sensitive policy, also through other documents,
 // without the statements of its other inputs.
-func (p *Plan) addSensitiveStatements(documents []any, sensitiveInputs map[string]bool) {
+func (p *Plan) addSensitiveStatements(documents []any) {
 	for previousCount := -1; previousCount < len(p.sensitiveStatements); {
 		previousCount = len(p.sensitiveStatements)
 		for _, document := range documents {
 			inputs := listDocumentInputs(document)
-			if !slices.ContainsFunc(inputs, func(text string) bool { return sensitiveInputs[text] || p.hasSensitiveStatement(text) }) {
+			if !slices.ContainsFunc(inputs, func(text string) bool { return p.sensitiveTexts[text] || p.hasSensitiveStatement(text) }) {
 				continue
 			}
 			var otherStatements []string // If one is sensitive, the document that merged it records it.
-			for _, input := range slices.DeleteFunc(inputs, func(text string) bool { return sensitiveInputs[text] }) {
+			for _, input := range slices.DeleteFunc(inputs, func(text string) bool { return p.sensitiveTexts[text] }) {
 				otherStatements = append(otherStatements, listCanonicalStatements(input)...)
 			}
 			result, _ := findValue(document, "json").(string)

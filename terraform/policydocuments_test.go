@@ -140,3 +140,13 @@ func TestOldPolicyThatMergedASensitiveDocumentIsHiddenWithJSONAlone(t *testing.T
 	}
 	knownbug.ExpectFailure(t, "CE10", violation)
 }
+
+func TestSensitiveValueOfAnOldStatementBlockIsHidden(t *testing.T) {
+	const state = `{"resources":[{"type":"aws_iam_policy_document","instances":[{"attributes":{"statement":[{"resources":["arn:aws:s3:::logs/2026/*"]}]},
+		"sensitive_attributes":[[{"type":"get_attr","value":"statement"},{"type":"index","value":{"value":0}},{"type":"get_attr","value":"resources"}]]}]}]}`
+	text := formatResources(formatResource("aws_iam_role_policy.a", "delete", formatNamedPolicy(readGrant), ""))
+	content := listSavedChanges(t, createArchive(t, text, map[string]string{"tfstate-prev": state}))[0].GetContent()
+	if strings.Contains(content, "logs/2026") || !strings.Contains(content, "s3:GetObject") {
+		t.Errorf("content is %s, expected the action without the resource", content)
+	}
+}
