@@ -16,26 +16,7 @@ Near that limit, every seventh term gets between 1.5 and 3 timeouts instead of 3
 **Cost.** Commands that set a longer timeout now fail. A stored one stays in force and still exceeds the 10 s: `TestStoredLongLeaderTimeoutResumesWithinTenSeconds` is an expected failure.
 A long timeout still requires a long `responsive_window_ms`, for which a decision can wait for a stopped validator.
 
-## The pause of admission
-
-A membership or parameter change closed admission until all pending proposals were decided, so one hanging judge call closed it for up to `judge_timeout_ms`.
-
-**Fix.** With blocks of version 3, admission opens again while votes on a proposal from before the change are overdue: later than the slowest lineage's usual time plus `responsive_window_ms`.
-It closes once that proposal is decided, a later one is overdue too, or more than 64 are. In the simulator, with 4 validators, one proposal per second, and slow ones of up to 50 s:
-
-| Usual judge time | Slow proposals | Pause before | Pause after | Duration of the change |
-|---|---|---|---|---|
-| 1 s | None | 0.6 s | 0.6 s | 0.7 s |
-| 1 s | One | 46 s | 6 s | 47 s |
-| 1 s | One per 10 s | 46 s | 37 s | 47 s |
-| 20 s | One | 40 s | 40 s | 40 s |
-
-**Failed.** Opening admission for any overdue proposal. In the third row, the pause rose to 52 s and the change took 164 s.
-
-**Tests.** `TestSlowProposalDoesNotCloseAdmissionDuringAChange` and `TestOnlyAnEarlierOverdueProposalReopensAdmissionDuringAChange`.
-
-**Cost.** The change also waits for the proposals that were admitted meanwhile, at worst for one more `decision_deadline_ms`.
-
-**Open.** Admission still pauses for the judges' usual time, or longer if slow proposals keep arriving: `TestUsualJudgeTimeDoesNotCloseAdmissionDuringAChange` is an expected failure.
-Ending that wait early would escalate valid proposals, and carrying them into the next epoch needs new shards, panels and votes, which was not attempted.
-Each pause is within the `decision_deadline_ms` that [membership.md](../docs/operations/membership.md) promises.
+**Open.** A membership or parameter change closes admission until the pending proposals are decided, for up to `decision_deadline_ms`. Ending that wait early would escalate valid proposals, and carrying them into the next epoch needs new shards, panels and votes. Neither was attempted.
+Postponing the change until slow proposals are decided would not help under load, where some are always pending, and would delay the removal of a faulty validator.
+`TestSlowProposalDoesNotCloseAdmissionDuringAChange` shows it, as an expected failure.
+The pause is within the documented promise: [membership.md](../docs/operations/membership.md) states that admission pauses for at most `decision_deadline_ms`. The 10 s concern a heal of the network, and pending proposals still commit during the pause.

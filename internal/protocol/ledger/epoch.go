@@ -15,10 +15,6 @@ import (
 // ErrEpochEnding is retryable: the next committee admits proposals and configuration changes again.
 var ErrEpochEnding = errors.New("a change of the membership, the parameters or the protocol version is in progress")
 
-// maxOverdueProposalCount is the number of overdue proposals beyond which they are a backlog, which only closed admission ends.
-// It also bounds the work for each attempt.
-const maxOverdueProposalCount = 64
-
 // EpochError means that a snapshot is not a state of the epoch for which it was restored.
 type EpochError struct {
 	// Epoch and LogSize are those of the snapshot.
@@ -33,46 +29,12 @@ func (l *Ledger) IsEpochEnding() bool { return l.drain != nil || l.successor != 
 // IsDraining reports whether a membership change has closed admission.
 func (l *Ledger) IsDraining() bool { return l.IsEpochEnding() && !l.isDrainPostponed() }
 
-// isDrainPostponed keeps admission open, for at most the decision deadline, while the change would wait for more than the usual time of judges.
+// isDrainPostponed keeps admission open, for at most the decision deadline, while a pending proposal waits for the end of a lineage outage.
 func (l *Ledger) isDrainPostponed() bool {
-	if l.drain == nil || l.timeMs-l.drain.GetOrderedAtLedgerTimeMs() >= l.log.Parameters.GetDecisionDeadlineMs() {
+	if l.drain == nil || len(l.outage.logged) == 0 || l.timeMs-l.drain.GetOrderedAtLedgerTimeMs() >= l.log.Parameters.GetDecisionDeadlineMs() {
 		return false
 	}
 	if l.hasVersion3Rules() && l.timeMs < l.drain.GetOrderedAtLedgerTimeMs() { // A correction must not extend the postponement.
-		return false
-	}
-	return l.hasProposalInOutage() || l.hasVersion3Rules() && l.awaitsOnlyEarlierOverdueProposals()
-}
-
-// awaitsOnlyEarlierOverdueProposals reports whether votes are overdue for proposals that precede the change, and for no later one.
-// If slow proposals keep arriving, a postponement would only delay the change.
-func (l *Ledger) awaitsOnlyEarlierOverdueProposals() (isAwaiting bool) {
-	changeAgeMs, overdueCount := l.timeMs-l.drain.GetOrderedAtLedgerTimeMs(), 0
-	for _, d := range l.domains {
-		if d.judgeTimers.first == nil || !l.isVoteClockRunning(d) {
-			continue
-		}
-		var timeoutMs int64
-		for _, lineage := range d.Rule.Lineages {
-			timeoutMs = max(timeoutMs, l.getLineageTimeoutMs(lineage.Members))
-		}
-		for p := range d.judgeTimers.listValues() {
-			if d.voteMs-p.availableAtMs < timeoutMs+l.log.Parameters.GetResponsiveWindowMs() {
-				break
-			}
-			isAwaited := !p.isCanary && l.expectsVotes(p)
-			if overdueCount++; overdueCount > maxOverdueProposalCount || isAwaited && l.evidenceMs-p.available.admittedAtMs < changeAgeMs {
-				return false
-			}
-			isAwaiting = isAwaiting || isAwaited
-		}
-	}
-	return isAwaiting
-}
-
-// hasProposalInOutage reports whether a pending proposal waits for the end of a lineage outage.
-func (l *Ledger) hasProposalInOutage() bool {
-	if len(l.outage.logged) == 0 {
 		return false
 	}
 	// This runs for each attempt, so it must not visit the proposals of the domains that continue.

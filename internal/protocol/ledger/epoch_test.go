@@ -234,22 +234,3 @@ func TestDomainInAnOutageDoesNotCloseAdmissionForTheOthers(t *testing.T) {
 	requireEqual(t, "outcome", result.Entries[0].Entry.GetDecision().GetOutcome(), committed)
 	requireEqual(t, "reason", result.Entries[1].Entry.GetDecision().GetEscalationReason(), pb.EscalationReason_ESCALATION_REASON_EPOCH_ENDED)
 }
-
-func TestOnlyAnEarlierOverdueProposalReopensAdmissionDuringAChange(t *testing.T) {
-	h := newHarness(t, useDefaultTimeouts)
-	overdueMs := 2 * h.Log.Parameters.GetResponsiveWindowMs()
-	earlier := h.startVoting("earlier", "a")
-	h.orderReplacement()
-	h.requireIgnored(1, h.newAttempt(newProposal("refused", "b"), 60_000), ErrEpochEnding)
-	h.runFor(overdueMs)
-	later := h.startVoting("later", "c")
-	h.runFor(overdueMs)
-	h.requireIgnored(1, h.newAttempt(newProposal("refused again", "d"), 60_000), ErrEpochEnding)
-
-	h.queueVote(everyone, earlier, newEndorsement(""))
-	h.queueVote(everyone, later, newEndorsement(""))
-	h.runUntilEpochEnd(maxClockStepMs)
-	for _, entry := range h.entries[:2] {
-		requireEqual(t, "outcome", entry.Entry.GetDecision().GetOutcome(), committed)
-	}
-}
