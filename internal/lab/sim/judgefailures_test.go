@@ -22,6 +22,8 @@ type judgeFailure struct {
 	sparesProbe   bool
 	timesOutEarly bool
 	liveCallCount int
+	// probeDelay is added to the duration of a failed probe.
+	probeDelay time.Duration
 }
 
 func runJudgeFailureScenario(t *testing.T, script func(s *lineageScenario, failure *judgeFailure, submit func() *request)) {
@@ -40,6 +42,9 @@ func runJudgeFailureScenario(t *testing.T, script func(s *lineageScenario, failu
 				delay := time.Millisecond
 				if failure.reason == pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT && !failure.timesOutEarly {
 					delay = time.Duration(s.log.Parameters.GetJudgeTimeoutMs()) * time.Millisecond
+				}
+				if isProbe {
+					delay += failure.probeDelay
 				}
 				p.RunAfter(delay, func() { done(judgment, err) })
 			}
@@ -198,4 +203,44 @@ func TestTransientErrorsDoNotEndTheWaitForABacklog(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestStartOfAnOutageDoesNotEscalateTheBacklog(t *testing.T) {
+	t.Parallel()
+	for _, reason := range []pb.AbstentionReason{pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE, pb.AbstentionReason_ABSTENTION_REASON_JUDGE_VERSION_MISMATCH} {
+		t.Run(reason.String(), func(t *testing.T) {
+			runJudgeFailureScenario(t, func(s *lineageScenario, failure *judgeFailure, submit func() *request) {
+				*failure = judgeFailure{err: &judge.TransientError{IsRateLimit: true, Cause: errors.New("status 429")}, sparesProbe: true}
+				var backlog []*request
+				for range 10 {
+					backlog = append(backlog, submit())
+				}
+				s.runFor(time.Duration(s.log.Parameters.GetDecisionDeadlineMs())*time.Millisecond + 5*time.Second)
+				*failure = judgeFailure{reason: reason, probeDelay: 2 * time.Second}
+				s.runFor(15 * time.Second)
+				*failure = judgeFailure{}
+				for _, pending := range backlog {
+					s.checkCommit(pending, commitDeadline, "")
+				}
+			})
+		})
+	}
+}
+
+func TestCaseThatCausesRepeatedOutagesEscalatesAtItsDeadline(t *testing.T) {
+	runJudgeFailureScenario(t, func(s *lineageScenario, failure *judgeFailure, submit func() *request) {
+		failure.err = errModelDown
+		pending := submit()
+		pending.isBorderline = true // The checker does not see retryable errors.
+		const recoveryDuration = 4 * time.Second
+		for range time.Duration(s.log.Parameters.GetDecisionDeadlineMs()) * time.Millisecond * 3 / recoveryDuration {
+			*failure = judgeFailure{err: errModelDown}
+			s.runFor(6 * time.Second)
+			*failure = judgeFailure{err: judge.ErrNotSent, sparesProbe: true}
+			s.runFor(recoveryDuration)
+		}
+		if outcome := pending.receipt.GetEntry().GetDecision().GetOutcome(); outcome != pb.Outcome_OUTCOME_ESCALATED {
+			s.failf("the outcome is %v, expected an escalation", outcome)
+		}
+	})
 }

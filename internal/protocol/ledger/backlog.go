@@ -21,6 +21,9 @@ func (l *Ledger) isInBacklog(p *proposal, tally policy.Tally) bool {
 		return false
 	}
 	responsive := l.findRecentlyResponsive()
+	if p.isInGracePeriod() {
+		responsive = validatorset.NewRange(len(l.validators))
+	}
 	behind := responsive.Subtract(p.votes.getVoters())
 	// A judge's failure stays in the table while the repeated call is queued.
 	repeating := l.findRepeatingValidators(p)
@@ -37,6 +40,9 @@ func (l *Ledger) isInBacklog(p *proposal, tally policy.Tally) bool {
 	tally.Endorsers = tally.Endorsers.Union(behind)
 	return behind.Count() > l.log.ByzantineCount && p.domain.Rule.EvaluateTally(tally).Outcome == pb.Outcome_OUTCOME_COMMITTED
 }
+
+// isInGracePeriod reports whether validators may still be returning from an outage or a partition.
+func (p *proposal) isInGracePeriod() bool { return p.domain.voteMs < p.graceEndMs }
 
 // findRecentlyResponsive includes the validators whose outage may not be logged yet.
 func (l *Ledger) findRecentlyResponsive() validatorset.Set {
@@ -58,17 +64,21 @@ func (l *Ledger) findRepeatingValidators(p *proposal) validatorset.Set {
 	if l.findWaivedLineage(p.domain) != "" { // Otherwise the first unusable members of a lineage would end the wait before its outage is logged.
 		retrying = retrying.Subtract(l.outage.unusable)
 	}
+	if p.isInGracePeriod() {
+		retrying = retrying.Union(l.outage.unusable)
+	}
 	return l.outage.findRecoveredSince(p.firstPosition.Height).Union(retrying).Subtract(p.failureNotices)
+}
+
+// HasExtendedDeadline reports whether the attempt's proposal needs votes although its deadline has passed.
+func (l *Ledger) HasExtendedDeadline(attemptID signing.Digest) bool {
+	attempt := l.FindAttempt(attemptID)
+	return attempt != nil && attempt.proposal.available != nil && attempt.proposal.needsVotes() && l.isPastDeadline(attempt.proposal)
 }
 
 // AwaitsRepeatedCall reports whether the attempt's deadline is extended, and the validator's judge failure counts as a queued call.
 func (l *Ledger) AwaitsRepeatedCall(attemptID signing.Digest, validator int) bool {
-	attempt := l.FindAttempt(attemptID)
-	if attempt == nil {
-		return false
-	}
-	p := attempt.proposal
-	return p.available != nil && p.needsVotes() && l.isPastDeadline(p) && l.findRepeatingValidators(p).Contains(validator)
+	return l.HasExtendedDeadline(attemptID) && l.findRepeatingValidators(l.FindAttempt(attemptID).proposal).Contains(validator)
 }
 
 func (o *outageState) recordUnusableHeight(height uint64) {

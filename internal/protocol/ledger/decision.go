@@ -64,13 +64,13 @@ func (l *Ledger) buildTally(p *proposal) policy.Tally {
 	}
 	if len(l.listAwaitedLineages(p.domain)) == 0 {
 		tally.Abstainers = answered.Subtract(p.votes.endorsedBy).Subtract(tally.Rejecters).Subtract(tally.Outstanding)
-		tally.IsPastDeadline = l.isPastDeadline(p) && p.domain.voteMs >= p.graceEndMs && !l.isInBacklog(p, tally)
+		tally.IsPastDeadline = l.isPastDeadline(p) && !l.isInBacklog(p, tally)
 	}
 	return tally
 }
 
 func (l *Ledger) evaluateVotes(p *proposal) {
-	if l.hasVersion3Rules() && len(l.listAwaitedLineages(p.domain)) > 0 {
+	if l.hasVersion3Rules() && (len(l.listAwaitedLineages(p.domain)) > 0 || l.isPastDeadline(p) && !l.isVoteClockRunning(p.domain)) {
 		p.graceEndMs = p.domain.voteMs + outageGraceMs
 	}
 	tally := l.buildTally(p)

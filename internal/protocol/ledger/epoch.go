@@ -168,7 +168,7 @@ func adaptToEpoch(log *genesis.Log, state *pb.SnapshotState) error {
 	}
 	state.Successor = nil
 	if state.Outage != nil {
-		state.Outage.Reports, state.Outage.LastUnusableHeights = nil, nil
+		state.Outage.Reports, state.Outage.LastUnusableHeights, state.Outage.StaleUnusableValidators = nil, nil, nil
 	}
 	if state.Archive != nil {
 		state.Archive.Acknowledgements, state.Archive.SealRequests = nil, nil

@@ -234,3 +234,11 @@ func TestDomainInAnOutageDoesNotCloseAdmissionForTheOthers(t *testing.T) {
 	requireEqual(t, "outcome", result.Entries[0].Entry.GetDecision().GetOutcome(), committed)
 	requireEqual(t, "reason", result.Entries[1].Entry.GetDecision().GetEscalationReason(), pb.EscalationReason_ESCALATION_REASON_EPOCH_ENDED)
 }
+
+func TestOverdueProposalDoesNotReopenAdmissionDuringAChange(t *testing.T) {
+	h := newHarness(t, useDefaultTimeouts)
+	h.startVoting("earlier", "a")
+	h.orderReplacement()
+	h.runFor(2 * h.Log.Parameters.GetResponsiveWindowMs())
+	h.requireIgnored(1, h.newAttempt(newProposal("later", "b"), 60_000), ErrEpochEnding)
+}

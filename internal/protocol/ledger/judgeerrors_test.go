@@ -99,3 +99,36 @@ func TestGradualFailureOfRetryingJudgesEscalatesNothing(t *testing.T) {
 	h.reportGradualOutage()
 	h.requirePending(id)
 }
+
+func TestRecurringOutagesDoNotPostponeADecisionForGood(t *testing.T) {
+	failure := newAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE)
+	for maxDeadlineCount, notice := range map[int64]ballot.Confirmation{1: ballot.NewFailureNotice(), MaxDeadlineFactor: ballot.NewRetryNotice()} {
+		h := newHarness(t)
+		id := h.startBacklog(ballot.Statement{Vote: failure, Confirmations: []ballot.Confirmation{ballot.NewRetryNotice()}})
+		h.reportUnusable(lastLineage)
+		h.queueStatement(lastLineage, id, ballot.Statement{Confirmations: []ballot.Confirmation{notice}})
+		for range maxDeadlineCount * h.Log.Parameters.GetDecisionDeadlineMs() / (outageGraceMs / 2) {
+			h.reportUnusable(validatorset.Set{})
+			h.runFor(outageGraceMs / 2)
+			h.reportUnusable(lastLineage)
+		}
+		if h.ledger.FindAttempt(id) != nil {
+			t.Errorf("the proposal is pending after %d further deadlines between outages, expected a decision", maxDeadlineCount)
+		}
+	}
+}
+
+func TestPartitionThatStopsTheVoteClockEscalatesNoBacklog(t *testing.T) {
+	h, zone := newHarness(t), newSpan(43, 64)
+	id := h.startVoting("key", "network")
+	h.queueVote(everyone.Subtract(zone), id, newEndorsement(""))
+	h.runFor(h.Log.Parameters.GetDecisionDeadlineMs() + 1_000)
+	h.online = everyone.Subtract(zone)
+	h.runFor(60_000)
+	for validator := range zone.All() {
+		h.online.Add(validator)
+		h.executeBlock(100)
+	}
+	h.queueVote(zone, h.requirePending(id).ID, newEndorsement(""))
+	h.requireDecision(h.executeBlock(10), committed, 0)
+}

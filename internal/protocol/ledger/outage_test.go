@@ -135,16 +135,30 @@ func TestClockErrorEndsTheAutomaticWaiverButNotTheOutage(t *testing.T) {
 	h.requireOutageEntries(h.executeBlockWithFastClocks(), "lineage-0 0 false")
 }
 
-func TestSlowClocksHideNoOutage(t *testing.T) {
-	h, slow := newHarness(t, continueAccessAndFirewall), newSpan(0, 11).Subtract(lastLineage)
+// reportOutageWithSlowClocks makes the next block's quorum of reports on lastLineage depend on stale ones.
+func (h *harness) reportOutageWithSlowClocks() {
+	slow := newSpan(0, 11).Subtract(lastLineage)
 	h.online = everyone.Subtract(lastLineage).Subtract(slow)
 	h.setReports(newSpan(0, 58), lastLineage) // Five liars report nobody.
 	for validator := range slow.All() {
 		h.extraBallots = append(h.extraBallots, h.signBallot(validator, h.height+1, h.nowMs-5_000))
 	}
+}
+
+func TestSlowClocksHideNoOutage(t *testing.T) {
+	h := newHarness(t, continueAccessAndFirewall)
+	h.reportOutageWithSlowClocks()
 	h.requireOutageEntries(h.executeBlock(10), "lineage-7 3 false")
 	h.requireOutageEntries(h.runFor(2_000))
 	h.requireWaitingDomains("access", "deletion", "firewall")
+}
+
+func TestNextEpochInheritsNoUnusableValidator(t *testing.T) {
+	h := newHarness(t)
+	h.reportOutageWithSlowClocks()
+	h.requireOutageEntries(h.executeBlock(10), "lineage-7 3 false")
+	h.queueAction(0, h.draftReplacement())
+	requireEqual(t, "unusable validators", h.restoreNextEpoch(h.executeBlock(10)).GetUnusable(), validatorset.Set{})
 }
 
 func TestClockErrorEndsAnOutageInVersion2(t *testing.T) {

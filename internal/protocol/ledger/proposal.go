@@ -93,7 +93,7 @@ type proposal struct {
 	retryNotices validatorset.Set
 	// failureNotices holds the validators whose judges have failed on the case since their recovery.
 	failureNotices validatorset.Set
-	// graceEndMs is the vote clock's time before which the deadline does not apply after a wait for a lineage, or 0.
+	// graceEndMs is the vote clock's time until which absent validators count toward the backlog, after that clock has stopped; or 0.
 	graceEndMs int64
 	// extraWaitMs counts toward a canary's wait for votes, in addition to the time of the vote clock.
 	extraWaitMs int64

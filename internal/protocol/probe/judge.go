@@ -29,6 +29,8 @@ type JudgeDetector struct {
 	hasAssessedProbe             bool
 	// hasProbeFailed is set until TakeRecovery reports it. isWorking is set by a verdict, until a probe gets none.
 	hasProbeFailed, isWorking bool
+	// refusesProbe is set if the judge has never assessed the probe case, and has attributed its last error to that case.
+	refusesProbe bool
 }
 
 type callResult int
@@ -97,7 +99,7 @@ func (d *JudgeDetector) HandleProbeResult(judgment judge.Judgment, err error) {
 	case result == resultFailed || result == resultCaseError && d.hasAssessedProbe:
 		next.failureCount = d.failureCount + 1
 	default:
-		next.wasInconclusive = d.isSuspected
+		next.wasInconclusive, next.refusesProbe = d.isSuspected, result == resultCaseError
 	}
 	*d = next
 }
@@ -112,7 +114,7 @@ func (d *JudgeDetector) TakeRecovery() bool {
 // HasFailed reports whether the judge fails on the probe case.
 func (d *JudgeDetector) HasFailed() bool { return d.failureCount >= maxFailureCount }
 
-// IsHealthy reports whether a verdict has followed the judge's last error, and TakeRecovery has nothing to report.
+// IsHealthy reports whether a verdict, or the refusal of an unsupported probe, has followed the judge's last error, and TakeRecovery has nothing to report.
 func (d *JudgeDetector) IsHealthy() bool {
-	return d.isWorking && !d.isSuspected && (!d.hasProbeFailed || !d.hasAssessedProbe)
+	return (d.isWorking || d.refusesProbe) && !d.isSuspected && (!d.hasProbeFailed || !d.hasAssessedProbe)
 }

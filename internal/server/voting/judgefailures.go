@@ -14,7 +14,7 @@ import (
 // A case that the judge did not assess is offered again after a delay that doubles between these bounds.
 const minJudgeRetryDelay, maxJudgeRetryDelay = 100 * time.Millisecond, 3200 * time.Millisecond
 
-// minPersistentErrorCount is the number of consecutive retryable errors from which a case no longer counts as part of a backlog.
+// minPersistentErrorCount is the number of consecutive retryable errors, or of outages with a failed call, from which a case no longer counts as part of a backlog.
 const minPersistentErrorCount = 3
 
 // handleJudgeFailure takes a call that ended with err or with a failure reason. A provisional abstention lets the ledger ask further validators.
@@ -33,7 +33,8 @@ func (v *Voter) handleJudgeFailure(t *task, reason pb.AbstentionReason, err erro
 			reason = pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE // The ledger takes a version mismatch as final.
 		}
 		abstention := judge.NewAbstention(reason)
-		if err != nil {
+		// Past the deadline, the abstention would escalate the proposal before a probe shows whether the case is the cause.
+		if err != nil || reason == pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE && v.config.Speculative.HasExtendedDeadline(t.id) {
 			t.retriedAbstention = abstention
 		}
 		v.setVote(t, abstention)
@@ -63,6 +64,9 @@ func (v *Voter) HandleJudgeRecovery() {
 	}
 	v.activateParked(math.MaxInt64)
 	for _, t := range v.orderedTasks {
+		if t.errorCount > 0 || t.awaitsRecovery {
+			t.outageCount++
+		}
 		t.hasFailedSinceRecovery, t.retryDelay, t.errorCount = false, 0, 0
 		if t.awaitsRecovery {
 			v.restartJudging(t)
@@ -82,7 +86,7 @@ func (v *Voter) QueueFailureNotices() {
 }
 
 func (v *Voter) needsFailureNotice(t *task) bool {
-	return t.hasFailedSinceRecovery && v.config.Speculative.AwaitsRepeatedCall(t.id, v.config.Self)
+	return (t.hasFailedSinceRecovery || t.outageCount >= minPersistentErrorCount) && v.config.Speculative.AwaitsRepeatedCall(t.id, v.config.Self)
 }
 
 func (v *Voter) restartJudging(t *task) {

@@ -38,7 +38,9 @@ type judgment struct {
 	hasFailedSinceRecovery bool
 	// errorCount is the number of consecutive calls that reached the judge and got a retryable error other than a rate limit.
 	errorCount int
-	// retriedAbstention is the vote that a retryable error has caused, or nil. A retry notice accompanies it.
+	// outageCount is the number of the judge's recoveries that a failed call on this case has preceded.
+	outageCount int
+	// retriedAbstention is the vote for a failed call that may be repeated, or nil. A retry notice accompanies it.
 	retriedAbstention *pb.Vote
 	// retryDelay is the backoff after the last failed call, or 0.
 	retryDelay     time.Duration

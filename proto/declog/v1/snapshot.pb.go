@@ -1027,7 +1027,7 @@ type SnapshotProposal struct {
 	FailureNotices []byte `protobuf:"bytes,22,opt,name=failure_notices,json=failureNotices,proto3" json:"failure_notices,omitempty"`
 	// Since version 3. Bitmap of the validators that repeat a failed judge call without waiting for a recovery.
 	RetryNotices []byte `protobuf:"bytes,23,opt,name=retry_notices,json=retryNotices,proto3" json:"retry_notices,omitempty"`
-	// Since version 3. By the vote clock; 0 unless the proposal has waited for a lineage. The deadline does not apply before it.
+	// Since version 3. By the vote clock; 0 unless that clock has stopped. Until then, absent validators count toward the backlog.
 	GraceEndMs    int64 `protobuf:"varint,24,opt,name=grace_end_ms,json=graceEndMs,proto3" json:"grace_end_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
