@@ -17,6 +17,7 @@ Near that limit, every seventh term gets between 1.5 and 3 timeouts instead of 3
 A long timeout still requires a long `responsive_window_ms`, for which a decision can wait for a stopped validator.
 
 **Open.** A membership or parameter change closes admission until the pending proposals are decided, for up to `decision_deadline_ms`. Ending that wait early would escalate valid proposals, and carrying them into the next epoch needs new shards, panels and votes. Neither was attempted.
-Postponing the change until slow proposals are decided would not help under load, where some are always pending, and would delay the removal of a faulty validator.
+Reopening admission while only earlier proposals are overdue (07733d3c) shortened the pause for one slow proposal from 46 s to 6 s, but [escalated valid proposals](bug-le3-reopened-admission-escalates-valid-proposals.md), and was undone.
+Reopening it for any overdue proposal made a change take 164 s instead of 47 s.
 `TestSlowProposalDoesNotCloseAdmissionDuringAChange` shows it, as an expected failure.
 The pause is within the documented promise: [membership.md](../docs/operations/membership.md) states that admission pauses for at most `decision_deadline_ms`. The 10 s concern a heal of the network, and pending proposals still commit during the pause.

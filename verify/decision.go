@@ -145,7 +145,8 @@ func (d *Decision) Describe() string {
 	case pb.EscalationReason_ESCALATION_REASON_EPOCH_ENDED:
 		return "epoch ended: the validators, the parameters or the protocol version changed before the proposal was decided; submit it again with a new idempotency key"
 	case pb.EscalationReason_ESCALATION_REASON_REVOKED:
-		return "revoked: the client's permission, or an attestor that the policy relies on, was revoked while the proposal was pending"
+		return "revoked: the client's permission, or an attestor that the policy relies on, was revoked while the proposal was pending, " +
+			"or its evidence was redacted before its rejections were confirmed"
 	case pb.EscalationReason_ESCALATION_REASON_LINEAGE_DISSENT:
 		return fmt.Sprintf("lineage dissent: %s%s; %s", endorsements, d.describeLineages(), d.describeObjection())
 	case pb.EscalationReason_ESCALATION_REASON_LINEAGE_MINIMUM:

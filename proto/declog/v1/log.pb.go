@@ -133,7 +133,7 @@ const (
 	EscalationReason_ESCALATION_REASON_SHARE_BUDGET    EscalationReason = 4
 	EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT   EscalationReason = 5
 	EscalationReason_ESCALATION_REASON_SUSPENDED       EscalationReason = 6
-	// The client, or an attestor that the policy relies on, was revoked while the proposal was pending.
+	// The client, or an attestor that the policy relies on, was revoked while the proposal was pending, or a redaction left its rejections unconfirmed.
 	EscalationReason_ESCALATION_REASON_REVOKED EscalationReason = 7
 	// A membership change ended the epoch, when the votes had decided nothing or after one decision deadline.
 	EscalationReason_ESCALATION_REASON_EPOCH_ENDED EscalationReason = 8
