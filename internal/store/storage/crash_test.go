@@ -1,6 +1,9 @@
 package storage
 
 import (
+	"errors"
+	"fmt"
+	"io"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -36,8 +39,26 @@ type crashRecorder struct {
 	states  []crashState
 }
 
+// serializedFS holds mutex in the methods of MemFS that take its read lock twice, and so deadlock with a concurrent CrashClone.
+type serializedFS struct {
+	vfs.FS
+	mutex *sync.Mutex
+}
+
+func (s serializedFS) Link(oldName, newName string) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.FS.Link(oldName, newName)
+}
+
+func (s serializedFS) Lock(name string) (io.Closer, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.FS.Lock(name)
+}
+
 func (r *crashRecorder) getFS() vfs.FS {
-	return interceptWrites(r.current.fs, func() error {
+	return interceptWrites(serializedFS{r.current.fs, &r.mutex}, func() error {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		config := vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * r.random.IntN(3), RNG: r.random}
@@ -161,3 +182,24 @@ func TestOpenSyncsRecoveredRecords(t *testing.T) {
 }
 
 func newRandom() *rand.Rand { return rand.New(rand.NewPCG(1, 2)) }
+
+func TestCrashRecorderCapturesConcurrentLinks(t *testing.T) {
+	const linkCount = 2_000
+	recorder := &crashRecorder{current: crashState{fs: vfs.NewCrashableMem()}, random: newRandom()}
+	require.NoError(t, require.Value(recorder.current.fs.Create("source", vfs.WriteCategoryUnspecified)).Close())
+	var writers sync.WaitGroup
+	for writer := range 4 {
+		writers.Go(func() {
+			fs, name := recorder.getFS(), fmt.Sprint("link-", writer)
+			for range linkCount / 4 {
+				if err := errors.Join(fs.Link("source", name), fs.Remove(name)); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	writers.Wait()
+	if len(recorder.states) != 2*linkCount {
+		t.Errorf("the recorder has %d states, expected %d", len(recorder.states), 2*linkCount)
+	}
+}
