@@ -7,10 +7,11 @@ Found by a model that recorded and checked client histories.
 **Cause.** Its attestations then looked recent, so nobody searched the archive. Validators took the extent of the error from the last entry before the correction, and the fast period had none.
 
 **Fix.** At a correction, the ledger records a fingerprint of each undecided key, for good. The ingress and the checkers always search for such a key, without a bound on the date.
-Corrections before version 3 recorded no keys, but the ledger has kept the signature expiries that it admitted. The first block of version 3 takes the extent of the error from those, and every proposal attested up to that date is searched for.
+Corrections before version 3 recorded no keys, but the ledger has kept the signature expiries that it admitted. The first block of version 3 takes the extent of the error from those, or from the time up to which it has pruned them, and every proposal attested up to that date is searched for.
 
-**Not covered.** A correction before version 3 whose dates were over a day old at the upgrade, if the idempotency window exceeds two days. An attempt that is checked before a correction and admitted after it, which needs an error below the signature lifetime and an attestation near the limit of postdating.
+**Not covered.** An attempt that is checked before a correction and admitted after it, which needs an error below the signature lifetime and an attestation near the limit of postdating.
+The ledger cannot tell it from the other attempts of the next two minutes, whose keys would take 2 MB for good at peak load. `TestKeyThatIsInTransitAtACorrectionIsRecorded` is an expected failure.
 
-**Test.** `TestRetryFindsADecisionThatWasPendingDuringAPeriodWithoutEntries`, and `TestKeyThatIsPendingAtACorrectionIsRecorded`, which alone covers version 2.
+**Test.** `TestRetryFindsADecisionThatWasPendingDuringAPeriodWithoutEntries`, and for version 2 `TestKeyThatIsPendingAtACorrectionIsRecorded` and `TestVersion2CorrectionCoversPrunedExpiryRanges`.
 
 **Cost.** Blocks of version 3. Eight bytes in every snapshot for each such key. After a correction before version 3, [every proposal is searched for](bug-ha2-correction-makes-every-proposal-search.md) until the last admitted expiry before any jump or correction has passed.

@@ -8,5 +8,7 @@ Found by a model that tested the fix of [HA3](bug-ha3-extended-timeout-after-hea
 
 **Test.** `TestValidatorThatDoesNotVoteDoesNotEndTheExtension`.
 
+**Cost.** A validator with a slow sync, or in recovery, counts as slow, so an extension can last longer.
+
 **Open.** Liars that take part in the changes of the term, but withhold their votes, prevent the extension if every honest quorum is slow. The test's last case is an expected failure.
 To the fast validators that looks like faulty leaders with some slow followers, for which an extension would break the 10 s. `leader_timeout_ms` must cover the rounds of an honest quorum.

@@ -78,7 +78,7 @@ func (l *Ledger) hasResponsiveQuorum() bool {
 // advanceTime applies the timestamps of a block's ballots.
 func (l *Ledger) advanceTime(batch *Batch) {
 	if l.hasVersion3Rules() {
-		l.history.recordVersion2Corrections()
+		l.history.recordVersion2Corrections(l.getMinTimeMs())
 	}
 	var heard validatorset.Set
 	for _, record := range batch.Ballots {

@@ -18,12 +18,12 @@ func FingerprintKey(keyID signing.Digest) uint64 { return binary.BigEndian.Uint6
 func (l *Ledger) GetMisdatedKeys() *pb.MisdatedKeys { return l.history.misdated }
 
 // recordVersion2Corrections bounds the dates from before the corrections of earlier blocks, which recorded no keys. A period
-// of fast clocks may have no entry, but each one with an admission has an expiry range.
-func (h *timeHistory) recordVersion2Corrections() {
+// of fast clocks may have no entry, but each one with an admission has an expiry range, unless that ended by prunedTimeMs.
+func (h *timeHistory) recordVersion2Corrections(prunedTimeMs int64) {
 	if h.misdated != nil || len(h.correctionIndexes) == 0 {
 		return
 	}
-	var maxTimeMs int64
+	maxTimeMs := prunedTimeMs
 	for _, r := range h.expiryRanges {
 		maxTimeMs = max(maxTimeMs, r.lastMs)
 	}
