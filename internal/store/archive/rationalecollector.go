@@ -65,6 +65,9 @@ type collectorCursor struct {
 	// revised holds the segments that remain to be collected for revisionID of the custodian's rationaleDispersal.
 	revised    numberRange
 	revisionID uint64
+	// These two describe the past turns, for getDueNumber.
+	wasLastSegmentNew   bool
+	earlierSegmentCount int
 }
 
 // newRationaleCollector starts a successor's cursor no later than that of the validator that has departed.
@@ -212,18 +215,28 @@ func (c *rationaleCollector) collectShards() {
 	c.uploadPage()
 }
 
-// getDueNumber prefers new segments, so that a backlog of earlier ones does not leave them without shards.
+// getDueNumber gives new segments every second turn, and the kinds of earlier ones the others in rotation, so that no backlog starves another.
 func (c *collectorCursor) getDueNumber() uint64 {
-	switch {
-	case !c.isCaughtUp:
-	case len(c.repeatedNumbers) > 0:
-		return c.repeatedNumbers[0]
-	case !c.revised.isEmpty() && c.revised.first < c.nextNumber:
-		return c.revised.first
-	case !c.outdated.isEmpty():
-		return c.outdated.first
+	var earlierNumbers []uint64
+	if len(c.repeatedNumbers) > 0 {
+		earlierNumbers = append(earlierNumbers, c.repeatedNumbers[0])
 	}
-	return c.nextNumber
+	for _, numbers := range []numberRange{c.revised, c.outdated} {
+		if !numbers.isEmpty() && numbers.first < c.nextNumber {
+			earlierNumbers = append(earlierNumbers, numbers.first)
+		}
+	}
+	if len(earlierNumbers) == 0 || !c.isCaughtUp && !c.wasLastSegmentNew {
+		return c.nextNumber
+	}
+	return earlierNumbers[c.earlierSegmentCount%len(earlierNumbers)]
+}
+
+// endTurn follows a finished or refused segment.
+func (c *collectorCursor) endTurn() {
+	if c.wasLastSegmentNew = c.number == c.nextNumber; !c.wasLastSegmentNew {
+		c.earlierSegmentCount++
+	}
 }
 
 // selectSegment leaves a partly collected segment only after a reset, because each seal could otherwise restart it.
@@ -248,6 +261,7 @@ func (c *rationaleCollector) requestShard(cursor *collectorCursor) {
 	cursor.repeatedNumbers = slices.DeleteFunc(cursor.repeatedNumbers, func(number uint64) bool { return number < firstNumber })
 	cursor.isReset = cursor.isReset || cursor.number < firstNumber
 	if cursor.selectSegment(); cursor.number >= catalog.getSealedCount() {
+		cursor.wasLastSegmentNew = false // No earlier segment has waited for its turn.
 		return
 	}
 	cursor.isBusy = true
@@ -257,6 +271,7 @@ func (c *rationaleCollector) requestShard(cursor *collectorCursor) {
 	c.fetcher.queryPeer(cursor.peer, request, func(response *pb.SegmentReadResponse) {
 		switch shards := response.GetRationalePage().GetShards(); {
 		case response.GetRationalePage() == nil || len(shards) > 0 && len(shards[0].GetShard().GetData()) > maxPackedPartBytes:
+			cursor.endTurn()
 			cursor.backoff = min(max(2*cursor.backoff, hedgeDelay), retryDelay)
 			c.resumeAfter(cursor, cursor.backoff)
 		case len(shards) == 0:
@@ -297,7 +312,7 @@ func (c *rationaleCollector) finishPart(cursor *collectorCursor) {
 	cursor.counter.addPart(cursor.received.GetEncoding().GetPackedSize())
 	if !cursor.isReset && (!cursor.hasNextPart || cursor.counter.isFull()) {
 		cursor.repeatedNumbers = slices.DeleteFunc(cursor.repeatedNumbers, func(number uint64) bool { return number == cursor.number })
-		if cursor.number == cursor.nextNumber {
+		if cursor.endTurn(); cursor.wasLastSegmentNew {
 			cursor.nextNumber++
 		}
 		if cursor.number == cursor.outdated.first && !cursor.outdated.isEmpty() {

@@ -22,9 +22,10 @@ type rationaleDispersal struct {
 	revisionID uint64
 	// collecting holds the unconfirmed holders that answered their latest poll, and polled those with a poll in progress.
 	unconfirmed, collecting, polled validatorset.Set
-	// isAwaited is set while Service.IsComplete waits for confirmations. deadline applies once a quorum has confirmed.
-	isAwaited bool
-	deadline  time.Duration
+	// isAwaited is set while Service.IsComplete waits for confirmations. deadline applies once a quorum has confirmed,
+	// and handoverTimeout after revisedAt in any case.
+	isAwaited           bool
+	deadline, revisedAt time.Duration
 }
 
 func newRationaleDispersal(fetcher *fetcher, progress *pb.ArchiveProgress) *rationaleDispersal {
@@ -35,7 +36,7 @@ func newRationaleDispersal(fetcher *fetcher, progress *pb.ArchiveProgress) *rati
 		}
 	}
 	if !d.unconfirmed.IsEmpty() {
-		d.revisionID, d.isAwaited = fetcher.allocateRequestID(), !d.hasQuorum()
+		d.revisionID, d.revisedAt, d.isAwaited = fetcher.allocateRequestID(), d.env.Scheduler.GetElapsed(), !d.hasQuorum()
 	}
 	return d
 }
@@ -53,6 +54,7 @@ func (d *rationaleDispersal) addSegment(number uint64, isAwaited bool) {
 		d.segments = numberRange{}
 	}
 	d.segments, d.revisionID, d.isAwaited = d.segments.join(numberRange{number, number + 1}), d.fetcher.allocateRequestID(), d.isAwaited || isAwaited
+	d.revisedAt = d.env.Scheduler.GetElapsed()
 	for holder := range d.env.Log.Committee.GetSize() {
 		if holder != d.env.Self {
 			d.unconfirmed.Add(holder)
@@ -65,7 +67,10 @@ func (d *rationaleDispersal) hasQuorum() bool {
 }
 
 func (d *rationaleDispersal) pollHolders() {
-	if now := d.env.Scheduler.GetElapsed(); !d.hasQuorum() {
+	if now := d.env.Scheduler.GetElapsed(); d.isAwaited && now-d.revisedAt > handoverTimeout {
+		d.isAwaited = false
+		d.env.Logger.Warn("the handover no longer waits for the shards of the copied rationales", "unconfirmed_holders", d.unconfirmed.Count())
+	} else if !d.hasQuorum() {
 		d.deadline = now + slowHolderTimeout
 	} else if d.collecting.IsEmpty() || now >= d.deadline {
 		d.isAwaited = false

@@ -166,7 +166,7 @@ func (r *reconciler) inspectObject(number uint64, inspect func(*pb.Segment, layo
 			return
 		}
 		r.readStartedAt, r.isReading = r.env.Scheduler.GetElapsed(), true
-		r.retryRead(func() error { return inspect(segment, layout) }, r.env.Scheduler.GetElapsed()+readRetryTimeout, minReadBackoff, func(err error) {
+		r.env.retryRead(func() error { return inspect(segment, layout) }, func(err error) {
 			if r.isReading = false; err != nil && !isLoss(err) {
 				if err = fmt.Errorf("%w: %w", errUnreadable, err); r.getReadError() == nil {
 					r.env.Logger.Error("reading from the object store failed", "segment", number, "error", err)
@@ -186,13 +186,17 @@ func (r *reconciler) getReadDuration() time.Duration {
 }
 
 // retryRead runs read in a job. It hides sporadic errors, each of which would make a whole range of objects count as missing.
-func (r *reconciler) retryRead(read func() error, deadline, backoff time.Duration, done func(error)) {
+func (e *environment) retryRead(read func() error, done func(error)) {
+	e.repeatRead(read, e.Scheduler.GetElapsed()+readRetryTimeout, minReadBackoff, done)
+}
+
+func (e *environment) repeatRead(read func() error, deadline, backoff time.Duration, done func(error)) {
 	var err error
-	r.env.Scheduler.RunJob(runloop.PoolArchive, func() { err = read() }, func() {
-		if r.env.countBucketAnswer(err); err == nil || isLoss(err) || r.env.Scheduler.GetElapsed()+backoff > deadline {
+	e.Scheduler.RunJob(runloop.PoolArchive, func() { err = read() }, func() {
+		if e.countBucketAnswer(err); err == nil || isLoss(err) || e.Scheduler.GetElapsed()+backoff > deadline {
 			done(err)
 		} else {
-			r.env.Scheduler.RunAfter(backoff, func() { r.retryRead(read, deadline, 2*backoff, done) })
+			e.Scheduler.RunAfter(backoff, func() { e.repeatRead(read, deadline, 2*backoff, done) })
 		}
 	})
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/genesis"
-	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -17,7 +16,7 @@ type supplementBuilder struct {
 	env      *environment
 	restorer restorer
 	// pending is the rest of the current sweep, which ends at the first segment of the current epoch.
-	// deferred holds the segments that are checked again at retryAt.
+	// deferred holds the segments that are checked again at retryAt. backoff doubles with each consecutive sweep that defers one.
 	pending, deferred numberRange
 	retryAt, backoff  time.Duration
 	isNeeded, isBusy  bool
@@ -33,10 +32,23 @@ func newSupplementBuilder(restorer restorer, progress *pb.ArchiveProgress) *supp
 	b.isNeeded = slices.ContainsFunc(log.Membership.GetEarlierSizes(), func(size uint32) bool {
 		return countExtraRows(genesis.NewShardLayout(int(size)), log.Committee.GetSize()) > 0
 	})
-	if b.repeatSegments(allNumbers); progress.GetSupplementEpoch() == log.GetEpoch() {
+	if b.repeatSegments(allNumbers); b.env.hasSameShardsSince(progress.GetSupplementEpoch()) {
 		b.pending, b.redactedCount = decodeRange(progress.GetUnsupplementedSegments()), progress.GetSupplementRedactedCount()
 	}
 	return b
+}
+
+// hasSameShardsSince reports whether the committee's size and this validator's index have not changed since firstEpoch.
+func (e *environment) hasSameShardsSince(firstEpoch uint64) bool {
+	if firstEpoch < genesis.Epoch || firstEpoch > e.Log.GetEpoch() || e.isDeparted() {
+		return false
+	}
+	for epoch := firstEpoch; epoch < e.Log.GetEpoch(); epoch++ {
+		if earlier := e.Log.FindEpoch(epoch).Validators; len(earlier) != len(e.Log.Validators) || earlier[e.Self].GetName() != e.Log.Validators[e.Self].GetName() {
+			return false
+		}
+	}
+	return true
 }
 
 func (b *supplementBuilder) repeatSegments(numbers numberRange) {
@@ -78,16 +90,16 @@ func (b *supplementBuilder) inspectSupplement(number uint64, done func(*pb.Segme
 			done(segment, code, err)
 			return
 		}
-		b.env.Scheduler.RunJob(runloop.PoolArchive, func() {
+		b.env.retryRead(func() error {
 			isInSegment := func(withheld *pb.WithheldBundle) bool {
 				return numberRange{segment.GetFirstIndex(), segment.GetEndIndex()}.contains(withheld.GetBundle().GetEntryIndex())
 			}
-			var stored []byte
-			stored, err = b.env.Bucket.Get(b.formatKey(segment, b.env.Log.Committee.GetSize(), b.env.Self))
+			stored, err := b.env.Bucket.Get(b.formatKey(segment, b.env.Log.Committee.GetSize(), b.env.Self))
 			if err == nil && (!hasValidChecksum(stored) || b.env.predatesRedaction(stored, isInSegment)) {
 				err = errCorruptObject
 			}
-		}, func() { done(segment, code, err) })
+			return err
+		}, func(err error) { done(segment, code, err) })
 	})
 }
 
@@ -106,6 +118,9 @@ func (b *supplementBuilder) buildNextSupplement() {
 	}
 	isIdle := func() bool { return b.pending.isEmpty() || b.pending.first >= catalog.getSealedCount() }
 	if isIdle() && b.env.Scheduler.GetElapsed() >= b.retryAt {
+		if b.backoff = min(max(2*b.backoff, retryDelay), maxRefillBackoff); b.deferred.isEmpty() {
+			b.backoff = 0
+		}
 		b.pending, b.deferred = b.getUnverified(), numberRange{}
 	}
 	if b.pending.first = max(b.pending.first, firstNumber); isIdle() {
@@ -116,7 +131,7 @@ func (b *supplementBuilder) buildNextSupplement() {
 	finish := func(err error) {
 		delay := checkPause
 		if err != nil && !errors.Is(err, ErrPruned) {
-			delay, b.backoff = retryDelay, min(max(2*b.backoff, retryDelay), maxRefillBackoff)
+			delay = retryDelay
 			b.deferred, b.retryAt = b.deferred.join(numberRange{started.first, started.first + 1}), b.env.Scheduler.GetElapsed()+b.backoff
 		}
 		if b.pending == started {

@@ -138,3 +138,19 @@ func TestNewSegmentIsCollectedBeforeRepeatedOnes(t *testing.T) {
 		t.Errorf("the next segment is %d, expected %d", cursor.nextNumber, sealedCount)
 	}
 }
+
+func TestBacklogOfNewSegmentsStarvesNoEarlierSegment(t *testing.T) {
+	t.Parallel()
+	v := newDispersedCluster(t, 4)
+	collector := v.services[1].collector
+	cursor := collector.cursors[0]
+	cursor.nextNumber, cursor.repeatedNumbers, cursor.revised, cursor.outdated = 3, []uint64{0}, numberRange{1, 2}, numberRange{2, 3}
+	cursor.isCaughtUp, cursor.isReset = false, true // A seal precedes each selection.
+	cursor.selectSegment()
+	for range 6 {
+		collector.finishPart(cursor)
+	}
+	if cursor.nextNumber != 6 || len(cursor.repeatedNumbers) > 0 || !cursor.revised.isEmpty() || !cursor.outdated.isEmpty() {
+		t.Errorf("after 6 segments the cursor is %+v, expected 3 new segments and all earlier ones", *cursor)
+	}
+}

@@ -1,0 +1,11 @@
+# AD4: errors and epoch changes delayed the supplements
+
+Suspected by a model that tested the operator's tools, and reproduced in the simulator. `missing_supplements` stayed above 0 for minutes after a short outage or with sporadic read errors, and rose again with each epoch.
+
+**Cause.** The backoff doubled with each failed segment and was never reset. One failed read deferred a segment. The saved progress applied only to its own epoch.
+
+**Fix.** The backoff doubles per sweep, and a sweep without a failure resets it. Reads are repeated as the reconciler's are. The progress applies while the committee's size and the validator's index are unchanged.
+
+**Test.** `supplementsweep_test.go`.
+
+**Cost.** None.
