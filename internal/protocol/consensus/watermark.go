@@ -1,16 +1,44 @@
 package consensus
 
-import "fmt"
+import (
+	"fmt"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
 
 // Watermark is what the host knows of earlier runs from outside its data directory. The zero value requires nothing.
 type Watermark struct {
 	// Height is that of a checkpoint that the replica has signed or served. The block below it is finalized.
 	Height uint64
+	// Vote is the position of the replica's last vote, or zero.
+	Vote VotePosition
 	// IsIncomplete means that a record which may have a greater height has not been read.
 	IsIncomplete bool
 	Local        LocalRecord
 	// IsReadOnly means that Height is unreachable, so that this run signs nothing.
 	IsReadOnly bool
+}
+
+// VotePosition holds the epoch and term of a vote, and the term and round of the voter's highest certificate at that time.
+// Heights alone do not order votes, because the first rounds of each term repeat a checkpoint.
+type VotePosition [4]uint64
+
+// GetVotePosition returns the position of the vote that waits for the write of state.
+func GetVotePosition(state *pb.SafetyState) VotePosition {
+	certified := getView(state.GetCertificates().GetHighestCertificate().GetHeader())
+	return VotePosition{state.GetEpoch(), state.GetVotedView().GetTerm(), certified.term, certified.round}
+}
+
+// hasReachedVote reports whether the replica has the certificates with which it voted at position, or later ones.
+// The views that completeRecovery skips then include that of the vote.
+func (c *Core) hasReachedVote(position VotePosition) bool {
+	epoch, term, certified := position[0], position[1], view{term: position[2], round: position[3]}
+	return epoch < c.committee.Epoch || epoch == c.committee.Epoch && term <= c.term && !certified.isAfter(c.highest.getView())
+}
+
+// coversWatermark reports whether the merged certificates reach both the height and the vote of the watermark.
+func (c *Core) coversWatermark() bool {
+	return c.getCertifiedHeight() >= c.recovery.watermark.Height && c.hasReachedVote(c.recovery.watermark.Vote)
 }
 
 // LocalRecord is the state of the one record that is never restored from a backup.
@@ -40,20 +68,25 @@ func (c *Core) GetMinRecordHeight() uint64 { return c.recovery.minRecordHeight }
 // SetWatermark keeps recovery from completing below watermark. The first call must precede the first Tick.
 func (c *Core) SetWatermark(watermark Watermark) { c.recovery.watermark = watermark }
 
-// CheckWatermark returns an error if a quorum has replied, and the certified height is below the watermark.
+// CheckWatermark returns an error if a quorum has replied, and its certificates are below the watermark.
 // isFinal reports that no validator has the rest.
 func (c *Core) CheckWatermark() (isFinal bool, err error) {
 	r, height := &c.recovery, c.getCertifiedHeight()
-	if !c.isRecoveringWithQuorum() || height >= r.watermark.Height {
+	if !c.isRecoveringWithQuorum() || c.coversWatermark() {
 		return false, nil
 	}
 	// A later committee may yet deliver its epochs. And if the replica's lost disk had the only certificate
 	// of the last block, the others need time to certify another one.
 	timeout := c.timers.stable
-	if height+1 == r.watermark.Height {
+	if height+1 >= r.watermark.Height {
 		timeout *= 2
 	}
-	return c.haveAllReplied() && c.now >= r.repliedAt+timeout, fmt.Errorf("this validator has seen block %d certified, but the disks of %d validators end at block %d",
+	isFinal = c.haveAllReplied() && c.now >= r.repliedAt+timeout
+	if height >= r.watermark.Height {
+		return isFinal, fmt.Errorf("this validator has voted in term %d of epoch %d, but the disks of %d validators end before that vote",
+			r.watermark.Vote[1], r.watermark.Vote[0], r.replied.Count()+1)
+	}
+	return isFinal, fmt.Errorf("this validator has seen block %d certified, but the disks of %d validators end at block %d",
 		r.watermark.Height, r.replied.Count()+1, height)
 }
 
@@ -109,12 +142,12 @@ func (c *Core) haveAllReplied() bool { return c.recovery.replied.Count()+1 == c.
 
 // isWitness reports that the replica would know if it had signed the end of this epoch.
 func (c *Core) isWitness() bool {
-	return c.recovery.isComplete || c.recovery.watermark.hasRecord() && c.getCertifiedHeight() >= c.recovery.watermark.Height
+	return c.recovery.isComplete || c.recovery.watermark.hasRecord() && c.coversWatermark()
 }
 
 // isEpochWitness is like isWitness for a replica that has only the record of the ends of epochs.
 func (c *Core) isEpochWitness() bool {
-	return c.recovery.watermark.Local == RecordEpochsOnly && c.getCertifiedHeight() >= c.recovery.watermark.Height
+	return c.recovery.watermark.Local == RecordEpochsOnly && c.coversWatermark()
 }
 
 // isWatermarkReached maintains the invariant that a replica recovers only with every entry and end of an epoch that it has signed.

@@ -28,7 +28,8 @@ func (r *Replica) loadWatermark() {
 			height = math.MaxUint64
 		}
 		r.core.SetWatermark(consensus.Watermark{
-			Height: height, IsIncomplete: err != nil, Local: r.classifyLocalRecord(isPredated, hasSafetyState), IsReadOnly: r.config.IsReadOnly,
+			Height: height, Vote: r.watermark.GetRecordedVote(), IsIncomplete: err != nil,
+			Local: r.classifyLocalRecord(isPredated, hasSafetyState), IsReadOnly: r.config.IsReadOnly,
 		})
 	}
 	r.watermark = archive.LoadWatermark(newArchiveConfig(r.config), r.config.WatermarkBucket, r.config.WatermarkMemory, func() {
@@ -60,33 +61,17 @@ func (r *Replica) classifyLocalRecord(isPredated, hasSafetyState bool) consensus
 	}
 }
 
-// trackVote returns the checkpoint that the local watermark must cover before the replica signs voted, which may be nil.
-// Blocks without entries do not raise it, so they need no sync and outdate no backup.
-func (r *Replica) trackVote(voted *pb.Checkpoint) *pb.Checkpoint {
-	minHeight := r.core.GetMinRecordHeight()
-	replacesLostRecord := r.votedCheckpoint.GetHeight() < minHeight && voted.GetHeight() >= minHeight
-	if r.votedCheckpoint == nil || voted.GetLogSize() > r.votedCheckpoint.GetLogSize() || voted.GetEpochEnd() != nil || replacesLostRecord {
-		r.votedCheckpoint = voted
-	}
-	return r.votedCheckpoint
-}
-
-// resetVotedLogSize follows the end of a term. A later one certifies its unfinalized entries, or others in their place, at a greater height.
-func (r *Replica) resetVotedLogSize() {
-	if r.votedCheckpoint.GetHeight() > r.finalized.GetHeight() {
-		r.votedCheckpoint = &pb.Checkpoint{Height: r.votedCheckpoint.GetHeight(), EpochEnd: r.votedCheckpoint.GetEpochEnd()}
-	}
-}
-
-// runAfterWatermark runs callback once the local watermark covers checkpoint, a result of trackVote.
-// A receipt or an epoch proof thus implies the watermarks of a quorum.
-func (r *Replica) runAfterWatermark(checkpoint *pb.Checkpoint, callback func()) {
+// runAfterWatermark runs callback once the local watermark covers the vote that waits for effect, if there is one.
+// A certificate thus implies the watermarks of a quorum. That includes empty blocks, because a restore that dropped them
+// would certify their heights and views again, and neither would order the two chains.
+func (r *Replica) runAfterWatermark(effect consensus.Persist, callback func()) {
+	checkpoint := effect.VotedCheckpoint
 	if checkpoint == nil {
 		callback()
 		return
 	}
 	r.watermark.SetMinLocalHeight(r.core.GetMinRecordHeight())
-	r.watermark.RunWhenRecorded(checkpoint.GetHeight(), checkpoint.GetEpochEnd() != nil, callback)
+	r.watermark.RunWhenRecorded(checkpoint.GetHeight(), consensus.GetVotePosition(effect.State), checkpoint.GetEpochEnd() != nil, callback)
 }
 
 // checkWatermark returns the reason for which the watermark holds up recovery, or nil.

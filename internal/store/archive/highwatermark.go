@@ -2,11 +2,8 @@ package archive
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
-	"io/fs"
 	"log/slog"
 	"path"
 	"slices"
@@ -66,7 +63,7 @@ func (m *WatermarkMemory) raiseHeight(height uint64) {
 }
 
 type watermarkWaiter struct {
-	height    uint64
+	record    watermarkRecord
 	endsEpoch bool
 	callback  func()
 	queuedAt  time.Duration
@@ -80,14 +77,14 @@ type watermarkCopy struct {
 	interval, retryInterval time.Duration
 	// loadError is nil once the copy has been read. It is not written before.
 	loadError, writeError error
-	// storedHeight is valid if isStored, and targetHeight if hasTarget.
-	storedHeight, targetHeight uint64
+	// storedRecord is valid if isStored, and targetRecord if hasTarget.
+	storedRecord, targetRecord watermarkRecord
 	isStored, hasTarget        bool
 	isBusy, hasWritten         bool
 }
 
-func (c *watermarkCopy) coversHeight(height uint64) bool {
-	return c.isStored && c.storedHeight >= height
+func (c *watermarkCopy) coversRecord(record watermarkRecord) bool {
+	return c.isStored && c.storedRecord.mergeRecord(record) == c.storedRecord
 }
 
 // LoadWatermark starts to read the copies in config.Bucket and, unless it is nil, in local. It calls onLoad after each,
@@ -128,7 +125,7 @@ func (w *Watermark) IsLocalCopyCorrupt() bool {
 
 // IsLocalCopyInitial reports whether the local copy has the value of CreateWatermark.
 func (w *Watermark) IsLocalCopyInitial() bool {
-	return w.local != nil && w.local.isStored && w.local.storedHeight == 0
+	return w.local != nil && w.local.isStored && w.local.storedRecord.height == 0
 }
 
 // GetLoadedHeight returns the greatest height that earlier runs recorded, and an error while a copy is unread.
@@ -139,6 +136,14 @@ func (w *Watermark) GetLoadedHeight() (uint64, error) {
 		}
 	}
 	return w.loadedHeight, nil
+}
+
+// GetRecordedVote returns the position of the last vote in the local copy, or zero if there is none.
+func (w *Watermark) GetRecordedVote() VotePosition {
+	if w.local == nil {
+		return VotePosition{}
+	}
+	return w.local.storedRecord.vote
 }
 
 // SetMinLocalHeight leaves a missing or corrupt local record in that state until height is reached.
@@ -159,7 +164,7 @@ func (w *Watermark) Raise(height uint64) {
 	w.memory.raiseHeight(height)
 	for _, target := range w.copies {
 		if height > 0 || target == w.local {
-			w.raiseCopy(target, height)
+			w.raiseCopy(target, watermarkRecord{height: height})
 		}
 	}
 	if w.epochRecord != nil && !w.isEpochRecordInitialized() {
@@ -168,33 +173,33 @@ func (w *Watermark) Raise(height uint64) {
 }
 
 func (w *Watermark) isEpochRecordInitialized() bool {
-	return w.epochRecord.hasTarget && w.epochRecord.targetHeight >= w.minLocalHeight
+	return w.epochRecord.hasTarget && w.epochRecord.targetRecord.height >= w.minLocalHeight
 }
 
 // raiseEpochRecord also covers earlier runs, which may have had no such record.
 func (w *Watermark) raiseEpochRecord(height uint64) {
-	w.raiseCopy(w.epochRecord, max(height, w.loadedHeight))
+	w.raiseCopy(w.epochRecord, watermarkRecord{height: max(height, w.loadedHeight)})
 }
 
-// RunWhenRecorded runs callback once the local copy durably covers height or remains lost, after the callbacks of earlier calls.
+// RunWhenRecorded runs callback once the local copy durably covers height and vote or remains lost, after the callbacks of earlier calls.
 // If endsEpoch, it also waits for the epoch record. Like Raise, it may be called only after start-up recovery.
-func (w *Watermark) RunWhenRecorded(height uint64, endsEpoch bool, callback func()) {
-	waiter := watermarkWaiter{height, endsEpoch, callback, w.scheduler.GetElapsed()}
+func (w *Watermark) RunWhenRecorded(height uint64, vote VotePosition, endsEpoch bool, callback func()) {
+	waiter := watermarkWaiter{watermarkRecord{height, vote}, endsEpoch, callback, w.scheduler.GetElapsed()}
 	if w.local == nil || len(w.waiting) == 0 && w.isRecorded(waiter) {
 		callback()
 		return
 	}
 	w.waiting = append(w.waiting, waiter)
-	if w.raiseCopy(w.local, height); endsEpoch || !w.isEpochRecordInitialized() {
+	if w.raiseCopy(w.local, waiter.record); endsEpoch || !w.isEpochRecordInitialized() {
 		w.raiseEpochRecord(height)
 	}
 }
 
 func (w *Watermark) isRecorded(waiter watermarkWaiter) bool {
-	permitsVote := func(target *watermarkCopy) bool {
-		return target.coversHeight(waiter.height) || w.remainsLost(target, waiter.height)
+	permitsVote := func(target *watermarkCopy, record watermarkRecord) bool {
+		return target.coversRecord(record) || w.remainsLost(target, record.height)
 	}
-	return permitsVote(w.local) && (!waiter.endsEpoch || permitsVote(w.epochRecord))
+	return permitsVote(w.local, waiter.record) && (!waiter.endsEpoch || permitsVote(w.epochRecord, watermarkRecord{height: waiter.record.height}))
 }
 
 func (w *Watermark) releaseWaiting() {
@@ -205,18 +210,18 @@ func (w *Watermark) releaseWaiting() {
 	}
 }
 
-func (w *Watermark) raiseCopy(target *watermarkCopy, height uint64) {
-	target.targetHeight, target.hasTarget = max(target.targetHeight, height), true
+func (w *Watermark) raiseCopy(target *watermarkCopy, record watermarkRecord) {
+	target.targetRecord, target.hasTarget = target.targetRecord.mergeRecord(record), true
 	w.writeCopy(target)
 }
 
 func (w *Watermark) loadCopy(target *watermarkCopy) {
-	var height uint64
+	var record watermarkRecord
 	var isStored bool
 	var err error
-	read := func() { height, isStored, err = readWatermark(target.bucket, w.logID, target.key) }
+	read := func() { record, isStored, err = readWatermark(target.bucket, w.logID, target.key) }
 	if w.isLocal(target) {
-		read = func() { height, isStored, err = readWatermarkRecord(target.bucket, target.key) }
+		read = func() { record, isStored, err = readWatermarkRecord(target.bucket, target.key) }
 	}
 	w.scheduler.RunJob(target.pool, read, func() {
 		if errors.Is(err, errCorruptObject) && target.hasTarget { // A target follows recovery, which peers have vouched for.
@@ -229,9 +234,9 @@ func (w *Watermark) loadCopy(target *watermarkCopy) {
 			}
 			return
 		}
-		target.storedHeight, target.isStored, w.loadedHeight = height, isStored, max(w.loadedHeight, height)
+		target.storedRecord, target.isStored, w.loadedHeight = record, isStored, max(w.loadedHeight, record.height)
 		if !w.isLocal(target) {
-			w.memory.raiseHeight(height)
+			w.memory.raiseHeight(record.height)
 		}
 		w.onLoad()
 		w.writeCopy(target)
@@ -240,13 +245,13 @@ func (w *Watermark) loadCopy(target *watermarkCopy) {
 }
 
 func (w *Watermark) writeCopy(target *watermarkCopy) {
-	if target.isBusy || target.loadError != nil || !target.hasTarget || target.coversHeight(target.targetHeight) || w.remainsLost(target, target.targetHeight) {
+	if target.isBusy || target.loadError != nil || !target.hasTarget || target.coversRecord(target.targetRecord) || w.remainsLost(target, target.targetRecord.height) {
 		return
 	}
 	target.isBusy = true
-	height := target.targetHeight
+	record := target.targetRecord.mergeRecord(target.storedRecord)
 	var err error
-	w.scheduler.RunJob(target.pool, func() { err = writeWatermark(target.bucket, target.key, height) }, func() {
+	w.scheduler.RunJob(target.pool, func() { err = writeWatermark(target.bucket, target.key, record) }, func() {
 		delay := target.interval
 		switch {
 		case err == nil && !target.hasWritten: // The write at the start must not delay that for the first new entry.
@@ -257,7 +262,7 @@ func (w *Watermark) writeCopy(target *watermarkCopy) {
 			}
 		}
 		if target.writeError = err; err == nil {
-			target.storedHeight, target.isStored, target.hasWritten = height, true, true
+			target.storedRecord, target.isStored, target.hasWritten = record, true, true
 		}
 		w.scheduler.RunAfter(delay, func() {
 			target.isBusy = false
@@ -316,36 +321,17 @@ func formatWatermarkKey(logID signing.Digest) string {
 	return path.Join(formatLogKey(logID), watermarkName)
 }
 
-func writeWatermark(bucket Bucket, key string, height uint64) error {
-	record := binary.BigEndian.AppendUint64(nil, height)
-	return bucket.Put(key, binary.BigEndian.AppendUint32(record, crc32.Checksum(record, castagnoliTable)))
-}
-
-func readWatermarkRecord(bucket Bucket, key string) (height uint64, isStored bool, err error) {
-	record, err := bucket.Get(key)
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		return 0, false, nil
-	case err != nil:
-		return 0, false, err
-	case len(record) != 8+checksumBytes || !hasValidChecksum(record):
-		return 0, false, fmt.Errorf("%s: decode the watermark: %w", key, errCorruptObject)
-	default:
-		return binary.BigEndian.Uint64(record), true, nil
-	}
-}
-
 // readWatermark returns the greater of the recorded height and that of the last archived block, and whether either exists.
-func readWatermark(bucket Bucket, logID signing.Digest, key string) (height uint64, isStored bool, err error) {
-	height, isStored, err = readWatermarkRecord(bucket, key)
+func readWatermark(bucket Bucket, logID signing.Digest, key string) (record watermarkRecord, isStored bool, err error) {
+	record, isStored, err = readWatermarkRecord(bucket, key)
 	if err == nil && !isStored && key != formatWatermarkKey(logID) { // Releases before protocol version 3 named no owner.
-		height, isStored, err = readWatermarkRecord(bucket, formatWatermarkKey(logID))
+		record, isStored, err = readWatermarkRecord(bucket, formatWatermarkKey(logID))
 	}
 	if err != nil {
-		return 0, false, err
+		return record, false, err
 	}
 	archivedHeight, err := findLastArchivedHeight(bucket, logID)
-	return max(height, archivedHeight), isStored || archivedHeight > 0, err
+	return record.mergeRecord(watermarkRecord{height: archivedHeight}), isStored || archivedHeight > 0, err
 }
 
 func findLastArchivedHeight(bucket Bucket, logID signing.Digest) (uint64, error) {

@@ -29,7 +29,7 @@ func TestValidatorsKeepSeparateRecordsInASharedWatermarkDirectory(t *testing.T) 
 	v.runFor(time.Second)
 	stale.Raise(10)
 	v.runFor(time.Second)
-	if height := v.loadWatermark(0, local).local.storedHeight; height != 100 {
+	if height := v.loadWatermark(0, local).local.storedRecord.height; height != 100 {
 		t.Errorf("the local record of validator 0 has height %d, expected 100", height)
 	}
 	if !v.loadWatermark(2, local).IsLocalCopyMissing() {
@@ -41,7 +41,7 @@ func TestRecordWithoutAnOwnerIsMigratedOnceForEachValidator(t *testing.T) {
 	t.Parallel()
 	v, _ := newSharedBucketCluster(t)
 	local, log := newWatermarkDirectory(), v.cluster.fixture.Log
-	require.NoError(t, writeWatermark(local, formatWatermarkKey(log.ID), 7))
+	require.NoError(t, writeWatermark(local, formatWatermarkKey(log.ID), watermarkRecord{height: 7}))
 	for index, owner := range log.Validators {
 		require.NoError(t, MigrateWatermark(local, log.ID, owner))
 		if height, err := v.loadWatermark(index, local).GetLoadedHeight(); height != 7 || err != nil {

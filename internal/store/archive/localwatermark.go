@@ -47,7 +47,7 @@ func CreateWatermark(bucket Bucket, logID signing.Digest, owner *pb.Validator) e
 	if _, isStored, err := readWatermarkRecord(bucket, key); isStored || err != nil && !errors.Is(err, errCorruptObject) {
 		return err
 	}
-	return writeWatermark(bucket, key, 0)
+	return writeWatermark(bucket, key, watermarkRecord{})
 }
 
 // CheckWatermarkIsWritable writes the record of owner again or, if it has none, another key.

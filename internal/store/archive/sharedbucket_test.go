@@ -88,7 +88,7 @@ func TestStaleValidatorKeepsTheHigherWatermarkOfASharedBucket(t *testing.T) {
 		return watermark
 	}
 	// Releases before protocol version 3 used a key without an owner.
-	require.NoError(t, writeWatermark(bucket, formatWatermarkKey(v.cluster.fixture.Log.ID), 5))
+	require.NoError(t, writeWatermark(bucket, formatWatermarkKey(v.cluster.fixture.Log.ID), watermarkRecord{height: 5}))
 	current, stale := loadWatermark(0, 5), loadWatermark(1, 5)
 	current.Raise(100)
 	v.runFor(time.Second)
