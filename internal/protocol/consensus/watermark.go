@@ -150,7 +150,7 @@ func (c *Core) isEpochWitness() bool {
 	return c.recovery.watermark.Local == RecordEpochsOnly && c.coversWatermark()
 }
 
-// isWatermarkReached maintains the invariant that a replica recovers only with every entry and end of an epoch that it has signed.
+// isWatermarkReached maintains the invariant that a replica recovers only with every checkpoint that it has signed.
 // Either its own record covers them, or it has the certificates of another signer for which the invariant holds.
 // N - quorum honest peers need not be signers, whether or not they have recovered.
 //
