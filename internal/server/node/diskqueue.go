@@ -24,7 +24,7 @@ type diskOperation struct {
 func (q *diskQueue) runOperation(ctx context.Context, operation func() error) error {
 	own := &diskOperation{startedAt: time.Now(), done: make(chan struct{})}
 	for ; !q.running.CompareAndSwap(nil, own); own.startedAt = time.Now() {
-		if earlier := q.running.Load(); earlier != nil && !earlier.waitUntilDone(ctx) {
+		if earlier := q.running.Load(); earlier != nil && !earlier.waitUntilDone(ctx, archive.StalledWatermarkTime) {
 			return ctx.Err()
 		}
 	}
@@ -34,14 +34,14 @@ func (q *diskQueue) runOperation(ctx context.Context, operation func() error) er
 		q.running.Store(nil)
 		close(own.done)
 	}()
-	if !own.waitUntilDone(ctx) {
+	if !own.waitUntilDone(ctx, archive.StalledWatermarkTime) {
 		return ctx.Err()
 	}
 	return err
 }
 
-// waitUntilDone returns false once ctx has ended and the operation counts as stalled.
-func (o *diskOperation) waitUntilDone(ctx context.Context) bool {
+// waitUntilDone returns false once ctx has ended and the operation has run for timeout.
+func (o *diskOperation) waitUntilDone(ctx context.Context, timeout time.Duration) bool {
 	select {
 	case <-o.done:
 		return true
@@ -50,7 +50,7 @@ func (o *diskOperation) waitUntilDone(ctx context.Context) bool {
 	select {
 	case <-o.done:
 		return true
-	case <-time.After(archive.StalledWatermarkTime - time.Since(o.startedAt)):
+	case <-time.After(timeout - time.Since(o.startedAt)):
 		return false
 	}
 }

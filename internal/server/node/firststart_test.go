@@ -57,3 +57,14 @@ func TestMarkerOfAReplacedKeyIsNoFirstStart(t *testing.T) {
 	require.NoError(t, signing.WriteKeyFile(keyFile, signing.GenerateKey()))
 	requireFirstStart(t, keyFile, false)
 }
+
+func TestMarkerOfARotatedKeyIsNoFirstStart(t *testing.T) {
+	directory := t.TempDir()
+	config := Config{KeyFile: filepath.Join(directory, "validator.key"), NextKeyFile: filepath.Join(directory, "next.key")}
+	require.NoError(t, signing.WriteKeyFile(config.KeyFile, signing.GenerateKey()))
+	generateUnusedKey(t, config.NextKeyFile)
+	require.Value(MoveKeygenMarker(config.NextKeyFile))
+	require.Value((&node{config: config, fileSystem: vfs.Default, log: &genesis.Log{}}).openWatermarkDirectory())
+	require.NoError(t, os.Rename(config.NextKeyFile, config.KeyFile))
+	requireFirstStart(t, config.KeyFile, false)
+}

@@ -72,6 +72,8 @@ type node struct {
 	// watermarkMemory and watermarkQueue, which runs all operations on watermark_directory, outlive the epoch.
 	watermarkMemory *archive.WatermarkMemory
 	watermarkQueue  *diskQueue
+	// abandonedArchiveWrites outlives the epoch too.
+	abandonedArchiveWrites *abandonedWrites
 
 	// backend is nil while storage is down.
 	backend       atomic.Pointer[api.Backend]
@@ -89,13 +91,14 @@ func Run(ctx context.Context, config Config, fileSystem vfs.FS, logger *slog.Log
 		return err
 	}
 	defer stopMonitor()
-	watermarkMemory, watermarkQueue := &archive.WatermarkMemory{}, &diskQueue{}
+	watermarkMemory, watermarkQueue, abandonedArchiveWrites := &archive.WatermarkMemory{}, &diskQueue{}, &abandonedWrites{}
 	probeBaseline, waitForBaselineWrites := loadProbeBaseline(config, fileSystem, logger)
 	defer waitForBaselineWrites()
 	for err == nil && ctx.Err() == nil {
 		var n *node
 		if n, err = newNode(config, log, fileSystem, monitor, logger); err == nil {
 			n.watermarkMemory, n.watermarkQueue, n.probeBaseline = watermarkMemory, watermarkQueue, probeBaseline
+			n.abandonedArchiveWrites = abandonedArchiveWrites
 			log, err = n.runEpoch(ctx)
 		}
 	}

@@ -59,6 +59,9 @@ func (n *node) runSession(ctx context.Context, onStart func()) error {
 	if err != nil {
 		return err
 	}
+	if n.config.Archive.S3 == nil {
+		bucket = cancelableBucket{ctx, bucket, n.abandonedArchiveWrites}
+	}
 	watermarkBucket, err := n.openWatermarkBucket(ctx)
 	if err != nil {
 		return err

@@ -3,6 +3,7 @@ package node_test
 import (
 	"context"
 	"log/slog"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -20,13 +21,25 @@ import (
 
 func TestStalledWatermarkDiskBlocksNeitherTheNextEpochNorTheShutdown(t *testing.T) {
 	t.Parallel()
+	checkEpochChangeDuringStall(t, (*node.Config).GetWatermarkDirectory, func(status *pb.GetStatusResponse) bool {
+		return strings.Contains(status.GetUnreadyCause(), "watermark_directory")
+	})
+}
+
+func TestStalledArchiveDirectoryBlocksNeitherTheNextEpochNorTheShutdown(t *testing.T) {
+	t.Parallel()
+	checkEpochChangeDuringStall(t, func(config *node.Config) string { return filepath.Join(config.DataDirectory, "archive") + "/" }, (*pb.GetStatusResponse).GetReady)
+}
+
+// checkEpochChangeDuringStall stalls one validator's writes to a directory, awaits its status in the next epoch, and stops it.
+func checkEpochChangeDuringStall(t *testing.T, getDirectory func(*node.Config) string, isExpected func(*pb.GetStatusResponse) bool) {
 	deployment := createDeployment(t)
 	ctx, cancel := context.WithTimeout(t.Context(), 2*testTimeout)
 	defer cancel()
 	config := require.Value(node.ReadConfig(deployment.GetNodeConfigPath(3)))
 	var isStalled atomic.Bool
 	fileSystem := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if isStalled.Load() && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && strings.HasPrefix(operation.Path, config.GetWatermarkDirectory()) {
+		if isStalled.Load() && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && strings.HasPrefix(operation.Path, getDirectory(&config)) {
 			<-t.Context().Done()
 		}
 		return nil
@@ -47,7 +60,7 @@ func TestStalledWatermarkDiskBlocksNeitherTheNextEpochNorTheShutdown(t *testing.
 	}
 	require.Value(c.SubmitAction(ctx, draft.Signed))
 	waitForStatus(ctx, t, c, 3, func(status *pb.GetStatusResponse) bool {
-		return status.GetEpoch() == 2 && strings.Contains(status.GetUnreadyCause(), "watermark_directory")
+		return status.GetEpoch() == 2 && isExpected(status)
 	})
 
 	stopNode()

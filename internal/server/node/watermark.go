@@ -46,12 +46,15 @@ func (n *node) openWatermarkDirectory() (archive.Bucket, error) {
 	if n.config.IsReadOnly {
 		return bucket, nil
 	}
-	if err := archive.MigrateWatermark(bucket, n.log.ID, n.record); err != nil {
+	// With a marker, a record that is not migrated would become height 0.
+	isReinstalled := !storage.HasIdentity(n.fileSystem, n.config.DataDirectory) && len(n.config.ListFirstStartMarkers()) == 0
+	if err := archive.MigrateWatermark(bucket, n.log.ID, n.record, isReinstalled); err != nil {
 		return nil, fmt.Errorf("watermark_directory: %w", err)
 	}
 	if err := n.consumeFirstStartMarkers(bucket); err != nil {
 		return nil, err
 	}
+	n.deleteNextKeyMarkers()
 	// A replica that cannot record its votes would count as ready and responsive until its first one fails.
 	if err := archive.CheckWatermarkIsWritable(bucket, n.log.ID, n.record); err != nil {
 		return nil, fmt.Errorf("watermark_directory: %w", err)
@@ -77,6 +80,19 @@ func (n *node) consumeFirstStartMarkers(bucket archive.Bucket) error {
 		}
 	}
 	return nil
+}
+
+// deleteNextKeyMarkers precedes the first signature with next_key_file. Its markers would otherwise apply once it replaces key_file.
+func (n *node) deleteNextKeyMarkers() {
+	if n.config.NextKeyFile == "" {
+		return
+	}
+	nextConfig := Config{KeyFile: n.config.NextKeyFile, WatermarkDirectory: n.config.GetWatermarkDirectory()}
+	for _, markerPath := range nextConfig.ListFirstStartMarkers() {
+		if err := os.Remove(markerPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			n.logger.Warn("delete the first-start marker of next_key_file", "error", err)
+		}
+	}
 }
 
 // HasLocalState reports whether the validator has a data directory, or a local watermark of the log.

@@ -15,6 +15,8 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/store/archive"
+	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/signing/signingtest"
 )
@@ -99,4 +101,27 @@ func TestOnlyAFirstStartMarkerReplacesACorruptWatermark(t *testing.T) {
 	checkRecordAfterStart(corruptRecord)
 	require.NoError(t, MarkFirstStart(n.config.KeyFile))
 	checkRecordAfterStart(initialRecord)
+}
+
+func TestRelocatedValidatorAdoptsNoRecordOfAnEarlierRelease(t *testing.T) {
+	for _, test := range []struct{ hasData, hasOtherOwnerVoted, isAdopted bool }{{true, false, true}, {false, false, false}, {true, true, false}} {
+		log := genesistest.New(4, signingtest.Verifier{}).Log
+		n := &node{config: Config{DataDirectory: t.TempDir(), KeyFile: filepath.Join(t.TempDir(), "validator.key")}, fileSystem: vfs.Default, log: log, record: log.Validators[0]}
+		if test.hasData {
+			store, _, err := storage.Open(storage.Options{FS: vfs.Default, Directory: n.config.DataDirectory, LogID: log.ID, Logger: slog.New(slog.DiscardHandler)})
+			require.NoError(t, err)
+			require.NoError(t, store.Close())
+		}
+		directory, otherRecord := storage.NewObjectDirectory(vfs.Default, n.config.GetWatermarkDirectory()), "earlier"
+		ownKey := archive.FormatLocalWatermarkKey(log.ID, n.record)
+		logKey, _, _ := strings.Cut(ownKey, "-")
+		require.NoError(t, directory.Put(logKey+"/watermark", []byte(otherRecord)))
+		if test.hasOtherOwnerVoted {
+			otherRecord = "later"
+		}
+		require.NoError(t, directory.Put(archive.FormatLocalWatermarkKey(log.ID, log.Validators[1]), []byte(otherRecord)))
+		if _, err := require.Value(n.openWatermarkDirectory()).Get(ownKey); (err == nil) != test.isAdopted {
+			t.Errorf("%+v: reading the validator's record returned error %v", test, err)
+		}
+	}
 }

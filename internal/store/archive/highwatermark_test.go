@@ -43,12 +43,12 @@ func TestRecordWithoutAnOwnerIsMigratedOnceForEachValidator(t *testing.T) {
 	local, log := newWatermarkDirectory(), v.cluster.fixture.Log
 	require.NoError(t, writeWatermark(local, formatWatermarkKey(log.ID), watermarkRecord{height: 7}))
 	for index, owner := range log.Validators {
-		require.NoError(t, MigrateWatermark(local, log.ID, owner))
+		require.NoError(t, MigrateWatermark(local, log.ID, owner, false))
 		if height, err := v.loadWatermark(index, local).GetLoadedHeight(); height != 7 || err != nil {
 			t.Errorf("validator %d loaded height %d with error %v, expected 7", index, height, err)
 		}
 		require.NoError(t, local.Delete(FormatLocalWatermarkKey(log.ID, owner)))
-		require.NoError(t, MigrateWatermark(local, log.ID, owner))
+		require.NoError(t, MigrateWatermark(local, log.ID, owner, false))
 		if !v.loadWatermark(index, local).IsLocalCopyMissing() {
 			t.Errorf("the record of the earlier release replaced a lost record of validator %d", index)
 		}

@@ -1,11 +1,11 @@
 package archive
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"io/fs"
 	"path"
-	"slices"
 	"strings"
 
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -20,8 +20,9 @@ func FormatLocalWatermarkKey(logID signing.Digest, owner *pb.Validator) string {
 }
 
 // MigrateWatermark copies the record of a release before protocol version 3, which named no owner, and leaves it for other validators.
-// It does so only once for owner, because that record does not cover later signatures.
-func MigrateWatermark(bucket Bucket, logID signing.Digest, owner *pb.Validator) error {
+// It does so only once for owner, because that record does not cover later signatures. It copies nothing if the record
+// may be only another validator's: if owner isReinstalled, or another owner in bucket has voted since the upgrade.
+func MigrateWatermark(bucket Bucket, logID signing.Digest, owner *pb.Validator, isReinstalled bool) error {
 	key, markerKey := FormatLocalWatermarkKey(logID, owner), formatWatermarkKey(logID)+".migrated"+formatOwnerSuffix(owner)
 	if _, err := bucket.Get(markerKey); !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -32,13 +33,39 @@ func MigrateWatermark(bucket Bucket, logID signing.Digest, owner *pb.Validator) 
 	} else if err != nil {
 		return err
 	}
-	if _, err = bucket.Get(key); errors.Is(err, fs.ErrNotExist) {
-		err = bucket.Put(key, record)
+	isObsolete, err := hasHigherRecord(bucket, logID, record)
+	if err != nil {
+		return err
+	}
+	if !isObsolete && !isReinstalled {
+		if _, err = bucket.Get(key); errors.Is(err, fs.ErrNotExist) {
+			err = bucket.Put(key, record)
+		}
 	}
 	if err != nil {
 		return err
 	}
 	return bucket.Put(markerKey, []byte{0})
+}
+
+// hasHigherRecord reports whether bucket has a record of the log, of any owner, above the encoded record bound.
+// Records begin with their big-endian height. Each is above nil.
+func hasHigherRecord(bucket Bucket, logID signing.Digest, bound []byte) (bool, error) {
+	directoryKeys, err := bucket.List("")
+	if err != nil {
+		return false, err
+	}
+	for _, directoryKey := range directoryKeys {
+		if !strings.HasPrefix(directoryKey, formatLogKey(logID)) {
+			continue
+		}
+		switch record, err := bucket.Get(path.Join(directoryKey, watermarkName)); {
+		case errors.Is(err, fs.ErrNotExist):
+		case err != nil || bound == nil || bytes.Compare(record, bound) > 0:
+			return true, nil // An unreadable record may be higher.
+		}
+	}
+	return false, nil
 }
 
 // CreateWatermark records that owner has signed nothing in the log, unless bucket has an intact record.
@@ -64,12 +91,6 @@ func CheckWatermarkIsWritable(bucket Bucket, logID signing.Digest, owner *pb.Val
 
 // LacksWatermark reports whether bucket is known to have no record of the log, of any owner.
 func LacksWatermark(bucket Bucket, logID signing.Digest) bool {
-	directoryKeys, err := bucket.List("")
-	return err == nil && !slices.ContainsFunc(directoryKeys, func(directoryKey string) bool {
-		if !strings.HasPrefix(directoryKey, formatLogKey(logID)) {
-			return false
-		}
-		_, err := bucket.Get(path.Join(directoryKey, watermarkName))
-		return !errors.Is(err, fs.ErrNotExist)
-	})
+	hasRecord, err := hasHigherRecord(bucket, logID, nil)
+	return err == nil && !hasRecord
 }
