@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -44,25 +46,45 @@ func TestRestoredQuorumWaitsForVotesWithoutEntries(t *testing.T) {
 	}
 }
 
-// If the earlier backups were accepted, the empty blocks of the later ones would reach the watermark of the next entry.
-func TestOnlyTheLastBackupOfAnIdleLogContinuesIt(t *testing.T) {
-	runScenario(t, func(s *simulation) {
+// The empty blocks of the later backups exceed the height of the entry that follows the earlier ones.
+func TestBackupOfDroppedEmptyBlocksIsRefusedAfterAnEntry(t *testing.T) {
+	runWithoutHeal(t, func(s *simulation) {
 		s.createCluster(committee{validatorCount: 4})
 		s.startWithLocalWatermarks(nil)
+		restoreCluster := func(backups map[*node]*vfs.MemFS) {
+			applyFault(s.nodes, func(n *node) { n.restoreBackup(backups[n]) }, (*node).start)()
+		}
 		s.runFor(3 * time.Second)
 		earlierBackups := cloneDisks(s.nodes)
-		s.runFor(20 * time.Second)
-		lastBackups := cloneDisks(s.nodes)
+		for range 5 {
+			s.runAfter(3*time.Second, s.partition([]*node{s.getLeader(s.getTerm())}))
+			s.runFor(10 * time.Second)
+		}
+		laterBackups, lastTerm := cloneDisks(s.nodes), s.getTerm()
+		for _, n := range s.nodes {
+			n.isByzantine = true // The checker would end the run at the first replaced empty block.
+		}
+		s.network.dropsMessage = func(message *pb.PeerMessage) bool {
+			if header := message.GetConsensus().GetProposal().GetBlock().GetHeader(); header != nil && header.GetTerm() <= lastTerm {
+				s.failf("a block is proposed in term %d, expected a term after %d", header.GetTerm(), lastTerm)
+			}
+			return false
+		}
+		restoreCluster(earlierBackups)
+		s.runFor(5 * time.Second)
+		logSize := s.nodes[0].process.replica.GetStatus().GetLogSize()
+		s.submit(requestOptions{ingress: s.nodes[0]})
+		s.runFor(2 * time.Second)
+		if status := s.nodes[0].process.replica.GetStatus(); !status.GetReady() || status.GetLogSize() != logSize+1 {
+			s.failf("the status is {%v}, expected a ready validator with %d entries", status, logSize+1)
+		}
 		s.forbidProposals(1)
-		applyFault(s.nodes, func(n *node) { n.restoreBackup(earlierBackups[n]) }, (*node).start)()
+		restoreCluster(laterBackups)
 		s.runFor(20 * time.Second)
 		for _, n := range s.nodes {
 			if n.process != nil {
-				s.failf("%v still runs, expected it to refuse the earlier backups", n)
+				s.failf("%v still runs, expected it to refuse the backups without the entry", n)
 			}
 		}
-		s.network.dropsMessage = nil
-		applyFault(s.nodes, func(n *node) { n.restoreBackup(lastBackups[n]) }, (*node).start)()
-		s.checkCommitResumes()
 	})
 }

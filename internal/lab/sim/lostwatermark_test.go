@@ -92,14 +92,14 @@ type watermarkChecker struct {
 	latestEpoch *genesis.Log
 }
 
-// checkRecords fails if an intact record is below a checkpoint whose certificate has the node's signature.
+// checkRecords fails if an intact record is below an entry or the end of an epoch whose certificate has the node's signature.
 func (c *watermarkChecker) checkRecords() {
 	for _, n := range c.nodes {
 		if p := n.process; p != nil && p.epoch.GetEpoch() > c.latestEpoch.GetEpoch() {
 			c.latestEpoch = p.epoch
 		}
 	}
-	signedHeights, epochEndHeights := map[int]uint64{}, map[int]uint64{}
+	firstHeightsByLogSize, entryHeights, epochEndHeights := map[uint64]uint64{}, map[int]uint64{}, map[int]uint64{}
 	for _, height := range slices.Sorted(maps.Keys(c.checker.blocksByHeight)) {
 		for _, block := range c.checker.blocksByHeight[height] {
 			certificate := block.GetParentCertificate()
@@ -107,10 +107,13 @@ func (c *watermarkChecker) checkRecords() {
 				continue
 			}
 			checkpoint, validators := certificate.GetHeader().GetCheckpoint(), c.latestEpoch.FindEpoch(block.GetHeader().GetEpoch()).Validators
+			if _, isKnown := firstHeightsByLogSize[checkpoint.GetLogSize()]; !isKnown {
+				firstHeightsByLogSize[checkpoint.GetLogSize()] = checkpoint.GetHeight()
+			}
 			signers := require.Value(validatorset.Decode(certificate.GetSigners(), len(validators)))
 			for index, validator := range validators {
 				if number := getMemberNumber(validator); signers.Contains(index) {
-					if signedHeights[number] = max(signedHeights[number], checkpoint.GetHeight()); checkpoint.GetEpochEnd() != nil {
+					if entryHeights[number] = max(entryHeights[number], firstHeightsByLogSize[checkpoint.GetLogSize()]); checkpoint.GetEpochEnd() != nil {
 						epochEndHeights[number] = checkpoint.GetHeight()
 					}
 				}
@@ -118,7 +121,7 @@ func (c *watermarkChecker) checkRecords() {
 		}
 	}
 	for _, n := range c.nodes {
-		c.checkRecord(n, "watermark", signedHeights[n.validator])
+		c.checkRecord(n, "watermark", entryHeights[n.validator])
 		c.checkRecord(n, "watermark.epoch", epochEndHeights[n.validator])
 	}
 }

@@ -3,6 +3,7 @@ package consensus
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"time"
 
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -31,8 +32,11 @@ type recovery struct {
 	// skippedView is the highest view in which the replica may have voted or proposed before it started.
 	skippedView view
 	hasCaughtUp bool
-	// minRecordHeight is the result of GetMinRecordHeight.
+	// minRecordHeight and minRecordVote are the results of GetMinRecord.
 	minRecordHeight uint64
+	minRecordVote   VotePosition
+	// minTerm follows the term of the last vote, if recovery has dropped that vote's block.
+	minTerm uint64
 }
 
 // Restore loads what the host stored before a restart, and finalizes again what that proves final.
@@ -84,12 +88,12 @@ func (c *Core) advanceRecovery() {
 	r := &c.recovery
 	answered := r.replied
 	if !r.isComplete && r.replied.Count()+1 >= c.committee.GetQuorumSize() {
-		if answered = r.recovered; c.isWatermarkReached() {
+		if answered = r.recovered; c.isWatermarkReached() || c.mayDropEmptyBlocks() {
 			c.completeRecovery()
 		}
 	}
 	if r.isComplete {
-		r.hasCaughtUp = r.hasCaughtUp || c.isCaughtUp()
+		r.hasCaughtUp = r.hasCaughtUp || c.isRecovered() && c.isCaughtUp()
 	} else if c.checkPeriod(&r.retransmitAt, r.getNextInterval(c.timers)) {
 		r.interval = r.getNextInterval(c.timers)
 		if r.watermark.IsReadOnly { // CheckReadOnlyPeers needs recent replies.
@@ -116,11 +120,15 @@ func (c *Core) completeRecovery() {
 	if c.isTermAbandoned() {
 		skipped = view{term: c.term + 1, round: 1}
 	}
+	if lastVote := c.recovery.watermark.LastVote; !c.hasReachedVote(lastVote) {
+		c.recovery.minTerm, skipped = lastVote.getTerm()+1, maxView(skipped, view{term: lastVote.getTerm(), round: math.MaxUint64})
+	}
 	c.voter.votedView = maxView(c.voter.votedView, skipped)
 	c.recovery.isComplete, c.recovery.skippedView = true, c.voter.votedView
 	c.recovery.isJointStart = c.recovery.replied.Subtract(c.recovery.recovered).Count()+1 >= c.committee.GetQuorumSize()
 	if !c.recovery.watermark.hasRecord() {
 		c.recovery.minRecordHeight = c.getCertifiedHeight() + 1
+		c.recovery.minRecordVote = newVotePosition(c.committee.Epoch, c.term, c.highest.getView())
 	}
 	c.restartTermTimer()
 	c.config.Logger.Info("completed start-up recovery", "term", c.term, "certified_height", c.highest.getHeight(),

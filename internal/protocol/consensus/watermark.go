@@ -1,44 +1,18 @@
 package consensus
 
-import (
-	"fmt"
-
-	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
-)
+import "fmt"
 
 // Watermark is what the host knows of earlier runs from outside its data directory. The zero value requires nothing.
 type Watermark struct {
 	// Height is that of a checkpoint that the replica has signed or served. The block below it is finalized.
 	Height uint64
-	// Vote is the position of the replica's last vote, or zero.
-	Vote VotePosition
+	// EntryVote is the replica's last vote on new entries or on the end of an epoch, and LastVote its last on any block.
+	EntryVote, LastVote VotePosition
 	// IsIncomplete means that a record which may have a greater height has not been read.
 	IsIncomplete bool
 	Local        LocalRecord
 	// IsReadOnly means that Height is unreachable, so that this run signs nothing.
 	IsReadOnly bool
-}
-
-// VotePosition holds the epoch and term of a vote, and the term and round of the voter's highest certificate at that time.
-// Heights alone do not order votes, because the first rounds of each term repeat a checkpoint.
-type VotePosition [4]uint64
-
-// GetVotePosition returns the position of the vote that waits for the write of state.
-func GetVotePosition(state *pb.SafetyState) VotePosition {
-	certified := getView(state.GetCertificates().GetHighestCertificate().GetHeader())
-	return VotePosition{state.GetEpoch(), state.GetVotedView().GetTerm(), certified.term, certified.round}
-}
-
-// hasReachedVote reports whether the replica has the certificates with which it voted at position, or later ones.
-// The views that completeRecovery skips then include that of the vote.
-func (c *Core) hasReachedVote(position VotePosition) bool {
-	epoch, term, certified := position[0], position[1], view{term: position[2], round: position[3]}
-	return epoch < c.committee.Epoch || epoch == c.committee.Epoch && term <= c.term && !certified.isAfter(c.highest.getView())
-}
-
-// coversWatermark reports whether the merged certificates reach both the height and the vote of the watermark.
-func (c *Core) coversWatermark() bool {
-	return c.getCertifiedHeight() >= c.recovery.watermark.Height && c.hasReachedVote(c.recovery.watermark.Vote)
 }
 
 // LocalRecord is the state of the one record that is never restored from a backup.
@@ -60,16 +34,18 @@ const (
 
 func (w Watermark) hasRecord() bool { return w.Local == RecordPresent || w.Local == RecordAssumed }
 
-// GetMinRecordHeight returns the lowest checkpoint height that may replace a missing or corrupt local record after recovery.
+// GetMinRecord returns the lowest checkpoint height that may replace a missing or corrupt local record after recovery.
 // The certificates of recovery only bound what the replica has signed in this epoch, and checkpoints trail them.
-// A checkpoint above them covers all that, and also proves that the epoch had not ended.
-func (c *Core) GetMinRecordHeight() uint64 { return c.recovery.minRecordHeight }
+// A checkpoint above them covers all that, and also proves that the epoch had not ended. vote bounds the lost votes.
+func (c *Core) GetMinRecord() (height uint64, vote VotePosition) {
+	return c.recovery.minRecordHeight, c.recovery.minRecordVote
+}
 
 // SetWatermark keeps recovery from completing below watermark. The first call must precede the first Tick.
 func (c *Core) SetWatermark(watermark Watermark) { c.recovery.watermark = watermark }
 
 // CheckWatermark returns an error if a quorum has replied, and its certificates are below the watermark.
-// isFinal reports that no validator has the rest.
+// isFinal reports that no validator has the rest, and that it may have entries.
 func (c *Core) CheckWatermark() (isFinal bool, err error) {
 	r, height := &c.recovery, c.getCertifiedHeight()
 	if !c.isRecoveringWithQuorum() || c.coversWatermark() {
@@ -81,10 +57,10 @@ func (c *Core) CheckWatermark() (isFinal bool, err error) {
 	if height+1 >= r.watermark.Height {
 		timeout *= 2
 	}
-	isFinal = c.haveAllReplied() && c.now >= r.repliedAt+timeout
+	isFinal = c.haveAllReplied() && !c.lacksOnlyEmptyBlocks() && c.now >= r.repliedAt+timeout
 	if height >= r.watermark.Height {
 		return isFinal, fmt.Errorf("this validator has voted in term %d of epoch %d, but the disks of %d validators end before that vote",
-			r.watermark.Vote[1], r.watermark.Vote[0], r.replied.Count()+1)
+			r.watermark.LastVote.getTerm(), r.watermark.LastVote.getEpoch(), r.replied.Count()+1)
 	}
 	return isFinal, fmt.Errorf("this validator has seen block %d certified, but the disks of %d validators end at block %d",
 		r.watermark.Height, r.replied.Count()+1, height)
@@ -142,7 +118,7 @@ func (c *Core) haveAllReplied() bool { return c.recovery.replied.Count()+1 == c.
 
 // isWitness reports that the replica would know if it had signed the end of this epoch.
 func (c *Core) isWitness() bool {
-	return c.recovery.isComplete || c.recovery.watermark.hasRecord() && c.coversWatermark()
+	return c.isRecovered() || c.recovery.watermark.hasRecord() && c.coversWatermark()
 }
 
 // isEpochWitness is like isWitness for a replica that has only the record of the ends of epochs.
@@ -150,7 +126,7 @@ func (c *Core) isEpochWitness() bool {
 	return c.recovery.watermark.Local == RecordEpochsOnly && c.coversWatermark()
 }
 
-// isWatermarkReached maintains the invariant that a replica recovers only with every checkpoint that it has signed.
+// isWatermarkReached maintains the invariant that a replica recovers only with every entry and end of an epoch that it has signed.
 // Either its own record covers them, or it has the certificates of another signer for which the invariant holds.
 // N - quorum honest peers need not be signers, whether or not they have recovered.
 //

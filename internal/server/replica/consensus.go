@@ -121,10 +121,10 @@ func (r *Replica) persistState(effect consensus.Persist) {
 	r.safety = effect.State
 	r.appendSafety()
 	r.voter.SetRoundTime(r.mempool.RecordProposal())
-	startedAt := r.environment.GetElapsed()
+	startedAt, checkpoint := r.environment.GetElapsed(), r.trackVote(effect.VotedCheckpoint)
 	r.snapshots.RunWhenDurable(func() {
 		// The watermark follows the sync. Otherwise a crash could leave it above the certificates of all disks.
-		r.runAfterWatermark(effect, func() {
+		r.runAfterWatermark(checkpoint, effect, func() {
 			r.prober.recordSync()
 			r.mempool.RecordSync(r.environment.GetElapsed() - startedAt)
 			r.executor.RunAfterDecoding(func() { r.voter.RunAfterVerdicts(func() { r.sendVote(effect.Token) }) })
@@ -158,6 +158,7 @@ func (r *Replica) setCertificate(certificate *pb.QuorumCertificate) {
 
 func (r *Replica) enterTerm(term uint64, leader int) {
 	r.leader = leader
+	r.resetVotedLogSize()
 	r.executor.DropUndecoded()
 	r.voter.EnterTerm()
 	r.mempool.EnterTerm(term)

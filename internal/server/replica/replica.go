@@ -106,6 +106,9 @@ type Replica struct {
 	handovers handoverRecord
 	pings     pingRecord
 
+	// votedCheckpoint is the first checkpoint of this run with all that the replica has voted for, or nil before its first vote.
+	votedCheckpoint *pb.Checkpoint
+
 	leader int
 	// safety is the latest state that consensus has persisted in this run.
 	safety *pb.SafetyState

@@ -15,7 +15,7 @@ func (r *Replica) publishView() {
 		return
 	}
 	if !r.config.IsReadOnly {
-		r.watermark.SetMinLocalHeight(r.core.GetMinRecordHeight())
+		r.watermark.SetMinLocalRecord(r.core.GetMinRecord())
 		r.watermark.Raise(certificate.GetHeader().GetCheckpoint().GetHeight())
 	}
 	r.executor.PublishView(!hasGap)

@@ -27,8 +27,9 @@ func (r *Replica) loadWatermark() {
 		if r.config.IsReadOnly {
 			height = math.MaxUint64
 		}
+		entryVote, lastVote := r.watermark.GetRecordedVotes()
 		r.core.SetWatermark(consensus.Watermark{
-			Height: height, Vote: r.watermark.GetRecordedVote(), IsIncomplete: err != nil,
+			Height: height, EntryVote: entryVote, LastVote: lastVote, IsIncomplete: err != nil,
 			Local: r.classifyLocalRecord(isPredated, hasSafetyState), IsReadOnly: r.config.IsReadOnly,
 		})
 	}
@@ -61,17 +62,34 @@ func (r *Replica) classifyLocalRecord(isPredated, hasSafetyState bool) consensus
 	}
 }
 
-// runAfterWatermark runs callback once the local watermark covers the vote that waits for effect, if there is one.
-// A certificate thus implies the watermarks of a quorum. That includes empty blocks, because a restore that dropped them
-// would certify their heights and views again, and neither would order the two chains.
-func (r *Replica) runAfterWatermark(effect consensus.Persist, callback func()) {
-	checkpoint := effect.VotedCheckpoint
+// trackVote returns the checkpoint that the local watermark must cover before the replica signs voted, which may be nil.
+// Blocks without entries do not raise it, so they outdate no backup.
+func (r *Replica) trackVote(voted *pb.Checkpoint) *pb.Checkpoint {
+	minHeight, _ := r.core.GetMinRecord()
+	replacesLostRecord := r.votedCheckpoint.GetHeight() < minHeight && voted.GetHeight() >= minHeight
+	if r.votedCheckpoint == nil || voted.GetLogSize() > r.votedCheckpoint.GetLogSize() || voted.GetEpochEnd() != nil || replacesLostRecord {
+		r.votedCheckpoint = voted
+	}
+	return r.votedCheckpoint
+}
+
+// resetVotedLogSize follows the end of a term. A later one certifies its unfinalized entries, or others in their place, at a greater height.
+func (r *Replica) resetVotedLogSize() {
+	if r.votedCheckpoint.GetHeight() > r.finalized.GetHeight() {
+		r.votedCheckpoint = &pb.Checkpoint{Height: r.votedCheckpoint.GetHeight(), EpochEnd: r.votedCheckpoint.GetEpochEnd()}
+	}
+}
+
+// runAfterWatermark runs callback once the local watermark covers checkpoint, a result of trackVote, and the vote that waits for effect.
+// Each certificate thus implies the watermarks of a quorum.
+func (r *Replica) runAfterWatermark(checkpoint *pb.Checkpoint, effect consensus.Persist, callback func()) {
 	if checkpoint == nil {
 		callback()
 		return
 	}
-	r.watermark.SetMinLocalHeight(r.core.GetMinRecordHeight())
-	r.watermark.RunWhenRecorded(checkpoint.GetHeight(), consensus.GetVotePosition(effect.State), checkpoint.GetEpochEnd() != nil, callback)
+	entryVote, lastVote := effect.GetVotePositions()
+	r.watermark.SetMinLocalRecord(r.core.GetMinRecord())
+	r.watermark.RunWhenRecorded(checkpoint.GetHeight(), entryVote, lastVote, checkpoint.GetEpochEnd() != nil, callback)
 }
 
 // checkWatermark returns the reason for which the watermark holds up recovery, or nil.

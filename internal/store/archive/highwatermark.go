@@ -42,7 +42,7 @@ type Watermark struct {
 	epochRecord *watermarkCopy
 	// loadedHeight is the greatest height that was read.
 	loadedHeight uint64
-	// minLocalHeight is set by SetMinLocalHeight.
+	// minLocalHeight is set by SetMinLocalRecord.
 	minLocalHeight uint64
 	memory         *WatermarkMemory
 	onLoad         func()
@@ -138,17 +138,21 @@ func (w *Watermark) GetLoadedHeight() (uint64, error) {
 	return w.loadedHeight, nil
 }
 
-// GetRecordedVote returns the position of the last vote in the local copy, or zero if there is none.
-func (w *Watermark) GetRecordedVote() VotePosition {
+// GetRecordedVotes returns the votes in the local copy, which are zero if it has none.
+func (w *Watermark) GetRecordedVotes() (entryVote, lastVote VotePosition) {
 	if w.local == nil {
-		return VotePosition{}
+		return entryVote, lastVote
 	}
-	return w.local.storedRecord.vote
+	return w.local.storedRecord.entryVote, w.local.storedRecord.lastVote
 }
 
-// SetMinLocalHeight leaves a missing or corrupt local record in that state until height is reached.
+// SetMinLocalRecord leaves a missing or corrupt local record in that state until height is reached. Its replacement also covers vote.
 // A lower record would deny signatures of earlier runs, while a lost one denies none.
-func (w *Watermark) SetMinLocalHeight(height uint64) { w.minLocalHeight = height }
+func (w *Watermark) SetMinLocalRecord(height uint64, vote VotePosition) {
+	if w.minLocalHeight = height; w.local != nil {
+		w.local.targetRecord = w.local.targetRecord.mergeRecord(watermarkRecord{entryVote: vote, lastVote: vote})
+	}
+}
 
 func (w *Watermark) isLocal(target *watermarkCopy) bool {
 	return target == w.local || target == w.epochRecord
@@ -181,10 +185,10 @@ func (w *Watermark) raiseEpochRecord(height uint64) {
 	w.raiseCopy(w.epochRecord, watermarkRecord{height: max(height, w.loadedHeight)})
 }
 
-// RunWhenRecorded runs callback once the local copy durably covers height and vote or remains lost, after the callbacks of earlier calls.
+// RunWhenRecorded runs callback once the local copy durably covers height and the votes or remains lost, after the callbacks of earlier calls.
 // If endsEpoch, it also waits for the epoch record. Like Raise, it may be called only after start-up recovery.
-func (w *Watermark) RunWhenRecorded(height uint64, vote VotePosition, endsEpoch bool, callback func()) {
-	waiter := watermarkWaiter{watermarkRecord{height, vote}, endsEpoch, callback, w.scheduler.GetElapsed()}
+func (w *Watermark) RunWhenRecorded(height uint64, entryVote, lastVote VotePosition, endsEpoch bool, callback func()) {
+	waiter := watermarkWaiter{watermarkRecord{height, entryVote, lastVote}, endsEpoch, callback, w.scheduler.GetElapsed()}
 	if w.local == nil || len(w.waiting) == 0 && w.isRecorded(waiter) {
 		callback()
 		return

@@ -12,24 +12,29 @@ import (
 // VotePosition orders a validator's votes lexicographically. Consensus defines its elements. The zero value precedes each vote.
 type VotePosition = [4]uint64
 
-// watermarkRecord is the content of one copy of the watermark. Only the local copy has a vote.
+// watermarkRecord is the content of one copy of the watermark. Only the local copy has votes.
 type watermarkRecord struct {
 	height uint64
-	vote   VotePosition
+	// entryVote is the last vote on new entries or on the end of an epoch.
+	entryVote, lastVote VotePosition
 }
 
 // mergeRecord returns the lowest record that covers both r and other.
 func (r watermarkRecord) mergeRecord(other watermarkRecord) watermarkRecord {
-	if r.height = max(r.height, other.height); slices.Compare(other.vote[:], r.vote[:]) > 0 {
-		r.vote = other.vote
+	return watermarkRecord{max(r.height, other.height), selectLaterVote(r.entryVote, other.entryVote), selectLaterVote(r.lastVote, other.lastVote)}
+}
+
+func selectLaterVote(a, b VotePosition) VotePosition {
+	if slices.Compare(a[:], b[:]) > 0 {
+		return a
 	}
-	return r
+	return b
 }
 
 func writeWatermark(bucket Bucket, key string, record watermarkRecord) error {
 	encoded := binary.BigEndian.AppendUint64(nil, record.height)
-	if record.vote != (VotePosition{}) {
-		for _, element := range record.vote {
+	if record != (watermarkRecord{height: record.height}) {
+		for _, element := range slices.Concat(record.entryVote[:], record.lastVote[:]) {
 			encoded = binary.BigEndian.AppendUint64(encoded, element)
 		}
 	}
@@ -38,18 +43,19 @@ func writeWatermark(bucket Bucket, key string, record watermarkRecord) error {
 
 func readWatermarkRecord(bucket Bucket, key string) (record watermarkRecord, isStored bool, err error) {
 	encoded, err := bucket.Get(key)
-	hasVote := len(encoded) == 8*(1+len(record.vote))+checksumBytes
+	hasVotes := len(encoded) == 8*(1+2*len(VotePosition{}))+checksumBytes
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return record, false, nil
 	case err != nil:
 		return record, false, err
-	case !hasVote && len(encoded) != 8+checksumBytes || !hasValidChecksum(encoded):
+	case !hasVotes && len(encoded) != 8+checksumBytes || !hasValidChecksum(encoded):
 		return record, false, fmt.Errorf("%s: decode the watermark: %w", key, errCorruptObject)
 	}
-	if record.height = binary.BigEndian.Uint64(encoded); hasVote {
-		for index := range record.vote {
-			record.vote[index] = binary.BigEndian.Uint64(encoded[8*(1+index):])
+	if record.height = binary.BigEndian.Uint64(encoded); hasVotes {
+		for index := range record.entryVote {
+			record.entryVote[index] = binary.BigEndian.Uint64(encoded[8*(1+index):])
+			record.lastVote[index] = binary.BigEndian.Uint64(encoded[8*(1+len(record.entryVote)+index):])
 		}
 	}
 	return record, true, nil
