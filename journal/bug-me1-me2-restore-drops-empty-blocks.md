@@ -7,12 +7,17 @@ Found by a model that tested the watermarks. d22e779 has both, except for the ex
 
 **Cause.** Only votes on entries raised the watermark. A restore with all entries therefore signed heights and views a second time, against C4, and neither ordered the two chains.
 
-**Fix.** Every vote waits for the local watermark. The record also holds the epoch, the term and the view of the highest QC, because the first two rounds of a term repeat a checkpoint.
-Recovery must reach them all, so no finalized block is dropped. The quorum of ME1 waits for the fourth validator, and the first restore of ME2 is refused.
+**Fix.** Every vote waits for the local watermark, which now holds the views of the last vote and of the last vote on entries.
 
-**Rejected.** Recording the log size and continuing in a later term. That keeps idle snapshots usable, but still replaces finalized blocks, so an intact validator could not rejoin. It also needs a term without a timeout certificate.
+- Recovery must reach the vote on entries, so the second restore of ME2 is refused.
+- If it lacks only later votes, it waits for all validators. The quorum of ME1 thus catches up from the fourth.
+- If none has those blocks, the replica votes again only after the term of its last vote. Any new certificate shares an honest signer with each dropped one, so it has a later view.
 
-**Tests.** `TestRestoredQuorumWaitsForVotesWithoutEntries` and `TestOnlyTheLastBackupOfAnIdleLogContinuesIt`. `TestIntactWatermarkCoversEverySignedCheckpoint` now checks empty blocks too.
+**Failed.** Refusing every restore that lacks a vote. That is simpler, but a backup of a stopped cluster became useless at the next start, which `TestBackupAndRestore` showed (O27).
 
-**Cost.** Snapshots of a running, idle cluster no longer continue the log without [an operator's step](../docs/operations/backup.md#restore). d22e779 accepted them, but promised that only for copies of a stopped cluster.
-Rounds without entries take a second `fdatasync`, and the local record grows from 12 to 44 bytes.
+**Limit.** Votes from before the upgrade have no recorded view. A validator that is later restored from the dropped chain still needs an empty data directory.
+
+**Tests.** `TestRestoredQuorumWaitsForVotesWithoutEntries` and `TestBackupOfDroppedEmptyBlocksIsRefusedAfterAnEntry`.
+
+**Cost.** Such a restore needs an answer of every validator, then 3.5 s and one change of the term for each dropped term. A liar can therefore block it.
+Rounds without entries take a second `fdatasync`, and the local record grows from 12 to 76 bytes.

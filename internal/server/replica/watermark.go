@@ -53,7 +53,7 @@ func (r *Replica) classifyLocalRecord(isPredated, hasSafetyState bool) consensus
 		return consensus.RecordEpochsOnly
 	case r.watermark.IsLocalCopyCorrupt() && hasSafetyState:
 		return consensus.RecordCorrupt
-	case r.watermark.IsLocalCopyInitial(), r.watermark.IsLocalCopyMissing() && isPredated:
+	case r.watermark.IsLocalCopyInitial(), r.watermark.IsLocalCopyAbsent() && isPredated:
 		return consensus.RecordAssumed
 	case r.watermark.IsLocalCopyMissing():
 		return consensus.RecordMissing

@@ -4,8 +4,14 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/knownbug"
+	"github.com/pilgrim-cloud/declog/internal/protocol/consensus"
+	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	"github.com/pilgrim-cloud/declog/internal/store/archive"
+	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing/signingtest"
 )
 
 // Such a backup has the effect of a repeated first start: see sim.TestFalseWitnessesDoNotContinueAnEndedEpoch.
@@ -18,5 +24,17 @@ func TestBackupOfAnEarlierVersionIsNoFirstStart(t *testing.T) {
 			}
 			knownbug.ExpectFailure(t, "N3", violation)
 		})
+	}
+}
+
+type stalledJobScheduler struct{ runloop.Scheduler }
+
+func (stalledJobScheduler) RunJob(runloop.Pool, func(), func()) {}
+
+func TestUnreadWatermarkBesideAnEarlierBackupIsNoFirstStart(t *testing.T) {
+	config := archive.Config{Log: genesistest.New(4, signingtest.Verifier{}).Log, Scheduler: stalledJobScheduler{}}
+	r := &Replica{watermark: archive.LoadWatermark(config, &storage.ObjectDirectory{}, nil, nil)}
+	if record := r.classifyLocalRecord(true, true); record != consensus.RecordMissing {
+		t.Errorf("the local record has state %d during its read, expected RecordMissing", record)
 	}
 }

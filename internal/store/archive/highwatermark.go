@@ -118,6 +118,11 @@ func (w *Watermark) HasEpochRecord() bool { return w.epochRecord != nil && w.epo
 // IsLocalCopyMissing reports whether the local copy is absent or unread.
 func (w *Watermark) IsLocalCopyMissing() bool { return w.local != nil && !w.local.isStored }
 
+// IsLocalCopyAbsent reports whether a read has found no local copy.
+func (w *Watermark) IsLocalCopyAbsent() bool {
+	return w.IsLocalCopyMissing() && w.local.loadError == nil
+}
+
 // IsLocalCopyCorrupt reports whether the local copy exists and cannot be decoded.
 func (w *Watermark) IsLocalCopyCorrupt() bool {
 	return w.local != nil && errors.Is(w.local.loadError, errCorruptObject)
