@@ -21,3 +21,4 @@ Found by a model that tested the watermarks. d22e779 has both, except for the ex
 
 **Cost.** Such a restore needs an answer of every validator, then 3.5 s and one change of the term for each dropped term. A liar can therefore block it.
 Rounds without entries take a second `fdatasync`, and the local record grows from 12 to 76 bytes.
+With `declog bench --validators 4` at 5 and 200 proposals per second on a busy machine, the median latency stayed at 79 and 97 ms. Slow disks were not measured.
