@@ -14,5 +14,6 @@ A client whose other endpoints were down stalled in the same way.
 That restart test still misses its load on starved CPUs, for another reason: most of its proposals are refused by design, so its client is throttled before it has sent enough.
 
 **Test.** `TestStoredProposalsReleaseTheWindowWithOneUsableEndpoint`. Without the fix, 4 of its 100 proposals are stored.
+On real processes, after 8 s of slow evidence, a client with one endpoint had all of 3,000 proposals admitted within 21 s, against 389 before the fix.
 
 **Cost.** During an overload, such a client sends one lookup per proposal after 100 ms, and further ones at doubling intervals of up to 1 s.

@@ -61,8 +61,9 @@ server.close();
  * Returns an endpoint that has the key of a validator.
  * @param {import('node:http').RequestListener} handleRequest
  */
-async function startLyingValidator(handleRequest, validatorIndex = 0) {
+async function startLyingValidator(handleRequest, validatorIndex = 0, skipsContinue = false) {
   const liar = createServer(createCredentials(createPrivateKey(readFileSync(`nodes/${options.genesis.configuration.validators[validatorIndex].name}/validator.key`))), handleRequest).listen(0, '127.0.0.1').unref();
+  if (skipsContinue) liar.on('checkContinue', handleRequest);
   await once(liar, 'listening');
   return `127.0.0.1:${/** @type {import('node:net').AddressInfo} */ (liar.address()).port}`;
 }
@@ -88,6 +89,11 @@ const smallBudgets = await Promise.all([0, 1, 2].map((index) => startLyingValida
 const unavailable = await Promise.all([2, 3].map((index) => startLyingValidator((upload, response) => upload.resume() && response.writeHead(503).end('{"code": "unavailable"}'), index)));
 await assert.rejects(new Client({...options, endpoints: [...smallBudgets, unavailable[1]]}).submit(request, 60_000), {code: 'memory_budget'});
 await assert.rejects(new Client({...options, endpoints: [...smallBudgets.slice(0, 2), ...unavailable]}).submit(request, 3000), {code: 'deadline_exceeded'});
+
+// A validator refuses a large request before it reads the body. It resets the connection if that body is sent anyway.
+const refusing = await startLyingValidator((upload, response) => (
+  upload.headers.expect ? response.writeHead(503, {'Declog-Bundle-Limit': 1}).end('{"code": "unavailable"}') : upload.socket.destroy()), 0, true);
+await assert.rejects(new Client({...options, endpoints: [refusing]}).submit(largeRequest, 20_000), {code: 'memory_budget'});
 
 // A call ends at its timeout although the validator switches protocols.
 const switching = await startLyingValidator(({socket}) => socket.write('HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: other\r\n\r\n'));

@@ -10,6 +10,8 @@ import {requireCondition} from './primitives.js';
 
 /** Exceeds any receipt and any response of GetEpochs. */
 const maxResponseBytes = 64 << 20;
+/** A validator that refuses a larger body without reading it resets the connection, which would hide its answer. */
+const maxDiscardedBodyBytes = 256 << 10;
 
 /** An error of the API. `code` is the name of a gRPC code, such as "invalid_argument", or "memory_budget" for a bundle too large for memory_bytes. */
 export class APIError extends Error {
@@ -77,7 +79,10 @@ export async function callMethod(socket, method, message, signal) {
     /** @type {import('node:http').IncomingMessage} */
     const response = await new Promise((resolve, reject) => {
       // After the status 101, Node emits only 'close', and ignores the signal.
-      request(options, resolve).on('error', reject).on('close', () => reject(new Error('connection closed without a response'))).end(body);
+      const upload = request(options, resolve).on('error', reject).on('close', () => reject(new Error('connection closed without a response')));
+      const bodyBytes = Buffer.byteLength(body);
+      if (bodyBytes < maxDiscardedBodyBytes) upload.end(body);
+      else upload.setHeader('Content-Length', bodyBytes).setHeader('Expect', '100-continue').once('continue', () => upload.end(body)).flushHeaders();
     });
     const chunks = [];
     for await (const chunk of response) {
