@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -51,9 +52,14 @@ func TestMemoryBudgetLimitsLongScans(t *testing.T) {
 			if scanCount := occupyQueue(t, queue, "a", "b", "c"); scanCount != maxLongScans {
 				t.Errorf("%d long scans run with memoryBytes %d, expected %d", scanCount, memoryBytes, maxLongScans)
 			}
-			if !queue.largeMemorySlots.TryAcquire(int64(expectedCount)) || queue.largeMemorySlots.TryAcquire(1) {
-				t.Errorf("memoryBytes %d does not permit exactly %d scans with large memory", memoryBytes, expectedCount)
+			// The scanner remembers clean content, so each request differs.
+			scanLargeRequest := func(suffix string) error {
+				return queue.scanProposal(t.Context(), newScanRequest(strings.Repeat("\x00", smallestMemoryBytes/bundleMemoryFactor)+fmt.Sprint(memoryBytes, suffix)))
 			}
+			require.NoError(t, queue.largeMemorySlots.Acquire(t.Context(), int64(expectedCount-1)))
+			require.NoError(t, scanLargeRequest("within the limit"))
+			require.NoError(t, queue.largeMemorySlots.Acquire(t.Context(), 1))
+			require.ErrorIs(t, scanLargeRequest("beyond the limit"), context.DeadlineExceeded)
 		})
 	}
 }

@@ -30,7 +30,7 @@ func TestLargeIncompressibleBundleIsCopiedOnce(t *testing.T) {
 func TestFaultyPeersStayWithinTheMemoryBudgetAndLeaveRoomForALargestBundle(t *testing.T) {
 	const memoryBytes, maxBundleBytes = 512 << 20, 16 << 20
 	for _, faultyCount := range []int{1, 5} {
-		m := newMemory(memoryBytes, maxBundleBytes, faultyCount+1)
+		m := newMemory(memoryBytes, maxBundleBytes, faultyCount+2) // The last account has the fetch reserve, which an honest peer lacks.
 		for index := range 10_000 {
 			if pushed := (reservation{account: index % faultyCount, size: 1 << 20, isOrdered: true}); m.hasCapacity(pushed) {
 				m.chargeReservation(pushed)
@@ -38,7 +38,7 @@ func TestFaultyPeersStayWithinTheMemoryBudgetAndLeaveRoomForALargestBundle(t *te
 		}
 		hasCapacity := m.hasCapacity(reservation{account: faultyCount, size: 2*maxBundleBytes + recordOverhead, isOrdered: true})
 		if m.held.usedBytes > memoryBytes*3/4 || !hasCapacity {
-			t.Errorf("%d faulty peers hold %d of %d bytes, and hasCapacity = %t for the pull of a largest bundle", faultyCount, m.held.usedBytes, memoryBytes, hasCapacity)
+			t.Errorf("%d faulty peers hold %d of %d bytes, and hasCapacity = %t for an honest push of a largest bundle", faultyCount, m.held.usedBytes, memoryBytes, hasCapacity)
 		}
 	}
 }
