@@ -83,8 +83,6 @@ type operation[T any] struct {
 	confirmsInParallel bool
 	// window, if not nil, learns of overload errors and repeated failures. While it is exceeded, one ends the operation with errYield.
 	window *window
-	// pacer, if not nil, learns of overload errors, and can postpone a retry.
-	pacer *pacer
 	// failures, if not nil, is shared with the other operations of the same call.
 	failures *failureRecord
 	// siblings, if not nil, is shared with the parallel operations of the same call, which need distinct validators.
@@ -154,11 +152,7 @@ func (e *execution[T]) run(ctx context.Context) (T, error) {
 		select {
 		case <-ctx.Done():
 		case <-timer.C:
-			delay := e.getLocalBacklogDelay()
-			if len(e.inFlight) == 0 && len(e.verdicts) == 0 {
-				delay = e.pacer.reserveAttempt(startedAt)
-			}
-			if delay > 0 {
+			if delay := e.getLocalBacklogDelay(); delay > 0 {
 				timer.Reset(delay)
 				continue
 			}
@@ -350,9 +344,6 @@ func (e *execution[T]) recordFailure(failed *request, err error) (time.Duration,
 		}
 		if e.window != nil && e.window.isLimited() {
 			upperBound = maxOverloadBackoff
-		}
-		if e.pacer != nil && rpc.GetRetryDelay(err, maxBackoff) > maxUnpacedRetryDelay {
-			e.pacer.recordRefusal(target, lowerBound)
 		}
 	default:
 		e.pool.markSuspect(target)

@@ -71,7 +71,6 @@ type pool struct {
 	current     atomic.Pointer[epochEndpoints]
 	discoveries singleflight.Group
 	window      *window
-	pacer       *pacer
 	calls       *callRegistry
 
 	mutex        sync.Mutex
@@ -104,7 +103,6 @@ func newPool(verifier *verify.Verifier, key signing.PrivateKey, addresses []stri
 		key: key, verifier: verifier, configured: slices.Clone(addresses),
 		window: newWindow(min(len(addresses), minPreferredCount)), calls: newCallRegistry(), hedgeCredits: maxHedgeCredits,
 	}
-	created.pacer = newPacer(created.getPacingQuorum)
 	return created, created.updateEndpoints()
 }
 
@@ -118,10 +116,6 @@ func (p *pool) newEndpoint(address string, parameters *pb.Parameters) *endpoint 
 func (p *pool) listEndpoints() []*endpoint { return p.current.Load().endpoints }
 
 func (p *pool) getClaimQuorum() int { return p.current.Load().claimQuorum }
-
-func (p *pool) getPacingQuorum() int {
-	return max(min(len(p.listEndpoints()), minPreferredCount), p.getClaimQuorum())
-}
 
 // countValidators returns an upper bound of the distinct validators behind the endpoints.
 func (p *pool) countValidators() int {

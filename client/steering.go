@@ -220,8 +220,6 @@ func (e *epochEndpoints) listStandbys() []*endpoint {
 // The caller must call releaseIngress.
 func (p *pool) acquireIngress(bundleBytes uint64) (*endpoint, time.Duration) {
 	now, isCongested := time.Now(), p.window.isLimited()
-	// Paced attempts are few, so an ingress that always refuses must not get them all.
-	refusers := p.pacer.listRefusers()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	current := p.current.Load()
@@ -237,8 +235,6 @@ func (p *pool) acquireIngress(bundleBytes uint64) (*endpoint, time.Duration) {
 			cost := [3]int{1, tier, candidate.unstoredCount / batchSize}
 			switch {
 			case candidate.isSuspect(now):
-				cost[0] = 3
-			case slices.Contains(refusers, candidate):
 				cost[0] = 2
 			case candidate.unstoredCount < maxCount && !candidate.excess.isSlow(now) && (tier == 0 || tier == 1 && !isCongested && selected.unstoredCount > 0):
 				cost = [3]int{}

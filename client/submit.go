@@ -12,7 +12,6 @@ import (
 
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/genesis"
-	"github.com/pilgrim-cloud/declog/internal/clock"
 	"github.com/pilgrim-cloud/declog/internal/net/rpc"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -189,17 +188,14 @@ func (s *submission) deliverGuarded(ctx context.Context, isRepeated bool) (*veri
 func (s *submission) deliverProposal(ctx context.Context) (*verify.Decision, error) {
 	pool := s.client.pool
 	pool.earnHedgeCredit()
-	failures, startedAt := &failureRecord{}, time.Now()
+	failures := &failureRecord{}
 	for cause := errYield; ; {
-		if err := pool.acquireSlot(ctx, startedAt); err != nil {
+		if err := pool.window.acquire(ctx); err != nil {
 			return nil, fmt.Errorf("%w; %s", err, cause.Error())
 		}
 		op := operation[*verify.Decision]{
 			send: s.send, window: pool.window, failures: failures,
 			rankEndpoint: pool.rankIngress, progressDelay: pool.getMeanLatency(), earlyHedges: s.earlyHedges,
-		}
-		if s.bundle.GetSize() <= smallUploadBytes { // A large bundle may be refused for its size alone.
-			op.pacer = pool.pacer
 		}
 		op.first, op.hedgeDelay = pool.acquireIngress(s.bundle.GetSize())
 		s.ingress.Store(op.first)
@@ -212,26 +208,9 @@ func (s *submission) deliverProposal(ctx context.Context) (*verify.Decision, err
 	}
 }
 
-// acquireSlot waits for a slot of the window, and then for the pacer.
-func (p *pool) acquireSlot(ctx context.Context, startedAt time.Time) error {
-	if err := p.window.acquire(ctx); err != nil {
-		return err
-	}
-	for delay := p.pacer.reserveAttempt(startedAt); delay > 0; delay = p.pacer.reserveAttempt(startedAt) {
-		if !clock.Sleep(ctx, delay) {
-			p.window.release(false)
-			return ctx.Err()
-		}
-	}
-	return nil
-}
-
 func (s *submission) releaseSlot(isAccepted bool) {
 	if ingress := s.ingress.Swap(nil); ingress != nil {
 		s.client.pool.releaseIngress(ingress)
-		if isAccepted {
-			s.client.pool.pacer.recordAdmission()
-		}
 		s.client.pool.window.release(isAccepted)
 	}
 }

@@ -28,7 +28,7 @@ Each waiting call also retried every 0.75 s. Under overload a client now backs o
 - The windows shrank in time, but each ingress still encoded the 200 submissions that it had queued, for up to 4 s. It now checks one against the current limits after a wait of 500 ms.
 - Nearly every client counted as quiet, and got four times the window. That now ends above a storage delay of 1.5 s.
 - A new client whose first request was slow opened up to five connections. It now opens three. The runs below also spaced handshakes, which was undone (SC2).
-- Clients with few calls never fill their windows. While storage is slow, their calls now share one backoff, which halved the refusals.
+- Clients with few calls never fill their windows. In the runs below their calls shared one backoff, which halved the refusals. That was undone too (SC1, SC3).
 
 The validators shared 2 CPUs of a busy machine, and the generator had 3 others. Each run lasted 30 s, and each call at most 8 s.
 
@@ -42,13 +42,13 @@ The validators shared 2 CPUs of a busy machine, and the generator had 3 others. 
 | | | 440/s | 671 (4) | 2,623 (0), 2,885 (0) |
 | | | 520/s | | 1,251 (2), 1,737 (0) |
 
-**Still open.** After the first 5 s, 16 clients get about 90% of the capacity in a fourfold flood. 1,000 clients get about 70% with 8 validators, and 20% to 55% with 16, which have an eighth of a CPU each.
+**Still open.** These figures predate SC3, whose entry has later ones. After the first 5 s, 16 clients get about 90% of the capacity in a fourfold flood. 1,000 clients get about 70% with 8 validators, and 20% to 55% with 16, which have an eighth of a CPU each.
 Connections and refusals take a quarter of the CPU time, and few proposals commit while all clients connect. A load just above the capacity, 250/s, decided 7% less than before in one pair of runs.
 The failed run of `declog chaos` was repeated only with 16 validators, without a violation.
 
 **Tests.** `TestWindowAdmitsNoFullBurstSoonAfterACongestion`, `TestStragglersCauseNeitherLatencyNorMuchWork`, `TestOnsetOfAFloodKeepsTheGoodputOfVerySlowCPUs` and
-`TestBackoffIsLongOnlyIfManyValidatorsAreOverloaded`; `congestion_test.go` in `load` and `pacer_test.go` in `client`.
+`TestBackoffIsLongOnlyIfManyValidatorsAreOverloaded`; `congestion_test.go` in `load`.
 `TestRefusedCallAtMostDoublesTheRequests` is expected to fail.
 
-**Cost.** For 15 s after a congestion, or after a wait of 500 ms for the CPU, part of a burst gets a retryable error. A refused call can resume 3 s after an overload instead of 1 s, and its client's other calls follow it.
+**Cost.** For 15 s after a congestion, or after a wait of 500 ms for the CPU, part of a burst gets a retryable error. A refused call can resume 3 s after an overload instead of 1 s.
 A new client whose first two validators are silent asks a third after 400 ms instead of 100 ms.

@@ -9,11 +9,11 @@ Found by a model that tested the archive. A regression of the shared backoff of 
 Two more ways to control the rate showed on mocks with `f` = 4. Three liars could start the pacing. And if all three preferred ingresses refused, each call backed off at each of them,
 and their refusals kept the window at four calls: 784 of 800 calls timed out without any pacing.
 
-**Fix.** Pacing starts and lasts only while more than `f` endpoints, and at least three, have refused within 5 s. A paced call begins at an ingress that has not.
-An ingress that has refused eight times over 3 s without admitting anything is suspect, so later calls avoid it. None of the 800 calls then times out.
+**Fix.** The pacing is undone. Requiring more than `f` refusers within 5 s ended the starvation, but not SC3.
+An ingress that has refused eight times over 3 s without admitting anything is suspect, so later calls avoid it.
 
-The window still shrinks after signals from three endpoints. A client asks about nine, so a quorum of `f+1` would disable the window in large clusters.
+The window still shrinks after signals from three endpoints, so three liars can slow a client until it suspects them. A client asks about nine endpoints, so a quorum of `f+1` would disable the window in large clusters.
 
-**Tests.** `TestLiarsDoNotProlongPacing`, `TestPacingNeedsMoreRefusersThanMayLie`, `TestPacedAttemptAvoidsTheIngressesThatRefused` and `client/refusalstreak_test.go`.
+**Tests.** `TestLiarsDoNotProlongAnOverload` and `TestClientLeavesPreferredIngressesThatAlwaysRefuse`.
 
-**Cost.** In a total overload a paced client sends about 0.75 requests per second, and connects to more validators over time. The larger `f` is, the more rarely a client is paced.
+**Cost.** In a long overload a client connects to more validators. SC3 has the cost of undoing the pacing.
