@@ -8,4 +8,4 @@ Found by a model that tested the operator's tools. A validator was removed secon
 
 **Test.** `TestSuccessorThatUnderstatesTheRedactionsGetsNoRedactedRationale` and `TestPartOfAnEarlierReleaseIsHandedOverWithoutItsRedactedText`.
 
-**Cost.** For a part of an earlier release after a redacted entry, each member reads the segment's blocks.
+**Cost.** For a part of an earlier release after a redacted entry, each member reads the segment's blocks. A faulty peer can cause such reads too, one at a time, so they have their own queue (`TestRequestForRedactedDigestsDelaysNoShards`).

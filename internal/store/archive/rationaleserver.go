@@ -31,7 +31,8 @@ type rationaleServer struct {
 	// redactedDigests holds the results of collectRedactedDigests, which reads all blocks of a segment.
 	redactedDigests *lru.Cache[encodedSegmentKey, map[string]bool]
 	// Only the first request of queue is in progress, because each reads far more than the peer's quota is charged.
-	queue []shardRequest
+	// digestQueue is separate, so that reads of whole segments delay no shards.
+	queue, digestQueue []shardRequest
 }
 
 type encodedSegmentKey struct {
@@ -75,26 +76,30 @@ func (s *rationaleServer) servePart(peer int, request *pb.SegmentReadRequest, re
 		s.serveWithheldHeights(added)
 		return
 	}
-	for position, queued := range s.queue {
+	queue := &s.queue
+	if request.GetRationaleSet() == pb.RationaleSet_RATIONALE_SET_WITHHELD_DIGESTS {
+		queue = &s.digestQueue
+	}
+	for position, queued := range *queue {
 		isSameKind := queued.request.GetRationaleSet() == request.GetRationaleSet() && (queued.request.Custodian == nil) == (request.Custodian == nil)
 		if position > 0 && queued.peer == peer && isSameKind { // The peer no longer awaits it.
-			s.queue[position] = added
+			(*queue)[position] = added
 			queued.done()
 			return
 		}
 	}
-	if s.queue = append(s.queue, added); len(s.queue) == 1 {
-		s.serveFirstRequest()
+	if *queue = append(*queue, added); len(*queue) == 1 {
+		s.serveFirstRequest(queue)
 	}
 }
 
-func (s *rationaleServer) serveFirstRequest() {
-	current := s.queue[0]
+func (s *rationaleServer) serveFirstRequest(queue *[]shardRequest) {
+	current := (*queue)[0]
 	respond := current.done
 	current.done = func() {
 		respond()
-		if s.queue = slices.Delete(s.queue, 0, 1); len(s.queue) > 0 {
-			s.serveFirstRequest()
+		if *queue = slices.Delete(*queue, 0, 1); len(*queue) > 0 {
+			s.serveFirstRequest(queue)
 		}
 	}
 	switch current.request.GetRationaleSet() {

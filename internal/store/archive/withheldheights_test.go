@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -61,5 +62,24 @@ func TestPartOfAnEarlierReleaseIsHandedOverWithoutItsRedactedText(t *testing.T) 
 	require.NoError(t, unpackMessage(response.GetData(), part))
 	if texts := part.GetTexts(); len(texts) != 1 || string(texts[0]) != "other" {
 		t.Errorf("the part has the texts %q, expected all but that of entry 0", texts)
+	}
+}
+
+// jobDroppingScheduler models a job that outlasts the test.
+type jobDroppingScheduler struct{ runloop.Scheduler }
+
+func (jobDroppingScheduler) RunJob(runloop.Pool, func(), func()) {}
+
+func TestRequestForRedactedDigestsDelaysNoShards(t *testing.T) {
+	t.Parallel()
+	v := newDispersedCluster(t, 4)
+	service := v.services[1]
+	service.env.Scheduler = jobDroppingScheduler{v}
+	service.server.serveRead(2, &pb.SegmentReadRequest{RationaleSet: pb.RationaleSet_RATIONALE_SET_WITHHELD_DIGESTS}, func(*pb.SegmentReadResponse) {})
+	service.env.Scheduler = v
+	var page *pb.RationalePage
+	service.server.serveRead(0, &pb.SegmentReadRequest{RationaleSet: pb.RationaleSet_RATIONALE_SET_HELD}, func(response *pb.SegmentReadResponse) { page = response.GetRationalePage() })
+	if v.runFor(time.Second); len(page.GetShards()) == 0 {
+		t.Error("the request for shards has no answer")
 	}
 }
