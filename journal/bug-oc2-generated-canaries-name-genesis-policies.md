@@ -6,7 +6,9 @@ Found by a model that read the code, and reproduced on a cluster.
 
 **Cause.** The command used the configuration of genesis, also for the `max_bundle_bytes` of case files. So did `bench --config`.
 
-**Fix.** Both fetch the configuration in force.
+**Fix.** Both fetch the configuration in force. If that takes over 10 s or `--timeout`, `bench` prints a note and uses the one that it has.
+
+**Failed.** Requiring that read. `bench` then sent nothing to an unavailable cluster, which `TestStatusReportsFailedSubmissionsUntilACommit` showed.
 
 **Test.** `cmd/declog/testdata/governance/canary_policies.txtar`.
 

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
 	"github.com/pilgrim-cloud/declog/internal/lab/bench"
 	"github.com/pilgrim-cloud/declog/internal/lab/devnet"
@@ -179,7 +180,7 @@ func runBench(ctx context.Context, app *console.Application, flags *benchFlags, 
 	defer options.Client.Close()
 	log := options.Client.GetLog()
 	if flags.configPath != "" { // Its operators may have replaced the policies of genesis.
-		if log, err = (&console.ClusterFlags{Timeout: console.DefaultDecisionTimeout}).FetchConfiguration(ctx, options.Client); err != nil {
+		if log, err = fetchBenchConfiguration(ctx, app, options.Client, options.Timeout); err != nil {
 			return nil, err
 		}
 	}
@@ -199,4 +200,14 @@ func runBench(ctx context.Context, app *console.Application, flags *benchFlags, 
 		return nil, err
 	}
 	return bench.Run(ctx, options)
+}
+
+// fetchBenchConfiguration falls back to the client's configuration, because a cluster that is unavailable at the start can be measured too.
+func fetchBenchConfiguration(ctx context.Context, app *console.Application, cluster *client.Client, timeout time.Duration) (*genesis.Log, error) {
+	const maxTimeout = 10 * time.Second
+	log, err := (&console.ClusterFlags{Timeout: min(timeout, maxTimeout)}).FetchConfiguration(ctx, cluster)
+	if err == nil || ctx.Err() != nil {
+		return log, err
+	}
+	return cluster.GetLog(), app.PrintNote(fmt.Sprintf("proposals may name replaced policies, because reading the configuration failed: %v", err))
 }
