@@ -6,8 +6,8 @@ Found by a model that tested the fix of HB4, which caused it.
 
 **Cause.** A failure notice needed a verdict after the last error, and these agents give none without another proposal.
 
-**Fix.** If a judge has never assessed the probe case, its refusal of that case suffices.
+**Fix.** If a judge has never assessed the probe case, its refusal of that case suffices, [for final errors](bug-lf3-refused-probe-counts-as-working-model.md).
 
-**Test.** `TestJudgeThatRefusesTheProbeCaseIsHealthyOnlyIfItNeverAssessedIt`.
+**Test.** `TestJudgeThatRefusesTheProbeCaseIsNeverHealthy`.
 
 **Cost.** None.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/operator/domains"
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
@@ -243,4 +244,33 @@ func TestCaseThatCausesRepeatedOutagesEscalatesAtItsDeadline(t *testing.T) {
 			s.failf("the outcome is %v, expected an escalation", outcome)
 		}
 	})
+}
+
+func TestOutageThatBeginsJustBeforeTheDeadlineEscalatesNothing(t *testing.T) {
+	runJudgeFailureScenario(t, func(s *lineageScenario, failure *judgeFailure, submit func() *request) {
+		*failure = judgeFailure{err: &judge.TransientError{IsRateLimit: true, Cause: errors.New("status 429")}, sparesProbe: true}
+		pending := submit()
+		s.runFor(time.Duration(s.log.Parameters.GetDecisionDeadlineMs())*time.Millisecond - 5*time.Second)
+		*failure = judgeFailure{reason: pb.AbstentionReason_ABSTENTION_REASON_JUDGE_VERSION_MISMATCH, probeDelay: 2 * time.Second}
+		s.runFor(15 * time.Second)
+		*failure = judgeFailure{}
+		s.checkCommit(pending, commitDeadline, "")
+	})
+}
+
+func TestOneJudgeTimeoutDoesNotEscalateABacklog(t *testing.T) {
+	var violation error
+	runJudgeFailureScenario(t, func(s *lineageScenario, failure *judgeFailure, submit func() *request) {
+		*failure = judgeFailure{err: &judge.TransientError{IsRateLimit: true, Cause: errors.New("status 429")}, sparesProbe: true}
+		pending := submit()
+		pending.isBorderline = true
+		s.runFor(time.Duration(s.log.Parameters.GetDecisionDeadlineMs()) * time.Millisecond)
+		*failure = judgeFailure{reason: pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT, sparesProbe: true}
+		s.runFor(5 * time.Second)
+		*failure = judgeFailure{}
+		if pending.waitForOutcome(time.Duration(s.log.Parameters.GetJudgeTimeoutMs())*time.Millisecond+commitDeadline) != pb.Outcome_OUTCOME_COMMITTED {
+			violation = errors.New("the proposal has not committed, although every repeated call would endorse it")
+		}
+	})
+	knownbug.ExpectFailure(t, "LF1", violation)
 }

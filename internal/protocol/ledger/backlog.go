@@ -15,7 +15,7 @@ const outageGraceMs = 10_000
 
 // isInBacklog reports whether the proposal would commit with the endorsements of responsive validators whose judges have
 // not seen it yet. Its deadline would then escalate it for an overload, and not for its content.
-// There must be more than f of them, so that liars cannot postpone a decision.
+// Outside the grace period there must be more than f of them, so that liars cannot postpone a decision.
 func (l *Ledger) isInBacklog(p *proposal, tally policy.Tally) bool {
 	if p.domain.voteMs-p.availableAtMs >= MaxDeadlineFactor*l.log.Parameters.GetDecisionDeadlineMs() {
 		return false
@@ -38,7 +38,7 @@ func (l *Ledger) isInBacklog(p *proposal, tally policy.Tally) bool {
 		tally.Endorsers = p.votes.endorsedBy
 	}
 	tally.Endorsers = tally.Endorsers.Union(behind)
-	return behind.Count() > l.log.ByzantineCount && p.domain.Rule.EvaluateTally(tally).Outcome == pb.Outcome_OUTCOME_COMMITTED
+	return (behind.Count() > l.log.ByzantineCount || p.isInGracePeriod() && !behind.IsEmpty()) && p.domain.Rule.EvaluateTally(tally).Outcome == pb.Outcome_OUTCOME_COMMITTED
 }
 
 // isInGracePeriod reports whether validators may still be returning from an outage or a partition.
@@ -65,20 +65,28 @@ func (l *Ledger) findRepeatingValidators(p *proposal) validatorset.Set {
 		retrying = retrying.Subtract(l.outage.unusable)
 	}
 	if p.isInGracePeriod() {
-		retrying = retrying.Union(l.outage.unusable)
+		retrying = validatorset.NewRange(len(l.validators))
 	}
 	return l.outage.findRecoveredSince(p.firstPosition.Height).Union(retrying).Subtract(p.failureNotices)
 }
 
-// HasExtendedDeadline reports whether the attempt's proposal needs votes although its deadline has passed.
-func (l *Ledger) HasExtendedDeadline(attemptID signing.Digest) bool {
+// IsNearDeadline reports whether the attempt's proposal needs votes, and can pass its deadline before an outage is logged.
+func (l *Ledger) IsNearDeadline(attemptID signing.Digest) bool {
 	attempt := l.FindAttempt(attemptID)
-	return attempt != nil && attempt.proposal.available != nil && attempt.proposal.needsVotes() && l.isPastDeadline(attempt.proposal)
+	if attempt == nil {
+		return false
+	}
+	p := attempt.proposal
+	return p.available != nil && p.needsVotes() && p.domain.voteMs-p.availableAtMs+outageGraceMs >= l.log.Parameters.GetDecisionDeadlineMs()
 }
 
 // AwaitsRepeatedCall reports whether the attempt's deadline is extended, and the validator's judge failure counts as a queued call.
 func (l *Ledger) AwaitsRepeatedCall(attemptID signing.Digest, validator int) bool {
-	return l.HasExtendedDeadline(attemptID) && l.findRepeatingValidators(l.FindAttempt(attemptID).proposal).Contains(validator)
+	if !l.IsNearDeadline(attemptID) {
+		return false
+	}
+	p := l.FindAttempt(attemptID).proposal
+	return l.isPastDeadline(p) && l.findRepeatingValidators(p).Contains(validator)
 }
 
 func (o *outageState) recordUnusableHeight(height uint64) {

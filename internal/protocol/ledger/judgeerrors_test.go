@@ -132,3 +132,29 @@ func TestPartitionThatStopsTheVoteClockEscalatesNoBacklog(t *testing.T) {
 	h.queueVote(zone, h.requirePending(id).ID, newEndorsement(""))
 	h.requireDecision(h.executeBlock(10), committed, 0)
 }
+
+func TestAbstentionsOfAReturningLineageDoNotEndTheGracePeriod(t *testing.T) {
+	h := newHarness(t)
+	id := h.startBacklog(ballot.Statement{Stored: true})
+	h.reportUnusable(lastLineage)
+	h.reportUnusable(validatorset.Set{})
+	abstainers := lastLineage.Intersect(newSpan(0, 32))
+	h.queueVote(abstainers, id, newAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUSTIFICATION_FAILED))
+	h.runFor(2_000)
+	h.queueVote(lastLineage.Subtract(abstainers), h.requirePending(id).ID, newEndorsement(""))
+	h.requireDecision(h.executeBlock(10), committed, 0)
+}
+
+func TestJudgeTimeoutsOfAReturningZoneEscalateNoBacklog(t *testing.T) {
+	h, zone := newHarness(t), newSpan(43, 64)
+	id := h.startVoting("key", "network")
+	h.queueVote(everyone.Subtract(zone), id, newEndorsement(""))
+	h.runFor(h.Log.Parameters.GetDecisionDeadlineMs() + 1_000)
+	h.online = everyone.Subtract(zone)
+	h.runFor(20_000)
+	h.online = everyone
+	h.queueVote(zone, id, newAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT))
+	h.runFor(5_000)
+	h.queueVote(zone, h.requirePending(id).ID, newEndorsement(""))
+	h.requireDecision(h.executeBlock(10), committed, 0)
+}

@@ -39,7 +39,7 @@ type outageState struct {
 
 // findWaivedLineage returns the lineage whose minimum the domain's proposals need not meet, or "".
 func (l *Ledger) findWaivedLineage(d *domain) string {
-	if l.outage.isCoveredByOperators(d) {
+	if l.isCoveredByOperators(d) {
 		return l.outage.waiver.GetLineage()
 	}
 	for _, outage := range l.outage.logged {
@@ -50,8 +50,15 @@ func (l *Ledger) findWaivedLineage(d *domain) string {
 	return ""
 }
 
-func (o *outageState) isCoveredByOperators(d *domain) bool {
-	return o.waiver != nil && (len(o.waiver.GetDomains()) == 0 || slices.Contains(o.waiver.GetDomains(), d.Name))
+// hasOperatorsWaiver is false, since version 3, for the waiver of a lineage that has left the committee.
+func (l *Ledger) hasOperatorsWaiver() bool {
+	return l.outage.waiver != nil && (!l.hasVersion3Rules() ||
+		slices.ContainsFunc(l.log.Validators, func(v *pb.Validator) bool { return v.GetLineage() == l.outage.waiver.GetLineage() }))
+}
+
+func (l *Ledger) isCoveredByOperators(d *domain) bool {
+	domains := l.outage.waiver.GetDomains()
+	return l.hasOperatorsWaiver() && (len(domains) == 0 || slices.Contains(domains, d.Name))
 }
 
 // listAwaitedLineages returns the lineages whose minimum in the domain, which may be nil, is out of reach and not waived.
@@ -231,11 +238,11 @@ func (l *Ledger) mayBeCausedByLiars(outage *pb.Outage) bool {
 func (l *Ledger) selectWaived(observed []*pb.Outage) *pb.Outage {
 	var oldest, stopping *pb.Outage
 	for _, outage := range observed {
-		if l.outage.budget.getRemainingMs() == 0 || l.outage.waiver != nil && l.outage.waiver.GetLineage() != outage.GetLineage() || l.mayBeCausedByLiars(outage) {
+		if l.outage.budget.getRemainingMs() == 0 || l.hasOperatorsWaiver() && l.outage.waiver.GetLineage() != outage.GetLineage() || l.mayBeCausedByLiars(outage) {
 			continue
 		}
 		for _, d := range l.current.domains {
-			if !slices.Contains(outage.GetDomains(), d.Name) || !d.Policy.Source.GetContinueInOutage() || l.outage.isCoveredByOperators(d) {
+			if !slices.Contains(outage.GetDomains(), d.Name) || !d.Policy.Source.GetContinueInOutage() || l.isCoveredByOperators(d) {
 				continue
 			}
 			if oldest == nil {

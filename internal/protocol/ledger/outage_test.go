@@ -257,3 +257,18 @@ func TestSilentLiarsCannotWaiveARaisedMinimum(t *testing.T) {
 	h.requireWaitingDomains("access", "deletion", "firewall")
 	h.requireOutageEntries(h.reportUnusable(firstLineage.Intersect(newSpan(0, 6*8))), "lineage-0 3 true")
 }
+
+func TestWaiverOfARemovedLineageDoesNotPreventAnAutomaticWaiver(t *testing.T) {
+	for version, expected := range map[uint32]string{version2: "lineage-7 3 false", version3: "lineage-7 3 true"} {
+		h := newHarness(t, continueAccessAndFirewall)
+		h.blockVersion = version
+		h.executeBlock(10)
+		for _, l := range []*Ledger{h.ledger, h.restored} {
+			if l != nil {
+				l.outage.waiver = &pb.Waiver{Lineage: "removed", ExpiresAtMs: h.nowMs + dayMs}
+			}
+		}
+		h.setReports(everyone, lastLineage)
+		h.requireOutageEntries(h.executeBlock(10), expected)
+	}
+}

@@ -114,7 +114,10 @@ func (d *JudgeDetector) TakeRecovery() bool {
 // HasFailed reports whether the judge fails on the probe case.
 func (d *JudgeDetector) HasFailed() bool { return d.failureCount >= maxFailureCount }
 
-// IsHealthy reports whether a verdict, or the refusal of an unsupported probe, has followed the judge's last error, and TakeRecovery has nothing to report.
+// IsHealthy reports whether a verdict has followed the judge's last error, and TakeRecovery has nothing to report.
 func (d *JudgeDetector) IsHealthy() bool {
-	return (d.isWorking || d.refusesProbe) && !d.isSuspected && (!d.hasProbeFailed || !d.hasAssessedProbe)
+	return d.isWorking && !d.isSuspected && (!d.hasProbeFailed || !d.hasAssessedProbe)
 }
+
+// RefusesProbe reports whether a judge that has never assessed the probe case has refused it since its last error. It reports no recovery.
+func (d *JudgeDetector) RefusesProbe() bool { return d.refusesProbe && !d.isSuspected }

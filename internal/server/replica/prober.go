@@ -29,7 +29,7 @@ type proberHost interface {
 	syncProbeWrite(done func())
 	requestHeartbeat()
 	handleJudgeRecovery()
-	queueFailureNotices()
+	queueFailureNotices(isJudgeWorking bool)
 }
 
 // prober sends and answers the probes behind the reports of lineage outages.
@@ -94,8 +94,8 @@ func (p *prober) probeJudge() {
 	if p.judge.TakeRecovery() {
 		p.host.handleJudgeRecovery()
 	}
-	if p.judge.IsHealthy() {
-		p.host.queueFailureNotices()
+	if p.judge.IsHealthy() || p.judge.RefusesProbe() {
+		p.host.queueFailureNotices(p.judge.IsHealthy())
 	}
 	p.stateJudgeHealth()
 	if p.config.ProbeJudge == nil || !p.judge.StartProbe() {
@@ -186,6 +186,8 @@ func (r *Replica) syncProbeWrite(done func()) {
 
 func (r *Replica) handleJudgeRecovery() { r.voter.HandleJudgeRecovery() }
 
-func (r *Replica) queueFailureNotices() { r.voter.QueueFailureNotices() }
+func (r *Replica) queueFailureNotices(isJudgeWorking bool) {
+	r.voter.QueueFailureNotices(isJudgeWorking)
+}
 
 func (r *Replica) requestHeartbeat() { r.outbox.RequestHeartbeat() }

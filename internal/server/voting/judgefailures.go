@@ -21,7 +21,8 @@ const minPersistentErrorCount = 3
 // The call is repeated until the proposal is decided, unless the judge attributes the error to the case.
 func (v *Voter) handleJudgeFailure(t *task, reason pb.AbstentionReason, err error) {
 	t.awaitsRecovery = v.isCaseError(t, reason, err)
-	if err == nil || judge.IsRateLimit(err) {
+	isTimeout := reason == pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT && !t.awaitsRecovery
+	if err == nil && !isTimeout || judge.IsRateLimit(err) {
 		t.errorCount, t.hasFailedSinceRecovery = 0, err == nil
 	} else if !errors.Is(err, judge.ErrNotSent) {
 		t.errorCount++
@@ -29,12 +30,12 @@ func (v *Voter) handleJudgeFailure(t *task, reason pb.AbstentionReason, err erro
 	}
 	// A rate limit is a backlog, for which the ledger extends the deadline only if the validator has not abstained.
 	if t.vote == nil && (err == nil || t.retryDelay > 0 && !judge.IsRateLimit(err)) {
-		if t.awaitsRecovery || reason != pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT {
+		if !isTimeout {
 			reason = pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE // The ledger takes a version mismatch as final.
 		}
 		abstention := judge.NewAbstention(reason)
-		// Past the deadline, the abstention would escalate the proposal before a probe shows whether the case is the cause.
-		if err != nil || reason == pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE && v.config.Speculative.HasExtendedDeadline(t.id) {
+		// Near the deadline, the abstention would escalate the proposal before a probe shows whether the case is the cause.
+		if err != nil || reason == pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE && v.config.Speculative.IsNearDeadline(t.id) {
 			t.retriedAbstention = abstention
 		}
 		v.setVote(t, abstention)
@@ -74,11 +75,11 @@ func (v *Voter) HandleJudgeRecovery() {
 	}
 }
 
-// QueueFailureNotices ends the ledger's wait for the repeated calls that have failed too. The judge must have worked
-// since its last failure: otherwise the start of another outage would escalate the backlog.
-func (v *Voter) QueueFailureNotices() {
+// QueueFailureNotices ends the ledger's wait for the repeated calls that have failed too. A probe must have followed the judge's
+// last failure: otherwise the start of another outage would escalate the backlog. Without isJudgeWorking, only final errors count.
+func (v *Voter) QueueFailureNotices(isJudgeWorking bool) {
 	for _, t := range v.orderedTasks {
-		if v.needsFailureNotice(t) && t.sentSequence == 0 && len(t.confirmations) == 0 {
+		if (isJudgeWorking || t.awaitsRecovery) && v.needsFailureNotice(t) && t.sentSequence == 0 && len(t.confirmations) == 0 {
 			t.confirmations = append(t.confirmations, ballot.NewFailureNotice())
 			v.markUnsent(t)
 		}

@@ -36,7 +36,7 @@ type judgment struct {
 	awaitsRecovery bool
 	// hasFailedSinceRecovery is set if the latest call ended after the judge's last recovery, with a failure that is likely to be due to the case.
 	hasFailedSinceRecovery bool
-	// errorCount is the number of consecutive calls that reached the judge and got a retryable error other than a rate limit.
+	// errorCount is the number of consecutive calls that reached the judge and timed out, or got a retryable error other than a rate limit.
 	errorCount int
 	// outageCount is the number of the judge's recoveries that a failed call on this case has preceded.
 	outageCount int
