@@ -1,7 +1,9 @@
 package consensus
 
-// A restore of all disks may drop blocks without entries. The log then continues only in terms after those blocks,
-// so that views order all certificates that were ever signed, and no view is signed twice.
+import "math"
+
+// A restore of more than t disks may drop blocks without entries. The log then continues only in terms after those blocks,
+// so that views order the certificates of both chains.
 
 // VotePosition holds the epoch and term of a vote, and the term and round of the voter's highest certificate at that time.
 // Positions increase lexicographically. Every replica has reached the zero value.
@@ -17,17 +19,17 @@ func (p VotePosition) getTerm() uint64 { return p[1] }
 
 func (p VotePosition) getCertifiedView() view { return view{term: p[2], round: p[3]} }
 
-// GetVotePositions returns the position of the vote that waits for p, or zero, as lastVote.
-// entryVote equals it if the voted checkpoint has more entries than its parent's, or ends the epoch.
+// GetVotePositions returns the position of the vote that waits for p as entryVote, if its checkpoint has more entries
+// than its parent's or ends the epoch. lastVote has only the epoch and term of any vote. Otherwise they are zero.
 func (p Persist) GetVotePositions() (entryVote, lastVote VotePosition) {
 	if p.VotedCheckpoint == nil {
 		return entryVote, lastVote
 	}
 	parent := p.State.GetCertificates().GetHighestCertificate().GetHeader()
-	lastVote = newVotePosition(p.State.GetEpoch(), p.State.GetVotedView().GetTerm(), getView(parent))
+	lastVote = newVotePosition(p.State.GetEpoch(), p.State.GetVotedView().GetTerm(), view{})
 	isNewCheckpoint := p.State.GetVotedView().GetRound() >= firstCheckpointRound
 	if isNewCheckpoint && p.VotedCheckpoint.GetLogSize() > parent.GetCheckpoint().GetLogSize() || p.VotedCheckpoint.GetEpochEnd() != nil {
-		entryVote = lastVote
+		entryVote = newVotePosition(lastVote.getEpoch(), lastVote.getTerm(), getView(parent))
 	}
 	return entryVote, lastVote
 }
@@ -41,29 +43,22 @@ func (c *Core) hasReachedVote(position VotePosition) bool {
 	return position.getTerm() <= c.term && !position.getCertifiedView().isAfter(c.highest.getView())
 }
 
-// coversEntries compares views too, because the empty blocks of a dropped chain can have any height.
-func (c *Core) coversEntries() bool {
-	return c.getCertifiedHeight() >= c.recovery.watermark.Height && c.hasReachedVote(c.recovery.watermark.EntryVote)
-}
-
+// coversWatermark compares views too, because the empty blocks of a dropped chain can have any height.
 func (c *Core) coversWatermark() bool {
-	return c.coversEntries() && c.hasReachedVote(c.recovery.watermark.LastVote)
+	w := &c.recovery.watermark
+	return c.getCertifiedHeight() >= w.Height && c.hasReachedVote(w.EntryVote)
 }
 
-func (c *Core) lacksOnlyEmptyBlocks() bool {
+// skipDroppedTerms extends skipped, the bound that the certificates give, to the term of the last recorded vote.
+// With at most t old disks that changes nothing. A term with a skipped view cannot continue without its dropped certificates.
+func (c *Core) skipDroppedTerms(skipped view) view {
 	lastVote := c.recovery.watermark.LastVote
-	return c.coversEntries() && !c.hasReachedVote(lastVote) && lastVote.getEpoch() == c.committee.Epoch
-}
-
-// mayDropEmptyBlocks reports that no validator has the blocks of the replica's last votes; one that had finalized them could not rejoin.
-// It first gives the others time to certify a later view, in case only this replica's disk is old.
-func (c *Core) mayDropEmptyBlocks() bool {
-	r := &c.recovery
-	return c.lacksOnlyEmptyBlocks() && !r.watermark.IsIncomplete && c.haveAllReplied() && c.checkDeadline(r.repliedAt+c.timers.stable/2)
+	if lastVote.getEpoch() != c.committee.Epoch || lastVote.getTerm() <= skipped.term {
+		return skipped
+	}
+	c.recovery.minTerm = lastVote.getTerm() + 1
+	return view{term: lastVote.getTerm(), round: math.MaxUint64}
 }
 
 // isSkippingTerm reports that the replica only helps to end the current term, because it has dropped a vote of that or a later one.
 func (c *Core) isSkippingTerm() bool { return c.term < c.recovery.minTerm }
-
-// isRecovered is false during skipped terms, in which a peer without a watermark must not begin to vote.
-func (c *Core) isRecovered() bool { return c.recovery.isComplete && !c.isSkippingTerm() }

@@ -3,7 +3,6 @@ package consensus
 import (
 	"bytes"
 	"fmt"
-	"math"
 	"time"
 
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -88,12 +87,12 @@ func (c *Core) advanceRecovery() {
 	r := &c.recovery
 	answered := r.replied
 	if !r.isComplete && r.replied.Count()+1 >= c.committee.GetQuorumSize() {
-		if answered = r.recovered; c.isWatermarkReached() || c.mayDropEmptyBlocks() {
+		if answered = r.recovered; c.isWatermarkReached() {
 			c.completeRecovery()
 		}
 	}
 	if r.isComplete {
-		r.hasCaughtUp = r.hasCaughtUp || c.isRecovered() && c.isCaughtUp()
+		r.hasCaughtUp = r.hasCaughtUp || !c.isSkippingTerm() && c.isCaughtUp()
 	} else if c.checkPeriod(&r.retransmitAt, r.getNextInterval(c.timers)) {
 		r.interval = r.getNextInterval(c.timers)
 		if r.watermark.IsReadOnly { // CheckReadOnlyPeers needs recent replies.
@@ -120,10 +119,7 @@ func (c *Core) completeRecovery() {
 	if c.isTermAbandoned() {
 		skipped = view{term: c.term + 1, round: 1}
 	}
-	if lastVote := c.recovery.watermark.LastVote; !c.hasReachedVote(lastVote) {
-		c.recovery.minTerm, skipped = lastVote.getTerm()+1, maxView(skipped, view{term: lastVote.getTerm(), round: math.MaxUint64})
-	}
-	c.voter.votedView = maxView(c.voter.votedView, skipped)
+	c.voter.votedView = maxView(c.voter.votedView, c.skipDroppedTerms(skipped))
 	c.recovery.isComplete, c.recovery.skippedView = true, c.voter.votedView
 	c.recovery.isJointStart = c.recovery.replied.Subtract(c.recovery.recovered).Count()+1 >= c.committee.GetQuorumSize()
 	if !c.recovery.watermark.hasRecord() {

@@ -6,7 +6,7 @@ import "fmt"
 type Watermark struct {
 	// Height is that of a checkpoint that the replica has signed or served. The block below it is finalized.
 	Height uint64
-	// EntryVote is the replica's last vote on new entries or on the end of an epoch, and LastVote its last on any block.
+	// EntryVote is the replica's last vote on new entries or on the end of an epoch, and LastVote has the last recorded term in which it voted.
 	EntryVote, LastVote VotePosition
 	// IsIncomplete means that a record which may have a greater height has not been read.
 	IsIncomplete bool
@@ -45,7 +45,7 @@ func (c *Core) GetMinRecord() (height uint64, vote VotePosition) {
 func (c *Core) SetWatermark(watermark Watermark) { c.recovery.watermark = watermark }
 
 // CheckWatermark returns an error if a quorum has replied, and its certificates are below the watermark.
-// isFinal reports that no validator has the rest, and that it may have entries.
+// isFinal reports that no validator has the rest.
 func (c *Core) CheckWatermark() (isFinal bool, err error) {
 	r, height := &c.recovery, c.getCertifiedHeight()
 	if !c.isRecoveringWithQuorum() || c.coversWatermark() {
@@ -57,10 +57,10 @@ func (c *Core) CheckWatermark() (isFinal bool, err error) {
 	if height+1 >= r.watermark.Height {
 		timeout *= 2
 	}
-	isFinal = c.haveAllReplied() && !c.lacksOnlyEmptyBlocks() && c.now >= r.repliedAt+timeout
+	isFinal = c.haveAllReplied() && c.now >= r.repliedAt+timeout
 	if height >= r.watermark.Height {
-		return isFinal, fmt.Errorf("this validator has voted in term %d of epoch %d, but the disks of %d validators end before that vote",
-			r.watermark.LastVote.getTerm(), r.watermark.LastVote.getEpoch(), r.replied.Count()+1)
+		return isFinal, fmt.Errorf("this validator has voted on entries in term %d of epoch %d, but the disks of %d validators end before that vote",
+			r.watermark.EntryVote.getTerm(), r.watermark.EntryVote.getEpoch(), r.replied.Count()+1)
 	}
 	return isFinal, fmt.Errorf("this validator has seen block %d certified, but the disks of %d validators end at block %d",
 		r.watermark.Height, r.replied.Count()+1, height)
@@ -118,7 +118,7 @@ func (c *Core) haveAllReplied() bool { return c.recovery.replied.Count()+1 == c.
 
 // isWitness reports that the replica would know if it had signed the end of this epoch.
 func (c *Core) isWitness() bool {
-	return c.isRecovered() || c.recovery.watermark.hasRecord() && c.coversWatermark()
+	return c.recovery.isComplete || c.recovery.watermark.hasRecord() && c.coversWatermark()
 }
 
 // isEpochWitness is like isWitness for a replica that has only the record of the ends of epochs.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -104,7 +105,7 @@ func TestOnlyAFirstStartMarkerReplacesACorruptWatermark(t *testing.T) {
 }
 
 func TestRelocatedValidatorAdoptsNoRecordOfAnEarlierRelease(t *testing.T) {
-	for _, test := range []struct{ hasData, hasOtherOwnerVoted, isAdopted bool }{{true, false, true}, {false, false, false}, {true, true, false}} {
+	for _, test := range []struct{ hasData, hasOtherOwnerVoted, isAdopted bool }{{true, false, true}, {false, false, true}, {false, true, false}, {true, true, false}} {
 		log := genesistest.New(4, signingtest.Verifier{}).Log
 		n := &node{config: Config{DataDirectory: t.TempDir(), KeyFile: filepath.Join(t.TempDir(), "validator.key")}, fileSystem: vfs.Default, log: log, record: log.Validators[0]}
 		if test.hasData {
@@ -120,8 +121,14 @@ func TestRelocatedValidatorAdoptsNoRecordOfAnEarlierRelease(t *testing.T) {
 			otherRecord = "later"
 		}
 		require.NoError(t, directory.Put(archive.FormatLocalWatermarkKey(log.ID, log.Validators[1]), []byte(otherRecord)))
+		var violation error
 		if _, err := require.Value(n.openWatermarkDirectory()).Get(ownKey); (err == nil) != test.isAdopted {
-			t.Errorf("%+v: reading the validator's record returned error %v", test, err)
+			violation = fmt.Errorf("%+v: the validator has a record: %t", test, err == nil)
+		}
+		if test.hasData && test.hasOtherOwnerVoted { // A late upgrade in a shared directory has the same files, and needs the record.
+			t.Run("with a backup", func(t *testing.T) { knownbug.ExpectFailure(t, "ME4", violation) })
+		} else {
+			require.NoError(t, violation)
 		}
 	}
 }

@@ -80,8 +80,8 @@ func (r *Replica) resetVotedLogSize() {
 	}
 }
 
-// runAfterWatermark runs callback once the local watermark covers checkpoint, a result of trackVote, and the vote that waits for effect.
-// Each certificate thus implies the watermarks of a quorum.
+// runAfterWatermark runs callback once the local watermark covers checkpoint, a result of trackVote, and a vote on entries that waits for effect.
+// A receipt or an epoch proof thus implies the watermarks of a quorum.
 func (r *Replica) runAfterWatermark(checkpoint *pb.Checkpoint, effect consensus.Persist, callback func()) {
 	if checkpoint == nil {
 		callback()

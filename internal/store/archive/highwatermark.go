@@ -190,16 +190,20 @@ func (w *Watermark) raiseEpochRecord(height uint64) {
 	w.raiseCopy(w.epochRecord, watermarkRecord{height: max(height, w.loadedHeight)})
 }
 
-// RunWhenRecorded runs callback once the local copy durably covers height and the votes or remains lost, after the callbacks of earlier calls.
+// RunWhenRecorded runs callback once the local copy durably covers height and entryVote or remains lost, after the callbacks of earlier calls.
+// lastVote is written in the background, because a sync in the first rounds of a term would exceed its timeout on a slow disk.
 // If endsEpoch, it also waits for the epoch record. Like Raise, it may be called only after start-up recovery.
 func (w *Watermark) RunWhenRecorded(height uint64, entryVote, lastVote VotePosition, endsEpoch bool, callback func()) {
-	waiter := watermarkWaiter{watermarkRecord{height, entryVote, lastVote}, endsEpoch, callback, w.scheduler.GetElapsed()}
-	if w.local == nil || len(w.waiting) == 0 && w.isRecorded(waiter) {
+	if w.local == nil {
 		callback()
 		return
 	}
-	w.waiting = append(w.waiting, waiter)
-	if w.raiseCopy(w.local, waiter.record); endsEpoch || !w.isEpochRecordInitialized() {
+	waiter := watermarkWaiter{watermarkRecord{height: height, entryVote: entryVote}, endsEpoch, callback, w.scheduler.GetElapsed()}
+	if w.raiseCopy(w.local, watermarkRecord{height, entryVote, lastVote}); len(w.waiting) == 0 && w.isRecorded(waiter) {
+		callback()
+		return
+	}
+	if w.waiting = append(w.waiting, waiter); endsEpoch || !w.isEpochRecordInitialized() {
 		w.raiseEpochRecord(height)
 	}
 }

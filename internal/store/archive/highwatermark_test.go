@@ -80,3 +80,19 @@ func TestFailedWriteOfTheEpochRecordIsReported(t *testing.T) {
 	v.runFor(time.Second)
 	require.ErrorContains(t, watermark.GetWriteError(), "bad sector")
 }
+
+func TestVoteWithoutEntriesDoesNotWaitForTheRecordOfItsTerm(t *testing.T) {
+	t.Parallel()
+	v, _ := newSharedBucketCluster(t)
+	local := newWatermarkDirectory()
+	watermark, vote, isReleased := v.loadWatermark(0, local), VotePosition{1, 9}, false
+	watermark.Raise(5)
+	v.runFor(time.Second)
+	if watermark.RunWhenRecorded(5, VotePosition{}, vote, false, func() { isReleased = true }); !isReleased {
+		t.Error("the vote waits for a write of the watermark")
+	}
+	v.runFor(time.Second)
+	if _, lastVote := v.loadWatermark(0, local).GetRecordedVotes(); lastVote != vote {
+		t.Errorf("the recorded vote is %v, expected %v", lastVote, vote)
+	}
+}

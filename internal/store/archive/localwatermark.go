@@ -21,7 +21,7 @@ func FormatLocalWatermarkKey(logID signing.Digest, owner *pb.Validator) string {
 
 // MigrateWatermark copies the record of a release before protocol version 3, which named no owner, and leaves it for other validators.
 // It does so only once for owner, because that record does not cover later signatures. It copies nothing if the record
-// may be only another validator's: if owner isReinstalled, or another owner in bucket has voted since the upgrade.
+// may be only another validator's: if owner isReinstalled, and another owner in bucket has voted since the upgrade.
 func MigrateWatermark(bucket Bucket, logID signing.Digest, owner *pb.Validator, isReinstalled bool) error {
 	key, markerKey := FormatLocalWatermarkKey(logID, owner), formatWatermarkKey(logID)+".migrated"+formatOwnerSuffix(owner)
 	if _, err := bucket.Get(markerKey); !errors.Is(err, fs.ErrNotExist) {
@@ -37,7 +37,7 @@ func MigrateWatermark(bucket Bucket, logID signing.Digest, owner *pb.Validator, 
 	if err != nil {
 		return err
 	}
-	if !isObsolete && !isReinstalled {
+	if !isObsolete || !isReinstalled {
 		if _, err = bucket.Get(key); errors.Is(err, fs.ErrNotExist) {
 			err = bucket.Put(key, record)
 		}

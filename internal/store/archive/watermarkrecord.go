@@ -15,7 +15,7 @@ type VotePosition = [4]uint64
 // watermarkRecord is the content of one copy of the watermark. Only the local copy has votes.
 type watermarkRecord struct {
 	height uint64
-	// entryVote is the last vote on new entries or on the end of an epoch.
+	// entryVote is the last vote on new entries or on the end of an epoch. lastVote is on any block.
 	entryVote, lastVote VotePosition
 }
 
