@@ -2,11 +2,13 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/protocol/consensus"
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -111,5 +113,32 @@ func TestBackupOfDroppedEmptyBlocksIsRefusedAfterAnEntry(t *testing.T) {
 				s.failf("%v still runs, expected it to refuse the backups without the entry", n)
 			}
 		}
+	})
+}
+
+// Node 2 misses the dropped terms, and forms a quorum with two of their signers that have lost their watermarks.
+func TestRestoreWithoutWatermarksRepeatsNoTerm(t *testing.T) {
+	runWithoutHeal(t, func(s *simulation) {
+		s.createCluster(committee{validatorCount: 4})
+		watermarks := s.startWithLocalWatermarks(nil)
+		s.runFor(3 * time.Second)
+		backups := cloneDisks(s.nodes)
+		s.nodes[2].kill()
+		s.replaceIdleLeaders()
+		lastTerm := s.getTerm()
+		var violation error
+		s.network.dropsMessage = func(message *pb.PeerMessage) bool {
+			if header := message.GetConsensus().GetProposal().GetBlock().GetHeader(); header.GetRound() > 1 && header.GetTerm() <= lastTerm {
+				violation = fmt.Errorf("a block is certified in term %d, expected a term after %d", header.GetTerm(), lastTerm)
+			}
+			return false
+		}
+		s.nodes[3].restoreBackup(backups[s.nodes[3]])
+		for _, n := range s.nodes[:2] {
+			watermarks.reinstall(n, backups[n])
+		}
+		applyFault(s.nodes[2:], (*node).start, nil)
+		s.requireEntryAfterRestore()
+		knownbug.ExpectFailure(t, "ME2", violation)
 	})
 }
