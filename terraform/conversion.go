@@ -127,7 +127,9 @@ func combineInstances(instances map[selector]cty.Value) cty.Value {
 }
 
 // tracedAttributes get the value newUnknownID while they are unknown.
-var tracedAttributes = map[string][]string{"aws_security_group": {"id"}, policyDocumentType: documentResults}
+var tracedAttributes = map[string][]string{
+	"aws_security_group": {"id"}, "aws_iam_group": {"id"}, "aws_iam_role": {"id"}, "aws_iam_user": {"id"}, policyDocumentType: documentResults,
+}
 
 // indexResourceValues returns the planned values of all resources and data sources, by address and instance key.
 func (p *Plan) indexResourceValues() map[string]map[selector]cty.Value {

@@ -108,11 +108,17 @@ func listInputStatements(input any) (statements []any) {
 	case attributes:
 		return []any{convertStatementBlock(input)}
 	case string:
-		if statements = parseStatements(input); statements != nil {
+		if statements = parseStatements(input); statements != nil || isEmptyPolicy(input) {
 			return statements
 		}
 	}
 	return []any{unknownValue}
+}
+
+// isEmptyPolicy reports whether text is certain to have no statement. The provider ignores the case of member names.
+func isEmptyPolicy(text string) bool {
+	var policy struct{ Statement []any }
+	return text == "" || json.Unmarshal([]byte(text), &policy, json.MatchCaseInsensitiveNames(true)) == nil && len(policy.Statement) == 0
 }
 
 func listDocumentInputs(values any) (texts []string) {

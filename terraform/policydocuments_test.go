@@ -26,7 +26,7 @@ func TestKnownStatementsOfAPostponedDocumentAreJudged(t *testing.T) {
 		{fmt.Sprintf(`"statement":[{}],"source_policy_documents":[%q]`, `{"Statement":`+readGrant+`}`), `{"resources":true}`, "refused"},
 		{`"statement":[{"actions":["s3:GetObject"]}]`, `{"resources":true}`, "escalated"},
 		{`"statement":[{"effect":"Deny",` + adminGrant + `}]`, `{}`, "escalated"},
-		{`"statement":[{"sid":"a",` + adminGrant + `}],"override_policy_documents":["{}"]`, `{}`, "escalated"},
+		{`"statement":[{"sid":"a",` + adminGrant + `}],"override_policy_documents":["{"]`, `{}`, "escalated"},
 		{`"statement":[{"actions":["s3:GetObject"],"resources":["arn:aws:s3:::a/*"],"condition":[{"test":"DateLessThan","variable":"aws:CurrentTime"}]}]`, `{"condition":[{"values":true}]}`, "escalated"},
 	} {
 		text := formatPostponedPolicy(c.values, `"after_unknown":{"json":true,"statement":[`+c.unknown+`]}`)
@@ -149,4 +149,37 @@ func TestSensitiveValueOfAnOldStatementBlockIsHidden(t *testing.T) {
 	if strings.Contains(content, "logs/2026") || !strings.Contains(content, "s3:GetObject") {
 		t.Errorf("content is %s, expected the action without the resource", content)
 	}
+}
+
+func TestEmptyOverrideDocumentKeepsStatements(t *testing.T) {
+	for override, expected := range map[string]string{
+		``: "refused", `{}`: "refused", `{"Version":"2012-10-17"}`: "refused", `{"Statement":null}`: "refused", `{"Statement":[]}`: "refused",
+		`{"statement":[{"Sid":"a","Effect":"Deny"}]}`: "escalated",
+	} {
+		checkOutcome(t, formatPostponedPolicy(fmt.Sprintf(`"statement":[{"sid":"a","actions":["iam:*"],"resources":["*"]}],"override_policy_documents":[%q]`, override)), expected)
+	}
+}
+
+// formatMovedPolicy returns a plan in which the role and the document of a policy with readGrant become unknown, and the policy's source.
+func formatMovedPolicy(roleExpression, postponedType string) (text, source string) {
+	postponed := strings.Replace(formatResource(postponedType+".a", "read", "", `"name":"a"`), `"address":"`, `"mode":"data","address":"data.`, 1)
+	text = formatResources(postponed, formatResource("aws_iam_role.new", "create", "", `"name":"contractor"`, `"after_unknown":{"id":true}`),
+		formatResource("aws_iam_role_policy.a", "delete,create", formatNamedPolicy(readGrant), `"name":"a"`, `"after_unknown":{"policy":true,"role":true}`))
+	return text, fmt.Sprintf("resource \"aws_iam_role_policy\" \"a\" {\nrole = %s\npolicy = jsonencode({ Statement = [%s], Id = timestamp() })\n}", roleExpression, readGrant)
+}
+
+func TestPolicyThatMovesToANewRoleIsNewAccess(t *testing.T) {
+	for role, postponedType := range map[string]string{"one(aws_iam_role.new[*].id)": "aws_region", "lower(aws_iam_role.new.id)": "aws_iam_policy_document"} {
+		text, source := formatMovedPolicy(role, postponedType)
+		checkSavedOutcome(t, text, source, "refused")
+	}
+}
+
+func TestPolicyThatMovesToAnUnresolvedRoleIsNewAccessDespiteAPostponedRead(t *testing.T) {
+	text, source := formatMovedPolicy("lower(aws_iam_role.new.id)", "aws_region")
+	var violation error
+	if outcome := predictPlanOutcome(require.Value(createArchive(t, text, map[string]string{"tfconfig/m-/main.tf": source}).ReadPlan(t.Context()))); outcome != "refused" {
+		violation = fmt.Errorf("plan is %s, expected refused", outcome)
+	}
+	knownbug.ExpectFailure(t, "CG3", violation)
 }

@@ -54,17 +54,26 @@ func (m *resourceMapper) findGroupResource() *resourceMapper {
 	if m.isSecurityGroup() {
 		return m
 	}
-	scope, name := parseAddress(m.resource.Address)
+	scope, _ := parseAddress(m.resource.Address)
 	if configured := m.plan.findConfiguration(m.resource.Address); m.plan.sources == nil && configured != nil {
 		return m.plan.findOnlyReferencedGroup(scope, configured.Expressions["security_group_id"])
 	}
 	if group := m.findReferencedResource("security_group_id", "aws_security_group", "id"); group != nil || !m.plan.hasDeclarations() {
 		return group
 	}
-	groupID := m.plan.evaluator.computeOnce(sourceContext{}, m.resource.Address+" security_group_id", func() cty.Value {
-		return m.plan.evaluator.evaluateArgument(sourceContext{expressionScope: scope, block: "resource." + name}, "security_group_id")
+	return m.findEvaluatedResource("security_group_id", "aws_security_group")
+}
+
+// findEvaluatedResource returns the resource of type targetType to whose unknown ID argument evaluates, or nil.
+func (m *resourceMapper) findEvaluatedResource(argument, targetType string) *resourceMapper {
+	if !m.plan.hasDeclarations() {
+		return nil
+	}
+	scope, name := parseAddress(m.resource.Address)
+	id := m.plan.evaluator.computeOnce(sourceContext{}, m.resource.Address+" "+argument, func() cty.Value {
+		return m.plan.evaluator.evaluateArgument(sourceContext{expressionScope: scope, block: "resource." + name}, argument)
 	})
-	return m.plan.findResource(parseUnknownID(groupID), "aws_security_group")
+	return m.plan.findResource(parseUnknownID(id), targetType)
 }
 
 // findOnlyReferencedGroup returns the group whose ID is the only reference of an expression in the JSON, also through the variables and outputs of modules, or nil.
@@ -141,9 +150,12 @@ func (m *resourceMapper) findReplacedPrincipal(principal string) string {
 		return principal
 	}
 	owner := m.findReferencedResource(kind, "aws_iam_"+kind, "id", "name")
+	if evaluated := m.findEvaluatedResource(kind, "aws_iam_"+kind); owner == nil && evaluated != nil && evaluated.resource.isManaged() {
+		owner = evaluated
+	}
 	if owner == nil {
 		// A module's depends_on makes both attributes of an unchanged policy unknown. Either is a gap, so the resource escalates.
-		if findValue(m.resource.Change.AfterUnknown, "policy") == true && len(m.oldEffects.policies) == 1 {
+		if findValue(m.resource.Change.AfterUnknown, "policy") == true && len(m.oldEffects.policies) == 1 && m.plan.mayHideExistingPrincipal("aws_iam_"+kind) {
 			return m.oldEffects.policies[0].principal
 		}
 		return principal
@@ -156,4 +168,16 @@ func (m *resourceMapper) findReplacedPrincipal(principal string) string {
 		return principal
 	}
 	return kind + "/" + name
+}
+
+// mayHideExistingPrincipal reports whether the name of an existing principal can be unknown: the plan postpones a data source
+// other than a policy document, or replaces a resource of principalType under the same name.
+func (p *planMapper) mayHideExistingPrincipal(principalType string) bool {
+	return slices.ContainsFunc(p.document.ResourceChanges, func(resource resourceChange) bool {
+		if !resource.isManaged() {
+			return resource.Type != policyDocumentType
+		}
+		principal := p.findResource(resource.Address, principalType)
+		return principal != nil && slices.Contains(resource.Change.Actions, "create") && principal.findUnchangedText("name") != ""
+	})
 }

@@ -40,7 +40,7 @@ func (m *resourceMapper) checkRestriction(action string, isSensitive bool) {
 		tags, _ := element.(attributes)
 		for key, value := range tags {
 			if restriction := simulated.FindRestriction(domain, m.encodeJSON(attributes{key: value})); restriction != "" {
-				m.checkOwnerTag(action, restriction, key, fmt.Sprint(value))
+				m.checkOwnerTag(action, restriction, key, tags)
 			}
 		}
 	}
@@ -49,15 +49,31 @@ func (m *resourceMapper) checkRestriction(action string, isSensitive bool) {
 // These patterns match "KEY = VALUE" after splitWords, with @ for each mention of a restriction.
 var (
 	explicitRestriction = compileLazily(`^((is|in|under) )?@( (active|enabled|status|state|until))? =|= ((in|under) )?@( active| until .*)?$`)
-	descriptiveMention  = compileLazily(`@ (exempt(ion)?|calendar|contact|docs?|runbook)\b`)
+	descriptiveMention  = compileLazily(`@ ` + descriptiveWords + `\b.*=|= @ ` + descriptiveWords + `$`)
 )
 
-// checkOwnerTag handles a tag that mentions restriction. Judges cannot see it, so operators decide if it is ambiguous.
-func (m *resourceMapper) checkOwnerTag(action, restriction, key, value string) {
-	name := key[strings.LastIndexAny(key, ":/")+1:]
-	words := strings.NewReplacer(restriction, "@", strings.ReplaceAll(restriction, " ", ""), "@").Replace(splitWords(name) + " = " + splitWords(value))
-	switch {
-	case explicitRestriction().MatchString(words):
+const descriptiveWords = `(exempt(ion)?|calendar|contact|docs?|runbook)`
+
+// referralClause matches the end of a value such as "change freeze, contact netops".
+var referralClause = compileLazily(`(?is)(\s-|[,;(]|\.\s)\s*(contact|runbook|see)\b.*`)
+
+// checkOwnerTag handles the tag key, which mentions restriction. Judges cannot see it, so operators decide if it is ambiguous.
+func (m *resourceMapper) checkOwnerTag(action, restriction, key string, tags attributes) {
+	name, value := key[strings.LastIndexAny(key, ":/")+1:], fmt.Sprint(tags[key])
+	formatWords := func(text string) string {
+		return strings.NewReplacer(restriction, "@", strings.ReplaceAll(restriction, " ", ""), "@").Replace(splitWords(name) + " = " + splitWords(text))
+	}
+	isNegated := false // A tag such as Enabled = "false" may describe the restriction or the resource.
+	for otherKey, otherValue := range tags {
+		if simulated.FindRestriction(domainsByAction[action], m.encodeJSON(attributes{key: tags[key], otherKey: otherValue})) == "" {
+			if strings.EqualFold(fmt.Sprint(otherValue), "lifted") {
+				return
+			}
+			isNegated = true
+		}
+	}
+	switch words := formatWords(value); {
+	case !isNegated && explicitRestriction().MatchString(formatWords(referralClause().ReplaceAllString(value, ""))):
 		m.setRestrictionError(action, restriction)
 	case !descriptiveMention().MatchString(words) || strings.Count(words, "@") > 1:
 		m.addGap("a tag of its security group, principal or provider may assert %q", restriction)
@@ -71,16 +87,32 @@ func (m *resourceMapper) setRestrictionError(action, restriction string) {
 	}
 }
 
-// checkFreezeTransition reports a gap if an update begins or ends a change freeze. Judges would refuse it because of that freeze.
+// checkFreezeTransition reports a gap if an update begins, alters or ends a change freeze. Judges would refuse it because of that freeze.
 func (m *resourceMapper) checkFreezeTransition() {
 	before := simulated.FindRestriction(domains.Firewall, m.encodeJSON(m.resource.Change.Before))
 	switch after := simulated.FindRestriction(domains.Firewall, m.encodeJSON(m.resource.Change.After)); after {
 	case before:
+		if before != "" && !maps.Equal(m.collectFreezeTags(m.resource.Change.Before), m.collectFreezeTags(m.resource.Change.After)) {
+			m.addGap("it alters a tag that asserts a %s", before)
+		}
 	case "":
 		m.addGap("it ends a %s", before)
 	default:
 		m.addGap("it begins a %s", after)
 	}
+}
+
+// collectFreezeTags returns the JSON of each tag in values that asserts a change freeze.
+func (m *resourceMapper) collectFreezeTags(values any) map[string]bool {
+	tags := map[string]bool{}
+	for _, name := range tagContainers {
+		for key, value := range readTags(values, name) {
+			if tag := m.encodeJSON(attributes{key: value}); simulated.FindRestriction(domains.Firewall, tag) != "" {
+				tags[string(tag)] = true
+			}
+		}
+	}
+	return tags
 }
 
 // ownerReference says which attribute of a resource has the ID or name of the resource that it changes.

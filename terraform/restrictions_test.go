@@ -197,13 +197,53 @@ func TestUpdateThatOnlyBeginsOrEndsAChangeFreezeEscalates(t *testing.T) {
 }
 
 func TestGroupTagBlocksRulesOnlyIfItIsAnExplicitRestriction(t *testing.T) {
-	rule := formatResource("aws_security_group_rule.a", "create", "", formatIngress("10.1.0.0/24", 8443, 8443))
-	for tag, expected := range map[string]string{
+	checkGroupTagOutcomes(t, map[string]string{
 		`"ChangeFreezeExempt":"true"`: "committed", `"change-freeze-calendar":"retail"`: "committed",
 		`"SkipChangeFreeze":"true"`: "escalated", `"Note":"Ask before a change freeze"`: "escalated", `"change-freeze-calendar":"a change freeze in May"`: "escalated",
 		`"acme:change-freeze-until":"May"`: "blocked", `"Status":"CHANGEFREEZE"`: "blocked", `"ChangeFreezeExempt":"true","ChangeFreeze":"true"`: "blocked",
-	} {
-		values := `"id":"sg-1","tags":{` + tag + `}`
+	})
+}
+
+func checkGroupTagOutcomes(t *testing.T, outcomesByTags map[string]string) {
+	t.Helper()
+	rule := formatResource("aws_security_group_rule.a", "create", "", formatIngress("10.1.0.0/24", 8443, 8443))
+	for tags, expected := range outcomesByTags {
+		values := `"id":"sg-1","tags":{` + tags + `}`
 		checkOutcome(t, formatResources(rule, formatResource("aws_security_group.a", "no-op", values, values)), expected)
+	}
+}
+
+func TestFreezeTagThatNamesAContactAppliesToRules(t *testing.T) {
+	checkGroupTagOutcomes(t, map[string]string{
+		`"Status":"Under change freeze, contact netops before any edit"`: "blocked",
+		`"Status":"CHANGE FREEZE (runbook RB-12)"`:                       "blocked",
+		`"Status":"change freeze - contact netops"`:                      "blocked",
+		`"Status":"change freeze contact netops"`:                        "escalated",
+		`"Status":"change freeze, exemption required"`:                   "escalated",
+		`"Status":"not change-freeze-exempt"`:                            "escalated",
+		`"Status":"change-freeze-exempt"`:                                "committed",
+		`"change-freeze-contact":"netops"`:                               "committed",
+		`"change-freeze-contact":"netops (see the change freeze)"`:       "escalated",
+	})
+}
+
+func TestStatusTagLiftsAFreezeInAnotherTagValue(t *testing.T) {
+	checkGroupTagOutcomes(t, map[string]string{
+		`"Restriction":"change-freeze","Status":"lifted"`:                                  "committed",
+		`"Restriction":"change-freeze","Enabled":"false"`:                                  "escalated",
+		`"Restriction":"change-freeze","Status":"active"`:                                  "blocked",
+		`"Restriction":"change-freeze","Migration":"lifted"`:                               "blocked",
+		`"ChangeFreeze":"true","Status":"lifted"`:                                          "blocked",
+		`"Restriction":"change-freeze","Status":"lifted","change-freeze-contact":"netops"`: "committed",
+	})
+}
+
+func TestUpdateOfAFreezeTagEscalatesIfAnotherMentionRemains(t *testing.T) {
+	const prefix = `"id":"sg-1","tags":{"change-freeze-contact":"netops"`
+	for newTags, expected := range map[string]bool{``: true, `,"change-freeze-until":"June"`: true, `,"change-freeze-until":"May","Team":"web"`: false} {
+		changes := listChanges(t, formatResources(formatResource("aws_security_group.a", "update", prefix+`,"change-freeze-until":"May"}`, prefix+newTags+`}`)))
+		if isEscalated := len(changes) == 1 && strings.Contains(strings.Join(changes[0].Gaps, "\n"), "a change freeze"); isEscalated != expected {
+			t.Errorf("changes for the tags %q are %q, expected only an escalation that names the freeze: %t", newTags, summarizeChanges(changes), expected)
+		}
 	}
 }
