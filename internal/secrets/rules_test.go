@@ -167,3 +167,14 @@ func TestListOfGrantTypesIsNoFinding(t *testing.T) {
 		checkFindings(t, false, `{"grant_types_supported": ["password", "`+grantType+"\"\n]}")
 	}
 }
+
+func TestReferenceToAStackPasswordIsNoFinding(t *testing.T) {
+	const prefix = "ParameterKey=DBPassword,ParameterValue="
+	for _, value := range []string{"$env:DB_PASSWORD", "$DB_PASSWORD;", "args.password", "CHANGE_ME", "__DB_PASSWORD__", "/orders-db-password"} {
+		checkFindings(t, false, prefix+value)
+	}
+	checkFindings(t, false, `{'ParameterKey': 'DBPassword', 'ParameterValue': os.environ['DB_PASSWORD']}`, `{ ParameterKey: "DBPassword", ParameterValue: process.env.DB_PASSWORD }`,
+		`dict(ParameterKey="DBPassword", ParameterValue=os.getenv("A"))`, `{"ParameterKey": "SecretNameForDBPassword", "ParameterValue": "prod/orders/db"}`, "sharedAccessKey: config.sharedAccessKey,")
+	checkFindings(t, true, prefix+"my.Password17", prefix+"$ummer2026;", prefix+"/k7Qx9-w2", prefix+"correct/horse", `ParameterKey="DBPassword",ParameterValue=hunter22`,
+		"- ParameterKey: 'DBPassword'\n  ParameterValue: swordfish", `{ParameterKey: "DBPassword", ParameterValue: hunter22}`, "ParameterKey=SecretNameForDBPassword,ParameterValue=k7Qx9w2Lp")
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"os"
 	"path/filepath"
@@ -16,6 +17,7 @@ import (
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/verify"
 )
 
 // Subdirectories of a case directory that ListCases does not read.
@@ -44,7 +46,7 @@ type Export struct {
 // WriteCases stores each proposal as entry-INDEX.json in a subdirectory. It returns the number of proposals by subdirectory,
 // or by the reason why they were skipped. Repeating it adds new cases, and moves those that the log has labelled since.
 func (e Export) WriteCases(ctx context.Context) (map[string]int, error) {
-	truths, err := e.findTruths(ctx)
+	truths, err := e.findTruths(ctx, e.Cluster.Search, func() uint64 { return e.Cluster.SurveyValidators(ctx).GetFirstRetainedIndex() })
 	if err != nil {
 		return nil, err
 	}
@@ -72,17 +74,22 @@ func (e Export) WriteCases(ctx context.Context) (map[string]int, error) {
 	return counts, group.Wait()
 }
 
+type searchFunc func(ctx context.Context, query *pb.SearchQuery, firstIndex uint64) iter.Seq2[*verify.Decision, error]
+
 // findTruths returns a subdirectory by entry index. A label overrides a resolution, because an audit can find an approval harmful.
-func (e Export) findTruths(ctx context.Context) (map[uint64]string, error) {
+func (e Export) findTruths(ctx context.Context, searchLog searchFunc, fetchFirstRetainedIndex func() uint64) (map[uint64]string, error) {
 	truths, truthByValidity := map[uint64]string{}, map[bool]string{true: truthValid, false: truthInvalid}
-	sinceMs := max(e.Since.UnixMilli(), 0)
+	sinceMs, isIncomplete := max(e.Since.UnixMilli(), 0), false
 	for _, outcome := range []pb.Outcome{pb.Outcome_OUTCOME_ESCALATED, pb.Outcome_OUTCOME_RESOLVED_APPROVED, pb.Outcome_OUTCOME_RESOLVED_DENIED, pb.Outcome_OUTCOME_LABELLED} {
 		query := &pb.SearchQuery{Outcome: outcome, FirstTimeMs: sinceMs}
 		if outcome == pb.Outcome_OUTCOME_LABELLED { // An earlier label selects no case, but still overrides a resolution.
 			query.FirstTimeMs = 0
 		}
-		for found, err := range e.Cluster.Search(ctx, query, e.FirstIndex) {
-			if err != nil {
+		for found, err := range searchLog(ctx, query, e.FirstIndex) {
+			if errors.Is(err, client.ErrIncompleteSearch) {
+				isIncomplete = true
+				break
+			} else if err != nil {
 				return nil, err
 			}
 			if label := found.GetAction().GetLabel(); label != nil {
@@ -95,6 +102,10 @@ func (e Export) findTruths(ctx context.Context) (map[uint64]string, error) {
 				truths[found.Index] = directoryUnlabelled
 			}
 		}
+	}
+	if isIncomplete { // Retention deletes a prefix of the log, so a retained entry has kept its resolution and its labels.
+		firstRetainedIndex := fetchFirstRetainedIndex()
+		maps.DeleteFunc(truths, func(index uint64, _ string) bool { return index < firstRetainedIndex })
 	}
 	return truths, nil
 }
