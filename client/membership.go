@@ -137,26 +137,6 @@ func (c *Client) WaitForHandover(ctx context.Context, epoch uint64, observe func
 	})
 }
 
-// ListUnfinishedHandovers returns the departed validators whose rationales, by the statuses in survey, are not all copied.
-// It omits one that departed in an earlier change whose complete handover the epoch store records.
-func (c *Client) ListUnfinishedHandovers(survey Survey) []string {
-	store := c.pool.epochStore
-	return survey.listUnfinishedHandovers(store != nil && store.HasHandover(survey.Epoch.GetEpoch()-1))
-}
-
-func (s Survey) listUnfinishedHandovers(isPreviousComplete bool) []string {
-	names := []string{}
-	for _, departed := range s.Epoch.ListPeers()[len(s.Epoch.Validators):] {
-		_, wasMember := s.Epoch.FindEpoch(s.Epoch.GetEpoch() - 1).FindValidatorByName(departed.GetName())
-		if (wasMember || !isPreviousComplete) && slices.ContainsFunc(s.Statuses, func(status *pb.GetStatusResponse) bool {
-			return slices.Contains(status.GetArchive().GetUnfinishedHandovers(), departed.GetName())
-		}) {
-			names = append(names, departed.GetName())
-		}
-	}
-	return names
-}
-
 // recordHandover reports whether the validators that joined in epoch are complete, or were so in an earlier survey.
 // It saves a positive result in the epoch store, so that a later outage of one of them is no incomplete handover.
 func (c *Client) recordHandover(epoch *genesis.Log, incomplete validatorset.Set) (isComplete bool) {

@@ -3,6 +3,7 @@ package governcmd
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -133,9 +134,15 @@ func waitForHandover(ctx context.Context, app *console.Application, cluster *cli
 		return &console.ExitError{Code: console.ExitFailure, Err: fmt.Errorf("the handover is not complete: %w", err)}
 	}
 	latest := cluster.GetLatestEpoch()
-	departed, uncopied := []string{}, cluster.ListUnfinishedHandovers(latestSurvey)
+	departed, uncopied := []string{}, []string{}
 	for _, validator := range latest.ListPeers()[len(latest.Validators):] {
-		departed = append(departed, validator.GetName())
+		name := validator.GetName()
+		departed = append(departed, name)
+		if slices.ContainsFunc(latestSurvey.Statuses, func(status *pb.GetStatusResponse) bool {
+			return slices.Contains(status.GetArchive().GetUnfinishedHandovers(), name)
+		}) {
+			uncopied = append(uncopied, name)
+		}
 	}
 	if app.JSONOutput {
 		return app.PrintJSON(map[string]any{"epoch": latest.GetEpoch(), "validators": len(latest.Validators), "departed": departed, "unfinished_handovers": uncopied})
