@@ -2,9 +2,11 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -39,6 +41,9 @@ func TestHandoverIsRepeatedAfterTheSuccessorLosesItsObjectStore(t *testing.T) {
 			if set == pb.RationaleSet_RATIONALE_SET_REVISED && !isCopied {
 				isCopied = true
 				successor.eraseBucket()
+				if progress := successor.process.replica.GetArchive().GetProgress(); progress.GetFinishedHandoverEpoch() > 0 || progress.GetAwaitedHandoverEpoch() > 0 {
+					s.failf("the progress before the confirmations is {%v}, so a restart would end the handover", progress)
+				}
 			}
 			return set == pb.RationaleSet_RATIONALE_SET_ENCODED && !isCopied
 		}
@@ -52,4 +57,20 @@ func TestHandoverIsRepeatedAfterTheSuccessorLosesItsObjectStore(t *testing.T) {
 		s.runFor(time.Minute)
 		s.checkRationales(decisions, departed, []*node{successor})
 	})
+}
+
+func TestFinishedHandoverStaysFinishedAfterTheSuccessorIsReplaced(t *testing.T) {
+	var violation error
+	runScenario(t, func(s *simulation) {
+		spares := s.startClusterWithRationales(4, 2)
+		for index, departed := range []*node{s.nodes[0], spares[0]} {
+			s.operator.changeMembership(spares[index:index+1], []*node{departed})
+			s.runUntilHandedOver()
+			departed.retire()
+		}
+		if names := spares[1].getArchiveStatus().GetUnfinishedHandovers(); len(names) > 0 {
+			violation = fmt.Errorf("unfinished_handovers is %q", names)
+		}
+	})
+	knownbug.ExpectFailure(t, "AE6", violation)
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/server/ingress"
 )
 
@@ -27,4 +28,25 @@ func TestValidatorThatFinalizesDelayedBlocksFailsTheIsolationCheck(t *testing.T)
 		checkWithLatency(20*time.Second, ingress.ErrUnavailable)
 		checkWithLatency(0, nil)
 	})
+}
+
+func TestResumedValidatorPassesTheIsolationCheckOnlyWithAllRedactions(t *testing.T) {
+	var violation error
+	runScenario(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 4})
+		paused, leaked := s.listOthers([]*node{s.getLeader(s.getTerm())})[0], s.decideLeak()
+		paused.setPaused(true)
+		s.runFor(5 * time.Second)
+		leaked.redactBundle()
+		s.runFor(5 * time.Second)
+		paused.setPaused(false)
+		for deadline := s.now + time.Second; s.now < deadline; s.runFor(100 * time.Microsecond) {
+			paused.process.replica.RunIsolationCheck(func(err error) {
+				if err == nil && len(paused.process.store.GetRedactions().ListBundles()) == 0 {
+					violation = errors.New("the isolation check has passed before the execution of the redaction")
+				}
+			})
+		}
+	})
+	knownbug.ExpectFailure(t, "AF5", violation)
 }

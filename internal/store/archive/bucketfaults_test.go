@@ -106,3 +106,42 @@ func TestProbeFindsARollbackThatALaterUploadFollows(t *testing.T) {
 		t.Errorf("the object of segment 2 is not rebuilt: %v", err)
 	}
 }
+
+func TestRequestedProbeReportsALossWhileTheDispersalIsAwaited(t *testing.T) {
+	t.Parallel()
+	v := newDispersedCluster(t, 4)
+	service, wasAwaited := v.services[0], false
+	service.reconciler.onLoss = func() { wasAwaited = wasAwaited || service.awaitsDispersal() }
+	v.cluster.nodes[0].eraseBucket()
+	service.reconciler.requestProbe()
+	if v.advanceFor(time.Second); !wasAwaited || service.awaitsDispersal() {
+		t.Errorf("awaitsDispersal is %t in onLoss and %t afterwards, expected true and false", wasAwaited, service.awaitsDispersal())
+	}
+}
+
+// unreadableObjectBucket fails each range read of key.
+type unreadableObjectBucket struct {
+	Bucket
+	key string
+}
+
+func (b unreadableObjectBucket) GetRange(key string, offset, length uint64) ([]byte, error) {
+	if key == b.key {
+		return nil, errors.New("500 InternalError")
+	}
+	return b.Bucket.GetRange(key, offset, length)
+}
+
+func TestOneUnreadableObjectCountsAloneAfterALaterSeal(t *testing.T) {
+	t.Parallel()
+	v := newVirtualCluster(newSealedCluster(t, 4, 40))
+	service := v.services[0]
+	catalog := service.env.getCatalog()
+	service.SetCatalog(catalog[:2])
+	v.advanceFor(maxProbeInterval)
+	service.env.Bucket, service.reconciler.scrubAt = unreadableObjectBucket{service.env.Bucket, service.env.formatOwnKey(catalog[1])}, time.Hour
+	service.SetCatalog(catalog)
+	if v.advanceFor(2 * maxProbeInterval); service.GetStatus().GetMissingSegments() != 1 {
+		t.Errorf("the status is {%v}, expected one missing segment", service.GetStatus())
+	}
+}

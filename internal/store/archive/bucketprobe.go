@@ -6,7 +6,7 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-func (r *reconciler) requestProbe() { r.awaitedProbeCount = r.startedProbeCount + 1 }
+func (r *reconciler) requestProbe() { r.awaitedProbeCount, r.probeAt = r.startedProbeCount+1, 0 }
 
 func (r *reconciler) awaitsProbe() bool { return r.finishedProbeCount < r.awaitedProbeCount }
 
@@ -29,7 +29,7 @@ func (r *reconciler) probeBucket(stored numberRange) {
 	}
 	r.inspectObject(probed.first, r.checkTrailer, func(_ *pb.Segment, firstErr error) {
 		r.probeSegments(numberRange{min(max(r.probedNumber, probed.first+1), probed.end-1), probed.end}, func(lastErr error) {
-			if r.finishedProbeCount = r.startedProbeCount; lastErr == nil || isLoss(lastErr) {
+			if lastErr == nil || isLoss(lastErr) {
 				r.probedNumber = probed.end - 1
 			}
 			err := errors.Join(firstErr, lastErr)
@@ -40,6 +40,9 @@ func (r *reconciler) probeBucket(stored numberRange) {
 				r.env.Logger.Error("the object store has lost data; checking all objects", "error", err)
 				r.addUnverified(stored)
 				r.onLoss()
+			}
+			if r.unreadable.isEmpty() { // onLoss depends on awaitsProbe.
+				r.finishedProbeCount = r.startedProbeCount
 			}
 			// A probe that outlasts its interval must leave the other work a turn.
 			r.probeAt = max(r.probeAt, r.env.Scheduler.GetElapsed()+retryDelay)
@@ -57,10 +60,14 @@ func (r *reconciler) probeSegments(numbers numberRange, done func(error)) {
 			number = min(missing.end, lastNumber)
 		}
 		r.inspectObject(number, r.checkTrailer, func(_ *pb.Segment, err error) {
-			if err != nil || number == lastNumber {
-				done(err)
-			} else {
+			switch {
+			case number < lastNumber && err == nil:
 				probeSegment(min(number+stride, lastNumber))
+			case number < lastNumber && errors.Is(err, errUnreadable): // The last object shows whether the whole store fails.
+				r.deferSegment(number)
+				probeSegment(lastNumber)
+			default:
+				done(err)
 			}
 		})
 	}

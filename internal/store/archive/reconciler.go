@@ -129,7 +129,7 @@ func (r *reconciler) reconcileObjects() {
 	switch {
 	case r.firstUnprunedNumber < firstNumber && now >= r.pruneAt && r.mayPrune(firstNumber):
 		r.pruneDirectory(firstNumber)
-	case !stored.isEmpty() && now >= r.probeAt || r.awaitsProbe():
+	case (!stored.isEmpty() || r.awaitsProbe()) && now >= r.probeAt:
 		r.probeBucket(stored)
 	case !r.unverified.isEmpty():
 		r.sweepSegment(r.unverified.first)

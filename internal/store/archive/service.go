@@ -198,7 +198,9 @@ func (s *Service) GetProgress() *pb.ArchiveProgress {
 		CorruptSegments: slices.Clone(s.reconciler.corrupt), RationaleHeight: s.rationales.savedHeight, LostEvidence: s.losses.getLostEvidence(),
 	}
 	s.collector.saveProgress(progress)
-	s.dispersal.saveProgress(progress)
+	if s.dispersal.saveProgress(progress); s.awaitsDispersal() { // A loss of the object store would still need the handovers.
+		return progress
+	}
 	if !slices.ContainsFunc(s.handovers, (*rationaleHandover).isUnfinished) {
 		progress.FinishedHandoverEpoch = s.env.Log.GetEpoch()
 	}
