@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/ingress"
 )
 
@@ -48,5 +48,5 @@ func TestResumedValidatorPassesTheIsolationCheckOnlyWithAllRedactions(t *testing
 			})
 		}
 	})
-	knownbug.ExpectFailure(t, "AF5", violation)
+	require.NoError(t, violation)
 }

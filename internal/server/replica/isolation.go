@@ -13,12 +13,24 @@ import (
 // pingRecord holds the state of confirmRoundTrips.
 type pingRecord struct {
 	// sentAt is the time of the latest ping that each peer has answered, or 0.
-	sentAt     [validatorset.MaxValidators]time.Duration
-	nextPingAt time.Duration
+	sentAt [validatorset.MaxValidators]time.Duration
+	// finalizedHeights holds the height in each of those answers.
+	finalizedHeights [validatorset.MaxValidators]uint64
+	nextPingAt       time.Duration
+}
+
+func (r *Replica) answerPing(peer int, ping *pb.Ping) {
+	answer := &pb.Ping{SentAtNs: ping.GetSentAtNs()}
+	if ping != nil && ping.FinalizedHeight != nil {
+		answer.FinalizedHeight = new(r.finalized.GetHeight())
+	}
+	r.config.Network.Send(peer, runloop.LaneOrdering, &pb.PeerMessage{Body: &pb.PeerMessage_PingAnswer{PingAnswer: answer}})
 }
 
 func (r *Replica) handlePingAnswer(peer int, ping *pb.Ping) {
-	r.pings.sentAt[peer] = min(time.Duration(ping.GetSentAtNs()), r.environment.GetElapsed())
+	if ping != nil && ping.FinalizedHeight != nil {
+		r.pings.sentAt[peer], r.pings.finalizedHeights[peer] = min(time.Duration(ping.GetSentAtNs()), r.environment.GetElapsed()), ping.GetFinalizedHeight()
+	}
 	r.mempool.HandlePingAnswer(peer, ping)
 }
 
@@ -60,11 +72,12 @@ func (r *Replica) checkNotIsolated(startedAt time.Duration) error {
 	return delayErr
 }
 
-// confirmRoundTrips returns nil if t peers have answered a ping that was sent after minSentAt. Otherwise it pings them.
+// confirmRoundTrips returns nil if t peers have answered a ping that was sent after minSentAt, with a height that is
+// finalized here too. Otherwise it pings them.
 func (r *Replica) confirmRoundTrips(minSentAt time.Duration) error {
 	answerCount, minAnswerCount := 0, r.config.Log.Committee.GetFaultTolerance()
-	for _, sentAt := range r.pings.sentAt[:] {
-		if sentAt > max(minSentAt, 0) {
+	for peer, sentAt := range r.pings.sentAt[:] {
+		if sentAt > max(minSentAt, 0) && r.pings.finalizedHeights[peer] <= r.finalized.GetHeight() {
 			answerCount++
 		}
 	}
@@ -73,7 +86,7 @@ func (r *Replica) confirmRoundTrips(minSentAt time.Duration) error {
 	}
 	if now := r.environment.GetElapsed(); now >= r.pings.nextPingAt {
 		r.pings.nextPingAt = now + r.environment.GetLeaderTimeout()/2
-		r.config.Network.Broadcast(runloop.LaneOrdering, &pb.PeerMessage{Body: &pb.PeerMessage_Ping{Ping: &pb.Ping{SentAtNs: int64(now)}}})
+		r.config.Network.Broadcast(runloop.LaneOrdering, &pb.PeerMessage{Body: &pb.PeerMessage_Ping{Ping: &pb.Ping{SentAtNs: int64(now), FinalizedHeight: new(r.finalized.GetHeight())}}})
 	}
-	return fmt.Errorf("%w: ledger time differs from the wall clock, and %d peers have answered a recent ping, expected at least %d", ingress.ErrUnavailable, answerCount, minAnswerCount)
+	return fmt.Errorf("%w: ledger time differs from the wall clock, and %d peers have answered a recent ping without being ahead, expected at least %d", ingress.ErrUnavailable, answerCount, minAnswerCount)
 }

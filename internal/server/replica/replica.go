@@ -171,7 +171,7 @@ func (r *Replica) HandleMessage(peer int, message *pb.PeerMessage) {
 	case *pb.PeerMessage_BallotRequest:
 		r.mempool.HandleBallotRequest(peer, body.BallotRequest)
 	case *pb.PeerMessage_Ping:
-		r.config.Network.Send(peer, runloop.LaneOrdering, &pb.PeerMessage{Body: &pb.PeerMessage_PingAnswer{PingAnswer: body.Ping}})
+		r.answerPing(peer, body.Ping)
 	case *pb.PeerMessage_PingAnswer:
 		r.handlePingAnswer(peer, body.PingAnswer)
 	case *pb.PeerMessage_LoadReport:
