@@ -26,14 +26,16 @@ func (s *simulation) requireEntryAfterRestore() {
 }
 
 // replaceIdleLeaders ends five terms without an entry, and turns the checker off for a restore that drops them.
-func (s *simulation) replaceIdleLeaders() {
+func (s *simulation) replaceIdleLeaders() (lastTerm uint64) {
 	for range 5 {
 		s.runAfter(3*time.Second, s.partition([]*node{s.getLeader(s.getTerm())}))
 		s.runFor(10 * time.Second)
 	}
+	lastTerm = s.getTerm() // getTerm ignores Byzantine nodes.
 	for _, n := range s.nodes {
 		n.isByzantine = true
 	}
+	return lastTerm
 }
 
 func TestReturningValidatorDoesNotStopARestoredQuorum(t *testing.T) {
@@ -95,8 +97,8 @@ func TestBackupOfDroppedEmptyBlocksIsRefusedAfterAnEntry(t *testing.T) {
 		}
 		s.runFor(3 * time.Second)
 		earlierBackups := cloneDisks(s.nodes)
-		s.replaceIdleLeaders()
-		laterBackups, lastTerm := cloneDisks(s.nodes), s.getTerm()
+		lastTerm := s.replaceIdleLeaders()
+		laterBackups := cloneDisks(s.nodes)
 		s.network.dropsMessage = func(message *pb.PeerMessage) bool {
 			if header := message.GetConsensus().GetProposal().GetBlock().GetHeader(); header != nil && header.GetTerm() <= lastTerm {
 				s.failf("a block is proposed in term %d, expected a term after %d", header.GetTerm(), lastTerm)
@@ -124,8 +126,7 @@ func TestRestoreWithoutWatermarksRepeatsNoTerm(t *testing.T) {
 		s.runFor(3 * time.Second)
 		backups := cloneDisks(s.nodes)
 		s.nodes[2].kill()
-		s.replaceIdleLeaders()
-		lastTerm := s.getTerm()
+		lastTerm := s.replaceIdleLeaders()
 		var violation error
 		s.network.dropsMessage = func(message *pb.PeerMessage) bool {
 			if header := message.GetConsensus().GetProposal().GetBlock().GetHeader(); header.GetRound() > 1 && header.GetTerm() <= lastTerm {
