@@ -7,18 +7,17 @@ Found by a model that tested the watermarks. d22e779 has both, except for the ex
 
 **Cause.** Only votes on entries raised the watermark. A restore with all entries therefore signed heights and views a second time, against C4, and neither ordered the two chains.
 
-**Fix.** Every vote waits for the local watermark, which now holds the views of the last vote and of the last vote on entries.
+**Fix.** The local watermark holds the view of the last vote on entries, and the last term with any vote.
 
-- Recovery must reach the vote on entries, so the second restore of ME2 is refused.
-- If it lacks only later votes, it waits for all validators. The quorum of ME1 thus catches up from the fourth.
-- If none has those blocks, the replica votes again only after the term of its last vote. Any new certificate shares an honest signer with each dropped one, so it has a later view.
+- Recovery must reach that view, so the second restore of ME2 is refused.
+- A replica votes again only after that term. The new chain thus has the later views, and only the returning validator of ME1 exits.
 
-**Failed.** Refusing every restore that lacks a vote. That is simpler, but a backup of a stopped cluster became useless at the next start, which `TestBackupAndRestore` showed (O27).
+**Failed.** Refusing every restore that lacks a vote: a backup of a stopped cluster became useless at the next start, which `TestBackupAndRestore` showed (O27).
+Waiting for all validators, with a sync for every vote: see [MF1 to MF5](bug-mf1-to-mf5-watermark-regressions.md).
 
-**Limit.** Votes from before the upgrade have no recorded view. A validator that is later restored from the dropped chain still needs an empty data directory.
+**Limit.** After a restore of more than `t` disks, a dropped term can still be used again if it preceded the upgrade, if the crash interrupted its record,
+if the quorum's signers of it have also lost their watermarks, or if its leader lies. `TestRestoreWithoutWatermarksRepeatsNoTerm` shows the third case, as an expected failure.
 
-**Tests.** `TestRestoredQuorumWaitsForVotesWithoutEntries` and `TestBackupOfDroppedEmptyBlocksIsRefusedAfterAnEntry`.
+**Tests.** `TestReturningValidatorDoesNotStopARestoredQuorum` and `TestBackupOfDroppedEmptyBlocksIsRefusedAfterAnEntry`.
 
-**Cost.** Such a restore needs an answer of every validator, then 3.5 s and one change of the term for each dropped term. A liar can therefore block it.
-Rounds without entries take a second `fdatasync`, and the local record grows from 12 to 76 bytes.
-With `declog bench --validators 4` at 5 and 200 proposals per second on a busy machine, the median latency stayed at 79 and 97 ms. Slow disks were not measured.
+**Cost.** Such a restore repeats each dropped change of the term, and a validator that was absent needs an empty data directory. Each term takes one background `fdatasync`, and the local record grows from 12 to 76 bytes.
