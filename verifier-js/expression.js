@@ -1,6 +1,7 @@
 // Adapts the CEL library to the language that validators evaluate.
 import {isIP} from 'node:net';
 import {Environment, EvaluationError, TypeError as CELTypeError, evaluate, parse} from '@marcbachmann/cel-js';
+import {Duration, UnsignedInt} from '@marcbachmann/cel-js/evaluator';
 import {RE2JS} from 're2js';
 import {requireCondition} from './primitives.js';
 
@@ -61,6 +62,8 @@ function matchPattern(text, pattern) {
  */
 function convertToInteger(type, value) {
   if (type === 'int' && value instanceof Date) return BigInt(Math.floor(value.getTime() / 1000));
+  if (type === 'int' && value instanceof Duration) return value.seconds * 1_000_000_000n + BigInt(value.nanos);
+  if (type === 'int' && value instanceof UnsignedInt) value = String(value.value);
   const isInvalidText = typeof value === 'string' && !(type === 'int' ? /^[+-]?\d+$/ : /^\d+$/).test(value);
   if (isInvalidText || typeof value === 'number' && (type === 'int' ? Math.abs(value) >= 2 ** 63 : value < 0)) {
     throw new EvaluationError(`${JSON.stringify(value)} is no ${type}`);
@@ -100,7 +103,7 @@ function convertEmptyRange(value) {
 
 /** Matches a comment, or a raw or plain literal of a string or of bytes. */
 const commentOrLiteral = /\/\/[^\n]*|([bB]?)(?:[rR]("""|'''|["'])(.*?)\2|("""|'''|["'])(?:\\.|[^\\])*?\4)/gs;
-const replacedCall = /(?<!\w)(matches)\s*\(|(?<![\w.])(timestamp|duration|u?int)\s*\(|\.\s*(all|exists|exists_one|filter|map)\s*\(|(?<![\w.])has\s*\(([\w\s.[\]]+)\.\s*(\w+)\s*\)/;
+const replacedCall = /(?<!\w)(matches)\s*\(|(?<![\w.])(timestamp|duration|u?int)\s*\(|\.\s*(all|exists|exists_one|filter|map)\s*\(|(?<![\w.])has\s*\(((?:[\w\s.[\]]|"[^"\\]*"|'[^'\\]*')+)\.\s*(\w+)\s*\)/;
 const literalOrCall = new RegExp(`${commentOrLiteral.source}|${replacedCall.source}`, 'gs');
 /** @type {Record<string, string>} */
 const conversionNames = {timestamp: 'parseTimestamp', duration: 'parseDuration', int: 'convertToInt', uint: 'convertToUint'};

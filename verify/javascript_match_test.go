@@ -14,6 +14,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -103,6 +104,7 @@ func TestJavaScriptAgreesOnEmptyAndMistypedOperands(t *testing.T) {
 		"int(V) >= 0", "uint(V) >= 0u", "int(V * 1e10) >= 0", "has(V.a)", "!has(V.a)", "!has(V.a.b)", "has(V[0].a)",
 		"V.all(a, true)", "!V.exists(a, true)", "!V.exists_one(a, true)", "V.map(a, a) == V.filter(a, true)", "duration(V) < duration('1s')", "duration(V) >= duration('0')",
 		"string(timestamp(int(V))).endsWith('0Z') && string(timestamp(int(V))).size() == 20", "string(timestamp(V)) == V", "string(duration(V)) in ['0s', '1.5s', '-5400s', '0.000001s']",
+		"int(duration(V)) in [0, 1000, 1500000000, -5400000000000]", "int(uint(V)) >= 0", "has(change.content['value'].a)", `!has(change.content["value"].a)`,
 	} {
 		t.Run(condition, func(t *testing.T) {
 			match := strings.ReplaceAll(condition, "V", "change.content.value")
@@ -116,4 +118,19 @@ func TestJavaScriptAgreesOnEmptyAndMistypedOperands(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestJavaScriptKeepsTheUTCOffsetInTimestampArithmetic(t *testing.T) {
+	const script = `import {compileMatch} from '../verifier-js/expression.js'; console.log(compileMatch(process.argv[1], 'a')({}));`
+	const match = "string(timestamp('2020-01-01T00:00:00+02:00') + duration('1h')) == '2020-01-01T01:00:00+02:00'"
+	if findDomain(newFixtureWithMatches(match), map[string]any{}) == nil {
+		t.Fatalf("%s is false in Go, expected true", match)
+	}
+	output, err := exec.Command("node", "--input-type=module", "--eval", script, match).Output()
+	require.NoError(t, err)
+	var violation error
+	if result := strings.TrimSpace(string(output)); result != "true" {
+		violation = fmt.Errorf("%s is %s in JavaScript, expected true", match, result)
+	}
+	knownbug.ExpectFailure(t, "CG7", violation)
 }
