@@ -3,6 +3,8 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -25,6 +27,23 @@ func TestHandoverWaitsWhileTheDepartedValidatorAwaitsTheCommittee(t *testing.T) 
 }
 
 func TestHandoverIsRepeatedAfterTheSuccessorLosesItsObjectStore(t *testing.T) {
+	checkHandoverIsRepeated(t, (*node).eraseBucket)
+}
+
+func TestHandoverIsRepeatedAfterTheSuccessorLosesOnlyTheCopiedParts(t *testing.T) {
+	checkHandoverIsRepeated(t, func(successor *node) {
+		names := slices.DeleteFunc(successor.listSegmentObjects(), func(name string) bool { return !strings.HasSuffix(name, "-restored") })
+		if len(names) == 0 {
+			successor.failf("the successor has no copied part")
+		}
+		for _, name := range names {
+			requireNoError(successor.bucket.files.Remove(name))
+		}
+	})
+}
+
+// checkHandoverIsRepeated calls damageBucket between the copy of the rationales and the holders' confirmations.
+func checkHandoverIsRepeated(t *testing.T, damageBucket func(successor *node)) {
 	runScenario(t, func(s *simulation) {
 		s.startClusterWithRationales(8, 0)
 		departed, successor := s.nodes[7], s.nodes[0]
@@ -40,7 +59,7 @@ func TestHandoverIsRepeatedAfterTheSuccessorLosesItsObjectStore(t *testing.T) {
 			set := message.GetArchive().GetReadRequest().GetRationaleSet()
 			if set == pb.RationaleSet_RATIONALE_SET_REVISED && !isCopied {
 				isCopied = true
-				successor.eraseBucket()
+				damageBucket(successor)
 				if progress := successor.process.replica.GetArchive().GetProgress(); progress.GetFinishedHandoverEpoch() > 0 || progress.GetAwaitedHandoverEpoch() > 0 {
 					s.failf("the progress before the confirmations is {%v}, so a restart would end the handover", progress)
 				}

@@ -127,12 +127,16 @@ func (e *environment) putRationales(segmentNumber uint64, partNumber int, packed
 // putRationalePart keeps the earlier parts, because they may hold texts that the disk has since lost.
 func (e *environment) putRationalePart(segmentNumber uint64, firstPartNumber int, suffix string, packed []byte) (int, error) {
 	partNumber, isStored, err := e.findRationalePart(segmentNumber, firstPartNumber, suffix, packed)
-	key := formatRationaleKey(e.Log.ID, segmentNumber, partNumber, suffix)
 	if err == nil && !isStored {
-		err = e.uploadIfRetained(segmentNumber, func() error { return e.Bucket.Put(key, packed) })
-		e.partWriteCount.Add(1)
+		err = e.uploadRationalePart(segmentNumber, partNumber, suffix, packed)
 	}
 	return partNumber, err
+}
+
+func (e *environment) uploadRationalePart(segmentNumber uint64, partNumber int, suffix string, packed []byte) error {
+	defer e.partWriteCount.Add(1)
+	key := formatRationaleKey(e.Log.ID, segmentNumber, partNumber, suffix)
+	return e.uploadIfRetained(segmentNumber, func() error { return e.Bucket.Put(key, packed) })
 }
 
 // findRationalePart returns the first part, from firstPartNumber on, that is absent or equal to packed.
@@ -163,16 +167,21 @@ func (e *environment) formatSetSuffix(set pb.RationaleSet) string {
 }
 
 // putRestoredPart adds a part of segment number to RATIONALE_SET_RESTORED, unless one of custodySets has it.
-func (e *environment) putRestoredPart(number uint64, packed []byte) error {
+// isUploaded is also set after a failed upload, which may have taken effect.
+func (e *environment) putRestoredPart(number uint64, packed []byte) (isUploaded bool, err error) {
 	for _, ownSuffix := range []string{e.formatOwnSuffix(), ""} {
 		if _, isStored, err := e.findRationalePart(number, 0, ownSuffix, packed); isStored || err != nil {
-			return err
+			return false, err
 		}
 	}
 	e.restoredSetMutex.Lock()
 	defer e.restoredSetMutex.Unlock()
-	_, err := e.putRationalePart(number, 0, e.formatSetSuffix(pb.RationaleSet_RATIONALE_SET_RESTORED), packed)
-	return err
+	suffix := e.formatSetSuffix(pb.RationaleSet_RATIONALE_SET_RESTORED)
+	partNumber, isStored, err := e.findRationalePart(number, 0, suffix, packed)
+	if isStored || err != nil {
+		return false, err
+	}
+	return true, e.uploadRationalePart(number, partNumber, suffix, packed)
 }
 
 // ListRationaleSegments returns the numbers of the sealed segments that can hold the rationales of an entry.

@@ -38,6 +38,7 @@ type rationaleHandover struct {
 	position, spooled, archived copyPosition
 	// textOffset is the text_offset of the next request.
 	textOffset uint64
+	probe      partProbe
 
 	isStarted, isBusy, isFinished, isOverdue bool
 	// isInJob is set during this validator's own reads and uploads, which are no silence of the peer.
@@ -209,13 +210,14 @@ func (h *rationaleHandover) copyPart(request *pb.SegmentReadRequest, expectsPart
 		}
 		h.extendIdleDeadline()
 		h.isInJob = true
+		latest := h.probe.latest
 		var err error
 		h.env.Scheduler.RunJob(runloop.PoolArchive, func() {
 			if expectsPart && len(packed) > 0 {
-				err = h.env.putRestoredPart(request.GetNumber(), packed)
+				latest, err = h.env.putCopiedPart(latest, request.GetNumber(), packed)
 			}
 		}, func() {
-			if err != nil {
+			if h.probe.latest = latest; err != nil {
 				h.resumeAfter(retryDelay)
 				return
 			}

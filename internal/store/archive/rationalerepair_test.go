@@ -9,6 +9,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
@@ -73,6 +74,32 @@ func TestShardsOfAnAbsentAuthorAreRepairedFromOtherHolders(t *testing.T) {
 	v.eraseHistory(0)
 	v.advanceFor(time.Minute)
 	v.checkRationales()
+}
+
+func TestLiarCannotChangeTheRedactionsEndOfDerivedShards(t *testing.T) {
+	t.Parallel()
+	for _, forgedEnd := range []uint64{0, 1 << 40} {
+		v := newDispersedCluster(t, 7)
+		v.cluster.fixture.Log.ByzantineCount = 2
+		_, entries := v.cluster.getModel()
+		v.redactEntries(entries[0])
+		v.advanceFor(time.Minute)
+		liar := v.services[1].env
+		shards, _, err := liar.readPage(0, 0)
+		if require.NoError(t, err); len(shards) != 1 || shards[0].GetRedactionsEndIndex() == 0 {
+			t.Fatalf("the page has the shards %v, expected one that reflects the redaction", shards)
+		}
+		expectedEnd := shards[0].GetRedactionsEndIndex()
+		shards[0].RedactionsEndIndex, shards[0].FirstAttemptHeight = forgedEnd, 1<<40
+		require.NoError(t, liar.Bucket.Put(liar.formatPageKey(0, 0), signing.Marshal(&pb.RationalePage{Shards: shards})))
+		v.silentPeers.Add(0)
+		v.eraseHistory(2)
+		v.advanceFor(time.Minute)
+		derived, _, err := v.services[2].env.readPage(0, 0)
+		if require.NoError(t, err); len(derived) != 1 || derived[0].GetRedactionsEndIndex() != expectedEnd {
+			t.Errorf("with forgedEnd = %d, the derived shards are %v, expected one with redactions_end_index %d", forgedEnd, derived, expectedEnd)
+		}
+	}
 }
 
 func TestUnconfirmedPartIsRestoredWhenASilentHolderReturns(t *testing.T) {

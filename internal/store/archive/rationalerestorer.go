@@ -143,8 +143,23 @@ type heldPart struct {
 	shards    map[uint32]*pb.Shard
 	holders   validatorset.Set
 	isDecoded bool
-	// redactionsEnd is the lowest redactions_end_index among the holders, so a liar cannot raise it.
-	redactionsEnd uint64
+	// redactionsEnds has the highest redactions_end_index of each holder.
+	redactionsEnds map[int]uint64
+}
+
+// getConfirmedRedactionsEnd returns the highest redactions_end_index that a correct holder is certain to have reached.
+// A higher value could expose a redacted text, and a lower one makes isShardWithheld true for the derived shard.
+func (r *rationaleRestoration) getConfirmedRedactionsEnd(part *heldPart) uint64 {
+	endIndex, sorted := part.redactionsEnds[r.env.Self], slices.Sorted(maps.Values(part.redactionsEnds))
+	if rank := len(sorted) - 1 - r.env.Log.ByzantineCount; rank >= 0 {
+		return max(endIndex, sorted[rank])
+	}
+	return endIndex
+}
+
+// isDisputed reports whether more answers could raise the redactions_end_index of the shard that is derived from part.
+func (r *rationaleRestoration) isDisputed(part *heldPart) bool {
+	return r.custodian != r.env.Self && !part.isDecoded && slices.Max(slices.Collect(maps.Values(part.redactionsEnds))) > r.getConfirmedRedactionsEnd(part)
 }
 
 // isConfirmed reports whether a correct validator has received the part from a custodian.
@@ -163,7 +178,7 @@ func (r *rationaleRestoration) listParts() (parts []*heldPart) {
 	return parts
 }
 
-// requestPage needs the answers of all but t validators. It waits for the others only while a part lacks shards,
+// requestPage needs the answers of all but t validators. It waits for the others only while a part lacks shards or is disputed,
 // or the next page is unconfirmed.
 func (r *rationaleRestoration) requestPage(pageNumber uint64) {
 	request := &pb.SegmentReadRequest{RequestId: r.fetcher.allocateRequestID(), Number: r.segment.GetNumber(), RationaleSet: pb.RationaleSet_RATIONALE_SET_HELD, Offset: pageNumber}
@@ -191,7 +206,7 @@ func (r *rationaleRestoration) requestPage(pageNumber uint64) {
 					r.env.Scheduler.RunAfter(retryDelay, endRequest)
 				}
 			}
-			if report(true); answerCount >= minAnswerCount && !needsAnswers() {
+			if report(true); answerCount >= minAnswerCount && !needsAnswers() && !slices.ContainsFunc(r.listParts(), r.isDisputed) {
 				endRequest()
 			}
 		},
@@ -225,9 +240,9 @@ func (r *rationaleRestoration) addShards(holder int, shards []*pb.RationaleShard
 		shardCount := getRationaleShardCount(r.segment, shard)
 		key := fmt.Sprintf("%x-%d", shard.GetEncoding().GetShardRoot(), shardCount)
 		if r.parts[key] == nil {
-			r.parts[key] = &heldPart{shardCount: shardCount, encoding: copyEncoding(shard.GetEncoding()), shards: map[uint32]*pb.Shard{}, redactionsEnd: shard.GetRedactionsEndIndex()}
+			r.parts[key] = &heldPart{shardCount: shardCount, encoding: copyEncoding(shard.GetEncoding()), shards: map[uint32]*pb.Shard{}, redactionsEnds: map[int]uint64{}}
 		}
-		r.parts[key].redactionsEnd = min(r.parts[key].redactionsEnd, shard.GetRedactionsEndIndex())
+		r.parts[key].redactionsEnds[holder] = max(r.parts[key].redactionsEnds[holder], shard.GetRedactionsEndIndex())
 		r.parts[key].holders.Add(holder)
 		r.parts[key].shards[shard.GetShard().GetIndex()] = shard.GetShard()
 		r.packedBytes[holder] += shard.GetEncoding().GetPackedSize()
@@ -252,10 +267,10 @@ func (r *rationaleRestoration) storeParts(pageNumber uint64) error {
 			continue
 		}
 		if r.custodian == r.env.Self {
-			err = r.env.putRestoredPart(r.segment.GetNumber(), packed)
+			_, err = r.env.putRestoredPart(r.segment.GetNumber(), packed)
 		} else {
 			err = r.env.extendPage(r.segment, pageNumber, []*pb.RationaleShard{{
-				Custodian: r.env.Log.Validators[r.custodian].GetName(), Encoding: part.encoding, Shard: shard, RedactionsEndIndex: part.redactionsEnd, ShardCount: part.shardCount,
+				Custodian: r.env.Log.Validators[r.custodian].GetName(), Encoding: part.encoding, Shard: shard, RedactionsEndIndex: r.getConfirmedRedactionsEnd(part), ShardCount: part.shardCount,
 				FirstAttemptHeight: findFirstAttemptHeight(packed),
 			}})
 		}

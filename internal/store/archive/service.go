@@ -215,7 +215,9 @@ func (s *Service) awaitsHandover() bool {
 }
 
 // awaitsDispersal includes a probe after the confirmations, because holders also confirm the empty segments of a lost object store.
-func (s *Service) awaitsDispersal() bool { return s.dispersal.isAwaited || s.reconciler.awaitsProbe() }
+func (s *Service) awaitsDispersal() bool {
+	return s.dispersal.isAwaited || s.reconciler.awaitsProbe() || slices.ContainsFunc(s.handovers, (*rationaleHandover).awaitsProbe)
+}
 
 // SetCatalog publishes the ledger's catalog, which the caller must not modify. It is safe for concurrent use.
 func (s *Service) SetCatalog(catalog Catalog) { s.env.catalog.Store(&catalog) }
@@ -256,11 +258,15 @@ func (s *Service) Advance(state State) {
 	s.collector.collectShards()
 	for _, handover := range s.handovers {
 		handover.continueHandover()
+		handover.probeLatestPart(s.reconciler.onLoss)
 	}
 	if !s.awaitsHandover() { // Each copied part would restart the collection.
 		wasAwaited := s.dispersal.isAwaited
 		if s.dispersal.pollHolders(); wasAwaited && !s.dispersal.isAwaited {
 			s.reconciler.requestProbe()
+			for _, handover := range s.handovers {
+				handover.probe.isRequested = true
+			}
 		}
 	}
 	s.units.backfillChildren()
