@@ -134,7 +134,7 @@ func (c *Core) isEpochWitness() bool {
 func (c *Core) isWatermarkReached() bool {
 	r := &c.recovery
 	if _, err := c.CheckWatermark(); err != nil {
-		return false
+		return c.isLastVoteUncertified()
 	}
 	hasRecoveredSigner := r.recovered.Count() >= c.getBlockingCount()
 	if r.watermark.Local == RecordEpochsOnly {
@@ -145,6 +145,14 @@ func (c *Core) isWatermarkReached() bool {
 	}
 	hasHonestRecoveredPeer := r.recovered.Count() > c.committee.GetFaultTolerance()
 	return hasHonestRecoveredPeer || !r.watermark.IsIncomplete && !c.isAwaitingAbsentPeers()
+}
+
+// isLastVoteUncertified reports that the watermark is one block ahead of all disks, because of a vote that no quorum shared.
+// The witnesses would otherwise include an honest signer. The others first get time to certify that block without the replica.
+func (c *Core) isLastVoteUncertified() bool {
+	r := &c.recovery
+	return c.getCertifiedHeight()+1 == r.watermark.Height && !r.watermark.IsIncomplete && c.haveAllReplied() &&
+		r.witnesses.Count() >= c.getBlockingCount() && c.checkDeadline(r.repliedAt+c.timers.stable/2)
 }
 
 // isAwaitingAbsentPeers delays a start with RecordAssumed while a validator is absent.
