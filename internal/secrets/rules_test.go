@@ -178,3 +178,14 @@ func TestReferenceToAStackPasswordIsNoFinding(t *testing.T) {
 	checkFindings(t, true, prefix+"my.Password17", prefix+"$ummer2026;", prefix+"/k7Qx9-w2", prefix+"correct/horse", `ParameterKey="DBPassword",ParameterValue=hunter22`,
 		"- ParameterKey: 'DBPassword'\n  ParameterValue: swordfish", `{ParameterKey: "DBPassword", ParameterValue: hunter22}`, "ParameterKey=SecretNameForDBPassword,ParameterValue=k7Qx9w2Lp")
 }
+
+func TestOnlyAnUnquotedStackPasswordIsAnExpression(t *testing.T) {
+	for value, isSecret := range map[string]bool{
+		`"Acme.SuperSecret"`: true, `"Winter.Compass"`: true, `"get_secret(name)"`: true, `"$UMMER2026"`: true, `"YOUR_PASSWORD_k7Qx9"`: true,
+		`config.db_password`: false, `get_password()`: false, `get_secret(name)`: false, `sys.argv[1]`: false, `"YOUR_PASSWORD_HERE"`: false,
+		`"REPLACE_WITH_PASSWORD"`: false, `"#{DbPassword}#"`: false, `"$DB_PASSWORD_V2"`: false, `"__DB2_PASSWORD__"`: false,
+	} {
+		checkFindings(t, isSecret, `{"ParameterKey": "DBPassword", "ParameterValue": `+value+`}`)
+	}
+	checkFindings(t, false, `{"ParameterKey": "SecretNameForDBPassword", "ParameterValue": "orders-db-password"}`)
+}
