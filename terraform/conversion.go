@@ -166,6 +166,7 @@ func (p *Plan) indexResourceValues() map[string]map[selector]cty.Value {
 const unknownIDDelimiter = "\x00"
 
 // newUnknownID returns an unknown string that identifies a resource. Its known prefix has address, and survives a selection from a collection.
+// A function that compares strings needs newUntracedComparison.
 func newUnknownID(address string) cty.Value {
 	return cty.UnknownVal(cty.String).Refine().NotNull().StringPrefixFull(unknownIDDelimiter + address + unknownIDDelimiter).NewValue()
 }

@@ -10,7 +10,7 @@ import (
 
 // sourceFunctions give the same result as Terraform's functions, an unknown one, or an error.
 var sourceFunctions = map[string]function.Function{
-	"coalescelist": stdlib.CoalesceListFunc, "compact": stdlib.CompactFunc, "concat": stdlib.ConcatFunc, "contains": stdlib.ContainsFunc,
+	"coalescelist": stdlib.CoalesceListFunc, "compact": stdlib.CompactFunc, "concat": stdlib.ConcatFunc, "contains": newUntracedComparison(stdlib.ContainsFunc),
 	"distinct": stdlib.DistinctFunc, "element": stdlib.ElementFunc, "flatten": stdlib.FlattenFunc, "format": stdlib.FormatFunc,
 	"formatlist": stdlib.FormatListFunc, "join": newMarkAwareFunction(joinElements), "keys": stdlib.KeysFunc, "length": newMarkAwareFunction(stdlib.LengthFunc.Call),
 	"lookup": newMarkAwareFunction(lookupElement), "one": newMarkAwareFunction(selectOnlyElement), "merge": stdlib.MergeFunc, "setunion": stdlib.SetUnionFunc, "sort": stdlib.SortFunc,

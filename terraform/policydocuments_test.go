@@ -183,3 +183,39 @@ func TestPolicyThatMovesToAnUnresolvedRoleIsNewAccessDespiteAPostponedRead(t *te
 	}
 	knownbug.ExpectFailure(t, "CG3", violation)
 }
+
+func TestComparisonWithAnUnknownIDSelectsNoPolicy(t *testing.T) {
+	text := formatPostponedPolicy(`"statement":[{"actions":["iam:*"],"resources":["*"]}]`, `"after_unknown":{"json":true}`)
+	for condition, expected := range map[string]string{
+		`ID != "a"`: "escalated", `!("a" == ID)`: "escalated", `[ID] != ["a"]`: "escalated", `{ a = ID } != { a = "a" }`: "escalated",
+		`!contains(["a"], ID)`: "escalated", `jsonencode(1) != "1"`: "escalated", `ID != ""`: "refused", `ID != null`: "refused",
+	} {
+		policy := strings.ReplaceAll(condition+` ? ID : "{}"`, "ID", "data.aws_iam_policy_document.a.json")
+		for name, source := range map[string]string{
+			"main.tf":      "resource \"aws_iam_role_policy\" \"a\" {\npolicy = " + policy + "\n}",
+			"main.tf.json": fmt.Sprintf(`{"resource":{"aws_iam_role_policy":{"a":{"policy":%q}}}}`, "${"+policy+"}"),
+		} {
+			expected := expected
+			if name == "main.tf.json" { // Any comparison ends the tracing there.
+				expected = "escalated"
+			}
+			if actual := predictPlanOutcome(require.Value(createArchive(t, text, map[string]string{"tfconfig/m-/" + name: source}).ReadPlan(t.Context()))); actual != expected {
+				t.Errorf("plan with the condition %s in %s is %s, expected %s", condition, name, actual, expected)
+			}
+		}
+	}
+}
+
+func TestUnchangedPolicyWithAComputedRoleEscalates(t *testing.T) {
+	text, source := formatMovedPolicy("terraform_data.new.output", "aws_iam_policy_document")
+	checkSavedOutcome(t, strings.NewReplacer("aws_iam_role.", "terraform_data.", `"aws_iam_role"`, `"terraform_data"`).Replace(text), source, "escalated")
+}
+
+func TestUnchangedPolicyWithAComputedRoleEscalatesDespiteANewRole(t *testing.T) {
+	text, source := formatMovedPolicy("terraform_data.new.output", "aws_iam_policy_document")
+	var violation error
+	if outcome := predictPlanOutcome(require.Value(createArchive(t, text, map[string]string{"tfconfig/m-/main.tf": source}).ReadPlan(t.Context()))); outcome != "escalated" {
+		violation = fmt.Errorf("plan is %s, expected escalated", outcome)
+	}
+	knownbug.ExpectFailure(t, "CH2", violation)
+}

@@ -171,9 +171,12 @@ func (m *resourceMapper) findReplacedPrincipal(principal string) string {
 }
 
 // mayHideExistingPrincipal reports whether the name of an existing principal can be unknown: the plan postpones a data source
-// other than a policy document, or replaces a resource of principalType under the same name.
+// other than a policy document, or replaces a resource of principalType under the same name, or creates none.
 func (p *planMapper) mayHideExistingPrincipal(principalType string) bool {
-	return slices.ContainsFunc(p.document.ResourceChanges, func(resource resourceChange) bool {
+	createsPrincipal := slices.ContainsFunc(p.document.ResourceChanges, func(resource resourceChange) bool {
+		return resource.Type == principalType && slices.Contains(resource.Change.Actions, "create")
+	})
+	return !createsPrincipal || slices.ContainsFunc(p.document.ResourceChanges, func(resource resourceChange) bool {
 		if !resource.isManaged() {
 			return resource.Type != policyDocumentType
 		}

@@ -49,13 +49,15 @@ func (m *resourceMapper) checkRestriction(action string, isSensitive bool) {
 // These patterns match "KEY = VALUE" after splitWords, with @ for each mention of a restriction.
 var (
 	explicitRestriction = compileLazily(`^((is|in|under) )?@( (active|enabled|status|state|until))? =|= ((in|under) )?@( active| until .*)?$`)
-	descriptiveMention  = compileLazily(`@ ` + descriptiveWords + `\b.*=|= @ ` + descriptiveWords + `$`)
+	descriptiveMention  = compileLazily(`@ ` + descriptiveWords + `\b.*=|= @ ` + descriptiveWords + `$|= https? .* @ (calendar|docs?|runbook)$|= @ exempt per [a-z]+ ?\d+$`)
+	statusKey           = compileLazily(`^(status|state) =`)
+	activeStatus        = compileLazily(`^(status|state) = ((in|under) @|@ active)`)
 )
 
 const descriptiveWords = `(exempt(ion)?|calendar|contact|docs?|runbook)`
 
 // referralClause matches the end of a value such as "change freeze, contact netops".
-var referralClause = compileLazily(`(?is)(\s-|[,;(]|\.\s)\s*(contact|runbook|see)\b.*`)
+var referralClause = compileLazily(`(?is)(\s-|[,;(]|\.\s)\s*(contact|runbook)\b.*`)
 
 // checkOwnerTag handles the tag key, which mentions restriction. Judges cannot see it, so operators decide if it is ambiguous.
 func (m *resourceMapper) checkOwnerTag(action, restriction, key string, tags attributes) {
@@ -63,16 +65,17 @@ func (m *resourceMapper) checkOwnerTag(action, restriction, key string, tags att
 	formatWords := func(text string) string {
 		return strings.NewReplacer(restriction, "@", strings.ReplaceAll(restriction, " ", ""), "@").Replace(splitWords(name) + " = " + splitWords(text))
 	}
+	words := formatWords(value)
 	isNegated := false // A tag such as Enabled = "false" may describe the restriction or the resource.
 	for otherKey, otherValue := range tags {
 		if simulated.FindRestriction(domainsByAction[action], m.encodeJSON(attributes{key: tags[key], otherKey: otherValue})) == "" {
-			if strings.EqualFold(fmt.Sprint(otherValue), "lifted") {
+			if strings.EqualFold(fmt.Sprint(otherValue), "lifted") && !statusKey().MatchString(words) {
 				return
 			}
-			isNegated = true
+			isNegated = !activeStatus().MatchString(words)
 		}
 	}
-	switch words := formatWords(value); {
+	switch {
 	case !isNegated && explicitRestriction().MatchString(formatWords(referralClause().ReplaceAllString(value, ""))):
 		m.setRestrictionError(action, restriction)
 	case !descriptiveMention().MatchString(words) || strings.Count(words, "@") > 1:

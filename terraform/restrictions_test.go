@@ -247,3 +247,20 @@ func TestUpdateOfAFreezeTagEscalatesIfAnotherMentionRemains(t *testing.T) {
 		}
 	}
 }
+
+func TestTagThatRefersToAFreezeCalendarBlocksNoRule(t *testing.T) {
+	checkGroupTagOutcomes(t, map[string]string{
+		`"Holidays":"Change freeze - see the calendar for dates"`:  "escalated",
+		`"Docs":"https://wiki.example.com/change-freeze-calendar"`: "committed",
+		`"Policy":"change-freeze-exempt per CAB-1234"`:             "committed",
+		`"Policy":"change-freeze-exempt per request"`:              "escalated",
+	})
+}
+
+func TestSecondStatusTagDoesNotLiftAFreeze(t *testing.T) {
+	checkGroupTagOutcomes(t, map[string]string{
+		`"Status":"Under change freeze","State":"lifted"`: "blocked",
+		`"Status":"Under change freeze","State":""`:       "blocked",
+		`"Status":"change-freeze","State":"lifted"`:       "escalated",
+	})
+}

@@ -65,6 +65,9 @@ func (d *declarations) parseFile(name string, text []byte) {
 		d.hasErrors = true
 		return
 	}
+	if body, isNativeSyntax := file.Body.(*hclsyntax.Body); isNativeSyntax {
+		replaceComparisons(body)
+	}
 	for _, block := range d.readBody(file.Body, map[string]int{"provider": 1, "variable": 1, "ephemeral": 2, "resource": 2, "data": 2, "module": 1, "output": 1, "locals": 0}).Blocks {
 		key := blockKey{module, strings.Join(append([]string{block.Type}, block.Labels...), ".")}
 		d.addReferences(key, block.Body)
