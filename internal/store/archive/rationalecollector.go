@@ -92,7 +92,9 @@ func newRationaleCollector(restorer *rationaleRestorer, progress *pb.ArchiveProg
 		}
 		if len(nextNumbers) > 0 {
 			cursor.nextNumber = slices.Min(nextNumbers)
-		} else {
+		}
+		// With a next_segment of 0, the sealer uploads each object again before a probe can detect a lost object store.
+		if len(nextNumbers) == 0 || progress.GetNextSegment() == 0 {
 			cursor.unrepaired = allNumbers
 		}
 		if previous := env.Log.FindEpoch(progress.GetSupplementEpoch()); previous != nil && len(previous.Validators) != len(env.Log.Validators) {

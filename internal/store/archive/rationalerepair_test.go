@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -74,6 +75,45 @@ func TestShardsOfAnAbsentAuthorAreRepairedFromOtherHolders(t *testing.T) {
 	v.eraseHistory(0)
 	v.advanceFor(time.Minute)
 	v.checkRationales()
+}
+
+func TestShardsOfAnAbsentAuthorAreRepairedIfTheSnapshotPrecedesTheFirstSeal(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, checkRepairAfterSnapshot(t, 0))
+}
+
+func TestShardsOfAnAbsentAuthorAreRepairedAfterARollbackToTheSnapshot(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "AH1", checkRepairAfterSnapshot(t, 2))
+}
+
+// checkRepairAfterSnapshot restarts a holder whose snapshot and object store have only segmentCount segments.
+func checkRepairAfterSnapshot(t *testing.T, segmentCount uint64) error {
+	v := newDispersedCluster(t, 7)
+	holder := v.cluster.nodes[1]
+	pages := holder.readBucket("page")
+	v.silentPeers.Add(0)
+	for key := range holder.readBucket("") {
+		if key >= formatSegmentPrefix(holder.fixture.Log.ID, segmentCount) {
+			require.NoError(t, holder.bucket.Delete(key))
+		}
+	}
+	v.restartServices(func(service *Service) *pb.ArchiveProgress {
+		progress := service.GetProgress()
+		if service.env.Self == 1 {
+			progress.NextSegment, progress.RationaleHeight = segmentCount, 0
+			for _, cursor := range progress.GetRationaleCursors() {
+				cursor.NextSegment = segmentCount
+			}
+		}
+		return progress
+	})
+	v.services[1].reconciler.onScrub = func(uint64) {}
+	v.advanceFor(time.Minute)
+	if actual := holder.readBucket("page"); len(pages) == 0 || !maps.Equal(actual, pages) {
+		return fmt.Errorf("%d of %d pages are repaired, and IsComplete is %t", len(actual), len(pages), v.services[1].IsComplete())
+	}
+	return nil
 }
 
 func TestLiarCannotChangeTheRedactionsEndOfDerivedShards(t *testing.T) {
