@@ -7,7 +7,7 @@ Found by a model that tested the watermarks. d22e779 has both, except for the ex
 
 **Cause.** Only votes on entries raised the watermark. A restore with all entries therefore signed heights and views a second time, against C4, and neither ordered the two chains.
 
-**Fix.** The local watermark holds the view of the last vote on entries, and the last term with any vote.
+**Fix.** The local watermark holds the view of the last vote on entries, and the last certified term.
 
 - Recovery must reach that view, so the second restore of ME2 is refused.
 - A replica votes again only after that term. The new chain thus has the later views, and only the returning validator of ME1 exits.
@@ -15,7 +15,7 @@ Found by a model that tested the watermarks. d22e779 has both, except for the ex
 **Failed.** Refusing every restore that lacks a vote: a backup of a stopped cluster became useless at the next start, which `TestBackupAndRestore` showed (O27).
 Waiting for all validators, with a sync for every vote: see [MF1 to MF5](bug-mf1-to-mf5-watermark-regressions.md).
 
-**Limit.** After a restore of more than `t` disks, a dropped term can still be used again if it preceded the upgrade, if the crash interrupted its record,
+**Limit.** After a restore of more than `t` disks, a dropped term can still be used again if it preceded the upgrade, if the crash preceded its record,
 if the quorum's signers of it have also lost their watermarks, or if its leader lies. `TestRestoreWithoutWatermarksRepeatsNoTerm` shows the third case, as an expected failure.
 
 **Tests.** `TestReturningValidatorDoesNotStopARestoredQuorum` and `TestBackupOfDroppedEmptyBlocksIsRefusedAfterAnEntry`.

@@ -118,8 +118,19 @@ func TestBackupOfDroppedEmptyBlocksIsRefusedAfterAnEntry(t *testing.T) {
 	})
 }
 
-// Node 2 misses the dropped terms, and forms a quorum with two of their signers that have lost their watermarks.
 func TestRestoreWithoutWatermarksRepeatsNoTerm(t *testing.T) {
+	runRestoreWithoutWatermarks(t, func(_ *simulation, violation error) { knownbug.ExpectFailure(t, "ME2", violation) })
+}
+
+func TestOnlyValidatorThatRecordedADroppedTermBecomesReady(t *testing.T) {
+	runRestoreWithoutWatermarks(t, func(s *simulation, _ error) {
+		knownbug.ExpectFailure(t, "MG2", s.nodes[3].process.replica.GetIngress().CheckCapacity())
+	})
+}
+
+// runRestoreWithoutWatermarks passes checkResult an error if a term is repeated.
+// Node 2 misses the dropped terms, and forms a quorum with two of their signers that have lost their watermarks.
+func runRestoreWithoutWatermarks(t *testing.T, checkResult func(*simulation, error)) {
 	runWithoutHeal(t, func(s *simulation) {
 		s.createCluster(committee{validatorCount: 4})
 		watermarks := s.startWithLocalWatermarks(nil)
@@ -140,6 +151,6 @@ func TestRestoreWithoutWatermarksRepeatsNoTerm(t *testing.T) {
 		}
 		applyFault(s.nodes[2:], (*node).start, nil)
 		s.requireEntryAfterRestore()
-		knownbug.ExpectFailure(t, "ME2", violation)
+		checkResult(s, violation)
 	})
 }

@@ -20,16 +20,16 @@ func (p VotePosition) getTerm() uint64 { return p[1] }
 func (p VotePosition) getCertifiedView() view { return view{term: p[2], round: p[3]} }
 
 // GetVotePositions returns the position of the vote that waits for p as entryVote, if its checkpoint has more entries
-// than its parent's or ends the epoch. lastVote has only the epoch and term of any vote. Otherwise they are zero.
+// than its parent's or ends the epoch. lastVote has only the epoch and the last certified term. It is zero for the votes
+// before firstCheckpointRound, so that a term's first vote on entries waits for one write of the watermark instead of two.
 func (p Persist) GetVotePositions() (entryVote, lastVote VotePosition) {
-	if p.VotedCheckpoint == nil {
-		return entryVote, lastVote
+	parent, voted := p.State.GetCertificates().GetHighestCertificate().GetHeader(), getView(p.State.GetVotedView())
+	isNewCheckpoint := voted.round >= firstCheckpointRound
+	if isNewCheckpoint || p.VotedCheckpoint == nil {
+		lastVote = newVotePosition(p.State.GetEpoch(), parent.GetTerm(), view{})
 	}
-	parent := p.State.GetCertificates().GetHighestCertificate().GetHeader()
-	lastVote = newVotePosition(p.State.GetEpoch(), p.State.GetVotedView().GetTerm(), view{})
-	isNewCheckpoint := p.State.GetVotedView().GetRound() >= firstCheckpointRound
 	if isNewCheckpoint && p.VotedCheckpoint.GetLogSize() > parent.GetCheckpoint().GetLogSize() || p.VotedCheckpoint.GetEpochEnd() != nil {
-		entryVote = newVotePosition(lastVote.getEpoch(), lastVote.getTerm(), getView(parent))
+		entryVote = newVotePosition(p.State.GetEpoch(), voted.term, getView(parent))
 	}
 	return entryVote, lastVote
 }

@@ -6,7 +6,7 @@ import "fmt"
 type Watermark struct {
 	// Height is that of a checkpoint that the replica has signed or served. The block below it is finalized.
 	Height uint64
-	// EntryVote is the replica's last vote on new entries or on the end of an epoch, and LastVote has the last recorded term in which it voted.
+	// EntryVote is the replica's last vote on new entries or on the end of an epoch, and LastVote has the last certified term that it recorded.
 	EntryVote, LastVote VotePosition
 	// IsIncomplete means that a record which may have a greater height has not been read.
 	IsIncomplete bool
