@@ -158,3 +158,14 @@ func TestJudgeTimeoutsOfAReturningZoneEscalateNoBacklog(t *testing.T) {
 	h.queueVote(zone, h.requirePending(id).ID, newEndorsement(""))
 	h.requireDecision(h.executeBlock(10), committed, 0)
 }
+
+func TestGracePeriodCoversAJudgeCallOfTheReturningLineage(t *testing.T) {
+	h := newHarness(t)
+	id := h.startBacklog(ballot.Statement{Stored: true})
+	h.reportUnusable(lastLineage)
+	h.reportUnusable(validatorset.Set{})
+	h.queueVote(lastLineage.Intersect(newSpan(0, 32)), id, newAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUSTIFICATION_FAILED))
+	h.runFor(outageGraceMs + h.Log.Parameters.GetJudgeTimeoutMs() - 1_000)
+	h.requirePending(id)
+	h.requireDecision(h.runFor(2_000), escalated, pb.EscalationReason_ESCALATION_REASON_LINEAGE_MINIMUM)
+}

@@ -200,10 +200,14 @@ func (l *Ledger) executeBlock(header *pb.BlockHeader, batch *Batch) *Result {
 // applyBlock changes all state except the checkpoint.
 func (l *Ledger) applyBlock(header *pb.BlockHeader, batch *Batch) *Result {
 	result := &Result{}
+	hadVersion3Rules := l.hasVersion3Rules()
 	l.header, l.result = header, result
 
 	previousTimeMs, previousSteadyMs := l.timeMs, l.steadyMs
 	l.advanceTime(batch)
+	if !hadVersion3Rules && l.hasVersion3Rules() {
+		l.markVotingChanged() // irrelevantCount, which snapshots omit, holds only for the rules that computed it.
+	}
 	l.applyActions(batch)
 	l.updateOutages(l.timeMs - previousTimeMs)
 	// The steps above change a pending proposal only together with an entry or a closed attempt.
