@@ -12,4 +12,4 @@ Found by a model that tested the fix of LE4.
 
 **Cost.** Blocks of version 3. After an outage, a case on which the judges hang escalates two timeouts later.
 
-**Open.** The reproduction still escalates 3 of its 10 proposals. Outside those 10 s, one timeout still ends the extension: `TestOneJudgeTimeoutDoesNotEscalateABacklog` is an expected failure. A retry notice for it would delay every escalation that hanging judges cause, and was not tried.
+**Open.** The reproduction passes only with [a longer period](bug-lg1-slow-returning-lineage-escalates-backlog.md). Outside that period, one timeout still ends the extension: `TestOneJudgeTimeoutDoesNotEscalateABacklog` is an expected failure. A retry notice for it would delay every escalation that hanging judges cause, and was not tried.

@@ -6,8 +6,8 @@ Found by a model that tested the fix of [LF5](bug-lf5-returning-lineage-escalate
 
 **Cause.** At most `f` outstanding validators counted as a backlog for only 10 s.
 
-**Fix.** That period, which also applies to [LE4](bug-le4-zone-partition-escalates-backlog.md) and [LF1](bug-lf1-judge-timeouts-escalate-backlog.md), is longer by `judge_timeout_ms`. It stays bounded, since those validators may be liars.
+**Fix.** That period, which also applies to [LE4](bug-le4-zone-partition-escalates-backlog.md) and [LF1](bug-lf1-judge-timeouts-escalate-backlog.md), is longer by twice `judge_timeout_ms`. Once did not suffice, because a validator first awaits one trial call. It stays bounded, since those validators may be liars.
 
 **Test.** `TestGracePeriodCoversAJudgeCallOfTheReturningLineage`.
 
-**Cost.** Blocks of version 3. After an outage, liars or stopped validators can delay an escalation by 100 s with the defaults.
+**Cost.** Blocks of version 3. After an outage, liars or stopped validators can delay an escalation by 190 s with the defaults.

@@ -71,7 +71,8 @@ func (l *Ledger) buildTally(p *proposal) policy.Tally {
 
 func (l *Ledger) evaluateVotes(p *proposal) {
 	if l.hasVersion3Rules() && (len(l.listAwaitedLineages(p.domain)) > 0 || l.isPastDeadline(p) && !l.isVoteClockRunning(p.domain)) {
-		p.graceEndMs = p.domain.voteMs + outageGraceMs + l.log.Parameters.GetJudgeTimeoutMs()
+		// After errors, a validator awaits one trial call of its agent before it sends the backlog.
+		p.graceEndMs = p.domain.voteMs + outageGraceMs + 2*l.log.Parameters.GetJudgeTimeoutMs()
 	}
 	tally := l.buildTally(p)
 	if result := p.domain.Rule.EvaluateTally(tally); result.Outcome != pb.Outcome_OUTCOME_UNSPECIFIED {

@@ -165,7 +165,7 @@ func TestGracePeriodCoversAJudgeCallOfTheReturningLineage(t *testing.T) {
 	h.reportUnusable(lastLineage)
 	h.reportUnusable(validatorset.Set{})
 	h.queueVote(lastLineage.Intersect(newSpan(0, 32)), id, newAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUSTIFICATION_FAILED))
-	h.runFor(outageGraceMs + h.Log.Parameters.GetJudgeTimeoutMs() - 1_000)
+	h.runFor(outageGraceMs + 2*h.Log.Parameters.GetJudgeTimeoutMs() - 1_000)
 	h.requirePending(id)
-	h.requireDecision(h.runFor(2_000), escalated, pb.EscalationReason_ESCALATION_REASON_LINEAGE_MINIMUM)
+	h.requireDecision(h.runFor(1_000), escalated, pb.EscalationReason_ESCALATION_REASON_LINEAGE_MINIMUM)
 }
