@@ -32,14 +32,16 @@ func (r *reconciler) probeBucket(stored numberRange) {
 			if lastErr == nil || isLoss(lastErr) {
 				r.probedNumber = probed.end - 1
 			}
+			if lastErr == nil && errors.Is(firstErr, errUnreadable) {
+				r.deferSegment(probed.first)
+				firstErr = nil
+			}
 			err := errors.Join(firstErr, lastErr)
 			if r.unreadable = (numberRange{}); errors.Is(err, errUnreadable) {
 				r.unreadable = stored
 			}
 			if isLoss(err) {
-				r.env.Logger.Error("the object store has lost data; checking all objects", "error", err)
-				r.addUnverified(stored)
-				r.onLoss()
+				r.reportLoss(stored, err)
 			}
 			if r.unreadable.isEmpty() { // onLoss depends on awaitsProbe.
 				r.finishedProbeCount = r.startedProbeCount
@@ -48,6 +50,26 @@ func (r *reconciler) probeBucket(stored numberRange) {
 			r.probeAt = max(r.probeAt, r.env.Scheduler.GetElapsed()+retryDelay)
 			r.resumeAfter(0)
 		})
+	})
+}
+
+func (r *reconciler) reportLoss(stored numberRange, cause error) {
+	r.env.Logger.Error("the object store has lost data; checking all objects", "error", cause)
+	r.addUnverified(stored)
+	r.onLoss()
+}
+
+// probeSweptSegments checks the first object of a finished sweep again, because probeBucket skips the range of getUnverified.
+func (r *reconciler) probeSweptSegments(stored numberRange) {
+	swept := r.swept
+	r.swept = numberRange{}
+	r.inspectObject(swept.first, r.checkTrailer, func(_ *pb.Segment, err error) {
+		if isLoss(err) && r.env.isRetained(swept.first) {
+			r.reportLoss(stored, err)
+		} else if err != nil {
+			r.addUnverified(swept)
+		}
+		r.resumeAfter(0)
 	})
 }
 

@@ -60,6 +60,8 @@ type reconciler struct {
 	// so that one segment that cannot be restored does not hold up the others.
 	unverified, deferred numberRange
 	retryAt              time.Duration
+	// swept extends from the lowest object that the current sweep has verified or rebuilt to the highest.
+	swept numberRange
 	// corrupt holds the objects that the scrub has found corrupt, in the order of their next check at recheckAt.
 	// Only a rebuild or a read of the whole object removes one.
 	corrupt           []uint64
@@ -133,6 +135,8 @@ func (r *reconciler) reconcileObjects() {
 		r.probeBucket(stored)
 	case !r.unverified.isEmpty():
 		r.sweepSegment(r.unverified.first)
+	case !r.swept.isEmpty():
+		r.probeSweptSegments(stored)
 	case !r.deferred.isEmpty() && now >= r.retryAt:
 		r.unverified, r.deferred = r.deferred, numberRange{}
 		r.resumeAfter(0)
@@ -221,6 +225,7 @@ func (r *reconciler) sweepSegment(number uint64) {
 			r.unverified.first++
 		}
 		if err == nil {
+			r.swept = r.swept.join(numberRange{number, number + 1})
 			r.resumeAfter(checkPause)
 			return
 		}
