@@ -93,3 +93,20 @@ func TestFinishedHandoverStaysFinishedAfterTheSuccessorIsReplaced(t *testing.T) 
 	})
 	knownbug.ExpectFailure(t, "AE6", violation)
 }
+
+func TestFinishedHandoverStaysFinishedAfterTheSuccessorRestarts(t *testing.T) {
+	var violation error
+	runScenario(t, func(s *simulation) {
+		successor := s.startClusterWithRationales(4, 1)[0]
+		s.operator.changeMembership([]*node{successor}, s.nodes[:1])
+		s.runUntilHandedOver()
+		s.nodes[0].retire()
+		successor.stop()
+		successor.start()
+		s.runFor(time.Minute)
+		if names := successor.getArchiveStatus().GetUnfinishedHandovers(); len(names) > 0 {
+			violation = fmt.Errorf("unfinished_handovers is %q", names)
+		}
+	})
+	knownbug.ExpectFailure(t, "AG2", violation)
+}

@@ -1,0 +1,57 @@
+package archive
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestUnreadableFirstObjectCountsAlone(t *testing.T) {
+	t.Parallel()
+	v := newDispersedCluster(t, 4)
+	service := v.services[0]
+	service.env.Bucket, service.reconciler.scrubAt = unreadableObjectBucket{service.env.Bucket, service.env.formatOwnKey(service.env.getCatalog()[0])}, time.Hour
+	if v.advanceFor(2 * maxProbeInterval); service.GetStatus().GetMissingSegments() != 1 {
+		t.Errorf("the status is {%v}, expected one missing segment", service.GetStatus())
+	}
+}
+
+// putHookBucket calls beforePut before each upload, which fails with its error.
+type putHookBucket struct {
+	Bucket
+	beforePut func(key string) error
+}
+
+func (b putHookBucket) Put(key string, data []byte) error {
+	if err := b.beforePut(key); err != nil {
+		return err
+	}
+	return b.Bucket.Put(key, data)
+}
+
+func TestLossDuringARebuildWithADeferredSegmentIsRepaired(t *testing.T) {
+	t.Parallel()
+	v := newDispersedCluster(t, 4)
+	holder, env := v.cluster.nodes[1], v.services[1].env
+	expected, isLostAgain := holder.readBucket("-shard-"), false
+	keys := slices.Sorted(maps.Keys(expected))
+	v.services[1].reconciler.scrubAt = time.Hour
+	env.Bucket = putHookBucket{env.Bucket, func(key string) error {
+		switch {
+		case isLostAgain:
+		case key == keys[0]:
+			return errors.New("503 SlowDown")
+		case key == keys[len(keys)-1]:
+			isLostAgain = true
+			holder.eraseBucket()
+		}
+		return nil
+	}}
+	holder.eraseBucket()
+	v.advanceFor(time.Minute)
+	if actual := holder.readBucket("-shard-"); !isLostAgain || !maps.Equal(actual, expected) {
+		t.Errorf("%d of %d objects are rebuilt, and isLostAgain is %t", len(actual), len(expected), isLostAgain)
+	}
+}
