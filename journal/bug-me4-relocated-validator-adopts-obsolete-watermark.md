@@ -5,6 +5,6 @@ Found by a model that tested the fix of [MD2](bug-md2-shared-watermark-directory
 - **Cause.** The old record names no owner, and each validator that was new to the directory copied it.
 - **Fix.** A validator without a data directory or a first-start marker does not copy it if another record in the directory is higher. Its watermark counts as lost.
 - **Failed.** Refusing it on either condition alone discarded validators' own records ([MF3, MF5](bug-mf1-to-mf5-watermark-regressions.md)).
-- **Open.** A validator that is relocated with a backup, or beside owners that have not voted since the upgrade, still copies it. With a backup of version 2, it has the same files as one that always shared the directory.
-- **Test.** `TestRelocatedValidatorAdoptsNoRecordOfAnEarlierRelease`, with an expected failure for the backup.
+- **Open.** A validator that is relocated with a backup, or beside owners that have not voted since the upgrade (MG4), still copies it. With a backup of version 2, it has the same files as one that always shared the directory.
+- **Test.** `TestRelocatedValidatorAdoptsNoRecordOfAnEarlierRelease`, with expected failures for both.
 - **Cost.** A validator that is upgraded late in a shared directory, and with an empty disk, needs witnesses.

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"testing"
+	"time"
 
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -15,6 +16,21 @@ func TestTermIsRecordedWithItsFirstCheckpointOrAtItsEnd(t *testing.T) {
 		state := &pb.SafetyState{Epoch: 1, VotedView: view{7, test.round}.encode(), Certificates: &pb.CertificateSet{HighestCertificate: highest}}
 		if _, lastVote := (Persist{State: state, VotedCheckpoint: test.voted}).GetVotePositions(); lastVote.getTerm() != test.expectedTerm {
 			t.Errorf("%+v: lastVote has term %d", test, lastVote.getTerm())
+		}
+	}
+}
+
+// Validator 3 is absent. A vote on the end of an epoch has the height that all disks have reached.
+func TestWitnessesOutweighOnlyAVoteThatIsOneBlockAhead(t *testing.T) {
+	for _, test := range []struct {
+		height, round uint64
+		isRecovered   bool
+	}{{11, 6, true}, {10, 6, true}, {12, 7, false}, {10, 7, false}} {
+		cores := runRecovery([]recoveryRole{{hasSigned: true}, {}, {}, {isAbsent: true}}, 0, false)
+		cores[0].highest.certificate = &pb.QuorumCertificate{Header: &pb.BlockHeader{Height: 10, Round: 5}}
+		cores[0].SetWatermark(Watermark{Height: test.height, EntryVote: newVotePosition(cores[0].committee.Epoch, 0, view{round: test.round})})
+		if deliverRecoveryReplies(24*time.Hour, cores[0], cores); cores[0].recovery.isComplete != test.isRecovered {
+			t.Errorf("%+v: isComplete is %t", test, cores[0].recovery.isComplete)
 		}
 	}
 }

@@ -147,11 +147,14 @@ func (c *Core) isWatermarkReached() bool {
 	return hasHonestRecoveredPeer || !r.watermark.IsIncomplete && !c.isAwaitingAbsentPeers()
 }
 
-// isLastVoteUncertified reports that the watermark is one block ahead of all disks, because of a vote that no quorum shared.
+// isLastVoteUncertified reports that the watermark is one block ahead of all replies, because of a vote that no quorum shared.
 // The witnesses would otherwise include an honest signer. The others first get time to certify that block without the replica.
 func (c *Core) isLastVoteUncertified() bool {
 	r := &c.recovery
-	return c.getCertifiedHeight()+1 == r.watermark.Height && !r.watermark.IsIncomplete && c.haveAllReplied() &&
+	height, vote, highest := c.getCertifiedHeight(), r.watermark.EntryVote, c.highest.getView()
+	// The checkpoint that ends an epoch is signed one block later than others.
+	isOneRoundAhead := height == r.watermark.Height && vote.getEpoch() == c.committee.Epoch && vote.getCertifiedView() == highest.getSuccessor(highest.term)
+	return (height+1 == r.watermark.Height || isOneRoundAhead) && !r.watermark.IsIncomplete &&
 		r.witnesses.Count() >= c.getBlockingCount() && c.checkDeadline(r.repliedAt+c.timers.stable/2)
 }
 

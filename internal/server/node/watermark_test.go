@@ -105,7 +105,9 @@ func TestOnlyAFirstStartMarkerReplacesACorruptWatermark(t *testing.T) {
 }
 
 func TestRelocatedValidatorAdoptsNoRecordOfAnEarlierRelease(t *testing.T) {
-	for _, test := range []struct{ hasData, hasOtherOwnerVoted, isAdopted bool }{{true, false, true}, {false, false, true}, {false, true, false}, {true, true, false}} {
+	for _, test := range []struct{ hasData, hasOtherOwner, hasOtherOwnerVoted, isAdopted bool }{
+		{true, true, false, true}, {false, false, false, true}, {false, true, true, false}, {true, true, true, false}, {false, true, false, false},
+	} {
 		log := genesistest.New(4, signingtest.Verifier{}).Log
 		n := &node{config: Config{DataDirectory: t.TempDir(), KeyFile: filepath.Join(t.TempDir(), "validator.key")}, fileSystem: vfs.Default, log: log, record: log.Validators[0]}
 		if test.hasData {
@@ -120,13 +122,17 @@ func TestRelocatedValidatorAdoptsNoRecordOfAnEarlierRelease(t *testing.T) {
 		if test.hasOtherOwnerVoted {
 			otherRecord = "later"
 		}
-		require.NoError(t, directory.Put(archive.FormatLocalWatermarkKey(log.ID, log.Validators[1]), []byte(otherRecord)))
+		if test.hasOtherOwner {
+			require.NoError(t, directory.Put(archive.FormatLocalWatermarkKey(log.ID, log.Validators[1]), []byte(otherRecord)))
+		}
 		var violation error
 		if _, err := require.Value(n.openWatermarkDirectory()).Get(ownKey); (err == nil) != test.isAdopted {
 			violation = fmt.Errorf("%+v: the validator has a record: %t", test, err == nil)
 		}
 		if test.hasData && test.hasOtherOwnerVoted { // A late upgrade in a shared directory has the same files, and needs the record.
 			t.Run("with a backup", func(t *testing.T) { knownbug.ExpectFailure(t, "ME4", violation) })
+		} else if !test.hasData && test.hasOtherOwner && !test.hasOtherOwnerVoted {
+			t.Run("before the other owner votes", func(t *testing.T) { knownbug.ExpectFailure(t, "MG4", violation) })
 		} else {
 			require.NoError(t, violation)
 		}
