@@ -154,3 +154,44 @@ func runRestoreWithoutWatermarks(t *testing.T, checkResult func(*simulation, err
 		checkResult(s, violation)
 	})
 }
+
+func TestRestoredQuorumRepeatsNoTermThatEndedWithoutACheckpoint(t *testing.T) {
+	for _, lastRound := range []uint64{1, 2} {
+		t.Run(fmt.Sprint("after round ", lastRound), func(t *testing.T) {
+			runWithoutHeal(t, func(s *simulation) {
+				s.createCluster(committee{validatorCount: 4})
+				s.startWithLocalWatermarks(nil)
+				s.runFor(3 * time.Second)
+				backups, backupTerm := cloneDisks(s.nodes), s.getTerm()
+				var certifiedTerm uint64
+				s.network.dropsMessage = func(message *pb.PeerMessage) bool {
+					block := message.GetConsensus().GetProposal().GetBlock()
+					certifiedTerm = max(certifiedTerm, block.GetParentCertificate().GetHeader().GetTerm())
+					return block.GetHeader().GetRound() > lastRound
+				}
+				if s.runFor(15 * time.Second); certifiedTerm < backupTerm+5 {
+					s.failf("the last certified term is %d, expected at least %d", certifiedTerm, backupTerm+5)
+				}
+				for _, n := range s.nodes {
+					n.kill()
+					n.isByzantine = true // The checker would end the run at the first replaced empty block.
+				}
+				var violation error
+				s.network.dropsMessage = func(message *pb.PeerMessage) bool {
+					if header := message.GetConsensus().GetProposal().GetBlock().GetHeader(); header.GetRound() > 1 && header.GetTerm() <= certifiedTerm {
+						violation = fmt.Errorf("a block is certified in term %d, expected a term after %d", header.GetTerm(), certifiedTerm)
+						if header.GetTerm() < certifiedTerm || lastRound > 1 {
+							s.failf("%v", violation)
+						}
+					}
+					return false
+				}
+				applyFault(s.nodes[:3], func(n *node) { n.restoreBackup(backups[n]) }, (*node).start)()
+				s.requireEntryAfterRestore()
+				if lastRound == 1 { // The crash precedes the record of the last certified term.
+					knownbug.ExpectFailure(t, "ME2", violation)
+				}
+			})
+		})
+	}
+}

@@ -129,11 +129,12 @@ func TestRelocatedValidatorAdoptsNoRecordOfAnEarlierRelease(t *testing.T) {
 		if _, err := require.Value(n.openWatermarkDirectory()).Get(ownKey); (err == nil) != test.isAdopted {
 			violation = fmt.Errorf("%+v: the validator has a record: %t", test, err == nil)
 		}
-		if test.hasData && test.hasOtherOwnerVoted { // A late upgrade in a shared directory has the same files, and needs the record.
+		switch {
+		case test.hasData && test.hasOtherOwnerVoted: // A late upgrade in a shared directory has the same files, and needs the record.
 			t.Run("with a backup", func(t *testing.T) { knownbug.ExpectFailure(t, "ME4", violation) })
-		} else if !test.hasData && test.hasOtherOwner && !test.hasOtherOwnerVoted {
+		case !test.hasData && test.hasOtherOwner && !test.hasOtherOwnerVoted:
 			t.Run("before the other owner votes", func(t *testing.T) { knownbug.ExpectFailure(t, "MG4", violation) })
-		} else {
+		default:
 			require.NoError(t, violation)
 		}
 	}
