@@ -10,6 +10,6 @@ Found by a model that tested the fix of LE4.
 
 **Test.** `TestJudgeTimeoutsOfAReturningZoneEscalateNoBacklog` covers the ledger's part.
 
-**Cost.** Blocks of version 3. After an outage, a case on which the judges hang escalates two timeouts later.
+**Cost.** Blocks of version 3. After an outage, a case on which the judges hang [can wait for ten deadlines](bug-lg5-hanging-case-waits-ten-deadlines.md).
 
 **Open.** The reproduction passes only with [a longer period](bug-lg1-slow-returning-lineage-escalates-backlog.md). Outside that period, one timeout still ends the extension: `TestOneJudgeTimeoutDoesNotEscalateABacklog` is an expected failure. A retry notice for it would delay every escalation that hanging judges cause, and was not tried.

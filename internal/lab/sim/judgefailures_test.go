@@ -23,8 +23,8 @@ type judgeFailure struct {
 	sparesProbe   bool
 	timesOutEarly bool
 	liveCallCount int
-	// probeDelay is added to the duration of a failed probe.
-	probeDelay time.Duration
+	// probeDelay is added to the duration of a failed probe, and liveDelay to that of any other failed call.
+	probeDelay, liveDelay time.Duration
 }
 
 func runJudgeFailureScenario(t *testing.T, script func(s *lineageScenario, failure *judgeFailure, submit func() *request)) {
@@ -46,6 +46,8 @@ func runJudgeFailureScenario(t *testing.T, script func(s *lineageScenario, failu
 				}
 				if isProbe {
 					delay += failure.probeDelay
+				} else {
+					delay += failure.liveDelay
 				}
 				p.RunAfter(delay, func() { done(judgment, err) })
 			}
@@ -273,4 +275,37 @@ func TestOneJudgeTimeoutDoesNotEscalateABacklog(t *testing.T) {
 		}
 	})
 	knownbug.ExpectFailure(t, "LF1", violation)
+}
+
+func TestOutageThatSlowProbesDetectLateEscalatesNothing(t *testing.T) {
+	var violation error
+	runJudgeFailureScenario(t, func(s *lineageScenario, failure *judgeFailure, submit func() *request) {
+		deadline := time.Duration(s.log.Parameters.GetDecisionDeadlineMs()) * time.Millisecond
+		*failure = judgeFailure{reason: pb.AbstentionReason_ABSTENTION_REASON_JUDGE_VERSION_MISMATCH, probeDelay: deadline * 2 / 5}
+		pending := submit()
+		pending.isBorderline = true
+		s.runFor(2 * deadline)
+		*failure = judgeFailure{}
+		if pending.waitForOutcome(deadline) != pb.Outcome_OUTCOME_COMMITTED {
+			violation = errors.New("the proposal has escalated before the outage was logged")
+		}
+	})
+	knownbug.ExpectFailure(t, "LG4", violation)
+}
+
+func TestCaseOnWhichAReturningLineageHangsEscalatesAtItsDeadline(t *testing.T) {
+	var violation error
+	runJudgeFailureScenario(t, func(s *lineageScenario, failure *judgeFailure, submit func() *request) {
+		failure.err = errModelDown
+		pending := submit()
+		pending.isBorderline = true
+		s.runFor(6 * time.Second)
+		*failure = judgeFailure{reason: pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT, sparesProbe: true, liveDelay: 15 * time.Second}
+		s.runFor(time.Duration(s.log.Parameters.GetDecisionDeadlineMs())*time.Millisecond + commitDeadline)
+		if pending.receipt == nil {
+			violation = errors.New("the proposal is pending after its deadline and a timeout of each repeated call")
+		}
+		*failure = judgeFailure{}
+	})
+	knownbug.ExpectFailure(t, "LG5", violation)
 }
