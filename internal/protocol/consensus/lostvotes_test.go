@@ -1,9 +1,11 @@
 package consensus
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -33,4 +35,15 @@ func TestWitnessesOutweighOnlyAVoteThatIsOneBlockAhead(t *testing.T) {
 			t.Errorf("%+v: isComplete is %t", test, cores[0].recovery.isComplete)
 		}
 	}
+}
+
+// Validator 1 missed the certified entry, and validator 2 signed it before its watermark was restored.
+func TestOneRestoredWatermarkDoesNotOverrideAnIntactOne(t *testing.T) {
+	cores := runRecovery([]recoveryRole{{hasSigned: true}, {}, {}, {hasSigned: true}}, 0, false)
+	cores[0].SetWatermark(Watermark{Height: 1})
+	var violation error
+	if deliverRecoveryReplies(24*time.Hour, cores[0], cores); cores[0].recovery.isComplete {
+		violation = errors.New("validator 0 recovered without a certified entry that its watermark covers")
+	}
+	knownbug.ExpectFailure(t, "MH1", violation)
 }
