@@ -95,12 +95,22 @@ func TestFinishedHandoverStaysFinishedAfterTheSuccessorIsReplaced(t *testing.T) 
 }
 
 func TestFinishedHandoverStaysFinishedAfterTheSuccessorRestarts(t *testing.T) {
-	var violation error
+	if err := checkRestartAfterHandover(t, time.Second); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestFinishedHandoverStaysFinishedAfterAnImmediateRestart(t *testing.T) {
+	knownbug.ExpectFailure(t, "AG2", checkRestartAfterHandover(t, 0))
+}
+
+func checkRestartAfterHandover(t *testing.T, restartDelay time.Duration) (violation error) {
 	runScenario(t, func(s *simulation) {
 		successor := s.startClusterWithRationales(4, 1)[0]
 		s.operator.changeMembership([]*node{successor}, s.nodes[:1])
 		s.runUntilHandedOver()
 		s.nodes[0].retire()
+		s.runFor(restartDelay)
 		successor.stop()
 		successor.start()
 		s.runFor(time.Minute)
@@ -108,5 +118,5 @@ func TestFinishedHandoverStaysFinishedAfterTheSuccessorRestarts(t *testing.T) {
 			violation = fmt.Errorf("unfinished_handovers is %q", names)
 		}
 	})
-	knownbug.ExpectFailure(t, "AG2", violation)
+	return violation
 }

@@ -82,7 +82,7 @@ type Service struct {
 	units        *unitBuilder
 	supplements  *supplementBuilder
 
-	bucketLosses  *lossCounter
+	bucketLosses  *durableCounter
 	hasLostBucket bool
 	watchdog      bucketWatchdog
 
@@ -90,6 +90,7 @@ type Service struct {
 	rationaleRestorer *rationaleRestorer
 	handovers         []*rationaleHandover
 	dispersal         *rationaleDispersal
+	handoverEpoch     *durableCounter
 }
 
 // NewService returns a Service that resumes from progress, which may be nil.
@@ -110,10 +111,10 @@ func NewService(config Config, progress *pb.ArchiveProgress) *Service {
 	restorer := &restorer{env: env, readers: s.readers, repairReaders: s.connectHotTier(), areReadable: s.holdings.areReadable, writer: s.writer, losses: s.losses}
 	s.supplements = newSupplementBuilder(*restorer, progress)
 	s.reconciler = newReconciler(restorer, progress, func() uint64 { return s.sealer.nextNumber }, func() {
-		s.bucketLosses.recordLoss()
+		s.bucketLosses.raiseCount(s.bucketLosses.count + 1)
 		s.repeatUploads()
 	})
-	s.bucketLosses = loadLossCounter(env, progress.GetBucketLossCount())
+	s.bucketLosses = loadDurableCounter(env, lossCountKey, progress.GetBucketLossCount())
 	if s.bucketLosses.count > progress.GetBucketLossCount() {
 		s.reconciler.addUnverified(numberRange{progress.GetFirstUnprunedSegment(), progress.GetNextSegment()})
 		s.repeatUploads()
@@ -166,7 +167,9 @@ func (s *Service) connectRationales(progress *pb.ArchiveProgress) {
 		s.collector.addUnrepaired(numbers)
 	}
 	s.dispersal = newRationaleDispersal(s.fetcher, progress)
-	s.handovers = newRationaleHandovers(s.readers, s.dispersal, progress)
+	if s.handoverEpoch = loadDurableCounter(s.env, handoverEpochKey, 0); s.handoverEpoch.count != s.env.Log.GetEpoch() {
+		s.handovers = newRationaleHandovers(s.readers, s.dispersal, progress)
+	}
 	encoded, _ := lru.New[encodedSegmentKey, [][]*pb.RationaleShard](cachedSegmentCount) // It fails only if the size is not positive.
 	digests, _ := lru.New[encodedSegmentKey, map[string]bool](cachedDigestSetCount)
 	s.server.rationales = &rationaleServer{
@@ -268,6 +271,9 @@ func (s *Service) Advance(state State) {
 				handover.probe.isRequested = true
 			}
 		}
+	}
+	if len(s.handovers) > 0 && !slices.ContainsFunc(s.handovers, (*rationaleHandover).isUnfinished) && !s.awaitsDispersal() && s.dispersal.unconfirmed.IsEmpty() {
+		s.handoverEpoch.raiseCount(s.env.Log.GetEpoch())
 	}
 	s.units.backfillChildren()
 	s.supplements.buildNextSupplement()

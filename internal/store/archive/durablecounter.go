@@ -1,0 +1,50 @@
+package archive
+
+import (
+	"strconv"
+
+	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+)
+
+// These keys are in the spool of rationales.
+const (
+	// lossCountKey has the number of losses of the object store, because a partly repaired one passes the probe after a restart.
+	lossCountKey = "bucket-loss-count"
+	// handoverEpochKey has the latest epoch whose handovers are finished, and confirmed by all holders.
+	handoverEpochKey = "finished-handover-epoch"
+)
+
+// durableCounter stores an increasing number in the data directory, because ArchiveProgress is saved only with the next snapshot.
+type durableCounter struct {
+	env      *environment
+	key      string
+	count    uint64
+	isSaving bool
+}
+
+// loadDurableCounter falls back to savedCount if the file is absent or unreadable.
+func loadDurableCounter(env *environment, key string, savedCount uint64) *durableCounter {
+	encoded, _ := env.Store.GetRationaleSpool().Get(key)
+	count, _ := strconv.ParseUint(string(encoded), 10, 32)
+	return &durableCounter{env: env, key: key, count: max(count, savedCount)}
+}
+
+func (c *durableCounter) raiseCount(count uint64) {
+	if count <= c.count {
+		return
+	}
+	if c.count = count; !c.isSaving {
+		c.saveCount()
+	}
+}
+
+func (c *durableCounter) saveCount() {
+	c.isSaving = true
+	count := c.count
+	var err error
+	c.env.Scheduler.RunJob(runloop.PoolDisk, func() { err = c.env.Store.GetRationaleSpool().Put(c.key, strconv.AppendUint(nil, count, 10)) }, func() {
+		if c.isSaving = err != nil || count != c.count; c.isSaving {
+			c.env.Scheduler.RunAfter(retryDelay, c.saveCount)
+		}
+	})
+}
