@@ -22,13 +22,13 @@ func TestTermIsRecordedWithItsFirstCheckpointOrAtItsEnd(t *testing.T) {
 	}
 }
 
-// Validator 3 is absent. A vote on the end of an epoch has the height that all disks have reached.
+// A vote on the end of an epoch has the height that all disks have reached.
 func TestWitnessesOutweighOnlyAVoteThatIsOneBlockAhead(t *testing.T) {
 	for _, test := range []struct {
 		height, round uint64
 		isRecovered   bool
 	}{{11, 6, true}, {10, 6, true}, {12, 7, false}, {10, 7, false}} {
-		cores := runRecovery([]recoveryRole{{hasSigned: true}, {}, {}, {isAbsent: true}}, 0, false)
+		cores := runRecovery([]recoveryRole{{hasSigned: true}, {}, {}, {hasSigned: true}}, 0, false)
 		cores[0].highest.certificate = &pb.QuorumCertificate{Header: &pb.BlockHeader{Height: 10, Round: 5}}
 		cores[0].SetWatermark(Watermark{Height: test.height, EntryVote: newVotePosition(cores[0].committee.Epoch, 0, view{round: test.round})})
 		if deliverRecoveryReplies(24*time.Hour, cores[0], cores); cores[0].recovery.isComplete != test.isRecovered {
@@ -39,11 +39,33 @@ func TestWitnessesOutweighOnlyAVoteThatIsOneBlockAhead(t *testing.T) {
 
 // Validator 1 missed the certified entry, and validator 2 signed it before its watermark was restored.
 func TestOneRestoredWatermarkDoesNotOverrideAnIntactOne(t *testing.T) {
-	cores := runRecovery([]recoveryRole{{hasSigned: true}, {}, {}, {hasSigned: true}}, 0, false)
-	cores[0].SetWatermark(Watermark{Height: 1})
 	var violation error
-	if deliverRecoveryReplies(24*time.Hour, cores[0], cores); cores[0].recovery.isComplete {
+	if recoversOneBlockAhead([]recoveryRole{{hasSigned: true}, {}, {}, {hasSigned: true}}, 0) {
 		violation = errors.New("validator 0 recovered without a certified entry that its watermark covers")
 	}
 	knownbug.ExpectFailure(t, "MH1", violation)
+}
+
+// recoversOneBlockAhead reports whether validator 0 recovers with a watermark that is one block above all replies.
+func recoversOneBlockAhead(roles []recoveryRole, byzantineCount int) bool {
+	cores := runRecovery(roles, byzantineCount, false)
+	cores[0].SetWatermark(Watermark{Height: 1})
+	deliverRecoveryReplies(24*time.Hour, cores[0], cores)
+	return cores[0].recovery.isComplete
+}
+
+func TestVoteThatTheLeaderCanStillCertifyIsNotDropped(t *testing.T) {
+	for byzantineCount, leader := range []recoveryRole{{isAbsent: true}, {isRunning: true}} {
+		if recoversOneBlockAhead([]recoveryRole{{hasSigned: true}, {hasSigned: true}, {}, {}, {}, leader}, byzantineCount) {
+			t.Errorf("validator 0 recovered with f = %d and the leader %+v", byzantineCount, leader)
+		}
+	}
+}
+
+func TestUncertifiedVoteOnEntriesDoesNotBlockAQuorum(t *testing.T) {
+	var violation error
+	if !recoversOneBlockAhead([]recoveryRole{{hasSigned: true}, {}, {}, {isAbsent: true}}, 0) {
+		violation = errors.New("validator 0 waits for the absent one, although only t disks are lost")
+	}
+	knownbug.ExpectFailure(t, "MG3", violation)
 }

@@ -150,6 +150,10 @@ func (c *Core) isWatermarkReached() bool {
 // isLastVoteUncertified reports that the watermark is one block ahead of all replies, because of a vote that no quorum shared.
 // The witnesses would otherwise include an honest signer. The others first get time to certify that block without the replica.
 func (c *Core) isLastVoteUncertified() bool {
+	// An absent or lying leader may still hold the vote, and complete its certificate with later votes of the witnesses.
+	if !c.haveAllReplied() || c.config.ByzantineCount > 0 {
+		return false
+	}
 	r := &c.recovery
 	height, vote, highest := c.getCertifiedHeight(), r.watermark.EntryVote, c.highest.getView()
 	// The checkpoint that ends an epoch is signed one block later than others.
