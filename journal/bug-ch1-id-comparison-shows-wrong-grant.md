@@ -6,7 +6,7 @@
 
 **Cause.** The evaluator traces an unknown string with an artificial prefix, from which cty concluded that it differs from each known string. That held for security groups, policy documents, `jsonencode` and, since the fix of CG3, principals.
 
-**Fix.** `==`, `!=` and `contains` remove the prefix from their operands, also inside collections. Only a comparison with the empty string or null stays known. The operators of a `.tf.json` file cannot be replaced, so an expression with one is evaluated without tracing.
+**Fix.** `==`, `!=` and `contains` remove the prefix from their operands, also inside collections. Only a comparison with the empty string or null stays known.
 
 **Test.** `TestComparisonWithAnUnknownIDSelectsNoPolicy`. `TestTracingChangesNoFunctionResult` calls each function with and without the prefix.
 

@@ -35,6 +35,42 @@ func mayHaveComparison(expression hcl.Expression) bool {
 	return diagnostics.HasErrors() || strings.Contains(text, "==") || strings.Contains(text, "!=")
 }
 
+// replaceJSONComparisons returns an expression of a .tf.json file in native syntax, with untracedOperations.
+func replaceJSONComparisons(expression hcl.Expression) hcl.Expression {
+	literal, diagnostics := expression.Value(nil)
+	if diagnostics.HasErrors() {
+		literal = cty.DynamicVal
+	}
+	root := parseTemplates(literal)
+	replaceComparisons(root)
+	return root
+}
+
+// parseTemplates treats each string in literal, including the keys, as a template.
+func parseTemplates(literal cty.Value) hclsyntax.Expression {
+	switch literalType := literal.Type(); {
+	case literalType == cty.String:
+		if template, diagnostics := hclsyntax.ParseTemplate([]byte(literal.AsString()), "", hcl.InitialPos); !diagnostics.HasErrors() {
+			return template
+		}
+		literal = cty.DynamicVal
+	case literalType.IsTupleType():
+		tuple := &hclsyntax.TupleConsExpr{}
+		for _, element := range literal.AsValueSlice() {
+			tuple.Exprs = append(tuple.Exprs, parseTemplates(element))
+		}
+		return tuple
+	case literalType.IsObjectType():
+		object := &hclsyntax.ObjectConsExpr{}
+		for members := literal.ElementIterator(); members.Next(); {
+			key, value := members.Element()
+			object.Items = append(object.Items, hclsyntax.ObjectConsItem{KeyExpr: parseTemplates(key), ValueExpr: parseTemplates(value)})
+		}
+		return object
+	}
+	return &hclsyntax.LiteralValueExpr{Val: literal}
+}
+
 // newUntracedComparison wraps a predicate with two parameters.
 func newUntracedComparison(comparison function.Function) function.Function {
 	return function.New(&function.Spec{

@@ -80,9 +80,7 @@ func (e *sourceEvaluator) evaluateExpression(context sourceContext, expression h
 			return nil
 		})
 	} else if mayHaveComparison(expression) {
-		for name, value := range scope.Variables {
-			scope.Variables[name] = removeTracing(value)
-		}
+		expression = replaceJSONComparisons(expression)
 	}
 	if value, diagnostics := expression.Value(scope); !diagnostics.HasErrors() {
 		return value

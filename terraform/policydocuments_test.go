@@ -192,13 +192,10 @@ func TestComparisonWithAnUnknownIDSelectsNoPolicy(t *testing.T) {
 	} {
 		policy := strings.ReplaceAll(condition+` ? ID : "{}"`, "ID", "data.aws_iam_policy_document.a.json")
 		for name, source := range map[string]string{
-			"main.tf":      "resource \"aws_iam_role_policy\" \"a\" {\npolicy = " + policy + "\n}",
-			"main.tf.json": fmt.Sprintf(`{"resource":{"aws_iam_role_policy":{"a":{"policy":%q}}}}`, "${"+policy+"}"),
+			"main.tf":        "resource \"aws_iam_role_policy\" \"a\" {\npolicy = " + policy + "\n}",
+			"main.tf.json":   fmt.Sprintf(`{"resource":{"aws_iam_role_policy":{"a":{"policy":%q}}}}`, "${"+policy+"}"),
+			"locals.tf.json": fmt.Sprintf(`{"locals":{"a":{"b":[%q,1,null]}},"resource":{"aws_iam_role_policy":{"a":{"policy":"${local.a.b[0]}"}}}}`, "${"+policy+"}"),
 		} {
-			expected := expected
-			if name == "main.tf.json" { // Any comparison ends the tracing there.
-				expected = "escalated"
-			}
 			if actual := predictPlanOutcome(require.Value(createArchive(t, text, map[string]string{"tfconfig/m-/" + name: source}).ReadPlan(t.Context()))); actual != expected {
 				t.Errorf("plan with the condition %s in %s is %s, expected %s", condition, name, actual, expected)
 			}

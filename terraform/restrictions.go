@@ -49,7 +49,8 @@ func (m *resourceMapper) checkRestriction(action string, isSensitive bool) {
 // These patterns match "KEY = VALUE" after splitWords, with @ for each mention of a restriction.
 var (
 	explicitRestriction = compileLazily(`^((is|in|under) )?@( (active|enabled|status|state|until))? =|= ((in|under) )?@( active| until .*)?$`)
-	descriptiveMention  = compileLazily(`@ ` + descriptiveWords + `\b.*=|= @ ` + descriptiveWords + `$|= https? .* @ (calendar|docs?|runbook)$|= @ exempt per [a-z]+ ?\d+$`)
+	descriptiveMention  = compileLazily(`@ ` + descriptiveWords + `\b.*=|= @ ` + descriptiveWords + `$|= @ exempt per [a-z]+ ?\d+$`)
+	descriptiveLink     = compileLazily(`= https? .* @ (calendar|docs?|runbook)$`)
 	statusKey           = compileLazily(`^(status|state) =`)
 	activeStatus        = compileLazily(`^(status|state) = ((in|under) @|@ active)`)
 )
@@ -75,10 +76,11 @@ func (m *resourceMapper) checkOwnerTag(action, restriction, key string, tags att
 			isNegated = !activeStatus().MatchString(words)
 		}
 	}
+	isDescriptive := descriptiveMention().MatchString(words) || descriptiveLink().MatchString(words) && len(strings.Fields(value)) == 1
 	switch {
 	case !isNegated && explicitRestriction().MatchString(formatWords(referralClause().ReplaceAllString(value, ""))):
 		m.setRestrictionError(action, restriction)
-	case !descriptiveMention().MatchString(words) || strings.Count(words, "@") > 1:
+	case !isDescriptive || strings.Count(words, "@") > 1:
 		m.addGap("a tag of its security group, principal or provider may assert %q", restriction)
 	}
 }

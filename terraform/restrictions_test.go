@@ -250,10 +250,11 @@ func TestUpdateOfAFreezeTagEscalatesIfAnotherMentionRemains(t *testing.T) {
 
 func TestTagThatRefersToAFreezeCalendarBlocksNoRule(t *testing.T) {
 	checkGroupTagOutcomes(t, map[string]string{
-		`"Holidays":"Change freeze - see the calendar for dates"`:  "escalated",
-		`"Docs":"https://wiki.example.com/change-freeze-calendar"`: "committed",
-		`"Policy":"change-freeze-exempt per CAB-1234"`:             "committed",
-		`"Policy":"change-freeze-exempt per request"`:              "escalated",
+		`"Holidays":"Change freeze - see the calendar for dates"`:    "escalated",
+		`"Docs":"https://wiki.example.com/change-freeze-calendar"`:   "committed",
+		`"Note":"https://a.example - under change freeze (runbook)"`: "escalated",
+		`"Policy":"change-freeze-exempt per CAB-1234"`:               "committed",
+		`"Policy":"change-freeze-exempt per request"`:                "escalated",
 	})
 }
 
