@@ -3,7 +3,7 @@
 Found by a model that tested the watermarks. Two of four validators outlived the others, voted once more, and lost their data disks. They then refused to begin a second history, although no receipt was missing.
 
 - **Cause.** Since [P2](bug-p2-restore-younger-than-watermark.md), the watermark precedes the vote, so it can be one block ahead of all other disks. The others were no quorum, and could not certify that block again.
-- **Fix.** With `f` = 0, a validator that is exactly one block ahead recovers once all have answered, and `N - quorum + 1` are witnesses. Had its vote been certified, they would include an honest signer.
-- **Open.** With fewer witnesses or a greater `f` it still exits. A liar could hide a certificate, or complete one later ([MH2](bug-mh2-absent-leader-certifies-dropped-vote.md)).
-- **Test.** `TestUncertifiedVoteOnEntriesDoesNotEndTheLog`, with an expected failure for `f` = 1.
-- **Cost.** That recovery takes 3.5 s. For this one block, the validator trusts its witnesses as if it had lost its watermark.
+- **Failed.** Recovering one block below the watermark once all had answered and `N - quorum + f + 1` were witnesses. One restored watermark could then cause a fork ([MH1](bug-mh1-restored-watermark-overrides-intact-ones.md)), so that was undone.
+- **Open.** The replies are equal in both cases. Operators can [end the refusal](../docs/operations/backup.md#restore).
+- **Test.** `TestUncertifiedVoteOnEntriesDoesNotEndTheLog`, as an expected failure.
+- **Cost.** None.

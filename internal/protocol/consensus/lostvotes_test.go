@@ -23,27 +23,22 @@ func TestTermIsRecordedWithItsFirstCheckpointOrAtItsEnd(t *testing.T) {
 }
 
 // A vote on the end of an epoch has the height that all disks have reached.
-func TestWitnessesOutweighOnlyAVoteThatIsOneBlockAhead(t *testing.T) {
-	for _, test := range []struct {
-		height, round uint64
-		isRecovered   bool
-	}{{11, 6, true}, {10, 6, true}, {12, 7, false}, {10, 7, false}} {
-		cores := runRecovery([]recoveryRole{{hasSigned: true}, {}, {}, {hasSigned: true}}, 0, false)
-		cores[0].highest.certificate = &pb.QuorumCertificate{Header: &pb.BlockHeader{Height: 10, Round: 5}}
-		cores[0].SetWatermark(Watermark{Height: test.height, EntryVote: newVotePosition(cores[0].committee.Epoch, 0, view{round: test.round})})
-		if deliverRecoveryReplies(24*time.Hour, cores[0], cores); cores[0].recovery.isComplete != test.isRecovered {
-			t.Errorf("%+v: isComplete is %t", test, cores[0].recovery.isComplete)
-		}
+func TestUncertifiedVoteOnAnEpochEndDoesNotEndTheLog(t *testing.T) {
+	cores := runRecovery([]recoveryRole{{hasSigned: true}, {}, {}, {hasSigned: true}}, 0, false)
+	cores[0].highest.certificate = &pb.QuorumCertificate{Header: &pb.BlockHeader{Height: 10, Round: 5}}
+	cores[0].SetWatermark(Watermark{Height: 10, EntryVote: newVotePosition(cores[0].committee.Epoch, 0, view{round: 6})})
+	var violation error
+	if deliverRecoveryReplies(24*time.Hour, cores[0], cores); !cores[0].recovery.isComplete {
+		violation = errors.New("validator 0 has not recovered, although two disks have every certified entry")
 	}
+	knownbug.ExpectFailure(t, "MG5", violation)
 }
 
 // Validator 1 missed the certified entry, and validator 2 signed it before its watermark was restored.
 func TestOneRestoredWatermarkDoesNotOverrideAnIntactOne(t *testing.T) {
-	var violation error
 	if recoversOneBlockAhead([]recoveryRole{{hasSigned: true}, {}, {}, {hasSigned: true}}, 0) {
-		violation = errors.New("validator 0 recovered without a certified entry that its watermark covers")
+		t.Error("validator 0 recovered without a certified entry that its watermark covers")
 	}
-	knownbug.ExpectFailure(t, "MH1", violation)
 }
 
 // recoversOneBlockAhead reports whether validator 0 recovers with a watermark that is one block above all replies.
@@ -68,4 +63,15 @@ func TestUncertifiedVoteOnEntriesDoesNotBlockAQuorum(t *testing.T) {
 		violation = errors.New("validator 0 waits for the absent one, although only t disks are lost")
 	}
 	knownbug.ExpectFailure(t, "MG3", violation)
+}
+
+// The absent leader holds the votes of three reinstalled validators, and two running witnesses can complete its quorum.
+func TestReinstalledVotersWaitForALeaderThatHoldsTheirVotes(t *testing.T) {
+	reinstalled, running := recoveryRole{hasSigned: true, record: RecordMissing}, recoveryRole{isRunning: true}
+	roles := []recoveryRole{reinstalled, reinstalled, reinstalled, running, running, running, running, running, {isAbsent: true}}
+	var violation error
+	if runRecovery(roles, 1, false)[0].recovery.isComplete {
+		violation = errors.New("validator 0 recovered without a vote that the leader can still certify")
+	}
+	knownbug.ExpectFailure(t, "MH3", violation)
 }

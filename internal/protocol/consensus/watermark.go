@@ -134,7 +134,7 @@ func (c *Core) isEpochWitness() bool {
 func (c *Core) isWatermarkReached() bool {
 	r := &c.recovery
 	if _, err := c.CheckWatermark(); err != nil {
-		return c.isLastVoteUncertified()
+		return false
 	}
 	hasRecoveredSigner := r.recovered.Count() >= c.getBlockingCount()
 	if r.watermark.Local == RecordEpochsOnly {
@@ -145,21 +145,6 @@ func (c *Core) isWatermarkReached() bool {
 	}
 	hasHonestRecoveredPeer := r.recovered.Count() > c.committee.GetFaultTolerance()
 	return hasHonestRecoveredPeer || !r.watermark.IsIncomplete && !c.isAwaitingAbsentPeers()
-}
-
-// isLastVoteUncertified reports that the watermark is one block ahead of all replies, because of a vote that no quorum shared.
-// The witnesses would otherwise include an honest signer. The others first get time to certify that block without the replica.
-func (c *Core) isLastVoteUncertified() bool {
-	// An absent or lying leader may still hold the vote, and complete its certificate with later votes of the witnesses.
-	if !c.haveAllReplied() || c.config.ByzantineCount > 0 {
-		return false
-	}
-	r := &c.recovery
-	height, vote, highest := c.getCertifiedHeight(), r.watermark.EntryVote, c.highest.getView()
-	// The checkpoint that ends an epoch is signed one block later than others.
-	isOneRoundAhead := height == r.watermark.Height && vote.getEpoch() == c.committee.Epoch && vote.getCertifiedView() == highest.getSuccessor(highest.term)
-	return (height+1 == r.watermark.Height || isOneRoundAhead) && !r.watermark.IsIncomplete &&
-		r.witnesses.Count() >= c.getBlockingCount() && c.checkDeadline(r.repliedAt+c.timers.stable/2)
 }
 
 // isAwaitingAbsentPeers delays a start with RecordAssumed while a validator is absent.
