@@ -78,7 +78,7 @@ var mutants = []mutant{
 	},
 	{
 		"views skipped after a restart",
-		[]patch{{"internal/protocol/consensus/recovery.go", "maxView(c.voter.votedView, skipped)", "maxView(c.voter.votedView, view{round: min(skipped.round, 2)})"}},
+		[]patch{{"internal/protocol/consensus/recovery.go", "c.skipDroppedTerms(skipped)", "c.skipDroppedTerms(view{round: min(skipped.round, 2)})"}},
 		simPackage, "TestRestoredLeaderDoesNotProposeTwice", "signed two blocks",
 	},
 	{
