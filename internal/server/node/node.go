@@ -99,6 +99,10 @@ func Run(ctx context.Context, config Config, fileSystem vfs.FS, logger *slog.Log
 		if n, err = newNode(config, log, fileSystem, monitor, logger); err == nil {
 			n.watermarkMemory, n.watermarkQueue, n.probeBaseline = watermarkMemory, watermarkQueue, probeBaseline
 			n.abandonedArchiveWrites = abandonedArchiveWrites
+			// SetSource shares n with the monitor's goroutines, so it follows all assignments.
+			if monitor != nil {
+				monitor.SetSource(n.takeSample)
+			}
 			log, err = n.runEpoch(ctx)
 		}
 	}
@@ -217,9 +221,6 @@ func newNode(config Config, log *genesis.Log, fileSystem vfs.FS, monitor *monito
 		return nil, err
 	}
 	n.server = api.NewServer(server)
-	if monitor != nil {
-		monitor.SetSource(n.takeSample)
-	}
 	return n, nil
 }
 
