@@ -10,6 +10,6 @@ Found by a model that read the code, and reproduced on a cluster.
 
 **Failed.** Requiring that read. `bench` then sent nothing to an unavailable cluster, which `TestStatusReportsFailedSubmissionsUntilACommit` showed.
 
-**Test.** `cmd/declog/testdata/governance/canary_policies.txtar`.
+**Tests.** `canary_policies.txtar` and `bench_policies.txtar` in `cmd/declog/testdata/governance`.
 
 **Cost.** One more read at the start.
