@@ -1,5 +1,6 @@
 // Bounds the CEL cost that validators count for a match. The bound assumes that no operator or loop ends early.
 import {evaluateOperand} from './expression.js';
+import {formatNode, listOperands} from './syntax.js';
 
 /** @import {ASTNode} from '@marcbachmann/cel-js' */
 
@@ -10,35 +11,7 @@ const patternBytesPerCostUnit = 4;
 const allocationCost = 30;
 const macros = ['all', 'exists', 'exists_one', 'filter', 'map'];
 /** The cost of these operators does not depend on their operands' values. */
-const constantOperators = ['value', 'id', '.', '[]', '?:', '&&', '||', '!_', '-_', 'hasMember', 'convertToRange'];
-
-/**
- * @param {ASTNode} node
- * @returns {ASTNode[]}
- */
-function listOperands(node) {
-  return node.op === 'value' ? [] : /** @type {any[]} */ ([node.args]).flat(2).filter((operand) => typeof operand !== 'string');
-}
-
-/**
- * Returns the source of node. Its range can lack a parenthesis, and the library's serialize rounds numbers.
- * @param {ASTNode} node
- * @returns {string}
- */
-function formatNode(node) {
-  const operands = listOperands(node).map(formatNode);
-  switch (node.op) {
-    case 'value': case 'id': return node.input.slice(node.start, node.end);
-    case '.': return `${operands[0]}.${node.args[1]}`;
-    case '[]': return `${operands[0]}[${operands[1]}]`;
-    case 'call': return `${node.args[0]}(${operands})`;
-    case 'rcall': return `${operands[0]}.${node.args[0]}(${operands.slice(1)})`;
-    case 'list': return `[${operands}]`;
-    case '?:': return `(${operands[0]} ? ${operands[1]} : ${operands[2]})`;
-    case '!_': case '-_': return `(${node.op[0]}${operands[0]})`;
-    default: return `(${operands.join(` ${node.op} `)})`;
-  }
-}
+const constantOperators = ['value', 'id', '.', '[]', '?:', '&&', '||', '!_', '-_', 'dyn', 'hasMember', 'convertToRange'];
 
 /**
  * Bounds the cost of reading all of value.

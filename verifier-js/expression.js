@@ -1,9 +1,10 @@
 // Adapts the CEL library to the language that validators evaluate.
 import {isIP} from 'node:net';
-import {Environment, EvaluationError, TypeError as CELTypeError, evaluate, parse} from '@marcbachmann/cel-js';
+import {Environment, EvaluationError, ParseError, TypeError as CELTypeError, evaluate, parse} from '@marcbachmann/cel-js';
 import {Duration, UnsignedInt} from '@marcbachmann/cel-js/evaluator';
 import {RE2JS} from 're2js';
 import {requireCondition} from './primitives.js';
+import {formatNode} from './syntax.js';
 
 const libraryFunctions = {int: parse('int(value)'), uint: parse('uint(value)'), duration: parse('duration(value)')};
 
@@ -32,6 +33,16 @@ function parseTimestamp(text) {
 
 /** @type {WeakMap<Date, string>} Validators format a parsed timestamp with its original offset. */
 const utcOffsets = new WeakMap();
+
+// The library's operators cannot be replaced, but they call these methods. Their results do not change for its other users.
+for (const name of /** @type {const} */ (['extendTimestamp', 'subtractTimestamp'])) {
+  const shiftTimestamp = Duration.prototype[name];
+  Duration.prototype[name] = function (time) {
+    const shifted = shiftTimestamp.call(this, time);
+    utcOffsets.set(shifted, utcOffsets.get(time) ?? 'Z');
+    return shifted;
+  };
+}
 
 /** @param {Date} time */
 function formatTimestamp(time) {
@@ -131,6 +142,19 @@ function translateSource(source) {
   });
 }
 
+/**
+ * Makes the type of each sum dynamic if one can have a timestamp as its operand.
+ * @param {string} expression
+ */
+function retypeTimestampSums(expression) {
+  try {
+    return expression.includes('parseTimestamp(') && expression.includes('+') ? formatNode(parse(expression).ast) : expression;
+  } catch (failure) {
+    if (failure instanceof ParseError) return expression; // compileMatch reports it.
+    throw failure;
+  }
+}
+
 const environment = new Environment({homogeneousAggregateLiterals: false})
   .registerVariable('change', 'map')
   .registerVariable('policy', 'map')
@@ -160,7 +184,7 @@ const operandEnvironment = environment.clone({unlistedVariablesAreDyn: true});
  * @param {string} domain
  */
 export function compileMatch(source, domain) {
-  const expression = translateSource(source);
+  const expression = retypeTimestampSums(translateSource(source));
   const {valid, error} = environment.check(expression);
   // An expression that this implementation cannot compile must not count as a mismatch.
   requireCondition(valid, `the match of policy ${domain} is not supported: ${error?.message}`);

@@ -14,7 +14,6 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -105,6 +104,9 @@ func TestJavaScriptAgreesOnEmptyAndMistypedOperands(t *testing.T) {
 		"V.all(a, true)", "!V.exists(a, true)", "!V.exists_one(a, true)", "V.map(a, a) == V.filter(a, true)", "duration(V) < duration('1s')", "duration(V) >= duration('0')",
 		"string(timestamp(int(V))).endsWith('0Z') && string(timestamp(int(V))).size() == 20", "string(timestamp(V)) == V", "string(duration(V)) in ['0s', '1.5s', '-5400s', '0.000001s']",
 		"int(duration(V)) in [0, 1000, 1500000000, -5400000000000]", "int(uint(V)) >= 0", "has(change.content['value'].a)", `!has(change.content["value"].a)`,
+		"string(duration('1h') + timestamp(V) - duration('60m')) == V", "string(timestamp(V) + (timestamp(V) - timestamp(V))) == V",
+		"string(timestamp(V) + duration('-1.5s') - duration('-1500ms')) == V", "(timestamp(V) + duration('1h')).getHours() == 1",
+		"[duration('1h')].all(d, d + timestamp(V) > timestamp(V))", "2 + -1 == 1 && !(timestamp(V + '') in [timestamp(0)] + [])",
 	} {
 		t.Run(condition, func(t *testing.T) {
 			match := strings.ReplaceAll(condition, "V", "change.content.value")
@@ -128,9 +130,7 @@ func TestJavaScriptKeepsTheUTCOffsetInTimestampArithmetic(t *testing.T) {
 	}
 	output, err := exec.Command("node", "--input-type=module", "--eval", script, match).Output()
 	require.NoError(t, err)
-	var violation error
 	if result := strings.TrimSpace(string(output)); result != "true" {
-		violation = fmt.Errorf("%s is %s in JavaScript, expected true", match, result)
+		t.Errorf("%s is %s in JavaScript, expected true", match, result)
 	}
-	knownbug.ExpectFailure(t, "CG7", violation)
 }
