@@ -1,6 +1,9 @@
 package consensus
 
-import "math"
+import (
+	"fmt"
+	"math"
+)
 
 // A restore of more than t disks may drop blocks without entries. The log then continues only in terms after those blocks,
 // so that views order the certificates of both chains.
@@ -62,3 +65,23 @@ func (c *Core) skipDroppedTerms(skipped view) view {
 
 // isSkippingTerm reports that the replica only helps to end the current term, because it has dropped a vote of that or a later one.
 func (c *Core) isSkippingTerm() bool { return c.term < c.recovery.minTerm }
+
+// mayLackVotedCertificate reports that the replica has recovered without an intact record, and has not voted since.
+// It may have forgotten the parent certificate of a vote that a leader still holds, and that witnesses can yet join.
+func (c *Core) mayLackVotedCertificate() bool {
+	return c.recovery.minRecordHeight > 0 && c.voter.votedView == c.recovery.skippedView
+}
+
+// isAwaitingPeerTimeouts delays the timeout of such a replica until it has merged those of a blocking set.
+// If its forgotten vote is ever certified, that set has an honest signer, which voted before it abandoned the term.
+func (c *Core) isAwaitingPeerTimeouts() bool {
+	return c.mayLackVotedCertificate() && c.pacemaker.timeouts.signers.Count() < c.getBlockingCount()
+}
+
+// CheckFirstVote returns an error while the replica depends on the timeouts of its peers to end a term.
+func (c *Core) CheckFirstVote() error {
+	if !c.mayLackVotedCertificate() {
+		return nil
+	}
+	return fmt.Errorf("it has not voted since it started without an intact watermark; until then a change of the leader needs %d other validators that have one", c.getBlockingCount())
+}

@@ -65,13 +65,56 @@ func TestUncertifiedVoteOnEntriesDoesNotBlockAQuorum(t *testing.T) {
 	knownbug.ExpectFailure(t, "MG3", violation)
 }
 
-// The absent leader holds the votes of three reinstalled validators, and two running witnesses can complete its quorum.
-func TestReinstalledVotersWaitForALeaderThatHoldsTheirVotes(t *testing.T) {
-	reinstalled, running := recoveryRole{hasSigned: true, record: RecordMissing}, recoveryRole{isRunning: true}
-	roles := []recoveryRole{reinstalled, reinstalled, reinstalled, running, running, running, running, running, {isAbsent: true}}
-	var violation error
-	if runRecovery(roles, 1, false)[0].recovery.isComplete {
-		violation = errors.New("validator 0 recovered without a vote that the leader can still certify")
+// endTerm delivers announcements of a quorum, and then the timeouts of peers 1 to 3, which have peerCertificates.
+// It returns the replica's signed timeout and the number of timeouts that preceded it.
+func (r *scriptedReplica) endTerm(term uint64, peerCertificates [3]*pb.QuorumCertificate) (timeout *pb.Timeout, precedingCount int) {
+	complaints := r.buildComplaintCertificate(term)
+	r.deliver(1, wrapTimeout(&pb.Timeout{ComplaintCertificate: complaints}))
+	sent := r.deliver(2, wrapTimeout(&pb.Timeout{ComplaintCertificate: complaints}))
+	for ; ; precedingCount++ {
+		for _, message := range sent {
+			if len(message.GetTimeout().GetSignature()) > 0 {
+				return message.GetTimeout(), precedingCount
+			}
+		}
+		if precedingCount == len(peerCertificates) {
+			return nil, precedingCount
+		}
+		peer := precedingCount + 1
+		sent = r.deliver(peer, SignTimeout(r.committee, r.signers[peer], complaints, peerCertificates[precedingCount]))
 	}
-	knownbug.ExpectFailure(t, "MH3", violation)
+}
+
+// Peer 2 gets the certificate of round 4 after it has answered the recovery request.
+func TestTimeoutAfterALostWatermarkFollowsABlockingSet(t *testing.T) {
+	for _, record := range []LocalRecord{RecordPresent, RecordAssumed, RecordMissing, RecordCorrupt, RecordEpochsOnly} {
+		for _, hasVoted := range []bool{false, true} {
+			r, watermark := newScriptedReplica(t), Watermark{Local: record}
+			r.core.SetWatermark(watermark)
+			chain := r.buildChain(6)
+			recoveredCertificate := r.certifyBlock(chain[2])
+			reply := wrapUpdate(&pb.CertificateSet{HighestCertificate: recoveredCertificate}, r.core.config.Nonce[:])
+			reply.GetUpdate().IsRecovered = true
+			for peer := 1; peer <= 3; peer++ {
+				r.deliver(peer, reply)
+			}
+			expectedCount, expectedRound := 0, uint64(3)
+			if hasVoted {
+				for _, block := range chain {
+					r.requireVote(block == chain[5], block, r.buildTimeoutCertificate(0, view{}))
+				}
+				expectedRound = 5
+			} else if !watermark.hasRecord() {
+				expectedCount, expectedRound = 2, 4
+			}
+			if err := r.core.CheckFirstVote(); (err != nil) != (expectedCount > 0) {
+				t.Errorf("record %d, hasVoted %t: CheckFirstVote returned %v", record, hasVoted, err)
+			}
+			timeout, precedingCount := r.endTerm(1, [3]*pb.QuorumCertificate{recoveredCertificate, r.certifyBlock(chain[3]), recoveredCertificate})
+			if round := timeout.GetHighestCertificate().GetHeader().GetRound(); precedingCount != expectedCount || round != expectedRound {
+				t.Errorf("record %d, hasVoted %t: the timeout has round %d and follows %d others, expected round %d after %d",
+					record, hasVoted, round, precedingCount, expectedRound, expectedCount)
+			}
+		}
+	}
 }

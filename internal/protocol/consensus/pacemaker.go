@@ -84,7 +84,8 @@ func (c *Core) advancePacemaker() {
 	if p.timeout == nil {
 		return
 	}
-	if c.recovery.isComplete && !p.timeouts.signers.Contains(c.config.Self) && p.announced.Count() >= c.committee.GetQuorumSize() {
+	maySignTimeout := c.recovery.isComplete && p.announced.Count() >= c.committee.GetQuorumSize() && !c.isAwaitingPeerTimeouts()
+	if maySignTimeout && !p.timeouts.signers.Contains(c.config.Self) {
 		p.timeout = SignTimeout(c.committee, c.config.Signer, c.complaintCertificate, c.highest.certificate)
 		p.retransmitAt = c.now + c.timers.retransmit
 		c.emitEffect(Broadcast{p.timeout})

@@ -34,6 +34,10 @@ func (r *Replica) checkReadiness() error {
 	if r.GetView() == nil || !r.IsParticipating() || r.finalized.GetTimeMs() == 0 {
 		return ingress.ErrCatchingUp
 	}
+	// Operators who reinstall one host after another would otherwise remove the peers that this replica still needs.
+	if err := r.core.CheckFirstVote(); err != nil {
+		return fmt.Errorf("%w: %w", ingress.ErrUnavailable, err)
+	}
 	if stall := r.finalized.GetStallDuration(); stall > 2*r.environment.GetOrderingTimeout() {
 		return fmt.Errorf("%w: no block was finalized for %v", ingress.ErrUnavailable, stall)
 	}
