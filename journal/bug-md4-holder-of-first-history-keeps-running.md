@@ -9,6 +9,7 @@ Found by a model that tested the fix of MB1. After a fork such as [P2](bug-p2-re
 **Rejected.** Halting at certificates of earlier views too. A liar could then stop the later history for good, even if the two differ only in empty blocks.
 
 **Limit.** This reports a fork and prevents none. It misses one whose blocks at that height have earlier views, begin a term, or are no longer served. `audit --receipt` remains the check.
+`TestReplicaHaltsAtAForkWhoseBlocksAreNoLongerServed` shows the last case, as an expected failure. Closing it takes a proof that each downloaded snapshot extends the local log.
 
 **Test.** `TestReplicaHaltsOnlyAtACertificateThatConflictsWithAFinalizedBlock`. With real processes, the holder exited and the three restored validators continued.
 

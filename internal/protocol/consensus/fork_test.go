@@ -1,10 +1,13 @@
 package consensus
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 )
 
 // The replica has finalized height 4 and has a certificate for height 5. A later term continues from parentHeight.
@@ -28,4 +31,20 @@ func TestReplicaHaltsOnlyAtACertificateThatConflictsWithAFinalizedBlock(t *testi
 			})
 		}
 	}
+}
+
+// The replica has finalized height 4. The second history continues from height 1, and its peers serve only a snapshot.
+func TestReplicaHaltsAtAForkWhoseBlocksAreNoLongerServed(t *testing.T) {
+	r, chain := newVotingReplica(t, 6)
+	tip := chain[0]
+	for range 8 {
+		tip = r.buildBlock(tip, 2, "later term")
+	}
+	r.deliver(2, wrapUpdate(&pb.CertificateSet{HighestCertificate: r.certifyBlock(r.buildBlock(tip, 2, ""))}, nil))
+	r.core.InstallSnapshot(r.now, Base{Header: tip.GetHeader(), Checkpoint: r.results[signing.HashBlockHeader(tip.GetHeader())]})
+	var violation error
+	if !r.core.hasDiverged {
+		violation = errors.New("the replica has replaced its finalized blocks by a snapshot of the second history")
+	}
+	knownbug.ExpectFailure(t, "MD4", violation)
 }

@@ -30,6 +30,8 @@ const (
 	RecordCorrupt
 	// RecordEpochsOnly means that the record is corrupt, but Height covers each end of an epoch that the replica has signed.
 	RecordEpochsOnly
+	// RecordLowerBound is a record of an earlier release that may be stale or another validator's. Height proves no upper bound.
+	RecordLowerBound
 )
 
 func (w Watermark) hasRecord() bool { return w.Local == RecordPresent || w.Local == RecordAssumed }
@@ -117,8 +119,11 @@ func (c *Core) isRecoveringWithQuorum() bool {
 func (c *Core) haveAllReplied() bool { return c.recovery.replied.Count()+1 == c.committee.GetSize() }
 
 // isWitness reports that the replica would know if it had signed the end of this epoch.
+// With RecordLowerBound, it learns that from a blocking set of witnesses, which has an honest signer of each certificate.
 func (c *Core) isWitness() bool {
-	return c.recovery.isComplete || c.recovery.watermark.hasRecord() && c.coversWatermark()
+	r := &c.recovery
+	isConfirmed := r.watermark.Local == RecordLowerBound && r.witnesses.Count() >= c.getBlockingCount()
+	return r.isComplete || (r.watermark.hasRecord() || isConfirmed) && c.coversWatermark()
 }
 
 // isEpochWitness is like isWitness for a replica that has only the record of the ends of epochs.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -26,6 +27,7 @@ var (
 		{hasSigned: true, record: RecordMissing},
 		{hasSigned: true, record: RecordCorrupt},
 		{hasSigned: true, record: RecordEpochsOnly},
+		{hasSigned: true, record: RecordLowerBound},
 	}
 )
 
@@ -136,4 +138,23 @@ func TestRestartedQuorumRecoversWithOneCorruptWatermark(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestLateUpgradeInASharedDirectoryReplacesAnAbsentValidator(t *testing.T) {
+	for _, peer := range []recoveryRole{{isRunning: true}, {record: RecordPresent}} {
+		for index, core := range runRecovery([]recoveryRole{{record: RecordLowerBound}, peer, peer, {isAbsent: true}}, 0, false)[:3] {
+			if !core.recovery.isComplete {
+				t.Errorf("validator %d has not recovered with the peers %+v", index, peer)
+			}
+		}
+	}
+}
+
+func TestUpgradeOnEmptyDisksCatchesUpFromOneSurvivor(t *testing.T) {
+	emptied := recoveryRole{record: RecordLowerBound}
+	var violation error
+	if core := runRecovery([]recoveryRole{emptied, emptied, emptied, {}}, 0, false)[0]; !core.recovery.isComplete {
+		violation = core.CheckWitnesses()
+	}
+	knownbug.ExpectFailure(t, "MF3", violation)
 }

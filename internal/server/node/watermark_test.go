@@ -2,7 +2,9 @@ package node
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -104,38 +106,59 @@ func TestOnlyAFirstStartMarkerReplacesACorruptWatermark(t *testing.T) {
 	checkRecordAfterStart(initialRecord)
 }
 
+// encodeWatermarkRecord returns a record with the given height. If hasVoted, it also has votes in epoch 1.
+func encodeWatermarkRecord(height uint64, hasVoted bool) []byte {
+	fields := []uint64{height}
+	if hasVoted {
+		fields = append(fields, 1, 0, 0, 0, 1, 0, 0, 0)
+	}
+	encoded := require.Value(binary.Append(nil, binary.BigEndian, fields))
+	return binary.BigEndian.AppendUint32(encoded, crc32.Checksum(encoded, crc32.MakeTable(crc32.Castagnoli)))
+}
+
 func TestRelocatedValidatorAdoptsNoRecordOfAnEarlierRelease(t *testing.T) {
-	for _, test := range []struct{ hasData, hasOtherOwner, hasOtherOwnerVoted, isAdopted bool }{
-		{true, true, false, true}, {false, false, false, true}, {false, true, true, false}, {true, true, true, false}, {false, true, false, false},
+	ownerless, voted, raised := encodeWatermarkRecord(7, false), encodeWatermarkRecord(7, true), encodeWatermarkRecord(9, true)
+	for name, test := range map[string]struct {
+		hasData, isAdopted, isKnownBug bool
+		otherOwnersRecord              []byte
+	}{
+		"upgrade":                           {hasData: true, isAdopted: true},
+		"upgrade in a shared directory":     {hasData: true, isAdopted: true, otherOwnersRecord: ownerless},
+		"upgrade after a lower last write":  {hasData: true, isAdopted: true, otherOwnersRecord: encodeWatermarkRecord(9, false)},
+		"empty disk":                        {},
+		"empty disk before the owner votes": {otherOwnersRecord: ownerless},
+		"empty disk after an entry":         {otherOwnersRecord: raised},
+		"backup after the owner votes":      {hasData: true, otherOwnersRecord: voted},
+		"backup after an entry":             {hasData: true, otherOwnersRecord: raised},
+		// The upgrade in a shared directory has the same files, and needs the record.
+		"backup before the owner votes": {hasData: true, isKnownBug: true, otherOwnersRecord: ownerless},
 	} {
-		log := genesistest.New(4, signingtest.Verifier{}).Log
-		n := &node{config: Config{DataDirectory: t.TempDir(), KeyFile: filepath.Join(t.TempDir(), "validator.key")}, fileSystem: vfs.Default, log: log, record: log.Validators[0]}
-		if test.hasData {
-			store, _, err := storage.Open(storage.Options{FS: vfs.Default, Directory: n.config.DataDirectory, LogID: log.ID, Logger: slog.New(slog.DiscardHandler)})
-			require.NoError(t, err)
-			require.NoError(t, store.Close())
-		}
-		directory, otherRecord := storage.NewObjectDirectory(vfs.Default, n.config.GetWatermarkDirectory()), "earlier"
-		ownKey := archive.FormatLocalWatermarkKey(log.ID, n.record)
-		logKey, _, _ := strings.Cut(ownKey, "-")
-		require.NoError(t, directory.Put(logKey+"/watermark", []byte(otherRecord)))
-		if test.hasOtherOwnerVoted {
-			otherRecord = "later"
-		}
-		if test.hasOtherOwner {
-			require.NoError(t, directory.Put(archive.FormatLocalWatermarkKey(log.ID, log.Validators[1]), []byte(otherRecord)))
-		}
-		var violation error
-		if _, err := require.Value(n.openWatermarkDirectory()).Get(ownKey); (err == nil) != test.isAdopted {
-			violation = fmt.Errorf("%+v: the validator has a record: %t", test, err == nil)
-		}
-		switch {
-		case test.hasData && test.hasOtherOwnerVoted: // A late upgrade in a shared directory has the same files, and needs the record.
-			t.Run("with a backup", func(t *testing.T) { knownbug.ExpectFailure(t, "ME4", violation) })
-		case !test.hasData && test.hasOtherOwner && !test.hasOtherOwnerVoted:
-			t.Run("before the other owner votes", func(t *testing.T) { knownbug.ExpectFailure(t, "MG4", violation) })
-		default:
-			require.NoError(t, violation)
-		}
+		t.Run(name, func(t *testing.T) {
+			log := genesistest.New(4, signingtest.Verifier{}).Log
+			n := &node{config: Config{DataDirectory: t.TempDir(), KeyFile: filepath.Join(t.TempDir(), "validator.key")}, fileSystem: vfs.Default, log: log, record: log.Validators[0]}
+			if test.hasData {
+				store, _, err := storage.Open(storage.Options{FS: vfs.Default, Directory: n.config.DataDirectory, LogID: log.ID, Logger: slog.New(slog.DiscardHandler)})
+				require.NoError(t, err)
+				require.NoError(t, store.Close())
+			}
+			directory := storage.NewObjectDirectory(vfs.Default, n.config.GetWatermarkDirectory())
+			ownKey := archive.FormatLocalWatermarkKey(log.ID, n.record)
+			logKey, _, _ := strings.Cut(ownKey, "-")
+			require.NoError(t, directory.Put(logKey+"/watermark", ownerless))
+			if test.otherOwnersRecord != nil {
+				require.NoError(t, directory.Put(archive.FormatLocalWatermarkKey(log.ID, log.Validators[1]), test.otherOwnersRecord))
+			}
+			var violation error
+			if record, err := require.Value(n.openWatermarkDirectory()).Get(ownKey); bytes.Equal(record, ownerless) != test.isAdopted {
+				violation = fmt.Errorf("the validator has adopted the record: %t, expected %t", !test.isAdopted, test.isAdopted)
+			} else if isLost := !test.hasData && bytes.Equal(test.otherOwnersRecord, raised); (err != nil) != isLost {
+				t.Errorf("reading the validator's record returned error %v, expected an error: %t", err, isLost)
+			}
+			if test.isKnownBug {
+				knownbug.ExpectFailure(t, "ME4", violation)
+			} else {
+				require.NoError(t, violation)
+			}
+		})
 	}
 }

@@ -55,6 +55,8 @@ func (r *Replica) classifyLocalRecord(isPredated, hasSafetyState bool) consensus
 		return consensus.RecordCorrupt
 	case r.watermark.IsLocalCopyInitial(), r.watermark.IsLocalCopyAbsent() && isPredated:
 		return consensus.RecordAssumed
+	case r.watermark.IsLocalCopyLowerBound():
+		return consensus.RecordLowerBound
 	case r.watermark.IsLocalCopyMissing():
 		return consensus.RecordMissing
 	default:

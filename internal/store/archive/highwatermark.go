@@ -77,7 +77,7 @@ type watermarkCopy struct {
 	interval, retryInterval time.Duration
 	// loadError is nil once the copy has been read. It is not written before.
 	loadError, writeError error
-	// storedRecord is valid if isStored, and targetRecord if hasTarget.
+	// storedRecord is valid if isStored or as a lower bound, and targetRecord if hasTarget.
 	storedRecord, targetRecord watermarkRecord
 	isStored, hasTarget        bool
 	isBusy, hasWritten         bool
@@ -115,12 +115,17 @@ func LoadWatermark(config Config, local Bucket, memory *WatermarkMemory, onLoad 
 // HasEpochRecord reports whether the loaded height covers each end of an epoch that the validator has signed, even without the local copy.
 func (w *Watermark) HasEpochRecord() bool { return w.epochRecord != nil && w.epochRecord.isStored }
 
-// IsLocalCopyMissing reports whether the local copy is absent or unread.
+// IsLocalCopyMissing reports whether the local copy is absent, unread or only a lower bound.
 func (w *Watermark) IsLocalCopyMissing() bool { return w.local != nil && !w.local.isStored }
 
 // IsLocalCopyAbsent reports whether a read has found no local copy.
 func (w *Watermark) IsLocalCopyAbsent() bool {
-	return w.IsLocalCopyMissing() && w.local.loadError == nil
+	return w.IsLocalCopyMissing() && w.local.loadError == nil && !w.IsLocalCopyLowerBound()
+}
+
+// IsLocalCopyLowerBound reports whether the local copy is a migrated record that may not cover the validator's signatures.
+func (w *Watermark) IsLocalCopyLowerBound() bool {
+	return w.local != nil && w.local.storedRecord.isLowerBound
 }
 
 // IsLocalCopyCorrupt reports whether the local copy exists and cannot be decoded.
@@ -199,7 +204,7 @@ func (w *Watermark) RunWhenRecorded(height uint64, entryVote, lastVote VotePosit
 		return
 	}
 	waiter := watermarkWaiter{watermarkRecord{height: height, entryVote: entryVote}, endsEpoch, callback, w.scheduler.GetElapsed()}
-	if w.raiseCopy(w.local, watermarkRecord{height, entryVote, lastVote}); len(w.waiting) == 0 && w.isRecorded(waiter) {
+	if w.raiseCopy(w.local, watermarkRecord{height: height, entryVote: entryVote, lastVote: lastVote}); len(w.waiting) == 0 && w.isRecorded(waiter) {
 		callback()
 		return
 	}
@@ -247,7 +252,7 @@ func (w *Watermark) loadCopy(target *watermarkCopy) {
 			}
 			return
 		}
-		target.storedRecord, target.isStored, w.loadedHeight = record, isStored, max(w.loadedHeight, record.height)
+		target.storedRecord, target.isStored, w.loadedHeight = record, isStored && !record.isLowerBound, max(w.loadedHeight, record.height)
 		if !w.isLocal(target) {
 			w.memory.raiseHeight(record.height)
 		}

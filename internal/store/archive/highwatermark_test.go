@@ -96,3 +96,35 @@ func TestVoteWithoutEntriesDoesNotWaitForTheRecordOfItsTerm(t *testing.T) {
 		t.Errorf("the recorded vote is %v, expected %v", lastVote, vote)
 	}
 }
+
+func TestMigratedLowerBoundCountsAsLostUntilItIsReplaced(t *testing.T) {
+	t.Parallel()
+	v, _ := newSharedBucketCluster(t)
+	local, log := newWatermarkDirectory(), v.cluster.fixture.Log
+	checkRecord := func(validator int, expectedHeight uint64, isLowerBound bool) *Watermark {
+		t.Helper()
+		watermark := v.loadWatermark(validator, local)
+		height, err := watermark.GetLoadedHeight()
+		if err != nil || height != expectedHeight || watermark.IsLocalCopyMissing() != isLowerBound || watermark.IsLocalCopyLowerBound() != isLowerBound || watermark.IsLocalCopyAbsent() {
+			t.Errorf("validator %d loaded %+v with error %v, expected height %d and isLowerBound %t", validator, watermark.local.storedRecord, err, expectedHeight, isLowerBound)
+		}
+		return watermark
+	}
+	require.NoError(t, writeWatermark(local, formatWatermarkKey(log.ID), watermarkRecord{height: 7}))
+	for _, owner := range log.Validators[:2] {
+		require.NoError(t, MigrateWatermark(local, log.ID, owner, true))
+		require.NoError(t, MigrateWatermark(local, log.ID, owner, false))
+	}
+	watermark := checkRecord(0, 7, true)
+	watermark.SetMinLocalRecord(9, VotePosition{1})
+	watermark.Raise(7)
+	v.runFor(time.Second)
+	checkRecord(0, 7, true)
+	watermark.Raise(9)
+	v.runFor(time.Second)
+	checkRecord(0, 9, false)
+
+	checkRecord(1, 7, true)
+	require.NoError(t, CreateWatermark(local, log.ID, log.Validators[1]))
+	checkRecord(1, 7, false)
+}

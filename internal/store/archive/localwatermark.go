@@ -1,10 +1,10 @@
 package archive
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"io/fs"
+	"math"
 	"path"
 	"strings"
 
@@ -20,27 +20,20 @@ func FormatLocalWatermarkKey(logID signing.Digest, owner *pb.Validator) string {
 }
 
 // MigrateWatermark copies the record of a release before protocol version 3, which named no owner, and leaves it for other validators.
-// It does so only once for owner, because that record does not cover later signatures. It copies nothing if the record
-// may be only another validator's: if owner isReinstalled, and another owner in bucket has voted since the upgrade.
+// It does so only once for owner, because that record does not cover later signatures.
 func MigrateWatermark(bucket Bucket, logID signing.Digest, owner *pb.Validator, isReinstalled bool) error {
 	key, markerKey := FormatLocalWatermarkKey(logID, owner), formatWatermarkKey(logID)+".migrated"+formatOwnerSuffix(owner)
 	if _, err := bucket.Get(markerKey); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	record, err := bucket.Get(formatWatermarkKey(logID))
+	encoded, err := bucket.Get(formatWatermarkKey(logID))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	isObsolete, err := hasHigherRecord(bucket, logID, record)
-	if err != nil {
-		return err
-	}
-	if !isObsolete || !isReinstalled {
-		if _, err = bucket.Get(key); errors.Is(err, fs.ErrNotExist) {
-			err = bucket.Put(key, record)
-		}
+	if _, err = bucket.Get(key); errors.Is(err, fs.ErrNotExist) {
+		err = copyOwnerlessRecord(bucket, logID, key, encoded, isReinstalled)
 	}
 	if err != nil {
 		return err
@@ -48,33 +41,48 @@ func MigrateWatermark(bucket Bucket, logID signing.Digest, owner *pb.Validator, 
 	return bucket.Put(markerKey, []byte{0})
 }
 
-// hasHigherRecord reports whether bucket has a record of the log, of any owner, above the encoded record bound.
-// Records begin with their big-endian height. Each is above nil.
-func hasHigherRecord(bucket Bucket, logID signing.Digest, bound []byte) (bool, error) {
-	directoryKeys, err := bucket.List("")
-	if err != nil {
-		return false, err
+// copyOwnerlessRecord writes the encoded record to key. It may be another validator's, and it was written after the votes.
+// So it is only a lower bound if the validator isReinstalled, or if another owner has voted since the upgrade.
+// If both the data is gone and another owner has a higher record, the validator's own record counts as lost.
+func copyOwnerlessRecord(bucket Bucket, logID signing.Digest, key string, encoded []byte, isReinstalled bool) error {
+	record, _, err := readWatermarkRecord(bucket, formatWatermarkKey(logID))
+	if errors.Is(err, errCorruptObject) {
+		return bucket.Put(key, encoded)
+	} else if err != nil {
+		return err
 	}
+	highest, _, err := mergeLocalRecords(bucket, logID)
+	if err != nil || isReinstalled && highest.height > record.height {
+		return err
+	}
+	record.isLowerBound = isReinstalled || highest.lastVote != VotePosition{}
+	return writeWatermark(bucket, key, record)
+}
+
+// mergeLocalRecords merges the records of the log in bucket, of all owners. An unreadable one counts as the highest possible.
+func mergeLocalRecords(bucket Bucket, logID signing.Digest) (merged watermarkRecord, hasRecord bool, err error) {
+	directoryKeys, err := bucket.List("")
 	for _, directoryKey := range directoryKeys {
 		if !strings.HasPrefix(directoryKey, formatLogKey(logID)) {
 			continue
 		}
-		switch record, err := bucket.Get(path.Join(directoryKey, watermarkName)); {
-		case errors.Is(err, fs.ErrNotExist):
-		case err != nil || bound == nil || bytes.Compare(record, bound) > 0:
-			return true, nil // An unreadable record may be higher.
+		record, isStored, readErr := readWatermarkRecord(bucket, path.Join(directoryKey, watermarkName))
+		if readErr != nil {
+			record, isStored = watermarkRecord{height: math.MaxUint64, lastVote: VotePosition{math.MaxUint64}}, true
 		}
+		merged, hasRecord = merged.mergeRecord(record), hasRecord || isStored
 	}
-	return false, nil
+	return merged, hasRecord, err
 }
 
-// CreateWatermark records that owner has signed nothing in the log, unless bucket has an intact record.
+// CreateWatermark records that owner has signed nothing in the log, or nothing above its lower bound, unless bucket has an intact record.
 func CreateWatermark(bucket Bucket, logID signing.Digest, owner *pb.Validator) error {
 	key := FormatLocalWatermarkKey(logID, owner)
-	if _, isStored, err := readWatermarkRecord(bucket, key); isStored || err != nil && !errors.Is(err, errCorruptObject) {
+	record, isStored, err := readWatermarkRecord(bucket, key)
+	if isStored && !record.isLowerBound || err != nil && !errors.Is(err, errCorruptObject) {
 		return err
 	}
-	return writeWatermark(bucket, key, watermarkRecord{})
+	return writeWatermark(bucket, key, watermarkRecord{height: record.height})
 }
 
 // CheckWatermarkIsWritable writes the record of owner again or, if it has none, another key.
@@ -91,6 +99,6 @@ func CheckWatermarkIsWritable(bucket Bucket, logID signing.Digest, owner *pb.Val
 
 // LacksWatermark reports whether bucket is known to have no record of the log, of any owner.
 func LacksWatermark(bucket Bucket, logID signing.Digest) bool {
-	hasRecord, err := hasHigherRecord(bucket, logID, nil)
+	_, hasRecord, err := mergeLocalRecords(bucket, logID)
 	return err == nil && !hasRecord
 }

@@ -17,11 +17,15 @@ type watermarkRecord struct {
 	height uint64
 	// entryVote is the last vote on new entries or on the end of an epoch. lastVote is on any block.
 	entryVote, lastVote VotePosition
+	// isLowerBound marks a migrated record that may be below what its owner has signed. It has no votes.
+	isLowerBound bool
 }
 
-// mergeRecord returns the lowest record that covers both r and other.
+// mergeRecord returns the lowest record that covers both r and other. It clears isLowerBound.
 func (r watermarkRecord) mergeRecord(other watermarkRecord) watermarkRecord {
-	return watermarkRecord{max(r.height, other.height), selectLaterVote(r.entryVote, other.entryVote), selectLaterVote(r.lastVote, other.lastVote)}
+	return watermarkRecord{
+		height: max(r.height, other.height), entryVote: selectLaterVote(r.entryVote, other.entryVote), lastVote: selectLaterVote(r.lastVote, other.lastVote),
+	}
 }
 
 func selectLaterVote(a, b VotePosition) VotePosition {
@@ -33,7 +37,9 @@ func selectLaterVote(a, b VotePosition) VotePosition {
 
 func writeWatermark(bucket Bucket, key string, record watermarkRecord) error {
 	encoded := binary.BigEndian.AppendUint64(nil, record.height)
-	if record != (watermarkRecord{height: record.height}) {
+	if record.isLowerBound {
+		encoded = append(encoded, 0) // The length identifies the form of a record.
+	} else if record != (watermarkRecord{height: record.height}) {
 		for _, element := range slices.Concat(record.entryVote[:], record.lastVote[:]) {
 			encoded = binary.BigEndian.AppendUint64(encoded, element)
 		}
@@ -44,15 +50,16 @@ func writeWatermark(bucket Bucket, key string, record watermarkRecord) error {
 func readWatermarkRecord(bucket Bucket, key string) (record watermarkRecord, isStored bool, err error) {
 	encoded, err := bucket.Get(key)
 	hasVotes := len(encoded) == 8*(1+2*len(VotePosition{}))+checksumBytes
+	isLowerBound := len(encoded) == 8+1+checksumBytes
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return record, false, nil
 	case err != nil:
 		return record, false, err
-	case !hasVotes && len(encoded) != 8+checksumBytes || !hasValidChecksum(encoded):
+	case !hasVotes && !isLowerBound && len(encoded) != 8+checksumBytes || !hasValidChecksum(encoded):
 		return record, false, fmt.Errorf("%s: decode the watermark: %w", key, errCorruptObject)
 	}
-	if record.height = binary.BigEndian.Uint64(encoded); hasVotes {
+	if record.height, record.isLowerBound = binary.BigEndian.Uint64(encoded), isLowerBound; hasVotes {
 		for index := range record.entryVote {
 			record.entryVote[index] = binary.BigEndian.Uint64(encoded[8*(1+index):])
 			record.lastVote[index] = binary.BigEndian.Uint64(encoded[8*(1+len(record.entryVote)+index):])
