@@ -10,6 +10,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/protocol/consensus"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -115,6 +116,30 @@ func TestBackupOfDroppedEmptyBlocksIsRefusedAfterAnEntry(t *testing.T) {
 				s.failf("%v still runs, expected it to refuse the backups without the entry", n)
 			}
 		}
+	})
+}
+
+// Nodes 0 and 1 lose the record of the dropped terms, so the later backups exceed both the height and the view of the entry.
+func TestBackupOfRepeatedTermsIsRefusedAfterAnEntry(t *testing.T) {
+	runWithoutHeal(t, func(s *simulation) {
+		s.createCluster(committee{validatorCount: 4})
+		watermarks := s.startWithLocalWatermarks(nil)
+		s.runFor(3 * time.Second)
+		earlierBackups := cloneDisks(s.nodes)
+		s.nodes[2].kill()
+		s.replaceIdleLeaders()
+		laterBackups := cloneDisks(s.nodes)
+		s.nodes[3].restoreBackup(earlierBackups[s.nodes[3]])
+		for _, n := range s.nodes[:2] {
+			watermarks.reinstall(n, earlierBackups[n])
+		}
+		applyFault(s.nodes[2:], (*node).start, nil)
+		s.requireEntryAfterRestore()
+		applyFault(s.nodes, (*node).kill, nil)
+		s.forbidProposals(1)
+		applyFault(s.listOthers(s.nodes[2:3]), func(n *node) { n.restoreBackup(laterBackups[n]) }, (*node).start)()
+		s.runFor(20 * time.Second)
+		require.ErrorContains(t, s.nodes[0].process.replica.GetIngress().CheckCapacity(), "has seen 2 entries certified")
 	})
 }
 

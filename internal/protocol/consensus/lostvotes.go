@@ -49,7 +49,14 @@ func (c *Core) hasReachedVote(position VotePosition) bool {
 // coversWatermark compares views too, because the empty blocks of a dropped chain can have any height.
 func (c *Core) coversWatermark() bool {
 	w := &c.recovery.watermark
-	return c.getCertifiedHeight() >= w.Height && c.hasReachedVote(w.EntryVote)
+	return c.getCertifiedHeight() >= w.Height && c.hasReachedVote(w.EntryVote) && !c.lacksCertifiedEntries()
+}
+
+// lacksCertifiedEntries reports that the highest certificate belongs to a dropped chain, which has later views if a term was repeated.
+// In one history, no checkpoint has fewer entries than a lower one.
+func (c *Core) lacksCertifiedEntries() bool {
+	w, checkpoint := &c.recovery.watermark, c.highest.certificate.GetHeader().GetCheckpoint()
+	return checkpoint.GetHeight() >= w.Height && checkpoint.GetLogSize() < w.LogSize
 }
 
 // skipDroppedTerms extends skipped, the bound that the certificates give, to the term of the last recorded vote.

@@ -6,6 +6,8 @@ import "fmt"
 type Watermark struct {
 	// Height is that of a checkpoint that the replica has signed or served. The block below it is finalized.
 	Height uint64
+	// LogSize is that of a certified checkpoint at or below Height.
+	LogSize uint64
 	// EntryVote is the replica's last vote on new entries or on the end of an epoch, and LastVote has the last certified term that it recorded.
 	EntryVote, LastVote VotePosition
 	// IsIncomplete means that a record which may have a greater height has not been read.
@@ -60,6 +62,10 @@ func (c *Core) CheckWatermark() (isFinal bool, err error) {
 		timeout *= 2
 	}
 	isFinal = c.haveAllReplied() && c.now >= r.repliedAt+timeout
+	if c.lacksCertifiedEntries() {
+		return isFinal, fmt.Errorf("this validator has seen %d entries certified, but the disks of %d validators end at a later block with %d entries",
+			r.watermark.LogSize, r.replied.Count()+1, c.highest.certificate.GetHeader().GetCheckpoint().GetLogSize())
+	}
 	if height >= r.watermark.Height {
 		return isFinal, fmt.Errorf("this validator has voted on entries in term %d of epoch %d, but the disks of %d validators end before that vote",
 			r.watermark.EntryVote.getTerm(), r.watermark.EntryVote.getEpoch(), r.replied.Count()+1)

@@ -17,6 +17,7 @@ func (r *Replica) publishView() {
 	if !r.config.IsReadOnly {
 		r.watermark.SetMinLocalRecord(r.core.GetMinRecord())
 		r.watermark.Raise(certificate.GetHeader().GetCheckpoint().GetHeight())
+		r.watermark.RaiseLogSize(logSize)
 	}
 	r.executor.PublishView(!hasGap)
 	r.ingress.ReleaseCovered(logSize)

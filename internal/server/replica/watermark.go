@@ -29,7 +29,7 @@ func (r *Replica) loadWatermark() {
 		}
 		entryVote, lastVote := r.watermark.GetRecordedVotes()
 		r.core.SetWatermark(consensus.Watermark{
-			Height: height, EntryVote: entryVote, LastVote: lastVote, IsIncomplete: err != nil,
+			Height: height, LogSize: r.watermark.GetRecordedLogSize(), EntryVote: entryVote, LastVote: lastVote, IsIncomplete: err != nil,
 			Local: r.classifyLocalRecord(isPredated, hasSafetyState), IsReadOnly: r.config.IsReadOnly,
 		})
 	}

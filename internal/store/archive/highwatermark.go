@@ -81,6 +81,8 @@ type watermarkCopy struct {
 	storedRecord, targetRecord watermarkRecord
 	isStored, hasTarget        bool
 	isBusy, hasWritten         bool
+	// pendingLogSize is part of each write, but causes none.
+	pendingLogSize uint64
 }
 
 func (c *watermarkCopy) coversRecord(record watermarkRecord) bool {
@@ -267,7 +269,7 @@ func (w *Watermark) writeCopy(target *watermarkCopy) {
 		return
 	}
 	target.isBusy = true
-	record := target.targetRecord.mergeRecord(target.storedRecord)
+	record := target.targetRecord.mergeRecord(target.storedRecord).mergeRecord(watermarkRecord{logSize: target.pendingLogSize})
 	var err error
 	w.scheduler.RunJob(target.pool, func() { err = writeWatermark(target.bucket, target.key, record) }, func() {
 		delay := target.interval

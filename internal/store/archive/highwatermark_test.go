@@ -128,3 +128,24 @@ func TestMigratedLowerBoundCountsAsLostUntilItIsReplaced(t *testing.T) {
 	require.NoError(t, CreateWatermark(local, log.ID, log.Validators[1]))
 	checkRecord(1, 7, false)
 }
+
+func TestLogSizeIsRecordedWithTheNextVoteOrAfterADelay(t *testing.T) {
+	t.Parallel()
+	v, _ := newSharedBucketCluster(t)
+	local := newWatermarkDirectory()
+	watermark := v.loadWatermark(0, local)
+	checkLogSizeAfter := func(duration time.Duration, expected uint64) {
+		t.Helper()
+		v.runFor(duration)
+		if record, _, err := readWatermarkRecord(local, watermark.local.key); err != nil || record.logSize != expected {
+			t.Errorf("the record is %+v with error %v, expected logSize %d", record, err, expected)
+		}
+	}
+	watermark.Raise(5)
+	watermark.RaiseLogSize(2)
+	checkLogSizeAfter(logSizeWriteDelay/4, 0)
+	watermark.RunWhenRecorded(6, VotePosition{1}, VotePosition{1}, false, func() {})
+	watermark.RaiseLogSize(3)
+	checkLogSizeAfter(logSizeWriteDelay/4, 2)
+	checkLogSizeAfter(logSizeWriteDelay, 3)
+}

@@ -12,11 +12,13 @@ import (
 // VotePosition orders a validator's votes lexicographically. Consensus defines its elements. The zero value precedes each vote.
 type VotePosition = [4]uint64
 
-// watermarkRecord is the content of one copy of the watermark. Only the local copy has votes.
+// watermarkRecord is the content of one copy of the watermark. Only the local copy has votes and logSize.
 type watermarkRecord struct {
 	height uint64
 	// entryVote is the last vote on new entries or on the end of an epoch. lastVote is on any block.
 	entryVote, lastVote VotePosition
+	// logSize is that of a certified checkpoint at or below height.
+	logSize uint64
 	// isLowerBound marks a migrated record that may be below what its owner has signed. It has no votes.
 	isLowerBound bool
 }
@@ -24,7 +26,8 @@ type watermarkRecord struct {
 // mergeRecord returns the lowest record that covers both r and other. It clears isLowerBound.
 func (r watermarkRecord) mergeRecord(other watermarkRecord) watermarkRecord {
 	return watermarkRecord{
-		height: max(r.height, other.height), entryVote: selectLaterVote(r.entryVote, other.entryVote), lastVote: selectLaterVote(r.lastVote, other.lastVote),
+		height: max(r.height, other.height), logSize: max(r.logSize, other.logSize),
+		entryVote: selectLaterVote(r.entryVote, other.entryVote), lastVote: selectLaterVote(r.lastVote, other.lastVote),
 	}
 }
 
@@ -40,7 +43,7 @@ func writeWatermark(bucket Bucket, key string, record watermarkRecord) error {
 	if record.isLowerBound {
 		encoded = append(encoded, 0) // The length identifies the form of a record.
 	} else if record != (watermarkRecord{height: record.height}) {
-		for _, element := range slices.Concat(record.entryVote[:], record.lastVote[:]) {
+		for _, element := range slices.Concat(record.entryVote[:], record.lastVote[:], []uint64{record.logSize}) {
 			encoded = binary.BigEndian.AppendUint64(encoded, element)
 		}
 	}
@@ -49,7 +52,9 @@ func writeWatermark(bucket Bucket, key string, record watermarkRecord) error {
 
 func readWatermarkRecord(bucket Bucket, key string) (record watermarkRecord, isStored bool, err error) {
 	encoded, err := bucket.Get(key)
-	hasVotes := len(encoded) == 8*(1+2*len(VotePosition{}))+checksumBytes
+	const logSizeOffset = 8 * (1 + 2*len(VotePosition{}))
+	hasLogSize := len(encoded) == logSizeOffset+8+checksumBytes
+	hasVotes := hasLogSize || len(encoded) == logSizeOffset+checksumBytes
 	isLowerBound := len(encoded) == 8+1+checksumBytes
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
@@ -64,6 +69,9 @@ func readWatermarkRecord(bucket Bucket, key string) (record watermarkRecord, isS
 			record.entryVote[index] = binary.BigEndian.Uint64(encoded[8*(1+index):])
 			record.lastVote[index] = binary.BigEndian.Uint64(encoded[8*(1+len(record.entryVote)+index):])
 		}
+	}
+	if hasLogSize {
+		record.logSize = binary.BigEndian.Uint64(encoded[logSizeOffset:])
 	}
 	return record, true, nil
 }
