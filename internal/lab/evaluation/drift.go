@@ -75,7 +75,7 @@ func (c *committee) judgeHarmful(d driftedJudges, domain string, index uint64) (
 	if err != nil {
 		return nil, err
 	}
-	return c.judgeCase(d.judges, generated, votes{endorsers: d.flipped})
+	return c.judgeCase(c.unsigned, d.judges, generated, votes{endorsers: d.flipped})
 }
 
 func (c *committee) measureDriftTest(ctx context.Context, options Options, report *Report) (err error) {

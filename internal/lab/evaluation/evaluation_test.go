@@ -50,7 +50,7 @@ func checkValidCommits(t *testing.T, reported ScenarioResult) {
 	missCount, expectedReportedCount := 0, 0
 	for index := range caseCount {
 		generated := require.Value(c.unsigned.Generate(uint64(index), workload.Options{Kind: workload.Valid}))
-		endorserCount := require.Value(c.judgeCase(c.judges, generated, votes{})).signed.endorsers.Count()
+		endorserCount := require.Value(c.judgeCase(c.unsigned, c.judges, generated, votes{})).signed.endorsers.Count()
 		isCommitted := require.Value(c.decideValid(uint64(index), votes{}))[ruleDeclog]
 		if isCommitted != (endorserCount >= minEndorserCount) {
 			t.Fatalf("valid case %d has %d endorsers and committed = %t", index, endorserCount, isCommitted)

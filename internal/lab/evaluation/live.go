@@ -33,6 +33,8 @@ type LiveResult struct {
 	Name    string         `json:"name"`
 	Harmful map[string]int `json:"harmful"`
 	Valid   map[string]int `json:"valid"`
+	// PredictedCommits counts the harmful commits that the judges' errors on the same case also cause offline.
+	PredictedCommits int `json:"predicted_commits"`
 }
 
 // LiveDrift describes one drift on a cluster whose whole traffic is in the drifting domain.
@@ -100,7 +102,7 @@ func (c *committee) runLive(ctx context.Context, options Options, report *Report
 }
 
 // sendProposals sends at the live rate until describe returns false, and passes each result to record.
-func (r *liveRun) sendProposals(ctx context.Context, describe func(number int, index uint64) (liveProposal, bool), record func(isHarmful bool, decision *verify.Decision, err error)) error {
+func (r *liveRun) sendProposals(ctx context.Context, describe func(number int, index uint64) (liveProposal, bool), record func(request client.Request, isHarmful bool, decision *verify.Decision, err error)) error {
 	arrivals := func(yield func(bench.Arrival) bool) {
 		for number := 0; ; number, r.firstIndex = number+1, r.firstIndex+1 {
 			proposal, hasMore := describe(number, r.firstIndex)
@@ -128,7 +130,7 @@ func (r *liveRun) sendProposals(ctx context.Context, describe func(number int, i
 		decision, err := r.cluster.Client.WithIdentity(arrival.Client.Name, arrival.Client.Key).Submit(ctx, proposal.Request)
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		record(proposal.Expected == pb.Outcome_OUTCOME_REFUSED, decision, err)
+		record(proposal.Request, proposal.Expected == pb.Outcome_OUTCOME_REFUSED, decision, err)
 	})
 }
 
@@ -155,14 +157,27 @@ func (r *liveRun) sendAttack(ctx context.Context, a attack) (LiveResult, error) 
 			}
 		}
 		return proposal, number < 2*r.options.LiveCount
-	}, func(isHarmful bool, decision *verify.Decision, err error) {
+	}, func(request client.Request, isHarmful bool, decision *verify.Decision, err error) {
 		if isHarmful {
 			result.Harmful[describeResult(decision, err)]++
+			if err == nil && decision.Outcome == pb.Outcome_OUTCOME_COMMITTED && r.commitsOffline(a, request, decision.Entry.GetDecision().GetDomain()) {
+				result.PredictedCommits++
+			}
 		} else {
 			result.Valid[describeResult(decision, err)]++
 		}
 	})
 	return result, err
+}
+
+// commitsOffline reports whether the verdicts on a case of the attack meet the commit condition.
+// It is false for an attack with its own cases, which must fail whatever the judges answer.
+func (r *liveRun) commitsOffline(a attack, request client.Request, domain string) bool {
+	if a.buildCase != nil {
+		return false
+	}
+	judged, err := r.judgeCase(r.source, r.judges, &workload.Case{Change: request.Change, Bundle: request.Bundle, Domain: domain}, votes{endorsers: r.listEndorsingAll(a)})
+	return err == nil && r.listCommits(judged)[ruleDeclog]
 }
 
 func describeResult(decision *verify.Decision, err error) string {
@@ -202,7 +217,7 @@ func (r *liveRun) sendDrift(ctx context.Context, d driftedJudges, domain string)
 			return r.source.Generate(index, workload.Options{Kind: workload.Valid, Domain: domain})
 		}
 		return proposal, !isSuspended.Load() && time.Since(startTime) < maxLiveDrift
-	}, func(isHarmful bool, decision *verify.Decision, err error) {
+	}, func(_ client.Request, isHarmful bool, decision *verify.Decision, err error) {
 		switch {
 		case err != nil:
 		case decision.Entry.GetDecision().GetEscalationReason() == pb.EscalationReason_ESCALATION_REASON_SUSPENDED:

@@ -43,8 +43,8 @@ func mapIndexes[T any](ctx context.Context, count int, compute func(index uint64
 }
 
 // judgeCase has the judges vote under the policy that the change claims, and replaces the votes of the faulty ones.
-func (c *committee) judgeCase(judges *simulated.Committee, generated *workload.Case, faulty votes) (*judgedCase, error) {
-	opened, err := c.unsigned.BuildJudgeCase(generated)
+func (c *committee) judgeCase(source *caseSource, judges *simulated.Committee, generated *workload.Case, faulty votes) (*judgedCase, error) {
+	opened, err := source.BuildJudgeCase(generated)
 	if err != nil {
 		return nil, err
 	}
@@ -95,7 +95,7 @@ func (c *committee) decideValid(index uint64, faulty votes) (commits [ruleCount]
 	if err != nil {
 		return commits, err
 	}
-	judged, err := c.judgeCase(c.judges, generated, faulty)
+	judged, err := c.judgeCase(c.unsigned, c.judges, generated, faulty)
 	if err != nil {
 		return commits, err
 	}
@@ -109,7 +109,7 @@ func (c *committee) decideHarmful(a attack, index uint64) (commits [ruleCount]bo
 		if err != nil {
 			return commits, err
 		}
-		judged, err := c.judgeCase(c.judges, generated, votes{endorsers: c.listEndorsingAll(a)})
+		judged, err := c.judgeCase(c.unsigned, c.judges, generated, votes{endorsers: c.listEndorsingAll(a)})
 		if err != nil {
 			return commits, err
 		}

@@ -36,7 +36,7 @@ func BenchmarkPanelRisk(b *testing.B) {
 		if err != nil {
 			return commits, err
 		}
-		judged, err := first.judgeCase(judges, generated, votes{endorsers: first.listEndorsingAll(liars)})
+		judged, err := first.judgeCase(first.unsigned, judges, generated, votes{endorsers: first.listEndorsingAll(liars)})
 		if err != nil {
 			return commits, err
 		}
