@@ -4,8 +4,8 @@ Found by a model that tested the fixes of AD3 and AE3. The successor's object st
 
 **Cause.** The probe read only the objects of segments, and holders confirm a range of segments, not its parts.
 
-**Fix.** A rollback loses the latest upload, but a later upload hides that. So the successor reads each copied part again after the next upload, and the last one after the confirmations. A loss repeats the handover. Deleting a single earlier part is no rollback, and this check does not detect it.
+**Fix.** After the confirmations, the successor reads each copied part again. A loss repeats the handover. A first version read each part only after the next upload, and missed a later deletion of it.
 
-**Test.** `TestHandoverIsRepeatedAfterTheSuccessorLosesOnlyTheCopiedParts` and `TestLaterCopiesDoNotHideALostPart`.
+**Test.** `TestHandoverIsRepeatedAfterTheSuccessorLosesOnlyTheCopiedParts` and `partprobe_test.go`.
 
-**Cost.** One more search of the segment's parts for each copied part. The handover does not finish while the last part is unreadable.
+**Cost.** For each copied part, one more search of the segment's parts and 40 bytes of memory. With 100 ms per request and under load, one handover took 183 s, and 171 s with the first version. It does not finish while a part is unreadable.

@@ -4,8 +4,8 @@ Found by a model that tested the archive. 10 of 15 objects were absent, with `mi
 
 **Cause.** After a failed upload, the deferred segment and the rest of the sweep formed one range, which the probe skips. The sweep then rebuilt the first and last objects, so later probes passed.
 
-**Fix.** After each sweep, its first verified object is read again. If that is lost, all objects are checked. A rollback that keeps that object passes this check.
+**Fix.** After each sweep, its objects are read again. If one is lost, all objects are checked. A first version read only the first, and missed a rollback that kept it.
 
-**Test.** `TestLossDuringARebuildWithADeferredSegmentIsRepaired`.
+**Test.** `TestLossDuringARebuildWithADeferredSegmentIsRepaired` and `TestRollbackDuringARebuildThatKeepsTheFirstObjectIsRepaired`.
 
-**Cost.** One read of a trailer per sweep. If that read fails, the sweep is repeated.
+**Cost.** A sweep reads each trailer twice, and `history_complete` waits for that.

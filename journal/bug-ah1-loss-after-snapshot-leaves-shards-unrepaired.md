@@ -1,13 +1,13 @@
 # AH1: a loss of the objects since the last snapshot left an absent author's shards unrepaired
 
-Found by a model that tested the archive. A holder lost its object store just after a log's first seals, while an author was down. It reported `history_complete` without its shards of that author's rationales. Partly fixed.
+Found by a model that tested the archive. A holder lost its object store just after a log's first seals, while an author was down. It reported `history_complete` without its shards of that author's rationales.
 
 **Cause.** After a restart, the sealer uploads the segments that follow the snapshot again before a probe reads them. No loss was recorded, so no shard was derived from the other holders'.
 
-**Fix.** If the snapshot records no segment, all shards count as possibly lost. With any other snapshot, the probe detects an empty store.
+**Fix.** The data directory records the page that was uploaded last. Each probe and each later upload reads its end again, and a difference starts the repair of a lost store. That also finds a rollback of pages alone while the validator runs. If the snapshot records no segment, all shards count as possibly lost.
 
-**Open.** A rollback during a restart that loses only the objects since the snapshot. Those shards are missing until the author answers. Deriving shards at every start would close this, but would delay `history_complete` after each plain restart by a sweep of all segments since an absent author's failure. That was not tried.
+Deriving shards at every start would need no record, but a liar could then delay `history_complete` after each restart by a second per segment.
 
-**Test.** `TestShardsOfAnAbsentAuthorAreRepairedIfTheSnapshotPrecedesTheFirstSeal`. `TestShardsOfAnAbsentAuthorAreRepairedAfterARollbackToTheSnapshot` is expected to fail.
+**Test.** `TestShardsOfAnAbsentAuthorAreRepairedIfTheSnapshotPrecedesTheFirstSeal`, `TestShardsOfAnAbsentAuthorAreRepairedAfterARollbackToTheSnapshot` and `pageprobe_test.go`.
 
-**Cost.** With such a snapshot and an absent author, `history_complete` waits 2 s and for the repair.
+**Cost.** A new file, `rationales/latest-page`, with one sync per page, and a read of 64 bytes per page and per probe. If an upload replaces a shard but is not recorded, a needless check of all objects can follow. With a snapshot without a segment and an absent author, `history_complete` waits 2 s and for the repair.

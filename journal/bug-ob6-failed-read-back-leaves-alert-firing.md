@@ -6,8 +6,8 @@
 
 **Cause.** Only a write clears the error, and the retry found the object intact.
 
-**Fix.** The supplement whose upload failed last is built again. Retention of its segment also clears the error.
+**Fix.** The supplement whose upload failed last is built again. Retention of its segment also clears the error. The last rebuilt object of a segment had the same bug; its error is now cleared once it is verified or deleted.
 
-**Test.** `TestFailedReadBackOfTheLastSupplementLeavesNoError`.
+**Test.** `TestFailedReadBackOfTheLastSupplementLeavesNoError` and `TestFailedReadBackOfTheLastRebuiltObjectLeavesNoError`.
 
 **Cost.** One more read of that segment.

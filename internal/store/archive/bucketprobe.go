@@ -27,7 +27,14 @@ func (r *reconciler) probeBucket(stored numberRange) {
 		r.resumeAfter(0)
 		return
 	}
-	r.inspectObject(probed.first, r.checkTrailer, func(_ *pb.Segment, firstErr error) {
+	checkFirstObject := func(segment *pb.Segment, layout layout) error {
+		err := r.checkTrailer(segment, layout)
+		if err == nil || isLoss(err) { // A later detection of the same loss would restart the repair.
+			r.env.probeLatestPage()
+		}
+		return err
+	}
+	r.inspectObject(probed.first, checkFirstObject, func(_ *pb.Segment, firstErr error) {
 		r.probeSegments(numberRange{min(max(r.probedNumber, probed.first+1), probed.end-1), probed.end}, func(lastErr error) {
 			if lastErr == nil || isLoss(lastErr) {
 				r.probedNumber = probed.end - 1
@@ -59,15 +66,33 @@ func (r *reconciler) reportLoss(stored numberRange, cause error) {
 	r.onLoss()
 }
 
-// probeSweptSegments checks the first object of a finished sweep again, because probeBucket skips the range of getUnverified.
-func (r *reconciler) probeSweptSegments(stored numberRange) {
-	swept := r.swept
-	r.swept = numberRange{}
-	r.inspectObject(swept.first, r.checkTrailer, func(_ *pb.Segment, err error) {
-		if isLoss(err) && r.env.isRetained(swept.first) {
+func (r *reconciler) handlePageLoss() {
+	if r.env.pageProbe.hasLoss.Swap(false) {
+		r.reportLoss(r.getStoredSegments(), errLostPage)
+	}
+}
+
+func (r *reconciler) mayHaveUnreportedLoss() bool {
+	return !r.swept.isEmpty() || r.env.pageProbe.hasLoss.Load()
+}
+
+// probeSweptSegment checks the next object of a finished sweep again, because probeBucket skips the range of getUnverified.
+// It leaves the range of deferred to the next sweep.
+func (r *reconciler) probeSweptSegment(stored numberRange) {
+	number := r.swept.first
+	if r.deferred.contains(number) {
+		r.swept.first = r.deferred.end
+		r.resumeAfter(0)
+		return
+	}
+	r.inspectObject(number, r.checkTrailer, func(_ *pb.Segment, err error) {
+		switch r.swept.first++; {
+		case err == nil || !r.env.isRetained(number):
+		case isLoss(err):
+			r.swept = numberRange{}
 			r.reportLoss(stored, err)
-		} else if err != nil {
-			r.addUnverified(swept)
+		default:
+			r.deferSegment(number)
 		}
 		r.resumeAfter(0)
 	})

@@ -55,3 +55,54 @@ func TestLossDuringARebuildWithADeferredSegmentIsRepaired(t *testing.T) {
 		t.Errorf("%d of %d objects are rebuilt, and isLostAgain is %t", len(actual), len(expected), isLostAgain)
 	}
 }
+
+func TestRollbackDuringARebuildThatKeepsTheFirstObjectIsRepaired(t *testing.T) {
+	t.Parallel()
+	v := newDispersedCluster(t, 4)
+	holder, service := v.cluster.nodes[1], v.services[1]
+	expected, isRolledBack := holder.readBucket("-shard-"), false
+	keys := slices.Sorted(maps.Keys(expected))
+	service.reconciler.scrubAt = time.Hour
+	service.env.Bucket = putHookBucket{service.env.Bucket, func(key string) error {
+		if isRolledBack || key != keys[len(keys)-1] {
+			return nil
+		}
+		isRolledBack = true
+		return holder.bucket.Delete(keys[len(keys)-2])
+	}}
+	holder.eraseBucket()
+	for deadline := v.now + time.Minute; (!isRolledBack || !service.IsComplete()) && v.now < deadline; {
+		v.advanceFor(maintenanceInterval)
+	}
+	if actual := holder.readBucket("-shard-"); !service.IsComplete() || !maps.Equal(actual, expected) {
+		t.Errorf("%d of %d objects are rebuilt, and IsComplete is %t", len(actual), len(expected), service.IsComplete())
+	}
+}
+
+// readBackFailingBucket fails the first read of key that would succeed.
+type readBackFailingBucket struct {
+	Bucket
+	key       string
+	hasFailed bool
+}
+
+func (b *readBackFailingBucket) GetRange(key string, offset, length uint64) ([]byte, error) {
+	data, err := b.Bucket.GetRange(key, offset, length)
+	if err == nil && key == b.key && !b.hasFailed {
+		b.hasFailed = true
+		return nil, errors.New("503 SlowDown")
+	}
+	return data, err
+}
+
+func TestFailedReadBackOfTheLastRebuiltObjectLeavesNoError(t *testing.T) {
+	t.Parallel()
+	v := newDispersedCluster(t, 4)
+	holder, service := v.cluster.nodes[1], v.services[1]
+	bucket := &readBackFailingBucket{Bucket: service.env.Bucket, key: slices.Max(slices.Collect(maps.Keys(holder.readBucket("-shard-"))))}
+	service.env.Bucket = bucket
+	holder.eraseBucket()
+	if v.advanceFor(time.Minute); !bucket.hasFailed || service.getBucketError() != nil {
+		t.Errorf("hasFailed is %t, and getBucketError returns %v", bucket.hasFailed, service.getBucketError())
+	}
+}

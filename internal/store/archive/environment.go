@@ -23,6 +23,7 @@ type environment struct {
 	uploads          uploadTracker
 	// pageMutex serializes extendPage.
 	pageMutex sync.Mutex
+	pageProbe pageProbe
 	// bucketAnswerCount counts the reads of objects that returned data or proved a loss.
 	bucketAnswerCount atomic.Uint64
 	// partWriteCount counts the uploads of rationale parts.

@@ -1,85 +1,72 @@
 package archive
 
 import (
-	"bytes"
+	"crypto/sha256"
 	"slices"
 
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	"github.com/pilgrim-cloud/declog/signing"
 )
 
-// partProbe detects a rollback of the object store that loses parts of a rationaleHandover, but no object of a segment.
-// Such a rollback loses the latest upload, so that is read again after the next upload and after the holders' confirmations.
+// partProbe detects the loss of parts that a rationaleHandover has copied. Holders confirm segments and not parts,
+// so each part is read again after their confirmations.
 type partProbe struct {
-	latest              copiedPart
-	isRequested, isBusy bool
+	// unconfirmed holds the parts that were copied since the last requestProbe, and due those that remain to be read.
+	unconfirmed, due []copiedPart
+	isBusy           bool
 }
 
-// copiedPart is a part of segment number. The zero value stands for no part.
+// copiedPart identifies a packed part of segment number.
 type copiedPart struct {
 	number uint64
-	packed []byte
-	// isUploaded is false if the object store already had the part.
-	isUploaded bool
-	// isSuperseded is set after a later upload, also by a call that failed, whose retry may find its part stored.
-	isSuperseded bool
-	// followsLoss is set if an earlier part of the handover is lost.
-	followsLoss bool
+	digest signing.Digest
 }
 
-// putCopiedPart stores a part of segment number, and returns the value of partProbe.latest that follows previous. It blocks.
-func (e *environment) putCopiedPart(previous copiedPart, number uint64, packed []byte) (copiedPart, error) {
-	isUploaded, err := e.putRestoredPart(number, packed)
-	if isUploaded && number == previous.number && bytes.Equal(packed, previous.packed) && e.isRetained(number) {
-		previous.followsLoss = true // The second upload of previous would hide its loss.
-	}
-	if previous.isSuperseded = previous.isSuperseded || isUploaded; err != nil || previous.isUploaded && !previous.isSuperseded {
-		return previous, err
-	}
-	hasLoss, err := e.detectPartLoss(previous)
-	if err != nil {
-		return previous, err
-	}
-	return copiedPart{number: number, packed: packed, isUploaded: previous.isSuperseded, followsLoss: hasLoss}, nil
+func (p *partProbe) addPart(number uint64, digest signing.Digest) {
+	p.unconfirmed = append(p.unconfirmed, copiedPart{number, digest})
 }
+
+func (p *partProbe) requestProbe() { p.due, p.unconfirmed = append(p.due, p.unconfirmed...), nil }
 
 func (e *environment) isRetained(number uint64) bool {
 	firstNumber, _ := e.getCatalog().getFirstRetained()
 	return number >= firstNumber
 }
 
-// detectPartLoss reports whether part or an earlier one is lost. It blocks.
+// detectPartLoss blocks.
 func (e *environment) detectPartLoss(part copiedPart) (bool, error) {
-	if part.packed == nil || part.followsLoss {
-		return part.followsLoss, nil
-	}
+	hasDigest := func(stored []byte) bool { return sha256.Sum256(stored) == part.digest }
 	for _, set := range slices.Backward(custodySets) {
-		if _, isStored, err := e.findRationalePart(part.number, 0, e.formatSetSuffix(set), part.packed); isStored || err != nil {
+		if _, isStored, err := e.findMatchingPart(part.number, 0, e.formatSetSuffix(set), hasDigest); isStored || err != nil {
 			return false, err
 		}
 	}
 	return e.isRetained(part.number), nil
 }
 
-func (h *rationaleHandover) awaitsProbe() bool { return h.probe.isRequested || h.probe.isBusy }
+func (h *rationaleHandover) awaitsProbe() bool { return len(h.probe.due) > 0 }
 
-// probeLatestPart runs a requested probe. awaitsProbe is still true during onLoss.
-func (h *rationaleHandover) probeLatestPart(onLoss func()) {
-	if !h.probe.isRequested || h.probe.isBusy {
+// probeParts reads the due parts, one at a time. awaitsProbe is still true during onLoss.
+func (h *rationaleHandover) probeParts(onLoss func()) {
+	if !h.awaitsProbe() || h.probe.isBusy {
 		return
 	}
-	h.probe.isRequested, h.probe.isBusy = false, true
-	latest, hasLoss := h.probe.latest, false
+	h.probe.isBusy = true
+	part, hasLoss := h.probe.due[0], false
 	var err error
-	h.env.Scheduler.RunJob(runloop.PoolArchive, func() { hasLoss, err = h.env.detectPartLoss(latest) }, func() {
+	h.env.Scheduler.RunJob(runloop.PoolArchive, func() { hasLoss, err = h.env.detectPartLoss(part) }, func() {
 		if err != nil {
-			h.env.Logger.Warn("reading a copied part of the rationales failed", "segment", latest.number, "error", err)
-			h.env.Scheduler.RunAfter(retryDelay, func() { h.probe.isRequested, h.probe.isBusy = true, false })
+			h.env.Logger.Warn("reading a copied part of the rationales failed", "segment", part.number, "error", err)
+			h.env.Scheduler.RunAfter(retryDelay, func() { h.probe.isBusy = false })
 			return
 		}
-		if hasLoss {
+		if h.probe.isBusy = false; hasLoss {
 			h.env.Logger.Error("the object store has lost copied rationales; repeating the handover", "validator", h.getPeerName())
 			onLoss()
+			h.probe.due = nil
+			return
 		}
-		h.probe.isBusy = false
+		h.probe.due = h.probe.due[1:]
+		h.probeParts(onLoss)
 	})
 }

@@ -141,12 +141,16 @@ func (e *environment) uploadRationalePart(segmentNumber uint64, partNumber int, 
 
 // findRationalePart returns the first part, from firstPartNumber on, that is absent or equal to packed.
 func (e *environment) findRationalePart(segmentNumber uint64, firstPartNumber int, suffix string, packed []byte) (partNumber int, isStored bool, err error) {
+	return e.findMatchingPart(segmentNumber, firstPartNumber, suffix, func(stored []byte) bool { return bytes.Equal(stored, packed) })
+}
+
+func (e *environment) findMatchingPart(segmentNumber uint64, firstPartNumber int, suffix string, isMatch func(stored []byte) bool) (partNumber int, isStored bool, err error) {
 	for partNumber = firstPartNumber; ; partNumber++ {
 		stored, err := e.Bucket.Get(formatRationaleKey(e.Log.ID, segmentNumber, partNumber, suffix))
 		if errors.Is(err, fs.ErrNotExist) {
 			return partNumber, false, nil
 		}
-		if err != nil || bytes.Equal(stored, packed) {
+		if err != nil || isMatch(stored) {
 			return partNumber, err == nil, err
 		}
 	}
@@ -167,21 +171,16 @@ func (e *environment) formatSetSuffix(set pb.RationaleSet) string {
 }
 
 // putRestoredPart adds a part of segment number to RATIONALE_SET_RESTORED, unless one of custodySets has it.
-// isUploaded is also set after a failed upload, which may have taken effect.
-func (e *environment) putRestoredPart(number uint64, packed []byte) (isUploaded bool, err error) {
+func (e *environment) putRestoredPart(number uint64, packed []byte) error {
 	for _, ownSuffix := range []string{e.formatOwnSuffix(), ""} {
 		if _, isStored, err := e.findRationalePart(number, 0, ownSuffix, packed); isStored || err != nil {
-			return false, err
+			return err
 		}
 	}
 	e.restoredSetMutex.Lock()
 	defer e.restoredSetMutex.Unlock()
-	suffix := e.formatSetSuffix(pb.RationaleSet_RATIONALE_SET_RESTORED)
-	partNumber, isStored, err := e.findRationalePart(number, 0, suffix, packed)
-	if isStored || err != nil {
-		return false, err
-	}
-	return true, e.uploadRationalePart(number, partNumber, suffix, packed)
+	_, err := e.putRationalePart(number, 0, e.formatSetSuffix(pb.RationaleSet_RATIONALE_SET_RESTORED), packed)
+	return err
 }
 
 // ListRationaleSegments returns the numbers of the sealed segments that can hold the rationales of an entry.

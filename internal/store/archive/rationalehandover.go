@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"crypto/sha256"
 	"errors"
 	"math"
 	"time"
@@ -210,18 +211,19 @@ func (h *rationaleHandover) copyPart(request *pb.SegmentReadRequest, expectsPart
 		}
 		h.extendIdleDeadline()
 		h.isInJob = true
-		latest := h.probe.latest
+		var digest [sha256.Size]byte
 		var err error
 		h.env.Scheduler.RunJob(runloop.PoolArchive, func() {
 			if expectsPart && len(packed) > 0 {
-				latest, err = h.env.putCopiedPart(latest, request.GetNumber(), packed)
+				digest, err = sha256.Sum256(packed), h.env.putRestoredPart(request.GetNumber(), packed)
 			}
 		}, func() {
-			if h.probe.latest = latest; err != nil {
+			if err != nil {
 				h.resumeAfter(retryDelay)
 				return
 			}
 			if expectsPart && len(packed) > 0 {
+				h.probe.addPart(request.GetNumber(), digest)
 				h.dispersal.addSegment(request.GetNumber(), h.awaitedTime <= handoverTimeout)
 			}
 			next(response)

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -48,6 +47,7 @@ func TestRepairOfRationalesResumesAfterARestartWithoutASnapshot(t *testing.T) {
 	for key := range pages { // The crash precedes their upload.
 		require.NoError(t, holder.bucket.Delete(key))
 	}
+	v.deletePageRecord(1)
 	v.restartServices(getProgress)
 	v.advanceFor(30 * time.Second)
 	if actual := holder.readBucket("page"); !maps.Equal(actual, pages) {
@@ -84,7 +84,7 @@ func TestShardsOfAnAbsentAuthorAreRepairedIfTheSnapshotPrecedesTheFirstSeal(t *t
 
 func TestShardsOfAnAbsentAuthorAreRepairedAfterARollbackToTheSnapshot(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "AH1", checkRepairAfterSnapshot(t, 2))
+	require.NoError(t, checkRepairAfterSnapshot(t, 2))
 }
 
 // checkRepairAfterSnapshot restarts a holder whose snapshot and object store have only segmentCount segments.
@@ -193,6 +193,7 @@ func TestScrubRepairsAllPagesOfRationales(t *testing.T) {
 	for key := range pages {
 		require.NoError(t, holder.bucket.Put(key, []byte("corrupt")))
 	}
+	v.deletePageRecord(1)
 	v.services[1].env.ScrubRate = 0
 	v.restartServices((*Service).GetProgress)
 	if v.advanceFor(time.Minute); v.services[1].reconciler.nextPassAt == 0 {
@@ -223,6 +224,7 @@ func TestOnePassOfTheScrubRestoresAllLostPartsAndPages(t *testing.T) {
 		for key := range lost.objects {
 			require.NoError(t, v.cluster.nodes[lost.validator].bucket.Delete(key))
 		}
+		v.deletePageRecord(lost.validator)
 		v.services[lost.validator].env.ScrubRate, v.services[lost.validator].reconciler.scrubNumber = 0, 0
 		v.restartServices((*Service).GetProgress)
 		v.advanceFor(time.Minute)
@@ -237,6 +239,7 @@ func TestHolderWithAnotherIndexCollectsAllShardsAgain(t *testing.T) {
 	v := newDispersedCluster(t, 4)
 	holder := v.cluster.nodes[1]
 	pages := holder.readBucket("page")
+	v.deletePageRecord(1)
 	for key := range pages { // It has no shard for its new index.
 		require.NoError(t, holder.bucket.Delete(key))
 	}

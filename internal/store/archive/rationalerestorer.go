@@ -267,7 +267,7 @@ func (r *rationaleRestoration) storeParts(pageNumber uint64) error {
 			continue
 		}
 		if r.custodian == r.env.Self {
-			_, err = r.env.putRestoredPart(r.segment.GetNumber(), packed)
+			err = r.env.putRestoredPart(r.segment.GetNumber(), packed)
 		} else {
 			err = r.env.extendPage(r.segment, pageNumber, []*pb.RationaleShard{{
 				Custodian: r.env.Log.Validators[r.custodian].GetName(), Encoding: part.encoding, Shard: shard, RedactionsEndIndex: r.getConfirmedRedactionsEnd(part), ShardCount: part.shardCount,

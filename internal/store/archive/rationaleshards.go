@@ -131,5 +131,7 @@ func (e *environment) extendPage(segment *pb.Segment, pageNumber uint64, added [
 		return nil
 	}
 	key := e.formatPageKey(segment.GetNumber(), pageNumber)
-	return e.uploadIfRetained(segment.GetNumber(), func() error { return e.Bucket.Put(key, signing.Marshal(&pb.RationalePage{Shards: shards})) })
+	return e.uploadIfRetained(segment.GetNumber(), func() error {
+		return e.uploadPage(segment.GetNumber(), key, signing.Marshal(&pb.RationalePage{Shards: shards}))
+	})
 }

@@ -180,6 +180,7 @@ func TestScrubRepairsSingleRationaleObjects(t *testing.T) {
 	t.Parallel()
 	v := newDispersedCluster(t, 4)
 	author, holder, pages := v.services[0].env, v.services[1].env, v.cluster.nodes[1].readBucket("page")
+	v.deletePageRecord(1)
 	require.NoError(t, author.Bucket.Delete(formatRationaleKey(author.Log.ID, 0, 0, author.formatOwnSuffix())))
 	require.NoError(t, holder.Bucket.Put(holder.formatPageKey(1, 0), []byte("corrupt")))
 	for _, env := range []*environment{author, holder} {

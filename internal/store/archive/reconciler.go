@@ -60,7 +60,7 @@ type reconciler struct {
 	// so that one segment that cannot be restored does not hold up the others.
 	unverified, deferred numberRange
 	retryAt              time.Duration
-	// swept extends from the lowest object that the current sweep has verified or rebuilt to the highest.
+	// swept contains the objects that a sweep has verified or rebuilt, and that await probeSweptSegment.
 	swept numberRange
 	// corrupt holds the objects that the scrub has found corrupt, in the order of their next check at recheckAt.
 	// Only a rebuild or a read of the whole object removes one.
@@ -117,16 +117,22 @@ func (r *reconciler) getReadError() error {
 	return r.readError
 }
 
+func (r *reconciler) getStoredSegments() numberRange {
+	catalog := r.env.getCatalog()
+	firstNumber, _ := catalog.getFirstRetained()
+	return numberRange{firstNumber, min(r.getBuiltCount(), catalog.getSealedCount())}
+}
+
 func (r *reconciler) reconcileObjects() {
 	if r.isBusy {
 		return
 	}
-	catalog, now := r.env.getCatalog(), r.env.Scheduler.GetElapsed()
-	firstNumber, _ := catalog.getFirstRetained()
-	stored := numberRange{firstNumber, min(r.getBuiltCount(), catalog.getSealedCount())}
+	stored := r.getStoredSegments()
+	firstNumber, now := stored.first, r.env.Scheduler.GetElapsed()
 	r.unverified.first = max(r.unverified.first, firstNumber)
 	r.corrupt = slices.DeleteFunc(r.corrupt, func(number uint64) bool { return number < firstNumber })
 	r.restorer.losses.discardSegments(numberRange{0, firstNumber})
+	r.restorer.clearObsoleteError(r.getUnverified())
 	r.isBusy = true
 	switch {
 	case r.firstUnprunedNumber < firstNumber && now >= r.pruneAt && r.mayPrune(firstNumber):
@@ -136,7 +142,7 @@ func (r *reconciler) reconcileObjects() {
 	case !r.unverified.isEmpty():
 		r.sweepSegment(r.unverified.first)
 	case !r.swept.isEmpty():
-		r.probeSweptSegments(stored)
+		r.probeSweptSegment(stored)
 	case !r.deferred.isEmpty() && now >= r.retryAt:
 		r.unverified, r.deferred = r.deferred, numberRange{}
 		r.resumeAfter(0)

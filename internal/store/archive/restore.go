@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/net/readquota"
@@ -27,6 +28,18 @@ type restorer struct {
 	losses                 *lossDetector
 	// After a failed upload, no object is rebuilt before restoreAt, unless another write has succeeded.
 	restoreAt, restoreBackoff time.Duration
+	// uploadError is the result of the latest upload, which belongs to segment uploadedNumber.
+	uploadError    error
+	uploadedNumber uint64
+}
+
+// clearObsoleteError clears the writer's error if that is of an object that needs no further upload,
+// because the failed one stored it or retention has dropped it.
+func (s *restorer) clearObsoleteError(unverified numberRange) {
+	isNeeded := unverified.contains(s.uploadedNumber) || slices.Contains(s.losses.zeroFilledSegments, s.uploadedNumber)
+	if !isNeeded && errors.Is(s.writer.lastError, s.uploadError) {
+		s.writer.lastError, s.uploadError = nil, nil
+	}
 }
 
 // restoration builds this validator's object or supplement of one segment from the objects of the others, or from the hot tiers.
@@ -161,7 +174,7 @@ func (r *restoration) runSteps(steps []restoreStep, batchSize int) {
 func (r *restoration) uploadObject() {
 	lostRows := r.losses.selectLostRows(r.evidenceRows)
 	r.writer.runWrite(func() error { return r.putResult(lostRows) }, func(err error) {
-		if err == nil {
+		if r.uploadError, r.uploadedNumber = err, r.segment.GetNumber(); err == nil {
 			r.restoreBackoff = 0
 		} else {
 			r.restoreBackoff = min(max(2*r.restoreBackoff, retryDelay), maxRestoreBackoff)

@@ -255,20 +255,21 @@ func (s *Service) Advance(state State) {
 	s.anchor.updateAnchor(state.Certificate, !s.IsComplete())
 	s.losses.loadMarkers()
 	s.watchdog.checkAnswers(s.reconciler.getReadDuration())
+	s.reconciler.handlePageLoss()
 	s.reconciler.reconcileObjects()
 	s.rationales.archiveSealed()
 	s.rationaleRestorer.restoreNextSegment()
 	s.collector.collectShards()
 	for _, handover := range s.handovers {
 		handover.continueHandover()
-		handover.probeLatestPart(s.reconciler.onLoss)
+		handover.probeParts(s.reconciler.onLoss)
 	}
 	if !s.awaitsHandover() { // Each copied part would restart the collection.
 		wasAwaited := s.dispersal.isAwaited
 		if s.dispersal.pollHolders(); wasAwaited && !s.dispersal.isAwaited {
 			s.reconciler.requestProbe()
 			for _, handover := range s.handovers {
-				handover.probe.isRequested = true
+				handover.probe.requestProbe()
 			}
 		}
 	}
@@ -357,7 +358,7 @@ func (s *Service) IsComplete() bool {
 	isIntact := !s.hasLostBucket && !s.reconciler.hasFoundMissingObject
 	isRestored := s.rationaleRestorer.isComplete() || isIntact && s.rationaleRestorer.isStalled
 	isCollected := s.collector.isComplete() || isIntact && s.collector.isStalled()
-	return s.rationales.isComplete() && isRestored && isCollected && !s.awaitsHandover() && !s.awaitsDispersal() &&
+	return s.rationales.isComplete() && isRestored && isCollected && !s.awaitsHandover() && !s.awaitsDispersal() && !s.reconciler.mayHaveUnreportedLoss() &&
 		!slices.ContainsFunc(s.listMissingSegments(), func(missing numberRange) bool { return !missing.isEmpty() })
 }
 
