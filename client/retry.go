@@ -19,10 +19,12 @@ type retryGuard struct {
 	client     *Client
 	proposalID signing.Digest
 	halfWindow time.Duration
-	// earliestMs is the time of genesis or of the newest attestation, which validators know themselves.
-	earliestMs int64
-	// undecidedAtMs is 0, or a time before which the client knows that the proposal was not decided.
-	undecidedAtMs atomic.Int64
+	// attestedAtMs is 0 or the time of the newest attestation, which validators know themselves.
+	attestedAtMs int64
+	// createdAtMs is 0, or a creation time that every submission of the proposal has.
+	createdAtMs int64
+	// searchedUntilMs is 0, or the end of the latest search that found no decision.
+	searchedUntilMs atomic.Int64
 	// deadline is the time until which the proposal may be sent without a further search.
 	deadline time.Time
 }
@@ -31,23 +33,30 @@ func (c *Client) newRetryGuard(request Request, proposalID signing.Digest) (*ret
 	nowMs := time.Now().UnixMilli()
 	guard := &retryGuard{
 		client: c, proposalID: proposalID, halfWindow: time.Duration(c.log.GetIdempotencyWindowMs()/2) * time.Millisecond,
-		earliestMs: search.RaiseUndecidedTimeMs(c.log, c.log.Genesis.GetCreatedAtMs(), search.FindAttestedTimeMs(request.Bundle.Manifest), nowMs),
+		attestedAtMs: search.RaiseUndecidedTimeMs(c.log, 0, search.FindAttestedTimeMs(request.Bundle.Manifest), nowMs),
 	}
 	if createdAtMs := request.CreatedAt.UnixMilli(); request.IsUniqueToCreatedAt && createdAtMs > 0 {
 		if search.IsPostdated(c.log, createdAtMs, nowMs) {
 			return nil, fmt.Errorf("%w: its creation time %s is more than %v ahead, half of the idempotency window", ErrInvalid, request.CreatedAt.Format(time.RFC3339), guard.halfWindow)
 		}
-		guard.undecidedAtMs.Store(createdAtMs)
+		guard.createdAtMs = createdAtMs
 	}
-	guard.deadline = time.UnixMilli(guard.getSearchStartMs()).Add(guard.halfWindow)
+	// Entries can be dated before genesis, so its time only postpones the search. Until then, validators make it.
+	guard.deadline = time.UnixMilli(search.RaiseUndecidedTimeMs(c.log, guard.getSearchStartMs(), c.log.Genesis.GetCreatedAtMs(), nowMs)).Add(guard.halfWindow)
 	return guard, nil
 }
 
-func (g *retryGuard) getSearchStartMs() int64 { return max(g.earliestMs, g.undecidedAtMs.Load()) }
+// getSearchStartMs ignores searchedUntilMs, because a correction of ledger time can date a later decision before it.
+func (g *retryGuard) getSearchStartMs() int64 { return max(g.attestedAtMs, g.createdAtMs) }
 
 // signUndecidedTime sets message.undecided_at_ms, unless the attestations are still recent at the message's expiry.
+// It always sets a time after that expiry, for validators whose max_proposal_lifetime_ms is higher than the client knows.
 func (g *retryGuard) signUndecidedTime(message *pb.SubmitRequest) {
-	if undecidedAtMs := g.undecidedAtMs.Load(); undecidedAtMs != 0 && message.GetSignedProposal().GetExpiresAtMs()-g.earliestMs > g.halfWindow.Milliseconds() {
+	undecidedAtMs, expiresAtMs := g.createdAtMs, message.GetSignedProposal().GetExpiresAtMs()
+	if searchedUntilMs := g.searchedUntilMs.Load(); searchedUntilMs <= expiresAtMs { // Otherwise the clock has stepped back.
+		undecidedAtMs = max(undecidedAtMs, searchedUntilMs)
+	}
+	if undecidedAtMs != 0 && (expiresAtMs-g.attestedAtMs > g.halfWindow.Milliseconds() || undecidedAtMs > expiresAtMs) {
 		message.UndecidedAtMs = undecidedAtMs
 		message.UndecidedSignature = g.client.key.Sign(signing.BuildUndecidedMessage(g.client.log.ID, g.proposalID, undecidedAtMs))
 	}
@@ -61,7 +70,7 @@ func (g *retryGuard) findDecision(ctx context.Context) (*verify.Decision, error)
 		query.Client = g.client.name // Otherwise a gateway without the reader role would search only its own entries.
 		switch decision, err := g.client.searchProposal(ctx, query, searchedUntil.UnixMilli()); {
 		case errors.Is(err, ErrNotFound):
-			g.undecidedAtMs.Store(searchedUntil.UnixMilli())
+			g.searchedUntilMs.Store(searchedUntil.UnixMilli())
 		case !errors.Is(err, ErrPermission): // After that error, the validators make the whole search.
 			return decision, err
 		}

@@ -16,6 +16,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 )
 
 func newAttestedRequest(attestedAt time.Time) Request {
@@ -87,6 +88,55 @@ func TestSubmitSearchesOnceItHasRetriedForHalfOfTheWindow(t *testing.T) {
 	}()
 	if _, err := c.Submit(ctx, request); !errors.Is(err, context.Canceled) || latest.Load().GetMinLedgerTimeMs() == 0 {
 		t.Errorf("error is %v and search is %v, expected a search with min_ledger_time_ms", err, latest.Load())
+	}
+}
+
+func TestTimeOfGenesisDoesNotBoundTheSearch(t *testing.T) {
+	t.Parallel()
+	fixture := genesistest.New(4, signing.Ed25519Verifier{}, func(source *pb.Genesis) { source.CreatedAtMs += 2 * time.Hour.Milliseconds() })
+	var latest atomic.Pointer[pb.SearchRequest]
+	validator := &mockValidator{log: newMockLog(), behavior: recordSearch(&latest), key: fixture.ValidatorKeys[0]}
+	validator.startServer(t, "127.0.0.1:0")
+	c := require.Value(New(fixture.Log, genesistest.ClientName, fixture.ClientKey, []string{validator.address}))
+	defer c.Close()
+	request := newRequest("a")
+	request.IsUniqueToCreatedAt = false
+	require.Value(c.FindEarlierDecision(newContext(t, testTimeout), request))
+	if query := latest.Load().GetQuery(); query == nil || query.GetFirstTimeMs() > 0 {
+		t.Errorf("query is %v, expected a search of the whole log", query)
+	}
+}
+
+func TestExpiryAdmitsNoDecisionBeforeTheSearchRangeAfterABackwardClockStep(t *testing.T) {
+	t.Parallel()
+	c, _ := startCluster(t, newMockLog(), nil)
+	for name, attestedAt := range map[string]time.Time{"recent evidence": time.Now(), "old evidence": time.Now().Add(-2 * time.Hour)} {
+		prepared, createdAt := require.Value(c.prepareSubmission(newAttestedRequest(attestedAt), false)), time.Now().Add(time.Hour)
+		prepared.guard.createdAtMs = createdAt.UnixMilli() // The clock has since stepped back by an hour.
+		message := prepared.buildMessage()
+		admittedAtMs := message.GetSignedProposal().GetExpiresAtMs() - c.log.Parameters.GetMaxProposalLifetimeMs()
+		if firstTimeMs := createdAt.Add(-30 * time.Minute).UnixMilli(); admittedAtMs != firstTimeMs {
+			t.Errorf("%s: the signature is admissible from %d, expected %d", name, admittedAtMs, firstTimeMs)
+		}
+		if message.GetUndecidedAtMs() != createdAt.UnixMilli() {
+			t.Errorf("%s: undecided_at_ms is %d, expected %d", name, message.GetUndecidedAtMs(), createdAt.UnixMilli())
+		}
+	}
+}
+
+func TestSearchBeforeABackwardClockStepBoundsNoLaterSearch(t *testing.T) {
+	t.Parallel()
+	var latest atomic.Pointer[pb.SearchRequest]
+	c, _ := startCluster(t, newMockLog(), recordSearch(&latest))
+	attestedAt := time.Now().Add(-2 * time.Hour)
+	prepared := require.Value(c.prepareSubmission(newAttestedRequest(attestedAt), false))
+	prepared.guard.searchedUntilMs.Store(time.Now().Add(time.Hour).UnixMilli())
+	if undecidedAtMs := prepared.buildMessage().GetUndecidedAtMs(); undecidedAtMs != 0 {
+		t.Errorf("undecided_at_ms is %d, expected 0", undecidedAtMs)
+	}
+	require.Value(prepared.guard.findDecision(newContext(t, testTimeout)))
+	if actual, expected := latest.Load().GetQuery().GetFirstTimeMs(), attestedAt.Add(-30*time.Minute).UnixMilli(); actual != expected {
+		t.Errorf("first_time_ms is %d, expected %d", actual, expected)
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/net/rpc"
+	"github.com/pilgrim-cloud/declog/internal/store/search"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/verify"
@@ -217,13 +218,15 @@ func (s *submission) releaseSlot(isAccepted bool) {
 
 // buildMessage signs for half of the allowed lifetime, which tolerates as much clock skew in one direction as in
 // the other. It reuses the signature while at least half of that remains, so that a hedge is the same attempt.
+// Whatever the clock shows, the expiry admits no decision before the range that a retry searches.
 func (s *submission) buildMessage() *pb.SubmitRequest {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	nowMs, validityMs := time.Now().UnixMilli(), s.client.GetLatestEpoch().Parameters.GetMaxProposalLifetimeMs()/2
-	if s.signed.GetExpiresAtMs() < nowMs+validityMs/2 {
-		message := signing.BuildProposalMessage(s.client.log.ID, s.proposalID, nowMs+validityMs)
-		s.signed = &pb.SignedProposal{Proposal: s.proposal, ExpiresAtMs: nowMs + validityMs, Signature: s.client.key.Sign(message)}
+	nowMs, lifetimeMs := time.Now().UnixMilli(), s.client.GetLatestEpoch().Parameters.GetMaxProposalLifetimeMs()
+	if s.signed.GetExpiresAtMs() < nowMs+lifetimeMs/4 {
+		expiresAtMs := max(nowMs+lifetimeMs/2, search.GetSafeExpiryMs(s.client.log, s.guard.getSearchStartMs(), lifetimeMs))
+		message := signing.BuildProposalMessage(s.client.log.ID, s.proposalID, expiresAtMs)
+		s.signed = &pb.SignedProposal{Proposal: s.proposal, ExpiresAtMs: expiresAtMs, Signature: s.client.key.Sign(message)}
 	}
 	message := &pb.SubmitRequest{SignedProposal: s.signed, Evidence: s.bundle.GetEvidence(), Detach: s.detach}
 	s.guard.signUndecidedTime(message)

@@ -113,6 +113,20 @@ assert.deepEqual(undecidedTimes, [undefined, undefined, String(request.createdAt
 
 await Promise.all([slowCheck, compressedCheck]);
 
+// A clock that steps back during a call gives no expiry before createdAtMs.
+const getTimeMs = Date.now;
+/** @type {number[]} */
+const expiries = [];
+const stepping = await startLyingValidator(async (upload, response) => {
+  const body = Buffer.concat(await upload.toArray()).toString();
+  if (upload.url?.endsWith('/Submit')) expiries.push(Number(JSON.parse(body).signed_proposal.expires_at_ms));
+  Date.now = () => getTimeMs() - 3_600_000;
+  response.writeHead(expiries.length < 2 ? 503 : 409).end(JSON.stringify({code: expiries.length < 2 ? 'unavailable' : 'already_exists'}));
+});
+await assert.rejects(new Client({...options, endpoints: [stepping]}).submit({...request, idempotencyKey: `job-${request.createdAtMs}`}), {code: 'already_exists'});
+Date.now = getTimeMs;
+assert.ok(Math.min(...expiries) > request.createdAtMs, `the expiries are ${expiries}, expected times after ${request.createdAtMs}`);
+
 // A client that knows only genesis learns of a shorter proposal lifetime.
 runDeclog('governance apply --parameter max_proposal_lifetime_ms=30s --parameter max_bundle_bytes=33554432 --key operators/operator-0.key --key operators/operator-1.key');
 assert.equal((await new Client(options).submit({...request, idempotencyKey: 'later'}, 60_000)).outcome, 'escalated');

@@ -79,8 +79,10 @@ export class Client {
     const createdAtMs = BigInt(Math.floor(request.createdAtMs));
     const isUniqueToCreatedAt = proposal.idempotency_key.includes(String(createdAtMs));
     requireCondition(!isUniqueToCreatedAt || createdAtMs <= Date.now(), `createdAtMs is ${createdAtMs}, expected a time in the past`);
+    // If the clock steps back, the expiry still keeps the ledger from dating the decision before the range that a retry searches.
+    const getSigningTimeMs = () => BigInt(Math.max(Date.now(), isUniqueToCreatedAt ? Number(createdAtMs) : 0));
     const buildMessage = () => ({
-      signed_proposal: signProposal(this.#logId, this.#key, proposal, BigInt(Date.now()) + this.#getParameters().max_proposal_lifetime_ms / 2n),
+      signed_proposal: signProposal(this.#logId, this.#key, proposal, getSigningTimeMs() + this.#getParameters().max_proposal_lifetime_ms / 2n),
       evidence, ...(isUniqueToCreatedAt ? signUndecidedTime(this.#logId, this.#key, proposal, createdAtMs) : {}),
     });
     return this.#requestDecision('Submit', buildMessage, proposalId, Math.min(Date.now() + timeoutMs, lastSubmissionAtMs));

@@ -168,12 +168,33 @@ func TestRetryFindsADecisionThatIsDatedBeforeItsAttestations(t *testing.T) {
 	})
 }
 
+func newExpiringAttempt(expiresAtMs int64) *pb.Attempt {
+	return &pb.Attempt{SignedProposal: &pb.SignedProposal{ExpiresAtMs: expiresAtMs}}
+}
+
+func TestCheckerDoesNotConfirmAPostdatedUndecidedTime(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 4})
+		s.checkCommitResumes()
+		checker, result := s.nodes[0].process, errors.New("the check has no result")
+		attempt := newExpiringAttempt(checker.GetWallClockMs() + s.log.GetIdempotencyWindowMs())
+		attempt.UndecidedAtMs = attempt.GetSignedProposal().GetExpiresAtMs()
+		checker.replica.GetIngress().ConfirmUndecided(attempt, signing.Digest{}, checker.GetWallClockMs(), func(isUndecided bool) {
+			if result = nil; isUndecided {
+				s.failf("the checker confirmed an attempt whose undecided_at_ms is one idempotency window ahead")
+			}
+		})
+		s.runUntil(commitDeadline, pollInterval, func() error { return result })
+	})
+}
+
 func TestCheckerDoesNotConfirmAPostdatedAttestation(t *testing.T) {
 	runScenario(t, func(s *simulation) {
 		s.startCluster(committee{validatorCount: 4})
 		s.checkCommitResumes()
 		checker, result := s.nodes[0].process, errors.New("the check has no result")
-		checker.replica.GetIngress().ConfirmUndecided(&pb.Attempt{}, signing.Digest{}, checker.GetWallClockMs()+s.log.GetIdempotencyWindowMs(), func(isUndecided bool) {
+		attestedAtMs := checker.GetWallClockMs() + s.log.GetIdempotencyWindowMs()
+		checker.replica.GetIngress().ConfirmUndecided(newExpiringAttempt(attestedAtMs), signing.Digest{}, attestedAtMs, func(isUndecided bool) {
 			if result = nil; isUndecided {
 				s.failf("the checker confirmed an attempt whose attestation is one idempotency window ahead")
 			}
@@ -229,7 +250,7 @@ func (s *simulation) checkNewProposalAfterACorrection(fastDuration time.Duration
 	decided.runUntilKeyIsEvicted()
 	s.restartWithoutArchive()
 	checker, result := s.nodes[0].process, errors.New("the checker did not confirm a new proposal while the object stores were down")
-	checker.replica.GetIngress().ConfirmUndecided(&pb.Attempt{}, signing.Digest{}, checker.GetWallClockMs(), func(isUndecided bool) {
+	checker.replica.GetIngress().ConfirmUndecided(newExpiringAttempt(checker.GetWallClockMs()+1000), signing.Digest{}, checker.GetWallClockMs(), func(isUndecided bool) {
 		if isUndecided {
 			result = nil
 		}
@@ -264,7 +285,7 @@ func TestRecentUndecidedTimeAvoidsTheSearchAfterACorrection(t *testing.T) {
 		first.runUntilKeyIsEvicted()
 		s.restartWithoutArchive()
 		checker, result := s.nodes[0].process, errors.New("the checker did not accept a recent undecided_at_ms while the object stores were down")
-		attempt := &pb.Attempt{SignedProposal: first.signed, UndecidedAtMs: checker.GetWallClockMs()}
+		attempt := &pb.Attempt{SignedProposal: s.fixture.SignProposal(first.proposal, checker.GetWallClockMs()+1000), UndecidedAtMs: checker.GetWallClockMs()}
 		attempt.UndecidedSignature = s.fixture.Client.Sign(signing.BuildUndecidedMessage(s.log.ID, signing.Digest{}, attempt.GetUndecidedAtMs()))
 		checker.replica.GetIngress().ConfirmUndecided(attempt, signing.Digest{}, startTimeMs, func(isUndecided bool) {
 			if isUndecided {

@@ -1,11 +1,9 @@
 package ledger
 
 import (
-	"errors"
 	"slices"
 	"testing"
 
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
@@ -61,21 +59,4 @@ func TestVersion2CorrectionCoversPrunedExpiryRanges(t *testing.T) {
 	history := timeHistory{correctionIndexes: []uint64{1}}
 	history.recordVersion2Corrections(dayMs)
 	requireEqual(t, "forgotten time", history.misdated.GetForgottenTimeMs(), dayMs)
-}
-
-// Without a record of its key, no ingress searches for the decision once its attestations look recent.
-func TestKeyThatIsInTransitAtACorrectionIsRecorded(t *testing.T) {
-	const errorMs = 3 * minJumpMs
-	h, source := newHarness(t), newProposal("a", "a")
-	h.executeBlock(1_000)
-	h.executeBlock(errorMs)
-	checked := h.newAttempt(source, 20_000)
-	h.executeBlock(-errorMs)
-	requireEqual(t, "correction count", len(h.ledger.ListCorrectionIndexes()), 1)
-	h.admitAttempt(0, checked)
-	var violation error
-	if !slices.Contains(h.ledger.GetMisdatedKeys().GetPending(), FingerprintKey(signing.HashIdempotencyKey(source))) {
-		violation = errors.New("the ledger has no record of the key")
-	}
-	knownbug.ExpectFailure(t, "HA1", violation)
 }

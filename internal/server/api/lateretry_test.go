@@ -17,14 +17,16 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/verify"
 )
+
+var retryableCodes = []connect.Code{connect.CodeUnavailable, connect.CodeFailedPrecondition}
 
 // submitWithoutSearch returns the index of the decision that the plain API gives for request.
 func (c *testCluster) submitWithoutSearch(t *testing.T, request client.Request) (uint64, error) {
 	service := connectAs(t, genesistest.ClientName, c.endpoints[0])
 	// The tiny hot window is full at times, and a signature is admissible only while ledger time lags by less than 2 s.
-	retryableCodes := []connect.Code{connect.CodeUnavailable, connect.CodeFailedPrecondition}
 	for {
 		response, err := service.Submit(c.ctx, require.Value(c.client.SignRequest(request, false)))
 		if !slices.Contains(retryableCodes, connect.CodeOf(err)) || !clock.Sleep(c.ctx, 50*time.Millisecond) {
@@ -40,6 +42,26 @@ func TestPostdatedAttestationIsRefused(t *testing.T) {
 	if _, err := c.client.Submit(c.ctx, c.newRequest(0, workload.Valid)); !errors.Is(err, client.ErrInvalid) {
 		t.Errorf("error is %v, expected %v", err, client.ErrInvalid)
 	}
+}
+
+func TestPostdatedUndecidedTimeIsRefusedUnlessTheProposalIsDecided(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	request, service := c.newRequest(0, workload.Valid), connectAs(t, genesistest.ClientName, c.endpoints[0])
+	submitPostdated := func() error {
+		for {
+			message := require.Value(c.client.SignRequest(request, false))
+			message.UndecidedAtMs = time.Now().Add(time.Hour).UnixMilli()
+			proposalID := signing.HashProposal(message.GetSignedProposal().GetProposal())
+			message.UndecidedSignature = c.ClientKey.Sign(signing.BuildUndecidedMessage(c.Log.ID, proposalID, message.GetUndecidedAtMs()))
+			if _, err := service.Submit(c.ctx, message); !slices.Contains(retryableCodes, connect.CodeOf(err)) || !clock.Sleep(c.ctx, 50*time.Millisecond) {
+				return err
+			}
+		}
+	}
+	requireCode(t, "new proposal", submitPostdated(), connect.CodeInvalidArgument)
+	c.waitForEntryEverywhere(t, require.Value(c.client.Submit(c.ctx, request)).Index)
+	require.NoError(t, submitPostdated())
 }
 
 func TestLateRetryGetsItsDecisionAlthoughItsEvidenceIsNoLongerAdmissible(t *testing.T) {

@@ -148,7 +148,8 @@ func (in *Ingress) Submit(submission *Submission, waiter Waiter) (cancel func())
 // ConfirmUndecided repeats for a checker the search that a lying ingress may have skipped. It follows the lookup of the key.
 // attestedAtMs is the result of search.FindAttestedTimeMs. It runs done on the loop, at once if the evidence is recent.
 func (in *Ingress) ConfirmUndecided(attempt *pb.Attempt, proposalID signing.Digest, attestedAtMs int64, done func(isUndecided bool)) {
-	if search.IsPostdated(in.config.Log, attestedAtMs, in.config.Finalized.GetTimeMs()) {
+	expiresAtMs := attempt.GetSignedProposal().GetExpiresAtMs()
+	if checkSearchBounds(in.config.Log, attestedAtMs, attempt.GetUndecidedAtMs(), expiresAtMs, in.config.Finalized.GetTimeMs()) != nil {
 		done(false)
 		return
 	}

@@ -67,7 +67,7 @@ func (in *Ingress) Prepare(request *pb.SubmitRequest) (*Submission, error) {
 	manifest, nowMs := request.GetEvidence().GetManifest(), in.config.Finalized.GetTimeMs()
 	attestedAtMs := search.FindAttestedTimeMs(manifest)
 	if submission.encoded, submission.refusal = in.encodeEvidence(log, request); submission.refusal == nil {
-		submission.refusal = checkAttestedTime(log, attestedAtMs, signed.GetExpiresAtMs(), nowMs)
+		submission.refusal = checkSearchBounds(log, attestedAtMs, request.GetUndecidedAtMs(), signed.GetExpiresAtMs(), nowMs)
 	} else if digest := signing.HashManifest(manifest); !bytes.Equal(digest[:], proposal.GetManifestDigest()) {
 		return nil, submission.refusal
 	}
@@ -102,19 +102,6 @@ func (in *Ingress) encodeEvidence(log *genesis.Log, request *pb.SubmitRequest) (
 		return encoded, err
 	}
 	return nil, fmt.Errorf("%w: %w", errorKind, err)
-}
-
-// checkAttestedTime keeps a decision from being dated before the time at which the search of a late retry begins.
-func checkAttestedTime(log *genesis.Log, attestedAtMs, expiresAtMs, nowMs int64) error {
-	if !search.IsPostdated(log, attestedAtMs, nowMs) {
-		return nil
-	}
-	errorKind := ErrInvalidAttestation
-	if attestedAtMs <= expiresAtMs { // The client's clock agrees with the attestor's, so ledger time may only lag.
-		errorKind = ErrUnavailable
-	}
-	return fmt.Errorf("%w: an attestation has issued_at_ms %d, which is %d ms after ledger time; the limit is %d ms, half of the idempotency window",
-		errorKind, attestedAtMs, attestedAtMs-nowMs, log.GetIdempotencyWindowMs()/2)
 }
 
 func verifyProposer(log *genesis.Log, proposal *pb.Proposal, fieldName string, message signing.Digest, signature []byte) error {

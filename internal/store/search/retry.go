@@ -19,6 +19,12 @@ func IsPostdated(log *genesis.Log, timeMs, nowMs int64) bool {
 	return timeMs > nowMs+log.GetIdempotencyWindowMs()/2
 }
 
+// GetSafeExpiryMs returns the earliest expires_at_ms with which the ledger admits no attempt while timeMs is postdated.
+// Unlike a comparison with a validator's ledger time, that holds across a correction and with a lying ingress.
+func GetSafeExpiryMs(log *genesis.Log, timeMs, lifetimeMs int64) int64 {
+	return timeMs - log.GetIdempotencyWindowMs()/2 + lifetimeMs
+}
+
 // RaiseUndecidedTimeMs returns the later of undecidedAtMs and timeMs, unless timeMs is postdated.
 func RaiseUndecidedTimeMs(log *genesis.Log, undecidedAtMs, timeMs, nowMs int64) int64 {
 	if IsPostdated(log, timeMs, nowMs) {
