@@ -9,8 +9,11 @@ Found by a model that recorded and checked client histories.
 **Fix.** At a correction, the ledger records a fingerprint of each undecided key, for good. The ingress and the checkers always search for such a key, without a bound on the date.
 Corrections before version 3 recorded no keys, but the ledger has kept the signature expiries that it admitted. The first block of version 3 takes the extent of the error from those, or from the time up to which it has pruned them, and every proposal attested up to that date is searched for.
 
-**Not covered.** An attempt that is checked before a correction and admitted after it, which needs an error below the signature lifetime and an attestation near the limit of postdating.
-The ledger cannot tell it from the other attempts of the next two minutes, whose keys would take 2 MB for good at peak load. `TestKeyThatIsInTransitAtACorrectionIsRecorded` is an expected failure.
+**Attempts in transit.** An attempt that is checked before a correction and admitted after it has no record: the keys of the next two minutes would take 2 MB for good at peak load.
+Ingress and checkers instead require [an expiry](bug-hc1-hc2-unenforced-search-bounds.md) that the ledger admits only within the search's range.
+
+**Not covered.** That rule counts at most half of the idempotency window as the signature lifetime; the defaults are 30 and 2 minutes. Without the limit, a log with a lifetime of an hour refuses
+every fresh attestation whose signature lasts under 30 minutes, and `TestShortExpiryAndSmallClockSkewAreAccepted` fails. `TestAttemptWithALongLifetimeIsAdmittedWithinTheSearchRange` is an expected failure.
 
 **Test.** `TestRetryFindsADecisionThatWasPendingDuringAPeriodWithoutEntries`, and for version 2 `TestKeyThatIsPendingAtACorrectionIsRecorded` and `TestVersion2CorrectionCoversPrunedExpiryRanges`.
 

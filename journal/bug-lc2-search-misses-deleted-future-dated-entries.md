@@ -12,4 +12,6 @@ Suspected by a model that checked client histories.
 
 **Cost.** None.
 
-**What remains.** Corrections before version 3 recorded no date.
+**What remains.** Corrections before version 3 recorded no date. The first block of version 3 derives one from the admitted expiries, which misses a fast period without an admission or a claim.
+`TestVersion2CorrectionBoundsTheDatesOfAPeriodWithoutAdmissions` is an expected failure. The deleted entries were the only record of that date, and are older than the retention period in real time.
+Without it, the only safe answer is that every search from before the correction's index is incomplete, for good, which is worse. Storing the date before the deletion was not tried.

@@ -5,7 +5,7 @@ Found by models that tested the clients and the history. P3 was known before. Ea
 | Bug | Cause | Fix |
 |---|---|---|
 | N29 | A gateway without the reader role searched only its own entries, and then signed `undecided_at_ms` | The query names the proposer. After `permission_denied` the client signs nothing, so the validators search |
-| N30 | An attestation that was dated ahead was ignored at first, and later bounded the search | Ingress and checkers refuse one that is over half a window ahead of ledger time. That is the margin of the search, so the expiry need not bound it too. Validators no longer use the time of genesis |
+| N30 | An attestation that was dated ahead was ignored at first, and later bounded the search | Ingress and checkers refuse one that is over half a window ahead of ledger time. That is the margin of the search. Validators no longer use the time of genesis |
 | P3 | The clients signed any `created_at` as `undecided_at_ms` | They sign only the end of their own search, or a time that is part of the proposal's identity |
 | H4 | Keys are evicted by the steady clock, so an entry from before a correction can be evicted although its date is recent | Validators search while such an entry may be dated within the range |
 | H5 | A proposal that was pending during a correction is dated before its attestations | The search ignores dates for ten decision deadlines after each correction |

@@ -16,7 +16,7 @@ import (
 
 const (
 	checkedAtMs int64 = 1_800_000_000_000
-	timeStepMs        = 20_000
+	timeStepMs  int64 = 20_000
 )
 
 // newLogWithLifetime returns a log with an idempotency window of one hour.
