@@ -189,3 +189,21 @@ func TestStatusReportsFailedSubmissionsUntilACommit(t *testing.T) {
 	c.runCommand(0, "submit examples/commit.json")
 	c.waitForStatus(0, "firewall +active")
 }
+
+func TestStatusStopsReportingARecoveredLineage(t *testing.T) {
+	c := startStatusCluster(t, 16, scenario.Archive{})
+	isBlocking := func() bool {
+		return len(require.Value(c.Client.GetStatus(c.ctx, 0)).GetOutage().GetBlockingLineages()) > 0
+	}
+	c.setFaults("lineage-3", &pb.Faults{Behaviors: []string{"reject-all"}})
+	// The last run raises the lineage's score so far that one commit cannot lower it below the limit.
+	for isReported := false; !isReported; {
+		isReported = isBlocking()
+		c.runCommand(0, "bench --rate 10 --duration 2s --workload small")
+	}
+	c.setFaults("lineage-3", &pb.Faults{})
+	c.runCommand(0, "submit examples/commit.json")
+	for isBlocking() {
+		time.Sleep(statusInterval)
+	}
+}

@@ -75,6 +75,8 @@ type Config struct {
 	Escalations *escalations.Index
 	// ListFailingDomains may be nil.
 	ListFailingDomains func(now time.Time) []*pb.FailingDomain
+	// HasRecovered, which may be nil, removes a lineage from the blocking ones in the status.
+	HasRecovered func(now time.Time, lineage string) bool
 	// SetFaults is called only in a simulation log.
 	SetFaults func(*pb.Faults) error
 	// JudgeShadow assesses a calibration case, at lower priority than live proposals.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -113,6 +114,9 @@ func (s *service) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.Ge
 	}
 	if s.config.ListFailingDomains != nil {
 		status.FailingDomains = append(status.FailingDomains, s.config.ListFailingDomains(time.Now())...)
+	}
+	if outage := status.GetOutage(); outage != nil && s.config.HasRecovered != nil {
+		outage.BlockingLineages = slices.DeleteFunc(outage.BlockingLineages, func(lineage string) bool { return s.config.HasRecovered(time.Now(), lineage) })
 	}
 	return status, nil
 }

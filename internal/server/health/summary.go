@@ -66,6 +66,7 @@ type ArchiveStatus struct {
 	FirstRetainedIndex uint64 `json:"first_retained_index"`
 	FirstHotIndex      uint64 `json:"first_hot_index"`
 	MissingSegments    uint64 `json:"missing_segments"`
+	MissingSupplements uint64 `json:"missing_supplements"`
 	HotBytes           uint64 `json:"hot_bytes"`
 	HotWindowBytes     uint64 `json:"hot_window_bytes"`
 	HotWindowFull      bool   `json:"hot_window_full"`
@@ -83,8 +84,9 @@ func convertArchiveStatus(status *pb.ArchiveStatus) ArchiveStatus {
 	}
 	return ArchiveStatus{
 		SealedLogSize: status.SealedLogSize, FirstRetainedIndex: status.FirstRetainedIndex, FirstHotIndex: status.FirstHotIndex,
-		MissingSegments: status.MissingSegments, LostEvidence: IndexRange{status.LostEvidence.GetFirst(), status.LostEvidence.GetEnd()},
-		HotBytes: status.HotBytes, HotWindowBytes: status.HotWindowBytes, HotWindowFull: status.HotWindowFull,
+		MissingSegments: status.MissingSegments, MissingSupplements: status.MissingSupplements,
+		LostEvidence: IndexRange{status.LostEvidence.GetFirst(), status.LostEvidence.GetEnd()},
+		HotBytes:     status.HotBytes, HotWindowBytes: status.HotWindowBytes, HotWindowFull: status.HotWindowFull,
 		LeastRedundancy: status.LeastRedundancy, ObjectStoreError: status.ObjectStoreError, ReadError: status.ReadError, BuildError: status.BuildError,
 	}
 }

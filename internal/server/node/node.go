@@ -215,7 +215,7 @@ func newNode(config Config, log *genesis.Log, fileSystem vfs.FS, monitor *monito
 	server := api.Config{
 		Log: log, LatestLog: latestLog, Name: record.GetName(), Key: n.key, Logger: n.logger, MemoryBytes: n.memoryBudgetBytes,
 		GetBackend: n.backend.Load, CheckStorage: n.checkWatermarkDisk, GetUsage: n.getUsage, JudgeShadow: n.judgeShadow,
-		ObserveRequest: n.observeRequest, ListFailingDomains: n.results.ListFailingDomains, Escalations: n.escalations,
+		ObserveRequest: n.observeRequest, ListFailingDomains: n.results.ListFailingDomains, HasRecovered: n.results.HasRecovered, Escalations: n.escalations,
 	}
 	if err := n.startSimulation(record, &server); err != nil {
 		return nil, err

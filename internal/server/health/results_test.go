@@ -1,0 +1,35 @@
+package health
+
+import (
+	"testing"
+	"time"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+func TestLineageRecoversAfterACommitAndAMinuteWithoutItsEscalations(t *testing.T) {
+	tracker, now := &ResultTracker{}, time.Unix(1_800_000_000, 0)
+	commit := &pb.Decision{Domain: "access", Outcome: pb.Outcome_OUTCOME_COMMITTED}
+	escalation := &pb.Decision{
+		Domain: "firewall", Outcome: pb.Outcome_OUTCOME_ESCALATED,
+		EscalationReason: pb.EscalationReason_ESCALATION_REASON_LINEAGE_MINIMUM, Lineages: []string{"lineage-3"},
+	}
+	for index, step := range []struct {
+		decision   *pb.Decision
+		delay      time.Duration
+		isExpected bool
+	}{
+		{nil, time.Hour, false}, // A restart alone proves no recovery.
+		{commit, 0, true},
+		{escalation, time.Hour, false},
+		{commit, 0, true},
+		{escalation, 0, false},
+		{commit, minRecoveryDuration - time.Second, false},
+		{nil, time.Second, true},
+	} {
+		tracker.RecordDecision(now, step.decision)
+		if now = now.Add(step.delay); tracker.HasRecovered(now, "lineage-3") != step.isExpected {
+			t.Errorf("after step %d, HasRecovered is not %t", index, step.isExpected)
+		}
+	}
+}
