@@ -35,6 +35,9 @@ func (a *Attempt) NeedsJudgmentOf(validator int) bool {
 // and ask the validator to judge. The batch's signatures must have been verified; an attempt may still be forged.
 func (l *Ledger) PredictDraws(batch *Batch, validator int) iter.Seq2[signing.Digest, Draw] {
 	return func(yield func(signing.Digest, Draw) bool) {
+		if l.changesAdmission(batch) {
+			return
+		}
 		earlier := make(map[signing.Digest]bool, 2*len(batch.Attempts))
 		for offset, candidate := range batch.listCandidates(l.log) {
 			ordered, isRepeated := &batch.Attempts[offset], earlier[candidate.changeID] || earlier[candidate.keyID]
@@ -46,6 +49,21 @@ func (l *Ledger) PredictDraws(batch *Batch, validator int) iter.Seq2[signing.Dig
 			}
 		}
 	}
+}
+
+// changesAdmission reports whether the next block has a valid configuration change or suspension, which precedes its attempts.
+// An invalid one does not count, or one faulty validator could delay the judgments of every block.
+func (l *Ledger) changesAdmission(batch *Batch) bool {
+	for source := range l.listActionBallots(batch) {
+		signed := &pb.SignedAction{}
+		if signing.Unmarshal(source.GetSignedAction(), signed) != nil || signed.GetAction().GetChange() == nil && signed.GetAction().GetSuspension() == nil {
+			continue
+		}
+		if _, _, err := l.GetGovernance().Apply(signed, l.frontier.End(), l.timeMs); err == nil {
+			return true
+		}
+	}
+	return false
 }
 
 func (l *Ledger) isFirstDraw(ordered *BatchAttempt, candidate *candidate, offset int) bool {

@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/pilgrim-cloud/declog/genesis"
@@ -80,26 +81,37 @@ func (l *Ledger) pruneConfigurations() {
 	}
 }
 
-// applyActions takes the first action of each validator in the block, which bounds the work that one can cause.
-func (l *Ledger) applyActions(batch *Batch) {
+// listActionBallots yields each validator's first ballot with an action, which bounds the work that one can cause.
+func (l *Ledger) listActionBallots(batch *Batch) iter.Seq[*pb.Ballot] {
 	maxBytes := governance.MaxActionBytes
 	if l.hasVersion3Rules() {
 		maxBytes = maxBallotActionBytes
 	}
-	l.pruneActionPrefixes()
-	var ingresses validatorset.Set
-	var hasAssembledAction bool
-	for _, record := range batch.Ballots {
-		encoded, ingress := record.Ballot.GetSignedAction(), int(record.Ballot.GetValidator())
-		if len(encoded) == 0 || len(encoded) > maxBytes || !record.IsValid || ingresses.Contains(ingress) {
-			continue
+	return func(yield func(*pb.Ballot) bool) {
+		var ingresses validatorset.Set
+		for _, record := range batch.Ballots {
+			encoded, ingress := record.Ballot.GetSignedAction(), int(record.Ballot.GetValidator())
+			if len(encoded) == 0 || len(encoded) > maxBytes || !record.IsValid || ingresses.Contains(ingress) {
+				continue
+			}
+			ingresses.Add(ingress)
+			if !yield(record.Ballot) {
+				return
+			}
 		}
-		ingresses.Add(ingress)
-		if part := l.decodeActionPart(record.Ballot); part != nil {
+	}
+}
+
+func (l *Ledger) applyActions(batch *Batch) {
+	l.pruneActionPrefixes()
+	var hasAssembledAction bool
+	for source := range l.listActionBallots(batch) {
+		encoded, ingress := source.GetSignedAction(), int(source.GetValidator())
+		if part := l.decodeActionPart(source); part != nil {
 			if part.GetLast() && hasAssembledAction { // A block decodes one such action. The ingress sends the part again.
 				continue
 			}
-			if encoded = l.appendActionPart(record.Ballot, part); encoded == nil {
+			if encoded = l.appendActionPart(source, part); encoded == nil {
 				continue
 			}
 			hasAssembledAction = true

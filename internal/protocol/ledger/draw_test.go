@@ -1,0 +1,35 @@
+package ledger
+
+import (
+	"maps"
+	"testing"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+func TestNoDrawIsPredictedBesideAnActionThatChangesAdmission(t *testing.T) {
+	for name, test := range map[string]struct {
+		draftAction   func(*harness) *pb.SignedAction
+		expectedCount int
+	}{
+		"membership change": {(*harness).draftReplacement, 0},
+		"suspension":        {func(h *harness) *pb.SignedAction { return h.draftSuspension("firewall") }, 0},
+		"unsigned change":   {func(h *harness) *pb.SignedAction { return &pb.SignedAction{Action: h.draftReplacement().GetAction()} }, 1},
+		"replayed suspension": {func(h *harness) *pb.SignedAction {
+			signed := h.draftSuspension("access")
+			h.applyAction(signed)
+			return signed
+		}, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			h.executeBlock(1_000)
+			h.queueAction(1, test.draftAction(h))
+			h.queueAttempt(0, h.newAttempt(newProposal("a", "a"), 60_000))
+			_, payload := h.buildBlock(0)
+			batch := DecodeBatch(payload)
+			batch.VerifySignatures(h.ledger.log)
+			requireEqual(t, "predicted draw count", len(maps.Collect(h.ledger.PredictDraws(batch, 0))), test.expectedCount)
+		})
+	}
+}
