@@ -47,13 +47,29 @@ func decodeCompletion(body []byte) (*chatResponse, error) {
 		return nil, &judge.TransientError{Cause: fmt.Errorf("decode the API's response: %w", err)}
 	}
 	if len(completion.Choices) == 0 { // Gateways report a provider's failure in this way.
-		return nil, &judge.TransientError{
-			IsRateLimit: isLoadError(int(gjson.GetBytes(body, "error.code").Int()), body),
-			Cause:       fmt.Errorf("the API's response has no choices: %s", extractErrorMessage(body)),
-		}
+		return nil, newProviderError("the API's response has no choices", body)
+	}
+	if choice := gjson.GetBytes(body, "choices.0"); choice.Get("error").Str != "" || choice.Get("error.message").Str != "" {
+		return nil, newProviderError("the API's choice has an error", []byte(choice.Raw))
+	}
+	if reason := completion.getFinishReason(); failedFinishReasons[reason] {
+		return nil, newProviderError("finish_reason is "+reason, body)
 	}
 	return &completion, nil
 }
+
+// newProviderError describes a failure that the JSON object in body reports with status 200.
+func newProviderError(description string, body []byte) error {
+	return &judge.TransientError{
+		IsRateLimit: isLoadError(int(gjson.GetBytes(body, "error.code").Int()), body),
+		Cause:       fmt.Errorf("%s: %s", description, extractErrorMessage(body)),
+	}
+}
+
+func (r *chatResponse) getFinishReason() string { return strings.ToLower(r.Choices[0].FinishReason) }
+
+// errNoAnswer may be due to the case or to an outage. It must not become an abstention, which a calibration would record as a vote.
+var errNoAnswer = errors.New("the model gave no answer")
 
 // parseVote returns an error unless the model read all of prompt and gave one complete, unambiguous answer.
 func (r *chatResponse) parseVote(prompt string) (vote *pb.Vote, rationale string, err error) {
@@ -62,14 +78,13 @@ func (r *chatResponse) parseVote(prompt string) (vote *pb.Vote, rationale string
 		return nil, "", fmt.Errorf("%w: usage.prompt_tokens is %d, expected at least %d for %d bytes; raise its context length",
 			errTruncated, actual, minimum, len(prompt))
 	}
-	switch reason := strings.ToLower(choice.FinishReason); {
+	switch reason := r.getFinishReason(); {
 	case choice.Message.Refusal != "":
 		return nil, "", fmt.Errorf("the model refused to answer: %.500q", choice.Message.Refusal)
-	case !completeFinishReasons[reason]:
+	case incompleteFinishReasons[reason]:
 		return nil, "", fmt.Errorf("the model's answer is incomplete: finish_reason is %q", reason)
-	}
-	if r.Usage.PromptTokens <= 0 {
-		return nil, "", errors.New("the response has no usage.prompt_tokens, so the server may have truncated the prompt; make it report usage")
+	case !completeFinishReasons[reason]:
+		return nil, "", fmt.Errorf("%w: finish_reason %.100q is unknown", errNoAnswer, reason)
 	}
 	var text strings.Builder
 	for _, part := range gjson.ParseBytes(choice.Message.Content).Array() {
@@ -82,11 +97,26 @@ func (r *chatResponse) parseVote(prompt string) (vote *pb.Vote, rationale string
 			return nil, "", errors.New("the model refused to answer")
 		}
 	}
+	if strings.TrimSpace(text.String()) == "" {
+		return nil, "", fmt.Errorf("%w: message.content is empty", errNoAnswer)
+	}
+	if r.Usage.PromptTokens <= 0 {
+		return nil, "", errors.New("the response has no usage.prompt_tokens, so the server may have truncated the prompt; make it report usage")
+	}
 	return parseAnswer(text.String())
 }
 
 // completeFinishReasons holds the values with which servers report that the model ended its answer itself.
 var completeFinishReasons = map[string]bool{"": true, "stop": true, "eos": true, "eos_token": true, "end_turn": true, "stop_sequence": true}
+
+// incompleteFinishReasons holds the values for an answer that ended early because of its case.
+var incompleteFinishReasons = map[string]bool{
+	"length": true, "max_tokens": true, "model_length": true, "model_context_window_exceeded": true, "tool_calls": true, "function_call": true,
+	"content_filter": true, "refusal": true, "safety": true, "recitation": true,
+}
+
+// failedFinishReasons holds the values for a failure of the provider.
+var failedFinishReasons = map[string]bool{"error": true, "abort": true, "aborted": true, "network_error": true, "insufficient_system_resource": true}
 
 // estimateMinTokens returns a lower bound for common tokenizers, which do not merge words, and split a long one such as a digest
 // or a sentence in Japanese. Punctuation and repeated characters can have long tokens, so the number of bytes alone gives no bound.

@@ -119,6 +119,9 @@ func TestErrorResponses(t *testing.T) {
 		{http.StatusGatewayTimeout, message, true, true, 1},
 		{http.StatusOK, message, true, false, 3},
 		{http.StatusOK, `{"error": {"message": "DETAIL", "code": 429}}`, true, true, 3},
+		{http.StatusOK, `{"choices": [` + message + `]}`, true, false, 3},
+		{http.StatusOK, `{"choices": [{"error": {"message": "DETAIL", "code": 429}}]}`, true, true, 3},
+		{http.StatusOK, `{"choices": [{"finish_reason": "error"}], "error": {"message": "DETAIL", "code": 429}}`, true, true, 3},
 		{http.StatusBadGateway, "<html>DETAIL</html>", true, false, 1},
 		{http.StatusOK, `{"error": "DETAIL"}`, true, false, 3},
 	} {
@@ -132,6 +135,22 @@ func TestErrorResponses(t *testing.T) {
 		}
 		if requestCount.Load() != test.requestCount {
 			t.Errorf("%+v: the API got %d requests", test, requestCount.Load())
+		}
+	}
+}
+
+// An abstention would be recorded as a calibration vote.
+func TestFailedGenerationIsAnError(t *testing.T) {
+	for body, isTransient := range map[string]bool{
+		formatCompletion(endorsement, "error", 100_000):               true,
+		formatCompletion("", "insufficient_system_resource", 100_000): true,
+		formatCompletion(endorsement, "other", 100_000):               false,
+		formatCompletion(nil, "", 0):                                  false,
+		formatCompletion("\n", "stop", 100_000):                       false,
+	} {
+		agent, _ := startFixedAgent(t, http.StatusOK, body)
+		if judgment, err := agent.Judge(t.Context(), buildCase(t, "note")); err == nil || errors.Is(err, remote.ErrUnavailable) != isTransient {
+			t.Errorf("%s gives the vote %v and the error %v, expected an error with transient = %t", body, judgment.Vote, err, isTransient)
 		}
 	}
 }
