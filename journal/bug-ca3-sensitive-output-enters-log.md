@@ -11,6 +11,7 @@
 **Tests.** `TestValueOfASensitiveOutputIsHidden`, `TestMembersOfASensitiveOutputStayOutOfAllChanges`.
 
 **Open.** Terraform requires the mark on a whole output if one member is sensitive. If a member is sensitive elsewhere, or unknown, descriptions withhold its siblings, but those still appear in a rule, grant or deletion, or inside a longer text.
-The plan is the same whether or not the author also meant them. Hiding them would take ordinary changes from the judges, as in CA5, for example each grant on a bucket that is output beside its access key.
+The plan is the same whether or not the author also meant them. 
+**Failed attempt.** Hiding every member took ordinary changes from the judges, as in CA5: a rule whose CIDR is output beside a password escalated (`TestOutputWithANewPasswordLeavesItsSiblingsToTheJudges`).
 
 **Cost.** A rule, grant or deletion that contains such a value escalates.

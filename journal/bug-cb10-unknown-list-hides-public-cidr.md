@@ -12,6 +12,6 @@ also in static and dynamic inline blocks. The resource still escalates, so an er
 **Tests.** `terraform/partiallists_test.go`.
 
 **Open.** The JSON alone has only an expression's references, never its literals, so no fix exists there (`TestPublicCIDRInAnUnknownListIsRefusedWithJSONAlone`).
-An element also stays unknown if it comes from an override file, or from a function outside `sourceFunctions`.
+An element also stays unknown if it comes from an override file, or from a function outside `sourceFunctions`. That list cannot be complete, because a saved plan lacks the inputs of `file` and the code of providers' functions.
 
 **Cost.** The known CIDRs of such a list are changes of their own, which need evidence.

@@ -12,4 +12,7 @@
 
 **Open.** The JSON lacks that state, as does an encrypted plan, so the old policy looks like any other (`TestOldPolicyThatMergedASensitiveDocumentIsHiddenWithJSONAlone`).
 
+**Failed attempts.** When every old policy counted as sensitive there, a plan that adds a statement escalated (`TestResourcesMapToChanges`).
+When only descriptions omitted it, operators had to approve each revocation with `(withheld)` in place of the policy, which also hides the removal of a Deny statement.
+
 **Cost.** None.

@@ -14,5 +14,7 @@
   `password_update` is no date, and a property's name allows only words and numbers (`TestPropertyNameAllowsNoPassword`).
 - In a Kubernetes Secret, a first word of under 8 characters hid the rest of the value, as in `admin:PASSWORD` or a password with spaces (`TestPasswordAfterAShortWordInAKubernetesSecretIsFound`).
   A harmless value of the first form is now refused too, except under `image` or `scope`. A password with a dot or slash is still missed there, because references have that form.
-- Open: most passwords with spaces (`TestPasswordWithSpacesIsFound`). A rule for them would also refuse messages such as `"password": "must have 12 characters"`, so it applies to a few names only.
+- Open: most passwords with spaces (`TestPasswordWithSpacesIsFound`). Their rule applies to a few names only.
+  Extending it to every `password` was tried and undone: it refused the note `db-password: "to be replaced"` (`TestNoteOrReferenceInPlaceOfAKubernetesPasswordIsNoFinding`).
+  A note or a validation message in any language has the form of a passphrase, and no option overrides a refusal.
   The reported refusal of random base64 did not recur in 1.5 GB of random data.

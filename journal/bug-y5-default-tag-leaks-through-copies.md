@@ -14,6 +14,9 @@ The JSON alone omits locals, and no plan has the configuration that set an old v
 **Tests.** `TestCopiesOfAProviderTagAreHidden`, `TestValuesThatDeriveFromSensitiveDefaultTagsAreHidden`.
 
 **Open.** Without the sources, another transformation, such as `substr`, is still shown, and so is a copy in a rule, a grant or the ARN of a deletion (`TestTransformedProviderTagIsHiddenWithJSONAlone`).
-The plan does not say whether the tag was sensitive. Hiding all that is not constant would make operators approve unseen values, and hiding ARNs would escalate each deletion whose name has the environment's.
+The plan does not say whether the tag was sensitive.
+
+**Failed attempt.** Any text can be a transformed tag. When a plan that reads the default tags withheld them all, operators no longer saw a resource's own name or tags (`TestCopiesOfAProviderTagAreHidden`).
+Hiding ARNs would also escalate each deletion whose name has the environment's.
 
 **Cost.** Operators see fewer values.

@@ -82,10 +82,16 @@ func (e *sourceEvaluator) evaluateExpression(context sourceContext, expression h
 	} else if mayHaveComparison(expression) {
 		expression = replaceJSONComparisons(expression)
 	}
-	if value, diagnostics := expression.Value(scope); !diagnostics.HasErrors() {
-		return value
+	value, diagnostics := expression.Value(scope)
+	if diagnostics.HasErrors() {
+		return cty.DynamicVal
 	}
-	return cty.DynamicVal
+	if template, isTemplate := expression.(*hclsyntax.TemplateExpr); isTemplate && !value.IsKnown() {
+		if encoded, isPolicy := evaluatePolicyTemplate(template, scope); isPolicy {
+			return encoded.WithSameMarks(value)
+		}
+	}
+	return value
 }
 
 // evaluatePaths returns a value for each name at index depth of paths, which are equal before that index.

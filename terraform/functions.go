@@ -16,6 +16,7 @@ var sourceFunctions = map[string]function.Function{
 	"lookup": newMarkAwareFunction(lookupElement), "one": newMarkAwareFunction(selectOnlyElement), "merge": stdlib.MergeFunc, "setunion": stdlib.SetUnionFunc, "sort": stdlib.SortFunc,
 	"jsonencode": encodeFunction,
 	"split":      stdlib.SplitFunc, "values": stdlib.ValuesFunc,
+	"chomp": stdlib.ChompFunc, "lower": stdlib.LowerFunc, "slice": stdlib.SliceFunc, "trimspace": stdlib.TrimSpaceFunc, "upper": stdlib.UpperFunc,
 	"tolist":    stdlib.MakeToFunc(cty.List(cty.DynamicPseudoType)),
 	"tomap":     stdlib.MakeToFunc(cty.Map(cty.DynamicPseudoType)),
 	"toset":     stdlib.MakeToFunc(cty.Set(cty.DynamicPseudoType)),
@@ -41,9 +42,11 @@ var encodeFunction = function.New(&function.Spec{
 	Params: []function.Parameter{{Type: cty.DynamicPseudoType, AllowMarked: true}},
 	Type:   function.StaticReturnType(cty.String),
 	Impl: func(arguments []cty.Value, _ cty.Type) (cty.Value, error) {
-		return newUnknownID("jsonencode").Mark(new(arguments[0])), nil
+		return newEncodedValue(arguments[0]), nil
 	},
 })
+
+func newEncodedValue(value cty.Value) cty.Value { return newUnknownID("jsonencode").Mark(&value) }
 
 func findEncodedValue(text cty.Value) (value cty.Value, isFound bool) {
 	argumentCount := 0

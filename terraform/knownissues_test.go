@@ -94,12 +94,14 @@ func TestTransformedProviderTagIsHiddenWithJSONAlone(t *testing.T) {
 	expectLeak(t, "Y5", listChanges(t, addMembers(formatCreation("aws_example", `"name":"contract_7"`, ""), defaultTagsState))[0], "contract_7")
 }
 
-func TestSensitiveDefaultTagUnderAComputedNameIsHidden(t *testing.T) {
+func TestSensitiveDefaultTagUnderAComputedNameIsHiddenInANestedBlock(t *testing.T) {
 	const source = `provider "aws" {
 		default_tags { tags = { Owner = sensitive("contract-7") } }
 	}
-	resource "aws_example" "a" { name = aws_vpc.a[var.attribute].Owner }`
-	text := formatResources(formatResource("aws_example.a", "create", "", `"name":"contract-7"`), taggedVPC)
+	resource "aws_example" "a" {
+		owner { name = aws_vpc.a[var.attribute].Owner }
+	}`
+	text := formatResources(formatResource("aws_example.a", "create", "", `"owner":[{"name":"contract-7"}]`), taggedVPC)
 	expectLeak(t, "CB7", listSavedChanges(t, createSavedPlan(t, text, source))[0], "contract-7")
 }
 

@@ -41,6 +41,7 @@ func TestKnownCIDRsOfAnUnknownListAreJudged(t *testing.T) {
 		"refused": {
 			`["0.0.0.0/0", ` + unknownCIDR + `]`, `["0.0.0.0/0", cidrsubnet(aws_vpc.a.cidr_block, 8, 1)]`, "local.mixed", "local.joined", "sort(local.mixed)",
 			"setunion(var.open, aws_eip.a.ranges)", "flatten([aws_eip.a.ranges, [var.open]])", "[for cidr in local.mixed : cidr]",
+			`[trimspace(lower(" 0.0.0.0/0")), ` + unknownCIDR + `]`, "slice(local.mixed, 0, 2)",
 			"var.is_public == false ? local.joined : []", "[data.aws_vpc.a[0].cidr_block, " + unknownCIDR + "]",
 		},
 		"escalated": {

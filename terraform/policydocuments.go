@@ -21,58 +21,6 @@ var (
 	statementLists = map[string]string{"actions": "Action", "not_actions": "NotAction", "resources": "Resource", "not_resources": "NotResource"}
 )
 
-// addPostponedGrants adds the known statements of the resource's unknown policy.
-func (m *resourceMapper) addPostponedGrants() {
-	if findValue(m.resource.Change.AfterUnknown, "policy") != true || len(m.newEffects.policies) != 1 || len(m.loggableEffects.policies) != 1 {
-		return
-	}
-	actual, loggable := m.listPartialStatements()
-	if len(actual) == 0 {
-		return
-	}
-	addGrants := func(policy *inlinePolicy, statements []any) {
-		for _, statement := range statements {
-			if known := selectKnownGrant(statement); known != nil {
-				policy.grants = append(policy.grants, readGrants(m, known, policy.principal)...)
-			}
-		}
-	}
-	addGrants(&m.newEffects.policies[0], actual)
-	if findValue(m.resource.Change.AfterSensitive, "policy") != true {
-		addGrants(&m.loggableEffects.policies[0], loggable)
-		m.after["policy_statements"] = loggable
-	}
-}
-
-// listPartialStatements returns the statements of the postponed document or the call of jsonencode that gives the policy, with and without sensitive values.
-func (m *resourceMapper) listPartialStatements() (actual, loggable []any) {
-	var address string
-	scope, name := parseAddress(m.resource.Address)
-	if m.plan.hasDeclarations() {
-		policy := m.plan.evaluator.evaluateArgument(sourceContext{expressionScope: scope, block: "resource." + name}, "policy")
-		if encoded, isEncoded := findEncodedValue(policy); isEncoded {
-			value, marks := convertToJSON(encoded)
-			if slices.Contains(m.plan.tagFlow[blockKey{scope.formatModule(), "resource." + name}], "policy") {
-				marks = true
-			}
-			return listElements(findValue(value, "Statement")), listElements(findValue(maskValue(value, marks, sensitiveValue), "Statement"))
-		}
-		address = parseUnknownID(policy)
-	} else if configured := m.plan.findConfiguration(m.resource.Address); configured != nil {
-		reference := findOnlyReference(configured.Expressions["policy"])
-		address = scope.formatAddress(reference[:max(strings.LastIndex(reference, "."), 0)])
-	}
-	for _, document := range m.plan.document.ResourceChanges {
-		if document.Address == address && document.Type == policyDocumentType {
-			_, after := document.redactValues()
-			redacted, _ := after.(attributes)
-			return listDocumentStatements(maskValue(document.Change.After, document.Change.AfterUnknown, unknownValue)),
-				listDocumentStatements(m.plan.maskSensitivePolicies(m.plan.maskDerivedValues(&document, redacted)))
-		}
-	}
-	return nil, nil
-}
-
 // listDocumentStatements returns the statements that the result of a document is certain to have, with placeholders.
 // A statement replaces the earlier one with its Sid, in the order of sources, blocks and overrides.
 func listDocumentStatements(values any) (statements []any) {
@@ -105,6 +53,8 @@ func listInputStatements(input any) (statements []any) {
 			statements = append(statements, listInputStatements(element)...)
 		}
 		return statements
+	case partialPolicy:
+		return append([]any{unknownValue}, input...)
 	case attributes:
 		return []any{convertStatementBlock(input)}
 	case string:

@@ -13,8 +13,7 @@ import (
 var unknownPolicy = formatResource("aws_iam_role_policy.a", "create", "", `"role":"ci"`, `"after_unknown":{"policy":true}`)
 
 func formatPostponedPolicy(values string, marks ...string) string {
-	document := strings.Replace(formatResource("aws_iam_policy_document.a", "read", "", values, marks...), `"address":"`, `"mode":"data","address":"data.`, 1)
-	return addConfiguration(formatResources(document, unknownPolicy), allowedAccount,
+	return addConfiguration(formatResources(formatPostponedDocument("a", values, marks...), unknownPolicy), allowedAccount,
 		`{"address":"aws_iam_role_policy.a","expressions":{"policy":{"references":["data.aws_iam_policy_document.a.json","data.aws_iam_policy_document.a"]}}}`)
 }
 
