@@ -8,4 +8,4 @@ Found by a model that tested the fix of AD3, which caused it. `missing_segments`
 
 **Test.** `TestOneUnreadableObjectCountsAloneAfterALaterSeal`.
 
-**Cost.** That probe and all later ones skip the objects in between, so only the scrub checks them.
+**Cost.** The objects in between count as missing until a sweep has read them.

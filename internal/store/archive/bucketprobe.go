@@ -39,7 +39,8 @@ func (r *reconciler) probeBucket(stored numberRange) {
 			if lastErr == nil || isLoss(lastErr) {
 				r.probedNumber = probed.end - 1
 			}
-			if lastErr == nil && errors.Is(firstErr, errUnreadable) {
+			isPartlyUnreadable := lastErr == nil && errors.Is(firstErr, errUnreadable)
+			if isPartlyUnreadable {
 				r.deferSegment(probed.first)
 				firstErr = nil
 			}
@@ -55,8 +56,23 @@ func (r *reconciler) probeBucket(stored numberRange) {
 			}
 			// A probe that outlasts its interval must leave the other work a turn.
 			r.probeAt = max(r.probeAt, r.env.Scheduler.GetElapsed()+retryDelay)
-			r.resumeAfter(0)
+			if isPartlyUnreadable && probed.first+1 < probed.end {
+				r.probeLaterSegments(numberRange{probed.first + 1, probed.end})
+			} else {
+				r.resumeAfter(0)
+			}
 		})
+	})
+}
+
+// probeLaterSegments takes the segments after an unreadable object. If the first of them fails too,
+// all count as missing until a sweep has read them, so that no validator evicts its copy of another unreadable one.
+func (r *reconciler) probeLaterSegments(numbers numberRange) {
+	r.inspectObject(numbers.first, r.checkTrailer, func(_ *pb.Segment, err error) {
+		if err != nil {
+			r.addUnverified(numbers)
+		}
+		r.resumeAfter(0)
 	})
 }
 
@@ -111,7 +127,7 @@ func (r *reconciler) probeSegments(numbers numberRange, done func(error)) {
 			case number < lastNumber && err == nil:
 				probeSegment(min(number+stride, lastNumber))
 			case number < lastNumber && errors.Is(err, errUnreadable): // The last object shows whether the whole store fails.
-				r.deferSegment(number)
+				r.addUnverified(numberRange{number, lastNumber})
 				probeSegment(lastNumber)
 			default:
 				done(err)

@@ -106,3 +106,19 @@ func TestFailedReadBackOfTheLastRebuiltObjectLeavesNoError(t *testing.T) {
 		t.Errorf("hasFailed is %t, and getBucketError returns %v", bucket.hasFailed, service.getBucketError())
 	}
 }
+
+func TestUnreadablePrefixOfTheObjectsCountsAfterOneProbe(t *testing.T) {
+	t.Parallel()
+	v := newDispersedCluster(t, 4)
+	service := v.services[0]
+	catalog := service.env.getCatalog()
+	for _, segment := range catalog[:len(catalog)-1] {
+		service.env.Bucket = unreadableObjectBucket{service.env.Bucket, service.env.formatOwnKey(segment)}
+	}
+	service.reconciler.scrubAt, service.reconciler.probeAt = time.Hour, 0
+	for range 20 {
+		if v.advanceFor(2 * time.Second); service.GetStatus().GetMissingSegments() < uint64(len(catalog)-1) {
+			t.Fatalf("the status is {%v}, expected at least %d missing segments", service.GetStatus(), len(catalog)-1)
+		}
+	}
+}

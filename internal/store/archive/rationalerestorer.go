@@ -206,7 +206,9 @@ func (r *rationaleRestoration) requestPage(pageNumber uint64) {
 					r.env.Scheduler.RunAfter(retryDelay, endRequest)
 				}
 			}
-			if report(true); answerCount >= minAnswerCount && !needsAnswers() && !slices.ContainsFunc(r.listParts(), r.isDisputed) {
+			// report can call Done, whose job then owns parts.
+			isSettled := answerCount >= minAnswerCount && !needsAnswers() && !slices.ContainsFunc(r.listParts(), r.isDisputed)
+			if report(true); isSettled {
 				endRequest()
 			}
 		},
