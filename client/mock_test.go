@@ -22,6 +22,7 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/lab/ports"
 	"github.com/pilgrim-cloud/declog/internal/net/identity"
+	"github.com/pilgrim-cloud/declog/internal/net/rpc"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/store/search"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -221,6 +222,8 @@ type mockValidator struct {
 	// key defaults to a validator key of the fixture.
 	key         signing.PrivateKey
 	suspensions []*pb.SuspensionRecord
+	// omitsVersion makes the responses look like those of a protocol version before 3.
+	omitsVersion bool
 
 	address                   string
 	server                    *http.Server
@@ -287,7 +290,12 @@ func (v *mockValidator) startServer(t *testing.T, address string) {
 	listener := require.Value(net.Listen("tcp", address))
 	_, handler := declogv1connect.NewDecisionServiceHandler(v)
 	server := &http.Server{
-		Handler:   handler,
+		Handler: http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+			if !v.omitsVersion {
+				response.Header().Set(rpc.ProtocolVersionHeader, "3")
+			}
+			handler.ServeHTTP(response, request)
+		}),
 		TLSConfig: require.Value(identity.NewServerConfig(v.key, func([]byte) error { return nil })),
 		ErrorLog:  log.New(io.Discard, "", 0),
 	}

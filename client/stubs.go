@@ -30,7 +30,7 @@ func (key stubKey) loadStub() declogv1connect.DecisionServiceClient {
 	stub, isFound := sharedStubs.Load(key)
 	if !isFound {
 		stub, _ = sharedStubs.LoadOrStore(key, declogv1connect.NewDecisionServiceClient(rpc.NewHTTPClient(poolTransport{key.maxResponseBytes}), "https://"+key.address,
-			rpc.NewClientOptions(), connect.WithReadMaxBytes(key.maxResponseBytes), connect.WithInterceptors(followEpochs(key.address)),
+			rpc.NewClientOptions(), connect.WithReadMaxBytes(key.maxResponseBytes), connect.WithInterceptors(enforceReadBarrier(key), followEpochs(key.address)),
 		))
 	}
 	return stub.(declogv1connect.DecisionServiceClient)

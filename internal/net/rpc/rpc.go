@@ -16,6 +16,9 @@ const EpochHeader = "Declog-Epoch"
 // LogIDHeader is in the response to a HEAD request, so that a preflight check can compare its genesis with a peer's.
 const LogIDHeader = "Declog-Log-Id"
 
+// ProtocolVersionHeader is in every response from protocol version 3 on. Earlier versions pass the read barrier for fewer requests.
+const ProtocolVersionHeader = "Declog-Protocol-Version"
+
 // MaxEpochsPerResponse bounds the proofs in one answer to GetEpochs.
 const MaxEpochsPerResponse = 16
 

@@ -17,6 +17,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/net/rpc"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
+	"github.com/pilgrim-cloud/declog/signing"
 )
 
 // maxQueryBytes bounds the body of every request except Submit, JudgeCase and SubmitAction.
@@ -88,6 +89,7 @@ func (a *admission) ServeHTTP(response http.ResponseWriter, request *http.Reques
 	if epoch := a.config.Log.GetEpoch(); epoch > genesis.Epoch {
 		response.Header().Set(rpc.EpochHeader, strconv.FormatUint(epoch, 10))
 	}
+	response.Header().Set(rpc.ProtocolVersionHeader, strconv.Itoa(signing.ProtocolVersion))
 	if request.Method == http.MethodHead {
 		response.Header().Set(rpc.LogIDHeader, a.config.Log.ID.String())
 	}
