@@ -61,7 +61,12 @@ func (n *node) openBucket(ctx context.Context) (archive.Bucket, error) {
 		// A membership change can raise the minimum for all validators at once. A full window still gets an early seal.
 		n.logger.Warn("the hot window is too small for this epoch, which can delay admission", "error", err)
 	}
-	return n.config.OpenBucket(ctx, n.fileSystem)
+	if bucket := archive.ReopenS3Bucket(ctx, n.earlierSessions.bucket); bucket != nil {
+		return bucket, nil
+	}
+	var err error
+	n.earlierSessions.bucket, err = n.config.OpenBucket(ctx, n.fileSystem)
+	return n.earlierSessions.bucket, err
 }
 
 // OpenBucket returns the validator's object store, whose requests end with ctx.

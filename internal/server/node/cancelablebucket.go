@@ -38,7 +38,7 @@ func (w *abandonedWrites) waitUntilDone(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// cancelableBucket ends the calls on an archive directory with ctx, so that a stalled mount does not block the next session.
+// cancelableBucket ends the calls on an object store with ctx, so that a stalled mount or credential_process does not block the next session.
 // Each call first waits for the abandoned writes, which could otherwise invalidate its result.
 type cancelableBucket struct {
 	ctx       context.Context

@@ -74,6 +74,8 @@ type node struct {
 	watermarkQueue  *diskQueue
 	// abandonedArchiveWrites outlives the epoch too.
 	abandonedArchiveWrites *abandonedWrites
+	// During an epoch, only superviseSessions accesses earlierSessions.
+	earlierSessions sessionHistory
 
 	// backend is nil while storage is down.
 	backend       atomic.Pointer[api.Backend]
@@ -94,16 +96,19 @@ func Run(ctx context.Context, config Config, fileSystem vfs.FS, logger *slog.Log
 	watermarkMemory, watermarkQueue, abandonedArchiveWrites := &archive.WatermarkMemory{}, &diskQueue{}, &abandonedWrites{}
 	probeBaseline, waitForBaselineWrites := loadProbeBaseline(config, fileSystem, logger)
 	defer waitForBaselineWrites()
+	var earlierSessions sessionHistory
 	for err == nil && ctx.Err() == nil {
 		var n *node
 		if n, err = newNode(config, log, fileSystem, monitor, logger); err == nil {
 			n.watermarkMemory, n.watermarkQueue, n.probeBaseline = watermarkMemory, watermarkQueue, probeBaseline
-			n.abandonedArchiveWrites = abandonedArchiveWrites
+			n.abandonedArchiveWrites, n.earlierSessions = abandonedArchiveWrites, earlierSessions
 			// SetSource shares n with the monitor's goroutines, so it follows all assignments.
 			if monitor != nil {
 				monitor.SetSource(n.takeSample)
 			}
-			log, err = n.runEpoch(ctx)
+			if log, err = n.runEpoch(ctx); err == nil {
+				earlierSessions = n.earlierSessions
+			}
 		}
 	}
 	return err

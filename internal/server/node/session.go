@@ -19,23 +19,30 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	"github.com/pilgrim-cloud/declog/internal/server/statesync"
+	"github.com/pilgrim-cloud/declog/internal/store/archive"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 )
 
 const reopenInterval = time.Second
 
+// sessionHistory is what the sessions of a process pass on to later ones, also across epochs.
+type sessionHistory struct {
+	hasStarted bool
+	// bucket has the loaded credentials, whose source may be unavailable later.
+	bucket archive.Bucket
+}
+
 // superviseSessions runs one session after another until ctx ends. A session is one opening of the store with
 // its own loop, replica and peer connections. To its peers, a new session is a restarted validator.
 func (n *node) superviseSessions(ctx context.Context) error {
-	hasStarted := false
 	for {
-		err := n.runSession(ctx, func() { hasStarted = true })
+		err := n.runSession(ctx)
 		if ctx.Err() != nil {
 			return nil
 		}
 		isPermanent := errors.Is(err, replica.ErrRolledBack) || errors.Is(err, consensus.ErrDiverged) || errors.Is(err, consensus.ErrForked)
 		// Before the first start, any error but a disk failure is a mistake in the configuration.
-		if isPermanent || !hasStarted && !isDiskFailure(err) && !errors.Is(err, statesync.ErrLaterEpoch) {
+		if isPermanent || !n.earlierSessions.hasStarted && !isDiskFailure(err) && !errors.Is(err, statesync.ErrLaterEpoch) {
 			return err
 		}
 		n.logger.Error("replica stopped", "error", err, "retry_in", reopenInterval)
@@ -52,16 +59,14 @@ func isDiskFailure(err error) bool {
 }
 
 // runSession returns the reason for the session's end, after it has released all its resources.
-func (n *node) runSession(ctx context.Context, onStart func()) error {
+func (n *node) runSession(ctx context.Context) error {
 	ctx, endSession := context.WithCancelCause(ctx)
 	defer endSession(nil)
 	bucket, err := n.openBucket(ctx)
 	if err != nil {
 		return err
 	}
-	if n.config.Archive.S3 == nil {
-		bucket = cancelableBucket{ctx, bucket, n.abandonedArchiveWrites}
-	}
+	bucket = cancelableBucket{ctx, bucket, n.abandonedArchiveWrites}
 	watermarkBucket, err := n.openWatermarkBucket(ctx)
 	if err != nil {
 		return err
@@ -110,7 +115,7 @@ func (n *node) runSession(ctx context.Context, onStart func()) error {
 	} else if handler, err = n.startReplica(ctx, loop, config); err != nil {
 		return err
 	}
-	onStart()
+	n.earlierSessions.hasStarted = true
 	var delivery sync.WaitGroup
 	defer delivery.Wait()
 	delivery.Go(func() { n.deliverEpochs(ctx, peerTransport.IsConnected) })

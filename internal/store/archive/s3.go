@@ -67,6 +67,15 @@ func OpenS3Bucket(ctx context.Context, config S3Config) (Bucket, error) {
 	return &s3Bucket{ctx: ctx, client: client, name: name, prefix: prefix}, nil
 }
 
+// ReopenS3Bucket returns a Bucket with the client and credentials of previous, whose calls fail once ctx ends.
+// It returns nil unless previous is an S3 bucket.
+func ReopenS3Bucket(ctx context.Context, previous Bucket) Bucket {
+	if b, isS3 := previous.(*s3Bucket); isS3 {
+		return &s3Bucket{ctx: ctx, client: b.client, name: b.name, prefix: b.prefix}
+	}
+	return nil
+}
+
 func loadCredentials(config S3Config) (*credentials.Credentials, error) {
 	switch {
 	case config.UseRole && config.CredentialsFile != "":
