@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/server/ingress"
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 func TestReadOnlyClusterPassesTheReadBarrier(t *testing.T) {
@@ -48,4 +50,32 @@ func TestReadOnlyValidatorCutOffFromARunningClusterFailsTheReadBarrier(t *testin
 			})
 		})
 	}
+}
+
+func TestReadOnlyClusterServesAnEpochWithoutABlock(t *testing.T) {
+	runWithoutHeal(t, func(s *simulation) {
+		spares := s.startClusterWithRationales(4, 1)
+		members := s.nodes[1:4]
+		s.network.dropsMessage = func(message *pb.PeerMessage) bool {
+			return message.GetConsensus().GetProposal().GetBlock().GetHeader().GetEpoch() > genesis.Epoch
+		}
+		entryCount := uint64(len(s.checker.entries))
+		s.operator.changeMembership(spares, s.nodes[:1])
+		s.runFor(10 * time.Second)
+		spares[0].kill()
+		applyFault(members, func(n *node) {
+			n.kill()
+			n.editConfig = func(_ *process, config *replica.Config) {
+				if config.IsReadOnly = true; config.Log.GetEpoch() == genesis.Epoch {
+					s.failf("a validator has not entered the next epoch")
+				}
+			}
+		}, (*node).start)()
+		s.runFor(5 * time.Second)
+		for _, n := range members {
+			if logSize := n.process.replica.GetView().GetLogSize(); logSize <= entryCount {
+				s.failf("the view has %d entries, expected more than %d", logSize, entryCount)
+			}
+		}
+	})
 }

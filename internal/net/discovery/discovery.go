@@ -3,6 +3,8 @@ package discovery
 
 import (
 	"context"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -23,7 +25,24 @@ const (
 // FetchEpochs asks the API at address for the epochs after known, and returns the start of the latest that it could
 // verify, also with an error. The server may have any key: the request holds no secret, and proofs need no trust.
 func FetchEpochs(ctx context.Context, key signing.PrivateKey, address string, known *genesis.Log) (*genesis.Log, error) {
-	transport, err := rpc.NewTransport(key, func([]byte) error { return nil })
+	return fetchEpochs(ctx, key, address, known, acceptAnyKey)
+}
+
+// FetchEpochsFromMember is FetchEpochs, but returns known unless the server's key is a validator's in the latest epoch.
+func FetchEpochsFromMember(ctx context.Context, key signing.PrivateKey, address string, known *genesis.Log) (*genesis.Log, error) {
+	var serverKey atomic.Value
+	latest, err := fetchEpochs(ctx, key, address, known, func(publicKey []byte) error {
+		serverKey.Store(string(publicKey))
+		return nil
+	})
+	if !slices.ContainsFunc(latest.Validators, func(validator *pb.Validator) bool { return serverKey.Load() == string(validator.GetPublicKey()) }) {
+		return known, err
+	}
+	return latest, err
+}
+
+func fetchEpochs(ctx context.Context, key signing.PrivateKey, address string, known *genesis.Log, checkServerKey func([]byte) error) (*genesis.Log, error) {
+	transport, err := rpc.NewTransport(key, checkServerKey)
 	if err != nil {
 		return known, err
 	}

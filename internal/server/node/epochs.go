@@ -127,6 +127,13 @@ func (n *node) handleEpochProof(proof *pb.EpochProof) {
 	}
 }
 
+// handleEpochDelivery does nothing on a read-only node, because the sender may be a departed validator.
+func (n *node) handleEpochDelivery(next *genesis.Log) {
+	if !n.config.IsReadOnly {
+		n.offerEpoch(next)
+	}
+}
+
 func (n *node) offerEpoch(next *genesis.Log) {
 	if next.GetEpoch() > n.log.GetEpoch() {
 		select {
@@ -168,7 +175,7 @@ func (n *node) waitForNextEpoch(ctx context.Context) *genesis.Log {
 			address := addresses[pollCount%len(addresses)]
 			pollCount++
 			polls.Go(func() {
-				latest, err := discovery.FetchEpochs(ctx, n.key, address, n.log)
+				latest, err := n.fetchEpochs(ctx, address)
 				if err != nil {
 					backoff.recordFailure(err)
 					n.logger.Debug("asking for epochs failed", "address", address, "error", err)
@@ -177,6 +184,14 @@ func (n *node) waitForNextEpoch(ctx context.Context) *genesis.Log {
 			})
 		}
 	}
+}
+
+// fetchEpochs lets a read-only node leave the epoch of its backup only for one whose state a running member can supply.
+func (n *node) fetchEpochs(ctx context.Context, address string) (*genesis.Log, error) {
+	if n.config.IsReadOnly {
+		return discovery.FetchEpochsFromMember(ctx, n.key, address, n.log)
+	}
+	return discovery.FetchEpochs(ctx, n.key, address, n.log)
 }
 
 // listEpochSources returns the API addresses of the seeds and the other peers, in random order.

@@ -1,7 +1,12 @@
 package replica
 
+import "bytes"
+
 // publishView makes the latest certified checkpoint visible, if it changes what readers can get.
 func (r *Replica) publishView() {
+	if r.config.IsReadOnly && r.finalized.GetCertificate() == nil {
+		r.adoptEpochProof()
+	}
 	certificate, current := r.finalized.GetCertificate(), r.GetView()
 	if certificate == nil || (current == nil && !r.IsParticipating() && !r.config.IsReadOnly) {
 		return
@@ -21,4 +26,16 @@ func (r *Replica) publishView() {
 	}
 	r.executor.PublishView(!hasGap)
 	r.ingress.ReleaseCovered(logSize)
+}
+
+// adoptEpochProof uses the last certificate of the previous epoch if that covers exactly the finalized entries,
+// because this epoch may never have certified a block.
+func (r *Replica) adoptEpochProof() {
+	proofs := r.config.Log.ListEpochProofs()
+	if len(proofs) == 0 {
+		return
+	}
+	if certificate := proofs[len(proofs)-1].GetCertificate(); bytes.Equal(certificate.GetHeader().GetCheckpoint().GetLogRoot(), r.finalized.GetCheckpoint().GetLogRoot()) {
+		r.executor.SetCertificate(certificate)
+	}
 }

@@ -1,0 +1,11 @@
+# OD4: a running departed validator made a read-only backup unreadable
+
+Found by a model that tested the operator's tools. Every read failed with "validator is recovering", also after the departed validator had stopped.
+
+**Cause.** A read-only node stored and entered each later epoch that it learned of, although nobody had that epoch's snapshot.
+
+**Fix.** It takes later epochs only from the API of one of their validators, identified by its TLS key, and ignores deliveries to its peer port. So an older backup still follows a newer one.
+
+**Test.** `TestReadOnlyNodeTakesNoEpochFromADepartedValidator`.
+
+**Cost.** A read-only node that knows no current API address needs `seeds` to follow.
