@@ -13,7 +13,7 @@ Known from the limits in the manual. Rationales were lost when a validator evict
 
 **What failed.** A whole copy at the next validator was lost with two adjacent stores, and copies at `t` peers would take 22 times the space. In a first version, an author served no shards while a restoration waited for a silent holder, although it still had the part. `TestInterruptedCollectionOfRationalesResumesWithASilentHolder` covers that.
 
-**Open.** Unsealed rationales have one copy, because dispersing each vote's text would cost 4,032 more messages per proposal. So do those that exceed the limit or that a redaction omits. `TestUnsealedRationaleSurvivesTheLossOfItsAuthor` is expected to fail.
+**Open.** Unsealed rationales have one copy, because dispersing each vote's text would cost 4,032 more messages per proposal, and a quorum's syncs before each ballot. That was not tried. Those that exceed the limit or that a redaction omits also have one copy. `TestUnsealedRationaleSurvivesTheLossOfItsAuthor` is expected to fail.
 Any shards that restore a part also reveal a redacted text in it, so a part whose author is gone cannot survive a redaction.
 
 **Test.** `TestRationalesAreRestoredFromAnyTPlusOneObjectStores` and the others in `rationaleshards_test.go`, `rationale_test.go` and `rationalehandover_test.go`. `TestHistorySurvivesTheLossOfDisksAndObjectStores` uses real processes.

@@ -36,6 +36,9 @@ type replayedSeal struct {
 // clockStep is a change of ledger time to timeMs. A correction has a negative distanceMs.
 type clockStep struct{ timeMs, distanceMs, trailingMs, maxGapMs int64 }
 
+// GetTimeOriginMs returns the ledger time at which the steady clock was 0. No later block changes it.
+func (l *Ledger) GetTimeOriginMs() int64 { return l.getMonotonicTimeMs() - l.steadyMs }
+
 // NewSealReplay returns a replay that expects the blocks from the first height of segment firstNumber on.
 func NewSealReplay(log *genesis.Log, firstNumber uint64) *SealReplay {
 	return &SealReplay{log: log, firstNumber: firstNumber}
@@ -84,10 +87,10 @@ func (r *SealReplay) enterEpoch(epoch uint64) {
 }
 
 // ListCandidates yields copies of children with their possible sealing times. The replay must have sealed parent,
-// which has its sealing times.
-func (r *SealReplay) ListCandidates(children []*pb.Segment, parent *pb.Segment) iter.Seq[[]*pb.Segment] {
+// which has its sealing times. timeOriginMs is the result of Ledger.GetTimeOriginMs.
+func (r *SealReplay) ListCandidates(children []*pb.Segment, parent *pb.Segment, timeOriginMs int64) iter.Seq[[]*pb.Segment] {
 	return func(yield func([]*pb.Segment) bool) {
-		for _, minTimeMs := range r.listCorrectionLimits(children, parent) {
+		for _, minTimeMs := range r.listCorrectionLimits(children, parent, timeOriginMs) {
 			var previous []sealingTime
 			for countedMs := r.maxCountedMs; countedMs >= r.minCountedMs; countedMs-- {
 				times := r.computeSealingTimes(countedMs, minTimeMs)
@@ -113,23 +116,32 @@ func (r *SealReplay) ListCandidates(children []*pb.Segment, parent *pb.Segment) 
 // listCorrectionLimits returns the candidates for the ledger time at which a correction stopped. The first stands for no limit.
 // Ledger time stays at the limit until the clocks pass it, so a record of that period has its value. If no child was sealed
 // in that period, any value between the wrong and the corrected clocks gives the same sealing times.
-func (r *SealReplay) listCorrectionLimits(children []*pb.Segment, parent *pb.Segment) []int64 {
+func (r *SealReplay) listCorrectionLimits(children []*pb.Segment, parent *pb.Segment, timeOriginMs int64) []int64 {
 	limits, recorded := []int64{math.MinInt64}, []int64{parent.GetSealedAtMs(), parent.GetEndTimeMs()}
 	for _, child := range children {
 		recorded = append(recorded, child.GetEndTimeMs())
 	}
-	for _, step := range r.steps {
+	for stepIndex, step := range r.steps {
 		if step.distanceMs > 0 {
 			continue
 		}
 		maxLimitMs := step.timeMs - step.distanceMs - minJumpMs - 1
-		for _, limitMs := range slices.Concat(recorded, []int64{maxLimitMs}) {
+		for _, limitMs := range slices.Concat(recorded, []int64{maxLimitMs}, r.deriveLimits(stepIndex, maxLimitMs, parent, timeOriginMs)) {
 			if step.timeMs < limitMs && limitMs <= maxLimitMs && !slices.Contains(limits, limitMs) {
 				limits = append(limits, limitMs)
 			}
 		}
 	}
 	return limits
+}
+
+// deriveLimits returns the possible results of getMinCorrectionTargetMs at the correction steps[stepIndex].
+// It assumes that the later progress of the steady clock is the same as with a limit of maxLimitMs.
+func (r *SealReplay) deriveLimits(stepIndex int, maxLimitMs int64, parent *pb.Segment, timeOriginMs int64) []int64 {
+	laterStepCount := max(r.seals[parent.GetNumber()-r.firstNumber].stepCount-stepIndex, 0)
+	later := SealReplay{steps: r.steps[stepIndex:], seals: []replayedSeal{{stepCount: laterStepCount}}}
+	excessMs := parent.GetSealedAtSteadyClockMs() - later.computeSealingTimes(maxLimitMs, maxLimitMs)[0].steadyMs - maxSteadyErrorMs
+	return []int64{timeOriginMs + max(excessMs, 0), r.log.Genesis.GetCreatedAtMs() + excessMs}
 }
 
 // sealingTime has a steady clock that is relative to the first seal.

@@ -42,7 +42,7 @@ func findReplayedSealingTimes(t *testing.T, beforeSegment func(h *harness, numbe
 	for _, child := range expected {
 		children = append(children, newSegment(child.GetNumber(), validatorCount))
 	}
-	candidates := slices.Collect(replay.ListCandidates(children, parent))
+	candidates := slices.Collect(replay.ListCandidates(children, parent, h.ledger.GetTimeOriginMs()))
 	return slices.IndexFunc(candidates, func(candidate []*pb.Segment) bool {
 		return slices.EqualFunc(candidate, expected, func(a, b *pb.Segment) bool { return proto.Equal(a, b) })
 	})
@@ -72,10 +72,26 @@ func TestSealReplayFindsTheSealingTimesAfterALimitedCorrection(t *testing.T) {
 	}
 }
 
-func TestSealReplayFindsALimitOfACorrectionThatNoRecordHas(t *testing.T) {
-	var violation error
-	if findReplayedSealingTimes(t, func(h *harness, number int) { h.nowMs += map[int]int64{3: -yearMs, 6: yearMs}[number] }) < 0 {
-		violation = errors.New("no candidate has the sealing times")
+// checkUnrecordedLimit sets the clocks back by errorMs before segment 3, and forward by repairMs before segment 6.
+func checkUnrecordedLimit(t *testing.T, initialSteadyMs, errorMs, repairMs int64) error {
+	if findReplayedSealingTimes(t, func(h *harness, number int) {
+		if h.nowMs += map[int]int64{3: -errorMs, 6: repairMs}[number]; number == 0 {
+			h.ledger.steadyMs += initialSteadyMs
+		}
+	}) < 0 {
+		return errors.New("no candidate has the sealing times")
 	}
-	knownbug.ExpectFailure(t, "N17", violation)
+	return nil
+}
+
+func TestSealReplayFindsALimitOfACorrectionThatNoRecordHas(t *testing.T) {
+	for _, initialSteadyMs := range []int64{0, 2 * maxSteadyErrorMs, yearMs} {
+		if err := checkUnrecordedLimit(t, initialSteadyMs, yearMs, yearMs); err != nil {
+			t.Errorf("with initialSteadyMs = %d: %v", initialSteadyMs, err)
+		}
+	}
+}
+
+func TestSealReplayFindsALimitThatTheClocksPassWithoutAJump(t *testing.T) {
+	knownbug.ExpectFailure(t, "N17", checkUnrecordedLimit(t, yearMs, maxSteadyErrorMs+4000, 0))
 }

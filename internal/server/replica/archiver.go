@@ -52,6 +52,7 @@ func (a *archiver) publishCatalog() {
 		a.service.LocateRedactions()
 		a.service.ScanRetention(a.getCertificate())
 	}
+	a.service.SetTimeOriginMs(a.config.Speculative.GetTimeOriginMs())
 	a.service.SetMisdatedKeys(a.config.Speculative.GetMisdatedKeys())
 	a.service.SetCorrectionIndexes(a.config.Speculative.ListCorrectionIndexes())
 	a.sealedSize, a.steadyClockMs = catalog.GetEnd().Index, a.config.Speculative.GetSteadyClockMs()

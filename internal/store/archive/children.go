@@ -56,7 +56,7 @@ func recoverChildren(readers *readerFactory, parent *pb.Segment, isCorrect func(
 }
 
 func (c *childrenRecovery) selectCandidate(isCorrect func([]*pb.Segment) bool) ([]*pb.Segment, error) {
-	for candidate := range c.replay.ListCandidates(c.children, c.parent) {
+	for candidate := range c.replay.ListCandidates(c.children, c.parent, c.readers.env.timeOriginMs.Load()) {
 		if isCorrect(candidate) {
 			return candidate, nil
 		}

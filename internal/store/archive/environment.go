@@ -15,6 +15,8 @@ type environment struct {
 	Config
 	catalog     atomic.Pointer[Catalog]
 	laterAnchor laterAnchor
+	// timeOriginMs is the argument of SetTimeOriginMs.
+	timeOriginMs atomic.Int64
 	// firstCompleteIndex is the end of the expired entries that lack their configuration or their blocks.
 	firstCompleteIndex atomic.Uint64
 	coders             sync.Map // from [2]int{shard count, data shard count} to *erasure.Coder
