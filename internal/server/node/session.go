@@ -125,7 +125,7 @@ func (n *node) runSession(ctx context.Context) error {
 
 // createTransport takes a nil loop for a node outside the committee.
 func (n *node) createTransport(loop *runloop.Loop) (*transport.Transport, error) {
-	receiver, err := discovery.NewReceiver(n.key, n.log, n.offerEpoch)
+	receiver, err := discovery.NewReceiver(n.key, n.log, n.handleEpochDelivery)
 	if err != nil {
 		return nil, err
 	}
