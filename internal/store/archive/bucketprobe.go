@@ -34,7 +34,7 @@ func (r *reconciler) probeBucket(stored numberRange) {
 		}
 		return err
 	}
-	r.inspectObject(probed.first, checkFirstObject, func(_ *pb.Segment, firstErr error) {
+	r.inspectObjectOrRoot(probed.first, checkFirstObject, func(firstErr error) {
 		r.probeSegments(numberRange{min(max(r.probedNumber, probed.first+1), probed.end-1), probed.end}, func(lastErr error) {
 			if lastErr == nil || isLoss(lastErr) {
 				r.probedNumber = probed.end - 1
@@ -62,6 +62,22 @@ func (r *reconciler) probeBucket(stored numberRange) {
 				r.resumeAfter(0)
 			}
 		})
+	})
+}
+
+// inspectObjectOrRoot is inspectObject. If the record of number is unavailable, it inspects the object of the catalog's root
+// that lists it instead, because the same fault may affect all object stores.
+func (r *reconciler) inspectObjectOrRoot(number uint64, inspect func(*pb.Segment, layout) error, done func(error)) {
+	r.inspectObject(number, inspect, func(segment *pb.Segment, err error) {
+		for _, root := range r.env.getCatalog() {
+			rootNumber := root.GetNumber()
+			isListed := numberRange{root.GetSubtreeFirstNumber(), rootNumber}.contains(number)
+			if segment == nil && isListed && rootNumber < r.getBuiltCount() && !r.getUnverified().contains(rootNumber) {
+				r.inspectObjectOrRoot(rootNumber, inspect, done)
+				return
+			}
+		}
+		done(err)
 	})
 }
 

@@ -122,3 +122,17 @@ func TestUnreadablePrefixOfTheObjectsCountsAfterOneProbe(t *testing.T) {
 		}
 	}
 }
+
+func TestUnreadableObjectsWithTheRecordsOfEarlierSegmentsAreReportedAfterARestart(t *testing.T) {
+	t.Parallel()
+	v := newVirtualCluster(newSealedCluster(t, 4, 300))
+	root := v.cluster.ledger.GetCatalog()[0]
+	for index, service := range v.services {
+		service.env.Bucket, service.env.Store = unreadableObjectBucket{service.env.Bucket, service.env.formatOwnKey(root)}, v.cluster.nodes[index].openEmptyStore()
+	}
+	v.restartServices((*Service).GetProgress)
+	v.advanceFor(maxProbeInterval)
+	if status := v.services[0].GetStatus(); status.GetMissingSegments() <= root.GetNumber() || status.GetObjectStoreError() == "" {
+		t.Errorf("the status is {%v}, expected an error and more than %d missing segments", status, root.GetNumber())
+	}
+}
