@@ -14,9 +14,13 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/judge"
+	"github.com/pilgrim-cloud/declog/judge/remote"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
+
+// dialTimeout allows for one retry of a DNS query.
+const dialTimeout = 8 * time.Second
 
 // modelJudge implements judge.Judge with one chat completion per case.
 type modelJudge struct {
@@ -52,11 +56,15 @@ func newModelJudge(baseURL, model, apiKey string, maxPromptBytes int) (*modelJud
 	if model == "" {
 		return nil, errors.New("-model is empty")
 	}
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	if !host.IsLoopback() { // No partition separates a local server, which may leave a queued request unread.
+		transport.DialContext = remote.NewDialer(dialTimeout).DialContext
+	}
 	return &modelJudge{
 		url: parsed.JoinPath("chat/completions").String(), model: model, apiKey: apiKey, maxPromptBytes: maxPromptBytes,
 		measurementSemaphore: make(chan struct{}, 1),
 		// A redirect would send the evidence to a host that the operator did not name.
-		httpClient: &http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }},
+		httpClient: &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }},
 	}, nil
 }
 

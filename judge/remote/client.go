@@ -47,7 +47,7 @@ func NewClient(address, agentKey string, key signing.PrivateKey) (*Client, error
 	}
 	transport := &http.Transport{
 		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
-			return (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, target.network, target.address)
+			return NewDialer(dialTimeout).DialContext(ctx, target.network, target.address)
 		},
 		TLSClientConfig: tlsConfig, TLSHandshakeTimeout: dialTimeout, DisableCompression: true,
 		Protocols: selectProtocols(tlsConfig != nil),

@@ -1,0 +1,15 @@
+# CJ5: after a partition, commits waited for the connections to the agents
+
+**Found** by a model that tested the connectors. d22e779 has it too.
+
+**Symptom.** After a partition of 60 s that also separated validators from their agents, commits resumed after up to 53 s.
+
+**Cause.** All calls share one HTTP/2 connection, and waited for the backoff of its retransmissions. It has no pings, because gRPC servers limit those.
+
+**Fix.** TCP keepalives and `TCP_USER_TIMEOUT` close it after 5 s without an acknowledgement. The example agent does the same for a provider that is not on a loopback address. The connections to peers and to the API already detect silence.
+
+**Not covered.** Other systems than Linux get only the keepalives. No test has a partition between the example agent and its provider.
+
+**Test.** `TestPartitionClosesTheConnectionToAnAgent`.
+
+**Cost.** One keepalive a second on an idle connection. A partition of 5 s, or a receive window that stays closed for that long, repeats the calls in progress.
