@@ -2,7 +2,6 @@ package terraform
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/hashicorp/hcl/v2"
 	"github.com/hashicorp/hcl/v2/hclsyntax"
@@ -28,15 +27,11 @@ func replaceComparisons(root hclsyntax.Node) {
 	})
 }
 
-// mayHaveComparison takes an expression of a .tf.json file. HCL parses its templates during the evaluation, so replaceComparisons cannot change them.
-func mayHaveComparison(expression hcl.Expression) bool {
-	literal, diagnostics := expression.Value(nil)
-	text := literal.GoString()
-	return diagnostics.HasErrors() || strings.Contains(text, "==") || strings.Contains(text, "!=")
-}
-
-// replaceJSONComparisons returns an expression of a .tf.json file in native syntax, with untracedOperations.
-func replaceJSONComparisons(expression hcl.Expression) hcl.Expression {
+// convertToNativeSyntax parses the templates in an expression of a .tf.json file, which HCL does only during the evaluation, and adds untracedOperations.
+func convertToNativeSyntax(expression hcl.Expression) hclsyntax.Expression {
+	if native, isNativeSyntax := expression.(hclsyntax.Expression); isNativeSyntax || expression == nil {
+		return native
+	}
 	literal, diagnostics := expression.Value(nil)
 	if diagnostics.HasErrors() {
 		literal = cty.DynamicVal

@@ -69,24 +69,21 @@ func (e *sourceEvaluator) evaluateExpression(context sourceContext, expression h
 		paths = append(paths, listReferenceNames(reference))
 	}
 	scope := &hcl.EvalContext{Variables: e.evaluatePaths(context, paths, 0), Functions: map[string]function.Function{}}
-	if root, isNativeSyntax := expression.(hclsyntax.Expression); isNativeSyntax {
-		_ = hclsyntax.VisitAll(root, func(node hclsyntax.Node) hcl.Diagnostics {
-			if call, isCall := node.(*hclsyntax.FunctionCallExpr); isCall {
-				scope.Functions[call.Name] = unknownFunction
-				if implementation, exists := sourceFunctions[call.Name]; exists && !e.isExact {
-					scope.Functions[call.Name] = implementation
-				}
+	root := convertToNativeSyntax(expression)
+	_ = hclsyntax.VisitAll(root, func(node hclsyntax.Node) hcl.Diagnostics {
+		if call, isCall := node.(*hclsyntax.FunctionCallExpr); isCall {
+			scope.Functions[call.Name] = unknownFunction
+			if implementation, exists := sourceFunctions[call.Name]; exists && !e.isExact {
+				scope.Functions[call.Name] = implementation
 			}
-			return nil
-		})
-	} else if mayHaveComparison(expression) {
-		expression = replaceJSONComparisons(expression)
-	}
-	value, diagnostics := expression.Value(scope)
+		}
+		return nil
+	})
+	value, diagnostics := root.Value(scope)
 	if diagnostics.HasErrors() {
 		return cty.DynamicVal
 	}
-	if template, isTemplate := expression.(*hclsyntax.TemplateExpr); isTemplate && !value.IsKnown() {
+	if template, isTemplate := root.(*hclsyntax.TemplateExpr); isTemplate && !value.IsKnown() {
 		if encoded, isPolicy := evaluatePolicyTemplate(template, scope); isPolicy {
 			return encoded.WithSameMarks(value)
 		}

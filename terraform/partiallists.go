@@ -63,7 +63,9 @@ func (s *elementSearch) searchExpression(context sourceContext, expression hcl.E
 		return elements
 	}
 	var operands []hclsyntax.Expression
-	switch expression := expression.(type) {
+	switch expression := convertToNativeSyntax(expression).(type) {
+	case *hclsyntax.TemplateWrapExpr:
+		operands = append(operands, expression.Wrapped)
 	case *hclsyntax.ParenthesesExpr:
 		operands = append(operands, expression.Expression)
 	case *hclsyntax.TupleConsExpr:

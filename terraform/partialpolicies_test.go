@@ -62,3 +62,15 @@ func TestKnownStatementsOfARolesUnknownInlinePolicyAreJudged(t *testing.T) {
 		}
 	}
 }
+
+func TestFunctionsAreEvaluatedInJSONSyntax(t *testing.T) {
+	const source = `{"resource":{%q:{"a":{%q:%q}}}}`
+	policy := "jsonencode({ Statement = [" + adminStatement + "], Id = timestamp() })"
+	for _, expression := range []string{policy, `contains(["a"], "a") ? ` + policy + ` : ""`} {
+		checkSavedOutcome(t, formatResources(unknownPolicy), "", "refused", "m-/main.tf.json", fmt.Sprintf(source, "aws_iam_role_policy", "policy", "${"+expression+"}"))
+	}
+	for cidr, expected := range map[string]string{`"0.0.0.0/0"`: "refused", `sensitive("0.0.0.0/0")`: "blocked", `"10.0.0.0/24"`: "escalated"} {
+		checkSavedOutcome(t, formatUnknownListPlan("aws_security_group_rule.a"), "", expected, "m-/main.tf.json",
+			fmt.Sprintf(source, "aws_security_group_rule", "cidr_blocks", "${concat(["+cidr+"], aws_eip.a.ranges)}"))
+	}
+}

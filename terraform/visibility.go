@@ -176,11 +176,11 @@ func (p *Plan) containsLongSensitiveText(text string) bool {
 func (p *Plan) collectSensitiveTexts() {
 	p.sensitiveTexts, p.outputMembers = map[string]bool{}, map[string]bool{}
 	for _, resource := range slices.Concat(p.document.ResourceChanges, p.unplanned) {
-		p.addSensitiveTexts(resource.omitPlainParameter(resource.Change.Before), resource.Change.BeforeSensitive)
-		p.addSensitiveTexts(resource.omitPlainParameter(resource.Change.After), resource.Change.AfterSensitive)
+		p.addSensitiveTexts(p.omitPlainParameter(resource.resourceIdentity, resource.Change.Before), resource.Change.BeforeSensitive)
+		p.addSensitiveTexts(p.omitPlainParameter(resource.resourceIdentity, resource.Change.After), resource.Change.AfterSensitive)
 	}
 	for _, resource := range p.document.PriorState.Values.RootModule.listResources() {
-		p.addSensitiveTexts(resource.omitPlainParameter(resource.Values), resource.SensitiveValues)
+		p.addSensitiveTexts(p.omitPlainParameter(resource.resourceIdentity, resource.Values), resource.SensitiveValues)
 		if resource.Type == "aws_default_tags" {
 			p.readProviderTags = append(p.readProviderTags, readTags(resource.Values, "tags"))
 		}
@@ -194,11 +194,16 @@ func (p *Plan) collectSensitiveTexts() {
 	p.hasSensitiveProviderTags = true // The JSON omits dynamic blocks and calls of sensitive.
 }
 
-// omitPlainParameter returns values without the value of a managed, unencrypted SSM parameter. The provider marks that
-// whatever it is, and a sensitive origin has a mark of its own.
-func (r resourceIdentity) omitPlainParameter(values any) any {
+// omitPlainParameter returns values without the value of an unencrypted SSM parameter, which the provider always marks.
+// A managed one's sensitive origin has a mark of its own. A data source keeps its mark unless the configuration reads insecure_value.
+func (p *Plan) omitPlainParameter(r resourceIdentity, values any) any {
 	parameter, _ := values.(attributes)
-	if r.Type != "aws_ssm_parameter" || !r.isManaged() || parameter["type"] != "String" && parameter["type"] != "StringList" {
+	if r.Type != "aws_ssm_parameter" || parameter["type"] != "String" && parameter["type"] != "StringList" {
+		return values
+	}
+	if !r.isManaged() && !slices.ContainsFunc(p.document.RelevantAttributes, func(relevant any) bool {
+		return findValue(relevant, "resource") == r.Address && findValue(relevant, "attribute.0") == "insecure_value"
+	}) {
 		return values
 	}
 	parameter = maps.Clone(parameter)

@@ -123,3 +123,17 @@ func TestSensitiveAccountAndTagKeysAreHidden(t *testing.T) {
 		}
 	}
 }
+
+func TestInsecureValueOfAPlainParameterIsNotSensitive(t *testing.T) {
+	const members = `"relevant_attributes":[{"resource":"data.aws_ssm_parameter.%s","attribute":[%q]}],"prior_state":{"values":{"root_module":{"resources":[
+		{"address":"data.aws_ssm_parameter.a","mode":"data","type":"aws_ssm_parameter","values":{"type":%q,"value":"production"},"sensitive_values":{"value":true}}]}}}`
+	for _, c := range []struct{ name, attribute, parameterType, expected string }{
+		{"a", "insecure_value", "String", "committed"},
+		{"a", "insecure_value", "SecureString", "escalated"},
+		{"a", "value", "String", "escalated"},
+		{"b", "insecure_value", "String", "escalated"},
+	} {
+		deletion := formatResources(formatResource("aws_sqs_queue.a", "delete", `"arn":"arn:aws:sqs:r:1:production-legacy"`, ""))
+		checkOutcome(t, addMembers(deletion, fmt.Sprintf(members, c.name, c.attribute, c.parameterType)), c.expected)
+	}
+}
