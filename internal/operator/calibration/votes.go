@@ -90,7 +90,8 @@ func (r *votesReader) readVotes(source io.Reader, committee []*pb.Validator) (*V
 	for _, labelled := range r.cases {
 		for index, validator := range r.Validators {
 			if labelled.getVerdict(index) == pb.Verdict_VERDICT_UNSPECIFIED && !validator.GetQuarantined() {
-				return nil, fmt.Errorf("line %d: item %q of domain %q has no vote of validator %q; record a judge that did not answer as abstain",
+				return nil, fmt.Errorf("line %d: item %q of domain %q has no vote of validator %q; "+
+					"ask its judge again, or record abstain with the abstention_reason judge_unavailable",
 					labelled.firstLine, labelled.item, labelled.domain, validator.GetName())
 			}
 		}

@@ -97,9 +97,10 @@ func TestReadVotesMustAgreeWithCommittee(t *testing.T) {
 		}
 	}
 	for expectedText, validators := range map[string][]*pb.Validator{
-		`validator "a" is not in genesis`: committee[:1],
-		`no vote of validator "c"`:        append(slices.Clone(committee), &pb.Validator{Name: "c"}),
-		"weight 1, but 5 in genesis":      {{Name: "b", Lineage: "other", Weight: 5}, committee[1]},
+		`validator "a" is not in genesis`:     committee[:1],
+		`no vote of validator "c"`:            append(slices.Clone(committee), &pb.Validator{Name: "c"}),
+		"abstention_reason judge_unavailable": append(slices.Clone(committee), &pb.Validator{Name: "c"}),
+		"weight 1, but 5 in genesis":          {{Name: "b", Lineage: "other", Weight: 5}, committee[1]},
 	} {
 		if _, err := ReadVotes(strings.NewReader(cleanFile), validators); err == nil || !strings.Contains(err.Error(), expectedText) {
 			t.Errorf("error is %v, expected one that contains %q", err, expectedText)
