@@ -8,8 +8,10 @@
 
 **Fix.** TCP keepalives and `TCP_USER_TIMEOUT` close it after 5 s without an acknowledgement. The example agent does the same for a provider that is not on a loopback address. The connections to peers and to the API already detect silence.
 
+With that alone, the pending proposals escalated: the timeout of a dial or a write counted as the agent's giving up on the case, so the call was not repeated. It is now a failure of the connection.
+
 **Not covered.** Other systems than Linux get only the keepalives. No test has a partition between the example agent and its provider.
 
-**Test.** `TestPartitionClosesTheConnectionToAnAgent`.
+**Tests.** `TestPartitionClosesTheConnectionToAnAgent`, `TestDialTimeoutIsAnOutage`.
 
 **Cost.** One keepalive a second on an idle connection. A partition of 5 s, or a receive window that stays closed for that long, repeats the calls in progress.

@@ -158,7 +158,7 @@ func (a *agent) sendCase(ctx context.Context, c *justification.Case, circuit *br
 	case ctx.Err() != nil:
 		// The calls of a hung agent end here: the other validators decide before CallTimeout.
 		result = resultFailure
-	case elapsed >= a.options.CallTimeout || connect.CodeOf(err) == connect.CodeDeadlineExceeded:
+	case elapsed >= a.options.CallTimeout || connect.CodeOf(err) == connect.CodeDeadlineExceeded && !errors.Is(err, ErrUnavailable):
 		result, err = resultFailure, nil
 		judgment = judge.Judgment{Version: a.version, Vote: judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT)}
 	case judge.IsRateLimit(err):

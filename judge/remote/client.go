@@ -81,15 +81,15 @@ func (c *Client) Judge(ctx context.Context, judged *justification.Case) (judge.J
 	defer cancel()
 	stream, err := c.service.Judge(ctx)
 	if err != nil {
-		return judge.Judgment{}, decodeError(err)
+		return judge.Judgment{}, decodeError(ctx, err)
 	}
 	// After io.EOF, the agent has ended the call, and the response holds its reason.
 	if err := sendCase(stream.Send, judged); err != nil && !errors.Is(err, io.EOF) {
-		return judge.Judgment{}, decodeError(err)
+		return judge.Judgment{}, decodeError(ctx, err)
 	}
 	response, err := stream.CloseAndReceive()
 	if err != nil {
-		return judge.Judgment{}, decodeError(err)
+		return judge.Judgment{}, decodeError(ctx, err)
 	}
 	if response.GetVote() != nil {
 		response.Vote.RationaleDigest = nil

@@ -2,6 +2,7 @@ package remote
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"sync"
@@ -34,10 +35,13 @@ func encodeError(err error) error {
 	return rpc.NewRetryableError(code, err, judge.GetRetryDelay(err))
 }
 
-// decodeError is the inverse of encodeError. It also makes a failure of the connection a judge.TransientError.
-func decodeError(err error) error {
+// decodeError is the inverse of encodeError. It also makes a failure of the connection a judge.TransientError,
+// including the timeout of a dial or a write, which has the same code as the deadline of ctx.
+func decodeError(ctx context.Context, err error) error {
 	code := connect.CodeOf(err)
-	if code == connect.CodeDeadlineExceeded || isRefusedResponse(err) || connect.IsWireError(err) && code != connect.CodeUnavailable && code != connect.CodeResourceExhausted {
+	deadline, hasDeadline := ctx.Deadline()
+	isCallTimeout := code == connect.CodeDeadlineExceeded && hasDeadline && !time.Now().Before(deadline)
+	if isCallTimeout || isRefusedResponse(err) || connect.IsWireError(err) && code != connect.CodeUnavailable && code != connect.CodeResourceExhausted {
 		return err
 	}
 	transient := &judge.TransientError{Cause: fmt.Errorf("%w: %w", ErrUnavailable, err)}
