@@ -39,14 +39,22 @@ const (
 // log size among more validators than may lie, and includes every entry that the client has verified. It may be stale if they
 // do not confirm within seconds that they are up to date. An error ends the sequence. The decisions have no Certificate.
 func (c *Client) ReadLog(ctx context.Context, firstIndex uint64) iter.Seq2[*verify.Decision, error] {
-	return c.ReadAvailableLog(ctx, firstIndex, confirmationTimeout, func() {})
+	return c.readToEnd(ctx, firstIndex, func() (uint64, error) {
+		return findAvailableEnd(ctx, confirmationTimeout, func() {}, func(ctx context.Context, requiresCurrent bool) (uint64, error) {
+			return c.findLogSize(ctx, pageRequest{requiresCurrent: requiresCurrent})
+		})
+	})
 }
 
 // ReadAvailableLog is ReadLog that waits at most maxWait for the confirmation, and calls onStaleEnd if it accepts an end without one.
+// If too few validators answer within another half of maxWait, that end comes from those that have.
 func (c *Client) ReadAvailableLog(ctx context.Context, firstIndex uint64, maxWait time.Duration, onStaleEnd func()) iter.Seq2[*verify.Decision, error] {
 	return c.readToEnd(ctx, firstIndex, func() (uint64, error) {
 		return findAvailableEnd(ctx, maxWait, onStaleEnd, func(ctx context.Context, requiresCurrent bool) (uint64, error) {
-			return c.findLogSize(ctx, pageRequest{requiresCurrent: requiresCurrent})
+			if requiresCurrent {
+				return c.findLogSize(ctx, pageRequest{requiresCurrent: true})
+			}
+			return c.findReachableLogSize(ctx, maxWait/2)
 		})
 	})
 }
@@ -103,9 +111,13 @@ func (c *Client) GetLogSize(ctx context.Context) (logSize uint64, err error) {
 
 // findLogSize returns the largest log size among more validators than may lie. Each must prove that its log extends the checkpoint of request, unless that is nil.
 func (c *Client) findLogSize(ctx context.Context, request pageRequest) (uint64, error) {
+	return c.collectLogSizes(ctx, request, &answerSet[uint64]{}, c.pool.getClaimQuorum)
+}
+
+// collectLogSizes returns the largest of sizes, once that holds the answers of getCount validators.
+func (c *Client) collectLogSizes(ctx context.Context, request pageRequest, sizes *answerSet[uint64], getCount func() int) (uint64, error) {
 	request.position.nextIndex = math.MaxInt64
-	sizes := &answerSet[uint64]{}
-	err := collectAnswers(ctx, c.pool, sizes, c.pool.getClaimQuorum, pageHedgeDelay, func(ctx context.Context, target *endpoint) (uint64, error) {
+	err := collectAnswers(ctx, c.pool, sizes, getCount, pageHedgeDelay, func(ctx context.Context, target *endpoint) (uint64, error) {
 		page, err := c.requestPage(ctx, target, request)
 		return page.checkpoint.GetLogSize(), err
 	})

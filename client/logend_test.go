@@ -6,7 +6,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/pilgrim-cloud/declog/internal/clock"
+	"github.com/pilgrim-cloud/declog/internal/require"
 )
 
 func TestOnlyAStoppedClusterHasAStaleEnd(t *testing.T) {
@@ -34,4 +37,21 @@ func TestOnlyAStoppedClusterHasAStaleEnd(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAvailableLogOfOneValidatorHasAStaleEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shared := newMockLog()
+		answerRequest := func(_ context.Context, _ any, honest func() (any, error)) (any, error) { return honest() }
+		refuseRequest := func(context.Context, any, func() (any, error)) (any, error) {
+			return nil, newMockError(connect.CodeUnavailable)
+		}
+		c, _ := newInProcessCluster(shared, answerRequest, refuseRequest, refuseRequest, refuseRequest)
+		require.Value(c.Submit(newContext(t, time.Minute), newRequest("a")))
+		isStale := false
+		resources, err := collectResources(c.ReadAvailableLog(newContext(t, time.Minute), 0, 10*time.Second, func() { isStale = true }))
+		if resources != "a" || err != nil || !isStale {
+			t.Errorf("resources are %q (stale: %t) with error %v, expected \"a\" and a stale end", resources, isStale, err)
+		}
+	})
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
@@ -148,6 +149,7 @@ func fetchWithdrawal(ctx context.Context, cluster *client.Client, authorization 
 
 // fetchDenials returns those that it has found even if it fails.
 func fetchDenials(ctx context.Context, cluster *client.Client, authorization *verify.Decision) (denials []Summary, firstErr error) {
+	var candidates []*verify.Decision
 	for _, outcome := range []pb.Outcome{pb.Outcome_OUTCOME_CLAIM_DENIED, pb.Outcome_OUTCOME_ALREADY_CLAIMED} {
 		examinedCount := 0
 		for found, err := range cluster.Search(ctx, &pb.SearchQuery{Outcome: outcome, EndTimeMs: authorization.GetExecuteBy().Add(denialSearchTime).UnixMilli()}, authorization.Index) {
@@ -158,10 +160,28 @@ func fetchDenials(ctx context.Context, cluster *client.Client, authorization *ve
 				break
 			}
 			if slices.Contains(found.GetClaim().GetEntryIndexes(), authorization.Index) {
-				denials = append(denials, SummarizeDecision(found))
+				candidates = append(candidates, found)
 			}
 		}
 	}
+	if len(candidates) == 0 {
+		return nil, firstErr
+	}
+	execution, err := cluster.ListExecution(ctx, authorization)
+	for _, candidate := range candidates {
+		if !isRetryOfHolder(candidate, execution) {
+			denials = append(denials, SummarizeDecision(candidate))
+		}
+	}
 	slices.SortFunc(denials, func(a, b Summary) int { return cmp.Compare(a.Index, b.Index) })
-	return denials, firstErr
+	return denials, cmp.Or(firstErr, err)
+}
+
+// isRetryOfHolder reports whether denial repeats the granted claim before that was applied, so that its gate passed.
+func isRetryOfHolder(denial *verify.Decision, execution []*verify.Decision) bool {
+	isEarlierSuccess := func(result *verify.Decision) bool {
+		return result.Outcome == pb.Outcome_OUTCOME_APPLIED && result.Index < denial.Index
+	}
+	return denial.Outcome == pb.Outcome_OUTCOME_ALREADY_CLAIMED && len(execution) > 0 &&
+		signing.HashAcceptedClaim(denial.GetClaim()) == execution[0].ProposalID && !slices.ContainsFunc(execution, isEarlierSuccess)
 }
