@@ -43,13 +43,11 @@ func (n *node) openWatermarkBucket(ctx context.Context) (archive.Bucket, error) 
 // openWatermarkDirectory returns the local location of the watermark, after it has replaced a marker of the first start by a watermark.
 func (n *node) openWatermarkDirectory() (archive.Bucket, error) {
 	bucket := storage.RecordDirectory{ObjectDirectory: storage.NewObjectDirectory(n.fileSystem, n.config.GetWatermarkDirectory())}
+	if err := n.migrateWatermark(bucket); err != nil {
+		return nil, err
+	}
 	if n.config.IsReadOnly {
 		return bucket, nil
-	}
-	// With a marker, a record that is not migrated would become height 0.
-	isReinstalled := !storage.HasIdentity(n.fileSystem, n.config.DataDirectory) && len(n.config.ListFirstStartMarkers()) == 0
-	if err := archive.MigrateWatermark(bucket, n.log.ID, n.record, isReinstalled); err != nil {
-		return nil, fmt.Errorf("watermark_directory: %w", err)
 	}
 	if err := n.consumeFirstStartMarkers(bucket); err != nil {
 		return nil, err
@@ -60,6 +58,27 @@ func (n *node) openWatermarkDirectory() (archive.Bucket, error) {
 		return nil, fmt.Errorf("watermark_directory: %w", err)
 	}
 	return bucket, nil
+}
+
+// migrateWatermark must precede storage.Open, which upgrades the data directory. Data that was upgraded without
+// a migration in bucket has had another watermark directory, so a record of an earlier release does not cover its signatures.
+func (n *node) migrateWatermark(bucket archive.Bucket) error {
+	isUpgradePending, err := storage.IsUpgradePending(n.fileSystem, n.config.DataDirectory)
+	switch {
+	case err == nil && !n.config.IsReadOnly:
+		// With a first-start marker, a record that is not migrated would become height 0.
+		isReinstalled := !isUpgradePending && len(n.config.ListFirstStartMarkers()) == 0
+		if err := archive.MigrateWatermark(bucket, n.log.ID, n.record, isReinstalled); err != nil {
+			return fmt.Errorf("watermark_directory: %w", err)
+		}
+		err = storage.ClearUpgradePending(n.fileSystem, n.config.DataDirectory)
+	case isUpgradePending:
+		err = storage.MarkUpgradePending(n.fileSystem, n.config.DataDirectory)
+	}
+	if err != nil {
+		return fmt.Errorf("open data_directory %s: %w", n.config.DataDirectory, err)
+	}
+	return nil
 }
 
 func (n *node) consumeFirstStartMarkers(bucket archive.Bucket) error {

@@ -116,35 +116,90 @@ func encodeWatermarkRecord(height uint64, hasVoted bool) []byte {
 	return binary.BigEndian.AppendUint32(encoded, crc32.Checksum(encoded, crc32.MakeTable(crc32.Castagnoli)))
 }
 
+func createNodeWithOwnerlessRecord(t *testing.T, record []byte) (*node, archive.Bucket) {
+	t.Helper()
+	log := genesistest.New(4, signingtest.Verifier{}).Log
+	n := &node{config: Config{DataDirectory: t.TempDir(), KeyFile: filepath.Join(t.TempDir(), "validator.key")}, fileSystem: vfs.Default, log: log, record: log.Validators[0]}
+	directory := storage.NewObjectDirectory(vfs.Default, n.config.GetWatermarkDirectory())
+	logKey, _, _ := strings.Cut(archive.FormatLocalWatermarkKey(log.ID, n.record), "-")
+	require.NoError(t, directory.Put(logKey+"/watermark", record))
+	return n, directory
+}
+
+func openAndCloseStore(t *testing.T, n *node) {
+	t.Helper()
+	store, _, err := storage.Open(storage.Options{Directory: n.config.DataDirectory, LogID: n.log.ID})
+	require.NoError(t, err)
+	require.NoError(t, store.Close())
+}
+
+// writeVersion2Identity replaces the version byte and the checksum of both identity files.
+func writeVersion2Identity(t *testing.T, n *node) {
+	t.Helper()
+	for _, name := range []string{"identity.0", "identity.1"} {
+		identityPath := filepath.Join(n.config.DataDirectory, name)
+		encoded := require.Value(os.ReadFile(identityPath))
+		encoded = append([]byte{2}, encoded[1:len(encoded)-crc32.Size]...)
+		const checksumSeed = 0x9e3779b9
+		checksum := crc32.Update(checksumSeed, crc32.MakeTable(crc32.Castagnoli), encoded)
+		require.NoError(t, os.WriteFile(identityPath, binary.BigEndian.AppendUint32(encoded, checksum), 0o600))
+	}
+}
+
+func TestReadOnlyStartDefersTheMigrationUntilTheNextStart(t *testing.T) {
+	for _, isRelocated := range []bool{false, true} {
+		ownerless := encodeWatermarkRecord(7, false)
+		n, directory := createNodeWithOwnerlessRecord(t, ownerless)
+		openAndCloseStore(t, n)
+		writeVersion2Identity(t, n)
+		checkRecordAfterStart := func(isReadOnly bool, watermarkDirectory string, isAdopted bool) {
+			t.Helper()
+			n.config.IsReadOnly, n.config.WatermarkDirectory = isReadOnly, watermarkDirectory
+			require.Value(n.openWatermarkDirectory())
+			openAndCloseStore(t, n)
+			if record, _ := directory.Get(archive.FormatLocalWatermarkKey(n.log.ID, n.record)); bytes.Equal(record, ownerless) != isAdopted {
+				t.Errorf("isRelocated %t: the validator has adopted the record: %t, expected %t", isRelocated, !isAdopted, isAdopted)
+			}
+		}
+		for range 2 {
+			checkRecordAfterStart(true, "", false)
+		}
+		if isRelocated {
+			checkRecordAfterStart(false, t.TempDir(), false)
+		}
+		for range 2 {
+			checkRecordAfterStart(false, "", !isRelocated)
+		}
+	}
+}
+
 func TestRelocatedValidatorAdoptsNoRecordOfAnEarlierRelease(t *testing.T) {
 	ownerless, voted, raised := encodeWatermarkRecord(7, false), encodeWatermarkRecord(7, true), encodeWatermarkRecord(9, true)
 	for name, test := range map[string]struct {
-		hasData, isAdopted, isKnownBug bool
-		otherOwnersRecord              []byte
+		hasData, isUpgraded, isAdopted, isKnownBug bool
+		otherOwnersRecord                          []byte
 	}{
-		"upgrade":                           {hasData: true, isAdopted: true},
-		"upgrade in a shared directory":     {hasData: true, isAdopted: true, otherOwnersRecord: ownerless},
-		"upgrade after a lower last write":  {hasData: true, isAdopted: true, otherOwnersRecord: encodeWatermarkRecord(9, false)},
-		"empty disk":                        {},
-		"empty disk before the owner votes": {otherOwnersRecord: ownerless},
-		"empty disk after an entry":         {otherOwnersRecord: raised},
-		"backup after the owner votes":      {hasData: true, otherOwnersRecord: voted},
-		"backup after an entry":             {hasData: true, otherOwnersRecord: raised},
+		"upgrade":                                    {hasData: true, isAdopted: true},
+		"upgrade in a shared directory":              {hasData: true, isAdopted: true, otherOwnersRecord: ownerless},
+		"upgrade after a lower last write":           {hasData: true, isAdopted: true, otherOwnersRecord: encodeWatermarkRecord(9, false)},
+		"empty disk":                                 {},
+		"empty disk before the owner votes":          {otherOwnersRecord: ownerless},
+		"empty disk after an entry":                  {otherOwnersRecord: raised},
+		"backup after the owner votes":               {hasData: true, otherOwnersRecord: voted},
+		"backup after an entry":                      {hasData: true, otherOwnersRecord: raised},
+		"backup of version 3":                        {hasData: true, isUpgraded: true},
+		"backup of version 3 before the owner votes": {hasData: true, isUpgraded: true, otherOwnersRecord: ownerless},
 		// The upgrade in a shared directory has the same files, and needs the record.
 		"backup before the owner votes": {hasData: true, isKnownBug: true, otherOwnersRecord: ownerless},
 	} {
 		t.Run(name, func(t *testing.T) {
-			log := genesistest.New(4, signingtest.Verifier{}).Log
-			n := &node{config: Config{DataDirectory: t.TempDir(), KeyFile: filepath.Join(t.TempDir(), "validator.key")}, fileSystem: vfs.Default, log: log, record: log.Validators[0]}
+			n, directory := createNodeWithOwnerlessRecord(t, ownerless)
 			if test.hasData {
-				store, _, err := storage.Open(storage.Options{FS: vfs.Default, Directory: n.config.DataDirectory, LogID: log.ID, Logger: slog.New(slog.DiscardHandler)})
-				require.NoError(t, err)
-				require.NoError(t, store.Close())
+				if openAndCloseStore(t, n); !test.isUpgraded {
+					writeVersion2Identity(t, n)
+				}
 			}
-			directory := storage.NewObjectDirectory(vfs.Default, n.config.GetWatermarkDirectory())
-			ownKey := archive.FormatLocalWatermarkKey(log.ID, n.record)
-			logKey, _, _ := strings.Cut(ownKey, "-")
-			require.NoError(t, directory.Put(logKey+"/watermark", ownerless))
+			log, ownKey := n.log, archive.FormatLocalWatermarkKey(n.log.ID, n.record)
 			if test.otherOwnersRecord != nil {
 				require.NoError(t, directory.Put(archive.FormatLocalWatermarkKey(log.ID, log.Validators[1]), test.otherOwnersRecord))
 			}
