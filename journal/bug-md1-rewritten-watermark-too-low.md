@@ -10,7 +10,7 @@ Found by a model that reviewed the fix of [MC1](bug-mc1-corrupt-watermarks-fork.
 
 **Rejected.** Writing that certified height at once. No disk need have its certificate yet, and after an epoch's last block it exceeds the next epoch's origin, while it still covers no signature of that epoch.
 
-**Tests.** `TestRewrittenWatermarksPermitNoSecondHistory`. `TestIntactWatermarkCoversEverySignedCheckpoint` compares all records with all certificates under random restores, losses, partitions and epoch changes; 18 of 40 seeds failed before the fix.
+**Tests.** `TestRewrittenWatermarksPermitNoSecondHistory`. `TestIntactWatermarkCoversCertifiedEntriesAndEpochEnds` compares all records with all certificates under random restores, losses, partitions and epoch changes; 18 of 40 seeds failed before the fix.
 Six reinstallations of a real process on an idle log did not hit the window.
 
 **Cost.** A validator has its watermark again a few blocks after its recovery. A restart in that time counts as another reinstallation.

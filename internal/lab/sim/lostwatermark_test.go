@@ -170,7 +170,7 @@ func runRandomWatermarkFaults(s *simulation) {
 	}
 }
 
-func TestIntactWatermarkCoversEverySignedCheckpoint(t *testing.T) {
+func TestIntactWatermarkCoversCertifiedEntriesAndEpochEnds(t *testing.T) {
 	for offset := range uint64(32) {
 		t.Run(fmt.Sprint("seed ", *firstSeed+offset), func(t *testing.T) { runSeedWithoutHeal(t, *firstSeed+offset, runRandomWatermarkFaults) })
 	}
