@@ -119,22 +119,53 @@ func TestBackupOfDroppedEmptyBlocksIsRefusedAfterAnEntry(t *testing.T) {
 	})
 }
 
-// Nodes 0 and 1 lose the record of the dropped terms, so the later backups exceed both the height and the view of the entry.
+// commitEntryInRepeatedTerm makes nodes 0 and 1 lose the record of the dropped terms, so laterBackups exceed both the height and the view of the entry.
+func (s *simulation) commitEntryInRepeatedTerm() (watermarks localWatermarks, laterBackups map[*node]*vfs.MemFS) {
+	s.createCluster(committee{validatorCount: 4})
+	watermarks = s.startWithLocalWatermarks(nil)
+	s.runFor(3 * time.Second)
+	earlierBackups := cloneDisks(s.nodes)
+	s.nodes[2].kill()
+	s.replaceIdleLeaders()
+	laterBackups = cloneDisks(s.nodes)
+	s.nodes[3].restoreBackup(earlierBackups[s.nodes[3]])
+	for _, n := range s.nodes[:2] {
+		watermarks.reinstall(n, earlierBackups[n])
+	}
+	applyFault(s.nodes[2:], (*node).start, nil)
+	s.requireEntryAfterRestore()
+	return watermarks, laterBackups
+}
+
+func TestBackupOfRepeatedTermsIsRefusedBesideAValidatorWithTheEntry(t *testing.T) {
+	runWithoutHeal(t, func(s *simulation) {
+		watermarks, laterBackups := s.commitEntryInRepeatedTerm()
+		holder := s.nodes[2]
+		holder.kill()
+		// Its store refuses a snapshot of the dropped chain, which ends the process.
+		holder.editConfig = func(_ *process, config *replica.Config) { config.Fail = func(error) { s.runAfter(0, holder.kill) } }
+		holder.start()
+		s.runFor(3 * time.Second)
+		applyFault(s.listOthers([]*node{holder}), (*node).kill, nil)
+		s.runFor(time.Second)
+		s.forbidProposals(1)
+		s.nodes[3].restoreBackup(laterBackups[s.nodes[3]])
+		s.nodes[3].start()
+		for _, n := range s.nodes[:2] {
+			watermarks.reinstall(n, laterBackups[n])
+		}
+		s.runFor(20 * time.Second)
+		for _, n := range s.nodes[:2] {
+			if n.process != nil && n.process.replica.GetView() != nil {
+				s.failf("%v has recovered, expected it to refuse the backups without the entry", n)
+			}
+		}
+	})
+}
+
 func TestBackupOfRepeatedTermsIsRefusedAfterAnEntry(t *testing.T) {
 	runWithoutHeal(t, func(s *simulation) {
-		s.createCluster(committee{validatorCount: 4})
-		watermarks := s.startWithLocalWatermarks(nil)
-		s.runFor(3 * time.Second)
-		earlierBackups := cloneDisks(s.nodes)
-		s.nodes[2].kill()
-		s.replaceIdleLeaders()
-		laterBackups := cloneDisks(s.nodes)
-		s.nodes[3].restoreBackup(earlierBackups[s.nodes[3]])
-		for _, n := range s.nodes[:2] {
-			watermarks.reinstall(n, earlierBackups[n])
-		}
-		applyFault(s.nodes[2:], (*node).start, nil)
-		s.requireEntryAfterRestore()
+		_, laterBackups := s.commitEntryInRepeatedTerm()
 		applyFault(s.nodes, (*node).kill, nil)
 		s.forbidProposals(1)
 		applyFault(s.listOthers(s.nodes[2:3]), func(n *node) { n.restoreBackup(laterBackups[n]) }, (*node).start)()

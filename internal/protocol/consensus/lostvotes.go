@@ -3,6 +3,8 @@ package consensus
 import (
 	"fmt"
 	"math"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 // A restore of more than t disks may drop blocks without entries. The log then continues only in terms after those blocks,
@@ -56,7 +58,33 @@ func (c *Core) coversWatermark() bool {
 // In one history, no checkpoint has fewer entries than a lower one.
 func (c *Core) lacksCertifiedEntries() bool {
 	w, checkpoint := &c.recovery.watermark, c.highest.certificate.GetHeader().GetCheckpoint()
-	return checkpoint.GetHeight() >= w.Height && checkpoint.GetLogSize() < w.LogSize
+	return checkpoint.GetHeight() >= w.Height && checkpoint.GetLogSize() < w.LogSize || c.contradictsLargestCheckpoint()
+}
+
+// contradictsLargestCheckpoint reports that the highest certificate has fewer entries than largestCheckpoint, and is of another history.
+// In one history it has fewer only if its block is above largestCheckpoint and repeats a checkpoint below it, as in a term's first rounds.
+func (c *Core) contradictsLargestCheckpoint() bool {
+	largest, checkpoint := c.recovery.largestCheckpoint, c.highest.certificate.GetHeader().GetCheckpoint()
+	mayExtendLargest := checkpoint.GetHeight() < largest.GetHeight() && largest.GetHeight() < c.highest.getHeight()
+	return checkpoint.GetLogSize() < largest.GetLogSize() && !mayExtendLargest
+}
+
+// mergeLargestCheckpoint takes the certificate of a recovery reply, which mergeCertificates ignores if its view is not the latest.
+func (c *Core) mergeLargestCheckpoint(certificate *pb.QuorumCertificate) error {
+	if c.recovery.isComplete || certificate.GetHeader().GetCheckpoint().GetLogSize() <= c.recovery.largestCheckpoint.GetLogSize() {
+		return nil
+	}
+	certified, err := c.verifyCertificate(certificate)
+	if err == nil {
+		c.adoptLargestCheckpoint(certified)
+	}
+	return err
+}
+
+func (c *Core) adoptLargestCheckpoint(certified certifiedBlock) {
+	if checkpoint := certified.certificate.GetHeader().GetCheckpoint(); checkpoint.GetLogSize() > c.recovery.largestCheckpoint.GetLogSize() {
+		c.recovery.largestCheckpoint = checkpoint
+	}
 }
 
 // skipDroppedTerms extends skipped, the bound that the certificates give, to the term of the last recorded vote.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/knownbug"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -117,4 +118,88 @@ func TestTimeoutAfterALostWatermarkFollowsABlockingSet(t *testing.T) {
 			}
 		}
 	}
+}
+
+// buildWitnessReply returns a recovery reply with the certificate of a block at height, in round 1 of term.
+func (r *scriptedReplica) buildWitnessReply(term, height uint64, checkpoint *pb.Checkpoint) *pb.ConsensusMessage {
+	block := r.buildBlock(nil, term, "")
+	block.Header.Height, block.Header.Checkpoint = height, checkpoint
+	return wrapUpdate(&pb.CertificateSet{HighestCertificate: r.certifyBlock(block)}, r.core.config.Nonce[:])
+}
+
+func (r *scriptedReplica) requestRecoveryReply() *pb.CertificateUpdate {
+	r.now += testBlockInterval
+	request := &pb.RecoveryRequest{Nonce: r.core.config.Nonce[:]}
+	return r.deliver(3, &pb.ConsensusMessage{Body: &pb.ConsensusMessage_RecoveryRequest{RecoveryRequest: request}})[0].GetUpdate()
+}
+
+func TestWitnessWithAnEntryPreventsRecoveryOnADroppedChain(t *testing.T) {
+	for name, test := range map[string]struct {
+		height, checkpointHeight, logSize uint64
+		isRecovered                       bool
+	}{
+		"longer dropped chain":           {height: 148, checkpointHeight: 147, logSize: 1},
+		"dropped chain of equal length":  {height: 17, checkpointHeight: 16, logSize: 1},
+		"shorter dropped chain":          {height: 16, checkpointHeight: 15, logSize: 1},
+		"repeated checkpoint":            {height: 17, checkpointHeight: 15, logSize: 1, isRecovered: true},
+		"later checkpoint with an entry": {height: 148, checkpointHeight: 147, logSize: 2, isRecovered: true},
+	} {
+		for firstIndex := range 2 {
+			r := newScriptedReplica(t)
+			r.core.SetWatermark(Watermark{Local: RecordMissing})
+			replies := []*pb.ConsensusMessage{
+				r.buildWitnessReply(2, 17, &pb.Checkpoint{Height: 16, LogSize: 2}),
+				r.buildWitnessReply(9, test.height, &pb.Checkpoint{Height: test.checkpointHeight, LogSize: test.logSize}),
+			}
+			r.deliver(1, replies[firstIndex])
+			r.deliver(2, replies[1-firstIndex])
+			if r.deliver(3, replies[1]); r.core.recovery.isComplete != test.isRecovered {
+				t.Errorf("%s, firstIndex %d: isComplete is %t, expected %t", name, firstIndex, !test.isRecovered, test.isRecovered)
+			}
+		}
+	}
+}
+
+func TestForgedLogSizeDoesNotPreventRecovery(t *testing.T) {
+	r := newScriptedReplica(t)
+	valid, forged := r.buildWitnessReply(9, 148, &pb.Checkpoint{Height: 147, LogSize: 1}), r.buildWitnessReply(2, 17, &pb.Checkpoint{Height: 16, LogSize: 1})
+	forged.GetUpdate().GetCertificates().GetHighestCertificate().GetHeader().GetCheckpoint().LogSize++
+	r.deliver(1, valid)
+	r.deliver(2, forged)
+	if r.deliver(3, valid); !r.core.recovery.isComplete {
+		t.Error("a certificate with invalid signatures prevented the recovery")
+	}
+}
+
+func TestRunningReplicaDoesNotVouchForADroppedChain(t *testing.T) {
+	r := newScriptedReplica(t)
+	r.completeRecovery(r.buildWitnessReply(2, 17, &pb.Checkpoint{Height: 16, LogSize: 2}).GetUpdate().GetCertificates())
+	if reply := r.requestRecoveryReply(); !reply.GetIsWitness() || !reply.GetIsRecovered() {
+		t.Fatalf("the reply is {%v}, expected that of a recovered witness", reply)
+	}
+	r.deliver(1, r.buildWitnessReply(9, 148, &pb.Checkpoint{Height: 147, LogSize: 1}))
+	if reply := r.requestRecoveryReply(); reply.GetIsWitness() || reply.GetIsRecovered() {
+		t.Errorf("the reply is {%v}, expected neither is_witness nor is_recovered", reply)
+	}
+}
+
+// Peer 2 has also recovered without a watermark, and peer 3 is absent or in the same state, so only peer 1 signs a timeout.
+func TestTermEndsAfterTheLossOfAWitnessBeforeTheFirstVote(t *testing.T) {
+	r := newScriptedReplica(t)
+	r.core.SetWatermark(Watermark{Local: RecordMissing})
+	certificate, complaints := r.certifyBlock(r.buildChain(3)[2]), r.buildComplaintCertificate(1)
+	for peer := 1; peer <= 3; peer++ {
+		r.deliver(peer, wrapUpdate(&pb.CertificateSet{HighestCertificate: certificate}, r.core.config.Nonce[:]))
+	}
+	r.deliver(1, SignTimeout(r.committee, r.signers[1], complaints, certificate))
+	for peer := 2; peer <= 3; peer++ {
+		r.now += time.Hour
+		r.deliver(peer, wrapTimeout(&pb.Timeout{ComplaintCertificate: complaints}))
+	}
+	var violation error
+	if !r.core.pacemaker.timeouts.signers.Contains(0) {
+		violation = r.core.CheckFirstVote()
+		require.ErrorContains(t, violation, "needs 2 other validators")
+	}
+	knownbug.ExpectFailure(t, "MJ2", violation)
 }

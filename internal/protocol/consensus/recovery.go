@@ -36,6 +36,8 @@ type recovery struct {
 	minRecordVote   VotePosition
 	// minTerm follows the term of the last vote, if recovery has dropped that vote's block.
 	minTerm uint64
+	// largestCheckpoint has the most entries among those of the adopted certificates and of the replies.
+	largestCheckpoint *pb.Checkpoint
 }
 
 // Restore loads what the host stored before a restart, and finalizes again what that proves final.
@@ -144,6 +146,9 @@ func (c *Core) handleCertificateUpdate(peer int, update *pb.CertificateUpdate) e
 		return err
 	}
 	if bytes.Equal(update.GetNonce(), c.config.Nonce[:]) {
+		if err := c.mergeLargestCheckpoint(update.GetCertificates().GetHighestCertificate()); err != nil {
+			return err
+		}
 		if !c.recovery.replied.Contains(peer) {
 			c.recovery.repliedAt = c.now
 		}

@@ -64,7 +64,7 @@ func (c *Core) CheckWatermark() (isFinal bool, err error) {
 	isFinal = c.haveAllReplied() && c.now >= r.repliedAt+timeout
 	if c.lacksCertifiedEntries() {
 		return isFinal, fmt.Errorf("this validator has seen %d entries certified, but the disks of %d validators end at a later block with %d entries",
-			r.watermark.LogSize, r.replied.Count()+1, c.highest.certificate.GetHeader().GetCheckpoint().GetLogSize())
+			max(r.watermark.LogSize, r.largestCheckpoint.GetLogSize()), r.replied.Count()+1, c.highest.certificate.GetHeader().GetCheckpoint().GetLogSize())
 	}
 	if height >= r.watermark.Height {
 		return isFinal, fmt.Errorf("this validator has voted on entries in term %d of epoch %d, but the disks of %d validators end before that vote",
@@ -129,7 +129,12 @@ func (c *Core) haveAllReplied() bool { return c.recovery.replied.Count()+1 == c.
 func (c *Core) isWitness() bool {
 	r := &c.recovery
 	isConfirmed := r.watermark.Local == RecordLowerBound && r.witnesses.Count() >= c.getBlockingCount()
-	return r.isComplete || (r.watermark.hasRecord() || isConfirmed) && c.coversWatermark()
+	return c.isRecoveredWitness() || (r.watermark.hasRecord() || isConfirmed) && c.coversWatermark()
+}
+
+// isRecoveredWitness reports that the replica has recovered, and has not adopted the certificate of a dropped chain since.
+func (c *Core) isRecoveredWitness() bool {
+	return c.recovery.isComplete && !c.contradictsLargestCheckpoint()
 }
 
 // isEpochWitness is like isWitness for a replica that has only the record of the ends of epochs.

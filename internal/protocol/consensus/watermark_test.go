@@ -158,3 +158,17 @@ func TestUpgradeOnEmptyDisksCatchesUpFromOneSurvivor(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "MF3", violation)
 }
+
+func TestLateUpgradeReplacesAnAbsentValidatorWithAByzantineCountOfOne(t *testing.T) {
+	roles := []recoveryRole{{record: RecordLowerBound}, {isRunning: true}, {isRunning: true}, {isAbsent: true}}
+	knownbug.ExpectFailure(t, "MJ3", runRecovery(roles, 1, false)[0].CheckWitnesses())
+}
+
+func TestNewMembersWithoutMarkersRecoverWhileAFounderIsAbsent(t *testing.T) {
+	roles := []recoveryRole{{record: RecordMissing}, {record: RecordMissing}, {}, {}, {}, {isAbsent: true}}
+	for byzantineCount := range 2 {
+		t.Run(fmt.Sprint("f=", byzantineCount), func(t *testing.T) {
+			knownbug.ExpectFailure(t, "MJ5", runRecovery(roles, byzantineCount, false)[0].CheckWitnesses())
+		})
+	}
+}

@@ -35,7 +35,10 @@ func (r *Replica) checkReadiness() error {
 		return ingress.ErrCatchingUp
 	}
 	// Operators who reinstall one host after another would otherwise remove the peers that this replica still needs.
-	if err := r.core.CheckFirstVote(); err != nil {
+	if err := r.core.CheckFirstVote(); err != nil && r.core.GetStatus().IsTermAbandoned {
+		return fmt.Errorf("%w: %w; start those, or if too few remain, stop the cluster and declare a first start, "+
+			"but only if a validator has the end of the log (docs/operations/backup.md)", ingress.ErrUnavailable, err)
+	} else if err != nil {
 		return fmt.Errorf("%w: %w", ingress.ErrUnavailable, err)
 	}
 	if stall := r.finalized.GetStallDuration(); stall > 2*r.environment.GetOrderingTimeout() {
