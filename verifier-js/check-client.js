@@ -5,6 +5,7 @@ import {createPrivateKey, generateKeyPairSync} from 'node:crypto';
 import {once} from 'node:events';
 import {existsSync, readFileSync} from 'node:fs';
 import {createServer} from 'node:https';
+import {createServer as createTCPServer} from 'node:net';
 import {gzipSync} from 'node:zlib';
 import {Client} from './client.js';
 import {createCredentials} from './connection.js';
@@ -82,6 +83,15 @@ await assert.rejects(client.submit(compressedRequest), {code: 'invalid_argument'
 // One validator with two endpoints is no quorum.
 const aliases = await Promise.all([0, 1].map(() => startLyingValidator((_, response) => response.writeHead(404).end('{"code": "not_found"}'))));
 await assert.rejects(new Client({...options, endpoints: aliases}).getResolution(escalation, 1500), {code: 'deadline_exceeded'});
+
+// An endpoint whose handshake has failed is not tried again while the others answer.
+let handshakeCount = 0;
+const closing = createTCPServer((socket) => ++handshakeCount && socket.destroy()).listen(0, '127.0.0.1').unref();
+await once(closing, 'listening');
+const answering = await Promise.all([0, 1, 2, 3].map((index) => startLyingValidator((_, response) => response.writeHead(404).end('{"code": "not_found"}'), index)));
+const pollingClient = new Client({...options, endpoints: [`127.0.0.1:${/** @type {import('node:net').AddressInfo} */ (closing.address()).port}`, ...answering]});
+for (let pollCount = 0; pollCount < 12; pollCount++) assert.equal(await pollingClient.getResolution(escalation), null);
+assert.equal(handshakeCount, 1);
 
 // A call ends once the bundle exceeds the memory budget of most validators.
 const smallBudgets = await Promise.all([0, 1, 2].map((index) => startLyingValidator((upload, response) => (

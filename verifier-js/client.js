@@ -1,8 +1,9 @@
 // Submits proposals and verifies their decisions. It trusts only genesis, and turns to the next validator when one fails or lies.
 import {isUtf8} from 'node:buffer';
-import {createPrivateKey, randomInt} from 'node:crypto';
+import {createPrivateKey} from 'node:crypto';
 import {setTimeout as sleep} from 'node:timers/promises';
 import {APIError, callMethod, createCredentials, openConnection} from './connection.js';
+import {Endpoints} from './endpoints.js';
 import {followEpochs} from './epochs.js';
 import {hashMessage, requireCondition} from './primitives.js';
 import {buildProposal, signProposal, signUndecidedTime} from './proposal.js';
@@ -37,7 +38,7 @@ export class Client {
   #logId;
   #key;
   #credentials;
-  #endpointIndex;
+  #endpoints;
   /** @type {Message} That of the latest known epoch. */
   #membership = {};
   /** @type {unknown[]} The proofs of the membership changes so far. Pass them to the next Client. */
@@ -58,7 +59,7 @@ export class Client {
     this.#logId = hashMessage('genesis', 'Genesis', this.#genesis);
     this.#key = createPrivateKey(options.key);
     this.#credentials = createCredentials(this.#key);
-    this.#endpointIndex = randomInt(this.#options.endpoints.length);
+    this.#endpoints = new Endpoints(this.#options.endpoints);
     this.#adoptEpochs(options.knownEpochs ?? []);
   }
 
@@ -113,11 +114,12 @@ export class Client {
     const {endpoints, genesis} = this.#options;
     /** @type {Map<string, string>} */
     const codesByServerKey = new Map(); // Several endpoints can lead to one validator.
+    const addresses = this.#endpoints.generateAddresses();
     let lastFailure = 'none';
     // One slow route must not hold the call, so the limit grows only when requests time out.
     let maxRequestMs = requestTimeoutMs;
     for (let backoffMs = minBackoffMs, remainingMs; (remainingMs = deadlineMs - Date.now()) > 0; backoffMs = Math.min(2 * backoffMs, maxBackoffMs)) {
-      const endpoint = endpoints[this.#endpointIndex];
+      const endpoint = addresses.next().value;
       let serverKey = '';
       /** @type {AbortSignal | undefined} */
       let requestSignal;
@@ -126,6 +128,7 @@ export class Client {
         requestSignal = AbortSignal.timeout(Math.min(requestTimeoutMs + estimateEvidenceTimeMs(message.evidence?.contents ?? []), maxRequestMs, remainingMs));
         const connection = await openConnection(endpoint, this.#credentials, AbortSignal.timeout(Math.min(handshakeTimeoutMs, remainingMs)));
         serverKey = connection.serverKey.toString('hex');
+        this.#endpoints.recordHandshake(endpoint);
         const {certificate: receipt} = await this.#callValidator(connection, method, message, requestSignal);
         const decision = verifyReceipt(genesis, receipt, this.knownEpochs);
         requireCondition(decision.proposalId === proposalId && decision.escalationIndex === escalationIndex, `entry ${decision.index} does not answer the request`);
@@ -148,7 +151,7 @@ export class Client {
           if (!lacksMajority && agreementCount >= Math.min(Math.max(Number(this.#membership.byzantine_count), 1) + 1, endpoints.length)) throw error;
         }
         lastFailure = `${endpoint}: ${error}`;
-        this.#endpointIndex = (endpoints.indexOf(endpoint) + 1) % endpoints.length;
+        this.#endpoints.recordFailure(endpoint, !serverKey);
         await sleep(Math.max(Math.min(backoffMs * (1 + Math.random()) / 2, deadlineMs - Date.now()), 0));
       }
     }
