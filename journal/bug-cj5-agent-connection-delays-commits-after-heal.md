@@ -6,11 +6,11 @@
 
 **Cause.** All calls share one HTTP/2 connection, and waited for the backoff of its retransmissions. It has no pings, because gRPC servers limit those.
 
-**Fix.** TCP keepalives and `TCP_USER_TIMEOUT` close it after 5 s without an acknowledgement. The example agent does the same for a provider that is not on a loopback address. The connections to peers and to the API already detect silence.
+**Fix.** TCP keepalives and `TCP_USER_TIMEOUT` close it after 5 s without an acknowledgement. The connections to peers and to the API already detect silence.
 
 With that alone, the pending proposals escalated: the timeout of a dial or a write counted as the agent's giving up on the case, so the call was not repeated. It is now a failure of the connection.
 
-**Not covered.** Other systems than Linux get only the keepalives. No test has a partition between the example agent and its provider.
+**Not covered.** Other systems than Linux get only the keepalives.
 
 **Tests.** `TestPartitionClosesTheConnectionToAnAgent`, `TestDialTimeoutIsAnOutage`.
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -12,11 +13,13 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/operator/calibration"
 	"github.com/pilgrim-cloud/declog/internal/operator/domains"
 	"github.com/pilgrim-cloud/declog/internal/require"
@@ -138,6 +141,15 @@ func TestFailedCallCountsOnlyAgainstAValidCase(t *testing.T) {
 		config.ReusePaths = []string{config.OutputPath}
 		checkVotes(&mockCluster{version: "first"})
 	}
+}
+
+func TestValidCaseThatAlwaysFailsDoesNotStopTheRun(t *testing.T) {
+	config, cluster := newConfig(t), &mockCluster{version: "first", failureReason: pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE}
+	config.Cases = config.Cases[:1]
+	cluster.failureCount.Store(math.MaxInt32)
+	var err error
+	synctest.Test(t, func(t *testing.T) { _, err = collectVotes(t.Context(), config, cluster) })
+	knownbug.ExpectFailure(t, "CJ10", err)
 }
 
 func TestRunsAreNotMixed(t *testing.T) {
