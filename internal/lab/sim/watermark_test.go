@@ -3,12 +3,14 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/pilgrim-cloud/declog/internal/knownbug"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
@@ -242,5 +244,66 @@ func TestFoundersWithEmptyDisksWaitForTheLaterEpochs(t *testing.T) {
 				s.failf("%v has exited although only t disks were lost", n)
 			}
 		}
+	})
+}
+
+func TestRestoredFoundersWaitForALaterMember(t *testing.T) {
+	runWithoutHeal(t, func(s *simulation) {
+		s.createCluster(committee{validatorCount: 4})
+		s.startWithLocalWatermarks(func(config *replica.Config) { config.HasLaterMembers = true })
+		applyFault(s.nodes, func(n *node) { n.restoreBackup(vfs.NewCrashableMem()) }, (*node).start)()
+		s.forbidProposals(1)
+		s.runFor(time.Minute)
+		for _, n := range s.nodes {
+			if n.process == nil {
+				s.failf("%v has exited, expected it to wait", n)
+			}
+			require.ErrorContains(t, n.process.replica.GetIngress().CheckCapacity(), "it waits for a validator that has the rest")
+		}
+	})
+}
+
+func TestReinstalledValidatorIsUnreadyUntilItsFirstVote(t *testing.T) {
+	runWithoutHeal(t, func(s *simulation) {
+		s.createCluster(committee{validatorCount: 4})
+		watermarks := s.startWithLocalWatermarks(nil)
+		s.runFor(3 * time.Second)
+		reinstalled, hasVoted := s.getLeader(s.getTerm()+1), false
+		reinstalled.kill()
+		s.runFor(time.Second)
+		s.getLeader(s.getTerm()).filterMessages(func(sender int, message *pb.PeerMessage) *pb.PeerMessage {
+			hasVoted = hasVoted || sender == reinstalled.validator && message.GetConsensus().GetVote() != nil
+			return message
+		})
+		watermarks.reinstall(reinstalled, reinstalled.disk.cloneDurableState())
+		var lastCause string
+		for deadline := s.now + commitDeadline; !hasVoted && s.now < deadline; s.runFor(time.Millisecond) {
+			if cause := reinstalled.process.replica.GetStatus().GetUnreadyCause(); cause != "" {
+				lastCause = cause
+			}
+		}
+		if !strings.Contains(lastCause, "it has not voted since") || !reinstalled.process.replica.GetStatus().GetReady() {
+			s.failf("the last unready cause is %q, expected a ready validator that has waited for its first vote", lastCause)
+		}
+	})
+}
+
+func TestMigratedLowerBoundsMakeNoWitnesses(t *testing.T) {
+	runWithoutHeal(t, func(s *simulation) {
+		s.createCluster(committee{validatorCount: 4})
+		watermarks := s.startWithLocalWatermarks(nil)
+		s.runFor(3 * time.Second)
+		applyFault(s.nodes, func(n *node) {
+			n.kill()
+			recordKey := watermarks.getRecordKey(n, "watermark")
+			logKey, _, _ := strings.Cut(recordKey, "-")
+			record := require.Value(watermarks.openBucket(n).Get(recordKey))
+			watermarks[n] = vfs.NewCrashableMem()
+			requireNoError(watermarks.openBucket(n).Put(logKey+"/watermark", record))
+			requireNoError(archive.MigrateWatermark(watermarks.openBucket(n), s.log.ID, n.getWatermarkOwner(), true))
+		}, (*node).start)()
+		s.forbidProposals(1)
+		s.runFor(20 * time.Second)
+		require.ErrorContains(t, s.nodes[0].process.replica.GetIngress().CheckCapacity(), "0 validators with a watermark confirm epoch 1")
 	})
 }

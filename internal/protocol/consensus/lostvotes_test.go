@@ -203,3 +203,19 @@ func TestTermEndsAfterTheLossOfAWitnessBeforeTheFirstVote(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "MJ2", violation)
 }
+
+// Peer 1 lies and peer 2 lags, so only peer 3 reports the certificate of round 4.
+func TestTimeoutAfterALostWatermarkAllowsForLiars(t *testing.T) {
+	r := newScriptedReplica(t)
+	r.core.config.ByzantineCount = 1
+	r.core.SetWatermark(Watermark{Local: RecordMissing})
+	chain := r.buildChain(4)
+	recoveredCertificate := r.certifyBlock(chain[2])
+	for peer := 1; peer <= 3; peer++ {
+		r.deliver(peer, wrapUpdate(&pb.CertificateSet{HighestCertificate: recoveredCertificate}, r.core.config.Nonce[:]))
+	}
+	timeout, precedingCount := r.endTerm(1, [3]*pb.QuorumCertificate{recoveredCertificate, recoveredCertificate, r.certifyBlock(chain[3])})
+	if timeout != nil || r.core.term != 2 {
+		t.Errorf("after %d timeouts the replica has signed {%v} and is in term %d, expected term 2 without its signature", precedingCount, timeout, r.core.term)
+	}
+}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -27,16 +28,38 @@ func (n *node) saveEpochCopy() error {
 	return err
 }
 
-// loadLatestEpoch extends n.log by the proofs in the watermark directory and in the epoch store beside genesis.
-func (n *node) loadLatestEpoch() (*genesis.Log, error) {
-	saved, savedErr := storage.ReadEpochs(n.fileSystem, n.getEpochCopyDirectory())
-	stored, _, storedErr := genesis.ReadLatestEpoch(n.config.Genesis)
-	if err := errors.Join(savedErr, storedErr); err != nil {
+// loadEpochCopy extends n.log by the proofs in the watermark directory.
+func (n *node) loadEpochCopy() (*genesis.Log, error) {
+	saved, err := storage.ReadEpochs(n.fileSystem, n.getEpochCopyDirectory())
+	if err != nil {
 		return nil, err
 	}
 	latest, err := n.log.OpenEpochs(saved...)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", n.getEpochCopyDirectory(), err)
+	}
+	return latest, nil
+}
+
+// hasLaterMembers reports whether the proofs in the watermark directory end with a validator that the committee of n.log lacks.
+func (n *node) hasLaterMembers(ctx context.Context) bool {
+	var latest *genesis.Log
+	if err := n.watermarkQueue.runOperation(ctx, func() (err error) { latest, err = n.loadEpochCopy(); return err }); err != nil {
+		n.logger.Warn("cannot read the epoch proofs in watermark_directory", "error", err)
+		return false
+	}
+	return slices.ContainsFunc(latest.Validators, func(validator *pb.Validator) bool {
+		_, isMember := n.log.FindValidatorByName(validator.GetName())
+		return !isMember
+	})
+}
+
+// loadLatestEpoch extends n.log by the proofs in the watermark directory and in the epoch store beside genesis.
+func (n *node) loadLatestEpoch() (*genesis.Log, error) {
+	latest, savedErr := n.loadEpochCopy()
+	stored, _, storedErr := genesis.ReadLatestEpoch(n.config.Genesis)
+	if err := errors.Join(savedErr, storedErr); err != nil {
+		return nil, err
 	}
 	return latest.OpenEpochs(stored.ListEpochProofs()...)
 }

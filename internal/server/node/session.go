@@ -96,7 +96,7 @@ func (n *node) runSession(ctx context.Context) error {
 	config := replica.Config{
 		Log: n.log, Self: n.self, Signer: n.key, Store: store, Recovered: recovered, Logger: n.logger,
 		Bucket: bucket, ArchiveOptions: n.config.Archive.getOptions(),
-		WatermarkBucket: watermarkBucket, WatermarkMemory: n.watermarkMemory, IsReadOnly: n.config.IsReadOnly,
+		WatermarkBucket: watermarkBucket, WatermarkMemory: n.watermarkMemory, IsReadOnly: n.config.IsReadOnly, HasLaterMembers: n.hasLaterMembers(ctx),
 		Scheduler: loop, Network: blockstream.WrapNetwork(peerTransport), HasSingleCore: runtime.GOMAXPROCS(0) == 1,
 		Fail: func(err error) {
 			loop.Stop()

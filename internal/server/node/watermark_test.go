@@ -112,7 +112,10 @@ func encodeWatermarkRecord(height uint64, hasVoted bool) []byte {
 	if hasVoted {
 		fields = append(fields, 1, 0, 0, 0, 1, 0, 0, 0)
 	}
-	encoded := require.Value(binary.Append(nil, binary.BigEndian, fields))
+	return appendRecordChecksum(require.Value(binary.Append(nil, binary.BigEndian, fields)))
+}
+
+func appendRecordChecksum(encoded []byte) []byte {
 	return binary.BigEndian.AppendUint32(encoded, crc32.Checksum(encoded, crc32.MakeTable(crc32.Castagnoli)))
 }
 
@@ -175,6 +178,7 @@ func TestReadOnlyStartDefersTheMigrationUntilTheNextStart(t *testing.T) {
 
 func TestRelocatedValidatorAdoptsNoRecordOfAnEarlierRelease(t *testing.T) {
 	ownerless, voted, raised := encodeWatermarkRecord(7, false), encodeWatermarkRecord(7, true), encodeWatermarkRecord(9, true)
+	lowerBound := appendRecordChecksum(append(binary.BigEndian.AppendUint64(nil, 7), 0))
 	for name, test := range map[string]struct {
 		hasData, isUpgraded, isAdopted, isKnownBug bool
 		otherOwnersRecord                          []byte
@@ -208,6 +212,8 @@ func TestRelocatedValidatorAdoptsNoRecordOfAnEarlierRelease(t *testing.T) {
 				violation = fmt.Errorf("the validator has adopted the record: %t, expected %t", !test.isAdopted, test.isAdopted)
 			} else if isLost := !test.hasData && bytes.Equal(test.otherOwnersRecord, raised); (err != nil) != isLost {
 				t.Errorf("reading the validator's record returned error %v, expected an error: %t", err, isLost)
+			} else if !isLost && !test.isAdopted && !bytes.Equal(record, lowerBound) {
+				t.Errorf("the validator's record is %x, expected the lower bound %x", record, lowerBound)
 			}
 			if test.isKnownBug {
 				knownbug.ExpectFailure(t, "ME4", violation)

@@ -40,6 +40,8 @@ type Config struct {
 	WatermarkBucket archive.Bucket
 	// WatermarkMemory, if not nil, is shared by the successive replicas of one process.
 	WatermarkMemory *archive.WatermarkMemory
+	// HasLaterMembers means that a validator has joined after the epoch of Log. It may have the end of the log, so ErrRolledBack does not occur.
+	HasLaterMembers bool
 	// IsReadOnly makes the replica sign nothing, and serve the history that it and its peers have, however old.
 	IsReadOnly     bool
 	ArchiveOptions archive.Options

@@ -119,7 +119,7 @@ func (r *Replica) stopIfWatermarkFails() {
 	if err := r.watermark.GetLocalError(); err != nil {
 		r.environment.Fail(fmt.Errorf("watermark_directory: %w", err))
 	}
-	if isFinal, err := r.core.CheckWatermark(); isFinal && !r.config.IsReadOnly {
+	if isFinal, err := r.core.CheckWatermark(); isFinal && !r.config.IsReadOnly && !r.config.HasLaterMembers {
 		r.config.Fail(fmt.Errorf("%w: %w; restore a later copy of the data directories, read this one with --read-only, or read the archive with 'declog recover'", ErrRolledBack, err))
 	}
 }
