@@ -132,6 +132,9 @@ func (l *Ledger) pruneCatalog() {
 			} else { // A later segment is older only after a correction of ledger time.
 				heldFromMs = min(heldFromMs, segment.GetEndTimeMs())
 			}
+			if l.hasVersion3Rules() { // After a correction, a seal can be dated before its entries.
+				heldFromMs = min(heldFromMs, segment.GetSealedAtMs())
+			}
 		}
 		retainedFromMs = min(retainedFromMs, heldFromMs)
 	}

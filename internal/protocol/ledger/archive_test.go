@@ -82,3 +82,23 @@ func TestStepOfAllClocksDeletesNothing(t *testing.T) {
 		t.Fatalf("%d segments are retained, expected 3", count)
 	}
 }
+
+// The entries of both segments are dated 100 days after their seal, which followed a correction of ledger time.
+func TestLegalHoldKeepsEntriesWithFutureDates(t *testing.T) {
+	for version, expectedFirst := range map[uint32]uint64{version2: 2, version3: 0} {
+		h := newHarness(t)
+		h.blockVersion = version
+		h.executeBlock(20)
+		l := h.ledger
+		l.GetGovernance().Log.Configuration.LegalHolds = []*pb.LegalHold{{Name: "case-1", FirstIndex: 15}}
+		l.timeMs, l.steadyMs = 2000*dayMs, 2000*dayMs
+		l.archive.catalog = []*pb.Segment{
+			{EndIndex: 10, EndTimeMs: 101 * dayMs, SealedAtMs: dayMs},
+			{Number: 1, EndIndex: 20, EndTimeMs: 101 * dayMs, SealedAtMs: dayMs},
+			{Number: 2, EndIndex: 30, EndTimeMs: l.timeMs, SealedAtMs: l.timeMs, SealedAtSteadyClockMs: l.steadyMs},
+		}
+		if l.pruneCatalog(); l.GetCatalog()[0].GetNumber() != expectedFirst {
+			t.Errorf("the first retained segment of version %d is %d, expected %d", version, l.GetCatalog()[0].GetNumber(), expectedFirst)
+		}
+	}
+}
