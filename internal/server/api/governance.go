@@ -80,7 +80,7 @@ func (s *service) SubmitAction(ctx context.Context, request *pb.SubmitActionRequ
 	}
 	action, err := backend.Replica.GetActionSubmitter().PrepareAction(request.GetSignedAction())
 	if err == nil {
-		err = s.checkRedactedBundles(ctx, request.GetSignedAction().GetAction().GetRedaction())
+		err = s.checkRedactedBundles(ctx, action, request.GetSignedAction().GetAction().GetRedaction())
 	}
 	var index uint64
 	if err == nil {

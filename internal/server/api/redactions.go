@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/governance"
+	"github.com/pilgrim-cloud/declog/internal/server/ingress"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/verify"
@@ -53,7 +54,10 @@ func newRedactionError(subject string, entryIndex uint64, redacted *pb.RedactedI
 }
 
 // checkRedactedBundles compares a redaction with the entries that it lists, which the ledger no longer has.
-func (s *service) checkRedactedBundles(ctx context.Context, redaction *pb.Redaction) error {
+func (s *service) checkRedactedBundles(ctx context.Context, action *ingress.Action, redaction *pb.Redaction) error {
+	if action.DecidedIndex != nil { // Retention may have deleted the entries since.
+		return nil
+	}
 	for _, listed := range redaction.GetBundles() {
 		backend, _, err := s.requireEntry(ctx, listed.GetEntryIndex())
 		if err != nil {

@@ -31,8 +31,8 @@ func NewActionSubmitter(config Config) *ActionSubmitter { return &ActionSubmitte
 type Action struct {
 	ID signing.Digest
 
-	// decidedIndex is set if the log already has the action.
-	decidedIndex *uint64
+	// DecidedIndex is set if the log already has the action.
+	DecidedIndex *uint64
 	encoded      []byte
 	isChange     bool
 }
@@ -57,7 +57,7 @@ func (s *ActionSubmitter) PrepareAction(signed *pb.SignedAction) (*Action, error
 		if !isSame {
 			return nil, NewSupersededError(*index)
 		}
-		action.decidedIndex = index
+		action.DecidedIndex = index
 		return action, nil
 	}
 	next, _, err := state.Apply(signed, 0, s.config.Finalized.GetTimeMs())
@@ -84,8 +84,8 @@ func (s *ActionSubmitter) PrepareAction(signed *pb.SignedAction) (*Action, error
 // action's entry, which GetView may not cover yet. Load does not delay or refuse an action.
 func (s *ActionSubmitter) SubmitAction(action *Action, done func(index uint64, err error)) {
 	switch err := s.config.CheckReadiness(); {
-	case action.decidedIndex != nil:
-		done(*action.decidedIndex, nil)
+	case action.DecidedIndex != nil:
+		done(*action.DecidedIndex, nil)
 	case action.isChange && s.config.Speculative.IsEpochEnding():
 		done(0, errEpochEnding)
 	case err != nil:
