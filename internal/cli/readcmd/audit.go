@@ -84,7 +84,10 @@ func (a *auditCommand) runAudit(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	if err := a.sweepRange(command.Context(), cluster, progress, endIndex); err != nil {
+	if isResumed := progress.NextIndex > progress.FirstIndex; isResumed && command.Flags().Changed("from") {
+		firstRetainedIndex = a.SkipPrunedEntries(command.Context(), cluster, 0)
+	}
+	if err := a.sweepRange(command.Context(), cluster, progress, firstRetainedIndex, endIndex); err != nil {
 		return fmt.Errorf("audit stopped at index %d: %w", progress.NextIndex, err)
 	}
 	if err := a.printProgress(progress); err != nil {
@@ -133,7 +136,7 @@ func (s auditSource) ReadLog(ctx context.Context, firstIndex uint64) iter.Seq2[*
 	return s.ReadAvailableLog(ctx, firstIndex, s.command.cluster.Timeout/2, func() { _ = s.command.PrintNote(audit.StaleEndNotice) })
 }
 
-func (a *auditCommand) sweepRange(ctx context.Context, cluster *client.Client, progress *audit.Progress, endIndex uint64) error {
+func (a *auditCommand) sweepRange(ctx context.Context, cluster *client.Client, progress *audit.Progress, firstRetainedIndex, endIndex uint64) error {
 	// The validators' claims only scale the bar.
 	logSize := progress.NextIndex
 	for _, status := range cluster.SurveyValidators(ctx).Statuses {
@@ -143,7 +146,7 @@ func (a *auditCommand) sweepRange(ctx context.Context, cluster *client.Client, p
 	defer bar.Clear()
 	total, resumedIndex, savedAt := max(min(logSize, endIndex), progress.NextIndex)-progress.NextIndex, progress.NextIndex, time.Time{}
 	sweep := audit.Sweep{
-		Source: auditSource{cluster, a}, EndIndex: endIndex, Parallelism: a.parallelism, Timeout: a.cluster.Timeout,
+		Source: auditSource{cluster, a}, EndIndex: endIndex, FirstRetainedIndex: firstRetainedIndex, Parallelism: a.parallelism, Timeout: a.cluster.Timeout,
 		Observe: func(progress *audit.Progress) error {
 			if bar.ShowCount(progress.NextIndex-resumedIndex, total); time.Since(savedAt) < auditSaveInterval {
 				return nil
@@ -171,9 +174,12 @@ func (a *auditCommand) printProgress(progress *audit.Progress) error {
 	}
 	count := progress.NextIndex - progress.FirstIndex
 	a.PrintText("%d of %d entries from index %d verified in full, with %d signed ballots and %s of evidence",
-		count-uint64(len(progress.Failures)+len(progress.Redacted)), count, progress.FirstIndex, progress.BallotCount, humanize.Bytes(progress.EvidenceBytes))
+		count-progress.ExpiredCount-uint64(len(progress.Failures)+len(progress.Redacted)), count, progress.FirstIndex, progress.BallotCount, humanize.Bytes(progress.EvidenceBytes))
 	for _, outcome := range slices.Sorted(maps.Keys(progress.Outcomes)) {
 		a.PrintText("  %s: %d", console.EscapeText(outcome), progress.Outcomes[outcome])
+	}
+	if progress.ExpiredCount > 0 {
+		a.PrintText("%d entries are not verified: retention deleted them before the audit reached them", progress.ExpiredCount)
 	}
 	for _, index := range progress.Redacted {
 		a.PrintText("entry %d is redacted: its receipt and the redaction verify, but its justifications cannot be checked", index)

@@ -30,7 +30,7 @@ type Source interface {
 type Progress struct {
 	LogID      string `json:"log_id"`
 	FirstIndex uint64 `json:"first_index"`
-	// NextIndex is the first entry that is neither verified nor in Failures.
+	// NextIndex is the first entry that is neither verified, expired nor in Failures.
 	NextIndex uint64 `json:"next_index"`
 	// LastEntryDigest is the SHA-256 of the entry before NextIndex. The states of earlier releases have none.
 	LastEntryDigest string `json:"last_entry_digest,omitempty"`
@@ -44,6 +44,8 @@ type Progress struct {
 	Redacted []uint64 `json:"redacted,omitempty"`
 	// Unlisted maps those among them that their redaction does not list to the index of that redaction.
 	Unlisted map[uint64]uint64 `json:"unlisted,omitempty"`
+	// ExpiredCount is the number of entries that retention deleted before a sweep reached them.
+	ExpiredCount uint64 `json:"expired,omitempty"`
 }
 
 // Failure is an entry for which no validator gave a valid full certificate.
@@ -57,6 +59,8 @@ type Sweep struct {
 	Source Source
 	// EndIndex is exclusive. The sweep also ends with the log.
 	EndIndex uint64
+	// FirstRetainedIndex is the index below which retention has deleted all entries. The sweep requests none of those.
+	FirstRetainedIndex uint64
 	// Parallelism bounds the certificates in flight, and Timeout the wait for each, and for each page of the log.
 	Parallelism int
 	Timeout     time.Duration
@@ -81,6 +85,10 @@ func (s Sweep) Run(ctx context.Context, progress *Progress) error {
 	if err := s.checkContinuation(ctx, progress); err != nil {
 		return err
 	}
+	if expiredEndIndex := min(s.FirstRetainedIndex, s.EndIndex); progress.NextIndex < expiredEndIndex {
+		progress.ExpiredCount += expiredEndIndex - progress.NextIndex
+		progress.NextIndex, progress.LastEntryDigest = expiredEndIndex, ""
+	}
 	var inFlight []*check
 	finishChecks := func(remainingCount int) error {
 		for ; len(inFlight) > remainingCount; inFlight = inFlight[1:] {
@@ -95,6 +103,9 @@ func (s Sweep) Run(ctx context.Context, progress *Progress) error {
 		return nil
 	}
 	for _, failure := range slices.Clone(progress.Failures) {
+		if failure.Index < s.FirstRetainedIndex {
+			continue // The failure keeps its original cause.
+		}
 		inFlight = append(inFlight, s.startCheck(ctx, failure.Index, nil))
 		if err := finishChecks(s.Parallelism - 1); err != nil {
 			return err
@@ -129,9 +140,9 @@ func hashEntry(decision *verify.Decision) string {
 	return fmt.Sprintf("%x", sha256.Sum256(signing.Marshal(decision.Entry)))
 }
 
-// checkContinuation fails unless the log still has the last entry that progress covers.
+// checkContinuation fails unless the log still has the last entry that progress covers, or retention has deleted it.
 func (s Sweep) checkContinuation(ctx context.Context, progress *Progress) error {
-	if progress.NextIndex <= progress.FirstIndex {
+	if progress.NextIndex <= max(progress.FirstIndex, s.FirstRetainedIndex) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, s.Timeout)

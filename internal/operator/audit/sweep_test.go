@@ -15,15 +15,15 @@ import (
 
 // mockSource is a log of committed entries.
 type mockSource struct {
-	size   uint64
-	timeMs int64
+	size, firstRetainedIndex uint64
+	timeMs                   int64
 	// lostIndexes have no full certificate, and forkedIndexes one of another entry.
 	lostIndexes, forkedIndexes []uint64
 	isSilent                   bool
 }
 
 func (m mockSource) GetByIndex(_ context.Context, index uint64) (*verify.Decision, error) {
-	if index >= m.size {
+	if index >= m.size || index < m.firstRetainedIndex {
 		return nil, errors.New("no such entry")
 	}
 	return &verify.Decision{Index: index, Outcome: pb.Outcome_OUTCOME_COMMITTED, Entry: &pb.Entry{Index: index, LedgerTimeMs: m.timeMs}}, nil
@@ -54,7 +54,10 @@ func (m mockSource) GetFullCertificate(ctx context.Context, listed *verify.Decis
 }
 
 func newSweep(source mockSource) Sweep {
-	return Sweep{Source: source, EndIndex: 1000, Parallelism: 4, Timeout: time.Minute, Observe: func(*Progress) error { return nil }}
+	return Sweep{
+		Source: source, EndIndex: 1000, FirstRetainedIndex: source.firstRetainedIndex,
+		Parallelism: 4, Timeout: time.Minute, Observe: func(*Progress) error { return nil },
+	}
 }
 
 func listFailedIndexes(progress *Progress) (indexes []uint64) {
@@ -99,5 +102,32 @@ func TestSweepDoesNotResumeOnAShorterOrDifferentLog(t *testing.T) {
 		if err := newSweep(source).Run(t.Context(), progress); err == nil || progress.NextIndex != 10 {
 			t.Errorf("%+v: error is %v at index %d, expected an error at index 10", source, err, progress.NextIndex)
 		}
+	}
+}
+
+func TestSweepResumesAfterRetentionDeletedItsLastEntry(t *testing.T) {
+	for _, firstRetainedIndex := range []uint64{10, 15, 30} {
+		progress := &Progress{}
+		if err := newSweep(mockSource{size: 10, forkedIndexes: []uint64{7}}).Run(t.Context(), progress); err != nil {
+			t.Fatal(err)
+		}
+		expectedFailures := slices.Clone(progress.Failures)
+		for range 2 {
+			err := newSweep(mockSource{size: 30, firstRetainedIndex: firstRetainedIndex}).Run(t.Context(), progress)
+			if expiredCount := firstRetainedIndex - 10; err != nil || progress.NextIndex != 30 || progress.ExpiredCount != expiredCount ||
+				progress.Outcomes["committed"] != 29-expiredCount || !slices.Equal(progress.Failures, expectedFailures) {
+				t.Errorf("run gave %+v and error %v, expected 30 entries, %d expired ones and the failures %v", progress, err, expiredCount, expectedFailures)
+			}
+		}
+	}
+}
+
+func TestSweepComparesItsLastEntryIfThatIsTheFirstRetained(t *testing.T) {
+	progress := &Progress{}
+	if err := newSweep(mockSource{size: 10}).Run(t.Context(), progress); err != nil {
+		t.Fatal(err)
+	}
+	if err := newSweep(mockSource{size: 20, firstRetainedIndex: 9, timeMs: 1}).Run(t.Context(), progress); err == nil {
+		t.Error("error is nil, expected one for the different entry at index 9")
 	}
 }
