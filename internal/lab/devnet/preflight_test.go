@@ -108,3 +108,14 @@ func TestPreflightFailsForTheDataDirectoryOfAnotherValidator(t *testing.T) {
 	config.DataDirectory = require.Value(node.ReadConfig(cluster.deployment.GetNodeConfigPath(1))).DataDirectory
 	requirePreflightResult(ctx, t, config, "data fail data_directory "+config.DataDirectory+": directory belongs to validator 1")
 }
+
+func TestPreflightWarnsOfDataWithoutItsWatermark(t *testing.T) {
+	ctx, cluster := startRejoinTest(t)
+	require.NoError(t, cluster.Kill(0))
+	config := require.Value(node.ReadConfig(cluster.deployment.GetNodeConfigPath(0)))
+	requirePreflightResult(ctx, t, config, "watermark pass")
+	peerConfig := require.Value(node.ReadConfig(cluster.deployment.GetNodeConfigPath(1)))
+	for _, config.WatermarkDirectory = range []string{t.TempDir(), peerConfig.GetWatermarkDirectory()} {
+		requirePreflightResult(ctx, t, config, "watermark "+preflight.StatusWarning+" data_directory has data, but")
+	}
+}

@@ -16,6 +16,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/durable"
 	"github.com/pilgrim-cloud/declog/internal/server/node"
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
+	"github.com/pilgrim-cloud/declog/internal/store/archive"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 )
 
@@ -34,7 +35,7 @@ func checkDisk(config node.Config, self *node.Identity) []Result {
 	}
 	return []Result{
 		checkDataIdentity(config.DataDirectory, self),
-		checkWatermarkDirectory(config, self.Self >= 0 && self.Log.GetEpoch() == genesis.Epoch),
+		checkWatermarkDirectory(config, self),
 		checkSpace(config.DataDirectory, cmp.Or(config.Archive.HotWindowBytes, storage.DefaultHotBytes)),
 		checkSync(config.DataDirectory, time.Duration(self.Log.Parameters.GetLeaderTimeoutMs())*time.Millisecond/syncsPerLeaderTimeout),
 	}
@@ -54,7 +55,7 @@ func checkDataIdentity(directory string, self *node.Identity) Result {
 	return newResult(name, StatusPass, "%s is empty or belongs to this validator", directory)
 }
 
-func checkWatermarkDirectory(config node.Config, isFounder bool) Result {
+func checkWatermarkDirectory(config node.Config, self *node.Identity) Result {
 	const name = "watermark"
 	directory := config.GetWatermarkDirectory()
 	if relative, err := filepath.Rel(config.DataDirectory, directory); err == nil && filepath.IsLocal(relative) {
@@ -64,6 +65,7 @@ func checkWatermarkDirectory(config node.Config, isFounder bool) Result {
 	if err := cmp.Or(durable.CreateDirectory(directory, 0o700), durable.WriteFile(probePath, nil, 0o600), os.Remove(probePath)); err != nil {
 		return newResult(name, StatusFail, "watermark_directory: %v", err)
 	}
+	isFounder := self.Self >= 0 && self.Log.GetEpoch() == genesis.Epoch
 	if err := config.CheckFirstStartMarkers(); err != nil && isFounder {
 		return newResult(name, StatusFail, "%v", err)
 	} else if err != nil {
@@ -77,7 +79,15 @@ func checkWatermarkDirectory(config node.Config, isFounder bool) Result {
 	if len(markers) > 0 && hasData {
 		return newResult(name, StatusWarning, "the validator has started before; delete %q unless you declare another first start", markers)
 	}
+	if hasData && self.Self >= 0 && lacksWatermark(directory, self) {
+		return newResult(name, StatusWarning, "data_directory has data, but %s has no watermark of this validator, so it waits until its peers vouch for the history, "+
+			"unless an earlier release wrote none; move the watermark directory with the data, or see \"The first start\" in docs/operations/backup.md", directory)
+	}
 	return newResult(name, StatusPass, "%s is writable", directory)
+}
+
+func lacksWatermark(directory string, self *node.Identity) bool {
+	return archive.LacksOwnWatermark(storage.NewObjectDirectory(vfs.Default, directory), self.Log.ID, self.Log.ListPeers()[self.Self])
 }
 
 // checkSpace counts the data that is already in directory toward the hot window.

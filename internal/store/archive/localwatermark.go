@@ -19,10 +19,14 @@ func FormatLocalWatermarkKey(logID signing.Digest, owner *pb.Validator) string {
 	return path.Join(formatLogKey(logID)+formatOwnerSuffix(owner), watermarkName)
 }
 
+func formatMigrationMarkerKey(logID signing.Digest, owner *pb.Validator) string {
+	return formatWatermarkKey(logID) + ".migrated" + formatOwnerSuffix(owner)
+}
+
 // MigrateWatermark copies the record of a release before protocol version 3, which named no owner, and leaves it for other validators.
 // It does so only once for owner, because that record does not cover later signatures.
 func MigrateWatermark(bucket Bucket, logID signing.Digest, owner *pb.Validator, isReinstalled bool) error {
-	key, markerKey := FormatLocalWatermarkKey(logID, owner), formatWatermarkKey(logID)+".migrated"+formatOwnerSuffix(owner)
+	key, markerKey := FormatLocalWatermarkKey(logID, owner), formatMigrationMarkerKey(logID, owner)
 	if _, err := bucket.Get(markerKey); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -95,6 +99,15 @@ func CheckWatermarkIsWritable(bucket Bucket, logID signing.Digest, owner *pb.Val
 		return err
 	}
 	return bucket.Put(key, record)
+}
+
+// LacksOwnWatermark reports whether bucket has neither a record of owner nor one that MigrateWatermark has yet to consider.
+func LacksOwnWatermark(bucket Bucket, logID signing.Digest, owner *pb.Validator) bool {
+	isAbsent := func(key string) bool {
+		_, err := bucket.Get(key)
+		return errors.Is(err, fs.ErrNotExist)
+	}
+	return isAbsent(FormatLocalWatermarkKey(logID, owner)) && (isAbsent(formatWatermarkKey(logID)) || !isAbsent(formatMigrationMarkerKey(logID, owner)))
 }
 
 // LacksWatermark reports whether bucket is known to have no record of the log, of any owner.
