@@ -87,6 +87,7 @@ func selectAnchor(verifier *verify.Verifier, stores []*offlineStore, sets []anch
 				continue
 			}
 			if err = o.verifyAnchor(verifier); err == nil {
+				o.dropDeletedSegments()
 				return o, nil
 			}
 		}

@@ -1,0 +1,103 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
+	"github.com/pilgrim-cloud/declog/internal/store/archive"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+const offlineRetention = 30 * time.Second
+
+// copyVersion2Stores copies the object stores without the anchors that version 2 did not write, and without the objects in lostNames.
+func (s *simulation) copyVersion2Stores(lostNames map[string]bool) (buckets []archive.Bucket) {
+	for _, n := range s.nodes {
+		bucket := copyObjectStore(n)
+		for _, name := range listFiles(n.bucket.files, bucketDirectory) {
+			if lostNames[name] || strings.Contains(name, "anchor-sealed") {
+				requireNoError(bucket.Delete(strings.TrimPrefix(name, bucketDirectory)))
+			}
+		}
+		buckets = append(buckets, bucket)
+	}
+	return buckets
+}
+
+// runUntilPruned returns as soon as no object store has any of names.
+func (s *simulation) runUntilPruned(names map[string]bool) {
+	s.runUntil(5*time.Minute, time.Millisecond, func() error {
+		for name := range s.collectShardNames() {
+			if names[name] {
+				return fmt.Errorf("object %s is not deleted", name)
+			}
+		}
+		return nil
+	})
+}
+
+func (s *simulation) collectShardNames() map[string]bool {
+	names := map[string]bool{}
+	for _, n := range s.nodes {
+		for _, name := range n.listSegmentObjects() {
+			if strings.Contains(name, "-shard-") {
+				names[name] = true
+			}
+		}
+	}
+	return names
+}
+
+func TestRecoveryOfVersion2SkipsTheSegmentsThatTheLastSealDeleted(t *testing.T) {
+	runWithoutHeal(t, func(s *simulation) {
+		const retention = 2 * time.Minute // Half of its margin must exceed the duration of a seal.
+		s.startCluster(committee{validatorCount: 4, retention: retention})
+		s.sealEntries(1)
+		expiringNames := s.collectShardNames()
+		s.runFor(retention - 5*time.Second)
+		s.startSteadyLoad(archiveLoadInterval)
+		s.runUntilPruned(expiringNames)
+		report := s.checkRecovery(t, s.copyVersion2Stores(nil), 1)
+		if expectedIndex, _ := s.openArchive(listBuckets(s.nodes)).Archive.GetIndexRange(); report.FirstIndex != expectedIndex {
+			s.failf("the recovery begins at index %d, expected %d", report.FirstIndex, expectedIndex)
+		}
+	})
+}
+
+func TestRecoveryOfVersion2ReportsTheLossOfRetainedSegments(t *testing.T) {
+	runWithoutHeal(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 4, retention: offlineRetention})
+		s.sealEntries(1)
+		lostNames := s.collectShardNames()
+		checkLoss := func(description string) {
+			s.sealEntries(10)
+			if firstIndex, _ := s.openArchive(s.copyVersion2Stores(lostNames)).Archive.GetIndexRange(); firstIndex != 0 {
+				s.failf("%s: the recovery begins at index %d, expected 0", description, firstIndex)
+			}
+		}
+		checkLoss("within the retention period")
+		s.applyOperation(&pb.Operation{Body: &pb.Operation_PlaceHold{PlaceHold: &pb.LegalHold{Name: "case-1"}}})
+		s.runFor(offlineRetention + 5*time.Second)
+		checkLoss("under a legal hold")
+	})
+}
+
+func TestRecoveryOfVersion2SkipsDeletedSegmentsBelowALegalHold(t *testing.T) {
+	var violation error
+	runWithoutHeal(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 4, retention: offlineRetention})
+		s.sealEntries(1)
+		expiringNames := s.collectShardNames()
+		s.startSteadyLoad(archiveLoadInterval)
+		s.runFor(offlineRetention / 2)
+		s.applyOperation(&pb.Operation{Body: &pb.Operation_PlaceHold{PlaceHold: &pb.LegalHold{Name: "case-1", FirstIndex: uint64(len(s.checker.entries) - 1)}}})
+		s.runUntilPruned(expiringNames)
+		if report := s.recoverArchive(t, s.copyVersion2Stores(nil), t.TempDir()); len(report.Failures) > 0 {
+			violation = fmt.Errorf("%d entries are reported as lost, expected 0", len(report.Failures))
+		}
+	})
+	knownbug.ExpectFailure(t, "OE2", violation)
+}
