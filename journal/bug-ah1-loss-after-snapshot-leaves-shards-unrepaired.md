@@ -10,4 +10,4 @@ Deriving shards at every start would need no record, but a liar could then delay
 
 **Test.** `TestShardsOfAnAbsentAuthorAreRepairedIfTheSnapshotPrecedesTheFirstSeal`, `TestShardsOfAnAbsentAuthorAreRepairedAfterARollbackToTheSnapshot` and `pageprobe_test.go`.
 
-**Cost.** A new file, `rationales/latest-page`, with one sync per page, and a read of 64 bytes per page and per probe. If an upload replaces a shard but is not recorded, a needless check of all objects can follow. With a snapshot without a segment and an absent author, `history_complete` waits 2 s and for the repair.
+**Cost.** A new file, `rationales/latest-page`, with one sync per page, and a read of 64 bytes per page and per probe. With a snapshot without a segment and an absent author, `history_complete` waits 2 s and for the repair.

@@ -4,8 +4,8 @@ Found by a model that tested the operator's tools. Every read failed with "valid
 
 **Cause.** A read-only node stored and entered each later epoch that it learned of, although nobody had that epoch's snapshot.
 
-**Fix.** It takes later epochs only from the API of one of their validators, identified by its TLS key, and ignores deliveries to its peer port. So an older backup still follows a newer one.
+**Fix.** It ignores the epochs of a source whose TLS key is a departed validator's. So an older backup still follows a newer one.
 
 **Test.** `TestReadOnlyNodeTakesNoEpochFromADepartedValidator`.
 
-**Cost.** A read-only node that knows no current API address needs `seeds` to follow.
+**Cost.** None.

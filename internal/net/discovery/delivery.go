@@ -76,13 +76,13 @@ func DeliverEpochs(ctx context.Context, key signing.PrivateKey, address string, 
 // Receiver is the other side of DeliverEpochs. It implements transport.ProtocolServer.
 type Receiver struct {
 	known     *genesis.Log
-	onReceive func(*genesis.Log)
+	onReceive func(*genesis.Log, bool)
 	tlsConfig *tls.Config
 	slots     chan struct{}
 }
 
 // NewReceiver returns a Receiver that passes the start of the latest verified epoch of each delivery to onReceive.
-func NewReceiver(key signing.PrivateKey, known *genesis.Log, onReceive func(*genesis.Log)) (*Receiver, error) {
+func NewReceiver(key signing.PrivateKey, known *genesis.Log, onReceive func(latest *genesis.Log, hasSenderDeparted bool)) (*Receiver, error) {
 	config, err := identity.NewServerConfig(key, acceptAnyKey)
 	if err != nil {
 		return nil, err
@@ -117,7 +117,8 @@ func (r *Receiver) ServeConnection(ctx context.Context, conn net.Conn) error {
 	}
 	latest, err := r.known.OpenEpochs(chain.GetProofs()...)
 	if err == nil {
-		r.onReceive(latest)
+		tlsConn, isTLS := conn.(*tls.Conn)
+		r.onReceive(latest, isTLS && hasDeparted(latest, identity.GetPeerKey(new(tlsConn.ConnectionState()))))
 	}
 	return err
 }

@@ -3,7 +3,6 @@ package discovery
 
 import (
 	"context"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -28,17 +27,24 @@ func FetchEpochs(ctx context.Context, key signing.PrivateKey, address string, kn
 	return fetchEpochs(ctx, key, address, known, acceptAnyKey)
 }
 
-// FetchEpochsFromMember is FetchEpochs, but returns known unless the server's key is a validator's in the latest epoch.
+// FetchEpochsFromMember is FetchEpochs, but returns known if the server has departed by the latest epoch.
 func FetchEpochsFromMember(ctx context.Context, key signing.PrivateKey, address string, known *genesis.Log) (*genesis.Log, error) {
 	var serverKey atomic.Value
 	latest, err := fetchEpochs(ctx, key, address, known, func(publicKey []byte) error {
-		serverKey.Store(string(publicKey))
+		serverKey.Store(publicKey)
 		return nil
 	})
-	if !slices.ContainsFunc(latest.Validators, func(validator *pb.Validator) bool { return serverKey.Load() == string(validator.GetPublicKey()) }) {
+	if publicKey, _ := serverKey.Load().([]byte); hasDeparted(latest, publicKey) {
 		return known, err
 	}
 	return latest, err
+}
+
+// hasDeparted is false for an unknown key, which a member may have rotated to after the epoch of log.
+func hasDeparted(log *genesis.Log, publicKey []byte) bool {
+	validator := log.FindFormerOrCurrentValidator(publicKey)
+	_, isMember := log.FindValidatorByName(validator.GetName())
+	return validator != nil && !isMember
 }
 
 func fetchEpochs(ctx context.Context, key signing.PrivateKey, address string, known *genesis.Log, checkServerKey func([]byte) error) (*genesis.Log, error) {

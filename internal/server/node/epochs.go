@@ -127,9 +127,9 @@ func (n *node) handleEpochProof(proof *pb.EpochProof) {
 	}
 }
 
-// handleEpochDelivery does nothing on a read-only node, because the sender may be a departed validator.
-func (n *node) handleEpochDelivery(next *genesis.Log) {
-	if !n.config.IsReadOnly {
+// handleEpochDelivery applies the rule of fetchEpochs.
+func (n *node) handleEpochDelivery(next *genesis.Log, hasSenderDeparted bool) {
+	if !n.config.IsReadOnly || !hasSenderDeparted {
 		n.offerEpoch(next)
 	}
 }

@@ -2,14 +2,21 @@ package node
 
 import (
 	"context"
+	"fmt"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"path/filepath"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/net/identity"
 	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/signing/signingtest"
@@ -31,15 +38,32 @@ func TestReadOnlyNodeTakesNoEpochFromADepartedValidator(t *testing.T) {
 	first := genesistest.New(4, signingtest.Verifier{})
 	second, _ := first.ReplaceValidator(3, 4, 10)
 	memberAddress, departedAddress := startEpochServer(t, first.ValidatorKeys[1], second.Log), startEpochServer(t, first.ValidatorKeys[3], second.Log)
+	rotatedAddress := startEpochServer(t, genesistest.DeriveKey("rotated"), second.Log)
 	for _, isReadOnly := range []bool{false, true} {
 		n := &node{config: Config{IsReadOnly: isReadOnly}, key: first.ValidatorKeys[0], log: first.Log, nextEpochs: make(chan *genesis.Log, 1)}
-		for address, isExpected := range map[string]bool{memberAddress: true, departedAddress: !isReadOnly} {
+		for address, isExpected := range map[string]bool{memberAddress: true, rotatedAddress: true, departedAddress: !isReadOnly} {
 			if epoch := require.Value(n.fetchEpochs(context.Background(), address)).GetEpoch(); (epoch > genesis.Epoch) != isExpected {
-				t.Errorf("with IsReadOnly = %t, fetchEpochs returned epoch %d; the server is a member: %t", isReadOnly, epoch, address == memberAddress)
+				t.Errorf("with IsReadOnly = %t, fetchEpochs returned epoch %d; the server is a member: %t", isReadOnly, epoch, address != departedAddress)
 			}
 		}
-		if n.handleEpochDelivery(second.Log); (len(n.nextEpochs) == 0) != isReadOnly {
+		if n.handleEpochDelivery(second.Log, true); (len(n.nextEpochs) == 0) != isReadOnly {
 			t.Errorf("with IsReadOnly = %t, a delivery offered %d epochs", isReadOnly, len(n.nextEpochs))
 		}
+		if n.handleEpochDelivery(second.Log, false); len(n.nextEpochs) == 0 {
+			t.Errorf("with IsReadOnly = %t, a member's delivery offered no epoch", isReadOnly)
+		}
 	}
+}
+
+func TestReadOnlyNodeIgnoresAStoredEpochWithoutItsState(t *testing.T) {
+	first := genesistest.New(4, signing.Ed25519Verifier{})
+	second, _ := first.ReplaceValidator(3, 4, 10)
+	config := Config{Genesis: filepath.Join(t.TempDir(), "genesis.json"), DataDirectory: t.TempDir(), IsReadOnly: true}
+	require.NoError(t, genesis.WriteFile(config.Genesis, first.Log.Genesis))
+	require.NoError(t, storage.WriteEpochs(vfs.Default, config.DataDirectory, second.Log.ListEpochProofs()))
+	var violation error
+	if epoch := require.Value(loadEpochs(config, vfs.Default, slog.New(slog.DiscardHandler))).GetEpoch(); epoch != genesis.Epoch {
+		violation = fmt.Errorf("the node starts in epoch %d, of which it has no snapshot", epoch)
+	}
+	knownbug.ExpectFailure(t, "AJ2", violation)
 }

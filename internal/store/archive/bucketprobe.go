@@ -87,8 +87,21 @@ func (r *reconciler) probeLaterSegments(numbers numberRange) {
 	r.inspectObject(numbers.first, r.checkTrailer, func(_ *pb.Segment, err error) {
 		if err != nil {
 			r.addUnverified(numbers)
+			r.isSweepDescending = true
 		}
 		r.resumeAfter(0)
+	})
+}
+
+// verifyLastSegment shortens unverified from its end, because eviction waits for the segments in the hot windows.
+func (r *reconciler) verifyLastSegment() {
+	started := r.unverified
+	r.inspectObject(started.end-1, r.checkTrailer, func(_ *pb.Segment, err error) {
+		if err == nil && r.unverified == started {
+			r.unverified.end--
+		}
+		r.isSweepDescending = err == nil && !r.unverified.isEmpty()
+		r.resumeAfter(checkPause)
 	})
 }
 

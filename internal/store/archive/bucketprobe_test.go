@@ -136,3 +136,17 @@ func TestUnreadableObjectsWithTheRecordsOfEarlierSegmentsAreReportedAfterARestar
 		t.Errorf("the status is {%v}, expected an error and more than %d missing segments", status, root.GetNumber())
 	}
 }
+
+func TestReadableObjectsAfterAnUnreadablePrefixAreVerifiedFirst(t *testing.T) {
+	t.Parallel()
+	const unreadableCount = 3
+	v := newDispersedCluster(t, 4)
+	service := v.services[0]
+	for _, segment := range service.env.getCatalog()[:unreadableCount] {
+		service.env.Bucket = unreadableObjectBucket{service.env.Bucket, service.env.formatOwnKey(segment)}
+	}
+	service.reconciler.scrubAt, service.reconciler.probeAt = time.Hour, 0
+	if v.advanceFor(2 * time.Second); service.GetStatus().GetMissingSegments() != unreadableCount {
+		t.Errorf("the status is {%v}, expected %d missing segments", service.GetStatus(), unreadableCount)
+	}
+}

@@ -56,3 +56,16 @@ func TestCrashBeforeTheRecordOfAnExtendedPageIsNoLoss(t *testing.T) {
 		t.Error("hasLostBucket is true for an intact object store")
 	}
 }
+
+func TestReplacementOfTheLatestPageAfterAFailedReadIsNoLoss(t *testing.T) {
+	t.Parallel()
+	v := newDispersedCluster(t, 4)
+	env := v.services[1].env
+	key := env.formatPageKey(0, 0)
+	require.NoError(t, env.uploadPage(0, key, []byte("original")))
+	env.Bucket = &readBackFailingBucket{Bucket: env.Bucket, key: key}
+	require.NoError(t, env.uploadPage(0, key, []byte("redacted")))
+	if v.advanceFor(2 * maxProbeInterval); v.services[1].hasLostBucket {
+		t.Error("hasLostBucket is true for an intact object store")
+	}
+}

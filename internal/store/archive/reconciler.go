@@ -60,6 +60,8 @@ type reconciler struct {
 	// so that one segment that cannot be restored does not hold up the others.
 	unverified, deferred numberRange
 	retryAt              time.Duration
+	// isSweepDescending is set from probeLaterSegments until verifyLastSegment fails.
+	isSweepDescending bool
 	// swept contains the objects that a sweep has verified or rebuilt, and that await probeSweptSegment.
 	swept numberRange
 	// corrupt holds the objects that the scrub has found corrupt, in the order of their next check at recheckAt.
@@ -139,6 +141,8 @@ func (r *reconciler) reconcileObjects() {
 		r.pruneDirectory(firstNumber)
 	case (!stored.isEmpty() || r.awaitsProbe()) && now >= r.probeAt:
 		r.probeBucket(stored)
+	case r.isSweepDescending:
+		r.verifyLastSegment()
 	case !r.unverified.isEmpty():
 		r.sweepSegment(r.unverified.first)
 	case !r.swept.isEmpty():
