@@ -201,9 +201,12 @@ func TestStatusStopsReportingARecoveredLineage(t *testing.T) {
 		isReported = isBlocking()
 		c.runCommand(0, "bench --rate 10 --duration 2s --workload small")
 	}
+	c.runCommand(console.ExitEscalated, "submit examples/commit.json --idempotency-key during-fault")
 	c.setFaults("lineage-3", &pb.Faults{})
 	c.runCommand(0, "submit examples/commit.json")
 	for isBlocking() {
 		time.Sleep(statusInterval)
 	}
+	c.runCommand(0, "governance apply --parameter cooldown_ms=2h"+operatorKeyFlags)
+	c.waitForStatus(0, "epoch 2\n16 of 16")
 }

@@ -22,6 +22,8 @@ import (
 const (
 	probeTimeout  = 2 * time.Second
 	retryInterval = 200 * time.Millisecond
+	// minTimeoutCount is the number of probes that must time out before a peer counts as unreachable rather than busy.
+	minTimeoutCount = 5
 	// maxClockSkew is far below what admission tolerates, and above the one-second resolution of the Date header.
 	maxClockSkew = 2 * time.Second
 )
@@ -50,9 +52,11 @@ func checkPeers(ctx context.Context, self *node.Identity, timeout time.Duration)
 			continue
 		}
 		group.Go(func() {
-			for {
+			for probeCount := 1; ; probeCount++ {
 				probes[index] = probePeer(ctx, self, index)
-				if err := probes[index].err; err == nil || errors.Is(err, errOtherLog) || time.Now().After(deadline) || !clock.Sleep(ctx, retryInterval) {
+				err := probes[index].err
+				mayBeBusy := errors.Is(err, context.DeadlineExceeded) && probeCount < minTimeoutCount
+				if err == nil || errors.Is(err, errOtherLog) || time.Now().After(deadline) && !mayBeBusy || !clock.Sleep(ctx, retryInterval) {
 					return
 				}
 			}

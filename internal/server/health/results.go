@@ -25,9 +25,6 @@ const (
 	resultLifetime = 15 * time.Minute
 )
 
-// minRecoveryDuration keeps a lineage blocking between the commits of a busy log, while it makes some proposals escalate.
-const minRecoveryDuration = time.Minute
-
 type failureCounter struct {
 	totalCount, undecidedCount int
 	firstAt, lastAt            time.Time
@@ -43,22 +40,12 @@ func (c *failureCounter) recordFailure(now time.Time, result string) {
 
 func (c *failureCounter) isRecent(now time.Time) bool { return now.Sub(c.lastAt) < resultLifetime }
 
-// escalationRecord has the time of an escalation, and the commitCount at that time.
-type escalationRecord struct {
-	recordedAt  time.Time
-	commitCount uint64
-}
-
 // ResultTracker detects from results alone that a domain does not commit, so it covers causes that Assess does not know.
 // The zero value is ready, and it is safe for concurrent use.
 type ResultTracker struct {
 	mutex      sync.Mutex
 	domains    map[string]failureCounter
 	unadmitted failureCounter
-	// commitCount counts the commits since the start of the process.
-	commitCount uint64
-	// lastEscalations is indexed by the lineages that escalations name.
-	lastEscalations map[string]escalationRecord
 }
 
 // RecordDecision takes the decisions in log order. It ignores nil.
@@ -74,16 +61,10 @@ func (t *ResultTracker) RecordDecision(now time.Time, decision *pb.Decision) {
 	if decision.GetOutcome() == pb.Outcome_OUTCOME_COMMITTED {
 		delete(t.domains, domain)
 		t.unadmitted = failureCounter{}
-		t.commitCount++
 		return
 	}
 	if t.domains == nil {
-		t.domains, t.lastEscalations = map[string]failureCounter{}, map[string]escalationRecord{}
-	}
-	if decision.GetOutcome() == pb.Outcome_OUTCOME_ESCALATED {
-		for _, lineage := range decision.GetLineages() {
-			t.lastEscalations[lineage] = escalationRecord{now, t.commitCount}
-		}
+		t.domains = map[string]failureCounter{}
 	}
 	counter := t.domains[domain]
 	counter.recordFailure(now, cmp.Or(audit.FormatEnum(reason), audit.FormatEnum(decision.GetOutcome())))
@@ -113,13 +94,4 @@ func (t *ResultTracker) ListFailingDomains(now time.Time) (failing []*pb.Failing
 		}
 	}
 	return failing
-}
-
-// HasRecovered reports that a commit and minRecoveryDuration have followed the last escalation that names lineage.
-// The ledger's score of a blocking lineage falls only with commits, so on a quiet log it outlasts its cause.
-func (t *ResultTracker) HasRecovered(now time.Time, lineage string) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	last := t.lastEscalations[lineage]
-	return t.commitCount > last.commitCount && now.Sub(last.recordedAt) >= minRecoveryDuration
 }

@@ -56,6 +56,7 @@ func (n *node) observeEntries(entries []ledger.Entry) {
 	now := time.Now()
 	for _, entry := range entries {
 		n.results.RecordDecision(now, entry.Entry.GetDecision())
+		n.recoveries.RecordDecision(now, entry.Entry.GetDecision())
 		n.escalations.AppendEntry(entry.Entry)
 	}
 	if n.observers.ObserveEntries != nil {

@@ -44,8 +44,9 @@ type node struct {
 	config     Config
 	fileSystem vfs.FS
 	logger     *slog.Logger
-	// probeBaseline outlasts the epoch.
+	// probeBaseline and recoveries outlast the epoch.
 	probeBaseline *probe.Baseline
+	recoveries    *health.RecoveryTracker
 	// log is the start of the epoch.
 	log *genesis.Log
 	// record is the result of selectKey.
@@ -97,11 +98,12 @@ func Run(ctx context.Context, config Config, fileSystem vfs.FS, logger *slog.Log
 	probeBaseline, waitForBaselineWrites := loadProbeBaseline(config, fileSystem, logger)
 	defer waitForBaselineWrites()
 	var earlierSessions sessionHistory
+	recoveries := health.NewRecoveryTracker()
 	for err == nil && ctx.Err() == nil {
 		var n *node
 		if n, err = newNode(config, log, fileSystem, monitor, logger); err == nil {
 			n.watermarkMemory, n.watermarkQueue, n.probeBaseline = watermarkMemory, watermarkQueue, probeBaseline
-			n.abandonedArchiveWrites, n.earlierSessions = abandonedArchiveWrites, earlierSessions
+			n.abandonedArchiveWrites, n.earlierSessions, n.recoveries = abandonedArchiveWrites, earlierSessions, recoveries
 			// SetSource shares n with the monitor's goroutines, so it follows all assignments.
 			if monitor != nil {
 				monitor.SetSource(n.takeSample)
@@ -220,7 +222,8 @@ func newNode(config Config, log *genesis.Log, fileSystem vfs.FS, monitor *monito
 	server := api.Config{
 		Log: log, LatestLog: latestLog, Name: record.GetName(), Key: n.key, Logger: n.logger, MemoryBytes: n.memoryBudgetBytes,
 		GetBackend: n.backend.Load, CheckStorage: n.checkWatermarkDisk, GetUsage: n.getUsage, JudgeShadow: n.judgeShadow,
-		ObserveRequest: n.observeRequest, ListFailingDomains: n.results.ListFailingDomains, HasRecovered: n.results.HasRecovered, Escalations: n.escalations,
+		ObserveRequest: n.observeRequest, ListFailingDomains: n.results.ListFailingDomains, Escalations: n.escalations,
+		HasRecovered: func(now time.Time, lineage string) bool { return n.recoveries.HasRecovered(now, lineage) },
 	}
 	if err := n.startSimulation(record, &server); err != nil {
 		return nil, err

@@ -8,8 +8,10 @@ import (
 )
 
 func TestLineageRecoversAfterACommitAndAMinuteWithoutItsEscalations(t *testing.T) {
-	tracker, now := &ResultTracker{}, time.Unix(1_800_000_000, 0)
-	commit := &pb.Decision{Domain: "access", Outcome: pb.Outcome_OUTCOME_COMMITTED}
+	tracker, now := NewRecoveryTracker(), time.Unix(1_800_000_000, 0)
+	commit := &pb.Decision{Domain: "firewall", Outcome: pb.Outcome_OUTCOME_COMMITTED}
+	otherCommit := &pb.Decision{Domain: "access", Outcome: pb.Outcome_OUTCOME_COMMITTED}
+	waivedCommit := &pb.Decision{Domain: "firewall", Outcome: pb.Outcome_OUTCOME_COMMITTED, WaivedLineage: "lineage-3"}
 	escalation := &pb.Decision{
 		Domain: "firewall", Outcome: pb.Outcome_OUTCOME_ESCALATED,
 		EscalationReason: pb.EscalationReason_ESCALATION_REASON_LINEAGE_MINIMUM, Lineages: []string{"lineage-3"},
@@ -20,8 +22,11 @@ func TestLineageRecoversAfterACommitAndAMinuteWithoutItsEscalations(t *testing.T
 		isExpected bool
 	}{
 		{nil, time.Hour, false}, // A restart alone proves no recovery.
-		{commit, 0, true},
+		{waivedCommit, 0, false},
+		{otherCommit, 0, true},
 		{escalation, time.Hour, false},
+		{waivedCommit, 0, false},
+		{otherCommit, 0, false},
 		{commit, 0, true},
 		{escalation, 0, false},
 		{commit, minRecoveryDuration - time.Second, false},
