@@ -1,6 +1,9 @@
 package terraform
 
 import (
+	"fmt"
+	"sync/atomic"
+
 	"github.com/hashicorp/hcl/v2"
 	"github.com/hashicorp/hcl/v2/ext/customdecode"
 	"github.com/zclconf/go-cty/cty"
@@ -46,22 +49,30 @@ var encodeFunction = function.New(&function.Spec{
 	},
 })
 
-func newEncodedValue(value cty.Value) cty.Value { return newUnknownID("jsonencode").Mark(&value) }
+// encodedArgument is the mark of a result of newEncodedValue. Conditionals and conversions merge the marks of their operands,
+// so the result's own mark is the one whose id equals its unknown ID.
+type encodedArgument struct {
+	id    string
+	value cty.Value
+}
+
+var encodedValueCount atomic.Uint64
+
+func newEncodedValue(value cty.Value) cty.Value {
+	id := fmt.Sprintf("jsonencode %d", encodedValueCount.Add(1))
+	return newUnknownID(id).Mark(&encodedArgument{id, value})
+}
 
 func findEncodedValue(text cty.Value) (value cty.Value, isFound bool) {
-	argumentCount := 0
 	for mark := range text.Marks() {
-		if argument, isArgument := mark.(*cty.Value); isArgument {
-			value, argumentCount = *argument, argumentCount+1
+		if argument, isArgument := mark.(*encodedArgument); isArgument && argument.id == parseUnknownID(text) {
+			if text.HasMark(sensitiveValue) {
+				return argument.value.Mark(sensitiveValue), true
+			}
+			return argument.value, true
 		}
 	}
-	if argumentCount != 1 || parseUnknownID(text) != "jsonencode" {
-		return cty.NilVal, false
-	}
-	if text.HasMark(sensitiveValue) {
-		value = value.Mark(sensitiveValue)
-	}
-	return value, true
+	return cty.NilVal, false
 }
 
 var unknownFunction = newVariadicFunction(func([]cty.Value) cty.Value { return cty.DynamicVal })

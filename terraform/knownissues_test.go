@@ -94,15 +94,22 @@ func TestTransformedProviderTagIsHiddenWithJSONAlone(t *testing.T) {
 	expectLeak(t, "Y5", listChanges(t, addMembers(formatCreation("aws_example", `"name":"contract_7"`, ""), defaultTagsState))[0], "contract_7")
 }
 
-func TestSensitiveDefaultTagUnderAComputedNameIsHiddenInANestedBlock(t *testing.T) {
+func TestSensitiveDefaultTagUnderAComputedNameIsHidden(t *testing.T) {
 	const source = `provider "aws" {
 		default_tags { tags = { Owner = sensitive("contract-7") } }
 	}
 	resource "aws_example" "a" {
-		owner { name = aws_vpc.a[var.attribute].Owner }
+		%s
 	}`
-	text := formatResources(formatResource("aws_example.a", "create", "", `"owner":[{"name":"contract-7"}]`), taggedVPC)
-	expectLeak(t, "CB7", listSavedChanges(t, createSavedPlan(t, text, source))[0], "contract-7")
+	for name, c := range map[string]struct{ body, values string }{
+		"argument":     {"name = aws_vpc.a[var.attribute].Owner", `"name":"contract-7"`},
+		"nested block": {"owner { name = aws_vpc.a[var.attribute].Owner }", `"owner":[{"name":"contract-7"}]`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			text := formatResources(formatResource("aws_example.a", "create", "", c.values), taggedVPC)
+			expectLeak(t, "CB7", listSavedChanges(t, createSavedPlan(t, text, fmt.Sprintf(source, c.body)))[0], "contract-7")
+		})
+	}
 }
 
 // The JSON is the same whatever statements a call of jsonencode has beside its unknown value.

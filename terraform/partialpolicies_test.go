@@ -74,3 +74,21 @@ func TestFunctionsAreEvaluatedInJSONSyntax(t *testing.T) {
 			fmt.Sprintf(source, "aws_security_group_rule", "cidr_blocks", "${concat(["+cidr+"], aws_eip.a.ranges)}"))
 	}
 }
+
+func TestOnlyTheSelectedUnknownPolicyIsJudged(t *testing.T) {
+	const source = "locals {\nadmin = %s\nother = %s\n}\nresource \"aws_iam_role_policy\" \"a\" { policy = %s }"
+	listPolicyForms := func(statement string) []string {
+		return []string{formatPolicyTemplate(statement), "jsonencode({ Statement = [" + statement + "], Id = timestamp() })"}
+	}
+	for expression, expected := range map[string]string{
+		"true ? local.admin : local.other": "refused", "false ? local.admin : local.other": "escalated",
+		"tomap({ a = local.admin, b = local.other }).a": "refused", "tomap({ a = local.admin, b = local.other }).b": "escalated",
+		"true ? sensitive(local.admin) : local.other": "blocked", "aws_example.a.is_admin ? local.admin : local.other": "escalated",
+	} {
+		for _, admin := range listPolicyForms(adminStatement) {
+			for _, other := range listPolicyForms(denial) {
+				checkSavedOutcome(t, formatResources(unknownPolicy), fmt.Sprintf(source, admin, other, expression), expected)
+			}
+		}
+	}
+}

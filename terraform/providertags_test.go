@@ -128,7 +128,7 @@ func TestSensitiveDefaultTagInAWholeResourceIsHidden(t *testing.T) {
 	text := formatResources(formatResource("aws_example.a", "create", "", `"description":"contract-7"`), taggedVPC)
 	for expression, isDerived := range map[string]bool{
 		"jsonencode(aws_vpc.a)": true, `templatefile("a", { vpc = module.child.vpc })`: true, `[for vpc in local.networks : format("%v", vpc)][0]`: true,
-		"aws_vpc.a[var.name].Owner": true, "lookup(module.child.vpc, var.name).Owner": true, "[for value in local.networks.main : value][9].Owner": true,
+		`{ vpc = aws_vpc.a, label = "contract-7" }.label`: false, `[for item in [{ vpc = aws_vpc.a, label = "contract-7" }] : item.label][0]`: false,
 		"local.networks[var.name].id": false, "element(values(local.networks), 0).id": false, "one(aws_vpc.a[*].id)": false, `try(module.child.vpc["id"], "")`: false,
 		"jsonencode(aws_vpc.a.id)": false, "jsonencode(values(local.networks)[*].id)": false, "jsonencode([for vpc in local.networks : vpc.id])": false,
 		"jsonencode([module.child.vpc.id, local.networks[var.name].id, keys(local.networks)])": false, `format("%s", lookup(aws_vpc.a, "id", ""))`: false,

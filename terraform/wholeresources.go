@@ -3,7 +3,6 @@ package terraform
 import (
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/hashicorp/hcl/v2"
 	"github.com/hashicorp/hcl/v2/hclsyntax"
@@ -42,17 +41,11 @@ func (p *Plan) addWholeResourceReferences() {
 	search.findContainers()
 	for key, arguments := range p.declarations.expressions {
 		for name, expressions := range arguments {
-			if search.selectsUnknownMember(key, name) || slices.ContainsFunc(expressions, func(expression hcl.Expression) bool { return search.readsMembers(key, expression) }) {
+			if slices.ContainsFunc(expressions, func(expression hcl.Expression) bool { return search.readsMembers(key, expression) }) {
 				p.declarations.references[key][name] = append(p.declarations.references[key][name], defaultTagsReference)
 			}
 		}
 	}
-}
-
-// selectsUnknownMember reports whether a resource's argument derives from another resource without naming one of its attributes.
-func (s *resourceSearch) selectsUnknownMember(key blockKey, name string) bool {
-	return strings.HasPrefix(key.name, "resource.") && name != "for_each" && slices.Contains(s.containers[key], name) &&
-		slices.ContainsFunc(s.declarations.arguments[key], func(arguments hcl.Attributes) bool { return arguments[name] != nil })
 }
 
 func (s *resourceSearch) readsMembers(key blockKey, expression hcl.Expression) (isFound bool) {
