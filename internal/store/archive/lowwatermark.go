@@ -28,11 +28,41 @@ type lowWatermark struct {
 	isColdTierReadable bool
 	// samples is in ascending order. Only the first can be older than the window.
 	samples []logSizeSample
+
+	// Segment locatedNumber has the entry before locatedIndex. The reads of unmonitoredReaders do not count in the status.
+	locatedIndex, locatedNumber uint64
+	isLocating                  bool
+	unmonitoredReaders          *readerFactory
 }
 
 type logSizeSample struct {
 	steadyClockMs int64
 	logSize       uint64
+}
+
+// areReadableFrom is areReadable for the segments with the entries from firstIndex on. If it fails for the whole
+// subtree of firstIndex, a lookup excludes that subtree's earlier segments from later calls.
+func (w *lowWatermark) areReadableFrom(firstIndex uint64) bool {
+	catalog := w.env.getCatalog()
+	segments := catalog.getSegmentsFrom(firstIndex)
+	if firstIndex >= w.locatedIndex {
+		segments.first = max(segments.first, w.locatedNumber)
+	}
+	if w.areReadable(segments) {
+		return true
+	}
+	if !w.isLocating && firstIndex != w.locatedIndex && slices.ContainsFunc(catalog, func(root *pb.Segment) bool {
+		return root.GetSubtreeFirstNumber() < root.GetNumber() && root.GetSubtreeFirstIndex() < firstIndex && firstIndex <= root.GetEndIndex()
+	}) {
+		w.isLocating = true
+		runRead(w.unmonitoredReaders, func(r *Reader) (*pb.Segment, error) { return r.findSegmentByIndex(firstIndex - 1) }, func(segment *pb.Segment, err error) {
+			if err == nil {
+				w.locatedIndex, w.locatedNumber = firstIndex, segment.GetNumber()
+			}
+			w.env.Scheduler.RunAfter(retryDelay, func() { w.isLocating = false })
+		})
+	}
+	return false
 }
 
 // releaseHistory releases the sealed blocks below rationaleHeight, and the sealed entries whose idempotency keys are no longer needed.
@@ -50,7 +80,7 @@ func (w *lowWatermark) releaseHistory(state State, archived storage.Position, ra
 	}
 	archived.Height = min(archived.Height, rationaleHeight)
 	w.env.Store.SetLowWatermark(storage.Position{Index: w.index, Height: min(sealed.Height, rationaleHeight)}, archived)
-	w.isColdTierReadable = w.areReadable(w.env.getCatalog().getSegmentsFrom(w.env.Store.GetWindowUsage().FirstIndex))
+	w.isColdTierReadable = w.areReadableFrom(w.env.Store.GetWindowUsage().FirstIndex)
 	w.env.Store.SuspendEviction(!w.isColdTierReadable)
 	if w.isReading || w.index >= sealed.Index {
 		return

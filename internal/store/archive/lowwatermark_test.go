@@ -46,3 +46,17 @@ func TestRestartedValidatorEvictsOnlyAfterItsPeersHaveReported(t *testing.T) {
 		t.Fatalf("the usage is %+v after the reports, expected an eviction", n.store.GetWindowUsage())
 	}
 }
+
+func TestOnlyUnreadableSegmentsOfTheHotWindowSuspendEviction(t *testing.T) {
+	t.Parallel()
+	v := newVirtualCluster(newSealedCluster(t, 4, 300))
+	w := v.services[0].lowWatermark
+	segment := require.Value(readInVirtualTime(v, 0, func(r *Reader) (*pb.Segment, error) { return r.findSegmentByNumber(10) }))
+	for unreadableNumber, expected := range map[uint64]bool{9: true, 10: false} {
+		w.areReadable = func(segments numberRange) bool { return !segments.contains(unreadableNumber) }
+		w.areReadableFrom(segment.GetFirstIndex() + 1)
+		if v.runFor(2 * retryDelay); w.areReadableFrom(segment.GetFirstIndex()+1) != expected {
+			t.Errorf("areReadableFrom is %t within segment 10 if segment %d is unreadable", !expected, unreadableNumber)
+		}
+	}
+}

@@ -132,7 +132,9 @@ func NewService(config Config, progress *pb.ArchiveProgress) *Service {
 		env: env, readers: restorer.repairReaders, writer: s.writer, losses: s.losses, requestRestore: s.reconciler.addUnverified,
 		nextNumber: progress.GetNextSegment(), skipCount: 1, onUpload: func() {},
 	}
-	s.lowWatermark = &lowWatermark{env: env, readers: s.readers, areReadable: s.holdings.areReadable}
+	s.lowWatermark = &lowWatermark{
+		env: env, readers: s.readers, areReadable: s.holdings.areReadable, unmonitoredReaders: &readerFactory{env: env, fetcher: s.fetcher, caches: s.readers.caches},
+	}
 	s.locator = &locator{env: env, readers: s.readers}
 	s.retention = &retentionScanner{env: env, readers: s.readers}
 	s.retention.publishScan(progress.GetRetentionScan())
