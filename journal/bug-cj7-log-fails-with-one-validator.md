@@ -6,7 +6,7 @@ Found by a model that tested the clients. It remained from [K4x](bug-k4x-reads-f
 
 **Cause.** The fallback to a stale end also needed `f+1` answers.
 
-**Fix.** `ReadAvailableLog` waits for those for half of `maxWait`, and then takes the largest size that has arrived. It reports the end as stale. `ReadLog` cannot report that, so it still needs `f+1`.
+**Fix.** `ReadAvailableLog` waits for those for half of `maxWait`, and then takes the largest size that has arrived. It reports the end as stale. `ReadLog` cannot report that, so it still needs `f+1`. With one validator, `audit` still fails at the first decision, as it did at d22e779.
 
 **Test.** `TestAvailableLogOfOneValidatorHasAStaleEnd`.
 

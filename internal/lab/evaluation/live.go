@@ -177,7 +177,12 @@ func (r *liveRun) commitsOffline(a attack, request client.Request, domain string
 		return false
 	}
 	judged, err := r.judgeCase(r.source, r.judges, &workload.Case{Change: request.Change, Bundle: request.Bundle, Domain: domain}, votes{endorsers: r.listEndorsingAll(a)})
-	return err == nil && r.listCommits(judged)[ruleDeclog]
+	if err != nil || !r.listCommits(judged)[ruleDeclog] {
+		return false
+	}
+	// The cluster uses the same implementation of the rule, so the threshold is also compared directly with the profile's.
+	rule := r.rules[domain].shipped[ruleDeclog]
+	return len(rule.Panels) > 0 || rule.SumWeight(judged.signed.endorsers) >= rule.Profile.GetThreshold()
 }
 
 func describeResult(decision *verify.Decision, err error) string {
