@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/pilgrim-cloud/declog/internal/knownbug"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/terraform"
 )
 
@@ -115,4 +116,21 @@ func TestSensitiveDefaultTagUnderAComputedNameIsHidden(t *testing.T) {
 // The JSON is the same whatever statements a call of jsonencode has beside its unknown value.
 func TestKnownStatementOfAnUnknownPolicyIsRefusedWithJSONAlone(t *testing.T) {
 	expectWrongOutcome(t, "CD2", formatResources(unknownPolicy), "refused")
+}
+
+// A reference in relevant_attributes ends at a computed index, so it does not show that the configuration reads insecure_value.
+func TestInsecureValueUnderAComputedIndexIsNotSensitive(t *testing.T) {
+	const members = `"relevant_attributes":[{"resource":"data.aws_ssm_parameter.a","attribute":[]}],"prior_state":{"values":{"root_module":{"resources":[
+		{"address":"data.aws_ssm_parameter.a[0]","mode":"data","type":"aws_ssm_parameter","values":{"type":"String","value":"production"},"sensitive_values":{"value":true}}]}}}`
+	deletion := formatResources(formatResource("aws_sqs_queue.a", "delete", `"arn":"arn:aws:sqs:r:1:production-legacy"`, ""))
+	expectWrongOutcome(t, "CL5", addMembers(deletion, members), "committed")
+}
+
+func TestKnownStatementOfADynamicInlinePolicyInJSONSyntaxIsRefused(t *testing.T) {
+	const source = `{"resource":{"aws_iam_role":{"a":{"dynamic":{"inline_policy":{"for_each":["a"],"content":{"policy":"${data.aws_iam_policy_document.admin.json}"}}}}}}}`
+	var violation error
+	if outcome := predictPlanOutcome(require.Value(createArchive(t, unknownInlinePolicyPlan, map[string]string{"tfconfig/m-/main.tf.json": source}).ReadPlan(t.Context()))); outcome != "refused" {
+		violation = fmt.Errorf("plan is %s, expected refused", outcome)
+	}
+	knownbug.ExpectFailure(t, "CD2", violation)
 }

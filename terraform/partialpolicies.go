@@ -59,13 +59,38 @@ func (m *resourceMapper) listPartialStatements(attribute string) (actual, loggab
 	if attribute == "policy" {
 		return search.searchPolicy(context, attribute, m.plan.evaluator.evaluateArgument(context, attribute))
 	}
-	for _, block := range m.plan.evaluator.evaluateRuleBlocks(context, attribute) {
-		if block.Type().HasAttribute("policy") {
-			blockActual, blockLoggable := search.searchPolicy(context, attribute, block.GetAttr("policy"))
-			actual, loggable = append(actual, blockActual...), append(loggable, blockLoggable...)
-		}
+	for _, policy := range m.plan.evaluator.evaluateBlockPolicies(context, attribute) {
+		blockActual, blockLoggable := search.searchPolicy(context, attribute, policy)
+		actual, loggable = append(actual, blockActual...), append(loggable, blockLoggable...)
 	}
 	return actual, loggable
+}
+
+// evaluateBlockPolicies returns the argument policy of each nested block of type blockType.
+func (e *sourceEvaluator) evaluateBlockPolicies(context sourceContext, blockType string) (policies []cty.Value) {
+	for _, block := range e.evaluateRuleBlocks(context, blockType) {
+		if block.Type().HasAttribute("policy") {
+			policies = append(policies, block.GetAttr("policy"))
+		}
+	}
+	// In JSON syntax, static blocks are an argument with an object or an array of objects.
+	expression := e.findExpression(context, blockType)
+	if expression == nil {
+		return policies
+	}
+	blocks, diagnostics := hcl.ExprList(expression)
+	if diagnostics.HasErrors() {
+		blocks = []hcl.Expression{expression}
+	}
+	for _, block := range blocks {
+		arguments, _ := hcl.ExprMap(block) // Any other expression has no arguments.
+		for _, argument := range arguments {
+			if hcl.ExprAsKeyword(argument.Key) == "policy" {
+				policies = append(policies, e.evaluateExpression(context, argument.Value))
+			}
+		}
+	}
+	return policies
 }
 
 // statementSearch returns statements with and without sensitive values.

@@ -92,3 +92,18 @@ func TestOnlyTheSelectedUnknownPolicyIsJudged(t *testing.T) {
 		}
 	}
 }
+
+var unknownInlinePolicyPlan = formatResources(postponedAdminDocument,
+	formatResource("aws_iam_role.a", "create", "", `"name":"ci","inline_policy":[{"name":"a"}]`, `"after_unknown":{"inline_policy":[{"policy":true}]}`))
+
+func TestKnownStatementsOfAnInlinePolicyInJSONSyntaxAreJudged(t *testing.T) {
+	const source = `{"resource":{"aws_iam_role":{"a":{"inline_policy":%s}}}}`
+	for policy, expected := range map[string]string{
+		`{"Id":"${timestamp()}","Statement":[` + adminStatement + `]}`: "refused", `{"Id":"${timestamp()}","Statement":[` + denial + `]}`: "escalated",
+		"${data.aws_iam_policy_document.admin.json}": "refused", "${sensitive(data.aws_iam_policy_document.admin.json)}": "blocked",
+	} {
+		for _, blocks := range []string{`{"name":"a","policy":%q}`, `[{},{"name":"a","policy":%q}]`} {
+			checkSavedOutcome(t, unknownInlinePolicyPlan, "", expected, "m-/role.tf.json", fmt.Sprintf(source, fmt.Sprintf(blocks, policy)))
+		}
+	}
+}
