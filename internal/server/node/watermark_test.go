@@ -115,6 +115,10 @@ func encodeWatermarkRecord(height uint64, hasVoted bool) []byte {
 	return appendRecordChecksum(require.Value(binary.Append(nil, binary.BigEndian, fields)))
 }
 
+func encodeLowerBound(height uint64) []byte {
+	return appendRecordChecksum(append(binary.BigEndian.AppendUint64(nil, height), 0))
+}
+
 func appendRecordChecksum(encoded []byte) []byte {
 	return binary.BigEndian.AppendUint32(encoded, crc32.Checksum(encoded, crc32.MakeTable(crc32.Castagnoli)))
 }
@@ -124,9 +128,13 @@ func createNodeWithOwnerlessRecord(t *testing.T, record []byte) (*node, archive.
 	log := genesistest.New(4, signingtest.Verifier{}).Log
 	n := &node{config: Config{DataDirectory: t.TempDir(), KeyFile: filepath.Join(t.TempDir(), "validator.key")}, fileSystem: vfs.Default, log: log, record: log.Validators[0]}
 	directory := storage.NewObjectDirectory(vfs.Default, n.config.GetWatermarkDirectory())
-	logKey, _, _ := strings.Cut(archive.FormatLocalWatermarkKey(log.ID, n.record), "-")
-	require.NoError(t, directory.Put(logKey+"/watermark", record))
+	require.NoError(t, directory.Put(formatOwnerlessKey(n), record))
 	return n, directory
+}
+
+func formatOwnerlessKey(n *node) string {
+	logKey, _, _ := strings.Cut(archive.FormatLocalWatermarkKey(n.log.ID, n.record), "-")
+	return logKey + "/watermark"
 }
 
 func openAndCloseStore(t *testing.T, n *node) {
@@ -178,7 +186,7 @@ func TestReadOnlyStartDefersTheMigrationUntilTheNextStart(t *testing.T) {
 
 func TestRelocatedValidatorAdoptsNoRecordOfAnEarlierRelease(t *testing.T) {
 	ownerless, voted, raised := encodeWatermarkRecord(7, false), encodeWatermarkRecord(7, true), encodeWatermarkRecord(9, true)
-	lowerBound := appendRecordChecksum(append(binary.BigEndian.AppendUint64(nil, 7), 0))
+	lowerBound := encodeLowerBound(7)
 	for name, test := range map[string]struct {
 		hasData, isUpgraded, isAdopted, isKnownBug bool
 		otherOwnersRecord                          []byte
@@ -222,4 +230,76 @@ func TestRelocatedValidatorAdoptsNoRecordOfAnEarlierRelease(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRetriedUpgradeCoversLaterRecordsOfTheEarlierRelease(t *testing.T) {
+	first, later, corrupt := encodeWatermarkRecord(12, false), encodeWatermarkRecord(19, false), []byte("corrupt")
+	encodeWithVotes := func(height uint64) []byte {
+		return appendRecordChecksum(require.Value(binary.Append(nil, binary.BigEndian, []uint64{height, 1, 2, 3, 4, 1, 2, 3, 5, 6})))
+	}
+	for name, test := range map[string]struct {
+		ownRecord, ownerlessRecord, expectedRecord []byte
+		isUpgraded                                 bool
+	}{
+		"higher record":            {ownRecord: first, ownerlessRecord: later, expectedRecord: later},
+		"lower record":             {ownRecord: later, ownerlessRecord: first, expectedRecord: later},
+		"own votes":                {ownRecord: encodeWithVotes(12), ownerlessRecord: later, expectedRecord: encodeWithVotes(19), isUpgraded: true},
+		"own lower bound":          {ownRecord: encodeLowerBound(12), ownerlessRecord: later, expectedRecord: encodeLowerBound(19)},
+		"data of version 3":        {ownRecord: first, ownerlessRecord: later, expectedRecord: encodeLowerBound(19), isUpgraded: true},
+		"restart after an upgrade": {ownRecord: first, ownerlessRecord: first, expectedRecord: first, isUpgraded: true},
+		"lost own record":          {ownerlessRecord: later},
+		"corrupt own record":       {ownRecord: corrupt, ownerlessRecord: later, expectedRecord: corrupt},
+		"corrupt obsolete record":  {ownRecord: first, ownerlessRecord: corrupt, expectedRecord: first, isUpgraded: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, directory := createNodeWithOwnerlessRecord(t, first)
+			openAndCloseStore(t, n)
+			writeVersion2Identity(t, n)
+			if require.Value(n.openWatermarkDirectory()); test.isUpgraded {
+				openAndCloseStore(t, n)
+			}
+			ownKey := archive.FormatLocalWatermarkKey(n.log.ID, n.record)
+			if require.NoError(t, directory.Delete(ownKey)); test.ownRecord != nil {
+				require.NoError(t, directory.Put(ownKey, test.ownRecord))
+			}
+			require.NoError(t, directory.Put(formatOwnerlessKey(n), test.ownerlessRecord))
+			if record, err := require.Value(n.openWatermarkDirectory()).Get(ownKey); !bytes.Equal(record, test.expectedRecord) {
+				t.Errorf("the validator's record is %x with error %v, expected %x", record, err, test.expectedRecord)
+			}
+		})
+	}
+}
+
+func TestOwnerlessRecordRaisesOnlyAFirstStartThatPrecedesIt(t *testing.T) {
+	ownerless := encodeWatermarkRecord(19, false)
+	for isWrittenLater, expected := range map[bool][]byte{false: encodeWatermarkRecord(0, false), true: encodeLowerBound(19)} {
+		n, directory := createNodeWithOwnerlessRecord(t, ownerless)
+		if isWrittenLater {
+			require.NoError(t, directory.Delete(formatOwnerlessKey(n)))
+		}
+		ownKey := archive.FormatLocalWatermarkKey(n.log.ID, n.record)
+		require.NoError(t, require.Value(n.openWatermarkDirectory()).Put(ownKey, []byte("corrupt")))
+		require.NoError(t, archive.CreateWatermark(directory, n.log.ID, n.record))
+		require.NoError(t, directory.Put(formatOwnerlessKey(n), ownerless))
+		if record := require.Value(require.Value(n.openWatermarkDirectory()).Get(ownKey)); !bytes.Equal(record, expected) {
+			t.Errorf("isWrittenLater %t: the validator's record is %x, expected %x", isWrittenLater, record, expected)
+		}
+	}
+}
+
+func TestUpgradeAdoptsTheRecordInACorrectedWatermarkDirectory(t *testing.T) {
+	ownerless := encodeWatermarkRecord(7, false)
+	n, directory := createNodeWithOwnerlessRecord(t, ownerless)
+	openAndCloseStore(t, n)
+	writeVersion2Identity(t, n)
+	for _, watermarkDirectory := range []string{t.TempDir(), n.config.GetWatermarkDirectory()} {
+		n.config.WatermarkDirectory = watermarkDirectory
+		require.Value(n.openWatermarkDirectory())
+		openAndCloseStore(t, n)
+	}
+	var violation error
+	if record := require.Value(directory.Get(archive.FormatLocalWatermarkKey(n.log.ID, n.record))); !bytes.Equal(record, ownerless) {
+		violation = fmt.Errorf("the validator's record is %x, expected %x", record, ownerless)
+	}
+	knownbug.ExpectFailure(t, "MK3", violation)
 }

@@ -120,6 +120,7 @@ func (r *Replica) stopIfWatermarkFails() {
 		r.environment.Fail(fmt.Errorf("watermark_directory: %w", err))
 	}
 	if isFinal, err := r.core.CheckWatermark(); isFinal && !r.config.IsReadOnly && !r.config.HasLaterMembers {
-		r.config.Fail(fmt.Errorf("%w: %w; restore a later copy of the data directories, read this one with --read-only, or read the archive with 'declog recover'", ErrRolledBack, err))
+		r.config.Fail(fmt.Errorf("%w: %w; if validators joined after this copy was taken, start them first and then restart this one; "+
+			"otherwise restore a later copy of the data directories, read this one with --read-only, or read the archive with 'declog recover'", ErrRolledBack, err))
 	}
 }

@@ -24,11 +24,19 @@ func formatMigrationMarkerKey(logID signing.Digest, owner *pb.Validator) string 
 }
 
 // MigrateWatermark copies the record of a release before protocol version 3, which named no owner, and leaves it for other validators.
-// It does so only once for owner, because that record does not cover later signatures.
+// It does so only once for owner, because that record does not cover later signatures. Later calls only raise an existing copy.
 func MigrateWatermark(bucket Bucket, logID signing.Digest, owner *pb.Validator, isReinstalled bool) error {
 	key, markerKey := FormatLocalWatermarkKey(logID, owner), formatMigrationMarkerKey(logID, owner)
-	if _, err := bucket.Get(markerKey); !errors.Is(err, fs.ErrNotExist) {
+	_, err := bucket.Get(markerKey)
+	isMigrated := err == nil
+	if !isMigrated && !errors.Is(err, fs.ErrNotExist) {
 		return err
+	}
+	if err := raiseToOwnerlessRecord(bucket, logID, key, isMigrated, isReinstalled); err != nil && !errors.Is(err, errCorruptObject) {
+		return err
+	}
+	if isMigrated {
+		return nil
 	}
 	encoded, err := bucket.Get(formatWatermarkKey(logID))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -43,6 +51,23 @@ func MigrateWatermark(bucket Bucket, logID signing.Digest, owner *pb.Validator, 
 		return err
 	}
 	return bucket.Put(markerKey, []byte{0})
+}
+
+// raiseToOwnerlessRecord raises an existing record at key, because the earlier release may have run again after a failed upgrade.
+// If the validator isReinstalled, the result is a lower bound as in copyOwnerlessRecord, unless that form would drop recorded votes.
+func raiseToOwnerlessRecord(bucket Bucket, logID signing.Digest, key string, isMigrated, isReinstalled bool) error {
+	ownerless, isStored, err := readWatermarkRecord(bucket, formatWatermarkKey(logID))
+	if !isStored {
+		return err
+	}
+	record, isStored, err := readWatermarkRecord(bucket, key)
+	// After a migration, height 0 is a first start that an operator has declared since. It must survive a restart.
+	if !isStored || record.height >= ownerless.height || isMigrated && record.height == 0 {
+		return err
+	}
+	record.isLowerBound = record.isLowerBound || isReinstalled && record.lastVote == VotePosition{}
+	record.height = ownerless.height
+	return writeWatermark(bucket, key, record)
 }
 
 // copyOwnerlessRecord writes the encoded record to key. It may be another validator's, and it was written after the votes.
