@@ -149,4 +149,7 @@ func TestReadableObjectsAfterAnUnreadablePrefixAreVerifiedFirst(t *testing.T) {
 	if v.advanceFor(2 * time.Second); service.GetStatus().GetMissingSegments() != unreadableCount {
 		t.Errorf("the status is {%v}, expected %d missing segments", service.GetStatus(), unreadableCount)
 	}
+	if !service.acceptsNewObjects() {
+		t.Error("acceptsNewObjects is false, so a full hot window would request no seal")
+	}
 }

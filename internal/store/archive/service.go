@@ -351,7 +351,12 @@ func (s *Service) getBucketError() error {
 
 // NeedsSeal reports whether an early end of the open segment would make room in a full hot window.
 func (s *Service) NeedsSeal() bool {
-	return s.env.Store.GetWindowUsage().NeedsSeal && cmp.Or(s.writer.lastError, s.reconciler.getReadError(), s.watchdog.err) == nil && !s.sealer.isUploaded && s.lowWatermark.isColdTierReadable
+	return s.env.Store.GetWindowUsage().NeedsSeal && s.acceptsNewObjects() && !s.sealer.isUploaded && s.lowWatermark.isColdTierReadable
+}
+
+// acceptsNewObjects ignores the read errors of single objects while the probe can read the newest.
+func (s *Service) acceptsNewObjects() bool {
+	return cmp.Or(s.writer.lastError, s.watchdog.err) == nil && (s.reconciler.getReadError() == nil || s.reconciler.unreadable.isEmpty())
 }
 
 // IsComplete reports whether no object of a sealed segment is known to be missing, and all their rationales are uploaded, restored, handed over and dispersed.
