@@ -4,8 +4,11 @@
 
 **Symptom.** After a partition of 60 s, commits resumed after over 50 s.
 
-**Cause** and **fix.** As in [CJ5](bug-cj5-agent-connection-delays-commits-after-heal.md), for a provider with HTTPS.
+**Cause.** As in [CJ5](bug-cj5-agent-connection-delays-commits-after-heal.md), for a provider with HTTP/2.
 
-**Test.** `TestConnectionToAProviderLimitsRetransmissions`.
+**Open.** Closing the connection after 5 s without an acknowledgement ended the delay, but discarded the requests in progress and caused [CL7](bug-cl7-queued-request-aborted-after-five-seconds.md), so it was undone.
+The agent caps its own backoff, but cannot cap the provider's: with a response in flight, commits still resumed after 51 s.
 
-**Cost.** A request fails, and is repeated, if the provider keeps its receive window closed for 5 s.
+**Tests.** `TestConnectionToAProviderLimitsRetransmissions`, and the expected failure `TestNewRequestAvoidsAStalledConnection`.
+
+**Cost.** As in CJ5.

@@ -6,12 +6,14 @@
 
 **Cause.** All calls share one HTTP/2 connection, and waited for the backoff of its retransmissions. It has no pings, because gRPC servers limit those.
 
-**Fix.** TCP keepalives and `TCP_USER_TIMEOUT` close it after 5 s without an acknowledgement. The connections to peers and to the API already detect silence.
+**Partial fix.** `TCP_RTO_MAX_MS` caps the validator's backoff at 2 s. An agent that uses `remote.Server` closes a silent connection itself, so the next retransmission is answered with a reset.
+Commits resumed 4 s after the same partition. The timeout of a dial or a write is now a failure of the connection, so the call is repeated.
 
-With that alone, the pending proposals escalated: the timeout of a dial or a write counted as the agent's giving up on the case, so the call was not repeated. It is now a failure of the connection.
+**What failed.** Closing the connection after 5 s without an acknowledgement caused [RA2](bug-ra2-short-partition-discards-judge-calls.md), and was undone.
 
-**Not covered.** Other systems than Linux get only the keepalives.
+**Not covered.** Only Linux from 6.15 on has the option, and it does not limit the backoff of an agent that keeps the connection. Five failed calls open the circuit breaker, which adds one judge time.
+Moving only new calls to a new connection was not tried: their failed dials would open that breaker too.
 
-**Tests.** `TestPartitionClosesTheConnectionToAnAgent`, `TestDialTimeoutIsAnOutage`.
+**Tests.** `TestDialerLimitsTheRetransmissionTimeout`, `TestDialTimeoutIsAnOutage`, and the expected failure `TestNewCallAvoidsAStalledConnection`.
 
-**Cost.** One keepalive a second on an idle connection. A partition of 5 s, or a receive window that stays closed for that long, repeats the calls in progress.
+**Cost.** One retransmission every 2 s for each connection in a partition.

@@ -57,7 +57,7 @@ func newModelJudge(baseURL, model, apiKey string, maxPromptBytes int) (*modelJud
 		return nil, errors.New("-model is empty")
 	}
 	transport := http.DefaultTransport.(*http.Transport).Clone()
-	if parsed.Scheme == "https" { // No partition separates a local server with http, which may leave a queued request unread.
+	if parsed.Scheme == "https" { // No partition separates a local server with http.
 		transport.DialContext = remote.NewDialer(dialTimeout).DialContext
 	}
 	return &modelJudge{

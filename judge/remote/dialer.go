@@ -5,14 +5,8 @@ import (
 	"time"
 )
 
-// acknowledgementTimeout is the time after which a connection is closed if the other host's kernel acknowledges nothing.
-const acknowledgementTimeout = 5 * time.Second
-
-// NewDialer returns a dialer whose TCP connections fail early in a partition. Otherwise calls after the partition
-// would wait for the exponential backoff of retransmissions. On Linux, they also fail if the receive window stays closed.
+// NewDialer returns a dialer whose TCP connections survive a partition, because closing one would discard the calls in progress.
+// From Linux 6.15 on, it caps the exponential backoff of their retransmissions, for which calls after the partition wait.
 func NewDialer(timeout time.Duration) *net.Dialer {
-	return &net.Dialer{
-		Timeout: timeout, Control: limitRetransmissions,
-		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: int(acknowledgementTimeout/time.Second) - 1},
-	}
+	return &net.Dialer{Timeout: timeout, Control: limitRetransmissionTimeout}
 }

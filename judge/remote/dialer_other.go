@@ -4,5 +4,5 @@ package remote
 
 import "syscall"
 
-// limitRetransmissions is nil, because only Linux has TCP_USER_TIMEOUT.
-var limitRetransmissions func(network, address string, socket syscall.RawConn) error
+// limitRetransmissionTimeout is nil, because only Linux has TCP_RTO_MAX_MS.
+var limitRetransmissionTimeout func(network, address string, socket syscall.RawConn) error
