@@ -100,10 +100,13 @@ func (r *chatResponse) parseVote(prompt string) (vote *pb.Vote, rationale string
 	if strings.TrimSpace(text.String()) == "" {
 		return nil, "", fmt.Errorf("%w: message.content is empty", errNoAnswer)
 	}
+	if vote, rationale, err = parseAnswer(text.String()); err != nil && r.getFinishReason() == "" {
+		return nil, "", fmt.Errorf("%w: finish_reason is missing, so the generation may have been interrupted: %w", errNoAnswer, err)
+	}
 	if r.Usage.PromptTokens <= 0 {
 		return nil, "", errors.New("the response has no usage.prompt_tokens, so the server may have truncated the prompt; make it report usage")
 	}
-	return parseAnswer(text.String())
+	return vote, rationale, err
 }
 
 // completeFinishReasons holds the values with which servers report that the model ended its answer itself.

@@ -145,6 +145,8 @@ func TestFailedGenerationIsAnError(t *testing.T) {
 		formatCompletion(endorsement, "error", 100_000):               true,
 		formatCompletion("", "insufficient_system_resource", 100_000): true,
 		formatCompletion(endorsement, "other", 100_000):               false,
+		formatCompletion(`{"verdict": "`, "", 100_000):                false,
+		formatCompletion(`{"verdict": "`, "", 0):                      false,
 		formatCompletion(nil, "", 0):                                  false,
 		formatCompletion("\n", "stop", 100_000):                       false,
 	} {

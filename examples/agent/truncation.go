@@ -31,7 +31,7 @@ const (
 	measurementTimeout = time.Minute
 	// maxMeasurementDelay bounds how long cases wait for the retries of a padded request, which an API never admits if it exceeds the tokens per minute.
 	maxMeasurementDelay = 2 * time.Second
-	// earlyCountDelay is the duration of a case's request after which the halves of its prompt are counted concurrently with it.
+	// earlyCountDelay is the duration of a case's request after which its truncation check runs concurrently with it.
 	earlyCountDelay = 10 * time.Second
 	// maxProbeAttempts bounds how often a padded or counting request is sent under a rate limit.
 	maxProbeAttempts  = 8
@@ -109,7 +109,11 @@ func (m *modelJudge) startTruncationCheck(ctx context.Context, systemPrompt, pro
 		if _, isMeasured := m.contextBound.findSufficientModel(requiredTokens); isSufficient || isMeasured || ctx.Err() != nil {
 			return
 		}
-		go func() { _ = m.waitForMeasurement(ctx, prompt, requiredTokens) }() // It serves later cases, so this one ignores a cancellation.
+		// The delay may be time in the provider's queue, so no case counts its halves if one padded request can serve all cases.
+		if fillerTokens := m.contextBound.chooseFiller(requiredTokens); fillerTokens > 0 {
+			m.measureContextEarly(ctx, prompt, requiredTokens, fillerTokens)
+			return
+		}
 		// Without retries, these requests postpone no other case under a rate limit.
 		if tokenCount, err := countHalves(ctx, systemPrompt, prompt, true, m.requestCompletion); err == nil {
 			earlyCount <- tokenCount
@@ -147,6 +151,24 @@ func (m *modelJudge) checkWithFurtherRequests(ctx context.Context, systemPrompt,
 	return compareTokenCounts(completion.Usage.PromptTokens, tokenCount)
 }
 
+// measureContextEarly sends one padded request, unless another is in progress. After a transient error, measureContext repeats it.
+func (m *modelJudge) measureContextEarly(ctx context.Context, prompt string, requiredTokens, fillerTokens int) {
+	select {
+	case m.measurementSemaphore <- struct{}{}:
+		defer func() { <-m.measurementSemaphore }()
+	default:
+		return
+	}
+	filled, err := m.requestCompletion(ctx, buildPaddedInstructions(fillerTokens), prompt)
+	if _, isTransient := errors.AsType[*judge.TransientError](err); !isTransient && (err != nil || m.contextBound.addCompletion(filled) < requiredTokens) {
+		m.contextBound.addFailedFiller(fillerTokens, false)
+	}
+}
+
+func buildPaddedInstructions(fillerTokens int) string {
+	return probeInstructions + strings.Repeat(fillerToken, fillerTokens)
+}
+
 // waitForMeasurement runs one measureContext at a time. That continues if ctx is cancelled, because other cases need its result.
 func (m *modelJudge) waitForMeasurement(ctx context.Context, prompt string, requiredTokens int) error {
 	select {
@@ -181,7 +203,7 @@ func (m *modelJudge) measureContext(ctx context.Context, prompt string, required
 	ctx, cancel := context.WithTimeout(ctx, measurementTimeout)
 	defer cancel()
 	var totalDelay time.Duration
-	filled, err := m.requestProbe(ctx, probeInstructions+strings.Repeat(fillerToken, fillerTokens), prompt, func(ctx context.Context, delay time.Duration) {
+	filled, err := m.requestProbe(ctx, buildPaddedInstructions(fillerTokens), prompt, func(ctx context.Context, delay time.Duration) {
 		if totalDelay += delay; totalDelay <= maxMeasurementDelay {
 			m.postponeCases(ctx, delay)
 			return

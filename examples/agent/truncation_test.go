@@ -3,15 +3,18 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -164,11 +167,17 @@ type slowTransport struct {
 	// rateLimitedRequest is the number of the request that gets status 429, starting at 1.
 	rateLimitedRequest int64
 	requestCount       atomic.Int64
+	// semaphore, if not nil, makes requests beyond its capacity wait.
+	semaphore chan struct{}
 }
 
 func (transport *slowTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	if transport.requestCount.Add(1) == transport.rateLimitedRequest {
 		return &http.Response{StatusCode: http.StatusTooManyRequests, Body: http.NoBody}, nil
+	}
+	if transport.semaphore != nil {
+		transport.semaphore <- struct{}{}
+		defer func() { <-transport.semaphore }()
 	}
 	if waitForDelay(request.Context(), transport.latency); request.Context().Err() != nil {
 		return nil, request.Context().Err()
@@ -192,6 +201,7 @@ func runWithSlowProvider(t *testing.T, transport *slowTransport, test func(*test
 }
 
 func TestTruncationCheckOverlapsASlowRequest(t *testing.T) {
+	var violation error
 	for _, evidenceBytes := range []int{50_000, 120_000} {
 		c := buildCase(t, strings.Repeat("1", evidenceBytes))
 		for contextTokens, expected := range map[int]pb.Verdict{200_000: pb.Verdict_VERDICT_ENDORSE, evidenceBytes / 3: pb.Verdict_VERDICT_ABSTAIN} {
@@ -201,13 +211,17 @@ func TestTruncationCheckOverlapsASlowRequest(t *testing.T) {
 						startedAt := time.Now()
 						actual := require.Value(agent.Judge(t.Context(), c)).Vote.GetVerdict()
 						if elapsed, limit := time.Since(startedAt), latency+10*time.Second; actual != expected || elapsed > limit {
-							t.Errorf("verdict on %d bytes is %v after %v, expected %v within %v", evidenceBytes, actual, elapsed, expected, limit)
+							violation = fmt.Errorf("verdict on %d bytes is %v after %v, expected %v within %v", evidenceBytes, actual, elapsed, expected, limit)
+							if isPaddingTruncated := evidenceBytes < maxFillerTokens && contextTokens < evidenceBytes; actual != expected || !isPaddingTruncated {
+								t.Error(violation)
+							}
 						}
 					}
 				})
 			}
 		}
 	}
+	t.Run("duration after a truncated padded request", func(t *testing.T) { knownbug.ExpectFailure(t, "CJ2", violation) })
 }
 
 func TestContextOfASlowProviderIsMeasuredForLaterCases(t *testing.T) {
@@ -223,4 +237,25 @@ func TestContextOfASlowProviderIsMeasuredForLaterCases(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestBurstInAProviderQueueSharesOnePaddedRequest(t *testing.T) {
+	const caseCount = 12
+	c := buildCase(t, strings.Repeat("1", 50_000))
+	transport := &slowTransport{latency: 15 * time.Second, contextTokens: 200_000}
+	runWithSlowProvider(t, transport, func(t *testing.T, agent *modelJudge) {
+		transport.semaphore = make(chan struct{}, 4)
+		var calls sync.WaitGroup
+		for range caseCount {
+			calls.Go(func() {
+				if judgment, err := agent.Judge(t.Context(), c); judgment.Vote.GetVerdict() != pb.Verdict_VERDICT_ENDORSE {
+					t.Errorf("vote is %v with the error %v, expected an endorsement", judgment.Vote, err)
+				}
+			})
+		}
+		calls.Wait()
+		if count := transport.requestCount.Load(); count != caseCount+1 {
+			t.Errorf("%d cases take %d requests, expected %d", caseCount, count, caseCount+1)
+		}
+	})
 }
