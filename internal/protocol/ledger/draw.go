@@ -35,7 +35,7 @@ func (a *Attempt) NeedsJudgmentOf(validator int) bool {
 // and ask the validator to judge. The batch's signatures must have been verified; an attempt may still be forged.
 func (l *Ledger) PredictDraws(batch *Batch, validator int) iter.Seq2[signing.Digest, Draw] {
 	return func(yield func(signing.Digest, Draw) bool) {
-		if l.changesAdmission(batch) {
+		if l.IsEpochEnding() || l.changesAdmission(batch) { // Any block can end the postponement of a drain.
 			return
 		}
 		earlier := make(map[signing.Digest]bool, 2*len(batch.Attempts))

@@ -33,3 +33,19 @@ func TestNoDrawIsPredictedBesideAnActionThatChangesAdmission(t *testing.T) {
 		})
 	}
 }
+
+func TestNoDrawIsPredictedWhileADrainIsPostponed(t *testing.T) {
+	h := newHarnessWithAWaitingDeletion(t)
+	countPredictedDraws := func(name string) int {
+		h.queueAttempt(0, h.newAttempt(newProposal(name, name), 60_000))
+		_, payload := h.buildBlock(0)
+		batch := DecodeBatch(payload)
+		batch.VerifySignatures(h.ledger.log)
+		return len(maps.Collect(h.ledger.PredictDraws(batch, 0)))
+	}
+	requireEqual(t, "predicted draw count without a drain", countPredictedDraws("first"), 1)
+	h = newHarnessWithAWaitingDeletion(t)
+	h.orderReplacement()
+	requireEqual(t, "IsDraining", h.ledger.IsDraining(), false)
+	requireEqual(t, "predicted draw count", countPredictedDraws("second"), 0)
+}
