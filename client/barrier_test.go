@@ -68,3 +68,10 @@ func TestStaleValidatorOfVersion1AnswersNoSearch(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "OD6", violation)
 }
+
+// A read-only validator of version 2 fails its read barrier as a stale one does.
+func TestReadOnlyValidatorOfVersion2AnswersASearch(t *testing.T) {
+	t.Parallel()
+	service := startEarlierValidator(t, &atomic.Uint64{}, func() error { return newMockError(connect.CodeUnavailable) })
+	knownbug.ExpectFailure(t, "RA3", getError(service.Search(newContext(t, testTimeout), &pb.SearchRequest{})))
+}
