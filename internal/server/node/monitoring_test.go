@@ -12,7 +12,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/pilgrim-cloud/declog/client"
-	"github.com/pilgrim-cloud/declog/internal/lab/devnet"
 	"github.com/pilgrim-cloud/declog/internal/lab/ports"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/node"
@@ -20,13 +19,13 @@ import (
 )
 
 // enableMonitoring returns the URL of validator 0's monitoring server.
-func enableMonitoring(t *testing.T, deployment *devnet.Deployment) string {
+func enableMonitoring(t *testing.T, configPath string) string {
 	port, err := ports.Reserve(1)
 	require.NoError(t, err)
-	config, err := node.ReadConfig(deployment.GetNodeConfigPath(0))
+	config, err := node.ReadConfig(configPath)
 	require.NoError(t, err)
 	config.MonitoringListen = fmt.Sprintf("127.0.0.1:%d", port)
-	require.NoError(t, tomlfile.Write(deployment.GetNodeConfigPath(0), config))
+	require.NoError(t, tomlfile.Write(configPath, config))
 	return "http://" + config.MonitoringListen
 }
 
@@ -61,7 +60,7 @@ func scrapeAfterExamples(t *testing.T) (requests []client.Request, metrics strin
 	deployment := createDeployment(t)
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
-	url := enableMonitoring(t, deployment)
+	url := enableMonitoring(t, deployment.GetNodeConfigPath(0))
 	config, err := client.ReadConfig(deployment.GetClientConfigPath())
 	require.NoError(t, err)
 	config.Endpoints = config.Endpoints[:1]
@@ -100,7 +99,7 @@ func TestMetricsCountDecisionsAndNameNoResource(t *testing.T) {
 func TestValidatorWithoutQuorumIsLiveButNotReady(t *testing.T) {
 	t.Parallel()
 	deployment := createDeployment(t)
-	url := enableMonitoring(t, deployment)
+	url := enableMonitoring(t, deployment.GetNodeConfigPath(0))
 	startNodes(t, deployment, vfs.NewMem())
 	waitForResponse(t, url+"/readyz", http.StatusServiceUnavailable, "catching up")
 	waitForResponse(t, url+"/livez", http.StatusOK)

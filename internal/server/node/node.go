@@ -75,7 +75,7 @@ type node struct {
 	watermarkQueue  *diskQueue
 	// abandonedArchiveWrites outlives the epoch too.
 	abandonedArchiveWrites *abandonedWrites
-	// During an epoch, only superviseSessions accesses earlierSessions.
+	// While superviseSessions runs, nothing else accesses earlierSessions.
 	earlierSessions sessionHistory
 
 	// backend is nil while storage is down.
@@ -122,6 +122,11 @@ func (n *node) runEpoch(ctx context.Context) (*genesis.Log, error) {
 		defer n.agents.Close()
 	} else if n.simulation == nil {
 		return nil, fmt.Errorf("agents is empty: %w", errNoSimulation)
+	}
+	if !n.isPeer() && n.config.Archive.S3 != nil { // The source of the credentials may be unavailable when the node joins.
+		if _, err := n.openBucket(ctx); err != nil {
+			n.logger.Warn("the node cannot join until its object store can be opened", "error", err)
+		}
 	}
 	apiListener, err := net.Listen("tcp", n.config.APIListen)
 	if err != nil {

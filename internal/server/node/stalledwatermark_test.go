@@ -96,9 +96,13 @@ func checkEpochChangeDuringFault(t *testing.T, getDirectory func(*node.Config) s
 }
 
 func changeEpoch(ctx context.Context, t *testing.T, c *client.Client, deployment *devnet.Deployment) {
+	change := &pb.Operation_SetParameters{SetParameters: &pb.Parameters{CooldownMs: 2 * deployment.Log.Parameters.GetCooldownMs()}}
+	submitChange(ctx, t, c, deployment, &pb.Operation{Body: change})
+}
+
+func submitChange(ctx context.Context, t *testing.T, c *client.Client, deployment *devnet.Deployment, operations ...*pb.Operation) {
 	state := require.Value(c.GetGovernance(ctx))
-	change := &pb.Operation_SetParameters{SetParameters: &pb.Parameters{CooldownMs: 2 * state.Log.Parameters.GetCooldownMs()}}
-	draft := require.Value(governance.NewDraft(state, require.Value(state.DraftChange("test", &pb.Operation{Body: change}))))
+	draft := require.Value(governance.NewDraft(state, require.Value(state.DraftChange("test", operations...))))
 	for _, path := range deployment.ListOperatorKeyPaths(state.Log) {
 		require.NoError(t, draft.Sign(require.Value(signing.ReadKeyFile(path))))
 	}
