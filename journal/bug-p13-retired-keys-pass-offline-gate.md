@@ -8,3 +8,5 @@ A known issue of d22e779. It lasts until that committee's last profile expires.
 A maximum age of the epoch store would refuse the receipts of an unchanged committee at a gate that has only genesis. Keys that evolve do not bind a holder that keeps the old ones.
 
 **Test.** `TestGateWithoutTheLaterEpochRefusesACheckpointOfRetiredKeys` is expected to fail.
+
+**Cost.** None.

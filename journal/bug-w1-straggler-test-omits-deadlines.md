@@ -12,3 +12,5 @@ It now counts both reasons, and permits one such proposal with liars, where it p
 **Why it stays.** A commit would break the rule, and an earlier escalation would turn a short outage into an escalation.
 
 **Test.** `TestStragglersKeepNoProposalUntilItsDeadline` is expected to fail.
+
+**Cost.** None.

@@ -9,3 +9,5 @@ Found by a model that reviewed the tests.
 **The client's tests.** Ten tests counted hedges, retries or uploads exactly, in real time. The client rightly hedges when its process is delayed, so `TestSubmitSurvivesTwoFaultyValidators` failed once on a busy machine. With the test process stopped for 20 to 300 ms after every 3 to 30 ms, three of them failed in three runs of the package. All ten now run in virtual time, with the same assertions, and eight such runs passed. They no longer use connections; the package's other tests do.
 
 **Not examined.** The margins of the other real-time cluster tests and of the overload tests.
+
+**Cost.** None.

@@ -21,3 +21,5 @@ The randomized tests ran 3,780 times, on seeds from 710000, 820000 and 930000. T
 
 - Seed 820197 found [a bug](bug-seals-keep-an-idle-log-busy.md).
 - Seed 930181 drew 60 s for both `decision_deadline_ms` and `responsive_window_ms`. With a liar, a disputed proposal escalated after their sum, because the wait for confirmations can add one window to the deadline. The checker allows 100 s and omits that wait. Both are unchanged; the default window is 3 s.
+
+**Cost.** None.

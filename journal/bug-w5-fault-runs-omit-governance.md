@@ -6,3 +6,5 @@ Found by a model that reviewed the tests.
 One clock is wrong, and the retention is 30 s. A run fails unless every honest validator deleted expired entries and some commit cites different locations for one obligation. The existing seeds run what they did.
 
 **Limit.** This is the simulator. `declog chaos` still has none of these faults.
+
+**Cost.** None.

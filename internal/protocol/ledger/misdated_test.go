@@ -83,3 +83,17 @@ func TestVersion2CorrectionBoundsTheDatesOfAPeriodWithoutAdmissions(t *testing.T
 	}
 	knownbug.ExpectFailure(t, "LC2", violation)
 }
+
+// The search range of a retry relies on the limit of the lifetime.
+func TestAttemptInTransitAtACorrectionIsAdmittedOnlyWithinItsLifetime(t *testing.T) {
+	h := newHarness(t)
+	errorMs := 3*minJumpMs + h.ledger.log.Parameters.GetMaxProposalLifetimeMs()
+	h.executeBlock(1_000)
+	h.executeBlock(errorMs)
+	checked := h.newAttempt(newProposal("a", "a"), 20_000)
+	h.executeBlock(-errorMs)
+	requireEqual(t, "correction count", len(h.ledger.ListCorrectionIndexes()), 1)
+	h.queueAttempt(0, checked)
+	requireEqual(t, "admitted count", len(h.executeBlock(0).Admitted), 0)
+	h.admitAttempt(0, h.newAttempt(newProposal("a", "a"), 20_000))
+}
