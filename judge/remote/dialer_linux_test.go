@@ -26,6 +26,9 @@ func dropInboundPackets(t *testing.T, socket syscall.Conn) {
 	require.NoError(t, require.Value(socket.SyscallConn()).Control(func(descriptor uintptr) {
 		filterErr = unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET}})
 	}))
+	if errors.Is(filterErr, unix.EPERM) {
+		t.Skipf("SO_ATTACH_FILTER requires CAP_NET_ADMIN on this kernel: %v", filterErr)
+	}
 	require.NoError(t, filterErr)
 }
 
