@@ -8,4 +8,4 @@ Found by a model that tested the fix of [OD3](bug-od3-recovered-lineage-stays-bl
 
 **Tests.** Those of OD3, each with further steps.
 
-**Cost.** The tracker is in memory, so after a restart a recovered lineage can be reported until the next commit.
+**Cost.** The tracker is in memory, so after a restart a recovered lineage can be reported [again](bug-ak4-other-domain-counts-as-recovery.md).

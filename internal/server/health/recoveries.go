@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/genesis"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -23,13 +24,13 @@ type RecoveryTracker struct {
 	mutex sync.Mutex
 	// lastEscalations is indexed by the lineages that escalations name.
 	lastEscalations map[string]*escalationRecord
-	// committedWaivers has the waived_lineage of each commit, including the empty one.
-	committedWaivers map[string]struct{}
+	// lastWaivers has the waived_lineage of each domain's last commit, which is usually empty.
+	lastWaivers map[string]string
 }
 
 // NewRecoveryTracker returns a tracker for which no lineage has recovered.
 func NewRecoveryTracker() *RecoveryTracker {
-	return &RecoveryTracker{lastEscalations: map[string]*escalationRecord{}, committedWaivers: map[string]struct{}{}}
+	return &RecoveryTracker{lastEscalations: map[string]*escalationRecord{}, lastWaivers: map[string]string{}}
 }
 
 // RecordDecision takes the decisions in log order. It ignores nil.
@@ -42,7 +43,7 @@ func (t *RecoveryTracker) RecordDecision(now time.Time, decision *pb.Decision) {
 			t.lastEscalations[lineage] = &escalationRecord{recordedAt: now, domain: decision.GetDomain()}
 		}
 	case pb.Outcome_OUTCOME_COMMITTED:
-		t.committedWaivers[decision.GetWaivedLineage()] = struct{}{}
+		t.lastWaivers[decision.GetDomain()] = decision.GetWaivedLineage()
 		for lineage, last := range t.lastEscalations {
 			if last.domain == decision.GetDomain() && lineage != decision.GetWaivedLineage() {
 				last.hasLaterCommit = true
@@ -52,17 +53,17 @@ func (t *RecoveryTracker) RecordDecision(now time.Time, decision *pb.Decision) {
 }
 
 // HasRecovered reports that minRecoveryDuration and a commit in its domain have followed the last escalation that names lineage.
-// If that escalation preceded the tracker, a commit in any domain counts. One that waives lineage never does.
-func (t *RecoveryTracker) HasRecovered(now time.Time, lineage string) bool {
+// If that escalation preceded the tracker, each of domains needs a commit. One that waives lineage never counts.
+func (t *RecoveryTracker) HasRecovered(now time.Time, lineage string, domains []*genesis.Domain) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if last := t.lastEscalations[lineage]; last != nil {
 		return last.hasLaterCommit && now.Sub(last.recordedAt) >= minRecoveryDuration
 	}
-	for waivedLineage := range t.committedWaivers {
-		if waivedLineage != lineage {
-			return true
+	for _, domain := range domains {
+		if waivedLineage, hasCommit := t.lastWaivers[domain.Name]; !hasCommit || waivedLineage == lineage {
+			return false
 		}
 	}
-	return false
+	return true
 }

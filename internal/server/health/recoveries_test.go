@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/genesis"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -23,7 +24,8 @@ func TestLineageRecoversAfterACommitAndAMinuteWithoutItsEscalations(t *testing.T
 	}{
 		{nil, time.Hour, false}, // A restart alone proves no recovery.
 		{waivedCommit, 0, false},
-		{otherCommit, 0, true},
+		{otherCommit, 0, false},
+		{commit, 0, true},
 		{escalation, time.Hour, false},
 		{waivedCommit, 0, false},
 		{otherCommit, 0, false},
@@ -33,7 +35,7 @@ func TestLineageRecoversAfterACommitAndAMinuteWithoutItsEscalations(t *testing.T
 		{nil, time.Second, true},
 	} {
 		tracker.RecordDecision(now, step.decision)
-		if now = now.Add(step.delay); tracker.HasRecovered(now, "lineage-3") != step.isExpected {
+		if now = now.Add(step.delay); tracker.HasRecovered(now, "lineage-3", []*genesis.Domain{{Name: "access"}, {Name: "firewall"}}) != step.isExpected {
 			t.Errorf("after step %d, HasRecovered is not %t", index, step.isExpected)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
 	"github.com/pilgrim-cloud/declog/internal/server/health"
 	"github.com/pilgrim-cloud/declog/internal/server/monitoring"
@@ -71,4 +72,12 @@ func (n *node) observeRequest(procedure string, code connect.Code, duration time
 	if n.observers.ObserveRequest != nil {
 		n.observers.ObserveRequest(procedure, code, duration)
 	}
+}
+
+// listDomains returns the domains in force, or those at the start of the epoch while no replica serves.
+func (n *node) listDomains() []*genesis.Domain {
+	if backend := n.backend.Load(); backend != nil && backend.Replica.GetView() != nil {
+		return backend.Replica.GetGovernance().Log.ListDomains()
+	}
+	return n.log.ListDomains()
 }
