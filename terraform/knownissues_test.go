@@ -99,16 +99,21 @@ func TestSensitiveDefaultTagUnderAComputedNameIsHidden(t *testing.T) {
 	const source = `provider "aws" {
 		default_tags { tags = { Owner = sensitive("contract-7") } }
 	}
+	locals { networks = { main = aws_vpc.a } }
+	module "child" { vpc = local.networks.main }
 	resource "aws_example" "a" {
 		%s
 	}`
 	for name, c := range map[string]struct{ body, values string }{
 		"argument":     {"name = aws_vpc.a[var.attribute].Owner", `"name":"contract-7"`},
+		"lookup":       {"description = lookup(module.child.vpc, var.name).Owner", `"description":"contract-7"`},
+		"for":          {"description = [for value in local.networks.main : value][9].Owner", `"description":"contract-7"`},
 		"nested block": {"owner { name = aws_vpc.a[var.attribute].Owner }", `"owner":[{"name":"contract-7"}]`},
 	} {
 		t.Run(name, func(t *testing.T) {
 			text := formatResources(formatResource("aws_example.a", "create", "", c.values), taggedVPC)
-			expectLeak(t, "CB7", listSavedChanges(t, createSavedPlan(t, text, fmt.Sprintf(source, c.body)))[0], "contract-7")
+			members := map[string]string{"tfconfig/m-/main.tf": fmt.Sprintf(source, c.body), "tfconfig/m-child/main.tf": `output "vpc" { value = var.vpc }`}
+			expectLeak(t, "CB7", listSavedChanges(t, createArchive(t, text, members))[0], "contract-7")
 		})
 	}
 }
@@ -128,9 +133,55 @@ func TestInsecureValueUnderAComputedIndexIsNotSensitive(t *testing.T) {
 
 func TestKnownStatementOfADynamicInlinePolicyInJSONSyntaxIsRefused(t *testing.T) {
 	const source = `{"resource":{"aws_iam_role":{"a":{"dynamic":{"inline_policy":{"for_each":["a"],"content":{"policy":"${data.aws_iam_policy_document.admin.json}"}}}}}}}`
+	expectWrongSavedOutcome(t, "CD2", createArchive(t, unknownInlinePolicyPlan, map[string]string{"tfconfig/m-/main.tf.json": source}), "refused")
+}
+
+func expectWrongSavedOutcome(t *testing.T, bugID string, plan terraform.SavedPlan, expected string) {
+	t.Helper()
 	var violation error
-	if outcome := predictPlanOutcome(require.Value(createArchive(t, unknownInlinePolicyPlan, map[string]string{"tfconfig/m-/main.tf.json": source}).ReadPlan(t.Context()))); outcome != "refused" {
-		violation = fmt.Errorf("plan is %s, expected refused", outcome)
+	if actual := predictPlanOutcome(require.Value(plan.ReadPlan(t.Context()))); actual != expected {
+		violation = fmt.Errorf("saved plan is %s, expected %s", actual, expected)
 	}
-	knownbug.ExpectFailure(t, "CD2", violation)
+	knownbug.ExpectFailure(t, bugID, violation)
+}
+
+func TestKnownStatementBehindAStringFunctionOrAnOverrideFileIsRefused(t *testing.T) {
+	formatSource := func(expression string) string {
+		return fmt.Sprintf(`locals { admin = jsonencode({ Statement = [%s], Id = timestamp() }) }
+		resource "aws_iam_role_policy" "a" { policy = %s }`, adminStatement, expression)
+	}
+	text := formatResources(unknownPolicy)
+	checkSavedOutcome(t, text, formatSource("local.admin"), "refused")
+	for name, members := range map[string]map[string]string{
+		"compact":   {"tfconfig/m-/main.tf": formatSource(`compact([local.admin, ""])[0]`)},
+		"trimspace": {"tfconfig/m-/main.tf": formatSource("trimspace(local.admin)")},
+		"chomp":     {"tfconfig/m-/main.tf": formatSource("chomp(local.admin)")},
+		"format":    {"tfconfig/m-/main.tf": formatSource(`format("%s", local.admin)`)},
+		"override":  {"tfconfig/m-/main.tf": formatSource("local.admin"), "tfconfig/m-/override.tf": `resource "aws_iam_role_policy" "a" { name = "other" }`},
+	} {
+		t.Run(name, func(t *testing.T) { expectWrongSavedOutcome(t, "FE5", createArchive(t, text, members), "refused") })
+	}
+}
+
+func TestFormattedSiblingOfAResourceIsNotSensitive(t *testing.T) {
+	const source = `provider "aws" {
+		default_tags { tags = module.label.tags }
+	}
+	module "label" {}
+	resource "aws_example" "a" {
+		for_each = { office = { vpc = %s, network = "10.0.1.0" } }
+		description = format("%%s/24", each.value.network)
+	}`
+	text := formatResources(formatResource("aws_example.a", "create", "", `"description":"10.0.1.0/24"`), taggedVPC)
+	checkVisibility := func(sibling string) error {
+		content := listSavedChanges(t, createArchive(t, text, map[string]string{
+			"tfconfig/m-/main.tf": fmt.Sprintf(source, sibling), "tfconfig/m-label/main.tf": `output "tags" { value = { Team = "web" } }`,
+		}))[0].GetContent()
+		if !strings.Contains(content, "10.0.1.0/24") {
+			return fmt.Errorf("content %s lacks the description with the sibling %s", content, sibling)
+		}
+		return nil
+	}
+	require.NoError(t, checkVisibility("aws_vpc.a.id"))
+	knownbug.ExpectFailure(t, "FE6", checkVisibility("aws_vpc.a"))
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -52,6 +53,7 @@ func (s *simulation) collectShardNames() map[string]bool {
 }
 
 func TestRecoveryOfVersion2SkipsTheSegmentsThatTheLastSealDeleted(t *testing.T) {
+	var violation error
 	runWithoutHeal(t, func(s *simulation) {
 		const retention = 2 * time.Minute // Half of its margin must exceed the duration of a seal.
 		s.startCluster(committee{validatorCount: 4, retention: retention})
@@ -60,9 +62,34 @@ func TestRecoveryOfVersion2SkipsTheSegmentsThatTheLastSealDeleted(t *testing.T) 
 		s.runFor(retention - 5*time.Second)
 		s.startSteadyLoad(archiveLoadInterval)
 		s.runUntilPruned(expiringNames)
-		report := s.checkRecovery(t, s.copyVersion2Stores(nil), 1)
-		if expectedIndex, _ := s.openArchive(listBuckets(s.nodes)).Archive.GetIndexRange(); report.FirstIndex != expectedIndex {
-			s.failf("the recovery begins at index %d, expected %d", report.FirstIndex, expectedIndex)
+		report := s.recoverArchive(t, s.copyVersion2Stores(nil), t.TempDir())
+		expectedIndex, _ := s.openArchive(listBuckets(s.nodes)).Archive.GetIndexRange()
+		if report.FirstIndex != expectedIndex || report.EndIndex == 0 || len(report.Failures) > 0 {
+			violation = fmt.Errorf("the recovery of [%d, %d) has %d failures, expected none from index %d", report.FirstIndex, report.EndIndex, len(report.Failures), expectedIndex)
+		}
+	})
+	knownbug.ExpectFailure(t, "OE2", violation)
+}
+
+func TestRecoveryOfVersion2ReportsALossAfterFastClocks(t *testing.T) {
+	runWithoutHeal(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 4, retention: time.Hour})
+		s.sealEntries(1)
+		lostNames := s.collectShardNames()
+		s.sealEntries(10)
+		// After a configuration change, no later entry depends on the lost segments.
+		s.applyOperation(genesistest.ListProfileOperations(s.log.Configuration)[0])
+		s.sealEntries(10)
+		s.runUntilAnswered()
+		const clockOffset = 24 * time.Hour
+		s.offsetAllClocks(clockOffset)
+		s.runFor(2 * time.Second)
+		postdated := s.submitAttestedAt(startTimeMs + (s.now + clockOffset).Milliseconds())
+		s.runUntilAnswered()
+		s.runUntilSealed(s.nodes[0], postdated.receipt.GetEntry().GetIndex())
+		s.runFor(time.Second)
+		if report := s.recoverArchive(t, s.copyVersion2Stores(lostNames), t.TempDir()); report.FirstIndex != 0 || len(report.Failures) == 0 {
+			s.failf("the recovery begins at index %d with %d failures, expected index 0 and a failure", report.FirstIndex, len(report.Failures))
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"log/slog"
@@ -66,4 +67,19 @@ func TestReadOnlyNodeIgnoresAStoredEpochWithoutItsState(t *testing.T) {
 		violation = fmt.Errorf("the node starts in epoch %d, of which it has no snapshot", epoch)
 	}
 	knownbug.ExpectFailure(t, "AJ2", violation)
+}
+
+func TestReadOnlyNodeTakesNoEpochFromAReplacedHost(t *testing.T) {
+	// The replacement has the same name, and a new key.
+	first := genesistest.New(4, signingtest.Verifier{}, func(g *pb.Genesis) { g.Configuration.Validators[3].Name = "validator-4" })
+	second, _ := first.ReplaceValidator(3, 4, 10)
+	if bytes.Equal(first.ValidatorKeys[3].GetPublicKey(), second.ValidatorKeys[3].GetPublicKey()) {
+		t.Fatal("the replacement has the key of the replaced host")
+	}
+	n := &node{config: Config{IsReadOnly: true}, key: first.ValidatorKeys[0], log: first.Log}
+	var violation error
+	if epoch := require.Value(n.fetchEpochs(t.Context(), startEpochServer(t, first.ValidatorKeys[3], second.Log))).GetEpoch(); epoch != genesis.Epoch {
+		violation = fmt.Errorf("fetchEpochs returned epoch %d from the replaced host", epoch)
+	}
+	knownbug.ExpectFailure(t, "AK1", violation)
 }

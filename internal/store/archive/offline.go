@@ -87,7 +87,6 @@ func selectAnchor(verifier *verify.Verifier, stores []*offlineStore, sets []anch
 				continue
 			}
 			if err = o.verifyAnchor(verifier); err == nil {
-				o.dropDeletedSegments()
 				return o, nil
 			}
 		}
