@@ -4,13 +4,13 @@ The first four states are open, and appear in the [known issues](../README.md#kn
 
 | State | Bugs | Meaning |
 |---|---|---|
-| Tried and failed | 32 | An attempt failed, or was undone because it caused a worse bug |
+| Tried and failed | 33 | An attempt failed, or was undone because it caused a worse bug |
 | No fix | 26 | Its file argues that no fix exists |
-| Not reached | 33 | No fix of the remainder was attempted |
+| Not reached | 35 | No fix of the remainder was attempted |
 | Not reproduced | 2 | A part was seen once, and has no test |
 | Kept as a cost | 2 | A cost of another fix, on the performance page |
 | Manual corrected | 2 | The refusal is correct, and the manual was wrong |
-| Fixed | 462 | Its file may name a cost or a limit of the fix |
+| Fixed | 463 | Its file may name a cost or a limit of the fix |
 
 | ID | State | Bug |
 |---|---|---|
@@ -33,6 +33,7 @@ The first four states are open, and appear in the [known issues](../README.md#kn
 | MJ5 | Tried and failed | [One crash stopped the log after a growth without first-start markers](bug-mj5-new-members-without-markers-wait.md) |
 | N17 | Tried and failed | [Lost objects were never rebuilt from the disks](bug-n17-objects-not-rebuilt-from-disks.md) |
 | N25 | Tried and failed | [Large proposals got a lineage behind a slow link waived](bug-n25-flood-waives-slow-link.md) |
+| OE2 | Tried and failed | [`recover` reported expired entries of a version 2 archive as lost](bug-oe2-recover-of-version-2-reports-expired-entries.md) |
 | P3 | Tried and failed | [Late retries that missed their first decision](bug-n30-late-retry-decided-twice.md) |
 | P4 | Tried and failed | [A restart forgot an orphaned draw](bug-p4-restart-forgets-a-draw.md) |
 | P10 | Tried and failed | [A plan does not show all that its application does](bug-p10-plan-omits-effects.md) |
@@ -72,10 +73,13 @@ The first four states are open, and appear in the [known issues](../README.md#kn
 | Y1 | No fix | [A hidden tag let a change pass a change freeze](bug-y1-hidden-tag-passes-change-freeze.md) |
 | AG2 | Not reached | [A restarted successor reports a finished handover as unfinished](bug-ag2-restarted-successor-reports-unfinished-handover.md) |
 | AJ2 | Not reached | [A normal start beside a departed validator makes a backup unreadable](bug-aj2-normal-start-makes-backup-unreadable.md) |
+| AK1 | Not reached | [A running replaced host makes a read-only backup unreadable](bug-ak1-replaced-host-makes-backup-unreadable.md) |
 | CB10 | Not reached | [One unknown CIDR hid a public one](bug-cb10-unknown-list-hides-public-cidr.md) |
 | CD2 | Not reached | [A postponed policy document hid a permanent grant](bug-cd2-postponed-document-hides-grant.md) |
 | CJ10 | Not reached | [One valid case that an agent always fails stops a collection](bug-cj10-refused-valid-case-stops-collection.md) |
 | CL5 | Not reached | [A plain SSM data source under a computed index makes a valid rule escalate](bug-cl5-indexed-ssm-parameter-escalates-valid-rule.md) |
+| FE5 | Not reached | [A string function or an override file hides `iam:*`](bug-fe5-listed-functions-hide-admin-grant.md) |
+| FE6 | Not reached | [A formatted constant beside a resource makes a valid rule escalate](bug-fe6-formatted-sibling-escalates-valid-rule.md) |
 | HA2 | Not reached | [After a correction of ledger time, every proposal searched the archive](bug-ha2-correction-makes-every-proposal-search.md) |
 | HA6 | Not reached | [The full certificate of a long-pending archived decision timed out](bug-ha6-long-pending-decision-has-no-full-certificate.md) |
 | LC2 | Not reached | [A search did not report deleted entries with future dates](bug-lc2-search-misses-deleted-future-dated-entries.md) |
@@ -93,7 +97,6 @@ The first four states are open, and appear in the [known issues](../README.md#kn
 | N84 | Not reached | [Large bundles took twice `memory_bytes`](bug-n84-large-bundles-exceed-the-memory-budget.md) |
 | N94 | Not reached | [Rules that never act together were refused as one range](bug-n94-unrelated-rules-combined.md) |
 | OD6 | Not reached | [Validators that missed the upgrade gave stale answers (fixed for version 2)](bug-od6-unupgraded-validators-prove-absence.md) |
-| OE2 | Not reached | [`recover` reported expired entries of a version 2 archive as lost](bug-oe2-recover-of-version-2-reports-expired-entries.md) |
 | OE4 | Not reached | [An S3 store whose writes alone hang is reported after 60 s](bug-oe4-hanging-writes-are-reported-late.md) |
 | P1 | Not reached | [Rationales had one copy (fixed for sealed ones)](bug-p1-rationales-have-one-copy.md) |
 | P20 | Not reached | [A read of archived evidence among liars can time out](bug-p20-subset-search-among-liars.md) |
@@ -151,6 +154,7 @@ The first four states are open, and appear in the [known issues](../README.md#kn
 | AJ4 | Fixed | [One failed read during a redaction made an intact object store count as lost](bug-aj4-rewritten-page-counts-as-lost.md) |
 | AJ5 | Fixed | [Unreadable old objects stopped admission](bug-aj5-unreadable-old-objects-stop-admission.md) |
 | AJ7 | Fixed | [A joining validator exited while `credential_process` failed](bug-aj7-joiner-exits-during-credential-outage.md) |
+| AK2 | Fixed | [Fast clocks hid a loss from `recover`](bug-ak2-fast-clocks-hide-loss-from-recover.md) |
 | C3x | Fixed | [The configured leader timeout was ignored on slow links](bug-c3x-configured-leader-timeout-ignored.md) |
 | C4x | Fixed | [A mistyped name in `[peers]` passed a rolling restart](bug-c4x-unknown-peer-name.md) |
 | C5x | Fixed | [A successor that stopped after its handover blocked every change](bug-c5x-stopped-successor-blocks-changes.md) |
