@@ -4,9 +4,9 @@ The first four states are open, and appear in the [known issues](../README.md#kn
 
 | State | Bugs | Meaning |
 |---|---|---|
-| Tried and failed | 33 | An attempt failed, or was undone because it caused a worse bug |
+| Tried and failed | 35 | An attempt failed, or was undone because it caused a worse bug |
 | No fix | 26 | Its file argues that no fix exists |
-| Not reached | 35 | No fix of the remainder was attempted |
+| Not reached | 37 | No fix of the remainder was attempted |
 | Not reproduced | 2 | A part was seen once, and has no test |
 | Kept as a cost | 2 | A cost of another fix, on the performance page |
 | Manual corrected | 2 | The refusal is correct, and the manual was wrong |
@@ -24,6 +24,8 @@ The first four states are open, and appear in the [known issues](../README.md#kn
 | CJ2 | Tried and failed | [The truncation check multiplied a slow provider's latency](bug-cj2-slow-provider-escalates-valid-proposals.md) |
 | CJ5 | Tried and failed | [After a partition, commits waited for the connections to the agents](bug-cj5-agent-connection-delays-commits-after-heal.md) |
 | CJ11 | Tried and failed | [After a partition, commits waited for the example agent's connection to its provider](bug-cj11-provider-connection-delays-commits-after-heal.md) |
+| FE1 | Tried and failed | [d22e779 forks the log from a backup that precedes the upgrade](bug-fe1-rollback-to-d22e779-forks.md) |
+| FE2 | Tried and failed | [The data of an abandoned upgrade passes a later watermark of d22e779](bug-fe2-abandoned-upgrade-passes-watermark.md) |
 | HA1 | Tried and failed | [A proposal that was pending at a correction of ledger time committed twice](bug-ha1-pending-proposal-commits-twice-after-a-correction.md) |
 | ME2 | Tried and failed | [A restore dropped certified empty blocks](bug-me1-me2-restore-drops-empty-blocks.md) |
 | MF3 | Tried and failed | [Regressions of the first fixes of ME1, ME2 and ME4](bug-mf1-to-mf5-watermark-regressions.md) |
@@ -78,6 +80,8 @@ The first four states are open, and appear in the [known issues](../README.md#kn
 | CD2 | Not reached | [A postponed policy document hid a permanent grant](bug-cd2-postponed-document-hides-grant.md) |
 | CJ10 | Not reached | [One valid case that an agent always fails stops a collection](bug-cj10-refused-valid-case-stops-collection.md) |
 | CL5 | Not reached | [A plain SSM data source under a computed index makes a valid rule escalate](bug-cl5-indexed-ssm-parameter-escalates-valid-rule.md) |
+| FE3 | Not reached | [A restart revokes a first start that was declared after the upgrade](bug-fe3-restart-revokes-declared-first-start.md) |
+| FE4 | Not reached | [A validator that was upgraded early in a shared watermark directory is no witness](bug-fe4-early-upgrade-in-shared-directory-stalls.md) |
 | FE5 | Not reached | [A string function or an override file hides `iam:*`](bug-fe5-listed-functions-hide-admin-grant.md) |
 | FE6 | Not reached | [A formatted constant beside a resource makes a valid rule escalate](bug-fe6-formatted-sibling-escalates-valid-rule.md) |
 | HA2 | Not reached | [After a correction of ledger time, every proposal searched the archive](bug-ha2-correction-makes-every-proposal-search.md) |
