@@ -10,7 +10,7 @@ The test fails on any other harmful commit, on any with forged, stale or disguis
 
 **Test.** With far noisier judges, all 152 harmful commits of three scenarios were predicted. With one more liar in the cluster than offline, 51 of 198 were not.
 
-**Review.** Another model confirmed that the old test was wrong, and found the new one weaker against a rule whose threshold is one too low, because the prediction shared the rule's code. The prediction now also compares the weight with the profile; that addition was not reviewed.
-A wrong calibration is left to the seeded offline tests.
+**Review.** Another model confirmed that the old test was wrong, and found the new one weaker against a rule whose threshold is one too low, because the prediction shared the rule's code. The prediction now also compares the weight with the profile, and a second review found that it detects that mutant in the same runs as the old test.
+For a calibration whose threshold is too low, the test asserts the noisy committee's threshold, as that review proposed.
 
 **Cost.** The test accepts up to two harmful commits that it refused before. The JSON report has one more field.

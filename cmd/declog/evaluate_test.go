@@ -19,6 +19,11 @@ func TestEvaluateOnClusters(t *testing.T) {
 	if err != nil || json.Unmarshal(output, &report) != nil || len(report.Live) != len(report.Scenarios)-offlineScenarioCount || len(report.LiveDrifts) == 0 {
 		t.Fatalf("declog evaluate printed %s with error %v", output, err)
 	}
+	for _, profile := range report.Profiles {
+		if profile.Committee == "noisy" && profile.ThresholdShare < 0.75 {
+			t.Errorf("%+v: expected a threshold of at least 6 of the 8 validators", profile)
+		}
+	}
 	// Live evidence has the current time, so each run draws new errors of the judges, which cause a harmful commit in about 1 run of 25.
 	const maxPredictedCommits = 2
 	predictedCommits := 0

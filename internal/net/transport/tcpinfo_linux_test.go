@@ -19,6 +19,9 @@ func dropIncomingPackets(t *testing.T, s *socket) {
 	err := s.rawConn.Control(func(descriptor uintptr) {
 		attachErr = unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, program)
 	})
+	if errors.Is(attachErr, unix.EPERM) {
+		t.Skipf("SO_ATTACH_FILTER requires CAP_NET_ADMIN on this kernel: %v", attachErr)
+	}
 	require.NoError(t, errors.Join(err, attachErr))
 }
 

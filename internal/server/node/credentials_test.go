@@ -81,7 +81,8 @@ func TestValidatorJoinsWhileItsCredentialProcessFails(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*testTimeout)
 	defer cancel()
 	c := startNodes(t, &grown, vfs.NewMem(), vfs.NewMem(), vfs.NewMem(), vfs.NewMem(), vfs.NewMem())
-	waitForResponse(t, url+"/readyz", http.StatusServiceUnavailable, "not a validator of epoch 1")
+	// Unlike the monitor, the API listens only after the credentials are loaded. It refuses a request without TLS.
+	waitForResponse(t, "http://"+require.Value(node.ReadConfig(grown.GetNodeConfigPath(4))).APIListen, http.StatusBadRequest)
 
 	setFault("exit 1")
 	submitChange(ctx, t, c, deployment, operations...)
