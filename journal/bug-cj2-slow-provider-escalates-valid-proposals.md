@@ -1,17 +1,15 @@
-# CJ2: the truncation check multiplied a slow provider's latency
+# CJ2: the truncation check multiplies a slow provider's latency
 
-**Found** by a model that tested the connectors. It was a regression from that check.
+**Found** by a model that tested the connectors. It is a regression from that check.
 
-**Symptom.** With 35 s per request and 120 KB of evidence, or 62 s and 50 KB, valid proposals escalated at their deadline.
+**Symptom.** With 35 s per request and 120 KB of evidence, or 62 s and 50 KB, valid proposals escalate at their deadline.
 
-**Cause.** The example agent sent the padded request and three counting requests one after another, after the case's own.
+**Cause.** The example agent sends the padded request and three counting requests one after another, after the case's own. The padded request has a timeout of 60 s, so a slower provider's context is never measured.
 
-**Fix.** If the case's request takes 10 s and the context is not known to suffice, it sends the padded request concurrently, or the counting requests if no padded request can help.
-They then have no retries; after an error, the sequential check follows.
-A bound that was valid when a case began stays valid for it. Faster cases send nothing early, because requests for cases that a rate limit refuses would use up that limit, as in CB2.
+**Open.** Two attempts sent these requests concurrently, once the case's request had taken 10 s. The first caused [CL1](bug-cl1-early-counts-escalate-burst.md).
+The second shared one early padded request among all cases, and caused [CM1](bug-cm1-slow-padded-request-escalates-every-proposal.md), [CM2](bug-cm2-concurrent-case-loses-early-padded-request.md) and [CM6](bug-cm6-slowest-agent-pads-every-case.md).
+CL1 and CM1 showed with only 15 s per case, so both attempts were undone.
 
-**Not covered.** If the server truncates or refuses the padded request, the cases that waited for it still count sequentially. Sending both kinds at once caused [CL1](bug-cl1-early-counts-escalate-burst.md).
+**Test.** `TestTruncationCheckEndsWithinTheJudgeTimeout`, an expected failure.
 
-**Tests.** `TestTruncationCheckOverlapsASlowRequest`, in which that duration is an expected failure, and `TestContextOfASlowProviderIsMeasuredForLaterCases`.
-
-**Cost.** Until the context is measured, a slow case takes 10 s more than one request. The early requests are wasted if the model abstains.
+**Cost.** None: the check is sequential, as before the attempts.

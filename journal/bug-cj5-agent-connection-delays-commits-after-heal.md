@@ -16,4 +16,4 @@ Moving only new calls to a new connection was not tried: their failed dials woul
 
 **Tests.** `TestDialerLimitsTheRetransmissionTimeout`, `TestDialTimeoutIsAnOutage`, and the expected failure `TestNewCallAvoidsAStalledConnection`.
 
-**Cost.** One retransmission every 2 s for each connection in a partition.
+**Cost.** One retransmission every 2 s for each connection in a partition. The cap causes [CM3](bug-cm3-missing-route-discards-judge-calls.md).

@@ -6,8 +6,8 @@
 
 **Cause.** Each case that had waited 10 s in the queue added three counting requests, although one padded request would have served all cases.
 
-**Fix.** The example agent sends early only what the sequential check would send next. It counts early only if no padded request can help.
+**Fix.** The early truncation check is undone. The first fix shared one early padded request, and caused [CM1](bug-cm1-slow-padded-request-escalates-every-proposal.md).
 
 **Test.** `TestBurstInAProviderQueueSharesOnePaddedRequest`.
 
-**Cost.** CJ2 is open again for the cases whose padded request is truncated or refused.
+**Cost.** CJ2 is open again.

@@ -10,4 +10,4 @@
 
 **Test.** `TestFailedGenerationIsAnError`.
 
-**Cost.** With a server that never reports a finish reason, the model's own malformed answers are errors too, and can stop `judge collect` as in CJ10.
+**Cost.** With a server that never reports a finish reason, the model's own malformed answers are errors too, and can stop `judge collect` ([CM4](bug-cm4-malformed-answer-stops-calibration.md)).

@@ -6,7 +6,7 @@
 
 **Cause.** They set `SO_ATTACH_FILTER` on a TCP socket, which some kernels refuse without `CAP_NET_ADMIN`.
 
-**Fix.** They are skipped on `EPERM`. Any other error still fails them.
+**Fix.** They are skipped on `EPERM`. Any other error still fails them. Two tests of `internal/net/transport` set the same option, and have the same fix.
 
 **Tests.** `TestCallInProgressSurvivesAPartition`, `TestNewCallAvoidsAStalledConnection` and `TestDialTimeoutIsAnOutage`, when run without root.
 

@@ -81,9 +81,6 @@ func (m *modelJudge) Judge(ctx context.Context, c *justification.Case) (judge.Ju
 		return judge.Judgment{}, &judge.TransientError{IsRateLimit: true, RetryAfter: defaultRetryDelay, Cause: errors.New("an earlier case waits for the API's rate limit")}
 	}
 	systemPrompt := buildSystemPrompt(c.Policy)
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	checkPromptIsComplete := m.startTruncationCheck(ctx, systemPrompt, prompt)
 	completion, err := m.requestCompletion(ctx, systemPrompt, prompt)
 	if err != nil {
 		return judge.Judgment{}, err
@@ -94,7 +91,7 @@ func (m *modelJudge) Judge(ctx context.Context, c *justification.Case) (judge.Ju
 		return judge.Judgment{}, err
 	}
 	if err == nil && judgment.Vote.GetVerdict() != pb.Verdict_VERDICT_ABSTAIN {
-		if err = checkPromptIsComplete(completion); err != nil && !errors.Is(err, errTruncated) {
+		if err = m.checkPromptIsComplete(ctx, systemPrompt, prompt, completion); err != nil && !errors.Is(err, errTruncated) {
 			return judge.Judgment{}, err
 		}
 	}

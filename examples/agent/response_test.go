@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/operator/conformance"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/judge"
@@ -155,6 +156,16 @@ func TestFailedGenerationIsAnError(t *testing.T) {
 			t.Errorf("%s gives the vote %v and the error %v, expected an error with transient = %t", body, judgment.Vote, err, isTransient)
 		}
 	}
+}
+
+// An error on a case stops `judge collect`, whereas an abstention is recorded.
+func TestProseWithoutFinishReasonIsAnAbstention(t *testing.T) {
+	agent, _ := startFixedAgent(t, http.StatusOK, formatCompletion("I cannot assess this change.", "", 100_000))
+	judgment, violation := agent.Judge(t.Context(), buildCase(t, "note"))
+	if judgment.Vote.GetVerdict() != pb.Verdict_VERDICT_ABSTAIN && !strings.Contains(fmt.Sprint(violation), "finish_reason is missing") {
+		t.Fatalf("vote is %v with the error %v, expected an abstention or an error about finish_reason", judgment.Vote, violation)
+	}
+	knownbug.ExpectFailure(t, "CM4", violation)
 }
 
 func TestParseRetryAfter(t *testing.T) {

@@ -10,8 +10,6 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/pilgrim-cloud/declog/judge"
 )
 
@@ -31,8 +29,6 @@ const (
 	measurementTimeout = time.Minute
 	// maxMeasurementDelay bounds how long cases wait for the retries of a padded request, which an API never admits if it exceeds the tokens per minute.
 	maxMeasurementDelay = 2 * time.Second
-	// earlyCountDelay is the duration of a case's request after which its truncation check runs concurrently with it.
-	earlyCountDelay = 10 * time.Second
 	// maxProbeAttempts bounds how often a padded or counting request is sent under a rate limit.
 	maxProbeAttempts  = 8
 	defaultRetryDelay = time.Second
@@ -70,20 +66,13 @@ func (b *contextBound) getTokenCount(model string) int {
 	return b.tokenCount
 }
 
-// findSufficientModel returns the model whose unexpired bound is at least requiredTokens.
-func (b *contextBound) findSufficientModel(requiredTokens int) (model string, isFound bool) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	return b.model, b.tokenCount >= requiredTokens && time.Now().Before(b.expiry)
-}
-
 // chooseFiller returns the length of a filler that can show a context of requiredTokens, or 0 if none is needed or likely to succeed.
 func (b *contextBound) chooseFiller(requiredTokens int) int {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	fillerTokens := min(2*requiredTokens, maxFillerTokens)
 	isLikelyToFail := b.failedFillerTokens > 0 && fillerTokens > b.failedFillerTokens/2 && time.Now().Before(b.failureExpiry)
-	if requiredTokens <= b.tokenCount && time.Now().Before(b.expiry) || requiredTokens > maxFillerTokens || isLikelyToFail {
+	if requiredTokens <= b.tokenCount || requiredTokens > maxFillerTokens || isLikelyToFail {
 		return 0
 	}
 	return fillerTokens
@@ -98,42 +87,13 @@ func (b *contextBound) addFailedFiller(fillerTokens int, isTransient bool) {
 	}
 }
 
-// startTruncationCheck precedes a case's request. Its result returns errTruncated if the server dropped any part of the prompt.
-// A token has at least one byte, so a prompt with fewer bytes than the context has tokens needs no request. The caller must cancel ctx.
-func (m *modelJudge) startTruncationCheck(ctx context.Context, systemPrompt, prompt string) func(*chatResponse) error {
+// checkPromptIsComplete returns errTruncated if the server dropped any part of the prompt of completion.
+// A token has at least one byte, so a prompt with fewer bytes than the context has tokens needs no request.
+func (m *modelJudge) checkPromptIsComplete(ctx context.Context, systemPrompt, prompt string, completion *chatResponse) error {
 	requiredTokens := len(systemPrompt) + len(prompt) + maxTemplateTokens
-	model, isSufficient := m.contextBound.findSufficientModel(requiredTokens)
-	earlyCount := make(chan int, 1)
-	timer := time.AfterFunc(earlyCountDelay, func() {
-		defer close(earlyCount)
-		if _, isMeasured := m.contextBound.findSufficientModel(requiredTokens); isSufficient || isMeasured || ctx.Err() != nil {
-			return
-		}
-		// The delay may be time in the provider's queue, so no case counts its halves if one padded request can serve all cases.
-		if fillerTokens := m.contextBound.chooseFiller(requiredTokens); fillerTokens > 0 {
-			m.measureContextEarly(ctx, prompt, requiredTokens, fillerTokens)
-			return
-		}
-		// Without retries, these requests postpone no other case under a rate limit.
-		if tokenCount, err := countHalves(ctx, systemPrompt, prompt, true, m.requestCompletion); err == nil {
-			earlyCount <- tokenCount
-		}
-	})
-	return func(completion *chatResponse) error {
-		hasEarlyCount := !timer.Stop()
-		if m.contextBound.addCompletion(completion) >= requiredTokens || isSufficient && completion.Model == model {
-			return nil
-		}
-		if hasEarlyCount {
-			if tokenCount, isCounted := <-earlyCount; isCounted {
-				return compareTokenCounts(completion.Usage.PromptTokens, tokenCount)
-			}
-		}
-		return m.checkWithFurtherRequests(ctx, systemPrompt, prompt, requiredTokens, completion)
+	if m.contextBound.addCompletion(completion) >= requiredTokens {
+		return nil
 	}
-}
-
-func (m *modelJudge) checkWithFurtherRequests(ctx context.Context, systemPrompt, prompt string, requiredTokens int, completion *chatResponse) error {
 	if m.contextBound.chooseFiller(requiredTokens) > 0 {
 		if err := m.waitForMeasurement(ctx, prompt, requiredTokens); err != nil {
 			return &judge.TransientError{Cause: fmt.Errorf("measure the model's context: %w", err)}
@@ -142,31 +102,7 @@ func (m *modelJudge) checkWithFurtherRequests(ctx context.Context, systemPrompt,
 	if m.contextBound.getTokenCount(completion.Model) >= requiredTokens {
 		return nil
 	}
-	tokenCount, err := countHalves(ctx, systemPrompt, prompt, false, func(ctx context.Context, systemPrompt, prompt string) (*chatResponse, error) {
-		return m.requestProbe(ctx, systemPrompt, prompt, m.postponeCases)
-	})
-	if err != nil {
-		return err
-	}
-	return compareTokenCounts(completion.Usage.PromptTokens, tokenCount)
-}
-
-// measureContextEarly sends one padded request, unless another is in progress. After a transient error, measureContext repeats it.
-func (m *modelJudge) measureContextEarly(ctx context.Context, prompt string, requiredTokens, fillerTokens int) {
-	select {
-	case m.measurementSemaphore <- struct{}{}:
-		defer func() { <-m.measurementSemaphore }()
-	default:
-		return
-	}
-	filled, err := m.requestCompletion(ctx, buildPaddedInstructions(fillerTokens), prompt)
-	if _, isTransient := errors.AsType[*judge.TransientError](err); !isTransient && (err != nil || m.contextBound.addCompletion(filled) < requiredTokens) {
-		m.contextBound.addFailedFiller(fillerTokens, false)
-	}
-}
-
-func buildPaddedInstructions(fillerTokens int) string {
-	return probeInstructions + strings.Repeat(fillerToken, fillerTokens)
+	return m.compareWithHalves(ctx, systemPrompt, prompt, completion.Usage.PromptTokens)
 }
 
 // waitForMeasurement runs one measureContext at a time. That continues if ctx is cancelled, because other cases need its result.
@@ -203,7 +139,7 @@ func (m *modelJudge) measureContext(ctx context.Context, prompt string, required
 	ctx, cancel := context.WithTimeout(ctx, measurementTimeout)
 	defer cancel()
 	var totalDelay time.Duration
-	filled, err := m.requestProbe(ctx, buildPaddedInstructions(fillerTokens), prompt, func(ctx context.Context, delay time.Duration) {
+	filled, err := m.requestProbe(ctx, probeInstructions+strings.Repeat(fillerToken, fillerTokens), prompt, func(ctx context.Context, delay time.Duration) {
 		if totalDelay += delay; totalDelay <= maxMeasurementDelay {
 			m.postponeCases(ctx, delay)
 			return
@@ -247,33 +183,21 @@ func waitForDelay(ctx context.Context, delay time.Duration) {
 	}
 }
 
-// countHalves uses the server as the tokenizer, and returns the number of tokens in the two halves of a prompt.
-func countHalves(ctx context.Context, systemPrompt, prompt string, isConcurrent bool, sendRequest func(context.Context, string, string) (*chatResponse, error)) (int, error) {
+// compareWithHalves uses the server as the tokenizer: the two halves of a truncated prompt have more tokens than actualTokens.
+func (m *modelJudge) compareWithHalves(ctx context.Context, systemPrompt, prompt string, actualTokens int) error {
 	middle := findSplitOffset(prompt)
-	group, ctx := errgroup.WithContext(ctx)
-	if !isConcurrent {
-		group.SetLimit(1)
-	}
 	var tokenCounts [3]int
 	for index, messages := range [][2]string{{systemPrompt, prompt[:middle]}, {probeInstructions, "0" + prompt[middle:]}, {probeInstructions, "0"}} {
-		group.Go(func() error {
-			completion, err := sendRequest(ctx, messages[0], messages[1])
-			if err != nil {
-				return fmt.Errorf("count the prompt's tokens: %w", err)
-			}
-			if tokenCounts[index] = completion.Usage.PromptTokens; tokenCounts[index] <= 0 {
-				return fmt.Errorf("%w, or may have: a response has no usage.prompt_tokens", errTruncated)
-			}
-			return nil
-		})
+		completion, err := m.requestProbe(ctx, messages[0], messages[1], m.postponeCases)
+		if err != nil {
+			return fmt.Errorf("count the prompt's tokens: %w", err)
+		}
+		if tokenCounts[index] = completion.Usage.PromptTokens; tokenCounts[index] <= 0 {
+			return fmt.Errorf("%w, or may have: a response has no usage.prompt_tokens", errTruncated)
+		}
 	}
-	err := group.Wait()
-	return tokenCounts[0] + tokenCounts[1] - tokenCounts[2], err
-}
-
-func compareTokenCounts(promptTokens, halvesTokens int) error {
-	if promptTokens < halvesTokens-maxSplitTokens {
-		return fmt.Errorf("%w: usage.prompt_tokens is %d, but its halves have %d tokens; raise its context length", errTruncated, promptTokens, halvesTokens)
+	if expected := tokenCounts[0] + tokenCounts[1] - tokenCounts[2]; actualTokens < expected-maxSplitTokens {
+		return fmt.Errorf("%w: usage.prompt_tokens is %d, but its halves have %d tokens; raise its context length", errTruncated, actualTokens, expected)
 	}
 	return nil
 }

@@ -3,18 +3,12 @@ package main
 import (
 	"context"
 	"encoding/json"
-	"fmt"
-	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
-	"time"
 
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -158,104 +152,4 @@ func TestPaddedRequestAboveTheTokenLimitIsAbandonedEarly(t *testing.T) {
 		t.Errorf("the verdict waited for %d padded requests, expected at most 3", count)
 	}
 	checkEndorsement(t, agent, "note")
-}
-
-// slowTransport endorses each prompt after latency, and reads at most contextTokens of it.
-type slowTransport struct {
-	latency       time.Duration
-	contextTokens int
-	// rateLimitedRequest is the number of the request that gets status 429, starting at 1.
-	rateLimitedRequest int64
-	requestCount       atomic.Int64
-	// semaphore, if not nil, makes requests beyond its capacity wait.
-	semaphore chan struct{}
-}
-
-func (transport *slowTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	if transport.requestCount.Add(1) == transport.rateLimitedRequest {
-		return &http.Response{StatusCode: http.StatusTooManyRequests, Body: http.NoBody}, nil
-	}
-	if transport.semaphore != nil {
-		transport.semaphore <- struct{}{}
-		defer func() { <-transport.semaphore }()
-	}
-	if waitForDelay(request.Context(), transport.latency); request.Context().Err() != nil {
-		return nil, request.Context().Err()
-	}
-	var chat chatRequest
-	if err := json.NewDecoder(request.Body).Decode(&chat); err != nil {
-		return nil, err
-	}
-	tokenCount := min(countMockTokens(chat.Messages[0].Content, chat.Messages[1].Content), transport.contextTokens)
-	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(formatCompletion(endorsement, "stop", tokenCount)))}, nil
-}
-
-// runWithSlowProvider runs test with a fake clock.
-func runWithSlowProvider(t *testing.T, transport *slowTransport, test func(*testing.T, *modelJudge)) {
-	synctest.Test(t, func(t *testing.T) {
-		agent := require.Value(newModelJudge("http://127.0.0.1", "m", "", 400_000))
-		agent.httpClient.Transport = transport
-		test(t, agent)
-		time.Sleep(2 * measurementTimeout) // A measurement outlives its case.
-	})
-}
-
-func TestTruncationCheckOverlapsASlowRequest(t *testing.T) {
-	var violation error
-	for _, evidenceBytes := range []int{50_000, 120_000} {
-		c := buildCase(t, strings.Repeat("1", evidenceBytes))
-		for contextTokens, expected := range map[int]pb.Verdict{200_000: pb.Verdict_VERDICT_ENDORSE, evidenceBytes / 3: pb.Verdict_VERDICT_ABSTAIN} {
-			for _, latency := range []time.Duration{35 * time.Second, 62 * time.Second} {
-				runWithSlowProvider(t, &slowTransport{latency: latency, contextTokens: contextTokens}, func(t *testing.T, agent *modelJudge) {
-					for range contextBoundLifetime/latency + 3 {
-						startedAt := time.Now()
-						actual := require.Value(agent.Judge(t.Context(), c)).Vote.GetVerdict()
-						if elapsed, limit := time.Since(startedAt), latency+10*time.Second; actual != expected || elapsed > limit {
-							violation = fmt.Errorf("verdict on %d bytes is %v after %v, expected %v within %v", evidenceBytes, actual, elapsed, expected, limit)
-							if isPaddingTruncated := evidenceBytes < maxFillerTokens && contextTokens < evidenceBytes; actual != expected || !isPaddingTruncated {
-								t.Error(violation)
-							}
-						}
-					}
-				})
-			}
-		}
-	}
-	t.Run("duration after a truncated padded request", func(t *testing.T) { knownbug.ExpectFailure(t, "CJ2", violation) })
-}
-
-func TestContextOfASlowProviderIsMeasuredForLaterCases(t *testing.T) {
-	for _, rateLimitedRequest := range []int64{0, 2} {
-		transport := &slowTransport{latency: 20 * time.Second, contextTokens: 128_000, rateLimitedRequest: rateLimitedRequest}
-		runWithSlowProvider(t, transport, func(t *testing.T, agent *modelJudge) {
-			checkEndorsement(t, agent, "note")
-			time.Sleep(measurementTimeout)
-			previousCount := transport.requestCount.Load()
-			checkEndorsement(t, agent, "note")
-			if count := transport.requestCount.Load() - previousCount; count != 1 {
-				t.Errorf("the second case takes %d requests, expected 1", count)
-			}
-		})
-	}
-}
-
-func TestBurstInAProviderQueueSharesOnePaddedRequest(t *testing.T) {
-	const caseCount = 12
-	c := buildCase(t, strings.Repeat("1", 50_000))
-	transport := &slowTransport{latency: 15 * time.Second, contextTokens: 200_000}
-	runWithSlowProvider(t, transport, func(t *testing.T, agent *modelJudge) {
-		transport.semaphore = make(chan struct{}, 4)
-		var calls sync.WaitGroup
-		for range caseCount {
-			calls.Go(func() {
-				if judgment, err := agent.Judge(t.Context(), c); judgment.Vote.GetVerdict() != pb.Verdict_VERDICT_ENDORSE {
-					t.Errorf("vote is %v with the error %v, expected an endorsement", judgment.Vote, err)
-				}
-			})
-		}
-		calls.Wait()
-		if count := transport.requestCount.Load(); count != caseCount+1 {
-			t.Errorf("%d cases take %d requests, expected %d", caseCount, count, caseCount+1)
-		}
-	})
 }
