@@ -4,13 +4,13 @@ The first four states are open, and appear in the [known issues](../README.md#kn
 
 | State | Bugs | Meaning |
 |---|---|---|
-| Tried and failed | 35 | An attempt failed, or was undone because it caused a worse bug |
+| Tried and failed | 36 | An attempt failed, or was undone because it caused a worse bug |
 | No fix | 26 | Its file argues that no fix exists |
-| Not reached | 37 | No fix of the remainder was attempted |
+| Not reached | 39 | No fix of the remainder was attempted |
 | Not reproduced | 2 | A part was seen once, and has no test |
 | Kept as a cost | 2 | A cost of another fix, on the performance page |
 | Manual corrected | 2 | The refusal is correct, and the manual was wrong |
-| Fixed | 463 | Its file may name a cost or a limit of the fix |
+| Fixed | 466 | Its file may name a cost or a limit of the fix |
 
 | ID | State | Bug |
 |---|---|---|
@@ -21,9 +21,10 @@ The first four states are open, and appear in the [known issues](../README.md#kn
 | CE10 | Tried and failed | [A merged sensitive policy entered the log at its removal](bug-ce10-old-merged-policy-enters-log.md) |
 | CG3 | Tried and failed | [A policy that moved to a new role counted as already granted](bug-cg3-moved-admin-policy-can-be-approved.md) |
 | CH2 | Tried and failed | [An unchanged policy with a computed role was refused](bug-ch2-unchanged-policy-with-computed-role-refused.md) |
-| CJ2 | Tried and failed | [The truncation check multiplied a slow provider's latency](bug-cj2-slow-provider-escalates-valid-proposals.md) |
+| CJ2 | Tried and failed | [The truncation check multiplies a slow provider's latency](bug-cj2-slow-provider-escalates-valid-proposals.md) |
 | CJ5 | Tried and failed | [After a partition, commits waited for the connections to the agents](bug-cj5-agent-connection-delays-commits-after-heal.md) |
 | CJ11 | Tried and failed | [After a partition, commits waited for the example agent's connection to its provider](bug-cj11-provider-connection-delays-commits-after-heal.md) |
+| CM2 | Tried and failed | [A concurrent case could not use another's early padded request](bug-cm2-concurrent-case-loses-early-padded-request.md) |
 | FE1 | Tried and failed | [d22e779 forks the log from a backup that precedes the upgrade](bug-fe1-rollback-to-d22e779-forks.md) |
 | FE2 | Tried and failed | [The data of an abandoned upgrade passes a later watermark of d22e779](bug-fe2-abandoned-upgrade-passes-watermark.md) |
 | HA1 | Tried and failed | [A proposal that was pending at a correction of ledger time committed twice](bug-ha1-pending-proposal-commits-twice-after-a-correction.md) |
@@ -80,6 +81,8 @@ The first four states are open, and appear in the [known issues](../README.md#kn
 | CD2 | Not reached | [A postponed policy document hid a permanent grant](bug-cd2-postponed-document-hides-grant.md) |
 | CJ10 | Not reached | [One valid case that an agent always fails stops a collection](bug-cj10-refused-valid-case-stops-collection.md) |
 | CL5 | Not reached | [A plain SSM data source under a computed index makes a valid rule escalate](bug-cl5-indexed-ssm-parameter-escalates-valid-rule.md) |
+| CM3 | Not reached | [A missing route discards the judge calls in progress](bug-cm3-missing-route-discards-judge-calls.md) |
+| CM4 | Not reached | [A malformed answer without a finish reason stops `judge collect`](bug-cm4-malformed-answer-stops-calibration.md) |
 | FE3 | Not reached | [A restart revokes a first start that was declared after the upgrade](bug-fe3-restart-revokes-declared-first-start.md) |
 | FE4 | Not reached | [A validator that was upgraded early in a shared watermark directory is no witness](bug-fe4-early-upgrade-in-shared-directory-stalls.md) |
 | FE5 | Not reached | [A string function or an override file hides `iam:*`](bug-fe5-listed-functions-hide-admin-grant.md) |
@@ -236,6 +239,9 @@ The first four states are open, and appear in the [known issues](../README.md#kn
 | CL4 | Fixed | [A role's partly unknown `inline_policy` hid `iam:*` in a `.tf.json` file](bug-cl4-json-inline-policy-hides-admin-grant.md) |
 | CL6 | Fixed | [An interrupted generation without a finish reason became a calibration vote](bug-cl6-partial-answer-recorded-as-calibration-vote.md) |
 | CL7 | Fixed | [The example agent aborted a request that its provider left unread for 5 s](bug-cl7-queued-request-aborted-after-five-seconds.md) |
+| CM1 | Fixed | [An early padded request without a timeout made every proposal escalate](bug-cm1-slow-padded-request-escalates-every-proposal.md) |
+| CM5 | Fixed | [Three tests of `judge/remote` failed for a user without root](bug-cm5-partition-tests-fail-without-root.md) |
+| CM6 | Fixed | [The slowest agent sent a padded request for every case](bug-cm6-slowest-agent-pads-every-case.md) |
 | D1 | Fixed | [A profile of few cases had no drift test of the committee](bug-small-profile-has-no-drift-test.md) |
 | E1 | Fixed | [An AWS key pair entered the log](bug-e1-aws-key-pair-enters-log.md) |
 | E2 | Fixed | [Kubernetes Secrets and delimited gzip records entered the log](bug-e2-kubernetes-secrets-and-gzip-records-enter-log.md) |
