@@ -6,7 +6,7 @@ The first four states are open, and appear in the [known issues](../README.md#kn
 |---|---|---|
 | Tried and failed | 36 | An attempt failed, or was undone because it caused a worse bug |
 | No fix | 26 | Its file argues that no fix exists |
-| Not reached | 39 | No fix of the remainder was attempted |
+| Not reached | 40 | No fix of the remainder was attempted |
 | Not reproduced | 2 | A part was seen once, and has no test |
 | Kept as a cost | 2 | A cost of another fix, on the performance page |
 | Manual corrected | 2 | The refusal is correct, and the manual was wrong |
@@ -77,6 +77,7 @@ The first four states are open, and appear in the [known issues](../README.md#kn
 | AG2 | Not reached | [A restarted successor reports a finished handover as unfinished](bug-ag2-restarted-successor-reports-unfinished-handover.md) |
 | AJ2 | Not reached | [A normal start beside a departed validator makes a backup unreadable](bug-aj2-normal-start-makes-backup-unreadable.md) |
 | AK1 | Not reached | [A running replaced host makes a read-only backup unreadable](bug-ak1-replaced-host-makes-backup-unreadable.md) |
+| AK3 | Not reached | [With unreadable old objects, a short read outage stops admission](bug-ak3-read-outage-with-cold-objects-stops-admission.md) |
 | CB10 | Not reached | [One unknown CIDR hid a public one](bug-cb10-unknown-list-hides-public-cidr.md) |
 | CD2 | Not reached | [A postponed policy document hid a permanent grant](bug-cd2-postponed-document-hides-grant.md) |
 | CJ10 | Not reached | [One valid case that an agent always fails stops a collection](bug-cj10-refused-valid-case-stops-collection.md) |

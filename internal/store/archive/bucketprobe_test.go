@@ -2,10 +2,15 @@ package archive
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
+	"github.com/pilgrim-cloud/declog/internal/require"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 func TestUnreadableFirstObjectCountsAlone(t *testing.T) {
@@ -152,4 +157,36 @@ func TestReadableObjectsAfterAnUnreadablePrefixAreVerifiedFirst(t *testing.T) {
 	if !service.acceptsNewObjects() {
 		t.Error("acceptsNewObjects is false, so a full hot window would request no seal")
 	}
+}
+
+func TestReadableObjectsAfterAnUnreadablePrefixAreVerifiedSoonAfterAReadOutage(t *testing.T) {
+	t.Parallel()
+	const unreadableCount = 40
+	v := newVirtualCluster(newSealedCluster(t, 4, 400))
+	service := v.services[0]
+	var allSegments []*pb.Segment
+	for number := range service.env.getCatalog().getSealedCount() {
+		allSegments = append(allSegments, require.Value(readInVirtualTime(v, 0, func(r *Reader) (*pb.Segment, error) { return r.findSegmentByNumber(number) })))
+	}
+	failReads := func(segments []*pb.Segment) {
+		for _, segment := range segments {
+			service.env.Bucket = unreadableObjectBucket{service.env.Bucket, service.env.formatOwnKey(segment)}
+		}
+	}
+	checkMissingCount := func() error {
+		if v.advanceFor(12 * time.Second); service.GetStatus().GetMissingSegments() != unreadableCount {
+			return fmt.Errorf("the status is {%v}, expected %d missing segments", service.GetStatus(), unreadableCount)
+		}
+		return nil
+	}
+	failReads(allSegments[:unreadableCount])
+	service.reconciler.scrubAt, service.reconciler.probeAt = time.Hour, 0
+	require.NoError(t, checkMissingCount())
+
+	bucket := service.env.Bucket
+	service.reconciler.probedNumber = unreadableCount // As if the later segments were sealed after the last probe.
+	failReads(allSegments[unreadableCount:])
+	v.advanceFor(12 * time.Second)
+	service.env.Bucket = bucket
+	knownbug.ExpectFailure(t, "AK3", checkMissingCount())
 }
