@@ -8,4 +8,4 @@ Found by a model that tested the fix of [HC4](bug-hc4-epoch-change-during-creden
 
 **Test.** `TestValidatorJoinsWhileItsCredentialProcessFails`.
 
-**Cost.** Its start waits for the program, as that of a member does.
+**Cost.** Its start waits for the program, as that of a member does, and ignores SIGTERM while the program hangs. It still exits if the program fails both then and when it joins.

@@ -10,7 +10,7 @@ The first four states are open, and appear in the [known issues](../README.md#kn
 | Not reproduced | 2 | A part was seen once, and has no test |
 | Kept as a cost | 2 | A cost of another fix, on the performance page |
 | Manual corrected | 2 | The refusal is correct, and the manual was wrong |
-| Fixed | 466 | Its file may name a cost or a limit of the fix |
+| Fixed | 467 | Its file may name a cost or a limit of the fix |
 
 | ID | State | Bug |
 |---|---|---|
@@ -25,7 +25,7 @@ The first four states are open, and appear in the [known issues](../README.md#kn
 | CJ5 | Tried and failed | [After a partition, commits waited for the connections to the agents](bug-cj5-agent-connection-delays-commits-after-heal.md) |
 | CJ11 | Tried and failed | [After a partition, commits waited for the example agent's connection to its provider](bug-cj11-provider-connection-delays-commits-after-heal.md) |
 | CM2 | Tried and failed | [A concurrent case could not use another's early padded request](bug-cm2-concurrent-case-loses-early-padded-request.md) |
-| FE1 | Tried and failed | [d22e779 forks the log from a backup that precedes the upgrade](bug-fe1-rollback-to-d22e779-forks.md) |
+| FE1 | Tried and failed | [D22e779 forks the log from a backup that precedes the upgrade](bug-fe1-rollback-to-d22e779-forks.md) |
 | FE2 | Tried and failed | [The data of an abandoned upgrade passes a later watermark of d22e779](bug-fe2-abandoned-upgrade-passes-watermark.md) |
 | HA1 | Tried and failed | [A proposal that was pending at a correction of ledger time committed twice](bug-ha1-pending-proposal-commits-twice-after-a-correction.md) |
 | ME2 | Tried and failed | [A restore dropped certified empty blocks](bug-me1-me2-restore-drops-empty-blocks.md) |
@@ -163,6 +163,7 @@ The first four states are open, and appear in the [known issues](../README.md#kn
 | AJ5 | Fixed | [Unreadable old objects stopped admission](bug-aj5-unreadable-old-objects-stop-admission.md) |
 | AJ7 | Fixed | [A joining validator exited while `credential_process` failed](bug-aj7-joiner-exits-during-credential-outage.md) |
 | AK2 | Fixed | [Fast clocks hid a loss from `recover`](bug-ak2-fast-clocks-hide-loss-from-recover.md) |
+| AK4 | Fixed | [After a restart, a commit in another domain counted as a lineage's recovery](bug-ak4-other-domain-counts-as-recovery.md) |
 | C3x | Fixed | [The configured leader timeout was ignored on slow links](bug-c3x-configured-leader-timeout-ignored.md) |
 | C4x | Fixed | [A mistyped name in `[peers]` passed a rolling restart](bug-c4x-unknown-peer-name.md) |
 | C5x | Fixed | [A successor that stopped after its handover blocked every change](bug-c5x-stopped-successor-blocks-changes.md) |

@@ -72,7 +72,7 @@ func TestTruncationCheckEndsWithinTheJudgeTimeout(t *testing.T) {
 			if duration := measureEndorsement(t, &slowTransport{latency: latency}, strings.Repeat("1", evidenceBytes)); duration > judgeTimeout {
 				violation = fmt.Errorf("the call takes %v with a latency of %v, expected at most %v", duration, latency, judgeTimeout)
 			}
-			knownbug.ExpectFailure(t, "CJ2", violation)
+			knownbug.ExpectFailure(t, "CJ2", violation) // "CM2" has the same cause.
 		})
 	}
 }
