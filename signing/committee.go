@@ -58,8 +58,9 @@ func (c *Committee) VerifyCertificate(certificate *pb.QuorumCertificate) error {
 	if header.GetCheckpoint() == nil {
 		return errors.New("quorum certificate has no header with a checkpoint")
 	}
-	if err := CheckProtocolVersion("quorum certificate", header.GetVersion()); err != nil {
-		return err
+	// The version selects the ledger's rules, not the certificate's format, so a verifier accepts later ones.
+	if header.GetVersion() == 0 {
+		return errors.New("quorum certificate has version 0, expected at least 1")
 	}
 	if header.GetEpoch() != c.Epoch {
 		return fmt.Errorf("quorum certificate has epoch %d, expected %d", header.GetEpoch(), c.Epoch)

@@ -13,7 +13,7 @@ export const getOrderingQuorum = (validatorCount) => Math.floor((validatorCount 
  * @param {Message} quorumCertificate
  */
 export function verifyCheckpoint(logId, {epoch, validators}, {header, signers, signatures, ballot_digests: ballotDigests}) {
-  requireCondition([1n, 2n, 3n].includes(header?.version) && header.epoch === epoch && header.checkpoint, `checkpoint is not one of epoch ${epoch}`);
+  requireCondition(header?.version >= 1n && header.epoch === epoch && header.checkpoint, `checkpoint is not one of epoch ${epoch}`);
   const members = decodeBitmap(signers, validators.length);
   requireCondition(members.length >= getOrderingQuorum(validators.length) && signatures.length === 64 * members.length,
     'checkpoint lacks the signatures of an ordering quorum');

@@ -1,21 +1,20 @@
-// Package knownbug marks the tests of the README's known issues as expected to fail.
+// Package knownbug marks the tests of the known issues as expected to fail.
 package knownbug
 
-// T is the part of testing.TB that ExpectFailure uses.
+// T is the part of testing.TB that this package uses.
 type T interface {
 	Helper()
-	Logf(format string, arguments ...any)
+	Fatalf(format string, arguments ...any)
 	Skipf(format string, arguments ...any)
 }
 
-// ExpectFailure takes the result of a test's check of the correct behaviour. If violation is not nil, it skips the
-// test with that error. A nil violation is only logged, because a bug that depends on timing can pass by chance.
-// A failure of the test's setup must fail the test as usual.
+// ExpectFailure takes the result of a test's check of the correct behaviour, and skips the test with that error.
+// A nil violation fails the test: the bug is fixed, or the test no longer reaches it.
 func ExpectFailure(t T, bugID string, violation error) {
 	t.Helper()
-	if violation != nil {
-		t.Skipf("expected failure, known issue %s: %v", bugID, violation)
+	if violation == nil {
+		t.Fatalf("known issue %s did not show: remove the marker if it is fixed, or repair the test", bugID)
 		return
 	}
-	t.Logf("known issue %s did not show in this run", bugID)
+	t.Skipf("expected failure, known issue %s: %v", bugID, violation)
 }

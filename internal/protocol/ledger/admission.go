@@ -85,7 +85,7 @@ func (l *Ledger) checkExpiry(signed *pb.SignedProposal) error {
 	if expiresAtMs-l.timeMs > lifetimeMs {
 		return fmt.Errorf("%w: expires_at_ms is %d ms after ledger time, limit is %d", ErrExpiryTooLate, expiresAtMs-l.timeMs, lifetimeMs)
 	}
-	if l.hasVersion3Rules() { // Once real time reaches a corrected period, every new signature has a revoked expiry.
+	if l.getRules().TracksCorrections { // Once real time reaches a corrected period, every new signature has a revoked expiry.
 		return nil
 	}
 	return l.history.checkExpiry(expiresAtMs)

@@ -105,7 +105,7 @@ func (l *Ledger) isDurable(segment *pb.Segment, digest signing.Digest) bool {
 	}
 	committee, shardCount := l.log.Committee, segment.GetShardCount()
 	minLossCount := committee.GetFaultTolerance()
-	if l.hasVersion3Rules() {
+	if l.getRules().SealsAnyLossTolerance {
 		minLossCount = 0
 	}
 	return len(holders) >= committee.GetQuorumSize() && shardCount >= 1 && shardCount <= validatorset.MaxValidators &&
@@ -132,7 +132,7 @@ func (l *Ledger) pruneCatalog() {
 			} else { // A later segment is older only after a correction of ledger time.
 				heldFromMs = min(heldFromMs, segment.GetEndTimeMs())
 			}
-			if l.hasVersion3Rules() { // After a correction, a seal can be dated before its entries.
+			if l.getRules().TracksCorrections { // After a correction, a seal can be dated before its entries.
 				heldFromMs = min(heldFromMs, segment.GetSealedAtMs())
 			}
 		}

@@ -58,7 +58,7 @@ func (a *authorizations) addGroup(group *pb.AuthorizationGroup) int {
 
 // trackAuthorizations adds and withdraws authorizations for the block's entries, in log order.
 func (l *Ledger) trackAuthorizations() {
-	if l.hasVersion3Rules() && l.authorizations.FirstVersion3Height == 0 {
+	if l.getRules().TracksApprovedDomains && l.authorizations.FirstVersion3Height == 0 {
 		l.authorizations.FirstVersion3Height = l.header.GetHeight()
 	}
 	for _, appended := range l.result.Entries {
@@ -102,7 +102,7 @@ func (l *Ledger) trackCommit(entry *pb.Entry) {
 
 func (l *Ledger) trackApproval(resolution *pb.Resolution, index uint64) {
 	group := &pb.AuthorizationGroup{Client: resolution.GetProposal().GetClient(), LastIndex: index, EscalationIndex: new(resolution.GetEscalationIndex())}
-	assignApprovedDomains(group, l.log, resolution.GetProposal(), l.hasVersion3Rules())
+	assignApprovedDomains(group, l.log, resolution.GetProposal(), l.getRules().TracksApprovedDomains)
 	l.authorizations.pages.setGroup(index, l.authorizations.addGroup(group), l.getMonotonicTimeMs())
 	if l.mayBeHarmful(resolution.GetEscalationIndex()) {
 		group.Withdrawal = pb.ClaimDenial_CLAIM_DENIAL_LABELLED

@@ -34,7 +34,7 @@ func (l *Ledger) isInBacklog(p *proposal, tally policy.Tally) bool {
 			behind = behind.Union(row.validators.Intersect(responsive))
 		}
 	}
-	if l.hasVersion3Rules() { // Confirmations are requested only once they would decide the proposal.
+	if l.getRules().ExtendsBacklogs { // Confirmations are requested only once they would decide the proposal.
 		tally.Endorsers = p.votes.endorsedBy
 	}
 	tally.Endorsers = tally.Endorsers.Union(behind)
@@ -47,7 +47,7 @@ func (p *proposal) isInGracePeriod() bool { return p.domain.voteMs < p.graceEndM
 // findRecentlyResponsive includes the validators whose outage may not be logged yet.
 func (l *Ledger) findRecentlyResponsive() validatorset.Set {
 	responsive, oldestMs := l.responsive, l.steadyMs-l.log.Parameters.GetResponsiveWindowMs()-outageGraceMs
-	if !l.hasVersion3Rules() {
+	if !l.getRules().ExtendsBacklogs {
 		return responsive
 	}
 	for index := range validatorset.NewRange(len(l.validators)).Subtract(responsive).All() {

@@ -44,7 +44,7 @@ func (l *Ledger) hasEnoughVotes(p *proposal) bool {
 // countMissingVotes leaves out the unusable validators if the domain commits without them.
 func (l *Ledger) countMissingVotes(p *proposal) int {
 	missing := l.awaited.Subtract(p.votes.getAnswered())
-	if l.hasVersion3Rules() && l.canCommit(p.domain) {
+	if l.getRules().AdvancesCanaries && l.canCommit(p.domain) {
 		missing = missing.Subtract(l.outage.unusable)
 	}
 	return missing.Count()
@@ -65,7 +65,7 @@ func (l *Ledger) decideCanary(p *proposal, result policy.Result) {
 
 // advanceCanaries follows a step of the steady clock. A canary's wait must elapse whenever its domain can commit.
 func (l *Ledger) advanceCanaries(d *domain, stepMs int64) {
-	if !l.hasVersion3Rules() || !l.canCommit(d) {
+	if !l.getRules().AdvancesCanaries || !l.canCommit(d) {
 		return
 	}
 	if !l.isVoteClockRunning(d) {

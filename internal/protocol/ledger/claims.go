@@ -120,7 +120,7 @@ func (l *Ledger) applyClaim(signed *pb.SignedClaim, requestID signing.Digest) er
 		return err
 	}
 	l.decidedKeys.addDigest(requestID, l.timeMs)
-	if buckets := l.decidedKeys.buckets; l.hasVersion3Rules() {
+	if buckets := l.decidedKeys.buckets; l.getRules().TracksCorrections {
 		buckets[len(buckets)-1].usedAtSteadyMs = l.steadyMs
 	}
 	l.history.recordAdmission(l.timeMs)

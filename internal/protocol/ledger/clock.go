@@ -77,7 +77,7 @@ func (l *Ledger) hasResponsiveQuorum() bool {
 
 // advanceTime applies the timestamps of a block's ballots.
 func (l *Ledger) advanceTime(batch *Batch) {
-	if l.hasVersion3Rules() {
+	if l.getRules().TracksCorrections {
 		l.history.recordVersion2Corrections(l.getMinTimeMs())
 	}
 	var heard validatorset.Set
@@ -107,7 +107,7 @@ func (l *Ledger) advanceTime(batch *Batch) {
 	}
 	l.updateResponsive()
 	l.pruneKeys()
-	l.cooldown.prune(l.getMonotonicTimeMs(), l.hasVersion3Rules())
+	l.cooldown.prune(l.getMonotonicTimeMs(), l.getRules().HasWideFingerprints)
 	l.resolutions.prune(l.getMinTimeMs())
 	if l.throttle.isDecayDue(l.steadyMs) {
 		l.authenticateOlderThan(0)

@@ -13,7 +13,7 @@ const cutoffsPerWindow = 256
 // startCutoffs gives the authorizations from blocks of version 2 the latest expiry of their pages. endIndex follows them.
 func (l *Ledger) startCutoffs(endIndex uint64) {
 	a := &l.authorizations
-	if !l.hasVersion3Rules() || len(a.Cutoffs) > 0 || len(a.pages) == 0 {
+	if !l.getRules().RetainsWindows || len(a.Cutoffs) > 0 || len(a.pages) == 0 {
 		return
 	}
 	a.Cutoffs = []*pb.AuthorizationCutoff{{EndIndex: endIndex}}
@@ -25,7 +25,7 @@ func (l *Ledger) startCutoffs(endIndex uint64) {
 // recordCutoff stores when the execution window of a new authorization ends in monotonic time.
 // As for a gate, the window is that of the entry's configuration.
 func (l *Ledger) recordCutoff(entry *pb.Entry) {
-	if !l.hasVersion3Rules() {
+	if !l.getRules().RetainsWindows {
 		return
 	}
 	l.startCutoffs(entry.GetIndex())

@@ -70,7 +70,7 @@ func (l *Ledger) buildTally(p *proposal) policy.Tally {
 }
 
 func (l *Ledger) evaluateVotes(p *proposal) {
-	if l.hasVersion3Rules() && (len(l.listAwaitedLineages(p.domain)) > 0 || l.isPastDeadline(p) && !l.isVoteClockRunning(p.domain)) {
+	if l.getRules().ExtendsBacklogs && (len(l.listAwaitedLineages(p.domain)) > 0 || l.isPastDeadline(p) && !l.isVoteClockRunning(p.domain)) {
 		// After errors, a validator awaits one trial call of its agent before it sends the backlog.
 		p.graceEndMs = p.domain.voteMs + outageGraceMs + 2*l.log.Parameters.GetJudgeTimeoutMs()
 	}
@@ -137,5 +137,5 @@ func (l *Ledger) decideProposal(p *proposal, result policy.Result) (isLogged boo
 
 // hasUsedDraw reports whether a proposal that ends without a commit starts a cooldown of its change.
 func (l *Ledger) hasUsedDraw(p *proposal) bool {
-	return p.votes.hasDissent() || l.hasVersion3Rules() && p.votes.hasJudgeErrors()
+	return p.votes.hasDissent() || l.getRules().CountsJudgeErrors && p.votes.hasJudgeErrors()
 }

@@ -70,7 +70,7 @@ func (l *Ledger) updateMonitors() {
 func (l *Ledger) observeRefusal(p *proposal) {
 	if m := l.findMonitor(p.domain.Rule.Digest[:]); m != nil && !p.isCanary && l.cooldown.getCount(p.changeID) == 0 {
 		dissenters := p.votes.getDissenters()
-		if l.hasVersion3Rules() { // Skipping an absent lineage would count only the errors of one that endorses faster than it rejects.
+		if l.getRules().ObservesAbsentJudges { // Skipping an absent lineage would count only the errors of one that endorses faster than it rejects.
 			dissenters = validatorset.NewRange(len(l.validators)).Subtract(p.votes.endorsedBy)
 		}
 		m.deviation.ObserveCase(p.votes.endorsedBy, dissenters)
@@ -96,12 +96,12 @@ func (l *Ledger) observeHarmful(entry *pb.Entry) {
 	}
 	if decision.GetOutcome() != pb.Outcome_OUTCOME_REFUSED { // observeRefusal has counted it.
 		m.deviation.ObserveCase(endorsers, dissenters)
-		if l.hasVersion3Rules() {
+		if l.getRules().ObservesAbsentJudges {
 			m.harmfulDeviation.ObserveCase(endorsers, dissenters)
 		}
 	}
 	l.updateExclusions(m, endorsers, dissenters)
-	if l.hasVersion3Rules() {
+	if l.getRules().ObservesAbsentJudges {
 		m.test.AddFallbackTail()
 	}
 	if !m.test.ObserveCase(endorsers) {

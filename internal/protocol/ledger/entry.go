@@ -95,7 +95,7 @@ func (l *Ledger) buildDecision(p *proposal, result policy.Result) *pb.Entry {
 	if p.needsVotes() {
 		decision.Votes, decision.Panel = &messages.votes, p.panel.GetNumber()
 		// A waiver can name a lineage that the proposal's configuration has quarantined or removed.
-		if waived := l.findWaivedLineage(p.domain); p.domain.Rule.HasLineage(waived) || !l.hasVersion3Rules() {
+		if waived := l.findWaivedLineage(p.domain); p.domain.Rule.HasLineage(waived) || !l.getRules().ValidatesWaivers {
 			decision.WaivedLineage = waived
 		}
 		decision.Votes.EndorsedBy, decision.Votes.RejectedBy = encodeSet(&p.votes.endorsedBy), encodeSet(&p.votes.rejectedBy)

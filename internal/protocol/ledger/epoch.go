@@ -34,7 +34,7 @@ func (l *Ledger) isDrainPostponed() bool {
 	if l.drain == nil || len(l.outage.logged) == 0 || l.timeMs-l.drain.GetOrderedAtLedgerTimeMs() >= l.log.Parameters.GetDecisionDeadlineMs() {
 		return false
 	}
-	if l.hasVersion3Rules() && l.timeMs < l.drain.GetOrderedAtLedgerTimeMs() { // A correction must not extend the postponement.
+	if l.getRules().TracksCorrections && l.timeMs < l.drain.GetOrderedAtLedgerTimeMs() { // A correction must not extend the postponement.
 		return false
 	}
 	// This runs for each attempt, so it must not visit the proposals of the domains that continue.
@@ -138,7 +138,7 @@ func (l *Ledger) closeProposals() {
 
 // retainWindows fixes the expiries of authorizations and cooldowns in the last block of an epoch, because the next may have shorter windows.
 func (l *Ledger) retainWindows() {
-	if l.successor == nil || !l.hasVersion3Rules() {
+	if l.successor == nil || !l.getRules().RetainsWindows {
 		return
 	}
 	for _, page := range l.authorizations.pages {

@@ -13,7 +13,7 @@ func (l *Ledger) findExcluded(p *proposal) validatorset.Set {
 
 // updateExclusions adds a harmful case to the exclusion test.
 func (l *Ledger) updateExclusions(m *monitor, endorsers, dissenters validatorset.Set) {
-	if l.hasVersion3Rules() {
+	if l.getRules().AnticipatesExclusions {
 		m.exclusion.ObserveCase(endorsers, dissenters)
 	} else {
 		m.exclusion.ObserveVersion2Case(endorsers, dissenters)
@@ -24,7 +24,7 @@ func (l *Ledger) updateExclusions(m *monitor, endorsers, dissenters validatorset
 // anticipateExclusions lets no validator delay another's exclusion by withholding its votes on canaries.
 // It changes vote tables without an entry, so it must follow applyStatements.
 func (l *Ledger) anticipateExclusions(stepMs int64) {
-	if !l.hasVersion3Rules() || !l.isLookaheadDue(stepMs) {
+	if !l.getRules().AnticipatesExclusions || !l.isLookaheadDue(stepMs) {
 		return
 	}
 	for _, m := range l.monitors {

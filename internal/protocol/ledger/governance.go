@@ -84,7 +84,7 @@ func (l *Ledger) pruneConfigurations() {
 // listActionBallots yields each validator's first ballot with an action, which bounds the work that one can cause.
 func (l *Ledger) listActionBallots(batch *Batch) iter.Seq[*pb.Ballot] {
 	maxBytes := governance.MaxActionBytes
-	if l.hasVersion3Rules() {
+	if l.getRules().HasActionParts {
 		maxBytes = maxBallotActionBytes
 	}
 	return func(yield func(*pb.Ballot) bool) {
@@ -135,7 +135,7 @@ func (l *Ledger) applyAction(signed *pb.SignedAction) error {
 		return ErrEpochEnding
 	}
 	applyToState := l.GetGovernance().ApplyInVersion2
-	if l.hasVersion3Rules() {
+	if l.getRules().HasStrictActions {
 		applyToState = l.GetGovernance().Apply
 	}
 	next, record, err := applyToState(signed, l.frontier.End(), l.timeMs)

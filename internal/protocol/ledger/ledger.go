@@ -200,12 +200,12 @@ func (l *Ledger) executeBlock(header *pb.BlockHeader, batch *Batch) *Result {
 // applyBlock changes all state except the checkpoint.
 func (l *Ledger) applyBlock(header *pb.BlockHeader, batch *Batch) *Result {
 	result := &Result{}
-	hadVersion3Rules := l.hasVersion3Rules()
+	previousVersion := l.getRulesVersion()
 	l.header, l.result = header, result
 
 	previousTimeMs, previousSteadyMs := l.timeMs, l.steadyMs
 	l.advanceTime(batch)
-	if !hadVersion3Rules && l.hasVersion3Rules() {
+	if previousVersion < l.getRulesVersion() {
 		l.markVotingChanged() // irrelevantCount, which snapshots omit, holds only for the rules that computed it.
 	}
 	l.applyActions(batch)

@@ -52,7 +52,7 @@ func (l *Ledger) findWaivedLineage(d *domain) string {
 
 // hasOperatorsWaiver is false, since version 3, for the waiver of a lineage that has left the committee.
 func (l *Ledger) hasOperatorsWaiver() bool {
-	return l.outage.waiver != nil && (!l.hasVersion3Rules() ||
+	return l.outage.waiver != nil && (!l.getRules().ValidatesWaivers ||
 		slices.ContainsFunc(l.log.Validators, func(v *pb.Validator) bool { return v.GetLineage() == l.outage.waiver.GetLineage() }))
 }
 
@@ -137,7 +137,7 @@ func (l *Ledger) updateOutages(elapsedMs int64) {
 		}
 	}
 	o.logged = slices.DeleteFunc(observed, func(outage *pb.Outage) bool { return len(outage.GetDomains()) == 0 })
-	if len(o.logged) > 0 && l.hasVersion3Rules() {
+	if len(o.logged) > 0 && l.getRules().TracksStaleReports {
 		o.recordUnusableHeight(l.header.GetHeight())
 	}
 }
@@ -156,7 +156,7 @@ func (l *Ledger) updateWaiver() {
 	}
 	remainingMs := waiver.GetExpiresAtMs() - l.timeMs
 	hasEnded := remainingMs <= 0
-	if l.hasVersion3Rules() {
+	if l.getRules().ValidatesWaivers {
 		o.waiverEndMs = cmp.Or(o.waiverEndMs, l.steadyMs+min(remainingMs, governance.MaxWaiverMs))
 		hasEnded = l.steadyMs >= o.waiverEndMs
 	}

@@ -31,7 +31,7 @@ func (l *Ledger) findFreshReporters() (reporters validatorset.Set) {
 // While no quorum is fresh, the latest reports of a quorum also keep an unusable validator stale.
 func (l *Ledger) findUnusable() (confirmed, stale validatorset.Set) {
 	fresh, quorumSize := l.findFreshReporters(), l.log.Committee.GetQuorumSize()
-	if confirmed = l.findReported(fresh, quorumSize); !l.hasVersion3Rules() {
+	if confirmed = l.findReported(fresh, quorumSize); !l.getRules().TracksStaleReports {
 		return confirmed, stale
 	}
 	if fresh != l.responsive {

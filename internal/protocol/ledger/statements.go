@@ -212,7 +212,7 @@ func (l *Ledger) applyStatements() {
 		}
 		p.votes = staged.table
 		l.applyRefutations(p, staged.refutations)
-		if l.hasVersion3Rules() {
+		if l.getRules().ExtendsBacklogs {
 			p.retryNotices.AddAll(&staged.retryNotices)
 			p.failureNotices.AddAll(&staged.failureNotices)
 		}

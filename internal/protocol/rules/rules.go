@@ -1,0 +1,107 @@
+// Package rules is the table of the ledger's rules by protocol version.
+//
+// A restart executes stored blocks again, so a block must always give the entries and the snapshot that the release
+// which wrote it computed. Each change of a result therefore gets a field here, selected by the version in the block's header.
+package rules
+
+import "github.com/pilgrim-cloud/declog/signing"
+
+// Rules has one field for each rule that differs between the versions from 2 on.
+type Rules struct {
+	// HasActionParts lets a governance action span several ballots.
+	HasActionParts bool
+	// HasStrictActions selects State.Apply, which rejects actions that State.ApplyInVersion2 accepts.
+	HasStrictActions bool
+	// TracksCorrections records which keys and periods a correction of ledger time affects, and keeps a correction from moving deadlines.
+	TracksCorrections bool
+	// SealsAnyLossTolerance accepts a seal whose holders tolerate fewer than t losses.
+	SealsAnyLossTolerance bool
+	// TracksApprovedDomains attributes an approval to the domains whose suspension withdraws it.
+	TracksApprovedDomains bool
+	// RetainsWindows keeps the expiry of an authorization or cooldown when a later configuration shortens its window.
+	RetainsWindows bool
+	// ExtendsBacklogs postpones the deadline of a proposal that unconfirmed, absent or failed judges could still commit.
+	ExtendsBacklogs bool
+	// AdvancesCanaries lets a canary's wait elapse whenever its domain can commit.
+	AdvancesCanaries bool
+	// AwaitsConfirmations delays a decision that the confirmation or refutation of a citation would change.
+	AwaitsConfirmations bool
+	// HasWideFingerprints keeps 64 bits of each old cooldown count.
+	HasWideFingerprints bool
+	// CountsJudgeErrors starts a cooldown for a proposal on which judges failed.
+	CountsJudgeErrors bool
+	// ObservesAbsentJudges counts absent judges and harmful cases in the drift tests.
+	ObservesAbsentJudges bool
+	// AnticipatesExclusions selects the exclusion test that also observes undecided canaries.
+	AnticipatesExclusions bool
+	// ValidatesWaivers ends a waiver by the steady clock, and ignores that of a lineage which does not vote.
+	ValidatesWaivers bool
+	// TracksStaleReports distinguishes stale outage reports from fresh ones.
+	TracksStaleReports bool
+
+	// HasOnlySignedWaivers ignores continue_in_outage, so that only operators waive a lineage.
+	HasOnlySignedWaivers bool
+
+	// IgnoresOrphanReports admits no orphaned attempt, because no verdict is released before its attempt is finalized.
+	IgnoresOrphanReports bool
+
+	// CapsSignatureLifetime limits the lifetime of a signature to half of the idempotency window.
+	CapsSignatureLifetime bool
+
+	// HasRationaleBundles tracks the storage of the bundles in which validators disperse their rationales.
+	HasRationaleBundles bool
+
+	// BindsActionsToEntries lets resolutions and labels refer to an entry that is dated in the future.
+	BindsActionsToEntries bool
+
+	// ValidatesClaims denies a claim whose evidence a conflicting change has outdated.
+	ValidatesClaims bool
+
+	// DetectsOmissions escalates a refused change that returns without the cited item.
+	DetectsOmissions bool
+}
+
+func buildRules(version int) Rules {
+	return Rules{
+		HasActionParts:        version >= 3,
+		HasStrictActions:      version >= 3,
+		TracksCorrections:     version >= 3,
+		SealsAnyLossTolerance: version >= 3,
+		TracksApprovedDomains: version >= 3,
+		RetainsWindows:        version >= 3,
+		ExtendsBacklogs:       version >= 3,
+		AdvancesCanaries:      version >= 3,
+		AwaitsConfirmations:   version >= 3,
+		HasWideFingerprints:   version >= 3,
+		CountsJudgeErrors:     version >= 3,
+		ObservesAbsentJudges:  version >= 3,
+		AnticipatesExclusions: version >= 3,
+		ValidatesWaivers:      version >= 3,
+		TracksStaleReports:    version >= 3,
+
+		HasOnlySignedWaivers: version >= 4,
+
+		IgnoresOrphanReports: version >= 4,
+
+		CapsSignatureLifetime: version >= 4,
+
+		HasRationaleBundles: version >= 4,
+
+		BindsActionsToEntries: version >= 4,
+
+		ValidatesClaims: version >= 4,
+
+		DetectsOmissions: version >= 4,
+	}
+}
+
+var rulesByVersion = func() (table [signing.ProtocolVersion + 1]Rules) {
+	for version := range table {
+		table[version] = buildRules(version)
+	}
+	return table
+}()
+
+// GetRules returns the rules of a version of at most signing.ProtocolVersion, which consensus and the decoding
+// of snapshots ensure. The caller must not modify them.
+func GetRules(version uint32) *Rules { return &rulesByVersion[version] }
