@@ -10,7 +10,7 @@ import (
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
-// RationaleReference names the free text behind one vote. The validator that voted or its successor serves the text.
+// RationaleReference names the free text behind one vote.
 type RationaleReference = verify.RationaleReference
 
 // ListRationales returns the rationale digests that validators signed with their votes on a decision.
@@ -23,17 +23,31 @@ func (c *Client) ListRationales(ctx context.Context, decision *verify.Decision) 
 	return verify.ListRationales(decision.Certificate)
 }
 
-// GetRationale returns the verified text. The voter is asked first if the endpoints are in the order of genesis.
-func (c *Client) GetRationale(ctx context.Context, reference RationaleReference) ([]byte, error) {
-	send := func(ctx context.Context, target *endpoint, _ []*endpoint) ([]byte, error) {
+// Rationale is the free text behind one vote.
+type Rationale struct {
+	// Text is verified against the digest that the voter signed.
+	Text []byte
+	// AwaitsDispersal is the answering validator's statement that the text is not yet durable.
+	AwaitsDispersal bool
+}
+
+// ReadRationale asks the voter first if the endpoints are in the order of genesis. Every validator serves a durable text.
+func (c *Client) ReadRationale(ctx context.Context, reference RationaleReference) (Rationale, error) {
+	send := func(ctx context.Context, target *endpoint, _ []*endpoint) (Rationale, error) {
 		response, err := target.getService().GetRationale(ctx, &pb.GetRationaleRequest{Digest: reference.Digest[:], Index: &reference.Index})
 		if err == nil && sha256.Sum256(response.GetText()) != reference.Digest {
-			return nil, newVerificationError("rationale does not have digest %s", reference.Digest)
+			return Rationale{}, newVerificationError("rationale does not have digest %s", reference.Digest)
 		}
-		return response.GetText(), c.confirmRedaction(ctx, err, &pb.GetEvidenceRequest{Index: reference.Index})
+		return Rationale{response.GetText(), response.GetAwaitsDispersal()}, c.confirmRedaction(ctx, err, &pb.GetEvidenceRequest{Index: reference.Index})
 	}
 	first, _ := c.pool.getEndpoint(reference.Validator) // Without such an endpoint, there is no preference.
-	return execute(ctx, c.pool, operation[[]byte]{send: send, hedgeDelay: baseHedgeDelay, first: first, claimQuorum: c.pool.countValidators()})
+	return execute(ctx, c.pool, operation[Rationale]{send: send, hedgeDelay: baseHedgeDelay, first: first, claimQuorum: c.pool.countValidators()})
+}
+
+// GetRationale returns the text of ReadRationale.
+func (c *Client) GetRationale(ctx context.Context, reference RationaleReference) ([]byte, error) {
+	rationale, err := c.ReadRationale(ctx, reference)
+	return rationale.Text, err
 }
 
 // FindRationale returns the rationale of one of voters, or ErrNotFound if none has signed one.

@@ -8,7 +8,7 @@ import (
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
-// RationaleReference names the free text behind one vote. Only the validator that voted, or its successor, serves the text.
+// RationaleReference names the free text behind one vote.
 type RationaleReference struct {
 	// Index is the entry that the vote is about.
 	Index     uint64

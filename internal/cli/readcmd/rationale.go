@@ -44,6 +44,9 @@ func printRationales(ctx context.Context, app *console.Application, cluster *cli
 		fmt.Fprintf(&text, "No vote of entry %d has a rationale.\n", decision.Index)
 	}
 	for _, report := range reports {
+		if report.AwaitsDispersal {
+			report.Verdict += " (the text is not yet durable)"
+		}
 		fmt.Fprintf(&text, "%s (%s): %s\n", console.EscapeText(report.Validator), console.EscapeText(report.Lineage), report.Verdict)
 		if report.Error != "" {
 			report.Text = "unavailable: " + report.Error

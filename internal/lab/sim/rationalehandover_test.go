@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -8,12 +9,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/genesis"
-	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/server/rationale"
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
-	"github.com/pilgrim-cloud/declog/internal/store/archive"
 	"github.com/pilgrim-cloud/declog/judge"
 	"github.com/pilgrim-cloud/declog/justification"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
 	"github.com/pilgrim-cloud/declog/verify"
@@ -33,13 +35,32 @@ func addRationales(p *process, config *replica.Config) {
 	}
 }
 
-func (n *node) hasArchivedRationale(decision *verify.Decision, author int) bool {
-	numbers := require.Value(readHistory(n, func(r *archive.Reader) ([]uint64, error) { return r.ListRationaleSegments(decision.Index) }))
-	_, err := n.process.replica.GetArchive().FindRationale(numbers, sha256.Sum256([]byte(formatRationale(author, decision.ProposalID))))
-	return err == nil
+// findRationale reads the author's text as the API does: from the durable bundles, with the key of the retrieved evidence.
+func (n *node) findRationale(decision *verify.Decision, author int) error {
+	expected := []byte(formatRationale(author, decision.ProposalID))
+	obstacle, result := fmt.Errorf("a search for a rationale at %v has not ended", n), error(nil)
+	reader := n.process.replica
+	reader.RetrieveBundle(decision.Entry, func(evidence *bundle.Bundle, err error) {
+		if err != nil {
+			obstacle, result = nil, err
+			return
+		}
+		query := rationale.Query{Entry: decision.Entry, Voter: author, Digest: sha256.Sum256(expected), Key: rationale.DeriveKey(evidence.Contents)}
+		reader.FindRationale(query, func(text []byte, err error) {
+			if obstacle, result = nil, err; err == nil && !bytes.Equal(text, expected) {
+				n.failf("%v returned the rationale %q, expected %q", n, text, expected)
+			}
+		})
+	})
+	n.runUntil(repairTimeout, 2*time.Millisecond, func() error { return obstacle })
+	return result
 }
 
-// checkRationales requires that holders have the rationale of each of the author's endorsements, unless it is redacted.
+func (n *node) hasDurableRationale(decision *verify.Decision, author int) bool {
+	return n.findRationale(decision, author) == nil
+}
+
+// checkRationales requires that one of holders can read the rationale of each of the author's endorsements, unless it is redacted.
 func (s *simulation) checkRationales(decisions []*verify.Decision, author *node, holders []*node) {
 	checkedCount := 0
 	for _, decision := range decisions {
@@ -48,7 +69,7 @@ func (s *simulation) checkRationales(decisions []*verify.Decision, author *node,
 			continue
 		}
 		checkedCount++
-		isStored := slices.ContainsFunc(holders, func(n *node) bool { return n.hasArchivedRationale(decision, author.validator) })
+		isStored := slices.ContainsFunc(holders, func(n *node) bool { return n.hasDurableRationale(decision, author.validator) })
 		if expected := !s.isRedacted(decision.Entry); isStored != expected {
 			s.failf("the rationale of %v on entry %d is stored: %t, expected %t", author, decision.Index, isStored, expected)
 		}
@@ -94,7 +115,7 @@ func TestDepartedValidatorWithholdsItsLateVoteOnARedactedEntry(t *testing.T) {
 				s.runUntilHandedOver()
 				s.nodes[0].retire()
 				for _, decision := range s.checker.entries {
-					if s.isRedacted(decision.Entry) && spares[0].hasArchivedRationale(decision, 0) {
+					if s.isRedacted(decision.Entry) && spares[0].hasDurableRationale(decision, 0) {
 						s.failf("the successor has the rationale of redacted entry %d", decision.Index)
 					}
 				}
@@ -158,32 +179,6 @@ func TestAnyTPlusOneObjectStoresRestoreRationalesAfterGrowth(t *testing.T) {
 	})
 }
 
-func TestVotesOmitTheirRationalesWhileTheSpoolIsFull(t *testing.T) {
-	runScenario(t, func(s *simulation) {
-		s.startClusterWithRationales(4, 0)
-		for _, n := range s.nodes[1:] {
-			n.judgeLatency += 200 * time.Millisecond // Each entry has the vote of validator 0.
-		}
-		store := s.nodes[0].process.store
-		checkNextRationale := func(expected bool) {
-			s.runFor(10 * time.Second)
-			probe := s.submit(requestOptions{})
-			s.runUntilAnswered()
-			_, err := store.GetRationale(sha256.Sum256([]byte(formatRationale(0, probe.proposalID))))
-			if (err == nil) != expected {
-				s.failf("GetRationale returned error %v and IsRationaleSpoolFull %t, expected a stored rationale: %t", err, store.IsRationaleSpoolFull(), expected)
-			}
-		}
-		checkNextRationale(true)
-		restart := s.stopBuckets(s.nodes[:1])
-		require.NoError(t, store.GetRationaleSpool().Put("000000000000-part", make([]byte, tinyHotBytes/4)))
-		s.sealEntries(10)
-		checkNextRationale(false)
-		restart()
-		checkNextRationale(true)
-	})
-}
-
 // startClusterWithFastJudge returns one spare. Each later entry has the vote of validator 0 while that runs.
 func (s *simulation) startClusterWithFastJudge() (spares []*node) {
 	spares = s.createGrowingCluster(committee{validatorCount: 7, retention: longRetention, snapshotInterval: 512}, 1)
@@ -229,11 +224,11 @@ func TestValidatorThatMissesARedactionHandsOverOnlyTheOtherRationales(t *testing
 		s.runFor(2 * time.Second)
 		s.restartAcrossRemoval(spares, 0, s.decideLeak().redactBundle)
 		for _, decision := range s.checker.entries {
-			if s.isRedacted(decision.Entry) && spares[0].hasArchivedRationale(decision, 0) {
+			if s.isRedacted(decision.Entry) && spares[0].hasDurableRationale(decision, 0) {
 				s.failf("the successor has the rationale of redacted entry %d", decision.Index)
 			}
 		}
-		if !spares[0].hasArchivedRationale(unredacted, 0) {
+		if !spares[0].hasDurableRationale(unredacted, 0) {
 			s.failf("the successor lacks the rationale of entry %d", unredacted.Index)
 		}
 	})
@@ -249,7 +244,7 @@ func TestRationalesOfALateHandoverSurviveTheLossOfTheSuccessor(t *testing.T) {
 		successor.eraseBucket()
 		successor.start()
 		s.runFor(time.Minute)
-		if decision := decisions[len(decisions)-1]; !successor.hasArchivedRationale(decision, 0) {
+		if decision := decisions[len(decisions)-1]; !successor.hasDurableRationale(decision, 0) {
 			s.failf("the successor has not restored the rationale of entry %d", decision.Index)
 		}
 	})
@@ -286,10 +281,15 @@ func TestRationaleOfAVoteThatIsOrderedAfterItsAuthorsCrashIsHandedOver(t *testin
 	runScenario(t, func(s *simulation) {
 		spares := s.startClusterWithFastJudge()
 		author, probe := s.nodes[0], s.submit(requestOptions{ingress: s.nodes[1]})
-		s.runUntil(commitDeadline, 100*time.Microsecond, func() error {
-			_, err := author.process.store.GetRationale(sha256.Sum256([]byte(formatRationale(0, probe.proposalID))))
-			return err
-		})
+		obstacle, digest := errors.New("the author has not sent its vote"), sha256.Sum256([]byte(formatRationale(0, probe.proposalID)))
+		s.network.dropsMessage = func(message *pb.PeerMessage) bool {
+			if slices.Contains(listRationaleDigests(message.GetBallot()), digest) {
+				obstacle = nil
+			}
+			return false
+		}
+		s.runUntil(commitDeadline, 100*time.Microsecond, func() error { return obstacle })
+		s.network.dropsMessage = nil
 		addInboundBlocks := func(count int) {
 			for _, n := range s.nodes[1:] {
 				s.network.links[n.index][author.index].blockCount += count
@@ -300,17 +300,5 @@ func TestRationaleOfAVoteThatIsOrderedAfterItsAuthorsCrashIsHandedOver(t *testin
 		decisions := s.checker.entries
 		s.restartAcrossRemoval(spares, 0, func() { addInboundBlocks(-1) })
 		s.checkRationales(decisions[len(decisions)-1:], author, spares)
-	})
-}
-
-func TestSuccessorReportsTheHandoverOfASilentValidatorAsUnfinished(t *testing.T) {
-	runScenario(t, func(s *simulation) {
-		spares := s.startClusterWithFastJudge()
-		s.nodes[0].retire()
-		s.operator.changeMembership(spares, s.nodes[:1])
-		s.runUntilHandedOver()
-		if actual, expected := spares[0].getArchiveStatus().GetUnfinishedHandovers(), []string{s.log.Validators[0].GetName()}; !slices.Equal(actual, expected) {
-			s.failf("unfinished_handovers is %q, expected %q", actual, expected)
-		}
 	})
 }

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"crypto/sha256"
 	"testing"
 	"time"
 
@@ -20,16 +19,16 @@ func TestSignedRationalesSurviveCrashesOfTheirAuthor(t *testing.T) {
 			s.runFor(time.Second)
 			author.start()
 			s.runUntilAnswered()
+			s.runFor(3 * time.Second)
 			for _, decision := range s.checker.entries[firstIndex:] {
 				if endorsers, _ := validatorset.Decode(decision.Entry.GetDecision().GetVotes().GetEndorsedBy(), s.committee.validatorCount); !endorsers.Contains(0) {
 					continue
 				}
 				checkedCount++
-				if _, err := author.process.store.GetRationale(sha256.Sum256([]byte(formatRationale(0, decision.ProposalID)))); err != nil && !author.hasArchivedRationale(decision, 0) {
+				if err := s.nodes[1].findRationale(decision, 0); err != nil {
 					s.failf("the rationale of entry %d is lost: %v", decision.Index, err)
 				}
 			}
-			s.runFor(3 * time.Second)
 		}
 		if checkedCount == 0 {
 			s.failf("%v has endorsed no entry", author)

@@ -31,6 +31,7 @@ type archiveState struct {
 	sealGrantedAtSteadyMs int64
 	// endsSegment is set if the last block granted the requests.
 	endsSegment bool
+	rationales  rationaleState
 }
 
 // grantSealRequests decides whether the open segment ends early, and a snapshot follows. Both are otherwise paced by blocks and
@@ -60,9 +61,10 @@ func (l *Ledger) applyAcknowledgements(batch *Batch) {
 	if version := l.GetGovernance().Log.Version; version != nil && !slices.Contains(a.configurationIndexes, version.GetEntryIndex()) {
 		a.configurationIndexes = append(slices.Clip(a.configurationIndexes), version.GetEntryIndex())
 	}
+	l.applyRationaleAcknowledgements(batch)
 	for _, record := range batch.Ballots {
 		encoded := record.Ballot.GetSegment()
-		if !record.IsValid || len(encoded) == 0 || len(encoded) > maxAcknowledgementBytes {
+		if !record.IsValid || len(encoded) == 0 || len(encoded) > maxAcknowledgementBytes || l.isRationaleAcknowledgement(encoded) {
 			continue
 		}
 		segment := &pb.Segment{}
@@ -74,6 +76,7 @@ func (l *Ledger) applyAcknowledgements(batch *Batch) {
 			segment.SealedAtMs, segment.SealedAtSteadyClockMs = l.timeMs, l.steadyMs
 			a.catalog = slices.DeleteFunc(slices.Clone(a.catalog), func(other *pb.Segment) bool { return other.GetNumber() >= segment.GetSubtreeFirstNumber() })
 			a.catalog, a.acknowledgements = append(a.catalog, segment), nil
+			a.rationales.removeSealed(segment.GetEndHeight())
 			l.pruneCatalog()
 		}
 	}
@@ -156,6 +159,7 @@ func (l *Ledger) buildArchiveState() *pb.ArchiveState {
 	state := &pb.ArchiveState{
 		Catalog: l.archive.catalog, ConfigurationIndexes: l.archive.configurationIndexes,
 		SealRequests: l.archive.sealRequests.Encode(), SealGrantedAtSteadyClockMs: l.archive.sealGrantedAtSteadyMs, EndsSegment: l.archive.endsSegment,
+		Rationales: l.archive.rationales.buildState(),
 	}
 	for validator := range l.validators {
 		if digest, isFound := l.archive.acknowledgements[validator]; isFound {
@@ -170,6 +174,7 @@ func (l *Ledger) restoreArchiveState(state *pb.ArchiveState) error {
 	l.archive = archiveState{
 		catalog: state.GetCatalog(), configurationIndexes: state.GetConfigurationIndexes(),
 		sealRequests: bitmaps.decodeSet(state.GetSealRequests()), sealGrantedAtSteadyMs: state.GetSealGrantedAtSteadyClockMs(), endsSegment: state.GetEndsSegment(),
+		rationales: restoreRationaleState(state.GetRationales(), bitmaps),
 	}
 	for _, acknowledgement := range state.GetAcknowledgements() {
 		digest, err := signing.DecodeDigest(acknowledgement.GetDigest())

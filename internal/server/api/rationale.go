@@ -1,21 +1,23 @@
 package api
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"connectrpc.com/connect"
 
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
+	"github.com/pilgrim-cloud/declog/internal/server/rationale"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/verify"
 )
 
+// GetRationale answers from this validator's own texts if it can, and otherwise from the durable bundles.
 func (s *service) GetRationale(ctx context.Context, request *pb.GetRationaleRequest) (*pb.GetRationaleResponse, error) {
 	digest, err := signing.DecodeDigest(request.GetDigest())
 	if err != nil {
@@ -25,60 +27,105 @@ func (s *service) GetRationale(ctx context.Context, request *pb.GetRationaleRequ
 	if err != nil {
 		return nil, err
 	}
-	text, err := backend.Store.GetRationale(digest)
-	if err != nil && request.Index != nil {
-		text, err = s.findArchivedRationale(ctx, request.GetIndex(), digest)
+	ownText, ownErr := backend.Store.GetRationale(digest)
+	hasRedaction := len(backend.Replica.GetGovernance().RedactedItems)+len(backend.Store.GetRedactions().ListBundles()) > 0
+	switch {
+	case ownErr == nil && !hasRedaction:
+		return describeOwnRationale(ctx, backend, ownText, request)
+	case request.Index != nil:
+	case ownErr == nil:
+		return nil, newError(connect.CodeInvalidArgument, "request has no index, which is required because the log has a redaction")
+	case errors.Is(ownErr, storage.ErrNotFound) && view.HasAllEntries:
+		return nil, newError(connect.CodeNotFound, "this validator's hot window has no rationale with digest %s, and the request has no index", digest)
+	default:
+		return nil, ownErr
 	}
-	if errors.Is(err, storage.ErrNotFound) && view.HasAllEntries {
-		return nil, newError(connect.CodeNotFound, "this validator holds no rationale with digest %s", digest)
-	}
-	if err == nil {
-		err = s.checkRationaleNotRedacted(ctx, backend, digest, request.Index)
-	}
+	queries, err := s.buildRationaleQueries(ctx, request.GetIndex(), digest)
 	if err != nil {
 		return nil, err
 	}
-	return &pb.GetRationaleResponse{Text: text}, nil
+	if ownErr == nil {
+		return describeOwnRationale(ctx, backend, ownText, request)
+	}
+	return findStoredRationale(ctx, backend, queries)
 }
 
-// findArchivedRationale returns storage.ErrNotFound only if the validator signed no such digest for the entry.
-func (s *service) findArchivedRationale(ctx context.Context, index uint64, digest signing.Digest) ([]byte, error) {
-	backend, view, err := s.requireEntry(ctx, index)
+func describeOwnRationale(ctx context.Context, backend *Backend, text []byte, request *pb.GetRationaleRequest) (*pb.GetRationaleResponse, error) {
+	awaitsConversion, err := callOnLoop(ctx, backend, func(done func(bool, error)) {
+		done(request.Index != nil && backend.Replica.GetArchive().AwaitsConversion(request.GetIndex()), nil)
+	})
 	if err != nil {
 		return nil, err
 	}
-	segmentNumbers, err := readHistory(ctx, backend, func(r *archive.Reader) ([]uint64, error) { return r.ListRationaleSegments(index) })
+	return &pb.GetRationaleResponse{Text: text, AwaitsDispersal: awaitsConversion || backend.Store.IsRationaleQueued(signing.Digest(request.GetDigest()))}, nil
+}
+
+// buildRationaleQueries fails unless a vote on the entry at index has the digest, and no item of its evidence is redacted.
+func (s *service) buildRationaleQueries(ctx context.Context, index uint64, digest signing.Digest) ([]rationale.Query, error) {
+	if _, _, err := s.requireEntry(ctx, index); err != nil {
+		return nil, err
+	}
+	response, err := s.findDecision(ctx, &pb.GetDecisionRequest{Selector: &pb.GetDecisionRequest_Index{Index: index}, Full: true}, 0)
 	if err != nil {
 		return nil, err
 	}
+	certificate := response.GetCertificate()
+	key := rationale.DeriveKey(certificate.GetEvidence().GetContents())
+	var queries []rationale.Query
+	for _, proof := range certificate.GetBallots() {
+		references, listErr := verify.ListRationales(&pb.Certificate{Attempts: certificate.GetAttempts(), Ballots: []*pb.BallotProof{proof}})
+		body, err := ballot.Decode(proof.GetBallot())
+		if err = cmp.Or(listErr, err); err != nil {
+			return nil, err
+		}
+		if slices.ContainsFunc(references, func(reference verify.RationaleReference) bool { return reference.Digest == digest }) {
+			queries = append(queries, rationale.Query{Entry: certificate.GetEntry(), Voter: int(body.GetValidator()), Digest: digest, Key: key, VotedAtMs: body.GetTimestampMs()})
+		}
+	}
+	if len(queries) == 0 {
+		return nil, newError(connect.CodeNotFound, "no vote on entry %d has the rationale with digest %s", index, digest)
+	}
+	return queries, nil
+}
+
+// findStoredRationale takes one query for each voter that signed the text. It falls back to what an earlier release archived.
+func findStoredRationale(ctx context.Context, backend *Backend, queries []rationale.Query) (*pb.GetRationaleResponse, error) {
 	release, err := getCaller(ctx).lease.acquireScanSlot(ctx, getCaller(ctx).procedure)
 	if err != nil {
 		return nil, err
 	}
-	text, findErr := backend.Replica.GetArchive().FindRationale(segmentNumbers, digest)
-	release()
-	if !errors.Is(findErr, storage.ErrNotFound) {
-		return text, findErr
-	}
-	certificate, err := s.buildReceipt(ctx, backend, view, index)
-	if err == nil && certificate.GetEntry().GetDecision() != nil {
-		err = backend.attachBallots(ctx, certificate)
-	}
-	if err != nil {
-		return nil, err
-	}
-	validators := backend.Log.FindEpoch(certificate.GetEntry().GetEpoch()).Validators
-	hasDigest := func(statement ballot.Statement) bool {
-		return bytes.Equal(statement.Vote.GetRationaleDigest(), digest[:])
-	}
-	for _, encoded := range certificate.GetBallots() {
-		proof, err := ballot.DecodeProof(encoded)
-		if err != nil {
-			return nil, err
+	defer release()
+	var readErr error
+	for _, query := range queries {
+		// A search cannot be canceled, so it keeps the slot until it ends.
+		text, err := callOnLoop(context.WithoutCancel(ctx), backend, func(done func([]byte, error)) { backend.Replica.FindRationale(query, done) })
+		if err == nil {
+			return &pb.GetRationaleResponse{Text: text}, nil
 		}
-		if validators[proof.Body.GetValidator()].GetName() == s.config.Name && slices.ContainsFunc(slices.Concat(proof.Groups...), hasDigest) {
-			return nil, fmt.Errorf("this validator signed the rationale with digest %s, but its disk and its object store have lost the text", digest)
+		if !errors.Is(err, rationale.ErrNotDurable) {
+			readErr = err
+		}
+		if ctx.Err() != nil {
+			return nil, ctx.Err()
 		}
 	}
-	return nil, findErr
+	entry, digest := queries[0].Entry, queries[0].Digest
+	if text := findOldRationale(ctx, backend, entry.GetIndex(), digest); text != nil {
+		return &pb.GetRationaleResponse{Text: text, AwaitsDispersal: readErr == nil}, nil
+	}
+	if readErr != nil {
+		return nil, newError(connect.CodeUnavailable, "restore the rationale with digest %s: %s", digest, readErr.Error())
+	}
+	voter := backend.Log.FindEpoch(entry.GetEpoch()).Validators[queries[0].Voter]
+	return nil, newError(connect.CodeUnavailable, "%w: %s has not dispersed the text with digest %s", rationale.ErrNotDurable, voter.GetName(), digest)
+}
+
+// findOldRationale returns nil unless this validator can read the text from the objects of a release before protocol version 4.
+func findOldRationale(ctx context.Context, backend *Backend, index uint64, digest signing.Digest) []byte {
+	if isOld, _ := callOnLoop(ctx, backend, func(done func(bool, error)) { done(backend.Replica.MayHaveOldRationales(index), nil) }); !isOld {
+		return nil
+	}
+	segmentNumbers, _ := readHistory(ctx, backend, func(r *archive.Reader) ([]uint64, error) { return r.ListRationaleSegments(index) })
+	text, _ := backend.Replica.GetArchive().FindOldRationale(segmentNumbers, digest)
+	return text
 }

@@ -20,6 +20,8 @@ type codedBundle struct {
 	isFromEarlierEpoch bool
 	// entryIndex is nil for a pending attempt.
 	entryIndex *uint64
+	// hasRationales exempts the bundle from max_bundle_bytes. The ledger has validated its encoding.
+	hasRationales bool
 }
 
 // newLayouts returns the layouts of the current and all earlier committees, by size.

@@ -55,7 +55,32 @@ func (s *Service) RepairShard(entry *pb.Entry, done func(error)) {
 		s.config.Scheduler.RunAfter(0, func() { done(nil) })
 		return
 	}
-	encoding := s.getDecidedEncoding(entry)
+	s.repairShard(s.getDecidedEncoding(entry), done)
+}
+
+// RepairRationaleShard is RepairShard for a durable bundle of rationales.
+func (s *Service) RepairRationaleShard(durable *pb.RationaleBundle, done func(error)) {
+	s.repairShard(s.getRationaleEncoding(durable), done)
+}
+
+// RetrieveRationales rebuilds the content of a durable bundle of rationales. It calls done once, in a later turn of the loop.
+func (s *Service) RetrieveRationales(durable *pb.RationaleBundle, done func(packed []byte, err error)) {
+	encoding := s.getRationaleEncoding(durable)
+	s.startRetrieval(&s.retrievals, encoding, func(err error) { done(nil, err) }, func(ownShard *pb.Shard, finish func()) {
+		s.rebuildPacked(encoding, ownShard, func(packed []byte, _ *pb.Shard, err error) {
+			finish()
+			done(packed, err)
+		})
+	})
+}
+
+func (s *Service) getRationaleEncoding(durable *pb.RationaleBundle) codedBundle {
+	encoding := s.getStoredEncoding(durable.GetEpoch(), durable.GetEncoding())
+	encoding.hasRationales = true
+	return encoding
+}
+
+func (s *Service) repairShard(encoding codedBundle, done func(error)) {
 	s.startRetrieval(&s.repairs, encoding, done, func(ownShard *pb.Shard, finish func()) {
 		if ownShard != nil {
 			finish()
@@ -100,7 +125,7 @@ func (s *Service) getDecidedEncoding(entry *pb.Entry) codedBundle {
 func (s *Service) startRetrieval(slots *limiter, encoding codedBundle, fail func(error), run func(ownShard *pb.Shard, finish func())) {
 	scheduler := s.config.Scheduler
 	failLater := func(err error) { scheduler.RunAfter(0, func() { fail(err) }) }
-	if err := s.validateEncoding(encoding.Encoding); err != nil {
+	if err := s.validateEncoding(encoding.Encoding); err != nil && !encoding.hasRationales {
 		failLater(err)
 		return
 	}

@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
 	"github.com/pilgrim-cloud/declog/internal/server/environment"
 	"github.com/pilgrim-cloud/declog/internal/server/execution"
 	"github.com/pilgrim-cloud/declog/internal/server/mempool"
+	"github.com/pilgrim-cloud/declog/internal/server/rationale"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -16,7 +18,8 @@ type archiver struct {
 	service *archive.Service
 	// sentSequence is the latest ballot that carried an acknowledgement, or 0.
 	sentSequence uint64
-	// sealedSize and steadyClockMs are as of the last finalized block.
+	// The next three fields are as of the last finalized block.
+	oldHistory    ledger.OldHistory
 	sealedSize    uint64
 	steadyClockMs int64
 	*settler
@@ -27,6 +30,7 @@ type archiverConfig struct {
 	Speculative     *execution.SpeculativeLedger
 	Finalized       *execution.FinalizedLedger
 	Outbox          *mempool.Outbox
+	RationaleHolder *rationale.Holder
 	IsParticipating func() bool
 }
 
@@ -47,6 +51,10 @@ func newArchiver(config archiverConfig, service *archive.Service) *archiver {
 func (a *archiver) publishCatalog() {
 	catalog := archive.Catalog(a.config.Speculative.GetCatalog())
 	a.service.SetCatalog(catalog)
+	unsealed := a.config.Speculative.ListUnsealedRationaleBundles()
+	a.service.SetUnsealedRationales(unsealed, a.config.Speculative.GetCheckpoint().GetHeight()+1)
+	a.config.RationaleHolder.HandleFinalized(unsealed)
+	a.oldHistory = a.config.Speculative.GetOldHistory()
 	a.service.CheckSeal()
 	if a.config.Store.AdoptRedactions(a.config.Finalized.GetGovernance()) || catalog.GetEnd().Index != a.sealedSize {
 		a.service.LocateRedactions()
@@ -77,7 +85,7 @@ func (a *archiver) runMaintenance(missingEntries *pb.IndexRange) {
 	checkpoint := a.config.Finalized.GetCheckpoint()
 	state := archive.State{
 		Finalized:     storage.Position{Index: checkpoint.GetLogSize(), Height: checkpoint.GetHeight() + 1},
-		SteadyClockMs: a.steadyClockMs, MissingEntries: missingEntries, Certificate: a.getCertificate(),
+		SteadyClockMs: a.steadyClockMs, MissingEntries: missingEntries, Certificate: a.getCertificate(), OldHistory: a.oldHistory,
 	}
 	a.service.Advance(state)
 	a.requestAcknowledgement()

@@ -2,18 +2,15 @@ package archive
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/transparency-dev/merkle/proof"
 	"github.com/transparency-dev/merkle/rfc6962"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	"github.com/pilgrim-cloud/declog/internal/store/search"
@@ -79,12 +76,6 @@ func TestEmptyDiskReadsAllSealedHistory(t *testing.T) {
 		if earlier := block.GetHeader().GetCheckpoint(); earlier.GetLogSize() > 0 {
 			hashes := require.Value(read(n, func(r *Reader) ([][]byte, error) { return r.ProveConsistency(earlier.GetLogSize(), logSize) }))
 			require.NoError(t, proof.VerifyConsistency(rfc6962.DefaultHasher, earlier.GetLogSize(), logSize, hashes, earlier.GetLogRoot(), checkpoint.GetLogRoot()))
-		}
-	}
-	for _, index := range []uint64{0, 29, 30, 31, 1000} {
-		numbers := require.Value(read(n, func(r *Reader) ([]uint64, error) { return r.ListRationaleSegments(index) }))
-		if text, err := n.service.FindRationale(numbers, sha256.Sum256(makeRationale(index))); !bytes.Equal(text, makeRationale(index)) {
-			t.Errorf("rationale of entry %d is %q, error %v", index, text, err)
 		}
 	}
 
@@ -202,38 +193,6 @@ func TestSummaryMatchesDecodedEntry(t *testing.T) {
 			!proto.Equal(summary.encoding, entry.GetDecision().GetEncoding()) || !slices.EqualFunc(summary.searchKeys, search.ListEntryKeys(entry), bytes.Equal) {
 			t.Errorf("entry {%v} has the summary %+v", entry, summary)
 		}
-	}
-}
-
-// TestRationalesAreFoundWithAndWithoutTheCache builds the same blocks as a validator that executed them and one that restarted.
-func TestRationalesAreFoundWithAndWithoutTheCache(t *testing.T) {
-	t.Parallel()
-	n := newSealedCluster(t, 4, 20).nodes[0]
-	executing, restarted := NewService(n.service.env.Config, nil), NewService(n.service.env.Config, nil)
-	for height := uint64(1); height <= 20; height++ {
-		executing.HandleExecuted(height, ledger.DecodeBatch(require.Value(n.store.GetBlock(height)).GetPayload()))
-	}
-	// This store has the texts but no block, so only the cache can give the digests.
-	store, _, err := storage.Open(storage.Options{FS: vfs.NewMem(), Directory: "/data", LogID: n.fixture.Log.ID, OpenIndex: storage.OpenMemoryIndex})
-	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, store.Close()) })
-	for index := range uint64(20 * n.attemptsPerBlock) {
-		store.AppendRationale(sha256.Sum256(makeRationale(index)), makeRationale(index))
-	}
-	executing.env.Store = store
-	// The segment does not end, so the texts stay in the scan.
-	segment := &pb.Segment{FirstHeight: 1, EndHeight: 22}
-	for _, service := range []*Service{executing, restarted} {
-		service.SetCatalog(Catalog{{FirstHeight: 1, EndHeight: 21}})
-		service.rationales.scan.segment = segment
-		require.Value(service.rationales.scanBlocks(service.NewReader()))
-	}
-	if _, isCached := executing.rationales.source.findDigests(20); !isCached {
-		t.Error("block 20 is not cached")
-	}
-	cached, decoded := executing.rationales.scan, restarted.rationales.scan
-	if expectedCount := 19 * n.attemptsPerBlock; len(cached.texts) != expectedCount || !slices.EqualFunc(cached.texts, decoded.texts, bytes.Equal) {
-		t.Errorf("the cache gives %q and decoding gives %q, expected the same %d rationales", cached.texts, decoded.texts, expectedCount)
 	}
 }
 

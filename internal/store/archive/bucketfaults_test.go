@@ -19,20 +19,6 @@ func (b segmentRefusingBucket) Put(key string, data []byte) error {
 	return b.Bucket.Put(key, data)
 }
 
-func TestUploadOfRationalesKeepsTheErrorOfASegment(t *testing.T) {
-	t.Parallel()
-	v := newVirtualCluster(newSealedCluster(t, 4, 40))
-	v.services[0].env.Bucket = segmentRefusingBucket{v.services[0].env.Bucket}
-	v.restartServices(discardProgress)
-	v.advanceFor(10 * time.Second)
-	for range 10 {
-		v.services[0].rationales.requestRescan()
-		if v.advanceFor(time.Second); v.services[0].GetStatus().GetObjectStoreError() == "" {
-			t.Fatal("object_store_error is empty although no segment can be uploaded")
-		}
-	}
-}
-
 // sporadicBucket fails every second range read.
 type sporadicBucket struct {
 	Bucket
@@ -55,20 +41,6 @@ func TestSporadicReadErrorsLeaveNoObjectMissing(t *testing.T) {
 	for range 30 {
 		if v.advanceFor(time.Second); service.GetStatus().GetMissingSegments() > 0 {
 			t.Fatalf("the status is {%v}, expected no missing segment", service.GetStatus())
-		}
-	}
-}
-
-func TestRationaleSpoolIsFullUntilItIsUploaded(t *testing.T) {
-	t.Parallel()
-	c, refusesWrites := newSmallWindowCluster(t), true
-	c.appendBlocks(20, 10)
-	v, n := newVirtualCluster(c), c.nodes[0]
-	v.services[0].env.Bucket = writeRefusingBucket{n.bucket, &refusesWrites}
-	require.NoError(t, n.store.GetRationaleSpool().Put("000000000000-part", make([]byte, smallHotBytes/8+1)))
-	for _, refusesWrites = range []bool{true, false} {
-		if v.advanceFor(20 * time.Second); n.store.IsRationaleSpoolFull() != refusesWrites {
-			t.Errorf("IsRationaleSpoolFull is %t with refusesWrites = %t", !refusesWrites, refusesWrites)
 		}
 	}
 }
@@ -104,18 +76,6 @@ func TestProbeFindsARollbackThatALaterUploadFollows(t *testing.T) {
 	v.advanceFor(2 * maxProbeInterval)
 	if _, err := service.env.Bucket.Get(key); err != nil {
 		t.Errorf("the object of segment 2 is not rebuilt: %v", err)
-	}
-}
-
-func TestRequestedProbeReportsALossWhileTheDispersalIsAwaited(t *testing.T) {
-	t.Parallel()
-	v := newDispersedCluster(t, 4)
-	service, wasAwaited := v.services[0], false
-	service.reconciler.onLoss = func() { wasAwaited = wasAwaited || service.awaitsDispersal() }
-	v.cluster.nodes[0].eraseBucket()
-	service.reconciler.requestProbe()
-	if v.advanceFor(time.Second); !wasAwaited || service.awaitsDispersal() {
-		t.Errorf("awaitsDispersal is %t in onLoss and %t afterwards, expected true and false", wasAwaited, service.awaitsDispersal())
 	}
 }
 

@@ -6,14 +6,9 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-func (r *reconciler) requestProbe() { r.awaitedProbeCount, r.probeAt = r.startedProbeCount+1, 0 }
-
-func (r *reconciler) awaitsProbe() bool { return r.finishedProbeCount < r.awaitedProbeCount }
-
 // probeBucket checks the first object that is not known to be missing, and those from the last probed one on, because a later
 // upload hides a rollback. Without one of them, any other may be lost too.
 func (r *reconciler) probeBucket(stored numberRange) {
-	r.startedProbeCount++
 	r.probeAt = r.env.Scheduler.GetElapsed() + min(maxProbeInterval-2*readRetryTimeout, r.env.ScrubInterval)
 	probed, missing := stored, r.getUnverified()
 	if missing.contains(probed.first) {
@@ -23,18 +18,11 @@ func (r *reconciler) probeBucket(stored numberRange) {
 		probed.end = missing.first
 	}
 	if probed.isEmpty() {
-		r.unreadable, r.finishedProbeCount = numberRange{}, r.startedProbeCount
+		r.unreadable = numberRange{}
 		r.resumeAfter(0)
 		return
 	}
-	checkFirstObject := func(segment *pb.Segment, layout layout) error {
-		err := r.checkTrailer(segment, layout)
-		if err == nil || isLoss(err) { // A later detection of the same loss would restart the repair.
-			r.env.probeLatestPage()
-		}
-		return err
-	}
-	r.inspectObjectOrRoot(probed.first, checkFirstObject, func(firstErr error) {
+	r.inspectObjectOrRoot(probed.first, r.checkTrailer, func(firstErr error) {
 		r.probeSegments(numberRange{min(max(r.probedNumber, probed.first+1), probed.end-1), probed.end}, func(lastErr error) {
 			if lastErr == nil || isLoss(lastErr) {
 				r.probedNumber = probed.end - 1
@@ -50,9 +38,6 @@ func (r *reconciler) probeBucket(stored numberRange) {
 			}
 			if isLoss(err) {
 				r.reportLoss(stored, err)
-			}
-			if r.unreadable.isEmpty() { // onLoss depends on awaitsProbe.
-				r.finishedProbeCount = r.startedProbeCount
 			}
 			// A probe that outlasts its interval must leave the other work a turn.
 			r.probeAt = max(r.probeAt, r.env.Scheduler.GetElapsed()+retryDelay)
@@ -111,14 +96,8 @@ func (r *reconciler) reportLoss(stored numberRange, cause error) {
 	r.onLoss()
 }
 
-func (r *reconciler) handlePageLoss() {
-	if r.env.pageProbe.hasLoss.Swap(false) {
-		r.reportLoss(r.getStoredSegments(), errLostPage)
-	}
-}
-
 func (r *reconciler) mayHaveUnreportedLoss() bool {
-	return !r.swept.isEmpty() || r.env.pageProbe.hasLoss.Load()
+	return !r.swept.isEmpty()
 }
 
 // probeSweptSegment checks the next object of a finished sweep again, because probeBucket skips the range of getUnverified.

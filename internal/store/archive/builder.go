@@ -38,11 +38,11 @@ const (
 	maxReadAheadEvidenceBytes = 16 << 20
 )
 
-// missingShardsError lists evidence of which the store has no valid shard.
-type missingShardsError struct{ entries []*pb.Entry }
+// missingShardsError lists bundles of which the store has no valid shard.
+type missingShardsError struct{ bundles []archivedBundle }
 
 func (e *missingShardsError) Error() string {
-	return fmt.Sprintf("the shard of entry %d is missing", e.entries[0].GetIndex())
+	return fmt.Sprintf("the shard of %s is missing", e.bundles[0])
 }
 
 // queuedEntry is an entry that the builder has read. shard is nil if the store lacks it.
@@ -59,8 +59,11 @@ type builder struct {
 	sealed *pb.Segment
 	// omitsRows builds only the header and the filters, which needs no shard.
 	omitsRows bool
-	// lostIndexes are the entries whose evidence is confirmed lost. Their rows hold zeros.
-	lostIndexes map[uint64]bool
+	// lostRoots are the shard roots of the bundles that are confirmed lost. Their rows hold zeros.
+	lostRoots map[string]bool
+	// rationales contains the bundles that the added blocks made durable, and rationaleCounts counts those by author.
+	rationales      rationaleList
+	rationaleCounts map[string]int
 	// segment describes the history added so far.
 	segment *pb.Segment
 	// layout has no Coder until the first item has determined the epoch.
@@ -94,7 +97,7 @@ type builder struct {
 
 // newBuilder starts the segment with the given number at start. endTimeMs is the time of the entry before start.
 func newBuilder(env *environment, number uint64, start storage.Position, endTimeMs int64) *builder {
-	return &builder{env: env, lostIndexes: map[uint64]bool{}, evidenceRows: evidenceRows{}, keys: map[string]bool{}, filter: filterPolicy.NewWriter(pebble.TableFilter), segment: &pb.Segment{
+	return &builder{env: env, lostRoots: map[string]bool{}, rationaleCounts: map[string]int{}, evidenceRows: evidenceRows{}, keys: map[string]bool{}, filter: filterPolicy.NewWriter(pebble.TableFilter), segment: &pb.Segment{
 		Version: signing.FormatVersion, Number: number, EndTimeMs: endTimeMs,
 		FirstIndex: start.Index, EndIndex: start.Index, FirstHeight: start.Height, EndHeight: start.Height,
 	}}
@@ -121,13 +124,13 @@ func (b *builder) addItems(limit storage.Position) (hasMore bool, err error) {
 		case b.isFull:
 			if err = b.closeEntryStripe(); err == nil {
 				b.closeBlockStripe()
-				b.isComplete = true
+				b.isComplete, err = b.appendRationaleRow()
 			}
 		case b.exceedsStripe(b.entryBytes, maxEntryStripeBytes) || b.evidenceBytes >= maxEvidenceRunBytes:
 			err = b.closeEntryStripe()
 		case len(b.readAhead) > 0 && b.readAhead[0].height < b.segment.EndHeight:
 			err = b.addEntry()
-		case b.segment.EndHeight < limit.Height:
+		case b.segment.EndHeight < min(limit.Height, b.rationales.endHeight):
 			err = b.addBlock()
 		default:
 			return false, nil
@@ -200,12 +203,8 @@ func (b *builder) lacksShard(entry queuedEntry) bool {
 func (b *builder) listMissingShards() error {
 	missing := &missingShardsError{}
 	for position, queued := range b.readAhead {
-		if position == 0 || queued.epoch == b.segment.Epoch && !b.lostIndexes[b.segment.EndIndex+uint64(position)] && b.lacksShard(queued) {
-			entry, err := decodeEntry(queued.encoded)
-			if err != nil {
-				return err
-			}
-			missing.entries = append(missing.entries, entry)
+		if position == 0 || queued.epoch == b.segment.Epoch && !b.lostRoots[string(queued.encoding.GetShardRoot())] && b.lacksShard(queued) {
+			missing.bundles = append(missing.bundles, archivedBundle{entry: queued.encoded})
 		}
 	}
 	b.readAhead = nil
@@ -218,7 +217,7 @@ func (b *builder) addEntry() error {
 		return err
 	}
 	lacksShard := b.lacksShard(entry)
-	if lacksShard && !b.lostIndexes[b.segment.EndIndex] {
+	if lacksShard && !b.lostRoots[string(entry.encoding.GetShardRoot())] {
 		return b.listMissingShards()
 	}
 	for _, key := range entry.searchKeys {
@@ -258,6 +257,7 @@ func (b *builder) addBlock() error {
 	if stored.GetHeader().GetVersion() >= minBlockLimitVersion {
 		b.minBlockLimit, b.minWeightLimit = minBlockLimit, minWeightLimit
 	}
+	b.addRationales(b.segment.EndHeight)
 	b.segment.EndHeight++
 	b.weight += b.layout.GetShardSize(size)
 	if b.exceedsStripe(b.blockBytes, maxBlockStripeBytes) {
@@ -329,6 +329,7 @@ func (b *builder) finishHeader(children []*pb.Segment) {
 	}
 	for _, child := range children {
 		segment.Nodes = append(segment.Nodes, child.GetNodes()...)
+		segment.SubtreeRationaleHeights = JoinRationaleHeights(segment.SubtreeRationaleHeights, child.GetSubtreeRationaleHeights())
 	}
 	for _, stripe := range b.header.EntryStripes {
 		segment.Nodes = append(segment.Nodes, stripe.GetNodes()...)

@@ -128,20 +128,3 @@ func (r *Reader) findFirstIndex(isReached func(*pb.Segment) bool) (uint64, error
 	}
 	return found.GetFirstIndex(), nil
 }
-
-// boundSegments returns a range that contains each sealed segment with a block in heights. It reads no list of children.
-func (c Catalog) boundSegments(heights numberRange) (numbers numberRange) {
-	for _, root := range c {
-		if heights.first >= root.GetEndHeight() {
-			continue
-		}
-		subtree := numberRange{root.GetSubtreeFirstNumber(), root.GetNumber() + 1}
-		if heights.first >= root.GetFirstHeight() {
-			subtree.first = root.GetNumber()
-		}
-		if numbers = numbers.join(subtree); heights.end <= root.GetEndHeight() {
-			break
-		}
-	}
-	return numbers
-}

@@ -48,8 +48,8 @@ type workloadShape struct {
 	// isCompact leaves out what compression cannot remove, such as signatures, so that a long history fits on one disk.
 	isCompact     bool
 	hasRationales bool
-	// The block at lateVoteHeight also has a vote of validator 0 with lateRationale on the first attempt of block 1.
-	lateVoteHeight uint64
+	// The block at forgedVoteHeight also has a vote in the name of validator 0 that attributes the rationale of entry 0 to a pending attempt, with wrong attempt IDs.
+	forgedVoteHeight uint64
 	// All clocks are a day ahead from jumpHeight up to, but excluding, correctionHeight, and that lasts an hour.
 	jumpHeight, correctionHeight uint64
 }
@@ -179,12 +179,12 @@ func (g *blockGenerator) buildDraft() *draftBlock {
 				statements[offset].Vote.RationaleDigest, draft.rationales = digest[:], append(draft.rationales, makeRationale(index))
 			}
 		}
-		if g.height == g.lateVoteHeight && validator == 0 {
-			digest := sha256.Sum256([]byte(lateRationale))
-			late := ballot.Statement{Position: ballot.Position{Height: 1}, Vote: g.makeVote(0)}
-			late.Vote.RationaleDigest, draft.rationales = digest[:], append(draft.rationales, []byte(lateRationale))
-			lateBody := &pb.Ballot{Sequence: g.height - 1, TimestampMs: draft.timeMs} // The ledger ignores a repeated sequence.
-			draft.ballots = append(draft.ballots, ballot.Sign(g.fixture.Log.Committee.Scope, g.signer, lateBody, []ballot.Statement{late}))
+		if g.height == g.forgedVoteHeight && validator == 0 {
+			digest := sha256.Sum256(makeRationale(0))
+			forged := ballot.Statement{Position: ballot.Position{Height: g.height - 1}, Vote: g.makeVote(0)}
+			forged.Vote.RationaleDigest = digest[:]
+			forgedBody := &pb.Ballot{Sequence: g.height - 1, TimestampMs: draft.timeMs}
+			draft.ballots = append(draft.ballots, ballot.Sign(g.fixture.Log.Committee.Scope, g.signer, forgedBody, []ballot.Statement{forged}))
 		}
 		draft.ballots = append(draft.ballots, ballot.Sign(g.fixture.Log.Committee.Scope, g.signer, body, statements))
 	}

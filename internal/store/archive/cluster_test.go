@@ -258,11 +258,10 @@ func (n *testNode) storeBlock(executed executedBlock) {
 		n.t.Error(err)
 	}
 	n.service.SetCatalog(executed.catalog)
-	n.service.HandleExecuted(executed.height, executed.batch)
 	n.service.SetCorrectionIndexes(executed.correctionIndexes)
 	n.state.Store(&State{
 		Finalized: storage.Position{Index: executed.result.Checkpoint.GetLogSize(), Height: executed.height + 1}, SteadyClockMs: executed.steadyClockMs,
-		Certificate: &pb.QuorumCertificate{Header: &pb.BlockHeader{Checkpoint: executed.result.Checkpoint}},
+		Certificate: &pb.QuorumCertificate{Header: &pb.BlockHeader{Checkpoint: executed.result.Checkpoint}}, OldHistory: ledger.OldHistory{IsFinal: true},
 	})
 }
 

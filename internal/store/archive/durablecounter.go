@@ -6,13 +6,8 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 )
 
-// These keys are in the spool of rationales.
-const (
-	// lossCountKey has the number of losses of the object store, because a partly repaired one passes the probe after a restart.
-	lossCountKey = "bucket-loss-count"
-	// handoverEpochKey has the latest epoch whose handovers are finished, and confirmed by all holders.
-	handoverEpochKey = "finished-handover-epoch"
-)
+// lossCountKey, in the spool of rationales, has the number of losses of the object store, because a partly repaired one passes the probe after a restart.
+const lossCountKey = "bucket-loss-count"
 
 // durableCounter stores an increasing number in the data directory, because ArchiveProgress is saved only with the next snapshot.
 type durableCounter struct {

@@ -20,17 +20,9 @@ type environment struct {
 	// firstCompleteIndex is the end of the expired entries that lack their configuration or their blocks.
 	firstCompleteIndex atomic.Uint64
 	coders             sync.Map // from [2]int{shard count, data shard count} to *erasure.Coder
-	// restoredSetMutex serializes the choice of part numbers in RATIONALE_SET_RESTORED, which has several writers.
-	restoredSetMutex sync.Mutex
-	uploads          uploadTracker
-	// pageMutex serializes extendPage.
-	pageMutex sync.Mutex
-	pageProbe pageProbe
+	uploads            uploadTracker
 	// bucketAnswerCount counts the reads of objects that returned data or proved a loss.
 	bucketAnswerCount atomic.Uint64
-	// partWriteCount counts the uploads of rationale parts.
-	partWriteCount  atomic.Uint64
-	redactedHeights sync.Map // from the index of a redacted entry to the result of getVoteHeights
 }
 
 // getShardIndex returns the shard that a current validator keeps of data with shardCount shards.
@@ -71,6 +63,13 @@ func (e *environment) sendMessage(peer int, message *pb.ArchiveMessage) {
 }
 
 func (e *environment) getCatalog() Catalog { return e.laterAnchor.omitDeleted(*e.catalog.Load()) }
+
+func (e *environment) isDeparted() bool { return e.Self >= e.Log.Committee.GetSize() }
+
+func (e *environment) isRetained(number uint64) bool {
+	firstNumber, _ := e.getCatalog().getFirstRetained()
+	return number >= firstNumber
+}
 
 func (e *environment) countRedactedBundles() int { return len(e.Store.GetRedactions().ListBundles()) }
 

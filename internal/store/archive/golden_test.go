@@ -51,12 +51,13 @@ func TestGoldenSegment(t *testing.T) {
 	service := NewService(Config{Log: log, Self: 3, Store: store, Bucket: actual}, nil)
 	child := &pb.Segment{Version: 1, Number: 30, SubtreeFirstNumber: 30, SealedAtMs: startTimeMs}
 	builder := newBuilder(service.env, 31, storage.Position{Index: 3, Height: 4}, 0)
+	builder.rationales.endHeight = allHeights
 	for !builder.isComplete {
 		require.Value(builder.addItems(storage.Position{Index: 20, Height: 21}))
 	}
 	object := builder.finish([]*pb.Segment{child})
 	require.NoError(t, actual.Put(service.env.formatOwnKey(builder.segment), object))
-	require.Value(service.env.putRationales(31, 0, packRationales([][]byte{makeRationale(3)})))
+	require.NoError(t, actual.Put(formatRationaleKey(log.ID, 31, 0, service.env.formatOwnSuffix()), packOldPart(makeRationale(3))))
 
 	golden, directoryKey := storage.NewObjectDirectory(vfs.Default, goldenDirectory), formatDirectoryKey(log.ID, 31)
 	if *updatesGoldenFiles {

@@ -88,8 +88,8 @@ func (f *repairFetcher) appendRows(rows []byte, remaining run, layout layout, do
 		done(&decodedRun{row: rows})
 		return
 	}
-	first := run{segment: remaining.segment, offset: remaining.offset, encodings: remaining.encodings[:1], entries: remaining.entries[:1]}
-	remaining.offset, remaining.encodings, remaining.entries = first.offset+layout.getRunSize(first), remaining.encodings[1:], remaining.entries[1:]
+	first := run{segment: remaining.segment, offset: remaining.offset, encodings: remaining.encodings[:1], bundles: remaining.bundles[:1]}
+	remaining.offset, remaining.encodings, remaining.bundles = first.offset+layout.getRunSize(first), remaining.encodings[1:], remaining.bundles[1:]
 	var trySources func(sources ...rowSource)
 	trySources = func(sources ...rowSource) {
 		sources[0](first, layout, func(row []byte) {
@@ -130,12 +130,7 @@ func (f *repairFetcher) fetchArchivedRow(bundle run, _ layout, done func([]byte)
 }
 
 func (f *repairFetcher) repairOwnRow(bundle run, layout layout, done func([]byte)) {
-	entry, err := decodeEntry(bundle.entries[0])
-	if err != nil {
-		done(nil)
-		return
-	}
-	f.env.RepairShard(entry, func(error) { f.readOwnRow(bundle, layout, done) })
+	f.env.repairShard(bundle.bundles[0], func(error) { f.readOwnRow(bundle, layout, done) })
 }
 
 func (f *repairFetcher) replaceLostRow(bundle run, layout layout, done func([]byte)) {

@@ -69,7 +69,7 @@ func TestChildrenAreRecoveredFromArchivedBlocks(t *testing.T) {
 			c.appendBlocks(300, 10)
 			v, parent := newVirtualCluster(c), c.ledger.GetCatalog()[0]
 			service := v.services[0]
-			expected := &pb.SegmentHeader{Children: service.env.loadChildren(parent)}
+			expected := &pb.SegmentHeader{Children: service.env.loadHeaderInputs(parent).GetChildren()}
 			for _, other := range v.services {
 				require.NoError(t, other.env.Bucket.Delete(other.env.formatOwnKey(parent)))
 			}

@@ -20,7 +20,7 @@ type lossDetector struct {
 	lostEntries numberRange
 	// zeroFilledSegments holds the segments of those entries, in the order of their next rebuild.
 	zeroFilledSegments []uint64
-	// lostBundles holds the manifest digests of the losses that this run has confirmed, and confirmationCount counts those.
+	// lostBundles holds the shard roots of the losses that this run has confirmed, and confirmationCount counts those.
 	lostBundles       map[string]bool
 	confirmationCount uint64
 	// isLoadStarted is set unless loadMarkers is due.
@@ -34,7 +34,7 @@ func (d *lossDetector) confirmLoss(row run, done func(isLost bool)) {
 		d.env.Scheduler.RunAfter(0, func() { done(false) })
 		return
 	}
-	request, holderCount, index := d.fetcher.newRequest(row, layout), d.countHolders(row.segment.GetEpoch()), findEntryIndex(row.entries[0])
+	request, holderCount, subject := d.fetcher.newRequest(row, layout), d.countHolders(row.segment.GetEpoch()), row.bundles[0]
 	request.AbsentShardRoot = row.encodings[0].GetShardRoot()
 	sources := make([]int, min(holderCount, d.fetcher.peerCount))
 	for peer := range sources {
@@ -48,10 +48,15 @@ func (d *lossDetector) confirmLoss(row run, done func(isLost bool)) {
 				done(false)
 				return
 			}
-			d.env.Logger.Error("the evidence of an entry is lost: too few validators have a shard", "entry", index, "needed_shards", layout.GetDataShardCount())
-			d.lostBundles[string(findManifestDigest(row.entries[0]))] = true
+			marker := lossMarker{row.segment.GetNumber(), noEntryIndex}
+			if subject.rationales == nil {
+				marker.entryIndex = findEntryIndex(subject.entry)
+				d.env.Logger.Error("the evidence of an entry is lost: too few validators have a shard", "entry", marker.entryIndex, "needed_shards", layout.GetDataShardCount())
+			} else {
+				d.env.Logger.Error("rationales are lost: too few validators have a shard", "bundle", subject.String(), "needed_shards", layout.GetDataShardCount())
+			}
+			d.lostBundles[string(request.GetAbsentShardRoot())] = true
 			d.confirmationCount++
-			marker := lossMarker{row.segment.GetNumber(), index}
 			d.addLoss(marker)
 			d.putMarker(marker, done)
 		},
@@ -59,7 +64,9 @@ func (d *lossDetector) confirmLoss(row run, done func(isLost bool)) {
 }
 
 func (d *lossDetector) addLoss(marker lossMarker) {
-	d.lostEntries = d.lostEntries.join(numberRange{marker.entryIndex, marker.entryIndex + 1})
+	if marker.entryIndex != noEntryIndex {
+		d.lostEntries = d.lostEntries.join(numberRange{marker.entryIndex, marker.entryIndex + 1})
+	}
 	if !slices.Contains(d.zeroFilledSegments, marker.segmentNumber) {
 		d.zeroFilledSegments = append(d.zeroFilledSegments, marker.segmentNumber)
 	}
@@ -93,7 +100,7 @@ func (d *lossDetector) selectLostRows(rows evidenceRows) evidenceRows {
 		return nil
 	}
 	lostRows := maps.Clone(rows)
-	maps.DeleteFunc(lostRows, func(_ uint64, row evidenceRow) bool { return !d.lostBundles[row.manifestDigest] })
+	maps.DeleteFunc(lostRows, func(_ uint64, row evidenceRow) bool { return !d.lostBundles[row.shardRoot] })
 	return lostRows
 }
 

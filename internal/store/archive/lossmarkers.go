@@ -2,6 +2,7 @@ package archive
 
 import (
 	"fmt"
+	"math"
 	"path"
 
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
@@ -10,6 +11,9 @@ import (
 // lossMarker is an empty object that precedes the upload of a row of zeros. That row is in the object store, so the
 // knowledge that it needs a rebuild must not depend on the data directory.
 type lossMarker struct{ segmentNumber, entryIndex uint64 }
+
+// noEntryIndex is the entryIndex of a lost bundle of rationales.
+const noEntryIndex = math.MaxUint64
 
 func (e *environment) formatLossDirectoryKey() string {
 	return formatLogKey(e.Log.ID) + "/lost" + e.formatOwnSuffix()

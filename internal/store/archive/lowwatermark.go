@@ -65,8 +65,8 @@ func (w *lowWatermark) areReadableFrom(firstIndex uint64) bool {
 	return false
 }
 
-// releaseHistory releases the sealed blocks below rationaleHeight, and the sealed entries whose idempotency keys are no longer needed.
-func (w *lowWatermark) releaseHistory(state State, archived storage.Position, rationaleHeight uint64) {
+// releaseHistory releases the sealed blocks, and the sealed entries whose idempotency keys are no longer needed.
+func (w *lowWatermark) releaseHistory(state State, archived storage.Position, keepsAll bool) {
 	sealed, windowMs := w.env.getCatalog().GetEnd(), w.env.Log.GetIdempotencyWindowMs()
 	windowStartMs := state.SteadyClockMs - windowMs
 	if count := len(w.samples); count == 0 || state.SteadyClockMs-w.samples[count-1].steadyClockMs > windowMs/samplesPerWindow {
@@ -78,10 +78,9 @@ func (w *lowWatermark) releaseHistory(state State, archived storage.Position, ra
 	if oldest := w.samples[0]; oldest.steadyClockMs < windowStartMs {
 		w.index = max(w.index, min(oldest.logSize, sealed.Index))
 	}
-	archived.Height = min(archived.Height, rationaleHeight)
-	w.env.Store.SetLowWatermark(storage.Position{Index: w.index, Height: min(sealed.Height, rationaleHeight)}, archived)
+	w.env.Store.SetLowWatermark(storage.Position{Index: w.index, Height: sealed.Height}, archived)
 	w.isColdTierReadable = w.areReadableFrom(w.env.Store.GetWindowUsage().FirstIndex)
-	w.env.Store.SuspendEviction(!w.isColdTierReadable)
+	w.env.Store.SuspendEviction(keepsAll || !w.isColdTierReadable)
 	if w.isReading || w.index >= sealed.Index {
 		return
 	}

@@ -2,16 +2,11 @@ package archive
 
 import (
 	"slices"
-	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/net/hedge"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
-
-// committeeQueryTimeout lets a departed validator make two queries within its successor's fetchTimeout.
-// A slower member caches its result for the next query.
-const committeeQueryTimeout = 4 * time.Second
 
 // startQuery sends request, which is not a read of an object, to the sources of query.
 func (f *fetcher) startQuery(request *pb.SegmentReadRequest, query *hedge.Request[*pb.SegmentReadResponse]) {
@@ -33,30 +28,6 @@ func (f *fetcher) queryPeer(peer int, request *pb.SegmentReadRequest, done func(
 		},
 		Done: func(bool) { done(answer) },
 	})
-}
-
-// queryCommittee sends request to all other members, until accept has returned true for answerCount of them.
-// Otherwise it passes done ErrUnavailable.
-func (f *fetcher) queryCommittee(request *pb.SegmentReadRequest, answerCount int, accept func(*pb.SegmentReadResponse) bool, done func(error)) {
-	request.RequestId = f.allocateRequestID()
-	query := &hedge.Request[*pb.SegmentReadResponse]{
-		MissingCount: answerCount,
-		Verify:       func(_ int, response *pb.SegmentReadResponse, report func(bool)) { report(accept(response)) },
-		Done: func(isComplete bool) {
-			if isComplete {
-				done(nil)
-			} else {
-				done(ErrUnavailable)
-			}
-		},
-	}
-	for member := range f.env.Log.Committee.GetSize() {
-		if member != f.env.Self {
-			query.Sources, query.SpareCount = append(query.Sources, member), query.SpareCount+1
-		}
-	}
-	f.env.Scheduler.RunAfter(committeeQueryTimeout, func() { f.queries.EndRequest(request.GetRequestId()) })
-	f.startQuery(request, query)
 }
 
 // listConfirmedValues returns the values that more than liarCount of answers have, compared by their encoding.

@@ -1,10 +1,7 @@
 package archive
 
 import (
-	"cmp"
-	"maps"
 	"math"
-	"slices"
 
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -39,31 +36,4 @@ func (r numberRange) join(other numberRange) numberRange {
 		return r
 	}
 	return numberRange{min(r.first, other.first), max(r.end, other.end)}
-}
-
-func containsNumber(ranges []numberRange, value uint64) bool {
-	return slices.ContainsFunc(ranges, func(r numberRange) bool { return r.contains(value) })
-}
-
-// listConfirmedRanges returns the numbers that more than liarCount of lists contain.
-func listConfirmedRanges(lists [][]numberRange, liarCount int) (confirmed []numberRange) {
-	countChanges := map[uint64]int{}
-	for _, list := range lists {
-		var coveredEnd uint64
-		for _, r := range slices.SortedFunc(slices.Values(list), func(a, b numberRange) int { return cmp.Compare(a.first, b.first) }) {
-			if r.first = max(r.first, coveredEnd); !r.isEmpty() {
-				countChanges[r.first]++
-				countChanges[r.end]--
-				coveredEnd = r.end
-			}
-		}
-	}
-	listCount, first := 0, uint64(0)
-	for _, boundary := range slices.Sorted(maps.Keys(countChanges)) {
-		if listCount > liarCount {
-			confirmed = append(confirmed, numberRange{first, boundary})
-		}
-		listCount, first = listCount+countChanges[boundary], boundary
-	}
-	return confirmed
 }

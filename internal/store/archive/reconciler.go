@@ -54,8 +54,6 @@ type reconciler struct {
 	onScrub func(number uint64)
 
 	isBusy bool
-	// hasFoundMissingObject is set once a sweep has had to rebuild an object.
-	hasFoundMissingObject bool
 	// unverified is the rest of the current sweep for missing objects. deferred holds those that the sweep failed on,
 	// so that one segment that cannot be restored does not hold up the others.
 	unverified, deferred numberRange
@@ -83,9 +81,8 @@ type reconciler struct {
 
 	refillAt, refillBackoff time.Duration
 
-	// probedNumber is the last segment of the earlier probes. Probe number awaitedProbeCount must finish after requestProbe.
-	probedNumber                                             uint64
-	startedProbeCount, finishedProbeCount, awaitedProbeCount int
+	// probedNumber is the last segment of the earlier probes.
+	probedNumber uint64
 	// readStartedAt applies while isReading is set.
 	readStartedAt time.Duration
 	isReading     bool
@@ -139,7 +136,7 @@ func (r *reconciler) reconcileObjects() {
 	switch {
 	case r.firstUnprunedNumber < firstNumber && now >= r.pruneAt && r.mayPrune(firstNumber):
 		r.pruneDirectory(firstNumber)
-	case (!stored.isEmpty() || r.awaitsProbe()) && now >= r.probeAt:
+	case !stored.isEmpty() && now >= r.probeAt:
 		r.probeBucket(stored)
 	case r.isSweepDescending:
 		r.verifyLastSegment()
@@ -244,7 +241,6 @@ func (r *reconciler) sweepSegment(number uint64) {
 	}
 	r.inspectObject(number, r.checkTrailer, func(segment *pb.Segment, err error) {
 		if isLoss(err) {
-			r.hasFoundMissingObject = true
 			r.restorer.restoreObject(segment, finish)
 		} else {
 			finish(err)

@@ -184,14 +184,15 @@ func (e *environment) isRedacted(entry []byte) bool {
 type evidenceRows map[uint64]evidenceRow
 
 type evidenceRow struct {
-	manifestDigest string
-	size           uint64
+	// manifestDigest is empty for a bundle of rationales.
+	manifestDigest, shardRoot string
+	size                      uint64
 }
 
 func (e evidenceRows) addStripe(l layout, entries [][]byte, offset uint64) {
 	for _, entry := range entries {
 		if encoding := findEncoding(entry); encoding != nil {
-			e[offset] = evidenceRow{string(findManifestDigest(entry)), l.GetShardSize(encoding.GetPackedSize())}
+			e[offset] = evidenceRow{string(findManifestDigest(entry)), string(encoding.GetShardRoot()), l.GetShardSize(encoding.GetPackedSize())}
 			offset += e[offset].size
 		}
 	}

@@ -94,7 +94,7 @@ func (s *restorer) readSegment(segment *pb.Segment, done func(error), configure 
 		for _, stripe := range header.GetEntryStripes() {
 			steps = append(steps, r.makeEntryStep(stripe))
 		}
-		r.runSteps(steps, restoreBatchSize)
+		r.runSteps(append(steps, r.makeRationaleSteps(header)...), restoreBatchSize)
 	})
 }
 

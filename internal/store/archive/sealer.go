@@ -9,7 +9,6 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
-	"github.com/pilgrim-cloud/declog/signing"
 )
 
 const (
@@ -46,7 +45,9 @@ type sealer struct {
 	samples []storage.Position
 	// certificate is the latest that the replica serves.
 	certificate *pb.QuorumCertificate
-	isBusy      bool
+	// unsealedRationales belongs to the same ledger as the catalog.
+	unsealedRationales rationaleList
+	isBusy             bool
 	// skipCount doubles with each consecutive segment that cannot be built, so that an empty disk skips history quickly.
 	skipCount uint64
 	// isSkipping is set from a segment that was left until the next upload. Peers need not keep the shards of sealed
@@ -102,6 +103,8 @@ func (s *sealer) runStep() {
 		s.uploadObject()
 	case s.builder.isComplete:
 		s.finishSegment()
+	case s.isSealed() && s.builder.rationales.endHeight != allHeights:
+		s.loadSealedRationales()
 	default:
 		s.extendSegment()
 	}
@@ -156,7 +159,26 @@ func readSealed[T any](s *sealer, operation func(*Reader) (T, error), next func(
 	})
 }
 
+// loadSealedRationales completes the builder's list, because the ledger drops the bundles of a segment at its seal.
+func (s *sealer) loadSealedRationales() {
+	number, known := s.nextNumber, s.builder.rationales
+	readSealed(s, func(r *Reader) ([]*pb.RationaleBundle, error) {
+		sealed, err := r.findSegmentByNumber(number)
+		if err != nil || len(known.selectHeights(sealed.GetFirstHeight(), sealed.GetEndHeight())) == int(sealed.GetRationaleBundleCount()) {
+			return known.bundles, err
+		}
+		header, err := r.loadHeader(sealed)
+		return header.GetRationaleBundles(), err
+	}, func(bundles []*pb.RationaleBundle) {
+		s.builder.rationales = rationaleList{bundles, allHeights}
+		s.resumeAfter(0)
+	})
+}
+
 func (s *sealer) extendSegment() {
+	if !s.isSealed() {
+		s.builder.rationales = s.unsealedRationales
+	}
 	builder, limit := s.builder, s.samples[0]
 	var hasMore bool
 	var err error
@@ -167,7 +189,7 @@ func (s *sealer) extendSegment() {
 		missing, lacksShards := errors.AsType[*missingShardsError](err)
 		switch {
 		case lacksShards && (s.repairCount < maxShardRepairs && !s.isSkipping || !s.isSealed()):
-			s.repairShards(missing.entries)
+			s.repairShards(missing.bundles)
 		case err != nil:
 			s.handleBuildFailure(err)
 		case hasMore:
@@ -178,12 +200,12 @@ func (s *sealer) extendSegment() {
 	})
 }
 
-func (s *sealer) repairShards(entries []*pb.Entry) {
-	s.repairCount += len(entries)
-	outstandingCount := len(entries)
+func (s *sealer) repairShards(bundles []archivedBundle) {
+	s.repairCount += len(bundles)
+	outstandingCount := len(bundles)
 	var lastErr error
-	for _, entry := range entries {
-		s.repairShard(entry, func(err error) {
+	for _, missing := range bundles {
+		s.repairShard(missing, func(err error) {
 			if err != nil {
 				lastErr = err
 			}
@@ -201,16 +223,16 @@ func (s *sealer) repairShards(entries []*pb.Entry) {
 }
 
 // repairShard gives up a bundle whose loss is confirmed, because it would otherwise stop sealing for good.
-func (s *sealer) repairShard(entry *pb.Entry, done func(error)) {
-	s.env.RepairShard(entry, func(err error) {
+func (s *sealer) repairShard(missing archivedBundle, done func(error)) {
+	s.env.repairShard(missing, func(err error) {
 		if err == nil || s.isSealed() {
 			done(err)
 			return
 		}
-		row := run{segment: s.builder.segment, encodings: []*pb.Encoding{entry.GetDecision().GetEncoding()}, entries: [][]byte{signing.Marshal(entry)}}
+		row := run{segment: s.builder.segment, encodings: []*pb.Encoding{missing.getEncoding()}, bundles: []archivedBundle{missing}}
 		s.losses.confirmLoss(row, func(isLost bool) {
 			if isLost {
-				s.builder.lostIndexes[entry.GetIndex()], err = true, nil
+				s.builder.lostRoots[string(missing.getEncoding().GetShardRoot())], err = true, nil
 			}
 			done(err)
 		})
@@ -258,7 +280,7 @@ func (s *sealer) finishSegment() {
 		s.env.Scheduler.RunAfter(s.getUploadDelay(), func() {
 			s.env.Scheduler.RunJob(runloop.PoolDisk, func() {
 				object = builder.finish(children)
-				s.env.storeChildren(builder.segment, children)
+				s.env.storeHeaderInputs(builder.segment, children, builder.header.GetRationaleBundles())
 			}, func() {
 				s.object = object
 				s.resumeAfter(0)

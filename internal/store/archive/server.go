@@ -6,10 +6,9 @@ import (
 	"math"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/pilgrim-cloud/declog/internal/net/readquota"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -27,8 +26,8 @@ type server struct {
 	env    *environment
 	quotas []readQuota
 	// readHotUnit answers a request with from_hot_tier. It passes done the content, or nil.
-	readHotUnit func(request *pb.SegmentReadRequest, done func([]byte))
-	rationales  *rationaleServer
+	readHotUnit   func(request *pb.SegmentReadRequest, done func([]byte))
+	oldRationales *oldRationales
 	// ownIndexes holds the indexes that this validator has had in any epoch, the latest first.
 	ownIndexes []int
 }
@@ -73,9 +72,9 @@ func (s *server) serveRead(peer int, request *pb.SegmentReadRequest, respond fun
 		respond(response)
 	}
 	switch {
-	case request.GetRationaleSet() != pb.RationaleSet_RATIONALE_SET_UNSPECIFIED:
-		s.rationales.servePart(peer, request, response, func() {
-			quota.ChargeBytes(scheduler.GetElapsed(), proto.Size(response))
+	case request.GetRequestsRationalePage():
+		s.oldRationales.servePage(peer, request, response, func(readBytes int) {
+			quota.ChargeBytes(scheduler.GetElapsed(), readBytes)
 			finish()
 		})
 	case request.GetRequestsAnchor():
@@ -104,8 +103,8 @@ func (e *environment) getMaxReadLength() uint64 {
 
 func (s *server) mayServe(peer int, request *pb.SegmentReadRequest) bool {
 	switch {
-	case request.GetRationaleSet() != pb.RationaleSet_RATIONALE_SET_UNSPECIFIED:
-		return request.GetLength() == 0 && s.rationales.mayServe(peer, request)
+	case request.GetRequestsRationalePage():
+		return request.GetLength() == 0 && request.GetNumber() < s.env.getCatalog().getSealedCount()
 	case request.GetRequestsAnchor():
 		return request.GetLength() == 0
 	case request.GetLength() == 0 || request.GetLength() > s.env.getMaxReadLength() || request.GetOffset() > math.MaxInt32 || request.GetShardCount() == 0:
@@ -144,4 +143,8 @@ func (s *server) isShardAbsent(request *pb.SegmentReadRequest) bool {
 	}
 	row, _, err := s.readRange(request)
 	return isLoss(err) || err == nil && isZeroFilled(row)
+}
+
+func isAbsentFromStore(err error) bool {
+	return errors.Is(err, storage.ErrNotFound) || errors.Is(err, storage.ErrCorrupt)
 }

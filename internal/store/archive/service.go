@@ -8,12 +8,9 @@ package archive
 import (
 	"cmp"
 	"log/slog"
-	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
-
-	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
@@ -49,6 +46,10 @@ type Config struct {
 	Logger *slog.Logger
 	// RepairShard appends this validator's shard of a decision's evidence to Store, and then runs done on the loop.
 	RepairShard func(entry *pb.Entry, done func(error))
+	// RepairRationaleShard is RepairShard for a bundle of rationales.
+	RepairRationaleShard func(durable *pb.RationaleBundle, done func(error))
+	// QueueOldRationales queues texts of the votes on entry for their dispersal, and then runs done on the loop.
+	QueueOldRationales func(entry *pb.Entry, texts [][]byte, done func(error))
 }
 
 // State is what the archive needs to know of a replica that has caught up.
@@ -59,6 +60,8 @@ type State struct {
 	Certificate *pb.QuorumCertificate
 	// MissingEntries contains the unsealed entries whose shard the store may lack.
 	MissingEntries *pb.IndexRange
+	// OldHistory is that of the last finalized block.
+	OldHistory ledger.OldHistory
 }
 
 // Service is one validator's part in the archive. Its methods are called on the loop unless their comment says otherwise.
@@ -67,7 +70,7 @@ type Service struct {
 	env          *environment
 	readers      *readerFactory
 	writer       *bucketWriter
-	rationales   *rationaleArchiver
+	converter    *rationaleConverter
 	losses       *lossDetector
 	fetcher      *fetcher
 	server       *server
@@ -82,15 +85,8 @@ type Service struct {
 	units        *unitBuilder
 	supplements  *supplementBuilder
 
-	bucketLosses  *durableCounter
-	hasLostBucket bool
-	watchdog      bucketWatchdog
-
-	collector         *rationaleCollector
-	rationaleRestorer *rationaleRestorer
-	handovers         []*rationaleHandover
-	dispersal         *rationaleDispersal
-	handoverEpoch     *durableCounter
+	bucketLosses *durableCounter
+	watchdog     bucketWatchdog
 }
 
 // NewService returns a Service that resumes from progress, which may be nil.
@@ -107,33 +103,32 @@ func NewService(config Config, progress *pb.ArchiveProgress) *Service {
 		env: env, fetcher: s.fetcher, lostEntries: decodeRange(progress.GetLostEvidence()),
 		zeroFilledSegments: slices.Clone(progress.GetZeroFilledSegments()), lostBundles: map[string]bool{},
 	}
-	s.connectRationales(progress)
+	// These reads do not count in the status.
+	unmonitoredReaders := &readerFactory{env: env, fetcher: s.fetcher, caches: s.readers.caches}
+	s.server.oldRationales = newOldRationales(unmonitoredReaders, s.fetcher)
+	s.converter = newRationaleConverter(s.server.oldRationales, s.losses, progress)
 	restorer := &restorer{env: env, readers: s.readers, repairReaders: s.connectHotTier(), areReadable: s.holdings.areReadable, writer: s.writer, losses: s.losses}
 	s.supplements = newSupplementBuilder(*restorer, progress)
 	s.reconciler = newReconciler(restorer, progress, func() uint64 { return s.sealer.nextNumber }, func() {
 		s.bucketLosses.raiseCount(s.bucketLosses.count + 1)
-		s.repeatUploads()
+		s.supplements.repeatSegments(allNumbers)
 	})
 	s.bucketLosses = loadDurableCounter(env, lossCountKey, progress.GetBucketLossCount())
 	if s.bucketLosses.count > progress.GetBucketLossCount() {
 		s.reconciler.addUnverified(numberRange{progress.GetFirstUnprunedSegment(), progress.GetNextSegment()})
-		s.repeatUploads()
+		s.supplements.repeatSegments(allNumbers)
 	}
-	scrubber := &rationaleScrubber{env: env, server: s.server.rationales, fetcher: s.fetcher, random: rand.New(rand.NewChaCha8(config.Nonce))}
-	s.reconciler.onScrub = func(number uint64) {
-		s.supplements.scrubSegment(number)
-		scrubber.addSegment(number)
-	}
+	s.reconciler.onScrub = s.supplements.scrubSegment
 	s.anchor = &anchorWriter{env: env}
 	s.reconciler.mayPrune = func(endNumber uint64) bool {
 		return s.anchor.allowsPruning(endNumber) && !env.uploads.hasUploadBelow(endNumber)
 	}
 	s.sealer = &sealer{
 		env: env, readers: restorer.repairReaders, writer: s.writer, losses: s.losses, requestRestore: s.reconciler.addUnverified,
-		nextNumber: progress.GetNextSegment(), skipCount: 1, onUpload: func() {},
+		nextNumber: progress.GetNextSegment(), skipCount: 1, onUpload: func() {}, unsealedRationales: rationaleList{endHeight: allHeights},
 	}
 	s.lowWatermark = &lowWatermark{
-		env: env, readers: s.readers, areReadable: s.holdings.areReadable, unmonitoredReaders: &readerFactory{env: env, fetcher: s.fetcher, caches: s.readers.caches},
+		env: env, readers: s.readers, areReadable: s.holdings.areReadable, unmonitoredReaders: unmonitoredReaders,
 	}
 	s.locator = &locator{env: env, readers: s.readers}
 	s.retention = &retentionScanner{env: env, readers: s.readers}
@@ -142,42 +137,6 @@ func NewService(config Config, progress *pb.ArchiveProgress) *Service {
 	s.SetCorrectionIndexes(nil)
 	s.SuspendEviction()
 	return s
-}
-
-// repeatUploads restores what a lost object store held besides the objects of segments.
-func (s *Service) repeatUploads() {
-	s.hasLostBucket = true
-	s.rationales.requestRescan()
-	s.rationaleRestorer.repeatAllSegments()
-	s.collector.repeatAllSegments()
-	s.supplements.repeatSegments(allNumbers)
-	for index, handover := range s.handovers {
-		if handover.isUnfinished() || s.awaitsDispersal() {
-			s.handovers[index] = handover.restartHandover()
-		}
-	}
-}
-
-func (s *Service) connectRationales(progress *pb.ArchiveProgress) {
-	// Peers cause these reads, so they do not count in the status.
-	readers := &readerFactory{env: s.env, fetcher: s.fetcher, caches: s.readers.caches}
-	s.rationales = newRationaleArchiver(s.env, s.readers, &bucketWriter{env: s.env}, progress.GetRationaleHeight())
-	s.rationaleRestorer = newRationaleRestorer(readers, s.fetcher, progress)
-	s.collector = newRationaleCollector(s.rationaleRestorer, progress)
-	s.rationales.onMissing = func(numbers numberRange) {
-		s.rationaleRestorer.addPending(numbers)
-		s.collector.addUnrepaired(numbers)
-	}
-	s.dispersal = newRationaleDispersal(s.fetcher, progress)
-	if s.handoverEpoch = loadDurableCounter(s.env, handoverEpochKey, 0); s.handoverEpoch.count != s.env.Log.GetEpoch() {
-		s.handovers = newRationaleHandovers(s.readers, s.dispersal, progress)
-	}
-	encoded, _ := lru.New[encodedSegmentKey, [][]*pb.RationaleShard](cachedSegmentCount) // It fails only if the size is not positive.
-	digests, _ := lru.New[encodedSegmentKey, map[string]bool](cachedDigestSetCount)
-	s.server.rationales = &rationaleServer{
-		env: s.env, readers: readers, archiver: s.rationales, restorer: s.rationaleRestorer, collector: s.collector, withheld: withheldHeights{fetcher: s.fetcher},
-		encoded: encoded, redactedDigests: digests,
-	}
 }
 
 // connectHotTier lets peers read units from the store, and returns the readers that fall back to the hot tiers.
@@ -194,38 +153,24 @@ func (s *Service) connectHotTier() *readerFactory {
 
 // GetProgress returns the argument for the next NewService.
 func (s *Service) GetProgress() *pb.ArchiveProgress {
-	progress := &pb.ArchiveProgress{
+	return &pb.ArchiveProgress{
 		NextSegment: s.sealer.nextNumber, UnverifiedSegments: s.reconciler.getUnverified().encode(),
 		NextScrubbedSegment: s.reconciler.scrubNumber, FirstUnprunedSegment: s.reconciler.firstUnprunedNumber,
 		BucketLossCount: s.bucketLosses.count, RetentionScan: s.retention.scan, ZeroFilledSegments: slices.Clone(s.losses.zeroFilledSegments),
-		CustodyCount: s.rationaleRestorer.custodyCount, UnrestoredSegments: s.rationaleRestorer.pending.join(s.rationaleRestorer.deferred).encode(),
+		CustodyCount: s.converter.countCustody(), ConvertedEntries: s.converter.converted.encode(),
 		SupplementEpoch: s.env.Log.GetEpoch(), SupplementRedactedCount: s.supplements.redactedCount, UnsupplementedSegments: s.supplements.getUnverified().encode(),
-		CorruptSegments: slices.Clone(s.reconciler.corrupt), RationaleHeight: s.rationales.savedHeight, LostEvidence: s.losses.getLostEvidence(),
+		CorruptSegments: slices.Clone(s.reconciler.corrupt), RationaleHeight: s.converter.firstHotHeight, LostEvidence: s.losses.getLostEvidence(),
 	}
-	s.collector.saveProgress(progress)
-	if s.dispersal.saveProgress(progress); s.awaitsDispersal() { // A loss of the object store would still need the handovers.
-		return progress
-	}
-	if !slices.ContainsFunc(s.handovers, (*rationaleHandover).isUnfinished) {
-		progress.FinishedHandoverEpoch = s.env.Log.GetEpoch()
-	}
-	if !s.awaitsHandover() {
-		progress.AwaitedHandoverEpoch = s.env.Log.GetEpoch()
-	}
-	return progress
-}
-
-func (s *Service) awaitsHandover() bool {
-	return slices.ContainsFunc(s.handovers, (*rationaleHandover).isAwaited)
-}
-
-// awaitsDispersal includes a probe after the confirmations, because holders also confirm the empty segments of a lost object store.
-func (s *Service) awaitsDispersal() bool {
-	return s.dispersal.isAwaited || s.reconciler.awaitsProbe() || slices.ContainsFunc(s.handovers, (*rationaleHandover).awaitsProbe)
 }
 
 // SetCatalog publishes the ledger's catalog, which the caller must not modify. It is safe for concurrent use.
 func (s *Service) SetCatalog(catalog Catalog) { s.env.catalog.Store(&catalog) }
+
+// SetUnsealedRationales takes the ledger's unsealed bundles after the finalized blocks below endHeight, together with that ledger's catalog.
+// Without a call, the log has no bundles.
+func (s *Service) SetUnsealedRationales(bundles []*pb.RationaleBundle, endHeight uint64) {
+	s.sealer.unsealedRationales = rationaleList{bundles, endHeight}
+}
 
 // CheckSeal starts the next segment at once if the catalog has sealed the uploaded one.
 func (s *Service) CheckSeal() {
@@ -252,32 +197,12 @@ func (s *Service) SetCorrectionIndexes(indexes []uint64) { s.readers.correctionI
 
 // Advance starts the background work that is due. The replica calls it several times a second while it is caught up.
 func (s *Service) Advance(state State) {
-	s.server.rationales.isCaughtUp = true
 	s.sealer.sealFinalized(state)
 	s.anchor.updateAnchor(state.Certificate, !s.IsComplete())
 	s.losses.loadMarkers()
 	s.watchdog.checkAnswers(s.reconciler.getReadDuration())
-	s.reconciler.handlePageLoss()
 	s.reconciler.reconcileObjects()
-	s.rationales.archiveSealed()
-	s.rationaleRestorer.restoreNextSegment()
-	s.collector.collectShards()
-	for _, handover := range s.handovers {
-		handover.continueHandover()
-		handover.probeParts(s.reconciler.onLoss)
-	}
-	if !s.awaitsHandover() { // Each copied part would restart the collection.
-		wasAwaited := s.dispersal.isAwaited
-		if s.dispersal.pollHolders(); wasAwaited && !s.dispersal.isAwaited {
-			s.reconciler.requestProbe()
-			for _, handover := range s.handovers {
-				handover.probe.requestProbe()
-			}
-		}
-	}
-	if len(s.handovers) > 0 && !slices.ContainsFunc(s.handovers, (*rationaleHandover).isUnfinished) && !s.awaitsDispersal() && s.dispersal.unconfirmed.IsEmpty() {
-		s.handoverEpoch.raiseCount(s.env.Log.GetEpoch())
-	}
+	s.converter.convertEntries(state.OldHistory)
 	s.units.backfillChildren()
 	s.supplements.buildNextSupplement()
 	s.holdings.publishReport(s.listMissingSegments(), state.MissingEntries)
@@ -285,23 +210,17 @@ func (s *Service) Advance(state State) {
 	if !s.getUnreadableSegments().isEmpty() {
 		archived = storage.Position{}
 	}
-	s.lowWatermark.releaseHistory(state, archived, s.rationales.savedHeight)
+	s.lowWatermark.releaseHistory(state, archived, s.converter.needsHotWindow())
 }
 
 // SuspendEviction keeps all local history until a call of Advance finds that enough validators hold it.
 // The replica calls it while it is not caught up, because it then saves snapshots without calling Advance.
 func (s *Service) SuspendEviction() {
-	s.server.rationales.isCaughtUp = false
 	s.env.Store.SuspendEviction(true)
 }
 
 // GetAcknowledgement returns the record of the next segment to seal if this validator's object of it is durable, or nil.
 func (s *Service) GetAcknowledgement() *pb.Segment { return s.sealer.getAcknowledgement() }
-
-// HandleExecuted notes this validator's rationales in the block that the ledger has executed.
-func (s *Service) HandleExecuted(height uint64, batch *ledger.Batch) {
-	s.rationales.source.cacheDigests(height, batch)
-}
 
 // HandleDisconnect discards a peer's report, because the peer may return without its data.
 func (s *Service) HandleDisconnect(peer int) { s.holdings.discardReport(peer) }
@@ -326,17 +245,12 @@ func (s *Service) GetStatus() *pb.ArchiveStatus {
 	status := &pb.ArchiveStatus{
 		SealedSegments: catalog.getSealedCount(), SealedLogSize: catalog.GetEnd().Index,
 		HotBytes: usage.UsedBytes, HotWindowBytes: usage.LimitBytes, HotWindowFull: usage.IsFull, LeastRedundancy: s.holdings.getLeastRedundancy(),
-		FirstHotIndex: usage.FirstIndex, MissingSupplements: max(s.supplements.countUnverified(), s.collector.countOutdated()), LostEvidence: s.losses.getLostEvidence(),
-		ReadError: s.monitor.failure.describeLasting(), BuildError: s.sealer.failure.describeLasting(),
+		FirstHotIndex: usage.FirstIndex, MissingSupplements: s.supplements.countUnverified(), LostEvidence: s.losses.getLostEvidence(),
+		ReadError: s.monitor.failure.describeLasting(), BuildError: s.sealer.failure.describeLasting(), UnconvertedEntries: s.converter.countUnconverted(),
 	}
 	status.FirstRetainedIndex = s.NewReader().GetFirstRetainedIndex()
 	for _, missing := range s.listMissingSegments() {
 		status.MissingSegments += missing.end - missing.first
-	}
-	for _, handover := range s.handovers {
-		if handover.isUnfinished() {
-			status.UnfinishedHandovers = append(status.UnfinishedHandovers, handover.getPeerName())
-		}
 	}
 	if err := s.getBucketError(); err != nil {
 		status.ObjectStoreError = err.Error()
@@ -346,7 +260,7 @@ func (s *Service) GetStatus() *pb.ArchiveStatus {
 
 // getBucketError has a writer for each kind of write, because a store may refuse only large objects, or only deletions.
 func (s *Service) getBucketError() error {
-	return cmp.Or(s.writer.lastError, s.reconciler.writer.lastError, s.rationales.writer.lastError, s.supplements.restorer.writer.lastError, s.reconciler.getReadError(), s.watchdog.err)
+	return cmp.Or(s.writer.lastError, s.reconciler.writer.lastError, s.supplements.restorer.writer.lastError, s.reconciler.getReadError(), s.watchdog.err)
 }
 
 // NeedsSeal reports whether an early end of the open segment would make room in a full hot window.
@@ -359,13 +273,9 @@ func (s *Service) acceptsNewObjects() bool {
 	return cmp.Or(s.writer.lastError, s.watchdog.err) == nil && (s.reconciler.getReadError() == nil || s.reconciler.unreadable.isEmpty())
 }
 
-// IsComplete reports whether no object of a sealed segment is known to be missing, and all their rationales are uploaded, restored, handed over and dispersed.
-// With an intact object store, it does not await rationales or shards while more than t peers cannot supply them.
+// IsComplete reports whether no object of a sealed segment is known to be missing.
 func (s *Service) IsComplete() bool {
-	isIntact := !s.hasLostBucket && !s.reconciler.hasFoundMissingObject
-	isRestored := s.rationaleRestorer.isComplete() || isIntact && s.rationaleRestorer.isStalled
-	isCollected := s.collector.isComplete() || isIntact && s.collector.isStalled()
-	return s.rationales.isComplete() && isRestored && isCollected && !s.awaitsHandover() && !s.awaitsDispersal() && !s.reconciler.mayHaveUnreportedLoss() &&
+	return !s.reconciler.mayHaveUnreportedLoss() &&
 		!slices.ContainsFunc(s.listMissingSegments(), func(missing numberRange) bool { return !missing.isEmpty() })
 }
 

@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"crypto/sha256"
 	"slices"
 	"testing"
 	"time"
@@ -31,23 +30,6 @@ type interleavingBucket struct {
 func (b interleavingBucket) Put(key string, data []byte) error {
 	b.beforePut()
 	return b.Bucket.Put(key, data)
-}
-
-func TestConcurrentUploadsToASharedBucketKeepAllRationales(t *testing.T) {
-	t.Parallel()
-	v, bucket := newSharedBucketCluster(t)
-	texts := [][]byte{[]byte("of validator 0"), []byte("of validator 1"), []byte("under a key without an owner")}
-	require.NoError(t, bucket.Put(formatSegmentPrefix(v.cluster.fixture.Log.ID, 0)+"rationales-0", packRationales(texts[2:])))
-	putText := func(validator int) {
-		require.Value(v.services[validator].env.putRationales(0, 0, packRationales(texts[validator:][:1])))
-	}
-	v.services[0].env.Bucket = interleavingBucket{bucket, func() { putText(1) }}
-	putText(0)
-	for validator, text := range texts {
-		if _, err := v.services[validator].FindRationale([]uint64{0}, sha256.Sum256(text)); err != nil {
-			t.Errorf("FindRationale of %q returned error %v", text, err)
-		}
-	}
 }
 
 func TestStaleValidatorKeepsTheLaterAnchorOfASharedBucket(t *testing.T) {

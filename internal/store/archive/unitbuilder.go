@@ -40,20 +40,21 @@ func hashChildren(segment *pb.Segment) signing.Digest {
 	return signing.Hash("segment children", getHeaderRoot(segment))
 }
 
-// storeChildren keeps the only part of a segment that its own entries and blocks do not determine, which spares a
+// storeHeaderInputs keeps the parts of a header that the segment's own entries and blocks do not determine. That spares a
 // childrenRecovery. The record is written after the segment's other data, so it is evicted no earlier.
-func (e *environment) storeChildren(segment *pb.Segment, children []*pb.Segment) {
-	if key := hashChildren(segment); len(children) > 0 {
-		e.Store.AppendShard(&pb.Shard{ShardRoot: key[:], Data: signing.Marshal(&pb.SegmentHeader{Children: children})})
+func (e *environment) storeHeaderInputs(segment *pb.Segment, children []*pb.Segment, rationales []*pb.RationaleBundle) {
+	if key := hashChildren(segment); len(children)+len(rationales) > 0 {
+		e.Store.AppendShard(&pb.Shard{ShardRoot: key[:], Data: signing.Marshal(&pb.SegmentHeader{Children: children, RationaleBundles: rationales})})
 	}
 }
 
-func (e *environment) loadChildren(segment *pb.Segment) []*pb.Segment {
-	var header pb.SegmentHeader
-	if record, err := e.Store.GetShard(hashChildren(segment)); err != nil || signing.Unmarshal(record.GetData(), &header) != nil {
+// loadHeaderInputs returns the arguments of storeHeaderInputs, or nil.
+func (e *environment) loadHeaderInputs(segment *pb.Segment) *pb.SegmentHeader {
+	header := &pb.SegmentHeader{}
+	if record, err := e.Store.GetShard(hashChildren(segment)); err != nil || signing.Unmarshal(record.GetData(), header) != nil {
 		return nil
 	}
-	return header.GetChildren()
+	return header
 }
 
 func hasChildren(segment *pb.Segment) bool {
@@ -77,11 +78,11 @@ func (u *unitBuilder) backfillChildren() {
 			if _, err := u.env.Store.GetBlock(segment.GetEndHeight() - 1); err != nil { // The segment is not hot.
 				continue
 			}
-			children := u.env.loadChildren(segment)
+			children := u.env.loadHeaderInputs(segment).GetChildren()
 			if len(children) == 0 {
 				header, err := r.loadHeader(segment)
 				children, firstErr = header.GetChildren(), cmp.Or(firstErr, err)
-				u.env.storeChildren(segment, children)
+				u.env.storeHeaderInputs(segment, children, header.GetRationaleBundles())
 			}
 			pending = append(pending, children...)
 		}
@@ -195,9 +196,12 @@ func (u *unitBuilder) buildFromSegment(segment *pb.Segment, offset uint64, done 
 func (u *unitBuilder) continueBuild(b *builder) {
 	var hasMore, lacksChildren bool
 	u.env.Scheduler.RunJob(runloop.PoolDisk, func() {
+		if b.rationales.endHeight != allHeights {
+			b.rationales = rationaleList{u.env.loadHeaderInputs(b.sealed).GetRationaleBundles(), allHeights}
+		}
 		// A failure leaves the units absent, and the requester asks another validator.
 		if hasMore, _ = b.addItems(Catalog{b.sealed}.GetEnd()); b.isComplete {
-			b.finishHeader(u.env.loadChildren(b.sealed))
+			b.finishHeader(u.env.loadHeaderInputs(b.sealed).GetChildren())
 			u.cacheUnit(b.sealed, b.header.GetFilters(), &b.filters)
 			if lacksChildren = hasChildren(b.sealed) && len(b.header.GetChildren()) == 0; !lacksChildren {
 				u.cacheUnit(b.sealed, b.segment.GetHeader(), &b.header)
@@ -228,7 +232,7 @@ func (u *unitBuilder) recoverHeader(b *builder) {
 			u.env.Logger.Warn("the children of a segment are not recovered yet", "segment", number, "error", err)
 			u.recoverAt[number] = u.env.Scheduler.GetElapsed() + maxProbeInterval
 		} else {
-			u.env.storeChildren(b.sealed, children)
+			u.env.storeHeaderInputs(b.sealed, children, b.header.GetRationaleBundles())
 			u.cacheUnit(b.sealed, b.sealed.GetHeader(), &b.header)
 		}
 		u.finishBuild(b)

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -28,8 +29,36 @@ type run struct {
 	offset    uint64
 	encodings []*pb.Encoding
 	isUnit    bool
-	// entries holds the encoded entry of each bundle.
-	entries [][]byte
+	// bundles has an element for each encoding, unless isUnit is set.
+	bundles []archivedBundle
+}
+
+// archivedBundle is either the evidence of an encoded entry or a bundle of rationales.
+type archivedBundle struct {
+	entry      []byte
+	rationales *pb.RationaleBundle
+}
+
+func (b archivedBundle) String() string {
+	if b.rationales != nil {
+		return fmt.Sprintf("rationale bundle %d of %s", b.rationales.GetNumber(), b.rationales.GetAuthor())
+	}
+	return fmt.Sprintf("entry %d", findEntryIndex(b.entry))
+}
+
+func (b archivedBundle) getEncoding() *pb.Encoding {
+	return cmp.Or(b.rationales.GetEncoding(), findEncoding(b.entry))
+}
+
+// repairShard appends this validator's shard of missing to the store, and then runs done.
+func (e *environment) repairShard(missing archivedBundle, done func(error)) {
+	if missing.rationales != nil {
+		e.RepairRationaleShard(missing.rationales, done)
+	} else if entry, err := decodeEntry(missing.entry); err == nil {
+		e.RepairShard(entry, done)
+	} else {
+		done(err)
+	}
 }
 
 type runKey struct {
@@ -158,7 +187,7 @@ func (l layout) makeEvidenceRun(segment *pb.Segment, stripe *pb.EntryStripe, con
 		case content.firstIndex+uint64(offset) < first:
 			evidence.offset += l.GetShardSize(encoding.GetPackedSize())
 		default:
-			evidence.encodings, evidence.entries = append(evidence.encodings, encoding), append(evidence.entries, encoded)
+			evidence.encodings, evidence.bundles = append(evidence.encodings, encoding), append(evidence.bundles, archivedBundle{entry: encoded})
 		}
 	}
 	return evidence

@@ -49,3 +49,17 @@ func TestCrashAfterAnUploadThatRetentionOvertookLeavesNoObject(t *testing.T) {
 		t.Errorf("the object %s of a deleted segment remains", key)
 	}
 }
+
+func TestUploadThatEndsAfterRetentionLeavesNoObject(t *testing.T) {
+	t.Parallel()
+	v := newDispersedCluster(t, 4)
+	service, n := v.services[0], v.cluster.nodes[0]
+	catalog := service.env.getCatalog()
+	service.SetCatalog(catalog[1:])
+	n.eraseBucket()
+	require.NoError(t, service.supplements.replaceSupplement(catalog[0], []byte("supplement")))
+	require.NoError(t, service.env.putObject(catalog[0], []byte("object"), nil, nil))
+	for key := range n.readBucket("") {
+		t.Errorf("the object %s of a deleted segment remains", key)
+	}
+}

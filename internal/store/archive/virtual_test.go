@@ -7,10 +7,14 @@ import (
 	"slices"
 	"sort"
 	"strings"
+	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
@@ -168,4 +172,38 @@ func (n virtualNetwork) Broadcast(lane runloop.Lane, message *pb.PeerMessage) {
 			n.Send(peer, lane, message)
 		}
 	}
+}
+
+// unreadableBucket fails each read of a whole object.
+type unreadableBucket struct{ Bucket }
+
+func (unreadableBucket) Get(string) ([]byte, error) {
+	return nil, errors.New("the object store is down")
+}
+
+func (n *testNode) openEmptyStore() *storage.Store {
+	store, _, err := storage.Open(storage.Options{FS: vfs.NewMem(), Directory: "/data", LogID: n.fixture.Log.ID, OpenIndex: storage.OpenMemoryIndex})
+	require.NoError(n.t, err)
+	n.t.Cleanup(func() { require.NoError(n.t, store.Close()) })
+	store.SkipTo(n.ledger.GetCheckpoint().GetHeight(), n.ledger.GetCheckpoint().GetLogSize(), n.ledger.GetFrontier())
+	return store
+}
+
+// eraseHistory empties the object stores and the hot windows of validators, and restarts all services.
+func (v *virtualCluster) eraseHistory(validators ...int) {
+	for _, index := range validators {
+		n := v.cluster.nodes[index]
+		store := n.openEmptyStore()
+		store.AdoptRedactionList(v.services[index].env.Store.GetRedactions().GetList())
+		n.eraseBucket()
+		v.services[index].env.Store = store
+	}
+	v.restartServices((*Service).GetProgress)
+}
+
+// newDispersedCluster returns a cluster in which each validator has its shard of every segment, and has verified that.
+func newDispersedCluster(t *testing.T, validatorCount int) *virtualCluster {
+	v := newVirtualCluster(newSealedCluster(t, validatorCount, 40))
+	v.advanceFor(30 * time.Second)
+	return v
 }

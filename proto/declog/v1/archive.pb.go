@@ -21,89 +21,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// RationaleSet selects a sequence of parts among the rationales that a validator stores for one segment.
-type RationaleSet int32
-
-const (
-	RationaleSet_RATIONALE_SET_UNSPECIFIED RationaleSet = 0
-	RationaleSet_RATIONALE_SET_OWN         RationaleSet = 1
-	// Uploaded by a release before protocol version 3, whose keys name no owner.
-	RationaleSet_RATIONALE_SET_UNOWNED RationaleSet = 2
-	// The requester's shards of the parts of RATIONALE_SET_OWN, RATIONALE_SET_UNOWNED and RATIONALE_SET_RESTORED.
-	RationaleSet_RATIONALE_SET_ENCODED RationaleSet = 3
-	// Decoded from the holders' shards, or copied from a departed validator.
-	RationaleSet_RATIONALE_SET_RESTORED RationaleSet = 4
-	// In the hot window of a departed validator.
-	RationaleSet_RATIONALE_SET_HOT RationaleSet = 5
-	// The receiver's shards of the parts of the requester and of its predecessors.
-	RationaleSet_RATIONALE_SET_HELD RationaleSet = 6
-	// Asks the receiver to collect its shards of revised_segments again.
-	RationaleSet_RATIONALE_SET_REVISED RationaleSet = 7
-	// A departed validator asks a member for withheld_heights.
-	RationaleSet_RATIONALE_SET_WITHHELD RationaleSet = 8
-	// In the spool of a departed validator, which uploads nothing.
-	RationaleSet_RATIONALE_SET_SPOOLED RationaleSet = 9
-	// A departed validator asks a member for the withheld_digests of a segment.
-	RationaleSet_RATIONALE_SET_WITHHELD_DIGESTS RationaleSet = 10
-)
-
-// Enum value maps for RationaleSet.
-var (
-	RationaleSet_name = map[int32]string{
-		0:  "RATIONALE_SET_UNSPECIFIED",
-		1:  "RATIONALE_SET_OWN",
-		2:  "RATIONALE_SET_UNOWNED",
-		3:  "RATIONALE_SET_ENCODED",
-		4:  "RATIONALE_SET_RESTORED",
-		5:  "RATIONALE_SET_HOT",
-		6:  "RATIONALE_SET_HELD",
-		7:  "RATIONALE_SET_REVISED",
-		8:  "RATIONALE_SET_WITHHELD",
-		9:  "RATIONALE_SET_SPOOLED",
-		10: "RATIONALE_SET_WITHHELD_DIGESTS",
-	}
-	RationaleSet_value = map[string]int32{
-		"RATIONALE_SET_UNSPECIFIED":      0,
-		"RATIONALE_SET_OWN":              1,
-		"RATIONALE_SET_UNOWNED":          2,
-		"RATIONALE_SET_ENCODED":          3,
-		"RATIONALE_SET_RESTORED":         4,
-		"RATIONALE_SET_HOT":              5,
-		"RATIONALE_SET_HELD":             6,
-		"RATIONALE_SET_REVISED":          7,
-		"RATIONALE_SET_WITHHELD":         8,
-		"RATIONALE_SET_SPOOLED":          9,
-		"RATIONALE_SET_WITHHELD_DIGESTS": 10,
-	}
-)
-
-func (x RationaleSet) Enum() *RationaleSet {
-	p := new(RationaleSet)
-	*p = x
-	return p
-}
-
-func (x RationaleSet) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (RationaleSet) Descriptor() protoreflect.EnumDescriptor {
-	return file_declog_v1_archive_proto_enumTypes[0].Descriptor()
-}
-
-func (RationaleSet) Type() protoreflect.EnumType {
-	return &file_declog_v1_archive_proto_enumTypes[0]
-}
-
-func (x RationaleSet) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use RationaleSet.Descriptor instead.
-func (RationaleSet) EnumDescriptor() ([]byte, []int) {
-	return file_declog_v1_archive_proto_rawDescGZIP(), []int{0}
-}
-
 // Segment is the catalog record of a run of history that each validator stores its shard of, as one object.
 // docs/operations/archive.md specifies the formats.
 type Segment struct {
@@ -131,8 +48,12 @@ type Segment struct {
 	// Ledger time and the steady clock at the quorum's acknowledgement. They are set only in the catalog.
 	SealedAtMs            int64 `protobuf:"varint,15,opt,name=sealed_at_ms,json=sealedAtMs,proto3" json:"sealed_at_ms,omitempty"`
 	SealedAtSteadyClockMs int64 `protobuf:"varint,16,opt,name=sealed_at_steady_clock_ms,json=sealedAtSteadyClockMs,proto3" json:"sealed_at_steady_clock_ms,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The length of the header's rationale_bundles.
+	RationaleBundleCount uint32 `protobuf:"varint,17,opt,name=rationale_bundle_count,json=rationaleBundleCount,proto3" json:"rationale_bundle_count,omitempty"`
+	// Contains the heights of all rationale bundles in the subtree.
+	SubtreeRationaleHeights *RationaleHeights `protobuf:"bytes,18,opt,name=subtree_rationale_heights,json=subtreeRationaleHeights,proto3" json:"subtree_rationale_heights,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Segment) Reset() {
@@ -277,6 +198,20 @@ func (x *Segment) GetSealedAtSteadyClockMs() int64 {
 	return 0
 }
 
+func (x *Segment) GetRationaleBundleCount() uint32 {
+	if x != nil {
+		return x.RationaleBundleCount
+	}
+	return 0
+}
+
+func (x *Segment) GetSubtreeRationaleHeights() *RationaleHeights {
+	if x != nil {
+		return x.SubtreeRationaleHeights
+	}
+	return nil
+}
+
 // Extent locates a unit: one compressed message, of which each validator's object has a shard at the same offset.
 type Extent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -397,9 +332,12 @@ type SegmentHeader struct {
 	EntryStripes []*EntryStripe `protobuf:"bytes,2,rep,name=entry_stripes,json=entryStripes,proto3" json:"entry_stripes,omitempty"`
 	BlockStripes []*BlockStripe `protobuf:"bytes,3,rep,name=block_stripes,json=blockStripes,proto3" json:"block_stripes,omitempty"`
 	// A StripeFilters.
-	Filters       *Extent `protobuf:"bytes,4,opt,name=filters,proto3" json:"filters,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Filters *Extent `protobuf:"bytes,4,opt,name=filters,proto3" json:"filters,omitempty"`
+	// The bundles that the segment's blocks made durable. Their shards follow each other from rationale_offset, without proofs.
+	RationaleBundles []*RationaleBundle `protobuf:"bytes,5,rep,name=rationale_bundles,json=rationaleBundles,proto3" json:"rationale_bundles,omitempty"`
+	RationaleOffset  uint64             `protobuf:"varint,6,opt,name=rationale_offset,json=rationaleOffset,proto3" json:"rationale_offset,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SegmentHeader) Reset() {
@@ -458,6 +396,20 @@ func (x *SegmentHeader) GetFilters() *Extent {
 		return x.Filters
 	}
 	return nil
+}
+
+func (x *SegmentHeader) GetRationaleBundles() []*RationaleBundle {
+	if x != nil {
+		return x.RationaleBundles
+	}
+	return nil
+}
+
+func (x *SegmentHeader) GetRationaleOffset() uint64 {
+	if x != nil {
+		return x.RationaleOffset
+	}
+	return 0
 }
 
 type EntryStripe struct {
@@ -743,7 +695,7 @@ func (x *SegmentTrailer) GetSegment() *Segment {
 	return nil
 }
 
-// RationaleList is the content of an object with a validator's own rationales.
+// RationaleList is the content of an object in which a release before protocol version 4 stored a validator's own rationales.
 type RationaleList struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -894,7 +846,7 @@ func (x *RationaleShard) GetFirstAttemptHeight() uint64 {
 	return 0
 }
 
-// RationalePage is the content of an object with a holder's shards of other validators' rationales.
+// RationalePage is the content of an object with a holder's shards of other validators' RationaleLists. Only protocol version 3 wrote it.
 type RationalePage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shards        []*RationaleShard      `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
@@ -952,7 +904,9 @@ type ArchiveState struct {
 	SealRequests               []byte `protobuf:"bytes,4,opt,name=seal_requests,json=sealRequests,proto3" json:"seal_requests,omitempty"`
 	SealGrantedAtSteadyClockMs int64  `protobuf:"varint,5,opt,name=seal_granted_at_steady_clock_ms,json=sealGrantedAtSteadyClockMs,proto3" json:"seal_granted_at_steady_clock_ms,omitempty"`
 	// The value of Checkpoint.ends_segment.
-	EndsSegment   bool `protobuf:"varint,6,opt,name=ends_segment,json=endsSegment,proto3" json:"ends_segment,omitempty"`
+	EndsSegment bool `protobuf:"varint,6,opt,name=ends_segment,json=endsSegment,proto3" json:"ends_segment,omitempty"`
+	// Since version 4.
+	Rationales    *RationaleState `protobuf:"bytes,7,opt,name=rationales,proto3" json:"rationales,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1027,6 +981,13 @@ func (x *ArchiveState) GetEndsSegment() bool {
 		return x.EndsSegment
 	}
 	return false
+}
+
+func (x *ArchiveState) GetRationales() *RationaleState {
+	if x != nil {
+		return x.Rationales
+	}
+	return nil
 }
 
 type SegmentAcknowledgement struct {
@@ -1194,27 +1155,14 @@ type SegmentReadRequest struct {
 	// Asks instead whether the receiver lacks its shard of the bundle with this root in both tiers. The byte range is
 	// the bundle's row, and header_root is empty while the segment is not sealed.
 	AbsentShardRoot []byte `protobuf:"bytes,8,opt,name=absent_shard_root,json=absentShardRoot,proto3" json:"absent_shard_root,omitempty"`
-	// Asks instead for the part of this set whose number is offset.
-	RationaleSet RationaleSet `protobuf:"varint,9,opt,name=rationale_set,json=rationaleSet,proto3,enum=declog.v1.RationaleSet" json:"rationale_set,omitempty"`
-	// With RATIONALE_SET_HOT, the request is for the blocks from height offset up to, but excluding, this one.
-	EndHeight uint64 `protobuf:"varint,10,opt,name=end_height,json=endHeight,proto3" json:"end_height,omitempty"`
-	// With rationale_set, the number of redacted bundles that the answer must reflect.
-	RedactedCount uint64 `protobuf:"varint,11,opt,name=redacted_count,json=redactedCount,proto3" json:"redacted_count,omitempty"`
 	// Asks instead for the stripes of the receiver's supplement that cover the byte range.
 	FromSupplement bool `protobuf:"varint,12,opt,name=from_supplement,json=fromSupplement,proto3" json:"from_supplement,omitempty"`
-	// With RATIONALE_SET_HELD, the validator whose parts are requested, if that is not the requester.
-	Custodian *uint32 `protobuf:"varint,13,opt,name=custodian,proto3,oneof" json:"custodian,omitempty"`
-	// With RATIONALE_SET_REVISED, the segments to which the requester has added parts, and an ID that changes with each addition.
-	RevisedSegments *IndexRange `protobuf:"bytes,14,opt,name=revised_segments,json=revisedSegments,proto3" json:"revised_segments,omitempty"`
-	RevisionId      uint64      `protobuf:"varint,15,opt,name=revision_id,json=revisionId,proto3" json:"revision_id,omitempty"`
-	// For a departed validator, the number of texts to skip in the part, or in the block at offset. It includes withheld texts.
-	TextOffset uint64 `protobuf:"varint,16,opt,name=text_offset,json=textOffset,proto3" json:"text_offset,omitempty"`
-	// With RATIONALE_SET_HOT, ballots of the receiver from blocks that it lacks. They count as its only block, at height offset.
-	Ballots []*SignedBallot `protobuf:"bytes,17,rep,name=ballots,proto3" json:"ballots,omitempty"`
 	// Asks instead for the sealed ArchiveAnchor in the receiver's object store, with only its catalog and redactions.
 	RequestsAnchor bool `protobuf:"varint,18,opt,name=requests_anchor,json=requestsAnchor,proto3" json:"requests_anchor,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Asks instead for the shards in the requester's custody from the segment's RationalePage whose number is offset.
+	RequestsRationalePage bool `protobuf:"varint,19,opt,name=requests_rationale_page,json=requestsRationalePage,proto3" json:"requests_rationale_page,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *SegmentReadRequest) Reset() {
@@ -1303,27 +1251,6 @@ func (x *SegmentReadRequest) GetAbsentShardRoot() []byte {
 	return nil
 }
 
-func (x *SegmentReadRequest) GetRationaleSet() RationaleSet {
-	if x != nil {
-		return x.RationaleSet
-	}
-	return RationaleSet_RATIONALE_SET_UNSPECIFIED
-}
-
-func (x *SegmentReadRequest) GetEndHeight() uint64 {
-	if x != nil {
-		return x.EndHeight
-	}
-	return 0
-}
-
-func (x *SegmentReadRequest) GetRedactedCount() uint64 {
-	if x != nil {
-		return x.RedactedCount
-	}
-	return 0
-}
-
 func (x *SegmentReadRequest) GetFromSupplement() bool {
 	if x != nil {
 		return x.FromSupplement
@@ -1331,44 +1258,16 @@ func (x *SegmentReadRequest) GetFromSupplement() bool {
 	return false
 }
 
-func (x *SegmentReadRequest) GetCustodian() uint32 {
-	if x != nil && x.Custodian != nil {
-		return *x.Custodian
-	}
-	return 0
-}
-
-func (x *SegmentReadRequest) GetRevisedSegments() *IndexRange {
-	if x != nil {
-		return x.RevisedSegments
-	}
-	return nil
-}
-
-func (x *SegmentReadRequest) GetRevisionId() uint64 {
-	if x != nil {
-		return x.RevisionId
-	}
-	return 0
-}
-
-func (x *SegmentReadRequest) GetTextOffset() uint64 {
-	if x != nil {
-		return x.TextOffset
-	}
-	return 0
-}
-
-func (x *SegmentReadRequest) GetBallots() []*SignedBallot {
-	if x != nil {
-		return x.Ballots
-	}
-	return nil
-}
-
 func (x *SegmentReadRequest) GetRequestsAnchor() bool {
 	if x != nil {
 		return x.RequestsAnchor
+	}
+	return false
+}
+
+func (x *SegmentReadRequest) GetRequestsRationalePage() bool {
+	if x != nil {
+		return x.RequestsRationalePage
 	}
 	return false
 }
@@ -1382,30 +1281,12 @@ type SegmentReadResponse struct {
 	ShardIndex uint32 `protobuf:"varint,3,opt,name=shard_index,json=shardIndex,proto3" json:"shard_index,omitempty"`
 	// The answer to absent_shard_root. It is false if the peer cannot tell.
 	IsShardAbsent bool `protobuf:"varint,4,opt,name=is_shard_absent,json=isShardAbsent,proto3" json:"is_shard_absent,omitempty"`
-	// The answer to rationale_set if the set has no such part, and to requests_anchor if there is no anchor.
+	// The answer to requests_anchor and requests_rationale_page if there is no such object.
 	IsPartAbsent bool `protobuf:"varint,5,opt,name=is_part_absent,json=isPartAbsent,proto3" json:"is_part_absent,omitempty"`
-	// With RATIONALE_SET_HOT, the first block that the answer does not cover, and whether it is known to have a rationale.
-	NextHeight   uint64 `protobuf:"varint,6,opt,name=next_height,json=nextHeight,proto3" json:"next_height,omitempty"`
-	HasNextTexts bool   `protobuf:"varint,7,opt,name=has_next_texts,json=hasNextTexts,proto3" json:"has_next_texts,omitempty"`
-	// The answer to RATIONALE_SET_ENCODED and RATIONALE_SET_HELD, and whether the next offset may have shards.
+	// The answer to requests_rationale_page.
 	RationalePage *RationalePage `protobuf:"bytes,8,opt,name=rationale_page,json=rationalePage,proto3" json:"rationale_page,omitempty"`
-	HasNextPart   bool           `protobuf:"varint,9,opt,name=has_next_part,json=hasNextPart,proto3" json:"has_next_part,omitempty"`
-	// With RATIONALE_SET_REVISED, whether the shards of revision_id are stored.
-	IsRevisionCollected bool `protobuf:"varint,10,opt,name=is_revision_collected,json=isRevisionCollected,proto3" json:"is_revision_collected,omitempty"`
-	// With RATIONALE_SET_WITHHELD, the blocks that may have an attempt of a redacted entry.
-	WithheldHeights *RangeList `protobuf:"bytes,11,opt,name=withheld_heights,json=withheldHeights,proto3" json:"withheld_heights,omitempty"`
-	// The text_offset for the rest of the part, or of the block at next_height. It is 0 if the answer ends at a boundary.
-	NextTextOffset uint64 `protobuf:"varint,12,opt,name=next_text_offset,json=nextTextOffset,proto3" json:"next_text_offset,omitempty"`
-	// With RATIONALE_SET_HOT, the receiver's highest block.
-	HighestHeight uint64 `protobuf:"varint,13,opt,name=highest_height,json=highestHeight,proto3" json:"highest_height,omitempty"`
-	// With RATIONALE_SET_SPOOLED, the next segment with a part, or the maximum value.
-	NextSegment uint64 `protobuf:"varint,14,opt,name=next_segment,json=nextSegment,proto3" json:"next_segment,omitempty"`
-	// With RATIONALE_SET_WITHHELD_DIGESTS, the rationale digests of the votes on withheld_heights.
-	WithheldDigests *DigestList `protobuf:"bytes,15,opt,name=withheld_digests,json=withheldDigests,proto3" json:"withheld_digests,omitempty"`
-	// The departed validator will answer once the committee has named the withheld rationales, or its index is rebuilt.
-	IsAnswerPending bool `protobuf:"varint,16,opt,name=is_answer_pending,json=isAnswerPending,proto3" json:"is_answer_pending,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SegmentReadResponse) Reset() {
@@ -1473,167 +1354,9 @@ func (x *SegmentReadResponse) GetIsPartAbsent() bool {
 	return false
 }
 
-func (x *SegmentReadResponse) GetNextHeight() uint64 {
-	if x != nil {
-		return x.NextHeight
-	}
-	return 0
-}
-
-func (x *SegmentReadResponse) GetHasNextTexts() bool {
-	if x != nil {
-		return x.HasNextTexts
-	}
-	return false
-}
-
 func (x *SegmentReadResponse) GetRationalePage() *RationalePage {
 	if x != nil {
 		return x.RationalePage
-	}
-	return nil
-}
-
-func (x *SegmentReadResponse) GetHasNextPart() bool {
-	if x != nil {
-		return x.HasNextPart
-	}
-	return false
-}
-
-func (x *SegmentReadResponse) GetIsRevisionCollected() bool {
-	if x != nil {
-		return x.IsRevisionCollected
-	}
-	return false
-}
-
-func (x *SegmentReadResponse) GetWithheldHeights() *RangeList {
-	if x != nil {
-		return x.WithheldHeights
-	}
-	return nil
-}
-
-func (x *SegmentReadResponse) GetNextTextOffset() uint64 {
-	if x != nil {
-		return x.NextTextOffset
-	}
-	return 0
-}
-
-func (x *SegmentReadResponse) GetHighestHeight() uint64 {
-	if x != nil {
-		return x.HighestHeight
-	}
-	return 0
-}
-
-func (x *SegmentReadResponse) GetNextSegment() uint64 {
-	if x != nil {
-		return x.NextSegment
-	}
-	return 0
-}
-
-func (x *SegmentReadResponse) GetWithheldDigests() *DigestList {
-	if x != nil {
-		return x.WithheldDigests
-	}
-	return nil
-}
-
-func (x *SegmentReadResponse) GetIsAnswerPending() bool {
-	if x != nil {
-		return x.IsAnswerPending
-	}
-	return false
-}
-
-type DigestList struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Digests       [][]byte               `protobuf:"bytes,1,rep,name=digests,proto3" json:"digests,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *DigestList) Reset() {
-	*x = DigestList{}
-	mi := &file_declog_v1_archive_proto_msgTypes[17]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *DigestList) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*DigestList) ProtoMessage() {}
-
-func (x *DigestList) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_archive_proto_msgTypes[17]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use DigestList.ProtoReflect.Descriptor instead.
-func (*DigestList) Descriptor() ([]byte, []int) {
-	return file_declog_v1_archive_proto_rawDescGZIP(), []int{17}
-}
-
-func (x *DigestList) GetDigests() [][]byte {
-	if x != nil {
-		return x.Digests
-	}
-	return nil
-}
-
-type RangeList struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ranges        []*IndexRange          `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RangeList) Reset() {
-	*x = RangeList{}
-	mi := &file_declog_v1_archive_proto_msgTypes[18]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RangeList) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RangeList) ProtoMessage() {}
-
-func (x *RangeList) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_archive_proto_msgTypes[18]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RangeList.ProtoReflect.Descriptor instead.
-func (*RangeList) Descriptor() ([]byte, []int) {
-	return file_declog_v1_archive_proto_rawDescGZIP(), []int{18}
-}
-
-func (x *RangeList) GetRanges() []*IndexRange {
-	if x != nil {
-		return x.Ranges
 	}
 	return nil
 }
@@ -1651,7 +1374,7 @@ type Holdings struct {
 
 func (x *Holdings) Reset() {
 	*x = Holdings{}
-	mi := &file_declog_v1_archive_proto_msgTypes[19]
+	mi := &file_declog_v1_archive_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1663,7 +1386,7 @@ func (x *Holdings) String() string {
 func (*Holdings) ProtoMessage() {}
 
 func (x *Holdings) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_archive_proto_msgTypes[19]
+	mi := &file_declog_v1_archive_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1676,7 +1399,7 @@ func (x *Holdings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holdings.ProtoReflect.Descriptor instead.
 func (*Holdings) Descriptor() ([]byte, []int) {
-	return file_declog_v1_archive_proto_rawDescGZIP(), []int{19}
+	return file_declog_v1_archive_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Holdings) GetMissingSegments() []*IndexRange {
@@ -1721,15 +1444,15 @@ type ArchiveStatus struct {
 	BuildError string `protobuf:"bytes,31,opt,name=build_error,json=buildError,proto3" json:"build_error,omitempty"`
 	// Sealed segments of which this validator may lack the supplement that a change of the committee's size requires.
 	MissingSupplements uint64 `protobuf:"varint,32,opt,name=missing_supplements,json=missingSupplements,proto3" json:"missing_supplements,omitempty"`
-	// The departed validators whose rationales this validator, their successor, has not finished copying.
-	UnfinishedHandovers []string `protobuf:"bytes,33,rep,name=unfinished_handovers,json=unfinishedHandovers,proto3" json:"unfinished_handovers,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The entries from before protocol version 4 whose rationales this validator has yet to put into bundles.
+	UnconvertedEntries uint64 `protobuf:"varint,34,opt,name=unconverted_entries,json=unconvertedEntries,proto3" json:"unconverted_entries,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_declog_v1_archive_proto_msgTypes[20]
+	mi := &file_declog_v1_archive_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1741,7 +1464,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_archive_proto_msgTypes[20]
+	mi := &file_declog_v1_archive_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1754,7 +1477,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_declog_v1_archive_proto_rawDescGZIP(), []int{20}
+	return file_declog_v1_archive_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ArchiveStatus) GetSealedSegments() uint64 {
@@ -1855,11 +1578,11 @@ func (x *ArchiveStatus) GetMissingSupplements() uint64 {
 	return 0
 }
 
-func (x *ArchiveStatus) GetUnfinishedHandovers() []string {
+func (x *ArchiveStatus) GetUnconvertedEntries() uint64 {
 	if x != nil {
-		return x.UnfinishedHandovers
+		return x.UnconvertedEntries
 	}
-	return nil
+	return 0
 }
 
 // SearchQuery selects the entries that match all of its non-zero fields.
@@ -1894,7 +1617,7 @@ type SearchQuery struct {
 
 func (x *SearchQuery) Reset() {
 	*x = SearchQuery{}
-	mi := &file_declog_v1_archive_proto_msgTypes[21]
+	mi := &file_declog_v1_archive_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1906,7 +1629,7 @@ func (x *SearchQuery) String() string {
 func (*SearchQuery) ProtoMessage() {}
 
 func (x *SearchQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_archive_proto_msgTypes[21]
+	mi := &file_declog_v1_archive_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1919,7 +1642,7 @@ func (x *SearchQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchQuery.ProtoReflect.Descriptor instead.
 func (*SearchQuery) Descriptor() ([]byte, []int) {
-	return file_declog_v1_archive_proto_rawDescGZIP(), []int{21}
+	return file_declog_v1_archive_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SearchQuery) GetProposalId() []byte {
@@ -2017,7 +1740,7 @@ var File_declog_v1_archive_proto protoreflect.FileDescriptor
 
 const file_declog_v1_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x17declog/v1/archive.proto\x12\tdeclog.v1\x1a\x18declog/v1/evidence.proto\x1a\x13declog/v1/log.proto\x1a\x18declog/v1/proposal.proto\x1a\x16declog/v1/repair.proto\"\xd0\x04\n" +
+	"\x17declog/v1/archive.proto\x12\tdeclog.v1\x1a\x18declog/v1/evidence.proto\x1a\x13declog/v1/log.proto\x1a\x18declog/v1/proposal.proto\x1a\x19declog/v1/rationale.proto\x1a\x16declog/v1/repair.proto\"\xdf\x05\n" +
 	"\aSegment\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
@@ -2039,19 +1762,23 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\x05nodes\x18\x0e \x03(\v2\x13.declog.v1.TreeNodeR\x05nodes\x12 \n" +
 	"\fsealed_at_ms\x18\x0f \x01(\x03R\n" +
 	"sealedAtMs\x128\n" +
-	"\x19sealed_at_steady_clock_ms\x18\x10 \x01(\x03R\x15sealedAtSteadyClockMs\"Q\n" +
+	"\x19sealed_at_steady_clock_ms\x18\x10 \x01(\x03R\x15sealedAtSteadyClockMs\x124\n" +
+	"\x16rationale_bundle_count\x18\x11 \x01(\rR\x14rationaleBundleCount\x12W\n" +
+	"\x19subtree_rationale_heights\x18\x12 \x01(\v2\x1b.declog.v1.RationaleHeightsR\x17subtreeRationaleHeights\"Q\n" +
 	"\x06Extent\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12/\n" +
 	"\bencoding\x18\x02 \x01(\v2\x13.declog.v1.EncodingR\bencoding\"J\n" +
 	"\bTreeNode\x12\x14\n" +
 	"\x05level\x18\x01 \x01(\rR\x05level\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04hash\x18\x03 \x01(\fR\x04hash\"\xe6\x01\n" +
+	"\x04hash\x18\x03 \x01(\fR\x04hash\"\xda\x02\n" +
 	"\rSegmentHeader\x12.\n" +
 	"\bchildren\x18\x01 \x03(\v2\x12.declog.v1.SegmentR\bchildren\x12;\n" +
 	"\rentry_stripes\x18\x02 \x03(\v2\x16.declog.v1.EntryStripeR\fentryStripes\x12;\n" +
 	"\rblock_stripes\x18\x03 \x03(\v2\x16.declog.v1.BlockStripeR\fblockStripes\x12+\n" +
-	"\afilters\x18\x04 \x01(\v2\x11.declog.v1.ExtentR\afilters\"\xcb\x01\n" +
+	"\afilters\x18\x04 \x01(\v2\x11.declog.v1.ExtentR\afilters\x12G\n" +
+	"\x11rationale_bundles\x18\x05 \x03(\v2\x1a.declog.v1.RationaleBundleR\x10rationaleBundles\x12)\n" +
+	"\x10rationale_offset\x18\x06 \x01(\x04R\x0frationaleOffset\"\xcb\x01\n" +
 	"\vEntryStripe\x12\x1b\n" +
 	"\tend_index\x18\x01 \x01(\x04R\bendIndex\x12\x1e\n" +
 	"\vend_time_ms\x18\x02 \x01(\x03R\tendTimeMs\x12+\n" +
@@ -2084,14 +1811,17 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"shardCount\x120\n" +
 	"\x14first_attempt_height\x18\x06 \x01(\x04R\x12firstAttemptHeight\"B\n" +
 	"\rRationalePage\x121\n" +
-	"\x06shards\x18\x01 \x03(\v2\x19.declog.v1.RationaleShardR\x06shards\"\xcd\x02\n" +
+	"\x06shards\x18\x01 \x03(\v2\x19.declog.v1.RationaleShardR\x06shards\"\x88\x03\n" +
 	"\fArchiveState\x12,\n" +
 	"\acatalog\x18\x01 \x03(\v2\x12.declog.v1.SegmentR\acatalog\x12M\n" +
 	"\x10acknowledgements\x18\x02 \x03(\v2!.declog.v1.SegmentAcknowledgementR\x10acknowledgements\x123\n" +
 	"\x15configuration_indexes\x18\x03 \x03(\x04R\x14configurationIndexes\x12#\n" +
 	"\rseal_requests\x18\x04 \x01(\fR\fsealRequests\x12C\n" +
 	"\x1fseal_granted_at_steady_clock_ms\x18\x05 \x01(\x03R\x1asealGrantedAtSteadyClockMs\x12!\n" +
-	"\fends_segment\x18\x06 \x01(\bR\vendsSegment\"N\n" +
+	"\fends_segment\x18\x06 \x01(\bR\vendsSegment\x129\n" +
+	"\n" +
+	"rationales\x18\a \x01(\v2\x19.declog.v1.RationaleStateR\n" +
+	"rationales\"N\n" +
 	"\x16SegmentAcknowledgement\x12\x1c\n" +
 	"\tvalidator\x18\x01 \x01(\rR\tvalidator\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\"\xd6\x01\n" +
@@ -2099,7 +1829,7 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\fread_request\x18\x01 \x01(\v2\x1d.declog.v1.SegmentReadRequestH\x00R\vreadRequest\x12E\n" +
 	"\rread_response\x18\x02 \x01(\v2\x1e.declog.v1.SegmentReadResponseH\x00R\freadResponse\x121\n" +
 	"\bholdings\x18\x03 \x01(\v2\x13.declog.v1.HoldingsH\x00R\bholdingsB\x06\n" +
-	"\x04body\"\xcb\x05\n" +
+	"\x04body\"\xa3\x03\n" +
 	"\x12SegmentReadRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1f\n" +
@@ -2111,23 +1841,10 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\x06offset\x18\x05 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06length\x18\x06 \x01(\x04R\x06length\x12\"\n" +
 	"\rfrom_hot_tier\x18\a \x01(\bR\vfromHotTier\x12*\n" +
-	"\x11absent_shard_root\x18\b \x01(\fR\x0fabsentShardRoot\x12<\n" +
-	"\rrationale_set\x18\t \x01(\x0e2\x17.declog.v1.RationaleSetR\frationaleSet\x12\x1d\n" +
-	"\n" +
-	"end_height\x18\n" +
-	" \x01(\x04R\tendHeight\x12%\n" +
-	"\x0eredacted_count\x18\v \x01(\x04R\rredactedCount\x12'\n" +
-	"\x0ffrom_supplement\x18\f \x01(\bR\x0efromSupplement\x12!\n" +
-	"\tcustodian\x18\r \x01(\rH\x00R\tcustodian\x88\x01\x01\x12@\n" +
-	"\x10revised_segments\x18\x0e \x01(\v2\x15.declog.v1.IndexRangeR\x0frevisedSegments\x12\x1f\n" +
-	"\vrevision_id\x18\x0f \x01(\x04R\n" +
-	"revisionId\x12\x1f\n" +
-	"\vtext_offset\x18\x10 \x01(\x04R\n" +
-	"textOffset\x121\n" +
-	"\aballots\x18\x11 \x03(\v2\x17.declog.v1.SignedBallotR\aballots\x12'\n" +
-	"\x0frequests_anchor\x18\x12 \x01(\bR\x0erequestsAnchorB\f\n" +
-	"\n" +
-	"_custodian\"\xba\x05\n" +
+	"\x11absent_shard_root\x18\b \x01(\fR\x0fabsentShardRoot\x12'\n" +
+	"\x0ffrom_supplement\x18\f \x01(\bR\x0efromSupplement\x12'\n" +
+	"\x0frequests_anchor\x18\x12 \x01(\bR\x0erequestsAnchor\x126\n" +
+	"\x17requests_rationale_page\x18\x13 \x01(\bR\x15requestsRationalePageJ\x04\b\t\x10\fJ\x04\b\r\x10\x12\"\x8a\x02\n" +
 	"\x13SegmentReadResponse\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x12\n" +
@@ -2135,28 +1852,11 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\vshard_index\x18\x03 \x01(\rR\n" +
 	"shardIndex\x12&\n" +
 	"\x0fis_shard_absent\x18\x04 \x01(\bR\risShardAbsent\x12$\n" +
-	"\x0eis_part_absent\x18\x05 \x01(\bR\fisPartAbsent\x12\x1f\n" +
-	"\vnext_height\x18\x06 \x01(\x04R\n" +
-	"nextHeight\x12$\n" +
-	"\x0ehas_next_texts\x18\a \x01(\bR\fhasNextTexts\x12?\n" +
-	"\x0erationale_page\x18\b \x01(\v2\x18.declog.v1.RationalePageR\rrationalePage\x12\"\n" +
-	"\rhas_next_part\x18\t \x01(\bR\vhasNextPart\x122\n" +
-	"\x15is_revision_collected\x18\n" +
-	" \x01(\bR\x13isRevisionCollected\x12?\n" +
-	"\x10withheld_heights\x18\v \x01(\v2\x14.declog.v1.RangeListR\x0fwithheldHeights\x12(\n" +
-	"\x10next_text_offset\x18\f \x01(\x04R\x0enextTextOffset\x12%\n" +
-	"\x0ehighest_height\x18\r \x01(\x04R\rhighestHeight\x12!\n" +
-	"\fnext_segment\x18\x0e \x01(\x04R\vnextSegment\x12@\n" +
-	"\x10withheld_digests\x18\x0f \x01(\v2\x15.declog.v1.DigestListR\x0fwithheldDigests\x12*\n" +
-	"\x11is_answer_pending\x18\x10 \x01(\bR\x0fisAnswerPending\"&\n" +
-	"\n" +
-	"DigestList\x12\x18\n" +
-	"\adigests\x18\x01 \x03(\fR\adigests\":\n" +
-	"\tRangeList\x12-\n" +
-	"\x06ranges\x18\x01 \x03(\v2\x15.declog.v1.IndexRangeR\x06ranges\"\x8c\x01\n" +
+	"\x0eis_part_absent\x18\x05 \x01(\bR\fisPartAbsent\x12?\n" +
+	"\x0erationale_page\x18\b \x01(\v2\x18.declog.v1.RationalePageR\rrationalePageJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\t\x10\x11\"\x8c\x01\n" +
 	"\bHoldings\x12@\n" +
 	"\x10missing_segments\x18\x01 \x03(\v2\x15.declog.v1.IndexRangeR\x0fmissingSegments\x12>\n" +
-	"\x0fmissing_entries\x18\x02 \x01(\v2\x15.declog.v1.IndexRangeR\x0emissingEntries\"\xa7\x05\n" +
+	"\x0fmissing_entries\x18\x02 \x01(\v2\x15.declog.v1.IndexRangeR\x0emissingEntries\"\xab\x05\n" +
 	"\rArchiveStatus\x12'\n" +
 	"\x0fsealed_segments\x18\x01 \x01(\x04R\x0esealedSegments\x12&\n" +
 	"\x0fsealed_log_size\x18\x02 \x01(\x04R\rsealedLogSize\x120\n" +
@@ -2174,9 +1874,9 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"read_error\x18\x1e \x01(\tR\treadError\x12\x1f\n" +
 	"\vbuild_error\x18\x1f \x01(\tR\n" +
 	"buildError\x12/\n" +
-	"\x13missing_supplements\x18  \x01(\x04R\x12missingSupplements\x121\n" +
-	"\x14unfinished_handovers\x18! \x03(\tR\x13unfinishedHandoversB\x13\n" +
-	"\x11_least_redundancy\"\xe1\x03\n" +
+	"\x13missing_supplements\x18  \x01(\x04R\x12missingSupplements\x12/\n" +
+	"\x13unconverted_entries\x18\" \x01(\x04R\x12unconvertedEntriesB\x13\n" +
+	"\x11_least_redundancyJ\x04\b!\x10\"\"\xe1\x03\n" +
 	"\vSearchQuery\x12\x1f\n" +
 	"\vproposal_id\x18\x01 \x01(\fR\n" +
 	"proposalId\x12\x1a\n" +
@@ -2194,20 +1894,7 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\x12includes_unmatched\x18+ \x01(\bR\x11includesUnmatchedB\x10\n" +
 	"\x0e_resolution_ofB\v\n" +
 	"\t_label_ofB\v\n" +
-	"\t_claim_of*\xbb\x02\n" +
-	"\fRationaleSet\x12\x1d\n" +
-	"\x19RATIONALE_SET_UNSPECIFIED\x10\x00\x12\x15\n" +
-	"\x11RATIONALE_SET_OWN\x10\x01\x12\x19\n" +
-	"\x15RATIONALE_SET_UNOWNED\x10\x02\x12\x19\n" +
-	"\x15RATIONALE_SET_ENCODED\x10\x03\x12\x1a\n" +
-	"\x16RATIONALE_SET_RESTORED\x10\x04\x12\x15\n" +
-	"\x11RATIONALE_SET_HOT\x10\x05\x12\x16\n" +
-	"\x12RATIONALE_SET_HELD\x10\x06\x12\x19\n" +
-	"\x15RATIONALE_SET_REVISED\x10\a\x12\x1a\n" +
-	"\x16RATIONALE_SET_WITHHELD\x10\b\x12\x19\n" +
-	"\x15RATIONALE_SET_SPOOLED\x10\t\x12\"\n" +
-	"\x1eRATIONALE_SET_WITHHELD_DIGESTS\x10\n" +
-	"B\x9c\x01\n" +
+	"\t_claim_ofB\x9c\x01\n" +
 	"\rcom.declog.v1B\fArchiveProtoP\x01Z8github.com/pilgrim-cloud/declog/proto/declog/v1;declogv1\xa2\x02\x03DXX\xaa\x02\tDeclog.V1\xca\x02\tDeclog\\V1\xe2\x02\x15Declog\\V1\\GPBMetadata\xea\x02\n" +
 	"Declog::V1b\x06proto3"
 
@@ -2223,76 +1910,71 @@ func file_declog_v1_archive_proto_rawDescGZIP() []byte {
 	return file_declog_v1_archive_proto_rawDescData
 }
 
-var file_declog_v1_archive_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_declog_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_declog_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_declog_v1_archive_proto_goTypes = []any{
-	(RationaleSet)(0),              // 0: declog.v1.RationaleSet
-	(*Segment)(nil),                // 1: declog.v1.Segment
-	(*Extent)(nil),                 // 2: declog.v1.Extent
-	(*TreeNode)(nil),               // 3: declog.v1.TreeNode
-	(*SegmentHeader)(nil),          // 4: declog.v1.SegmentHeader
-	(*EntryStripe)(nil),            // 5: declog.v1.EntryStripe
-	(*BlockStripe)(nil),            // 6: declog.v1.BlockStripe
-	(*BlockList)(nil),              // 7: declog.v1.BlockList
-	(*StripeFilters)(nil),          // 8: declog.v1.StripeFilters
-	(*SegmentTrailer)(nil),         // 9: declog.v1.SegmentTrailer
-	(*RationaleList)(nil),          // 10: declog.v1.RationaleList
-	(*RationaleShard)(nil),         // 11: declog.v1.RationaleShard
-	(*RationalePage)(nil),          // 12: declog.v1.RationalePage
-	(*ArchiveState)(nil),           // 13: declog.v1.ArchiveState
-	(*SegmentAcknowledgement)(nil), // 14: declog.v1.SegmentAcknowledgement
-	(*ArchiveMessage)(nil),         // 15: declog.v1.ArchiveMessage
-	(*SegmentReadRequest)(nil),     // 16: declog.v1.SegmentReadRequest
-	(*SegmentReadResponse)(nil),    // 17: declog.v1.SegmentReadResponse
-	(*DigestList)(nil),             // 18: declog.v1.DigestList
-	(*RangeList)(nil),              // 19: declog.v1.RangeList
-	(*Holdings)(nil),               // 20: declog.v1.Holdings
-	(*ArchiveStatus)(nil),          // 21: declog.v1.ArchiveStatus
-	(*SearchQuery)(nil),            // 22: declog.v1.SearchQuery
-	(*Encoding)(nil),               // 23: declog.v1.Encoding
-	(*Block)(nil),                  // 24: declog.v1.Block
-	(*Shard)(nil),                  // 25: declog.v1.Shard
+	(*Segment)(nil),                // 0: declog.v1.Segment
+	(*Extent)(nil),                 // 1: declog.v1.Extent
+	(*TreeNode)(nil),               // 2: declog.v1.TreeNode
+	(*SegmentHeader)(nil),          // 3: declog.v1.SegmentHeader
+	(*EntryStripe)(nil),            // 4: declog.v1.EntryStripe
+	(*BlockStripe)(nil),            // 5: declog.v1.BlockStripe
+	(*BlockList)(nil),              // 6: declog.v1.BlockList
+	(*StripeFilters)(nil),          // 7: declog.v1.StripeFilters
+	(*SegmentTrailer)(nil),         // 8: declog.v1.SegmentTrailer
+	(*RationaleList)(nil),          // 9: declog.v1.RationaleList
+	(*RationaleShard)(nil),         // 10: declog.v1.RationaleShard
+	(*RationalePage)(nil),          // 11: declog.v1.RationalePage
+	(*ArchiveState)(nil),           // 12: declog.v1.ArchiveState
+	(*SegmentAcknowledgement)(nil), // 13: declog.v1.SegmentAcknowledgement
+	(*ArchiveMessage)(nil),         // 14: declog.v1.ArchiveMessage
+	(*SegmentReadRequest)(nil),     // 15: declog.v1.SegmentReadRequest
+	(*SegmentReadResponse)(nil),    // 16: declog.v1.SegmentReadResponse
+	(*Holdings)(nil),               // 17: declog.v1.Holdings
+	(*ArchiveStatus)(nil),          // 18: declog.v1.ArchiveStatus
+	(*SearchQuery)(nil),            // 19: declog.v1.SearchQuery
+	(*RationaleHeights)(nil),       // 20: declog.v1.RationaleHeights
+	(*Encoding)(nil),               // 21: declog.v1.Encoding
+	(*RationaleBundle)(nil),        // 22: declog.v1.RationaleBundle
+	(*Block)(nil),                  // 23: declog.v1.Block
+	(*Shard)(nil),                  // 24: declog.v1.Shard
+	(*RationaleState)(nil),         // 25: declog.v1.RationaleState
 	(*IndexRange)(nil),             // 26: declog.v1.IndexRange
-	(*SignedBallot)(nil),           // 27: declog.v1.SignedBallot
-	(Outcome)(0),                   // 28: declog.v1.Outcome
+	(Outcome)(0),                   // 27: declog.v1.Outcome
 }
 var file_declog_v1_archive_proto_depIdxs = []int32{
-	2,  // 0: declog.v1.Segment.header:type_name -> declog.v1.Extent
-	3,  // 1: declog.v1.Segment.nodes:type_name -> declog.v1.TreeNode
-	23, // 2: declog.v1.Extent.encoding:type_name -> declog.v1.Encoding
-	1,  // 3: declog.v1.SegmentHeader.children:type_name -> declog.v1.Segment
-	5,  // 4: declog.v1.SegmentHeader.entry_stripes:type_name -> declog.v1.EntryStripe
-	6,  // 5: declog.v1.SegmentHeader.block_stripes:type_name -> declog.v1.BlockStripe
-	2,  // 6: declog.v1.SegmentHeader.filters:type_name -> declog.v1.Extent
-	2,  // 7: declog.v1.EntryStripe.entries:type_name -> declog.v1.Extent
-	3,  // 8: declog.v1.EntryStripe.nodes:type_name -> declog.v1.TreeNode
-	2,  // 9: declog.v1.BlockStripe.blocks:type_name -> declog.v1.Extent
-	24, // 10: declog.v1.BlockList.blocks:type_name -> declog.v1.Block
-	1,  // 11: declog.v1.SegmentTrailer.segment:type_name -> declog.v1.Segment
-	23, // 12: declog.v1.RationaleShard.encoding:type_name -> declog.v1.Encoding
-	25, // 13: declog.v1.RationaleShard.shard:type_name -> declog.v1.Shard
-	11, // 14: declog.v1.RationalePage.shards:type_name -> declog.v1.RationaleShard
-	1,  // 15: declog.v1.ArchiveState.catalog:type_name -> declog.v1.Segment
-	14, // 16: declog.v1.ArchiveState.acknowledgements:type_name -> declog.v1.SegmentAcknowledgement
-	16, // 17: declog.v1.ArchiveMessage.read_request:type_name -> declog.v1.SegmentReadRequest
-	17, // 18: declog.v1.ArchiveMessage.read_response:type_name -> declog.v1.SegmentReadResponse
-	20, // 19: declog.v1.ArchiveMessage.holdings:type_name -> declog.v1.Holdings
-	0,  // 20: declog.v1.SegmentReadRequest.rationale_set:type_name -> declog.v1.RationaleSet
-	26, // 21: declog.v1.SegmentReadRequest.revised_segments:type_name -> declog.v1.IndexRange
-	27, // 22: declog.v1.SegmentReadRequest.ballots:type_name -> declog.v1.SignedBallot
-	12, // 23: declog.v1.SegmentReadResponse.rationale_page:type_name -> declog.v1.RationalePage
-	19, // 24: declog.v1.SegmentReadResponse.withheld_heights:type_name -> declog.v1.RangeList
-	18, // 25: declog.v1.SegmentReadResponse.withheld_digests:type_name -> declog.v1.DigestList
-	26, // 26: declog.v1.RangeList.ranges:type_name -> declog.v1.IndexRange
-	26, // 27: declog.v1.Holdings.missing_segments:type_name -> declog.v1.IndexRange
-	26, // 28: declog.v1.Holdings.missing_entries:type_name -> declog.v1.IndexRange
-	26, // 29: declog.v1.ArchiveStatus.lost_evidence:type_name -> declog.v1.IndexRange
-	28, // 30: declog.v1.SearchQuery.outcome:type_name -> declog.v1.Outcome
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	1,  // 0: declog.v1.Segment.header:type_name -> declog.v1.Extent
+	2,  // 1: declog.v1.Segment.nodes:type_name -> declog.v1.TreeNode
+	20, // 2: declog.v1.Segment.subtree_rationale_heights:type_name -> declog.v1.RationaleHeights
+	21, // 3: declog.v1.Extent.encoding:type_name -> declog.v1.Encoding
+	0,  // 4: declog.v1.SegmentHeader.children:type_name -> declog.v1.Segment
+	4,  // 5: declog.v1.SegmentHeader.entry_stripes:type_name -> declog.v1.EntryStripe
+	5,  // 6: declog.v1.SegmentHeader.block_stripes:type_name -> declog.v1.BlockStripe
+	1,  // 7: declog.v1.SegmentHeader.filters:type_name -> declog.v1.Extent
+	22, // 8: declog.v1.SegmentHeader.rationale_bundles:type_name -> declog.v1.RationaleBundle
+	1,  // 9: declog.v1.EntryStripe.entries:type_name -> declog.v1.Extent
+	2,  // 10: declog.v1.EntryStripe.nodes:type_name -> declog.v1.TreeNode
+	1,  // 11: declog.v1.BlockStripe.blocks:type_name -> declog.v1.Extent
+	23, // 12: declog.v1.BlockList.blocks:type_name -> declog.v1.Block
+	0,  // 13: declog.v1.SegmentTrailer.segment:type_name -> declog.v1.Segment
+	21, // 14: declog.v1.RationaleShard.encoding:type_name -> declog.v1.Encoding
+	24, // 15: declog.v1.RationaleShard.shard:type_name -> declog.v1.Shard
+	10, // 16: declog.v1.RationalePage.shards:type_name -> declog.v1.RationaleShard
+	0,  // 17: declog.v1.ArchiveState.catalog:type_name -> declog.v1.Segment
+	13, // 18: declog.v1.ArchiveState.acknowledgements:type_name -> declog.v1.SegmentAcknowledgement
+	25, // 19: declog.v1.ArchiveState.rationales:type_name -> declog.v1.RationaleState
+	15, // 20: declog.v1.ArchiveMessage.read_request:type_name -> declog.v1.SegmentReadRequest
+	16, // 21: declog.v1.ArchiveMessage.read_response:type_name -> declog.v1.SegmentReadResponse
+	17, // 22: declog.v1.ArchiveMessage.holdings:type_name -> declog.v1.Holdings
+	11, // 23: declog.v1.SegmentReadResponse.rationale_page:type_name -> declog.v1.RationalePage
+	26, // 24: declog.v1.Holdings.missing_segments:type_name -> declog.v1.IndexRange
+	26, // 25: declog.v1.Holdings.missing_entries:type_name -> declog.v1.IndexRange
+	26, // 26: declog.v1.ArchiveStatus.lost_evidence:type_name -> declog.v1.IndexRange
+	27, // 27: declog.v1.SearchQuery.outcome:type_name -> declog.v1.Outcome
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_archive_proto_init() }
@@ -2303,28 +1985,27 @@ func file_declog_v1_archive_proto_init() {
 	file_declog_v1_evidence_proto_init()
 	file_declog_v1_log_proto_init()
 	file_declog_v1_proposal_proto_init()
+	file_declog_v1_rationale_proto_init()
 	file_declog_v1_repair_proto_init()
 	file_declog_v1_archive_proto_msgTypes[14].OneofWrappers = []any{
 		(*ArchiveMessage_ReadRequest)(nil),
 		(*ArchiveMessage_ReadResponse)(nil),
 		(*ArchiveMessage_Holdings)(nil),
 	}
-	file_declog_v1_archive_proto_msgTypes[15].OneofWrappers = []any{}
-	file_declog_v1_archive_proto_msgTypes[20].OneofWrappers = []any{}
-	file_declog_v1_archive_proto_msgTypes[21].OneofWrappers = []any{}
+	file_declog_v1_archive_proto_msgTypes[18].OneofWrappers = []any{}
+	file_declog_v1_archive_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_archive_proto_rawDesc), len(file_declog_v1_archive_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   22,
+			NumEnums:      0,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_declog_v1_archive_proto_goTypes,
 		DependencyIndexes: file_declog_v1_archive_proto_depIdxs,
-		EnumInfos:         file_declog_v1_archive_proto_enumTypes,
 		MessageInfos:      file_declog_v1_archive_proto_msgTypes,
 	}.Build()
 	File_declog_v1_archive_proto = out.File

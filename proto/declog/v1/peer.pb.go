@@ -39,6 +39,7 @@ type PeerMessage struct {
 	//	*PeerMessage_SyncRequest
 	//	*PeerMessage_SyncResponse
 	//	*PeerMessage_Archive
+	//	*PeerMessage_Rationale
 	//	*PeerMessage_Probe
 	//	*PeerMessage_ProbeAnswer
 	//	*PeerMessage_LoadReport
@@ -202,6 +203,15 @@ func (x *PeerMessage) GetArchive() *ArchiveMessage {
 	return nil
 }
 
+func (x *PeerMessage) GetRationale() *RationaleMessage {
+	if x != nil {
+		if x, ok := x.Body.(*PeerMessage_Rationale); ok {
+			return x.Rationale
+		}
+	}
+	return nil
+}
+
 func (x *PeerMessage) GetProbe() *Probe {
 	if x != nil {
 		if x, ok := x.Body.(*PeerMessage_Probe); ok {
@@ -296,6 +306,10 @@ type PeerMessage_Archive struct {
 	Archive *ArchiveMessage `protobuf:"bytes,10,opt,name=archive,proto3,oneof"`
 }
 
+type PeerMessage_Rationale struct {
+	Rationale *RationaleMessage `protobuf:"bytes,11,opt,name=rationale,proto3,oneof"`
+}
+
 type PeerMessage_Probe struct {
 	Probe *Probe `protobuf:"bytes,30,opt,name=probe,proto3,oneof"`
 }
@@ -337,6 +351,8 @@ func (*PeerMessage_SyncRequest) isPeerMessage_Body() {}
 func (*PeerMessage_SyncResponse) isPeerMessage_Body() {}
 
 func (*PeerMessage_Archive) isPeerMessage_Body() {}
+
+func (*PeerMessage_Rationale) isPeerMessage_Body() {}
 
 func (*PeerMessage_Probe) isPeerMessage_Body() {}
 
@@ -862,7 +878,7 @@ var File_declog_v1_peer_proto protoreflect.FileDescriptor
 
 const file_declog_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x14declog/v1/peer.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x19declog/v1/consensus.proto\x1a\x18declog/v1/evidence.proto\x1a\x14declog/v1/load.proto\x1a\x13declog/v1/log.proto\x1a\x17declog/v1/mempool.proto\x1a\x16declog/v1/outage.proto\"\x8b\b\n" +
+	"\x14declog/v1/peer.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x19declog/v1/consensus.proto\x1a\x18declog/v1/evidence.proto\x1a\x14declog/v1/load.proto\x1a\x13declog/v1/log.proto\x1a\x17declog/v1/mempool.proto\x1a\x16declog/v1/outage.proto\x1a\x19declog/v1/rationale.proto\"\xc8\b\n" +
 	"\vPeerMessage\x12;\n" +
 	"\tconsensus\x18\x01 \x01(\v2\x1b.declog.v1.ConsensusMessageH\x00R\tconsensus\x128\n" +
 	"\bevidence\x18\x02 \x01(\v2\x1a.declog.v1.EvidenceMessageH\x00R\bevidence\x121\n" +
@@ -878,7 +894,8 @@ const file_declog_v1_peer_proto_rawDesc = "" +
 	"\fsync_request\x18\x05 \x01(\v2\x16.declog.v1.SyncRequestH\x00R\vsyncRequest\x12>\n" +
 	"\rsync_response\x18\x06 \x01(\v2\x17.declog.v1.SyncResponseH\x00R\fsyncResponse\x125\n" +
 	"\aarchive\x18\n" +
-	" \x01(\v2\x19.declog.v1.ArchiveMessageH\x00R\aarchive\x12(\n" +
+	" \x01(\v2\x19.declog.v1.ArchiveMessageH\x00R\aarchive\x12;\n" +
+	"\trationale\x18\v \x01(\v2\x1b.declog.v1.RationaleMessageH\x00R\trationale\x12(\n" +
 	"\x05probe\x18\x1e \x01(\v2\x10.declog.v1.ProbeH\x00R\x05probe\x12;\n" +
 	"\fprobe_answer\x18\x1f \x01(\v2\x16.declog.v1.ProbeAnswerH\x00R\vprobeAnswer\x128\n" +
 	"\vload_report\x182 \x01(\v2\x15.declog.v1.LoadReportH\x00R\n" +
@@ -959,10 +976,11 @@ var file_declog_v1_peer_proto_goTypes = []any{
 	(*PayloadPart)(nil),          // 15: declog.v1.PayloadPart
 	(*AbbreviatedProposal)(nil),  // 16: declog.v1.AbbreviatedProposal
 	(*ArchiveMessage)(nil),       // 17: declog.v1.ArchiveMessage
-	(*Probe)(nil),                // 18: declog.v1.Probe
-	(*ProbeAnswer)(nil),          // 19: declog.v1.ProbeAnswer
-	(*LoadReport)(nil),           // 20: declog.v1.LoadReport
-	(*Block)(nil),                // 21: declog.v1.Block
+	(*RationaleMessage)(nil),     // 18: declog.v1.RationaleMessage
+	(*Probe)(nil),                // 19: declog.v1.Probe
+	(*ProbeAnswer)(nil),          // 20: declog.v1.ProbeAnswer
+	(*LoadReport)(nil),           // 21: declog.v1.LoadReport
+	(*Block)(nil),                // 22: declog.v1.Block
 }
 var file_declog_v1_peer_proto_depIdxs = []int32{
 	9,  // 0: declog.v1.PeerMessage.consensus:type_name -> declog.v1.ConsensusMessage
@@ -978,21 +996,22 @@ var file_declog_v1_peer_proto_depIdxs = []int32{
 	2,  // 10: declog.v1.PeerMessage.sync_request:type_name -> declog.v1.SyncRequest
 	6,  // 11: declog.v1.PeerMessage.sync_response:type_name -> declog.v1.SyncResponse
 	17, // 12: declog.v1.PeerMessage.archive:type_name -> declog.v1.ArchiveMessage
-	18, // 13: declog.v1.PeerMessage.probe:type_name -> declog.v1.Probe
-	19, // 14: declog.v1.PeerMessage.probe_answer:type_name -> declog.v1.ProbeAnswer
-	20, // 15: declog.v1.PeerMessage.load_report:type_name -> declog.v1.LoadReport
-	1,  // 16: declog.v1.PeerMessage.handover_report:type_name -> declog.v1.HandoverReport
-	3,  // 17: declog.v1.SyncRequest.snapshot_parts:type_name -> declog.v1.SnapshotPartsRequest
-	4,  // 18: declog.v1.SyncRequest.entries:type_name -> declog.v1.EntryRangeRequest
-	5,  // 19: declog.v1.SyncRequest.blocks:type_name -> declog.v1.BlockRangeRequest
-	8,  // 20: declog.v1.SyncResponse.entries:type_name -> declog.v1.EntryRange
-	21, // 21: declog.v1.SyncResponse.blocks:type_name -> declog.v1.Block
-	7,  // 22: declog.v1.SyncResponse.later_snapshot:type_name -> declog.v1.SnapshotOffer
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	18, // 13: declog.v1.PeerMessage.rationale:type_name -> declog.v1.RationaleMessage
+	19, // 14: declog.v1.PeerMessage.probe:type_name -> declog.v1.Probe
+	20, // 15: declog.v1.PeerMessage.probe_answer:type_name -> declog.v1.ProbeAnswer
+	21, // 16: declog.v1.PeerMessage.load_report:type_name -> declog.v1.LoadReport
+	1,  // 17: declog.v1.PeerMessage.handover_report:type_name -> declog.v1.HandoverReport
+	3,  // 18: declog.v1.SyncRequest.snapshot_parts:type_name -> declog.v1.SnapshotPartsRequest
+	4,  // 19: declog.v1.SyncRequest.entries:type_name -> declog.v1.EntryRangeRequest
+	5,  // 20: declog.v1.SyncRequest.blocks:type_name -> declog.v1.BlockRangeRequest
+	8,  // 21: declog.v1.SyncResponse.entries:type_name -> declog.v1.EntryRange
+	22, // 22: declog.v1.SyncResponse.blocks:type_name -> declog.v1.Block
+	7,  // 23: declog.v1.SyncResponse.later_snapshot:type_name -> declog.v1.SnapshotOffer
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_peer_proto_init() }
@@ -1007,6 +1026,7 @@ func file_declog_v1_peer_proto_init() {
 	file_declog_v1_log_proto_init()
 	file_declog_v1_mempool_proto_init()
 	file_declog_v1_outage_proto_init()
+	file_declog_v1_rationale_proto_init()
 	file_declog_v1_peer_proto_msgTypes[0].OneofWrappers = []any{
 		(*PeerMessage_Consensus)(nil),
 		(*PeerMessage_Evidence)(nil),
@@ -1021,6 +1041,7 @@ func file_declog_v1_peer_proto_init() {
 		(*PeerMessage_SyncRequest)(nil),
 		(*PeerMessage_SyncResponse)(nil),
 		(*PeerMessage_Archive)(nil),
+		(*PeerMessage_Rationale)(nil),
 		(*PeerMessage_Probe)(nil),
 		(*PeerMessage_ProbeAnswer)(nil),
 		(*PeerMessage_LoadReport)(nil),

@@ -156,36 +156,24 @@ type ArchiveProgress struct {
 	FirstUnprunedSegment uint64 `protobuf:"varint,4,opt,name=first_unpruned_segment,json=firstUnprunedSegment,proto3" json:"first_unpruned_segment,omitempty"`
 	// Segments whose object the scrub has found corrupt, and that are not rebuilt.
 	CorruptSegments []uint64 `protobuf:"varint,5,rep,packed,name=corrupt_segments,json=corruptSegments,proto3" json:"corrupt_segments,omitempty"`
-	// The rationales of this validator's votes in the blocks below this height are stored outside the hot window.
+	// A release before protocol version 4 has stored this validator's rationales in the blocks below this height outside the hot window.
 	RationaleHeight uint64 `protobuf:"varint,6,opt,name=rationale_height,json=rationaleHeight,proto3" json:"rationale_height,omitempty"`
 	// Contains the entries whose evidence this validator has archived as lost.
 	LostEvidence  *IndexRange    `protobuf:"bytes,7,opt,name=lost_evidence,json=lostEvidence,proto3" json:"lost_evidence,omitempty"`
 	RetentionScan *RetentionScan `protobuf:"bytes,8,opt,name=retention_scan,json=retentionScan,proto3" json:"retention_scan,omitempty"`
 	// Segments whose object may have zeros for lost evidence. Their rebuild is repeated.
 	ZeroFilledSegments []uint64 `protobuf:"varint,9,rep,packed,name=zero_filled_segments,json=zeroFilledSegments,proto3" json:"zero_filled_segments,omitempty"`
-	// The current epoch once its departed validators' rationales are copied, and once the wait for them has ended.
-	FinishedHandoverEpoch uint64 `protobuf:"varint,14,opt,name=finished_handover_epoch,json=finishedHandoverEpoch,proto3" json:"finished_handover_epoch,omitempty"`
-	AwaitedHandoverEpoch  uint64 `protobuf:"varint,15,opt,name=awaited_handover_epoch,json=awaitedHandoverEpoch,proto3" json:"awaited_handover_epoch,omitempty"`
-	// The shards of peers' rationales that remain to be collected, as of this validator index and number of redacted bundles.
-	RationaleCursors       []*RationaleCursor `protobuf:"bytes,16,rep,name=rationale_cursors,json=rationaleCursors,proto3" json:"rationale_cursors,omitempty"`
-	CollectorIndex         uint32             `protobuf:"varint,17,opt,name=collector_index,json=collectorIndex,proto3" json:"collector_index,omitempty"`
-	CollectedRedactedCount uint64             `protobuf:"varint,18,opt,name=collected_redacted_count,json=collectedRedactedCount,proto3" json:"collected_redacted_count,omitempty"`
-	// The segments whose rationales remain to be restored, for this many validators: this one and its predecessors.
-	UnrestoredSegments *IndexRange `protobuf:"bytes,19,opt,name=unrestored_segments,json=unrestoredSegments,proto3" json:"unrestored_segments,omitempty"`
-	CustodyCount       uint32      `protobuf:"varint,20,opt,name=custody_count,json=custodyCount,proto3" json:"custody_count,omitempty"`
+	// The entries from before protocol version 4 whose rationales are converted, for custody_count voters: this validator and its predecessors.
+	ConvertedEntries *IndexRange `protobuf:"bytes,28,opt,name=converted_entries,json=convertedEntries,proto3" json:"converted_entries,omitempty"`
+	CustodyCount     uint32      `protobuf:"varint,20,opt,name=custody_count,json=custodyCount,proto3" json:"custody_count,omitempty"`
 	// The segments whose supplement for this epoch and number of redacted bundles may be missing.
 	UnsupplementedSegments  *IndexRange `protobuf:"bytes,21,opt,name=unsupplemented_segments,json=unsupplementedSegments,proto3" json:"unsupplemented_segments,omitempty"`
 	SupplementEpoch         uint64      `protobuf:"varint,22,opt,name=supplement_epoch,json=supplementEpoch,proto3" json:"supplement_epoch,omitempty"`
 	SupplementRedactedCount uint64      `protobuf:"varint,23,opt,name=supplement_redacted_count,json=supplementRedactedCount,proto3" json:"supplement_redacted_count,omitempty"`
 	// The number of losses of the object store that this message reflects.
 	BucketLossCount uint64 `protobuf:"varint,24,opt,name=bucket_loss_count,json=bucketLossCount,proto3" json:"bucket_loss_count,omitempty"`
-	// The segments with parts from a handover, and the validators that have not confirmed their shards of those.
-	RevisedSegments    *IndexRange `protobuf:"bytes,25,opt,name=revised_segments,json=revisedSegments,proto3" json:"revised_segments,omitempty"`
-	UnconfirmedHolders []string    `protobuf:"bytes,26,rep,name=unconfirmed_holders,json=unconfirmedHolders,proto3" json:"unconfirmed_holders,omitempty"`
-	// The segments whose pages remain to be searched for shards that a redaction withholds.
-	UnsearchedSegments *IndexRange `protobuf:"bytes,27,opt,name=unsearched_segments,json=unsearchedSegments,proto3" json:"unsearched_segments,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ArchiveProgress) Reset() {
@@ -281,44 +269,9 @@ func (x *ArchiveProgress) GetZeroFilledSegments() []uint64 {
 	return nil
 }
 
-func (x *ArchiveProgress) GetFinishedHandoverEpoch() uint64 {
+func (x *ArchiveProgress) GetConvertedEntries() *IndexRange {
 	if x != nil {
-		return x.FinishedHandoverEpoch
-	}
-	return 0
-}
-
-func (x *ArchiveProgress) GetAwaitedHandoverEpoch() uint64 {
-	if x != nil {
-		return x.AwaitedHandoverEpoch
-	}
-	return 0
-}
-
-func (x *ArchiveProgress) GetRationaleCursors() []*RationaleCursor {
-	if x != nil {
-		return x.RationaleCursors
-	}
-	return nil
-}
-
-func (x *ArchiveProgress) GetCollectorIndex() uint32 {
-	if x != nil {
-		return x.CollectorIndex
-	}
-	return 0
-}
-
-func (x *ArchiveProgress) GetCollectedRedactedCount() uint64 {
-	if x != nil {
-		return x.CollectedRedactedCount
-	}
-	return 0
-}
-
-func (x *ArchiveProgress) GetUnrestoredSegments() *IndexRange {
-	if x != nil {
-		return x.UnrestoredSegments
+		return x.ConvertedEntries
 	}
 	return nil
 }
@@ -358,106 +311,6 @@ func (x *ArchiveProgress) GetBucketLossCount() uint64 {
 	return 0
 }
 
-func (x *ArchiveProgress) GetRevisedSegments() *IndexRange {
-	if x != nil {
-		return x.RevisedSegments
-	}
-	return nil
-}
-
-func (x *ArchiveProgress) GetUnconfirmedHolders() []string {
-	if x != nil {
-		return x.UnconfirmedHolders
-	}
-	return nil
-}
-
-func (x *ArchiveProgress) GetUnsearchedSegments() *IndexRange {
-	if x != nil {
-		return x.UnsearchedSegments
-	}
-	return nil
-}
-
-// RationaleCursor selects the segments from next_segment on, and repeated_segments.
-type RationaleCursor struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	Custodian        string                 `protobuf:"bytes,1,opt,name=custodian,proto3" json:"custodian,omitempty"`
-	NextSegment      uint64                 `protobuf:"varint,2,opt,name=next_segment,json=nextSegment,proto3" json:"next_segment,omitempty"`
-	RepeatedSegments []uint64               `protobuf:"varint,3,rep,packed,name=repeated_segments,json=repeatedSegments,proto3" json:"repeated_segments,omitempty"`
-	// The segments whose shards are derived from those of other holders if the custodian does not answer.
-	UnrepairedSegments *IndexRange `protobuf:"bytes,4,opt,name=unrepaired_segments,json=unrepairedSegments,proto3" json:"unrepaired_segments,omitempty"`
-	// The segments whose shards are in the code of a committee of another size.
-	OutdatedSegments *IndexRange `protobuf:"bytes,5,opt,name=outdated_segments,json=outdatedSegments,proto3" json:"outdated_segments,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
-}
-
-func (x *RationaleCursor) Reset() {
-	*x = RationaleCursor{}
-	mi := &file_declog_v1_repair_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RationaleCursor) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RationaleCursor) ProtoMessage() {}
-
-func (x *RationaleCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_repair_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RationaleCursor.ProtoReflect.Descriptor instead.
-func (*RationaleCursor) Descriptor() ([]byte, []int) {
-	return file_declog_v1_repair_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *RationaleCursor) GetCustodian() string {
-	if x != nil {
-		return x.Custodian
-	}
-	return ""
-}
-
-func (x *RationaleCursor) GetNextSegment() uint64 {
-	if x != nil {
-		return x.NextSegment
-	}
-	return 0
-}
-
-func (x *RationaleCursor) GetRepeatedSegments() []uint64 {
-	if x != nil {
-		return x.RepeatedSegments
-	}
-	return nil
-}
-
-func (x *RationaleCursor) GetUnrepairedSegments() *IndexRange {
-	if x != nil {
-		return x.UnrepairedSegments
-	}
-	return nil
-}
-
-func (x *RationaleCursor) GetOutdatedSegments() *IndexRange {
-	if x != nil {
-		return x.OutdatedSegments
-	}
-	return nil
-}
-
 // RetentionScan is the state of the search for expired entries whose configuration or ballots retention has deleted.
 type RetentionScan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -472,7 +325,7 @@ type RetentionScan struct {
 
 func (x *RetentionScan) Reset() {
 	*x = RetentionScan{}
-	mi := &file_declog_v1_repair_proto_msgTypes[4]
+	mi := &file_declog_v1_repair_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -484,7 +337,7 @@ func (x *RetentionScan) String() string {
 func (*RetentionScan) ProtoMessage() {}
 
 func (x *RetentionScan) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_repair_proto_msgTypes[4]
+	mi := &file_declog_v1_repair_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -497,7 +350,7 @@ func (x *RetentionScan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionScan.ProtoReflect.Descriptor instead.
 func (*RetentionScan) Descriptor() ([]byte, []int) {
-	return file_declog_v1_repair_proto_rawDescGZIP(), []int{4}
+	return file_declog_v1_repair_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RetentionScan) GetCatalogFirstNumber() uint64 {
@@ -534,8 +387,7 @@ const file_declog_v1_repair_proto_rawDesc = "" +
 	"\n" +
 	"IndexRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x04R\x03end\"\x96\n" +
-	"\n" +
+	"\x03end\x18\x02 \x01(\x04R\x03end\"\xc3\x06\n" +
 	"\x0fArchiveProgress\x12!\n" +
 	"\fnext_segment\x18\x01 \x01(\x04R\vnextSegment\x12F\n" +
 	"\x13unverified_segments\x18\x02 \x01(\v2\x15.declog.v1.IndexRangeR\x12unverifiedSegments\x122\n" +
@@ -545,28 +397,14 @@ const file_declog_v1_repair_proto_rawDesc = "" +
 	"\x10rationale_height\x18\x06 \x01(\x04R\x0frationaleHeight\x12:\n" +
 	"\rlost_evidence\x18\a \x01(\v2\x15.declog.v1.IndexRangeR\flostEvidence\x12?\n" +
 	"\x0eretention_scan\x18\b \x01(\v2\x18.declog.v1.RetentionScanR\rretentionScan\x120\n" +
-	"\x14zero_filled_segments\x18\t \x03(\x04R\x12zeroFilledSegments\x126\n" +
-	"\x17finished_handover_epoch\x18\x0e \x01(\x04R\x15finishedHandoverEpoch\x124\n" +
-	"\x16awaited_handover_epoch\x18\x0f \x01(\x04R\x14awaitedHandoverEpoch\x12G\n" +
-	"\x11rationale_cursors\x18\x10 \x03(\v2\x1a.declog.v1.RationaleCursorR\x10rationaleCursors\x12'\n" +
-	"\x0fcollector_index\x18\x11 \x01(\rR\x0ecollectorIndex\x128\n" +
-	"\x18collected_redacted_count\x18\x12 \x01(\x04R\x16collectedRedactedCount\x12F\n" +
-	"\x13unrestored_segments\x18\x13 \x01(\v2\x15.declog.v1.IndexRangeR\x12unrestoredSegments\x12#\n" +
+	"\x14zero_filled_segments\x18\t \x03(\x04R\x12zeroFilledSegments\x12B\n" +
+	"\x11converted_entries\x18\x1c \x01(\v2\x15.declog.v1.IndexRangeR\x10convertedEntries\x12#\n" +
 	"\rcustody_count\x18\x14 \x01(\rR\fcustodyCount\x12N\n" +
 	"\x17unsupplemented_segments\x18\x15 \x01(\v2\x15.declog.v1.IndexRangeR\x16unsupplementedSegments\x12)\n" +
 	"\x10supplement_epoch\x18\x16 \x01(\x04R\x0fsupplementEpoch\x12:\n" +
 	"\x19supplement_redacted_count\x18\x17 \x01(\x04R\x17supplementRedactedCount\x12*\n" +
-	"\x11bucket_loss_count\x18\x18 \x01(\x04R\x0fbucketLossCount\x12@\n" +
-	"\x10revised_segments\x18\x19 \x01(\v2\x15.declog.v1.IndexRangeR\x0frevisedSegments\x12/\n" +
-	"\x13unconfirmed_holders\x18\x1a \x03(\tR\x12unconfirmedHolders\x12F\n" +
-	"\x13unsearched_segments\x18\x1b \x01(\v2\x15.declog.v1.IndexRangeR\x12unsearchedSegmentsJ\x04\b\n" +
-	"\x10\x0e\"\x8b\x02\n" +
-	"\x0fRationaleCursor\x12\x1c\n" +
-	"\tcustodian\x18\x01 \x01(\tR\tcustodian\x12!\n" +
-	"\fnext_segment\x18\x02 \x01(\x04R\vnextSegment\x12+\n" +
-	"\x11repeated_segments\x18\x03 \x03(\x04R\x10repeatedSegments\x12F\n" +
-	"\x13unrepaired_segments\x18\x04 \x01(\v2\x15.declog.v1.IndexRangeR\x12unrepairedSegments\x12B\n" +
-	"\x11outdated_segments\x18\x05 \x01(\v2\x15.declog.v1.IndexRangeR\x10outdatedSegments\"\x92\x01\n" +
+	"\x11bucket_loss_count\x18\x18 \x01(\x04R\x0fbucketLossCountJ\x04\b\n" +
+	"\x10\x14J\x04\b\x19\x10\x1c\"\x92\x01\n" +
 	"\rRetentionScan\x120\n" +
 	"\x14catalog_first_number\x18\x01 \x01(\x04R\x12catalogFirstNumber\x120\n" +
 	"\x14first_retained_index\x18\x02 \x01(\x04R\x12firstRetainedIndex\x12\x1d\n" +
@@ -587,32 +425,26 @@ func file_declog_v1_repair_proto_rawDescGZIP() []byte {
 	return file_declog_v1_repair_proto_rawDescData
 }
 
-var file_declog_v1_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_declog_v1_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_declog_v1_repair_proto_goTypes = []any{
 	(*ShardRepairQueue)(nil), // 0: declog.v1.ShardRepairQueue
 	(*IndexRange)(nil),       // 1: declog.v1.IndexRange
 	(*ArchiveProgress)(nil),  // 2: declog.v1.ArchiveProgress
-	(*RationaleCursor)(nil),  // 3: declog.v1.RationaleCursor
-	(*RetentionScan)(nil),    // 4: declog.v1.RetentionScan
+	(*RetentionScan)(nil),    // 3: declog.v1.RetentionScan
 }
 var file_declog_v1_repair_proto_depIdxs = []int32{
-	1,  // 0: declog.v1.ShardRepairQueue.ranges:type_name -> declog.v1.IndexRange
-	2,  // 1: declog.v1.ShardRepairQueue.archive:type_name -> declog.v1.ArchiveProgress
-	1,  // 2: declog.v1.ArchiveProgress.unverified_segments:type_name -> declog.v1.IndexRange
-	1,  // 3: declog.v1.ArchiveProgress.lost_evidence:type_name -> declog.v1.IndexRange
-	4,  // 4: declog.v1.ArchiveProgress.retention_scan:type_name -> declog.v1.RetentionScan
-	3,  // 5: declog.v1.ArchiveProgress.rationale_cursors:type_name -> declog.v1.RationaleCursor
-	1,  // 6: declog.v1.ArchiveProgress.unrestored_segments:type_name -> declog.v1.IndexRange
-	1,  // 7: declog.v1.ArchiveProgress.unsupplemented_segments:type_name -> declog.v1.IndexRange
-	1,  // 8: declog.v1.ArchiveProgress.revised_segments:type_name -> declog.v1.IndexRange
-	1,  // 9: declog.v1.ArchiveProgress.unsearched_segments:type_name -> declog.v1.IndexRange
-	1,  // 10: declog.v1.RationaleCursor.unrepaired_segments:type_name -> declog.v1.IndexRange
-	1,  // 11: declog.v1.RationaleCursor.outdated_segments:type_name -> declog.v1.IndexRange
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	1, // 0: declog.v1.ShardRepairQueue.ranges:type_name -> declog.v1.IndexRange
+	2, // 1: declog.v1.ShardRepairQueue.archive:type_name -> declog.v1.ArchiveProgress
+	1, // 2: declog.v1.ArchiveProgress.unverified_segments:type_name -> declog.v1.IndexRange
+	1, // 3: declog.v1.ArchiveProgress.lost_evidence:type_name -> declog.v1.IndexRange
+	3, // 4: declog.v1.ArchiveProgress.retention_scan:type_name -> declog.v1.RetentionScan
+	1, // 5: declog.v1.ArchiveProgress.converted_entries:type_name -> declog.v1.IndexRange
+	1, // 6: declog.v1.ArchiveProgress.unsupplemented_segments:type_name -> declog.v1.IndexRange
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_repair_proto_init() }
@@ -626,7 +458,7 @@ func file_declog_v1_repair_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_repair_proto_rawDesc), len(file_declog_v1_repair_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,227 @@
+package sim
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/server/rationale"
+	"github.com/pilgrim-cloud/declog/internal/store/erasure"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+// dispersalDeadline is the promised time from a vote to the durability of its rationale.
+const dispersalDeadline = 2 * time.Second
+
+func isRationaleMessage(message *pb.PeerMessage) bool { return message.GetRationale() != nil }
+
+// decideOne returns the decision of a new proposal as soon as its client has it.
+func (s *simulation) decideOne() *verify.Decision {
+	submitted := s.submit(requestOptions{})
+	s.runUntilAnswered()
+	return s.checker.entries[submitted.receipt.GetEntry().GetIndex()]
+}
+
+func TestUnsealedRationaleSurvivesTheLossOfItsAuthor(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startClusterWithFastJudge()
+		decisions := []*verify.Decision{s.decideOne(), s.decideOne(), s.decideOne()}
+		s.runFor(dispersalDeadline)
+		if sealedSize := s.nodes[2].getArchiveStatus().GetSealedLogSize(); sealedSize > decisions[2].Index {
+			s.failf("entry %d is sealed", decisions[2].Index)
+		}
+		for _, n := range s.nodes[:2] {
+			n.eraseDisk()
+			n.eraseBucket()
+		}
+		s.checkRationales(decisions, s.nodes[0], s.nodes[2:3])
+	})
+}
+
+func TestReaderIsToldThatARationaleIsNotYetDurable(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startClusterWithFastJudge()
+		s.network.dropsMessage = isRationaleMessage
+		decision := s.decideOne()
+		for _, expected := range []error{rationale.ErrNotDurable, nil} {
+			s.runFor(5 * time.Second)
+			isQueued := s.nodes[0].process.store.IsRationaleQueued(sha256.Sum256([]byte(formatRationale(0, decision.ProposalID))))
+			if err := s.nodes[1].findRationale(decision, 0); !errors.Is(err, expected) || isQueued != (expected != nil) {
+				s.failf("the search returned error %v and IsRationaleQueued %t, expected error %v", err, isQueued, expected)
+			}
+			s.network.dropsMessage = nil
+		}
+	})
+}
+
+func TestQueuedRationalesSurviveEvictionAndAPowerLoss(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startClusterWithRationales(4, 0)
+		s.network.dropsMessage = isRationaleMessage
+		decisions, stopLoad := []*verify.Decision{s.decideOne(), s.decideOne(), s.decideOne()}, s.startSteadyLoad(archiveLoadInterval)
+		s.runUntilEvicted(s.nodes)
+		stopLoad()
+		s.nodes[0].cutPower()
+		s.nodes[0].start()
+		s.network.dropsMessage = nil
+		s.runFor(5 * time.Second)
+		s.checkRationales(decisions, s.nodes[0], s.nodes[1:2])
+	})
+}
+
+func TestRationalesThatAreQueuedAtTheEndOfAnEpochAreDispersedBeforeTheHandoverEnds(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		spares := s.startClusterWithRationales(4, 2)
+		s.network.dropsMessage = func(message *pb.PeerMessage) bool {
+			return message.GetRationale().GetOffer().GetShard() != nil || message.GetRationale().GetOffer().GetPacked() != nil
+		}
+		decisions := []*verify.Decision{s.decideOne(), s.decideOne(), s.decideOne()}
+		s.operator.changeMembership(spares, s.nodes[:1])
+		s.runUntilChanged()
+		if s.runFor(30 * time.Second); spares[0].findStatusError() == nil {
+			s.failf("the handover has ended while the departed validator offers rationales")
+		}
+		s.network.dropsMessage = nil
+		s.runUntil(repairTimeout, time.Millisecond, spares[0].findStatusError)
+		s.nodes[0].retire()
+		s.checkRationales(decisions, s.nodes[0], spares[1:])
+		s.runFor(2 * dispersalDeadline)
+		s.checkRationales(decisions, s.nodes[1], spares[1:])
+	})
+}
+
+func TestRedactionAfterTheLossOfTheAuthorSparesTheOtherTextsOfItsBundle(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startClusterWithFastJudge()
+		// The first decision occupies the disperser, so that the next two share a bundle.
+		s.network.dropsMessage = isRationaleMessage
+		s.decideOne()
+		s.runFor(dispersalDeadline)
+		spared, leaked := s.decideOne(), s.decideLeak()
+		secret := []byte(formatRationale(0, leaked.proposalID))
+		s.network.dropsMessage = func(message *pb.PeerMessage) bool {
+			if bytes.Contains(signing.Marshal(message), secret) {
+				s.failf("a peer message has a rationale as plain text")
+			}
+			return false
+		}
+		s.runFor(5 * time.Second)
+		redacted, reader := s.checker.entries[leaked.receipt.GetEntry().GetIndex()], s.nodes[1]
+		requireNoError(reader.findRationale(redacted, 0))
+		s.nodes[0].eraseDisk()
+		s.nodes[0].eraseBucket()
+		leaked.redactBundle()
+		s.checkRationales([]*verify.Decision{spared, redacted}, s.nodes[0], s.nodes[1:7])
+
+		var searchErr error
+		query := rationale.Query{Entry: spared.Entry, Digest: sha256.Sum256(secret), Key: rationale.DeriveKey(s.requestsByID[spared.ProposalID].source.Bundle.Contents)}
+		reader.process.replica.FindRationale(query, func(_ []byte, err error) { searchErr = err })
+		if s.runFor(time.Second); !errors.Is(searchErr, rationale.ErrNotDurable) {
+			s.failf("the search with the key of another entry returned error %v, expected ErrNotDurable", searchErr)
+		}
+		s.network.dropsMessage = nil
+	})
+}
+
+// Shards with valid proofs need not be a codeword. Nobody could repair those, so sealing would stop.
+func TestBundleWithoutChecksNeverBecomesDurable(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 7, retention: longRetention})
+		encoding, shards := require.Value(erasure.NewCoder(7, 3)).Encode(bytes.Repeat([]byte{0x80}, 300))
+		offered, progressSeen := &pb.RationaleBundle{Encoding: encoding}, map[pb.RationaleProgress]bool{}
+		s.network.dropsMessage = func(message *pb.PeerMessage) bool {
+			if reply := message.GetRationale().GetReply(); bytes.Equal(reply.GetShardRoot(), encoding.GetShardRoot()) {
+				progressSeen[reply.GetProgress()] = true
+			}
+			return false
+		}
+		for range 3 {
+			for _, n := range s.nodes[1:] {
+				n.receiveOffer(0, &pb.RationaleOffer{Bundle: offered, Shard: shards[n.validator]})
+			}
+			s.runFor(time.Second)
+		}
+		if s.network.dropsMessage = nil; !progressSeen[pb.RationaleProgress_RATIONALE_PROGRESS_STORED] || progressSeen[pb.RationaleProgress_RATIONALE_PROGRESS_DURABLE] {
+			s.failf("the holders of an unchecked bundle replied %v, expected only STORED", progressSeen)
+		}
+	})
+}
+
+func (n *node) receiveOffer(author int, offer *pb.RationaleOffer) {
+	n.process.handler.HandleMessage(author, &pb.PeerMessage{Body: &pb.PeerMessage_Rationale{Rationale: &pb.RationaleMessage{Body: &pb.RationaleMessage_Offer{Offer: offer}}}})
+}
+
+func TestLiarStoresNoMoreThanItsBudgetOfRationales(t *testing.T) {
+	const bundleBytes, burstBytes, offerCount = 1 << 20, 16 << 20, 40
+	runScenario(t, func(s *simulation) {
+		s.createCluster(committee{validatorCount: 4})
+		for _, n := range s.nodes {
+			n.hotBytes, n.editConfig = 1<<30, addRationales
+		}
+		s.startNodes()
+		s.checkCommitResumes()
+		coder, holder := require.Value(erasure.NewCoder(4, 2)), s.nodes[1].process.store
+		initialBytes := holder.GetStoredBytes()
+		for number := range offerCount {
+			packed := append([]byte{0x80, byte(number)}, make([]byte, bundleBytes-2)...)
+			encoding, _ := coder.Encode(packed)
+			for _, n := range s.nodes[1:] {
+				n.receiveOffer(0, &pb.RationaleOffer{Bundle: &pb.RationaleBundle{Encoding: encoding}, Packed: packed})
+			}
+			s.runFor(300 * time.Millisecond)
+		}
+		if addedBytes := holder.GetStoredBytes() - initialBytes; addedBytes < (burstBytes-bundleBytes)/2 || addedBytes > (burstBytes+2*bundleBytes)/2 {
+			s.failf("a holder has stored %d bytes, expected about half of the burst of %d", addedBytes, burstBytes)
+		}
+		decisions := []*verify.Decision{s.decideOne(), s.decideOne(), s.decideOne()}
+		s.runFor(dispersalDeadline)
+		s.checkRationales(decisions, s.nodes[1], s.nodes[2:3])
+	})
+}
+
+// In the end, each text needs a shard that its holder has rebuilt, in either tier.
+func TestRationalesSurviveTheLossOfEachValidatorInTurn(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startClusterWithRationales(4, 0)
+		stopLoad := s.startSteadyLoad(archiveLoadInterval)
+		s.runUntilEvicted(s.nodes)
+		stopLoad()
+		s.runUntilAnswered()
+		s.runFor(dispersalDeadline)
+		decisions := s.checker.entries
+		for _, n := range s.nodes {
+			n.eraseDisk()
+			n.eraseBucket()
+			n.start()
+			n.runUntilRepaired()
+		}
+		for index, author := range s.nodes {
+			s.checkRationales(decisions, author, []*node{s.nodes[(index+1)%len(s.nodes)]})
+		}
+	})
+}
+
+func TestRationalesAreRebuiltFromTheHotWindowsAfterTheLossOfAllObjectStores(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startClusterWithRationales(4, 0)
+		s.sealEntries(10)
+		decisions := s.checker.entries
+		s.runFor(dispersalDeadline)
+		s.sealEntries(10)
+		for _, n := range s.nodes {
+			n.eraseBucket()
+		}
+		s.runFor(time.Minute)
+		for _, n := range s.nodes {
+			n.eraseDisk()
+			n.start()
+			n.runUntilRepaired()
+		}
+		s.checkRationales(decisions, s.nodes[0], s.nodes[1:2])
+	})
+}

@@ -1,0 +1,112 @@
+package rationale
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/store/erasure"
+	"github.com/pilgrim-cloud/declog/internal/store/storage"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// makeTexts returns texts of 400 bytes, which are consecutive passages of the manual.
+func makeTexts(t testing.TB, count int) (texts [][]byte) {
+	for _, path := range require.Value(filepath.Glob("../../../docs/*/*.md")) {
+		content := require.Value(os.ReadFile(path))
+		texts = slices.AppendSeq(texts, slices.Chunk(content[:len(content)/400*400], 400))
+	}
+	if len(texts) < count {
+		t.Fatalf("the manual has %d passages, expected %d", len(texts), count)
+	}
+	return texts[:count]
+}
+
+func packTexts(key Key, texts [][]byte) []byte {
+	var queued []storage.QueuedRationale
+	for _, text := range texts {
+		queued = append(queued, key.EncryptText(text, 1))
+	}
+	packed, _ := packBundle(queued)
+	return packed
+}
+
+func TestTextNeedsTheContentsOfAllEvidenceItems(t *testing.T) {
+	key := DeriveKey([][]byte{[]byte("backup"), []byte("secret")})
+	texts := [][]byte{[]byte("the log has the key AKIA0123"), {0xff}, bytes.Repeat([]byte("long"), MaxTextBytes/4)}
+	ciphertexts := getCiphertexts(packTexts(key, texts))
+	if bytes.Contains(ciphertexts, []byte("AKIA")) {
+		t.Error("the bundle has plain text")
+	}
+	for position, text := range texts {
+		if !bytes.Equal(key.findText(ciphertexts, sha256.Sum256(text)), text) {
+			t.Errorf("text %d is not found", position)
+		}
+		for _, contents := range [][][]byte{{[]byte("backup")}, {[]byte("backup"), []byte("secreT")}, {[]byte("backups"), []byte("ecret")}} {
+			if DeriveKey(contents).findText(ciphertexts, sha256.Sum256(text)) != nil {
+				t.Errorf("the contents %q decrypt text %d", contents, position)
+			}
+		}
+	}
+}
+
+func TestDamagedBundleGivesNoWrongText(t *testing.T) {
+	key, text := DeriveKey(nil), []byte("the backup is stale")
+	ciphertexts := getCiphertexts(packTexts(key, [][]byte{[]byte("another text"), text}))
+	for offset := range ciphertexts {
+		damaged := bytes.Clone(ciphertexts)
+		damaged[offset] ^= 0x80
+		if found := key.findText(damaged, sha256.Sum256(text)); found != nil && !bytes.Equal(found, text) || key.findText(ciphertexts[:offset], sha256.Sum256(text)) != nil {
+			t.Errorf("damage at offset %d gives the text %q", offset, found)
+		}
+	}
+}
+
+func TestBudgetCoversTheReferenceLoadAndNoIdleFlood(t *testing.T) {
+	for entriesPerSecond, expectedCount := range map[uint64]int{2000: 600, 0: (maxBurstBytes + 599*bytesPerSecond) / 800_000} {
+		var author budget
+		acceptedCount := 0
+		for second := range uint64(600) {
+			clock := budgetClock{elapsed: time.Duration(second) * time.Second, logSize: second * entriesPerSecond}
+			if next, isAllowed := author.chargeBundle(&pb.RationaleBundle{Encoding: &pb.Encoding{PackedSize: 800_000}}, clock); isAllowed {
+				author, acceptedCount = next, acceptedCount+1
+			}
+		}
+		if acceptedCount != expectedCount {
+			t.Errorf("%d bundles were accepted at %d entries/s, expected %d", acceptedCount, entriesPerSecond, expectedCount)
+		}
+	}
+}
+
+// BenchmarkOneSecondOfPeakLoad measures the steps for the 1,000 texts that one of 64 validators signs per second.
+func BenchmarkOneSecondOfPeakLoad(b *testing.B) {
+	texts, evidence, coder := slices.Repeat(makeTexts(b, 250), 4), [][]byte{make([]byte, 20<<10)}, require.Value(erasure.NewCoder(64, 22))
+	packed := packTexts(DeriveKey(evidence), texts)
+	encoding, shards := coder.Encode(packed)
+	for _, step := range []struct {
+		name string
+		run  func()
+	}{
+		{"derive 1000 keys", func() {
+			for range texts {
+				DeriveKey(evidence)
+			}
+		}},
+		{"encrypt 1000 texts", func() { packTexts(Key{}, texts) }},
+		{"encode", func() { coder.Encode(packed) }},
+		{"check one bundle", func() { require.Value(coder.DeriveShard(encoding, packed, 40)) }},
+		{"verify one shard", func() { require.NoError(b, coder.VerifyShard(encoding, shards[40], 40)) }},
+	} {
+		b.Run(step.name, func(b *testing.B) {
+			for b.Loop() {
+				step.run()
+			}
+			b.ReportMetric(float64(len(packed)), "packed-bytes")
+		})
+	}
+}

@@ -1,0 +1,180 @@
+package rationale
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
+	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	"github.com/pilgrim-cloud/declog/internal/store/erasure"
+	"github.com/pilgrim-cloud/declog/internal/store/storage"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/validatorset"
+)
+
+const (
+	// bundleInterval is the minimum time between two bundles of an author, unless the first left a backlog.
+	bundleInterval = time.Second
+	tickInterval   = 100 * time.Millisecond
+	// The time between two polls of the holders doubles from minPollInterval to maxPollInterval.
+	minPollInterval, maxPollInterval = 500 * time.Millisecond, 2 * time.Second
+)
+
+// SendFunc delivers a message to a peer, which may be the sender itself, in a later turn of the loop.
+type SendFunc func(peer int, message *pb.RationaleMessage)
+
+// DisperserConfig holds the dependencies of a Disperser. Self is an index in Log.ListPeers.
+type DisperserConfig struct {
+	Log       *genesis.Log
+	Self      int
+	Store     *storage.Store
+	Scheduler runloop.Scheduler
+	Send      SendFunc
+}
+
+// Disperser empties the store's queue of rationales, one bundle at a time. It reads no ledger and signs nothing,
+// so it works alike after a restart, in a new epoch and after the validator's departure.
+//
+// It removes texts from the queue only after more than t validators have replied that their bundle is durable.
+// A poll carries no data, and data is sent again only to a holder that asks for it, once per poll.
+type Disperser struct {
+	config DisperserConfig
+	coder  *erasure.Coder
+	// current is nil unless a bundle is offered.
+	current    *dispersal
+	isEncoding bool
+	nextAt     time.Duration
+	// unresponsive holds the validators that have not replied since the previous bundle began. They are the last choice for checkers.
+	unresponsive validatorset.Set
+	bundleCount  int
+}
+
+type dispersal struct {
+	bundle    *pb.RationaleBundle
+	packed    []byte
+	shards    []*pb.Shard
+	textCount int
+	// checkers and confirmers have replied RATIONALE_PROGRESS_CHECKED and RATIONALE_PROGRESS_DURABLE.
+	checkers, confirmers validatorset.Set
+	// polled holds the validators that have not answered the latest poll, of which spareCheckerCount may become checkers.
+	polled               validatorset.Set
+	spareCheckerCount    int
+	pollAt, pollInterval time.Duration
+}
+
+// StartDisperser is called on the loop.
+func StartDisperser(config DisperserConfig) *Disperser {
+	d := &Disperser{config: config, coder: newCoder(config.Log)}
+	config.Scheduler.RunAfter(tickInterval, d.runTick)
+	return d
+}
+
+func (d *Disperser) listHolders() validatorset.Set {
+	return validatorset.NewRange(d.config.Log.Committee.GetSize())
+}
+
+func (d *Disperser) sendOffer(holder int, offer *pb.RationaleOffer) {
+	d.config.Send(holder, &pb.RationaleMessage{Body: &pb.RationaleMessage_Offer{Offer: offer}})
+}
+
+func (d *Disperser) runTick() {
+	switch now := d.config.Scheduler.GetElapsed(); {
+	case d.current != nil && now >= d.current.pollAt:
+		d.pollHolders(now)
+	case d.current == nil && !d.isEncoding && now >= d.nextAt:
+		d.startBundle(now)
+	}
+	d.config.Scheduler.RunAfter(tickInterval, d.runTick)
+}
+
+func (d *Disperser) startBundle(now time.Duration) {
+	rationales, hasMore := d.config.Store.PeekRationales(ledger.MaxRationaleBundleBytes - headerBytes)
+	if len(rationales) == 0 {
+		if holders := d.listHolders(); !holders.Contains(d.config.Self) { // The handover waits for this offer.
+			d.nextAt = now + bundleInterval
+			for holder := range holders.All() {
+				d.sendOffer(holder, &pb.RationaleOffer{})
+			}
+		}
+		return
+	}
+	if d.isEncoding = true; !hasMore {
+		d.nextAt = now + bundleInterval
+	}
+	next := &dispersal{bundle: &pb.RationaleBundle{CreatedAtMs: d.config.Scheduler.GetWallClockMs()}, textCount: len(rationales), pollInterval: minPollInterval}
+	d.config.Scheduler.RunJob(runloop.PoolEvidence, func() {
+		next.packed, next.bundle.Heights = packBundle(rationales)
+		next.bundle.Encoding, next.shards = d.coder.Encode(next.packed)
+	}, func() {
+		d.current, d.isEncoding, next.pollAt = next, false, d.config.Scheduler.GetElapsed()+minPollInterval
+		checkers := d.chooseCheckers()
+		d.unresponsive = d.listHolders()
+		for holder := range d.listHolders().All() {
+			d.sendData(holder, checkers.Contains(holder))
+		}
+	})
+}
+
+// chooseCheckers returns one more than the f+1 checkers that the ledger needs. They rotate, and include this validator if it is a member.
+func (d *Disperser) chooseCheckers() (checkers validatorset.Set) {
+	validatorCount, checkerCount := d.config.Log.Committee.GetSize(), d.config.Log.ByzantineCount+2
+	if d.bundleCount++; d.config.Self < validatorCount {
+		checkers.Add(d.config.Self)
+	}
+	for offset := 0; offset < 2*validatorCount && checkers.Count() < checkerCount; offset++ {
+		if holder := (d.config.Self + d.bundleCount*checkerCount + offset) % validatorCount; offset >= validatorCount || !d.unresponsive.Contains(holder) {
+			checkers.Add(holder)
+		}
+	}
+	return checkers
+}
+
+func (d *Disperser) sendData(holder int, isChecker bool) {
+	if isChecker {
+		d.sendOffer(holder, &pb.RationaleOffer{Bundle: d.current.bundle, Packed: d.current.packed})
+	} else {
+		d.sendOffer(holder, &pb.RationaleOffer{Bundle: d.current.bundle, Shard: d.current.shards[holder]})
+	}
+}
+
+// pollHolders aims at 2f+1 checkers, because f of those that claim a check may never acknowledge it.
+func (d *Disperser) pollHolders(now time.Duration) {
+	current := d.current
+	current.pollInterval = min(2*current.pollInterval, maxPollInterval)
+	current.pollAt, current.polled = now+current.pollInterval, d.listHolders().Subtract(current.confirmers)
+	if liarCount := d.config.Log.ByzantineCount; current.checkers.Count() <= 2*liarCount {
+		current.spareCheckerCount = liarCount + 1
+	}
+	for holder := range current.polled.All() {
+		d.sendOffer(holder, &pb.RationaleOffer{Bundle: current.bundle})
+	}
+}
+
+// HandleReply processes the reply of a peer.
+func (d *Disperser) HandleReply(holder int, reply *pb.RationaleReply) {
+	current, committee := d.current, d.config.Log.Committee
+	if holder >= committee.GetSize() {
+		return
+	}
+	if d.unresponsive.Remove(holder); current == nil || !bytes.Equal(reply.GetShardRoot(), getShardRoot(current.bundle)) {
+		return
+	}
+	wasPolled := current.polled.Contains(holder)
+	current.polled.Remove(holder)
+	switch progress := reply.GetProgress(); {
+	case progress == pb.RationaleProgress_RATIONALE_PROGRESS_DURABLE:
+		if current.confirmers.Add(holder); current.confirmers.Count() > committee.GetFaultTolerance() {
+			d.config.Store.DequeueRationales(current.textCount)
+			d.current = nil
+		}
+	case progress == pb.RationaleProgress_RATIONALE_PROGRESS_CHECKED:
+		current.checkers.Add(holder)
+	case wasPolled:
+		current.checkers.Remove(holder)
+		if isChecker := current.spareCheckerCount > 0; isChecker || progress == pb.RationaleProgress_RATIONALE_PROGRESS_MISSING {
+			current.spareCheckerCount--
+			d.sendData(holder, isChecker)
+		}
+	}
+}

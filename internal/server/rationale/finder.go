@@ -1,0 +1,108 @@
+package rationale
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/store/archive"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+const (
+	cachedBundleCount = 16
+	// maxBallotDelayMs is the usual bound on the time from the queuing of a text to the ballot with its vote.
+	maxBallotDelayMs = 500
+)
+
+// ErrNotDurable means that no durable bundle has a text.
+var ErrNotDurable = errors.New("the rationale is not yet durable")
+
+// Query names the text behind one vote.
+type Query struct {
+	Entry *pb.Entry
+	// Voter is an index in the entry's epoch.
+	Voter  int
+	Digest signing.Digest
+	Key    Key
+	// VotedAtMs is the timestamp of the voter's ballot. It only shortens the search.
+	VotedAtMs int64
+}
+
+// Finder reads texts from durable bundles. Its methods are called on the loop.
+type Finder struct {
+	log            *genesis.Log
+	archive        *archive.Service
+	retrieveBundle func(durable *pb.RationaleBundle, done func(packed []byte, err error))
+	// packedByRoot serves the reads of consecutive entries, whose texts share their bundles.
+	packedByRoot *lru.Cache[string, []byte]
+}
+
+// NewFinder takes the function that restores the content of a bundle from either tier.
+func NewFinder(log *genesis.Log, service *archive.Service, retrieveBundle func(*pb.RationaleBundle, func([]byte, error))) *Finder {
+	cache, _ := lru.New[string, []byte](cachedBundleCount) // It fails only if the size is not positive.
+	return &Finder{log: log, archive: service, retrieveBundle: retrieveBundle, packedByRoot: cache}
+}
+
+// FindText passes done the verified text. The error is ErrNotDurable only if every bundle that could have it was read.
+func (f *Finder) FindText(query Query, done func([]byte, error)) {
+	s := &search{Finder: f, Query: query, authors: archive.ListCustodians(f.log, query.Entry.GetEpoch(), query.Voter), done: done}
+	s.searchFrom(query.Entry.GetDecision().GetFirstHeight())
+}
+
+type search struct {
+	*Finder
+	Query
+	// authors has the voter, and its successors, which may have converted a text of an earlier release.
+	authors  []string
+	firstErr error
+	done     func([]byte, error)
+}
+
+func (s *search) searchFrom(firstHeight uint64) {
+	s.archive.ListRationaleCandidates(s.Entry, firstHeight, func(page archive.RationaleCandidates, err error) {
+		var likely, early []*pb.RationaleBundle
+		for _, durable := range page.Bundles {
+			switch {
+			case !slices.Contains(s.authors, durable.GetAuthor()):
+			case durable.GetCreatedAtMs() < s.VotedAtMs-maxBallotDelayMs:
+				early = append(early, durable)
+			default:
+				likely = append(likely, durable)
+			}
+		}
+		s.firstErr = cmp.Or(s.firstErr, err)
+		s.searchBundles(append(likely, early...), page.NextHeight)
+	})
+}
+
+func (s *search) searchBundles(bundles []*pb.RationaleBundle, nextHeight uint64) {
+	if len(bundles) == 0 {
+		if nextHeight == 0 {
+			s.done(nil, cmp.Or(s.firstErr, ErrNotDurable))
+		} else {
+			s.searchFrom(nextHeight)
+		}
+		return
+	}
+	root := string(getShardRoot(bundles[0]))
+	searchContent := func(packed []byte, err error) {
+		if s.firstErr = cmp.Or(s.firstErr, err); err == nil {
+			s.packedByRoot.Add(root, packed)
+		}
+		if text := s.Key.findText(getCiphertexts(packed), s.Digest); text != nil {
+			s.done(text, nil)
+		} else {
+			s.searchBundles(bundles[1:], nextHeight)
+		}
+	}
+	if packed, isCached := s.packedByRoot.Get(root); isCached {
+		searchContent(packed, nil)
+	} else {
+		s.retrieveBundle(bundles[0], searchContent)
+	}
+}

@@ -1,0 +1,92 @@
+package replica
+
+import (
+	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/internal/server/rationale"
+	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	"github.com/pilgrim-cloud/declog/internal/store/storage"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+type rationaleParts struct {
+	// disperser is nil in a read-only replica.
+	disperser *rationale.Disperser
+	holder    *rationale.Holder
+	finder    *rationale.Finder
+}
+
+func sendRationaleMessage(network runloop.Network, peer int, message *pb.RationaleMessage) {
+	network.Send(peer, runloop.LaneBulk, &pb.PeerMessage{Body: &pb.PeerMessage_Rationale{Rationale: message}})
+}
+
+func newDisperser(config Config, send rationale.SendFunc) *rationale.Disperser {
+	return rationale.StartDisperser(rationale.DisperserConfig{Log: config.Log, Self: config.Self, Store: config.Store, Scheduler: config.Scheduler, Send: send})
+}
+
+// connectRationales needs the outbox, the evidence service and the archive.
+func (r *Replica) connectRationales() {
+	send := func(peer int, message *pb.RationaleMessage) {
+		if peer == r.config.Self {
+			r.config.Scheduler.RunAfter(0, func() { r.handleRationaleMessage(peer, message) })
+		} else {
+			sendRationaleMessage(r.config.Network, peer, message)
+		}
+	}
+	r.rationales.holder = rationale.NewHolder(rationale.HolderConfig{
+		Environment: r.environment, Speculative: r.speculative, Finalized: r.finalized, Syncer: r.syncer, Outbox: r.outbox, Send: send,
+		IsParticipating: r.IsParticipating, RepairShard: r.evidence.RepairRationaleShard,
+	})
+	r.rationales.finder = rationale.NewFinder(r.config.Log, r.archive, func(durable *pb.RationaleBundle, done func([]byte, error)) {
+		r.retriever.retrieveRationales(durable, done)
+	})
+	if !r.config.IsReadOnly {
+		r.rationales.disperser = newDisperser(r.config, send)
+	}
+}
+
+func (r *Replica) handleRationaleMessage(peer int, message *pb.RationaleMessage) {
+	switch {
+	case r.config.IsReadOnly:
+	case message.GetOffer() != nil:
+		r.rationales.holder.HandleOffer(peer, message.GetOffer())
+	case message.GetReply() != nil:
+		r.rationales.disperser.HandleReply(peer, message.GetReply())
+	}
+}
+
+func (r *Replica) hasRationaleShards() bool {
+	return r.config.IsReadOnly || r.rationales.holder.IsComplete()
+}
+
+// queueOldRationales implements archive.Config.QueueOldRationales.
+func (r *Replica) queueOldRationales(entry *pb.Entry, texts [][]byte, done func(error)) {
+	r.retriever.retrieveBundle(entry, func(evidence *bundle.Bundle, err error) {
+		if err != nil {
+			done(err)
+			return
+		}
+		var converted []storage.QueuedRationale
+		r.config.Scheduler.RunJob(runloop.PoolEvidence, func() {
+			key := rationale.DeriveKey(evidence.Contents)
+			for _, text := range texts {
+				converted = append(converted, key.EncryptText(text, entry.GetHeight()))
+			}
+		}, func() {
+			for _, queued := range converted {
+				queued.IsConverted = true
+				r.config.Store.QueueRationale(queued)
+			}
+			done(nil)
+		})
+	})
+}
+
+// FindRationale reads a text from the durable bundles in either tier, and runs done on the loop.
+func (r *Replica) FindRationale(query rationale.Query, done func([]byte, error)) {
+	r.rationales.finder.FindText(query, done)
+}
+
+// MayHaveOldRationales reports whether a release before protocol version 4 may have stored rationales of the entry at index.
+func (r *Replica) MayHaveOldRationales(index uint64) bool {
+	return index < r.archiver.oldHistory.LogSize || !r.archiver.oldHistory.IsFinal
+}
