@@ -72,7 +72,7 @@ func (l *Log) FindJoinedValidators() (joined validatorset.Set) {
 	return joined
 }
 
-// GetSuccessorIndex returns the validator that takes over the rationales of the one that had previousIndex and has departed.
+// GetSuccessorIndex returns the validator that completes the handover of the one that had previousIndex and has departed.
 func (l *Log) GetSuccessorIndex(previousIndex int) int { return previousIndex % len(l.Validators) }
 
 // CheckJoinedValidators refuses the change to next while a validator that joined in l's epoch is incomplete, because the

@@ -3,7 +3,6 @@ package governcmd
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -121,38 +120,28 @@ func newHandoverCommand(app *console.Application) *cobra.Command {
 func waitForHandover(ctx context.Context, app *console.Application, cluster *client.Client, epoch uint64) error {
 	bar := app.NewProgressBar("shards")
 	var totalCount uint64
-	var latestSurvey client.Survey
 	err := cluster.WaitForHandover(ctx, epoch, func(survey client.Survey, incomplete validatorset.Set) {
 		var missingCount uint64
 		for index := range incomplete.All() {
 			missingCount += survey.Statuses[index].GetMissingShards()
 		}
-		latestSurvey, totalCount = survey, max(totalCount, missingCount)
+		totalCount = max(totalCount, missingCount)
 		bar.ShowCount(totalCount-missingCount, totalCount)
 	})
 	if bar.Clear(); err != nil {
 		return &console.ExitError{Code: console.ExitFailure, Err: fmt.Errorf("the handover is not complete: %w", err)}
 	}
 	latest := cluster.GetLatestEpoch()
-	departed, uncopied := []string{}, []string{}
+	departed := []string{}
 	for _, validator := range latest.ListPeers()[len(latest.Validators):] {
-		name := validator.GetName()
-		departed = append(departed, name)
-		if slices.ContainsFunc(latestSurvey.Statuses, func(status *pb.GetStatusResponse) bool {
-			return slices.Contains(status.GetArchive().GetUnfinishedHandovers(), name)
-		}) {
-			uncopied = append(uncopied, name)
-		}
+		departed = append(departed, validator.GetName())
 	}
 	if app.JSONOutput {
-		return app.PrintJSON(map[string]any{"epoch": latest.GetEpoch(), "validators": len(latest.Validators), "departed": departed, "unfinished_handovers": uncopied})
+		return app.PrintJSON(map[string]any{"epoch": latest.GetEpoch(), "validators": len(latest.Validators), "departed": departed})
 	}
 	app.PrintText("all %d validators of epoch %d report a complete history", len(latest.Validators), latest.GetEpoch())
 	for _, name := range departed {
 		app.PrintText("%s can be shut down", console.EscapeText(name))
-	}
-	for _, name := range uncopied {
-		app.PrintText("%s did not answer its successor; if its disk is intact, start it and repeat this command to keep its unsealed rationales", console.EscapeText(name))
 	}
 	return nil
 }

@@ -4,9 +4,6 @@ import (
 	"context"
 	"math"
 	"os"
-	"path/filepath"
-	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -19,16 +16,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/operator/audit"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
-	"github.com/pilgrim-cloud/declog/signing"
 )
-
-// holdsRationaleShard reports whether the first page of segment 0 in dataDirectory has a shard from custodian.
-func holdsRationaleShard(dataDirectory, custodian string) bool {
-	var page pb.RationalePage
-	paths := require.Value(filepath.Glob(filepath.Join(dataDirectory, "archive/*/*/000000000000-rationales-page-0-"+strings.Repeat("?", 16))))
-	return len(paths) > 0 && signing.Unmarshal(require.Value(os.ReadFile(paths[0])), &page) == nil &&
-		slices.ContainsFunc(page.GetShards(), func(shard *pb.RationaleShard) bool { return shard.GetCustodian() == custodian })
-}
 
 // TestHistorySurvivesTheLossOfDisksAndObjectStores destroys t validators and lets them rebuild. It then keeps only
 // those and one other, so that each bundle needs every rebuilt shard.
@@ -68,13 +56,6 @@ func TestHistorySurvivesTheLossOfDisksAndObjectStores(t *testing.T) {
 		_, err := cluster.Client.ListServices()[validator].GetRationale(ctx, &pb.GetRationaleRequest{Digest: reference.Digest[:], Index: &reference.Index})
 		return err
 	}
-	waitUntilHeld := func(holder, author int) {
-		for !holdsRationaleShard(cluster.GetDataDirectory(holder), cluster.nodes[author].Name) {
-			if !clock.Sleep(ctx, statusPollInterval) {
-				t.Fatalf("validator %d holds no shard of the rationales of validator %d", holder, author)
-			}
-		}
-	}
 	// The object store is in the data directory.
 	destroyValidator := func(validator int) {
 		require.NoError(t, cluster.Kill(validator))
@@ -86,8 +67,10 @@ func TestHistorySurvivesTheLossOfDisksAndObjectStores(t *testing.T) {
 	}
 	references := require.Value(cluster.Client.ListRationales(ctx, require.Value(cluster.Client.GetByIndex(ctx, 0))))
 	for _, reference := range references {
-		for offset := 1; offset < validatorCount; offset++ {
-			waitUntilHeld((reference.Validator+offset)%validatorCount, reference.Validator)
+		for readRationale((reference.Validator+1)%validatorCount, reference) != nil {
+			if !clock.Sleep(ctx, statusPollInterval) {
+				t.Fatalf("the rationale of validator %d is not durable", reference.Validator)
+			}
 		}
 	}
 	for validator := range lostCount {

@@ -12,7 +12,7 @@ import (
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
-// rationalesTimeout bounds the wait for a voter that is down, whose rationale no other validator stores.
+// rationalesTimeout bounds the wait for a voter that is down, whose rationale is not yet durable.
 const rationalesTimeout = 5 * time.Second
 
 // FetchExplanation is ExplainDecision with the evidence, unless that is omitted or redacted.
@@ -58,6 +58,8 @@ type Rationale struct {
 	Verdict   string `json:"verdict"`
 	Text      string `json:"text,omitempty"`
 	Error     string `json:"error,omitempty"`
+	// AwaitsDispersal means that Text is not yet durable.
+	AwaitsDispersal bool `json:"awaits_dispersal,omitempty"`
 }
 
 // FetchRationales returns the rationale of each vote that has one, verified against the signed ballots.
@@ -73,9 +75,10 @@ func FetchRationales(ctx context.Context, cluster *client.Client, decision *veri
 	for index, reference := range references {
 		group.Go(func() {
 			validator := decision.Configuration.Validators[reference.Validator]
-			text, err := cluster.GetRationale(ctx, reference)
+			rationale, err := cluster.ReadRationale(ctx, reference)
 			reports[index] = Rationale{
-				Validator: validator.GetName(), Lineage: validator.GetLineage(), Verdict: FormatEnum(reference.Verdict), Text: string(text),
+				Validator: validator.GetName(), Lineage: validator.GetLineage(), Verdict: FormatEnum(reference.Verdict),
+				Text: string(rationale.Text), AwaitsDispersal: rationale.AwaitsDispersal,
 			}
 			if err != nil {
 				reports[index].Error = err.Error()

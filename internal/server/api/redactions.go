@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -11,8 +10,6 @@ import (
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/server/ingress"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
-	"github.com/pilgrim-cloud/declog/signing"
-	"github.com/pilgrim-cloud/declog/verify"
 )
 
 // checkBundleNotRedacted refuses to read any part of a redacted bundle. It cites the redaction that lists the entry, if one does.
@@ -72,24 +69,4 @@ func (s *service) checkRedactedBundles(ctx context.Context, action *ingress.Acti
 		}
 	}
 	return nil
-}
-
-// checkRationaleNotRedacted requires, once anything is redacted, that the rationale belongs to an entry without
-// a redacted item. A rationale is stored by its digest alone, so the request's index is checked against the ballots.
-func (s *service) checkRationaleNotRedacted(ctx context.Context, backend *Backend, digest signing.Digest, index *uint64) error {
-	if len(backend.Replica.GetGovernance().RedactedItems)+len(backend.Store.GetRedactions().ListBundles()) == 0 {
-		return nil
-	}
-	if index == nil {
-		return newError(connect.CodeInvalidArgument, "request has no index, which is required because the log has a redaction")
-	}
-	response, err := s.findDecision(ctx, &pb.GetDecisionRequest{Selector: &pb.GetDecisionRequest_Index{Index: *index}, Full: true}, 0)
-	if err != nil {
-		return err
-	}
-	references, err := verify.ListRationales(response.GetCertificate())
-	if err == nil && !slices.ContainsFunc(references, func(reference verify.RationaleReference) bool { return reference.Digest == digest }) {
-		return newError(connect.CodeNotFound, "no vote on entry %d has the rationale with digest %s", *index, digest)
-	}
-	return err
 }

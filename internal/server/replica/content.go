@@ -4,6 +4,7 @@ import (
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	"github.com/pilgrim-cloud/declog/internal/server/ingress"
+	"github.com/pilgrim-cloud/declog/internal/server/rationale"
 	"github.com/pilgrim-cloud/declog/internal/server/voting"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -21,10 +22,11 @@ type ballotContent struct {
 	archive  *archive.Service
 	archiver *archiver
 	prober   *prober
+	holder   *rationale.Holder
 }
 
 func (c *ballotContent) HasUnsent(allowsAttempts bool) bool {
-	return c.voter.HasUnsent() || c.actions.HasUnsent() || c.claims.HasUnsent() || c.ingress.HasUnsent() && allowsAttempts
+	return c.voter.HasUnsent() || c.actions.HasUnsent() || c.claims.HasUnsent() || c.holder.HasUnsent() || c.ingress.HasUnsent() && allowsAttempts
 }
 
 func (c *ballotContent) TakeContent(sequence uint64, maxBytes int, allowsAttempts bool) (*pb.Ballot, []ballot.Statement) {
@@ -32,7 +34,9 @@ func (c *ballotContent) TakeContent(sequence uint64, maxBytes int, allowsAttempt
 	if len(body.SignedAction) > governance.MaxActionBytes { // Any other content could exceed ballot.MaxBytes.
 		return body, nil
 	}
-	body.Segment = c.archiver.takeUnsent(sequence)
+	if body.Segment = c.archiver.takeUnsent(sequence); body.Segment == nil {
+		body.Segment = c.holder.TakeUnsent(sequence)
+	}
 	claims, claimBytes := c.claims.TakeUnsent(sequence)
 	contentBytes := maxBytes - fixedFieldBytes - claimBytes - len(body.SignedAction) - len(body.Segment)
 	maxAttemptBytes := contentBytes / 2

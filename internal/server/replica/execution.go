@@ -37,7 +37,6 @@ func (r *Replica) finalizeBlock(id signing.Digest, block *pb.Block) {
 	result := executed.Result
 	r.archiver.publishCatalog()
 	r.archiver.settlePartitions()
-	r.archive.HandleExecuted(block.GetHeader().GetHeight(), executed.Batch)
 	r.mempool.HandleFinalized(block, executed)
 	r.ingress.ChargeBlockSpace(executed.Batch, result)
 	r.actions.HandleFinalized(result)

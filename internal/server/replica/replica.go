@@ -92,6 +92,8 @@ type Replica struct {
 	panels   *voting.PanelChooser
 	prober   *prober
 
+	rationales rationaleParts
+
 	ingress *ingress.Ingress
 	actions *ingress.ActionSubmitter
 	claims  *ingress.ClaimSubmitter
@@ -161,6 +163,8 @@ func (r *Replica) HandleMessage(peer int, message *pb.PeerMessage) {
 		r.evidence.HandleMessage(peer, body.Evidence)
 	case *pb.PeerMessage_Archive:
 		r.archive.HandleMessage(peer, body.Archive)
+	case *pb.PeerMessage_Rationale:
+		r.handleRationaleMessage(peer, body.Rationale)
 	case *pb.PeerMessage_Ballot:
 		r.mempool.HandleBallot(peer, body.Ballot)
 		r.Tick()
@@ -225,6 +229,7 @@ func (r *Replica) runMaintenance() {
 	r.history.RunMaintenance()
 	r.shardRepair.RunMaintenance(r.archiver.getSealedSize())
 	r.archiver.runMaintenance(r.getMissingEntries())
+	r.rationales.holder.RunMaintenance()
 	r.reportHandover()
 	r.stopIfWatermarkFails()
 	r.Tick()

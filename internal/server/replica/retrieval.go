@@ -16,7 +16,7 @@ import (
 // and take seconds to fail: the hot one after disks were replaced, and the cold one in an outage of the object stores.
 const tierHedgeDelay = 300 * time.Millisecond
 
-// retriever restores the bundles of decisions.
+// retriever restores the bundles of decisions and of rationales.
 type retriever struct {
 	environment   *environment.Environment
 	finalized     *execution.FinalizedLedger
@@ -28,11 +28,11 @@ type retriever struct {
 }
 
 // retrieval restores a sealed bundle from the tier that delivers first.
-type retrieval struct {
-	retriever *retriever
-	entry     *pb.Entry
+type retrieval[T any] struct {
+	retriever                 *retriever
+	retrieveHot, retrieveCold func(done func(T, error))
 	// done is nil once it has run.
-	done     func(*bundle.Bundle, error)
+	done     func(T, error)
 	isHedged bool
 	// firstErr is that of the tier that failed first.
 	firstErr error
@@ -42,7 +42,11 @@ func (r *retriever) retrieveBundle(entry *pb.Entry, done func(*bundle.Bundle, er
 	isSealed, mayBeEvicted := entry.GetIndex() < r.getSealedSize(), entry.GetIndex() < r.environment.Store.GetFirstRequiredIndex()
 	switch {
 	case isSealed:
-		started := &retrieval{retriever: r, entry: entry, done: done}
+		started := &retrieval[*bundle.Bundle]{
+			retriever: r, done: done,
+			retrieveHot:  func(done func(*bundle.Bundle, error)) { r.evidence.Retrieve(entry, done) },
+			retrieveCold: func(done func(*bundle.Bundle, error)) { r.retrieveCold(entry, done) },
+		}
 		started.askTier(mayBeEvicted || r.prefersColdTier)
 	case mayBeEvicted || r.finalized.GetView() == nil:
 		// A replica that lost its snapshots, with or without its low watermark, regains the catalog only as it catches up.
@@ -58,18 +62,30 @@ func (r *retriever) retrieveBundle(entry *pb.Entry, done func(*bundle.Bundle, er
 	}
 }
 
-func (r *retrieval) askTier(isCold bool) {
+// retrieveRationales restores the content of a durable bundle of rationales.
+func (r *retriever) retrieveRationales(durable *pb.RationaleBundle, done func([]byte, error)) {
+	started := &retrieval[[]byte]{
+		retriever: r, done: done,
+		retrieveHot: func(done func([]byte, error)) { r.evidence.RetrieveRationales(durable, done) },
+		retrieveCold: func(done func([]byte, error)) {
+			archive.Read(r.archive, func(reader *archive.Reader) ([]byte, error) { return reader.GetPackedRationales(durable) }, done)
+		},
+	}
+	started.askTier(durable.GetHeight() < r.environment.Store.GetLowWatermark().Height)
+}
+
+func (r *retrieval[T]) askTier(isCold bool) {
 	askOther := func() {
 		if r.done != nil && !r.isHedged {
 			r.isHedged = true
 			r.askTier(!isCold)
 		}
 	}
-	retrieve := r.retriever.evidence.Retrieve
+	retrieve := r.retrieveHot
 	if isCold {
-		retrieve = r.retriever.retrieveCold
+		retrieve = r.retrieveCold
 	}
-	retrieve(r.entry, func(restored *bundle.Bundle, err error) {
+	retrieve(func(restored T, err error) {
 		done := r.done
 		switch {
 		case done == nil:
@@ -83,7 +99,7 @@ func (r *retrieval) askTier(isCold bool) {
 			askOther()
 		default:
 			r.done = nil
-			done(nil, errors.Join(r.firstErr, err))
+			done(restored, errors.Join(r.firstErr, err))
 		}
 	})
 	r.retriever.environment.Scheduler.RunAfter(tierHedgeDelay, askOther)

@@ -56,7 +56,7 @@ func (s *settler) settlePartitions() {
 	if s.config.Finalized.GetHeight() < next.height {
 		return
 	}
-	var roots []signing.Digest
+	roots := s.config.Speculative.ListPendingRationaleRoots(s.config.Self)
 	for attempt := range s.config.Speculative.ListAttempts() {
 		if attempt.Position.Height > next.height {
 			break

@@ -18,7 +18,7 @@ func (r *Replica) GetStatus() *pb.GetStatusResponse {
 	status := &pb.GetStatusResponse{
 		Validator:        validators[r.config.Self].GetName(),
 		Ready:            readinessErr == nil,
-		HistoryComplete:  knowsHistory && pendingShardCount == 0 && r.history.IsComplete() && r.shardRepair.IsComplete() && hasArchive,
+		HistoryComplete:  knowsHistory && pendingShardCount == 0 && r.history.IsComplete() && r.shardRepair.IsComplete() && hasArchive && r.hasRationaleShards(),
 		MissingShards:    r.shardRepair.CountQueued() + pendingShardCount,
 		Outage:           r.speculative.GetOutageStatus(),
 		Drift:            r.speculative.ListDriftStatuses(),

@@ -70,10 +70,12 @@ func (r *Replica) connectParts(progress *pb.ArchiveProgress) {
 	r.panels = voting.NewPanelChooser(r.environment, r.speculative, r.evidence)
 
 	archiveConfig := newArchiveConfig(r.config)
-	archiveConfig.RepairShard = r.repairShard
+	archiveConfig.RepairShard, archiveConfig.RepairRationaleShard, archiveConfig.QueueOldRationales = r.repairShard, r.evidence.RepairRationaleShard, r.queueOldRationales
 	r.archive = archive.NewService(archiveConfig, progress)
+	r.connectRationales()
 	r.archiver = newArchiver(archiverConfig{
 		Environment: r.environment, Speculative: r.speculative, Finalized: r.finalized, Outbox: r.outbox, IsParticipating: r.IsParticipating,
+		RationaleHolder: r.rationales.holder,
 	}, r.archive)
 	r.retriever = &retriever{
 		environment: r.environment, finalized: r.finalized, evidence: r.evidence, archive: r.archive, getSealedSize: r.archiver.getSealedSize,
@@ -86,7 +88,7 @@ func (r *Replica) connectParts(progress *pb.ArchiveProgress) {
 	}
 	r.ingress, r.actions, r.claims = ingress.New(ingressConfig), ingress.NewActionSubmitter(ingressConfig), ingress.NewClaimSubmitter(ingressConfig)
 	*content = ballotContent{
-		actions: r.actions, claims: r.claims, ingress: r.ingress, voter: r.voter, archive: r.archive, archiver: r.archiver, prober: r.prober,
+		actions: r.actions, claims: r.claims, ingress: r.ingress, voter: r.voter, archive: r.archive, archiver: r.archiver, prober: r.prober, holder: r.rationales.holder,
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
+	"github.com/pilgrim-cloud/declog/internal/server/rationale"
 	"github.com/pilgrim-cloud/declog/judge"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -85,7 +86,7 @@ func (v *Voter) keepDetachedResult(t *task, result judge.Judgment, err error) {
 	if reason := result.Vote.GetAbstentionReason(); err != nil || judge.IsFailureReason(reason) {
 		t.isJudgeStarted, t.awaitsRecovery = false, v.isCaseError(t, reason, err)
 	} else {
-		t.isBundleRead, t.vote = true, v.storeRationale(result)
+		t.isBundleRead, t.vote = true, v.storeRationale(t, judge.Judgment{Vote: result.Vote}, rationale.Key{})
 	}
 	v.resumeSuccessor(t)
 }

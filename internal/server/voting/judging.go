@@ -1,20 +1,17 @@
 package voting
 
 import (
-	"crypto/sha256"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
 	"github.com/pilgrim-cloud/declog/internal/server/load"
+	"github.com/pilgrim-cloud/declog/internal/server/rationale"
 	"github.com/pilgrim-cloud/declog/judge"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
-
-// maxRationaleBytes is the length beyond which a judge's rationale is not stored.
-const maxRationaleBytes = 64 << 10
 
 // judgment is the part of a task that concerns verdicts.
 type judgment struct {
@@ -114,7 +111,12 @@ func (v *Voter) callJudge(t *task) {
 func (v *Voter) checkJudgment(t *task, result judge.Judgment, done func()) {
 	judged := t.judged
 	var err error
-	v.checks.RunJob(func() { err = justification.CheckVote(judged, result.Vote) }, func() {
+	var key rationale.Key
+	v.checks.RunJob(func() {
+		if err = justification.CheckVote(judged, result.Vote); result.Rationale != "" {
+			key = rationale.DeriveKey(judged.Bundle.Contents)
+		}
+	}, func() {
 		t.isBundleRead = true
 		v.recycleBundle(t)
 		switch {
@@ -123,7 +125,7 @@ func (v *Voter) checkJudgment(t *task, result judge.Judgment, done func()) {
 		case result.Vote == t.inheritedVote:
 			v.setVote(t, t.inheritedVote) // Its rationale is stored.
 		default:
-			v.setVote(t, v.storeRationale(result))
+			v.setVote(t, v.storeRationale(t, result, key))
 		}
 		v.resumeSuccessor(t)
 		done()
@@ -143,16 +145,16 @@ func (v *Voter) withdrawQueuedCall(t *task) {
 	}
 }
 
-// storeRationale returns the judgment's vote with the digest of its stored rationale. It omits the rationale while
-// the spool is full, because a signed one must never be deleted before its upload.
-func (v *Voter) storeRationale(result judge.Judgment) *pb.Vote {
+// storeRationale returns the judgment's vote with the digest of its rationale, which it queues for dispersal.
+// It omits the rationale while that queue is full, because a signed one must never be dropped.
+func (v *Voter) storeRationale(t *task, result judge.Judgment, key rationale.Key) *pb.Vote {
 	vote := &pb.Vote{
 		Verdict: result.Vote.GetVerdict(), Citations: result.Vote.GetCitations(),
 		AbstentionReason: result.Vote.GetAbstentionReason(), MissingObligation: result.Vote.GetMissingObligation(),
 	}
-	if result.Rationale != "" && len(result.Rationale) <= maxRationaleBytes && !v.config.Store.IsRationaleSpoolFull() {
-		digest := sha256.Sum256([]byte(result.Rationale))
-		v.config.Store.AppendRationale(digest, []byte(result.Rationale))
+	if result.Rationale != "" && len(result.Rationale) <= rationale.MaxTextBytes && v.config.Store.GetRationaleQueueUsage() < 1 {
+		position, _ := v.findPosition(t)
+		digest := rationale.StoreText(v.config.Store, key, []byte(result.Rationale), max(position.Height, v.config.Finalized.GetHeight()))
 		vote.RationaleDigest = digest[:]
 	}
 	return vote

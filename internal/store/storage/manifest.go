@@ -24,7 +24,7 @@ type manifest struct {
 	LogSize    uint64   `json:"log_size"`
 	Frontier   [][]byte `json:"frontier"`
 	PartNames  []string `json:"part_names"`
-	// ScanStart precedes every block above Height and every record that the index lacks.
+	// ScanStart precedes every block above Height, every queued rationale and every record that the index lacks.
 	ScanStart address `json:"scan_start"`
 	// StoredBytes and Safety account for the records before LogEnd.
 	LogEnd      address `json:"log_end"`

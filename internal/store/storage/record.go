@@ -26,12 +26,14 @@ const (
 type recordKind byte
 
 const (
-	kindStart     recordKind = iota + 1 // no payload; written by Open
-	kindBlock                           // block ID, pb.Block
-	kindSafety                          // pb.SafetyState
-	kindShard                           // shard root, pb.Shard
-	kindRationale                       // digest, text
-	kindEntry                           // entry index, pb.Entry
+	kindStart              recordKind = iota + 1 // no payload; written by Open
+	kindBlock                                    // block ID, pb.Block
+	kindSafety                                   // pb.SafetyState
+	kindShard                                    // shard root, pb.Shard
+	kindRationale                                // digest, text
+	kindEntry                                    // entry index, pb.Entry
+	kindQueuedRationale                          // see QueueRationale
+	kindDequeuedRationales                       // sequence of the last dequeued rationale
 )
 
 type recordMarker [checksumOffset]byte

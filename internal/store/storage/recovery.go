@@ -123,6 +123,8 @@ func (r *logRecovery) applyRecord(scanned record) {
 		}
 	case kindBlock:
 		r.applyBlock(scanned)
+	case kindQueuedRationale, kindDequeuedRationales:
+		r.store.rationaleQueue.applyRecord(scanned.kind, scanned.address, bytes.Clone(scanned.payload))
 	default:
 		r.store.indexRecord(scanned)
 	}

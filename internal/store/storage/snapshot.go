@@ -92,7 +92,7 @@ func (s *Store) captureManifest(height, logSize uint64) (*manifest, error) {
 		Height:            height,
 		LogSize:           logSize,
 		Frontier:          frontier,
-		ScanStart:         logEnd,
+		ScanStart:         s.rationaleQueue.findFirstAddress(logEnd),
 		LogEnd:            logEnd,
 		StoredBytes:       s.storedBytes,
 		Safety:            s.safety,

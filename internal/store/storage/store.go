@@ -82,8 +82,7 @@ type Store struct {
 	window              window
 	archived            Position
 	isEvictionSuspended bool
-
-	spoolBytes atomic.Uint64
+	rationaleQueue      rationaleQueue
 }
 
 // runRead runs a blocking operation unless the store is closed, and delays Close until it returns.

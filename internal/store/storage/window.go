@@ -141,10 +141,11 @@ func (s *Store) GetHighestBlockHeight() uint64 {
 	return height
 }
 
-// CopyShardsForward appends again each intact shard of roots that is in the closed partitions up to number.
+// CopyShardsForward appends again each intact shard of roots, and each queued rationale, that is in the closed partitions up to number.
 func (s *Store) CopyShardsForward(number uint32, roots []signing.Digest) error {
 	s.mutex.Lock()
 	endSegment := s.window.Partitions[number+1-s.window.Partitions[0].Number].FirstSegment
+	s.copyQueuedRationalesForward(endSegment)
 	s.mutex.Unlock()
 	for _, root := range roots {
 		s.mutex.Lock()

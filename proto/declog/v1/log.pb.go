@@ -211,7 +211,7 @@ type Ballot struct {
 	AttemptIdsDigest []byte `protobuf:"bytes,7,opt,name=attempt_ids_digest,json=attemptIdsDigest,proto3" json:"attempt_ids_digest,omitempty"`
 	// An encoded SignedAction or ActionPart, or empty.
 	SignedAction []byte `protobuf:"bytes,8,opt,name=signed_action,json=signedAction,proto3" json:"signed_action,omitempty"`
-	// An encoded Segment of which the validator has stored its shard, or empty.
+	// An encoded Segment of which the validator has stored its shard, an encoded RationaleAcknowledgements, or empty.
 	Segment []byte `protobuf:"bytes,9,opt,name=segment,proto3" json:"segment,omitempty"`
 	// Only in version 1: the awaited validators to which the author had lost its connection.
 	DisconnectedValidators []byte `protobuf:"bytes,10,opt,name=disconnected_validators,json=disconnectedValidators,proto3" json:"disconnected_validators,omitempty"`
