@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -111,9 +112,10 @@ func (r *redactCommand) findEntries(command *cobra.Command, cluster *client.Clie
 	})
 }
 
-// reportUnlistedEntries does nothing unless action is a redaction. It prints a note on the entries after the last listed one that have
-// its items, such as those that were decided while operators signed it. timeout applies to each entry.
-func reportUnlistedEntries(ctx context.Context, app *console.Application, cluster *client.Client, action *pb.Action, timeout time.Duration) error {
+// checkRedactionIsComplete returns nil unless action is a redaction. It returns an error if an entry after the last listed one has
+// its items, such as one that was decided while operators signed it. timeout applies to each entry.
+// It follows the submission: a refusal would leave the listed entries readable, and let further proposals with the items in.
+func checkRedactionIsComplete(ctx context.Context, app *console.Application, cluster *client.Client, action *pb.Action, timeout time.Duration) error {
 	bundles := action.GetRedaction().GetBundles()
 	if len(bundles) == 0 {
 		return nil
@@ -124,9 +126,14 @@ func reportUnlistedEntries(ctx context.Context, app *console.Application, cluste
 	bar.Clear()
 	remedy := fmt.Sprintf("extend the redaction with 'declog redact %s'", signing.HashAction(action))
 	if err != nil {
-		return app.PrintNote(fmt.Sprintf("the search for later entries with the redacted items failed (%v); %s", err, remedy))
-	} else if len(entries) > 0 {
-		return app.PrintNote(fmt.Sprintf("validators can still read the redacted items in %d later entries; %s", len(entries), remedy))
+		return fmt.Errorf("the redaction is in force, but the search for later entries with its items failed (%s); %s", err.Error(), remedy)
+	} else if len(entries) == 0 {
+		return nil
 	}
-	return nil
+	var indexes []uint64
+	for _, entry := range entries {
+		indexes = append(indexes, entry.GetIndex())
+	}
+	slices.Sort(indexes)
+	return fmt.Errorf("the redaction is in force but incomplete: validators can still read its items in the later entries %d; %s", indexes, remedy)
 }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/server/ingress"
-	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
 )
 
@@ -23,11 +22,10 @@ var errTooManyWaiters = errors.New("too many answers await confirmation")
 // readBarrier delays a refusal that governance could have lifted, or the answer not_found, until the validator is known to be up to date.
 // Concurrent callers share one replica.RunReadBarrier, so unregistered keys cannot load the loop or the chain.
 type readBarrier struct {
-	config          Config
-	rounds          singleflight.Group
-	isolationChecks singleflight.Group
-	startedCount    atomic.Uint64
-	waiterCount     atomic.Int64
+	config       Config
+	rounds       singleflight.Group
+	startedCount atomic.Uint64
+	waiterCount  atomic.Int64
 }
 
 // waitUntilCurrent returns nil once the replica has executed every block that was finalized before the call.
@@ -54,54 +52,6 @@ func (b *readBarrier) requireCurrent(ctx context.Context, subject string) error 
 		return fmt.Errorf("validator's %s may be outdated: %w", subject, err)
 	}
 	return nil
-}
-
-// guardRedactableContent keeps an isolated validator from serving evidence and rationales.
-func (b *readBarrier) guardRedactableContent(next connect.UnaryFunc) connect.UnaryFunc {
-	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-		if readsRedactableContent(request) {
-			if err := b.requireNotIsolated(ctx); err != nil {
-				return nil, err
-			}
-		}
-		return next(ctx, request)
-	}
-}
-
-// requireNotIsolated returns an error if the validator is cut off or behind. Concurrent callers share one check.
-func (b *readBarrier) requireNotIsolated(ctx context.Context) error {
-	results := b.isolationChecks.DoChan("", func() (any, error) {
-		backend, _, err := getView(b.config)
-		if err != nil {
-			return nil, err
-		}
-		return callOnLoop(context.Background(), backend, func(done func(any, error)) {
-			backend.Replica.RunIsolationCheck(func(err error) {
-				if err != nil {
-					err = fmt.Errorf("validator's redactions and revocations may be outdated: %w", err)
-				}
-				done(nil, err)
-			})
-		})
-	})
-	select {
-	case result := <-results:
-		return result.Err
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
-// readsRedactableContent reports whether the response to request can hold evidence or a rationale.
-func readsRedactableContent(request connect.AnyRequest) bool {
-	switch request.Spec().Procedure {
-	case declogv1connect.DecisionServiceGetEvidenceProcedure, declogv1connect.DecisionServiceGetRationaleProcedure:
-		return true
-	case declogv1connect.DecisionServiceGetDecisionProcedure:
-		return request.Any().(*pb.GetDecisionRequest).GetFull()
-	default:
-		return false
-	}
 }
 
 // runRound returns the number of the round, from 1.

@@ -77,7 +77,7 @@ func startCluster(t *testing.T, runningCount int) *testCluster {
 	return startClusterWith(t, newFixture(true), runningCount, 0)
 }
 
-func startClusterWith(t *testing.T, fixture *genesistest.Fixture, runningCount int, hotBytes uint64) *testCluster {
+func startClusterWith(t *testing.T, fixture *genesistest.Fixture, runningCount int, hotBytes uint64, edits ...func(*node.Config)) *testCluster {
 	directory, addresses := t.TempDir(), reserveAddresses(8)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	var nodes sync.WaitGroup
@@ -93,6 +93,9 @@ func startClusterWith(t *testing.T, fixture *genesistest.Fixture, runningCount i
 			Genesis: genesisPath, KeyFile: filepath.Join(directory, validator.GetName(), "validator.key"), DataDirectory: "data",
 			Archive:   node.ArchiveConfig{HotWindowBytes: hotBytes},
 			APIListen: addresses[index], PeerListen: addresses[4+index], Peers: peers,
+		}
+		for _, edit := range edits {
+			edit(&config)
 		}
 		require.NoError(t, os.MkdirAll(filepath.Dir(config.KeyFile), 0o700))
 		require.NoError(t, signing.WriteKeyFile(config.KeyFile, fixture.ValidatorKeys[index]))

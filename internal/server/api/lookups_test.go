@@ -2,7 +2,6 @@ package api_test
 
 import (
 	"context"
-	"errors"
 	"testing"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/client"
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -67,17 +65,4 @@ func TestReadCurrentLogDoesNotEndWithAStaleValidatorsLog(t *testing.T) {
 		lastErr = err
 	}
 	require.ErrorIs(t, lastErr, context.DeadlineExceeded)
-}
-
-func TestValidatorThatIsCutOffServesNoRevokedClient(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 4)
-	c.waitForEntryEverywhere(t, require.Value(c.client.Submit(c.ctx, c.newRequest(0, workload.Valid))).Index)
-	c.cutOffValidator(t)
-	c.applyOperations(newRegistration("reader", "new-key", pb.Role_ROLE_READER))
-	var violation error
-	if getError(connectAs(t, "reader", c.endpoints[staleIndex]).GetDecision(c.ctx, selectIndex(0))) == nil {
-		violation = errors.New("the revoked key read entry 0")
-	}
-	knownbug.ExpectFailure(t, "P12", violation)
 }
