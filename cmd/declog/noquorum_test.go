@@ -5,7 +5,9 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/lab/devnet"
 	"github.com/pilgrim-cloud/declog/internal/lab/scenario"
 	"github.com/pilgrim-cloud/declog/internal/operator/audit"
@@ -13,7 +15,7 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-func TestReadingCommandsNeedNoQuorum(t *testing.T) {
+func TestReadsOfEntriesNeedNoQuorum(t *testing.T) {
 	judges, executable := require.Value(scenario.Load("testdata/error-free-judges.toml")), require.Value(exec.LookPath("declog"))
 	deployment := require.Value(devnet.Create(t.Context(), devnet.Options{Directory: t.TempDir(), ValidatorCount: 4, LoadClientCount: 1, Scenario: judges}))
 	cluster := require.Value(devnet.Start(t.Context(), deployment, executable))
@@ -27,11 +29,15 @@ func TestReadingCommandsNeedNoQuorum(t *testing.T) {
 	}
 	require.NoError(t, cluster.Kill(2))
 	require.NoError(t, cluster.Kill(3))
+	time.Sleep(governance.EvidenceLease)
+	output, err := runCommand("audit", "--timeout", "10s")
+	if err == nil || !strings.Contains(string(output), audit.StaleEndNotice) || !strings.Contains(string(output), "restart the validator with --read-only") {
+		t.Errorf("audit has the error %v and the output %q, expected a refusal of the evidence that names --read-only", err, output)
+	}
 	for command, expected := range map[string]string{
-		"explain 0 --no-evidence --timeout 10s": "execution: unknown",
-		"escalations list --from 0":             audit.StaleEndNotice,
-		"log":                                   audit.StaleEndNotice,
-		"audit":                                 audit.StaleEndNotice,
+		"explain 0 --no-evidence --timeout 10s":     "execution: unknown",
+		"escalations list --from 0":                 audit.StaleEndNotice,
+		"log":                                       audit.StaleEndNotice,
 		"recount --count 1 --without attestor:none": "1 committed entries",
 	} {
 		t.Run(command, func(t *testing.T) {

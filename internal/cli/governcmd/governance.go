@@ -11,7 +11,6 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
-	"github.com/pilgrim-cloud/declog/internal/operator/audit"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -145,10 +144,8 @@ func submitDraft(ctx context.Context, app *console.Application, cluster *client.
 	if err := cluster.WaitForEpoch(ctx, draft.After.Log.GetEpoch()); err != nil {
 		fmt.Fprintf(app.Stderr, "The change is in the log, but %v\n", err)
 	}
-	if decision.GetAction().GetRedaction() != nil {
-		for _, endpoint := range audit.WaitForExecution(ctx, cluster, decision.Index) {
-			fmt.Fprintf(app.Stderr, "%s has not confirmed the redaction, and can serve the evidence until it has caught up.\n", console.EscapeText(endpoint))
-		}
+	if err := reportPropagation(ctx, app, cluster, draft, decision.Index); err != nil {
+		return err
 	}
 	return certificate.DeliverDecision(ctx, app, cluster, decision)
 }
@@ -241,7 +238,7 @@ func newSubmitDraftCommand(app *console.Application) *cobra.Command {
 				if err := submitDraft(ctx, app, cluster, merged, &certificate, isForced); err != nil {
 					return err
 				}
-				return reportUnlistedEntries(command.Context(), app, cluster, merged.Signed.GetAction(), flags.Timeout)
+				return checkRedactionIsComplete(command.Context(), app, cluster, merged.Signed.GetAction(), flags.Timeout)
 			})
 		},
 	}

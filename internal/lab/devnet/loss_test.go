@@ -107,6 +107,12 @@ func TestHistorySurvivesTheLossOfDisksAndObjectStores(t *testing.T) {
 	for validator := lostCount + 1; validator < validatorCount; validator++ {
 		destroyValidator(validator)
 	}
+	// The last t+1 validators cannot renew their read leases.
+	for validator := range lostCount + 1 {
+		require.NoError(t, cluster.Kill(validator))
+		cluster.nodes[validator].Argv = append(cluster.nodes[validator].Argv, "--read-only")
+		require.NoError(t, cluster.Restart(validator))
+	}
 
 	progress := &audit.Progress{}
 	sweep := audit.Sweep{Source: cluster.Client, EndIndex: math.MaxUint64, Parallelism: 8, Timeout: time.Minute, Observe: func(*audit.Progress) error { return nil }}

@@ -82,6 +82,21 @@ var mutants = []mutant{
 		simPackage, "TestRestoredLeaderDoesNotProposeTwice", "signed two blocks",
 	},
 	{
+		"a read lease starts when its ballot is signed",
+		[]patch{{"internal/server/replica/readlease.go", "r.outbox.GetExecutedSequence() > pending.sequence", "true"}},
+		simPackage, "TestDelayedBlocksRenewNoReadLease", "has a read lease at height",
+	},
+	{
+		"the monotonic clock ends a read lease",
+		[]patch{{"internal/server/replica/readlease.go", "r.environment.GetElapsed()-start.elapsed < duration", "true"}},
+		simPackage, "TestWallClockThatIsSetBackExtendsNoReadLease", "has a read lease at height",
+	},
+	{
+		"the wall clock ends a read lease",
+		[]patch{{"internal/server/replica/readlease.go", "r.config.Scheduler.GetWallClockMs()-start.wallClockMs < duration.Milliseconds()", "true"}},
+		simPackage, "TestSuspensionEndsTheReadLease", "has a read lease after a suspension",
+	},
+	{
 		"share budget",
 		[]patch{{"policy/weights.go", "w.scaleLineages(maxSharePPB)", ""}},
 		simPackage, "TestHeavyLineageCannotCarryAHarmfulChange", "a harmful or uncalibrated change committed",

@@ -34,8 +34,6 @@ type peerState struct {
 	nextResponseAt time.Duration
 	// readOnlyUntil is the expiry of the peer's last report that it is read-only.
 	readOnlyUntil time.Duration
-	// contactUntil is the expiry of the peer's last answer to a request for its certificates.
-	contactUntil time.Duration
 }
 
 type peerTable struct {
@@ -44,8 +42,6 @@ type peerTable struct {
 	order        []int
 	gossipCursor int
 	reportedAt   time.Duration
-	// nextContactAt limits the rate of the requests of ConfirmPeerContact.
-	nextContactAt time.Duration
 }
 
 func newPeerTable(config Config) peerTable {

@@ -155,7 +155,6 @@ func (c *Core) handleCertificateUpdate(peer int, update *pb.CertificateUpdate) e
 		if c.peers.states[peer].readOnlyUntil = 0; update.GetIsReadOnly() {
 			c.peers.states[peer].readOnlyUntil = c.now + c.timers.getProgressTimeout()
 		}
-		c.peers.states[peer].contactUntil = c.now + c.timers.leader
 		if update.GetIsWitness() {
 			c.recovery.witnesses.Add(peer)
 		}

@@ -27,6 +27,7 @@ func (r *Replica) executeBlock(id signing.Digest, block *pb.Block) *pb.Checkpoin
 	r.mempool.PrepareBlock(block.GetHeader())
 	executed := r.executor.Speculate(id, block)
 	r.mempool.HandleExecuted(block.GetHeader(), executed.Batch)
+	r.renewReadLease()
 	r.voter.AnswerRequests(executed.Result)
 	return executed.Result.Checkpoint
 }

@@ -106,7 +106,7 @@ type Replica struct {
 	retriever *retriever
 	watermark *archive.Watermark
 	handovers handoverRecord
-	pings     pingRecord
+	readLease readLease
 
 	// votedCheckpoint is the first checkpoint of this run with all that the replica has voted for, or nil before its first vote.
 	votedCheckpoint *pb.Checkpoint
@@ -173,9 +173,9 @@ func (r *Replica) HandleMessage(peer int, message *pb.PeerMessage) {
 	case *pb.PeerMessage_BallotRequest:
 		r.mempool.HandleBallotRequest(peer, body.BallotRequest)
 	case *pb.PeerMessage_Ping:
-		r.answerPing(peer, body.Ping)
+		r.config.Network.Send(peer, runloop.LaneOrdering, &pb.PeerMessage{Body: &pb.PeerMessage_PingAnswer{PingAnswer: &pb.Ping{SentAtNs: body.Ping.GetSentAtNs()}}})
 	case *pb.PeerMessage_PingAnswer:
-		r.handlePingAnswer(peer, body.PingAnswer)
+		r.mempool.HandlePingAnswer(peer, body.PingAnswer)
 	case *pb.PeerMessage_LoadReport:
 		r.ingress.HandleLoadReport(peer, body.LoadReport)
 	case *pb.PeerMessage_Probe:

@@ -132,11 +132,9 @@ func (x *BallotOffer) GetBallots() []*BallotReference {
 type Ping struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// On the sender's monotonic clock.
-	SentAtNs int64 `protobuf:"varint,1,opt,name=sent_at_ns,json=sentAtNs,proto3" json:"sent_at_ns,omitempty"`
-	// If a ping has this field, its answer has the height that the receiver has finalized.
-	FinalizedHeight *uint64 `protobuf:"varint,2,opt,name=finalized_height,json=finalizedHeight,proto3,oneof" json:"finalized_height,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	SentAtNs      int64 `protobuf:"varint,1,opt,name=sent_at_ns,json=sentAtNs,proto3" json:"sent_at_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Ping) Reset() {
@@ -172,13 +170,6 @@ func (*Ping) Descriptor() ([]byte, []int) {
 func (x *Ping) GetSentAtNs() int64 {
 	if x != nil {
 		return x.SentAtNs
-	}
-	return 0
-}
-
-func (x *Ping) GetFinalizedHeight() uint64 {
-	if x != nil && x.FinalizedHeight != nil {
-		return *x.FinalizedHeight
 	}
 	return 0
 }
@@ -309,12 +300,10 @@ const file_declog_v1_mempool_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12!\n" +
 	"\fhas_priority\x18\x03 \x01(\bR\vhasPriority\"C\n" +
 	"\vBallotOffer\x124\n" +
-	"\aballots\x18\x01 \x03(\v2\x1a.declog.v1.BallotReferenceR\aballots\"i\n" +
+	"\aballots\x18\x01 \x03(\v2\x1a.declog.v1.BallotReferenceR\aballots\"*\n" +
 	"\x04Ping\x12\x1c\n" +
 	"\n" +
-	"sent_at_ns\x18\x01 \x01(\x03R\bsentAtNs\x12.\n" +
-	"\x10finalized_height\x18\x02 \x01(\x04H\x00R\x0ffinalizedHeight\x88\x01\x01B\x13\n" +
-	"\x11_finalized_height\"9\n" +
+	"sent_at_ns\x18\x01 \x01(\x03R\bsentAtNsJ\x04\b\x02\x10\x03\"9\n" +
 	"\vPayloadPart\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\rR\x06offset\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"\xa8\x01\n" +
@@ -362,7 +351,6 @@ func file_declog_v1_mempool_proto_init() {
 		return
 	}
 	file_declog_v1_consensus_proto_init()
-	file_declog_v1_mempool_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
