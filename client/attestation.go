@@ -26,6 +26,9 @@ type AttestationFile struct {
 	Resource   string `json:"resource"`
 	Digest     string `json:"digest"`
 	IssuedAtMs int64  `json:"issued_at_ms"`
+	// DependsOn and DescribesResult are the fields of pb.Attestation.
+	DependsOn       []string `json:"depends_on,omitempty"`
+	DescribesResult bool     `json:"describes_result,omitzero"`
 	// Signature is in base64.
 	Signature string `json:"signature"`
 }
@@ -33,12 +36,14 @@ type AttestationFile struct {
 // NewAttestationFile describes the attestation of item.
 func NewAttestationFile(item bundle.Item) *AttestationFile {
 	return &AttestationFile{
-		Attestor:   item.Attestation.GetAttestor(),
-		Kind:       item.Kind,
-		Resource:   item.Attestation.GetResource(),
-		Digest:     "sha256:" + signing.Digest(sha256.Sum256(item.Content)).String(),
-		IssuedAtMs: item.Attestation.GetIssuedAtMs(),
-		Signature:  base64.StdEncoding.EncodeToString(item.Attestation.GetSignature()),
+		Attestor:        item.Attestation.GetAttestor(),
+		Kind:            item.Kind,
+		Resource:        item.Attestation.GetResource(),
+		Digest:          "sha256:" + signing.Digest(sha256.Sum256(item.Content)).String(),
+		IssuedAtMs:      item.Attestation.GetIssuedAtMs(),
+		DependsOn:       item.Attestation.GetDependsOn(),
+		DescribesResult: item.Attestation.GetDescribesResult(),
+		Signature:       base64.StdEncoding.EncodeToString(item.Attestation.GetSignature()),
 	}
 }
 
@@ -93,5 +98,7 @@ func (a *AttestationFile) bindToItem(kind string, digest signing.Digest) (*pb.At
 	if err != nil {
 		return nil, fmt.Errorf("attestation signature: %w", err)
 	}
-	return &pb.Attestation{Attestor: a.Attestor, Resource: a.Resource, IssuedAtMs: a.IssuedAtMs, Signature: signature}, nil
+	return &pb.Attestation{
+		Attestor: a.Attestor, Resource: a.Resource, IssuedAtMs: a.IssuedAtMs, Signature: signature, DependsOn: a.DependsOn, DescribesResult: a.DescribesResult,
+	}, nil
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -28,9 +29,11 @@ func NewAttestCommand(app *console.Application) *cobra.Command {
 		Use:   "attest FILE (--config C | --genesis G)",
 		Short: "Sign an evidence file as an attestor",
 		Long: `Sign an evidence file's digest, kind and resource, and write FILE` + client.AttestationSuffix + `, which submit picks up.
-Kind and resource default to those of the file's previous attestation. The attestor defaults to the owner of --key,
-or to the one that the policies accept for the kind.`,
-		Example: "  declog attest backup.json --config D/client.toml --kind backup --resource db/orders",
+Kind, resource and dependencies default to those of the file's previous attestation. The attestor defaults to the owner of --key,
+or to the one that the policies accept for the kind.
+
+With --depends-on, the gate denies a change that has this evidence once another change to the dependency has been claimed.`,
+		Example: "  declog attest backup.json --config D/client.toml --kind backup --resource db/orders --depends-on bucket/backups",
 		Args:    cobra.ExactArgs(1),
 		RunE:    func(command *cobra.Command, arguments []string) error { return attest.run(command, app, arguments[0]) },
 	}
@@ -42,6 +45,8 @@ or to the one that the policies accept for the kind.`,
 	flags.BoolVar(&attest.usesCurrent, "current", false, "take attestors and policies from the cluster of --config instead of genesis, after governance changed them")
 	flags.StringVar(&attest.Kind, "kind", "", "`KIND` of the evidence item, such as backup or approval")
 	flags.StringVar(&attest.Resource, "resource", "", "`RESOURCE` that the evidence concerns")
+	flags.StringArrayVar(&attest.DependsOn, "depends-on", nil, "`RESOURCE` or RESOURCE#PART whose change outdates the evidence; repeatable, and \"\" for none")
+	flags.BoolVar(&attest.DescribesResult, "describes-result", false, "the file describes the state after all changes that have it as evidence, so one claim may hold them all")
 	flags.TimeVar(&attest.IssuedAt, "issued-at", time.Time{}, []string{time.RFC3339}, "`TIME` of the attestation in RFC 3339 (default now)")
 	command.MarkFlagsOneRequired("config", "genesis")
 	command.MarkFlagsMutuallyExclusive("config", "genesis")
@@ -73,6 +78,7 @@ func (a *attestCommand) loadConfiguration(command *cobra.Command) (*genesis.Log,
 
 func (a *attestCommand) run(command *cobra.Command, app *console.Application, path string) error {
 	a.KeyDirectory = filepath.Join(filepath.Dir(cmp.Or(a.configPath, a.genesisPath)), "attestors")
+	a.DependsOn = slices.DeleteFunc(a.DependsOn, func(name string) bool { return name == "" })
 	log, err := a.loadConfiguration(command)
 	if err != nil {
 		return err
@@ -86,6 +92,10 @@ func (a *attestCommand) run(command *cobra.Command, app *console.Application, pa
 	if app.JSONOutput {
 		return app.PrintJSON(file)
 	}
-	_, err = fmt.Fprintf(app.Stdout, "Wrote %s: attestor %q, kind %q, resource %q\n", console.EscapeText(path+client.AttestationSuffix), a.Attestor, a.Kind, a.Resource)
+	var dependencies string
+	if len(a.DependsOn) > 0 {
+		dependencies = fmt.Sprintf(", depends on %q", a.DependsOn)
+	}
+	_, err = fmt.Fprintf(app.Stdout, "Wrote %s: attestor %q, kind %q, resource %q%s\n", console.EscapeText(path+client.AttestationSuffix), a.Attestor, a.Kind, a.Resource, dependencies)
 	return err
 }

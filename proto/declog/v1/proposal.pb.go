@@ -468,15 +468,19 @@ func (x *Item) GetAttestation() *Attestation {
 	return nil
 }
 
-// Attestation is an attestor's signature over an item's kind and digest, a resource and a time.
+// Attestation is an attestor's signature over an item's kind and digest, and over the other fields of this message.
 type Attestation struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Attestor      string                 `protobuf:"bytes,1,opt,name=attestor,proto3" json:"attestor,omitempty"`
-	Resource      string                 `protobuf:"bytes,2,opt,name=resource,proto3" json:"resource,omitempty"`
-	IssuedAtMs    int64                  `protobuf:"varint,3,opt,name=issued_at_ms,json=issuedAtMs,proto3" json:"issued_at_ms,omitempty"`
-	Signature     []byte                 `protobuf:"bytes,4,opt,name=signature,proto3" json:"signature,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Attestor   string                 `protobuf:"bytes,1,opt,name=attestor,proto3" json:"attestor,omitempty"`
+	Resource   string                 `protobuf:"bytes,2,opt,name=resource,proto3" json:"resource,omitempty"`
+	IssuedAtMs int64                  `protobuf:"varint,3,opt,name=issued_at_ms,json=issuedAtMs,proto3" json:"issued_at_ms,omitempty"`
+	Signature  []byte                 `protobuf:"bytes,4,opt,name=signature,proto3" json:"signature,omitempty"`
+	// The resources, or parts of resources named RESOURCE#PART, whose change after issued_at_ms outdates the item.
+	DependsOn []string `protobuf:"bytes,5,rep,name=depends_on,json=dependsOn,proto3" json:"depends_on,omitempty"`
+	// The item describes the state after all changes whose evidence includes it, so those do not outdate it within one claim.
+	DescribesResult bool `protobuf:"varint,6,opt,name=describes_result,json=describesResult,proto3" json:"describes_result,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Attestation) Reset() {
@@ -535,6 +539,20 @@ func (x *Attestation) GetSignature() []byte {
 		return x.Signature
 	}
 	return nil
+}
+
+func (x *Attestation) GetDependsOn() []string {
+	if x != nil {
+		return x.DependsOn
+	}
+	return nil
+}
+
+func (x *Attestation) GetDescribesResult() bool {
+	if x != nil {
+		return x.DescribesResult
+	}
+	return false
 }
 
 // Evidence is a manifest with the content of each item, in manifest order.
@@ -919,13 +937,16 @@ const file_declog_v1_proposal_proto_rawDesc = "" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x12\n" +
 	"\x04size\x18\x04 \x01(\x04R\x04size\x128\n" +
-	"\vattestation\x18\x05 \x01(\v2\x16.declog.v1.AttestationR\vattestation\"\x85\x01\n" +
+	"\vattestation\x18\x05 \x01(\v2\x16.declog.v1.AttestationR\vattestation\"\xcf\x01\n" +
 	"\vAttestation\x12\x1a\n" +
 	"\battestor\x18\x01 \x01(\tR\battestor\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12 \n" +
 	"\fissued_at_ms\x18\x03 \x01(\x03R\n" +
 	"issuedAtMs\x12\x1c\n" +
-	"\tsignature\x18\x04 \x01(\fR\tsignature\"W\n" +
+	"\tsignature\x18\x04 \x01(\fR\tsignature\x12\x1d\n" +
+	"\n" +
+	"depends_on\x18\x05 \x03(\tR\tdependsOn\x12)\n" +
+	"\x10describes_result\x18\x06 \x01(\bR\x0fdescribesResult\"W\n" +
 	"\bEvidence\x12/\n" +
 	"\bmanifest\x18\x01 \x01(\v2\x13.declog.v1.ManifestR\bmanifest\x12\x1a\n" +
 	"\bcontents\x18\x02 \x03(\fR\bcontents\"J\n" +
