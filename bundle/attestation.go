@@ -5,14 +5,20 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
 // Attest signs an item's kind and content for a resource. The resource is empty if the item concerns none.
 func Attest(logID signing.Digest, signer signing.Signer, attestor, kind, resource string, content []byte, issuedAtMs int64) *pb.Attestation {
+	return SignAttestation(logID, signer, kind, content, &pb.Attestation{Attestor: attestor, Resource: resource, IssuedAtMs: issuedAtMs})
+}
+
+// SignAttestation is Attest for an attestation that may have dependencies. It sets the signature of attestation and returns it.
+func SignAttestation(logID signing.Digest, signer signing.Signer, kind string, content []byte, attestation *pb.Attestation) *pb.Attestation {
 	digest := sha256.Sum256(content)
-	attestation := &pb.Attestation{Attestor: attestor, Resource: resource, IssuedAtMs: issuedAtMs}
 	attestation.Signature = signer.Sign(buildAttestationMessage(logID, kind, digest[:], attestation))
 	return attestation
 }
@@ -61,7 +67,15 @@ func CheckAttestationResults(manifest *pb.Manifest, results []bool) error {
 }
 
 func buildAttestationMessage(logID signing.Digest, kind string, contentDigest []byte, attestation *pb.Attestation) signing.Digest {
-	return signing.Scope{LogID: logID}.BuildMessage("attestation",
+	parts := [][]byte{
 		[]byte(attestation.GetAttestor()), []byte(kind), contentDigest, []byte(attestation.GetResource()),
-		binary.BigEndian.AppendUint64(nil, uint64(attestation.GetIssuedAtMs())))
+		binary.BigEndian.AppendUint64(nil, uint64(attestation.GetIssuedAtMs())),
+	}
+	if attestation.GetDescribesResult() || len(attestation.GetDependsOn()) > 0 {
+		parts = append(parts, binary.BigEndian.AppendUint64(nil, protowire.EncodeBool(attestation.GetDescribesResult())))
+		for _, name := range attestation.GetDependsOn() {
+			parts = append(parts, []byte(name))
+		}
+	}
+	return signing.Scope{LogID: logID}.BuildMessage("attestation", parts...)
 }

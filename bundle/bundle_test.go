@@ -93,6 +93,9 @@ func TestLargestManifestFitsMaxManifestBytes(t *testing.T) {
 			},
 		})
 	}
+	for _, item := range manifest.GetItems()[:bundle.MaxDependencies] {
+		item.Attestation.DependsOn, item.Attestation.DescribesResult = []string{item.GetAttestation().GetResource()}, true
+	}
 	if err := bundle.ValidateManifest(manifest, math.MaxUint64); err != nil || proto.Size(manifest) > bundle.MaxManifestBytes {
 		t.Fatalf("manifest has %d bytes and error %v, expected at most %d", proto.Size(manifest), err, bundle.MaxManifestBytes)
 	}

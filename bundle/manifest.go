@@ -19,8 +19,10 @@ const (
 	MaxKindLength     = 64
 	MaxAttestorLength = 128
 	MaxResourceLength = 1024
+	// MaxDependencies limits the elements of depends_on in all attestations together.
+	MaxDependencies = 64
 	// MaxManifestBytes is an upper bound of the encoded size of a valid manifest.
-	MaxManifestBytes = MaxItems * (MaxNameLength + MaxKindLength + MaxAttestorLength + MaxResourceLength + 192)
+	MaxManifestBytes = MaxItems*(MaxNameLength+MaxKindLength+MaxAttestorLength+MaxResourceLength+192) + MaxDependencies*(MaxResourceLength+8)
 )
 
 // ValidateManifest checks the manifest's form and that its items total at most maxBytes.
@@ -37,7 +39,11 @@ func ValidateManifest(manifest *pb.Manifest, maxBytes uint64) error {
 	}
 	names := make([]string, 0, 64) // The capacity keeps the usual case on the stack.
 	var totalSize uint64
+	var dependencyCount int
 	for index, item := range items {
+		if dependencyCount += len(item.GetAttestation().GetDependsOn()); dependencyCount > MaxDependencies {
+			return fmt.Errorf("%w: the attestations up to item %d have %d dependencies, the limit is %d in total", ErrTooLarge, index+1, dependencyCount, MaxDependencies)
+		}
 		if err := validateItem(item); err != nil {
 			return fmt.Errorf("evidence item %d: %w", index+1, err)
 		}
@@ -76,6 +82,14 @@ func validateItem(item *pb.Item) error {
 	}
 	if len(attestation.GetSignature()) != signing.SignatureSize {
 		return fmt.Errorf("attestation signature has %d bytes, expected %d", len(attestation.GetSignature()), signing.SignatureSize)
+	}
+	if attestation.GetDescribesResult() && len(attestation.GetDependsOn()) == 0 {
+		return errors.New("attestation has describes_result, which needs a dependency in depends_on")
+	}
+	for _, name := range attestation.GetDependsOn() {
+		if err := validateText("dependency", name, MaxResourceLength); err != nil {
+			return err
+		}
 	}
 	if attestation.GetResource() == "" {
 		return nil

@@ -37,7 +37,10 @@ export function buildProposal(client, request) {
   const contents = request.evidence.map(({content}) => Buffer.from(content));
   const items = request.evidence.map(({name, kind, attestation}, index) => decodeMessage('Item', {
     name, kind, digest: createHash('sha256').update(contents[index]).digest('base64'), size: contents[index].length,
-    attestation: attestation && {attestor: attestation.attestor, resource: attestation.resource, issued_at_ms: attestation.issued_at_ms, signature: attestation.signature},
+    attestation: attestation && {
+      attestor: attestation.attestor, resource: attestation.resource, issued_at_ms: attestation.issued_at_ms, signature: attestation.signature,
+      depends_on: attestation.depends_on ?? [], describes_result: attestation.describes_result ?? false,
+    },
   }));
   const manifest = {version: 1n, items};
   const manifestDigest = hashMessage('manifest', 'Manifest', manifest);

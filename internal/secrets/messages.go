@@ -30,6 +30,9 @@ func (s *Scanner) ScanProposal(proposal *pb.Proposal, evidence *pb.Evidence) err
 		parts = append(parts,
 			part{fmt.Sprintf("the name of evidence item %d", index+1), []byte(item.GetName())},
 			part{fmt.Sprintf("the kind or attested resource of evidence item %d", index+1), []byte(item.GetKind() + " " + item.GetAttestation().GetResource())})
+		for _, dependency := range item.GetAttestation().GetDependsOn() {
+			parts = append(parts, part{fmt.Sprintf("a dependency of evidence item %d", index+1), []byte(dependency)})
+		}
 		if index < len(evidence.GetContents()) {
 			parts = append(parts, part{fmt.Sprintf("evidence item %q", item.GetName()), evidence.GetContents()[index]})
 		}

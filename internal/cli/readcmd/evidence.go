@@ -21,14 +21,15 @@ import (
 )
 
 type evidenceItemReport struct {
-	Name       string `json:"name"`
-	Kind       string `json:"kind"`
-	Size       uint64 `json:"size"`
-	Digest     string `json:"digest"`
-	Attestor   string `json:"attestor,omitempty"`
-	Resource   string `json:"resource,omitempty"`
-	IssuedAtMs int64  `json:"issued_at_ms,omitempty"`
-	File       string `json:"file,omitempty"`
+	Name       string   `json:"name"`
+	Kind       string   `json:"kind"`
+	Size       uint64   `json:"size"`
+	Digest     string   `json:"digest"`
+	Attestor   string   `json:"attestor,omitempty"`
+	Resource   string   `json:"resource,omitempty"`
+	IssuedAtMs int64    `json:"issued_at_ms,omitempty"`
+	DependsOn  []string `json:"depends_on,omitempty"`
+	File       string   `json:"file,omitempty"`
 }
 
 func NewEvidenceCommand(app *console.Application) *cobra.Command {
@@ -120,7 +121,7 @@ func printManifest(app *console.Application, decision *verify.Decision, manifest
 		attestation := item.GetAttestation()
 		reports[index] = evidenceItemReport{
 			Name: item.GetName(), Kind: item.GetKind(), Size: item.GetSize(), Digest: fmt.Sprintf("sha256:%x", item.GetDigest()),
-			Attestor: attestation.GetAttestor(), Resource: attestation.GetResource(), IssuedAtMs: attestation.GetIssuedAtMs(),
+			Attestor: attestation.GetAttestor(), Resource: attestation.GetResource(), IssuedAtMs: attestation.GetIssuedAtMs(), DependsOn: attestation.GetDependsOn(),
 		}
 		if paths != nil {
 			reports[index].File = paths[index]

@@ -21,6 +21,9 @@ type Attestation struct {
 	// KeyPath defaults to the file ATTESTOR.key in KeyDirectory.
 	KeyPath, KeyDirectory string
 	IssuedAt              time.Time
+	// DependsOn and DescribesResult get their defaults only if DependsOn is nil.
+	DependsOn       []string
+	DescribesResult bool
 }
 
 // MissingValueError means that an empty field of Attestation has no default.
@@ -45,7 +48,9 @@ func (a *Attestation) AttestFile(log *genesis.Log, path string) (*client.Attesta
 		a.IssuedAt = time.Now()
 	}
 	item := bundle.Item{Name: filepath.Base(path), Kind: a.Kind, Content: content}
-	item.Attestation = bundle.Attest(log.ID, key, a.Attestor, a.Kind, a.Resource, content, a.IssuedAt.UnixMilli())
+	item.Attestation = bundle.SignAttestation(log.ID, key, a.Kind, content, &pb.Attestation{
+		Attestor: a.Attestor, Resource: a.Resource, IssuedAtMs: a.IssuedAt.UnixMilli(), DependsOn: a.DependsOn, DescribesResult: a.DescribesResult,
+	})
 	if _, err := bundle.New([]bundle.Item{item}); err != nil {
 		return nil, err
 	}
@@ -60,6 +65,12 @@ func (a *Attestation) applyDefaults(log *genesis.Log, path string) error {
 		previous = &client.AttestationFile{}
 	}
 	a.Kind, a.Resource = cmp.Or(a.Kind, previous.Kind), cmp.Or(a.Resource, previous.Resource)
+	if a.DependsOn == nil && len(previous.DependsOn) > 0 {
+		if a.Resource != previous.Resource {
+			return MissingValueError(fmt.Sprintf("--depends-on is required, because the previous attestation of %s has dependencies and is for resource %q", path, previous.Resource))
+		}
+		a.DependsOn, a.DescribesResult = previous.DependsOn, a.DescribesResult || previous.DescribesResult
+	}
 	if a.Kind == "" {
 		return MissingValueError(fmt.Sprintf("--kind is required, because %s has no previous attestation", path))
 	}

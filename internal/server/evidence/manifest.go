@@ -36,6 +36,10 @@ func decodeItem(encoded []byte, item *pb.Item) error {
 		item.Attestation = &pb.Attestation{
 			Attestor: fields.ReadString(1), Resource: fields.ReadString(2), IssuedAtMs: int64(fields.ReadUint64(3)), Signature: fields.ReadBytes(4),
 		}
+		for range min(fields.CountMessages(5), bundle.MaxDependencies) { // Finish refuses any further dependency, and an empty one.
+			item.Attestation.DependsOn = append(item.Attestation.DependsOn, fields.ReadString(5))
+		}
+		item.Attestation.DescribesResult = fields.ReadBool(6)
 		if err := fields.Finish(); err != nil {
 			return fmt.Errorf("attestation: %w", err)
 		}
