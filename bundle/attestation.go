@@ -71,8 +71,9 @@ func buildAttestationMessage(logID signing.Digest, kind string, contentDigest []
 		[]byte(attestation.GetAttestor()), []byte(kind), contentDigest, []byte(attestation.GetResource()),
 		binary.BigEndian.AppendUint64(nil, uint64(attestation.GetIssuedAtMs())),
 	}
-	if attestation.GetDescribesResult() || len(attestation.GetDependsOn()) > 0 {
-		parts = append(parts, binary.BigEndian.AppendUint64(nil, protowire.EncodeBool(attestation.GetDescribesResult())))
+	if attestation.GetDescribesResult() || attestation.GetSingleUse() || len(attestation.GetDependsOn()) > 0 {
+		parts = append(parts, binary.BigEndian.AppendUint64(nil, protowire.EncodeBool(attestation.GetDescribesResult())),
+			binary.BigEndian.AppendUint64(nil, protowire.EncodeBool(attestation.GetSingleUse())))
 		for _, name := range attestation.GetDependsOn() {
 			parts = append(parts, []byte(name))
 		}

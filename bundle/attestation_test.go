@@ -29,6 +29,7 @@ func TestAttestationCoversItsDependencies(t *testing.T) {
 		"all removed":      func(a *pb.Attestation) { a.DependsOn = nil },
 		"one removed":      func(a *pb.Attestation) { a.DependsOn = a.DependsOn[:1] },
 		"one replaced":     func(a *pb.Attestation) { a.DependsOn[1] = "bucket/c" },
+		"single_use":       func(a *pb.Attestation) { a.SingleUse = true },
 		"joined":           func(a *pb.Attestation) { a.DependsOn = []string{"bucket/abucket/b"} },
 		"describes_result": func(a *pb.Attestation) { a.DescribesResult = true },
 	} {

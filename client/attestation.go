@@ -26,9 +26,10 @@ type AttestationFile struct {
 	Resource   string `json:"resource"`
 	Digest     string `json:"digest"`
 	IssuedAtMs int64  `json:"issued_at_ms"`
-	// DependsOn and DescribesResult are the fields of pb.Attestation.
+	// DependsOn, DescribesResult and SingleUse are the fields of pb.Attestation.
 	DependsOn       []string `json:"depends_on,omitempty"`
 	DescribesResult bool     `json:"describes_result,omitzero"`
+	SingleUse       bool     `json:"single_use,omitzero"`
 	// Signature is in base64.
 	Signature string `json:"signature"`
 }
@@ -43,6 +44,7 @@ func NewAttestationFile(item bundle.Item) *AttestationFile {
 		IssuedAtMs:      item.Attestation.GetIssuedAtMs(),
 		DependsOn:       item.Attestation.GetDependsOn(),
 		DescribesResult: item.Attestation.GetDescribesResult(),
+		SingleUse:       item.Attestation.GetSingleUse(),
 		Signature:       base64.StdEncoding.EncodeToString(item.Attestation.GetSignature()),
 	}
 }
@@ -99,6 +101,7 @@ func (a *AttestationFile) bindToItem(kind string, digest signing.Digest) (*pb.At
 		return nil, fmt.Errorf("attestation signature: %w", err)
 	}
 	return &pb.Attestation{
-		Attestor: a.Attestor, Resource: a.Resource, IssuedAtMs: a.IssuedAtMs, Signature: signature, DependsOn: a.DependsOn, DescribesResult: a.DescribesResult,
+		Attestor: a.Attestor, Resource: a.Resource, IssuedAtMs: a.IssuedAtMs, Signature: signature,
+		DependsOn: a.DependsOn, DescribesResult: a.DescribesResult, SingleUse: a.SingleUse,
 	}, nil
 }

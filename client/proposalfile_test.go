@@ -3,6 +3,7 @@ package client
 import (
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -174,7 +175,7 @@ func FuzzParseAttestationFile(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if again, err := parseAttestationFile(require.Value(formatJSON(file))); err != nil || *again != *file {
+		if again, err := parseAttestationFile(require.Value(formatJSON(file))); err != nil || !reflect.DeepEqual(again, file) {
 			t.Fatalf("%+v reads back as %+v, %v", file, again, err)
 		}
 	})

@@ -39,7 +39,7 @@ export function buildProposal(client, request) {
     name, kind, digest: createHash('sha256').update(contents[index]).digest('base64'), size: contents[index].length,
     attestation: attestation && {
       attestor: attestation.attestor, resource: attestation.resource, issued_at_ms: attestation.issued_at_ms, signature: attestation.signature,
-      depends_on: attestation.depends_on ?? [], describes_result: attestation.describes_result ?? false,
+      depends_on: attestation.depends_on ?? [], describes_result: attestation.describes_result ?? false, single_use: attestation.single_use ?? false,
     },
   }));
   const manifest = {version: 1n, items};

@@ -24,6 +24,8 @@ type Attestation struct {
 	// DependsOn and DescribesResult get their defaults only if DependsOn is nil.
 	DependsOn       []string
 	DescribesResult bool
+	// SingleUse is also set if the previous attestation has it.
+	SingleUse bool
 }
 
 // MissingValueError means that an empty field of Attestation has no default.
@@ -49,7 +51,7 @@ func (a *Attestation) AttestFile(log *genesis.Log, path string) (*client.Attesta
 	}
 	item := bundle.Item{Name: filepath.Base(path), Kind: a.Kind, Content: content}
 	item.Attestation = bundle.SignAttestation(log.ID, key, a.Kind, content, &pb.Attestation{
-		Attestor: a.Attestor, Resource: a.Resource, IssuedAtMs: a.IssuedAt.UnixMilli(), DependsOn: a.DependsOn, DescribesResult: a.DescribesResult,
+		Attestor: a.Attestor, Resource: a.Resource, IssuedAtMs: a.IssuedAt.UnixMilli(), DependsOn: a.DependsOn, DescribesResult: a.DescribesResult, SingleUse: a.SingleUse,
 	})
 	if _, err := bundle.New([]bundle.Item{item}); err != nil {
 		return nil, err
@@ -65,6 +67,7 @@ func (a *Attestation) applyDefaults(log *genesis.Log, path string) error {
 		previous = &client.AttestationFile{}
 	}
 	a.Kind, a.Resource = cmp.Or(a.Kind, previous.Kind), cmp.Or(a.Resource, previous.Resource)
+	a.SingleUse = a.SingleUse || previous.SingleUse
 	if a.DependsOn == nil && len(previous.DependsOn) > 0 {
 		if a.Resource != previous.Resource {
 			return MissingValueError(fmt.Sprintf("--depends-on is required, because the previous attestation of %s has dependencies and is for resource %q", path, previous.Resource))

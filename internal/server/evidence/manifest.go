@@ -39,7 +39,7 @@ func decodeItem(encoded []byte, item *pb.Item) error {
 		for range min(fields.CountMessages(5), bundle.MaxDependencies) { // Finish refuses any further dependency, and an empty one.
 			item.Attestation.DependsOn = append(item.Attestation.DependsOn, fields.ReadString(5))
 		}
-		item.Attestation.DescribesResult = fields.ReadBool(6)
+		item.Attestation.DescribesResult, item.Attestation.SingleUse = fields.ReadBool(6), fields.ReadBool(7)
 		if err := fields.Finish(); err != nil {
 			return fmt.Errorf("attestation: %w", err)
 		}

@@ -479,8 +479,10 @@ type Attestation struct {
 	DependsOn []string `protobuf:"bytes,5,rep,name=depends_on,json=dependsOn,proto3" json:"depends_on,omitempty"`
 	// The item describes the state after all changes whose evidence includes it, so those do not outdate it within one claim.
 	DescribesResult bool `protobuf:"varint,6,opt,name=describes_result,json=describesResult,proto3" json:"describes_result,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The item also depends on the change that it supports, so it supports one execution of that change.
+	SingleUse     bool `protobuf:"varint,7,opt,name=single_use,json=singleUse,proto3" json:"single_use,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Attestation) Reset() {
@@ -551,6 +553,13 @@ func (x *Attestation) GetDependsOn() []string {
 func (x *Attestation) GetDescribesResult() bool {
 	if x != nil {
 		return x.DescribesResult
+	}
+	return false
+}
+
+func (x *Attestation) GetSingleUse() bool {
+	if x != nil {
+		return x.SingleUse
 	}
 	return false
 }
@@ -937,7 +946,7 @@ const file_declog_v1_proposal_proto_rawDesc = "" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x12\n" +
 	"\x04size\x18\x04 \x01(\x04R\x04size\x128\n" +
-	"\vattestation\x18\x05 \x01(\v2\x16.declog.v1.AttestationR\vattestation\"\xcf\x01\n" +
+	"\vattestation\x18\x05 \x01(\v2\x16.declog.v1.AttestationR\vattestation\"\xee\x01\n" +
 	"\vAttestation\x12\x1a\n" +
 	"\battestor\x18\x01 \x01(\tR\battestor\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12 \n" +
@@ -946,7 +955,9 @@ const file_declog_v1_proposal_proto_rawDesc = "" +
 	"\tsignature\x18\x04 \x01(\fR\tsignature\x12\x1d\n" +
 	"\n" +
 	"depends_on\x18\x05 \x03(\tR\tdependsOn\x12)\n" +
-	"\x10describes_result\x18\x06 \x01(\bR\x0fdescribesResult\"W\n" +
+	"\x10describes_result\x18\x06 \x01(\bR\x0fdescribesResult\x12\x1d\n" +
+	"\n" +
+	"single_use\x18\a \x01(\bR\tsingleUse\"W\n" +
 	"\bEvidence\x12/\n" +
 	"\bmanifest\x18\x01 \x01(\v2\x13.declog.v1.ManifestR\bmanifest\x12\x1a\n" +
 	"\bcontents\x18\x02 \x03(\fR\bcontents\"J\n" +
