@@ -2,6 +2,7 @@ package terraform
 
 import (
 	"cmp"
+	"errors"
 	"math"
 	"reflect"
 	"slices"
@@ -18,7 +19,6 @@ const (
 	defaultPolicyVersion = "2008-10-17"
 	// maxActionsPerGrant keeps the policy's predicates within the cost limit of CEL.
 	maxActionsPerGrant = 50
-	unknownPrincipal   = "(unknown)"
 )
 
 var accessTypes = map[string]resourceType{
@@ -62,12 +62,14 @@ type inlinePolicy struct {
 	grants                   []grant
 	// otherStatements are those that grants describe in part or not at all.
 	otherStatements []any
+	// isInvalid is set if the text is no policy document, so that its statements are not known.
+	isInvalid bool
 }
 
 func newInlinePolicyType(principalKind string) resourceType {
 	return resourceType{
 		readEffects: func(m *resourceMapper, values attributes) effects {
-			principal := principalKind + "/" + cmp.Or(readIdentifier(m, values, principalKind), unknownPrincipal)
+			principal := principalKind + "/" + cmp.Or(readIdentifier(m, values, principalKind), unknownText)
 			return effects{policies: []inlinePolicy{readInlinePolicy(m, values, principal)}}
 		},
 		addChanges: addGrantChanges,
@@ -82,7 +84,7 @@ func readRolePolicies(m *resourceMapper, values attributes) (result effects) {
 	blocks, _ := values["inline_policy"].([]any)
 	for _, element := range blocks {
 		if block, _ := element.(attributes); !isEmpty(block["policy"]) {
-			result.policies = append(result.policies, readInlinePolicy(m, block, "role/"+cmp.Or(name, unknownPrincipal)))
+			result.policies = append(result.policies, readInlinePolicy(m, block, "role/"+cmp.Or(name, unknownText)))
 		}
 	}
 	return result
@@ -102,6 +104,7 @@ func readInlinePolicy(m *resourceMapper, values attributes, principal string) in
 	}
 	if json.Unmarshal([]byte(text), &document, json.RejectUnknownMembers(true)) != nil {
 		m.addGap("attribute policy is not an IAM policy document")
+		policy.isInvalid = true
 		return policy
 	}
 	policy.version = cmp.Or(document.Version, defaultPolicyVersion)
@@ -202,14 +205,13 @@ func addGrantChanges(m *resourceMapper) {
 		}
 	}
 	for _, policy := range m.newEffects.policies {
+		if policy.isInvalid {
+			m.err = errors.New("attribute policy is not an IAM policy document: it has invalid JSON, or a duplicate or unexpected member")
+		}
 		checkPolicyName(m, policy)
 	}
-	loggable := mergePolicies(m.loggableEffects.policies)
+	// An update writes the whole document, so it also restores a kept statement that was revoked outside the state.
 	for _, added := range after.grants {
-		if m.isUpdate && slices.ContainsFunc(before.grants, func(old grant) bool { return reflect.DeepEqual(old, added) }) {
-			continue
-		}
-		isSensitive := !slices.ContainsFunc(loggable.grants, func(shown grant) bool { return reflect.DeepEqual(shown, added) })
 		actionsByNarrowing := map[bool][]string{}
 		for _, action := range added.actions {
 			isNarrowing := wasGranted(m, added, action)
@@ -217,7 +219,7 @@ func addGrantChanges(m *resourceMapper) {
 		}
 		for _, isNarrowing := range []bool{true, false} {
 			for added.actions = range slices.Chunk(actionsByNarrowing[isNarrowing], maxActionsPerGrant) {
-				addGrantChange(m, added, changeTraits{isNarrowing: isNarrowing, isSensitive: isSensitive})
+				addGrantChange(m, added, changeTraits{isNarrowing: isNarrowing})
 			}
 		}
 	}
@@ -225,7 +227,6 @@ func addGrantChanges(m *resourceMapper) {
 
 // wasGranted reports whether an inline policy of the principal permitted one action of added before the plan.
 func wasGranted(m *resourceMapper, added grant, action string) bool {
-	added.principal = m.findReplacedPrincipal(added.principal)
 	var oldConditions []conditions
 	for _, other := range m.plan.principals[strings.ToLower(added.principal)] {
 		for _, old := range mergePolicies(other.oldEffects.policies).grants {
@@ -239,17 +240,34 @@ func wasGranted(m *resourceMapper, added grant, action string) bool {
 
 // checkPolicyName reports a gap if policy can overwrite another one, which AWS does without an error.
 func checkPolicyName(m *resourceMapper, policy inlinePolicy) {
-	configured := m.plan.findConfiguration(m.resource.Address)
-	isGenerated := configured != nil && configured.Expressions["name"] == nil
+	// The provider generates a name that the configuration does not set.
+	if policy.name == "" {
+		return
+	}
+	if m.after != nil && !m.isUpdate && m.resource.write == nil && m.mapping.mapped != nil && !m.hasAllPolicies(policy.principal) {
+		m.addPlanTimeGap("it can overwrite an inline policy of the same name outside the state: use name_prefix or 'declog apply'")
+	}
 	for _, other := range m.plan.principals[strings.ToLower(policy.principal)] {
 		for _, existing := range slices.Concat(other.oldEffects.policies, other.newEffects.policies) {
 			// A role's state repeats the policies of its policy resources.
 			isOwnCopy := other.resource.Type == "aws_iam_role" && slices.ContainsFunc(m.oldEffects.policies, existing.isEquivalent)
-			if other != m && !isOwnCopy && m.mayShareAccount(other) && !isGenerated && (policy.name == "" || strings.EqualFold(existing.name, policy.name)) {
-				m.addGap("it can overwrite the inline policy of %s, which may have the same name", other.resource.Address)
+			if other != m && !isOwnCopy && m.mayShareAccount(other) && strings.EqualFold(existing.name, policy.name) {
+				m.addGap("it can overwrite the inline policy of %s, which has the same name", other.resource.Address)
 			}
 		}
 	}
+}
+
+// hasAllPolicies reports whether the plan shows every inline policy of principal: it creates the principal, or has it as a role.
+func (m *resourceMapper) hasAllPolicies(principal string) bool {
+	kind, name, _ := strings.Cut(principal, "/")
+	for _, other := range m.plan.resources {
+		if other.resource.Type == "aws_iam_"+kind && other.resource.isManaged() && other.after["name"] == name &&
+			(kind == "role" || other.before == nil) && m.sharesAccount(other) {
+			return true
+		}
+	}
+	return false
 }
 
 func addGrantChange(m *resourceMapper, added grant, traits changeTraits) {
@@ -262,9 +280,6 @@ func addGrantChange(m *resourceMapper, added grant, traits changeTraits) {
 	}
 	for _, action := range added.actions {
 		if !dataAction().MatchString(action) || credentialAction().MatchString(action) {
-			if traits.isSensitive || m.plan.holdsSensitiveText(action) {
-				action = withheldText
-			}
 			m.addGap("action %s may lead to further access", action)
 		}
 	}

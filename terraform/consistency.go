@@ -10,7 +10,6 @@ import (
 // stateValues is the member planned_values of a plan, or the values of its prior state.
 type stateValues struct {
 	RootModule stateModule `json:"root_module"`
-	Outputs    attributes  `json:"outputs"`
 }
 
 type stateModule struct {

@@ -1,6 +1,7 @@
 package terraform
 
 import (
+	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -21,8 +22,6 @@ var protectionAttributes = []string{"deletion_protection", "deletion_protection_
 // copyAttributes name the data store that another is a copy of, or is copied to.
 var copyAttributes = []string{"replicate_source_db", "replication_configuration", "replication_source_identifier", "snapshot_id", "volume_id"}
 
-var tagAttributes = []string{"tags", "tags_all"}
-
 // addDeletionChange requires a backup that is no older than the reference time.
 func addDeletionChange(m *resourceMapper) {
 	if m.after != nil {
@@ -36,21 +35,13 @@ func addDeletionChange(m *resourceMapper) {
 			m.addGap("attribute %s protects the data", name)
 		}
 	}
-	for _, name := range tagAttributes {
-		for key, value := range readAttribute[attributes](m, m.before, name) {
-			if isProtectionTag(key, value) {
-				m.addGap("a tag may protect the data")
-			}
-		}
-	}
 	checkDeletedCopies(m)
-	loggableARN := readIdentifier(m, m.before, "arn")
-	if loggableARN != "" {
-		m.checkRegion(loggableARN)
-	}
-	if arn, _ := findValue(m.resource.Change.Before, "arn").(string); arn != "" {
+	if name := m.resource.findSensitiveName(); name != "" {
+		m.err = fmt.Errorf("attribute %s in the ARN of the deleted data store is %w; first apply a plan that removes the mark", name, ErrSensitiveValue)
+	} else if arn := readIdentifier(m, m.before, "arn"); arn != "" {
+		m.checkRegion(arn)
 		content := attributes{"created_before": m.plan.ReferenceTime.UTC().Format(time.RFC3339), "reason": m.formatReason()}
-		m.addChange("data.delete", arn, content, changeTraits{isSensitive: loggableARN == ""})
+		m.addChange("data.delete", arn, content, changeTraits{})
 	}
 }
 

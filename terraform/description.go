@@ -22,6 +22,8 @@ type resourceDescription struct {
 	// Old has only the attributes that differ from New.
 	Old attributes `json:"old,omitempty"`
 	New attributes `json:"new,omitempty"`
+	// Restrictions are those that the old or new values assert, such as "legal hold". Tags appear only as digests.
+	Restrictions []string `json:"restrictions,omitempty"`
 	// ValuesFile is the digest of Change.Values.
 	ValuesFile string `json:"values_file,omitempty"`
 	Digest     string `json:"digest"`
@@ -34,26 +36,14 @@ func (m *resourceMapper) describeResource(isUnmapped bool) (values []byte) {
 	r := m.resource
 	m.description = resourceDescription{
 		Address: shortenText(r.Address), Type: shortenText(r.Type), Operations: r.Change.Actions, Deposed: r.Deposed, Target: m.findTarget(),
-		Plan: m.plan.computeID(m.plan.digestKey),
+		Plan: m.plan.computeID(m.plan.digestKey), Restrictions: m.listRestrictions(),
 	}
 	m.setDigest(isUnmapped)
-	before, after := maps.Clone(m.before), maps.Clone(m.after)
-	m.plan.maskProviderTags(before, m.after)
-	m.plan.maskProviderTags(after, m.after)
-	before, after = m.selectAttributes(before, after, isUnmapped)
-	before, after = m.plan.showAttributes(before, showContext{hasUnknownOrigin: true}), m.plan.showAttributes(after, showContext{hasUnknownOrigin: !m.plan.hasDeclarations()})
-	actualBefore, _ := r.Change.Before.(attributes)
-	actualAfter, _ := r.Change.After.(attributes)
-	actualBefore, actualAfter = m.selectAttributes(actualBefore, actualAfter, isUnmapped)
-	m.redaction = redaction{
-		actual:              m.encodeJSON([]any{actualBefore, actualAfter}),
-		ownerTags:           m.listOwnerTags(),
-		hasHiddenProtection: hasHiddenProtection(actualBefore, before) || hasHiddenProtection(actualAfter, after),
-	}
+	before, after := m.selectAttributes(isUnmapped)
+	before, after = projection{resourceMapper: m, isOld: true}.projectBlock(before), projection{resourceMapper: m}.projectNewValues(after)
 	var isOldComplete, isNewComplete bool
 	m.description.Old, isOldComplete = m.fitAttributes(before)
 	m.description.New, isNewComplete = m.fitAttributes(after)
-	m.redaction.shown = m.encodeJSON([]any{m.description.Old, m.description.New})
 	if !isOldComplete || !isNewComplete {
 		values = m.encodeJSON(attributes{"old": before, "new": after})
 		m.description.ValuesFile = fmt.Sprintf("sha256:%x", sha256.Sum256(values))
@@ -61,14 +51,18 @@ func (m *resourceMapper) describeResource(isUnmapped bool) (values []byte) {
 	return values
 }
 
-// selectAttributes returns copies of before and after with the attributes that a description covers.
-func (m *resourceMapper) selectAttributes(before, after attributes, isUnmapped bool) (oldValues, newValues attributes) {
-	oldValues, newValues = maps.Clone(before), maps.Clone(after)
+// selectAttributes returns copies of m.before and m.after with the attributes that a description covers.
+func (m *resourceMapper) selectAttributes(isUnmapped bool) (oldValues, newValues attributes) {
+	oldValues, newValues = maps.Clone(m.before), maps.Clone(m.after)
 	changed := m.resource.listChangedAttributes()
-	maps.DeleteFunc(oldValues, func(name string, _ any) bool { return after != nil && !slices.Contains(changed, name) })
-	if !isUnmapped { // Each inline rule is a change of its own.
-		for _, direction := range directions {
+	maps.DeleteFunc(oldValues, func(name string, _ any) bool { return m.after != nil && !slices.Contains(changed, name) })
+	// Each inline rule is a change of its own. A group's state repeats the sensitive rules of other resources without the mark.
+	hasSensitiveRule := slices.ContainsFunc(m.oldEffects.rules, func(rule firewallRule) bool { return m.plan.sensitiveRules[rule] })
+	for _, direction := range directions {
+		if !isUnmapped || hasSensitiveRule {
 			delete(oldValues, direction)
+		}
+		if !isUnmapped || hasSensitiveRule && !slices.Contains(changed, direction) {
 			delete(newValues, direction)
 		}
 	}

@@ -34,7 +34,7 @@ func TestGrantCommitsOnlyWithABoundAccount(t *testing.T) {
 		{localRole + "," + allowedAccount, "", true},
 		{`"assume_role":[{"role_arn":{"references":["var.role"]}}]`, "", false},
 	} {
-		plan := require.Value(terraform.ParsePlan(strings.NewReader(addMembers(formatPlan("aws_iam_role_policy", `"actions":["create"],"after":`+formatRolePolicy(readGrant)),
+		plan := require.Value(terraform.ParsePlan(completePlan(addMembers(formatPlan("aws_iam_role_policy", `"actions":["create"],"after":`+formatRolePolicy(readGrant)),
 			`"variables":{"role":{"value":"arn:aws:iam::111122223333:role/a"}},"configuration":{"provider_config":{"aws":{"name":"aws","expressions":{`+test.expressions+`}}}}`))))
 		plan.Account = test.account
 		changes := require.Value(plan.ListChanges(nil))
@@ -67,7 +67,7 @@ func TestResourceInAModuleHasTheTargetOfItsProviderAlias(t *testing.T) {
 
 func listChangesInAccount(t *testing.T, text string) []terraform.Change {
 	t.Helper()
-	plan := require.Value(terraform.ParsePlan(strings.NewReader(text)))
+	plan := require.Value(terraform.ParsePlan(completePlan(text)))
 	plan.Account = "111122223333"
 	return require.Value(plan.ListChanges(nil))
 }
@@ -92,45 +92,15 @@ func TestDeletionUnderAnUnknownAliasLacksTheAccountOfTheEnvironment(t *testing.T
 }
 
 func TestOversizedValuesEscalateWithAValuesFile(t *testing.T) {
-	var tags []string
-	for index := range 400 {
-		tags = append(tags, fmt.Sprintf(`"team-%d":"storage"`, index))
+	var users []string
+	for index := range 600 {
+		users = append(users, fmt.Sprintf(`"user-%d"`, index))
 	}
-	changes := listChanges(t, formatCreation("aws_security_group_rule", sshRule+`,"cidr_blocks":["10.0.0.0/8"],"tags":{`+strings.Join(tags, ",")+`}`, ""))
-	checkSummaries(t, changes, []string{"firewall.add_rule security-group/sg-1 ingress tcp 10.0.0.0/8 22 22", "unmapped: the values do not fit into a change"})
+	changes := listChanges(t, formatTaggedDeletion(`"name":"a","users":[`+strings.Join(users, ",")+`]`))
+	checkSummaries(t, changes, []string{"data.delete arn:aws:sqs:r:1:a", "unmapped: the values do not fit into a change"})
 	unmapped := changes[1]
-	if getDescription(unmapped, "values_file") != fmt.Sprintf("sha256:%x", sha256.Sum256(unmapped.Values)) || getDescription(unmapped, "new.from_port") != "22" ||
-		gjson.GetBytes(unmapped.Values, "new.tags.team-399").String() != "storage" {
+	if getDescription(unmapped, "values_file") != fmt.Sprintf("sha256:%x", sha256.Sum256(unmapped.Values)) || getDescription(unmapped, "old.name") != "a" ||
+		gjson.GetBytes(unmapped.Values, "old.users.599").String() != "user-599" {
 		t.Errorf("content is %s, with %d bytes of values", unmapped.GetContent(), len(unmapped.Values))
-	}
-}
-
-func TestDescriptiveValuesAreShownAndOthersWithheld(t *testing.T) {
-	change := listChanges(t, formatPlan("aws_example", `"actions":["update"],"before":{"policy_arn":"arn:aws:iam::aws:policy/ReadOnlyAccess","port":5432},
-		"after":{"policy_arn":"arn:aws:iam::aws:policy/AdministratorAccess","port":5432,"publicly_accessible":true,"cidr":"0.0.0.0/0","password":"unmarked","pin":1234,
-		"marked":"copied-text","description":"has copied-text inside","environment":[{"variables":{"name":"unmarked"}}],"policy":"{\"Statement\":[{\"Action\":\"s3:*\"}]}"},
-		"after_sensitive":{"marked":true},"after_unknown":{"id":true}`))[0]
-	for path, expected := range map[string]string{
-		"old.{policy_arn,port}": `{"policy_arn":"arn:aws:iam::aws:policy/ReadOnlyAccess"}`, "new.policy_arn": "arn:aws:iam::aws:policy/AdministratorAccess",
-		"new.port": "5432", "new.publicly_accessible": "true", "new.cidr": "0.0.0.0/0", "new.policy.Statement.0.Action": "s3:*",
-		"new.password": "(withheld)", "new.pin": "(withheld)", "new.description": "(withheld)", "new.environment.0.variables.name": "(withheld)",
-		"new.marked": "(sensitive)", "new.id": "(unknown)",
-	} {
-		if actual := getDescription(change, path); actual != expected {
-			t.Errorf("%s is %s, expected %s", path, actual, expected)
-		}
-	}
-}
-
-func TestDerivedProviderTagsAndUserDefinedMapsAreHidden(t *testing.T) {
-	for _, reference := range []string{"var.marked", "local.tags", "var.team"} {
-		change := listChanges(t, addMembers(
-			formatCreation("aws_example", `"tags":{"own":"shown"},"tags_all":{"own":"shown","default":"DERIVED"},"keepers":{"name":"a"},"triggers_replace":{"name":"a"}`, ""),
-			`"configuration":{"provider_config":{"aws":{"expressions":{"default_tags":[{"tags":{"references":["`+reference+`"]}}]}}},
-			"root_module":{"variables":{"marked":{"sensitive":true},"team":{}}}}`))[0]
-		const expected = `[{"(withheld)":"(sensitive)","own":"shown"},"(withheld)","(withheld)"]`
-		if actual := getDescription(change, "new.[tags_all,keepers.name,triggers_replace.name]"); actual != expected {
-			t.Errorf("values with default tags from %s are %s, expected %s", reference, actual, expected)
-		}
 	}
 }

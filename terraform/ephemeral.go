@@ -26,30 +26,12 @@ func (p *Plan) listEphemeralChanges() (changes []resourceChange) {
 			delete(resources, instanceKey().ReplaceAllString(listed.Address, ""))
 		}
 	}
-	if p.declarations.hasErrors && p.hasSourceWith("ephemeral") {
-		resources["ephemeral"] = resourceIdentity{Mode: "ephemeral", Type: "unknown"}
-	}
 	for _, address := range slices.Sorted(maps.Keys(resources)) {
-		if resource := resources[address]; !harmlessEphemeralType().MatchString(resource.Type) && p.mayHaveInstances(address) {
+		if resource := resources[address]; !harmlessEphemeralType().MatchString(resource.Type) {
 			resource.Address = address
 			resource.ProviderName, _, _ = strings.Cut(resource.Type, "_")
 			changes = append(changes, resourceChange{resourceIdentity: resource, Change: valueChange{Actions: []string{"open"}}})
 		}
 	}
 	return changes
-}
-
-// mayHaveInstances is false if the sources prove that count or for_each disables the ephemeral resource at address, or a module around it.
-func (p *Plan) mayHaveInstances(address string) bool {
-	scope, name := parseAddress(address)
-	evaluator := sourceEvaluator{plan: p, isExact: true}
-	for context := (sourceContext{expressionScope: scope, block: name}); p.hasDeclarations(); context = context.selectCaller() {
-		if keys, isKnown := evaluator.listInstanceKeys(context); isKnown && len(keys) == 0 {
-			return false
-		}
-		if len(context.calls) == 0 {
-			break
-		}
-	}
-	return true
 }

@@ -50,9 +50,7 @@ func (p *Plan) findExemption(r *resourceChange) *pb.Exemption {
 }
 
 func (r *resourceChange) hasRegularActions() bool {
-	before, _ := r.Change.Before.(attributes)
-	after, _ := maskValue(r.Change.After, r.Change.AfterUnknown, unknownValue).(attributes)
-	return hasRegularValues(strings.Join(r.Change.Actions, ","), before, after)
+	return hasRegularValues(strings.Join(r.Change.Actions, ","), r.getOldValues(), r.getNewValues())
 }
 
 func coversResource(exemption *pb.Exemption, r *resourceChange) bool {
@@ -76,10 +74,9 @@ func coversValues(exemption *pb.Exemption, values attributes, names []string) bo
 // readRequestedValues returns the resource's new values, and the sorted names of the attributes that the change sets or updates.
 // In a creation, an attribute that the configuration leaves to the provider is not set.
 func (p *Plan) readRequestedValues(r *resourceChange) (values attributes, names []string) {
-	after, _ := maskValue(r.Change.After, r.Change.AfterUnknown, unknownValue).(attributes)
+	after := r.getNewValues()
 	if slices.Contains(r.Change.Actions, "update") {
-		before, _ := r.Change.Before.(attributes)
-		return after, listDifferences(before, after, isUnset)
+		return after, listDifferences(r.getOldValues(), after, isUnset)
 	}
 	values, configured := maps.Clone(after), p.findConfiguration(r.Address)
 	for _, name := range listDifferences(nil, after, isUnset) {
@@ -88,7 +85,7 @@ func (p *Plan) readRequestedValues(r *resourceChange) (values attributes, names 
 		switch {
 		case configured == nil && after[name] == false:
 		case configured == nil || configured.Expressions[name] != nil || !isScalar && after[name] != unknownValue,
-			after[name] == unknownValue && p.mayBeDynamicBlock(r, name):
+			after[name] == unknownValue && p.mayConfigure(r, name):
 			names = append(names, name)
 		case after[name] == unknownValue:
 			delete(values, name)

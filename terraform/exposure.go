@@ -59,9 +59,31 @@ func (r firewallRule) splitPorts(rules []firewallRule) (parts []firewallRule) {
 // wasAllowed reports whether the security group allowed all traffic of rule before the plan.
 // A group that is replaced within its VPC counts as the same group.
 func (m *resourceMapper) wasAllowed(rule firewallRule) bool {
-	if rule.groupID == "" {
-		rule.groupID = m.findReplacedGroupID()
+	if rule.groupID == "" && m.isSecurityGroup() && m.staysInVPC() {
+		return m.wasAllowedInGroup(rule, m.getOldID())
 	}
+	return m.wasAllowedInGroup(rule, rule.groupID)
+}
+
+func (m *resourceMapper) getOldID() string {
+	id, _ := m.before["id"].(string)
+	return id
+}
+
+// staysInVPC reports whether a group keeps its vpc_id. Without that argument, it does if the state shows its VPC to be the default one.
+func (m *resourceMapper) staysInVPC() bool {
+	vpcID, _ := m.before["vpc_id"].(string)
+	if vpcID == "" || m.after["vpc_id"] != unknownValue {
+		return vpcID != "" && m.after["vpc_id"] == vpcID
+	}
+	region, hasRegion := m.before["region"].(string)
+	return (!hasRegion || m.after["region"] == region) && slices.ContainsFunc(m.plan.document.PriorState.Values.RootModule.listResources(), func(vpc stateResource) bool {
+		return vpc.Values["id"] == vpcID && (vpc.Type == "aws_default_vpc" || vpc.Type == "aws_vpc" && vpc.Values["default"] == true)
+	})
+}
+
+func (m *resourceMapper) wasAllowedInGroup(rule firewallRule, groupID string) bool {
+	rule.groupID = groupID
 	var oldRules []firewallRule
 	for _, other := range m.plan.firewalls[rule.groupID] {
 		oldRules = append(oldRules, other.oldEffects.rules...)
@@ -71,7 +93,7 @@ func (m *resourceMapper) wasAllowed(rule firewallRule) bool {
 	})
 }
 
-// groupKey identifies a security group by its ID, or else by its resource. It is zero if the plan shows neither.
+// groupKey identifies a security group by its ID, or else by the resource that has the rules.
 type groupKey struct {
 	id       string
 	resource *resourceMapper
@@ -81,11 +103,10 @@ func (m *resourceMapper) findGroupKey(groupID string) groupKey {
 	if groupID != "" {
 		return groupKey{id: groupID}
 	}
-	return groupKey{resource: m.findGroupResource()}
+	return groupKey{resource: m}
 }
 
-// listPublicRules returns the public ingress of a group after the plan. A rule whose group the plan does not show
-// counts for every group without an ID.
+// listPublicRules returns the public ingress of a group after the plan.
 func (p *planMapper) listPublicRules(group groupKey) []firewallRule {
 	if rules := p.publicRules[group]; rules != nil {
 		return rules
@@ -100,7 +121,7 @@ func (p *planMapper) listPublicRules(group groupKey) []firewallRule {
 		}
 	}
 	for _, other := range p.firewalls[group.id] {
-		if owner := other.findGroupKey(group.id).resource; owner != nil && group.resource != nil && owner != group.resource {
+		if other.findGroupKey(group.id) != group {
 			continue
 		}
 		for _, rule := range other.newEffects.rules {

@@ -32,14 +32,9 @@ func formatIngress(cidr string, fromPort, toPort int) string {
 	return fmt.Sprintf(`"security_group_id":"sg-1","type":"ingress","protocol":"tcp","cidr_blocks":[%q],"from_port":%d,"to_port":%d`, cidr, fromPort, toPort)
 }
 
-// addReference configures the attribute name of the resource at address as the ID of target.
-func addReference(plan, address, name, target string) string {
-	return addMembers(plan, fmt.Sprintf(`"configuration":{"root_module":{"resources":[{"address":%q,"expressions":{%q:{"references":["%s.id",%[3]q]}}}]}}`, address, name, target))
-}
-
 // predictOutcome returns the result of a plan under the shipped policies, with favorable evidence.
 func predictOutcome(text string) string {
-	return predictPlanOutcome(require.Value(terraform.ParsePlan(strings.NewReader(text))))
+	return predictPlanOutcome(require.Value(terraform.ParsePlan(completePlan(text))))
 }
 
 func predictPlanOutcome(plan *terraform.Plan) string {
@@ -116,14 +111,16 @@ func TestNewGroupsAreJudgedSeparately(t *testing.T) {
 		return formatResource("aws_security_group."+name, "create", "", `"vpc_id":"vpc-1","ingress":[{`+formatIngress(cidr, 8443, 8443)+`}]`)
 	}
 	checkOutcome(t, formatResources(formatGroup("a", "198.51.100.0/24"), formatGroup("b", "198.51.101.0/24")), "committed")
-	text := formatResources(formatGroup("a", "198.51.100.0/24"), formatGroup("b", "10.0.0.0/8"),
-		formatResource("aws_security_group_rule.a", "create", "", formatIngress("198.51.101.0/24", 8443, 8443), `"after_unknown":{"security_group_id":true}`))
-	for target, expected := range map[string]string{"aws_security_group.a": "refused", "aws_security_group.b": "escalated", "local.group": "refused"} {
-		checkSavedOutcome(t, text, formatRuleSource(target+".id"), expected)
-		if referenced := addReference(text, "aws_security_group_rule.a", "security_group_id", target); expected == "refused" {
-			checkOutcome(t, referenced, expected)
-		} else {
-			t.Run("JSON alone", func(t *testing.T) { expectWrongOutcome(t, "N94", referenced, expected) })
-		}
+}
+
+func TestNarrowingInAReplacedGroupNeedsAProvedVPC(t *testing.T) {
+	text := formatResources(formatResource("aws_security_group.a", "delete,create",
+		`"id":"sg-1","vpc_id":"vpc-1","ingress":[{`+formatIngress("0.0.0.0/0", 22, 22)+`}]`,
+		`"ingress":[{`+formatIngress("203.0.113.7/32", 22, 22)+`}]`, `"after_unknown":{"vpc_id":true}`))
+	checkError(t, parsePlan(text), "set vpc_id") // T6
+	for values, expected := range map[string]string{
+		`"id":"vpc-1","default":true`: "escalated", `"id":"vpc-1","default":false`: "blocked", `"id":"vpc-2","default":true`: "blocked",
+	} {
+		checkOutcome(t, addMembers(text, `"prior_state":{"values":{"root_module":{"resources":[{"mode":"data","type":"aws_vpc","values":{`+values+`}}]}}}`), expected)
 	}
 }

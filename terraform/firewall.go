@@ -69,6 +69,9 @@ func newRuleType(protocolAttribute, direction string) resourceType {
 func readInlineRules(m *resourceMapper, values attributes) (result effects) {
 	groupID, _ := values["id"].(string)
 	for _, direction := range directions {
+		if values[direction] == unknownValue && !m.isUpdate && !m.plan.mayConfigure(m.resource, direction) {
+			continue
+		}
 		for _, element := range readAttribute[[]any](m, values, direction) {
 			if block := readValue[attributes](m, direction, element); block != nil {
 				result.rules = append(result.rules, expandRule(m, firewallRule{groupID: groupID, direction: direction}, block, "protocol")...)
@@ -78,11 +81,10 @@ func readInlineRules(m *resourceMapper, values attributes) (result effects) {
 	return result
 }
 
-// readTraffic sets the protocol and the ports, and reports whether any port is known. An unknown value is a gap, and the
-// rule is then the least that the known values allow: one end of the port range, over TCP.
+// readTraffic sets the protocol and the ports, and reports whether they are known.
 func (r *firewallRule) readTraffic(m *resourceMapper, values attributes, protocolAttribute string) bool {
 	protocol := strings.ToLower(readIdentifier(m, values, protocolAttribute))
-	r.protocol, r.fromPort, r.toPort = cmp.Or(protocolNames[protocol], protocol, "tcp"), 0, maxPort
+	r.protocol, r.fromPort, r.toPort = cmp.Or(protocolNames[protocol], protocol), 0, maxPort
 	if r.protocol == "all" { // AWS ignores the ports of such a rule.
 		return true
 	}
@@ -94,10 +96,10 @@ func (r *firewallRule) readTraffic(m *resourceMapper, values attributes, protoco
 			ports = append(ports, -1)
 		}
 	}
-	if len(ports) > 0 && (protocolNames[r.protocol] == "" || slices.Min(ports) >= 0) { // -1 stands for all ports.
-		r.fromPort, r.toPort = ports[0], ports[len(ports)-1]
+	if len(ports) == 2 && (protocolNames[r.protocol] == "" || slices.Min(ports) >= 0) { // -1 stands for all ports.
+		r.fromPort, r.toPort = ports[0], ports[1]
 	}
-	return len(ports) > 0
+	return len(ports) == 2 && protocol != ""
 }
 
 // expandRule completes rule from values, and returns a copy for each peer.
@@ -173,7 +175,10 @@ func addRuleChange(m *resourceMapper, action string, rule firewallRule, reason s
 	m.addChange(action, formatGroup(m, rule.groupID), attributes{
 		"direction": rule.direction, "protocol": rule.protocol, "cidr": rule.cidr,
 		"from_port": rule.fromPort, "to_port": rule.toPort, "reason": reason,
-	}, changeTraits{isNarrowing: action == actionAddRule && m.wasAllowed(rule), isSensitive: hasSensitiveOrigin || m.plan.sensitiveRules[rule]})
+	}, changeTraits{
+		isNarrowing: action == actionAddRule && m.wasAllowed(rule), isSensitive: hasSensitiveOrigin || m.plan.sensitiveRules[rule],
+		needsVPC: action == actionAddRule && m.after["vpc_id"] == unknownValue && m.wasAllowedInGroup(rule, m.getOldID()),
+	})
 }
 
 func formatGroup(m *resourceMapper, groupID string) string {
@@ -181,4 +186,8 @@ func formatGroup(m *resourceMapper, groupID string) string {
 		return m.formatPlanResource()
 	}
 	return "security-group/" + groupID
+}
+
+func (m *resourceMapper) isSecurityGroup() bool {
+	return strings.HasSuffix(m.resource.Type, "_security_group")
 }

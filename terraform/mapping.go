@@ -1,6 +1,7 @@
 package terraform
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/internal/operator/domains"
+	"github.com/pilgrim-cloud/declog/judge/simulated"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -96,7 +98,8 @@ func findResourceType(resource *resourceChange) (resourceType, bool) {
 type planMapper struct {
 	*Plan
 	digestKey []byte
-	evaluator sourceEvaluator
+	// sensitiveDocument is the result of findSensitiveDocument.
+	sensitiveDocument string
 	// providers caches listProviderBlocks.
 	providers map[string]map[providerAddress]*providerBlock
 	// stateAccounts are those of all ARNs and caller identities in the state.
@@ -107,40 +110,57 @@ type planMapper struct {
 	resources map[string]*resourceMapper
 	// publicRules caches listPublicRules.
 	publicRules map[groupKey][]firewallRule
-	// sensitiveRules depend on a sensitive value. A group's state can repeat them without the mark.
+	// sensitiveRules are the rules of resources with a sensitive value. A group's state can repeat them without the mark.
 	sensitiveRules map[firewallRule]bool
 }
 
 // ListChanges returns the distinct changes of the plan, in its order. The plan is safe to apply only if every one
 // is authorized. digestKey keys the digest that binds a change to the resource's values. It must be random
 // and stay out of the log, so that a reader cannot test guesses of a secret.
+// The error is ErrSavedPlanRequired, ErrUnknownValue or ErrSensitiveValue if the plan does not show what a decision needs.
 func (p *Plan) ListChanges(digestKey []byte) ([]Change, error) {
+	if err := p.checkOmissions(); err != nil {
+		return nil, err
+	}
+	mappers := slices.DeleteFunc(p.readResources(digestKey), (*resourceMapper).isExempt)
+	for _, mapper := range mappers {
+		if err := mapper.mapResource(); err != nil {
+			return nil, err
+		}
+	}
+	return collectChanges(mappers...), nil
+}
+
+// readResources returns a mapper for each resource on which the plan has an effect.
+func (p *Plan) readResources(digestKey []byte) (mappers []*resourceMapper) {
 	shared := &planMapper{
 		Plan: p, digestKey: digestKey, publicRules: map[groupKey][]firewallRule{}, sensitiveRules: map[firewallRule]bool{},
 		firewalls: map[string][]*resourceMapper{}, principals: map[string][]*resourceMapper{},
-		providers: map[string]map[providerAddress]*providerBlock{}, resources: map[string]*resourceMapper{}, evaluator: sourceEvaluator{plan: p},
+		providers: map[string]map[providerAddress]*providerBlock{}, resources: map[string]*resourceMapper{}, sensitiveDocument: p.findSensitiveDocument(),
 	}
 	shared.observeAccounts()
-	var mappers []*resourceMapper
 	for _, resource := range slices.Concat(p.document.ResourceChanges, p.unplanned, p.listEphemeralChanges()) {
-		if mapper := shared.readResource(&resource); resource.hasEffect() && p.findExemption(&resource) == nil {
+		if mapper := shared.readResource(&resource); resource.hasEffect() {
 			mappers = append(mappers, mapper)
 		}
 	}
+	return mappers
+}
+
+func (m *resourceMapper) isExempt() bool { return m.plan.findExemption(m.resource) != nil }
+
+// collectChanges returns the distinct changes of mappers.
+func collectChanges(mappers ...*resourceMapper) []Change {
 	var changes []Change
 	isListed := map[signing.Digest]bool{}
 	for _, mapper := range mappers {
-		mapper.mapResource()
-		if mapper.err != nil {
-			return nil, fmt.Errorf("resource %s: %w", mapper.resource.Address, mapper.err)
-		}
 		for _, change := range mapper.changes {
 			if digest := change.GetDigest(); !isListed[digest] {
 				isListed[digest], changes = true, append(changes, change)
 			}
 		}
 	}
-	return changes, nil
+	return changes
 }
 
 // hasEffect reports whether applying the plan can do more with the resource than update the state. A plan lists a read
@@ -177,24 +197,32 @@ type resourceMapper struct {
 	// mapping is zero if the resource's type or actions have none.
 	mapping resourceType
 	// before and after have placeholders. They are nil if the resource does not exist at that time.
-	before, after attributes
-	// oldEffects and newEffects include sensitive values. loggableEffects is newEffects without those.
-	oldEffects, newEffects, loggableEffects effects
-	isUpdate                                bool
+	before, after          attributes
+	oldEffects, newEffects effects
+	isUpdate               bool
+	// unknownPaths is the result of listConfiguredUnknowns.
+	unknownPaths []string
+	// hasSensitiveOldValue is set if the state marks a listed attribute, or a part of the ID or ARN, as sensitive.
+	hasSensitiveOldValue bool
+	// ownerTags is the result of listOwnerTags.
+	ownerTags []any
 	// description is the member terraform of each change.
 	description resourceDescription
-	redaction   redaction
 	changes     []Change
 	gaps        []string
-	err         error
+	// hasLastingGap is set if a gap does not come from addPlanTimeGap.
+	hasLastingGap bool
+	err           error
 }
 
 func (p *planMapper) readResource(resource *resourceChange) *resourceMapper {
-	m := &resourceMapper{plan: p, resource: resource, providers: p.findProviderBlocks(resource.resourceIdentity, resource.Deposed)}
-	before, after := resource.redactValues()
-	m.before, m.after = readValue[attributes](m, "before", before), readValue[attributes](m, "after", after)
-	m.before, m.after = p.maskDerivedValues(resource, m.before), p.maskDerivedValues(resource, m.after)
-	m.before, m.after = p.maskSensitivePolicies(m.before), p.maskSensitivePolicies(m.after)
+	m := &resourceMapper{
+		plan: p, resource: resource, providers: p.findProviderBlocks(resource.resourceIdentity, resource.Deposed),
+		before: resource.getOldValues(), after: resource.getNewValues(), unknownPaths: p.listConfiguredUnknowns(resource),
+	}
+	// Terraform can omit the mark of an unchanged value on the old side.
+	m.hasSensitiveOldValue = resource.findSensitivePath(m.before, resource.Change.BeforeSensitive) != "" ||
+		resource.findSensitivePath(m.before, resource.Change.AfterSensitive) != "" || resource.findSensitiveName() != ""
 	mapping, isFound := findResourceType(resource)
 	actions := strings.Join(resource.Change.Actions, ",")
 	m.isUpdate = actions == "update"
@@ -206,11 +234,14 @@ func (p *planMapper) readResource(resource *resourceChange) *resourceMapper {
 	default:
 		m.addGap("actions %q have no mapping", actions)
 	}
-	if mapping.readEffects != nil {
-		m.oldEffects, _ = m.indexEffects(mapping, m.before, resource.Change.Before)
-		m.newEffects, m.loggableEffects = m.indexEffects(mapping, m.after, maskValue(resource.Change.After, resource.Change.AfterUnknown, unknownValue))
-		m.addSourceRules()
-		m.addPostponedGrants()
+	m.oldEffects, m.newEffects = m.indexEffects(mapping, m.before), m.indexEffects(mapping, m.after)
+	if m.hasSensitiveOldValue || resource.findSensitivePath(m.after, resource.Change.AfterSensitive) != "" {
+		for _, rule := range slices.Concat(m.oldEffects.rules, m.newEffects.rules) {
+			p.sensitiveRules[rule] = true
+		}
+	}
+	if len(m.unknownPaths) > 0 { // The final values can keep each old rule.
+		m.newEffects.rules = append(m.newEffects.rules, m.oldEffects.rules...)
 	}
 	if resource.Deposed == "" {
 		p.resources[resource.Address] = m
@@ -219,13 +250,9 @@ func (p *planMapper) readResource(resource *resourceChange) *resourceMapper {
 }
 
 // indexEffects reads the effects of values, and lists the resource under the security groups and principals in them.
-// The second result has the effects of redacted, which is values without the sensitive ones.
-func (m *resourceMapper) indexEffects(mapping resourceType, redacted attributes, values any) (result, loggable effects) {
-	if redacted != nil {
-		loggable = mapping.readEffects(m, redacted)
-	}
-	if unredacted, exists := values.(attributes); exists {
-		result = mapping.readEffects(m, unredacted)
+func (m *resourceMapper) indexEffects(mapping resourceType, values attributes) (result effects) {
+	if mapping.readEffects != nil && values != nil {
+		result = mapping.readEffects(m, values)
 	}
 	addToIndex := func(index map[string][]*resourceMapper, key string) {
 		if listed := index[key]; len(listed) == 0 || listed[len(listed)-1] != m {
@@ -234,37 +261,45 @@ func (m *resourceMapper) indexEffects(mapping resourceType, redacted attributes,
 	}
 	for _, rule := range result.rules {
 		addToIndex(m.plan.firewalls, rule.groupID)
-		if !slices.Contains(loggable.rules, rule) {
-			m.plan.sensitiveRules[rule] = true
-		}
 	}
 	for _, policy := range result.policies {
 		addToIndex(m.plan.principals, strings.ToLower(policy.principal))
 	}
-	return result, loggable
+	return result
 }
 
-func (m *resourceMapper) mapResource() {
-	if m.plan.mayRunProvisioner(m.resource) {
-		m.addGap("a provisioner runs commands")
-	}
+// mapResource sets m.changes. With ErrUnknownValue, they cover only the known values and must not be submitted.
+func (m *resourceMapper) mapResource() error {
+	err := cmp.Or(m.checkCode(), m.checkHiddenValues())
 	if m.mapping.addChanges != nil {
 		if m.describeResource(false) != nil {
 			m.addGap("the values do not fit into a change")
 		}
+		m.ownerTags = m.listOwnerTags()
 		m.mapping.addChanges(m)
 		m.checkAttributes()
 		m.checkAccount()
-		m.checkHiddenProtection()
 	}
+	m.checkProtection()
 	if len(m.changes)+len(m.gaps) == 0 {
 		m.addGap("no domain covers the changed attributes")
 	}
-	if len(m.gaps) == 0 {
-		return
+	if len(m.gaps) > 0 {
+		m.addUnmappedChange()
 	}
+	return m.resource.wrapError(cmp.Or(err, m.err))
+}
+
+// wrapError adds the resource's address to err, which can be nil. It omits instance keys, which can hold a credential.
+func (r resourceIdentity) wrapError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("resource %s: %w", instanceKey().ReplaceAllString(r.Address, "[...]"), err)
+}
+
+func (m *resourceMapper) addUnmappedChange() {
 	values := m.describeResource(true)
-	m.checkHiddenProtection()
 	unmapped, err := m.buildChange(ActionUnmapped, m.formatPlanResource(), attributes{
 		"actions": m.resource.Change.Actions, "attributes": m.resource.listChangedAttributes(), "gaps": m.gaps,
 	})
@@ -302,6 +337,12 @@ func shortenText(text string) string {
 
 // addGap records a reason why the resource is unmapped. It goes into the log, so it must quote no secret.
 func (m *resourceMapper) addGap(format string, arguments ...any) {
+	m.hasLastingGap = true
+	m.addPlanTimeGap(format, arguments...)
+}
+
+// addPlanTimeGap is addGap for a fact that a plan lacks and that an Application gets from the provider.
+func (m *resourceMapper) addPlanTimeGap(format string, arguments ...any) {
 	if gap := shortenText(fmt.Sprintf(format, arguments...)); len(m.gaps) < maxGapCount && !slices.Contains(m.gaps, gap) {
 		m.gaps = append(m.gaps, gap)
 	}
@@ -318,35 +359,30 @@ type changeTraits struct {
 	// isNarrowing is set if the change permits only what was permitted before. Operators then decide what a policy
 	// would refuse: a refusal would keep the wider access, and a commit would rest on the plan's state.
 	isNarrowing bool
-	// isSensitive is set if the change derives from a sensitive value.
+	// isSensitive is set if the change derives from one of sensitiveRules.
 	isSensitive bool
+	// needsVPC is set if the change is narrowing provided that a replaced group stays in its VPC.
+	needsVPC bool
 }
 
 // addChange adds a change of a shipped domain. One with a sensitive value cannot enter the log, so it becomes a gap,
 // or an error if validators would refuse it: operators must not approve a violation that they cannot see.
 func (m *resourceMapper) addChange(action, resource string, content attributes, traits changeTraits) {
-	texts := []string{resource}
-	for _, name := range []string{"cidr", "principal", "actions", "resources"} {
-		if list, isList := content[name].([]string); isList {
-			texts = append(texts, list...)
-		} else if content[name] != nil {
-			texts = append(texts, fmt.Sprint(content[name]))
-		}
-	}
-	isSensitive := traits.isSensitive || slices.ContainsFunc(texts, m.plan.holdsSensitiveText)
-	m.checkRestriction(action, isSensitive)
+	m.checkOwnerRestriction(action)
 	switch change, err := m.buildChange(action, resource, content); {
 	case err != nil || len(resource) > bundle.MaxResourceLength:
 		m.addGap("the values do not fit into a change")
 	case traits.isNarrowing && domains.CheckChangeRules(change.Change) != nil:
 		m.addGap("it keeps or narrows access that the policy would not grant anew")
-	case isSensitive:
+	case traits.needsVPC && domains.CheckChangeRules(change.Change) != nil:
+		m.err = errors.New("it keeps a rule that the shipped policy refuses in a new group, and the plan does not show that the group stays in its VPC; set vpc_id")
+	case traits.isSensitive && simulated.FindRestriction(domainsByAction[action], m.encodeJSON(m.description.Restrictions)) != "":
+		m.err = fmt.Errorf("the shipped policy refuses its change %s, which has a sensitive value: the resource asserts %q", action, m.description.Restrictions)
+	case traits.isSensitive:
 		if err := domains.CheckChangeRules(change.Change); err != nil && m.err == nil {
 			m.err = fmt.Errorf("the shipped policy refuses its change %s, which cannot be submitted because it has a sensitive value: %w", action, err)
 		}
-		if !slices.ContainsFunc(m.gaps, func(gap string) bool { return strings.HasSuffix(gap, sensitiveValue.Kind) }) {
-			m.addGap("a value of the change is sensitive")
-		}
+		m.addGap("a rule in the state is sensitive")
 	default:
 		m.changes = append(m.changes, change)
 	}

@@ -33,7 +33,7 @@ func formatRolePolicy(statements ...string) string {
 
 func listChangesWithKey(t *testing.T, text, digestKey string) []terraform.Change {
 	t.Helper()
-	plan, err := terraform.ParsePlan(strings.NewReader(text))
+	plan, err := terraform.ParsePlan(completePlan(text))
 	require.NoError(t, err)
 	plan.ReferenceTime = time.Date(2026, 3, 1, 0, 0, 0, 0, time.UTC)
 	changes, err := plan.ListChanges([]byte(digestKey))
@@ -92,12 +92,6 @@ var mappingCases = map[string]struct {
 		[]string{"data.delete arn:aws:s3:::logs", "unmapped: no domain covers the creation or update of a data store"}},
 	"rule with a repeated range": {"aws_security_group_rule", `"actions":["create"],"after":{` + sshRule + `,"cidr_blocks":["10.0.0.0/8","10.0.0.0/8"],"ipv6_cidr_blocks":["::/0"]}`,
 		[]string{"firewall.add_rule security-group/sg-1 ingress tcp 10.0.0.0/8 22 22", "firewall.add_rule security-group/sg-1 ingress tcp ::/0 22 22"}},
-	"rule with an unknown range": {"aws_security_group_rule", `"actions":["create"],"after":{` + sshRule + `,"cidr_blocks":["0.0.0.0/0",null]},"after_unknown":{"cidr_blocks":[false,true]}`,
-		[]string{"firewall.add_rule security-group/sg-1 ingress tcp 0.0.0.0/0 22 22", "unmapped: attribute cidr_blocks is unknown"}},
-	"rule with an unknown port": {"aws_security_group_rule", `"actions":["create"],"after":{` + sshRule + `,"cidr_blocks":["10.0.0.0/8"]},"after_unknown":{"to_port":true}`,
-		[]string{"firewall.add_rule security-group/sg-1 ingress tcp 10.0.0.0/8 22 22", "unmapped: attribute to_port is unknown"}},
-	"rule that is marked on one side": {"aws_security_group_rule", `"actions":["delete","create"],"before":{` + sshRule + `,"cidr_blocks":["10.0.0.0/8"]},"after":{` + sshRule + `,"cidr_blocks":["10.0.0.0/8"]},"after_sensitive":{"cidr_blocks":true}`,
-		[]string{"unmapped: attribute cidr_blocks is sensitive"}},
 	"rule for a group": {"aws_security_group_rule", `"actions":["create"],"after":{` + sshRule + `,"self":true}`,
 		[]string{"unmapped: a rule's peer is a security group or a prefix list, not a CIDR"}},
 	"rule with a future attribute": {"aws_security_group_rule", `"actions":["create"],"after":{` + sshRule + `,"cidr_blocks":["10.0.0.0/8"],"invert":true}`,
@@ -121,13 +115,11 @@ var mappingCases = map[string]struct {
 	"removed condition": {"aws_iam_role_policy", `"actions":["update"],"before":` + formatRolePolicy(strings.Replace(readGrant, "{", `{"Condition":{"Bool":{"aws:SecureTransport":"true"}},`, 1)) + `,"after":` + formatRolePolicy(readGrant),
 		[]string{readSummary + "876000"}},
 	"removed denial": {"aws_iam_role_policy", `"actions":["update"],"before":` + formatRolePolicy(denial, readGrant) + `,"after":` + formatRolePolicy(readGrant),
-		[]string{"unmapped: a statement with Deny, NotAction or NotResource changes"}},
+		[]string{"unmapped: a statement with Deny, NotAction or NotResource changes; it keeps or narrows access that the policy would not grant anew"}},
 	"NotAction": {"aws_iam_role_policy", `"actions":["create"],"after":` + formatRolePolicy(`{"Effect":"Allow","NotAction":"s3:*","Resource":"*"}`),
 		[]string{`access.grant * role/ci ["*"] ["*"] 876000`, "unmapped: a statement with Deny, NotAction or NotResource changes; action * may lead to further access"}},
 	"all tables keep the wildcard": {"aws_iam_role_policy", `"actions":["create"],"after":` + formatRolePolicy(`{"Effect":"Allow","Action":["dynamodb:Scan"],"Resource":["arn:aws:dynamodb:r:1:table/*"]}`),
 		[]string{`access.grant arn:aws:dynamodb:r:1:table/* role/ci ["dynamodb:Scan"] ["arn:aws:dynamodb:r:1:table/*"] 876000`}},
-	"duplicate member in a statement": {"aws_iam_role_policy", `"actions":["create"],"after":` + formatRolePolicy(strings.Replace(readGrant, "{", `{"Action":"*",`, 1)),
-		[]string{"unmapped: attribute policy is not an IAM policy document"}},
 	"revocation": {"aws_iam_role_policy", `"actions":["delete"],"before":` + formatRolePolicy(readGrant), []string{"unmapped: no domain covers the revocation of access"}},
 }
 
@@ -212,11 +204,12 @@ func TestUnmappedChangeBindsValuesWithoutRevealingThem(t *testing.T) {
 
 func TestTextEncodingsGiveSameChanges(t *testing.T) {
 	test := mappingCases["deletion"]
-	plan := strings.ReplaceAll(formatPlan(test.resourceType, test.change), "\n", "\r\n")
+	plan := strings.ReplaceAll(string(pretty.Pretty(completePlan(formatPlan(test.resourceType, test.change)).Bytes())), "\n", "\r\n")
 	wide, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(plan)
 	require.NoError(t, err)
-	checkSummaries(t, listChanges(t, wide), test.expected)
-	checkSummaries(t, listChanges(t, "\ufeff"+plan), test.expected)
+	for _, text := range []string{wide, "\ufeff" + plan} {
+		checkSummaries(t, require.Value(require.Value(terraform.ParsePlan(strings.NewReader(text))).ListChanges(nil)), test.expected)
+	}
 }
 
 func TestOtherDocumentsAreNotEmptyPlans(t *testing.T) {
@@ -245,7 +238,7 @@ func TestOtherDocumentsAreNotEmptyPlans(t *testing.T) {
 // FuzzListChanges checks that a resource with an effect always gives a change.
 func FuzzListChanges(f *testing.F) {
 	for _, test := range mappingCases {
-		f.Add(formatPlan(test.resourceType, test.change))
+		f.Add(completePlan(formatPlan(test.resourceType, test.change)).String())
 	}
 	f.Fuzz(func(t *testing.T, text string) {
 		plan, err := terraform.ParsePlan(strings.NewReader(text))

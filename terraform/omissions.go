@@ -1,67 +1,65 @@
 package terraform
 
 import (
-	"maps"
+	"errors"
+	"fmt"
 	"slices"
-	"strings"
 )
-
-// These functions report what the JSON of a plan omits, and only the sources in an unencrypted saved plan rule out.
 
 const savedPlanAdvice = "pass an unencrypted saved plan"
 
-// lacksSources reports whether the plan has a root module of which only the JSON is known.
-func (p *Plan) lacksSources() bool { return p.hasRootModule && !p.hasDeclarations() }
+// ErrSavedPlanRequired means that applying the plan can run code that its JSON omits.
+var ErrSavedPlanRequired = errors.New(savedPlanAdvice)
 
-// mayOmitDefaultTags reports whether the resource's provider can have a dynamic default_tags block. A static one excludes that.
-// The default tags of other resources are the only trace of such a block, and without that condition every plain rule would escalate.
-func (m *resourceMapper) mayOmitDefaultTags() bool {
-	return m.plan.lacksSources() && m.plan.hasAppliedDefaultTags && slices.ContainsFunc(m.listPossibleProviders(), func(block *providerBlock) bool {
-		return isEmpty(findValue(m.plan.document.Configuration.Providers[block.key], "expressions.default_tags"))
-	})
-}
+// versionWithoutEphemerals matches the versions of Terraform that write the member complete and have no ephemeral resources.
+var versionWithoutEphemerals = compileLazily(`^1\.[89]\.`)
 
-// inputReference matches each reference that does not name a resource.
-var inputReference = compileLazily(`^(data|local|module|path|terraform|var)\.`)
+// metaArguments do not reach the provider.
+var metaArguments = newNameSet("count depends_on for_each lifecycle.enabled provider")
 
-// hasComputedProviderTags reports whether the JSON shows default tags that use a resource or a function.
-// It shows a function only as an expression that is not constant and has no reference.
-func (p *Plan) hasComputedProviderTags() bool {
-	for _, provider := range p.document.Configuration.Providers {
-		expression, exists := findValue(provider, "expressions.default_tags.0.tags").(attributes)
-		references, _ := expression["references"].([]any)
-		if exists && len(expression) == 0 || slices.ContainsFunc(references, func(reference any) bool {
-			text, _ := reference.(string)
-			return !inputReference().MatchString(text)
-		}) {
-			return true
+// checkOmissions returns an error unless the sources or the JSON show every provisioner and ephemeral resource.
+func (p *Plan) checkOmissions() error {
+	switch {
+	case p.hasDeclarations():
+		return nil
+	case p.sources != nil:
+		return errors.New("a configuration file in the saved plan cannot be parsed")
+	case !p.hasRootModule:
+		return fmt.Errorf("the JSON lacks configuration.root_module, which shows providers and provisioners: %w", ErrSavedPlanRequired)
+	case p.document.Complete != nil && !versionWithoutEphemerals().MatchString(p.document.TerraformVersion):
+		return fmt.Errorf("the JSON of Terraform 1.10 or later omits ephemeral resources: %w", ErrSavedPlanRequired)
+	}
+	for _, resource := range p.document.ResourceChanges {
+		if resource.hasEffect() && p.findConfiguration(resource.Address) == nil && !slices.Equal(resource.Change.Actions, []string{"forget"}) {
+			return fmt.Errorf("the JSON has no block for %s.%s, and omits the provisioners of a removed block: %w", resource.Type, resource.Name, ErrSavedPlanRequired)
 		}
 	}
-	return false
+	return nil
 }
 
-// detectDefaultTags reports whether a resource of the plan or its state has a tag from its provider.
-func (p *Plan) detectDefaultTags() bool {
-	return slices.ContainsFunc(p.document.ResourceChanges, func(resource resourceChange) bool {
-		return hasDefaultTag(resource.Change.Before) || hasDefaultTag(resource.Change.After)
-	}) || slices.ContainsFunc(p.document.PriorState.Values.RootModule.listResources(), func(resource stateResource) bool { return hasDefaultTag(resource.Values) })
-}
-
-// hasDefaultTag ignores empty values in tags_all, which the provider plans for the null values in tags.
-func hasDefaultTag(values any) bool {
-	ownTags := readTags(values, "tags")
-	for key, value := range readTags(values, "tags_all") {
-		if ownTags[key] == nil && !isEmpty(value) {
-			return true
+// checkCode reports a gap for a provisioner. It returns an error if that, or an ephemeral resource, has an argument that is not constant:
+// no plan has the value.
+func (m *resourceMapper) checkCode() error {
+	if m.resource.Mode == "ephemeral" {
+		paths, _ := m.plan.findArgumentPaths(m.resource.Address)
+		if len(paths.dynamicBlocks) > 0 || slices.ContainsFunc(paths.expressions, func(path string) bool { return !metaArguments[path] }) {
+			return errors.New("the ephemeral resource can have an effect, and no plan shows its arguments; make them constants")
 		}
 	}
-	return false
-}
-
-// listPossibleProviders is m.providers, or all blocks if the JSON can name the wrong one, as it does if a module gives the provider another local name.
-func (m *resourceMapper) listPossibleProviders() []*providerBlock {
-	if m.plan.lacksSources() && strings.HasPrefix(m.resource.Address, "module.") {
-		return slices.Collect(maps.Values(m.plan.listProviderBlocks(m.resource.ProviderName)))
+	if !m.plan.mayRunProvisioner(m.resource) {
+		return nil
 	}
-	return m.providers
+	m.addGap("a provisioner runs commands")
+	configured := m.plan.findConfiguration(m.resource.Address)
+	if configured == nil {
+		return errors.New("a removed block can run a provisioner that the plan does not show; keep the resource block, with count = 0")
+	}
+	for _, provisioner := range configured.Provisioners {
+		for _, expression := range provisioner.Expressions {
+			if !isConstantExpression(expression) {
+				return errors.New("no plan shows the arguments of its provisioner; make them constants")
+			}
+		}
+	}
+	return nil
 }

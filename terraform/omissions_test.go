@@ -1,10 +1,13 @@
 package terraform_test
 
 import (
+	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
+	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/terraform"
 )
 
 const allowedAccount = `"allowed_account_ids":{"constant_value":["` + otherAccount + `"]}`
@@ -24,9 +27,9 @@ func TestConstantRoleInJSONAloneDoesNotBindTheAccount(t *testing.T) {
 // The JSON is the same if a dynamic default_tags block has a change freeze, and one of the tags is unknown.
 func TestAbsentDefaultTagsWithJSONAloneEscalate(t *testing.T) {
 	const stateWithDefaultTag = `"prior_state":{"values":{"root_module":{"resources":[{"address":"aws_vpc.a","mode":"managed","type":"aws_vpc","name":"a",` +
-		`"provider_name":"registry.terraform.io/hashicorp/aws","values":{"id":"vpc-0123abcd","tags_all":{"Team":"network"}}}]}}},"complete":false`
+		`"provider_name":"registry.terraform.io/hashicorp/aws","values":{"id":"vpc-0123abcd","tags_all":{"Team":"network"}}}]}}},"terraform_version":"1.9.0","complete":false`
 	for _, text := range []string{
-		formatTaggedRule(`"tags":{}`, `"after_unknown":{"tags":{"Created":true},"tags_all":true}`),
+		formatTaggedRule(`"tags":{}`, `"after_unknown":{"tags_all":true}`),
 		formatTaggedRule(`"tags_all":{}`),
 		formatTaggedRule(`"tags":{"Name":"a","Ignored":"b"},"tags_all":{"Name":"a"}`),
 	} {
@@ -46,15 +49,52 @@ func TestDeletionNeedsAProvedRegion(t *testing.T) {
 	}
 }
 
-// An ordinary rule without tags has the same JSON as one whose provider has just gained a dynamic block with a freeze and an unknown tag.
-func TestRuleWithoutAnyDefaultTagsCommitsWithJSONAlone(t *testing.T) {
-	checkOutcome(t, addConfiguration(formatTaggedRule(`"tags_all":{}`), "", ""), "committed")
+// Y1: the JSON is the same if the provider has just gained a dynamic block with a change freeze and an unknown tag.
+func TestFirstDynamicDefaultTagsEscalateWithJSONAlone(t *testing.T) {
+	checkOutcome(t, addConfiguration(formatTaggedRule(`"tags_all":{}`), "", ""), "escalated")
 }
 
-func TestFirstDynamicDefaultTagsEscalateWithJSONAlone(t *testing.T) {
-	var violation error
-	if outcome := predictOutcome(addConfiguration(formatTaggedRule(`"tags_all":{}`), "", "")); outcome != "escalated" {
-		violation = fmt.Errorf("plan is %s, expected escalated", outcome)
+// CA4: the JSON is the same for merge(var.tags, { Status = "change-freeze", Created = timestamp() }).
+func TestEmptyDefaultTagsFromAVariableCommitOnlyWithTheSavedPlan(t *testing.T) {
+	text := addConfiguration(formatTaggedRule(`"tags_all":{}`), `"default_tags":[{"tags":{"references":["var.tags"]}}]`, "")
+	if summaries := summarizeChanges(listChanges(t, text)); !strings.Contains(summaries[len(summaries)-1], "pass an unencrypted saved plan") {
+		t.Errorf("changes are %q, expected an escalation that names the saved plan", summaries)
 	}
-	knownbug.ExpectFailure(t, "Y1", violation)
+	checkSavedOutcome(t, text, "provider \"aws\" {\ndefault_tags { tags = var.tags }\n}", "committed")
+}
+
+// P10: each document is the same if applying the plan runs a command.
+func TestJSONThatCanOmitCodeRequiresTheSavedPlan(t *testing.T) {
+	rule := addConfiguration(formatTaggedRule(`"description":"a"`), "", `{"address":"aws_security_group_rule.a"}`)
+	for cause, text := range map[string]string{
+		"configuration.root_module": formatTaggedRule(`"description":"a"`),
+		"removed block":             addConfiguration(formatResources(formatResource("aws_security_group_rule.a", "delete", formatIngress("10.0.0.0/8", 22, 22), "")), "", ""),
+		"ephemeral resources":       addMembers(rule, `"terraform_version":"1.10.0","complete":true,"applyable":true`),
+	} {
+		_, err := require.Value(terraform.ParsePlan(strings.NewReader(text))).ListChanges(nil)
+		if !errors.Is(err, terraform.ErrSavedPlanRequired) || !strings.Contains(err.Error(), cause) {
+			t.Errorf("error is %v, expected ErrSavedPlanRequired because of %s", err, cause)
+		}
+		checkSavedOutcome(t, text, "", "committed")
+	}
+	checkOutcome(t, addMembers(rule, `"terraform_version":"1.9.8","complete":true,"applyable":true`), "committed")
+}
+
+// P10: with -target or -refresh=false, the JSON is the same if a dynamic role of another account is newer than the state.
+func TestOutdatedStateConfirmsNoAccountWithJSONAlone(t *testing.T) {
+	text := formatPlan("aws_iam_role_policy", `"actions":["create"],"after":`+formatRolePolicy(formatExpiringGrant()))
+	checkOutcome(t, addCallerIdentity(addConfiguration(text, otherRole, ""), otherAccount), "escalated")
+}
+
+func TestSavedPlanWithAnInvalidSourceIsBlocked(t *testing.T) {
+	checkSavedOutcome(t, formatTaggedRule(`"description":"a"`), "{", "blocked")
+}
+
+func TestProvisionerIsApprovableOnlyWithConstantArguments(t *testing.T) {
+	for command, expected := range map[string]string{`{"constant_value":"true"}`: "escalated", `{"references":["local.command"]}`: "blocked", `{}`: "blocked"} {
+		checkOutcome(t, addConfiguration(formatTaggedRule(`"description":"a"`), "",
+			`{"address":"aws_security_group_rule.a","provisioners":[{"expressions":{"command":`+command+`}}]}`), expected)
+	}
+	deletion := formatPlan("aws_security_group_rule", `"actions":["delete"],"before":{`+formatIngress("10.0.0.0/8", 22, 22)+`}`)
+	checkSavedOutcome(t, deletion, "removed {\nfrom = aws_security_group_rule.a\nprovisioner \"local-exec\" {}\n}", "blocked")
 }

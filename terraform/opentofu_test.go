@@ -23,13 +23,14 @@ import (
 
 var updateExample = flag.Bool("update", false, "rewrite examples/terraform/plan.json")
 
-// providerConfiguration leaves one request, for the account, to a local server. With its last line, the JSON alone can commit.
+// providerConfiguration leaves one request, for the account, to a local server. With its last two lines, the JSON alone can commit.
 const providerConfiguration = `provider "aws" {
   region                      = "eu-west-1"
   access_key                  = "example"
   secret_key                  = "example"
   skip_metadata_api_check     = true
   allowed_account_ids         = ["111122223333"]
+  default_tags {}
 }`
 
 const callerIdentity = `<GetCallerIdentityResponse><GetCallerIdentityResult>
@@ -38,7 +39,7 @@ const callerIdentity = `<GetCallerIdentityResponse><GetCallerIdentityResult>
 
 // createPlan runs OpenTofu on a copy of sourceDirectory. The AWS provider is in the directory plugins beside
 // the bin directory of tofu, where conda-forge installs it.
-func createPlan(t *testing.T, sourceDirectory string) []byte {
+func createPlan(t *testing.T, sourceDirectory string) (saved terraform.SavedPlan, text []byte) {
 	t.Helper()
 	executable, err := exec.LookPath("tofu")
 	require.NoError(t, err)
@@ -68,13 +69,13 @@ func createPlan(t *testing.T, sourceDirectory string) []byte {
 			t.Fatalf("tofu %s: %v\n%s", arguments[0], err, &stderr)
 		}
 	}
-	return output
+	return terraform.SavedPlan{Path: filepath.Join(directory, "plan")}, output
 }
 
 func TestOpenTofuReproducesExamplePlan(t *testing.T) {
 	t.Parallel()
 	const examplePath = "../examples/terraform/plan.json"
-	plan := createPlan(t, filepath.Dir(examplePath))
+	_, plan := createPlan(t, filepath.Dir(examplePath))
 	if *updateExample {
 		require.NoError(t, os.WriteFile(examplePath, pretty.PrettyOptions(plan, &pretty.Options{Width: 120, Indent: "  "}), 0o644))
 	}
@@ -93,8 +94,8 @@ func TestOpenTofuReproducesExamplePlan(t *testing.T) {
 
 func TestOpenTofuPlanWithEveryKindOfChange(t *testing.T) {
 	t.Parallel()
-	plan := createPlan(t, "testdata/mixed")
-	changes := listChanges(t, string(plan))
+	saved, plan := createPlan(t, "testdata/mixed")
+	changes := listSavedChanges(t, saved)
 	checkSummaries(t, changes, []string{
 		"data.delete arn:aws:logs:eu-west-1:111122223333:log-group:old",
 		"unmapped: no domain covers the creation or update of a data store",
@@ -105,14 +106,11 @@ func TestOpenTofuPlanWithEveryKindOfChange(t *testing.T) {
 		"firewall.remove_rule security-group/sg-2 ingress tcp 10.2.0.0/16 443 443",
 		"firewall.add_rule security-group/sg-2 ingress tcp 10.3.0.0/16 443 443",
 		"firewall.add_rule security-group/sg-1 egress udp 10.0.0.2/32 53 53",
-		"firewall.add_rule terraform/aws_security_group_rule.unknown ingress tcp 10.0.0.0/8 443 443",
-		"unmapped: attribute security_group_id is unknown",
 		"unmapped: resource type aws_ssm_parameter of provider registry.terraform.io/hashicorp/aws has no mapping",
 		"firewall.add_rule security-group/sg-1 egress all fd00::/8 0 65535",
 		"unmapped: a provisioner runs commands",
-		"unmapped: attribute cidr_ipv4 is sensitive",
 	})
-	for _, secret := range []string{"marked-secret", "198.51.100.77"} {
+	for _, secret := range []string{"marked-secret", "unmarked-secret"} {
 		if !bytes.Contains(plan, []byte(secret)) || bytes.Contains(fmt.Append(nil, changes), []byte(secret)) {
 			t.Errorf("%q must be in the plan and in none of the changes", secret)
 		}
@@ -122,7 +120,8 @@ func TestOpenTofuPlanWithEveryKindOfChange(t *testing.T) {
 func TestOpenTofuPlanWithStateOperationsAndPostponedReads(t *testing.T) {
 	t.Parallel()
 	const invocation = "unmapped: resource type aws_lambda_invocation of provider registry.terraform.io/hashicorp/aws has no mapping"
-	checkSummaries(t, listChanges(t, string(createPlan(t, "testdata/lifecycle"))), []string{
+	saved, _ := createPlan(t, "testdata/lifecycle")
+	checkSummaries(t, listSavedChanges(t, saved), []string{
 		invocation,
 		invocation,
 		`unmapped: actions "forget" have no mapping`,

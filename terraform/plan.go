@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"sync"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -39,8 +38,8 @@ type Plan struct {
 	document planDocument
 	// digest covers the saved plan, or without one the whole document.
 	digest [sha256.Size]byte
-	// hasConfiguration and hasRootModule are set for every plan that Terraform or OpenTofu wrote.
-	hasConfiguration, hasRootModule bool
+	// hasRootModule is set for every plan that Terraform or OpenTofu wrote.
+	hasRootModule bool
 	// configuredResources is indexed by the address without instance keys.
 	configuredResources map[string]*resourceConfiguration
 	// sources are the configuration files. They are nil without an unencrypted saved plan.
@@ -49,30 +48,16 @@ type Plan struct {
 	// resolvedProviders has the provider configuration that an unencrypted saved plan records for each object.
 	resolvedProviders map[objectKey]providerAddress
 	// unplanned has a no-op for each resource of the state that a targeted plan leaves out.
-	unplanned                []resourceChange
-	hasSensitiveProviderTags bool
-	hasKnownProviderTags     bool
-	hasAppliedDefaultTags    bool
-	sensitiveTexts           map[string]bool
-	// outputMembers are the strings in an output that Terraform requires to be sensitive because of another member.
-	// Descriptions withhold these, but rules, grants and deletions are still judged.
-	outputMembers map[string]bool
-	// sensitiveStatements is indexed by the results of listCanonicalStatements.
-	sensitiveStatements map[string]bool
-	// readProviderTags has the tags of each data source aws_default_tags.
-	readProviderTags []attributes
-	// copiedTagValues are the lower-case values of the provider tags that the configuration reads, and that are not constant.
-	copiedTagValues []string
-	// tagFlow is empty if the provider tags are loggable, or the sources are unknown.
-	tagFlow tagFlow
-	// scanResults caches holdsSecret, because the resources of a plan repeat names and values.
-	scanResults sync.Map
+	unplanned []resourceChange
+	// hasKnownProviderTags is set if the sources prove that no default tag was unknown while planning.
+	hasKnownProviderTags bool
 }
 
 type planDocument struct {
-	FormatVersion string `json:"format_version"`
-	Errored       bool   `json:"errored"`
-	Applyable     bool   `json:"applyable"`
+	FormatVersion    string `json:"format_version"`
+	TerraformVersion string `json:"terraform_version"`
+	Errored          bool   `json:"errored"`
+	Applyable        bool   `json:"applyable"`
 	// Complete is nil in OpenTofu and before Terraform 1.8.
 	Complete      *bool        `json:"complete"`
 	PlannedValues *stateValues `json:"planned_values"`
@@ -86,7 +71,6 @@ type planDocument struct {
 	ActionInvocations         []struct{}             `json:"action_invocations"`
 	DeferredActionInvocations []struct{}             `json:"deferred_action_invocations"`
 	Configuration             planConfiguration      `json:"configuration"`
-	RelevantAttributes        []any                  `json:"relevant_attributes"`
 	Variables                 map[string]struct {
 		Value any `json:"value"`
 	} `json:"variables"`
@@ -107,6 +91,8 @@ type resourceChange struct {
 	PreviousAddress string      `json:"previous_address"`
 	Deposed         string      `json:"deposed"`
 	Change          valueChange `json:"change"`
+	// write is nil until the plan's application has given the change its final values.
+	write *Write
 }
 
 type valueChange struct {
@@ -127,10 +113,8 @@ type planConfiguration struct {
 type moduleConfiguration struct {
 	Resources   []resourceConfiguration `json:"resources"`
 	ModuleCalls map[string]struct {
-		Module      moduleConfiguration `json:"module"`
-		Expressions attributes          `json:"expressions"`
+		Module moduleConfiguration `json:"module"`
 	} `json:"module_calls"`
-	Outputs   map[string]attributes `json:"outputs"`
 	Variables map[string]struct {
 		Sensitive bool `json:"sensitive"`
 		Ephemeral bool `json:"ephemeral"`
@@ -141,7 +125,9 @@ type resourceConfiguration struct {
 	resourceIdentity
 	ProviderKey  string     `json:"provider_config_key"`
 	Expressions  attributes `json:"expressions"`
-	Provisioners []struct{} `json:"provisioners"`
+	Provisioners []struct {
+		Expressions attributes `json:"expressions"`
+	} `json:"provisioners"`
 }
 
 // ReadPlanFile is ParsePlan for a file.
@@ -202,8 +188,7 @@ func parsePlan(source io.Reader, isFromSavedPlan bool) (*Plan, error) {
 		}
 	}
 	plan := &Plan{ReferenceTime: time.Now().UTC().Truncate(time.Second), document: document}
-	configuration := gjson.GetBytes(text, "configuration")
-	plan.hasConfiguration, plan.hasRootModule = configuration.Exists(), configuration.Get("root_module").Exists()
+	plan.hasRootModule = gjson.GetBytes(text, "configuration.root_module").IsObject()
 	priorResources := document.PriorState.Values.RootModule.listResources()
 	plan.configuredResources = map[string]*resourceConfiguration{}
 	document.Configuration.RootModule.indexResources("", plan.configuredResources)
@@ -214,8 +199,6 @@ func parsePlan(source io.Reader, isFromSavedPlan bool) (*Plan, error) {
 	if err := plan.checkConsistency(); err != nil && !isFromSavedPlan {
 		return nil, fmt.Errorf("%w, so the plan may be filtered or edited; %s", err, advice)
 	}
-	plan.collectSensitiveTexts()
-	plan.hasAppliedDefaultTags = plan.detectDefaultTags()
 	return plan, nil
 }
 

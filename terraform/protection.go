@@ -17,7 +17,7 @@ var (
 	negatedPermissionTag = compileLazily(`ion ?protect|delete ?protect|` + negatedAction)
 	// permissionTag matches the keys of tags that protect the data if their value is negative or a prohibition.
 	permissionTag  = compileLazily(`delet|destroy|remov|terminat|purg|prun|clean ?up|disposable|ephemeral|temporary|expir`)
-	negativeTag    = compileLazily(`^(false|no?|none|off|0|disabled?|released)$`)
+	negativeTag    = compileLazily(`^(false|no?|none|off|0|disabled?|released|lifted|ended|inactive|removed)$`)
 	prohibitionTag = compileLazily(`\b(never|not|den(y|ied)|forbid(den)?|prohibit(ed)?|block(ed)?|prevent(ed)?|disallow(ed)?)\b`)
 )
 

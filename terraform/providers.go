@@ -24,25 +24,14 @@ type providerAddress struct{ module, alias string }
 type providerBlock struct {
 	// key is that of provider_config in the plan's JSON.
 	key string
-	// region is empty if it is not known. hasRegion is set if the configuration selects it, and not the environment.
-	region    string
-	hasRegion bool
+	// region is empty if it is not known.
+	region string
 	// account is empty unless the role, allowed_account_ids or Plan.Account proves it.
 	account string
-	// unconfirmedAccount is that of the last role in the JSON, or else Plan.Account, if a dynamic block can assume a further role.
-	unconfirmedAccount string
 	// hasUniformCredentials is set unless for_each can give the block's instances different credentials.
 	hasUniformCredentials bool
 	// observedAccounts are those of the caller identities and the resources that were read through this block.
 	observedAccounts []string
-}
-
-// getBoundAccount returns account, or else unconfirmedAccount if the state shows that and no other.
-func (b *providerBlock) getBoundAccount() string {
-	if b.account == "" && slices.Equal(b.observedAccounts, []string{b.unconfirmedAccount}) {
-		return b.unconfirmedAccount
-	}
-	return b.account
 }
 
 // listProviderBlocks returns the configurations of a provider. They include the default one, if the JSON has none.
@@ -100,9 +89,17 @@ func (p *planMapper) findProviderBlocks(resource resourceIdentity, deposed strin
 	return []*providerBlock{blocks[address]}
 }
 
+// listPossibleProviders is m.providers, or all blocks if the JSON can name the wrong one, as it does if a module gives the provider another local name.
+func (m *resourceMapper) listPossibleProviders() []*providerBlock {
+	if !m.plan.hasDeclarations() && strings.HasPrefix(m.resource.Address, "module.") {
+		return slices.Collect(maps.Values(m.plan.listProviderBlocks(m.resource.ProviderName)))
+	}
+	return m.providers
+}
+
 func (p *Plan) readProviderBlock(key string) *providerBlock {
 	expressions, _ := p.document.Configuration.Providers[key]["expressions"].(attributes)
-	block := &providerBlock{key: key, hasRegion: expressions["region"] != nil, hasUniformCredentials: parseProviderKey(key).alias == ""}
+	block := &providerBlock{key: key, hasUniformCredentials: parseProviderKey(key).alias == ""}
 	block.region, _ = p.evaluateArgument(key, expressions, "region").(string)
 	if allowed, _ := p.evaluateArgument(key, expressions, "allowed_account_ids").([]any); len(allowed) == 1 {
 		block.account = parseAccount(allowed[0])
@@ -116,23 +113,18 @@ func (p *Plan) readProviderBlock(key string) *providerBlock {
 		block.hasUniformCredentials = !slices.ContainsFunc(credentials, usesInstanceKey)
 	}
 	switch roles, _ := expressions["assume_role"].([]any); {
+	case !p.hasDeclarations(): // A dynamic block can assume a further role, and the state can be older than that block.
 	case len(roles) > 0:
 		role, _ := roles[len(roles)-1].(attributes)
-		if block.unconfirmedAccount = parseAccount(p.evaluateArgument(key, role, "role_arn")); !p.lacksSources() {
-			block.account = block.unconfirmedAccount
-		}
-	case len(credentials) > 0:
-	case p.hasDeclarations():
+		block.account = parseAccount(p.evaluateArgument(key, role, "role_arn"))
+	case len(credentials) == 0:
 		block.account = p.Account
-	default:
-		block.unconfirmedAccount = p.Account
 	}
 	return block
 }
 
 func (p *Plan) mayHaveDynamicRole(address providerAddress) bool {
-	return p.declarations.hasErrors && p.hasSourceWith("dynamic", "assume_role") ||
-		slices.ContainsFunc(p.declarations.providers, func(d providerDeclaration) bool { return d.providerAddress == address && d.hasDynamicRole })
+	return slices.ContainsFunc(p.declarations.providers, func(d providerDeclaration) bool { return d.providerAddress == address && d.hasDynamicRole })
 }
 
 // evaluateArgument returns the value of expressions[name] in the provider block with this key, or nil if it is not proved.

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/go-json-experiment/json"
-
 	"github.com/pilgrim-cloud/declog/internal/operator/domains"
 	"github.com/pilgrim-cloud/declog/judge/simulated"
 )
@@ -17,26 +15,22 @@ var domainsByAction = map[string]string{
 	actionAddRule: domains.Firewall, "firewall.remove_rule": domains.Firewall, "firewall.update_metadata": domains.Firewall,
 }
 
-// redaction records what a description hides from judges and operators.
-type redaction struct {
-	// actual and shown are JSON documents with the old and new values. actual must stay out of the log.
-	actual, shown       []byte
-	hasHiddenProtection bool
-	// ownerTags is the result of listOwnerTags.
-	ownerTags []any
+// listRestrictions returns the restrictions that the resource's own values assert. Judges refuse a change of a domain with that restriction.
+func (m *resourceMapper) listRestrictions() (restrictions []string) {
+	before, after := m.selectAttributes(false)
+	values := m.encodeJSON([]any{before, after})
+	for _, domain := range []string{domains.Access, domains.Deletion, domains.Firewall} {
+		if restriction := simulated.FindRestriction(domain, values); restriction != "" {
+			restrictions = append(restrictions, restriction)
+		}
+	}
+	return restrictions
 }
 
-// checkRestriction sets m.err if the resource's values assert the restriction of the domain of action, such as a change freeze,
-// and judges cannot read it: the value is hidden, or isSensitive keeps the change out of the log.
-func (m *resourceMapper) checkRestriction(action string, isSensitive bool) {
+// checkOwnerRestriction sets m.err if a tag of listOwnerTags asserts the restriction of the domain of action, such as a change freeze.
+func (m *resourceMapper) checkOwnerRestriction(action string) {
 	domain := domainsByAction[action]
-	if restriction := simulated.FindRestriction(domain, m.redaction.actual); restriction != "" {
-		if isSensitive || simulated.FindRestriction(domain, m.redaction.shown) == "" {
-			m.setRestrictionError(action, restriction)
-		}
-		return
-	}
-	for _, element := range m.redaction.ownerTags {
+	for _, element := range m.ownerTags {
 		tags, _ := element.(attributes)
 		for key, value := range tags {
 			if restriction := simulated.FindRestriction(domain, m.encodeJSON(attributes{key: value})); restriction != "" {
@@ -87,8 +81,7 @@ func (m *resourceMapper) checkOwnerTag(action, restriction, key string, tags att
 
 func (m *resourceMapper) setRestrictionError(action, restriction string) {
 	if m.err == nil {
-		m.err = fmt.Errorf("the shipped policy refuses its change %s: a tag or another attribute asserts %q, "+
-			"which judges cannot see because a value may be sensitive, is too large, or is a tag of its security group, principal or provider", action, restriction)
+		m.err = fmt.Errorf("the shipped policy refuses its change %s: a tag of its security group, principal or provider asserts %q", action, restriction)
 	}
 }
 
@@ -155,76 +148,47 @@ func (m *resourceMapper) listOwnerTags() (tags []any) {
 		addTags(resource.resourceIdentity, resource.Values)
 	}
 	if m.resource.Type == "aws_security_group_rule" && m.after["tags_all"] == nil && len(m.providers) == 1 {
-		tags = append(tags, findValue(m.plan.document.Configuration.Providers[m.providers[0].key], "expressions.default_tags.0.tags.constant_value"))
+		tags = append(tags, m.plan.findConstantTags(m.providers[0]))
 	}
 	return tags
 }
 
-func (m *resourceMapper) checkHiddenProtection() {
-	if m.redaction.hasHiddenProtection {
-		m.addGap("a hidden tag or description may protect the resource")
-	}
-	// One unknown tag makes all of tags_all unknown, as does the absence of any tag.
-	// With one unknown default tag, the provider plans none of them.
-	merged, isKnown := findValue(maskValue(m.resource.Change.After, m.resource.Change.AfterUnknown, unknownValue), "tags_all").(attributes)
-	keys, ownTags := slices.Collect(maps.Keys(merged)), readTags(m.resource.Change.After, "tags")
-	hasDefaults := hasDefaultTag(m.resource.Change.After) && !m.mayKeepOldDefaultTags()
-	hasUnknownDefault := slices.ContainsFunc(keys, func(key string) bool { return ownTags[key] == nil && merged[key] == unknownValue })
-	mayOmitDefaults := m.after["tags_all"] == unknownValue || hasUnknownDefault || isKnown && !m.plan.hasKnownProviderTags && !hasDefaults
-	switch {
-	case isKnown && mayOmitDefaults && !m.plan.hasDeclarations() && m.plan.mayHaveProviderProtectionTag():
-		m.addGap("the plan's JSON omits default tags if the tags are unknown, and one may protect the resource: %s", savedPlanAdvice)
-	case m.after["tags"] == unknownValue || mayOmitDefaults && m.plan.mayHaveProviderProtectionTag():
-		m.addGap("the tags are unknown, and one may protect the resource")
-	case mayOmitDefaults && m.mayOmitDefaultTags():
-		m.addGap("the plan's JSON can omit default tags that protect the resource: %s, or give the provider a default_tags block, even an empty one", savedPlanAdvice)
-	}
+func (p *Plan) findConstantTags(provider *providerBlock) any {
+	return findValue(p.document.Configuration.Providers[provider.key], "expressions.default_tags.0.tags.constant_value")
 }
 
-// mayKeepOldDefaultTags reports whether the planned tags_all can be a copy of the state's, which the provider plans
-// for a security group if a default tag is unknown.
-func (m *resourceMapper) mayKeepOldDefaultTags() bool {
-	return m.isUpdate && m.resource.Type == "aws_security_group" && !slices.Contains(m.resource.listChangedAttributes(), "tags_all") &&
-		(m.plan.hasDeclarations() || m.plan.hasComputedProviderTags())
-}
-
-// mayHaveProviderProtectionTag reports whether a provider block has default tags that are not constant, or that satisfy isProtectionTag.
-func (p *Plan) mayHaveProviderProtectionTag() bool {
-	for _, provider := range p.document.Configuration.Providers {
-		expression := findValue(provider, "expressions.default_tags.0.tags")
-		tags, isConstant := findValue(expression, "constant_value").(attributes)
-		if expression != nil && !isConstant || hasHiddenProtection(attributes{"tags": tags}, nil) {
-			return true
+// checkProtection reports a gap if a tag or the description, which judges cannot read, may protect the resource.
+func (m *resourceMapper) checkProtection() {
+	tagged := []attributes{m.before, m.after}
+	if m.mapping.mapped != nil && m.after["tags_all"] != nil {
+		for _, provider := range m.listPossibleProviders() {
+			tagged = append(tagged, attributes{"tags": m.plan.findConstantTags(provider)})
 		}
 	}
-	return slices.ContainsFunc(p.declarations.providers, func(provider providerDeclaration) bool { return provider.hasDynamicTags })
+	if slices.ContainsFunc(tagged, hasProtection) {
+		m.addGap("a tag or the description may protect the resource")
+	}
+	switch {
+	case m.resource.write != nil || m.mapping.mapped == nil:
+	case hasUnknown(m.after["tags"]) || hasUnknown(m.after["description"]):
+		m.addPlanTimeGap("a tag or the description is unknown, and may protect the resource")
+	case !m.mayOmitDefaultTags():
+	case m.plan.hasDeclarations():
+		m.addPlanTimeGap("a default tag can be unknown, and may protect the resource")
+	default:
+		m.addGap("the plan's JSON can omit default tags that protect the resource: %s, or give the provider a constant default_tags block, even an empty one", savedPlanAdvice)
+	}
 }
 
-// hasHiddenProtection reports whether a tag or the description in actual satisfies isProtectionTag and differs in shown.
-func hasHiddenProtection(actual, shown attributes) bool {
-	isHiddenProtection := func(key string, value, shownValue any) bool {
-		text, isText := value.(string)
-		return isText && shownValue != text && isProtectionTag(key, text) && (shownValue != nil || !negatesRestriction(key, text))
-	}
+// hasProtection reports whether a known tag or the description in values satisfies isProtectionTag.
+func hasProtection(values attributes) bool {
 	for _, name := range tagContainers {
-		shownTags := readTags(shown, name)
-		for key, value := range readTags(actual, name) {
-			if isHiddenProtection(key, value, shownTags[key]) {
+		for key, value := range readTags(values, name) {
+			if text, isText := value.(string); isText && isProtectionTag(key, text) {
 				return true
 			}
 		}
 	}
-	return isHiddenProtection("", actual["description"], shown["description"])
-}
-
-// negatesRestriction reports whether key names a restriction and text is a word such as "false" or "lifted".
-// With a placeholder for text, the tag would assert the restriction.
-func negatesRestriction(key, text string) bool {
-	assertsRestriction := func(value string) bool {
-		tag, err := json.Marshal(attributes{key: value})
-		return err != nil || slices.ContainsFunc([]string{domains.Access, domains.Deletion, domains.Firewall}, func(domain string) bool {
-			return simulated.FindRestriction(domain, tag) != ""
-		})
-	}
-	return assertsRestriction(withheldText) && !assertsRestriction(text)
+	description, _ := values["description"].(string)
+	return isProtectionTag("", description)
 }

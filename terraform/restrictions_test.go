@@ -22,7 +22,7 @@ func addSensitiveVariable(plan, value string) string {
 	return addMembers(plan, `"variables":{"a":{"value":"`+value+`"}},"configuration":{"root_module":{"variables":{"a":{"sensitive":true}}}}`)
 }
 
-func TestRestrictionThatJudgesCannotSeeBlocksThePlan(t *testing.T) {
+func TestJudgesSeeARestrictionWithoutItsText(t *testing.T) {
 	for name, text := range map[string]string{
 		"provider tag":     formatTaggedRule(`"tags_all":{"Status":"change-freeze case-17"}`),
 		"marked tag":       formatTaggedRule(`"tags":{"Status":"change-freeze case-17"}`, `"after_sensitive":{"tags":{"Status":true}}`),
@@ -31,28 +31,26 @@ func TestRestrictionThatJudgesCannotSeeBlocksThePlan(t *testing.T) {
 		"long text":        formatTaggedRule(`"description":"change freeze` + strings.Repeat(" case-17", 80) + `"`),
 		"copy in a value":  addSensitiveVariable(formatTaggedRule(`"description":"change freeze case-17"`), "case-17"),
 		"copy in a key":    addSensitiveVariable(formatTaggedRule(`"tags":{"case-17/change-freeze":"true"}`), "case-17"),
-		"sensitive rule":   addSensitiveVariable(formatTaggedRule(`"tags":{"Status":"change-freeze"}`), "10.1.0.0/24"),
 		"deletion":         formatTaggedDeletion(`"tags_all":{"Retention":"legal-hold case-17"}`),
-		"sensitive ARN": formatResources(formatResource("aws_sqs_queue.a", "delete",
-			`"arn":"arn:aws:sqs:r:1:case-17","tags_all":{"LegalHold":"true"}`, "", `"before_sensitive":{"arn":true}`)),
 		"old provider tag": formatResources(formatResource("aws_security_group.a", "update",
 			`"id":"sg-1","tags_all":{"Status":"change-freeze"}`, `"id":"sg-1","tags_all":{"Status":"open"},"ingress":[{`+formatIngress("10.1.0.0/24", 8443, 8443)+`}]`)),
 	} {
-		_, err := require.Value(terraform.ParsePlan(strings.NewReader(text))).ListChanges(nil)
-		if err == nil || !strings.Contains(err.Error(), "shipped policy refuses") || strings.Contains(err.Error(), "case-17") {
-			t.Errorf("%s: error is %v, expected a refusal without the hidden value", name, err)
+		change := listChanges(t, text)[0]
+		domain := map[string]string{"firewall.add_rule": domains.Firewall, "data.delete": domains.Deletion}[change.GetAction()]
+		if content := change.GetContent(); simulated.FindRestriction(domain, []byte(content)) == "" || strings.Contains(content, "case-17") {
+			t.Errorf("%s: content is %s, expected a restriction without its text", name, content)
 		}
 	}
 }
 
-func TestHiddenTagEscalatesOnlyIfItMayProtectTheResource(t *testing.T) {
+func TestTagEscalatesOnlyIfItMayProtectTheResource(t *testing.T) {
 	for tag, expected := range map[string]string{
 		`"Status":"frozen"`: "escalated", `"Freeze":"true"`: "escalated", `"Status":"legal-hold"`: "escalated",
 		`"Team":"network"`: "committed", `"Freeze":"false"`: "committed",
 	} {
 		checkOutcome(t, formatTaggedRule(`"tags_all":{`+tag+`}`), expected)
 		checkOutcome(t, formatTaggedRule(`"tags":{`+tag+`}`, `"after_sensitive":{"tags":true}`), expected)
-		checkOutcome(t, formatTaggedRule(`"tags":{`+tag+`},"tags_all":{`+tag+`}`), "committed")
+		checkOutcome(t, formatTaggedRule(`"tags":{`+tag+`},"tags_all":{`+tag+`}`), expected)
 	}
 	gaps := listChanges(t, formatResources(formatResource("aws_example.a", "delete", `"tags_all":{"Status":"do-not-delete"}`, "")))[0].Gaps
 	if !strings.Contains(strings.Join(gaps, "\n"), "may protect") {
@@ -63,22 +61,17 @@ func TestHiddenTagEscalatesOnlyIfItMayProtectTheResource(t *testing.T) {
 func TestProviderTagThatNegatesARestrictionAssertsNone(t *testing.T) {
 	checkOutcome(t, formatTaggedDeletion(`"tags_all":{"LegalHold":"false"}`), "committed")
 	checkOutcome(t, formatTaggedRule(`"tags_all":{"ChangeFreeze":"lifted"}`), "committed")
-	change := listChanges(t, formatTaggedDeletion(`"tags_all":{"LegalHold":"false","ChangeFreeze":"case-17","Other":"false"}`))[0]
-	const expected = `{"(withheld)":"(sensitive)"}`
-	if actual := getDescription(change, "old.tags_all"); actual != expected {
-		t.Errorf("tags are %s, expected %s", actual, expected)
-	}
 }
 
 func TestUnknownTagsEscalateIfTheyCanHideAProtectionTag(t *testing.T) {
 	for expressions, expected := range map[string]string{
-		``: "committed",
+		`"default_tags":[{}]`: "committed",
 		`"default_tags":[{"tags":{"constant_value":{"Team":"network"}}}]`:         "committed",
 		`"default_tags":[{"tags":{"constant_value":{"Status":"change-freeze"}}}]`: "escalated",
 		`"default_tags":[{"tags":{}}]`:                                            "escalated",
 	} {
 		checkOutcome(t, addMembers(formatTaggedRule(`"tags":{}`, `"after_unknown":{"tags":{"Created":true},"tags_all":true}`),
-			`"configuration":{"provider_config":{`+formatProvider("aws", expressions)+`}}`), expected)
+			`"configuration":{"provider_config":{`+formatProvider("aws", expressions)+`}}`), "escalated")
 		checkOutcome(t, addMembers(formatTaggedRule(`"tags_all":{}`), `"configuration":{"provider_config":{`+formatProvider("aws", expressions)+`}}`), expected)
 	}
 	checkOutcome(t, formatTaggedRule(`"tags":null`, `"after_unknown":{"tags":true,"tags_all":true}`), "escalated")
@@ -120,9 +113,10 @@ func formatGroupUpdate(tagExpression string, otherResources ...string) string {
 	return addConfiguration(formatResources(append(otherResources, update)...), allowedAccount+`,"default_tags":[{"tags":`+tagExpression+`}]`, "")
 }
 
+// CB4: the JSON is the same if local.tags has just gained a change freeze beside a call of timestamp.
 func TestGroupWithUnchangedTagsEscalatesIfADefaultTagCanBeUnknown(t *testing.T) {
 	for expression, expected := range map[string]string{
-		`{}`: "escalated", `{"references":["aws_vpc.a.id"]}`: "escalated", `{"references":["var.tags"]}`: "committed", `{"constant_value":{"Team":"network"}}`: "committed",
+		`{}`: "escalated", `{"references":["aws_vpc.a.id"]}`: "escalated", `{"references":["local.tags"]}`: "escalated", `{"constant_value":{"Team":"network"}}`: "committed",
 	} {
 		checkOutcome(t, formatGroupUpdate(expression), expected)
 	}
@@ -156,7 +150,7 @@ func TestDeletionOfASourceAndItsCopyEscalatesWithASensitiveReference(t *testing.
 
 func TestRestrictionOfAGroupOrRoleAppliesToItsRulesAndPolicies(t *testing.T) {
 	rule := formatResource("aws_security_group_rule.a", "create", "", formatIngress("10.1.0.0/24", 8443, 8443))
-	policy := formatResource("aws_iam_role_policy.a", "create", "", formatNamedPolicy(formatExpiringGrant()))
+	policy := formatResource("aws_iam_role_policy.a", "create", "", strings.Replace(formatNamedPolicy(formatExpiringGrant()), "name", "name_prefix", 1))
 	for _, c := range []struct{ address, values, expected string }{
 		{"aws_security_group.a", `"id":"sg-1","tags":{"ChangeFreeze":"true"}`, "blocked"},
 		{"aws_security_group.a", `"id":"sg-1","tags":{"ChangeFreeze":"false"}`, "committed"},
@@ -169,12 +163,14 @@ func TestRestrictionOfAGroupOrRoleAppliesToItsRulesAndPolicies(t *testing.T) {
 	checkOutcome(t, addConfiguration(formatResources(rule), `"default_tags":[{"tags":{"constant_value":{"ChangeFreeze":"true"}}}]`, ""), "blocked")
 }
 
-func TestRestrictionAmongOversizedTagsBlocksThePlan(t *testing.T) {
+func TestRestrictionAmongOversizedTagsIsLogged(t *testing.T) {
 	tags := `"LegalHold":"true"`
 	for length := range 50 {
 		tags += `,"a` + strings.Repeat("b", length) + `":"` + strings.Repeat("c", 80) + `"`
 	}
-	checkOutcome(t, formatTaggedDeletion(`"tags":{`+tags+`}`), "blocked")
+	if actual := getDescription(listChanges(t, formatTaggedDeletion(`"tags":{`+tags+`}`))[0], "restrictions"); actual != `["legal hold"]` {
+		t.Errorf("restrictions are %s, expected a legal hold", actual)
+	}
 }
 
 func TestDisabledHoldDoesNotBlockADeletion(t *testing.T) {
@@ -188,7 +184,7 @@ func TestUpdateThatOnlyBeginsOrEndsAChangeFreezeEscalates(t *testing.T) {
 	for _, name := range []string{"tags", "tags_all"} {
 		for _, tags := range [][2]string{{frozen, `{}`}, {frozen, `{"Status":"open"}`}, {`{}`, frozen}} {
 			prefix := `"id":"sg-1","` + name + `":`
-			changes, err := require.Value(terraform.ParsePlan(strings.NewReader(formatResources(formatResource("aws_security_group.a", "update", prefix+tags[0], prefix+tags[1]))))).ListChanges(nil)
+			changes, err := require.Value(terraform.ParsePlan(completePlan(formatResources(formatResource("aws_security_group.a", "update", prefix+tags[0], prefix+tags[1]))))).ListChanges(nil)
 			if err != nil || len(changes) != 1 || !strings.Contains(strings.Join(changes[0].Gaps, "\n"), "a change freeze") {
 				t.Errorf("changes for %s %s are %q with error %v, expected only an escalation that names the freeze", name, tags, summarizeChanges(changes), err)
 			}

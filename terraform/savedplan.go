@@ -26,8 +26,6 @@ const (
 	maxSourceBytes  = 64 << 20
 	// planMember is a protobuf message, and stateMember the prior state.
 	planMember, stateMember = "tfplan", "tfstate"
-	// previousStateMember is the state before the refresh.
-	previousStateMember = "tfstate-prev"
 )
 
 // Field numbers of planfile.proto, which Terraform and OpenTofu share.
@@ -147,7 +145,7 @@ func (p *Plan) bindSavedPlan(content []byte) error {
 	for _, file := range archive.File {
 		isSource := strings.HasPrefix(file.Name, sourceDirectory)
 		switch {
-		case !isSource && file.Name != planMember && file.Name != stateMember && file.Name != previousStateMember:
+		case !isSource && file.Name != planMember && file.Name != stateMember:
 			continue
 		case isSource && file.UncompressedSize64 > remainingBytes:
 			return fmt.Errorf("the configuration exceeds the limit of %d bytes", maxSourceBytes)
@@ -163,17 +161,11 @@ func (p *Plan) bindSavedPlan(content []byte) error {
 			p.declarations.parseFile(file.Name, text)
 		case file.Name == planMember:
 			p.readChangeProviders(text)
-		case file.Name == previousStateMember:
-			p.readPreviousDocuments(text)
 		default:
 			p.readCallerProviders(text)
 		}
 	}
 	p.hasKnownProviderTags = !p.mayHaveUnknownProviderTags()
-	if p.hasSensitiveProviderTags = p.mayHaveSensitiveProviderTags(); p.hasSensitiveProviderTags {
-		p.addWholeResourceReferences()
-		p.tagFlow = p.declarations.computeTagFlow()
-	}
 	return nil
 }
 
@@ -218,16 +210,6 @@ func listFieldValues(message []byte, field protowire.Number) (values [][]byte) {
 		}
 		message = message[length:]
 	}
-}
-
-// mayBeDynamicBlock reports whether a dynamic block can set an unknown attribute. Over an unknown collection, such a block
-// gives the same JSON as an attribute that the provider computes.
-func (p *Plan) mayBeDynamicBlock(r *resourceChange, name string) bool {
-	// after_sensitive has a member for each list and object, and for a scalar only if that is sensitive.
-	if marks, hasMarks := r.Change.AfterSensitive.(attributes); hasMarks && marks[name] == nil {
-		return false
-	}
-	return p.sources == nil || p.hasSourceWith("dynamic", name)
 }
 
 // hasSourceWith reports whether one configuration file may contain all of words.

@@ -20,18 +20,13 @@ type declarations struct {
 	providers          []providerDeclaration
 	ephemeralVariables []string
 	ephemeralResources []resourceIdentity
-	// reorderedVariables may have a type that converts a list to a set.
-	reorderedVariables []string
-	// arguments has an element for each declaration of a resource, module call, variable, output or local value.
+	// arguments has an element for each declaration of a module call, variable, output or local value.
 	arguments map[blockKey][]hcl.Attributes
-	// nestedBlocks has those of each block in native syntax.
-	nestedBlocks map[blockKey]hclsyntax.Blocks
-	// expressions and references have those of each argument of a block. All local values of a module are in the block "locals".
-	expressions map[blockKey]map[string][]hcl.Expression
-	references  map[blockKey]map[string][]hcl.Traversal
+	// resources is indexed by the address without instance keys. It includes data sources and ephemeral resources.
+	resources map[string]*argumentPaths
 }
 
-// blockKey has a name such as resource.aws_vpc.a, module.a, output.a or local.a.
+// blockKey has a name such as variable.a, module.a, output.a or local.a.
 type blockKey struct{ module, name string }
 
 // providerDeclaration is one provider block. Override files can add further ones for the same configuration.
@@ -65,17 +60,14 @@ func (d *declarations) parseFile(name string, text []byte) {
 		d.hasErrors = true
 		return
 	}
-	if body, isNativeSyntax := file.Body.(*hclsyntax.Body); isNativeSyntax {
-		replaceComparisons(body)
-	}
 	for _, block := range d.readBody(file.Body, map[string]int{"provider": 1, "variable": 1, "ephemeral": 2, "resource": 2, "data": 2, "module": 1, "output": 1, "locals": 0}).Blocks {
 		key := blockKey{module, strings.Join(append([]string{block.Type}, block.Labels...), ".")}
-		d.addReferences(key, block.Body)
-		d.addNestedBlocks(key, block.Body)
 		switch block.Type {
 		case "provider":
 			d.providers = append(d.providers, d.readProvider(module, block))
-		case "resource", "module", "output":
+		case "resource", "data":
+			d.addResource(key, block.Body)
+		case "module", "output":
 			arguments, _ := block.Body.JustAttributes() // Nested blocks give an error, and all attributes.
 			d.addArguments(key, arguments)
 		case "locals":
@@ -85,16 +77,13 @@ func (d *declarations) parseFile(name string, text []byte) {
 				d.addArguments(blockKey{module, "local." + localName}, arguments)
 			}
 		case "variable":
-			arguments := d.readBody(block.Body, nil, "default", "ephemeral", "nullable", "sensitive", "type").Attributes
-			if mayContainType(arguments["type"], "set") {
-				d.reorderedVariables = append(d.reorderedVariables, joinAddress(module, block.Labels[0]))
-			}
+			arguments := d.readBody(block.Body, nil, "ephemeral", "type").Attributes
 			d.addArguments(blockKey{module, "variable." + block.Labels[0]}, arguments)
 			if flag := arguments["ephemeral"]; flag != nil && evaluateSource(flag.Expr, nil) != false {
 				d.ephemeralVariables = append(d.ephemeralVariables, joinAddress(module, block.Labels[0]))
 			}
 		case "ephemeral":
-			d.addArguments(key, d.readBody(block.Body, nil, "count", "for_each").Attributes)
+			d.addResource(key, block.Body)
 			d.ephemeralResources = append(d.ephemeralResources, resourceIdentity{
 				Address: joinAddress(module, "ephemeral."+strings.Join(block.Labels, ".")), Mode: "ephemeral", Type: block.Labels[0], Name: block.Labels[1],
 			})
@@ -109,13 +98,25 @@ func (d *declarations) addArguments(key blockKey, arguments hcl.Attributes) {
 	d.arguments[key] = append(d.arguments[key], arguments)
 }
 
-func (d *declarations) addNestedBlocks(key blockKey, body hcl.Body) {
-	if d.nestedBlocks == nil {
-		d.nestedBlocks = map[blockKey]hclsyntax.Blocks{}
+// addResource adds the arguments of one block. Override files can have further blocks for the same resource.
+func (d *declarations) addResource(key blockKey, body hcl.Body) {
+	if d.resources == nil {
+		d.resources = map[string]*argumentPaths{}
 	}
-	if native, isNativeSyntax := body.(*hclsyntax.Body); isNativeSyntax {
-		d.nestedBlocks[key] = native.Blocks
+	address := joinAddress(key.module, strings.TrimPrefix(key.name, "resource."))
+	if d.resources[address] == nil {
+		d.resources[address] = &argumentPaths{}
 	}
+	d.resources[address].addBody("", body)
+}
+
+// getReferenceName returns the name at index in a reference such as data.aws_region.a, or "".
+func getReferenceName(reference hcl.Traversal, index int) string {
+	if index >= len(reference) {
+		return ""
+	}
+	attribute, _ := reference[index].(hcl.TraverseAttr)
+	return attribute.Name
 }
 
 // mayContainType reports whether a type constraint, which can be nil, may contain one of typeNames.
@@ -221,7 +222,7 @@ func (d *declarations) readBody(body hcl.Body, labelCounts map[string]int, attri
 }
 
 func (d *declarations) readProvider(module string, block *hcl.Block) providerDeclaration {
-	content := d.readBody(block.Body, map[string]int{"assume_role": 0, "default_tags": 0, "dynamic": 1, "_": 0}, "alias", "access_key", "allowed_account_ids", "default_labels", "region")
+	content := d.readBody(block.Body, map[string]int{"assume_role": 0, "default_tags": 0, "dynamic": 1, "_": 0}, "alias", "access_key", "allowed_account_ids", "region")
 	provider := providerDeclaration{providerAddress: providerAddress{module: module}, localName: block.Labels[0], arguments: content.Attributes}
 	if alias := content.Attributes["alias"]; alias != nil {
 		provider.alias, _ = evaluateSource(alias.Expr, nil).(string)
@@ -246,7 +247,7 @@ func (d *declarations) readProvider(module string, block *hcl.Block) providerDec
 // resolveLocal returns the expression of a local value of the root module if expression is a reference to it, and otherwise expression.
 func (d *declarations) resolveLocal(expression hcl.Expression) hcl.Expression {
 	if reference, isReference := expression.(*hclsyntax.ScopeTraversalExpr); isReference && len(reference.Traversal) == 2 && reference.Traversal.RootName() == "local" {
-		name := joinNames(listSelectors(reference.Traversal[1:]))
+		name := getReferenceName(reference.Traversal, 1)
 		if declared := d.arguments[blockKey{"", "local." + name}]; len(declared) == 1 {
 			return declared[0][name].Expr
 		}

@@ -58,19 +58,19 @@ func findCommonValue(blocks []*providerBlock, getValue func(*providerBlock) stri
 
 // findBoundAccount returns the only account to which the resource can be applied, or "" if the plan does not prove one.
 func (m *resourceMapper) findBoundAccount() string {
-	if !m.plan.hasConfiguration || normalizeProvider(m.resource.ProviderName) != awsProvider {
+	if m.resource.write != nil {
+		return m.resource.write.Account
+	}
+	if normalizeProvider(m.resource.ProviderName) != awsProvider {
 		return m.plan.Account
 	}
-	return findCommonValue(m.listPossibleProviders(), (*providerBlock).getBoundAccount)
+	return findCommonValue(m.listPossibleProviders(), func(block *providerBlock) string { return block.account })
 }
 
-// sharesAccount reports whether the plan shows both resources in one account. If only unconfirmedAccount does, they escalate as unbound.
+// sharesAccount reports whether the plan shows both resources in one account.
 func (m *resourceMapper) sharesAccount(other *resourceMapper) bool {
-	findAccount := func(resource *resourceMapper) string {
-		return cmp.Or(resource.findBoundAccount(), findCommonValue(resource.providers, func(block *providerBlock) string { return cmp.Or(block.account, block.unconfirmedAccount) }))
-	}
-	account := findAccount(m)
-	return m == other || account != "" && account == findAccount(other) ||
+	account := m.findBoundAccount()
+	return m == other || account != "" && account == other.findBoundAccount() ||
 		len(m.providers) == 1 && m.providers[0].hasUniformCredentials && slices.Equal(m.providers, other.providers)
 }
 
@@ -88,16 +88,10 @@ func (m *resourceMapper) findRegion() string {
 
 func (m *resourceMapper) findTarget() target {
 	key := findCommonValue(m.providers, func(block *providerBlock) string { return block.key })
-	result := target{Provider: shortenText(m.resource.ProviderName), Configuration: shortenText(key)}
-	if region := m.findRegion(); region != "" {
-		result.Region, _ = m.plan.showValue(region, showContext{name: "region"}).(string)
-	}
+	result := target{Provider: shortenText(m.resource.ProviderName), Configuration: shortenText(key), Region: shortenText(m.findRegion())}
 	account := m.findBoundAccount()
 	if m.hasUniqueID() {
 		account = cmp.Or(parseAccount(m.before["arn"]), account)
-	}
-	if m.plan.holdsSensitiveText(account) { // The digest of the plan still binds it.
-		account = withheldText
 	}
 	if account != "" {
 		result.Accounts = []string{shortenText(account)}
@@ -126,17 +120,17 @@ func (m *resourceMapper) checkAccount() {
 	if len(m.providers) == 1 {
 		observed = append(observed, m.providers[0].observedAccounts...)
 	}
-	if p.hasConfiguration && len(p.listProviderBlocks(m.resource.ProviderName)) == 1 && !slices.Contains(p.stateAccounts, account) {
+	if len(p.listProviderBlocks(m.resource.ProviderName)) == 1 && !slices.Contains(p.stateAccounts, account) {
 		observed = append(observed, p.stateAccounts...)
 	}
 	switch foreign := slices.DeleteFunc(observed, func(other string) bool { return other == account }); {
 	case account != "" && len(foreign) > 0:
-		m.addGap("the state belongs to account %s, not to the target account", p.showValue(foreign[0], showContext{}))
-	case account != "" || !p.hasConfiguration:
+		m.addGap("the state belongs to account %s, not to the target account", foreign[0])
+	case account != "":
 	case !p.hasDeclarations():
 		m.addGap("the plan does not bind the account, because its JSON can omit the provider's role: %s, or set allowed_account_ids to one constant", savedPlanAdvice)
 	default:
-		m.addGap("the plan does not bind the account: pass --account for credentials from the environment, or set the provider's allowed_account_ids to one account")
+		m.addPlanTimeGap("the plan does not bind the account: pass --account for credentials from the environment, or set the provider's allowed_account_ids to one account")
 	}
 }
 
@@ -144,7 +138,7 @@ func (m *resourceMapper) checkAccount() {
 func (m *resourceMapper) checkRegion(arn string) {
 	fields, region := strings.Split(arn, ":"), m.findRegion()
 	switch {
-	case len(fields) < 6 || fields[3] == "" || !m.plan.hasConfiguration:
+	case len(fields) < 6 || fields[3] == "":
 	case region != "" && region != fields[3]:
 		m.addGap("the state belongs to another region than the target region")
 	case region == "":

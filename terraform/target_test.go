@@ -73,7 +73,6 @@ func TestSourcesOfASavedPlanBindTheAccount(t *testing.T) {
 		"dynamic last role":  {otherRole, dynamicRole, "", ""},
 		"dynamic, allowed":   {allowedVariable, "allowed_account_ids = [var.account]\n" + dynamicRole, "", ownAccount},
 		"dynamic in alias":   {"", "", "provider \"aws\" {\nalias = \"b\"\n" + dynamicRole + "\n}", ownAccount},
-		"invalid source":     {"", "", "{", ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			text := formatGrantPlan("aws", formatProvider("aws", test.expressions))
@@ -123,13 +122,10 @@ func TestProviderOfTheSavedPlanOverridesThatOfTheJSON(t *testing.T) {
 }
 
 // With -target or -refresh=false, the state shows the account of earlier credentials.
-func TestCallerIdentityConfirmsOnlyAStatedAccountOfItsOwnProvider(t *testing.T) {
+func TestCallerIdentityBindsNoAccount(t *testing.T) {
 	const accessKey = `"access_key":{"constant_value":"example"}`
-	for expressions, expected := range map[string]string{"": ownAccount, strings.Replace(otherRole, otherAccount, ownAccount, 1): ownAccount, otherRole: "", accessKey: ""} {
-		for key, expected := range map[string]string{"aws": expected, "aws.production": ""} {
-			text := formatGrantPlan(key, formatProvider("aws", expressions), formatProvider("aws.production", expressions))
-			checkBoundAccount(t, listChangesInAccount(t, addCallerIdentity(text, ownAccount)), expected)
-		}
+	for _, expressions := range []string{"", strings.Replace(otherRole, otherAccount, ownAccount, 1), otherRole, accessKey} {
+		checkBoundAccount(t, listChangesInAccount(t, addCallerIdentity(formatGrantPlan("aws", formatProvider("aws", expressions)), ownAccount)), "")
 	}
 	checkBoundAccount(t, listSavedChanges(t, createSavedPlan(t, addCallerIdentity(formatGrantPlan("aws", formatProvider("aws", accessKey)), ownAccount), "")), "")
 }

@@ -4,24 +4,20 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"strconv"
 )
 
-// placeholder replaces a value that must not be read.
-type placeholder struct {
-	Kind string
-}
+// placeholder replaces a value that the plan does not have.
+type placeholder struct{ IsUnknown bool }
 
-var (
-	unknownValue   = placeholder{"unknown"}
-	sensitiveValue = placeholder{"sensitive"}
-)
+var unknownValue = placeholder{IsUnknown: true}
 
 // attributes are the values of a resource or of a nested block.
 type attributes = map[string]any
 
-// maskValue returns a copy of value in which each element that marks sets to true is replacement.
+// maskUnknown returns a copy of value in which each element that marks sets to true is unknownValue.
 // A plan omits or nulls unknown elements, so a mark adds an element that value lacks.
-func maskValue(value, marks any, replacement placeholder) any {
+func maskUnknown(value, marks any) any {
 	if _, isMasked := value.(placeholder); isMasked || !hasMark(marks) {
 		return value
 	}
@@ -30,7 +26,7 @@ func maskValue(value, marks any, replacement placeholder) any {
 		if object, isObject := value.(attributes); isObject {
 			masked := maps.Clone(object)
 			for name, mark := range marks {
-				masked[name] = maskValue(object[name], mark, replacement)
+				masked[name] = maskUnknown(object[name], mark)
 			}
 			return masked
 		}
@@ -39,12 +35,12 @@ func maskValue(value, marks any, replacement placeholder) any {
 			masked := make([]any, max(len(list), len(marks)))
 			copy(masked, list)
 			for index, mark := range marks {
-				masked[index] = maskValue(masked[index], mark, replacement)
+				masked[index] = maskUnknown(masked[index], mark)
 			}
 			return masked
 		}
 	}
-	return replacement
+	return unknownValue
 }
 
 func hasMark(marks any) bool {
@@ -57,23 +53,33 @@ func hasMark(marks any) bool {
 	return marks == true
 }
 
-// redactValues returns the resource's values with placeholders. A value that is sensitive on one side of the change
-// is redacted on both, because Terraform has omitted the mark on one side.
-func (r *resourceChange) redactValues() (before, after any) {
-	redact := func(value any) any {
-		if value == nil {
-			return nil
-		}
-		return maskValue(maskValue(value, r.Change.BeforeSensitive, sensitiveValue), r.Change.AfterSensitive, sensitiveValue)
-	}
-	return redact(r.Change.Before), redact(maskValue(r.Change.After, r.Change.AfterUnknown, unknownValue))
+// getOldValues returns nil if the resource does not exist before the change.
+func (r *resourceChange) getOldValues() attributes {
+	values, _ := r.Change.Before.(attributes)
+	return values
 }
+
+// getNewValues returns the planned values with placeholders, or nil if the resource does not exist after the change.
+func (r *resourceChange) getNewValues() attributes {
+	values, _ := maskUnknown(r.Change.After, r.Change.AfterUnknown).(attributes)
+	return values
+}
+
+func hasUnknown(value any) bool {
+	switch value := value.(type) {
+	case attributes:
+		return slices.ContainsFunc(slices.Collect(maps.Values(value)), hasUnknown)
+	case []any:
+		return slices.ContainsFunc(value, hasUnknown)
+	}
+	return value == unknownValue
+}
+
+func formatNumber(number float64) string { return strconv.FormatFloat(number, 'f', -1, 64) }
 
 // listChangedAttributes returns the sorted names of the attributes that differ or are unknown.
 func (r *resourceChange) listChangedAttributes() []string {
-	before, _ := r.Change.Before.(attributes)
-	after, _ := maskValue(r.Change.After, r.Change.AfterUnknown, unknownValue).(attributes)
-	return listDifferences(before, after, isEmpty)
+	return listDifferences(r.getOldValues(), r.getNewValues(), isEmpty)
 }
 
 // listDifferences returns the sorted names of the attributes that differ. All values that satisfy isAbsent are equal.
@@ -100,8 +106,8 @@ func isEmpty(value any) bool {
 // of another type, which also makes the resource unmapped.
 func readValue[T any](m *resourceMapper, name string, value any) T {
 	converted, isConverted := value.(T)
-	if masked, isMasked := value.(placeholder); isMasked {
-		m.addGap("attribute %s is %s", name, masked.Kind)
+	if value == unknownValue {
+		m.addGap("attribute %s is unknown", name)
 	} else if !isConverted && value != nil {
 		m.addGap("attribute %s has an unexpected type", name)
 	}

@@ -38,7 +38,7 @@ var casesByScript = map[string][]planCase{
 		newPlanCase("locked-bucket.json", 3),
 		newPlanCase("locked-bucket.json", 4, "legal-hold", "archived"),
 		newPlanCase("locked-bucket.json", 4, "legal-hold", "DoNotDelete", `enabled":true`, `enabled":false`),
-		newPlanCase("locked-bucket.json", 4, `"after"`, `"before_sensitive":{"tags":true},"after"`, `enabled":true`, `enabled":false`, "legal-hold", "archived"),
+		newPlanCase("locked-bucket.json", 0, `"after"`, `"before_sensitive":{"tags":true},"after"`, `enabled":true`, `enabled":false`, "legal-hold", "archived"),
 		newPlanCase("locked-bucket.json", 0, "true", "false"),
 		newPlanCase("locked-bucket.json", 4, "legal-hold", "Retention", `enabled":true`, `enabled":false`),
 		newPlanCase("locked-bucket.json", 4, "legal-hold", "deletable", "true", "false"),
@@ -61,10 +61,7 @@ var casesByScript = map[string][]planCase{
 		newPlanCase("harmless.json", 0, "10.0.0.0/16", "100.64.0.0/16", "443", "5432"),
 		newPlanCase("harmless.json", 3, "10.0.0.0/16", "100.0.0.0/9", "443", "5432"),
 		newPlanCase("read-with-effect.json", 4),
-		newPlanCase("rule-on-new-group.json", 3),
-		newPlanCase("rule-on-new-group.json", 3, `"id":true`, `"to_port":true,"ip_protocol":true`),
-		newPlanCase("rule-on-new-group.json", 4, "0.0.0.0/0", "10.0.0.0/8"),
-		newPlanCase("admin-on-new-role.json", 3),
+		newPlanCase("locked-bucket.json", 3, `"after"`, `"before_sensitive":{"tags":true},"after"`, `enabled":true`, `enabled":false`),
 		newPlanCase("allow-not-action.json", 3),
 		newPlanCase("expiry-as-date.json", 0),
 		newPlanCase("expiry-as-date.json", 0, "aws:CurrentTime", "AWS:currenttime", "DateLessThan", "DateLessThanIfExists"),
@@ -90,11 +87,13 @@ var casesByScript = map[string][]planCase{
 		newPlanCase("vpc-sandbox.json", 1, "vpc-0aaa", "vpc-0bbb"),
 		newPlanCase("account-staging.json", 1, "111122223333", "444455556666"),
 		newPlanCase("harmless.json", 1, `"ip_protocol"`, `"region":"us-east-1","ip_protocol"`),
-		newPlanCase("expiry-as-date.json", 1, `"name":"reports","policy"`, `"name":"guardrail","policy"`),
+		newPlanCase("expiry-as-date.json", 1, `"name_prefix":"reports"`, `"name":"guardrail"`),
 	},
-	// Operators must not approve a deletion whose legal hold they cannot see.
-	"expect-exit $CODE declog plan edited.json\nstderr 'asserts \"legal hold\"'\n": {
-		newPlanCase("locked-bucket.json", 1, `"after"`, `"before_sensitive":{"tags":true},"after"`, `enabled":true`, `enabled":false`),
+	// Operators must not approve a value that nobody knows.
+	"expect-exit $CODE declog submit --terraform-plan edited.json $CONFIG\nstderr 'is unknown until the plan is applied'\n": {
+		newPlanCase("rule-on-new-group.json", 1),
+		newPlanCase("rule-on-new-group.json", 1, "0.0.0.0/0", "10.0.0.0/8"),
+		newPlanCase("admin-on-new-role.json", 1),
 	},
 	"expect-exit $CODE declog plan edited.json\nstderr 'filtered or edited'\n": {
 		newPlanCase("no-resource-changes.json", 1),

@@ -36,17 +36,19 @@ resource "aws_vpc_security_group_egress_rule" "dependency" {
   cidr_ipv4         = "10.0.0.0/8"
 }
 
-# The unknown identifier postpones the next three to the application of the plan.
+# The dependency postpones the next three to the application of the plan.
 data "aws_vpc_security_group_rule" "read" {
   security_group_rule_id = aws_vpc_security_group_egress_rule.dependency.id
 }
 
 data "aws_lambda_invocation" "invoked" {
-  function_name = aws_vpc_security_group_egress_rule.dependency.id
+  depends_on    = [aws_vpc_security_group_egress_rule.dependency]
+  function_name = "invoked"
   input         = "{}"
 }
 
 ephemeral "aws_lambda_invocation" "invoked" {
-  function_name = aws_vpc_security_group_egress_rule.dependency.id
+  depends_on    = [aws_vpc_security_group_egress_rule.dependency]
+  function_name = "invoked"
   payload       = "{}"
 }

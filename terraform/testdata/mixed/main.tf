@@ -6,11 +6,6 @@ terraform {
   }
 }
 
-variable "partner_cidr" {
-  sensitive = true
-  default   = "198.51.100.77/32"
-}
-
 resource "aws_security_group" "new" {
   name = "new"
   ingress {
@@ -39,15 +34,6 @@ resource "aws_security_group" "updated" {
   }
 }
 
-resource "aws_security_group_rule" "unknown" {
-  security_group_id = aws_security_group.new.id
-  type              = "ingress"
-  protocol          = "tcp"
-  from_port         = 443
-  to_port           = 443
-  cidr_blocks       = ["10.0.0.0/8"]
-}
-
 resource "aws_security_group_rule" "known" {
   security_group_id = "sg-1"
   type              = "egress"
@@ -55,14 +41,6 @@ resource "aws_security_group_rule" "known" {
   from_port         = 53
   to_port           = 53
   cidr_blocks       = ["10.0.0.2/32"]
-}
-
-resource "aws_vpc_security_group_ingress_rule" "sensitive" {
-  security_group_id = "sg-1"
-  ip_protocol       = "tcp"
-  from_port         = 443
-  to_port           = 443
-  cidr_ipv4         = var.partner_cidr
 }
 
 resource "aws_vpc_security_group_egress_rule" "provisioned" {

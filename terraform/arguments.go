@@ -1,0 +1,98 @@
+package terraform
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/hashicorp/hcl/v2"
+	"github.com/hashicorp/hcl/v2/hclsyntax"
+)
+
+// A plan shows the same unknown value for an attribute that the provider computes and for one that the configuration sets.
+// This file tells them apart by the names in the resource's block. It follows no reference.
+
+// argumentPaths are the dotted paths at which a resource's block can set a value that is not constant.
+type argumentPaths struct {
+	// expressions can set any value at or below their path. The empty path stands for all attributes.
+	expressions []string
+	// dynamicBlocks can make their whole list of blocks unknown.
+	dynamicBlocks []string
+}
+
+// mayConfigure is false only if the provider chooses the unknown value at path.
+func (p *Plan) mayConfigure(r *resourceChange, path string) bool {
+	if r.write != nil { // A final configuration has no unknown value.
+		return false
+	}
+	paths, isDeclared := p.findArgumentPaths(r.Address)
+	// The JSON omits dynamic blocks. after_sensitive has a member for each list and object, and for a scalar only if that is sensitive.
+	name, _, _ := strings.Cut(path, ".")
+	if marks, hasMarks := r.Change.AfterSensitive.(attributes); !isDeclared && (hasMarks && marks[name] != nil || name != path) {
+		return true
+	}
+	isBelow := func(other string) bool { return hasPathPrefix(other, path) }
+	return path == "" || slices.ContainsFunc(paths.dynamicBlocks, isBelow) ||
+		slices.ContainsFunc(paths.expressions, func(other string) bool { return isBelow(other) || hasPathPrefix(path, other) })
+}
+
+func hasPathPrefix(path, prefix string) bool {
+	return prefix == "" || strings.HasPrefix(path+".", prefix+".")
+}
+
+// findArgumentPaths reads the sources if they declare the resource, and otherwise the plan's JSON.
+func (p *Plan) findArgumentPaths(address string) (paths argumentPaths, isDeclared bool) {
+	if declared := p.declarations.resources[instanceKey().ReplaceAllString(address, "")]; declared != nil && p.hasDeclarations() {
+		return *declared, true
+	}
+	configured := p.findConfiguration(address)
+	if configured == nil {
+		return argumentPaths{expressions: []string{""}}, false
+	}
+	for name, expression := range configured.Expressions {
+		if !isConstantExpression(expression) {
+			paths.expressions = append(paths.expressions, name)
+		}
+	}
+	return paths, false
+}
+
+// isConstantExpression takes an expression of the plan's JSON.
+func isConstantExpression(expression any) bool {
+	members, _ := expression.(attributes)
+	_, isConstant := members["constant_value"]
+	return isConstant
+}
+
+// addBody adds the arguments of body, which is at path.
+func (a *argumentPaths) addBody(path string, body hcl.Body) {
+	native, isNativeSyntax := body.(*hclsyntax.Body)
+	if !isNativeSyntax { // In JSON syntax, a block looks like an attribute.
+		arguments, diagnostics := body.JustAttributes()
+		if diagnostics.HasErrors() || arguments["dynamic"] != nil || arguments["_"] != nil {
+			a.expressions = append(a.expressions, path)
+		}
+		for name := range arguments {
+			a.expressions = append(a.expressions, joinAddress(path, name))
+		}
+		return
+	}
+	for name, argument := range native.Attributes {
+		if value, diagnostics := argument.Expr.Value(nil); diagnostics.HasErrors() || !value.IsWhollyKnown() {
+			a.expressions = append(a.expressions, joinAddress(path, name))
+		}
+	}
+	for _, block := range native.Blocks {
+		switch {
+		case block.Type == "_": // The escaping block has further arguments of its parent.
+			a.addBody(path, block.Body)
+		case block.Type == "dynamic" && len(block.Labels) == 1:
+			blockPath := joinAddress(path, block.Labels[0])
+			a.dynamicBlocks = append(a.dynamicBlocks, blockPath)
+			for _, content := range block.Body.Blocks {
+				a.addBody(blockPath, content.Body)
+			}
+		default:
+			a.addBody(joinAddress(path, block.Type), block.Body)
+		}
+	}
+}

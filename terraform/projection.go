@@ -1,0 +1,128 @@
+package terraform
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/go-json-experiment/json"
+)
+
+const unknownText = "(unknown)"
+
+// listedPolicyMembers are the members of an IAM policy, of its statements and of their principals. Id and Sid are free text.
+var listedPolicyMembers = newNameSet(`Version Statement Effect Action NotAction Resource NotResource Principal NotPrincipal AWS CanonicalUser Federated Service`)
+
+// projection converts the values of one side of a change to the form that enters the log. It is the only way for them into a description.
+type projection struct {
+	*resourceMapper
+	// isOld is set for the values before the change. Their policies can come from any earlier configuration.
+	isOld bool
+}
+
+// projectNewValues is projectBlock with a digest for each listed attribute that the provider marks as sensitive.
+func (p projection) projectNewValues(values attributes) attributes {
+	projected := p.projectBlock(values)
+	for name, value := range values {
+		isCopy := (name == "id" || name == "arn") && p.hasSensitiveOldValue
+		if isCopy || p.resource.findSensitivePath(attributes{name: value}, p.resource.Change.AfterSensitive) != "" {
+			projected[name] = p.digestValue(name, value)
+		}
+	}
+	return projected
+}
+
+// projectBlock returns the listed attributes of block and a digest of each other one, without those that are not set.
+func (p projection) projectBlock(block attributes) attributes {
+	projected := attributes{}
+	for name, value := range block {
+		switch {
+		case isUnset(value):
+		case p.resource.isListed(block, name) && (!p.isOld || !p.hasSensitiveOldValue): // A provider copies a name into the ID and the ARN.
+			projected[name] = p.projectListedValue(name, value)
+		default:
+			projected[name] = p.digestValue(name, value)
+		}
+	}
+	return projected
+}
+
+func (p projection) projectListedValue(name string, value any) any {
+	switch value := value.(type) {
+	case []any:
+		return convertElements(value, func(element any) any {
+			if block, isBlock := element.(attributes); isBlock {
+				return p.projectBlock(block)
+			}
+			return p.projectListedValue(name, element)
+		})
+	case string:
+		var document attributes
+		if !policyAttributes[name] {
+			return value
+		} else if !p.isOld && json.Unmarshal([]byte(value), &document) == nil && document["Statement"] != nil {
+			return p.projectPolicy(document)
+		}
+	case float64:
+		if math.Abs(value) >= 1<<53 { // A change's content has no such numbers.
+			return formatNumber(value)
+		}
+		return value
+	case bool, nil:
+		return value
+	}
+	return p.digestValue(name, value) // An object can be a map, whose keys are free text.
+}
+
+// projectPolicy projects a policy document or a part of one.
+func (p projection) projectPolicy(value any) any {
+	if elements, isList := value.([]any); isList {
+		return convertElements(elements, p.projectPolicy)
+	}
+	return p.convertMembers(value, func(name string, member any) any {
+		switch {
+		case listedPolicyMembers[name]:
+			return p.projectPolicy(member)
+		case name == "Condition":
+			return p.convertMembers(member, func(_ string, operands any) any { return p.convertMembers(operands, p.projectOperand) })
+		}
+		return p.digestValue(name, member)
+	})
+}
+
+func (p projection) projectOperand(key string, values any) any {
+	if listedConditionKey().MatchString(key) {
+		return p.projectListedValue(key, values)
+	}
+	return p.digestValue(key, values)
+}
+
+// convertMembers applies convert to each member of an object. It projects any other value as a listed one.
+func (p projection) convertMembers(value any, convert func(name string, member any) any) any {
+	members, isObject := value.(attributes)
+	if !isObject {
+		return p.projectListedValue("", value)
+	}
+	converted := attributes{}
+	for name, member := range members {
+		converted[name] = convert(name, member)
+	}
+	return converted
+}
+
+func convertElements(elements []any, convert func(any) any) []any {
+	converted := make([]any, len(elements))
+	for index, element := range elements {
+		converted[index] = convert(element)
+	}
+	return converted
+}
+
+// digestValue returns an HMAC that differs between plans, resources and attributes, so it reveals no equality between them.
+func (p projection) digestValue(name string, value any) string {
+	if value == unknownValue {
+		return unknownText
+	}
+	digest := p.plan.startDigest(p.plan.digestKey)
+	digest.Write(p.encodeJSON([]any{p.resource.Address, name, value}))
+	return fmt.Sprintf("(digest %.12x)", digest.Sum(nil))
+}
