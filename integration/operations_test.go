@@ -147,11 +147,12 @@ func (o *operations) writeInput(b *testing.B, count, paddingBytes int) (director
 	changes := make([]string, count)
 	for index := range changes {
 		o.caseCount++
-		changes[index] = fmt.Sprintf(`{"address":"%[1]s.r%[2]d","mode":"managed","type":"%[1]s","name":"r%[2]d","provider_name":"registry.terraform.io/hashicorp/aws",
+		changes[index] = fmt.Sprintf(`{"address":"%[1]s.r[%[2]d]","mode":"managed","type":"%[1]s","name":"r","provider_name":"registry.terraform.io/hashicorp/aws",
 "change":{"actions":["create"],"after":{"security_group_id":"sg-%[2]d","ip_protocol":"tcp","from_port":443,"to_port":443,"cidr_ipv4":"10.0.0.0/16"},"after_unknown":{"id":true}}}`,
 			"aws_vpc_security_group_ingress_rule", o.caseCount)
 	}
-	plan := fmt.Sprintf(`{"format_version":"1.2","terraform_version":"1.11.4","timestamp":%q,"planned_values":{},"resource_changes":[%s]}`,
+	plan := fmt.Sprintf(`{"format_version":"1.2","terraform_version":"1.11.4","timestamp":%q,"planned_values":{},"resource_changes":[%s],
+"configuration":{"root_module":{"resources":[{"address":"aws_vpc_security_group_ingress_rule.r"}]}}}`,
 		time.Now().UTC().Format(time.RFC3339), strings.Join(changes, ","))
 	require.NoError(b, os.WriteFile(filepath.Join(directory, "plan.json"), []byte(plan), 0o600))
 	o.runCLI(b, directory, "plan plan.json --simulate-evidence CLUSTER")
