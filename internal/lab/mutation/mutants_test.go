@@ -225,6 +225,21 @@ var mutants = []mutant{
 		"./verify", "TestForgedAttemptDoesNotMakeEvidenceFresh", "fails the check",
 	},
 	{
+		"a plan with a configured unknown value is an error",
+		[]patch{{"terraform/hiddenvalues.go", "len(m.unknownPaths) == 0", "len(m.unknownPaths) >= 0"}},
+		"./terraform", "TestConfiguredUnknownValueIsAnError", "error is <nil>",
+	},
+	{
+		"only listed attributes of a plan are logged",
+		[]patch{{"terraform/projection.go", "p.resource.isListed(block, name) && ", ""}},
+		"./terraform", "TestOnlyListedAttributesAreLoggedInClearText", "expected a distinct digest",
+	},
+	{
+		"JSON that can omit code requires the saved plan",
+		[]patch{{"terraform/omissions.go", "case p.hasDeclarations():", "case true:"}},
+		"./terraform", "TestJSONThatCanOmitCodeRequiresTheSavedPlan", "expected ErrSavedPlanRequired",
+	},
+	{
 		"the read barrier needs a ballot of this run",
 		[]patch{{"internal/server/replica/barrier.go", "r.outbox.GetExecutedSequence() > earlierSequence", "r.speculative.GetSequence(r.config.Self) > earlierSequence"}},
 		simPackage, "TestBallotFromBeforeARestartDoesNotCompleteTheReadBarrier", "the read barrier completed",
