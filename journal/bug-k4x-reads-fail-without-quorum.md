@@ -6,4 +6,4 @@ Found by a model that tested the fixes of R11 and N49. With two of four validato
 **Fix.** `explain` prints the execution as unknown. `log`, `audit` and `escalations list` wait at most half of their timeout, and print a note if the end may be stale.
 `recount --count` takes no barrier for the configuration.
 
-**Test.** `TestReadingCommandsNeedNoQuorum`. **Cost.** Without a quorum, `explain` takes its whole timeout, and `search` still fails.
+**Test.** `TestReadsOfEntriesNeedNoQuorum`. **Cost.** Without a quorum, `explain` takes its whole timeout, and `search` still fails.

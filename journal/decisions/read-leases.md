@@ -1,0 +1,58 @@
+# Read leases
+
+## Problem
+
+A validator authorized reads from the end of its own log, however old that was ([P12](../bug-p12-stale-validator-serves-redacted-bytes.md)).
+An expected failure showed a revoked key reading entry 0 at a validator that was cut off. Evidence had an isolation check, which had been patched twice:
+for links that queue blocks for 20 s, and for a [paused process](../bug-af5-resumed-validator-serves-redacted-text.md).
+It asked `t` peers, so `t` peers that were cut off too, or lied, defeated it without a time limit.
+
+## Decision
+
+A validator serves a request only if it has executed an own ballot that it signed within the lease: 5 s for evidence, rationales and full certificates, and 5 minutes for the rest.
+A ballot that is signed after a revocation was finalized is ordered after it. The lease starts before the signature, so no delay of the network or the process extends it, and it trusts no peer.
+
+The replica notes the time and its latest ballot sequence, and publishes that time once a later ballot is executed. Heartbeats do that on an idle log.
+A request without a lease falls back to the read barrier, which concurrent requests share. A barrier that began after the request needs no clock, so a cluster whose rounds exceed the lease still serves.
+
+| Option | Result |
+|---|---|
+| Keep the isolation check | Has no bound with `t` cut-off peers, and none for entries |
+| A barrier for each read of evidence | Needs no clock, but adds 40 to 60 ms to each read. By calculation, that limits 16 parallel reads of an audit to 400 a second |
+| Renew only on demand | Not built. The first read after a pause would pay a barrier, and a loss of the quorum would end the reads of entries at once if nobody had read for 5 minutes |
+| Renew from heartbeats, and on demand | Chosen. A healthy validator sends nothing more, and a read no longer passes through the loop for the check |
+| Leases as parameters of the log | Would change configurations and verifiers. Constants let the CLI state the bound; a node may only shorten the longer one |
+
+## Traps
+
+- **Suspension.** Go's monotonic clock does not count a suspension on Linux, and the wall clock can be set back. Either one therefore ends the lease.
+  If both stand still, the validator serves for the rest of its lease after it resumes. Only a barrier for each read would remove that assumption.
+- **Read-only validators** sign no ballot, so they are exempt. The barrier's rule for them would not do: it needs 27 of 64, and the last 22 must serve the history.
+- **Epochs and restarts.** Each replica starts without a lease, so its first reads wait for one barrier.
+
+## Cost
+
+Simulated time, on a follower, from 500 samples and one barrier each:
+
+| Cluster | Median and maximum age of the lease | Barrier |
+|---|---|---|
+| 4 validators, idle | 3.07 s, 4.02 s | 40 ms |
+| 64 validators, idle | 3.07 s, 4.03 s | 40 ms |
+| 16 validators, 20 proposals/s | 80 ms, 120 ms; 490 ms when the leader hangs | 60 ms |
+
+I had guessed an age below 1 s on an idle log. Heartbeats are 2 s apart, and the sample is one heartbeat older than the ballot. An idle validator that is cut off thus serves evidence for only 1 to 3 s.
+
+A log without a quorum serves no evidence after 5 s and no entries after 5 minutes, until operators restart validators with `--read-only`. The error says so.
+An earlier attempt was undone for that reason: `TestHistorySurvivesTheLossOfDisksAndObjectStores` audits the last `t+1` validators. It now restarts them with the flag.
+
+Without tests and generated code, the change removed 225 lines and added 212. The lease has about 100 of those, and the reports of the CLI most of the rest.
+
+## Redactions that are signed offline
+
+Operators sign a list of entries, and further entries with the item can be decided before they submit it. No client gets the item from those, but peers get their shards.
+
+- A refusal of the outdated draft would leave the listed entries readable too, and a pipeline that keeps submitting the item could prevent the redaction for good.
+- An extension without signatures, which the ledger checks against a receipt and a manifest, would need a new kind of action in both verifiers. It was not built.
+- Chosen: `governance submit` applies the draft, which stops new proposals with the item, searches the later entries, and fails with their indexes and the command that adds them.
+
+A proposal that is still pending at the end of that search is not found by it. `audit` names such an entry.
