@@ -82,6 +82,21 @@ var mutants = []mutant{
 		simPackage, "TestRestoredLeaderDoesNotProposeTwice", "signed two blocks",
 	},
 	{
+		"a read lease starts when its ballot is signed",
+		[]patch{{"internal/server/replica/readlease.go", "r.outbox.GetExecutedSequence() > pending.sequence", "true"}},
+		simPackage, "TestDelayedBlocksRenewNoReadLease", "has a read lease at height",
+	},
+	{
+		"the monotonic clock ends a read lease",
+		[]patch{{"internal/server/replica/readlease.go", "r.environment.GetElapsed()-start.elapsed < duration", "true"}},
+		simPackage, "TestWallClockThatIsSetBackExtendsNoReadLease", "has a read lease at height",
+	},
+	{
+		"the wall clock ends a read lease",
+		[]patch{{"internal/server/replica/readlease.go", "r.config.Scheduler.GetWallClockMs()-start.wallClockMs < duration.Milliseconds()", "true"}},
+		simPackage, "TestSuspensionEndsTheReadLease", "has a read lease after a suspension",
+	},
+	{
 		"share budget",
 		[]patch{{"policy/weights.go", "w.scaleLineages(maxSharePPB)", ""}},
 		simPackage, "TestHeavyLineageCannotCarryAHarmfulChange", "a harmful or uncalibrated change committed",
@@ -223,6 +238,21 @@ var mutants = []mutant{
 		"a forged attempt has no valid expiry",
 		[]patch{{"verify/full.go", "decision.verifyClientSignature(signed) == nil", "true"}},
 		"./verify", "TestForgedAttemptDoesNotMakeEvidenceFresh", "fails the check",
+	},
+	{
+		"a plan with a configured unknown value is an error",
+		[]patch{{"terraform/hiddenvalues.go", "len(m.unknownPaths) == 0", "len(m.unknownPaths) >= 0"}},
+		"./terraform", "TestConfiguredUnknownValueIsAnError", "error is <nil>",
+	},
+	{
+		"only listed attributes of a plan are logged",
+		[]patch{{"terraform/projection.go", "p.resource.isListed(block, name) && ", ""}},
+		"./terraform", "TestOnlyListedAttributesAreLoggedInClearText", "expected a distinct digest",
+	},
+	{
+		"JSON that can omit code requires the saved plan",
+		[]patch{{"terraform/omissions.go", "case p.hasDeclarations():", "case true:"}},
+		"./terraform", "TestJSONThatCanOmitCodeRequiresTheSavedPlan", "expected ErrSavedPlanRequired",
 	},
 	{
 		"the read barrier needs a ballot of this run",
