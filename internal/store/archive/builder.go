@@ -97,7 +97,7 @@ type builder struct {
 
 // newBuilder starts the segment with the given number at start. endTimeMs is the time of the entry before start.
 func newBuilder(env *environment, number uint64, start storage.Position, endTimeMs int64) *builder {
-	return &builder{env: env, lostRoots: map[string]bool{}, rationaleCounts: map[string]int{}, evidenceRows: evidenceRows{}, keys: map[string]bool{}, filter: filterPolicy.NewWriter(pebble.TableFilter), segment: &pb.Segment{
+	return &builder{env: env, lostRoots: map[string]bool{}, rationales: rationaleList{endHeight: allHeights}, rationaleCounts: map[string]int{}, evidenceRows: evidenceRows{}, keys: map[string]bool{}, filter: filterPolicy.NewWriter(pebble.TableFilter), segment: &pb.Segment{
 		Version: signing.FormatVersion, Number: number, EndTimeMs: endTimeMs,
 		FirstIndex: start.Index, EndIndex: start.Index, FirstHeight: start.Height, EndHeight: start.Height,
 	}}

@@ -51,7 +51,6 @@ func TestGoldenSegment(t *testing.T) {
 	service := NewService(Config{Log: log, Self: 3, Store: store, Bucket: actual}, nil)
 	child := &pb.Segment{Version: 1, Number: 30, SubtreeFirstNumber: 30, SealedAtMs: startTimeMs}
 	builder := newBuilder(service.env, 31, storage.Position{Index: 3, Height: 4}, 0)
-	builder.rationales.endHeight = allHeights
 	for !builder.isComplete {
 		require.Value(builder.addItems(storage.Position{Index: 20, Height: 21}))
 	}

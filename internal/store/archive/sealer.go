@@ -127,6 +127,7 @@ func (s *sealer) retryStep(cause error) {
 
 func (s *sealer) startSegment() {
 	start := func(b *builder) {
+		b.rationales = rationaleList{} // The ledger or the sealed header supplies them.
 		s.builder, s.archived, s.repairCount = b, storage.Position{Index: b.segment.GetFirstIndex(), Height: b.segment.GetFirstHeight()}, 0
 		s.resumeAfter(0)
 	}

@@ -188,7 +188,7 @@ func (u *unitBuilder) buildFromSegment(segment *pb.Segment, offset uint64, done 
 	}
 	if u.waiting[number] = append(callbacks, respond); !isBuilding {
 		b := newSealedBuilder(u.env, segment)
-		b.omitsRows = true
+		b.omitsRows, b.rationales = true, rationaleList{}
 		u.continueBuild(b)
 	}
 }
