@@ -244,8 +244,8 @@ func checkPolicyName(m *resourceMapper, policy inlinePolicy) {
 	if policy.name == "" {
 		return
 	}
-	if m.after != nil && !m.isUpdate && m.resource.write == nil && m.mapping.mapped != nil && !m.hasAllPolicies(policy.principal) {
-		m.addPlanTimeGap("it can overwrite an inline policy of the same name outside the state: use name_prefix or 'declog apply'")
+	if m.after != nil && !m.isUpdate && !m.plan.isProxied && m.mapping.mapped != nil && !m.hasAllPolicies(policy.principal) {
+		m.addGap("it can overwrite an inline policy of the same name outside the state: use name_prefix or 'declog apply'")
 	}
 	for _, other := range m.plan.principals[strings.ToLower(policy.principal)] {
 		for _, existing := range slices.Concat(other.oldEffects.policies, other.newEffects.policies) {

@@ -23,12 +23,18 @@ type ExemptResource struct {
 // ListExemptResources returns the resources that ListChanges leaves out because of p.Exemptions.
 func (p *Plan) ListExemptResources() (exempt []ExemptResource) {
 	for _, resource := range p.document.ResourceChanges {
-		if exemption := p.findExemption(&resource); exemption != nil {
-			_, names := p.readRequestedValues(&resource)
-			exempt = append(exempt, ExemptResource{Address: resource.Address, Operations: resource.Change.Actions, Attributes: names, Exemption: exemption.GetName()})
-		}
+		exempt = p.appendExemptResource(exempt, &resource)
 	}
 	return exempt
+}
+
+func (p *Plan) appendExemptResource(exempt []ExemptResource, r *resourceChange) []ExemptResource {
+	exemption := p.findExemption(r)
+	if exemption == nil {
+		return exempt
+	}
+	_, names := p.readRequestedValues(r)
+	return append(exempt, ExemptResource{Address: r.Address, Operations: r.Change.Actions, Attributes: names, Exemption: exemption.GetName()})
 }
 
 // findExemption returns nil unless one exemption covers all that the plan does with the resource.
@@ -82,9 +88,12 @@ func (p *Plan) readRequestedValues(r *resourceChange) (values attributes, names 
 	for _, name := range listDifferences(nil, after, isUnset) {
 		// The configuration in a plan omits dynamic blocks, so a known list or object always counts.
 		_, isScalar := formatScalar(after[name])
+		isSet := configured == nil && after[name] != false || configured != nil && configured.Expressions[name] != nil
+		if r.write != nil {
+			isSet = !isUnset(r.write.Config[name])
+		}
 		switch {
-		case configured == nil && after[name] == false:
-		case configured == nil || configured.Expressions[name] != nil || !isScalar && after[name] != unknownValue,
+		case isSet || !isScalar && after[name] != unknownValue,
 			after[name] == unknownValue && p.mayConfigure(r, name):
 			names = append(names, name)
 		case after[name] == unknownValue:

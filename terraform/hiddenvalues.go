@@ -106,7 +106,9 @@ func (p *Plan) findSensitiveDocument() string {
 func (r resourceIdentity) listUnknownPaths(path string, value any) (paths []string) {
 	switch value := value.(type) {
 	case placeholder:
-		return []string{path}
+		if r.Type != "aws_security_group" || !strings.HasPrefix(path, "name") { // No rule depends on a group's name.
+			return []string{path}
+		}
 	case []any:
 		for _, element := range value {
 			paths = append(paths, r.listUnknownPaths(path, element)...)
@@ -125,7 +127,6 @@ func (r resourceIdentity) listUnknownPaths(path string, value any) (paths []stri
 // listConfiguredUnknowns is listUnknownPaths without the values that the configuration leaves to the provider, such as a new ID.
 func (p *Plan) listConfiguredUnknowns(r *resourceChange) []string {
 	return slices.DeleteFunc(r.listUnknownPaths("", maskUnknown(r.Change.After, r.Change.AfterUnknown)), func(path string) bool {
-		isGroupName := r.Type == "aws_security_group" && strings.HasPrefix(path, "name") // No rule depends on it.
-		return isGroupName || !p.mayConfigure(r, path)
+		return !p.mayConfigure(r, path)
 	})
 }

@@ -119,16 +119,30 @@ type planMapper struct {
 // and stay out of the log, so that a reader cannot test guesses of a secret.
 // The error is ErrSavedPlanRequired, ErrUnknownValue or ErrSensitiveValue if the plan does not show what a decision needs.
 func (p *Plan) ListChanges(digestKey []byte) ([]Change, error) {
+	mappers, err := p.mapResources(digestKey)
+	return collectChanges(mappers...), err
+}
+
+// mapResources sets the state and the changes of each result of readResources.
+func (p *Plan) mapResources(digestKey []byte) ([]*resourceMapper, error) {
 	if err := p.checkOmissions(); err != nil {
 		return nil, err
 	}
-	mappers := slices.DeleteFunc(p.readResources(digestKey), (*resourceMapper).isExempt)
+	mappers := p.readResources(digestKey)
 	for _, mapper := range mappers {
-		if err := mapper.mapResource(); err != nil {
+		if p.findExemption(mapper.resource) != nil {
+			mapper.state = stateExempt
+			continue
+		}
+		err := mapper.mapResource()
+		if p.isProxied {
+			err = mapper.deferResource(err)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
-	return collectChanges(mappers...), nil
+	return mappers, nil
 }
 
 // readResources returns a mapper for each resource on which the plan has an effect.
@@ -146,8 +160,6 @@ func (p *Plan) readResources(digestKey []byte) (mappers []*resourceMapper) {
 	}
 	return mappers
 }
-
-func (m *resourceMapper) isExempt() bool { return m.plan.findExemption(m.resource) != nil }
 
 // collectChanges returns the distinct changes of mappers.
 func collectChanges(mappers ...*resourceMapper) []Change {
@@ -170,7 +182,7 @@ func (r *resourceChange) hasEffect() bool {
 	case "no-op":
 		return !reflect.DeepEqual(r.Change.Before, r.Change.After)
 	case "read", "open":
-		return r.Mode == "managed" || normalizeProvider(r.ProviderName) != awsProvider || !readOnlyType().MatchString(r.Type)
+		return r.Mode == "managed" || !IsHarmlessRead(r.ProviderName, r.Type, r.Mode == "ephemeral")
 	}
 	return true
 }
@@ -200,6 +212,8 @@ type resourceMapper struct {
 	before, after          attributes
 	oldEffects, newEffects effects
 	isUpdate               bool
+	// state is stateDecided unless changes is empty.
+	state resourceState
 	// unknownPaths is the result of listConfiguredUnknowns.
 	unknownPaths []string
 	// hasSensitiveOldValue is set if the state marks a listed attribute, or a part of the ID or ARN, as sensitive.

@@ -51,6 +51,10 @@ type Plan struct {
 	unplanned []resourceChange
 	// hasKnownProviderTags is set if the sources prove that no default tag was unknown while planning.
 	hasKnownProviderTags bool
+	// origin is zero without a saved plan.
+	origin planOrigin
+	// isProxied is set in the copy that an Application has.
+	isProxied bool
 }
 
 type planDocument struct {

@@ -18,6 +18,7 @@ import (
 	"github.com/tidwall/gjson"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/pilgrim-cloud/declog/internal/rawproto"
 	"github.com/pilgrim-cloud/declog/internal/textfile"
 )
 
@@ -26,6 +27,7 @@ const (
 	maxSourceBytes  = 64 << 20
 	// planMember is a protobuf message, and stateMember the prior state.
 	planMember, stateMember = "tfplan", "tfstate"
+	lockMember              = ".terraform.lock.hcl"
 )
 
 // Field numbers of planfile.proto, which Terraform and OpenTofu share.
@@ -109,21 +111,27 @@ func (s SavedPlan) readDocument(ctx context.Context) (*Plan, error) {
 		if err != nil {
 			return nil, fmt.Errorf("saved plan %s: %w", s.Path, err)
 		}
+		plan.origin.command, plan.origin.directory = command, s.findDirectory()
 		return plan, nil
 	}
 	return nil, fmt.Errorf("read saved plan %s, which needs the program that wrote it and an initialized directory:\n%w", s.Path, errors.Join(failures...))
 }
 
-// runShow runs in the plan's directory if that is initialized and Command is empty, and otherwise in the working directory.
+// findDirectory returns the plan's directory if that is initialized and Command is empty, and otherwise "" for the working directory.
+func (s SavedPlan) findDirectory() string {
+	if _, err := os.Stat(filepath.Join(filepath.Dir(s.Path), ".terraform")); err == nil && len(s.Command) == 0 {
+		return filepath.Dir(s.Path)
+	}
+	return ""
+}
+
 func (s SavedPlan) runShow(ctx context.Context, arguments []string) ([]byte, error) {
 	path, err := filepath.Abs(s.Path)
 	if err != nil {
 		return nil, err
 	}
 	command := exec.CommandContext(ctx, arguments[0], slices.Concat(arguments[1:], []string{"show", "-json", "-no-color", path})...)
-	if _, err := os.Stat(filepath.Join(filepath.Dir(path), ".terraform")); err == nil && len(s.Command) == 0 {
-		command.Dir = filepath.Dir(path)
-	}
+	command.Dir = s.findDirectory()
 	text, err := command.Output()
 	if exit, isExit := errors.AsType[*exec.ExitError](err); isExit {
 		return nil, fmt.Errorf("%w: %.600s", err, strings.Join(strings.Fields(string(exit.Stderr)), " "))
@@ -133,7 +141,7 @@ func (s SavedPlan) runShow(ctx context.Context, arguments []string) ([]byte, err
 
 // bindSavedPlan also reads what the JSON omits, unless the plan is encrypted: the configuration files and each object's provider.
 func (p *Plan) bindSavedPlan(content []byte) error {
-	p.digest = sha256.Sum256(content)
+	p.digest, p.origin.content = sha256.Sum256(content), content
 	archive, err := zip.NewReader(bytes.NewReader(content), int64(len(content)))
 	if errors.Is(err, zip.ErrFormat) {
 		return nil
@@ -145,7 +153,7 @@ func (p *Plan) bindSavedPlan(content []byte) error {
 	for _, file := range archive.File {
 		isSource := strings.HasPrefix(file.Name, sourceDirectory)
 		switch {
-		case !isSource && file.Name != planMember && file.Name != stateMember:
+		case !isSource && file.Name != planMember && file.Name != stateMember && file.Name != lockMember:
 			continue
 		case isSource && file.UncompressedSize64 > remainingBytes:
 			return fmt.Errorf("the configuration exceeds the limit of %d bytes", maxSourceBytes)
@@ -159,6 +167,8 @@ func (p *Plan) bindSavedPlan(content []byte) error {
 		case isSource:
 			p.sources, remainingBytes = append(p.sources, string(text)), remainingBytes-file.UncompressedSize64
 			p.declarations.parseFile(file.Name, text)
+		case file.Name == lockMember:
+			p.origin.lockFile = text
 		case file.Name == planMember:
 			p.readChangeProviders(text)
 		default:
@@ -172,8 +182,8 @@ func (p *Plan) bindSavedPlan(content []byte) error {
 // readChangeProviders records the provider configuration of each change. The JSON derives provider_config_key from
 // local names, which can select another configuration than the one that applies the change.
 func (p *Plan) readChangeProviders(message []byte) {
-	for _, change := range listFieldValues(message, resourceChangesField) {
-		readText := func(number protowire.Number) string { return string(bytes.Join(listFieldValues(change, number), nil)) }
+	for _, change := range rawproto.ListFields(message, resourceChangesField) {
+		readText := func(number protowire.Number) string { return string(rawproto.GetField(change, number)) }
 		p.setResolvedProvider(objectKey{readText(addressField), readText(deposedField)}, readText(providerField))
 	}
 }
@@ -194,21 +204,6 @@ func (p *Plan) readCallerProviders(state []byte) {
 func (p *Plan) setResolvedProvider(object objectKey, provider string) {
 	if groups := providerAddressText().FindStringSubmatch(provider); groups != nil {
 		p.resolvedProviders[object] = providerAddress{module: groups[1], alias: groups[2]}
-	}
-}
-
-// listFieldValues returns the values of a length-delimited field of a protobuf message, up to the first invalid field.
-func listFieldValues(message []byte, field protowire.Number) (values [][]byte) {
-	for {
-		number, wireType, length := protowire.ConsumeField(message)
-		if length < 0 {
-			return values
-		}
-		if number == field && wireType == protowire.BytesType {
-			value, _ := protowire.ConsumeBytes(message[protowire.SizeTag(number):])
-			values = append(values, value)
-		}
-		message = message[length:]
 	}
 }
 

@@ -36,6 +36,8 @@ type Workspace struct {
 	// ExemptResources are not in Changes, because Exemptions cover them.
 	ExemptResources []ExemptResource
 	Exemptions      *pb.ExemptionList
+
+	digestKey []byte
 }
 
 // GetDefaultDirectory returns the workspace beside a plan file: plan.declog for plan.json.
@@ -63,15 +65,19 @@ func CreateWorkspace(directory string, plan *Plan) (*Workspace, error) {
 	if err != nil {
 		return nil, err
 	}
-	var group errgroup.Group
-	group.SetLimit(maxParallelWrites)
-	for _, change := range workspace.Changes {
-		group.Go(func() error { return workspace.writeChange(change) })
-	}
-	if err := group.Wait(); err != nil {
+	if err := workspace.writeChanges(); err != nil {
 		return nil, err
 	}
 	return workspace, nil
+}
+
+func (w *Workspace) writeChanges() error {
+	var group errgroup.Group
+	group.SetLimit(maxParallelWrites)
+	for _, change := range w.Changes {
+		group.Go(func() error { return w.writeChange(change) })
+	}
+	return group.Wait()
 }
 
 // OpenWorkspace writes nothing. The changes come from plan, never from a change.json. It sets plan.ReferenceTime.
@@ -96,7 +102,7 @@ func OpenWorkspace(directory string, plan *Plan) (*Workspace, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Workspace{Directory: directory, PlanID: plan.computeID(key), Changes: changes, ExemptResources: plan.ListExemptResources(), Exemptions: plan.Exemptions}, nil
+	return &Workspace{Directory: directory, PlanID: plan.computeID(key), Changes: changes, ExemptResources: plan.ListExemptResources(), Exemptions: plan.Exemptions, digestKey: key}, nil
 }
 
 // ListPlanChanges returns the value of verify.GateOptions.PlanChanges.

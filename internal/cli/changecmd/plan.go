@@ -66,16 +66,22 @@ func (f *planFlags) readPlan(ctx context.Context) (*terraform.Plan, error) {
 
 // loadPlan reads the plan, if the flags name one. Call it before a timeout for the cluster starts, because `show -json` can take minutes.
 func (f *planFlags) loadPlan(ctx context.Context) (err error) {
-	if f.path != "" {
-		f.parsed, err = f.readPlan(ctx)
+	if f.path == "" {
+		return nil
+	}
+	if f.parsed, err = f.readPlan(ctx); err == nil {
+		f.parsed.Account = f.account
 	}
 	return err
 }
 
 // loadWorkspace passes the result of loadPlan to load, with the directory of its workspace.
 func (f *planFlags) loadWorkspace(load func(string, *terraform.Plan) (*terraform.Workspace, error)) (*terraform.Workspace, error) {
-	f.parsed.Account = f.account
-	return load(cmp.Or(f.directory, terraform.GetDefaultDirectory(f.path)), f.parsed)
+	return load(f.getDirectory(), f.parsed)
+}
+
+func (f *planFlags) getDirectory() string {
+	return cmp.Or(f.directory, terraform.GetDefaultDirectory(f.path))
 }
 
 func NewPlanCommand(app *console.Application) *cobra.Command {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
@@ -20,17 +21,23 @@ func (s *submitCommand) runPlan(ctx context.Context, app *console.Application, c
 		return pipeline.CreateWorkspace(ctx, cluster, directory, plan)
 	})
 	if err != nil {
-		return s.explainPlanFailure(err)
+		return explainPlanFailure(err, s.cluster.Timeout)
 	}
 	results, err := pipeline.SubmitPlan(ctx, cluster, workspace, s.certificate.Full)
 	if err != nil {
-		return s.explainPlanFailure(err)
+		return explainPlanFailure(err, s.cluster.Timeout)
 	}
+	list, failures := describeResults(workspace, results, s.cluster.Timeout)
+	return finishReport(app, list, failures, "committed")
+}
+
+// describeResults returns the arguments of finishReport.
+func describeResults(workspace *terraform.Workspace, results []pipeline.Result, timeout time.Duration) (changeList, []error) {
 	list, failures := newChangeList(workspace), make([]error, len(results))
 	var escalatedIndexes []string
 	for index, result := range results {
 		report, decision := &list.Changes[index], result.Decision
-		if failures[index] = s.explainPlanFailure(result.Err); result.Err != nil {
+		if failures[index] = explainPlanFailure(result.Err, timeout); result.Err != nil {
 			report.Status, report.Reason = "undecided", failures[index].Error()
 			continue
 		}
@@ -43,12 +50,12 @@ func (s *submitCommand) runPlan(ctx context.Context, app *console.Application, c
 	if len(escalatedIndexes) > 0 {
 		list.ResolveCommand = "declog escalations resolve " + strings.Join(escalatedIndexes, " ") + " --approve --config C --output draft.json"
 	}
-	return finishReport(app, list, failures, "committed")
+	return list, failures
 }
 
-func (s *submitCommand) explainPlanFailure(err error) error {
+func explainPlanFailure(err error, timeout time.Duration) error {
 	if errors.Is(err, context.DeadlineExceeded) {
-		return &console.ExitError{Code: console.ExitNoDecision, Err: fmt.Errorf("no decision within %s; submit the plan again: %w", s.cluster.Timeout, err)}
+		return &console.ExitError{Code: console.ExitNoDecision, Err: fmt.Errorf("no decision within %s; submit the plan again: %w", timeout, err)}
 	}
 	return err
 }

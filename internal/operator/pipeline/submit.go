@@ -35,13 +35,18 @@ type Result struct {
 // SubmitPlan submits every change of the workspace, also after a refusal, so that one run shows all that blocks the plan.
 // It stores the certificates, full ones if isFull, and returns one result per change.
 func SubmitPlan(ctx context.Context, cluster *client.Client, workspace *terraform.Workspace, isFull bool) ([]Result, error) {
+	return submitChanges(ctx, cluster, workspace, isFull, func() error { return storeExemptions(ctx, cluster, workspace) })
+}
+
+// submitChanges calls prepare once all evidence has passed its checks.
+func submitChanges(ctx context.Context, cluster *client.Client, workspace *terraform.Workspace, isFull bool, prepare func() error) ([]Result, error) {
 	// Nothing is submitted unless all evidence is readable and free of secrets. The bundles are read again later, which bounds memory.
 	reader := &requestReader{cluster: cluster, workspace: workspace, maxBundleBytes: cluster.GetLatestEpoch().Parameters.GetMaxBundleBytes()}
 	sizes, err := reader.measureBundles(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if err := storeExemptions(ctx, cluster, workspace); err != nil {
+	if err := prepare(); err != nil {
 		return nil, err
 	}
 	results := make([]Result, len(workspace.Changes))

@@ -1,0 +1,247 @@
+package terraform
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/pilgrim-cloud/declog/internal/operator/domains"
+)
+
+// Application assigns each Write of a saved plan to a resource, and says which changes must be authorized first. It is safe for concurrent use.
+//
+// Invariant: BeginWrite permits each operation of a resource at most once, and only with values that Workspace.Changes, an exemption
+// or the changes of its Step cover.
+//
+//	state          a write needs                            next state
+//	stateDecided   the values that were decided             stateDecided
+//	stateExempt    values that are still exempt             stateExempt
+//	stateDeferred  a decision on its final values           stateDecided, if the write succeeds
+//
+// A write that agrees with the plan, but not with the first two rows, is treated as deferred.
+type Application struct {
+	// Workspace has the changes whose values the plan shows. They must be claimed before the first write.
+	Workspace *Workspace
+	// DeferredAddresses are those of the resources that are decided on their final values.
+	DeferredAddresses []string
+
+	// effectsMutex is held from the mapping of a deferred rule or policy until its write has ended, so that each is judged with all earlier ones.
+	effectsMutex sync.Mutex
+	// mutex guards the fields below, and is taken after effectsMutex.
+	mutex sync.Mutex
+	// plan has the final values of each resource that was written.
+	plan      *Plan
+	resources []*pendingResource
+}
+
+type resourceState int
+
+const (
+	stateDecided resourceState = iota
+	stateExempt
+	stateDeferred
+)
+
+type pendingResource struct {
+	// planned is the change as the saved plan has it. current is its element of Application.plan.
+	planned, current *resourceChange
+	state            resourceState
+	// account is empty unless the plan binds one.
+	account string
+	// operations have not begun. unfinishedCount also counts those that are running or have failed.
+	operations      []string
+	unfinishedCount int
+}
+
+// CreateApplication is CreateWorkspace for a plan that is applied through a proxy of its providers.
+func CreateApplication(directory string, original *Plan) (*Application, error) {
+	if original.sources == nil {
+		return nil, fmt.Errorf("the plan lacks its configuration files: %w", ErrSavedPlanRequired)
+	}
+	plan := *original
+	plan.isProxied, plan.document.ResourceChanges = true, slices.Clone(plan.document.ResourceChanges)
+	workspace, err := CreateWorkspace(directory, &plan)
+	if err != nil {
+		return nil, err
+	}
+	mappers, err := plan.mapResources(workspace.digestKey)
+	if err != nil {
+		return nil, err
+	}
+	changes := map[objectKey]*resourceChange{}
+	for index, r := range plan.document.ResourceChanges {
+		changes[objectKey{r.Address, r.Deposed}] = &plan.document.ResourceChanges[index]
+	}
+	a := &Application{Workspace: workspace, plan: &plan}
+	for _, m := range mappers {
+		r := m.resource
+		if r.ProviderName == builtinProvider { // It has no process, and changes only the state.
+			continue
+		}
+		pending := &pendingResource{planned: r, current: changes[objectKey{r.Address, r.Deposed}], state: m.state}
+		pending.operations = slices.DeleteFunc(slices.Clone(r.Change.Actions), func(action string) bool { return action == "forget" || action == "no-op" })
+		if pending.unfinishedCount = len(pending.operations); IsAWSProvider(r.ProviderName) {
+			pending.account = m.findBoundAccount()
+		}
+		if a.resources = append(a.resources, pending); m.state == stateDeferred {
+			a.DeferredAddresses = append(a.DeferredAddresses, r.Address)
+		}
+	}
+	// A write can match several resources. The one with the fewest unknown values can match the fewest other writes.
+	countUnknowns := func(r *pendingResource) int { return len(r.planned.listUnknownPaths("", r.planned.getNewValues())) }
+	slices.SortStableFunc(a.resources, func(first, second *pendingResource) int {
+		return cmp.Or(cmp.Compare(first.state, second.state), countUnknowns(first)-countUnknowns(second))
+	})
+	return a, nil
+}
+
+// deferResource takes the result of mapResource in a proxied plan. It sets stateDeferred if the final values resolve it or all gaps.
+func (m *resourceMapper) deferResource(mappingErr error) error {
+	isUnknown := errors.Is(mappingErr, ErrUnknownValue)
+	deletesFirst := slices.Equal(m.resource.Change.Actions, []string{"delete", "create"})
+	switch {
+	case m.plan.mayRunProvisioner(m.resource):
+		return m.resource.wrapError(errors.New("its provisioner would run commands outside the proxy"))
+	case !m.resource.isManaged():
+		return m.resource.wrapError(errors.New("reading it can have an effect, which the proxy does not permit"))
+	case isUnknown && deletesFirst:
+		return m.resource.wrapError(fmt.Errorf("attribute %s is %w, so its replacement could be refused after the deletion; set create_before_destroy", m.unknownPaths[0], ErrUnknownValue))
+	case !isUnknown && (mappingErr != nil || len(m.gaps) == 0 || m.hasLastingGap || deletesFirst):
+		return mappingErr
+	}
+	m.state = stateDeferred
+	for _, change := range m.changes { // The final values of an existing resource can still show a narrowing.
+		if err := domains.CheckChangeRules(change.Change); err != nil && m.before == nil {
+			return m.resource.wrapError(fmt.Errorf("the shipped policy refuses the known values of its change %s: %w", change.GetAction(), err))
+		}
+	}
+	m.changes = nil
+	return m.resource.wrapError(m.err)
+}
+
+// Step is a write that has begun. The caller must call Finish.
+type Step struct {
+	// Workspace is nil if Application.Workspace covers the write. Otherwise its changes and exemptions must be claimed first.
+	Workspace *Workspace
+
+	application       *Application
+	resource          *pendingResource
+	write             *Write
+	holdsEffectsMutex bool
+}
+
+// BeginWrite returns an error if the write is not in the plan, or if its object has changed since the plan.
+func (a *Application) BeginWrite(write *Write) (*Step, error) {
+	resource, isCovered := a.reserveOperation(write)
+	if resource == nil {
+		return nil, fmt.Errorf("the plan has no operation %s on a resource %s with these values in account %q", write.getOperation(), write.Type, write.Account)
+	}
+	step := &Step{application: a, resource: resource, write: write}
+	if mapping, _ := findResourceType(resource.planned); !isCovered && mapping.readEffects != nil {
+		a.effectsMutex.Lock()
+		step.holdsEffectsMutex = true
+	}
+	err := step.CheckCurrentObject()
+	if err == nil && !isCovered {
+		step.Workspace, err = a.mapFinalValues(resource, write)
+	}
+	if err != nil {
+		step.Finish(nil, false)
+		return nil, err
+	}
+	return step, nil
+}
+
+// reserveOperation returns the resource of write, or nil, and whether Workspace covers the write.
+func (a *Application) reserveOperation(write *Write) (selected *pendingResource, isCovered bool) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	operation := write.getOperation()
+	for _, r := range a.resources {
+		// The decision on a deferred replacement is that of its creation.
+		awaitsCreation := r.state == stateDeferred && write.Planned == nil && r.planned.Change.After != nil
+		if !slices.Contains(r.operations, operation) || awaitsCreation || r.account != "" && r.account != write.Account || !write.matchesPlan(r.planned) {
+			continue
+		}
+		isCovered = r.state == stateDecided && write.matchesDecision(r.planned) || r.state == stateExempt && a.plan.findExemption(r.buildFinalChange(write)) != nil
+		if isCovered || r.state == stateDeferred {
+			selected = r
+			break
+		}
+		selected = cmp.Or(selected, r)
+	}
+	if selected != nil {
+		selected.operations = slices.DeleteFunc(selected.operations, func(other string) bool { return other == operation })
+	}
+	return selected, isCovered
+}
+
+func (r *pendingResource) buildFinalChange(write *Write) *resourceChange {
+	final := *r.planned
+	if final.write = write; write.Planned != nil {
+		after := maps.Clone(write.Planned)
+		for name, value := range write.Config { // A provider can plan a configured value as unknown.
+			if after[name] == unknownValue && !isUnset(value) {
+				after[name] = value
+			}
+		}
+		final.Change.After, final.Change.AfterUnknown = after, nil
+	}
+	return &final
+}
+
+// mapFinalValues maps one resource together with the known and the written values of all others.
+func (a *Application) mapFinalValues(r *pendingResource, write *Write) (*Workspace, error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	previous := *r.current
+	defer func() { *r.current = previous }()
+	*r.current = *r.buildFinalChange(write)
+	workspace := *a.Workspace
+	workspace.Changes, workspace.ExemptResources = nil, a.plan.appendExemptResource(nil, r.current)
+	if len(workspace.ExemptResources) > 0 {
+		return &workspace, nil
+	}
+	mappers := a.plan.readResources(workspace.digestKey)
+	mapper := mappers[slices.IndexFunc(mappers, func(m *resourceMapper) bool { return m.resource.write == write })]
+	if err := mapper.mapResource(); err != nil {
+		return nil, err
+	}
+	workspace.Changes = collectChanges(mapper)
+	return &workspace, workspace.writeChanges()
+}
+
+// CheckCurrentObject returns an error if the object has changed since the plan. Call it again after a decision, which can take minutes.
+func (s *Step) CheckCurrentObject() error {
+	return s.resource.planned.wrapError(s.write.checkCurrentObject())
+}
+
+// Finish ends the step. newState is the provider's result, and nil for a deletion or a write that was not sent.
+func (s *Step) Finish(newState map[string]any, isApplied bool) {
+	a, r := s.application, s.resource
+	if s.holdsEffectsMutex {
+		defer a.effectsMutex.Unlock()
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if newState != nil { // A failed write can also have changed the object.
+		r.current.write, r.current.Change.After, r.current.Change.AfterUnknown = s.write, newState, nil
+	}
+	if isApplied {
+		if r.unfinishedCount--; r.state == stateDeferred {
+			r.state = stateDecided
+		}
+	}
+}
+
+// HasAppliedWorkspace reports whether every write of Workspace.Changes has succeeded.
+func (a *Application) HasAppliedWorkspace() bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return !slices.ContainsFunc(a.resources, func(r *pendingResource) bool {
+		return r.state == stateDecided && r.unfinishedCount > 0 && !slices.Contains(a.DeferredAddresses, r.planned.Address)
+	})
+}
