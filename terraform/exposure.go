@@ -1,6 +1,7 @@
 package terraform
 
 import (
+	"cmp"
 	"math"
 	"net/netip"
 	"slices"
@@ -62,7 +63,7 @@ func (m *resourceMapper) wasAllowed(rule firewallRule) bool {
 	if rule.groupID == "" && m.isSecurityGroup() && m.staysInVPC() {
 		return m.wasAllowedInGroup(rule, m.getOldID())
 	}
-	return m.wasAllowedInGroup(rule, rule.groupID)
+	return m.wasAllowedInGroup(rule, cmp.Or(m.plan.replacedGroups[rule.groupID], rule.groupID))
 }
 
 func (m *resourceMapper) getOldID() string {

@@ -108,6 +108,8 @@ type planMapper struct {
 	firewalls, principals map[string][]*resourceMapper
 	// resources has the current object of each address.
 	resources map[string]*resourceMapper
+	// replacedGroups maps the new ID of each group that an Application has replaced within its VPC to the old one.
+	replacedGroups map[string]string
 	// publicRules caches listPublicRules.
 	publicRules map[groupKey][]firewallRule
 	// sensitiveRules are the rules of resources with a sensitive value. A group's state can repeat them without the mark.
@@ -149,7 +151,7 @@ func (p *Plan) mapResources(digestKey []byte) ([]*resourceMapper, error) {
 func (p *Plan) readResources(digestKey []byte) (mappers []*resourceMapper) {
 	shared := &planMapper{
 		Plan: p, digestKey: digestKey, publicRules: map[groupKey][]firewallRule{}, sensitiveRules: map[firewallRule]bool{},
-		firewalls: map[string][]*resourceMapper{}, principals: map[string][]*resourceMapper{},
+		firewalls: map[string][]*resourceMapper{}, principals: map[string][]*resourceMapper{}, replacedGroups: map[string]string{},
 		providers: map[string]map[providerAddress]*providerBlock{}, resources: map[string]*resourceMapper{}, sensitiveDocument: p.findSensitiveDocument(),
 	}
 	shared.observeAccounts()
@@ -256,6 +258,9 @@ func (p *planMapper) readResource(resource *resourceChange) *resourceMapper {
 	}
 	if len(m.unknownPaths) > 0 { // The final values can keep each old rule.
 		m.newEffects.rules = append(m.newEffects.rules, m.oldEffects.rules...)
+	}
+	if id, isKnown := m.after["id"].(string); isKnown && resource.write != nil && m.isSecurityGroup() && m.staysInVPC() {
+		p.replacedGroups[id] = m.getOldID()
 	}
 	if resource.Deposed == "" {
 		p.resources[resource.Address] = m

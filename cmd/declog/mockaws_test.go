@@ -77,7 +77,7 @@ func (m *mockAWS) serveBucket(writer http.ResponseWriter, request *http.Request)
 	if request.Method != http.MethodGet && request.Method != http.MethodHead {
 		m.objects[path], m.writes = "bucket", append(m.writes, fmt.Sprintln(request.Method, request.URL))
 		return
-	} else if m.objects[path] == "" {
+	} else if m.objects[path] == "" && !strings.Contains(path, "/tags/") {
 		code = "NoSuchBucket"
 	}
 	if code != "" {

@@ -44,6 +44,15 @@ func newProtocols() *http.Protocols {
 	return protocols
 }
 
+func newSocketClient(socketPath string) *http.Client {
+	return &http.Client{Transport: &http.Transport{
+		Protocols: newProtocols(),
+		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+			return (&net.Dialer{}).DialContext(ctx, "unix", socketPath)
+		},
+	}}
+}
+
 // startProcess starts a provider that runs until ctx ends.
 func (p *Proxy) startProcess(ctx context.Context, provider terraform.InstalledProvider) (*process, error) {
 	command := exec.CommandContext(ctx, provider.Executable)
@@ -66,12 +75,7 @@ func (p *Proxy) startProcess(ctx context.Context, provider terraform.InstalledPr
 	if len(fields) < 5 || fields[1] != "5" && fields[1] != "6" || fields[2] != "unix" || fields[4] != "grpc" {
 		return nil, fmt.Errorf("%s printed the handshake %.200q, expected gRPC in version 5 or 6 on a Unix socket", provider.Executable, line)
 	}
-	started := &process{address: provider.Address, client: &http.Client{Transport: &http.Transport{
-		Protocols: newProtocols(),
-		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
-			return (&net.Dialer{}).DialContext(ctx, "unix", fields[3])
-		},
-	}}}
+	started := &process{address: provider.Address, client: newSocketClient(fields[3])}
 	started.version, _ = strconv.Atoi(fields[1])
 	p.running.Go(func() { started.discardOutput(ctx) })
 	return started, nil
