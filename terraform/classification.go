@@ -35,7 +35,7 @@ var (
 	// policyAttributes are listed attributes whose text is an IAM policy document.
 	policyAttributes = newNameSet(`access_policies access_policy assume_role_policy inline_policy policy policy_document resource_policy`)
 
-	// inertAttributes are labels and credentials: no value of theirs grants, exposes or deletes more than another.
+	// inertAttributes are labels and credentials, which by themselves grant, expose and delete nothing.
 	// checkProtection reads the restrictions in tags and descriptions.
 	inertAttributes = newNameSet(`comment description effective_labels labels tags tags_all terraform_labels timeouts
 		auth_token master_password password private_key secret_binary secret_string`)

@@ -90,7 +90,10 @@ func (a *applyCommand) runApply(command *cobra.Command, arguments []string) erro
 	for _, address := range application.DeferredAddresses {
 		fmt.Fprintln(applier.Stdout, console.EscapeText("deferred until its values are final: "+address))
 	}
-	return applier.ApplyPlan(ctx, a.plan.parsed, application)
+	if err = applier.ApplyPlan(ctx, a.plan.parsed, application); err != nil {
+		return &console.ExitError{Code: selectExitCode(err), Err: err}
+	}
+	return nil
 }
 
 func (a *applyCommand) collectEvidence(ctx context.Context, workspace *terraform.Workspace) error {
@@ -127,4 +130,21 @@ func (a *applyCommand) reportResults(workspace *terraform.Workspace, results []p
 		exit.Err = cause
 	}
 	return err
+}
+
+// selectExitCode does not depend on the order in which concurrent writes failed. It ignores the failures without a code, such as Terraform's own.
+func selectExitCode(err error) int {
+	failures, codes := []error{err}, []int(nil)
+	if joined, isJoined := err.(interface{ Unwrap() []error }); isJoined {
+		failures = joined.Unwrap()
+	}
+	for _, failure := range failures {
+		if exit, hasCode := errors.AsType[*console.ExitError](failure); hasCode {
+			codes = append(codes, exit.Code)
+		}
+	}
+	if len(codes) == 0 {
+		return console.ExitFailure
+	}
+	return combineExitCodes(codes)
 }

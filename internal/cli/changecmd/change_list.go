@@ -100,8 +100,12 @@ func finishReport(app *console.Application, list changeList, failures []error, s
 	if err := printChangeList(app, list); err != nil || len(codes) == 0 {
 		return err
 	}
+	return &console.ExitError{Code: combineExitCodes(codes)}
+}
+
+func combineExitCodes(codes []int) int {
 	if slices.Min(codes) > console.ExitRefused && slices.Contains(codes, console.ExitDenied) {
-		return &console.ExitError{Code: console.ExitDenied}
+		return console.ExitDenied
 	}
-	return &console.ExitError{Code: slices.Min(codes)}
+	return slices.Min(codes)
 }

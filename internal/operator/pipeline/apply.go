@@ -103,7 +103,9 @@ func (a *Applier) gateWrite(ctx context.Context, write *terraform.Write, forward
 	var newState map[string]any
 	var isApplied bool
 	if err == nil {
-		newState, isApplied = forward()
+		if newState, isApplied = forward(); newState == nil { // A write without an answer can have taken effect.
+			newState = write.Planned
+		}
 	}
 	a.addFailure(a.recordResult(ctx, indexes, isApplied))
 	step.Finish(newState, isApplied)
