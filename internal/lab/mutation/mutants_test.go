@@ -245,6 +245,26 @@ var mutants = []mutant{
 		"./terraform", "TestConfiguredUnknownValueIsAnError", "error is <nil>",
 	},
 	{
+		"a write needs a decision on each value that its plan left unknown",
+		[]patch{{"terraform/application.go", " && write.matchesDecision(r.planned)", ""}},
+		"./terraform", "TestDecisionDoesNotCoverAValueThatItLeftToTheProvider", "expected one with the final ACL",
+	},
+	{
+		"a write needs the decided account",
+		[]patch{{"terraform/application.go", ` || r.account != "" && r.account != write.Account`, ""}},
+		"./terraform", "TestDecisionCoversOneWriteWithItsValuesAndAccount", "error of BeginWrite is <nil>",
+	},
+	{
+		"a write needs a current prior state",
+		[]patch{{"terraform/write.go", "hasGained && (w.Planned == nil || isMetadata) || ", ""}},
+		"./terraform", "TestDeletionIsBlockedIfItsObjectHasGainedAValue", "expected one: true",
+	},
+	{
+		"a write needs the gate of the provider proxy",
+		[]patch{{"internal/operator/providerproxy/proxy.go", "return p.handleWrite(ctx, target, request)", ""}},
+		"./internal/operator/providerproxy", "TestOnlyPermittedCallsReachTheProvider", "reached the provider: true",
+	},
+	{
 		"only listed attributes of a plan are logged",
 		[]patch{{"terraform/projection.go", "p.resource.isListed(block, name) && ", ""}},
 		"./terraform", "TestOnlyListedAttributesAreLoggedInClearText", "expected a distinct digest",
