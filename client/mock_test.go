@@ -48,7 +48,6 @@ func newRequest(resource string) Request {
 			{Name: "first.txt", Kind: "note", Content: []byte("first of " + resource)},
 			{Name: "second.txt", Kind: "note", Content: []byte("second of " + resource)},
 		})),
-		CreatedAt: time.Now(), IsUniqueToCreatedAt: true,
 	}
 }
 

@@ -129,7 +129,6 @@ func TestUploadLeavesASlowRouteAndEndsOnASlowLink(t *testing.T) {
 					return first(ctx, message, honest)
 				}
 				c, _ := newInProcessCluster(newMockLog(), selectRoute, selectRoute, selectRoute)
-				request.CreatedAt = time.Now()
 				if _, err := c.Submit(newContext(t, test.timeout), request); err != nil || uploadCount.Load() > 3 {
 					t.Errorf("error is %v after %d uploads, expected a decision after at most 3", err, uploadCount.Load())
 				}

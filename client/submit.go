@@ -13,7 +13,6 @@ import (
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/net/rpc"
-	"github.com/pilgrim-cloud/declog/internal/store/search"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/verify"
@@ -24,15 +23,13 @@ var errOverloaded = errors.New("validator is overloaded")
 // Request is a change with its evidence.
 type Request struct {
 	// IdempotencyKey defaults to a digest of the change and the manifest, so that repeating a request returns the
-	// first decision.
+	// first decision. Use BuildTimedKey if Bundle has no recent attestation: validators then need not search the archive.
 	IdempotencyKey string
 	Change         *pb.Change
 	Bundle         *bundle.Bundle
-	// CreatedAt is a time before which this request was never submitted. Unless it or an attestation is newer than
-	// half of the idempotency window, Submit first searches the log since then for a decision.
+	// Deprecated: CreatedAt has no effect. Pass the time to BuildTimedKey.
 	CreatedAt time.Time
-	// IsUniqueToCreatedAt states that no request with another CreatedAt is the same proposal, for example because
-	// IdempotencyKey contains that time. Without it CreatedAt is ignored, because a retry with a later one would be decided again.
+	// Deprecated: IsUniqueToCreatedAt has no effect. Use BuildTimedKey.
 	IsUniqueToCreatedAt bool
 }
 
@@ -124,7 +121,6 @@ type submission struct {
 	proposalID signing.Digest
 	bundle     *bundle.Bundle
 	detach     bool
-	guard      *retryGuard
 	// sentAt is the start of the last upload, or of the submission.
 	sentAt atomic.Pointer[time.Time]
 	// isUnacknowledged is set from the start of an upload until a validator acknowledges one.
@@ -153,41 +149,22 @@ func (c *Client) prepareSubmission(request Request, detach bool) (*submission, e
 	if err := bundle.ValidateManifest(request.Bundle.Manifest, c.GetLatestEpoch().Parameters.GetMaxBundleBytes()); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	proposalID := signing.HashProposal(proposal)
-	guard, err := c.newRetryGuard(request, proposalID)
-	if err != nil {
-		return nil, err
-	}
 	return &submission{
-		client: c, proposal: proposal, proposalID: proposalID, earlyHedges: make(chan time.Time, 1),
-		bundle: request.Bundle, detach: detach, guard: guard,
+		client: c, proposal: proposal, proposalID: signing.HashProposal(proposal), earlyHedges: make(chan time.Time, 1),
+		bundle: request.Bundle, detach: detach,
 	}, nil
 }
 
 func (s *submission) run(ctx context.Context) (*verify.Decision, error) {
 	if s.detach { // It must not wait for the decision that a concurrent call awaits.
-		return s.deliverGuarded(ctx, false)
+		return s.deliverProposal(ctx, false)
 	}
-	return s.client.pool.calls.runExclusively(ctx, s.proposalID, func(isRepeated bool) (*verify.Decision, error) { return s.deliverGuarded(ctx, isRepeated) })
+	return s.client.pool.calls.runExclusively(ctx, s.proposalID, func(isRepeated bool) (*verify.Decision, error) { return s.deliverProposal(ctx, isRepeated) })
 }
 
-func (s *submission) deliverGuarded(ctx context.Context, isRepeated bool) (*verify.Decision, error) {
-	s.isRetry.Store(s.client.pool.refreshReference(ctx, s.proposalID) || isRepeated)
-	for {
-		if decision, err := s.guard.findDecision(ctx); decision != nil || err != nil {
-			return decision, err
-		}
-		guardedCtx, cancel := context.WithDeadline(ctx, s.guard.deadline)
-		decision, err := s.deliverProposal(guardedCtx)
-		cancel()
-		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
-			return decision, err
-		}
-	}
-}
-
-func (s *submission) deliverProposal(ctx context.Context) (*verify.Decision, error) {
+func (s *submission) deliverProposal(ctx context.Context, isRepeated bool) (*verify.Decision, error) {
 	pool := s.client.pool
+	s.isRetry.Store(pool.refreshReference(ctx, s.proposalID) || isRepeated)
 	pool.earnHedgeCredit()
 	failures := &failureRecord{}
 	for cause := errYield; ; {
@@ -218,19 +195,16 @@ func (s *submission) releaseSlot(isAccepted bool) {
 
 // buildMessage signs for half of the allowed lifetime, which tolerates as much clock skew in one direction as in
 // the other. It reuses the signature while at least half of that remains, so that a hedge is the same attempt.
-// Whatever the clock shows, the expiry admits no decision before the range that a retry searches.
 func (s *submission) buildMessage() *pb.SubmitRequest {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	nowMs, lifetimeMs := time.Now().UnixMilli(), s.client.GetLatestEpoch().Parameters.GetMaxProposalLifetimeMs()
 	if s.signed.GetExpiresAtMs() < nowMs+lifetimeMs/4 {
-		expiresAtMs := max(nowMs+lifetimeMs/2, search.GetSafeExpiryMs(s.client.log, s.guard.getSearchStartMs(), lifetimeMs))
+		expiresAtMs := nowMs + lifetimeMs/2
 		message := signing.BuildProposalMessage(s.client.log.ID, s.proposalID, expiresAtMs)
 		s.signed = &pb.SignedProposal{Proposal: s.proposal, ExpiresAtMs: expiresAtMs, Signature: s.client.key.Sign(message)}
 	}
-	message := &pb.SubmitRequest{SignedProposal: s.signed, Evidence: s.bundle.GetEvidence(), Detach: s.detach}
-	s.guard.signUndecidedTime(message)
-	return message
+	return &pb.SubmitRequest{SignedProposal: s.signed, Evidence: s.bundle.GetEvidence(), Detach: s.detach}
 }
 
 func (s *submission) discardSignature() {

@@ -24,7 +24,7 @@ const options = {
 /** @param {string} example */
 function readRequest(example) {
   const {change, evidence, idempotency_key: idempotencyKey} = readJSON(`examples/${example}.json`);
-  return {change, idempotencyKey, createdAtMs: Date.now(), evidence: evidence.map((/** @type {Record<string, string>} */ {file, kind, name}) => (
+  return {change, idempotencyKey, evidence: evidence.map((/** @type {Record<string, string>} */ {file, kind, name}) => (
     {name: name ?? file.split('/').at(-1), kind, content: readFileSync(`examples/${file}`), attestation: readJSON(`examples/${file}.attestation.json`)}))};
 }
 
@@ -34,7 +34,7 @@ for (const example of ['commit', 'refuse', 'escalate']) {
   assert.deepEqual([actual.index, actual.outcome, actual.proposalId], [expected.index, expected.outcome, expected.proposal_id]);
 }
 
-const request = {change: {action: 'dns.update', resource: 'zöne', content: {b: [1.5, null], 10: '\u2028"', 9: true}}, evidence: [], createdAtMs: Date.now()};
+const request = {change: {action: 'dns.update', resource: 'zöne', content: {b: [1.5, null], 10: '\u2028"', 9: true}}, evidence: []};
 const escalation = await client.submit(request);
 assert.equal(await client.getResolution(escalation), null);
 spawnSync('declog', 'escalations resolve 2 3 --approve --key operators/operator-0.key --key operators/operator-1.key --config client.toml'.split(' '));
@@ -42,7 +42,6 @@ assert.equal((await client.getResolution(escalation))?.outcome, 'resolved_approv
 
 await assert.rejects(client.submit({...request, change: {...request.change, action: ''}}), {code: 'invalid_argument'});
 await assert.rejects(client.submit({...request, change: {...request.change, content: {port: NaN}}}), /no exact JSON form/);
-await assert.rejects(client.submit({...request, createdAtMs: 1}), /idempotency window/);
 const oversizedRequest = {...request, evidence: [{name: 'oversized', kind: 'note', content: Buffer.alloc(20 << 20, ' ')}]};
 await assert.rejects(client.submit(oversizedRequest, 60_000), {code: 'invalid_argument', message: /max_bundle_bytes is 16777216/});
 const unregisteredKey = generateKeyPairSync('ed25519').privateKey.export({type: 'pkcs8', format: 'pem'});
@@ -109,33 +108,7 @@ await assert.rejects(new Client({...options, endpoints: [refusing]}).submit(larg
 const switching = await startLyingValidator(({socket}) => socket.write('HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: other\r\n\r\n'));
 await assert.rejects(new Client({...options, endpoints: [switching]}).submit(request, 1500), {code: 'deadline_exceeded'});
 
-// Only a createdAtMs that is a part of the idempotency key shortens the search for an earlier decision.
-/** @type {unknown[]} */
-const undecidedTimes = [];
-const recording = await startLyingValidator(async (upload, response) => {
-  undecidedTimes.push(JSON.parse(Buffer.concat(await upload.toArray()).toString()).undecided_at_ms);
-  response.writeHead(409).end('{"code": "already_exists"}');
-});
-for (const idempotencyKey of [undefined, 'job', `job-${request.createdAtMs}`]) {
-  await assert.rejects(new Client({...options, endpoints: [recording]}).submit({...request, idempotencyKey}), {code: 'already_exists'});
-}
-assert.deepEqual(undecidedTimes, [undefined, undefined, String(request.createdAtMs)]);
-
 await Promise.all([slowCheck, compressedCheck]);
-
-// A clock that steps back during a call gives no expiry before createdAtMs.
-const getTimeMs = Date.now;
-/** @type {number[]} */
-const expiries = [];
-const stepping = await startLyingValidator(async (upload, response) => {
-  const body = Buffer.concat(await upload.toArray()).toString();
-  if (upload.url?.endsWith('/Submit')) expiries.push(Number(JSON.parse(body).signed_proposal.expires_at_ms));
-  Date.now = () => getTimeMs() - 3_600_000;
-  response.writeHead(expiries.length < 2 ? 503 : 409).end(JSON.stringify({code: expiries.length < 2 ? 'unavailable' : 'already_exists'}));
-});
-await assert.rejects(new Client({...options, endpoints: [stepping]}).submit({...request, idempotencyKey: `job-${request.createdAtMs}`}), {code: 'already_exists'});
-Date.now = getTimeMs;
-assert.ok(Math.min(...expiries) > request.createdAtMs, `the expiries are ${expiries}, expected times after ${request.createdAtMs}`);
 
 // A client that knows only genesis learns of a shorter proposal lifetime.
 runDeclog('governance apply --parameter max_proposal_lifetime_ms=30s --parameter max_bundle_bytes=33554432 --key operators/operator-0.key --key operators/operator-1.key');

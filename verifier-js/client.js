@@ -6,7 +6,7 @@ import {APIError, callMethod, createCredentials, openConnection} from './connect
 import {Endpoints} from './endpoints.js';
 import {followEpochs} from './epochs.js';
 import {hashMessage, requireCondition} from './primitives.js';
-import {buildProposal, signProposal, signUndecidedTime} from './proposal.js';
+import {buildProposal, signProposal} from './proposal.js';
 import {decodeMessage} from './protobuf.js';
 import {verifyReceipt} from './receipt.js';
 
@@ -72,21 +72,10 @@ export class Client {
   async submit(request, timeoutMs = defaultTimeoutMs) {
     const {proposal, evidence} = buildProposal(this.#options.client, request);
     const proposalId = hashMessage('proposal', 'Proposal', proposal).toString('hex');
-    // After that time, validators would have to search the archive for each retry.
-    const lastSubmissionAtMs = request.createdAtMs + Number(this.#getParameters().archive?.idempotency_window_ms ?? defaultIdempotencyWindowMs) / 2;
-    requireCondition(Date.now() < lastSubmissionAtMs,
-      `createdAtMs is ${request.createdAtMs}, expected a time in the last half of the idempotency window; search the log for proposal ${proposalId}`);
-    // A retry with a later createdAtMs would skip the search for its first decision, unless the key makes it another proposal.
-    const createdAtMs = BigInt(Math.floor(request.createdAtMs));
-    const isUniqueToCreatedAt = proposal.idempotency_key.includes(String(createdAtMs));
-    requireCondition(!isUniqueToCreatedAt || createdAtMs <= Date.now(), `createdAtMs is ${createdAtMs}, expected a time in the past`);
-    // If the clock steps back, the expiry still keeps the ledger from dating the decision before the range that a retry searches.
-    const getSigningTimeMs = () => BigInt(Math.max(Date.now(), isUniqueToCreatedAt ? Number(createdAtMs) : 0));
     const buildMessage = () => ({
-      signed_proposal: signProposal(this.#logId, this.#key, proposal, getSigningTimeMs() + this.#getParameters().max_proposal_lifetime_ms / 2n),
-      evidence, ...(isUniqueToCreatedAt ? signUndecidedTime(this.#logId, this.#key, proposal, createdAtMs) : {}),
+      signed_proposal: signProposal(this.#logId, this.#key, proposal, BigInt(Date.now()) + this.#getParameters().max_proposal_lifetime_ms / 2n), evidence,
     });
-    return this.#requestDecision('Submit', buildMessage, proposalId, Math.min(Date.now() + timeoutMs, lastSubmissionAtMs));
+    return this.#requestDecision('Submit', buildMessage, proposalId, Date.now() + timeoutMs);
   }
 
   /**

@@ -10,8 +10,8 @@ import {decodeMessage} from './protobuf.js';
  * @property {{action: string, resource: string, content: object}} change
  * @property {{name: string, kind: string, content: Uint8Array | string, attestation?: Record<string, unknown>}[]} evidence
  *   `attestation` is the parsed file that `declog attest` wrote.
- * @property {number} createdAtMs A Unix time before the first submission. Keep it for all retries.
  * @property {string} [idempotencyKey] The default is a digest of the change and the evidence, as in the Go client.
+ *   With the form `declog-time:UNIX_MS:SUFFIX`, validators search for an earlier decision only from that time on.
  */
 
 /**
@@ -58,18 +58,6 @@ export function buildProposal(client, request) {
  */
 export function signProposal(logId, key, proposal, expiresAtMs) {
   return {proposal, expires_at_ms: expiresAtMs, signature: sign(null, buildProposalMessage(logId, proposal, expiresAtMs), key)};
-}
-
-/**
- * Returns the fields of a SubmitRequest that state that the proposal was not decided before undecidedAtMs.
- * @param {Buffer} logId
- * @param {import('node:crypto').KeyObject} key
- * @param {Message} proposal
- * @param {bigint} undecidedAtMs
- */
-export function signUndecidedTime(logId, key, proposal, undecidedAtMs) {
-  const message = buildSignedMessage(logId, 'undecided', 0n, hashMessage('proposal', 'Proposal', proposal), encodeUint64(undecidedAtMs));
-  return {undecided_at_ms: undecidedAtMs, undecided_signature: sign(null, message, key)};
 }
 
 /**

@@ -63,7 +63,11 @@ type request struct {
 }
 
 func (s *simulation) submit(options requestOptions) *request {
-	return s.submitCase(s.generateCase(options.Options), options, cmp.Or(options.reusedKey, fmt.Sprint("request-", len(s.requests))))
+	return s.submitCase(s.generateCase(options.Options), options, cmp.Or(options.reusedKey, s.buildTimedKey(fmt.Sprint("request-", len(s.requests)))))
+}
+
+func (s *simulation) buildTimedKey(suffix string) string {
+	return client.BuildTimedKey(time.UnixMilli(startTimeMs).Add(s.now), suffix)
 }
 
 // getIssuedAtMs returns the time of the attestations that are generated now.
@@ -152,10 +156,7 @@ func (r *request) buildMessage() *pb.SubmitRequest {
 	if r.signed.GetExpiresAtMs() < nowMs+validityMs/2 {
 		r.signed = r.fixture.SignProposal(r.proposal, nowMs+validityMs)
 	}
-	return &pb.SubmitRequest{
-		SignedProposal: r.signed, Evidence: r.source.Bundle.GetEvidence(),
-		UndecidedAtMs: r.createdAtMs, UndecidedSignature: r.fixture.Client.Sign(signing.BuildUndecidedMessage(r.log.ID, r.proposalID, r.createdAtMs)),
-	}
+	return &pb.SubmitRequest{SignedProposal: r.signed, Evidence: r.source.Bundle.GetEvidence()}
 }
 
 // sendAttempt submits to the next node. Earlier attempts stay outstanding, and every answer is checked.

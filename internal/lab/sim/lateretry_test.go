@@ -3,11 +3,13 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
@@ -27,7 +29,6 @@ func TestRetryAfterTheIdempotencyWindowGetsTheFirstDecision(t *testing.T) {
 		stopLoad()
 		admitter, result := s.nodes[0].process.replica.GetIngress(), errors.New("the retry has no answer")
 		message := s.requests[0].buildMessage()
-		message.UndecidedAtMs, message.UndecidedSignature = 0, nil
 		admitter.Submit(require.Value(admitter.Prepare(message)), ingress.Waiter{OnDone: func(index uint64, err error) {
 			if result = err; index != 0 {
 				s.failf("the retry is decided at index %d, expected 0", index)
@@ -46,17 +47,15 @@ func TestLyingIngressCannotHaveALateRetryDecidedAgain(t *testing.T) {
 		retried := s.submit(requestOptions{ingress: s.getLeader(s.getTerm())})
 		s.runUntilAnswered()
 		retried.runUntilKeyIsEvicted()
-		for _, forgedTimeMs := range []int64{0, liar.process.GetWallClockMs()} {
+		for _, undecidedAtMs := range []int64{retried.createdAtMs, liar.process.GetWallClockMs()} {
 			attempt, message := &pb.Attempt{}, retried.buildMessage()
 			requireNoError(signing.Unmarshal(recorded.GetAttempt(), attempt))
-			if attempt.SignedProposal, attempt.UndecidedAtMs = message.GetSignedProposal(), forgedTimeMs; forgedTimeMs == 0 {
-				attempt.UndecidedSignature = nil
-			}
+			attempt.SignedProposal, attempt.UndecidedAtMs = message.GetSignedProposal(), undecidedAtMs
 			s.orderWithoutSearch(liar, attempt, recorded)
 			// The checker of the log fails on a second entry with the key.
 			retried.endorsedBy = validatorset.Set{}
 			if s.runFor(commitDeadline); retried.endorsedBy.IsEmpty() {
-				s.failf("no validator has judged the attempt with undecided_at_ms %d", forgedTimeMs)
+				s.failf("no validator has judged the attempt with undecided_at_ms %d", undecidedAtMs)
 			}
 		}
 	})
@@ -168,38 +167,38 @@ func TestRetryFindsADecisionThatIsDatedBeforeItsAttestations(t *testing.T) {
 	})
 }
 
-func newExpiringAttempt(expiresAtMs int64) *pb.Attempt {
-	return &pb.Attempt{SignedProposal: &pb.SignedProposal{ExpiresAtMs: expiresAtMs}}
+// isConfirmedUndecided returns a checker's answer for an attempt with the given idempotency key and undecided_at_ms.
+func (s *simulation) isConfirmedUndecided(key string, undecidedAtMs, attestedAtMs int64) (isConfirmed bool) {
+	checker, result := s.nodes[0].process, errors.New("the check has no result")
+	signed := &pb.SignedProposal{Proposal: &pb.Proposal{IdempotencyKey: key}, ExpiresAtMs: checker.GetWallClockMs() + 1000}
+	attempt := &pb.Attempt{SignedProposal: signed, UndecidedAtMs: undecidedAtMs}
+	checker.replica.GetIngress().ConfirmUndecided(attempt, signing.HashProposal(signed.GetProposal()), attestedAtMs, func(isUndecided bool) { isConfirmed, result = isUndecided, nil })
+	s.runUntil(settlingTimeout, pollInterval, func() error { return result })
+	return isConfirmed
 }
 
-func TestCheckerDoesNotConfirmAPostdatedUndecidedTime(t *testing.T) {
+func TestCheckerConfirmsOnlyTheRetryBoundOfTheProposal(t *testing.T) {
 	runScenario(t, func(s *simulation) {
 		s.startCluster(committee{validatorCount: 4})
 		s.checkCommitResumes()
-		checker, result := s.nodes[0].process, errors.New("the check has no result")
-		attempt := newExpiringAttempt(checker.GetWallClockMs() + s.log.GetIdempotencyWindowMs())
-		attempt.UndecidedAtMs = attempt.GetSignedProposal().GetExpiresAtMs()
-		checker.replica.GetIngress().ConfirmUndecided(attempt, signing.Digest{}, checker.GetWallClockMs(), func(isUndecided bool) {
-			if result = nil; isUndecided {
-				s.failf("the checker confirmed an attempt whose undecided_at_ms is one idempotency window ahead")
+		nowMs := s.nodes[0].process.GetWallClockMs()
+		futureMs, timedKey := nowMs+s.log.GetIdempotencyWindowMs(), client.BuildTimedKey(time.UnixMilli(nowMs), "a")
+		for _, test := range []struct {
+			name, key                   string
+			undecidedAtMs, attestedAtMs int64
+			isExpected                  bool
+		}{
+			{"time of the key", timedKey, nowMs, nowMs - 1, true},
+			{"time of the attestation", timedKey, nowMs + 1, nowMs + 1, true},
+			{"raised bound", "a", nowMs, nowMs - 1, false},
+			{"omitted bound", timedKey, 0, 0, false},
+			{"postdated key", client.BuildTimedKey(time.UnixMilli(futureMs), "a"), futureMs, nowMs, false},
+			{"postdated attestation", "a", futureMs, futureMs, false},
+		} {
+			if isConfirmed := s.isConfirmedUndecided(test.key, test.undecidedAtMs, test.attestedAtMs); isConfirmed != test.isExpected {
+				s.failf("%s: the checker's answer is %t, expected %t", test.name, isConfirmed, test.isExpected)
 			}
-		})
-		s.runUntil(commitDeadline, pollInterval, func() error { return result })
-	})
-}
-
-func TestCheckerDoesNotConfirmAPostdatedAttestation(t *testing.T) {
-	runScenario(t, func(s *simulation) {
-		s.startCluster(committee{validatorCount: 4})
-		s.checkCommitResumes()
-		checker, result := s.nodes[0].process, errors.New("the check has no result")
-		attestedAtMs := checker.GetWallClockMs() + s.log.GetIdempotencyWindowMs()
-		checker.replica.GetIngress().ConfirmUndecided(newExpiringAttempt(attestedAtMs), signing.Digest{}, attestedAtMs, func(isUndecided bool) {
-			if result = nil; isUndecided {
-				s.failf("the checker confirmed an attempt whose attestation is one idempotency window ahead")
-			}
-		})
-		s.runUntil(commitDeadline, pollInterval, func() error { return result })
+		}
 	})
 }
 
@@ -220,7 +219,7 @@ func TestRetryFindsADecisionThatWasPendingDuringAPeriodWithoutEntries(t *testing
 		retried.runUntilKeyIsEvicted()
 		s.runFor(attestedAt - s.now)
 		retried.checkRetry()
-		s.nodes[1].process.replica.GetIngress().ConfirmUndecided(&pb.Attempt{SignedProposal: retried.signed}, retried.proposalID, retried.createdAtMs, func(isUndecided bool) {
+		s.nodes[1].process.replica.GetIngress().ConfirmUndecided(&pb.Attempt{SignedProposal: retried.signed, UndecidedAtMs: retried.createdAtMs}, retried.proposalID, retried.createdAtMs, func(isUndecided bool) {
 			if isUndecided {
 				s.failf("a checker confirmed that the retry is undecided")
 			}
@@ -249,14 +248,10 @@ func (s *simulation) checkNewProposalAfterACorrection(fastDuration time.Duration
 	s.runFor(15 * time.Second)
 	decided.runUntilKeyIsEvicted()
 	s.restartWithoutArchive()
-	checker, result := s.nodes[0].process, errors.New("the checker did not confirm a new proposal while the object stores were down")
-	checker.replica.GetIngress().ConfirmUndecided(newExpiringAttempt(checker.GetWallClockMs()+1000), signing.Digest{}, checker.GetWallClockMs(), func(isUndecided bool) {
-		if isUndecided {
-			result = nil
-		}
-	})
-	s.runFor(commitDeadline)
-	return result
+	if nowMs := s.nodes[0].process.GetWallClockMs(); !s.isConfirmedUndecided("new", nowMs, nowMs) {
+		return errors.New("the checker did not confirm a new proposal while the object stores were down")
+	}
+	return nil
 }
 
 func TestNewProposalNeedsNoArchiveAfterAShortClockError(t *testing.T) {
@@ -273,7 +268,7 @@ func TestNewProposalNeedsNoArchiveAfterALongClockError(t *testing.T) {
 	})
 }
 
-func TestRecentUndecidedTimeAvoidsTheSearchAfterACorrection(t *testing.T) {
+func TestTimedKeyAvoidsTheSearchAfterACorrection(t *testing.T) {
 	runWithoutHeal(t, func(s *simulation) {
 		s.startCluster(committee{validatorCount: 4, retention: longRetention})
 		s.offsetAllClocks(time.Minute)
@@ -284,14 +279,29 @@ func TestRecentUndecidedTimeAvoidsTheSearchAfterACorrection(t *testing.T) {
 		s.runUntilAnswered()
 		first.runUntilKeyIsEvicted()
 		s.restartWithoutArchive()
-		checker, result := s.nodes[0].process, errors.New("the checker did not accept a recent undecided_at_ms while the object stores were down")
-		attempt := &pb.Attempt{SignedProposal: s.fixture.SignProposal(first.proposal, checker.GetWallClockMs()+1000), UndecidedAtMs: checker.GetWallClockMs()}
-		attempt.UndecidedSignature = s.fixture.Client.Sign(signing.BuildUndecidedMessage(s.log.ID, signing.Digest{}, attempt.GetUndecidedAtMs()))
-		checker.replica.GetIngress().ConfirmUndecided(attempt, signing.Digest{}, startTimeMs, func(isUndecided bool) {
-			if isUndecided {
-				result = nil
+		if !s.isConfirmedUndecided(s.buildTimedKey("new"), startTimeMs+s.now.Milliseconds(), startTimeMs) {
+			s.failf("the checker did not confirm a recent timed key while the object stores were down")
+		}
+	})
+}
+
+func TestOldEvidenceNeedsTheArchiveOnlyWithoutATimedKey(t *testing.T) {
+	runWithoutHeal(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 4, retention: longRetention})
+		stopLoad := s.startSteadyLoad(archiveLoadInterval)
+		s.runUntilEvicted(s.nodes)
+		stopLoad()
+		s.restartWithoutArchive()
+		timed := s.submit(requestOptions{})
+		s.runUntilAnswered()
+
+		untimed := &request{simulation: s, source: timed.source, proposal: buildProposal(timed.source, "untimed")}
+		admitter, result := s.nodes[0].process.replica.GetIngress(), errors.New("the proposal has no answer")
+		admitter.Submit(require.Value(admitter.Prepare(untimed.buildMessage())), ingress.Waiter{OnDone: func(_ uint64, err error) {
+			if result = nil; !errors.Is(err, ingress.ErrUnavailable) || !strings.Contains(err.Error(), "declog-time:UNIX_MS:SUFFIX") {
+				s.failf("error is %v, expected ErrUnavailable with the form of a timed key", err)
 			}
-		})
-		s.runUntil(commitDeadline, pollInterval, func() error { return result })
+		}})
+		s.runUntil(settlingTimeout, pollInterval, func() error { return result })
 	})
 }

@@ -1,19 +1,20 @@
 package api_test
 
 import (
+	"encoding/binary"
 	"errors"
-	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/clock"
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -44,24 +45,16 @@ func TestPostdatedAttestationIsRefused(t *testing.T) {
 	}
 }
 
-func TestPostdatedUndecidedTimeIsRefusedUnlessTheProposalIsDecided(t *testing.T) {
+func TestPostdatedKeyIsRefused(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 4)
-	request, service := c.newRequest(0, workload.Valid), connectAs(t, genesistest.ClientName, c.endpoints[0])
-	submitPostdated := func() error {
-		for {
-			message := require.Value(c.client.SignRequest(request, false))
-			message.UndecidedAtMs = time.Now().Add(time.Hour).UnixMilli()
-			proposalID := signing.HashProposal(message.GetSignedProposal().GetProposal())
-			message.UndecidedSignature = c.ClientKey.Sign(signing.BuildUndecidedMessage(c.Log.ID, proposalID, message.GetUndecidedAtMs()))
-			if _, err := service.Submit(c.ctx, message); !slices.Contains(retryableCodes, connect.CodeOf(err)) || !clock.Sleep(c.ctx, 50*time.Millisecond) {
-				return err
-			}
-		}
+	request := c.newRequest(0, workload.Valid)
+	request.IdempotencyKey = client.BuildTimedKey(time.Now().Add(time.Hour), "a")
+	if _, err := c.client.Submit(c.ctx, request); !errors.Is(err, client.ErrInvalid) || !strings.Contains(err.Error(), "the idempotency key has the time") {
+		t.Errorf("error is %v, expected %v because of the key's time", err, client.ErrInvalid)
 	}
-	requireCode(t, "new proposal", submitPostdated(), connect.CodeInvalidArgument)
-	c.waitForEntryEverywhere(t, require.Value(c.client.Submit(c.ctx, request)).Index)
-	require.NoError(t, submitPostdated())
+	request.IdempotencyKey = client.BuildTimedKey(time.Now().Add(28*time.Minute), "a")
+	require.Value(c.client.Submit(c.ctx, request))
 }
 
 func TestLateRetryGetsItsDecisionAlthoughItsEvidenceIsNoLongerAdmissible(t *testing.T) {
@@ -108,10 +101,20 @@ func TestRetryThatSignsAFalseUndecidedTimeGetsTheFirstDecision(t *testing.T) {
 	request := c.newRequest(0, workload.Valid)
 	first := require.Value(c.client.Submit(c.ctx, request))
 	c.submitUntilEvicted(t, first)
-	request.CreatedAt, request.IsUniqueToCreatedAt = time.Now(), true
-	var violation error
-	if index := require.Value(c.submitWithoutSearch(t, request)); index != first.Index {
-		violation = fmt.Errorf("the retry is decided at index %d, expected %d", index, first.Index)
+	service := connectAs(t, genesistest.ClientName, c.endpoints[0])
+	for {
+		// A client of release 0.3 sends a time in field 4 and its signature in field 5.
+		message, nowMs := require.Value(c.client.SignRequest(request, false)), uint64(time.Now().UnixMilli())
+		signature := c.ClientKey.Sign(signing.Scope{LogID: c.Log.ID}.BuildMessage("undecided", first.ProposalID[:], binary.BigEndian.AppendUint64(nil, nowMs)))
+		fields := protowire.AppendVarint(protowire.AppendTag(nil, 4, protowire.VarintType), nowMs)
+		message.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(fields, 5, protowire.BytesType), signature))
+		response, err := service.Submit(c.ctx, message)
+		if slices.Contains(retryableCodes, connect.CodeOf(err)) && clock.Sleep(c.ctx, 50*time.Millisecond) {
+			continue
+		}
+		if index := response.GetCertificate().GetEntry().GetIndex(); err != nil || index != first.Index {
+			t.Errorf("the retry gave index %d with error %v, expected %d", index, err, first.Index)
+		}
+		return
 	}
-	knownbug.ExpectFailure(t, "P3", violation)
 }

@@ -16,9 +16,16 @@ import (
 // No client gets more of them than remain free.
 const maxRetrySearches = 32
 
+// maxResumableSearches is the number of proposals for which the ingress remembers how far it has searched.
+const maxResumableSearches = 4096
+
+// searchAdvice ends each error of a search.
+const searchAdvice = "an idempotency key of the form " + search.TimedKeyPrefix + "UNIX_MS:SUFFIX or a recent attestation avoids that search"
+
 // retrySearch is the part of the log in which a decision may lie whose idempotency key the store has forgotten.
 type retrySearch struct {
 	client              string
+	proposalID          signing.Digest
 	query               *pb.SearchQuery
 	nextIndex, endIndex uint64
 	// isLocal is set once the object stores have failed. The disk may still have the entries.
@@ -29,33 +36,24 @@ type retrySearch struct {
 
 func (s *retrySearch) isComplete() bool { return s.nextIndex >= s.endIndex || s.decidedIndex != nil }
 
-// isWithinWindow reports whether the store's index has every decision since undecidedAtMs. It must follow the lookup of the key.
-func (in *Ingress) isWithinWindow(undecidedAtMs int64) bool {
-	return undecidedAtMs >= in.config.Finalized.GetTimeMs()-in.config.Log.GetIdempotencyWindowMs()/2
-}
-
-// isIndexConclusive reports whether the store's index has the decision, if there is one, of a proposal with this newest attestation.
-func (in *Ingress) isIndexConclusive(attempt *pb.Attempt, attestedAtMs int64) bool {
+// isIndexConclusive reports whether the store's index has the decision, if there is one, of the attempt's proposal.
+// It must follow the lookup of the key.
+func (in *Ingress) isIndexConclusive(attempt *pb.Attempt) bool {
+	boundMs, halfWindowMs := attempt.GetUndecidedAtMs(), in.config.Log.GetIdempotencyWindowMs()/2
 	isMisdated, _ := in.findMisdatedKey(attempt)
-	return !isMisdated && in.isWithinWindow(attestedAtMs) && !in.mayPrecedeCorrection(attestedAtMs-in.config.Log.GetIdempotencyWindowMs()/2)
+	return !isMisdated && boundMs >= in.config.Finalized.GetTimeMs()-halfWindowMs && !in.mayPrecedeCorrection(boundMs-halfWindowMs)
 }
 
 // planRetrySearch blocks. It follows the lookup of the key, so that no entry leaves the store unseen in between.
-func (in *Ingress) planRetrySearch(attempt *pb.Attempt, proposalID signing.Digest, attestedAtMs int64) (retrySearch, error) {
-	undecidedAtMs, err := in.findUndecidedTimeMs(attempt, proposalID, attestedAtMs)
-	if err != nil {
-		return retrySearch{}, err
-	}
-	// The search behind a client's statement misses a proposal that was pending at a correction. If that is unrecorded, only later attestations rule it out.
-	mayBeUnrecorded := len(in.listUnrecordedCorrections()) > 0 && in.mayPrecedeCorrection(attestedAtMs-in.config.Log.GetIdempotencyWindowMs()/2)
-	if in.isIndexConclusive(attempt, attestedAtMs) || in.isIndexConclusive(attempt, undecidedAtMs) && !mayBeUnrecorded {
+func (in *Ingress) planRetrySearch(attempt *pb.Attempt, proposalID signing.Digest) (retrySearch, error) {
+	if in.isIndexConclusive(attempt) {
 		return retrySearch{}, nil
 	}
 	view := in.config.Finalized.GetView()
 	if view == nil {
 		return retrySearch{}, ErrCatchingUp
 	}
-	query := search.BuildRetryQuery(in.config.Log, proposalID, undecidedAtMs)
+	query := search.BuildRetryQuery(in.config.Log, proposalID, attempt.GetUndecidedAtMs())
 	if _, wasPending := in.findMisdatedKey(attempt); wasPending { // Its decision can be dated before its attestations.
 		query.FirstTimeMs = 0
 	}
@@ -66,19 +64,23 @@ func (in *Ingress) planRetrySearch(attempt *pb.Attempt, proposalID signing.Diges
 	case isFound:
 		return retrySearch{decidedIndex: &index}, nil
 	default:
-		return retrySearch{client: getClient(attempt), query: query, endIndex: index}, nil
+		return retrySearch{client: getClient(attempt), proposalID: proposalID, query: query, endIndex: index}, nil
 	}
 }
 
 // runRetrySearch runs done, on the loop, once s is complete or has failed. It does not if s is canceled.
+// It resumes an earlier search for the same proposal, because a long one outlasts a call and an attempt.
 func (in *Ingress) runRetrySearch(s *retrySearch, done func(error)) {
+	if nextIndex, isFound := in.searchProgress.Get(s.proposalID); isFound {
+		s.nextIndex = max(s.nextIndex, nextIndex)
+	}
 	if s.isComplete() {
 		done(nil)
 		return
 	}
 	if count := in.retrySearchesByClient[s.client]; count >= maxRetrySearches-in.retrySearchCount {
-		done(fmt.Errorf("%w: %d proposals of client %q with old evidence await a search for an earlier decision; a recent attestation avoids it",
-			ErrOverloaded, count, s.client))
+		done(fmt.Errorf("%w: %d proposals of client %q with old evidence await a search for an earlier decision; %s",
+			ErrOverloaded, count, s.client, searchAdvice))
 		return
 	}
 	in.retrySearchCount++
@@ -91,13 +93,16 @@ func (in *Ingress) runRetrySearch(s *retrySearch, done func(error)) {
 		if in.retrySearchesByClient[s.client]--; in.retrySearchesByClient[s.client] == 0 {
 			delete(in.retrySearchesByClient, s.client)
 		}
+		if nextIndex, _ := in.searchProgress.Peek(s.proposalID); err == nil && len(result.Indexes) == 0 {
+			in.searchProgress.Add(s.proposalID, max(nextIndex, result.NextIndex))
+		}
 		switch {
 		case s.isCanceled:
 			return
 		case errors.Is(err, archive.ErrUnavailable) && !s.isLocal:
 			s.isLocal = true
 		case err != nil:
-			done(fmt.Errorf("%w: search for an earlier decision: %s", ErrUnavailable, err.Error()))
+			done(fmt.Errorf("%w: search for an earlier decision: %s; %s", ErrUnavailable, err.Error(), searchAdvice))
 			return
 		case len(result.Indexes) > 0:
 			s.decidedIndex = &result.Indexes[0]
@@ -146,37 +151,24 @@ func (in *Ingress) Submit(submission *Submission, waiter Waiter) (cancel func())
 }
 
 // ConfirmUndecided repeats for a checker the search that a lying ingress may have skipped. It follows the lookup of the key.
-// attestedAtMs is the result of search.FindAttestedTimeMs. It runs done on the loop, at once if the evidence is recent.
+// attestedAtMs is the result of search.FindAttestedTimeMs. It runs done on the loop, at once if the retry bound is recent.
 func (in *Ingress) ConfirmUndecided(attempt *pb.Attempt, proposalID signing.Digest, attestedAtMs int64, done func(isUndecided bool)) {
-	expiresAtMs := attempt.GetSignedProposal().GetExpiresAtMs()
-	if checkSearchBounds(in.config.Log, attestedAtMs, attempt.GetUndecidedAtMs(), expiresAtMs, in.config.Finalized.GetTimeMs()) != nil {
+	isBoundCorrect := attempt.GetUndecidedAtMs() == search.ComputeRetryBoundMs(attempt.GetSignedProposal().GetProposal(), attestedAtMs)
+	if !isBoundCorrect || checkRetryBound(in.config.Log, attempt, in.config.Finalized.GetTimeMs()) != nil {
 		done(false)
 		return
 	}
-	if in.isIndexConclusive(attempt, attestedAtMs) {
+	if in.isIndexConclusive(attempt) { // This saves a job.
 		done(true)
 		return
 	}
 	var planned retrySearch
 	var err error
-	in.config.Scheduler.RunJob(runloop.PoolDisk, func() { planned, err = in.planRetrySearch(attempt, proposalID, attestedAtMs) }, func() {
+	in.config.Scheduler.RunJob(runloop.PoolDisk, func() { planned, err = in.planRetrySearch(attempt, proposalID) }, func() {
 		if err != nil {
 			done(false)
 			return
 		}
 		in.runRetrySearch(&planned, func(err error) { done(err == nil && planned.decidedIndex == nil) })
 	})
-}
-
-// findUndecidedTimeMs returns the later of attestedAtMs and the attempt's undecided_at_ms, whose signature it verifies.
-func (in *Ingress) findUndecidedTimeMs(attempt *pb.Attempt, proposalID signing.Digest, attestedAtMs int64) (int64, error) {
-	log, statedMs := in.config.Finalized.GetGovernance().Log, attempt.GetUndecidedAtMs()
-	if statedMs == 0 && len(attempt.GetUndecidedSignature()) == 0 {
-		return attestedAtMs, nil
-	}
-	message := signing.BuildUndecidedMessage(log.ID, proposalID, statedMs)
-	if err := verifyProposer(log, attempt.GetSignedProposal().GetProposal(), "undecided_signature", message, attempt.GetUndecidedSignature()); err != nil {
-		return 0, err
-	}
-	return search.RaiseUndecidedTimeMs(log, attestedAtMs, statedMs, in.config.Finalized.GetTimeMs()), nil
 }

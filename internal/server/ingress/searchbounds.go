@@ -1,34 +1,26 @@
 package ingress
 
 import (
-	"cmp"
 	"fmt"
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/store/search"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-// checkSearchBounds keeps a decision from being dated before the time at which the search of a late retry begins.
-func checkSearchBounds(log *genesis.Log, attestedAtMs, undecidedAtMs, expiresAtMs, nowMs int64) error {
-	return cmp.Or(
-		checkSearchBound(log, "an attestation has issued_at_ms", attestedAtMs, expiresAtMs, nowMs),
-		checkSearchBound(log, "the request has undecided_at_ms", undecidedAtMs, expiresAtMs, nowMs))
-}
-
-func checkSearchBound(log *genesis.Log, description string, boundMs, expiresAtMs, nowMs int64) error {
-	halfWindowMs := log.GetIdempotencyWindowMs() / 2
-	if search.IsPostdated(log, boundMs, nowMs) {
-		errorKind := ErrInvalidAttestation
-		if boundMs <= expiresAtMs { // The client's clock agrees with boundMs, so ledger time may only lag.
-			errorKind = ErrUnavailable
-		}
-		return fmt.Errorf("%w: %s %d, which is %d ms after ledger time; the limit is %d ms, half of the idempotency window",
-			errorKind, description, boundMs, boundMs-nowMs, halfWindowMs)
+// checkRetryBound returns the cause for which the ledger would ignore attempt at nowMs because of its undecided_at_ms, or nil.
+func checkRetryBound(log *genesis.Log, attempt *pb.Attempt, nowMs int64) error {
+	boundMs, signed := attempt.GetUndecidedAtMs(), attempt.GetSignedProposal()
+	if !search.IsPostdated(log, boundMs, nowMs) {
+		return nil
 	}
-	// A correction can set ledger time back before the admission. The limit on the lifetime keeps every expiry after boundMs valid.
-	minExpiryMs := search.GetSafeExpiryMs(log, boundMs, min(log.Parameters.GetMaxProposalLifetimeMs(), halfWindowMs))
-	if expiresAtMs < minExpiryMs {
-		return fmt.Errorf("%w: expires_at_ms is %d, expected at least %d because %s %d", ErrExpired, expiresAtMs, minExpiryMs, description, boundMs)
+	errorKind, source := ErrInvalidAttestation, "an attestation has issued_at_ms"
+	if boundMs == search.ParseKeyTimeMs(signed.GetProposal().GetIdempotencyKey()) {
+		source = "the idempotency key has the time"
 	}
-	return nil
+	if boundMs <= signed.GetExpiresAtMs() { // The client's clock agrees with boundMs, so ledger time may only lag.
+		errorKind = ErrUnavailable
+	}
+	return fmt.Errorf("%w: %s %d, which is %d ms after ledger time; the limit is %d ms, half of the idempotency window",
+		errorKind, source, boundMs, boundMs-nowMs, log.GetIdempotencyWindowMs()/2)
 }

@@ -1,12 +1,37 @@
 package search
 
 import (
+	"strconv"
+	"strings"
+
 	"github.com/pilgrim-cloud/declog/genesis"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
-// FindAttestedTimeMs returns the time of the newest attestation, or 0. Validators admit the proposal only once that is not IsPostdated.
+// The retry bound of a proposal limits the search for its earlier decision. Two invariants make that search complete:
+//
+//  1. The bound depends only on what the proposal ID covers, so all attempts of a proposal have the same one.
+//  2. The ledger admits no attempt while its bound IsPostdated, so BuildRetryQuery covers every admission.
+
+// TimedKeyPrefix begins an idempotency key of the form "declog-time:UNIX_MS:SUFFIX".
+const TimedKeyPrefix = "declog-time:"
+
+// ParseKeyTimeMs returns the time in a timed idempotency key, or 0 for any other key.
+func ParseKeyTimeMs(key string) int64 {
+	rest, isTimed := strings.CutPrefix(key, TimedKeyPrefix)
+	digits, _, hasSuffix := strings.Cut(rest, ":")
+	if !isTimed || !hasSuffix {
+		return 0
+	}
+	timeMs, err := strconv.ParseUint(digits, 10, 63)
+	if err != nil {
+		return 0
+	}
+	return int64(timeMs)
+}
+
+// FindAttestedTimeMs returns the time of the newest attestation, or 0.
 func FindAttestedTimeMs(manifest *pb.Manifest) (attestedAtMs int64) {
 	for _, item := range manifest.GetItems() {
 		attestedAtMs = max(attestedAtMs, item.GetAttestation().GetIssuedAtMs())
@@ -14,26 +39,17 @@ func FindAttestedTimeMs(manifest *pb.Manifest) (attestedAtMs int64) {
 	return attestedAtMs
 }
 
-// IsPostdated reports whether BuildRetryQuery with timeMs would miss a decision at nowMs.
-func IsPostdated(log *genesis.Log, timeMs, nowMs int64) bool {
-	return timeMs > nowMs+log.GetIdempotencyWindowMs()/2
+// ComputeRetryBoundMs returns the retry bound of proposal. attestedAtMs is the result of FindAttestedTimeMs for its manifest.
+func ComputeRetryBoundMs(proposal *pb.Proposal, attestedAtMs int64) int64 {
+	return max(ParseKeyTimeMs(proposal.GetIdempotencyKey()), attestedAtMs)
 }
 
-// GetSafeExpiryMs returns the earliest expires_at_ms with which the ledger admits no attempt while timeMs is postdated.
-// Unlike a comparison with a validator's ledger time, that holds across a correction and with a lying ingress.
-func GetSafeExpiryMs(log *genesis.Log, timeMs, lifetimeMs int64) int64 {
-	return timeMs - log.GetIdempotencyWindowMs()/2 + lifetimeMs
+// IsPostdated reports whether BuildRetryQuery with boundMs would miss a decision at nowMs.
+func IsPostdated(log *genesis.Log, boundMs, nowMs int64) bool {
+	return boundMs > nowMs+log.GetIdempotencyWindowMs()/2
 }
 
-// RaiseUndecidedTimeMs returns the later of undecidedAtMs and timeMs, unless timeMs is postdated.
-func RaiseUndecidedTimeMs(log *genesis.Log, undecidedAtMs, timeMs, nowMs int64) int64 {
-	if IsPostdated(log, timeMs, nowMs) {
-		return undecidedAtMs
-	}
-	return max(undecidedAtMs, timeMs)
-}
-
-// BuildRetryQuery selects a decision since undecidedAtMs. It allows half of the idempotency window for clock skew.
-func BuildRetryQuery(log *genesis.Log, proposalID signing.Digest, undecidedAtMs int64) *pb.SearchQuery {
-	return &pb.SearchQuery{ProposalId: proposalID[:], FirstTimeMs: undecidedAtMs - log.GetIdempotencyWindowMs()/2}
+// BuildRetryQuery selects the decision of a proposal with the retry bound boundMs. It allows half of the idempotency window for clock skew.
+func BuildRetryQuery(log *genesis.Log, proposalID signing.Digest, boundMs int64) *pb.SearchQuery {
+	return &pb.SearchQuery{ProposalId: proposalID[:], FirstTimeMs: boundMs - log.GetIdempotencyWindowMs()/2}
 }
