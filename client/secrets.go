@@ -54,7 +54,7 @@ func (c *Client) findDecisionIfSecret(ctx context.Context, request Request) (*ve
 	}
 	decision, err := c.findRecentEntry(ctx, submission.proposalID)
 	if errors.Is(err, ErrNotFound) {
-		decision, err = submission.guard.findDecision(ctx)
+		decision, err = c.FindEarlierDecision(ctx, request)
 	}
 	return selectEntryOrRefusal(decision, err, scanErr)
 }

@@ -33,11 +33,6 @@ func BuildProposalMessage(logID, proposalID Digest, expiresAtMs int64) Digest {
 	return Scope{LogID: logID}.BuildMessage("proposal", proposalID[:], binary.BigEndian.AppendUint64(nil, uint64(expiresAtMs)))
 }
 
-// BuildUndecidedMessage returns what a client signs to state that the proposal was not decided before undecidedAtMs.
-func BuildUndecidedMessage(logID, proposalID Digest, undecidedAtMs int64) Digest {
-	return Scope{LogID: logID}.BuildMessage("undecided", proposalID[:], binary.BigEndian.AppendUint64(nil, uint64(undecidedAtMs)))
-}
-
 // Signer signs digests. It must be safe for concurrent use.
 type Signer interface {
 	Sign(message Digest) []byte

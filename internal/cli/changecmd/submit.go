@@ -85,11 +85,6 @@ func (s *submitCommand) run(ctx context.Context, app *console.Application, clust
 	}
 	proposalID := signing.HashProposal(message.GetSignedProposal().GetProposal())
 	if s.printRequest {
-		if earlier, err := cluster.FindEarlierDecision(ctx, request); err != nil {
-			return fmt.Errorf("search for an earlier decision: %w", err)
-		} else if earlier != nil {
-			return fmt.Errorf("proposal %s was decided at index %d, and validators may have forgotten its key; use 'declog get'", proposalID, earlier.Index)
-		}
 		return app.PrintJSON(message)
 	}
 	if s.detach {

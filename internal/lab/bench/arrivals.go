@@ -108,8 +108,8 @@ func GenerateArrivals(load Load, log *genesis.Log, keys *devnet.LoadKeys) (iter.
 					if err != nil {
 						return Proposal{}, err
 					}
-					key := fmt.Sprintf("bench-%x-%d", load.Seed, caseIndex)
-					request := client.Request{IdempotencyKey: key, Change: generated.Change, CreatedAt: time.Now(), IsUniqueToCreatedAt: true}
+					key := client.BuildTimedKey(time.Now(), fmt.Sprintf("bench-%x-%d", load.Seed, caseIndex))
+					request := client.Request{IdempotencyKey: key, Change: generated.Change}
 					return Proposal{Request: request, Expected: generated.Expected, items: items}, nil
 				}
 				if index++; generators[group.clientRank] == load.GeneratorIndex && !yield(arrival) {

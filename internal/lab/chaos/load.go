@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -20,6 +21,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/lab/devnet"
 	"github.com/pilgrim-cloud/declog/internal/lab/scenario"
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
+	"github.com/pilgrim-cloud/declog/internal/store/search"
 	"github.com/pilgrim-cloud/declog/judge/simulated"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -137,7 +139,7 @@ func (l *load) varyArrival(random *rand.Rand, arrival bench.Arrival) bench.Arriv
 	}
 	caseIndex := random.Uint64()
 	arrival.Build = func() (bench.Proposal, error) {
-		request, err := l.buildRequest(fmt.Sprintf("chaos-%x", caseIndex), caseIndex, options)
+		request, err := l.buildRequest(client.BuildTimedKey(time.Now(), fmt.Sprintf("chaos-%x", caseIndex)), caseIndex, options)
 		return bench.Proposal{Request: request, Expected: expected}, err
 	}
 	return arrival
@@ -165,21 +167,21 @@ func (l *load) buildRequest(key string, caseIndex uint64, options workload.Optio
 	if err != nil {
 		return client.Request{}, err
 	}
-	return client.Request{IdempotencyKey: key, Change: generated.Change, Bundle: generated.Bundle, IsUniqueToCreatedAt: true}, nil
+	return client.Request{IdempotencyKey: key, Change: generated.Change, Bundle: generated.Bundle}, nil
 }
 
 // sendArrival submits a proposal, and for some a second request. The client library takes validators in turn,
 // so that goes to another validator.
 func (l *load) sendArrival(ctx context.Context, arrival bench.Arrival, proposal bench.Proposal) {
-	sentAt, random := l.start.Add(arrival.Offset), rand.New(rand.NewPCG(l.Seed, xxhash.Sum64String(proposal.IdempotencyKey)))
+	keySuffix := proposal.IdempotencyKey[strings.LastIndex(proposal.IdempotencyKey, ":")+1:] // The key's time differs between runs.
+	random := rand.New(rand.NewPCG(l.Seed, xxhash.Sum64String(keySuffix)))
 	first := call{sender: arrival.Client, request: proposal.Request, label: labelsByExpectation[proposal.Expected]}
-	first.request.CreatedAt = sentAt
 	// Half of the delays are 0.
 	second, delay := first, time.Duration(random.Int64N(2)*random.Int64N(int64(maxRepeatDelay)))
 	switch draw := random.IntN(1000); {
 	case draw < 20: // The key is reused for other content. Generate fails only for an unknown kind or domain.
 		second.request, _ = l.buildRequest(first.request.IdempotencyKey, random.Uint64(), workload.Options{Kind: workload.Valid})
-		if second.request.CreatedAt = sentAt; first.label != history.Canary {
+		if first.label != history.Canary {
 			second.label = history.Valid
 			l.submitLater(ctx, second, delay)
 		}
@@ -247,7 +249,7 @@ func (l *load) submitRequest(ctx context.Context, proposer *client.Client, sent 
 			l.lastEscalation.Store(decision)
 		case pb.Outcome_OUTCOME_CANARY:
 			if decision.Entry.GetDecision().GetDomain() == l.getCanaryDomain() { // A reused key's case may have another domain.
-				l.lastCanarySentMs.Store(request.CreatedAt.UnixMilli())
+				l.lastCanarySentMs.Store(search.ParseKeyTimeMs(request.IdempotencyKey))
 			}
 		}
 	}

@@ -236,12 +236,17 @@ var mutants = []mutant{
 	},
 	{
 		"checkers search before a late retry",
-		[]patch{{"internal/server/ingress/lateretry.go", "if in.isIndexConclusive(attempt, attestedAtMs) {", "if true {"}},
+		[]patch{{"internal/server/ingress/lateretry.go", "if in.isIndexConclusive(attempt) { // This saves a job.", "if true {"}},
 		simPackage, "TestLyingIngressCannotHaveALateRetryDecidedAgain", "two decisions",
 	},
 	{
-		"undecided_at_ms needs the client's signature",
-		[]patch{{"internal/server/ingress/lateretry.go", "attempt.GetUndecidedSignature()); err != nil {", "attempt.GetUndecidedSignature()); false {"}},
+		"the ledger ignores a postdated attempt",
+		[]patch{{"internal/protocol/ledger/retrybound.go", "l.getRules().IgnoresPostdatedAttempts", "false"}},
+		ledgerPackage, "TestAttemptIsAdmittedOnlyWithinTheRangeThatItsRetrySearches", "idempotency window",
+	},
+	{
+		"checkers derive undecided_at_ms from the proposal",
+		[]patch{{"internal/server/ingress/lateretry.go", "if !isBoundCorrect ||", "if !isBoundCorrect && false ||"}},
 		simPackage, "TestLyingIngressCannotHaveALateRetryDecidedAgain", "two decisions",
 	},
 }

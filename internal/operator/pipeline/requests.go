@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/terraform"
 )
 
@@ -57,7 +59,11 @@ func (r *requestReader) readRequest(ctx context.Context, change terraform.Change
 	if len(evidence.Contents) == 0 && change.GetAction() != terraform.ActionUnmapped {
 		return client.Request{}, fmt.Errorf("%s holds no evidence; see 'declog plan --help'", directory)
 	}
-	request := client.Request{Change: change.Change, Bundle: evidence, CreatedAt: change.CreatedAt, IsUniqueToCreatedAt: true}
+	request := client.Request{Change: change.Change, Bundle: evidence}
+	if change.CreatedAt.UnixMilli() > 0 { // The change's content determines that time, so a rerun has the same key.
+		changeID, manifestDigest := signing.HashChange(change.Change), evidence.GetDigest()
+		request.IdempotencyKey = client.BuildTimedKey(change.CreatedAt.Truncate(time.Second), fmt.Sprintf("%x%x", changeID[:16], manifestDigest[:16]))
+	}
 	if err := r.cluster.CheckSecrets(ctx, request); errors.Is(err, client.ErrSecret) { // Any other error is that of ctx, which Submit reports.
 		return client.Request{}, err
 	}

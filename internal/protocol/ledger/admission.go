@@ -134,7 +134,7 @@ func (l *Ledger) admitAttempt(ordered *BatchAttempt, candidate *candidate, posit
 	if err := l.checkKey(signed.GetProposal(), candidate.id, candidate.keyID); err != nil {
 		return err
 	}
-	if err := cmp.Or(l.checkExpiry(signed), l.checkReplay(ordered.ID, signed.GetExpiresAtMs())); err != nil {
+	if err := cmp.Or(l.checkExpiry(signed), l.checkRetryBound(ordered.Attempt), l.checkReplay(ordered.ID, signed.GetExpiresAtMs())); err != nil {
 		return err
 	}
 	if err := l.checkAdmitting(); err != nil {

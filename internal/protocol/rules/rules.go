@@ -45,8 +45,8 @@ type Rules struct {
 	// IgnoresOrphanReports admits no orphaned attempt, because no verdict is released before its attempt is finalized.
 	IgnoresOrphanReports bool
 
-	// CapsSignatureLifetime limits the lifetime of a signature to half of the idempotency window.
-	CapsSignatureLifetime bool
+	// IgnoresPostdatedAttempts admits no attempt whose undecided_at_ms is over half of the idempotency window after ledger time.
+	IgnoresPostdatedAttempts bool
 
 	// HasRationaleBundles tracks the storage of the bundles in which validators disperse their rationales.
 	HasRationaleBundles bool
@@ -83,7 +83,7 @@ func buildRules(version int) Rules {
 
 		IgnoresOrphanReports: version >= 4,
 
-		CapsSignatureLifetime: version >= 4,
+		IgnoresPostdatedAttempts: version >= 4,
 
 		HasRationaleBundles: version >= 4,
 

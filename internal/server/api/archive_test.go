@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -44,7 +45,7 @@ func (c *testCluster) submitUntilEvicted(t *testing.T, evicted *verify.Decision)
 			batch := make([]*verify.Decision, 8)
 			for offset := range batch {
 				request := c.newRequest(uint64(100+len(decisions)+offset), workload.Valid)
-				request.CreatedAt, request.IsUniqueToCreatedAt = time.Now(), true
+				request.IdempotencyKey = client.BuildTimedKey(time.Now(), strconv.Itoa(len(decisions)+offset))
 				group.Go(func() (err error) {
 					batch[offset], err = c.client.Submit(c.ctx, request)
 					return err
@@ -110,21 +111,10 @@ func TestRetryAfterTheIdempotencyWindowReturnsTheFirstDecision(t *testing.T) {
 		if retried := require.Value(c.client.Submit(c.ctx, repeated)); retried.Index != expectedIndex {
 			t.Errorf("the retry is decided at index %d, expected %d", retried.Index, expectedIndex)
 		}
-		if index := require.Value(c.submitWithoutSearch(t, repeated)); index != expectedIndex {
-			t.Errorf("the retry without the client's search is decided at index %d, expected %d", index, expectedIndex)
-		}
 	}
-	request.CreatedAt = time.Now()
 	gateway := c.newClient(t, "proposer", c.endpoints...).WithIdentity(genesistest.ClientName, c.ClientKey)
 	if relayed := require.Value(gateway.Submit(c.ctx, uncalibrated)); relayed.Index != escalation.Index {
 		t.Errorf("the retry through a gateway without the reader role is decided at index %d, expected %d", relayed.Index, escalation.Index)
-	}
-	if redated := require.Value(c.client.Submit(c.ctx, request)); redated.Index != first.Index {
-		t.Errorf("the retry with a new CreatedAt is decided at index %d, expected %d", redated.Index, first.Index)
-	}
-	request.CreatedAt, request.IsUniqueToCreatedAt = time.Now(), true
-	if repeated := require.Value(c.client.Submit(c.ctx, request)); repeated.Index == first.Index {
-		t.Error("validators still know the key, so the retry did not depend on the search")
 	}
 	_, err := connectAs(t, "proposer", c.endpoints[0]).Search(c.ctx, &pb.SearchRequest{MinLedgerTimeMs: time.Now().Add(time.Hour).UnixMilli()})
 	requireCode(t, "search ahead of ledger time", err, connect.CodeUnavailable)

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
@@ -40,7 +41,9 @@ type Ingress struct {
 	// retrySearchCount is the number of searches that wait for the archive.
 	retrySearchCount      int
 	retrySearchesByClient map[string]int
-	reversal              atomic.Pointer[timeReversal]
+	// searchProgress holds, by proposal ID, an index below which the log has no decision of that proposal.
+	searchProgress *simplelru.LRU[signing.Digest, uint64]
+	reversal       atomic.Pointer[timeReversal]
 
 	monitor       *loadMonitor
 	capacityError atomic.Pointer[error]
@@ -60,9 +63,10 @@ type admission struct {
 
 // New returns an Ingress without admissions.
 func New(config Config) *Ingress {
+	searchProgress, _ := simplelru.NewLRU[signing.Digest, uint64](maxResumableSearches, nil) // It fails only for a size below 1.
 	return &Ingress{
 		config: config, admissions: map[signing.Digest]*admission{}, uncharged: map[signing.Digest]*pb.Attempt{},
-		retrySearchesByClient: map[string]int{}, monitor: newLoadMonitor(config),
+		retrySearchesByClient: map[string]int{}, searchProgress: searchProgress, monitor: newLoadMonitor(config),
 	}
 }
 

@@ -50,7 +50,7 @@ func (in *Ingress) Prepare(request *pb.SubmitRequest) (*Submission, error) {
 	}
 	submission := &Submission{ProposalID: signing.HashProposal(proposal), keyID: signing.HashIdempotencyKey(proposal)}
 	message := signing.BuildProposalMessage(log.ID, submission.ProposalID, signed.GetExpiresAtMs())
-	if err := verifyProposer(log, proposal, "signature", message, signed.GetSignature()); err != nil {
+	if err := verifyProposer(log, proposal, message, signed.GetSignature()); err != nil {
 		return nil, err
 	}
 
@@ -64,18 +64,17 @@ func (in *Ingress) Prepare(request *pb.SubmitRequest) (*Submission, error) {
 		return submission, nil
 	}
 
-	manifest, nowMs := request.GetEvidence().GetManifest(), in.config.Finalized.GetTimeMs()
-	attestedAtMs := search.FindAttestedTimeMs(manifest)
+	manifest := request.GetEvidence().GetManifest()
+	submission.attempt = &pb.Attempt{
+		SignedProposal: signed, ConfigurationSequence: log.Sequence, PolicyDigest: log.MatchDomain(change).GetPolicyDigest(),
+		UndecidedAtMs: search.ComputeRetryBoundMs(proposal, search.FindAttestedTimeMs(manifest)),
+	}
 	if submission.encoded, submission.refusal = in.encodeEvidence(log, request); submission.refusal == nil {
-		submission.refusal = checkSearchBounds(log, attestedAtMs, request.GetUndecidedAtMs(), signed.GetExpiresAtMs(), nowMs)
+		submission.refusal = checkRetryBound(log, submission.attempt, in.config.Finalized.GetTimeMs())
 	} else if digest := signing.HashManifest(manifest); !bytes.Equal(digest[:], proposal.GetManifestDigest()) {
 		return nil, submission.refusal
 	}
-	submission.attempt = &pb.Attempt{
-		SignedProposal: signed, ConfigurationSequence: log.Sequence, PolicyDigest: log.MatchDomain(change).GetPolicyDigest(),
-		UndecidedAtMs: request.GetUndecidedAtMs(), UndecidedSignature: request.GetUndecidedSignature(),
-	}
-	submission.retrySearch, err = in.planRetrySearch(submission.attempt, submission.ProposalID, search.RaiseUndecidedTimeMs(log, 0, attestedAtMs, nowMs))
+	submission.retrySearch, err = in.planRetrySearch(submission.attempt, submission.ProposalID)
 	switch {
 	case err != nil:
 		return nil, err
@@ -104,13 +103,13 @@ func (in *Ingress) encodeEvidence(log *genesis.Log, request *pb.SubmitRequest) (
 	return nil, fmt.Errorf("%w: %w", errorKind, err)
 }
 
-func verifyProposer(log *genesis.Log, proposal *pb.Proposal, fieldName string, message signing.Digest, signature []byte) error {
+func verifyProposer(log *genesis.Log, proposal *pb.Proposal, message signing.Digest, signature []byte) error {
 	client, err := log.FindProposer(proposal)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrPermission, err)
 	}
 	if !log.Committee.Verifier.Verify(signing.Claim{Key: client.Key, Message: message, Signature: signature})[0] {
-		return fmt.Errorf("%w: the proposal's %s does not verify under the key of client %q", ErrPermission, fieldName, client.Name)
+		return fmt.Errorf("%w: the proposal's signature does not verify under the key of client %q", ErrPermission, client.Name)
 	}
 	return nil
 }

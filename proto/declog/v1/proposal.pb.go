@@ -657,8 +657,10 @@ type Attempt struct {
 	Panel uint32 `protobuf:"varint,5,opt,name=panel,proto3" json:"panel,omitempty"`
 	// Index of the panel's stage that is asked first. The ingress raises it if too many members of the panel are absent.
 	StageIndex uint32 `protobuf:"varint,6,opt,name=stage_index,json=stageIndex,proto3" json:"stage_index,omitempty"`
-	// Copied from the SubmitRequest. With a valid signature, checkers search the log for an earlier decision only from this time on.
-	UndecidedAtMs      int64  `protobuf:"varint,7,opt,name=undecided_at_ms,json=undecidedAtMs,proto3" json:"undecided_at_ms,omitempty"`
+	// Checkers search the log for an earlier decision only from this time on. From version 4 on, they require it to be the later of
+	// the idempotency key's time and the newest attestation's, and the ledger ignores an attempt in which it is postdated.
+	UndecidedAtMs int64 `protobuf:"varint,7,opt,name=undecided_at_ms,json=undecidedAtMs,proto3" json:"undecided_at_ms,omitempty"`
+	// Only in blocks before version 4, in which the client chose and signed undecided_at_ms.
 	UndecidedSignature []byte `protobuf:"bytes,8,opt,name=undecided_signature,json=undecidedSignature,proto3" json:"undecided_signature,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
