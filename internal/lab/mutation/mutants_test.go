@@ -242,7 +242,7 @@ var mutants = []mutant{
 	{
 		"the ledger ignores a postdated attempt",
 		[]patch{{"internal/protocol/ledger/retrybound.go", "l.getRules().IgnoresPostdatedAttempts", "false"}},
-		ledgerPackage, "TestAttemptIsAdmittedOnlyWithinTheRangeThatItsRetrySearches", "idempotency window",
+		"./internal/protocol/ledger", "TestAttemptIsAdmittedOnlyWithinTheRangeThatItsRetrySearches", "idempotency window",
 	},
 	{
 		"checkers derive undecided_at_ms from the proposal",
