@@ -1,0 +1,75 @@
+//go:build linux
+
+package integration
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/operator/audit"
+	"github.com/pilgrim-cloud/declog/internal/require"
+)
+
+// readDurableRationales waits until each rationale of the entry is readable and durable.
+func (c *savedCluster) readDurableRationales(index uint64) []audit.Rationale {
+	c.t.Helper()
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(200 * time.Millisecond) {
+		var output struct{ Rationales []audit.Rationale }
+		require.NoError(c.t, json.Unmarshal([]byte(c.runCommand(fmt.Sprint("rationale --json ", index, clientFlags))), &output))
+		if !slices.ContainsFunc(output.Rationales, func(r audit.Rationale) bool { return r.Text == "" || r.AwaitsDispersal }) {
+			return output.Rationales
+		}
+		if time.Now().After(deadline) {
+			c.t.Fatalf("entry %d has the rationales %+v, expected durable texts", index, output.Rationales)
+		}
+	}
+}
+
+// In the end, the voters of some texts are stopped, and no validator has an object that the release wrote for rationales.
+func TestRationalesOfEachReleaseAreConvertedAndStayRedactable(t *testing.T) {
+	executable := buildExecutable(t)
+	lockClusterAddresses(t)
+	for _, path := range require.Value(filepath.Glob("testdata/version*")) {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			c := unpackCluster(t, executable, filepath.Base(path), "sigkill")
+			stopNode := map[string]func(){}
+			for _, directory := range require.Value(filepath.Glob(filepath.Join(c.directory, "cluster/nodes/*"))) {
+				stopNode[filepath.Base(directory)] = c.startNodes(filepath.Base(directory))
+			}
+			c.waitForStoredProposals()
+			var indexes []uint64
+			converted := map[uint64][]audit.Rationale{}
+			for _, entry := range c.readLog() {
+				if entry.Outcome != "refused" || c.buildCommand(t.Context(), fmt.Sprint("evidence ", entry.Index, clientFlags)).Run() != nil { // The release may have redacted it.
+					continue
+				}
+				indexes, converted[entry.Index] = append(indexes, entry.Index), c.readDurableRationales(entry.Index)
+			}
+			oldObjects := require.Value(filepath.Glob(filepath.Join(c.directory, "cluster/nodes/*/data/archive/*/*/*-rationales-*")))
+			if t.Logf("%d refusals, %d objects with rationales", len(indexes), len(oldObjects)); len(indexes) < 2 || len(converted[indexes[0]]) == 0 || len(oldObjects) == 0 {
+				t.Fatal("expected at least two refusals, and archived rationales")
+			}
+
+			for _, object := range oldObjects {
+				require.NoError(t, os.Remove(object))
+			}
+			stopNode[converted[indexes[0]][0].Validator]()
+			for _, index := range indexes {
+				if actual := c.readDurableRationales(index); !slices.Equal(actual, converted[index]) {
+					t.Errorf("entry %d has the rationales %+v, expected %+v", index, actual, converted[index])
+				}
+			}
+			redacted := indexes[len(indexes)-1]
+			if filepath.Base(path) == "version1" {
+				c.runCommand("governance apply --upgrade" + operatorFlags)
+			}
+			c.runCommand(fmt.Sprintf("redact %d --all-items --from %[1]d --to %[1]d%s", redacted, operatorFlags))
+			c.requireFailure(fmt.Sprint("rationale ", redacted, clientFlags), "redacted")
+		})
+	}
+}
