@@ -66,6 +66,7 @@ interface Rationale {
   verdict: string;
   text?: string;
   error?: string;
+  awaits_dispersal?: boolean;
 }
 
 interface EntryDetail extends Summary {

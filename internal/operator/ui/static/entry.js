@@ -96,8 +96,9 @@ function renderRationales(fetchRationales) {
   const button = createElement("button", { id: "rationales" }, "Show the judges' rationales");
   const content = createElement("div", {}, button);
   /** @param {Rationale} rationale */
-  const renderRationale = ({ verdict, validator, lineage, text, error }) => createElement("div", { class: `citation rationale ${verdict}` },
-    createBadge(verdict), ` ${validator} (${lineage})`, error ? createNote(`Unavailable: ${error}`) : createElement("pre", {}, text));
+  const renderRationale = ({ verdict, validator, lineage, text, error, awaits_dispersal }) => createElement("div", { class: `citation rationale ${verdict}` },
+    createBadge(verdict), ` ${validator} (${lineage})`, error ? createNote(`Unavailable: ${error}`) : createElement("pre", {}, text),
+    awaits_dispersal && createNote("The text is not yet durable."));
   button.addEventListener("click", async () => {
     content.replaceChildren(createNote("Fetching and verifying…"));
     content.replaceChildren(...await fetchRationales().then(
