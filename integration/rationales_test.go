@@ -16,7 +16,7 @@ import (
 )
 
 // readDurableRationales waits until each rationale of the entry is readable and durable.
-func (c *savedCluster) readDurableRationales(index uint64) []audit.Rationale {
+func (c *savedCluster) readDurableRationales(index int) []audit.Rationale {
 	c.t.Helper()
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(200 * time.Millisecond) {
 		var output struct{ Rationales []audit.Rationale }
@@ -42,8 +42,8 @@ func TestRationalesOfEachReleaseAreConvertedAndStayRedactable(t *testing.T) {
 				stopNode[filepath.Base(directory)] = c.startNodes(filepath.Base(directory))
 			}
 			c.waitForStoredProposals()
-			var indexes []uint64
-			converted := map[uint64][]audit.Rationale{}
+			var indexes []int
+			converted := map[int][]audit.Rationale{}
 			for _, entry := range c.readLog() {
 				if entry.Outcome != "refused" || c.buildCommand(t.Context(), fmt.Sprint("evidence ", entry.Index, clientFlags)).Run() != nil { // The release may have redacted it.
 					continue
