@@ -23,6 +23,12 @@ func (l *Ledger) HasDraw(draw Draw) bool {
 	return p != nil && p.id == draw.ProposalID
 }
 
+// LacksAnswerOf reports whether the proposal is pending or dormant, and has no final vote of the validator.
+func (l *Ledger) LacksAnswerOf(proposalID, keyID signing.Digest, validator int) bool {
+	p := l.proposals[keyID]
+	return p != nil && p.id == proposalID && !p.votes.getAnswered().Contains(validator)
+}
+
 // NeedsJudgmentOf reports whether the validator's judge is to assess the attempt, provided that it is authentic.
 // Only a proposal's first attempt and its first available one are judged, however many an ingress orders.
 func (a *Attempt) NeedsJudgmentOf(validator int) bool {

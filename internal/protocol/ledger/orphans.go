@@ -11,10 +11,10 @@ import (
 // The ledger records a dormant proposal, as if the attempt had been admitted and dropped. One report suffices, because
 // it has the client's signature, and a faulty validator could have the same effect as an ingress.
 
-// CanChargeOrphan reports whether a report of the attempt, if authentic, would add its draw to the ledger.
-func (l *Ledger) CanChargeOrphan(attempt *pb.Attempt, draw Draw) bool {
+// canChargeOrphan reports whether a report of the attempt, if authentic, would add its draw to the ledger.
+func (l *Ledger) canChargeOrphan(attempt *pb.Attempt, draw Draw) bool {
 	isKeyFree := l.proposals[draw.KeyID] == nil && l.decidedKeys.getCount(draw.KeyID) == 0
-	if !isKeyFree || attempt.GetConfigurationSequence() != l.log.Sequence || l.IsOutOfDraws(draw.ChangeID) {
+	if !isKeyFree || attempt.GetConfigurationSequence() != l.log.Sequence || l.isOutOfDraws(draw.ChangeID) {
 		return false
 	}
 	bypassReason := l.findBypassReason(l.current.findDomain(l.log.FindDomainByPolicy(attempt.GetPolicyDigest())))
@@ -22,15 +22,9 @@ func (l *Ledger) CanChargeOrphan(attempt *pb.Attempt, draw Draw) bool {
 		l.checkAdmitting() == nil && l.throttle.checkClient(attempt.GetSignedProposal().GetProposal().GetClient()) == nil
 }
 
-// IsOutOfDraws reports whether the change's undecided proposals and its cooldown add up to max_attempts_per_change.
-func (l *Ledger) IsOutOfDraws(changeID signing.Digest) bool {
+// isOutOfDraws reports whether the change's undecided proposals and its cooldown add up to max_attempts_per_change.
+func (l *Ledger) isOutOfDraws(changeID signing.Digest) bool {
 	return l.cooldown.getCount(changeID)+l.drawsByChange[changeID] >= l.log.Parameters.GetMaxAttemptsPerChange()
-}
-
-// HasDrawUpTo reports whether the draw is authentic and undecided, and was counted by a block up to height.
-func (l *Ledger) HasDrawUpTo(draw Draw, height uint64) bool {
-	p := l.proposals[draw.KeyID]
-	return p != nil && p.id == draw.ProposalID && p.needsVotes() && l.hasAuthenticAttempts(p) && p.firstPosition.Height <= height
 }
 
 // chargeOrphan applies a report. It adds the author of a forged one to forgers, and skips their reports.
@@ -40,7 +34,7 @@ func (l *Ledger) chargeOrphan(report *BatchAttempt, position ballot.Position, fo
 		identity: identifyProposal(attempt.GetSignedProposal().GetProposal(), report.encoded.Proposal, report.encoded.Change),
 		domain:   l.log.FindDomainByPolicy(attempt.GetPolicyDigest()),
 	}
-	if forgers.Contains(report.Ingress) || !l.CanChargeOrphan(attempt, reported.getDraw()) {
+	if forgers.Contains(report.Ingress) || !l.canChargeOrphan(attempt, reported.getDraw()) {
 		return
 	}
 	if err := l.verifySubject(authenticitySubject{l.log, reported.id, attempt}); err != nil {

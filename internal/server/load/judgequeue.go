@@ -26,6 +26,8 @@ const (
 	callIdle callState = iota
 	callQueued
 	callRunning
+	// callConcealed has ended, but is reported as if it were running.
+	callConcealed
 	callRateLimited
 )
 
@@ -36,10 +38,12 @@ type Call struct {
 	Deadline time.Duration
 	// Start calls the judge, and must lead to JudgeQueue.FinishCall after it has returned.
 	Start func()
+	// IsConcealed keeps the end of the call out of CountFreeSlots and GetCallDuration until RevealCall, because its duration can indicate its verdict.
+	IsConcealed bool
 
-	state           callState
-	round, sequence uint64
-	startedAt       time.Duration
+	state              callState
+	round, sequence    uint64
+	startedAt, endedAt time.Duration
 }
 
 // GetStartTime returns the time at which the call last left the queue.
@@ -130,11 +134,11 @@ func (q *JudgeQueue) RemoveCall(call *Call) (wasQueued bool) {
 // FinishCall records the end of a running call. After a rate limit it counts as load until AddCall or RemoveCall.
 func (q *JudgeQueue) FinishCall(call *Call, err error, now time.Duration) {
 	q.setState(call, callIdle)
-	switch duration := now - call.startedAt; {
+	switch call.endedAt = now; {
+	case err == nil && call.IsConcealed:
+		q.setState(call, callConcealed)
 	case err == nil:
-		q.callDuration = cmp.Or(q.callDuration, duration)
-		q.callDuration = max(q.callDuration+(duration-q.callDuration)/16, time.Millisecond)
-		q.concurrency++
+		q.recordSuccess(call)
 	case judge.IsRateLimit(err):
 		q.setState(call, callRateLimited)
 		q.concurrency = float64(max(q.counts[callRunning], minConcurrency))
@@ -143,6 +147,21 @@ func (q *JudgeQueue) FinishCall(call *Call, err error, now time.Duration) {
 		}
 	}
 	q.startQueued(now)
+}
+
+func (q *JudgeQueue) recordSuccess(call *Call) {
+	duration := call.endedAt - call.startedAt
+	q.callDuration = cmp.Or(q.callDuration, duration)
+	q.callDuration = max(q.callDuration+(duration-q.callDuration)/16, time.Millisecond)
+	q.concurrency++
+}
+
+// RevealCall clears IsConcealed, and records the end of the call if that has passed.
+func (q *JudgeQueue) RevealCall(call *Call) {
+	if call.IsConcealed = false; call.state == callConcealed {
+		q.setState(call, callIdle)
+		q.recordSuccess(call)
+	}
 }
 
 // Tick must be called a few times per second.
@@ -176,7 +195,7 @@ func takeFirst(calls *[]*Call) *Call {
 // CountFreeSlots returns the number of further cases that the judge would start soon. It is negative if the queue is too long.
 func (q *JudgeQueue) CountFreeSlots() int {
 	queuedPerCall := max(float64(minQueueTime)/float64(cmp.Or(q.callDuration, initialCallDuration)), 0.5)
-	return int(float64(q.getConcurrency())*(1+queuedPerCall)) - q.counts[callQueued] - q.counts[callRunning] - q.counts[callRateLimited]
+	return int(float64(q.getConcurrency())*(1+queuedPerCall)) - q.counts[callQueued] - q.counts[callRunning] - q.counts[callConcealed] - q.counts[callRateLimited]
 }
 
 // GetCallDuration returns the moving average of the duration of a successful call, or 0.

@@ -14,12 +14,11 @@ type secondBallotTimer struct {
 	waitTime, leaderRoundTrip time.Duration
 }
 
-// RecordProposal is called when the replica has accepted a proposal. It returns the latest time from a vote to a proposal under load.
-func (m *Mempool) RecordProposal() (waitTime time.Duration) {
+// RecordProposal is called when the replica has accepted a proposal.
+func (m *Mempool) RecordProposal() {
 	if timer := &m.secondBallot; timer.votedAt != 0 {
 		timer.waitTime, timer.votedAt = m.config.GetElapsed()-timer.votedAt, 0
 	}
-	return m.secondBallot.waitTime
 }
 
 // RecordVote schedules the second ballot of a long round.

@@ -111,23 +111,16 @@ func (r *Replica) sendBlocks(peer int, request *pb.BlockRequest) {
 	})
 }
 
-// appendSafety buffers the latest state of consensus with the voter's current draws. The voter sees no block before persistState.
-func (r *Replica) appendSafety() {
-	r.safety.UncountedDraws = r.voter.ListUncountedDraws()
-	r.config.Store.AppendSafety(r.safety)
-}
-
 func (r *Replica) persistState(effect consensus.Persist) {
-	r.safety = effect.State
-	r.appendSafety()
-	r.voter.SetRoundTime(r.mempool.RecordProposal())
+	r.config.Store.AppendSafety(effect.State)
+	r.mempool.RecordProposal()
 	startedAt, checkpoint := r.environment.GetElapsed(), r.trackVote(effect.VotedCheckpoint)
 	r.snapshots.RunWhenDurable(func() {
 		// The watermark follows the sync. Otherwise a crash could leave it above the certificates of all disks.
 		r.runAfterWatermark(checkpoint, effect, func() {
 			r.prober.recordSync()
 			r.mempool.RecordSync(r.environment.GetElapsed() - startedAt)
-			r.executor.RunAfterDecoding(func() { r.voter.RunAfterVerdicts(func() { r.sendVote(effect.Token) }) })
+			r.executor.RunAfterDecoding(func() { r.sendVote(effect.Token) })
 		})
 	})
 	r.decodeProposed()

@@ -40,8 +40,6 @@ func (c *ballotContent) TakeContent(sequence uint64, maxBytes int, allowsAttempt
 		maxAttemptBytes = 0
 	}
 	attempts, attemptBytes := c.ingress.TakeUnsent(sequence, maxAttemptBytes)
-	orphans, orphanBytes := c.voter.TakeOrphanedAttempts(sequence, maxAttemptBytes-attemptBytes)
-	attempts, attemptBytes = append(attempts, orphans...), attemptBytes+orphanBytes
 	body.Attempts, body.Claims = attempts, claims
 	return body, c.voter.TakeStatements(sequence, contentBytes-attemptBytes)
 }

@@ -52,8 +52,7 @@ func (r *Replica) finalizeBlock(id signing.Digest, block *pb.Block) {
 		// After a restart, peers need a certificate that names a stored snapshot.
 		safety := r.core.GetSafetyState()
 		if r.core.GetStatus().IsRecovered {
-			r.safety = safety
-			r.appendSafety()
+			r.config.Store.AppendSafety(safety)
 		}
 		r.snapshots.AddSnapshot(result.Snapshot, safety.GetCertificates().GetHighestCertificate().GetHeader().GetCheckpoint())
 	}

@@ -112,8 +112,6 @@ type Replica struct {
 	votedCheckpoint *pb.Checkpoint
 
 	leader int
-	// safety is the latest state that consensus has persisted in this run.
-	safety *pb.SafetyState
 	// tickAt is the time of the earliest scheduled call of Tick, or 0.
 	tickAt time.Duration
 	// isDraining is set by Drain.
@@ -131,7 +129,6 @@ func Start(config Config) (*Replica, error) {
 		return nil, fmt.Errorf("restore the ledger snapshot: %w", err)
 	}
 	r.connectParts(progress)
-	r.voter.RestoreDraws(config.Recovered.Safety.GetUncountedDraws())
 	r.voter.AdoptLedger()
 	r.core = consensus.New(consensus.Config{
 		Self: config.Self, Committee: config.Log.Committee, Signer: config.Signer, Leaders: config.Log.Leaders, ByzantineCount: config.Log.ByzantineCount,

@@ -36,8 +36,6 @@ type Config struct {
 	GetFreeMemoryBytes func() int64
 	// IsParticipating reports whether the replica may send ballots.
 	IsParticipating func() bool
-	// AppendDraws buffers the result of ListUncountedDraws in the store.
-	AppendDraws func()
 	// IsKeyUnused reports whether the signature cannot lead to a second entry for its idempotency key. It blocks, and runs outside the loop.
 	IsKeyUnused func(*pb.SignedProposal) bool
 	// ConfirmUndecided extends IsKeyUnused beyond the idempotency window. It is called on the loop, and runs done there.

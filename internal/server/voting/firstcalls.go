@@ -1,7 +1,6 @@
 package voting
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
@@ -49,14 +48,20 @@ func (v *Voter) findOwnCall(t *task) *firstCall {
 // inheritJudgment reports whether another attempt's call determines the task's vote, and casts that once it is known.
 func (v *Voter) inheritJudgment(t *task) bool {
 	call := v.firstCalls.byProposal[t.proposalID]
-	if call == nil || call.task == t || call.judgeVersion != t.judged.JudgeVersion || !bytes.Equal(call.task.header.GetPolicyDigest(), t.header.GetPolicyDigest()) {
+	if call == nil || call.task == t || !t.hasJudgeAndPolicy(call.judgeVersion, call.task.header.GetPolicyDigest()) {
 		return false
 	}
 	switch first := call.task; {
-	case t.admitted == nil || !t.admitted.NeedsVotes() || first.admitted != nil && !first.isRemoved && !v.needsJudgment(t):
+	case !t.isCounted() || first.admitted != nil && !first.isRemoved && !v.needsJudgment(t):
 	case first.isBundleRead:
-		t.isJudgeStarted, t.judgeStartedAt, t.inheritedVote = true, v.config.GetElapsed(), first.vote
-		v.checkJudgment(t, judge.Judgment{Vote: t.inheritedVote}, func() {}) // The attempts' expiries may differ.
+		v.repeatVote(t, first.vote)
+	case first.heldResult != nil: // The call becomes that of this task.
+		result := *first.heldResult
+		first.heldResult, first.isJudgeStarted = nil, false
+		v.judgeQueue.RemoveCall(&first.call)
+		v.recordFirstCall(t)
+		t.isJudgeStarted, t.judgeStartedAt = true, v.config.GetElapsed()
+		v.acceptResult(t, result)
 	case first.awaitsRecovery: // From now on, this task repeats the call after a recovery.
 		v.recordFirstCall(t)
 		t.isJudgeStarted, t.awaitsRecovery, t.hasFailedSinceRecovery = true, true, true
@@ -76,31 +81,13 @@ func (v *Voter) resumeSuccessor(t *task) {
 	}
 }
 
-// keepDetachedResult takes the result of a removed task's call. The task that inherits a vote checks it.
-func (v *Voter) keepDetachedResult(t *task, result judge.Judgment, err error) {
-	if v.findOwnCall(t) == nil { // The call was canceled.
-		return
-	}
-	v.config.ObserveJudgment(result, err)
-	if reason := result.Vote.GetAbstentionReason(); err != nil || judge.IsFailureReason(reason) {
-		t.isJudgeStarted, t.awaitsRecovery = false, v.isCaseError(t, reason, err)
-	} else {
-		t.isBundleRead, t.vote = true, v.storeRationale(result)
-	}
-	v.resumeSuccessor(t)
-}
-
 // detachCall cancels the call of a task that is being removed, unless another attempt may need its result.
 func (v *Voter) detachCall(t *task) {
-	if call := v.findOwnCall(t); call != nil && v.isCallNeeded(call) {
+	if call := v.findOwnCall(t); call != nil && v.config.Speculative.HasDraw(call.draw) {
 		v.firstCalls.detached = append(v.firstCalls.detached, call)
 	} else {
 		v.forgetCall(t)
 	}
-}
-
-func (v *Voter) isCallNeeded(call *firstCall) bool {
-	return v.draws.byProposal[call.draw.ProposalID] != nil || v.config.Speculative.HasDraw(call.draw)
 }
 
 func (v *Voter) forgetCall(t *task) {
@@ -115,7 +102,7 @@ func (v *Voter) forgetCall(t *task) {
 // pruneDetachedCalls forgets the calls of decided and expired proposals.
 func (v *Voter) pruneDetachedCalls() {
 	v.firstCalls.detached = slices.DeleteFunc(v.firstCalls.detached, func(call *firstCall) bool {
-		isObsolete := v.findOwnCall(call.task) == nil || !v.isCallNeeded(call)
+		isObsolete := v.findOwnCall(call.task) == nil || !v.config.Speculative.HasDraw(call.draw)
 		if isObsolete {
 			v.forgetCall(call.task)
 		}

@@ -19,8 +19,9 @@ const minPersistentErrorCount = 3
 
 // handleJudgeFailure takes a call that ended with err or with a failure reason. A provisional abstention lets the ledger ask further validators.
 // The call is repeated until the proposal is decided, unless the judge attributes the error to the case.
-func (v *Voter) handleJudgeFailure(t *task, reason pb.AbstentionReason, err error) {
-	t.awaitsRecovery = v.isCaseError(t, reason, err)
+func (v *Voter) handleJudgeFailure(t *task, result *callResult) {
+	reason, err := result.judgment.Vote.GetAbstentionReason(), result.err
+	t.awaitsRecovery = result.isCaseError
 	isTimeout := reason == pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT && !t.awaitsRecovery
 	if err == nil && !isTimeout || judge.IsRateLimit(err) {
 		t.errorCount, t.hasFailedSinceRecovery = 0, err == nil
@@ -59,8 +60,8 @@ func (v *Voter) isCaseError(t *task, reason pb.AbstentionReason, err error) bool
 // Repeating them without that proof would let a judge that fails instead of rejecting draw until it endorses.
 func (v *Voter) HandleJudgeRecovery() {
 	for _, call := range v.firstCalls.detached {
-		if call.task.awaitsRecovery {
-			call.task.isJudgeStarted, call.task.awaitsRecovery = false, false
+		if call.task.hasFailedCall() {
+			v.restartJudging(call.task)
 		}
 	}
 	v.activateParked(math.MaxInt64)
@@ -69,7 +70,7 @@ func (v *Voter) HandleJudgeRecovery() {
 			t.outageCount++
 		}
 		t.hasFailedSinceRecovery, t.retryDelay, t.errorCount = false, 0, 0
-		if t.awaitsRecovery {
+		if t.hasFailedCall() {
 			v.restartJudging(t)
 		}
 	}
@@ -90,8 +91,13 @@ func (v *Voter) needsFailureNotice(t *task) bool {
 	return (t.hasFailedSinceRecovery || t.outageCount >= minPersistentErrorCount) && v.config.Speculative.AwaitsRepeatedCall(t.id, v.config.Self)
 }
 
+// hasFailedCall reports whether the task's call has failed, and no repetition is scheduled.
+func (t *task) hasFailedCall() bool {
+	return t.awaitsRecovery || t.heldResult != nil && t.heldResult.isFailure()
+}
+
 func (v *Voter) restartJudging(t *task) {
-	t.isJudgeStarted, t.awaitsRecovery = false, false
+	t.isJudgeStarted, t.awaitsRecovery, t.heldResult = false, false, nil
 	v.activateTask(t)
 	v.startJudging(t)
 }

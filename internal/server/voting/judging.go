@@ -20,7 +20,7 @@ const maxRationaleBytes = 64 << 10
 type judgment struct {
 	// judged is nil until the bundle has arrived, and if the proposal takes no votes.
 	judged *justification.Case
-	// isBundleRead is set once the judge and the check of its vote have ended.
+	// isBundleRead is set once the judge's vote is checked and released.
 	isBundleRead bool
 	// unpackBundle is set, and judged has no bundle, once that was recycled.
 	unpackBundle func() (*bundle.Bundle, error)
@@ -28,10 +28,8 @@ type judgment struct {
 	isAuthentic bool
 	// predictedDraw is set if the ledger is expected to count the attempt when its block is finalized.
 	predictedDraw *ledger.Draw
-	// clientRank is the number of such attempts of the same client that precede it in the block.
-	clientRank int
-	// inheritedVote is the verdict on an earlier attempt of the same proposal, or nil.
-	inheritedVote *pb.Vote
+	// heldResult waits for releaseResult, or is nil.
+	heldResult *callResult
 	// awaitsRecovery is set if the judge has failed on this case.
 	awaitsRecovery bool
 	// hasFailedSinceRecovery is set if the latest call ended after the judge's last recovery, with a failure that is likely to be due to the case.
@@ -57,8 +55,8 @@ type judgment struct {
 	confirmations []ballot.Confirmation
 	// failedCitations did not pass, and are not checked again.
 	failedCitations map[citationKey]bool
-	// rationaleSyncNumber is the sync that makes the rationale of vote durable; 0 without one.
-	rationaleSyncNumber uint64
+	// voteSyncNumber is the sync that makes the rationale and the dissent record of vote durable; 0 without either.
+	voteSyncNumber uint64
 }
 
 func (v *Voter) needsJudgment(t *task) bool {
@@ -68,16 +66,16 @@ func (v *Voter) needsJudgment(t *task) bool {
 // startJudging obtains one judgment per proposal; only a call that fails is repeated.
 // The judge is not trusted: its justification is checked before signing.
 func (v *Voter) startJudging(t *task) {
-	if t.judged == nil || t.isJudgeStarted || !t.isAuthentic || !v.config.IsParticipating() || v.voteWithoutJudge(t) {
+	if t.judged == nil || t.isJudgeStarted || !t.isAuthentic || !v.config.IsParticipating() || v.inheritJudgment(t) || v.repeatDissent(t) {
 		return
 	}
 	isProposed := t.admitted == nil && t.predictedDraw != nil && t.proposedAt.Height > v.config.Finalized.GetHeight()
-	if !v.needsJudgment(t) && (!isProposed || !v.ensureDurableDraw(t)) {
+	if !v.needsJudgment(t) && (!isProposed || !v.earlyCalls.chargeCall(t.proposalID, t.getClient(), v.config.GetElapsed())) {
 		return
 	}
 	t.isJudgeStarted, t.judgeStartedAt = true, v.config.GetElapsed()
 	v.recordFirstCall(t)
-	t.call.Client, t.call.Start = t.getClient(), func() { v.callJudge(t) }
+	t.call.Client, t.call.IsConcealed, t.call.Start = t.getClient(), isProposed, func() { v.callJudge(t) }
 	t.call.Deadline = t.judgeStartedAt + ledger.MaxDeadlineFactor*time.Duration(v.config.Log.Parameters.GetDecisionDeadlineMs())*time.Millisecond
 	v.judgeQueue.AddCall(&t.call, t.judgeStartedAt)
 }
@@ -86,47 +84,17 @@ func (v *Voter) startJudging(t *task) {
 func (v *Voter) CountFreeSlots() int { return v.judgeQueue.CountFreeSlots() }
 
 func (v *Voter) callJudge(t *task) {
-	startedAt := v.config.GetElapsed()
 	t.judging = t.judged
 	v.judgeCallCount++
-	endWork := v.delay.beginWork()
-	v.config.Judge(t.judged, func(result judge.Judgment, err error) {
+	v.config.Judge(t.judged, func(judgment judge.Judgment, err error) {
 		t.judging, t.hasFailedSinceRecovery = nil, false
-		v.delay.recordJudgeTime(v.config.GetElapsed() - startedAt)
-		v.judgeQueue.FinishCall(&t.call, err, v.config.GetElapsed())
-		if !t.isRemoved {
-			v.config.ObserveJudgment(result, err)
-		}
-		switch {
-		case t.isRemoved:
+		if v.judgeQueue.FinishCall(&t.call, err, v.config.GetElapsed()); t.isRemoved {
 			v.judgeQueue.RemoveCall(&t.call)
-			v.keepDetachedResult(t, result, err)
-			endWork()
-		case err != nil || judge.IsFailureReason(result.Vote.GetAbstentionReason()):
-			v.handleJudgeFailure(t, result.Vote.GetAbstentionReason(), err)
-			endWork()
-		default:
-			v.checkJudgment(t, result, endWork)
 		}
-	})
-}
-
-func (v *Voter) checkJudgment(t *task, result judge.Judgment, done func()) {
-	judged := t.judged
-	var err error
-	v.checks.RunJob(func() { err = justification.CheckVote(judged, result.Vote) }, func() {
-		t.isBundleRead = true
-		v.recycleBundle(t)
-		switch {
-		case err != nil:
-			v.setVote(t, judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUSTIFICATION_FAILED))
-		case result.Vote == t.inheritedVote:
-			v.setVote(t, t.inheritedVote) // Its rationale is stored.
-		default:
-			v.setVote(t, v.storeRationale(result))
+		if isCanceled := t.isRemoved && v.findOwnCall(t) == nil; !isCanceled {
+			v.config.ObserveJudgment(judgment, err)
+			v.acceptResult(t, callResult{judgment: judgment, err: err, isCaseError: v.isCaseError(t, judgment.Vote.GetAbstentionReason(), err)})
 		}
-		v.resumeSuccessor(t)
-		done()
 	})
 }
 
@@ -160,7 +128,7 @@ func (v *Voter) storeRationale(result judge.Judgment) *pb.Vote {
 
 func (v *Voter) setVote(t *task, vote *pb.Vote) {
 	if t.vote = vote; len(vote.GetRationaleDigest()) > 0 {
-		t.rationaleSyncNumber = v.config.Syncer.GetNextSyncNumber()
+		t.voteSyncNumber = v.config.Syncer.GetNextSyncNumber()
 	}
 	v.markUnsent(t)
 }

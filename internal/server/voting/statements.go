@@ -46,8 +46,8 @@ func (v *Voter) markUnsent(t *task) {
 	}
 }
 
-// HasUnsent reports whether a task may have a new statement, or an orphaned attempt is to be reported.
-func (v *Voter) HasUnsent() bool { return len(v.unsent) > 0 || len(v.unreported) > 0 }
+// HasUnsent reports whether a task may have a new statement.
+func (v *Voter) HasUnsent() bool { return len(v.unsent) > 0 }
 
 // TakeStatements returns what is new about the queued tasks, within maxBytes, for the ballot with this sequence.
 func (v *Voter) TakeStatements(sequence uint64, maxBytes int) []ballot.Statement {
@@ -70,7 +70,7 @@ func (v *Voter) TakeStatements(sequence uint64, maxBytes int) []ballot.Statement
 			}
 		}
 		size := statement.GetMaxSize()
-		if size > maxBytes || !v.config.Syncer.IsSynced(t.rationaleSyncNumber) {
+		if size > maxBytes || !v.config.Syncer.IsSynced(t.voteSyncNumber) {
 			remaining = append(remaining, t)
 			continue
 		}

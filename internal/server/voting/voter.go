@@ -21,8 +21,8 @@ import (
 
 // Voter turns evidence and judgments into this validator's statements. It implements evidence.Handler.
 //
-// The fast path issues statements as soon as an attempt is in a proposed block. Periodic reconciliation with
-// the ledger repairs whatever that path loses: orphaned blocks, dropped pushes and ballots, restarts.
+// The fast path acknowledges, checks and judges an attempt as soon as it is in a proposed block, and sends the vote once that block
+// is finalized. Periodic reconciliation with the ledger repairs whatever that path loses: orphaned blocks, dropped pushes and ballots, restarts.
 type Voter struct {
 	config   Config
 	evidence *evidence.Service
@@ -38,14 +38,9 @@ type Voter struct {
 	// participatedAt is the last time at which the replica was up to date.
 	participatedAt     time.Duration
 	checks, keyLookups *runloop.Batcher
-	draws              predictedDraws
+	earlyCalls         earlyCalls
 	firstCalls         firstCalls
-	// unwritten lists the draws that wait for writeDraws.
-	unwritten []*predictedDraw
-	// unreported lists the orphaned draws that wait for a ballot.
-	unreported []*predictedDraw
-	delay      voteDelay
-	fallbacks  fallbackBudget
+	fallbacks          fallbackBudget
 }
 
 // task is this validator's work on one attempt.
@@ -89,8 +84,8 @@ type task struct {
 func New(config Config) (*Voter, *evidence.Service) {
 	v := &Voter{
 		config: config, tasks: map[signing.Digest]*task{}, judgeQueue: load.NewJudgeQueue(config.GetJudgeConcurrency),
-		draws: newPredictedDraws(), delay: voteDelay{scheduler: config.Scheduler},
-		checks: runloop.NewBatcher(config.Scheduler, runloop.PoolEvidence), keyLookups: runloop.NewBatcher(config.Scheduler, runloop.PoolDisk),
+		earlyCalls: newEarlyCalls(),
+		checks:     runloop.NewBatcher(config.Scheduler, runloop.PoolEvidence), keyLookups: runloop.NewBatcher(config.Scheduler, runloop.PoolDisk),
 	}
 	v.evidence = evidence.NewService(evidence.Config{
 		Log: config.Log, Self: config.Self, Scheduler: config.Scheduler, Network: config.Network, MemoryBytes: config.MemoryBytes, GetFreeMemoryBytes: config.GetFreeMemoryBytes,
@@ -182,7 +177,7 @@ func (v *Voter) completeCheck(t *task) {
 		return
 	}
 	t.isLookingUpKey = true
-	signed, isUnused, endWork := t.header.GetSignedProposal(), false, v.delay.beginWork()
+	signed, isUnused := t.header.GetSignedProposal(), false
 	v.keyLookups.RunJob(func() { isUnused = v.config.IsKeyUnused(signed) }, func() {
 		if t.isLookingUpKey = isUnused; isUnused {
 			v.config.ConfirmUndecided(t.header, t.proposalID, t.attestedAtMs, func(isUndecided bool) {
@@ -190,7 +185,6 @@ func (v *Voter) completeCheck(t *task) {
 				v.markUnsent(t)
 			})
 		}
-		endWork()
 	})
 }
 
@@ -208,21 +202,14 @@ func (v *Voter) IsProposed(attemptID signing.Digest) bool {
 func (v *Voter) HandleProposed(block execution.ProposedBlock) {
 	log, done := v.config.Finalized.GetGovernance().Log, func() {}
 	if len(block.Batch.Attempts) > 0 {
-		v.evidence.FlushSignatures(v.delay.beginWork())
-		endWork := v.delay.beginWork()
-		done = func() {
-			v.judgeProposed(block.Height, block.Batch)
-			endWork()
-		}
+		v.evidence.FlushSignatures(func() {})
+		done = func() { v.judgeProposed(block.Height, block.Batch) }
 	}
 	v.config.Scheduler.RunJob(runloop.PoolOrdering, func() { block.Batch.VerifySignatures(log) }, done)
 	for offset, attempt := range block.Batch.Attempts {
 		v.setProposedPosition(block.ID, attempt.ID, ballot.Position{Height: block.Height, Offset: uint32(offset)})
 	}
 }
-
-// RunAfterVerdicts runs callback once the verdicts on the proposed attempts are ready, or after a short limit.
-func (v *Voter) RunAfterVerdicts(callback func()) { v.delay.runAfterWork(callback) }
 
 func (v *Voter) setProposedPosition(blockID, attemptID signing.Digest, position ballot.Position) {
 	t := v.ensureTask(attemptID)
@@ -249,6 +236,7 @@ func (v *Voter) HandleFinalized(blockID signing.Digest, result *ledger.Result) {
 			v.adoptAttempt(attempt)
 		}
 	}
+	v.pruneDissents()
 	storedRoots := make(map[signing.Digest]bool, len(result.Closed))
 	for _, id := range result.Closed {
 		if t := v.tasks[id]; t != nil && v.hasDurableShard(t) && t.admitted != nil {
@@ -258,7 +246,7 @@ func (v *Voter) HandleFinalized(blockID signing.Digest, result *ledger.Result) {
 		v.evidence.Release(id)
 	}
 	for _, entry := range result.Entries {
-		v.draws.removeDraw(entry.ProposalID)
+		v.earlyCalls.removeCharge(entry.ProposalID)
 		if decision := entry.Entry.GetDecision(); decision != nil && !storedRoots[signing.Digest(decision.GetEncoding().GetShardRoot())] {
 			v.config.RepairShards(entry.Entry.GetIndex(), entry.Entry.GetIndex()+1)
 		}
@@ -297,7 +285,7 @@ func (v *Voter) adoptAttempt(attempt *ledger.Attempt) {
 	if t.earlyBundle != nil {
 		v.prepareCase(t, attempt.Header, t.earlyBundle, nil)
 	}
-	v.settleDraw(t)
+	v.settleEarlyCall(t)
 	v.startJudging(t)
 	if t.sentSequence == 0 {
 		v.markUnsent(t)
@@ -306,7 +294,6 @@ func (v *Voter) adoptAttempt(attempt *ledger.Attempt) {
 
 // AdoptLedger replaces all tasks by those of a restored ledger.
 func (v *Voter) AdoptLedger() {
-	v.draws.unsettled = v.ListUncountedDraws()
 	v.activateParked(math.MaxInt64)
 	for _, t := range v.orderedTasks {
 		if !t.isRemoved && t.admitted != nil && v.config.Speculative.FindAttempt(t.id) == nil {
@@ -344,7 +331,8 @@ func (v *Voter) Reconcile() {
 		}
 	}
 	v.fallbacks.runFallbacks()
-	v.reconcileDraws(now)
+	v.earlyCalls.pruneCharges(now - time.Duration(v.config.Log.Parameters.GetMaxProposalLifetimeMs())*time.Millisecond)
+	v.pruneDetachedCalls()
 	v.RequeueLost()
 	v.parkIdleTasks(now)
 }

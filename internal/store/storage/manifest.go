@@ -36,6 +36,8 @@ type manifest struct {
 	IndexIncarnation  uint64 `json:"index_incarnation"`
 	UnindexedSegments uint32 `json:"unindexed_segments"`
 	Window            window `json:"window"`
+	// Dissents holds the encoded pb.Dissent records before LogEnd that are still needed.
+	Dissents [][]byte `json:"dissents,omitempty"`
 }
 
 func (m *manifest) encode() []byte {

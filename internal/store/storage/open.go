@@ -114,6 +114,7 @@ func newStore(options *Options) (*Store, error) {
 		snapshots: &snapshotDirectory{directory: root.getChild(snapshotDirectoryName)},
 		frontiers: map[uint64][][]byte{},
 		blocks:    map[signing.Digest]storedBlock{},
+		dissents:  dissentSet{},
 	}
 	store.log.preallocationBytes = int64(min(preallocationBytes, store.hotBytes/preallocationsPerWindow))
 	for id := range tableCount {
@@ -176,7 +177,7 @@ func (s *Store) applyManifest(base *manifest) error {
 		s.window.Partitions = []partition{{}}
 	}
 	s.indexIncarnation, s.unindexedSegments = base.IndexIncarnation, base.UnindexedSegments
-	return nil
+	return s.dissents.addEncoded(base.Dissents...)
 }
 
 // loadIndex opens the index, and registers all history up to base as unindexed unless the index covers base.

@@ -32,6 +32,7 @@ const (
 	kindShard                           // shard root, pb.Shard
 	kindRationale                       // digest, text
 	kindEntry                           // entry index, pb.Entry
+	kindDissent                         // pb.Dissent
 )
 
 type recordMarker [checksumOffset]byte

@@ -121,6 +121,10 @@ func (r *logRecovery) applyRecord(scanned record) {
 		if isAfterManifest {
 			r.store.safety = bytes.Clone(scanned.payload)
 		}
+	case kindDissent:
+		if isAfterManifest && r.store.dissents.addEncoded(scanned.payload) != nil {
+			r.damagedCount++
+		}
 	case kindBlock:
 		r.applyBlock(scanned)
 	default:

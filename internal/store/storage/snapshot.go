@@ -96,6 +96,7 @@ func (s *Store) captureManifest(height, logSize uint64) (*manifest, error) {
 		LogEnd:            logEnd,
 		StoredBytes:       s.storedBytes,
 		Safety:            s.safety,
+		Dissents:          s.dissents.encodeDissents(),
 		EntryGaps:         s.entryGaps.cloneBelow(logSize),
 		BlockGaps:         s.blockGaps.cloneBelow(height + 1),
 		IndexIncarnation:  s.indexIncarnation,

@@ -72,6 +72,7 @@ type Store struct {
 	frontiers           map[uint64][][]byte // by log size, for each size since the latest snapshot
 	blocks              map[signing.Digest]storedBlock
 	safety              []byte // the latest encoded pb.SafetyState; nil if there is none
+	dissents            dissentSet
 	keys                keyBuffer
 	recentRecords       recentRecords
 	keyScratch          indexKey

@@ -1083,11 +1083,10 @@ type SafetyState struct {
 	Version      uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Certificates *CertificateSet        `protobuf:"bytes,2,opt,name=certificates,proto3" json:"certificates,omitempty"`
 	// The replica neither votes nor proposes in this view or an earlier one.
-	VotedView      *ConsensusView   `protobuf:"bytes,3,opt,name=voted_view,json=votedView,proto3" json:"voted_view,omitempty"`
-	Epoch          uint64           `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	UncountedDraws []*UncountedDraw `protobuf:"bytes,5,rep,name=uncounted_draws,json=uncountedDraws,proto3" json:"uncounted_draws,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	VotedView     *ConsensusView `protobuf:"bytes,3,opt,name=voted_view,json=votedView,proto3" json:"voted_view,omitempty"`
+	Epoch         uint64         `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SafetyState) Reset() {
@@ -1144,76 +1143,6 @@ func (x *SafetyState) GetVotedView() *ConsensusView {
 func (x *SafetyState) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
-	}
-	return 0
-}
-
-func (x *SafetyState) GetUncountedDraws() []*UncountedDraw {
-	if x != nil {
-		return x.UncountedDraws
-	}
-	return nil
-}
-
-// A proposal that the validator judges before a finalized block has counted it toward the attempt limit of its change.
-type UncountedDraw struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The first 8 bytes of the change's ID.
-	ChangePrefix uint64 `protobuf:"fixed64,1,opt,name=change_prefix,json=changePrefix,proto3" json:"change_prefix,omitempty"`
-	ProposalId   []byte `protobuf:"bytes,2,opt,name=proposal_id,json=proposalId,proto3" json:"proposal_id,omitempty"`
-	// What remains of the cooldown.
-	RemainingMs   int64 `protobuf:"varint,3,opt,name=remaining_ms,json=remainingMs,proto3" json:"remaining_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *UncountedDraw) Reset() {
-	*x = UncountedDraw{}
-	mi := &file_declog_v1_consensus_proto_msgTypes[16]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *UncountedDraw) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*UncountedDraw) ProtoMessage() {}
-
-func (x *UncountedDraw) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_consensus_proto_msgTypes[16]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use UncountedDraw.ProtoReflect.Descriptor instead.
-func (*UncountedDraw) Descriptor() ([]byte, []int) {
-	return file_declog_v1_consensus_proto_rawDescGZIP(), []int{16}
-}
-
-func (x *UncountedDraw) GetChangePrefix() uint64 {
-	if x != nil {
-		return x.ChangePrefix
-	}
-	return 0
-}
-
-func (x *UncountedDraw) GetProposalId() []byte {
-	if x != nil {
-		return x.ProposalId
-	}
-	return nil
-}
-
-func (x *UncountedDraw) GetRemainingMs() int64 {
-	if x != nil {
-		return x.RemainingMs
 	}
 	return 0
 }
@@ -1294,19 +1223,13 @@ const file_declog_v1_consensus_proto_rawDesc = "" +
 	"\ttarget_id\x18\x02 \x01(\fR\btargetId\"y\n" +
 	"\rBlockResponse\x12(\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x10.declog.v1.BlockR\x06blocks\x12>\n" +
-	"\vcertificate\x18\x02 \x01(\v2\x1c.declog.v1.QuorumCertificateR\vcertificate\"\xf8\x01\n" +
+	"\vcertificate\x18\x02 \x01(\v2\x1c.declog.v1.QuorumCertificateR\vcertificate\"\xcc\x01\n" +
 	"\vSafetyState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12=\n" +
 	"\fcertificates\x18\x02 \x01(\v2\x19.declog.v1.CertificateSetR\fcertificates\x127\n" +
 	"\n" +
 	"voted_view\x18\x03 \x01(\v2\x18.declog.v1.ConsensusViewR\tvotedView\x12\x14\n" +
-	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12A\n" +
-	"\x0funcounted_draws\x18\x05 \x03(\v2\x18.declog.v1.UncountedDrawR\x0euncountedDraws\"x\n" +
-	"\rUncountedDraw\x12#\n" +
-	"\rchange_prefix\x18\x01 \x01(\x06R\fchangePrefix\x12\x1f\n" +
-	"\vproposal_id\x18\x02 \x01(\fR\n" +
-	"proposalId\x12!\n" +
-	"\fremaining_ms\x18\x03 \x01(\x03R\vremainingMsB\x9e\x01\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epochJ\x04\b\x05\x10\x06R\x0funcounted_drawsB\x9e\x01\n" +
 	"\rcom.declog.v1B\x0eConsensusProtoP\x01Z8github.com/pilgrim-cloud/declog/proto/declog/v1;declogv1\xa2\x02\x03DXX\xaa\x02\tDeclog.V1\xca\x02\tDeclog\\V1\xe2\x02\x15Declog\\V1\\GPBMetadata\xea\x02\n" +
 	"Declog::V1b\x06proto3"
 
@@ -1322,7 +1245,7 @@ func file_declog_v1_consensus_proto_rawDescGZIP() []byte {
 	return file_declog_v1_consensus_proto_rawDescData
 }
 
-var file_declog_v1_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_declog_v1_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_declog_v1_consensus_proto_goTypes = []any{
 	(*ConsensusMessage)(nil),     // 0: declog.v1.ConsensusMessage
 	(*LatencyProbe)(nil),         // 1: declog.v1.LatencyProbe
@@ -1340,9 +1263,8 @@ var file_declog_v1_consensus_proto_goTypes = []any{
 	(*BlockRequest)(nil),         // 13: declog.v1.BlockRequest
 	(*BlockResponse)(nil),        // 14: declog.v1.BlockResponse
 	(*SafetyState)(nil),          // 15: declog.v1.SafetyState
-	(*UncountedDraw)(nil),        // 16: declog.v1.UncountedDraw
-	(*Block)(nil),                // 17: declog.v1.Block
-	(*QuorumCertificate)(nil),    // 18: declog.v1.QuorumCertificate
+	(*Block)(nil),                // 16: declog.v1.Block
+	(*QuorumCertificate)(nil),    // 17: declog.v1.QuorumCertificate
 }
 var file_declog_v1_consensus_proto_depIdxs = []int32{
 	3,  // 0: declog.v1.ConsensusMessage.proposal:type_name -> declog.v1.BlockProposal
@@ -1356,26 +1278,25 @@ var file_declog_v1_consensus_proto_depIdxs = []int32{
 	14, // 8: declog.v1.ConsensusMessage.block_response:type_name -> declog.v1.BlockResponse
 	1,  // 9: declog.v1.ConsensusMessage.latency_probe:type_name -> declog.v1.LatencyProbe
 	1,  // 10: declog.v1.ConsensusMessage.latency_answer:type_name -> declog.v1.LatencyProbe
-	17, // 11: declog.v1.BlockProposal.block:type_name -> declog.v1.Block
+	16, // 11: declog.v1.BlockProposal.block:type_name -> declog.v1.Block
 	8,  // 12: declog.v1.BlockProposal.timeout_certificate:type_name -> declog.v1.TimeoutCertificate
 	6,  // 13: declog.v1.Timeout.complaint_certificate:type_name -> declog.v1.ComplaintCertificate
-	18, // 14: declog.v1.Timeout.highest_certificate:type_name -> declog.v1.QuorumCertificate
+	17, // 14: declog.v1.Timeout.highest_certificate:type_name -> declog.v1.QuorumCertificate
 	2,  // 15: declog.v1.TimeoutCertificate.certified_views:type_name -> declog.v1.ConsensusView
-	18, // 16: declog.v1.CertificateSet.highest_certificate:type_name -> declog.v1.QuorumCertificate
+	17, // 16: declog.v1.CertificateSet.highest_certificate:type_name -> declog.v1.QuorumCertificate
 	8,  // 17: declog.v1.CertificateSet.timeout_certificate:type_name -> declog.v1.TimeoutCertificate
 	6,  // 18: declog.v1.CertificateSet.complaint_certificate:type_name -> declog.v1.ComplaintCertificate
 	2,  // 19: declog.v1.ProgressReport.certified_view:type_name -> declog.v1.ConsensusView
 	9,  // 20: declog.v1.CertificateUpdate.certificates:type_name -> declog.v1.CertificateSet
-	17, // 21: declog.v1.BlockResponse.blocks:type_name -> declog.v1.Block
-	18, // 22: declog.v1.BlockResponse.certificate:type_name -> declog.v1.QuorumCertificate
+	16, // 21: declog.v1.BlockResponse.blocks:type_name -> declog.v1.Block
+	17, // 22: declog.v1.BlockResponse.certificate:type_name -> declog.v1.QuorumCertificate
 	9,  // 23: declog.v1.SafetyState.certificates:type_name -> declog.v1.CertificateSet
 	2,  // 24: declog.v1.SafetyState.voted_view:type_name -> declog.v1.ConsensusView
-	16, // 25: declog.v1.SafetyState.uncounted_draws:type_name -> declog.v1.UncountedDraw
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_consensus_proto_init() }
@@ -1403,7 +1324,7 @@ func file_declog_v1_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_consensus_proto_rawDesc), len(file_declog_v1_consensus_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

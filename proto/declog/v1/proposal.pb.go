@@ -83,7 +83,7 @@ const (
 	AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE      AbstentionReason = 4
 	AbstentionReason_ABSTENTION_REASON_JUSTIFICATION_FAILED   AbstentionReason = 5
 	AbstentionReason_ABSTENTION_REASON_JUDGE_VERSION_MISMATCH AbstentionReason = 6
-	// With a proposal that the ledger could not count, the validator has judged the change max_attempts_per_change times.
+	// Before version 4: with a proposal that the ledger could not count, the validator had judged the change max_attempts_per_change times.
 	AbstentionReason_ABSTENTION_REASON_ATTEMPT_LIMIT AbstentionReason = 7
 )
 

@@ -1,0 +1,48 @@
+package voting
+
+import (
+	"bytes"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// A leader can read a ballot and withhold it. If the validator then restarted and called its judge again, a rejection or
+// an abstention could become an endorsement within one counted attempt. So each such vote is durable before it is sent,
+// and stays so until a finalized block has it. A lost endorsement needs no record: a second call cannot improve on it.
+
+// storeDissent adds no fsync: the vote waits for the one that precedes every ballot.
+func (v *Voter) storeDissent(t *task, vote *pb.Vote) {
+	if vote.GetVerdict() == pb.Verdict_VERDICT_ENDORSE {
+		return
+	}
+	draw := t.admitted.GetDraw()
+	v.config.Store.AppendDissent(&pb.Dissent{
+		ProposalId: draw.ProposalID[:], KeyId: draw.KeyID[:], Height: v.config.Finalized.GetHeight(),
+		PolicyDigest: t.header.GetPolicyDigest(), JudgeVersion: t.judged.JudgeVersion, Vote: vote,
+	})
+	t.voteSyncNumber = v.config.Syncer.GetNextSyncNumber()
+}
+
+// repeatDissent reports whether a stored dissent determines the task's vote, and casts it.
+func (v *Voter) repeatDissent(t *task) bool {
+	dissent := v.config.Store.FindDissent(t.proposalID)
+	if dissent == nil || !t.hasJudgeAndPolicy(dissent.GetJudgeVersion(), dissent.GetPolicyDigest()) {
+		return false
+	}
+	v.repeatVote(t, dissent.GetVote())
+	return true
+}
+
+func (t *task) hasJudgeAndPolicy(judgeVersion string, policyDigest []byte) bool {
+	return t.judged.JudgeVersion == judgeVersion && bytes.Equal(t.header.GetPolicyDigest(), policyDigest)
+}
+
+// pruneDissents must be called while the speculative ledger is at the finalized block.
+// A restarted validator executes earlier blocks again, which may precede the admission of a dissent's proposal.
+func (v *Voter) pruneDissents() {
+	v.config.Store.DeleteDissents(func(dissent *pb.Dissent) bool {
+		return v.config.Finalized.GetHeight() > dissent.GetHeight() &&
+			!v.config.Speculative.LacksAnswerOf(signing.Digest(dissent.GetProposalId()), signing.Digest(dissent.GetKeyId()), v.config.Self)
+	})
+}

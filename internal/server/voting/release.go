@@ -1,0 +1,81 @@
+package voting
+
+import (
+	"github.com/pilgrim-cloud/declog/judge"
+	"github.com/pilgrim-cloud/declog/justification"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// callResult is the end of a judge call.
+//
+// Invariant: it reaches no ballot, store or load report until a finalized block has counted its proposal toward
+// max_attempts_per_change. Only releaseResult passes it on. See journal/decisions/verdict-release.md.
+//
+//	State     Fields of the task           Ends when
+//	called    isJudgeStarted               the judge returns
+//	checking  isJudgeStarted               justification.CheckVote returns; failures and removed tasks skip this state
+//	held      heldResult                   the task is counted, a counted retry takes the result, or the task expires
+//	released  vote, or a retry of the call
+type callResult struct {
+	judgment judge.Judgment
+	err      error
+	// isCaseError is set if the call has failed, and the judge attributes that to the case.
+	isCaseError bool
+	// isRepeated is set if judgment.Vote was released before. It then names its stored rationale.
+	isRepeated bool
+}
+
+func (r *callResult) isFailure() bool {
+	return r.err != nil || judge.IsFailureReason(r.judgment.Vote.GetAbstentionReason())
+}
+
+// isCounted reports whether a finalized block has counted the attempt's proposal, provided that the attempt is authentic.
+func (t *task) isCounted() bool { return t.admitted != nil && t.admitted.NeedsVotes() }
+
+// acceptResult checks the justification at once, so that the release needs no job and shares the sync of the next block vote.
+func (v *Voter) acceptResult(t *task, result callResult) {
+	if t.isRemoved || result.isFailure() {
+		v.holdResult(t, result)
+		return
+	}
+	judged := t.judged
+	var err error
+	v.checks.RunJob(func() { err = justification.CheckVote(judged, result.judgment.Vote) }, func() {
+		if err != nil {
+			result = callResult{judgment: judge.Judgment{Vote: judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUSTIFICATION_FAILED)}}
+		}
+		v.holdResult(t, result)
+	})
+}
+
+// repeatVote gives the task a vote that this validator has released for its proposal. It is checked again, because the attempts' expiries may differ.
+func (v *Voter) repeatVote(t *task, vote *pb.Vote) {
+	t.isJudgeStarted, t.judgeStartedAt = true, v.config.GetElapsed()
+	v.acceptResult(t, callResult{judgment: judge.Judgment{Vote: vote}, isRepeated: true})
+}
+
+func (v *Voter) holdResult(t *task, result callResult) {
+	t.heldResult = &result
+	v.releaseResult(t)
+	v.resumeSuccessor(t)
+}
+
+// releaseResult does nothing unless the task is counted and holds a result.
+func (v *Voter) releaseResult(t *task) {
+	result := t.heldResult
+	if result == nil || t.isRemoved || !t.isCounted() {
+		return
+	}
+	if t.heldResult = nil; result.isFailure() {
+		v.handleJudgeFailure(t, result)
+		return
+	}
+	vote := result.judgment.Vote
+	if !result.isRepeated {
+		vote = v.storeRationale(result.judgment)
+	}
+	v.storeDissent(t, vote)
+	t.isBundleRead = true
+	v.recycleBundle(t)
+	v.setVote(t, vote)
+}
