@@ -104,7 +104,7 @@ func (l *Ledger) admitAttempts(batch *Batch) {
 	for offset := range batch.Attempts {
 		ordered, candidate := &batch.Attempts[offset], &candidates[offset]
 		position := ballot.Position{Height: l.header.GetHeight(), Offset: uint32(offset)}
-		if ordered.Attempt.GetEncoding() == nil && !errors.Is(candidate.err, errBallotSignature) {
+		if ordered.Attempt.GetEncoding() == nil && !l.getRules().IgnoresOrphanReports && !errors.Is(candidate.err, errBallotSignature) {
 			l.chargeOrphan(ordered, position, &forgers)
 			continue
 		}
@@ -154,7 +154,7 @@ func (l *Ledger) admitAttempt(ordered *BatchAttempt, candidate *candidate, posit
 	}
 	if p != nil && (l.isStale(p) || p.configuration != l.current) {
 		// A client chooses its expiry, and a leader can withhold a dissent until then. So an expired proposal always counts.
-		l.removeProposal(p, l.isStale(p) && p.needsVotes() || l.hasUsedDraw(p))
+		l.removeProposal(p, l.isStale(p) && p.needsVotes() || l.hasUsedInterruptedDraw(p))
 		p = nil
 	}
 	replaced, err := l.findReplacedAttempt(p, signed, ingress)

@@ -131,7 +131,7 @@ func (l *Ledger) decideProposal(p *proposal, result policy.Result) (isLogged boo
 		l.throttle.addCounts(p, 0, 1)
 	}
 	l.throttle.recordUnjudged(p)
-	l.removeProposal(p, p.isCanary && p.needsVotes() || result.Outcome != pb.Outcome_OUTCOME_COMMITTED && l.hasUsedDraw(p))
+	l.removeProposal(p, p.isCanary && p.needsVotes() || result.Outcome != pb.Outcome_OUTCOME_COMMITTED && l.hasUsedDraw(p) || p.isAborted() && l.hasUsedInterruptedDraw(p))
 	return true
 }
 

@@ -23,6 +23,12 @@ func (l *Ledger) HasDraw(draw Draw) bool {
 	return p != nil && p.id == draw.ProposalID
 }
 
+// hasUsedInterruptedDraw is hasUsedDraw for a proposal that governance or the end of the epoch ends before its votes can.
+// A leader may have read dissents that the ledger lacks.
+func (l *Ledger) hasUsedInterruptedDraw(p *proposal) bool {
+	return p.needsVotes() && l.getRules().CountsInterruptedDraws || l.hasUsedDraw(p)
+}
+
 // LacksAnswerOf reports whether the proposal is pending or dormant, and has no final vote of the validator.
 func (l *Ledger) LacksAnswerOf(proposalID, keyID signing.Digest, validator int) bool {
 	p := l.proposals[keyID]
@@ -39,6 +45,7 @@ func (a *Attempt) NeedsJudgmentOf(validator int) bool {
 
 // PredictDraws iterates over the attempts of the next block, by ID, that it would admit as the only recent draws of their changes
 // and ask the validator to judge. The batch's signatures must have been verified; an attempt may still be forged.
+// A wrong prediction wastes a judge call, but reveals no verdict.
 func (l *Ledger) PredictDraws(batch *Batch, validator int) iter.Seq2[signing.Digest, Draw] {
 	return func(yield func(signing.Digest, Draw) bool) {
 		if l.IsEpochEnding() || l.changesAdmission(batch) { // Any block can end the postponement of a drain.

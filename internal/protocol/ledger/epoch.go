@@ -128,7 +128,7 @@ func (l *Ledger) closeProposals() {
 	l.authenticateOlderThan(0)
 	for _, p := range l.listProposals() {
 		if p.available == nil {
-			l.removeProposal(p, l.hasUsedDraw(p))
+			l.removeProposal(p, l.hasUsedInterruptedDraw(p))
 			continue
 		}
 		p.abortReason = pb.EscalationReason_ESCALATION_REASON_EPOCH_ENDED

@@ -44,6 +44,8 @@ type Rules struct {
 
 	// IgnoresOrphanReports admits no orphaned attempt, because no verdict is released before its attempt is finalized.
 	IgnoresOrphanReports bool
+	// CountsInterruptedDraws starts a cooldown for a proposal that governance or the end of an epoch ends, whatever its ordered votes.
+	CountsInterruptedDraws bool
 
 	// CapsSignatureLifetime limits the lifetime of a signature to half of the idempotency window.
 	CapsSignatureLifetime bool
@@ -81,7 +83,8 @@ func buildRules(version int) Rules {
 
 		HasOnlySignedWaivers: version >= 4,
 
-		IgnoresOrphanReports: version >= 4,
+		IgnoresOrphanReports:   version >= 4,
+		CountsInterruptedDraws: version >= 4,
 
 		CapsSignatureLifetime: version >= 4,
 

@@ -7,9 +7,8 @@ import (
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
-// A validator that has judged an attempt of a block that is never finalized reports it: it orders the attempt without its encoding.
-// The ledger records a dormant proposal, as if the attempt had been admitted and dropped. One report suffices, because
-// it has the client's signature, and a faulty validator could have the same effect as an ingress.
+// This file serves only the replay of versions 2 and 3. Their validators reported a judged attempt whose block was never finalized,
+// by ordering it without its encoding. The ledger recorded a dormant proposal, as if the attempt had been admitted and dropped.
 
 // canChargeOrphan reports whether a report of the attempt, if authentic, would add its draw to the ledger.
 func (l *Ledger) canChargeOrphan(attempt *pb.Attempt, draw Draw) bool {

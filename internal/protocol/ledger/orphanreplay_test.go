@@ -20,6 +20,7 @@ func (h *harness) reportOrphans(attempts ...*pb.Attempt) *Result {
 
 func TestOrphanedAttemptCountsOnceAndItsRetryIsJudged(t *testing.T) {
 	h := newHarness(t, allowOneAttempt)
+	h.blockVersion = version3
 	orphan := h.newAttempt(newProposal("orphan", "network"), 60_000)
 	h.reportOrphans(orphan, orphan)
 	requireEqual(t, "admitted count", h.ledger.throttle.clients[orphan.GetSignedProposal().GetProposal().GetClient()].admittedCount, 1)
@@ -30,6 +31,7 @@ func TestOrphanedAttemptCountsOnceAndItsRetryIsJudged(t *testing.T) {
 
 func TestFalseOrphanReportUsesNoAttempt(t *testing.T) {
 	h := newHarness(t, allowOneAttempt)
+	h.blockVersion = version3
 	decided := h.newAttempt(newProposal("decided", "network"), 60_000)
 	h.queueVote(everyone, h.startVoting("decided", "network"), newEndorsement(""))
 	h.requireDecision(h.executeBlock(0), committed, 0)
@@ -42,7 +44,14 @@ func TestFalseOrphanReportUsesNoAttempt(t *testing.T) {
 
 func TestOrphanReportDoesNotAdmitAThrottledClient(t *testing.T) {
 	h := newHarness(t)
+	h.blockVersion = version3
 	h.refuseBurst(3*refusalAllowance, 3*refusalAllowance)
 	h.reportOrphans(h.newAttempt(newProposal("next", "edge"), 60_000))
 	h.requireIgnored(3, h.newAttempt(newProposal("next", "edge"), 60_000), ErrThrottled)
+}
+
+func TestOrphanReportIsInvalidFromVersion4(t *testing.T) {
+	h := newHarness(t, allowOneAttempt)
+	require.ErrorIs(t, h.reportOrphans(h.newAttempt(newProposal("orphan", "network"), 60_000)).Ignored[0].Err, ErrInvalidAttempt)
+	requireEqual(t, "NeedsVotes of another key", h.requirePending(h.admitProposal("other", "network")).NeedsVotes(), true)
 }
