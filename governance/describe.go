@@ -109,9 +109,7 @@ func describeLineageRules(profile *pb.Profile) (lines []string) {
 func describePolicy(source *pb.Policy) []string {
 	lines := []string{fmt.Sprintf("Set the policy of domain %q to revision %d, for the actions %q: %s", source.GetDomain(), source.GetRevision(), source.GetActions(), source.GetDescription())}
 	if source.GetContinueInOutage() {
-		lines = append(lines, "  in a lineage's outage: commit without its veto, under an automatic waiver")
-	} else {
-		lines = append(lines, "  in a lineage's outage: wait")
+		lines = append(lines, "  continue_in_outage is set, and has no effect from protocol version 4 on")
 	}
 	if source.GetMatch() != "" {
 		lines = append(lines, "  only where: "+source.GetMatch())

@@ -40,6 +40,11 @@ func (s State) SelectSignatures(signed *pb.SignedAction) []*pb.OperatorSignature
 // CheckNewState returns an error if no new action may lead from s to next. Apply does not make
 // this check, because it also executes the stored actions of earlier releases.
 func (s State) CheckNewState(next State) error {
+	for _, domain := range next.Log.ListDomains() {
+		if err := genesis.CheckNewPolicy(domain.Policy.Source); err != nil && s.Log.FindDomainByPolicy(domain.GetPolicyDigest()) == nil {
+			return err
+		}
+	}
 	if next.Log.NeedsUpgrade() && !proto.Equal(s.Log.Parameters, next.Log.Parameters) {
 		if err := genesis.ValidateParameterCombination(next.Log.Parameters); err != nil {
 			return fmt.Errorf("set_parameters: %w", err)

@@ -27,7 +27,7 @@ func describeOutage(outage *pb.Outage) string {
 	if len(outage.GetDomains()) == 0 {
 		return fmt.Sprintf("the outage of lineage %q ended", outage.GetLineage())
 	}
-	waiver := "it is not waived automatically"
+	waiver := "it keeps its veto unless operators waive it"
 	if outage.GetWaived() {
 		waiver = "it is waived where the policy continues in an outage"
 	}

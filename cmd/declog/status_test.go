@@ -165,14 +165,14 @@ func TestStatusReportsTheEffectsOfLostObjectStores(t *testing.T) {
 }
 
 func TestStatusReportsALineageThatRejectsOrIsDown(t *testing.T) {
-	c := startStatusCluster(t, 16, scenario.Archive{}, func(s *scenario.Scenario) { s.Cluster.HasAutomaticWaivers = true })
+	c := startStatusCluster(t, 16, scenario.Archive{})
 	c.setFaults("lineage-3", &pb.Faults{Behaviors: []string{"reject-all"}})
 	c.startCommand("bench --rate 5 --duration 3m --workload small")
 	c.waitForStatus(console.ExitFailure, `firewall cannot commit \(blocked\): too few endorsements come from lineage-3`)
 	c.setFaults("lineage-3", &pb.Faults{JudgeDown: true})
-	c.waitForStatus(console.ExitFailure, `(?s)lineage-3 has an outage.*declog governance waive lineage-3.*firewall commits without the veto of lineage-3.*deletion cannot commit \(blocked\)`)
+	c.waitForStatus(console.ExitFailure, `(?s)lineage-3 has an outage.*declog governance waive lineage-3.*firewall cannot commit \(blocked\).*deletion cannot commit \(blocked\)`)
 	c.runCommand(0, "governance waive lineage-3"+operatorKeyFlags)
-	c.waitForStatus(0, "operators have waived lineage lineage-3")
+	c.waitForStatus(0, "(?s)operators have waived lineage lineage-3.*firewall commits without the veto of lineage-3")
 }
 
 func TestStatusReportsFailedSubmissionsUntilACommit(t *testing.T) {

@@ -22,7 +22,7 @@ func newWaiveCommand(app *console.Application) *cobra.Command {
 		Use:   "waive (LINEAGE [--for DURATION] | --end) --config C (--key K... | --output FILE)",
 		Short: "Let proposals commit without one lineage for a limited time",
 		Long: `Waive a lineage's minimum, without a new calibration. The thresholds stay, and that lineage loses its veto.
-Without --domain, the waiver also covers the domains that wait in an outage. It replaces any earlier waiver.`,
+Without --domain, the waiver covers all domains. It replaces any earlier waiver.`,
 		Example: "  declog governance waive lineage-3 --for 4h --domain access --config D/client.toml --key K0 --key K1 --reason 'provider outage'",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {

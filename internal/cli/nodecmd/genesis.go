@@ -117,6 +117,9 @@ func (f *genesisFlags) assembleGenesis(memberPaths []string) (*genesis.Log, erro
 		if err := textfile.ReadMessage(path, source); err != nil {
 			return nil, err
 		}
+		if err := genesis.CheckNewPolicy(source); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
 		configuration.Policies = append(configuration.Policies, source)
 	}
 	return genesis.New(&pb.Genesis{

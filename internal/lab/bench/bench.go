@@ -13,12 +13,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pilgrim-cloud/declog/client"
-	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/clock"
 	"github.com/pilgrim-cloud/declog/internal/lab/adversary"
 	"github.com/pilgrim-cloud/declog/internal/lab/devnet"
 	"github.com/pilgrim-cloud/declog/internal/lab/scenario"
-	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/verify"
 )
@@ -179,7 +177,7 @@ func (r *run) submitProposal(ctx context.Context, arrival Arrival, proposal Prop
 		}
 		decision, err := sender.Submit(submitContext, proposal.Request)
 		once.Do(func() {
-			first, result.WaitsInOutage = decision, waitsInOutage(r.results.log, proposal, decision)
+			first = decision
 			r.results.addResult(result, decision, err, func() time.Duration { return r.judgeTimer.measure(proposal, decision) })
 		})
 		if err != nil {
@@ -192,16 +190,4 @@ func (r *run) submitProposal(ctx context.Context, arrival Arrival, proposal Prop
 			r.claimCommit(ctx, sender, decision, claimSample{Scheduled: arrival.Offset})
 		}
 	})
-}
-
-// waitsInOutage reports whether the proposal's policy commits nothing while a lineage is down.
-// decision is nil after a failure.
-func waitsInOutage(log *genesis.Log, proposal Proposal, decision *verify.Decision) bool {
-	var domain *genesis.Domain
-	if decision != nil {
-		domain = log.FindDomain(decision.Entry.GetDecision().GetDomain())
-	} else if change, err := justification.ParseChange(proposal.Change); err == nil {
-		domain = log.MatchDomain(change)
-	}
-	return domain != nil && !domain.Policy.Source.GetContinueInOutage()
 }

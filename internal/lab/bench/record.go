@@ -38,8 +38,8 @@ type sample struct {
 	// Lag is the generator's own delay of the send, which Latency includes.
 	Scheduled, Lag, Latency, JudgeTime time.Duration
 	// Outcome is unspecified if the submission failed.
-	Expected, Outcome                                         pb.Outcome
-	IsQuiet, IsFlood, WaitsInOutage, HasPanel, HasPlainQuorum bool
+	Expected, Outcome                          pb.Outcome
+	IsQuiet, IsFlood, HasPanel, HasPlainQuorum bool
 	// These select the class in Report.Breakdown.
 	GroupSize    int
 	BundleBytes  uint64

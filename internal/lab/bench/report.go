@@ -52,8 +52,6 @@ type Report struct {
 	BaselineP99Ms float64 `json:"baseline_p99_ms,omitempty"`
 	// FaultP99Ms is for the 20 s from that step, or for the whole length of a flood.
 	FaultP99Ms float64 `json:"fault_p99_ms,omitempty"`
-	// ContinuingP99Ms is FaultP99Ms of the domains that continue in a lineage outage.
-	ContinuingP99Ms float64 `json:"continuing_p99_ms,omitempty"`
 	// QuietSlowdown divides the quiet clients' p99 during the fault by that before it. In a flood, all other clients count as quiet.
 	QuietSlowdown float64 `json:"quiet_slowdown,omitempty"`
 	// NormalAfterMs is the time in whole seconds from the last step until the p99 is below twice the baseline, both over

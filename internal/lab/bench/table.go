@@ -43,6 +43,8 @@ var (
 	judgeCallTarget  = setMaximum("judge_calls_per_decision", 42)
 	slowJudgeTargets = []Target{fullRateTarget, setMaximum("overhead_p99_ms", 300), setMaximum("leader_changes", 0)}
 	overloadTargets  = []Target{setMinimum("goodput", 0.9), setMaximum("quiet_slowdown", 2), setMaximum("normal_after_ms", 5000)}
+	// Nothing commits during the outage of a lineage, so its rows measure the recovery.
+	outageTargets = []Target{setMaximum("resume_ms", 3000), setMaximum("normal_after_ms", 15_000)}
 
 	tableRows = []Row{
 		newRow("healthy", 30, setMaximum("commit_p99_ms", 100), setMaximum("commit_p999_ms", 200)),
@@ -59,8 +61,8 @@ var (
 		newRow("leader-equivocates", 30, setMaximum("fault_p99_ms", 1000)),
 		newRow("leader-delays", 30, setMaximum("fault_p99_ms", 1000)),
 		newRow("leader-censors", 30, setMaximum("fault_p99_ms", 1000)),
-		newRow("lineage-killed", 40, setMaximum("continuing_p99_ms", 1200)),
-		newRow("models-down", 40, setMaximum("continuing_p99_ms", 1200)),
+		newRow("lineage-killed", 40, outageTargets...),
+		newRow("models-down", 40, outageTargets...),
 		newRow("faulty-leaders", 30, setMaximum("fault_p99_ms", 3000)),
 		newRow("slow-evidence", 30, setMaximum("fault_p99_ms", 2000), fullRateTarget),
 		newRow("one-way-partition", 30, setMaximum("max_commit_gap_ms", 700)),

@@ -120,7 +120,6 @@ func (t Timeline) fillReport(report *Report, samples []sample, series latencySer
 	}
 	baseline, fault := series.selectWindow(t.Baseline), series.selectWindow(t.Fault)
 	report.BaselineP99Ms, report.FaultP99Ms = baseline.getP99Ms(), fault.getP99Ms()
-	report.ContinuingP99Ms = fault.filterSamples(func(s sample) bool { return !s.WaitsInOutage }).getP99Ms()
 	if beforeMs := baseline.selectQuiet().getP99Ms(); beforeMs > 0 {
 		report.QuietSlowdown = fault.selectQuiet().getP99Ms() / beforeMs
 	}

@@ -131,9 +131,6 @@ func generateGenesis(options Options) (*pb.Genesis, *secrets, error) {
 		Parameters:      genesis.NewDefaultParameters(),
 		ProtocolVersion: signing.ConfigurationVersion,
 	}
-	if options.Scenario.Cluster.HasAutomaticWaivers {
-		domains.EnableAutomaticWaivers(configuration.GetPolicies())
-	}
 	parameters := configuration.Parameters
 	if len(slices.Compact(slices.Sorted(slices.Values(options.Hosts)))) == options.ValidatorCount {
 		parameters.BlockIntervalMs = genesis.DedicatedBlockIntervalMs

@@ -33,8 +33,6 @@ type Shape struct {
 	// HasPanels lets calibration add panels to the profiles.
 	HasPanels    bool                     `toml:"panels"`
 	PanelOptions calibration.PanelOptions `toml:"panel_options"`
-	// HasAutomaticWaivers sets continue_in_outage in the access and firewall policies.
-	HasAutomaticWaivers bool `toml:"continue_in_outage"`
 	// BlockIntervalMs and LeaderTimeoutMs replace the genesis defaults unless they are 0.
 	BlockIntervalMs int64 `toml:"block_interval_ms"`
 	LeaderTimeoutMs int64 `toml:"leader_timeout_ms"`

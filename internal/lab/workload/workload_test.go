@@ -241,7 +241,9 @@ func BenchmarkGenerate(b *testing.B) {
 func TestEvidenceNamesTheInstalledPolicies(t *testing.T) {
 	config := newConfig(workload.Small)
 	config.InstalledPolicies = domains.ListPolicies()
-	domains.EnableAutomaticWaivers(config.InstalledPolicies)
+	for _, policy := range config.InstalledPolicies {
+		policy.Revision++
+	}
 	generator := require.Value(workload.New(config))
 	example := require.Value(generator.ListExamples())["commit"]
 	for name, contents := range map[string][][]byte{

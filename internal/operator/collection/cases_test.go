@@ -14,7 +14,7 @@ import (
 
 func TestGeneratedCasesNameTheInstalledPolicy(t *testing.T) {
 	installed := domains.ListPolicies()
-	domains.EnableAutomaticWaivers(installed)
+	installed[1].Revision++
 	log := &genesis.Log{Genesis: &pb.Genesis{Simulation: true, CreatedAtMs: 1_800_000_000_000}, Configuration: &pb.Configuration{Policies: installed}}
 	request := require.Value(require.Value(GenerateCases(log, []string{installed[1].GetDomain()}, 1))[0].Load())
 	if digest := signing.HashPolicy(installed[1]).String(); !bytes.Contains(slices.Concat(request.Bundle.Contents...), []byte(digest)) {

@@ -47,15 +47,6 @@ func ListPolicies() []*pb.Policy {
 	return policies
 }
 
-// EnableAutomaticWaivers lets the access and firewall policies among policies commit without a lineage that is in an outage.
-func EnableAutomaticWaivers(policies []*pb.Policy) {
-	for _, policy := range policies {
-		if policy.GetDomain() == Access || policy.GetDomain() == Firewall {
-			policy.ContinueInOutage = true
-		}
-	}
-}
-
 // ListAttestors returns the sorted names of the attestors that the shipped policies trust.
 func ListAttestors() []string {
 	var names []string

@@ -33,6 +33,7 @@ type outageState struct {
 	expiredWaiver *pb.Waiver
 	waiverEndMs   int64
 
+	// budget is empty from version 4 on.
 	budget   waiverBudget
 	blocking drift.Scores
 }
@@ -42,12 +43,7 @@ func (l *Ledger) findWaivedLineage(d *domain) string {
 	if l.isCoveredByOperators(d) {
 		return l.outage.waiver.GetLineage()
 	}
-	for _, outage := range l.outage.logged {
-		if outage.GetWaived() && d.Policy.Source.GetContinueInOutage() && slices.Contains(outage.GetDomains(), d.Name) {
-			return outage.GetLineage()
-		}
-	}
-	return ""
+	return l.findAutomaticWaiver(d)
 }
 
 // hasOperatorsWaiver is false, since version 3, for the waiver of a lineage that has left the committee.
@@ -86,10 +82,7 @@ func (l *Ledger) checkLineages(d *domain) error {
 
 // GetOutageStatus returns the outages and waivers in force.
 func (l *Ledger) GetOutageStatus() *pb.OutageStatus {
-	status := &pb.OutageStatus{
-		Outages: l.outage.logged, Waiver: l.outage.waiver, RemainingAutomaticWaiverMs: l.outage.budget.getRemainingMs(),
-		BlockingLineages: l.outage.blocking.ListAtLeast(blockingLimit),
-	}
+	status := &pb.OutageStatus{Outages: l.outage.logged, Waiver: l.outage.waiver, BlockingLineages: l.outage.blocking.ListAtLeast(blockingLimit)}
 	for validator := range l.outage.unusable.All() {
 		status.UnusableValidators = append(status.UnusableValidators, l.log.Validators[validator].GetName())
 	}
@@ -105,11 +98,7 @@ func (l *Ledger) GetOutageStatus() *pb.OutageStatus {
 // ballots that make a proposal available also end any outage that their authors no longer observe.
 func (l *Ledger) updateOutages(elapsedMs int64) {
 	o := &l.outage
-	if slices.ContainsFunc(o.logged, (*pb.Outage).GetWaived) {
-		// A longer step outlasts the reports, and nothing was decided in it.
-		o.budget.addUsage(l.steadyMs, min(max(elapsedMs, 0), l.log.Parameters.GetResponsiveWindowMs()))
-	}
-	o.budget.prune(l.steadyMs)
+	l.chargeAutomaticWaiver(elapsedMs)
 	l.updateWaiver()
 	confirmed, stale := l.findUnusable()
 	o.stale = stale
@@ -121,10 +110,8 @@ func (l *Ledger) updateOutages(elapsedMs int64) {
 		return
 	}
 	observed := l.observeOutages()
-	if waived := l.selectWaived(observed); waived != nil && !l.restsOnStaleReports(waived) {
-		waived.Waived = true
-	}
-	// A waiver ends at a lower index than the next one begins.
+	l.grantAutomaticWaiver(observed)
+	// An automatic waiver ends at a lower index than the next one begins.
 	for _, isWaived := range []bool{false, true} {
 		for index, outage := range observed {
 			switch {
@@ -215,48 +202,6 @@ func (l *Ledger) observeOutages() []*pb.Outage {
 func isMinimumAtRisk(lineage policy.Lineage, unusableWeight, minimum uint64) bool {
 	usableWeight := lineage.Weight - unusableWeight
 	return usableWeight < minimum || minimum > 0 && usableWeight == minimum && unusableWeight > lineage.ByzantineWeight
-}
-
-// mayBeCausedByLiars reports whether the unusable members can be f liars that cannot supply the minimum themselves.
-// That requires a minimum that operators have raised.
-func (l *Ledger) mayBeCausedByLiars(outage *pb.Outage) bool {
-	for _, d := range l.current.domains {
-		if !slices.Contains(outage.GetDomains(), d.Name) || !d.Policy.Source.GetContinueInOutage() {
-			continue
-		}
-		number := slices.IndexFunc(d.Rule.Lineages, func(lineage policy.Lineage) bool { return lineage.Name == outage.GetLineage() })
-		lineage := d.Rule.Lineages[number]
-		if weight := d.Rule.SumWeight(lineage.Members.Intersect(l.outage.unusable)); weight <= lineage.ByzantineWeight && weight < d.Rule.GetMinimum(number) {
-			return true
-		}
-	}
-	return false
-}
-
-// selectWaived returns the outage that gets the automatic waiver, or nil. It prefers the lineage that stops a domain
-// to those that can just supply their minimum. If several stop one, a waiver would only use up the budget.
-func (l *Ledger) selectWaived(observed []*pb.Outage) *pb.Outage {
-	var oldest, stopping *pb.Outage
-	for _, outage := range observed {
-		if l.outage.budget.getRemainingMs() == 0 || l.hasOperatorsWaiver() && l.outage.waiver.GetLineage() != outage.GetLineage() || l.mayBeCausedByLiars(outage) {
-			continue
-		}
-		for _, d := range l.current.domains {
-			if !slices.Contains(outage.GetDomains(), d.Name) || !d.Policy.Source.GetContinueInOutage() || l.isCoveredByOperators(d) {
-				continue
-			}
-			if oldest == nil {
-				oldest = outage
-			}
-			if slices.Contains(d.Rule.ListMissedMinimums(l.getUsable(), ""), outage.GetLineage()) {
-				if stopping != nil && stopping != outage {
-					return nil
-				}
-				stopping = outage
-			}
-		}
-	}
-	return cmp.Or(stopping, oldest)
 }
 
 func (o *outageState) buildState() *pb.OutageState {

@@ -5,9 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/governance"
-	"github.com/pilgrim-cloud/declog/internal/operator/domains"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -15,10 +13,6 @@ import (
 )
 
 var lastLineage = validatorset.New(7, 15, 23, 31, 39, 47, 55, 63)
-
-func continueAccessAndFirewall(source *pb.Genesis) {
-	domains.EnableAutomaticWaivers(source.GetConfiguration().GetPolicies())
-}
 
 // setReports makes the later ballots of reporters name unusable, and those of the others nobody.
 func (c *chain) setReports(reporters, unusable validatorset.Set) {
@@ -58,42 +52,8 @@ func (h *harness) signWaiver(lineage string, durationMs int64, domains ...string
 	return h.SignAction(&pb.Action{Version: signing.FormatVersion, Body: &pb.Action_Waiver{Waiver: waiver}}, "operator-0", "operator-1")
 }
 
-func TestOutageCommitsThePendingProposalAndEndsWithItsReports(t *testing.T) {
-	h := newHarness(t, continueAccessAndFirewall)
-	id := h.startVoting("key", "network")
-	h.queueVote(everyone.Subtract(firstLineage), id, newEndorsement(""))
-	h.setReports(newSpan(0, 42), firstLineage)
-	h.requireOutageEntries(h.executeBlock(10))
-	h.requirePending(id)
-
-	h.setReports(newSpan(0, 43), firstLineage)
-	h.requireOutageEntries(h.executeBlock(10), "lineage-0 3 true")
-	decision := h.entries[1].Entry.GetDecision()
-	requireEqual(t, "outcome", decision.GetOutcome(), committed)
-	requireEqual(t, "waived_lineage", decision.GetWaivedLineage(), "lineage-0")
-	h.requireWaitingDomains("deletion")
-
-	// The ballots with the endorsements withdraw the reports, so no leader can order the one without the other.
-	id = h.startVoting("later", "other")
-	h.queueVote(everyone.Subtract(firstLineage), id, newEndorsement(""))
-	h.requireOutageEntries(h.reportUnusable(validatorset.Set{}), "lineage-0 0 false")
-	h.requirePending(id)
-	h.requireWaitingDomains()
-}
-
-func TestOutageBeginsWhenNoMoreThanTheMinimumIsUsable(t *testing.T) {
-	h := newHarness(t, continueAccessAndFirewall)
-	h.requireOutageEntries(h.reportUnusable(validatorset.New(0, 8, 16, 24, 32)))
-	h.requireOutageEntries(h.reportUnusable(validatorset.New(0, 8, 16, 24, 32, 40)), "lineage-0 3 true")
-	h.requireWaitingDomains()
-	// The waiver passes to the lineage that stops the commits.
-	h.requireOutageEntries(h.reportUnusable(lastLineage.Union(validatorset.New(0, 8, 16, 24, 32, 40))), "lineage-0 3 false", "lineage-7 3 true")
-	h.requireOutageEntries(h.reportUnusable(lastLineage.Union(firstLineage)), "lineage-7 3 false")
-	h.requireWaitingDomains("access", "deletion", "firewall")
-}
-
 func TestWithheldReportsCauseNoOutage(t *testing.T) {
-	h := newHarness(t, continueAccessAndFirewall)
+	h := newHarness(t)
 	h.setReports(everyone, firstLineage)
 	var withheld []*pb.SignedBallot
 	for validator := range newSpan(22, validatorCount).All() {
@@ -107,7 +67,7 @@ func TestWithheldReportsCauseNoOutage(t *testing.T) {
 }
 
 func TestOmittedBallotsProlongNoOutage(t *testing.T) {
-	h := newHarness(t, continueAccessAndFirewall)
+	h := newHarness(t)
 	h.setReports(newSpan(0, 43), firstLineage)
 	h.executeBlock(10)
 	h.online = newSpan(1, validatorCount)
@@ -123,18 +83,6 @@ func (h *harness) executeBlockWithFastClocks() *Result {
 	return h.executeBlock(500)
 }
 
-func TestClockErrorEndsTheAutomaticWaiverButNotTheOutage(t *testing.T) {
-	h := newHarness(t, continueAccessAndFirewall)
-	h.requireOutageEntries(h.reportUnusable(firstLineage), "lineage-0 3 true")
-	h.requireOutageEntries(h.executeBlockWithFastClocks(), "lineage-0 3 false")
-	for range 20 {
-		h.requireOutageEntries(h.executeBlockWithFastClocks())
-	}
-	h.requireWaitingDomains("access", "deletion", "firewall")
-	h.setReports(newSpan(0, 42), firstLineage)
-	h.requireOutageEntries(h.executeBlockWithFastClocks(), "lineage-0 0 false")
-}
-
 // reportOutageWithSlowClocks makes the next block's quorum of reports on lastLineage depend on stale ones.
 func (h *harness) reportOutageWithSlowClocks() {
 	slow := newSpan(0, 11).Subtract(lastLineage)
@@ -146,7 +94,7 @@ func (h *harness) reportOutageWithSlowClocks() {
 }
 
 func TestSlowClocksHideNoOutage(t *testing.T) {
-	h := newHarness(t, continueAccessAndFirewall)
+	h := newHarness(t)
 	h.reportOutageWithSlowClocks()
 	h.requireOutageEntries(h.executeBlock(10), "lineage-7 3 false")
 	h.requireOutageEntries(h.runFor(2_000))
@@ -169,34 +117,12 @@ func TestClockErrorEndsAnOutageInVersion2(t *testing.T) {
 }
 
 func TestMalformedReportNamesNobody(t *testing.T) {
-	h := newHarness(t, continueAccessAndFirewall)
+	h := newHarness(t)
 	h.requireOutageEntries(h.reportUnusable(firstLineage.Union(validatorset.New(validatorCount))))
 }
 
-func TestAutomaticWaiversLastOneHourPerDay(t *testing.T) {
-	h := newHarness(t, continueAccessAndFirewall, editParameters(func(p *pb.Parameters) { p.SnapshotIntervalBlocks = 100 }))
-	h.online = newSpan(0, 43)
-	h.reportUnusable(firstLineage)
-	for range waiverLimitMs/3_000 - 1 {
-		h.requireOutageEntries(h.executeBlock(3_000))
-	}
-	h.online = everyone
-	id := h.startVoting("key", "network")
-	h.queueVote(everyone.Subtract(firstLineage), id, newEndorsement(""))
-	h.requireOutageEntries(h.executeBlock(3_000), "lineage-0 3 false")
-	err := h.checkAdmission(h.newAttempt(newProposal("other", "other"), 60_000))
-	require.ErrorIs(t, err, ErrLineageUnavailable)
-	require.ErrorContains(t, err, "lineage-0")
-	h.runFor(2 * h.Log.Parameters.GetDecisionDeadlineMs())
-	h.executeBlock(2 * dayMs) // A jump renews nothing.
-	h.advanceSteadily(dayMs - 2*waiverLimitMs)
-	h.requirePending(id)
-	h.advanceSteadily(3 * waiverLimitMs)
-	requireEqual(t, "outcome on the next day", h.entries[len(h.entries)-1].Entry.GetDecision().GetOutcome(), committed)
-}
-
 func TestOperatorsWaiverExpires(t *testing.T) {
-	h := newHarness(t, continueAccessAndFirewall)
+	h := newHarness(t)
 	h.queueVote(everyone.Subtract(firstLineage), h.startVoting("key", "network"), newEndorsement(""))
 	h.applyAction(h.signWaiver("lineage-0", 1_000, "access"))
 	requireEqual(t, "entry count under another domain's waiver", len(h.entries), 1)
@@ -208,21 +134,8 @@ func TestOperatorsWaiverExpires(t *testing.T) {
 	h.requirePending(id)
 }
 
-func TestOperatorsWaiverExcludesAnyOtherAndIsNotReplayed(t *testing.T) {
-	h := newHarness(t, continueAccessAndFirewall)
-	h.reportUnusable(firstLineage)
-	waiver := h.signWaiver("lineage-0", 60_000)
-	h.applyAction(waiver)
-	h.requireWaitingDomains()
-	h.applyAction(h.signWaiver("lineage-7", 60_000, "access"))
-	h.requireWaitingDomains("access", "deletion", "firewall")
-	h.applyAction(h.signWaiver("", 60_000))
-	h.requireWaitingDomains("deletion")
-	require.ErrorIs(t, h.rejectAction(waiver), governance.ErrSuperseded)
-}
-
 func TestInvalidWaiversAreRefused(t *testing.T) {
-	h := newHarness(t, continueAccessAndFirewall)
+	h := newHarness(t)
 	require.ErrorContains(t, h.rejectAction(h.signWaiver("other", 1_000)), "no lineage is named")
 	require.ErrorContains(t, h.rejectAction(h.signWaiver("lineage-0", 1_000, "other")), "has no policy")
 	require.ErrorContains(t, h.rejectAction(h.signWaiver("lineage-0", 0)), "within 7 days")
@@ -233,7 +146,7 @@ func TestInvalidWaiversAreRefused(t *testing.T) {
 }
 
 func TestPersistentlyMissedMinimumIsReported(t *testing.T) {
-	h := newHarness(t, continueAccessAndFirewall)
+	h := newHarness(t)
 	for index := range 3 {
 		requireEqual(t, "count of blocking lineages", len(h.ledger.GetOutageStatus().GetBlockingLineages()), 0)
 		id := h.startVoting(fmt.Sprint("key-", index), fmt.Sprint("network-", index))
@@ -246,29 +159,28 @@ func TestPersistentlyMissedMinimumIsReported(t *testing.T) {
 	requireEqual(t, "count of blocking lineages after a commit", len(h.ledger.GetOutageStatus().GetBlockingLineages()), 0)
 }
 
-func TestSilentLiarsCannotWaiveARaisedMinimum(t *testing.T) {
-	fixture := newFixture(validatorCount, continueAccessAndFirewall)
-	for _, profile := range fixture.Log.Genesis.GetConfiguration().GetProfiles() {
-		profile.Lineages[0].Minimum = 6
-	}
-	fixture.Log = require.Value(genesis.New(fixture.Log.Genesis, fixture.Log.Committee.Verifier))
-	h := startHarness(t, fixture)
-	h.requireOutageEntries(h.reportUnusable(firstLineage.Intersect(newSpan(0, 3*8))), "lineage-0 3 false")
+func TestOutageKeepsTheVetoUntilOperatorsWaiveIt(t *testing.T) {
+	h := newHarness(t, continueAccessAndFirewall)
+	id := h.startVoting("key", "network")
+	h.queueVote(everyone.Subtract(firstLineage), id, newEndorsement(""))
+	h.requireOutageEntries(h.reportUnusable(validatorset.New(0, 8, 16, 24, 32)))
+	h.setReports(newSpan(0, 42), firstLineage)
+	h.requireOutageEntries(h.executeBlock(10))
+	h.setReports(newSpan(0, 43), firstLineage)
+	h.requireOutageEntries(h.executeBlock(10), "lineage-0 3 false")
 	h.requireWaitingDomains("access", "deletion", "firewall")
-	h.requireOutageEntries(h.reportUnusable(firstLineage.Intersect(newSpan(0, 6*8))), "lineage-0 3 true")
-}
+	err := h.checkAdmission(h.newAttempt(newProposal("other", "other"), 60_000))
+	require.ErrorIs(t, err, ErrLineageUnavailable)
+	require.ErrorContains(t, err, "lineage-0")
+	h.runFor(2 * h.Log.Parameters.GetDecisionDeadlineMs())
+	h.requirePending(id)
 
-func TestWaiverOfARemovedLineageDoesNotPreventAnAutomaticWaiver(t *testing.T) {
-	for version, expected := range map[uint32]string{version2: "lineage-7 3 false", version3: "lineage-7 3 true"} {
-		h := newHarness(t, continueAccessAndFirewall)
-		h.blockVersion = version
-		h.executeBlock(10)
-		for _, l := range []*Ledger{h.ledger, h.restored} {
-			if l != nil {
-				l.outage.waiver = &pb.Waiver{Lineage: "removed", ExpiresAtMs: h.nowMs + dayMs}
-			}
-		}
-		h.setReports(everyone, lastLineage)
-		h.requireOutageEntries(h.executeBlock(10), expected)
-	}
+	waiver := h.signWaiver("lineage-0", 60_000)
+	requireEqual(t, "waived_lineage", h.requireDecision(h.applyAction(waiver), committed, 0).GetWaivedLineage(), "lineage-0")
+	h.requireWaitingDomains()
+	h.applyAction(h.signWaiver("lineage-7", 60_000))
+	h.requireWaitingDomains("access", "deletion", "firewall")
+	require.ErrorIs(t, h.rejectAction(waiver), governance.ErrSuperseded)
+	h.requireOutageEntries(h.reportUnusable(validatorset.Set{}), "lineage-0 0 false")
+	h.requireWaitingDomains()
 }

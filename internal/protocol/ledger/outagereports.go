@@ -55,13 +55,3 @@ func (l *Ledger) findReported(reporters validatorset.Set, minCount int) (reporte
 	}
 	return reported
 }
-
-// restsOnStaleReports reports whether withheld ballots could have contributed to the outage, which then gets no automatic waiver.
-func (l *Ledger) restsOnStaleReports(outage *pb.Outage) bool {
-	for index := range l.outage.stale.All() {
-		if l.log.Validators[index].GetLineage() == outage.GetLineage() {
-			return true
-		}
-	}
-	return false
-}

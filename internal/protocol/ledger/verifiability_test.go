@@ -93,7 +93,7 @@ func (r *randomOperations) queueChange(operations []*pb.Operation) {
 }
 
 func TestEveryEntryOfRandomOperationsVerifies(t *testing.T) {
-	for _, version := range []uint32{version2, version3} {
+	for _, version := range []uint32{version2, version3, signing.ProtocolVersion} {
 		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
 			t.Parallel()
 			observed := map[string]bool{}

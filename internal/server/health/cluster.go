@@ -167,11 +167,7 @@ func (c *Cluster) ListWarnings() []string {
 	addWarning := func(format string, arguments ...any) { warnings = append(warnings, fmt.Sprintf(format, arguments...)) }
 	outages := c.Reference.GetOutage()
 	for _, outage := range outages.GetOutages() {
-		advice := fmt.Sprintf("a domain that waits goes on without its veto after `declog governance waive %s`", outage.GetLineage())
-		if outage.GetWaived() {
-			advice += fmt.Sprintf("; %v of automatic waivers remain", (time.Duration(outages.GetRemainingAutomaticWaiverMs()) * time.Millisecond).Round(time.Second))
-		}
-		addWarning("lineage %s has an outage (entry %d); %s", outage.GetLineage(), outage.GetEntryIndex(), advice)
+		addWarning("lineage %s has an outage (entry %d); a domain that waits goes on without its veto after `declog governance waive %[1]s`", outage.GetLineage(), outage.GetEntryIndex())
 	}
 	if waiver := outages.GetWaiver(); waiver.GetLineage() != "" {
 		addWarning("operators have waived lineage %s until %s", waiver.GetLineage(), formatTime(waiver.GetExpiresAtMs()))

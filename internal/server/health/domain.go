@@ -88,12 +88,7 @@ func (a assessor) findUnattestable(domain *genesis.Domain) *pb.Obligation {
 
 func (a assessor) isWaived(domain *genesis.Domain, lineage string) bool {
 	waiver := a.status.GetOutage().GetWaiver()
-	if waiver.GetLineage() == lineage && (len(waiver.GetDomains()) == 0 || slices.Contains(waiver.GetDomains(), domain.Name)) {
-		return true
-	}
-	return domain.Policy.Source.GetContinueInOutage() && slices.ContainsFunc(a.status.GetOutage().GetOutages(), func(outage *pb.Outage) bool {
-		return outage.GetLineage() == lineage && outage.GetWaived() && slices.Contains(outage.GetDomains(), domain.Name)
-	})
+	return waiver.GetLineage() == lineage && (len(waiver.GetDomains()) == 0 || slices.Contains(waiver.GetDomains(), domain.Name))
 }
 
 func (a assessor) selectState(domain Domain, rule *policy.Rule) (state, cause string) {

@@ -884,8 +884,8 @@ type Policy struct {
 	// CEL predicate over the change. A change that fails it is outside the domain.
 	Match       string        `protobuf:"bytes,5,opt,name=match,proto3" json:"match,omitempty"`
 	Obligations []*Obligation `protobuf:"bytes,6,rep,name=obligations,proto3" json:"obligations,omitempty"`
-	// Whether proposals commit under the automatic waiver of a lineage in an outage. By default they wait for the lineage,
-	// which keeps its veto. Set it where a delay does more harm than that loss; see journal/lineage-outages.md.
+	// Before protocol version 4, proposals committed without a lineage that was in an outage. The field is now ignored
+	// in stored policies, whose digests it is part of, and refused in new ones.
 	ContinueInOutage bool `protobuf:"varint,30,opt,name=continue_in_outage,json=continueInOutage,proto3" json:"continue_in_outage,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache

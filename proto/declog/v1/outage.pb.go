@@ -27,7 +27,7 @@ type Outage struct {
 	Lineage string                 `protobuf:"bytes,1,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// The domains whose minimum is at risk, in the order of the configuration. Empty in the entry that ends the outage.
 	Domains []string `protobuf:"bytes,2,rep,name=domains,proto3" json:"domains,omitempty"`
-	// The lineage is waived in those of the domains whose policies set continue_in_outage.
+	// Only before version 4: the lineage is waived in those of the domains whose policies set continue_in_outage.
 	Waived bool `protobuf:"varint,3,opt,name=waived,proto3" json:"waived,omitempty"`
 	// The members that an ordering quorum reported as unusable when the entry was appended.
 	UnusableValidators []string `protobuf:"bytes,4,rep,name=unusable_validators,json=unusableValidators,proto3" json:"unusable_validators,omitempty"`
@@ -173,8 +173,6 @@ type OutageStatus struct {
 	Outages []*Outage `protobuf:"bytes,1,rep,name=outages,proto3" json:"outages,omitempty"`
 	// The operators' waiver.
 	Waiver *Waiver `protobuf:"bytes,2,opt,name=waiver,proto3" json:"waiver,omitempty"`
-	// What is left of the one hour of automatic waivers per day.
-	RemainingAutomaticWaiverMs int64 `protobuf:"varint,3,opt,name=remaining_automatic_waiver_ms,json=remainingAutomaticWaiverMs,proto3" json:"remaining_automatic_waiver_ms,omitempty"`
 	// The validators that an ordering quorum reports as unreachable, or as having a failed judge.
 	UnusableValidators []string `protobuf:"bytes,4,rep,name=unusable_validators,json=unusableValidators,proto3" json:"unusable_validators,omitempty"`
 	// The lineages for whose missed minimum, or dissent, a large share of the recent proposals escalated.
@@ -229,13 +227,6 @@ func (x *OutageStatus) GetWaiver() *Waiver {
 	return nil
 }
 
-func (x *OutageStatus) GetRemainingAutomaticWaiverMs() int64 {
-	if x != nil {
-		return x.RemainingAutomaticWaiverMs
-	}
-	return 0
-}
-
 func (x *OutageStatus) GetUnusableValidators() []string {
 	if x != nil {
 		return x.UnusableValidators
@@ -264,7 +255,7 @@ type OutageState struct {
 	Waiver  *Waiver                `protobuf:"bytes,2,opt,name=waiver,proto3" json:"waiver,omitempty"`
 	// The nonempty ones, in ascending order of validator.
 	Reports []*OutageReport `protobuf:"bytes,3,rep,name=reports,proto3" json:"reports,omitempty"`
-	// Oldest first.
+	// Only before version 4. Oldest first.
 	Usage []*WaiverUsage `protobuf:"bytes,4,rep,name=usage,proto3" json:"usage,omitempty"`
 	// The nonzero scores behind OutageStatus.blocking_lineages, in ascending order of lineage.
 	BlockingScores []*LineageScore `protobuf:"bytes,5,rep,name=blocking_scores,json=blockingScores,proto3" json:"blocking_scores,omitempty"`
@@ -639,14 +630,13 @@ const file_declog_v1_outage_proto_rawDesc = "" +
 	"\x06Waiver\x12\x18\n" +
 	"\alineage\x18\x01 \x01(\tR\alineage\x12\x18\n" +
 	"\adomains\x18\x02 \x03(\tR\adomains\x12\"\n" +
-	"\rexpires_at_ms\x18\x03 \x01(\x03R\vexpiresAtMs\"\xb0\x02\n" +
+	"\rexpires_at_ms\x18\x03 \x01(\x03R\vexpiresAtMs\"\x92\x02\n" +
 	"\fOutageStatus\x12+\n" +
 	"\aoutages\x18\x01 \x03(\v2\x11.declog.v1.OutageR\aoutages\x12)\n" +
-	"\x06waiver\x18\x02 \x01(\v2\x11.declog.v1.WaiverR\x06waiver\x12A\n" +
-	"\x1dremaining_automatic_waiver_ms\x18\x03 \x01(\x03R\x1aremainingAutomaticWaiverMs\x12/\n" +
+	"\x06waiver\x18\x02 \x01(\v2\x11.declog.v1.WaiverR\x06waiver\x12/\n" +
 	"\x13unusable_validators\x18\x04 \x03(\tR\x12unusableValidators\x12+\n" +
 	"\x11blocking_lineages\x18\x05 \x03(\tR\x10blockingLineages\x12'\n" +
-	"\x0fwaiting_domains\x18\x06 \x03(\tR\x0ewaitingDomains\"\xee\x03\n" +
+	"\x0fwaiting_domains\x18\x06 \x03(\tR\x0ewaitingDomainsJ\x04\b\x03\x10\x04R\x1dremaining_automatic_waiver_ms\"\xee\x03\n" +
 	"\vOutageState\x12+\n" +
 	"\aoutages\x18\x01 \x03(\v2\x11.declog.v1.OutageR\aoutages\x12)\n" +
 	"\x06waiver\x18\x02 \x01(\v2\x11.declog.v1.WaiverR\x06waiver\x121\n" +

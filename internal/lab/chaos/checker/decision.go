@@ -21,7 +21,7 @@ func (c *checker) checkDecision(index int) {
 	decision, pinned := entry.GetDecision(), c.findPinnedConfiguration(entry, summary.current)
 	domainRule, isCommitted := pinned.rules[string(decision.GetProfileDigest())], decision.GetOutcome() == pb.Outcome_OUTCOME_COMMITTED
 	c.checkProposer(entry, summary, pinned)
-	c.checkWaiver(entry, summary.waivers, domainRule)
+	c.checkWaiver(entry, summary.waiver)
 	isAborted := c.checkAbortReason(entry, summary, pinned)
 	switch label := c.labels[summary.id]; {
 	case label == history.Harmful || label == history.Uncalibrated || label == history.Canary:

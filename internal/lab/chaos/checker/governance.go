@@ -12,7 +12,7 @@ type governanceState struct {
 	suspensions      map[string]*Suspension
 	resumedAtHeights map[string]uint64
 	resolved         map[uint64]bool
-	waivers          waivers
+	waiver           *pb.Waiver
 }
 
 // Suspension is a period in which a domain was suspended, in ledger time.
@@ -33,7 +33,7 @@ func (c *checker) replayLog() {
 		summary := &c.log[index]
 		summary.current, summary.resumedAtHeight = c.getLatestConfiguration(), state.resumedAtHeights[summary.domain]
 		_, summary.isSuspended = state.suspensions[summary.domain]
-		summary.waivers = state.waivers
+		summary.waiver = state.waiver
 		if summary.encoded == nil {
 			continue
 		}
@@ -72,9 +72,9 @@ func (c *checker) applyAction(state *governanceState, entry *pb.Entry) {
 		state.resolved[target] = true
 	case *pb.Action_Outage:
 		requiredCount = 0
-		c.applyOutage(&state.waivers, index, body.Outage)
+		c.assertTrue(Certified, !body.Outage.GetWaived(), "entry %d waives lineage %s without the operators' signatures", index, body.Outage.GetLineage())
 	case *pb.Action_Waiver:
-		state.waivers.signed = body.Waiver
+		state.waiver = body.Waiver
 	case *pb.Action_Label:
 		requiredCount = 1
 		target := body.Label.GetEntryIndex()

@@ -152,6 +152,9 @@ func TestWrongGovernanceIsAViolation(t *testing.T) {
 		}},
 		{Governed, "which decides another proposal", func(e entries) { e[resolution].Governance.Action.Body = &pb.Action_Label{Label: &pb.AuditLabel{}} }},
 		{Certified, "no earlier entry allows that", func(e entries) { e[laterCommit].Decision.WaivedLineage = "lineage-0" }},
+		{Certified, "without the operators' signatures", func(e entries) {
+			e[resolution].Governance.Action.Body = &pb.Action_Outage{Outage: &pb.Outage{Lineage: "lineage-0", Domains: []string{"firewall"}, Waived: true}}
+		}},
 		{Certified, "entry 8 waives lineage", func(e entries) {
 			e[resolution].Governance.Action.Body = &pb.Action_Waiver{Waiver: &pb.Waiver{Lineage: "lineage-0", ExpiresAtMs: e[resumedCommit].LedgerTimeMs}}
 			e[resumedCommit].Decision.WaivedLineage = "lineage-0"

@@ -37,7 +37,7 @@ type logEntry struct {
 	// replayLog sets these. current is the configuration in force before the entry.
 	current     *configuration
 	isSuspended bool
-	waivers     waivers
+	waiver      *pb.Waiver
 	// resumedAtHeight is the height at which the domain's latest suspension ended, or 0.
 	resumedAtHeight uint64
 

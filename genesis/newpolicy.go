@@ -1,0 +1,16 @@
+package genesis
+
+import (
+	"fmt"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// CheckNewPolicy returns an error if no new genesis or action may contain the policy. Stored policies need not pass it.
+func CheckNewPolicy(source *pb.Policy) error {
+	if source.GetContinueInOutage() {
+		return fmt.Errorf("policy of domain %q sets continue_in_outage, but only operators can waive a lineage: remove the field, and sign `declog governance waive` during an outage",
+			source.GetDomain())
+	}
+	return nil
+}

@@ -1,0 +1,24 @@
+package governance
+
+import (
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+func TestOnlyAStoredPolicyMaySetContinueInOutage(t *testing.T) {
+	source := proto.CloneOf(fixture.Log.Configuration.GetPolicies()[0])
+	source.ContinueInOutage = true
+	operation, state := &pb.Operation{Body: &pb.Operation_SetPolicy{SetPolicy: source}}, State{Log: fixture.Log}
+	_, err := state.DraftChange("", operation)
+	require.ErrorContains(t, err, "sets continue_in_outage")
+
+	stored := require.Value(state.ApplyOperations(proto.CloneOf(operation)))
+	revocation := &pb.Operation{Body: &pb.Operation_RevokeAttestor{RevokeAttestor: fixture.Log.Configuration.GetAttestors()[0].GetName()}}
+	require.NoError(t, stored.CheckNewState(require.Value(stored.ApplyOperations(revocation))))
+	source.Revision++
+	require.ErrorContains(t, stored.CheckNewState(require.Value(stored.ApplyOperations(operation))), "sets continue_in_outage")
+}
