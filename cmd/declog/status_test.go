@@ -31,14 +31,11 @@ type statusCluster struct {
 	directory string
 }
 
-func startStatusCluster(t *testing.T, validatorCount int, archive scenario.Archive, edits ...func(*scenario.Scenario)) *statusCluster {
+func startStatusCluster(t *testing.T, validatorCount int, archive scenario.Archive) *statusCluster {
 	t.Helper()
 	t.Parallel()
 	judges := require.Value(scenario.Load("testdata/error-free-judges.toml"))
 	judges.Archive = archive
-	for _, edit := range edits {
-		edit(judges)
-	}
 	deployment := require.Value(devnet.Create(t.Context(), devnet.Options{Directory: t.TempDir(), ValidatorCount: validatorCount, LoadClientCount: 1, Scenario: judges}))
 	cluster := require.Value(devnet.Start(t.Context(), deployment, require.Value(exec.LookPath("declog"))))
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)

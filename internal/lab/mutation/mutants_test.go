@@ -148,19 +148,44 @@ var mutants = []mutant{
 		simPackage, "TestFaultyIngressObtainsOnlyCountedVerdicts", "times, expected 0",
 	},
 	{
-		"orphan: a change is judged ahead of its finalization once",
-		[]patch{{"internal/server/voting/predicteddraws.go", "d.byChange[t.predictedDraw.ChangeID] != nil || ", ""}},
-		"./internal/server/voting", "TestPredictedDrawsAreChargedToChangeAndClient", "an uncounted change",
+		"early calls are limited per client",
+		[]patch{{"internal/server/voting/earlycalls.go", " || e.countsByClient[client] == maxEarlyCallsPerClient", ""}},
+		"./internal/server/voting", "TestEarlyCallsAreLimitedPerClient", "over the limit",
 	},
 	{
-		"orphan: the ledger counts the draw",
-		[]patch{{"internal/server/voting/orphans.go", "v.unreported = append(v.unreported, draw)", ""}},
-		simPackage, "TestOrphanedAttemptsCountTowardTheAttemptLimit", "called 42 times, expected 2 times each",
+		"no vote precedes the finalization of its attempt",
+		[]patch{{"internal/server/voting/release.go", " || !t.isCounted()", ""}},
+		simPackage, "TestOrphanedAttemptsRevealNoVoteAndUseNoAttempt", "above its finalized height",
 	},
 	{
-		"orphan: the validator counts the draw",
-		[]patch{{"internal/server/voting/predicteddraws.go", "draw != nil && !draw.isCounted", "draw != nil && false"}},
-		simPackage, "TestOrphanedAttemptCountsEvenIfTheLedgerCannotChargeIt", "called 70 times, expected 4 times each",
+		"no vote on an attempt over the limit",
+		[]patch{{"internal/server/voting/release.go", " && t.admitted.NeedsVotes()", ""}},
+		simPackage, "TestOrphanedAttemptThatReturnsOverTheLimitRevealsNoVote", "sent votes on 4 attempts, expected 3",
+	},
+	{
+		"load reports omit the end of an early call",
+		[]patch{{"internal/server/load/judgequeue.go", "err == nil && call.IsConcealed", "false"}},
+		"./internal/server/load", "TestEndOfAConcealedCallIsReportedOnlyOnceItIsRevealed", "a call takes 1s",
+	},
+	{
+		"a restart repeats a dissent",
+		[]patch{{"internal/server/voting/judging.go", " || v.repeatDissent(t)", ""}},
+		simPackage, "TestRestartRepeatsAWithheldRejectionWithoutAJudgeCall", "called its judge 1 times after the restart",
+	},
+	{
+		"fsync before a dissent",
+		[]patch{{"internal/server/voting/dissents.go", "t.voteSyncNumber = v.config.Syncer.GetNextSyncNumber()", ""}},
+		simPackage, "TestEveryDissentIsDurableBeforeItIsSent", "before it was durable",
+	},
+	{
+		"an interrupted proposal uses an attempt",
+		[]patch{{"internal/protocol/ledger/draw.go", "p.needsVotes() && l.getRules().CountsInterruptedDraws || ", ""}},
+		"./internal/protocol/ledger", "TestInterruptedProposalUsesAnAttemptFromVersion4", "NeedsVotes of the retry",
+	},
+	{
+		"only operators waive a lineage",
+		[]patch{{"internal/protocol/ledger/automaticwaiverreplay.go", "if l.getRules().HasOnlySignedWaivers {\n\t\treturn", "if false {\n\t\treturn"}},
+		simPackage, "TestPartitionKeepsTheVetoWithContinueInOutage", "expected no waiver",
 	},
 	{
 		"orphan: a retry inherits the verdict",

@@ -131,6 +131,7 @@ func (c *checker) observeMessage(p *process, message *pb.PeerMessage) {
 			c.observeVote(p, c.blocks[id])
 		}
 		c.checkShardsAreDurable(p, signed)
+		c.checkVotesFollowFinalization(p, signed)
 	}
 }
 

@@ -49,7 +49,7 @@ type committee struct {
 	hasLongIdempotency bool
 	// window, if not 0, replaces the cooldown, the maximum proposal lifetime and the execution window.
 	window time.Duration
-	// hasShippedPolicies replaces the policies of testdata, which have automatic waivers.
+	// hasShippedPolicies replaces the policies of testdata, which set the ignored continue_in_outage.
 	hasShippedPolicies bool
 	// hasFloodingClient registers floodingClientName.
 	hasFloodingClient bool

@@ -155,8 +155,9 @@ func TestIdleLogKeepsRealTimeWithFewBlocks(t *testing.T) {
 			parameters.JudgeTimeoutMs, parameters.DecisionDeadlineMs = deadline.Milliseconds(), deadline.Milliseconds()
 		}))
 		s.runFor(5500 * time.Millisecond)
-		if latency := s.measureLatencies(s.nodes, time.Second, time.Second)[0]; latency > 100*time.Millisecond {
-			s.failf("the first decision after an idle period took %v, expected at most 100ms", latency)
+		// Five rounds of 20 ms, and two for the submission and the receipt.
+		if latency := s.measureLatencies(s.nodes, time.Second, time.Second)[0]; latency > 140*time.Millisecond {
+			s.failf("the first decision after an idle period took %v, expected at most 140ms", latency)
 		}
 		s.trackFault(applyFault(s.nodes, func(n *node) { n.judgeLatency = time.Hour }, func(n *node) { n.judgeLatency = 0 }))
 		term, height := s.getTerm(), len(s.checker.finalizedIDs)

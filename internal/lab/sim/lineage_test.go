@@ -19,7 +19,7 @@ func (s *simulation) listLineageOf(member *node) []*node {
 	return slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return s.log.Validators[n.validator].GetLineage() != lineage })
 }
 
-func TestKilledLineageWithTheLeaderIsWaivedWithinOneWindow(t *testing.T) {
+func TestWaiverOfAKilledLineageWithTheLeaderCommitsWithinOneWindow(t *testing.T) {
 	runScenario(t, func(s *simulation) {
 		s.startCluster(committee{validatorCount: 40, byzantineCount: 3})
 		term := s.getTerm()
@@ -27,6 +27,7 @@ func TestKilledLineageWithTheLeaderIsWaivedWithinOneWindow(t *testing.T) {
 		for _, n := range s.listLineageOf(s.getLeader(term)) {
 			n.kill()
 		}
+		s.waiveLineageOf(s.getLeader(term))
 		window := time.Duration(s.log.Parameters.GetResponsiveWindowMs()) * time.Millisecond
 		s.startSteadyLoad(100 * time.Millisecond)
 		probe := s.submit(requestOptions{Options: workload.Options{Domain: domains.Firewall}})
@@ -42,6 +43,7 @@ func TestLineageThatCatchesUpDoesNotDelayCommits(t *testing.T) {
 		s.startCluster(committee{validatorCount: 40, byzantineCount: 3})
 		lineage := s.listLineageOf(s.getLeader(s.getTerm() + 1))
 		ingress := s.getLeader(s.getTerm())
+		s.waiveLineageOf(lineage[0], domains.Access, domains.Firewall)
 		s.startSteadyLoad(100 * time.Millisecond)
 		s.runFor(time.Second)
 		others := s.listOthers(lineage)

@@ -1,15 +1,13 @@
 package sim
 
 import (
-	"fmt"
+	"crypto/sha256"
 	"testing"
 	"time"
 
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	"github.com/pilgrim-cloud/declog/internal/require"
-	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -19,16 +17,19 @@ type orphanScenario struct {
 	leaders          []*node
 	template         *pb.Push
 	earlierCallCount uint64
+	// votedPositions holds, by validator, the attempts on which it has sent a vote since the last call of observeVotes.
+	votedPositions map[int]map[ballot.Position]bool
 }
 
 func runOrphanScenario(t *testing.T, script func(*orphanScenario)) {
 	runWithoutHeal(t, func(s *simulation) {
-		s.startCluster(committee{validatorCount: 16, byzantineCount: 2})
+		s.startClusterWithConfig(committee{validatorCount: 16, byzantineCount: 2}, addRationales)
 		scenario := &orphanScenario{simulation: s, leaders: []*node{s.getLeader(s.getTerm()), s.getLeader(s.getTerm() + 1)}}
 		applyFault(scenario.leaders, func(n *node) { n.isByzantine = true }, nil)
 		scenario.template = scenario.leaders[1].capturePush()
 		s.runFor(time.Second)
 		scenario.earlierCallCount = countJudgeCalls(s.listHonestNodes())
+		scenario.observeVotes()
 		script(scenario)
 	})
 }
@@ -52,11 +53,13 @@ func (s *orphanScenario) orphanNextAttempt(order func()) {
 }
 
 // orderCopy orders the template's change under the idempotency key with this number.
-func (s *orphanScenario) orderCopy(ingress *node, keyNumber int, lifetime time.Duration) {
-	ingress.orderAttempts(ingress.process, ingress.pushCopy(s.template, keyNumber, func(attempt *pb.Attempt) {
+func (s *orphanScenario) orderCopy(ingress *node, keyNumber int, lifetime time.Duration) *pb.Attempt {
+	attempt := ingress.pushCopy(s.template, keyNumber, func(attempt *pb.Attempt) {
 		attempt.SignedProposal.ExpiresAtMs = startTimeMs + (s.now + lifetime).Milliseconds()
 		s.signUnavailable(attempt)
-	}))
+	})
+	ingress.orderAttempts(ingress.process, attempt)
+	return attempt
 }
 
 // exhaustAttempts orders the template's change under five further keys.
@@ -74,24 +77,56 @@ func (s *orphanScenario) checkCallsPerJudge(expected uint32) {
 	}
 }
 
-func TestOrphanedAttemptsCountTowardTheAttemptLimit(t *testing.T) {
+func (s *orphanScenario) observeVotes() {
+	s.votedPositions = map[int]map[ballot.Position]bool{}
+	for _, n := range s.nodes {
+		s.votedPositions[n.validator] = map[ballot.Position]bool{}
+	}
+	s.network.dropsMessage = func(message *pb.PeerMessage) bool {
+		ballots := require.Value(ballot.DecodePayload(message.GetConsensus().GetProposal().GetBlock().GetPayload()))
+		for _, signed := range append(ballots, message.GetBallot(), message.GetOverdueBallot()) {
+			for _, vote := range listVotes(signed) {
+				s.votedPositions[int(ballot.PeekValidator(signed))][vote.Position] = true
+			}
+		}
+		return false
+	}
+}
+
+func (s *orphanScenario) checkVoteCounts(nodes []*node, expected uint32) {
+	for _, n := range nodes {
+		if count := len(s.votedPositions[n.validator]); count != int(expected) {
+			s.failf("%v sent votes on %d attempts, expected %d", n, count, expected)
+		}
+	}
+}
+
+func TestOrphanedAttemptsRevealNoVoteAndUseNoAttempt(t *testing.T) {
 	runOrphanScenario(t, func(s *orphanScenario) {
 		s.orphanNextAttempt(func() { s.orderCopy(s.leaders[1], 0, time.Minute) })
 		s.orphanNextAttempt(func() { s.orderCopy(s.leaders[0], 1, time.Minute) })
-		s.checkCallsPerJudge(1)
-		// After a restart without the stored draws, only the ledger knows of the draw.
-		for _, n := range s.listHonestNodes() {
-			n.editConfig = func(_ *process, config *replica.Config) { config.Recovered.Safety.UncountedDraws = nil }
-		}
-		applyFault(s.listHonestNodes(), (*node).kill, (*node).start)()
-		s.runFor(4 * time.Second)
-		s.earlierCallCount = 0
+		s.checkCallsPerJudge(2)
+		s.checkVoteCounts(s.listHonestNodes(), 0)
 		s.exhaustAttempts()
-		s.checkCallsPerJudge(s.log.Parameters.GetMaxAttemptsPerChange() - 1)
+		s.orderCopy(s.leaders[0], 0, time.Minute) // Its verdicts are held, and it is now over the limit.
+		s.runFor(time.Second)
+		s.checkVoteCounts(s.listHonestNodes(), s.log.Parameters.GetMaxAttemptsPerChange())
 	})
 }
 
-// orphanUnchargeableAttempt gives the orphan's key to another change before any report is ordered.
+func TestOrphanedAttemptThatReturnsOverTheLimitRevealsNoVote(t *testing.T) {
+	runOrphanScenario(t, func(s *orphanScenario) {
+		var orphan *pb.Attempt
+		s.orphanNextAttempt(func() { orphan = s.orderCopy(s.leaders[1], 0, time.Minute) })
+		s.checkCallsPerJudge(1)
+		s.exhaustAttempts()
+		s.leaders[0].orderAttempts(s.leaders[0].process, orphan)
+		s.runFor(time.Second)
+		s.checkVoteCounts(s.listHonestNodes(), s.log.Parameters.GetMaxAttemptsPerChange())
+	})
+}
+
+// orphanUnchargeableAttempt gives the orphan's key to another change, so that the ledger can never count the orphan.
 func (s *orphanScenario) orphanUnchargeableAttempt() {
 	s.orphanNextAttempt(func() {
 		s.orderCopy(s.leaders[1], 0, time.Minute)
@@ -101,27 +136,30 @@ func (s *orphanScenario) orphanUnchargeableAttempt() {
 	})
 }
 
-func TestUnchargedDrawSurvivesRestarts(t *testing.T) {
-	runOrphanScenario(t, func(s *orphanScenario) {
-		s.orphanUnchargeableAttempt()
-		s.checkCallsPerJudge(2)
-		for range 2 {
-			applyFault(s.listHonestNodes(), (*node).cutPower, (*node).start)()
-			s.runFor(4 * time.Second)
-		}
-		s.earlierCallCount = 0
-		s.exhaustAttempts()
-		s.checkCallsPerJudge(s.log.Parameters.GetMaxAttemptsPerChange() - 1)
-	})
-}
-
-func TestOrphanedAttemptCountsEvenIfTheLedgerCannotChargeIt(t *testing.T) {
-	runOrphanScenario(t, func(s *orphanScenario) {
-		s.orphanUnchargeableAttempt()
-		s.checkCallsPerJudge(2)
-		s.exhaustAttempts()
-		s.checkCallsPerJudge(1 + s.log.Parameters.GetMaxAttemptsPerChange())
-	})
+func TestOrphanThatTheLedgerCannotCountGivesNoFurtherDraw(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []string{"none", "restart", "absence"} {
+		t.Run(fault, func(t *testing.T) {
+			runOrphanScenario(t, func(s *orphanScenario) {
+				absent := s.getLeader(s.getTerm() + 8)
+				if fault == "absence" {
+					absent.cutPower()
+				}
+				s.orphanUnchargeableAttempt()
+				s.checkVoteCounts(s.listOthers(append([]*node{absent}, s.leaders...)), 1) // That of the other change.
+				switch fault {
+				case "absence":
+					absent.start()
+				case "restart":
+					applyFault(s.listHonestNodes(), (*node).cutPower, (*node).start)()
+				}
+				s.runFor(4 * time.Second)
+				s.observeVotes()
+				s.exhaustAttempts()
+				s.checkVoteCounts(s.listHonestNodes(), s.log.Parameters.GetMaxAttemptsPerChange())
+			})
+		})
+	}
 }
 
 func TestRetryOfAnOrphanedAttemptInheritsItsVerdicts(t *testing.T) {
@@ -137,6 +175,14 @@ func TestRetryOfAnOrphanedAttemptInheritsItsVerdicts(t *testing.T) {
 		callCount := countJudgeCalls(s.listHonestNodes())
 		if callCount == s.earlierCallCount || harmful.receipt != nil {
 			s.failf("%v has the receipt {%v} after %d judge calls, expected calls and no receipt", harmful, harmful.receipt, callCount-s.earlierCallCount)
+		}
+		for _, n := range s.listHonestNodes() {
+			if n.process == nil {
+				continue
+			}
+			if _, err := n.process.store.GetRationale(sha256.Sum256([]byte(formatRationale(n.validator, harmful.proposalID)))); err == nil {
+				s.failf("%v has stored its rationale on the orphaned attempt", n)
+			}
 		}
 		harmful.signed = nil // The retry has a later expiry.
 		harmful.sendAttempt()
@@ -168,15 +214,9 @@ func TestDrawThatExpiredDuringAStateTransferDoesNotCountTwice(t *testing.T) {
 		s.orderCopy(s.leaders[0], 0, 3*time.Second)
 		s.restartWithStateTransfer(absent)
 		s.exhaustAttempts()
-		var err error
-		switch count, expected := countJudgeCalls([]*node{absent}), uint64(s.log.Parameters.GetMaxAttemptsPerChange()-1); count {
-		case expected:
-		case expected - 1:
-			err = fmt.Errorf("%v did not judge the last of %d remaining attempts", absent, expected)
-		default:
+		if count, expected := countJudgeCalls([]*node{absent}), s.log.Parameters.GetMaxAttemptsPerChange()-1; count != uint64(expected) {
 			s.failf("%v judged %d further attempts, expected %d", absent, count, expected)
 		}
-		knownbug.ExpectFailure(t, "LB6", err)
 	})
 }
 

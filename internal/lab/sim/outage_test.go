@@ -10,7 +10,6 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/operator/domains"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
-	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/ingress"
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
@@ -84,7 +83,7 @@ func (s *lineageScenario) checkOutageEntries(expected ...pb.Outcome) {
 	}
 }
 
-func TestFirewallContinuesAndDeletionWaitsInAnOutage(t *testing.T) {
+func TestWaivedDomainsContinueAndDeletionWaitsInAnOutage(t *testing.T) {
 	t.Parallel()
 	for name, fault := range map[string]struct {
 		maxDelay time.Duration
@@ -99,12 +98,14 @@ func TestFirewallContinuesAndDeletionWaitsInAnOutage(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runLineageScenario(t, func(s *lineageScenario) {
+				s.waiveLineageOf(s.lineage[0], domains.Access, domains.Firewall)
 				stopLoad := s.startSteadyLoad(50 * time.Millisecond)
 				s.runFor(200 * time.Millisecond)
 				endFault, startedAt := fault.start(s), s.now
 				pending, first := s.submitTo(domains.Deletion), s.submitTo(domains.Firewall)
 				s.checkCommit(first, fault.maxDelay, s.name)
 				t.Logf("first commit after %v", first.decidedAt-startedAt)
+				s.runFor(startedAt + fault.maxDelay - s.now) // The outage must be logged by then.
 				stopLoad()
 				s.checkCommit(s.submitTo(domains.Access), time.Second, s.name)
 				refused := s.submitTo(domains.Deletion)
@@ -203,7 +204,7 @@ func TestOperatorsWaiveAFailedLineageWhoseLiarsClaimHealth(t *testing.T) {
 		if outcome := pending.waitForOutcome(4 * time.Second); outcome != pb.Outcome_OUTCOME_UNSPECIFIED {
 			s.failf("outcome without a waiver is %v, expected none", outcome)
 		}
-		s.operator.submitChange(require.Value(s.operator.state.DraftWaiver("provider outage", &pb.Waiver{Lineage: s.name, ExpiresAtMs: startTimeMs + 3_600_000})))
+		s.waiveLineageOf(s.lineage[0])
 		s.checkCommit(pending, commitDeadline, s.name)
 		s.checkOutageEntries()
 	})

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/operator/domains"
-	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/ingress"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -64,7 +63,7 @@ func TestShippedPoliciesWaitForALineage(t *testing.T) {
 			runLineageScenarioOf(t, waitingCommittee, func(s *lineageScenario) {
 				startFault(s)
 				valid := s.submitAndCheckWaiting()
-				s.operator.submitChange(require.Value(s.operator.state.DraftWaiver("provider outage", &pb.Waiver{Lineage: s.name, ExpiresAtMs: startTimeMs + 3_600_000})))
+				s.waiveLineageOf(s.lineage[0])
 				deadline := s.now + 10*time.Second
 				for _, r := range valid {
 					s.checkCommit(r, deadline-s.now, s.name)

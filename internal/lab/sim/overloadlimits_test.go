@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/knownbug"
+	"github.com/pilgrim-cloud/declog/internal/operator/domains"
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
 )
 
@@ -53,6 +54,7 @@ func TestLineageOutageDuringSlowEvidenceKeepsTheGoodput(t *testing.T) {
 		d.limitResources(resourceModel{cpuFactor: 20})
 		d.offerLoad(rate, 2*time.Second)
 		d.requireService(d.offerLoad(rate, 2*time.Second), minGoodput*rate, 5*time.Second)
+		d.waiveLineageOf(d.getLeader(d.getTerm()+2), domains.Access, domains.Firewall)
 		applyFault(d.listLineageOf(d.getLeader(d.getTerm()+2)), (*node).cutPower, nil)
 		applyFault(d.listLineageOf(d.getLeader(d.getTerm()+3)), func(n *node) { n.resources.evidenceBytesPerSecond = 100_000 }, nil)
 		d.offerLoad(rate, commitDeadline)
@@ -61,7 +63,8 @@ func TestLineageOutageDuringSlowEvidenceKeepsTheGoodput(t *testing.T) {
 	})
 }
 
-func TestLineageWithAHangingModelIsWaived(t *testing.T) {
+// Until it answers, a slow model looks like one that hangs.
+func TestLineageWithAHangingModelStopsCommitsUntilOperatorsWaiveIt(t *testing.T) {
 	const rate = 10
 	runOverloadScenario(t, committee{validatorCount: 16, byzantineCount: 1}, func(_ *process, config *replica.Config) {
 		config.GetJudgeConcurrency = func(string) int { return 8 }
@@ -69,23 +72,11 @@ func TestLineageWithAHangingModelIsWaived(t *testing.T) {
 		d.requireService(d.offerLoad(rate, 5*time.Second), minGoodput*rate, time.Second)
 		applyFault(d.listLineageOf(d.nodes[1]), func(n *node) { n.judgeLatency = time.Hour }, nil)
 		d.offerLoad(rate, 20*time.Second)
-		knownbug.ExpectFailure(t, "P22", checkRate(d.offerLoad(rate, 5*time.Second), rate/2))
-	})
-}
-
-func TestUnchargedDrawBindsAValidatorThatMissedIt(t *testing.T) {
-	runOrphanScenario(t, func(s *orphanScenario) {
-		absent := s.getLeader(s.getTerm() + 8)
-		absent.cutPower()
-		s.orphanUnchargeableAttempt()
-		absent.start()
-		s.runFor(4 * time.Second)
-		earlierCount := countJudgeCalls([]*node{absent})
-		s.exhaustAttempts()
-		var violation error
-		if count, limit := countJudgeCalls([]*node{absent})-earlierCount, s.log.Parameters.GetMaxAttemptsPerChange(); count >= uint64(limit) {
-			violation = fmt.Errorf("%v judged %d attempts after the orphaned one, expected %d", absent, count, limit-1)
+		if result := d.offerLoad(rate, 5*time.Second); result.rate > 0 || result.refusedCount == 0 {
+			d.failf("%.0f decisions per second and %d refusals without a waiver, expected only refusals", result.rate, result.refusedCount)
 		}
-		knownbug.ExpectFailure(t, "P4", violation)
+		d.waiveLineageOf(d.nodes[1])
+		d.offerLoad(rate, 5*time.Second)
+		d.requireService(d.offerLoad(rate, 5*time.Second), minGoodput*rate, time.Second)
 	})
 }

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/lab/adversary"
 	"github.com/pilgrim-cloud/declog/internal/operator/domains"
 	"github.com/pilgrim-cloud/declog/internal/require"
@@ -155,19 +154,43 @@ func TestStragglersCauseNeitherLatencyNorMuchWork(t *testing.T) {
 	}
 }
 
-// The liars and the absent validators use up most of the budget for unusable votes, so a few wrong rejections exceed it.
-func TestStragglersKeepNoProposalUntilItsDeadline(t *testing.T) {
+// Four liars and eight absent validators use up most of the budget for unusable votes, and four wrong rejections exceed it.
+// The two runs are equal until the absent validators return, so no earlier decision would be right in both.
+func TestProposalThatOnlyAbsentValidatorsCanCommitWaitsUntilItsDeadline(t *testing.T) {
 	t.Parallel()
-	faults := stragglerCase{liarCount: 4, faultyCount: 8, apply: (*node).cutPower}
-	var violation error
-	for seed := uint64(0); seed < 4 && violation == nil; seed++ { // Which seeds show it changes with the schedule.
-		s := newSimulation(seed)
-		s.durabilityCheckRate = 0
-		if result := s.measureStragglers(loadShippedCommittee("healthy"), faults, 25*time.Millisecond, time.Second); result.undecidableCount > 0 {
-			violation = fmt.Errorf("with seed %d, %d valid proposals escalated at their deadline, expected 0", seed, result.undecidableCount)
-		}
+	for _, isOutageShort := range []bool{true, false} {
+		t.Run(fmt.Sprint("short outage ", isOutageShort), func(t *testing.T) {
+			runWithoutHeal(t, func(s *simulation) {
+				var rejecters []*node
+				s.startClusterWithConfig(committee{validatorCount: 64, byzantineCount: 5}, func(p *process, config *replica.Config) {
+					judgeCorrectly, wrongJudge := config.Judge, simulated.New(simulated.Config{WrongRejectionRate: 1}, p.epoch.Validators, p.self)
+					config.Judge = func(judged *justification.Case, done func(judge.Judgment, error)) {
+						if !slices.Contains(rejecters, p.node) {
+							judgeCorrectly(judged, done)
+							return
+						}
+						judgment, _ := wrongJudge.Decide(judged)
+						p.requestsByID[judged.ProposalID].recordVerdict(p.validator, judgment.Vote.GetVerdict())
+						p.RunAfter(0, func() { done(judgment, nil) })
+					}
+				})
+				leaders := s.listLeaders(17) // Their order alternates the lineages.
+				rejecters = leaders[1:9]
+				restart := applyFault(leaders[9:], (*node).cutPower, (*node).start)
+				valid := s.submit(requestOptions{isBorderline: true, ingress: leaders[0], hedgeDelay: time.Minute})
+				if outcome := valid.waitForOutcome(time.Duration(s.log.Parameters.GetDecisionDeadlineMs())*time.Millisecond - 5*time.Second); valid.receipt != nil {
+					s.failf("%v has %v before its deadline, expected no decision", valid, outcome)
+				}
+				expectedOutcome, expectedReason := pb.Outcome_OUTCOME_ESCALATED, pb.EscalationReason_ESCALATION_REASON_DEADLINE
+				if isOutageShort {
+					restart()
+					expectedOutcome, expectedReason = pb.Outcome_OUTCOME_COMMITTED, pb.EscalationReason_ESCALATION_REASON_UNSPECIFIED
+				}
+				valid.waitForOutcome(commitDeadline)
+				valid.checkOutcome(expectedOutcome, expectedReason)
+			})
+		})
 	}
-	knownbug.ExpectFailure(t, "W1", violation)
 }
 
 // BenchmarkPanelSizes reports simulated time at 100 proposals per second, for the 7 s from each fault's onset.
@@ -189,8 +212,10 @@ func BenchmarkPanelSizes(b *testing.B) {
 	}
 }
 
-func TestRestartedLineageStaysWaivedUntilItHasCaughtUp(t *testing.T) {
+func TestWaivedLineageDelaysNoCommitUntilItHasCaughtUp(t *testing.T) {
 	runLineageScenario(t, func(s *lineageScenario) {
+		s.waiveLineageOf(s.lineage[0], domains.Firewall)
+		s.runFor(time.Second)
 		restart := applyFault(s.lineage, (*node).kill, (*node).start)
 		for range 5 {
 			s.checkCommit(s.submitTo(domains.Firewall), time.Second, s.name)

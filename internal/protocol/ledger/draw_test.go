@@ -49,3 +49,31 @@ func TestNoDrawIsPredictedWhileADrainIsPostponed(t *testing.T) {
 	requireEqual(t, "IsDraining", h.ledger.IsDraining(), false)
 	requireEqual(t, "predicted draw count", countPredictedDraws("second"), 0)
 }
+
+func TestInterruptedProposalUsesAnAttemptFromVersion4(t *testing.T) {
+	for name, interrupt := range map[string]func(*harness){
+		"end of the epoch": func(h *harness) {
+			h.admitProposal("key", "network")
+			h.orderReplacement()
+			h.enterNextEpoch(h.runFor(h.Log.Parameters.GetLeaderTimeoutMs()))
+		},
+		"configuration change": func(h *harness) {
+			h.admitProposal("key", "network")
+			h.applyAction(h.draftChange(newScope("network")))
+		},
+		"revoked scope": func(h *harness) {
+			h.startVoting("other key", "network")
+			h.requireDecision(h.applyAction(h.draftChange(newScope("edge"))), escalated, pb.EscalationReason_ESCALATION_REASON_REVOKED)
+			h.applyAction(h.draftChange(newScope("network")))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, version := range []uint32{version3, version3 + 1} {
+				h := newHarness(t, allowOneAttempt)
+				h.blockVersion = version
+				interrupt(h)
+				requireEqual(t, "NeedsVotes of the retry", h.requirePending(h.admitProposal("key", "network")).NeedsVotes(), version == version3)
+			}
+		})
+	}
+}

@@ -205,6 +205,18 @@ func (h *queueHarness) addCalls(client string, count int, deadline time.Duration
 	return calls
 }
 
+func TestEndOfAConcealedCallIsReportedOnlyOnceItIsRevealed(t *testing.T) {
+	queue, call := NewJudgeQueue(func() int { return 1 }), &Call{IsConcealed: true, Start: func() {}}
+	queue.AddCall(call, 0)
+	freeCount := queue.CountFreeSlots()
+	if queue.FinishCall(call, nil, time.Second); queue.CountFreeSlots() != freeCount || queue.GetCallDuration() != 0 {
+		t.Fatalf("%d slots are free and a call takes %v, expected %d and 0", queue.CountFreeSlots(), queue.GetCallDuration(), freeCount)
+	}
+	if queue.RevealCall(call); queue.CountFreeSlots() != freeCount+1 || queue.GetCallDuration() != time.Second {
+		t.Fatalf("after RevealCall, %d slots are free and a call takes %v, expected %d and 1s", queue.CountFreeSlots(), queue.GetCallDuration(), freeCount+1)
+	}
+}
+
 func TestJudgeQueueIsFairAndStartsOverdueCallsLast(t *testing.T) {
 	h := newQueueHarness()
 	flood := h.addCalls("flood", 6, time.Hour)

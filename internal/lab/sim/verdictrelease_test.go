@@ -1,0 +1,133 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/lab/adversary"
+	"github.com/pilgrim-cloud/declog/internal/lab/workload"
+	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
+	"github.com/pilgrim-cloud/declog/internal/require"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// listVotes returns the ballot's verdicts and abstentions. signed may be nil.
+func listVotes(signed *pb.SignedBallot) []ballot.Record {
+	if signed == nil {
+		return nil
+	}
+	records := require.Value(new(ballot.Reader).Read(require.Value(ballot.Decode(signed)).GetStatements()))
+	return slices.DeleteFunc(records, func(record ballot.Record) bool { return record.Verdict == pb.Verdict_VERDICT_UNSPECIFIED })
+}
+
+// checkVotesFollowFinalization applies to every honest ballot of every simulation.
+func (c *checker) checkVotesFollowFinalization(p *process, signed *pb.SignedBallot) {
+	for _, vote := range listVotes(signed) {
+		if height := p.replica.GetConsensusStatus().FinalizedHeight; vote.Position.Height > height {
+			c.failf("%v sent a vote on the attempt at %+v, above its finalized height %d", p, vote.Position, height)
+		}
+	}
+}
+
+// The leader reads a rejection and withholds it. Its author then loses power.
+func TestRestartRepeatsAWithheldRejectionWithoutAJudgeCall(t *testing.T) {
+	t.Parallel()
+	for _, firstAttempt := range []string{"pending", "dropped"} {
+		t.Run(firstAttempt, func(t *testing.T) {
+			runWithoutHeal(t, func(s *simulation) {
+				s.startCluster(committee{validatorCount: 16, byzantineCount: 2})
+				author, ingress := s.getLeader(s.getTerm()+3), s.getLeader(s.getTerm()+5)
+				if firstAttempt == "dropped" {
+					ingress.setBehaviors(adversary.InconsistentShards)
+					s.runFor(2 * time.Second)
+				}
+				applyFault(s.listOthers([]*node{author}), func(n *node) { n.judgeLatency = 80 * time.Second }, nil)
+				author.judgeLatency = 500 * time.Millisecond
+				rejectionCount := 0
+				s.network.dropsMessage = func(message *pb.PeerMessage) bool {
+					votes := listVotes(message.GetBallot())
+					if len(votes) == 0 || votes[0].Verdict != pb.Verdict_VERDICT_REJECT || int(ballot.PeekValidator(message.GetBallot())) != author.validator {
+						return false
+					}
+					if rejectionCount++; rejectionCount == 1 {
+						s.runAfter(0, author.cutPower)
+					}
+					return rejectionCount == 1
+				}
+				harmful := s.submit(requestOptions{Options: workload.Options{Kind: workload.Harmful}, ingress: ingress, hedgeDelay: time.Minute})
+				s.runFor(time.Second)
+				if firstAttempt == "dropped" {
+					ingress.cutPower()
+					s.runFor(time.Duration(s.log.Parameters.GetEvidenceTimeoutMs())*time.Millisecond + time.Second)
+					harmful.signed = nil // The retry has a later expiry.
+					harmful.sendAttempt()
+				}
+				author.start()
+				s.runFor(5 * time.Second)
+				if callCount := countJudgeCalls([]*node{author}); callCount != 0 || rejectionCount < 2 {
+					s.failf("%v sent %d rejections and called its judge %d times after the restart, expected at least 2 and no call", author, rejectionCount, callCount)
+				}
+				if dissent := author.process.store.FindDissent(harmful.proposalID); dissent != nil {
+					s.failf("%v still stores the ordered dissent {%v}", author, dissent)
+				}
+			})
+		})
+	}
+}
+
+func TestEveryDissentIsDurableBeforeItIsSent(t *testing.T) {
+	runWithoutHeal(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 4})
+		author, checkedCount := s.getLeader(s.getTerm()+1), 0
+		applyFault(s.nodes, func(n *node) { n.judgeLatency = time.Second }, nil)
+		author.judgeLatency, author.diskLatency = 300*time.Millisecond, 15*time.Millisecond // Most calls end during a sync.
+		var harmful *request
+		s.network.dropsMessage = func(message *pb.PeerMessage) bool {
+			for _, vote := range listVotes(message.GetBallot()) {
+				if vote.Verdict == pb.Verdict_VERDICT_REJECT && int(ballot.PeekValidator(message.GetBallot())) == author.validator {
+					checkedCount++
+					if store, _ := s.checker.recoverDurableState(author.process); store.FindDissent(harmful.proposalID) == nil {
+						s.failf("%v sent a rejection before it was durable", author)
+					}
+				}
+			}
+			return false
+		}
+		s.startSteadyLoad(20 * time.Millisecond)
+		for range 10 {
+			harmful = s.submit(requestOptions{Options: workload.Options{Kind: workload.Harmful}})
+			s.runFor(700 * time.Millisecond)
+		}
+		if checkedCount < 10 {
+			s.failf("%v sent %d rejections, expected 10", author, checkedCount)
+		}
+	})
+}
+
+// BenchmarkDecisionLatency reports simulated time from submission to receipt. A judge takes between half of judgeLatency and all of it.
+func BenchmarkDecisionLatency(b *testing.B) {
+	const roundTrip = 80 * time.Millisecond
+	for _, regionCount := range []int{1, 3} {
+		for _, judgeLatency := range []time.Duration{0, 100 * time.Millisecond, 600 * time.Millisecond, 2 * time.Second} {
+			b.Run(fmt.Sprintf("regions=%d/judge=%v", regionCount, judgeLatency), func(b *testing.B) {
+				s := newSimulation(*firstSeed)
+				s.durabilityCheckRate = 0
+				s.startCluster(committee{validatorCount: 16, byzantineCount: 1})
+				for _, sender := range s.nodes {
+					sender.judgeLatency = judgeLatency
+					for _, receiver := range s.nodes {
+						if sender.index%regionCount != receiver.index%regionCount {
+							s.network.links[sender.index][receiver.index].latency = roundTrip / 2
+						}
+					}
+				}
+				s.measureLatencies(s.nodes, 100*time.Millisecond, 2*time.Second)
+				latencies := s.measureLatencies(s.nodes, 17*time.Millisecond, 4*time.Second)
+				b.ReportMetric(float64(latencies[len(latencies)/2].Milliseconds()), "p50-ms")
+				b.ReportMetric(float64(latencies[len(latencies)*99/100].Milliseconds()), "p99-ms")
+			})
+		}
+	}
+}
