@@ -298,8 +298,8 @@ func TestCaseOnWhichAReturningLineageHangsEscalatesAtItsDeadline(t *testing.T) {
 	runJudgeFailureScenario(t, func(s *lineageScenario, failure *judgeFailure, submit func() *request) {
 		failure.err = errModelDown
 		pending := submit()
-		pending.isBorderline = true
 		s.runFor(6 * time.Second)
+		pending.isBorderline = true // Any earlier, and wrong rejections of the other lineages would escalate it.
 		*failure = judgeFailure{reason: pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT, sparesProbe: true, liveDelay: 15 * time.Second}
 		s.runFor(time.Duration(s.log.Parameters.GetDecisionDeadlineMs())*time.Millisecond + commitDeadline)
 		if pending.receipt == nil {
