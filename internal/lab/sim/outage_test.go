@@ -116,6 +116,7 @@ func TestWaivedDomainsContinueAndDeletionWaitsInAnOutage(t *testing.T) {
 				endFault()
 				s.checkCommit(pending, commitDeadline, "")
 				s.checkCommit(refused, commitDeadline, "")
+				s.runFor(time.Second) // Commits need two usable members, and the end of the outage three.
 				s.checkOutageEntries(pb.Outcome_OUTCOME_OUTAGE, pb.Outcome_OUTCOME_OUTAGE_ENDED)
 			})
 		})

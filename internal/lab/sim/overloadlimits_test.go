@@ -64,7 +64,7 @@ func TestLineageOutageDuringSlowEvidenceKeepsTheGoodput(t *testing.T) {
 }
 
 // Until it answers, a slow model looks like one that hangs.
-func TestLineageWithAHangingModelStopsCommitsUntilOperatorsWaiveIt(t *testing.T) {
+func TestLineageWithAHangingModelThrottlesTheClusterUntilOperatorsWaiveIt(t *testing.T) {
 	const rate = 10
 	runOverloadScenario(t, committee{validatorCount: 16, byzantineCount: 1}, func(_ *process, config *replica.Config) {
 		config.GetJudgeConcurrency = func(string) int { return 8 }
@@ -72,8 +72,9 @@ func TestLineageWithAHangingModelStopsCommitsUntilOperatorsWaiveIt(t *testing.T)
 		d.requireService(d.offerLoad(rate, 5*time.Second), minGoodput*rate, time.Second)
 		applyFault(d.listLineageOf(d.nodes[1]), func(n *node) { n.judgeLatency = time.Hour }, nil)
 		d.offerLoad(rate, 20*time.Second)
-		if result := d.offerLoad(rate, 5*time.Second); result.rate > 0 || result.refusedCount == 0 {
-			d.failf("%.0f decisions per second and %d refusals without a waiver, expected only refusals", result.rate, result.refusedCount)
+		judgeTimeout := time.Duration(d.log.Parameters.GetJudgeTimeoutMs()) * time.Millisecond
+		if result := d.offerLoad(rate, 5*time.Second); result.medianLatency < judgeTimeout || result.refusedCount == 0 {
+			d.failf("the median decision took %v with %d refusals, expected a wait of %v for the lineage, and refusals", result.medianLatency, result.refusedCount, judgeTimeout)
 		}
 		d.waiveLineageOf(d.nodes[1])
 		d.offerLoad(rate, 5*time.Second)

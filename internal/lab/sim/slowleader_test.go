@@ -142,6 +142,8 @@ func TestSlowLeadersDoNotRenewTheWaitForASilentLineage(t *testing.T) {
 		s.startCluster(committee{validatorCount: 64, byzantineCount: 5})
 		lineage := s.listLineageOf(s.getLeader(s.getTerm() + 7))
 		others := s.listOthers(lineage)
+		s.waiveLineageOf(lineage[0])
+		s.runFor(time.Second)
 		s.network.baseLatency = 150 * time.Millisecond
 		s.trackFault(applyFault(lineage, func(n *node) { n.diskLatency = time.Hour }, (*node).cutPower))
 		heal := s.partition(others[:28])

@@ -19,6 +19,8 @@ func TestCommitsResumeDespiteStallingLeadersAndALineageWithoutPower(t *testing.T
 				term := s.getTerm()
 				lineage := s.listLineageOf(s.getLeader(term + 7))
 				others := s.listOthers(lineage)
+				s.waiveLineageOf(lineage[0])
+				s.runFor(time.Second)
 				applyFault(lineage, (*node).cutPower, nil)
 				heal := s.partition(others[:28])
 				s.runFor(6 * time.Second)

@@ -163,13 +163,12 @@ func TestProposalThatOnlyAbsentValidatorsCanCommitWaitsUntilItsDeadline(t *testi
 			runWithoutHeal(t, func(s *simulation) {
 				var rejecters []*node
 				s.startClusterWithConfig(committee{validatorCount: 64, byzantineCount: 5}, func(p *process, config *replica.Config) {
-					judgeCorrectly, wrongJudge := config.Judge, simulated.New(simulated.Config{WrongRejectionRate: 1}, p.epoch.Validators, p.self)
 					config.Judge = func(judged *justification.Case, done func(judge.Judgment, error)) {
-						if !slices.Contains(rejecters, p.node) {
-							judgeCorrectly(judged, done)
-							return
+						var errorModel simulated.Config
+						if slices.Contains(rejecters, p.node) {
+							errorModel.WrongRejectionRate = 1
 						}
-						judgment, _ := wrongJudge.Decide(judged)
+						judgment, _ := simulated.New(errorModel, p.epoch.Validators, p.self).Decide(judged)
 						p.requestsByID[judged.ProposalID].recordVerdict(p.validator, judgment.Vote.GetVerdict())
 						p.RunAfter(0, func() { done(judgment, nil) })
 					}

@@ -72,7 +72,8 @@ func TestInterruptedProposalUsesAnAttemptFromVersion4(t *testing.T) {
 				h := newHarness(t, allowOneAttempt)
 				h.blockVersion = version
 				interrupt(h)
-				requireEqual(t, "NeedsVotes of the retry", h.requirePending(h.admitProposal("key", "network")).NeedsVotes(), version == version3)
+				retry := h.admitAttempt(1, h.newAttempt(newProposal("key", "network"), 60_000))
+				requireEqual(t, "NeedsVotes of the retry", h.requirePending(retry).NeedsVotes(), version == version3)
 			}
 		})
 	}

@@ -198,7 +198,9 @@ func TestDrainWaitsForSlowJudges(t *testing.T) {
 }
 
 func newHarnessWithAWaitingDeletion(t *testing.T) *harness {
-	h := newHarness(t, useDefaultTimeouts, continueAccessAndFirewall)
+	h := newHarness(t, useDefaultTimeouts)
+	h.executeBlock(0)
+	h.applyAction(h.signWaiver("lineage-7", dayMs, "access", "firewall"))
 	deletion := newProposal("waiting", "a")
 	deletion.Change = &pb.Change{Action: "data.delete", Resource: "dataset/a", Content: `{"created_before":"2020-01-01T00:00:00Z","reason":"expired"}`}
 	waiting := h.admitAttempt(0, h.newAttempt(deletion, 60_000))

@@ -21,8 +21,9 @@ func TestErrorsOfJudgesStartTheCooldown(t *testing.T) {
 }
 
 func TestOutageOfAnotherLineageDoesNotExtendTheDeadline(t *testing.T) {
-	h := newHarness(t, continueAccessAndFirewall)
-	h.requireOutageEntries(h.reportUnusable(lastLineage), "lineage-7 3 true")
+	h := newHarness(t)
+	h.requireOutageEntries(h.reportUnusable(lastLineage), "lineage-7 3 false")
+	h.applyAction(h.signWaiver("lineage-7", dayMs))
 	id := h.startVoting("key", "network")
 	h.queueVote(everyone.Subtract(firstLineage).Subtract(lastLineage), id, newEndorsement(""))
 	h.queueVote(firstLineage.Union(lastLineage), id, newAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE))
