@@ -151,11 +151,11 @@ func TestSlowLeadersDoNotRenewTheWaitForASilentLineage(t *testing.T) {
 		heal()
 		earlierCount := len(s.requests)
 		s.runUntil(10*time.Second, 400*time.Millisecond, func() error {
-			if slices.ContainsFunc(s.requests[earlierCount:], func(r *request) bool { return r.receipt != nil }) {
+			if s.hasOutageEntry() && slices.ContainsFunc(s.requests[earlierCount:], func(r *request) bool { return r.receipt != nil }) {
 				return nil
 			}
 			s.submit(requestOptions{ingress: others[40]})
-			return errors.New("no request since the heal has a receipt")
+			return errors.New("the outage is not logged, or no request since the heal has a receipt")
 		})
 		for _, n := range lineage {
 			n.diskLatency = 0

@@ -26,7 +26,7 @@ func TestCommitsResumeDespiteStallingLeadersAndALineageWithoutPower(t *testing.T
 				s.runFor(6 * time.Second)
 				heal()
 				healedAt, firstIndex, stalled := s.now, len(s.requests), map[uint64]bool{}
-				for step := 0; countCommits(s.requests[firstIndex:]) == 0 && s.now < healedAt+time.Minute; step++ {
+				for step := 0; (countCommits(s.requests[firstIndex:]) == 0 || !s.hasOutageEntry()) && s.now < healedAt+time.Minute; step++ {
 					if current := s.getTerm(); current > term && current <= term+5 && !stalled[current] {
 						leader := s.getLeader(current)
 						stalled[current], leader.isByzantine = true, true
@@ -38,9 +38,9 @@ func TestCommitsResumeDespiteStallingLeadersAndALineageWithoutPower(t *testing.T
 					s.runFor(50 * time.Millisecond)
 				}
 				if s.now-healedAt > commitDeadline {
-					s.failf("the first commit came %v after the heal, expected at most %v", s.now-healedAt, commitDeadline)
+					s.failf("the first commit and the outage entry came %v after the heal, expected at most %v", s.now-healedAt, commitDeadline)
 				}
-				t.Logf("first commit after %v", s.now-healedAt)
+				t.Logf("first commit and outage entry after %v", s.now-healedAt)
 			})
 		})
 	}

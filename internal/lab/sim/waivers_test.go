@@ -18,9 +18,13 @@ func (s *simulation) waiveLineageOf(member *node, waivedDomains ...string) {
 	s.operator.submitChange(require.Value(s.operator.state.DraftWaiver("provider outage", waiver)))
 }
 
+func (s *simulation) hasOutageEntry() bool {
+	return slices.ContainsFunc(s.checker.entries, func(decision *verify.Decision) bool { return decision.Outcome == pb.Outcome_OUTCOME_OUTAGE })
+}
+
 // checkOutageIsLogged fails unless the run has reached the state in which version 3 waived the lineage.
 func (s *lineageScenario) checkOutageIsLogged() {
-	if !slices.ContainsFunc(s.checker.entries, func(decision *verify.Decision) bool { return decision.Outcome == pb.Outcome_OUTCOME_OUTAGE }) {
+	if !s.hasOutageEntry() {
 		s.failf("the log has no outage of %s", s.name)
 	}
 }
