@@ -144,7 +144,7 @@ var mutants = []mutant{
 	{
 		"first verdict is final",
 		[]patch{{"internal/protocol/ledger/votes.go", " && !t.endorsedBy.Contains(validator) && !t.rejectedBy.Contains(validator)", ""},
-			{"internal/protocol/ledger/draw.go", " && !p.votes.getAnswered().Contains(validator)", ""}},
+			{"internal/protocol/ledger/draw.go", "a.IsAskedOf(validator) && !p.votes.getAnswered().Contains(validator)", "a.IsAskedOf(validator)"}},
 		simPackage, "TestFirstVerdictSurvivesARestart", "also have another verdict",
 	},
 	{

@@ -9,8 +9,10 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/lab/adversary"
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
+	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 )
 
 // listVotes returns the ballot's verdicts and abstentions. signed may be nil.
@@ -77,31 +79,32 @@ func TestRestartRepeatsAWithheldRejectionWithoutAJudgeCall(t *testing.T) {
 	}
 }
 
+// Many calls end during the sync that precedes a ballot.
 func TestEveryDissentIsDurableBeforeItIsSent(t *testing.T) {
 	runWithoutHeal(t, func(s *simulation) {
 		s.startCluster(committee{validatorCount: 4})
-		author, checkedCount := s.getLeader(s.getTerm()+1), 0
-		applyFault(s.nodes, func(n *node) { n.judgeLatency = time.Second }, nil)
-		author.judgeLatency, author.diskLatency = 300*time.Millisecond, 15*time.Millisecond // Most calls end during a sync.
-		var harmful *request
+		applyFault(s.nodes, func(n *node) { n.diskLatency, n.judgeLatency = 30*time.Millisecond, time.Second }, nil)
+		checkedCount := 0
 		s.network.dropsMessage = func(message *pb.PeerMessage) bool {
 			for _, vote := range listVotes(message.GetBallot()) {
-				if vote.Verdict == pb.Verdict_VERDICT_REJECT && int(ballot.PeekValidator(message.GetBallot())) == author.validator {
-					checkedCount++
-					if store, _ := s.checker.recoverDurableState(author.process); store.FindDissent(harmful.proposalID) == nil {
-						s.failf("%v sent a rejection before it was durable", author)
-					}
+				if vote.Verdict != pb.Verdict_VERDICT_REJECT {
+					continue
 				}
+				author := s.nodes[ballot.PeekValidator(message.GetBallot())]
+				attempt := ledger.DecodeBatch(s.checker.blocksByHeight[vote.Position.Height][0].GetPayload()).Attempts[vote.Position.Offset].Attempt
+				if store, _ := s.checker.recoverDurableState(author.process); store.FindDissent(signing.HashProposal(attempt.GetSignedProposal().GetProposal())) == nil {
+					s.failf("%v sent a rejection before it was durable", author)
+				}
+				checkedCount++
 			}
 			return false
 		}
-		s.startSteadyLoad(20 * time.Millisecond)
-		for range 10 {
-			harmful = s.submit(requestOptions{Options: workload.Options{Kind: workload.Harmful}})
-			s.runFor(700 * time.Millisecond)
+		for range 30 {
+			s.submit(requestOptions{Options: workload.Options{Kind: workload.Harmful}})
+			s.runFor(30 * time.Millisecond)
 		}
-		if checkedCount < 10 {
-			s.failf("%v sent %d rejections, expected 10", author, checkedCount)
+		if s.runUntilAnswered(); checkedCount == 0 {
+			s.failf("no ballot had a rejection")
 		}
 	})
 }
