@@ -77,4 +77,4 @@ Paced rounds are longer. With 40 validators on those CPUs at 8 proposals/s, one 
 
 **Wrong guess.** I expected the deleted fsync and vote delay to win back part of the two rounds. They do not at these loads, because a round then lasts the block interval. Their gains were not measured separately.
 
-**Lines.** Without tests and generated code, about 560 are removed and 410 added. The stored dissents are about 135 of the latter.
+**Lines.** Without tests and generated code, about 580 are removed and 420 added. The stored dissents are about 135 of the latter.

@@ -11,6 +11,9 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
 	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/server/replica"
+	"github.com/pilgrim-cloud/declog/judge"
+	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -82,7 +85,12 @@ func TestRestartRepeatsAWithheldRejectionWithoutAJudgeCall(t *testing.T) {
 // Many calls end during the sync that precedes a ballot.
 func TestEveryDissentIsDurableBeforeItIsSent(t *testing.T) {
 	runWithoutHeal(t, func(s *simulation) {
-		s.startCluster(committee{validatorCount: 4})
+		s.startClusterWithConfig(committee{validatorCount: 4}, func(_ *process, config *replica.Config) {
+			judgeCase := config.Judge
+			config.Judge = func(judged *justification.Case, done func(judge.Judgment, error)) { // A vote with a rationale waits for a sync anyway.
+				judgeCase(judged, func(judgment judge.Judgment, err error) { done(judge.Judgment{Vote: judgment.Vote}, err) })
+			}
+		})
 		applyFault(s.nodes, func(n *node) { n.diskLatency, n.judgeLatency = 30*time.Millisecond, time.Second }, nil)
 		checkedCount := 0
 		s.network.dropsMessage = func(message *pb.PeerMessage) bool {
