@@ -47,8 +47,8 @@ type Rules struct {
 	// CountsInterruptedDraws starts a cooldown for a proposal that governance or the end of an epoch ends, whatever its ordered votes.
 	CountsInterruptedDraws bool
 
-	// CapsSignatureLifetime limits the lifetime of a signature to half of the idempotency window.
-	CapsSignatureLifetime bool
+	// IgnoresPostdatedAttempts admits no attempt whose undecided_at_ms is over half of the idempotency window after ledger time.
+	IgnoresPostdatedAttempts bool
 
 	// HasRationaleBundles tracks the storage of the bundles in which validators disperse their rationales.
 	HasRationaleBundles bool
@@ -86,7 +86,7 @@ func buildRules(version int) Rules {
 		IgnoresOrphanReports:   version >= 4,
 		CountsInterruptedDraws: version >= 4,
 
-		CapsSignatureLifetime: version >= 4,
+		IgnoresPostdatedAttempts: version >= 4,
 
 		HasRationaleBundles: version >= 4,
 
