@@ -1641,7 +1641,7 @@ func (x *RangeList) GetRanges() []*IndexRange {
 // Holdings is periodic gossip about the shards that the sender may lack.
 type Holdings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// At most two ranges of segment numbers.
+	// At most 32 ranges of segment numbers. The last, which may be empty, begins at the next segment that the sender uploads.
 	MissingSegments []*IndexRange `protobuf:"bytes,1,rep,name=missing_segments,json=missingSegments,proto3" json:"missing_segments,omitempty"`
 	// Indexes of entries that are not sealed.
 	MissingEntries *IndexRange `protobuf:"bytes,2,opt,name=missing_entries,json=missingEntries,proto3" json:"missing_entries,omitempty"`

@@ -149,9 +149,9 @@ type ArchiveProgress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The next segment to build from local data.
 	NextSegment uint64 `protobuf:"varint,1,opt,name=next_segment,json=nextSegment,proto3" json:"next_segment,omitempty"`
-	// Segments whose object may be missing.
-	UnverifiedSegments  *IndexRange `protobuf:"bytes,2,opt,name=unverified_segments,json=unverifiedSegments,proto3" json:"unverified_segments,omitempty"`
-	NextScrubbedSegment uint64      `protobuf:"varint,3,opt,name=next_scrubbed_segment,json=nextScrubbedSegment,proto3" json:"next_scrubbed_segment,omitempty"`
+	// Segments whose object may be missing. Releases before 0.4 wrote one range.
+	UnverifiedSegments  []*IndexRange `protobuf:"bytes,2,rep,name=unverified_segments,json=unverifiedSegments,proto3" json:"unverified_segments,omitempty"`
+	NextScrubbedSegment uint64        `protobuf:"varint,3,opt,name=next_scrubbed_segment,json=nextScrubbedSegment,proto3" json:"next_scrubbed_segment,omitempty"`
 	// The object store has no segment below this one.
 	FirstUnprunedSegment uint64 `protobuf:"varint,4,opt,name=first_unpruned_segment,json=firstUnprunedSegment,proto3" json:"first_unpruned_segment,omitempty"`
 	// Segments whose object the scrub has found corrupt, and that are not rebuilt.
@@ -225,7 +225,7 @@ func (x *ArchiveProgress) GetNextSegment() uint64 {
 	return 0
 }
 
-func (x *ArchiveProgress) GetUnverifiedSegments() *IndexRange {
+func (x *ArchiveProgress) GetUnverifiedSegments() []*IndexRange {
 	if x != nil {
 		return x.UnverifiedSegments
 	}
@@ -538,7 +538,7 @@ const file_declog_v1_repair_proto_rawDesc = "" +
 	"\n" +
 	"\x0fArchiveProgress\x12!\n" +
 	"\fnext_segment\x18\x01 \x01(\x04R\vnextSegment\x12F\n" +
-	"\x13unverified_segments\x18\x02 \x01(\v2\x15.declog.v1.IndexRangeR\x12unverifiedSegments\x122\n" +
+	"\x13unverified_segments\x18\x02 \x03(\v2\x15.declog.v1.IndexRangeR\x12unverifiedSegments\x122\n" +
 	"\x15next_scrubbed_segment\x18\x03 \x01(\x04R\x13nextScrubbedSegment\x124\n" +
 	"\x16first_unpruned_segment\x18\x04 \x01(\x04R\x14firstUnprunedSegment\x12)\n" +
 	"\x10corrupt_segments\x18\x05 \x03(\x04R\x0fcorruptSegments\x12)\n" +
