@@ -180,11 +180,11 @@ func TestKnownMissingObjectRaisesNoAlarm(t *testing.T) {
 	require.NoError(t, n.files.RemoveAll(n.getPath("data")))
 	n.openStore()
 	missing := numberRange{last.GetNumber(), last.GetNumber() + 1}
-	n.startService(&pb.ArchiveProgress{NextSegment: missing.end, UnverifiedSegments: missing.encode(), NextScrubbedSegment: missing.first})
+	n.startService(&pb.ArchiveProgress{NextSegment: missing.end, UnverifiedSegments: numberSet{missing}.encodeRanges(), NextScrubbedSegment: missing.first})
 	c.waitUntil("the probe and the scrub have run", func() bool {
 		return callOnLoop(n, func() bool { return n.service.reconciler.nextPassAt > 0 || n.errorLog.Len() > 0 })
 	})
-	if logged, unverified := callOnLoop(n, n.errorLog.String), callOnLoop(n, n.service.reconciler.getUnverified); logged != "" || unverified != missing {
+	if logged, unverified := callOnLoop(n, n.errorLog.String), callOnLoop(n, n.service.reconciler.getUnverified); logged != "" || !slices.Equal(unverified, numberSet{missing}) {
 		t.Errorf("segments %v are unverified, expected %v; logged errors: %s", unverified, missing, logged)
 	}
 }

@@ -44,7 +44,9 @@ type bucketWriter struct {
 // runWrite runs write in a job, records its result for the status, and passes it to done.
 func (w *bucketWriter) runWrite(write func() error, done func(error)) {
 	var err error
+	w.env.writeWatchdog.startWrite(w.env.Scheduler.GetElapsed())
 	w.env.Scheduler.RunJob(runloop.PoolArchive, func() { err = write() }, func() {
+		w.env.writeWatchdog.finishWrite(w.env.Scheduler.GetElapsed())
 		if err != nil && w.lastError == nil {
 			w.env.Logger.Error("writing to the object store failed", "error", err)
 		}

@@ -15,12 +15,13 @@ func (r *reconciler) awaitsProbe() bool { return r.finishedProbeCount < r.awaite
 func (r *reconciler) probeBucket(stored numberRange) {
 	r.startedProbeCount++
 	r.probeAt = r.env.Scheduler.GetElapsed() + min(maxProbeInterval-2*readRetryTimeout, r.env.ScrubInterval)
+	r.isSweepDescending = true // Reads may have recovered since it last failed.
 	probed, missing := stored, r.getUnverified()
 	if missing.contains(probed.first) {
-		probed.first = missing.end
+		probed.first = missing.findRange(probed.first).end
 	}
 	if missing.contains(probed.end - 1) {
-		probed.end = missing.first
+		probed.end = missing.findRange(probed.end - 1).first
 	}
 	if probed.isEmpty() {
 		r.unreadable, r.finishedProbeCount = numberRange{}, r.startedProbeCount
@@ -87,7 +88,6 @@ func (r *reconciler) probeLaterSegments(numbers numberRange) {
 	r.inspectObject(numbers.first, r.checkTrailer, func(_ *pb.Segment, err error) {
 		if err != nil {
 			r.addUnverified(numbers)
-			r.isSweepDescending = true
 		}
 		r.resumeAfter(0)
 	})
@@ -95,12 +95,11 @@ func (r *reconciler) probeLaterSegments(numbers numberRange) {
 
 // verifyLastSegment shortens unverified from its end, because eviction waits for the segments in the hot windows.
 func (r *reconciler) verifyLastSegment() {
-	started := r.unverified
-	r.inspectObject(started.end-1, r.checkTrailer, func(_ *pb.Segment, err error) {
-		if err == nil && r.unverified == started {
-			r.unverified.end--
+	number := r.unverified[len(r.unverified)-1].end - 1
+	r.inspectObject(number, r.checkTrailer, func(_ *pb.Segment, err error) {
+		if r.isSweepDescending = err == nil; err == nil {
+			r.unverified, r.swept = r.unverified.removeNumber(number), r.swept.addNumbers(number)
 		}
-		r.isSweepDescending = err == nil && !r.unverified.isEmpty()
 		r.resumeAfter(checkPause)
 	})
 }
@@ -121,20 +120,20 @@ func (r *reconciler) mayHaveUnreportedLoss() bool {
 	return !r.swept.isEmpty() || r.env.pageProbe.hasLoss.Load()
 }
 
-// probeSweptSegment checks the next object of a finished sweep again, because probeBucket skips the range of getUnverified.
-// It leaves the range of deferred to the next sweep.
+// probeSweptSegment checks the next object of a finished sweep again, because probeBucket skips those of getUnverified.
+// It leaves those of deferred to the next sweep.
 func (r *reconciler) probeSweptSegment(stored numberRange) {
-	number := r.swept.first
+	number := r.swept[0].first
 	if r.deferred.contains(number) {
-		r.swept.first = r.deferred.end
+		r.swept = r.swept.removeRange(r.deferred.findRange(number))
 		r.resumeAfter(0)
 		return
 	}
 	r.inspectObject(number, r.checkTrailer, func(_ *pb.Segment, err error) {
-		switch r.swept.first++; {
+		switch r.swept = r.swept.removeNumber(number); {
 		case err == nil || !r.env.isRetained(number):
 		case isLoss(err):
-			r.swept = numberRange{}
+			r.swept = nil
 			r.reportLoss(stored, err)
 		default:
 			r.deferSegment(number)
@@ -148,7 +147,7 @@ func (r *reconciler) probeSegments(numbers numberRange, done func(error)) {
 	lastNumber, stride := numbers.end-1, (numbers.end-numbers.first-1)/maxProbedSegments+1
 	var probeSegment func(number uint64)
 	probeSegment = func(number uint64) {
-		if missing := r.getUnverified(); missing.contains(number) {
+		if missing := r.getUnverified().findRange(number); !missing.isEmpty() {
 			number = min(missing.end, lastNumber)
 		}
 		r.inspectObject(number, r.checkTrailer, func(_ *pb.Segment, err error) {

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -188,5 +187,5 @@ func TestReadableObjectsAfterAnUnreadablePrefixAreVerifiedSoonAfterAReadOutage(t
 	failReads(allSegments[unreadableCount:])
 	v.advanceFor(12 * time.Second)
 	service.env.Bucket = bucket
-	knownbug.ExpectFailure(t, "AK3", checkMissingCount())
+	require.NoError(t, checkMissingCount())
 }

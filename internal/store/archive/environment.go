@@ -15,6 +15,8 @@ type environment struct {
 	Config
 	catalog     atomic.Pointer[Catalog]
 	laterAnchor laterAnchor
+	// writeWatchdog is confined to the loop.
+	writeWatchdog writeWatchdog
 	// timeOriginMs is the argument of SetTimeOriginMs.
 	timeOriginMs atomic.Int64
 	// firstCompleteIndex is the end of the expired entries that lack their configuration or their blocks.

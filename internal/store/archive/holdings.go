@@ -14,8 +14,8 @@ const (
 	reportInterval = 5 * time.Second
 	// reportLifetime is the time after which a silent validator counts as holding nothing.
 	reportLifetime = 3 * reportInterval
-	// maxReportedRanges is the length of the result of listMissingSegments.
-	maxReportedRanges = 2
+	// maxReportedRanges bounds the work that a report causes. Beyond it, a report includes the intact segments between the closest ranges.
+	maxReportedRanges = 32
 )
 
 // holdings exchanges reports of missing shards with the other validators. The status and the low watermark depend on them.
@@ -27,19 +27,18 @@ type holdings struct {
 }
 
 type report struct {
-	expiresAt                       time.Duration
-	missingSegments, missingEntries []numberRange
+	expiresAt time.Duration
+	// missingSegments ends with the segments from firstUnstored on that the sender knew to be sealed.
+	missingSegments, missingEntries numberSet
+	firstUnstored                   uint64
 }
 
-func (h *holdings) publishReport(missingSegments []numberRange, missingEntries *pb.IndexRange) {
+func (h *holdings) publishReport(damaged numberSet, unstored numberRange, missingEntries *pb.IndexRange) {
 	now := h.env.Scheduler.GetElapsed()
 	if h.reportAt == 0 {
 		h.startedAt, h.reportAt = now, now+reportInterval*time.Duration(h.env.Self+1)/time.Duration(len(h.reports))
 	}
-	own := &pb.Holdings{MissingEntries: missingEntries}
-	for _, missing := range missingSegments {
-		own.MissingSegments = append(own.MissingSegments, missing.encode())
-	}
+	own := &pb.Holdings{MissingSegments: append(damaged.limitRanges(maxReportedRanges-1).encodeRanges(), unstored.encode()), MissingEntries: missingEntries}
 	h.addReport(h.env.Self, own)
 	if now >= h.reportAt {
 		h.reportAt = now + reportInterval
@@ -49,11 +48,15 @@ func (h *holdings) publishReport(missingSegments []numberRange, missingEntries *
 }
 
 func (h *holdings) addReport(validator int, message *pb.Holdings) {
-	added := report{expiresAt: h.env.Scheduler.GetElapsed() + reportLifetime, missingEntries: []numberRange{decodeRange(message.GetMissingEntries())}}
-	for _, missing := range message.GetMissingSegments()[:min(len(message.GetMissingSegments()), maxReportedRanges)] {
-		added.missingSegments = append(added.missingSegments, decodeRange(missing))
+	ranges := message.GetMissingSegments()
+	if len(ranges) == 0 || len(ranges) > maxReportedRanges {
+		h.discardReport(validator)
+		return
 	}
-	h.reports[validator] = added
+	h.reports[validator] = report{
+		expiresAt: h.env.Scheduler.GetElapsed() + reportLifetime, missingSegments: decodeSet(ranges), firstUnstored: ranges[len(ranges)-1].GetFirst(),
+		missingEntries: numberSet{}.addRanges(decodeRange(message.GetMissingEntries())),
+	}
 }
 
 func (h *holdings) discardReport(validator int) { h.reports[validator] = report{} }
@@ -65,31 +68,31 @@ func (h *holdings) getLeastRedundancy() *int32 {
 		return nil
 	}
 	catalog := h.env.getCatalog()
-	redundancy := h.getSegmentRedundancy(allNumbers, func(r report, _ genesis.ShardLayout) []numberRange { return r.missingSegments })
+	redundancy := h.getSegmentRedundancy(allNumbers, func(r report, _ genesis.ShardLayout) numberSet { return r.missingSegments })
 	for _, shards := range h.listLayouts(catalog.getLast().GetEpoch(), h.env.Log.GetEpoch()) {
-		redundancy = min(redundancy, h.countTolerableLosses(shards, allNumbers, func(r report) []numberRange { return r.missingEntries }))
+		redundancy = min(redundancy, h.countTolerableLosses(shards, allNumbers, func(r report) numberSet { return r.missingEntries }))
 	}
 	return new(int32(redundancy))
 }
 
 // areReadable reports whether enough validators hold each of the segments for a read to succeed although f of them lie.
 func (h *holdings) areReadable(segments numberRange) bool {
-	return h.env.Log.ByzantineCount <= h.getSegmentRedundancy(segments, func(r report, shards genesis.ShardLayout) []numberRange {
-		if shards.Count == len(h.reports) || len(r.missingSegments) < maxReportedRanges {
+	return h.env.Log.ByzantineCount <= h.getSegmentRedundancy(segments, func(r report, shards genesis.ShardLayout) numberSet {
+		if shards.Count == len(h.reports) {
 			return r.missingSegments
 		}
 		// The seal does not imply enough holders of a segment with another code, so a report from before the upload does not count.
-		return []numberRange{r.missingSegments[0], {r.missingSegments[1].first, math.MaxUint64}}
+		return r.missingSegments.addRanges(numberRange{r.firstUnstored, math.MaxUint64})
 	})
 }
 
 // getSegmentRedundancy returns how many holders any of the segments can lose, and at most what a new one could.
-func (h *holdings) getSegmentRedundancy(segments numberRange, listMissing func(report, genesis.ShardLayout) []numberRange) int {
+func (h *holdings) getSegmentRedundancy(segments numberRange, listMissing func(report, genesis.ShardLayout) numberSet) int {
 	current := genesis.NewShardLayout(len(h.reports))
-	redundancy := h.countTolerableLosses(current, allNumbers, func(report) []numberRange { return nil })
+	redundancy := h.countTolerableLosses(current, allNumbers, func(report) numberSet { return nil })
 	for shards, numbers := range h.groupByLayout() {
 		if numbers = numbers.intersect(segments); !numbers.isEmpty() {
-			redundancy = min(redundancy, h.countTolerableLosses(shards, numbers, func(r report) []numberRange { return listMissing(r, shards) }))
+			redundancy = min(redundancy, h.countTolerableLosses(shards, numbers, func(r report) numberSet { return listMissing(r, shards) }))
 		}
 	}
 	return redundancy
@@ -123,21 +126,23 @@ func (h *holdings) listLayouts(firstEpoch, lastEpoch uint64) (layouts []genesis.
 }
 
 // countTolerableLosses returns the minimum over numbers, which are segments or entries with the code shards.
-func (h *holdings) countTolerableLosses(shards genesis.ShardLayout, numbers numberRange, listMissing func(report) []numberRange) int {
+func (h *holdings) countTolerableLosses(shards genesis.ShardLayout, numbers numberRange, listMissing func(report) numberSet) int {
 	// The set of holders shrinks only where a missing range starts.
-	candidates := []uint64{numbers.first}
-	for _, current := range h.reports {
-		for _, missing := range listMissing(current) {
-			if missing = missing.intersect(numbers); !missing.isEmpty() && !slices.Contains(candidates, missing.first) {
+	candidates, missingSets := []uint64{numbers.first}, make([]numberSet, len(h.reports))
+	for validator, current := range h.reports {
+		missingSets[validator] = listMissing(current)
+		for _, missing := range missingSets[validator] {
+			if missing = missing.intersect(numbers); !missing.isEmpty() {
 				candidates = append(candidates, missing.first)
 			}
 		}
 	}
+	slices.Sort(candidates)
 	lossCount, now := math.MaxInt, h.env.Scheduler.GetElapsed()
-	for _, number := range candidates {
+	for _, number := range slices.Compact(candidates) {
 		var holders []int
 		for validator, current := range h.reports {
-			if now < current.expiresAt && !slices.ContainsFunc(listMissing(current), func(missing numberRange) bool { return missing.contains(number) }) {
+			if now < current.expiresAt && !missingSets[validator].contains(number) {
 				holders = append(holders, validator)
 			}
 		}

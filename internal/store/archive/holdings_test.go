@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/require"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 // writeRefusingBucket fails each write while refusesWrites is set.
@@ -63,5 +64,66 @@ func TestObjectsCountAsMissingUntilTheFirstProbe(t *testing.T) {
 	}
 	if v.advanceFor(time.Second); !v.services[0].IsComplete() {
 		t.Error("IsComplete is false although the object store is intact")
+	}
+}
+
+// offlineObjectBucket also fails the reads of the whole object, which the scrub makes.
+type offlineObjectBucket struct{ unreadableObjectBucket }
+
+func (b offlineObjectBucket) Get(key string) ([]byte, error) {
+	if key == b.key {
+		return b.GetRange(key, 0, 1)
+	}
+	return b.Bucket.Get(key)
+}
+
+// damageObjects makes a validator's objects corrupt or unreadable, and prevents their rebuild.
+func (v *virtualCluster) damageObjects(validator int, isCorrupt bool, segments ...*pb.Segment) {
+	env := v.services[validator].env
+	for _, segment := range segments {
+		if key := env.formatOwnKey(segment); isCorrupt {
+			object := require.Value(env.Bucket.Get(key))
+			object[100] ^= 1
+			require.NoError(v.cluster.t, env.Bucket.Put(key, object))
+		} else {
+			env.Bucket = offlineObjectBucket{unreadableObjectBucket{env.Bucket, key}}
+		}
+	}
+	env.Bucket, env.ScrubRate = writeRefusingBucket{env.Bucket, new(true)}, 0
+}
+
+func TestTwoDamagedSegmentsCountAsTwo(t *testing.T) {
+	t.Parallel()
+	for _, isCorrupt := range []bool{true, false} {
+		v := newVirtualCluster(newSealedCluster(t, 4, 60))
+		catalog := v.services[0].env.getCatalog()
+		v.damageObjects(0, isCorrupt, catalog[1], catalog[5])
+		v.damageObjects(1, isCorrupt, catalog[3])
+		checkStatus := func(situation string) {
+			if status := v.services[0].GetStatus(); status.GetMissingSegments() != 2 {
+				t.Errorf("%s with isCorrupt = %t, the status is {%v}, expected 2 missing segments", situation, isCorrupt, status)
+			}
+			v.checkRedundancy(situation, 1)
+		}
+		v.advanceFor(5 * time.Minute)
+		checkStatus("after the scrub")
+		v.restartServices((*Service).GetProgress)
+		v.advanceFor(15 * time.Second)
+		checkStatus("after a restart")
+	}
+}
+
+func TestProbeFindsALossBetweenTwoCorruptObjects(t *testing.T) {
+	t.Parallel()
+	v := newVirtualCluster(newSealedCluster(t, 4, 40))
+	service, catalog := v.services[0], v.services[0].env.getCatalog()
+	v.damageObjects(0, true, catalog[0], catalog.getLast())
+	v.advanceFor(time.Minute)
+	service.reconciler.scrubAt = time.Hour
+	for _, segment := range catalog[1 : len(catalog)-1] {
+		require.NoError(t, service.env.Bucket.Delete(service.env.formatOwnKey(segment)))
+	}
+	if v.advanceFor(2 * maxProbeInterval); service.bucketLosses.count == 0 {
+		t.Errorf("the status is {%v}, and the loss of %d objects is not detected", service.GetStatus(), len(catalog)-2)
 	}
 }

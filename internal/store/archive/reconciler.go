@@ -27,6 +27,8 @@ const (
 	maxScrubAttempts = 60
 	// The scrub pauses while maxCorruptCount objects await their rebuild.
 	maxCorruptCount = 4096
+	// Beyond maxDeferredRanges, a sweep also repeats the intact objects between the closest ones.
+	maxDeferredRanges = 4096
 	// Unless a rate is configured, the scrub reads at minScrubRate, in bytes per second, or as fast as a pass of maxScrubPassTime needs.
 	minScrubRate     = 8 << 20
 	maxScrubPassTime = 30 * 24 * time.Hour
@@ -58,12 +60,12 @@ type reconciler struct {
 	hasFoundMissingObject bool
 	// unverified is the rest of the current sweep for missing objects. deferred holds those that the sweep failed on,
 	// so that one segment that cannot be restored does not hold up the others.
-	unverified, deferred numberRange
+	unverified, deferred numberSet
 	retryAt              time.Duration
-	// isSweepDescending is set from probeLaterSegments until verifyLastSegment fails.
+	// isSweepDescending is set from each probe until verifyLastSegment fails.
 	isSweepDescending bool
 	// swept contains the objects that a sweep has verified or rebuilt, and that await probeSweptSegment.
-	swept numberRange
+	swept numberSet
 	// corrupt holds the objects that the scrub has found corrupt, in the order of their next check at recheckAt.
 	// Only a rebuild or a read of the whole object removes one.
 	corrupt           []uint64
@@ -94,26 +96,24 @@ type reconciler struct {
 func newReconciler(restorer *restorer, progress *pb.ArchiveProgress, getBuiltCount func() uint64, onLoss func()) *reconciler {
 	return &reconciler{
 		env: restorer.env, readers: restorer.repairReaders, writer: &bucketWriter{env: restorer.env}, restorer: restorer, onLoss: onLoss,
-		getBuiltCount: getBuiltCount, unverified: decodeRange(progress.GetUnverifiedSegments()),
+		getBuiltCount: getBuiltCount, unverified: decodeSet(progress.GetUnverifiedSegments()),
 		scrubNumber: progress.GetNextScrubbedSegment(), firstUnprunedNumber: progress.GetFirstUnprunedSegment(),
 		corrupt: slices.Clone(progress.GetCorruptSegments()), unreadable: numberRange{progress.GetFirstUnprunedSegment(), progress.GetNextSegment()},
 		probedNumber: max(progress.GetNextSegment(), 1) - 1,
 	}
 }
 
-func (r *reconciler) addUnverified(added numberRange) { r.unverified = r.unverified.join(added) }
+func (r *reconciler) addUnverified(added numberRange) { r.unverified = r.unverified.addRanges(added) }
 
-func (r *reconciler) getUnverified() numberRange {
-	unverified := r.unverified.join(r.deferred)
-	for _, number := range r.corrupt {
-		unverified = unverified.join(numberRange{number, number + 1})
-	}
-	return unverified
-}
+// getUnswept returns the segments that await a sweep.
+func (r *reconciler) getUnswept() numberSet { return r.unverified.addRanges(r.deferred...) }
+
+// getUnverified returns the segments whose object is corrupt or awaits a sweep.
+func (r *reconciler) getUnverified() numberSet { return r.getUnswept().addNumbers(r.corrupt...) }
 
 // getReadError returns nil once every object that a read failed on has been read.
 func (r *reconciler) getReadError() error {
-	if r.getUnverified().join(r.unreadable).isEmpty() {
+	if r.getUnverified().isEmpty() && r.unreadable.isEmpty() {
 		r.readError = nil
 	}
 	return r.readError
@@ -131,7 +131,7 @@ func (r *reconciler) reconcileObjects() {
 	}
 	stored := r.getStoredSegments()
 	firstNumber, now := stored.first, r.env.Scheduler.GetElapsed()
-	r.unverified.first = max(r.unverified.first, firstNumber)
+	r.unverified = r.unverified.removeRange(numberRange{0, firstNumber})
 	r.corrupt = slices.DeleteFunc(r.corrupt, func(number uint64) bool { return number < firstNumber })
 	r.restorer.losses.discardSegments(numberRange{0, firstNumber})
 	r.restorer.clearObsoleteError(r.getUnverified())
@@ -141,14 +141,14 @@ func (r *reconciler) reconcileObjects() {
 		r.pruneDirectory(firstNumber)
 	case (!stored.isEmpty() || r.awaitsProbe()) && now >= r.probeAt:
 		r.probeBucket(stored)
-	case r.isSweepDescending:
+	case r.isSweepDescending && !r.unverified.isEmpty():
 		r.verifyLastSegment()
 	case !r.unverified.isEmpty():
-		r.sweepSegment(r.unverified.first)
+		r.sweepSegment(r.unverified[0].first)
 	case !r.swept.isEmpty():
 		r.probeSweptSegment(stored)
 	case !r.deferred.isEmpty() && now >= r.retryAt:
-		r.unverified, r.deferred = r.deferred, numberRange{}
+		r.unverified, r.deferred = r.deferred, nil
 		r.resumeAfter(0)
 	case len(r.corrupt) > 0 && now >= r.recheckAt:
 		r.recheckSegment(stored)
@@ -226,16 +226,14 @@ func (r *reconciler) checkTrailer(segment *pb.Segment, layout layout) error {
 }
 
 func (r *reconciler) deferSegment(number uint64) {
-	r.deferred, r.retryAt = r.deferred.join(numberRange{number, number + 1}), r.env.Scheduler.GetElapsed()+2*retryDelay
+	r.deferred, r.retryAt = r.deferred.addNumbers(number).limitRanges(maxDeferredRanges), r.env.Scheduler.GetElapsed()+2*retryDelay
 }
 
 func (r *reconciler) sweepSegment(number uint64) {
 	finish := func(err error) {
-		if r.unverified.first == number {
-			r.unverified.first++
-		}
+		r.unverified = r.unverified.removeNumber(number)
 		if err == nil {
-			r.swept = r.swept.join(numberRange{number, number + 1})
+			r.swept = r.swept.addNumbers(number)
 			r.resumeAfter(checkPause)
 			return
 		}

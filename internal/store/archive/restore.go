@@ -35,7 +35,7 @@ type restorer struct {
 
 // clearObsoleteError clears the writer's error if that is of an object that needs no further upload,
 // because the failed one stored it or retention has dropped it.
-func (s *restorer) clearObsoleteError(unverified numberRange) {
+func (s *restorer) clearObsoleteError(unverified numberSet) {
 	isNeeded := unverified.contains(s.uploadedNumber) || slices.Contains(s.losses.zeroFilledSegments, s.uploadedNumber)
 	if !isNeeded && errors.Is(s.writer.lastError, s.uploadError) {
 		s.writer.lastError, s.uploadError = nil, nil

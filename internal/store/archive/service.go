@@ -195,7 +195,7 @@ func (s *Service) connectHotTier() *readerFactory {
 // GetProgress returns the argument for the next NewService.
 func (s *Service) GetProgress() *pb.ArchiveProgress {
 	progress := &pb.ArchiveProgress{
-		NextSegment: s.sealer.nextNumber, UnverifiedSegments: s.reconciler.getUnverified().encode(),
+		NextSegment: s.sealer.nextNumber, UnverifiedSegments: s.reconciler.getUnswept().encodeRanges(),
 		NextScrubbedSegment: s.reconciler.scrubNumber, FirstUnprunedSegment: s.reconciler.firstUnprunedNumber,
 		BucketLossCount: s.bucketLosses.count, RetentionScan: s.retention.scan, ZeroFilledSegments: slices.Clone(s.losses.zeroFilledSegments),
 		CustodyCount: s.rationaleRestorer.custodyCount, UnrestoredSegments: s.rationaleRestorer.pending.join(s.rationaleRestorer.deferred).encode(),
@@ -255,6 +255,7 @@ func (s *Service) Advance(state State) {
 	s.server.rationales.isCaughtUp = true
 	s.sealer.sealFinalized(state)
 	s.anchor.updateAnchor(state.Certificate, !s.IsComplete())
+	s.env.writeWatchdog.checkWrites(s.env)
 	s.losses.loadMarkers()
 	s.watchdog.checkAnswers(s.reconciler.getReadDuration())
 	s.reconciler.handlePageLoss()
@@ -280,7 +281,7 @@ func (s *Service) Advance(state State) {
 	}
 	s.units.backfillChildren()
 	s.supplements.buildNextSupplement()
-	s.holdings.publishReport(s.listMissingSegments(), state.MissingEntries)
+	s.holdings.publishReport(s.getDamagedSegments(), s.getUnstoredSegments(), state.MissingEntries)
 	archived := s.sealer.archived
 	if !s.getUnreadableSegments().isEmpty() {
 		archived = storage.Position{}
@@ -330,9 +331,7 @@ func (s *Service) GetStatus() *pb.ArchiveStatus {
 		ReadError: s.monitor.failure.describeLasting(), BuildError: s.sealer.failure.describeLasting(),
 	}
 	status.FirstRetainedIndex = s.NewReader().GetFirstRetainedIndex()
-	for _, missing := range s.listMissingSegments() {
-		status.MissingSegments += missing.end - missing.first
-	}
+	status.MissingSegments = s.countMissingSegments()
 	for _, handover := range s.handovers {
 		if handover.isUnfinished() {
 			status.UnfinishedHandovers = append(status.UnfinishedHandovers, handover.getPeerName())
@@ -346,7 +345,7 @@ func (s *Service) GetStatus() *pb.ArchiveStatus {
 
 // getBucketError has a writer for each kind of write, because a store may refuse only large objects, or only deletions.
 func (s *Service) getBucketError() error {
-	return cmp.Or(s.writer.lastError, s.reconciler.writer.lastError, s.rationales.writer.lastError, s.supplements.restorer.writer.lastError, s.reconciler.getReadError(), s.watchdog.err)
+	return cmp.Or(s.writer.lastError, s.reconciler.writer.lastError, s.rationales.writer.lastError, s.supplements.restorer.writer.lastError, s.reconciler.getReadError(), s.watchdog.err, s.env.writeWatchdog.err)
 }
 
 // NeedsSeal reports whether an early end of the open segment would make room in a full hot window.
@@ -366,15 +365,23 @@ func (s *Service) IsComplete() bool {
 	isRestored := s.rationaleRestorer.isComplete() || isIntact && s.rationaleRestorer.isStalled
 	isCollected := s.collector.isComplete() || isIntact && s.collector.isStalled()
 	return s.rationales.isComplete() && isRestored && isCollected && !s.awaitsHandover() && !s.awaitsDispersal() && !s.reconciler.mayHaveUnreportedLoss() &&
-		!slices.ContainsFunc(s.listMissingSegments(), func(missing numberRange) bool { return !missing.isEmpty() })
+		s.countMissingSegments() == 0
 }
 
 // HasCurrentAnchor reports whether a recovery from the bucket would see every seal, deletion and redaction.
 func (s *Service) HasCurrentAnchor() bool { return s.anchor.isCurrent() }
 
-// listMissingSegments returns the sealed segments of which the bucket may lack this validator's object.
-func (s *Service) listMissingSegments() []numberRange {
-	return []numberRange{s.reconciler.getUnverified().join(s.getUnreadableSegments()), {s.sealer.getFirstUnstored(), max(s.env.getCatalog().getSealedCount(), s.sealer.getFirstUnstored())}}
+// countMissingSegments counts the sealed segments of which the bucket may lack this validator's object.
+func (s *Service) countMissingSegments() uint64 {
+	return s.getDamagedSegments().addRanges(s.getUnstoredSegments()).countNumbers()
+}
+
+func (s *Service) getDamagedSegments() numberSet {
+	return s.reconciler.getUnverified().addRanges(s.getUnreadableSegments())
+}
+
+func (s *Service) getUnstoredSegments() numberRange {
+	return numberRange{s.sealer.getFirstUnstored(), max(s.env.getCatalog().getSealedCount(), s.sealer.getFirstUnstored())}
 }
 
 func (s *Service) getUnreadableSegments() numberRange {
