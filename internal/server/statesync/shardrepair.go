@@ -126,7 +126,7 @@ func (s *ShardRepair) decodeQueue(encoded []byte, logSize uint64) (*pb.ArchivePr
 	progress := cmp.Or(queue.GetArchive(), &pb.ArchiveProgress{})
 	if int(queue.GetValidator()) != s.config.Self {
 		s.AddRange(0, logSize)
-		progress.UnverifiedSegments = &pb.IndexRange{End: progress.GetNextSegment()}
+		progress.UnverifiedSegments = []*pb.IndexRange{{End: progress.GetNextSegment()}}
 	}
 	for _, queued := range queue.GetRanges() {
 		s.AddRange(queued.GetFirst(), queued.GetEnd())
