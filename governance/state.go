@@ -36,8 +36,7 @@ var (
 	ErrSuperseded = errors.New("action is superseded")
 	// ErrFutureSequence means that the action was drafted for a later configuration.
 	ErrFutureSequence = errors.New("action is for a configuration that is not installed")
-	// ErrFutureEntry means that the action answers an entry that is dated after ledger time,
-	// because the validator lags or ledger time has been corrected.
+	// ErrFutureEntry means that a block before version 4 has an action on an entry that is dated after ledger time.
 	ErrFutureEntry = errors.New("action is for an entry after ledger time")
 	// ErrUnauthorized means that too few operators signed the action.
 	ErrUnauthorized = errors.New("action is not authorized")
@@ -192,8 +191,6 @@ func (s State) checkResolution(resolution *pb.Resolution, receipt *pb.Certificat
 func checkAge(decision *verify.Decision, ledgerTimeMs int64) error {
 	if ageMs := ledgerTimeMs - decision.Entry.GetLedgerTimeMs(); ageMs >= ResolutionWindowMs {
 		return fmt.Errorf("entry %d is %d ms old, limit is %d", decision.Index, ageMs, int64(ResolutionWindowMs))
-	} else if ageMs < 0 {
-		return fmt.Errorf("%w: entry %d is %d ms later", ErrFutureEntry, decision.Index, -ageMs)
 	}
 	return nil
 }

@@ -92,6 +92,11 @@ var mutants = []mutant{
 		simPackage, "TestWallClockThatIsSetBackExtendsNoReadLease", "has a read lease at height",
 	},
 	{
+		"a resolution is kept until the window of its postdated entry ends",
+		[]patch{{"internal/protocol/ledger/governance.go", "l.resolutions.addDigest(keyID, l.getAnswerTimeMs(signed))", "l.resolutions.addDigest(keyID, l.timeMs)"}},
+		"./internal/protocol/ledger", "TestEscalationFromDuringAJumpCanBeResolvedAfterTheCorrection", "1 entries and 0 rejected actions",
+	},
+	{
 		"the wall clock ends a read lease",
 		[]patch{{"internal/server/replica/readlease.go", "r.config.Scheduler.GetWallClockMs()-start.wallClockMs < duration.Milliseconds()", "true"}},
 		simPackage, "TestSuspensionEndsTheReadLease", "has a read lease after a suspension",

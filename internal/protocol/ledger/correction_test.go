@@ -1,12 +1,10 @@
 package ledger
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/governance"
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -200,27 +198,53 @@ func TestCommitFromDuringAJumpCannotBeClaimedAtItsDate(t *testing.T) {
 	h.requireClaim(accepted, proposerName, h.commitProposal())
 }
 
-func TestOfflineGateRefusesACommitFromDuringAJumpAtItsDate(t *testing.T) {
+// The ledger gets the same blocks after a jump of all clocks as after an outage of that length, so the receipt cannot tell them apart.
+func TestOfflineGateAcceptsACommitFromDuringAJumpOnlyAtItsDate(t *testing.T) {
 	h := newClaimHarness(t)
 	h.executeBlock(dayMs)
-	receipt := h.buildReceipt(h.commitProposal())
-	var violation error
-	if require.Value(h.verifier.VerifyCertificate(receipt)).CheckExecutable(verify.GateOptions{AllowSimulation: true}, time.UnixMilli(startTimeMs+dayMs)) == nil {
-		violation = errors.New("offline gate passes a day after the commit")
+	decision := require.Value(h.verifier.VerifyCertificate(h.buildReceipt(h.commitProposal())))
+	for elapsedMs, isExpected := range map[int64]bool{0: false, dayMs: true, 2 * dayMs: false} {
+		if err := decision.CheckExecutable(verify.GateOptions{AllowSimulation: true}, time.UnixMilli(startTimeMs+elapsedMs)); (err == nil) != isExpected {
+			t.Errorf("after %d ms the offline gate has the error %v, expected it to pass: %t", elapsedMs, err, isExpected)
+		}
 	}
-	knownbug.ExpectFailure(t, "P9", violation)
 }
 
-func TestEscalationFromDuringAJumpCanBeResolvedAfterTheCorrection(t *testing.T) {
-	h, source := newClaimHarness(t), newProposal("key", "network")
-	h.executeBlock(dayMs)
+// escalateDuringJump returns the index of an escalation that is dated errorMs after the corrected ledger time.
+func (h *harness) escalateDuringJump(errorMs int64) uint64 {
+	source := newProposal("key", "network")
+	h.executeBlock(errorMs)
 	source.Change.Content = "{}"
 	h.queueEvidence(h.admitAttempt(0, h.newAttempt(source, 60_000)))
 	h.requireDecision(h.executeBlock(0), escalated, pb.EscalationReason_ESCALATION_REASON_UNCALIBRATED)
-	denial := h.draftResolution(uint64(len(h.entries)-1), false)
-	h.executeBlock(-dayMs)
-	_, _, err := h.ledger.GetGovernance().Apply(denial, uint64(len(h.entries)), h.ledger.GetTimeMs())
-	knownbug.ExpectFailure(t, "P9", err)
+	h.executeBlock(-errorMs)
+	return uint64(len(h.entries) - 1)
+}
+
+func TestEscalationFromDuringAJumpCanBeResolvedAfterTheCorrection(t *testing.T) {
+	h := newClaimHarness(t)
+	index := h.escalateDuringJump(yearMs)
+	approval, denial := h.draftResolution(index, true), h.draftResolution(index, false)
+	h.applyAction(approval)
+	h.requireClaim(accepted, proposerName, index+1)
+	h.advanceSteadily(yearMs + governance.ResolutionWindowMs - dayMs)
+	require.ErrorIs(t, h.rejectAction(denial), governance.ErrSuperseded)
+}
+
+func TestLabelOfAnEscalationFromDuringAJumpDeniesItsLatestApproval(t *testing.T) {
+	h := newClaimHarness(t)
+	index := h.escalateDuringJump(yearMs)
+	h.applyAction(h.draftLabel(index))
+	h.advanceSteadily(yearMs + governance.ResolutionWindowMs - dayMs)
+	h.applyAction(h.draftResolution(index, true))
+	h.requireClaim(pb.ClaimDenial_CLAIM_DENIAL_LABELLED, proposerName, uint64(len(h.entries)-1))
+}
+
+func TestVersion3RejectsTheResolutionOfAnEscalationFromDuringAJump(t *testing.T) {
+	h := newHarness(t)
+	h.blockVersion = version3
+	h.executeBlock(1_000)
+	require.ErrorIs(t, h.rejectAction(h.draftResolution(h.escalateDuringJump(dayMs), false)), governance.ErrFutureEntry)
 }
 
 // After an outage, a faulty leader orders 17 new ballots, and only then those that it received before the outage.

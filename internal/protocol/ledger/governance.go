@@ -139,6 +139,9 @@ func (l *Ledger) applyAction(signed *pb.SignedAction) error {
 		applyToState = l.GetGovernance().Apply
 	}
 	next, record, err := applyToState(signed, l.frontier.End(), l.timeMs)
+	if err == nil {
+		err = l.checkAnsweredDate(signed)
+	}
 	if err != nil {
 		return err
 	}
@@ -157,7 +160,7 @@ func (l *Ledger) applyAction(signed *pb.SignedAction) error {
 	}
 	switch {
 	case label != nil || waiver != nil || signed.GetAction().GetResolution() != nil:
-		l.resolutions.addDigest(keyID, l.timeMs)
+		l.resolutions.addDigest(keyID, l.getAnswerTimeMs(signed))
 	case signed.GetAction().GetRedaction() != nil:
 		l.redactedItems, l.redactedBundles = next.RedactedItems, next.RedactedBundles
 	default:

@@ -250,8 +250,6 @@ func TestEscalationIsResolvedAtMostOnce(t *testing.T) {
 	h.applyAction(h.draftSuspension("firewall"))
 	require.ErrorContains(t, h.rejectAction(h.draftResolution(0, true)), "expected an escalation")
 	approval, denial := h.draftResolution(2, true), h.draftResolution(2, false)
-	_, _, err := h.ledger.GetGovernance().Apply(denial, 0, denial.GetReceipt().GetEntry().GetLedgerTimeMs()-1)
-	require.ErrorIs(t, err, governance.ErrFutureEntry)
 	h.applyAction(denial)
 	require.ErrorIs(t, h.rejectAction(approval), governance.ErrSuperseded)
 	h.advanceSteadily(governance.ResolutionWindowMs + maxSteadyErrorMs - 1)

@@ -71,7 +71,7 @@ func (s *ActionSubmitter) PrepareAction(signed *pb.SignedAction) (*Action, error
 		return nil, lookupErr
 	case errors.Is(err, ErrSuperseded):
 		return nil, err
-	case errors.Is(err, governance.ErrFutureSequence), errors.Is(err, governance.ErrFutureEntry):
+	case errors.Is(err, governance.ErrFutureSequence):
 		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
 	case errors.Is(err, governance.ErrUnauthorized):
 		return nil, fmt.Errorf("%w: %w", ErrPermission, err)
