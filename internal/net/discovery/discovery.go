@@ -40,11 +40,11 @@ func FetchEpochsFromMember(ctx context.Context, key signing.PrivateKey, address 
 	return latest, err
 }
 
-// hasDeparted is false for an unknown key, which a member may have rotated to after the epoch of log.
+// hasDeparted reports whether only an earlier epoch than that of log has publicKey, so that its holder was removed or replaced.
+// It is false for an unknown key, which a member may have rotated to after the epoch of log.
 func hasDeparted(log *genesis.Log, publicKey []byte) bool {
-	validator := log.FindFormerOrCurrentValidator(publicKey)
-	_, isMember := log.FindValidatorByName(validator.GetName())
-	return validator != nil && !isMember
+	_, isMember := log.FindValidatorByKey(publicKey)
+	return !isMember && log.FindFormerOrCurrentValidator(publicKey) != nil
 }
 
 func fetchEpochs(ctx context.Context, key signing.PrivateKey, address string, known *genesis.Log, checkServerKey func([]byte) error) (*genesis.Log, error) {

@@ -42,6 +42,9 @@ func loadEpochs(config Config, fileSystem vfs.FS, logger *slog.Logger) (*genesis
 	if log, err = log.OpenEpochs(proofs...); err != nil {
 		return nil, fmt.Errorf("data_directory %s does not continue %s: %w", config.DataDirectory, config.Genesis, err)
 	}
+	if config.IsReadOnly {
+		return selectBackupEpoch(log, fileSystem, config.DataDirectory, logger)
+	}
 	return log, nil
 }
 

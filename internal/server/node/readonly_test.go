@@ -14,7 +14,6 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/net/identity"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
@@ -66,7 +65,7 @@ func TestReadOnlyNodeIgnoresAStoredEpochWithoutItsState(t *testing.T) {
 	if epoch := require.Value(loadEpochs(config, vfs.Default, slog.New(slog.DiscardHandler))).GetEpoch(); epoch != genesis.Epoch {
 		violation = fmt.Errorf("the node starts in epoch %d, of which it has no snapshot", epoch)
 	}
-	knownbug.ExpectFailure(t, "AJ2", violation)
+	require.NoError(t, violation)
 }
 
 func TestReadOnlyNodeTakesNoEpochFromAReplacedHost(t *testing.T) {
@@ -81,5 +80,5 @@ func TestReadOnlyNodeTakesNoEpochFromAReplacedHost(t *testing.T) {
 	if epoch := require.Value(n.fetchEpochs(t.Context(), startEpochServer(t, first.ValidatorKeys[3], second.Log))).GetEpoch(); epoch != genesis.Epoch {
 		violation = fmt.Errorf("fetchEpochs returned epoch %d from the replaced host", epoch)
 	}
-	knownbug.ExpectFailure(t, "AK1", violation)
+	require.NoError(t, violation)
 }

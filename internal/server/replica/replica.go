@@ -122,7 +122,7 @@ type Replica struct {
 
 // Start restores a replica from its store and begins recovery.
 func Start(config Config) (*Replica, error) {
-	if config.Recovered.Safety.GetEpoch() > config.Log.GetEpoch() {
+	if config.Recovered.Safety.GetEpoch() > config.Log.GetEpoch() && !config.IsReadOnly { // A read-only replica never replaces that state.
 		return nil, statesync.ErrLaterEpoch
 	}
 	r := &Replica{config: config, leader: config.Log.Leaders[0]}
