@@ -147,6 +147,7 @@ func (a *auditCommand) sweepRange(ctx context.Context, cluster *client.Client, p
 	total, resumedIndex, savedAt := max(min(logSize, endIndex), progress.NextIndex)-progress.NextIndex, progress.NextIndex, time.Time{}
 	sweep := audit.Sweep{
 		Source: auditSource{cluster, a}, EndIndex: endIndex, FirstRetainedIndex: firstRetainedIndex, Parallelism: a.parallelism, Timeout: a.cluster.Timeout,
+		FetchFirstRetainedIndex: func(ctx context.Context) uint64 { return cluster.SurveyValidators(ctx).GetFirstRetainedIndex() },
 		Observe: func(progress *audit.Progress) error {
 			if bar.ShowCount(progress.NextIndex-resumedIndex, total); time.Since(savedAt) < auditSaveInterval {
 				return nil

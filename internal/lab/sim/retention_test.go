@@ -2,11 +2,9 @@ package sim
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
 	"github.com/pilgrim-cloud/declog/judge"
@@ -99,8 +97,8 @@ func TestRetainedEntriesHaveTheBlocksOfTheirBallotGroups(t *testing.T) {
 	})
 }
 
-func TestFirstRetainedIndexIsFinalAtADeletion(t *testing.T) {
-	var violation error
+// An audit that fails at such an entry asks for first_retained_index again.
+func TestFirstRetainedIndexSoonPassesAnEntryWithoutItsBallots(t *testing.T) {
 	runScenario(t, func(s *simulation) {
 		const retention = 20 * time.Second
 		s.startCluster(committee{validatorCount: 4, retention: retention})
@@ -110,18 +108,20 @@ func TestFirstRetainedIndexIsFinalAtADeletion(t *testing.T) {
 		defer s.startSteadyLoad(archiveLoadInterval)()
 		n := s.nodes[0]
 		s.runFor(retention)
-		var checkedIndex uint64
-		for deadline := s.now + retention; violation == nil && s.now < deadline; s.runFor(200 * time.Microsecond) {
+		var checkedIndex, incompleteCount uint64
+		for deadline := s.now + retention; s.now < deadline; s.runFor(200 * time.Microsecond) {
 			if firstIndex := n.process.replica.GetArchive().NewReader().GetFirstRetainedIndex(); firstIndex != checkedIndex {
 				checkedIndex = firstIndex
 				if _, err := readHistory(n, func(r *archive.Reader) ([]uint64, error) { return r.ListRationaleSegments(firstIndex) }); errors.Is(err, archive.ErrPruned) {
-					violation = fmt.Errorf("the entry at first_retained_index %d lacks its ballots: %w", firstIndex, err)
+					incompleteCount++
+					if s.runFor(time.Second); n.getArchiveStatus().GetFirstRetainedIndex() == firstIndex {
+						s.failf("the entry at first_retained_index %d has lacked its ballots for 1 s: %v", firstIndex, err)
+					}
 				}
 			}
 		}
-		if checkedIndex == 0 {
-			s.failf("retention has deleted nothing")
+		if incompleteCount == 0 {
+			s.failf("no deletion has left an entry without its ballots")
 		}
 	})
-	knownbug.ExpectFailure(t, "N14", violation)
 }

@@ -19,6 +19,8 @@ import (
 // maxFailures ends a sweep, because that many failures have a common cause.
 const maxFailures = 1000
 
+var errExpired = errors.New("retention has deleted the next entry of the sweep")
+
 // Source gives verified entries and full certificates. A *client.Client is one.
 type Source interface {
 	ReadLog(ctx context.Context, firstIndex uint64) iter.Seq2[*verify.Decision, error]
@@ -61,6 +63,9 @@ type Sweep struct {
 	EndIndex uint64
 	// FirstRetainedIndex is the index below which retention has deleted all entries. The sweep requests none of those.
 	FirstRetainedIndex uint64
+	// FetchFirstRetainedIndex, if not nil, returns the current FirstRetainedIndex. That rises with each deletion, and again
+	// once validators have found the expired entries whose ballots or configuration it removed.
+	FetchFirstRetainedIndex func(context.Context) uint64
 	// Parallelism bounds the certificates in flight, and Timeout the wait for each, and for each page of the log.
 	Parallelism int
 	Timeout     time.Duration
@@ -80,6 +85,23 @@ type check struct {
 // Run tries the failed entries again, and then continues from progress.NextIndex.
 // progress stays valid for resuming, whatever the result.
 func (s Sweep) Run(ctx context.Context, progress *Progress) error {
+	for {
+		if err := s.runUntilExpiry(ctx, progress); !errors.Is(err, errExpired) {
+			return err
+		}
+	}
+}
+
+// hasExpired follows a failed read of the entry at index, and updates FirstRetainedIndex.
+func (s *Sweep) hasExpired(ctx context.Context, index uint64) bool {
+	if s.FetchFirstRetainedIndex != nil {
+		s.FirstRetainedIndex = max(s.FirstRetainedIndex, s.FetchFirstRetainedIndex(ctx))
+	}
+	return index < s.FirstRetainedIndex
+}
+
+// runUntilExpiry is Run, but returns errExpired if FirstRetainedIndex has passed progress.NextIndex.
+func (s *Sweep) runUntilExpiry(ctx context.Context, progress *Progress) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	if err := s.checkContinuation(ctx, progress); err != nil {
@@ -94,6 +116,9 @@ func (s Sweep) Run(ctx context.Context, progress *Progress) error {
 		for ; len(inFlight) > remainingCount; inFlight = inFlight[1:] {
 			if <-inFlight[0].done; inFlight[0].err != nil && ctx.Err() != nil {
 				return context.Cause(ctx)
+			}
+			if c := inFlight[0]; c.listed != nil && c.full == nil && !errors.Is(c.err, client.ErrRedacted) && s.hasExpired(ctx, c.index) {
+				return errExpired
 			}
 			progress.recordCheck(inFlight[0])
 			if err := s.Observe(progress); err != nil {
@@ -118,7 +143,11 @@ func (s Sweep) Run(ctx context.Context, progress *Progress) error {
 	defer watchdog.Stop()
 	for decision, err := range s.Source.ReadLog(ctx, progress.NextIndex) {
 		if watchdog.Stop(); err != nil {
-			return errors.Join(err, finishChecks(0), context.Cause(ctx))
+			finishErr := finishChecks(0)
+			if finishErr == nil && s.hasExpired(ctx, progress.NextIndex) {
+				return errExpired
+			}
+			return errors.Join(err, finishErr, context.Cause(ctx))
 		}
 		inFlight = append(inFlight, s.startCheck(ctx, decision.Index, decision))
 		if err := finishChecks(s.Parallelism - 1); err != nil {

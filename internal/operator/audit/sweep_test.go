@@ -131,3 +131,18 @@ func TestSweepComparesItsLastEntryIfThatIsTheFirstRetained(t *testing.T) {
 		t.Error("error is nil, expected one for the different entry at index 9")
 	}
 }
+
+// A deletion of 10 entries follows the start of the sweep. Validators report only later that further entries have lost their ballots.
+func TestSweepSkipsOnlyTheEntriesThatValidatorsReportAsExpired(t *testing.T) {
+	for scannedIndex, expectedFailures := range map[uint64][]uint64{13: nil, 11: {11, 12}} {
+		sweep, progress, nextReport := newSweep(mockSource{size: 50, firstRetainedIndex: 10, lostIndexes: []uint64{10, 11, 12}}), &Progress{}, uint64(10)
+		sweep.FirstRetainedIndex, sweep.FetchFirstRetainedIndex = 0, func(context.Context) (reported uint64) {
+			reported, nextReport = nextReport, scannedIndex
+			return reported
+		}
+		err := sweep.Run(t.Context(), progress)
+		if err != nil || progress.ExpiredCount != scannedIndex || progress.Outcomes["committed"] != 37 || !slices.Equal(listFailedIndexes(progress), expectedFailures) {
+			t.Errorf("the sweep gave %+v and error %v, expected %d expired entries, 37 verified ones and the failures %d", progress, err, scannedIndex, expectedFailures)
+		}
+	}
+}
