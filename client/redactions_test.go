@@ -7,7 +7,6 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -19,17 +18,6 @@ func citeLaterRedaction(_ context.Context, request any, answer func() (any, erro
 	refusal := connect.NewError(connect.CodeFailedPrecondition, errors.New("redacted"))
 	refusal.AddDetail(require.Value(connect.NewErrorDetail(&pb.RedactedItem{RedactionIndex: 42})))
 	return nil, refusal
-}
-
-func TestRedactionAfterABackupCountsAsARedactionInAnAudit(t *testing.T) {
-	t.Parallel()
-	shared := newMockLog("a", "b")
-	c, _ := startCluster(t, shared, citeLaterRedaction, citeLaterRedaction, citeLaterRedaction, citeLaterRedaction)
-	_, err := c.GetBundle(newContext(t, testTimeout), require.Value(c.verifyCertificate(shared.buildReceipt(1))))
-	if errors.Is(err, ErrRedacted) { // An audit counts any other error as a failure.
-		err = nil
-	}
-	knownbug.ExpectFailure(t, "OA8", err)
 }
 
 func TestRedactionBeyondTheLogIsReportedAsUnverified(t *testing.T) {

@@ -2,12 +2,12 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -52,8 +52,21 @@ func (s *simulation) collectShardNames() map[string]bool {
 	return names
 }
 
-func TestRecoveryOfVersion2SkipsTheSegmentsThatTheLastSealDeleted(t *testing.T) {
-	var violation error
+// checkUnrecordedDeletion follows a deletion that no anchor of version 2 records. The stores are the same as after the loss of those
+// segments under a legal hold that is not yet sealed, so the recovery must report their entries, and restore all others.
+func (s *simulation) checkUnrecordedDeletion(t *testing.T) {
+	report, expected := s.recoverArchive(t, s.copyVersion2Stores(nil), t.TempDir()), s.recoverArchive(t, listBuckets(s.nodes), t.TempDir())
+	if report.FirstIndex >= expected.FirstIndex || report.EndIndex <= expected.FirstIndex {
+		s.failf("the recovery has the range [%d, %d), expected one around index %d", report.FirstIndex, report.EndIndex, expected.FirstIndex)
+	}
+	for index := report.FirstIndex; index < report.EndIndex; index++ {
+		if cause, hasFailed := report.Failures[index]; hasFailed != (index < expected.FirstIndex) && !slices.Contains(expected.Expired, index) {
+			s.failf("entry %d has the failure %q, expected failures exactly below index %d", index, cause, expected.FirstIndex)
+		}
+	}
+}
+
+func TestRecoveryOfVersion2ReportsOnlyTheSegmentsThatTheLastSealDeleted(t *testing.T) {
 	runWithoutHeal(t, func(s *simulation) {
 		const retention = 2 * time.Minute // Half of its margin must exceed the duration of a seal.
 		s.startCluster(committee{validatorCount: 4, retention: retention})
@@ -62,13 +75,8 @@ func TestRecoveryOfVersion2SkipsTheSegmentsThatTheLastSealDeleted(t *testing.T) 
 		s.runFor(retention - 5*time.Second)
 		s.startSteadyLoad(archiveLoadInterval)
 		s.runUntilPruned(expiringNames)
-		report := s.recoverArchive(t, s.copyVersion2Stores(nil), t.TempDir())
-		expectedIndex, _ := s.openArchive(listBuckets(s.nodes)).Archive.GetIndexRange()
-		if report.FirstIndex != expectedIndex || report.EndIndex == 0 || len(report.Failures) > 0 {
-			violation = fmt.Errorf("the recovery of [%d, %d) has %d failures, expected none from index %d", report.FirstIndex, report.EndIndex, len(report.Failures), expectedIndex)
-		}
+		s.checkUnrecordedDeletion(t)
 	})
-	knownbug.ExpectFailure(t, "OE2", violation)
 }
 
 func TestRecoveryOfVersion2ReportsALossAfterFastClocks(t *testing.T) {
@@ -112,8 +120,7 @@ func TestRecoveryOfVersion2ReportsTheLossOfRetainedSegments(t *testing.T) {
 	})
 }
 
-func TestRecoveryOfVersion2SkipsDeletedSegmentsBelowALegalHold(t *testing.T) {
-	var violation error
+func TestRecoveryOfVersion2ReportsOnlyTheDeletedSegmentsBelowALegalHold(t *testing.T) {
 	runWithoutHeal(t, func(s *simulation) {
 		s.startCluster(committee{validatorCount: 4, retention: offlineRetention})
 		s.sealEntries(1)
@@ -122,9 +129,6 @@ func TestRecoveryOfVersion2SkipsDeletedSegmentsBelowALegalHold(t *testing.T) {
 		s.runFor(offlineRetention / 2)
 		s.applyOperation(&pb.Operation{Body: &pb.Operation_PlaceHold{PlaceHold: &pb.LegalHold{Name: "case-1", FirstIndex: uint64(len(s.checker.entries) - 1)}}})
 		s.runUntilPruned(expiringNames)
-		if report := s.recoverArchive(t, s.copyVersion2Stores(nil), t.TempDir()); len(report.Failures) > 0 {
-			violation = fmt.Errorf("%d entries are reported as lost, expected 0", len(report.Failures))
-		}
+		s.checkUnrecordedDeletion(t)
 	})
-	knownbug.ExpectFailure(t, "OE2", violation)
 }

@@ -1,11 +1,11 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
 )
@@ -61,8 +61,8 @@ func TestAnyTPlusOneObjectStoresServeHistoryAfterGrowth(t *testing.T) {
 	})
 }
 
-func TestAnyTPlusOneObjectStoresServeHistoryAtTheEndOfTheHandover(t *testing.T) {
-	var readErr error
+// Until the supplements are built, validators 0 and 4 store the same bytes, which are half of what a bundle needs.
+func TestLeastRedundancyIsExactAtTheEndOfTheHandover(t *testing.T) {
 	runScenario(t, func(s *simulation) {
 		spares := s.createGrowingCluster(committee{validatorCount: 4, retention: longRetention}, 1)
 		s.nodes[0].editConfig = func(_ *process, config *replica.Config) { config.ArchiveOptions.RepairRate = 1 << 10 }
@@ -71,10 +71,27 @@ func TestAnyTPlusOneObjectStoresServeHistoryAtTheEndOfTheHandover(t *testing.T) 
 		index := s.sealEntries(20) - 1
 		s.operator.changeMembership(spares, nil)
 		s.runUntilHandedOver()
-		s.stopBuckets(s.nodes[1:4])
-		_, readErr = readHistory(s.nodes[0], func(r *archive.Reader) ([]byte, error) { return r.GetPackedBundle(index) })
+		s.nodes[0].runUntilRedundancy(2)
+		if s.nodes[0].getArchiveStatus().GetMissingSupplements() == 0 {
+			s.failf("%v has built its supplements, expected its repair rate to delay them", s.nodes[0])
+		}
+		readWithout := func(lost ...*node) error {
+			defer s.stopBuckets(lost)()
+			_, err := readHistory(s.nodes[0], func(r *archive.Reader) ([]byte, error) { return r.GetPackedBundle(index) })
+			return err
+		}
+		if err := readWithout(s.nodes[1:4]...); !errors.Is(err, archive.ErrUnavailable) {
+			s.failf("with one distinct shard, the read of bundle %d has the error %v, expected ErrUnavailable", index, err)
+		}
+		for position, first := range s.nodes {
+			for _, second := range s.nodes[:position] {
+				if err := readWithout(first, second); err != nil {
+					s.failf("without the stores of %v and %v, the read of bundle %d failed: %v", first, second, index, err)
+				}
+				index-- // No cache has the next bundle.
+			}
+		}
 	})
-	knownbug.ExpectFailure(t, "R3", readErr)
 }
 
 func (s *simulation) runUntilSupplemented(nodes []*node) {

@@ -1,11 +1,9 @@
 package ledger
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
@@ -63,8 +61,8 @@ func TestVersion2CorrectionCoversPrunedExpiryRanges(t *testing.T) {
 	requireEqual(t, "forgotten time", history.misdated.GetForgottenTimeMs(), dayMs)
 }
 
-// Once retention has deleted the entry, only max_time_ms shows that a search from its date is incomplete.
-func TestVersion2CorrectionBoundsTheDatesOfAPeriodWithoutAdmissions(t *testing.T) {
+// Once retention has deleted the entry, only unrecorded_count shows that a search from its date is incomplete.
+func TestVersion2CorrectionOfAPeriodWithoutAdmissionsCountsAsUnrecorded(t *testing.T) {
 	h := newHarness(t)
 	h.blockVersion = version2
 	h.executeBlock(1_000)
@@ -72,16 +70,11 @@ func TestVersion2CorrectionBoundsTheDatesOfAPeriodWithoutAdmissions(t *testing.T
 	h.executeBlock(dayMs)
 	h.queueVote(everyone, id, newEndorsement(""))
 	h.requireDecision(h.executeBlock(0), committed, 0)
-	decidedAtMs := h.ledger.GetTimeMs()
 	h.executeBlock(-dayMs)
 	requireEqual(t, "correction count", len(h.ledger.ListCorrectionIndexes()), 1)
 	h.blockVersion = version3
 	h.executeBlock(1)
-	var violation error
-	if maxTimeMs := h.ledger.GetMisdatedKeys().GetMaxTimeMs(); maxTimeMs < decidedAtMs {
-		violation = fmt.Errorf("max_time_ms is %d, expected at least %d", maxTimeMs, decidedAtMs)
-	}
-	knownbug.ExpectFailure(t, "LC2", violation)
+	requireEqual(t, "unrecorded_count", h.ledger.GetMisdatedKeys().GetUnrecordedCount(), 1)
 }
 
 // The search range of a retry relies on the limit of the lifetime.

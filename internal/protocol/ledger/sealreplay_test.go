@@ -9,7 +9,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
@@ -90,8 +89,4 @@ func TestSealReplayFindsALimitOfACorrectionThatNoRecordHas(t *testing.T) {
 			t.Errorf("with initialSteadyMs = %d: %v", initialSteadyMs, err)
 		}
 	}
-}
-
-func TestSealReplayFindsALimitThatTheClocksPassWithoutAJump(t *testing.T) {
-	knownbug.ExpectFailure(t, "N17", checkUnrecordedLimit(t, yearMs, maxSteadyErrorMs+4000, 0))
 }

@@ -18,9 +18,12 @@ func (s *Service) SetMisdatedKeys(keys *pb.MisdatedKeys) { s.misdatedKeys.Store(
 // GetMisdatedKeys returns the argument of SetMisdatedKeys. It is safe for concurrent use.
 func (s *Service) GetMisdatedKeys() *pb.MisdatedKeys { return s.misdatedKeys.Load() }
 
-// MayHaveMisdatedEntry reports whether a recorded correction lets an entry from firstIndex to below endIndex be dated at timeMs or later,
-// whatever the date of the entry at endIndex. It is safe for concurrent use.
+// MayHaveMisdatedEntry reports whether a correction lets an entry from firstIndex to below endIndex be dated at timeMs or later,
+// whatever the date of the entry at endIndex. A correction before version 3 recorded no date, so it allows any. It is safe for concurrent use.
 func (s *Service) MayHaveMisdatedEntry(firstIndex, endIndex uint64, timeMs int64) bool {
-	return timeMs <= s.GetMisdatedKeys().GetMaxTimeMs() &&
-		slices.ContainsFunc(s.ListCorrectionIndexes(), func(index uint64) bool { return firstIndex < index && index <= endIndex })
+	indexes, keys := s.ListCorrectionIndexes(), s.GetMisdatedKeys()
+	if keys != nil && timeMs > keys.GetMaxTimeMs() {
+		indexes = indexes[:min(len(indexes), int(keys.GetUnrecordedCount()))]
+	}
+	return slices.ContainsFunc(indexes, func(index uint64) bool { return firstIndex < index && index <= endIndex })
 }

@@ -79,6 +79,12 @@ func TestChildrenAreRecoveredFromArchivedBlocks(t *testing.T) {
 			recoverChildren(service.units.readers, parent, isExpected, func(_ []*pb.Segment, err error) { recoveryErr = err })
 			v.runFor(time.Minute)
 			require.NoError(t, recoveryErr)
+
+			// The replay can miss the time at which a correction stopped. No other candidate may replace the sealed one.
+			expected.Children[0].SealedAtMs++
+			recoverChildren(service.units.readers, parent, isExpected, func(_ []*pb.Segment, err error) { recoveryErr = err })
+			v.runFor(time.Minute)
+			require.ErrorContains(t, recoveryErr, "no replay of the blocks from height")
 		})
 	}
 }

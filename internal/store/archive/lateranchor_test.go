@@ -108,3 +108,24 @@ func TestBackupAppliesOnlyWhatMoreThanFPeersRecord(t *testing.T) {
 		t.Errorf("the redacted items are %q, expected only %q", actual, redacted)
 	}
 }
+
+// The anchors of f peers may be invented, to hide evidence from the audit of a backup.
+func TestBackupWithoutItsAnchorAppliesOnlyRedactionsThatMoreThanFPeersRecord(t *testing.T) {
+	t.Parallel()
+	for anchorCount, isExpected := range map[int]bool{1: false, 2: true} {
+		v, item := newVirtualCluster(newSealedCluster(t, 4, 20)), &pb.Item{Digest: []byte("redacted")}
+		v.cluster.fixture.Log.ByzantineCount = 1
+		for _, n := range v.cluster.nodes {
+			n.eraseBucket()
+		}
+		anchor := &pb.ArchiveAnchor{Redactions: &pb.RedactionList{ItemDigests: [][]byte{item.GetDigest()}}}
+		for _, peer := range v.services[1 : 1+anchorCount] {
+			require.NoError(t, peer.env.Bucket.Put(peer.env.formatSealedAnchorKey(), signing.Marshal(anchor)))
+		}
+		v.services[0].LoadLaterAnchor(1, func() {})
+		v.runFor(time.Minute)
+		if isApplied := v.services[0].env.Store.GetRedactions().ContainsItem(item); isApplied != isExpected || !v.services[0].LoadLaterAnchor(1, nil) {
+			t.Errorf("with %d anchors, the redaction is applied: %t, expected %t and a validator that serves", anchorCount, isApplied, isExpected)
+		}
+	}
+}

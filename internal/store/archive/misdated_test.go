@@ -20,3 +20,18 @@ func TestEntriesBeforeACorrectionMayHaveLaterDates(t *testing.T) {
 		}
 	}
 }
+
+func TestEntriesBeforeAnUnrecordedCorrectionMayHaveAnyDate(t *testing.T) {
+	s := &Service{readers: &readerFactory{}}
+	s.SetCorrectionIndexes([]uint64{10})
+	if !s.MayHaveMisdatedEntry(0, 10, 5001) {
+		t.Error("before the first block of version 3, the result is false, expected true")
+	}
+	s.SetMisdatedKeys(&pb.MisdatedKeys{MaxTimeMs: 5000, UnrecordedCount: 1})
+	s.SetCorrectionIndexes([]uint64{10, 30})
+	for firstIndex, expected := range map[uint64]bool{9: true, 10: false} {
+		if actual := s.MayHaveMisdatedEntry(firstIndex, 40, 5001); actual != expected {
+			t.Errorf("with firstIndex = %d, the result is %t, expected %t", firstIndex, actual, expected)
+		}
+	}
+}

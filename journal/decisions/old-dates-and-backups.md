@@ -1,0 +1,31 @@
+# Wrong dates, old data and backups
+
+Eight known issues had the verdict "no fix", "tried and failed" or "not reached". Each is now a fix, a refusal or a limit. None of the changes is on the path of a commit.
+
+## Fixes
+
+- **Postdated entries could not be resolved or labelled ([P9](../bug-p9-future-dates-after-a-correction.md)).** The plan was to bind the entry's hash. That needs no new field: the action's receipt already proves the entry.
+  I first took the comparison of dates for redundant. It is not: the ledger forgot a resolution 90 days after the resolution, and an entry dated a year ahead could then be resolved again.
+  Version 4 drops the comparison, and keeps the resolution until 90 days after the later of the two dates.
+  I also added such a date for the key of a harmful label, and removed it when its mutant survived: the window is pruned in order, so the key is kept anyway.
+- **A search counted as complete ([LC2](../bug-lc2-search-misses-deleted-future-dated-entries.md)).** A correction before version 3 recorded no date, so a search over deleted entries from before one now always counts as incomplete.
+  The earlier entry called that worse than the bug. It costs such logs a start index, and replaces a wrong answer.
+- **Unreadable backups ([AJ2](../bug-aj2-normal-start-makes-backup-unreadable.md), [AK1](../bug-ak1-replaced-host-makes-backup-unreadable.md)).** A read-only node starts in the epoch of its snapshot, and a retired key counts as departed.
+  The unit test passed with that alone, but four real processes did not: the normal start had also stored a consensus state of the later epoch. A read-only replica, which never writes that state, now ignores it.
+  A read-only start after the first epoch reads and restores its snapshot twice.
+- **`audit` failed just after a deletion ([N14](../bug-n14-retention-leaves-incomplete-entries.md)).** No value of `first_retained_index` stays true while a reader uses it, so the audit asks again after a failed read.
+  It can lose one timeout that way. Other reads fail and can be repeated.
+
+## Refusals
+
+- **[N17](../bug-n17-objects-not-rebuilt-from-disks.md).** A rebuild that finds no sealing times with the sealed root stores nothing and logs why. It needs data of version 2 with fewer than `t+1` objects, and clocks that were set back by over a day.
+  This is no limit: a search over each millisecond between the correction and the seal would find the value, at 3.6 million replays per hour of that period, times thousands of start values. It was not built.
+- **A redaction after a backup ([OA8](../bug-oa5-oa8-backup-ignores-later-anchor.md)).** `audit` lists the entry as a failure and names the redaction. Without the redaction's entry, a refusal by validators that hide evidence looks the same.
+
+## Limits
+
+- **The offline gate (P9).** A jump of all clocks by a day and an outage of a day give the same receipt, and after the outage the gate must pass at that date.
+- **A backup with too few later anchors (OA8).** It is the same as the backup of a log without the redaction, beside `f` liars that invent one. That backup must be served.
+- **`recover` on stores of version 2 ([OE2](../bug-oe2-recover-of-version-2-reports-expired-entries.md)).** After the last seal's deletion, they are the same as after the loss of those segments under a legal hold that was not yet sealed. That loss must be reported.
+- **`t+1` stores after a change of size ([R3](../bug-r3-repeated-shards-after-growth.md)).** Two stores with the same shard hold half of the data, so no protocol restores it from them. The promise of any `t` lost stores holds throughout.
+  Delaying the change until the supplements exist would keep the stronger one, but for 12 days per TB.
