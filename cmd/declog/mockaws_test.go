@@ -56,6 +56,10 @@ func (m *mockAWS) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	case "PutRolePolicy":
 		m.objects[policyKey], m.writes = get("PolicyDocument"), append(m.writes, fmt.Sprintln(action, policyKey, get("PolicyDocument")))
 		writeResult("")
+	case "DeleteRolePolicy":
+		delete(m.objects, policyKey)
+		m.writes = append(m.writes, fmt.Sprintln(action, policyKey))
+		writeResult("")
 	case "AuthorizeSecurityGroupIngress":
 		id, cidr := fmt.Sprintf("sgr-%d", len(m.objects)), get("IpPermissions.1.IpRanges.1.CidrIp")
 		m.objects[id] = fmt.Sprintf("<Response><securityGroupRuleSet><item><securityGroupRuleId>%s</securityGroupRuleId><groupId>%s</groupId><cidrIpv4>%s</cidrIpv4>"+
@@ -76,6 +80,9 @@ func (m *mockAWS) serveBucket(writer http.ResponseWriter, request *http.Request)
 	code := missingBucketSettings[setting]
 	if request.Method != http.MethodGet && request.Method != http.MethodHead {
 		m.objects[path], m.writes = "bucket", append(m.writes, fmt.Sprintln(request.Method, request.URL))
+		if request.Method == http.MethodDelete {
+			delete(m.objects, path)
+		}
 		return
 	} else if m.objects[path] == "" && !strings.Contains(path, "/tags/") {
 		code = "NoSuchBucket"
