@@ -114,8 +114,6 @@ type Replica struct {
 	votedCheckpoint *pb.Checkpoint
 
 	leader int
-	// safety is the latest state that consensus has persisted in this run.
-	safety *pb.SafetyState
 	// tickAt is the time of the earliest scheduled call of Tick, or 0.
 	tickAt time.Duration
 	// isDraining is set by Drain.
@@ -124,7 +122,7 @@ type Replica struct {
 
 // Start restores a replica from its store and begins recovery.
 func Start(config Config) (*Replica, error) {
-	if config.Recovered.Safety.GetEpoch() > config.Log.GetEpoch() {
+	if config.Recovered.Safety.GetEpoch() > config.Log.GetEpoch() && !config.IsReadOnly { // A read-only replica never replaces that state.
 		return nil, statesync.ErrLaterEpoch
 	}
 	r := &Replica{config: config, leader: config.Log.Leaders[0]}
@@ -133,7 +131,6 @@ func Start(config Config) (*Replica, error) {
 		return nil, fmt.Errorf("restore the ledger snapshot: %w", err)
 	}
 	r.connectParts(progress)
-	r.voter.RestoreDraws(config.Recovered.Safety.GetUncountedDraws())
 	r.voter.AdoptLedger()
 	r.core = consensus.New(consensus.Config{
 		Self: config.Self, Committee: config.Log.Committee, Signer: config.Signer, Leaders: config.Log.Leaders, ByzantineCount: config.Log.ByzantineCount,

@@ -154,7 +154,7 @@ func (s *Service) connectHotTier() *readerFactory {
 // GetProgress returns the argument for the next NewService.
 func (s *Service) GetProgress() *pb.ArchiveProgress {
 	return &pb.ArchiveProgress{
-		NextSegment: s.sealer.nextNumber, UnverifiedSegments: s.reconciler.getUnverified().encode(),
+		NextSegment: s.sealer.nextNumber, UnverifiedSegments: s.reconciler.getUnswept().encodeRanges(),
 		NextScrubbedSegment: s.reconciler.scrubNumber, FirstUnprunedSegment: s.reconciler.firstUnprunedNumber,
 		BucketLossCount: s.bucketLosses.count, RetentionScan: s.retention.scan, ZeroFilledSegments: slices.Clone(s.losses.zeroFilledSegments),
 		CustodyCount: s.converter.countCustody(), ConvertedEntries: s.converter.converted.encode(),
@@ -199,13 +199,14 @@ func (s *Service) SetCorrectionIndexes(indexes []uint64) { s.readers.correctionI
 func (s *Service) Advance(state State) {
 	s.sealer.sealFinalized(state)
 	s.anchor.updateAnchor(state.Certificate, !s.IsComplete())
+	s.env.writeWatchdog.checkWrites(s.env)
 	s.losses.loadMarkers()
 	s.watchdog.checkAnswers(s.reconciler.getReadDuration())
 	s.reconciler.reconcileObjects()
 	s.converter.convertEntries(state.OldHistory)
 	s.units.backfillChildren()
 	s.supplements.buildNextSupplement()
-	s.holdings.publishReport(s.listMissingSegments(), state.MissingEntries)
+	s.holdings.publishReport(s.getDamagedSegments(), s.getUnstoredSegments(), state.MissingEntries)
 	archived := s.sealer.archived
 	if !s.getUnreadableSegments().isEmpty() {
 		archived = storage.Position{}
@@ -249,9 +250,7 @@ func (s *Service) GetStatus() *pb.ArchiveStatus {
 		ReadError: s.monitor.failure.describeLasting(), BuildError: s.sealer.failure.describeLasting(), UnconvertedEntries: s.converter.countUnconverted(),
 	}
 	status.FirstRetainedIndex = s.NewReader().GetFirstRetainedIndex()
-	for _, missing := range s.listMissingSegments() {
-		status.MissingSegments += missing.end - missing.first
-	}
+	status.MissingSegments = s.countMissingSegments()
 	if err := s.getBucketError(); err != nil {
 		status.ObjectStoreError = err.Error()
 	}
@@ -260,7 +259,7 @@ func (s *Service) GetStatus() *pb.ArchiveStatus {
 
 // getBucketError has a writer for each kind of write, because a store may refuse only large objects, or only deletions.
 func (s *Service) getBucketError() error {
-	return cmp.Or(s.writer.lastError, s.reconciler.writer.lastError, s.supplements.restorer.writer.lastError, s.reconciler.getReadError(), s.watchdog.err)
+	return cmp.Or(s.writer.lastError, s.reconciler.writer.lastError, s.supplements.restorer.writer.lastError, s.reconciler.getReadError(), s.watchdog.err, s.env.writeWatchdog.err)
 }
 
 // NeedsSeal reports whether an early end of the open segment would make room in a full hot window.
@@ -275,16 +274,23 @@ func (s *Service) acceptsNewObjects() bool {
 
 // IsComplete reports whether no object of a sealed segment is known to be missing.
 func (s *Service) IsComplete() bool {
-	return !s.reconciler.mayHaveUnreportedLoss() &&
-		!slices.ContainsFunc(s.listMissingSegments(), func(missing numberRange) bool { return !missing.isEmpty() })
+	return !s.reconciler.mayHaveUnreportedLoss() && s.countMissingSegments() == 0
 }
 
 // HasCurrentAnchor reports whether a recovery from the bucket would see every seal, deletion and redaction.
 func (s *Service) HasCurrentAnchor() bool { return s.anchor.isCurrent() }
 
-// listMissingSegments returns the sealed segments of which the bucket may lack this validator's object.
-func (s *Service) listMissingSegments() []numberRange {
-	return []numberRange{s.reconciler.getUnverified().join(s.getUnreadableSegments()), {s.sealer.getFirstUnstored(), max(s.env.getCatalog().getSealedCount(), s.sealer.getFirstUnstored())}}
+// countMissingSegments counts the sealed segments of which the bucket may lack this validator's object.
+func (s *Service) countMissingSegments() uint64 {
+	return s.getDamagedSegments().addRanges(s.getUnstoredSegments()).countNumbers()
+}
+
+func (s *Service) getDamagedSegments() numberSet {
+	return s.reconciler.getUnverified().addRanges(s.getUnreadableSegments())
+}
+
+func (s *Service) getUnstoredSegments() numberRange {
+	return numberRange{s.sealer.getFirstUnstored(), max(s.env.getCatalog().getSealedCount(), s.sealer.getFirstUnstored())}
 }
 
 func (s *Service) getUnreadableSegments() numberRange {
