@@ -42,6 +42,31 @@ var mutants = []mutant{
 		consensusPackage, "TestFirstBlockOfTermMustExtendTheLock", "is true, expected false",
 	},
 	{
+		"a bundle of rationales needs more than f checks",
+		[]patch{{"internal/protocol/ledger/rationales.go", "(&chosen.storedBy, &chosen.checkedBy)", "(&chosen.storedBy, &chosen.storedBy)"}},
+		simPackage, "TestBundleWithoutChecksNeverBecomesDurable", "expected only STORED",
+	},
+	{
+		"holders limit the rationales of each author",
+		[]patch{{"internal/server/rationale/budget.go", "b.usedBytes <= maxBurstBytes", "true"}},
+		simPackage, "TestLiarStoresNoMoreThanItsBudgetOfRationales", "expected about half of the burst",
+	},
+	{
+		"a snapshot keeps the queued rationales",
+		[]patch{{"internal/store/storage/snapshot.go", "s.rationaleQueue.findFirstAddress(logEnd)", "logEnd"}},
+		simPackage, "TestQueuedRationalesSurviveEvictionAndAPowerLoss", "is stored: false",
+	},
+	{
+		"the key of a rationale depends on its evidence",
+		[]patch{{"internal/server/rationale/cipher.go", `"rationale key", evidenceContents...`, `"rationale key"`}},
+		simPackage, "TestRedactionAfterTheLossOfTheAuthorSparesTheOtherTextsOfItsBundle", "the key of another entry",
+	},
+	{
+		"a converted rationale belongs to the attempt that its voter signed",
+		[]patch{{"internal/store/archive/oldrationalevotes.go", "!group.MatchesIDs(attemptIDs)", "false"}},
+		"./internal/store/archive", "TestHotRationalesAreConvertedOnceBeforeAnyEviction", "expected only its own",
+	},
+	{
 		"finality needs two rounds of one term",
 		[]patch{{"internal/protocol/consensus/finality.go", " && parent.getView().term == node.getView().term", ""}},
 		consensusPackage, "TestFinalityNeedsConsecutiveRoundsOfOneTerm", "certificates of two terms finalized",
