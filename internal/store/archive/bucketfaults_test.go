@@ -9,16 +9,6 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/require"
 )
 
-// segmentRefusingBucket accepts all objects except those of segments.
-type segmentRefusingBucket struct{ Bucket }
-
-func (b segmentRefusingBucket) Put(key string, data []byte) error {
-	if strings.Contains(key, "-shard-") {
-		return errors.New("the object is too large")
-	}
-	return b.Bucket.Put(key, data)
-}
-
 // sporadicBucket fails every second range read.
 type sporadicBucket struct {
 	Bucket

@@ -107,8 +107,6 @@ func (w workloadShape) makeEvidence(index uint64) []byte {
 	return packed
 }
 
-const lateRationale = "the rationale of a late vote"
-
 func makeRationale(index uint64) []byte { return fmt.Appendf(nil, "the rationale of entry %d", index) }
 
 func makeResource(index uint64) string { return fmt.Sprint("network/", index%50_000) }

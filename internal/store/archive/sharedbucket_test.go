@@ -21,17 +21,6 @@ func newSharedBucketCluster(t *testing.T) (*virtualCluster, Bucket) {
 	return v, bucket
 }
 
-// interleavingBucket calls beforePut before each write.
-type interleavingBucket struct {
-	Bucket
-	beforePut func()
-}
-
-func (b interleavingBucket) Put(key string, data []byte) error {
-	b.beforePut()
-	return b.Bucket.Put(key, data)
-}
-
 func TestStaleValidatorKeepsTheLaterAnchorOfASharedBucket(t *testing.T) {
 	t.Parallel()
 	v, bucket := newSharedBucketCluster(t)
