@@ -61,7 +61,11 @@ func Sign(log *genesis.Log, signed *pb.SignedAction, key signing.PrivateKey) err
 
 func addSignature(log *genesis.Log, signed *pb.SignedAction, key signing.PrivateKey) error {
 	name, isOperator := log.FindOperatorByKey(key.GetPublicKey())
-	if !isOperator {
+	if attestor := genesis.GetSigningAttestor(signed.GetAction()); attestor != "" {
+		if name, _ = log.FindAttestorByKey(key.GetPublicKey()); name != attestor {
+			return fmt.Errorf("key %x is not the key of attestor %q in configuration %d", key.GetPublicKey(), attestor, log.Sequence)
+		}
+	} else if !isOperator {
 		return fmt.Errorf("key %x is not an operator's key in configuration %d", key.GetPublicKey(), log.Sequence)
 	}
 	signature := &pb.OperatorSignature{Operator: name, Signature: key.Sign(signing.BuildActionMessage(log.ID, signed.GetAction()))}

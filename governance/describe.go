@@ -23,6 +23,13 @@ func DescribeAction(action *pb.Action) []string {
 		return []string{fmt.Sprintf("Record the state of lineage %q. Its unusable members: %q.", body.Outage.GetLineage(), body.Outage.GetUnusableValidators())}
 	case *pb.Action_Waiver:
 		return []string{describeWaiver(body.Waiver)}
+	case *pb.Action_Restriction:
+		return []string{fmt.Sprintf("Restrict %s: none is committed, approved or claimed until the release. This action lapses at %s.",
+			verify.DescribeRestriction(body.Restriction), formatTime(body.Restriction.GetSubmitByMs()))}
+	case *pb.Action_RestrictionRelease:
+		return describeRestrictionRelease(body.RestrictionRelease)
+	case *pb.Action_Withdrawal:
+		return []string{fmt.Sprintf("Withdraw the authorization of entry %d, with ID %x.", body.Withdrawal.GetEntryIndex(), body.Withdrawal.GetEntryId())}
 	case *pb.Action_Label:
 		return []string{fmt.Sprintf("Label entry %d, with proposal %x, as %s.", body.Label.GetEntryIndex(), body.Label.GetProposalId(), verify.DescribeLabel(body.Label))}
 	case *pb.Action_Resolution:
@@ -68,7 +75,11 @@ func describeOperation(operation *pb.Operation) string {
 	case *pb.Operation_ScopeClient:
 		return fmt.Sprintf("Let client %q propose changes to %s.", body.ScopeClient.GetClient(), describeScope(body.ScopeClient.GetResources()))
 	case *pb.Operation_RegisterAttestor:
-		return fmt.Sprintf("Register attestor %q with key %s.", body.RegisterAttestor.GetName(), formatKey(body.RegisterAttestor.GetPublicKey()))
+		text := fmt.Sprintf("Register attestor %q with key %s.", body.RegisterAttestor.GetName(), formatKey(body.RegisterAttestor.GetPublicKey()))
+		if scope := body.RegisterAttestor.GetRestrictionScope(); len(scope) > 0 {
+			text += fmt.Sprintf(" It may restrict %q.", scope)
+		}
+		return text
 	case *pb.Operation_RevokeAttestor:
 		return fmt.Sprintf("Revoke attestor %q: its attestations are refused, and pending proposals whose policy accepts them escalate.", body.RevokeAttestor)
 	case *pb.Operation_PlaceHold:

@@ -48,6 +48,8 @@ func newDraft(state State, signed *pb.SignedAction, groupReceipts []*pb.Certific
 		draft.Escalation, err = VerifyEscalation(state.Log, body.Resolution, signed.GetReceipt())
 	case *pb.Action_Redaction:
 		draft.After, err = state.applyRedaction(body.Redaction, 0)
+	case *pb.Action_Withdrawal:
+		_, err = verifyWithdrawn(verify.New(state.Log).VerifyCertificate, body.Withdrawal, signed.GetReceipt())
 	case *pb.Action_Label:
 		_, err = verifyLabelled(verify.New(state.Log).VerifyCertificate, body.Label, signed.GetReceipt())
 	}

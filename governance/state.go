@@ -20,7 +20,7 @@ import (
 const (
 	// MaxActionBytes is the size limit of an encoded SignedAction.
 	MaxActionBytes = 96 << 10
-	// MaxActionWithReceiptBytes replaces it for a label or a resolution after AbridgeReceipt.
+	// MaxActionWithReceiptBytes replaces it for a label, a withdrawal or a resolution after AbridgeReceipt.
 	// It holds an entry in which each of 256 validators makes 16 citations of its own, of the maximum length.
 	MaxActionWithReceiptBytes = 1536 << 10
 	// MaxReasonLength is the limit in bytes on Action.reason.
@@ -48,6 +48,8 @@ type State struct {
 	Log *genesis.Log
 	// Suspensions is in log order.
 	Suspensions []*pb.SuspensionRecord
+	// Restrictions is in log order.
+	Restrictions []*pb.RestrictionRecord
 	// RedactedItems is in ascending order of digest, and RedactedBundles of entry index. Only validators know them.
 	RedactedItems   []*pb.RedactedItem
 	RedactedBundles []*pb.RedactedBundle
@@ -89,6 +91,12 @@ func (s State) Apply(signed *pb.SignedAction, entryIndex uint64, ledgerTimeMs in
 		next, err = s.Suspend(body.Suspension.GetDomain(), entryIndex)
 	case *pb.Action_Resolution:
 		err = s.checkResolution(body.Resolution, signed.GetReceipt(), ledgerTimeMs)
+	case *pb.Action_Restriction:
+		next, err = s.placeRestriction(body.Restriction, entryIndex, ledgerTimeMs)
+	case *pb.Action_RestrictionRelease:
+		next, err = s.releaseRestrictions(body.RestrictionRelease)
+	case *pb.Action_Withdrawal:
+		err = s.checkWithdrawal(body.Withdrawal, signed.GetReceipt(), ledgerTimeMs)
 	case *pb.Action_Waiver:
 		err = checkWaiverExpiry(body.Waiver, ledgerTimeMs)
 	case *pb.Action_Redaction:
@@ -96,7 +104,7 @@ func (s State) Apply(signed *pb.SignedAction, entryIndex uint64, ledgerTimeMs in
 	case *pb.Action_Label:
 		err = s.checkLabel(body.Label, signed.GetReceipt(), ledgerTimeMs)
 	}
-	if err != nil {
+	if err = cmp.Or(err, s.checkUnrestricted(action.GetResolution())); err != nil {
 		return s, nil, err
 	}
 	return next, record, nil
@@ -130,7 +138,9 @@ func (s State) checkForm(signed *pb.SignedAction) error {
 		return errors.New("action is an outage, which only the ledger may log")
 	case *pb.Action_Waiver:
 		return s.checkWaiverForm(body.Waiver)
-	case *pb.Action_Resolution, *pb.Action_Label, *pb.Action_Redaction:
+	case *pb.Action_Restriction, *pb.Action_RestrictionRelease:
+		return genesis.ValidateRestrictions(action)
+	case *pb.Action_Resolution, *pb.Action_Label, *pb.Action_Redaction, *pb.Action_Withdrawal:
 		return nil
 	default:
 		return errors.New("action has no change, suspension, resolution or label")
@@ -138,7 +148,7 @@ func (s State) checkForm(signed *pb.SignedAction) error {
 }
 
 func needsReceipt(action *pb.Action) bool {
-	return action.GetLabel() != nil || action.GetResolution() != nil
+	return action.GetLabel() != nil || action.GetResolution() != nil || action.GetWithdrawal() != nil
 }
 
 func checkSize(byteCount, maxBytes int) error {

@@ -1,6 +1,7 @@
 package governance
 
 import (
+	"cmp"
 	"fmt"
 
 	"google.golang.org/protobuf/proto"
@@ -64,7 +65,7 @@ func (s State) CheckNewAction(action *pb.Action) error {
 			return fmt.Errorf("escalation %d can only be denied: %w", resolution.GetEscalationIndex(), err)
 		}
 	}
-	return s.checkHolds(action.GetChange().GetOperations())
+	return cmp.Or(s.checkUnrestricted(action.GetResolution()), s.checkHolds(action.GetChange().GetOperations()))
 }
 
 // checkChangeRules returns an error if an obligation fails for the change whatever the evidence. A change that matches

@@ -1,10 +1,10 @@
 #!/usr/bin/env node
-// Prints the decision of a receipt as JSON. Exit codes: 0 committed, 3 refused, 4 escalated, 6 approved, 7 denied, 1 invalid, 2 usage.
+// Prints the decision of a receipt as JSON. Exit codes: 0 committed, 3 refused, 4 escalated, 6 approved, 7 denied, 8 another entry, 1 invalid, 2 usage.
 import {randomUUID} from 'node:crypto';
 import {existsSync, mkdirSync, readFileSync, renameSync, writeFileSync} from 'node:fs';
 import {dirname, join} from 'node:path';
 import {parseJSON} from './protobuf.js';
-import {getLogId, verifyReceipt} from './receipt.js';
+import {getLogId, verifyGateReceipt, verifyReceipt} from './receipt.js';
 
 /** @type {Record<string, number>} */
 const exitCodes = {committed: 0, refused: 3, escalated: 4, resolved_approved: 6, resolved_denied: 7};
@@ -52,10 +52,11 @@ try {
   const [receipt, genesis] = paths.map(readJSONFile);
   const epochDirectory = join(dirname(paths[1]), `epochs-${getLogId(genesis).slice(0, 16)}`);
   const knownEpochs = readEpochs(epochDirectory);
-  const decision = verifyReceipt(genesis, receipt, knownEpochs);
+  const hasChange = receipt?.entry?.decision ?? receipt?.entry?.governance?.action?.resolution;
+  const decision = (hasChange ? verifyReceipt : verifyGateReceipt)(genesis, receipt, knownEpochs);
   saveEpochs(epochDirectory, (receipt.epochs ?? []).slice(knownEpochs.length));
   console.log(JSON.stringify(decision));
-  process.exitCode = exitCodes[decision.outcome];
+  process.exitCode = exitCodes[decision.outcome] ?? 8;
 } catch (error) {
   console.error(`${paths[0]} is not verified: ${error instanceof Error ? error.message : error}`);
   process.exitCode = 1;

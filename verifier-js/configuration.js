@@ -85,8 +85,13 @@ export function openConfiguration(logId, initial, membership, certificate) {
   const excerpt = certificate.configuration;
   if (!reference && !excerpt && membership.epoch === 1n) return initial;
   requireCondition(reference && excerpt?.header, 'configuration reference or excerpt is incomplete');
-  requireCondition(excerpt.attestors.length === 0, 'a receipt must not list attestors');
-  const {header, approvals, client, client_proof: proof} = excerpt;
+  const {header, approvals, attestors, client, client_proof: proof} = excerpt;
+  const action = certificate.entry.governance?.action;
+  if ((action?.restriction ?? action?.restriction_release)?.attestor) {
+    requireCondition(hashMessage('attestors', 'Configuration', {attestors}).equals(header.attestors_digest), 'the attestors are not those of the configuration');
+  } else {
+    requireCondition(attestors.length === 0, 'a receipt must not list attestors');
+  }
   requireCondition(identifyMembership(membership).equals(header.membership_digest), 'configuration is of another epoch');
   const headerDigest = hashMessage('configuration-header', 'ConfigurationHeader', header);
   requireCondition(approvals.at(-1)?.header_digest.equals(headerDigest), 'the last approval is not for the header');
@@ -110,6 +115,7 @@ export function openConfiguration(logId, initial, membership, certificate) {
     byzantine_count: membership.byzantine_count,
     validators: membership.validators.map((/** @type {Message} */ validator, /** @type {number} */ index) => (
       {...validator, quarantined: quarantined.includes(index), judge_version: judgeVersions.get(validator.lineage) ?? validator.judge_version})),
+    attestors,
     clients: [client],
     policies: openRoute(initial.policies, certificate),
     profiles: certificate.profile ? [certificate.profile] : [],

@@ -3,9 +3,9 @@ import {readdirSync, readFileSync} from 'node:fs';
 
 /**
  * A decoded message has every field of its schema: integers are bigint, bytes are Buffer, an enum is its name,
- * and a message that is not set is null.
+ * and a message or an optional field that is not set is null.
  * @typedef {Record<string, any>} Message
- * @typedef {{name: string, type: string, number: bigint, isRepeated: boolean}} Field
+ * @typedef {{name: string, type: string, number: bigint, isRepeated: boolean, isOptional: boolean}} Field
  */
 
 /** @type {Map<string, Field[]>} */
@@ -21,8 +21,8 @@ for (const file of readdirSync(schemaDirectory).filter((name) => name.endsWith('
       enums.set(name, new Map([...body.matchAll(/(\w+) = (\d+);/g)].map(([, label, number]) => [label, BigInt(number)])));
       continue;
     }
-    const fields = [...body.matchAll(/(repeated )?(\w+) (\w+) = (\d+);/g)].map(([, repeated, type, fieldName, number]) => (
-      {name: fieldName, type, number: BigInt(number), isRepeated: repeated !== undefined}));
+    const fields = [...body.matchAll(/(repeated |optional )?(\w+) (\w+) = (\d+);/g)].map(([, modifier, type, fieldName, number]) => (
+      {name: fieldName, type, number: BigInt(number), isRepeated: modifier === 'repeated ', isOptional: modifier === 'optional '}));
     messages.set(name, fields.sort((a, b) => Number(a.number - b.number)));
   }
 }
@@ -76,7 +76,7 @@ export function decodeMessage(type, json) {
     const value = unread.delete(key) ? json[key] ?? null : null;
     const path = `${type}.${field.name}`;
     if (!field.isRepeated) {
-      message[field.name] = value === null ? getDefaultValue(field.type) : decodeValue(field.type, value, path);
+      message[field.name] = value === null ? getDefaultValue(field) : decodeValue(field.type, value, path);
     } else if (value === null || Array.isArray(value)) {
       message[field.name] = (value ?? []).map((/** @type {unknown} */ element) => decodeValue(field.type, element, path));
     } else {
@@ -87,9 +87,9 @@ export function decodeMessage(type, json) {
   return message;
 }
 
-/** @param {string} type */
-function getDefaultValue(type) {
-  if (messages.has(type)) return null;
+/** @param {Field} field */
+function getDefaultValue({type, isOptional}) {
+  if (messages.has(type) || isOptional) return null;
   /** @type {Record<string, unknown>} */
   const defaults = {bool: false, string: '', bytes: Buffer.alloc(0)};
   return enums.get(type)?.keys().next().value ?? defaults[type] ?? 0n;
@@ -163,7 +163,7 @@ export function encodeMessage(type, message) {
     } else {
       const numbers = elements.map((element) => enums.get(field.type)?.get(element) ?? BigInt(element));
       if (field.isRepeated && numbers.length > 0) addDelimited(Buffer.concat(numbers.map(encodeVarint)));
-      if (!field.isRepeated && numbers[0] !== 0n) parts.push(encodeVarint(field.number << 3n), encodeVarint(numbers[0]));
+      if (!field.isRepeated && (numbers[0] !== 0n || field.isOptional)) parts.push(encodeVarint(field.number << 3n), encodeVarint(numbers[0]));
     }
   }
   return Buffer.concat(parts);

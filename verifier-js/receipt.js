@@ -3,6 +3,7 @@ import {isDeepStrictEqual} from 'node:util';
 import {openConfiguration} from './configuration.js';
 import {matchPolicy} from './domain.js';
 import {followEpochs, getOrderingQuorum, isCommitteeRetired, verifyCheckpoint} from './epochs.js';
+import {matchResource, verifyGateEntry} from './gate.js';
 import {decodeBitmap, hashMessage, hashParts, requireCondition, verifyInclusion, verifySignature} from './primitives.js';
 import {buildProposalMessage} from './proposal.js';
 import {decodeMessage, encodeMessage} from './protobuf.js';
@@ -12,7 +13,7 @@ import {applyCommitRule, findValidVoters} from './rule.js';
 /** @import {Message} from './protobuf.js' */
 
 /** The reasons of the escalations that do not follow from votes. */
-const administrativeReasons = ['ATTEMPT_LIMIT', 'SUSPENDED', 'REVOKED', 'EPOCH_ENDED'].map((name) => `ESCALATION_REASON_${name}`);
+const administrativeReasons = ['ATTEMPT_LIMIT', 'SUSPENDED', 'REVOKED', 'RESTRICTED', 'EPOCH_ENDED'].map((name) => `ESCALATION_REASON_${name}`);
 
 /** @param {unknown} genesisJSON */
 export const getLogId = (genesisJSON) => hashMessage('genesis', 'Genesis', decodeMessage('Genesis', genesisJSON)).toString('hex');
@@ -27,8 +28,8 @@ function verifyProposal(logId, clients, {proposal, expires_at_ms: expiresAtMs, s
   requireCondition(client?.roles.includes('ROLE_PROPOSER') && client, 'the client is not a proposer');
   requireCondition(!client.roles.includes('ROLE_CANARY'), 'canaries are not supported, and authorize nothing');
   const {resource} = proposal.change;
-  requireCondition(client.resources.length === 0 || client.resources.some((/** @type {string} */ pattern) =>
-    pattern.endsWith('*') ? resource.startsWith(pattern.slice(0, -1)) : resource === pattern), 'the resource is outside the scope of the client');
+  requireCondition(client.resources.length === 0 || client.resources.some((/** @type {string} */ pattern) => matchResource(pattern, resource)),
+    'the resource is outside the scope of the client');
   verifySignature(client, buildProposalMessage(logId, proposal, expiresAtMs), signature);
 }
 
@@ -69,6 +70,8 @@ function verifyOutcome(configuration, certificate) {
   const voters = findValidVoters(decision.votes, configuration, policy?.obligations.length ?? 0);
   const {outcome, escalation_reason: reason, lineages} = decision;
   requireCondition(decision.canary_outcome === 'OUTCOME_UNSPECIFIED', 'canary_outcome is set for a client that is no canary');
+  requireCondition(reason === 'ESCALATION_REASON_RESTRICTED' ? decision.restriction_index !== null && decision.restriction_index < certificate.entry.index :
+    decision.restriction_index === null, 'restriction_index does not match the escalation reason');
   const isAdministrative = profile !== null && (administrativeReasons.includes(reason) || reason === 'ESCALATION_REASON_UNCALIBRATED' && !decision.votes);
   requireCondition(profile?.version === 2n || decision.panel === 0n && decision.waived_lineage === '', 'panel or waived_lineage is set without a profile of version 2');
   const proposalId = hashMessage('proposal', 'Proposal', decision.signed_proposal.proposal);
@@ -80,24 +83,20 @@ function verifyOutcome(configuration, certificate) {
 }
 
 /**
- * Verifies the receipt of a decision or a resolution, and throws if it is invalid. A refusal has a valid receipt too, and so has
- * another change: the caller must check outcome, change, simulation and executeByMs.
- * @param {unknown} genesisJSON the parsed genesis file, which is trusted
+ * Verifies that the receipt's entry is in the log, and opens the configuration that it names.
+ * @param {unknown} genesisJSON
  * @param {unknown} receiptJSON
- * @param {unknown[]} knownEpochsJSON the longest member "epochs" of any receipt that was verified before. If it shows
- *   that the signers of the checkpoint have retired, the receipt authorizes nothing, and executeByMs is 0.
+ * @param {unknown[]} knownEpochsJSON
  */
-export function verifyReceipt(genesisJSON, receiptJSON, knownEpochsJSON = []) {
+function openReceipt(genesisJSON, receiptJSON, knownEpochsJSON) {
   const [genesis, certificate] = [decodeMessage('Genesis', genesisJSON), decodeMessage('Certificate', receiptJSON)];
   const logId = hashMessage('genesis', 'Genesis', genesis);
   requireCondition(logId.equals(certificate.log_id), 'receipt is for another log');
   const {entry, checkpoint} = certificate;
   requireCondition(!certificate.evidence && certificate.ballots.length + certificate.attempts.length === 0, 'full certificates are not supported');
-  const resolution = entry?.governance?.action?.resolution;
-  requireCondition(!entry?.claim && (resolution || !entry?.governance), 'only decisions and resolutions are supported');
-  const [header, proposal] = [checkpoint?.header, (resolution ?? entry?.decision?.signed_proposal)?.proposal];
-  requireCondition(header?.checkpoint && proposal?.change, 'receipt lacks a checkpoint or a change');
-  requireCondition([genesis, certificate, proposal].every(({version}) => version === 1n), 'a version is not 1');
+  const header = checkpoint?.header;
+  requireCondition(header?.checkpoint && entry, 'receipt lacks a checkpoint or an entry');
+  requireCondition([genesis, certificate].every(({version}) => version === 1n), 'a version is not 1');
   requireCondition([1n, 2n].includes(entry.version), 'the version of the entry is neither 1 nor 2');
 
   requireCondition(genesis.configuration.protocol_version <= 2n, 'genesis has a protocol version above 2');
@@ -112,6 +111,35 @@ export function verifyReceipt(genesisJSON, receiptJSON, knownEpochsJSON = []) {
   const isRetired = isCommitteeRetired(knownProofs, certificate, memberships[memberships.length - 1]);
   verifyInclusion('Entry', entry, {index: entry.index, size: header.checkpoint.log_size, path: certificate.inclusion_proof, root: header.checkpoint.log_root});
   const configuration = openConfiguration(logId, genesis.configuration, membership, certificate);
+  return {genesis, certificate, logId, configuration, isRetired};
+}
+
+/**
+ * Is verifyReceipt for a restriction, a release, a withdrawal or the answer to a claim. None of them authorizes a change.
+ * @param {unknown} genesisJSON
+ * @param {unknown} receiptJSON
+ * @param {unknown[]} knownEpochsJSON
+ */
+export function verifyGateReceipt(genesisJSON, receiptJSON, knownEpochsJSON = []) {
+  const {genesis, certificate, logId, configuration} = openReceipt(genesisJSON, receiptJSON, knownEpochsJSON);
+  return {index: Number(certificate.entry.index), outcome: verifyGateEntry(logId, configuration, certificate), simulation: Boolean(genesis.simulation)};
+}
+
+/**
+ * Verifies the receipt of a decision or a resolution, and throws if it is invalid. A refusal has a valid receipt too, and so has
+ * another change: the caller must check outcome, change, simulation and executeByMs.
+ * @param {unknown} genesisJSON the parsed genesis file, which is trusted
+ * @param {unknown} receiptJSON
+ * @param {unknown[]} knownEpochsJSON the longest member "epochs" of any receipt that was verified before. If it shows
+ *   that the signers of the checkpoint have retired, the receipt authorizes nothing, and executeByMs is 0.
+ */
+export function verifyReceipt(genesisJSON, receiptJSON, knownEpochsJSON = []) {
+  const {genesis, certificate, logId, configuration, isRetired} = openReceipt(genesisJSON, receiptJSON, knownEpochsJSON);
+  const {entry} = certificate;
+  const resolution = entry.governance?.action?.resolution;
+  requireCondition(!entry.claim && (resolution || !entry.governance), 'only decisions and resolutions are supported');
+  const proposal = (resolution ?? entry.decision?.signed_proposal)?.proposal;
+  requireCondition(proposal?.change && proposal.version === 1n, 'receipt lacks a proposal of version 1 with a change');
   if (resolution) {
     verifyResolution(logId, configuration.operators, certificate);
   } else {

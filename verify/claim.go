@@ -15,6 +15,10 @@ var (
 	ErrWithdrawn    = errors.New("authorization is withdrawn")
 	ErrNotPermitted = errors.New("client may not claim the authorization")
 	ErrNotClaimed   = errors.New("client holds no such claim")
+	// ErrRestricted ends with the release of the restriction.
+	ErrRestricted = errors.New("change is restricted")
+	// ErrConflict means that another change may have outdated the evidence. Submit the change again with new evidence.
+	ErrConflict = errors.New("evidence may be outdated")
 )
 
 // denials holds for each denial its error, and a text that follows "entry N".
@@ -31,6 +35,15 @@ var denials = map[pb.ClaimDenial]struct {
 	pb.ClaimDenial_CLAIM_DENIAL_CLIENT_REVOKED:   {ErrWithdrawn, "is withdrawn by the revocation of its client's key or permission"},
 	pb.ClaimDenial_CLAIM_DENIAL_ATTESTOR_REVOKED: {ErrWithdrawn, "is withdrawn by the revocation of an attestor that its policy accepts"},
 	pb.ClaimDenial_CLAIM_DENIAL_LABELLED:         {ErrWithdrawn, "is withdrawn by an audit label"},
+
+	pb.ClaimDenial_CLAIM_DENIAL_WITHDRAWN:          {ErrWithdrawn, "is withdrawn by an operator"},
+	pb.ClaimDenial_CLAIM_DENIAL_REFUSED:            {ErrWithdrawn, "is withdrawn by the refusal of the same change on newer attested evidence"},
+	pb.ClaimDenial_CLAIM_DENIAL_RESTRICTED:         {ErrRestricted, "is covered by a restriction"},
+	pb.ClaimDenial_CLAIM_DENIAL_MAY_BE_RESTRICTED:  {ErrRestricted, "precedes the upgrade to protocol version 4, so every restriction covers it; submit the change again"},
+	pb.ClaimDenial_CLAIM_DENIAL_CONFLICT:           {ErrConflict, "has evidence that was attested before a conflicting change was applied"},
+	pb.ClaimDenial_CLAIM_DENIAL_CONFLICT_UNAPPLIED: {ErrConflict, "must wait for the result of a conflicting change that is claimed and may still be applied"},
+	pb.ClaimDenial_CLAIM_DENIAL_CONFLICT_IN_CLAIM:  {ErrConflict, "has evidence that another change of the same claim outdates"},
+	pb.ClaimDenial_CLAIM_DENIAL_EVIDENCE_TOO_OLD:   {ErrConflict, "has evidence that is older than the ledger's record of applied changes"},
 }
 
 // GetClaim returns the claim that the entry answers, or nil for another kind of entry.
@@ -109,6 +122,12 @@ func describeDenial(record *pb.ClaimRecord) string {
 	text := fmt.Sprintf("entry %d %s", record.GetDeniedIndex(), denials[record.GetDenial()].text)
 	if record.WithdrawalIndex != nil {
 		text += fmt.Sprintf(" in entry %d", record.GetWithdrawalIndex())
+	}
+	if record.BlockingIndex != nil {
+		text += fmt.Sprintf(" (entry %d)", record.GetBlockingIndex())
+	}
+	if errors.Is(denials[record.GetDenial()].err, ErrConflict) {
+		text += "; collect new evidence and submit the change again"
 	}
 	return text
 }

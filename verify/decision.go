@@ -70,6 +70,8 @@ func (d *Decision) IsDecidedByVotes() bool {
 	case pb.EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT, pb.EscalationReason_ESCALATION_REASON_SUSPENDED,
 		pb.EscalationReason_ESCALATION_REASON_REVOKED, pb.EscalationReason_ESCALATION_REASON_EPOCH_ENDED:
 		return false
+	case pb.EscalationReason_ESCALATION_REASON_RESTRICTED:
+		return false
 	case pb.EscalationReason_ESCALATION_REASON_UNCALIBRATED:
 		// A proposal that was admitted after its profile's expiry takes no votes, even if a correction of ledger time undoes the expiry.
 		return d.Rule != nil && d.Entry.GetDecision().GetVotes() != nil
@@ -142,6 +144,8 @@ func (d *Decision) Describe() string {
 		return "attempt limit: too many proposals of this change are pending or drew a dissent within the cooldown"
 	case pb.EscalationReason_ESCALATION_REASON_SUSPENDED:
 		return fmt.Sprintf("suspended: domain %q commits nothing until operators resume it", record.GetDomain())
+	case pb.EscalationReason_ESCALATION_REASON_RESTRICTED:
+		return fmt.Sprintf("restricted: the restriction of entry %d covers this change; after its release, submit it again with a new idempotency key", record.GetRestrictionIndex())
 	case pb.EscalationReason_ESCALATION_REASON_EPOCH_ENDED:
 		return "epoch ended: the validators, the parameters or the protocol version changed before the proposal was decided; submit it again with a new idempotency key"
 	case pb.EscalationReason_ESCALATION_REASON_REVOKED:

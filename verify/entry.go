@@ -66,7 +66,7 @@ func decodeDecision(log *genesis.Log, entry *pb.Entry) (*Decision, error) {
 	if decision.client, err = log.FindProposer(proposal); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(checkCanary(decision), bindDomain(decision)); err != nil {
+	if err := errors.Join(checkCanary(decision), checkRestrictionIndex(entry), bindDomain(decision)); err != nil {
 		return nil, err
 	}
 	if err := bindPanelAndWaiver(decision); err != nil {

@@ -37,6 +37,12 @@ func (v *Verifier) verifyFull(certificate *pb.Certificate, decision *Decision) e
 	if err := decision.Configuration.InspectBundle(opened, decision.Configuration.Committee.Verifier); err != nil {
 		return err
 	}
+	// A decision before version 4 has no summary, and its evidence no dependencies.
+	if summary := decision.Entry.GetDecision().GetEvidenceSummary(); len(summary) > 0 || opened.HasDependencies() {
+		if err := bundle.CheckSummary(opened.Manifest, decision.change.GetResource(), summary); err != nil {
+			return err
+		}
+	}
 	backing, err := matchBallots(certificate, decision)
 	if err != nil {
 		return err

@@ -76,6 +76,14 @@ func (v *Verifier) verifyGovernance(log *genesis.Log, entry *pb.Entry) (*Decisio
 	case *pb.Action_Outage:
 		return decision, checkOutage(entry, body.Outage)
 	case *pb.Action_Redaction, *pb.Action_Label, *pb.Action_Waiver:
+	case *pb.Action_Withdrawal:
+		if index := body.Withdrawal.GetEntryIndex(); index >= entry.GetIndex() {
+			return nil, fmt.Errorf("withdrawal has entry_index %d, expected an earlier entry", index)
+		}
+	case *pb.Action_Restriction, *pb.Action_RestrictionRelease:
+		if err := genesis.ValidateRestrictions(action); err != nil {
+			return nil, err
+		}
 	case *pb.Action_Resolution:
 		if _, err := genesis.ValidateProposal(body.Resolution.GetProposal()); err != nil {
 			return nil, err
@@ -143,6 +151,12 @@ func (d *Decision) describeAction() string {
 		}
 	case pb.Outcome_OUTCOME_REDACTED:
 		text = fmt.Sprintf("%s redacted %d evidence items, and the bundles of %d entries", signers, len(action.GetRedaction().GetItemDigests()), len(action.GetRedaction().GetBundles()))
+	case pb.Outcome_OUTCOME_RESTRICTED:
+		text = signers + " restricted " + DescribeRestriction(action.GetRestriction())
+	case pb.Outcome_OUTCOME_RESTRICTION_RELEASED:
+		text = signers + " released " + describeRestrictionRelease(action.GetRestrictionRelease())
+	case pb.Outcome_OUTCOME_WITHDRAWN:
+		text = fmt.Sprintf("%s withdrew the authorization of entry %d", signers, action.GetWithdrawal().GetEntryIndex())
 	case pb.Outcome_OUTCOME_LABELLED:
 		text = fmt.Sprintf("%s labelled entry %d as %s", signers, action.GetLabel().GetEntryIndex(), DescribeLabel(action.GetLabel()))
 	case pb.Outcome_OUTCOME_SUSPENDED:
@@ -178,6 +192,12 @@ func GetOutcome(entry *pb.Entry) pb.Outcome {
 		return getClaimOutcome(entry.GetClaim())
 	case action.GetRedaction() != nil:
 		return pb.Outcome_OUTCOME_REDACTED
+	case action.GetRestriction() != nil:
+		return pb.Outcome_OUTCOME_RESTRICTED
+	case action.GetRestrictionRelease() != nil:
+		return pb.Outcome_OUTCOME_RESTRICTION_RELEASED
+	case action.GetWithdrawal() != nil:
+		return pb.Outcome_OUTCOME_WITHDRAWN
 	case action.GetLabel() != nil:
 		return pb.Outcome_OUTCOME_LABELLED
 	case action.GetResolution().GetApproved():

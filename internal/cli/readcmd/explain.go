@@ -88,6 +88,9 @@ func printReferences(app *console.Application, references audit.References) {
 		}
 		app.PrintText("\nlabelled %s in entry %d: %s", verdict, label.Index, console.EscapeText(label.Reason))
 	}
+	if restriction := references.Restriction; restriction != nil {
+		app.PrintText("\nrestricted by entry %d: %s", restriction.Index, console.EscapeText(restriction.Reason))
+	}
 	if references.Withdrawal != "" {
 		app.PrintText("\n%s", references.Withdrawal)
 	}

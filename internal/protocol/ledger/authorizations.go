@@ -61,6 +61,9 @@ func (l *Ledger) trackAuthorizations() {
 	if l.getRules().TracksApprovedDomains && l.authorizations.FirstVersion3Height == 0 {
 		l.authorizations.FirstVersion3Height = l.header.GetHeight()
 	}
+	if l.getRules().ValidatesClaims && l.authorizations.FirstFootprintIndex == nil {
+		l.authorizations.FirstFootprintIndex = new(l.frontier.End() - uint64(len(l.result.Entries)))
+	}
 	for _, appended := range l.result.Entries {
 		entry := appended.Entry
 		switch action := entry.GetGovernance().GetAction(); {
@@ -74,6 +77,8 @@ func (l *Ledger) trackAuthorizations() {
 			l.authorizations.withdrawDomain(action.GetSuspension().GetDomain(), entry.GetIndex())
 		case action.GetChange() != nil:
 			l.authorizations.withdrawRevoked(entry.GetGovernance().GetInstalled().GetConfiguration(), entry.GetIndex())
+		case action.GetWithdrawal() != nil:
+			l.withdrawEntry(pb.ClaimDenial_CLAIM_DENIAL_WITHDRAWN, action.GetWithdrawal().GetEntryIndex(), entry.GetIndex())
 		case action.GetLabel().GetHarmful():
 			l.withdrawLabelled(action.GetLabel().GetEntryIndex(), entry.GetIndex())
 		case action.GetLabel() != nil && action.GetLabel().GetEntryIndex() < l.authorizations.FirstTrackedIndex:
@@ -81,6 +86,7 @@ func (l *Ledger) trackAuthorizations() {
 		}
 	}
 	l.pruneAuthorizations()
+	l.pruneConflicts()
 	l.startCutoffs(l.frontier.End())
 }
 

@@ -130,17 +130,37 @@ func (l *Ledger) applyClaim(signed *pb.SignedClaim, requestID signing.Digest) er
 	case pb.ClaimKind_CLAIM_KIND_EXEMPT:
 		entry.Configuration = l.log.Reference
 	case pb.ClaimKind_CLAIM_KIND_ACQUIRE:
-		if entry.Claim = l.decideClaim(claim); entry.Claim.GetDenial() == pb.ClaimDenial_CLAIM_DENIAL_UNSPECIFIED {
-			l.authorizations.grantClaim(claim, l.getMonotonicTimeMs())
-		}
+		entry.Claim = l.acquireClaim(claim)
 	default:
-		if !l.authorizations.recordResult(claim) {
+		if l.authorizations.recordResult(claim) {
+			l.trackResult(signed)
+		} else {
 			entry.Claim.Denial, entry.Claim.DeniedIndex = pb.ClaimDenial_CLAIM_DENIAL_NOT_CLAIMED, claim.GetEntryIndexes()[0]
 		}
 	}
 	id, keyID := signing.IdentifyClaimRecord(entry.GetClaim())
 	l.appendGovernance(entry, id, keyID)
 	return nil
+}
+
+// acquireClaim returns the answer to a claim of kind CLAIM_KIND_ACQUIRE, and applies its effects.
+func (l *Ledger) acquireClaim(claim *pb.Claim) *pb.ClaimRecord {
+	record := l.decideClaim(claim)
+	isClaimed := record.GetDenial() == pb.ClaimDenial_CLAIM_DENIAL_ALREADY_CLAIMED
+	isRetry := isClaimed && l.authorizations.recordResult(claim) // It changes nothing for this kind of claim.
+	if record.GetDenial() != pb.ClaimDenial_CLAIM_DENIAL_UNSPECIFIED && !isRetry {
+		return record
+	}
+	footprints := l.conflicts.footprints.listFootprints(claim.GetEntryIndexes()...)
+	if denial := l.validateClaim(claim, footprints); denial != nil {
+		denial.Claim = claim
+		return denial
+	}
+	if !isRetry {
+		l.authorizations.grantClaim(claim, l.getMonotonicTimeMs())
+	}
+	l.openFootprints(footprints)
+	return record
 }
 
 // decideClaim reports CLAIM_DENIAL_ALREADY_CLAIMED only if no other denial applies, because the holder's retry passes with it.
@@ -173,6 +193,8 @@ func (l *Ledger) findDenial(claimant *genesis.Client, index uint64) (denial pb.C
 		denial = pb.ClaimDenial_CLAIM_DENIAL_NOT_PERMITTED
 	case isClaimed:
 		denial = pb.ClaimDenial_CLAIM_DENIAL_ALREADY_CLAIMED
+	case l.isFootprintExpired(index):
+		denial = pb.ClaimDenial_CLAIM_DENIAL_EXPIRED
 	}
 	return denial, nil
 }

@@ -7,14 +7,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/governance"
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/verify"
 )
 
 const (
@@ -202,31 +203,37 @@ func TestSuspensionWithdrawsOnlyEarlierAuthorizationsForGood(t *testing.T) {
 	h.requireClaim(pb.ClaimDenial_CLAIM_DENIAL_SUSPENDED, proposerName, approval)
 }
 
+// newClaimHarnessInVersion begins with a block of the given version.
+func newClaimHarnessInVersion(t testing.TB, version uint32) *harness {
+	fixture := genesistest.New(4, signing.Ed25519Verifier{}, snapshotEveryBlock, addClaimants)
+	h := &harness{chain: newChain(fixture), t: t, ledger: New(fixture.Log), restored: New(fixture.Log), verifier: verify.New(fixture.Log)}
+	h.blockVersion = version
+	h.executeBlock(0)
+	return h
+}
+
 func TestSuspensionWithdrawsAnApprovalWhoseContentMatchesNoDomain(t *testing.T) {
-	for version, expected := range map[uint32]pb.ClaimDenial{version2: accepted, version3: pb.ClaimDenial_CLAIM_DENIAL_SUSPENDED} {
-		h, source := newClaimHarness(t), newProposal("key", "network")
-		h.blockVersion, source.Change.Content = version, `{"direction":"egress"}`
-		h.ledger.authorizations.FirstVersion3Height, h.restored.authorizations.FirstVersion3Height = 0, 0 // The harness began with a block of version 3.
+	for _, test := range []struct {
+		approvalVersion, suspensionVersion uint32
+		// suspensionNumber is the 1-based number of the suspension that withdraws the approval, or 0.
+		suspensionNumber uint64
+	}{{version2, version3, 0}, {version2, signing.ProtocolVersion, 1}, {version3, version3, 2}, {version3, signing.ProtocolVersion, 2}, {signing.ProtocolVersion, signing.ProtocolVersion, 2}} {
+		h, source := newClaimHarnessInVersion(t, test.approvalVersion), newProposal("key", "network")
+		source.Change.Content = `{"direction":"egress"}`
 		h.queueEvidence(h.admitAttempt(0, h.newAttempt(source, 60_000)))
 		h.requireDecision(h.executeBlock(0), escalated, pb.EscalationReason_ESCALATION_REASON_UNCALIBRATED)
-		approval := uint64(len(h.entries))
-		h.applyAction(h.draftResolution(approval-1, true))
-		h.blockVersion = version3
+		approval := h.approveEscalation(0)
+		h.blockVersion = test.suspensionVersion
 		h.applyAction(h.draftSuspension("access"))
 		h.applyAction(h.draftSuspension("firewall"))
+		if test.suspensionNumber == 0 { // A replay of version 3 must give its original result.
+			h.requireClaim(accepted, proposerName, approval)
+		} else {
+			requireEqual(t, "withdrawal index", h.requireClaim(pb.ClaimDenial_CLAIM_DENIAL_SUSPENDED, proposerName, approval).GetWithdrawalIndex(), approval+test.suspensionNumber)
+		}
 		isVersion3 := h.entries[approval].Entry.GetHeight() >= h.ledger.GetFirstVersion3Height()
 		_, withdrawalIndex := FindWithdrawal(h.current, h.entries[approval].Entry, []*pb.Entry{h.entries[approval+1].Entry, h.entries[approval+2].Entry}, isVersion3)
-		h.requireClaim(expected, proposerName, approval)
-		requireEqual(t, "withdrawal by the second suspension", withdrawalIndex != nil && *withdrawalIndex == approval+2, expected != accepted)
-		if version == version2 {
-			t.Run("approval before the upgrade", func(t *testing.T) {
-				var violation error
-				if !slices.ContainsFunc(h.ledger.authorizations.Groups, isWithdrawn) {
-					violation = fmt.Errorf("the suspension did not withdraw entry %d", approval)
-				}
-				knownbug.ExpectFailure(t, "CA6", violation)
-			})
-		}
+		requireEqual(t, "withdrawal by the second suspension", withdrawalIndex != nil && *withdrawalIndex == approval+2, test.suspensionNumber == 2)
 	}
 }
 
@@ -294,8 +301,12 @@ func appendSyntheticCommits(l *Ledger, count int) {
 	for number := range 3 * count {
 		entry := &pb.Entry{Index: l.frontier.End()}
 		if number%3 == 0 {
-			proposal := &pb.Proposal{Client: fmt.Sprint("client-", entry.GetIndex()%1000)}
+			change := &pb.Change{Action: "firewall.add_rule", Resource: fmt.Sprint("firewall/production-", entry.GetIndex()%10_000)}
+			proposal := &pb.Proposal{Client: fmt.Sprint("client-", entry.GetIndex()%1000), Change: change}
 			entry.Decision = &pb.Decision{Outcome: committed, Domain: "firewall", SignedProposal: &pb.SignedProposal{Proposal: proposal}}
+			approval := &pb.ItemSummary{Number: 1, IssuedAtMs: l.timeMs - 60_000, IsBound: true, SingleUse: true}
+			entry.LedgerTimeMs, entry.Decision.EvidenceSummary = l.timeMs, signing.Marshal(&pb.EvidenceSummary{Items: []*pb.ItemSummary{approval}})
+			l.addFootprint(footprint{entryIndex: entry.GetIndex(), changeKey: bundle.ComputeFingerprint(fmt.Append(nil, entry.GetIndex()))}, entry, l.log.Parameters)
 		}
 		l.appendLeaf(entry, []byte{0}, signing.Digest{}, signing.Digest{})
 	}

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -39,7 +40,7 @@ type RejectedAction struct {
 
 // GetGovernance returns the configuration and the suspensions in force.
 func (l *Ledger) GetGovernance() governance.State {
-	return governance.State{Log: l.log, Suspensions: l.suspensions, RedactedItems: l.redactedItems, RedactedBundles: l.redactedBundles}
+	return governance.State{Log: l.log, Suspensions: l.suspensions, Restrictions: l.restrictions, RedactedItems: l.redactedItems, RedactedBundles: l.redactedBundles}
 }
 
 // FindConfiguration returns the configuration with the given sequence if it is in force or pinned, or nil.
@@ -129,10 +130,14 @@ func (l *Ledger) applyActions(batch *Batch) {
 func (l *Ledger) applyAction(signed *pb.SignedAction) error {
 	keyID := signing.HashActionKey(signed.GetAction())
 	if l.resolutions.getCount(keyID) > 0 {
-		return fmt.Errorf("%w: the entry is already resolved or labelled, or the log already has the waiver", governance.ErrSuperseded)
+		return fmt.Errorf("%w: the entry is already resolved, labelled or withdrawn, or the log already has the waiver or restriction", governance.ErrSuperseded)
 	}
 	if signed.GetAction().GetChange() != nil && l.IsEpochEnding() {
 		return ErrEpochEnding
+	}
+	needsVersion4 := signed.GetAction().GetWithdrawal() != nil || signed.GetAction().GetRestriction() != nil || signed.GetAction().GetRestrictionRelease() != nil
+	if needsVersion4 && !l.getRules().ValidatesClaims {
+		return errors.New("restrictions and withdrawals need a block of version 4")
 	}
 	applyToState := l.GetGovernance().ApplyInVersion2
 	if l.getRules().HasStrictActions {
@@ -155,7 +160,13 @@ func (l *Ledger) applyAction(signed *pb.SignedAction) error {
 	if waiver != nil {
 		l.setWaiver(waiver)
 	}
+	if signed.GetAction().GetResolution().GetApproved() && l.getRules().ValidatesClaims {
+		l.trackApprovedEvidence(signed.GetReceipt().GetEntry())
+	}
 	switch {
+	case needsVersion4:
+		l.resolutions.addDigest(keyID, l.timeMs)
+		l.restrictions = next.Restrictions
 	case label != nil || waiver != nil || signed.GetAction().GetResolution() != nil:
 		l.resolutions.addDigest(keyID, l.timeMs)
 	case signed.GetAction().GetRedaction() != nil:

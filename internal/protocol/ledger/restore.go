@@ -106,7 +106,7 @@ func (l *Ledger) restoreConfigurations(state *pb.SnapshotState) error {
 	if len(state.GetConfigurations()) == 0 {
 		return errors.New("state has no configuration")
 	}
-	l.configurations, l.domains, l.suspensions = nil, nil, state.GetSuspensions()
+	l.configurations, l.domains, l.suspensions, l.restrictions = nil, nil, state.GetSuspensions(), state.GetRestrictions()
 	for _, message := range state.GetConfigurations() {
 		log, err := l.log.OpenVersion(message.GetVersion())
 		if err != nil {
@@ -143,7 +143,8 @@ func (l *Ledger) restoreClocks(state *pb.SnapshotState) error {
 
 func (l *Ledger) restoreBuckets(state *pb.SnapshotState, buckets []bucket) error {
 	expected := len(state.GetKeyBuckets()) + len(state.GetCooldownBuckets()) + len(state.GetPositionBuckets()) +
-		len(state.GetResolutionBuckets()) + len(state.GetCooldownSummaries()) + len(state.GetAuthorizationBuckets())
+		len(state.GetResolutionBuckets()) + len(state.GetCooldownSummaries()) + len(state.GetAuthorizationBuckets()) +
+		len(state.GetFootprintBuckets()) + len(state.GetWriteBuckets())
 	if len(buckets) != expected {
 		return fmt.Errorf("index lists %d bucket parts, expected %d", len(buckets), expected)
 	}
@@ -157,6 +158,8 @@ func (l *Ledger) restoreBuckets(state *pb.SnapshotState, buckets []bucket) error
 		{state.GetResolutionBuckets(), l.resolutions.restoreBucket},
 		{state.GetCooldownSummaries(), l.cooldown.restoreSummary},
 		{state.GetAuthorizationBuckets(), l.authorizations.pages.restoreBucket},
+		{state.GetFootprintBuckets(), l.conflicts.restoreFootprints},
+		{state.GetWriteBuckets(), l.conflicts.history.restoreBucket},
 	} {
 		for _, message := range table.messages {
 			buckets[0].openedAtMs, buckets[0].usedAtMs, buckets[0].usedAtSteadyMs = message.GetOpenedAtMs(), message.GetUsedAtMs(), message.GetUsedAtSteadyClockMs()

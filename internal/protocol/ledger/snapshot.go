@@ -151,6 +151,12 @@ func (l *Ledger) encodeParts() *encodedState {
 	for _, b := range l.authorizations.pages.listBuckets() {
 		addBucket(&state.AuthorizationBuckets, b)
 	}
+	for _, b := range l.conflicts.footprints.listBuckets() {
+		addBucket(&state.FootprintBuckets, b)
+	}
+	for _, b := range l.conflicts.history.buckets {
+		addBucket(&state.WriteBuckets, b)
+	}
 	return &encodedState{stateParts: l.encodeState(state), bucketParts: buckets}
 }
 
@@ -162,7 +168,7 @@ func (l *Ledger) wrapSnapshotParts(parts [][]byte) *Snapshot {
 func (l *Ledger) buildState() *pb.SnapshotState {
 	state := &pb.SnapshotState{
 		Header: l.header, LogSize: l.frontier.End(), Frontier: l.frontier.Hashes(),
-		LedgerTimeMs: l.timeMs, SteadyClockMs: l.steadyMs, EvidenceClockMs: l.evidenceMs, Suspensions: l.suspensions,
+		LedgerTimeMs: l.timeMs, SteadyClockMs: l.steadyMs, EvidenceClockMs: l.evidenceMs, Suspensions: l.suspensions, Restrictions: l.restrictions,
 		Drain: l.drain, Successor: l.successor, DriftMonitors: l.buildMonitorStates(), Throttle: l.throttle.buildState(),
 		Outage: l.outage.buildState(), TimeHistory: l.history.buildState(), CountedTimestampMs: l.countedTimestampMs,
 	}

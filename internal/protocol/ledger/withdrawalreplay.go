@@ -3,6 +3,7 @@ package ledger
 import (
 	"github.com/pilgrim-cloud/declog/genesis"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/verify"
 )
 
 // FindWithdrawal lets a reader of the log find the first of laterEntries that withdraws a commit or an approval by a suspension
@@ -25,6 +26,14 @@ func FindWithdrawal(pinned *genesis.Log, authorization *pb.Entry, laterEntries [
 		}
 	}
 	return group.GetWithdrawal(), group.WithdrawalIndex
+}
+
+// IsWithdrawnByRefusal lets a reader of the log tell whether a later refusal withdraws the commit in decided, or the approval of that escalation.
+func IsWithdrawnByRefusal(decided, refusal *verify.Decision) bool {
+	var f footprint
+	f.addEvidence(decided.Entry, getMaxEvidenceTimeMs(decided.Configuration, decided.Entry.GetLedgerTimeMs()))
+	objection := writeRecord{timeMs: findObjectionTimeMs(refusal.Configuration, refusal.Entry, refusal.Rejecters), entryIndex: refusal.Index}
+	return refusal.CheckChange(decided.GetProposal().GetChange()) == nil && f.isWithdrawnBy(objection)
 }
 
 // GetFirstVersion3Height returns the height of the first block of version 3, or 0.

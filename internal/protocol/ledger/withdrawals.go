@@ -17,6 +17,11 @@ func isWithdrawn(group *pb.AuthorizationGroup) bool {
 	return group.GetWithdrawal() != pb.ClaimDenial_CLAIM_DENIAL_UNSPECIFIED
 }
 
+func (a *authorizations) isEntryWithdrawn(index uint64) bool {
+	number, _ := a.pages.findEntry(index)
+	return number != noGroup && isWithdrawn(a.Groups[number])
+}
+
 func (a *authorizations) withdrawGroups(reason pb.ClaimDenial, withdrawalIndex uint64, matches func(*pb.AuthorizationGroup) bool) {
 	for _, group := range a.Groups {
 		if !isWithdrawn(group) && matches(group) {
@@ -27,7 +32,9 @@ func (a *authorizations) withdrawGroups(reason pb.ClaimDenial, withdrawalIndex u
 
 func (a *authorizations) withdrawDomain(domain string, withdrawalIndex uint64) {
 	a.withdrawGroups(pb.ClaimDenial_CLAIM_DENIAL_SUSPENDED, withdrawalIndex, func(group *pb.AuthorizationGroup) bool {
-		return group.GetDomain() == domain || slices.Contains(group.GetCandidateDomains(), domain)
+		// Version 2 recorded no candidates, and the state of version 3 does not tell its approvals from those of version 2.
+		hasUnknownDomain := group.EscalationIndex != nil && group.GetLastIndex() < a.GetFirstFootprintIndex() && group.GetDomain() == "" && len(group.GetCandidateDomains()) == 0
+		return hasUnknownDomain || group.GetDomain() == domain || slices.Contains(group.GetCandidateDomains(), domain)
 	})
 }
 
@@ -146,6 +153,13 @@ func (l *Ledger) withdrawLabelled(index, withdrawalIndex uint64) {
 			}
 		}
 	}
+	l.withdrawEntry(reason, index, withdrawalIndex)
+}
+
+// withdrawEntry does nothing unless the entry at index is an authorization that the ledger still tracks.
+func (l *Ledger) withdrawEntry(reason pb.ClaimDenial, index, withdrawalIndex uint64) {
+	a := &l.authorizations
+	l.closeIfFailed(index)
 	if number, _ := a.pages.findEntry(index); index >= a.FloorIndex && number != noGroup {
 		a.pages.setGroup(index, a.addGroup(&pb.AuthorizationGroup{LastIndex: index, Withdrawal: reason, WithdrawalIndex: &withdrawalIndex}), l.getMonotonicTimeMs())
 	}

@@ -96,33 +96,64 @@ const (
 	ClaimDenial_CLAIM_DENIAL_CLIENT_REVOKED   ClaimDenial = 7
 	ClaimDenial_CLAIM_DENIAL_ATTESTOR_REVOKED ClaimDenial = 8
 	ClaimDenial_CLAIM_DENIAL_LABELLED         ClaimDenial = 9
+	// The remaining values exist since version 4. An operator withdrew this authorization alone.
+	ClaimDenial_CLAIM_DENIAL_WITHDRAWN ClaimDenial = 10
+	// The same change was refused on newer attested evidence.
+	ClaimDenial_CLAIM_DENIAL_REFUSED    ClaimDenial = 11
+	ClaimDenial_CLAIM_DENIAL_RESTRICTED ClaimDenial = 12
+	// A restriction is in force, and the authorization precedes version 4, so the ledger lacks its resource.
+	ClaimDenial_CLAIM_DENIAL_MAY_BE_RESTRICTED ClaimDenial = 13
+	// A change to a dependency of the evidence was applied after the attestation.
+	ClaimDenial_CLAIM_DENIAL_CONFLICT ClaimDenial = 14
+	// Such a change is claimed and may still be applied.
+	ClaimDenial_CLAIM_DENIAL_CONFLICT_UNAPPLIED ClaimDenial = 15
+	// The changes of the claim outdate each other's evidence in every order.
+	ClaimDenial_CLAIM_DENIAL_CONFLICT_IN_CLAIM ClaimDenial = 16
+	// The ledger no longer has all writes since the attestation.
+	ClaimDenial_CLAIM_DENIAL_EVIDENCE_TOO_OLD ClaimDenial = 17
 )
 
 // Enum value maps for ClaimDenial.
 var (
 	ClaimDenial_name = map[int32]string{
-		0: "CLAIM_DENIAL_UNSPECIFIED",
-		1: "CLAIM_DENIAL_ALREADY_CLAIMED",
-		2: "CLAIM_DENIAL_NOT_AUTHORIZED",
-		3: "CLAIM_DENIAL_EXPIRED",
-		4: "CLAIM_DENIAL_NOT_PERMITTED",
-		5: "CLAIM_DENIAL_NOT_CLAIMED",
-		6: "CLAIM_DENIAL_SUSPENDED",
-		7: "CLAIM_DENIAL_CLIENT_REVOKED",
-		8: "CLAIM_DENIAL_ATTESTOR_REVOKED",
-		9: "CLAIM_DENIAL_LABELLED",
+		0:  "CLAIM_DENIAL_UNSPECIFIED",
+		1:  "CLAIM_DENIAL_ALREADY_CLAIMED",
+		2:  "CLAIM_DENIAL_NOT_AUTHORIZED",
+		3:  "CLAIM_DENIAL_EXPIRED",
+		4:  "CLAIM_DENIAL_NOT_PERMITTED",
+		5:  "CLAIM_DENIAL_NOT_CLAIMED",
+		6:  "CLAIM_DENIAL_SUSPENDED",
+		7:  "CLAIM_DENIAL_CLIENT_REVOKED",
+		8:  "CLAIM_DENIAL_ATTESTOR_REVOKED",
+		9:  "CLAIM_DENIAL_LABELLED",
+		10: "CLAIM_DENIAL_WITHDRAWN",
+		11: "CLAIM_DENIAL_REFUSED",
+		12: "CLAIM_DENIAL_RESTRICTED",
+		13: "CLAIM_DENIAL_MAY_BE_RESTRICTED",
+		14: "CLAIM_DENIAL_CONFLICT",
+		15: "CLAIM_DENIAL_CONFLICT_UNAPPLIED",
+		16: "CLAIM_DENIAL_CONFLICT_IN_CLAIM",
+		17: "CLAIM_DENIAL_EVIDENCE_TOO_OLD",
 	}
 	ClaimDenial_value = map[string]int32{
-		"CLAIM_DENIAL_UNSPECIFIED":      0,
-		"CLAIM_DENIAL_ALREADY_CLAIMED":  1,
-		"CLAIM_DENIAL_NOT_AUTHORIZED":   2,
-		"CLAIM_DENIAL_EXPIRED":          3,
-		"CLAIM_DENIAL_NOT_PERMITTED":    4,
-		"CLAIM_DENIAL_NOT_CLAIMED":      5,
-		"CLAIM_DENIAL_SUSPENDED":        6,
-		"CLAIM_DENIAL_CLIENT_REVOKED":   7,
-		"CLAIM_DENIAL_ATTESTOR_REVOKED": 8,
-		"CLAIM_DENIAL_LABELLED":         9,
+		"CLAIM_DENIAL_UNSPECIFIED":        0,
+		"CLAIM_DENIAL_ALREADY_CLAIMED":    1,
+		"CLAIM_DENIAL_NOT_AUTHORIZED":     2,
+		"CLAIM_DENIAL_EXPIRED":            3,
+		"CLAIM_DENIAL_NOT_PERMITTED":      4,
+		"CLAIM_DENIAL_NOT_CLAIMED":        5,
+		"CLAIM_DENIAL_SUSPENDED":          6,
+		"CLAIM_DENIAL_CLIENT_REVOKED":     7,
+		"CLAIM_DENIAL_ATTESTOR_REVOKED":   8,
+		"CLAIM_DENIAL_LABELLED":           9,
+		"CLAIM_DENIAL_WITHDRAWN":          10,
+		"CLAIM_DENIAL_REFUSED":            11,
+		"CLAIM_DENIAL_RESTRICTED":         12,
+		"CLAIM_DENIAL_MAY_BE_RESTRICTED":  13,
+		"CLAIM_DENIAL_CONFLICT":           14,
+		"CLAIM_DENIAL_CONFLICT_UNAPPLIED": 15,
+		"CLAIM_DENIAL_CONFLICT_IN_CLAIM":  16,
+		"CLAIM_DENIAL_EVIDENCE_TOO_OLD":   17,
 	}
 )
 
@@ -311,10 +342,12 @@ type ClaimRecord struct {
 	Denial ClaimDenial `protobuf:"varint,2,opt,name=denial,proto3,enum=declog.v1.ClaimDenial" json:"denial,omitempty"`
 	// The element of entry_indexes that the denial concerns.
 	DeniedIndex uint64 `protobuf:"varint,3,opt,name=denied_index,json=deniedIndex,proto3" json:"denied_index,omitempty"`
-	// Index of the governance entry that withdrew it, if that is known.
+	// Index of the entry that withdrew it, if that is known.
 	WithdrawalIndex *uint64 `protobuf:"varint,4,opt,name=withdrawal_index,json=withdrawalIndex,proto3,oneof" json:"withdrawal_index,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Index of the restriction or of the conflicting authorization, if that is known.
+	BlockingIndex *uint64 `protobuf:"varint,5,opt,name=blocking_index,json=blockingIndex,proto3,oneof" json:"blocking_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClaimRecord) Reset() {
@@ -375,6 +408,13 @@ func (x *ClaimRecord) GetWithdrawalIndex() uint64 {
 	return 0
 }
 
+func (x *ClaimRecord) GetBlockingIndex() uint64 {
+	if x != nil && x.BlockingIndex != nil {
+		return *x.BlockingIndex
+	}
+	return 0
+}
+
 // AuthorizationState is the part of a snapshot that decides claims.
 type AuthorizationState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -390,8 +430,12 @@ type AuthorizationState struct {
 	Cutoffs []*AuthorizationCutoff `protobuf:"bytes,5,rep,name=cutoffs,proto3" json:"cutoffs,omitempty"`
 	// The height of the first block of version 3, or 0.
 	FirstVersion3Height uint64 `protobuf:"varint,6,opt,name=first_version3_height,json=firstVersion3Height,proto3" json:"first_version3_height,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The log size before the first block of version 4. The authorizations from this index on have footprints.
+	FirstFootprintIndex *uint64 `protobuf:"varint,7,opt,name=first_footprint_index,json=firstFootprintIndex,proto3,oneof" json:"first_footprint_index,omitempty"`
+	// The latest time of a write that the ledger has forgotten, or 0.
+	ForgottenWritesMs int64 `protobuf:"varint,8,opt,name=forgotten_writes_ms,json=forgottenWritesMs,proto3" json:"forgotten_writes_ms,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *AuthorizationState) Reset() {
@@ -462,6 +506,20 @@ func (x *AuthorizationState) GetCutoffs() []*AuthorizationCutoff {
 func (x *AuthorizationState) GetFirstVersion3Height() uint64 {
 	if x != nil {
 		return x.FirstVersion3Height
+	}
+	return 0
+}
+
+func (x *AuthorizationState) GetFirstFootprintIndex() uint64 {
+	if x != nil && x.FirstFootprintIndex != nil {
+		return *x.FirstFootprintIndex
+	}
+	return 0
+}
+
+func (x *AuthorizationState) GetForgottenWritesMs() int64 {
+	if x != nil {
+		return x.ForgottenWritesMs
 	}
 	return 0
 }
@@ -648,13 +706,15 @@ const file_declog_v1_claim_proto_rawDesc = "" +
 	"\vSignedClaim\x12&\n" +
 	"\x05claim\x18\x01 \x01(\v2\x10.declog.v1.ClaimR\x05claim\x12\"\n" +
 	"\rexpires_at_ms\x18\x02 \x01(\x03R\vexpiresAtMs\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xcd\x01\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\x8c\x02\n" +
 	"\vClaimRecord\x12&\n" +
 	"\x05claim\x18\x01 \x01(\v2\x10.declog.v1.ClaimR\x05claim\x12.\n" +
 	"\x06denial\x18\x02 \x01(\x0e2\x16.declog.v1.ClaimDenialR\x06denial\x12!\n" +
 	"\fdenied_index\x18\x03 \x01(\x04R\vdeniedIndex\x12.\n" +
-	"\x10withdrawal_index\x18\x04 \x01(\x04H\x00R\x0fwithdrawalIndex\x88\x01\x01B\x13\n" +
-	"\x11_withdrawal_index\"\xb3\x02\n" +
+	"\x10withdrawal_index\x18\x04 \x01(\x04H\x00R\x0fwithdrawalIndex\x88\x01\x01\x12*\n" +
+	"\x0eblocking_index\x18\x05 \x01(\x04H\x01R\rblockingIndex\x88\x01\x01B\x13\n" +
+	"\x11_withdrawal_indexB\x11\n" +
+	"\x0f_blocking_index\"\xb6\x03\n" +
 	"\x12AuthorizationState\x12\x1f\n" +
 	"\vfloor_index\x18\x01 \x01(\x04R\n" +
 	"floorIndex\x12.\n" +
@@ -662,7 +722,10 @@ const file_declog_v1_claim_proto_rawDesc = "" +
 	"\x06groups\x18\x03 \x03(\v2\x1d.declog.v1.AuthorizationGroupR\x06groups\x12'\n" +
 	"\x0fexpired_holders\x18\x04 \x01(\fR\x0eexpiredHolders\x128\n" +
 	"\acutoffs\x18\x05 \x03(\v2\x1e.declog.v1.AuthorizationCutoffR\acutoffs\x122\n" +
-	"\x15first_version3_height\x18\x06 \x01(\x04R\x13firstVersion3Height\"V\n" +
+	"\x15first_version3_height\x18\x06 \x01(\x04R\x13firstVersion3Height\x127\n" +
+	"\x15first_footprint_index\x18\a \x01(\x04H\x00R\x13firstFootprintIndex\x88\x01\x01\x12.\n" +
+	"\x13forgotten_writes_ms\x18\b \x01(\x03R\x11forgottenWritesMsB\x18\n" +
+	"\x16_first_footprint_index\"V\n" +
 	"\x13AuthorizationCutoff\x12\x1b\n" +
 	"\tend_index\x18\x01 \x01(\x04R\bendIndex\x12\"\n" +
 	"\rexpires_at_ms\x18\x02 \x01(\x03R\vexpiresAtMs\"\xa7\x03\n" +
@@ -686,7 +749,7 @@ const file_declog_v1_claim_proto_rawDesc = "" +
 	"\x12CLAIM_KIND_ACQUIRE\x10\x01\x12\x16\n" +
 	"\x12CLAIM_KIND_APPLIED\x10\x02\x12\x15\n" +
 	"\x11CLAIM_KIND_FAILED\x10\x03\x12\x15\n" +
-	"\x11CLAIM_KIND_EXEMPT\x10\x04*\xc1\x02\n" +
+	"\x11CLAIM_KIND_EXEMPT\x10\x04*\xbf\x04\n" +
 	"\vClaimDenial\x12\x1c\n" +
 	"\x18CLAIM_DENIAL_UNSPECIFIED\x10\x00\x12 \n" +
 	"\x1cCLAIM_DENIAL_ALREADY_CLAIMED\x10\x01\x12\x1f\n" +
@@ -697,7 +760,16 @@ const file_declog_v1_claim_proto_rawDesc = "" +
 	"\x16CLAIM_DENIAL_SUSPENDED\x10\x06\x12\x1f\n" +
 	"\x1bCLAIM_DENIAL_CLIENT_REVOKED\x10\a\x12!\n" +
 	"\x1dCLAIM_DENIAL_ATTESTOR_REVOKED\x10\b\x12\x19\n" +
-	"\x15CLAIM_DENIAL_LABELLED\x10\tB\x9a\x01\n" +
+	"\x15CLAIM_DENIAL_LABELLED\x10\t\x12\x1a\n" +
+	"\x16CLAIM_DENIAL_WITHDRAWN\x10\n" +
+	"\x12\x18\n" +
+	"\x14CLAIM_DENIAL_REFUSED\x10\v\x12\x1b\n" +
+	"\x17CLAIM_DENIAL_RESTRICTED\x10\f\x12\"\n" +
+	"\x1eCLAIM_DENIAL_MAY_BE_RESTRICTED\x10\r\x12\x19\n" +
+	"\x15CLAIM_DENIAL_CONFLICT\x10\x0e\x12#\n" +
+	"\x1fCLAIM_DENIAL_CONFLICT_UNAPPLIED\x10\x0f\x12\"\n" +
+	"\x1eCLAIM_DENIAL_CONFLICT_IN_CLAIM\x10\x10\x12!\n" +
+	"\x1dCLAIM_DENIAL_EVIDENCE_TOO_OLD\x10\x11B\x9a\x01\n" +
 	"\rcom.declog.v1B\n" +
 	"ClaimProtoP\x01Z8github.com/pilgrim-cloud/declog/proto/declog/v1;declogv1\xa2\x02\x03DXX\xaa\x02\tDeclog.V1\xca\x02\tDeclog\\V1\xe2\x02\x15Declog\\V1\\GPBMetadata\xea\x02\n" +
 	"Declog::V1b\x06proto3"
@@ -747,6 +819,7 @@ func file_declog_v1_claim_proto_init() {
 		return
 	}
 	file_declog_v1_claim_proto_msgTypes[2].OneofWrappers = []any{}
+	file_declog_v1_claim_proto_msgTypes[3].OneofWrappers = []any{}
 	file_declog_v1_claim_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -36,6 +36,9 @@ type Action struct {
 	//	*Action_Waiver
 	//	*Action_Label
 	//	*Action_Redaction
+	//	*Action_Restriction
+	//	*Action_RestrictionRelease
+	//	*Action_Withdrawal
 	Body          isAction_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -155,6 +158,33 @@ func (x *Action) GetRedaction() *Redaction {
 	return nil
 }
 
+func (x *Action) GetRestriction() *Restriction {
+	if x != nil {
+		if x, ok := x.Body.(*Action_Restriction); ok {
+			return x.Restriction
+		}
+	}
+	return nil
+}
+
+func (x *Action) GetRestrictionRelease() *RestrictionRelease {
+	if x != nil {
+		if x, ok := x.Body.(*Action_RestrictionRelease); ok {
+			return x.RestrictionRelease
+		}
+	}
+	return nil
+}
+
+func (x *Action) GetWithdrawal() *Withdrawal {
+	if x != nil {
+		if x, ok := x.Body.(*Action_Withdrawal); ok {
+			return x.Withdrawal
+		}
+	}
+	return nil
+}
+
 type isAction_Body interface {
 	isAction_Body()
 }
@@ -188,6 +218,19 @@ type Action_Redaction struct {
 	Redaction *Redaction `protobuf:"bytes,41,opt,name=redaction,proto3,oneof"`
 }
 
+type Action_Restriction struct {
+	// The remaining bodies have an effect from blocks of version 4 on.
+	Restriction *Restriction `protobuf:"bytes,42,opt,name=restriction,proto3,oneof"`
+}
+
+type Action_RestrictionRelease struct {
+	RestrictionRelease *RestrictionRelease `protobuf:"bytes,43,opt,name=restriction_release,json=restrictionRelease,proto3,oneof"`
+}
+
+type Action_Withdrawal struct {
+	Withdrawal *Withdrawal `protobuf:"bytes,44,opt,name=withdrawal,proto3,oneof"`
+}
+
 func (*Action_Change) isAction_Body() {}
 
 func (*Action_Suspension) isAction_Body() {}
@@ -201,6 +244,12 @@ func (*Action_Waiver) isAction_Body() {}
 func (*Action_Label) isAction_Body() {}
 
 func (*Action_Redaction) isAction_Body() {}
+
+func (*Action_Restriction) isAction_Body() {}
+
+func (*Action_RestrictionRelease) isAction_Body() {}
+
+func (*Action_Withdrawal) isAction_Body() {}
 
 // ConfigurationChange installs the next configuration. It needs the operators' threshold.
 type ConfigurationChange struct {
@@ -1056,6 +1105,60 @@ func (x *AuditLabel) GetHarmful() bool {
 	return false
 }
 
+// Withdrawal keeps one commit or approval from being claimed. It needs one operator.
+type Withdrawal struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	EntryIndex uint64                 `protobuf:"varint,1,opt,name=entry_index,json=entryIndex,proto3" json:"entry_index,omitempty"`
+	// The proposal ID of a commit, or the action ID of an approval.
+	EntryId       []byte `protobuf:"bytes,2,opt,name=entry_id,json=entryId,proto3" json:"entry_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Withdrawal) Reset() {
+	*x = Withdrawal{}
+	mi := &file_declog_v1_governance_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Withdrawal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Withdrawal) ProtoMessage() {}
+
+func (x *Withdrawal) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_governance_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
+func (*Withdrawal) Descriptor() ([]byte, []int) {
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Withdrawal) GetEntryIndex() uint64 {
+	if x != nil {
+		return x.EntryIndex
+	}
+	return 0
+}
+
+func (x *Withdrawal) GetEntryId() []byte {
+	if x != nil {
+		return x.EntryId
+	}
+	return nil
+}
+
 // SuspensionRecord identifies a suspension in force.
 type SuspensionRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1067,7 +1170,7 @@ type SuspensionRecord struct {
 
 func (x *SuspensionRecord) Reset() {
 	*x = SuspensionRecord{}
-	mi := &file_declog_v1_governance_proto_msgTypes[11]
+	mi := &file_declog_v1_governance_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1079,7 +1182,7 @@ func (x *SuspensionRecord) String() string {
 func (*SuspensionRecord) ProtoMessage() {}
 
 func (x *SuspensionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[11]
+	mi := &file_declog_v1_governance_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1092,7 +1195,7 @@ func (x *SuspensionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuspensionRecord.ProtoReflect.Descriptor instead.
 func (*SuspensionRecord) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{11}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SuspensionRecord) GetDomain() string {
@@ -1124,7 +1227,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_declog_v1_governance_proto_msgTypes[12]
+	mi := &file_declog_v1_governance_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1239,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[12]
+	mi := &file_declog_v1_governance_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1252,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{12}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Resolution) GetEscalationIndex() uint64 {
@@ -1181,16 +1284,17 @@ func (x *Resolution) GetGroupProof() [][]byte {
 }
 
 type OperatorSignature struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Operator      string                 `protobuf:"bytes,1,opt,name=operator,proto3" json:"operator,omitempty"`
-	Signature     []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The attestor, in an action that names one.
+	Operator      string `protobuf:"bytes,1,opt,name=operator,proto3" json:"operator,omitempty"`
+	Signature     []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OperatorSignature) Reset() {
 	*x = OperatorSignature{}
-	mi := &file_declog_v1_governance_proto_msgTypes[13]
+	mi := &file_declog_v1_governance_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1202,7 +1306,7 @@ func (x *OperatorSignature) String() string {
 func (*OperatorSignature) ProtoMessage() {}
 
 func (x *OperatorSignature) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[13]
+	mi := &file_declog_v1_governance_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1215,7 +1319,7 @@ func (x *OperatorSignature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperatorSignature.ProtoReflect.Descriptor instead.
 func (*OperatorSignature) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{13}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *OperatorSignature) GetOperator() string {
@@ -1246,7 +1350,7 @@ type Governance struct {
 
 func (x *Governance) Reset() {
 	*x = Governance{}
-	mi := &file_declog_v1_governance_proto_msgTypes[14]
+	mi := &file_declog_v1_governance_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1258,7 +1362,7 @@ func (x *Governance) String() string {
 func (*Governance) ProtoMessage() {}
 
 func (x *Governance) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[14]
+	mi := &file_declog_v1_governance_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1271,7 +1375,7 @@ func (x *Governance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Governance.ProtoReflect.Descriptor instead.
 func (*Governance) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{14}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Governance) GetAction() *Action {
@@ -1312,7 +1416,7 @@ type ConfigurationVersion struct {
 
 func (x *ConfigurationVersion) Reset() {
 	*x = ConfigurationVersion{}
-	mi := &file_declog_v1_governance_proto_msgTypes[15]
+	mi := &file_declog_v1_governance_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1324,7 +1428,7 @@ func (x *ConfigurationVersion) String() string {
 func (*ConfigurationVersion) ProtoMessage() {}
 
 func (x *ConfigurationVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[15]
+	mi := &file_declog_v1_governance_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1441,7 @@ func (x *ConfigurationVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigurationVersion.ProtoReflect.Descriptor instead.
 func (*ConfigurationVersion) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{15}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ConfigurationVersion) GetSequence() uint64 {
@@ -1390,7 +1494,7 @@ type Approval struct {
 
 func (x *Approval) Reset() {
 	*x = Approval{}
-	mi := &file_declog_v1_governance_proto_msgTypes[16]
+	mi := &file_declog_v1_governance_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1506,7 @@ func (x *Approval) String() string {
 func (*Approval) ProtoMessage() {}
 
 func (x *Approval) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[16]
+	mi := &file_declog_v1_governance_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1519,7 @@ func (x *Approval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Approval.ProtoReflect.Descriptor instead.
 func (*Approval) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{16}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Approval) GetActionId() []byte {
@@ -1458,7 +1562,7 @@ type ConfigurationReference struct {
 
 func (x *ConfigurationReference) Reset() {
 	*x = ConfigurationReference{}
-	mi := &file_declog_v1_governance_proto_msgTypes[17]
+	mi := &file_declog_v1_governance_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1470,7 +1574,7 @@ func (x *ConfigurationReference) String() string {
 func (*ConfigurationReference) ProtoMessage() {}
 
 func (x *ConfigurationReference) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[17]
+	mi := &file_declog_v1_governance_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1483,7 +1587,7 @@ func (x *ConfigurationReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigurationReference.ProtoReflect.Descriptor instead.
 func (*ConfigurationReference) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{17}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ConfigurationReference) GetSequence() uint64 {
@@ -1535,7 +1639,7 @@ type ConfigurationHeader struct {
 
 func (x *ConfigurationHeader) Reset() {
 	*x = ConfigurationHeader{}
-	mi := &file_declog_v1_governance_proto_msgTypes[18]
+	mi := &file_declog_v1_governance_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1547,7 +1651,7 @@ func (x *ConfigurationHeader) String() string {
 func (*ConfigurationHeader) ProtoMessage() {}
 
 func (x *ConfigurationHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[18]
+	mi := &file_declog_v1_governance_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1560,7 +1664,7 @@ func (x *ConfigurationHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigurationHeader.ProtoReflect.Descriptor instead.
 func (*ConfigurationHeader) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{18}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ConfigurationHeader) GetSequence() uint64 {
@@ -1658,7 +1762,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_declog_v1_governance_proto_msgTypes[19]
+	mi := &file_declog_v1_governance_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1670,7 +1774,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[19]
+	mi := &file_declog_v1_governance_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1683,7 +1787,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{19}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Route) GetAction() string {
@@ -1711,7 +1815,7 @@ type RouteTarget struct {
 
 func (x *RouteTarget) Reset() {
 	*x = RouteTarget{}
-	mi := &file_declog_v1_governance_proto_msgTypes[20]
+	mi := &file_declog_v1_governance_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1723,7 +1827,7 @@ func (x *RouteTarget) String() string {
 func (*RouteTarget) ProtoMessage() {}
 
 func (x *RouteTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[20]
+	mi := &file_declog_v1_governance_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1736,7 +1840,7 @@ func (x *RouteTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteTarget.ProtoReflect.Descriptor instead.
 func (*RouteTarget) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{20}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RouteTarget) GetPolicyDigest() []byte {
@@ -1758,7 +1862,7 @@ type ConfigurationExcerpt struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Header    *ConfigurationHeader   `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
 	Approvals []*Approval            `protobuf:"bytes,2,rep,name=approvals,proto3" json:"approvals,omitempty"`
-	// The remaining fields are set for a decision only.
+	// The next five fields are set for a decision only.
 	Client      *Client    `protobuf:"bytes,3,opt,name=client,proto3" json:"client,omitempty"`
 	ClientProof *LeafProof `protobuf:"bytes,4,opt,name=client_proof,json=clientProof,proto3" json:"client_proof,omitempty"`
 	// Absent if no policy names the change's action.
@@ -1766,7 +1870,7 @@ type ConfigurationExcerpt struct {
 	RouteProof *LeafProof `protobuf:"bytes,6,opt,name=route_proof,json=routeProof,proto3" json:"route_proof,omitempty"`
 	// The route's policies that are not in genesis, in the order of its targets.
 	Policies []*Policy `protobuf:"bytes,7,rep,name=policies,proto3" json:"policies,omitempty"`
-	// All attestors, in a full certificate.
+	// All attestors, in a full certificate, and for an action that an attestor signed.
 	Attestors     []*Attestor `protobuf:"bytes,8,rep,name=attestors,proto3" json:"attestors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1774,7 +1878,7 @@ type ConfigurationExcerpt struct {
 
 func (x *ConfigurationExcerpt) Reset() {
 	*x = ConfigurationExcerpt{}
-	mi := &file_declog_v1_governance_proto_msgTypes[21]
+	mi := &file_declog_v1_governance_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1786,7 +1890,7 @@ func (x *ConfigurationExcerpt) String() string {
 func (*ConfigurationExcerpt) ProtoMessage() {}
 
 func (x *ConfigurationExcerpt) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[21]
+	mi := &file_declog_v1_governance_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1799,7 +1903,7 @@ func (x *ConfigurationExcerpt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigurationExcerpt.ProtoReflect.Descriptor instead.
 func (*ConfigurationExcerpt) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{21}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ConfigurationExcerpt) GetHeader() *ConfigurationHeader {
@@ -1868,7 +1972,7 @@ type LeafProof struct {
 
 func (x *LeafProof) Reset() {
 	*x = LeafProof{}
-	mi := &file_declog_v1_governance_proto_msgTypes[22]
+	mi := &file_declog_v1_governance_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1880,7 +1984,7 @@ func (x *LeafProof) String() string {
 func (*LeafProof) ProtoMessage() {}
 
 func (x *LeafProof) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[22]
+	mi := &file_declog_v1_governance_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1893,7 +1997,7 @@ func (x *LeafProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeafProof.ProtoReflect.Descriptor instead.
 func (*LeafProof) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{22}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LeafProof) GetIndex() uint64 {
@@ -1914,7 +2018,7 @@ var File_declog_v1_governance_proto protoreflect.FileDescriptor
 
 const file_declog_v1_governance_proto_rawDesc = "" +
 	"\n" +
-	"\x1adeclog/v1/governance.proto\x12\tdeclog.v1\x1a\x15declog/v1/drift.proto\x1a\x19declog/v1/exemption.proto\x1a\x17declog/v1/genesis.proto\x1a\x16declog/v1/outage.proto\x1a\x18declog/v1/proposal.proto\x1a\x19declog/v1/redaction.proto\"\xad\x03\n" +
+	"\x1adeclog/v1/governance.proto\x12\tdeclog.v1\x1a\x15declog/v1/drift.proto\x1a\x19declog/v1/exemption.proto\x1a\x17declog/v1/genesis.proto\x1a\x16declog/v1/outage.proto\x1a\x18declog/v1/proposal.proto\x1a\x19declog/v1/redaction.proto\x1a\x1bdeclog/v1/restriction.proto\"\xf4\x04\n" +
 	"\x06Action\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x128\n" +
@@ -1928,7 +2032,12 @@ const file_declog_v1_governance_proto_rawDesc = "" +
 	"\x06outage\x18\x1e \x01(\v2\x11.declog.v1.OutageH\x00R\x06outage\x12+\n" +
 	"\x06waiver\x18\x1f \x01(\v2\x11.declog.v1.WaiverH\x00R\x06waiver\x12-\n" +
 	"\x05label\x18( \x01(\v2\x15.declog.v1.AuditLabelH\x00R\x05label\x124\n" +
-	"\tredaction\x18) \x01(\v2\x14.declog.v1.RedactionH\x00R\tredactionB\x06\n" +
+	"\tredaction\x18) \x01(\v2\x14.declog.v1.RedactionH\x00R\tredaction\x12:\n" +
+	"\vrestriction\x18* \x01(\v2\x16.declog.v1.RestrictionH\x00R\vrestriction\x12P\n" +
+	"\x13restriction_release\x18+ \x01(\v2\x1d.declog.v1.RestrictionReleaseH\x00R\x12restrictionRelease\x127\n" +
+	"\n" +
+	"withdrawal\x18, \x01(\v2\x15.declog.v1.WithdrawalH\x00R\n" +
+	"withdrawalB\x06\n" +
 	"\x04body\"\x9a\x01\n" +
 	"\x13ConfigurationChange\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x124\n" +
@@ -1990,7 +2099,12 @@ const file_declog_v1_governance_proto_rawDesc = "" +
 	"entryIndex\x12\x1f\n" +
 	"\vproposal_id\x18\x02 \x01(\fR\n" +
 	"proposalId\x12\x18\n" +
-	"\aharmful\x18\x03 \x01(\bR\aharmful\"K\n" +
+	"\aharmful\x18\x03 \x01(\bR\aharmful\"H\n" +
+	"\n" +
+	"Withdrawal\x12\x1f\n" +
+	"\ventry_index\x18\x01 \x01(\x04R\n" +
+	"entryIndex\x12\x19\n" +
+	"\bentry_id\x18\x02 \x01(\fR\aentryId\"K\n" +
 	"\x10SuspensionRecord\x12\x16\n" +
 	"\x06domain\x18\x01 \x01(\tR\x06domain\x12\x1f\n" +
 	"\ventry_index\x18\x02 \x01(\x04R\n" +
@@ -2083,7 +2197,7 @@ func file_declog_v1_governance_proto_rawDescGZIP() []byte {
 	return file_declog_v1_governance_proto_rawDescData
 }
 
-var file_declog_v1_governance_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_declog_v1_governance_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_declog_v1_governance_proto_goTypes = []any{
 	(*Action)(nil),                 // 0: declog.v1.Action
 	(*ConfigurationChange)(nil),    // 1: declog.v1.ConfigurationChange
@@ -2096,86 +2210,92 @@ var file_declog_v1_governance_proto_goTypes = []any{
 	(*JudgeVersion)(nil),           // 8: declog.v1.JudgeVersion
 	(*Suspension)(nil),             // 9: declog.v1.Suspension
 	(*AuditLabel)(nil),             // 10: declog.v1.AuditLabel
-	(*SuspensionRecord)(nil),       // 11: declog.v1.SuspensionRecord
-	(*Resolution)(nil),             // 12: declog.v1.Resolution
-	(*OperatorSignature)(nil),      // 13: declog.v1.OperatorSignature
-	(*Governance)(nil),             // 14: declog.v1.Governance
-	(*ConfigurationVersion)(nil),   // 15: declog.v1.ConfigurationVersion
-	(*Approval)(nil),               // 16: declog.v1.Approval
-	(*ConfigurationReference)(nil), // 17: declog.v1.ConfigurationReference
-	(*ConfigurationHeader)(nil),    // 18: declog.v1.ConfigurationHeader
-	(*Route)(nil),                  // 19: declog.v1.Route
-	(*RouteTarget)(nil),            // 20: declog.v1.RouteTarget
-	(*ConfigurationExcerpt)(nil),   // 21: declog.v1.ConfigurationExcerpt
-	(*LeafProof)(nil),              // 22: declog.v1.LeafProof
-	(*Outage)(nil),                 // 23: declog.v1.Outage
-	(*Waiver)(nil),                 // 24: declog.v1.Waiver
-	(*Redaction)(nil),              // 25: declog.v1.Redaction
-	(*Policy)(nil),                 // 26: declog.v1.Policy
-	(*Profile)(nil),                // 27: declog.v1.Profile
-	(*Client)(nil),                 // 28: declog.v1.Client
-	(*Attestor)(nil),               // 29: declog.v1.Attestor
-	(*LegalHold)(nil),              // 30: declog.v1.LegalHold
-	(*ExemptionList)(nil),          // 31: declog.v1.ExemptionList
-	(*Parameters)(nil),             // 32: declog.v1.Parameters
-	(*Operator)(nil),               // 33: declog.v1.Operator
-	(*Validator)(nil),              // 34: declog.v1.Validator
-	(*DriftEvidence)(nil),          // 35: declog.v1.DriftEvidence
-	(*Proposal)(nil),               // 36: declog.v1.Proposal
-	(*Configuration)(nil),          // 37: declog.v1.Configuration
-	(*Membership)(nil),             // 38: declog.v1.Membership
-	(*OperatorSet)(nil),            // 39: declog.v1.OperatorSet
+	(*Withdrawal)(nil),             // 11: declog.v1.Withdrawal
+	(*SuspensionRecord)(nil),       // 12: declog.v1.SuspensionRecord
+	(*Resolution)(nil),             // 13: declog.v1.Resolution
+	(*OperatorSignature)(nil),      // 14: declog.v1.OperatorSignature
+	(*Governance)(nil),             // 15: declog.v1.Governance
+	(*ConfigurationVersion)(nil),   // 16: declog.v1.ConfigurationVersion
+	(*Approval)(nil),               // 17: declog.v1.Approval
+	(*ConfigurationReference)(nil), // 18: declog.v1.ConfigurationReference
+	(*ConfigurationHeader)(nil),    // 19: declog.v1.ConfigurationHeader
+	(*Route)(nil),                  // 20: declog.v1.Route
+	(*RouteTarget)(nil),            // 21: declog.v1.RouteTarget
+	(*ConfigurationExcerpt)(nil),   // 22: declog.v1.ConfigurationExcerpt
+	(*LeafProof)(nil),              // 23: declog.v1.LeafProof
+	(*Outage)(nil),                 // 24: declog.v1.Outage
+	(*Waiver)(nil),                 // 25: declog.v1.Waiver
+	(*Redaction)(nil),              // 26: declog.v1.Redaction
+	(*Restriction)(nil),            // 27: declog.v1.Restriction
+	(*RestrictionRelease)(nil),     // 28: declog.v1.RestrictionRelease
+	(*Policy)(nil),                 // 29: declog.v1.Policy
+	(*Profile)(nil),                // 30: declog.v1.Profile
+	(*Client)(nil),                 // 31: declog.v1.Client
+	(*Attestor)(nil),               // 32: declog.v1.Attestor
+	(*LegalHold)(nil),              // 33: declog.v1.LegalHold
+	(*ExemptionList)(nil),          // 34: declog.v1.ExemptionList
+	(*Parameters)(nil),             // 35: declog.v1.Parameters
+	(*Operator)(nil),               // 36: declog.v1.Operator
+	(*Validator)(nil),              // 37: declog.v1.Validator
+	(*DriftEvidence)(nil),          // 38: declog.v1.DriftEvidence
+	(*Proposal)(nil),               // 39: declog.v1.Proposal
+	(*Configuration)(nil),          // 40: declog.v1.Configuration
+	(*Membership)(nil),             // 41: declog.v1.Membership
+	(*OperatorSet)(nil),            // 42: declog.v1.OperatorSet
 }
 var file_declog_v1_governance_proto_depIdxs = []int32{
 	1,  // 0: declog.v1.Action.change:type_name -> declog.v1.ConfigurationChange
 	9,  // 1: declog.v1.Action.suspension:type_name -> declog.v1.Suspension
-	12, // 2: declog.v1.Action.resolution:type_name -> declog.v1.Resolution
-	23, // 3: declog.v1.Action.outage:type_name -> declog.v1.Outage
-	24, // 4: declog.v1.Action.waiver:type_name -> declog.v1.Waiver
+	13, // 2: declog.v1.Action.resolution:type_name -> declog.v1.Resolution
+	24, // 3: declog.v1.Action.outage:type_name -> declog.v1.Outage
+	25, // 4: declog.v1.Action.waiver:type_name -> declog.v1.Waiver
 	10, // 5: declog.v1.Action.label:type_name -> declog.v1.AuditLabel
-	25, // 6: declog.v1.Action.redaction:type_name -> declog.v1.Redaction
-	2,  // 7: declog.v1.ConfigurationChange.operations:type_name -> declog.v1.Operation
-	26, // 8: declog.v1.Operation.set_policy:type_name -> declog.v1.Policy
-	27, // 9: declog.v1.Operation.install_profile:type_name -> declog.v1.Profile
-	28, // 10: declog.v1.Operation.register_client:type_name -> declog.v1.Client
-	7,  // 11: declog.v1.Operation.scope_client:type_name -> declog.v1.ClientScope
-	29, // 12: declog.v1.Operation.register_attestor:type_name -> declog.v1.Attestor
-	8,  // 13: declog.v1.Operation.set_judge_version:type_name -> declog.v1.JudgeVersion
-	11, // 14: declog.v1.Operation.resume:type_name -> declog.v1.SuspensionRecord
-	3,  // 15: declog.v1.Operation.set_operators:type_name -> declog.v1.OperatorChange
-	5,  // 16: declog.v1.Operation.set_membership:type_name -> declog.v1.MembershipChange
-	30, // 17: declog.v1.Operation.place_hold:type_name -> declog.v1.LegalHold
-	31, // 18: declog.v1.Operation.set_exemptions:type_name -> declog.v1.ExemptionList
-	32, // 19: declog.v1.Operation.set_parameters:type_name -> declog.v1.Parameters
-	4,  // 20: declog.v1.OperatorChange.members:type_name -> declog.v1.ProvenOperator
-	33, // 21: declog.v1.ProvenOperator.operator:type_name -> declog.v1.Operator
-	6,  // 22: declog.v1.MembershipChange.members:type_name -> declog.v1.Member
-	34, // 23: declog.v1.Member.validator:type_name -> declog.v1.Validator
-	35, // 24: declog.v1.Suspension.drift:type_name -> declog.v1.DriftEvidence
-	36, // 25: declog.v1.Resolution.proposal:type_name -> declog.v1.Proposal
-	0,  // 26: declog.v1.Governance.action:type_name -> declog.v1.Action
-	13, // 27: declog.v1.Governance.signatures:type_name -> declog.v1.OperatorSignature
-	15, // 28: declog.v1.Governance.installed:type_name -> declog.v1.ConfigurationVersion
-	37, // 29: declog.v1.ConfigurationVersion.configuration:type_name -> declog.v1.Configuration
-	16, // 30: declog.v1.ConfigurationVersion.approvals:type_name -> declog.v1.Approval
-	38, // 31: declog.v1.ConfigurationVersion.membership:type_name -> declog.v1.Membership
-	39, // 32: declog.v1.Approval.operators:type_name -> declog.v1.OperatorSet
-	13, // 33: declog.v1.Approval.signatures:type_name -> declog.v1.OperatorSignature
-	8,  // 34: declog.v1.ConfigurationHeader.judge_versions:type_name -> declog.v1.JudgeVersion
-	20, // 35: declog.v1.Route.targets:type_name -> declog.v1.RouteTarget
-	18, // 36: declog.v1.ConfigurationExcerpt.header:type_name -> declog.v1.ConfigurationHeader
-	16, // 37: declog.v1.ConfigurationExcerpt.approvals:type_name -> declog.v1.Approval
-	28, // 38: declog.v1.ConfigurationExcerpt.client:type_name -> declog.v1.Client
-	22, // 39: declog.v1.ConfigurationExcerpt.client_proof:type_name -> declog.v1.LeafProof
-	19, // 40: declog.v1.ConfigurationExcerpt.route:type_name -> declog.v1.Route
-	22, // 41: declog.v1.ConfigurationExcerpt.route_proof:type_name -> declog.v1.LeafProof
-	26, // 42: declog.v1.ConfigurationExcerpt.policies:type_name -> declog.v1.Policy
-	29, // 43: declog.v1.ConfigurationExcerpt.attestors:type_name -> declog.v1.Attestor
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	26, // 6: declog.v1.Action.redaction:type_name -> declog.v1.Redaction
+	27, // 7: declog.v1.Action.restriction:type_name -> declog.v1.Restriction
+	28, // 8: declog.v1.Action.restriction_release:type_name -> declog.v1.RestrictionRelease
+	11, // 9: declog.v1.Action.withdrawal:type_name -> declog.v1.Withdrawal
+	2,  // 10: declog.v1.ConfigurationChange.operations:type_name -> declog.v1.Operation
+	29, // 11: declog.v1.Operation.set_policy:type_name -> declog.v1.Policy
+	30, // 12: declog.v1.Operation.install_profile:type_name -> declog.v1.Profile
+	31, // 13: declog.v1.Operation.register_client:type_name -> declog.v1.Client
+	7,  // 14: declog.v1.Operation.scope_client:type_name -> declog.v1.ClientScope
+	32, // 15: declog.v1.Operation.register_attestor:type_name -> declog.v1.Attestor
+	8,  // 16: declog.v1.Operation.set_judge_version:type_name -> declog.v1.JudgeVersion
+	12, // 17: declog.v1.Operation.resume:type_name -> declog.v1.SuspensionRecord
+	3,  // 18: declog.v1.Operation.set_operators:type_name -> declog.v1.OperatorChange
+	5,  // 19: declog.v1.Operation.set_membership:type_name -> declog.v1.MembershipChange
+	33, // 20: declog.v1.Operation.place_hold:type_name -> declog.v1.LegalHold
+	34, // 21: declog.v1.Operation.set_exemptions:type_name -> declog.v1.ExemptionList
+	35, // 22: declog.v1.Operation.set_parameters:type_name -> declog.v1.Parameters
+	4,  // 23: declog.v1.OperatorChange.members:type_name -> declog.v1.ProvenOperator
+	36, // 24: declog.v1.ProvenOperator.operator:type_name -> declog.v1.Operator
+	6,  // 25: declog.v1.MembershipChange.members:type_name -> declog.v1.Member
+	37, // 26: declog.v1.Member.validator:type_name -> declog.v1.Validator
+	38, // 27: declog.v1.Suspension.drift:type_name -> declog.v1.DriftEvidence
+	39, // 28: declog.v1.Resolution.proposal:type_name -> declog.v1.Proposal
+	0,  // 29: declog.v1.Governance.action:type_name -> declog.v1.Action
+	14, // 30: declog.v1.Governance.signatures:type_name -> declog.v1.OperatorSignature
+	16, // 31: declog.v1.Governance.installed:type_name -> declog.v1.ConfigurationVersion
+	40, // 32: declog.v1.ConfigurationVersion.configuration:type_name -> declog.v1.Configuration
+	17, // 33: declog.v1.ConfigurationVersion.approvals:type_name -> declog.v1.Approval
+	41, // 34: declog.v1.ConfigurationVersion.membership:type_name -> declog.v1.Membership
+	42, // 35: declog.v1.Approval.operators:type_name -> declog.v1.OperatorSet
+	14, // 36: declog.v1.Approval.signatures:type_name -> declog.v1.OperatorSignature
+	8,  // 37: declog.v1.ConfigurationHeader.judge_versions:type_name -> declog.v1.JudgeVersion
+	21, // 38: declog.v1.Route.targets:type_name -> declog.v1.RouteTarget
+	19, // 39: declog.v1.ConfigurationExcerpt.header:type_name -> declog.v1.ConfigurationHeader
+	17, // 40: declog.v1.ConfigurationExcerpt.approvals:type_name -> declog.v1.Approval
+	31, // 41: declog.v1.ConfigurationExcerpt.client:type_name -> declog.v1.Client
+	23, // 42: declog.v1.ConfigurationExcerpt.client_proof:type_name -> declog.v1.LeafProof
+	20, // 43: declog.v1.ConfigurationExcerpt.route:type_name -> declog.v1.Route
+	23, // 44: declog.v1.ConfigurationExcerpt.route_proof:type_name -> declog.v1.LeafProof
+	29, // 45: declog.v1.ConfigurationExcerpt.policies:type_name -> declog.v1.Policy
+	32, // 46: declog.v1.ConfigurationExcerpt.attestors:type_name -> declog.v1.Attestor
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_governance_proto_init() }
@@ -2189,6 +2309,7 @@ func file_declog_v1_governance_proto_init() {
 	file_declog_v1_outage_proto_init()
 	file_declog_v1_proposal_proto_init()
 	file_declog_v1_redaction_proto_init()
+	file_declog_v1_restriction_proto_init()
 	file_declog_v1_governance_proto_msgTypes[0].OneofWrappers = []any{
 		(*Action_Change)(nil),
 		(*Action_Suspension)(nil),
@@ -2197,6 +2318,9 @@ func file_declog_v1_governance_proto_init() {
 		(*Action_Waiver)(nil),
 		(*Action_Label)(nil),
 		(*Action_Redaction)(nil),
+		(*Action_Restriction)(nil),
+		(*Action_RestrictionRelease)(nil),
+		(*Action_Withdrawal)(nil),
 	}
 	file_declog_v1_governance_proto_msgTypes[2].OneofWrappers = []any{
 		(*Operation_SetPolicy)(nil),
@@ -2224,7 +2348,7 @@ func file_declog_v1_governance_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_governance_proto_rawDesc), len(file_declog_v1_governance_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

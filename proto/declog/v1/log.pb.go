@@ -48,6 +48,10 @@ const (
 	Outcome_OUTCOME_FAILED          Outcome = 64
 	// The outcome of the governance entry of a redaction.
 	Outcome_OUTCOME_REDACTED Outcome = 65
+	// The outcomes of the governance entries that place a restriction, release restrictions, and withdraw one authorization.
+	Outcome_OUTCOME_RESTRICTED           Outcome = 70
+	Outcome_OUTCOME_RESTRICTION_RELEASED Outcome = 71
+	Outcome_OUTCOME_WITHDRAWN            Outcome = 72
 )
 
 // Enum value maps for Outcome.
@@ -72,27 +76,33 @@ var (
 		63: "OUTCOME_APPLIED",
 		64: "OUTCOME_FAILED",
 		65: "OUTCOME_REDACTED",
+		70: "OUTCOME_RESTRICTED",
+		71: "OUTCOME_RESTRICTION_RELEASED",
+		72: "OUTCOME_WITHDRAWN",
 	}
 	Outcome_value = map[string]int32{
-		"OUTCOME_UNSPECIFIED":       0,
-		"OUTCOME_COMMITTED":         1,
-		"OUTCOME_REFUSED":           2,
-		"OUTCOME_ESCALATED":         3,
-		"OUTCOME_CONFIGURED":        4,
-		"OUTCOME_SUSPENDED":         5,
-		"OUTCOME_RESOLVED_APPROVED": 6,
-		"OUTCOME_RESOLVED_DENIED":   7,
-		"OUTCOME_LABELLED":          40,
-		"OUTCOME_CANARY":            41,
-		"OUTCOME_OUTAGE":            50,
-		"OUTCOME_OUTAGE_ENDED":      51,
-		"OUTCOME_WAIVER":            52,
-		"OUTCOME_CLAIMED":           60,
-		"OUTCOME_ALREADY_CLAIMED":   61,
-		"OUTCOME_CLAIM_DENIED":      62,
-		"OUTCOME_APPLIED":           63,
-		"OUTCOME_FAILED":            64,
-		"OUTCOME_REDACTED":          65,
+		"OUTCOME_UNSPECIFIED":          0,
+		"OUTCOME_COMMITTED":            1,
+		"OUTCOME_REFUSED":              2,
+		"OUTCOME_ESCALATED":            3,
+		"OUTCOME_CONFIGURED":           4,
+		"OUTCOME_SUSPENDED":            5,
+		"OUTCOME_RESOLVED_APPROVED":    6,
+		"OUTCOME_RESOLVED_DENIED":      7,
+		"OUTCOME_LABELLED":             40,
+		"OUTCOME_CANARY":               41,
+		"OUTCOME_OUTAGE":               50,
+		"OUTCOME_OUTAGE_ENDED":         51,
+		"OUTCOME_WAIVER":               52,
+		"OUTCOME_CLAIMED":              60,
+		"OUTCOME_ALREADY_CLAIMED":      61,
+		"OUTCOME_CLAIM_DENIED":         62,
+		"OUTCOME_APPLIED":              63,
+		"OUTCOME_FAILED":               64,
+		"OUTCOME_REDACTED":             65,
+		"OUTCOME_RESTRICTED":           70,
+		"OUTCOME_RESTRICTION_RELEASED": 71,
+		"OUTCOME_WITHDRAWN":            72,
 	}
 )
 
@@ -133,6 +143,8 @@ const (
 	EscalationReason_ESCALATION_REASON_SHARE_BUDGET    EscalationReason = 4
 	EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT   EscalationReason = 5
 	EscalationReason_ESCALATION_REASON_SUSPENDED       EscalationReason = 6
+	// The votes would commit the change, but a restriction covers it.
+	EscalationReason_ESCALATION_REASON_RESTRICTED EscalationReason = 22
 	// The client, or an attestor that the policy relies on, was revoked while the proposal was pending, or a redaction left its rejections unconfirmed.
 	EscalationReason_ESCALATION_REASON_REVOKED EscalationReason = 7
 	// A membership change ended the epoch, when the votes had decided nothing or after one decision deadline.
@@ -144,16 +156,17 @@ const (
 // Enum value maps for EscalationReason.
 var (
 	EscalationReason_name = map[int32]string{
-		0: "ESCALATION_REASON_UNSPECIFIED",
-		1: "ESCALATION_REASON_UNCALIBRATED",
-		2: "ESCALATION_REASON_LINEAGE_DISSENT",
-		3: "ESCALATION_REASON_DEADLINE",
-		4: "ESCALATION_REASON_SHARE_BUDGET",
-		5: "ESCALATION_REASON_ATTEMPT_LIMIT",
-		6: "ESCALATION_REASON_SUSPENDED",
-		7: "ESCALATION_REASON_REVOKED",
-		8: "ESCALATION_REASON_EPOCH_ENDED",
-		9: "ESCALATION_REASON_LINEAGE_MINIMUM",
+		0:  "ESCALATION_REASON_UNSPECIFIED",
+		1:  "ESCALATION_REASON_UNCALIBRATED",
+		2:  "ESCALATION_REASON_LINEAGE_DISSENT",
+		3:  "ESCALATION_REASON_DEADLINE",
+		4:  "ESCALATION_REASON_SHARE_BUDGET",
+		5:  "ESCALATION_REASON_ATTEMPT_LIMIT",
+		6:  "ESCALATION_REASON_SUSPENDED",
+		22: "ESCALATION_REASON_RESTRICTED",
+		7:  "ESCALATION_REASON_REVOKED",
+		8:  "ESCALATION_REASON_EPOCH_ENDED",
+		9:  "ESCALATION_REASON_LINEAGE_MINIMUM",
 	}
 	EscalationReason_value = map[string]int32{
 		"ESCALATION_REASON_UNSPECIFIED":     0,
@@ -163,6 +176,7 @@ var (
 		"ESCALATION_REASON_SHARE_BUDGET":    4,
 		"ESCALATION_REASON_ATTEMPT_LIMIT":   5,
 		"ESCALATION_REASON_SUSPENDED":       6,
+		"ESCALATION_REASON_RESTRICTED":      22,
 		"ESCALATION_REASON_REVOKED":         7,
 		"ESCALATION_REASON_EPOCH_ENDED":     8,
 		"ESCALATION_REASON_LINEAGE_MINIMUM": 9,
@@ -1216,6 +1230,10 @@ type Decision struct {
 	Panel uint32 `protobuf:"varint,13,opt,name=panel,proto3" json:"panel,omitempty"`
 	// The lineage whose minimum was waived when the proposal was decided, or empty. Absent in version 1.
 	WaivedLineage string `protobuf:"bytes,14,opt,name=waived_lineage,json=waivedLineage,proto3" json:"waived_lineage,omitempty"`
+	// Since version 4: that of the attempt which checked_by concerns.
+	EvidenceSummary []byte `protobuf:"bytes,15,opt,name=evidence_summary,json=evidenceSummary,proto3" json:"evidence_summary,omitempty"`
+	// With ESCALATION_REASON_RESTRICTED, the index of the entry that placed the restriction.
+	RestrictionIndex *uint64 `protobuf:"varint,16,opt,name=restriction_index,json=restrictionIndex,proto3,oneof" json:"restriction_index,omitempty"`
 	// With OUTCOME_CANARY, the outcome that a real proposal would have had.
 	CanaryOutcome Outcome `protobuf:"varint,40,opt,name=canary_outcome,json=canaryOutcome,proto3,enum=declog.v1.Outcome" json:"canary_outcome,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1348,6 +1366,20 @@ func (x *Decision) GetWaivedLineage() string {
 		return x.WaivedLineage
 	}
 	return ""
+}
+
+func (x *Decision) GetEvidenceSummary() []byte {
+	if x != nil {
+		return x.EvidenceSummary
+	}
+	return nil
+}
+
+func (x *Decision) GetRestrictionIndex() uint64 {
+	if x != nil && x.RestrictionIndex != nil {
+		return *x.RestrictionIndex
+	}
+	return 0
 }
 
 func (x *Decision) GetCanaryOutcome() Outcome {
@@ -1832,7 +1864,7 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	"governance\x18\a \x01(\v2\x15.declog.v1.GovernanceR\n" +
 	"governance\x12G\n" +
 	"\rconfiguration\x18\b \x01(\v2!.declog.v1.ConfigurationReferenceR\rconfiguration\x12,\n" +
-	"\x05claim\x18( \x01(\v2\x16.declog.v1.ClaimRecordR\x05claim\"\xfa\x04\n" +
+	"\x05claim\x18( \x01(\v2\x16.declog.v1.ClaimRecordR\x05claim\"\xed\x05\n" +
 	"\bDecision\x12B\n" +
 	"\x0fsigned_proposal\x18\x01 \x01(\v2\x19.declog.v1.SignedProposalR\x0esignedProposal\x12,\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x12.declog.v1.OutcomeR\aoutcome\x12H\n" +
@@ -1849,8 +1881,11 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	"checked_by\x18\v \x01(\fR\tcheckedBy\x12*\n" +
 	"\x05votes\x18\f \x01(\v2\x14.declog.v1.VoteTableR\x05votes\x12\x14\n" +
 	"\x05panel\x18\r \x01(\rR\x05panel\x12%\n" +
-	"\x0ewaived_lineage\x18\x0e \x01(\tR\rwaivedLineage\x129\n" +
-	"\x0ecanary_outcome\x18( \x01(\x0e2\x12.declog.v1.OutcomeR\rcanaryOutcome\"\xbf\x01\n" +
+	"\x0ewaived_lineage\x18\x0e \x01(\tR\rwaivedLineage\x12)\n" +
+	"\x10evidence_summary\x18\x0f \x01(\fR\x0fevidenceSummary\x120\n" +
+	"\x11restriction_index\x18\x10 \x01(\x04H\x00R\x10restrictionIndex\x88\x01\x01\x129\n" +
+	"\x0ecanary_outcome\x18( \x01(\x0e2\x12.declog.v1.OutcomeR\rcanaryOutcomeB\x14\n" +
+	"\x12_restriction_index\"\xbf\x01\n" +
 	"\tVoteTable\x12\x1f\n" +
 	"\vendorsed_by\x18\x01 \x01(\fR\n" +
 	"endorsedBy\x12\x1f\n" +
@@ -1887,7 +1922,7 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	"\vBallotProof\x12/\n" +
 	"\x06ballot\x18\x01 \x01(\v2\x17.declog.v1.SignedBallotR\x06ballot\x12\x1f\n" +
 	"\vattempt_ids\x18\x02 \x03(\fR\n" +
-	"attemptIds*\xc7\x03\n" +
+	"attemptIds*\x98\x04\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_COMMITTED\x10\x01\x12\x13\n" +
@@ -1907,7 +1942,10 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	"\x14OUTCOME_CLAIM_DENIED\x10>\x12\x13\n" +
 	"\x0fOUTCOME_APPLIED\x10?\x12\x12\n" +
 	"\x0eOUTCOME_FAILED\x10@\x12\x14\n" +
-	"\x10OUTCOME_REDACTED\x10A*\xf3\x02\n" +
+	"\x10OUTCOME_REDACTED\x10A\x12\x16\n" +
+	"\x12OUTCOME_RESTRICTED\x10F\x12 \n" +
+	"\x1cOUTCOME_RESTRICTION_RELEASED\x10G\x12\x15\n" +
+	"\x11OUTCOME_WITHDRAWN\x10H*\x95\x03\n" +
 	"\x10EscalationReason\x12!\n" +
 	"\x1dESCALATION_REASON_UNSPECIFIED\x10\x00\x12\"\n" +
 	"\x1eESCALATION_REASON_UNCALIBRATED\x10\x01\x12%\n" +
@@ -1915,7 +1953,8 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	"\x1aESCALATION_REASON_DEADLINE\x10\x03\x12\"\n" +
 	"\x1eESCALATION_REASON_SHARE_BUDGET\x10\x04\x12#\n" +
 	"\x1fESCALATION_REASON_ATTEMPT_LIMIT\x10\x05\x12\x1f\n" +
-	"\x1bESCALATION_REASON_SUSPENDED\x10\x06\x12\x1d\n" +
+	"\x1bESCALATION_REASON_SUSPENDED\x10\x06\x12 \n" +
+	"\x1cESCALATION_REASON_RESTRICTED\x10\x16\x12\x1d\n" +
 	"\x19ESCALATION_REASON_REVOKED\x10\a\x12!\n" +
 	"\x1dESCALATION_REASON_EPOCH_ENDED\x10\b\x12%\n" +
 	"!ESCALATION_REASON_LINEAGE_MINIMUM\x10\tB\x98\x01\n" +
@@ -2028,6 +2067,7 @@ func file_declog_v1_log_proto_init() {
 	file_declog_v1_genesis_proto_init()
 	file_declog_v1_governance_proto_init()
 	file_declog_v1_proposal_proto_init()
+	file_declog_v1_log_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

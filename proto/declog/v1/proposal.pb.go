@@ -687,8 +687,10 @@ type Attempt struct {
 	// Copied from the SubmitRequest. With a valid signature, checkers search the log for an earlier decision only from this time on.
 	UndecidedAtMs      int64  `protobuf:"varint,7,opt,name=undecided_at_ms,json=undecidedAtMs,proto3" json:"undecided_at_ms,omitempty"`
 	UndecidedSignature []byte `protobuf:"bytes,8,opt,name=undecided_signature,json=undecidedSignature,proto3" json:"undecided_signature,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// An encoded EvidenceSummary. Checkers compare it with the manifest.
+	EvidenceSummary []byte `protobuf:"bytes,9,opt,name=evidence_summary,json=evidenceSummary,proto3" json:"evidence_summary,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Attempt) Reset() {
@@ -777,6 +779,155 @@ func (x *Attempt) GetUndecidedSignature() []byte {
 	return nil
 }
 
+func (x *Attempt) GetEvidenceSummary() []byte {
+	if x != nil {
+		return x.EvidenceSummary
+	}
+	return nil
+}
+
+// EvidenceSummary is what the ledger, which sees no evidence, needs in order to validate a claim.
+type EvidenceSummary struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The items whose attestation is for the change's resource, has dependencies or is for a single use, in manifest order.
+	Items         []*ItemSummary `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EvidenceSummary) Reset() {
+	*x = EvidenceSummary{}
+	mi := &file_declog_v1_proposal_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EvidenceSummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EvidenceSummary) ProtoMessage() {}
+
+func (x *EvidenceSummary) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_proposal_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EvidenceSummary.ProtoReflect.Descriptor instead.
+func (*EvidenceSummary) Descriptor() ([]byte, []int) {
+	return file_declog_v1_proposal_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *EvidenceSummary) GetItems() []*ItemSummary {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
+type ItemSummary struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 1-based number of the manifest's item.
+	Number     uint32 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	IssuedAtMs int64  `protobuf:"varint,2,opt,name=issued_at_ms,json=issuedAtMs,proto3" json:"issued_at_ms,omitempty"`
+	// The attestation is for the change's resource.
+	IsBound   bool `protobuf:"varint,3,opt,name=is_bound,json=isBound,proto3" json:"is_bound,omitempty"`
+	SingleUse bool `protobuf:"varint,4,opt,name=single_use,json=singleUse,proto3" json:"single_use,omitempty"`
+	// The first 8 bytes of the SHA-256 digest of each element of depends_on, concatenated. Those that name a part of the change's resource are in parts.
+	Dependencies []byte `protobuf:"bytes,5,opt,name=dependencies,proto3" json:"dependencies,omitempty"`
+	Parts        []byte `protobuf:"bytes,6,opt,name=parts,proto3" json:"parts,omitempty"`
+	// With describes_result, the first 16 bytes of the item's digest.
+	ResultDigest  []byte `protobuf:"bytes,7,opt,name=result_digest,json=resultDigest,proto3" json:"result_digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ItemSummary) Reset() {
+	*x = ItemSummary{}
+	mi := &file_declog_v1_proposal_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ItemSummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ItemSummary) ProtoMessage() {}
+
+func (x *ItemSummary) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_proposal_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ItemSummary.ProtoReflect.Descriptor instead.
+func (*ItemSummary) Descriptor() ([]byte, []int) {
+	return file_declog_v1_proposal_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ItemSummary) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *ItemSummary) GetIssuedAtMs() int64 {
+	if x != nil {
+		return x.IssuedAtMs
+	}
+	return 0
+}
+
+func (x *ItemSummary) GetIsBound() bool {
+	if x != nil {
+		return x.IsBound
+	}
+	return false
+}
+
+func (x *ItemSummary) GetSingleUse() bool {
+	if x != nil {
+		return x.SingleUse
+	}
+	return false
+}
+
+func (x *ItemSummary) GetDependencies() []byte {
+	if x != nil {
+		return x.Dependencies
+	}
+	return nil
+}
+
+func (x *ItemSummary) GetParts() []byte {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+func (x *ItemSummary) GetResultDigest() []byte {
+	if x != nil {
+		return x.ResultDigest
+	}
+	return nil
+}
+
 type Citation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 1-based number of the policy's obligation; 0 in a rejection that concerns none.
@@ -791,7 +942,7 @@ type Citation struct {
 
 func (x *Citation) Reset() {
 	*x = Citation{}
-	mi := &file_declog_v1_proposal_proto_msgTypes[9]
+	mi := &file_declog_v1_proposal_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -803,7 +954,7 @@ func (x *Citation) String() string {
 func (*Citation) ProtoMessage() {}
 
 func (x *Citation) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_proposal_proto_msgTypes[9]
+	mi := &file_declog_v1_proposal_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -816,7 +967,7 @@ func (x *Citation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Citation.ProtoReflect.Descriptor instead.
 func (*Citation) Descriptor() ([]byte, []int) {
-	return file_declog_v1_proposal_proto_rawDescGZIP(), []int{9}
+	return file_declog_v1_proposal_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Citation) GetObligation() uint32 {
@@ -856,7 +1007,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_declog_v1_proposal_proto_msgTypes[10]
+	mi := &file_declog_v1_proposal_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -868,7 +1019,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_proposal_proto_msgTypes[10]
+	mi := &file_declog_v1_proposal_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -881,7 +1032,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_declog_v1_proposal_proto_rawDescGZIP(), []int{10}
+	return file_declog_v1_proposal_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Vote) GetVerdict() Verdict {
@@ -965,7 +1116,7 @@ const file_declog_v1_proposal_proto_rawDesc = "" +
 	"\n" +
 	"shard_root\x18\x01 \x01(\fR\tshardRoot\x12\x1f\n" +
 	"\vpacked_size\x18\x02 \x01(\x04R\n" +
-	"packedSize\"\xea\x02\n" +
+	"packedSize\"\x95\x03\n" +
 	"\aAttempt\x12B\n" +
 	"\x0fsigned_proposal\x18\x01 \x01(\v2\x19.declog.v1.SignedProposalR\x0esignedProposal\x12/\n" +
 	"\bencoding\x18\x02 \x01(\v2\x13.declog.v1.EncodingR\bencoding\x12#\n" +
@@ -975,7 +1126,20 @@ const file_declog_v1_proposal_proto_rawDesc = "" +
 	"\vstage_index\x18\x06 \x01(\rR\n" +
 	"stageIndex\x12&\n" +
 	"\x0fundecided_at_ms\x18\a \x01(\x03R\rundecidedAtMs\x12/\n" +
-	"\x13undecided_signature\x18\b \x01(\fR\x12undecidedSignature\"Z\n" +
+	"\x13undecided_signature\x18\b \x01(\fR\x12undecidedSignature\x12)\n" +
+	"\x10evidence_summary\x18\t \x01(\fR\x0fevidenceSummary\"?\n" +
+	"\x0fEvidenceSummary\x12,\n" +
+	"\x05items\x18\x01 \x03(\v2\x16.declog.v1.ItemSummaryR\x05items\"\xe0\x01\n" +
+	"\vItemSummary\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\rR\x06number\x12 \n" +
+	"\fissued_at_ms\x18\x02 \x01(\x03R\n" +
+	"issuedAtMs\x12\x19\n" +
+	"\bis_bound\x18\x03 \x01(\bR\aisBound\x12\x1d\n" +
+	"\n" +
+	"single_use\x18\x04 \x01(\bR\tsingleUse\x12\"\n" +
+	"\fdependencies\x18\x05 \x01(\fR\fdependencies\x12\x14\n" +
+	"\x05parts\x18\x06 \x01(\fR\x05parts\x12#\n" +
+	"\rresult_digest\x18\a \x01(\fR\fresultDigest\"Z\n" +
 	"\bCitation\x12\x1e\n" +
 	"\n" +
 	"obligation\x18\x01 \x01(\rR\n" +
@@ -1018,21 +1182,23 @@ func file_declog_v1_proposal_proto_rawDescGZIP() []byte {
 }
 
 var file_declog_v1_proposal_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_declog_v1_proposal_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_declog_v1_proposal_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_declog_v1_proposal_proto_goTypes = []any{
-	(Verdict)(0),           // 0: declog.v1.Verdict
-	(AbstentionReason)(0),  // 1: declog.v1.AbstentionReason
-	(*Change)(nil),         // 2: declog.v1.Change
-	(*Proposal)(nil),       // 3: declog.v1.Proposal
-	(*SignedProposal)(nil), // 4: declog.v1.SignedProposal
-	(*Manifest)(nil),       // 5: declog.v1.Manifest
-	(*Item)(nil),           // 6: declog.v1.Item
-	(*Attestation)(nil),    // 7: declog.v1.Attestation
-	(*Evidence)(nil),       // 8: declog.v1.Evidence
-	(*Encoding)(nil),       // 9: declog.v1.Encoding
-	(*Attempt)(nil),        // 10: declog.v1.Attempt
-	(*Citation)(nil),       // 11: declog.v1.Citation
-	(*Vote)(nil),           // 12: declog.v1.Vote
+	(Verdict)(0),            // 0: declog.v1.Verdict
+	(AbstentionReason)(0),   // 1: declog.v1.AbstentionReason
+	(*Change)(nil),          // 2: declog.v1.Change
+	(*Proposal)(nil),        // 3: declog.v1.Proposal
+	(*SignedProposal)(nil),  // 4: declog.v1.SignedProposal
+	(*Manifest)(nil),        // 5: declog.v1.Manifest
+	(*Item)(nil),            // 6: declog.v1.Item
+	(*Attestation)(nil),     // 7: declog.v1.Attestation
+	(*Evidence)(nil),        // 8: declog.v1.Evidence
+	(*Encoding)(nil),        // 9: declog.v1.Encoding
+	(*Attempt)(nil),         // 10: declog.v1.Attempt
+	(*EvidenceSummary)(nil), // 11: declog.v1.EvidenceSummary
+	(*ItemSummary)(nil),     // 12: declog.v1.ItemSummary
+	(*Citation)(nil),        // 13: declog.v1.Citation
+	(*Vote)(nil),            // 14: declog.v1.Vote
 }
 var file_declog_v1_proposal_proto_depIdxs = []int32{
 	2,  // 0: declog.v1.Proposal.change:type_name -> declog.v1.Change
@@ -1042,14 +1208,15 @@ var file_declog_v1_proposal_proto_depIdxs = []int32{
 	5,  // 4: declog.v1.Evidence.manifest:type_name -> declog.v1.Manifest
 	4,  // 5: declog.v1.Attempt.signed_proposal:type_name -> declog.v1.SignedProposal
 	9,  // 6: declog.v1.Attempt.encoding:type_name -> declog.v1.Encoding
-	0,  // 7: declog.v1.Vote.verdict:type_name -> declog.v1.Verdict
-	11, // 8: declog.v1.Vote.citations:type_name -> declog.v1.Citation
-	1,  // 9: declog.v1.Vote.abstention_reason:type_name -> declog.v1.AbstentionReason
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	12, // 7: declog.v1.EvidenceSummary.items:type_name -> declog.v1.ItemSummary
+	0,  // 8: declog.v1.Vote.verdict:type_name -> declog.v1.Verdict
+	13, // 9: declog.v1.Vote.citations:type_name -> declog.v1.Citation
+	1,  // 10: declog.v1.Vote.abstention_reason:type_name -> declog.v1.AbstentionReason
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_proposal_proto_init() }
@@ -1063,7 +1230,7 @@ func file_declog_v1_proposal_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_proposal_proto_rawDesc), len(file_declog_v1_proposal_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

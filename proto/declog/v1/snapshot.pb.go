@@ -126,6 +126,12 @@ type SnapshotState struct {
 	Authorizations *AuthorizationState `protobuf:"bytes,47,opt,name=authorizations,proto3" json:"authorizations,omitempty"`
 	// Two for each page: its records, and its bitmap of claimed entries.
 	AuthorizationBuckets []*SnapshotBucket `protobuf:"bytes,48,rep,name=authorization_buckets,json=authorizationBuckets,proto3" json:"authorization_buckets,omitempty"`
+	// Since version 4. Two for each chunk: its footprints, and their states.
+	FootprintBuckets []*SnapshotBucket `protobuf:"bytes,60,rep,name=footprint_buckets,json=footprintBuckets,proto3" json:"footprint_buckets,omitempty"`
+	// Since version 4. The times of the applied changes and of the refusals on attested evidence.
+	WriteBuckets []*SnapshotBucket `protobuf:"bytes,61,rep,name=write_buckets,json=writeBuckets,proto3" json:"write_buckets,omitempty"`
+	// Since version 4. In log order.
+	Restrictions []*RestrictionRecord `protobuf:"bytes,62,rep,name=restrictions,proto3" json:"restrictions,omitempty"`
 	// In ascending order of digest.
 	RedactedItems []*RedactedItem `protobuf:"bytes,49,rep,name=redacted_items,json=redactedItems,proto3" json:"redacted_items,omitempty"`
 	// In ascending order of entry index.
@@ -332,6 +338,27 @@ func (x *SnapshotState) GetAuthorizations() *AuthorizationState {
 func (x *SnapshotState) GetAuthorizationBuckets() []*SnapshotBucket {
 	if x != nil {
 		return x.AuthorizationBuckets
+	}
+	return nil
+}
+
+func (x *SnapshotState) GetFootprintBuckets() []*SnapshotBucket {
+	if x != nil {
+		return x.FootprintBuckets
+	}
+	return nil
+}
+
+func (x *SnapshotState) GetWriteBuckets() []*SnapshotBucket {
+	if x != nil {
+		return x.WriteBuckets
+	}
+	return nil
+}
+
+func (x *SnapshotState) GetRestrictions() []*RestrictionRecord {
+	if x != nil {
+		return x.Restrictions
 	}
 	return nil
 }
@@ -1417,12 +1444,12 @@ var File_declog_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x18declog/v1/snapshot.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x15declog/v1/claim.proto\x1a\x15declog/v1/drift.proto\x1a\x1adeclog/v1/governance.proto\x1a\x13declog/v1/log.proto\x1a\x16declog/v1/outage.proto\x1a\x18declog/v1/proposal.proto\x1a\x19declog/v1/redaction.proto\"\x8d\x01\n" +
+	"\x18declog/v1/snapshot.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x15declog/v1/claim.proto\x1a\x15declog/v1/drift.proto\x1a\x1adeclog/v1/governance.proto\x1a\x13declog/v1/log.proto\x1a\x16declog/v1/outage.proto\x1a\x18declog/v1/proposal.proto\x1a\x19declog/v1/redaction.proto\x1a\x1bdeclog/v1/restriction.proto\"\x8d\x01\n" +
 	"\rSnapshotIndex\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\fR\x05logId\x12(\n" +
 	"\x10state_part_count\x18\x03 \x01(\rR\x0estatePartCount\x12!\n" +
-	"\fpart_digests\x18\x04 \x03(\fR\vpartDigests\"\xde\f\n" +
+	"\fpart_digests\x18\x04 \x03(\fR\vpartDigests\"\xa8\x0e\n" +
 	"\rSnapshotState\x12.\n" +
 	"\x06header\x18\x01 \x01(\v2\x16.declog.v1.BlockHeaderR\x06header\x12\x19\n" +
 	"\blog_size\x18\x02 \x01(\x04R\alogSize\x12\x1a\n" +
@@ -1451,7 +1478,10 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\ftime_history\x18* \x01(\v2\x1e.declog.v1.SnapshotTimeHistoryR\vtimeHistory\x120\n" +
 	"\x14counted_timestamp_ms\x18+ \x01(\x03R\x12countedTimestampMs\x12E\n" +
 	"\x0eauthorizations\x18/ \x01(\v2\x1d.declog.v1.AuthorizationStateR\x0eauthorizations\x12N\n" +
-	"\x15authorization_buckets\x180 \x03(\v2\x19.declog.v1.SnapshotBucketR\x14authorizationBuckets\x12>\n" +
+	"\x15authorization_buckets\x180 \x03(\v2\x19.declog.v1.SnapshotBucketR\x14authorizationBuckets\x12F\n" +
+	"\x11footprint_buckets\x18< \x03(\v2\x19.declog.v1.SnapshotBucketR\x10footprintBuckets\x12>\n" +
+	"\rwrite_buckets\x18= \x03(\v2\x19.declog.v1.SnapshotBucketR\fwriteBuckets\x12@\n" +
+	"\frestrictions\x18> \x03(\v2\x1c.declog.v1.RestrictionRecordR\frestrictions\x12>\n" +
 	"\x0eredacted_items\x181 \x03(\v2\x17.declog.v1.RedactedItemR\rredactedItems\x12D\n" +
 	"\x10redacted_bundles\x18M \x03(\v2\x19.declog.v1.RedactedBundleR\x0fredactedBundles\x129\n" +
 	"\tproposals\x18d \x03(\v2\x1b.declog.v1.SnapshotProposalR\tproposals\x12/\n" +
@@ -1589,14 +1619,15 @@ var file_declog_v1_snapshot_proto_goTypes = []any{
 	(*DriftMonitorState)(nil),     // 18: declog.v1.DriftMonitorState
 	(*ThrottleState)(nil),         // 19: declog.v1.ThrottleState
 	(*AuthorizationState)(nil),    // 20: declog.v1.AuthorizationState
-	(*RedactedItem)(nil),          // 21: declog.v1.RedactedItem
-	(*RedactedBundle)(nil),        // 22: declog.v1.RedactedBundle
-	(*Block)(nil),                 // 23: declog.v1.Block
-	(*SignedAction)(nil),          // 24: declog.v1.SignedAction
-	(*SignedProposal)(nil),        // 25: declog.v1.SignedProposal
-	(EscalationReason)(0),         // 26: declog.v1.EscalationReason
-	(*VoteTable)(nil),             // 27: declog.v1.VoteTable
-	(*Encoding)(nil),              // 28: declog.v1.Encoding
+	(*RestrictionRecord)(nil),     // 21: declog.v1.RestrictionRecord
+	(*RedactedItem)(nil),          // 22: declog.v1.RedactedItem
+	(*RedactedBundle)(nil),        // 23: declog.v1.RedactedBundle
+	(*Block)(nil),                 // 24: declog.v1.Block
+	(*SignedAction)(nil),          // 25: declog.v1.SignedAction
+	(*SignedProposal)(nil),        // 26: declog.v1.SignedProposal
+	(EscalationReason)(0),         // 27: declog.v1.EscalationReason
+	(*VoteTable)(nil),             // 28: declog.v1.VoteTable
+	(*Encoding)(nil),              // 29: declog.v1.Encoding
 }
 var file_declog_v1_snapshot_proto_depIdxs = []int32{
 	13, // 0: declog.v1.SnapshotState.header:type_name -> declog.v1.BlockHeader
@@ -1617,27 +1648,30 @@ var file_declog_v1_snapshot_proto_depIdxs = []int32{
 	2,  // 15: declog.v1.SnapshotState.time_history:type_name -> declog.v1.SnapshotTimeHistory
 	20, // 16: declog.v1.SnapshotState.authorizations:type_name -> declog.v1.AuthorizationState
 	9,  // 17: declog.v1.SnapshotState.authorization_buckets:type_name -> declog.v1.SnapshotBucket
-	21, // 18: declog.v1.SnapshotState.redacted_items:type_name -> declog.v1.RedactedItem
-	22, // 19: declog.v1.SnapshotState.redacted_bundles:type_name -> declog.v1.RedactedBundle
-	10, // 20: declog.v1.SnapshotState.proposals:type_name -> declog.v1.SnapshotProposal
-	23, // 21: declog.v1.SnapshotState.next_block:type_name -> declog.v1.Block
-	4,  // 22: declog.v1.SnapshotTimeHistory.expiry_ranges:type_name -> declog.v1.SnapshotExpiryRange
-	3,  // 23: declog.v1.SnapshotTimeHistory.misdated_keys:type_name -> declog.v1.MisdatedKeys
-	24, // 24: declog.v1.SnapshotDrain.signed_action:type_name -> declog.v1.SignedAction
-	16, // 25: declog.v1.SnapshotConfiguration.version:type_name -> declog.v1.ConfigurationVersion
-	8,  // 26: declog.v1.SnapshotValidator.action_prefix:type_name -> declog.v1.SnapshotActionPrefix
-	25, // 27: declog.v1.SnapshotProposal.signed_proposal:type_name -> declog.v1.SignedProposal
-	26, // 28: declog.v1.SnapshotProposal.bypass_reason:type_name -> declog.v1.EscalationReason
-	27, // 29: declog.v1.SnapshotProposal.votes:type_name -> declog.v1.VoteTable
-	12, // 30: declog.v1.SnapshotProposal.attempts:type_name -> declog.v1.SnapshotAttempt
-	26, // 31: declog.v1.SnapshotProposal.abort_reason:type_name -> declog.v1.EscalationReason
-	11, // 32: declog.v1.SnapshotProposal.refutations:type_name -> declog.v1.SnapshotRefutation
-	28, // 33: declog.v1.SnapshotAttempt.encoding:type_name -> declog.v1.Encoding
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	9,  // 18: declog.v1.SnapshotState.footprint_buckets:type_name -> declog.v1.SnapshotBucket
+	9,  // 19: declog.v1.SnapshotState.write_buckets:type_name -> declog.v1.SnapshotBucket
+	21, // 20: declog.v1.SnapshotState.restrictions:type_name -> declog.v1.RestrictionRecord
+	22, // 21: declog.v1.SnapshotState.redacted_items:type_name -> declog.v1.RedactedItem
+	23, // 22: declog.v1.SnapshotState.redacted_bundles:type_name -> declog.v1.RedactedBundle
+	10, // 23: declog.v1.SnapshotState.proposals:type_name -> declog.v1.SnapshotProposal
+	24, // 24: declog.v1.SnapshotState.next_block:type_name -> declog.v1.Block
+	4,  // 25: declog.v1.SnapshotTimeHistory.expiry_ranges:type_name -> declog.v1.SnapshotExpiryRange
+	3,  // 26: declog.v1.SnapshotTimeHistory.misdated_keys:type_name -> declog.v1.MisdatedKeys
+	25, // 27: declog.v1.SnapshotDrain.signed_action:type_name -> declog.v1.SignedAction
+	16, // 28: declog.v1.SnapshotConfiguration.version:type_name -> declog.v1.ConfigurationVersion
+	8,  // 29: declog.v1.SnapshotValidator.action_prefix:type_name -> declog.v1.SnapshotActionPrefix
+	26, // 30: declog.v1.SnapshotProposal.signed_proposal:type_name -> declog.v1.SignedProposal
+	27, // 31: declog.v1.SnapshotProposal.bypass_reason:type_name -> declog.v1.EscalationReason
+	28, // 32: declog.v1.SnapshotProposal.votes:type_name -> declog.v1.VoteTable
+	12, // 33: declog.v1.SnapshotProposal.attempts:type_name -> declog.v1.SnapshotAttempt
+	27, // 34: declog.v1.SnapshotProposal.abort_reason:type_name -> declog.v1.EscalationReason
+	11, // 35: declog.v1.SnapshotProposal.refutations:type_name -> declog.v1.SnapshotRefutation
+	29, // 36: declog.v1.SnapshotAttempt.encoding:type_name -> declog.v1.Encoding
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_snapshot_proto_init() }
@@ -1653,6 +1687,7 @@ func file_declog_v1_snapshot_proto_init() {
 	file_declog_v1_outage_proto_init()
 	file_declog_v1_proposal_proto_init()
 	file_declog_v1_redaction_proto_init()
+	file_declog_v1_restriction_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

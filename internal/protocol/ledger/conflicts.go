@@ -1,0 +1,270 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/validatorset"
+)
+
+// A change is an optimistic transaction. It reads what its attestations depend on, and its claim validates those reads
+// against the writes of the changes that were claimed before it. docs/guide/gate.md states the rules.
+
+// minEvidenceAgeMs is the age up to which evidence can be validated even if no policy has so high a max_age_ms.
+const minEvidenceAgeMs = 72 * 60 * 60 * 1000
+
+// conflictState is empty before version 4. Every write of a granted claim is in exactly one of three places: in openWrites,
+// in history under a time that is not before it, or forgotten, and then not after AuthorizationState.forgotten_writes_ms.
+type conflictState struct {
+	footprints footprintTable
+	// openWrites follows from the open footprints.
+	openWrites writerCounts
+	// history also holds the refusals, under getRefusalKey.
+	history writeHistory
+}
+
+// writerCounts holds for each key the number of changes that write it, and the XOR of their entry indexes, which identifies a single one.
+type writerCounts map[conflictKey]struct {
+	count    int
+	indexXOR uint64
+}
+
+// addWrites takes the delta 1 to add the writes of f, and -1 to remove them.
+func (counts *writerCounts) addWrites(f *footprint, delta int) {
+	if *counts == nil {
+		*counts = writerCounts{}
+	}
+	for key := range f.listWrites() {
+		writers := (*counts)[key]
+		if writers.count, writers.indexXOR = writers.count+delta, writers.indexXOR^f.entryIndex; writers.count == 0 {
+			delete(*counts, key)
+		} else {
+			(*counts)[key] = writers
+		}
+	}
+}
+
+// restoreFootprints takes the results of footprintTable.listBuckets in order.
+func (c *conflictState) restoreFootprints(b bucket) error {
+	if err := c.footprints.restoreBucket(b); err != nil {
+		return err
+	}
+	for f := range c.footprints[len(c.footprints)-1].listOpenFootprints() {
+		c.openWrites.addWrites(f, 1)
+	}
+	return nil
+}
+
+func getRefusalKey(changeKey conflictKey) conflictKey {
+	changeKey[0] ^= 1
+	return changeKey
+}
+
+// getMaxEvidenceTimeMs returns the latest time at which a policy accepts an attestation for a proposal that is decided at timeMs.
+func getMaxEvidenceTimeMs(log *genesis.Log, timeMs int64) int64 {
+	return timeMs + log.Parameters.GetMaxProposalLifetimeMs()
+}
+
+// trackDecision follows the entry of p.
+func (l *Ledger) trackDecision(p *proposal) {
+	appended := &l.result.Entries[len(l.result.Entries)-1]
+	switch entry := appended.Entry; {
+	case !l.getRules().ValidatesClaims:
+	case entry.GetDecision().GetOutcome() == pb.Outcome_OUTCOME_COMMITTED:
+		l.addFootprint(footprint{entryIndex: entry.GetIndex(), changeKey: conflictKey(p.changeID[:])}, entry, p.configuration.Parameters)
+	case entry.GetDecision().GetOutcome() == pb.Outcome_OUTCOME_REFUSED:
+		l.trackRefusal(p, appended.Encoded)
+	}
+}
+
+func (l *Ledger) trackRefusal(p *proposal, encodedEntry []byte) {
+	entry := &pb.Entry{}
+	if err := signing.Unmarshal(encodedEntry, entry); err != nil {
+		panic(fmt.Sprintf("decode the entry of proposal %s: %v", p.id, err))
+	}
+	_, rejecters := p.votes.findValidVoters()
+	if attestedAtMs := findObjectionTimeMs(l.log, entry, rejecters); attestedAtMs != 0 {
+		refusal := writeRecord{key: getRefusalKey(conflictKey(p.changeID[:])), timeMs: attestedAtMs, entryIndex: entry.GetIndex()}
+		l.conflicts.history.addWrite(refusal, l.getMonotonicTimeMs())
+	}
+}
+
+// trackApprovedEvidence follows the entry that approves escalation.
+func (l *Ledger) trackApprovedEvidence(escalation *pb.Entry) {
+	changeID := signing.HashChange(escalation.GetDecision().GetSignedProposal().GetProposal().GetChange())
+	l.addFootprint(footprint{entryIndex: l.frontier.End() - 1, changeKey: conflictKey(changeID[:]), escalationEnd: escalation.GetIndex() + 1}, escalation, l.log.Parameters)
+}
+
+func (l *Ledger) addFootprint(f footprint, decided *pb.Entry, parameters *pb.Parameters) {
+	f.addEvidence(decided, getMaxEvidenceTimeMs(l.log, decided.GetLedgerTimeMs()))
+	l.conflicts.footprints.addFootprint(&f, l.getMonotonicTimeMs(), parameters.GetExecutionWindowMs())
+}
+
+// findObjectionTimeMs returns the latest time since which the items that most valid rejecters cite were attested for the change's resource.
+// It returns 0 if most cite no such item, as when a proposer omits evidence or adds a text of its own. refusal must have its citation rows.
+func findObjectionTimeMs(log *genesis.Log, refusal *pb.Entry, rejecters validatorset.Set) int64 {
+	items := slices.SortedFunc(listItemSummaries(refusal.GetDecision().GetEvidenceSummary(), getMaxEvidenceTimeMs(log, refusal.GetLedgerTimeMs())),
+		func(a, b itemSummary) int { return cmp.Compare(b.issuedAtMs, a.issuedAtMs) })
+	bitmaps, objectors := bitmapDecoder{validatorCount: len(log.Validators)}, validatorset.Set{}
+	for _, item := range items {
+		for _, row := range refusal.GetDecision().GetVotes().GetCitations() {
+			if item.isBound && row.GetVerdict() == pb.Verdict_VERDICT_REJECT && row.GetCitation().GetItem() == item.number {
+				objectors = objectors.Union(bitmaps.decodeSet(row.GetCitedBy()).Intersect(rejecters))
+			}
+		}
+		if objectors.Count() > max(rejecters.Count()/2, log.ByzantineCount) {
+			return item.issuedAtMs
+		}
+	}
+	return 0
+}
+
+// isFootprintExpired reports whether an unclaimed authorization of version 4 is past its execution window.
+func (l *Ledger) isFootprintExpired(entryIndex uint64) bool {
+	if !l.getRules().ValidatesClaims || entryIndex < l.authorizations.GetFirstFootprintIndex() {
+		return false
+	}
+	chunk, _ := l.conflicts.footprints.searchFootprint(entryIndex)
+	return chunk == nil || l.getMonotonicTimeMs() > chunk.records.retainedUntilMs
+}
+
+// validateClaim returns the denial that a restriction, a refusal or a conflict causes, without its claim, or nil.
+// It also validates a holder's retry, which passes the gate again.
+func (l *Ledger) validateClaim(claim *pb.Claim, footprints []storedFootprint) *pb.ClaimRecord {
+	if denial := l.findRestrictedClaim(claim, footprints); denial != nil {
+		return denial
+	}
+	var ownWrites writerCounts
+	for offset := range footprints {
+		if f := &footprints[offset]; f.state.isOpen() {
+			ownWrites.addWrites(&f.footprint, 1)
+		}
+	}
+	for offset := range footprints {
+		f := &footprints[offset].footprint
+		if refusal, isFound := l.findWrite(getRefusalKey(f.changeKey)); isFound && f.isWithdrawnBy(refusal) {
+			return &pb.ClaimRecord{Denial: pb.ClaimDenial_CLAIM_DENIAL_REFUSED, DeniedIndex: f.entryIndex, WithdrawalIndex: new(refusal.entryIndex)}
+		}
+		for _, d := range f.dependencies {
+			// An attestor whose clock is ahead cannot have read anything after the decision on its evidence.
+			if denial, blockingIndex := l.validateRead(d.key, min(d.attestedAtMs, f.decidedAtMs), ownWrites); denial != pb.ClaimDenial_CLAIM_DENIAL_UNSPECIFIED {
+				return &pb.ClaimRecord{Denial: denial, DeniedIndex: f.entryIndex, BlockingIndex: blockingIndex}
+			}
+		}
+	}
+	if readerIndex, writerIndex, isFound := findCycle(footprints); isFound {
+		return &pb.ClaimRecord{Denial: pb.ClaimDenial_CLAIM_DENIAL_CONFLICT_IN_CLAIM, DeniedIndex: readerIndex, BlockingIndex: new(writerIndex)}
+	}
+	return nil
+}
+
+func (l *Ledger) validateRead(key conflictKey, readAtMs int64, ownWrites writerCounts) (_ pb.ClaimDenial, blockingIndex *uint64) {
+	if open, own := l.conflicts.openWrites[key], ownWrites[key]; open.count > own.count {
+		if open.count == own.count+1 {
+			blockingIndex = new(open.indexXOR ^ own.indexXOR)
+		}
+		return pb.ClaimDenial_CLAIM_DENIAL_CONFLICT_UNAPPLIED, blockingIndex
+	}
+	if write, isFound := l.findWrite(key); isFound && write.timeMs >= readAtMs {
+		return pb.ClaimDenial_CLAIM_DENIAL_CONFLICT, new(write.entryIndex)
+	}
+	// A read in the future precedes a correction of ledger time, so its order relative to the writes is unknown.
+	if readAtMs <= l.authorizations.GetForgottenWritesMs() || readAtMs > getMaxEvidenceTimeMs(l.log, l.timeMs) {
+		return pb.ClaimDenial_CLAIM_DENIAL_EVIDENCE_TOO_OLD, nil
+	}
+	return pb.ClaimDenial_CLAIM_DENIAL_UNSPECIFIED, nil
+}
+
+// findWrite dates a write to the present if a correction of ledger time has left it in the future, so that new evidence passes.
+func (l *Ledger) findWrite(key conflictKey) (writeRecord, bool) {
+	write, isFound := l.conflicts.history.findWrite(key)
+	if write.timeMs > getMaxEvidenceTimeMs(l.log, l.timeMs) {
+		l.conflicts.history.replaceWrite(writeRecord{key: key, timeMs: l.timeMs, entryIndex: write.entryIndex}, l.getMonotonicTimeMs())
+	}
+	return write, isFound
+}
+
+// openFootprints follows a grant, or a holder's retry.
+func (l *Ledger) openFootprints(footprints []storedFootprint) {
+	for offset := range footprints {
+		f, retainedUntilMs := &footprints[offset], int64(0)
+		if !f.state.isOpen() {
+			l.conflicts.openWrites.addWrites(&f.footprint, 1)
+			retainedUntilMs = l.getMonotonicTimeMs() + l.log.Parameters.GetExecutionWindowMs()
+		}
+		l.conflicts.footprints.setState(f.entryIndex, stateClaimed, retainedUntilMs)
+	}
+}
+
+// trackResult follows a result that the holder of a claim records.
+func (l *Ledger) trackResult(signed *pb.SignedClaim) {
+	// Ledger time lags in an idle log, or under a leader that omits ballots. A client signs with half of the maximum lifetime,
+	// so the expiry shows its own clock.
+	resultTimeMs := max(l.timeMs, signed.GetExpiresAtMs()-l.log.Parameters.GetMaxProposalLifetimeMs()/2)
+	footprints := l.conflicts.footprints.listFootprints(signed.GetClaim().GetEntryIndexes()...)
+	for offset := range footprints {
+		f := &footprints[offset].footprint
+		if signed.GetClaim().GetKind() == pb.ClaimKind_CLAIM_KIND_APPLIED || l.authorizations.isEntryWithdrawn(f.entryIndex) {
+			l.closeFootprint(f, resultTimeMs)
+		} else {
+			l.conflicts.footprints.setState(f.entryIndex, stateFailed, 0)
+		}
+	}
+}
+
+// closeIfFailed follows the withdrawal of one authorization. After a recorded failure, nobody can apply its change any more.
+func (l *Ledger) closeIfFailed(entryIndex uint64) {
+	if footprints := l.conflicts.footprints.listFootprints(entryIndex); len(footprints) > 0 && footprints[0].state == stateFailed {
+		l.closeFootprint(&footprints[0].footprint, l.timeMs)
+	}
+}
+
+func (l *Ledger) closeFootprint(f *footprint, timeMs int64) {
+	l.closeWrites(f, timeMs)
+	l.conflicts.footprints.setState(f.entryIndex, stateClosed, 0)
+}
+
+// closeWrites moves the writes of an open footprint to the history.
+func (l *Ledger) closeWrites(f *footprint, timeMs int64) {
+	l.conflicts.openWrites.addWrites(f, -1)
+	for key := range f.listWrites() {
+		write := writeRecord{key: key, timeMs: timeMs, entryIndex: f.entryIndex}
+		if d := f.findDependency(key); d != nil { // A change outdates its own evidence, even if the attestor's clock is ahead.
+			write.timeMs = max(timeMs, d.attestedAtMs)
+		}
+		l.conflicts.history.addWrite(write, l.getMonotonicTimeMs())
+	}
+}
+
+// pruneConflicts treats a claim without a result as applied when its chunk expires.
+func (l *Ledger) pruneConflicts() {
+	c, a, nowMs := &l.conflicts, &l.authorizations, l.getMonotonicTimeMs()
+	c.footprints = slices.DeleteFunc(c.footprints, func(chunk *footprintChunk) bool {
+		if nowMs <= max(chunk.records.retainedUntilMs, chunk.states.retainedUntilMs) {
+			return false
+		}
+		for f := range chunk.listOpenFootprints() {
+			l.closeWrites(f, l.timeMs)
+		}
+		return true
+	})
+	if len(c.history.buckets) > 0 {
+		a.ForgottenWritesMs = max(a.ForgottenWritesMs, c.history.pruneWrites(nowMs, l.timeMs, l.getWriteRetentionMs(), maxWriteKeys))
+	}
+	a.ForgottenWritesMs = min(a.ForgottenWritesMs, l.timeMs) // After a correction of ledger time, new evidence must pass.
+}
+
+// getWriteRetentionMs returns the greatest age that the policies in force allow evidence to have at its claim.
+func (l *Ledger) getWriteRetentionMs() int64 {
+	ageMs := int64(minEvidenceAgeMs)
+	for _, d := range l.current.domains {
+		for _, obligation := range d.Policy.Source.GetObligations() {
+			ageMs = max(ageMs, min(obligation.GetMaxAgeMs(), l.timeMs))
+		}
+	}
+	return ageMs + l.log.Parameters.GetExecutionWindowMs()
+}

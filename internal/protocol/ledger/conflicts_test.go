@@ -1,0 +1,392 @@
+package ledger
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/require"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+const (
+	conflict          = pb.ClaimDenial_CLAIM_DENIAL_CONFLICT
+	conflictUnapplied = pb.ClaimDenial_CLAIM_DENIAL_CONFLICT_UNAPPLIED
+	conflictInClaim   = pb.ClaimDenial_CLAIM_DENIAL_CONFLICT_IN_CLAIM
+)
+
+// attestItem returns an item that is attested for resource after all earlier events, and before all later ones.
+func (h *harness) attestItem(resource string, dependsOn ...string) *pb.Item {
+	h.nowMs += 2
+	digest := signing.Hash(fmt.Sprint(h.nowMs))
+	return &pb.Item{Digest: digest[:], Attestation: &pb.Attestation{Resource: resource, IssuedAtMs: h.nowMs - 1, DependsOn: dependsOn}}
+}
+
+func (h *harness) attestResult(resource string, dependsOn ...string) *pb.Item {
+	item := h.attestItem(resource, dependsOn...)
+	item.Attestation.DescribesResult = true
+	return item
+}
+
+func (h *harness) admitWithEvidence(resource string, items ...*pb.Item) signing.Digest {
+	h.t.Helper()
+	attempt := h.newAttempt(newProposal(fmt.Sprint("key-", h.height), resource), 60_000)
+	attempt.EvidenceSummary = bundle.SummarizeEvidence(&pb.Manifest{Items: items}, resource)
+	id := h.admitAttempt(0, attempt)
+	h.queueEvidence(id)
+	return id
+}
+
+// decideWithEvidence returns the index of the decision on a change of resource.
+func (h *harness) decideWithEvidence(expected pb.Outcome, vote *pb.Vote, resource string, items ...*pb.Item) uint64 {
+	h.t.Helper()
+	h.queueVote(h.online, h.admitWithEvidence(resource, items...), vote)
+	result := h.executeBlock(0)
+	requireEqual(h.t, "number of entries", len(result.Entries), 1)
+	requireEqual(h.t, "outcome", result.Entries[0].Entry.GetDecision().GetOutcome(), expected)
+	return result.Entries[0].Entry.GetIndex()
+}
+
+func (h *harness) commitWithEvidence(resource string, items ...*pb.Item) uint64 {
+	h.t.Helper()
+	return h.decideWithEvidence(committed, newEndorsement(""), resource, items...)
+}
+
+// commitDependent commits a change of resource whose new evidence depends on the given names.
+func (h *harness) commitDependent(resource string, dependsOn ...string) uint64 {
+	h.t.Helper()
+	return h.commitWithEvidence(resource, h.attestItem(resource, dependsOn...))
+}
+
+func (h *harness) recordResult(kind pb.ClaimKind, indexes ...uint64) {
+	h.t.Helper()
+	h.requireAnswer(accepted, kind, proposerName, indexes...)
+}
+
+func (h *harness) applyChanges(indexes ...uint64) {
+	h.t.Helper()
+	h.requireClaim(accepted, proposerName, indexes...)
+	h.recordResult(pb.ClaimKind_CLAIM_KIND_APPLIED, indexes...)
+}
+
+func (h *harness) requireBlocked(expected pb.ClaimDenial, blockingIndex uint64, indexes ...uint64) {
+	h.t.Helper()
+	if record := h.requireClaim(expected, proposerName, indexes...); record.BlockingIndex == nil || record.GetBlockingIndex() != blockingIndex {
+		h.t.Fatalf("answer is {%v}, expected blocking_index %d", record, blockingIndex)
+	}
+}
+
+func (h *harness) approveEscalation(index uint64) uint64 {
+	h.t.Helper()
+	h.applyAction(h.draftResolution(index, true))
+	return uint64(len(h.entries) - 1)
+}
+
+func TestClaimIsDeniedAfterAChangeToADependency(t *testing.T) {
+	h := newClaimHarness(t)
+	unrelated, primary, replica := h.commitDependent("other", "vault"), h.commitDependent("primary", "replica"), h.commitDependent("replica", "primary")
+	h.requireBlocked(conflictInClaim, primary, unrelated, primary, replica)
+	h.requireClaim(accepted, proposerName, primary)
+	h.requireBlocked(conflictUnapplied, primary, replica)
+	collectedDuringExecution := h.commitDependent("replica", "primary")
+	h.requireBlocked(conflictUnapplied, primary, collectedDuringExecution)
+	h.recordResult(pb.ClaimKind_CLAIM_KIND_APPLIED, primary)
+	h.requireBlocked(conflict, primary, replica)
+	h.requireBlocked(conflict, primary, unrelated, collectedDuringExecution)
+	h.applyChanges(unrelated, h.commitDependent("replica", "primary"))
+}
+
+func TestIndependentChangesOfOneResourceDoNotConflict(t *testing.T) {
+	h := newClaimHarness(t)
+	indexes := []uint64{h.commitDependent("group"), h.commitDependent("group", "group#public"), h.commitDependent("group", "group#egress", "vault"), h.commitDependent("group", "vault")}
+	secondPublicRule := h.commitDependent("group", "group#public")
+	for _, index := range indexes {
+		h.requireClaim(accepted, proposerName, index)
+	}
+	h.requireClaim(alreadyClaimed, proposerName, indexes[1]) // The holder's retry does not conflict with its own write.
+	h.requireBlocked(conflictUnapplied, indexes[1], secondPublicRule)
+}
+
+func TestResourceThatOnlyTheProposerNamesBlocksNothing(t *testing.T) {
+	h := newClaimHarness(t)
+	dependent := h.commitDependent("primary", "replica", "replica#part")
+	h.applyChanges(h.commitWithEvidence("replica"), h.commitWithEvidence("replica", h.attestItem("other")), h.commitDependent("other", "replica#part"))
+	h.applyChanges(dependent)
+}
+
+func TestOnlyASharedResultLetsOneClaimWriteWhatItReads(t *testing.T) {
+	h := newClaimHarness(t)
+	state, first, second := h.attestItem("group", "group#public"), h.attestResult("group", "group#public"), h.attestResult("group", "group#public")
+	for _, evidence := range [][2][]*pb.Item{{{state}, {state}}, {{first}, {second}}, {{first, second}, {first, second}}} {
+		h.requireClaim(conflictInClaim, proposerName, h.commitWithEvidence("group", evidence[0]...), h.commitWithEvidence("group", evidence[1]...))
+	}
+	h.applyChanges(h.commitDependent("group"), h.commitWithEvidence("group", first), h.commitWithEvidence("group", first))
+}
+
+func TestSingleUseAttestationSupportsOneExecution(t *testing.T) {
+	for _, attestorSkewMs := range []int64{0, 30_000} {
+		h := newClaimHarness(t)
+		attestApproval := func() *pb.Item {
+			item := h.attestItem("role")
+			item.Attestation.SingleUse = true
+			return item
+		}
+		approval := attestApproval()
+		approval.Attestation.IssuedAtMs += attestorSkewMs
+		first, second := h.commitWithEvidence("role", approval), h.commitWithEvidence("role", approval)
+		h.requireClaim(conflictInClaim, proposerName, first, second)
+		h.applyChanges(first)
+		h.executeBlock(attestorSkewMs)
+		h.requireBlocked(conflict, first, h.commitWithEvidence("role", approval))
+		h.applyChanges(h.commitWithEvidence("role", attestApproval()))
+	}
+}
+
+func TestWrongClocksHideNoConflict(t *testing.T) {
+	t.Run("the attestor is ahead", func(t *testing.T) {
+		h := newClaimHarness(t)
+		backup := h.attestItem("primary", "replica")
+		backup.Attestation.IssuedAtMs += 30_000
+		primary, replica := h.commitWithEvidence("primary", backup), h.commitDependent("replica")
+		h.applyChanges(replica)
+		h.requireBlocked(conflict, replica, primary)
+	})
+	t.Run("the leader holds ledger time back", func(t *testing.T) {
+		h := newClaimHarness(t)
+		replica, online := h.commitDependent("replica"), h.online
+		h.nowMs, h.online = h.nowMs+400, newSpan(0, 0)
+		backup := h.attestItem("primary", "replica")
+		h.applyChanges(replica)
+		h.online = online
+		h.requireBlocked(conflict, replica, h.commitWithEvidence("primary", backup))
+	})
+}
+
+func TestNewEvidencePassesAfterACorrectionOfLedgerTime(t *testing.T) {
+	const errorMs = 30 * 24 * 60 * 60 * 1000
+	h := newClaimHarness(t)
+	h.executeBlock(errorMs)
+	misdated, replica := h.commitDependent("other", "vault"), h.commitDependent("replica")
+	h.applyChanges(replica)
+	h.executeBlock(-errorMs)
+	h.runFor(1000)
+	requireEqual(t, "ledger time", h.ledger.GetTimeMs(), h.nowMs)
+	h.requireClaim(pb.ClaimDenial_CLAIM_DENIAL_EVIDENCE_TOO_OLD, proposerName, misdated)
+	h.requireBlocked(conflict, replica, h.commitDependent("primary", "replica"))
+	h.applyChanges(h.commitDependent("primary", "replica"))
+}
+
+func TestClaimWithoutAResultCountsAsAppliedAfterTheExecutionWindow(t *testing.T) {
+	const windowMs = 10_000
+	h := startHarness(t, genesistest.New(4, signing.Ed25519Verifier{}, snapshotEveryBlock, editParameters(func(p *pb.Parameters) { p.ExecutionWindowMs = windowMs })))
+	replica, unclaimed := h.commitDependent("replica"), h.commitDependent("other")
+	h.runFor(windowMs - 2000)
+	h.requireClaim(accepted, proposerName, replica)
+	h.commitDependent("keeps-the-page")
+	h.runFor(windowMs - 2000)
+	h.requireClaim(pb.ClaimDenial_CLAIM_DENIAL_EXPIRED, proposerName, unclaimed)
+	primary := h.commitDependent("primary", "replica")
+	h.requireBlocked(conflictUnapplied, replica, primary)
+	h.runFor(3000)
+	h.requireBlocked(conflict, replica, primary)
+	h.applyChanges(h.commitDependent("primary", "replica"))
+}
+
+func TestFailedClaimBlocksUntilItIsWithdrawn(t *testing.T) {
+	for _, isRetried := range []bool{false, true} {
+		h := newClaimHarness(t)
+		replica := h.commitDependent("replica")
+		h.requireClaim(accepted, proposerName, replica)
+		h.recordResult(pb.ClaimKind_CLAIM_KIND_FAILED, replica)
+		primary := h.commitDependent("primary", "replica")
+		h.requireBlocked(conflictUnapplied, replica, primary)
+		if isRetried {
+			h.requireClaim(alreadyClaimed, proposerName, replica)
+		}
+		if h.applyAction(h.draftWithdrawal(replica)); isRetried {
+			h.requireBlocked(conflictUnapplied, replica, primary)
+			h.recordResult(pb.ClaimKind_CLAIM_KIND_FAILED, replica)
+		}
+		h.requireBlocked(conflict, replica, primary)
+		h.applyChanges(h.commitDependent("primary", "replica"))
+	}
+}
+
+func TestRetryOfTheHolderIsValidatedAgain(t *testing.T) {
+	h := newClaimHarness(t)
+	primary, replica := h.commitDependent("primary", "replica"), h.commitDependent("replica")
+	h.requireClaim(accepted, proposerName, primary)
+	h.applyChanges(replica)
+	h.requireBlocked(conflict, replica, primary)
+	h.requireClaim(alreadyClaimed, "executor", primary)
+}
+
+func TestApprovedEscalationIsValidated(t *testing.T) {
+	h := newClaimHarness(t)
+	h.applyAction(h.draftSuspension("firewall"))
+	primary := h.decideWithEvidence(escalated, newEndorsement(""), "primary", h.attestItem("primary", "replica"))
+	replica := h.approveEscalation(h.decideWithEvidence(escalated, newEndorsement(""), "replica")) // The operators name its resource.
+	h.applyChanges(replica)
+	h.requireBlocked(conflict, replica, h.approveEscalation(primary))
+}
+
+func newItemRejection(item uint32) *pb.Vote {
+	return &pb.Vote{Verdict: pb.Verdict_VERDICT_REJECT, Citations: []*pb.Citation{{Obligation: 1, Item: item}}}
+}
+
+func TestRefusalWithdrawsACommitOnlyOnNewerAttestedEvidence(t *testing.T) {
+	const withdrawn = pb.ClaimDenial_CLAIM_DENIAL_REFUSED
+	for name, test := range map[string]struct {
+		citedItem uint32
+		expected  pb.ClaimDenial
+	}{
+		"omitted item": {0, accepted}, "older item": {1, accepted}, "same item": {2, accepted},
+		"text of the proposer": {3, accepted}, "item for another resource": {4, accepted}, "newer item": {5, withdrawn},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newClaimHarness(t)
+			older, same := h.attestItem("orders"), h.attestItem("orders")
+			commit, otherChange := h.commitWithEvidence("orders", same), h.commitDependent("users")
+			refusal := h.decideWithEvidence(refused, newItemRejection(test.citedItem), "orders", older, same, &pb.Item{}, h.attestItem("users", "vault"), h.attestItem("orders"))
+			if record := h.requireClaim(test.expected, proposerName, commit); test.expected == withdrawn {
+				requireEqual(t, "withdrawal index", record.GetWithdrawalIndex(), refusal)
+			}
+			h.requireClaim(accepted, proposerName, otherChange)
+			isWithdrawn := IsWithdrawnByRefusal(require.Value(h.verifier.VerifyEntry(h.entries[commit].Entry)), require.Value(h.verifier.VerifyEntry(h.entries[refusal].Entry)))
+			requireEqual(t, "IsWithdrawnByRefusal", isWithdrawn, test.expected == withdrawn)
+		})
+	}
+}
+
+func TestMinorityOfRejectersWithdrawsNothing(t *testing.T) {
+	h := startHarness(t, genesistest.New(validatorCount, signing.Ed25519Verifier{}))
+	commit := h.commitDependent("orders")
+	id := h.admitWithEvidence("orders", h.attestItem("orders"), &pb.Item{})
+	h.queueVote(newSpan(0, 32), id, newItemRejection(1))
+	h.queueVote(newSpan(32, 64), id, newItemRejection(2))
+	h.requireDecision(h.executeBlock(0), refused, 0)
+	h.requireClaim(accepted, proposerName, commit)
+}
+
+func TestEarlierRefusalWithdrawsACommitButNoApproval(t *testing.T) {
+	h := newClaimHarness(t)
+	older := h.attestItem("orders")
+	h.decideWithEvidence(refused, newItemRejection(1), "orders", h.attestItem("orders"))
+	h.requireClaim(pb.ClaimDenial_CLAIM_DENIAL_REFUSED, proposerName, h.commitWithEvidence("orders", older))
+	h.applyChanges(h.commitDependent("orders"))
+	h.applyAction(h.draftSuspension("firewall"))
+	h.applyChanges(h.approveEscalation(h.decideWithEvidence(escalated, newEndorsement(""), "orders", older)))
+}
+
+// hasValidOrder is the definition that findCycle implements, by exhaustive search.
+func hasValidOrder(footprints []storedFootprint) bool {
+	for offset, first := range footprints {
+		rest := slices.Delete(slices.Clone(footprints), offset, offset+1)
+		isOutdated := func(reader storedFootprint) bool {
+			return slices.ContainsFunc(slices.Collect(first.listWrites()), func(key conflictKey) bool {
+				return reader.findDependency(key) != nil && reader.getReaderGroup(key) != first.getReaderGroup(key)
+			})
+		}
+		if !slices.ContainsFunc(rest, isOutdated) && hasValidOrder(rest) {
+			return true
+		}
+	}
+	return len(footprints) == 0
+}
+
+func TestFindCycleAgreesWithExhaustiveSearch(t *testing.T) {
+	random, cycleCount := rand.New(rand.NewPCG(1, 1)), 0
+	for range 5000 {
+		footprints := make([]storedFootprint, 1+random.IntN(6))
+		for offset := range footprints {
+			f := &footprints[offset]
+			f.entryIndex, f.resource, f.attestedAtMs = uint64(offset), fmt.Sprint(random.IntN(5)), 1
+			for range random.IntN(3) {
+				key := bundle.ComputeFingerprint(fmt.Append(nil, random.IntN(5)))
+				f.addDependencies(key[:], dependency{resultDigest: []byte("ab")[:random.IntN(3)]})
+			}
+		}
+		_, _, isFound := findCycle(footprints)
+		if isFound == hasValidOrder(footprints) {
+			t.Fatalf("findCycle reports %t for %+v", isFound, footprints)
+		} else if isFound {
+			cycleCount++
+		}
+	}
+	if cycleCount < 500 || cycleCount > 4500 {
+		t.Errorf("%d of 5000 claims have a cycle, expected 500 to 4500", cycleCount)
+	}
+}
+
+func TestLargestClaimMayBeAChainOfDependencies(t *testing.T) {
+	footprints := make([]storedFootprint, genesis.MaxClaimIndexes)
+	for offset := range footprints {
+		previous := dependency{key: bundle.ComputeFingerprint(fmt.Append(nil, offset-1))}
+		footprints[offset].footprint = footprint{entryIndex: uint64(offset), resource: fmt.Sprint(offset), attestedAtMs: 1, dependencies: []dependency{previous}}
+	}
+	_, _, isFound := findCycle(footprints)
+	requireEqual(t, "cycle in a chain", isFound, false)
+	footprints[len(footprints)-1].resource = "-1"
+	_, _, isFound = findCycle(footprints)
+	requireEqual(t, "cycle in a ring", isFound, true)
+}
+
+func TestWriteHistoryKeepsOrReportsEveryWrite(t *testing.T) {
+	const retentionMs, maxKeyCount = 60_000, 20_000
+	for _, keyCount := range []int{100, 15_000, 1 << 30} {
+		var history writeHistory
+		var forgottenMs int64
+		random, expected := rand.New(rand.NewPCG(1, 2)), map[conflictKey]writeRecord{}
+		for nowMs := int64(1); nowMs <= 150_000; nowMs++ {
+			record := writeRecord{key: bundle.ComputeFingerprint(fmt.Append(nil, random.IntN(1+random.IntN(keyCount)))), timeMs: nowMs, entryIndex: 1<<47 + uint64(nowMs)}
+			history.addWrite(record, nowMs)
+			expected[record.key], forgottenMs = record, max(forgottenMs, history.pruneWrites(nowMs, nowMs, retentionMs, maxKeyCount))
+			if history.recordCount > 2*min(keyCount, maxKeyCount)+writeRecordsPerBucket {
+				t.Fatalf("history has %d records for %d keys", history.recordCount, len(history.positions))
+			}
+			if buckets := history.buckets; nowMs%40_000 == 0 {
+				history = writeHistory{}
+				for _, b := range buckets {
+					require.NoError(t, history.restoreBucket(*b))
+				}
+			}
+		}
+		for key, record := range expected {
+			if actual, isFound := history.findWrite(key); actual != record && (isFound || record.timeMs > forgottenMs) {
+				t.Fatalf("history has %v and has forgotten up to %d, expected %v", actual, forgottenMs, record)
+			}
+		}
+		if keyCount < maxKeyCount && forgottenMs >= 150_000-retentionMs {
+			t.Errorf("history of %d keys has forgotten a write at %d ms, within the retention", keyCount, forgottenMs)
+		}
+	}
+}
+
+func TestAppliedChangesLeaveNoFootprint(t *testing.T) {
+	l := startHarness(t, newFixture(4, addClaimants)).ledger
+	for range 10 {
+		firstIndex := l.frontier.End()
+		appendSyntheticCommits(l, 2000)
+		shared := l.buildSnapshot()
+		for number := range uint64(1980) {
+			claim := &pb.Claim{Kind: pb.ClaimKind_CLAIM_KIND_ACQUIRE, Client: "executor", EntryIndexes: []uint64{firstIndex + 3*number}}
+			requireEqual(t, "denial", l.acquireClaim(claim).GetDenial(), accepted)
+			claim.Kind = pb.ClaimKind_CLAIM_KIND_APPLIED
+			l.trackResult(&pb.SignedClaim{Claim: claim})
+		}
+		_, _, err := Restore(l.log, shared.Parts) // It fails if a part has been modified.
+		require.NoError(t, err)
+	}
+	var footprintCount int
+	for _, chunk := range l.conflicts.footprints {
+		footprintCount += len(chunk.byteOffsets)
+	}
+	if footprintCount < 200 || footprintCount >= 400 || len(l.conflicts.openWrites) > 0 {
+		t.Errorf("200 unclaimed commits leave %d footprints and %d open writes, expected 200 to 399 and 0", footprintCount, len(l.conflicts.openWrites))
+	}
+}

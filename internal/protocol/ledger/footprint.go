@@ -1,0 +1,181 @@
+package ledger
+
+import (
+	"bytes"
+	"hash/crc32"
+	"iter"
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/internal/net/wire"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// conflictKey identifies what a change reads or writes: a resource, a part of one, or the change itself.
+type conflictKey = bundle.Fingerprint
+
+// footprint is what the validation of a claim needs to know about one authorization.
+type footprint struct {
+	entryIndex uint64
+	// decidedAtMs is the ledger time of the commit or the escalation.
+	decidedAtMs int64
+	// changeKey is the start of the change's digest.
+	changeKey conflictKey
+	// actionChecksum represents the action. A collision can only make a restriction cover a further action.
+	actionChecksum uint32
+	resource       string
+	// attestedAtMs is the time of the newest attestation for the resource, or 0 if there is none.
+	attestedAtMs int64
+	// escalationEnd is one more than the index of the escalation that an approval resolves, or 0 for a commit.
+	escalationEnd uint64
+	// dependencies has distinct keys.
+	dependencies []dependency
+}
+
+// dependency is a key that the attestations of one change depend on.
+type dependency struct {
+	key conflictKey
+	// attestedAtMs is the time of the oldest of those attestations.
+	attestedAtMs int64
+	// isWritten is set for a part of the change's resource, and for the change itself.
+	isWritten bool
+	// resultDigest is set if all of those attestations are of one item, which describes a result.
+	resultDigest []byte
+}
+
+// itemSummary is a pb.ItemSummary that needs no allocation.
+type itemSummary struct {
+	number                            uint32
+	issuedAtMs                        int64
+	isBound, isSingleUse              bool
+	dependencies, parts, resultDigest []byte
+}
+
+// listItemSummaries decodes a pb.EvidenceSummary that more than f validators have checked. It limits each time to 1 to maxTimeMs.
+func listItemSummaries(encoded []byte, maxTimeMs int64) iter.Seq[itemSummary] {
+	return func(yield func(itemSummary) bool) {
+		for items := wire.NewReader(encoded); ; {
+			message := items.ReadMessage(1)
+			r := wire.NewReader(message)
+			item := itemSummary{
+				number: r.ReadUint32(1), issuedAtMs: max(min(int64(r.ReadUint64(2)), maxTimeMs), 1), isBound: r.ReadBool(3), isSingleUse: r.ReadBool(4),
+				dependencies: r.ReadBytes(5), parts: r.ReadBytes(6), resultDigest: r.ReadBytes(7),
+			}
+			if message == nil || !yield(item) {
+				return
+			}
+		}
+	}
+}
+
+func computeActionChecksum(action string) uint32 { return crc32.ChecksumIEEE([]byte(action)) }
+
+// addEvidence completes a footprint that has its changeKey from the decision's entry.
+func (f *footprint) addEvidence(entry *pb.Entry, maxTimeMs int64) {
+	change := entry.GetDecision().GetSignedProposal().GetProposal().GetChange()
+	f.decidedAtMs, f.actionChecksum, f.resource = entry.GetLedgerTimeMs(), computeActionChecksum(change.GetAction()), change.GetResource()
+	for item := range listItemSummaries(entry.GetDecision().GetEvidenceSummary(), maxTimeMs) {
+		if item.isBound {
+			f.attestedAtMs = max(f.attestedAtMs, item.issuedAtMs)
+		}
+		if item.isSingleUse {
+			f.addDependencies(f.changeKey[:], dependency{attestedAtMs: item.issuedAtMs, isWritten: true})
+		}
+		f.addDependencies(item.dependencies, dependency{attestedAtMs: item.issuedAtMs, resultDigest: item.resultDigest})
+		f.addDependencies(item.parts, dependency{attestedAtMs: item.issuedAtMs, resultDigest: item.resultDigest, isWritten: true})
+	}
+}
+
+// addDependencies merges added into the footprint for each of the concatenated keys.
+func (f *footprint) addDependencies(keys []byte, added dependency) {
+	for ; len(keys) >= len(added.key); keys = keys[len(added.key):] {
+		added.key = conflictKey(keys)
+		existing := f.findDependency(added.key)
+		if existing == nil {
+			f.dependencies = append(f.dependencies, added)
+			continue
+		}
+		existing.attestedAtMs = min(existing.attestedAtMs, added.attestedAtMs)
+		// Otherwise each of two changes could add the other's item to its evidence, although neither item describes both.
+		if !bytes.Equal(existing.resultDigest, added.resultDigest) {
+			existing.resultDigest = nil
+		}
+	}
+}
+
+func (f *footprint) findDependency(key conflictKey) *dependency {
+	if offset := slices.IndexFunc(f.dependencies, func(d dependency) bool { return d.key == key }); offset >= 0 {
+		return &f.dependencies[offset]
+	}
+	return nil
+}
+
+// isWithdrawnBy takes a refusal of the same change, with the time of its objection. Operators who approve an escalation overrule the refusals before it.
+func (f *footprint) isWithdrawnBy(refusal writeRecord) bool {
+	return refusal.timeMs > f.attestedAtMs && refusal.entryIndex >= f.escalationEnd
+}
+
+// listWrites yields the keys that the change writes. Its resource is among them only if an attestor or the operators
+// have named it, because a proposer's own text must not block the change of another.
+func (f *footprint) listWrites() iter.Seq[conflictKey] {
+	return func(yield func(conflictKey) bool) {
+		if (f.attestedAtMs != 0 || f.escalationEnd != 0) && !yield(bundle.ComputeFingerprint([]byte(f.resource))) {
+			return
+		}
+		for _, d := range f.dependencies {
+			if d.isWritten && !yield(d.key) {
+				return
+			}
+		}
+	}
+}
+
+// appendEncoded writes the footprint as an element of a repeated field 1. Times are ages at decidedAtMs, and a dependency
+// on the change itself has no key, which both save bytes.
+func (f *footprint) appendEncoded(encoded []byte) []byte {
+	w := wire.Writer{Encoded: encoded}
+	start := w.BeginMessage(1)
+	w.WriteUint64(1, f.entryIndex)
+	w.WriteUint64(2, uint64(f.decidedAtMs))
+	w.WriteBytes(3, f.changeKey[:])
+	w.WriteUint64(4, uint64(f.actionChecksum))
+	w.WriteString(5, f.resource)
+	w.WriteUint64(6, protowire.EncodeZigZag(f.decidedAtMs-f.attestedAtMs))
+	w.WriteUint64(7, f.escalationEnd)
+	for _, d := range f.dependencies {
+		dependencyStart := w.BeginMessage(8)
+		if d.key != f.changeKey {
+			w.WriteBytes(1, d.key[:])
+		}
+		w.WriteUint64(2, protowire.EncodeZigZag(f.decidedAtMs-d.attestedAtMs))
+		w.WriteBool(3, d.isWritten)
+		w.WriteBytes(4, d.resultDigest)
+		w.EndMessage(dependencyStart)
+	}
+	w.EndMessage(start)
+	return w.Encoded
+}
+
+// openFootprint returns a reader of the first footprint in encoded.
+func openFootprint(encoded []byte) wire.Reader {
+	records := wire.NewReader(encoded)
+	return wire.NewReader(records.ReadMessage(1))
+}
+
+// decodeFootprint returns the first footprint in encoded, whose memory it shares.
+func decodeFootprint(encoded []byte) (f footprint) {
+	r := openFootprint(encoded)
+	f.entryIndex, f.decidedAtMs = r.ReadUint64(1), int64(r.ReadUint64(2))
+	copy(f.changeKey[:], r.ReadBytes(3))
+	f.actionChecksum, f.resource = r.ReadUint32(4), r.ReadString(5)
+	f.attestedAtMs, f.escalationEnd = f.decidedAtMs-protowire.DecodeZigZag(r.ReadUint64(6)), r.ReadUint64(7)
+	for message := r.ReadMessage(8); message != nil; message = r.ReadMessage(8) {
+		fields, d := wire.NewReader(message), dependency{key: f.changeKey}
+		copy(d.key[:], fields.ReadBytes(1))
+		d.attestedAtMs, d.isWritten, d.resultDigest = f.decidedAtMs-protowire.DecodeZigZag(fields.ReadUint64(2)), fields.ReadBool(3), fields.ReadBytes(4)
+		f.dependencies = append(f.dependencies, d)
+	}
+	return f
+}

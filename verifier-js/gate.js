@@ -1,0 +1,58 @@
+// The entries that decide whether an authorization passes the gate, as docs/reference/formats.md defines them:
+// restrictions, their releases, withdrawals and the answers to claims.
+import {verifyOperatorSignatures} from './configuration.js';
+import {buildSignedMessage, hashMessage, requireCondition} from './primitives.js';
+
+/** @import {Message} from './protobuf.js' */
+
+/** @type {Record<string, string>} */
+const actionOutcomes = {restriction: 'restricted', restriction_release: 'restriction_released', withdrawal: 'withdrawn'};
+/** @type {Record<string, string>} */
+const acceptedOutcomes = {CLAIM_KIND_ACQUIRE: 'claimed', CLAIM_KIND_EXEMPT: 'claimed', CLAIM_KIND_APPLIED: 'applied', CLAIM_KIND_FAILED: 'failed'};
+
+/**
+ * @param {string} pattern a name, or a prefix followed by "*"
+ * @param {string} resource
+ */
+export const matchResource = (pattern, resource) => pattern.endsWith('*') ? resource.startsWith(pattern.slice(0, -1)) : resource === pattern;
+
+/**
+ * Returns the operators or the attestor that must sign, as an OperatorSet.
+ * @param {Message} configuration
+ * @param {Message} action
+ */
+function findSigners({operators, attestors}, {restriction, restriction_release: release}) {
+  const name = (restriction ?? release)?.attestor;
+  if (!name) return release ? operators : {...operators, threshold: 1n};
+  const attestor = attestors.find((/** @type {Message} */ candidate) => candidate.name === name);
+  requireCondition(attestor, 'the signer is not an attestor');
+  for (const {resource, attestor: placer} of release?.restrictions.map((/** @type {Message} */ record) => record.restriction) ?? [restriction]) {
+    requireCondition(placer === name && attestor.restriction_scope.some((/** @type {string} */ pattern) => matchResource(pattern, resource)),
+      'the restriction is outside the scope of the attestor, or is that of another signer');
+  }
+  return {members: [attestor], threshold: 1n};
+}
+
+/**
+ * Verifies an entry that is in the log, and returns its outcome. The answer to a claim depends on other entries, so only the checkpoint vouches for it.
+ * @param {Buffer} logId
+ * @param {Message} configuration
+ * @param {Message} certificate
+ */
+export function verifyGateEntry(logId, configuration, {entry, profile}) {
+  requireCondition(!entry.decision && !profile && !entry.claim !== !entry.governance, 'the entry is neither a claim nor an action');
+  if (entry.claim) {
+    const {claim, denial} = entry.claim;
+    requireCondition(acceptedOutcomes[claim?.kind] && typeof denial === 'string', 'the claim is malformed');
+    if (denial === 'CLAIM_DENIAL_UNSPECIFIED') return acceptedOutcomes[claim.kind];
+    return denial === 'CLAIM_DENIAL_ALREADY_CLAIMED' ? 'already_claimed' : 'claim_denied';
+  }
+  const {action, signatures, installed} = entry.governance;
+  const [kind, ...otherKinds] = Object.keys(action).filter((name) => !['version', 'reason'].includes(name) && action[name] !== null);
+  requireCondition(actionOutcomes[kind], 'only restrictions, releases, withdrawals and claims are supported');
+  requireCondition(action.version === 1n && !installed && otherKinds.length === 0 && action.restriction_release?.restrictions.length !== 0, 'the action is malformed');
+  requireCondition(!action.withdrawal || action.withdrawal.entry_index < entry.index, 'the withdrawal names a later entry');
+  const message = buildSignedMessage(logId, 'action', 0n, hashMessage('action', 'Action', action), Buffer.alloc(0));
+  verifyOperatorSignatures('the action', findSigners(configuration, action), message, signatures);
+  return actionOutcomes[kind];
+}
