@@ -58,7 +58,7 @@ func (c *Client) fetchGovernance(ctx context.Context, request *pb.GetConfigurati
 			for _, candidate := range answers.byKey {
 				isDifferent := func(other governanceAnswer) bool { return !proto.Equal(other.response, candidate.response) }
 				if len(slices.DeleteFunc(answers.listValues(), isDifferent)) >= c.pool.getClaimQuorum() {
-					return governance.State{Log: candidate.log, Suspensions: candidate.response.GetSuspensions()}, nil
+					return governance.State{Log: candidate.log, Suspensions: candidate.response.GetSuspensions(), Restrictions: candidate.response.GetRestrictions()}, nil
 				}
 			}
 		}

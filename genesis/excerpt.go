@@ -23,6 +23,9 @@ func (l *Log) AttachExcerpt(certificate *pb.Certificate) {
 	committed := l.getCommitment()
 	excerpt := &pb.ConfigurationExcerpt{Header: committed.header, Approvals: l.Version.GetApprovals()}
 	certificate.Configuration = excerpt
+	if needsAttestors(certificate) {
+		excerpt.Attestors = l.Configuration.GetAttestors()
+	}
 	if decision == nil {
 		return
 	}
@@ -34,9 +37,11 @@ func (l *Log) AttachExcerpt(certificate *pb.Certificate) {
 			excerpt.Policies = append(excerpt.Policies, l.FindDomainByPolicy(target.GetPolicyDigest()).Policy.Source)
 		}
 	}
-	if certificate.GetEvidence() != nil {
-		excerpt.Attestors = l.Configuration.GetAttestors()
-	}
+}
+
+func needsAttestors(certificate *pb.Certificate) bool {
+	entry := certificate.GetEntry()
+	return entry.GetDecision() != nil && certificate.GetEvidence() != nil || GetSigningAttestor(entry.GetGovernance().GetAction()) != ""
 }
 
 // OpenExcerpt verifies that operators approved the configuration that the certificate's entry names, and that the
@@ -76,29 +81,35 @@ func (l *Log) openExcerpt(certificate *pb.Certificate) (*Log, error) {
 		return nil, err
 	}
 	if certificate.GetEntry().GetDecision() != nil {
-		err = errors.Join(addExcerptMembers(configuration, certificate), l.root.addExcerptDomains(configuration, certificate))
-	} else if !proto.Equal(excerpt, &pb.ConfigurationExcerpt{Header: header, Approvals: excerpt.GetApprovals()}) {
+		err = errors.Join(addExcerptClient(configuration, certificate), l.root.addExcerptDomains(configuration, certificate))
+	} else if !proto.Equal(excerpt, &pb.ConfigurationExcerpt{Header: header, Approvals: excerpt.GetApprovals(), Attestors: excerpt.GetAttestors()}) {
 		err = errors.New("has records, but the entry is not a decision")
 	}
-	if err != nil {
+	if err = errors.Join(err, addExcerptAttestors(configuration, certificate)); err != nil {
 		return nil, err
 	}
 	return l.compileExcerpt(header.GetSequence(), l.Membership, configuration)
 }
 
-func addExcerptMembers(configuration *pb.Configuration, certificate *pb.Certificate) error {
+func addExcerptClient(configuration *pb.Configuration, certificate *pb.Certificate) error {
 	excerpt, header := certificate.GetConfiguration(), certificate.GetConfiguration().GetHeader()
 	if err := verifyRecord(excerpt.GetClient(), excerpt.GetClientProof(), header.GetClientCount(), header.GetClientRoot()); err != nil {
 		return fmt.Errorf("client: %w", err)
 	}
-	if certificate.GetEvidence() == nil {
+	configuration.Clients = []*pb.Client{excerpt.GetClient()}
+	return nil
+}
+
+func addExcerptAttestors(configuration *pb.Configuration, certificate *pb.Certificate) error {
+	excerpt, header := certificate.GetConfiguration(), certificate.GetConfiguration().GetHeader()
+	if !needsAttestors(certificate) {
 		if len(excerpt.GetAttestors()) > 0 {
 			return errors.New("has attestors, but the certificate has no evidence")
 		}
 	} else if digest := hashAttestors(excerpt.GetAttestors()); !bytes.Equal(digest[:], header.GetAttestorsDigest()) {
 		return fmt.Errorf("attestors have digest %s, expected %x", digest, header.GetAttestorsDigest())
 	}
-	configuration.Clients, configuration.Attestors = []*pb.Client{excerpt.GetClient()}, excerpt.GetAttestors()
+	configuration.Attestors = excerpt.GetAttestors()
 	return nil
 }
 

@@ -131,6 +131,9 @@ func (l *Log) addMembers(configuration *pb.Configuration) error {
 		if err != nil {
 			return err
 		}
+		if err := validateRestrictionScope(attestor); err != nil {
+			return err
+		}
 		l.attestorKeys[attestor.GetName()] = key
 	}
 	var err error

@@ -69,21 +69,28 @@ func (l *Log) FindOperatorByKey(publicKey []byte) (string, bool) {
 	return "", false
 }
 
-// CountRequiredSignatures returns how many operators must sign the action: one for a suspension or a label, otherwise m.
+// CountRequiredSignatures returns how many must sign the action: one for a suspension, a label, a restriction, a withdrawal or an attestor's release, otherwise m.
 func (l *Log) CountRequiredSignatures(action *pb.Action) int {
-	if action.GetSuspension() != nil || action.GetLabel() != nil {
+	if action.GetSuspension() != nil || action.GetLabel() != nil || action.GetRestriction() != nil || action.GetWithdrawal() != nil || GetSigningAttestor(action) != "" {
 		return 1
 	}
 	return int(l.Configuration.GetOperators().GetThreshold())
 }
 
 // VerifyActionSignatures checks that exactly the required number of operators signed, in ascending order of name.
+// An action that names an attestor needs that attestor's signature instead.
 func (l *Log) VerifyActionSignatures(action *pb.Action, signatures []*pb.OperatorSignature) error {
+	if GetSigningAttestor(action) != "" {
+		return l.verifyAttestorAction(action, signatures)
+	}
 	return l.verifyOperatorSignatures(l.operatorKeys, l.CountRequiredSignatures(action), signing.BuildActionMessage(l.ID, action), signatures)
 }
 
 // VerifyOperatorSignature checks one signature on an action that is still collecting them.
 func (l *Log) VerifyOperatorSignature(action *pb.Action, signature *pb.OperatorSignature) error {
+	if GetSigningAttestor(action) != "" {
+		return l.verifyAttestorAction(action, []*pb.OperatorSignature{signature})
+	}
 	return l.verifyOperatorSignatures(l.operatorKeys, 1, signing.BuildActionMessage(l.ID, action), []*pb.OperatorSignature{signature})
 }
 

@@ -21,6 +21,10 @@ func HashActionKey(action *pb.Action) Digest {
 		return Hash("outage-key", Marshal(action))
 	case *pb.Action_Redaction:
 		return Hash("redaction-key", Marshal(body.Redaction))
+	case *pb.Action_Restriction, *pb.Action_RestrictionRelease:
+		return Hash("restriction-key", Marshal(action))
+	case *pb.Action_Withdrawal:
+		return Hash("withdrawal-key", binary.BigEndian.AppendUint64(nil, body.Withdrawal.GetEntryIndex()))
 	case *pb.Action_Label:
 		return Hash("label-key", binary.BigEndian.AppendUint64(nil, body.Label.GetEntryIndex()))
 	default:

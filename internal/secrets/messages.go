@@ -67,6 +67,11 @@ func ScanAction(action *pb.Action) error {
 			return err
 		}
 	}
+	for _, text := range append([]string{action.GetRestriction().GetResource()}, action.GetRestriction().GetActions()...) {
+		if err := s.scanPart("the restriction", []byte(text)); err != nil {
+			return err
+		}
+	}
 	return s.scanPart("the reason", []byte(action.GetReason()))
 }
 

@@ -64,6 +64,7 @@ func (f *changeFlags) addFlags(flags *pflag.FlagSet) {
 	}
 	flags.StringSliceVar(&f.roles, "roles", nil, "`ROLES` of each --register-client, from proposer, reader, operator and canary (default: as before, else proposer)")
 	flags.StringArray("scope", nil, "replace a client's resources: `CLIENT=PATTERN`, a name or a prefix followed by *; repeat it for several patterns")
+	flags.StringArray("restriction-scope", nil, "replace the resources that an attestor may restrict: `ATTESTOR=PATTERN`, repeatable, or ATTESTOR= for none")
 	flags.StringArrayVar(&f.votesPaths, "votes", nil, "install or renew the profile of each domain in this votes `FILE`")
 	flags.StringArrayVar(&f.retainedPaths, "retained-votes", nil, "derive the profiles again, for the new quarantine, from the votes `FILE` behind them")
 	flags.DurationVar(&f.validity, "valid-for", defaultProfileValidity, "time from the oldest vote until the profiles of --votes expire")

@@ -2,6 +2,7 @@ package governcmd
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -23,9 +24,10 @@ var operationFlags = []operationFlag{
 	{"revoke-attestor", "revoke the attestor `NAME`", func(_ *changeFlags, _ governance.State, name string) (*pb.Operation, error) {
 		return &pb.Operation{Body: &pb.Operation_RevokeAttestor{RevokeAttestor: name}}, nil
 	}},
-	{"register-attestor", "add an attestor or replace its key: `NAME=KEY`, with the key as keygen prints it", func(_ *changeFlags, _ governance.State, value string) (*pb.Operation, error) {
+	{"register-attestor", "add an attestor or replace its key: `NAME=KEY`, with the key as keygen prints it", func(_ *changeFlags, state governance.State, value string) (*pb.Operation, error) {
 		name, key, err := console.ParseNamedKey(value)
-		return &pb.Operation{Body: &pb.Operation_RegisterAttestor{RegisterAttestor: &pb.Attestor{Name: name, PublicKey: key}}}, err
+		registered := &pb.Attestor{Name: name, PublicKey: key, RestrictionScope: state.Log.FindAttestor(name).GetRestrictionScope()}
+		return &pb.Operation{Body: &pb.Operation_RegisterAttestor{RegisterAttestor: registered}}, err
 	}},
 	{"revoke-client", "revoke the client `NAME`", func(_ *changeFlags, _ governance.State, name string) (*pb.Operation, error) {
 		return &pb.Operation{Body: &pb.Operation_RevokeClient{RevokeClient: name}}, nil
@@ -101,8 +103,36 @@ func (f *changeFlags) listOperations(state governance.State) ([]*pb.Operation, e
 		}
 		scopes[name].Resources = append(scopes[name].Resources, pattern)
 	}
+	if operations, err = f.addRestrictionScopes(state, operations); err != nil {
+		return nil, err
+	}
 	replacement, err := f.operators.listOperations(f.FlagSet, state.Log)
 	return append(operations, replacement...), err
+}
+
+// addRestrictionScopes sets each scope in the operation that registers its attestor, and adds that operation if there is none.
+func (f *changeFlags) addRestrictionScopes(state governance.State, operations []*pb.Operation) ([]*pb.Operation, error) {
+	scopes := map[string][]string{}
+	for _, value := range f.listValues("restriction-scope") {
+		name, pattern, isAssignment := strings.Cut(value, "=")
+		if !isAssignment || name == "" {
+			return nil, console.NewUsageError("--restriction-scope is %q, expected ATTESTOR=PATTERN", value)
+		}
+		index := slices.IndexFunc(operations, func(operation *pb.Operation) bool { return operation.GetRegisterAttestor().GetName() == name })
+		if index < 0 {
+			existing := state.Log.FindAttestor(name)
+			if existing == nil || slices.Contains(f.listValues("revoke-attestor"), name) {
+				return nil, fmt.Errorf("--restriction-scope: attestor %q is not registered", name)
+			}
+			registered := &pb.Attestor{Name: name, PublicKey: existing.GetPublicKey()}
+			index, operations = len(operations), append(operations, &pb.Operation{Body: &pb.Operation_RegisterAttestor{RegisterAttestor: registered}})
+		}
+		if pattern != "" {
+			scopes[name] = append(scopes[name], pattern)
+		}
+		operations[index].GetRegisterAttestor().RestrictionScope = scopes[name]
+	}
+	return operations, nil
 }
 
 // parseClient keeps the scope of an existing client, so that a key rotation widens nothing.

@@ -136,6 +136,14 @@ func printGovernanceStatus(app *console.Application, state governance.State) err
 	for _, hold := range configuration.GetLegalHolds() {
 		fmt.Fprintf(table, "  legal hold:\t%q from entry %d\n", hold.GetName(), hold.GetFirstIndex())
 	}
+	for _, attestor := range configuration.GetAttestors() {
+		if scope := attestor.GetRestrictionScope(); len(scope) > 0 {
+			fmt.Fprintf(table, "  restriction scope:\t%q may restrict %q\n", attestor.GetName(), scope)
+		}
+	}
+	if count := len(state.Restrictions); count > 0 {
+		fmt.Fprintf(table, "  restrictions:\t%d; see 'declog restrictions list'\n", count)
+	}
 	fmt.Fprintf(table, "  protocol version:\t%d\n", state.Log.GetProtocolVersion())
 	for _, parameter := range genesis.ListParameters(state.Log.Parameters) {
 		fmt.Fprintf(table, "  %s:\t%d\n", parameter.Name, parameter.Value)

@@ -63,7 +63,7 @@ func (r *run) claimCommit(ctx context.Context, sender *client.Client, decision *
 	}
 }
 
-var claimDenials = []error{verify.ErrClaimed, verify.ErrWithdrawn, verify.ErrNotPermitted, verify.ErrNotCommitted, verify.ErrExpired}
+var claimDenials = []error{verify.ErrClaimed, verify.ErrWithdrawn, verify.ErrNotPermitted, verify.ErrNotCommitted, verify.ErrExpired, verify.ErrConflict, verify.ErrRestricted}
 
 func classifyClaimError(err error) claimResult {
 	switch {

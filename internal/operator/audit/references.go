@@ -33,6 +33,8 @@ type References struct {
 	// Withdrawal says which entry has withdrawn the commit or the approval.
 	Withdrawal string    `json:"withdrawal,omitempty"`
 	Denials    []Summary `json:"denials,omitempty"`
+	// Restriction is the entry of a restriction in force that covers the change of a commit, an approval or an escalation.
+	Restriction *Summary `json:"restriction,omitempty"`
 	// Warnings tell which parts could not be fetched.
 	Warnings []string `json:"warnings,omitempty"`
 }
@@ -64,13 +66,20 @@ func FetchReferences(ctx context.Context, cluster *client.Client, decision *veri
 	isAuthorized := err == nil && (authorization.Outcome == pb.Outcome_OUTCOME_COMMITTED || authorization.Outcome == pb.Outcome_OUTCOME_RESOLVED_APPROVED)
 	if isAuthorized {
 		searches.Go(func() (err error) {
-			withdrawal, err = fetchWithdrawal(ctx, cluster, authorization)
+			if withdrawal, err = fetchWithdrawal(ctx, cluster, authorization); withdrawal == nil && err == nil {
+				withdrawal, err = fetchSingleWithdrawal(ctx, cluster, authorization)
+			}
 			return err
 		})
 		searches.Go(func() (err error) {
 			references.Denials, err = fetchDenials(ctx, cluster, authorization)
 			return err
 		})
+	}
+	if isAuthorized || err == nil && authorization.Outcome == pb.Outcome_OUTCOME_ESCALATED {
+		var restrictionErr error
+		references.Restriction, restrictionErr = fetchRestriction(ctx, cluster, decision.GetProposal().GetChange())
+		references.AddWarning("It is unknown whether a restriction covers this", restrictionErr)
 	}
 	labelErr := labelRequest.Wait()
 	if err = cmp.Or(err, searches.Wait()); errors.Is(labelErr, client.ErrPermission) { // The searches then covered only the client's own entries.
@@ -145,6 +154,44 @@ func fetchWithdrawal(ctx context.Context, cluster *client.Client, authorization 
 	}
 	isVersion3, err := isFromVersion3(ctx, cluster, authorization.Entry)
 	return findDenial(isVersion3), err
+}
+
+// fetchSingleWithdrawal returns the denial that an operator's withdrawal or a later refusal before the execute-by time causes, or nil.
+func fetchSingleWithdrawal(ctx context.Context, cluster *client.Client, authorization *verify.Decision) (*pb.ClaimRecord, error) {
+	endTimeMs, change := authorization.GetExecuteBy().UnixMilli()+1, authorization.GetProposal().GetChange()
+	for found, err := range cluster.Search(ctx, &pb.SearchQuery{Outcome: pb.Outcome_OUTCOME_WITHDRAWN, EndTimeMs: endTimeMs}, authorization.Index) {
+		if err != nil {
+			return nil, err
+		} else if found.GetAction().GetWithdrawal().GetEntryIndex() == authorization.Index {
+			return &pb.ClaimRecord{Denial: pb.ClaimDenial_CLAIM_DENIAL_WITHDRAWN, DeniedIndex: authorization.Index, WithdrawalIndex: &found.Index}, nil
+		}
+	}
+	decided := authorization
+	for refusal, err := range cluster.Search(ctx, &pb.SearchQuery{Outcome: pb.Outcome_OUTCOME_REFUSED, Resource: change.GetResource(), EndTimeMs: endTimeMs}, authorization.Index) {
+		if resolution := decided.GetAction().GetResolution(); err == nil && resolution != nil {
+			decided, err = cluster.GetByIndex(ctx, resolution.GetEscalationIndex())
+		}
+		if err != nil {
+			return nil, err
+		} else if ledger.IsWithdrawnByRefusal(decided, refusal) {
+			return &pb.ClaimRecord{Denial: pb.ClaimDenial_CLAIM_DENIAL_REFUSED, DeniedIndex: authorization.Index, WithdrawalIndex: &refusal.Index}, nil
+		}
+	}
+	return nil, nil
+}
+
+// fetchRestriction returns the entry of the oldest restriction in force that covers change, or nil.
+func fetchRestriction(ctx context.Context, cluster *client.Client, change *pb.Change) (*Summary, error) {
+	state, err := cluster.GetReportedGovernance(ctx)
+	record := state.FindRestriction(change)
+	if record == nil {
+		return nil, err
+	}
+	placement, err := cluster.GetByIndex(ctx, record.GetEntryIndex())
+	if err != nil {
+		return nil, fmt.Errorf("restriction of entry %d: %w", record.GetEntryIndex(), err)
+	}
+	return new(SummarizeDecision(placement)), nil
 }
 
 // fetchDenials returns those that it has found even if it fails.

@@ -80,6 +80,7 @@ interface EntryDetail extends Summary {
   execution?: Summary[];
   denials?: Summary[];
   withdrawal?: string;
+  restriction?: Summary;
   commands?: string[];
   harmful: boolean;
   warnings?: string[];

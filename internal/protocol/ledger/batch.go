@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -145,6 +146,9 @@ func validateAttempt(log *genesis.Log, attempt *pb.Attempt) (*genesis.Domain, er
 	}
 	if size := len(attempt.GetUndecidedSignature()); size > signing.SignatureSize {
 		return nil, fmt.Errorf("undecided_signature has %d bytes, limit is %d", size, signing.SignatureSize)
+	}
+	if size := len(attempt.GetEvidenceSummary()); size > bundle.MaxSummaryBytes {
+		return nil, fmt.Errorf("evidence_summary has %d bytes, limit is %d", size, bundle.MaxSummaryBytes)
 	}
 	domain := log.FindDomainByPolicy(attempt.GetPolicyDigest())
 	if domain == nil && len(attempt.GetPolicyDigest()) > 0 {

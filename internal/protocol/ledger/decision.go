@@ -121,7 +121,9 @@ func (l *Ledger) decideProposal(p *proposal, result policy.Result) (isLogged boo
 	if !l.confirmSignature(p) {
 		return false
 	}
+	result = l.applyRestrictions(p, result)
 	l.appendDecision(p, result)
+	l.trackDecision(p)
 	l.rememberKey(p)
 	l.outage.scoreBlocking(l.result.Entries[len(l.result.Entries)-1].Entry.GetDecision())
 	if result.Outcome == pb.Outcome_OUTCOME_REFUSED {

@@ -82,6 +82,12 @@ func (l *Ledger) buildDecision(p *proposal, result policy.Result) *pb.Entry {
 	decision.SignedProposal, decision.PolicyDigest, decision.FirstHeight = p.signed, p.getPolicyDigest(), p.firstPosition.Height
 	decision.Outcome, decision.EscalationReason, decision.Lineages = result.Outcome, result.Reason, result.Lineages
 	decision.Encoding, decision.StoredBy, decision.CheckedBy = p.available.Header.GetEncoding(), encodeSet(&p.available.StoredBy), encodeSet(&p.available.CheckedBy)
+	if l.getRules().ValidatesClaims {
+		decision.EvidenceSummary = p.available.Header.GetEvidenceSummary()
+	}
+	if result.Reason == pb.EscalationReason_ESCALATION_REASON_RESTRICTED {
+		decision.RestrictionIndex = new(l.findRestriction(p).GetEntryIndex())
+	}
 	if p.isCanary {
 		decision.Outcome, decision.CanaryOutcome = pb.Outcome_OUTCOME_CANARY, result.Outcome
 	}
@@ -134,6 +140,10 @@ func writeDecisionEntry(w *wire.Writer, entry *pb.Entry, p *proposal) {
 	}
 	w.WriteUint64(13, uint64(decision.GetPanel()))
 	w.WriteString(14, decision.GetWaivedLineage())
+	w.WriteBytes(15, decision.GetEvidenceSummary())
+	if decision.RestrictionIndex != nil { // An optional field is written even if it is 0.
+		w.Encoded = protowire.AppendVarint(protowire.AppendTag(w.Encoded, 16, protowire.VarintType), decision.GetRestrictionIndex())
+	}
 	w.WriteUint64(40, uint64(decision.GetCanaryOutcome()))
 	w.EndMessage(start)
 

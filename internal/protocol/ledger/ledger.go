@@ -56,6 +56,8 @@ type ledgerState struct {
 	outage    outageState
 
 	authorizations authorizations
+	conflicts      conflictState
+	restrictions   []*pb.RestrictionRecord
 	redactedItems  []*pb.RedactedItem
 	// redactedBundles is replaced, never modified.
 	redactedBundles []*pb.RedactedBundle

@@ -54,7 +54,7 @@ type Rules struct {
 	// BindsActionsToEntries lets resolutions and labels refer to an entry that is dated in the future.
 	BindsActionsToEntries bool
 
-	// ValidatesClaims denies a claim whose evidence a conflicting change has outdated.
+	// ValidatesClaims denies a claim whose evidence a conflicting change has outdated, and enables restrictions and single withdrawals.
 	ValidatesClaims bool
 
 	// DetectsOmissions escalates a refused change that returns without the cited item.

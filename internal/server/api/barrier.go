@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"connectrpc.com/connect"
@@ -127,7 +128,8 @@ func (b *readBarrier) confirmRefusal(ctx context.Context, refusal error, admitte
 		return newUnconfirmedError(refusal, err)
 	}
 	// Within one configuration, suspensions are only added.
-	if current := backend.Replica.GetGovernance(); current.Log != admitted.Log || len(current.Suspensions) != len(admitted.Suspensions) {
+	if current := backend.Replica.GetGovernance(); current.Log != admitted.Log || len(current.Suspensions) != len(admitted.Suspensions) ||
+		!slices.Equal(current.Restrictions, admitted.Restrictions) {
 		return newUnconfirmedError(refusal, errors.New("a governance action took effect during the request"))
 	}
 	return refusal

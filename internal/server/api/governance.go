@@ -158,7 +158,7 @@ func (s *service) GetConfiguration(ctx context.Context, request *pb.GetConfigura
 		return nil, err
 	}
 	state := backend.Replica.GetGovernance()
-	return &pb.GetConfigurationResponse{Version: state.Log.Version, Suspensions: state.Suspensions}, nil
+	return &pb.GetConfigurationResponse{Version: state.Log.Version, Suspensions: state.Suspensions, Restrictions: state.Restrictions}, nil
 }
 
 // waitForResolution is findResolution for a resolution that may follow within waitMs.

@@ -27,6 +27,7 @@ func (v *verification) inspectAttempt() {
 	if err == nil && v.isCheck() {
 		claims, err = bundle.AppendAttestationClaims(claims, outcome.verified.manifest, v.log.ID, v.log.FindAttestorKey)
 		err = errors.Join(err, v.log.CheckItemKinds(outcome.verified.manifest))
+		err = errors.Join(err, bundle.CheckSummary(outcome.verified.manifest, change.GetResource(), v.attempt.GetEvidenceSummary()))
 	}
 	if err != nil {
 		outcome.err, outcome.isInvalid = err, true

@@ -442,8 +442,10 @@ func (x *GetConfigurationRequest) GetRequireCurrent() bool {
 type GetConfigurationResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent for genesis.
-	Version       *ConfigurationVersion `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
-	Suspensions   []*SuspensionRecord   `protobuf:"bytes,2,rep,name=suspensions,proto3" json:"suspensions,omitempty"`
+	Version     *ConfigurationVersion `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
+	Suspensions []*SuspensionRecord   `protobuf:"bytes,2,rep,name=suspensions,proto3" json:"suspensions,omitempty"`
+	// In log order.
+	Restrictions  []*RestrictionRecord `protobuf:"bytes,10,rep,name=restrictions,proto3" json:"restrictions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -488,6 +490,13 @@ func (x *GetConfigurationResponse) GetVersion() *ConfigurationVersion {
 func (x *GetConfigurationResponse) GetSuspensions() []*SuspensionRecord {
 	if x != nil {
 		return x.Suspensions
+	}
+	return nil
+}
+
+func (x *GetConfigurationResponse) GetRestrictions() []*RestrictionRecord {
+	if x != nil {
+		return x.Restrictions
 	}
 	return nil
 }
@@ -2192,7 +2201,7 @@ var File_declog_v1_api_proto protoreflect.FileDescriptor
 
 const file_declog_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x13declog/v1/api.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x15declog/v1/claim.proto\x1a\x15declog/v1/drift.proto\x1a\x1adeclog/v1/escalation.proto\x1a\x17declog/v1/genesis.proto\x1a\x1adeclog/v1/governance.proto\x1a\x16declog/v1/health.proto\x1a\x14declog/v1/load.proto\x1a\x13declog/v1/log.proto\x1a\x16declog/v1/outage.proto\x1a\x14declog/v1/peer.proto\x1a\x18declog/v1/proposal.proto\"\xf5\x01\n" +
+	"\x13declog/v1/api.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x15declog/v1/claim.proto\x1a\x15declog/v1/drift.proto\x1a\x1adeclog/v1/escalation.proto\x1a\x17declog/v1/genesis.proto\x1a\x1adeclog/v1/governance.proto\x1a\x16declog/v1/health.proto\x1a\x14declog/v1/load.proto\x1a\x13declog/v1/log.proto\x1a\x16declog/v1/outage.proto\x1a\x14declog/v1/peer.proto\x1a\x18declog/v1/proposal.proto\x1a\x1bdeclog/v1/restriction.proto\"\xf5\x01\n" +
 	"\rSubmitRequest\x12B\n" +
 	"\x0fsigned_proposal\x18\x01 \x01(\v2\x19.declog.v1.SignedProposalR\x0esignedProposal\x12/\n" +
 	"\bevidence\x18\x02 \x01(\v2\x13.declog.v1.EvidenceR\bevidence\x12\x16\n" +
@@ -2213,10 +2222,12 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\x13SubmitClaimResponse\x128\n" +
 	"\vcertificate\x18\x01 \x01(\v2\x16.declog.v1.CertificateR\vcertificate\"B\n" +
 	"\x17GetConfigurationRequest\x12'\n" +
-	"\x0frequire_current\x18\x01 \x01(\bR\x0erequireCurrent\"\x94\x01\n" +
+	"\x0frequire_current\x18\x01 \x01(\bR\x0erequireCurrent\"\xd6\x01\n" +
 	"\x18GetConfigurationResponse\x129\n" +
 	"\aversion\x18\x01 \x01(\v2\x1f.declog.v1.ConfigurationVersionR\aversion\x12=\n" +
-	"\vsuspensions\x18\x02 \x03(\v2\x1b.declog.v1.SuspensionRecordR\vsuspensions\"\xcc\x02\n" +
+	"\vsuspensions\x18\x02 \x03(\v2\x1b.declog.v1.SuspensionRecordR\vsuspensions\x12@\n" +
+	"\frestrictions\x18\n" +
+	" \x03(\v2\x1c.declog.v1.RestrictionRecordR\frestrictions\"\xcc\x02\n" +
 	"\x12GetDecisionRequest\x12\x16\n" +
 	"\x05index\x18\x01 \x01(\x04H\x00R\x05index\x12!\n" +
 	"\vproposal_id\x18\x02 \x01(\fH\x00R\n" +
@@ -2434,22 +2445,23 @@ var file_declog_v1_api_proto_goTypes = []any{
 	(*SignedClaim)(nil),              // 35: declog.v1.SignedClaim
 	(*ConfigurationVersion)(nil),     // 36: declog.v1.ConfigurationVersion
 	(*SuspensionRecord)(nil),         // 37: declog.v1.SuspensionRecord
-	(*Proposal)(nil),                 // 38: declog.v1.Proposal
-	(*QuorumCertificate)(nil),        // 39: declog.v1.QuorumCertificate
-	(*EntryRange)(nil),               // 40: declog.v1.EntryRange
-	(*SearchQuery)(nil),              // 41: declog.v1.SearchQuery
-	(*Manifest)(nil),                 // 42: declog.v1.Manifest
-	(*Change)(nil),                   // 43: declog.v1.Change
-	(*Policy)(nil),                   // 44: declog.v1.Policy
-	(*Vote)(nil),                     // 45: declog.v1.Vote
-	(*OutageStatus)(nil),             // 46: declog.v1.OutageStatus
-	(*DriftStatus)(nil),              // 47: declog.v1.DriftStatus
-	(*ArchiveStatus)(nil),            // 48: declog.v1.ArchiveStatus
-	(*FailingDomain)(nil),            // 49: declog.v1.FailingDomain
-	(*EscalationStatus)(nil),         // 50: declog.v1.EscalationStatus
-	(*ListEscalationsRequest)(nil),   // 51: declog.v1.ListEscalationsRequest
-	(*ListEscalationsResponse)(nil),  // 52: declog.v1.ListEscalationsResponse
-	(*EpochChain)(nil),               // 53: declog.v1.EpochChain
+	(*RestrictionRecord)(nil),        // 38: declog.v1.RestrictionRecord
+	(*Proposal)(nil),                 // 39: declog.v1.Proposal
+	(*QuorumCertificate)(nil),        // 40: declog.v1.QuorumCertificate
+	(*EntryRange)(nil),               // 41: declog.v1.EntryRange
+	(*SearchQuery)(nil),              // 42: declog.v1.SearchQuery
+	(*Manifest)(nil),                 // 43: declog.v1.Manifest
+	(*Change)(nil),                   // 44: declog.v1.Change
+	(*Policy)(nil),                   // 45: declog.v1.Policy
+	(*Vote)(nil),                     // 46: declog.v1.Vote
+	(*OutageStatus)(nil),             // 47: declog.v1.OutageStatus
+	(*DriftStatus)(nil),              // 48: declog.v1.DriftStatus
+	(*ArchiveStatus)(nil),            // 49: declog.v1.ArchiveStatus
+	(*FailingDomain)(nil),            // 50: declog.v1.FailingDomain
+	(*EscalationStatus)(nil),         // 51: declog.v1.EscalationStatus
+	(*ListEscalationsRequest)(nil),   // 52: declog.v1.ListEscalationsRequest
+	(*ListEscalationsResponse)(nil),  // 53: declog.v1.ListEscalationsResponse
+	(*EpochChain)(nil),               // 54: declog.v1.EpochChain
 }
 var file_declog_v1_api_proto_depIdxs = []int32{
 	30, // 0: declog.v1.SubmitRequest.signed_proposal:type_name -> declog.v1.SignedProposal
@@ -2462,61 +2474,62 @@ var file_declog_v1_api_proto_depIdxs = []int32{
 	32, // 7: declog.v1.SubmitClaimResponse.certificate:type_name -> declog.v1.Certificate
 	36, // 8: declog.v1.GetConfigurationResponse.version:type_name -> declog.v1.ConfigurationVersion
 	37, // 9: declog.v1.GetConfigurationResponse.suspensions:type_name -> declog.v1.SuspensionRecord
-	38, // 10: declog.v1.GetDecisionRequest.proposal:type_name -> declog.v1.Proposal
-	0,  // 11: declog.v1.GetDecisionResponse.state:type_name -> declog.v1.ProposalState
-	32, // 12: declog.v1.GetDecisionResponse.certificate:type_name -> declog.v1.Certificate
-	33, // 13: declog.v1.GetDecisionResponse.ingress_hint:type_name -> declog.v1.IngressHint
-	39, // 14: declog.v1.ReadLogResponse.checkpoint:type_name -> declog.v1.QuorumCertificate
-	40, // 15: declog.v1.ReadLogResponse.range:type_name -> declog.v1.EntryRange
-	41, // 16: declog.v1.SearchRequest.query:type_name -> declog.v1.SearchQuery
-	32, // 17: declog.v1.SearchResponse.certificates:type_name -> declog.v1.Certificate
-	42, // 18: declog.v1.GetEvidenceResponse.manifest:type_name -> declog.v1.Manifest
-	43, // 19: declog.v1.JudgeCaseRequest.change:type_name -> declog.v1.Change
-	31, // 20: declog.v1.JudgeCaseRequest.evidence:type_name -> declog.v1.Evidence
-	44, // 21: declog.v1.JudgeCaseRequest.policy:type_name -> declog.v1.Policy
-	45, // 22: declog.v1.JudgeCaseResponse.vote:type_name -> declog.v1.Vote
-	27, // 23: declog.v1.SetFaultsRequest.faults:type_name -> declog.v1.Faults
-	26, // 24: declog.v1.GetStatusResponse.usage:type_name -> declog.v1.ResourceUsage
-	46, // 25: declog.v1.GetStatusResponse.outage:type_name -> declog.v1.OutageStatus
-	47, // 26: declog.v1.GetStatusResponse.drift:type_name -> declog.v1.DriftStatus
-	48, // 27: declog.v1.GetStatusResponse.archive:type_name -> declog.v1.ArchiveStatus
-	49, // 28: declog.v1.GetStatusResponse.failing_domains:type_name -> declog.v1.FailingDomain
-	50, // 29: declog.v1.GetStatusResponse.escalations:type_name -> declog.v1.EscalationStatus
-	28, // 30: declog.v1.Faults.judge_timing:type_name -> declog.v1.JudgeTiming
-	29, // 31: declog.v1.Faults.interruption:type_name -> declog.v1.Interruption
-	1,  // 32: declog.v1.DecisionService.Submit:input_type -> declog.v1.SubmitRequest
-	9,  // 33: declog.v1.DecisionService.GetDecision:input_type -> declog.v1.GetDecisionRequest
-	11, // 34: declog.v1.DecisionService.ReadLog:input_type -> declog.v1.ReadLogRequest
-	13, // 35: declog.v1.DecisionService.Search:input_type -> declog.v1.SearchRequest
-	51, // 36: declog.v1.DecisionService.ListEscalations:input_type -> declog.v1.ListEscalationsRequest
-	15, // 37: declog.v1.DecisionService.GetEvidence:input_type -> declog.v1.GetEvidenceRequest
-	17, // 38: declog.v1.DecisionService.GetRationale:input_type -> declog.v1.GetRationaleRequest
-	3,  // 39: declog.v1.DecisionService.SubmitAction:input_type -> declog.v1.SubmitActionRequest
-	5,  // 40: declog.v1.DecisionService.SubmitClaim:input_type -> declog.v1.SubmitClaimRequest
-	7,  // 41: declog.v1.DecisionService.GetConfiguration:input_type -> declog.v1.GetConfigurationRequest
-	24, // 42: declog.v1.DecisionService.GetStatus:input_type -> declog.v1.GetStatusRequest
-	19, // 43: declog.v1.DecisionService.JudgeCase:input_type -> declog.v1.JudgeCaseRequest
-	23, // 44: declog.v1.DecisionService.GetEpochs:input_type -> declog.v1.GetEpochsRequest
-	21, // 45: declog.v1.DecisionService.SetFaults:input_type -> declog.v1.SetFaultsRequest
-	2,  // 46: declog.v1.DecisionService.Submit:output_type -> declog.v1.SubmitResponse
-	10, // 47: declog.v1.DecisionService.GetDecision:output_type -> declog.v1.GetDecisionResponse
-	12, // 48: declog.v1.DecisionService.ReadLog:output_type -> declog.v1.ReadLogResponse
-	14, // 49: declog.v1.DecisionService.Search:output_type -> declog.v1.SearchResponse
-	52, // 50: declog.v1.DecisionService.ListEscalations:output_type -> declog.v1.ListEscalationsResponse
-	16, // 51: declog.v1.DecisionService.GetEvidence:output_type -> declog.v1.GetEvidenceResponse
-	18, // 52: declog.v1.DecisionService.GetRationale:output_type -> declog.v1.GetRationaleResponse
-	4,  // 53: declog.v1.DecisionService.SubmitAction:output_type -> declog.v1.SubmitActionResponse
-	6,  // 54: declog.v1.DecisionService.SubmitClaim:output_type -> declog.v1.SubmitClaimResponse
-	8,  // 55: declog.v1.DecisionService.GetConfiguration:output_type -> declog.v1.GetConfigurationResponse
-	25, // 56: declog.v1.DecisionService.GetStatus:output_type -> declog.v1.GetStatusResponse
-	20, // 57: declog.v1.DecisionService.JudgeCase:output_type -> declog.v1.JudgeCaseResponse
-	53, // 58: declog.v1.DecisionService.GetEpochs:output_type -> declog.v1.EpochChain
-	22, // 59: declog.v1.DecisionService.SetFaults:output_type -> declog.v1.SetFaultsResponse
-	46, // [46:60] is the sub-list for method output_type
-	32, // [32:46] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	38, // 10: declog.v1.GetConfigurationResponse.restrictions:type_name -> declog.v1.RestrictionRecord
+	39, // 11: declog.v1.GetDecisionRequest.proposal:type_name -> declog.v1.Proposal
+	0,  // 12: declog.v1.GetDecisionResponse.state:type_name -> declog.v1.ProposalState
+	32, // 13: declog.v1.GetDecisionResponse.certificate:type_name -> declog.v1.Certificate
+	33, // 14: declog.v1.GetDecisionResponse.ingress_hint:type_name -> declog.v1.IngressHint
+	40, // 15: declog.v1.ReadLogResponse.checkpoint:type_name -> declog.v1.QuorumCertificate
+	41, // 16: declog.v1.ReadLogResponse.range:type_name -> declog.v1.EntryRange
+	42, // 17: declog.v1.SearchRequest.query:type_name -> declog.v1.SearchQuery
+	32, // 18: declog.v1.SearchResponse.certificates:type_name -> declog.v1.Certificate
+	43, // 19: declog.v1.GetEvidenceResponse.manifest:type_name -> declog.v1.Manifest
+	44, // 20: declog.v1.JudgeCaseRequest.change:type_name -> declog.v1.Change
+	31, // 21: declog.v1.JudgeCaseRequest.evidence:type_name -> declog.v1.Evidence
+	45, // 22: declog.v1.JudgeCaseRequest.policy:type_name -> declog.v1.Policy
+	46, // 23: declog.v1.JudgeCaseResponse.vote:type_name -> declog.v1.Vote
+	27, // 24: declog.v1.SetFaultsRequest.faults:type_name -> declog.v1.Faults
+	26, // 25: declog.v1.GetStatusResponse.usage:type_name -> declog.v1.ResourceUsage
+	47, // 26: declog.v1.GetStatusResponse.outage:type_name -> declog.v1.OutageStatus
+	48, // 27: declog.v1.GetStatusResponse.drift:type_name -> declog.v1.DriftStatus
+	49, // 28: declog.v1.GetStatusResponse.archive:type_name -> declog.v1.ArchiveStatus
+	50, // 29: declog.v1.GetStatusResponse.failing_domains:type_name -> declog.v1.FailingDomain
+	51, // 30: declog.v1.GetStatusResponse.escalations:type_name -> declog.v1.EscalationStatus
+	28, // 31: declog.v1.Faults.judge_timing:type_name -> declog.v1.JudgeTiming
+	29, // 32: declog.v1.Faults.interruption:type_name -> declog.v1.Interruption
+	1,  // 33: declog.v1.DecisionService.Submit:input_type -> declog.v1.SubmitRequest
+	9,  // 34: declog.v1.DecisionService.GetDecision:input_type -> declog.v1.GetDecisionRequest
+	11, // 35: declog.v1.DecisionService.ReadLog:input_type -> declog.v1.ReadLogRequest
+	13, // 36: declog.v1.DecisionService.Search:input_type -> declog.v1.SearchRequest
+	52, // 37: declog.v1.DecisionService.ListEscalations:input_type -> declog.v1.ListEscalationsRequest
+	15, // 38: declog.v1.DecisionService.GetEvidence:input_type -> declog.v1.GetEvidenceRequest
+	17, // 39: declog.v1.DecisionService.GetRationale:input_type -> declog.v1.GetRationaleRequest
+	3,  // 40: declog.v1.DecisionService.SubmitAction:input_type -> declog.v1.SubmitActionRequest
+	5,  // 41: declog.v1.DecisionService.SubmitClaim:input_type -> declog.v1.SubmitClaimRequest
+	7,  // 42: declog.v1.DecisionService.GetConfiguration:input_type -> declog.v1.GetConfigurationRequest
+	24, // 43: declog.v1.DecisionService.GetStatus:input_type -> declog.v1.GetStatusRequest
+	19, // 44: declog.v1.DecisionService.JudgeCase:input_type -> declog.v1.JudgeCaseRequest
+	23, // 45: declog.v1.DecisionService.GetEpochs:input_type -> declog.v1.GetEpochsRequest
+	21, // 46: declog.v1.DecisionService.SetFaults:input_type -> declog.v1.SetFaultsRequest
+	2,  // 47: declog.v1.DecisionService.Submit:output_type -> declog.v1.SubmitResponse
+	10, // 48: declog.v1.DecisionService.GetDecision:output_type -> declog.v1.GetDecisionResponse
+	12, // 49: declog.v1.DecisionService.ReadLog:output_type -> declog.v1.ReadLogResponse
+	14, // 50: declog.v1.DecisionService.Search:output_type -> declog.v1.SearchResponse
+	53, // 51: declog.v1.DecisionService.ListEscalations:output_type -> declog.v1.ListEscalationsResponse
+	16, // 52: declog.v1.DecisionService.GetEvidence:output_type -> declog.v1.GetEvidenceResponse
+	18, // 53: declog.v1.DecisionService.GetRationale:output_type -> declog.v1.GetRationaleResponse
+	4,  // 54: declog.v1.DecisionService.SubmitAction:output_type -> declog.v1.SubmitActionResponse
+	6,  // 55: declog.v1.DecisionService.SubmitClaim:output_type -> declog.v1.SubmitClaimResponse
+	8,  // 56: declog.v1.DecisionService.GetConfiguration:output_type -> declog.v1.GetConfigurationResponse
+	25, // 57: declog.v1.DecisionService.GetStatus:output_type -> declog.v1.GetStatusResponse
+	20, // 58: declog.v1.DecisionService.JudgeCase:output_type -> declog.v1.JudgeCaseResponse
+	54, // 59: declog.v1.DecisionService.GetEpochs:output_type -> declog.v1.EpochChain
+	22, // 60: declog.v1.DecisionService.SetFaults:output_type -> declog.v1.SetFaultsResponse
+	47, // [47:61] is the sub-list for method output_type
+	33, // [33:47] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_api_proto_init() }
@@ -2536,6 +2549,7 @@ func file_declog_v1_api_proto_init() {
 	file_declog_v1_outage_proto_init()
 	file_declog_v1_peer_proto_init()
 	file_declog_v1_proposal_proto_init()
+	file_declog_v1_restriction_proto_init()
 	file_declog_v1_api_proto_msgTypes[8].OneofWrappers = []any{
 		(*GetDecisionRequest_Index)(nil),
 		(*GetDecisionRequest_ProposalId)(nil),

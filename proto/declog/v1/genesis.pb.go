@@ -664,11 +664,13 @@ func (x *Client) GetResources() []string {
 }
 
 type Attestor struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	PublicKey     []byte                 `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	PublicKey []byte                 `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	// The resources that the attestor may restrict: each a name, or a prefix followed by "*". Empty for none.
+	RestrictionScope []string `protobuf:"bytes,3,rep,name=restriction_scope,json=restrictionScope,proto3" json:"restriction_scope,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Attestor) Reset() {
@@ -711,6 +713,13 @@ func (x *Attestor) GetName() string {
 func (x *Attestor) GetPublicKey() []byte {
 	if x != nil {
 		return x.PublicKey
+	}
+	return nil
+}
+
+func (x *Attestor) GetRestrictionScope() []string {
+	if x != nil {
+		return x.RestrictionScope
 	}
 	return nil
 }
@@ -1764,11 +1773,12 @@ const file_declog_v1_genesis_proto_rawDesc = "" +
 	"\n" +
 	"public_key\x18\x02 \x01(\fR\tpublicKey\x12%\n" +
 	"\x05roles\x18\x03 \x03(\x0e2\x0f.declog.v1.RoleR\x05roles\x12\x1c\n" +
-	"\tresources\x18\x04 \x03(\tR\tresources\"=\n" +
+	"\tresources\x18\x04 \x03(\tR\tresources\"j\n" +
 	"\bAttestor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x02 \x01(\fR\tpublicKey\"\xb6\x05\n" +
+	"public_key\x18\x02 \x01(\fR\tpublicKey\x12+\n" +
+	"\x11restriction_scope\x18\x03 \x03(\tR\x10restrictionScope\"\xb6\x05\n" +
 	"\n" +
 	"Parameters\x12(\n" +
 	"\x10max_bundle_bytes\x18\x01 \x01(\x04R\x0emaxBundleBytes\x127\n" +

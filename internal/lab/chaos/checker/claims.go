@@ -57,13 +57,14 @@ func (c *checker) checkClaims() {
 	}
 }
 
-// findWithdrawal returns the index of the first later action that suspends the entry's domain, revokes its client or labels it harmful.
+// findWithdrawal returns the index of the first later action that suspends the entry's domain, revokes its client, withdraws it or labels it harmful.
 func (c *checker) findWithdrawal(actions []*pb.Entry, index uint64) uint64 {
 	target := &c.log[index]
 	for _, entry := range actions {
 		action := entry.GetGovernance().GetAction()
 		revokesClient := func(operation *pb.Operation) bool { return operation.GetRevokeClient() == target.key.client }
 		if entry.GetIndex() > index && (action.GetSuspension() != nil && action.GetSuspension().GetDomain() == target.domain ||
+			action.GetWithdrawal() != nil && action.GetWithdrawal().GetEntryIndex() == index ||
 			action.GetLabel().GetHarmful() && action.GetLabel().GetEntryIndex() == index || slices.ContainsFunc(action.GetChange().GetOperations(), revokesClient)) {
 			return entry.GetIndex()
 		}

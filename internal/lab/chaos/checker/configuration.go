@@ -7,7 +7,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
-	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -156,10 +155,7 @@ func (c *configuration) countSigningOperators(record *pb.Governance) (count int)
 // findProposerKey returns nil unless the proposal's client may propose its change.
 func (c *configuration) findProposerKey(proposal *pb.Proposal) []byte {
 	client, resource := c.clients[proposal.GetClient()], proposal.GetChange().GetResource()
-	isInScope := len(client.GetResources()) == 0 || slices.ContainsFunc(client.GetResources(), func(pattern string) bool {
-		prefix, isPrefix := strings.CutSuffix(pattern, "*")
-		return pattern == resource || isPrefix && strings.HasPrefix(resource, prefix)
-	})
+	isInScope := len(client.GetResources()) == 0 || slices.ContainsFunc(client.GetResources(), func(pattern string) bool { return selectsResource(pattern, resource) })
 	if !isInScope || !slices.Contains(client.GetRoles(), pb.Role_ROLE_PROPOSER) {
 		return nil
 	}

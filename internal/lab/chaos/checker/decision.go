@@ -73,6 +73,9 @@ func (c *checker) checkAbortReason(entry *pb.Entry, summary *logEntry, pinned *c
 	case pb.EscalationReason_ESCALATION_REASON_SUSPENDED:
 		return c.assertTrue(SuspensionHolds, summary.isSuspended || summary.resumedAtHeight > decision.GetFirstHeight(),
 			"entry %d escalates for a suspension that was not in force", index)
+	case pb.EscalationReason_ESCALATION_REASON_RESTRICTED:
+		return c.assertTrue(Governed, slices.Contains(summary.restrictions.listCovering(decision.GetSignedProposal().GetProposal().GetChange()), decision.GetRestrictionIndex()),
+			"entry %d escalates for a restriction that does not cover it", index)
 	case pb.EscalationReason_ESCALATION_REASON_REVOKED:
 		return c.assertTrue(AccessControlled, slices.ContainsFunc(c.configurations[pinned.reference.GetSequence():sequence+1], func(later *configuration) bool {
 			return later.hasRevoked(pinned, decision.GetSignedProposal().GetProposal())

@@ -12,6 +12,7 @@ type governanceState struct {
 	suspensions      map[string]*Suspension
 	resumedAtHeights map[string]uint64
 	resolved         map[uint64]bool
+	restrictions     restrictions
 	waivers          waivers
 }
 
@@ -41,6 +42,10 @@ func (c *checker) replayLog() {
 		if previous := &c.log[max(index-1, 0)]; index > 0 {
 			c.assertTrue(OrderedReads, previous.height <= summary.height && previous.ledgerTimeMs <= summary.ledgerTimeMs,
 				"entry %d has a lower height or ledger time than entry %d", index, index-1)
+		}
+		summary.restrictions = state.restrictions
+		if len(state.restrictions) > 0 {
+			c.checkRestrictions(uint64(index))
 		}
 		if summary.isGovernance {
 			c.applyAction(&state, summary.decodeEntry())
@@ -75,6 +80,12 @@ func (c *checker) applyAction(state *governanceState, entry *pb.Entry) {
 		c.applyOutage(&state.waivers, index, body.Outage)
 	case *pb.Action_Waiver:
 		state.waivers.signed = body.Waiver
+	case *pb.Action_Restriction, *pb.Action_RestrictionRelease:
+		requiredCount = c.applyRestriction(state, entry, requiredCount)
+	case *pb.Action_Withdrawal:
+		requiredCount = 1
+		target := body.Withdrawal.GetEntryIndex()
+		c.assertTrue(Governed, target < index && isEqualDigest(c.log[target].id, body.Withdrawal.GetEntryId()), "entry %d withdraws entry %d, which has another ID", index, target)
 	case *pb.Action_Label:
 		requiredCount = 1
 		target := body.Label.GetEntryIndex()

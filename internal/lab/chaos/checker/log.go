@@ -24,20 +24,22 @@ type idempotencyKey struct{ client, key string }
 type logEntry struct {
 	encoded []byte
 	// id is a proposal ID or an action ID.
-	leafHash, id, changeID history.Digest
-	manifestDigest         []byte
-	key                    idempotencyKey
-	resource, domain       string
-	outcome                pb.Outcome
-	epoch, height          uint64
-	ledgerTimeMs           int64
-	isGovernance           bool
-	claim                  *pb.Claim
+	leafHash, id, changeID   history.Digest
+	manifestDigest           []byte
+	key                      idempotencyKey
+	resource, action, domain string
+	outcome                  pb.Outcome
+	epoch, height            uint64
+	ledgerTimeMs             int64
+	isGovernance             bool
+	claim                    *pb.Claim
 
 	// replayLog sets these. current is the configuration in force before the entry.
 	current     *configuration
 	isSuspended bool
 	waivers     waivers
+	// restrictions holds those in force before the entry.
+	restrictions restrictions
 	// resumedAtHeight is the height at which the domain's latest suspension ended, or 0.
 	resumedAtHeight uint64
 
@@ -88,7 +90,7 @@ func summarizeEntry(encoded []byte, entry *pb.Entry) logEntry {
 	summary := logEntry{
 		encoded: encoded, leafHash: HashLeaf(encoded), id: HashProposal(proposal), changeID: hashParts("change", EncodeMessage(proposal.GetChange())),
 		manifestDigest: proposal.GetManifestDigest(), key: idempotencyKey{proposal.GetClient(), proposal.GetIdempotencyKey()},
-		resource: proposal.GetChange().GetResource(), domain: decision.GetDomain(), outcome: decision.GetOutcome(),
+		resource: proposal.GetChange().GetResource(), action: proposal.GetChange().GetAction(), domain: decision.GetDomain(), outcome: decision.GetOutcome(),
 		epoch: entry.GetEpoch(), height: entry.GetHeight(), ledgerTimeMs: entry.GetLedgerTimeMs(), isGovernance: entry.GetGovernance() != nil,
 	}
 	if entry.GetClaim() != nil {
@@ -112,6 +114,12 @@ func getActionOutcome(action *pb.Action) pb.Outcome {
 		return pb.Outcome_OUTCOME_OUTAGE
 	case action.GetWaiver() != nil:
 		return pb.Outcome_OUTCOME_WAIVER
+	case action.GetRestriction() != nil:
+		return pb.Outcome_OUTCOME_RESTRICTED
+	case action.GetRestrictionRelease() != nil:
+		return pb.Outcome_OUTCOME_RESTRICTION_RELEASED
+	case action.GetWithdrawal() != nil:
+		return pb.Outcome_OUTCOME_WITHDRAWN
 	case action.GetLabel() != nil:
 		return pb.Outcome_OUTCOME_LABELLED
 	case action.GetResolution().GetApproved():

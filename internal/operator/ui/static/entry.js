@@ -130,6 +130,7 @@ export function renderEntry(entry, fetchRationales) {
     ...(entry.execution ?? []).map(renderReference),
     ...(entry.denials ?? []).map(renderReference),
     entry.withdrawal ? createNotice(entry.withdrawal) : entry.execution?.length === 0 && createNote("Nobody has claimed this authorization."),
+    entry.restriction && createNotice("This change is restricted by ", createEntryLink(entry.restriction.index), `: ${entry.restriction.reason}`),
     entry.waived_lineage && createNotice(`Decided without the veto of ${entry.waived_lineage}, which was waived.`),
     entry.label && createNotice(`Operators labelled this ${entry.harmful ? "harmful" : "valid"} in `, createEntryLink(entry.label.index), `: ${entry.label.reason}`),
     ...(entry.warnings ?? []).map((warning) => createNotice(warning)),
