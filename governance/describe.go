@@ -24,7 +24,7 @@ func DescribeAction(action *pb.Action) []string {
 	case *pb.Action_Waiver:
 		return []string{describeWaiver(body.Waiver)}
 	case *pb.Action_Restriction:
-		return []string{fmt.Sprintf("Restrict %s: none is committed, approved or claimed until the release. This action lapses at %s.",
+		return []string{fmt.Sprintf("Restrict %s: none is committed, approved or claimed until the release. Valid if submitted by %s.",
 			verify.DescribeRestriction(body.Restriction), formatTime(body.Restriction.GetSubmitByMs()))}
 	case *pb.Action_RestrictionRelease:
 		return describeRestrictionRelease(body.RestrictionRelease)

@@ -1,14 +1,11 @@
 package ledger
 
 import (
-	"cmp"
-	"fmt"
 	"slices"
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
-	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
 // A change is an optimistic transaction. It reads what its attestations depend on, and its claim validates those reads
@@ -59,11 +56,6 @@ func (c *conflictState) restoreFootprints(b bucket) error {
 	return nil
 }
 
-func getRefusalKey(changeKey conflictKey) conflictKey {
-	changeKey[0] ^= 1
-	return changeKey
-}
-
 // getMaxEvidenceTimeMs returns the latest time at which a policy accepts an attestation for a proposal that is decided at timeMs.
 func getMaxEvidenceTimeMs(log *genesis.Log, timeMs int64) int64 {
 	return timeMs + log.Parameters.GetMaxProposalLifetimeMs()
@@ -81,18 +73,6 @@ func (l *Ledger) trackDecision(p *proposal) {
 	}
 }
 
-func (l *Ledger) trackRefusal(p *proposal, encodedEntry []byte) {
-	entry := &pb.Entry{}
-	if err := signing.Unmarshal(encodedEntry, entry); err != nil {
-		panic(fmt.Sprintf("decode the entry of proposal %s: %v", p.id, err))
-	}
-	_, rejecters := p.votes.findValidVoters()
-	if attestedAtMs := findObjectionTimeMs(l.log, entry, rejecters); attestedAtMs != 0 {
-		refusal := writeRecord{key: getRefusalKey(conflictKey(p.changeID[:])), timeMs: attestedAtMs, entryIndex: entry.GetIndex()}
-		l.conflicts.history.addWrite(refusal, l.getMonotonicTimeMs())
-	}
-}
-
 // trackApprovedEvidence follows the entry that approves escalation.
 func (l *Ledger) trackApprovedEvidence(escalation *pb.Entry) {
 	changeID := signing.HashChange(escalation.GetDecision().GetSignedProposal().GetProposal().GetChange())
@@ -102,25 +82,6 @@ func (l *Ledger) trackApprovedEvidence(escalation *pb.Entry) {
 func (l *Ledger) addFootprint(f footprint, decided *pb.Entry, parameters *pb.Parameters) {
 	f.addEvidence(decided, getMaxEvidenceTimeMs(l.log, decided.GetLedgerTimeMs()))
 	l.conflicts.footprints.addFootprint(&f, l.getMonotonicTimeMs(), parameters.GetExecutionWindowMs())
-}
-
-// findObjectionTimeMs returns the latest time since which the items that most valid rejecters cite were attested for the change's resource.
-// It returns 0 if most cite no such item, as when a proposer omits evidence or adds a text of its own. refusal must have its citation rows.
-func findObjectionTimeMs(log *genesis.Log, refusal *pb.Entry, rejecters validatorset.Set) int64 {
-	items := slices.SortedFunc(listItemSummaries(refusal.GetDecision().GetEvidenceSummary(), getMaxEvidenceTimeMs(log, refusal.GetLedgerTimeMs())),
-		func(a, b itemSummary) int { return cmp.Compare(b.issuedAtMs, a.issuedAtMs) })
-	bitmaps, objectors := bitmapDecoder{validatorCount: len(log.Validators)}, validatorset.Set{}
-	for _, item := range items {
-		for _, row := range refusal.GetDecision().GetVotes().GetCitations() {
-			if item.isBound && row.GetVerdict() == pb.Verdict_VERDICT_REJECT && row.GetCitation().GetItem() == item.number {
-				objectors = objectors.Union(bitmaps.decodeSet(row.GetCitedBy()).Intersect(rejecters))
-			}
-		}
-		if objectors.Count() > max(rejecters.Count()/2, log.ByzantineCount) {
-			return item.issuedAtMs
-		}
-	}
-	return 0
 }
 
 // isFootprintExpired reports whether an unclaimed authorization of version 4 is past its execution window.

@@ -263,6 +263,26 @@ func TestRefusalWithdrawsACommitOnlyOnNewerAttestedEvidence(t *testing.T) {
 	}
 }
 
+func TestUnmetObligationIsAnObjectionOnlyToAStatementAboutTheResource(t *testing.T) {
+	obligations := []*pb.Obligation{
+		{ItemKind: "backup", Attestors: []string{"storage"}, Predicate: "value.snapshot_at >= change.content.created_before"},
+		{ItemKind: "test", Attestors: []string{"ci"}, Predicate: "value.content == change.content"},
+	}
+	for name, test := range map[string]struct {
+		obligation uint32
+		item       itemSummary
+		expected   bool
+	}{
+		"backup":                     {1, itemSummary{isBound: true, sourceChecksum: bundle.ComputeSourceChecksum("storage", "backup")}, true},
+		"backup by another attestor": {1, itemSummary{isBound: true, sourceChecksum: bundle.ComputeSourceChecksum("ci", "backup")}, false},
+		"item of another kind":       {1, itemSummary{isBound: true, sourceChecksum: bundle.ComputeSourceChecksum("storage", "inventory")}, false},
+		"single use":                 {1, itemSummary{isBound: true, sourceChecksum: bundle.ComputeSourceChecksum("storage", "backup"), isSingleUse: true}, false},
+		"test of some change":        {2, itemSummary{isBound: true, sourceChecksum: bundle.ComputeSourceChecksum("ci", "test")}, false},
+	} {
+		requireEqual(t, name, test.item.isObjectionOf(&pb.Citation{Obligation: test.obligation}, obligations), test.expected)
+	}
+}
+
 func TestMinorityOfRejectersWithdrawsNothing(t *testing.T) {
 	h := startHarness(t, genesistest.New(validatorCount, signing.Ed25519Verifier{}))
 	commit := h.commitDependent("orders")

@@ -47,7 +47,7 @@ type dependency struct {
 
 // itemSummary is a pb.ItemSummary that needs no allocation.
 type itemSummary struct {
-	number                            uint32
+	number, sourceChecksum            uint32
 	issuedAtMs                        int64
 	isBound, isSingleUse              bool
 	dependencies, parts, resultDigest []byte
@@ -61,7 +61,7 @@ func listItemSummaries(encoded []byte, maxTimeMs int64) iter.Seq[itemSummary] {
 			r := wire.NewReader(message)
 			item := itemSummary{
 				number: r.ReadUint32(1), issuedAtMs: max(min(int64(r.ReadUint64(2)), maxTimeMs), 1), isBound: r.ReadBool(3), isSingleUse: r.ReadBool(4),
-				dependencies: r.ReadBytes(5), parts: r.ReadBytes(6), resultDigest: r.ReadBytes(7),
+				dependencies: r.ReadBytes(5), parts: r.ReadBytes(6), resultDigest: r.ReadBytes(7), sourceChecksum: r.ReadUint32(8),
 			}
 			if message == nil || !yield(item) {
 				return

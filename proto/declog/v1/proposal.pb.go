@@ -844,9 +844,11 @@ type ItemSummary struct {
 	Dependencies []byte `protobuf:"bytes,5,opt,name=dependencies,proto3" json:"dependencies,omitempty"`
 	Parts        []byte `protobuf:"bytes,6,opt,name=parts,proto3" json:"parts,omitempty"`
 	// With describes_result, the first 16 bytes of the item's digest.
-	ResultDigest  []byte `protobuf:"bytes,7,opt,name=result_digest,json=resultDigest,proto3" json:"result_digest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ResultDigest []byte `protobuf:"bytes,7,opt,name=result_digest,json=resultDigest,proto3" json:"result_digest,omitempty"`
+	// With is_bound, the CRC-32 (IEEE) of the attestor's name, a zero byte and the item's kind.
+	SourceChecksum uint32 `protobuf:"varint,8,opt,name=source_checksum,json=sourceChecksum,proto3" json:"source_checksum,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ItemSummary) Reset() {
@@ -926,6 +928,13 @@ func (x *ItemSummary) GetResultDigest() []byte {
 		return x.ResultDigest
 	}
 	return nil
+}
+
+func (x *ItemSummary) GetSourceChecksum() uint32 {
+	if x != nil {
+		return x.SourceChecksum
+	}
+	return 0
 }
 
 type Citation struct {
@@ -1129,7 +1138,7 @@ const file_declog_v1_proposal_proto_rawDesc = "" +
 	"\x13undecided_signature\x18\b \x01(\fR\x12undecidedSignature\x12)\n" +
 	"\x10evidence_summary\x18\t \x01(\fR\x0fevidenceSummary\"?\n" +
 	"\x0fEvidenceSummary\x12,\n" +
-	"\x05items\x18\x01 \x03(\v2\x16.declog.v1.ItemSummaryR\x05items\"\xe0\x01\n" +
+	"\x05items\x18\x01 \x03(\v2\x16.declog.v1.ItemSummaryR\x05items\"\x89\x02\n" +
 	"\vItemSummary\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12 \n" +
 	"\fissued_at_ms\x18\x02 \x01(\x03R\n" +
@@ -1139,7 +1148,8 @@ const file_declog_v1_proposal_proto_rawDesc = "" +
 	"single_use\x18\x04 \x01(\bR\tsingleUse\x12\"\n" +
 	"\fdependencies\x18\x05 \x01(\fR\fdependencies\x12\x14\n" +
 	"\x05parts\x18\x06 \x01(\fR\x05parts\x12#\n" +
-	"\rresult_digest\x18\a \x01(\fR\fresultDigest\"Z\n" +
+	"\rresult_digest\x18\a \x01(\fR\fresultDigest\x12'\n" +
+	"\x0fsource_checksum\x18\b \x01(\rR\x0esourceChecksum\"Z\n" +
 	"\bCitation\x12\x1e\n" +
 	"\n" +
 	"obligation\x18\x01 \x01(\rR\n" +
