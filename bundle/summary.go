@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"errors"
+	"hash/crc32"
 	"slices"
 	"strings"
 
@@ -17,7 +18,7 @@ const (
 	// ResultDigestBytes is the length of ItemSummary.result_digest.
 	ResultDigestBytes = 16
 	// MaxSummaryBytes is an upper bound of the summary of a valid manifest.
-	MaxSummaryBytes = MaxItems*24 + MaxDependencies*(len(Fingerprint{})+ResultDigestBytes+8)
+	MaxSummaryBytes = MaxItems*32 + MaxDependencies*(len(Fingerprint{})+ResultDigestBytes+8)
 )
 
 // ErrWrongSummary means that an evidence summary is not that of the manifest.
@@ -30,6 +31,11 @@ type Fingerprint [8]byte
 func ComputeFingerprint(name []byte) Fingerprint {
 	digest := sha256.Sum256(name)
 	return Fingerprint(digest[:])
+}
+
+// ComputeSourceChecksum returns the value of ItemSummary.source_checksum.
+func ComputeSourceChecksum(attestor, kind string) uint32 {
+	return crc32.ChecksumIEEE([]byte(attestor + "\x00" + kind))
 }
 
 // SummarizeEvidence returns the encoded pb.EvidenceSummary of a valid manifest, for a change of resource.
@@ -51,6 +57,9 @@ func SummarizeEvidence(manifest *pb.Manifest, resource string) []byte {
 		}
 		if attestation.GetDescribesResult() {
 			summarized.ResultDigest = item.GetDigest()[:ResultDigestBytes]
+		}
+		if isBound {
+			summarized.SourceChecksum = ComputeSourceChecksum(attestation.GetAttestor(), item.GetKind())
 		}
 		summary.Items = append(summary.Items, summarized)
 	}

@@ -1,6 +1,7 @@
 package simulated
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -56,6 +57,8 @@ func assessCase(c *justification.Case, choice uint64) assessment {
 	}
 	if harm := findHarm(c, a.support[0]); a.objection == nil {
 		a.objection = harm
+	} else if harm != nil && a.objection.citation.GetItem() == 0 {
+		a.objection = cmp.Or(findDenial(c), a.objection) // Only a cited denial withdraws an earlier commit.
 	}
 	return a
 }
