@@ -8,6 +8,7 @@ import (
 	"github.com/transparency-dev/merkle/testonly"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
@@ -58,6 +59,7 @@ func newDomainBuilder(t testing.TB, fixture *genesistest.Fixture, kind workload.
 		SignedProposal:        fixture.SignProposal(proposal, testTimeMs+60_000),
 		Encoding:              &pb.Encoding{ShardRoot: make([]byte, 32), PackedSize: 1000},
 		ConfigurationSequence: fixture.Log.Sequence,
+		EvidenceSummary:       bundle.SummarizeEvidence(labelled.Bundle.Manifest, labelled.Change.GetResource()),
 	}}
 	b.statements = slices.Repeat([]ballot.Statement{{Stored: true, Checked: true}}, len(fixture.Validators))
 	if kind == workload.Uncalibrated {
@@ -104,6 +106,7 @@ func (b *builder) buildEntry() *pb.Entry {
 	record := &pb.Decision{
 		SignedProposal: b.attempt.SignedProposal, Outcome: b.outcome, EscalationReason: b.reason, Lineages: b.lineages,
 		Domain: b.labelled.Domain, PolicyDigest: b.attempt.PolicyDigest, FirstHeight: 3, Encoding: b.attempt.Encoding, Votes: votes, Panel: b.attempt.Panel,
+		EvidenceSummary: b.attempt.EvidenceSummary,
 	}
 	if domain := b.Log.FindDomain(b.labelled.Domain); domain != nil {
 		record.ProfileDigest = domain.Rule.Digest[:]

@@ -56,6 +56,12 @@ func TestBallotMustConcernTheDecidedAttempt(t *testing.T) {
 	}
 }
 
+func TestEvidenceSummaryMustMatchTheManifest(t *testing.T) {
+	b := newBuilder(t, standard, workload.Valid)
+	b.attempt.EvidenceSummary[len(b.attempt.EvidenceSummary)-1] ^= 1
+	b.requireInvalid(b.buildFull(), "evidence_summary does not match")
+}
+
 func TestForgedAttemptDoesNotMakeEvidenceFresh(t *testing.T) {
 	b := newBuilder(t, standard, workload.Valid)
 	buildWithAttempt := func(attempt *pb.Attempt) *pb.Certificate {

@@ -197,6 +197,18 @@ func TestClaimWithoutAResultCountsAsAppliedAfterTheExecutionWindow(t *testing.T)
 	h.applyChanges(h.commitDependent("primary", "replica"))
 }
 
+func TestEvidenceFromBeforeAForgottenWriteIsTooOld(t *testing.T) {
+	h := newClaimHarness(t)
+	backup, independent := h.attestItem("primary", "replica"), h.attestItem("other")
+	h.applyChanges(h.commitDependent("replica"))
+	h.executeBlock(h.ledger.getWriteRetentionMs() + 1)
+	h.ledger.history.jumpedMs, h.restored.history.jumpedMs = 0, 0 // The step now counts as steady progress.
+	h.executeBlock(0)
+	requireEqual(t, "number of write buckets", len(h.ledger.conflicts.history.buckets), 0)
+	h.requireClaim(pb.ClaimDenial_CLAIM_DENIAL_EVIDENCE_TOO_OLD, proposerName, h.commitWithEvidence("primary", backup))
+	h.applyChanges(h.commitWithEvidence("other", independent), h.commitDependent("primary", "replica"))
+}
+
 func TestFailedClaimBlocksUntilItIsWithdrawn(t *testing.T) {
 	for _, isRetried := range []bool{false, true} {
 		h := newClaimHarness(t)

@@ -1,0 +1,51 @@
+package mutation
+
+// buildClaimMutant patches one file of the ledger, and names a test of that package.
+func buildClaimMutant(name, file, old, replacement, testName, expectedMessage string) mutant {
+	const directory = "internal/protocol/ledger/"
+	return mutant{name, []patch{{directory + file, old, replacement}}, "./" + directory, testName, expectedMessage}
+}
+
+func init() {
+	const granted = "is CLAIM_DENIAL_UNSPECIFIED, expected"
+	mutants = append(mutants,
+		mutant{
+			"checkers compare the evidence summary with the manifest",
+			[]patch{{"bundle/summary.go", "if !bytes.Equal(summary, ", "if len(summary) > 0 && !bytes.Equal(summary, "}},
+			simPackage, "TestLyingIngressCannotDropADependency", "are OUTCOME_CLAIMED and OUTCOME_CLAIMED",
+		},
+		mutant{
+			"a restriction denies a claim",
+			[]patch{{"internal/protocol/ledger/restrictions.go", "if len(l.restrictions) == 0 {", "if true {"}},
+			simPackage, "TestRestrictionsRaceWithClaimsUnderALyingLeader", "OUTCOME_CLAIMED during a restriction",
+		},
+		mutant{
+			"a restriction prevents a commit",
+			[]patch{{"internal/protocol/ledger/restrictions.go", "if len(l.restrictions) > 0 &&", "if false &&"}},
+			simPackage, "TestRestrictionsRaceWithClaimsUnderALyingLeader", "OUTCOME_COMMITTED during a restriction",
+		},
+		mutant{
+			"a restriction cannot be replayed",
+			[]patch{{"internal/protocol/ledger/governance.go", "l.resolutions.addDigest(keyID, l.timeMs)\n\t\tl.restrictions =", "l.restrictions ="}},
+			simPackage, "TestRestrictionsRaceWithClaimsUnderALyingLeader", "although none is pending",
+		},
+		buildClaimMutant("an applied change outdates evidence", "conflicts.go", "isFound && write.timeMs >= readAtMs", "isFound && false",
+			"TestClaimIsDeniedAfterAChangeToADependency", granted),
+		buildClaimMutant("an unapplied claim outdates evidence", "conflicts.go", "open.count > own.count {", "false {",
+			"TestClaimIsDeniedAfterAChangeToADependency", granted),
+		buildClaimMutant("one claim has no cycle", "claimorder.go", "if len(footprints) < 2 {", "if true {",
+			"TestClaimIsDeniedAfterAChangeToADependency", granted),
+		buildClaimMutant("two results are no shared result", "footprint.go", "existing.resultDigest = nil", "",
+			"TestOnlyASharedResultLetsOneClaimWriteWhatItReads", granted),
+		buildClaimMutant("a read is no later than its decision", "conflicts.go", "min(d.attestedAtMs, f.decidedAtMs)", "d.attestedAtMs",
+			"TestWrongClocksHideNoConflict", granted),
+		buildClaimMutant("a write is no earlier than its holder's clock", "conflicts.go", "resultTimeMs := max(", "resultTimeMs := min(",
+			"TestWrongClocksHideNoConflict", granted),
+		buildClaimMutant("a forgotten write outdates older evidence", "conflicts.go", "readAtMs <= l.authorizations.GetForgottenWritesMs() ||", "",
+			"TestEvidenceFromBeforeAForgottenWriteIsTooOld", granted),
+		buildClaimMutant("only an attested resource is written", "footprint.go", "(f.attestedAtMs != 0 || f.escalationEnd != 0) &&", "",
+			"TestResourceThatOnlyTheProposerNamesBlocksNothing", "is CLAIM_DENIAL_CONFLICT,"),
+		buildClaimMutant("an objection withdraws a commit", "footprint.go", "return refusal.timeMs > f.attestedAtMs", "return false",
+			"TestRefusalWithdrawsACommitOnlyOnNewerAttestedEvidence", granted),
+	)
+}
