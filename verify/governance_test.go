@@ -196,6 +196,7 @@ const ballotDigestBytes = 3 + 43*32
 // measureReceipt returns the size after three years at the peak rate, which need an inclusion proof of 38 hashes.
 func measureReceipt(receipt *pb.Certificate) int {
 	receipt = proto.CloneOf(receipt)
+	receipt.Entry.Decision.EvidenceSummary = nil // It has its own limit.
 	receipt.InclusionProof = slices.Repeat(receipt.InclusionProof[:1], 38)
 	return proto.Size(receipt)
 }
@@ -223,6 +224,9 @@ func TestReceiptOfEachDomainFitsItsLimitWithAMeasuredProfile(t *testing.T) {
 		receipt := newDomainBuilder(t, fixture, workload.Valid, domain.Name).buildReceipt()
 		size := measureReceipt(receipt) - proto.Size(receipt.GetProfile())
 		t.Logf("%s: %d bytes without the profile", domain.Name, size)
+		if summaryBytes := len(receipt.GetEntry().GetDecision().GetEvidenceSummary()); summaryBytes > 128 {
+			t.Errorf("%s: evidence summary has %d bytes, expected at most 128", domain.Name, summaryBytes)
+		}
 		if size+maxProfileBytes > maxReceiptBytes {
 			t.Errorf("%s: receipt has %d bytes without its profile, expected at most %d", domain.Name, size, maxReceiptBytes-maxProfileBytes)
 		}
