@@ -24,20 +24,21 @@ type conflictState struct {
 	history writeHistory
 }
 
-// writerCounts holds for each key the number of changes that write it, and the XOR of their entry indexes, which identifies a single one.
+// writerCounts holds for each key the number of changes that write it, and the XOR of the low 32 bits of their entry indexes,
+// which identifies a single one.
 type writerCounts map[conflictKey]struct {
-	count    int
-	indexXOR uint64
+	count    int32
+	indexXOR uint32
 }
 
 // addWrites takes the delta 1 to add the writes of f, and -1 to remove them.
-func (counts *writerCounts) addWrites(f *footprint, delta int) {
+func (counts *writerCounts) addWrites(f *footprint, delta int32) {
 	if *counts == nil {
 		*counts = writerCounts{}
 	}
 	for key := range f.listWrites() {
 		writers := (*counts)[key]
-		if writers.count, writers.indexXOR = writers.count+delta, writers.indexXOR^f.entryIndex; writers.count == 0 {
+		if writers.count, writers.indexXOR = writers.count+delta, writers.indexXOR^uint32(f.entryIndex); writers.count == 0 {
 			delete(*counts, key)
 		} else {
 			(*counts)[key] = writers
@@ -126,7 +127,8 @@ func (l *Ledger) validateClaim(claim *pb.Claim, footprints []storedFootprint) *p
 func (l *Ledger) validateRead(key conflictKey, readAtMs int64, ownWrites writerCounts) (_ pb.ClaimDenial, blockingIndex *uint64) {
 	if open, own := l.conflicts.openWrites[key], ownWrites[key]; open.count > own.count {
 		if open.count == own.count+1 {
-			blockingIndex = new(open.indexXOR ^ own.indexXOR)
+			distance := uint32(l.frontier.End()) - (open.indexXOR ^ own.indexXOR)
+			blockingIndex = new(l.frontier.End() - uint64(distance))
 		}
 		return pb.ClaimDenial_CLAIM_DENIAL_CONFLICT_UNAPPLIED, blockingIndex
 	}

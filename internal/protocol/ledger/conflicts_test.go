@@ -3,8 +3,10 @@ package ledger
 import (
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/genesis"
@@ -420,5 +422,43 @@ func TestAppliedChangesLeaveNoFootprint(t *testing.T) {
 	}
 	if footprintCount < 200 || footprintCount >= 400 || len(l.conflicts.openWrites) > 0 {
 		t.Errorf("200 unclaimed commits leave %d footprints and %d open writes, expected 200 to 399 and 0", footprintCount, len(l.conflicts.openWrites))
+	}
+}
+
+// BenchmarkConflictState measures one validator's state after an hour at 2,000 commits/s, each with a single-use approval, on 10,000 resources.
+func BenchmarkConflictState(b *testing.B) {
+	for stepCount, name := range []string{"unclaimed", "claimed", "applied"} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				l := startHarness(b, newFixture(4, addClaimants)).ledger
+				var claimTime time.Duration
+				for range 3600 {
+					firstIndex := l.frontier.End()
+					appendSyntheticCommits(l, 2000)
+					start := time.Now()
+					for number := range uint64(2000 * min(stepCount, 1)) {
+						claim := &pb.Claim{Kind: pb.ClaimKind_CLAIM_KIND_APPLIED, EntryIndexes: []uint64{firstIndex + 3*number}}
+						footprints := l.conflicts.footprints.listFootprints(claim.GetEntryIndexes()...)
+						if denial := l.validateClaim(claim, footprints); denial != nil {
+							b.Fatal(denial)
+						}
+						if l.openFootprints(footprints); stepCount > 1 {
+							l.trackResult(&pb.SignedClaim{Claim: claim})
+						}
+					}
+					claimTime += time.Since(start)
+				}
+				var memory runtime.MemStats
+				runtime.GC()
+				runtime.ReadMemStats(&memory)
+				parts, start := l.buildSnapshot().Parts, time.Now()
+				_, _, err := Restore(l.log, parts)
+				require.NoError(b, err)
+				b.ReportMetric(time.Since(start).Seconds(), "restore-s")
+				b.ReportMetric(float64(claimTime.Microseconds())/7.2e6, "us/claim")
+				b.ReportMetric(float64(memory.HeapAlloc)/1e6, "heap-MB")
+				b.ReportMetric(float64(len(slices.Concat(parts...)))/1e6, "snapshot-MB")
+			}
+		})
 	}
 }
