@@ -19,42 +19,43 @@ const minEvidenceAgeMs = 72 * 60 * 60 * 1000
 type conflictState struct {
 	footprints footprintTable
 	// openWrites follows from the open footprints.
-	openWrites writerCounts
+	openWrites conflictIndex[writerSet]
 	// history also holds the refusals, under getRefusalKey.
 	history writeHistory
 }
 
-// writerCounts holds for each key the number of changes that write it, and the XOR of the low 32 bits of their entry indexes,
-// which identifies a single one.
-type writerCounts map[conflictKey]struct {
+// writerSet holds the number of changes that write a key, and the XOR of the low 32 bits of their entry indexes, which identifies a single one.
+type writerSet struct {
 	count    int32
 	indexXOR uint32
 }
 
-// addWrites takes the delta 1 to add the writes of f, and -1 to remove them.
-func (counts *writerCounts) addWrites(f *footprint, delta int32) {
-	if *counts == nil {
-		*counts = writerCounts{}
-	}
+func mergeWriterSets(a, b writerSet) writerSet {
+	return writerSet{count: a.count + b.count, indexXOR: a.indexXOR ^ b.indexXOR}
+}
+
+// countOpenWrites takes the delta 1 to add the writes of f, and -1 to remove them.
+func (c *conflictState) countOpenWrites(f *footprint, delta int32) {
 	for key := range f.listWrites() {
-		writers := (*counts)[key]
-		if writers.count, writers.indexXOR = writers.count+delta, writers.indexXOR^uint32(f.entryIndex); writers.count == 0 {
-			delete(*counts, key)
+		writers, _ := c.openWrites.findValue(key)
+		if writers = mergeWriterSets(writers, writerSet{delta, uint32(f.entryIndex)}); writers.count == 0 {
+			c.openWrites.removeKey(key)
 		} else {
-			(*counts)[key] = writers
+			c.openWrites.setValue(key, writers)
 		}
 	}
 }
 
-// restoreFootprints takes the results of footprintTable.listBuckets in order.
-func (c *conflictState) restoreFootprints(b bucket) error {
-	if err := c.footprints.restoreBucket(b); err != nil {
-		return err
-	}
-	for f := range c.footprints[len(c.footprints)-1].listOpenFootprints() {
-		c.openWrites.addWrites(f, 1)
-	}
-	return nil
+// restoreIndexes follows the restore of all buckets.
+func (c *conflictState) restoreIndexes() {
+	c.history.restorePositions()
+	c.openWrites.addSources(len(c.footprints), func(source int, add func(conflictKey, writerSet)) {
+		for f := range c.footprints[source].listOpenFootprints() {
+			for key := range f.listWrites() {
+				add(key, writerSet{1, uint32(f.entryIndex)})
+			}
+		}
+	}, mergeWriterSets)
 }
 
 // getMaxEvidenceTimeMs returns the latest time at which a policy accepts an attestation for a proposal that is decided at timeMs.
@@ -100,10 +101,12 @@ func (l *Ledger) validateClaim(claim *pb.Claim, footprints []storedFootprint) *p
 	if denial := l.findRestrictedClaim(claim, footprints); denial != nil {
 		return denial
 	}
-	var ownWrites writerCounts
+	ownWrites := map[conflictKey]writerSet{}
 	for offset := range footprints {
 		if f := &footprints[offset]; f.state.isOpen() {
-			ownWrites.addWrites(&f.footprint, 1)
+			for key := range f.listWrites() {
+				ownWrites[key] = mergeWriterSets(ownWrites[key], writerSet{1, uint32(f.entryIndex)})
+			}
 		}
 	}
 	for offset := range footprints {
@@ -113,7 +116,7 @@ func (l *Ledger) validateClaim(claim *pb.Claim, footprints []storedFootprint) *p
 		}
 		for _, d := range f.dependencies {
 			// An attestor whose clock is ahead cannot have read anything after the decision on its evidence.
-			if denial, blockingIndex := l.validateRead(d.key, min(d.attestedAtMs, f.decidedAtMs), ownWrites); denial != pb.ClaimDenial_CLAIM_DENIAL_UNSPECIFIED {
+			if denial, blockingIndex := l.validateRead(d.key, min(d.attestedAtMs, f.decidedAtMs), ownWrites[d.key]); denial != pb.ClaimDenial_CLAIM_DENIAL_UNSPECIFIED {
 				return &pb.ClaimRecord{Denial: denial, DeniedIndex: f.entryIndex, BlockingIndex: blockingIndex}
 			}
 		}
@@ -124,8 +127,8 @@ func (l *Ledger) validateClaim(claim *pb.Claim, footprints []storedFootprint) *p
 	return nil
 }
 
-func (l *Ledger) validateRead(key conflictKey, readAtMs int64, ownWrites writerCounts) (_ pb.ClaimDenial, blockingIndex *uint64) {
-	if open, own := l.conflicts.openWrites[key], ownWrites[key]; open.count > own.count {
+func (l *Ledger) validateRead(key conflictKey, readAtMs int64, own writerSet) (_ pb.ClaimDenial, blockingIndex *uint64) {
+	if open, _ := l.conflicts.openWrites.findValue(key); open.count > own.count {
 		if open.count == own.count+1 {
 			distance := uint32(l.frontier.End()) - (open.indexXOR ^ own.indexXOR)
 			blockingIndex = new(l.frontier.End() - uint64(distance))
@@ -156,7 +159,7 @@ func (l *Ledger) openFootprints(footprints []storedFootprint) {
 	for offset := range footprints {
 		f, retainedUntilMs := &footprints[offset], int64(0)
 		if !f.state.isOpen() {
-			l.conflicts.openWrites.addWrites(&f.footprint, 1)
+			l.conflicts.countOpenWrites(&f.footprint, 1)
 			retainedUntilMs = l.getMonotonicTimeMs() + l.log.Parameters.GetExecutionWindowMs()
 		}
 		l.conflicts.footprints.setState(f.entryIndex, stateClaimed, retainedUntilMs)
@@ -193,7 +196,7 @@ func (l *Ledger) closeFootprint(f *footprint, timeMs int64) {
 
 // closeWrites moves the writes of an open footprint to the history.
 func (l *Ledger) closeWrites(f *footprint, timeMs int64) {
-	l.conflicts.openWrites.addWrites(f, -1)
+	l.conflicts.countOpenWrites(f, -1)
 	for key := range f.listWrites() {
 		write := writeRecord{key: key, timeMs: timeMs, entryIndex: f.entryIndex}
 		if d := f.findDependency(key); d != nil { // A change outdates its own evidence, even if the attestor's clock is ahead.

@@ -381,13 +381,14 @@ func TestWriteHistoryKeepsOrReportsEveryWrite(t *testing.T) {
 			history.addWrite(record, nowMs)
 			expected[record.key], forgottenMs = record, max(forgottenMs, history.pruneWrites(nowMs, nowMs, retentionMs, maxKeyCount))
 			if history.recordCount > 2*min(keyCount, maxKeyCount)+writeRecordsPerBucket {
-				t.Fatalf("history has %d records for %d keys", history.recordCount, len(history.positions))
+				t.Fatalf("history has %d records for %d keys", history.recordCount, history.keyCount)
 			}
 			if buckets := history.buckets; nowMs%40_000 == 0 {
 				history = writeHistory{}
 				for _, b := range buckets {
 					require.NoError(t, history.restoreBucket(*b))
 				}
+				history.restorePositions()
 			}
 		}
 		for key, record := range expected {
@@ -416,12 +417,15 @@ func TestAppliedChangesLeaveNoFootprint(t *testing.T) {
 		_, _, err := Restore(l.log, shared.Parts) // It fails if a part has been modified.
 		require.NoError(t, err)
 	}
-	var footprintCount int
+	var footprintCount, openWriteCount int
+	for _, shard := range &l.conflicts.openWrites {
+		openWriteCount += len(shard)
+	}
 	for _, chunk := range l.conflicts.footprints {
 		footprintCount += len(chunk.byteOffsets)
 	}
-	if footprintCount < 200 || footprintCount >= 400 || len(l.conflicts.openWrites) > 0 {
-		t.Errorf("200 unclaimed commits leave %d footprints and %d open writes, expected 200 to 399 and 0", footprintCount, len(l.conflicts.openWrites))
+	if footprintCount < 200 || footprintCount >= 400 || openWriteCount > 0 {
+		t.Errorf("200 unclaimed commits leave %d footprints and %d open writes, expected 200 to 399 and 0", footprintCount, openWriteCount)
 	}
 }
 

@@ -164,8 +164,9 @@ func openFootprint(encoded []byte) wire.Reader {
 	return wire.NewReader(records.ReadMessage(1))
 }
 
-// decodeFootprint returns the first footprint in encoded, whose memory it shares.
-func decodeFootprint(encoded []byte) (f footprint) {
+// decodeFrom replaces f with the first footprint in encoded, whose memory it shares. It reuses the memory of f.dependencies.
+func (f *footprint) decodeFrom(encoded []byte) {
+	f.dependencies = f.dependencies[:0]
 	r := openFootprint(encoded)
 	f.entryIndex, f.decidedAtMs = r.ReadUint64(1), int64(r.ReadUint64(2))
 	copy(f.changeKey[:], r.ReadBytes(3))
@@ -177,5 +178,4 @@ func decodeFootprint(encoded []byte) (f footprint) {
 		d.attestedAtMs, d.isWritten, d.resultDigest = f.decidedAtMs-protowire.DecodeZigZag(fields.ReadUint64(2)), fields.ReadBool(3), fields.ReadBytes(4)
 		f.dependencies = append(f.dependencies, d)
 	}
-	return f
 }

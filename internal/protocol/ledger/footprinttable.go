@@ -47,13 +47,20 @@ func (c *footprintChunk) getEntryIndex(offset int) uint64 {
 }
 
 func (c *footprintChunk) getFootprint(offset int) storedFootprint {
-	return storedFootprint{footprint: decodeFootprint(c.records.data[c.byteOffsets[offset]:]), state: footprintState(c.states.data[offset])}
+	f := storedFootprint{state: footprintState(c.states.data[offset])}
+	f.decodeFrom(c.records.data[c.byteOffsets[offset]:])
+	return f
 }
 
+// listOpenFootprints overwrites each footprint with the next.
 func (c *footprintChunk) listOpenFootprints() iter.Seq[*footprint] {
 	return func(yield func(*footprint) bool) {
+		var f footprint
 		for offset, state := range c.states.data {
-			if footprintState(state).isOpen() && !yield(new(c.getFootprint(offset).footprint)) {
+			if !footprintState(state).isOpen() {
+				continue
+			}
+			if f.decodeFrom(c.records.data[c.byteOffsets[offset]:]); !yield(&f) {
 				return
 			}
 		}

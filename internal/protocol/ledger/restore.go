@@ -158,7 +158,7 @@ func (l *Ledger) restoreBuckets(state *pb.SnapshotState, buckets []bucket) error
 		{state.GetResolutionBuckets(), l.resolutions.restoreBucket},
 		{state.GetCooldownSummaries(), l.cooldown.restoreSummary},
 		{state.GetAuthorizationBuckets(), l.authorizations.pages.restoreBucket},
-		{state.GetFootprintBuckets(), l.conflicts.restoreFootprints},
+		{state.GetFootprintBuckets(), l.conflicts.footprints.restoreBucket},
 		{state.GetWriteBuckets(), l.conflicts.history.restoreBucket},
 	} {
 		for _, message := range table.messages {
@@ -170,6 +170,7 @@ func (l *Ledger) restoreBuckets(state *pb.SnapshotState, buckets []bucket) error
 			buckets = buckets[1:]
 		}
 	}
+	l.conflicts.restoreIndexes()
 	l.cooldown.limitTimes(l.getMonotonicTimeMs())
 	return nil
 }

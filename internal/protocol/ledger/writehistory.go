@@ -35,13 +35,13 @@ func appendUint48(encoded []byte, value uint64) []byte {
 type writeHistory struct {
 	buckets []*bucket
 	// positions holds the number of each live record, and firstPosition that of the first in buckets. Numbers wrap around.
-	positions     map[conflictKey]uint32
-	firstPosition uint32
-	recordCount   int
+	positions             conflictIndex[uint32]
+	firstPosition         uint32
+	keyCount, recordCount int
 }
 
 func (h *writeHistory) findWrite(key conflictKey) (_ writeRecord, isFound bool) {
-	position, isFound := h.positions[key]
+	position, isFound := h.positions.findValue(key)
 	if !isFound {
 		return writeRecord{}, false
 	}
@@ -62,14 +62,10 @@ func (h *writeHistory) replaceWrite(record writeRecord, monotonicMs int64) {
 	}
 	newest := h.buckets[len(h.buckets)-1]
 	newest.data, newest.usedAtMs = appendUint48(appendUint48(append(newest.data, record.key[:]...), uint64(record.timeMs)), record.entryIndex), monotonicMs
-	h.indexRecord(record.key)
-}
-
-func (h *writeHistory) indexRecord(key conflictKey) {
-	if h.positions == nil {
-		h.positions = map[conflictKey]uint32{}
+	if _, isFound := h.positions.findValue(record.key); !isFound {
+		h.keyCount++
 	}
-	h.positions[key] = h.firstPosition + uint32(h.recordCount)
+	h.positions.setValue(record.key, h.firstPosition+uint32(h.recordCount))
 	h.recordCount++
 }
 
@@ -78,18 +74,19 @@ func (h *writeHistory) indexRecord(key conflictKey) {
 func (h *writeHistory) pruneWrites(monotonicMs, timeMs, retentionMs int64, maxKeyCount int) (forgottenMs int64) {
 	for len(h.buckets) > 0 {
 		oldest := h.buckets[0]
-		isForgotten := monotonicMs-oldest.usedAtMs > retentionMs || len(h.positions) > maxKeyCount
-		if !isForgotten && h.recordCount <= 2*len(h.positions)+writeRecordsPerBucket {
+		isForgotten := monotonicMs-oldest.usedAtMs > retentionMs || h.keyCount > maxKeyCount
+		if !isForgotten && h.recordCount <= 2*h.keyCount+writeRecordsPerBucket {
 			break
 		}
 		position, count := h.firstPosition, len(oldest.data)/writeRecordBytes
 		h.buckets, h.firstPosition, h.recordCount = slices.Delete(h.buckets, 0, 1), position+uint32(count), h.recordCount-count
 		for encoded := range slices.Chunk(oldest.data, writeRecordBytes) {
 			record := decodeWriteRecord(encoded)
-			switch {
-			case h.positions[record.key] != position:
+			switch livePosition, _ := h.positions.findValue(record.key); {
+			case livePosition != position:
 			case isForgotten || timeMs-record.timeMs > retentionMs:
-				delete(h.positions, record.key)
+				h.positions.removeKey(record.key)
+				h.keyCount--
 				forgottenMs = max(forgottenMs, record.timeMs)
 			default:
 				h.replaceWrite(record, monotonicMs)
@@ -105,9 +102,18 @@ func (h *writeHistory) restoreBucket(b bucket) error {
 		return fmt.Errorf("write bucket has %d bytes and follows %d records, expected 1 to %d records of %d bytes after full buckets",
 			len(b.data), h.recordCount, writeRecordsPerBucket, writeRecordBytes)
 	}
-	h.buckets = append(h.buckets, &b)
-	for encoded := range slices.Chunk(b.data, writeRecordBytes) {
-		h.indexRecord(conflictKey(encoded))
-	}
+	h.buckets, h.recordCount = append(h.buckets, &b), h.recordCount+len(b.data)/writeRecordBytes
 	return nil
+}
+
+// restorePositions follows the last call of restoreBucket.
+func (h *writeHistory) restorePositions() {
+	h.positions.addSources(len(h.buckets), func(source int, add func(conflictKey, uint32)) {
+		for offset := range len(h.buckets[source].data) / writeRecordBytes {
+			add(conflictKey(h.buckets[source].data[offset*writeRecordBytes:]), uint32(source*writeRecordsPerBucket+offset))
+		}
+	}, func(_, later uint32) uint32 { return later })
+	for _, shard := range &h.positions {
+		h.keyCount += len(shard)
+	}
 }
