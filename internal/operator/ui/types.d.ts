@@ -81,6 +81,7 @@ interface EntryDetail extends Summary {
   execution?: Summary[];
   denials?: Summary[];
   withdrawal?: string;
+  restriction?: Summary;
   commands?: string[];
   harmful: boolean;
   warnings?: string[];
