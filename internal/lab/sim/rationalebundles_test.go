@@ -4,12 +4,17 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"errors"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/rationale"
+	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	"github.com/pilgrim-cloud/declog/internal/store/erasure"
+	"github.com/pilgrim-cloud/declog/judge"
+	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/verify"
@@ -223,5 +228,53 @@ func TestRationalesAreRebuiltFromTheHotWindowsAfterTheLossOfAllObjectStores(t *t
 			n.runUntilRepaired()
 		}
 		s.checkRationales(decisions, s.nodes[0], s.nodes[1:2])
+	})
+}
+
+func TestRationalesOf64ValidatorsAreDurableWithinTheDeadline(t *testing.T) {
+	for _, stoppedCount := range []int{0, 8} {
+		t.Run(fmt.Sprint(stoppedCount, " stopped"), func(t *testing.T) {
+			runWithoutHeal(t, func(s *simulation) {
+				s.createCluster(committee{validatorCount: 64, byzantineCount: 5, hasPanels: true})
+				var delays []time.Duration
+				queuedCount := 0
+				for _, n := range s.nodes {
+					n.editConfig = func(p *process, config *replica.Config) {
+						addRationales(p, config)
+						judgeCase := config.Judge
+						config.Judge = func(judged *justification.Case, done func(judge.Judgment, error)) {
+							judgeCase(judged, func(judgment judge.Judgment, err error) {
+								queuedCount++
+								p.measureDispersal(sha256.Sum256([]byte(judgment.Rationale)), s.now, &delays)
+								done(judgment, err)
+							})
+						}
+					}
+				}
+				s.startNodes()
+				s.runFor(time.Second)
+				for index := range stoppedCount {
+					s.nodes[9*index].kill()
+				}
+				s.submitAtRate(20, 4*time.Second, requestOptions{})
+				s.runUntilAnswered()
+				s.runFor(dispersalDeadline)
+				if slices.Sort(delays); queuedCount == 0 || len(delays) < queuedCount || delays[len(delays)-1] > dispersalDeadline {
+					s.failf("%d of %d rationales are durable after the delays %v, expected all within %v", len(delays), queuedCount, slices.Compact(delays), dispersalDeadline)
+				}
+				t.Logf("%d rationales: median %v, maximum %v", len(delays), delays[len(delays)/2], delays[len(delays)-1])
+			})
+		})
+	}
+}
+
+// measureDispersal appends to delays the time from judgedAt until the queue lacks the text, in steps that exceed the delay of its release.
+func (p *process) measureDispersal(digest signing.Digest, judgedAt time.Duration, delays *[]time.Duration) {
+	p.RunAfter(200*time.Millisecond, func() {
+		if p.store.IsRationaleQueued(digest) {
+			p.measureDispersal(digest, judgedAt, delays)
+		} else {
+			*delays = append(*delays, p.now-judgedAt)
+		}
 	})
 }
