@@ -35,7 +35,7 @@ func newRootCommand(app *console.Application) *cobra.Command {
 		governcmd.NewGovernanceCommand(app), governcmd.NewEscalationsCommand(app), governcmd.NewMemberCommand(app), governcmd.NewPolicyCommand(app), governcmd.NewJudgeCommand(app), governcmd.NewCalibrateCommand(app),
 		governcmd.NewCanaryCommand(app), governcmd.NewLabelCommand(app), governcmd.NewRedactCommand(app))
 	addHelpGroup(root, "Run validators:",
-		nodecmd.NewKeygenCommand(app), nodecmd.NewGenesisCommand(app), labcmd.NewInitCommand(app), nodecmd.NewPreflightCommand(app), nodecmd.NewNodeCommand(app),
+		nodecmd.NewKeygenCommand(app), nodecmd.NewGenesisCommand(app), labcmd.NewInitCommand(app), nodecmd.NewFormatCommand(app), nodecmd.NewPreflightCommand(app), nodecmd.NewNodeCommand(app),
 		nodecmd.NewStatusCommand(app), nodecmd.NewCapacityCommand(app), nodecmd.NewRecoverCommand(app))
 	addHelpGroup(root, "Measure and test:",
 		labcmd.NewBenchCommand(app), labcmd.NewChaosCommand(app), labcmd.NewEvaluateCommand(app))

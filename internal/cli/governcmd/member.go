@@ -12,8 +12,6 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
 	"github.com/pilgrim-cloud/declog/internal/lab/devnet"
-	"github.com/pilgrim-cloud/declog/internal/server/node"
-	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	"github.com/pilgrim-cloud/declog/internal/textfile"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -38,7 +36,7 @@ func newPrepareMemberCommand(app *console.Application) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "prepare NAME [--genesis G] --key K --output FILE",
 		Short: "Describe a validator and prove possession of its key, offline",
-		Long: `A new validator needs --lineage, --weight and both addresses. The marker that keygen wrote moves to watermarks/first-start beside its key.
+		Long: `A new validator needs --lineage, --weight and both addresses.
 An existing one keeps the fields that are not given.`,
 		Example: "  declog member prepare validator-64 --genesis genesis.json --key validator.key --output member.json \\\n" +
 			"    --lineage lineage-0 --weight 1 --peer-address host:7400 --api-address host:7401",
@@ -49,20 +47,15 @@ An existing one keeps the fields that are not given.`,
 				return err
 			}
 			var logID signing.Digest
-			isNewValidator := true
 			if genesisPath != "" {
 				log, _, err := genesis.ReadLatestEpoch(genesisPath)
 				if err != nil {
 					return err
 				}
-				_, isMember := log.FindValidatorByName(arguments[0])
-				logID, isNewValidator = log.ID, validator.GetLineage() != "" && !isMember && log.FindFormerOrCurrentValidator(key.GetPublicKey()) == nil
+				logID = log.ID
 			}
 			validator.Name, validator.PublicKey = arguments[0], key.GetPublicKey()
 			member := genesis.ProveKey(logID, validator, key)
-			if err := prepareFirstStart(app, keyPath, isNewValidator); err != nil {
-				return err
-			}
 			if err := textfile.WriteMessage(outputPath, member, 0o644); err != nil || !app.JSONOutput {
 				return err
 			}
@@ -83,19 +76,6 @@ An existing one keeps the fields that are not given.`,
 		cobra.CheckErr(command.MarkFlagRequired(name))
 	}
 	return command
-}
-
-// prepareFirstStart consumes the marker that keygen wrote. Without that marker, the key may have signed on a lost host.
-func prepareFirstStart(app *console.Application, keyPath string, isNewValidator bool) error {
-	if !isNewValidator {
-		return node.DeleteKeygenMarker(keyPath)
-	}
-	isMarked, err := node.MoveKeygenMarker(keyPath)
-	if err != nil || isMarked {
-		return err
-	}
-	return app.PrintNote(fmt.Sprintf("%s is not a new key from 'declog keygen', so its validator can rejoin a log but not begin one; "+
-		"only if the key has never signed in this log, create the empty file %s in its watermark_directory", keyPath, replica.FirstStartFileName))
 }
 
 func newHandoverCommand(app *console.Application) *cobra.Command {

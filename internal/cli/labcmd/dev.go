@@ -69,7 +69,7 @@ func openDeployment(app *console.Application, command *cobra.Command, options de
 			return nil, &console.ExitError{Code: console.ExitUsage, Err: err}
 		}
 	}
-	if err := deployment.MarkFirstStartOfEmptyCluster(); err != nil {
+	if err := deployment.FormatValidators(); err != nil {
 		return nil, err
 	}
 	app.PrintText("reusing the keys, ports, judges and log in %s", deployment.Directory)

@@ -21,7 +21,7 @@ func NewKeygenCommand(app *console.Application) *cobra.Command {
 		Use:   "keygen FILE",
 		Short: "Create a key for a client, an attestor, an operator or a validator",
 		Long: `Write a new Ed25519 private key to FILE, which must not exist, and print its public key in the base64 form of genesis.
-The file .FILE.unused beside it permits a validator's first start. Keep it out of backups; other keys do not need it.`,
+Also write a blank safety file to watermarks/ beside it, which a validator needs for its first start. Keep that out of backups; other keys do not need it.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, arguments []string) error {
 			if certificatePath != "" && filepath.Clean(certificatePath) == filepath.Clean(arguments[0]) {
@@ -31,8 +31,8 @@ The file .FILE.unused beside it permits a validator's first start. Keep it out o
 			if err := signing.WriteKeyFile(arguments[0], key); err != nil {
 				return fmt.Errorf("write key: %w", err)
 			}
-			if err := node.MarkKeyUnused(arguments[0]); err != nil {
-				return fmt.Errorf("mark the key as unused: %w", err)
+			if err := (&node.Config{KeyFile: arguments[0]}).CreateBlankSafetyFile(key); err != nil {
+				return err
 			}
 			if certificatePath != "" {
 				if err := writeTLSCertificate(certificatePath, key); err != nil {

@@ -1,6 +1,7 @@
 package nodecmd
 
 import (
+	"cmp"
 	"log/slog"
 	"runtime"
 
@@ -25,12 +26,9 @@ func NewNodeCommand(app *console.Application) *cobra.Command {
 			if coreCount < 0 {
 				return console.NewUsageError("--cores is %d, expected 0 or more", coreCount)
 			}
-			config, err := node.ReadConfig(configPath)
+			config, err := readNodeConfig(configPath, dataDirectory)
 			if err != nil {
 				return err
-			}
-			if dataDirectory != "" {
-				config.DataDirectory = dataDirectory
 			}
 			config.IsReadOnly = isReadOnly
 			runtime.GOMAXPROCS(coreCount)
@@ -38,12 +36,22 @@ func NewNodeCommand(app *console.Application) *cobra.Command {
 			return simnode.Run(command.Context(), config, vfs.Default, app.NewLogger(logLevel))
 		},
 	}
+	addNodeConfigFlags(command, &configPath, &dataDirectory)
 	flags := command.Flags()
-	flags.StringVar(&configPath, "config", "", "the validator's node.toml")
-	flags.StringVar(&dataDirectory, "data-dir", "", "use this data directory instead of the configured one")
 	flags.BoolVar(&isReadOnly, "read-only", false, "sign nothing, and serve the history of a restored backup")
 	flags.IntVar(&coreCount, "cores", 0, "number of cores to use (default all)")
 	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "minimum `level` of log records: debug, info, warn or error")
-	cobra.CheckErr(command.MarkFlagRequired("config"))
 	return command
+}
+
+func addNodeConfigFlags(command *cobra.Command, configPath, dataDirectory *string) {
+	command.Flags().StringVar(configPath, "config", "", "the validator's node.toml")
+	command.Flags().StringVar(dataDirectory, "data-dir", "", "use this data directory instead of the configured one")
+	cobra.CheckErr(command.MarkFlagRequired("config"))
+}
+
+func readNodeConfig(configPath, dataDirectory string) (node.Config, error) {
+	config, err := node.ReadConfig(configPath)
+	config.DataDirectory = cmp.Or(dataDirectory, config.DataDirectory)
+	return config, err
 }

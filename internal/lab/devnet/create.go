@@ -209,7 +209,7 @@ func (d *Deployment) writeNodeDirectory(name string, key signing.PrivateKey, con
 	if err := writeKey(d.getNodePath(name, nodeKeyFile), key); err != nil {
 		return err
 	}
-	if err := node.MarkFirstStart(d.getNodePath(name, nodeKeyFile)); err != nil {
+	if err := (&node.Config{KeyFile: d.getNodePath(name, nodeKeyFile)}).CreateBlankSafetyFile(key); err != nil {
 		return err
 	}
 	if err := genesis.WriteFile(d.getNodePath(name, genesisFile), d.Log.Genesis); err != nil {

@@ -11,12 +11,11 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 
-	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/durable"
 	"github.com/pilgrim-cloud/declog/internal/server/node"
-	"github.com/pilgrim-cloud/declog/internal/server/replica"
-	"github.com/pilgrim-cloud/declog/internal/store/archive"
+	"github.com/pilgrim-cloud/declog/internal/store/safety"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 )
 
@@ -65,29 +64,25 @@ func checkWatermarkDirectory(config node.Config, self *node.Identity) Result {
 	if err := cmp.Or(durable.CreateDirectory(directory, 0o700), durable.WriteFile(probePath, nil, 0o600), os.Remove(probePath)); err != nil {
 		return newResult(name, StatusFail, "watermark_directory: %v", err)
 	}
-	isFounder := self.Self >= 0 && self.Log.GetEpoch() == genesis.Epoch
-	if err := config.CheckFirstStartMarkers(); err != nil && isFounder {
-		return newResult(name, StatusFail, "%v", err)
-	} else if err != nil {
-		return newResult(name, StatusWarning, "%v", err)
+	if self.Self >= 0 {
+		location := config.LocateSafetyFile(vfs.Default, self.Log.ID, self.Peers[self.Self].Name)
+		switch _, err := safety.Read(location); {
+		case err == nil:
+			return newResult(name, StatusPass, "%s is writable, and has the validator's safety file", directory)
+		case !safety.IsAbsent(err):
+			return newResult(name, StatusFail, "%v", err)
+		case errors.Is(err, fs.ErrNotExist) && safety.HasConvertibleWatermark(location):
+			return newResult(name, StatusPass, "%s is writable, and has the validator's watermark of release 0.3", directory)
+		case !location.IsEmpty():
+			return newResult(name, StatusWarning, "%v; the validator signs nothing until enough peers confirm the history", err)
+		}
 	}
-	markers, hasData := config.ListFirstStartMarkers(), storage.HasIdentity(vfs.Default, config.DataDirectory)
-	if len(markers) == 0 && !hasData {
-		return newResult(name, StatusWarning, "data_directory is empty and no first start is marked, so the validator can rejoin a log but not begin one; "+
-			"only if its key has never signed in this log, create the empty file %s", filepath.Join(directory, replica.FirstStartFileName))
+	isDeletable := func(path string) bool { return unix.Access(filepath.Dir(path), unix.W_OK) == nil }
+	if slices.ContainsFunc(config.ListBlankSafetyFiles(self.Key), isDeletable) {
+		return newResult(name, StatusPass, "%s is writable, and the key has a blank safety file", directory)
 	}
-	if len(markers) > 0 && hasData {
-		return newResult(name, StatusWarning, "the validator has started before; delete %q unless you declare another first start", markers)
-	}
-	if hasData && self.Self >= 0 && lacksWatermark(directory, self) {
-		return newResult(name, StatusWarning, "data_directory has data, but %s has no watermark of this validator, so it waits until its peers vouch for the history, "+
-			"unless an earlier release wrote none; move the watermark directory with the data, or see \"The first start\" in docs/operations/backup.md", directory)
-	}
-	return newResult(name, StatusPass, "%s is writable", directory)
-}
-
-func lacksWatermark(directory string, self *node.Identity) bool {
-	return archive.LacksOwnWatermark(storage.NewObjectDirectory(vfs.Default, directory), self.Log.ID, self.Log.ListPeers()[self.Self])
+	return newResult(name, StatusWarning, "%s has no safety file of this validator, so it can rejoin a log but not begin one; "+
+		"move the watermark directory with the data, or see 'declog format --help'", directory)
 }
 
 // checkSpace counts the data that is already in directory toward the hot window.

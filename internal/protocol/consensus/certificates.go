@@ -71,7 +71,6 @@ func (c *Core) adoptQuorumCertificate(certified certifiedBlock) {
 	if c.haltIfForked(certified.certificate.GetHeader()) {
 		return
 	}
-	c.adoptLargestCheckpoint(certified)
 	if certifiedView := certified.getView(); certifiedView.isAfter(c.highest.getView()) {
 		checkpointView := view{term: c.term, round: firstCheckpointRound}
 		if checkpointView.isAfter(c.highest.getView()) && !checkpointView.isAfter(certifiedView) {

@@ -11,7 +11,7 @@ import (
 // MaxPayloadBytes bounds the payload of a block.
 const MaxPayloadBytes = 4 << 20
 
-// Config holds the parameters of a Core. All but Self, Signer, HasSingleCore, Nonce and Logger are equal on all replicas.
+// Config holds the parameters of a Core. All but Self, Signer, HasSingleCore, IsReadOnly, Nonce and Logger are equal on all replicas.
 type Config struct {
 	Self      int
 	Committee *signing.Committee
@@ -29,6 +29,8 @@ type Config struct {
 	// HasSingleCore makes a leader omit the early broadcast of a large block's certificate,
 	// because it cannot execute the block while it sends. See journal/rounds.md.
 	HasSingleCore bool
+	// IsReadOnly keeps start-up recovery from completing, so the replica signs nothing.
+	IsReadOnly bool
 	// Nonce must be unpredictable and fresh at each start. It proves that recovery replies are not replayed.
 	Nonce  [32]byte
 	Logger *slog.Logger

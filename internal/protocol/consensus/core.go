@@ -172,11 +172,15 @@ func (c *Core) getLeader(term uint64) int {
 
 func (c *Core) isLeader() bool { return c.getLeader(c.term) == c.config.Self }
 
-// persistState writes the safety state and returns the token of the write. votedCheckpoint is nil unless a vote waits for it.
-func (c *Core) persistState(votedCheckpoint *pb.Checkpoint) uint64 {
+// persistState writes the safety state and returns the token of the write.
+func (c *Core) persistState() uint64 {
 	c.lastToken++
 	c.latency.startSync(c.now, c.lastToken)
-	c.emitEffect(Persist{c.GetSafetyState(), c.lastToken, votedCheckpoint})
+	effect := Persist{State: c.GetSafetyState(), Token: c.lastToken, MaySign: c.recovery.isComplete}
+	if c.recovery.file.hasAllVotes() {
+		effect.FileState = c.GetSafetyState()
+	}
+	c.emitEffect(effect)
 	return c.lastToken
 }
 

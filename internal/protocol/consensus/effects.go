@@ -39,8 +39,10 @@ type StoreBlock struct {
 type Persist struct {
 	State *pb.SafetyState
 	Token uint64
-	// VotedCheckpoint is that of the block whose vote waits for this write, or nil.
-	VotedCheckpoint *pb.Checkpoint
+	// FileState must also be durable in the safety file. It is nil while it may lack votes of an earlier run.
+	FileState *pb.SafetyState
+	// MaySign reports that a signature may follow the write.
+	MaySign bool
 }
 
 // BuildPayload asks for a call of Core.Propose, before any other event, with at most MaxPayloadBytes.

@@ -226,7 +226,7 @@ func (c *Core) storeFetchedBlocks() {
 			f.pollUntil = c.now + c.timers.leader
 		}
 		c.storeWaitingProposals()
-		c.persistState(nil) // Bounds the host's write buffer while the replica does not vote.
+		c.persistState() // Bounds the host's write buffer while the replica does not vote.
 	}
 }
 

@@ -79,7 +79,7 @@ func (c *Core) advancePacemaker() {
 		return
 	}
 	if p.token == 0 {
-		p.token = c.persistState(nil)
+		p.token = c.persistState()
 	}
 	if p.timeout == nil {
 		return

@@ -130,7 +130,7 @@ func (c *Core) sendCertificates(peer int, nonce []byte) {
 	}
 	state.nextUpdateAt = c.now + c.config.BlockInterval
 	message := wrapCertificates(c.getCertificates(), nonce)
-	message.GetUpdate().IsRecovered, message.GetUpdate().IsWitness = c.isRecoveredWitness(), c.isWitness()
-	message.GetUpdate().IsReadOnly, message.GetUpdate().IsEpochWitness = c.recovery.watermark.IsReadOnly, c.isEpochWitness()
+	update := message.GetUpdate()
+	update.IsRecovered, update.IsWitness, update.IsReadOnly = c.recovery.isComplete, c.isWitness(), c.config.IsReadOnly
 	c.emitEffect(Send{peer, message})
 }

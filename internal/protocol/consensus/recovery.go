@@ -15,14 +15,15 @@ import (
 type recovery struct {
 	// recovered holds those of replied that had completed their own recovery.
 	replied, recovered validatorset.Set
-	// witnesses holds those of replied that have not forgotten the end of the epoch.
+	// witnesses holds those of replied that have forgotten no vote.
 	witnesses validatorset.Set
-	// epochWitnesses holds those that have not forgotten it either, but may have forgotten entries.
-	epochWitnesses validatorset.Set
-	// repliedAt is the time at which replied last grew.
-	repliedAt    time.Duration
-	watermark    Watermark
-	retransmitAt time.Duration
+	// file changes only from fileAbsent to filePresent. fileCertificate is the highest one that the file had at the start.
+	file            safetyFileState
+	fileCertificate certifiedBlock
+	// minHeight and minHeightError are the arguments of SetMinHeight.
+	minHeight      uint64
+	minHeightError error
+	retransmitAt   time.Duration
 	// interval doubles up to the retransmission interval, because the first request precedes the connections.
 	interval   time.Duration
 	isComplete bool
@@ -31,13 +32,8 @@ type recovery struct {
 	// skippedView is the highest view in which the replica may have voted or proposed before it started.
 	skippedView view
 	hasCaughtUp bool
-	// minRecordHeight and minRecordVote are the results of GetMinRecord.
-	minRecordHeight uint64
-	minRecordVote   VotePosition
-	// minTerm follows the term of the last vote, if recovery has dropped that vote's block.
-	minTerm uint64
-	// largestCheckpoint has the most entries among those of the adopted certificates and of the replies.
-	largestCheckpoint *pb.Checkpoint
+	// recoveredHeight is the certified height at which recovery completed.
+	recoveredHeight uint64
 }
 
 // Restore loads what the host stored before a restart, and finalizes again what that proves final.
@@ -51,15 +47,19 @@ func (c *Core) Restore(blocks []*pb.Block, state *pb.SafetyState) {
 			c.restoreBlock(block)
 		}
 	}
+	c.restoreState(state)
+	c.certifyNode(c.highest)
+}
+
+func (c *Core) restoreState(state *pb.SafetyState) {
 	if state.GetEpoch() != c.committee.Epoch {
 		return
 	}
 	certificates := state.GetCertificates()
 	c.adoptQuorumCertificate(identifyCertificate(c.committee, certificates.GetHighestCertificate()))
-	c.certifyNode(c.highest)
 	c.adoptTimeoutCertificate(certificates.GetTimeoutCertificate())
 	c.adoptComplaintCertificate(certificates.GetComplaintCertificate())
-	c.voter.votedView = getView(state.GetVotedView())
+	c.voter.votedView = maxView(c.voter.votedView, getView(state.GetVotedView()))
 }
 
 func (c *Core) restoreBlock(block *pb.Block) {
@@ -87,20 +87,21 @@ func (c *Core) InstallSnapshot(now time.Duration, base Base) {
 
 func (c *Core) advanceRecovery() {
 	r := &c.recovery
-	answered := r.replied
-	if !r.isComplete && r.replied.Count()+1 >= c.committee.GetQuorumSize() {
-		if answered = r.recovered; c.isWatermarkReached() {
-			c.completeRecovery()
-		}
+	if !r.isComplete && decideRecovery(c.getRecoveryFacts()) == maySign {
+		c.completeRecovery()
 	}
 	if r.isComplete {
-		r.hasCaughtUp = r.hasCaughtUp || !c.isSkippingTerm() && c.isCaughtUp()
+		r.hasCaughtUp = r.hasCaughtUp || c.isCaughtUp()
 	} else if c.checkPeriod(&r.retransmitAt, r.getNextInterval(c.timers)) {
 		r.interval = r.getNextInterval(c.timers)
-		if r.watermark.IsReadOnly { // CheckReadOnlyPeers needs recent replies.
-			answered = validatorset.Set{}
+		switch {
+		case c.config.IsReadOnly: // CheckReadOnlyPeers needs recent replies.
+			c.requestCertificates(validatorset.Set{})
+		case r.replied.Count()+1 < c.committee.GetQuorumSize():
+			c.requestCertificates(r.replied)
+		default: // The replies of recovering peers can still change.
+			c.requestCertificates(r.recovered)
 		}
-		c.requestCertificates(answered)
 	}
 }
 
@@ -121,13 +122,10 @@ func (c *Core) completeRecovery() {
 	if c.isTermAbandoned() {
 		skipped = view{term: c.term + 1, round: 1}
 	}
-	c.voter.votedView = maxView(c.voter.votedView, c.skipDroppedTerms(skipped))
+	c.voter.votedView = maxView(c.voter.votedView, skipped)
 	c.recovery.isComplete, c.recovery.skippedView = true, c.voter.votedView
 	c.recovery.isJointStart = c.recovery.replied.Subtract(c.recovery.recovered).Count()+1 >= c.committee.GetQuorumSize()
-	if !c.recovery.watermark.hasRecord() {
-		c.recovery.minRecordHeight = c.getCertifiedHeight() + 1
-		c.recovery.minRecordVote = newVotePosition(c.committee.Epoch, c.term, c.highest.getView())
-	}
+	c.recovery.recoveredHeight = c.getCertifiedHeight()
 	c.restartTermTimer()
 	c.config.Logger.Info("completed start-up recovery", "term", c.term, "certified_height", c.highest.getHeight(),
 		"skipped_term", c.voter.votedView.term, "skipped_round", c.voter.votedView.round)
@@ -146,21 +144,12 @@ func (c *Core) handleCertificateUpdate(peer int, update *pb.CertificateUpdate) e
 		return err
 	}
 	if bytes.Equal(update.GetNonce(), c.config.Nonce[:]) {
-		if err := c.mergeLargestCheckpoint(update.GetCertificates().GetHighestCertificate()); err != nil {
-			return err
-		}
-		if !c.recovery.replied.Contains(peer) {
-			c.recovery.repliedAt = c.now
-		}
 		if c.peers.states[peer].readOnlyUntil = 0; update.GetIsReadOnly() {
 			c.peers.states[peer].readOnlyUntil = c.now + c.timers.getProgressTimeout()
 		}
 		c.peers.states[peer].contactUntil = c.now + c.timers.leader
 		if update.GetIsWitness() {
 			c.recovery.witnesses.Add(peer)
-		}
-		if update.GetIsEpochWitness() {
-			c.recovery.epochWitnesses.Add(peer)
 		}
 		if c.recovery.replied.Add(peer); update.GetIsRecovered() {
 			c.recovery.recovered.Add(peer)

@@ -136,7 +136,7 @@ func (c *Core) advanceTermTimer() {
 
 func (c *Core) shouldComplain() bool {
 	t := &c.termTimer
-	if c.isSkippingTerm() || c.isExcludedFromTerm() || c.checkDeadline(t.deadline) {
+	if c.isExcludedFromTerm() || c.checkDeadline(t.deadline) {
 		return true
 	}
 	if c.isLeader() {

@@ -134,7 +134,8 @@ func (c *Core) advanceVoter() {
 		return
 	}
 	c.voter.votedView, c.voter.votedID, c.voter.vote = node.getView(), node.id, nil
-	c.voter.token = c.persistState(node.block.GetHeader().GetCheckpoint())
+	c.replaceAbsentFile(node.block.GetHeader().GetCheckpoint())
+	c.voter.token = c.persistState()
 }
 
 // releaseVote signs and sends the vote if durableToken covers it.

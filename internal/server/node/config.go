@@ -24,7 +24,7 @@ type Config struct {
 	// NextKeyFile is an optional key that a membership change will give this validator. It is read in each epoch.
 	NextKeyFile   string `toml:"next_key_file,omitempty"`
 	DataDirectory string `toml:"data_directory"`
-	// WatermarkDirectory records how far the log has come. It must outlive DataDirectory; see GetWatermarkDirectory.
+	// WatermarkDirectory holds the safety file. It must outlive DataDirectory; see GetWatermarkDirectory.
 	WatermarkDirectory string `toml:"watermark_directory,omitempty"`
 	// IsReadOnly serves a restored backup without signing anything. It is off because it decides nothing; see journal/lost-disks.md.
 	IsReadOnly bool `toml:"-"`

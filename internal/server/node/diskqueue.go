@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/pilgrim-cloud/declog/internal/store/archive"
+	"github.com/pilgrim-cloud/declog/internal/server/replica"
 )
 
 // diskQueue runs one disk operation at a time, and lets a caller whose context has ended abandon a stalled one.
@@ -24,7 +24,7 @@ type diskOperation struct {
 func (q *diskQueue) runOperation(ctx context.Context, operation func() error) error {
 	own := &diskOperation{startedAt: time.Now(), done: make(chan struct{})}
 	for ; !q.running.CompareAndSwap(nil, own); own.startedAt = time.Now() {
-		if earlier := q.running.Load(); earlier != nil && !earlier.waitUntilDone(ctx, archive.StalledWatermarkTime) {
+		if earlier := q.running.Load(); earlier != nil && !earlier.waitUntilDone(ctx, replica.StalledSafetyFileTime) {
 			return ctx.Err()
 		}
 	}
@@ -34,7 +34,7 @@ func (q *diskQueue) runOperation(ctx context.Context, operation func() error) er
 		q.running.Store(nil)
 		close(own.done)
 	}()
-	if !own.waitUntilDone(ctx, archive.StalledWatermarkTime) {
+	if !own.waitUntilDone(ctx, replica.StalledSafetyFileTime) {
 		return ctx.Err()
 	}
 	return err
@@ -57,26 +57,8 @@ func (o *diskOperation) waitUntilDone(ctx context.Context, timeout time.Duration
 
 // checkProgress returns an error while an operation is stalled.
 func (q *diskQueue) checkProgress() error {
-	if running := q.running.Load(); running != nil && time.Since(running.startedAt) >= archive.StalledWatermarkTime {
+	if running := q.running.Load(); running != nil && time.Since(running.startedAt) >= replica.StalledSafetyFileTime {
 		return fmt.Errorf("a disk operation has not ended after %v", time.Since(running.startedAt).Round(time.Second))
 	}
 	return nil
-}
-
-// queuedBucket runs Put and Get, the only calls of a replica on its watermark directory, through a diskQueue.
-type queuedBucket struct {
-	archive.Bucket
-	runOperation func(func() error) error
-}
-
-func (b queuedBucket) Put(key string, object []byte) error {
-	return b.runOperation(func() error { return b.Bucket.Put(key, object) })
-}
-
-func (b queuedBucket) Get(key string) ([]byte, error) {
-	var object []byte
-	if err := b.runOperation(func() (err error) { object, err = b.Bucket.Get(key); return err }); err != nil {
-		return nil, err
-	}
-	return object, nil
 }

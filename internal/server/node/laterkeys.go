@@ -1,7 +1,6 @@
 package node
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -39,19 +38,6 @@ func (n *node) loadEpochCopy() (*genesis.Log, error) {
 		return nil, fmt.Errorf("%s: %w", n.getEpochCopyDirectory(), err)
 	}
 	return latest, nil
-}
-
-// hasLaterMembers reports whether the proofs in the watermark directory end with a validator that the committee of n.log lacks.
-func (n *node) hasLaterMembers(ctx context.Context) bool {
-	var latest *genesis.Log
-	if err := n.watermarkQueue.runOperation(ctx, func() (err error) { latest, err = n.loadEpochCopy(); return err }); err != nil {
-		n.logger.Warn("cannot read the epoch proofs in watermark_directory", "error", err)
-		return false
-	}
-	return slices.ContainsFunc(latest.Validators, func(validator *pb.Validator) bool {
-		_, isMember := n.log.FindValidatorByName(validator.GetName())
-		return !isMember
-	})
 }
 
 // loadLatestEpoch extends n.log by the proofs in the watermark directory and in the epoch store beside genesis.

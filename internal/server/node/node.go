@@ -25,7 +25,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/server/escalations"
 	"github.com/pilgrim-cloud/declog/internal/server/health"
 	"github.com/pilgrim-cloud/declog/internal/server/monitoring"
-	"github.com/pilgrim-cloud/declog/internal/store/archive"
+	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	"github.com/pilgrim-cloud/declog/internal/version"
 	"github.com/pilgrim-cloud/declog/judge/remote"
@@ -71,7 +71,7 @@ type node struct {
 	// nextEpochs receives a later epoch from the replica or from a peer.
 	nextEpochs chan *genesis.Log
 	// watermarkMemory and watermarkQueue, which runs all operations on watermark_directory, outlive the epoch.
-	watermarkMemory *archive.WatermarkMemory
+	watermarkMemory *replica.WatermarkMemory
 	watermarkQueue  *diskQueue
 	// abandonedArchiveWrites outlives the epoch too.
 	abandonedArchiveWrites *abandonedWrites
@@ -94,7 +94,7 @@ func Run(ctx context.Context, config Config, fileSystem vfs.FS, logger *slog.Log
 		return err
 	}
 	defer stopMonitor()
-	watermarkMemory, watermarkQueue, abandonedArchiveWrites := &archive.WatermarkMemory{}, &diskQueue{}, &abandonedWrites{}
+	watermarkMemory, watermarkQueue, abandonedArchiveWrites := &replica.WatermarkMemory{}, &diskQueue{}, &abandonedWrites{}
 	probeBaseline, waitForBaselineWrites := loadProbeBaseline(config, fileSystem, logger)
 	defer waitForBaselineWrites()
 	var earlierSessions sessionHistory

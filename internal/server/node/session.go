@@ -40,7 +40,7 @@ func (n *node) superviseSessions(ctx context.Context) error {
 		if ctx.Err() != nil {
 			return nil
 		}
-		isPermanent := errors.Is(err, replica.ErrRolledBack) || errors.Is(err, consensus.ErrDiverged) || errors.Is(err, consensus.ErrForked)
+		isPermanent := errors.Is(err, consensus.ErrDiverged) || errors.Is(err, consensus.ErrForked)
 		// Before the first start, any error but a disk failure is a mistake in the configuration.
 		if isPermanent || !n.earlierSessions.hasStarted && !isDiskFailure(err) && !errors.Is(err, statesync.ErrLaterEpoch) {
 			return err
@@ -67,16 +67,9 @@ func (n *node) runSession(ctx context.Context) error {
 		return err
 	}
 	bucket = cancelableBucket{ctx, bucket, n.abandonedArchiveWrites}
-	watermarkBucket, err := n.openWatermarkBucket(ctx)
+	store, recovered, err := n.openStore()
 	if err != nil {
 		return err
-	}
-	store, recovered, err := storage.Open(storage.Options{
-		FS: n.fileSystem, Directory: n.config.DataDirectory, LogID: n.log.ID, Validator: n.log.GetMemberNumber(n.peers[n.self].Name), Logger: n.logger,
-		HotBytes: n.config.Archive.HotWindowBytes, ObserveSync: n.observers.ObserveSync,
-	})
-	if err != nil {
-		return fmt.Errorf("open data_directory %s: %w", n.config.DataDirectory, err)
 	}
 	loop := runloop.Start()
 	defer func() {
@@ -88,6 +81,10 @@ func (n *node) runSession(ctx context.Context) error {
 			n.logger.Error("closing the store failed", "error", err)
 		}
 	}()
+	safetyFile, err := n.openQueuedSafetyFile(ctx, recovered.Safety)
+	if err != nil {
+		return err
+	}
 	peerTransport, err := n.createTransport(loop)
 	if err != nil {
 		return err
@@ -96,7 +93,7 @@ func (n *node) runSession(ctx context.Context) error {
 	config := replica.Config{
 		Log: n.log, Self: n.self, Signer: n.key, Store: store, Recovered: recovered, Logger: n.logger,
 		Bucket: bucket, ArchiveOptions: n.config.Archive.getOptions(),
-		WatermarkBucket: watermarkBucket, WatermarkMemory: n.watermarkMemory, IsReadOnly: n.config.IsReadOnly, HasLaterMembers: n.hasLaterMembers(ctx),
+		SafetyFile: safetyFile, WatermarkMemory: n.watermarkMemory, IsReadOnly: n.config.IsReadOnly,
 		Scheduler: loop, Network: blockstream.WrapNetwork(peerTransport), HasSingleCore: runtime.GOMAXPROCS(0) == 1,
 		Fail: func(err error) {
 			loop.Stop()
@@ -121,6 +118,17 @@ func (n *node) runSession(ctx context.Context) error {
 	delivery.Go(func() { n.deliverEpochs(ctx, peerTransport.IsConnected) })
 	peerTransport.Run(ctx, listener.(*net.TCPListener), blockstream.WrapHandler(handler, len(n.peers)))
 	return context.Cause(ctx)
+}
+
+func (n *node) openStore() (*storage.Store, *storage.Recovered, error) {
+	store, recovered, err := storage.Open(storage.Options{
+		FS: n.fileSystem, Directory: n.config.DataDirectory, LogID: n.log.ID, Validator: n.log.GetMemberNumber(n.record.GetName()), Logger: n.logger,
+		HotBytes: n.config.Archive.HotWindowBytes, ObserveSync: n.observers.ObserveSync,
+	})
+	if err != nil {
+		return nil, nil, fmt.Errorf("open data_directory %s: %w", n.config.DataDirectory, err)
+	}
+	return store, recovered, nil
 }
 
 // createTransport takes a nil loop for a node outside the committee.

@@ -121,14 +121,11 @@ func (r *Replica) persistState(effect consensus.Persist) {
 	r.safety = effect.State
 	r.appendSafety()
 	r.voter.SetRoundTime(r.mempool.RecordProposal())
-	startedAt, checkpoint := r.environment.GetElapsed(), r.trackVote(effect.VotedCheckpoint)
-	r.snapshots.RunWhenDurable(func() {
-		// The watermark follows the sync. Otherwise a crash could leave it above the certificates of all disks.
-		r.runAfterWatermark(checkpoint, effect, func() {
-			r.prober.recordSync()
-			r.mempool.RecordSync(r.environment.GetElapsed() - startedAt)
-			r.executor.RunAfterDecoding(func() { r.voter.RunAfterVerdicts(func() { r.sendVote(effect.Token) }) })
-		})
+	startedAt := r.environment.GetElapsed()
+	r.runWhenPersisted(effect, func() {
+		r.prober.recordSync()
+		r.mempool.RecordSync(r.environment.GetElapsed() - startedAt)
+		r.executor.RunAfterDecoding(func() { r.voter.RunAfterVerdicts(func() { r.sendVote(effect.Token) }) })
 	})
 	r.decodeProposed()
 }
@@ -158,7 +155,6 @@ func (r *Replica) setCertificate(certificate *pb.QuorumCertificate) {
 
 func (r *Replica) enterTerm(term uint64, leader int) {
 	r.leader = leader
-	r.resetVotedLogSize()
 	r.executor.DropUndecoded()
 	r.voter.EnterTerm()
 	r.mempool.EnterTerm(term)

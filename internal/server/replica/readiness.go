@@ -22,23 +22,20 @@ func (r *Replica) checkReadiness() error {
 	if r.isDraining {
 		return errDraining
 	}
-	if err := r.checkWatermark(); err != nil {
+	if err := r.checkRecovery(); err != nil {
 		return err
 	}
 	if err := r.syncer.CheckProgress(); err != nil {
 		return fmt.Errorf("%w: %w", ingress.ErrUnavailable, err)
 	}
-	if err := r.watermark.CheckProgress(); err != nil {
-		return fmt.Errorf("%w: watermark_directory: %w", ingress.ErrUnavailable, err)
+	if err := r.safetyWriter.checkProgress(); err != nil {
+		return fmt.Errorf("%w: %w", ingress.ErrUnavailable, err)
 	}
 	if r.GetView() == nil || !r.IsParticipating() || r.finalized.GetTimeMs() == 0 {
 		return ingress.ErrCatchingUp
 	}
 	// Operators who reinstall one host after another would otherwise remove the peers that this replica still needs.
-	if err := r.core.CheckFirstVote(); err != nil && r.core.GetStatus().IsTermAbandoned {
-		return fmt.Errorf("%w: %w; start those, or if too few remain, stop the cluster and declare a first start, "+
-			"but only if a validator has the end of the log (docs/operations/backup.md)", ingress.ErrUnavailable, err)
-	} else if err != nil {
+	if err := r.core.CheckSafetyFile(); err != nil {
 		return fmt.Errorf("%w: %w", ingress.ErrUnavailable, err)
 	}
 	if stall := r.finalized.GetStallDuration(); stall > 2*r.environment.GetOrderingTimeout() {
@@ -48,11 +45,11 @@ func (r *Replica) checkReadiness() error {
 }
 
 // IsParticipating reports whether the replica may send ballots: it has recovered, is not behind, and the epoch has not ended.
-// A replica whose block votes wait for a stalled watermark sends none, because it would count toward the quorum margin.
+// A replica whose block votes wait for a stalled safety file sends none, because it would count toward the quorum margin.
 func (r *Replica) IsParticipating() bool {
 	if r.core == nil || r.finalized.HasEpochEnded() {
 		return false
 	}
 	status := r.core.GetStatus()
-	return status.IsRecovered && status.IsCaughtUp && r.watermark.CheckProgress() == nil
+	return status.IsRecovered && status.IsCaughtUp && r.safetyWriter.checkProgress() == nil
 }

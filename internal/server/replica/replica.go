@@ -36,12 +36,10 @@ type Config struct {
 	Recovered *storage.Recovered
 	// Bucket is this validator's own object store.
 	Bucket archive.Bucket
-	// WatermarkBucket, if not nil, is a second location of the watermark, which does not share the fate of Bucket.
-	WatermarkBucket archive.Bucket
+	// SafetyFile may be nil only if IsReadOnly.
+	SafetyFile SafetyFile
 	// WatermarkMemory, if not nil, is shared by the successive replicas of one process.
-	WatermarkMemory *archive.WatermarkMemory
-	// HasLaterMembers means that a validator has joined after the epoch of Log. It may have the end of the log, so ErrRolledBack does not occur.
-	HasLaterMembers bool
+	WatermarkMemory *WatermarkMemory
 	// IsReadOnly makes the replica sign nothing, and serve the history that it and its peers have, however old.
 	IsReadOnly     bool
 	ArchiveOptions archive.Options
@@ -104,12 +102,11 @@ type Replica struct {
 	archive   *archive.Service
 	archiver  *archiver
 	retriever *retriever
-	watermark *archive.Watermark
+	watermark *watermark
 	handovers handoverRecord
 	pings     pingRecord
 
-	// votedCheckpoint is the first checkpoint of this run with all that the replica has voted for, or nil before its first vote.
-	votedCheckpoint *pb.Checkpoint
+	safetyWriter *safetyWriter
 
 	leader int
 	// safety is the latest state that consensus has persisted in this run.
@@ -136,9 +133,9 @@ func Start(config Config) (*Replica, error) {
 	r.core = consensus.New(consensus.Config{
 		Self: config.Self, Committee: config.Log.Committee, Signer: config.Signer, Leaders: config.Log.Leaders, ByzantineCount: config.Log.ByzantineCount,
 		BlockInterval: r.environment.GetBlockInterval(), LeaderTimeout: r.environment.GetLeaderTimeout(), HasSingleCore: config.HasSingleCore,
-		SnapshotInterval: config.Log.Parameters.GetSnapshotIntervalBlocks(), Nonce: config.Nonce, Logger: config.Logger,
+		SnapshotInterval: config.Log.Parameters.GetSnapshotIntervalBlocks(), IsReadOnly: config.IsReadOnly, Nonce: config.Nonce, Logger: config.Logger,
 	}, r.finalized.GetBase())
-	r.loadWatermark()
+	r.restoreSafetyFile()
 	r.replayBlocks(config.Recovered)
 	r.config.Recovered = nil
 	r.Tick()
@@ -226,7 +223,6 @@ func (r *Replica) runMaintenance() {
 	r.shardRepair.RunMaintenance(r.archiver.getSealedSize())
 	r.archiver.runMaintenance(r.getMissingEntries())
 	r.reportHandover()
-	r.stopIfWatermarkFails()
 	r.Tick()
 	r.config.Scheduler.RunAfter(environment.MaintenanceInterval, r.runMaintenance)
 }

@@ -32,8 +32,8 @@ func (r *Replica) GetStatus() *pb.GetStatusResponse {
 		Archive:          r.archive.GetStatus(),
 		Usage:            &pb.ResourceUsage{JudgeCalls: r.voter.CountJudgeCalls(), StoredBytes: r.config.Store.GetStoredBytes()},
 	}
-	if err := r.watermark.GetWriteError(); err != nil && status.Archive.ObjectStoreError == "" {
-		status.Archive.ObjectStoreError = err.Error()
+	if err := r.watermark.writeError; err != nil && status.Archive.ObjectStoreError == "" {
+		status.Archive.ObjectStoreError = "write the watermark: " + err.Error()
 	}
 	if readinessErr != nil {
 		status.UnreadyCause = readinessErr.Error()

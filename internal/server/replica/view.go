@@ -20,9 +20,7 @@ func (r *Replica) publishView() {
 		return
 	}
 	if !r.config.IsReadOnly {
-		r.watermark.SetMinLocalRecord(r.core.GetMinRecord())
-		r.watermark.Raise(certificate.GetHeader().GetCheckpoint().GetHeight())
-		r.watermark.RaiseLogSize(logSize)
+		r.watermark.raiseHeight(certificate.GetHeader().GetCheckpoint().GetHeight())
 	}
 	r.executor.PublishView(!hasGap)
 	r.ingress.ReleaseCovered(logSize)

@@ -2,125 +2,105 @@ package replica
 
 import (
 	"errors"
-	"fmt"
-	"math"
+	"time"
 
-	"github.com/pilgrim-cloud/declog/internal/protocol/consensus"
-	"github.com/pilgrim-cloud/declog/internal/server/ingress"
+	"github.com/pilgrim-cloud/declog/internal/server/environment"
+	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
-	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/internal/store/safety"
 )
 
-// FirstStartFileName names the marker by which an operator lets a validator without a watermark create one.
-const FirstStartFileName = "first-start"
+const (
+	// watermarkWriteInterval bounds the rate of writes, because an object store charges for each request.
+	watermarkWriteInterval = 5 * time.Second
+	watermarkReadInterval  = time.Second
+)
 
-// ErrRolledBack means that no validator has the end of the history. Continuing would give old indexes to new entries.
-var ErrRolledBack = errors.New("refusing to begin a second history")
+var errReadInProgress = errors.New("the read is in progress")
 
-var errReadOnly = fmt.Errorf("%w: it runs with --read-only", ingress.ErrUnavailable)
+// WatermarkMemory carries the watermark from one replica of a process to the next, so that a new epoch does not wait
+// for the object store. The zero value is that of a new process.
+type WatermarkMemory struct {
+	height uint64
+	// isKnown is set once the watermark was read, or start-up recovery has completed without it.
+	isKnown bool
+}
 
-// loadWatermark keeps consensus from signing until it knows how far earlier runs have come.
-func (r *Replica) loadWatermark() {
-	isPredated, hasSafetyState := predatesWatermark(r.config.Recovered.Safety), r.config.Recovered.Safety != nil
-	updateCore := func() {
-		height, err := r.watermark.GetLoadedHeight()
-		if r.config.IsReadOnly {
-			height = math.MaxUint64
+func (m *WatermarkMemory) raiseHeight(height uint64) {
+	m.height, m.isKnown = max(m.height, height), true
+}
+
+// watermark keeps a finalized height in the object store, in the background. It writes only after it has read, so the height never falls.
+type watermark struct {
+	environment *environment.Environment
+	bucket      archive.Bucket
+	owner       safety.Owner
+	memory      *WatermarkMemory
+	// onRead is called after each read, also a failed one.
+	onRead func()
+
+	readError, writeError      error
+	storedHeight, targetHeight uint64
+	isWriting, hasWritten      bool
+}
+
+// getMinHeight returns the greatest recorded height, and an error while a greater one may be unread.
+func (w *watermark) getMinHeight() (uint64, error) {
+	if w.memory.isKnown {
+		return w.memory.height, nil
+	}
+	return 0, w.readError
+}
+
+func (w *watermark) startRead() {
+	var height, archivedHeight uint64
+	var err error
+	w.environment.Scheduler.RunJob(runloop.PoolWatermark, func() {
+		if height, err = safety.ReadWatermark(w.bucket, w.owner); err == nil {
+			archivedHeight, err = archive.FindLastArchivedHeight(w.bucket, w.owner.LogID)
 		}
-		entryVote, lastVote := r.watermark.GetRecordedVotes()
-		r.core.SetWatermark(consensus.Watermark{
-			Height: height, LogSize: r.watermark.GetRecordedLogSize(), EntryVote: entryVote, LastVote: lastVote, IsIncomplete: err != nil,
-			Local: r.classifyLocalRecord(isPredated, hasSafetyState), IsReadOnly: r.config.IsReadOnly,
-		})
-	}
-	r.watermark = archive.LoadWatermark(newArchiveConfig(r.config), r.config.WatermarkBucket, r.config.WatermarkMemory, func() {
-		updateCore()
-		r.Tick()
+	}, func() {
+		if w.readError = err; errors.Is(err, safety.ErrCorrupt) && w.targetHeight > 0 { // A target follows recovery, so it may replace the object.
+			w.readError = nil
+		}
+		if w.readError == nil {
+			w.storedHeight = max(height, archivedHeight)
+			w.memory.raiseHeight(w.storedHeight)
+			w.startWrite()
+		} else {
+			w.environment.Scheduler.RunAfter(watermarkReadInterval, w.startRead)
+		}
+		w.onRead()
 	})
-	updateCore()
 }
 
-// predatesWatermark reports whether the release that wrote state may have left no watermark.
-// Version 1 had none, and version 2 wrote the first one with the first entry.
-func predatesWatermark(state *pb.SafetyState) bool {
-	header := state.GetCertificates().GetHighestCertificate().GetHeader()
-	return header.GetVersion() == 1 || header.GetVersion() == 2 && header.GetCheckpoint().GetLogSize() == 0
+// raiseHeight records that the block at height is finalized. It may be called only after start-up recovery.
+func (w *watermark) raiseHeight(height uint64) {
+	w.memory.raiseHeight(height)
+	w.targetHeight = max(w.targetHeight, height)
+	w.startWrite()
 }
 
-func (r *Replica) classifyLocalRecord(isPredated, hasSafetyState bool) consensus.LocalRecord {
-	switch {
-	case r.watermark.IsLocalCopyCorrupt() && r.watermark.HasEpochRecord():
-		return consensus.RecordEpochsOnly
-	case r.watermark.IsLocalCopyCorrupt() && hasSafetyState:
-		return consensus.RecordCorrupt
-	case r.watermark.IsLocalCopyInitial(), r.watermark.IsLocalCopyAbsent() && isPredated:
-		return consensus.RecordAssumed
-	case r.watermark.IsLocalCopyLowerBound():
-		return consensus.RecordLowerBound
-	case r.watermark.IsLocalCopyMissing():
-		return consensus.RecordMissing
-	default:
-		return consensus.RecordPresent
-	}
-}
-
-// trackVote returns the checkpoint that the local watermark must cover before the replica signs voted, which may be nil.
-// Blocks without entries do not raise it, so they outdate no backup.
-func (r *Replica) trackVote(voted *pb.Checkpoint) *pb.Checkpoint {
-	minHeight, _ := r.core.GetMinRecord()
-	replacesLostRecord := r.votedCheckpoint.GetHeight() < minHeight && voted.GetHeight() >= minHeight
-	if r.votedCheckpoint == nil || voted.GetLogSize() > r.votedCheckpoint.GetLogSize() || voted.GetEpochEnd() != nil || replacesLostRecord {
-		r.votedCheckpoint = voted
-	}
-	return r.votedCheckpoint
-}
-
-// resetVotedLogSize follows the end of a term. A later one certifies its unfinalized entries, or others in their place, at a greater height.
-func (r *Replica) resetVotedLogSize() {
-	if r.votedCheckpoint.GetHeight() > r.finalized.GetHeight() {
-		r.votedCheckpoint = &pb.Checkpoint{Height: r.votedCheckpoint.GetHeight(), EpochEnd: r.votedCheckpoint.GetEpochEnd()}
-	}
-}
-
-// runAfterWatermark runs callback once the local watermark covers checkpoint, a result of trackVote, and a vote on entries that waits for effect.
-// A receipt or an epoch proof thus implies the watermarks of a quorum.
-func (r *Replica) runAfterWatermark(checkpoint *pb.Checkpoint, effect consensus.Persist, callback func()) {
-	if checkpoint == nil {
-		callback()
+func (w *watermark) startWrite() {
+	height := w.targetHeight
+	if w.isWriting || w.readError != nil || height <= w.storedHeight {
 		return
 	}
-	entryVote, lastVote := effect.GetVotePositions()
-	r.watermark.SetMinLocalRecord(r.core.GetMinRecord())
-	r.watermark.RunWhenRecorded(checkpoint.GetHeight(), entryVote, lastVote, checkpoint.GetEpochEnd() != nil, callback)
-}
-
-// checkWatermark returns the reason for which the watermark holds up recovery, or nil.
-func (r *Replica) checkWatermark() error {
-	if r.config.IsReadOnly {
-		return errReadOnly
-	}
-	if _, err := r.core.CheckWatermark(); err != nil {
-		return fmt.Errorf("%w: %w; it waits for a validator that has the rest", ingress.ErrUnavailable, err)
-	}
-	if _, err := r.watermark.GetLoadedHeight(); err != nil && !r.core.GetStatus().IsRecovered {
-		return fmt.Errorf("%w: it has not read its watermark: %w", ingress.ErrUnavailable, err)
-	}
-	if err := r.core.CheckWitnesses(); err != nil && !r.watermark.IsLocalCopyMissing() {
-		return fmt.Errorf("%w: %w", ingress.ErrUnavailable, err)
-	} else if err != nil {
-		return fmt.Errorf("%w: it has no watermark, and %w; create the empty file %s in its watermark_directory and restart it, "+
-			"but only if its key has never signed in this log, or its data is current, such as a backup from after the cluster's last stop (docs/operations/backup.md)", ingress.ErrUnavailable, err, FirstStartFileName)
-	}
-	return nil
-}
-
-// stopIfWatermarkFails stops a replica that cannot write its watermark, or whose log ends below it.
-func (r *Replica) stopIfWatermarkFails() {
-	if err := r.watermark.GetLocalError(); err != nil {
-		r.environment.Fail(fmt.Errorf("watermark_directory: %w", err))
-	}
-	if isFinal, err := r.core.CheckWatermark(); isFinal && !r.config.IsReadOnly && !r.config.HasLaterMembers {
-		r.config.Fail(fmt.Errorf("%w: %w; if validators joined after this copy was taken, start them first and then restart this one; "+
-			"otherwise restore a later copy of the data directories, read this one with --read-only, or read the archive with 'declog recover'", ErrRolledBack, err))
-	}
+	w.isWriting = true
+	var err error
+	w.environment.Scheduler.RunJob(runloop.PoolWatermark, func() { err = safety.WriteWatermark(w.bucket, w.owner, height) }, func() {
+		delay := watermarkWriteInterval
+		if err == nil && !w.hasWritten { // The write at the start must not delay that for the first new entry.
+			delay = 0
+		} else if err != nil && w.writeError == nil {
+			w.environment.Logger.Error("writing the watermark failed", "error", err)
+		}
+		if w.writeError = err; err == nil {
+			w.storedHeight, w.hasWritten = height, true
+		}
+		w.environment.Scheduler.RunAfter(delay, func() {
+			w.isWriting = false
+			w.startWrite()
+		})
+	})
 }

@@ -75,24 +75,3 @@ func TestStaleValidatorKeepsTheAnchorOfALaterUpload(t *testing.T) {
 		t.Errorf("the bucket has %d anchors and the errors %v, expected one anchor with 3 segments", len(set.anchors), errs)
 	}
 }
-
-func TestStaleValidatorKeepsTheHigherWatermarkOfASharedBucket(t *testing.T) {
-	t.Parallel()
-	v, bucket := newSharedBucketCluster(t)
-	loadWatermark := func(validator int, expectedHeight uint64) *Watermark {
-		t.Helper()
-		watermark := v.loadWatermark(validator, nil)
-		if height, err := watermark.GetLoadedHeight(); err != nil || height != expectedHeight {
-			t.Errorf("validator %d loaded height %d with error %v, expected %d", validator, height, err, expectedHeight)
-		}
-		return watermark
-	}
-	// Releases before protocol version 3 used a key without an owner.
-	require.NoError(t, writeWatermark(bucket, formatWatermarkKey(v.cluster.fixture.Log.ID), watermarkRecord{height: 5}))
-	current, stale := loadWatermark(0, 5), loadWatermark(1, 5)
-	current.Raise(100)
-	v.runFor(time.Second)
-	stale.Raise(10)
-	v.runFor(time.Second)
-	loadWatermark(0, 100)
-}

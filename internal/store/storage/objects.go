@@ -64,19 +64,3 @@ func (o *ObjectDirectory) List(directoryKey string) ([]string, error) {
 
 // Delete removes an object.
 func (o *ObjectDirectory) Delete(key string) error { return o.root.fs.Remove(o.root.getPath(key)) }
-
-// RecordDirectory is an ObjectDirectory for checksummed records that fit in one sector and change often.
-type RecordDirectory struct{ *ObjectDirectory }
-
-// Put overwrites a record of the same length in place, which takes one sync instead of three.
-func (r RecordDirectory) Put(key string, data []byte) error {
-	if info, err := r.root.fs.Stat(r.root.getPath(key)); err != nil || info.Size() != int64(len(data)) {
-		return r.ObjectDirectory.Put(key, data)
-	}
-	return r.root.updateFile(key, func(file vfs.File) error {
-		if _, err := file.WriteAt(data, 0); err != nil {
-			return err
-		}
-		return file.SyncData()
-	})
-}

@@ -887,14 +887,12 @@ type CertificateUpdate struct {
 	Nonce        []byte                 `protobuf:"bytes,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// The sender has completed its own start-up recovery.
 	IsRecovered bool `protobuf:"varint,3,opt,name=is_recovered,json=isRecovered,proto3" json:"is_recovered,omitempty"`
-	// The sender has recovered, or its certificates reach its local watermark. It has thus not forgotten the end of the epoch.
+	// The sender has recovered, or has its safety file. Its certificates thus cover its votes.
 	IsWitness bool `protobuf:"varint,4,opt,name=is_witness,json=isWitness,proto3" json:"is_witness,omitempty"`
 	// The sender runs with --read-only, so it signs nothing.
-	IsReadOnly bool `protobuf:"varint,5,opt,name=is_read_only,json=isReadOnly,proto3" json:"is_read_only,omitempty"`
-	// The sender's local watermark is corrupt, but its certificates reach its record of the ends of epochs that it has signed.
-	IsEpochWitness bool `protobuf:"varint,6,opt,name=is_epoch_witness,json=isEpochWitness,proto3" json:"is_epoch_witness,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	IsReadOnly    bool `protobuf:"varint,5,opt,name=is_read_only,json=isReadOnly,proto3" json:"is_read_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CertificateUpdate) Reset() {
@@ -958,13 +956,6 @@ func (x *CertificateUpdate) GetIsWitness() bool {
 func (x *CertificateUpdate) GetIsReadOnly() bool {
 	if x != nil {
 		return x.IsReadOnly
-	}
-	return false
-}
-
-func (x *CertificateUpdate) GetIsEpochWitness() bool {
-	if x != nil {
-		return x.IsEpochWitness
 	}
 	return false
 }
@@ -1077,6 +1068,85 @@ func (x *BlockResponse) GetCertificate() *QuorumCertificate {
 	return nil
 }
 
+// SafetyRecord is the content of one slot of a safety file.
+type SafetyRecord struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	LogId   []byte                 `protobuf:"bytes,2,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	// The name of the file's owner.
+	Validator string `protobuf:"bytes,3,opt,name=validator,proto3" json:"validator,omitempty"`
+	// The size of each slot, which reveals a truncated file.
+	SlotBytes     uint64       `protobuf:"varint,4,opt,name=slot_bytes,json=slotBytes,proto3" json:"slot_bytes,omitempty"`
+	State         *SafetyState `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SafetyRecord) Reset() {
+	*x = SafetyRecord{}
+	mi := &file_declog_v1_consensus_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SafetyRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SafetyRecord) ProtoMessage() {}
+
+func (x *SafetyRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_consensus_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SafetyRecord.ProtoReflect.Descriptor instead.
+func (*SafetyRecord) Descriptor() ([]byte, []int) {
+	return file_declog_v1_consensus_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *SafetyRecord) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *SafetyRecord) GetLogId() []byte {
+	if x != nil {
+		return x.LogId
+	}
+	return nil
+}
+
+func (x *SafetyRecord) GetValidator() string {
+	if x != nil {
+		return x.Validator
+	}
+	return ""
+}
+
+func (x *SafetyRecord) GetSlotBytes() uint64 {
+	if x != nil {
+		return x.SlotBytes
+	}
+	return 0
+}
+
+func (x *SafetyRecord) GetState() *SafetyState {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
 // SafetyState is what a replica must have on disk before a vote or timeout leaves.
 type SafetyState struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1092,7 +1162,7 @@ type SafetyState struct {
 
 func (x *SafetyState) Reset() {
 	*x = SafetyState{}
-	mi := &file_declog_v1_consensus_proto_msgTypes[15]
+	mi := &file_declog_v1_consensus_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1104,7 +1174,7 @@ func (x *SafetyState) String() string {
 func (*SafetyState) ProtoMessage() {}
 
 func (x *SafetyState) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_consensus_proto_msgTypes[15]
+	mi := &file_declog_v1_consensus_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1117,7 +1187,7 @@ func (x *SafetyState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SafetyState.ProtoReflect.Descriptor instead.
 func (*SafetyState) Descriptor() ([]byte, []int) {
-	return file_declog_v1_consensus_proto_rawDescGZIP(), []int{15}
+	return file_declog_v1_consensus_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SafetyState) GetVersion() uint32 {
@@ -1169,7 +1239,7 @@ type UncountedDraw struct {
 
 func (x *UncountedDraw) Reset() {
 	*x = UncountedDraw{}
-	mi := &file_declog_v1_consensus_proto_msgTypes[16]
+	mi := &file_declog_v1_consensus_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +1251,7 @@ func (x *UncountedDraw) String() string {
 func (*UncountedDraw) ProtoMessage() {}
 
 func (x *UncountedDraw) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_consensus_proto_msgTypes[16]
+	mi := &file_declog_v1_consensus_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1194,7 +1264,7 @@ func (x *UncountedDraw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UncountedDraw.ProtoReflect.Descriptor instead.
 func (*UncountedDraw) Descriptor() ([]byte, []int) {
-	return file_declog_v1_consensus_proto_rawDescGZIP(), []int{16}
+	return file_declog_v1_consensus_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *UncountedDraw) GetChangePrefix() uint64 {
@@ -1279,7 +1349,7 @@ const file_declog_v1_consensus_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12?\n" +
 	"\x0ecertified_view\x18\x02 \x01(\v2\x18.declog.v1.ConsensusViewR\rcertifiedView\"'\n" +
 	"\x0fRecoveryRequest\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\fR\x05nonce\"\xf6\x01\n" +
+	"\x05nonce\x18\x01 \x01(\fR\x05nonce\"\xe4\x01\n" +
 	"\x11CertificateUpdate\x12=\n" +
 	"\fcertificates\x18\x01 \x01(\v2\x19.declog.v1.CertificateSetR\fcertificates\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12!\n" +
@@ -1287,14 +1357,20 @@ const file_declog_v1_consensus_proto_rawDesc = "" +
 	"\n" +
 	"is_witness\x18\x04 \x01(\bR\tisWitness\x12 \n" +
 	"\fis_read_only\x18\x05 \x01(\bR\n" +
-	"isReadOnly\x12(\n" +
-	"\x10is_epoch_witness\x18\x06 \x01(\bR\x0eisEpochWitness\"N\n" +
+	"isReadOnlyJ\x04\b\x06\x10\aR\x10is_epoch_witness\"N\n" +
 	"\fBlockRequest\x12!\n" +
 	"\ffirst_height\x18\x01 \x01(\x04R\vfirstHeight\x12\x1b\n" +
 	"\ttarget_id\x18\x02 \x01(\fR\btargetId\"y\n" +
 	"\rBlockResponse\x12(\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x10.declog.v1.BlockR\x06blocks\x12>\n" +
-	"\vcertificate\x18\x02 \x01(\v2\x1c.declog.v1.QuorumCertificateR\vcertificate\"\xf8\x01\n" +
+	"\vcertificate\x18\x02 \x01(\v2\x1c.declog.v1.QuorumCertificateR\vcertificate\"\xaa\x01\n" +
+	"\fSafetyRecord\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x12\x15\n" +
+	"\x06log_id\x18\x02 \x01(\fR\x05logId\x12\x1c\n" +
+	"\tvalidator\x18\x03 \x01(\tR\tvalidator\x12\x1d\n" +
+	"\n" +
+	"slot_bytes\x18\x04 \x01(\x04R\tslotBytes\x12,\n" +
+	"\x05state\x18\x05 \x01(\v2\x16.declog.v1.SafetyStateR\x05state\"\xf8\x01\n" +
 	"\vSafetyState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12=\n" +
 	"\fcertificates\x18\x02 \x01(\v2\x19.declog.v1.CertificateSetR\fcertificates\x127\n" +
@@ -1322,7 +1398,7 @@ func file_declog_v1_consensus_proto_rawDescGZIP() []byte {
 	return file_declog_v1_consensus_proto_rawDescData
 }
 
-var file_declog_v1_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_declog_v1_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_declog_v1_consensus_proto_goTypes = []any{
 	(*ConsensusMessage)(nil),     // 0: declog.v1.ConsensusMessage
 	(*LatencyProbe)(nil),         // 1: declog.v1.LatencyProbe
@@ -1339,10 +1415,11 @@ var file_declog_v1_consensus_proto_goTypes = []any{
 	(*CertificateUpdate)(nil),    // 12: declog.v1.CertificateUpdate
 	(*BlockRequest)(nil),         // 13: declog.v1.BlockRequest
 	(*BlockResponse)(nil),        // 14: declog.v1.BlockResponse
-	(*SafetyState)(nil),          // 15: declog.v1.SafetyState
-	(*UncountedDraw)(nil),        // 16: declog.v1.UncountedDraw
-	(*Block)(nil),                // 17: declog.v1.Block
-	(*QuorumCertificate)(nil),    // 18: declog.v1.QuorumCertificate
+	(*SafetyRecord)(nil),         // 15: declog.v1.SafetyRecord
+	(*SafetyState)(nil),          // 16: declog.v1.SafetyState
+	(*UncountedDraw)(nil),        // 17: declog.v1.UncountedDraw
+	(*Block)(nil),                // 18: declog.v1.Block
+	(*QuorumCertificate)(nil),    // 19: declog.v1.QuorumCertificate
 }
 var file_declog_v1_consensus_proto_depIdxs = []int32{
 	3,  // 0: declog.v1.ConsensusMessage.proposal:type_name -> declog.v1.BlockProposal
@@ -1356,26 +1433,27 @@ var file_declog_v1_consensus_proto_depIdxs = []int32{
 	14, // 8: declog.v1.ConsensusMessage.block_response:type_name -> declog.v1.BlockResponse
 	1,  // 9: declog.v1.ConsensusMessage.latency_probe:type_name -> declog.v1.LatencyProbe
 	1,  // 10: declog.v1.ConsensusMessage.latency_answer:type_name -> declog.v1.LatencyProbe
-	17, // 11: declog.v1.BlockProposal.block:type_name -> declog.v1.Block
+	18, // 11: declog.v1.BlockProposal.block:type_name -> declog.v1.Block
 	8,  // 12: declog.v1.BlockProposal.timeout_certificate:type_name -> declog.v1.TimeoutCertificate
 	6,  // 13: declog.v1.Timeout.complaint_certificate:type_name -> declog.v1.ComplaintCertificate
-	18, // 14: declog.v1.Timeout.highest_certificate:type_name -> declog.v1.QuorumCertificate
+	19, // 14: declog.v1.Timeout.highest_certificate:type_name -> declog.v1.QuorumCertificate
 	2,  // 15: declog.v1.TimeoutCertificate.certified_views:type_name -> declog.v1.ConsensusView
-	18, // 16: declog.v1.CertificateSet.highest_certificate:type_name -> declog.v1.QuorumCertificate
+	19, // 16: declog.v1.CertificateSet.highest_certificate:type_name -> declog.v1.QuorumCertificate
 	8,  // 17: declog.v1.CertificateSet.timeout_certificate:type_name -> declog.v1.TimeoutCertificate
 	6,  // 18: declog.v1.CertificateSet.complaint_certificate:type_name -> declog.v1.ComplaintCertificate
 	2,  // 19: declog.v1.ProgressReport.certified_view:type_name -> declog.v1.ConsensusView
 	9,  // 20: declog.v1.CertificateUpdate.certificates:type_name -> declog.v1.CertificateSet
-	17, // 21: declog.v1.BlockResponse.blocks:type_name -> declog.v1.Block
-	18, // 22: declog.v1.BlockResponse.certificate:type_name -> declog.v1.QuorumCertificate
-	9,  // 23: declog.v1.SafetyState.certificates:type_name -> declog.v1.CertificateSet
-	2,  // 24: declog.v1.SafetyState.voted_view:type_name -> declog.v1.ConsensusView
-	16, // 25: declog.v1.SafetyState.uncounted_draws:type_name -> declog.v1.UncountedDraw
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	18, // 21: declog.v1.BlockResponse.blocks:type_name -> declog.v1.Block
+	19, // 22: declog.v1.BlockResponse.certificate:type_name -> declog.v1.QuorumCertificate
+	16, // 23: declog.v1.SafetyRecord.state:type_name -> declog.v1.SafetyState
+	9,  // 24: declog.v1.SafetyState.certificates:type_name -> declog.v1.CertificateSet
+	2,  // 25: declog.v1.SafetyState.voted_view:type_name -> declog.v1.ConsensusView
+	17, // 26: declog.v1.SafetyState.uncounted_draws:type_name -> declog.v1.UncountedDraw
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_consensus_proto_init() }
@@ -1403,7 +1481,7 @@ func file_declog_v1_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_consensus_proto_rawDesc), len(file_declog_v1_consensus_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,54 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/server/environment"
+	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+)
+
+// StalledSafetyFileTime is the duration of an operation on the safety file beyond which its disk counts as stalled.
+const StalledSafetyFileTime = 5 * time.Second
+
+// safetyWriter runs one write of the safety file at a time. A later write covers all earlier ones,
+// so at most one waits, however long the disk stalls.
+type safetyWriter struct {
+	environment *environment.Environment
+	waiting     *safetyWrite
+	// isWriting remains set after a failure, which ends the replica.
+	isWriting bool
+	startedAt time.Duration
+}
+
+type safetyWrite struct {
+	write func() error
+	done  func()
+}
+
+// runWrite calls done after write has succeeded. It calls neither if another write replaces this one before its start.
+func (w *safetyWriter) runWrite(write func() error, done func()) {
+	w.waiting = &safetyWrite{write, done}
+	w.startWrite()
+}
+
+func (w *safetyWriter) startWrite() {
+	next := w.waiting
+	if w.isWriting || next == nil {
+		return
+	}
+	w.waiting, w.isWriting, w.startedAt = nil, true, w.environment.GetElapsed()
+	w.environment.RunWrite(runloop.PoolOrdering, "watermark_directory", next.write, func() {
+		w.isWriting = false
+		w.startWrite()
+		next.done()
+	})
+}
+
+// checkProgress returns an error while the disk is stalled.
+func (w *safetyWriter) checkProgress() error {
+	if duration := w.environment.GetElapsed() - w.startedAt; w.isWriting && duration > StalledSafetyFileTime {
+		return fmt.Errorf("watermark_directory: a write of the safety file has not ended after %v", duration.Round(time.Second))
+	}
+	return nil
+}

@@ -1,0 +1,122 @@
+package safety
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// Releases 0.2 and 0.3 kept a watermark in the watermark directory, and signed nothing below its height.
+
+// fenceHeight is a height that no log reaches.
+const fenceHeight = math.MaxUint64
+
+// watermarkVotes follows the height in a watermark of release 0.3.
+type watermarkVotes struct {
+	// Each has the epoch and term of a vote, and the term and round of the voter's highest certificate.
+	Positions [2]struct{ Epoch, Term, CertifiedTerm, CertifiedRound uint64 }
+	// LogSize is that of a certified checkpoint at or below the height.
+	LogSize uint64
+}
+
+// GetCertifiedHeight returns the height that the state of a data directory proves, whose last epoch starts with log.
+func GetCertifiedHeight(log *genesis.Log, state *pb.SafetyState) uint64 {
+	return max(state.GetCertificates().GetHighestCertificate().GetHeader().GetHeight(), log.Committee.Origin.GetHeight())
+}
+
+// ReadEarlierHeight returns the greatest height in the intact watermarks that earlier releases have left for the owner, or 0.
+func ReadEarlierHeight(location Location) (maxHeight uint64, err error) {
+	for _, key := range location.listEarlierKeys() {
+		height, _, err := readWatermarkRecord(location.openDirectory(), key)
+		if err != nil && !IsAbsent(err) {
+			return 0, err
+		}
+		if height != fenceHeight {
+			maxHeight = max(maxHeight, height)
+		}
+	}
+	return maxHeight, nil
+}
+
+func (l Location) listEarlierKeys() []string {
+	return []string{l.formatLocalKey(watermarkName), l.formatOwnerlessKey()}
+}
+
+// HasConvertibleWatermark reports whether the owner has a watermark of release 0.3 that can confirm its data directory.
+func HasConvertibleWatermark(location Location) bool {
+	height, extension, err := readWatermarkRecord(location.openDirectory(), location.formatLocalKey(watermarkName))
+	return err == nil && height != fenceHeight && (len(extension) == 0 || len(extension) == binary.Size(watermarkVotes{}))
+}
+
+// convertWatermark returns dataState if it covers the owner's watermark of release 0.3, and otherwise the minimum height.
+// A watermark of release 0.2 confirms nothing, because it may be stale or another validator's.
+func convertWatermark(location Location, log *genesis.Log, dataState *pb.SafetyState) (*pb.SafetyState, uint64, error) {
+	minHeight, err := ReadEarlierHeight(location)
+	if err != nil {
+		return nil, 0, err
+	}
+	height, extension, err := readWatermarkRecord(location.openDirectory(), location.formatLocalKey(watermarkName))
+	switch {
+	case err != nil && !IsAbsent(err):
+		return nil, 0, err
+	// The heights differ after a fence, and if release 0.2 ran last.
+	case err != nil || height != minHeight || GetCertifiedHeight(log, dataState) < height || !coversVotes(dataState, height, extension):
+		return nil, minHeight, nil
+	case dataState == nil:
+		return NewState(log), 0, nil
+	default:
+		return dataState, 0, nil
+	}
+}
+
+// coversVotes reports whether state has the certificates with which its owner cast the votes in extension, or later ones.
+func coversVotes(state *pb.SafetyState, height uint64, extension []byte) bool {
+	var votes watermarkVotes
+	if _, err := binary.Decode(extension, binary.BigEndian, &votes); err != nil {
+		return len(extension) == 0 // One byte marks a copy of a watermark of release 0.2.
+	}
+	certified := state.GetCertificates().GetHighestCertificate().GetHeader()
+	term := max(certified.GetTerm(), state.GetVotedView().GetTerm())
+	for _, vote := range votes.Positions {
+		if slices.Compare([]uint64{state.GetEpoch(), term}, []uint64{vote.Epoch, vote.Term}) < 0 ||
+			slices.Compare([]uint64{state.GetEpoch(), certified.GetTerm(), certified.GetRound()}, []uint64{vote.Epoch, vote.CertifiedTerm, vote.CertifiedRound}) < 0 {
+			return false
+		}
+	}
+	return certified.GetCheckpoint().GetHeight() < height || certified.GetCheckpoint().GetLogSize() >= votes.LogSize
+}
+
+// fenceEarlierReleases raises both earlier watermarks to fenceHeight.
+func fenceEarlierReleases(location Location) error {
+	directory, temporaryKey := location.openDirectory(), location.formatOwnerlessKey()+".fence"+location.formatSuffix()
+	for _, key := range location.listEarlierKeys() {
+		if height, _, _ := readWatermarkRecord(directory, key); height == fenceHeight {
+			continue
+		}
+		// Validators that share the directory would share the temporary file of a Put of the ownerless key.
+		if err := directory.Put(temporaryKey, encodeWatermark(fenceHeight)); err != nil {
+			return err
+		}
+		if err := renameDurably(location.FS, location.FS.PathJoin(location.Directory, temporaryKey), location.FS.PathJoin(location.Directory, key)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func renameDurably(fileSystem vfs.FS, oldPath, newPath string) error {
+	if err := fileSystem.Rename(oldPath, newPath); err != nil {
+		return err
+	}
+	parent, err := fileSystem.OpenDir(fileSystem.PathDir(newPath))
+	if err != nil {
+		return err
+	}
+	return errors.Join(parent.Sync(), parent.Close())
+}
