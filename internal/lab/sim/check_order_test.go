@@ -173,6 +173,7 @@ func (c *checker) checkVoteIsDurable(p *process, block *proposedBlock) {
 	if slices.Compare([]uint64{recovered.Safety.GetEpoch(), voted.GetTerm(), voted.GetRound()}, []uint64{header.GetEpoch(), header.GetTerm(), header.GetRound()}) < 0 {
 		c.failf("%v voted in term %d, round %d before that was durable: the disk has view {%v}", p, header.GetTerm(), header.GetRound(), voted)
 	}
+	c.checkSafetyFileCoversVote(p.node, p.readDurableSafetyFile(), block.Block)
 	// The replica can finalize the block and save a snapshot above it while the vote waits for the disk.
 	isStored := slices.Contains(recovered.BlockIDs, block.id)
 	if !isStored && header.GetHeight() > p.replica.GetStatus().GetHeight() {

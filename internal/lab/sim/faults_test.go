@@ -137,7 +137,7 @@ func (f faultInjector) listKinds() []func() (end func()) {
 		f.skewClocks, f.slowJudges, f.slowEvidence,
 	}
 	if len(f.expendable) > 0 {
-		kinds = append(kinds, f.eraseDisk, f.restoreOldDisk, f.corruptDisk, f.jumpClock)
+		kinds = append(kinds, f.eraseDisk, f.restoreOldDisk, f.corruptDisk, f.loseSafetyFile, f.restoreOldImage, f.jumpClock)
 	}
 	if len(f.byzantine) > 0 {
 		kinds = append(kinds, f.changeBehaviors, f.startFlood)

@@ -10,12 +10,11 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-// Three of nine validators vote on a new entry, and recover without their watermarks from five witnesses.
+// Three of nine validators vote on a new entry, and recover without their safety files from five witnesses.
 // Two of those then complete the quorum of the partitioned leader, and the other six try to end its term.
 func TestReinstalledVotersDoNotDropABlockThatTheLeaderCertifiesLater(t *testing.T) {
 	runWithoutHeal(t, func(s *simulation) {
-		s.createCluster(committee{validatorCount: 9, byzantineCount: 1})
-		watermarks := s.startWithLocalWatermarks(nil)
+		s.startCluster(committee{validatorCount: 9, byzantineCount: 1})
 		s.runFor(time.Second)
 		term := s.getTerm()
 		leader := s.getLeader(term)
@@ -41,7 +40,7 @@ func TestReinstalledVotersDoNotDropABlockThatTheLeaderCertifiesLater(t *testing.
 		s.runFor(30 * time.Millisecond)
 		healPartition := s.partition([]*node{leader})
 		for _, n := range reinstalled {
-			watermarks.reinstall(n, vfs.NewCrashableMem())
+			n.reinstallHost(vfs.NewCrashableMem())
 		}
 		s.runFor(200 * time.Millisecond)
 		healPartition()

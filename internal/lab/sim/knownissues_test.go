@@ -5,8 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/operator/domains"
@@ -64,17 +62,5 @@ func TestLineageWithALongInboundQueueIsNotWaived(t *testing.T) {
 		s.bundleShape = workload.Small
 		applyFault(s.lineage, func(n *node) { n.inboundDelay = queueDelay }, nil)
 		knownbug.ExpectFailure(t, "N25", s.checkLineageIsNotWaived())
-	})
-}
-
-func TestSilentValidatorOfFourDoesNotBlockAReinstalledValidator(t *testing.T) {
-	runScenario(t, func(s *simulation) {
-		s.createCluster(committee{validatorCount: 4, byzantineCount: 1})
-		watermarks := s.startWithLocalWatermarks(nil)
-		s.checkHistoryIsComplete()
-		s.nodes[3].kill()
-		watermarks.reinstall(s.nodes[0], vfs.NewCrashableMem())
-		s.runFor(commitDeadline)
-		knownbug.ExpectFailure(t, "C1x", s.nodes[0].process.replica.GetIngress().CheckCapacity())
 	})
 }

@@ -19,7 +19,6 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	"github.com/pilgrim-cloud/declog/internal/server/statesync"
 	"github.com/pilgrim-cloud/declog/internal/server/voting"
-	"github.com/pilgrim-cloud/declog/internal/store/archive"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	"github.com/pilgrim-cloud/declog/judge"
 	"github.com/pilgrim-cloud/declog/judge/simulated"
@@ -44,6 +43,7 @@ type node struct {
 	logger           *slog.Logger
 	bucket           bucket
 	disk             disk
+	safetyDisk       safetyDisk
 	// process is nil while the node is down.
 	process *process
 	// standby replaces process while the node runs outside the committee.
@@ -78,7 +78,7 @@ type node struct {
 // process is one run of a replica, from start to crash. It implements runloop.Scheduler, runloop.Network and signing.Signer.
 type process struct {
 	*node
-	watermarkMemory *archive.WatermarkMemory
+	watermarkMemory *replica.WatermarkMemory
 	// epoch is the start of the latest epoch whose proof was on the disk, and self an index in its ListPeers, or -1.
 	epoch *genesis.Log
 	self  int
@@ -104,6 +104,7 @@ type process struct {
 func (s *simulation) addNode(validator int) *node {
 	n := &node{simulation: s, index: len(s.nodes), validator: validator, disk: disk{files: vfs.NewCrashableMem()}, bucket: bucket{files: vfs.NewMem()}}
 	n.logger = slog.New(slog.NewMultiHandler(s.newLogger(n).Handler(), penaltyChecker{slog.DiscardHandler, n}))
+	n.safetyDisk = safetyDisk{files: vfs.NewCrashableMem(), hasBlankFile: true}
 	n.mutator = adversary.NewMutator(s.seed+uint64(n.index), []byte{1})
 	s.nodes = append(s.nodes, n)
 	s.nodesByValidator[validator] = append(s.nodesByValidator[validator], n)
@@ -113,10 +114,10 @@ func (s *simulation) addNode(validator int) *node {
 func (n *node) String() string { return fmt.Sprintf("node %d", n.index) }
 
 // start starts a process unless one runs.
-func (n *node) start() { n.startSession(&archive.WatermarkMemory{}) }
+func (n *node) start() { n.startSession(&replica.WatermarkMemory{}) }
 
 // startSession takes the only state that a validator keeps in memory from one epoch to the next.
-func (n *node) startSession(watermarkMemory *archive.WatermarkMemory) {
+func (n *node) startSession(watermarkMemory *replica.WatermarkMemory) {
 	if n.getRunning() != nil {
 		return
 	}
@@ -135,10 +136,15 @@ func (n *node) startSession(watermarkMemory *archive.WatermarkMemory) {
 		p.handler = replica.StartDeparted(replica.Config{Log: p.epoch, Self: p.self, Store: store, Bucket: n.openBucket(), Scheduler: p, Network: p, Logger: n.logger})
 		return
 	}
+	safetyFile, err := p.openSafetyFile(recovered.Safety)
+	if err != nil {
+		p.handleFailure(err)
+		return
+	}
 	config := replica.Config{
 		Log: p.epoch, Self: p.self, EndEpoch: p.handleEpochProof, Signer: p, Store: store, Recovered: recovered, Scheduler: p,
 		Bucket: n.openBucket(), ArchiveOptions: n.getArchiveOptions(), Judge: p.newJudgeFunc(), Logger: n.logger, Fail: p.handleFailure,
-		WatermarkMemory: watermarkMemory,
+		SafetyFile: safetyFile, WatermarkMemory: watermarkMemory,
 	}
 	if n.editConfig != nil {
 		n.editConfig(p, &config)
@@ -196,6 +202,7 @@ func (n *node) cutPower() {
 	n.tracef("%v: power loss", n)
 	n.stop()
 	n.dropUnsyncedWrites()
+	n.tearSafetyFile()
 }
 
 // replaceDisk stops the node and gives it other files, such as a backup.

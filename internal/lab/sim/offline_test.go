@@ -91,6 +91,7 @@ func TestCorruptWatermarksDoNotAdmitAnOldBackup(t *testing.T) {
 		s.startCluster(committee{validatorCount: 4})
 		for index, backup := range s.takeBackups(8 * time.Second) {
 			s.nodes[index].replaceDisk(backup)
+			s.nodes[index].formatSafetyFile()
 			s.nodes[index].editObjects("watermark", reverseBytes)
 		}
 		s.startNodes()

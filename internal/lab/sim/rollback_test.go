@@ -1,16 +1,14 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"path"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/pilgrim-cloud/declog/internal/server/replica"
 )
 
 // takeBackups returns copies of all disks, after which the log has gone on.
@@ -44,17 +42,11 @@ func TestClusterWithoutItsLatestDisksRefusesToStart(t *testing.T) {
 						n.replaceDisk(vfs.NewCrashableMem())
 					}
 					for _, name := range listFiles(n.bucket.files, bucketDirectory) {
-						if test.lacksWatermarkFiles && path.Base(name) == "watermark" {
+						if test.lacksWatermarkFiles && strings.HasPrefix(path.Base(name), "watermark") {
 							requireNoError(n.bucket.files.Remove(name))
 						}
 					}
-					n.editConfig = func(p *process, config *replica.Config) {
-						config.Fail = func(err error) {
-							if p.kill(); errors.Is(err, replica.ErrRolledBack) {
-								refusalCount++
-							}
-						}
-					}
+					n.formatSafetyFile() // Only the object store shows that the data is old.
 				}
 				objects := s.nodes[0].readObjects()
 				for range 2 { // The first start must not lower a watermark.
@@ -63,6 +55,9 @@ func TestClusterWithoutItsLatestDisksRefusesToStart(t *testing.T) {
 					for _, n := range s.nodes {
 						if n.process != nil && n.process.replica.GetView() != nil {
 							s.failf("%v serves a history without its end", n)
+						}
+						if strings.Contains(n.process.replica.GetStatus().GetUnreadyCause(), "its watermark has block") {
+							refusalCount++
 						}
 						n.kill()
 					}

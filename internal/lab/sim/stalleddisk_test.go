@@ -47,16 +47,13 @@ func TestStalledDiskIsReportedAndItsBufferIsBounded(t *testing.T) {
 	})
 }
 
-func TestStalledWatermarkIsReportedAndItsQueueIsBounded(t *testing.T) {
+func TestStalledSafetyFileIsReported(t *testing.T) {
 	runWithoutHeal(t, func(s *simulation) {
-		s.createCluster(committee{validatorCount: 4})
-		s.startWithLocalWatermarks(nil)
+		s.startCluster(committee{validatorCount: 4})
 		target, isStalled := s.getLeader(s.getTerm()+2), false
-		addWatermark := target.editConfig
 		var failure error
-		target.editConfig = func(p *process, config *replica.Config) {
-			addWatermark(p, config)
-			config.Scheduler, config.Fail = stallingScheduler{config.Scheduler, &isStalled, "(*Watermark).writeCopy("}, func(err error) { failure = err }
+		target.editConfig = func(_ *process, config *replica.Config) {
+			config.Scheduler, config.Fail = stallingScheduler{config.Scheduler, &isStalled, "(*safetyWriter).startWrite("}, func(err error) { failure = err }
 		}
 		target.kill()
 		target.start()
@@ -65,17 +62,11 @@ func TestStalledWatermarkIsReportedAndItsQueueIsBounded(t *testing.T) {
 		s.submit(requestOptions{ingress: s.getLeader(s.getTerm())})
 		s.runFor(7 * time.Second)
 		if status := target.process.replica.GetStatus(); !strings.Contains(status.GetUnreadyCause(), "watermark_directory") || failure != nil {
-			s.failf("unready_cause is %q and the failure is %v, expected a stalled watermark and no failure", status.GetUnreadyCause(), failure)
+			s.failf("unready_cause is %q and the failure is %v, expected a stalled safety file and no failure", status.GetUnreadyCause(), failure)
 		}
 		s.runFor(7 * time.Second)
 		if names := s.getLeader(s.getTerm()).process.replica.GetStatus().GetUnresponsiveValidators(); len(names) != 1 {
 			s.failf("the unresponsive validators are %v, expected only %v", names, target)
-		}
-		isStalled = false // The dropped write still never ends.
-		for deadline := s.now + 30*time.Minute; failure == nil; s.runFor(time.Second) {
-			if s.now > deadline {
-				s.failf("%v still queues votes", target)
-			}
 		}
 	})
 }

@@ -55,7 +55,7 @@ func TestBackupsCatchUpFromOneSurvivorThatCrashedAfterASnapshot(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runWithoutHeal(t, func(s *simulation) {
 				s.createGrowingCluster(committee{validatorCount: 4}, 0)
-				s.startWithLocalWatermarks(nil)
+				s.startUntilCommit()
 				s.checkHistoryIsComplete()
 				s.runFor(3 * time.Second)
 				backups := map[*node]*vfs.MemFS{}

@@ -21,6 +21,9 @@ const (
 	testSnapshotInterval = 64
 )
 
+// stateWithoutVotes is that of a present safety file. Unlike a new one, it causes no wait for absent founders.
+var stateWithoutVotes = &pb.SafetyState{VotedView: view{}.encode()}
+
 // newTestCommittee returns a committee with hash signatures. Validator i leads the terms that equal i modulo validatorCount.
 func newTestCommittee(validatorCount int) (*signing.Committee, []signing.Signer, []int) {
 	committee := &signing.Committee{Scope: signing.Scope{LogID: signing.Hash("test-log"), Epoch: 1}, Verifier: signingtest.Verifier{}}
@@ -56,11 +59,12 @@ func (q *eventQueue) Pop() any {
 
 // cluster simulates replicas, their disks and the network from one seed.
 type cluster struct {
-	t         testing.TB
-	random    *rand.Rand
-	committee *signing.Committee
-	signers   []signing.Signer
-	leaders   []int
+	t              testing.TB
+	random         *rand.Rand
+	committee      *signing.Committee
+	signers        []signing.Signer
+	leaders        []int
+	byzantineCount int
 	// nodes starts with one node per validator. Twins follow.
 	nodes   []*simulatedNode
 	checker *checker
@@ -104,7 +108,7 @@ func startStableCluster(t testing.TB, validatorCount int) *cluster {
 }
 
 func (c *cluster) addNode(validator int) *simulatedNode {
-	node := &simulatedNode{cluster: c, validator: validator}
+	node := &simulatedNode{cluster: c, validator: validator, disk: simulatedDisk{safetyFile: stateWithoutVotes}}
 	c.nodes = append(c.nodes, node)
 	return node
 }

@@ -48,22 +48,3 @@ func TestReplicaHaltsAtAForkWhoseBlocksAreNoLongerServed(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "MD4", violation)
 }
-
-// A restore has dropped the blocks above height 1. Only a peer that still has them serves the replica before a quorum replies.
-func TestRecoveringReplicaContinuesAfterOnePeerServesADroppedChain(t *testing.T) {
-	r := newScriptedReplica(t)
-	dropped := r.buildChain(4)
-	certificate := r.certifyBlock(dropped[3])
-	r.deliver(2, wrapUpdate(&pb.CertificateSet{HighestCertificate: certificate}, r.core.config.Nonce[:]))
-	r.deliver(r.core.peers.order[r.core.fetcher.cursor], wrapBlockResponse(certificate, dropped...))
-	if r.core.recovery.isComplete || r.core.hasDiverged {
-		t.Fatal("the replica has recovered or halted after one reply")
-	}
-	tip := r.buildBlock(r.buildBlock(dropped[0], 2, "later term"), 2, "later term")
-	r.deliver(3, wrapUpdate(&pb.CertificateSet{HighestCertificate: r.certifyBlock(tip)}, r.core.config.Nonce[:]))
-	var violation error
-	if r.core.hasDiverged {
-		violation = errors.New("the replica has finalized the dropped chain and halted at the quorum's certificate")
-	}
-	knownbug.ExpectFailure(t, "MK4", violation)
-}

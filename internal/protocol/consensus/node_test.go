@@ -22,10 +22,12 @@ type simulatedDisk struct {
 	base        Base
 	records     []diskRecord
 	syncedCount int
+	// safetyFile is nil if the file is absent. A copy of the disk includes it, like the image of a machine.
+	safetyFile *pb.SafetyState
 }
 
 func (d simulatedDisk) copySynced() simulatedDisk {
-	return simulatedDisk{base: d.base, records: slices.Clone(d.records[:d.syncedCount]), syncedCount: d.syncedCount}
+	return simulatedDisk{base: d.base, records: slices.Clone(d.records[:d.syncedCount]), syncedCount: d.syncedCount, safetyFile: d.safetyFile}
 }
 
 // simulatedNode is one process. It hosts a Core, and implements signing.Signer.
@@ -69,7 +71,7 @@ func (n *simulatedNode) start() {
 	c := n.cluster
 	config := Config{
 		Self: n.validator, Committee: c.committee, Signer: n, Leaders: c.leaders, Logger: slog.New(slog.DiscardHandler),
-		BlockInterval: testBlockInterval, LeaderTimeout: testLeaderTimeout, SnapshotInterval: testSnapshotInterval,
+		BlockInterval: testBlockInterval, LeaderTimeout: testLeaderTimeout, SnapshotInterval: testSnapshotInterval, ByzantineCount: c.byzantineCount,
 	}
 	binary.BigEndian.PutUint64(config.Nonce[:], c.random.Uint64())
 	if n.disk.base.Checkpoint == nil {
@@ -88,6 +90,7 @@ func (n *simulatedNode) start() {
 	}
 	n.startCount++
 	n.core = New(config, n.executed)
+	n.core.RestoreSafetyFile(n.disk.safetyFile)
 	n.core.Restore(blocks, state)
 	n.applyEffects()
 	n.runAt(c.now, func() {})
@@ -154,7 +157,7 @@ func (n *simulatedNode) applyEffects() {
 		case StoreBlock:
 			n.storeBlock(effect.ID, effect.Block)
 		case Persist:
-			n.persistState(effect.State, effect.Token)
+			n.persistState(effect)
 		case BuildPayload:
 			n.core.Propose(n.buildPayload())
 		case Execute:
@@ -224,14 +227,15 @@ func (n *simulatedNode) storeBlock(id signing.Digest, block *pb.Block) {
 	n.disk.records = append(n.disk.records, diskRecord{block: block})
 }
 
-func (n *simulatedNode) persistState(state *pb.SafetyState, token uint64) {
+func (n *simulatedNode) persistState(effect Persist) {
 	c := n.cluster
-	n.disk.records = append(n.disk.records, diskRecord{state: state})
+	n.disk.records = append(n.disk.records, diskRecord{state: effect.State})
 	recordCount := len(n.disk.records)
 	n.syncedAt = max(n.syncedAt, c.now+c.minSyncDelay+c.drawDuration(c.maxSyncDelay))
 	n.runAt(n.syncedAt, func() {
 		n.disk.syncedCount = max(n.disk.syncedCount, recordCount)
-		n.core.HandlePersisted(c.now, token, n.getBallotDigest())
+		n.disk.safetyFile = effect.FileState
+		n.core.HandlePersisted(c.now, effect.Token, n.getBallotDigest())
 	})
 }
 

@@ -26,6 +26,7 @@ type scriptedReplica struct {
 	finalized  []*pb.Block
 	certified  []*pb.QuorumCertificate
 	state      *pb.SafetyState
+	fileState  *pb.SafetyState
 	token      uint64
 	checkpoint *pb.Checkpoint
 	// rollbackCount counts the calls of RollBack, which the test completes.
@@ -46,7 +47,7 @@ func (r *scriptedReplica) applyEffects() {
 		case StoreBlock:
 			r.stored = append(r.stored, effect.Block)
 		case Persist:
-			r.state, r.token = effect.State, effect.Token
+			r.state, r.fileState, r.token = effect.State, effect.FileState, effect.Token
 		case BuildPayload:
 			r.core.Propose(nil)
 		case Execute:
@@ -77,6 +78,7 @@ func newScriptedReplica(t testing.TB) *scriptedReplica {
 		Committee: r.committee, Signer: r.signers[0], Leaders: leaders, Nonce: [32]byte{1}, Logger: slog.New(slog.DiscardHandler),
 		BlockInterval: testBlockInterval, LeaderTimeout: testLeaderTimeout, SnapshotInterval: testSnapshotInterval,
 	}, Base{Checkpoint: r.checkpoint})
+	r.core.RestoreSafetyFile(stateWithoutVotes)
 	return r
 }
 

@@ -76,7 +76,7 @@ func TestValidatorThatDoesNotVoteDoesNotEndTheExtension(t *testing.T) {
 		require.NoError(t, checkProgress(t, func(node *simulatedNode) {
 			node.kill()
 			node.start()
-			node.core.SetWatermark(Watermark{Height: math.MaxUint64})
+			node.core.SetMinHeight(math.MaxUint64, nil)
 		}))
 	})
 	t.Run("liar that takes part only in changes of the term", func(t *testing.T) {

@@ -48,7 +48,9 @@ type Location struct {
 }
 
 // GetPath returns the path of the safety file.
-func (l Location) GetPath() string { return l.FS.PathJoin(l.Directory, l.formatLocalKey(fileName)) }
+func (l Location) GetPath() string { return l.getKeyPath(l.formatLocalKey(fileName)) }
+
+func (l Location) getKeyPath(key string) string { return l.FS.PathJoin(l.Directory, key) }
 
 func (l Location) openDirectory() *storage.ObjectDirectory {
 	return storage.NewObjectDirectory(l.FS, l.Directory)
@@ -60,7 +62,7 @@ func (l Location) IsEmpty() bool {
 }
 
 func (l Location) lacksKey(key string) bool {
-	_, err := l.FS.Stat(l.FS.PathJoin(l.Directory, key))
+	_, err := l.FS.Stat(l.getKeyPath(key))
 	return errors.Is(err, fs.ErrNotExist)
 }
 

@@ -96,27 +96,28 @@ func coversVotes(state *pb.SafetyState, height uint64, extension []byte) bool {
 func fenceEarlierReleases(location Location) error {
 	directory, temporaryKey := location.openDirectory(), location.formatOwnerlessKey()+".fence"+location.formatSuffix()
 	for _, key := range location.listEarlierKeys() {
-		if height, _, _ := readWatermarkRecord(directory, key); height == fenceHeight {
-			continue
+		path := location.getKeyPath(key)
+		if height, _, _ := readWatermarkRecord(directory, key); height != fenceHeight {
+			// Validators that share the directory would share the temporary file of a Put of the ownerless key.
+			if err := directory.Put(temporaryKey, encodeWatermark(fenceHeight)); err != nil {
+				return err
+			}
+			if err := location.FS.Rename(location.getKeyPath(temporaryKey), path); err != nil {
+				return err
+			}
 		}
-		// Validators that share the directory would share the temporary file of a Put of the ownerless key.
-		if err := directory.Put(temporaryKey, encodeWatermark(fenceHeight)); err != nil {
-			return err
-		}
-		if err := renameDurably(location.FS, location.FS.PathJoin(location.Directory, temporaryKey), location.FS.PathJoin(location.Directory, key)); err != nil {
+		// An earlier process may have stopped after the rename.
+		if err := syncDirectory(location.FS, location.FS.PathDir(path)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func renameDurably(fileSystem vfs.FS, oldPath, newPath string) error {
-	if err := fileSystem.Rename(oldPath, newPath); err != nil {
-		return err
-	}
-	parent, err := fileSystem.OpenDir(fileSystem.PathDir(newPath))
+func syncDirectory(fileSystem vfs.FS, path string) error {
+	directory, err := fileSystem.OpenDir(path)
 	if err != nil {
 		return err
 	}
-	return errors.Join(parent.Sync(), parent.Close())
+	return errors.Join(directory.Sync(), directory.Close())
 }

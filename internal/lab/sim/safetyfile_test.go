@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -9,56 +8,16 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
-	"github.com/pilgrim-cloud/declog/internal/store/archive"
-	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-// localWatermarks holds each node's watermark directory.
-type localWatermarks map[*node]*vfs.MemFS
-
-func (w localWatermarks) openBucket(n *node) archive.Bucket {
-	return storage.RecordDirectory{ObjectDirectory: storage.NewObjectDirectory(w[n], "/watermarks")}
-}
-
-func (n *node) getWatermarkOwner() *pb.Validator {
-	return &pb.Validator{Name: fmt.Sprint("validator-", n.validator)}
-}
-
-// startWithLocalWatermarks starts the created nodes as at their first start. edit may be nil.
-func (s *simulation) startWithLocalWatermarks(edit func(*replica.Config)) localWatermarks {
-	watermarks := localWatermarks{}
-	for _, n := range s.nodes {
-		watermarks[n] = vfs.NewCrashableMem()
-		requireNoError(archive.CreateWatermark(watermarks.openBucket(n), s.log.ID, n.getWatermarkOwner()))
-		n.editConfig = func(p *process, config *replica.Config) {
-			config.WatermarkBucket = watermarks.openBucket(n)
-			config.Fail = func(err error) {
-				if errors.Is(err, replica.ErrRolledBack) {
-					p.kill()
-				}
-				p.handleFailure(err)
-			}
-			if edit != nil {
-				edit(config)
-			}
-		}
-	}
+// startUntilCommit starts the created nodes.
+func (s *simulation) startUntilCommit() {
 	s.startNodes()
 	s.checkCommitResumes()
-	return watermarks
-}
-
-// reinstall restarts a node with the given data, and without either watermark.
-func (w localWatermarks) reinstall(n *node, data *vfs.MemFS) {
-	n.replaceDisk(data)
-	n.eraseBucket()
-	w[n] = vfs.NewCrashableMem()
-	n.start()
 }
 
 // forbidProposals fails the run at a proposal of the given epoch.
@@ -87,7 +46,7 @@ func TestReinstalledFoundersSignNoSecondHistory(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(s *simulation) {
 				spares := s.createGrowingCluster(committee{validatorCount: 4}, 9)
-				watermarks := s.startWithLocalWatermarks(nil)
+				s.startUntilCommit()
 				reinstalled := s.nodes[:test.reinstalledCount:test.reinstalledCount]
 				isolated, disks := reinstalled, map[*node]*vfs.MemFS{}
 				for _, n := range reinstalled {
@@ -107,7 +66,7 @@ func TestReinstalledFoundersSignNoSecondHistory(t *testing.T) {
 				s.trackFault(s.partition(isolated))
 				s.forbidProposals(1)
 				for _, n := range reinstalled {
-					watermarks.reinstall(n, disks[n])
+					n.reinstallHost(disks[n])
 				}
 				s.nodes[3].start()
 				s.runFor(15 * time.Second)
@@ -120,12 +79,11 @@ func TestReinstalledValidatorsRejoinThroughWitnesses(t *testing.T) {
 	for _, test := range []struct{ reinstalledCount, stoppedCount int }{{1, 1}, {2, 0}, {3, 0}} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			runScenario(t, func(s *simulation) {
-				s.createCluster(committee{validatorCount: 7, byzantineCount: 1})
-				watermarks := s.startWithLocalWatermarks(nil)
+				s.startCluster(committee{validatorCount: 7, byzantineCount: 1})
 				s.checkHistoryIsComplete()
 				applyFault(s.nodes[len(s.nodes)-test.stoppedCount:], (*node).kill, nil)
 				for _, n := range s.nodes[:test.reinstalledCount] {
-					watermarks.reinstall(n, vfs.NewCrashableMem())
+					n.reinstallHost(vfs.NewCrashableMem())
 				}
 				s.runUntil(commitDeadline, pollInterval, s.nodes[0].process.replica.GetIngress().CheckCapacity)
 			})
@@ -146,16 +104,19 @@ func (s blockedArchiveScheduler) RunJob(pool runloop.Pool, work, done func()) {
 }
 
 // The power fails at the first receipt that the backups do not cover. Any quorum must then refuse them.
-func TestWatermarksCoverEveryReceipt(t *testing.T) {
+func TestSafetyFilesCoverEveryReceipt(t *testing.T) {
 	for _, isArchiveBlocked := range []bool{false, true} {
 		for absentIndex := range 4 {
 			t.Run(fmt.Sprintf("archive blocked %t, node %d absent", isArchiveBlocked, absentIndex), func(t *testing.T) {
 				runWithoutHeal(t, func(s *simulation) {
 					s.createCluster(committee{validatorCount: 4})
 					isBlocked := false
-					watermarks := s.startWithLocalWatermarks(func(config *replica.Config) {
-						config.Scheduler = blockedArchiveScheduler{config.Scheduler, &isBlocked}
-					})
+					for _, n := range s.nodes {
+						n.editConfig = func(_ *process, config *replica.Config) {
+							config.Scheduler = blockedArchiveScheduler{config.Scheduler, &isBlocked}
+						}
+					}
+					s.startUntilCommit()
 					isBlocked = isArchiveBlocked
 					s.checkCommitResumes()
 					backups := map[*node]*vfs.MemFS{}
@@ -171,7 +132,7 @@ func TestWatermarksCoverEveryReceipt(t *testing.T) {
 					for _, n := range s.nodes {
 						n.replaceDisk(backups[n])
 						n.eraseBucket()
-						watermarks[n] = watermarks[n].CrashClone(vfs.CrashCloneCfg{})
+						n.tearSafetyFile()
 					}
 					isBlocked = false
 					s.forbidProposals(1)
@@ -183,11 +144,10 @@ func TestWatermarksCoverEveryReceipt(t *testing.T) {
 	}
 }
 
-// A watermark can be one block ahead of all disks but the lost one.
-func TestWatermarksAdmitOneLostDiskAfterAnyPowerLoss(t *testing.T) {
+// A safety file can be one block ahead of all disks but the lost one.
+func TestSafetyFilesAdmitOneLostDiskAfterAnyPowerLoss(t *testing.T) {
 	runScenario(t, func(s *simulation) {
-		s.createCluster(committee{validatorCount: 4})
-		s.startWithLocalWatermarks(nil)
+		s.startCluster(committee{validatorCount: 4})
 		for range 20 {
 			stopLoad := s.startSteadyLoad(10 * time.Millisecond)
 			s.runFor(s.drawDuration(100*time.Millisecond, 200*time.Millisecond))
@@ -195,42 +155,55 @@ func TestWatermarksAdmitOneLostDiskAfterAnyPowerLoss(t *testing.T) {
 			leader := s.getLeader(s.getTerm())
 			leader.eraseDisk()
 			applyFault(s.nodes, (*node).cutPower, (*node).start)()
-			if s.checkCommitResumes(); leader.process == nil {
-				s.failf("%v refused to continue although only its own disk was lost", leader)
-			}
+			s.checkCommitResumes()
+			s.runUntil(commitDeadline, pollInterval, leader.process.replica.GetIngress().CheckCapacity)
 			s.runUntilAnswered()
 			s.checkHistoryIsComplete()
 		}
 	})
 }
 
-func TestRestoreOfDisksAndWatermarksIsRefused(t *testing.T) {
-	runWithoutHeal(t, func(s *simulation) {
-		s.createCluster(committee{validatorCount: 4})
-		watermarks := s.startWithLocalWatermarks(nil)
-		backups, oldWatermarks := map[*node]*vfs.MemFS{}, localWatermarks{}
-		for _, n := range s.nodes {
-			backups[n], oldWatermarks[n] = n.disk.cloneDurableState(), watermarks[n].CrashClone(vfs.CrashCloneCfg{})
-		}
-		s.checkCommitResumes()
-		for _, n := range s.nodes {
-			n.replaceDisk(backups[n])
-			n.eraseBucket()
-			watermarks[n], n.isByzantine = oldWatermarks[n], true // The checker would end the run at the second history.
-		}
-		applyFault(s.nodes, (*node).start, nil)
-		var violation error
-		if s.runFor(commitDeadline); s.nodes[0].process != nil && s.nodes[0].process.replica.GetStatus().GetReady() {
-			violation = errors.New("the cluster admits proposals although it lacks a confirmed entry")
-		}
-		knownbug.ExpectFailure(t, "P2", violation)
+// With images of whole machines, all files are in a state from which the log once had to continue. Only an object store can differ.
+func TestOnlyObjectStoresRevealTheRestoreOfAllMachines(t *testing.T) {
+	for _, hasObjectStores := range []bool{false, true} {
+		t.Run(fmt.Sprint("object stores ", hasObjectStores), func(t *testing.T) {
+			runWithoutHeal(t, func(s *simulation) {
+				s.startCluster(committee{validatorCount: 4})
+				restoreImages := s.takeImages()
+				s.runFor(6 * time.Second)
+				s.checkCommitResumes()
+				s.runFor(6 * time.Second)
+				if restoreImages(); !hasObjectStores {
+					for _, n := range s.nodes {
+						n.eraseBucket()
+						n.isByzantine = true // The checker would end the run at the second history.
+					}
+				}
+				s.startNodes()
+				s.runFor(commitDeadline)
+				if err := s.nodes[0].process.replica.GetIngress().CheckCapacity(); hasObjectStores {
+					require.ErrorContains(t, err, "its watermark has block")
+				} else {
+					require.NoError(t, err)
+				}
+			})
+		})
+	}
+}
+
+// takeImages copies the data and the safety file of each node, and returns the function that stops the nodes and restores both.
+func (s *simulation) takeImages() (restoreImages func()) {
+	backups, safetyBackups := cloneDisks(s.nodes), map[*node]safetyDisk{}
+	return applyFault(s.nodes, func(n *node) { safetyBackups[n] = n.safetyDisk.cloneDurableState() }, func(n *node) {
+		n.replaceDisk(backups[n])
+		n.replaceSafetyDisk(safetyBackups[n])
 	})
 }
 
 func TestFoundersWithEmptyDisksWaitForTheLaterEpochs(t *testing.T) {
 	runScenario(t, func(s *simulation) {
 		spares := s.createGrowingCluster(committee{validatorCount: 4}, 9)
-		s.startWithLocalWatermarks(nil)
+		s.startUntilCommit()
 		for _, entering := range [][]*node{spares[:3], spares[3:]} {
 			s.operator.changeMembership(entering, nil)
 			s.runUntilHandedOver()
@@ -249,8 +222,7 @@ func TestFoundersWithEmptyDisksWaitForTheLaterEpochs(t *testing.T) {
 
 func TestRestoredFoundersWaitForALaterMember(t *testing.T) {
 	runWithoutHeal(t, func(s *simulation) {
-		s.createCluster(committee{validatorCount: 4})
-		s.startWithLocalWatermarks(func(config *replica.Config) { config.HasLaterMembers = true })
+		s.startCluster(committee{validatorCount: 4})
 		applyFault(s.nodes, func(n *node) { n.restoreBackup(vfs.NewCrashableMem()) }, (*node).start)()
 		s.forbidProposals(1)
 		s.runFor(time.Minute)
@@ -265,8 +237,7 @@ func TestRestoredFoundersWaitForALaterMember(t *testing.T) {
 
 func TestReinstalledValidatorIsUnreadyUntilItsFirstVote(t *testing.T) {
 	runWithoutHeal(t, func(s *simulation) {
-		s.createCluster(committee{validatorCount: 4})
-		watermarks := s.startWithLocalWatermarks(nil)
+		s.startCluster(committee{validatorCount: 4})
 		s.runFor(3 * time.Second)
 		reinstalled, hasVoted := s.getLeader(s.getTerm()+1), false
 		reinstalled.kill()
@@ -275,7 +246,7 @@ func TestReinstalledValidatorIsUnreadyUntilItsFirstVote(t *testing.T) {
 			hasVoted = hasVoted || sender == reinstalled.validator && message.GetConsensus().GetVote() != nil
 			return message
 		})
-		watermarks.reinstall(reinstalled, reinstalled.disk.cloneDurableState())
+		reinstalled.reinstallHost(reinstalled.disk.cloneDurableState())
 		var lastCause string
 		for deadline := s.now + commitDeadline; !hasVoted && s.now < deadline; s.runFor(time.Millisecond) {
 			if cause := reinstalled.process.replica.GetStatus().GetUnreadyCause(); cause != "" {
@@ -285,25 +256,5 @@ func TestReinstalledValidatorIsUnreadyUntilItsFirstVote(t *testing.T) {
 		if !strings.Contains(lastCause, "it has not voted since") || !reinstalled.process.replica.GetStatus().GetReady() {
 			s.failf("the last unready cause is %q, expected a ready validator that has waited for its first vote", lastCause)
 		}
-	})
-}
-
-func TestMigratedLowerBoundsMakeNoWitnesses(t *testing.T) {
-	runWithoutHeal(t, func(s *simulation) {
-		s.createCluster(committee{validatorCount: 4})
-		watermarks := s.startWithLocalWatermarks(nil)
-		s.runFor(3 * time.Second)
-		applyFault(s.nodes, func(n *node) {
-			n.kill()
-			recordKey := watermarks.getRecordKey(n, "watermark")
-			logKey, _, _ := strings.Cut(recordKey, "-")
-			record := require.Value(watermarks.openBucket(n).Get(recordKey))
-			watermarks[n] = vfs.NewCrashableMem()
-			requireNoError(watermarks.openBucket(n).Put(logKey+"/watermark", record))
-			requireNoError(archive.MigrateWatermark(watermarks.openBucket(n), s.log.ID, n.getWatermarkOwner(), true))
-		}, (*node).start)()
-		s.forbidProposals(1)
-		s.runFor(20 * time.Second)
-		require.ErrorContains(t, s.nodes[0].process.replica.GetIngress().CheckCapacity(), "0 validators with a watermark confirm epoch 1")
 	})
 }

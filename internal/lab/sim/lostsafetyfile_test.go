@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"encoding/binary"
 	"fmt"
 	"maps"
 	"slices"
@@ -14,6 +13,7 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
@@ -31,17 +31,13 @@ func (n *node) restoreBackup(backup *vfs.MemFS) {
 	n.eraseBucket()
 }
 
-// Two signers of an entry lose their watermarks, and recover from the third, which lacks the entry's certificate.
+// Two signers of an entry lose their safety files, and recover from the third, which lacks the entry's certificate.
 // They are then restored once more, and run with the validator that missed the entry.
-func TestRewrittenWatermarksPermitNoSecondHistory(t *testing.T) {
-	for name, loseRecord := range map[string]func(localWatermarks, *node){
-		"missing": func(w localWatermarks, n *node) { w[n] = vfs.NewCrashableMem() },
-		"corrupt": func(w localWatermarks, n *node) { w.corruptRecords(n, "watermark") },
-	} {
+func TestRewrittenSafetyFilesPermitNoSecondHistory(t *testing.T) {
+	for name, loseFile := range map[string]func(*node){"missing": (*node).eraseSafetyFile, "corrupt": (*node).corruptSafetyFile} {
 		t.Run(name, func(t *testing.T) {
 			runWithoutHeal(t, func(s *simulation) {
-				s.createCluster(committee{validatorCount: 4})
-				watermarks := s.startWithLocalWatermarks(nil)
+				s.startCluster(committee{validatorCount: 4})
 				s.runFor(time.Second)
 				leader := s.getLeader(s.getTerm())
 				followers, logSize := s.listOthers([]*node{leader}), leader.process.replica.GetView().GetLogSize()
@@ -64,7 +60,7 @@ func TestRewrittenWatermarksPermitNoSecondHistory(t *testing.T) {
 				lagging.start()
 				for _, n := range restored {
 					n.restoreBackup(backups[n])
-					loseRecord(watermarks, n)
+					loseFile(n)
 					n.start()
 				}
 				s.runFor(3 * time.Second)
@@ -85,64 +81,48 @@ func TestRewrittenWatermarksPermitNoSecondHistory(t *testing.T) {
 	}
 }
 
-// watermarkChecker checks the invariant of docs/internals/protocol.md on the local records of all nodes.
-type watermarkChecker struct {
+// safetyFileChecker checks the invariant of docs/internals/protocol.md on the safety files of all nodes.
+type safetyFileChecker struct {
 	*simulation
-	watermarks  localWatermarks
 	latestEpoch *genesis.Log
 }
 
-// checkRecords fails if an intact record is below an entry or the end of an epoch whose certificate has the node's signature.
-func (c *watermarkChecker) checkRecords() {
+// checkFiles fails if an intact safety file lacks a vote that is part of a certificate.
+func (c *safetyFileChecker) checkFiles() {
 	for _, n := range c.nodes {
 		if p := n.process; p != nil && p.epoch.GetEpoch() > c.latestEpoch.GetEpoch() {
 			c.latestEpoch = p.epoch
 		}
 	}
-	firstHeightsByLogSize, entryHeights, epochEndHeights := map[uint64]uint64{}, map[int]uint64{}, map[int]uint64{}
+	states := map[int]*pb.SafetyState{}
+	for _, n := range c.nodes {
+		states[n.validator] = n.readDurableSafetyFile()
+	}
 	for _, height := range slices.Sorted(maps.Keys(c.checker.blocksByHeight)) {
 		for _, block := range c.checker.blocksByHeight[height] {
 			certificate := block.GetParentCertificate()
 			if certificate == nil || block.GetHeader().GetEpoch() > c.latestEpoch.GetEpoch() {
 				continue
 			}
-			checkpoint, validators := certificate.GetHeader().GetCheckpoint(), c.latestEpoch.FindEpoch(block.GetHeader().GetEpoch()).Validators
-			if _, isKnown := firstHeightsByLogSize[checkpoint.GetLogSize()]; !isKnown {
-				firstHeightsByLogSize[checkpoint.GetLogSize()] = checkpoint.GetHeight()
-			}
-			signers := require.Value(validatorset.Decode(certificate.GetSigners(), len(validators)))
-			for index, validator := range validators {
-				if number := getMemberNumber(validator); signers.Contains(index) {
-					if entryHeights[number] = max(entryHeights[number], firstHeightsByLogSize[checkpoint.GetLogSize()]); checkpoint.GetEpochEnd() != nil {
-						epochEndHeights[number] = checkpoint.GetHeight()
-					}
-				}
+			validators, certified := c.latestEpoch.FindEpoch(block.GetHeader().GetEpoch()).Validators, c.checker.blocks[signing.Digest(block.GetHeader().GetParentId())]
+			for index := range require.Value(validatorset.Decode(certificate.GetSigners(), len(validators))).All() {
+				number := getMemberNumber(validators[index])
+				c.checker.checkSafetyFileCoversVote(c.nodesByValidator[number][0], states[number], certified.Block)
 			}
 		}
 	}
-	for _, n := range c.nodes {
-		c.checkRecord(n, "watermark", entryHeights[n.validator])
-		c.checkRecord(n, "watermark.epoch", epochEndHeights[n.validator])
-	}
 }
 
-func (c *watermarkChecker) pollRecords() {
-	c.checkRecords()
-	c.runAfter(20*time.Millisecond, c.pollRecords)
-}
-
-func (c *watermarkChecker) checkRecord(n *node, name string, signedHeight uint64) {
-	record, err := c.watermarks.openBucket(n).Get(c.watermarks.getRecordKey(n, name))
-	if err == nil && string(record) != corruptRecord && binary.BigEndian.Uint64(record) < signedHeight {
-		c.failf("%s of %v has height %d, but the node has signed the checkpoint at height %d", name, n, binary.BigEndian.Uint64(record), signedHeight)
-	}
+func (c *safetyFileChecker) pollFiles() {
+	c.checkFiles()
+	c.runAfter(20*time.Millisecond, c.pollFiles)
 }
 
 // Any number of nodes lose their records and return to earlier data, during partitions and changes of the epoch.
-func runRandomWatermarkFaults(s *simulation) {
+func runRandomSafetyFileFaults(s *simulation) {
 	s.createGrowingCluster(committee{validatorCount: 4 + s.random.IntN(4), byzantineCount: s.random.IntN(2)}, 0)
-	watermarks := s.startWithLocalWatermarks(nil)
-	(&watermarkChecker{s, watermarks, s.log}).pollRecords()
+	s.startUntilCommit()
+	(&safetyFileChecker{s, s.log}).pollFiles()
 	s.allowsUndrained = true
 	for range 12 {
 		backups := cloneDisks(s.nodes)
@@ -156,10 +136,10 @@ func runRandomWatermarkFaults(s *simulation) {
 			if n.kill(); s.drawChance(0.7) {
 				n.restoreBackup(backups[n])
 			}
-			if watermarks[n] = watermarks[n].CrashClone(vfs.CrashCloneCfg{}); s.drawChance(0.4) {
-				watermarks[n] = vfs.NewCrashableMem()
+			if n.tearSafetyFile(); s.drawChance(0.4) {
+				n.eraseSafetyFile()
 			} else if s.drawChance(0.7) {
-				watermarks.corruptRecords(n, corruptionCases[s.random.IntN(len(corruptionCases))]...)
+				n.corruptSafetyFile()
 			}
 			n.blockDelay = s.drawDuration(0, 200*time.Millisecond)
 			n.start()
@@ -170,17 +150,17 @@ func runRandomWatermarkFaults(s *simulation) {
 	}
 }
 
-func TestIntactWatermarkCoversCertifiedEntriesAndEpochEnds(t *testing.T) {
+func TestIntactSafetyFileCoversEveryCertifiedVote(t *testing.T) {
 	for offset := range uint64(32) {
-		t.Run(fmt.Sprint("seed ", *firstSeed+offset), func(t *testing.T) { runSeedWithoutHeal(t, *firstSeed+offset, runRandomWatermarkFaults) })
+		t.Run(fmt.Sprint("seed ", *firstSeed+offset), func(t *testing.T) { runSeedWithoutHeal(t, *firstSeed+offset, runRandomSafetyFileFaults) })
 	}
 }
 
 // The leader votes for a checkpoint with a new entry, whose block is orphaned. The next term has that log size at a greater height.
-func TestWatermarkCoversTheEntryThatReplacesAnOrphanedOne(t *testing.T) {
+func TestSafetyFileCoversTheEntryThatReplacesAnOrphanedOne(t *testing.T) {
 	runScenario(t, func(s *simulation) {
-		s.createCluster(committee{validatorCount: 4})
-		checker := &watermarkChecker{s, s.startWithLocalWatermarks(nil), s.log}
+		s.startCluster(committee{validatorCount: 4})
+		checker := &safetyFileChecker{s, s.log}
 		term, logSize := s.getTerm(), uint64(len(s.requests))
 		var healPartition func()
 		s.network.dropsMessage = func(message *pb.PeerMessage) bool {
@@ -191,7 +171,7 @@ func TestWatermarkCoversTheEntryThatReplacesAnOrphanedOne(t *testing.T) {
 			} else if header.GetTerm() > term {
 				healPartition()
 				s.getLeader(term + 2).stop() // The next certificates need the former leader's signature.
-				checker.checkRecords()
+				checker.checkFiles()
 			}
 			return isOrphan
 		}

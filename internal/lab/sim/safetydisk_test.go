@@ -1,0 +1,136 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/store/safety"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// safetyDisk holds a node's watermark directory. It shares the errors and power losses of the data disk, but is replaced separately.
+type safetyDisk struct {
+	files *vfs.MemFS
+	// hasBlankFile stands for the file that package node consumes at the first start.
+	hasBlankFile bool
+}
+
+func (d safetyDisk) cloneDurableState() safetyDisk {
+	return safetyDisk{d.files.CrashClone(vfs.CrashCloneCfg{}), d.hasBlankFile}
+}
+
+func (n *node) locateSafetyFile(files vfs.FS) safety.Location {
+	return safety.Location{FS: files, Directory: "/watermarks", Owner: safety.Owner{LogID: n.log.ID, Name: fmt.Sprint("validator-", n.validator)}}
+}
+
+func (p *process) openSafetyFile(dataState *pb.SafetyState) (*safety.File, error) {
+	location := p.locateSafetyFile(errorfs.Wrap(p.safetyDisk.files, errorfs.InjectorFunc(p.injectDiskFault)))
+	if !p.safetyDisk.hasBlankFile {
+		return safety.Open(location, p.epoch, dataState)
+	}
+	file, err := safety.Create(location, p.epoch, safety.NewState(p.epoch))
+	p.safetyDisk.hasBlankFile = err != nil
+	return file, err
+}
+
+// readDurableSafetyFile returns nil if the file would be absent after a power loss.
+func (n *node) readDurableSafetyFile() *pb.SafetyState {
+	state, err := safety.Read(n.locateSafetyFile(n.safetyDisk.cloneDurableState().files))
+	if !safety.IsAbsent(err) {
+		requireNoError(err)
+	}
+	return state
+}
+
+// editSafetyFile overwrites the file, unless it is missing or empty.
+func (n *node) editSafetyFile(edit func(content []byte) []byte) {
+	name := n.locateSafetyFile(n.safetyDisk.files).GetPath()
+	if content := readFile(n.safetyDisk.files, name); len(content) > 0 {
+		file := require.Value(n.safetyDisk.files.OpenReadWrite(name, vfs.WriteCategoryUnspecified))
+		require.Value(file.WriteAt(edit(content), 0))
+		requireNoError(errors.Join(file.Sync(), file.Close()))
+	}
+}
+
+// tearSafetyFile keeps a random subset of the unsynced sectors.
+func (n *node) tearSafetyFile() {
+	cached := readFile(n.safetyDisk.files, n.locateSafetyFile(n.safetyDisk.files).GetPath())
+	n.safetyDisk = n.safetyDisk.cloneDurableState()
+	n.editSafetyFile(func(durable []byte) []byte {
+		// A write in place changes one slot. Any other is a rename, which is atomic.
+		middle := len(durable) / 2
+		if len(cached) != len(durable) || slices.Equal(cached[:middle], durable[:middle]) == slices.Equal(cached[middle:], durable[middle:]) {
+			return durable
+		}
+		return n.tearWrites(durable, cached)
+	})
+}
+
+func (n *node) corruptSafetyFile() {
+	n.tracef("%v: corrupt the safety file", n)
+	n.stop()
+	n.editSafetyFile(func(content []byte) []byte {
+		content[n.random.IntN(len(content))] ^= 1 << n.random.IntN(8)
+		return content
+	})
+}
+
+// replaceSafetyDisk stops the node and gives it a copy of backup.
+func (n *node) replaceSafetyDisk(backup safetyDisk) {
+	n.tracef("%v: replace the safety file", n)
+	n.stop()
+	n.safetyDisk = backup.cloneDurableState()
+}
+
+func (n *node) eraseSafetyFile() { n.replaceSafetyDisk(safetyDisk{files: vfs.NewCrashableMem()}) }
+
+// formatSafetyFile wrongly declares that the node's key has signed nothing.
+func (n *node) formatSafetyFile() {
+	n.replaceSafetyDisk(safetyDisk{files: vfs.NewCrashableMem(), hasBlankFile: true})
+}
+
+// reinstallHost restarts a node with the given data, and without its safety file and object store.
+func (n *node) reinstallHost(data *vfs.MemFS) {
+	n.replaceDisk(data)
+	n.eraseBucket()
+	n.eraseSafetyFile()
+	n.start()
+}
+
+// loseSafetyFile erases or corrupts the file, in half of the cases with the data.
+func (f faultInjector) loseSafetyFile() func() {
+	return applyFault(f.drawExpendable(), func(n *node) {
+		drawElement(f.simulation, []func(*node){(*node).eraseSafetyFile, (*node).corruptSafetyFile})(n)
+		if f.drawChance(0.5) {
+			n.eraseDisk()
+		}
+	}, (*node).start)
+}
+
+// restoreOldImage is restoreOldDisk for the data and the safety file.
+func (f faultInjector) restoreOldImage() func() {
+	backups, safetyBackups := map[*node]*vfs.MemFS{}, map[*node]safetyDisk{}
+	return applyFault(f.drawExpendable(), func(n *node) {
+		backups[n], safetyBackups[n] = n.disk.cloneDurableState(), n.safetyDisk.cloneDurableState()
+	}, func(n *node) {
+		n.replaceDisk(backups[n])
+		n.replaceSafetyDisk(safetyBackups[n])
+		n.start()
+	})
+}
+
+// checkSafetyFileCoversVote fails if an intact safety file lacks the vote for block, or the certificate of its parent.
+func (c *checker) checkSafetyFileCoversVote(n *node, state *pb.SafetyState, block *pb.Block) {
+	header, parent := block.GetHeader(), block.GetParentCertificate().GetHeader()
+	voted, locked := state.GetVotedView(), state.GetCertificates().GetHighestCertificate().GetHeader()
+	if state != nil && (slices.Compare([]uint64{state.GetEpoch(), voted.GetTerm(), voted.GetRound()}, []uint64{header.GetEpoch(), header.GetTerm(), header.GetRound()}) < 0 ||
+		slices.Compare([]uint64{state.GetEpoch(), locked.GetTerm(), locked.GetRound()}, []uint64{header.GetEpoch(), parent.GetTerm(), parent.GetRound()}) < 0) {
+		c.failf("%v voted in epoch %d, term %d, round %d, but its safety file has epoch %d, view {%v} and the certificate of block %d",
+			n, header.GetEpoch(), header.GetTerm(), header.GetRound(), state.GetEpoch(), voted, locked.GetHeight())
+	}
+}
