@@ -2,17 +2,16 @@ package governance
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
-func TestFourValidatorsThatTolerateALiarReplaceOne(t *testing.T) {
+// Of a quorum of three holders, one departs and one may lie. A bundle needs two shards.
+func TestFourValidatorsThatTolerateALiarCannotReplaceOne(t *testing.T) {
 	small := genesistest.New(4, signing.Ed25519Verifier{}, func(source *pb.Genesis) {
 		source.Configuration.ByzantineCount, source.Configuration.Profiles = 1, nil
 	})
@@ -21,8 +20,5 @@ func TestFourValidatorsThatTolerateALiarReplaceOne(t *testing.T) {
 		member.Validator.PeerAddress, member.Validator.ApiAddress = fmt.Sprint("127.0.0.1:", 7000+index), fmt.Sprint("127.0.0.1:", 8000+index)
 	}
 	_, err := State{Log: small.Log}.ApplyOperations(&pb.Operation{Body: &pb.Operation_SetMembership{SetMembership: members}})
-	if err != nil && !strings.Contains(err.Error(), "1 of 4 validators") {
-		t.Fatalf("error is %v, expected none or the limit on removed validators", err)
-	}
-	knownbug.ExpectFailure(t, "N107", err)
+	require.ErrorContains(t, err, "1 of 4 validators")
 }

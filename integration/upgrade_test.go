@@ -76,6 +76,7 @@ func TestUpgrade(t *testing.T) {
 
 	t.Run("operators upgrade after SIGKILL", func(t *testing.T) {
 		c := unpackCluster(t, executable, "version1", "sigkill")
+		c.formatNodes("observed/certificates/genesis-commit-receipt.json")
 		// This quorum needs validator-03 and validator-05, which were killed before the others.
 		stopNodes := c.startNodes("validator-00", "validator-01")
 		c.startNodes("validator-02", "validator-03", "validator-05")
@@ -123,6 +124,7 @@ func TestUpgradeFromVersion2(t *testing.T) {
 	} {
 		t.Run(stop, func(t *testing.T) {
 			c := unpackCluster(t, executable, "version2", stop)
+			c.formatNodes("observed/last-receipt.json")
 			for index := range 8 {
 				c.startNodes("validator-0" + strconv.Itoa(index))
 			}
@@ -213,6 +215,17 @@ func (c *savedCluster) requireFailure(arguments, expectedText string) {
 	c.t.Helper()
 	if output, err := c.buildCommand(c.t.Context(), arguments).CombinedOutput(); err == nil || !strings.Contains(string(output), expectedText) {
 		c.t.Fatalf("declog %s: error is %v, expected one with %q\n%s", arguments, err, expectedText, output)
+	}
+}
+
+// formatNodes creates the safety files for data of releases 0.1 and 0.2. A validator that stopped before the receipt recovers from its peers.
+func (c *savedCluster) formatNodes(receiptPath string) {
+	c.t.Helper()
+	for _, entry := range require.Value(os.ReadDir(filepath.Join(c.directory, "cluster/nodes"))) {
+		arguments := "format --from-data --receipt " + receiptPath + " --config cluster/nodes/" + entry.Name() + "/node.toml"
+		if output, err := c.buildCommand(c.t.Context(), arguments).CombinedOutput(); err != nil && !bytes.Contains(output, []byte("the receipt covers")) {
+			c.t.Fatalf("declog %s: %v\n%s", arguments, err, output)
+		}
 	}
 }
 

@@ -15,18 +15,23 @@ const (
 	corruptedBytes = 64
 )
 
-// editDisks kills validators and calls edit with each one's data directory.
+// editDisks kills validators and calls edit with each one's data directory. For every second process,
+// it also calls edit with the watermark directory, as if that were on the same disk.
 func (s *schedule) editDisks(validators []int, edit func(process int, directory string) error) error {
 	return s.runOnProcesses(validators, func(process int) error {
-		if err := s.Cluster.Kill(process); err != nil {
-			return err
+		err := s.Cluster.Kill(process)
+		if err == nil {
+			err = edit(process, s.Cluster.GetDataDirectory(process))
 		}
-		return edit(process, s.Cluster.GetDataDirectory(process))
+		if err == nil && process%2 == 0 {
+			err = edit(process, s.Cluster.GetWatermarkDirectory(process))
+		}
+		return err
 	})
 }
 
 func (s *schedule) eraseDisks(_ context.Context, validators []int) error {
-	return s.runOnProcesses(validators, s.Cluster.Erase)
+	return s.editDisks(validators, func(_ int, directory string) error { return os.RemoveAll(directory) })
 }
 
 // copyDisks saves the data directories for rollBackDisks. The validators then go on voting.

@@ -2,6 +2,7 @@ package devnet
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -48,23 +49,37 @@ func TestBackupAndRestore(t *testing.T) {
 		return cluster.Client.CheckHistory(ctx, receipt)
 	}
 
-	first := submitChange(0)
+	first, refusalCount := submitChange(0), 0
 	restartAfter(saveAs(".old"))
 	second := submitChange(1)
+	waitUntilAllHaveVoted(ctx, t, cluster, second)
 	restartAfter(saveAs(".latest"))
 	require.NoError(t, cluster.WaitUntilReady(ctx))
 
 	for _, lose := range []func(string) error{os.RemoveAll, restoreFrom(".old")} {
 		restartAfter(lose)
-		require.ErrorContains(t, cluster.WaitUntilReady(ctx), "refusing to begin a second history")
+		waitForUnreadyCause(ctx, t, cluster, "it waits for a validator that has the rest")
 	}
 
-	restartAfter(restoreFrom(".old"), "--read-only")
+	restartAfter(func(directory string) error {
+		require.NoError(t, restoreFrom(".old")(directory))
+		require.ErrorContains(t, formatFromData(second)(directory), "the receipt covers 2 entries")
+		if err := formatFromData(first)(directory); err != nil && strings.Contains(err.Error(), "the safety file has epoch 1 and 2 entries") {
+			refusalCount++
+		}
+		return nil
+	}, "--read-only")
+	if refusalCount != validatorCount {
+		t.Errorf("%d validators refused old data with an old receipt, expected all", refusalCount)
+	}
 	require.NoError(t, checkHistory(first, time.Minute))
 	require.Value(cluster.Client.GetFullCertificate(ctx, require.Value(cluster.Client.GetByIndex(ctx, 0))))
 	require.ErrorContains(t, checkHistory(second, time.Second), "not shown to continue the 2 entries")
 
-	restartAfter(restoreFrom(".latest"))
+	// The cluster has certified empty blocks since the latest backup.
+	restartAfter(func(directory string) error {
+		return errors.Join(restoreFrom(".latest")(directory), formatFromData(second)(directory))
+	})
 	if third := submitChange(2); third.GetEntry().GetIndex() != 2 {
 		t.Errorf("the entry after the restore has index %d, expected 2", third.GetEntry().GetIndex())
 	}
@@ -74,18 +89,13 @@ func TestBackupAndRestore(t *testing.T) {
 		require.NoError(t, os.RemoveAll(filepath.Join(directory, "..", "watermarks")))
 		return os.RemoveAll(directory)
 	})
-	for validator := 0; validator < validatorCount; time.Sleep(20 * time.Millisecond) {
-		require.NoError(t, ctx.Err())
-		switch status, _ := cluster.Client.GetStatus(ctx, validator); {
-		case status.GetReady():
-			t.Fatalf("validator %d began a second history after the loss of all data and watermarks", validator)
-		case strings.Contains(status.GetUnreadyCause(), "it has no watermark"):
-			validator++
-		}
-	}
+	waitForUnreadyCause(ctx, t, cluster, "it has no intact safety file")
 
-	// Only a saved receipt reveals that the operators declared another first start.
-	restartAfter(func(directory string) error { return node.MarkFirstStart(filepath.Join(directory, "..", nodeKeyFile)) })
+	// Only a saved receipt reveals that the operators formatted validators that had signed.
+	restartAfter(func(directory string) error {
+		_, err := node.Format(readConfigOfData(directory))
+		return err
+	})
 	for number := range uint64(3) {
 		submitChange(10 + number)
 	}
@@ -149,4 +159,44 @@ func restartCluster(t *testing.T, cluster *Cluster, change func(dataDirectory st
 		require.NoError(t, cluster.Restart(validator))
 		cluster.nodes[validator].Argv = argv
 	}
+}
+
+func readConfigOfData(dataDirectory string) node.Config {
+	return require.Value(node.ReadConfig(filepath.Join(dataDirectory, "..", nodeConfigFile)))
+}
+
+func formatFromData(receipt *pb.Certificate) func(dataDirectory string) error {
+	return func(dataDirectory string) error {
+		_, err := node.FormatFromData(readConfigOfData(dataDirectory), receipt)
+		return err
+	}
+}
+
+// waitForEachStatus polls one validator after another until its status isExpected.
+func waitForEachStatus(ctx context.Context, t *testing.T, cluster *Cluster, isExpected func(*pb.GetStatusResponse) bool) {
+	t.Helper()
+	for validator := 0; validator < len(cluster.nodes); time.Sleep(20 * time.Millisecond) {
+		require.NoError(t, ctx.Err())
+		if status, _ := cluster.Client.GetStatus(ctx, validator); isExpected(status) {
+			validator++
+		}
+	}
+}
+
+func waitForUnreadyCause(ctx context.Context, t *testing.T, cluster *Cluster, expectedText string) {
+	t.Helper()
+	waitForEachStatus(ctx, t, cluster, func(status *pb.GetStatusResponse) bool {
+		if status.GetReady() {
+			t.Fatalf("%s is ready, expected the cause %q", status.GetValidator(), expectedText)
+		}
+		return strings.Contains(status.GetUnreadyCause(), expectedText)
+	})
+}
+
+// waitUntilAllHaveVoted waits until each data directory has the receipt's entries. A receipt proves that only of a quorum.
+func waitUntilAllHaveVoted(ctx context.Context, t *testing.T, cluster *Cluster, receipt *pb.Certificate) {
+	t.Helper()
+	waitForEachStatus(ctx, t, cluster, func(status *pb.GetStatusResponse) bool {
+		return status.GetHeight() > receipt.GetCheckpoint().GetHeader().GetHeight()
+	})
 }

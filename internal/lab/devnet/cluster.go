@@ -37,6 +37,8 @@ type NodeInfo struct {
 	PID           int      `json:"pid"`
 	DataDirectory string   `json:"data_dir"`
 	Argv          []string `json:"argv"`
+
+	watermarkDirectory string
 }
 
 // Cluster is the validators of a deployment as child processes. Its methods are safe for concurrent use.
@@ -106,7 +108,7 @@ func (c *Cluster) startNodes() error {
 			return fmt.Errorf("%s cannot start, because %s is in use; is the cluster still running?", name, config.APIListen)
 		}
 		added = append(added, NodeInfo{
-			Name: name, DataDirectory: config.DataDirectory,
+			Name: name, DataDirectory: config.DataDirectory, watermarkDirectory: config.GetWatermarkDirectory(),
 			Argv: []string{c.executable, "node", "--config", configPath, "--cores", strconv.Itoa(coreCount)},
 		})
 	}
@@ -203,6 +205,11 @@ func (c *Cluster) GetDataDirectory(validator int) string {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.nodes[validator].DataDirectory
+}
+
+// GetWatermarkDirectory returns the path of the directory with a validator's safety file.
+func (c *Cluster) GetWatermarkDirectory(validator int) string {
+	return c.listNodes()[validator].watermarkDirectory
 }
 
 // Kill sends SIGKILL to a validator and waits for its exit.

@@ -8,25 +8,24 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/node"
-	"github.com/pilgrim-cloud/declog/internal/store/archive"
-	"github.com/pilgrim-cloud/declog/internal/store/storage"
+	"github.com/pilgrim-cloud/declog/internal/store/safety"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
-func TestOnlyAClusterWithoutAnyStateOfItsLogGetsFirstStartMarkers(t *testing.T) {
+func TestOnlyAClusterWithoutAnyStateOfItsLogIsFormatted(t *testing.T) {
 	t.Parallel()
 	d := require.Value(Create(t.Context(), Options{Directory: t.TempDir(), ValidatorCount: 4}))
-	for watermarkLogID, expectedCount := range map[signing.Digest]int{d.Log.ID: 0, {1}: 1} {
+	for fileLogID, expectedCount := range map[signing.Digest]int{d.Log.ID: 0, {1}: 1} {
 		var configs []node.Config
 		for index := range d.Log.Validators {
 			configs = append(configs, require.Value(node.ReadConfig(d.GetNodeConfigPath(index))))
 			require.NoError(t, os.RemoveAll(configs[index].GetWatermarkDirectory()))
 		}
-		require.NoError(t, archive.CreateWatermark(storage.NewObjectDirectory(vfs.Default, configs[3].GetWatermarkDirectory()), watermarkLogID, d.Log.Validators[3]))
-		require.NoError(t, d.MarkFirstStartOfEmptyCluster())
+		require.Value(safety.Create(configs[3].LocateSafetyFile(vfs.Default, fileLogID, d.Log.Validators[3].GetName()), d.Log, safety.NewState(d.Log)))
+		require.NoError(t, d.FormatValidators())
 		for index, config := range configs {
-			if markers := config.ListFirstStartMarkers(); len(markers) != expectedCount {
-				t.Errorf("validator %d has the markers %q with a watermark of log %s, expected %d", index, markers, watermarkLogID, expectedCount)
+			if paths := config.ListBlankSafetyFiles(require.Value(signing.ReadKeyFile(config.KeyFile))); len(paths) != expectedCount {
+				t.Errorf("validator %d has the blank files %q with a safety file of log %s, expected %d", index, paths, fileLogID, expectedCount)
 			}
 		}
 	}

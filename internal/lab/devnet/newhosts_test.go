@@ -4,18 +4,20 @@ import (
 	"context"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/internal/lab/scenario"
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/server/node"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-func TestBackupWithoutWatermarksContinuesAfterTheStepThatStatusNames(t *testing.T) {
+func TestBackupWithoutSafetyFilesContinuesAfterTheStepThatStatusNames(t *testing.T) {
 	t.Parallel()
 	const validatorCount = 4
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
@@ -26,21 +28,22 @@ func TestBackupWithoutWatermarksContinuesAfterTheStepThatStatusNames(t *testing.
 		return require.Value(cluster.Client.Submit(ctx, client.Request{Change: generated.Change, Bundle: generated.Bundle})).Certificate
 	}
 	receipt := submitChange(0)
+	waitUntilAllHaveVoted(ctx, t, cluster, receipt)
 
 	restartCluster(t, cluster, func(directory string) error { return os.RemoveAll(filepath.Join(directory, "..", "watermarks")) })
-	for validator := 0; validator < validatorCount; time.Sleep(20 * time.Millisecond) {
-		require.NoError(t, ctx.Err())
-		status, _ := cluster.Client.GetStatus(ctx, validator)
-		if cause := status.GetUnreadyCause(); strings.Contains(cause, "first-start in its watermark_directory") && strings.Contains(cause, "backup") {
-			validator++
-		}
-	}
+	waitForUnreadyCause(ctx, t, cluster, "declog format")
 
+	forged := proto.CloneOf(receipt)
+	forged.Checkpoint.Header.Checkpoint.LogSize = 0
 	restartCluster(t, cluster, func(directory string) error {
-		watermarkDirectory := filepath.Join(directory, "..", "watermarks")
-		require.NoError(t, os.MkdirAll(watermarkDirectory, 0o700))
-		return os.WriteFile(filepath.Join(watermarkDirectory, "first-start"), nil, 0o600)
+		_, err := node.Format(readConfigOfData(directory))
+		require.ErrorContains(t, err, "has signed")
+		require.ErrorContains(t, formatFromData(nil)(directory), "--receipt must name")
+		require.ErrorContains(t, formatFromData(forged)(directory), "the receipt is invalid")
+		return formatFromData(receipt)(directory)
 	})
+	require.NoError(t, cluster.WaitUntilReady(ctx))
+	require.ErrorContains(t, formatFromData(receipt)(cluster.GetDataDirectory(0)), "another process may be using")
 	require.NoError(t, cluster.Client.CheckHistory(ctx, receipt))
 	if index := submitChange(1).GetEntry().GetIndex(); index != 1 {
 		t.Errorf("the entry after the restore has index %d, expected 1", index)

@@ -59,13 +59,13 @@ func TestPreflightAcceptsARotatedKeyAfterTheLossOfTheHost(t *testing.T) {
 	requirePreflightResult(ctx, t, config, "peers pass 3 of 3")
 }
 
-func TestPreflightReportsAMissingFirstStartMarker(t *testing.T) {
+func TestPreflightReportsAMissingSafetyFile(t *testing.T) {
 	t.Parallel()
 	d := require.Value(Create(t.Context(), Options{Directory: t.TempDir(), ValidatorCount: 4}))
 	config := require.Value(node.ReadConfig(d.GetNodeConfigPath(0)))
 	requirePreflightResult(t.Context(), t, config, "watermark pass")
 	require.NoError(t, os.RemoveAll(config.GetWatermarkDirectory()))
-	requirePreflightResult(t.Context(), t, config, "create the empty file "+filepath.Join(config.GetWatermarkDirectory(), "first-start"))
+	requirePreflightResult(t.Context(), t, config, "declog format")
 }
 
 func TestPreflightOfAReinstalledFounderFindsTheEpochsOfAMovedCluster(t *testing.T) {
@@ -109,13 +109,13 @@ func TestPreflightFailsForTheDataDirectoryOfAnotherValidator(t *testing.T) {
 	requirePreflightResult(ctx, t, config, "data fail data_directory "+config.DataDirectory+": directory belongs to validator 1")
 }
 
-func TestPreflightWarnsOfDataWithoutItsWatermark(t *testing.T) {
+func TestPreflightWarnsOfDataWithoutItsSafetyFile(t *testing.T) {
 	ctx, cluster := startRejoinTest(t)
 	require.NoError(t, cluster.Kill(0))
 	config := require.Value(node.ReadConfig(cluster.deployment.GetNodeConfigPath(0)))
 	requirePreflightResult(ctx, t, config, "watermark pass")
 	peerConfig := require.Value(node.ReadConfig(cluster.deployment.GetNodeConfigPath(1)))
 	for _, config.WatermarkDirectory = range []string{t.TempDir(), peerConfig.GetWatermarkDirectory()} {
-		requirePreflightResult(ctx, t, config, "watermark "+preflight.StatusWarning+" data_directory has data, but")
+		requirePreflightResult(ctx, t, config, "watermark "+preflight.StatusWarning+" "+config.WatermarkDirectory+" has no safety file")
 	}
 }

@@ -53,7 +53,7 @@ var mutants = []mutant{
 	},
 	{
 		"fsync before a vote",
-		[]patch{{"internal/server/replica/consensus.go", "r.snapshots.RunWhenDurable(func() {", "r.syncer.RunAfterSync(func() {})\n\tr.config.Scheduler.RunAfter(0, func() {"}},
+		[]patch{{"internal/server/replica/safety.go", "r.snapshots.RunWhenDurable(finishWrite)", "r.syncer.RunAfterSync(func() {})\n\tr.config.Scheduler.RunAfter(0, finishWrite)"}},
 		simPackage, "TestEveryVoteAndAcknowledgementIsDurable", "before that was durable",
 	},
 	{
@@ -73,13 +73,48 @@ var mutants = []mutant{
 	},
 	{
 		"start-up recovery",
-		[]patch{{"internal/protocol/consensus/recovery.go", "r.replied.Count()+1 >= c.committee.GetQuorumSize()", "true"}},
+		[]patch{{"internal/protocol/consensus/recovery.go", " && decideRecovery(c.getRecoveryFacts()) == maySign", ""}},
 		simPackage, "TestIsolatedValidatorServesNothingAfterARestart", "before it has caught up",
 	},
 	{
 		"views skipped after a restart",
-		[]patch{{"internal/protocol/consensus/recovery.go", "c.skipDroppedTerms(skipped)", "c.skipDroppedTerms(view{round: min(skipped.round, 2)})"}},
+		[]patch{{"internal/protocol/consensus/recovery.go", "votedView, skipped)", "votedView, view{round: min(skipped.round, 2)})"}},
 		simPackage, "TestRestoredLeaderDoesNotProposeTwice", "signed two blocks",
+	},
+	{
+		"safety file before a vote",
+		[]patch{{"internal/server/replica/safety.go", "file.Save(effect.FileState) }, finishWrite)", "file.Save(effect.FileState) }, func() {})\n\t\tfinishWrite()"}},
+		simPackage, "TestEveryVoteAndAcknowledgementIsDurable", "but its safety file has",
+	},
+	{
+		"fdatasync of the safety file",
+		[]patch{{"internal/store/safety/file.go", "err = file.SyncData()", ""}},
+		simPackage, "TestEveryVoteAndAcknowledgementIsDurable", "but its safety file has",
+	},
+	{
+		"state of the safety file",
+		[]patch{{"internal/protocol/consensus/safetyfile.go", "c.restoreState(state)", ""}},
+		consensusPackage, "TestEveryRestoreContinuesTheHistoryOrSignsNothing", "the hosts are",
+	},
+	{
+		"witnesses",
+		[]patch{{"internal/protocol/consensus/recoveryrule.go", "f.countWitnesses() < f.countRequiredWitnesses()", "f.countWitnesses() < f.countRequiredWitnesses()-1"}},
+		consensusPackage, "TestNoSignerRecoversWithoutItsCheckpoint", "recovered without a checkpoint",
+	},
+	{
+		"later epoch in the safety file",
+		[]patch{{"internal/protocol/consensus/safetyfile.go", "c.recovery.file = fileOfLaterEpoch", "c.recovery.file = filePresent"}},
+		consensusPackage, "TestNoSignerRecoversWithoutItsCheckpoint", "recovered without a checkpoint",
+	},
+	{
+		"replacement of a lost safety file",
+		[]patch{{"internal/protocol/consensus/lostvotes.go", " && checkpoint.GetHeight() > r.recoveredHeight", ""}},
+		consensusPackage, "TestLostSafetyFileIsReplacedOnlyAtANewCheckpoint", "expected one from round",
+	},
+	{
+		"fence for earlier releases",
+		[]patch{{"internal/store/safety/upgrade.go", "encodeWatermark(fenceHeight)", "encodeWatermark(height)"}},
+		"./internal/store/safety", "TestOnlyDataThatCoversItsOwnWatermarkIsConverted", "a fence is expected",
 	},
 	{
 		"share budget",

@@ -120,7 +120,8 @@ func TestRestoredQuorumRepeatsNoTermThatEndedWithoutACheckpoint(t *testing.T) {
 				}
 				s.nodes[3].kill()
 				applyFault(s.nodes[:3], func(n *node) { n.restoreBackup(backups[n]) }, (*node).start)()
-				s.checkOnlyHolderContinuesLog(s.nodes[3])
+				s.forbidProposals(1)
+				s.runFor(20 * time.Second)
 			})
 		})
 	}

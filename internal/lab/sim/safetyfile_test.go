@@ -253,7 +253,7 @@ func TestReinstalledValidatorIsUnreadyUntilItsFirstVote(t *testing.T) {
 				lastCause = cause
 			}
 		}
-		if !strings.Contains(lastCause, "it has not voted since") || !reinstalled.process.replica.GetStatus().GetReady() {
+		if !strings.Contains(lastCause, "until it has voted") || !reinstalled.process.replica.GetStatus().GetReady() {
 			s.failf("the last unready cause is %q, expected a ready validator that has waited for its first vote", lastCause)
 		}
 	})

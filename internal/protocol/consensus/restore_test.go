@@ -93,3 +93,16 @@ func checkRestore(t *testing.T, hosts []hostState, byzantineCount int) bool {
 	c.runFor(5 * time.Second)
 	return false
 }
+
+// The data has eight empty blocks of term 1, and the safety file a certificate of term 0.
+func TestDataWithLaterViewsMustHaveTheEntriesOfTheSafetyFile(t *testing.T) {
+	for checkpoint, isExpected := range map[*pb.Checkpoint]bool{{Height: 3}: true, {Height: 3, LogSize: 1}: false, {Height: 20, LogSize: 1}: false} {
+		r := newScriptedReplica(t)
+		recorded := &pb.QuorumCertificate{Header: &pb.BlockHeader{Round: checkpoint.GetHeight() + 1, Height: checkpoint.GetHeight() + 1, Checkpoint: checkpoint}}
+		r.core.RestoreSafetyFile(&pb.SafetyState{Epoch: r.committee.Epoch, VotedView: view{}.encode(), Certificates: &pb.CertificateSet{HighestCertificate: recorded}})
+		r.core.Restore(r.buildChain(8), nil)
+		if r.completeRecovery(nil); r.core.recovery.isComplete != isExpected {
+			t.Errorf("with the checkpoint {%v}, isComplete is %t, expected %t", checkpoint, !isExpected, isExpected)
+		}
+	}
+}

@@ -39,11 +39,20 @@ func (c *Core) getRecoveryFacts() recoveryFacts {
 	return recoveryFacts{
 		validatorCount: c.committee.GetSize(), quorumSize: c.committee.GetQuorumSize(),
 		faultTolerance: c.committee.GetFaultTolerance(), byzantineCount: c.config.ByzantineCount,
-		isReadOnly: c.config.IsReadOnly, file: r.file, lacksBlocks: r.fileCertificate.getView().isAfter(c.tree.tip.getView()),
+		isReadOnly: c.config.IsReadOnly, file: r.file, lacksBlocks: c.lacksBlocksOfSafetyFile(),
 		isBelowMinHeight: c.getCertifiedHeight() < r.minHeight, isMinHeightUnread: r.minHeightError != nil,
 		hasAwaitedFounders: c.committee.Origin != nil || c.now >= c.timers.stable/2,
 		replyCount:         r.replied.Count(), witnessCount: r.witnesses.Count(), recoveredCount: r.recovered.Count(),
 	}
+}
+
+// lacksBlocksOfSafetyFile reports that the chain ends before the certificate in the safety file. In one history, the views decide that.
+// The other conditions refuse the empty blocks that operators have dropped by formatting all validators from an idle backup.
+func (c *Core) lacksBlocksOfSafetyFile() bool {
+	recorded, executed := c.recovery.fileCertificate, c.executor.checkpoint
+	checkpoint := recorded.certificate.GetHeader().GetCheckpoint()
+	return recorded.getView().isAfter(c.tree.tip.getView()) || c.tree.tip.getHeight() < checkpoint.GetHeight() ||
+		executed.GetHeight() >= checkpoint.GetHeight() && executed.GetLogSize() < checkpoint.GetLogSize()
 }
 
 // CheckRecovery returns the reason for which the replica signs nothing, or nil.
@@ -60,8 +69,8 @@ func (c *Core) CheckRecovery() error {
 	case awaitQuorum:
 		return fmt.Errorf("it is catching up: %d validators have reported their state, expected %d", facts.replyCount+1, facts.quorumSize)
 	case awaitBlocks:
-		return fmt.Errorf("its safety file has the certificate of block %d, but its data ends at block %d; it waits for a validator that has the rest",
-			r.fileCertificate.getHeight(), c.tree.tip.getHeight())
+		return fmt.Errorf("its safety file has the certificate of block %d with %d entries, but its data ends at block %d with %d entries; it waits for a validator that has the rest",
+			r.fileCertificate.getHeight(), r.fileCertificate.certificate.GetHeader().GetCheckpoint().GetLogSize(), c.tree.tip.getHeight(), c.executor.checkpoint.GetLogSize())
 	case awaitMinHeight:
 		return fmt.Errorf("its watermark has block %d, but the certificates of %d validators end at block %d; it waits for a validator that has the rest",
 			r.minHeight, facts.replyCount+1, c.getCertifiedHeight())

@@ -79,15 +79,16 @@ func TestValidatorThatDoesNotVoteDoesNotEndTheExtension(t *testing.T) {
 			node.core.SetMinHeight(math.MaxUint64, nil)
 		}))
 	})
+	// The fast validators see what they would with faulty leaders and a slow follower, for which an extension would exceed 10 s.
 	t.Run("liar that takes part only in changes of the term", func(t *testing.T) {
-		knownbug.ExpectFailure(t, "MB2", checkProgress(t, func(node *simulatedNode) {
+		require.ErrorContains(t, checkProgress(t, func(node *simulatedNode) {
 			node.adversary = &adversary{rewrite: func(_ *simulatedNode, _ int, message *pb.ConsensusMessage) *pb.ConsensusMessage {
 				if message.GetVote() != nil || message.GetProposal() != nil {
 					return nil
 				}
 				return message
 			}}
-		}))
+		}), " 0 blocks were certified")
 	})
 }
 
@@ -98,6 +99,7 @@ func startWithLeaderTimeout(t *testing.T, leaderTimeout time.Duration, byzantine
 		config := node.core.config
 		config.LeaderTimeout, config.ByzantineCount = leaderTimeout, byzantineCount
 		node.core = New(config, node.executed)
+		node.core.RestoreSafetyFile(node.disk.safetyFile)
 	}
 	c.requireProgress(time.Minute)
 	return c

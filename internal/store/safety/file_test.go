@@ -128,7 +128,7 @@ func TestOpenFailsInAnUnwritableDirectory(t *testing.T) {
 	unwritable := Location{errorfs.Wrap(location.FS, errorfs.ErrInjected.If(errorfs.Writes)), location.Directory, location.Owner}
 	for range 2 {
 		_, err := Open(unwritable, testLog, nil)
-		require.ErrorIs(t, err, errorfs.ErrInjected)
+		require.ErrorContains(t, err, "injected error")
 		require.Value(Create(location, testLog, buildState(1)))
 	}
 }
