@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-var restoreStride = flag.Int("restore-stride", 101, "run every n-th combination of TestEveryRestoreContinuesTheHistoryOrSignsNothing with 7 validators")
+var restoreStride = flag.Int("sim.restore-stride", 101, "run every n-th combination of TestEveryRestoreContinuesTheHistoryOrSignsNothing with 7 validators")
 
 // fileAge is the state of a data directory or a safety file after a disaster.
 type fileAge string

@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -26,11 +27,11 @@ func loadStoppedNode(config Config) (*node, error) {
 	return n, err
 }
 
-// useDataState calls use with the state in the data directory, or nil if that is empty. It holds the directory's lock meanwhile.
-func (n *node) useDataState(use func(safety.Location, *pb.SafetyState) error) error {
+// useDataState calls use with the state and the last block height of the data directory, and holds its lock meanwhile. An empty one has no state.
+func (n *node) useDataState(use func(location safety.Location, state *pb.SafetyState, storedHeight uint64) error) error {
 	location := n.config.LocateSafetyFile(n.fileSystem, n.log.ID, n.record.GetName())
 	if !storage.HasIdentity(n.fileSystem, n.config.DataDirectory) {
-		return use(location, nil)
+		return use(location, nil, 0)
 	}
 	if n.record == nil {
 		return fmt.Errorf("key_file %s is not the key of a validator in the epochs of data_directory %s", n.config.KeyFile, n.config.DataDirectory)
@@ -39,7 +40,7 @@ func (n *node) useDataState(use func(safety.Location, *pb.SafetyState) error) er
 	if err != nil {
 		return err
 	}
-	return errors.Join(use(location, recovered.Safety), store.Close())
+	return errors.Join(use(location, recovered.Safety, store.GetHighestBlockHeight()), store.Close())
 }
 
 // Format creates the blank safety file of a stopped validator whose key has signed nothing in the log, and returns its path.
@@ -49,7 +50,7 @@ func Format(config Config) (path string, err error) {
 	if err != nil {
 		return "", err
 	}
-	return getBlankSafetyFilePath(config.GetWatermarkDirectory(), n.key), n.useDataState(func(location safety.Location, state *pb.SafetyState) error {
+	return getBlankSafetyFilePath(config.GetWatermarkDirectory(), n.key), n.useDataState(func(location safety.Location, state *pb.SafetyState, _ uint64) error {
 		if hasVoted(state) {
 			return fmt.Errorf("data_directory %s shows that %s has signed; if that data is its latest, add --from-data", config.DataDirectory, location.Name)
 		}
@@ -84,11 +85,15 @@ func copyDataState(config Config, checkState func(*genesis.Log, *pb.SafetyState)
 	if err != nil {
 		return "", err
 	}
-	err = n.useDataState(func(location safety.Location, state *pb.SafetyState) error {
+	err = n.useDataState(func(location safety.Location, state *pb.SafetyState, storedHeight uint64) error {
 		if state == nil {
 			return fmt.Errorf("data_directory %s has no voting state", config.DataDirectory)
 		}
-		if err := errors.Join(checkState(n.log, state), checkWatermarkDirectory(n.log, state, location)); err != nil {
+		// A start copies later certificates from the safety file and from peers into the state.
+		if height := safety.GetCertifiedHeight(n.log, state); height > storedHeight {
+			return fmt.Errorf("data_directory has the certificate of block %d, but ends at block %d; if it is a backup that has been started since, restore it again", height, storedHeight)
+		}
+		if err := cmp.Or(checkState(n.log, state), checkWatermarkDirectory(n.log, state, location)); err != nil {
 			return err
 		}
 		path = location.GetPath()
