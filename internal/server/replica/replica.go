@@ -104,7 +104,7 @@ type Replica struct {
 	retriever *retriever
 	watermark *watermark
 	handovers handoverRecord
-	pings     pingRecord
+	readLease readLease
 
 	safetyWriter *safetyWriter
 
@@ -170,9 +170,9 @@ func (r *Replica) HandleMessage(peer int, message *pb.PeerMessage) {
 	case *pb.PeerMessage_BallotRequest:
 		r.mempool.HandleBallotRequest(peer, body.BallotRequest)
 	case *pb.PeerMessage_Ping:
-		r.answerPing(peer, body.Ping)
+		r.config.Network.Send(peer, runloop.LaneOrdering, &pb.PeerMessage{Body: &pb.PeerMessage_PingAnswer{PingAnswer: &pb.Ping{SentAtNs: body.Ping.GetSentAtNs()}}})
 	case *pb.PeerMessage_PingAnswer:
-		r.handlePingAnswer(peer, body.PingAnswer)
+		r.mempool.HandlePingAnswer(peer, body.PingAnswer)
 	case *pb.PeerMessage_LoadReport:
 		r.ingress.HandleLoadReport(peer, body.LoadReport)
 	case *pb.PeerMessage_Probe:
