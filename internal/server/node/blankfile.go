@@ -20,7 +20,7 @@ func getDefaultWatermarkDirectory(keyFile string) string {
 }
 
 func getBlankSafetyFilePath(directory string, key signing.PrivateKey) string {
-	return filepath.Join(directory, fmt.Sprintf("blank-%.8x.safety", []byte(key.GetPublicKey())))
+	return filepath.Join(directory, fmt.Sprintf("blank-%.8x.safety", key.GetPublicKey()))
 }
 
 // CreateBlankSafetyFile records that key has signed nothing. It uses only KeyFile and WatermarkDirectory.

@@ -1,0 +1,68 @@
+# The safety file replaces the local watermark
+
+## The problem
+
+About 25 open bugs concerned start-up recovery, among them most of the known forks. Each fix had caused another: the fix of MJ1 caused MK3, and that of MK1 caused FE3 and FE4.
+A model's review traced them to two decisions.
+
+- The watermark held numbers about votes. A validator could not prove those to a peer, or resume from them. So an uncertified vote could end the log (MF6, MG3, MG5), and a recorded term helped nobody (MG2).
+- It omitted votes on empty blocks, so that an idle backup stayed valid. A restored cluster therefore signed views twice, and had two chains (ME2, MK4).
+
+Six record states, four encodings, five marker paths and rules for dropped terms and log sizes compensated for that.
+
+## The decision
+
+Sync the whole voting state to a file outside the data directory before each vote. A lost or old data directory is then no fault for consensus, and the ordinary safety argument applies.
+[protocol.md](../../docs/internals/protocol.md#start-up-recovery) has the table of `decideRecovery` and the bound. The rules for a lost record stay.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| A slot does not decode | Each sector has a sequence number and a checksum, so an interrupted write differs from damage | One checksum per slot, with the data directory as the judge. Old data would confirm the older slot after damage to the newer one. Treating each such file as absent would let one power loss remove many witnesses. Writing both slots in turn takes two syncs |
+| A proposal | It leaves while the leader's sync runs | Waiting adds a serial sync to each round. Recovery already skips the view, and a second proposal in a view is no worse than a lying leader |
+| The first file | `keygen` and `init` write an empty file that is named after the key, and the first start replaces it | A file that names its log, because a key precedes genesis. A mandatory `format`, because it would enter the script that also reinstalls a host. The blank file is the last remnant of the markers: one name, in at most two directories |
+| Data of 0.1 and 0.2 | `format --from-data`, which `dev` runs itself | Inference from the ownerless record, which was ME4, FE3, FE4, MJ3, MF3 and MK3 |
+| When to fence old binaries | Before the first signature | At the first start, because one start with a wrong data directory would then destroy the record that the conversion needs |
+| A corrupt file | Absent | A state of its own, with a second record for epochs. It helped only while exactly `t` others were stopped |
+| The history is lost | Wait, and name the block | An exit, which needed to know that no later member exists (MK2) |
+
+## What failed, and wrong guesses
+
+- `format --from-data` first checked only the certificates in the data. Following the manual on real processes showed that a start on an old backup copies the safety file's certificates into it.
+  The command then succeeded, and the log still waited. It now also requires the block.
+- The log-size rule did not go entirely. Formatting all validators from an idle backup drops empty blocks, and a later backup of those has later views than the log.
+  Two comparisons with the file's own certificate refuse such data, unless it ends at about the height of that certificate. That override is a rollback of all safety files, so it is outside the bound.
+- The review expected to save about 500 lines. The product lost 1,555 and gained 1,539, because the command, the conversion and the slots are new. Tests lost 1,704 lines and gained 1,390. The gain is in states.
+
+## Evidence
+
+- `TestEveryRestoreContinuesTheHistoryOrSignsNothing` runs the consensus core on every multiset of hosts whose data and safety file are current, old or absent, or that are stopped, with at most `t` rolled back.
+  It predicts the result of each. The full simulator runs those without stopped hosts for 4 validators, and a sample for 7.
+
+  | Validators, `f` | Continue the history | Sign no block |
+  |---|---|---|
+  | 4, 0 | 279 | 291 |
+  | 4, 1 | 192 | 378 |
+  | 7, 1 | 4,736 | 4,504 |
+
+- Every simulated node now has a safety file. Before, only directed tests had a local watermark. Random faults tear, corrupt, erase and roll it back.
+- The released binary of 0.3, started on its own last backup after a conversion, signed nothing and exited.
+
+## Cost
+
+**Latency.** Each vote has a second sync of 0.5 to 13 KB, in parallel with the block's. Before, only votes on entries had one, after the block's.
+`declog bench --validators 4 --rate 200 --duration 10s` ran alternately on four cores of a busy machine. These are its last 5 s:
+
+| | p50 in ms | p99 in ms |
+|---|---|---|
+| Watermark | 101, 104, 101 | 382, 499, 306 |
+| Safety file | 103, 104, 107 | 537, 508, 737 |
+
+In the first 5 s, p99 was 371, 134 and 159 ms before, and 140, 141 and 134 ms after. So these runs cannot resolve a difference in the tail. Slow disks were not measured.
+With 120 times slower simulated CPUs, the goodput in a flood fell from a mean of 33.6 to 33.1 decisions a second over eight seeds, because the simulator now includes the write.
+
+**Availability.**
+
+- A backup of an idle cluster that has run since needs `format --from-data`.
+- A validator with a corrupt file waits while `t` others are stopped, as a reinstalled one always did. Before, it waited only if `f` = `t`.
+- A validator with a lost data directory signs no timeout until it has fetched the blocks of its file's certificate.
+- A start rewrites the file, so it needs free space in the watermark directory.
