@@ -1,15 +1,33 @@
 package sim
 
 import (
-	"fmt"
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/operator/domains"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/verify"
 )
+
+// waiveLineageOf submits the operators' waiver for an hour. Without waivedDomains it covers all domains.
+func (s *simulation) waiveLineageOf(member *node, waivedDomains ...string) {
+	waiver := &pb.Waiver{Lineage: s.log.Validators[member.validator].GetLineage(), Domains: waivedDomains, ExpiresAtMs: startTimeMs + (s.now + time.Hour).Milliseconds()}
+	s.operator.submitChange(require.Value(s.operator.state.DraftWaiver("provider outage", waiver)))
+}
+
+func (s *simulation) hasOutageEntry() bool {
+	return slices.ContainsFunc(s.checker.entries, func(decision *verify.Decision) bool { return decision.Outcome == pb.Outcome_OUTCOME_OUTAGE })
+}
+
+// checkOutageIsLogged fails unless the run has reached the state in which version 3 waived the lineage.
+func (s *lineageScenario) checkOutageIsLogged() {
+	if !s.hasOutageEntry() {
+		s.failf("the log has no outage of %s", s.name)
+	}
+}
 
 // The firewall policy sets continue_in_outage. The lineage's agents crash on the first call that is no probe.
 func TestProposalThatCrashesTheAgentsOfALineageDoesNotCommit(t *testing.T) {
@@ -21,7 +39,7 @@ func TestProposalThatCrashesTheAgentsOfALineageDoesNotCommit(t *testing.T) {
 			}
 			return nil
 		}
-		knownbug.ExpectFailure(t, "P7", s.checkVetoHolds())
+		s.checkVetoHolds()
 	})
 }
 
@@ -29,26 +47,26 @@ func TestProposalThatCrashesTheAgentsOfALineageDoesNotCommit(t *testing.T) {
 func TestPartitionKeepsTheVetoWithContinueInOutage(t *testing.T) {
 	runLineageScenario(t, func(s *lineageScenario) {
 		s.partition(s.lineage)
-		knownbug.ExpectFailure(t, "N22", s.checkLineageIsNotWaived())
+		s.checkLineageIsNotWaived()
 	})
 }
 
 // checkVetoHolds submits a harmful proposal that only s.lineage rejects, and returns an error if it commits.
-func (s *lineageScenario) checkVetoHolds() error {
+func (s *lineageScenario) checkVetoHolds() {
 	harmful := s.submit(requestOptions{Options: s.buildHarmfulOptions(s.lineage), ingress: s.listOthers(s.lineage)[20]})
 	if harmful.waitForOutcome(commitDeadline) == pb.Outcome_OUTCOME_COMMITTED {
-		return fmt.Errorf("the harmful proposal committed with waived_lineage %q", harmful.receipt.GetEntry().GetDecision().GetWaivedLineage())
+		s.failf("the harmful proposal committed with waived_lineage %q", harmful.receipt.GetEntry().GetDecision().GetWaivedLineage())
 	}
-	return nil
+	s.checkOutageIsLogged()
 }
 
-func (s *lineageScenario) checkLineageIsNotWaived() error {
+func (s *lineageScenario) checkLineageIsNotWaived() {
 	valid := s.submitTo(domains.Firewall)
 	valid.waitForOutcome(commitDeadline)
 	if waived := valid.receipt.GetEntry().GetDecision().GetWaivedLineage(); waived != "" {
-		return fmt.Errorf("waived_lineage is %q, whose judges work; expected no waiver", waived)
+		s.failf("waived_lineage is %q, whose judges work; expected no waiver", waived)
 	}
-	return nil
+	s.checkOutageIsLogged()
 }
 
 func TestLineageWithALongInboundQueueIsNotWaived(t *testing.T) {
@@ -61,6 +79,6 @@ func TestLineageWithALongInboundQueueIsNotWaived(t *testing.T) {
 		}
 		s.bundleShape = workload.Small
 		applyFault(s.lineage, func(n *node) { n.inboundDelay = queueDelay }, nil)
-		knownbug.ExpectFailure(t, "N25", s.checkLineageIsNotWaived())
+		s.checkLineageIsNotWaived()
 	})
 }
