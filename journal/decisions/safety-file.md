@@ -60,6 +60,10 @@ Sync the whole voting state to a file outside the data directory before each vot
 In the first 5 s, p99 was 371, 134 and 159 ms before, and 140, 141 and 134 ms after. So these runs cannot resolve a difference in the tail. Slow disks were not measured.
 With 120 times slower simulated CPUs, the goodput in a flood fell from a mean of 33.6 to 33.1 decisions a second over eight seeds, because the simulator now includes the write.
 
+**Upgrade.** With 4 validators that share a watermark directory, a commit followed 0.4 s after their start on data of a killed 0.3.
+With 64 validators on four cores, killed under load, all converted, and the commit of a new proposal took 16.5, 11.3, 9.3 and 8.6 s. So two of four runs missed the 10 s.
+Restarts of 0.3 itself, alternating with the last three, took 11.1, 13.4 and 10.2 s. Both releases needed about 5 s until a quorum had recovered. Separate machines were not measured.
+
 **Availability.**
 
 - A backup of an idle cluster that has run since needs `format --from-data`.
