@@ -18,11 +18,11 @@ import (
 	"github.com/pilgrim-cloud/declog/signing/signingtest"
 )
 
-var historyDirectory = flag.String("histories", "testdata/version2/histories", "directory with the output of testdata/version2/record-histories.sh")
+var historyDirectory = flag.String("histories", "testdata/version*/histories", "pattern of the directories with the output of a record-histories.sh")
 
-// TestReplayGivesTheCheckpointsOfVersion2 executes each history that commit d22e779 recorded, and then its last payload
+// TestReplayGivesTheCheckpointsOfEarlierReleases executes each history that releases 0.2 and 0.3 recorded, and then its last payload
 // again in blocks of the current version.
-func TestReplayGivesTheCheckpointsOfVersion2(t *testing.T) {
+func TestReplayGivesTheCheckpointsOfEarlierReleases(t *testing.T) {
 	paths := require.Value(filepath.Glob(filepath.Join(*historyDirectory, "*.binpb.zst")))
 	if len(paths) == 0 {
 		t.Fatalf("%s has no history", *historyDirectory)
