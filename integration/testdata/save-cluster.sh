@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Usage: save-cluster.sh DECLOG OUTPUT.tar.zst
 #
-# Runs a cluster with DECLOG, a build of commit d22e779, and saves it at two stops. Needs Linux, jq and zstd.
+# Runs a cluster with DECLOG, a build of release 0.2 or 0.3, and saves it at two stops. Needs Linux, jq and zstd.
 #
 #   sigterm/   8 validators in epoch 2, with archived entries, claims, a resolution, a label and a shortened execution window
 #   sigkill/   the same log later: epoch 3, killed under load at different heights, while a waived lineage is quarantined
@@ -12,6 +12,10 @@
 #   observed/certificates/      receipts and full certificates
 #   observed/last-receipt.json  the receipt with the highest index
 #   observed/stored.txt         the IDs of proposals whose storage was confirmed just before the stop
+#   observed/rationales/INDEX   the output of `declog rationale INDEX --json`, for archived and recent entries
+#   observed/redacted.txt       the index of a redacted entry
+#
+# The saved cluster of release 0.2 is older than the steps for rationales, the redaction and `record`.
 set -euo pipefail
 declog=$(realpath "$1") output_path=$(realpath "$2")
 # A membership change signs the validators' addresses, so the cluster has a loopback address of its own.
@@ -19,7 +23,7 @@ host=127.77.12.1 base_port=9400
 work_directory=$(mktemp -d)
 trap 'jobs -p | xargs -r kill -KILL 2>/dev/null; rm -rf "$work_directory"' EXIT
 cd "$work_directory"
-mkdir -p observed/certificates saved
+mkdir -p observed/{certificates,rationales} saved
 config=(--config cluster/client.toml)
 keys=(--key cluster/operators/operator-0.key --key cluster/operators/operator-1.key)
 
@@ -45,6 +49,16 @@ submit_example() {
 }
 
 claim_commit() { "$declog" gate "observed/certificates/$1.json" --proposal cluster/examples/commit.json --allow-simulation --claim-id run "${config[@]}"; }
+
+# save_rationales KEY submits a change of its own that the judges reject, and prints the entry's index.
+save_rationales() {
+	jq --arg key "$1" '.change.resource += "-" + $key' cluster/examples/refuse.json >cluster/examples/variant.json
+	local index
+	index=$(submit_example variant "$1")
+	rm cluster/examples/variant.json
+	"$declog" rationale "$index" "${config[@]}" --json >"observed/rationales/$index"
+	echo "$index"
+}
 
 # start_clients starts load, canaries and a follower of the log.
 start_clients() {
@@ -86,7 +100,9 @@ END
 start_cluster --validators 8 --load-clients 2 --base-port $base_port --scenario scenario.toml
 kill -TERM $dev_pid && wait $dev_pid
 rm -r cluster/nodes/*/data cluster/examples
+rm -rf cluster/nodes/*/watermarks cluster/archive
 find cluster -name '*watermark*' -delete
+for node in cluster/nodes/*; do mkdir "$node/watermarks" && touch "$node/watermarks/first-start"; done
 sed -i "s/127\.0\.0\.1/$host/g" cluster/*.toml cluster/genesis.json cluster/nodes/*/node.toml
 sed -i 's/_rate = .*/_rate = 0.0/' cluster/nodes/*/node.toml
 # These profiles outlast any run of the test.
@@ -97,7 +113,15 @@ tee cluster/genesis.json cluster/nodes/*/genesis.json <genesis.json >/dev/null
 start_cluster
 commit_index=$(submit_example commit genesis-commit)
 claim_commit genesis-commit
+"$declog" record observed/certificates/genesis-commit.json --applied --claim-id run "${config[@]}"
 submit_example refuse genesis-refusal >/dev/null
+save_rationales archived-rationales >/dev/null
+save_rationales other-archived-rationales >/dev/null
+echo 'a note that must not be served' >note.txt
+jq '.change.resource += "-redacted" | .evidence = [{file: "note.txt", kind: "audit-log"}]' cluster/examples/refuse.json >redacted.json
+redacted_index=$({ "$declog" submit redacted.json "${config[@]}" --json || [[ $? == [34] ]]; } | jq .index)
+"$declog" redact "$redacted_index" --all-items "${config[@]}" "${keys[@]}"
+echo "$redacted_index" >observed/redacted.txt
 submit_example escalate open-escalation >/dev/null
 escalation_index=$(submit_example escalate genesis-escalation)
 "$declog" escalations resolve "$escalation_index" --approve "${config[@]}" "${keys[@]}" --reason checked --certificate observed/certificates/resolution.json
@@ -117,6 +141,7 @@ set_node_key hot_window_bytes 1073741824
 start_cluster
 start_clients
 "$declog" get "$(tail -n 1 observed/log.jsonl | jq .index)" "${config[@]}" --certificate observed/last-receipt.json >/dev/null
+save_rationales sigterm-rationales >/dev/null
 store_proposals sigterm
 kill -TERM $dev_pid && wait $dev_pid
 save_stop sigterm
@@ -125,7 +150,8 @@ start_cluster
 "$declog" member simulate --dir cluster --rotate validator-01
 start_clients
 "$declog" governance waive lineage-7 --for 1h "${config[@]}" "${keys[@]}"
-# No client of this commit accepts a decision after this entry.
+save_rationales sigkill-rationales >/dev/null
+# No client of release 0.2 accepts a decision after this entry.
 apply_change --quarantine lineage-7 --retained-votes cluster/votes.csv --outage-reserve 0 --delta 0.05 --epsilon 0.2 --certificate observed/last-receipt.json
 store_proposals quarantine
 sleep 2
