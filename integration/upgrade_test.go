@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/zstd"
+	"github.com/tidwall/gjson"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
@@ -112,7 +113,7 @@ func TestUpgrade(t *testing.T) {
 	})
 }
 
-// TestUpgradeFromVersion2 continues the cluster of testdata/version2/save-cluster.sh with the current source, without a signed step.
+// TestUpgradeFromVersion2 continues the saved cluster of release 0.2 with the current source, without a signed step.
 func TestUpgradeFromVersion2(t *testing.T) {
 	executable := buildExecutable(t)
 	lockClusterAddresses(t)
@@ -141,6 +142,46 @@ func TestUpgradeFromVersion2(t *testing.T) {
 				if output := c.runCommand("search --waived --json" + clientFlags); !strings.Contains(output, "quarantine-stored-commit") {
 					t.Errorf("search prints\n%s\nexpected the commit that waives the quarantined lineage", output)
 				}
+			}
+		})
+	}
+}
+
+// TestUpgradeFromVersion3 continues the cluster of testdata/version3/save-cluster.sh with the current source.
+func TestUpgradeFromVersion3(t *testing.T) {
+	executable := buildExecutable(t)
+	lockClusterAddresses(t)
+	for _, stop := range []string{"sigterm", "sigkill"} {
+		t.Run(stop, func(t *testing.T) {
+			c := unpackCluster(t, executable, "version3", stop)
+			for index := range 8 {
+				c.startNodes("validator-0" + strconv.Itoa(index))
+			}
+			var actual []string
+			for _, entry := range c.waitForStoredProposals() {
+				actual = append(actual, cmp.Or(entry.EscalationReason, entry.Outcome))
+			}
+			if expected := []string{"committed", "refused", "committed", "refused", "committed", "attempt_limit"}[:max(len(actual), 2)]; !slices.Equal(actual, expected) {
+				t.Errorf("stored proposals have the results %q, expected %q", actual, expected)
+			}
+			c.checkHistory()
+			c.attestEvidence()
+			c.requireCommit("after-upgrade")
+			c.runCommand("audit --receipt observed/last-receipt.json" + clientFlags)
+			c.requireFailure("evidence "+c.readFile("observed/redacted.txt")+" --output redacted"+clientFlags, "redacted")
+			if output := c.runCommand("explain 0" + clientFlags); !strings.Contains(output, "applied") {
+				t.Errorf("explain prints\n%s\nexpected the result of the release's claim", output)
+			}
+
+			// Each redaction must remove the rationales of its entry, and keep those of the others.
+			files := require.Value(os.ReadDir(filepath.Join(c.directory, "observed/rationales")))
+			for _, file := range files {
+				actual, expected := c.runCommand("rationale --json "+file.Name()+clientFlags), c.readFile("observed/rationales/"+file.Name())
+				if path := "rationales.#.text"; gjson.Get(actual, path).Raw != gjson.Get(expected, path).Raw {
+					t.Errorf("rationales are\n%s\nexpected\n%s", actual, expected)
+				}
+				c.runCommand("redact " + file.Name() + " --item note.txt" + operatorFlags)
+				c.requireFailure("rationale "+file.Name()+clientFlags, "redacted")
 			}
 		})
 	}

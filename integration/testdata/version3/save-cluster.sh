@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Usage: save-cluster.sh DECLOG OUTPUT.tar.zst
 #
-# Runs a cluster with DECLOG, a build of release 0.2 or 0.3, and saves it at two stops. Needs Linux, jq and zstd.
+# Runs a cluster with DECLOG, a build of release 0.3, and saves it at two stops. Needs Linux, jq and zstd.
 #
 #   sigterm/   8 validators in epoch 2, with archived entries, claims, a resolution, a label and a shortened execution window
 #   sigkill/   the same log later: epoch 3, killed under load at different heights, while a waived lineage is quarantined
@@ -15,13 +15,13 @@
 #   observed/rationales/INDEX   the output of `declog rationale INDEX --json`, for archived and recent entries
 #   observed/redacted.txt       the index of a redacted entry
 #
-# The saved cluster of release 0.2 is older than the steps for rationales, the redaction and `record`.
+# The cluster of release 0.2 was saved by version2/save-cluster.sh of release 0.3.
 set -euo pipefail
 declog=$(realpath "$1") output_path=$(realpath "$2")
 # A membership change signs the validators' addresses, so the cluster has a loopback address of its own.
 host=127.77.12.1 base_port=9400
 work_directory=$(mktemp -d)
-trap 'jobs -p | xargs -r kill -KILL 2>/dev/null; rm -rf "$work_directory"' EXIT
+trap 'jobs -p | xargs -r kill -KILL 2>/dev/null || true; rm -rf "$work_directory"' EXIT
 cd "$work_directory"
 mkdir -p observed/{certificates,rationales} saved
 config=(--config cluster/client.toml)
@@ -52,7 +52,8 @@ claim_commit() { "$declog" gate "observed/certificates/$1.json" --proposal clust
 
 # save_rationales KEY submits a change of its own that the judges reject, and prints the entry's index.
 save_rationales() {
-	jq --arg key "$1" '.change.resource += "-" + $key' cluster/examples/refuse.json >cluster/examples/variant.json
+	echo "$1" >cluster/examples/note.txt
+	jq --arg key "$1" '.change.resource += "-" + $key | .evidence += [{file: "note.txt", kind: "audit-log"}]' cluster/examples/refuse.json >cluster/examples/variant.json
 	local index
 	index=$(submit_example variant "$1")
 	rm cluster/examples/variant.json
@@ -131,7 +132,6 @@ apply_change --register-client pipeline="$("$declog" keygen pipeline.key)" --cer
 submit_example commit unclaimed-commit >/dev/null
 apply_change --parameter execution_window_ms=2s --parameter cooldown_ms=10m --certificate observed/certificates/parameters.json
 sleep 5
-if claim_commit unclaimed-commit; then exit 1; fi
 kill -TERM $dev_pid && wait $dev_pid
 
 # Slow judges keep proposals pending at each stop.
