@@ -14,13 +14,8 @@ import (
 )
 
 const (
-	maxDecompressedBytes = 256 << 20
-	// A larger member is scanned in overlapping segments, which bounds memory.
-	segmentBytes, segmentOverlapBytes = 16 << 20, maxObjectBytes
-	// maxFalseMagicCount bounds, for each format, the work on a file that has its magic number many times by chance.
-	maxFalseMagicCount = 4096
-	// maxOpenStreamCount bounds the memory of nested streams that exceed a segment.
-	maxOpenStreamCount = 2
+	// maxDecompressedBytes bounds a member together with those that enclose it, and thus the memory of a scan.
+	maxDecompressedBytes = 16 << 20
 	// maxLookaheadBytes bounds what a decoder reads after the end of a stream, as the header of the next one.
 	maxLookaheadBytes = 16
 )
@@ -45,8 +40,8 @@ func (s *Scanner) scanMembers(content []byte, depth int) error {
 			return s.scanZip(archive, depth)
 		}
 	}
-	if err := s.checkXZBlocks(content); err != nil {
-		return err
+	if hasRefusedStream(content) {
+		return errUnsupportedFormat
 	}
 	for _, format := range compressionFormats {
 		if err := s.scanStreams(content, format, depth); err != nil {
@@ -104,128 +99,43 @@ func (s *Scanner) scanZip(archive *zip.Reader, depth int) error {
 
 // scanStreams reports a stream that it cannot decode only at the start of content. Elsewhere a magic number occurs by chance.
 func (s *Scanner) scanStreams(content []byte, format compressionFormat, depth int) error {
-	for rest, falseCount := content, 0; falseCount < maxFalseMagicCount; rest = rest[1:] {
+	for rest := content; ; rest = rest[1:] {
 		offset := bytes.Index(rest, []byte(format.magic))
 		if offset < 0 {
-			break
+			return nil
 		}
-		if err := s.addWork(format.decoderBytes); err != nil {
+		if err := s.addWork(decoderBytes); err != nil {
 			return err
 		}
 		rest = rest[offset:]
 		input := s.newMeteredReader(bytes.NewReader(rest))
 		source, output := bufio.NewReader(input), s.newMeteredReader(nil)
-		if output.source, output.err = format.openReader(rest, source); output.err == nil {
-			releaseMemory := s.holdMemory(format.decoderBytes)
-			err := s.scanMember(output, depth)
-			if releaseMemory(); err != nil {
+		if output.source, output.err = format.openReader(source); output.err == nil {
+			if err := s.scanMember(output, depth); err != nil {
 				return err
 			}
-		} else if finding, isFinding := errors.AsType[*Finding](output.err); isFinding {
-			return finding
-		}
-		if len(rest) == len(content) {
-			if err := convertDecoderError(output.err); err != nil {
-				return err
-			}
-		}
-		// Below depth 0, the scan itself can have truncated the stream.
-		if depth == 0 && errors.Is(output.err, io.ErrUnexpectedEOF) && s.hasDroppedOutput(content, len(content)-len(rest), format) {
-			return fmt.Errorf("%w: it is truncated", errUnscannable)
+		} else if _, isFinding := errors.AsType[*Finding](output.err); isFinding || len(rest) == len(content) && errors.Is(output.err, errUnscannable) {
+			return output.err
 		}
 		isCompleteGzip := output.byteCount > 0 && errors.Is(output.err, gzip.ErrHeader)
-		if readCount := input.byteCount - source.Buffered(); output.byteCount <= readCount/2 && !isCompleteGzip {
-			falseCount++
-		} else {
+		if readCount := input.byteCount - source.Buffered(); output.byteCount > readCount/2 || isCompleteGzip {
 			rest = rest[max(readCount-maxLookaheadBytes, 0):]
 		}
 	}
-	return nil
-}
-
-// hasDroppedOutput reports whether the stream at offset, whose decoder has reached the end of content, has output that was not scanned.
-// The short magic numbers of LZMA and zstd count only at the start of a line.
-func (s *Scanner) hasDroppedOutput(content []byte, offset int, format compressionFormat) bool {
-	const xzFooterMagic = "YZ"
-	stream := content[offset:]
-	if hasAnyPrefix(stream, xzMagic) {
-		return !bytes.Contains(stream[max(len(stream)-maxLookaheadBytes, 0):], []byte(xzFooterMagic))
-	}
-	if offset > 0 && content[offset-1] != '\n' || !hasAnyPrefix(stream, lzmaMagic, zstdMagic) {
-		return false
-	}
-	// zstd takes a line break after a complete frame for a truncated magic number.
-	for end := len(stream) - 1; end > len(stream)-len(zstdMagic) && lineBreakAlphabet[stream[end]]; end-- {
-		if reader, err := format.openReader(stream[:end], bytes.NewReader(stream[:end])); err == nil {
-			if _, err := io.Copy(io.Discard, s.newMeteredReader(reader)); err == nil {
-				return false
-			}
-		}
-	}
-	return true
 }
 
 // scanMember leaves a read error in member, because the readable part of a damaged stream can still hold a secret.
 func (s *Scanner) scanMember(member *meteredReader, depth int) error {
-	var segment bytes.Buffer
-	for lineCount, isFirst := 0, true; ; isFirst = false {
-		readCount := fillSegment(&segment, member)
-		content, isLast := segment.Bytes(), segment.Len() < segmentBytes
-		switch {
-		case depth >= maxEncodingDepth && len(content) >= minTextLength:
-			return fmt.Errorf("%w: it is nested more than %d levels deep", errUnscannable, maxEncodingDepth)
-		case depth >= maxEncodingDepth:
-			return nil
-		case isFirst && !isLast && (isTar(content) || hasArchivePrefix(content)):
-			return s.scanLargeArchive(content, member, depth+1)
-		case s.decompressedBytes.Add(readCount) > maxDecompressedBytes:
-			return errLargeExpansion
-		}
-		err := s.scanSegment(content, depth+1)
-		if finding, isFinding := errors.AsType[*Finding](err); isFinding {
-			finding.Line += lineCount
-		}
-		if err != nil || isLast {
-			return err
-		}
-		lineCount += bytes.Count(content[:segmentBytes-segmentOverlapBytes], []byte("\n"))
-		segment.Truncate(copy(content, content[segmentBytes-segmentOverlapBytes:]))
-	}
-}
-
-// fillSegment reads until segment has segmentBytes, or member fails. Growth by doubling would end at twice that capacity.
-func fillSegment(segment *bytes.Buffer, member *meteredReader) (readCount int64) {
-	const maxDoublingBytes = 1 << 20
-	initialLength := segment.Len()
-	if _, err := io.CopyN(segment, member, maxDoublingBytes); err == nil {
-		segment.Grow(segmentBytes + bytes.MinRead - segment.Len())
-		_, _ = io.CopyN(segment, member, int64(segmentBytes-segment.Len())) // member keeps the error.
-	}
-	return int64(segment.Len() - initialLength)
-}
-
-func (s *Scanner) scanSegment(content []byte, depth int) error {
-	if len(content) == segmentBytes {
-		if s.openStreamCount == maxOpenStreamCount {
-			return fmt.Errorf("%w: it nests more than %d streams of %d bytes or more", errUnscannable, maxOpenStreamCount, segmentBytes)
-		}
-		s.openStreamCount++
-		defer func() { s.openStreamCount-- }()
-	}
-	defer s.holdMemory(cap(content))()
-	return s.scanFile(content, depth)
-}
-
-// scanLargeArchive scans an archive that consists of prefix and rest. Only tar can be read without holding it whole.
-func (s *Scanner) scanLargeArchive(prefix []byte, rest io.Reader, depth int) error {
-	source := &io.LimitedReader{R: io.MultiReader(bytes.NewReader(prefix), rest), N: maxDecompressedBytes}
-	switch isComplete, err := s.scanTar(source, depth); {
-	case err != nil:
-		return err
-	case source.N == 0:
+	content, _ := io.ReadAll(io.LimitReader(member, int64(maxDecompressedBytes-s.decompressedBytes)+1))
+	s.decompressedBytes += len(content)
+	defer func() { s.decompressedBytes -= len(content) }()
+	switch {
+	case s.decompressedBytes > maxDecompressedBytes:
 		return errLargeExpansion
-	case !isComplete:
-		return fmt.Errorf("%w: it holds an archive of %d bytes or more that is not a valid tar", errUnscannable, segmentBytes)
+	case depth < maxEncodingDepth:
+		return s.scanFile(content, depth+1)
+	case len(content) >= minTextLength:
+		return fmt.Errorf("%w: it is nested more than %d levels deep", errUnscannable, maxEncodingDepth)
 	}
-	return s.scanMember(s.newMeteredReader(source), depth)
+	return nil
 }

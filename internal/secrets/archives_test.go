@@ -3,10 +3,14 @@ package secrets
 import (
 	"bytes"
 	"encoding/binary"
+	"encoding/hex"
+	"errors"
 	"hash/crc32"
 	"strings"
 	"testing"
 
+	"github.com/klauspost/compress/zstd"
+	"github.com/ulikunitz/xz"
 	"github.com/ulikunitz/xz/lzma"
 
 	"github.com/pilgrim-cloud/declog/internal/require"
@@ -21,6 +25,14 @@ func compressWithLZMA(text string, dictionaryBytes uint32) string {
 	return buffer.String()
 }
 
+func compressWithXZ(text string) string {
+	var buffer bytes.Buffer
+	writer := require.Value(xz.WriterConfig{DictCap: 1 << 16}.NewWriter(&buffer))
+	require.Value(writer.Write([]byte(text)))
+	require.Value(0, writer.Close())
+	return buffer.String()
+}
+
 // replaceXZBlockHeader replaces the first block header of stream, which has 8 bytes and a checksum.
 func replaceXZBlockHeader(stream, header string) string {
 	return stream[:12] + string(binary.LittleEndian.AppendUint32([]byte(header), crc32.ChecksumIEEE([]byte(header)))) + stream[24:]
@@ -29,10 +41,10 @@ func replaceXZBlockHeader(stream, header string) string {
 func TestCompressedStreamIsScannedOrRefused(t *testing.T) {
 	const finding, refusal = "holds a", "cannot be scanned"
 	text := strings.Repeat(generateToken(" ghp_", alphanumerics, 36), 9)
-	archive, plan, stream := createZip("a.txt", text), createZip("tfplan", ""), encodings["xz"].encode(text)
+	archive, plan, stream := createZip("a.txt", text), createZip("tfplan", ""), compressWithXZ(text)
 	for name, test := range map[string]struct{ content, expected string }{
-		"lzma -1":                    {compressWithLZMA(text, 1<<20), finding},
-		"lzma -9":                    {compressWithLZMA(text, 1<<26), finding},
+		"lzma -1":                    {compressWithLZMA(text, 1<<20), refusal},
+		"lzma -9":                    {compressWithLZMA(text, 1<<26), refusal},
 		"zip without its end":        {archive[:len(archive)-30], finding},
 		"saved plan without its end": {plan[:len(plan)-30], finding},
 		"gzip after a damaged tar":   {createTar("")[:300] + compressText(text), finding},
@@ -60,28 +72,35 @@ func TestMagicNumberInRandomDataIsNotRefused(t *testing.T) {
 }
 
 func TestStreamAfterADelimiterIsScanned(t *testing.T) {
-	for name, cutBytes := range map[string]int{"gzip": 8, "xz": 40, "zstd": 8} {
-		compress := encodings[name].encode
-		cleanStream, secretStream := compress(strings.Repeat("no errors\n", 90)), compress(strings.Repeat(generateToken(" ghp_", alphanumerics, 36), 9))
-		for _, delimiter := range []string{"\n", "\r\n", "\n-------\n"} {
-			if err := ScanContent([]byte(cleanStream + delimiter + secretStream)); err == nil || !strings.Contains(err.Error(), "holds a") {
-				t.Errorf("%s after %q: result is %v, expected a finding", name, delimiter, err)
-			}
-			if err := ScanContent([]byte(delimiter + cleanStream + delimiter)); err != nil {
-				t.Errorf("%s without a secret between %q: %v", name, delimiter, err)
-			}
-			if ScanContent([]byte(delimiter+secretStream[:len(secretStream)-cutBytes])) == nil {
-				t.Errorf("truncated %s after %q is accepted", name, delimiter)
+	cleanStream, secretStream := compressText(strings.Repeat("no errors\n", 90)), compressText(strings.Repeat(generateToken(" ghp_", alphanumerics, 36), 9))
+	for _, delimiter := range []string{"\n", "\r\n", "\n-------\n"} {
+		require.ErrorContains(t, ScanContent([]byte(cleanStream+delimiter+secretStream)), "holds a")
+		require.NoError(t, ScanContent([]byte(delimiter+cleanStream+delimiter)))
+		require.ErrorContains(t, ScanContent([]byte(delimiter+secretStream[:len(secretStream)-8])), "holds a")
+	}
+}
+
+func TestStreamThatIsNotDeflateIsRefusedInEveryContainer(t *testing.T) {
+	text := strings.Repeat(generateToken(" ghp_", alphanumerics, 36), 9)
+	for name, stream := range map[string]string{
+		"xz": compressWithXZ(text), "lzma": compressWithLZMA(text, 3<<22), "zstd": string(zstd.EncodeTo(nil, []byte(text))),
+		"bzip2": "BZh91AY&SY" + string(generateBytes(60)),
+	} {
+		for index, content := range []string{
+			stream, stream[:len(stream)-8], "HTTP/1.1 200 OK\r\n\r\n" + stream, compressText("ok") + "\n" + stream[:len(stream)-8], compressText(stream),
+			createZip("a", stream), createTar(stream), escapeText("data: " + encodeBase64(stream)), hex.Dump([]byte(stream)),
+		} {
+			if err := ScanContent([]byte(content)); !errors.Is(err, errUnsupportedFormat) {
+				t.Errorf("%s in container %d: result is %v, expected errUnsupportedFormat", name, index, err)
 			}
 		}
 	}
 }
 
-func TestSecretAfterManyShortRecordsIsFound(t *testing.T) {
-	records := strings.Repeat(compressText("ok")+"\n", maxFalseMagicCount) + compressText(strings.Repeat(generateToken(" ghp_", alphanumerics, 36), 9))
-	if err := ScanContent([]byte(records)); err == nil || !strings.Contains(err.Error(), "holds a") {
-		t.Errorf("result is %v, expected a finding", err)
-	}
+func TestSecretAfterManyShortRecordsIsRefused(t *testing.T) {
+	secretStream := compressText(strings.Repeat(generateToken(" ghp_", alphanumerics, 36), 9))
+	require.ErrorContains(t, ScanContent([]byte(strings.Repeat(compressText("ok")+"\n", 4)+secretStream)), "holds a")
+	require.ErrorIs(t, ScanContent([]byte(strings.Repeat(compressText("ok")+"\n", 4096)+secretStream)), errCostlyItem)
 }
 
 func TestSecretInRawDeflateIsFound(t *testing.T) {

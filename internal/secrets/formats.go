@@ -3,7 +3,6 @@ package secrets
 import (
 	"archive/zip"
 	"bytes"
-	"compress/bzip2"
 	"compress/flate"
 	"compress/gzip"
 	"compress/zlib"
@@ -12,52 +11,89 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/klauspost/compress/zstd"
-	"github.com/ulikunitz/xz"
-	"github.com/ulikunitz/xz/lzma"
 )
 
 const (
-	zipMagic, xzMagic, lzmaMagic, zstdMagic = "PK\x03\x04", "\xfd7zXZ", "]\x00\x00", "\x28\xb5\x2f\xfd"
+	zipMagic, zstdMagic = "PK\x03\x04", "\x28\xb5\x2f\xfd"
 	// compressMagic is so short that it counts only at the start of an item.
-	compressMagic = "\x1f\x9d\x90"
-	// maxDictionaryBytes is the dictionary size of xz -9. A decoder allocates whatever size a header states.
-	maxDictionaryBytes = 64 << 20
-	// defaultDictionaryBytes is the dictionary size of xz -6 and of zstd -19.
-	defaultDictionaryBytes = 8 << 20
-	zipEncryptionFlag      = 1
-	savedPlanFileName      = "tfplan"
+	compressMagic     = "\x1f\x9d\x90"
+	zipEncryptionFlag = 1
+	savedPlanFileName = "tfplan"
+	// decoderBytes is the work that opening a stream counts as: the size of DEFLATE's window.
+	decoderBytes = 1 << 15
 )
 
 var (
 	errUnscannable       = errors.New("archive cannot be scanned for secrets")
-	errUnsupportedFormat = fmt.Errorf("%w: its format, filter or encryption is not supported; use gzip, bzip2, xz, zstd or zip with default settings", errUnscannable)
-	errLargeDictionary   = fmt.Errorf("%w: its dictionary exceeds %d bytes", errUnscannable, maxDictionaryBytes)
+	errUnsupportedFormat = fmt.Errorf("%w: its format or encryption is not supported; submit it uncompressed, or as gzip or zip", errUnscannable)
 	errLargeExpansion    = fmt.Errorf("%w: it expands to more than %d bytes", errUnscannable, maxDecompressedBytes)
 	errInvalidHeader     = errors.New("invalid header")
 )
 
+// compressionFormat is a container of DEFLATE, the only algorithm that the scan decodes. The decoders of others
+// allocate the dictionary that a header states, so a few bytes could cost many megabytes.
 type compressionFormat struct {
-	magic string
-	// decoderBytes is the work that opening a stream counts as, about the size of its dictionary.
-	decoderBytes int
-	// openReader decodes source, which reads stream.
-	openReader func(stream []byte, source io.Reader) (io.Reader, error)
+	magic      string
+	openReader func(source io.Reader) (io.Reader, error)
 }
 
 var compressionFormats = []compressionFormat{
-	{"\x1f\x8b\x08", 1 << 15, func(_ []byte, source io.Reader) (io.Reader, error) { return gzip.NewReader(source) }},
-	{"BZh", 1 << 15, func(_ []byte, source io.Reader) (io.Reader, error) { return bzip2.NewReader(source), nil }},
-	{xzMagic, defaultDictionaryBytes, func(_ []byte, source io.Reader) (io.Reader, error) { return xz.NewReader(source) }},
-	{lzmaMagic, maxDictionaryBytes, openLZMA},
-	{zstdMagic, defaultDictionaryBytes, func(_ []byte, source io.Reader) (io.Reader, error) {
-		// With a concurrency of 1 it starts no goroutine, so it needs no Close.
-		return zstd.NewReader(source, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(maxDictionaryBytes))
-	}},
-	{zipMagic, 1 << 15, openZipMember},
-	{"x\x01", 1 << 15, openZlib}, {"x\x5e", 1 << 15, openZlib}, {"x\x9c", 1 << 15, openZlib}, {"x\xda", 1 << 15, openZlib},
+	{"\x1f\x8b\x08", func(source io.Reader) (io.Reader, error) { return gzip.NewReader(source) }},
+	{zipMagic, openZipMember},
+	{"x\x01", openZlib}, {"x\x5e", openZlib}, {"x\x9c", openZlib}, {"x\xda", openZlib},
+}
+
+// refusedStreams are refused anywhere in an item. isHeader gets the bytes from the magic number on, and tells a stream from random data.
+var refusedStreams = []struct {
+	magic    string
+	isHeader func(stream []byte) bool
+}{
+	{"\xfd7zXZ\x00", isXZHeader}, {"BZh", isBzip2Header}, {"]\x00\x00", isLZMAHeader}, {zstdMagic, isZstdHeader},
+}
+
+func isXZHeader(stream []byte) bool {
+	return len(stream) >= 12 && crc32.ChecksumIEEE(stream[6:8]) == binary.LittleEndian.Uint32(stream[8:])
+}
+
+func isBzip2Header(stream []byte) bool {
+	const blockMagic, endMagic = "1AY&SY", "\x17rE8P\x90"
+	return len(stream) > 4 && hasAnyPrefix(stream[4:], blockMagic, endMagic)
+}
+
+// isLZMAHeader requires a dictionary size of 2^n or 3*2^n, an unknown or plausible length, and the first bytes of a range coder.
+func isLZMAHeader(stream []byte) bool {
+	const headerBytes, maxLength = 13, 1 << 38
+	if len(stream) < headerBytes+5 || stream[headerBytes] != 0 {
+		return false
+	}
+	dictionaryBytes, length := binary.LittleEndian.Uint32(stream[1:]), binary.LittleEndian.Uint64(stream[5:])
+	return dictionaryBytes != 0 && dictionaryBytes>>bits.TrailingZeros32(dictionaryBytes) <= 3 && (length == math.MaxUint64 || 0 < length && length <= maxLength)
+}
+
+func isZstdHeader(stream []byte) bool {
+	const maxBlockBytes = 128 << 10
+	var header zstd.Header
+	return header.Decode(stream) == nil && header.FirstBlock.OK && max(header.FirstBlock.CompressedSize, header.FirstBlock.DecompressedSize) <= maxBlockBytes
+}
+
+func hasRefusedStream(content []byte) bool {
+	for _, format := range refusedStreams {
+		for rest := content; ; rest = rest[1:] {
+			offset := bytes.Index(rest, []byte(format.magic))
+			if offset < 0 {
+				break
+			}
+			if rest = rest[offset:]; format.isHeader(rest) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 const lz4Magic = "\x04\x22\x4d\x18"
@@ -69,12 +105,20 @@ func hasUnsupportedPrefix(content []byte) bool {
 	if descriptor, isLZ4 := bytes.CutPrefix(content, []byte(lz4Magic)); isLZ4 {
 		return len(descriptor) > 2 && descriptor[0]&0xc2 == 0x40 && descriptor[1]&0x8f == 0
 	}
+	for _, format := range refusedStreams {
+		if hasAnyPrefix(content, format.magic) && format.isHeader(content) {
+			return true
+		}
+	}
 	return hasAnyPrefix(content, unsupportedMagics...)
 }
 
 var archiveFirstBytes = func() *alphabet {
 	firstBytes := newAlphabet(lz4Magic[:1])
 	for _, format := range compressionFormats {
+		firstBytes[format.magic[0]] = true
+	}
+	for _, format := range refusedStreams {
 		firstBytes[format.magic[0]] = true
 	}
 	for _, magic := range unsupportedMagics {
@@ -88,20 +132,10 @@ func hasArchivePrefix(content []byte) bool {
 		slices.ContainsFunc(compressionFormats, func(format compressionFormat) bool { return bytes.HasPrefix(content, []byte(format.magic)) }))
 }
 
-func openZlib(_ []byte, source io.Reader) (io.Reader, error) { return zlib.NewReader(source) }
-
-func openLZMA(stream []byte, source io.Reader) (io.Reader, error) {
-	if len(stream) <= lzma.HeaderLen || !lzma.ValidHeader(stream[:lzma.HeaderLen]) || stream[lzma.HeaderLen] != 0 {
-		return nil, errInvalidHeader
-	}
-	if binary.LittleEndian.Uint32(stream[1:]) > maxDictionaryBytes {
-		return nil, errLargeDictionary
-	}
-	return lzma.NewReader(source)
-}
+func openZlib(source io.Reader) (io.Reader, error) { return zlib.NewReader(source) }
 
 // openZipMember reads a local file header, because archive/zip needs the directory that a truncated archive lacks.
-func openZipMember(_ []byte, source io.Reader) (io.Reader, error) {
+func openZipMember(source io.Reader) (io.Reader, error) {
 	var header struct {
 		_                       [6]byte
 		Flags, Method           uint16
@@ -123,46 +157,4 @@ func openZipMember(_ []byte, source io.Reader) (io.Reader, error) {
 		return bytes.NewReader(nil), nil
 	}
 	return flate.NewReader(source), nil
-}
-
-// checkXZBlocks refuses the blocks for which package xz lacks a filter, or would allocate too much. That package has
-// no limit and no typed errors, so this finds the block headers by their checksums.
-func (s *Scanner) checkXZBlocks(content []byte) error {
-	const filterCountMask, reservedFlags, maxDictionaryCode = 0x03, 0x3c, 28
-	_, rest, _ := bytes.Cut(content, []byte(xzMagic))
-	for ; len(rest) > 2; rest = rest[1:] {
-		size, flags := 4*int(rest[0]), rest[1]
-		if size < 8 || size+crc32.Size > len(rest) || flags&reservedFlags != 0 {
-			continue
-		}
-		if err := s.addWork(size); err != nil {
-			return err
-		}
-		switch fields := bytes.TrimRight(rest[:size], "\x00"); {
-		case crc32.ChecksumIEEE(rest[:size]) != binary.LittleEndian.Uint32(rest[size:]):
-		case flags&filterCountMask != 0:
-			return errUnsupportedFormat
-		case fields[len(fields)-1] > maxDictionaryCode:
-			return errLargeDictionary
-		default:
-			code := fields[len(fields)-1]
-			if err := s.addWork(max(int(2|code&1)<<(code/2+11)-defaultDictionaryBytes, 0)); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// convertDecoderError returns an error if a complete decoder would read more of a file than the one that failed with err.
-func convertDecoderError(err error) error {
-	switch {
-	case errors.Is(err, errUnscannable):
-		return err
-	case errors.Is(err, zstd.ErrWindowSizeExceeded), errors.Is(err, zstd.ErrDecoderSizeExceeded):
-		return errLargeDictionary
-	case errors.Is(err, zstd.ErrUnknownDictionary):
-		return errUnsupportedFormat
-	}
-	return nil
 }

@@ -11,24 +11,20 @@ import (
 // ErrWorkLimit means that a Scanner stopped without a result, because it had reached its maxWorkBytes.
 var ErrWorkLimit = errors.New("scan for secrets has reached its work limit")
 
-// addWork counts bytes that are read or allocated. After its first error, it always returns one.
+// The work on an item is at most linear in its size. Audit logs take 5 units per byte, text full of keywords 40 to 80, and logs in gzip 90.
+const baseItemWorkBytes, maxWorkPerItemByte = 1 << 20, 256
+
+var errCostlyItem = fmt.Errorf("it cannot be scanned for secrets within %d times its size in work; submit it uncompressed, or without repeated keywords such as \"token\"", maxWorkPerItemByte)
+
+// addWork counts bytes that are read or allocated. After its first error, it always returns one for the same item.
 func (s *Scanner) addWork(byteCount int) error {
-	if s.remainingWorkBytes.Add(-int64(byteCount)) < 0 {
+	switch remainingBytes := s.remainingWorkBytes.Add(-int64(byteCount)); {
+	case remainingBytes < s.itemLimitBytes:
+		return errCostlyItem
+	case remainingBytes < 0:
 		return ErrWorkLimit
 	}
 	return s.getContextError()
-}
-
-// maxOrdinaryMemoryBytes suffices for one compressed stream: its dictionary, a segment and a copy of that.
-const maxOrdinaryMemoryBytes = 3 * segmentBytes
-
-// holdMemory counts a buffer until the call of release.
-func (s *Scanner) holdMemory(byteCount int) (release func()) {
-	if s.heldBytes += byteCount; s.heldBytes > maxOrdinaryMemoryBytes && s.BeforeLargeMemory != nil {
-		s.BeforeLargeMemory()
-		s.BeforeLargeMemory = nil
-	}
-	return func() { s.heldBytes -= byteCount }
 }
 
 // meteredReader counts its bytes as work, and keeps its first error.
@@ -47,9 +43,6 @@ func (r *meteredReader) Read(buffer []byte) (readCount int, _ error) {
 	if r.err == nil {
 		readCount, r.err = r.source.Read(buffer)
 		r.byteCount, r.err = r.byteCount+readCount, cmp.Or(r.scanner.addWork(readCount), r.err)
-	}
-	if r.err != nil {
-		r.source = nil // Frees a decoder's dictionary before its output is scanned.
 	}
 	return readCount, r.err
 }

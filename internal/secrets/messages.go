@@ -71,8 +71,9 @@ func ScanAction(action *pb.Action) error {
 }
 
 func (s *Scanner) scanPart(name string, content []byte) error {
-	if err := s.scanContent(content); err != nil {
-		return cmp.Or(s.addWork(0), fmt.Errorf("%s: %w; %w", name, err, ErrSecret))
+	err := s.scanContent(content)
+	if err == nil || errors.Is(err, ErrWorkLimit) {
+		return err
 	}
-	return nil
+	return cmp.Or(s.getContextError(), fmt.Errorf("%s: %w; %w", name, err, ErrSecret))
 }

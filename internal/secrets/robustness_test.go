@@ -3,9 +3,11 @@ package secrets
 import (
 	"context"
 	"errors"
+	"math"
 	"strings"
 	"testing"
 
+	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -23,7 +25,7 @@ func TestTruncatedEscapeIsKeptAsText(t *testing.T) {
 func TestInterruptedScanHasNoResult(t *testing.T) {
 	evidence := &pb.Evidence{
 		Manifest: &pb.Manifest{Items: []*pb.Item{{Name: "log.gz"}}},
-		Contents: [][]byte{[]byte(compressText(strings.Repeat("a line\n", 9000) + generateToken("ghp_", alphanumerics, 36)))},
+		Contents: [][]byte{[]byte(compressText(wrapLines(generateToken("", "abcdefgh ", 63000), 20, "\n") + generateToken("ghp_", alphanumerics, 36)))},
 	}
 	canceledContext, cancel := context.WithCancel(t.Context())
 	cancel()
@@ -39,12 +41,17 @@ func TestInterruptedScanHasNoResult(t *testing.T) {
 	}
 }
 
-func TestSecretAcrossSegmentsIsFound(t *testing.T) {
-	const lineCount = segmentBytes/1024 - 1
-	text := strings.Repeat(strings.Repeat("!", 1023)+"\n", lineCount) + strings.Repeat("!", 1000) + generateToken("ghp_", alphanumerics, 36)
-	err := ScanContent([]byte(compressText(createTar(text))))
-	if finding, isFound := errors.AsType[*Finding](err); !isFound || finding.Line != lineCount+1 {
-		t.Errorf("result is %v, expected a finding on line %d", err, lineCount+1)
+func TestWorkIsLinearInTheSizeOfAnItem(t *testing.T) {
+	for name, text := range map[string]string{
+		"keywords": strings.Repeat("token", 50_000), "nested objects": strings.Repeat(`{"kind":"Secret","a":`, 10_000),
+		"gzip": strings.Repeat(compressText(strings.Repeat("token", 1<<20)), 4), "magic numbers": strings.Repeat("x\x9c", 100_000),
+	} {
+		s := newUnlimitedScanner()
+		require.ErrorIs(t, s.scanPart(name, []byte(text)), ErrSecret)
+		// The last step exceeds the limit by at most one pass over the content.
+		if workBytes, limit := math.MaxInt64-s.remainingWorkBytes.Load(), int64(baseItemWorkBytes+maxDecompressedBytes+maxWorkPerItemByte*len(text)); workBytes > limit {
+			t.Errorf("%s: the scan counted %d bytes of work, expected at most %d", name, workBytes, limit)
+		}
 	}
 }
 

@@ -39,22 +39,18 @@ type Finding struct {
 
 func (f *Finding) Error() string { return fmt.Sprintf("line %d holds %s", f.Line, f.Description) }
 
-// ScanContent returns a *Finding if content holds a secret, and another error if it is an archive that cannot be scanned.
+// ScanContent returns a *Finding if content holds a secret, and another error if it cannot be scanned.
 func ScanContent(content []byte) error { return newUnlimitedScanner().scanContent(content) }
 
 // Scanner scans one message within limits. It is not safe for concurrent use.
 type Scanner struct {
-	// BeforeLargeMemory, if not nil, is called once, before the scan holds more than maxOrdinaryMemoryBytes. It may block.
-	BeforeLargeMemory func()
-
-	heldBytes          int
 	getContextError    func() error
 	extraWorkers       *semaphore.Weighted
 	remainingWorkBytes atomic.Int64
-	// decompressedBytes counts for the current item.
-	decompressedBytes atomic.Int64
-	// openStreamCount counts the enclosing streams that hold a decoder and a full segment.
-	openStreamCount int
+	// itemLimitBytes is the value of remainingWorkBytes below which the current item is refused.
+	itemLimitBytes int64
+	// decompressedBytes is the size of the open members.
+	decompressedBytes int
 }
 
 // NewScanner returns a Scanner that uses up to workerCount goroutines. It stops when ctx ends, or when the bytes that it
@@ -77,7 +73,7 @@ func (s *Scanner) scanContent(content []byte) error {
 	if _, isClean := cleanDigests.Get(digest); isClean {
 		return nil
 	}
-	s.decompressedBytes.Store(0)
+	s.itemLimitBytes = s.remainingWorkBytes.Load() - baseItemWorkBytes - maxWorkPerItemByte*int64(len(content))
 	err := runWithRecovery(func() error { return s.scanFile(content, 0) })
 	if err = cmp.Or(s.addWork(0), err); err == nil { // A decoder can have dropped the error of addWork.
 		cleanDigests.Add(digest, struct{}{})
@@ -98,7 +94,6 @@ func (s *Scanner) scanFile(content []byte, depth int) error {
 	if len(content) == 0 || content[0] < utf8.RuneSelf && bytes.IndexByte(content, 0) < 0 { // It has no byte order mark, and needs no copy.
 		return s.scanText(content, depth, false)
 	}
-	defer s.holdMemory(len(content))()
 	text := bytes.NewBuffer(make([]byte, 0, len(content)+bytes.MinRead))
 	if _, err := text.ReadFrom(textfile.NewReader(bytes.NewReader(content))); err != nil {
 		return err
@@ -144,7 +139,6 @@ func (s *Scanner) scanText(text []byte, depth int, isCopy bool) error {
 		return nil
 	}
 	if !isCopy {
-		defer s.holdMemory(len(text))()
 		text = bytes.Clone(text)
 	}
 	if unescaped := unescapeInPlace(text); len(unescaped) < len(text) {
@@ -165,9 +159,7 @@ func (s *Scanner) scanEncoded(text []byte, decode decoder, depth int) error {
 		if !hasText(decoded) && !hasArchivePrefix(decoded) && !isBinaryPrivateKey(decoded) {
 			continue
 		}
-		releaseMemory := s.holdMemory(len(decoded))
 		err := s.scanFile(decoded, depth+1)
-		releaseMemory()
 		if errors.Is(err, errUnscannable) && slices.Contains(digestLengths, len(decoded)) && !hasText(decoded) {
 			continue
 		}

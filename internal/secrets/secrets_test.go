@@ -24,9 +24,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/klauspost/compress/zstd"
 	"github.com/tidwall/gjson"
-	"github.com/ulikunitz/xz"
 	"golang.org/x/text/encoding/unicode"
 
 	"github.com/pilgrim-cloud/declog/internal/require"
@@ -107,16 +105,8 @@ var encodings = map[string]struct {
 	"zip":         {func(text string) string { return createZip("output.txt", text) }, 3},
 	"tar.gz":      {func(text string) string { return compressText(createTar(text)) }, 3},
 	"gzip in tar": {func(text string) string { return createTar(compressText(strings.Repeat(text, 3))) }, 3},
-	"zstd":        {func(text string) string { return string(zstd.EncodeTo(nil, []byte(strings.Repeat(text, 3)))) }, 3},
-	"xz": {func(text string) string {
-		var buffer bytes.Buffer
-		writer := require.Value(xz.WriterConfig{DictCap: 1 << 16}.NewWriter(&buffer))
-		require.Value(writer.Write([]byte(text)))
-		require.Value(0, writer.Close())
-		return buffer.String()
-	}, 3},
-	"HTML": {html.EscapeString, 3},
-	"URL":  {url.PathEscape, 1},
+	"HTML":        {html.EscapeString, 3},
+	"URL":         {url.PathEscape, 1},
 	"indented base64": {func(text string) string {
 		return "data: " + regexp.MustCompile(".{36}").ReplaceAllString(base64.StdEncoding.EncodeToString([]byte(text)), "$0\n  ")
 	}, 1},
@@ -298,11 +288,7 @@ func TestCredentialPrefixInRandomDataIsNoFinding(t *testing.T) {
 }
 
 func TestOversizedArchiveIsRefused(t *testing.T) {
-	s := newUnlimitedScanner()
-	s.decompressedBytes.Store(maxDecompressedBytes - 3)
-	if err := s.scanFile([]byte(compressText("text")), 0); err == nil || !strings.Contains(err.Error(), "expands to more than") {
-		t.Errorf("result is %v, expected the size limit", err)
-	}
+	require.ErrorIs(t, newUnlimitedScanner().scanFile([]byte(compressText(strings.Repeat("!", maxDecompressedBytes+1))), 0), errLargeExpansion)
 }
 
 func TestEveryPatternCompiles(t *testing.T) {

@@ -15,14 +15,14 @@ import (
 )
 
 // prepareSubmission reserves capacity for request, encodes it and scans it for secrets.
-// queuedAt excludes the time of medium and long scans, which says nothing about the cluster's load.
+// queuedAt excludes the time of a long scan, which says nothing about the cluster's load.
 func (s *service) prepareSubmission(ctx context.Context, backend *Backend, request *pb.SubmitRequest) (submission *ingress.Submission, queuedAt time.Time, err error) {
 	clientName, bundleBytes := getCaller(ctx).client.Name, int64(proto.Size(request.GetEvidence()))
 	if err := s.config.checkBundleFits(bundleBytes); err != nil {
 		return nil, time.Time{}, err
 	}
 	runShortScan := func() error { return s.scans.short.scanProposal(ctx, request) }
-	// A scan can take minutes, so it precedes the reservation of memory for which other clients' bundles wait.
+	// A scan can take seconds, so it precedes the reservation of memory for which other clients' bundles wait.
 	if bundleBytes >= load.MinLargeBundleBytes && backend.Replica.GetIngress().HasUndecidedBundle(request) {
 		scanErr := s.scans.scanRequest(ctx, clientName, request)
 		if scanErr != nil && !errors.Is(scanErr, secrets.ErrSecret) {
@@ -49,7 +49,7 @@ func (s *service) prepareSubmission(ctx context.Context, backend *Backend, reque
 	})
 	if errors.Is(err, secrets.ErrWorkLimit) {
 		startedAt := time.Now()
-		err = s.scans.runLongerScans(ctx, clientName, request)
+		err = s.scans.runLongScan(ctx, clientName, request)
 		queuedAt = queuedAt.Add(time.Since(startedAt))
 	}
 	if errors.Is(err, secrets.ErrSecret) {

@@ -63,7 +63,7 @@ func TestValidatorRefusesSecrets(t *testing.T) {
 	}
 }
 
-// buildSlowContent returns a few hundred kilobytes whose scan takes minutes.
+// buildSlowContent returns a few hundred kilobytes whose complete scan would take minutes.
 func buildSlowContent(t *testing.T) string {
 	var stream bytes.Buffer
 	writer := gzip.NewWriter(&stream)
@@ -72,7 +72,7 @@ func buildSlowContent(t *testing.T) string {
 	return strings.Repeat(stream.String(), 40)
 }
 
-func TestLongScansDoNotBlockOtherProposals(t *testing.T) {
+func TestCostlyScansAreRefusedAndDoNotBlockOtherProposals(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 4)
 	message := require.Value(c.client.SignRequest(addNoteItem(c.newRequest(0, workload.Valid), buildSlowContent(t)), false))
@@ -92,6 +92,7 @@ func TestLongScansDoNotBlockOtherProposals(t *testing.T) {
 	defer proposer.Close()
 	largeRequest := addNoteItem(c.newRequest(2, workload.Valid), strings.Repeat("another line\n", 50_000))
 	require.Value(connectAs(t, "proposer", c.endpoints[0]).Submit(c.ctx, require.Value(proposer.SignRequest(largeRequest, false))))
+	calls.Wait()
 }
 
 func TestLongScansOfTwoClientsLeaveUnstoredBytesToOthers(t *testing.T) {
@@ -126,7 +127,7 @@ func TestLongScansOfTwoClientsLeaveUnstoredBytesToOthers(t *testing.T) {
 func submitUntilCanceled(ctx context.Context, t *testing.T, service declogv1connect.DecisionServiceClient, message *pb.SubmitRequest, onAcknowledged func()) {
 	acknowledge := sync.OnceFunc(onAcknowledged)
 	defer acknowledge()
-	if _, err := service.Submit(rpc.RequestAcknowledgement(ctx, acknowledge), message); ctx.Err() == nil {
-		t.Errorf("a long scan ended with %v before the other proposals", err)
+	if _, err := service.Submit(rpc.RequestAcknowledgement(ctx, acknowledge), message); ctx.Err() == nil && !strings.Contains(fmt.Sprint(err), "cannot be scanned") {
+		t.Errorf("a long scan ended with %v, expected a refusal of its cost", err)
 	}
 }

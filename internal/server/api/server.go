@@ -151,7 +151,6 @@ func (s *Server) Serve(listener net.Listener) error {
 // Shutdown interrupts waiting requests, so that their clients fail over, and closes all connections by the end of ctx.
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.cancel()
-	s.service.scans.stopScans()
 	if s.httpServer.Shutdown(ctx) != nil {
 		return s.httpServer.Close()
 	}

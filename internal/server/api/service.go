@@ -39,7 +39,7 @@ type service struct {
 
 func newService(config Config, barrier *readBarrier) *service {
 	return &service{
-		config: config, barrier: barrier, scans: newScanScheduler(int64(max(runtime.GOMAXPROCS(0), 2)), config.MemoryBytes),
+		config: config, barrier: barrier, scans: newScanScheduler(int64(max(runtime.GOMAXPROCS(0), 2))),
 		calibrationSlot: semaphore.NewWeighted(1), caseOpener: judge.NewCaseOpener(config.Log.Parameters.GetMaxBundleBytes()),
 		configurations: newConfigurationCache(), bundles: newBundleLimiter(config.getMemoryBytes()),
 	}

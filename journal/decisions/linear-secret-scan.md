@@ -1,0 +1,32 @@
+# The secret scan's work is linear
+
+**Problem.** A few hundred kilobytes of gzip could expand to 256 MiB of keywords, whose scan took minutes. A header of 13 bytes could demand a dictionary of 64 MiB.
+To contain that, the ingress had three queues, two timeouts, a result cache and a semaphore for large memory, and two clients could still delay every long scan for 2 minutes (SB4).
+
+Decompression was not the only cause. These are the bytes that the scan read for each byte of the item, on one core:
+
+| Item | Size | Work per byte | Time before | Time now |
+|---|---|---|---|---|
+| Go source | 539 KB | 4 | 28 ms | |
+| Audit records | 1 MB | 5 | 9 ms | |
+| Records full of keywords | 489 KB | 38 | 57 ms | |
+| Random bytes | 1 MB | 69 | 25 ms | |
+| Those records, escaped twice | 762 KB | 73 | 224 ms | |
+| Audit records in gzip | 82 KB | 88 | 89 ms | |
+| `token` repeated | 1 MB | 1,774 | 2.7 s | refused in 0.57 s |
+| Nested objects of kind `Secret` | 220 KB | 5,292 | 1.5 s | refused in 62 ms |
+| 200 MiB of `token` in gzip | 307 KB | | not timed | refused in 21 ms |
+
+| Option | Result |
+|---|---|
+| Accept only UTF-8, and let the CLI unpack archives | Not built. It misses the two plain texts above. An attestation covers the packed bytes, so unpacking voids it. Screenshots and PDFs would be refused |
+| Limit only the expansion | Not built. Its factor multiplies with that of the keywords |
+| One budget of 1 MiB plus 256 per byte, and only DEFLATE | Chosen. The scan already counted its work. An item beyond the budget is refused, so nothing that was stopped can pass |
+
+xz, LZMA, zstd and bzip2 are recognized by their headers and refused. Segments, memory accounting, the third queue, the timeouts and the result cache are gone.
+The worst item that we found, 16 MiB of `token`, is refused after 8.7 s. Two queues remain, so that it delays no small proposal.
+
+**Wrong guess.** The constant was first 256 KiB. That refused small and very repetitive gzip files that the tests expect to pass.
+
+**No override (Z3).** A logged override for an item would let through what the scan stops today. The refused word has the same bytes as a weak password, so the refusal stays, and names its line and rule.
+The converse holds for a passphrase of ordinary words (P11): the same bytes are a secret for one user and a message for another.
