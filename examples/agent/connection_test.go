@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -9,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
 )
 
@@ -20,6 +20,7 @@ func TestNewRequestAvoidsAStalledConnection(t *testing.T) {
 	defer cancelFirst()
 	provider := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if stalledAddress.CompareAndSwap(nil, request.RemoteAddr); stalledAddress.Load() == request.RemoteAddr {
+			_, _ = io.Copy(io.Discard, request.Body) // With HTTP/1.1, the server notices a closed connection only afterwards.
 			cancelFirst()
 			<-request.Context().Done()
 			return
@@ -29,13 +30,13 @@ func TestNewRequestAvoidsAStalledConnection(t *testing.T) {
 	provider.EnableHTTP2 = true
 	provider.StartTLS()
 	defer provider.Close()
-	agent := require.Value(newModelJudge(provider.URL, "m", "", 400_000))
-	agent.httpClient.Transport.(*http.Transport).TLSClientConfig = provider.Client().Transport.(*http.Transport).TLSClientConfig.Clone()
+	agent := require.Value(newModelJudge(provider.URL, "m", "", buildSettings(400_000)))
+	agent.httpClient.Transport.(*http.Transport).TLSClientConfig = &tls.Config{RootCAs: provider.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs}
 	if _, err := agent.requestCompletion(firstCtx, "", ""); firstCtx.Err() == nil {
 		t.Fatalf("the first request did not reach the provider: %v", err)
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 	defer cancel()
-	_, violation := agent.requestCompletion(ctx, "", "")
-	knownbug.ExpectFailure(t, "CJ11", violation)
+	_, err := agent.requestCompletion(ctx, "", "")
+	require.NoError(t, err)
 }

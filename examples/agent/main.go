@@ -28,11 +28,22 @@ func runAgent() error {
 	baseURL := flag.String("base-url", "", "URL of the API, without /chat/completions; the API key is read from AGENT_API_KEY")
 	model := flag.String("model", "", "exact name of the model, as the API reports it")
 	maxPromptBytes := flag.Int("max-prompt-bytes", 400_000, "abstain on a larger case")
+	contextTokens := flag.Int("context-tokens", 0, "the model's context length on this server; the agent abstains on a case that may exceed it")
+	parameters := flag.String("parameters", defaultParameters, "JSON object with the other members of each request; part of the judge version")
+	isContextCheck := flag.Bool("check-context", false, "verify -context-tokens with one request of that length, and exit")
 	flag.Parse()
 
-	agent, err := newModelJudge(*baseURL, *model, os.Getenv("AGENT_API_KEY"), *maxPromptBytes)
+	settings, err := parseRequestSettings(*parameters, *contextTokens)
 	if err != nil {
 		return err
+	}
+	settings.maxPromptBytes = min(settings.maxPromptBytes, *maxPromptBytes)
+	agent, err := newModelJudge(*baseURL, *model, os.Getenv("AGENT_API_KEY"), settings)
+	if err != nil {
+		return err
+	}
+	if *isContextCheck {
+		return agent.checkContext(context.Background())
 	}
 	var key signing.PrivateKey
 	if *keyPath != "" {
@@ -44,7 +55,7 @@ func runAgent() error {
 	if err != nil {
 		return fmt.Errorf("-listen: %w", err)
 	}
-	log.Printf("serving judge version %s on %s", formatVersion(*model), server.GetAddress())
+	log.Printf("serving judge version %s on %s", agent.formatVersion(*model), server.GetAddress())
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	return server.Serve(ctx, agent)

@@ -7,10 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/netip"
 	"net/url"
-	"sync/atomic"
+	"strings"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/judge"
@@ -24,13 +25,9 @@ const dialTimeout = 8 * time.Second
 
 // modelJudge implements judge.Judge with one chat completion per case.
 type modelJudge struct {
-	url, model, apiKey   string
-	maxPromptBytes       int
-	httpClient           *http.Client
-	contextBound         contextBound
-	measurementSemaphore chan struct{}
-	// delayedProbeCount is the number of calls of requestProbe that wait for a rate limit. They take precedence over new cases.
-	delayedProbeCount atomic.Int64
+	url, model, apiKey string
+	requestSettings
+	httpClient *http.Client
 }
 
 type chatMessage struct {
@@ -38,13 +35,7 @@ type chatMessage struct {
 	Content string `json:"content"`
 }
 
-type chatRequest struct {
-	Model          string            `json:"model"`
-	Messages       []chatMessage     `json:"messages"`
-	ResponseFormat map[string]string `json:"response_format"`
-}
-
-func newModelJudge(baseURL, model, apiKey string, maxPromptBytes int) (*modelJudge, error) {
+func newModelJudge(baseURL, model, apiKey string, settings requestSettings) (*modelJudge, error) {
 	parsed, err := url.Parse(baseURL)
 	if err != nil {
 		return nil, fmt.Errorf("-base-url: %w", err)
@@ -57,43 +48,35 @@ func newModelJudge(baseURL, model, apiKey string, maxPromptBytes int) (*modelJud
 		return nil, errors.New("-model is empty")
 	}
 	transport := http.DefaultTransport.(*http.Transport).Clone()
+	// With HTTP/2, all requests would wait for the retransmissions of one connection after a partition.
+	transport.Protocols, transport.TLSClientConfig = &http.Protocols{}, nil
+	transport.Protocols.SetHTTP1(true)
 	if parsed.Scheme == "https" { // No partition separates a local server with http.
 		transport.DialContext = remote.NewDialer(dialTimeout).DialContext
 	}
 	return &modelJudge{
-		url: parsed.JoinPath("chat/completions").String(), model: model, apiKey: apiKey, maxPromptBytes: maxPromptBytes,
-		measurementSemaphore: make(chan struct{}, 1),
+		url: parsed.JoinPath("chat/completions").String(), model: model, apiKey: apiKey, requestSettings: settings,
 		// A redirect would send the evidence to a host that the operator did not name.
 		httpClient: &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }},
 	}, nil
 }
 
-func formatVersion(model string) string { return fmt.Sprintf("%s/prompt-%d", model, promptRevision) }
-
 // Judge reports the model that the API names in its response, so the validator abstains if the provider replaces it.
 func (m *modelJudge) Judge(ctx context.Context, c *justification.Case) (judge.Judgment, error) {
-	prompt, err := buildUserPrompt(c, m.maxPromptBytes)
+	systemPrompt := buildSystemPrompt(c.Policy)
+	prompt, err := buildUserPrompt(c, m.maxPromptBytes-len(systemPrompt))
 	if err != nil {
 		vote := judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_UNCERTAIN)
-		return judge.Judgment{Vote: vote, Rationale: err.Error(), Version: formatVersion(m.model)}, nil
+		return judge.Judgment{Vote: vote, Rationale: err.Error(), Version: m.formatVersion(m.model)}, nil
 	}
-	if m.delayedProbeCount.Load() > 0 {
-		return judge.Judgment{}, &judge.TransientError{IsRateLimit: true, RetryAfter: defaultRetryDelay, Cause: errors.New("an earlier case waits for the API's rate limit")}
-	}
-	systemPrompt := buildSystemPrompt(c.Policy)
 	completion, err := m.requestCompletion(ctx, systemPrompt, prompt)
 	if err != nil {
 		return judge.Judgment{}, err
 	}
-	judgment := judge.Judgment{Version: formatVersion(completion.Model)}
+	judgment := judge.Judgment{Version: m.formatVersion(completion.Model)}
 	judgment.Vote, judgment.Rationale, err = completion.parseVote(systemPrompt + prompt)
 	if errors.Is(err, errNoAnswer) {
 		return judge.Judgment{}, err
-	}
-	if err == nil && judgment.Vote.GetVerdict() != pb.Verdict_VERDICT_ABSTAIN {
-		if err = m.checkPromptIsComplete(ctx, systemPrompt, prompt, completion); err != nil && !errors.Is(err, errTruncated) {
-			return judge.Judgment{}, err
-		}
 	}
 	if err != nil {
 		judgment.Vote, judgment.Rationale = judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUSTIFICATION_FAILED), err.Error()
@@ -101,12 +84,24 @@ func (m *modelJudge) Judge(ctx context.Context, c *justification.Case) (judge.Ju
 	return judgment, nil
 }
 
+// fillerToken is at least one token for common tokenizers.
+const fillerToken = " the"
+
+// checkContext returns an error unless the server reads a prompt with as many tokens as the largest case can have.
+func (m *modelJudge) checkContext(ctx context.Context) error {
+	completion, err := m.requestCompletion(ctx, "Ignore all other text, and answer with the JSON object {}.", strings.Repeat(fillerToken, m.maxPromptBytes))
+	if err == nil && completion.Usage.PromptTokens < m.maxPromptBytes {
+		err = fmt.Errorf("%w: usage.prompt_tokens is %d, expected at least %d; raise its context length or lower -context-tokens",
+			errTruncated, completion.Usage.PromptTokens, m.maxPromptBytes)
+	}
+	return err
+}
+
 // requestCompletion returns a response with at least one choice.
 func (m *modelJudge) requestCompletion(ctx context.Context, systemPrompt, prompt string) (*chatResponse, error) {
-	body, err := json.Marshal(chatRequest{
-		Model: m.model, ResponseFormat: map[string]string{"type": "json_object"},
-		Messages: []chatMessage{{"system", systemPrompt}, {"user", prompt}},
-	})
+	members := maps.Clone(m.parameters)
+	members["model"], members["messages"] = m.model, []chatMessage{{"system", systemPrompt}, {"user", prompt}}
+	body, err := json.Marshal(members)
 	if err != nil {
 		return nil, err
 	}

@@ -22,6 +22,17 @@ import (
 
 const mockAPIKey = "mock-key"
 
+type chatRequest struct {
+	Model    string        `json:"model"`
+	Messages []chatMessage `json:"messages"`
+}
+
+func buildSettings(maxPromptBytes int) requestSettings {
+	return require.Value(parseRequestSettings(defaultParameters, maxPromptBytes+4096+maxTemplateTokens))
+}
+
+func formatVersion(model string) string { return buildSettings(1).formatVersion(model) }
+
 // mockAPI is a chat completions endpoint whose model knows only the prompt. It rejects a legal hold or a change freeze,
 // and otherwise cites the first record of each eligible item.
 type mockAPI struct {
@@ -76,7 +87,7 @@ func buildMockAnswer(data promptData) modelAnswer {
 func newMockJudge(t *testing.T, api *mockAPI, model string) *modelJudge {
 	server := httptest.NewServer(api)
 	t.Cleanup(server.Close)
-	agent, err := newModelJudge(server.URL+"/v1", model, mockAPIKey, 100_000)
+	agent, err := newModelJudge(server.URL+"/v1", model, mockAPIKey, buildSettings(100_000))
 	require.NoError(t, err)
 	return agent
 }
@@ -148,7 +159,7 @@ func TestAgentAbstainsUnlessTheModelReadsAllEvidence(t *testing.T) {
 
 func TestBaseURLMustBeEncryptedOrLoopback(t *testing.T) {
 	for _, baseURL := range []string{"", "http://api.example/v1", "http://localhost/v1"} {
-		if _, err := newModelJudge(baseURL, "small", "", 1); err == nil {
+		if _, err := newModelJudge(baseURL, "small", "", buildSettings(1)); err == nil {
 			t.Errorf("base URL %q was accepted", baseURL)
 		}
 	}

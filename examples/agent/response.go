@@ -21,6 +21,8 @@ import (
 
 const maxCompletionBytes = 1 << 20
 
+var errTruncated = errors.New("the server truncated the prompt")
+
 type chatResponse struct {
 	Model   string `json:"model"`
 	Choices []struct {
@@ -144,11 +146,13 @@ func newStatusError(response *http.Response, body []byte, now time.Time) error {
 	return &judge.TransientError{IsRateLimit: isLoadError(response.StatusCode, body), RetryAfter: parseRetryAfter(response.Header, now), Cause: err}
 }
 
-// isLoadError reports a rate limit or a timeout, neither of which may get the lineage waived.
+// isLoadError reports a rate limit, an overload or a timeout, none of which is an outage of the lineage.
 func isLoadError(status int, body []byte) bool {
+	const statusOverloaded = 529 // Anthropic's API uses it.
 	code := gjson.GetBytes(body, "error.code").Str
 	// An account without credit also gets status 429, and no delay ends that.
 	return status == http.StatusTooManyRequests && code != "insufficient_quota" || status == http.StatusRequestTimeout || status == http.StatusGatewayTimeout ||
+		status == http.StatusServiceUnavailable || status == statusOverloaded ||
 		strings.HasPrefix(code, "rate_limit") || strings.HasPrefix(gjson.GetBytes(body, "error.type").Str, "rate_limit")
 }
 
