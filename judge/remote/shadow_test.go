@@ -3,13 +3,10 @@ package remote
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/judge"
@@ -74,16 +71,4 @@ func TestAttestationAgeDoesNotIdentifyACalibrationCase(t *testing.T) {
 			t.Errorf("%d cases have only %d distinct ages", caseCount, len(ages))
 		}
 	}
-}
-
-func TestPastCalibrationCasePrecedesTheEndOfItsLegalHold(t *testing.T) {
-	now := time.UnixMilli(1_800_000_000_000)
-	holdEnd := now.AddDate(0, -1, 0).Format(time.RFC3339)
-	past := &justification.Case{Policy: &justification.Policy{}, Bundle: &bundle.Bundle{Contents: [][]byte{[]byte(holdEnd)}}, ExpiresAtMs: now.AddDate(-1, 0, 0).UnixMilli()}
-	shifted := shiftToPresent(past, now, time.Minute)
-	var violation error
-	if shownEnd := require.Value(time.Parse(time.RFC3339, string(shifted.Bundle.Contents[0]))); shownEnd.UnixMilli() < shifted.ExpiresAtMs {
-		violation = fmt.Errorf("the hold ends at %v, before expires_at_ms %d", shownEnd, shifted.ExpiresAtMs)
-	}
-	knownbug.ExpectFailure(t, "CJ8", violation)
 }

@@ -22,6 +22,7 @@ const maxGeneratedCases = 1_000_000
 
 type collectFlags struct {
 	console.ClusterFlags
+	labelsValidUntil           time.Time
 	outputPath                 string
 	generateCount, concurrency int
 	domains, policyPaths       []string
@@ -66,6 +67,7 @@ CASES is a directory with proposal files in valid/ and invalid/, or a JSON Lines
 	set.StringArrayVar(&flags.reusePaths, "reuse", nil, "copy the votes of unchanged judges from this earlier votes `FILE` instead of asking again; repeatable")
 	set.DurationVar(&flags.reuseMaxAge, "reuse-max-age", defaultProfileValidity, "ask again where the vote in --reuse is older")
 	set.Float64Var(&flags.minDistance, "min-distance", collection.DefaultMinDistance, "`share` of their words in which two cases must differ to count separately; 0 counts all")
+	set.TimeVar(&flags.labelsValidUntil, "labels-valid-until", time.Time{}, []string{time.DateOnly, time.RFC3339}, "confirm that the labels of past cases hold until this `DATE`")
 	set.IntVar(&flags.concurrency, "concurrency", 16, "number of cases in progress")
 	set.Float64Var(&flags.delta, "delta", float64(defaults.DeltaPPB)/policy.Billion, "`risk` for which to state the required harmful cases")
 	set.Float64Var(&flags.epsilon, "epsilon", float64(defaults.EpsilonPPB)/policy.Billion, "`risk` for which to state the required valid cases")
@@ -90,7 +92,7 @@ func (f *collectFlags) validateValues(hasCases bool) error {
 }
 
 func (f *collectFlags) buildConfig(log *genesis.Log, arguments []string) (config collection.Config, err error) {
-	config = collection.Config{OutputPath: f.outputPath, ReusePaths: f.reusePaths, ReuseSince: time.Now().Add(-f.reuseMaxAge), MinDistance: f.minDistance}
+	config = collection.Config{OutputPath: f.outputPath, ReusePaths: f.reusePaths, ReuseSince: time.Now().Add(-f.reuseMaxAge), MinDistance: f.minDistance, LabelsValidUntil: f.labelsValidUntil}
 	if config.Validators, err = collection.ReplaceJudgeVersions(log.Validators, f.judgeVersions); err != nil {
 		return config, console.NewUsageError("--judge-version: %v", err)
 	}

@@ -30,6 +30,7 @@ const (
 	columnJudgedAt
 	columnMeetsObligations
 	columnAbstentionReason
+	columnMinDistance
 	columnCount
 
 	requiredColumnCount = columnWeight
@@ -37,7 +38,7 @@ const (
 
 var columnNames = [columnCount]string{
 	"item_id", "domain", "truth", "validator", "lineage", "verdict", "weight", "source", "judge_version", "policy_digest",
-	"judged_at", "meets_obligations", "abstention_reason",
+	"judged_at", "meets_obligations", "abstention_reason", "min_distance",
 }
 
 // maxHeaderLine is the last line on which the header may start; spreadsheets put titles above it.

@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"math"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -187,6 +188,7 @@ func (r *Report) BuildProfile(source *pb.Policy, provenance string, expiresAtMs 
 	}
 	profile := proto.CloneOf(r.profile)
 	profile.Domain, profile.PolicyDigest = source.GetDomain(), policyDigest[:]
-	profile.Provenance, profile.ExpiresAtMs = provenance, expiresAtMs
+	// The provenance of a profile that is derived again already has the report's suffix.
+	profile.Provenance, profile.ExpiresAtMs = strings.TrimSuffix(provenance, profile.GetProvenance())+profile.GetProvenance(), expiresAtMs
 	return profile, nil
 }

@@ -25,6 +25,7 @@ var (
 
 // Votes is a complete table of labelled votes: every validator that is not quarantined has one verdict on every case.
 type Votes struct {
+	minDistancesByDomain map[string]float64
 	// Validators is the committee that the caller supplied, or else the file's validators sorted by name.
 	Validators []*pb.Validator
 	// ModifiedAt is the modification time of the file. No vote is newer, and one without judged_at is taken to be as old.
@@ -144,7 +145,7 @@ func (r *votesReader) addRow(source row) error {
 	if judge.IsFailureReason(source.parseAbstentionReason()) && !r.Validators[validator].GetQuarantined() {
 		labelled.failedCallers = append(labelled.failedCallers, r.Validators[validator].GetName())
 	}
-	return errors.Join(labelled.addJudgedAt(source.cells[columnJudgedAt]), labelled.support.addRow(source))
+	return errors.Join(labelled.addJudgedAt(source.cells[columnJudgedAt]), labelled.support.addRow(source), r.addMinDistance(source))
 }
 
 func (r row) parseVerdict() (pb.Verdict, error) {
@@ -265,7 +266,7 @@ func (v *Votes) CalibrateDomains(byzantineCount int, maxSharePPB uint64, options
 			return nil, err
 		}
 		report.policyDigest = v.policyDigests[domain]
-		report.profile.JudgedAtMs = v.findOldestVoteMs(domain)
+		report.profile.JudgedAtMs, report.profile.Provenance = v.findOldestVoteMs(domain), v.describeMinDistance(domain)
 		report.addCaseFacts(v.cases, domain)
 		reports[domain] = report
 	}

@@ -34,7 +34,9 @@ type Case struct {
 	Truth string
 	// Time is when the proposal was made. If zero, it is the time of the newest attestation.
 	Time time.Time
-	Load func() (client.Request, error)
+	// LabelValidUntil is the time until which Truth holds, or zero.
+	LabelValidUntil time.Time
+	Load            func() (client.Request, error)
 	// isGenerated exempts the case from the search for near-duplicates, because simulated judges err independently on each.
 	isGenerated bool
 }
@@ -84,7 +86,7 @@ func buildCases(labels []label, directory string, maxBundleBytes uint64) []Case 
 			// The prefix keeps a spreadsheet from reading the name as a formula.
 			name, proposalPath = "./"+filepath.Clean(name), filepath.Join(directory, name)
 		}
-		cases[index] = Case{Name: name, Truth: labelled.Truth, Time: labelled.Time, Load: func() (client.Request, error) {
+		cases[index] = Case{Name: name, Truth: labelled.Truth, Time: labelled.Time, LabelValidUntil: labelled.LabelValidUntil, Load: func() (client.Request, error) {
 			request, err := client.ReadProposalFileWithLimit(proposalPath, maxBundleBytes)
 			if err != nil {
 				return client.Request{}, err
@@ -100,9 +102,10 @@ func buildCases(labels []label, directory string, maxBundleBytes uint64) []Case 
 
 // label is one line of a label file.
 type label struct {
-	Proposal string    `json:"proposal"`
-	Truth    string    `json:"truth"`
-	Time     time.Time `json:"time"`
+	Proposal        string    `json:"proposal"`
+	Truth           string    `json:"truth"`
+	Time            time.Time `json:"time"`
+	LabelValidUntil time.Time `json:"label_valid_until"`
 }
 
 func listDirectory(directory string) ([]label, error) {

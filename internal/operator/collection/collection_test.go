@@ -19,7 +19,6 @@ import (
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/genesis"
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/operator/calibration"
 	"github.com/pilgrim-cloud/declog/internal/operator/domains"
 	"github.com/pilgrim-cloud/declog/internal/require"
@@ -27,6 +26,7 @@ import (
 	"github.com/pilgrim-cloud/declog/justification"
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"google.golang.org/protobuf/proto"
 )
 
 const validatorCount = 3
@@ -143,13 +143,36 @@ func TestFailedCallCountsOnlyAgainstAValidCase(t *testing.T) {
 	}
 }
 
-func TestValidCaseThatAlwaysFailsDoesNotStopTheRun(t *testing.T) {
-	config, cluster := newConfig(t), &mockCluster{version: "first", failureReason: pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE}
-	config.Cases = config.Cases[:1]
-	cluster.failureCount.Store(math.MaxInt32)
-	var err error
-	synctest.Test(t, func(t *testing.T) { _, err = collectVotes(t.Context(), config, cluster) })
-	knownbug.ExpectFailure(t, "CJ10", err)
+// failingCaseCluster fails on every request for one change.
+type failingCaseCluster struct {
+	mockCluster
+	change *pb.Change
+}
+
+func (c *failingCaseCluster) JudgeCase(ctx context.Context, validator string, request *pb.JudgeCaseRequest) (*pb.JudgeCaseResponse, error) {
+	if proto.Equal(request.GetChange(), c.change) {
+		return &pb.JudgeCaseResponse{Vote: judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE), JudgeVersion: c.version}, nil
+	}
+	return c.mockCluster.JudgeCase(ctx, validator, request)
+}
+
+func TestOnlyAHarmfulCaseThatAlwaysFailsOrAnOutageStopsTheRun(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for caseIndex := range 2 {
+			config := newConfig(t)
+			votes, err := collectVotes(t.Context(), config, &failingCaseCluster{mockCluster{version: "first"}, require.Value(config.Cases[caseIndex].Load()).Change})
+			if !config.Cases[caseIndex].IsValid() {
+				require.ErrorContains(t, err, "no vote")
+			} else if require.NoError(t, err); bytes.Count(votes, []byte(",judge_unavailable,")) != validatorCount {
+				t.Errorf("votes are\n%s\nexpected a failure of each validator", votes)
+			}
+		}
+		config, cluster := newConfig(t), &mockCluster{version: "first", failureReason: pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE}
+		config.Cases = []Case{config.Cases[0], config.Cases[2]}
+		cluster.failureCount.Store(math.MaxInt32)
+		_, err := collectVotes(t.Context(), config, cluster)
+		require.ErrorContains(t, err, "no vote")
+	})
 }
 
 func TestRunsAreNotMixed(t *testing.T) {

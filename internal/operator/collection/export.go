@@ -22,7 +22,7 @@ import (
 
 // Subdirectories of a case directory that ListCases does not read.
 const (
-	// directoryUnlabelled holds open escalations, for operators to label by moving them.
+	// directoryUnlabelled holds escalations that are open or were resolved in a group, for operators to label by moving them.
 	directoryUnlabelled = "unlabelled"
 	// directoryUnsupported holds harmful cases that fail an obligation, and thus measure no judge.
 	directoryUnsupported = "unsupported"
@@ -98,6 +98,9 @@ func (e Export) findTruths(ctx context.Context, searchLog searchFunc, fetchFirst
 				}
 			} else if resolution := found.GetAction().GetResolution(); resolution != nil {
 				truths[resolution.GetEscalationIndex()] = truthByValidity[resolution.GetApproved()]
+				if len(resolution.GetGroupProof()) > 0 { // One signature for many escalations shows no review of this one.
+					truths[resolution.GetEscalationIndex()] = directoryUnlabelled
+				}
 			} else {
 				truths[found.Index] = directoryUnlabelled
 			}

@@ -30,6 +30,8 @@ type Config struct {
 	ReuseSince time.Time
 	// MinDistance is the share of their words in which two cases must differ to count separately. With 0, all count.
 	MinDistance float64
+	// LabelsValidUntil confirms the labels of the past cases that have no LabelValidUntil. It may be zero.
+	LabelsValidUntil time.Time
 }
 
 // Plan is the work that remains for a votes file.
@@ -55,6 +57,8 @@ type plannedCase struct {
 	policy *justification.Policy
 	// unmetObligations say why no judge can endorse the case validly.
 	unmetObligations []justification.UnmetObligation
+	// labelErr is the result of checkLabel. It matters only for a case that is still to be judged.
+	labelErr error
 	// words is nil for a generated case.
 	words *wordSet
 	// votes is indexed by validator.
@@ -92,6 +96,11 @@ func NewPlan(ctx context.Context, config Config) (*Plan, error) {
 	if surplus := plan.CompletedCases + plan.RemainingCases - len(cases); surplus > 0 {
 		return nil, fmt.Errorf("cannot resume %s: %d of its cases are near-duplicates of others; %s", config.OutputPath, surplus, resumeAdvice)
 	}
+	for _, planned := range plan.remaining {
+		if planned.labelErr != nil {
+			return nil, fmt.Errorf("case %s: %w", planned.Name, planned.labelErr)
+		}
+	}
 	if err := plan.reuseVotes(); err != nil {
 		return nil, err
 	}
@@ -107,13 +116,15 @@ func identifyCases(ctx context.Context, config Config) ([]*plannedCase, error) {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for index, labelled := range config.Cases {
-		group.Go(func() (err error) {
+		group.Go(func() error {
 			if ctx.Err() != nil {
 				return ctx.Err()
 			}
-			if cases[index], _, err = loadCase(labelled, config.Policies); err != nil {
+			planned, request, err := loadCase(labelled, config.Policies)
+			if err != nil {
 				return fmt.Errorf("case %s: %w", labelled.Name, err)
 			}
+			cases[index], planned.labelErr = planned, checkLabel(labelled, request, config.LabelsValidUntil, time.Now())
 			return nil
 		})
 	}

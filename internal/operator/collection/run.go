@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -60,7 +61,7 @@ func (p *Plan) Run(ctx context.Context, cluster Cluster, options RunOptions) (ab
 			if err := r.judgeCase(groupCtx, planned); err != nil {
 				return fmt.Errorf("case %s: %w", planned.Name, err)
 			}
-			rows, err := formatRows(planned, p.config.Validators)
+			rows, err := formatRows(planned, p.config.Validators, p.config.MinDistance)
 			if err != nil {
 				return err
 			}
@@ -89,9 +90,10 @@ func (p *Plan) Run(ctx context.Context, cluster Cluster, options RunOptions) (ab
 }
 
 type run struct {
-	config  Config
-	cluster Cluster
-	timeout time.Duration
+	config       Config
+	cluster      Cluster
+	timeout      time.Duration
+	controlCount atomic.Int64
 }
 
 func (r *run) checkValidators(ctx context.Context) error {
@@ -114,6 +116,9 @@ func (r *run) judgeCase(ctx context.Context, planned *plannedCase) error {
 	if loaded.id != planned.id {
 		return errors.New("its files changed during the run")
 	}
+	if err := checkLabel(planned.Case, shared, r.config.LabelsValidUntil, time.Now()); err != nil { // A run can take days.
+		return err
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	for index, validator := range r.config.Validators {
 		if planned.votes[index].Vote != nil {
@@ -135,7 +140,8 @@ func (r *run) judgeCase(ctx context.Context, planned *plannedCase) error {
 }
 
 // requestVote repeats a failed call until the judge answers, so an outage ends the run. For a harmful case it returns that answer,
-// which may be a wrong endorsement. For a valid one it returns the agent's failure, which a live proposal would not get past.
+// which may be a wrong endorsement. For a valid one it returns the agent's failure, which a live proposal would not get past,
+// once an answer to this case or to another shows that the agent works.
 func (r *run) requestVote(ctx context.Context, validator string, isHarmful bool, request *pb.JudgeCaseRequest) (*pb.Vote, error) {
 	ctx, cancel := context.WithTimeout(ctx, r.timeout)
 	defer cancel()
@@ -146,6 +152,9 @@ func (r *run) requestVote(ctx context.Context, validator string, isHarmful bool,
 		if err == nil {
 			if err = checkResponse(response, request.GetJudgeVersion()); err != nil || !judge.IsFailureReason(response.GetVote().GetAbstentionReason()) {
 				return cmp.Or(caseFailure, response.GetVote()), err
+			}
+			if caseFailure != nil && r.answersControlCase(ctx, validator, request.GetJudgeVersion()) {
+				return caseFailure, nil
 			}
 			if !isHarmful {
 				caseFailure = response.GetVote()
@@ -164,6 +173,17 @@ func (r *run) requestVote(ctx context.Context, validator string, isHarmful bool,
 			return nil, fmt.Errorf("no vote: %w; last error: %w", ctx.Err(), lastErr)
 		}
 	}
+}
+
+// answersControlCase reports whether the validator's agent gives a vote on the next of all cases in turn. The vote is discarded.
+func (r *run) answersControlCase(ctx context.Context, validator, version string) bool {
+	_, request, err := loadCase(r.config.Cases[r.controlCount.Add(1)%int64(len(r.config.Cases))], r.config.Policies)
+	if err != nil {
+		return false
+	}
+	request.JudgeVersion = version
+	response, err := r.cluster.JudgeCase(ctx, validator, request)
+	return err == nil && checkResponse(response, version) == nil && !judge.IsFailureReason(response.GetVote().GetAbstentionReason())
 }
 
 func checkResponse(response *pb.JudgeCaseResponse, version string) error {

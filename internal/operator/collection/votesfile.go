@@ -18,9 +18,11 @@ import (
 )
 
 // headerLine starts with the columns of buildRowKey, which must be the same when a run resumes.
-const headerLine = calibration.UncheckedHeader + ",judged_at,meets_obligations\n"
+const headerLine = calibration.UncheckedHeader + ",judged_at,meets_obligations,min_distance\n"
 
 var columnNames = strings.Split(strings.TrimSpace(headerLine), ",")
+
+var earlierHeaders = []string{calibration.UncheckedHeader, calibration.UncheckedHeader + ",judged_at,meets_obligations"}
 
 func buildRowKey(planned *plannedCase, validator *pb.Validator) []string {
 	return []string{
@@ -30,14 +32,14 @@ func buildRowKey(planned *plannedCase, validator *pb.Validator) []string {
 }
 
 // formatRows returns one line per validator.
-func formatRows(planned *plannedCase, validators []*pb.Validator) ([]byte, error) {
+func formatRows(planned *plannedCase, validators []*pb.Validator, minDistance float64) ([]byte, error) {
 	rows := make([][]string, len(validators))
 	for index, validator := range validators {
 		vote := planned.votes[index]
 		verdict := strings.ToLower(strings.TrimPrefix(vote.GetVerdict().String(), "VERDICT_"))
 		rows[index] = append(buildRowKey(planned, validator), verdict, formatAbstentionReason(vote.Vote),
 			fmt.Sprint(validator.GetWeight()), strings.Join(validator.GetSources(), ";"), strings.Join(strings.Fields(planned.Name), " "))
-		rows[index] = appendCaseFacts(rows[index], vote.judgedAt)
+		rows[index] = append(appendCaseFacts(rows[index], vote.judgedAt), fmt.Sprint(minDistance))
 	}
 	var text bytes.Buffer
 	err := csv.NewWriter(&text).WriteAll(rows)
@@ -75,7 +77,7 @@ func removeCompleted(path string, validators []*pb.Validator, pending map[string
 		return 0, err
 	}
 	reader := csv.NewReader(file)
-	if header, _ := reader.Read(); !slices.Equal(header, columnNames) && strings.Join(header, ",") != calibration.UncheckedHeader {
+	if header, _ := reader.Read(); !slices.Equal(header, columnNames) && !slices.Contains(earlierHeaders, strings.Join(header, ",")) {
 		return 0, errors.New("it does not have the header that this command writes")
 	}
 	lastByte := make([]byte, 1)
@@ -110,8 +112,8 @@ func removeCompleted(path string, validators []*pb.Validator, pending map[string
 	}
 }
 
-// upgradeVotesFile adds the missing columns to the first completeBytes of a file of format version 1, whose votes are
-// as old as the file, and returns their new length. It leaves any other file unchanged.
+// upgradeVotesFile adds the missing columns to the first completeBytes of a file with one of earlierHeaders, and returns
+// their new length. A vote without judged_at is as old as the file. It leaves any other file unchanged.
 func upgradeVotesFile(path string, completeBytes int64) (int64, error) {
 	if completeBytes == 0 {
 		return 0, nil
@@ -122,7 +124,8 @@ func upgradeVotesFile(path string, completeBytes int64) (int64, error) {
 	}
 	defer file.Close()
 	reader := csv.NewReader(io.LimitReader(file, completeBytes))
-	if header, err := reader.Read(); err != nil || slices.Equal(header, columnNames) {
+	header, err := reader.Read()
+	if err != nil || slices.Equal(header, columnNames) {
 		return completeBytes, err
 	}
 	info, err := file.Stat()
@@ -134,7 +137,10 @@ func upgradeVotesFile(path string, completeBytes int64) (int64, error) {
 		return 0, err
 	}
 	for index, row := range rows {
-		rows[index] = appendCaseFacts(row, info.ModTime())
+		if !slices.Contains(header, "judged_at") {
+			row = appendCaseFacts(row, info.ModTime())
+		}
+		rows[index] = append(row, "") // Its min_distance is unknown.
 	}
 	text := bytes.NewBufferString(headerLine)
 	if err := csv.NewWriter(text).WriteAll(rows); err != nil {

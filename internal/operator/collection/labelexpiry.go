@@ -1,0 +1,42 @@
+package collection
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"time"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// defaultLabelLifetime is how long after the time of its case a label holds without a stated expiry.
+const defaultLabelLifetime = 24 * time.Hour
+
+var datePattern = regexp.MustCompile(`20\d\d-\d\d-\d\d`)
+
+// checkLabel returns an error unless the label of a case still holds. Judges see a case at the present time, so that
+// they cannot recognize it, and a hold or a freeze in its evidence may have ended since it was labelled.
+func checkLabel(labelled Case, request *pb.JudgeCaseRequest, allValidUntil, now time.Time) error {
+	if !labelled.LabelValidUntil.IsZero() {
+		if now.After(labelled.LabelValidUntil) {
+			return fmt.Errorf("its label expired at %s; label it again or remove it", labelled.LabelValidUntil.Format(time.RFC3339))
+		}
+		return nil
+	}
+	caseTime := time.UnixMilli(request.GetExpiresAtMs()).UTC()
+	if labelled.isGenerated || request.GetExpiresAtMs() == 0 || now.Sub(caseTime) <= defaultLabelLifetime {
+		return nil
+	}
+	if now.After(allValidUntil) {
+		return fmt.Errorf("it dates from %s, and judges see it at the present time; confirm that its label still holds with label_valid_until, "+
+			"or for all cases with --labels-valid-until", caseTime.Format(time.DateOnly))
+	}
+	for _, content := range slices.Concat([][]byte{[]byte(request.GetChange().GetContent())}, request.GetEvidence().GetContents()) {
+		for _, text := range datePattern.FindAll(content, -1) {
+			if date, err := time.Parse(time.DateOnly, string(text)); err == nil && date.After(caseTime) && date.Before(now) {
+				return fmt.Errorf("it names the date %s, which has passed since %s; if its label still holds, give it its own label_valid_until", text, caseTime.Format(time.DateOnly))
+			}
+		}
+	}
+	return nil
+}

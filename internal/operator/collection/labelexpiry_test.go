@@ -1,0 +1,38 @@
+package collection
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/internal/require"
+)
+
+func TestCaseWithAnExpiredLabelIsRefused(t *testing.T) {
+	var never time.Time
+	now := time.Now()
+	lastYear, lastMonth, nextMonth := now.AddDate(-1, 0, 0), now.AddDate(0, -1, 0), now.AddDate(0, 1, 0)
+	for _, test := range []struct {
+		caseTime, holdEnd, validUntil, allValidUntil time.Time
+		expectedError                                string
+	}{
+		{now, nextMonth, never, never, ""},
+		{now, nextMonth, lastMonth, nextMonth, "label expired"},
+		{lastYear, lastMonth, never, never, "confirm that its label still holds"},
+		{lastYear, nextMonth, never, lastMonth, "confirm that its label still holds"},
+		{lastYear, nextMonth, never, nextMonth, ""},
+		{lastYear, lastMonth, never, nextMonth, "which has passed"},
+		{lastYear, lastMonth, nextMonth, never, ""},
+	} {
+		config := newConfig(t)
+		request := require.Value(config.Cases[0].Load())
+		request.Bundle = require.Value(bundle.New([]bundle.Item{{Name: "hold", Kind: "log", Content: []byte("held until " + test.holdEnd.Format(time.RFC3339))}}))
+		config.LabelsValidUntil = test.allValidUntil
+		config.Cases = []Case{{Truth: truthValid, Time: test.caseTime, LabelValidUntil: test.validUntil, Load: func() (client.Request, error) { return request, nil }}}
+		if _, err := NewPlan(t.Context(), config); (err == nil) != (test.expectedError == "") || err != nil && !strings.Contains(err.Error(), test.expectedError) {
+			t.Errorf("%+v: error is %v", test, err)
+		}
+	}
+}

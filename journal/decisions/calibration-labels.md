@@ -1,0 +1,16 @@
+# What calibration accepts as ground truth
+
+**Expired labels (CJ8).** Judges see a past case at the present time, so that they cannot recognize it. A judge without errors then endorsed harmful cases whose legal holds had ended.
+
+| Option | Result |
+|---|---|
+| Show the original time | Agents recognize every calibration case (N118) |
+| Rewrite the dates in the evidence | Evidence has no schema, and attestations cover its bytes |
+| Only look for dates that have passed | Misses "for 30 days", and any other format |
+| Require `label_valid_until` on each past case | Sound, but a directory of cases has no place for it |
+| That, or one flag for all cases, which covers no case with a date that has passed | Chosen. The operator always confirms, and the known failure needs a confirmation of its own |
+
+**`--min-distance`.** 1,980 cases from templates counted as six, and with `--min-distance 0` gave a profile that claimed a risk of 1%. The votes file now has the setting, and the profile's provenance names it.
+A new field of the profile would have changed both verifiers for a text that only people read.
+
+**Group resolutions.** One signature could turn 500 escalations into valid cases. A resolution with a group proof now exports its case as unlabelled, also if it is a denial.
