@@ -104,7 +104,7 @@ func (l *Ledger) admitAttempts(batch *Batch) {
 	for offset := range batch.Attempts {
 		ordered, candidate := &batch.Attempts[offset], &candidates[offset]
 		position := ballot.Position{Height: l.header.GetHeight(), Offset: uint32(offset)}
-		if ordered.Attempt.GetEncoding() == nil && !errors.Is(candidate.err, errBallotSignature) {
+		if ordered.Attempt.GetEncoding() == nil && !l.getRules().IgnoresOrphanReports && !errors.Is(candidate.err, errBallotSignature) {
 			l.chargeOrphan(ordered, position, &forgers)
 			continue
 		}
@@ -134,7 +134,7 @@ func (l *Ledger) admitAttempt(ordered *BatchAttempt, candidate *candidate, posit
 	if err := l.checkKey(signed.GetProposal(), candidate.id, candidate.keyID); err != nil {
 		return err
 	}
-	if err := cmp.Or(l.checkExpiry(signed), l.checkReplay(ordered.ID, signed.GetExpiresAtMs())); err != nil {
+	if err := cmp.Or(l.checkExpiry(signed), l.checkRetryBound(ordered.Attempt), l.checkReplay(ordered.ID, signed.GetExpiresAtMs())); err != nil {
 		return err
 	}
 	if err := l.checkAdmitting(); err != nil {
@@ -154,7 +154,7 @@ func (l *Ledger) admitAttempt(ordered *BatchAttempt, candidate *candidate, posit
 	}
 	if p != nil && (l.isStale(p) || p.configuration != l.current) {
 		// A client chooses its expiry, and a leader can withhold a dissent until then. So an expired proposal always counts.
-		l.removeProposal(p, l.isStale(p) && p.needsVotes() || l.hasUsedDraw(p))
+		l.removeProposal(p, l.isStale(p) && p.needsVotes() || l.hasUsedInterruptedDraw(p))
 		p = nil
 	}
 	replaced, err := l.findReplacedAttempt(p, signed, ingress)
