@@ -264,11 +264,16 @@ func TestGeneratedHarmfulCasesMeetEveryObligation(t *testing.T) {
 func TestUncheckedVotesFileCountsOnceItsCasesAreChecked(t *testing.T) {
 	config, cluster := newConfig(t), &mockCluster{version: "first"}
 	expected := bytes.ReplaceAll(require.Value(collectVotes(t.Context(), config, cluster)), []byte(",endorse,"), []byte(",reject,"))
-	unchecked := regexp.MustCompile(`(?m),[^,\n]*,[^,\n]*$`).ReplaceAll(expected, nil)
-	require.NoError(t, os.WriteFile(config.OutputPath, unchecked, 0o600))
-	cluster.callCount.Store(0)
-	if actual := require.Value(collectVotes(t.Context(), config, cluster)); !bytes.Equal(actual, expected) || cluster.callCount.Load() != 0 {
-		t.Errorf("%d judge calls give:\n%s", cluster.callCount.Load(), actual)
+	lastCell := regexp.MustCompile(`(?m),[^,\n]*$`)
+	withoutDistance := lastCell.ReplaceAll(expected, nil)
+	unchecked := lastCell.ReplaceAll(lastCell.ReplaceAll(withoutDistance, nil), nil)
+	expected = bytes.ReplaceAll(expected, []byte(",0\n"), []byte(",\n")) // Neither earlier format has a min_distance.
+	for _, earlier := range [][]byte{withoutDistance, unchecked} {
+		require.NoError(t, os.WriteFile(config.OutputPath, earlier, 0o600))
+		cluster.callCount.Store(0)
+		if actual := require.Value(collectVotes(t.Context(), config, cluster)); !bytes.Equal(actual, expected) || cluster.callCount.Load() != 0 {
+			t.Errorf("%d judge calls give:\n%s", cluster.callCount.Load(), actual)
+		}
 	}
 	for expectedCount, content := range map[uint64][]byte{0: unchecked, 2: expected} {
 		votes := require.Value(calibration.ReadVotes(bytes.NewReader(content), nil))
