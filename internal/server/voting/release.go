@@ -1,9 +1,11 @@
 package voting
 
 import (
+	"github.com/pilgrim-cloud/declog/internal/server/rationale"
 	"github.com/pilgrim-cloud/declog/judge"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 )
 
 // callResult is the end of a judge call.
@@ -23,6 +25,8 @@ type callResult struct {
 	isCaseError bool
 	// isRepeated is set if judgment.Vote was released before. It then names its stored rationale.
 	isRepeated bool
+	// rationaleKey is set by the check of a judgment with a rationale.
+	rationaleKey rationale.Key
 }
 
 func (r *callResult) isFailure() bool {
@@ -40,7 +44,16 @@ func (v *Voter) acceptResult(t *task, result callResult) {
 	}
 	judged := t.judged
 	var err error
-	v.checks.RunJob(func() { err = justification.CheckVote(judged, result.judgment.Vote) }, func() {
+	v.checks.RunJob(func() {
+		// A repeated rationale is dispersed again, because readers search only the heights at which the latest admission was pending.
+		if digest, digestErr := signing.DecodeDigest(result.judgment.Vote.GetRationaleDigest()); result.isRepeated && digestErr == nil {
+			text, _ := v.config.Store.GetRationale(digest) // Without the text, the vote has no rationale.
+			result.judgment.Rationale = string(text)
+		}
+		if err = justification.CheckVote(judged, result.judgment.Vote); result.judgment.Rationale != "" {
+			result.rationaleKey = rationale.DeriveKey(judged.Bundle.Contents)
+		}
+	}, func() {
 		if err != nil {
 			result = callResult{judgment: judge.Judgment{Vote: judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUSTIFICATION_FAILED)}}
 		}
@@ -70,10 +83,7 @@ func (v *Voter) releaseResult(t *task) {
 		v.handleJudgeFailure(t, result)
 		return
 	}
-	vote := result.judgment.Vote
-	if !result.isRepeated {
-		vote = v.storeRationale(result.judgment)
-	}
+	vote := v.storeRationale(result.judgment, result.rationaleKey)
 	v.storeDissent(t, vote)
 	t.isBundleRead = true
 	v.recycleBundle(t)
