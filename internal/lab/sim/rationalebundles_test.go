@@ -13,6 +13,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/server/rationale"
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	"github.com/pilgrim-cloud/declog/internal/store/erasure"
+	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	"github.com/pilgrim-cloud/declog/judge"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -275,6 +276,23 @@ func (p *process) measureDispersal(digest signing.Digest, judgedAt time.Duration
 			p.measureDispersal(digest, judgedAt, delays)
 		} else {
 			*delays = append(*delays, p.now-judgedAt)
+		}
+	})
+}
+
+func TestVotesOmitTheirRationalesWhileTheQueueIsFull(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startClusterWithFastJudge()
+		store := s.nodes[0].process.store
+		s.network.dropsMessage = isRationaleMessage
+		store.QueueRationale(storage.QueuedRationale{Ciphertext: make([]byte, tinyHotBytes/16)})
+		for _, isExpected := range []bool{false, true} {
+			decision := s.decideOne()
+			if _, err := store.GetRationale(sha256.Sum256([]byte(formatRationale(0, decision.ProposalID)))); (err == nil) != isExpected {
+				s.failf("GetRationale returned error %v, expected a stored rationale: %t", err, isExpected)
+			}
+			s.network.dropsMessage = nil
+			s.runFor(5 * time.Second)
 		}
 	})
 }
