@@ -306,7 +306,7 @@ func appendSyntheticCommits(l *Ledger, count int) {
 			entry.Decision = &pb.Decision{Outcome: committed, Domain: "firewall", SignedProposal: &pb.SignedProposal{Proposal: proposal}}
 			approval := &pb.ItemSummary{Number: 1, IssuedAtMs: l.timeMs - 60_000, IsBound: true, SingleUse: true}
 			entry.LedgerTimeMs, entry.Decision.EvidenceSummary = l.timeMs, signing.Marshal(&pb.EvidenceSummary{Items: []*pb.ItemSummary{approval}})
-			l.addFootprint(footprint{entryIndex: entry.GetIndex(), changeKey: bundle.ComputeFingerprint(fmt.Append(nil, entry.GetIndex()))}, entry, l.log.Parameters)
+			l.addFootprint(footprint{entryIndex: entry.GetIndex(), changeKey: bundle.ComputeFingerprint(fmt.Append(nil, entry.GetIndex()))}, entry, l.log.Parameters, nil)
 		}
 		l.appendLeaf(entry, []byte{0}, signing.Digest{}, signing.Digest{})
 	}

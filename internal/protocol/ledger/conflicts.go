@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -69,20 +70,40 @@ func (l *Ledger) trackDecision(p *proposal) {
 	switch entry := appended.Entry; {
 	case !l.getRules().ValidatesClaims:
 	case entry.GetDecision().GetOutcome() == pb.Outcome_OUTCOME_COMMITTED:
-		l.addFootprint(footprint{entryIndex: entry.GetIndex(), changeKey: conflictKey(p.changeID[:])}, entry, p.configuration.Parameters)
+		l.addFootprint(footprint{entryIndex: entry.GetIndex(), changeKey: conflictKey(p.changeID[:])}, entry, p.configuration.Parameters, p.writesParts)
 	case entry.GetDecision().GetOutcome() == pb.Outcome_OUTCOME_REFUSED:
 		l.trackRefusal(p, appended.Encoded)
 	}
 }
 
+// writesParts reports whether the item names parts of the resource, and a valid endorser cites it for an obligation that needs its attestation.
+// Any other item is there by the proposer's choice, which must not block the change of another.
+func (p *proposal) writesParts(item itemSummary) bool {
+	if len(item.parts) == 0 {
+		return false
+	}
+	endorsers, _ := p.votes.findValidVoters()
+	obligations := p.domain.Policy.Source.GetObligations()
+	for _, row := range p.votes.listRows() {
+		var support policy.CitationSupport
+		if row.decodeSupport(&support); row.getKey().getItem() != item.number || support.CitedBy.Intersect(endorsers).IsEmpty() {
+			continue
+		}
+		if number := int(support.Obligation); 1 <= number && number <= len(obligations) && item.isAttestedFor(obligations[number-1]) {
+			return true
+		}
+	}
+	return false
+}
+
 // trackApprovedEvidence follows the entry that approves escalation.
 func (l *Ledger) trackApprovedEvidence(escalation *pb.Entry) {
 	changeID := signing.HashChange(escalation.GetDecision().GetSignedProposal().GetProposal().GetChange())
-	l.addFootprint(footprint{entryIndex: l.frontier.End() - 1, changeKey: conflictKey(changeID[:]), escalationEnd: escalation.GetIndex() + 1}, escalation, l.log.Parameters)
+	l.addFootprint(footprint{entryIndex: l.frontier.End() - 1, changeKey: conflictKey(changeID[:]), escalationEnd: escalation.GetIndex() + 1}, escalation, l.log.Parameters, nil)
 }
 
-func (l *Ledger) addFootprint(f footprint, decided *pb.Entry, parameters *pb.Parameters) {
-	f.addEvidence(decided, getMaxEvidenceTimeMs(l.log, decided.GetLedgerTimeMs()))
+func (l *Ledger) addFootprint(f footprint, decided *pb.Entry, parameters *pb.Parameters, writesParts func(itemSummary) bool) {
+	f.addEvidence(decided, getMaxEvidenceTimeMs(l.log, decided.GetLedgerTimeMs()), writesParts)
 	l.conflicts.footprints.addFootprint(&f, l.getMonotonicTimeMs(), parameters.GetExecutionWindowMs())
 }
 

@@ -26,7 +26,7 @@ const (
 func (h *harness) attestItem(resource string, dependsOn ...string) *pb.Item {
 	h.nowMs += 2
 	digest := signing.Hash(fmt.Sprint(h.nowMs))
-	return &pb.Item{Digest: digest[:], Attestation: &pb.Attestation{Resource: resource, IssuedAtMs: h.nowMs - 1, DependsOn: dependsOn}}
+	return &pb.Item{Kind: "approval", Digest: digest[:], Attestation: &pb.Attestation{Attestor: "approval-service", Resource: resource, IssuedAtMs: h.nowMs - 1, DependsOn: dependsOn}}
 }
 
 func (h *harness) attestResult(resource string, dependsOn ...string) *pb.Item {
@@ -118,6 +118,15 @@ func TestResourceThatOnlyTheProposerNamesBlocksNothing(t *testing.T) {
 	h := newClaimHarness(t)
 	dependent := h.commitDependent("primary", "replica", "replica#part")
 	h.applyChanges(h.commitWithEvidence("replica"), h.commitWithEvidence("replica", h.attestItem("other")), h.commitDependent("other", "replica#part"))
+	h.applyChanges(dependent)
+}
+
+func TestItemThatSupportsNoObligationWritesNoPart(t *testing.T) {
+	h := newClaimHarness(t)
+	copied := h.attestItem("group", "group#public")
+	dependent := h.commitWithEvidence("group", copied)
+	// The endorsers cite item 2 for an obligation of another kind, and item 4 not at all.
+	h.applyChanges(h.commitWithEvidence("group", h.attestItem("group"), copied, &pb.Item{}, copied))
 	h.applyChanges(dependent)
 }
 

@@ -39,7 +39,7 @@ type dependency struct {
 	key conflictKey
 	// attestedAtMs is the time of the oldest of those attestations.
 	attestedAtMs int64
-	// isWritten is set for a part of the change's resource, and for the change itself.
+	// isWritten is set for the change itself, and for a part of its resource that it writes.
 	isWritten bool
 	// resultDigest is set if all of those attestations are of one item, which describes a result.
 	resultDigest []byte
@@ -70,10 +70,18 @@ func listItemSummaries(encoded []byte, maxTimeMs int64) iter.Seq[itemSummary] {
 	}
 }
 
+// isAttestedFor reports whether the item has the kind and one of the attestors of obligation.
+func (item *itemSummary) isAttestedFor(obligation *pb.Obligation) bool {
+	return slices.ContainsFunc(obligation.GetAttestors(), func(attestor string) bool {
+		return bundle.ComputeSourceChecksum(attestor, obligation.GetItemKind()) == item.sourceChecksum
+	})
+}
+
 func computeActionChecksum(action string) uint32 { return crc32.ChecksumIEEE([]byte(action)) }
 
 // addEvidence completes a footprint that has its changeKey from the decision's entry.
-func (f *footprint) addEvidence(entry *pb.Entry, maxTimeMs int64) {
+// The change writes the parts of the items for which writesParts holds, or of all if it is nil.
+func (f *footprint) addEvidence(entry *pb.Entry, maxTimeMs int64, writesParts func(itemSummary) bool) {
 	change := entry.GetDecision().GetSignedProposal().GetProposal().GetChange()
 	f.decidedAtMs, f.actionChecksum, f.resource = entry.GetLedgerTimeMs(), computeActionChecksum(change.GetAction()), change.GetResource()
 	for item := range listItemSummaries(entry.GetDecision().GetEvidenceSummary(), maxTimeMs) {
@@ -84,7 +92,7 @@ func (f *footprint) addEvidence(entry *pb.Entry, maxTimeMs int64) {
 			f.addDependencies(f.changeKey[:], dependency{attestedAtMs: item.issuedAtMs, isWritten: true})
 		}
 		f.addDependencies(item.dependencies, dependency{attestedAtMs: item.issuedAtMs, resultDigest: item.resultDigest})
-		f.addDependencies(item.parts, dependency{attestedAtMs: item.issuedAtMs, resultDigest: item.resultDigest, isWritten: true})
+		f.addDependencies(item.parts, dependency{attestedAtMs: item.issuedAtMs, resultDigest: item.resultDigest, isWritten: writesParts == nil || writesParts(item)})
 	}
 }
 
@@ -97,7 +105,7 @@ func (f *footprint) addDependencies(keys []byte, added dependency) {
 			f.dependencies = append(f.dependencies, added)
 			continue
 		}
-		existing.attestedAtMs = min(existing.attestedAtMs, added.attestedAtMs)
+		existing.attestedAtMs, existing.isWritten = min(existing.attestedAtMs, added.attestedAtMs), existing.isWritten || added.isWritten
 		// Otherwise each of two changes could add the other's item to its evidence, although neither item describes both.
 		if !bytes.Equal(existing.resultDigest, added.resultDigest) {
 			existing.resultDigest = nil

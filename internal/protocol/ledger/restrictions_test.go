@@ -160,11 +160,17 @@ func TestRestrictionsAndConflictsSurviveAnEpoch(t *testing.T) {
 	h.requireBlocked(conflictUnapplied, vault, archive)
 }
 
-func TestVersion3IgnoresRestrictionsAndDependencies(t *testing.T) {
+func TestVersion3IgnoresRestrictionsAndEvidenceSummaries(t *testing.T) {
 	h := newClaimHarnessInVersion(t, version3)
-	h.applyChanges(h.commitDependent("primary", "replica"), h.commitDependent("replica", "primary"))
-	unclaimed := h.commitDependent("held")
-	requireEqual(t, "summary bytes", len(h.entries[unclaimed].Entry.GetDecision().GetEvidenceSummary()), 0)
+	summarized := h.newAttempt(newProposal("summarized", "held"), 60_000)
+	summarized.EvidenceSummary = []byte{1}
+	h.queueAttempt(0, summarized)
+	h.queueAttempt(0, h.newAttempt(newProposal("same ballot", "held"), 60_000))
+	other := h.queueAttempt(1, h.newAttempt(newProposal("other ballot", "other"), 60_000))
+	requireIDs(t, "admitted attempts", h.executeBlock(0).Admitted, other)
+	requireEqual(t, "offset after the skipped ballot", h.requirePending(other).Position.Offset, 0)
+	unclaimed := h.commitWithEvidence("held")
+	requireEqual(t, "number of footprint chunks", len(h.ledger.conflicts.footprints), 0)
 	h.requireRejected(h.SignAction(h.buildRestriction("", "held"), "operator-1"), "version 4")
 	h.requireRejected(h.draftWithdrawal(unclaimed), "version 4")
 

@@ -31,7 +31,7 @@ func FindWithdrawal(pinned *genesis.Log, authorization *pb.Entry, laterEntries [
 // IsWithdrawnByRefusal lets a reader of the log tell whether a later refusal withdraws the commit in decided, or the approval of that escalation.
 func IsWithdrawnByRefusal(decided, refusal *verify.Decision) bool {
 	var f footprint
-	f.addEvidence(decided.Entry, getMaxEvidenceTimeMs(decided.Configuration, decided.Entry.GetLedgerTimeMs()))
+	f.addEvidence(decided.Entry, getMaxEvidenceTimeMs(decided.Configuration, decided.Entry.GetLedgerTimeMs()), nil)
 	objection := writeRecord{timeMs: findObjectionTimeMs(refusal.Configuration, refusal.Entry, refusal.Rejecters), entryIndex: refusal.Index}
 	return refusal.CheckChange(decided.GetProposal().GetChange()) == nil && f.isWithdrawnBy(objection)
 }

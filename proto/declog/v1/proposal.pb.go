@@ -847,7 +847,7 @@ type ItemSummary struct {
 	Parts        []byte `protobuf:"bytes,6,opt,name=parts,proto3" json:"parts,omitempty"`
 	// With describes_result, the first 16 bytes of the item's digest.
 	ResultDigest []byte `protobuf:"bytes,7,opt,name=result_digest,json=resultDigest,proto3" json:"result_digest,omitempty"`
-	// With is_bound, the CRC-32 (IEEE) of the attestor's name, a zero byte and the item's kind.
+	// The CRC-32 (IEEE) of the attestor's name, a zero byte and the item's kind.
 	SourceChecksum uint32 `protobuf:"varint,8,opt,name=source_checksum,json=sourceChecksum,proto3" json:"source_checksum,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
