@@ -58,9 +58,7 @@ func SummarizeEvidence(manifest *pb.Manifest, resource string) []byte {
 		if attestation.GetDescribesResult() {
 			summarized.ResultDigest = item.GetDigest()[:ResultDigestBytes]
 		}
-		if isBound {
-			summarized.SourceChecksum = ComputeSourceChecksum(attestation.GetAttestor(), item.GetKind())
-		}
+		summarized.SourceChecksum = ComputeSourceChecksum(attestation.GetAttestor(), item.GetKind())
 		summary.Items = append(summary.Items, summarized)
 	}
 	return signing.Marshal(summary)

@@ -45,6 +45,10 @@ func init() {
 			"TestEvidenceFromBeforeAForgottenWriteIsTooOld", granted),
 		buildClaimMutant("only an attested resource is written", "footprint.go", "(f.attestedAtMs != 0 || f.escalationEnd != 0) &&", "",
 			"TestResourceThatOnlyTheProposerNamesBlocksNothing", "is CLAIM_DENIAL_CONFLICT,"),
+		buildClaimMutant("only a supporting item writes a part", "conflicts.go", "Parameters, p.writesParts)", "Parameters, nil)",
+			"TestItemThatSupportsNoObligationWritesNoPart", "is CLAIM_DENIAL_CONFLICT,"),
+		buildClaimMutant("version 3 skips a ballot with an evidence summary", "laterattempts.go", "if len(kept) < len(batch.Ballots) {", "if false {",
+			"TestVersion3IgnoresRestrictionsAndEvidenceSummaries", "admitted attempts is"),
 		buildClaimMutant("an objection withdraws a commit", "footprint.go", "return refusal.timeMs > f.attestedAtMs", "return false",
 			"TestRefusalWithdrawsACommitOnlyOnNewerAttestedEvidence", granted),
 	)

@@ -204,6 +204,9 @@ func (l *Ledger) applyBlock(header *pb.BlockHeader, batch *Batch) *Result {
 	result := &Result{}
 	previousVersion := l.getRulesVersion()
 	l.header, l.result = header, result
+	if !l.getRules().ValidatesClaims {
+		batch = l.skipVersion4Ballots(batch)
+	}
 
 	previousTimeMs, previousSteadyMs := l.timeMs, l.steadyMs
 	l.advanceTime(batch)

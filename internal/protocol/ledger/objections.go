@@ -6,7 +6,6 @@ import (
 	"regexp"
 	"slices"
 
-	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/genesis"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -62,10 +61,7 @@ func findObjectionTimeMs(log *genesis.Log, refusal *pb.Entry, rejecters validato
 func (item *itemSummary) isObjectionOf(rejection *pb.Citation, obligations []*pb.Obligation) bool {
 	if number := int(rejection.GetObligation()); rejection.GetItem() == 0 && 1 <= number && number <= len(obligations) {
 		obligation := obligations[number-1]
-		isSource := func(attestor string) bool {
-			return bundle.ComputeSourceChecksum(attestor, obligation.GetItemKind()) == item.sourceChecksum
-		}
-		return item.isBound && !item.isSingleUse && item.resultDigest == nil && slices.ContainsFunc(obligation.GetAttestors(), isSource) &&
+		return item.isBound && !item.isSingleUse && item.resultDigest == nil && item.isAttestedFor(obligation) &&
 			!wholeContentPattern.MatchString(obligation.GetPredicate())
 	}
 	return item.isBound && rejection.GetItem() == item.number
