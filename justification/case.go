@@ -2,6 +2,7 @@ package justification
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/pilgrim-cloud/declog/bundle"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
@@ -33,6 +35,9 @@ type Case struct {
 	mutex     sync.Mutex
 	items     []*parsedItem // By index in the manifest; nil until parsed.
 	citations []checkedCitation
+	// inapplicable holds the names of the obligations whose conditions are false, once evaluateConditions has run.
+	inapplicable       []string
+	evaluateConditions sync.Once
 }
 
 type citationKey struct {
@@ -51,6 +56,18 @@ func (c *Case) WithBundle(b *bundle.Bundle) *Case {
 	return &Case{
 		ProposalID: c.ProposalID, Change: c.Change, Bundle: b, Policy: c.Policy, ExpiresAtMs: c.ExpiresAtMs, JudgeVersion: c.JudgeVersion, IsDecided: c.IsDecided,
 	}
+}
+
+// IsApplicable is Policy.IsApplicable for the case's change.
+func (c *Case) IsApplicable(obligation *pb.Obligation) bool {
+	c.evaluateConditions.Do(func() {
+		for _, candidate := range c.Policy.Source.GetObligations() {
+			if !c.Policy.IsApplicable(candidate, c.Change) {
+				c.inapplicable = append(c.inapplicable, candidate.GetName())
+			}
+		}
+	})
+	return !slices.Contains(c.inapplicable, obligation.GetName())
 }
 
 // ParseItem returns the JSON document in the item with the given 1-based number, which must exist.
@@ -116,7 +133,7 @@ func (c *Case) checkLocation(key citationKey) error {
 	if err != nil || !key.isEndorsement {
 		return err
 	}
-	if err = c.checkPredicate(key.obligation, value); err == nil && isReusable {
+	if err = c.checkPredicate(key, value); err == nil && isReusable {
 		parsed.markSatisfied(key)
 	}
 	return err
@@ -135,19 +152,23 @@ func (c *Case) checkText(key citationKey) (err error) {
 	if err != nil {
 		return err
 	}
-	return c.checkPredicate(key.obligation, value)
+	return c.checkPredicate(key, value)
 }
 
-func (c *Case) checkPredicate(obligation uint32, value gjson.Result) error {
+func (c *Case) checkPredicate(key citationKey, value gjson.Result) error {
 	if err := checkValueLimits(value.Raw); err != nil {
 		return err
 	}
-	predicate, err := c.Policy.predicates[obligation-1]()
+	predicate, err := c.Policy.predicates[key.obligation-1]()
 	if err != nil {
 		return err
 	}
-	return predicate.evaluate(&activation{
+	err = predicate.evaluate(&activation{
 		policy: c.Policy, change: c.Change, value: convertValue(value, c.Change.isVersion1), valueSize: max(len(value.Raw), len(value.Str)),
 		limitsOperands: !c.IsDecided,
 	})
+	if err != nil {
+		return err
+	}
+	return c.checkDependencies(key, value)
 }

@@ -75,7 +75,7 @@ func checkAbstentionForm(vote *pb.Vote, obligationCount int) error {
 }
 
 // CheckCitation checks one citation of an endorsement or a rejection. An endorsement's citation must satisfy
-// its obligation. A rejection's citation is checked for form and location only.
+// its obligation. A rejection's citation, and one for an obligation that does not apply, is checked for form and location only.
 func CheckCitation(c *Case, verdict pb.Verdict, citation *pb.Citation) error {
 	obligations, items := c.Policy.Source.GetObligations(), c.Bundle.Manifest.GetItems()
 	key := citationKey{
@@ -103,6 +103,9 @@ func CheckCitation(c *Case, verdict pb.Verdict, citation *pb.Citation) error {
 		return c.checkMemoized(key)
 	}
 	obligation := obligations[key.obligation-1]
+	if !c.IsApplicable(obligation) {
+		return c.checkMemoized(citationKey{item: key.item, location: key.location})
+	}
 	err := CheckItem(c, obligation, items[key.item-1])
 	if err == nil {
 		err = c.checkMemoized(key)
@@ -113,8 +116,11 @@ func CheckCitation(c *Case, verdict pb.Verdict, citation *pb.Citation) error {
 	return nil
 }
 
-// CheckItem checks that item has the kind and the attestation that obligation requires.
+// CheckItem checks that item has the kind and the attestation that obligation requires. Any item passes if that does not apply.
 func CheckItem(c *Case, obligation *pb.Obligation, item *pb.Item) error {
+	if !c.IsApplicable(obligation) {
+		return nil
+	}
 	if item.GetKind() != obligation.GetItemKind() {
 		return fmt.Errorf("item %q has kind %q, expected %q", item.GetName(), item.GetKind(), obligation.GetItemKind())
 	}

@@ -77,6 +77,10 @@ func (operandCostEstimator) CallCost(function, _ string, operands []ref.Val, _ r
 	switch function {
 	case overloads.Matches:
 		return nil
+	case totalPrefixLengthName:
+		if ranges, isList := operands[0].(traits.Lister); isList {
+			total += uint64(ranges.Size().(types.Int))
+		}
 	case operators.Equals, operators.NotEquals, overloads.StartsWith, overloads.EndsWith:
 		total = getComparisonCost(operands[0], operands[1])
 	case operators.In:

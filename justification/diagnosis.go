@@ -21,7 +21,7 @@ const maxDiagnosedItems, maxDiagnosedElements = 5, 64
 // BreaksRule reports whether the obligation with the given 1-based number fails for change whatever the evidence.
 func (p *Policy) BreaksRule(obligation uint32, change *Change) bool {
 	predicate, err := p.predicates[obligation-1]()
-	if err != nil {
+	if err != nil || !p.IsApplicable(p.Source.GetObligations()[obligation-1], change) {
 		return false
 	}
 	err = predicate.evaluate(&activation{policy: p, change: change, limitsOperands: true})
@@ -45,6 +45,9 @@ func (p *Policy) MayMatch(change *Change) bool {
 // The citation must name an obligation, and be a rejection's that passes CheckCitation.
 func ListFaults(c *Case, citation *pb.Citation) (faults []error) {
 	obligation, items := c.Policy.Source.GetObligations()[citation.GetObligation()-1], c.Bundle.Manifest.GetItems()
+	if !c.IsApplicable(obligation) {
+		return nil
+	}
 	terms, err := splitObligation(c, obligation)
 	if err != nil {
 		return []error{err}
@@ -70,7 +73,8 @@ func ListFaults(c *Case, citation *pb.Citation) (faults []error) {
 	return faults
 }
 
-// splitObligation returns a copy of c whose policy has one obligation for each operand of the predicate's outermost "&&".
+// splitObligation returns a copy of c whose policy has one obligation for each operand of the predicate's outermost "&&",
+// and a last one for the dependencies.
 func splitObligation(c *Case, obligation *pb.Obligation) (*Case, error) {
 	environment, err := cel.NewEnv(cel.EnableMacroCallTracking())
 	if err != nil {
@@ -81,15 +85,18 @@ func splitObligation(c *Case, obligation *pb.Obligation) (*Case, error) {
 		return nil, issues.Err()
 	}
 	terms := c.WithBundle(c.Bundle)
-	terms.Policy = &Policy{Source: &pb.Policy{}, digestValue: c.Policy.digestValue}
+	terms.Policy = &Policy{Source: &pb.Policy{}, digestValue: c.Policy.digestValue, lists: c.Policy.lists}
+	loadEnvironment := c.Policy.lists.extendEnvironment(loadPredicateEnvironment)
 	for _, operand := range listConjuncts(parsed.NativeRep().Expr()) {
 		text, err := cel.ExprToString(operand, parsed.NativeRep().SourceInfo())
 		if err != nil {
 			return nil, err
 		}
 		terms.Policy.Source.Obligations = append(terms.Policy.Source.Obligations, &pb.Obligation{Predicate: strings.ReplaceAll(text, "\n", " ")})
-		terms.Policy.predicates = append(terms.Policy.predicates, sync.OnceValues(func() (*expression, error) { return compileExpression(loadPredicateEnvironment, text) }))
+		terms.Policy.predicates = append(terms.Policy.predicates, sync.OnceValues(func() (*expression, error) { return compileExpression(loadEnvironment, text) }))
 	}
+	terms.Policy.Source.Obligations = append(terms.Policy.Source.Obligations, &pb.Obligation{Predicate: "depends_on", DependsOn: obligation.GetDependsOn()})
+	terms.Policy.predicates = append(terms.Policy.predicates, sync.OnceValues(func() (*expression, error) { return compileExpression(loadEnvironment, "true") }))
 	return terms, nil
 }
 

@@ -25,6 +25,7 @@ const maxExpressionLength = 4096
 var loadMatchEnvironment = sync.OnceValues(func() (*cel.Env, error) {
 	return cel.NewEnv(
 		ext.Network(ext.NetworkVersion(ext.Version1)),
+		coversFunction, normalizeNameFunction, totalPrefixLengthFunction,
 		cel.CrossTypeNumericComparisons(true),
 		cel.DefaultUTCTimeZone(true),
 		cel.StrictTimestampParsing(true),
@@ -129,6 +130,8 @@ type activation struct {
 	// valueSize is the length of the value's text.
 	valueSize    int
 	hidesContent bool
+	// requiresBool makes a result of another type an error. By default it counts as false.
+	requiresBool bool
 	// limitsOperands is set if the evaluation is subject to operands.
 	limitsOperands bool
 	operands       operandBudget
@@ -149,7 +152,8 @@ func (a *activation) ResolveName(name string) (any, bool) {
 	case "policy.digest":
 		return a.policy.digestValue, true
 	}
-	return nil, false
+	list, isDefined := a.policy.lists[name]
+	return list, isDefined
 }
 
 func (a *activation) Parent() interpreter.Activation { return nil }
@@ -183,6 +187,9 @@ func (e *expression) evaluate(variables *activation) error {
 		return fmt.Errorf("evaluate the predicate: %w", err)
 	}
 	if result != types.True {
+		if _, isBool := result.(types.Bool); !isBool && variables.requiresBool {
+			return fmt.Errorf("the result has type %s, expected bool", result.Type().TypeName())
+		}
 		return errPredicateFalse
 	}
 	return nil

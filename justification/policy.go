@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"cel.dev/cel-go/cel"
 	"cel.dev/cel-go/common/types"
 	"cel.dev/cel-go/common/types/ref"
 
@@ -25,6 +26,9 @@ type Policy struct {
 	digestValue ref.Val
 	loadMatch   func() (*expression, error) // Nil if the policy covers every change with one of its actions.
 	predicates  []func() (*expression, error)
+	// conditions holds, by name, those of the obligations that have one.
+	conditions map[string]func() (*expression, error)
+	lists      policyLists
 
 	sharedItem atomic.Pointer[parsedItem]
 }
@@ -62,14 +66,23 @@ func (p *Policy) compileSource() error {
 	case len(obligations) == 0 || len(obligations) > MaxObligations:
 		return fmt.Errorf("has %d obligations, expected 1 to %d", len(obligations), MaxObligations)
 	}
+	var err error
+	if p.lists, err = buildLists(p.Source.GetLists()); err != nil {
+		return err
+	}
+	loadChangeEnvironment, loadValueEnvironment := p.lists.extendEnvironment(loadMatchEnvironment), p.lists.extendEnvironment(loadPredicateEnvironment)
+	p.conditions = map[string]func() (*expression, error){}
 	if p.Source.GetMatch() != "" {
-		p.loadMatch = sync.OnceValues(func() (*expression, error) { return compileExpression(loadMatchEnvironment, p.Source.GetMatch()) })
+		p.loadMatch = sync.OnceValues(func() (*expression, error) { return compileExpression(loadChangeEnvironment, p.Source.GetMatch()) })
 	}
 	for index, obligation := range obligations {
 		if slices.ContainsFunc(obligations[:index], func(other *pb.Obligation) bool { return other.GetName() == obligation.GetName() }) {
 			return fmt.Errorf("obligation name %q is repeated", obligation.GetName())
 		}
-		p.predicates = append(p.predicates, sync.OnceValues(func() (*expression, error) { return compileObligation(obligation) }))
+		p.predicates = append(p.predicates, sync.OnceValues(func() (*expression, error) { return compileObligation(loadValueEnvironment, obligation) }))
+		if condition := obligation.GetCondition(); condition != "" {
+			p.conditions[obligation.GetName()] = sync.OnceValues(func() (*expression, error) { return compileExpression(loadChangeEnvironment, condition) })
+		}
 	}
 	return nil
 }
@@ -82,14 +95,20 @@ func (p *Policy) CompilePredicates() error {
 		}
 	}
 	for index, loadPredicate := range p.predicates {
+		name := p.Source.GetObligations()[index].GetName()
 		if _, err := loadPredicate(); err != nil {
-			return fmt.Errorf("policy %q: obligation %d (%q): %w", p.Source.GetDomain(), index+1, p.Source.GetObligations()[index].GetName(), err)
+			return fmt.Errorf("policy %q: obligation %d (%q): %w", p.Source.GetDomain(), index+1, name, err)
+		}
+		if loadCondition := p.conditions[name]; loadCondition != nil {
+			if _, err := loadCondition(); err != nil {
+				return fmt.Errorf("policy %q: obligation %d (%q): condition: %w", p.Source.GetDomain(), index+1, name, err)
+			}
 		}
 	}
 	return nil
 }
 
-func compileObligation(obligation *pb.Obligation) (*expression, error) {
+func compileObligation(loadEnvironment func() (*cel.Env, error), obligation *pb.Obligation) (*expression, error) {
 	switch {
 	case obligation.GetName() == "":
 		return nil, errors.New("name is empty")
@@ -100,16 +119,29 @@ func compileObligation(obligation *pb.Obligation) (*expression, error) {
 	case len(obligation.GetAttestors()) == 0 && (obligation.GetBoundToResource() || obligation.GetMaxAgeMs() > 0):
 		return nil, errors.New("bound_to_resource and max_age_ms need at least one attestor")
 	}
-	return compileExpression(loadPredicateEnvironment, obligation.GetPredicate())
+	if err := validateDependencies(obligation); err != nil {
+		return nil, err
+	}
+	return compileExpression(loadEnvironment, obligation.GetPredicate())
+}
+
+// IsApplicable reports whether an obligation of the policy applies to change. It does unless its condition yields false.
+func (p *Policy) IsApplicable(obligation *pb.Obligation, change *Change) bool {
+	loadCondition := p.conditions[obligation.GetName()]
+	if loadCondition == nil {
+		return true
+	}
+	condition, err := loadCondition()
+	return err != nil || !errors.Is(condition.evaluate(&activation{policy: p, change: change, limitsOperands: true, requiresBool: true}), errPredicateFalse)
 }
 
 // ignoresChange reports whether the result of an obligation, from 1, depends only on the value and the policy.
 func (p *Policy) ignoresChange(obligation uint32) bool {
 	predicate, err := p.predicates[obligation-1]()
-	return err == nil && !predicate.readsChange
+	return err == nil && !predicate.readsChange && len(p.Source.GetObligations()[obligation-1].GetDependsOn()) == 0
 }
 
-// Matches reports whether change belongs to the policy's domain. An evaluation error is a mismatch.
+// Matches reports whether change has one of the policy's actions and satisfies its match. An evaluation error is a mismatch.
 func (p *Policy) Matches(change *Change) bool {
 	return slices.Contains(p.Source.GetActions(), change.GetAction()) && p.EvaluateMatch(change) == nil
 }
@@ -124,4 +156,29 @@ func (p *Policy) EvaluateMatch(change *Change) error {
 		return err
 	}
 	return match.evaluate(&activation{policy: p, change: change})
+}
+
+// SelectPolicy returns the index of the only one of policyCount policies that covers change, or -1. If none matches, a policy with
+// rules_apply_without_match covers a change that it forbids, unless another policy could match its action and resource.
+func SelectPolicy(change *Change, policyCount int, getPolicy func(index int) *Policy) int {
+	countCandidates := func(isCandidate func(*Policy, *Change) bool) (lastIndex, count int) {
+		for index := range policyCount {
+			if isCandidate(getPolicy(index), change) {
+				lastIndex, count = index, count+1
+			}
+		}
+		return lastIndex, count
+	}
+	index, matchCount := countCandidates((*Policy).Matches)
+	if matchCount == 1 {
+		return index
+	}
+	if index, count := countCandidates((*Policy).MayMatch); matchCount == 0 && count == 1 && getPolicy(index).Source.GetRulesApplyWithoutMatch() {
+		for obligationIndex := range getPolicy(index).predicates {
+			if getPolicy(index).BreaksRule(uint32(obligationIndex+1), change) {
+				return index
+			}
+		}
+	}
+	return -1
 }

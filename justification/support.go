@@ -33,7 +33,7 @@ func ListUnmetObligations(c *Case) (unmet []UnmetObligation) {
 
 func (c *Case) findSupport(number uint32, obligation *pb.Obligation) error {
 	for index, item := range c.Bundle.Manifest.GetItems() {
-		if item.GetKind() != obligation.GetItemKind() || CheckItem(c, obligation, item) != nil {
+		if CheckItem(c, obligation, item) != nil {
 			continue
 		}
 		for location := range c.iterateLocations(uint32(index + 1)) {

@@ -884,6 +884,9 @@ type Policy struct {
 	// CEL predicate over the change. A change that fails it is outside the domain.
 	Match       string        `protobuf:"bytes,5,opt,name=match,proto3" json:"match,omitempty"`
 	Obligations []*Obligation `protobuf:"bytes,6,rep,name=obligations,proto3" json:"obligations,omitempty"`
+	Lists       []*PolicyList `protobuf:"bytes,7,rep,name=lists,proto3" json:"lists,omitempty"`
+	// The domain also takes, and so refuses, a change that matches no domain and fails one of the obligations whatever the evidence.
+	RulesApplyWithoutMatch bool `protobuf:"varint,8,opt,name=rules_apply_without_match,json=rulesApplyWithoutMatch,proto3" json:"rules_apply_without_match,omitempty"`
 	// Whether proposals commit under the automatic waiver of a lineage in an outage. By default they wait for the lineage,
 	// which keeps its veto. Set it where a delay does more harm than that loss; see journal/lineage-outages.md.
 	ContinueInOutage bool `protobuf:"varint,30,opt,name=continue_in_outage,json=continueInOutage,proto3" json:"continue_in_outage,omitempty"`
@@ -963,11 +966,78 @@ func (x *Policy) GetObligations() []*Obligation {
 	return nil
 }
 
+func (x *Policy) GetLists() []*PolicyList {
+	if x != nil {
+		return x.Lists
+	}
+	return nil
+}
+
+func (x *Policy) GetRulesApplyWithoutMatch() bool {
+	if x != nil {
+		return x.RulesApplyWithoutMatch
+	}
+	return false
+}
+
 func (x *Policy) GetContinueInOutage() bool {
 	if x != nil {
 		return x.ContinueInOutage
 	}
 	return false
+}
+
+// PolicyList is a list of strings that the policy's CEL expressions read as lists.NAME.
+type PolicyList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Values        []string               `protobuf:"bytes,2,rep,name=values,proto3" json:"values,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PolicyList) Reset() {
+	*x = PolicyList{}
+	mi := &file_declog_v1_genesis_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PolicyList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PolicyList) ProtoMessage() {}
+
+func (x *PolicyList) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_genesis_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PolicyList.ProtoReflect.Descriptor instead.
+func (*PolicyList) Descriptor() ([]byte, []int) {
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *PolicyList) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *PolicyList) GetValues() []string {
+	if x != nil {
+		return x.Values
+	}
+	return nil
 }
 
 type Obligation struct {
@@ -983,14 +1053,20 @@ type Obligation struct {
 	// Maximum age of the attestation at the proposal's expiry; 0 means no limit.
 	MaxAgeMs int64 `protobuf:"varint,6,opt,name=max_age_ms,json=maxAgeMs,proto3" json:"max_age_ms,omitempty"`
 	// CEL predicate over the change and the cited value.
-	Predicate     string `protobuf:"bytes,7,opt,name=predicate,proto3" json:"predicate,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Predicate string `protobuf:"bytes,7,opt,name=predicate,proto3" json:"predicate,omitempty"`
+	// CEL predicate over the change. If it is false, the obligation does not apply, and any location of any item supports it.
+	Condition string `protobuf:"bytes,8,opt,name=condition,proto3" json:"condition,omitempty"`
+	// Dependencies that the attestation must have. {NAME} stands for that member of the cited record: a string, or the digest of an object.
+	DependsOn []string `protobuf:"bytes,9,rep,name=depends_on,json=dependsOn,proto3" json:"depends_on,omitempty"`
+	// Attestors set Attestation.describes_result for such items. The predicate must check that the item includes the change.
+	DescribesResult bool `protobuf:"varint,10,opt,name=describes_result,json=describesResult,proto3" json:"describes_result,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Obligation) Reset() {
 	*x = Obligation{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[10]
+	mi := &file_declog_v1_genesis_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1002,7 +1078,7 @@ func (x *Obligation) String() string {
 func (*Obligation) ProtoMessage() {}
 
 func (x *Obligation) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[10]
+	mi := &file_declog_v1_genesis_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,7 +1091,7 @@ func (x *Obligation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Obligation.ProtoReflect.Descriptor instead.
 func (*Obligation) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{10}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Obligation) GetName() string {
@@ -1067,6 +1143,27 @@ func (x *Obligation) GetPredicate() string {
 	return ""
 }
 
+func (x *Obligation) GetCondition() string {
+	if x != nil {
+		return x.Condition
+	}
+	return ""
+}
+
+func (x *Obligation) GetDependsOn() []string {
+	if x != nil {
+		return x.DependsOn
+	}
+	return nil
+}
+
+func (x *Obligation) GetDescribesResult() bool {
+	if x != nil {
+		return x.DescribesResult
+	}
+	return false
+}
+
 // Histogram counts calibration cases by weight, in ascending order of weight.
 type Histogram struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1078,7 +1175,7 @@ type Histogram struct {
 
 func (x *Histogram) Reset() {
 	*x = Histogram{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[11]
+	mi := &file_declog_v1_genesis_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1187,7 @@ func (x *Histogram) String() string {
 func (*Histogram) ProtoMessage() {}
 
 func (x *Histogram) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[11]
+	mi := &file_declog_v1_genesis_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1200,7 @@ func (x *Histogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Histogram.ProtoReflect.Descriptor instead.
 func (*Histogram) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{11}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Histogram) GetWeights() []uint64 {
@@ -1162,7 +1259,7 @@ type Profile struct {
 
 func (x *Profile) Reset() {
 	*x = Profile{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[12]
+	mi := &file_declog_v1_genesis_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1271,7 @@ func (x *Profile) String() string {
 func (*Profile) ProtoMessage() {}
 
 func (x *Profile) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[12]
+	mi := &file_declog_v1_genesis_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1284,7 @@ func (x *Profile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Profile.ProtoReflect.Descriptor instead.
 func (*Profile) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{12}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Profile) GetVersion() uint32 {
@@ -1351,7 +1448,7 @@ type PanelSet struct {
 
 func (x *PanelSet) Reset() {
 	*x = PanelSet{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[13]
+	mi := &file_declog_v1_genesis_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1460,7 @@ func (x *PanelSet) String() string {
 func (*PanelSet) ProtoMessage() {}
 
 func (x *PanelSet) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[13]
+	mi := &file_declog_v1_genesis_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1473,7 @@ func (x *PanelSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PanelSet.ProtoReflect.Descriptor instead.
 func (*PanelSet) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{13}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PanelSet) GetMembers() [][]byte {
@@ -1433,7 +1530,7 @@ type WideningStep struct {
 
 func (x *WideningStep) Reset() {
 	*x = WideningStep{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[14]
+	mi := &file_declog_v1_genesis_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1445,7 +1542,7 @@ func (x *WideningStep) String() string {
 func (*WideningStep) ProtoMessage() {}
 
 func (x *WideningStep) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[14]
+	mi := &file_declog_v1_genesis_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1458,7 +1555,7 @@ func (x *WideningStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WideningStep.ProtoReflect.Descriptor instead.
 func (*WideningStep) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{14}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WideningStep) GetMembers() [][]byte {
@@ -1496,7 +1593,7 @@ type LineageProfile struct {
 
 func (x *LineageProfile) Reset() {
 	*x = LineageProfile{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[15]
+	mi := &file_declog_v1_genesis_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1605,7 @@ func (x *LineageProfile) String() string {
 func (*LineageProfile) ProtoMessage() {}
 
 func (x *LineageProfile) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[15]
+	mi := &file_declog_v1_genesis_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1618,7 @@ func (x *LineageProfile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageProfile.ProtoReflect.Descriptor instead.
 func (*LineageProfile) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{15}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LineageProfile) GetLineage() string {
@@ -1594,7 +1691,7 @@ type ArchiveParameters struct {
 
 func (x *ArchiveParameters) Reset() {
 	*x = ArchiveParameters{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[16]
+	mi := &file_declog_v1_genesis_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1606,7 +1703,7 @@ func (x *ArchiveParameters) String() string {
 func (*ArchiveParameters) ProtoMessage() {}
 
 func (x *ArchiveParameters) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[16]
+	mi := &file_declog_v1_genesis_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1619,7 +1716,7 @@ func (x *ArchiveParameters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveParameters.ProtoReflect.Descriptor instead.
 func (*ArchiveParameters) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{16}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ArchiveParameters) GetSegmentBytes() uint64 {
@@ -1654,7 +1751,7 @@ type LegalHold struct {
 
 func (x *LegalHold) Reset() {
 	*x = LegalHold{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[17]
+	mi := &file_declog_v1_genesis_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1666,7 +1763,7 @@ func (x *LegalHold) String() string {
 func (*LegalHold) ProtoMessage() {}
 
 func (x *LegalHold) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[17]
+	mi := &file_declog_v1_genesis_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1679,7 +1776,7 @@ func (x *LegalHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegalHold.ProtoReflect.Descriptor instead.
 func (*LegalHold) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{17}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LegalHold) GetName() string {
@@ -1786,15 +1883,21 @@ const file_declog_v1_genesis_proto_rawDesc = "" +
 	"\x11block_interval_ms\x18\v \x01(\x03R\x0fblockIntervalMs\x12*\n" +
 	"\x11leader_timeout_ms\x18\f \x01(\x03R\x0fleaderTimeoutMs\x12.\n" +
 	"\x13execution_window_ms\x18\r \x01(\x03R\x11executionWindowMs\x126\n" +
-	"\aarchive\x18\x14 \x01(\v2\x1c.declog.v1.ArchiveParametersR\aarchive\"\xf5\x01\n" +
+	"\aarchive\x18\x14 \x01(\v2\x1c.declog.v1.ArchiveParametersR\aarchive\"\xdd\x02\n" +
 	"\x06Policy\x12\x16\n" +
 	"\x06domain\x18\x01 \x01(\tR\x06domain\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\rR\brevision\x12 \n" +
 	"\vdescription\x18\x03 \x01(\tR\vdescription\x12\x18\n" +
 	"\aactions\x18\x04 \x03(\tR\aactions\x12\x14\n" +
 	"\x05match\x18\x05 \x01(\tR\x05match\x127\n" +
-	"\vobligations\x18\x06 \x03(\v2\x15.declog.v1.ObligationR\vobligations\x12,\n" +
-	"\x12continue_in_outage\x18\x1e \x01(\bR\x10continueInOutage\"\xe5\x01\n" +
+	"\vobligations\x18\x06 \x03(\v2\x15.declog.v1.ObligationR\vobligations\x12+\n" +
+	"\x05lists\x18\a \x03(\v2\x15.declog.v1.PolicyListR\x05lists\x129\n" +
+	"\x19rules_apply_without_match\x18\b \x01(\bR\x16rulesApplyWithoutMatch\x12,\n" +
+	"\x12continue_in_outage\x18\x1e \x01(\bR\x10continueInOutage\"8\n" +
+	"\n" +
+	"PolicyList\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06values\x18\x02 \x03(\tR\x06values\"\xcd\x02\n" +
 	"\n" +
 	"Obligation\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
@@ -1804,7 +1907,12 @@ const file_declog_v1_genesis_proto_rawDesc = "" +
 	"\x11bound_to_resource\x18\x05 \x01(\bR\x0fboundToResource\x12\x1c\n" +
 	"\n" +
 	"max_age_ms\x18\x06 \x01(\x03R\bmaxAgeMs\x12\x1c\n" +
-	"\tpredicate\x18\a \x01(\tR\tpredicate\"=\n" +
+	"\tpredicate\x18\a \x01(\tR\tpredicate\x12\x1c\n" +
+	"\tcondition\x18\b \x01(\tR\tcondition\x12\x1d\n" +
+	"\n" +
+	"depends_on\x18\t \x03(\tR\tdependsOn\x12)\n" +
+	"\x10describes_result\x18\n" +
+	" \x01(\bR\x0fdescribesResult\"=\n" +
 	"\tHistogram\x12\x18\n" +
 	"\aweights\x18\x01 \x03(\x04R\aweights\x12\x16\n" +
 	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xc4\x06\n" +
@@ -1884,7 +1992,7 @@ func file_declog_v1_genesis_proto_rawDescGZIP() []byte {
 }
 
 var file_declog_v1_genesis_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_declog_v1_genesis_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_declog_v1_genesis_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_declog_v1_genesis_proto_goTypes = []any{
 	(Role)(0),                 // 0: declog.v1.Role
 	(*Genesis)(nil),           // 1: declog.v1.Genesis
@@ -1897,15 +2005,16 @@ var file_declog_v1_genesis_proto_goTypes = []any{
 	(*Attestor)(nil),          // 8: declog.v1.Attestor
 	(*Parameters)(nil),        // 9: declog.v1.Parameters
 	(*Policy)(nil),            // 10: declog.v1.Policy
-	(*Obligation)(nil),        // 11: declog.v1.Obligation
-	(*Histogram)(nil),         // 12: declog.v1.Histogram
-	(*Profile)(nil),           // 13: declog.v1.Profile
-	(*PanelSet)(nil),          // 14: declog.v1.PanelSet
-	(*WideningStep)(nil),      // 15: declog.v1.WideningStep
-	(*LineageProfile)(nil),    // 16: declog.v1.LineageProfile
-	(*ArchiveParameters)(nil), // 17: declog.v1.ArchiveParameters
-	(*LegalHold)(nil),         // 18: declog.v1.LegalHold
-	(*ExemptionList)(nil),     // 19: declog.v1.ExemptionList
+	(*PolicyList)(nil),        // 11: declog.v1.PolicyList
+	(*Obligation)(nil),        // 12: declog.v1.Obligation
+	(*Histogram)(nil),         // 13: declog.v1.Histogram
+	(*Profile)(nil),           // 14: declog.v1.Profile
+	(*PanelSet)(nil),          // 15: declog.v1.PanelSet
+	(*WideningStep)(nil),      // 16: declog.v1.WideningStep
+	(*LineageProfile)(nil),    // 17: declog.v1.LineageProfile
+	(*ArchiveParameters)(nil), // 18: declog.v1.ArchiveParameters
+	(*LegalHold)(nil),         // 19: declog.v1.LegalHold
+	(*ExemptionList)(nil),     // 20: declog.v1.ExemptionList
 }
 var file_declog_v1_genesis_proto_depIdxs = []int32{
 	2,  // 0: declog.v1.Genesis.configuration:type_name -> declog.v1.Configuration
@@ -1913,32 +2022,33 @@ var file_declog_v1_genesis_proto_depIdxs = []int32{
 	7,  // 2: declog.v1.Configuration.clients:type_name -> declog.v1.Client
 	8,  // 3: declog.v1.Configuration.attestors:type_name -> declog.v1.Attestor
 	10, // 4: declog.v1.Configuration.policies:type_name -> declog.v1.Policy
-	13, // 5: declog.v1.Configuration.profiles:type_name -> declog.v1.Profile
+	14, // 5: declog.v1.Configuration.profiles:type_name -> declog.v1.Profile
 	9,  // 6: declog.v1.Configuration.parameters:type_name -> declog.v1.Parameters
 	3,  // 7: declog.v1.Configuration.operators:type_name -> declog.v1.OperatorSet
-	18, // 8: declog.v1.Configuration.legal_holds:type_name -> declog.v1.LegalHold
-	19, // 9: declog.v1.Configuration.exemptions:type_name -> declog.v1.ExemptionList
+	19, // 8: declog.v1.Configuration.legal_holds:type_name -> declog.v1.LegalHold
+	20, // 9: declog.v1.Configuration.exemptions:type_name -> declog.v1.ExemptionList
 	4,  // 10: declog.v1.OperatorSet.members:type_name -> declog.v1.Operator
 	5,  // 11: declog.v1.Membership.validators:type_name -> declog.v1.Validator
 	9,  // 12: declog.v1.Membership.parameters:type_name -> declog.v1.Parameters
 	0,  // 13: declog.v1.Client.roles:type_name -> declog.v1.Role
-	17, // 14: declog.v1.Parameters.archive:type_name -> declog.v1.ArchiveParameters
-	11, // 15: declog.v1.Policy.obligations:type_name -> declog.v1.Obligation
-	12, // 16: declog.v1.Profile.wrong_endorsements:type_name -> declog.v1.Histogram
-	12, // 17: declog.v1.Profile.unusable_votes:type_name -> declog.v1.Histogram
-	16, // 18: declog.v1.Profile.lineages:type_name -> declog.v1.LineageProfile
-	14, // 19: declog.v1.Profile.panels:type_name -> declog.v1.PanelSet
-	12, // 20: declog.v1.PanelSet.reach:type_name -> declog.v1.Histogram
-	15, // 21: declog.v1.PanelSet.steps:type_name -> declog.v1.WideningStep
-	12, // 22: declog.v1.LineageProfile.wrong_endorsements:type_name -> declog.v1.Histogram
-	12, // 23: declog.v1.LineageProfile.wrong_rejections:type_name -> declog.v1.Histogram
-	12, // 24: declog.v1.LineageProfile.abstentions:type_name -> declog.v1.Histogram
-	12, // 25: declog.v1.LineageProfile.unusable_remainder:type_name -> declog.v1.Histogram
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	18, // 14: declog.v1.Parameters.archive:type_name -> declog.v1.ArchiveParameters
+	12, // 15: declog.v1.Policy.obligations:type_name -> declog.v1.Obligation
+	11, // 16: declog.v1.Policy.lists:type_name -> declog.v1.PolicyList
+	13, // 17: declog.v1.Profile.wrong_endorsements:type_name -> declog.v1.Histogram
+	13, // 18: declog.v1.Profile.unusable_votes:type_name -> declog.v1.Histogram
+	17, // 19: declog.v1.Profile.lineages:type_name -> declog.v1.LineageProfile
+	15, // 20: declog.v1.Profile.panels:type_name -> declog.v1.PanelSet
+	13, // 21: declog.v1.PanelSet.reach:type_name -> declog.v1.Histogram
+	16, // 22: declog.v1.PanelSet.steps:type_name -> declog.v1.WideningStep
+	13, // 23: declog.v1.LineageProfile.wrong_endorsements:type_name -> declog.v1.Histogram
+	13, // 24: declog.v1.LineageProfile.wrong_rejections:type_name -> declog.v1.Histogram
+	13, // 25: declog.v1.LineageProfile.abstentions:type_name -> declog.v1.Histogram
+	13, // 26: declog.v1.LineageProfile.unusable_remainder:type_name -> declog.v1.Histogram
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_genesis_proto_init() }
@@ -1953,7 +2063,7 @@ func file_declog_v1_genesis_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_genesis_proto_rawDesc), len(file_declog_v1_genesis_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,105 @@
+package justification
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/go-json-experiment/json/jsontext"
+	"github.com/tidwall/gjson"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// objectDigestBytes is the length of the digest that stands for an object in a dependency.
+const objectDigestBytes = 8
+
+var templateSyntax = regexp.MustCompile(`^([^{}]|\{\w+\})+$`)
+
+func validateDependencies(obligation *pb.Obligation) error {
+	for _, template := range obligation.GetDependsOn() {
+		if !templateSyntax.MatchString(template) {
+			return fmt.Errorf("depends_on is %q, expected text in which braces enclose only the names of members", template)
+		}
+	}
+	if len(obligation.GetDependsOn()) > 0 && len(obligation.GetAttestors()) == 0 {
+		return errors.New("depends_on needs at least one attestor")
+	}
+	if len(obligation.GetDependsOn()) == 0 && obligation.GetDescribesResult() {
+		return errors.New("describes_result needs depends_on")
+	}
+	return nil
+}
+
+// expandTemplate replaces each {NAME} in a valid template by that member of record. canonicalObject saves the conversion of an equal member.
+func expandTemplate(template string, record gjson.Result, canonicalObject string) (string, error) {
+	var expanded strings.Builder
+	for remainder := template; ; {
+		literal, reference, hasReference := strings.Cut(remainder, "{")
+		if expanded.WriteString(literal); !hasReference {
+			return expanded.String(), nil
+		}
+		reference, remainder, _ = strings.Cut(reference, "}")
+		switch member := record.Get(reference); {
+		case member.Type == gjson.String && member.Str != "":
+			expanded.WriteString(member.Str)
+		case member.IsObject():
+			canonical := jsontext.Value(member.Raw)
+			if member.Raw != canonicalObject {
+				if err := canonical.Canonicalize(); err != nil {
+					return "", fmt.Errorf("member %q: %w", reference, err)
+				}
+			}
+			digest := sha256.Sum256(canonical)
+			expanded.WriteString(hex.EncodeToString(digest[:objectDigestBytes]))
+		default:
+			return "", fmt.Errorf("the dependency %q needs a non-empty string or an object as member %q", template, reference)
+		}
+	}
+}
+
+// checkDependencies checks that the cited item's attestation has the dependencies that the obligation requires for record.
+func (c *Case) checkDependencies(key citationKey, record gjson.Result) error {
+	for _, template := range c.Policy.Source.GetObligations()[key.obligation-1].GetDependsOn() {
+		name, err := expandTemplate(template, record, c.Change.GetContent())
+		if err != nil {
+			return err
+		}
+		if !slices.Contains(c.Bundle.Manifest.GetItems()[key.item-1].GetAttestation().GetDependsOn(), name) {
+			return fmt.Errorf("its attestation lacks %q in depends_on; attest it again under the policy in force", name)
+		}
+	}
+	return nil
+}
+
+// AddRequiredDependencies adds to an unsigned attestation the dependencies that policies require for the records in content,
+// which is an item of the given kind. It skips the records that name another resource or lack a member, because those support nothing.
+func AddRequiredDependencies(attestation *pb.Attestation, policies []*pb.Policy, kind string, content []byte) {
+	var templates []string
+	describesResult := false
+	for _, policy := range policies {
+		for _, obligation := range policy.GetObligations() {
+			if obligation.GetItemKind() == kind && slices.Contains(obligation.GetAttestors(), attestation.GetAttestor()) {
+				templates, describesResult = append(templates, obligation.GetDependsOn()...), describesResult || obligation.GetDescribesResult()
+			}
+		}
+	}
+	for _, template := range slices.Compact(templates) {
+		gjson.ForEachLine(string(TrimByteOrderMark(content)), func(document gjson.Result) bool {
+			for _, record := range document.Array() {
+				name, err := expandTemplate(template, record, "")
+				resource := record.Get("resource")
+				isRelevant := !resource.Exists() || attestation.GetResource() == "" || resource.Str == attestation.GetResource()
+				if err == nil && isRelevant && !slices.Contains(attestation.GetDependsOn(), name) {
+					attestation.DependsOn = append(attestation.DependsOn, name)
+				}
+			}
+			return true
+		})
+	}
+	attestation.DescribesResult = attestation.GetDescribesResult() || describesResult && len(attestation.GetDependsOn()) > 0
+}
