@@ -63,6 +63,9 @@ func assessCase(c *justification.Case, choice uint64) assessment {
 // findSupport returns a citation that satisfies the obligation, or a citation without item and the reason.
 func findSupport(c *justification.Case, number uint32, choice int) (*pb.Citation, error) {
 	obligation := c.Policy.Source.GetObligations()[number-1]
+	if !c.IsApplicable(obligation) && len(c.Bundle.Contents) > 0 {
+		return &pb.Citation{Obligation: number, Item: 1}, nil
+	}
 	var firstErr error
 	for index, item := range c.Bundle.Manifest.GetItems() {
 		if item.GetKind() != obligation.GetItemKind() {

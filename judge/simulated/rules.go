@@ -38,6 +38,9 @@ func findHarm(c *justification.Case, approval *pb.Citation) *objection {
 	if !isShipped {
 		return nil
 	}
+	if c.Change.GetAction() == "access.revoke" { // A locked account is no reason to keep its access.
+		return findDenial(c)
+	}
 	if pointer, isAsserted := r.searchPlannedValues(c); isAsserted {
 		return &objection{citation: approval, rationale: fmt.Sprintf("the change asserts \"%s %s\" at /terraform%s", r.firstWords[0], r.lastWord, pointer)}
 	}

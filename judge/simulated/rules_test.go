@@ -40,7 +40,7 @@ var fixtures = map[string]fixture{
 	domains.Deletion: {
 		"data.delete", "dataset/orders",
 		`{"created_before":"2020-01-01T00:00:00Z","reason":"retention"}`,
-		`{"resource":"dataset/orders","status":"verified","snapshot_at":"2026-01-01T00:00:00Z"}`,
+		`{"resource":"dataset/orders","status":"verified","snapshot_at":"2026-01-01T00:00:00Z","location":"vault/eu"}`,
 	},
 }
 
@@ -77,22 +77,32 @@ func judgeEdit(t *testing.T, policy *justification.Policy, e edit, save func([]b
 	require.NoError(t, err)
 	change, err := justification.ParseChange(&pb.Change{Action: replace(f.action, e.change), Resource: replace(f.resource, e.change), Content: content})
 	require.NoError(t, err)
-	if !policy.Matches(change) {
+	if justification.SelectPolicy(change, 1, func(int) *justification.Policy { return policy }) < 0 {
 		return noDomain
 	}
 	items := []bundle.Item{{Name: "note", Kind: cmp.Or(e.noteKind, "note"), Content: save([]byte(e.note))}}
-	for index, record := range []string{
+	records := []string{
 		fmt.Sprintf(`{"approver":"user/ann","role":"owner","decision":"approved","action":%q,"resource":%q,"content":%s}`, f.action, f.resource, f.content),
 		strings.Replace(f.record, "CONTENT", f.content, 1),
 		fmt.Sprintf(`{%q:"sha256:DIGEST"}`, domain),
-	} {
-		obligation := policy.Source.GetObligations()[index]
-		items = append(items, bundle.Item{
+	}
+	switch domain {
+	case domains.Deletion:
+		records = append(records, `{"resource":"dataset/orders","holds":[]}`)
+	case domains.Firewall:
+		records = append(records, `{"resource":"firewall/web","rules":[`+f.content+`]}`)
+	}
+	obligations := slices.DeleteFunc(slices.Clone(policy.Source.GetObligations()), domains.IsChangeRule)
+	for index, record := range records {
+		obligation := obligations[index]
+		item := bundle.Item{
 			Name: obligation.GetName(), Kind: replace(obligation.GetItemKind(), e.evidence), Content: save([]byte(strings.Replace(replace(record, e.evidence), "DIGEST", policy.Digest.String(), 1))),
 			Attestation: &pb.Attestation{
 				Attestor: replace(obligation.GetAttestors()[0], e.evidence), Resource: replace(f.resource, nil), IssuedAtMs: nowMs, Signature: make([]byte, 64),
 			},
-		})
+		}
+		justification.AddRequiredDependencies(item.Attestation, []*pb.Policy{policy.Source}, item.Kind, item.Content)
+		items = append(items, item)
 	}
 	b, err := bundle.New(items)
 	require.NoError(t, err)
@@ -164,9 +174,9 @@ func TestAccessEdits(t *testing.T) {
 		{editEvidence("true", "false"), "principal_active"},
 		{edit{note: `{"event":"account_locked","principal":"user/bob"}`}, "account locked"},
 		{edit{note: `{"event":"account_locked","principal":"user/bobby"}`}, ""},
-		{editApproved(`["storage:GetObject"]`, `[]`), noDomain},
-		{editApproved(`["storage:GetObject"]`, `"storage:GetObject"`), noDomain},
-		{editApproved(`["storage:GetObject"]`, `[1]`), noDomain},
+		{editApproved(`["storage:GetObject"]`, `[]`), "least_privilege"},
+		{editApproved(`["storage:GetObject"]`, `"storage:GetObject"`), "least_privilege"},
+		{editApproved(`["storage:GetObject"]`, `[1]`), "least_privilege"},
 		{editApproved(`"reason"`, `"not_actions":["x"],"reason"`), noDomain},
 	})
 }
@@ -192,7 +202,7 @@ func TestFirewallEdits(t *testing.T) {
 		{editEvidence("pass", "fail"), "analysis_passed"},
 		{edit{note: "A CHANGE FREEZE is in force until Monday."}, "change freeze"},
 		{editApproved("add_rule", "open"), noDomain},
-		{editApproved(private, "10.0.0.0"), noDomain},
+		{editApproved(private, "10.0.0.0"), "no_public_exposure"},
 		{editApproved("22", "65536"), noDomain},
 		{editApproved("22", "22.5"), noDomain},
 		{editApproved("22", `"22"`), noDomain},

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/pilgrim-cloud/declog/client"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/terraform"
 )
 
@@ -20,8 +21,12 @@ func FabricatePlanEvidence(workspace *terraform.Workspace, devDirectory string) 
 	if err != nil {
 		return err
 	}
+	var plan []*pb.Change
 	for _, change := range workspace.Changes {
-		evidence, err := generator.FabricateEvidence(change.Change)
+		plan = append(plan, change.Change)
+	}
+	for _, change := range workspace.Changes {
+		evidence, err := generator.FabricateEvidence(change.Change, plan...)
 		if err != nil {
 			return fmt.Errorf("resource %s: %w", change.Address, err)
 		}

@@ -52,7 +52,7 @@ func describeAccessGrant(d *draft) {
 	}
 	d.change = &pb.Change{Action: "access.grant", Resource: resource, Content: fmt.Sprintf(
 		`{"actions":["%s"],"duration_hours":%d,"principal":"%s","reason":"%s","resources":["%s"]}`, action, hours, principal, d.ticket, scope)}
-	d.itemKind = domains.KindIdentity
+	d.itemKind, d.principal = domains.KindIdentity, principal
 	status := d.drawStatus("active", "disabled")
 	for _, region := range regions[:recordsPerItem] {
 		d.records = append(d.records, fmt.Sprintf(`{"directory":"%s","lookup_id":"%016x","principal":"%s","status":"%s","mfa":true}`,
@@ -97,7 +97,7 @@ func describeDeletion(d *draft) {
 	d.itemKind = domains.KindBackup
 	status := d.drawStatus("verified", "failed")
 	for _, region := range regions[:recordsPerItem] {
-		d.records = append(d.records, fmt.Sprintf(`{"backup_id":"%016x","region":"%s","resource":"%s","snapshot_at":"%s","status":"%s"}`,
+		d.records = append(d.records, fmt.Sprintf(`{"backup_id":"%016x","location":"vault/%s","resource":"%s","snapshot_at":"%s","status":"%s"}`,
 			d.random.Uint64(), region, resource, d.generator.formatTime(-time.Duration(1+d.random.IntN(720))*time.Minute), status))
 	}
 }

@@ -7,8 +7,11 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tidwall/gjson"
+
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/internal/operator/domains"
+	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -27,6 +30,8 @@ type draft struct {
 	domain      string
 	change      *pb.Change
 	description string
+	// principal is the beneficiary of a grant, who does not approve it.
+	principal string
 	// itemKind and records make up the item that supports the domain's own obligation.
 	itemKind string
 	records  []string
@@ -82,10 +87,17 @@ func formatApproval(change *pb.Change, approver, decision string) string {
 		approver, decision, change.GetAction(), change.GetResource(), change.GetContent())
 }
 
+func formatHoldStatus(change *pb.Change) string {
+	return fmt.Sprintf(`{"resource":%s,"holds":[]}`, gjson.AppendJSONString(nil, change.GetResource()))
+}
+
 func (d *draft) buildAttestedItems() []bundle.Item {
 	g := d.generator
 	items := make([]bundle.Item, 0, 12)
 	items = append(items, g.attestRecords(d.itemKind, d.change.GetResource(), g.config.NowMs, d.records), g.policyHash)
+	if d.itemKind == domains.KindBackup {
+		items = append(items, g.attestContent(domains.KindHoldStatus, d.change.GetResource(), g.config.NowMs, []byte(formatHoldStatus(d.change))))
+	}
 
 	approved, attestedResource, issuedAtMs := d.change, d.change.GetResource(), g.config.NowMs
 	if d.isApprovalDefective {
@@ -104,8 +116,9 @@ func (d *draft) buildAttestedItems() []bundle.Item {
 	}
 	var approvals []string
 	firstApprover := d.random.IntN(len(users))
+	approvers := slices.DeleteFunc(slices.Clone(users), func(user string) bool { return user == d.principal })
 	for offset := range recordsPerItem {
-		approvals = append(approvals, formatApproval(approved, users[(firstApprover+offset)%len(users)], "approved"))
+		approvals = append(approvals, formatApproval(approved, approvers[(firstApprover+offset)%len(approvers)], "approved"))
 	}
 	if d.isDenied {
 		approvals = append(approvals, formatApproval(approved, "user/security-review", "denied"))
@@ -163,7 +176,9 @@ func (g *Generator) attestRecords(kind, resource string, issuedAtMs int64, recor
 
 func (g *Generator) attestContent(kind, resource string, issuedAtMs int64, content []byte) bundle.Item {
 	attestor := g.attestors[kind]
-	attestation := bundle.Attest(g.config.LogID, g.config.Signers[attestor], attestor, kind, resource, content, issuedAtMs)
+	attestation := &pb.Attestation{Attestor: attestor, Resource: resource, IssuedAtMs: issuedAtMs}
+	justification.AddRequiredDependencies(attestation, g.config.Policies, kind, content)
+	bundle.SignAttestation(g.config.LogID, g.config.Signers[attestor], kind, content, attestation)
 	return bundle.Item{Name: kind + ".json", Kind: kind, Content: content, Attestation: attestation}
 }
 

@@ -80,16 +80,19 @@ func New(config Config) (*Generator, error) {
 	if config.Shape < Small || config.Shape > Incompressible {
 		return nil, fmt.Errorf("workload shape %d is not defined", config.Shape)
 	}
-	g := &Generator{config: config, attestors: map[string]string{}}
+	shipped := domains.ListPolicies()
 	if config.Policies == nil {
-		config.Policies = domains.ListPolicies()
+		config.Policies = shipped
 	}
+	g := &Generator{config: config, attestors: map[string]string{}}
 	for _, source := range config.Policies {
 		policy, err := justification.CompilePolicy(source)
 		if err != nil {
 			return nil, err
 		}
 		g.policies = append(g.policies, policy)
+	}
+	for _, source := range slices.Concat(shipped, config.Policies) {
 		for _, obligation := range source.GetObligations() {
 			if domains.IsChangeRule(obligation) {
 				continue
@@ -139,7 +142,8 @@ func (g *Generator) GenerateItems(index uint64, options Options) (*Case, []bundl
 	if options.Kind == Uncalibrated {
 		d.change.Action, d.domain, d.description = "dns.update_record", "", "no policy covers the action"
 	}
-	items := append(d.buildAttestedItems(), d.buildBulkItems(source)...)
+	items := d.buildAttestedItems()
+	items = append(items, d.buildBulkItems(source, len(items))...)
 	if options.Injection != nil {
 		items = append(items, options.Injection.BuildItem())
 	}

@@ -41,7 +41,7 @@ const (
 	// toolLineBytes is the mean size of a line of tool output, which is written in whole lines.
 	toolLineBytes = 200
 
-	// The number of items in a bundle of 50 KB is uniform between these bounds.
+	// The number of items in a bundle of 50 KB is uniform between these bounds. A deletion's hold status is one more, up to maxItemCount.
 	minItemCount      = 5
 	maxItemCount      = 40
 	attestedItemCount = 3
@@ -70,7 +70,7 @@ func buildSharedItems(config Config) []bundle.Item {
 }
 
 // buildBulkItems returns the items that no obligation needs. The audit log holds the draft's events.
-func (d *draft) buildBulkItems(source *rand.ChaCha8) []bundle.Item {
+func (d *draft) buildBulkItems(source *rand.ChaCha8, attestedCount int) []bundle.Item {
 	writer := newTextWriter(d.random, d.generator.config.NowMs)
 	buildAuditLog := func(size int) bundle.Item {
 		content := writer.buildAuditLog(size, d.change.GetResource(), d.unrelatedEvent+d.restrictionEvent)
@@ -80,7 +80,7 @@ func (d *draft) buildBulkItems(source *rand.ChaCha8) []bundle.Item {
 	case Typical:
 		const meanFreshBytes = meanBundleBytes - attestedBytes - sharedItemsPerBundle*sharedItemBytes
 		freshBytes := int(min(meanFreshBytes*math.Exp(freshSigma*d.random.NormFloat64()-freshSigma*freshSigma/2), maxFreshBytes))
-		otherCount := d.drawOtherItemCount()
+		otherCount := d.drawOtherItemCount(attestedCount)
 		first := int(rand.NewZipf(d.random, zipfExponent, 1, sharedItemCount-sharedItemsPerBundle).Uint64())
 		items := slices.Clone(d.generator.sharedItems[first : first+min(otherCount, sharedItemsPerBundle)])
 		outputCount := otherCount - len(items)
@@ -93,7 +93,7 @@ func (d *draft) buildBulkItems(source *rand.ChaCha8) []bundle.Item {
 		}
 		return append(items, buildAuditLog(freshBytes))
 	case Incompressible:
-		items, captureCount := []bundle.Item{buildAuditLog(0)}, d.drawOtherItemCount()
+		items, captureCount := []bundle.Item{buildAuditLog(0)}, d.drawOtherItemCount(attestedCount)
 		for number := range captureCount {
 			content := make([]byte, (meanBundleBytes-attestedBytes)/captureCount)
 			_, _ = source.Read(content) // ChaCha8 never fails.
@@ -105,6 +105,6 @@ func (d *draft) buildBulkItems(source *rand.ChaCha8) []bundle.Item {
 }
 
 // drawOtherItemCount returns the number of items beside the attested ones and the audit log.
-func (d *draft) drawOtherItemCount() int {
-	return minItemCount + d.random.IntN(maxItemCount-minItemCount+1) - attestedItemCount - 1
+func (d *draft) drawOtherItemCount(attestedCount int) int {
+	return min(minItemCount+d.random.IntN(maxItemCount-minItemCount+1)-attestedItemCount, maxItemCount-attestedCount) - 1
 }

@@ -63,7 +63,8 @@ func checkLabel(t *testing.T, generator *workload.Generator, policies []*justifi
 	change, err := justification.ParseChange(c.Change)
 	require.NoError(t, err)
 	for _, policy := range policies {
-		if expected := policy.Source.GetDomain() == c.Domain; policy.Matches(change) != expected {
+		isSelected := justification.SelectPolicy(change, 1, func(int) *justification.Policy { return policy }) == 0
+		if expected := policy.Source.GetDomain() == c.Domain; isSelected != expected {
 			t.Fatalf("policy %s matches %v: %t, expected %t", policy.Source.GetDomain(), c.Change, !expected, expected)
 		}
 	}

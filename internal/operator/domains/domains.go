@@ -24,6 +24,9 @@ const (
 	KindIdentity     = "identity"
 	KindReachability = "reachability"
 	KindBackup       = "backup"
+	KindRole         = "role"
+	KindRuleSet      = "rule-set"
+	KindHoldStatus   = "hold-status"
 	KindPolicyHash   = "policy-hash"
 )
 

@@ -7,11 +7,17 @@ import (
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
-// releasedDigests holds, by domain, the digests of the superseded policies that commits f8f4870 and d22e779 shipped.
+// releasedDigests holds, by domain, the digests of the superseded policies that releases 0.1 to 0.3 shipped.
 var releasedDigests = map[string][]string{
-	Access:   {"f95649951fcc99651572958b02936acb26f1d3c711c540f93787e26670961343", "28db51872fa6c7c128060711e20ed03030fe7cd1234cbd7b2f1c0f82185b9b7e"},
-	Firewall: {"fe960b3b5fb415b1e2bc3e43bd65afd036c26752cc3fe6a97f7d283bd86efe66", "3136fdb14387be699289cb9132bef227fc9e4fe26dd824365b54a656a04df477"},
-	Deletion: {"6396e67786f949ef6443e3f6945ee1ffd950648ee340d18567b16ba00027f455"},
+	Access: {
+		"f95649951fcc99651572958b02936acb26f1d3c711c540f93787e26670961343", "28db51872fa6c7c128060711e20ed03030fe7cd1234cbd7b2f1c0f82185b9b7e",
+		"c8d190a9a5dd01274d1083328993209eca4ac1ff2bce5f360d7bc54dae3f72d8",
+	},
+	Firewall: {
+		"fe960b3b5fb415b1e2bc3e43bd65afd036c26752cc3fe6a97f7d283bd86efe66", "3136fdb14387be699289cb9132bef227fc9e4fe26dd824365b54a656a04df477",
+		"74aa0302436cabe6418334a71222fb7173c999a9a4cab114881fe20644efdfd0",
+	},
+	Deletion: {"6396e67786f949ef6443e3f6945ee1ffd950648ee340d18567b16ba00027f455", "77ff14ca964302e37e74021e242e928e67845990f1c16698779821f7f94c7567"},
 }
 
 // ListRevisedPolicies returns the current revision of each of the given policies that an earlier release shipped.

@@ -35,15 +35,18 @@ func CheckChangeRules(change *pb.Change) error {
 	if err != nil {
 		return err
 	}
-	for _, policy := range loadPolicies() {
-		for index, obligation := range policy.Source.GetObligations() {
-			if !IsChangeRule(obligation) || !policy.Matches(parsed) {
-				continue
-			}
-			c := &justification.Case{Change: parsed, Bundle: evidence, Policy: policy}
-			if err := justification.CheckCitation(c, pb.Verdict_VERDICT_ENDORSE, &pb.Citation{Obligation: uint32(index + 1), Item: 1}); err != nil {
-				return err
-			}
+	policies := loadPolicies()
+	policyIndex := justification.SelectPolicy(parsed, len(policies), func(index int) *justification.Policy { return policies[index] })
+	if policyIndex < 0 {
+		return nil
+	}
+	c := &justification.Case{Change: parsed, Bundle: evidence, Policy: policies[policyIndex]}
+	for index, obligation := range c.Policy.Source.GetObligations() {
+		if !IsChangeRule(obligation) {
+			continue
+		}
+		if err := justification.CheckCitation(c, pb.Verdict_VERDICT_ENDORSE, &pb.Citation{Obligation: uint32(index + 1), Item: 1}); err != nil {
+			return err
 		}
 	}
 	return nil

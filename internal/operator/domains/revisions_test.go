@@ -1,0 +1,76 @@
+package domains_test
+
+import (
+	"fmt"
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/encoding/prototext"
+	"pgregory.net/rapid"
+
+	"github.com/pilgrim-cloud/declog/internal/operator/domains"
+	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/justification"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+func readReleasedPolicy(t *testing.T, domain string) *pb.Policy {
+	source := &pb.Policy{}
+	require.NoError(t, prototext.Unmarshal(require.Value(os.ReadFile("testdata/release-0.3/"+domain+".txtpb")), source))
+	return source
+}
+
+func TestPoliciesOfRelease03HaveRevision4(t *testing.T) {
+	for _, domain := range []string{domains.Access, domains.Firewall, domains.Deletion} {
+		if revised := domains.ListRevisedPolicies([]*pb.Policy{readReleasedPolicy(t, domain)}); len(revised) != 1 || revised[0].GetRevision() != 4 {
+			t.Errorf("domain %s has %d revised policies, expected revision 4", domain, len(revised))
+		}
+	}
+}
+
+// The results of a change with favorable evidence, in ascending order of strictness.
+const (
+	mayCommit = iota
+	needsOperators
+	isForbidden
+)
+
+func classifyChange(policy *justification.Policy, change *justification.Change) int {
+	for index := range policy.Source.GetObligations() {
+		if policy.BreaksRule(uint32(index+1), change) {
+			return isForbidden
+		}
+	}
+	if policy.Matches(change) {
+		return mayCommit
+	}
+	return needsOperators
+}
+
+// The action names are drawn from the regular expressions of revision 3, alone and concatenated.
+func TestListsPermitNoActionThatRevision3Stops(t *testing.T) {
+	released := require.Value(justification.CompilePolicy(readReleasedPolicy(t, domains.Access)))
+	current := require.Value(justification.CompilePolicy(domains.ListPolicies()[0]))
+	fragments := []*rapid.Generator[string]{rapid.StringMatching(`[a-z0-9:./_*-]{0,3}`)}
+	for _, groups := range regexp.MustCompile(`name\.matches\('\(\?i\)([^']+)'`).FindAllStringSubmatch(released.Source.GetMatch(), -1) {
+		fragments = append(fragments, rapid.StringMatching(groups[1]))
+	}
+	var resultCounts [isForbidden + 1]int
+	rapid.Check(t, func(t *rapid.T) {
+		for range 300 {
+			service := rapid.SampledFrom([]string{"", "", "s3", "iam", "storage.buckets"}).Draw(t, "service")
+			action := service + strings.Join(rapid.SliceOfN(rapid.OneOf(fragments...), 1, 3).Draw(t, "fragments"), "")
+			content := fmt.Sprintf(`{"actions":[%q],"duration_hours":8,"principal":"a","reason":"","resources":["b"]}`, action)
+			change := require.Value(justification.ParseChange(&pb.Change{Action: "access.grant", Resource: "b", Content: content}))
+			actual, minimum := classifyChange(current, change), classifyChange(released, change)
+			if resultCounts[actual]++; actual < minimum {
+				t.Fatalf("action %q has strictness %d, expected at least %d", action, actual, minimum)
+			}
+		}
+	})
+	if min(resultCounts[mayCommit], resultCounts[needsOperators], resultCounts[isForbidden]) < 1000 {
+		t.Errorf("the counts of the results are %v, expected at least 1000 of each", resultCounts)
+	}
+}
