@@ -264,14 +264,8 @@ func (l *Log) findFirstDomain(matches func(*Domain) bool) *Domain {
 
 // MatchDomain returns the only domain whose policy covers the change, or nil if there are none or several.
 func (l *Log) MatchDomain(change *justification.Change) *Domain {
-	var match *Domain
-	for _, domain := range l.domains {
-		if domain.Policy.Matches(change) {
-			if match != nil {
-				return nil
-			}
-			match = domain
-		}
+	if index := justification.SelectPolicy(change, len(l.domains), func(index int) *justification.Policy { return l.domains[index].Policy }); index >= 0 {
+		return l.domains[index]
 	}
-	return match
+	return nil
 }

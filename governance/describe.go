@@ -116,6 +116,12 @@ func describePolicy(source *pb.Policy) []string {
 	if source.GetMatch() != "" {
 		lines = append(lines, "  only where: "+source.GetMatch())
 	}
+	if source.GetRulesApplyWithoutMatch() {
+		lines = append(lines, "  a change that matches no domain and breaks an obligation whatever the evidence: refuse")
+	}
+	for _, list := range source.GetLists() {
+		lines = append(lines, fmt.Sprintf("  lists.%s: %q", list.GetName(), list.GetValues()))
+	}
 	for _, obligation := range source.GetObligations() {
 		requirement := fmt.Sprintf("an item of kind %q", obligation.GetItemKind())
 		if len(obligation.GetAttestors()) > 0 {
@@ -126,6 +132,15 @@ func describePolicy(source *pb.Policy) []string {
 		}
 		if obligation.GetMaxAgeMs() > 0 {
 			requirement += fmt.Sprintf(", at most %s s old", strconv.FormatFloat(float64(obligation.GetMaxAgeMs())/1000, 'f', -1, 64))
+		}
+		if len(obligation.GetDependsOn()) > 0 {
+			requirement += fmt.Sprintf(", that depends on %q", obligation.GetDependsOn())
+		}
+		if obligation.GetDescribesResult() {
+			requirement += " and describes the result"
+		}
+		if obligation.GetCondition() != "" {
+			requirement += ", only if: " + obligation.GetCondition()
 		}
 		lines = append(lines, fmt.Sprintf("  obligation %q needs %s, where: %s", obligation.GetName(), requirement, obligation.GetPredicate()),
 			fmt.Sprintf("    judges read: %q", obligation.GetDescription()))

@@ -1,7 +1,7 @@
 // Selects the policy of a change, as docs/guide/policies.md describes.
 import {EvaluationError} from '@marcbachmann/cel-js';
 import {mayExceedCostLimit} from './cost.js';
-import {compileMatch} from './expression.js';
+import {compileMatch, policyLists} from './expression.js';
 import {hashMessage, requireCondition} from './primitives.js';
 
 /** @import {Message} from './protobuf.js' */
@@ -35,7 +35,9 @@ function convertObjectsToMaps(value) {
  */
 function evaluateMatch(policy, change) {
   const match = compileMatch(policy.match || 'true', policy.domain);
-  const variables = {change, policy: {digest: `sha256:${hashMessage('policy', 'Policy', policy).toString('hex')}`}};
+  const lists = new Map(policy.lists.map((/** @type {Message} */ {name, values}) => [name, values]));
+  lists.forEach((values) => policyLists.add(values));
+  const variables = {change, lists, policy: {digest: `sha256:${hashMessage('policy', 'Policy', policy).toString('hex')}`}};
   try {
     return match(variables) === true ? {policy, mayExceedCostLimit: () => mayExceedCostLimit(match.ast, variables)} : null;
   } catch (failure) {
@@ -50,8 +52,9 @@ function evaluateMatch(policy, change) {
  * @param {Message[]} policies
  * @param {Message} change
  * @param {string} certifiedDomain
+ * @param {boolean} isCommit Only for another outcome does the checkpoint vouch that a change which matches no policy breaks a rule of certifiedDomain.
  */
-export function matchPolicy(policies, {action, resource, content: text}, certifiedDomain) {
+export function matchPolicy(policies, {action, resource, content: text}, certifiedDomain, isCommit = true) {
   const content = JSON.parse(text, (_, value) => {
     requireCondition(typeof value !== 'number' || Math.abs(value) <= Number.MAX_SAFE_INTEGER, 'change content has a number above 2^53-1');
     return value;
@@ -59,6 +62,9 @@ export function matchPolicy(policies, {action, resource, content: text}, certifi
   requireCondition(text.startsWith('{') && canonicalizeJSON(content) === text, 'change content is not a canonical JSON object');
   const change = {action, resource, content: convertObjectsToMaps(content)};
   const matches = policies.filter((policy) => policy.actions.includes(action)).flatMap((policy) => evaluateMatch(policy, change) ?? []);
+  if (matches.length === 0 && !isCommit) {
+    return policies.find((policy) => policy.rules_apply_without_match && policy.domain === certifiedDomain && policy.actions.includes(action)) ?? null;
+  }
   const remaining = matches.filter((match) => match.policy.domain === certifiedDomain || !match.mayExceedCostLimit());
   const isAmbiguous = certifiedDomain === '' && matches.length > 1;
   return remaining.length === 1 && !isAmbiguous ? remaining[0].policy : null;

@@ -66,6 +66,27 @@ function matchPattern(text, pattern) {
   return compiled.test(text);
 }
 
+/** @param {string} text */
+const lowerASCII = (text) => text.replace(/[A-Z]/g, (letter) => letter.toLowerCase());
+
+/** A list of a policy. Only these have the function covers. @type {WeakSet<string[]>} */
+export const policyLists = new WeakSet();
+
+/**
+ * Implements list.covers(name).
+ * @param {string[]} patterns
+ * @param {string} name
+ */
+function evaluateCovers(patterns, name) {
+  if (!policyLists.has(patterns)) throw new EvaluationError('the receiver of covers must be a list of the policy');
+  const whole = lowerASCII(name);
+  const lastSegment = whole.slice(Math.max(whole.lastIndexOf(':'), whole.lastIndexOf('.')) + 1);
+  return patterns.some((pattern) => {
+    const source = RE2JS.quote(lowerASCII(pattern)).replaceAll('\\*', '.*').replaceAll('\\?', '.');
+    return matchPattern(/[:./]/.test(pattern) ? whole : lastSegment, `^(?s:${source})$`);
+  });
+}
+
 /**
  * Replaces the library's int and uint, which accept "" and "0b1", and miss an overflow.
  * @param {'int' | 'uint'} type
@@ -158,6 +179,9 @@ function retypeTimestampSums(expression) {
 const environment = new Environment({homogeneousAggregateLiterals: false})
   .registerVariable('change', 'map')
   .registerVariable('policy', 'map')
+  .registerVariable('lists', 'map')
+  .registerFunction('list.covers(string): bool', evaluateCovers)
+  .registerFunction('normalizeName(string): string', (name) => lowerASCII(name).replace(/[\0- ]/g, '').replaceAll(':', '/'))
   .registerFunction('convertToInt(dyn): int', (value) => convertToInteger('int', value))
   .registerFunction('convertToUint(dyn): uint', (value) => convertToInteger('uint', value))
   .registerFunction('list.convertToRange(): dyn', (list) => list)

@@ -55,7 +55,7 @@ function findProfile({validators, profiles}, policyDigest, {version, ledger_time
 function verifyOutcome(configuration, certificate) {
   const {decision} = certificate.entry;
   const {change} = decision.signed_proposal.proposal;
-  const policy = matchPolicy(configuration.policies, change, decision.domain);
+  const policy = matchPolicy(configuration.policies, change, decision.domain, decision.outcome === 'OUTCOME_COMMITTED');
   const policyDigest = policy ? hashMessage('policy', 'Policy', policy) : Buffer.alloc(0);
   requireCondition(decision.domain === (policy?.domain ?? '') && policyDigest.equals(decision.policy_digest), 'entry names the wrong domain or policy');
   const profile = findProfile(configuration, policyDigest, certificate.entry);

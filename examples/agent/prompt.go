@@ -51,6 +51,12 @@ func buildSystemPrompt(policy *justification.Policy) string {
 	fmt.Fprintf(&prompt, "%s\nPolicy (policy.digest is \"sha256:%s\"): %s\n", instructions, policy.Digest, policy.Source.GetDescription())
 	for index, obligation := range policy.Source.GetObligations() {
 		fmt.Fprintf(&prompt, "Obligation %d: %s Predicate in CEL: %s\n", index+1, obligation.GetDescription(), obligation.GetPredicate())
+		if obligation.GetCondition() != "" {
+			fmt.Fprintf(&prompt, "It applies only if this condition holds; otherwise cite any eligible item: %s\n", obligation.GetCondition())
+		}
+	}
+	for _, list := range policy.Source.GetLists() {
+		fmt.Fprintf(&prompt, "lists.%s, whose function covers matches wildcards and ignores case: %q\n", list.GetName(), list.GetValues())
 	}
 	return prompt.String()
 }

@@ -153,17 +153,17 @@ func findPolicy(source *pb.Change, policies []*justification.Policy) (*justifica
 	if err != nil {
 		return nil, nil, err
 	}
-	var matches []*justification.Policy
+	if index := justification.SelectPolicy(change, len(policies), func(index int) *justification.Policy { return policies[index] }); index >= 0 {
+		return change, policies[index], nil
+	}
+	var matchCount int
 	var mismatches string
 	for _, policy := range policies {
 		if policy.Matches(change) {
-			matches = append(matches, policy)
+			matchCount++
 		} else if slices.Contains(policy.Source.GetActions(), change.GetAction()) {
 			mismatches += fmt.Sprintf("; the match of domain %q fails: %v", policy.Source.GetDomain(), policy.EvaluateMatch(change))
 		}
 	}
-	if len(matches) != 1 {
-		return nil, nil, fmt.Errorf("%d domains cover this %q change, expected 1%s", len(matches), change.GetAction(), mismatches)
-	}
-	return change, matches[0], nil
+	return nil, nil, fmt.Errorf("%d domains cover this %q change, expected 1%s", matchCount, change.GetAction(), mismatches)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -48,9 +49,11 @@ func (a *Attestation) AttestFile(log *genesis.Log, path string) (*client.Attesta
 		a.IssuedAt = time.Now()
 	}
 	item := bundle.Item{Name: filepath.Base(path), Kind: a.Kind, Content: content}
-	item.Attestation = bundle.SignAttestation(log.ID, key, a.Kind, content, &pb.Attestation{
+	unsigned := &pb.Attestation{
 		Attestor: a.Attestor, Resource: a.Resource, IssuedAtMs: a.IssuedAt.UnixMilli(), DependsOn: a.DependsOn, DescribesResult: a.DescribesResult,
-	})
+	}
+	justification.AddRequiredDependencies(unsigned, log.Configuration.GetPolicies(), a.Kind, content)
+	a.DependsOn, item.Attestation = unsigned.GetDependsOn(), bundle.SignAttestation(log.ID, key, a.Kind, content, unsigned)
 	if _, err := bundle.New([]bundle.Item{item}); err != nil {
 		return nil, err
 	}
