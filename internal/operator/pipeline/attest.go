@@ -25,6 +25,8 @@ type Attestation struct {
 	// DependsOn and DescribesResult get their defaults only if DependsOn is nil.
 	DependsOn       []string
 	DescribesResult bool
+	// SingleUse is also set if the previous attestation has it.
+	SingleUse bool
 }
 
 // MissingValueError means that an empty field of Attestation has no default.
@@ -50,7 +52,7 @@ func (a *Attestation) AttestFile(log *genesis.Log, path string) (*client.Attesta
 	}
 	item := bundle.Item{Name: filepath.Base(path), Kind: a.Kind, Content: content}
 	unsigned := &pb.Attestation{
-		Attestor: a.Attestor, Resource: a.Resource, IssuedAtMs: a.IssuedAt.UnixMilli(), DependsOn: a.DependsOn, DescribesResult: a.DescribesResult,
+		Attestor: a.Attestor, Resource: a.Resource, IssuedAtMs: a.IssuedAt.UnixMilli(), DependsOn: a.DependsOn, DescribesResult: a.DescribesResult, SingleUse: a.SingleUse,
 	}
 	justification.AddRequiredDependencies(unsigned, log.Configuration.GetPolicies(), a.Kind, content)
 	a.DependsOn, item.Attestation = unsigned.GetDependsOn(), bundle.SignAttestation(log.ID, key, a.Kind, content, unsigned)
@@ -68,6 +70,7 @@ func (a *Attestation) applyDefaults(log *genesis.Log, path string) error {
 		previous = &client.AttestationFile{}
 	}
 	a.Kind, a.Resource = cmp.Or(a.Kind, previous.Kind), cmp.Or(a.Resource, previous.Resource)
+	a.SingleUse = a.SingleUse || previous.SingleUse
 	if a.DependsOn == nil && len(previous.DependsOn) > 0 {
 		if a.Resource != previous.Resource {
 			return MissingValueError(fmt.Sprintf("--depends-on is required, because the previous attestation of %s has dependencies and is for resource %q", path, previous.Resource))
