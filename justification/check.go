@@ -136,6 +136,8 @@ func CheckItem(c *Case, obligation *pb.Obligation, item *pb.Item) error {
 		return fmt.Errorf("item %q is attested by %q, expected one of %q", item.GetName(), attestation.GetAttestor(), obligation.GetAttestors())
 	case obligation.GetBoundToResource() && attestation.GetResource() != c.Change.GetResource():
 		return fmt.Errorf("item %q is attested for resource %q, expected %q", item.GetName(), attestation.GetResource(), c.Change.GetResource())
+	case obligation.GetSingleUse() && !attestation.GetSingleUse():
+		return fmt.Errorf("item %q is attested without single_use; attest it again under the policy in force", item.GetName())
 	case maxAgeMs == 0:
 		return nil
 	case issuedAtMs > c.ExpiresAtMs:

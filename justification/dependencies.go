@@ -1,22 +1,16 @@
 package justification
 
 import (
-	"crypto/sha256"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"regexp"
 	"slices"
 	"strings"
 
-	"github.com/go-json-experiment/json/jsontext"
 	"github.com/tidwall/gjson"
 
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
-
-// objectDigestBytes is the length of the digest that stands for an object in a dependency.
-const objectDigestBytes = 8
 
 var templateSyntax = regexp.MustCompile(`^([^{}]|\{\w+\})+$`)
 
@@ -26,8 +20,8 @@ func validateDependencies(obligation *pb.Obligation) error {
 			return fmt.Errorf("depends_on is %q, expected text in which braces enclose only the names of members", template)
 		}
 	}
-	if len(obligation.GetDependsOn()) > 0 && len(obligation.GetAttestors()) == 0 {
-		return errors.New("depends_on needs at least one attestor")
+	if (len(obligation.GetDependsOn()) > 0 || obligation.GetSingleUse()) && len(obligation.GetAttestors()) == 0 {
+		return errors.New("depends_on and single_use need at least one attestor")
 	}
 	if len(obligation.GetDependsOn()) == 0 && obligation.GetDescribesResult() {
 		return errors.New("describes_result needs depends_on")
@@ -35,8 +29,8 @@ func validateDependencies(obligation *pb.Obligation) error {
 	return nil
 }
 
-// expandTemplate replaces each {NAME} in a valid template by that member of record. canonicalObject saves the conversion of an equal member.
-func expandTemplate(template string, record gjson.Result, canonicalObject string) (string, error) {
+// expandTemplate replaces each {NAME} in a valid template by that member of record.
+func expandTemplate(template string, record gjson.Result) (string, error) {
 	var expanded strings.Builder
 	for remainder := template; ; {
 		literal, reference, hasReference := strings.Cut(remainder, "{")
@@ -44,28 +38,18 @@ func expandTemplate(template string, record gjson.Result, canonicalObject string
 			return expanded.String(), nil
 		}
 		reference, remainder, _ = strings.Cut(reference, "}")
-		switch member := record.Get(reference); {
-		case member.Type == gjson.String && member.Str != "":
-			expanded.WriteString(member.Str)
-		case member.IsObject():
-			canonical := jsontext.Value(member.Raw)
-			if member.Raw != canonicalObject {
-				if err := canonical.Canonicalize(); err != nil {
-					return "", fmt.Errorf("member %q: %w", reference, err)
-				}
-			}
-			digest := sha256.Sum256(canonical)
-			expanded.WriteString(hex.EncodeToString(digest[:objectDigestBytes]))
-		default:
-			return "", fmt.Errorf("the dependency %q needs a non-empty string or an object as member %q", template, reference)
+		member := record.Get(reference).Str
+		if member == "" {
+			return "", fmt.Errorf("the dependency %q needs a non-empty string as member %q", template, reference)
 		}
+		expanded.WriteString(member)
 	}
 }
 
 // checkDependencies checks that the cited item's attestation has the dependencies that the obligation requires for record.
 func (c *Case) checkDependencies(key citationKey, record gjson.Result) error {
 	for _, template := range c.Policy.Source.GetObligations()[key.obligation-1].GetDependsOn() {
-		name, err := expandTemplate(template, record, c.Change.GetContent())
+		name, err := expandTemplate(template, record)
 		if err != nil {
 			return err
 		}
@@ -76,7 +60,7 @@ func (c *Case) checkDependencies(key citationKey, record gjson.Result) error {
 	return nil
 }
 
-// AddRequiredDependencies adds to an unsigned attestation the dependencies that policies require for the records in content,
+// AddRequiredDependencies adds to an unsigned attestation the dependencies, single_use included, that policies require for the records in content,
 // which is an item of the given kind. It skips the records that name another resource or lack a member, because those support nothing.
 func AddRequiredDependencies(attestation *pb.Attestation, policies []*pb.Policy, kind string, content []byte) {
 	var templates []string
@@ -85,13 +69,14 @@ func AddRequiredDependencies(attestation *pb.Attestation, policies []*pb.Policy,
 		for _, obligation := range policy.GetObligations() {
 			if obligation.GetItemKind() == kind && slices.Contains(obligation.GetAttestors(), attestation.GetAttestor()) {
 				templates, describesResult = append(templates, obligation.GetDependsOn()...), describesResult || obligation.GetDescribesResult()
+				attestation.SingleUse = attestation.GetSingleUse() || obligation.GetSingleUse()
 			}
 		}
 	}
 	for _, template := range slices.Compact(templates) {
 		gjson.ForEachLine(string(TrimByteOrderMark(content)), func(document gjson.Result) bool {
 			for _, record := range document.Array() {
-				name, err := expandTemplate(template, record, "")
+				name, err := expandTemplate(template, record)
 				resource := record.Get("resource")
 				isRelevant := !resource.Exists() || attestation.GetResource() == "" || resource.Str == attestation.GetResource()
 				if err == nil && isRelevant && !slices.Contains(attestation.GetDependsOn(), name) {

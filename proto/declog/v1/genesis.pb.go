@@ -1056,12 +1056,14 @@ type Obligation struct {
 	Predicate string `protobuf:"bytes,7,opt,name=predicate,proto3" json:"predicate,omitempty"`
 	// CEL predicate over the change. If it is false, the obligation does not apply, and any location of any item supports it.
 	Condition string `protobuf:"bytes,8,opt,name=condition,proto3" json:"condition,omitempty"`
-	// Dependencies that the attestation must have. {NAME} stands for that member of the cited record: a string, or the digest of an object.
+	// Dependencies that the attestation must have. {NAME} stands for that member of the cited record, which must be a string.
 	DependsOn []string `protobuf:"bytes,9,rep,name=depends_on,json=dependsOn,proto3" json:"depends_on,omitempty"`
 	// Attestors set Attestation.describes_result for such items. The predicate must check that the item includes the change.
 	DescribesResult bool `protobuf:"varint,10,opt,name=describes_result,json=describesResult,proto3" json:"describes_result,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The attestation must have single_use, so that the item supports one execution of the change.
+	SingleUse     bool `protobuf:"varint,11,opt,name=single_use,json=singleUse,proto3" json:"single_use,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Obligation) Reset() {
@@ -1160,6 +1162,13 @@ func (x *Obligation) GetDependsOn() []string {
 func (x *Obligation) GetDescribesResult() bool {
 	if x != nil {
 		return x.DescribesResult
+	}
+	return false
+}
+
+func (x *Obligation) GetSingleUse() bool {
+	if x != nil {
+		return x.SingleUse
 	}
 	return false
 }
@@ -1897,7 +1906,7 @@ const file_declog_v1_genesis_proto_rawDesc = "" +
 	"\n" +
 	"PolicyList\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06values\x18\x02 \x03(\tR\x06values\"\xcd\x02\n" +
+	"\x06values\x18\x02 \x03(\tR\x06values\"\xec\x02\n" +
 	"\n" +
 	"Obligation\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
@@ -1912,7 +1921,9 @@ const file_declog_v1_genesis_proto_rawDesc = "" +
 	"\n" +
 	"depends_on\x18\t \x03(\tR\tdependsOn\x12)\n" +
 	"\x10describes_result\x18\n" +
-	" \x01(\bR\x0fdescribesResult\"=\n" +
+	" \x01(\bR\x0fdescribesResult\x12\x1d\n" +
+	"\n" +
+	"single_use\x18\v \x01(\bR\tsingleUse\"=\n" +
 	"\tHistogram\x12\x18\n" +
 	"\aweights\x18\x01 \x03(\x04R\aweights\x12\x16\n" +
 	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xc4\x06\n" +
