@@ -139,6 +139,9 @@ func describePolicy(source *pb.Policy) []string {
 		if obligation.GetDescribesResult() {
 			requirement += " and describes the result"
 		}
+		if obligation.GetSingleUse() {
+			requirement += ", for a single use"
+		}
 		if obligation.GetCondition() != "" {
 			requirement += ", only if: " + obligation.GetCondition()
 		}

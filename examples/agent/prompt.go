@@ -52,7 +52,7 @@ func buildSystemPrompt(policy *justification.Policy) string {
 	for index, obligation := range policy.Source.GetObligations() {
 		fmt.Fprintf(&prompt, "Obligation %d: %s Predicate in CEL: %s\n", index+1, obligation.GetDescription(), obligation.GetPredicate())
 		if obligation.GetCondition() != "" {
-			fmt.Fprintf(&prompt, "It applies only if this condition holds; otherwise cite any eligible item: %s\n", obligation.GetCondition())
+			fmt.Fprintf(&prompt, "It applies only if this condition holds; otherwise cite the eligible item: %s\n", obligation.GetCondition())
 		}
 	}
 	for _, list := range policy.Source.GetLists() {
@@ -77,7 +77,7 @@ func buildUserPrompt(c *justification.Case, maxBytes int) (string, error) {
 		}
 		described := promptItem{Number: index + 1, Name: item.GetName(), Kind: item.GetKind(), Attestor: item.GetAttestation().GetAttestor(), EligibleFor: []int{}}
 		for obligationIndex, obligation := range c.Policy.Source.GetObligations() {
-			if justification.CheckItem(c, obligation, item) == nil {
+			if justification.CheckItem(c, obligation, item) == nil && (index == 0 || c.IsApplicable(obligation)) {
 				described.EligibleFor = append(described.EligibleFor, obligationIndex+1)
 			}
 		}
