@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/pilgrim-cloud/declog/internal/operator/domains"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/justification"
@@ -58,5 +60,15 @@ func TestLargeGrantStaysWithinTheCostLimit(t *testing.T) {
 		change := &pb.Change{Action: "access.grant", Resource: "b", Content: content}
 		require.NoError(t, policy.EvaluateMatch(require.Value(justification.ParseChange(change))))
 		require.NoError(t, domains.CheckChangeRules(change))
+	}
+}
+
+// A receipt holds its policy unless that is in genesis.
+func TestPoliciesFitInAReceipt(t *testing.T) {
+	const maxPolicyBytes = 9 << 10
+	for _, policy := range domains.ListPolicies() {
+		if size := proto.Size(policy); size > maxPolicyBytes {
+			t.Errorf("policy %s has %d bytes, expected at most %d", policy.GetDomain(), size, maxPolicyBytes)
+		}
 	}
 }
