@@ -82,7 +82,7 @@ func TestOutdatedProfileLeavesDomainUncalibrated(t *testing.T) {
 func TestMatchDomainRequiresExactlyOneMatch(t *testing.T) {
 	log, err := newEditedLog(func(c *pb.Configuration) {
 		for domain, actions := range map[string][]string{"first": {"only", "both"}, "second": {"both"}} {
-			c.Policies = append(c.Policies, &pb.Policy{Domain: domain, Revision: 1, Actions: actions, Match: "true", Obligations: c.Policies[0].Obligations})
+			c.Policies = append(c.Policies, &pb.Policy{Domain: domain, Revision: 1, Actions: actions, Match: "true", Obligations: c.Policies[0].Obligations, Lists: c.Policies[0].Lists})
 		}
 	})
 	require.NoError(t, err)

@@ -43,7 +43,7 @@ func findAgeMarginMs(c *justification.Case) int64 {
 	marginMs := int64(math.MaxInt64)
 	for _, obligation := range c.Policy.Source.GetObligations() {
 		for _, item := range c.Bundle.Manifest.GetItems() {
-			if obligation.GetMaxAgeMs() > 0 && justification.CheckItem(c, obligation, item) == nil {
+			if obligation.GetMaxAgeMs() > 0 && c.IsApplicable(obligation) && justification.CheckItem(c, obligation, item) == nil {
 				marginMs = min(marginMs, obligation.GetMaxAgeMs()-max(c.ExpiresAtMs-item.GetAttestation().GetIssuedAtMs(), 0))
 			}
 		}

@@ -19,6 +19,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/lab/devnet"
 	"github.com/pilgrim-cloud/declog/internal/textfile"
 	"github.com/pilgrim-cloud/declog/justification"
+	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -183,6 +184,8 @@ func (r *traceReader) buildItem(inline inlineItem, change *pb.Change) (bundle.It
 		return item, fmt.Errorf("no key for attestor %q", inline.Attestor)
 	}
 	resource := cmp.Or(inline.Resource, change.GetResource())
-	item.Attestation = bundle.Attest(r.log.ID, key, inline.Attestor, item.Kind, resource, item.Content, r.nowMs-inline.AgeMs)
+	unsigned := &pb.Attestation{Attestor: inline.Attestor, Resource: resource, IssuedAtMs: r.nowMs - inline.AgeMs}
+	justification.AddRequiredDependencies(unsigned, r.log.Configuration.GetPolicies(), item.Kind, item.Content)
+	item.Attestation = bundle.SignAttestation(r.log.ID, key, item.Kind, item.Content, unsigned)
 	return item, nil
 }

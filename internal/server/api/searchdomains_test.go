@@ -16,7 +16,7 @@ func TestSearchByDomainFindsAChangeThatItsMatchExcludes(t *testing.T) {
 	c.waitForEntryEverywhere(t, c.applyOperations(newRegistration("added", "added", pb.Role_ROLE_READER)).Index) // Receipts now have excerpts.
 	request := c.newRequest(0, workload.Uncalibrated)
 	require.Value(c.client.Submit(c.ctx, request))
-	request.Change = &pb.Change{Action: "access.grant", Resource: request.Change.GetResource(), Content: "{}"}
+	request.Change = &pb.Change{Action: "access.grant", Resource: "role/a", Content: `{"actions":["sts:AssumeRole"],"duration_hours":1,"principal":"b","reason":"","resources":["role/a"]}`}
 	grant := require.Value(c.client.Submit(c.ctx, request))
 	draft := require.Value(require.Value(c.client.GetGovernance(c.ctx)).DraftResolutions("test", []*verify.Decision{grant}, false))
 	draft.Signed.Signatures = c.SignAction(draft.Signed.GetAction(), "operator-0", "operator-1").GetSignatures()
