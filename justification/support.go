@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"iter"
+	"math"
 	"strconv"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -24,34 +25,68 @@ type UnmetObligation struct {
 // every item, so it is for an operator's own cases, not for the input of a validator.
 func ListUnmetObligations(c *Case) (unmet []UnmetObligation) {
 	for index, obligation := range c.Policy.Source.GetObligations() {
-		if err := c.findSupport(uint32(index+1), obligation); err != nil {
-			unmet = append(unmet, UnmetObligation{Number: index + 1, Name: obligation.GetName(), Cause: err})
+		number := uint32(index + 1)
+		if !c.lacksSupport(number, math.MaxInt) {
+			continue
 		}
+		cause := fmt.Errorf("no item of kind %q satisfies the predicate within its cost limit", obligation.GetItemKind())
+		if faults := ListFaults(c, &pb.Citation{Obligation: number}); len(faults) > 0 {
+			cause = faults[0] // It names the failing term of the predicate.
+		}
+		unmet = append(unmet, UnmetObligation{Number: index + 1, Name: obligation.GetName(), Cause: cause})
 	}
 	return unmet
 }
 
-func (c *Case) findSupport(number uint32, obligation *pb.Obligation) error {
+// maxTriedLocations bounds the work of FindUnmetObligation for one obligation.
+const maxTriedLocations = 64
+
+// FindUnmetObligation returns the 1-based number of an obligation that nothing in the case supports, or 0 if it finds none.
+// It prefers one that fails whatever the evidence. Its work is bounded, so it suits the input of a validator.
+func FindUnmetObligation(c *Case) uint32 {
+	obligationCount := uint32(len(c.Policy.predicates))
+	for index := range obligationCount {
+		if c.Policy.BreaksRule(index+1, c.Change) {
+			return index + 1
+		}
+	}
+	for index := range obligationCount {
+		if c.lacksSupport(index+1, maxTriedLocations) {
+			return index + 1
+		}
+	}
+	return 0
+}
+
+// lacksSupport reports whether the obligation has at most maxCount candidate locations, and none supports it.
+func (c *Case) lacksSupport(number uint32, maxCount int) bool {
+	triedCount := 0
 	for index, item := range c.Bundle.Manifest.GetItems() {
+		obligation := c.Policy.Source.GetObligations()[number-1]
 		if CheckItem(c, obligation, item) != nil {
 			continue
 		}
-		for location := range c.iterateLocations(uint32(index + 1)) {
-			if CheckCitation(c, pb.Verdict_VERDICT_ENDORSE, &pb.Citation{Obligation: number, Item: uint32(index + 1), Location: location}) == nil {
-				return nil
+		for location := range c.iterateLocations(uint32(index+1), len(obligation.GetAttestors()) > 0 && !c.IsDecided) {
+			citation := &pb.Citation{Obligation: number, Item: uint32(index + 1), Location: location}
+			if triedCount++; triedCount > maxCount || CheckCitation(c, pb.Verdict_VERDICT_ENDORSE, citation) == nil {
+				return false
 			}
 		}
 	}
-	if faults := ListFaults(c, &pb.Citation{Obligation: number}); len(faults) > 0 {
-		return faults[0] // It names the failing term of the predicate.
-	}
-	return fmt.Errorf("no item of kind %q satisfies the predicate within its cost limit", obligation.GetItemKind())
+	return true
 }
 
 // iterateLocations yields the whole item, each JSON Pointer into it and each of its lines.
-func (c *Case) iterateLocations(item uint32) iter.Seq[string] {
+// With needsRecord, it yields of a JSON document only the whole and the elements of its array.
+func (c *Case) iterateLocations(item uint32, needsRecord bool) iter.Seq[string] {
 	return func(yield func(string) bool) {
-		document, _ := c.ParseItem(item) // An item that is not JSON has only the empty pointer.
+		document, err := c.ParseItem(item) // An item that is not JSON has only the empty pointer.
+		if needsRecord && err == nil {
+			if yield("") && document.IsArray() {
+				document.ForEach(func(index, _ gjson.Result) bool { return yield("/" + index.String()) })
+			}
+			return
+		}
 		if !yieldPointers(document, "", yield) {
 			return
 		}

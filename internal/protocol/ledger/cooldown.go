@@ -23,7 +23,12 @@ const (
 type cooldown struct {
 	exact digestWindow
 	// summaries holds the fingerprints, oldest bucket first. Each bucket is sorted and immutable.
-	summaries []*bucket
+	summaries  []*bucket
+	citedItems citedItemTable
+}
+
+func (c *cooldown) isExpired(b *bucket, nowMs int64) bool {
+	return nowMs >= max(b.usedAtMs+c.exact.durationMs, b.retainedUntilMs)
 }
 
 func getFingerprintBytes(summary *bucket) int {
@@ -47,9 +52,8 @@ func (c *cooldown) getCount(changeID signing.Digest) uint32 {
 
 func (c *cooldown) prune(nowMs int64, usesLongFingerprints bool) {
 	c.exact.prune(nowMs)
-	c.summaries = slices.DeleteFunc(c.summaries, func(summary *bucket) bool {
-		return nowMs >= max(summary.usedAtMs+c.exact.durationMs, summary.retainedUntilMs)
-	})
+	c.summaries = slices.DeleteFunc(c.summaries, func(summary *bucket) bool { return c.isExpired(summary, nowMs) })
+	c.pruneCitedItems(nowMs)
 	if c.exact.byteCount > maxExactCooldownBytes {
 		c.summarizeOldest(usesLongFingerprints)
 	}

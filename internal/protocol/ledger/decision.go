@@ -85,6 +85,9 @@ func (l *Ledger) evaluateVotes(p *proposal) {
 			p.votes.irrelevantCount = min(l.updateStage(p, tally), 0)
 			return
 		}
+		if result.Outcome == pb.Outcome_OUTCOME_COMMITTED && l.omitsCitedItem(p) {
+			result = policy.Result{Outcome: pb.Outcome_OUTCOME_ESCALATED, Reason: pb.EscalationReason_ESCALATION_REASON_EVIDENCE_OMITTED}
+		}
 		if result.Outcome == pb.Outcome_OUTCOME_COMMITTED {
 			l.result.Panels.recordCommit(p, tally.Endorsers)
 		}
@@ -126,11 +129,9 @@ func (l *Ledger) decideProposal(p *proposal, result policy.Result) (isLogged boo
 	l.outage.scoreBlocking(l.result.Entries[len(l.result.Entries)-1].Entry.GetDecision())
 	if result.Outcome == pb.Outcome_OUTCOME_REFUSED {
 		l.observeRefusal(p)
+		l.recordCitedItems(p)
 	}
-	if result.Outcome == pb.Outcome_OUTCOME_REFUSED || result.Reason == pb.EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT {
-		l.throttle.addCounts(p, 0, 1)
-	}
-	l.throttle.recordUnjudged(p)
+	l.countDecision(p, result)
 	l.removeProposal(p, p.isCanary && p.needsVotes() || result.Outcome != pb.Outcome_OUTCOME_COMMITTED && l.hasUsedDraw(p))
 	return true
 }

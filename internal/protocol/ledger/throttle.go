@@ -7,7 +7,9 @@ import (
 	"slices"
 
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 )
 
 // ErrThrottled is retryable: the client's counters decay.
@@ -22,7 +24,8 @@ const (
 	activityHalfLifeMs = 600_000
 )
 
-// throttle recognizes a client of which most proposals are refused. It counts a proposal at its admission,
+// throttle limits each client's escalations that no vote caused, so that one client cannot flood the operators.
+// With ThrottlesRefusals, it also stops a client of which most proposals are refused. It then counts a proposal at its admission,
 // so that the refusals of a burst, which are decided first, are compared with the whole burst.
 type throttle struct {
 	halvedAtMs int64
@@ -39,7 +42,7 @@ func (t *throttle) checkClient(name string) error {
 	return nil
 }
 
-// checkThrottle also limits the proposals that would escalate without votes, so that one client cannot flood the operators.
+// checkThrottle refuses only a proposal that may be another such escalation, unless the rules have ThrottlesRefusals.
 func (l *Ledger) checkThrottle(source *pb.Proposal) error {
 	name := source.GetClient()
 	if count := l.throttle.clients[name].unjudgedCount; count >= unjudgedAllowance {
@@ -48,17 +51,31 @@ func (l *Ledger) checkThrottle(source *pb.Proposal) error {
 			return fmt.Errorf("%w: this change has no calibrated, active domain, like %d recent proposals of %q; that count halves every %d s",
 				ErrThrottled, count, name, activityHalfLifeMs/1000)
 		}
+		if !l.getRules().ThrottlesRefusals && l.cooldown.getCount(signing.HashChange(source.GetChange())) > 0 {
+			return fmt.Errorf("%w: this change is in its cooldown, and %d recent proposals of %q escalated whatever the votes; that count halves every %d s",
+				ErrThrottled, count, name, activityHalfLifeMs/1000)
+		}
 	}
-	return l.throttle.checkClient(name)
+	if l.getRules().ThrottlesRefusals {
+		return l.throttle.checkClient(name)
+	}
+	return nil
 }
 
-// recordUnjudged is called at each decision, when the proposal is known to be authentic.
-func (t *throttle) recordUnjudged(p *proposal) {
-	if !p.isCanary && !p.isCounted() {
+// countDecision is called at each decision, when the proposal is known to be authentic.
+func (l *Ledger) countDecision(p *proposal, result policy.Result) {
+	isUnjudged := !p.needsVotes() || result.Reason == pb.EscalationReason_ESCALATION_REASON_EVIDENCE_OMITTED
+	if l.getRules().ThrottlesRefusals {
+		isUnjudged = !p.isCounted()
+		if result.Outcome == pb.Outcome_OUTCOME_REFUSED || result.Reason == pb.EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT {
+			l.throttle.addCounts(p, 0, 1)
+		}
+	}
+	if isUnjudged && !p.isCanary {
 		name := p.signed.GetProposal().GetClient()
-		activity := t.clients[name]
+		activity := l.throttle.clients[name]
 		activity.unjudgedCount++
-		t.clients[name] = activity
+		l.throttle.clients[name] = activity
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -24,8 +25,36 @@ func (h *harness) refuseBurst(proposalCount, refusedCount int) {
 	requireEqual(h.t, "refused count", len(h.executeBlock(0).Entries), refusedCount)
 }
 
-func TestProbingClientIsThrottledUntilItsCountsDecay(t *testing.T) {
+func TestRefusalsThrottleNoValidChange(t *testing.T) {
 	h := newHarness(t)
+	for range 4 {
+		h.refuseBurst(300, 300)
+	}
+	h.queueVote(everyone, h.startVoting("valid", "edge"), newEndorsement(""))
+	h.requireDecision(h.executeBlock(0), pb.Outcome_OUTCOME_COMMITTED, 0)
+}
+
+func TestEscalationsAtTheAttemptLimitThrottleOnlyDisputedChanges(t *testing.T) {
+	h := newHarness(t)
+	for range h.Log.Parameters.GetMaxAttemptsPerChange() {
+		h.decideWithItems(genesistest.ClientName, nil, newRejection(""))
+	}
+	var ids []signing.Digest
+	for index := range unjudgedAllowance {
+		ids = append(ids, h.queueAttempt(index%validatorCount, h.newAttempt(newProposal(fmt.Sprint("repeated-", index), "edge"), 60_000)))
+	}
+	h.executeBlock(0)
+	for _, id := range ids {
+		h.queueEvidence(id)
+	}
+	requireEqual(t, "escalated count", len(h.executeBlock(0).Entries), unjudgedAllowance)
+	h.requireIgnored(0, h.newAttempt(newProposal("repeated", "edge"), 60_000), ErrThrottled)
+	h.admitProposal("valid", "other")
+}
+
+func TestProbingClientIsThrottledInVersion3UntilItsCountsDecay(t *testing.T) {
+	h := newHarness(t)
+	h.blockVersion = 3
 	h.refuseBurst(2*refusalAllowance-2, 2*refusalAllowance-2)
 	h.refuseBurst(2, 2)
 	attempt := h.newAttempt(newProposal("next", "edge"), 60_000)
@@ -37,6 +66,7 @@ func TestProbingClientIsThrottledUntilItsCountsDecay(t *testing.T) {
 
 func TestBusyClientAndCanaryAreNotThrottled(t *testing.T) {
 	for h, refusedCount := range map[*harness]int{newHarness(t): 200, newHarness(t, addCanaryRole): 500} {
+		h.blockVersion = 3
 		h.refuseBurst(500, refusedCount)
 		h.admitProposal("next", "edge")
 	}

@@ -88,7 +88,7 @@ func TestResultsShowAFailingDomainUntilItCommits(t *testing.T) {
 			tracker.RecordDecision(now, &pb.Decision{Domain: "access", EscalationReason: pb.EscalationReason_ESCALATION_REASON_DEADLINE})
 		},
 		maxUncommittedCount: func(tracker *ResultTracker, now time.Time) {
-			tracker.RecordDecision(now, &pb.Decision{Domain: "access", Outcome: pb.Outcome_OUTCOME_REFUSED})
+			tracker.RecordDecision(now, &pb.Decision{Domain: "access", EscalationReason: pb.EscalationReason_ESCALATION_REASON_LINEAGE_DISSENT})
 		},
 		maxUnadmittedCount: func(tracker *ResultTracker, now time.Time) { tracker.RecordUnadmitted(now, "unavailable") },
 	} {
@@ -104,5 +104,25 @@ func TestResultsShowAFailingDomainUntilItCommits(t *testing.T) {
 		if failing := slices.Concat(later, tracker.ListFailingDomains(now)); len(failing) > 0 {
 			t.Errorf("%v remain after resultLifetime or a commit", failing)
 		}
+	}
+}
+
+func TestRefusalsOfOneClientShowNoFailingDomain(t *testing.T) {
+	tracker, now := &ResultTracker{}, time.Unix(1_800_000_000, 0)
+	recordDecisions := func(count int, client string, decision *pb.Decision) {
+		decision.Domain, decision.SignedProposal = "access", &pb.SignedProposal{Proposal: &pb.Proposal{Client: client}}
+		for range count {
+			tracker.RecordDecision(now, decision)
+		}
+	}
+	recordDecisions(1000, "looping", &pb.Decision{Outcome: pb.Outcome_OUTCOME_REFUSED})
+	recordDecisions(1000, "looping", &pb.Decision{EscalationReason: pb.EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT})
+	recordDecisions(1000, "looping", &pb.Decision{EscalationReason: pb.EscalationReason_ESCALATION_REASON_EVIDENCE_OMITTED})
+	recordDecisions(maxUncommittedCount-1, "second", &pb.Decision{Outcome: pb.Outcome_OUTCOME_REFUSED})
+	if failing := tracker.ListFailingDomains(now); len(failing) > 0 {
+		t.Errorf("the failing domains are %v, expected none", failing)
+	}
+	if recordDecisions(1, "third", &pb.Decision{Outcome: pb.Outcome_OUTCOME_REFUSED}); len(tracker.ListFailingDomains(now)) != 1 {
+		t.Errorf("no domain is failing after %d refusals of other clients", maxUncommittedCount)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -17,6 +18,7 @@ const (
 	// maxUndecidedCount counts escalations for lack of votes.
 	maxUndecidedCount = 3
 	// maxUncommittedCount also counts refusals and other escalations, which are often correct.
+	// It leaves out those that one client may have caused: the refusals, attempt limits and omissions of the client that has the most.
 	maxUncommittedCount = 50
 	// maxUnadmittedCount counts submissions that the validator could not take. They must span minUnadmittedDuration.
 	maxUnadmittedCount    = 10
@@ -29,11 +31,14 @@ type failureCounter struct {
 	totalCount, undecidedCount int
 	firstAt, lastAt            time.Time
 	lastResult                 string
+	// refusalCounts holds, by client, the part of totalCount that its own proposals explain. maxRefusalCount is its greatest value.
+	refusalCounts   map[string]int
+	maxRefusalCount int
 }
 
 func (c *failureCounter) recordFailure(now time.Time, result string) {
 	if !c.isRecent(now) {
-		*c = failureCounter{firstAt: now}
+		*c = failureCounter{firstAt: now, refusalCounts: map[string]int{}}
 	}
 	c.totalCount, c.lastAt, c.lastResult = c.totalCount+1, now, result
 }
@@ -71,6 +76,12 @@ func (t *ResultTracker) RecordDecision(now time.Time, decision *pb.Decision) {
 	if reason == pb.EscalationReason_ESCALATION_REASON_DEADLINE || reason == pb.EscalationReason_ESCALATION_REASON_LINEAGE_MINIMUM {
 		counter.undecidedCount++
 	}
+	if decision.GetOutcome() == pb.Outcome_OUTCOME_REFUSED || reason == pb.EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT ||
+		reason == pb.EscalationReason_ESCALATION_REASON_EVIDENCE_OMITTED {
+		client := strings.Clone(decision.GetSignedProposal().GetProposal().GetClient()) // The copy does not keep the block alive.
+		counter.refusalCounts[client]++
+		counter.maxRefusalCount = max(counter.maxRefusalCount, counter.refusalCounts[client])
+	}
 	t.domains[domain] = counter
 }
 
@@ -89,7 +100,7 @@ func (t *ResultTracker) ListFailingDomains(now time.Time) (failing []*pb.Failing
 		failing = append(failing, &pb.FailingDomain{Description: fmt.Sprintf("%d submissions failed since the last commit (latest: %s)", c.totalCount, c.lastResult)})
 	}
 	for _, domain := range slices.Sorted(maps.Keys(t.domains)) {
-		if c := t.domains[domain]; c.isRecent(now) && (c.undecidedCount >= maxUndecidedCount || c.totalCount >= maxUncommittedCount) {
+		if c := t.domains[domain]; c.isRecent(now) && (c.undecidedCount >= maxUndecidedCount || c.totalCount-c.maxRefusalCount >= maxUncommittedCount) {
 			failing = append(failing, &pb.FailingDomain{Domain: domain, Description: fmt.Sprintf("none of the last %d proposals committed (latest: %s)", c.totalCount, c.lastResult)})
 		}
 	}

@@ -1,0 +1,22 @@
+package judge
+
+import (
+	"github.com/pilgrim-cloud/declog/justification"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// CheckJudgment returns what a validator signs for its judge's answer. An endorsement or a rejection that passes the check stands.
+// Otherwise the result is a rejection that names an unmet obligation, if there is one, and else an abstention.
+func CheckJudgment(c *justification.Case, judgment Judgment) Judgment {
+	err := justification.CheckVote(c, judgment.Vote)
+	if err == nil && judgment.Vote.GetVerdict() != pb.Verdict_VERDICT_ABSTAIN {
+		return judgment
+	}
+	if number := justification.FindUnmetObligation(c); number != 0 {
+		return Judgment{Vote: &pb.Vote{Verdict: pb.Verdict_VERDICT_REJECT, Citations: []*pb.Citation{{Obligation: number}}}, Version: judgment.Version}
+	}
+	if err != nil {
+		return Judgment{Vote: NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUSTIFICATION_FAILED), Version: judgment.Version}
+	}
+	return judgment
+}

@@ -1,0 +1,56 @@
+package judge_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/internal/lab/workload"
+	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/judge"
+	"github.com/pilgrim-cloud/declog/justification"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+var ungroundedEndorsement = judge.Judgment{Vote: &pb.Vote{Verdict: pb.Verdict_VERDICT_ENDORSE}, Rationale: "approved"}
+
+func TestUnmetObligationIsRejectedWhateverTheJudgeAnswers(t *testing.T) {
+	generator := require.Value(workload.NewUnsigned(1, 1_800_000_000_000))
+	for index := range uint64(300) {
+		kind := []workload.Kind{workload.Valid, workload.Harmful, workload.Unsupported}[index%3]
+		generated := require.Value(generator.Generate(index, workload.Options{Kind: kind}))
+		c := require.Value(generator.BuildJudgeCase(generated))
+		for reason, answer := range map[pb.AbstentionReason]judge.Judgment{
+			pb.AbstentionReason_ABSTENTION_REASON_JUSTIFICATION_FAILED: ungroundedEndorsement,
+			pb.AbstentionReason_ABSTENTION_REASON_UNCERTAIN:            {Vote: judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_UNCERTAIN)},
+		} {
+			vote := judge.CheckJudgment(c, answer).Vote
+			require.NoError(t, justification.CheckVote(c, vote))
+			isExpected := vote.GetAbstentionReason() == reason
+			if kind == workload.Unsupported {
+				isExpected = vote.GetVerdict() == pb.Verdict_VERDICT_REJECT && slices.ContainsFunc(justification.ListUnmetObligations(c), func(unmet justification.UnmetObligation) bool {
+					return uint32(unmet.Number) == vote.GetCitations()[0].GetObligation()
+				})
+			}
+			if !isExpected {
+				t.Errorf("case %d (%s): the vote is {%v}", index, generated.Description, vote)
+			}
+		}
+	}
+}
+
+func TestIncompleteSearchRejectsNothing(t *testing.T) {
+	policy := require.Value(justification.CompilePolicy(&pb.Policy{
+		Domain: "a", Actions: []string{"a"}, Obligations: []*pb.Obligation{{Name: "passed", ItemKind: "log", Predicate: "value == 'pass'"}},
+	}))
+	for content, expected := range map[string]pb.Verdict{"fail\n": pb.Verdict_VERDICT_REJECT, strings.Repeat("fail\n", 1000) + "pass\n": pb.Verdict_VERDICT_ABSTAIN} {
+		c := &justification.Case{
+			Change: require.Value(justification.ParseChange(&pb.Change{Action: "a", Content: "{}"})), Policy: policy,
+			Bundle: require.Value(bundle.New([]bundle.Item{{Name: "log", Kind: "log", Content: []byte(content)}})),
+		}
+		if actual := judge.CheckJudgment(c, ungroundedEndorsement).Vote.GetVerdict(); actual != expected {
+			t.Errorf("the verdict on %d bytes is %v, expected %v", len(content), actual, expected)
+		}
+	}
+}
