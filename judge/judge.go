@@ -19,7 +19,7 @@ type Judgment struct {
 }
 
 // Judge assesses a change against its evidence. The validator does not trust the output: it calls
-// justification.CheckVote before signing, and abstains if the check or the call fails.
+// CheckJudgment before signing, and abstains if the call fails.
 type Judge interface {
 	// Judge is called concurrently and must return when ctx is canceled.
 	// It must not read c after it has returned, because the validator reuses the memory of the evidence.

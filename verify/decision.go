@@ -67,7 +67,8 @@ func (d *Decision) GetProposal() *pb.Proposal {
 // IsDecidedByVotes reports whether the outcome follows from the vote table.
 func (d *Decision) IsDecidedByVotes() bool {
 	switch d.Entry.GetDecision().GetEscalationReason() {
-	case pb.EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT, pb.EscalationReason_ESCALATION_REASON_SUSPENDED,
+	case pb.EscalationReason_ESCALATION_REASON_EVIDENCE_OMITTED,
+		pb.EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT, pb.EscalationReason_ESCALATION_REASON_SUSPENDED,
 		pb.EscalationReason_ESCALATION_REASON_REVOKED, pb.EscalationReason_ESCALATION_REASON_EPOCH_ENDED:
 		return false
 	case pb.EscalationReason_ESCALATION_REASON_UNCALIBRATED:
@@ -138,6 +139,9 @@ func (d *Decision) Describe() string {
 	switch record.GetEscalationReason() {
 	case pb.EscalationReason_ESCALATION_REASON_UNCALIBRATED:
 		return "uncalibrated: " + d.describeMissingRule()
+	case pb.EscalationReason_ESCALATION_REASON_EVIDENCE_OMITTED:
+		return "evidence omitted: this change was refused within the cooldown, and the item cited against it is missing or has an older substitute; " +
+			"include that item, or only newer attested items of its kind"
 	case pb.EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT:
 		return "attempt limit: too many proposals of this change are pending or drew a dissent within the cooldown"
 	case pb.EscalationReason_ESCALATION_REASON_SUSPENDED:

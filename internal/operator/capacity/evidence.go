@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
@@ -120,6 +121,7 @@ func (s *sample) buildAttempt(sampled sampledProposal, timeMs int64) *pb.Attempt
 	return &pb.Attempt{
 		SignedProposal: s.fixture.SignProposal(sampled.proposal, timeMs+s.fixture.Log.Parameters.GetMaxProposalLifetimeMs()/2),
 		Encoding:       sampled.encoding, PolicyDigest: s.fixture.Log.FindDomain(sampled.source.Domain).Policy.Digest[:],
+		ItemFingerprints: bundle.EncodeFingerprints(sampled.source.Bundle.Manifest, sampled.source.Change.GetResource()),
 	}
 }
 

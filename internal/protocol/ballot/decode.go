@@ -93,6 +93,7 @@ func DecodeAttempt(encoded []byte) (*pb.Attempt, AttemptBytes, error) {
 	attempt.PolicyDigest, attempt.ConfigurationSequence = attemptReader.ReadBytes(3), attemptReader.ReadUint64(4)
 	attempt.Panel, attempt.StageIndex = attemptReader.ReadUint32(5), attemptReader.ReadUint32(6)
 	attempt.UndecidedAtMs, attempt.UndecidedSignature = int64(attemptReader.ReadUint64(7)), attemptReader.ReadBytes(8)
+	attempt.ItemFingerprints = attemptReader.ReadBytes(10)
 
 	encodingReader := wire.NewReader(encodingBytes)
 	encoding.ShardRoot, encoding.PackedSize = encodingReader.ReadBytes(1), encodingReader.ReadUint64(2)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -142,6 +143,9 @@ func validateAttempt(log *genesis.Log, attempt *pb.Attempt) (*genesis.Domain, er
 	}
 	if size, limit := attempt.GetEncoding().GetPackedSize(), getMaxPackedSize(log); size == 0 || size > limit {
 		return nil, fmt.Errorf("packed_size is %d, expected 1 to %d", size, limit)
+	}
+	if size := len(attempt.GetItemFingerprints()); size > bundle.MaxFingerprintBytes {
+		return nil, fmt.Errorf("item_fingerprints has %d bytes, limit is %d", size, bundle.MaxFingerprintBytes)
 	}
 	if size := len(attempt.GetUndecidedSignature()); size > signing.SignatureSize {
 		return nil, fmt.Errorf("undecided_signature has %d bytes, limit is %d", size, signing.SignatureSize)

@@ -144,7 +144,7 @@ func (l *Ledger) retainWindows() {
 	for _, page := range l.authorizations.pages {
 		page.records.retainRecords(l.log.Parameters.GetExecutionWindowMs())
 	}
-	for _, b := range slices.Concat(l.cooldown.exact.buckets, l.cooldown.summaries) {
+	for _, b := range slices.Concat(l.cooldown.exact.buckets, l.cooldown.summaries, l.cooldown.citedItems.buckets) {
 		b.retainRecords(l.log.Parameters.GetCooldownMs())
 	}
 }

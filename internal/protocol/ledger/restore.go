@@ -142,7 +142,7 @@ func (l *Ledger) restoreClocks(state *pb.SnapshotState) error {
 }
 
 func (l *Ledger) restoreBuckets(state *pb.SnapshotState, buckets []bucket) error {
-	expected := len(state.GetKeyBuckets()) + len(state.GetCooldownBuckets()) + len(state.GetPositionBuckets()) +
+	expected := len(state.GetKeyBuckets()) + len(state.GetCooldownBuckets()) + len(state.GetCitedItemBuckets()) + len(state.GetPositionBuckets()) +
 		len(state.GetResolutionBuckets()) + len(state.GetCooldownSummaries()) + len(state.GetAuthorizationBuckets())
 	if len(buckets) != expected {
 		return fmt.Errorf("index lists %d bucket parts, expected %d", len(buckets), expected)
@@ -153,6 +153,7 @@ func (l *Ledger) restoreBuckets(state *pb.SnapshotState, buckets []bucket) error
 	}{
 		{state.GetKeyBuckets(), l.decidedKeys.restoreBucket},
 		{state.GetCooldownBuckets(), l.cooldown.exact.restoreBucket},
+		{state.GetCitedItemBuckets(), l.cooldown.citedItems.restoreBucket},
 		{state.GetPositionBuckets(), l.positions.restoreBucket},
 		{state.GetResolutionBuckets(), l.resolutions.restoreBucket},
 		{state.GetCooldownSummaries(), l.cooldown.restoreSummary},

@@ -139,6 +139,9 @@ func (l *Ledger) encodeParts() *encodedState {
 	for _, b := range l.cooldown.exact.buckets {
 		addBucket(&state.CooldownBuckets, b)
 	}
+	for _, b := range l.cooldown.citedItems.buckets {
+		addBucket(&state.CitedItemBuckets, b)
+	}
 	for _, b := range l.positions.buckets {
 		addBucket(&state.PositionBuckets, &b.bucket)
 	}

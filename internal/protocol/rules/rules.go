@@ -59,6 +59,8 @@ type Rules struct {
 
 	// DetectsOmissions escalates a refused change that returns without the cited item.
 	DetectsOmissions bool
+	// ThrottlesRefusals admits no proposal of a client of which most recent ones were refused.
+	ThrottlesRefusals bool
 }
 
 func buildRules(version int) Rules {
@@ -91,7 +93,8 @@ func buildRules(version int) Rules {
 
 		ValidatesClaims: version >= 4,
 
-		DetectsOmissions: version >= 4,
+		DetectsOmissions:  version >= 4,
+		ThrottlesRefusals: version < 4,
 	}
 }
 

@@ -194,7 +194,7 @@ func newSubmission(fixture *genesistest.Fixture, b *bundle.Bundle, encoded *Enco
 
 // withProposal returns another attempt with the same evidence.
 func (s submission) withProposal(signed *pb.SignedProposal) submission {
-	s.attempt = &pb.Attempt{SignedProposal: signed, Encoding: s.encoded.Encoding}
+	s.attempt = &pb.Attempt{SignedProposal: signed, Encoding: s.encoded.Encoding, ItemFingerprints: bundle.EncodeFingerprints(s.bundle.Manifest, "zone")}
 	s.id = signing.HashAttempt(s.attempt)
 	return s
 }

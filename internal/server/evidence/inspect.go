@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"sync"
@@ -27,6 +28,9 @@ func (v *verification) inspectAttempt() {
 	if err == nil && v.isCheck() {
 		claims, err = bundle.AppendAttestationClaims(claims, outcome.verified.manifest, v.log.ID, v.log.FindAttestorKey)
 		err = errors.Join(err, v.log.CheckItemKinds(outcome.verified.manifest))
+		if !v.log.NeedsUpgrade() && !bytes.Equal(v.attempt.GetItemFingerprints(), bundle.EncodeFingerprints(outcome.verified.manifest, change.GetResource())) {
+			err = errors.Join(err, errors.New("item_fingerprints are not those of the manifest"))
+		}
 	}
 	if err != nil {
 		outcome.err, outcome.isInvalid = err, true

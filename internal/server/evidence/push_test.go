@@ -310,6 +310,7 @@ func TestInvalidAttemptFailsOnlyItsOwnCheck(t *testing.T) {
 		func(attestation *pb.Attestation, _ *pb.Attempt) { attestation.Signature[0] ^= 1 },
 		func(_ *pb.Attestation, attempt *pb.Attempt) { attempt.SignedProposal.ExpiresAtMs++ },
 		func(_ *pb.Attestation, attempt *pb.Attempt) { attempt.PolicyDigest = []byte{1} },
+		func(_ *pb.Attestation, attempt *pb.Attempt) { attempt.ItemFingerprints = nil },
 	} {
 		b := c.newBundle()
 		alter(b.Manifest.Items[0].Attestation, &pb.Attempt{SignedProposal: &pb.SignedProposal{}})

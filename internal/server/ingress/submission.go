@@ -81,6 +81,7 @@ func (in *Ingress) Prepare(request *pb.SubmitRequest) (*Submission, error) {
 		return nil, err
 	case submission.refusal == nil:
 		submission.attempt.Encoding = submission.encoded.Encoding
+		submission.attempt.ItemFingerprints = bundle.EncodeFingerprints(manifest, change.GetResource())
 	case submission.isComplete() && submission.decidedIndex == nil:
 		return nil, submission.refusal
 	}

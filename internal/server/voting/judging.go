@@ -113,16 +113,12 @@ func (v *Voter) callJudge(t *task) {
 
 func (v *Voter) checkJudgment(t *task, result judge.Judgment, done func()) {
 	judged := t.judged
-	var err error
-	v.checks.RunJob(func() { err = justification.CheckVote(judged, result.Vote) }, func() {
+	v.checks.RunJob(func() { result = judge.CheckJudgment(judged, result) }, func() {
 		t.isBundleRead = true
 		v.recycleBundle(t)
-		switch {
-		case err != nil:
-			v.setVote(t, judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUSTIFICATION_FAILED))
-		case result.Vote == t.inheritedVote:
+		if result.Vote == t.inheritedVote {
 			v.setVote(t, t.inheritedVote) // Its rationale is stored.
-		default:
+		} else {
 			v.setVote(t, v.storeRationale(result))
 		}
 		v.resumeSuccessor(t)

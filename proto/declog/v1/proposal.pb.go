@@ -684,6 +684,8 @@ type Attempt struct {
 	Panel uint32 `protobuf:"varint,5,opt,name=panel,proto3" json:"panel,omitempty"`
 	// Index of the panel's stage that is asked first. The ingress raises it if too many members of the panel are absent.
 	StageIndex uint32 `protobuf:"varint,6,opt,name=stage_index,json=stageIndex,proto3" json:"stage_index,omitempty"`
+	// The fingerprint of each item, as bundle.EncodeFingerprints computes it. Checkers verify it, and no entry holds it.
+	ItemFingerprints []byte `protobuf:"bytes,10,opt,name=item_fingerprints,json=itemFingerprints,proto3" json:"item_fingerprints,omitempty"`
 	// Copied from the SubmitRequest. With a valid signature, checkers search the log for an earlier decision only from this time on.
 	UndecidedAtMs      int64  `protobuf:"varint,7,opt,name=undecided_at_ms,json=undecidedAtMs,proto3" json:"undecided_at_ms,omitempty"`
 	UndecidedSignature []byte `protobuf:"bytes,8,opt,name=undecided_signature,json=undecidedSignature,proto3" json:"undecided_signature,omitempty"`
@@ -761,6 +763,13 @@ func (x *Attempt) GetStageIndex() uint32 {
 		return x.StageIndex
 	}
 	return 0
+}
+
+func (x *Attempt) GetItemFingerprints() []byte {
+	if x != nil {
+		return x.ItemFingerprints
+	}
+	return nil
 }
 
 func (x *Attempt) GetUndecidedAtMs() int64 {
@@ -965,7 +974,7 @@ const file_declog_v1_proposal_proto_rawDesc = "" +
 	"\n" +
 	"shard_root\x18\x01 \x01(\fR\tshardRoot\x12\x1f\n" +
 	"\vpacked_size\x18\x02 \x01(\x04R\n" +
-	"packedSize\"\xea\x02\n" +
+	"packedSize\"\x97\x03\n" +
 	"\aAttempt\x12B\n" +
 	"\x0fsigned_proposal\x18\x01 \x01(\v2\x19.declog.v1.SignedProposalR\x0esignedProposal\x12/\n" +
 	"\bencoding\x18\x02 \x01(\v2\x13.declog.v1.EncodingR\bencoding\x12#\n" +
@@ -973,7 +982,9 @@ const file_declog_v1_proposal_proto_rawDesc = "" +
 	"\x16configuration_sequence\x18\x04 \x01(\x04R\x15configurationSequence\x12\x14\n" +
 	"\x05panel\x18\x05 \x01(\rR\x05panel\x12\x1f\n" +
 	"\vstage_index\x18\x06 \x01(\rR\n" +
-	"stageIndex\x12&\n" +
+	"stageIndex\x12+\n" +
+	"\x11item_fingerprints\x18\n" +
+	" \x01(\fR\x10itemFingerprints\x12&\n" +
 	"\x0fundecided_at_ms\x18\a \x01(\x03R\rundecidedAtMs\x12/\n" +
 	"\x13undecided_signature\x18\b \x01(\fR\x12undecidedSignature\"Z\n" +
 	"\bCitation\x12\x1e\n" +

@@ -102,13 +102,15 @@ type SnapshotState struct {
 	SteadyClockMs   int64    `protobuf:"varint,5,opt,name=steady_clock_ms,json=steadyClockMs,proto3" json:"steady_clock_ms,omitempty"`
 	EvidenceClockMs int64    `protobuf:"varint,6,opt,name=evidence_clock_ms,json=evidenceClockMs,proto3" json:"evidence_clock_ms,omitempty"`
 	// The configurations that proposals pin, then the one in force.
-	Configurations    []*SnapshotConfiguration `protobuf:"bytes,7,rep,name=configurations,proto3" json:"configurations,omitempty"`
-	Validators        []*SnapshotValidator     `protobuf:"bytes,8,rep,name=validators,proto3" json:"validators,omitempty"`
-	KeyBuckets        []*SnapshotBucket        `protobuf:"bytes,9,rep,name=key_buckets,json=keyBuckets,proto3" json:"key_buckets,omitempty"`
-	CooldownBuckets   []*SnapshotBucket        `protobuf:"bytes,10,rep,name=cooldown_buckets,json=cooldownBuckets,proto3" json:"cooldown_buckets,omitempty"`
-	PositionBuckets   []*SnapshotBucket        `protobuf:"bytes,11,rep,name=position_buckets,json=positionBuckets,proto3" json:"position_buckets,omitempty"`
-	Suspensions       []*SuspensionRecord      `protobuf:"bytes,13,rep,name=suspensions,proto3" json:"suspensions,omitempty"`
-	ResolutionBuckets []*SnapshotBucket        `protobuf:"bytes,14,rep,name=resolution_buckets,json=resolutionBuckets,proto3" json:"resolution_buckets,omitempty"`
+	Configurations  []*SnapshotConfiguration `protobuf:"bytes,7,rep,name=configurations,proto3" json:"configurations,omitempty"`
+	Validators      []*SnapshotValidator     `protobuf:"bytes,8,rep,name=validators,proto3" json:"validators,omitempty"`
+	KeyBuckets      []*SnapshotBucket        `protobuf:"bytes,9,rep,name=key_buckets,json=keyBuckets,proto3" json:"key_buckets,omitempty"`
+	CooldownBuckets []*SnapshotBucket        `protobuf:"bytes,10,rep,name=cooldown_buckets,json=cooldownBuckets,proto3" json:"cooldown_buckets,omitempty"`
+	// The items that caused the refusals in the cooldown.
+	CitedItemBuckets  []*SnapshotBucket   `protobuf:"bytes,18,rep,name=cited_item_buckets,json=citedItemBuckets,proto3" json:"cited_item_buckets,omitempty"`
+	PositionBuckets   []*SnapshotBucket   `protobuf:"bytes,11,rep,name=position_buckets,json=positionBuckets,proto3" json:"position_buckets,omitempty"`
+	Suspensions       []*SuspensionRecord `protobuf:"bytes,13,rep,name=suspensions,proto3" json:"suspensions,omitempty"`
+	ResolutionBuckets []*SnapshotBucket   `protobuf:"bytes,14,rep,name=resolution_buckets,json=resolutionBuckets,proto3" json:"resolution_buckets,omitempty"`
 	// Each has the sorted first 4 or 8 bytes of change digests that have left cooldown_buckets early.
 	CooldownSummaries []*SnapshotBucket `protobuf:"bytes,15,rep,name=cooldown_summaries,json=cooldownSummaries,proto3" json:"cooldown_summaries,omitempty"`
 	Archive           *ArchiveState     `protobuf:"bytes,20,opt,name=archive,proto3" json:"archive,omitempty"`
@@ -234,6 +236,13 @@ func (x *SnapshotState) GetKeyBuckets() []*SnapshotBucket {
 func (x *SnapshotState) GetCooldownBuckets() []*SnapshotBucket {
 	if x != nil {
 		return x.CooldownBuckets
+	}
+	return nil
+}
+
+func (x *SnapshotState) GetCitedItemBuckets() []*SnapshotBucket {
+	if x != nil {
+		return x.CitedItemBuckets
 	}
 	return nil
 }
@@ -1422,7 +1431,7 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\fR\x05logId\x12(\n" +
 	"\x10state_part_count\x18\x03 \x01(\rR\x0estatePartCount\x12!\n" +
-	"\fpart_digests\x18\x04 \x03(\fR\vpartDigests\"\xde\f\n" +
+	"\fpart_digests\x18\x04 \x03(\fR\vpartDigests\"\xa7\r\n" +
 	"\rSnapshotState\x12.\n" +
 	"\x06header\x18\x01 \x01(\v2\x16.declog.v1.BlockHeaderR\x06header\x12\x19\n" +
 	"\blog_size\x18\x02 \x01(\x04R\alogSize\x12\x1a\n" +
@@ -1437,7 +1446,8 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\vkey_buckets\x18\t \x03(\v2\x19.declog.v1.SnapshotBucketR\n" +
 	"keyBuckets\x12D\n" +
 	"\x10cooldown_buckets\x18\n" +
-	" \x03(\v2\x19.declog.v1.SnapshotBucketR\x0fcooldownBuckets\x12D\n" +
+	" \x03(\v2\x19.declog.v1.SnapshotBucketR\x0fcooldownBuckets\x12G\n" +
+	"\x12cited_item_buckets\x18\x12 \x03(\v2\x19.declog.v1.SnapshotBucketR\x10citedItemBuckets\x12D\n" +
 	"\x10position_buckets\x18\v \x03(\v2\x19.declog.v1.SnapshotBucketR\x0fpositionBuckets\x12=\n" +
 	"\vsuspensions\x18\r \x03(\v2\x1b.declog.v1.SuspensionRecordR\vsuspensions\x12H\n" +
 	"\x12resolution_buckets\x18\x0e \x03(\v2\x19.declog.v1.SnapshotBucketR\x11resolutionBuckets\x12H\n" +
@@ -1604,40 +1614,41 @@ var file_declog_v1_snapshot_proto_depIdxs = []int32{
 	7,  // 2: declog.v1.SnapshotState.validators:type_name -> declog.v1.SnapshotValidator
 	9,  // 3: declog.v1.SnapshotState.key_buckets:type_name -> declog.v1.SnapshotBucket
 	9,  // 4: declog.v1.SnapshotState.cooldown_buckets:type_name -> declog.v1.SnapshotBucket
-	9,  // 5: declog.v1.SnapshotState.position_buckets:type_name -> declog.v1.SnapshotBucket
-	14, // 6: declog.v1.SnapshotState.suspensions:type_name -> declog.v1.SuspensionRecord
-	9,  // 7: declog.v1.SnapshotState.resolution_buckets:type_name -> declog.v1.SnapshotBucket
-	9,  // 8: declog.v1.SnapshotState.cooldown_summaries:type_name -> declog.v1.SnapshotBucket
-	15, // 9: declog.v1.SnapshotState.archive:type_name -> declog.v1.ArchiveState
-	5,  // 10: declog.v1.SnapshotState.drain:type_name -> declog.v1.SnapshotDrain
-	16, // 11: declog.v1.SnapshotState.successor:type_name -> declog.v1.ConfigurationVersion
-	17, // 12: declog.v1.SnapshotState.outage:type_name -> declog.v1.OutageState
-	18, // 13: declog.v1.SnapshotState.drift_monitors:type_name -> declog.v1.DriftMonitorState
-	19, // 14: declog.v1.SnapshotState.throttle:type_name -> declog.v1.ThrottleState
-	2,  // 15: declog.v1.SnapshotState.time_history:type_name -> declog.v1.SnapshotTimeHistory
-	20, // 16: declog.v1.SnapshotState.authorizations:type_name -> declog.v1.AuthorizationState
-	9,  // 17: declog.v1.SnapshotState.authorization_buckets:type_name -> declog.v1.SnapshotBucket
-	21, // 18: declog.v1.SnapshotState.redacted_items:type_name -> declog.v1.RedactedItem
-	22, // 19: declog.v1.SnapshotState.redacted_bundles:type_name -> declog.v1.RedactedBundle
-	10, // 20: declog.v1.SnapshotState.proposals:type_name -> declog.v1.SnapshotProposal
-	23, // 21: declog.v1.SnapshotState.next_block:type_name -> declog.v1.Block
-	4,  // 22: declog.v1.SnapshotTimeHistory.expiry_ranges:type_name -> declog.v1.SnapshotExpiryRange
-	3,  // 23: declog.v1.SnapshotTimeHistory.misdated_keys:type_name -> declog.v1.MisdatedKeys
-	24, // 24: declog.v1.SnapshotDrain.signed_action:type_name -> declog.v1.SignedAction
-	16, // 25: declog.v1.SnapshotConfiguration.version:type_name -> declog.v1.ConfigurationVersion
-	8,  // 26: declog.v1.SnapshotValidator.action_prefix:type_name -> declog.v1.SnapshotActionPrefix
-	25, // 27: declog.v1.SnapshotProposal.signed_proposal:type_name -> declog.v1.SignedProposal
-	26, // 28: declog.v1.SnapshotProposal.bypass_reason:type_name -> declog.v1.EscalationReason
-	27, // 29: declog.v1.SnapshotProposal.votes:type_name -> declog.v1.VoteTable
-	12, // 30: declog.v1.SnapshotProposal.attempts:type_name -> declog.v1.SnapshotAttempt
-	26, // 31: declog.v1.SnapshotProposal.abort_reason:type_name -> declog.v1.EscalationReason
-	11, // 32: declog.v1.SnapshotProposal.refutations:type_name -> declog.v1.SnapshotRefutation
-	28, // 33: declog.v1.SnapshotAttempt.encoding:type_name -> declog.v1.Encoding
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	9,  // 5: declog.v1.SnapshotState.cited_item_buckets:type_name -> declog.v1.SnapshotBucket
+	9,  // 6: declog.v1.SnapshotState.position_buckets:type_name -> declog.v1.SnapshotBucket
+	14, // 7: declog.v1.SnapshotState.suspensions:type_name -> declog.v1.SuspensionRecord
+	9,  // 8: declog.v1.SnapshotState.resolution_buckets:type_name -> declog.v1.SnapshotBucket
+	9,  // 9: declog.v1.SnapshotState.cooldown_summaries:type_name -> declog.v1.SnapshotBucket
+	15, // 10: declog.v1.SnapshotState.archive:type_name -> declog.v1.ArchiveState
+	5,  // 11: declog.v1.SnapshotState.drain:type_name -> declog.v1.SnapshotDrain
+	16, // 12: declog.v1.SnapshotState.successor:type_name -> declog.v1.ConfigurationVersion
+	17, // 13: declog.v1.SnapshotState.outage:type_name -> declog.v1.OutageState
+	18, // 14: declog.v1.SnapshotState.drift_monitors:type_name -> declog.v1.DriftMonitorState
+	19, // 15: declog.v1.SnapshotState.throttle:type_name -> declog.v1.ThrottleState
+	2,  // 16: declog.v1.SnapshotState.time_history:type_name -> declog.v1.SnapshotTimeHistory
+	20, // 17: declog.v1.SnapshotState.authorizations:type_name -> declog.v1.AuthorizationState
+	9,  // 18: declog.v1.SnapshotState.authorization_buckets:type_name -> declog.v1.SnapshotBucket
+	21, // 19: declog.v1.SnapshotState.redacted_items:type_name -> declog.v1.RedactedItem
+	22, // 20: declog.v1.SnapshotState.redacted_bundles:type_name -> declog.v1.RedactedBundle
+	10, // 21: declog.v1.SnapshotState.proposals:type_name -> declog.v1.SnapshotProposal
+	23, // 22: declog.v1.SnapshotState.next_block:type_name -> declog.v1.Block
+	4,  // 23: declog.v1.SnapshotTimeHistory.expiry_ranges:type_name -> declog.v1.SnapshotExpiryRange
+	3,  // 24: declog.v1.SnapshotTimeHistory.misdated_keys:type_name -> declog.v1.MisdatedKeys
+	24, // 25: declog.v1.SnapshotDrain.signed_action:type_name -> declog.v1.SignedAction
+	16, // 26: declog.v1.SnapshotConfiguration.version:type_name -> declog.v1.ConfigurationVersion
+	8,  // 27: declog.v1.SnapshotValidator.action_prefix:type_name -> declog.v1.SnapshotActionPrefix
+	25, // 28: declog.v1.SnapshotProposal.signed_proposal:type_name -> declog.v1.SignedProposal
+	26, // 29: declog.v1.SnapshotProposal.bypass_reason:type_name -> declog.v1.EscalationReason
+	27, // 30: declog.v1.SnapshotProposal.votes:type_name -> declog.v1.VoteTable
+	12, // 31: declog.v1.SnapshotProposal.attempts:type_name -> declog.v1.SnapshotAttempt
+	26, // 32: declog.v1.SnapshotProposal.abort_reason:type_name -> declog.v1.EscalationReason
+	11, // 33: declog.v1.SnapshotProposal.refutations:type_name -> declog.v1.SnapshotRefutation
+	28, // 34: declog.v1.SnapshotAttempt.encoding:type_name -> declog.v1.Encoding
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_snapshot_proto_init() }
