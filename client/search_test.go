@@ -200,7 +200,7 @@ func TestPagesThatSkipDeletedEntriesDoNotReplaceCompleteOnes(t *testing.T) {
 func TestSearchSelectsTheDomainItselfIfAValidatorIgnoresIncludesUnmatched(t *testing.T) {
 	t.Parallel()
 	shared, request := newMockLog("a"), newRequest("b")
-	request.Change = &pb.Change{Action: "access.grant", Resource: "b", Content: "{}"}
+	request.Change = &pb.Change{Action: "access.grant", Resource: "b", Content: `{"actions":["sts:AssumeRole"],"duration_hours":1,"principal":"a","reason":"","resources":["b"]}`}
 	shared.decide(&pb.SubmitRequest{SignedProposal: getFixture().SignProposal(require.Value(request.BuildProposal(genesistest.ClientName)), 1), Evidence: request.Bundle.GetEvidence()})
 	c, _ := startCluster(t, shared, func(_ context.Context, request any, honest func() (any, error)) (any, error) {
 		if search, _ := request.(*pb.SearchRequest); search.GetQuery().GetDomain() != "" {

@@ -214,7 +214,7 @@ func TestOfflineGateRefusesACommitFromDuringAJumpAtItsDate(t *testing.T) {
 func TestEscalationFromDuringAJumpCanBeResolvedAfterTheCorrection(t *testing.T) {
 	h, source := newClaimHarness(t), newProposal("key", "network")
 	h.executeBlock(dayMs)
-	source.Change.Content = "{}"
+	source.Change.Content = `{"direction":"egress"}`
 	h.queueEvidence(h.admitAttempt(0, h.newAttempt(source, 60_000)))
 	h.requireDecision(h.executeBlock(0), escalated, pb.EscalationReason_ESCALATION_REASON_UNCALIBRATED)
 	denial := h.draftResolution(uint64(len(h.entries)-1), false)

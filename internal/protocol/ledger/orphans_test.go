@@ -42,6 +42,7 @@ func TestFalseOrphanReportUsesNoAttempt(t *testing.T) {
 
 func TestOrphanReportDoesNotAdmitAThrottledClient(t *testing.T) {
 	h := newHarness(t)
+	h.blockVersion = 3
 	h.refuseBurst(3*refusalAllowance, 3*refusalAllowance)
 	h.reportOrphans(h.newAttempt(newProposal("next", "edge"), 60_000))
 	h.requireIgnored(3, h.newAttempt(newProposal("next", "edge"), 60_000), ErrThrottled)
