@@ -47,6 +47,41 @@ var mutants = []mutant{
 		consensusPackage, "TestFinalityNeedsConsecutiveRoundsOfOneTerm", "certificates of two terms finalized",
 	},
 	{
+		"an omitted item blocks the commit",
+		[]patch{{"internal/protocol/ledger/decision.go", "l.omitsCitedItem(p)", "false"}},
+		"./internal/protocol/ledger", "TestOmissionOfACitedItemEscalates", "omission of .* is false",
+	},
+	{
+		"a proposer's own item binds no other client",
+		[]patch{{"internal/protocol/ledger/omission.go", "isAgreed && item.isBound", "isAgreed"}},
+		"./internal/protocol/ledger", "TestOmissionOfACitedItemEscalates", "omission of second-proposer is true",
+	},
+	{
+		"more than f validators must cite an item",
+		[]patch{{"internal/protocol/ledger/omission.go", "; citers.Count() > l.log.ByzantineCount", "; citers.Count() > 0"}},
+		"./internal/protocol/ledger", "TestLyingJudgesNeitherAddNorHideACitedItem", "is true, expected false",
+	},
+	{
+		"an evicted cited item still blocks",
+		[]patch{{"internal/protocol/ledger/omission.go", " || l.cooldown.hasEvictedItem(key)", ""}},
+		"./internal/protocol/ledger", "TestFloodOfRefusalsHidesNoOmission", "omission of .* is false",
+	},
+	{
+		"checkers verify item fingerprints",
+		[]patch{{"internal/server/evidence/inspect.go", "!bytes.Equal(v.attempt.GetItemFingerprints(),", "false && !bytes.Equal(nil,"}},
+		"./internal/server/evidence", "TestInvalidAttemptFailsOnlyItsOwnCheck", "check",
+	},
+	{
+		"an attestation has the required dependencies",
+		[]patch{{"justification/case.go", "return c.checkDependencies(key, value)", "return nil"}},
+		"./internal/operator/domains", "TestAttestationWithoutItsDependencySupportsNothing", "backup_verified",
+	},
+	{
+		"an approval is for a single use",
+		[]patch{{"justification/check.go", "!attestation.GetSingleUse()", "false"}},
+		"./internal/operator/domains", "TestAttestationWithoutItsDependencySupportsNothing", "owner_approval",
+	},
+	{
 		"rollback of an orphaned block",
 		[]patch{{"internal/protocol/consensus/finality.go", "c.emitEffect(RollBack{})", ""}},
 		simPackage, "TestOrphanedDecisionLeavesNoTrace", "has not rejoined",
