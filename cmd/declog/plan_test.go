@@ -46,7 +46,7 @@ var casesByScript = map[string][]planCase{
 		newPlanCase("future-timestamp.json", 3),
 		newPlanCase("split-range.json", 3),
 		newPlanCase("split-range.json", 3, "198.18.", "2001:db8:0:", ".0/24", "::/64"),
-		newPlanCase("split-range.json", 4, "18.1.", "18.5.", "18.3.", "18.7."),
+		newPlanCase("split-range.json", 3, "18.1.", "18.5.", "18.3.", "18.7."),
 		newPlanCase("split-range.json", 0, "/24", "/32"),
 		newPlanCase("bucket-policy-grant.json", 3),
 		newPlanCase("bucket-policy-grant.json", 3, "s3:PutBucketPolicy", "S3:putbucketacl"),

@@ -217,9 +217,7 @@ func (l *Ledger) createProposal(candidate *candidate, ordered *BatchAttempt, pos
 		p.bypassReason = pb.EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT
 	}
 	l.addProposal(p)
-	if l.getRules().ThrottlesRefusals {
-		l.throttle.addCounts(p, 1, 0)
-	}
+	l.throttle.addCounts(p, 1, 0)
 	return p
 }
 
