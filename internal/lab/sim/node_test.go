@@ -277,7 +277,7 @@ func (p *process) newJudgeFunc() voting.JudgeFunc {
 		}
 		judgment, _ := selected.Decide(judged)
 		if source != nil {
-			source.recordVerdict(p.validator, judgment.Vote.GetVerdict())
+			source.recordVerdict(p.validator, judge.CheckJudgment(judged, judgment).Vote.GetVerdict())
 		}
 		queueingDelay := p.chargeWorkers(runloop.LaneBulk, judgmentCost)
 		p.RunAfter(queueingDelay+p.drawDuration(p.judgeLatency/2, p.judgeLatency+time.Millisecond), func() { done(judgment, nil) })

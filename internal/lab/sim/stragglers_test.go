@@ -71,7 +71,7 @@ func (s *simulation) measureStragglers(members committee, c stragglerCase, inter
 			config.Judge = func(judged *justification.Case, done func(judge.Judgment, error)) {
 				judgment, latency := model.Decide(judged)
 				r := p.requestsByID[judged.ProposalID]
-				r.recordVerdict(p.validator, judgment.Vote.GetVerdict())
+				r.recordVerdict(p.validator, judge.CheckJudgment(judged, judgment).Vote.GetVerdict())
 				p.RunAfter(latency, func() {
 					if r.receipt == nil {
 						judgeTimes[r] = max(judgeTimes[r], latency)
