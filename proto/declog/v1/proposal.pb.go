@@ -686,8 +686,10 @@ type Attempt struct {
 	StageIndex uint32 `protobuf:"varint,6,opt,name=stage_index,json=stageIndex,proto3" json:"stage_index,omitempty"`
 	// The fingerprint of each item, as bundle.EncodeFingerprints computes it. Checkers verify it, and no entry holds it.
 	ItemFingerprints []byte `protobuf:"bytes,10,opt,name=item_fingerprints,json=itemFingerprints,proto3" json:"item_fingerprints,omitempty"`
-	// Copied from the SubmitRequest. With a valid signature, checkers search the log for an earlier decision only from this time on.
-	UndecidedAtMs      int64  `protobuf:"varint,7,opt,name=undecided_at_ms,json=undecidedAtMs,proto3" json:"undecided_at_ms,omitempty"`
+	// Checkers search the log for an earlier decision only from this time on. From version 4 on, they require it to be the later of
+	// the idempotency key's time and the newest attestation's, and the ledger ignores an attempt in which it is postdated.
+	UndecidedAtMs int64 `protobuf:"varint,7,opt,name=undecided_at_ms,json=undecidedAtMs,proto3" json:"undecided_at_ms,omitempty"`
+	// Only in blocks before version 4, in which the client chose and signed undecided_at_ms.
 	UndecidedSignature []byte `protobuf:"bytes,8,opt,name=undecided_signature,json=undecidedSignature,proto3" json:"undecided_signature,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
