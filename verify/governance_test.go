@@ -200,6 +200,7 @@ var revision4Bytes = map[string]int{"access": 1212 + 24, "firewall": 2068 + 24, 
 // It leaves out revision4Bytes.
 func measureReceipt(receipt *pb.Certificate) int {
 	receipt = proto.CloneOf(receipt)
+	receipt.Entry.Decision.EvidenceSummary = nil // It has its own limit.
 	receipt.InclusionProof = slices.Repeat(receipt.InclusionProof[:1], 38)
 	size := proto.Size(receipt)
 	for _, source := range receipt.GetConfiguration().GetPolicies() {
@@ -231,6 +232,9 @@ func TestReceiptOfEachDomainFitsItsLimitWithAMeasuredProfile(t *testing.T) {
 		receipt := newDomainBuilder(t, fixture, workload.Valid, domain.Name).buildReceipt()
 		size := measureReceipt(receipt) - proto.Size(receipt.GetProfile())
 		t.Logf("%s: %d bytes without the profile", domain.Name, size)
+		if summaryBytes := len(receipt.GetEntry().GetDecision().GetEvidenceSummary()); summaryBytes > 128 {
+			t.Errorf("%s: evidence summary has %d bytes, expected at most 128", domain.Name, summaryBytes)
+		}
 		if size+maxProfileBytes > maxReceiptBytes {
 			t.Errorf("%s: receipt has %d bytes without its profile, expected at most %d", domain.Name, size, maxReceiptBytes-maxProfileBytes)
 		}

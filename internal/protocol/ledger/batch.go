@@ -150,6 +150,9 @@ func validateAttempt(log *genesis.Log, attempt *pb.Attempt) (*genesis.Domain, er
 	if size := len(attempt.GetUndecidedSignature()); size > signing.SignatureSize {
 		return nil, fmt.Errorf("undecided_signature has %d bytes, limit is %d", size, signing.SignatureSize)
 	}
+	if size := len(attempt.GetEvidenceSummary()); size > bundle.MaxSummaryBytes {
+		return nil, fmt.Errorf("evidence_summary has %d bytes, limit is %d", size, bundle.MaxSummaryBytes)
+	}
 	domain := log.FindDomainByPolicy(attempt.GetPolicyDigest())
 	if domain == nil && len(attempt.GetPolicyDigest()) > 0 {
 		return nil, fmt.Errorf("policy_digest %.32x is not that of any domain", attempt.GetPolicyDigest())
