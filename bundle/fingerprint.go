@@ -8,7 +8,7 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-// The first word of an encoded Fingerprint has 16 bits of KindHash, 46 bits of ContentHash and two flags.
+// The first word of an encoded ItemFingerprint has 16 bits of KindHash, 46 bits of ContentHash and two flags.
 // IssuedAtMs follows if the item is attested.
 const (
 	fingerprintWordBytes            = 8
@@ -20,9 +20,9 @@ const (
 	MaxFingerprintBytes = MaxItems * 2 * fingerprintWordBytes
 )
 
-// Fingerprint lets the ledger, which sees no evidence, recognize an item in another proposal. The hashes are short, because
+// ItemFingerprint lets the ledger, which sees no evidence, recognize an item in another proposal. The hashes are short, because
 // a collision gains nothing: a proposer who can choose an item's bytes could have withheld that item from the start.
-type Fingerprint struct {
+type ItemFingerprint struct {
 	KindHash    uint16
 	ContentHash uint64
 	IsAttested  bool
@@ -40,7 +40,7 @@ func HashKind(kind string) uint16 {
 }
 
 // AppendEncoded appends the encoding that DecodeFingerprints reads.
-func (f Fingerprint) AppendEncoded(encoded []byte) []byte {
+func (f ItemFingerprint) AppendEncoded(encoded []byte) []byte {
 	word := uint64(f.KindHash)<<kindHashShift | f.ContentHash<<contentHashShift
 	if !f.IsAttested {
 		return binary.BigEndian.AppendUint64(encoded, word)
@@ -56,7 +56,7 @@ func EncodeFingerprints(manifest *pb.Manifest, resource string) []byte {
 	encoded := make([]byte, 0, 2*fingerprintWordBytes*len(manifest.GetItems()))
 	for _, item := range manifest.GetItems() {
 		attestation := item.GetAttestation()
-		encoded = Fingerprint{
+		encoded = ItemFingerprint{
 			KindHash: HashKind(item.GetKind()), ContentHash: binary.BigEndian.Uint64(item.GetDigest()) & contentHashMask,
 			IsAttested: attestation != nil, IsBound: attestation.GetResource() == resource || attestation.GetResource() == "", IssuedAtMs: attestation.GetIssuedAtMs(),
 		}.AppendEncoded(encoded)
@@ -65,11 +65,11 @@ func EncodeFingerprints(manifest *pb.Manifest, resource string) []byte {
 }
 
 // DecodeFingerprints iterates over the fingerprints in manifest order. It ignores a truncated one.
-func DecodeFingerprints(encoded []byte) iter.Seq[Fingerprint] {
-	return func(yield func(Fingerprint) bool) {
+func DecodeFingerprints(encoded []byte) iter.Seq[ItemFingerprint] {
+	return func(yield func(ItemFingerprint) bool) {
 		for offset := 0; offset+fingerprintWordBytes <= len(encoded); offset += fingerprintWordBytes {
 			word := binary.BigEndian.Uint64(encoded[offset:])
-			f := Fingerprint{KindHash: uint16(word >> kindHashShift), ContentHash: word >> contentHashShift & contentHashMask, IsAttested: word&attestedFlag != 0}
+			f := ItemFingerprint{KindHash: uint16(word >> kindHashShift), ContentHash: word >> contentHashShift & contentHashMask, IsAttested: word&attestedFlag != 0}
 			if f.IsAttested {
 				if offset += fingerprintWordBytes; offset+fingerprintWordBytes > len(encoded) {
 					return

@@ -103,7 +103,7 @@ func (l *Ledger) recordCitedItems(p *proposal) {
 type itemObjections struct{ citedBy, unsupportedBy validatorset.Set }
 
 // groupObjections returns the rejections of p by the index of their item.
-func (p *proposal) groupObjections(fingerprints []bundle.Fingerprint) map[int]itemObjections {
+func (p *proposal) groupObjections(fingerprints []bundle.ItemFingerprint) map[int]itemObjections {
 	objections := map[int]itemObjections{}
 	for _, row := range p.votes.listRows() {
 		key := row.getKey()
@@ -126,7 +126,7 @@ func (p *proposal) groupObjections(fingerprints []bundle.Fingerprint) map[int]it
 }
 
 // findNewestBoundItem returns -1 if no bound item has the kind.
-func findNewestBoundItem(fingerprints []bundle.Fingerprint, kindHash uint16) int {
+func findNewestBoundItem(fingerprints []bundle.ItemFingerprint, kindHash uint16) int {
 	newestIndex := -1
 	for index, item := range fingerprints {
 		if item.KindHash == kindHash && item.IsBound && (newestIndex < 0 || item.IssuedAtMs > fingerprints[newestIndex].IssuedAtMs) {
@@ -137,7 +137,7 @@ func findNewestBoundItem(fingerprints []bundle.Fingerprint, kindHash uint16) int
 }
 
 // buildCitedItem accepts no replacement that the refused evidence already had.
-func buildCitedItem(fingerprints []bundle.Fingerprint, citedIndex int) citedItem {
+func buildCitedItem(fingerprints []bundle.ItemFingerprint, citedIndex int) citedItem {
 	cited := fingerprints[citedIndex]
 	item := citedItem{kindHash: cited.KindHash, contentHash: cited.ContentHash, isBound: cited.IsBound, supersededAfterMs: math.MinInt64}
 	for index, other := range fingerprints {
