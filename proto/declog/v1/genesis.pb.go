@@ -896,8 +896,8 @@ type Policy struct {
 	Lists       []*PolicyList `protobuf:"bytes,7,rep,name=lists,proto3" json:"lists,omitempty"`
 	// The domain also takes, and so refuses, a change that matches no domain and fails one of the obligations whatever the evidence.
 	RulesApplyWithoutMatch bool `protobuf:"varint,8,opt,name=rules_apply_without_match,json=rulesApplyWithoutMatch,proto3" json:"rules_apply_without_match,omitempty"`
-	// Whether proposals commit under the automatic waiver of a lineage in an outage. By default they wait for the lineage,
-	// which keeps its veto. Set it where a delay does more harm than that loss; see journal/lineage-outages.md.
+	// Before protocol version 4, proposals committed without a lineage that was in an outage. The field is now ignored
+	// in stored policies, whose digests it is part of, and refused in new ones.
 	ContinueInOutage bool `protobuf:"varint,30,opt,name=continue_in_outage,json=continueInOutage,proto3" json:"continue_in_outage,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
