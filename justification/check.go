@@ -137,7 +137,7 @@ func CheckItem(c *Case, obligation *pb.Obligation, item *pb.Item) error {
 	case obligation.GetBoundToResource() && attestation.GetResource() != c.Change.GetResource():
 		return fmt.Errorf("item %q is attested for resource %q, expected %q", item.GetName(), attestation.GetResource(), c.Change.GetResource())
 	case obligation.GetSingleUse() && !attestation.GetSingleUse():
-		return fmt.Errorf("item %q is attested without single_use; attest it again under the policy in force", item.GetName())
+		return fmt.Errorf("item %q is attested without single_use; attest it again under the policy in force, as declog attest --current does", item.GetName())
 	case maxAgeMs == 0:
 		return nil
 	case issuedAtMs > c.ExpiresAtMs:

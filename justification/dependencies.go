@@ -54,7 +54,7 @@ func (c *Case) checkDependencies(key citationKey, record gjson.Result) error {
 			return err
 		}
 		if !slices.Contains(c.Bundle.Manifest.GetItems()[key.item-1].GetAttestation().GetDependsOn(), name) {
-			return fmt.Errorf("its attestation lacks %q in depends_on; attest it again under the policy in force", name)
+			return fmt.Errorf("its attestation lacks %q in depends_on; attest it again under the policy in force, as declog attest --current does", name)
 		}
 	}
 	return nil

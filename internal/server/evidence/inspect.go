@@ -29,7 +29,7 @@ func (v *verification) inspectAttempt() {
 		claims, err = bundle.AppendAttestationClaims(claims, outcome.verified.manifest, v.log.ID, v.log.FindAttestorKey)
 		err = errors.Join(err, v.log.CheckItemKinds(outcome.verified.manifest))
 		err = errors.Join(err, bundle.CheckSummary(outcome.verified.manifest, change.GetResource(), v.attempt.GetEvidenceSummary()))
-		if !v.log.NeedsUpgrade() && !bytes.Equal(v.attempt.GetItemFingerprints(), bundle.EncodeFingerprints(outcome.verified.manifest, change.GetResource())) {
+		if !bytes.Equal(v.attempt.GetItemFingerprints(), bundle.EncodeFingerprints(outcome.verified.manifest, change.GetResource())) {
 			err = errors.Join(err, errors.New("item_fingerprints are not those of the manifest"))
 		}
 	}

@@ -1,8 +1,10 @@
 package voting
 
 import (
+	"github.com/pilgrim-cloud/declog/internal/server/rationale"
 	"github.com/pilgrim-cloud/declog/judge"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 )
 
 // callResult is the end of a judge call.
@@ -22,6 +24,8 @@ type callResult struct {
 	isCaseError bool
 	// isRepeated is set if judgment.Vote was released before. It then names its stored rationale.
 	isRepeated bool
+	// rationaleKey is set by the check of a judgment with a rationale.
+	rationaleKey rationale.Key
 }
 
 func (r *callResult) isFailure() bool {
@@ -39,7 +43,16 @@ func (v *Voter) acceptResult(t *task, result callResult) {
 	}
 	judged := t.judged
 	var checked judge.Judgment
-	v.checks.RunJob(func() { checked = judge.CheckJudgment(judged, result.judgment) }, func() {
+	v.checks.RunJob(func() {
+		// A repeated rationale is dispersed again, because readers search only the heights at which the latest admission was pending.
+		if digest, digestErr := signing.DecodeDigest(result.judgment.Vote.GetRationaleDigest()); result.isRepeated && digestErr == nil {
+			text, _ := v.config.Store.GetRationale(digest) // Without the text, the vote has no rationale.
+			result.judgment.Rationale = string(text)
+		}
+		if checked = judge.CheckJudgment(judged, result.judgment); result.judgment.Rationale != "" {
+			result.rationaleKey = rationale.DeriveKey(judged.Bundle.Contents)
+		}
+	}, func() {
 		if checked.Vote != result.judgment.Vote {
 			result = callResult{judgment: checked}
 		}
@@ -69,10 +82,7 @@ func (v *Voter) releaseResult(t *task) {
 		v.handleJudgeFailure(t, result)
 		return
 	}
-	vote := result.judgment.Vote
-	if !result.isRepeated {
-		vote = v.storeRationale(result.judgment)
-	}
+	vote := v.storeRationale(result.judgment, result.rationaleKey)
 	v.storeDissent(t, vote)
 	t.isBundleRead = true
 	v.recycleBundle(t)

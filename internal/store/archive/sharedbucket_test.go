@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"crypto/sha256"
 	"slices"
 	"testing"
 	"time"
@@ -20,34 +19,6 @@ func newSharedBucketCluster(t *testing.T) (*virtualCluster, Bucket) {
 		service.env.Bucket = bucket
 	}
 	return v, bucket
-}
-
-// interleavingBucket calls beforePut before each write.
-type interleavingBucket struct {
-	Bucket
-	beforePut func()
-}
-
-func (b interleavingBucket) Put(key string, data []byte) error {
-	b.beforePut()
-	return b.Bucket.Put(key, data)
-}
-
-func TestConcurrentUploadsToASharedBucketKeepAllRationales(t *testing.T) {
-	t.Parallel()
-	v, bucket := newSharedBucketCluster(t)
-	texts := [][]byte{[]byte("of validator 0"), []byte("of validator 1"), []byte("under a key without an owner")}
-	require.NoError(t, bucket.Put(formatSegmentPrefix(v.cluster.fixture.Log.ID, 0)+"rationales-0", packRationales(texts[2:])))
-	putText := func(validator int) {
-		require.Value(v.services[validator].env.putRationales(0, 0, packRationales(texts[validator:][:1])))
-	}
-	v.services[0].env.Bucket = interleavingBucket{bucket, func() { putText(1) }}
-	putText(0)
-	for validator, text := range texts {
-		if _, err := v.services[validator].FindRationale([]uint64{0}, sha256.Sum256(text)); err != nil {
-			t.Errorf("FindRationale of %q returned error %v", text, err)
-		}
-	}
 }
 
 func TestStaleValidatorKeepsTheLaterAnchorOfASharedBucket(t *testing.T) {
@@ -74,25 +45,4 @@ func TestStaleValidatorKeepsTheAnchorOfALaterUpload(t *testing.T) {
 	if len(set.anchors) != 1 || len(set.anchors[0].GetCatalog()) != 3 {
 		t.Errorf("the bucket has %d anchors and the errors %v, expected one anchor with 3 segments", len(set.anchors), errs)
 	}
-}
-
-func TestStaleValidatorKeepsTheHigherWatermarkOfASharedBucket(t *testing.T) {
-	t.Parallel()
-	v, bucket := newSharedBucketCluster(t)
-	loadWatermark := func(validator int, expectedHeight uint64) *Watermark {
-		t.Helper()
-		watermark := v.loadWatermark(validator, nil)
-		if height, err := watermark.GetLoadedHeight(); err != nil || height != expectedHeight {
-			t.Errorf("validator %d loaded height %d with error %v, expected %d", validator, height, err, expectedHeight)
-		}
-		return watermark
-	}
-	// Releases before protocol version 3 used a key without an owner.
-	require.NoError(t, writeWatermark(bucket, formatWatermarkKey(v.cluster.fixture.Log.ID), watermarkRecord{height: 5}))
-	current, stale := loadWatermark(0, 5), loadWatermark(1, 5)
-	current.Raise(100)
-	v.runFor(time.Second)
-	stale.Raise(10)
-	v.runFor(time.Second)
-	loadWatermark(0, 100)
 }

@@ -26,13 +26,15 @@ const (
 type recordKind byte
 
 const (
-	kindStart     recordKind = iota + 1 // no payload; written by Open
-	kindBlock                           // block ID, pb.Block
-	kindSafety                          // pb.SafetyState
-	kindShard                           // shard root, pb.Shard
-	kindRationale                       // digest, text
-	kindEntry                           // entry index, pb.Entry
-	kindDissent                         // pb.Dissent
+	kindStart              recordKind = iota + 1 // no payload; written by Open
+	kindBlock                                    // block ID, pb.Block
+	kindSafety                                   // pb.SafetyState
+	kindShard                                    // shard root, pb.Shard
+	kindRationale                                // digest, text
+	kindEntry                                    // entry index, pb.Entry
+	kindDissent                                  // pb.Dissent
+	kindQueuedRationale                          // see QueueRationale
+	kindDequeuedRationales                       // sequence of the last dequeued rationale
 )
 
 type recordMarker [checksumOffset]byte

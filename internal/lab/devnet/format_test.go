@@ -1,0 +1,32 @@
+package devnet
+
+import (
+	"os"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/server/node"
+	"github.com/pilgrim-cloud/declog/internal/store/safety"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+func TestOnlyAClusterWithoutAnyStateOfItsLogIsFormatted(t *testing.T) {
+	t.Parallel()
+	d := require.Value(Create(t.Context(), Options{Directory: t.TempDir(), ValidatorCount: 4}))
+	for fileLogID, expectedCount := range map[signing.Digest]int{d.Log.ID: 0, {1}: 1} {
+		var configs []node.Config
+		for index := range d.Log.Validators {
+			configs = append(configs, require.Value(node.ReadConfig(d.GetNodeConfigPath(index))))
+			require.NoError(t, os.RemoveAll(configs[index].GetWatermarkDirectory()))
+		}
+		require.Value(safety.Create(configs[3].LocateSafetyFile(vfs.Default, fileLogID, d.Log.Validators[3].GetName()), d.Log, safety.NewState(d.Log)))
+		require.NoError(t, d.FormatValidators())
+		for index, config := range configs {
+			if paths := config.ListBlankSafetyFiles(require.Value(signing.ReadKeyFile(config.KeyFile))); len(paths) != expectedCount {
+				t.Errorf("validator %d has the blank files %q with a safety file of log %s, expected %d", index, paths, fileLogID, expectedCount)
+			}
+		}
+	}
+}
