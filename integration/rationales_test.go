@@ -37,6 +37,12 @@ func TestRationalesOfEachReleaseAreConvertedAndStayRedactable(t *testing.T) {
 	for _, path := range require.Value(filepath.Glob("testdata/version*")) {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			c := unpackCluster(t, executable, filepath.Base(path), "sigkill")
+			switch filepath.Base(path) {
+			case "version1":
+				c.formatNodes("observed/certificates/genesis-commit-receipt.json")
+			case "version2":
+				c.formatNodes("observed/last-receipt.json")
+			}
 			stopNode := map[string]func(){}
 			for _, directory := range require.Value(filepath.Glob(filepath.Join(c.directory, "cluster/nodes/*"))) {
 				stopNode[filepath.Base(directory)] = c.startNodes(filepath.Base(directory))
