@@ -144,7 +144,7 @@ func (l *Ledger) restoreClocks(state *pb.SnapshotState) error {
 func (l *Ledger) restoreBuckets(state *pb.SnapshotState, buckets []bucket) error {
 	expected := len(state.GetKeyBuckets()) + len(state.GetCooldownBuckets()) + len(state.GetPositionBuckets()) +
 		len(state.GetResolutionBuckets()) + len(state.GetCooldownSummaries()) + len(state.GetAuthorizationBuckets()) +
-		len(state.GetFootprintBuckets()) + len(state.GetWriteBuckets())
+		len(state.GetFootprintBuckets()) + len(state.GetWriteBuckets()) + len(state.GetCitedItemBuckets())
 	if len(buckets) != expected {
 		return fmt.Errorf("index lists %d bucket parts, expected %d", len(buckets), expected)
 	}
@@ -154,6 +154,7 @@ func (l *Ledger) restoreBuckets(state *pb.SnapshotState, buckets []bucket) error
 	}{
 		{state.GetKeyBuckets(), l.decidedKeys.restoreBucket},
 		{state.GetCooldownBuckets(), l.cooldown.exact.restoreBucket},
+		{state.GetCitedItemBuckets(), l.cooldown.citedItems.restoreBucket},
 		{state.GetPositionBuckets(), l.positions.restoreBucket},
 		{state.GetResolutionBuckets(), l.resolutions.restoreBucket},
 		{state.GetCooldownSummaries(), l.cooldown.restoreSummary},
