@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/justification"
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -84,16 +85,19 @@ func (p *proposal) writesParts(item itemSummary) bool {
 	}
 	endorsers, _ := p.votes.findValidVoters()
 	obligations := p.domain.Policy.Source.GetObligations()
+	var supported []*pb.Obligation
 	for _, row := range p.votes.listRows() {
 		var support policy.CitationSupport
 		if row.decodeSupport(&support); row.getKey().getItem() != item.number || support.CitedBy.Intersect(endorsers).IsEmpty() {
 			continue
 		}
-		if number := int(support.Obligation); 1 <= number && number <= len(obligations) && item.isAttestedFor(obligations[number-1]) {
-			return true
+		if number := int(support.Obligation); 1 <= number && number <= len(obligations) && item.isAttestedFor(obligations[number-1]) && !slices.Contains(supported, obligations[number-1]) {
+			supported = append(supported, obligations[number-1])
 		}
 	}
-	return false
+	// An endorser may cite any item for an obligation whose condition is false.
+	change, err := justification.ParseChange(p.signed.GetProposal().GetChange())
+	return err == nil && slices.ContainsFunc(supported, func(obligation *pb.Obligation) bool { return p.domain.Policy.IsApplicable(obligation, change) })
 }
 
 // trackApprovedEvidence follows the entry that approves escalation.

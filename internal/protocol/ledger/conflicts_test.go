@@ -127,6 +127,10 @@ func TestItemThatSupportsNoObligationWritesNoPart(t *testing.T) {
 	dependent := h.commitWithEvidence("group", copied)
 	// The endorsers cite item 2 for an obligation of another kind, and item 4 not at all.
 	h.applyChanges(h.commitWithEvidence("group", h.attestItem("group"), copied, &pb.Item{}, copied))
+	// They cite item 1 for total_exposure, which does not apply to a private rule.
+	ruleSet := h.attestItem("group", "group#public")
+	ruleSet.Kind, ruleSet.Attestation.Attestor = "rule-set", "network-analyzer"
+	h.applyChanges(h.commitWithEvidence("group", ruleSet))
 	h.applyChanges(dependent)
 }
 
