@@ -49,7 +49,9 @@ func (h *harness) decideWithItems(client string, items []*pb.Item, votes ...*pb.
 		message := signing.BuildProposalMessage(h.Log.ID, signing.HashProposal(source), signed.GetExpiresAtMs())
 		signed.Signature = signingtest.Signer(h.Log.FindClient(client).Key.Bytes).Sign(message)
 	}
-	attempt.ItemFingerprints = bundle.EncodeFingerprints(&pb.Manifest{Items: items}, "edge")
+	if h.blockVersion > version3 { // An earlier block skips a ballot with this field.
+		attempt.ItemFingerprints = bundle.EncodeFingerprints(&pb.Manifest{Items: items}, "edge")
+	}
 	id := h.admitAttempt(0, attempt)
 	h.queueEvidence(id)
 	var confirmations []ballot.Confirmation
