@@ -174,7 +174,7 @@ func (c *Client) checkDecisions(ctx context.Context, decisions []*verify.Decisio
 // Any committee may have signed the page of a decision without a certificate.
 func (c *Client) renewCertificate(ctx context.Context, decision *verify.Decision) (*verify.Decision, error) {
 	if decision.Certificate == nil && c.GetLatestEpoch().HasGenesisCommittee() || decision.Certificate != nil && c.verifier.CheckCommittee(decision.Certificate) == nil {
-		return decision, nil
+		return decision, c.confirmCertificate(ctx, decision.Certificate)
 	}
 	request := &pb.GetDecisionRequest{Selector: &pb.GetDecisionRequest_Index{Index: decision.Index}}
 	send := func(ctx context.Context, target *endpoint, _ []*endpoint) (*verify.Decision, error) {

@@ -11,7 +11,6 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -183,11 +182,12 @@ func TestLyingValidatorCannotProlongASearchWithoutAMajority(t *testing.T) {
 	}
 }
 
-func TestLyingValidatorCannotProlongASearchWithOnlyFHonestOnes(t *testing.T) {
+// The f validators that report the end of the log could be the liars, and the one that advances slowly could be honest.
+func TestSearchWithOnlyFHonestValidatorsEndsWithATimeoutAndNotAsComplete(t *testing.T) {
 	t.Parallel()
 	c, _ := startCluster(t, newMockLog("a"), advanceByOne(&atomic.Uint64{}), answerHonestly, answerHonestly)
 	_, err := collectResources(c.Search(newContext(t, unansweredTimeout), nil, 0))
-	knownbug.ExpectFailure(t, "CA9", err)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
 }
 
 func TestPagesThatSkipDeletedEntriesDoNotReplaceCompleteOnes(t *testing.T) {

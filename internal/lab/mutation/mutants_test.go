@@ -275,6 +275,21 @@ var mutants = []mutant{
 		"./internal/protocol/ledger", "TestAttemptIsAdmittedOnlyWithinTheRangeThatItsRetrySearches", "idempotency window",
 	},
 	{
+		"a snapshot needs a consistency proof",
+		[]patch{{"internal/server/statesync/snapshots.go", "s.installIfConsistent(download)", "s.install(download.ledger, download.snapshot)"}},
+		simPackage, "TestHolderOfTheFirstHistoryInstallsNoSnapshotOfTheSecond", "expected the refusal of the snapshot",
+	},
+	{
+		"a checkpoint needs a consistency proof with the pin",
+		[]patch{{"client/pin.go", "response); err == nil {", "response); true {"}},
+		"./client", "TestPinRefusesASecondHistoryOfAnyLength", "second history",
+	},
+	{
+		"the pin is compared under its lock",
+		[]patch{{"genesis/pin.go", "!proto.Equal(current, previous)", "!proto.Equal(current, previous) && false"}},
+		"./client", "TestConcurrentUsersOfAPinAcceptOnlyOneHistory", "expected one success",
+	},
+	{
 		"checkers derive undecided_at_ms from the proposal",
 		[]patch{{"internal/server/ingress/lateretry.go", "if !isBoundCorrect ||", "if !isBoundCorrect && false ||"}},
 		simPackage, "TestLyingIngressCannotHaveALateRetryDecidedAgain", "two decisions",

@@ -33,22 +33,6 @@ func TestReplicaHaltsOnlyAtACertificateThatConflictsWithAFinalizedBlock(t *testi
 	}
 }
 
-// The replica has finalized height 4. The second history continues from height 1, and its peers serve only a snapshot.
-func TestReplicaHaltsAtAForkWhoseBlocksAreNoLongerServed(t *testing.T) {
-	r, chain := newVotingReplica(t, 6)
-	tip := chain[0]
-	for range 8 {
-		tip = r.buildBlock(tip, 2, "later term")
-	}
-	r.deliver(2, wrapUpdate(&pb.CertificateSet{HighestCertificate: r.certifyBlock(r.buildBlock(tip, 2, ""))}, nil))
-	r.core.InstallSnapshot(r.now, Base{Header: tip.GetHeader(), Checkpoint: r.results[signing.HashBlockHeader(tip.GetHeader())]})
-	var violation error
-	if !r.core.hasDiverged {
-		violation = errors.New("the replica has replaced its finalized blocks by a snapshot of the second history")
-	}
-	knownbug.ExpectFailure(t, "MD4", violation)
-}
-
 // A restore has dropped the blocks above height 1. Only a peer that still has them serves the replica before a quorum replies.
 func TestRecoveringReplicaContinuesAfterOnePeerServesADroppedChain(t *testing.T) {
 	r := newScriptedReplica(t)

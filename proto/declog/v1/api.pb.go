@@ -2173,7 +2173,7 @@ var File_declog_v1_api_proto protoreflect.FileDescriptor
 
 const file_declog_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x13declog/v1/api.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x15declog/v1/claim.proto\x1a\x15declog/v1/drift.proto\x1a\x1adeclog/v1/escalation.proto\x1a\x17declog/v1/genesis.proto\x1a\x1adeclog/v1/governance.proto\x1a\x16declog/v1/health.proto\x1a\x14declog/v1/load.proto\x1a\x13declog/v1/log.proto\x1a\x16declog/v1/outage.proto\x1a\x14declog/v1/peer.proto\x1a\x18declog/v1/proposal.proto\"\xce\x01\n" +
+	"\x13declog/v1/api.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x15declog/v1/claim.proto\x1a\x1bdeclog/v1/consistency.proto\x1a\x15declog/v1/drift.proto\x1a\x1adeclog/v1/escalation.proto\x1a\x17declog/v1/genesis.proto\x1a\x1adeclog/v1/governance.proto\x1a\x16declog/v1/health.proto\x1a\x14declog/v1/load.proto\x1a\x13declog/v1/log.proto\x1a\x16declog/v1/outage.proto\x1a\x14declog/v1/peer.proto\x1a\x18declog/v1/proposal.proto\"\xce\x01\n" +
 	"\rSubmitRequest\x12B\n" +
 	"\x0fsigned_proposal\x18\x01 \x01(\v2\x19.declog.v1.SignedProposalR\x0esignedProposal\x12/\n" +
 	"\bevidence\x18\x02 \x01(\v2\x13.declog.v1.EvidenceR\bevidence\x12\x16\n" +
@@ -2341,7 +2341,7 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\x1aPROPOSAL_STATE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16PROPOSAL_STATE_ORDERED\x10\x01\x12\x19\n" +
 	"\x15PROPOSAL_STATE_STORED\x10\x02\x12\x1a\n" +
-	"\x16PROPOSAL_STATE_DECIDED\x10\x032\xad\b\n" +
+	"\x16PROPOSAL_STATE_DECIDED\x10\x032\x8a\t\n" +
 	"\x0fDecisionService\x12=\n" +
 	"\x06Submit\x12\x18.declog.v1.SubmitRequest\x1a\x19.declog.v1.SubmitResponse\x12L\n" +
 	"\vGetDecision\x12\x1d.declog.v1.GetDecisionRequest\x1a\x1e.declog.v1.GetDecisionResponse\x12@\n" +
@@ -2354,7 +2354,8 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\vSubmitClaim\x12\x1d.declog.v1.SubmitClaimRequest\x1a\x1e.declog.v1.SubmitClaimResponse\x12[\n" +
 	"\x10GetConfiguration\x12\".declog.v1.GetConfigurationRequest\x1a#.declog.v1.GetConfigurationResponse\x12F\n" +
 	"\tGetStatus\x12\x1b.declog.v1.GetStatusRequest\x1a\x1c.declog.v1.GetStatusResponse\x12F\n" +
-	"\tJudgeCase\x12\x1b.declog.v1.JudgeCaseRequest\x1a\x1c.declog.v1.JudgeCaseResponse\x12?\n" +
+	"\tJudgeCase\x12\x1b.declog.v1.JudgeCaseRequest\x1a\x1c.declog.v1.JudgeCaseResponse\x12[\n" +
+	"\x10ProveConsistency\x12\".declog.v1.ProveConsistencyRequest\x1a#.declog.v1.ProveConsistencyResponse\x12?\n" +
 	"\tGetEpochs\x12\x1b.declog.v1.GetEpochsRequest\x1a\x15.declog.v1.EpochChain\x12F\n" +
 	"\tSetFaults\x12\x1b.declog.v1.SetFaultsRequest\x1a\x1c.declog.v1.SetFaultsResponseB\x98\x01\n" +
 	"\rcom.declog.v1B\bApiProtoP\x01Z8github.com/pilgrim-cloud/declog/proto/declog/v1;declogv1\xa2\x02\x03DXX\xaa\x02\tDeclog.V1\xca\x02\tDeclog\\V1\xe2\x02\x15Declog\\V1\\GPBMetadata\xea\x02\n" +
@@ -2427,8 +2428,10 @@ var file_declog_v1_api_proto_goTypes = []any{
 	(*FailingDomain)(nil),            // 49: declog.v1.FailingDomain
 	(*EscalationStatus)(nil),         // 50: declog.v1.EscalationStatus
 	(*ListEscalationsRequest)(nil),   // 51: declog.v1.ListEscalationsRequest
-	(*ListEscalationsResponse)(nil),  // 52: declog.v1.ListEscalationsResponse
-	(*EpochChain)(nil),               // 53: declog.v1.EpochChain
+	(*ProveConsistencyRequest)(nil),  // 52: declog.v1.ProveConsistencyRequest
+	(*ListEscalationsResponse)(nil),  // 53: declog.v1.ListEscalationsResponse
+	(*ProveConsistencyResponse)(nil), // 54: declog.v1.ProveConsistencyResponse
+	(*EpochChain)(nil),               // 55: declog.v1.EpochChain
 }
 var file_declog_v1_api_proto_depIdxs = []int32{
 	30, // 0: declog.v1.SubmitRequest.signed_proposal:type_name -> declog.v1.SignedProposal
@@ -2475,24 +2478,26 @@ var file_declog_v1_api_proto_depIdxs = []int32{
 	7,  // 41: declog.v1.DecisionService.GetConfiguration:input_type -> declog.v1.GetConfigurationRequest
 	24, // 42: declog.v1.DecisionService.GetStatus:input_type -> declog.v1.GetStatusRequest
 	19, // 43: declog.v1.DecisionService.JudgeCase:input_type -> declog.v1.JudgeCaseRequest
-	23, // 44: declog.v1.DecisionService.GetEpochs:input_type -> declog.v1.GetEpochsRequest
-	21, // 45: declog.v1.DecisionService.SetFaults:input_type -> declog.v1.SetFaultsRequest
-	2,  // 46: declog.v1.DecisionService.Submit:output_type -> declog.v1.SubmitResponse
-	10, // 47: declog.v1.DecisionService.GetDecision:output_type -> declog.v1.GetDecisionResponse
-	12, // 48: declog.v1.DecisionService.ReadLog:output_type -> declog.v1.ReadLogResponse
-	14, // 49: declog.v1.DecisionService.Search:output_type -> declog.v1.SearchResponse
-	52, // 50: declog.v1.DecisionService.ListEscalations:output_type -> declog.v1.ListEscalationsResponse
-	16, // 51: declog.v1.DecisionService.GetEvidence:output_type -> declog.v1.GetEvidenceResponse
-	18, // 52: declog.v1.DecisionService.GetRationale:output_type -> declog.v1.GetRationaleResponse
-	4,  // 53: declog.v1.DecisionService.SubmitAction:output_type -> declog.v1.SubmitActionResponse
-	6,  // 54: declog.v1.DecisionService.SubmitClaim:output_type -> declog.v1.SubmitClaimResponse
-	8,  // 55: declog.v1.DecisionService.GetConfiguration:output_type -> declog.v1.GetConfigurationResponse
-	25, // 56: declog.v1.DecisionService.GetStatus:output_type -> declog.v1.GetStatusResponse
-	20, // 57: declog.v1.DecisionService.JudgeCase:output_type -> declog.v1.JudgeCaseResponse
-	53, // 58: declog.v1.DecisionService.GetEpochs:output_type -> declog.v1.EpochChain
-	22, // 59: declog.v1.DecisionService.SetFaults:output_type -> declog.v1.SetFaultsResponse
-	46, // [46:60] is the sub-list for method output_type
-	32, // [32:46] is the sub-list for method input_type
+	52, // 44: declog.v1.DecisionService.ProveConsistency:input_type -> declog.v1.ProveConsistencyRequest
+	23, // 45: declog.v1.DecisionService.GetEpochs:input_type -> declog.v1.GetEpochsRequest
+	21, // 46: declog.v1.DecisionService.SetFaults:input_type -> declog.v1.SetFaultsRequest
+	2,  // 47: declog.v1.DecisionService.Submit:output_type -> declog.v1.SubmitResponse
+	10, // 48: declog.v1.DecisionService.GetDecision:output_type -> declog.v1.GetDecisionResponse
+	12, // 49: declog.v1.DecisionService.ReadLog:output_type -> declog.v1.ReadLogResponse
+	14, // 50: declog.v1.DecisionService.Search:output_type -> declog.v1.SearchResponse
+	53, // 51: declog.v1.DecisionService.ListEscalations:output_type -> declog.v1.ListEscalationsResponse
+	16, // 52: declog.v1.DecisionService.GetEvidence:output_type -> declog.v1.GetEvidenceResponse
+	18, // 53: declog.v1.DecisionService.GetRationale:output_type -> declog.v1.GetRationaleResponse
+	4,  // 54: declog.v1.DecisionService.SubmitAction:output_type -> declog.v1.SubmitActionResponse
+	6,  // 55: declog.v1.DecisionService.SubmitClaim:output_type -> declog.v1.SubmitClaimResponse
+	8,  // 56: declog.v1.DecisionService.GetConfiguration:output_type -> declog.v1.GetConfigurationResponse
+	25, // 57: declog.v1.DecisionService.GetStatus:output_type -> declog.v1.GetStatusResponse
+	20, // 58: declog.v1.DecisionService.JudgeCase:output_type -> declog.v1.JudgeCaseResponse
+	54, // 59: declog.v1.DecisionService.ProveConsistency:output_type -> declog.v1.ProveConsistencyResponse
+	55, // 60: declog.v1.DecisionService.GetEpochs:output_type -> declog.v1.EpochChain
+	22, // 61: declog.v1.DecisionService.SetFaults:output_type -> declog.v1.SetFaultsResponse
+	47, // [47:62] is the sub-list for method output_type
+	32, // [32:47] is the sub-list for method input_type
 	32, // [32:32] is the sub-list for extension type_name
 	32, // [32:32] is the sub-list for extension extendee
 	0,  // [0:32] is the sub-list for field type_name
@@ -2505,6 +2510,7 @@ func file_declog_v1_api_proto_init() {
 	}
 	file_declog_v1_archive_proto_init()
 	file_declog_v1_claim_proto_init()
+	file_declog_v1_consistency_proto_init()
 	file_declog_v1_drift_proto_init()
 	file_declog_v1_escalation_proto_init()
 	file_declog_v1_genesis_proto_init()

@@ -392,6 +392,7 @@ type SyncRequest struct {
 	//	*SyncRequest_SnapshotParts
 	//	*SyncRequest_Entries
 	//	*SyncRequest_Blocks
+	//	*SyncRequest_Consistency
 	Body          isSyncRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -468,6 +469,15 @@ func (x *SyncRequest) GetBlocks() *BlockRangeRequest {
 	return nil
 }
 
+func (x *SyncRequest) GetConsistency() *ProveConsistencyRequest {
+	if x != nil {
+		if x, ok := x.Body.(*SyncRequest_Consistency); ok {
+			return x.Consistency
+		}
+	}
+	return nil
+}
+
 type isSyncRequest_Body interface {
 	isSyncRequest_Body()
 }
@@ -484,11 +494,17 @@ type SyncRequest_Blocks struct {
 	Blocks *BlockRangeRequest `protobuf:"bytes,4,opt,name=blocks,proto3,oneof"`
 }
 
+type SyncRequest_Consistency struct {
+	Consistency *ProveConsistencyRequest `protobuf:"bytes,5,opt,name=consistency,proto3,oneof"`
+}
+
 func (*SyncRequest_SnapshotParts) isSyncRequest_Body() {}
 
 func (*SyncRequest_Entries) isSyncRequest_Body() {}
 
 func (*SyncRequest_Blocks) isSyncRequest_Body() {}
+
+func (*SyncRequest_Consistency) isSyncRequest_Body() {}
 
 type SnapshotPartsRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -664,7 +680,8 @@ type SyncResponse struct {
 	Entries       *EntryRange            `protobuf:"bytes,3,opt,name=entries,proto3" json:"entries,omitempty"`
 	Blocks        []*Block               `protobuf:"bytes,4,rep,name=blocks,proto3" json:"blocks,omitempty"`
 	// The peer's latest snapshot, if it is later than a requested one that the peer lacks.
-	LaterSnapshot *SnapshotOffer `protobuf:"bytes,5,opt,name=later_snapshot,json=laterSnapshot,proto3" json:"later_snapshot,omitempty"`
+	LaterSnapshot *SnapshotOffer            `protobuf:"bytes,5,opt,name=later_snapshot,json=laterSnapshot,proto3" json:"later_snapshot,omitempty"`
+	Consistency   *ProveConsistencyResponse `protobuf:"bytes,6,opt,name=consistency,proto3" json:"consistency,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -730,6 +747,13 @@ func (x *SyncResponse) GetBlocks() []*Block {
 func (x *SyncResponse) GetLaterSnapshot() *SnapshotOffer {
 	if x != nil {
 		return x.LaterSnapshot
+	}
+	return nil
+}
+
+func (x *SyncResponse) GetConsistency() *ProveConsistencyResponse {
+	if x != nil {
+		return x.Consistency
 	}
 	return nil
 }
@@ -862,7 +886,7 @@ var File_declog_v1_peer_proto protoreflect.FileDescriptor
 
 const file_declog_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x14declog/v1/peer.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x19declog/v1/consensus.proto\x1a\x18declog/v1/evidence.proto\x1a\x14declog/v1/load.proto\x1a\x13declog/v1/log.proto\x1a\x17declog/v1/mempool.proto\x1a\x16declog/v1/outage.proto\"\x8b\b\n" +
+	"\x14declog/v1/peer.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x19declog/v1/consensus.proto\x1a\x1bdeclog/v1/consistency.proto\x1a\x18declog/v1/evidence.proto\x1a\x14declog/v1/load.proto\x1a\x13declog/v1/log.proto\x1a\x17declog/v1/mempool.proto\x1a\x16declog/v1/outage.proto\"\x8b\b\n" +
 	"\vPeerMessage\x12;\n" +
 	"\tconsensus\x18\x01 \x01(\v2\x1b.declog.v1.ConsensusMessageH\x00R\tconsensus\x128\n" +
 	"\bevidence\x18\x02 \x01(\v2\x1a.declog.v1.EvidenceMessageH\x00R\bevidence\x121\n" +
@@ -885,13 +909,14 @@ const file_declog_v1_peer_proto_rawDesc = "" +
 	"loadReport\x12D\n" +
 	"\x0fhandover_report\x18< \x01(\v2\x19.declog.v1.HandoverReportH\x00R\x0ehandoverReportB\x06\n" +
 	"\x04body\"\x10\n" +
-	"\x0eHandoverReport\"\xf0\x01\n" +
+	"\x0eHandoverReport\"\xb8\x02\n" +
 	"\vSyncRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12H\n" +
 	"\x0esnapshot_parts\x18\x02 \x01(\v2\x1f.declog.v1.SnapshotPartsRequestH\x00R\rsnapshotParts\x128\n" +
 	"\aentries\x18\x03 \x01(\v2\x1c.declog.v1.EntryRangeRequestH\x00R\aentries\x126\n" +
-	"\x06blocks\x18\x04 \x01(\v2\x1c.declog.v1.BlockRangeRequestH\x00R\x06blocksB\x06\n" +
+	"\x06blocks\x18\x04 \x01(\v2\x1c.declog.v1.BlockRangeRequestH\x00R\x06blocks\x12F\n" +
+	"\vconsistency\x18\x05 \x01(\v2\".declog.v1.ProveConsistencyRequestH\x00R\vconsistencyB\x06\n" +
 	"\x04body\"^\n" +
 	"\x14SnapshotPartsRequest\x12'\n" +
 	"\x0fsnapshot_height\x18\x01 \x01(\x04R\x0esnapshotHeight\x12\x1d\n" +
@@ -905,14 +930,15 @@ const file_declog_v1_peer_proto_rawDesc = "" +
 	"\x11BlockRangeRequest\x12\x1f\n" +
 	"\vlast_height\x18\x01 \x01(\x04R\n" +
 	"lastHeight\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\xf0\x01\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\xb7\x02\n" +
 	"\fSyncResponse\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12%\n" +
 	"\x0esnapshot_parts\x18\x02 \x03(\fR\rsnapshotParts\x12/\n" +
 	"\aentries\x18\x03 \x01(\v2\x15.declog.v1.EntryRangeR\aentries\x12(\n" +
 	"\x06blocks\x18\x04 \x03(\v2\x10.declog.v1.BlockR\x06blocks\x12?\n" +
-	"\x0elater_snapshot\x18\x05 \x01(\v2\x18.declog.v1.SnapshotOfferR\rlaterSnapshot\"?\n" +
+	"\x0elater_snapshot\x18\x05 \x01(\v2\x18.declog.v1.SnapshotOfferR\rlaterSnapshot\x12E\n" +
+	"\vconsistency\x18\x06 \x01(\v2#.declog.v1.ProveConsistencyResponseR\vconsistency\"?\n" +
 	"\rSnapshotOffer\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\"\x8b\x01\n" +
@@ -941,28 +967,30 @@ func file_declog_v1_peer_proto_rawDescGZIP() []byte {
 
 var file_declog_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_declog_v1_peer_proto_goTypes = []any{
-	(*PeerMessage)(nil),          // 0: declog.v1.PeerMessage
-	(*HandoverReport)(nil),       // 1: declog.v1.HandoverReport
-	(*SyncRequest)(nil),          // 2: declog.v1.SyncRequest
-	(*SnapshotPartsRequest)(nil), // 3: declog.v1.SnapshotPartsRequest
-	(*EntryRangeRequest)(nil),    // 4: declog.v1.EntryRangeRequest
-	(*BlockRangeRequest)(nil),    // 5: declog.v1.BlockRangeRequest
-	(*SyncResponse)(nil),         // 6: declog.v1.SyncResponse
-	(*SnapshotOffer)(nil),        // 7: declog.v1.SnapshotOffer
-	(*EntryRange)(nil),           // 8: declog.v1.EntryRange
-	(*ConsensusMessage)(nil),     // 9: declog.v1.ConsensusMessage
-	(*EvidenceMessage)(nil),      // 10: declog.v1.EvidenceMessage
-	(*SignedBallot)(nil),         // 11: declog.v1.SignedBallot
-	(*BallotOffer)(nil),          // 12: declog.v1.BallotOffer
-	(*BallotReference)(nil),      // 13: declog.v1.BallotReference
-	(*Ping)(nil),                 // 14: declog.v1.Ping
-	(*PayloadPart)(nil),          // 15: declog.v1.PayloadPart
-	(*AbbreviatedProposal)(nil),  // 16: declog.v1.AbbreviatedProposal
-	(*ArchiveMessage)(nil),       // 17: declog.v1.ArchiveMessage
-	(*Probe)(nil),                // 18: declog.v1.Probe
-	(*ProbeAnswer)(nil),          // 19: declog.v1.ProbeAnswer
-	(*LoadReport)(nil),           // 20: declog.v1.LoadReport
-	(*Block)(nil),                // 21: declog.v1.Block
+	(*PeerMessage)(nil),              // 0: declog.v1.PeerMessage
+	(*HandoverReport)(nil),           // 1: declog.v1.HandoverReport
+	(*SyncRequest)(nil),              // 2: declog.v1.SyncRequest
+	(*SnapshotPartsRequest)(nil),     // 3: declog.v1.SnapshotPartsRequest
+	(*EntryRangeRequest)(nil),        // 4: declog.v1.EntryRangeRequest
+	(*BlockRangeRequest)(nil),        // 5: declog.v1.BlockRangeRequest
+	(*SyncResponse)(nil),             // 6: declog.v1.SyncResponse
+	(*SnapshotOffer)(nil),            // 7: declog.v1.SnapshotOffer
+	(*EntryRange)(nil),               // 8: declog.v1.EntryRange
+	(*ConsensusMessage)(nil),         // 9: declog.v1.ConsensusMessage
+	(*EvidenceMessage)(nil),          // 10: declog.v1.EvidenceMessage
+	(*SignedBallot)(nil),             // 11: declog.v1.SignedBallot
+	(*BallotOffer)(nil),              // 12: declog.v1.BallotOffer
+	(*BallotReference)(nil),          // 13: declog.v1.BallotReference
+	(*Ping)(nil),                     // 14: declog.v1.Ping
+	(*PayloadPart)(nil),              // 15: declog.v1.PayloadPart
+	(*AbbreviatedProposal)(nil),      // 16: declog.v1.AbbreviatedProposal
+	(*ArchiveMessage)(nil),           // 17: declog.v1.ArchiveMessage
+	(*Probe)(nil),                    // 18: declog.v1.Probe
+	(*ProbeAnswer)(nil),              // 19: declog.v1.ProbeAnswer
+	(*LoadReport)(nil),               // 20: declog.v1.LoadReport
+	(*ProveConsistencyRequest)(nil),  // 21: declog.v1.ProveConsistencyRequest
+	(*Block)(nil),                    // 22: declog.v1.Block
+	(*ProveConsistencyResponse)(nil), // 23: declog.v1.ProveConsistencyResponse
 }
 var file_declog_v1_peer_proto_depIdxs = []int32{
 	9,  // 0: declog.v1.PeerMessage.consensus:type_name -> declog.v1.ConsensusMessage
@@ -985,14 +1013,16 @@ var file_declog_v1_peer_proto_depIdxs = []int32{
 	3,  // 17: declog.v1.SyncRequest.snapshot_parts:type_name -> declog.v1.SnapshotPartsRequest
 	4,  // 18: declog.v1.SyncRequest.entries:type_name -> declog.v1.EntryRangeRequest
 	5,  // 19: declog.v1.SyncRequest.blocks:type_name -> declog.v1.BlockRangeRequest
-	8,  // 20: declog.v1.SyncResponse.entries:type_name -> declog.v1.EntryRange
-	21, // 21: declog.v1.SyncResponse.blocks:type_name -> declog.v1.Block
-	7,  // 22: declog.v1.SyncResponse.later_snapshot:type_name -> declog.v1.SnapshotOffer
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	21, // 20: declog.v1.SyncRequest.consistency:type_name -> declog.v1.ProveConsistencyRequest
+	8,  // 21: declog.v1.SyncResponse.entries:type_name -> declog.v1.EntryRange
+	22, // 22: declog.v1.SyncResponse.blocks:type_name -> declog.v1.Block
+	7,  // 23: declog.v1.SyncResponse.later_snapshot:type_name -> declog.v1.SnapshotOffer
+	23, // 24: declog.v1.SyncResponse.consistency:type_name -> declog.v1.ProveConsistencyResponse
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_peer_proto_init() }
@@ -1002,6 +1032,7 @@ func file_declog_v1_peer_proto_init() {
 	}
 	file_declog_v1_archive_proto_init()
 	file_declog_v1_consensus_proto_init()
+	file_declog_v1_consistency_proto_init()
 	file_declog_v1_evidence_proto_init()
 	file_declog_v1_load_proto_init()
 	file_declog_v1_log_proto_init()
@@ -1030,6 +1061,7 @@ func file_declog_v1_peer_proto_init() {
 		(*SyncRequest_SnapshotParts)(nil),
 		(*SyncRequest_Entries)(nil),
 		(*SyncRequest_Blocks)(nil),
+		(*SyncRequest_Consistency)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -66,6 +66,9 @@ const (
 	// DecisionServiceJudgeCaseProcedure is the fully-qualified name of the DecisionService's JudgeCase
 	// RPC.
 	DecisionServiceJudgeCaseProcedure = "/declog.v1.DecisionService/JudgeCase"
+	// DecisionServiceProveConsistencyProcedure is the fully-qualified name of the DecisionService's
+	// ProveConsistency RPC.
+	DecisionServiceProveConsistencyProcedure = "/declog.v1.DecisionService/ProveConsistency"
 	// DecisionServiceGetEpochsProcedure is the fully-qualified name of the DecisionService's GetEpochs
 	// RPC.
 	DecisionServiceGetEpochsProcedure = "/declog.v1.DecisionService/GetEpochs"
@@ -101,6 +104,8 @@ type DecisionServiceClient interface {
 	// JudgeCase runs a calibration case through this validator's judge and its justification check.
 	// It signs, orders and stores nothing.
 	JudgeCase(context.Context, *v1.JudgeCaseRequest) (*v1.JudgeCaseResponse, error)
+	// ProveConsistency links two checkpoints. It answers NOT_FOUND only if the validator is up to date with fewer than second_size entries.
+	ProveConsistency(context.Context, *v1.ProveConsistencyRequest) (*v1.ProveConsistencyResponse, error)
 	// GetEpochs returns the proofs of the membership changes that the validator knows.
 	GetEpochs(context.Context, *v1.GetEpochsRequest) (*v1.EpochChain, error)
 	// SetFaults replaces the faults injected into this validator of a simulation log.
@@ -190,6 +195,12 @@ func NewDecisionServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(decisionServiceMethods.ByName("JudgeCase")),
 			connect.WithClientOptions(opts...),
 		),
+		proveConsistency: connect.NewClient[v1.ProveConsistencyRequest, v1.ProveConsistencyResponse](
+			httpClient,
+			baseURL+DecisionServiceProveConsistencyProcedure,
+			connect.WithSchema(decisionServiceMethods.ByName("ProveConsistency")),
+			connect.WithClientOptions(opts...),
+		),
 		getEpochs: connect.NewClient[v1.GetEpochsRequest, v1.EpochChain](
 			httpClient,
 			baseURL+DecisionServiceGetEpochsProcedure,
@@ -219,6 +230,7 @@ type decisionServiceClient struct {
 	getConfiguration *connect.Client[v1.GetConfigurationRequest, v1.GetConfigurationResponse]
 	getStatus        *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
 	judgeCase        *connect.Client[v1.JudgeCaseRequest, v1.JudgeCaseResponse]
+	proveConsistency *connect.Client[v1.ProveConsistencyRequest, v1.ProveConsistencyResponse]
 	getEpochs        *connect.Client[v1.GetEpochsRequest, v1.EpochChain]
 	setFaults        *connect.Client[v1.SetFaultsRequest, v1.SetFaultsResponse]
 }
@@ -331,6 +343,15 @@ func (c *decisionServiceClient) JudgeCase(ctx context.Context, req *v1.JudgeCase
 	return nil, err
 }
 
+// ProveConsistency calls declog.v1.DecisionService.ProveConsistency.
+func (c *decisionServiceClient) ProveConsistency(ctx context.Context, req *v1.ProveConsistencyRequest) (*v1.ProveConsistencyResponse, error) {
+	response, err := c.proveConsistency.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetEpochs calls declog.v1.DecisionService.GetEpochs.
 func (c *decisionServiceClient) GetEpochs(ctx context.Context, req *v1.GetEpochsRequest) (*v1.EpochChain, error) {
 	response, err := c.getEpochs.CallUnary(ctx, connect.NewRequest(req))
@@ -376,6 +397,8 @@ type DecisionServiceHandler interface {
 	// JudgeCase runs a calibration case through this validator's judge and its justification check.
 	// It signs, orders and stores nothing.
 	JudgeCase(context.Context, *v1.JudgeCaseRequest) (*v1.JudgeCaseResponse, error)
+	// ProveConsistency links two checkpoints. It answers NOT_FOUND only if the validator is up to date with fewer than second_size entries.
+	ProveConsistency(context.Context, *v1.ProveConsistencyRequest) (*v1.ProveConsistencyResponse, error)
 	// GetEpochs returns the proofs of the membership changes that the validator knows.
 	GetEpochs(context.Context, *v1.GetEpochsRequest) (*v1.EpochChain, error)
 	// SetFaults replaces the faults injected into this validator of a simulation log.
@@ -461,6 +484,12 @@ func NewDecisionServiceHandler(svc DecisionServiceHandler, opts ...connect.Handl
 		connect.WithSchema(decisionServiceMethods.ByName("JudgeCase")),
 		connect.WithHandlerOptions(opts...),
 	)
+	decisionServiceProveConsistencyHandler := connect.NewUnaryHandlerSimple(
+		DecisionServiceProveConsistencyProcedure,
+		svc.ProveConsistency,
+		connect.WithSchema(decisionServiceMethods.ByName("ProveConsistency")),
+		connect.WithHandlerOptions(opts...),
+	)
 	decisionServiceGetEpochsHandler := connect.NewUnaryHandlerSimple(
 		DecisionServiceGetEpochsProcedure,
 		svc.GetEpochs,
@@ -499,6 +528,8 @@ func NewDecisionServiceHandler(svc DecisionServiceHandler, opts ...connect.Handl
 			decisionServiceGetStatusHandler.ServeHTTP(w, r)
 		case DecisionServiceJudgeCaseProcedure:
 			decisionServiceJudgeCaseHandler.ServeHTTP(w, r)
+		case DecisionServiceProveConsistencyProcedure:
+			decisionServiceProveConsistencyHandler.ServeHTTP(w, r)
 		case DecisionServiceGetEpochsProcedure:
 			decisionServiceGetEpochsHandler.ServeHTTP(w, r)
 		case DecisionServiceSetFaultsProcedure:
@@ -558,6 +589,10 @@ func (UnimplementedDecisionServiceHandler) GetStatus(context.Context, *v1.GetSta
 
 func (UnimplementedDecisionServiceHandler) JudgeCase(context.Context, *v1.JudgeCaseRequest) (*v1.JudgeCaseResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("declog.v1.DecisionService.JudgeCase is not implemented"))
+}
+
+func (UnimplementedDecisionServiceHandler) ProveConsistency(context.Context, *v1.ProveConsistencyRequest) (*v1.ProveConsistencyResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("declog.v1.DecisionService.ProveConsistency is not implemented"))
 }
 
 func (UnimplementedDecisionServiceHandler) GetEpochs(context.Context, *v1.GetEpochsRequest) (*v1.EpochChain, error) {
