@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
-	"math"
+	"errors"
+	"fmt"
+	"net/http"
 
 	"connectrpc.com/connect"
 
@@ -10,35 +12,42 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-// enforceReadBarrier repeats a request that a validator of protocol version 2 has answered without its read barrier.
-func enforceReadBarrier(key stubKey) connect.UnaryInterceptorFunc {
-	return func(next connect.UnaryFunc) connect.UnaryFunc {
-		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-			response, err := next(ctx, request)
-			if err != nil || !needsReadBarrier(request) || response.Header().Get(rpc.ProtocolVersionHeader) != "" {
-				return response, err
-			}
-			// Version 2 passes the barrier before it answers not_found or permission_denied.
-			_, err = key.loadStub().GetDecision(ctx, &pb.GetDecisionRequest{Selector: &pb.GetDecisionRequest_Index{Index: math.MaxInt64}})
-			switch code := connect.CodeOf(err); {
-			case err == nil:
-				return nil, newVerificationError("GetDecision succeeded for index %d, expected not_found", int64(math.MaxInt64))
-			case code == connect.CodeNotFound || code == connect.CodePermissionDenied:
-				return next(ctx, request)
-			default:
-				return nil, err
-			}
+// ErrOldValidator means that more validators than may lie run a release that cannot answer the call reliably.
+var ErrOldValidator = errors.New("validator runs an earlier release")
+
+func newOldValidatorClaim(missingAbility string) error {
+	return &claimError{kind: ErrOldValidator, text: fmt.Sprintf("%v, which cannot %s; upgrade it, or serve its data with the current release", ErrOldValidator, missingAbility)}
+}
+
+// refuseOldValidators is the interceptor that discards the unproven answers of a validator before protocol version 3,
+// which may give them without a read barrier.
+func refuseOldValidators(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		response, err := next(ctx, request)
+		if isUnprovenAnswer(request, err) && getAnswerHeader(response, err).Get(rpc.ProtocolVersionHeader) == "" {
+			return nil, newOldValidatorClaim("confirm that it is up to date")
 		}
+		return response, err
 	}
 }
 
-// needsReadBarrier reports whether request passes the read barrier only from protocol version 3 on.
-func needsReadBarrier(request connect.AnyRequest) bool {
+func getAnswerHeader(response connect.AnyResponse, err error) http.Header {
+	if failure, hasCode := errors.AsType[*connect.Error](err); hasCode {
+		return failure.Meta()
+	}
+	return response.Header()
+}
+
+// isUnprovenAnswer reports whether the answer to request, whose error is err, states that something is absent or current.
+// No certificate can prove that, so it relies on the validator's read barrier.
+func isUnprovenAnswer(request connect.AnyRequest, err error) bool {
 	switch message := request.Any().(type) {
+	case *pb.GetDecisionRequest:
+		return connect.CodeOf(err) == connect.CodeNotFound && !message.GetAllowStale()
 	case *pb.SearchRequest:
-		return message.GetEndIndex() == 0
+		return err == nil && message.GetEndIndex() == 0
 	case interface{ GetRequireCurrent() bool }:
-		return message.GetRequireCurrent()
+		return err == nil && message.GetRequireCurrent()
 	default:
 		return false
 	}

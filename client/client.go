@@ -25,6 +25,8 @@ type Client struct {
 	pool     *pool
 	// knownLogSize covers every entry that the client has verified.
 	knownLogSize *atomic.Uint64
+	// exemptsSubmissions is set if the client has a pin, but does not compare the answers to its submissions with it.
+	exemptsSubmissions bool
 }
 
 // Counters count events since New, for a client and those that WithIdentity derived from it.
@@ -41,6 +43,7 @@ type Counters struct {
 
 // Open reads the files that config names and returns a client. It connects on demand.
 // It starts from the epochs in the genesis file's genesis.EpochStore, and adds there those that it learns.
+// It refuses, with ErrForked, a log that does not continue the checkpoint that is pinned there.
 func Open(config Config) (*Client, error) {
 	log, store, err := genesis.ReadLatestEpoch(config.Genesis)
 	if err != nil {
@@ -62,12 +65,12 @@ func Open(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	client.pool.epochStore = store
+	client.pool.epochStore, client.pool.pin, client.exemptsSubmissions = store, store.OpenPin(), !config.PinSubmissions
 	return client, nil
 }
 
 // New returns a client with the given name and key, which genesis or governance must have registered.
-// Each endpoint is the host:port of a validator's API.
+// Each endpoint is the host:port of a validator's API. Unlike Open, it pins no checkpoint.
 func New(log *genesis.Log, name string, key signing.PrivateKey, endpoints []string) (*Client, error) {
 	verifier := verify.New(log)
 	pool, err := newPool(verifier, key, endpoints)

@@ -17,6 +17,9 @@ type Config struct {
 	KeyFile string `toml:"key_file"`
 	// Endpoints holds the host:port of the validators' APIs. If it is empty, Open uses the addresses in genesis.
 	Endpoints []string `toml:"endpoints"`
+	// PinSubmissions compares the receipts of Submit with the pinned checkpoint too, as the CLI does. It is off by default because it adds a round trip
+	// and a synced write, and ClaimChanges makes that comparison anyway. Set it if the program acts on a receipt without a claim. See journal/decisions/pins.md.
+	PinSubmissions bool `toml:"-"`
 }
 
 // ReadConfig reads a configuration file, and resolves the paths in it against the file's directory.

@@ -10,8 +10,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/transparency-dev/merkle/proof"
-	"github.com/transparency-dev/merkle/rfc6962"
 	"golang.org/x/sync/errgroup"
 
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -303,16 +301,9 @@ func (c *Client) verifyPage(ctx context.Context, source *endpoint, position logP
 		return nil, err
 	}
 	checkpoint := response.GetCheckpoint().GetHeader().GetCheckpoint()
-	for _, hash := range response.GetConsistencyProof() { // The Merkle library accepts hashes of any length.
-		if _, err := signing.DecodeDigest(hash); err != nil {
-			return nil, fmt.Errorf("consistency proof: %w", err)
-		}
-	}
-	if knownSize := position.checkpoint.GetLogSize(); knownSize > 0 {
-		err := proof.VerifyConsistency(rfc6962.DefaultHasher, knownSize, checkpoint.GetLogSize(),
-			response.GetConsistencyProof(), position.checkpoint.GetLogRoot(), checkpoint.GetLogRoot())
-		if err != nil {
-			return nil, fmt.Errorf("checkpoint of size %d does not extend that of size %d: %w", checkpoint.GetLogSize(), knownSize, err)
+	if known := position.checkpoint; known.GetLogSize() > 0 {
+		if err := verify.VerifyConsistency(known, checkpoint, &pb.ProveConsistencyResponse{FirstRoot: known.GetLogRoot(), Hashes: response.GetConsistencyProof()}); err != nil {
+			return nil, err
 		}
 	}
 	if position.nextIndex >= checkpoint.GetLogSize() {

@@ -105,7 +105,7 @@ func (l *mockLog) setPending(request *pb.SubmitRequest, state pb.ProposalState) 
 
 func (l *mockLog) signCheckpoint() *pb.QuorumCertificate {
 	checkpoint := &pb.Checkpoint{LogSize: l.tree.Size(), LogRoot: l.tree.Hash()}
-	return getFixture().CertifyHeader(&pb.BlockHeader{Version: signing.FormatVersion, Epoch: 1, Checkpoint: checkpoint})
+	return getFixture().CertifyHeader(&pb.BlockHeader{Version: signing.ProtocolVersion, Epoch: 1, Checkpoint: checkpoint})
 }
 
 func (l *mockLog) buildReceipt(index uint64) *pb.Certificate {

@@ -63,8 +63,9 @@ func (e *endpoint) startTrial(now time.Time, endpoints []*endpoint) {
 type pool struct {
 	key      signing.PrivateKey
 	verifier *verify.Verifier
-	// epochStore is nil unless the client was opened from a configuration file.
+	// epochStore and pin are nil unless the client was opened from a configuration file.
 	epochStore *genesis.EpochStore
+	pin        *genesis.Pin
 	// configured holds the addresses that the caller gave.
 	configured []string
 	// current is replaced, under mutex, when the verifier learns of a later epoch.

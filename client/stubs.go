@@ -30,7 +30,7 @@ func (key stubKey) loadStub() declogv1connect.DecisionServiceClient {
 	stub, isFound := sharedStubs.Load(key)
 	if !isFound {
 		stub, _ = sharedStubs.LoadOrStore(key, declogv1connect.NewDecisionServiceClient(rpc.NewHTTPClient(poolTransport{key.maxResponseBytes}), "https://"+key.address,
-			rpc.NewClientOptions(), connect.WithReadMaxBytes(key.maxResponseBytes), connect.WithInterceptors(enforceReadBarrier(key), followEpochs(key.address)),
+			rpc.NewClientOptions(), connect.WithReadMaxBytes(key.maxResponseBytes), connect.WithInterceptors(enforcePin(key), connect.UnaryInterceptorFunc(refuseOldValidators), followEpochs(key.address)),
 		))
 	}
 	return stub.(declogv1connect.DecisionServiceClient)
@@ -100,4 +100,8 @@ func (s boundStub) GetEpochs(ctx context.Context, request *pb.GetEpochsRequest) 
 
 func (s boundStub) SetFaults(ctx context.Context, request *pb.SetFaultsRequest) (*pb.SetFaultsResponse, error) {
 	return s.shared.SetFaults(s.bindContext(ctx), request)
+}
+
+func (s boundStub) ProveConsistency(ctx context.Context, request *pb.ProveConsistencyRequest) (*pb.ProveConsistencyResponse, error) {
+	return s.shared.ProveConsistency(s.bindContext(ctx), request)
 }

@@ -156,6 +156,9 @@ func (c *Client) prepareSubmission(request Request, detach bool) (*submission, e
 }
 
 func (s *submission) run(ctx context.Context) (*verify.Decision, error) {
+	if s.client.exemptsSubmissions {
+		ctx = context.WithValue(ctx, pinExemptionKey{}, true)
+	}
 	if s.detach { // It must not wait for the decision that a concurrent call awaits.
 		return s.deliverProposal(ctx, false)
 	}

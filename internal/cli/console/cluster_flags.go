@@ -42,6 +42,7 @@ func (f *ClusterFlags) OpenClient() (*client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	config.PinSubmissions = true
 	return client.Open(config)
 }
 

@@ -198,7 +198,7 @@ func (s *Snapshots) fetchParts(download *snapshotDownload) {
 		case restoreErr != nil:
 			s.config.Fail(fmt.Errorf("restore the certified snapshot at height %d: %w", height, restoreErr))
 		case download.ledger != nil:
-			s.install(download.ledger, download.snapshot)
+			s.installIfConsistent(download)
 		case !isAccepted && s.target.GetSnapshotHeight() > height && (len(download.parts) == 0 || download.failureCount >= maxDownloadFailures):
 			s.fetchParts(&snapshotDownload{checkpoint: s.target})
 		default:

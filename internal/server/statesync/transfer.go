@@ -30,6 +30,8 @@ type Transfer struct {
 	connectedPeers validatorset.Set
 	// failedPeers are skipped until all have failed.
 	failedPeers validatorset.Set
+	// provingPeers wait for a consistency proof.
+	provingPeers validatorset.Set
 	// reads paces sync requests, and blockReads those of consensus.
 	reads, blockReads *readPacer
 	offers            snapshotOffers
@@ -127,6 +129,13 @@ func (t *Transfer) HandleRequest(peer int, request *pb.SyncRequest, snapshots *S
 	response := &pb.SyncResponse{RequestId: request.GetRequestId()}
 	respond := func() {
 		t.config.Network.Send(peer, runloop.LaneBulk, &pb.PeerMessage{Body: &pb.PeerMessage_SyncResponse{SyncResponse: response}})
+	}
+	if consistency := request.GetConsistency(); consistency != nil {
+		t.serveConsistency(peer, consistency, func(proof *pb.ProveConsistencyResponse) {
+			response.Consistency = proof
+			respond()
+		})
+		return
 	}
 	snapshotParts := snapshots.listParts(request.GetSnapshotParts())
 	if latest := snapshots.GetLatest(); request.GetSnapshotParts() != nil && len(snapshotParts) == 0 &&

@@ -1,0 +1,158 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+// A client with a pin accepts an answer only after its source has proved that it belongs to the pinned history.
+// A failed proof is that validator's claim of ErrForked, so a liar only causes a failover, and f+1 validators end the call.
+
+// ErrForked means that more validators than may lie serve a log that does not continue the client's pinned checkpoint.
+var ErrForked = verify.ErrForked
+
+// firstPinnedVersion is the first protocol version whose validators serve ProveConsistency.
+const firstPinnedVersion = 4
+
+// pinExemptionKey is the context key that marks the requests of a submission, which the pin would delay by a round trip.
+type pinExemptionKey struct{}
+
+// enforcePin returns the interceptor that compares each answer of one endpoint with the pin.
+func enforcePin(key stubKey) connect.UnaryInterceptorFunc {
+	return func(next connect.UnaryFunc) connect.UnaryFunc {
+		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+			response, err := next(ctx, request)
+			p := getPool(ctx)
+			if _, isProof := request.Any().(*pb.ProveConsistencyRequest); isProof || p.pin == nil || ctx.Value(pinExemptionKey{}) != nil {
+				return response, err
+			}
+			if err == nil {
+				if err := p.confirmResponse(ctx, key.loadStub(), response); err != nil {
+					return nil, err
+				}
+			}
+			if isUnprovenAnswer(request, err) {
+				if err := p.confirmSource(ctx, key.loadStub()); err != nil {
+					return nil, err
+				}
+			}
+			return response, err
+		}
+	}
+}
+
+// confirmResponse verifies the checkpoints in response, and passes each to confirmCheckpoint.
+func (p *pool) confirmResponse(ctx context.Context, source declogv1connect.DecisionServiceClient, response connect.AnyResponse) error {
+	var checkpoints []*pb.QuorumCertificate
+	switch message := response.Any().(type) {
+	case *pb.ReadLogResponse:
+		checkpoints = append(checkpoints, message.GetCheckpoint())
+	case interface{ GetCertificate() *pb.Certificate }:
+		checkpoints = append(checkpoints, message.GetCertificate().GetCheckpoint())
+	case interface{ GetCertificates() []*pb.Certificate }:
+		for _, certificate := range message.GetCertificates() {
+			checkpoints = append(checkpoints, certificate.GetCheckpoint())
+		}
+	}
+	for _, signed := range slices.CompactFunc(checkpoints, func(a, b *pb.QuorumCertificate) bool { return proto.Equal(a, b) }) {
+		if signed == nil { // No certificate verifies without one.
+			continue
+		}
+		if err := p.verifier.VerifyCheckpoint(signed); err != nil {
+			if sourceErr := p.confirmSource(ctx, source); errors.Is(sourceErr, ErrForked) { // Such as a committee that continues an ended epoch.
+				return sourceErr
+			}
+			return newVerificationError("%w", err)
+		}
+		if err := p.confirmCheckpoint(ctx, source, signed.GetHeader()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// confirmCheckpoint returns nil once the pinned history is proved to contain the checkpoint of a certified header.
+// A larger checkpoint becomes the pin.
+func (p *pool) confirmCheckpoint(ctx context.Context, source declogv1connect.DecisionServiceClient, header *pb.BlockHeader) error {
+	for checkpoint := header.GetCheckpoint(); ; {
+		pinned, err := p.pin.ReadCheckpoint()
+		switch {
+		case err != nil:
+			return &provenError{err}
+		case pinned == nil && header.GetVersion() < firstPinnedVersion:
+			return nil
+		case checkpoint.GetLogSize() == 0:
+			return p.confirmSource(ctx, source)
+		case checkpoint.GetLogSize() == pinned.GetLogSize() && bytes.Equal(checkpoint.GetLogRoot(), pinned.GetLogRoot()):
+			return nil
+		case checkpoint.GetLogSize() <= pinned.GetLogSize(): // Any later pin extends pinned, so this needs no lock.
+			return p.requireConsistency(ctx, source, checkpoint, pinned)
+		case pinned != nil:
+			if err := p.requireConsistency(ctx, source, pinned, checkpoint); err != nil {
+				return err
+			}
+		}
+		if isSwapped, err := p.pin.CompareAndSwap(pinned, checkpoint); err != nil {
+			return &provenError{err}
+		} else if isSwapped {
+			return nil
+		}
+	}
+}
+
+// confirmSource returns nil if source states that its log contains the pinned one. That suffices for an answer that counts only as its word.
+func (p *pool) confirmSource(ctx context.Context, source declogv1connect.DecisionServiceClient) error {
+	pinned, err := p.pin.ReadCheckpoint()
+	if err != nil {
+		return &provenError{err}
+	} else if pinned == nil {
+		return nil
+	}
+	return p.requireConsistency(ctx, source, pinned, pinned)
+}
+
+func (p *pool) requireConsistency(ctx context.Context, source declogv1connect.DecisionServiceClient, first, second *pb.Checkpoint) error {
+	response, err := source.ProveConsistency(ctx, &pb.ProveConsistencyRequest{FirstSize: first.GetLogSize(), SecondSize: second.GetLogSize()})
+	var cause string
+	switch {
+	case connect.CodeOf(err) == connect.CodeNotFound:
+		cause = fmt.Sprintf("the validator is up to date with fewer than %d entries", second.GetLogSize())
+	case connect.CodeOf(err) == connect.CodeUnimplemented:
+		return newOldValidatorClaim("prove consistency with " + p.pin.GetPath())
+	case err != nil:
+		return fmt.Errorf("compare the log with %s: %w", p.pin.GetPath(), err)
+	default:
+		if err = verify.VerifyConsistency(first, second, response); err == nil {
+			return nil
+		} else if errors.Is(err, ErrForked) {
+			second = first
+		}
+		cause = fmt.Sprintf("they differ within the first %d entries", second.GetLogSize())
+	}
+	return &claimError{kind: ErrForked, text: fmt.Sprintf("%v, which does not continue the checkpoint in %s: %s; "+
+		"apply no change, and tell the operators that the log was rolled back or forked", ErrForked, p.pin.GetPath(), cause)}
+}
+
+// confirmCertificate returns nil if the client has no pin, or once the pinned history is proved to contain a verified certificate.
+// A claim names only an index, at which a second history has another entry.
+func (c *Client) confirmCertificate(ctx context.Context, certificate *pb.Certificate) error {
+	if c.pool.pin == nil || certificate == nil {
+		return nil
+	}
+	send := func(ctx context.Context, target *endpoint, _ []*endpoint) (struct{}, error) {
+		return struct{}{}, c.pool.confirmCheckpoint(ctx, target.getService(), certificate.GetCheckpoint().GetHeader())
+	}
+	_, err := execute(ctx, c.pool, operation[struct{}]{send: send, hedgeDelay: baseHedgeDelay, first: c.pool.getReadSource(time.Now()), rankEndpoint: c.pool.rankWitness})
+	return err
+}

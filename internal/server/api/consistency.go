@@ -1,0 +1,27 @@
+package api
+
+import (
+	"context"
+
+	"connectrpc.com/connect"
+
+	"github.com/pilgrim-cloud/declog/internal/store/archive"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+func (s *service) ProveConsistency(ctx context.Context, request *pb.ProveConsistencyRequest) (*pb.ProveConsistencyResponse, error) {
+	if err := archive.ValidateConsistencyRequest(request); err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	backend, _, err := s.requireEntry(ctx, request.GetSecondSize()-1)
+	if err != nil {
+		return nil, err
+	}
+	response, err := readHistory(ctx, backend, func(r *archive.Reader) (*pb.ProveConsistencyResponse, error) {
+		return r.AnswerConsistencyRequest(request)
+	})
+	if err != nil { // Clients take not_found for a rollback, so a deleted or missing hash must not have that code.
+		return nil, newError(connect.CodeUnavailable, "prove consistency from size %d: %s", request.GetFirstSize(), err.Error())
+	}
+	return response, nil
+}

@@ -1,0 +1,101 @@
+package statesync
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/transparency-dev/merkle/compact"
+	"github.com/transparency-dev/merkle/rfc6962"
+
+	"github.com/pilgrim-cloud/declog/internal/protocol/consensus"
+	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	"github.com/pilgrim-cloud/declog/internal/store/archive"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+// proofWarningInterval is the number of failed requests for a consistency proof between two warnings.
+const proofWarningInterval = 200
+
+// installIfConsistent installs a complete download once its log is proved to extend this validator's own.
+func (s *Snapshots) installIfConsistent(download *snapshotDownload) {
+	own, storedSize := s.config.Finalized.GetCheckpoint(), s.durableLogSize
+	if storedSize <= own.GetLogSize() {
+		s.requireConsistency(own, download)
+		return
+	}
+	// The ledger is a placeholder, because the stored snapshot is of an earlier epoch.
+	s.config.Scheduler.RunJob(runloop.PoolDisk, func() {
+		if root, err := s.readStoredRoot(storedSize); err == nil {
+			own = &pb.Checkpoint{LogSize: storedSize, LogRoot: root}
+		} else {
+			s.config.Logger.Warn("the stored log is unreadable, so the snapshot replaces it like an empty one", "log_size", storedSize, "error", err)
+		}
+	}, func() { s.requireConsistency(own, download) })
+}
+
+func (s *Snapshots) readStoredRoot(logSize uint64) ([]byte, error) {
+	hashes, err := s.config.Store.GetNodes(compact.RangeNodes(0, logSize, nil))
+	if err != nil {
+		return nil, err
+	}
+	frontier, err := (&compact.RangeFactory{Hash: rfc6962.DefaultHasher.HashChildren}).NewRange(0, logSize, hashes)
+	if err != nil {
+		return nil, err
+	}
+	return frontier.GetRootHash(nil)
+}
+
+// requireConsistency asks peers until one proves that the download extends own, or that it does not. In the second case
+// the replica stops with its data unchanged, because that may be the only copy of confirmed entries.
+func (s *Snapshots) requireConsistency(own *pb.Checkpoint, download *snapshotDownload) {
+	offered, catalog := download.ledger.GetCheckpoint(), download.ledger.GetCatalog()
+	conclude := func(isConsistent bool) {
+		if isConsistent {
+			s.install(download.ledger, download.snapshot)
+			return
+		}
+		s.config.Fail(fmt.Errorf("%w: the snapshot at height %d has %d entries, which do not begin with this validator's %d entries; keep its data directory",
+			consensus.ErrForked, offered.GetHeight(), offered.GetLogSize(), own.GetLogSize()))
+	}
+	switch size := own.GetLogSize(); {
+	case download.snapshot.Height <= s.config.Finalized.GetHeight():
+		s.target = nil
+	case size == 0, len(catalog) > 0 && size <= catalog[0].GetSubtreeFirstIndex(): // Retention has deleted all entries of own, and their hashes.
+		conclude(true)
+	case size >= offered.GetLogSize():
+		conclude(bytes.Equal(own.GetLogRoot(), offered.GetLogRoot()))
+	default:
+		request := &pb.ProveConsistencyRequest{FirstSize: size, SecondSize: offered.GetLogSize()}
+		var err error
+		s.transfer.fetch(&pb.SyncRequest{Body: &pb.SyncRequest_Consistency{Consistency: request}}, func(response *pb.SyncResponse) bool {
+			err = verify.VerifyConsistency(own, offered, response.GetConsistency())
+			return err == nil || errors.Is(err, verify.ErrForked)
+		}, func(isProven bool) {
+			if isProven {
+				conclude(err == nil)
+				return
+			}
+			if download.failureCount++; download.failureCount%proofWarningInterval == 0 {
+				s.config.Logger.Warn("no peer has proved that the snapshot extends this validator's log; their object stores may be unreadable", "log_size", size)
+			}
+			s.installIfConsistent(download)
+		})
+	}
+}
+
+// serveConsistency runs done with the answer to a peer's request, or with nil. Each peer has at most one read in progress.
+func (t *Transfer) serveConsistency(peer int, request *pb.ProveConsistencyRequest, done func(*pb.ProveConsistencyResponse)) {
+	if archive.ValidateConsistencyRequest(request) != nil || request.GetSecondSize() > t.config.Finalized.GetCheckpoint().GetLogSize() || t.provingPeers.Contains(peer) {
+		done(nil)
+		return
+	}
+	t.provingPeers.Add(peer)
+	archive.Read(t.config.GetArchive(), func(r *archive.Reader) (*pb.ProveConsistencyResponse, error) {
+		return r.AnswerConsistencyRequest(request)
+	}, func(response *pb.ProveConsistencyResponse, _ error) { // The requester tries another peer, whatever the cause.
+		t.provingPeers.Remove(peer)
+		done(response)
+	})
+}
