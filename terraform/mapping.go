@@ -108,6 +108,8 @@ type planMapper struct {
 	firewalls, principals map[string][]*resourceMapper
 	// resources has the current object of each address.
 	resources map[string]*resourceMapper
+	// replacedGroups maps the new ID of each group that an Application has replaced within its VPC to the old one.
+	replacedGroups map[string]string
 	// publicRules caches listPublicRules.
 	publicRules map[groupKey][]firewallRule
 	// sensitiveRules are the rules of resources with a sensitive value. A group's state can repeat them without the mark.
@@ -119,23 +121,37 @@ type planMapper struct {
 // and stay out of the log, so that a reader cannot test guesses of a secret.
 // The error is ErrSavedPlanRequired, ErrUnknownValue or ErrSensitiveValue if the plan does not show what a decision needs.
 func (p *Plan) ListChanges(digestKey []byte) ([]Change, error) {
+	mappers, err := p.mapResources(digestKey)
+	return collectChanges(mappers...), err
+}
+
+// mapResources sets the state and the changes of each result of readResources.
+func (p *Plan) mapResources(digestKey []byte) ([]*resourceMapper, error) {
 	if err := p.checkOmissions(); err != nil {
 		return nil, err
 	}
-	mappers := slices.DeleteFunc(p.readResources(digestKey), (*resourceMapper).isExempt)
+	mappers := p.readResources(digestKey)
 	for _, mapper := range mappers {
-		if err := mapper.mapResource(); err != nil {
+		if p.findExemption(mapper.resource) != nil {
+			mapper.state = stateExempt
+			continue
+		}
+		err := mapper.mapResource()
+		if p.isProxied {
+			err = mapper.deferResource(err)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
-	return collectChanges(mappers...), nil
+	return mappers, nil
 }
 
 // readResources returns a mapper for each resource on which the plan has an effect.
 func (p *Plan) readResources(digestKey []byte) (mappers []*resourceMapper) {
 	shared := &planMapper{
 		Plan: p, digestKey: digestKey, publicRules: map[groupKey][]firewallRule{}, sensitiveRules: map[firewallRule]bool{},
-		firewalls: map[string][]*resourceMapper{}, principals: map[string][]*resourceMapper{},
+		firewalls: map[string][]*resourceMapper{}, principals: map[string][]*resourceMapper{}, replacedGroups: map[string]string{},
 		providers: map[string]map[providerAddress]*providerBlock{}, resources: map[string]*resourceMapper{}, sensitiveDocument: p.findSensitiveDocument(),
 	}
 	shared.observeAccounts()
@@ -146,8 +162,6 @@ func (p *Plan) readResources(digestKey []byte) (mappers []*resourceMapper) {
 	}
 	return mappers
 }
-
-func (m *resourceMapper) isExempt() bool { return m.plan.findExemption(m.resource) != nil }
 
 // collectChanges returns the distinct changes of mappers.
 func collectChanges(mappers ...*resourceMapper) []Change {
@@ -170,7 +184,7 @@ func (r *resourceChange) hasEffect() bool {
 	case "no-op":
 		return !reflect.DeepEqual(r.Change.Before, r.Change.After)
 	case "read", "open":
-		return r.Mode == "managed" || normalizeProvider(r.ProviderName) != awsProvider || !readOnlyType().MatchString(r.Type)
+		return r.Mode == "managed" || !IsHarmlessRead(r.ProviderName, r.Type, r.Mode == "ephemeral")
 	}
 	return true
 }
@@ -200,6 +214,8 @@ type resourceMapper struct {
 	before, after          attributes
 	oldEffects, newEffects effects
 	isUpdate               bool
+	// state is stateDecided unless changes is empty.
+	state resourceState
 	// unknownPaths is the result of listConfiguredUnknowns.
 	unknownPaths []string
 	// hasSensitiveOldValue is set if the state marks a listed attribute, or a part of the ID or ARN, as sensitive.
@@ -242,6 +258,9 @@ func (p *planMapper) readResource(resource *resourceChange) *resourceMapper {
 	}
 	if len(m.unknownPaths) > 0 { // The final values can keep each old rule.
 		m.newEffects.rules = append(m.newEffects.rules, m.oldEffects.rules...)
+	}
+	if id, isKnown := m.after["id"].(string); isKnown && resource.write != nil && m.isSecurityGroup() && m.staysInVPC() {
+		p.replacedGroups[id] = m.getOldID()
 	}
 	if resource.Deposed == "" {
 		p.resources[resource.Address] = m
