@@ -108,13 +108,17 @@ func compileGenesis(source *pb.Genesis, verifier signing.Verifier, mode validati
 		return nil, err
 	}
 	for _, domain := range log.domains {
-		if err := log.CheckAttestors(domain.Policy.Source); err != nil {
+		// A successor inherits policies in force, whose attestors may be revoked.
+		if err := log.CheckAttestors(domain.Policy.Source); err != nil && source.GetPredecessor() == nil {
 			return nil, err
 		}
 		if rule := domain.Rule; rule != nil && rule.Profile.GetExpiresAtMs() <= source.GetCreatedAtMs() {
 			return nil, fmt.Errorf("profile of domain %q: expires_at_ms is %d, expected a time after created_at_ms %d",
 				domain.Name, rule.Profile.GetExpiresAtMs(), source.GetCreatedAtMs())
 		}
+	}
+	if err := log.validatePredecessor(); err != nil {
+		return nil, err
 	}
 	return log, nil
 }

@@ -82,6 +82,9 @@ func describeOperation(operation *pb.Operation) string {
 	case *pb.Operation_SetJudgeVersion:
 		return fmt.Sprintf("Switch lineage %q to judge version %q.", body.SetJudgeVersion.GetLineage(), body.SetJudgeVersion.GetVersion())
 	case *pb.Operation_Resume:
+		if body.Resume.GetEntryIndex() == 0 { // The origin is entry 0 or the genesis of a successor.
+			return fmt.Sprintf("Resume domain %q, which has been suspended since the start of the log.", body.Resume.GetDomain())
+		}
 		return fmt.Sprintf("Resume domain %q, which entry %d suspended.", body.Resume.GetDomain(), body.Resume.GetEntryIndex())
 	case *pb.Operation_SetOperators:
 		var members []string
@@ -140,7 +143,7 @@ func (s State) DescribeDomain(name string, timeMs int64) string {
 	case domain == nil:
 		return "not defined"
 	case suspension != nil:
-		return fmt.Sprintf("suspended by entry %d", suspension.GetEntryIndex())
+		return "suspended by " + s.Log.DescribeSuspensionOrigin(suspension)
 	case s.Log.NeedsUpgrade():
 		return fmt.Sprintf("closed until the upgrade from protocol version %d", s.Log.GetProtocolVersion())
 	case domain.Rule == nil:

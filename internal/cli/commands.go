@@ -37,7 +37,7 @@ func newRootCommand(app *console.Application) *cobra.Command {
 		governcmd.NewCanaryCommand(app), governcmd.NewLabelCommand(app), governcmd.NewRedactCommand(app))
 	addHelpGroup(root, "Run validators:",
 		nodecmd.NewKeygenCommand(app), nodecmd.NewGenesisCommand(app), labcmd.NewInitCommand(app), nodecmd.NewPreflightCommand(app), nodecmd.NewNodeCommand(app),
-		nodecmd.NewStatusCommand(app), nodecmd.NewCapacityCommand(app), nodecmd.NewRecoverCommand(app))
+		nodecmd.NewStatusCommand(app), nodecmd.NewCapacityCommand(app), nodecmd.NewRecoverCommand(app), nodecmd.NewSuccessorCommand(app))
 	addHelpGroup(root, "Measure and test:",
 		labcmd.NewBenchCommand(app), labcmd.NewChaosCommand(app), labcmd.NewEvaluateCommand(app))
 	root.AddCommand(newVersionCommand(app))

@@ -131,6 +131,7 @@ type Ignored struct {
 func New(log *genesis.Log) *Ledger {
 	l := &Ledger{ledgerState: ledgerState{
 		legacy:            newLegacyLedger(log),
+		suspensions:       log.ListInitialSuspensions(),
 		resolutions:       newDigestWindow(governance.ResolutionWindowMs),
 		checkpoint:        &pb.Checkpoint{LogRoot: rfc6962.DefaultHasher.EmptyRoot()},
 		frontier:          rangeFactory.NewEmptyRange(0),
