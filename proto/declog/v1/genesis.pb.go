@@ -90,6 +90,8 @@ type Genesis struct {
 	// Admits simulated judges, error-injection items and fault injection.
 	Simulation    bool           `protobuf:"varint,4,opt,name=simulation,proto3" json:"simulation,omitempty"`
 	Configuration *Configuration `protobuf:"bytes,5,opt,name=configuration,proto3" json:"configuration,omitempty"`
+	// Present in a successor log, whose domains start suspended.
+	Predecessor   *Predecessor `protobuf:"bytes,6,opt,name=predecessor,proto3" json:"predecessor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -159,6 +161,136 @@ func (x *Genesis) GetConfiguration() *Configuration {
 	return nil
 }
 
+func (x *Genesis) GetPredecessor() *Predecessor {
+	if x != nil {
+		return x.Predecessor
+	}
+	return nil
+}
+
+// Predecessor names a log that lost entries, and its latest known checkpoint.
+type Predecessor struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	LogId   []byte                 `protobuf:"bytes,1,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	LogSize uint64                 `protobuf:"varint,2,opt,name=log_size,json=logSize,proto3" json:"log_size,omitempty"`
+	LogRoot []byte                 `protobuf:"bytes,3,opt,name=log_root,json=logRoot,proto3" json:"log_root,omitempty"`
+	// Exactly the operators' threshold, in ascending order of operator name.
+	Signatures    []*SuccessorSignature `protobuf:"bytes,4,rep,name=signatures,proto3" json:"signatures,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Predecessor) Reset() {
+	*x = Predecessor{}
+	mi := &file_declog_v1_genesis_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Predecessor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Predecessor) ProtoMessage() {}
+
+func (x *Predecessor) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_genesis_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Predecessor.ProtoReflect.Descriptor instead.
+func (*Predecessor) Descriptor() ([]byte, []int) {
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Predecessor) GetLogId() []byte {
+	if x != nil {
+		return x.LogId
+	}
+	return nil
+}
+
+func (x *Predecessor) GetLogSize() uint64 {
+	if x != nil {
+		return x.LogSize
+	}
+	return 0
+}
+
+func (x *Predecessor) GetLogRoot() []byte {
+	if x != nil {
+		return x.LogRoot
+	}
+	return nil
+}
+
+func (x *Predecessor) GetSignatures() []*SuccessorSignature {
+	if x != nil {
+		return x.Signatures
+	}
+	return nil
+}
+
+// SuccessorSignature is an operator's signature of kind "successor".
+type SuccessorSignature struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Operator      string                 `protobuf:"bytes,1,opt,name=operator,proto3" json:"operator,omitempty"`
+	Signature     []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SuccessorSignature) Reset() {
+	*x = SuccessorSignature{}
+	mi := &file_declog_v1_genesis_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SuccessorSignature) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SuccessorSignature) ProtoMessage() {}
+
+func (x *SuccessorSignature) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_genesis_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SuccessorSignature.ProtoReflect.Descriptor instead.
+func (*SuccessorSignature) Descriptor() ([]byte, []int) {
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SuccessorSignature) GetOperator() string {
+	if x != nil {
+		return x.Operator
+	}
+	return ""
+}
+
+func (x *SuccessorSignature) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 // Configuration is the membership and the rules of one epoch.
 type Configuration struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -184,7 +316,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[1]
+	mi := &file_declog_v1_genesis_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -196,7 +328,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[1]
+	mi := &file_declog_v1_genesis_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -209,7 +341,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{1}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Configuration) GetValidators() []*Validator {
@@ -301,7 +433,7 @@ type OperatorSet struct {
 
 func (x *OperatorSet) Reset() {
 	*x = OperatorSet{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[2]
+	mi := &file_declog_v1_genesis_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -313,7 +445,7 @@ func (x *OperatorSet) String() string {
 func (*OperatorSet) ProtoMessage() {}
 
 func (x *OperatorSet) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[2]
+	mi := &file_declog_v1_genesis_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -326,7 +458,7 @@ func (x *OperatorSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperatorSet.ProtoReflect.Descriptor instead.
 func (*OperatorSet) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{2}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *OperatorSet) GetMembers() []*Operator {
@@ -353,7 +485,7 @@ type Operator struct {
 
 func (x *Operator) Reset() {
 	*x = Operator{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[3]
+	mi := &file_declog_v1_genesis_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -365,7 +497,7 @@ func (x *Operator) String() string {
 func (*Operator) ProtoMessage() {}
 
 func (x *Operator) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[3]
+	mi := &file_declog_v1_genesis_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -378,7 +510,7 @@ func (x *Operator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operator.ProtoReflect.Descriptor instead.
 func (*Operator) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{3}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Operator) GetName() string {
@@ -416,7 +548,7 @@ type Validator struct {
 
 func (x *Validator) Reset() {
 	*x = Validator{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[4]
+	mi := &file_declog_v1_genesis_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -428,7 +560,7 @@ func (x *Validator) String() string {
 func (*Validator) ProtoMessage() {}
 
 func (x *Validator) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[4]
+	mi := &file_declog_v1_genesis_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -441,7 +573,7 @@ func (x *Validator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Validator.ProtoReflect.Descriptor instead.
 func (*Validator) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{4}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Validator) GetName() string {
@@ -524,7 +656,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[5]
+	mi := &file_declog_v1_genesis_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -536,7 +668,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[5]
+	mi := &file_declog_v1_genesis_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -549,7 +681,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{5}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Membership) GetEpoch() uint64 {
@@ -607,7 +739,7 @@ type Client struct {
 
 func (x *Client) Reset() {
 	*x = Client{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[6]
+	mi := &file_declog_v1_genesis_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -619,7 +751,7 @@ func (x *Client) String() string {
 func (*Client) ProtoMessage() {}
 
 func (x *Client) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[6]
+	mi := &file_declog_v1_genesis_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -632,7 +764,7 @@ func (x *Client) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Client.ProtoReflect.Descriptor instead.
 func (*Client) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{6}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Client) GetName() string {
@@ -673,7 +805,7 @@ type Attestor struct {
 
 func (x *Attestor) Reset() {
 	*x = Attestor{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[7]
+	mi := &file_declog_v1_genesis_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -685,7 +817,7 @@ func (x *Attestor) String() string {
 func (*Attestor) ProtoMessage() {}
 
 func (x *Attestor) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[7]
+	mi := &file_declog_v1_genesis_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -698,7 +830,7 @@ func (x *Attestor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attestor.ProtoReflect.Descriptor instead.
 func (*Attestor) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{7}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Attestor) GetName() string {
@@ -747,7 +879,7 @@ type Parameters struct {
 
 func (x *Parameters) Reset() {
 	*x = Parameters{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[8]
+	mi := &file_declog_v1_genesis_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -759,7 +891,7 @@ func (x *Parameters) String() string {
 func (*Parameters) ProtoMessage() {}
 
 func (x *Parameters) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[8]
+	mi := &file_declog_v1_genesis_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -772,7 +904,7 @@ func (x *Parameters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parameters.ProtoReflect.Descriptor instead.
 func (*Parameters) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{8}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Parameters) GetMaxBundleBytes() uint64 {
@@ -893,7 +1025,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[9]
+	mi := &file_declog_v1_genesis_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +1037,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[9]
+	mi := &file_declog_v1_genesis_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +1050,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{9}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Policy) GetDomain() string {
@@ -990,7 +1122,7 @@ type Obligation struct {
 
 func (x *Obligation) Reset() {
 	*x = Obligation{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[10]
+	mi := &file_declog_v1_genesis_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1002,7 +1134,7 @@ func (x *Obligation) String() string {
 func (*Obligation) ProtoMessage() {}
 
 func (x *Obligation) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[10]
+	mi := &file_declog_v1_genesis_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,7 +1147,7 @@ func (x *Obligation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Obligation.ProtoReflect.Descriptor instead.
 func (*Obligation) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{10}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Obligation) GetName() string {
@@ -1078,7 +1210,7 @@ type Histogram struct {
 
 func (x *Histogram) Reset() {
 	*x = Histogram{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[11]
+	mi := &file_declog_v1_genesis_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1222,7 @@ func (x *Histogram) String() string {
 func (*Histogram) ProtoMessage() {}
 
 func (x *Histogram) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[11]
+	mi := &file_declog_v1_genesis_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1235,7 @@ func (x *Histogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Histogram.ProtoReflect.Descriptor instead.
 func (*Histogram) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{11}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Histogram) GetWeights() []uint64 {
@@ -1162,7 +1294,7 @@ type Profile struct {
 
 func (x *Profile) Reset() {
 	*x = Profile{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[12]
+	mi := &file_declog_v1_genesis_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1306,7 @@ func (x *Profile) String() string {
 func (*Profile) ProtoMessage() {}
 
 func (x *Profile) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[12]
+	mi := &file_declog_v1_genesis_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1319,7 @@ func (x *Profile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Profile.ProtoReflect.Descriptor instead.
 func (*Profile) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{12}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Profile) GetVersion() uint32 {
@@ -1351,7 +1483,7 @@ type PanelSet struct {
 
 func (x *PanelSet) Reset() {
 	*x = PanelSet{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[13]
+	mi := &file_declog_v1_genesis_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1495,7 @@ func (x *PanelSet) String() string {
 func (*PanelSet) ProtoMessage() {}
 
 func (x *PanelSet) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[13]
+	mi := &file_declog_v1_genesis_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1508,7 @@ func (x *PanelSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PanelSet.ProtoReflect.Descriptor instead.
 func (*PanelSet) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{13}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PanelSet) GetMembers() [][]byte {
@@ -1433,7 +1565,7 @@ type WideningStep struct {
 
 func (x *WideningStep) Reset() {
 	*x = WideningStep{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[14]
+	mi := &file_declog_v1_genesis_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1445,7 +1577,7 @@ func (x *WideningStep) String() string {
 func (*WideningStep) ProtoMessage() {}
 
 func (x *WideningStep) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[14]
+	mi := &file_declog_v1_genesis_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1458,7 +1590,7 @@ func (x *WideningStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WideningStep.ProtoReflect.Descriptor instead.
 func (*WideningStep) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{14}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WideningStep) GetMembers() [][]byte {
@@ -1496,7 +1628,7 @@ type LineageProfile struct {
 
 func (x *LineageProfile) Reset() {
 	*x = LineageProfile{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[15]
+	mi := &file_declog_v1_genesis_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1640,7 @@ func (x *LineageProfile) String() string {
 func (*LineageProfile) ProtoMessage() {}
 
 func (x *LineageProfile) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[15]
+	mi := &file_declog_v1_genesis_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1653,7 @@ func (x *LineageProfile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageProfile.ProtoReflect.Descriptor instead.
 func (*LineageProfile) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{15}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LineageProfile) GetLineage() string {
@@ -1594,7 +1726,7 @@ type ArchiveParameters struct {
 
 func (x *ArchiveParameters) Reset() {
 	*x = ArchiveParameters{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[16]
+	mi := &file_declog_v1_genesis_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1606,7 +1738,7 @@ func (x *ArchiveParameters) String() string {
 func (*ArchiveParameters) ProtoMessage() {}
 
 func (x *ArchiveParameters) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[16]
+	mi := &file_declog_v1_genesis_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1619,7 +1751,7 @@ func (x *ArchiveParameters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveParameters.ProtoReflect.Descriptor instead.
 func (*ArchiveParameters) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{16}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ArchiveParameters) GetSegmentBytes() uint64 {
@@ -1654,7 +1786,7 @@ type LegalHold struct {
 
 func (x *LegalHold) Reset() {
 	*x = LegalHold{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[17]
+	mi := &file_declog_v1_genesis_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1666,7 +1798,7 @@ func (x *LegalHold) String() string {
 func (*LegalHold) ProtoMessage() {}
 
 func (x *LegalHold) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[17]
+	mi := &file_declog_v1_genesis_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1679,7 +1811,7 @@ func (x *LegalHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegalHold.ProtoReflect.Descriptor instead.
 func (*LegalHold) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{17}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LegalHold) GetName() string {
@@ -1700,7 +1832,7 @@ var File_declog_v1_genesis_proto protoreflect.FileDescriptor
 
 const file_declog_v1_genesis_proto_rawDesc = "" +
 	"\n" +
-	"\x17declog/v1/genesis.proto\x12\tdeclog.v1\x1a\x19declog/v1/exemption.proto\"\xbb\x01\n" +
+	"\x17declog/v1/genesis.proto\x12\tdeclog.v1\x1a\x19declog/v1/exemption.proto\"\xf5\x01\n" +
 	"\aGenesis\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\"\n" +
@@ -1708,7 +1840,18 @@ const file_declog_v1_genesis_proto_rawDesc = "" +
 	"\n" +
 	"simulation\x18\x04 \x01(\bR\n" +
 	"simulation\x12>\n" +
-	"\rconfiguration\x18\x05 \x01(\v2\x18.declog.v1.ConfigurationR\rconfiguration\"\xb6\x04\n" +
+	"\rconfiguration\x18\x05 \x01(\v2\x18.declog.v1.ConfigurationR\rconfiguration\x128\n" +
+	"\vpredecessor\x18\x06 \x01(\v2\x16.declog.v1.PredecessorR\vpredecessor\"\x99\x01\n" +
+	"\vPredecessor\x12\x15\n" +
+	"\x06log_id\x18\x01 \x01(\fR\x05logId\x12\x19\n" +
+	"\blog_size\x18\x02 \x01(\x04R\alogSize\x12\x19\n" +
+	"\blog_root\x18\x03 \x01(\fR\alogRoot\x12=\n" +
+	"\n" +
+	"signatures\x18\x04 \x03(\v2\x1d.declog.v1.SuccessorSignatureR\n" +
+	"signatures\"N\n" +
+	"\x12SuccessorSignature\x12\x1a\n" +
+	"\boperator\x18\x01 \x01(\tR\boperator\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xb6\x04\n" +
 	"\rConfiguration\x124\n" +
 	"\n" +
 	"validators\x18\x01 \x03(\v2\x14.declog.v1.ValidatorR\n" +
@@ -1884,61 +2027,65 @@ func file_declog_v1_genesis_proto_rawDescGZIP() []byte {
 }
 
 var file_declog_v1_genesis_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_declog_v1_genesis_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_declog_v1_genesis_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_declog_v1_genesis_proto_goTypes = []any{
-	(Role)(0),                 // 0: declog.v1.Role
-	(*Genesis)(nil),           // 1: declog.v1.Genesis
-	(*Configuration)(nil),     // 2: declog.v1.Configuration
-	(*OperatorSet)(nil),       // 3: declog.v1.OperatorSet
-	(*Operator)(nil),          // 4: declog.v1.Operator
-	(*Validator)(nil),         // 5: declog.v1.Validator
-	(*Membership)(nil),        // 6: declog.v1.Membership
-	(*Client)(nil),            // 7: declog.v1.Client
-	(*Attestor)(nil),          // 8: declog.v1.Attestor
-	(*Parameters)(nil),        // 9: declog.v1.Parameters
-	(*Policy)(nil),            // 10: declog.v1.Policy
-	(*Obligation)(nil),        // 11: declog.v1.Obligation
-	(*Histogram)(nil),         // 12: declog.v1.Histogram
-	(*Profile)(nil),           // 13: declog.v1.Profile
-	(*PanelSet)(nil),          // 14: declog.v1.PanelSet
-	(*WideningStep)(nil),      // 15: declog.v1.WideningStep
-	(*LineageProfile)(nil),    // 16: declog.v1.LineageProfile
-	(*ArchiveParameters)(nil), // 17: declog.v1.ArchiveParameters
-	(*LegalHold)(nil),         // 18: declog.v1.LegalHold
-	(*ExemptionList)(nil),     // 19: declog.v1.ExemptionList
+	(Role)(0),                  // 0: declog.v1.Role
+	(*Genesis)(nil),            // 1: declog.v1.Genesis
+	(*Predecessor)(nil),        // 2: declog.v1.Predecessor
+	(*SuccessorSignature)(nil), // 3: declog.v1.SuccessorSignature
+	(*Configuration)(nil),      // 4: declog.v1.Configuration
+	(*OperatorSet)(nil),        // 5: declog.v1.OperatorSet
+	(*Operator)(nil),           // 6: declog.v1.Operator
+	(*Validator)(nil),          // 7: declog.v1.Validator
+	(*Membership)(nil),         // 8: declog.v1.Membership
+	(*Client)(nil),             // 9: declog.v1.Client
+	(*Attestor)(nil),           // 10: declog.v1.Attestor
+	(*Parameters)(nil),         // 11: declog.v1.Parameters
+	(*Policy)(nil),             // 12: declog.v1.Policy
+	(*Obligation)(nil),         // 13: declog.v1.Obligation
+	(*Histogram)(nil),          // 14: declog.v1.Histogram
+	(*Profile)(nil),            // 15: declog.v1.Profile
+	(*PanelSet)(nil),           // 16: declog.v1.PanelSet
+	(*WideningStep)(nil),       // 17: declog.v1.WideningStep
+	(*LineageProfile)(nil),     // 18: declog.v1.LineageProfile
+	(*ArchiveParameters)(nil),  // 19: declog.v1.ArchiveParameters
+	(*LegalHold)(nil),          // 20: declog.v1.LegalHold
+	(*ExemptionList)(nil),      // 21: declog.v1.ExemptionList
 }
 var file_declog_v1_genesis_proto_depIdxs = []int32{
-	2,  // 0: declog.v1.Genesis.configuration:type_name -> declog.v1.Configuration
-	5,  // 1: declog.v1.Configuration.validators:type_name -> declog.v1.Validator
-	7,  // 2: declog.v1.Configuration.clients:type_name -> declog.v1.Client
-	8,  // 3: declog.v1.Configuration.attestors:type_name -> declog.v1.Attestor
-	10, // 4: declog.v1.Configuration.policies:type_name -> declog.v1.Policy
-	13, // 5: declog.v1.Configuration.profiles:type_name -> declog.v1.Profile
-	9,  // 6: declog.v1.Configuration.parameters:type_name -> declog.v1.Parameters
-	3,  // 7: declog.v1.Configuration.operators:type_name -> declog.v1.OperatorSet
-	18, // 8: declog.v1.Configuration.legal_holds:type_name -> declog.v1.LegalHold
-	19, // 9: declog.v1.Configuration.exemptions:type_name -> declog.v1.ExemptionList
-	4,  // 10: declog.v1.OperatorSet.members:type_name -> declog.v1.Operator
-	5,  // 11: declog.v1.Membership.validators:type_name -> declog.v1.Validator
-	9,  // 12: declog.v1.Membership.parameters:type_name -> declog.v1.Parameters
-	0,  // 13: declog.v1.Client.roles:type_name -> declog.v1.Role
-	17, // 14: declog.v1.Parameters.archive:type_name -> declog.v1.ArchiveParameters
-	11, // 15: declog.v1.Policy.obligations:type_name -> declog.v1.Obligation
-	12, // 16: declog.v1.Profile.wrong_endorsements:type_name -> declog.v1.Histogram
-	12, // 17: declog.v1.Profile.unusable_votes:type_name -> declog.v1.Histogram
-	16, // 18: declog.v1.Profile.lineages:type_name -> declog.v1.LineageProfile
-	14, // 19: declog.v1.Profile.panels:type_name -> declog.v1.PanelSet
-	12, // 20: declog.v1.PanelSet.reach:type_name -> declog.v1.Histogram
-	15, // 21: declog.v1.PanelSet.steps:type_name -> declog.v1.WideningStep
-	12, // 22: declog.v1.LineageProfile.wrong_endorsements:type_name -> declog.v1.Histogram
-	12, // 23: declog.v1.LineageProfile.wrong_rejections:type_name -> declog.v1.Histogram
-	12, // 24: declog.v1.LineageProfile.abstentions:type_name -> declog.v1.Histogram
-	12, // 25: declog.v1.LineageProfile.unusable_remainder:type_name -> declog.v1.Histogram
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	4,  // 0: declog.v1.Genesis.configuration:type_name -> declog.v1.Configuration
+	2,  // 1: declog.v1.Genesis.predecessor:type_name -> declog.v1.Predecessor
+	3,  // 2: declog.v1.Predecessor.signatures:type_name -> declog.v1.SuccessorSignature
+	7,  // 3: declog.v1.Configuration.validators:type_name -> declog.v1.Validator
+	9,  // 4: declog.v1.Configuration.clients:type_name -> declog.v1.Client
+	10, // 5: declog.v1.Configuration.attestors:type_name -> declog.v1.Attestor
+	12, // 6: declog.v1.Configuration.policies:type_name -> declog.v1.Policy
+	15, // 7: declog.v1.Configuration.profiles:type_name -> declog.v1.Profile
+	11, // 8: declog.v1.Configuration.parameters:type_name -> declog.v1.Parameters
+	5,  // 9: declog.v1.Configuration.operators:type_name -> declog.v1.OperatorSet
+	20, // 10: declog.v1.Configuration.legal_holds:type_name -> declog.v1.LegalHold
+	21, // 11: declog.v1.Configuration.exemptions:type_name -> declog.v1.ExemptionList
+	6,  // 12: declog.v1.OperatorSet.members:type_name -> declog.v1.Operator
+	7,  // 13: declog.v1.Membership.validators:type_name -> declog.v1.Validator
+	11, // 14: declog.v1.Membership.parameters:type_name -> declog.v1.Parameters
+	0,  // 15: declog.v1.Client.roles:type_name -> declog.v1.Role
+	19, // 16: declog.v1.Parameters.archive:type_name -> declog.v1.ArchiveParameters
+	13, // 17: declog.v1.Policy.obligations:type_name -> declog.v1.Obligation
+	14, // 18: declog.v1.Profile.wrong_endorsements:type_name -> declog.v1.Histogram
+	14, // 19: declog.v1.Profile.unusable_votes:type_name -> declog.v1.Histogram
+	18, // 20: declog.v1.Profile.lineages:type_name -> declog.v1.LineageProfile
+	16, // 21: declog.v1.Profile.panels:type_name -> declog.v1.PanelSet
+	14, // 22: declog.v1.PanelSet.reach:type_name -> declog.v1.Histogram
+	17, // 23: declog.v1.PanelSet.steps:type_name -> declog.v1.WideningStep
+	14, // 24: declog.v1.LineageProfile.wrong_endorsements:type_name -> declog.v1.Histogram
+	14, // 25: declog.v1.LineageProfile.wrong_rejections:type_name -> declog.v1.Histogram
+	14, // 26: declog.v1.LineageProfile.abstentions:type_name -> declog.v1.Histogram
+	14, // 27: declog.v1.LineageProfile.unusable_remainder:type_name -> declog.v1.Histogram
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_genesis_proto_init() }
@@ -1953,7 +2100,7 @@ func file_declog_v1_genesis_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_genesis_proto_rawDesc), len(file_declog_v1_genesis_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,161 @@
+package nodecmd
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/cli/console"
+	"github.com/pilgrim-cloud/declog/internal/textfile"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+type successorCommand struct {
+	*console.Application
+	cluster                              console.ClusterFlags
+	genesisPath, receiptPath, outputPath string
+	keyPaths, memberPaths                []string
+}
+
+func NewSuccessorCommand(app *console.Application) *cobra.Command {
+	s := &successorCommand{Application: app}
+	command := &cobra.Command{
+		Use:   "successor {--config FILE | --genesis FILE} --receipt FILE --output FILE [--key FILE]...",
+		Short: "Write or sign the genesis of a log that succeeds one that lost entries",
+		Long: `The successor has the old log's configuration and a new log ID. It inherits no authorization, and its domains start suspended.
+If the output exists, the command checks that it is the genesis that these arguments give, and adds the signatures.
+So each operator repeats the command with its own key. docs/operations/successor.md has the procedure.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if s.genesisPath != "" {
+				return app.RunWithVerifier(s.genesisPath, func(verifier *verify.Verifier) error {
+					return s.writeSuccessor(verifier, verifier.GetLatestEpoch().GetRoot())
+				})
+			}
+			return s.cluster.CallCluster(command, func(ctx context.Context, cluster *client.Client) error {
+				state, err := cluster.GetReportedGovernance(ctx)
+				if err != nil {
+					return fmt.Errorf("read the old log's configuration: %w", err)
+				}
+				return s.writeSuccessor(cluster.GetVerifier(), state.Log)
+			})
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&s.cluster.ConfigPath, "config", "", "client configuration `FILE` of the old log, whose validators run with --read-only")
+	flags.DurationVar(&s.cluster.Timeout, "timeout", console.DefaultReadTimeout, "how long to retry and wait")
+	flags.StringVar(&s.genesisPath, "genesis", "", "genesis `FILE` of the old log, if no validator has its data")
+	flags.StringVar(&s.receiptPath, "receipt", "", "the old log's latest certificate `FILE`")
+	flags.StringVar(&s.outputPath, "output", "", "genesis `FILE` to write, or to check and sign")
+	flags.StringArrayVar(&s.keyPaths, "key", nil, "key `FILE` of an operator of the old log; repeat it for each")
+	flags.StringArrayVar(&s.memberPaths, "member", nil, "`MEMBER.json` that replaces the validator with its name, whose key or host is lost")
+	command.MarkFlagsOneRequired("config", "genesis")
+	command.MarkFlagsMutuallyExclusive("config", "genesis")
+	for _, name := range []string{"receipt", "output"} {
+		cobra.CheckErr(command.MarkFlagRequired(name))
+	}
+	return command
+}
+
+// writeSuccessor takes the latest configuration that has survived in full.
+func (s *successorCommand) writeSuccessor(verifier *verify.Verifier, surviving *genesis.Log) error {
+	stored := &pb.Genesis{}
+	err := textfile.ReadMessage(s.outputPath, stored)
+	isNew := errors.Is(err, fs.ErrNotExist)
+	if isNew {
+		stored.CreatedAtMs = time.Now().UnixMilli()
+	} else if err != nil {
+		return err
+	}
+	source, err := s.buildGenesis(verifier, surviving, stored.GetCreatedAtMs())
+	if err != nil {
+		return err
+	}
+	if source.Predecessor.Signatures = slices.Clone(stored.GetPredecessor().GetSignatures()); !isNew && !proto.Equal(source, stored) {
+		return fmt.Errorf("%s is not the successor that this configuration, --receipt and --member give; use those of its author, or another --output", s.outputPath)
+	}
+	for _, path := range s.keyPaths {
+		if len(source.GetPredecessor().GetSignatures()) >= int(source.GetConfiguration().GetOperators().GetThreshold()) {
+			break // A further signature would change the log ID.
+		}
+		key, err := signing.ReadKeyFile(path)
+		if err != nil {
+			return err
+		}
+		if err := genesis.SignSuccessor(source, key); err != nil {
+			return fmt.Errorf("--key %s: %w", path, err)
+		}
+	}
+	log, err := genesis.New(source, signing.Ed25519Verifier{})
+	if err != nil && !errors.Is(err, genesis.ErrUnsignedSuccessor) {
+		return err
+	}
+	if !proto.Equal(source, stored) {
+		if err := genesis.WriteFile(s.outputPath, source); err != nil {
+			return err
+		}
+	}
+	return s.printResult(source, log)
+}
+
+func (s *successorCommand) buildGenesis(verifier *verify.Verifier, surviving *genesis.Log, createdAtMs int64) (*pb.Genesis, error) {
+	receipt, err := verify.ReadCertificateFile(s.receiptPath)
+	if err != nil {
+		return nil, err
+	}
+	decision, err := verifier.VerifyCertificate(receipt)
+	if err != nil {
+		return nil, fmt.Errorf("--receipt %s is invalid: %w", s.receiptPath, err)
+	}
+	configuration := proto.CloneOf(surviving.Configuration)
+	if certified := decision.Configuration; certified.Sequence > surviving.Sequence {
+		configuration.Operators = certified.Configuration.GetOperators()
+		fmt.Fprintf(s.Stderr, "declog: warning: configuration changes %d to %d are lost, except for their operators, validators and parameters; repeat them before you resume a domain\n",
+			surviving.Sequence+1, certified.Sequence)
+	}
+	if latest := verifier.GetLatestEpoch(); latest.GetEpoch() > surviving.GetEpoch() {
+		configuration.Validators, configuration.ByzantineCount, configuration.Parameters = slices.Clone(latest.Validators), uint32(latest.ByzantineCount), latest.Parameters
+	}
+	replacements, err := readFounders(s.memberPaths)
+	if err != nil {
+		return nil, err
+	}
+	for position, replacement := range replacements {
+		index := slices.IndexFunc(configuration.GetValidators(), func(validator *pb.Validator) bool { return validator.GetName() == replacement.GetName() })
+		if index < 0 {
+			return nil, fmt.Errorf("--member %s: the old log has no validator %q", s.memberPaths[position], replacement.GetName())
+		}
+		configuration.Validators[index] = replacement
+	}
+	return surviving.BuildSuccessor(configuration, receipt.GetCheckpoint().GetHeader().GetCheckpoint(), createdAtMs), nil
+}
+
+// printResult takes a nil log if signatures are missing.
+func (s *successorCommand) printResult(source *pb.Genesis, log *genesis.Log) error {
+	predecessor := source.GetPredecessor()
+	missingCount := int(source.GetConfiguration().GetOperators().GetThreshold()) - len(predecessor.GetSignatures())
+	if s.JSONOutput {
+		result := map[string]any{"genesis": s.outputPath, "missing_signatures": missingCount}
+		if log != nil {
+			result["log_id"] = log.ID.String()
+		}
+		return s.PrintJSON(result)
+	}
+	s.PrintText("successor of log %x after %d entries", predecessor.GetLogId(), predecessor.GetLogSize())
+	if log == nil {
+		s.PrintText("incomplete: %d more of the operators must repeat this command with --key", missingCount)
+	} else {
+		s.PrintText("complete: log %s; its domains start suspended", log.ID)
+	}
+	return nil
+}
