@@ -127,7 +127,7 @@ func (p *pool) requireConsistency(ctx context.Context, source declogv1connect.De
 	var cause string
 	switch {
 	case connect.CodeOf(err) == connect.CodeNotFound:
-		cause = fmt.Sprintf("the validator is up to date with fewer than %d entries", second.GetLogSize())
+		cause = fmt.Sprintf("the validators have fewer than %d entries, although they are up to date or serve a backup", second.GetLogSize())
 	case connect.CodeOf(err) == connect.CodeUnimplemented:
 		return newOldValidatorClaim("prove consistency with " + p.pin.GetPath())
 	case err != nil:

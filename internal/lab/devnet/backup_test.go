@@ -118,9 +118,7 @@ func TestBackupIsReadableAfterAKeyRotation(t *testing.T) {
 	// cluster.Client has verified an entry after the backup.
 	reader, entryCount := require.Value(client.Open(require.Value(client.ReadConfig(d.GetClientConfigPath())))), 0
 	defer reader.Close()
-	_, pinErr := reader.GetByIndex(ctx, 0)
-	require.ErrorIs(t, pinErr, client.ErrForked)
-	require.NoError(t, os.Remove(require.Value(filepath.Glob(filepath.Join(d.ClientDirectory, "epochs-*", "pin.json")))[0]))
+	removeLaterPin(ctx, t, d, reader)
 	for decision, err := range reader.ReadLog(ctx, 0) {
 		require.NoError(t, err)
 		require.Value(reader.GetFullCertificate(ctx, require.Value(reader.GetByIndex(ctx, decision.Index))))

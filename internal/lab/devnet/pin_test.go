@@ -83,3 +83,11 @@ func TestPinRefusesTheSecondHistoryAfterARollbackOfAllFiles(t *testing.T) {
 		})
 	}
 }
+
+// removeLaterPin requires that reader refuses the served backup because of its pin, and then deletes that pin.
+func removeLaterPin(ctx context.Context, t *testing.T, d *Deployment, reader *client.Client) {
+	t.Helper()
+	_, err := reader.GetByIndex(ctx, 0)
+	require.ErrorIs(t, err, client.ErrForked)
+	require.NoError(t, os.Remove(require.Value(filepath.Glob(filepath.Join(d.ClientDirectory, "epochs-*", "pin.json")))[0]))
+}

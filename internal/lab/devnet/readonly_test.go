@@ -38,6 +38,7 @@ func TestBackupIsReadableAfterItHasEnteredALaterEpoch(t *testing.T) {
 
 	reader := require.Value(client.Open(require.Value(client.ReadConfig(cluster.deployment.GetClientConfigPath()))))
 	defer reader.Close()
+	removeLaterPin(ctx, t, cluster.deployment, reader)
 	for index := range uint64(2) {
 		require.Value(reader.GetFullCertificate(ctx, require.Value(reader.GetByIndex(ctx, index))))
 	}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
-	"github.com/pilgrim-cloud/declog/signing"
 )
 
 // The replica has finalized height 4 and has a certificate for height 5. A later term continues from parentHeight.
