@@ -56,7 +56,7 @@ func TestGoldenSegment(t *testing.T) {
 	}
 	object := builder.finish([]*pb.Segment{child})
 	require.NoError(t, actual.Put(service.env.formatOwnKey(builder.segment), object))
-	require.Value(service.env.putRationales(31, 0, packRationales([][]byte{makeRationale(3)})))
+	require.NoError(t, actual.Put(formatRationaleKey(log.ID, 31, 0, service.env.formatOwnSuffix()), packOldPart(makeRationale(3))))
 
 	golden, directoryKey := storage.NewObjectDirectory(vfs.Default, goldenDirectory), formatDirectoryKey(log.ID, 31)
 	if *updatesGoldenFiles {
