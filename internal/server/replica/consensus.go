@@ -114,14 +114,11 @@ func (r *Replica) sendBlocks(peer int, request *pb.BlockRequest) {
 func (r *Replica) persistState(effect consensus.Persist) {
 	r.config.Store.AppendSafety(effect.State)
 	r.mempool.RecordProposal()
-	startedAt, checkpoint := r.environment.GetElapsed(), r.trackVote(effect.VotedCheckpoint)
-	r.snapshots.RunWhenDurable(func() {
-		// The watermark follows the sync. Otherwise a crash could leave it above the certificates of all disks.
-		r.runAfterWatermark(checkpoint, effect, func() {
-			r.prober.recordSync()
-			r.mempool.RecordSync(r.environment.GetElapsed() - startedAt)
-			r.executor.RunAfterDecoding(func() { r.sendVote(effect.Token) })
-		})
+	startedAt := r.environment.GetElapsed()
+	r.runWhenPersisted(effect, func() {
+		r.prober.recordSync()
+		r.mempool.RecordSync(r.environment.GetElapsed() - startedAt)
+		r.executor.RunAfterDecoding(func() { r.sendVote(effect.Token) })
 	})
 	r.decodeProposed()
 }
@@ -151,7 +148,6 @@ func (r *Replica) setCertificate(certificate *pb.QuorumCertificate) {
 
 func (r *Replica) enterTerm(term uint64, leader int) {
 	r.leader = leader
-	r.resetVotedLogSize()
 	r.executor.DropUndecoded()
 	r.voter.EnterTerm()
 	r.mempool.EnterTerm(term)
