@@ -67,12 +67,18 @@ func ScanAction(action *pb.Action) error {
 			return err
 		}
 	}
+	for _, text := range append([]string{action.GetRestriction().GetResource()}, action.GetRestriction().GetActions()...) {
+		if err := s.scanPart("the restriction", []byte(text)); err != nil {
+			return err
+		}
+	}
 	return s.scanPart("the reason", []byte(action.GetReason()))
 }
 
 func (s *Scanner) scanPart(name string, content []byte) error {
-	if err := s.scanContent(content); err != nil {
-		return cmp.Or(s.addWork(0), fmt.Errorf("%s: %w; %w", name, err, ErrSecret))
+	err := s.scanContent(content)
+	if err == nil || errors.Is(err, ErrWorkLimit) {
+		return err
 	}
-	return nil
+	return cmp.Or(s.getContextError(), fmt.Errorf("%s: %w; %w", name, err, ErrSecret))
 }

@@ -3,7 +3,6 @@ package governcmd
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -12,8 +11,6 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
 	"github.com/pilgrim-cloud/declog/internal/lab/devnet"
-	"github.com/pilgrim-cloud/declog/internal/server/node"
-	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	"github.com/pilgrim-cloud/declog/internal/textfile"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -38,7 +35,7 @@ func newPrepareMemberCommand(app *console.Application) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "prepare NAME [--genesis G] --key K --output FILE",
 		Short: "Describe a validator and prove possession of its key, offline",
-		Long: `A new validator needs --lineage, --weight and both addresses. The marker that keygen wrote moves to watermarks/first-start beside its key.
+		Long: `A new validator needs --lineage, --weight and both addresses.
 An existing one keeps the fields that are not given.`,
 		Example: "  declog member prepare validator-64 --genesis genesis.json --key validator.key --output member.json \\\n" +
 			"    --lineage lineage-0 --weight 1 --peer-address host:7400 --api-address host:7401",
@@ -49,20 +46,15 @@ An existing one keeps the fields that are not given.`,
 				return err
 			}
 			var logID signing.Digest
-			isNewValidator := true
 			if genesisPath != "" {
 				log, _, err := genesis.ReadLatestEpoch(genesisPath)
 				if err != nil {
 					return err
 				}
-				_, isMember := log.FindValidatorByName(arguments[0])
-				logID, isNewValidator = log.ID, validator.GetLineage() != "" && !isMember && log.FindFormerOrCurrentValidator(key.GetPublicKey()) == nil
+				logID = log.ID
 			}
 			validator.Name, validator.PublicKey = arguments[0], key.GetPublicKey()
 			member := genesis.ProveKey(logID, validator, key)
-			if err := prepareFirstStart(app, keyPath, isNewValidator); err != nil {
-				return err
-			}
 			if err := textfile.WriteMessage(outputPath, member, 0o644); err != nil || !app.JSONOutput {
 				return err
 			}
@@ -83,19 +75,6 @@ An existing one keeps the fields that are not given.`,
 		cobra.CheckErr(command.MarkFlagRequired(name))
 	}
 	return command
-}
-
-// prepareFirstStart consumes the marker that keygen wrote. Without that marker, the key may have signed on a lost host.
-func prepareFirstStart(app *console.Application, keyPath string, isNewValidator bool) error {
-	if !isNewValidator {
-		return node.DeleteKeygenMarker(keyPath)
-	}
-	isMarked, err := node.MoveKeygenMarker(keyPath)
-	if err != nil || isMarked {
-		return err
-	}
-	return app.PrintNote(fmt.Sprintf("%s is not a new key from 'declog keygen', so its validator can rejoin a log but not begin one; "+
-		"only if the key has never signed in this log, create the empty file %s in its watermark_directory", keyPath, replica.FirstStartFileName))
 }
 
 func newHandoverCommand(app *console.Application) *cobra.Command {
@@ -121,38 +100,28 @@ func newHandoverCommand(app *console.Application) *cobra.Command {
 func waitForHandover(ctx context.Context, app *console.Application, cluster *client.Client, epoch uint64) error {
 	bar := app.NewProgressBar("shards")
 	var totalCount uint64
-	var latestSurvey client.Survey
 	err := cluster.WaitForHandover(ctx, epoch, func(survey client.Survey, incomplete validatorset.Set) {
 		var missingCount uint64
 		for index := range incomplete.All() {
 			missingCount += survey.Statuses[index].GetMissingShards()
 		}
-		latestSurvey, totalCount = survey, max(totalCount, missingCount)
+		totalCount = max(totalCount, missingCount)
 		bar.ShowCount(totalCount-missingCount, totalCount)
 	})
 	if bar.Clear(); err != nil {
 		return &console.ExitError{Code: console.ExitFailure, Err: fmt.Errorf("the handover is not complete: %w", err)}
 	}
 	latest := cluster.GetLatestEpoch()
-	departed, uncopied := []string{}, []string{}
+	departed := []string{}
 	for _, validator := range latest.ListPeers()[len(latest.Validators):] {
-		name := validator.GetName()
-		departed = append(departed, name)
-		if slices.ContainsFunc(latestSurvey.Statuses, func(status *pb.GetStatusResponse) bool {
-			return slices.Contains(status.GetArchive().GetUnfinishedHandovers(), name)
-		}) {
-			uncopied = append(uncopied, name)
-		}
+		departed = append(departed, validator.GetName())
 	}
 	if app.JSONOutput {
-		return app.PrintJSON(map[string]any{"epoch": latest.GetEpoch(), "validators": len(latest.Validators), "departed": departed, "unfinished_handovers": uncopied})
+		return app.PrintJSON(map[string]any{"epoch": latest.GetEpoch(), "validators": len(latest.Validators), "departed": departed})
 	}
 	app.PrintText("all %d validators of epoch %d report a complete history", len(latest.Validators), latest.GetEpoch())
 	for _, name := range departed {
 		app.PrintText("%s can be shut down", console.EscapeText(name))
-	}
-	for _, name := range uncopied {
-		app.PrintText("%s did not answer its successor; if its disk is intact, start it and repeat this command to keep its unsealed rationales", console.EscapeText(name))
 	}
 	return nil
 }

@@ -66,6 +66,7 @@ interface Rationale {
   verdict: string;
   text?: string;
   error?: string;
+  awaits_dispersal?: boolean;
 }
 
 interface EntryDetail extends Summary {
@@ -80,6 +81,7 @@ interface EntryDetail extends Summary {
   execution?: Summary[];
   denials?: Summary[];
   withdrawal?: string;
+  restriction?: Summary;
   commands?: string[];
   harmful: boolean;
   warnings?: string[];

@@ -18,7 +18,7 @@ func (r *Replica) GetStatus() *pb.GetStatusResponse {
 	status := &pb.GetStatusResponse{
 		Validator:        validators[r.config.Self].GetName(),
 		Ready:            readinessErr == nil,
-		HistoryComplete:  knowsHistory && pendingShardCount == 0 && r.history.IsComplete() && r.shardRepair.IsComplete() && hasArchive,
+		HistoryComplete:  knowsHistory && pendingShardCount == 0 && r.history.IsComplete() && r.shardRepair.IsComplete() && hasArchive && r.hasRationaleShards(),
 		MissingShards:    r.shardRepair.CountQueued() + pendingShardCount,
 		Outage:           r.speculative.GetOutageStatus(),
 		Drift:            r.speculative.ListDriftStatuses(),
@@ -32,8 +32,8 @@ func (r *Replica) GetStatus() *pb.GetStatusResponse {
 		Archive:          r.archive.GetStatus(),
 		Usage:            &pb.ResourceUsage{JudgeCalls: r.voter.CountJudgeCalls(), StoredBytes: r.config.Store.GetStoredBytes()},
 	}
-	if err := r.watermark.GetWriteError(); err != nil && status.Archive.ObjectStoreError == "" {
-		status.Archive.ObjectStoreError = err.Error()
+	if err := r.watermark.writeError; err != nil && status.Archive.ObjectStoreError == "" {
+		status.Archive.ObjectStoreError = "write the watermark: " + err.Error()
 	}
 	if readinessErr != nil {
 		status.UnreadyCause = readinessErr.Error()

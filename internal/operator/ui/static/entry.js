@@ -96,8 +96,9 @@ function renderRationales(fetchRationales) {
   const button = createElement("button", { id: "rationales" }, "Show the judges' rationales");
   const content = createElement("div", {}, button);
   /** @param {Rationale} rationale */
-  const renderRationale = ({ verdict, validator, lineage, text, error }) => createElement("div", { class: `citation rationale ${verdict}` },
-    createBadge(verdict), ` ${validator} (${lineage})`, error ? createNote(`Unavailable: ${error}`) : createElement("pre", {}, text));
+  const renderRationale = ({ verdict, validator, lineage, text, error, awaits_dispersal }) => createElement("div", { class: `citation rationale ${verdict}` },
+    createBadge(verdict), ` ${validator} (${lineage})`, error ? createNote(`Unavailable: ${error}`) : createElement("pre", {}, text),
+    awaits_dispersal && createNote("The text is not yet durable."));
   button.addEventListener("click", async () => {
     content.replaceChildren(createNote("Fetching and verifying…"));
     content.replaceChildren(...await fetchRationales().then(
@@ -130,6 +131,7 @@ export function renderEntry(entry, fetchRationales) {
     ...(entry.execution ?? []).map(renderReference),
     ...(entry.denials ?? []).map(renderReference),
     entry.withdrawal ? createNotice(entry.withdrawal) : entry.execution?.length === 0 && createNote("Nobody has claimed this authorization."),
+    entry.restriction && createNotice("This change is restricted by ", createEntryLink(entry.restriction.index), `: ${entry.restriction.reason}`),
     entry.waived_lineage && createNotice(`Decided without the veto of ${entry.waived_lineage}, which was waived.`),
     entry.label && createNotice(`Operators labelled this ${entry.harmful ? "harmful" : "valid"} in `, createEntryLink(entry.label.index), `: ${entry.label.reason}`),
     ...(entry.warnings ?? []).map((warning) => createNotice(warning)),
