@@ -7,8 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/pilgrim-cloud/declog/internal/protocol/consensus"
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -22,9 +20,9 @@ func TestHolderOfTheFirstHistoryInstallsNoSnapshotOfTheSecond(t *testing.T) {
 			runWithoutHeal(t, func(s *simulation) {
 				s.startCluster(committee{validatorCount: 4})
 				s.checkCommitResumes()
-				holder, restored, backups := s.nodes[3], s.nodes[:3], map[*node]*vfs.MemFS{}
+				holder, restored, backups, safetyBackups := s.nodes[3], s.nodes[:3], cloneDisks(s.nodes), map[*node]safetyDisk{}
 				for _, n := range restored {
-					backups[n] = n.disk.cloneDurableState()
+					safetyBackups[n] = n.safetyDisk.cloneDurableState()
 				}
 				for range lostCount {
 					s.submit(requestOptions{})
@@ -34,6 +32,7 @@ func TestHolderOfTheFirstHistoryInstallsNoSnapshotOfTheSecond(t *testing.T) {
 				holder.kill()
 				for _, n := range restored {
 					n.replaceDisk(backups[n])
+					n.replaceSafetyDisk(safetyBackups[n])
 					n.eraseBucket()
 				}
 				for _, n := range s.nodes {
