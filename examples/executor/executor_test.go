@@ -17,6 +17,7 @@ import (
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/lab/devnet"
 	"github.com/pilgrim-cloud/declog/internal/lab/scenario"
+	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -45,15 +46,14 @@ func TestExecutorAppliesEachCommitOnceAcrossRestarts(t *testing.T) {
 	defer cancel()
 	simulation := verify.GateOptions{AllowSimulation: true}
 	var decisions []*verify.Decision
-	for index, name := range []string{"commit", "refuse", "commit", "escalate", "commit", "commit"} {
-		request, err := client.ReadProposalFile(deployment.GetExamplePath(name))
-		require.NoError(t, err)
-		request.IdempotencyKey = fmt.Sprint(index)
-		decision, err := cluster.Submit(ctx, request)
+	generator := require.Value(deployment.NewGenerator())
+	for index, kind := range []workload.Kind{workload.Valid, workload.Harmful, workload.Valid, workload.Uncalibrated, workload.Valid, workload.Valid} {
+		generated := require.Value(generator.Generate(uint64(index), workload.Options{Kind: kind}))
+		decision, err := cluster.Submit(ctx, client.Request{IdempotencyKey: fmt.Sprint(index), Change: generated.Change, Bundle: generated.Bundle})
 		require.NoError(t, err)
 		decisions = append(decisions, decision)
 		if _, err := cluster.AuthorizeChange(ctx, decision.ProposalID, &pb.Change{}, simulation); err == nil {
-			t.Errorf("the example %s authorizes another change", name)
+			t.Errorf("entry %d authorizes another change", index)
 		}
 	}
 	// The executor must skip entry 4, which this claims.

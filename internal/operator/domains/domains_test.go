@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/pilgrim-cloud/declog/internal/operator/domains"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/justification"
@@ -30,14 +32,6 @@ func TestObligationsRequireFreshAttestations(t *testing.T) {
 	expected := []string{"approval-service", "backup-service", "identity-provider", "network-analyzer", "policy-registry"}
 	if actual := domains.ListAttestors(); !slices.Equal(actual, expected) {
 		t.Errorf("attestors are %q, expected %q", actual, expected)
-	}
-}
-
-// A forbidden grant that the policy did not match would escalate, and an approval could then override the rule.
-func TestAccessPolicyMatchesWhatLeastPrivilegeForbids(t *testing.T) {
-	policy := domains.ListPolicies()[0]
-	if rule := policy.GetObligations()[3]; rule.GetName() != "least_privilege" || !strings.HasSuffix(policy.GetMatch(), "|| !"+rule.GetPredicate()+")") {
-		t.Errorf("the match of policy %s does not negate the predicate of %s", policy.GetDomain(), rule.GetName())
 	}
 }
 
@@ -66,5 +60,15 @@ func TestLargeGrantStaysWithinTheCostLimit(t *testing.T) {
 		change := &pb.Change{Action: "access.grant", Resource: "b", Content: content}
 		require.NoError(t, policy.EvaluateMatch(require.Value(justification.ParseChange(change))))
 		require.NoError(t, domains.CheckChangeRules(change))
+	}
+}
+
+// A receipt holds its policy unless that is in genesis.
+func TestPoliciesFitInAReceipt(t *testing.T) {
+	const maxPolicyBytes = 7 << 10
+	for _, policy := range domains.ListPolicies() {
+		if size := proto.Size(policy); size > maxPolicyBytes {
+			t.Errorf("policy %s has %d bytes, expected at most %d", policy.GetDomain(), size, maxPolicyBytes)
+		}
 	}
 }

@@ -3,7 +3,6 @@ package voting
 import (
 	"github.com/pilgrim-cloud/declog/internal/server/rationale"
 	"github.com/pilgrim-cloud/declog/judge"
-	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -15,7 +14,7 @@ import (
 //
 //	State     Fields of the task           Ends when
 //	called    isJudgeStarted               the judge returns
-//	checking  isJudgeStarted               justification.CheckVote returns; failures and removed tasks skip this state
+//	checking  isJudgeStarted               judge.CheckJudgment returns; failures and removed tasks skip this state
 //	held      heldResult                   the task is counted, a counted retry takes the result, or the task expires
 //	released  vote, or a retry of the call
 type callResult struct {
@@ -43,19 +42,19 @@ func (v *Voter) acceptResult(t *task, result callResult) {
 		return
 	}
 	judged := t.judged
-	var err error
+	var checked judge.Judgment
 	v.checks.RunJob(func() {
 		// A repeated rationale is dispersed again, because readers search only the heights at which the latest admission was pending.
 		if digest, digestErr := signing.DecodeDigest(result.judgment.Vote.GetRationaleDigest()); result.isRepeated && digestErr == nil {
 			text, _ := v.config.Store.GetRationale(digest) // Without the text, the vote has no rationale.
 			result.judgment.Rationale = string(text)
 		}
-		if err = justification.CheckVote(judged, result.judgment.Vote); result.judgment.Rationale != "" {
+		if checked = judge.CheckJudgment(judged, result.judgment); result.judgment.Rationale != "" {
 			result.rationaleKey = rationale.DeriveKey(judged.Bundle.Contents)
 		}
 	}, func() {
-		if err != nil {
-			result = callResult{judgment: judge.Judgment{Vote: judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUSTIFICATION_FAILED)}}
+		if checked.Vote != result.judgment.Vote {
+			result = callResult{judgment: checked}
 		}
 		v.holdResult(t, result)
 	})
