@@ -128,6 +128,7 @@ func TestBackupIsReadableAfterAKeyRotation(t *testing.T) {
 	// cluster.Client has verified an entry after the backup.
 	reader, entryCount := require.Value(client.Open(require.Value(client.ReadConfig(d.GetClientConfigPath())))), 0
 	defer reader.Close()
+	removeLaterPin(ctx, t, d, reader)
 	for decision, err := range reader.ReadLog(ctx, 0) {
 		require.NoError(t, err)
 		require.Value(reader.GetFullCertificate(ctx, require.Value(reader.GetByIndex(ctx, decision.Index))))

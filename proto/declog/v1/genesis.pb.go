@@ -90,6 +90,8 @@ type Genesis struct {
 	// Admits simulated judges, error-injection items and fault injection.
 	Simulation    bool           `protobuf:"varint,4,opt,name=simulation,proto3" json:"simulation,omitempty"`
 	Configuration *Configuration `protobuf:"bytes,5,opt,name=configuration,proto3" json:"configuration,omitempty"`
+	// Present in a successor log, whose domains start suspended.
+	Predecessor   *Predecessor `protobuf:"bytes,6,opt,name=predecessor,proto3" json:"predecessor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -159,6 +161,136 @@ func (x *Genesis) GetConfiguration() *Configuration {
 	return nil
 }
 
+func (x *Genesis) GetPredecessor() *Predecessor {
+	if x != nil {
+		return x.Predecessor
+	}
+	return nil
+}
+
+// Predecessor names a log that lost entries, and its latest known checkpoint.
+type Predecessor struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	LogId   []byte                 `protobuf:"bytes,1,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	LogSize uint64                 `protobuf:"varint,2,opt,name=log_size,json=logSize,proto3" json:"log_size,omitempty"`
+	LogRoot []byte                 `protobuf:"bytes,3,opt,name=log_root,json=logRoot,proto3" json:"log_root,omitempty"`
+	// Exactly the operators' threshold, in ascending order of operator name.
+	Signatures    []*SuccessorSignature `protobuf:"bytes,4,rep,name=signatures,proto3" json:"signatures,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Predecessor) Reset() {
+	*x = Predecessor{}
+	mi := &file_declog_v1_genesis_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Predecessor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Predecessor) ProtoMessage() {}
+
+func (x *Predecessor) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_genesis_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Predecessor.ProtoReflect.Descriptor instead.
+func (*Predecessor) Descriptor() ([]byte, []int) {
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Predecessor) GetLogId() []byte {
+	if x != nil {
+		return x.LogId
+	}
+	return nil
+}
+
+func (x *Predecessor) GetLogSize() uint64 {
+	if x != nil {
+		return x.LogSize
+	}
+	return 0
+}
+
+func (x *Predecessor) GetLogRoot() []byte {
+	if x != nil {
+		return x.LogRoot
+	}
+	return nil
+}
+
+func (x *Predecessor) GetSignatures() []*SuccessorSignature {
+	if x != nil {
+		return x.Signatures
+	}
+	return nil
+}
+
+// SuccessorSignature is an operator's signature of kind "successor".
+type SuccessorSignature struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Operator      string                 `protobuf:"bytes,1,opt,name=operator,proto3" json:"operator,omitempty"`
+	Signature     []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SuccessorSignature) Reset() {
+	*x = SuccessorSignature{}
+	mi := &file_declog_v1_genesis_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SuccessorSignature) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SuccessorSignature) ProtoMessage() {}
+
+func (x *SuccessorSignature) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_genesis_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SuccessorSignature.ProtoReflect.Descriptor instead.
+func (*SuccessorSignature) Descriptor() ([]byte, []int) {
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SuccessorSignature) GetOperator() string {
+	if x != nil {
+		return x.Operator
+	}
+	return ""
+}
+
+func (x *SuccessorSignature) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 // Configuration is the membership and the rules of one epoch.
 type Configuration struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -184,7 +316,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[1]
+	mi := &file_declog_v1_genesis_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -196,7 +328,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[1]
+	mi := &file_declog_v1_genesis_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -209,7 +341,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{1}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Configuration) GetValidators() []*Validator {
@@ -301,7 +433,7 @@ type OperatorSet struct {
 
 func (x *OperatorSet) Reset() {
 	*x = OperatorSet{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[2]
+	mi := &file_declog_v1_genesis_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -313,7 +445,7 @@ func (x *OperatorSet) String() string {
 func (*OperatorSet) ProtoMessage() {}
 
 func (x *OperatorSet) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[2]
+	mi := &file_declog_v1_genesis_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -326,7 +458,7 @@ func (x *OperatorSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperatorSet.ProtoReflect.Descriptor instead.
 func (*OperatorSet) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{2}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *OperatorSet) GetMembers() []*Operator {
@@ -353,7 +485,7 @@ type Operator struct {
 
 func (x *Operator) Reset() {
 	*x = Operator{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[3]
+	mi := &file_declog_v1_genesis_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -365,7 +497,7 @@ func (x *Operator) String() string {
 func (*Operator) ProtoMessage() {}
 
 func (x *Operator) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[3]
+	mi := &file_declog_v1_genesis_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -378,7 +510,7 @@ func (x *Operator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operator.ProtoReflect.Descriptor instead.
 func (*Operator) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{3}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Operator) GetName() string {
@@ -416,7 +548,7 @@ type Validator struct {
 
 func (x *Validator) Reset() {
 	*x = Validator{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[4]
+	mi := &file_declog_v1_genesis_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -428,7 +560,7 @@ func (x *Validator) String() string {
 func (*Validator) ProtoMessage() {}
 
 func (x *Validator) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[4]
+	mi := &file_declog_v1_genesis_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -441,7 +573,7 @@ func (x *Validator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Validator.ProtoReflect.Descriptor instead.
 func (*Validator) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{4}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Validator) GetName() string {
@@ -524,7 +656,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[5]
+	mi := &file_declog_v1_genesis_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -536,7 +668,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[5]
+	mi := &file_declog_v1_genesis_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -549,7 +681,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{5}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Membership) GetEpoch() uint64 {
@@ -607,7 +739,7 @@ type Client struct {
 
 func (x *Client) Reset() {
 	*x = Client{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[6]
+	mi := &file_declog_v1_genesis_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -619,7 +751,7 @@ func (x *Client) String() string {
 func (*Client) ProtoMessage() {}
 
 func (x *Client) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[6]
+	mi := &file_declog_v1_genesis_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -632,7 +764,7 @@ func (x *Client) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Client.ProtoReflect.Descriptor instead.
 func (*Client) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{6}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Client) GetName() string {
@@ -675,7 +807,7 @@ type Attestor struct {
 
 func (x *Attestor) Reset() {
 	*x = Attestor{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[7]
+	mi := &file_declog_v1_genesis_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -687,7 +819,7 @@ func (x *Attestor) String() string {
 func (*Attestor) ProtoMessage() {}
 
 func (x *Attestor) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[7]
+	mi := &file_declog_v1_genesis_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -700,7 +832,7 @@ func (x *Attestor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attestor.ProtoReflect.Descriptor instead.
 func (*Attestor) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{7}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Attestor) GetName() string {
@@ -756,7 +888,7 @@ type Parameters struct {
 
 func (x *Parameters) Reset() {
 	*x = Parameters{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[8]
+	mi := &file_declog_v1_genesis_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -768,7 +900,7 @@ func (x *Parameters) String() string {
 func (*Parameters) ProtoMessage() {}
 
 func (x *Parameters) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[8]
+	mi := &file_declog_v1_genesis_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -781,7 +913,7 @@ func (x *Parameters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parameters.ProtoReflect.Descriptor instead.
 func (*Parameters) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{8}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Parameters) GetMaxBundleBytes() uint64 {
@@ -905,7 +1037,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[9]
+	mi := &file_declog_v1_genesis_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +1049,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[9]
+	mi := &file_declog_v1_genesis_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +1062,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{9}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Policy) GetDomain() string {
@@ -1007,7 +1139,7 @@ type PolicyList struct {
 
 func (x *PolicyList) Reset() {
 	*x = PolicyList{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[10]
+	mi := &file_declog_v1_genesis_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1151,7 @@ func (x *PolicyList) String() string {
 func (*PolicyList) ProtoMessage() {}
 
 func (x *PolicyList) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[10]
+	mi := &file_declog_v1_genesis_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1164,7 @@ func (x *PolicyList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicyList.ProtoReflect.Descriptor instead.
 func (*PolicyList) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{10}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PolicyList) GetName() string {
@@ -1077,7 +1209,7 @@ type Obligation struct {
 
 func (x *Obligation) Reset() {
 	*x = Obligation{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[11]
+	mi := &file_declog_v1_genesis_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1089,7 +1221,7 @@ func (x *Obligation) String() string {
 func (*Obligation) ProtoMessage() {}
 
 func (x *Obligation) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[11]
+	mi := &file_declog_v1_genesis_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,7 +1234,7 @@ func (x *Obligation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Obligation.ProtoReflect.Descriptor instead.
 func (*Obligation) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{11}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Obligation) GetName() string {
@@ -1193,7 +1325,7 @@ type Histogram struct {
 
 func (x *Histogram) Reset() {
 	*x = Histogram{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[12]
+	mi := &file_declog_v1_genesis_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1205,7 +1337,7 @@ func (x *Histogram) String() string {
 func (*Histogram) ProtoMessage() {}
 
 func (x *Histogram) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[12]
+	mi := &file_declog_v1_genesis_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1218,7 +1350,7 @@ func (x *Histogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Histogram.ProtoReflect.Descriptor instead.
 func (*Histogram) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{12}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Histogram) GetWeights() []uint64 {
@@ -1277,7 +1409,7 @@ type Profile struct {
 
 func (x *Profile) Reset() {
 	*x = Profile{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[13]
+	mi := &file_declog_v1_genesis_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1289,7 +1421,7 @@ func (x *Profile) String() string {
 func (*Profile) ProtoMessage() {}
 
 func (x *Profile) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[13]
+	mi := &file_declog_v1_genesis_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1302,7 +1434,7 @@ func (x *Profile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Profile.ProtoReflect.Descriptor instead.
 func (*Profile) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{13}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Profile) GetVersion() uint32 {
@@ -1466,7 +1598,7 @@ type PanelSet struct {
 
 func (x *PanelSet) Reset() {
 	*x = PanelSet{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[14]
+	mi := &file_declog_v1_genesis_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1478,7 +1610,7 @@ func (x *PanelSet) String() string {
 func (*PanelSet) ProtoMessage() {}
 
 func (x *PanelSet) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[14]
+	mi := &file_declog_v1_genesis_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1491,7 +1623,7 @@ func (x *PanelSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PanelSet.ProtoReflect.Descriptor instead.
 func (*PanelSet) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{14}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PanelSet) GetMembers() [][]byte {
@@ -1548,7 +1680,7 @@ type WideningStep struct {
 
 func (x *WideningStep) Reset() {
 	*x = WideningStep{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[15]
+	mi := &file_declog_v1_genesis_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1560,7 +1692,7 @@ func (x *WideningStep) String() string {
 func (*WideningStep) ProtoMessage() {}
 
 func (x *WideningStep) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[15]
+	mi := &file_declog_v1_genesis_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1573,7 +1705,7 @@ func (x *WideningStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WideningStep.ProtoReflect.Descriptor instead.
 func (*WideningStep) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{15}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WideningStep) GetMembers() [][]byte {
@@ -1611,7 +1743,7 @@ type LineageProfile struct {
 
 func (x *LineageProfile) Reset() {
 	*x = LineageProfile{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[16]
+	mi := &file_declog_v1_genesis_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1623,7 +1755,7 @@ func (x *LineageProfile) String() string {
 func (*LineageProfile) ProtoMessage() {}
 
 func (x *LineageProfile) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[16]
+	mi := &file_declog_v1_genesis_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1636,7 +1768,7 @@ func (x *LineageProfile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageProfile.ProtoReflect.Descriptor instead.
 func (*LineageProfile) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{16}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LineageProfile) GetLineage() string {
@@ -1709,7 +1841,7 @@ type ArchiveParameters struct {
 
 func (x *ArchiveParameters) Reset() {
 	*x = ArchiveParameters{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[17]
+	mi := &file_declog_v1_genesis_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1721,7 +1853,7 @@ func (x *ArchiveParameters) String() string {
 func (*ArchiveParameters) ProtoMessage() {}
 
 func (x *ArchiveParameters) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[17]
+	mi := &file_declog_v1_genesis_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1734,7 +1866,7 @@ func (x *ArchiveParameters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveParameters.ProtoReflect.Descriptor instead.
 func (*ArchiveParameters) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{17}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ArchiveParameters) GetSegmentBytes() uint64 {
@@ -1769,7 +1901,7 @@ type LegalHold struct {
 
 func (x *LegalHold) Reset() {
 	*x = LegalHold{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[18]
+	mi := &file_declog_v1_genesis_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1913,7 @@ func (x *LegalHold) String() string {
 func (*LegalHold) ProtoMessage() {}
 
 func (x *LegalHold) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[18]
+	mi := &file_declog_v1_genesis_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1926,7 @@ func (x *LegalHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegalHold.ProtoReflect.Descriptor instead.
 func (*LegalHold) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{18}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LegalHold) GetName() string {
@@ -1815,7 +1947,7 @@ var File_declog_v1_genesis_proto protoreflect.FileDescriptor
 
 const file_declog_v1_genesis_proto_rawDesc = "" +
 	"\n" +
-	"\x17declog/v1/genesis.proto\x12\tdeclog.v1\x1a\x19declog/v1/exemption.proto\"\xbb\x01\n" +
+	"\x17declog/v1/genesis.proto\x12\tdeclog.v1\x1a\x19declog/v1/exemption.proto\"\xf5\x01\n" +
 	"\aGenesis\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\"\n" +
@@ -1823,7 +1955,18 @@ const file_declog_v1_genesis_proto_rawDesc = "" +
 	"\n" +
 	"simulation\x18\x04 \x01(\bR\n" +
 	"simulation\x12>\n" +
-	"\rconfiguration\x18\x05 \x01(\v2\x18.declog.v1.ConfigurationR\rconfiguration\"\xb6\x04\n" +
+	"\rconfiguration\x18\x05 \x01(\v2\x18.declog.v1.ConfigurationR\rconfiguration\x128\n" +
+	"\vpredecessor\x18\x06 \x01(\v2\x16.declog.v1.PredecessorR\vpredecessor\"\x99\x01\n" +
+	"\vPredecessor\x12\x15\n" +
+	"\x06log_id\x18\x01 \x01(\fR\x05logId\x12\x19\n" +
+	"\blog_size\x18\x02 \x01(\x04R\alogSize\x12\x19\n" +
+	"\blog_root\x18\x03 \x01(\fR\alogRoot\x12=\n" +
+	"\n" +
+	"signatures\x18\x04 \x03(\v2\x1d.declog.v1.SuccessorSignatureR\n" +
+	"signatures\"N\n" +
+	"\x12SuccessorSignature\x12\x1a\n" +
+	"\boperator\x18\x01 \x01(\tR\boperator\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xb6\x04\n" +
 	"\rConfiguration\x124\n" +
 	"\n" +
 	"validators\x18\x01 \x03(\v2\x14.declog.v1.ValidatorR\n" +
@@ -2013,63 +2156,67 @@ func file_declog_v1_genesis_proto_rawDescGZIP() []byte {
 }
 
 var file_declog_v1_genesis_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_declog_v1_genesis_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_declog_v1_genesis_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_declog_v1_genesis_proto_goTypes = []any{
-	(Role)(0),                 // 0: declog.v1.Role
-	(*Genesis)(nil),           // 1: declog.v1.Genesis
-	(*Configuration)(nil),     // 2: declog.v1.Configuration
-	(*OperatorSet)(nil),       // 3: declog.v1.OperatorSet
-	(*Operator)(nil),          // 4: declog.v1.Operator
-	(*Validator)(nil),         // 5: declog.v1.Validator
-	(*Membership)(nil),        // 6: declog.v1.Membership
-	(*Client)(nil),            // 7: declog.v1.Client
-	(*Attestor)(nil),          // 8: declog.v1.Attestor
-	(*Parameters)(nil),        // 9: declog.v1.Parameters
-	(*Policy)(nil),            // 10: declog.v1.Policy
-	(*PolicyList)(nil),        // 11: declog.v1.PolicyList
-	(*Obligation)(nil),        // 12: declog.v1.Obligation
-	(*Histogram)(nil),         // 13: declog.v1.Histogram
-	(*Profile)(nil),           // 14: declog.v1.Profile
-	(*PanelSet)(nil),          // 15: declog.v1.PanelSet
-	(*WideningStep)(nil),      // 16: declog.v1.WideningStep
-	(*LineageProfile)(nil),    // 17: declog.v1.LineageProfile
-	(*ArchiveParameters)(nil), // 18: declog.v1.ArchiveParameters
-	(*LegalHold)(nil),         // 19: declog.v1.LegalHold
-	(*ExemptionList)(nil),     // 20: declog.v1.ExemptionList
+	(Role)(0),                  // 0: declog.v1.Role
+	(*Genesis)(nil),            // 1: declog.v1.Genesis
+	(*Predecessor)(nil),        // 2: declog.v1.Predecessor
+	(*SuccessorSignature)(nil), // 3: declog.v1.SuccessorSignature
+	(*Configuration)(nil),      // 4: declog.v1.Configuration
+	(*OperatorSet)(nil),        // 5: declog.v1.OperatorSet
+	(*Operator)(nil),           // 6: declog.v1.Operator
+	(*Validator)(nil),          // 7: declog.v1.Validator
+	(*Membership)(nil),         // 8: declog.v1.Membership
+	(*Client)(nil),             // 9: declog.v1.Client
+	(*Attestor)(nil),           // 10: declog.v1.Attestor
+	(*Parameters)(nil),         // 11: declog.v1.Parameters
+	(*Policy)(nil),             // 12: declog.v1.Policy
+	(*PolicyList)(nil),         // 13: declog.v1.PolicyList
+	(*Obligation)(nil),         // 14: declog.v1.Obligation
+	(*Histogram)(nil),          // 15: declog.v1.Histogram
+	(*Profile)(nil),            // 16: declog.v1.Profile
+	(*PanelSet)(nil),           // 17: declog.v1.PanelSet
+	(*WideningStep)(nil),       // 18: declog.v1.WideningStep
+	(*LineageProfile)(nil),     // 19: declog.v1.LineageProfile
+	(*ArchiveParameters)(nil),  // 20: declog.v1.ArchiveParameters
+	(*LegalHold)(nil),          // 21: declog.v1.LegalHold
+	(*ExemptionList)(nil),      // 22: declog.v1.ExemptionList
 }
 var file_declog_v1_genesis_proto_depIdxs = []int32{
-	2,  // 0: declog.v1.Genesis.configuration:type_name -> declog.v1.Configuration
-	5,  // 1: declog.v1.Configuration.validators:type_name -> declog.v1.Validator
-	7,  // 2: declog.v1.Configuration.clients:type_name -> declog.v1.Client
-	8,  // 3: declog.v1.Configuration.attestors:type_name -> declog.v1.Attestor
-	10, // 4: declog.v1.Configuration.policies:type_name -> declog.v1.Policy
-	14, // 5: declog.v1.Configuration.profiles:type_name -> declog.v1.Profile
-	9,  // 6: declog.v1.Configuration.parameters:type_name -> declog.v1.Parameters
-	3,  // 7: declog.v1.Configuration.operators:type_name -> declog.v1.OperatorSet
-	19, // 8: declog.v1.Configuration.legal_holds:type_name -> declog.v1.LegalHold
-	20, // 9: declog.v1.Configuration.exemptions:type_name -> declog.v1.ExemptionList
-	4,  // 10: declog.v1.OperatorSet.members:type_name -> declog.v1.Operator
-	5,  // 11: declog.v1.Membership.validators:type_name -> declog.v1.Validator
-	9,  // 12: declog.v1.Membership.parameters:type_name -> declog.v1.Parameters
-	0,  // 13: declog.v1.Client.roles:type_name -> declog.v1.Role
-	18, // 14: declog.v1.Parameters.archive:type_name -> declog.v1.ArchiveParameters
-	12, // 15: declog.v1.Policy.obligations:type_name -> declog.v1.Obligation
-	11, // 16: declog.v1.Policy.lists:type_name -> declog.v1.PolicyList
-	13, // 17: declog.v1.Profile.wrong_endorsements:type_name -> declog.v1.Histogram
-	13, // 18: declog.v1.Profile.unusable_votes:type_name -> declog.v1.Histogram
-	17, // 19: declog.v1.Profile.lineages:type_name -> declog.v1.LineageProfile
-	15, // 20: declog.v1.Profile.panels:type_name -> declog.v1.PanelSet
-	13, // 21: declog.v1.PanelSet.reach:type_name -> declog.v1.Histogram
-	16, // 22: declog.v1.PanelSet.steps:type_name -> declog.v1.WideningStep
-	13, // 23: declog.v1.LineageProfile.wrong_endorsements:type_name -> declog.v1.Histogram
-	13, // 24: declog.v1.LineageProfile.wrong_rejections:type_name -> declog.v1.Histogram
-	13, // 25: declog.v1.LineageProfile.abstentions:type_name -> declog.v1.Histogram
-	13, // 26: declog.v1.LineageProfile.unusable_remainder:type_name -> declog.v1.Histogram
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	4,  // 0: declog.v1.Genesis.configuration:type_name -> declog.v1.Configuration
+	2,  // 1: declog.v1.Genesis.predecessor:type_name -> declog.v1.Predecessor
+	3,  // 2: declog.v1.Predecessor.signatures:type_name -> declog.v1.SuccessorSignature
+	7,  // 3: declog.v1.Configuration.validators:type_name -> declog.v1.Validator
+	9,  // 4: declog.v1.Configuration.clients:type_name -> declog.v1.Client
+	10, // 5: declog.v1.Configuration.attestors:type_name -> declog.v1.Attestor
+	12, // 6: declog.v1.Configuration.policies:type_name -> declog.v1.Policy
+	16, // 7: declog.v1.Configuration.profiles:type_name -> declog.v1.Profile
+	11, // 8: declog.v1.Configuration.parameters:type_name -> declog.v1.Parameters
+	5,  // 9: declog.v1.Configuration.operators:type_name -> declog.v1.OperatorSet
+	21, // 10: declog.v1.Configuration.legal_holds:type_name -> declog.v1.LegalHold
+	22, // 11: declog.v1.Configuration.exemptions:type_name -> declog.v1.ExemptionList
+	6,  // 12: declog.v1.OperatorSet.members:type_name -> declog.v1.Operator
+	7,  // 13: declog.v1.Membership.validators:type_name -> declog.v1.Validator
+	11, // 14: declog.v1.Membership.parameters:type_name -> declog.v1.Parameters
+	0,  // 15: declog.v1.Client.roles:type_name -> declog.v1.Role
+	20, // 16: declog.v1.Parameters.archive:type_name -> declog.v1.ArchiveParameters
+	14, // 17: declog.v1.Policy.obligations:type_name -> declog.v1.Obligation
+	13, // 18: declog.v1.Policy.lists:type_name -> declog.v1.PolicyList
+	15, // 19: declog.v1.Profile.wrong_endorsements:type_name -> declog.v1.Histogram
+	15, // 20: declog.v1.Profile.unusable_votes:type_name -> declog.v1.Histogram
+	19, // 21: declog.v1.Profile.lineages:type_name -> declog.v1.LineageProfile
+	17, // 22: declog.v1.Profile.panels:type_name -> declog.v1.PanelSet
+	15, // 23: declog.v1.PanelSet.reach:type_name -> declog.v1.Histogram
+	18, // 24: declog.v1.PanelSet.steps:type_name -> declog.v1.WideningStep
+	15, // 25: declog.v1.LineageProfile.wrong_endorsements:type_name -> declog.v1.Histogram
+	15, // 26: declog.v1.LineageProfile.wrong_rejections:type_name -> declog.v1.Histogram
+	15, // 27: declog.v1.LineageProfile.abstentions:type_name -> declog.v1.Histogram
+	15, // 28: declog.v1.LineageProfile.unusable_remainder:type_name -> declog.v1.Histogram
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_genesis_proto_init() }
@@ -2084,7 +2231,7 @@ func file_declog_v1_genesis_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_genesis_proto_rawDesc), len(file_declog_v1_genesis_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
