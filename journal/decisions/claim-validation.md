@@ -44,8 +44,14 @@ So the state is bounded, but grows for the first 60 to 70 minutes at peak load, 
 Snapshots share the unchanged buckets. At that load the key limit also makes single-use approvals older than 70 minutes fail with a request for new evidence.
 
 A decision with its claim costs 37 CPU-ms on 64 validators, or 580 µs on each, so the added time per claim is about 1% by computation. No round is added.
-An end-to-end comparison could not confirm that: four alternating pairs of `declog bench --validators 8 --rate 300 --duration 15s --gates` on the busy machine gave 11.3, 14.0, 11.9 and 11.5 CPU-ms per decision before,
-and 9.5, 14.5, 13.9 and 13.1 after. All eight runs were overloaded, with a p99 of 6 to 19 s. In the four runs with validation, all 17,088 commits were claimed and none was denied.
+End-to-end runs on the busy machine are too noisy to confirm a limit of 3%. Each row has four alternating pairs of `declog bench --validators 8 --gates`, with revision 4 of the policies.
+
+| Load | CPU-ms per decision before | After | Commits claimed after |
+|---|---|---|---|
+| 150/s for 12 s | 17.4, 17.1, 18.4, 17.3 | 17.8, 17.1, 16.5, 18.1 | All 6,811 |
+| 300/s for 15 s; all runs overloaded, with a p99 of 6 to 19 s | 11.3, 14.0, 11.9, 11.5 | 9.5, 14.5, 13.9, 13.1 | All 17,088 |
+
+The median grew by 1% in the first row and by 15% in the second. The reference load on 64 validators was not measured.
 
 In availability, a claim without a result blocks the changes that depend on it for one to two execution windows.
 
