@@ -138,5 +138,5 @@ func TestRefusedCallAtMostDoublesTheRequests(t *testing.T) {
 			violation = fmt.Errorf("%d requests, expected at most 2: %w", requestCount, err)
 		}
 	})
-	knownbug.ExpectFailure(t, "P14", violation)
+	knownbug.ExpectFailure(t, "P14", violation, "requests, expected at most 2: context deadline exceeded")
 }

@@ -127,7 +127,7 @@ func TestNewCallAvoidsAStalledConnection(t *testing.T) {
 	if connect.CodeOf(violation) == connect.CodeUnimplemented {
 		violation = nil
 	}
-	knownbug.ExpectFailure(t, "CJ5", violation)
+	knownbug.ExpectFailure(t, "CJ5", violation, "deadline_exceeded")
 }
 
 func TestDialerLimitsTheRetransmissionTimeout(t *testing.T) {

@@ -48,5 +48,5 @@ func TestConnectionSurvivesAMissingRoute(t *testing.T) {
 	if errors.Is(violation, os.ErrDeadlineExceeded) {
 		violation = nil
 	}
-	knownbug.ExpectFailure(t, "CM3", violation)
+	knownbug.ExpectFailure(t, "CM3", violation, "read: connection timed out")
 }

@@ -32,6 +32,6 @@ func TestBurstAboveTheJudgesConcurrencyIsDecidedWithinTheDrainTime(t *testing.T)
 		if duration := d.now - startedAt; duration > judgeLatency+drainTime {
 			violation = fmt.Errorf("the burst took %v, expected at most %v", duration, judgeLatency+drainTime)
 		}
-		knownbug.ExpectFailure(t, "P15", violation)
+		knownbug.ExpectFailure(t, "P15", violation, "the burst took")
 	})
 }

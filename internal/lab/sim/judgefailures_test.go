@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -270,11 +271,11 @@ func TestOneJudgeTimeoutDoesNotEscalateABacklog(t *testing.T) {
 		*failure = judgeFailure{reason: pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT, sparesProbe: true}
 		s.runFor(5 * time.Second)
 		*failure = judgeFailure{}
-		if pending.waitForOutcome(time.Duration(s.log.Parameters.GetJudgeTimeoutMs())*time.Millisecond+commitDeadline) != pb.Outcome_OUTCOME_COMMITTED {
-			violation = errors.New("the proposal has not committed, although every repeated call would endorse it")
+		if outcome := pending.waitForOutcome(time.Duration(s.log.Parameters.GetJudgeTimeoutMs())*time.Millisecond + commitDeadline); outcome != pb.Outcome_OUTCOME_COMMITTED {
+			violation = fmt.Errorf("the outcome is %v, although every repeated call would endorse the proposal", outcome)
 		}
 	})
-	knownbug.ExpectFailure(t, "LF1", violation)
+	knownbug.ExpectFailure(t, "LF1", violation, "the outcome is OUTCOME_ESCALATED")
 }
 
 func TestOutageThatSlowProbesDetectLateEscalatesNothing(t *testing.T) {
@@ -286,11 +287,11 @@ func TestOutageThatSlowProbesDetectLateEscalatesNothing(t *testing.T) {
 		pending.isBorderline = true
 		s.runFor(2 * deadline)
 		*failure = judgeFailure{}
-		if pending.waitForOutcome(deadline) != pb.Outcome_OUTCOME_COMMITTED {
-			violation = errors.New("the proposal has escalated before the outage was logged")
+		if outcome := pending.waitForOutcome(deadline); outcome != pb.Outcome_OUTCOME_COMMITTED {
+			violation = fmt.Errorf("the outcome is %v, expected a commit after the outage", outcome)
 		}
 	})
-	knownbug.ExpectFailure(t, "LG4", violation)
+	knownbug.ExpectFailure(t, "LG4", violation, "the outcome is OUTCOME_ESCALATED")
 }
 
 func TestCaseOnWhichAReturningLineageHangsEscalatesAtItsDeadline(t *testing.T) {
@@ -307,5 +308,5 @@ func TestCaseOnWhichAReturningLineageHangsEscalatesAtItsDeadline(t *testing.T) {
 		}
 		*failure = judgeFailure{}
 	})
-	knownbug.ExpectFailure(t, "LG5", violation)
+	knownbug.ExpectFailure(t, "LG5", violation, "pending after its deadline")
 }

@@ -264,7 +264,7 @@ func TestNewProposalNeedsNoArchiveAfterAShortClockError(t *testing.T) {
 
 func TestNewProposalNeedsNoArchiveAfterALongClockError(t *testing.T) {
 	runWithoutHeal(t, func(s *simulation) {
-		knownbug.ExpectFailure(t, "HA2", s.checkNewProposalAfterACorrection(3*time.Minute))
+		knownbug.ExpectFailure(t, "HA2", s.checkNewProposalAfterACorrection(3*time.Minute), "did not confirm a new proposal")
 	})
 }
 

@@ -41,10 +41,12 @@ func TestFloodAtMostDoublesTheLatencyOfAQuietClient(t *testing.T) {
 			})
 		}
 		var violation error
-		if flooded := d.offerLoad(10, 8*time.Second); flooded.rate == 0 || flooded.maxLatency > 2*normal.maxLatency {
+		if flooded := d.offerLoad(10, 8*time.Second); flooded.rate == 0 {
+			d.failf("the quiet client got no decision during the flood")
+		} else if flooded.maxLatency > 2*normal.maxLatency {
 			violation = fmt.Errorf("%.0f decisions per second took up to %v, and %v before the flood", flooded.rate, flooded.maxLatency, normal.maxLatency)
 		}
-		knownbug.ExpectFailure(t, "P15", violation)
+		knownbug.ExpectFailure(t, "P15", violation, "before the flood")
 	})
 }
 
@@ -59,7 +61,7 @@ func TestLineageOutageDuringSlowEvidenceKeepsTheGoodput(t *testing.T) {
 		applyFault(d.listLineageOf(d.getLeader(d.getTerm()+3)), func(n *node) { n.resources.evidenceBytesPerSecond = 100_000 }, nil)
 		d.offerLoad(rate, commitDeadline)
 		// A third of the proposals are deletions, which wait for the lineage.
-		knownbug.ExpectFailure(t, "P17", checkRate(d.offerLoad(rate, 4*time.Second), minGoodput*rate*2/3))
+		knownbug.ExpectFailure(t, "P17", checkRate(d.offerLoad(rate, 4*time.Second), minGoodput*rate*2/3), "decisions per second, expected at least")
 	})
 }
 

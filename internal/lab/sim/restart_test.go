@@ -7,6 +7,9 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/knownbug"
+	"github.com/pilgrim-cloud/declog/internal/server/replica"
+	"github.com/pilgrim-cloud/declog/judge"
+	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -75,12 +78,19 @@ func TestRestartAfterUncertifiedSnapshotsKeepsASnapshotAvailable(t *testing.T) {
 }
 
 func TestRollingRestartDoesNotRepeatJudgeCalls(t *testing.T) {
-	const judgeLatency = 30 * time.Second // Each call takes between half and all of it.
+	const judgeLatency = 30 * time.Second
 	var violation error
 	runWithoutHeal(t, func(s *simulation) {
-		s.startCluster(loadShippedCommitteeOfSize(4, "healthy"))
-		applyFault(s.nodes, func(n *node) { n.judgeLatency = judgeLatency }, nil)
-		pending, deadline := s.submit(requestOptions{}), s.now+judgeLatency+3*time.Second
+		// node.judgeLatency draws each duration, so a repeated call could end before the longest first one.
+		var fixedLatency time.Duration
+		s.startClusterWithConfig(loadShippedCommitteeOfSize(4, "healthy"), func(p *process, config *replica.Config) {
+			startCall := config.Judge
+			config.Judge = func(c *justification.Case, done func(judge.Judgment, error)) {
+				p.RunAfter(fixedLatency, func() { startCall(c, done) })
+			}
+		})
+		fixedLatency = judgeLatency
+		pending, submittedAt := s.submit(requestOptions{}), s.now
 		s.runFor(11 * time.Second)
 		for _, n := range s.nodes {
 			n.process.replica.Drain()
@@ -89,9 +99,11 @@ func TestRollingRestartDoesNotRepeatJudgeCalls(t *testing.T) {
 			n.start()
 			s.runUntil(commitDeadline, pollInterval, n.process.replica.GetIngress().CheckCapacity)
 		}
-		if pending.waitForOutcome(deadline-s.now) != pb.Outcome_OUTCOME_COMMITTED {
-			violation = errors.New("the proposal did not commit within 3 s after the longest judge call")
+		pending.waitForOutcome(judgeLatency + commitDeadline)
+		pending.checkOutcome(pb.Outcome_OUTCOME_COMMITTED, pb.EscalationReason_ESCALATION_REASON_UNSPECIFIED)
+		if latency, maxLatency := s.now-submittedAt, judgeLatency+3*time.Second; latency > maxLatency {
+			violation = fmt.Errorf("the commit took %v, expected at most %v", latency, maxLatency)
 		}
 	})
-	knownbug.ExpectFailure(t, "R10", violation)
+	knownbug.ExpectFailure(t, "R10", violation, "the commit took")
 }

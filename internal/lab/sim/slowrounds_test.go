@@ -41,9 +41,9 @@ func TestSlowProposalDoesNotCloseAdmissionDuringAChange(t *testing.T) {
 		change := &pb.Operation{Body: &pb.Operation_SetParameters{SetParameters: &pb.Parameters{CooldownMs: 2 * s.log.Parameters.GetCooldownMs()}}}
 		s.operator.submitChange(require.Value(s.operator.state.DraftChange("simulation", change)))
 		s.runUntilEpochEnds(s.nodes[1])
-		if s.submit(requestOptions{}).waitForOutcome(commitDeadline) != pb.Outcome_OUTCOME_COMMITTED {
-			violation = fmt.Errorf("no new proposal committed within %v of the change", commitDeadline)
+		if outcome := s.submit(requestOptions{}).waitForOutcome(commitDeadline); outcome != pb.Outcome_OUTCOME_COMMITTED {
+			violation = fmt.Errorf("the outcome is %v, expected a commit within %v of the change", outcome, commitDeadline)
 		}
 	})
-	knownbug.ExpectFailure(t, "P24", violation)
+	knownbug.ExpectFailure(t, "P24", violation, "the outcome is OUTCOME_UNSPECIFIED")
 }

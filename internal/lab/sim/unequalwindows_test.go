@@ -24,5 +24,5 @@ func TestSmallHotWindowIsKeptWhileLargerOnesAdmitProposals(t *testing.T) {
 			violation = fmt.Errorf("hot_bytes is %d with a window of %d", status.GetHotBytes(), status.GetHotWindowBytes())
 		}
 	})
-	knownbug.ExpectFailure(t, "N74", violation)
+	knownbug.ExpectFailure(t, "N74", violation, "hot_bytes is")
 }

@@ -96,7 +96,7 @@ func TestUnfinishedFramesOfFaultyPeersLeaveHalfOfTheMemoryBudget(t *testing.T) {
 	if heldBytes := faultyCount * measureAllocatedBytes(func() { _, _ = decodeFrame(encoded[:len(encoded)-1]) }); heldBytes > memoryBytes/2 {
 		violation = fmt.Errorf("%d peers hold %d bytes, expected at most %d", faultyCount, heldBytes, memoryBytes/2)
 	}
-	knownbug.ExpectFailure(t, "N84", violation)
+	knownbug.ExpectFailure(t, "N84", violation, "5 peers hold")
 }
 
 func TestFrameOfEmptySubmessagesIsRefused(t *testing.T) {

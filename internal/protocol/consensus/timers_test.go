@@ -136,7 +136,7 @@ func TestStoredLongLeaderTimeoutResumesWithinTenSeconds(t *testing.T) {
 	if c.runFor(10 * time.Second); c.getTerm() < honestTerm {
 		violation = fmt.Errorf("the term is %d after 10 s, expected at least %d", c.getTerm(), honestTerm)
 	}
-	knownbug.ExpectFailure(t, "P24", violation)
+	knownbug.ExpectFailure(t, "P24", violation, "after 10 s, expected at least")
 }
 
 func TestSlowRoundsWithinTheConfiguredTimeoutKeepTheLeader(t *testing.T) {

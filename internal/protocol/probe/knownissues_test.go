@@ -13,5 +13,5 @@ func TestJudgeWithOnlyCaseErrorsSinceTheStartFails(t *testing.T) {
 	if probeCount := runTicks(&detector, 3*idleTicks, caseError); !detector.HasFailed() {
 		violation = fmt.Errorf("HasFailed is false after errors on all live calls and %d probes", probeCount)
 	}
-	knownbug.ExpectFailure(t, "N82", violation)
+	knownbug.ExpectFailure(t, "N82", violation, "HasFailed is false")
 }

@@ -105,5 +105,5 @@ func TestLimitsOnConcurrentBundlesFitIntoABudgetOfTwelveLargestBundles(t *testin
 	if totalBytes := bodyBytes + (bundleMemoryFactor-1+peerCount)*bundleBytes; totalBytes > smallestMemoryBytes {
 		violation = fmt.Errorf("the limits permit %d bytes, expected at most %d", totalBytes, smallestMemoryBytes)
 	}
-	knownbug.ExpectFailure(t, "SB3", violation)
+	knownbug.ExpectFailure(t, "SB3", violation, "the limits permit")
 }

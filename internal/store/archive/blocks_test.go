@@ -43,5 +43,5 @@ func TestBlocksOfALongSpanAreReadWithinTheTimeoutOfACall(t *testing.T) {
 	if v.now > callTimeout {
 		err = fmt.Errorf("reading %d blocks took %v, limit is %v", endHeight-1, v.now, callTimeout)
 	}
-	knownbug.ExpectFailure(t, "HA6", err)
+	knownbug.ExpectFailure(t, "HA6", err, "limit is 2m0s")
 }

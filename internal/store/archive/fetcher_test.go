@@ -126,7 +126,7 @@ func TestReadFetchesMoreRowsAfterAFailedDecoding(t *testing.T) {
 
 func TestReadFindsTheOnlyCorrectSubsetOfRows(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "P20", newClusterWithFiveLiars(t, 27).checkEvidence(0, 1))
+	knownbug.ExpectFailure(t, "P20", newClusterWithFiveLiars(t, 27).checkEvidence(0, 1), "fewer than 22 validators returned correct shards")
 }
 
 func TestRetryUsesTheLiarsThatAnEarlierReadHasFound(t *testing.T) {
