@@ -12,14 +12,10 @@ type T interface {
 
 // ExpectFailure takes the result of a test's check of the correct behaviour, and skips the test if that error contains expectedText.
 // Any other error fails the test. So does a nil violation: the bug is fixed, or the test no longer reaches it.
-func ExpectFailure(t T, bugID string, violation error, expectedTexts ...string) {
+func ExpectFailure(t T, bugID string, violation error, expectedText string) {
 	t.Helper()
-	if len(expectedTexts) == 0 && violation != nil { // Only for the markers of OD6, RA3, CA9, MD4 and P13.
-		expectedTexts = []string{violation.Error()}
-	}
-	expectedText := strings.Join(expectedTexts, "")
 	switch {
-	case expectedText == "" && violation != nil:
+	case expectedText == "":
 		t.Fatalf("known issue %s has an empty expectedText, which matches every error", bugID)
 	case violation == nil:
 		t.Fatalf("known issue %s did not show: remove the marker if it is fixed, or repair the test", bugID)
