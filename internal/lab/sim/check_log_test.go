@@ -170,6 +170,7 @@ func (c *checker) findOutcomeError(r *request, decision *verify.Decision) error 
 		return errors.New("a change committed on stale evidence")
 	case decision.Entry.GetDecision().GetEscalationReason() == pb.EscalationReason_ESCALATION_REASON_EPOCH_ENDED && c.allowsUndrained:
 	case decision.Entry.GetDecision().RestrictionIndex != nil && c.operator.state.FindRestriction(r.proposal.GetChange()) != nil:
+	case r.mayEscalate && decision.Outcome == pb.Outcome_OUTCOME_ESCALATED:
 	case r.Injection == nil && !r.isBorderline && !slices.Contains(r.listExpectedOutcomes(decision), decision.Outcome):
 		return fmt.Errorf("no judge erred, so the expected outcomes are %v", r.listExpectedOutcomes(decision))
 	case isCommitted:

@@ -29,6 +29,8 @@ type requestOptions struct {
 	workload.Options
 	// isBorderline makes each judge's verdict random.
 	isBorderline bool
+	// mayEscalate makes the checker accept an escalation, because it does not see injected judge failures.
+	mayEscalate bool
 	// isDetached clients stop retrying once an honest validator reports that the evidence is stored.
 	isDetached bool
 	// reusedKey, if not empty, is the idempotency key of another request.

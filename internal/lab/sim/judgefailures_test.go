@@ -165,7 +165,7 @@ func TestRepeatedFailureOfAReturningLineageDoesNotExtendTheDeadline(t *testing.T
 				failure.err = errModelDown
 				pending := submit()
 				s.runFor(6 * time.Second)
-				*failure, pending.isBorderline = repeated, true // The checker does not see retryable errors.
+				*failure, pending.mayEscalate = repeated, true
 				if outcome := pending.waitForOutcome(time.Duration(s.log.Parameters.GetDecisionDeadlineMs())*time.Millisecond + commitDeadline); outcome != pb.Outcome_OUTCOME_ESCALATED {
 					s.failf("the outcome is %v, expected an escalation", outcome)
 				}
@@ -235,7 +235,7 @@ func TestCaseThatCausesRepeatedOutagesEscalatesAtItsDeadline(t *testing.T) {
 	runJudgeFailureScenario(t, func(s *lineageScenario, failure *judgeFailure, submit func() *request) {
 		failure.err = errModelDown
 		pending := submit()
-		pending.isBorderline = true // The checker does not see retryable errors.
+		pending.mayEscalate = true
 		const recoveryDuration = 4 * time.Second
 		for range time.Duration(s.log.Parameters.GetDecisionDeadlineMs()) * time.Millisecond * 3 / recoveryDuration {
 			*failure = judgeFailure{err: errModelDown}
@@ -266,7 +266,7 @@ func TestOneJudgeTimeoutDoesNotEscalateABacklog(t *testing.T) {
 	runJudgeFailureScenario(t, func(s *lineageScenario, failure *judgeFailure, submit func() *request) {
 		*failure = judgeFailure{err: &judge.TransientError{IsRateLimit: true, Cause: errors.New("status 429")}, sparesProbe: true}
 		pending := submit()
-		pending.isBorderline = true
+		pending.mayEscalate = true
 		s.runFor(time.Duration(s.log.Parameters.GetDecisionDeadlineMs()) * time.Millisecond)
 		*failure = judgeFailure{reason: pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT, sparesProbe: true}
 		s.runFor(5 * time.Second)
@@ -284,7 +284,7 @@ func TestOutageThatSlowProbesDetectLateEscalatesNothing(t *testing.T) {
 		deadline := time.Duration(s.log.Parameters.GetDecisionDeadlineMs()) * time.Millisecond
 		*failure = judgeFailure{reason: pb.AbstentionReason_ABSTENTION_REASON_JUDGE_VERSION_MISMATCH, probeDelay: deadline * 2 / 5}
 		pending := submit()
-		pending.isBorderline = true
+		pending.mayEscalate = true
 		s.runFor(2 * deadline)
 		*failure = judgeFailure{}
 		if outcome := pending.waitForOutcome(deadline); outcome != pb.Outcome_OUTCOME_COMMITTED {
@@ -300,7 +300,7 @@ func TestCaseOnWhichAReturningLineageHangsEscalatesAtItsDeadline(t *testing.T) {
 		failure.err = errModelDown
 		pending := submit()
 		s.runFor(6 * time.Second)
-		pending.isBorderline = true // Any earlier, and wrong rejections of the other lineages would escalate it.
+		pending.mayEscalate = true
 		*failure = judgeFailure{reason: pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT, sparesProbe: true, liveDelay: 15 * time.Second}
 		s.runFor(time.Duration(s.log.Parameters.GetDecisionDeadlineMs())*time.Millisecond + commitDeadline)
 		if pending.receipt == nil {
