@@ -134,7 +134,7 @@ func (g *blockGenerator) makeVote(index uint64) *pb.Vote {
 		return &pb.Vote{Verdict: pb.Verdict_VERDICT_REJECT, Citations: []*pb.Citation{{Item: 4, Location: "/findings/0"}}}
 	}
 	vote := &pb.Vote{Verdict: pb.Verdict_VERDICT_ENDORSE}
-	for obligation := range uint32(4) {
+	for obligation := range uint32(len(g.fixture.Log.FindDomain("firewall").Policy.Source.GetObligations())) {
 		location := "/passed"
 		if !g.isCompact {
 			location = fmt.Sprint("/records/", (index*uint64(obligation+7)+g.random.Uint64N(3))%40)
