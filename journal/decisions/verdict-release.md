@@ -35,6 +35,11 @@ Finalization alone leaves three ways to draw twice for one count. In each, the l
 - **The epoch ends, or the configuration changes,** before the attempt is available. The ledger forgot the proposal unless it had an ordered dissent.
 - **Governance aborts the proposal.** The same applied. From version 4, the last two always start a cooldown, as an expiry already did. An honest client loses one of its three attempts.
 
+A model that reviewed this design found a fourth way: **the proposal escalates for missing votes.** With 64 validators and a threshold of 49, a leader withholds the ballots of 10 rejecters, five liars send no vote, and one judge abstains.
+The 54 responsive validators keep the deadline running, and the ledger saw no dissent, so the change could be drawn again without limit. From version 4, such an escalation counts if more than `f` validators endorsed.
+Counting every escalation is simpler, but would use up an honest client's attempts while all judges time out. The cost is one attempt for a valid proposal that waits for absent validators until its deadline.
+Two earlier guesses did not reproduce it: with 16 or 11 validators withheld, the deadline stops.
+
 ## Side channels
 
 | Channel | Treatment |

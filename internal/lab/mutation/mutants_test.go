@@ -298,6 +298,11 @@ var mutants = []mutant{
 		"./internal/protocol/ledger", "TestInterruptedProposalUsesAnAttemptFromVersion4", "NeedsVotes of the retry",
 	},
 	{
+		"an escalation for missing endorsements uses an attempt",
+		[]patch{{"internal/protocol/ledger/decision.go", " || l.hasUsedIncompleteDraw(p, result.Reason)", ""}},
+		"./internal/protocol/ledger", "TestWithheldVotesUseAnAttemptFromVersion4", "NeedsVotes of the second proposal",
+	},
+	{
 		"only operators waive a lineage",
 		[]patch{{"internal/protocol/ledger/automaticwaiverreplay.go", "if l.getRules().HasOnlySignedWaivers {\n\t\treturn", "if false {\n\t\treturn"}},
 		simPackage, "TestPartitionKeepsTheVetoWithContinueInOutage", "expected no waiver",

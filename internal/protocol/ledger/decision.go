@@ -134,7 +134,8 @@ func (l *Ledger) decideProposal(p *proposal, result policy.Result) (isLogged boo
 		l.recordCitedItems(p)
 	}
 	l.countDecision(p, result)
-	l.removeProposal(p, p.isCanary && p.needsVotes() || result.Outcome != pb.Outcome_OUTCOME_COMMITTED && l.hasUsedDraw(p) || p.isAborted() && l.hasUsedInterruptedDraw(p))
+	l.removeProposal(p, p.isCanary && p.needsVotes() || result.Outcome != pb.Outcome_OUTCOME_COMMITTED && l.hasUsedDraw(p) ||
+		p.isAborted() && l.hasUsedInterruptedDraw(p) || l.hasUsedIncompleteDraw(p, result.Reason))
 	return true
 }
 

@@ -29,6 +29,14 @@ func (l *Ledger) hasUsedInterruptedDraw(p *proposal) bool {
 	return p.needsVotes() && l.getRules().CountsInterruptedDraws || l.hasUsedDraw(p)
 }
 
+// hasUsedIncompleteDraw reports whether a proposal escalates for missing endorsements, although an honest validator has endorsed it.
+// The missing votes may be dissents that a leader has read and withheld.
+func (l *Ledger) hasUsedIncompleteDraw(p *proposal, reason pb.EscalationReason) bool {
+	lacksEndorsements := reason == pb.EscalationReason_ESCALATION_REASON_DEADLINE ||
+		reason == pb.EscalationReason_ESCALATION_REASON_LINEAGE_MINIMUM || reason == pb.EscalationReason_ESCALATION_REASON_SHARE_BUDGET
+	return l.getRules().CountsIncompleteDraws && lacksEndorsements && p.votes.endorsedBy.Count() > l.log.ByzantineCount
+}
+
 // LacksAnswerOf reports whether the proposal is pending or dormant, and has no final vote of the validator.
 func (l *Ledger) LacksAnswerOf(proposalID, keyID signing.Digest, validator int) bool {
 	p := l.proposals[keyID]

@@ -78,3 +78,24 @@ func TestInterruptedProposalUsesAnAttemptFromVersion4(t *testing.T) {
 		})
 	}
 }
+
+// The ledger cannot tell a validator that is down from one whose rejection a leader has read and withheld.
+func TestWithheldVotesUseAnAttemptFromVersion4(t *testing.T) {
+	for _, version := range []uint32{version3, version3 + 1} {
+		h := newHarness(t, allowOneAttempt)
+		h.blockVersion = version
+		id := h.startVoting("first", "network")
+		// The ballots of validators 0 to 9 are withheld, and the five liars after them send no vote.
+		h.online = newSpan(10, validatorCount)
+		h.queueVote(newSpan(15, 16), id, newAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUDGE_VERSION_MISMATCH))
+		h.queueVote(newSpan(16, validatorCount), id, newEndorsement(""))
+		result := h.executeBlock(0)
+		for endMs := h.nowMs + 2*h.Log.Parameters.GetDecisionDeadlineMs(); len(result.Entries) == 0 && h.nowMs < endMs; {
+			result = h.executeBlock(maxClockStepMs)
+		}
+		h.requireDecision(result, escalated, pb.EscalationReason_ESCALATION_REASON_DEADLINE)
+		h.online = everyone
+		h.executeBlock(0)
+		requireEqual(t, "NeedsVotes of the second proposal", h.requirePending(h.admitProposal("second", "network")).NeedsVotes(), version == version3)
+	}
+}

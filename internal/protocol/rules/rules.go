@@ -46,6 +46,8 @@ type Rules struct {
 	IgnoresOrphanReports bool
 	// CountsInterruptedDraws starts a cooldown for a proposal that governance or the end of an epoch ends, whatever its ordered votes.
 	CountsInterruptedDraws bool
+	// CountsIncompleteDraws starts a cooldown for a proposal that escalates with more than f endorsements but too few for a commit.
+	CountsIncompleteDraws bool
 
 	// IgnoresPostdatedAttempts admits no attempt whose undecided_at_ms is over half of the idempotency window after ledger time.
 	IgnoresPostdatedAttempts bool
@@ -87,6 +89,7 @@ func buildRules(version int) Rules {
 
 		IgnoresOrphanReports:   version >= 4,
 		CountsInterruptedDraws: version >= 4,
+		CountsIncompleteDraws:  version >= 4,
 
 		IgnoresPostdatedAttempts: version >= 4,
 
