@@ -85,6 +85,7 @@ func TestStreamThatIsNotDeflateIsRefusedInEveryContainer(t *testing.T) {
 	for name, stream := range map[string]string{
 		"xz": compressWithXZ(text), "lzma": compressWithLZMA(text, 3<<22), "zstd": string(zstd.EncodeTo(nil, []byte(text))),
 		"bzip2": "BZh91AY&SY" + string(generateBytes(60)),
+		"pzstd": "P*M\x18\x04\x00\x00\x00\x40\x00\x00\x00" + string(zstd.EncodeTo(nil, generateBytes(60))),
 	} {
 		for index, content := range []string{
 			stream, stream[:len(stream)-8], "HTTP/1.1 200 OK\r\n\r\n" + stream, compressText("ok") + "\n" + stream[:len(stream)-8], compressText(stream),
@@ -93,6 +94,16 @@ func TestStreamThatIsNotDeflateIsRefusedInEveryContainer(t *testing.T) {
 			if err := ScanContent([]byte(content)); !errors.Is(err, errUnsupportedFormat) {
 				t.Errorf("%s in container %d: result is %v, expected errUnsupportedFormat", name, index, err)
 			}
+		}
+	}
+}
+
+func TestShortCompressedCredentialIsNotTakenForADigest(t *testing.T) {
+	stream := compressWithLZMA(generateToken("AKIA", upperCaseLetters, 16), 1<<23)
+	for length := len(stream); length <= 64; length++ {
+		padded := stream + strings.Repeat("\x00", length-len(stream))
+		if err := ScanContent([]byte(encodeBase64(padded))); !errors.Is(err, errUnsupportedFormat) {
+			t.Errorf("result for a stream of %d bytes is %v, expected errUnsupportedFormat", length, err)
 		}
 	}
 }

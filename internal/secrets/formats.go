@@ -98,8 +98,8 @@ func hasRefusedStream(content []byte) bool {
 
 const lz4Magic = "\x04\x22\x4d\x18"
 
-// unsupportedMagics are those of 7z, RAR, lzip, lzop and Snappy.
-var unsupportedMagics = []string{"7z\xbc\xaf\x27\x1c", "Rar!\x1a\x07", "LZIP\x01", "\x89LZO\x00\r\n", "\xff\x06\x00\x00sNaPpY"}
+// unsupportedMagics are those of 7z, RAR, lzip, lzop and Snappy, and the skippable frame that pzstd writes first.
+var unsupportedMagics = []string{"7z\xbc\xaf\x27\x1c", "Rar!\x1a\x07", "LZIP\x01", "\x89LZO\x00\r\n", "\xff\x06\x00\x00sNaPpY", "P*M\x18\x04\x00\x00\x00"}
 
 func hasUnsupportedPrefix(content []byte) bool {
 	if descriptor, isLZ4 := bytes.CutPrefix(content, []byte(lz4Magic)); isLZ4 {

@@ -148,6 +148,7 @@ func (s *Scanner) scanText(text []byte, depth int, isCopy bool) error {
 }
 
 // digestLengths are the lengths in bytes of common digests, which can start with an archive's magic number by chance.
+// A short credential compresses to such lengths too, so a stream with a valid header is refused anyway.
 var digestLengths = []int{16, 20, 32, 48, 64}
 
 // scanEncoded reports a finding on the line where its encoded part starts.
@@ -160,7 +161,7 @@ func (s *Scanner) scanEncoded(text []byte, decode decoder, depth int) error {
 			continue
 		}
 		err := s.scanFile(decoded, depth+1)
-		if errors.Is(err, errUnscannable) && slices.Contains(digestLengths, len(decoded)) && !hasText(decoded) {
+		if errors.Is(err, errUnscannable) && slices.Contains(digestLengths, len(decoded)) && !hasText(decoded) && !hasRefusedStream(decoded) {
 			continue
 		}
 		if finding, isFinding := errors.AsType[*Finding](err); isFinding {
