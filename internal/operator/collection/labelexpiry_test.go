@@ -25,6 +25,9 @@ func TestCaseWithAnExpiredLabelIsRefused(t *testing.T) {
 		{lastYear, nextMonth, never, nextMonth, ""},
 		{lastYear, lastMonth, never, nextMonth, "which has passed"},
 		{lastYear, lastMonth, nextMonth, never, ""},
+		{lastYear, lastYear.Add(time.Minute), never, nextMonth, ""},
+		{lastYear.Truncate(24 * time.Hour), lastYear.Truncate(24 * time.Hour).Add(18 * time.Hour), never, nextMonth, "which has passed"},
+		{now.Add(-20 * time.Hour), now.Add(-10 * time.Hour), never, never, "which has passed"},
 	} {
 		config := newConfig(t)
 		request := require.Value(config.Cases[0].Load())
