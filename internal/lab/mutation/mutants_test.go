@@ -182,6 +182,11 @@ var mutants = []mutant{
 		simPackage, "TestDelayedBlocksRenewNoReadLease", "has a read lease at height",
 	},
 	{
+		"a checker refuses a redacted item",
+		[]patch{{"internal/server/voting/statements.go", " && v.admitItems(t)", ""}},
+		simPackage, "TestLyingIngressCannotAddAnEntryWithARedactedItem", "redacted before its admission",
+	},
+	{
 		"the monotonic clock ends a read lease",
 		[]patch{{"internal/server/replica/readlease.go", "r.environment.GetElapsed()-start.elapsed < duration", "true"}},
 		simPackage, "TestWallClockThatIsSetBackExtendsNoReadLease", "has a read lease at height",

@@ -62,7 +62,7 @@ func (v *Voter) TakeStatements(sequence uint64, maxBytes int) []ballot.Statement
 		isShardDurable := t.shardSyncNumber != 0 && v.config.Syncer.IsSynced(t.shardSyncNumber)
 		statement := ballot.Statement{
 			Position: position, AttemptID: t.id, GroupKey: v.getGroupKey(t), Confirmations: t.confirmations,
-			Stored: isShardDurable && !t.sent.Stored, Checked: t.isChecked && !t.sent.Checked,
+			Stored: isShardDurable && !t.sent.Stored, Checked: t.isChecked && !t.sent.Checked && v.admitItems(t),
 		}
 		if t.vote != t.sent.Vote {
 			if statement.Vote = t.vote; t.vote == t.retriedAbstention {

@@ -67,6 +67,8 @@ type task struct {
 	header       *pb.Attempt
 	attestedAtMs int64
 	proposalID   signing.Digest
+	// manifest is set from then until the task has stated its check.
+	manifest *pb.Manifest
 	// earlyBundle arrived before the ledger had the attempt's configuration.
 	earlyBundle *bundle.Bundle
 	// isEvidenceChecked and an unused idempotency key together make isChecked.
@@ -133,7 +135,7 @@ func (v *Voter) HandleShard(attemptID signing.Digest) {
 // HandleBundle implements evidence.Handler.
 func (v *Voter) HandleBundle(attemptID, proposalID signing.Digest, attempt *pb.Attempt, received *bundle.Bundle, authenticChange *justification.Change) {
 	t := v.ensureTask(attemptID)
-	t.header, t.proposalID = attempt, proposalID
+	t.header, t.proposalID, t.manifest = attempt, proposalID, received.Manifest
 	t.attestedAtMs = search.FindAttestedTimeMs(received.Manifest)
 	if v.prepareCase(t, attempt, received, authenticChange); authenticChange != nil {
 		v.markAuthentic(t)
