@@ -1,6 +1,8 @@
 package main
 
 import (
+	"bufio"
+	"context"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -31,9 +33,22 @@ func TestReadsOfEntriesNeedNoQuorum(t *testing.T) {
 	require.NoError(t, cluster.Kill(3))
 	time.Sleep(governance.EvidenceLease)
 	output, err := runCommand("audit", "--timeout", "10s")
-	if err == nil || !strings.Contains(string(output), audit.StaleEndNotice) || !strings.Contains(string(output), "restart the validator with --read-only") {
+	if err == nil || !strings.Contains(string(output), audit.StaleEndNotice) || !strings.Contains(string(output), "audit stopped at index 0: "+audit.ErrNoReadLease.Error()) {
 		t.Errorf("audit has the error %v and the output %q, expected a refusal of the evidence that names --read-only", err, output)
 	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	waiting := exec.CommandContext(ctx, executable, "audit", "--config", deployment.GetClientConfigPath())
+	notes := bufio.NewScanner(require.Value(waiting.StderrPipe()))
+	require.NoError(t, waiting.Start())
+	for !strings.Contains(notes.Text(), "--read-only") {
+		if !notes.Scan() {
+			t.Error("audit with the default --timeout did not name --read-only within a minute")
+			break
+		}
+	}
+	cancel()
+	_ = waiting.Wait()
 	for command, expected := range map[string]string{
 		"explain 0 --no-evidence --timeout 10s":     "execution: unknown",
 		"escalations list --from 0":                 audit.StaleEndNotice,

@@ -72,8 +72,11 @@ func (r *redactCommand) runRedaction(command *cobra.Command, arguments []string)
 		if err != nil || r.flags.draftPath != "" || command.Flags().Changed("to") {
 			return err
 		}
-		// A further redaction lists the entries that were decided since the search.
+		// A further redaction lists the entries that were pending at the search, or submitted since.
 		err = r.flags.cluster.CallCluster(command, func(_ context.Context, cluster *client.Client) (err error) {
+			if err := waitForPendingProposals(command.Context(), r.Application, cluster, r.flags.cluster.Timeout); err != nil {
+				return fmt.Errorf("the redaction is in force, but %w; run 'declog redact' with its index to extend it", err)
+			}
 			entries, err = r.findEntries(command, cluster, itemDigests)
 			return err
 		})
@@ -112,6 +115,11 @@ func (r *redactCommand) findEntries(command *cobra.Command, cluster *client.Clie
 	})
 }
 
+// waitForPendingProposals follows a redaction. Validators then vouch for no further proposal with its items, so the next search is the last.
+func waitForPendingProposals(ctx context.Context, app *console.Application, cluster *client.Client, timeout time.Duration) error {
+	return audit.WaitForPendingProposals(ctx, cluster, timeout, func() { _ = app.PrintNote("waiting for the pending proposals, which may have the items") })
+}
+
 // checkRedactionIsComplete returns nil unless action is a redaction. It returns an error if an entry after the last listed one has
 // its items, such as one that was decided while operators signed it. timeout applies to each entry.
 // It follows the submission: a refusal would leave the listed entries readable, and let further proposals with the items in.
@@ -120,11 +128,14 @@ func checkRedactionIsComplete(ctx context.Context, app *console.Application, clu
 	if len(bundles) == 0 {
 		return nil
 	}
+	remedy := fmt.Sprintf("extend the redaction with 'declog redact %s'", signing.HashAction(action))
+	if err := waitForPendingProposals(ctx, app, cluster, timeout); err != nil {
+		return fmt.Errorf("the redaction is in force, but %w; %s", err, remedy)
+	}
 	searched := audit.LogRange{FirstIndex: app.SkipPrunedEntries(ctx, cluster, bundles[len(bundles)-1].GetEntryIndex()+1), Timeout: timeout}
 	bar := app.NewProgressBar("entries")
 	entries, err := searched.FindEntriesToRedact(ctx, cluster, action.GetRedaction().GetItemDigests(), func(index uint64) { bar.ShowCount(index-searched.FirstIndex, 0) })
 	bar.Clear()
-	remedy := fmt.Sprintf("extend the redaction with 'declog redact %s'", signing.HashAction(action))
 	if err != nil {
 		return fmt.Errorf("the redaction is in force, but the search for later entries with its items failed (%s); %s", err.Error(), remedy)
 	} else if len(entries) == 0 {

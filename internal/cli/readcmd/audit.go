@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -70,14 +71,16 @@ func (a *auditCommand) runAudit(command *cobra.Command) error {
 		return err
 	}
 	defer cluster.Close()
+	ctx, stopWatch := a.watchReadLeases(command.Context(), cluster)
+	defer stopWatch()
 	for _, path := range a.receiptPaths {
-		if err := a.checkReceipt(command.Context(), cluster, path); err != nil {
+		if err := a.checkReceipt(ctx, cluster, path); err != nil {
 			return fmt.Errorf("--receipt %s: %w", path, err)
 		}
 	}
 	var firstRetainedIndex uint64
 	if !command.Flags().Changed("from") {
-		firstRetainedIndex = a.SkipPrunedEntries(command.Context(), cluster, 0)
+		firstRetainedIndex = a.SkipPrunedEntries(ctx, cluster, 0)
 		a.firstIndex = firstRetainedIndex
 	}
 	progress, err := a.loadProgress(cluster.GetLog().ID.String(), command.Flags().Changed("from"))
@@ -85,9 +88,9 @@ func (a *auditCommand) runAudit(command *cobra.Command) error {
 		return err
 	}
 	if isResumed := progress.NextIndex > progress.FirstIndex; isResumed && command.Flags().Changed("from") {
-		firstRetainedIndex = a.SkipPrunedEntries(command.Context(), cluster, 0)
+		firstRetainedIndex = a.SkipPrunedEntries(ctx, cluster, 0)
 	}
-	if err := a.sweepRange(command.Context(), cluster, progress, firstRetainedIndex, endIndex); err != nil {
+	if err := a.sweepRange(ctx, cluster, progress, firstRetainedIndex, endIndex); err != nil {
 		return fmt.Errorf("audit stopped at index %d: %w", progress.NextIndex, err)
 	}
 	if err := a.printProgress(progress); err != nil {
@@ -97,6 +100,19 @@ func (a *auditCommand) runAudit(command *cobra.Command) error {
 		endIndex = 0
 	}
 	return checkAuditResult(progress, firstRetainedIndex, endIndex)
+}
+
+// watchReadLeases reports a loss of the quorum at once. The returned context ends if that lasts for --timeout, which would otherwise pass for each entry.
+func (a *auditCommand) watchReadLeases(parent context.Context, cluster *client.Client) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancelCause(parent)
+	var group sync.WaitGroup
+	group.Go(func() {
+		cancel(audit.WatchReadLeases(ctx, cluster, a.cluster.Timeout, func() { _ = a.PrintNote(audit.ErrNoReadLease.Error()) }))
+	})
+	return ctx, func() {
+		cancel(nil)
+		group.Wait()
+	}
 }
 
 // checkAuditResult accepts an audit of no entry only at firstRetainedIndex, where a backup ends whose entries have all expired.

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/client"
@@ -23,6 +24,38 @@ func WaitForExecution(ctx context.Context, cluster *client.Client, index uint64,
 		}
 		if len(unconfirmed) == 0 || !time.Now().Before(deadline) || !clock.Sleep(ctx, propagationPollInterval) {
 			return unconfirmed
+		}
+	}
+}
+
+// WaitForPendingProposals waits, for at most timeout, until a quorum of validators have decided or dropped the proposals that
+// were pending in their first answers. It calls onWait once if it has to wait. Later proposals do not prolong it.
+func WaitForPendingProposals(ctx context.Context, cluster *client.Client, timeout time.Duration, onWait func()) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	endHeights := map[string]uint64{}
+	for isFirst := true; ; isFirst = false {
+		survey, settledCount := cluster.SurveyValidators(ctx), 0
+		for _, status := range survey.Statuses {
+			if !status.GetReady() {
+				continue
+			}
+			name, pending := status.GetValidator(), status.GetPendingHeights()
+			if _, hasAnswered := endHeights[name]; !hasAnswered {
+				endHeights[name] = pending.GetEnd()
+			}
+			if pending == nil || pending.GetFirst() >= endHeights[name] {
+				settledCount++
+			}
+		}
+		if settledCount >= survey.Epoch.Committee.GetQuorumSize() {
+			return nil
+		}
+		if isFirst {
+			onWait()
+		}
+		if !clock.Sleep(ctx, propagationPollInterval) {
+			return fmt.Errorf("no quorum confirmed within %v that the pending proposals are decided", timeout)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 
+	"github.com/pilgrim-cloud/declog/governance"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -49,6 +50,7 @@ func (r *Replica) GetStatus() *pb.GetStatusResponse {
 		}
 	}
 	status.FirstVersion3Height = r.speculative.GetFirstVersion3Height()
+	status.HasEvidenceLease, status.PendingHeights = r.HasReadLease(governance.EvidenceLease), r.finalized.FindPendingHeights()
 	return status
 }
 

@@ -1580,8 +1580,12 @@ type GetStatusResponse struct {
 	Version string `protobuf:"bytes,71,opt,name=version,proto3" json:"version,omitempty"`
 	// The height of the first block of protocol version 3, or 0. It tells which rules produced an entry.
 	FirstVersion3Height uint64 `protobuf:"varint,80,opt,name=first_version3_height,json=firstVersion3Height,proto3" json:"first_version3_height,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The validator serves evidence without a read barrier: it has a read lease, or is read-only.
+	HasEvidenceLease bool `protobuf:"varint,90,opt,name=has_evidence_lease,json=hasEvidenceLease,proto3" json:"has_evidence_lease,omitempty"`
+	// The smallest range that has the height at which each proposal without a finalized entry was admitted. Absent if none is pending.
+	PendingHeights *IndexRange `protobuf:"bytes,91,opt,name=pending_heights,json=pendingHeights,proto3" json:"pending_heights,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -1773,6 +1777,20 @@ func (x *GetStatusResponse) GetFirstVersion3Height() uint64 {
 		return x.FirstVersion3Height
 	}
 	return 0
+}
+
+func (x *GetStatusResponse) GetHasEvidenceLease() bool {
+	if x != nil {
+		return x.HasEvidenceLease
+	}
+	return false
+}
+
+func (x *GetStatusResponse) GetPendingHeights() *IndexRange {
+	if x != nil {
+		return x.PendingHeights
+	}
+	return nil
 }
 
 // ResourceUsage holds the counters of a validator process since its start.
@@ -2191,7 +2209,7 @@ var File_declog_v1_api_proto protoreflect.FileDescriptor
 
 const file_declog_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x13declog/v1/api.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x15declog/v1/claim.proto\x1a\x15declog/v1/drift.proto\x1a\x1adeclog/v1/escalation.proto\x1a\x17declog/v1/genesis.proto\x1a\x1adeclog/v1/governance.proto\x1a\x16declog/v1/health.proto\x1a\x14declog/v1/load.proto\x1a\x13declog/v1/log.proto\x1a\x16declog/v1/outage.proto\x1a\x14declog/v1/peer.proto\x1a\x18declog/v1/proposal.proto\x1a\x1bdeclog/v1/restriction.proto\"\xce\x01\n" +
+	"\x13declog/v1/api.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x15declog/v1/claim.proto\x1a\x15declog/v1/drift.proto\x1a\x1adeclog/v1/escalation.proto\x1a\x17declog/v1/genesis.proto\x1a\x1adeclog/v1/governance.proto\x1a\x16declog/v1/health.proto\x1a\x14declog/v1/load.proto\x1a\x13declog/v1/log.proto\x1a\x16declog/v1/outage.proto\x1a\x14declog/v1/peer.proto\x1a\x18declog/v1/proposal.proto\x1a\x16declog/v1/repair.proto\x1a\x1bdeclog/v1/restriction.proto\"\xce\x01\n" +
 	"\rSubmitRequest\x12B\n" +
 	"\x0fsigned_proposal\x18\x01 \x01(\v2\x19.declog.v1.SignedProposalR\x0esignedProposal\x12/\n" +
 	"\bevidence\x18\x02 \x01(\v2\x13.declog.v1.EvidenceR\bevidence\x12\x16\n" +
@@ -2293,7 +2311,7 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\x10GetEpochsRequest\x12\x1f\n" +
 	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
 	"knownEpoch\"\x12\n" +
-	"\x10GetStatusRequest\"\xa6\a\n" +
+	"\x10GetStatusRequest\"\x94\b\n" +
 	"\x11GetStatusResponse\x12\x1c\n" +
 	"\tvalidator\x18\x01 \x01(\tR\tvalidator\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12)\n" +
@@ -2318,7 +2336,9 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\x0ffailing_domains\x187 \x03(\v2\x18.declog.v1.FailingDomainR\x0efailingDomains\x12=\n" +
 	"\vescalations\x18F \x01(\v2\x1b.declog.v1.EscalationStatusR\vescalations\x12\x18\n" +
 	"\aversion\x18G \x01(\tR\aversion\x122\n" +
-	"\x15first_version3_height\x18P \x01(\x04R\x13firstVersion3Height\"\xec\x01\n" +
+	"\x15first_version3_height\x18P \x01(\x04R\x13firstVersion3Height\x12,\n" +
+	"\x12has_evidence_lease\x18Z \x01(\bR\x10hasEvidenceLease\x12>\n" +
+	"\x0fpending_heights\x18[ \x01(\v2\x15.declog.v1.IndexRangeR\x0ependingHeights\"\xec\x01\n" +
 	"\rResourceUsage\x12\x1f\n" +
 	"\vcpu_seconds\x18\x01 \x01(\x01R\n" +
 	"cpuSeconds\x12,\n" +
@@ -2448,9 +2468,10 @@ var file_declog_v1_api_proto_goTypes = []any{
 	(*ArchiveStatus)(nil),            // 49: declog.v1.ArchiveStatus
 	(*FailingDomain)(nil),            // 50: declog.v1.FailingDomain
 	(*EscalationStatus)(nil),         // 51: declog.v1.EscalationStatus
-	(*ListEscalationsRequest)(nil),   // 52: declog.v1.ListEscalationsRequest
-	(*ListEscalationsResponse)(nil),  // 53: declog.v1.ListEscalationsResponse
-	(*EpochChain)(nil),               // 54: declog.v1.EpochChain
+	(*IndexRange)(nil),               // 52: declog.v1.IndexRange
+	(*ListEscalationsRequest)(nil),   // 53: declog.v1.ListEscalationsRequest
+	(*ListEscalationsResponse)(nil),  // 54: declog.v1.ListEscalationsResponse
+	(*EpochChain)(nil),               // 55: declog.v1.EpochChain
 }
 var file_declog_v1_api_proto_depIdxs = []int32{
 	30, // 0: declog.v1.SubmitRequest.signed_proposal:type_name -> declog.v1.SignedProposal
@@ -2484,41 +2505,42 @@ var file_declog_v1_api_proto_depIdxs = []int32{
 	49, // 28: declog.v1.GetStatusResponse.archive:type_name -> declog.v1.ArchiveStatus
 	50, // 29: declog.v1.GetStatusResponse.failing_domains:type_name -> declog.v1.FailingDomain
 	51, // 30: declog.v1.GetStatusResponse.escalations:type_name -> declog.v1.EscalationStatus
-	28, // 31: declog.v1.Faults.judge_timing:type_name -> declog.v1.JudgeTiming
-	29, // 32: declog.v1.Faults.interruption:type_name -> declog.v1.Interruption
-	1,  // 33: declog.v1.DecisionService.Submit:input_type -> declog.v1.SubmitRequest
-	9,  // 34: declog.v1.DecisionService.GetDecision:input_type -> declog.v1.GetDecisionRequest
-	11, // 35: declog.v1.DecisionService.ReadLog:input_type -> declog.v1.ReadLogRequest
-	13, // 36: declog.v1.DecisionService.Search:input_type -> declog.v1.SearchRequest
-	52, // 37: declog.v1.DecisionService.ListEscalations:input_type -> declog.v1.ListEscalationsRequest
-	15, // 38: declog.v1.DecisionService.GetEvidence:input_type -> declog.v1.GetEvidenceRequest
-	17, // 39: declog.v1.DecisionService.GetRationale:input_type -> declog.v1.GetRationaleRequest
-	3,  // 40: declog.v1.DecisionService.SubmitAction:input_type -> declog.v1.SubmitActionRequest
-	5,  // 41: declog.v1.DecisionService.SubmitClaim:input_type -> declog.v1.SubmitClaimRequest
-	7,  // 42: declog.v1.DecisionService.GetConfiguration:input_type -> declog.v1.GetConfigurationRequest
-	24, // 43: declog.v1.DecisionService.GetStatus:input_type -> declog.v1.GetStatusRequest
-	19, // 44: declog.v1.DecisionService.JudgeCase:input_type -> declog.v1.JudgeCaseRequest
-	23, // 45: declog.v1.DecisionService.GetEpochs:input_type -> declog.v1.GetEpochsRequest
-	21, // 46: declog.v1.DecisionService.SetFaults:input_type -> declog.v1.SetFaultsRequest
-	2,  // 47: declog.v1.DecisionService.Submit:output_type -> declog.v1.SubmitResponse
-	10, // 48: declog.v1.DecisionService.GetDecision:output_type -> declog.v1.GetDecisionResponse
-	12, // 49: declog.v1.DecisionService.ReadLog:output_type -> declog.v1.ReadLogResponse
-	14, // 50: declog.v1.DecisionService.Search:output_type -> declog.v1.SearchResponse
-	53, // 51: declog.v1.DecisionService.ListEscalations:output_type -> declog.v1.ListEscalationsResponse
-	16, // 52: declog.v1.DecisionService.GetEvidence:output_type -> declog.v1.GetEvidenceResponse
-	18, // 53: declog.v1.DecisionService.GetRationale:output_type -> declog.v1.GetRationaleResponse
-	4,  // 54: declog.v1.DecisionService.SubmitAction:output_type -> declog.v1.SubmitActionResponse
-	6,  // 55: declog.v1.DecisionService.SubmitClaim:output_type -> declog.v1.SubmitClaimResponse
-	8,  // 56: declog.v1.DecisionService.GetConfiguration:output_type -> declog.v1.GetConfigurationResponse
-	25, // 57: declog.v1.DecisionService.GetStatus:output_type -> declog.v1.GetStatusResponse
-	20, // 58: declog.v1.DecisionService.JudgeCase:output_type -> declog.v1.JudgeCaseResponse
-	54, // 59: declog.v1.DecisionService.GetEpochs:output_type -> declog.v1.EpochChain
-	22, // 60: declog.v1.DecisionService.SetFaults:output_type -> declog.v1.SetFaultsResponse
-	47, // [47:61] is the sub-list for method output_type
-	33, // [33:47] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	52, // 31: declog.v1.GetStatusResponse.pending_heights:type_name -> declog.v1.IndexRange
+	28, // 32: declog.v1.Faults.judge_timing:type_name -> declog.v1.JudgeTiming
+	29, // 33: declog.v1.Faults.interruption:type_name -> declog.v1.Interruption
+	1,  // 34: declog.v1.DecisionService.Submit:input_type -> declog.v1.SubmitRequest
+	9,  // 35: declog.v1.DecisionService.GetDecision:input_type -> declog.v1.GetDecisionRequest
+	11, // 36: declog.v1.DecisionService.ReadLog:input_type -> declog.v1.ReadLogRequest
+	13, // 37: declog.v1.DecisionService.Search:input_type -> declog.v1.SearchRequest
+	53, // 38: declog.v1.DecisionService.ListEscalations:input_type -> declog.v1.ListEscalationsRequest
+	15, // 39: declog.v1.DecisionService.GetEvidence:input_type -> declog.v1.GetEvidenceRequest
+	17, // 40: declog.v1.DecisionService.GetRationale:input_type -> declog.v1.GetRationaleRequest
+	3,  // 41: declog.v1.DecisionService.SubmitAction:input_type -> declog.v1.SubmitActionRequest
+	5,  // 42: declog.v1.DecisionService.SubmitClaim:input_type -> declog.v1.SubmitClaimRequest
+	7,  // 43: declog.v1.DecisionService.GetConfiguration:input_type -> declog.v1.GetConfigurationRequest
+	24, // 44: declog.v1.DecisionService.GetStatus:input_type -> declog.v1.GetStatusRequest
+	19, // 45: declog.v1.DecisionService.JudgeCase:input_type -> declog.v1.JudgeCaseRequest
+	23, // 46: declog.v1.DecisionService.GetEpochs:input_type -> declog.v1.GetEpochsRequest
+	21, // 47: declog.v1.DecisionService.SetFaults:input_type -> declog.v1.SetFaultsRequest
+	2,  // 48: declog.v1.DecisionService.Submit:output_type -> declog.v1.SubmitResponse
+	10, // 49: declog.v1.DecisionService.GetDecision:output_type -> declog.v1.GetDecisionResponse
+	12, // 50: declog.v1.DecisionService.ReadLog:output_type -> declog.v1.ReadLogResponse
+	14, // 51: declog.v1.DecisionService.Search:output_type -> declog.v1.SearchResponse
+	54, // 52: declog.v1.DecisionService.ListEscalations:output_type -> declog.v1.ListEscalationsResponse
+	16, // 53: declog.v1.DecisionService.GetEvidence:output_type -> declog.v1.GetEvidenceResponse
+	18, // 54: declog.v1.DecisionService.GetRationale:output_type -> declog.v1.GetRationaleResponse
+	4,  // 55: declog.v1.DecisionService.SubmitAction:output_type -> declog.v1.SubmitActionResponse
+	6,  // 56: declog.v1.DecisionService.SubmitClaim:output_type -> declog.v1.SubmitClaimResponse
+	8,  // 57: declog.v1.DecisionService.GetConfiguration:output_type -> declog.v1.GetConfigurationResponse
+	25, // 58: declog.v1.DecisionService.GetStatus:output_type -> declog.v1.GetStatusResponse
+	20, // 59: declog.v1.DecisionService.JudgeCase:output_type -> declog.v1.JudgeCaseResponse
+	55, // 60: declog.v1.DecisionService.GetEpochs:output_type -> declog.v1.EpochChain
+	22, // 61: declog.v1.DecisionService.SetFaults:output_type -> declog.v1.SetFaultsResponse
+	48, // [48:62] is the sub-list for method output_type
+	34, // [34:48] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_api_proto_init() }
@@ -2538,6 +2560,7 @@ func file_declog_v1_api_proto_init() {
 	file_declog_v1_outage_proto_init()
 	file_declog_v1_peer_proto_init()
 	file_declog_v1_proposal_proto_init()
+	file_declog_v1_repair_proto_init()
 	file_declog_v1_restriction_proto_init()
 	file_declog_v1_api_proto_msgTypes[8].OneofWrappers = []any{
 		(*GetDecisionRequest_Index)(nil),
