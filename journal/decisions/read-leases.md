@@ -55,4 +55,21 @@ Operators sign a list of entries, and further entries with the item can be decid
 - An extension without signatures, which the ledger checks against a receipt and a manifest, would need a new kind of action in both verifiers. It was not built.
 - Chosen: `governance submit` applies the draft, which stops new proposals with the item, searches the later entries, and fails with their indexes and the command that adds them.
 
-A proposal that is still pending at the end of that search is not found by it. `audit` names such an entry.
+## Proposals that are pending at a redaction
+
+The search first missed a proposal that was still pending, which with real judges is the usual case: a pipeline repeats the leaked file. Two rules make the last search complete.
+
+1. A checker states no check for an ordered attempt with a redacted item. Before, only the ingress refused it, and a lying one could add an entry at any later time.
+2. The status has the range of the heights at which the pending proposals were admitted. The command notes each validator's range, and searches once a quorum has left theirs behind.
+
+| Option | Result |
+|---|---|
+| Wait until nothing is pending | Not built. It never ends under load |
+| Wait for the longest possible vote | Not built. It adds minutes to each redaction, and the vote clock can stop |
+| Let the ledger drop the pending proposals | Not built. It knows no item digests |
+| Wait for a range of heights | Chosen. An idle log costs one survey, and a busy one the time of its slowest pending proposal |
+
+## An audit without a quorum
+
+Each certificate waited for the whole timeout, so the advice to use `--read-only` came after 5 minutes for every eight entries. The audit now asks for the validators' status every 2 s.
+It prints the advice once none is ready or has a lease, and stops after one timeout. Stopping at once would let a short outage end an audit of many hours.
