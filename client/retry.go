@@ -17,6 +17,16 @@ func BuildTimedKey(createdAt time.Time, suffix string) string {
 	return fmt.Sprintf("%s%d:%s", search.TimedKeyPrefix, createdAt.UnixMilli(), suffix)
 }
 
+// checkKeyTime refuses a postdated timed key. Validators of release 0.3 would admit it, and after their upgrade
+// the search of a retry would begin after that decision.
+func (c *Client) checkKeyTime(key string) error {
+	if keyTimeMs, nowMs := search.ParseKeyTimeMs(key), time.Now().UnixMilli(); search.IsPostdated(c.log, keyTimeMs, nowMs) {
+		return fmt.Errorf("%w: the idempotency key has the time %d, which is %d ms ahead; the limit is %d ms, half of the idempotency window",
+			ErrInvalid, keyTimeMs, keyTimeMs-nowMs, c.log.GetIdempotencyWindowMs()/2)
+	}
+	return nil
+}
+
 // FindEarlierDecision searches the log for a decision on request that validators may have evicted from their index.
 // It returns nil without an error if there is none. Submit does not need it, because validators make the same search.
 func (c *Client) FindEarlierDecision(ctx context.Context, request Request) (*verify.Decision, error) {

@@ -156,6 +156,9 @@ func (c *Client) prepareSubmission(request Request, detach bool) (*submission, e
 }
 
 func (s *submission) run(ctx context.Context) (*verify.Decision, error) {
+	if err := s.client.checkKeyTime(s.proposal.GetIdempotencyKey()); err != nil {
+		return nil, err
+	}
 	if s.client.exemptsSubmissions {
 		ctx = context.WithValue(ctx, pinExemptionKey{}, true)
 	}

@@ -40,4 +40,6 @@ It did let a search outlast the evidence timeout. So each validator now remember
 ## Not solved
 
 - Release 0.2 and earlier admitted postdated attestations. A retry of such a proposal, once that date has come, searches too late a range.
+- Release 0.3 does not know timed keys, and clients are upgraded first. On four processes with a window of 10 s, it decided a key that was about 45 s ahead as entry 4, and the retry after the upgrade became entry 287.
+  The Go client now refuses such a key by its own clock. Other clients can still send one before the upgrade. Validators could rule that out only by searching all older entries for every new proposal.
 - HA2 stays. After a long clock error, a proposal with today's bound may have been decided under a future date, and its key evicted. A timed key does not rule that out. The result is a delay, never a second decision.

@@ -50,8 +50,11 @@ func TestPostdatedKeyIsRefused(t *testing.T) {
 	c := startCluster(t, 4)
 	request := c.newRequest(0, workload.Valid)
 	request.IdempotencyKey = client.BuildTimedKey(time.Now().Add(time.Hour), "a")
-	if _, err := c.client.Submit(c.ctx, request); !errors.Is(err, client.ErrInvalid) || !strings.Contains(err.Error(), "the idempotency key has the time") {
-		t.Errorf("error is %v, expected %v because of the key's time", err, client.ErrInvalid)
+	if _, err := c.client.Submit(c.ctx, request); !errors.Is(err, client.ErrInvalid) || !strings.Contains(err.Error(), "ms ahead") {
+		t.Errorf("error is %v, expected %v from the client, because a validator of release 0.3 admits the key", err, client.ErrInvalid)
+	}
+	if _, err := c.submitWithoutSearch(t, request); connect.CodeOf(err) != connect.CodeInvalidArgument || !strings.Contains(err.Error(), "the idempotency key has the time") {
+		t.Errorf("the validator's error is %v, expected invalid_argument because of the key's time", err)
 	}
 	request.IdempotencyKey = client.BuildTimedKey(time.Now().Add(28*time.Minute), "a")
 	require.Value(c.client.Submit(c.ctx, request))
