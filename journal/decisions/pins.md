@@ -50,3 +50,7 @@ A pinned client also refuses a backup that is older than its pin.
 
 The client used to imitate the read barrier at a validator of version 2, by asking for an entry that cannot exist. Version 1 passed that test while stale (OD6), and a read-only version 2 never did (RA3).
 Both now get `ErrOldValidator` for an answer without a proof. Users of those releases lose searches between the upgrade of their clients and that of their validators.
+
+## Size
+
+Without tests and generated code, 539 lines were added and 41 removed.

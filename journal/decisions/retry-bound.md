@@ -41,3 +41,7 @@ It did let a search outlast the evidence timeout. So each validator now remember
 
 - Release 0.2 and earlier admitted postdated attestations. A retry of such a proposal, once that date has come, searches too late a range.
 - HA2 stays. After a long clock error, a proposal with today's bound may have been decided under a future date, and its key evicted. A timed key does not rule that out. The result is a delay, never a second decision.
+
+## Size
+
+Without tests and generated code, 180 lines were added and 260 removed.
