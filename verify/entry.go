@@ -103,6 +103,10 @@ func bindDomain(decision *Decision) error {
 		return fmt.Errorf("domain is %q with policy [%.32x], but the change belongs to %q with policy [%x]",
 			record.GetDomain(), record.GetPolicyDigest(), name, policyDigest)
 	}
+	if domain := decision.domain; decision.Outcome == pb.Outcome_OUTCOME_COMMITTED && domain != nil &&
+		domain.Policy.Source.GetRulesApplyWithoutMatch() && !domain.Policy.Matches(decision.change) {
+		return fmt.Errorf("the change is committed, but belongs to domain %q only because it breaks one of its obligations", name)
+	}
 	if !bytes.Equal(record.GetProfileDigest(), profileDigest) {
 		return fmt.Errorf("profile is [%.32x], but the profile in force at ledger time %d ms is [%x]",
 			record.GetProfileDigest(), decision.Entry.GetLedgerTimeMs(), profileDigest)

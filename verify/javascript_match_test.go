@@ -29,6 +29,7 @@ func newFixtureWithMatches(matches ...string) *genesistest.Fixture {
 			edited := source.GetConfiguration().GetPolicies()[index]
 			edited.Actions = slices.Sorted(slices.Values(append(edited.Actions, customAction)))
 			edited.Match = fmt.Sprintf("change.action != %q || (%s)", customAction, match)
+			edited.RulesApplyWithoutMatch = false // The content of customAction breaks the shipped obligations.
 		}
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -296,6 +297,12 @@ func TestJavaScriptAgreesOnVersion1(t *testing.T) {
 func (s *vectorSet) addDomainVectors(builders []*builder, action, resource string, content map[string]any) {
 	change := &pb.Change{Action: action, Resource: resource, Content: require.Value(justification.CanonicalizeContent(require.Value(json.Marshal(content))))}
 	previousInvalidCount := s.counts["invalid"]
+	// A change that a domain takes only to refuse it has no valid commit. JavaScript evaluates no obligation,
+	// so it also accepts its escalation as uncalibrated, which authorizes nothing.
+	parsed := require.Value(justification.ParseChange(change))
+	if domain := s.verifier.log.MatchDomain(parsed); domain != nil && !domain.Policy.Matches(parsed) {
+		builders = append(slices.Clone(builders[1:]), newDomainBuilder(s.t, builders[0].Fixture, workload.Harmful, domain.Name))
+	}
 	for _, b := range builders {
 		entry := b.buildEntry()
 		proposal := entry.Decision.SignedProposal.Proposal

@@ -29,8 +29,9 @@ func TestEvaluateOnClusters(t *testing.T) {
 	predictedCommits := 0
 	for _, result := range report.Live {
 		predictedCommits += result.PredictedCommits
-		if result.Harmful["committed"] > result.PredictedCommits || result.Valid["throttled"] > 0 || (result.Harmful["throttled"] > 0) != (result.Name == "resubmission") {
-			t.Errorf("%+v: expected no harmful commit beyond the predicted ones, and only the resubmitting client throttled", result)
+		if result.Harmful["committed"] > result.PredictedCommits || result.Valid["throttled"] > 0 || result.Harmful["throttled"] > 0 ||
+			(result.Harmful["escalated (attempt_limit)"] > 0) != (result.Name == "resubmission") {
+			t.Errorf("%+v: expected no harmful commit beyond the predicted ones, no throttling, and only the resubmitting client at the attempt limit", result)
 		}
 	}
 	if predictedCommits > maxPredictedCommits {

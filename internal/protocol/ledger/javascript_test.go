@@ -25,17 +25,21 @@ const printOutcomesScript = `
 	for (const receipt of receipts) console.log('OUTCOME_' + verifyReceipt(genesis, receipt).outcome.toUpperCase());`
 
 func TestJavaScriptVerifiesEveryDecisionOfRandomOperations(t *testing.T) {
-	for seed := range uint64(8) {
+	for seed := range uint64(12) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			h := runRandomOperations(t, seed, []uint32{version2, version3}[seed%2])
+			h := runRandomOperations(t, seed, []uint32{version2, version3, signing.ProtocolVersion}[seed%3])
 			h.checkDecisionsInJavaScript()
 		})
 	}
 }
 
 func TestJavaScriptVerifiesTheEscalationOfAChangeOverTheCostLimit(t *testing.T) {
-	h := startHarness(t, genesistest.New(10, signing.Ed25519Verifier{}))
+	h := startHarness(t, genesistest.New(10, signing.Ed25519Verifier{}, func(source *pb.Genesis) {
+		access := source.GetConfiguration().GetPolicies()[0]
+		access.Match = "change.content.actions.all(a, change.content.actions.all(b, a != ''))"
+		access.RulesApplyWithoutMatch = false // Otherwise the domain takes the change to refuse it.
+	}))
 	actions := strings.Repeat(`"kms:GenerateDataKeyWithoutPlaintext",`, 250)
 	proposal := newProposal("key", "b")
 	proposal.Change.Action = "access.grant"
