@@ -28,23 +28,28 @@ A change is an optimistic transaction. Its attestations name what it reads, it w
   If a judge finds no support instead of citing a denial, the commit stays claimable.
 - **Reading a part implies writing it.** A client with any valid change of the resource could then copy another's item into its bundle and block that change. A part is now written only through an item that endorsers cite for an applicable obligation.
 - **Ledger time dates a result.** It stands still while a leader orders few ballots, so a write could precede evidence that was read before it. The expiry of the holder's signature shows the holder's clock, and the later of both counts.
-- **Restoring is rare.** Each rollback of an orphaned block restores the ledger. Plain maps made that slow, so the indexes are now rebuilt in 256 shards on all cores.
+- **Restoring is rare.** Each rollback of an orphaned block restores the ledger. Rebuilding maps of all writes made that slow, even in shards on all cores. Writes are now in sorted pages that a restore uses in place, behind a journal of at most 524,288 records.
 
 ## Cost
 
 `BenchmarkConflictState` gives one validator's state after an hour at 2,000 commits/s, each with a single-use approval, on 10,000 resources. It ran once per row, on 4 cores of a busy machine. Before this change, an authorization took 5 bytes, or 36 MB an hour.
 
-| Each commit is | Heap | Snapshot | Added time per claim | Restore with plain maps | Restore with shards |
+| Design | Each commit is | Heap | Snapshot | Added time per claim | Restore |
 |---|---|---|---|---|---|
-| Never claimed | 594 MB | 534 MB | | 0.4 s | Not measured |
-| Claimed, without a result | 790 MB | 534 MB | 3 to 4 µs | 8.2 s | 2.6 s |
-| Claimed and applied | 484 MB | 327 MB | 4 to 6 µs | 2.3 s | 0.7 s |
+| Maps of all writes, and a resource name in each record | Never claimed | 594 MB | 534 MB | | 0.4 s |
+| | Claimed, without a result | 790 MB | 534 MB | 3 to 4 µs | 8.2 s; 2.6 s with 256 shards on all cores |
+| | Claimed and applied | 484 MB | 327 MB | 4 to 6 µs | 2.3 s; 0.7 s with shards |
+| Chosen: sorted pages, and each name once per chunk | Never claimed | 314 MB | 296 MB | | 0.2 s |
+| | Claimed, without a result | 489 MB | 433 MB | 7 µs | 0.4 s |
+| | Claimed and applied | 213 MB | 185 MB | 14 µs | 0.2 s |
+
+The last three rows ran at the same time. Pages cost CPU time and disk writes: by computation, a full history at peak load gives snapshots about 1.2 MB of new pages per second.
 
 So the state is bounded, but grows for the first 60 to 70 minutes at peak load, and is not small. That misses the goal of flat memory.
 Snapshots share the unchanged buckets. At that load the key limit also makes single-use approvals older than 70 minutes fail with a request for new evidence.
 
-A decision with its claim costs 37 CPU-ms on 64 validators, or 580 µs on each, so the added time per claim is about 1% by computation. No round is added.
-End-to-end runs on the busy machine are too noisy to confirm a limit of 3%. Each row has four alternating pairs of `declog bench --validators 8 --gates`, with revision 4 of the policies.
+A decision with its claim costs 37 CPU-ms on 64 validators, or 580 µs on each, so the added time per claim is 1.2 to 2.4% by computation. No round is added.
+End-to-end runs on the busy machine are too noisy to confirm a limit of 3%. Each row has four alternating pairs of `declog bench --validators 8 --gates`, with revision 4 of the policies and the first design.
 
 | Load | CPU-ms per decision before | After | Commits claimed after |
 |---|---|---|---|

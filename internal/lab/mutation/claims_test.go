@@ -29,9 +29,9 @@ func init() {
 			[]patch{{"internal/protocol/ledger/governance.go", "l.resolutions.addDigest(keyID, l.timeMs)\n\t\tl.restrictions =", "l.restrictions ="}},
 			simPackage, "TestRestrictionsRaceWithClaimsUnderALyingLeader", "although none is pending",
 		},
-		buildClaimMutant("an applied change outdates evidence", "conflicts.go", "isFound && write.timeMs >= readAtMs", "isFound && false",
+		buildClaimMutant("an applied change outdates evidence", "conflicts.go", "write.value >= readAtMs", "false",
 			"TestClaimIsDeniedAfterAChangeToADependency", granted),
-		buildClaimMutant("an unapplied claim outdates evidence", "conflicts.go", "open.count > own.count {", "false {",
+		buildClaimMutant("an unapplied claim outdates evidence", "conflicts.go", "open.value > own.value {", "false {",
 			"TestClaimIsDeniedAfterAChangeToADependency", granted),
 		buildClaimMutant("one claim has no cycle", "claimorder.go", "if len(footprints) < 2 {", "if true {",
 			"TestClaimIsDeniedAfterAChangeToADependency", granted),
@@ -49,7 +49,7 @@ func init() {
 			"TestItemThatSupportsNoObligationWritesNoPart", "is CLAIM_DENIAL_CONFLICT,"),
 		buildClaimMutant("version 3 skips a ballot with an evidence summary", "laterattempts.go", "if len(kept) < len(batch.Ballots) {", "if false {",
 			"TestVersion3IgnoresRestrictionsAndEvidenceSummaries", "admitted attempts is"),
-		buildClaimMutant("an objection withdraws a commit", "footprint.go", "return refusal.timeMs > f.attestedAtMs", "return false",
+		buildClaimMutant("an objection withdraws a commit", "footprint.go", "return objectionTimeMs > f.attestedAtMs", "return false",
 			"TestRefusalWithdrawsACommitOnlyOnNewerAttestedEvidence", granted),
 	)
 }

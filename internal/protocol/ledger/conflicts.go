@@ -16,48 +16,51 @@ import (
 // minEvidenceAgeMs is the age up to which evidence can be validated even if no policy has so high a max_age_ms.
 const minEvidenceAgeMs = 72 * 60 * 60 * 1000
 
+// maxHistoryKeys is 70 minutes of 2,000 distinct keys per second. Above it, the history forgets its oldest writes.
+const maxHistoryKeys = 1 << 23
+
 // conflictState is empty before version 4. Every write of a granted claim is in exactly one of three places: in openWrites,
 // in history under a time that is not before it, or forgotten, and then not after AuthorizationState.forgotten_writes_ms.
 type conflictState struct {
 	footprints footprintTable
-	// openWrites follows from the open footprints.
-	openWrites conflictIndex[writerSet]
-	// history also holds the refusals, under getRefusalKey.
-	history writeHistory
+	// openWrites has for each key the number of open footprints that write it, and the XOR of their index bits, which identifies a single one.
+	openWrites keyTable
+	// history has the time and the entry of each key's last write. It also holds the refusals, under getRefusalKey.
+	history keyTable
 }
 
-// writerSet holds the number of changes that write a key, and the XOR of the low 32 bits of their entry indexes, which identifies a single one.
-type writerSet struct {
-	count    int32
-	indexXOR uint32
+// addWriter changes a record of openWrites. delta is 1 to add the entry, and -1 to remove it.
+func (r keyRecord) addWriter(entryIndex uint64, delta int64) keyRecord {
+	return keyRecord{key: r.key, value: r.value + delta, indexBits: r.indexBits ^ uint32(entryIndex)}
 }
 
-func mergeWriterSets(a, b writerSet) writerSet {
-	return writerSet{count: a.count + b.count, indexXOR: a.indexXOR ^ b.indexXOR}
-}
-
-// countOpenWrites takes the delta 1 to add the writes of f, and -1 to remove them.
-func (c *conflictState) countOpenWrites(f *footprint, delta int32) {
+func (c *conflictState) countOpenWrites(f *footprint, delta int64) {
 	for key := range f.listWrites() {
-		writers, _ := c.openWrites.findValue(key)
-		if writers = mergeWriterSets(writers, writerSet{delta, uint32(f.entryIndex)}); writers.count == 0 {
-			c.openWrites.removeKey(key)
-		} else {
-			c.openWrites.setValue(key, writers)
-		}
+		c.openWrites.setRecord(c.openWrites.findRecord(key).addWriter(f.entryIndex, delta), 0)
 	}
 }
 
-// restoreIndexes follows the restore of all buckets.
-func (c *conflictState) restoreIndexes() {
-	c.history.restorePositions()
-	c.openWrites.addSources(len(c.footprints), func(source int, add func(conflictKey, writerSet)) {
-		for f := range c.footprints[source].listOpenFootprints() {
-			for key := range f.listWrites() {
-				add(key, writerSet{1, uint32(f.entryIndex)})
-			}
-		}
-	}, mergeWriterSets)
+// setWrite returns the new value of AuthorizationState.forgotten_writes_ms. While the history has more than maxKeyCount keys,
+// each rewrite of a shard shortens the period that it covers by a small part.
+func (c *conflictState) setWrite(write keyRecord, forgottenMs, nowMs int64, maxKeyCount int) int64 {
+	if c.history.setRecord(write, forgottenMs) && c.history.pageRecordCount > maxKeyCount {
+		return forgottenMs + (nowMs-forgottenMs)/keyShardCount
+	}
+	return forgottenMs
+}
+
+func (l *Ledger) setWrite(write keyRecord) {
+	l.authorizations.ForgottenWritesMs = l.conflicts.setWrite(write, l.authorizations.GetForgottenWritesMs(), l.timeMs, maxHistoryKeys)
+}
+
+// addWrite is setWrite, except that the key's time does not decrease.
+func (l *Ledger) addWrite(key conflictKey, timeMs int64, entryIndex uint64) {
+	l.setWrite(keyRecord{key: key, value: max(timeMs, l.conflicts.history.findRecord(key).value), indexBits: uint32(entryIndex)})
+}
+
+// expandIndex returns the highest entry index with the given low bits.
+func (l *Ledger) expandIndex(indexBits uint32) uint64 {
+	return l.frontier.End() - uint64(uint32(l.frontier.End())-indexBits)
 }
 
 // getMaxEvidenceTimeMs returns the latest time at which a policy accepts an attestation for a proposal that is decided at timeMs.
@@ -126,18 +129,18 @@ func (l *Ledger) validateClaim(claim *pb.Claim, footprints []storedFootprint) *p
 	if denial := l.findRestrictedClaim(claim, footprints); denial != nil {
 		return denial
 	}
-	ownWrites := map[conflictKey]writerSet{}
+	ownWrites := map[conflictKey]keyRecord{}
 	for offset := range footprints {
 		if f := &footprints[offset]; f.state.isOpen() {
 			for key := range f.listWrites() {
-				ownWrites[key] = mergeWriterSets(ownWrites[key], writerSet{1, uint32(f.entryIndex)})
+				ownWrites[key] = ownWrites[key].addWriter(f.entryIndex, 1)
 			}
 		}
 	}
 	for offset := range footprints {
 		f := &footprints[offset].footprint
-		if refusal, isFound := l.findWrite(getRefusalKey(f.changeKey)); isFound && f.isWithdrawnBy(refusal) {
-			return &pb.ClaimRecord{Denial: pb.ClaimDenial_CLAIM_DENIAL_REFUSED, DeniedIndex: f.entryIndex, WithdrawalIndex: new(refusal.entryIndex)}
+		if refusal := l.findWrite(getRefusalKey(f.changeKey)); f.isWithdrawnBy(l.expandIndex(refusal.indexBits), refusal.value) {
+			return &pb.ClaimRecord{Denial: pb.ClaimDenial_CLAIM_DENIAL_REFUSED, DeniedIndex: f.entryIndex, WithdrawalIndex: new(l.expandIndex(refusal.indexBits))}
 		}
 		for _, d := range f.dependencies {
 			// An attestor whose clock is ahead cannot have read anything after the decision on its evidence.
@@ -152,16 +155,15 @@ func (l *Ledger) validateClaim(claim *pb.Claim, footprints []storedFootprint) *p
 	return nil
 }
 
-func (l *Ledger) validateRead(key conflictKey, readAtMs int64, own writerSet) (_ pb.ClaimDenial, blockingIndex *uint64) {
-	if open, _ := l.conflicts.openWrites.findValue(key); open.count > own.count {
-		if open.count == own.count+1 {
-			distance := uint32(l.frontier.End()) - (open.indexXOR ^ own.indexXOR)
-			blockingIndex = new(l.frontier.End() - uint64(distance))
+func (l *Ledger) validateRead(key conflictKey, readAtMs int64, own keyRecord) (_ pb.ClaimDenial, blockingIndex *uint64) {
+	if open := l.conflicts.openWrites.findRecord(key); open.value > own.value {
+		if open.value == own.value+1 {
+			blockingIndex = new(l.expandIndex(open.indexBits ^ own.indexBits))
 		}
 		return pb.ClaimDenial_CLAIM_DENIAL_CONFLICT_UNAPPLIED, blockingIndex
 	}
-	if write, isFound := l.findWrite(key); isFound && write.timeMs >= readAtMs {
-		return pb.ClaimDenial_CLAIM_DENIAL_CONFLICT, new(write.entryIndex)
+	if write := l.findWrite(key); write.value >= readAtMs {
+		return pb.ClaimDenial_CLAIM_DENIAL_CONFLICT, new(l.expandIndex(write.indexBits))
 	}
 	// A read in the future precedes a correction of ledger time, so its order relative to the writes is unknown.
 	if readAtMs <= l.authorizations.GetForgottenWritesMs() || readAtMs > getMaxEvidenceTimeMs(l.log, l.timeMs) {
@@ -171,12 +173,12 @@ func (l *Ledger) validateRead(key conflictKey, readAtMs int64, own writerSet) (_
 }
 
 // findWrite dates a write to the present if a correction of ledger time has left it in the future, so that new evidence passes.
-func (l *Ledger) findWrite(key conflictKey) (writeRecord, bool) {
-	write, isFound := l.conflicts.history.findWrite(key)
-	if write.timeMs > getMaxEvidenceTimeMs(l.log, l.timeMs) {
-		l.conflicts.history.replaceWrite(writeRecord{key: key, timeMs: l.timeMs, entryIndex: write.entryIndex}, l.getMonotonicTimeMs())
+func (l *Ledger) findWrite(key conflictKey) keyRecord {
+	write := l.conflicts.history.findRecord(key)
+	if write.value > getMaxEvidenceTimeMs(l.log, l.timeMs) {
+		l.setWrite(keyRecord{key: key, value: l.timeMs, indexBits: write.indexBits})
 	}
-	return write, isFound
+	return write
 }
 
 // openFootprints follows a grant, or a holder's retry.
@@ -223,28 +225,41 @@ func (l *Ledger) closeFootprint(f *footprint, timeMs int64) {
 func (l *Ledger) closeWrites(f *footprint, timeMs int64) {
 	l.conflicts.countOpenWrites(f, -1)
 	for key := range f.listWrites() {
-		write := writeRecord{key: key, timeMs: timeMs, entryIndex: f.entryIndex}
+		writtenAtMs := timeMs
 		if d := f.findDependency(key); d != nil { // A change outdates its own evidence, even if the attestor's clock is ahead.
-			write.timeMs = max(timeMs, d.attestedAtMs)
+			writtenAtMs = max(timeMs, d.attestedAtMs)
 		}
-		l.conflicts.history.addWrite(write, l.getMonotonicTimeMs())
+		l.addWrite(key, writtenAtMs, f.entryIndex)
 	}
 }
 
-// pruneConflicts treats a claim without a result as applied when its chunk expires.
+// maxExpiriesPerBlock bounds the open footprints that one block closes, because a chunk has tens of thousands.
+const maxExpiriesPerBlock = 1024
+
+// pruneConflicts treats a claim without a result as applied once its chunk has expired.
 func (l *Ledger) pruneConflicts() {
 	c, a, nowMs := &l.conflicts, &l.authorizations, l.getMonotonicTimeMs()
+	var expired []storedFootprint
 	c.footprints = slices.DeleteFunc(c.footprints, func(chunk *footprintChunk) bool {
 		if nowMs <= max(chunk.records.retainedUntilMs, chunk.states.retainedUntilMs) {
 			return false
 		}
-		for f := range chunk.listOpenFootprints() {
-			l.closeWrites(f, l.timeMs)
+		hasOpenFootprint := false
+		for offset, state := range chunk.states.data {
+			if footprintState(state).isOpen() {
+				if hasOpenFootprint = true; len(expired) == maxExpiriesPerBlock {
+					break
+				}
+				expired = append(expired, chunk.getFootprint(offset))
+			}
 		}
-		return true
+		return !hasOpenFootprint
 	})
-	if len(c.history.buckets) > 0 {
-		a.ForgottenWritesMs = max(a.ForgottenWritesMs, c.history.pruneWrites(nowMs, l.timeMs, l.getWriteRetentionMs(), maxWriteKeys))
+	for offset := range expired {
+		l.closeFootprint(&expired[offset].footprint, l.timeMs)
+	}
+	if l.getRules().ValidatesClaims { // A jump of ledger time makes the history forget nothing.
+		a.ForgottenWritesMs = max(a.ForgottenWritesMs, min(nowMs, l.timeMs)-l.getWriteRetentionMs())
 	}
 	a.ForgottenWritesMs = min(a.ForgottenWritesMs, l.timeMs) // After a correction of ledger time, new evidence must pass.
 }

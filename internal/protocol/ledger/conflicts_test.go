@@ -219,7 +219,7 @@ func TestEvidenceFromBeforeAForgottenWriteIsTooOld(t *testing.T) {
 	h.executeBlock(h.ledger.getWriteRetentionMs() + 1)
 	h.ledger.history.jumpedMs, h.restored.history.jumpedMs = 0, 0 // The step now counts as steady progress.
 	h.executeBlock(0)
-	requireEqual(t, "number of write buckets", len(h.ledger.conflicts.history.buckets), 0)
+	h.ledger.conflicts.history, h.restored.conflicts.history = keyTable{}, keyTable{} // Later writes would have the same effect.
 	h.requireClaim(pb.ClaimDenial_CLAIM_DENIAL_EVIDENCE_TOO_OLD, proposerName, h.commitWithEvidence("primary", backup))
 	h.applyChanges(h.commitWithEvidence("other", independent), h.commitDependent("primary", "replica"))
 }
@@ -384,34 +384,39 @@ func TestLargestClaimMayBeAChainOfDependencies(t *testing.T) {
 }
 
 func TestWriteHistoryKeepsOrReportsEveryWrite(t *testing.T) {
-	const retentionMs, maxKeyCount = 60_000, 20_000
-	for _, keyCount := range []int{100, 15_000, 1 << 30} {
-		var history writeHistory
-		var forgottenMs int64
-		random, expected := rand.New(rand.NewPCG(1, 2)), map[conflictKey]writeRecord{}
-		for nowMs := int64(1); nowMs <= 150_000; nowMs++ {
-			record := writeRecord{key: bundle.ComputeFingerprint(fmt.Append(nil, random.IntN(1+random.IntN(keyCount)))), timeMs: nowMs, entryIndex: 1<<47 + uint64(nowMs)}
-			history.addWrite(record, nowMs)
-			expected[record.key], forgottenMs = record, max(forgottenMs, history.pruneWrites(nowMs, nowMs, retentionMs, maxKeyCount))
-			if history.recordCount > 2*min(keyCount, maxKeyCount)+writeRecordsPerBucket {
-				t.Fatalf("history has %d records for %d keys", history.recordCount, history.keyCount)
-			}
-			if buckets := history.buckets; nowMs%40_000 == 0 {
-				history = writeHistory{}
-				for _, b := range buckets {
-					require.NoError(t, history.restoreBucket(*b))
+	const maxKeyCount, writeCount = 400_000, 3 * keyShardCount * journalBucketRecords
+	for name, test := range map[string]struct {
+		keyCount  int
+		shardMask byte
+	}{"repeated keys": {300_000, 0xff}, "one shard with several pages": {300_000, 0}, "distinct keys": {1 << 40, 0xff}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var c conflictState
+			var forgottenMs int64
+			random, expected := rand.New(rand.NewPCG(1, 2)), map[conflictKey]keyRecord{}
+			for nowMs := int64(1); nowMs <= writeCount; nowMs++ {
+				record := keyRecord{key: bundle.ComputeFingerprint(fmt.Append(nil, random.IntN(1+random.IntN(test.keyCount)))), value: nowMs, indexBits: random.Uint32()}
+				record.key[0] &= test.shardMask
+				expected[record.key], forgottenMs = record, c.setWrite(record, forgottenMs, nowMs, maxKeyCount)
+				if nowMs%700_001 == 0 {
+					var restored keyTable
+					for _, b := range c.history.listBuckets() {
+						require.NoError(t, restored.restoreBucket(*b))
+						requireEqual(t, "bucket fits a snapshot part", len(b.data) <= MaxSnapshotPartBytes, true)
+					}
+					requireEqual(t, "restored record count", restored.pageRecordCount, c.history.pageRecordCount)
+					c.history = restored
 				}
-				history.restorePositions()
 			}
-		}
-		for key, record := range expected {
-			if actual, isFound := history.findWrite(key); actual != record && (isFound || record.timeMs > forgottenMs) {
-				t.Fatalf("history has %v and has forgotten up to %d, expected %v", actual, forgottenMs, record)
+			for key, record := range expected {
+				if actual := c.history.findRecord(key); actual != record && (actual.value != 0 || record.value > forgottenMs) {
+					t.Fatalf("history has %v and has forgotten up to %d, expected %v", actual, forgottenMs, record)
+				}
 			}
-		}
-		if keyCount < maxKeyCount && forgottenMs >= 150_000-retentionMs {
-			t.Errorf("history of %d keys has forgotten a write at %d ms, within the retention", keyCount, forgottenMs)
-		}
+			if count := c.history.pageRecordCount; count > maxKeyCount*3/2 || writeCount-forgottenMs < maxKeyCount/2 || (forgottenMs > 0) != (test.keyCount > maxKeyCount) {
+				t.Errorf("history has %d keys and has forgotten %d of %d ms, with a limit of %d keys", count, forgottenMs, writeCount, maxKeyCount)
+			}
+		})
 	}
 }
 
@@ -431,14 +436,42 @@ func TestAppliedChangesLeaveNoFootprint(t *testing.T) {
 		require.NoError(t, err)
 	}
 	var footprintCount, openWriteCount int
-	for _, shard := range &l.conflicts.openWrites {
-		openWriteCount += len(shard)
+	for _, shard := range &l.conflicts.openWrites.positions {
+		for key := range shard {
+			openWriteCount += int(l.conflicts.openWrites.findRecord(key).value)
+		}
 	}
 	for _, chunk := range l.conflicts.footprints {
-		footprintCount += len(chunk.byteOffsets)
+		footprintCount += len(chunk.states.data)
 	}
 	if footprintCount < 200 || footprintCount >= 400 || openWriteCount > 0 {
 		t.Errorf("200 unclaimed commits leave %d footprints and %d open writes, expected 200 to 399 and 0", footprintCount, openWriteCount)
+	}
+}
+
+func TestRestoredLedgerAgreesAcrossRewritesAndExpiries(t *testing.T) {
+	l := startHarness(t, newFixture(4, addClaimants, editParameters(func(p *pb.Parameters) { p.ExecutionWindowMs = 3000 }))).ledger
+	for round := range 16 {
+		restored, _, err := Restore(l.log, l.buildSnapshot().Parts)
+		require.NoError(t, err)
+		for _, l := range []*Ledger{l, restored} {
+			firstIndex := l.frontier.End()
+			appendSyntheticCommits(l, 3000)
+			for number := uint64(0); round < 4 && number < 3000; number++ {
+				claim := &pb.Claim{Kind: pb.ClaimKind_CLAIM_KIND_ACQUIRE, Client: "executor", EntryIndexes: []uint64{firstIndex + 3*number}}
+				requireEqual(t, "denial", l.acquireClaim(claim).GetDenial(), accepted)
+				if claim.Kind = pb.ClaimKind_CLAIM_KIND_APPLIED; number%5 < 3 {
+					l.trackResult(&pb.SignedClaim{Claim: claim})
+				}
+			}
+		}
+		requireEqual(t, "snapshot digest", restored.buildSnapshot().Digest, l.buildSnapshot().Digest)
+	}
+	for number := range 12_000 {
+		key := bundle.ComputeFingerprint(fmt.Append(nil, 3*number))
+		if open, write := l.conflicts.openWrites.findRecord(key), l.conflicts.history.findRecord(key); open.value != 0 || write.value == 0 || write.indexBits != uint32(3*number) {
+			t.Fatalf("entry %d has the open writes %v and the write %v after its expiry", 3*number, open, write)
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"encoding/binary"
 	"hash/crc32"
 	"iter"
 	"slices"
@@ -121,8 +122,8 @@ func (f *footprint) findDependency(key conflictKey) *dependency {
 }
 
 // isWithdrawnBy takes a refusal of the same change, with the time of its objection. Operators who approve an escalation overrule the refusals before it.
-func (f *footprint) isWithdrawnBy(refusal writeRecord) bool {
-	return refusal.timeMs > f.attestedAtMs && refusal.entryIndex >= f.escalationEnd
+func (f *footprint) isWithdrawnBy(refusalIndex uint64, objectionTimeMs int64) bool {
+	return objectionTimeMs > f.attestedAtMs && refusalIndex >= f.escalationEnd
 }
 
 // listWrites yields the keys that the change writes. Its resource is among them only if an attestor or the operators
@@ -140,50 +141,66 @@ func (f *footprint) listWrites() iter.Seq[conflictKey] {
 	}
 }
 
-// appendEncoded writes the footprint as an element of a repeated field 1. Times are ages at decidedAtMs, and a dependency
-// on the change itself has no key, which both save bytes.
-func (f *footprint) appendEncoded(encoded []byte) []byte {
-	w := wire.Writer{Encoded: encoded}
-	start := w.BeginMessage(1)
-	w.WriteUint64(1, f.entryIndex)
-	w.WriteUint64(2, uint64(f.decidedAtMs))
-	w.WriteBytes(3, f.changeKey[:])
-	w.WriteUint64(4, uint64(f.actionChecksum))
-	w.WriteString(5, f.resource)
-	w.WriteUint64(6, protowire.EncodeZigZag(f.decidedAtMs-f.attestedAtMs))
-	w.WriteUint64(7, f.escalationEnd)
+// The flags of an encoded dependency.
+const (
+	dependencyIsWritten = 1 << iota
+	dependencyHasKey
+	dependencyHasResult
+)
+
+// appendEvidence encodes the fields other than entryIndex, decidedAtMs, actionChecksum and resource.
+// Times are ages at decidedAtMs, and a dependency on the change itself has no key.
+func (f *footprint) appendEvidence(encoded []byte) []byte {
+	encoded = binary.AppendUvarint(binary.AppendVarint(append(encoded, f.changeKey[:]...), f.decidedAtMs-f.attestedAtMs), f.escalationEnd)
 	for _, d := range f.dependencies {
-		dependencyStart := w.BeginMessage(8)
-		if d.key != f.changeKey {
-			w.WriteBytes(1, d.key[:])
+		flagsOffset := len(encoded)
+		encoded = binary.AppendVarint(append(encoded, 0), f.decidedAtMs-d.attestedAtMs)
+		if d.isWritten {
+			encoded[flagsOffset] |= dependencyIsWritten
 		}
-		w.WriteUint64(2, protowire.EncodeZigZag(f.decidedAtMs-d.attestedAtMs))
-		w.WriteBool(3, d.isWritten)
-		w.WriteBytes(4, d.resultDigest)
-		w.EndMessage(dependencyStart)
+		if d.key != f.changeKey {
+			encoded = append(encoded, d.key[:]...)
+			encoded[flagsOffset] |= dependencyHasKey
+		}
+		if len(d.resultDigest) == bundle.ResultDigestBytes {
+			encoded = append(encoded, d.resultDigest...)
+			encoded[flagsOffset] |= dependencyHasResult
+		}
 	}
-	w.EndMessage(start)
-	return w.Encoded
+	return encoded
 }
 
-// openFootprint returns a reader of the first footprint in encoded.
-func openFootprint(encoded []byte) wire.Reader {
-	records := wire.NewReader(encoded)
-	return wire.NewReader(records.ReadMessage(1))
-}
-
-// decodeFrom replaces f with the first footprint in encoded, whose memory it shares. It reuses the memory of f.dependencies.
-func (f *footprint) decodeFrom(encoded []byte) {
-	f.dependencies = f.dependencies[:0]
-	r := openFootprint(encoded)
-	f.entryIndex, f.decidedAtMs = r.ReadUint64(1), int64(r.ReadUint64(2))
-	copy(f.changeKey[:], r.ReadBytes(3))
-	f.actionChecksum, f.resource = r.ReadUint32(4), r.ReadString(5)
-	f.attestedAtMs, f.escalationEnd = f.decidedAtMs-protowire.DecodeZigZag(r.ReadUint64(6)), r.ReadUint64(7)
-	for message := r.ReadMessage(8); message != nil; message = r.ReadMessage(8) {
-		fields, d := wire.NewReader(message), dependency{key: f.changeKey}
-		copy(d.key[:], fields.ReadBytes(1))
-		d.attestedAtMs, d.isWritten, d.resultDigest = f.decidedAtMs-protowire.DecodeZigZag(fields.ReadUint64(2)), fields.ReadBool(3), fields.ReadBytes(4)
+// decodeEvidence is the inverse of appendEvidence. It needs decidedAtMs.
+func (f *footprint) decodeEvidence(r recordReader) {
+	f.changeKey, f.attestedAtMs, f.escalationEnd = conflictKey(r.readBytes(len(f.changeKey))), f.decidedAtMs-r.readSigned(), r.readUnsigned()
+	for len(r) > 0 {
+		flags := r.readBytes(1)[0]
+		d := dependency{key: f.changeKey, attestedAtMs: f.decidedAtMs - r.readSigned(), isWritten: flags&dependencyIsWritten != 0}
+		if flags&dependencyHasKey != 0 {
+			d.key = conflictKey(r.readBytes(len(d.key)))
+		}
+		if flags&dependencyHasResult != 0 {
+			d.resultDigest = r.readBytes(bundle.ResultDigestBytes)
+		}
 		f.dependencies = append(f.dependencies, d)
 	}
 }
+
+// recordReader consumes bytes that the ledger itself has encoded.
+type recordReader []byte
+
+func (r *recordReader) readBytes(count int) (value []byte) {
+	value, *r = (*r)[:count], (*r)[count:]
+	return value
+}
+
+func (r *recordReader) readUnsigned() uint64 {
+	value, length := binary.Uvarint(*r)
+	r.readBytes(length)
+	return value
+}
+
+func (r *recordReader) readSigned() int64 { return protowire.DecodeZigZag(r.readUnsigned()) }
+
+// readDelimited is the inverse of protowire.AppendBytes.
+func (r *recordReader) readDelimited() recordReader { return r.readBytes(int(r.readUnsigned())) }

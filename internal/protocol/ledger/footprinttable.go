@@ -3,8 +3,8 @@ package ledger
 import (
 	"bytes"
 	"cmp"
-	"fmt"
-	"iter"
+	"encoding/binary"
+	"errors"
 	"slices"
 	"sort"
 
@@ -17,7 +17,7 @@ import (
 //	unclaimed  | do not count         | claimed by a grant
 //	claimed    | are open             | failed by that result; closed when it is applied, or when its chunk expires
 //	failed     | are open             | claimed by the holder's retry; closed in the same ways, or when it is also withdrawn
-//	closed     | are in writeHistory  | none: the next compaction of its chunk removes it
+//	closed     | are in the history   | none: the next compaction of its chunk removes it
 type footprintState byte
 
 const (
@@ -29,57 +29,109 @@ const (
 
 func (s footprintState) isOpen() bool { return s == stateClaimed || s == stateFailed }
 
+// maxChunkBytes is the size at which a chunk accepts no further footprint. A larger chunk repeats fewer targets, but each snapshot stores the newest again.
+const maxChunkBytes = 1 << 20
+
 // footprintChunk holds the footprints of a short period in ascending order of entry index.
 // It is never empty, and fewer than half of its footprints are closed.
 type footprintChunk struct {
 	// records only grows, so snapshots share it. Its retainedUntilMs is the end of the last execution window in it.
+	// A record has its length, its entry index and time relative to the first, the byte offset of its target, and its evidence.
 	records bucket
+	// targets has the entry index and time of the first record, and then each distinct pair of action checksum and resource behind its length.
+	targets bucket
 	// states has one footprintState per record. Its retainedUntilMs is one execution window after the last grant.
 	states bucket
-	// byteOffsets and closedCount follow from the buckets.
-	byteOffsets []uint32
-	closedCount int
+
+	// The remaining fields follow from the buckets. byteOffsets and targetOffsets are built on their first use.
+	closedCount   int
+	byteOffsets   []uint32
+	targetOffsets map[string]uint64
 }
 
-func (c *footprintChunk) getEntryIndex(offset int) uint64 {
-	r := openFootprint(c.records.data[c.byteOffsets[offset]:])
-	return r.ReadUint64(1)
+func (c *footprintChunk) openTargets() (firstIndex uint64, firstTimeMs int64, r recordReader) {
+	r = c.targets.data
+	firstIndex, firstTimeMs = r.readUnsigned(), r.readSigned()
+	return firstIndex, firstTimeMs, r
+}
+
+func (c *footprintChunk) getByteOffsets() []uint32 {
+	if c.byteOffsets == nil {
+		c.byteOffsets = make([]uint32, 0, len(c.states.data))
+		for r := recordReader(c.records.data); len(r) > 0; r.readDelimited() {
+			c.byteOffsets = append(c.byteOffsets, uint32(len(c.records.data)-len(r)))
+		}
+	}
+	return c.byteOffsets
+}
+
+// openRecord returns the entry index of a record, and its other fields.
+func (c *footprintChunk) openRecord(offset int) (entryIndex uint64, r recordReader) {
+	firstIndex, _, _ := c.openTargets()
+	r = c.records.data[c.getByteOffsets()[offset]:]
+	r = r.readDelimited()
+	entryIndex = firstIndex + r.readUnsigned()
+	return entryIndex, r
 }
 
 func (c *footprintChunk) getFootprint(offset int) storedFootprint {
-	f := storedFootprint{state: footprintState(c.states.data[offset])}
-	f.decodeFrom(c.records.data[c.byteOffsets[offset]:])
-	return f
+	_, firstTimeMs, _ := c.openTargets()
+	entryIndex, r := c.openRecord(offset)
+	f := footprint{entryIndex: entryIndex, decidedAtMs: firstTimeMs + r.readSigned()}
+	target := recordReader(c.targets.data[r.readUnsigned():])
+	target = target.readDelimited()
+	f.actionChecksum, f.resource = binary.BigEndian.Uint32(target), string(target[4:])
+	f.decodeEvidence(r)
+	return storedFootprint{footprint: f, state: footprintState(c.states.data[offset])}
 }
 
-// listOpenFootprints overwrites each footprint with the next.
-func (c *footprintChunk) listOpenFootprints() iter.Seq[*footprint] {
-	return func(yield func(*footprint) bool) {
-		var f footprint
-		for offset, state := range c.states.data {
-			if !footprintState(state).isOpen() {
-				continue
-			}
-			if f.decodeFrom(c.records.data[c.byteOffsets[offset]:]); !yield(&f) {
-				return
-			}
+func (c *footprintChunk) internTarget(f *footprint) (byteOffset uint64) {
+	if c.targetOffsets == nil {
+		c.targetOffsets = map[string]uint64{}
+		for _, _, r := c.openTargets(); len(r) > 0; {
+			byteOffset = uint64(len(c.targets.data) - len(r))
+			c.targetOffsets[string(r.readDelimited())] = byteOffset
 		}
 	}
+	target := append(binary.BigEndian.AppendUint32(make([]byte, 0, 128), f.actionChecksum), f.resource...)
+	byteOffset, isFound := c.targetOffsets[string(target)]
+	if !isFound {
+		byteOffset = uint64(len(c.targets.data))
+		c.targetOffsets[string(target)], c.targets.data = byteOffset, protowire.AppendBytes(c.targets.data, target)
+	}
+	return byteOffset
+}
+
+func (c *footprintChunk) appendFootprint(f *footprint, state footprintState) {
+	if len(c.targets.data) == 0 {
+		c.targets.data = binary.AppendVarint(binary.AppendUvarint(nil, f.entryIndex), f.decidedAtMs)
+	}
+	firstIndex, firstTimeMs, _ := c.openTargets()
+	record := binary.AppendVarint(binary.AppendUvarint(make([]byte, 0, 128), f.entryIndex-firstIndex), f.decidedAtMs-firstTimeMs)
+	record = f.appendEvidence(binary.AppendUvarint(record, c.internTarget(f)))
+	c.byteOffsets = append(c.getByteOffsets(), uint32(len(c.records.data)))
+	c.records.data, c.states.data = protowire.AppendBytes(c.records.data, record), append(c.states.data, byte(state))
+}
+
+// releaseSpareMemory follows the chunk's last footprint.
+func (c *footprintChunk) releaseSpareMemory() {
+	c.records.data, c.targets.data, c.states.data = slices.Clone(c.records.data), slices.Clone(c.targets.data), slices.Clone(c.states.data)
+	c.byteOffsets, c.targetOffsets = nil, nil
 }
 
 // removeClosed replaces the chunk's data, because snapshots may share it.
 func (c *footprintChunk) removeClosed() {
-	previous := *c
-	c.records.data, c.states.data, c.byteOffsets, c.closedCount = nil, nil, nil, 0
-	c.records.hashedLength, c.states.hashedLength = 0, 0
-	for offset, state := range previous.states.data {
+	compacted := footprintChunk{
+		records: bucket{openedAtMs: c.records.openedAtMs, retainedUntilMs: c.records.retainedUntilMs}, states: bucket{retainedUntilMs: c.states.retainedUntilMs},
+	}
+	for offset, state := range c.states.data {
 		if footprintState(state) != stateClosed {
-			record := previous.records.data[previous.byteOffsets[offset]:]
-			_, _, length := protowire.ConsumeField(record)
-			c.byteOffsets = append(c.byteOffsets, uint32(len(c.records.data)))
-			c.records.data, c.states.data = append(c.records.data, record[:length]...), append(c.states.data, state)
+			f := c.getFootprint(offset)
+			compacted.appendFootprint(&f.footprint, f.state)
 		}
 	}
+	*c = compacted
+	c.releaseSpareMemory()
 }
 
 // storedFootprint is a copy of an element of a footprintTable.
@@ -95,27 +147,33 @@ func (t *footprintTable) addFootprint(f *footprint, nowMs, windowMs int64) {
 	var chunk *footprintChunk
 	if len(*t) > 0 {
 		chunk = (*t)[len(*t)-1]
-		if nowMs-chunk.records.openedAtMs > windowMs/bucketsPerWindow || len(chunk.records.data) >= bucketTargetBytes {
-			chunk.records.data, chunk = slices.Clone(chunk.records.data), nil // Releases the spare capacity.
+		if nowMs-chunk.records.openedAtMs > windowMs/bucketsPerWindow || len(chunk.records.data)+len(chunk.targets.data) >= maxChunkBytes {
+			chunk.releaseSpareMemory()
+			chunk = nil
 		}
 	}
 	if chunk == nil {
 		chunk = &footprintChunk{records: bucket{openedAtMs: nowMs}}
 		*t = append(*t, chunk)
 	}
-	chunk.byteOffsets = append(chunk.byteOffsets, uint32(len(chunk.records.data)))
-	chunk.records.data, chunk.states.data = f.appendEncoded(chunk.records.data), append(chunk.states.data, byte(stateUnclaimed))
+	chunk.appendFootprint(f, stateUnclaimed)
 	chunk.records.retainedUntilMs = max(chunk.records.retainedUntilMs, nowMs+windowMs)
 }
 
 // searchFootprint returns a nil chunk if the entry has no footprint, or a closed one.
 func (t footprintTable) searchFootprint(entryIndex uint64) (chunk *footprintChunk, offset int) {
-	end := sort.Search(len(t), func(number int) bool { return t[number].getEntryIndex(0) > entryIndex })
+	end := sort.Search(len(t), func(number int) bool {
+		firstIndex, _, _ := t[number].openTargets()
+		return firstIndex > entryIndex
+	})
 	if end == 0 {
 		return nil, 0
 	}
 	chunk = t[end-1]
-	offset, isFound := sort.Find(len(chunk.byteOffsets), func(offset int) int { return cmp.Compare(entryIndex, chunk.getEntryIndex(offset)) })
+	offset, isFound := sort.Find(len(chunk.states.data), func(offset int) int {
+		storedIndex, _ := chunk.openRecord(offset)
+		return cmp.Compare(entryIndex, storedIndex)
+	})
 	if !isFound || footprintState(chunk.states.data[offset]) == stateClosed {
 		return nil, 0
 	}
@@ -140,38 +198,31 @@ func (t *footprintTable) setState(entryIndex uint64, state footprintState, retai
 	if state != stateClosed {
 		return
 	}
-	if chunk.closedCount++; chunk.closedCount == len(chunk.byteOffsets) {
+	if chunk.closedCount++; chunk.closedCount == len(chunk.states.data) {
 		*t = slices.DeleteFunc(*t, func(other *footprintChunk) bool { return other == chunk })
-	} else if 2*chunk.closedCount >= len(chunk.byteOffsets) {
+	} else if 2*chunk.closedCount >= len(chunk.states.data) {
 		chunk.removeClosed()
 	}
 }
 
 func (t footprintTable) listBuckets() (buckets []*bucket) {
 	for _, chunk := range t {
-		buckets = append(buckets, &chunk.records, &chunk.states)
+		buckets = append(buckets, &chunk.records, &chunk.targets, &chunk.states)
 	}
 	return buckets
 }
 
 // restoreBucket takes the results of listBuckets in order.
 func (t *footprintTable) restoreBucket(b bucket) error {
-	if count := len(*t); count > 0 && (*t)[count-1].states.data == nil {
-		chunk := (*t)[count-1]
-		if len(b.data) != len(chunk.byteOffsets) || len(b.data) == 0 {
-			return fmt.Errorf("footprint chunk has %d states for %d records", len(b.data), len(chunk.byteOffsets))
-		}
+	if len(b.data) == 0 {
+		return errors.New("footprint bucket is empty")
+	}
+	if len(*t) == 0 || (*t)[len(*t)-1].states.data != nil {
+		*t = append(*t, &footprintChunk{records: b})
+	} else if chunk := (*t)[len(*t)-1]; chunk.targets.data == nil {
+		chunk.targets = b
+	} else {
 		chunk.states, chunk.closedCount = b, bytes.Count(b.data, []byte{byte(stateClosed)})
-		return nil
 	}
-	chunk := &footprintChunk{records: b}
-	for byteOffset := 0; byteOffset < len(b.data); {
-		_, _, length := protowire.ConsumeField(b.data[byteOffset:])
-		if length < 0 {
-			return fmt.Errorf("footprint at byte %d: %w", byteOffset, protowire.ParseError(length))
-		}
-		chunk.byteOffsets, byteOffset = append(chunk.byteOffsets, uint32(byteOffset)), byteOffset+length
-	}
-	*t = append(*t, chunk)
 	return nil
 }

@@ -30,8 +30,7 @@ func (l *Ledger) trackRefusal(p *proposal, encodedEntry []byte) {
 	}
 	_, rejecters := p.votes.findValidVoters()
 	if attestedAtMs := findObjectionTimeMs(p.configuration.Log, entry, rejecters); attestedAtMs != 0 {
-		refusal := writeRecord{key: getRefusalKey(conflictKey(p.changeID[:])), timeMs: attestedAtMs, entryIndex: entry.GetIndex()}
-		l.conflicts.history.addWrite(refusal, l.getMonotonicTimeMs())
+		l.addWrite(getRefusalKey(conflictKey(p.changeID[:])), attestedAtMs, entry.GetIndex())
 	}
 }
 

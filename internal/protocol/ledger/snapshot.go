@@ -157,7 +157,10 @@ func (l *Ledger) encodeParts() *encodedState {
 	for _, b := range l.conflicts.footprints.listBuckets() {
 		addBucket(&state.FootprintBuckets, b)
 	}
-	for _, b := range l.conflicts.history.buckets {
+	for _, b := range l.conflicts.openWrites.listBuckets() {
+		addBucket(&state.OpenWriteBuckets, b)
+	}
+	for _, b := range l.conflicts.history.listBuckets() {
 		addBucket(&state.WriteBuckets, b)
 	}
 	return &encodedState{stateParts: l.encodeState(state), bucketParts: buckets}

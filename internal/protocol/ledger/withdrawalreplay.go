@@ -32,8 +32,8 @@ func FindWithdrawal(pinned *genesis.Log, authorization *pb.Entry, laterEntries [
 func IsWithdrawnByRefusal(decided, refusal *verify.Decision) bool {
 	var f footprint
 	f.addEvidence(decided.Entry, getMaxEvidenceTimeMs(decided.Configuration, decided.Entry.GetLedgerTimeMs()), nil)
-	objection := writeRecord{timeMs: findObjectionTimeMs(refusal.Configuration, refusal.Entry, refusal.Rejecters), entryIndex: refusal.Index}
-	return refusal.CheckChange(decided.GetProposal().GetChange()) == nil && f.isWithdrawnBy(objection)
+	return refusal.CheckChange(decided.GetProposal().GetChange()) == nil &&
+		f.isWithdrawnBy(refusal.Index, findObjectionTimeMs(refusal.Configuration, refusal.Entry, refusal.Rejecters))
 }
 
 // GetFirstVersion3Height returns the height of the first block of version 3, or 0.

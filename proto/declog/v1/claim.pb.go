@@ -432,7 +432,7 @@ type AuthorizationState struct {
 	FirstVersion3Height uint64 `protobuf:"varint,6,opt,name=first_version3_height,json=firstVersion3Height,proto3" json:"first_version3_height,omitempty"`
 	// The log size before the first block of version 4. The authorizations from this index on have footprints.
 	FirstFootprintIndex *uint64 `protobuf:"varint,7,opt,name=first_footprint_index,json=firstFootprintIndex,proto3,oneof" json:"first_footprint_index,omitempty"`
-	// The latest time of a write that the ledger has forgotten, or 0.
+	// The ledger may have forgotten the writes up to this time.
 	ForgottenWritesMs int64 `protobuf:"varint,8,opt,name=forgotten_writes_ms,json=forgottenWritesMs,proto3" json:"forgotten_writes_ms,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache

@@ -128,10 +128,12 @@ type SnapshotState struct {
 	Authorizations *AuthorizationState `protobuf:"bytes,47,opt,name=authorizations,proto3" json:"authorizations,omitempty"`
 	// Two for each page: its records, and its bitmap of claimed entries.
 	AuthorizationBuckets []*SnapshotBucket `protobuf:"bytes,48,rep,name=authorization_buckets,json=authorizationBuckets,proto3" json:"authorization_buckets,omitempty"`
-	// Since version 4. Two for each chunk: its footprints, and their states.
+	// Since version 4. Three for each chunk: its footprints, their targets and their states.
 	FootprintBuckets []*SnapshotBucket `protobuf:"bytes,60,rep,name=footprint_buckets,json=footprintBuckets,proto3" json:"footprint_buckets,omitempty"`
 	// Since version 4. The times of the applied changes and of the refusals on attested evidence.
 	WriteBuckets []*SnapshotBucket `protobuf:"bytes,61,rep,name=write_buckets,json=writeBuckets,proto3" json:"write_buckets,omitempty"`
+	// Since version 4. The writes of the claims that may still be applied. Their parts precede those of write_buckets.
+	OpenWriteBuckets []*SnapshotBucket `protobuf:"bytes,63,rep,name=open_write_buckets,json=openWriteBuckets,proto3" json:"open_write_buckets,omitempty"`
 	// Since version 4. In log order.
 	Restrictions []*RestrictionRecord `protobuf:"bytes,62,rep,name=restrictions,proto3" json:"restrictions,omitempty"`
 	// In ascending order of digest.
@@ -361,6 +363,13 @@ func (x *SnapshotState) GetFootprintBuckets() []*SnapshotBucket {
 func (x *SnapshotState) GetWriteBuckets() []*SnapshotBucket {
 	if x != nil {
 		return x.WriteBuckets
+	}
+	return nil
+}
+
+func (x *SnapshotState) GetOpenWriteBuckets() []*SnapshotBucket {
+	if x != nil {
+		return x.OpenWriteBuckets
 	}
 	return nil
 }
@@ -1458,7 +1467,7 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\fR\x05logId\x12(\n" +
 	"\x10state_part_count\x18\x03 \x01(\rR\x0estatePartCount\x12!\n" +
-	"\fpart_digests\x18\x04 \x03(\fR\vpartDigests\"\xf1\x0e\n" +
+	"\fpart_digests\x18\x04 \x03(\fR\vpartDigests\"\xba\x0f\n" +
 	"\rSnapshotState\x12.\n" +
 	"\x06header\x18\x01 \x01(\v2\x16.declog.v1.BlockHeaderR\x06header\x12\x19\n" +
 	"\blog_size\x18\x02 \x01(\x04R\alogSize\x12\x1a\n" +
@@ -1490,7 +1499,8 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\x0eauthorizations\x18/ \x01(\v2\x1d.declog.v1.AuthorizationStateR\x0eauthorizations\x12N\n" +
 	"\x15authorization_buckets\x180 \x03(\v2\x19.declog.v1.SnapshotBucketR\x14authorizationBuckets\x12F\n" +
 	"\x11footprint_buckets\x18< \x03(\v2\x19.declog.v1.SnapshotBucketR\x10footprintBuckets\x12>\n" +
-	"\rwrite_buckets\x18= \x03(\v2\x19.declog.v1.SnapshotBucketR\fwriteBuckets\x12@\n" +
+	"\rwrite_buckets\x18= \x03(\v2\x19.declog.v1.SnapshotBucketR\fwriteBuckets\x12G\n" +
+	"\x12open_write_buckets\x18? \x03(\v2\x19.declog.v1.SnapshotBucketR\x10openWriteBuckets\x12@\n" +
 	"\frestrictions\x18> \x03(\v2\x1c.declog.v1.RestrictionRecordR\frestrictions\x12>\n" +
 	"\x0eredacted_items\x181 \x03(\v2\x17.declog.v1.RedactedItemR\rredactedItems\x12D\n" +
 	"\x10redacted_bundles\x18M \x03(\v2\x19.declog.v1.RedactedBundleR\x0fredactedBundles\x129\n" +
@@ -1661,28 +1671,29 @@ var file_declog_v1_snapshot_proto_depIdxs = []int32{
 	9,  // 18: declog.v1.SnapshotState.authorization_buckets:type_name -> declog.v1.SnapshotBucket
 	9,  // 19: declog.v1.SnapshotState.footprint_buckets:type_name -> declog.v1.SnapshotBucket
 	9,  // 20: declog.v1.SnapshotState.write_buckets:type_name -> declog.v1.SnapshotBucket
-	21, // 21: declog.v1.SnapshotState.restrictions:type_name -> declog.v1.RestrictionRecord
-	22, // 22: declog.v1.SnapshotState.redacted_items:type_name -> declog.v1.RedactedItem
-	23, // 23: declog.v1.SnapshotState.redacted_bundles:type_name -> declog.v1.RedactedBundle
-	10, // 24: declog.v1.SnapshotState.proposals:type_name -> declog.v1.SnapshotProposal
-	24, // 25: declog.v1.SnapshotState.next_block:type_name -> declog.v1.Block
-	4,  // 26: declog.v1.SnapshotTimeHistory.expiry_ranges:type_name -> declog.v1.SnapshotExpiryRange
-	3,  // 27: declog.v1.SnapshotTimeHistory.misdated_keys:type_name -> declog.v1.MisdatedKeys
-	25, // 28: declog.v1.SnapshotDrain.signed_action:type_name -> declog.v1.SignedAction
-	16, // 29: declog.v1.SnapshotConfiguration.version:type_name -> declog.v1.ConfigurationVersion
-	8,  // 30: declog.v1.SnapshotValidator.action_prefix:type_name -> declog.v1.SnapshotActionPrefix
-	26, // 31: declog.v1.SnapshotProposal.signed_proposal:type_name -> declog.v1.SignedProposal
-	27, // 32: declog.v1.SnapshotProposal.bypass_reason:type_name -> declog.v1.EscalationReason
-	28, // 33: declog.v1.SnapshotProposal.votes:type_name -> declog.v1.VoteTable
-	12, // 34: declog.v1.SnapshotProposal.attempts:type_name -> declog.v1.SnapshotAttempt
-	27, // 35: declog.v1.SnapshotProposal.abort_reason:type_name -> declog.v1.EscalationReason
-	11, // 36: declog.v1.SnapshotProposal.refutations:type_name -> declog.v1.SnapshotRefutation
-	29, // 37: declog.v1.SnapshotAttempt.encoding:type_name -> declog.v1.Encoding
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	9,  // 21: declog.v1.SnapshotState.open_write_buckets:type_name -> declog.v1.SnapshotBucket
+	21, // 22: declog.v1.SnapshotState.restrictions:type_name -> declog.v1.RestrictionRecord
+	22, // 23: declog.v1.SnapshotState.redacted_items:type_name -> declog.v1.RedactedItem
+	23, // 24: declog.v1.SnapshotState.redacted_bundles:type_name -> declog.v1.RedactedBundle
+	10, // 25: declog.v1.SnapshotState.proposals:type_name -> declog.v1.SnapshotProposal
+	24, // 26: declog.v1.SnapshotState.next_block:type_name -> declog.v1.Block
+	4,  // 27: declog.v1.SnapshotTimeHistory.expiry_ranges:type_name -> declog.v1.SnapshotExpiryRange
+	3,  // 28: declog.v1.SnapshotTimeHistory.misdated_keys:type_name -> declog.v1.MisdatedKeys
+	25, // 29: declog.v1.SnapshotDrain.signed_action:type_name -> declog.v1.SignedAction
+	16, // 30: declog.v1.SnapshotConfiguration.version:type_name -> declog.v1.ConfigurationVersion
+	8,  // 31: declog.v1.SnapshotValidator.action_prefix:type_name -> declog.v1.SnapshotActionPrefix
+	26, // 32: declog.v1.SnapshotProposal.signed_proposal:type_name -> declog.v1.SignedProposal
+	27, // 33: declog.v1.SnapshotProposal.bypass_reason:type_name -> declog.v1.EscalationReason
+	28, // 34: declog.v1.SnapshotProposal.votes:type_name -> declog.v1.VoteTable
+	12, // 35: declog.v1.SnapshotProposal.attempts:type_name -> declog.v1.SnapshotAttempt
+	27, // 36: declog.v1.SnapshotProposal.abort_reason:type_name -> declog.v1.EscalationReason
+	11, // 37: declog.v1.SnapshotProposal.refutations:type_name -> declog.v1.SnapshotRefutation
+	29, // 38: declog.v1.SnapshotAttempt.encoding:type_name -> declog.v1.Encoding
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_snapshot_proto_init() }
