@@ -122,6 +122,35 @@ func (m *resourceMapper) deferResource(mappingErr error) error {
 	return m.resource.wrapError(m.err)
 }
 
+// deferConflictingRules also defers the known public rules of each group that has a deferred rule. The claim on the known changes stays open
+// until Terraform ends, and would conflict with that on a further public rule. A resource that can escalate or be refused is still decided first.
+func deferConflictingRules(mappers []*resourceMapper) {
+	hasDeferredRule := map[string]bool{}
+	for _, m := range mappers {
+		if groupID, _ := m.after["security_group_id"].(string); groupID != "" && m.state == stateDeferred {
+			hasDeferredRule[groupID] = true
+		}
+	}
+	for _, m := range mappers {
+		addsPublicRule := slices.ContainsFunc(m.newEffects.rules, func(rule firewallRule) bool { return hasDeferredRule[rule.groupID] && rule.isPublicIngress() })
+		if addsPublicRule && m.state == stateDecided && len(m.gaps) == 0 && m.resource.Change.Actions[0] != "delete" &&
+			!slices.ContainsFunc(m.changes, func(change Change) bool { return domains.CheckChangeRules(change.Change) != nil }) {
+			m.state, m.changes = stateDeferred, nil
+		}
+	}
+}
+
+// RecordRead takes the result of a data source that the plan postponed, so that copies of its sensitive values stay out of the log.
+func (a *Application) RecordRead(resourceType string, values map[string]any) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for _, r := range a.plan.document.ResourceChanges { // The protocol has no addresses, so the marks of each candidate apply.
+		if !r.isManaged() && r.Type == resourceType {
+			a.plan.postponedReads = append(a.plan.postponedReads, stateResource{r.resourceIdentity, values, r.Change.AfterSensitive})
+		}
+	}
+}
+
 // Step is a write that has begun. The caller must call Finish.
 type Step struct {
 	// Workspace is nil if Application.Workspace covers the write. Otherwise its changes and exemptions must be claimed first.

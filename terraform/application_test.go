@@ -95,6 +95,19 @@ func TestDeferredRuleIsJudgedWithTheInlineRulesOfItsNewGroup(t *testing.T) {
 	}
 }
 
+func TestKnownPublicRuleIsDeferredWithTheOtherRulesOfItsGroup(t *testing.T) {
+	public := formatIngress("198.18.0.0/24", 8080, 8080)
+	for rule, expectedCount := range map[string]int{
+		public: 2, strings.Replace(public, "sg-1", "sg-2", 1): 1, formatIngress("10.0.0.0/8", 22, 22): 1, formatIngress("0.0.0.0/0", 22, 22): 1,
+	} {
+		application := createApplication(t, `resource "aws_security_group_rule" "a" { cidr_blocks = local.ranges }`,
+			formatResource(ruleType+".a", "create", "", public, `"after_unknown":{"cidr_blocks":true}`), formatResource(ruleType+".b", "create", "", rule))
+		if len(application.DeferredAddresses) != expectedCount || len(application.Workspace.Changes) != 2-expectedCount {
+			t.Errorf("%q are deferred and %q decided, expected %d deferred: %s", application.DeferredAddresses, summarizeChanges(application.Workspace.Changes), expectedCount, rule)
+		}
+	}
+}
+
 func TestDeferredReplacementIsDecidedBeforeItsDeletion(t *testing.T) {
 	oldRule, newRule := formatIngress("0.0.0.0/0", 22, 22), strings.Replace(formatIngress("203.0.113.7/32", 22, 22), "sg-1", "sg-2", 1)
 	application := createApplication(t, deferredRule, formatResource(ruleType+".a", "create,delete", oldRule, newRule, unknownGroup),

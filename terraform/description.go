@@ -1,6 +1,7 @@
 package terraform
 
 import (
+	"cmp"
 	"crypto/hmac"
 	"crypto/sha256"
 	"fmt"
@@ -41,6 +42,8 @@ func (m *resourceMapper) describeResource(isUnmapped bool) (values []byte) {
 	m.setDigest(isUnmapped)
 	before, after := m.selectAttributes(isUnmapped)
 	before, after = projection{resourceMapper: m, isOld: true}.projectBlock(before), projection{resourceMapper: m}.projectNewValues(after)
+	err := m.hideCopies(before, after)
+	m.err = cmp.Or(m.err, err)
 	var isOldComplete, isNewComplete bool
 	m.description.Old, isOldComplete = m.fitAttributes(before)
 	m.description.New, isNewComplete = m.fitAttributes(after)

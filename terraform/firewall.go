@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	maxPort       = 65535
-	actionAddRule = "firewall.add_rule"
+	maxPort          = 65535
+	actionAddRule    = "firewall.add_rule"
+	actionRemoveRule = "firewall.remove_rule"
 )
 
 var directions = []string{"ingress", "egress"}
@@ -135,7 +136,7 @@ func addFirewallChanges(m *resourceMapper) {
 		m.addGap("attribute revoke_rules_on_delete also removes the rules of other groups that refer to this one")
 	}
 	for _, rule := range listChangedRules(m, m.oldEffects.rules, m.newEffects.rules) {
-		addRuleChange(m, "firewall.remove_rule", rule, m.formatReason(), false)
+		addRuleChange(m, actionRemoveRule, rule, m.formatReason(), false)
 	}
 	for _, rule := range listChangedRules(m, m.newEffects.rules, m.oldEffects.rules) {
 		addRuleChange(m, actionAddRule, rule, m.formatReason(), false)

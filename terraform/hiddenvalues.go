@@ -19,7 +19,7 @@ var (
 
 // checkHiddenValues returns an error if the resource's new values cannot be decided now.
 func (m *resourceMapper) checkHiddenValues() error {
-	const advice = "remove the mark, for example with nonsensitive()"
+	const advice = "remove the mark at its origin, or use nonsensitive() and list the origin in the root output " + publicOutput
 	requested := maps.Clone(m.after)
 	if m.mapping.readEffects == nil { // Nobody can remove the mark of a value that the provider computes.
 		maps.DeleteFunc(requested, func(name string, _ any) bool { return !m.plan.mayConfigure(m.resource, name) })
@@ -82,6 +82,9 @@ func (r *resourceChange) findSensitiveName() string {
 func selectMarks(marks any, key string) any {
 	if marks == true {
 		return true
+	}
+	if members, isObject := marks.(attributes); isObject { // The key of a map can contain a dot.
+		return members[key]
 	}
 	return findValue(marks, key)
 }

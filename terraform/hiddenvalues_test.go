@@ -103,15 +103,12 @@ func TestSensitiveRuleCountsTowardTheExposureOfItsGroup(t *testing.T) {
 	}
 }
 
-// CL5 and FE6 were false escalations. The same rule makes Y5, CB7 and CA3 a limit: a listed attribute without a mark is logged.
-func TestOnlyTheMarksOfAResourceCount(t *testing.T) {
+// CL5 and FE6 were false escalations.
+func TestValuesFromPublicParametersAndModulesCommit(t *testing.T) {
 	deletion := formatResources(formatResource("aws_sqs_queue.a", "delete", `"arn":"arn:aws:sqs:r:1:production-legacy"`, ""))
-	for _, members := range []string{
-		`"prior_state":{"values":{"root_module":{"resources":[{"mode":"data","type":"aws_ssm_parameter","values":{"value":"production"},"sensitive_values":{"value":true}}]}}}`,
-		`"output_changes":{"a":{"after":["production","password-7"],"after_sensitive":true}}`,
-	} {
-		checkSummaries(t, listChanges(t, addMembers(deletion, members)), []string{"data.delete arn:aws:sqs:r:1:production-legacy"})
-	}
+	const state = `"prior_state":{"values":{"root_module":{"resources":[
+		{"mode":"data","type":"aws_ssm_parameter","values":{"type":"String","value":"production"},"sensitive_values":{"value":true}}]}}}`
+	checkSummaries(t, listChanges(t, addMembers(deletion, state)), []string{"data.delete arn:aws:sqs:r:1:production-legacy"})
 	checkSavedOutcome(t, formatTaggedRule(`"tags_all":{"Team":"web"}`), `provider "aws" {
 		default_tags { tags = module.label.tags }
 	}

@@ -100,6 +100,8 @@ type planMapper struct {
 	digestKey []byte
 	// sensitiveDocument is the result of findSensitiveDocument.
 	sensitiveDocument string
+	// sensitiveValues is the result of listSensitiveValues.
+	sensitiveValues []sensitiveValue
 	// providers caches listProviderBlocks.
 	providers map[string]map[providerAddress]*providerBlock
 	// stateAccounts are those of all ARNs and caller identities in the state.
@@ -144,6 +146,7 @@ func (p *Plan) mapResources(digestKey []byte) ([]*resourceMapper, error) {
 			return nil, err
 		}
 	}
+	deferConflictingRules(mappers)
 	return mappers, nil
 }
 
@@ -153,6 +156,7 @@ func (p *Plan) readResources(digestKey []byte) (mappers []*resourceMapper) {
 		Plan: p, digestKey: digestKey, publicRules: map[groupKey][]firewallRule{}, sensitiveRules: map[firewallRule]bool{},
 		firewalls: map[string][]*resourceMapper{}, principals: map[string][]*resourceMapper{}, replacedGroups: map[string]string{},
 		providers: map[string]map[providerAddress]*providerBlock{}, resources: map[string]*resourceMapper{}, sensitiveDocument: p.findSensitiveDocument(),
+		sensitiveValues: p.listSensitiveValues(),
 	}
 	shared.observeAccounts()
 	for _, resource := range slices.Concat(p.document.ResourceChanges, p.unplanned, p.listEphemeralChanges()) {
@@ -388,6 +392,8 @@ type changeTraits struct {
 // or an error if validators would refuse it: operators must not approve a violation that they cannot see.
 func (m *resourceMapper) addChange(action, resource string, content attributes, traits changeTraits) {
 	m.checkOwnerRestriction(action)
+	copyErr := m.checkContentCopies(action, resource, content)
+	traits.isSensitive = traits.isSensitive || copyErr != nil && action == actionRemoveRule
 	switch change, err := m.buildChange(action, resource, content); {
 	case err != nil || len(resource) > bundle.MaxResourceLength:
 		m.addGap("the values do not fit into a change")
@@ -402,6 +408,8 @@ func (m *resourceMapper) addChange(action, resource string, content attributes, 
 			m.err = fmt.Errorf("the shipped policy refuses its change %s, which cannot be submitted because it has a sensitive value: %w", action, err)
 		}
 		m.addGap("a rule in the state is sensitive")
+	case copyErr != nil:
+		m.err = cmp.Or(m.err, copyErr)
 	default:
 		m.changes = append(m.changes, change)
 	}

@@ -55,6 +55,8 @@ type Plan struct {
 	origin planOrigin
 	// isProxied is set in the copy that an Application has.
 	isProxied bool
+	// postponedReads are the results of data sources during an Application.
+	postponedReads []stateResource
 }
 
 type planDocument struct {
@@ -117,9 +119,12 @@ type planConfiguration struct {
 type moduleConfiguration struct {
 	Resources   []resourceConfiguration `json:"resources"`
 	ModuleCalls map[string]struct {
-		Module moduleConfiguration `json:"module"`
+		Expressions attributes          `json:"expressions"`
+		Module      moduleConfiguration `json:"module"`
 	} `json:"module_calls"`
+	Outputs   attributes `json:"outputs"`
 	Variables map[string]struct {
+		Default   any  `json:"default"`
 		Sensitive bool `json:"sensitive"`
 		Ephemeral bool `json:"ephemeral"`
 	} `json:"variables"`

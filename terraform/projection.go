@@ -9,6 +9,9 @@ import (
 
 const unknownText = "(unknown)"
 
+// hiddenText matches the results of digestValue.
+var hiddenText = compileLazily(`^\((unknown|digest [0-9a-f]{24})\)$`)
+
 // listedPolicyMembers are the members of an IAM policy, of its statements and of their principals. Id and Sid are free text.
 var listedPolicyMembers = newNameSet(`Version Statement Effect Action NotAction Resource NotResource Principal NotPrincipal AWS CanonicalUser Federated Service`)
 

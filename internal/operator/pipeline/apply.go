@@ -54,7 +54,11 @@ func (a *Applier) ApplyPlan(ctx context.Context, plan *terraform.Plan, applicati
 		return err
 	}
 	err = a.runTerraform(ctx, plan, providers)
-	a.addFailure(a.recordResult(ctx, indexes, err == nil || application.HasAppliedWorkspace()))
+	isApplied := err == nil || application.HasAppliedWorkspace()
+	a.addFailure(a.recordResult(ctx, indexes, isApplied))
+	if !isApplied && len(indexes) > 0 {
+		err = fmt.Errorf("%w; if the new plan must wait for a conflicting change, run 'declog withdraw' on the failed entries %v", err, indexes)
+	}
 	return errors.Join(append(a.failures, err)...)
 }
 
@@ -75,7 +79,7 @@ func (a *Applier) runTerraform(ctx context.Context, plan *terraform.Plan, provid
 		err := a.gateWrite(callContext, write, forward)
 		a.addFailure(err)
 		return err
-	})
+	}, a.application.RecordRead)
 	if err != nil {
 		return err
 	}

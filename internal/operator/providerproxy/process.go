@@ -56,7 +56,7 @@ func newSocketClient(socketPath string) *http.Client {
 // startProcess starts a provider that runs until ctx ends.
 func (p *Proxy) startProcess(ctx context.Context, provider terraform.InstalledProvider) (*process, error) {
 	command := exec.CommandContext(ctx, provider.Executable)
-	command.Dir = provider.WorkingDirectory
+	command.Dir, command.SysProcAttr = provider.WorkingDirectory, newProcessAttributes()
 	command.Env = append(os.Environ(), magicCookie, "PLUGIN_PROTOCOL_VERSIONS=5,6", "PLUGIN_UNIX_SOCKET_DIR="+p.directory, "TMPDIR="+p.directory)
 	stdout, err := command.StdoutPipe()
 	if err != nil {

@@ -34,15 +34,19 @@ type Forward func() (newState map[string]any, isApplied bool)
 // Gate either calls forward once and returns nil, or returns the reason for its refusal. It is called concurrently.
 type Gate func(ctx context.Context, write *terraform.Write, forward Forward) error
 
+// ReadObserver gets the result of a data source before Terraform does. It is called concurrently.
+type ReadObserver func(resourceType string, values map[string]any)
+
 // Proxy serves one socket for each provider. Terraform opens a connection for each provider block, and each connection gets its own process.
 type Proxy struct {
 	// Environment is the variable that makes Terraform use the proxy, as NAME=VALUE.
 	Environment string
 
-	directory string
-	gate      Gate
-	servers   []*http.Server
-	cancel    context.CancelFunc
+	directory   string
+	gate        Gate
+	observeRead ReadObserver
+	servers     []*http.Server
+	cancel      context.CancelFunc
 	// callMutex is read-locked during each call. Close locks it for good.
 	callMutex sync.RWMutex
 	// running counts the servers and the provider processes.
@@ -50,9 +54,9 @@ type Proxy struct {
 }
 
 // Start creates its sockets in directory, which only the user may access. The caller must call Close.
-func Start(providers []terraform.InstalledProvider, directory string, gate Gate) (*Proxy, error) {
+func Start(providers []terraform.InstalledProvider, directory string, gate Gate, observeRead ReadObserver) (*Proxy, error) {
 	ctx, cancel := context.WithCancel(context.Background())
-	p := &Proxy{directory: directory, gate: gate, cancel: cancel}
+	p := &Proxy{directory: directory, gate: gate, observeRead: observeRead, cancel: cancel}
 	configurations := map[string]any{}
 	for index, provider := range providers {
 		socketPath := filepath.Join(directory, fmt.Sprint(index))
@@ -143,7 +147,15 @@ func (p *Proxy) handleCall(ctx context.Context, target *process, method string, 
 			return nil, connect.NewError(connect.CodePermissionDenied, fmt.Errorf("declog does not permit the method %s", method))
 		}
 	}
-	return target.callMethod(ctx, method, request)
+	response, err := target.callMethod(ctx, method, request)
+	if state := rawproto.GetField(response, stateField); method == "ReadDataSource" && state != nil {
+		values, err := decodeObject(state)
+		if err != nil {
+			return nil, fmt.Errorf("decode the result of %s: %w", method, err)
+		}
+		p.observeRead(string(rawproto.GetField(request, typeNameField)), values)
+	}
+	return response, err
 }
 
 func (p *Proxy) handleWrite(ctx context.Context, target *process, request []byte) (response []byte, err error) {

@@ -59,7 +59,7 @@ func TestOnlyPermittedCallsReachTheProvider(t *testing.T) {
 			t.Errorf("new state is %v with isApplied = %t, expected the planned state", newState, isApplied)
 		}
 		return nil
-	}))
+	}, nil))
 	defer proxy.Close()
 	client := &process{version: 6, client: newSocketClient(filepath.Join(directory, "0"))}
 	prior, planned := encodeObject(map[string]any{"name": "old"}), encodeObject(map[string]any{"name": "new"})

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package providerproxy
+
+import "syscall"
+
+func newProcessAttributes() *syscall.SysProcAttr { return nil }
