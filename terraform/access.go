@@ -13,6 +13,7 @@ import (
 )
 
 const (
+	actionGrant = "access.grant"
 	// permanentGrantHours, 100 years, is the duration of a grant that does not expire.
 	permanentGrantHours = 876_000
 	// defaultPolicyVersion is the version of the policy language in which ${...} is literal text.
@@ -287,7 +288,7 @@ func addGrantChange(m *resourceMapper, added grant, traits changeTraits) {
 	if groups := parentResource().FindStringSubmatch(resource); groups != nil && strings.ContainsAny(resource, "*?") {
 		resource = cmp.Or(groups[1:]...)
 	}
-	m.addChange("access.grant", resource, attributes{
+	m.addChange(actionGrant, resource, attributes{
 		"principal": added.principal, "actions": added.actions, "resources": []string{added.resource},
 		"duration_hours": hours, "reason": reason,
 	}, traits)

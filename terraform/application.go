@@ -155,6 +155,8 @@ func (a *Application) RecordRead(resourceType string, values map[string]any) {
 type Step struct {
 	// Workspace is nil if Application.Workspace covers the write. Otherwise its changes and exemptions must be claimed first.
 	Workspace *Workspace
+	// ObjectID is the same for both writes of a replacement.
+	ObjectID string
 
 	application       *Application
 	resource          *pendingResource
@@ -168,7 +170,7 @@ func (a *Application) BeginWrite(write *Write) (*Step, error) {
 	if resource == nil {
 		return nil, fmt.Errorf("the plan has no operation %s on a resource %s with these values in account %q", write.getOperation(), write.Type, write.Account)
 	}
-	step := &Step{application: a, resource: resource, write: write}
+	step := &Step{ObjectID: joinAddress(resource.planned.Address, resource.planned.Deposed), application: a, resource: resource, write: write}
 	if mapping, _ := findResourceType(resource.planned); !isCovered && mapping.readEffects != nil {
 		a.effectsMutex.Lock()
 		step.holdsEffectsMutex = true
@@ -246,6 +248,13 @@ func (a *Application) mapFinalValues(r *pendingResource, write *Write) (*Workspa
 // CheckCurrentObject returns an error if the object has changed since the plan. Call it again after a decision, which can take minutes.
 func (s *Step) CheckCurrentObject() error {
 	return s.resource.planned.wrapError(s.write.checkCurrentObject())
+}
+
+// CompletesChange reports whether one of the step's changes is applied once its write succeeds.
+// In a replacement that creates first, all changes but the new rules and grants also need the deletion.
+func (s *Step) CompletesChange(change Change) bool {
+	return s.write.Prior != nil || !slices.Equal(s.resource.planned.Change.Actions, []string{"create", "delete"}) ||
+		change.GetAction() == actionAddRule || change.GetAction() == actionGrant
 }
 
 // Finish ends the step. newState is the provider's result, and nil for a deletion or a write that was not sent.

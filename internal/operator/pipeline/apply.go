@@ -37,14 +37,16 @@ type Applier struct {
 	Stdout, Stderr io.Writer
 
 	application *terraform.Application
-	// mutex guards failures and the calls of ReportResults.
+	// mutex guards the fields below and the calls of ReportResults.
 	mutex    sync.Mutex
 	failures []error
+	// pendingIndexes has, by Step.ObjectID, the claimed entries that still need the deletion of a replaced object.
+	pendingIndexes map[string][]uint64
 }
 
 // ApplyPlan claims the changes that the plan shows, runs Terraform, and decides the other resources on their final values.
 func (a *Applier) ApplyPlan(ctx context.Context, plan *terraform.Plan, application *terraform.Application) error {
-	a.application = application
+	a.application, a.pendingIndexes = application, map[string][]uint64{}
 	providers, err := plan.ListInstalledProviders(a.TrustedProviders)
 	if err != nil {
 		return err
@@ -54,6 +56,9 @@ func (a *Applier) ApplyPlan(ctx context.Context, plan *terraform.Plan, applicati
 		return err
 	}
 	err = a.runTerraform(ctx, plan, providers)
+	for _, pending := range a.pendingIndexes {
+		a.addFailure(a.recordResult(ctx, pending, false))
+	}
 	isApplied := err == nil || application.HasAppliedWorkspace()
 	a.addFailure(a.recordResult(ctx, indexes, isApplied))
 	if !isApplied && len(indexes) > 0 {
@@ -111,9 +116,25 @@ func (a *Applier) gateWrite(ctx context.Context, write *terraform.Write, forward
 			newState = write.Planned
 		}
 	}
-	a.addFailure(a.recordResult(ctx, indexes, isApplied))
+	a.addFailure(a.recordResult(ctx, a.takeFinishedIndexes(step, indexes), isApplied))
 	step.Finish(newState, isApplied)
 	return err
+}
+
+// takeFinishedIndexes returns the entries whose result is that of step. claimed is empty, or has an index for each change of step.
+func (a *Applier) takeFinishedIndexes(step *terraform.Step, claimed []uint64) []uint64 {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	finished := a.pendingIndexes[step.ObjectID]
+	delete(a.pendingIndexes, step.ObjectID)
+	for offset, index := range claimed {
+		if step.CompletesChange(step.Workspace.Changes[offset]) {
+			finished = append(finished, index)
+		} else {
+			a.pendingIndexes[step.ObjectID] = append(a.pendingIndexes[step.ObjectID], index)
+		}
+	}
+	return finished
 }
 
 // authorizeChanges submits and claims all changes of workspace, and returns the indexes of their decisions.

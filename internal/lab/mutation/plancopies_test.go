@@ -1,0 +1,16 @@
+package mutation
+
+func init() {
+	mutants = append(mutants,
+		mutant{
+			"a change of a plan has no copy of a sensitive value",
+			[]patch{{"terraform/mapping.go", "case copyErr != nil:", "case false:"}},
+			"./terraform", "TestUnmarkedCopyIsAnErrorForEachOrigin", "error is <nil>",
+		},
+		mutant{
+			"a description has no copy of a sensitive value",
+			[]patch{{"terraform/description.go", "m.hideCopies(before, after)", "m.hideCopies(nil, nil)"}},
+			"./terraform", "TestUnmarkedCopyThatThePlanDoesNotWriteIsADigest", "expected an escalation without the address",
+		},
+	)
+}
