@@ -13,7 +13,7 @@ import {applyCommitRule, findValidVoters} from './rule.js';
 /** @import {Message} from './protobuf.js' */
 
 /** The reasons of the escalations that do not follow from votes. */
-const administrativeReasons = ['ATTEMPT_LIMIT', 'SUSPENDED', 'REVOKED', 'RESTRICTED', 'EPOCH_ENDED'].map((name) => `ESCALATION_REASON_${name}`);
+const administrativeReasons = ['ATTEMPT_LIMIT', 'EVIDENCE_OMITTED', 'SUSPENDED', 'REVOKED', 'RESTRICTED', 'EPOCH_ENDED'].map((name) => `ESCALATION_REASON_${name}`);
 
 /** @param {unknown} genesisJSON */
 export const getLogId = (genesisJSON) => hashMessage('genesis', 'Genesis', decodeMessage('Genesis', genesisJSON)).toString('hex');
@@ -56,7 +56,7 @@ function findProfile({validators, profiles}, policyDigest, {version, ledger_time
 function verifyOutcome(configuration, certificate) {
   const {decision} = certificate.entry;
   const {change} = decision.signed_proposal.proposal;
-  const policy = matchPolicy(configuration.policies, change, decision.domain);
+  const policy = matchPolicy(configuration.policies, change, decision.domain, decision.outcome === 'OUTCOME_COMMITTED');
   const policyDigest = policy ? hashMessage('policy', 'Policy', policy) : Buffer.alloc(0);
   requireCondition(decision.domain === (policy?.domain ?? '') && policyDigest.equals(decision.policy_digest), 'entry names the wrong domain or policy');
   const profile = findProfile(configuration, policyDigest, certificate.entry);

@@ -214,7 +214,7 @@ func TestOfflineGateAcceptsACommitFromDuringAJumpOnlyAtItsDate(t *testing.T) {
 func (h *harness) escalateDuringJump(errorMs int64) uint64 {
 	source := newProposal("key", "network")
 	h.executeBlock(errorMs)
-	source.Change.Content = "{}"
+	source.Change.Content = `{"direction":"egress"}`
 	h.queueEvidence(h.admitAttempt(0, h.newAttempt(source, 60_000)))
 	h.requireDecision(h.executeBlock(0), escalated, pb.EscalationReason_ESCALATION_REASON_UNCALIBRATED)
 	h.executeBlock(-errorMs)
