@@ -51,7 +51,11 @@ func (a *Applier) ApplyPlan(ctx context.Context, plan *terraform.Plan, applicati
 	if err != nil {
 		return err
 	}
-	indexes, err := a.authorizeChanges(ctx, application.Workspace, 0)
+	authorizations, err := a.collectAuthorizations(ctx, application.Workspace, 0)
+	if err != nil {
+		return err
+	}
+	indexes, err := a.claimChanges(ctx, authorizations)
 	if err != nil {
 		return err
 	}
@@ -103,9 +107,9 @@ func (a *Applier) gateWrite(ctx context.Context, write *terraform.Write, forward
 	if err != nil {
 		return err
 	}
-	var indexes []uint64
+	indexes := a.swapPendingIndexes(step, nil)
 	if step.Workspace != nil {
-		if indexes, err = a.authorizeChanges(ctx, step.Workspace, a.ResolutionTimeout); err == nil {
+		if indexes, err = a.authorizeStep(ctx, step); err == nil {
 			err = step.CheckCurrentObject()
 		}
 	}
@@ -116,29 +120,50 @@ func (a *Applier) gateWrite(ctx context.Context, write *terraform.Write, forward
 			newState = write.Planned
 		}
 	}
-	a.addFailure(a.recordResult(ctx, a.takeFinishedIndexes(step, indexes), isApplied))
+	a.addFailure(a.recordResult(ctx, indexes, isApplied))
 	step.Finish(newState, isApplied)
 	return err
 }
 
-// takeFinishedIndexes returns the entries whose result is that of step. claimed is empty, or has an index for each change of step.
-func (a *Applier) takeFinishedIndexes(step *terraform.Step, claimed []uint64) []uint64 {
+// swapPendingIndexes sets the pending entries of the step's object, and returns the previous ones.
+func (a *Applier) swapPendingIndexes(step *terraform.Step, indexes []uint64) (previous []uint64) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	finished := a.pendingIndexes[step.ObjectID]
-	delete(a.pendingIndexes, step.ObjectID)
-	for offset, index := range claimed {
-		if step.CompletesChange(step.Workspace.Changes[offset]) {
-			finished = append(finished, index)
-		} else {
-			a.pendingIndexes[step.ObjectID] = append(a.pendingIndexes[step.ObjectID], index)
-		}
-	}
-	return finished
+	previous, a.pendingIndexes[step.ObjectID] = a.pendingIndexes[step.ObjectID], indexes
+	return previous
 }
 
-// authorizeChanges submits and claims all changes of workspace, and returns the indexes of their decisions.
-func (a *Applier) authorizeChanges(ctx context.Context, workspace *terraform.Workspace, resolutionTimeout time.Duration) ([]uint64, error) {
+// authorizeStep submits and claims all changes of step, and returns the entries that its write completes.
+// A claim has one result, so the other changes get a claim of their own.
+func (a *Applier) authorizeStep(ctx context.Context, step *terraform.Step) ([]uint64, error) {
+	decisions, err := a.collectAuthorizations(ctx, step.Workspace, a.ResolutionTimeout)
+	if err != nil {
+		return nil, err
+	}
+	var completed, pending []authorization
+	for _, decision := range decisions {
+		if step.CompletesChange(decision.change) {
+			completed = append(completed, decision)
+		} else {
+			pending = append(pending, decision)
+		}
+	}
+	indexes, err := a.claimChanges(ctx, pending)
+	if err != nil {
+		return nil, err
+	}
+	a.swapPendingIndexes(step, indexes)
+	return a.claimChanges(ctx, completed)
+}
+
+// authorization is a change with its commit or approval.
+type authorization struct {
+	change   terraform.Change
+	decision *verify.Decision
+}
+
+// collectAuthorizations submits all changes of workspace, and claims its exemptions.
+func (a *Applier) collectAuthorizations(ctx context.Context, workspace *terraform.Workspace, resolutionTimeout time.Duration) ([]authorization, error) {
 	results, err := a.decideChanges(ctx, workspace)
 	if err != nil {
 		return nil, err
@@ -146,24 +171,32 @@ func (a *Applier) authorizeChanges(ctx context.Context, workspace *terraform.Wor
 	if err = a.reportResults(workspace, results); err != nil && resolutionTimeout > 0 && a.waitForResolutions(ctx, workspace, results, resolutionTimeout) {
 		err = a.reportResults(workspace, results)
 	}
+	var authorizations []authorization
+	for index, result := range results {
+		err, authorizations = cmp.Or(err, result.Err), append(authorizations, authorization{workspace.Changes[index], result.Decision})
+	}
+	if err == nil && len(workspace.ExemptResources) > 0 {
+		ctx, cancel := context.WithTimeout(ctx, a.Timeout)
+		defer cancel()
+		err = ClaimExemptions(ctx, a.Cluster, workspace, a.Options)
+	}
+	return authorizations, err
+}
+
+// claimChanges claims authorizations together, and returns the indexes of their entries.
+func (a *Applier) claimChanges(ctx context.Context, authorizations []authorization) (indexes []uint64, err error) {
+	if len(authorizations) == 0 {
+		return nil, nil
+	}
 	var decisions []*verify.Decision
-	var indexes []uint64
-	for _, result := range results {
-		if err = cmp.Or(err, result.Err); err == nil {
-			decisions, indexes = append(decisions, result.Decision), append(indexes, result.Decision.Index)
-		}
+	options := a.Options
+	for _, authorized := range authorizations {
+		options.PlanChanges = append(options.PlanChanges, authorized.change.Change)
+		decisions, indexes = append(decisions, authorized.decision), append(indexes, authorized.decision.Index)
 	}
 	ctx, cancel := context.WithTimeout(ctx, a.Timeout)
 	defer cancel()
-	options := a.Options
-	options.PlanChanges = workspace.ListPlanChanges()
-	if err == nil && len(workspace.ExemptResources) > 0 {
-		err = ClaimExemptions(ctx, a.Cluster, workspace, options)
-	}
-	if err == nil && len(decisions) > 0 {
-		_, err = a.Cluster.ClaimChanges(ctx, options, decisions...)
-	}
-	if err != nil {
+	if _, err = a.Cluster.ClaimChanges(ctx, options, decisions...); err != nil {
 		return nil, err
 	}
 	return indexes, nil
