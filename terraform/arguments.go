@@ -1,6 +1,7 @@
 package terraform
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -56,11 +57,12 @@ func (p *Plan) findArgumentPaths(address string) (paths argumentPaths, isDeclare
 	return paths, false
 }
 
-// isConstantExpression takes an expression of the plan's JSON.
+// isConstantExpression takes an expression of the plan's JSON. For a .tf.json file, constant_value holds the unevaluated template.
 func isConstantExpression(expression any) bool {
 	members, _ := expression.(attributes)
-	_, isConstant := members["constant_value"]
-	return isConstant
+	value, hasValue := members["constant_value"]
+	text := fmt.Sprint(value)
+	return hasValue && !strings.Contains(text, "${") && !strings.Contains(text, "%{")
 }
 
 // addBody adds the arguments of body, which is at path.

@@ -37,6 +37,19 @@ func TestConfiguredUnknownValueIsAnError(t *testing.T) {
 	}
 }
 
+func TestTemplateInJSONSyntaxIsNoConstant(t *testing.T) {
+	text := formatCreation(ruleType, formatIngress("0.0.0.0/0", 443, 443), `"from_port":true`)
+	for _, value := range []string{`"2${local.port}"`, `["${uuid()}"]`, `{"${uuid()}":1}`, `"%{if true}22%{endif}"`} {
+		expressions := `"expressions":{"from_port":{"constant_value":` + value + `}}`
+		checkError(t, parsePlan(addConfiguration(text, "", `{"address":"`+ruleType+`.a",`+expressions+`}`)), terraform.ErrUnknownValue.Error())
+		checkError(t, parsePlan(addConfiguration(text, "", `{"address":"`+ruleType+`.a","provisioners":[{`+expressions+`}]}`)), "make them constants")
+	}
+	provider := formatProvider("aws", `"allowed_account_ids":{"constant_value":["${var.account}"]},"region":{"constant_value":"${var.region}"}`)
+	if changes := listChanges(t, formatGrantPlan("aws", provider)); !hasEscalation(changes) || strings.Contains(fmt.Sprint(changes), "${") {
+		t.Errorf("changes are %v, expected an escalation without an account or a region", changes)
+	}
+}
+
 func TestUnknownValueInABlockIsAnErrorUnlessTheProviderComputesIt(t *testing.T) {
 	const dynamicBlock = "dynamic \"route\" {\nfor_each = local.routes\ncontent { %s = route.value }\n}"
 	for _, c := range []struct{ unknown, body, expected string }{

@@ -132,8 +132,11 @@ func (p *Plan) mayHaveDynamicRole(address providerAddress) bool {
 func (p *Plan) evaluateArgument(key string, expressions attributes, name string) any {
 	expression, _ := expressions[name].(attributes)
 	address := parseProviderKey(key)
-	if expression["references"] == nil || address.module != "" || !p.hasDeclarations() {
+	if isConstantExpression(expression) {
 		return expression["constant_value"]
+	}
+	if expression["references"] == nil || address.module != "" || !p.hasDeclarations() {
+		return nil
 	}
 	var values []any
 	for _, declared := range p.declarations.providers {

@@ -12,5 +12,10 @@ func init() {
 			[]patch{{"terraform/description.go", "m.hideCopies(before, after)", "m.hideCopies(nil, nil)"}},
 			"./terraform", "TestUnmarkedCopyThatThePlanDoesNotWriteIsADigest", "expected an escalation without the address",
 		},
+		mutant{
+			"a template in JSON syntax is no constant",
+			[]patch{{"terraform/arguments.go", ` && !strings.Contains(text, "${")`, ""}},
+			"./terraform", "TestTemplateInJSONSyntaxIsNoConstant", "error is <nil>",
+		},
 	)
 }
