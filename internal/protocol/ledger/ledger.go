@@ -133,6 +133,7 @@ type Ignored struct {
 func New(log *genesis.Log) *Ledger {
 	l := &Ledger{ledgerState: ledgerState{
 		legacy:            newLegacyLedger(log),
+		suspensions:       log.ListInitialSuspensions(),
 		resolutions:       newDigestWindow(governance.ResolutionWindowMs),
 		checkpoint:        &pb.Checkpoint{LogRoot: rfc6962.DefaultHasher.EmptyRoot()},
 		frontier:          rangeFactory.NewEmptyRange(0),
@@ -204,6 +205,9 @@ func (l *Ledger) applyBlock(header *pb.BlockHeader, batch *Batch) *Result {
 	result := &Result{}
 	previousVersion := l.getRulesVersion()
 	l.header, l.result = header, result
+	if !l.getRules().ValidatesClaims {
+		batch = l.skipVersion4Ballots(batch)
+	}
 
 	previousTimeMs, previousSteadyMs := l.timeMs, l.steadyMs
 	l.advanceTime(batch)
