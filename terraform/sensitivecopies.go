@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 	"strconv"
 	"strings"
 
+	"github.com/hashicorp/hcl/v2"
+	"github.com/hashicorp/hcl/v2/hclsyntax"
 	"github.com/tidwall/gjson"
 )
 
@@ -109,12 +112,46 @@ func (s sensitiveValueSet) addModule(address string, module moduleConfiguration,
 	}
 }
 
+// listSensitiveConstants returns the argument of each call of the function sensitive in body, with nil for what is not constant.
+func listSensitiveConstants(body hcl.Body) (constants []any) {
+	if native, isNativeSyntax := body.(*hclsyntax.Body); isNativeSyntax {
+		_ = hclsyntax.VisitAll(native, func(node hclsyntax.Node) hcl.Diagnostics {
+			if call, isCall := node.(*hclsyntax.FunctionCallExpr); isCall && call.Name == "sensitive" && len(call.Args) == 1 {
+				constants = append(constants, evaluateSource(call.Args[0], nil))
+			}
+			return nil
+		})
+	}
+	return constants
+}
+
+// addOutput skips each whole resource in value, which has marks of its own. An output must be sensitive if any attribute in it is.
+func (s sensitiveValueSet) addOutput(origin string, value, marks any, resources []resourceChange) {
+	switch value := value.(type) {
+	case attributes:
+		if hasMark(marks) && !slices.ContainsFunc(resources, func(r resourceChange) bool {
+			return reflect.DeepEqual(r.Change.Before, value) || reflect.DeepEqual(r.Change.After, value)
+		}) {
+			for name, member := range value {
+				s.addOutput(origin, member, selectMarks(marks, name), resources)
+			}
+		}
+	case []any:
+		for index, element := range value {
+			s.addOutput(origin, element, selectMarks(marks, strconv.Itoa(index)), resources)
+		}
+	default:
+		s.addValue(origin, value, marks)
+	}
+}
+
 // listSensitiveValues returns the marked values of the variables, outputs, state and changes, except those that publicOutput lists.
 func (p *Plan) listSensitiveValues() []sensitiveValue {
 	d, set := &p.document, sensitiveValueSet{}
 	set.addModule("", d.Configuration.RootModule, func(name string) any { return d.Variables[name].Value })
+	set.addInput("sensitive()", p.declarations.sensitiveConstants, true)
 	for name, output := range d.OutputChanges {
-		set.addValue("output."+name, []any{output.Before, output.After}, []any{output.BeforeSensitive, output.AfterSensitive})
+		set.addOutput("output."+name, []any{output.Before, output.After}, []any{output.BeforeSensitive, output.AfterSensitive}, d.ResourceChanges)
 	}
 	for _, r := range slices.Concat(d.PriorState.Values.RootModule.listResources(), p.postponedReads) {
 		set.addResource(r.resourceIdentity, r.Values, r.SensitiveValues)

@@ -52,6 +52,11 @@ func TestUnmarkedCopyIsAnErrorForEachOrigin(t *testing.T) {
 	}
 }
 
+func TestUnmarkedCopyOfASensitiveConstantIsAnError(t *testing.T) {
+	text := formatCopyPlan("aws_sns_topic", "create", "", `"name":"contract-7"`, `"errored":false`)
+	checkError(t, readSavedPlan(t, text, `locals { tags = sensitive({ Client = "contract-7" }) }`), "contains a value of sensitive()")
+}
+
 func TestUnmarkedCopyIsAnErrorUnlessItIsDeclaredPublic(t *testing.T) {
 	for _, c := range []struct{ value, resourceType, after string }{
 		{"198.51.100.7", ruleType, formatIngress("198.51.100.7/32", 443, 443)},
@@ -94,7 +99,8 @@ func TestCoincidenceWithASensitiveValueIsLogged(t *testing.T) {
 	const values = `"engine":"postgres","name":"db-1"`
 	for _, text := range []string{
 		formatCopyPlan("aws_example", "create", "", values, formatSensitiveOutput(`["db",1,true,"post"]`, "")),
-		addMembers(formatCreation("aws_example", values, ""), formatSensitiveOutput(`"postgres"`, "")), // A constant.
+		addMembers(formatCreation("aws_example", values, ""), formatSensitiveOutput(`"postgres"`, "")),         // A constant.
+		formatCopyPlan("aws_example", "create", "", values, formatSensitiveOutput(`{"a":[{`+values+`}]}`, "")), // A whole resource.
 	} {
 		if actual := getDescription(listChanges(t, text)[0], "new"); actual != "{"+values+"}" {
 			t.Errorf("new values are %s, expected %s", actual, values)

@@ -24,6 +24,8 @@ type declarations struct {
 	arguments map[blockKey][]hcl.Attributes
 	// resources is indexed by the address without instance keys. It includes data sources and ephemeral resources.
 	resources map[string]*argumentPaths
+	// sensitiveConstants are the constant arguments of the function sensitive.
+	sensitiveConstants []any
 }
 
 // blockKey has a name such as variable.a, module.a, output.a or local.a.
@@ -60,6 +62,7 @@ func (d *declarations) parseFile(name string, text []byte) {
 		d.hasErrors = true
 		return
 	}
+	d.sensitiveConstants = append(d.sensitiveConstants, listSensitiveConstants(file.Body)...)
 	for _, block := range d.readBody(file.Body, map[string]int{"provider": 1, "variable": 1, "ephemeral": 2, "resource": 2, "data": 2, "module": 1, "output": 1, "locals": 0}).Blocks {
 		key := blockKey{module, strings.Join(append([]string{block.Type}, block.Labels...), ".")}
 		switch block.Type {

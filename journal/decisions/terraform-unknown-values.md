@@ -50,4 +50,4 @@ The package lost 3,136 lines and gained 950, without tests: from 6,326 to 4,140.
 
 ## What remains
 
-A listed attribute without a mark is logged, even if a provider copied a secret into it. The plan has the same values and marks as for a public value, and judges must read it.
+This design logged a listed attribute without a mark, even if a provider had copied a secret into it, and called that a limit. It was none: see [the comparison by value](terraform-sensitive-copies.md).
