@@ -36,6 +36,8 @@ type Plan struct {
 	Exemptions *pb.ExemptionList
 
 	document planDocument
+	// plannedChanges is document.ResourceChanges without the final values of an Application.
+	plannedChanges []resourceChange
 	// digest covers the saved plan, or without one the whole document.
 	digest [sha256.Size]byte
 	// hasRootModule is set for every plan that Terraform or OpenTofu wrote.
@@ -196,7 +198,7 @@ func parsePlan(source io.Reader, isFromSavedPlan bool) (*Plan, error) {
 			return nil, fmt.Errorf("resource_changes[%d] has no address or no change.actions", index)
 		}
 	}
-	plan := &Plan{ReferenceTime: time.Now().UTC().Truncate(time.Second), document: document}
+	plan := &Plan{ReferenceTime: time.Now().UTC().Truncate(time.Second), document: document, plannedChanges: document.ResourceChanges}
 	plan.hasRootModule = gjson.GetBytes(text, "configuration.root_module").IsObject()
 	priorResources := document.PriorState.Values.RootModule.listResources()
 	plan.configuredResources = map[string]*resourceConfiguration{}

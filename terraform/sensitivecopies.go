@@ -76,11 +76,15 @@ func (s sensitiveValueSet) addValue(origin string, value, marks any) {
 	}
 }
 
-// addInput is addValue for a variable or a data source. It also adds the members of a JSON text, which the configuration can decode.
+// addInput is addValue for a variable or a data source. It also adds the members of a JSON text or of a comma-separated list.
 func (s sensitiveValueSet) addInput(origin string, value, marks any) {
 	for _, text := range listMarkedTexts(value, marks) {
 		s.addValue(origin, text, true)
-		if gjson.Valid(text) && !gjson.Get(text, "statement").Exists() { // All policies share members such as "Allow".
+		if !gjson.Valid(text) {
+			for element := range strings.SplitSeq(text, ",") {
+				s.addValue(origin, element, true)
+			}
+		} else if !gjson.Get(text, "statement").Exists() { // All policies share members such as "Allow".
 			s.addValue(origin, gjson.Parse(text).Value(), true)
 		}
 	}
@@ -151,7 +155,7 @@ func (p *Plan) listSensitiveValues() []sensitiveValue {
 	set.addModule("", d.Configuration.RootModule, func(name string) any { return d.Variables[name].Value })
 	set.addInput("sensitive()", p.declarations.sensitiveConstants, true)
 	for name, output := range d.OutputChanges {
-		set.addOutput("output."+name, []any{output.Before, output.After}, []any{output.BeforeSensitive, output.AfterSensitive}, d.ResourceChanges)
+		set.addOutput("output."+name, []any{output.Before, output.After}, []any{output.BeforeSensitive, output.AfterSensitive}, p.plannedChanges)
 	}
 	for _, r := range slices.Concat(d.PriorState.Values.RootModule.listResources(), p.postponedReads) {
 		set.addResource(r.resourceIdentity, r.Values, r.SensitiveValues)

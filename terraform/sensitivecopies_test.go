@@ -39,7 +39,7 @@ func TestUnmarkedCopyIsAnErrorForEachOrigin(t *testing.T) {
 		"data.b.tags":          fmt.Sprintf(state, "aws_vpc", `{"tags":{"example.com/a":"contract"}}`, `{"tags":{"example.com/a":true}}`),
 		"data.b.arn":           fmt.Sprintf(state, "aws_arn", `{"arn":"arn:aws:s3:::contract","resource":"contract"}`, `{"arn":true}`),
 		"b.input":              `"resource_drift":[{"address":"b","change":{"before":{"input":["contract"]},"before_sensitive":{"input":[true]}}}]`,
-		"var.a":                `"variables":{"a":{"value":"contract"}}`,
+		"var.a":                `"variables":{"a":{"value":"other, contract"}}`,
 		"module.m.var.set":     `"errored":false`, "module.m.var.unset": `"errored":false`,
 	} {
 		text := formatCopyPlan("aws_sqs_queue", "delete", `"arn":"arn:aws:sqs:r:1:contract-input-default"`, "", members)

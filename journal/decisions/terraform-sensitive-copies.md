@@ -1,0 +1,47 @@
+# Unmarked copies of sensitive values are found by value
+
+## Problem
+
+The [redesign](terraform-unknown-values.md) deleted the tracking of sensitive values, and logged each listed attribute without a mark.
+An independent test ran 34 new plans with OpenTofu and the AWS provider against a mock. Nine of them sent a sensitive value to a listed attribute, and seven leaked it:
+through an ARN (twice), `aws_arn`, `terraform_data`, default tags, and a `for` over an unknown collection (twice), which has no mark until it is applied.
+
+The argument for a limit was that the resource looks the same as with a public value. That holds for the resource, but not for the plan, which has the marked original.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Follow references, as release 0.3 did | Each missing path was a leak, and each overestimate a false escalation |
+| Replace every copy with a digest | Operators would approve a CIDR or a policy that they cannot see |
+| **Compare values; refuse a copy that the plan writes, and digest the others** | Chosen. All seven leaks became errors that name the origin |
+
+A comparison also matches by chance, and it cannot see `nonsensitive()`, so users need a way to declare a value public.
+A flag would have to be equal in four commands. A root output is part of the plan and of its digest, and works with the JSON and with foreign modules.
+Four rules avoid common false refusals: a minimum length, constants of the resource's own block, unencrypted SSM parameters, and whole resources in an output.
+
+`declog apply` also compares the results of earlier writes and of postponed data sources, with the marks that the plan has for them.
+
+## Wrong guesses
+
+- The first version took every member of a sensitive output for a secret. An output of a whole resource then blocked its own region.
+- It read only the plan's JSON, and `sensitive("...")` in a local value leaked through default tags.
+
+## Cost
+
+The comparison has about 250 lines, and removes none. Validators, latency and availability are unaffected.
+A sensitive value that equals a public one, such as the port in a database's secret or the region in an output of a whole module, needs one declaration.
+
+## What remains
+
+A copy that the configuration cuts or encodes after it lost the mark is logged. So is a secret that no part of the plan marks, such as `sensitive(file(...))` read back from default tags.
+With a saved plan, an analysis of the sources could find both, so they are open bugs and no limits.
+
+## Other results of the same test
+
+| Finding | Cause | Fix |
+|---|---|---|
+| With the JSON alone, operators could approve an unknown port | For a `.tf.json` file, `constant_value` holds the unevaluated template | A value with `${` or `%{` is no constant |
+| A deletion followed the result `applied` of its claim | A deferred replacement had one claim, which ended with the creation | The deletion has its own claim. One longer claim would block the group's next public rule |
+| A known public rule blocked a deferred one of its group | The first claim stays open until Terraform ends | Both are deferred. Waiting would deadlock if the known rule depends on the other |
+| Providers outlived a killed `declog apply` | Nothing ended them | On Linux, they get a signal when their parent dies |
