@@ -122,10 +122,41 @@ func (m *resourceMapper) deferResource(mappingErr error) error {
 	return m.resource.wrapError(m.err)
 }
 
+// deferConflictingRules also defers the known public rules of each group that has a deferred rule. The claim on the known changes stays open
+// until Terraform ends, and would conflict with that on a further public rule. A resource that can escalate or be refused is still decided first.
+func deferConflictingRules(mappers []*resourceMapper) {
+	hasDeferredRule := map[string]bool{}
+	for _, m := range mappers {
+		if groupID, _ := m.after["security_group_id"].(string); groupID != "" && m.state == stateDeferred {
+			hasDeferredRule[groupID] = true
+		}
+	}
+	for _, m := range mappers {
+		addsPublicRule := slices.ContainsFunc(m.newEffects.rules, func(rule firewallRule) bool { return hasDeferredRule[rule.groupID] && rule.isPublicIngress() })
+		if addsPublicRule && m.state == stateDecided && len(m.gaps) == 0 && m.resource.Change.Actions[0] != "delete" &&
+			!slices.ContainsFunc(m.changes, func(change Change) bool { return domains.CheckChangeRules(change.Change) != nil }) {
+			m.state, m.changes = stateDeferred, nil
+		}
+	}
+}
+
+// RecordRead takes the result of a data source that the plan postponed, so that copies of its sensitive values stay out of the log.
+func (a *Application) RecordRead(resourceType string, values map[string]any) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for _, r := range a.plan.document.ResourceChanges { // The protocol has no addresses, so the marks of each candidate apply.
+		if !r.isManaged() && r.Type == resourceType {
+			a.plan.postponedReads = append(a.plan.postponedReads, stateResource{r.resourceIdentity, values, r.Change.AfterSensitive})
+		}
+	}
+}
+
 // Step is a write that has begun. The caller must call Finish.
 type Step struct {
 	// Workspace is nil if Application.Workspace covers the write. Otherwise its changes and exemptions must be claimed first.
 	Workspace *Workspace
+	// ObjectID is the same for both writes of a replacement.
+	ObjectID string
 
 	application       *Application
 	resource          *pendingResource
@@ -139,7 +170,7 @@ func (a *Application) BeginWrite(write *Write) (*Step, error) {
 	if resource == nil {
 		return nil, fmt.Errorf("the plan has no operation %s on a resource %s with these values in account %q", write.getOperation(), write.Type, write.Account)
 	}
-	step := &Step{application: a, resource: resource, write: write}
+	step := &Step{ObjectID: joinAddress(resource.planned.Address, resource.planned.Deposed), application: a, resource: resource, write: write}
 	if mapping, _ := findResourceType(resource.planned); !isCovered && mapping.readEffects != nil {
 		a.effectsMutex.Lock()
 		step.holdsEffectsMutex = true
@@ -217,6 +248,13 @@ func (a *Application) mapFinalValues(r *pendingResource, write *Write) (*Workspa
 // CheckCurrentObject returns an error if the object has changed since the plan. Call it again after a decision, which can take minutes.
 func (s *Step) CheckCurrentObject() error {
 	return s.resource.planned.wrapError(s.write.checkCurrentObject())
+}
+
+// CompletesChange reports whether one of the step's changes is applied once its write succeeds.
+// In a replacement that creates first, all changes but the new rules and grants also need the deletion.
+func (s *Step) CompletesChange(change Change) bool {
+	return s.write.Prior != nil || !slices.Equal(s.resource.planned.Change.Actions, []string{"create", "delete"}) ||
+		change.GetAction() == actionAddRule || change.GetAction() == actionGrant
 }
 
 // Finish ends the step. newState is the provider's result, and nil for a deletion or a write that was not sent.
