@@ -76,6 +76,28 @@ func (s Survey) findStoppedAfterHandover() (stopped validatorset.Set) {
 	return stopped
 }
 
+// checkConversion refuses the removal of a validator that may have the only copy of rationales from before protocol version 4.
+func (s Survey) checkConversion(next *genesis.Log) error {
+	for index, validator := range s.Epoch.Validators {
+		name, recordCount := validator.GetName(), 0
+		if _, isContinuing := next.FindValidatorByName(name); isContinuing {
+			continue
+		}
+		if entryCount := s.Statuses[index].GetArchive().GetUnconvertedEntries(); entryCount > 0 {
+			return fmt.Errorf("the removal of %s could lose rationales: it has yet to convert those of %d entries from before the upgrade", name, entryCount)
+		}
+		for _, status := range s.Statuses {
+			if status != nil && !slices.Contains(status.GetArchive().GetUnconvertedValidators(), name) {
+				recordCount++
+			}
+		}
+		if recordCount <= s.Epoch.ByzantineCount {
+			return fmt.Errorf("the removal of %s could lose rationales: it has not reported that it converted those from before the upgrade, so start it if its data exists", name)
+		}
+	}
+	return nil
+}
+
 // ListNames returns the names of some of the validators.
 func (s Survey) ListNames(validators validatorset.Set) (names []string) {
 	for index := range validators.All() {
@@ -174,6 +196,6 @@ func (c *Client) WaitUntilSafeToChange(ctx context.Context, current, next *genes
 		if err != nil {
 			return fmt.Errorf("the validators %q are unreachable or lack history: %w", survey.ListNames(incomplete), err)
 		}
-		return nil
+		return survey.checkConversion(next)
 	})
 }

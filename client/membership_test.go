@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 )
 
 func (v *mockValidator) GetStatus(ctx context.Context, request *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
@@ -28,5 +30,28 @@ func TestStatusCountsOnlyForTheKeyThatGaveIt(t *testing.T) {
 	}
 	if !created.SurveyValidators(ctx).FindIncomplete().Contains(victim) {
 		t.Errorf("validator %d counts as complete, although it never answered", victim)
+	}
+}
+
+func TestRemovalNeedsMoreThanFRecordsOfTheConversion(t *testing.T) {
+	current := getFixture().Log
+	removed := len(current.Validators) - 1
+	next := genesistest.New(removed, signing.Ed25519Verifier{}).Log
+	for _, test := range []struct {
+		recordCount        int
+		unconvertedEntries uint64
+		isAllowed          bool
+	}{{current.ByzantineCount, 0, false}, {current.ByzantineCount + 1, 0, true}, {removed, 1, false}} {
+		survey := Survey{Epoch: current}
+		for index := range current.Validators {
+			status := &pb.ArchiveStatus{UnconvertedEntries: test.unconvertedEntries}
+			if index >= test.recordCount {
+				status.UnconvertedValidators = []string{current.Validators[removed].GetName()}
+			}
+			survey.Statuses = append(survey.Statuses, &pb.GetStatusResponse{Archive: status})
+		}
+		if err := survey.checkConversion(next); (err == nil) != test.isAllowed || survey.checkConversion(current) != nil {
+			t.Errorf("%+v: the removal has error %v, and a change without one has error %v", test, err, survey.checkConversion(current))
+		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -78,4 +79,32 @@ func TestRationalesOfEachReleaseAreConvertedAndStayRedactable(t *testing.T) {
 			c.requireFailure(fmt.Sprint("rationale ", redacted, clientFlags), "redacted")
 		})
 	}
+}
+
+func TestValidatorIsRemovedOnlyAfterItHasConvertedItsRationales(t *testing.T) {
+	executable := buildExecutable(t)
+	lockClusterAddresses(t)
+	c := unpackCluster(t, executable, "version3", "sigkill")
+	var names []string
+	for _, entry := range require.Value(os.ReadDir(filepath.Join(c.directory, "cluster/nodes"))) {
+		names = append(names, entry.Name())
+	}
+	const removedName = "validator-01"
+	otherNames := slices.DeleteFunc(names, func(name string) bool { return name == removedName })
+	removal := "governance apply --timeout 30s --remove-member " + removedName + operatorFlags
+	c.startNodes(otherNames...)
+	c.requireFailure(removal, "the removal of "+removedName+" could lose rationales")
+
+	stopRemoved := c.startNodes(removedName)
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(200 * time.Millisecond) {
+		status, _ := c.buildCommand(t.Context(), "status --json"+clientFlags).Output() // An unreachable validator sets the exit code.
+		if strings.Contains(string(status), `"unconverted_entries":0`) && !strings.Contains(string(status), "unconverted_validators") {
+			break
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("status is %s, expected no unconverted validator", status)
+		}
+	}
+	stopRemoved()
+	c.runCommand(removal)
 }

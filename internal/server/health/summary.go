@@ -67,6 +67,7 @@ type ArchiveStatus struct {
 	FirstHotIndex      uint64 `json:"first_hot_index"`
 	MissingSegments    uint64 `json:"missing_segments"`
 	MissingSupplements uint64 `json:"missing_supplements"`
+	UnconvertedEntries uint64 `json:"unconverted_entries"`
 	HotBytes           uint64 `json:"hot_bytes"`
 	HotWindowBytes     uint64 `json:"hot_window_bytes"`
 	HotWindowFull      bool   `json:"hot_window_full"`
@@ -74,6 +75,8 @@ type ArchiveStatus struct {
 	ObjectStoreError   string `json:"object_store_error,omitempty"`
 	ReadError          string `json:"read_error,omitempty"`
 	BuildError         string `json:"build_error,omitempty"`
+	// UnconvertedValidators have not reported to this validator that their UnconvertedEntries is 0.
+	UnconvertedValidators []string `json:"unconverted_validators,omitempty"`
 	// LostEvidence contains the entries whose evidence the validator has archived as lost.
 	LostEvidence IndexRange `json:"lost_evidence,omitzero"`
 }
@@ -85,6 +88,7 @@ func convertArchiveStatus(status *pb.ArchiveStatus) ArchiveStatus {
 	return ArchiveStatus{
 		SealedLogSize: status.SealedLogSize, FirstRetainedIndex: status.FirstRetainedIndex, FirstHotIndex: status.FirstHotIndex,
 		MissingSegments: status.MissingSegments, MissingSupplements: status.MissingSupplements,
+		UnconvertedEntries: status.UnconvertedEntries, UnconvertedValidators: status.UnconvertedValidators,
 		LostEvidence: IndexRange{status.LostEvidence.GetFirst(), status.LostEvidence.GetEnd()},
 		HotBytes:     status.HotBytes, HotWindowBytes: status.HotWindowBytes, HotWindowFull: status.HotWindowFull,
 		LeastRedundancy: status.LeastRedundancy, ObjectStoreError: status.ObjectStoreError, ReadError: status.ReadError, BuildError: status.BuildError,

@@ -33,12 +33,15 @@ type report struct {
 	firstUnstored                   uint64
 }
 
-func (h *holdings) publishReport(damaged numberSet, unstored numberRange, missingEntries *pb.IndexRange) {
+func (h *holdings) publishReport(damaged numberSet, unstored numberRange, missingEntries *pb.IndexRange, hasConvertedRationales bool) {
 	now := h.env.Scheduler.GetElapsed()
 	if h.reportAt == 0 {
 		h.startedAt, h.reportAt = now, now+reportInterval*time.Duration(h.env.Self+1)/time.Duration(len(h.reports))
 	}
-	own := &pb.Holdings{MissingSegments: append(damaged.limitRanges(maxReportedRanges-1).encodeRanges(), unstored.encode()), MissingEntries: missingEntries}
+	own := &pb.Holdings{
+		MissingSegments: append(damaged.limitRanges(maxReportedRanges-1).encodeRanges(), unstored.encode()),
+		MissingEntries:  missingEntries, HasConvertedRationales: hasConvertedRationales,
+	}
 	h.addReport(h.env.Self, own)
 	if now >= h.reportAt {
 		h.reportAt = now + reportInterval

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"errors"
+	"slices"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -38,6 +39,9 @@ type rationaleConverter struct {
 	hasLeftHotWindow, isBusy bool
 	segments                 *lru.Cache[uint64, *oldSegment]
 	failure                  failureTracker
+	// hasPeerFinished has the latest report of each other validator. It outlasts a disconnection, a restart and an epoch,
+	// so that a validator which fails after its conversion can be removed.
+	hasPeerFinished []bool
 }
 
 // oldSegment holds the texts of one segment. isRestored is set once they include those of the holders' pages.
@@ -73,7 +77,37 @@ func newRationaleConverter(old *oldRationales, losses *lossDetector, progress *p
 	if progress.GetCustodyCount() == c.countCustody() {
 		c.converted = decodeRange(progress.GetConvertedEntries())
 	}
+	for _, validator := range c.env.Log.Validators {
+		c.hasPeerFinished = append(c.hasPeerFinished, slices.Contains(progress.GetConvertedValidators(), validator.GetName()))
+	}
 	return c
+}
+
+// isFinished is false on a log that has nothing to convert.
+func (c *rationaleConverter) isFinished() bool {
+	return c.history.IsFinal && c.history.LogSize > 0 && c.countUnconverted() == 0
+}
+
+func (c *rationaleConverter) listFinishedPeers() (names []string) {
+	for index, validator := range c.env.Log.Validators {
+		if c.hasPeerFinished[index] {
+			names = append(names, validator.GetName())
+		}
+	}
+	return names
+}
+
+// listUnconvertedValidators returns the validators whose removal may lose rationales, because a departed validator converts none.
+func (c *rationaleConverter) listUnconvertedValidators() (names []string) {
+	if c.history.IsFinal && c.history.LogSize == 0 {
+		return nil
+	}
+	for index, validator := range c.env.Log.Validators {
+		if !c.hasPeerFinished[index] && (index != c.env.Self || !c.isFinished()) {
+			names = append(names, validator.GetName())
+		}
+	}
+	return names
 }
 
 func (c *rationaleConverter) countCustody() (count uint32) {

@@ -157,7 +157,7 @@ func (s *Service) GetProgress() *pb.ArchiveProgress {
 		NextSegment: s.sealer.nextNumber, UnverifiedSegments: s.reconciler.getUnswept().encodeRanges(),
 		NextScrubbedSegment: s.reconciler.scrubNumber, FirstUnprunedSegment: s.reconciler.firstUnprunedNumber,
 		BucketLossCount: s.bucketLosses.count, RetentionScan: s.retention.scan, ZeroFilledSegments: slices.Clone(s.losses.zeroFilledSegments),
-		CustodyCount: s.converter.countCustody(), ConvertedEntries: s.converter.converted.encode(),
+		CustodyCount: s.converter.countCustody(), ConvertedEntries: s.converter.converted.encode(), ConvertedValidators: s.converter.listFinishedPeers(),
 		SupplementEpoch: s.env.Log.GetEpoch(), SupplementRedactedCount: s.supplements.redactedCount, UnsupplementedSegments: s.supplements.getUnverified().encode(),
 		CorruptSegments: slices.Clone(s.reconciler.corrupt), RationaleHeight: s.converter.firstHotHeight, LostEvidence: s.losses.getLostEvidence(),
 	}
@@ -206,7 +206,7 @@ func (s *Service) Advance(state State) {
 	s.converter.convertEntries(state.OldHistory)
 	s.units.backfillChildren()
 	s.supplements.buildNextSupplement()
-	s.holdings.publishReport(s.getDamagedSegments(), s.getUnstoredSegments(), state.MissingEntries)
+	s.holdings.publishReport(s.getDamagedSegments(), s.getUnstoredSegments(), state.MissingEntries, s.converter.isFinished())
 	archived := s.sealer.archived
 	if !s.getUnreadableSegments().isEmpty() {
 		archived = storage.Position{}
@@ -237,6 +237,7 @@ func (s *Service) HandleMessage(peer int, message *pb.ArchiveMessage) {
 		s.fetcher.handleResponse(peer, body.ReadResponse)
 	case *pb.ArchiveMessage_Holdings:
 		s.holdings.addReport(peer, body.Holdings)
+		s.converter.hasPeerFinished[peer] = body.Holdings.GetHasConvertedRationales()
 	}
 }
 
@@ -250,7 +251,7 @@ func (s *Service) GetStatus() *pb.ArchiveStatus {
 		ReadError: s.monitor.failure.describeLasting(), BuildError: s.sealer.failure.describeLasting(), UnconvertedEntries: s.converter.countUnconverted(),
 	}
 	status.FirstRetainedIndex = s.NewReader().GetFirstRetainedIndex()
-	status.MissingSegments = s.countMissingSegments()
+	status.MissingSegments, status.UnconvertedValidators = s.countMissingSegments(), s.converter.listUnconvertedValidators()
 	if err := s.getBucketError(); err != nil {
 		status.ObjectStoreError = err.Error()
 	}

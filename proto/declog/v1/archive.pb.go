@@ -1368,8 +1368,10 @@ type Holdings struct {
 	MissingSegments []*IndexRange `protobuf:"bytes,1,rep,name=missing_segments,json=missingSegments,proto3" json:"missing_segments,omitempty"`
 	// Indexes of entries that are not sealed.
 	MissingEntries *IndexRange `protobuf:"bytes,2,opt,name=missing_entries,json=missingEntries,proto3" json:"missing_entries,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The log has entries from before protocol version 4, and the sender has converted its rationales of all of them.
+	HasConvertedRationales bool `protobuf:"varint,3,opt,name=has_converted_rationales,json=hasConvertedRationales,proto3" json:"has_converted_rationales,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Holdings) Reset() {
@@ -1416,6 +1418,13 @@ func (x *Holdings) GetMissingEntries() *IndexRange {
 	return nil
 }
 
+func (x *Holdings) GetHasConvertedRationales() bool {
+	if x != nil {
+		return x.HasConvertedRationales
+	}
+	return false
+}
+
 // ArchiveStatus is a validator's own account of its two tiers.
 type ArchiveStatus struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1446,8 +1455,10 @@ type ArchiveStatus struct {
 	MissingSupplements uint64 `protobuf:"varint,32,opt,name=missing_supplements,json=missingSupplements,proto3" json:"missing_supplements,omitempty"`
 	// The entries from before protocol version 4 whose rationales this validator has yet to put into bundles.
 	UnconvertedEntries uint64 `protobuf:"varint,34,opt,name=unconverted_entries,json=unconvertedEntries,proto3" json:"unconverted_entries,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The validators that may still have such entries, as far as this validator knows from their reports.
+	UnconvertedValidators []string `protobuf:"bytes,35,rep,name=unconverted_validators,json=unconvertedValidators,proto3" json:"unconverted_validators,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ArchiveStatus) Reset() {
@@ -1583,6 +1594,13 @@ func (x *ArchiveStatus) GetUnconvertedEntries() uint64 {
 		return x.UnconvertedEntries
 	}
 	return 0
+}
+
+func (x *ArchiveStatus) GetUnconvertedValidators() []string {
+	if x != nil {
+		return x.UnconvertedValidators
+	}
+	return nil
 }
 
 // SearchQuery selects the entries that match all of its non-zero fields.
@@ -1853,10 +1871,11 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"shardIndex\x12&\n" +
 	"\x0fis_shard_absent\x18\x04 \x01(\bR\risShardAbsent\x12$\n" +
 	"\x0eis_part_absent\x18\x05 \x01(\bR\fisPartAbsent\x12?\n" +
-	"\x0erationale_page\x18\b \x01(\v2\x18.declog.v1.RationalePageR\rrationalePageJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\t\x10\x11\"\x8c\x01\n" +
+	"\x0erationale_page\x18\b \x01(\v2\x18.declog.v1.RationalePageR\rrationalePageJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\t\x10\x11\"\xc6\x01\n" +
 	"\bHoldings\x12@\n" +
 	"\x10missing_segments\x18\x01 \x03(\v2\x15.declog.v1.IndexRangeR\x0fmissingSegments\x12>\n" +
-	"\x0fmissing_entries\x18\x02 \x01(\v2\x15.declog.v1.IndexRangeR\x0emissingEntries\"\xab\x05\n" +
+	"\x0fmissing_entries\x18\x02 \x01(\v2\x15.declog.v1.IndexRangeR\x0emissingEntries\x128\n" +
+	"\x18has_converted_rationales\x18\x03 \x01(\bR\x16hasConvertedRationales\"\xe2\x05\n" +
 	"\rArchiveStatus\x12'\n" +
 	"\x0fsealed_segments\x18\x01 \x01(\x04R\x0esealedSegments\x12&\n" +
 	"\x0fsealed_log_size\x18\x02 \x01(\x04R\rsealedLogSize\x120\n" +
@@ -1875,7 +1894,8 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\vbuild_error\x18\x1f \x01(\tR\n" +
 	"buildError\x12/\n" +
 	"\x13missing_supplements\x18  \x01(\x04R\x12missingSupplements\x12/\n" +
-	"\x13unconverted_entries\x18\" \x01(\x04R\x12unconvertedEntriesB\x13\n" +
+	"\x13unconverted_entries\x18\" \x01(\x04R\x12unconvertedEntries\x125\n" +
+	"\x16unconverted_validators\x18# \x03(\tR\x15unconvertedValidatorsB\x13\n" +
 	"\x11_least_redundancyJ\x04\b!\x10\"\"\xe1\x03\n" +
 	"\vSearchQuery\x12\x1f\n" +
 	"\vproposal_id\x18\x01 \x01(\fR\n" +

@@ -166,6 +166,8 @@ type ArchiveProgress struct {
 	// The entries from before protocol version 4 whose rationales are converted, for custody_count voters: this validator and its predecessors.
 	ConvertedEntries *IndexRange `protobuf:"bytes,28,opt,name=converted_entries,json=convertedEntries,proto3" json:"converted_entries,omitempty"`
 	CustodyCount     uint32      `protobuf:"varint,20,opt,name=custody_count,json=custodyCount,proto3" json:"custody_count,omitempty"`
+	// The names of the validators whose latest report had has_converted_rationales.
+	ConvertedValidators []string `protobuf:"bytes,29,rep,name=converted_validators,json=convertedValidators,proto3" json:"converted_validators,omitempty"`
 	// The segments whose supplement for this epoch and number of redacted bundles may be missing.
 	UnsupplementedSegments  *IndexRange `protobuf:"bytes,21,opt,name=unsupplemented_segments,json=unsupplementedSegments,proto3" json:"unsupplemented_segments,omitempty"`
 	SupplementEpoch         uint64      `protobuf:"varint,22,opt,name=supplement_epoch,json=supplementEpoch,proto3" json:"supplement_epoch,omitempty"`
@@ -283,6 +285,13 @@ func (x *ArchiveProgress) GetCustodyCount() uint32 {
 	return 0
 }
 
+func (x *ArchiveProgress) GetConvertedValidators() []string {
+	if x != nil {
+		return x.ConvertedValidators
+	}
+	return nil
+}
+
 func (x *ArchiveProgress) GetUnsupplementedSegments() *IndexRange {
 	if x != nil {
 		return x.UnsupplementedSegments
@@ -387,7 +396,7 @@ const file_declog_v1_repair_proto_rawDesc = "" +
 	"\n" +
 	"IndexRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x04R\x03end\"\xc3\x06\n" +
+	"\x03end\x18\x02 \x01(\x04R\x03end\"\xf6\x06\n" +
 	"\x0fArchiveProgress\x12!\n" +
 	"\fnext_segment\x18\x01 \x01(\x04R\vnextSegment\x12F\n" +
 	"\x13unverified_segments\x18\x02 \x03(\v2\x15.declog.v1.IndexRangeR\x12unverifiedSegments\x122\n" +
@@ -399,7 +408,8 @@ const file_declog_v1_repair_proto_rawDesc = "" +
 	"\x0eretention_scan\x18\b \x01(\v2\x18.declog.v1.RetentionScanR\rretentionScan\x120\n" +
 	"\x14zero_filled_segments\x18\t \x03(\x04R\x12zeroFilledSegments\x12B\n" +
 	"\x11converted_entries\x18\x1c \x01(\v2\x15.declog.v1.IndexRangeR\x10convertedEntries\x12#\n" +
-	"\rcustody_count\x18\x14 \x01(\rR\fcustodyCount\x12N\n" +
+	"\rcustody_count\x18\x14 \x01(\rR\fcustodyCount\x121\n" +
+	"\x14converted_validators\x18\x1d \x03(\tR\x13convertedValidators\x12N\n" +
 	"\x17unsupplemented_segments\x18\x15 \x01(\v2\x15.declog.v1.IndexRangeR\x16unsupplementedSegments\x12)\n" +
 	"\x10supplement_epoch\x18\x16 \x01(\x04R\x0fsupplementEpoch\x12:\n" +
 	"\x19supplement_redacted_count\x18\x17 \x01(\x04R\x17supplementRedactedCount\x12*\n" +
