@@ -91,7 +91,7 @@ func TestValidatorIsRemovedOnlyAfterItHasConvertedItsRationales(t *testing.T) {
 	}
 	const removedName = "validator-01"
 	otherNames := slices.DeleteFunc(names, func(name string) bool { return name == removedName })
-	removal := "governance apply --timeout 30s --remove-member " + removedName + operatorFlags
+	removal := "governance apply --allow-uncalibrated --remove-member " + removedName + operatorFlags + " --timeout 40s"
 	c.startNodes(otherNames...)
 	c.requireFailure(removal, "the removal of "+removedName+" could lose rationales")
 
