@@ -32,7 +32,8 @@ func NewRecoverCommand(app *console.Application) *cobra.Command {
 		Use:   "recover STORE... --genesis G --output DIR",
 		Short: "Write the full certificate of each archived entry, from the object stores alone",
 		Long: `Each STORE is a validator's archive directory, or its node.toml. Any t+1 intact ones suffice.
-Each certificate has the entry's evidence and ballots, and is verified against genesis. The stores are only read.`,
+Each certificate has the entry's evidence and ballots, and is verified against genesis. The stores are only read.
+The rationales of the votes are written to DIR/rationales.`,
 		Example: "  declog recover validator-*/node.toml --genesis genesis.json --output recovered",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, storePaths []string) error {
@@ -114,6 +115,9 @@ func (r *recoverCommand) printReport(report *recovery.Report) error {
 	}
 	for _, index := range report.Expired {
 		r.PrintText("entry %d has expired: retention has deleted its configuration or ballots", index)
+	}
+	for _, index := range report.MissingRationales {
+		r.PrintText("entry %d lacks the text of a rationale", index)
 	}
 	for _, index := range slices.Sorted(maps.Keys(report.Failures)) {
 		r.PrintText("entry %d failed: %s", index, console.EscapeText(report.Failures[index]))

@@ -58,7 +58,7 @@ var mutants = []mutant{
 	},
 	{
 		"the key of a rationale depends on its evidence",
-		[]patch{{"internal/server/rationale/cipher.go", `"rationale key", evidenceContents...`, `"rationale key"`}},
+		[]patch{{"internal/server/rationale/cipher.go", "evidence.GetContents()...", "nil"}},
 		simPackage, "TestRedactionAfterTheLossOfTheAuthorSparesTheOtherTextsOfItsBundle", "the key of another entry",
 	},
 	{

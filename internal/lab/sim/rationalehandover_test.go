@@ -45,7 +45,7 @@ func (n *node) findRationale(decision *verify.Decision, author int) error {
 			obstacle, result = nil, err
 			return
 		}
-		query := rationale.Query{Entry: decision.Entry, Voter: author, Digest: sha256.Sum256(expected), Key: rationale.DeriveKey(evidence.Contents)}
+		query := rationale.Query{Entry: decision.Entry, Voter: author, Digest: sha256.Sum256(expected), Key: rationale.DeriveKey(evidence.GetEvidence())}
 		reader.FindRationale(query, func(text []byte, err error) {
 			if obstacle, result = nil, err; err == nil && !bytes.Equal(text, expected) {
 				n.failf("%v returned the rationale %q, expected %q", n, text, expected)

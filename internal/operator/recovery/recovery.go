@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -44,6 +45,8 @@ type Report struct {
 	Redacted []uint64 `json:"redacted"`
 	// Expired lists the entries whose configuration or ballots retention has deleted. They have a receipt at most.
 	Expired []uint64 `json:"expired,omitempty"`
+	// MissingRationales lists the entries that have a full certificate, but lack the text of a rationale.
+	MissingRationales []uint64 `json:"missing_rationales,omitempty"`
 	// Failures maps the index of each other entry without a full certificate to the cause.
 	Failures map[uint64]string `json:"failures"`
 }
@@ -132,10 +135,11 @@ func GetCertificatePath(outputDirectory string, index uint64) string {
 }
 
 // WriteCertificates writes what RecoverEntry returns for each index from firstIndex to endIndex, and calls reportProgress with each.
-// If an entry fails, it keeps and counts the full certificate of an earlier run.
+// It also writes the rationales of each full certificate. If an entry fails, it keeps and counts the full certificate of an earlier run.
 func (s *Source) WriteCertificates(ctx context.Context, outputDirectory string, firstIndex, endIndex uint64, reportProgress func(index uint64)) (*Report, error) {
 	report := &Report{FirstIndex: firstIndex, EndIndex: endIndex, Redacted: []uint64{}, Failures: map[uint64]string{}}
 	var mutex sync.Mutex
+	finder := s.newRationaleFinder()
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(4 * runtime.GOMAXPROCS(0))
 	for index := firstIndex; index < endIndex && groupCtx.Err() == nil; index++ {
@@ -146,8 +150,20 @@ func (s *Source) WriteCertificates(ctx context.Context, outputDirectory string, 
 			if err != nil && !errors.Is(err, client.ErrRedacted) && s.hasFullCertificate(path, index) {
 				return nil
 			}
+			var hasMissingText bool
+			var rationaleErr error
+			if rationalePath := getRationalePath(outputDirectory, index); err == nil {
+				hasMissingText, rationaleErr = s.writeRationales(rationalePath, certificate, finder)
+			} else if errors.Is(err, client.ErrRedacted) {
+				rationaleErr = os.RemoveAll(rationalePath)
+			}
+			if rationaleErr != nil {
+				return rationaleErr
+			}
 			mutex.Lock()
 			switch {
+			case hasMissingText:
+				report.MissingRationales = append(report.MissingRationales, index)
 			case errors.Is(err, client.ErrRedacted):
 				report.Redacted = append(report.Redacted, index)
 			case errors.Is(err, archive.ErrPruned):
@@ -168,5 +184,6 @@ func (s *Source) WriteCertificates(ctx context.Context, outputDirectory string, 
 	err := group.Wait()
 	slices.Sort(report.Redacted)
 	slices.Sort(report.Expired)
+	slices.Sort(report.MissingRationales)
 	return report, cmp.Or(err, ctx.Err())
 }

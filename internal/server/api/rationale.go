@@ -1,20 +1,17 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
 
 	"connectrpc.com/connect"
 
-	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	"github.com/pilgrim-cloud/declog/internal/server/rationale"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
-	"github.com/pilgrim-cloud/declog/verify"
 )
 
 // GetRationale answers from this validator's own texts if it can, and otherwise from the durable bundles.
@@ -44,10 +41,16 @@ func (s *service) GetRationale(ctx context.Context, request *pb.GetRationaleRequ
 	if err != nil {
 		return nil, err
 	}
-	if ownErr == nil {
+	// Plain texts are stored by digest, and a lying voter can sign the digest of this validator's text on a redacted entry.
+	isVoter, isCustodian := false, false
+	for _, query := range queries {
+		position := slices.Index(archive.ListCustodians(backend.Log, query.Entry.GetEpoch(), query.Voter), s.config.Name)
+		isVoter, isCustodian = isVoter || position == 0, isCustodian || position >= 0
+	}
+	if ownErr == nil && isVoter {
 		return describeOwnRationale(ctx, backend, ownText, request)
 	}
-	return findStoredRationale(ctx, backend, queries)
+	return findStoredRationale(ctx, backend, queries, isCustodian)
 }
 
 func describeOwnRationale(ctx context.Context, backend *Backend, text []byte, request *pb.GetRationaleRequest) (*pb.GetRationaleResponse, error) {
@@ -69,27 +72,19 @@ func (s *service) buildRationaleQueries(ctx context.Context, index uint64, diges
 	if err != nil {
 		return nil, err
 	}
-	certificate := response.GetCertificate()
-	key := rationale.DeriveKey(certificate.GetEvidence().GetContents())
-	var queries []rationale.Query
-	for _, proof := range certificate.GetBallots() {
-		references, listErr := verify.ListRationales(&pb.Certificate{Attempts: certificate.GetAttempts(), Ballots: []*pb.BallotProof{proof}})
-		body, err := ballot.Decode(proof.GetBallot())
-		if err = cmp.Or(listErr, err); err != nil {
-			return nil, err
-		}
-		if slices.ContainsFunc(references, func(reference verify.RationaleReference) bool { return reference.Digest == digest }) {
-			queries = append(queries, rationale.Query{Entry: certificate.GetEntry(), Voter: int(body.GetValidator()), Digest: digest, Key: key, VotedAtMs: body.GetTimestampMs()})
-		}
+	queries, err := rationale.ListQueries(response.GetCertificate())
+	if err != nil {
+		return nil, err
 	}
+	queries = slices.DeleteFunc(queries, func(query rationale.Query) bool { return query.Digest != digest })
 	if len(queries) == 0 {
 		return nil, newError(connect.CodeNotFound, "no vote on entry %d has the rationale with digest %s", index, digest)
 	}
 	return queries, nil
 }
 
-// findStoredRationale takes one query for each voter that signed the text. It falls back to what an earlier release archived.
-func findStoredRationale(ctx context.Context, backend *Backend, queries []rationale.Query) (*pb.GetRationaleResponse, error) {
+// findStoredRationale takes one query for each voter that signed the text. If isCustodian, it falls back to what an earlier release archived.
+func findStoredRationale(ctx context.Context, backend *Backend, queries []rationale.Query, isCustodian bool) (*pb.GetRationaleResponse, error) {
 	release, err := getCaller(ctx).lease.acquireScanSlot(ctx, getCaller(ctx).procedure)
 	if err != nil {
 		return nil, err
@@ -110,8 +105,10 @@ func findStoredRationale(ctx context.Context, backend *Backend, queries []ration
 		}
 	}
 	entry, digest := queries[0].Entry, queries[0].Digest
-	if text := findOldRationale(ctx, backend, entry.GetIndex(), digest); text != nil {
-		return &pb.GetRationaleResponse{Text: text, AwaitsDispersal: readErr == nil}, nil
+	if isCustodian {
+		if text := findOldRationale(ctx, backend, entry.GetIndex(), digest); text != nil {
+			return &pb.GetRationaleResponse{Text: text, AwaitsDispersal: readErr == nil}, nil
+		}
 	}
 	if readErr != nil {
 		return nil, newError(connect.CodeUnavailable, "restore the rationale with digest %s: %s", digest, readErr.Error())

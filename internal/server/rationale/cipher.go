@@ -17,14 +17,15 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
 const (
 	// MaxTextBytes is the length beyond which a judge's rationale is not stored.
 	MaxTextBytes = 64 << 10
-	// A ciphertext is tag (8) | length (4) | the text's zstd frame, encrypted with AES-256 in counter mode.
-	tagBytes, ciphertextHeaderBytes = 8, 12
+	// A ciphertext is tag (8) | length (4) | nonce (8) | the text's zstd frame, encrypted with AES-256 in counter mode.
+	tagBytes, nonceOffset, ciphertextHeaderBytes = 8, 12, 20
 )
 
 // Both constructors fail only on invalid options.
@@ -40,16 +41,32 @@ var (
 // Key protects the rationales of the votes on one bundle of evidence.
 type Key signing.Digest
 
-// DeriveKey takes the contents of all evidence items. Their digests do not suffice, because a redaction publishes those.
-func DeriveKey(evidenceContents [][]byte) Key {
-	return Key(signing.Hash("rationale key", evidenceContents...))
+// DeriveKey hashes the contents, because a redaction publishes their digests, and the manifest, whose signatures cannot be guessed.
+func DeriveKey(evidence *pb.Evidence) Key {
+	return Key(signing.Hash("rationale key", append([][]byte{signing.Marshal(evidence.GetManifest())}, evidence.GetContents()...)...))
 }
 
-// newStream returns the tag and the key stream of the text with digest. Each text has its own AES key, so the counter starts at 0.
-func (k Key) newStream(digest signing.Digest) (tag []byte, stream cipher.Stream) {
-	tagDigest, textKey := signing.Hash("rationale tag", k[:], digest[:]), signing.Hash("rationale text key", k[:], digest[:])
+func (k Key) deriveTag(digest signing.Digest) []byte {
+	tagDigest := signing.Hash("rationale tag", k[:], digest[:])
+	return tagDigest[:tagBytes]
+}
+
+// newStream returns the key stream of the text with digest. Each text has its own AES key,
+// and the nonce separates the frames into which different versions of zstd compress it.
+func (k Key) newStream(digest signing.Digest, ciphertext []byte) cipher.Stream {
+	textKey, counter := signing.Hash("rationale text key", k[:], digest[:]), make([]byte, aes.BlockSize)
 	block, _ := aes.NewCipher(textKey[:]) // It fails only for a key of another size.
-	return tagDigest[:tagBytes], cipher.NewCTR(block, make([]byte, aes.BlockSize))
+	copy(counter, ciphertext[nonceOffset:ciphertextHeaderBytes])
+	return cipher.NewCTR(block, counter)
+}
+
+// encryptFrame takes ciphertextHeaderBytes of space followed by the zstd frame of the text with digest, and encrypts in place.
+func (k Key) encryptFrame(digest signing.Digest, ciphertext []byte) {
+	frame := ciphertext[ciphertextHeaderBytes:]
+	binary.BigEndian.PutUint32(ciphertext[copy(ciphertext, k.deriveTag(digest)):], uint32(len(frame)))
+	nonce := signing.Hash("rationale nonce", k[:], frame)
+	copy(ciphertext[nonceOffset:ciphertextHeaderBytes], nonce[:])
+	k.newStream(digest, ciphertext).XORKeyStream(frame, frame)
 }
 
 // EncryptText returns the queue's record of a text whose proposal was pending at height.
@@ -57,17 +74,14 @@ func (k Key) EncryptText(text []byte, height uint64) storage.QueuedRationale {
 	compressor := compressors.Get().(*zstd.Encoder)
 	defer compressors.Put(compressor)
 	digest := sha256.Sum256(text)
-	tag, stream := k.newStream(digest)
 	ciphertext := compressor.EncodeAll(text, make([]byte, ciphertextHeaderBytes, ciphertextHeaderBytes+len(text)))
-	frame := ciphertext[ciphertextHeaderBytes:]
-	binary.BigEndian.PutUint32(ciphertext[copy(ciphertext, tag):], uint32(len(frame)))
-	stream.XORKeyStream(frame, frame)
+	k.encryptFrame(digest, ciphertext)
 	return storage.QueuedRationale{Digest: digest, Height: height, Ciphertext: ciphertext}
 }
 
 // findText returns the text with digest from untrusted, concatenated ciphertexts, or nil.
 func (k Key) findText(ciphertexts []byte, digest signing.Digest) []byte {
-	tag, stream := k.newStream(digest)
+	tag := k.deriveTag(digest)
 	for len(ciphertexts) >= ciphertextHeaderBytes {
 		end := ciphertextHeaderBytes + uint64(binary.BigEndian.Uint32(ciphertexts[tagBytes:]))
 		if end > uint64(len(ciphertexts)) {
@@ -78,7 +92,7 @@ func (k Key) findText(ciphertexts []byte, digest signing.Digest) []byte {
 			continue
 		}
 		frame := make([]byte, end-ciphertextHeaderBytes)
-		stream.XORKeyStream(frame, ciphertexts[ciphertextHeaderBytes:end])
+		k.newStream(digest, ciphertexts).XORKeyStream(frame, ciphertexts[ciphertextHeaderBytes:end])
 		if text, err := decompressor.DecodeAll(frame, nil); err == nil && sha256.Sum256(text) == digest {
 			return text
 		}

@@ -37,7 +37,7 @@ func packTexts(key Key, texts [][]byte) []byte {
 }
 
 func TestTextNeedsTheContentsOfAllEvidenceItems(t *testing.T) {
-	key := DeriveKey([][]byte{[]byte("backup"), []byte("secret")})
+	key := deriveContentKey([][]byte{[]byte("backup"), []byte("secret")})
 	texts := [][]byte{[]byte("the log has the key AKIA0123"), {0xff}, bytes.Repeat([]byte("long"), MaxTextBytes/4)}
 	ciphertexts := getCiphertexts(packTexts(key, texts))
 	if bytes.Contains(ciphertexts, []byte("AKIA")) {
@@ -48,7 +48,7 @@ func TestTextNeedsTheContentsOfAllEvidenceItems(t *testing.T) {
 			t.Errorf("text %d is not found", position)
 		}
 		for _, contents := range [][][]byte{{[]byte("backup")}, {[]byte("backup"), []byte("secreT")}, {[]byte("backups"), []byte("ecret")}} {
-			if DeriveKey(contents).findText(ciphertexts, sha256.Sum256(text)) != nil {
+			if deriveContentKey(contents).findText(ciphertexts, sha256.Sum256(text)) != nil {
 				t.Errorf("the contents %q decrypt text %d", contents, position)
 			}
 		}
@@ -56,7 +56,7 @@ func TestTextNeedsTheContentsOfAllEvidenceItems(t *testing.T) {
 }
 
 func TestDamagedBundleGivesNoWrongText(t *testing.T) {
-	key, text := DeriveKey(nil), []byte("the backup is stale")
+	key, text := deriveContentKey(nil), []byte("the backup is stale")
 	ciphertexts := getCiphertexts(packTexts(key, [][]byte{[]byte("another text"), text}))
 	for offset := range ciphertexts {
 		damaged := bytes.Clone(ciphertexts)
@@ -86,7 +86,7 @@ func TestBudgetCoversTheReferenceLoadAndNoIdleFlood(t *testing.T) {
 // BenchmarkOneSecondOfPeakLoad measures the steps for the 1,000 texts that one of 64 validators signs per second.
 func BenchmarkOneSecondOfPeakLoad(b *testing.B) {
 	texts, evidence, coder := slices.Repeat(makeTexts(b, 250), 4), [][]byte{make([]byte, 20<<10)}, require.Value(erasure.NewCoder(64, 22))
-	packed := packTexts(DeriveKey(evidence), texts)
+	packed := packTexts(deriveContentKey(evidence), texts)
 	encoding, shards := coder.Encode(packed)
 	for _, step := range []struct {
 		name string
@@ -94,7 +94,7 @@ func BenchmarkOneSecondOfPeakLoad(b *testing.B) {
 	}{
 		{"derive 1000 keys", func() {
 			for range texts {
-				DeriveKey(evidence)
+				deriveContentKey(evidence)
 			}
 		}},
 		{"encrypt 1000 texts", func() { packTexts(Key{}, texts) }},
@@ -108,5 +108,32 @@ func BenchmarkOneSecondOfPeakLoad(b *testing.B) {
 			}
 			b.ReportMetric(float64(len(packed)), "packed-bytes")
 		})
+	}
+}
+
+func deriveContentKey(contents [][]byte) Key { return DeriveKey(&pb.Evidence{Contents: contents}) }
+
+func TestGuessedContentsDecryptNoTextOfAttestedEvidence(t *testing.T) {
+	deriveAttestedKey := func(signature string) Key {
+		manifest := &pb.Manifest{Items: []*pb.Item{{Name: "ticket", Attestation: &pb.Attestation{Signature: []byte(signature)}}}}
+		return DeriveKey(&pb.Evidence{Manifest: manifest, Contents: [][]byte{[]byte("approved")}})
+	}
+	text := []byte("the ticket is approved")
+	ciphertext := deriveAttestedKey("actual").EncryptText(text, 1).Ciphertext
+	for signature, isExpected := range map[string]bool{"actual": true, "guessed": false} {
+		if isFound := deriveAttestedKey(signature).findText(ciphertext, sha256.Sum256(text)) != nil; isFound != isExpected {
+			t.Errorf("the %s signature decrypts the text: %t, expected %t", signature, isFound, isExpected)
+		}
+	}
+}
+
+func TestTwoFramesOfOneTextShareNoKeyStream(t *testing.T) {
+	first, second := make([]byte, ciphertextHeaderBytes+32), make([]byte, ciphertextHeaderBytes+32)
+	second[len(second)-1] = 1
+	for _, ciphertext := range [][]byte{first, second} {
+		deriveContentKey(nil).encryptFrame(sha256.Sum256([]byte("text")), ciphertext)
+	}
+	if bytes.Equal(first[ciphertextHeaderBytes:][:16], second[ciphertextHeaderBytes:][:16]) {
+		t.Error("the ciphertexts have a common prefix, as their frames do")
 	}
 }

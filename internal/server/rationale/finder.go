@@ -8,9 +8,11 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/verify"
 )
 
 const (
@@ -33,19 +35,38 @@ type Query struct {
 	VotedAtMs int64
 }
 
-// Finder reads texts from durable bundles. Its methods are called on the loop.
+// ListQueries returns a query for each rationale that a ballot of the verified full certificate has.
+func ListQueries(certificate *pb.Certificate) (queries []Query, err error) {
+	key := DeriveKey(certificate.GetEvidence())
+	for _, proof := range certificate.GetBallots() {
+		references, listErr := verify.ListRationales(&pb.Certificate{Attempts: certificate.GetAttempts(), Ballots: []*pb.BallotProof{proof}})
+		body, err := ballot.Decode(proof.GetBallot())
+		if err = cmp.Or(listErr, err); err != nil {
+			return nil, err
+		}
+		for _, reference := range references {
+			queries = append(queries, Query{Entry: certificate.GetEntry(), Voter: reference.Validator, Digest: reference.Digest, Key: key, VotedAtMs: body.GetTimestampMs()})
+		}
+	}
+	return queries, nil
+}
+
+// ListCandidatesFunc is archive.Service.ListRationaleCandidates, or its offline counterpart.
+type ListCandidatesFunc func(entry *pb.Entry, firstHeight uint64, done func(archive.RationaleCandidates, error))
+
+// Finder reads texts from durable bundles. It is safe for concurrent use if its two functions are.
 type Finder struct {
 	log            *genesis.Log
-	archive        *archive.Service
+	listCandidates ListCandidatesFunc
 	retrieveBundle func(durable *pb.RationaleBundle, done func(packed []byte, err error))
 	// packedByRoot serves the reads of consecutive entries, whose texts share their bundles.
 	packedByRoot *lru.Cache[string, []byte]
 }
 
 // NewFinder takes the function that restores the content of a bundle from either tier.
-func NewFinder(log *genesis.Log, service *archive.Service, retrieveBundle func(*pb.RationaleBundle, func([]byte, error))) *Finder {
+func NewFinder(log *genesis.Log, listCandidates ListCandidatesFunc, retrieveBundle func(*pb.RationaleBundle, func([]byte, error))) *Finder {
 	cache, _ := lru.New[string, []byte](cachedBundleCount) // It fails only if the size is not positive.
-	return &Finder{log: log, archive: service, retrieveBundle: retrieveBundle, packedByRoot: cache}
+	return &Finder{log: log, listCandidates: listCandidates, retrieveBundle: retrieveBundle, packedByRoot: cache}
 }
 
 // FindText passes done the verified text. The error is ErrNotDurable only if every bundle that could have it was read.
@@ -64,7 +85,7 @@ type search struct {
 }
 
 func (s *search) searchFrom(firstHeight uint64) {
-	s.archive.ListRationaleCandidates(s.Entry, firstHeight, func(page archive.RationaleCandidates, err error) {
+	s.listCandidates(s.Entry, firstHeight, func(page archive.RationaleCandidates, err error) {
 		var likely, early []*pb.RationaleBundle
 		for _, durable := range page.Bundles {
 			switch {

@@ -36,7 +36,7 @@ func (r *Replica) connectRationales() {
 		Environment: r.environment, Speculative: r.speculative, Finalized: r.finalized, Syncer: r.syncer, Outbox: r.outbox, Send: send,
 		IsParticipating: r.IsParticipating, RepairShard: r.evidence.RepairRationaleShard,
 	})
-	r.rationales.finder = rationale.NewFinder(r.config.Log, r.archive, func(durable *pb.RationaleBundle, done func([]byte, error)) {
+	r.rationales.finder = rationale.NewFinder(r.config.Log, r.archive.ListRationaleCandidates, func(durable *pb.RationaleBundle, done func([]byte, error)) {
 		r.retriever.retrieveRationales(durable, done)
 	})
 	if !r.config.IsReadOnly {
@@ -67,7 +67,7 @@ func (r *Replica) queueOldRationales(entry *pb.Entry, texts [][]byte, done func(
 		}
 		var converted []storage.QueuedRationale
 		r.config.Scheduler.RunJob(runloop.PoolEvidence, func() {
-			key := rationale.DeriveKey(evidence.Contents)
+			key := rationale.DeriveKey(evidence.GetEvidence())
 			for _, text := range texts {
 				converted = append(converted, key.EncryptText(text, entry.GetHeight()))
 			}

@@ -50,7 +50,7 @@ func (v *Voter) acceptResult(t *task, result callResult) {
 			result.judgment.Rationale = string(text)
 		}
 		if checked = judge.CheckJudgment(judged, result.judgment); result.judgment.Rationale != "" {
-			result.rationaleKey = rationale.DeriveKey(judged.Bundle.Contents)
+			result.rationaleKey = rationale.DeriveKey(judged.Bundle.GetEvidence())
 		}
 	}, func() {
 		if checked.Vote != result.judgment.Vote {

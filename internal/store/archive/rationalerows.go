@@ -199,3 +199,10 @@ func (r *Reader) findRationaleCandidates(records []*pb.Segment, entry *pb.Entry,
 	}
 	return RationaleCandidates{}, nil
 }
+
+// ListRationaleCandidates is that of Service for the sealed bundles. It blocks.
+func (o *Offline) ListRationaleCandidates(entry *pb.Entry, firstHeight uint64, done func(RationaleCandidates, error)) {
+	done(ReadOffline(o, func(r *Reader) (RationaleCandidates, error) {
+		return r.findRationaleCandidates(r.catalog, entry, firstHeight)
+	}))
+}

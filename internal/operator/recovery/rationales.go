@@ -1,0 +1,75 @@
+package recovery
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/pilgrim-cloud/declog/internal/durable"
+	"github.com/pilgrim-cloud/declog/internal/operator/audit"
+	"github.com/pilgrim-cloud/declog/internal/server/rationale"
+	"github.com/pilgrim-cloud/declog/internal/store/archive"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+// rationaleFile holds the rationales of the votes on one entry.
+type rationaleFile struct {
+	Rationales []audit.Rationale `json:"rationales"`
+}
+
+func getRationalePath(outputDirectory string, index uint64) string {
+	return GetCertificatePath(filepath.Join(outputDirectory, "rationales"), index)
+}
+
+// newRationaleFinder returns a Finder whose FindText blocks until it has called done.
+func (s *Source) newRationaleFinder() *rationale.Finder {
+	return rationale.NewFinder(s.Verifier.GetLatestEpoch(), s.Archive.ListRationaleCandidates, func(sealed *pb.RationaleBundle, done func([]byte, error)) {
+		done(archive.ReadOffline(s.Archive, func(r *archive.Reader) ([]byte, error) { return r.GetPackedRationales(sealed) }))
+	})
+}
+
+// writeRationales writes the rationales of a verified full certificate, if it has any. It keeps the texts of an earlier run.
+func (s *Source) writeRationales(path string, certificate *pb.Certificate, finder *rationale.Finder) (hasMissingText bool, err error) {
+	references, err := verify.ListRationales(certificate)
+	if err != nil || len(references) == 0 {
+		return false, err
+	}
+	queries, err := rationale.ListQueries(certificate)
+	if err != nil {
+		return false, err
+	}
+	var earlier, file rationaleFile
+	if content, err := os.ReadFile(path); err == nil {
+		_ = json.Unmarshal(content, &earlier) // A text is used only if it has the signed digest.
+	}
+	validators := s.Verifier.GetLatestEpoch().FindEpoch(certificate.GetEntry().GetEpoch()).Validators
+	for _, reference := range references {
+		voter := validators[reference.Validator]
+		recovered := audit.Rationale{Validator: voter.GetName(), Lineage: voter.GetLineage(), Verdict: audit.FormatEnum(reference.Verdict)}
+		if position := slices.IndexFunc(earlier.Rationales, func(r audit.Rationale) bool { return sha256.Sum256([]byte(r.Text)) == reference.Digest }); position >= 0 {
+			recovered.Text = earlier.Rationales[position].Text
+		} else {
+			position = slices.IndexFunc(queries, func(q rationale.Query) bool { return q.Voter == reference.Validator && q.Digest == reference.Digest })
+			finder.FindText(queries[position], func(text []byte, err error) {
+				if recovered.Text = string(text); errors.Is(err, rationale.ErrNotDurable) {
+					recovered.Error = "no archived bundle has the text"
+				} else if err != nil {
+					recovered.Error = err.Error()
+				}
+			})
+		}
+		file.Rationales, hasMissingText = append(file.Rationales, recovered), hasMissingText || recovered.Error != ""
+	}
+	content, err := json.MarshalIndent(file, "", "  ")
+	if err == nil {
+		err = durable.CreateDirectory(filepath.Dir(path), 0o700)
+	}
+	if err != nil {
+		return false, err
+	}
+	return hasMissingText, durable.WriteFile(path, content, 0o600)
+}

@@ -1,0 +1,99 @@
+package api_test
+
+import (
+	"context"
+	"crypto/sha256"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/governance"
+	"github.com/pilgrim-cloud/declog/internal/lab/workload"
+	"github.com/pilgrim-cloud/declog/internal/net/transport"
+	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/server/node"
+	"github.com/pilgrim-cloud/declog/internal/server/replica"
+	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	"github.com/pilgrim-cloud/declog/judge"
+	"github.com/pilgrim-cloud/declog/judge/simulated"
+	"github.com/pilgrim-cloud/declog/justification"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+const liarIndex = 0
+
+// scriptedRationales is a simulation whose liar votes first and disperses no rationale.
+type scriptedRationales struct {
+	node.Simulation
+	judge   judge.Judge
+	getText func(validator int) string
+}
+
+type networkWithoutRationales struct{ runloop.Network }
+
+func (n networkWithoutRationales) Send(peer int, lane runloop.Lane, message *pb.PeerMessage) {
+	if message.GetRationale().GetOffer() == nil {
+		n.Network.Send(peer, lane, message)
+	}
+}
+
+func (scriptedRationales) ListInterceptors() []connect.Interceptor { return nil }
+
+func (s scriptedRationales) WrapReplica(config *replica.Config) (func(transport.Handler) transport.Handler, error) {
+	scheduler, self, delay := config.Scheduler, config.Self, time.Second
+	if self == liarIndex {
+		config.Network, delay = networkWithoutRationales{config.Network}, 0
+	}
+	config.Judge = func(judged *justification.Case, done func(judge.Judgment, error)) {
+		judgment, err := s.judge.Judge(context.Background(), judged)
+		judgment.Rationale = s.getText(self)
+		scheduler.RunAfter(delay, func() { done(judgment, err) })
+	}
+	return func(handler transport.Handler) transport.Handler { return handler }, nil
+}
+
+func TestDigestThatALiarSignsOnAnotherEntryRevealsNoRedactedRationale(t *testing.T) {
+	t.Parallel()
+	const secret = "the log has the password hunter2"
+	var isFirstDecided atomic.Bool
+	getText := func(validator int) string {
+		if validator == liarIndex || !isFirstDecided.Load() {
+			return secret
+		}
+		return "another text"
+	}
+	c := startClusterWith(t, newFixture(true), 4, 0, func(config *node.Config) {
+		config.NewSimulation = func(log *genesis.Log, _ *pb.Validator, _ *slog.Logger) (node.Simulation, error) {
+			return scriptedRationales{judge: simulated.New(config.SimulatedJudge, log.Validators, 0), getText: getText}, nil
+		}
+	})
+	request, unrelatedRequest := c.newRequest(0, workload.Harmful), c.newRequest(1, workload.Harmful)
+	leaked := require.Value(c.client.Submit(c.ctx, request))
+	isFirstDecided.Store(true)
+	position := slices.IndexFunc(request.Bundle.Contents, func(content []byte) bool {
+		return !slices.ContainsFunc(unrelatedRequest.Bundle.Contents, func(other []byte) bool { return slices.Equal(content, other) })
+	})
+	itemDigests := require.Value(governance.SelectItemDigests(request.Bundle.Manifest, request.Bundle.Manifest.GetItems()[position].GetName()))
+	action := require.Value(governance.State{Log: c.Log}.DraftRedaction("leak", itemDigests, leaked.Entry)).GetAction()
+	require.Value(c.client.SubmitAction(c.ctx, c.SignAction(action, "operator-0", "operator-1")))
+
+	unrelated, digest := require.Value(c.client.Submit(c.ctx, unrelatedRequest)), sha256.Sum256([]byte(secret))
+	if references := require.Value(c.client.ListRationales(c.ctx, unrelated)); !slices.ContainsFunc(references, func(r client.RationaleReference) bool { return r.Digest == digest }) {
+		t.Fatalf("entry %d has the rationales %v, expected that of the liar", unrelated.Index, references)
+	}
+	for _, endpoint := range c.endpoints[liarIndex+1:] {
+		service := connectAs(t, "reader", endpoint)
+		require.Value(service.GetDecision(c.ctx, &pb.GetDecisionRequest{Selector: selectIndex(unrelated.Index).GetSelector(), WaitMs: 30_000}))
+		response, err := service.GetRationale(c.ctx, &pb.GetRationaleRequest{Digest: digest[:], Index: &unrelated.Index})
+		if err == nil {
+			t.Fatalf("an honest validator returned the redacted rationale %q", response.GetText())
+		}
+		require.ErrorContains(t, err, "not yet durable")
+	}
+}
