@@ -31,6 +31,12 @@ Sync the whole voting state to a file outside the data directory before each vot
   The command then succeeded, and the log still waited. It now also requires the block.
 - The log-size rule did not go entirely. Formatting all validators from an idle backup drops empty blocks, and a later backup of those has later views than the log.
   Two comparisons with the file's own certificate refuse such data, unless it ends at about the height of that certificate. That override is a rollback of all safety files, so it is outside the bound.
+- Any copy of a blank file was valid at first. A model that followed `deployment.md` backed up `/etc/declog` before the first start, and restored it on three of four hosts while the fourth was stopped. They began a second history from genesis within 6 s.
+  The name of a file from `keygen` or `format` now includes a digest of its inode number and birth time, which a rename or `chown` keeps and a copy does not. The inode number alone is weaker, because ext4 reuses it. A copied key now needs `format`.
+  The files of `init` must be copied to their hosts, so they stay valid as copies.
+- The comparison with the file's certificate skipped blocks that were stored but not yet executed. It now requires the block that the certificate finalizes, or waits for the execution.
+  Data of dropped blocks still passes while the file's certificate has no checkpoint with a new entry, or is the first of its term and ahead of the data's last finalized block.
+- The manual told operators to empty the data directory of each validator that they had not formatted. With 27 of 64 formatted, as few as 6 of an entry's 43 holders could remain, and its evidence needs 22.
 - The review expected to save about 500 lines. The product lost 1,555 and gained 1,539, because the command, the conversion and the slots are new. Tests lost 1,704 lines and gained 1,390. The gain is in states.
 
 ## Evidence

@@ -21,7 +21,7 @@ func NewKeygenCommand(app *console.Application) *cobra.Command {
 		Use:   "keygen FILE",
 		Short: "Create a key for a client, an attestor, an operator or a validator",
 		Long: `Write a new Ed25519 private key to FILE, which must not exist, and print its public key in the base64 form of genesis.
-Also write a blank safety file to watermarks/ beside it, which a validator needs for its first start. Keep that out of backups; other keys do not need it.`,
+Also write a blank safety file to watermarks/ beside it, which a validator needs for its first start. A copy of that file has no effect; other keys do not need it.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, arguments []string) error {
 			if certificatePath != "" && filepath.Clean(certificatePath) == filepath.Clean(arguments[0]) {
@@ -31,7 +31,7 @@ Also write a blank safety file to watermarks/ beside it, which a validator needs
 			if err := signing.WriteKeyFile(arguments[0], key); err != nil {
 				return fmt.Errorf("write key: %w", err)
 			}
-			if err := (&node.Config{KeyFile: arguments[0]}).CreateBlankSafetyFile(key); err != nil {
+			if _, err := (&node.Config{KeyFile: arguments[0]}).CreateLocalBlankSafetyFile(key); err != nil {
 				return err
 			}
 			if certificatePath != "" {

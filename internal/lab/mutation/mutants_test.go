@@ -157,6 +157,16 @@ var mutants = []mutant{
 		consensusPackage, "TestEveryRestoreContinuesTheHistoryOrSignsNothing", "the hosts are",
 	},
 	{
+		"a copy of a blank safety file is invalid",
+		[]patch{{"internal/server/node/blankfile.go", "suffix == localSuffix", "len(suffix) == len(localSuffix)"}},
+		"./internal/server/node", "TestRestoredBlankFileGivesNoSecondFirstStart", "the safety file is present",
+	},
+	{
+		"the data has the block that the safety file finalizes",
+		[]patch{{"internal/protocol/consensus/safetyfile.go", "case header.GetRound() > 1:", "case false:"}},
+		consensusPackage, "TestDataWithLaterViewsMustHaveTheEntriesOfTheSafetyFile", "isComplete is true",
+	},
+	{
 		"witnesses",
 		[]patch{{"internal/protocol/consensus/recoveryrule.go", "f.countWitnesses() < f.countRequiredWitnesses()", "f.countWitnesses() < f.countRequiredWitnesses()-1"}},
 		consensusPackage, "TestNoSignerRecoversWithoutItsCheckpoint", "recovered without a checkpoint",

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 )
 
 // This file gathers the input of decideRecovery, and explains its result.
@@ -50,9 +51,18 @@ func (c *Core) getRecoveryFacts() recoveryFacts {
 // The other conditions refuse the empty blocks that operators have dropped by formatting all validators from an idle backup.
 func (c *Core) lacksBlocksOfSafetyFile() bool {
 	recorded, executed := c.recovery.fileCertificate, c.executor.checkpoint
-	checkpoint := recorded.certificate.GetHeader().GetCheckpoint()
-	return recorded.getView().isAfter(c.tree.tip.getView()) || c.tree.tip.getHeight() < checkpoint.GetHeight() ||
-		executed.GetHeight() >= checkpoint.GetHeight() && executed.GetLogSize() < checkpoint.GetLogSize()
+	header := recorded.certificate.GetHeader()
+	switch checkpoint := header.GetCheckpoint(); {
+	case recorded.getView().isAfter(c.tree.tip.getView()):
+		return true
+	case executed.GetHeight() >= checkpoint.GetHeight():
+		return executed.GetLogSize() < checkpoint.GetLogSize()
+	case header.GetRound() > 1: // The certificate finalizes its parent, so each later view of its history extends that block.
+		parentID, _ := signing.DecodeDigest(header.GetParentId()) // No block has the zero digest.
+		return c.tree.find(parentID) == nil
+	default: // Pending executions can still reach the height of checkpoint.
+		return c.tree.tip.getHeight() < checkpoint.GetHeight() || c.tree.final != c.tree.root
+	}
 }
 
 // CheckRecovery returns the reason for which the replica signs nothing, or nil.

@@ -79,16 +79,15 @@ func TestValidatorThatDoesNotVoteDoesNotEndTheExtension(t *testing.T) {
 			node.core.SetMinHeight(math.MaxUint64, nil)
 		}))
 	})
-	// The fast validators see what they would with faulty leaders and a slow follower, for which an extension would exceed 10 s.
 	t.Run("liar that takes part only in changes of the term", func(t *testing.T) {
-		require.ErrorContains(t, checkProgress(t, func(node *simulatedNode) {
+		knownbug.ExpectFailure(t, "MB2", checkProgress(t, func(node *simulatedNode) {
 			node.adversary = &adversary{rewrite: func(_ *simulatedNode, _ int, message *pb.ConsensusMessage) *pb.ConsensusMessage {
 				if message.GetVote() != nil || message.GetProposal() != nil {
 					return nil
 				}
 				return message
 			}}
-		}), " 0 blocks were certified")
+		}))
 	})
 }
 

@@ -1,11 +1,15 @@
 package node
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/pilgrim-cloud/declog/internal/durable"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -14,20 +18,39 @@ import (
 // A blank safety file is that of a key that has signed nothing. It is empty and named after the key, because a key precedes
 // its log and its validator's name. The first start replaces it with the validator's safety file. Only the generation
 // of a key and Format create one, so no command that is repeated on a reinstalled host does.
+//
+//	Kind      Name                        Valid
+//	local     blank-KEY-IDENTITY.safety   While IDENTITY is the digest of its inode number and birth time, so not as a restored copy
+//	portable  blank-KEY.safety            Also as a copy, because init writes it for another host
 
 func getDefaultWatermarkDirectory(keyFile string) string {
 	return filepath.Join(filepath.Dir(keyFile), "watermarks")
 }
 
-func getBlankSafetyFilePath(directory string, key signing.PrivateKey) string {
-	return filepath.Join(directory, fmt.Sprintf("blank-%.8x.safety", key.GetPublicKey()))
+const blankFileExtension = ".safety"
+
+func formatBlankFilePrefix(key signing.PrivateKey) string {
+	return fmt.Sprintf("blank-%.8x", key.GetPublicKey())
 }
 
-// CreateBlankSafetyFile records that key has signed nothing. It uses only KeyFile and WatermarkDirectory.
+// computeLocalSuffix returns the end of the name under which the file at path is a valid local blank file.
+func computeLocalSuffix(path string) (string, error) {
+	var status unix.Stat_t
+	if err := unix.Stat(path, &status); err != nil {
+		return "", fmt.Errorf("stat %s: %w", path, err)
+	}
+	return fmt.Sprintf("-%.8x%s", sha256.Sum256(fmt.Append(nil, status.Ino, readBirthTimeNs(path))), blankFileExtension), nil
+}
+
+func (c *Config) getBlankFilePath(key signing.PrivateKey, suffix string) string {
+	return filepath.Join(c.GetWatermarkDirectory(), formatBlankFilePrefix(key)+suffix)
+}
+
+// CreateBlankSafetyFile records in a portable file that key has signed nothing. It uses only KeyFile and WatermarkDirectory.
 func (c *Config) CreateBlankSafetyFile(key signing.PrivateKey) error {
 	err := durable.CreateDirectory(c.GetWatermarkDirectory(), 0o700)
 	if err == nil {
-		err = durable.WriteFile(getBlankSafetyFilePath(c.GetWatermarkDirectory(), key), nil, 0o600)
+		err = durable.WriteFile(c.getBlankFilePath(key, blankFileExtension), nil, 0o600)
 	}
 	if err != nil {
 		return fmt.Errorf("create the blank safety file of %s: %w", c.KeyFile, err)
@@ -35,11 +58,33 @@ func (c *Config) CreateBlankSafetyFile(key signing.PrivateKey) error {
 	return nil
 }
 
-// ListBlankSafetyFiles also searches the default watermark directory, because the generation of a key reads no configuration.
+// CreateLocalBlankSafetyFile is CreateBlankSafetyFile for a local file, and returns its path.
+func (c *Config) CreateLocalBlankSafetyFile(key signing.PrivateKey) (string, error) {
+	if err := c.CreateBlankSafetyFile(key); err != nil {
+		return "", err
+	}
+	portablePath := c.getBlankFilePath(key, blankFileExtension)
+	suffix, err := computeLocalSuffix(portablePath)
+	if err != nil {
+		return "", err
+	}
+	path := c.getBlankFilePath(key, suffix)
+	return path, errors.Join(os.Rename(portablePath, path), syncParentDirectory(path))
+}
+
+// ListBlankSafetyFiles returns the valid blank files of key. It also searches the default watermark directory, because the generation of a key reads no configuration.
 func (c *Config) ListBlankSafetyFiles(key signing.PrivateKey) (paths []string) {
 	for _, directory := range slices.Compact([]string{c.GetWatermarkDirectory(), getDefaultWatermarkDirectory(c.KeyFile)}) {
-		if _, err := os.Stat(getBlankSafetyFilePath(directory, key)); err == nil {
-			paths = append(paths, getBlankSafetyFilePath(directory, key))
+		files, _ := os.ReadDir(directory) // Without a blank file, the validator waits for its peers.
+		for _, file := range files {
+			suffix, isOfKey := strings.CutPrefix(file.Name(), formatBlankFilePrefix(key))
+			if !isOfKey {
+				continue
+			}
+			path := filepath.Join(directory, file.Name())
+			if localSuffix, err := computeLocalSuffix(path); err == nil && (suffix == localSuffix || suffix == blankFileExtension) {
+				paths = append(paths, path)
+			}
 		}
 	}
 	return paths
@@ -58,6 +103,10 @@ func removeDurably(path string) error {
 	if err := os.Remove(path); err != nil {
 		return err
 	}
+	return syncParentDirectory(path)
+}
+
+func syncParentDirectory(path string) error {
 	directory, err := os.Open(filepath.Dir(path))
 	if err != nil {
 		return err

@@ -50,15 +50,17 @@ func Format(config Config) (path string, err error) {
 	if err != nil {
 		return "", err
 	}
-	return getBlankSafetyFilePath(config.GetWatermarkDirectory(), n.key), n.useDataState(func(location safety.Location, state *pb.SafetyState, _ uint64) error {
+	err = n.useDataState(func(location safety.Location, state *pb.SafetyState, _ uint64) error {
 		if hasVoted(state) {
 			return fmt.Errorf("data_directory %s shows that %s has signed; if that data is its latest, add --from-data", config.DataDirectory, location.Name)
 		}
 		if !location.IsEmpty() {
 			return fmt.Errorf("watermark_directory %s shows that %s has started before; start it without formatting", location.Directory, location.Name)
 		}
-		return config.CreateBlankSafetyFile(n.key)
+		path, err = config.CreateLocalBlankSafetyFile(n.key)
+		return err
 	})
+	return path, err
 }
 
 // FormatFromData replaces the safety file of a stopped validator with the state in its data directory, and returns its path.

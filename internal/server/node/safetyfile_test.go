@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -23,7 +24,7 @@ func createNodeWithNewKey(t *testing.T, keyDirectory string, validator int) *nod
 	log := genesistest.New(4, signingtest.Verifier{}).Log
 	n := &node{fileSystem: vfs.Default, log: log, record: log.Validators[validator], key: signing.GenerateKey(), logger: slog.New(slog.DiscardHandler)}
 	n.config.KeyFile = filepath.Join(keyDirectory, n.record.GetName()+".key")
-	require.NoError(t, n.config.CreateBlankSafetyFile(n.key))
+	require.Value(n.config.CreateLocalBlankSafetyFile(n.key))
 	return n
 }
 
@@ -74,14 +75,32 @@ func TestBlankFileReplacesNoTraceOfAVote(t *testing.T) {
 func TestUndeletableBlankFileIsIgnored(t *testing.T) {
 	n := createNodeWithNewKey(t, t.TempDir(), 0)
 	// File modes do not restrict root, so a directory with a child stands for a file in a read-only key directory.
-	path := n.config.ListBlankSafetyFiles(n.key)[0]
-	require.NoError(t, os.Remove(path))
-	require.NoError(t, os.MkdirAll(filepath.Join(path, "child"), 0o700))
+	require.NoError(t, os.Remove(n.config.ListBlankSafetyFiles(n.key)[0]))
+	require.NoError(t, os.MkdirAll(filepath.Join(n.config.getBlankFilePath(n.key, blankFileExtension), "child"), 0o700))
 	n.config.WatermarkDirectory = t.TempDir()
 	n.requireSafetyFile(t, nil, false)
 
-	require.NoError(t, n.config.CreateBlankSafetyFile(n.key)) // As Format does.
+	require.Value(n.config.CreateLocalBlankSafetyFile(n.key)) // As Format does.
 	n.requireSafetyFile(t, nil, true)
 	require.NoError(t, os.RemoveAll(n.config.WatermarkDirectory))
 	n.requireSafetyFile(t, nil, false)
+}
+
+func TestRestoredBlankFileGivesNoSecondFirstStart(t *testing.T) {
+	n, backupDirectory := createNodeWithNewKey(t, t.TempDir(), 0), t.TempDir()
+	directory := n.config.GetWatermarkDirectory()
+	require.NoError(t, os.CopyFS(backupDirectory, os.DirFS(directory)))
+	n.requireSafetyFile(t, nil, true)
+	require.NoError(t, os.RemoveAll(directory))
+	time.Sleep(20 * time.Millisecond) // The copy may reuse the inode, and birth times have the resolution of a kernel tick.
+	require.NoError(t, os.CopyFS(directory, os.DirFS(backupDirectory)))
+	n.requireSafetyFile(t, nil, false)
+}
+
+func TestBlankFileSurvivesARenameOfItsKeyDirectory(t *testing.T) {
+	keyDirectory := filepath.Join(t.TempDir(), "keys")
+	n := createNodeWithNewKey(t, keyDirectory, 0)
+	require.NoError(t, os.Rename(keyDirectory, keyDirectory+"-renamed"))
+	n.config.KeyFile = filepath.Join(keyDirectory+"-renamed", filepath.Base(n.config.KeyFile))
+	n.requireSafetyFile(t, nil, true)
 }
