@@ -21,12 +21,17 @@ import (
 // GetGovernance returns the state on which more validators than may lie agree. It includes every action that the log had
 // when the call began, so it needs a cluster that makes progress. The configuration is verified against the operators' signatures.
 func (c *Client) GetGovernance(ctx context.Context) (governance.State, error) {
-	return c.fetchGovernance(ctx, &pb.GetConfigurationRequest{RequireCurrent: true})
+	return c.fetchGovernance(ctx, &pb.GetConfigurationRequest{RequireCurrent: true}, false)
 }
 
 // GetReportedGovernance is GetGovernance for the diagnosis of a cluster that may have stopped. Its result may be stale.
 func (c *Client) GetReportedGovernance(ctx context.Context) (governance.State, error) {
-	return c.fetchGovernance(ctx, &pb.GetConfigurationRequest{})
+	return c.fetchGovernance(ctx, &pb.GetConfigurationRequest{}, false)
+}
+
+// GetBackupGovernance is GetReportedGovernance for validators that serve a backup. Its result may precede the client's latest epoch.
+func (c *Client) GetBackupGovernance(ctx context.Context) (governance.State, error) {
+	return c.fetchGovernance(ctx, &pb.GetConfigurationRequest{}, true)
 }
 
 type governanceAnswer struct {
@@ -34,7 +39,7 @@ type governanceAnswer struct {
 	log      *genesis.Log
 }
 
-func (c *Client) fetchGovernance(ctx context.Context, request *pb.GetConfigurationRequest) (governance.State, error) {
+func (c *Client) fetchGovernance(ctx context.Context, request *pb.GetConfigurationRequest, allowsEarlierEpoch bool) (governance.State, error) {
 	requestAnswer := func(ctx context.Context, target *endpoint) (governanceAnswer, error) {
 		response, err := target.getService().GetConfiguration(ctx, request)
 		if err != nil {
@@ -44,7 +49,7 @@ func (c *Client) fetchGovernance(ctx context.Context, request *pb.GetConfigurati
 		if err != nil {
 			return governanceAnswer{}, newVerificationError("%w", err)
 		}
-		if known := c.GetLatestEpoch().GetEpoch(); log.GetEpoch() < known {
+		if known := c.GetLatestEpoch().GetEpoch(); log.GetEpoch() < known && !allowsEarlierEpoch {
 			return governanceAnswer{}, connect.NewError(connect.CodeUnavailable, fmt.Errorf("validator has a configuration of epoch %d, expected %d", log.GetEpoch(), known))
 		}
 		return governanceAnswer{response, log}, nil
@@ -76,6 +81,12 @@ func (c *Client) SubmitAction(ctx context.Context, signed *pb.SignedAction) (*ve
 		return selectEntryOrRefusal(entry, err, scanErr)
 	}
 	send := func(ctx context.Context, target *endpoint, _ []*endpoint) (*verify.Decision, error) {
+		if c.pool.pin != nil && c.changesRegistration(signed.GetAction()) { // The comparison with the pin must precede such an action.
+			if err := c.pool.confirmSource(ctx, target.getService()); err != nil {
+				return nil, err
+			}
+			ctx = addPinExemption(ctx)
+		}
 		response, err := target.getService().SubmitAction(ctx, &pb.SubmitActionRequest{SignedAction: governance.AbridgeReceipt(signed)})
 		if err != nil {
 			return nil, err

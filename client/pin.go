@@ -22,11 +22,18 @@ import (
 // ErrForked means that more validators than may lie serve a log that does not continue the client's pinned checkpoint.
 var ErrForked = verify.ErrForked
 
+// ErrCheckpointExpired means that retention has deleted the hashes that link a checkpoint to the log, so no validator can prove or refute it.
+var ErrCheckpointExpired = errors.New("checkpoint is older than the retention period")
+
 // firstPinnedVersion is the first protocol version whose validators serve ProveConsistency.
 const firstPinnedVersion = 4
 
-// pinExemptionKey is the context key that marks the requests of a submission, which the pin would delay by a round trip.
+// pinExemptionKey is the context key that marks the requests whose answers are not compared with the pin.
 type pinExemptionKey struct{}
+
+func addPinExemption(ctx context.Context) context.Context {
+	return context.WithValue(ctx, pinExemptionKey{}, true)
+}
 
 // enforcePin returns the interceptor that compares each answer of one endpoint with the pin.
 func enforcePin(key stubKey) connect.UnaryInterceptorFunc {
@@ -128,6 +135,9 @@ func (p *pool) requireConsistency(ctx context.Context, source declogv1connect.De
 	switch {
 	case connect.CodeOf(err) == connect.CodeNotFound:
 		cause = fmt.Sprintf("the validators have fewer than %d entries, although they are up to date or serve a backup", second.GetLogSize())
+	case connect.CodeOf(err) == connect.CodeOutOfRange:
+		return &claimError{kind: ErrCheckpointExpired, text: fmt.Sprintf("%v, so the validators cannot prove that the log continues its %d entries; if that is the log_size in %s, delete that file",
+			ErrCheckpointExpired, first.GetLogSize(), p.pin.GetPath())}
 	case connect.CodeOf(err) == connect.CodeUnimplemented:
 		return newOldValidatorClaim("prove consistency with " + p.pin.GetPath())
 	case err != nil:
@@ -155,4 +165,11 @@ func (c *Client) confirmCertificate(ctx context.Context, certificate *pb.Certifi
 	}
 	_, err := execute(ctx, c.pool, operation[struct{}]{send: send, hedgeDelay: baseHedgeDelay, first: c.pool.getReadSource(time.Now()), rankEndpoint: c.pool.rankWitness})
 	return err
+}
+
+// changesRegistration reports whether action may end the client's right to request a proof.
+func (c *Client) changesRegistration(action *pb.Action) bool {
+	return slices.ContainsFunc(action.GetChange().GetOperations(), func(operation *pb.Operation) bool {
+		return operation.GetRevokeClient() == c.name || operation.GetRegisterClient().GetName() == c.name
+	})
 }

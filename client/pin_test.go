@@ -141,3 +141,14 @@ func TestCorruptPinIsAnErrorAndUnwritablePinStaysInMemory(t *testing.T) {
 		require.ErrorContains(t, getError(startPinnedCluster(t, store, newMockLog("a")).GetByIndex(ctx, 0)), path)
 	}
 }
+
+func TestPinOlderThanRetentionIsRefusedWithItsRemedy(t *testing.T) {
+	t.Parallel()
+	store, expire := pinResources(t, "a"), failWith(connect.CodeOutOfRange)
+	c, _ := startCluster(t, newMockLog("a", "b"), expire, expire, expire)
+	c.pool.pin = store.OpenPin()
+	err := c.confirmCertificate(newContext(t, testTimeout), newMockLog("a", "b").buildReceipt(1))
+	require.ErrorIs(t, err, ErrCheckpointExpired)
+	require.ErrorContains(t, err, c.pool.pin.GetPath())
+	requirePinnedSize(t, store, 1)
+}

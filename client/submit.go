@@ -157,7 +157,7 @@ func (c *Client) prepareSubmission(request Request, detach bool) (*submission, e
 
 func (s *submission) run(ctx context.Context) (*verify.Decision, error) {
 	if s.client.exemptsSubmissions {
-		ctx = context.WithValue(ctx, pinExemptionKey{}, true)
+		ctx = addPinExemption(ctx)
 	}
 	if s.detach { // It must not wait for the decision that a concurrent call awaits.
 		return s.deliverProposal(ctx, false)

@@ -39,6 +39,12 @@ Both calls wait for blocks, so time moves between them, and only the sum compare
 Availability: a proof from an old pin, or from the log of a validator that was away for longer than the hot window, needs the archive. While the object stores are unreadable, that gate or validator waits.
 A pinned client also refuses a backup that is older than its pin.
 
+## What an independent test found
+
+- A client that replaced or revoked its own key got `permission denied` although the action took effect, because the request for the proof followed it. For such an action the comparison now comes first.
+- `declog successor --config` timed out if the lost entries held a membership change, because the client refused a configuration of an earlier epoch.
+- A pin older than retention made each call wait for its timeout. The hashes of the proof are deleted, so nothing tells the true history from a second one. Replacing the pin silently would accept both, so the call is refused at once, with the remedy.
+
 ## Not covered
 
 - A client without a pin accepts either history, and so do offline commands and the JavaScript client.

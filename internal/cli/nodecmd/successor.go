@@ -43,7 +43,7 @@ So each operator repeats the command with its own key. docs/operations/successor
 				})
 			}
 			return s.cluster.CallCluster(command, func(ctx context.Context, cluster *client.Client) error {
-				state, err := cluster.GetReportedGovernance(ctx)
+				state, err := cluster.GetBackupGovernance(ctx)
 				if err != nil {
 					return fmt.Errorf("read the old log's configuration: %w", err)
 				}

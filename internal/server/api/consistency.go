@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 
 	"connectrpc.com/connect"
 
@@ -21,7 +22,11 @@ func (s *service) ProveConsistency(ctx context.Context, request *pb.ProveConsist
 		return r.AnswerConsistencyRequest(request)
 	})
 	if err != nil { // Clients take not_found for a rollback, so a deleted or missing hash must not have that code.
-		return nil, newError(connect.CodeUnavailable, "prove consistency from size %d: %s", request.GetFirstSize(), err.Error())
+		code := connect.CodeUnavailable
+		if errors.Is(err, archive.ErrPruned) {
+			code = connect.CodeOutOfRange
+		}
+		return nil, newError(code, "prove consistency from size %d: %s", request.GetFirstSize(), err.Error())
 	}
 	return response, nil
 }
