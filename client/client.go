@@ -8,6 +8,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 
 	"github.com/pilgrim-cloud/declog/genesis"
@@ -136,6 +137,9 @@ func (c *Client) fetchStatus(ctx context.Context, target *endpoint) (*pb.GetStat
 		return nil, describeFailure(target, err)
 	}
 	if name := c.GetLatestEpoch().FindFormerOrCurrentValidator([]byte(tracked.getKey())).GetName(); name != status.GetValidator() {
+		if status.GetValidator() == "" {
+			return nil, describeFailure(target, fmt.Errorf("the server has the key of %q, but has not reached an epoch with that key", name))
+		}
 		return nil, describeFailure(target, newVerificationError("the status names validator %q, but the server has the key of %q", status.GetValidator(), name))
 	}
 	return status, nil

@@ -87,7 +87,7 @@ func TestValidatorThatDoesNotVoteDoesNotEndTheExtension(t *testing.T) {
 				}
 				return message
 			}}
-		}))
+		}), " 0 blocks were certified")
 	})
 }
 
