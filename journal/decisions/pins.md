@@ -41,6 +41,8 @@ A pinned client also refuses a backup that is older than its pin.
 
 ## What an independent test found
 
+- A holder of the first history that returned in a later epoch joined the second one, and lost the only copy of a confirmed entry. It had compared only its stored snapshot, because it replays no block of an earlier epoch.
+  It now takes the largest checkpoint among the certificates of those blocks. The stored voting state alone would not do, because the later epoch overwrites it.
 - A client that replaced or revoked its own key got `permission denied` although the action took effect, because the request for the proof followed it. For such an action the comparison now comes first.
 - `declog successor --config` timed out if the lost entries held a membership change, because the client refused a configuration of an earlier epoch.
 - A pin older than retention made each call wait for its timeout. The hashes of the proof are deleted, so nothing tells the true history from a second one. Replacing the pin silently would accept both, so the call is refused at once, with the remedy.

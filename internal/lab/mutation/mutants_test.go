@@ -167,6 +167,11 @@ var mutants = []mutant{
 		consensusPackage, "TestDataWithLaterViewsMustHaveTheEntriesOfTheSafetyFile", "isComplete is true",
 	},
 	{
+		"a snapshot extends the stored blocks of an earlier epoch",
+		[]patch{{"internal/server/statesync/consistency.go", "own = s.earlierCheckpoint", ""}},
+		simPackage, "TestHolderOfTheFirstHistoryInstallsNoSnapshotOfTheSecond", "expected the refusal of the snapshot",
+	},
+	{
 		"witnesses",
 		[]patch{{"internal/protocol/consensus/recoveryrule.go", "f.countWitnesses() < f.countRequiredWitnesses()", "f.countWitnesses() < f.countRequiredWitnesses()-1"}},
 		consensusPackage, "TestNoSignerRecoversWithoutItsCheckpoint", "recovered without a checkpoint",

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/protocol/consensus"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -111,6 +112,7 @@ func TestValidatorWithoutSafetyFileWaitsOnlyWhileTOthersAreStopped(t *testing.T)
 			},
 		} {
 			t.Run(fmt.Sprintf("N=%d,f=%d,%s", members.validatorCount, members.byzantineCount, name), func(t *testing.T) {
+				var waitCause error
 				runScenario(t, func(s *simulation) {
 					s.startCluster(members)
 					s.checkHistoryIsComplete()
@@ -119,10 +121,14 @@ func TestValidatorWithoutSafetyFileWaitsOnlyWhileTOthersAreStopped(t *testing.T)
 					loseFile(damaged)
 					applyFault(s.nodes[:quorumSize], (*node).start, nil)
 					s.runFor(commitDeadline)
-					require.ErrorIs(t, damaged.process.replica.GetIngress().CheckCapacity(), consensus.ErrNoSafetyFile)
+					waitCause = damaged.process.replica.GetIngress().CheckCapacity()
+					require.ErrorIs(t, waitCause, consensus.ErrNoSafetyFile)
 					s.nodes[quorumSize].start()
 					s.runUntil(commitDeadline, pollInterval, damaged.process.replica.GetIngress().CheckCapacity)
 				})
+				if name != "reinstalled" && members.byzantineCount < (members.validatorCount-1)/3 { // A second record of the epoch would avoid this wait.
+					knownbug.ExpectFailure(t, "C2x", waitCause, consensus.ErrNoSafetyFile.Error())
+				}
 			})
 		}
 	}

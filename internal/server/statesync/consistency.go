@@ -18,9 +18,21 @@ import (
 // proofWarningInterval is the number of failed requests for a consistency proof between two warnings.
 const proofWarningInterval = 200
 
+// RecordStoredCertificate takes a certificate from the store, or nil. A replica executes no block of an earlier epoch,
+// so only their certificates show the entries that follow the stored snapshot.
+func (s *Snapshots) RecordStoredCertificate(certificate *pb.QuorumCertificate) {
+	header := certificate.GetHeader()
+	if header.GetEpoch() < s.config.Log.GetEpoch() && header.GetCheckpoint().GetLogSize() > s.earlierCheckpoint.GetLogSize() {
+		s.earlierCheckpoint = header.GetCheckpoint()
+	}
+}
+
 // installIfConsistent installs a complete download once its log is proved to extend this validator's own.
 func (s *Snapshots) installIfConsistent(download *snapshotDownload) {
 	own, storedSize := s.config.Finalized.GetCheckpoint(), s.durableLogSize
+	if s.earlierCheckpoint.GetLogSize() > own.GetLogSize() {
+		own = s.earlierCheckpoint
+	}
 	if storedSize <= own.GetLogSize() {
 		s.requireConsistency(own, download)
 		return

@@ -40,6 +40,8 @@ type Snapshots struct {
 	isSaving    bool
 	// durableHeight and durableLogSize describe the snapshot that a restart would find.
 	durableHeight, durableLogSize uint64
+	// earlierCheckpoint is the largest one among the store's certificates of earlier epochs, or nil.
+	earlierCheckpoint *pb.Checkpoint
 	// blocked holds the callbacks of RunWhenDurable that wait for the last snapshot of the epoch.
 	blocked []func()
 	// target names the latest certified or confirmed snapshot to download; nil without a download.
