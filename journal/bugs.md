@@ -1,6 +1,10 @@
-# All bugs since d22e779
+# All bugs since release 0.2
 
-The first four states are open, and appear in the [known issues](../README.md#known-issues). Many of those bugs are partly fixed; the state is that of the remainder.
+## The open bugs of release 0.3
+
+## The state at release 0.3
+
+The first four states were open. Many of those bugs were partly fixed; the state is that of the remainder.
 
 | State | Bugs | Meaning |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Review of the promises
 
-A reviewer who wrote none of the code read it against the brief and the manual, assuming at most `f` liars and default settings. There were two reviews:
+A model that wrote none of the code reviewed it against the requirements and the manual, assuming at most `f` liars and default settings. There were two reviews:
 one before commit e7b79b9, and one of all that followed. Each break has a directed test, which failed before its fix.
 
 ## Verdicts
