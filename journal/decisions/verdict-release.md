@@ -40,6 +40,10 @@ The 54 responsive validators keep the deadline running, and the ledger saw no di
 Counting every escalation is simpler, but would use up an honest client's attempts while all judges time out. The cost is one attempt for a valid proposal that waits for absent validators until its deadline.
 Two earlier guesses did not reproduce it: with 16 or 11 validators withheld, the deadline stops.
 
+A fifth way showed on 40 real processes. While the ordering quorum was lost, 16 agents rejected a proposal. After a SIGKILL of all validators they endorsed it, and it committed without a rejection.
+Without a leader a validator sends no ballot, so nothing synced its dissent, but the disperser still sent the rationale to its peers.
+A dissent and each bundle of rationales now wait 100 ms for another caller's fsync, and otherwise make their own. That delays the dispersal by 100 ms.
+
 ## Side channels
 
 | Channel | Treatment |

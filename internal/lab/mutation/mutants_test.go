@@ -308,6 +308,11 @@ var mutants = []mutant{
 		"./internal/protocol/ledger", "TestWithheldVotesUseAnAttemptFromVersion4", "NeedsVotes of the second proposal",
 	},
 	{
+		"a dissent is durable before its rationale is dispersed",
+		[]patch{{"internal/server/replica/rationales.go", "r.syncer.RunAfterSharedSync", "func(callback func()) { callback() }"}},
+		simPackage, "TestDissentBecomesDurableWithoutAQuorum", "when its rationale is sent",
+	},
+	{
 		"only operators waive a lineage",
 		[]patch{{"internal/protocol/ledger/automaticwaiverreplay.go", "if l.getRules().HasOnlySignedWaivers {\n\t\treturn", "if false {\n\t\treturn"}},
 		simPackage, "TestPartitionKeepsTheVetoWithContinueInOutage", "expected no waiver",

@@ -117,6 +117,49 @@ func TestEveryDissentIsDurableBeforeItIsSent(t *testing.T) {
 	})
 }
 
+// Without an ordering quorum, a validator sends no ballot and so makes no sync for one.
+func TestDissentBecomesDurableWithoutAQuorum(t *testing.T) {
+	t.Parallel()
+	const judgeLatency = 20 * time.Second
+	for _, text := range []string{"", "the change is harmful"} {
+		t.Run(fmt.Sprintf("rationale=%q", text), func(t *testing.T) {
+			runWithoutHeal(t, func(s *simulation) {
+				s.startClusterWithConfig(committee{validatorCount: 4}, func(_ *process, config *replica.Config) {
+					judgeCase := config.Judge
+					config.Judge = func(judged *justification.Case, done func(judge.Judgment, error)) {
+						judgeCase(judged, func(judgment judge.Judgment, err error) {
+							done(judge.Judgment{Vote: judgment.Vote, Rationale: text}, err)
+						})
+					}
+				})
+				s.runFor(5 * time.Second) // Earlier rationales are dispersed.
+				applyFault(s.nodes, func(n *node) { n.judgeLatency = judgeLatency }, nil)
+				s.nodes[1].judgeLatency = time.Hour // It only receives the offers of node 0.
+				harmful := s.submit(requestOptions{Options: workload.Options{Kind: workload.Harmful}})
+				s.runFor(time.Second)
+				applyFault(s.nodes[2:], (*node).kill, nil)
+				requireDurable := func(event string) {
+					if store, _ := s.checker.recoverDurableState(s.nodes[0].process); store.FindDissent(signing.HashProposal(harmful.proposal)) == nil {
+						s.failf("the rejection is not durable %s", event)
+					}
+				}
+				isOffered := false
+				s.network.dropsMessage = func(message *pb.PeerMessage) bool {
+					if message.GetRationale().GetOffer() != nil {
+						isOffered = true
+						requireDurable("when its rationale is sent")
+					}
+					return false
+				}
+				s.runFor(judgeLatency)
+				if requireDurable("1 s after the longest judge call"); isOffered != (text != "") {
+					s.failf("isOffered is %v with the rationale %q", isOffered, text)
+				}
+			})
+		})
+	}
+}
+
 // BenchmarkDecisionLatency reports simulated time from submission to receipt. A judge takes between half of judgeLatency and all of it.
 func BenchmarkDecisionLatency(b *testing.B) {
 	const roundTrip = 80 * time.Millisecond

@@ -40,6 +40,19 @@ func (s *Syncer) RunAfterSync(callback func()) {
 	s.startSync()
 }
 
+// RunAfterSharedSync is RunAfterSync, but first waits for sharedSyncDelay, in which another caller's fsync usually covers the appends.
+func (s *Syncer) RunAfterSharedSync(callback func()) {
+	const sharedSyncDelay = 100 * time.Millisecond
+	syncNumber := s.GetNextSyncNumber()
+	s.environment.Scheduler.RunAfter(sharedSyncDelay, func() {
+		if s.IsSynced(syncNumber) {
+			callback()
+		} else {
+			s.RunAfterSync(callback)
+		}
+	})
+}
+
 func (s *Syncer) startSync() {
 	if s.startedCount != s.completedCount || len(s.callbacks) == 0 {
 		return

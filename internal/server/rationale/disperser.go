@@ -31,6 +31,8 @@ type DisperserConfig struct {
 	Store     *storage.Store
 	Scheduler runloop.Scheduler
 	Send      SendFunc
+	// RunAfterSync runs a callback once the store's earlier appends are durable. A text reveals its verdict, whose dissent record must survive a restart.
+	RunAfterSync func(callback func())
 }
 
 // Disperser empties the store's queue of rationales, one bundle at a time. It reads no ledger and signs nothing,
@@ -103,16 +105,18 @@ func (d *Disperser) startBundle(now time.Duration) {
 		d.nextAt = now + bundleInterval
 	}
 	next := &dispersal{bundle: &pb.RationaleBundle{CreatedAtMs: d.config.Scheduler.GetWallClockMs()}, textCount: len(rationales), pollInterval: minPollInterval}
-	d.config.Scheduler.RunJob(runloop.PoolEvidence, func() {
-		next.packed, next.bundle.Heights = packBundle(rationales)
-		next.bundle.Encoding, next.shards = d.coder.Encode(next.packed)
-	}, func() {
-		d.current, d.isEncoding, next.pollAt = next, false, d.config.Scheduler.GetElapsed()+minPollInterval
-		checkers := d.chooseCheckers()
-		d.unresponsive = d.listHolders()
-		for holder := range d.listHolders().All() {
-			d.sendData(holder, checkers.Contains(holder))
-		}
+	d.config.RunAfterSync(func() {
+		d.config.Scheduler.RunJob(runloop.PoolEvidence, func() {
+			next.packed, next.bundle.Heights = packBundle(rationales)
+			next.bundle.Encoding, next.shards = d.coder.Encode(next.packed)
+		}, func() {
+			d.current, d.isEncoding, next.pollAt = next, false, d.config.Scheduler.GetElapsed()+minPollInterval
+			checkers := d.chooseCheckers()
+			d.unresponsive = d.listHolders()
+			for holder := range d.listHolders().All() {
+				d.sendData(holder, checkers.Contains(holder))
+			}
+		})
 	})
 }
 

@@ -19,8 +19,8 @@ func sendRationaleMessage(network runloop.Network, peer int, message *pb.Rationa
 	network.Send(peer, runloop.LaneBulk, &pb.PeerMessage{Body: &pb.PeerMessage_Rationale{Rationale: message}})
 }
 
-func newDisperser(config Config, send rationale.SendFunc) *rationale.Disperser {
-	return rationale.StartDisperser(rationale.DisperserConfig{Log: config.Log, Self: config.Self, Store: config.Store, Scheduler: config.Scheduler, Send: send})
+func newDisperser(config Config, runAfterSync func(func()), send rationale.SendFunc) *rationale.Disperser {
+	return rationale.StartDisperser(rationale.DisperserConfig{Log: config.Log, Self: config.Self, Store: config.Store, Scheduler: config.Scheduler, Send: send, RunAfterSync: runAfterSync})
 }
 
 // connectRationales needs the outbox, the evidence service and the archive.
@@ -40,7 +40,7 @@ func (r *Replica) connectRationales() {
 		r.retriever.retrieveRationales(durable, done)
 	})
 	if !r.config.IsReadOnly {
-		r.rationales.disperser = newDisperser(r.config, send)
+		r.rationales.disperser = newDisperser(r.config, r.syncer.RunAfterSharedSync, send)
 	}
 }
 

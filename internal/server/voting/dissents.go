@@ -11,7 +11,7 @@ import (
 // an abstention could become an endorsement within one counted attempt. So each such vote is durable before it is sent,
 // and stays so until a finalized block has it. A lost endorsement needs no record: a second call cannot improve on it.
 
-// storeDissent adds no fsync: the vote waits for the one that precedes every ballot.
+// storeDissent shares the fsync that precedes every ballot. It needs its own only while no ballot can be sent, as without a quorum.
 func (v *Voter) storeDissent(t *task, vote *pb.Vote) {
 	if vote.GetVerdict() == pb.Verdict_VERDICT_ENDORSE {
 		return
@@ -22,6 +22,7 @@ func (v *Voter) storeDissent(t *task, vote *pb.Vote) {
 		PolicyDigest: t.header.GetPolicyDigest(), JudgeVersion: t.judged.JudgeVersion, Vote: vote,
 	})
 	t.voteSyncNumber = v.config.Syncer.GetNextSyncNumber()
+	v.config.Syncer.RunAfterSharedSync(func() {})
 }
 
 // repeatDissent reports whether a stored dissent determines the task's vote, and casts it.
