@@ -36,6 +36,8 @@ type Plan struct {
 	Exemptions *pb.ExemptionList
 
 	document planDocument
+	// plannedChanges is document.ResourceChanges without the final values of an Application.
+	plannedChanges []resourceChange
 	// digest covers the saved plan, or without one the whole document.
 	digest [sha256.Size]byte
 	// hasRootModule is set for every plan that Terraform or OpenTofu wrote.
@@ -55,6 +57,8 @@ type Plan struct {
 	origin planOrigin
 	// isProxied is set in the copy that an Application has.
 	isProxied bool
+	// postponedReads are the results of data sources during an Application.
+	postponedReads []stateResource
 }
 
 type planDocument struct {
@@ -117,9 +121,12 @@ type planConfiguration struct {
 type moduleConfiguration struct {
 	Resources   []resourceConfiguration `json:"resources"`
 	ModuleCalls map[string]struct {
-		Module moduleConfiguration `json:"module"`
+		Expressions attributes          `json:"expressions"`
+		Module      moduleConfiguration `json:"module"`
 	} `json:"module_calls"`
+	Outputs   attributes `json:"outputs"`
 	Variables map[string]struct {
+		Default   any  `json:"default"`
 		Sensitive bool `json:"sensitive"`
 		Ephemeral bool `json:"ephemeral"`
 	} `json:"variables"`
@@ -191,7 +198,7 @@ func parsePlan(source io.Reader, isFromSavedPlan bool) (*Plan, error) {
 			return nil, fmt.Errorf("resource_changes[%d] has no address or no change.actions", index)
 		}
 	}
-	plan := &Plan{ReferenceTime: time.Now().UTC().Truncate(time.Second), document: document}
+	plan := &Plan{ReferenceTime: time.Now().UTC().Truncate(time.Second), document: document, plannedChanges: document.ResourceChanges}
 	plan.hasRootModule = gjson.GetBytes(text, "configuration.root_module").IsObject()
 	priorResources := document.PriorState.Values.RootModule.listResources()
 	plan.configuredResources = map[string]*resourceConfiguration{}

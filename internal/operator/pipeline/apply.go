@@ -37,24 +37,37 @@ type Applier struct {
 	Stdout, Stderr io.Writer
 
 	application *terraform.Application
-	// mutex guards failures and the calls of ReportResults.
+	// mutex guards the fields below and the calls of ReportResults.
 	mutex    sync.Mutex
 	failures []error
+	// pendingIndexes has, by Step.ObjectID, the claimed entries that still need the deletion of a replaced object.
+	pendingIndexes map[string][]uint64
 }
 
 // ApplyPlan claims the changes that the plan shows, runs Terraform, and decides the other resources on their final values.
 func (a *Applier) ApplyPlan(ctx context.Context, plan *terraform.Plan, application *terraform.Application) error {
-	a.application = application
+	a.application, a.pendingIndexes = application, map[string][]uint64{}
 	providers, err := plan.ListInstalledProviders(a.TrustedProviders)
 	if err != nil {
 		return err
 	}
-	indexes, err := a.authorizeChanges(ctx, application.Workspace, 0)
+	authorizations, err := a.collectAuthorizations(ctx, application.Workspace, 0)
+	if err != nil {
+		return err
+	}
+	indexes, err := a.claimChanges(ctx, authorizations)
 	if err != nil {
 		return err
 	}
 	err = a.runTerraform(ctx, plan, providers)
-	a.addFailure(a.recordResult(ctx, indexes, err == nil || application.HasAppliedWorkspace()))
+	for _, pending := range a.pendingIndexes {
+		a.addFailure(a.recordResult(ctx, pending, false))
+	}
+	isApplied := err == nil || application.HasAppliedWorkspace()
+	a.addFailure(a.recordResult(ctx, indexes, isApplied))
+	if !isApplied && len(indexes) > 0 {
+		err = fmt.Errorf("%w; if the new plan must wait for a conflicting change, run 'declog withdraw' on the failed entries %v", err, indexes)
+	}
 	return errors.Join(append(a.failures, err)...)
 }
 
@@ -75,7 +88,7 @@ func (a *Applier) runTerraform(ctx context.Context, plan *terraform.Plan, provid
 		err := a.gateWrite(callContext, write, forward)
 		a.addFailure(err)
 		return err
-	})
+	}, a.application.RecordRead)
 	if err != nil {
 		return err
 	}
@@ -94,9 +107,9 @@ func (a *Applier) gateWrite(ctx context.Context, write *terraform.Write, forward
 	if err != nil {
 		return err
 	}
-	var indexes []uint64
+	indexes := a.swapPendingIndexes(step, nil)
 	if step.Workspace != nil {
-		if indexes, err = a.authorizeChanges(ctx, step.Workspace, a.ResolutionTimeout); err == nil {
+		if indexes, err = a.authorizeStep(ctx, step); err == nil {
 			err = step.CheckCurrentObject()
 		}
 	}
@@ -112,8 +125,45 @@ func (a *Applier) gateWrite(ctx context.Context, write *terraform.Write, forward
 	return err
 }
 
-// authorizeChanges submits and claims all changes of workspace, and returns the indexes of their decisions.
-func (a *Applier) authorizeChanges(ctx context.Context, workspace *terraform.Workspace, resolutionTimeout time.Duration) ([]uint64, error) {
+// swapPendingIndexes sets the pending entries of the step's object, and returns the previous ones.
+func (a *Applier) swapPendingIndexes(step *terraform.Step, indexes []uint64) (previous []uint64) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	previous, a.pendingIndexes[step.ObjectID] = a.pendingIndexes[step.ObjectID], indexes
+	return previous
+}
+
+// authorizeStep submits and claims all changes of step, and returns the entries that its write completes.
+// A claim has one result, so the other changes get a claim of their own.
+func (a *Applier) authorizeStep(ctx context.Context, step *terraform.Step) ([]uint64, error) {
+	decisions, err := a.collectAuthorizations(ctx, step.Workspace, a.ResolutionTimeout)
+	if err != nil {
+		return nil, err
+	}
+	var completed, pending []authorization
+	for _, decision := range decisions {
+		if step.CompletesChange(decision.change) {
+			completed = append(completed, decision)
+		} else {
+			pending = append(pending, decision)
+		}
+	}
+	indexes, err := a.claimChanges(ctx, pending)
+	if err != nil {
+		return nil, err
+	}
+	a.swapPendingIndexes(step, indexes)
+	return a.claimChanges(ctx, completed)
+}
+
+// authorization is a change with its commit or approval.
+type authorization struct {
+	change   terraform.Change
+	decision *verify.Decision
+}
+
+// collectAuthorizations submits all changes of workspace, and claims its exemptions.
+func (a *Applier) collectAuthorizations(ctx context.Context, workspace *terraform.Workspace, resolutionTimeout time.Duration) ([]authorization, error) {
 	results, err := a.decideChanges(ctx, workspace)
 	if err != nil {
 		return nil, err
@@ -121,24 +171,32 @@ func (a *Applier) authorizeChanges(ctx context.Context, workspace *terraform.Wor
 	if err = a.reportResults(workspace, results); err != nil && resolutionTimeout > 0 && a.waitForResolutions(ctx, workspace, results, resolutionTimeout) {
 		err = a.reportResults(workspace, results)
 	}
+	var authorizations []authorization
+	for index, result := range results {
+		err, authorizations = cmp.Or(err, result.Err), append(authorizations, authorization{workspace.Changes[index], result.Decision})
+	}
+	if err == nil && len(workspace.ExemptResources) > 0 {
+		ctx, cancel := context.WithTimeout(ctx, a.Timeout)
+		defer cancel()
+		err = ClaimExemptions(ctx, a.Cluster, workspace, a.Options)
+	}
+	return authorizations, err
+}
+
+// claimChanges claims authorizations together, and returns the indexes of their entries.
+func (a *Applier) claimChanges(ctx context.Context, authorizations []authorization) (indexes []uint64, err error) {
+	if len(authorizations) == 0 {
+		return nil, nil
+	}
 	var decisions []*verify.Decision
-	var indexes []uint64
-	for _, result := range results {
-		if err = cmp.Or(err, result.Err); err == nil {
-			decisions, indexes = append(decisions, result.Decision), append(indexes, result.Decision.Index)
-		}
+	options := a.Options
+	for _, authorized := range authorizations {
+		options.PlanChanges = append(options.PlanChanges, authorized.change.Change)
+		decisions, indexes = append(decisions, authorized.decision), append(indexes, authorized.decision.Index)
 	}
 	ctx, cancel := context.WithTimeout(ctx, a.Timeout)
 	defer cancel()
-	options := a.Options
-	options.PlanChanges = workspace.ListPlanChanges()
-	if err == nil && len(workspace.ExemptResources) > 0 {
-		err = ClaimExemptions(ctx, a.Cluster, workspace, options)
-	}
-	if err == nil && len(decisions) > 0 {
-		_, err = a.Cluster.ClaimChanges(ctx, options, decisions...)
-	}
-	if err != nil {
+	if _, err = a.Cluster.ClaimChanges(ctx, options, decisions...); err != nil {
 		return nil, err
 	}
 	return indexes, nil
