@@ -34,6 +34,7 @@ func TestWaiverOfAKilledLineageWithTheLeaderCommitsWithinOneWindow(t *testing.T)
 		if outcome := probe.waitForOutcome(window); outcome != pb.Outcome_OUTCOME_COMMITTED || probe.receipt.GetEntry().GetDecision().GetWaivedLineage() == "" {
 			s.failf("%v has %v after the responsive window of %v, expected a commit under a waiver", probe, outcome, window)
 		}
+		s.checkOutageEntries(pb.Outcome_OUTCOME_OUTAGE)
 	})
 }
 
@@ -61,6 +62,7 @@ func TestLineageThatCatchesUpDoesNotDelayCommits(t *testing.T) {
 		if s.runFor(maxLatency); !probe.isAnswered() {
 			s.failf("%v has no answer after %v", probe, maxLatency)
 		}
+		s.checkOutageEntries(pb.Outcome_OUTCOME_OUTAGE)
 		for _, n := range lineage {
 			n.blockDelay = 0
 		}

@@ -71,7 +71,7 @@ func (s *lineageScenario) checkCommit(r *request, timeout time.Duration, waivedL
 	}
 }
 
-func (s *lineageScenario) checkOutageEntries(expected ...pb.Outcome) {
+func (s *simulation) checkOutageEntries(expected ...pb.Outcome) {
 	var actual []pb.Outcome
 	for _, decision := range s.checker.entries {
 		if decision.GetAction().GetOutage() != nil {

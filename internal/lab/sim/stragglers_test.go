@@ -223,6 +223,7 @@ func TestWaivedLineageDelaysNoCommitUntilItHasCaughtUp(t *testing.T) {
 		restart()
 		s.runFor(1500 * time.Millisecond)
 		s.checkCommit(s.submitTo(domains.Firewall), 500*time.Millisecond, s.name)
+		s.checkOutageEntries(pb.Outcome_OUTCOME_OUTAGE)
 		endDelay()
 		s.runFor(4 * time.Second)
 		s.checkCommit(s.submitTo(domains.Deletion), time.Second, "")
