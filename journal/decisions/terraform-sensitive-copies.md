@@ -3,7 +3,7 @@
 ## Problem
 
 The [redesign](terraform-unknown-values.md) deleted the tracking of sensitive values, and logged each listed attribute without a mark.
-An independent test ran 34 new plans with OpenTofu and the AWS provider against a mock. Nine of them sent a sensitive value to a listed attribute, and seven leaked it:
+An independent test ran 35 new plans with OpenTofu and the AWS provider against a mock. Nine of them sent a sensitive value to a listed attribute, and seven leaked it:
 through an ARN (twice), `aws_arn`, `terraform_data`, default tags, and a `for` over an unknown collection (twice), which has no mark until it is applied.
 
 The argument for a limit was that the resource looks the same as with a public value. That holds for the resource, but not for the plan, which has the marked original.
@@ -45,3 +45,5 @@ With a saved plan, an analysis of the sources could find both, so they are open 
 | A deletion followed the result `applied` of its claim | A deferred replacement had one claim, which ended with the creation | The deletion has its own claim. One longer claim would block the group's next public rule |
 | A known public rule blocked a deferred one of its group | The first claim stays open until Terraform ends | Both are deferred. Waiting would deadlock if the known rule depends on the other |
 | Providers outlived a killed `declog apply` | Nothing ended them | On Linux, they get a signal when their parent dies |
+| Operators approved an ICMP rule of a restricted group | An unmapped change names `terraform/ADDRESS`, which the restriction does not cover | Open |
+| Of two deferred replacements with equal known values, one deletion was blocked | Probably their creations were assigned to each other, because a write has no address | Open |
