@@ -2,6 +2,83 @@
 
 ## The open bugs of release 0.3
 
+Release 0.3 listed 104 open bugs. This is their state in release 0.4. A bug with several parts has the state of its worst part.
+The checks of release 0.4 added 13 known issues, whose IDs begin with `V4-`.
+
+| State | Bugs | Meaning |
+|---|---|---|
+| Open | 23 | Unchanged, and a [known issue](../docs/known-issues.md) |
+| Partly fixed | 9 | The remainder is a known issue |
+| Limit | 17 | No protocol could tell the bad run from a good one. [Promises](../docs/reference/promises.md#limits-that-no-protocol-avoids) has the argument |
+| Refusal | 21 | It ends with an error that names the cause |
+| Fixed | 34 | It cannot happen |
+
+| ID | State | Result | Test |
+|---|---|---|---|
+| R3 | Open | No limit, because a protocol could delay the membership change until the supplements exist ([decision](decisions/old-dates-and-backups.md)) | `TestLeastRedundancyIsExactAtTheEndOfTheHandover` |
+| N17 | Open | The rebuild fails with a clear error, as before, but the segment stays lost. An expensive search could find the missing time. The reproduction of the clock sequence is deleted ([decision](decisions/old-dates-and-backups.md)) | `TestChildrenAreRecoveredFromArchivedBlocks` |
+| HA2 | Open | A long clock error still makes every proposal search the archive ([decision](decisions/retry-bound.md)) | Expected failure |
+| HA6, N74, P20 | Open | Archive reads and unequal hot windows were not worked on | Expected failure |
+| LF1, LG4, LG5, N82 | Open | Deadlines during failures of judges were not worked on | Expected failure |
+| N84, P14, P15, P17, SB3 | Open | Overload and memory were not worked on | Expected failure |
+| CJ5, CM3, R10 | Open | Connections to agents were not worked on | Expected failure |
+| P24 | Open | A change still closes admission | Expected failure |
+| LG3, P23 | Open | Not reproduced | None |
+| P11 | Open | A bare sentence is a limit. The quoted value of a `password` key could be refused, and is not ([decision](decisions/linear-secret-scan.md)) | `TestWordsAreAPasswordOnlyInASecret` |
+| MB2 | Open | Extending the leader timeout here would break the 10 s in a run that looks the same at first. Nothing shows that the runs stay alike forever | Expected failure |
+| ME2, MK4 | Partly fixed | No ordinary restore drops a certified block. `format --from-data` on an idle backup still does ([decision](decisions/safety-file.md)) | `TestEveryRestoreContinuesTheHistoryOrSignsNothing` |
+| MD4 | Partly fixed | A holder of the first history no longer joins the second. One that is ahead of it reports no fork ([decision](decisions/pins.md)) | `TestHolderOfTheFirstHistoryInstallsNoSnapshotOfTheSecond` |
+| P1 | Partly fixed | A rationale is durable 2 s after its vote, and can be lost before. A liar's rationales have a budget ([decision](decisions/rationale-bundles.md)) | `TestUnsealedRationaleSurvivesTheLossOfItsAuthor`, `TestLiarStoresNoMoreThanItsBudgetOfRationales` |
+| P3 | Partly fixed | A client no longer states the bound of the search. A postdated proposal of an earlier release can still be decided again ([decision](decisions/retry-bound.md)) | `TestRetryThatSignsAFalseUndecidedTimeGetsTheFirstDecision` |
+| P12 | Partly fixed | Leases bound the reads of a cut-off validator, unless both of its clocks stop. An incomplete redaction exits with 1 ([decision](decisions/read-leases.md)) | `TestValidatorThatIsCutOffServesNoRevokedClient` |
+| CJ8 | Partly fixed | An expired label is refused, if the case has a time ([decision](decisions/calibration-labels.md)) | `TestCaseWithAnExpiredLabelIsRefused` |
+| Y5, CB7 | Partly fixed | Tags are digests, and a whole copy in a listed attribute is refused. A cut or encoded copy is not found ([decision](decisions/terraform-sensitive-copies.md)) | `TestUnclassifiedAttributeIsNeitherLoggedNorCommitted` |
+| P2 | Limit | Rolled-back machines continue the log. A client with a pin refuses that history ([decision](decisions/safety-file.md)) | `TestOnlyObjectStoresRevealTheRestoreOfAllMachines`, `TestPinRefusesTheSecondHistoryAfterARollbackOfAllFiles` |
+| N3 | Limit | An ended epoch continues only with more than its `f` false witnesses ([decision](decisions/safety-file.md)) | `TestEndedEpochContinuesOnlyWithMoreThanFFalseWitnesses` |
+| C1x, C2x, MB1 | Limit | A validator without an intact safety file waits while `t` others are silent. With a corrupt watermark, release 0.3 continued in some of these cases ([decision](decisions/safety-file.md)) | `TestValidatorWithoutSafetyFileWaitsOnlyWhileTOthersAreStopped` |
+| MJ2 | Limit | Before its first vote, such a validator waits for a failed witness ([decision](decisions/safety-file.md)) | `TestTimeoutBeforeTheFirstVoteWaitsForALostWitness` |
+| P13 | Limit | An offline gate cannot know of a later epoch | `TestRetiredKeysPassAnOfflineGateOnlyUntilItLearnsTheLaterEpoch` |
+| CA9 | Limit | The search times out, and never counts as complete | `TestSearchWithOnlyFHonestValidatorsEndsWithATimeoutAndNotAsComplete` |
+| P6 | Limit | A withheld vote looks like a slow one | `TestWithheldVotesDelayTheEntryOfACanaryByHalfTheJudgeTimeout` |
+| P22 | Limit | A hanging model looks like a slow one ([decision](decisions/signed-waivers.md)) | `TestLineageWithAHangingModelThrottlesTheClusterUntilOperatorsWaiveIt` |
+| W1 | Limit | The absent validators could still commit the proposal | `TestProposalThatOnlyAbsentValidatorsCanCommitWaitsUntilItsDeadline` |
+| P9 | Limit | Operators can now resolve and label such entries. The offline gate still accepts them at their dates ([decision](decisions/old-dates-and-backups.md)) | `TestOfflineGateAcceptsACommitFromDuringAJumpOnlyAtItsDate` |
+| OA8 | Limit | A backup cannot tell a later redaction from an invented one ([decision](decisions/old-dates-and-backups.md)) | `TestBackupWithoutItsAnchorAppliesOnlyRedactionsThatMoreThanFPeersRecord` |
+| OE2 | Limit | The stores look the same as after a loss ([decision](decisions/old-dates-and-backups.md)) | `TestRecoveryOfVersion2ReportsOnlyTheSegmentsThatTheLastSealDeleted` |
+| CA4 | Limit | The JSON does not show the tags. The saved plan commits ([decision](decisions/terraform-unknown-values.md)) | `TestEmptyDefaultTagsFromAVariableCommitOnlyWithTheSavedPlan` |
+| Z3 | Limit | The refused word has the bytes of a weak password ([decision](decisions/linear-secret-scan.md)) | `TestWordUnderAnUncommonKeyOfAKubernetesSecretIsRefused` |
+| P10 | Limit | JSON that can omit code is refused, and unproved policies and roles escalate. Only `declog apply` sees other changes outside the state ([decision](decisions/terraform-apply.md)) | `TestJSONThatCanOmitCodeRequiresTheSavedPlan`, `TestApplyScripts` |
+| FE3, FE4, ME4, MF3, MJ3, MK3 | Refusal | Nothing is inferred from a watermark of release 0.2. Operators run `format --from-data` ([decision](decisions/safety-file.md)) | `TestOnlyDataThatCoversItsOwnWatermarkIsConverted`, `TestValidatorsConvertInASharedDirectory` |
+| C6x | Refusal | The validator no longer exits. `status` and `preflight` name `declog format` ([decision](decisions/safety-file.md)) | `TestUndeletableBlankFileIsIgnored` |
+| N107 | Refusal | As before. It is no limit, because another coding could avoid it | `TestFourValidatorsThatTolerateALiarCannotReplaceOne` |
+| OD6, RA3 | Refusal | An unproven answer of release 0.2 or earlier gives `ErrOldValidator` ([decision](decisions/pins.md)) | `TestValidatorsBeforeVersion3GiveOnlyProvenAnswers` |
+| K5x | Refusal | A timed key needs no archive. Without one, the error names that remedy ([decision](decisions/retry-bound.md)) | `TestOldEvidenceNeedsTheArchiveOnlyWithoutATimedKey` |
+| CB10, CD2, CG3, CH2, FE5, N93, N94 | Refusal | An unknown value is an error. `declog apply` decides the final one ([decision](decisions/terraform-unknown-values.md)) | `TestConfiguredUnknownValueIsAnError` |
+| T6 | Refusal | The error asks for `vpc_id` ([decision](decisions/terraform-unknown-values.md)) | `TestNarrowingInAReplacedGroupNeedsAProvedVPC` |
+| CA3 | Refusal | A copy of a sensitive output's member is an error ([decision](decisions/terraform-sensitive-copies.md)) | `TestUnmarkedCopyIsAnErrorForEachOrigin` |
+| N14 | Refusal | `audit` counts such entries as expired. Another read that overlaps a deletion fails, and can be repeated | `TestSweepSkipsOnlyTheEntriesThatValidatorsReportAsExpired` |
+| FE1, FE2 | Fixed | The conversion raises the old watermark, so earlier releases refuse to sign ([decision](decisions/safety-file.md)) | `TestConversionSurvivesACrashAtEachWrite` |
+| MF6, MG3, MG5 | Fixed | An uncertified vote blocks no recovery ([decision](decisions/safety-file.md)) | `TestUncertifiedVoteOnEntriesDoesNotEndTheLog` |
+| MG2 | Fixed | One safety file proves the dropped terms to all ([decision](decisions/safety-file.md)) | `TestOneSafetyFileProvesTheTermsThatAllBackupsLack` |
+| MK2 | Fixed | Restored validators wait instead of exiting ([decision](decisions/safety-file.md)) | `TestRestoredFoundersWaitForALaterMember` |
+| MJ5 | Fixed | A new member has a blank safety file from `keygen` or `format` ([decision](decisions/safety-file.md)) | `TestNewMembersRecoverWhileAFounderIsAbsent` |
+| N22, N25, P7 | Fixed | Only operators waive a lineage ([decision](decisions/signed-waivers.md)) | `TestPartitionKeepsTheVetoWithContinueInOutage`, `TestProposalThatCrashesTheAgentsOfALineageDoesNotCommit` |
+| LB6, P4 | Fixed | A verdict is released only once its attempt is finalized. V4-9 and V4-10 are related ([decision](decisions/verdict-release.md)) | `TestOrphanedAttemptsRevealNoVoteAndUseNoAttempt` |
+| HA1 | Fixed | The ledger ignores a postdated attempt ([decision](decisions/retry-bound.md)) | `TestAttemptIsAdmittedOnlyWithinTheRangeThatItsRetrySearches` |
+| CA6 | Fixed | A suspension withdraws such an approval | `TestSuspensionWithdrawsAnApprovalWhoseContentMatchesNoDomain` |
+| OA10 | Fixed | Votes keep their rationales with up to `t` failed object stores ([decision](decisions/rationale-bundles.md)) | `TestVotesKeepTheirRationalesInALongOutageOfTheObjectStore` |
+| AE6, AG2 | Fixed | The copy of rationales to a successor is deleted, with its warning ([decision](decisions/rationale-bundles.md)) | `TestRationalesThatAreQueuedAtTheEndOfAnEpochAreDispersedBeforeTheHandoverEnds` |
+| LC2 | Fixed | Such a search counts as incomplete ([decision](decisions/old-dates-and-backups.md)) | `TestEntriesBeforeAnUnrecordedCorrectionMayHaveAnyDate` |
+| AJ2, AK1 | Fixed | `--read-only` serves such a backup ([decision](decisions/old-dates-and-backups.md)) | `TestBackupIsReadableAfterItHasEnteredALaterEpoch` |
+| AK3 | Fixed | Readable objects are verified soon after the outage | `TestReadableObjectsAfterAnUnreadablePrefixAreVerifiedSoonAfterAReadOutage` |
+| OE4 | Fixed | Hanging writes are reported within 10 s | `TestHangingWritesAreReportedAsSoonAsHangingReads` |
+| CE10 | Fixed | Old policies are digests ([decision](decisions/terraform-unknown-values.md)) | `TestOldValuesThatCanBeSensitiveStayOutOfChanges` |
+| CL5, FE6 | Fixed | A public value commits, however it is computed ([decision](decisions/terraform-unknown-values.md)) | `TestValuesFromPublicParametersAndModulesCommit` |
+| CB4, Y1 | Fixed | A default tag that can be unknown escalates ([decision](decisions/terraform-unknown-values.md)) | `TestGroupWithUnchangedTagsEscalatesIfADefaultTagCanBeUnknown` |
+| SB4 | Fixed | The scan's work is linear in the item's size ([decision](decisions/linear-secret-scan.md)) | `TestWorkIsLinearInTheSizeOfAnItem` |
+| CJ2, CJ11, CM2 | Fixed | The example agent makes one request per case, over HTTP/1.1 ([decision](decisions/example-agent-requests.md)) | `TestCaseTakesOneRequest` |
+| CJ10, CM4 | Fixed | A valid case that always fails counts as an unusable vote ([decision](decisions/example-agent-requests.md)) | `TestOnlyAHarmfulCaseThatAlwaysFailsOrAnOutageStopsTheRun` |
+
 ## The state at release 0.3
 
 The first four states were open. Many of those bugs were partly fixed; the state is that of the remainder.
