@@ -4,10 +4,15 @@ import (
 	"cmp"
 	"errors"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/verify"
 )
+
+// maxCachedBlockBytes bounds the size of the blocks that a ballotChecker holds.
+const maxCachedBlockBytes = 32 << 20
 
 // ballotChecker finds the decisions whose ballots cannot be proved without a deleted block. The proof of a ballot's
 // group needs the IDs of all attempts that the group names, also of those below the decision's first_height.
@@ -20,10 +25,29 @@ type ballotChecker struct {
 	reader             ballot.Reader
 	// decodedCount counts the decodings of blocks.
 	decodedCount int
+	// cachedBlocks holds blocks by height, because consecutive entries have their ballots in nearly the same blocks.
+	cachedBlocks     map[uint64]*pb.Block
+	cachedBlockBytes int
 }
 
 func newBallotChecker(env *environment, firstHeight uint64) *ballotChecker {
-	return &ballotChecker{firstHeight: firstHeight, verifier: verify.New(env.Log), hasDeletedPosition: map[uint64]bool{}}
+	return &ballotChecker{firstHeight: firstHeight, verifier: verify.New(env.Log), hasDeletedPosition: map[uint64]bool{}, cachedBlocks: map[uint64]*pb.Block{}}
+}
+
+func (c *ballotChecker) loadBlock(r *Reader, height uint64) (*pb.Block, error) {
+	if block := c.cachedBlocks[height]; block != nil {
+		return block, nil
+	}
+	block, err := r.GetBlock(height)
+	if err != nil {
+		return nil, err
+	}
+	size := proto.Size(block)
+	if c.cachedBlockBytes += size; c.cachedBlockBytes > maxCachedBlockBytes {
+		c.cachedBlocks, c.cachedBlockBytes = map[uint64]*pb.Block{}, size
+	}
+	c.cachedBlocks[height] = block
+	return block, nil
 }
 
 // lacksBallots requires that the configuration of the entry is retained, and that checkpoint covers the entry.
@@ -47,7 +71,7 @@ func (c *ballotChecker) examineBlock(r *Reader, height uint64) error {
 	if _, isExamined := c.hasDeletedPosition[height]; isExamined {
 		return nil
 	}
-	block, err := r.GetBlock(height)
+	block, err := c.loadBlock(r, height)
 	if err != nil {
 		return err
 	}
@@ -82,7 +106,7 @@ func (c *ballotChecker) needsDeletedBlock(r *Reader, index uint64, checkpoint *p
 		if height < c.firstHeight { // The hot window may still have the block.
 			return nil, ErrPruned
 		}
-		block, err := r.GetBlock(height)
+		block, err := c.loadBlock(r, height)
 		readErr, c.decodedCount = cmp.Or(readErr, err), c.decodedCount+1
 		return block, err
 	})
