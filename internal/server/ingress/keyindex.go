@@ -73,6 +73,8 @@ func (k *KeyIndex) findEntry(keyID signing.Digest, getID func() signing.Digest) 
 		return &index, false, nil
 	case !errors.Is(err, storage.ErrNotFound):
 		return nil, false, fmt.Errorf("%w: %w", ErrUnavailable, err)
+	case k.finalized.GetTimeMs() == 0: // The caller could not validate the expiry of a new request.
+		return nil, false, ErrCatchingUp
 	case hadGap || hasGap:
 		return nil, false, errRestoringEntries
 	}

@@ -214,6 +214,9 @@ func (r *Replica) runMaintenance() {
 	r.actions.Reconcile()
 	r.claims.Reconcile()
 	r.prober.runTick()
+	if r.speculative.IsConfirmationDueSoon() && !r.HasUnfinalizedContent() { // Otherwise the timer would wait for two idle blocks.
+		r.outbox.RequestHeartbeat()
+	}
 	r.mempool.RunMaintenance()
 	r.syncer.FlushDerivedData()
 	r.syncer.LimitUnsyncedBytes()

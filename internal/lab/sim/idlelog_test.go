@@ -1,0 +1,53 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/server/ingress"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// The ledger delays a request for confirmations while a validator has yet to vote. No other ballot advances its clock here.
+func TestConfirmationsDoNotWaitForAnIdleBlock(t *testing.T) {
+	const maxLatency = 700 * time.Millisecond
+	runScenario(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 7, byzantineCount: 1})
+		s.trackFault(applyFault(s.nodes[4:5], func(n *node) { n.judgeLatency = time.Hour }, func(n *node) { n.judgeLatency = 0 }))
+		var latencies []time.Duration
+		for range 40 { // About one case in six needs confirmations.
+			latencies = append(latencies, s.checkCommitResumes())
+		}
+		t.Logf("longest latency: %v", slices.Max(latencies))
+		if slices.Max(latencies) > maxLatency {
+			s.failf("a commit took %v, expected at most %v", slices.Max(latencies), maxLatency)
+		}
+	})
+}
+
+// In a new epoch, a validator serves its log before it has finalized a block, and so before it knows ledger time.
+func TestValidatorWithoutLedgerTimeGivesRetryableErrors(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startGrowingCluster(committee{validatorCount: 4}, 0)
+		s.operator.changeMembership(s.nodes[:1], nil)
+		var p *process
+		s.runUntil(commitDeadline, 100*time.Microsecond, func() error {
+			for _, n := range s.nodes {
+				if p = n.process; p != nil && p.epoch.GetEpoch() == 2 && p.replica.GetView() != nil && p.replica.GetLedgerTimeMs() == 0 {
+					return nil
+				}
+			}
+			return errors.New("no validator has had a view without ledger time")
+		})
+		waiver := &pb.Waiver{Lineage: s.log.Validators[0].GetLineage(), ExpiresAtMs: startTimeMs + time.Hour.Milliseconds()}
+		action := require.Value(p.replica.GetGovernance().DraftWaiver("provider outage", waiver)).GetAction()
+		_, actionErr := p.replica.GetActionSubmitter().PrepareAction(s.fixture.SignAction(action, "operator-0", "operator-1"))
+		_, proposalErr := p.replica.GetIngress().Prepare(s.submit(requestOptions{}).buildMessage())
+		if !errors.Is(proposalErr, ingress.ErrCatchingUp) || !errors.Is(actionErr, ingress.ErrCatchingUp) {
+			s.failf("the proposal has the error %q and the waiver %q, expected %q", proposalErr, actionErr, ingress.ErrCatchingUp)
+		}
+	})
+}
