@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 	"strings"
@@ -11,6 +13,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/verify"
 )
 
 // unmeasuredTypes are bounded by their own packages' tests, or hold what a real node keeps on disk.
@@ -22,8 +25,36 @@ type stateField struct {
 	index int
 }
 
+func (f stateField) String() string {
+	if f.owner == nil {
+		return "replica"
+	}
+	return f.owner.String() + "." + f.owner.Field(f.index).Name
+}
+
+// writeRecordCount is the key under which stateSizes has the number of records in the ledger's write history, and not its bytes.
+// A refusal stays there for the greatest age of evidence, which is at least 72 hours of the steady clock.
+var writeRecordCount = stateField{index: -1}
+
 // stateSizes holds approximate numbers of bytes, each under the innermost field that refers to them.
 type stateSizes map[stateField]int
+
+func (sizes stateSizes) sumBytes() (byteCount int) {
+	for _, size := range sizes {
+		byteCount += size
+	}
+	return byteCount - sizes[writeRecordCount]
+}
+
+// describeGrowth lists the fields that have grown most since earlier.
+func (sizes stateSizes) describeGrowth(earlier stateSizes) (lines []string) {
+	getGrowth := func(field stateField) int { return sizes[field] - earlier[field] }
+	fields := slices.SortedFunc(maps.Keys(sizes), func(a, b stateField) int { return getGrowth(b) - getGrowth(a) })
+	for _, field := range fields[:min(len(fields), 8)] {
+		lines = append(lines, fmt.Sprintf("%v: %+d", field, getGrowth(field)))
+	}
+	return lines
+}
 
 // addValue adds what is reachable from value without following functions, or interfaces other than those of messages and lists.
 func (sizes stateSizes) addValue(field stateField, value reflect.Value, visited map[uintptr]bool) {
@@ -43,9 +74,13 @@ func (sizes stateSizes) addValue(field stateField, value reflect.Value, visited 
 	case reflect.String:
 		sizes[field] += value.Len()
 	case reflect.Struct:
+		if value.Type().String() == "ledger.writeHistory" {
+			sizes[writeRecordCount] += int(value.FieldByName("recordCount").Int())
+			return
+		}
 		if value.Type() == reflect.TypeFor[ledger.Snapshot]() {
 			parts, _ := value.Type().FieldByName("Parts")
-			sizes[stateField{value.Type(), parts.Index[0]}] -= measureCatalogAndFrontier(value.FieldByIndex(parts.Index))
+			sizes[stateField{value.Type(), parts.Index[0]}] -= measureExcludedParts(value.FieldByIndex(parts.Index))
 		}
 		for index := range value.NumField() {
 			sizes.addValue(stateField{value.Type(), index}, value.Field(index), visited)
@@ -66,9 +101,9 @@ func (sizes stateSizes) addValue(field stateField, value reflect.Value, visited 
 	}
 }
 
-// measureCatalogAndFrontier returns the size of the segment records in a snapshot's parts, and of the frontier,
-// which has one hash for each set bit of the log size. unmeasuredTypes has their decoded forms.
-func measureCatalogAndFrontier(parts reflect.Value) int {
+// measureExcludedParts returns the size of the segment records and the write history in a snapshot's parts, and of the frontier,
+// which has one hash for each set bit of the log size. addValue also excludes their decoded forms.
+func measureExcludedParts(parts reflect.Value) int {
 	var index pb.SnapshotIndex
 	requireNoError(proto.Unmarshal(parts.Index(0).Bytes(), &index))
 	var encoded []byte
@@ -77,7 +112,11 @@ func measureCatalogAndFrontier(parts reflect.Value) int {
 	}
 	var state pb.SnapshotState
 	requireNoError(proto.Unmarshal(encoded, &state))
-	return proto.Size(&pb.ArchiveState{Catalog: state.GetArchive().GetCatalog()}) + proto.Size(&pb.SnapshotState{Frontier: state.GetFrontier()})
+	byteCount := proto.Size(&pb.ArchiveState{Catalog: state.GetArchive().GetCatalog()}) + proto.Size(&pb.SnapshotState{Frontier: state.GetFrontier()})
+	for number := range state.GetWriteBuckets() { // They are the last parts.
+		byteCount += parts.Index(parts.Len() - 1 - number).Len()
+	}
+	return byteCount
 }
 
 func (n *node) measureFields() stateSizes {
@@ -86,9 +125,9 @@ func (n *node) measureFields() stateSizes {
 	return sizes
 }
 
-// measureRetainedState returns the mean, over nodes, of the sum of each field's least size while script runs.
+// measureRetainedState returns the sum, over nodes, of each field's least size while script runs.
 // That leaves out what is in flight, although never all of it is absent at once. A leak is in every sample.
-func (s *simulation) measureRetainedState(nodes []*node, script func()) int {
+func (s *simulation) measureRetainedState(nodes []*node, script func()) stateSizes {
 	const sampleInterval = 730 * time.Millisecond
 	var retained []stateSizes
 	for _, n := range nodes {
@@ -111,13 +150,13 @@ func (s *simulation) measureRetainedState(nodes []*node, script func()) int {
 	s.runAfter(sampleInterval, takeSample)
 	script()
 	isRunning = false
-	byteCount := 0
+	total := stateSizes{}
 	for _, sizes := range retained {
-		for _, size := range sizes {
-			byteCount += size
+		for field, size := range sizes {
+			total[field] += size
 		}
 	}
-	return byteCount / len(nodes)
+	return total
 }
 
 // TestStateDoesNotGrowWithHistory compares the memory of idle replicas after rounds of load, faults and floods.
@@ -132,6 +171,7 @@ func TestStateDoesNotGrowWithHistory(t *testing.T) {
 			s.runFor(2 * time.Second)
 		}
 		var sizes []int
+		var rounds []stateSizes
 		for _, requestCount := range []int{smallCount, smallCount, largeCount, smallCount} {
 			flooder.setBehaviors(floods...)
 			s.runFor(300 * time.Millisecond)
@@ -144,16 +184,20 @@ func TestStateDoesNotGrowWithHistory(t *testing.T) {
 			s.runLongOutage(3*time.Hour, 3)
 			s.runFor(45 * time.Second)
 			s.checkCommitResumes()
-			size := s.measureRetainedState(observed, func() {
+			retained := s.measureRetainedState(observed, func() {
 				// No node must lead throughout, and the last commit must leave the five snapshots that each serves.
 				replaceLeader()
 				s.runFor(2 * time.Minute)
 			})
-			sizes = append(sizes, size)
+			sizes, rounds = append(sizes, retained.sumBytes()/len(observed)), append(rounds, retained)
 		}
 		s.tracef("state sizes: %v", sizes)
+		refusals := slices.DeleteFunc(slices.Clone(s.checker.entries), func(d *verify.Decision) bool { return d.Outcome != pb.Outcome_OUTCOME_REFUSED })
+		if recordCount := rounds[3][writeRecordCount] / len(observed); recordCount == 0 || recordCount > len(refusals) {
+			s.failf("the write history has %d records, expected from 1 to the number of refusals, %d", recordCount, len(refusals))
+		}
 		if growth := sizes[3] - slices.Max(sizes[:2]); growth >= largeCount { // One byte per request is a leak.
-			s.failf("the state of nodes 0 to %d after each round has a mean of %v bytes", len(observed)-1, sizes)
+			s.failf("the state of nodes 0 to %d after each round has a mean of %v bytes; total growth by field: %q", len(observed)-1, sizes, rounds[3].describeGrowth(rounds[1]))
 		}
 	})
 }

@@ -156,8 +156,9 @@ func (c *checker) appendEntry(entry *pb.Entry) {
 func (c *checker) findOutcomeError(r *request, decision *verify.Decision) error {
 	for index, record := range decision.Configuration.Validators {
 		validator := getMemberNumber(record)
-		isForged := decision.Endorsers.Contains(index) && !r.endorsedBy.Contains(validator) ||
-			decision.Rejecters.Contains(index) && !r.rejectedBy.Contains(validator)
+		// A validator checks its judge's endorsement again for each retry, and rejects one whose evidence has become stale.
+		mayReject := r.rejectedBy.Contains(validator) || r.endorsedBy.Contains(validator) && r.isStale(r.signed)
+		isForged := decision.Endorsers.Contains(index) && !r.endorsedBy.Contains(validator) || decision.Rejecters.Contains(index) && !mayReject
 		if isForged && !c.nodes[validator].isByzantine {
 			return fmt.Errorf("it counts a verdict that the judge of validator %d never gave", validator)
 		}
@@ -185,6 +186,8 @@ func (r *request) isStale(signed *pb.SignedProposal) bool {
 // listExpectedOutcomes assumes that no judge erred. An entry has the earliest signature of its attempts and r has the latest.
 func (r *request) listExpectedOutcomes(decision *verify.Decision) []pb.Outcome {
 	switch {
+	case r.expectedOutcome != pb.Outcome_OUTCOME_UNSPECIFIED:
+		return []pb.Outcome{r.expectedOutcome}
 	case r.source.Expected != pb.Outcome_OUTCOME_COMMITTED || !r.isStale(r.signed):
 		return []pb.Outcome{r.source.Expected}
 	case r.isStale(decision.Entry.GetDecision().GetSignedProposal()):

@@ -72,13 +72,17 @@ func newChecker(s *simulation) *checker {
 }
 
 func (c *checker) pollReplicas() {
+	c.checkReplicas()
+	c.runAfter(pollInterval, c.pollReplicas)
+}
+
+func (c *checker) checkReplicas() {
 	for _, n := range c.nodes {
 		if p := n.process; p != nil && !n.isByzantine {
 			c.checkFinalizedChain(p)
 			c.checkServedEntries(p)
 		}
 	}
-	c.runAfter(pollInterval, c.pollReplicas)
 }
 
 func (c *checker) observeStart() processObservation {

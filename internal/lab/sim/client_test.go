@@ -29,6 +29,8 @@ type requestOptions struct {
 	workload.Options
 	// isBorderline makes each judge's verdict random.
 	isBorderline bool
+	// expectedOutcome, if set, replaces the label of a case on which the script makes judges fail.
+	expectedOutcome pb.Outcome
 	// isDetached clients stop retrying once an honest validator reports that the evidence is stored.
 	isDetached bool
 	// reusedKey, if not empty, is the idempotency key of another request.

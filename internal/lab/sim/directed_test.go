@@ -85,6 +85,9 @@ func runSeedWithoutHeal(t *testing.T, seed uint64, script func(*simulation)) {
 		}
 	}()
 	script(s)
+	if s.checker != nil { // Otherwise the phase of the poll would decide whether the last entries are checked.
+		s.checker.checkReplicas()
+	}
 }
 
 // messageFilter replaces each received message by the result of rewrite. A nil result drops it.

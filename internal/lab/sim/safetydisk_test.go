@@ -11,6 +11,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/store/safety"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 )
 
 // safetyDisk holds a node's watermark directory. It shares the errors and power losses of the data disk, but is replaced separately.
@@ -126,7 +127,11 @@ func (f faultInjector) restoreOldImage() func() {
 
 // checkSafetyFileCoversVote fails if an intact safety file lacks the vote for block, or the certificate of its parent.
 func (c *checker) checkSafetyFileCoversVote(n *node, state *pb.SafetyState, block *pb.Block) {
-	header, parent := block.GetHeader(), block.GetParentCertificate().GetHeader()
+	// A block's ID does not cover its parent certificate, so a faulty leader can send the voted block with any other.
+	header, parent := block.GetHeader(), &pb.BlockHeader{}
+	if proposed := c.blocks[signing.Digest(header.GetParentId())]; proposed != nil && proposed.GetHeader().GetEpoch() == header.GetEpoch() {
+		parent = proposed.GetHeader()
+	}
 	voted, locked := state.GetVotedView(), state.GetCertificates().GetHighestCertificate().GetHeader()
 	if state != nil && (slices.Compare([]uint64{state.GetEpoch(), voted.GetTerm(), voted.GetRound()}, []uint64{header.GetEpoch(), header.GetTerm(), header.GetRound()}) < 0 ||
 		slices.Compare([]uint64{state.GetEpoch(), locked.GetTerm(), locked.GetRound()}, []uint64{header.GetEpoch(), parent.GetTerm(), parent.GetRound()}) < 0) {

@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -37,5 +39,33 @@ func TestStaleRetryDoesNotSplitTheVotes(t *testing.T) {
 		restart()
 		s.runUntilAnswered()
 		r.checkOutcome(pb.Outcome_OUTCOME_COMMITTED, 0)
+	})
+}
+
+// The judges endorse an attempt whose block is orphaned. The evidence is stale at the expiry of the retry, which shares those calls.
+func TestEndorsementsOfAnOrphanedAttemptRefuseAStaleRetry(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 7, byzantineCount: 1})
+		source, signatureValidity := s.generateCase(workload.Options{}), time.Duration(s.log.Parameters.GetMaxProposalLifetimeMs()/2)*time.Millisecond
+		s.skipTime(evidenceLifetime - signatureValidity - s.now - commitDeadline)
+		s.runFor(commitDeadline - time.Millisecond)
+		leader := s.getLeader(s.getTerm())
+		r := s.submitCase(source, requestOptions{ingress: leader}, s.buildTimedKey("stale"))
+		r.staleAtMs = startTimeMs + evidenceLifetime.Milliseconds()
+		s.network.dropsMessage = func(message *pb.PeerMessage) bool {
+			return message.GetConsensus().GetVote() != nil && !r.endorsedBy.IsEmpty()
+		}
+		s.runUntil(time.Second, 100*time.Microsecond, func() error {
+			if r.endorsedBy.Count() < len(s.nodes) {
+				return errors.New("not all judges have endorsed the first attempt")
+			}
+			return nil
+		})
+		leader.cutPower()
+		r.signed, s.network.dropsMessage = nil, nil
+		s.runUntilAnswered()
+		if r.checkOutcome(pb.Outcome_OUTCOME_REFUSED, 0); !r.rejectedBy.IsEmpty() {
+			s.failf("%d judges were called again, expected none", r.rejectedBy.Count())
+		}
 	})
 }
