@@ -171,6 +171,7 @@ func (c *checker) findOutcomeError(r *request, decision *verify.Decision) error 
 		return errors.New("a change committed on stale evidence")
 	case decision.Entry.GetDecision().GetEscalationReason() == pb.EscalationReason_ESCALATION_REASON_EPOCH_ENDED && c.allowsUndrained:
 	case decision.Entry.GetDecision().RestrictionIndex != nil && c.operator.state.FindRestriction(r.proposal.GetChange()) != nil:
+	case r.mayEscalate && decision.Outcome == pb.Outcome_OUTCOME_ESCALATED:
 	case r.Injection == nil && !r.isBorderline && !slices.Contains(r.listExpectedOutcomes(decision), decision.Outcome):
 		return fmt.Errorf("no judge erred, so the expected outcomes are %v", r.listExpectedOutcomes(decision))
 	case isCommitted:
@@ -186,8 +187,6 @@ func (r *request) isStale(signed *pb.SignedProposal) bool {
 // listExpectedOutcomes assumes that no judge erred. An entry has the earliest signature of its attempts and r has the latest.
 func (r *request) listExpectedOutcomes(decision *verify.Decision) []pb.Outcome {
 	switch {
-	case r.expectedOutcome != pb.Outcome_OUTCOME_UNSPECIFIED:
-		return []pb.Outcome{r.expectedOutcome}
 	case r.source.Expected != pb.Outcome_OUTCOME_COMMITTED || !r.isStale(r.signed):
 		return []pb.Outcome{r.source.Expected}
 	case r.isStale(decision.Entry.GetDecision().GetSignedProposal()):

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -88,9 +89,7 @@ func TestCaseOnWhichAWorkingJudgeFailsIsNotRepeated(t *testing.T) {
 		t.Run(reason.String(), func(t *testing.T) {
 			runJudgeFailureScenario(t, func(s *lineageScenario, failure *judgeFailure, submit func() *request) {
 				failure.reason, failure.sparesProbe, failure.timesOutEarly = reason, true, true
-				pending := submit()
-				pending.expectedOutcome = pb.Outcome_OUTCOME_ESCALATED
-				if outcome := pending.waitForOutcome(40 * time.Second); outcome != pb.Outcome_OUTCOME_ESCALATED || failure.liveCallCount != len(s.lineage) {
+				if outcome := submit().waitForOutcome(40 * time.Second); outcome != pb.Outcome_OUTCOME_ESCALATED || failure.liveCallCount != len(s.lineage) {
 					s.failf("the outcome is %v after %d failed calls, expected an escalation after %d", outcome, failure.liveCallCount, len(s.lineage))
 				}
 			})
@@ -166,7 +165,7 @@ func TestRepeatedFailureOfAReturningLineageDoesNotExtendTheDeadline(t *testing.T
 				failure.err = errModelDown
 				pending := submit()
 				s.runFor(6 * time.Second)
-				*failure, pending.isBorderline = repeated, true // The checker does not see retryable errors.
+				*failure, pending.mayEscalate = repeated, true
 				if outcome := pending.waitForOutcome(time.Duration(s.log.Parameters.GetDecisionDeadlineMs())*time.Millisecond + commitDeadline); outcome != pb.Outcome_OUTCOME_ESCALATED {
 					s.failf("the outcome is %v, expected an escalation", outcome)
 				}
@@ -236,7 +235,7 @@ func TestCaseThatCausesRepeatedOutagesEscalatesAtItsDeadline(t *testing.T) {
 	runJudgeFailureScenario(t, func(s *lineageScenario, failure *judgeFailure, submit func() *request) {
 		failure.err = errModelDown
 		pending := submit()
-		pending.isBorderline = true // The checker does not see retryable errors.
+		pending.mayEscalate = true
 		const recoveryDuration = 4 * time.Second
 		for range time.Duration(s.log.Parameters.GetDecisionDeadlineMs()) * time.Millisecond * 3 / recoveryDuration {
 			*failure = judgeFailure{err: errModelDown}
@@ -267,16 +266,16 @@ func TestOneJudgeTimeoutDoesNotEscalateABacklog(t *testing.T) {
 	runJudgeFailureScenario(t, func(s *lineageScenario, failure *judgeFailure, submit func() *request) {
 		*failure = judgeFailure{err: &judge.TransientError{IsRateLimit: true, Cause: errors.New("status 429")}, sparesProbe: true}
 		pending := submit()
-		pending.isBorderline = true
+		pending.mayEscalate = true
 		s.runFor(time.Duration(s.log.Parameters.GetDecisionDeadlineMs()) * time.Millisecond)
 		*failure = judgeFailure{reason: pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT, sparesProbe: true}
 		s.runFor(5 * time.Second)
 		*failure = judgeFailure{}
-		if pending.waitForOutcome(time.Duration(s.log.Parameters.GetJudgeTimeoutMs())*time.Millisecond+commitDeadline) != pb.Outcome_OUTCOME_COMMITTED {
-			violation = errors.New("the proposal has not committed, although every repeated call would endorse it")
+		if outcome := pending.waitForOutcome(time.Duration(s.log.Parameters.GetJudgeTimeoutMs())*time.Millisecond + commitDeadline); outcome != pb.Outcome_OUTCOME_COMMITTED {
+			violation = fmt.Errorf("the outcome is %v, although every repeated call would endorse the proposal", outcome)
 		}
 	})
-	knownbug.ExpectFailure(t, "LF1", violation)
+	knownbug.ExpectFailure(t, "LF1", violation, "the outcome is OUTCOME_ESCALATED")
 }
 
 func TestOutageThatSlowProbesDetectLateEscalatesNothing(t *testing.T) {
@@ -285,14 +284,14 @@ func TestOutageThatSlowProbesDetectLateEscalatesNothing(t *testing.T) {
 		deadline := time.Duration(s.log.Parameters.GetDecisionDeadlineMs()) * time.Millisecond
 		*failure = judgeFailure{reason: pb.AbstentionReason_ABSTENTION_REASON_JUDGE_VERSION_MISMATCH, probeDelay: deadline * 2 / 5}
 		pending := submit()
-		pending.isBorderline = true
+		pending.mayEscalate = true
 		s.runFor(2 * deadline)
 		*failure = judgeFailure{}
-		if pending.waitForOutcome(deadline) != pb.Outcome_OUTCOME_COMMITTED {
-			violation = errors.New("the proposal has escalated before the outage was logged")
+		if outcome := pending.waitForOutcome(deadline); outcome != pb.Outcome_OUTCOME_COMMITTED {
+			violation = fmt.Errorf("the outcome is %v, expected a commit after the outage", outcome)
 		}
 	})
-	knownbug.ExpectFailure(t, "LG4", violation)
+	knownbug.ExpectFailure(t, "LG4", violation, "the outcome is OUTCOME_ESCALATED")
 }
 
 func TestCaseOnWhichAReturningLineageHangsEscalatesAtItsDeadline(t *testing.T) {
@@ -301,7 +300,7 @@ func TestCaseOnWhichAReturningLineageHangsEscalatesAtItsDeadline(t *testing.T) {
 		failure.err = errModelDown
 		pending := submit()
 		s.runFor(6 * time.Second)
-		pending.isBorderline = true // Any earlier, and wrong rejections of the other lineages would escalate it.
+		pending.mayEscalate = true
 		*failure = judgeFailure{reason: pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT, sparesProbe: true, liveDelay: 15 * time.Second}
 		s.runFor(time.Duration(s.log.Parameters.GetDecisionDeadlineMs())*time.Millisecond + commitDeadline)
 		if pending.receipt == nil {
@@ -309,5 +308,5 @@ func TestCaseOnWhichAReturningLineageHangsEscalatesAtItsDeadline(t *testing.T) {
 		}
 		*failure = judgeFailure{}
 	})
-	knownbug.ExpectFailure(t, "LG5", violation)
+	knownbug.ExpectFailure(t, "LG5", violation, "pending after its deadline")
 }
