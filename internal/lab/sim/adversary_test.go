@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -106,7 +107,16 @@ func TestBallotFloodDoesNotFillBlocks(t *testing.T) {
 		s.startCluster(committee{validatorCount: 7, byzantineCount: 1})
 		flooder := s.getLeader(s.getTerm() + 1)
 		flooder.setBehaviors(adversary.BallotFlood)
-		s.runFor(9 * time.Second) // The overdue ballots, at 640 KiB/s, use up the quota of 4 MiB.
+		s.runFor(9 * time.Second) // The overdue ballots, at 640 KiB/s, use up the quota of 4 MiB at about this time.
+		s.runUntil(2*time.Second, pollInterval, func() error {
+			const blockCount, floodBallotBytes = 15, 32 << 10 // Until then, every fifth block has one.
+			for _, id := range s.checker.finalizedIDs[len(s.checker.finalizedIDs)-blockCount:] {
+				if len(s.checker.blocks[id].GetPayload()) > floodBallotBytes {
+					return errors.New("the leader still orders the flood")
+				}
+			}
+			return nil
+		})
 		firstIndex := len(s.checker.finalizedIDs)
 		s.runFor(duration)
 		flooder.setBehaviors()

@@ -89,7 +89,9 @@ func TestCaseOnWhichAWorkingJudgeFailsIsNotRepeated(t *testing.T) {
 		t.Run(reason.String(), func(t *testing.T) {
 			runJudgeFailureScenario(t, func(s *lineageScenario, failure *judgeFailure, submit func() *request) {
 				failure.reason, failure.sparesProbe, failure.timesOutEarly = reason, true, true
-				if outcome := submit().waitForOutcome(40 * time.Second); outcome != pb.Outcome_OUTCOME_ESCALATED || failure.liveCallCount != len(s.lineage) {
+				pending := submit()
+				pending.mayEscalate = true
+				if outcome := pending.waitForOutcome(40 * time.Second); outcome != pb.Outcome_OUTCOME_ESCALATED || failure.liveCallCount != len(s.lineage) {
 					s.failf("the outcome is %v after %d failed calls, expected an escalation after %d", outcome, failure.liveCallCount, len(s.lineage))
 				}
 			})
