@@ -182,6 +182,11 @@ var mutants = []mutant{
 		simPackage, "TestDelayedBlocksRenewNoReadLease", "has a read lease at height",
 	},
 	{
+		"a checker refuses a redacted item",
+		[]patch{{"internal/server/voting/statements.go", " && v.admitItems(t)", ""}},
+		simPackage, "TestLyingIngressCannotAddAnEntryWithARedactedItem", "redacted before its admission",
+	},
+	{
 		"the monotonic clock ends a read lease",
 		[]patch{{"internal/server/replica/readlease.go", "r.environment.GetElapsed()-start.elapsed < duration", "true"}},
 		simPackage, "TestWallClockThatIsSetBackExtendsNoReadLease", "has a read lease at height",
@@ -296,6 +301,11 @@ var mutants = []mutant{
 		"an interrupted proposal uses an attempt",
 		[]patch{{"internal/protocol/ledger/draw.go", "p.needsVotes() && l.getRules().CountsInterruptedDraws || ", ""}},
 		"./internal/protocol/ledger", "TestInterruptedProposalUsesAnAttemptFromVersion4", "NeedsVotes of the retry",
+	},
+	{
+		"an escalation for missing endorsements uses an attempt",
+		[]patch{{"internal/protocol/ledger/decision.go", " || l.hasUsedIncompleteDraw(p, result.Reason)", ""}},
+		"./internal/protocol/ledger", "TestWithheldVotesUseAnAttemptFromVersion4", "NeedsVotes of the second proposal",
 	},
 	{
 		"only operators waive a lineage",
