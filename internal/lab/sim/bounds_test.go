@@ -26,15 +26,19 @@ type stateField struct {
 }
 
 func (f stateField) String() string {
-	if f.owner == nil {
+	switch {
+	case f == writeHistoryKey:
+		return "write history"
+	case f.owner == nil:
 		return "replica"
+	default:
+		return f.owner.String() + "." + f.owner.Field(f.index).Name
 	}
-	return f.owner.String() + "." + f.owner.Field(f.index).Name
 }
 
-// writeRecordCount is the key under which stateSizes has the number of records in the ledger's write history, and not its bytes.
+// writeHistoryKey is the key under which stateSizes has the records of the ledger's write history, which sumBytes excludes.
 // A refusal stays there for the greatest age of evidence, which is at least 72 hours of the steady clock.
-var writeRecordCount = stateField{index: -1}
+var writeHistoryKey = stateField{index: -1}
 
 // stateSizes holds approximate numbers of bytes, each under the innermost field that refers to them.
 type stateSizes map[stateField]int
@@ -43,7 +47,7 @@ func (sizes stateSizes) sumBytes() (byteCount int) {
 	for _, size := range sizes {
 		byteCount += size
 	}
-	return byteCount - sizes[writeRecordCount]
+	return byteCount - sizes[writeHistoryKey]
 }
 
 // describeGrowth lists the fields that have grown most since earlier.
@@ -74,8 +78,12 @@ func (sizes stateSizes) addValue(field stateField, value reflect.Value, visited 
 	case reflect.String:
 		sizes[field] += value.Len()
 	case reflect.Struct:
-		if value.Type().String() == "ledger.writeHistory" {
-			sizes[writeRecordCount] += int(value.FieldByName("recordCount").Int())
+		if value.Type().Name() == "keyTable" && field.String() == "ledger.conflictState.history" {
+			for _, name := range []string{"pages", "journal"} {
+				for _, bucket := range value.FieldByName(name).Seq2() {
+					sizes[writeHistoryKey] += bucket.Elem().FieldByName("data").Len()
+				}
+			}
 			return
 		}
 		if value.Type() == reflect.TypeFor[ledger.Snapshot]() {
@@ -161,7 +169,7 @@ func (s *simulation) measureRetainedState(nodes []*node, script func()) stateSiz
 
 // TestStateDoesNotGrowWithHistory compares the memory of idle replicas after rounds of load, faults and floods.
 func TestStateDoesNotGrowWithHistory(t *testing.T) {
-	const smallCount, largeCount = 50, 1000
+	const smallCount, largeCount, writeRecordBytes = 50, 1000, 18
 	runScenario(t, func(s *simulation) {
 		s.startCluster(committee{validatorCount: 7, byzantineCount: 1, window: 30 * time.Second})
 		// One node does not suffice: a rollback replaces its ledger, and with it any leak in the ledger.
@@ -193,7 +201,7 @@ func TestStateDoesNotGrowWithHistory(t *testing.T) {
 		}
 		s.tracef("state sizes: %v", sizes)
 		refusals := slices.DeleteFunc(slices.Clone(s.checker.entries), func(d *verify.Decision) bool { return d.Outcome != pb.Outcome_OUTCOME_REFUSED })
-		if recordCount := rounds[3][writeRecordCount] / len(observed); recordCount == 0 || recordCount > len(refusals) {
+		if recordCount := rounds[3][writeHistoryKey] / len(observed) / writeRecordBytes; recordCount == 0 || recordCount > len(refusals) {
 			s.failf("the write history has %d records, expected from 1 to the number of refusals, %d", recordCount, len(refusals))
 		}
 		if growth := sizes[3] - slices.Max(sizes[:2]); growth >= largeCount { // One byte per request is a leak.

@@ -16,6 +16,7 @@ import (
 	"github.com/pilgrim-cloud/declog/judge/simulated"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 )
 
 // stragglerCase is a fault that begins during a steady load of valid proposals, whose judges have the default error rates.
@@ -25,6 +26,9 @@ type stragglerCase struct {
 	liarCount, faultyCount int
 	apply                  func(*node)
 	hasUnevenJudges        bool
+	// pullDelay is the least time that a faulty validator needs for a bundle. If it is set, a proposal that its judges' errors
+	// have widened may take that much longer, and have maxPullsPerAddedJudge: no ingress can foresee such errors.
+	pullDelay time.Duration
 	// limits is nil if only the benchmark runs the case.
 	limits *stragglerResult
 }
@@ -40,7 +44,31 @@ type stragglerResult struct {
 	undecidableCount int
 }
 
-const settlingDuration = 3 * time.Second
+const (
+	settlingDuration      = 3 * time.Second
+	maxPullsPerAddedJudge = 8
+)
+
+// countPulls counts the pull requests and the pushed bundles of each request. Pulls of any other target are under the key nil.
+func (s *simulation) countPulls() (pullCounts, pushCounts map[*request]int) {
+	pullCounts, pushCounts = map[*request]int{}, map[*request]int{}
+	requestsByTarget := map[string]*request{}
+	s.network.dropsMessage = func(message *pb.PeerMessage) bool {
+		for _, push := range message.GetEvidence().GetPushBatch().GetPushes() {
+			if attempt := (&pb.Attempt{}); len(push.GetPacked()) > 0 {
+				requireNoError(signing.Unmarshal(push.GetAttempt(), attempt))
+				r, attemptID := s.requestsByID[signing.HashProposal(attempt.GetSignedProposal().GetProposal())], signing.HashAttempt(attempt)
+				requestsByTarget[string(attemptID[:])], requestsByTarget[string(attempt.GetEncoding().GetShardRoot())] = r, r
+				pushCounts[r]++
+			}
+		}
+		if pull := message.GetEvidence().GetPullRequest(); pull != nil {
+			pullCounts[requestsByTarget[string(pull.GetAttemptId())+string(pull.GetShardRoot())]]++
+		}
+		return false
+	}
+	return pullCounts, pushCounts
+}
 
 func delayNode(n *node) { n.diskLatency, n.evidenceDelay = 50*time.Millisecond, 50*time.Millisecond }
 
@@ -51,7 +79,7 @@ var stragglerCases = []stragglerCase{
 	{name: "eight down", faultyCount: 8, apply: (*node).cutPower},
 	{name: "eight delayed", faultyCount: 8, apply: delayNode},
 	{name: "liars and eight down", liarCount: 4, faultyCount: 8, apply: (*node).cutPower, limits: &stragglerResult{200 * time.Millisecond, 250 * time.Millisecond, 46, 2, 1}},
-	{name: "late evidence", faultyCount: 32, apply: func(n *node) { n.evidenceDelay = 1500 * time.Millisecond }, limits: &stragglerResult{time.Minute, 2 * time.Second, 42, 1, 0}},
+	{name: "late evidence", faultyCount: 32, apply: func(n *node) { n.evidenceDelay = 1500 * time.Millisecond }, pullDelay: 1500 * time.Millisecond, limits: &stragglerResult{time.Minute, 2 * time.Second, 42, 1, 0}},
 	{name: "uneven judges", hasUnevenJudges: true, limits: &stragglerResult{100 * time.Millisecond, time.Minute, 33, 2, 0}},
 }
 
@@ -64,6 +92,7 @@ func (s *simulation) measureStragglers(members committee, c stragglerCase, inter
 	}
 	s.createCluster(members)
 	judgeTimes, answerCounts := map[*request]time.Duration{}, map[*request]int{}
+	pullCounts, pushCounts := s.countPulls()
 	for _, n := range s.nodes {
 		n.editConfig = func(p *process, config *replica.Config) {
 			model := simulated.New(judges, p.epoch.Validators, p.self)
@@ -100,15 +129,10 @@ func (s *simulation) measureStragglers(members committee, c stragglerCase, inter
 	for _, n := range followers[ingressCount+c.liarCount:][:c.faultyCount] {
 		c.apply(n)
 	}
-	firstIndex, earlierCallCount, pullCount := len(s.requests), countJudgeCalls(s.nodes), 0
+	firstIndex, earlierCallCount := len(s.requests), countJudgeCalls(s.nodes)
 	latencies := runLoad(settlingDuration)
 	settlingCount := len(latencies)
-	s.network.dropsMessage = func(message *pb.PeerMessage) bool {
-		if message.GetEvidence().GetPullRequest() != nil {
-			pullCount++
-		}
-		return false
-	}
+	clear(pullCounts)
 	latencies = append(latencies, runLoad(duration)...)
 	s.runUntilAnswered()
 	result := stragglerResult{judgeCallCount: float64(countJudgeCalls(s.nodes)-earlierCallCount) / float64(len(latencies))}
@@ -116,6 +140,11 @@ func (s *simulation) measureStragglers(members committee, c stragglerCase, inter
 	for index, r := range s.requests[firstIndex:] {
 		if latencies[index] = r.decidedAt - latencies[index] - judgeTimes[r]; latencies[index] > 250*time.Millisecond {
 			result.slowTraffic += interval
+		}
+		// The ingress is a reader without a push.
+		if addedCount := answerCounts[r] - pushCounts[r]; c.pullDelay > 0 && addedCount > 1 && r.endorsedBy.Count() < answerCounts[r] {
+			latencies[index] -= c.pullDelay
+			pullCounts[r] = max(pullCounts[r]-maxPullsPerAddedJudge*addedCount, 0)
 		}
 		// A proposal waits for its deadline if all working judges have answered and too few of them endorse.
 		reason := r.receipt.GetEntry().GetDecision().GetEscalationReason()
@@ -129,7 +158,10 @@ func (s *simulation) measureStragglers(members committee, c stragglerCase, inter
 		}
 	}
 	slices.Sort(settled)
-	result.p99, result.pullCount = settled[len(settled)*99/100], float64(pullCount)/float64(len(settled))
+	result.p99 = settled[len(settled)*99/100]
+	for _, count := range pullCounts {
+		result.pullCount += float64(count) / float64(len(settled))
+	}
 	return result
 }
 
