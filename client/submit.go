@@ -160,7 +160,7 @@ func (s *submission) run(ctx context.Context) (*verify.Decision, error) {
 		return nil, err
 	}
 	if s.client.exemptsSubmissions {
-		ctx = context.WithValue(ctx, pinExemptionKey{}, true)
+		ctx = addPinExemption(ctx)
 	}
 	if s.detach { // It must not wait for the decision that a concurrent call awaits.
 		return s.deliverProposal(ctx, false)

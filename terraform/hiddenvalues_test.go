@@ -37,6 +37,19 @@ func TestConfiguredUnknownValueIsAnError(t *testing.T) {
 	}
 }
 
+func TestTemplateInJSONSyntaxIsNoConstant(t *testing.T) {
+	text := formatCreation(ruleType, formatIngress("0.0.0.0/0", 443, 443), `"from_port":true`)
+	for _, value := range []string{`"2${local.port}"`, `["${uuid()}"]`, `{"${uuid()}":1}`, `"%{if true}22%{endif}"`} {
+		expressions := `"expressions":{"from_port":{"constant_value":` + value + `}}`
+		checkError(t, parsePlan(addConfiguration(text, "", `{"address":"`+ruleType+`.a",`+expressions+`}`)), terraform.ErrUnknownValue.Error())
+		checkError(t, parsePlan(addConfiguration(text, "", `{"address":"`+ruleType+`.a","provisioners":[{`+expressions+`}]}`)), "make them constants")
+	}
+	provider := formatProvider("aws", `"allowed_account_ids":{"constant_value":["${var.account}"]},"region":{"constant_value":"${var.region}"}`)
+	if changes := listChanges(t, formatGrantPlan("aws", provider)); !hasEscalation(changes) || strings.Contains(fmt.Sprint(changes), "${") {
+		t.Errorf("changes are %v, expected an escalation without an account or a region", changes)
+	}
+}
+
 func TestUnknownValueInABlockIsAnErrorUnlessTheProviderComputesIt(t *testing.T) {
 	const dynamicBlock = "dynamic \"route\" {\nfor_each = local.routes\ncontent { %s = route.value }\n}"
 	for _, c := range []struct{ unknown, body, expected string }{
@@ -103,15 +116,12 @@ func TestSensitiveRuleCountsTowardTheExposureOfItsGroup(t *testing.T) {
 	}
 }
 
-// CL5 and FE6 were false escalations. The same rule makes Y5, CB7 and CA3 a limit: a listed attribute without a mark is logged.
-func TestOnlyTheMarksOfAResourceCount(t *testing.T) {
+// CL5 and FE6 were false escalations.
+func TestValuesFromPublicParametersAndModulesCommit(t *testing.T) {
 	deletion := formatResources(formatResource("aws_sqs_queue.a", "delete", `"arn":"arn:aws:sqs:r:1:production-legacy"`, ""))
-	for _, members := range []string{
-		`"prior_state":{"values":{"root_module":{"resources":[{"mode":"data","type":"aws_ssm_parameter","values":{"value":"production"},"sensitive_values":{"value":true}}]}}}`,
-		`"output_changes":{"a":{"after":["production","password-7"],"after_sensitive":true}}`,
-	} {
-		checkSummaries(t, listChanges(t, addMembers(deletion, members)), []string{"data.delete arn:aws:sqs:r:1:production-legacy"})
-	}
+	const state = `"prior_state":{"values":{"root_module":{"resources":[
+		{"mode":"data","type":"aws_ssm_parameter","values":{"type":"String","value":"production"},"sensitive_values":{"value":true}}]}}}`
+	checkSummaries(t, listChanges(t, addMembers(deletion, state)), []string{"data.delete arn:aws:sqs:r:1:production-legacy"})
 	checkSavedOutcome(t, formatTaggedRule(`"tags_all":{"Team":"web"}`), `provider "aws" {
 		default_tags { tags = module.label.tags }
 	}
