@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	"github.com/pilgrim-cloud/declog/judge"
@@ -113,10 +115,30 @@ func TestFloodKeepsTheGoodputAndEndsWithoutBacklog(t *testing.T) {
 	})
 }
 
+// measurePushBytes returns the mean size of the pushes that one validator of a healthy cluster receives per request.
+func measurePushBytes(members committee) int {
+	const requestCount = 300
+	s, byteCount := newSimulation(0), 0
+	s.startCluster(members)
+	s.network.dropsMessage = func(message *pb.PeerMessage) bool {
+		if message.GetEvidence().GetPushBatch() != nil {
+			byteCount += proto.Size(message)
+		}
+		return false
+	}
+	for range requestCount {
+		s.submit(requestOptions{})
+	}
+	s.runUntilAnswered()
+	return byteCount / requestCount / members.validatorCount
+}
+
 func TestFloodOnFullLinksCausesNoPullStorm(t *testing.T) {
 	const capacity = 100
 	runOverloadScenario(t, committee{validatorCount: 4}, nil, func(d *loadDriver) {
-		applyFault(d.nodes, func(n *node) { n.resources.evidenceBytesPerSecond = 200_000 }, nil)
+		bytesPerSecond := capacity * measurePushBytes(d.committee)
+		t.Logf("each link carries %d bytes per second", bytesPerSecond)
+		applyFault(d.nodes, func(n *node) { n.resources.evidenceBytesPerSecond = bytesPerSecond }, nil)
 		d.requireService(d.offerLoad(5*capacity, 15*time.Second), minGoodput*capacity, 10*time.Second)
 	})
 }
