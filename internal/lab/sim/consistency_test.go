@@ -18,7 +18,11 @@ func TestHolderOfTheFirstHistoryInstallsNoSnapshotOfTheSecond(t *testing.T) {
 	for _, second := range []struct{ entryCount, epochCount int }{{lostCount - 1, 1}, {lostCount, 1}, {lostCount + 3, 1}, {lostCount, 2}} {
 		t.Run(fmt.Sprintf("%d entries in %d epochs", second.entryCount, second.epochCount), func(t *testing.T) {
 			runWithoutHeal(t, func(s *simulation) {
-				s.createGrowingCluster(committee{validatorCount: 4}, 0)
+				members := committee{validatorCount: 4}
+				if second.epochCount > 1 {
+					members.snapshotInterval = 512 // The holder's stored snapshot must precede the lost entries.
+				}
+				s.createGrowingCluster(members, 0)
 				s.startUntilCommit()
 				s.checkCommitResumes()
 				holder, restored, backups, safetyBackups := s.nodes[3], s.nodes[:3], cloneDisks(s.nodes), map[*node]safetyDisk{}
