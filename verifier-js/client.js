@@ -21,7 +21,6 @@ const finalCodes = ['invalid_argument', 'permission_denied', 'already_exists', '
 const [defaultTimeoutMs, requestTimeoutMs, handshakeTimeoutMs, minBackoffMs, maxBackoffMs] = [300_000, 15_000, 3000, 50, 5000];
 /** After a timeout, an upload extends the next request's by at most its time at this rate, up to the time after which validators end it. */
 const [minUploadBytesPerMs, maxUploadMs] = [64, 60_000];
-const defaultIdempotencyWindowMs = 3_600_000;
 
 /**
  * Returns the time for the upload and the validator's scan for secrets. A binary item may be compressed, so its size bounds no scan.

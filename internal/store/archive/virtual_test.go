@@ -174,13 +174,6 @@ func (n virtualNetwork) Broadcast(lane runloop.Lane, message *pb.PeerMessage) {
 	}
 }
 
-// unreadableBucket fails each read of a whole object.
-type unreadableBucket struct{ Bucket }
-
-func (unreadableBucket) Get(string) ([]byte, error) {
-	return nil, errors.New("the object store is down")
-}
-
 func (n *testNode) openEmptyStore() *storage.Store {
 	store, _, err := storage.Open(storage.Options{FS: vfs.NewMem(), Directory: "/data", LogID: n.fixture.Log.ID, OpenIndex: storage.OpenMemoryIndex})
 	require.NoError(n.t, err)
