@@ -11,8 +11,9 @@ const (
 	pullDelay = 400 * time.Millisecond
 	// It grows by twice the lateness of the ingress's pushes, up to maxPushLateness, because a pull would be as slow.
 	maxPushLateness = 5 * time.Second
-	// After lostPushFactor times that delay, a push that enough others have received is lost, so its pull is no additional work.
-	lostPushFactor = 2
+	// After as long again, a push that enough others have received is lost, so its pull is no additional work.
+	// maxLossDelay bounds that second wait, which would otherwise end after the default evidence timeout.
+	maxLossDelay = time.Second
 	// After each checkWideningDelay, a further group of a bundle's readers checks an attempt that lacks only checks.
 	checkWideningDelay = 300 * time.Millisecond
 	checkGroupSize     = 16
@@ -44,7 +45,7 @@ func (v *Voter) queueFallback(t *task, age time.Duration) {
 	lacksEvidence := t.shardSyncNumber == 0 || t.header == nil && isReader
 	for ingress := range attempt.GetIngresses().All() {
 		delay := pullDelay + min(2*v.evidence.GetPushLateness(ingress), maxPushLateness)
-		if lacksEvidence && age >= lostPushFactor*delay && attempt.StoredBy.Count() > v.config.Log.Committee.GetFaultTolerance() {
+		if lacksEvidence && age >= delay+min(delay, maxLossDelay) && attempt.StoredBy.Count() > v.config.Log.Committee.GetFaultTolerance() {
 			v.fallbacks.lostCount++
 		}
 		if lacksEvidence && age >= delay || needsCheck && !lacksEvidence {
