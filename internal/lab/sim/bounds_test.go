@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 	"strings"
@@ -11,6 +13,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/verify"
 )
 
 // unmeasuredTypes are bounded by their own packages' tests, or hold what a real node keeps on disk.
@@ -22,8 +25,40 @@ type stateField struct {
 	index int
 }
 
+func (f stateField) String() string {
+	switch {
+	case f == writeHistoryKey:
+		return "write history"
+	case f.owner == nil:
+		return "replica"
+	default:
+		return f.owner.String() + "." + f.owner.Field(f.index).Name
+	}
+}
+
+// writeHistoryKey is the key under which stateSizes has the records of the ledger's write history, which sumBytes excludes.
+// A refusal stays there for the greatest age of evidence, which is at least 72 hours of the steady clock.
+var writeHistoryKey = stateField{index: -1}
+
 // stateSizes holds approximate numbers of bytes, each under the innermost field that refers to them.
 type stateSizes map[stateField]int
+
+func (sizes stateSizes) sumBytes() (byteCount int) {
+	for _, size := range sizes {
+		byteCount += size
+	}
+	return byteCount - sizes[writeHistoryKey]
+}
+
+// describeGrowth lists the fields that have grown most since earlier.
+func (sizes stateSizes) describeGrowth(earlier stateSizes) (lines []string) {
+	getGrowth := func(field stateField) int { return sizes[field] - earlier[field] }
+	fields := slices.SortedFunc(maps.Keys(sizes), func(a, b stateField) int { return getGrowth(b) - getGrowth(a) })
+	for _, field := range fields[:min(len(fields), 8)] {
+		lines = append(lines, fmt.Sprintf("%v: %+d", field, getGrowth(field)))
+	}
+	return lines
+}
 
 // addValue adds what is reachable from value without following functions, or interfaces other than those of messages and lists.
 func (sizes stateSizes) addValue(field stateField, value reflect.Value, visited map[uintptr]bool) {
@@ -43,9 +78,17 @@ func (sizes stateSizes) addValue(field stateField, value reflect.Value, visited 
 	case reflect.String:
 		sizes[field] += value.Len()
 	case reflect.Struct:
+		if value.Type().Name() == "keyTable" && field.String() == "ledger.conflictState.history" {
+			for _, name := range []string{"pages", "journal"} {
+				for _, bucket := range value.FieldByName(name).Seq2() {
+					sizes[writeHistoryKey] += bucket.Elem().FieldByName("data").Len()
+				}
+			}
+			return
+		}
 		if value.Type() == reflect.TypeFor[ledger.Snapshot]() {
 			parts, _ := value.Type().FieldByName("Parts")
-			sizes[stateField{value.Type(), parts.Index[0]}] -= measureCatalogAndFrontier(value.FieldByIndex(parts.Index))
+			sizes[stateField{value.Type(), parts.Index[0]}] -= measureExcludedParts(value.FieldByIndex(parts.Index))
 		}
 		for index := range value.NumField() {
 			sizes.addValue(stateField{value.Type(), index}, value.Field(index), visited)
@@ -66,9 +109,9 @@ func (sizes stateSizes) addValue(field stateField, value reflect.Value, visited 
 	}
 }
 
-// measureCatalogAndFrontier returns the size of the segment records in a snapshot's parts, and of the frontier,
-// which has one hash for each set bit of the log size. unmeasuredTypes has their decoded forms.
-func measureCatalogAndFrontier(parts reflect.Value) int {
+// measureExcludedParts returns the size of the segment records and the write history in a snapshot's parts, and of the frontier,
+// which has one hash for each set bit of the log size. addValue also excludes their decoded forms.
+func measureExcludedParts(parts reflect.Value) int {
 	var index pb.SnapshotIndex
 	requireNoError(proto.Unmarshal(parts.Index(0).Bytes(), &index))
 	var encoded []byte
@@ -77,7 +120,11 @@ func measureCatalogAndFrontier(parts reflect.Value) int {
 	}
 	var state pb.SnapshotState
 	requireNoError(proto.Unmarshal(encoded, &state))
-	return proto.Size(&pb.ArchiveState{Catalog: state.GetArchive().GetCatalog()}) + proto.Size(&pb.SnapshotState{Frontier: state.GetFrontier()})
+	byteCount := proto.Size(&pb.ArchiveState{Catalog: state.GetArchive().GetCatalog()}) + proto.Size(&pb.SnapshotState{Frontier: state.GetFrontier()})
+	for number := range state.GetWriteBuckets() { // They are the last parts.
+		byteCount += parts.Index(parts.Len() - 1 - number).Len()
+	}
+	return byteCount
 }
 
 func (n *node) measureFields() stateSizes {
@@ -86,9 +133,9 @@ func (n *node) measureFields() stateSizes {
 	return sizes
 }
 
-// measureRetainedState returns the mean, over nodes, of the sum of each field's least size while script runs.
+// measureRetainedState returns the sum, over nodes, of each field's least size while script runs.
 // That leaves out what is in flight, although never all of it is absent at once. A leak is in every sample.
-func (s *simulation) measureRetainedState(nodes []*node, script func()) int {
+func (s *simulation) measureRetainedState(nodes []*node, script func()) stateSizes {
 	const sampleInterval = 730 * time.Millisecond
 	var retained []stateSizes
 	for _, n := range nodes {
@@ -111,18 +158,18 @@ func (s *simulation) measureRetainedState(nodes []*node, script func()) int {
 	s.runAfter(sampleInterval, takeSample)
 	script()
 	isRunning = false
-	byteCount := 0
+	total := stateSizes{}
 	for _, sizes := range retained {
-		for _, size := range sizes {
-			byteCount += size
+		for field, size := range sizes {
+			total[field] += size
 		}
 	}
-	return byteCount / len(nodes)
+	return total
 }
 
 // TestStateDoesNotGrowWithHistory compares the memory of idle replicas after rounds of load, faults and floods.
 func TestStateDoesNotGrowWithHistory(t *testing.T) {
-	const smallCount, largeCount = 50, 1000
+	const smallCount, largeCount, writeRecordBytes = 50, 1000, 18
 	runScenario(t, func(s *simulation) {
 		s.startCluster(committee{validatorCount: 7, byzantineCount: 1, window: 30 * time.Second})
 		// One node does not suffice: a rollback replaces its ledger, and with it any leak in the ledger.
@@ -132,6 +179,7 @@ func TestStateDoesNotGrowWithHistory(t *testing.T) {
 			s.runFor(2 * time.Second)
 		}
 		var sizes []int
+		var rounds []stateSizes
 		for _, requestCount := range []int{smallCount, smallCount, largeCount, smallCount} {
 			flooder.setBehaviors(floods...)
 			s.runFor(300 * time.Millisecond)
@@ -144,16 +192,20 @@ func TestStateDoesNotGrowWithHistory(t *testing.T) {
 			s.runLongOutage(3*time.Hour, 3)
 			s.runFor(45 * time.Second)
 			s.checkCommitResumes()
-			size := s.measureRetainedState(observed, func() {
+			retained := s.measureRetainedState(observed, func() {
 				// No node must lead throughout, and the last commit must leave the five snapshots that each serves.
 				replaceLeader()
 				s.runFor(2 * time.Minute)
 			})
-			sizes = append(sizes, size)
+			sizes, rounds = append(sizes, retained.sumBytes()/len(observed)), append(rounds, retained)
 		}
 		s.tracef("state sizes: %v", sizes)
+		refusals := slices.DeleteFunc(slices.Clone(s.checker.entries), func(d *verify.Decision) bool { return d.Outcome != pb.Outcome_OUTCOME_REFUSED })
+		if recordCount := rounds[3][writeHistoryKey] / len(observed) / writeRecordBytes; recordCount == 0 || recordCount > len(refusals) {
+			s.failf("the write history has %d records, expected from 1 to the number of refusals, %d", recordCount, len(refusals))
+		}
 		if growth := sizes[3] - slices.Max(sizes[:2]); growth >= largeCount { // One byte per request is a leak.
-			s.failf("the state of nodes 0 to %d after each round has a mean of %v bytes", len(observed)-1, sizes)
+			s.failf("the state of nodes 0 to %d after each round has a mean of %v bytes; total growth by field: %q", len(observed)-1, sizes, rounds[3].describeGrowth(rounds[1]))
 		}
 	})
 }
