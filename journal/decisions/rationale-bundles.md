@@ -84,8 +84,32 @@ Without tests and generated code, 3,552 lines went and 2,595 came: 957 fewer. Th
 are keyed by entry, so bundles without entries need their own rows, lookup and ledger state (about 630 lines), and it did not count the conversion.
 The larger gain is in states: the archive's saved progress lost nine fields and gained one, and a request for archived data lost eight and gained one.
 
+## Changes after an independent review
+
+Another model reviewed the design and tried it on seven processes.
+
+**Removal before the conversion.** A departed validator converts nothing, so its removal lost the texts that only it had. The manual told operators to check
+`unconverted_entries`, which `status --json` did not print. The removal is now refused. Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| A departed validator converts | It has no ledger, and peers give it no evidence, from which the keys derive |
+| `history_complete` awaits the conversion | A removed validator need not be complete, and all other changes would wait too |
+| Ask the removed validator | One that has been stopped since the upgrade does not answer, and has the most to lose |
+| **Peers keep each validator's report** | One flag in `Holdings`, saved with the archive's progress. A validator that fails after its conversion can be removed without `--force` |
+
+A removal can wait up to 5 s longer for the report. Like the other checks of a membership change, this one runs in the submitting client.
+
+**A borrowed digest.** A voter keeps its plain texts by digest, and served one if any vote on the requested entry had that digest. Digests are public, so a liar could sign
+that of a redacted text on another entry, and every honest author then served it to readers. Release 0.3 has the same check. Now only the voter, or for old objects its successor, serves plain text.
+
+**The cipher.** The key stream depended on the text, but encrypted its zstd frame. Two versions of zstd could have reused it, for equal texts on equal evidence.
+A nonce that hashes the frame prevents that, for 8 bytes per text: 2.9% more than the 277 KB above. The key now also hashes the manifest, whose attestations have
+signatures that nobody can guess. Evidence without any attestation can still be guessed, but whoever does so already has everything that the judge saw.
+
+**Recovery.** `declog recover` writes the rationales, with the search that the API uses.
+
 ## Open
 
-- `declog recover` writes no rationales, as before, although the object stores now have all that it needs.
 - Compression with a shared dictionary could win back some of what encryption costs. It was not tried.
 - A liar can give its bundles wide ranges of heights. A search for a text that does not exist then reads the header of every later segment.

@@ -47,6 +47,21 @@ var mutants = []mutant{
 		simPackage, "TestBundleWithoutChecksNeverBecomesDurable", "expected only STORED",
 	},
 	{
+		"only its voter serves the plain text of a rationale",
+		[]patch{{"internal/server/api/rationale.go", "isVoter || position == 0", "true"}},
+		"./internal/server/api", "TestDigestThatALiarSignsOnAnotherEntryRevealsNoRedactedRationale", "returned the redacted rationale",
+	},
+	{
+		"a validator reports only a finished conversion of its rationales",
+		[]patch{{"internal/store/archive/rationaleconverter.go", "c.history.LogSize > 0 && c.countUnconverted() == 0", "c.history.LogSize > 0"}},
+		"./internal/store/archive", "TestReportOfAFinishedConversionOutlastsItsSenderAndARestart", "expected validator 0 among them: true",
+	},
+	{
+		"a removal needs more than f records of the conversion",
+		[]patch{{"client/membership.go", "recordCount <= s.Epoch.ByzantineCount", "recordCount < s.Epoch.ByzantineCount"}},
+		"./client", "TestRemovalNeedsMoreThanFRecordsOfTheConversion", "the removal has error <nil>",
+	},
+	{
 		"holders limit the rationales of each author",
 		[]patch{{"internal/server/rationale/budget.go", "b.usedBytes <= maxBurstBytes", "true"}},
 		simPackage, "TestLiarStoresNoMoreThanItsBudgetOfRationales", "expected about half of the burst",

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/lab/adversary"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/rationale"
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
@@ -293,6 +294,55 @@ func TestVotesOmitTheirRationalesWhileTheQueueIsFull(t *testing.T) {
 			}
 			s.network.dropsMessage = nil
 			s.runFor(5 * time.Second)
+		}
+	})
+}
+
+func TestLyingAndStoppedHoldersNeitherForgeNorBlockRationales(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.createCluster(committee{validatorCount: 7, byzantineCount: 1, retention: longRetention})
+		for _, n := range s.nodes {
+			n.editConfig = addRationales
+		}
+		s.nodes[2].setBehaviors(adversary.CorruptTransfer)
+		s.startNodes()
+		s.checkCommitResumes()
+		stopLoad := s.startSteadyLoad(archiveLoadInterval)
+		s.runUntilEvicted(s.nodes[3:])
+		stopLoad()
+		s.runUntilAnswered()
+		s.runFor(dispersalDeadline)
+		s.nodes[0].kill()
+		s.checkRationales(s.checker.entries, s.nodes[0], s.nodes[1:2])
+	})
+}
+
+func TestRedactionSparesAnEqualTextOnAnotherEntry(t *testing.T) {
+	const text = "the backup is current"
+	runScenario(t, func(s *simulation) {
+		s.createGrowingCluster(committee{validatorCount: 4, retention: longRetention}, 0)
+		for _, n := range s.nodes[1:] {
+			n.judgeLatency += 200 * time.Millisecond // Each entry has the vote of validator 0.
+		}
+		s.nodes[0].editConfig = func(_ *process, config *replica.Config) {
+			judgeCase := config.Judge
+			config.Judge = func(judged *justification.Case, done func(judge.Judgment, error)) {
+				judgeCase(judged, func(judgment judge.Judgment, err error) {
+					done(judge.Judgment{Vote: judgment.Vote, Rationale: text}, err)
+				})
+			}
+		}
+		s.startNodes()
+		s.checkCommitResumes()
+		spared := s.decideOne()
+		s.decideLeak().redactBundle()
+		s.runFor(dispersalDeadline)
+		s.nodes[0].kill()
+		redacted := s.checker.entries[slices.IndexFunc(s.checker.entries, func(decision *verify.Decision) bool { return s.isRedacted(decision.Entry) })]
+		for _, decision := range []*verify.Decision{spared, redacted} {
+			if err := s.nodes[1].findRationaleText(decision, 0, []byte(text)); (err == nil) != (decision == spared) {
+				s.failf("the search on entry %d returned error %v, expected the text only on entry %d", decision.Index, err, spared.Index)
+			}
 		}
 	})
 }

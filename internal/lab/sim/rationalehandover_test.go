@@ -37,7 +37,10 @@ func addRationales(p *process, config *replica.Config) {
 
 // findRationale reads the author's text as the API does: from the durable bundles, with the key of the retrieved evidence.
 func (n *node) findRationale(decision *verify.Decision, author int) error {
-	expected := []byte(formatRationale(author, decision.ProposalID))
+	return n.findRationaleText(decision, author, []byte(formatRationale(author, decision.ProposalID)))
+}
+
+func (n *node) findRationaleText(decision *verify.Decision, author int, expected []byte) error {
 	obstacle, result := fmt.Errorf("a search for a rationale at %v has not ended", n), error(nil)
 	reader := n.process.replica
 	reader.RetrieveBundle(decision.Entry, func(evidence *bundle.Bundle, err error) {
