@@ -107,6 +107,8 @@ that of a redacted text on another entry, and every honest author then served it
 A nonce that hashes the frame prevents that, for 8 bytes per text: 2.9% more than the 277 KB above. The key now also hashes the manifest, whose attestations have
 signatures that nobody can guess. Evidence without any attestation can still be guessed, but whoever does so already has everything that the judge saw.
 
+**A limit that was deleted with its test.** Validators still serve the pages of release 0.3, but a peer was no longer limited to two concurrent reads of them. Both are restored.
+
 **Recovery.** `declog recover` writes the rationales, with the search that the API uses.
 
 ## Open

@@ -307,10 +307,9 @@ func TestLyingAndStoppedHoldersNeitherForgeNorBlockRationales(t *testing.T) {
 		s.nodes[2].setBehaviors(adversary.CorruptTransfer)
 		s.startNodes()
 		s.checkCommitResumes()
-		stopLoad := s.startSteadyLoad(archiveLoadInterval)
-		s.runUntilEvicted(s.nodes[3:])
-		stopLoad()
-		s.runUntilAnswered()
+		for range 10 {
+			s.decideOne()
+		}
 		s.runFor(dispersalDeadline)
 		s.nodes[0].kill()
 		s.checkRationales(s.checker.entries, s.nodes[0], s.nodes[1:2])

@@ -189,3 +189,22 @@ func TestReportOfAFinishedConversionOutlastsItsSenderAndARestart(t *testing.T) {
 	c.services[1].HandleDisconnect(0)
 	checkUnconverted(false, c.services[1:]...)
 }
+
+func TestFloodOfPageRequestsCausesTwoReads(t *testing.T) {
+	t.Parallel()
+	c := newConversion(t)
+	c.putPages()
+	for range 2 { // The limit applies only to concurrent reads.
+		responseCount, pageCount := 0, 0
+		for range maxQueuedReads {
+			c.services[1].server.serveRead(0, &pb.SegmentReadRequest{RequestsRationalePage: true}, func(response *pb.SegmentReadResponse) {
+				if responseCount++; response.GetRationalePage() != nil {
+					pageCount++
+				}
+			})
+		}
+		if c.advanceFor(time.Second); responseCount != maxQueuedReads || pageCount != 2 {
+			t.Errorf("%d of %d responses have a page, expected 2 of %d", pageCount, responseCount, maxQueuedReads)
+		}
+	}
+}

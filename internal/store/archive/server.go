@@ -15,6 +15,8 @@ import (
 
 const (
 	maxQueuedReads = 2 * maxActiveFetches
+	// maxQueuedPageReads is lower, because a page of rationales can have tens of megabytes, which are charged only after the read.
+	maxQueuedPageReads = 2
 	// minReadLimit exceeds the row of any unit.
 	minReadLimit = 5 << 20
 	// minAnchorCharge accounts for the bytes of an anchor that are read but not sent.
@@ -48,7 +50,7 @@ func newServer(env *environment) *server {
 }
 
 type readQuota struct {
-	queuedCount int
+	queuedCount, queuedPageCount int
 	readquota.Quota
 }
 
@@ -57,7 +59,8 @@ type readQuota struct {
 func (s *server) serveRead(peer int, request *pb.SegmentReadRequest, respond func(*pb.SegmentReadResponse)) {
 	scheduler, quota := s.env.Scheduler, &s.quotas[peer]
 	response, now := &pb.SegmentReadResponse{RequestId: request.GetRequestId()}, scheduler.GetElapsed()
-	if !s.mayServe(peer, request) || quota.queuedCount >= maxQueuedReads || quota.GetDelay(now) > 0 {
+	isQueueFull := quota.queuedCount >= maxQueuedReads || request.GetRequestsRationalePage() && quota.queuedPageCount >= maxQueuedPageReads
+	if !s.mayServe(peer, request) || isQueueFull || quota.GetDelay(now) > 0 {
 		if peer == s.env.Self {
 			scheduler.RunAfter(0, func() { respond(response) })
 		} else {
@@ -73,7 +76,9 @@ func (s *server) serveRead(peer int, request *pb.SegmentReadRequest, respond fun
 	}
 	switch {
 	case request.GetRequestsRationalePage():
+		quota.queuedPageCount++
 		s.oldRationales.servePage(peer, request, response, func(readBytes int) {
+			quota.queuedPageCount--
 			quota.ChargeBytes(scheduler.GetElapsed(), readBytes)
 			finish()
 		})
