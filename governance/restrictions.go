@@ -60,11 +60,12 @@ func (s State) FindRestriction(change *pb.Change) *pb.RestrictionRecord {
 // FindRestrictionFunc is FindRestriction for a change whose action satisfies isAction.
 // A resource with a wildcard counts as every name that begins with the text before the wildcard.
 func (s State) FindRestrictionFunc(resource string, isAction func(string) bool) *pb.RestrictionRecord {
-	wildcardOffset := strings.IndexAny(resource, "*?")
+	wildcardOffset, childPrefix := strings.IndexAny(resource, "*?"), strings.TrimRight(resource, "/")+"/"
 	for _, record := range s.Restrictions {
 		pattern, actions := record.GetRestriction().GetResource(), record.GetRestriction().GetActions()
 		coversResource := genesis.MatchResource(pattern, resource) || wildcardOffset >= 0 && strings.HasPrefix(pattern, resource[:wildcardOffset])
-		if coversResource && (len(actions) == 0 || slices.ContainsFunc(actions, isAction)) {
+		coversChild := strings.HasPrefix(pattern, childPrefix) // A change of a resource also changes what it contains.
+		if (coversResource || coversChild) && (len(actions) == 0 || slices.ContainsFunc(actions, isAction)) {
 			return record
 		}
 	}

@@ -163,7 +163,7 @@ func (d *Decision) Describe() string {
 		return fmt.Sprintf("share budget exceeded by lineage %s: %s, which they reach only in unscaled weights",
 			strings.Join(record.GetLineages(), ", "), endorsements)
 	default:
-		return "deadline passed: " + endorsements + d.describeLineages()
+		return "too few endorsements: " + endorsements + d.describeLineages()
 	}
 }
 

@@ -43,7 +43,7 @@ func TestOnlyTheDerivedOutcomeVerifies(t *testing.T) {
 		{workload.Valid, func(b *builder) {
 			b.setVotes(selectLastValidators(16), abstention)
 			b.setEscalation(pb.EscalationReason_ESCALATION_REASON_DEADLINE)
-		}, "deadline passed: valid endorsements weigh 48"},
+		}, "too few endorsements: valid endorsements weigh 48"},
 		{workload.Valid, func(b *builder) {
 			b.setVotes(validatorset.New(7, 15, 23, 31, 39, 47), rejection)
 			b.setEscalation(pb.EscalationReason_ESCALATION_REASON_LINEAGE_DISSENT, "lineage-7")

@@ -136,7 +136,7 @@ func (l *Ledger) validateClaim(claim *pb.Claim, footprints []storedFootprint) *p
 	}
 	for offset := range footprints {
 		f := &footprints[offset].footprint
-		if refusal, isFound := l.findWrite(getRefusalKey(f.changeKey)); isFound && f.isWithdrawnBy(refusal) {
+		if refusal, isWithdrawn := f.findWithdrawal(l.findWrite); isWithdrawn {
 			return &pb.ClaimRecord{Denial: pb.ClaimDenial_CLAIM_DENIAL_REFUSED, DeniedIndex: f.entryIndex, WithdrawalIndex: new(refusal.entryIndex)}
 		}
 		for _, d := range f.dependencies {

@@ -290,6 +290,34 @@ func TestRefusalWithdrawsACommitOnlyOnNewerAttestedEvidence(t *testing.T) {
 	}
 }
 
+func TestNewerUnrelatedItemHidesNoObjection(t *testing.T) {
+	h := newClaimHarness(t)
+	attestBackup := func() *pb.Item {
+		item := h.attestItem("orders")
+		item.Kind = "backup"
+		return item
+	}
+	oldBackup, approval, denial, newApproval, newBackup := attestBackup(), h.attestItem("orders"), h.attestItem("orders"), h.attestItem("orders"), attestBackup()
+	commits := []uint64{h.commitWithEvidence("orders", oldBackup, approval, newBackup), h.commitWithEvidence("orders", approval, newApproval)}
+	refusal := h.decideWithEvidence(refused, newItemRejection(1), "orders", denial, newBackup)
+	for _, commit := range append(commits, h.commitWithEvidence("orders", approval, attestBackup())) {
+		h.requireClaim(pb.ClaimDenial_CLAIM_DENIAL_REFUSED, proposerName, commit)
+		isWithdrawn := IsWithdrawnByRefusal(require.Value(h.verifier.VerifyEntry(h.entries[commit].Entry)), require.Value(h.verifier.VerifyEntry(h.entries[refusal].Entry)))
+		requireEqual(t, "IsWithdrawnByRefusal", isWithdrawn, true)
+	}
+	h.applyChanges(h.commitWithEvidence("orders", oldBackup, newApproval))
+}
+
+func TestApprovalWritesEveryPartOfItsResource(t *testing.T) {
+	h := newClaimHarness(t)
+	publicRule, privateRule, otherGroup := h.commitDependent("group", "group#public"), h.commitDependent("group"), h.commitDependent("other", "other#public")
+	abstention := &pb.Vote{Verdict: pb.Verdict_VERDICT_ABSTAIN, AbstentionReason: pb.AbstentionReason_ABSTENTION_REASON_UNCERTAIN}
+	approval := h.approveEscalation(h.decideWithEvidence(escalated, abstention, "group"))
+	h.applyChanges(approval)
+	h.requireBlocked(conflict, approval, publicRule)
+	h.applyChanges(privateRule, otherGroup, h.commitDependent("group", "group#public"))
+}
+
 func TestUnmetObligationIsAnObjectionOnlyToAStatementAboutTheResource(t *testing.T) {
 	obligations := []*pb.Obligation{
 		{ItemKind: "backup", Attestors: []string{"storage"}, Predicate: "value.snapshot_at >= change.content.created_before"},

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"encoding/binary"
 	"hash/crc32"
 	"iter"
 	"slices"
@@ -28,6 +29,8 @@ type footprint struct {
 	resource       string
 	// attestedAtMs is the time of the newest attestation for the resource, or 0 if there is none.
 	attestedAtMs int64
+	// olderSources has a source checksum and a varint for each earlier attestation for the resource: its age in ms at attestedAtMs.
+	olderSources []byte
 	// escalationEnd is one more than the index of the escalation that an approval resolves, or 0 for a commit.
 	escalationEnd uint64
 	// dependencies has distinct keys.
@@ -93,7 +96,22 @@ func (f *footprint) addEvidence(entry *pb.Entry, maxTimeMs int64, writesParts fu
 		}
 		f.addDependencies(item.dependencies, dependency{attestedAtMs: item.issuedAtMs, resultDigest: item.resultDigest})
 		f.addDependencies(item.parts, dependency{attestedAtMs: item.issuedAtMs, resultDigest: item.resultDigest, isWritten: writesParts == nil || writesParts(item)})
+		if len(item.parts) > 0 {
+			key := f.computeAllPartsKey()
+			f.addDependencies(key[:], dependency{attestedAtMs: item.issuedAtMs, resultDigest: item.resultDigest})
+		}
 	}
+	for item := range listItemSummaries(entry.GetDecision().GetEvidenceSummary(), maxTimeMs) {
+		if item.isBound && item.issuedAtMs < f.attestedAtMs {
+			f.olderSources = binary.AppendUvarint(binary.BigEndian.AppendUint32(f.olderSources, item.sourceChecksum), uint64(f.attestedAtMs-item.issuedAtMs))
+		}
+	}
+}
+
+// computeAllPartsKey returns the key that every reader of a part of the resource also reads. An approval writes it,
+// because no policy has checked that its evidence names the parts that it changes.
+func (f *footprint) computeAllPartsKey() conflictKey {
+	return bundle.ComputeFingerprint([]byte(f.resource + bundle.PartSeparator))
 }
 
 // addDependencies merges added into the footprint for each of the concatenated keys.
@@ -120,9 +138,18 @@ func (f *footprint) findDependency(key conflictKey) *dependency {
 	return nil
 }
 
-// isWithdrawnBy takes a refusal of the same change, with the time of its objection. Operators who approve an escalation overrule the refusals before it.
-func (f *footprint) isWithdrawnBy(refusal writeRecord) bool {
-	return refusal.timeMs > f.attestedAtMs && refusal.entryIndex >= f.escalationEnd
+// findWithdrawal returns a refusal of the same change whose objection is newer than all attestations for the resource, or than one from its own source.
+// Operators who approve an escalation overrule the refusals before it.
+func (f *footprint) findWithdrawal(findRefusal func(conflictKey) (writeRecord, bool)) (_ writeRecord, isWithdrawn bool) {
+	refusal, isRefused := findRefusal(getRefusalKey(f.changeKey, anySource))
+	isNewerThan := func(timeMs int64) bool { return refusal.timeMs > timeMs && refusal.entryIndex >= f.escalationEnd }
+	isWithdrawn = isNewerThan(f.attestedAtMs)
+	for sources := f.olderSources; isRefused && !isWithdrawn && len(sources) > crc32.Size; {
+		ageMs, byteCount := binary.Uvarint(sources[crc32.Size:])
+		refusal, _ = findRefusal(getRefusalKey(f.changeKey, binary.BigEndian.Uint32(sources)))
+		isWithdrawn, sources = isNewerThan(f.attestedAtMs-int64(ageMs)), sources[crc32.Size+max(byteCount, 0):]
+	}
+	return refusal, isWithdrawn
 }
 
 // listWrites yields the keys that the change writes. Its resource is among them only if an attestor or the operators
@@ -130,6 +157,9 @@ func (f *footprint) isWithdrawnBy(refusal writeRecord) bool {
 func (f *footprint) listWrites() iter.Seq[conflictKey] {
 	return func(yield func(conflictKey) bool) {
 		if (f.attestedAtMs != 0 || f.escalationEnd != 0) && !yield(bundle.ComputeFingerprint([]byte(f.resource))) {
+			return
+		}
+		if f.escalationEnd != 0 && !yield(f.computeAllPartsKey()) {
 			return
 		}
 		for _, d := range f.dependencies {
@@ -162,6 +192,7 @@ func (f *footprint) appendEncoded(encoded []byte) []byte {
 		w.WriteBytes(4, d.resultDigest)
 		w.EndMessage(dependencyStart)
 	}
+	w.WriteBytes(9, f.olderSources)
 	w.EndMessage(start)
 	return w.Encoded
 }
@@ -186,4 +217,5 @@ func (f *footprint) decodeFrom(encoded []byte) {
 		d.attestedAtMs, d.isWritten, d.resultDigest = f.decidedAtMs-protowire.DecodeZigZag(fields.ReadUint64(2)), fields.ReadBool(3), fields.ReadBytes(4)
 		f.dependencies = append(f.dependencies, d)
 	}
+	f.olderSources = r.ReadBytes(9)
 }

@@ -2,7 +2,9 @@ package ledger
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 
@@ -18,8 +20,12 @@ import (
 // wholeContentPattern finds a predicate that reads the change's content as a whole, as that of an approval does.
 var wholeContentPattern = regexp.MustCompile(`change\.content($|[^.\[])`)
 
-func getRefusalKey(changeKey conflictKey) conflictKey {
+// anySource stands for all source checksums.
+const anySource = 0
+
+func getRefusalKey(changeKey conflictKey, sourceChecksum uint32) conflictKey {
 	changeKey[0] ^= 1
+	binary.BigEndian.PutUint32(changeKey[4:], binary.BigEndian.Uint32(changeKey[4:])^sourceChecksum)
 	return changeKey
 }
 
@@ -29,19 +35,33 @@ func (l *Ledger) trackRefusal(p *proposal, encodedEntry []byte) {
 		panic(fmt.Sprintf("decode the entry of proposal %s: %v", p.id, err))
 	}
 	_, rejecters := p.votes.findValidVoters()
-	if attestedAtMs := findObjectionTimeMs(p.configuration.Log, entry, rejecters); attestedAtMs != 0 {
-		refusal := writeRecord{key: getRefusalKey(conflictKey(p.changeID[:])), timeMs: attestedAtMs, entryIndex: entry.GetIndex()}
-		l.conflicts.history.addWrite(refusal, l.getMonotonicTimeMs())
+	for _, objection := range listObjections(p.configuration.Log, entry, rejecters, conflictKey(p.changeID[:])) {
+		l.conflicts.history.addWrite(objection, l.getMonotonicTimeMs())
 	}
 }
 
-// findObjectionTimeMs returns the latest time since which the items that most valid rejecters object to were attested
-// for the change's resource, or 0. refusal must have its citation rows, and log is its configuration.
-func findObjectionTimeMs(log *genesis.Log, refusal *pb.Entry, rejecters validatorset.Set) int64 {
-	decision := refusal.GetDecision()
-	obligations := log.FindDomain(decision.GetDomain()).Policy.Source.GetObligations()
-	items := slices.SortedFunc(listItemSummaries(decision.GetEvidenceSummary(), getMaxEvidenceTimeMs(log, refusal.GetLedgerTimeMs())),
+// listObjections returns a record for the items of all sources together, and one for each source whose items suffice.
+// refusal must have its citation rows, and log is its configuration.
+func listObjections(log *genesis.Log, refusal *pb.Entry, rejecters validatorset.Set, changeKey conflictKey) (objections []writeRecord) {
+	items := slices.SortedStableFunc(listItemSummaries(refusal.GetDecision().GetEvidenceSummary(), getMaxEvidenceTimeMs(log, refusal.GetLedgerTimeMs())),
 		func(a, b itemSummary) int { return cmp.Compare(b.issuedAtMs, a.issuedAtMs) })
+	itemsBySource := map[uint32][]itemSummary{}
+	for _, item := range items {
+		itemsBySource[item.sourceChecksum] = append(itemsBySource[item.sourceChecksum], item)
+	}
+	itemsBySource[anySource] = items
+	for _, source := range slices.Sorted(maps.Keys(itemsBySource)) {
+		if timeMs := findObjectionTimeMs(log, refusal.GetDecision(), rejecters, itemsBySource[source]); timeMs != 0 {
+			objections = append(objections, writeRecord{key: getRefusalKey(changeKey, source), timeMs: timeMs, entryIndex: refusal.GetIndex()})
+		}
+	}
+	return objections
+}
+
+// findObjectionTimeMs returns the latest time since which the items that most valid rejecters object to were attested
+// for the change's resource, or 0. items are in descending order of time.
+func findObjectionTimeMs(log *genesis.Log, decision *pb.Decision, rejecters validatorset.Set, items []itemSummary) int64 {
+	obligations := log.FindDomain(decision.GetDomain()).Policy.Source.GetObligations()
 	bitmaps, objectors := bitmapDecoder{validatorCount: len(log.Validators)}, validatorset.Set{}
 	for _, item := range items {
 		for _, row := range decision.GetVotes().GetCitations() {

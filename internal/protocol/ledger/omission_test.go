@@ -18,9 +18,11 @@ import (
 
 const secondProposer = "second-proposer"
 
-func addSecondProposer(source *pb.Genesis) {
+func addSecondProposer(source *pb.Genesis) { addProposer(source, secondProposer) }
+
+func addProposer(source *pb.Genesis, name string) {
 	added := proto.CloneOf(source.GetConfiguration().GetClients()[0])
-	added.Name, added.PublicKey = secondProposer, genesistest.DeriveKey(secondProposer).GetPublicKey()
+	added.Name, added.PublicKey = name, genesistest.DeriveKey(name).GetPublicKey()
 	source.Configuration.Clients = append(source.Configuration.Clients, added)
 }
 
@@ -45,7 +47,7 @@ func (h *harness) decideWithItems(client string, items []*pb.Item, votes ...*pb.
 	source := newProposal(fmt.Sprint(h.height), "edge")
 	source.Client = client
 	attempt := h.newAttempt(source, 60_000)
-	if signed := attempt.GetSignedProposal(); client == secondProposer {
+	if signed := attempt.GetSignedProposal(); client != genesistest.ClientName {
 		message := signing.BuildProposalMessage(h.Log.ID, signing.HashProposal(source), signed.GetExpiresAtMs())
 		signed.Signature = signingtest.Signer(h.Log.FindClient(client).Key.Bytes).Sign(message)
 	}

@@ -157,6 +157,7 @@ func (l *Ledger) addProposal(p *proposal) {
 		p.votes.obligationCount = uint32(len(p.domain.Policy.Source.GetObligations()))
 		p.votes.byzantineCount = l.log.ByzantineCount
 		l.drawsByChange[p.changeID]++
+		l.drawsByClient[p.getClientChange()]++
 	}
 	if p.isCanary && p.needsVotes() {
 		p.canaryOrder.moveTo(&p.domain.canaries, p)
@@ -178,12 +179,11 @@ func (l *Ledger) removeProposal(p *proposal, isPenalized bool) {
 	delete(l.pending, p.id)
 	l.dormant.setTimer(p, &p.expiryTimer, 0)
 	if p.needsVotes() {
-		if l.drawsByChange[p.changeID]--; l.drawsByChange[p.changeID] == 0 {
-			delete(l.drawsByChange, p.changeID)
-		}
+		decrementCount(l.drawsByChange, p.changeID)
+		decrementCount(l.drawsByClient, p.getClientChange())
 	}
 	if isPenalized {
-		l.cooldown.exact.addDigest(p.changeID, l.getMonotonicTimeMs())
+		l.addDrawToCooldown(p)
 	}
 }
 

@@ -32,8 +32,15 @@ func FindWithdrawal(pinned *genesis.Log, authorization *pb.Entry, laterEntries [
 func IsWithdrawnByRefusal(decided, refusal *verify.Decision) bool {
 	var f footprint
 	f.addEvidence(decided.Entry, getMaxEvidenceTimeMs(decided.Configuration, decided.Entry.GetLedgerTimeMs()), nil)
-	objection := writeRecord{timeMs: findObjectionTimeMs(refusal.Configuration, refusal.Entry, refusal.Rejecters), entryIndex: refusal.Index}
-	return refusal.CheckChange(decided.GetProposal().GetChange()) == nil && f.isWithdrawnBy(objection)
+	objections := map[conflictKey]writeRecord{}
+	for _, objection := range listObjections(refusal.Configuration, refusal.Entry, refusal.Rejecters, f.changeKey) {
+		objections[objection.key] = objection
+	}
+	_, isWithdrawn := f.findWithdrawal(func(key conflictKey) (writeRecord, bool) {
+		objection, isFound := objections[key]
+		return objection, isFound
+	})
+	return isWithdrawn && refusal.CheckChange(decided.GetProposal().GetChange()) == nil
 }
 
 // GetFirstVersion3Height returns the height of the first block of version 3, or 0.
