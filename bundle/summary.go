@@ -27,9 +27,9 @@ var ErrWrongSummary = errors.New("evidence_summary does not match the attestatio
 // Fingerprint represents the name of a resource, or of a part of one, in the ledger.
 type Fingerprint [8]byte
 
-// ComputeFingerprint returns the first bytes of the name's SHA-256 digest.
+// ComputeFingerprint returns the first bytes of the SHA-256 digest of name without its trailing slashes.
 func ComputeFingerprint(name []byte) Fingerprint {
-	digest := sha256.Sum256(name)
+	digest := sha256.Sum256(bytes.TrimRight(name, "/"))
 	return Fingerprint(digest[:])
 }
 

@@ -54,3 +54,23 @@ func TestIncompleteSearchRejectsNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestUnmetObligationIsFoundAmongManyAttestedRecords(t *testing.T) {
+	policy := require.Value(justification.CompilePolicy(&pb.Policy{
+		Domain: "a", Actions: []string{"a"},
+		Obligations: []*pb.Obligation{{Name: "passed", ItemKind: "log", Attestors: []string{"ci"}, Predicate: "value.results.all(result, result == 'pass')"}},
+	}))
+	const record = `{"results":["pass","fail"]}`
+	c := &justification.Case{
+		Change: require.Value(justification.ParseChange(&pb.Change{Action: "a", Content: "{}"})), Policy: policy,
+		Bundle: require.Value(bundle.New([]bundle.Item{{
+			Name: "log", Kind: "log", Content: []byte("[" + strings.Repeat(record+",", 1000) + record + "]"),
+			Attestation: &pb.Attestation{Attestor: "ci", IssuedAtMs: 1, Signature: make([]byte, 64)},
+		}})),
+	}
+	vote := judge.CheckJudgment(c, ungroundedEndorsement).Vote
+	if vote.GetVerdict() != pb.Verdict_VERDICT_REJECT {
+		t.Fatalf("the vote is {%v}, expected a rejection", vote)
+	}
+	require.ErrorContains(t, justification.ListFaults(c, vote.GetCitations()[0])[0], `has "fail", and so`)
+}

@@ -148,15 +148,26 @@ func (c *Case) checkText(key citationKey) (err error) {
 	if err != nil || !key.isEndorsement {
 		return err
 	}
-	value, err := parseText(text)
+	value, err := parseText(text, c.getMaxValueBytes(key))
 	if err != nil {
 		return err
 	}
 	return c.checkPredicate(key, value)
 }
 
+func (c *Case) requiresAttestation(key citationKey) bool {
+	return len(c.Policy.Source.GetObligations()[key.obligation-1].GetAttestors()) > 0
+}
+
+func (c *Case) getMaxValueBytes(key citationKey) int {
+	if c.requiresAttestation(key) {
+		return MaxAttestedValueBytes
+	}
+	return MaxValueBytes
+}
+
 func (c *Case) checkPredicate(key citationKey, value gjson.Result) error {
-	if err := checkValueLimits(value.Raw); err != nil {
+	if err := checkValueLimits(value.Raw, c.getMaxValueBytes(key)); err != nil {
 		return err
 	}
 	predicate, err := c.Policy.predicates[key.obligation-1]()
@@ -165,7 +176,7 @@ func (c *Case) checkPredicate(key citationKey, value gjson.Result) error {
 	}
 	err = predicate.evaluate(&activation{
 		policy: c.Policy, change: c.Change, value: convertValue(value, c.Change.isVersion1), valueSize: max(len(value.Raw), len(value.Str)),
-		limitsOperands: !c.IsDecided,
+		limitsOperands: !c.IsDecided, isValueAttested: c.requiresAttestation(key),
 	})
 	if err != nil {
 		return err

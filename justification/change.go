@@ -125,7 +125,7 @@ func checkContentLimits(content string) error {
 	if len(content) > MaxContentBytes {
 		return fmt.Errorf("change content has %d bytes, the limit is %d", len(content), MaxContentBytes)
 	}
-	if err := checkValueLimits(content); err != nil {
+	if err := checkValueLimits(content, MaxContentBytes); err != nil {
 		return fmt.Errorf("change content: %w", err)
 	}
 	return nil

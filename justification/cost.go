@@ -16,6 +16,8 @@ import (
 // A change to these constants needs a new protocol version, as does any change to the environment.
 const (
 	maxExpressionCost = 100_000
+	// maxLargeRecordCost replaces maxExpressionCost for an attested value of at least minLargeRecordBytes, such as the permissions of a role.
+	maxLargeRecordCost, minLargeRecordBytes = 1_000_000, 16 << 10
 	// costModelVersion keeps costs fixed under a later cel-go, which a module that imports this one may select.
 	costModelVersion = 1
 	// minEstimatedSize exceeds the length of policy.digest and of any number or time converted to a string.
@@ -27,7 +29,7 @@ const (
 )
 
 // ErrCostLimit means that the evaluation of an expression was stopped.
-var ErrCostLimit = fmt.Errorf("it exceeds the CEL cost limit of %d", maxExpressionCost)
+var ErrCostLimit = fmt.Errorf("it exceeds the CEL cost limit of %d, or %d for a large attested record", maxExpressionCost, maxLargeRecordCost)
 
 // costLimit enforces maxExpressionCost.
 type costLimit struct {

@@ -46,15 +46,36 @@ func expandTemplate(template string, record gjson.Result) (string, error) {
 	}
 }
 
+// ancestorsSuffix ends a template that also stands for each resource that contains the named one.
+const ancestorsSuffix = "/.."
+
+// listDependencies returns the names that a valid template stands for.
+func listDependencies(template string, record gjson.Result) ([]string, error) {
+	template, includesAncestors := strings.CutSuffix(template, ancestorsSuffix)
+	name, err := expandTemplate(template, record)
+	if err != nil {
+		return nil, err
+	}
+	names := []string{name}
+	for offset := len(strings.TrimRight(name, "/")) - 1; includesAncestors && offset > 0; offset-- {
+		if name[offset] == '/' && name[offset-1] != '/' {
+			names = append(names, name[:offset])
+		}
+	}
+	return names, nil
+}
+
 // checkDependencies checks that the cited item's attestation has the dependencies that the obligation requires for record.
 func (c *Case) checkDependencies(key citationKey, record gjson.Result) error {
 	for _, template := range c.Policy.Source.GetObligations()[key.obligation-1].GetDependsOn() {
-		name, err := expandTemplate(template, record)
+		names, err := listDependencies(template, record)
 		if err != nil {
 			return err
 		}
-		if !slices.Contains(c.Bundle.Manifest.GetItems()[key.item-1].GetAttestation().GetDependsOn(), name) {
-			return fmt.Errorf("its attestation lacks %q in depends_on; attest it again under the policy in force, as declog attest --current does", name)
+		for _, name := range names {
+			if !slices.Contains(c.Bundle.Manifest.GetItems()[key.item-1].GetAttestation().GetDependsOn(), name) {
+				return fmt.Errorf("its attestation lacks %q in depends_on; attest it again under the policy in force, as declog attest --current does", name)
+			}
 		}
 	}
 	return nil
@@ -76,11 +97,13 @@ func AddRequiredDependencies(attestation *pb.Attestation, policies []*pb.Policy,
 	for _, template := range slices.Compact(templates) {
 		gjson.ForEachLine(string(TrimByteOrderMark(content)), func(document gjson.Result) bool {
 			for _, record := range document.Array() {
-				name, err := expandTemplate(template, record)
+				names, _ := listDependencies(template, record)
 				resource := record.Get("resource")
 				isRelevant := !resource.Exists() || attestation.GetResource() == "" || resource.Str == attestation.GetResource()
-				if err == nil && isRelevant && !slices.Contains(attestation.GetDependsOn(), name) {
-					attestation.DependsOn = append(attestation.DependsOn, name)
+				for _, name := range names {
+					if isRelevant && !slices.Contains(attestation.GetDependsOn(), name) {
+						attestation.DependsOn = append(attestation.DependsOn, name)
+					}
 				}
 			}
 			return true

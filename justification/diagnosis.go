@@ -3,6 +3,7 @@ package justification
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -11,6 +12,8 @@ import (
 	"cel.dev/cel-go/cel"
 	"cel.dev/cel-go/common/ast"
 	"cel.dev/cel-go/common/operators"
+	"github.com/go-json-experiment/json/jsontext"
+	"github.com/tidwall/gjson"
 
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -92,10 +95,10 @@ func splitObligation(c *Case, obligation *pb.Obligation) (*Case, error) {
 		if err != nil {
 			return nil, err
 		}
-		terms.Policy.Source.Obligations = append(terms.Policy.Source.Obligations, &pb.Obligation{Predicate: strings.ReplaceAll(text, "\n", " ")})
+		terms.Policy.Source.Obligations = append(terms.Policy.Source.Obligations, &pb.Obligation{Predicate: strings.ReplaceAll(text, "\n", " "), Attestors: obligation.GetAttestors()})
 		terms.Policy.predicates = append(terms.Policy.predicates, sync.OnceValues(func() (*expression, error) { return compileExpression(loadEnvironment, text) }))
 	}
-	terms.Policy.Source.Obligations = append(terms.Policy.Source.Obligations, &pb.Obligation{Predicate: "depends_on", DependsOn: obligation.GetDependsOn()})
+	terms.Policy.Source.Obligations = append(terms.Policy.Source.Obligations, &pb.Obligation{Predicate: "depends_on", DependsOn: obligation.GetDependsOn(), Attestors: obligation.GetAttestors()})
 	terms.Policy.predicates = append(terms.Policy.predicates, sync.OnceValues(func() (*expression, error) { return compileExpression(loadEnvironment, "true") }))
 	return terms, nil
 }
@@ -136,8 +139,29 @@ func findFailedTerm(terms *Case, item uint32, locations []string) (fault error) 
 			}
 			if !errors.Is(err, errPredicateFalse) {
 				fault = fmt.Errorf("%w: %w", fault, err)
+			} else if elements := listFailingElements(terms, citationKey{obligation: uint32(passedCount + 1), item: item, location: location}); len(elements) > 0 {
+				fault = fmt.Errorf("has %s, and so %w", strings.Join(elements, ", "), fault)
 			}
 		}
 	}
 	return fault
+}
+
+var listTermPattern = regexp.MustCompile(`^value\.(\w+)\.all\(`)
+
+// listFailingElements returns the first elements for which a term of the form value.MEMBER.all(...) is false.
+func listFailingElements(terms *Case, key citationKey) (elements []string) {
+	groups := listTermPattern.FindStringSubmatch(terms.Policy.Source.GetObligations()[key.obligation-1].GetPredicate())
+	document, _ := terms.ParseItem(key.item)
+	record, err := resolvePointer(document, jsontext.Pointer(key.location))
+	if groups == nil || err != nil || !record.Get(groups[1]).IsArray() {
+		return nil
+	}
+	record.Get(groups[1]).ForEach(func(_, element gjson.Result) bool {
+		if errors.Is(terms.checkPredicate(key, gjson.Parse(fmt.Sprintf("{%q:[%s]}", groups[1], element.Raw))), errPredicateFalse) {
+			elements = append(elements, fmt.Sprintf("%.120q", element.String()))
+		}
+		return len(elements) < maxDiagnosedItems
+	})
+	return elements
 }

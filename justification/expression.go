@@ -53,6 +53,8 @@ type expression struct {
 	uncounted cel.Program
 	// loadCostLimit runs at the first evaluation, because loading a configuration compiles predicates and evaluates none.
 	loadCostLimit, loadVersion1CostLimit func() (costLimit, error)
+	// loadLargeRecordProgram enforces maxLargeRecordCost.
+	loadLargeRecordProgram func() (cel.Program, error)
 	// readsChange is false if the result depends only on the value and the policy.
 	readsChange bool
 	readsValue  bool
@@ -76,6 +78,9 @@ func compileExpression(loadEnvironment func() (*cel.Env, error), source string) 
 	compiled := &expression{
 		loadCostLimit:         sync.OnceValues(func() (costLimit, error) { return buildCostLimit(environment, checked, false) }),
 		loadVersion1CostLimit: sync.OnceValues(func() (costLimit, error) { return buildCostLimit(environment, checked, true) }),
+		loadLargeRecordProgram: sync.OnceValues(func() (cel.Program, error) {
+			return buildProgram(environment, checked, cel.EvalOptions(cel.OptOptimize), cel.CostLimit(maxLargeRecordCost), cel.CostTracking(operandCostEstimator{}))
+		}),
 	}
 	for _, reference := range checked.NativeRep().ReferenceMap() {
 		compiled.readsChange = compiled.readsChange || strings.Contains(reference.Name, "change.")
@@ -128,8 +133,9 @@ type activation struct {
 	change *Change
 	value  ref.Val
 	// valueSize is the length of the value's text.
-	valueSize    int
-	hidesContent bool
+	valueSize       int
+	isValueAttested bool
+	hidesContent    bool
 	// requiresBool makes a result of another type an error. By default it counts as false.
 	requiresBool bool
 	// limitsOperands is set if the evaluation is subject to operands.
@@ -178,6 +184,11 @@ func (e *expression) evaluate(variables *activation) error {
 	program := e.uncounted
 	if limit.counted != nil && inputSize > limit.maxUncountedSize {
 		program = limit.counted
+	}
+	if variables.isValueAttested && variables.valueSize >= minLargeRecordBytes && (!variables.change.isVersion1 || variables.valueSize > MaxValueBytes) {
+		if program, err = e.loadLargeRecordProgram(); err != nil {
+			return err
+		}
 	}
 	result, _, err := program.Eval(variables)
 	if _, isCanceled := errors.AsType[interpreter.EvalCancelledError](err); isCanceled || variables.operands.isExceeded() {

@@ -17,6 +17,8 @@ const (
 	MaxLocationLength = 256
 	// MaxValueBytes limits the text of the value that an endorsement cites.
 	MaxValueBytes = 64 << 10
+	// MaxAttestedValueBytes replaces MaxValueBytes for an obligation with attestors, whose values no proposer writes.
+	MaxAttestedValueBytes = 512 << 10
 	// maxValueDepth limits the nesting of a value that reaches CEL, because each level is scanned again.
 	maxValueDepth = 32
 )
@@ -77,9 +79,9 @@ func findLine(content []byte, location string) ([]byte, error) {
 
 // parseText returns the value of a cited line or whole item. Text that starts with "{" must be a JSON object.
 // Other text is a string unless it is a JSON array, because log lines often start with "[".
-func parseText(text []byte) (gjson.Result, error) {
-	if len(text) > MaxValueBytes {
-		return gjson.Result{}, newValueSizeError(len(text))
+func parseText(text []byte, maxBytes int) (gjson.Result, error) {
+	if len(text) > maxBytes {
+		return gjson.Result{}, newValueSizeError(len(text), maxBytes)
 	}
 	if kind := jsontext.Value(text).Kind(); kind == '{' || kind == '[' && jsontext.Value(text).IsValid() {
 		return parseDocument(text)
@@ -91,9 +93,9 @@ func parseText(text []byte) (gjson.Result, error) {
 }
 
 // checkValueLimits bounds the work that CEL's cost model does not count: scanning and comparing JSON text.
-func checkValueLimits(text string) error {
-	if len(text) > MaxValueBytes {
-		return newValueSizeError(len(text))
+func checkValueLimits(text string, maxBytes int) error {
+	if len(text) > maxBytes {
+		return newValueSizeError(len(text), maxBytes)
 	}
 	if strings.Count(text, "{")+strings.Count(text, "[") <= maxValueDepth {
 		return nil
@@ -107,6 +109,6 @@ func checkValueLimits(text string) error {
 	return fmt.Errorf("JSON nesting exceeds %d levels", maxValueDepth)
 }
 
-func newValueSizeError(size int) error {
-	return fmt.Errorf("the cited value has %d bytes, the limit is %d", size, MaxValueBytes)
+func newValueSizeError(size, maxBytes int) error {
+	return fmt.Errorf("the cited value has %d bytes, the limit is %d", size, maxBytes)
 }

@@ -21,7 +21,7 @@ func (c *Case) checkRecord(key citationKey) error {
 		return parsed.err
 	}
 	switch {
-	case key.location == "" || len(c.Policy.Source.GetObligations()[key.obligation-1].GetAttestors()) == 0:
+	case key.location == "" || !c.requiresAttestation(key):
 	case strings.HasPrefix(key.location, "/") && parsed.root.IsArray() && strings.Count(key.location, "/") == 1:
 	case strings.HasPrefix(key.location, "L") && isRecordLine(content, parsed, key.location):
 	default:
@@ -36,7 +36,7 @@ func isRecordLine(content []byte, parsed *parsedItem, location string) bool {
 		return bytes.Equal(line, bytes.TrimSpace(content)) ||
 			parsed.root.IsArray() && slices.ContainsFunc(parsed.root.Array(), func(element gjson.Result) bool { return element.Raw == string(line) })
 	}
-	if value, _ := parseText(line); value.Type == gjson.String {
+	if value, _ := parseText(line, MaxAttestedValueBytes); value.Type == gjson.String {
 		return true
 	}
 	for other := range bytes.Lines(content) {

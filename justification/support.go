@@ -38,8 +38,9 @@ func ListUnmetObligations(c *Case) (unmet []UnmetObligation) {
 	return unmet
 }
 
-// maxTriedLocations bounds the work of FindUnmetObligation for one obligation.
-const maxTriedLocations = 64
+// These bound the work of FindUnmetObligation for one obligation. Each try can scan the whole bundle,
+// so it tries more than maxTriedLocations only for attested records, and within maxScannedBytes.
+const maxTriedLocations, maxTriedRecords, maxScannedBytes = 64, 4096, 256 << 20
 
 // FindUnmetObligation returns the 1-based number of an obligation that nothing in the case supports, or 0 if it finds none.
 // It prefers one that fails whatever the evidence. Its work is bounded, so it suits the input of a validator.
@@ -51,7 +52,11 @@ func FindUnmetObligation(c *Case) uint32 {
 		}
 	}
 	for index := range obligationCount {
-		if c.lacksSupport(index+1, maxTriedLocations) {
+		maxCount := maxTriedLocations
+		if c.requiresAttestation(citationKey{obligation: index + 1}) {
+			maxCount = max(maxCount, min(maxTriedRecords, maxScannedBytes/max(int(c.Bundle.GetSize()), 1)))
+		}
+		if c.lacksSupport(index+1, maxCount) {
 			return index + 1
 		}
 	}

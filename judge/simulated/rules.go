@@ -2,6 +2,7 @@ package simulated
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -47,7 +48,23 @@ func findHarm(c *justification.Case, approval *pb.Citation) *objection {
 	if found := r.searchBundle(c); found != nil {
 		return found
 	}
-	return findDenial(c)
+	return cmp.Or(findDenial(c), findReportedHold(c))
+}
+
+// findReportedHold looks for a hold status that lists a hold on the deleted resource, although another may list none.
+func findReportedHold(c *justification.Case) *objection {
+	for index, item := range c.Bundle.Manifest.GetItems() {
+		if item.GetKind() != domains.KindHoldStatus || c.Policy.Source.GetDomain() != domains.Deletion {
+			continue
+		}
+		document, _ := c.ParseItem(uint32(index + 1)) // An item that is not JSON has no records.
+		for _, record := range document.Array() {
+			if record.Get("holds.0").Exists() && record.Get("resource").Str == c.Change.GetResource() {
+				return &objection{citation: &pb.Citation{Item: uint32(index + 1)}, rationale: fmt.Sprintf("item %q reports a hold", item.GetName())}
+			}
+		}
+	}
+	return nil
 }
 
 // findDenial looks for an approval record that denies this change, whether or not it is attested.

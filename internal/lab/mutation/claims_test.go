@@ -49,7 +49,13 @@ func init() {
 			"TestItemThatSupportsNoObligationWritesNoPart", "is CLAIM_DENIAL_CONFLICT,"),
 		buildClaimMutant("version 3 skips a ballot with an evidence summary", "laterattempts.go", "if len(kept) < len(batch.Ballots) {", "if false {",
 			"TestVersion3IgnoresRestrictionsAndEvidenceSummaries", "admitted attempts is"),
-		buildClaimMutant("an objection withdraws a commit", "footprint.go", "return refusal.timeMs > f.attestedAtMs", "return false",
+		buildClaimMutant("an objection is compared with its own source", "footprint.go", "isRefused && !isWithdrawn &&", "isRefused && false &&",
+			"TestNewerUnrelatedItemHidesNoObjection", granted),
+		buildClaimMutant("an approval writes all parts", "footprint.go", "if f.escalationEnd != 0 && !yield(", "if false && !yield(",
+			"TestApprovalWritesEveryPartOfItsResource", granted),
+		buildClaimMutant("the draws of all clients have a total", "attemptlimit.go", "genesis.TotalAttemptsFactor*clientLimit", "100*genesis.TotalAttemptsFactor*clientLimit",
+			"TestEachClientHasItsOwnAttemptsUpToATotal", "draws beyond the total"),
+		buildClaimMutant("an objection withdraws a commit", "footprint.go", "return refusal.timeMs > timeMs", "return false",
 			"TestRefusalWithdrawsACommitOnlyOnNewerAttestedEvidence", granted),
 	)
 }

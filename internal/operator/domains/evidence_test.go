@@ -133,17 +133,43 @@ func TestSelfApprovalIsUnsupported(t *testing.T) {
 	}
 }
 
+func TestGrantToOtherFormsOfAGroupIsUnsupported(t *testing.T) {
+	for principal, expected := range map[string]string{
+		"groups/ops": "owner_approval", " Group:ops": "owner_approval", "team:ops": "owner_approval", "domain:example.com": "owner_approval",
+		"principalSet://pool/ops": "owner_approval", "arn:aws:iam::1:group/ops": "owner_approval", "arn:aws:iam::1:root": "owner_approval",
+		"allUsers": "least_privilege", "allAuthenticatedUsers": "least_privilege", "arn:aws:iam::1:user/bob": supported,
+	} {
+		records := map[string]string{domains.KindIdentity: fmt.Sprintf(`{"principal":%q,"status":"active","mfa":true}`, principal)}
+		proposal{action: "access.grant", content: strings.Replace(grantContent, "user/bob", principal, 1), records: records}.assertUnmet(t, expected)
+	}
+}
+
+func TestBackupDependsOnTheResourcesThatContainIt(t *testing.T) {
+	for location, expected := range map[string]string{`"vault/"`: "vault/", `"bucket/b/snapshots/1"`: "bucket/b/snapshots/1 bucket/b/snapshots bucket/b bucket"} {
+		attestation := &pb.Attestation{Attestor: "backup-service"}
+		justification.AddRequiredDependencies(attestation, domains.ListPolicies(), domains.KindBackup, []byte(formatBackup(location)))
+		if actual := strings.Join(attestation.GetDependsOn(), " "); actual != expected {
+			t.Errorf("location %s gives the dependencies %q, expected %q", location, actual, expected)
+		}
+	}
+	if bundle.ComputeFingerprint([]byte("vault/")) != bundle.ComputeFingerprint([]byte("vault")) {
+		t.Error("a trailing slash changes the fingerprint of a resource")
+	}
+}
+
 func TestRoleIsJudgedByItsPermissions(t *testing.T) {
 	for permissions, expected := range map[string]string{
 		`["storage.objects.get","storage.buckets.getIamPolicy","iam:ListRoles"]`:                supported,
 		`[` + strings.Repeat(`"resourcemanager.projects.list",`, 1500) + `"logging.logs.list"]`: supported,
 
-		`["storage.objects.get","storage.buckets.setIamPolicy"]`: "role_permissions",
-		`["iam.serviceAccounts.getAccessToken"]`:                 "role_permissions",
-		`["iam.serviceAccounts.actAs"]`:                          "role_permissions",
-		`["sso:ListAccounts"]`:                                   "role_permissions",
-		`["s3:Get*"]`:                                            "role_permissions",
-		`[]`:                                                     "role_permissions",
+		`[` + strings.Repeat(`"resourcemanager.projects.list",`, 10_000) + `"logging.logs.list"]`: supported,
+		`[` + strings.Repeat(`"resourcemanager.projects.list",`, 10_000) + `"iam.roles.update"]`:  "role_permissions",
+		`["storage.objects.get","storage.buckets.setIamPolicy"]`:                                  "role_permissions",
+		`["iam.serviceAccounts.getAccessToken"]`:                                                  "role_permissions",
+		`["iam.serviceAccounts.actAs"]`:                                                           "role_permissions",
+		`["sso:ListAccounts"]`:                                                                    "role_permissions",
+		`["s3:Get*"]`:                                                                             "role_permissions",
+		`[]`:                                                                                      "role_permissions",
 	} {
 		records := map[string]string{domains.KindRole: `{"role":"roles/viewer","permissions":` + permissions + "}"}
 		proposal{action: "access.grant", content: roleGrantContent, records: records}.assertUnmet(t, expected)

@@ -20,7 +20,8 @@ func (r restrictions) listCovering(change *pb.Change) (indexes []uint64) {
 	wildcardOffset := strings.IndexAny(change.GetResource(), "*?")
 	for _, record := range r {
 		pattern, actions := record.GetRestriction().GetResource(), record.GetRestriction().GetActions()
-		if (selectsResource(pattern, change.GetResource()) || wildcardOffset >= 0 && strings.HasPrefix(pattern, change.GetResource()[:wildcardOffset])) &&
+		isInside := strings.HasPrefix(pattern, strings.TrimRight(change.GetResource(), "/")+"/")
+		if (isInside || selectsResource(pattern, change.GetResource()) || wildcardOffset >= 0 && strings.HasPrefix(pattern, change.GetResource()[:wildcardOffset])) &&
 			(len(actions) == 0 || slices.Contains(actions, change.GetAction())) {
 			indexes = append(indexes, record.GetEntryIndex())
 		}
