@@ -851,7 +851,7 @@ type ItemSummary struct {
 	// The attestation is for the change's resource.
 	IsBound   bool `protobuf:"varint,3,opt,name=is_bound,json=isBound,proto3" json:"is_bound,omitempty"`
 	SingleUse bool `protobuf:"varint,4,opt,name=single_use,json=singleUse,proto3" json:"single_use,omitempty"`
-	// The first 8 bytes of the SHA-256 digest of each element of depends_on, concatenated. Those that name a part of the change's resource are in parts.
+	// The first 8 bytes of the SHA-256 digest of each element of depends_on without its trailing slashes, concatenated. Those that name a part of the change's resource are in parts.
 	Dependencies []byte `protobuf:"bytes,5,opt,name=dependencies,proto3" json:"dependencies,omitempty"`
 	Parts        []byte `protobuf:"bytes,6,opt,name=parts,proto3" json:"parts,omitempty"`
 	// With describes_result, the first 16 bytes of the item's digest.
