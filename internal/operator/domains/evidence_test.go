@@ -137,7 +137,7 @@ func TestGrantToOtherFormsOfAGroupIsUnsupported(t *testing.T) {
 	for principal, expected := range map[string]string{
 		"groups/ops": "owner_approval", " Group:ops": "owner_approval", "team:ops": "owner_approval", "domain:example.com": "owner_approval",
 		"principalSet://pool/ops": "owner_approval", "arn:aws:iam::1:group/ops": "owner_approval", "arn:aws:iam::1:root": "owner_approval",
-		"allUsers": "least_privilege", "allAuthenticatedUsers": "least_privilege", "arn:aws:iam::1:user/bob": supported,
+		"allUsers": "principal_active", "allAuthenticatedUsers": "principal_active", "arn:aws:iam::1:user/bob": supported,
 	} {
 		records := map[string]string{domains.KindIdentity: fmt.Sprintf(`{"principal":%q,"status":"active","mfa":true}`, principal)}
 		proposal{action: "access.grant", content: strings.Replace(grantContent, "user/bob", principal, 1), records: records}.assertUnmet(t, expected)

@@ -29,8 +29,8 @@ type footprint struct {
 	resource       string
 	// attestedAtMs is the time of the newest attestation for the resource, or 0 if there is none.
 	attestedAtMs int64
-	// olderSources has a source checksum and a varint for each earlier attestation for the resource: its age in ms at attestedAtMs.
-	olderSources []byte
+	// sources has a source checksum and a varint for each attestation for the resource: its age in ms at attestedAtMs.
+	sources []byte
 	// escalationEnd is one more than the index of the escalation that an approval resolves, or 0 for a commit.
 	escalationEnd uint64
 	// dependencies has distinct keys.
@@ -102,8 +102,8 @@ func (f *footprint) addEvidence(entry *pb.Entry, maxTimeMs int64, writesParts fu
 		}
 	}
 	for item := range listItemSummaries(entry.GetDecision().GetEvidenceSummary(), maxTimeMs) {
-		if item.isBound && item.issuedAtMs < f.attestedAtMs {
-			f.olderSources = binary.AppendUvarint(binary.BigEndian.AppendUint32(f.olderSources, item.sourceChecksum), uint64(f.attestedAtMs-item.issuedAtMs))
+		if item.isBound {
+			f.sources = binary.AppendUvarint(binary.BigEndian.AppendUint32(f.sources, item.sourceChecksum), uint64(f.attestedAtMs-item.issuedAtMs))
 		}
 	}
 }
@@ -138,18 +138,23 @@ func (f *footprint) findDependency(key conflictKey) *dependency {
 	return nil
 }
 
-// findWithdrawal returns a refusal of the same change whose objection is newer than all attestations for the resource, or than one from its own source.
-// Operators who approve an escalation overrule the refusals before it.
+// findWithdrawal returns a refusal whose objection to the change or its resource is newer than an attestation from the same source,
+// or whose objection to the change is newer than all attestations. Operators who approve an escalation overrule the refusals before it.
 func (f *footprint) findWithdrawal(findRefusal func(conflictKey) (writeRecord, bool)) (_ writeRecord, isWithdrawn bool) {
-	refusal, isRefused := findRefusal(getRefusalKey(f.changeKey, anySource))
-	isNewerThan := func(timeMs int64) bool { return refusal.timeMs > timeMs && refusal.entryIndex >= f.escalationEnd }
-	isWithdrawn = isNewerThan(f.attestedAtMs)
-	for sources := f.olderSources; isRefused && !isWithdrawn && len(sources) > crc32.Size; {
-		ageMs, byteCount := binary.Uvarint(sources[crc32.Size:])
-		refusal, _ = findRefusal(getRefusalKey(f.changeKey, binary.BigEndian.Uint32(sources)))
-		isWithdrawn, sources = isNewerThan(f.attestedAtMs-int64(ageMs)), sources[crc32.Size+max(byteCount, 0):]
+	for _, subject := range [...]conflictKey{f.changeKey, bundle.ComputeFingerprint([]byte(f.resource))} {
+		refusal, isRefused := findRefusal(getRefusalKey(subject, anySource))
+		isNewerThan := func(timeMs int64) bool { return refusal.timeMs > timeMs && refusal.entryIndex >= f.escalationEnd }
+		isWithdrawn = subject == f.changeKey && isNewerThan(f.attestedAtMs)
+		for sources := f.sources; isRefused && !isWithdrawn && len(sources) > crc32.Size; {
+			ageMs, byteCount := binary.Uvarint(sources[crc32.Size:])
+			refusal, _ = findRefusal(getRefusalKey(subject, binary.BigEndian.Uint32(sources)))
+			isWithdrawn, sources = isNewerThan(f.attestedAtMs-int64(ageMs)), sources[crc32.Size+max(byteCount, 0):]
+		}
+		if isWithdrawn {
+			return refusal, true
+		}
 	}
-	return refusal, isWithdrawn
+	return writeRecord{}, false
 }
 
 // listWrites yields the keys that the change writes. Its resource is among them only if an attestor or the operators
@@ -192,7 +197,7 @@ func (f *footprint) appendEncoded(encoded []byte) []byte {
 		w.WriteBytes(4, d.resultDigest)
 		w.EndMessage(dependencyStart)
 	}
-	w.WriteBytes(9, f.olderSources)
+	w.WriteBytes(9, f.sources)
 	w.EndMessage(start)
 	return w.Encoded
 }
@@ -217,5 +222,5 @@ func (f *footprint) decodeFrom(encoded []byte) {
 		d.attestedAtMs, d.isWritten, d.resultDigest = f.decidedAtMs-protowire.DecodeZigZag(fields.ReadUint64(2)), fields.ReadBool(3), fields.ReadBytes(4)
 		f.dependencies = append(f.dependencies, d)
 	}
-	f.olderSources = r.ReadBytes(9)
+	f.sources = r.ReadBytes(9)
 }

@@ -7,7 +7,9 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"strings"
 
+	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/genesis"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -23,10 +25,11 @@ var wholeContentPattern = regexp.MustCompile(`change\.content($|[^.\[])`)
 // anySource stands for all source checksums.
 const anySource = 0
 
-func getRefusalKey(changeKey conflictKey, sourceChecksum uint32) conflictKey {
-	changeKey[0] ^= 1
-	binary.BigEndian.PutUint32(changeKey[4:], binary.BigEndian.Uint32(changeKey[4:])^sourceChecksum)
-	return changeKey
+// getRefusalKey takes the key of a change or of a resource.
+func getRefusalKey(subject conflictKey, sourceChecksum uint32) conflictKey {
+	subject[0] ^= 1
+	binary.BigEndian.PutUint32(subject[4:], binary.BigEndian.Uint32(subject[4:])^sourceChecksum)
+	return subject
 }
 
 func (l *Ledger) trackRefusal(p *proposal, encodedEntry []byte) {
@@ -41,18 +44,28 @@ func (l *Ledger) trackRefusal(p *proposal, encodedEntry []byte) {
 }
 
 // listObjections returns a record for the items of all sources together, and one for each source whose items suffice.
+// An objection that holds for any change, such as a hold, gets these records for the resource too.
 // refusal must have its citation rows, and log is its configuration.
 func listObjections(log *genesis.Log, refusal *pb.Entry, rejecters validatorset.Set, changeKey conflictKey) (objections []writeRecord) {
 	items := slices.SortedStableFunc(listItemSummaries(refusal.GetDecision().GetEvidenceSummary(), getMaxEvidenceTimeMs(log, refusal.GetLedgerTimeMs())),
 		func(a, b itemSummary) int { return cmp.Compare(b.issuedAtMs, a.issuedAtMs) })
-	itemsBySource := map[uint32][]itemSummary{}
+	decision, itemsBySource := refusal.GetDecision(), map[uint32][]itemSummary{}
 	for _, item := range items {
 		itemsBySource[item.sourceChecksum] = append(itemsBySource[item.sourceChecksum], item)
 	}
 	itemsBySource[anySource] = items
 	for _, source := range slices.Sorted(maps.Keys(itemsBySource)) {
-		if timeMs := findObjectionTimeMs(log, refusal.GetDecision(), rejecters, itemsBySource[source]); timeMs != 0 {
-			objections = append(objections, writeRecord{key: getRefusalKey(changeKey, source), timeMs: timeMs, entryIndex: refusal.GetIndex()})
+		timeMs := findObjectionTimeMs(log, decision, rejecters, itemsBySource[source])
+		if timeMs == 0 {
+			continue
+		}
+		keys := []conflictKey{getRefusalKey(changeKey, source)}
+		if source != anySource && slices.ContainsFunc(log.FindDomain(decision.GetDomain()).Policy.Source.GetObligations(), itemsBySource[source][0].describesOnlyResource) {
+			resourceKey := bundle.ComputeFingerprint([]byte(decision.GetSignedProposal().GetProposal().GetChange().GetResource()))
+			keys = append(keys, getRefusalKey(resourceKey, source), getRefusalKey(resourceKey, anySource))
+		}
+		for _, key := range keys {
+			objections = append(objections, writeRecord{key: key, timeMs: timeMs, entryIndex: refusal.GetIndex()})
 		}
 	}
 	return objections
@@ -85,4 +98,10 @@ func (item *itemSummary) isObjectionOf(rejection *pb.Citation, obligations []*pb
 			!wholeContentPattern.MatchString(obligation.GetPredicate())
 	}
 	return item.isBound && rejection.GetItem() == item.number
+}
+
+// describesOnlyResource reports whether the item is attested for an obligation that reads nothing of a change but its resource.
+func (item *itemSummary) describesOnlyResource(obligation *pb.Obligation) bool {
+	return !item.isSingleUse && item.resultDigest == nil && item.isAttestedFor(obligation) &&
+		strings.Count(obligation.GetPredicate(), "change.") == strings.Count(obligation.GetPredicate(), "change.resource")
 }

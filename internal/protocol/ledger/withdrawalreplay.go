@@ -3,6 +3,7 @@ package ledger
 import (
 	"github.com/pilgrim-cloud/declog/genesis"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
@@ -30,17 +31,18 @@ func FindWithdrawal(pinned *genesis.Log, authorization *pb.Entry, laterEntries [
 
 // IsWithdrawnByRefusal lets a reader of the log tell whether a later refusal withdraws the commit in decided, or the approval of that escalation.
 func IsWithdrawnByRefusal(decided, refusal *verify.Decision) bool {
-	var f footprint
+	decidedID, refusedID := signing.HashChange(decided.GetProposal().GetChange()), signing.HashChange(refusal.GetProposal().GetChange())
+	f := footprint{changeKey: conflictKey(decidedID[:])}
 	f.addEvidence(decided.Entry, getMaxEvidenceTimeMs(decided.Configuration, decided.Entry.GetLedgerTimeMs()), nil)
 	objections := map[conflictKey]writeRecord{}
-	for _, objection := range listObjections(refusal.Configuration, refusal.Entry, refusal.Rejecters, f.changeKey) {
+	for _, objection := range listObjections(refusal.Configuration, refusal.Entry, refusal.Rejecters, conflictKey(refusedID[:])) {
 		objections[objection.key] = objection
 	}
 	_, isWithdrawn := f.findWithdrawal(func(key conflictKey) (writeRecord, bool) {
 		objection, isFound := objections[key]
 		return objection, isFound
 	})
-	return isWithdrawn && refusal.CheckChange(decided.GetProposal().GetChange()) == nil
+	return isWithdrawn
 }
 
 // GetFirstVersion3Height returns the height of the first block of version 3, or 0.
