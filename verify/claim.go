@@ -37,7 +37,7 @@ var denials = map[pb.ClaimDenial]struct {
 	pb.ClaimDenial_CLAIM_DENIAL_LABELLED:         {ErrWithdrawn, "is withdrawn by an audit label"},
 
 	pb.ClaimDenial_CLAIM_DENIAL_WITHDRAWN:          {ErrWithdrawn, "is withdrawn by an operator"},
-	pb.ClaimDenial_CLAIM_DENIAL_REFUSED:            {ErrWithdrawn, "is withdrawn by the refusal of the same change on newer attested evidence"},
+	pb.ClaimDenial_CLAIM_DENIAL_REFUSED:            {ErrWithdrawn, "is withdrawn by a refusal on newer attested evidence"},
 	pb.ClaimDenial_CLAIM_DENIAL_RESTRICTED:         {ErrRestricted, "is covered by a restriction"},
 	pb.ClaimDenial_CLAIM_DENIAL_MAY_BE_RESTRICTED:  {ErrRestricted, "precedes the upgrade to protocol version 4, so every restriction covers it; submit the change again"},
 	pb.ClaimDenial_CLAIM_DENIAL_CONFLICT:           {ErrConflict, "has evidence that was attested before a conflicting change was applied"},

@@ -22,6 +22,18 @@ import (
 // wholeContentPattern finds a predicate that reads the change's content as a whole, as that of an approval does.
 var wholeContentPattern = regexp.MustCompile(`change\.content($|[^.\[])`)
 
+// objection has the time of the attestation, which is 0 if there is none, and the entry of the refusal.
+type objection struct {
+	key        conflictKey
+	timeMs     int64
+	entryIndex uint64
+}
+
+func (l *Ledger) findObjection(key conflictKey) objection {
+	record := l.findWrite(key)
+	return objection{key: key, timeMs: record.value, entryIndex: l.expandIndex(record.indexBits)}
+}
+
 // anySource stands for all source checksums.
 const anySource = 0
 
@@ -38,15 +50,15 @@ func (l *Ledger) trackRefusal(p *proposal, encodedEntry []byte) {
 		panic(fmt.Sprintf("decode the entry of proposal %s: %v", p.id, err))
 	}
 	_, rejecters := p.votes.findValidVoters()
-	for _, objection := range listObjections(p.configuration.Log, entry, rejecters, conflictKey(p.changeID[:])) {
-		l.conflicts.history.addWrite(objection, l.getMonotonicTimeMs())
+	for _, o := range listObjections(p.configuration.Log, entry, rejecters, conflictKey(p.changeID[:])) {
+		l.addWrite(o.key, o.timeMs, o.entryIndex)
 	}
 }
 
 // listObjections returns a record for the items of all sources together, and one for each source whose items suffice.
 // An objection that holds for any change, such as a hold, gets these records for the resource too.
 // refusal must have its citation rows, and log is its configuration.
-func listObjections(log *genesis.Log, refusal *pb.Entry, rejecters validatorset.Set, changeKey conflictKey) (objections []writeRecord) {
+func listObjections(log *genesis.Log, refusal *pb.Entry, rejecters validatorset.Set, changeKey conflictKey) (objections []objection) {
 	items := slices.SortedStableFunc(listItemSummaries(refusal.GetDecision().GetEvidenceSummary(), getMaxEvidenceTimeMs(log, refusal.GetLedgerTimeMs())),
 		func(a, b itemSummary) int { return cmp.Compare(b.issuedAtMs, a.issuedAtMs) })
 	decision, itemsBySource := refusal.GetDecision(), map[uint32][]itemSummary{}
@@ -65,7 +77,7 @@ func listObjections(log *genesis.Log, refusal *pb.Entry, rejecters validatorset.
 			keys = append(keys, getRefusalKey(resourceKey, source), getRefusalKey(resourceKey, anySource))
 		}
 		for _, key := range keys {
-			objections = append(objections, writeRecord{key: key, timeMs: timeMs, entryIndex: refusal.GetIndex()})
+			objections = append(objections, objection{key: key, timeMs: timeMs, entryIndex: refusal.GetIndex()})
 		}
 	}
 	return objections

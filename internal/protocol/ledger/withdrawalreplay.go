@@ -34,14 +34,11 @@ func IsWithdrawnByRefusal(decided, refusal *verify.Decision) bool {
 	decidedID, refusedID := signing.HashChange(decided.GetProposal().GetChange()), signing.HashChange(refusal.GetProposal().GetChange())
 	f := footprint{changeKey: conflictKey(decidedID[:])}
 	f.addEvidence(decided.Entry, getMaxEvidenceTimeMs(decided.Configuration, decided.Entry.GetLedgerTimeMs()), nil)
-	objections := map[conflictKey]writeRecord{}
-	for _, objection := range listObjections(refusal.Configuration, refusal.Entry, refusal.Rejecters, conflictKey(refusedID[:])) {
-		objections[objection.key] = objection
+	objections := map[conflictKey]objection{}
+	for _, o := range listObjections(refusal.Configuration, refusal.Entry, refusal.Rejecters, conflictKey(refusedID[:])) {
+		objections[o.key] = o
 	}
-	_, isWithdrawn := f.findWithdrawal(func(key conflictKey) (writeRecord, bool) {
-		objection, isFound := objections[key]
-		return objection, isFound
-	})
+	_, isWithdrawn := f.findWithdrawal(func(key conflictKey) objection { return objections[key] })
 	return isWithdrawn
 }
 
