@@ -35,6 +35,15 @@ Finalization alone leaves three ways to draw twice for one count. In each, the l
 - **The epoch ends, or the configuration changes,** before the attempt is available. The ledger forgot the proposal unless it had an ordered dissent.
 - **Governance aborts the proposal.** The same applied. From version 4, the last two always start a cooldown, as an expiry already did. An honest client loses one of its three attempts.
 
+A model that reviewed this design found a fourth way: **the proposal escalates for missing votes.** With 64 validators and a threshold of 49, a leader withholds the ballots of 10 rejecters, five liars send no vote, and one judge abstains.
+The 54 responsive validators keep the deadline running, and the ledger saw no dissent, so the change could be drawn again without limit. From version 4, such an escalation counts if more than `f` validators endorsed.
+Counting every escalation is simpler, but would use up an honest client's attempts while all judges time out. The cost is one attempt for a valid proposal that waits for absent validators until its deadline.
+Two earlier guesses did not reproduce it: with 16 or 11 validators withheld, the deadline stops.
+
+A fifth way showed on 40 real processes. While the ordering quorum was lost, 16 agents rejected a proposal. After a SIGKILL of all validators they endorsed it, and it committed without a rejection.
+Without a leader a validator sends no ballot, so nothing synced its dissent, but the disperser still sent the rationale to its peers.
+A dissent and each bundle of rationales now wait 100 ms for another caller's fsync, and otherwise make their own. That delays the dispersal by 100 ms.
+
 ## Side channels
 
 | Channel | Treatment |
