@@ -135,7 +135,7 @@ func TestSelfApprovalIsUnsupported(t *testing.T) {
 
 func TestGrantToOtherFormsOfAGroupIsUnsupported(t *testing.T) {
 	for principal, expected := range map[string]string{
-		"groups/ops": "owner_approval", " Group:ops": "owner_approval", "team:ops": "owner_approval", "domain:example.com": "owner_approval",
+		"groups/ops": "owner_approval", "Group : ops": "owner_approval", "team:ops": "owner_approval", "domain:example.com": "owner_approval",
 		"principalSet://pool/ops": "owner_approval", "arn:aws:iam::1:group/ops": "owner_approval", "arn:aws:iam::1:root": "owner_approval",
 		"allUsers": "principal_active", "allAuthenticatedUsers": "principal_active", "arn:aws:iam::1:user/bob": supported,
 	} {
