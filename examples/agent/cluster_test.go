@@ -59,6 +59,7 @@ func startCluster(t *testing.T, api, nextAPI *mockAPI) *testCluster {
 	for index := range validatorCount {
 		config, err := node.ReadConfig(deployment.GetNodeConfigPath(index))
 		require.NoError(t, err)
+		require.Value(node.Format(config))
 		if index == 0 {
 			config.Agents = append(config.Agents, remote.Config{JudgeVersion: formatVersion("large"), Address: startAgent(t, nextAPI, "large")})
 		}

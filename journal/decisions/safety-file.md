@@ -33,7 +33,7 @@ Sync the whole voting state to a file outside the data directory before each vot
   Two comparisons with the file's own certificate refuse such data, unless it ends at about the height of that certificate. That override is a rollback of all safety files, so it is outside the bound.
 - Any copy of a blank file was valid at first. A model that followed `deployment.md` backed up `/etc/declog` before the first start, and restored it on three of four hosts while the fourth was stopped. They began a second history from genesis within 6 s.
   The name of a file from `keygen` or `format` now includes a digest of its inode number and birth time, which a rename or `chown` keeps and a copy does not. The inode number alone is weaker, because ext4 reuses it. A copied key now needs `format`.
-  The files of `init` must be copied to their hosts, so they stay valid as copies.
+  The files of `init` must be copied to their hosts, so they stay valid as copies. It therefore writes them only for a simulation log.
 - The comparison with the file's certificate skipped blocks that were stored but not yet executed. It now requires the block that the certificate finalizes, or waits for the execution.
   Data of dropped blocks still passes while the file's certificate has no checkpoint with a new entry, or is the first of its term and ahead of the data's last finalized block.
 - The manual told operators to empty the data directory of each validator that they had not formatted. With 27 of 64 formatted, as few as 6 of an entry's 43 holders could remain, and its evidence needs 22.

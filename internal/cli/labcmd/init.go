@@ -16,7 +16,8 @@ func NewInitCommand(app *console.Application) *cobra.Command {
 		Short: "Write keys and configuration for validators on separate machines",
 		Long: "Generate keys, calibrate the simulated judges, and write DIRECTORY/nodes/NAME for each validator and DIRECTORY/client.\n" +
 			"Copy each validator's directory to its host and run \"declog node --config node.toml\" there.\n" +
-			"With --judges, the validators use agents. That log is no simulation, and escalates everything until it is calibrated.",
+			"With --judges, the validators use agents. That log is no simulation, and escalates everything until it is calibrated.\n" +
+			"Each of its validators needs \"declog format --config node.toml\" on its host, once, before its first start.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			if err := console.CheckValidatorCount("--hosts", len(options.Hosts)); err != nil {
@@ -47,6 +48,9 @@ func NewInitCommand(app *console.Application) *cobra.Command {
 				directory := deployment.GetNodeDirectory(index)
 				nodes = append(nodes, map[string]string{"name": deployment.Log.Validators[index].GetName(), "host": host, "directory": directory})
 				app.PrintText("copy %s to %s", directory, host)
+			}
+			if judgesPath != "" {
+				app.PrintText("run 'declog format --config node.toml' on each host, once, before the first start")
 			}
 			app.PrintText("clients use %s", deployment.GetClientConfigPath())
 			if !app.JSONOutput {

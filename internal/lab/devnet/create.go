@@ -206,8 +206,11 @@ func (d *Deployment) writeNodeDirectory(name string, key signing.PrivateKey, con
 	if err := writeKey(d.getNodePath(name, nodeKeyFile), key); err != nil {
 		return err
 	}
-	if err := (&node.Config{KeyFile: d.getNodePath(name, nodeKeyFile)}).CreateBlankSafetyFile(key); err != nil {
-		return err
+	// A quorum that is reinstalled from directories with this file begins a second history, so a real log needs declog format.
+	if d.Log.Genesis.GetSimulation() {
+		if err := (&node.Config{KeyFile: d.getNodePath(name, nodeKeyFile)}).CreateBlankSafetyFile(key); err != nil {
+			return err
+		}
 	}
 	if err := genesis.WriteFile(d.getNodePath(name, genesisFile), d.Log.Genesis); err != nil {
 		return err

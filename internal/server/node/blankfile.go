@@ -21,7 +21,7 @@ import (
 //
 //	Kind      Name                        Valid
 //	local     blank-KEY-IDENTITY.safety   While IDENTITY is the digest of its inode number and birth time, so not as a restored copy
-//	portable  blank-KEY.safety            Also as a copy, because init writes it for another host
+//	portable  blank-KEY.safety            Also as a copy, because init writes it for another host of a simulation
 
 func getDefaultWatermarkDirectory(keyFile string) string {
 	return filepath.Join(filepath.Dir(keyFile), "watermarks")
