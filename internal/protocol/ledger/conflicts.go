@@ -139,8 +139,8 @@ func (l *Ledger) validateClaim(claim *pb.Claim, footprints []storedFootprint) *p
 	}
 	for offset := range footprints {
 		f := &footprints[offset].footprint
-		if refusal := l.findWrite(getRefusalKey(f.changeKey)); f.isWithdrawnBy(l.expandIndex(refusal.indexBits), refusal.value) {
-			return &pb.ClaimRecord{Denial: pb.ClaimDenial_CLAIM_DENIAL_REFUSED, DeniedIndex: f.entryIndex, WithdrawalIndex: new(l.expandIndex(refusal.indexBits))}
+		if refusal, isWithdrawn := f.findWithdrawal(l.findObjection); isWithdrawn {
+			return &pb.ClaimRecord{Denial: pb.ClaimDenial_CLAIM_DENIAL_REFUSED, DeniedIndex: f.entryIndex, WithdrawalIndex: new(refusal.entryIndex)}
 		}
 		for _, d := range f.dependencies {
 			// An attestor whose clock is ahead cannot have read anything after the decision on its evidence.

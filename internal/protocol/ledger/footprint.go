@@ -29,6 +29,8 @@ type footprint struct {
 	resource       string
 	// attestedAtMs is the time of the newest attestation for the resource, or 0 if there is none.
 	attestedAtMs int64
+	// sources has a source checksum and a varint for each attestation for the resource: its age in ms at attestedAtMs.
+	sources []byte
 	// escalationEnd is one more than the index of the escalation that an approval resolves, or 0 for a commit.
 	escalationEnd uint64
 	// dependencies has distinct keys.
@@ -94,7 +96,22 @@ func (f *footprint) addEvidence(entry *pb.Entry, maxTimeMs int64, writesParts fu
 		}
 		f.addDependencies(item.dependencies, dependency{attestedAtMs: item.issuedAtMs, resultDigest: item.resultDigest})
 		f.addDependencies(item.parts, dependency{attestedAtMs: item.issuedAtMs, resultDigest: item.resultDigest, isWritten: writesParts == nil || writesParts(item)})
+		if len(item.parts) > 0 {
+			key := f.computeAllPartsKey()
+			f.addDependencies(key[:], dependency{attestedAtMs: item.issuedAtMs, resultDigest: item.resultDigest})
+		}
 	}
+	for item := range listItemSummaries(entry.GetDecision().GetEvidenceSummary(), maxTimeMs) {
+		if item.isBound {
+			f.sources = binary.AppendUvarint(binary.BigEndian.AppendUint32(f.sources, item.sourceChecksum), uint64(f.attestedAtMs-item.issuedAtMs))
+		}
+	}
+}
+
+// computeAllPartsKey returns the key that every reader of a part of the resource also reads. An approval writes it,
+// because no policy has checked that its evidence names the parts that it changes.
+func (f *footprint) computeAllPartsKey() conflictKey {
+	return bundle.ComputeFingerprint([]byte(f.resource + bundle.PartSeparator))
 }
 
 // addDependencies merges added into the footprint for each of the concatenated keys.
@@ -121,9 +138,23 @@ func (f *footprint) findDependency(key conflictKey) *dependency {
 	return nil
 }
 
-// isWithdrawnBy takes a refusal of the same change, with the time of its objection. Operators who approve an escalation overrule the refusals before it.
-func (f *footprint) isWithdrawnBy(refusalIndex uint64, objectionTimeMs int64) bool {
-	return objectionTimeMs > f.attestedAtMs && refusalIndex >= f.escalationEnd
+// findWithdrawal returns a refusal whose objection to the change or its resource is newer than an attestation from the same source,
+// or whose objection to the change is newer than all attestations. Operators who approve an escalation overrule the refusals before it.
+func (f *footprint) findWithdrawal(findRefusal func(conflictKey) objection) (_ objection, isWithdrawn bool) {
+	for _, subject := range [...]conflictKey{f.changeKey, bundle.ComputeFingerprint([]byte(f.resource))} {
+		refusal := findRefusal(getRefusalKey(subject, anySource))
+		isRefused := refusal.timeMs != 0
+		isNewerThan := func(timeMs int64) bool { return refusal.timeMs > timeMs && refusal.entryIndex >= f.escalationEnd }
+		isWithdrawn = subject == f.changeKey && isNewerThan(f.attestedAtMs)
+		for sources := recordReader(f.sources); isRefused && !isWithdrawn && len(sources) > 0; {
+			refusal = findRefusal(getRefusalKey(subject, binary.BigEndian.Uint32(sources.readBytes(crc32.Size))))
+			isWithdrawn = isNewerThan(f.attestedAtMs - int64(sources.readUnsigned()))
+		}
+		if isWithdrawn {
+			return refusal, true
+		}
+	}
+	return objection{}, false
 }
 
 // listWrites yields the keys that the change writes. Its resource is among them only if an attestor or the operators
@@ -131,6 +162,9 @@ func (f *footprint) isWithdrawnBy(refusalIndex uint64, objectionTimeMs int64) bo
 func (f *footprint) listWrites() iter.Seq[conflictKey] {
 	return func(yield func(conflictKey) bool) {
 		if (f.attestedAtMs != 0 || f.escalationEnd != 0) && !yield(bundle.ComputeFingerprint([]byte(f.resource))) {
+			return
+		}
+		if f.escalationEnd != 0 && !yield(f.computeAllPartsKey()) {
 			return
 		}
 		for _, d := range f.dependencies {
@@ -152,6 +186,7 @@ const (
 // Times are ages at decidedAtMs, and a dependency on the change itself has no key.
 func (f *footprint) appendEvidence(encoded []byte) []byte {
 	encoded = binary.AppendUvarint(binary.AppendVarint(append(encoded, f.changeKey[:]...), f.decidedAtMs-f.attestedAtMs), f.escalationEnd)
+	encoded = protowire.AppendBytes(encoded, f.sources)
 	for _, d := range f.dependencies {
 		flagsOffset := len(encoded)
 		encoded = binary.AppendVarint(append(encoded, 0), f.decidedAtMs-d.attestedAtMs)
@@ -173,6 +208,7 @@ func (f *footprint) appendEvidence(encoded []byte) []byte {
 // decodeEvidence is the inverse of appendEvidence. It needs decidedAtMs.
 func (f *footprint) decodeEvidence(r recordReader) {
 	f.changeKey, f.attestedAtMs, f.escalationEnd = conflictKey(r.readBytes(len(f.changeKey))), f.decidedAtMs-r.readSigned(), r.readUnsigned()
+	f.sources = r.readDelimited()
 	for len(r) > 0 {
 		flags := r.readBytes(1)[0]
 		d := dependency{key: f.changeKey, attestedAtMs: f.decidedAtMs - r.readSigned(), isWritten: flags&dependencyIsWritten != 0}
