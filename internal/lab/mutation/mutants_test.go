@@ -62,6 +62,11 @@ var mutants = []mutant{
 		"./client", "TestRemovalNeedsMoreThanFRecordsOfTheConversion", "the removal has error <nil>",
 	},
 	{
+		"the manifest alone yields no key of a rationale",
+		[]patch{{"internal/server/rationale/cipher.go", "evidence.GetContents()...", "nil"}},
+		"./internal/server/rationale", "TestTextNeedsTheContentsOfAllEvidenceItems", "decrypt text",
+	},
+	{
 		"holders limit the rationales of each author",
 		[]patch{{"internal/server/rationale/budget.go", "b.usedBytes <= maxBurstBytes", "true"}},
 		simPackage, "TestLiarStoresNoMoreThanItsBudgetOfRationales", "expected about half of the burst",
@@ -73,7 +78,7 @@ var mutants = []mutant{
 	},
 	{
 		"the key of a rationale depends on its evidence",
-		[]patch{{"internal/server/rationale/cipher.go", "evidence.GetContents()...", "nil"}},
+		[]patch{{"internal/server/rationale/cipher.go", "*pb.Evidence) Key {", "*pb.Evidence) Key {\n\tevidence = nil"}},
 		simPackage, "TestRedactionAfterTheLossOfTheAuthorSparesTheOtherTextsOfItsBundle", "the key of another entry",
 	},
 	{
