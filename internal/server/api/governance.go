@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -108,21 +109,40 @@ func (s *service) findArchivedAction(ctx context.Context, action *pb.Action, ref
 		firstIndex, query = resolution.GetEscalationIndex(), &pb.SearchQuery{ResolutionOf: &resolution.EscalationIndex}
 	} else if label := action.GetLabel(); label != nil {
 		firstIndex, query = label.GetEntryIndex(), &pb.SearchQuery{LabelOf: &label.EntryIndex}
+	} else if withdrawal := action.GetWithdrawal(); withdrawal != nil && errors.Is(refusal, ingress.ErrRejectedAction) {
+		// No query selects the withdrawal of one entry, so only the ledger's rejection justifies reading all later ones.
+		firstIndex, query = withdrawal.GetEntryIndex(), &pb.SearchQuery{Outcome: pb.Outcome_OUTCOME_WITHDRAWN}
 	}
-	result, err := backend.searchFirstMatch(ctx, query, firstIndex, getLogSize(view), actionSearchTime)
-	if err == nil && len(result.Indexes) == 0 && result.NextIndex < getLogSize(view) {
-		err = fmt.Errorf("it reached index %d in %v", result.NextIndex, actionSearchTime)
-	}
-	if err != nil {
+	switch entry, err := backend.searchActionKey(ctx, signing.HashActionKey(action), query, firstIndex, getLogSize(view)); {
+	case err != nil:
 		return 0, newError(connect.CodeUnavailable, "the search for an entry of action %s failed (%s); if it has none, %s", actionID, err.Error(), refusal.Error())
-	} else if len(result.Indexes) == 0 {
+	case entry == nil:
 		return 0, refusal
+	case signing.HashAction(entry.GetGovernance().GetAction()) != actionID:
+		return 0, ingress.NewSupersededError(entry.GetIndex())
+	default:
+		return entry.GetIndex(), nil
 	}
-	entry, err := backend.readEntry(ctx, result.Indexes[0])
-	if err == nil && signing.HashAction(entry.GetGovernance().GetAction()) != actionID {
-		err = ingress.NewSupersededError(entry.GetIndex())
+}
+
+// searchActionKey returns the first match of query whose action has the key keyID, or nil. It fails after actionSearchTime.
+func (b *Backend) searchActionKey(ctx context.Context, keyID signing.Digest, query *pb.SearchQuery, firstIndex, endIndex uint64) (*pb.Entry, error) {
+	for deadline := time.Now().Add(actionSearchTime); firstIndex < endIndex; {
+		if time.Now().After(deadline) {
+			return nil, fmt.Errorf("it reached index %d in %v", firstIndex, actionSearchTime)
+		}
+		result, err := b.searchFirstMatch(ctx, query, firstIndex, endIndex, time.Until(deadline))
+		if err != nil {
+			return nil, err
+		}
+		if firstIndex = result.NextIndex; len(result.Indexes) > 0 {
+			entry, err := b.readEntry(ctx, result.Indexes[0])
+			if err != nil || signing.HashActionKey(entry.GetGovernance().GetAction()) == keyID {
+				return entry, err
+			}
+		}
 	}
-	return entry.GetIndex(), err
+	return nil, nil
 }
 
 // searchFirstMatch is searchLog for one match, within the caller's scan slots.

@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"encoding/binary"
+	"fmt"
 	"errors"
 	"slices"
 	"strings"
@@ -96,6 +97,26 @@ func TestRepeatedActionGetsItsEntryFromTheArchive(t *testing.T) {
 		t.Fatalf("the repeated resolution gave %v with error %v, expected entry %d", repeated, err, resolved.Index)
 	}
 	require.ErrorIs(t, getError(submitDraft(require.Value(state.DraftResolutions("test", escalations, false)))), client.ErrKeyConflict)
+}
+
+func TestSecondWithdrawalNamesTheArchivedFirstOne(t *testing.T) {
+	t.Parallel()
+	c := startClusterWith(t, newFixture(true, shrinkArchive), 4, tinyHotBytes)
+	submitWithdrawal := func(reason string, authorization *verify.Decision) (*verify.Decision, error) {
+		signed := require.Value(governance.State{Log: c.Log}.DraftWithdrawal(reason, authorization))
+		signed.Signatures = c.SignAction(signed.GetAction(), "operator-0").GetSignatures()
+		return c.client.SubmitAction(c.ctx, signed)
+	}
+	commit := require.Value(c.client.Submit(c.ctx, c.newRequest(0, workload.Valid)))
+	require.Value(submitWithdrawal("unrelated", require.Value(c.client.Submit(c.ctx, c.newRequest(1, workload.Valid)))))
+	first := require.Value(submitWithdrawal("first", commit))
+	c.submitUntilEvicted(t, first)
+	if repeated, err := submitWithdrawal("first", commit); err != nil || repeated.Index != first.Index {
+		t.Fatalf("the repeated withdrawal gave %v with error %v, expected entry %d", repeated, err, first.Index)
+	}
+	err := getError(submitWithdrawal("second", commit))
+	require.ErrorIs(t, err, client.ErrKeyConflict)
+	require.ErrorContains(t, err, fmt.Sprint("superseded by entry ", first.Index))
 }
 
 func TestRetryThatSignsAFalseUndecidedTimeGetsTheFirstDecision(t *testing.T) {
