@@ -7,7 +7,18 @@ import (
 
 // CheckJudgment returns what a validator signs for its judge's answer. An endorsement or a rejection that passes the check stands.
 // Otherwise the result is a rejection that names an unmet obligation, if there is one, and else an abstention.
+// A rejection without an item gets the record that contradicts its obligation, such as a denial, so that the ledger learns of it.
 func CheckJudgment(c *justification.Case, judgment Judgment) Judgment {
+	checked := checkVerdict(c, judgment)
+	if vote := checked.Vote; vote.GetVerdict() == pb.Verdict_VERDICT_REJECT && vote.GetCitations()[0].GetItem() == 0 {
+		if citation := justification.FindContraryRecord(c, vote.GetCitations()[0].GetObligation()); citation != nil {
+			checked.Vote = &pb.Vote{Verdict: vote.GetVerdict(), Citations: []*pb.Citation{citation}, RationaleDigest: vote.GetRationaleDigest()}
+		}
+	}
+	return checked
+}
+
+func checkVerdict(c *justification.Case, judgment Judgment) Judgment {
 	err := justification.CheckVote(c, judgment.Vote)
 	if err == nil && judgment.Vote.GetVerdict() != pb.Verdict_VERDICT_ABSTAIN {
 		return judgment

@@ -74,3 +74,27 @@ func TestUnmetObligationIsFoundAmongManyAttestedRecords(t *testing.T) {
 	}
 	require.ErrorContains(t, justification.ListFaults(c, vote.GetCitations()[0])[0], `has "fail", and so`)
 }
+
+func TestRejectionWithoutAnItemGetsTheDenialOfItsChange(t *testing.T) {
+	policy := require.Value(justification.CompilePolicy(&pb.Policy{
+		Domain: "a", Actions: []string{"a"},
+		Obligations: []*pb.Obligation{{Name: "approved", ItemKind: "approval", Attestors: []string{"ci"}, Predicate: "value.approved && value.content == change.content"}},
+	}))
+	unsupported := judge.Judgment{Vote: &pb.Vote{Verdict: pb.Verdict_VERDICT_REJECT, Citations: []*pb.Citation{{Obligation: 1}}}}
+	for deniedContent, expectedLocation := range map[string]string{`{"id":1}`: "/1", `{"id":2}`: ""} {
+		c := &justification.Case{
+			Change: require.Value(justification.ParseChange(&pb.Change{Action: "a", Content: `{"id":1}`})), Policy: policy,
+			Bundle: require.Value(bundle.New([]bundle.Item{{
+				Name: "approval", Kind: "approval", Content: []byte(`[{"approved":true,"content":{}},{"approved":false,"content":` + deniedContent + "}]"),
+				Attestation: &pb.Attestation{Attestor: "ci", IssuedAtMs: 1, Signature: make([]byte, 64)},
+			}})),
+		}
+		for _, answer := range []judge.Judgment{unsupported, ungroundedEndorsement} {
+			vote := judge.CheckJudgment(c, answer).Vote
+			require.NoError(t, justification.CheckVote(c, vote))
+			if vote.GetVerdict() != pb.Verdict_VERDICT_REJECT || vote.GetCitations()[0].GetLocation() != expectedLocation {
+				t.Errorf("denial of %s: the vote is {%v}, expected a rejection at %q", deniedContent, vote, expectedLocation)
+			}
+		}
+	}
+}

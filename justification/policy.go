@@ -30,6 +30,8 @@ type Policy struct {
 	conditions map[string]func() (*expression, error)
 	lists      policyLists
 
+	loadSubjectPolicy func() *Policy
+
 	sharedItem atomic.Pointer[parsedItem]
 }
 
@@ -51,6 +53,7 @@ func OpenPolicy(source *pb.Policy) (*Policy, error) {
 	if err := policy.compileSource(); err != nil {
 		return nil, fmt.Errorf("policy %q: %w", source.GetDomain(), err)
 	}
+	policy.loadSubjectPolicy = sync.OnceValue(policy.buildSubjectPolicy)
 	policy.Digest = signing.HashPolicy(source)
 	policy.digestValue = types.String("sha256:" + policy.Digest.String())
 	return policy, nil

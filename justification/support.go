@@ -52,15 +52,18 @@ func FindUnmetObligation(c *Case) uint32 {
 		}
 	}
 	for index := range obligationCount {
-		maxCount := maxTriedLocations
-		if c.requiresAttestation(citationKey{obligation: index + 1}) {
-			maxCount = max(maxCount, min(maxTriedRecords, maxScannedBytes/max(int(c.Bundle.GetSize()), 1)))
-		}
-		if c.lacksSupport(index+1, maxCount) {
+		if c.lacksSupport(index+1, c.getMaxTriedCount(index+1)) {
 			return index + 1
 		}
 	}
 	return 0
+}
+
+func (c *Case) getMaxTriedCount(number uint32) int {
+	if !c.requiresAttestation(citationKey{obligation: number}) {
+		return maxTriedLocations
+	}
+	return max(maxTriedLocations, min(maxTriedRecords, maxScannedBytes/max(int(c.Bundle.GetSize()), 1)))
 }
 
 // lacksSupport reports whether the obligation has at most maxCount candidate locations, and none supports it.

@@ -36,8 +36,10 @@ To keep the access policy within its size limit, the 16 patterns for credentials
 By computation, an authorization keeps about 5 to 8 more bytes for each attested item, a failed draw takes two records of the cooldown instead of one, and a claim takes one more hash and lookup.
 No round is added. An approved change now makes pending public rules of its firewall collect a new rule set.
 
-## Still open
+## Rejections without an item
 
-A rejection that finds no support does not say whether the item is about this change. So a newer attested identity of another principal withdraws a grant on that resource,
-and a newer approval of another change makes a valid proposal escalate. A new attestation repairs both.
-The fix is for validators to cite a record only if it passes the predicate's comparisons with the change, and for the ledger to count only cited items.
+A rejection that finds no support does not say whether an item is about this change. On the cluster, a newer identity of another principal withdrew a grant, and a newer approval of another change made a valid proposal escalate.
+Conversely, a denial withdrew nothing unless judges chose to cite it. The validator now adds the citation itself, if a record passes the predicate's equalities with the change and fails the rest.
+For obligations with such equalities, the ledger counts only cited items. A rejection has one citation, so a denial still goes unrecorded if most judges reject for another reason.
+
+A full history also forgot objections. It now denies every claim with an attestation from before the forgotten period's end, not only those with dependencies.

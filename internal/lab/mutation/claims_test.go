@@ -51,6 +51,13 @@ func init() {
 			"TestVersion3IgnoresRestrictionsAndEvidenceSummaries", "admitted attempts is"),
 		buildClaimMutant("an objection is compared with its own source", "footprint.go", "isRefused && !isWithdrawn &&", "isRefused && false &&",
 			"TestNewerUnrelatedItemHidesNoObjection", granted),
+		buildClaimMutant("a full history hides no objection", "conflicts.go", "f.hasAttestationUpTo(forgottenMs) &&", "false &&",
+			"TestFullHistoryHidesNoObjection", granted),
+		mutant{
+			"a validator cites a denial",
+			[]patch{{"judge/check.go", "; citation != nil {", "; false {"}},
+			"./judge", "TestRejectionWithoutAnItemGetsTheDenialOfItsChange", "expected a rejection at",
+		},
 		buildClaimMutant("an approval writes all parts", "footprint.go", "if f.escalationEnd != 0 && !yield(", "if false && !yield(",
 			"TestApprovalWritesEveryPartOfItsResource", granted),
 		buildClaimMutant("the draws of all clients have a total", "attemptlimit.go", "genesis.TotalAttemptsFactor*clientLimit", "100*genesis.TotalAttemptsFactor*clientLimit",

@@ -142,6 +142,10 @@ func (l *Ledger) validateClaim(claim *pb.Claim, footprints []storedFootprint) *p
 		if refusal, isWithdrawn := f.findWithdrawal(l.findObjection); isWithdrawn {
 			return &pb.ClaimRecord{Denial: pb.ClaimDenial_CLAIM_DENIAL_REFUSED, DeniedIndex: f.entryIndex, WithdrawalIndex: new(refusal.entryIndex)}
 		}
+		// A full history forgets objections before the end of its retention.
+		if forgottenMs := l.authorizations.GetForgottenWritesMs(); f.hasAttestationUpTo(forgottenMs) && forgottenMs > l.timeMs-l.getWriteRetentionMs() {
+			return &pb.ClaimRecord{Denial: pb.ClaimDenial_CLAIM_DENIAL_EVIDENCE_TOO_OLD, DeniedIndex: f.entryIndex}
+		}
 		for _, d := range f.dependencies {
 			// An attestor whose clock is ahead cannot have read anything after the decision on its evidence.
 			if denial, blockingIndex := l.validateRead(d.key, min(d.attestedAtMs, f.decidedAtMs), ownWrites[d.key]); denial != pb.ClaimDenial_CLAIM_DENIAL_UNSPECIFIED {

@@ -212,6 +212,17 @@ func TestClaimWithoutAResultCountsAsAppliedAfterTheExecutionWindow(t *testing.T)
 	h.applyChanges(h.commitDependent("primary", "replica"))
 }
 
+func TestFullHistoryHidesNoObjection(t *testing.T) {
+	h := newClaimHarness(t)
+	commit := h.commitDependent("orders")
+	h.decideWithEvidence(refused, newItemRejection(1), "orders", h.attestItem("orders"))
+	for _, l := range []*Ledger{h.ledger, h.restored} { // Writes of more than maxHistoryKeys keys would have the same effect.
+		l.conflicts.history, l.authorizations.ForgottenWritesMs = keyTable{}, l.timeMs
+	}
+	h.requireClaim(pb.ClaimDenial_CLAIM_DENIAL_EVIDENCE_TOO_OLD, proposerName, commit)
+	h.applyChanges(h.commitDependent("orders"))
+}
+
 func TestEvidenceFromBeforeAForgottenWriteIsTooOld(t *testing.T) {
 	h := newClaimHarness(t)
 	backup, independent := h.attestItem("primary", "replica"), h.attestItem("other")
@@ -322,6 +333,7 @@ func TestUnmetObligationIsAnObjectionOnlyToAStatementAboutTheResource(t *testing
 	obligations := []*pb.Obligation{
 		{ItemKind: "backup", Attestors: []string{"storage"}, Predicate: "value.snapshot_at >= change.content.created_before"},
 		{ItemKind: "test", Attestors: []string{"ci"}, Predicate: "value.content == change.content"},
+		{ItemKind: "identity", Attestors: []string{"ci"}, Predicate: "value.principal == change.content.principal && value.mfa"},
 	}
 	for name, test := range map[string]struct {
 		obligation uint32
@@ -332,6 +344,7 @@ func TestUnmetObligationIsAnObjectionOnlyToAStatementAboutTheResource(t *testing
 		"backup by another attestor": {1, itemSummary{isBound: true, sourceChecksum: bundle.ComputeSourceChecksum("ci", "backup")}, false},
 		"item of another kind":       {1, itemSummary{isBound: true, sourceChecksum: bundle.ComputeSourceChecksum("storage", "inventory")}, false},
 		"single use":                 {1, itemSummary{isBound: true, sourceChecksum: bundle.ComputeSourceChecksum("storage", "backup"), isSingleUse: true}, false},
+		"identity of some principal": {3, itemSummary{isBound: true, sourceChecksum: bundle.ComputeSourceChecksum("ci", "identity")}, false},
 		"test of some change":        {2, itemSummary{isBound: true, sourceChecksum: bundle.ComputeSourceChecksum("ci", "test")}, false},
 	} {
 		requireEqual(t, name, test.item.isObjectionOf(&pb.Citation{Obligation: test.obligation}, obligations), test.expected)

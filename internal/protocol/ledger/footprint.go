@@ -157,6 +157,16 @@ func (f *footprint) findWithdrawal(findRefusal func(conflictKey) objection) (_ o
 	return objection{}, false
 }
 
+// hasAttestationUpTo reports whether an attestation for the resource was issued at or before timeMs.
+func (f *footprint) hasAttestationUpTo(timeMs int64) bool {
+	for sources := recordReader(f.sources); len(sources) > 0; {
+		if sources.readBytes(crc32.Size); f.attestedAtMs-int64(sources.readUnsigned()) <= timeMs {
+			return true
+		}
+	}
+	return false
+}
+
 // listWrites yields the keys that the change writes. Its resource is among them only if an attestor or the operators
 // have named it, because a proposer's own text must not block the change of another.
 func (f *footprint) listWrites() iter.Seq[conflictKey] {

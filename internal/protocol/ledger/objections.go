@@ -11,6 +11,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
@@ -107,7 +108,7 @@ func (item *itemSummary) isObjectionOf(rejection *pb.Citation, obligations []*pb
 	if number := int(rejection.GetObligation()); rejection.GetItem() == 0 && 1 <= number && number <= len(obligations) {
 		obligation := obligations[number-1]
 		return item.isBound && !item.isSingleUse && item.resultDigest == nil && item.isAttestedFor(obligation) &&
-			!wholeContentPattern.MatchString(obligation.GetPredicate())
+			!justification.HasSubject(obligation) && !wholeContentPattern.MatchString(obligation.GetPredicate())
 	}
 	return item.isBound && rejection.GetItem() == item.number
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
@@ -113,7 +114,7 @@ func (p *proposal) groupObjections(fingerprints []bundle.ItemFingerprint) map[in
 		index := int(key.getItem()) - 1
 		if index >= 0 {
 			row.getCitedBy().decodeSet(&added.citedBy)
-		} else if key.getObligation() > 0 {
+		} else if key.getObligation() > 0 && !justification.HasSubject(p.domain.Policy.Source.GetObligations()[key.getObligation()-1]) {
 			row.getCitedBy().decodeSet(&added.unsupportedBy)
 			index = findNewestBoundItem(fingerprints, bundle.HashKind(p.domain.Policy.Source.GetObligations()[key.getObligation()-1].GetItemKind()))
 		}

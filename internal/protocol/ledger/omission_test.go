@@ -86,7 +86,7 @@ func (h *harness) requireOmission(client string, isExpected bool, items ...*pb.I
 }
 
 func TestOmissionOfACitedItemEscalates(t *testing.T) {
-	const kind, obligation = "reachability", 2
+	const kind, obligation = "policy-hash", 3
 	note, failed := newNote("note", "hold"), newFact(kind, "fail", "edge", 2000)
 	older, newer := newFact(kind, "old pass", "edge", 3000), newFact(kind, "new pass", "edge", 1000)
 	citesItem, findsNoSupport := newCitingRejection(0, 1), newCitingRejection(obligation, 0)
@@ -115,6 +115,7 @@ func TestOmissionOfACitedItemEscalates(t *testing.T) {
 		"unsupported, then corrected":    {items{note, failed}, findsNoSupport, items{newer}, false, false},
 		"unsupported, then older":        {items{note, failed}, findsNoSupport, items{older}, true, true},
 		"unsupported, then both":         {items{note, failed}, findsNoSupport, items{failed, older}, true, true},
+		"approval of another change":     {items{newFact("approval", "other", "edge", 0)}, newCitingRejection(1, 0), items{newFact("approval", "own", "edge", 1000)}, false, false},
 		"missing, then supplied":         {items{note}, findsNoSupport, items{older}, false, false},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -54,7 +54,7 @@ func (v *Voter) acceptResult(t *task, result callResult) {
 		}
 	}, func() {
 		if checked.Vote != result.judgment.Vote {
-			result = callResult{judgment: checked}
+			result = callResult{judgment: checked, rationaleKey: result.rationaleKey}
 		}
 		v.holdResult(t, result)
 	})
