@@ -3,14 +3,14 @@
 ## The open bugs of release 0.3
 
 Release 0.3 listed 104 open bugs. This is their state in release 0.4. A bug with several parts has the state of its worst part.
-The checks of release 0.4 added 13 known issues, whose IDs begin with `V4-`.
+The checks of release 0.4 added 19 known issues, whose IDs begin with `V4-`.
 
 | State | Bugs | Meaning |
 |---|---|---|
-| Open | 23 | Unchanged, and a [known issue](../docs/known-issues.md) |
-| Partly fixed | 9 | The remainder is a known issue |
-| Limit | 17 | No protocol could tell the bad run from a good one. [Promises](../docs/reference/promises.md#limits-that-no-protocol-avoids) has the argument |
-| Refusal | 21 | It ends with an error that names the cause |
+| Open | 26 | Still a [known issue](../docs/known-issues.md) |
+| Partly fixed | 10 | The remainder is a known issue |
+| Limit | 15 | No protocol could tell the bad run from a good one. [Promises](../docs/reference/promises.md#limits-that-no-protocol-avoids) has the argument |
+| Refusal | 19 | It ends with an error that names the cause |
 | Fixed | 34 | It cannot happen |
 
 | ID | State | Result | Test |
@@ -25,7 +25,9 @@ The checks of release 0.4 added 13 known issues, whose IDs begin with `V4-`.
 | P24 | Open | A change still closes admission | Expected failure |
 | LG3, P23 | Open | Not reproduced | None |
 | P11 | Open | A bare sentence is a limit. The quoted value of a `password` key could be refused, and is not ([decision](decisions/linear-secret-scan.md)) | `TestWordsAreAPasswordOnlyInASecret` |
+| C2x, MB1 | Open | Worse than in release 0.3, which recovered from one corrupt record if `f` < `t`. A damaged safety file now counts as lost ([decision](decisions/safety-file.md)) | Expected failure |
 | MB2 | Open | Extending the leader timeout here would break the 10 s in a run that looks the same at first. Nothing shows that the runs stay alike forever | Expected failure |
+| N107 | Open | The change is refused with a clear cause, as before. That is no limit, because another coding could avoid it | `TestFourValidatorsThatTolerateALiarCannotReplaceOne` |
 | ME2, MK4 | Partly fixed | No ordinary restore drops a certified block. `format --from-data` on an idle backup still does ([decision](decisions/safety-file.md)) | `TestEveryRestoreContinuesTheHistoryOrSignsNothing` |
 | MD4 | Partly fixed | A holder of the first history no longer joins the second. One that is ahead of it reports no fork ([decision](decisions/pins.md)) | `TestHolderOfTheFirstHistoryInstallsNoSnapshotOfTheSecond` |
 | P1 | Partly fixed | A rationale is durable 2 s after its vote, and can be lost before. A liar's rationales have a budget ([decision](decisions/rationale-bundles.md)) | `TestUnsealedRationaleSurvivesTheLossOfItsAuthor`, `TestLiarStoresNoMoreThanItsBudgetOfRationales` |
@@ -33,9 +35,10 @@ The checks of release 0.4 added 13 known issues, whose IDs begin with `V4-`.
 | P12 | Partly fixed | Leases bound the reads of a cut-off validator, unless both of its clocks stop. An incomplete redaction exits with 1 ([decision](decisions/read-leases.md)) | `TestValidatorThatIsCutOffServesNoRevokedClient` |
 | CJ8 | Partly fixed | An expired label is refused, if the case has a time ([decision](decisions/calibration-labels.md)) | `TestCaseWithAnExpiredLabelIsRefused` |
 | Y5, CB7 | Partly fixed | Tags are digests, and a whole copy in a listed attribute is refused. A cut or encoded copy is not found ([decision](decisions/terraform-sensitive-copies.md)) | `TestUnclassifiedAttributeIsNeitherLoggedNorCommitted` |
+| N14 | Partly fixed | `audit` counts such entries as expired. Another read that overlaps a deletion fails, and can be repeated | `TestSweepSkipsOnlyTheEntriesThatValidatorsReportAsExpired` |
 | P2 | Limit | Rolled-back machines continue the log. A client with a pin refuses that history ([decision](decisions/safety-file.md)) | `TestOnlyObjectStoresRevealTheRestoreOfAllMachines`, `TestPinRefusesTheSecondHistoryAfterARollbackOfAllFiles` |
 | N3 | Limit | An ended epoch continues only with more than its `f` false witnesses ([decision](decisions/safety-file.md)) | `TestEndedEpochContinuesOnlyWithMoreThanFFalseWitnesses` |
-| C1x, C2x, MB1 | Limit | A validator without an intact safety file waits while `t` others are silent. With a corrupt watermark, release 0.3 continued in some of these cases ([decision](decisions/safety-file.md)) | `TestValidatorWithoutSafetyFileWaitsOnlyWhileTOthersAreStopped` |
+| C1x | Limit | A validator that has lost its safety file waits while `t` others are silent ([decision](decisions/safety-file.md)) | `TestValidatorWithoutSafetyFileWaitsOnlyWhileTOthersAreStopped` |
 | MJ2 | Limit | Before its first vote, such a validator waits for a failed witness ([decision](decisions/safety-file.md)) | `TestTimeoutBeforeTheFirstVoteWaitsForALostWitness` |
 | P13 | Limit | An offline gate cannot know of a later epoch | `TestRetiredKeysPassAnOfflineGateOnlyUntilItLearnsTheLaterEpoch` |
 | CA9 | Limit | The search times out, and never counts as complete | `TestSearchWithOnlyFHonestValidatorsEndsWithATimeoutAndNotAsComplete` |
@@ -50,13 +53,11 @@ The checks of release 0.4 added 13 known issues, whose IDs begin with `V4-`.
 | P10 | Limit | JSON that can omit code is refused, and unproved policies and roles escalate. Only `declog apply` sees other changes outside the state ([decision](decisions/terraform-apply.md)) | `TestJSONThatCanOmitCodeRequiresTheSavedPlan`, `TestApplyScripts` |
 | FE3, FE4, ME4, MF3, MJ3, MK3 | Refusal | Nothing is inferred from a watermark of release 0.2. Operators run `format --from-data` ([decision](decisions/safety-file.md)) | `TestOnlyDataThatCoversItsOwnWatermarkIsConverted`, `TestValidatorsConvertInASharedDirectory` |
 | C6x | Refusal | The validator no longer exits. `status` and `preflight` name `declog format` ([decision](decisions/safety-file.md)) | `TestUndeletableBlankFileIsIgnored` |
-| N107 | Refusal | As before. It is no limit, because another coding could avoid it | `TestFourValidatorsThatTolerateALiarCannotReplaceOne` |
 | OD6, RA3 | Refusal | An unproven answer of release 0.2 or earlier gives `ErrOldValidator` ([decision](decisions/pins.md)) | `TestValidatorsBeforeVersion3GiveOnlyProvenAnswers` |
 | K5x | Refusal | A timed key needs no archive. Without one, the error names that remedy ([decision](decisions/retry-bound.md)) | `TestOldEvidenceNeedsTheArchiveOnlyWithoutATimedKey` |
 | CB10, CD2, CG3, CH2, FE5, N93, N94 | Refusal | An unknown value is an error. `declog apply` decides the final one ([decision](decisions/terraform-unknown-values.md)) | `TestConfiguredUnknownValueIsAnError` |
 | T6 | Refusal | The error asks for `vpc_id` ([decision](decisions/terraform-unknown-values.md)) | `TestNarrowingInAReplacedGroupNeedsAProvedVPC` |
 | CA3 | Refusal | A copy of a sensitive output's member is an error ([decision](decisions/terraform-sensitive-copies.md)) | `TestUnmarkedCopyIsAnErrorForEachOrigin` |
-| N14 | Refusal | `audit` counts such entries as expired. Another read that overlaps a deletion fails, and can be repeated | `TestSweepSkipsOnlyTheEntriesThatValidatorsReportAsExpired` |
 | FE1, FE2 | Fixed | The conversion raises the old watermark, so earlier releases refuse to sign ([decision](decisions/safety-file.md)) | `TestConversionSurvivesACrashAtEachWrite` |
 | MF6, MG3, MG5 | Fixed | An uncertified vote blocks no recovery ([decision](decisions/safety-file.md)) | `TestUncertifiedVoteOnEntriesDoesNotEndTheLog` |
 | MG2 | Fixed | One safety file proves the dropped terms to all ([decision](decisions/safety-file.md)) | `TestOneSafetyFileProvesTheTermsThatAllBackupsLack` |

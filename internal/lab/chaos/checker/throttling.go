@@ -11,7 +11,6 @@ import (
 const unjudgedAllowance = 1024
 
 // checkThrottling checks that a throttled client had used its allowance, and that the proposal was uncalibrated or sent during a suspension of its domain.
-// No client of the load has enough refusals to be throttled for those.
 func (c *checker) checkThrottling() {
 	escalationTimesMs := map[string][]int64{}
 	for _, entry := range c.log {
