@@ -72,6 +72,7 @@ func (s *lineageScenario) checkCommit(r *request, timeout time.Duration, waivedL
 }
 
 func (s *simulation) checkOutageEntries(expected ...pb.Outcome) {
+	s.checker.checkReplicas()
 	var actual []pb.Outcome
 	for _, decision := range s.checker.entries {
 		if decision.GetAction().GetOutage() != nil {

@@ -52,6 +52,11 @@ func TestUnsealedRationalesSurviveTheRemovalOfTheSuccessor(t *testing.T) {
 func TestRationalesOfAValidatorWithoutAnObjectStoreSurviveItsDeparture(t *testing.T) {
 	runScenario(t, func(s *simulation) {
 		spares := s.startClusterWithRationales(4, 1)
+		// The next entry has the vote of validator 0.
+		restoreJudges := applyFault(s.nodes[1:], func(n *node) { n.judgeLatency += 200 * time.Millisecond }, func(n *node) { n.judgeLatency -= 200 * time.Millisecond })
+		s.checkCommitResumes()
+		restoreJudges()
+		s.checker.checkReplicas()
 		decisions := s.checker.entries
 		s.stopBuckets(s.nodes[:1])
 		stopLoad := s.startSteadyLoad(archiveLoadInterval)
