@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -30,10 +31,16 @@ func TestWaiverOfAKilledLineageWithTheLeaderCommitsWithinOneWindow(t *testing.T)
 		s.waiveLineageOf(s.getLeader(term))
 		window := time.Duration(s.log.Parameters.GetResponsiveWindowMs()) * time.Millisecond
 		s.startSteadyLoad(100 * time.Millisecond)
-		probe := s.submit(requestOptions{Options: workload.Options{Domain: domains.Firewall}})
+		deadline, probe := s.now+window, s.submit(requestOptions{Options: workload.Options{Domain: domains.Firewall}})
 		if outcome := probe.waitForOutcome(window); outcome != pb.Outcome_OUTCOME_COMMITTED || probe.receipt.GetEntry().GetDecision().GetWaivedLineage() == "" {
 			s.failf("%v has %v after the responsive window of %v, expected a commit under a waiver", probe, outcome, window)
 		}
+		s.runUntil(deadline-s.now, pollInterval, func() error { // A signed waiver does not wait for that entry.
+			if !s.hasOutageEntry() {
+				return errors.New("the log has no outage")
+			}
+			return nil
+		})
 		s.checkOutageEntries(pb.Outcome_OUTCOME_OUTAGE)
 	})
 }

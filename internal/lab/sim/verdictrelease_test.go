@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pilgrim-cloud/declog/internal/lab/adversary"
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
@@ -45,8 +44,7 @@ func TestRestartRepeatsAWithheldRejectionWithoutAJudgeCall(t *testing.T) {
 				s.startCluster(committee{validatorCount: 16, byzantineCount: 2})
 				author, ingress := s.getLeader(s.getTerm()+3), s.getLeader(s.getTerm()+5)
 				if firstAttempt == "dropped" {
-					ingress.setBehaviors(adversary.InconsistentShards)
-					s.runFor(2 * time.Second)
+					applyFault(s.listOthers([]*node{author}), func(n *node) { n.evidenceDelay = time.Hour }, nil)
 				}
 				applyFault(s.listOthers([]*node{author}), func(n *node) { n.judgeLatency = 80 * time.Second }, nil)
 				author.judgeLatency = 500 * time.Millisecond
@@ -66,6 +64,10 @@ func TestRestartRepeatsAWithheldRejectionWithoutAJudgeCall(t *testing.T) {
 				if firstAttempt == "dropped" {
 					ingress.cutPower()
 					s.runFor(time.Duration(s.log.Parameters.GetEvidenceTimeoutMs())*time.Millisecond + time.Second)
+					if rejectionCount != 1 || s.getLeader(s.getTerm()).process.replica.IsAvailable(harmful.proposalID) {
+						s.failf("%v sent %d rejections, expected 1 on an attempt that never became available", author, rejectionCount)
+					}
+					applyFault(s.nodes, func(n *node) { n.evidenceDelay = 0 }, nil)
 					harmful.signed = nil // The retry has a later expiry.
 					harmful.sendAttempt()
 				}
