@@ -18,6 +18,8 @@ const (
 	maxDecompressedBytes = 16 << 20
 	// maxLookaheadBytes bounds what a decoder reads after the end of a stream, as the header of the next one.
 	maxLookaheadBytes = 16
+	// maxEncodedZstdBytes bounds the search for zstd in decoded data without text. Its header has only about 37 fixed bits, so large random data can contain one.
+	maxEncodedZstdBytes = 256
 )
 
 func isTar(content []byte) bool {
@@ -40,16 +42,20 @@ func (s *Scanner) scanMembers(content []byte, depth int) error {
 			return s.scanZip(archive, depth)
 		}
 	}
-	if hasRefusedStream(content) {
+	if err := s.scanEmbeddedStreams(content, len(content), depth); err != nil || depth > 0 {
+		return err
+	}
+	return s.scanRawDeflate(content)
+}
+
+func (s *Scanner) scanEmbeddedStreams(content []byte, maxZstdBytes, depth int) error {
+	if hasRefusedStream(content, maxZstdBytes) {
 		return errUnsupportedFormat
 	}
 	for _, format := range compressionFormats {
 		if err := s.scanStreams(content, format, depth); err != nil {
 			return err
 		}
-	}
-	if depth == 0 {
-		return s.scanRawDeflate(content)
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package secrets
 
 import (
 	"bytes"
+	"encoding/base64"
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
@@ -119,4 +120,34 @@ func TestSecretInRawDeflateIsFound(t *testing.T) {
 	text := strings.Repeat("another line\n", 20)
 	require.NoError(t, ScanContent([]byte(compressWithZlib(text)[zlibHeaderBytes:])))
 	require.ErrorContains(t, ScanContent([]byte(compressWithZlib(text + generateToken("ghp_", alphanumerics, 36))[zlibHeaderBytes:])), "line 21 holds a credential")
+}
+
+func TestEncodedStreamAfterAPrefixIsScannedOrRefused(t *testing.T) {
+	const finding, refusal = "holds a credential", "its format or encryption is not supported"
+	cleanText := strings.Repeat("another line\n", 20)
+	text := cleanText + strings.Repeat(generateToken(" ghp_", alphanumerics, 36), 9)
+	for _, encode := range []func([]byte) string{base64.StdEncoding.EncodeToString, hex.EncodeToString, hex.Dump} {
+		for _, prefix := range []string{"\n", "v1:", "\x01\x00\x00\x00\x5a", "nineteen characters", strings.Repeat("\xff", 200)} {
+			require.NoError(t, ScanContent([]byte(encode([]byte(prefix+compressText(cleanText))))))
+			for name, test := range map[string]struct{ stream, expected string }{
+				"gzip": {compressText(text), finding}, "zlib": {compressWithZlib(text), finding}, "zip": {createZip("a", text), finding},
+				"xz": {compressWithXZ(text), refusal}, "lzma": {compressWithLZMA(text, 1<<20), refusal}, "zstd": {string(zstd.EncodeTo(nil, []byte(text))), refusal},
+			} {
+				if err := ScanContent([]byte(encode([]byte(prefix + test.stream)))); err == nil || !strings.Contains(err.Error(), test.expected) {
+					t.Errorf("%s after %.20q: result is %v, expected %q", name, prefix, err, test.expected)
+				}
+			}
+		}
+	}
+}
+
+func TestEncodedRandomDataWithMagicNumbersNeedsLittleWork(t *testing.T) {
+	const maxWorkPerByte = 32
+	data := strings.Repeat("\xff", maxEncodedZstdBytes)
+	for _, magic := range []string{"\x1f\x8b\x08\x00", zipMagic, "x\x9c", "\xfd7zXZ\x00", zstdMagic + "\x00\xa8\x09\x00\x00"} {
+		data += magic + string(generateBytes(1<<16))
+	}
+	text := encodeBase64(data)
+	require.NoError(t, NewScanner(t.Context(), maxWorkPerByte*int64(len(text)), 1).scanContent([]byte(text)))
+	require.ErrorIs(t, ScanContent([]byte(encodeBase64(strings.Repeat("\xff\x1f\x8b\x08", 1<<16)))), errCostlyItem)
 }

@@ -81,9 +81,14 @@ func isZstdHeader(stream []byte) bool {
 	return header.Decode(stream) == nil && header.FirstBlock.OK && max(header.FirstBlock.CompressedSize, header.FirstBlock.DecompressedSize) <= maxBlockBytes
 }
 
-func hasRefusedStream(content []byte) bool {
+// hasRefusedStream searches the first maxZstdBytes of content for zstd, and all of it for the other formats.
+func hasRefusedStream(content []byte, maxZstdBytes int) bool {
 	for _, format := range refusedStreams {
-		for rest := content; ; rest = rest[1:] {
+		rest := content
+		if format.magic == zstdMagic {
+			rest = content[:min(len(content), maxZstdBytes)]
+		}
+		for ; ; rest = rest[1:] {
 			offset := bytes.Index(rest, []byte(format.magic))
 			if offset < 0 {
 				break

@@ -157,11 +157,13 @@ func (s *Scanner) scanEncoded(text []byte, decode decoder, depth int) error {
 		if err := s.addWork(len(decoded)); err != nil {
 			return err
 		}
-		if !hasText(decoded) && !hasArchivePrefix(decoded) && !isBinaryPrivateKey(decoded) {
-			continue
+		var err error
+		if hasText(decoded) || hasArchivePrefix(decoded) || isBinaryPrivateKey(decoded) {
+			err = s.scanFile(decoded, depth+1)
+		} else {
+			err = s.scanEmbeddedStreams(decoded, maxEncodedZstdBytes, depth+1)
 		}
-		err := s.scanFile(decoded, depth+1)
-		if errors.Is(err, errUnscannable) && slices.Contains(digestLengths, len(decoded)) && !hasText(decoded) && !hasRefusedStream(decoded) {
+		if errors.Is(err, errUnscannable) && slices.Contains(digestLengths, len(decoded)) && !hasText(decoded) && !hasRefusedStream(decoded, len(decoded)) {
 			continue
 		}
 		if finding, isFinding := errors.AsType[*Finding](err); isFinding {

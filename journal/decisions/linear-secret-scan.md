@@ -30,3 +30,18 @@ The worst item that we found, 16 MiB of `token`, is refused after 8.7 s. Two que
 
 **No override (Z3).** A logged override for an item would let through what the scan stops today. The refused word has the same bytes as a weak password, so the refusal stays, and names its line and rule.
 The converse holds for a passphrase of ordinary words (P11): the same bytes are a secret for one user and a message for another.
+
+**Quoted passwords with spaces (P11).** That argument covers a value that reads like a message, but the scan also accepted `"password": "k7Zq 2Lm9"`.
+A quoted value under a password's key is now refused unless it has the words of a message, label or note. A wrong refusal names its line and can be repaired; a leak cannot.
+The first allowlist accepted any value with "password" or "secret" in it. Many passphrases in public source code have these words, so they now count only in a short label or before a verb or preposition.
+A message with none of the listed words is refused. That rate was not measured: the source code at hand had only four such lines. The older rule stays, because it allows less under its two names.
+
+**Encoded streams after a prefix (V4-2).** Decoded data was dropped unless it had text or started with a magic number. It is now searched for streams.
+
+| Option | Result |
+|---|---|
+| Scan it whole if it contains a magic number | Not built. Every 16 KB of random data has that of zlib, and four alignments at 69 units per decoded byte approach the budget |
+| Search only the first 20 bytes | Not built. It misses a longer binary prefix |
+| Search it all for streams, without the text rules | Chosen. 16 MiB of random base64 take 727 to 805 ms instead of 615 to 661 ms (three alternating runs, two busy CPUs) |
+
+zstd is searched for only in the first 256 bytes. By estimate, its weak header would otherwise refuse one in some thousand items of 16 MiB of random base64.
