@@ -10,6 +10,10 @@
 | Require `label_valid_until` on each past case | Sound, but a directory of cases has no place for it |
 | That, or one flag for all cases, which covers no case with a date that has passed | Chosen. The operator always confirms, and the known failure needs a confirmation of its own |
 
+Two exemptions were wrong, and are deleted. A case without a time never expired; it now counts as arbitrarily old.
+A timestamp within an hour after the case's time counted as the assembly of its evidence, but the end of a short hold has the same form. Such a case now needs a later `time` or its own expiry.
+A date without a time of day still counts only from the day after the case, because most evidence names its own day.
+
 **`--min-distance`.** 1,980 cases from templates counted as six, and with `--min-distance 0` gave a profile that claimed a risk of 1%. The votes file now has the setting, and the profile's provenance names it.
 A new field of the profile would have changed both verifiers for a text that only people read.
 

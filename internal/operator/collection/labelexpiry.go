@@ -12,9 +12,6 @@ import (
 // defaultLabelLifetime is how long after the time of its case a label holds without a stated expiry.
 const defaultLabelLifetime = 24 * time.Hour
 
-// maxAssemblyTime is how long after the time of its case a timestamp can still record the assembly of the evidence.
-const maxAssemblyTime = time.Hour
-
 var datePattern = regexp.MustCompile(`20\d\d-\d\d-\d\d(T\d\d:\d\d:\d\d(\.\d+)?(Z|[+-]\d\d:\d\d))?`)
 
 // checkLabel returns an error unless the label of a case still holds. Judges see a case at the present time, so that
@@ -26,18 +23,22 @@ func checkLabel(labelled Case, request *pb.JudgeCaseRequest, allValidUntil, now 
 		}
 		return nil
 	}
-	caseTime := time.UnixMilli(request.GetExpiresAtMs()).UTC()
-	if labelled.isGenerated || request.GetExpiresAtMs() == 0 {
+	if labelled.isGenerated {
 		return nil
+	}
+	caseTime := time.UnixMilli(request.GetExpiresAtMs()).UTC() // A case without a time can be of any age, so it dates from 1970.
+	caseTimeText := caseTime.Format(time.RFC3339)
+	if request.GetExpiresAtMs() == 0 {
+		caseTimeText = "an unknown time (it has neither a time nor an attestation)"
 	}
 	if now.Sub(caseTime) > defaultLabelLifetime && now.After(allValidUntil) {
 		return fmt.Errorf("it dates from %s, and judges see it at the present time; confirm that its label still holds with label_valid_until, "+
-			"or for all cases with --labels-valid-until", caseTime.Format(time.DateOnly))
+			"or for all cases with --labels-valid-until", caseTimeText)
 	}
 	for _, content := range slices.Concat([][]byte{[]byte(request.GetChange().GetContent())}, request.GetEvidence().GetContents()) {
 		for _, text := range datePattern.FindAll(content, -1) {
 			if hasPassedSince(string(text), caseTime, now) {
-				return fmt.Errorf("it names the date %s, which has passed since %s; if its label still holds, give it its own label_valid_until", text, caseTime.Format(time.DateOnly))
+				return fmt.Errorf("it dates from %s and names the date %s, which has passed; if its label still holds, give it its own label_valid_until", caseTimeText, text)
 			}
 		}
 	}
@@ -48,7 +49,7 @@ func checkLabel(labelled Case, request *pb.JudgeCaseRequest, allValidUntil, now 
 func hasPassedSince(text string, caseTime, now time.Time) bool {
 	layout := time.DateOnly
 	if len(text) > len(layout) {
-		layout, caseTime = time.RFC3339, caseTime.Add(maxAssemblyTime)
+		layout = time.RFC3339
 	}
 	date, err := time.Parse(layout, text)
 	return err == nil && date.After(caseTime) && date.Before(now)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/client"
@@ -22,7 +23,7 @@ func newTicketConfig(t *testing.T, predicate string, cases ...Case) Config {
 }
 
 func newTicketCase(name, truth, text string) Case {
-	return Case{Name: name, Truth: truth, Load: func() (client.Request, error) {
+	return Case{Name: name, Truth: truth, LabelValidUntil: time.Now().Add(time.Hour), Load: func() (client.Request, error) {
 		evidence, err := bundle.New([]bundle.Item{{Name: "ticket", Kind: "ticket", Content: fmt.Appendf(nil, `{"decision":"approved","text":%q}`, text)}})
 		return client.Request{Change: &pb.Change{Action: "dns.update", Resource: "zone/" + name, Content: "{}"}, Bundle: evidence}, err
 	}}
