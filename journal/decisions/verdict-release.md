@@ -44,6 +44,10 @@ A fifth way showed on 40 real processes. While the ordering quorum was lost, 16 
 Without a leader a validator sends no ballot, so nothing synced its dissent, but the disperser still sent the rationale to its peers.
 A dissent and each bundle of rationales now wait 100 ms for another caller's fsync, and otherwise make their own. That delays the dispersal by 100 ms.
 
+A sixth way (V4-9) needed an agent that fails on a case instead of rejecting it. Only memory held that error, so a restart repeated the call. It is now stored as a dissent, until the proposal ends.
+Storing it alone would escalate a backlog whenever an outage ends with a restart, because the new process has seen no failed probe. So a failed probe replaces the stored errors with records without a vote, and none is stored until the recovery.
+If the validator crashes between an error and the first failed probe, and its agent works afterwards, the call is not repeated. That can cause a needless escalation, but no wrong commit.
+
 ## Side channels
 
 | Channel | Treatment |

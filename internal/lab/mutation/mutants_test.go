@@ -308,6 +308,11 @@ var mutants = []mutant{
 		simPackage, "TestRestartRepeatsAWithheldRejectionWithoutAJudgeCall", "called its judge 1 times after the restart",
 	},
 	{
+		"an error that is due to the case is stored",
+		[]patch{{"internal/server/voting/judgefailures.go", "v.storeDissent(t, judge.NewAbstention(reason))", ""}},
+		simPackage, "TestRestartRepeatsAFailedCallOnlyAfterAFailedProbe", "expected an escalation without any",
+	},
+	{
 		"fsync before a dissent",
 		[]patch{{"internal/server/voting/dissents.go", "t.voteSyncNumber = v.config.Syncer.GetNextSyncNumber()", ""}},
 		simPackage, "TestEveryDissentIsDurableBeforeItIsSent", "before it was durable",

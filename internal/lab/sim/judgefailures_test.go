@@ -99,6 +99,38 @@ func TestCaseOnWhichAWorkingJudgeFailsIsNotRepeated(t *testing.T) {
 	}
 }
 
+// The judges would endorse the proposal after the restart.
+func TestRestartRepeatsAFailedCallOnlyAfterAFailedProbe(t *testing.T) {
+	t.Parallel()
+	for _, reason := range []pb.AbstentionReason{pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE, pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT} {
+		for _, isProbeFailing := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%v/isProbeFailing=%t", reason, isProbeFailing), func(t *testing.T) {
+				runJudgeFailureScenario(t, func(s *lineageScenario, failure *judgeFailure, submit func() *request) {
+					failure.reason, failure.sparesProbe, failure.timesOutEarly = reason, true, true
+					var requests []*request
+					for range 3 { // With isProbeFailing, these calls precede, cause and follow the first failed probe.
+						pending := submit()
+						pending.mayEscalate, requests = !isProbeFailing, append(requests, pending)
+						if s.runFor(time.Second); isProbeFailing {
+							*failure = judgeFailure{reason: pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE}
+						}
+					}
+					applyFault(s.lineage, (*node).cutPower, nil)
+					*failure = judgeFailure{}
+					applyFault(s.lineage, (*node).start, nil)
+					for _, pending := range requests {
+						if isProbeFailing {
+							s.checkCommit(pending, 10*time.Second, "")
+						} else if outcome := pending.waitForOutcome(40 * time.Second); outcome != pb.Outcome_OUTCOME_ESCALATED || countJudgeCalls(s.lineage) != 0 {
+							s.failf("the outcome is %v after %d repeated calls, expected an escalation without any", outcome, countJudgeCalls(s.lineage))
+						}
+					}
+				})
+			})
+		}
+	}
+}
+
 func TestRateLimitExtendsTheDeadline(t *testing.T) {
 	runJudgeFailureScenario(t, func(s *lineageScenario, failure *judgeFailure, submit func() *request) {
 		failure.err = &judge.TransientError{IsRateLimit: true, Cause: errors.New("status 429")}

@@ -104,9 +104,12 @@ func (d *JudgeDetector) HandleProbeResult(judgment judge.Judgment, err error) {
 	*d = next
 }
 
+// IsRecoveryPending reports whether TakeRecovery returns true as soon as the judge works.
+func (d *JudgeDetector) IsRecoveryPending() bool { return d.hasProbeFailed && d.hasAssessedProbe }
+
 // TakeRecovery reports, once, that a judge that can assess the probe case has failed on it and works again.
 func (d *JudgeDetector) TakeRecovery() bool {
-	hasRecovered := d.hasProbeFailed && d.isWorking && d.hasAssessedProbe
+	hasRecovered := d.IsRecoveryPending() && d.isWorking
 	d.hasProbeFailed = d.hasProbeFailed && !hasRecovered
 	return hasRecovered
 }

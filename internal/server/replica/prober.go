@@ -28,6 +28,7 @@ type proberHost interface {
 	// syncProbeWrite writes a record, and runs done once that is durable.
 	syncProbeWrite(done func())
 	requestHeartbeat()
+	handleProbeFailure()
 	handleJudgeRecovery()
 	queueFailureNotices(isJudgeWorking bool)
 }
@@ -91,6 +92,9 @@ func (p *prober) handleProposed(batch *ledger.Batch) {
 func (p *prober) probeJudge() {
 	p.judge.Tick()
 	p.judge.SyncBaseline(p.config.ProbeBaseline, p.host.getJudgeVersion())
+	if p.judge.IsRecoveryPending() {
+		p.host.handleProbeFailure()
+	}
 	if p.judge.TakeRecovery() {
 		p.host.handleJudgeRecovery()
 	}
@@ -183,6 +187,8 @@ func (r *Replica) syncProbeWrite(done func()) {
 	r.config.Store.AppendRationale(sha256.Sum256(probeRecord), probeRecord)
 	r.syncer.RunAfterSync(done)
 }
+
+func (r *Replica) handleProbeFailure() { r.voter.HandleProbeFailure() }
 
 func (r *Replica) handleJudgeRecovery() { r.voter.HandleJudgeRecovery() }
 

@@ -21,7 +21,9 @@ const minPersistentErrorCount = 3
 // The call is repeated until the proposal is decided, unless the judge attributes the error to the case.
 func (v *Voter) handleJudgeFailure(t *task, result *callResult) {
 	reason, err := result.judgment.Vote.GetAbstentionReason(), result.err
-	t.awaitsRecovery = result.isCaseError
+	if t.awaitsRecovery = result.isCaseError; t.awaitsRecovery && !v.isRecoveryPending {
+		v.storeDissent(t, judge.NewAbstention(reason))
+	}
 	isTimeout := reason == pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT && !t.awaitsRecovery
 	if err == nil && !isTimeout || judge.IsRateLimit(err) {
 		t.errorCount, t.hasFailedSinceRecovery = 0, err == nil
@@ -59,6 +61,7 @@ func (v *Voter) isCaseError(t *task, reason pb.AbstentionReason, err error) bool
 // HandleJudgeRecovery offers the cases on which the judge has failed again, now that a failed probe has shown that they were not the cause.
 // Repeating them without that proof would let a judge that fails instead of rejecting draw until it endorses.
 func (v *Voter) HandleJudgeRecovery() {
+	v.isRecoveryPending = false
 	for _, call := range v.firstCalls.detached {
 		if call.task.hasFailedCall() {
 			v.restartJudging(call.task)

@@ -63,7 +63,7 @@ func (v *Voter) acceptResult(t *task, result callResult) {
 // repeatVote gives the task a vote that this validator has released for its proposal. It is checked again, because the attempts' expiries may differ.
 func (v *Voter) repeatVote(t *task, vote *pb.Vote) {
 	t.isJudgeStarted, t.judgeStartedAt = true, v.config.GetElapsed()
-	v.acceptResult(t, callResult{judgment: judge.Judgment{Vote: vote}, isRepeated: true})
+	v.acceptResult(t, callResult{judgment: judge.Judgment{Vote: vote}, isRepeated: true, isCaseError: judge.IsFailureReason(vote.GetAbstentionReason())})
 }
 
 func (v *Voter) holdResult(t *task, result callResult) {

@@ -41,6 +41,8 @@ type Voter struct {
 	earlyCalls         earlyCalls
 	firstCalls         firstCalls
 	fallbacks          fallbackBudget
+	// isRecoveryPending is set from HandleProbeFailure until HandleJudgeRecovery. No error of the judge is stored meanwhile.
+	isRecoveryPending bool
 }
 
 // task is this validator's work on one attempt.

@@ -52,6 +52,13 @@ func (s *Store) FindDissent(proposalID signing.Digest) *pb.Dissent {
 	return s.dissents[proposalID]
 }
 
+// ListDissents returns all dissents in the order of their proposal IDs. It does no I/O.
+func (s *Store) ListDissents() []*pb.Dissent {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.SortedFunc(maps.Values(s.dissents), func(a, b *pb.Dissent) int { return bytes.Compare(a.GetProposalId(), b.GetProposalId()) })
+}
+
 // DeleteDissents is not durable: Open can return the deleted dissents until a later snapshot is saved. isObsolete must not call the Store.
 func (s *Store) DeleteDissents(isObsolete func(*pb.Dissent) bool) {
 	s.mutex.Lock()

@@ -28,10 +28,11 @@ type Dissent struct {
 	// The digest of the proposal's client and idempotency key.
 	KeyId []byte `protobuf:"bytes,2,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
 	// A finalized height at which the proposal was pending.
-	Height        uint64 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
-	PolicyDigest  []byte `protobuf:"bytes,4,opt,name=policy_digest,json=policyDigest,proto3" json:"policy_digest,omitempty"`
-	JudgeVersion  string `protobuf:"bytes,5,opt,name=judge_version,json=judgeVersion,proto3" json:"judge_version,omitempty"`
-	Vote          *Vote  `protobuf:"bytes,6,opt,name=vote,proto3" json:"vote,omitempty"`
+	Height       uint64 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
+	PolicyDigest []byte `protobuf:"bytes,4,opt,name=policy_digest,json=policyDigest,proto3" json:"policy_digest,omitempty"`
+	JudgeVersion string `protobuf:"bytes,5,opt,name=judge_version,json=judgeVersion,proto3" json:"judge_version,omitempty"`
+	// Absent if this record revokes an earlier one.
+	Vote          *Vote `protobuf:"bytes,6,opt,name=vote,proto3" json:"vote,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
