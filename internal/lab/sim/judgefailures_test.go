@@ -108,13 +108,14 @@ func TestRestartRepeatsAFailedCallOnlyAfterAFailedProbe(t *testing.T) {
 				runJudgeFailureScenario(t, func(s *lineageScenario, failure *judgeFailure, submit func() *request) {
 					failure.reason, failure.sparesProbe, failure.timesOutEarly = reason, true, true
 					var requests []*request
-					for range 3 { // With isProbeFailing, these calls precede, cause and follow the first failed probe.
+					for range 15 { // With isProbeFailing, these calls precede, cause and follow the first failed probe.
 						pending := submit()
 						pending.mayEscalate, requests = !isProbeFailing, append(requests, pending)
-						if s.runFor(time.Second); isProbeFailing {
+						if s.runFor(100 * time.Millisecond); isProbeFailing && len(requests) == 5 {
 							*failure = judgeFailure{reason: pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE}
 						}
 					}
+					s.runFor(time.Second)
 					applyFault(s.lineage, (*node).cutPower, nil)
 					*failure = judgeFailure{}
 					applyFault(s.lineage, (*node).start, nil)
