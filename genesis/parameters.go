@@ -16,10 +16,6 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-// TotalAttemptsFactor times max_attempts_per_change limits the draws of one change by all clients together.
-// Fewer clients than this cannot use up the attempts of another.
-const TotalAttemptsFactor = 3
-
 const (
 	maxBundleBytes = 256 << 20
 	// minEvidenceTimeoutMs exceeds the delay after which a validator pulls missing evidence.

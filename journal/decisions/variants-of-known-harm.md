@@ -21,8 +21,9 @@ The original tests had always attested the bad item last, and had used only flat
 The alternatives were rejected by reasoning, not built.
 
 - **Attempts.** A limit for each client alone lets the draws grow with the number of keys. Sharing only the dissents that cite attested items bounds nothing, because all keys can submit before the first dissent.
-  Any fixed total lets enough clients use it up, since a proposal that is meant to block and one that hopes for a wrong commit are the same bytes. So each client has 3 draws and all have 9.
-  The price is that a proposer with three keys has 9 draws instead of 3.
+  Any fixed total lets enough clients use it up, since a proposal that is meant to block and one that hopes for a wrong commit are the same bytes.
+  Commit 92c55bf7 gave each client 3 draws and all 9. We removed that: three keys still blocked a fourth client, and they got 9 draws instead of 3, which nearly triples the chance of a harmful commit.
+  A blocked change escalates, and operators can approve it. So all clients share 3 draws, as before.
 - **Ancestors.** Adding them to every dependency in the ledger needs no change of attestors, but `projects/p/roles/x` would then make all grants on `projects/p` conflict. The template opts in.
 - **The oldest attestation** instead of one time per source needs no further state, but a replay of an old corrupt backup would then withdraw the corrected commit.
 - **Roles.** A published copy of Google Cloud's `roles/viewer` has `bigquery.jobs.create` and `appengine.runtimes.actAsAdmin`. The lists stay as they are, and the refusal names the permissions that fail.

@@ -60,8 +60,6 @@ func init() {
 		},
 		buildClaimMutant("an approval writes all parts", "footprint.go", "if f.escalationEnd != 0 && !yield(", "if false && !yield(",
 			"TestApprovalWritesEveryPartOfItsResource", granted),
-		buildClaimMutant("the draws of all clients have a total", "attemptlimit.go", "genesis.TotalAttemptsFactor*clientLimit", "100*genesis.TotalAttemptsFactor*clientLimit",
-			"TestEachClientHasItsOwnAttemptsUpToATotal", "draws beyond the total"),
 		buildClaimMutant("an objection withdraws a commit", "footprint.go", "return refusal.timeMs > timeMs", "return false",
 			"TestRefusalWithdrawsACommitOnlyOnNewerAttestedEvidence", granted),
 	)

@@ -213,12 +213,25 @@ func (l *Ledger) createProposal(candidate *candidate, ordered *BatchAttempt, pos
 	p := l.spareProposals.takeValue()
 	p.identity, p.signed, p.encodedSigned = candidate.identity, ordered.Attempt.GetSignedProposal(), ordered.encoded.SignedProposal
 	p.configuration, p.domain, p.firstPosition = l.current, l.current.findDomain(candidate.domain), position
-	if p.bypassReason = l.findBypassReason(p.domain); p.needsVotes() && l.isAtAttemptLimit(p) {
+	if p.bypassReason = l.findBypassReason(p.domain); p.needsVotes() && l.isAtAttemptLimit(p.changeID) {
 		p.bypassReason = pb.EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT
 	}
 	l.addProposal(p)
 	l.throttle.addCounts(p, 1, 0)
 	return p
+}
+
+// isAtAttemptLimit first removes the forged attempts if they could make the difference.
+func (l *Ledger) isAtAttemptLimit(changeID signing.Digest) bool {
+	cooldownCount, limit := l.cooldown.getCount(changeID), l.log.Parameters.GetMaxAttemptsPerChange()
+	if cooldownCount >= limit {
+		return true
+	}
+	if l.drawsByChange[changeID] < limit-cooldownCount {
+		return false
+	}
+	l.authenticateOlderThan(0)
+	return l.drawsByChange[changeID] >= limit-cooldownCount
 }
 
 // addIngress charges the attempt to an ingress and restarts its evidence timeout. A client that retries elsewhere

@@ -57,7 +57,7 @@ func (l *Ledger) canCommit(d *domain) bool {
 
 func (l *Ledger) decideCanary(p *proposal, result policy.Result) {
 	// A repeated change is no independent case.
-	isRepeated := l.countRecentDraws(p.changeID) > 0
+	isRepeated := l.cooldown.getCount(p.changeID) > 0
 	if l.decideProposal(p, result) && !isRepeated {
 		l.observeHarmful(l.result.Entries[len(l.result.Entries)-1].Entry)
 	}
@@ -93,7 +93,7 @@ func (l *Ledger) listAvailableCanaries(d *domain) iter.Seq2[*proposal, bool] {
 			if len(p.attempts) == 0 {
 				continue
 			}
-			if p.available == nil || !yield(p, !isRepeated[p.changeID] && l.countRecentDraws(p.changeID) == 0) {
+			if p.available == nil || !yield(p, !isRepeated[p.changeID] && l.cooldown.getCount(p.changeID) == 0) {
 				return
 			}
 			isRepeated[p.changeID] = true

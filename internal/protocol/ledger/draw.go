@@ -89,7 +89,7 @@ func (l *Ledger) changesAdmission(batch *Batch) bool {
 
 func (l *Ledger) isFirstDraw(ordered *BatchAttempt, candidate *candidate, offset int) bool {
 	signed, parameters := ordered.Attempt.GetSignedProposal(), l.log.Parameters
-	isNew := l.proposals[candidate.keyID] == nil && l.drawsByChange[candidate.changeID] == 0 && l.countRecentDraws(candidate.changeID) == 0
+	isNew := l.proposals[candidate.keyID] == nil && l.drawsByChange[candidate.changeID] == 0 && l.cooldown.getCount(candidate.changeID) == 0
 	// The block itself advances ledger time, and all its earlier attempts may be those of the same ingress.
 	hasMargin := signed.GetExpiresAtMs()-l.timeMs > parameters.GetResponsiveWindowMs() &&
 		l.attemptsByIngress[ordered.Ingress]+uint32(offset) < parameters.GetMaxPendingPerIngress()

@@ -68,7 +68,7 @@ func (l *Ledger) updateMonitors() {
 // observeRefusal takes a refused proposal as harmful, so that a lineage that flips is reported without any canary.
 // Clients choose these cases, so they suspend nothing. A repeated change is no independent case.
 func (l *Ledger) observeRefusal(p *proposal) {
-	if m := l.findMonitor(p.domain.Rule.Digest[:]); m != nil && !p.isCanary && l.countRecentDraws(p.changeID) == 0 {
+	if m := l.findMonitor(p.domain.Rule.Digest[:]); m != nil && !p.isCanary && l.cooldown.getCount(p.changeID) == 0 {
 		dissenters := p.votes.getDissenters()
 		if l.getRules().ObservesAbsentJudges { // Skipping an absent lineage would count only the errors of one that endorses faster than it rejects.
 			dissenters = validatorset.NewRange(len(l.validators)).Subtract(p.votes.endorsedBy)

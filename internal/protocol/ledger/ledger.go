@@ -75,7 +75,6 @@ type ledgerState struct {
 	proposals     map[signing.Digest]*proposal
 	pending       map[signing.Digest]*proposal
 	drawsByChange map[signing.Digest]uint32
-	drawsByClient map[clientChange]uint32
 
 	attempts          map[signing.Digest]*Attempt
 	attemptsByIngress []uint32
@@ -147,7 +146,6 @@ func New(log *genesis.Log) *Ledger {
 		throttle:          restoreThrottle(nil),
 		proposals:         map[signing.Digest]*proposal{},
 		pending:           map[signing.Digest]*proposal{},
-		drawsByClient:     map[clientChange]uint32{},
 		drawsByChange:     map[signing.Digest]uint32{},
 		attempts:          map[signing.Digest]*Attempt{},
 		attemptsByIngress: make([]uint32, len(log.Validators)),

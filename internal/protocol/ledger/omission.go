@@ -8,6 +8,7 @@ import (
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
@@ -54,14 +55,14 @@ func (p *proposal) getOmissionKey(isForAllClients bool) shortDigest {
 	if isForAllClients {
 		return shortDigest(p.changeID[:])
 	}
-	digest := p.hashClientChange()
+	digest := signing.Hash("client-change", p.changeID[:], []byte(p.signed.GetProposal().GetClient()))
 	return shortDigest(digest[:])
 }
 
 // omitsCitedItem reports whether the available proposal p must escalate instead of committing.
 // More than f checkers vouch for the fingerprints of an available attempt.
 func (l *Ledger) omitsCitedItem(p *proposal) bool {
-	if !l.getRules().DetectsOmissions || l.countRecentDraws(p.changeID) == 0 {
+	if !l.getRules().DetectsOmissions || l.cooldown.getCount(p.changeID) == 0 {
 		return false
 	}
 	isOmitted := func(c citedItem) bool { return c.isOmittedFrom(p.available.Header.GetItemFingerprints()) }

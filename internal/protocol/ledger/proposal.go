@@ -157,7 +157,6 @@ func (l *Ledger) addProposal(p *proposal) {
 		p.votes.obligationCount = uint32(len(p.domain.Policy.Source.GetObligations()))
 		p.votes.byzantineCount = l.log.ByzantineCount
 		l.drawsByChange[p.changeID]++
-		l.drawsByClient[p.getClientChange()]++
 	}
 	if p.isCanary && p.needsVotes() {
 		p.canaryOrder.moveTo(&p.domain.canaries, p)
@@ -179,11 +178,12 @@ func (l *Ledger) removeProposal(p *proposal, isPenalized bool) {
 	delete(l.pending, p.id)
 	l.dormant.setTimer(p, &p.expiryTimer, 0)
 	if p.needsVotes() {
-		decrementCount(l.drawsByChange, p.changeID)
-		decrementCount(l.drawsByClient, p.getClientChange())
+		if l.drawsByChange[p.changeID]--; l.drawsByChange[p.changeID] == 0 {
+			delete(l.drawsByChange, p.changeID)
+		}
 	}
 	if isPenalized {
-		l.addDrawToCooldown(p)
+		l.cooldown.exact.addDigest(p.changeID, l.getMonotonicTimeMs())
 	}
 }
 

@@ -133,7 +133,7 @@ func (h *harness) requireDrained() {
 	h.runFor(20_000 + MaxDeadlineFactor*h.Log.Parameters.GetDecisionDeadlineMs())
 	l := h.ledger
 	for name, size := range map[string]int{
-		"proposals": len(l.proposals), "pending": len(l.pending), "dormant": len(l.dormant), "drawsByChange": len(l.drawsByChange) + len(l.drawsByClient),
+		"proposals": len(l.proposals), "pending": len(l.pending), "dormant": len(l.dormant), "drawsByChange": len(l.drawsByChange),
 		"attempts": len(l.attempts), "attemptsByIngress": int(slices.Max(l.attemptsByIngress)),
 		"timers": len(l.unauthenticated) + len(slices.Collect(l.ListAttempts())) + len(slices.Collect(l.evidenceTimers.listValues())) + l.confirmationTimers.Len() + l.wideningTimers.Len(), "decidedKeys": l.decidedKeys.countKeys(), "cooldown": l.cooldown.exact.countKeys(),
 		"positions": l.positions.byteCount + len(l.positions.blocks) + len(l.positions.pinned),

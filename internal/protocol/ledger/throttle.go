@@ -51,7 +51,7 @@ func (l *Ledger) checkThrottle(source *pb.Proposal) error {
 			return fmt.Errorf("%w: this change has no calibrated, active domain, like %d recent proposals of %q; that count halves every %d s",
 				ErrThrottled, count, name, activityHalfLifeMs/1000)
 		}
-		if !l.getRules().ThrottlesRefusals && l.countRecentDraws(signing.HashChange(source.GetChange())) > 0 {
+		if !l.getRules().ThrottlesRefusals && l.cooldown.getCount(signing.HashChange(source.GetChange())) > 0 {
 			return fmt.Errorf("%w: this change is in its cooldown, and %d recent proposals of %q escalated whatever the votes; that count halves every %d s",
 				ErrThrottled, count, name, activityHalfLifeMs/1000)
 		}

@@ -63,8 +63,6 @@ type Rules struct {
 
 	// DetectsOmissions escalates a refused change that returns without the cited item.
 	DetectsOmissions bool
-	// CountsDrawsByClient applies max_attempts_per_change to each client, and a multiple of it to all together.
-	CountsDrawsByClient bool
 	// ThrottlesRefusals admits no proposal of a client of which most recent ones were refused.
 	ThrottlesRefusals bool
 }
@@ -100,8 +98,6 @@ func buildRules(version int) Rules {
 		BindsActionsToEntries: version >= 4,
 
 		ValidatesClaims: version >= 4,
-
-		CountsDrawsByClient: version >= 4,
 
 		DetectsOmissions:  version >= 4,
 		ThrottlesRefusals: version < 4,

@@ -118,23 +118,17 @@ func (c *checker) checkCommit(entry *pb.Entry, summary *logEntry, pinned *config
 // checkDraws checks that a change takes no votes once it has used up its attempts in the cooldown.
 func (c *checker) checkDraws() {
 	parameters := c.configurations[0].source.GetParameters()
-	type drawKey struct {
-		changeID history.Digest
-		client   string // Empty for the total of all clients.
-	}
-	dissentTimesMs, clientLimit := map[drawKey][]int64{}, int(parameters.GetMaxAttemptsPerChange())
+	dissentTimesMs := map[history.Digest][]int64{}
 	for index, entry := range c.log {
 		if !entry.hasVotes {
 			continue
 		}
-		for key, limit := range map[drawKey]int{{entry.changeID, entry.key.client}: clientLimit, {entry.changeID, ""}: 3 * clientLimit} {
-			timesMs := dissentTimesMs[key]
-			expiredCount, _ := slices.BinarySearch(timesMs, entry.ledgerTimeMs-parameters.GetCooldownMs()+1)
-			c.assertTrue(NoSecondDraw, len(timesMs)-expiredCount < limit,
-				"entry %d has votes on a change that drew %d dissents in the cooldown", index, len(timesMs)-expiredCount)
-			if entry.hasDissent && entry.outcome != pb.Outcome_OUTCOME_COMMITTED {
-				dissentTimesMs[key] = append(timesMs, entry.ledgerTimeMs)
-			}
+		timesMs := dissentTimesMs[entry.changeID]
+		expiredCount, _ := slices.BinarySearch(timesMs, entry.ledgerTimeMs-parameters.GetCooldownMs()+1)
+		c.assertTrue(NoSecondDraw, len(timesMs)-expiredCount < int(parameters.GetMaxAttemptsPerChange()),
+			"entry %d has votes on a change that drew %d dissents in the cooldown", index, len(timesMs)-expiredCount)
+		if entry.hasDissent && entry.outcome != pb.Outcome_OUTCOME_COMMITTED {
+			dissentTimesMs[entry.changeID] = append(timesMs, entry.ledgerTimeMs)
 		}
 	}
 }
