@@ -27,6 +27,11 @@ An exact timer would save up to 200 ms more. The timers that widen a panel still
   Omitting the shard for checkers, which derive it anyway, would save a third with four validators. We estimate 1% with 64, and a late push would then need a repair, so it was not built.
 - **State with a longer lifetime.** A refusal stays in the write history for at least 72 hours of the steady clock, which no scenario can wait for. The test for leaks bounds that history by the number of refusals.
 
+## Other seeds
+
+The directed scenarios normally run only with seed 0. Seed 1 exposed three more that left a precondition to the schedule, and failed for 5, 8 and 11 of 12 seeds. After their repair, all passed with seed 2.
+Of 3,937 random runs from seed 700,000, two failed, both for the checker's errors above. After the fixes, all 3,687 runs from seed 710,000 passed.
+
 ## Still sensitive
 
 `TestOnsetOfAFloodKeepsTheGoodputOfVerySlowCPUs` decides 33 to 34 proposals per second in 10 seeds, and needs 32.4.
