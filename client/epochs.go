@@ -20,6 +20,9 @@ import (
 
 var errUnknownServerKey = errors.New("not a validator key in genesis or any known epoch")
 
+// errDiscoveryInterrupted means that a server neither answered nor refused the request for later epochs.
+var errDiscoveryInterrupted = errors.New("request was interrupted")
+
 // epochEndpoints is the endpoints and connections of one epoch. Only steering changes.
 type epochEndpoints struct {
 	epoch     uint64
@@ -120,7 +123,13 @@ func followEpochs(address string) connect.UnaryInterceptorFunc {
 				request.Header().Set(rpc.EpochHeader, strconv.FormatUint(knownEpoch, 10))
 			}
 			response, err := next(ctx, request)
-			if errors.Is(err, errUnknownServerKey) && p.discoverEpoch(ctx, address, knownEpoch+1) == nil {
+			if errors.Is(err, errUnknownServerKey) {
+				switch discoveryErr := p.discoverEpoch(ctx, address, knownEpoch+1); {
+				case errors.Is(discoveryErr, errDiscoveryInterrupted): // The key may be of a later epoch, so the caller retries.
+					return nil, connect.NewError(connect.CodeUnavailable, discoveryErr)
+				case discoveryErr != nil:
+					return nil, fmt.Errorf("%w; %w", err, discoveryErr)
+				}
 				response, err = next(ctx, request)
 			}
 			if failure, hasCode := errors.AsType[*connect.Error](err); hasCode {
@@ -162,7 +171,21 @@ func (p *pool) discoverEpoch(ctx context.Context, address string, epoch uint64) 
 		if epoch <= p.current.Load().epoch {
 			return nil
 		}
-		return fmt.Errorf("validator did not prove epoch %d: %v", epoch, result.Err) //nolint:errorlint // Its code is not a claim about the call.
+		return fmt.Errorf("validator did not prove epoch %d: %w", epoch, classifyDiscoveryError(result.Err))
+	}
+}
+
+// classifyDiscoveryError does not wrap err, because the code of an unauthenticated server is not a claim about the call.
+func classifyDiscoveryError(err error) error {
+	switch code := connect.CodeOf(err); {
+	case err == nil:
+		return errors.New("it has no proof")
+	case rpc.IsKeyRefused(err) || code == connect.CodePermissionDenied:
+		return errors.New("it refuses the client's key, so it serves another log or the client was revoked")
+	case code == connect.CodeUnavailable || code == connect.CodeDeadlineExceeded:
+		return fmt.Errorf("%w: %s", errDiscoveryInterrupted, err.Error())
+	default:
+		return errors.New(err.Error())
 	}
 }
 

@@ -2,13 +2,18 @@ package client
 
 import (
 	"context"
+	"errors"
+	"io"
+	"net"
 	"testing"
 
 	"connectrpc.com/connect"
 
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/net/rpc"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
@@ -28,5 +33,42 @@ func TestSearchResultOfALaterEpochVerifiesFromGenesis(t *testing.T) {
 	require.Value(followEpochs("127.0.0.1:1")(answerSearch)(boundStub{pool: c.pool}.bindContext(t.Context()), connect.NewRequest(&pb.SearchRequest{})))
 	if _, err := verify.New(getFixture().Log).VerifyCertificate(receipt); err != nil {
 		t.Errorf("verify from genesis: %v", err)
+	}
+}
+
+func TestUnknownServerKeyIsFinalUnlessTheDiscoveryOfEpochsWasInterrupted(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		serveConnection func(net.Conn)
+		isFinal         bool
+		expectedText    string
+	}{
+		"server stops": {func(net.Conn) {}, false, "did not prove epoch 2"},
+		"client is revoked": {func(connection net.Conn) {
+			_, _ = connection.Write([]byte{21, 3, 3, 0, 2, 2, rpc.BadCertificateAlert}) // A TLS record with a fatal alert.
+			_, _ = io.Copy(io.Discard, connection)
+		}, true, "was revoked"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			listener := require.Value(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0"))
+			defer listener.Close()
+			go func() {
+				for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
+					test.serveConnection(connection)
+					connection.Close()
+				}
+			}()
+			fixture, address := getFixture(), listener.Addr().String()
+			c := require.Value(New(fixture.Log, genesistest.ClientName, fixture.ClientKey, []string{address}))
+			defer c.Close()
+			presentUnknownKey := func(context.Context, connect.AnyRequest) (connect.AnyResponse, error) {
+				return nil, checkServerKey(fixture.Log, signing.GenerateKey().GetPublicKey())
+			}
+			_, err := followEpochs(address)(presentUnknownKey)(boundStub{pool: c.pool}.bindContext(t.Context()), connect.NewRequest(&pb.SearchRequest{}))
+			require.ErrorContains(t, err, test.expectedText)
+			if errors.Is(err, ErrVerification) != test.isFinal || findClaim(err) != nil {
+				t.Errorf("error is %v, expected no claim, and ErrVerification only if isFinal (%t)", err, test.isFinal)
+			}
+		})
 	}
 }
