@@ -99,9 +99,17 @@ func (s *service) SubmitAction(ctx context.Context, request *pb.SubmitActionRequ
 
 // findArchivedAction returns the index of the entry of an action that was refused, or else refusal.
 func (s *service) findArchivedAction(ctx context.Context, action *pb.Action, refusal error) (uint64, error) {
-	backend, view, err := getView(s.config)
+	var minLogSize uint64
+	rejection, isRejected := errors.AsType[*ingress.RejectedActionError](refusal)
+	isSuperseded := isRejected && errors.Is(rejection.Cause, ingress.ErrSuperseded)
+	if isSuperseded { // That is final once the search has covered all entries before the rejection.
+		refusal, minLogSize = rejection.Cause, rejection.LogSize
+	}
+	backend, view, err := waitForLogSize(ctx, s.config, minLogSize, uint32(rpc.MaxWait.Milliseconds()))
 	if err != nil {
 		return 0, err
+	} else if getLogSize(view) < minLogSize {
+		return 0, rejection
 	}
 	actionID, firstIndex := signing.HashAction(action), uint64(0)
 	query := &pb.SearchQuery{ProposalId: actionID[:]}
@@ -109,7 +117,7 @@ func (s *service) findArchivedAction(ctx context.Context, action *pb.Action, ref
 		firstIndex, query = resolution.GetEscalationIndex(), &pb.SearchQuery{ResolutionOf: &resolution.EscalationIndex}
 	} else if label := action.GetLabel(); label != nil {
 		firstIndex, query = label.GetEntryIndex(), &pb.SearchQuery{LabelOf: &label.EntryIndex}
-	} else if withdrawal := action.GetWithdrawal(); withdrawal != nil && errors.Is(refusal, ingress.ErrRejectedAction) {
+	} else if withdrawal := action.GetWithdrawal(); withdrawal != nil && isSuperseded {
 		// No query selects the withdrawal of one entry, so only the ledger's rejection justifies reading all later ones.
 		firstIndex, query = withdrawal.GetEntryIndex(), &pb.SearchQuery{Outcome: pb.Outcome_OUTCOME_WITHDRAWN}
 	}

@@ -119,6 +119,22 @@ func TestSecondWithdrawalNamesTheArchivedFirstOne(t *testing.T) {
 	require.ErrorContains(t, err, fmt.Sprint("superseded by entry ", first.Index))
 }
 
+func TestActionThatADeletedEntrySupersedesIsRefused(t *testing.T) {
+	t.Parallel()
+	shortenRetention := func(source *pb.Genesis) { source.Configuration.Parameters.Archive.RetentionMs = 10_000 }
+	c := startClusterWith(t, newFixture(true, shrinkArchive, shortenRetention), 4, tinyHotBytes)
+	commit := require.Value(c.client.Submit(c.ctx, c.newRequest(0, workload.Valid)))
+	signed := require.Value(governance.State{Log: c.Log}.DraftLabel("test", commit, false))
+	signed.Signatures = c.SignAction(signed.GetAction(), "operator-0").GetSignatures()
+	label := require.Value(c.client.SubmitAction(c.ctx, signed))
+	for number := uint64(1); !errors.Is(getError(c.client.GetByIndex(c.ctx, label.Index)), client.ErrNotFound); number++ {
+		request := c.newRequest(number, workload.Valid)
+		request.IdempotencyKey = client.BuildTimedKey(time.Now(), fmt.Sprint(number))
+		require.Value(c.client.Submit(c.ctx, request))
+	}
+	require.ErrorIs(t, getError(c.client.SubmitAction(c.ctx, signed)), client.ErrKeyConflict)
+}
+
 func TestRetryThatSignsAFalseUndecidedTimeGetsTheFirstDecision(t *testing.T) {
 	t.Parallel()
 	c := startClusterWith(t, newFixture(true, shrinkArchive), 4, tinyHotBytes)

@@ -120,9 +120,8 @@ func (s *ActionSubmitter) HandleFinalized(result *ledger.Result) {
 		}
 	}
 	for _, rejected := range result.RejectedActions {
-		// The entry that superseded the action may be the action itself, so the retry's PrepareAction names the cause.
 		if rejected.Ingress == s.config.Self {
-			s.finishMatching(func(queued *queuedAction) bool { return queued.ID == rejected.ActionID }, 0, fmt.Errorf("%w: %s", ErrRejectedAction, rejected.Err.Error()))
+			s.finishMatching(func(queued *queuedAction) bool { return queued.ID == rejected.ActionID }, 0, &RejectedActionError{Cause: rejected.Err, LogSize: result.Checkpoint.GetLogSize()})
 		}
 	}
 	if s.HasUnsent() {

@@ -39,8 +39,16 @@ var (
 // ErrCatchingUp is the ErrUnavailable of a replica that is not up to date.
 var ErrCatchingUp = fmt.Errorf("%w: it is catching up", ErrUnavailable)
 
-// ErrRejectedAction is the ErrUnavailable of an action that the ledger has rejected.
-var ErrRejectedAction = fmt.Errorf("%w", ErrUnavailable)
+// RejectedActionError is the ErrUnavailable of an action that the ledger has rejected.
+type RejectedActionError struct {
+	Cause error
+	// LogSize is that of the rejecting block. An entry that supersedes the action, which may be its own, has a lower index.
+	LogSize uint64
+}
+
+func (e *RejectedActionError) Error() string { return fmt.Sprintf("%v: %v", ErrUnavailable, e.Cause) }
+
+func (e *RejectedActionError) Unwrap() error { return ErrUnavailable }
 
 var errSupersededByEntry = fmt.Errorf("%w by entry", ErrSuperseded)
 
@@ -49,8 +57,9 @@ func NewSupersededError(index uint64) error { return fmt.Errorf("%w %d", errSupe
 
 // MayFollowOwnEntry reports whether an action can fail with err although it has an entry that has left the store's index.
 func MayFollowOwnEntry(err error) bool {
+	_, isRejected := errors.AsType[*RejectedActionError](err)
 	return errors.Is(err, ErrSuperseded) && !errors.Is(err, errSupersededByEntry) ||
-		errors.Is(err, ErrRejectedAction) || errors.Is(err, ErrInvalidAction) || errors.Is(err, ErrPermission)
+		isRejected || errors.Is(err, ErrInvalidAction) || errors.Is(err, ErrPermission)
 }
 
 var errRestoringEntries = fmt.Errorf("%w: it is restoring entries from its peers", ErrUnavailable)
