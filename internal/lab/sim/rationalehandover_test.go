@@ -37,7 +37,10 @@ func addRationales(p *process, config *replica.Config) {
 
 // findRationale reads the author's text as the API does: from the durable bundles, with the key of the retrieved evidence.
 func (n *node) findRationale(decision *verify.Decision, author int) error {
-	expected := []byte(formatRationale(author, decision.ProposalID))
+	return n.findRationaleText(decision, author, []byte(formatRationale(author, decision.ProposalID)))
+}
+
+func (n *node) findRationaleText(decision *verify.Decision, author int, expected []byte) error {
 	obstacle, result := fmt.Errorf("a search for a rationale at %v has not ended", n), error(nil)
 	reader := n.process.replica
 	reader.RetrieveBundle(decision.Entry, func(evidence *bundle.Bundle, err error) {
@@ -45,7 +48,7 @@ func (n *node) findRationale(decision *verify.Decision, author int) error {
 			obstacle, result = nil, err
 			return
 		}
-		query := rationale.Query{Entry: decision.Entry, Voter: author, Digest: sha256.Sum256(expected), Key: rationale.DeriveKey(evidence.Contents)}
+		query := rationale.Query{Entry: decision.Entry, Voter: author, Digest: sha256.Sum256(expected), Key: rationale.DeriveKey(evidence.GetEvidence())}
 		reader.FindRationale(query, func(text []byte, err error) {
 			if obstacle, result = nil, err; err == nil && !bytes.Equal(text, expected) {
 				n.failf("%v returned the rationale %q, expected %q", n, text, expected)
