@@ -3,13 +3,13 @@
 ## The open bugs of release 0.3
 
 Release 0.3 listed 104 open bugs. This is their state in release 0.4. A bug with several parts has the state of its worst part.
-The checks of release 0.4 added 19 known issues, whose IDs begin with `V4-`.
+The checks of release 0.4 added 22 known issues, whose IDs begin with `V4-`.
 
 | State | Bugs | Meaning |
 |---|---|---|
-| Open | 26 | Still a [known issue](../docs/known-issues.md) |
+| Open | 25 | Still a [known issue](../docs/known-issues.md) |
 | Partly fixed | 10 | The remainder is a known issue |
-| Limit | 15 | No protocol could tell the bad run from a good one. [Promises](../docs/reference/promises.md#limits-that-no-protocol-avoids) has the argument |
+| Limit | 16 | No protocol could tell the bad run from a good one. [Promises](../docs/reference/promises.md#limits-that-no-protocol-avoids) has the argument |
 | Refusal | 19 | It ends with an error that names the cause |
 | Fixed | 34 | It cannot happen |
 
@@ -24,7 +24,6 @@ The checks of release 0.4 added 19 known issues, whose IDs begin with `V4-`.
 | CJ5, CM3, R10 | Open | Connections to agents were not worked on | Expected failure |
 | P24 | Open | A change still closes admission | Expected failure |
 | LG3, P23 | Open | Not reproduced | None |
-| P11 | Open | A bare sentence is a limit. The quoted value of a `password` key could be refused, and is not ([decision](decisions/linear-secret-scan.md)) | `TestWordsAreAPasswordOnlyInASecret` |
 | C2x, MB1 | Open | Worse than in release 0.3, which recovered from one corrupt record if `f` < `t`. A damaged safety file now counts as lost ([decision](decisions/safety-file.md)) | Expected failure |
 | MB2 | Open | Extending the leader timeout here would break the 10 s in a run that looks the same at first. Nothing shows that the runs stay alike forever | Expected failure |
 | N107 | Open | The change is refused with a clear cause, as before. That is no limit, because another coding could avoid it | `TestFourValidatorsThatTolerateALiarCannotReplaceOne` |
@@ -33,9 +32,10 @@ The checks of release 0.4 added 19 known issues, whose IDs begin with `V4-`.
 | P1 | Partly fixed | A rationale is durable 2 s after its vote, and can be lost before. A liar's rationales have a budget ([decision](decisions/rationale-bundles.md)) | `TestUnsealedRationaleSurvivesTheLossOfItsAuthor`, `TestLiarStoresNoMoreThanItsBudgetOfRationales` |
 | P3 | Partly fixed | A client no longer states the bound of the search. A postdated proposal of an earlier release can still be decided again ([decision](decisions/retry-bound.md)) | `TestRetryThatSignsAFalseUndecidedTimeGetsTheFirstDecision` |
 | P12 | Partly fixed | Leases bound the reads of a cut-off validator, unless both of its clocks stop. An incomplete redaction exits with 1 ([decision](decisions/read-leases.md)) | `TestValidatorThatIsCutOffServesNoRevokedClient` |
-| CJ8 | Partly fixed | An expired label is refused, if the case has a time ([decision](decisions/calibration-labels.md)) | `TestCaseWithAnExpiredLabelIsRefused` |
+| CJ8 | Partly fixed | An expired label is refused. A date in another form than ISO is not noticed ([decision](decisions/calibration-labels.md)) | `TestCaseWithAnExpiredLabelIsRefused` |
 | Y5, CB7 | Partly fixed | Tags are digests, and a whole copy in a listed attribute is refused. A cut or encoded copy is not found ([decision](decisions/terraform-sensitive-copies.md)) | `TestUnclassifiedAttributeIsNeitherLoggedNorCommitted` |
 | N14 | Partly fixed | `audit` counts such entries as expired. Another read that overlaps a deletion fails, and can be repeated | `TestSweepSkipsOnlyTheEntriesThatValidatorsReportAsExpired` |
+| P11 | Limit | A quoted value under a password's key is now refused. An unquoted sentence, or one that reads like a message, passes ([decision](decisions/linear-secret-scan.md)) | `TestQuotedPasswordWithSpacesIsFound`, `TestWordsAreAPasswordOnlyInASecret` |
 | P2 | Limit | Rolled-back machines continue the log. A client with a pin refuses that history ([decision](decisions/safety-file.md)) | `TestOnlyObjectStoresRevealTheRestoreOfAllMachines`, `TestPinRefusesTheSecondHistoryAfterARollbackOfAllFiles` |
 | N3 | Limit | An ended epoch continues only with more than its `f` false witnesses ([decision](decisions/safety-file.md)) | `TestEndedEpochContinuesOnlyWithMoreThanFFalseWitnesses` |
 | C1x | Limit | A validator that has lost its safety file waits while `t` others are silent ([decision](decisions/safety-file.md)) | `TestValidatorWithoutSafetyFileWaitsOnlyWhileTOthersAreStopped` |
@@ -64,7 +64,7 @@ The checks of release 0.4 added 19 known issues, whose IDs begin with `V4-`.
 | MK2 | Fixed | Restored validators wait instead of exiting ([decision](decisions/safety-file.md)) | `TestRestoredFoundersWaitForALaterMember` |
 | MJ5 | Fixed | A new member has a blank safety file from `keygen` or `format` ([decision](decisions/safety-file.md)) | `TestNewMembersRecoverWhileAFounderIsAbsent` |
 | N22, N25, P7 | Fixed | Only operators waive a lineage ([decision](decisions/signed-waivers.md)) | `TestPartitionKeepsTheVetoWithContinueInOutage`, `TestProposalThatCrashesTheAgentsOfALineageDoesNotCommit` |
-| LB6, P4 | Fixed | A verdict is released only once its attempt is finalized. V4-9 and V4-10 are related ([decision](decisions/verdict-release.md)) | `TestOrphanedAttemptsRevealNoVoteAndUseNoAttempt` |
+| LB6, P4 | Fixed | A verdict is released only once its attempt is finalized. The duration of the call can still show (V4-10) ([decision](decisions/verdict-release.md)) | `TestOrphanedAttemptsRevealNoVoteAndUseNoAttempt` |
 | HA1 | Fixed | The ledger ignores a postdated attempt ([decision](decisions/retry-bound.md)) | `TestAttemptIsAdmittedOnlyWithinTheRangeThatItsRetrySearches` |
 | CA6 | Fixed | A suspension withdraws such an approval | `TestSuspensionWithdrawsAnApprovalWhoseContentMatchesNoDomain` |
 | OA10 | Fixed | Votes keep their rationales with up to `t` failed object stores ([decision](decisions/rationale-bundles.md)) | `TestVotesKeepTheirRationalesInALongOutageOfTheObjectStore` |
