@@ -25,7 +25,7 @@ An exact timer would save up to 200 ms more. The timers that widen a panel still
 - **A p99 of 40 samples.** Under late evidence, judges' errors widen about 1 proposal in 70, which needs a second trip of its bundle. Those proposals now have their own bound.
 - **A constant that stood for a measurement.** Links of 200,000 bytes per second meant 100 proposals. A push of a small bundle has grown from 2,641 to 2,865 bytes, so the links carried 93, and 6 of 6 seeds failed. The test now measures the size.
   Omitting the shard for checkers, which derive it anyway, would save a third with four validators. We estimate 1% with 64, and a late push would then need a repair, so it was not built.
-- **State with a longer lifetime.** A refusal stays in the write history for at least 72 hours of the steady clock, which no scenario can wait for. The test for leaks bounds that history by the number of refusals.
+- **State with a longer lifetime.** A refusal stays in the write history for at least 72 hours of the steady clock, which no scenario can wait for. The test for leaks bounds that history by the number of refusals, and requires that unclaimed commits add nothing to it.
 
 ## Other seeds
 

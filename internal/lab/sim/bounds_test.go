@@ -170,6 +170,7 @@ func (s *simulation) measureRetainedState(nodes []*node, script func()) stateSiz
 // TestStateDoesNotGrowWithHistory compares the memory of idle replicas after rounds of load, faults and floods.
 func TestStateDoesNotGrowWithHistory(t *testing.T) {
 	const smallCount, largeCount, writeRecordBytes = 50, 1000, 18
+	const recordsPerObjection = 4 // For the change and the resource, each under the item's source and under any source.
 	runScenario(t, func(s *simulation) {
 		s.startCluster(committee{validatorCount: 7, byzantineCount: 1, window: 30 * time.Second})
 		// One node does not suffice: a rollback replaces its ledger, and with it any leak in the ledger.
@@ -201,8 +202,16 @@ func TestStateDoesNotGrowWithHistory(t *testing.T) {
 		}
 		s.tracef("state sizes: %v", sizes)
 		refusals := slices.DeleteFunc(slices.Clone(s.checker.entries), func(d *verify.Decision) bool { return d.Outcome != pb.Outcome_OUTCOME_REFUSED })
-		if recordCount := rounds[3][writeHistoryKey] / len(observed) / writeRecordBytes; recordCount == 0 || recordCount > len(refusals) {
-			s.failf("the write history has %d records, expected from 1 to the number of refusals, %d", recordCount, len(refusals))
+		if recordCount := rounds[3][writeHistoryKey] / len(observed) / writeRecordBytes; recordCount == 0 || recordCount > recordsPerObjection*len(refusals) {
+			s.failf("the write history has %d records, expected some, and at most %d for each of %d refusals", recordCount, recordsPerObjection, len(refusals))
+		}
+		historyBytes := observed[0].measureFields()[writeHistoryKey]
+		for range smallCount {
+			s.checkCommitResumes()
+		}
+		s.runFor(45 * time.Second) // The authorizations expire.
+		if growth := observed[0].measureFields()[writeHistoryKey] - historyBytes; growth != 0 {
+			s.failf("%d unclaimed commits added %d bytes to the write history, expected 0", smallCount, growth)
 		}
 		if growth := sizes[3] - slices.Max(sizes[:2]); growth >= largeCount { // One byte per request is a leak.
 			s.failf("the state of nodes 0 to %d after each round has a mean of %v bytes; total growth by field: %q", len(observed)-1, sizes, rounds[3].describeGrowth(rounds[1]))
