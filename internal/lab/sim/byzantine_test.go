@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -98,9 +99,15 @@ func (s *simulation) startWithTwinLeader() (twins []*node) {
 	twins = []*node{s.getLeader(twinTerm).addTwin(), s.getLeader(twinTerm + 1).addTwin()}
 	s.startNodes()
 	for s.checkCommitResumes(); s.getTerm() < twinTerm; s.checkCommitResumes() {
-		leader := s.getLeader(s.getTerm())
+		term := s.getTerm()
+		leader := s.getLeader(term)
 		leader.setPaused(true)
-		s.runFor(time.Second)
+		s.runUntil(commitDeadline, pollInterval, func() error {
+			if s.getTerm() == term {
+				return fmt.Errorf("the paused leader of term %d is not replaced", term)
+			}
+			return nil
+		})
 		leader.setPaused(false)
 	}
 	if !s.getLeader(s.getTerm()).isByzantine {
