@@ -54,18 +54,26 @@ func searchRestriction(records []*pb.RestrictionRecord, entryIndex uint64) (offs
 
 // FindRestriction returns the oldest restriction in force that covers the change, or nil.
 func (s State) FindRestriction(change *pb.Change) *pb.RestrictionRecord {
-	return s.FindRestrictionFunc(change.GetResource(), func(action string) bool { return action == change.GetAction() })
+	return s.FindRestrictionFunc(append(ListAffectedNames(change), change.GetResource()), func(action string) bool { return action == change.GetAction() })
 }
 
-// FindRestrictionFunc is FindRestriction for a change whose action satisfies isAction.
+// FindRestrictionFunc is FindRestriction for a change of resources whose action satisfies isAction.
 // A resource with a wildcard counts as every name that begins with the text before the wildcard.
-func (s State) FindRestrictionFunc(resource string, isAction func(string) bool) *pb.RestrictionRecord {
-	wildcardOffset, childPrefix := strings.IndexAny(resource, "*?"), strings.TrimRight(resource, "/")+"/"
+func (s State) FindRestrictionFunc(resources []string, isAction func(string) bool) *pb.RestrictionRecord {
+	// A change of a resource also changes what it contains.
+	childPrefixes := make([]string, len(resources))
+	for index, resource := range resources {
+		if wildcardOffset := strings.IndexAny(resource, "*?"); wildcardOffset >= 0 {
+			childPrefixes[index] = resource[:wildcardOffset]
+		} else {
+			childPrefixes[index] = strings.TrimRight(resource, "/") + "/"
+		}
+	}
 	for _, record := range s.Restrictions {
 		pattern, actions := record.GetRestriction().GetResource(), record.GetRestriction().GetActions()
-		coversResource := genesis.MatchResource(pattern, resource) || wildcardOffset >= 0 && strings.HasPrefix(pattern, resource[:wildcardOffset])
-		coversChild := strings.HasPrefix(pattern, childPrefix) // A change of a resource also changes what it contains.
-		if (coversResource || coversChild) && (len(actions) == 0 || slices.ContainsFunc(actions, isAction)) {
+		coversResource := slices.ContainsFunc(resources, func(resource string) bool { return genesis.MatchResource(pattern, resource) })
+		coversChild := slices.ContainsFunc(childPrefixes, func(prefix string) bool { return strings.HasPrefix(pattern, prefix) })
+		if (coversResource || coversChild) && (len(actions) == 0 || isAction(ActionUnmapped) || slices.ContainsFunc(actions, isAction)) {
 			return record
 		}
 	}

@@ -18,7 +18,7 @@ import (
 //
 //	state          a write needs                            next state
 //	stateDecided   the values that were decided             stateDecided
-//	stateExempt    values that are still exempt             stateExempt
+//	stateExempt    exempt values, known identifiers         stateExempt
 //	stateDeferred  a decision on its final values           stateDecided, if the write succeeds
 //
 // A write that agrees with the plan, but not with the first two rows, is treated as deferred.
@@ -51,6 +51,8 @@ type pendingResource struct {
 	state            resourceState
 	// account is empty unless the plan binds one.
 	account string
+	// hasUnknownIdentifier is set if only the final values show which restrictions cover the resource.
+	hasUnknownIdentifier bool
 	// operations have not begun. unfinishedCount also counts those that are running or have failed.
 	operations      []string
 	unfinishedCount int
@@ -81,7 +83,7 @@ func CreateApplication(directory string, original *Plan) (*Application, error) {
 		if r.ProviderName == builtinProvider { // It has no process, and changes only the state.
 			continue
 		}
-		pending := &pendingResource{planned: r, current: changes[objectKey{r.Address, r.Deposed}], state: m.state}
+		pending := &pendingResource{planned: r, current: changes[objectKey{r.Address, r.Deposed}], state: m.state, hasUnknownIdentifier: m.hasUnknownIdentifier()}
 		pending.operations = slices.DeleteFunc(slices.Clone(r.Change.Actions), func(action string) bool { return action == "forget" || action == "no-op" })
 		if pending.unfinishedCount = len(pending.operations); IsAWSProvider(r.ProviderName) {
 			pending.account = m.findBoundAccount()
@@ -197,7 +199,8 @@ func (a *Application) reserveOperation(write *Write) (selected *pendingResource,
 		if !slices.Contains(r.operations, operation) || awaitsCreation || r.account != "" && r.account != write.Account || !write.matchesPlan(r.planned) {
 			continue
 		}
-		isCovered = r.state == stateDecided && write.matchesDecision(r.planned) || r.state == stateExempt && a.plan.findExemption(r.buildFinalChange(write)) != nil
+		isCovered = r.state == stateDecided && write.matchesDecision(r.planned) ||
+			r.state == stateExempt && !r.hasUnknownIdentifier && a.plan.findExemption(r.buildFinalChange(write)) != nil
 		if isCovered || r.state == stateDeferred {
 			selected = r
 			break
@@ -232,12 +235,12 @@ func (a *Application) mapFinalValues(r *pendingResource, write *Write) (*Workspa
 	defer func() { *r.current = previous }()
 	*r.current = *r.buildFinalChange(write)
 	workspace := *a.Workspace
-	workspace.Changes, workspace.ExemptResources = nil, a.plan.appendExemptResource(nil, r.current)
+	mappers := a.plan.readResources(workspace.digestKey)
+	mapper := mappers[slices.IndexFunc(mappers, func(m *resourceMapper) bool { return m.resource.write == write })]
+	workspace.Changes, workspace.ExemptResources = nil, mapper.appendExemptResource(nil)
 	if len(workspace.ExemptResources) > 0 {
 		return &workspace, nil
 	}
-	mappers := a.plan.readResources(workspace.digestKey)
-	mapper := mappers[slices.IndexFunc(mappers, func(m *resourceMapper) bool { return m.resource.write == write })]
 	if err := mapper.mapResource(); err != nil {
 		return nil, err
 	}

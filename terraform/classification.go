@@ -61,7 +61,7 @@ func (r resourceIdentity) isListed(block attributes, name string) bool {
 	_, isBoolean := block[name].(bool)
 	conditionKey, _ := block["variable"].(string)
 	return !r.isInert(name) &&
-		(isBoolean || listedAttributes[name] || policyAttributes[name] || name == "values" && listedConditionKey().MatchString(conditionKey))
+		(isBoolean || listedAttributes[name] || policyAttributes[name] || r.isNameSource(name) || name == "values" && listedConditionKey().MatchString(conditionKey))
 }
 
 func (r resourceIdentity) isInert(name string) bool {

@@ -20,6 +20,8 @@ type resourceDescription struct {
 	Operations []string `json:"operations"`
 	Deposed    string   `json:"deposed,omitempty"`
 	Target     target   `json:"target"`
+	// Affects is the result of listAffectedNames, which the ledger reads with governance.ListAffectedNames.
+	Affects []string `json:"affects"`
 	// Old has only the attributes that differ from New.
 	Old attributes `json:"old,omitempty"`
 	New attributes `json:"new,omitempty"`
@@ -37,7 +39,7 @@ func (m *resourceMapper) describeResource(isUnmapped bool) (values []byte) {
 	r := m.resource
 	m.description = resourceDescription{
 		Address: shortenText(r.Address), Type: shortenText(r.Type), Operations: r.Change.Actions, Deposed: r.Deposed, Target: m.findTarget(),
-		Plan: m.plan.computeID(m.plan.digestKey), Restrictions: m.listRestrictions(),
+		Plan: m.plan.computeID(m.plan.digestKey), Restrictions: m.listRestrictions(), Affects: m.listAffectedNames(true),
 	}
 	m.setDigest(isUnmapped)
 	before, after := m.selectAttributes(isUnmapped)

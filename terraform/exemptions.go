@@ -18,23 +18,31 @@ type ExemptResource struct {
 	Attributes []string `json:"attributes,omitempty"`
 	// Exemption is the name of the first exemption that covers the change.
 	Exemption string `json:"exemption"`
+	// AffectedNames are those that a gate must compare with the restrictions in force. They can be sensitive.
+	AffectedNames []string `json:"-"`
 }
 
 // ListExemptResources returns the resources that ListChanges leaves out because of p.Exemptions.
 func (p *Plan) ListExemptResources() (exempt []ExemptResource) {
-	for _, resource := range p.document.ResourceChanges {
-		exempt = p.appendExemptResource(exempt, &resource)
+	if len(p.Exemptions.GetExemptions()) == 0 {
+		return nil
+	}
+	for _, mapper := range p.readResources(nil) {
+		exempt = mapper.appendExemptResource(exempt)
 	}
 	return exempt
 }
 
-func (p *Plan) appendExemptResource(exempt []ExemptResource, r *resourceChange) []ExemptResource {
+func (m *resourceMapper) appendExemptResource(exempt []ExemptResource) []ExemptResource {
+	p, r := m.plan, m.resource
 	exemption := p.findExemption(r)
 	if exemption == nil {
 		return exempt
 	}
 	_, names := p.readRequestedValues(r)
-	return append(exempt, ExemptResource{Address: r.Address, Operations: r.Change.Actions, Attributes: names, Exemption: exemption.GetName()})
+	return append(exempt, ExemptResource{
+		Address: r.Address, Operations: r.Change.Actions, Attributes: names, Exemption: exemption.GetName(), AffectedNames: m.listAffectedNames(false),
+	})
 }
 
 // findExemption returns nil unless one exemption covers all that the plan does with the resource.

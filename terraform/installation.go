@@ -3,6 +3,7 @@ package terraform
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -118,12 +119,28 @@ func (o planOrigin) getWorkingDirectory() string {
 }
 
 // NewApplyCommand copies the bytes that were read into privateDirectory, which is absolute, and returns the command that applies this copy.
+// The caller must close the command's ExtraFiles.
 func (p *Plan) NewApplyCommand(ctx context.Context, privateDirectory string) (*exec.Cmd, error) {
 	if p.origin.command == nil {
 		return nil, ErrSavedPlanRequired
 	}
 	copyPath := filepath.Join(privateDirectory, "tfplan")
+	file, err := os.OpenFile(copyPath, os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	// The plan holds secrets. With procfs, the copy needs no directory entry, so SIGKILL leaves no file.
+	descriptorPath := fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), file.Fd())
+	if _, statErr := os.Stat(descriptorPath); statErr == nil {
+		err, copyPath = os.Remove(copyPath), descriptorPath
+	}
+	if err == nil {
+		_, err = file.Write(p.origin.content)
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
 	command := exec.CommandContext(ctx, p.origin.command[0], slices.Concat(p.origin.command[1:], []string{"apply", "-input=false", copyPath})...)
-	command.Dir = p.origin.directory
-	return command, os.WriteFile(copyPath, p.origin.content, 0o600)
+	command.Dir, command.ExtraFiles = p.origin.directory, []*os.File{file}
+	return command, nil
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/operator/domains"
 	"github.com/pilgrim-cloud/declog/judge/simulated"
 	"github.com/pilgrim-cloud/declog/justification"
@@ -23,7 +24,7 @@ import (
 )
 
 // ActionUnmapped is the action of a change that stands for whatever a resource does outside the shipped domains.
-const ActionUnmapped = "terraform.unmapped"
+const ActionUnmapped = governance.ActionUnmapped
 
 const (
 	maxTextBytes = 200

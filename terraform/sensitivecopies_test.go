@@ -117,3 +117,8 @@ func TestUnmarkedCopyInAFinalValueBlocksTheWrite(t *testing.T) {
 	require.Value(application.BeginWrite(newWrite("aws_example", "", `"name":"b"`))).Finish(parseObject(`"secret":"198.51.100.7"`), true)
 	checkBlockedWrite(t, application, newWrite(ruleType, "", rule), "contains a value of aws_example.b.secret")
 }
+
+func TestUnmarkedCopyInAConditionKeyIsAnError(t *testing.T) {
+	const policy = `"policy":"{\"Statement\":{\"Condition\":{\"Null\":{\"aws:PrincipalTag/contract\":true}}}}"`
+	checkCopyError(t, formatCopyPlan("aws_iam_policy", "create", "", policy, formatSensitiveOutput(`"contract"`, "")), "output.a", "contract")
+}

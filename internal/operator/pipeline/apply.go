@@ -81,6 +81,7 @@ func (a *Applier) runTerraform(ctx context.Context, plan *terraform.Plan, provid
 	if err != nil {
 		return err
 	}
+	defer command.ExtraFiles[0].Close()
 	proxy, err := providerproxy.Start(providers, directory, func(callContext context.Context, write *terraform.Write, forward providerproxy.Forward) error {
 		callContext, cancel := context.WithCancel(callContext)
 		defer cancel()

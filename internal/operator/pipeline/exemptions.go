@@ -55,7 +55,8 @@ func OpenSubmitted(directory string, plan *terraform.Plan) (workspace *terraform
 	return terraform.OpenWorkspace(directory, plan)
 }
 
-// ClaimExemptions logs the exempt resources, and returns nil only if that entry proves the workspace's exemptions to be in force.
+// ClaimExemptions logs the exempt resources, and returns nil only if that entry proves the workspace's exemptions to be in force
+// and no restriction covers one of them.
 func ClaimExemptions(ctx context.Context, cluster *client.Client, workspace *terraform.Workspace, options verify.GateOptions) error {
 	_, err := proveExemptions(ctx, cluster, workspace, "gate", options)
 	return err
@@ -80,7 +81,25 @@ func proveExemptions(ctx context.Context, cluster *client.Client, workspace *ter
 	if err != nil {
 		return nil, fmt.Errorf("claim the exemptions: %w", err)
 	}
+	if err := checkRestrictions(ctx, cluster, workspace.ExemptResources); err != nil {
+		return nil, err
+	}
 	return cluster.GetVerifier().AuthorizeExemptions(answer.Certificate, workspace.Exemptions, options, time.Now())
+}
+
+// checkRestrictions treats exempt resources like unmapped changes. Their names stay out of the log, so the ledger cannot check them.
+func checkRestrictions(ctx context.Context, cluster *client.Client, resources []terraform.ExemptResource) error {
+	state, err := cluster.GetGovernance(ctx)
+	if err != nil {
+		return fmt.Errorf("fetch the restrictions: %w", err)
+	}
+	for _, resource := range resources {
+		if record := state.FindRestrictionFunc(resource.AffectedNames, func(action string) bool { return action == terraform.ActionUnmapped }); record != nil {
+			return fmt.Errorf("%w: entry %d restricts %s, which covers the exempt resource %s",
+				verify.ErrRestricted, record.GetEntryIndex(), verify.DescribeRestriction(record.GetRestriction()), formatAddress(resource.Address))
+		}
+	}
+	return nil
 }
 
 // storeExemptions replaces the list and the receipt of an earlier submission.

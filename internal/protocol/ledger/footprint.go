@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/net/wire"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -27,6 +28,8 @@ type footprint struct {
 	// actionChecksum represents the action. A collision can only make a restriction cover a further action.
 	actionChecksum uint32
 	resource       string
+	// affectedNames is the result of governance.ListAffectedNames.
+	affectedNames []string
 	// attestedAtMs is the time of the newest attestation for the resource, or 0 if there is none.
 	attestedAtMs int64
 	// sources has a source checksum and a varint for each attestation for the resource: its age in ms at attestedAtMs.
@@ -87,6 +90,7 @@ func computeActionChecksum(action string) uint32 { return crc32.ChecksumIEEE([]b
 func (f *footprint) addEvidence(entry *pb.Entry, maxTimeMs int64, writesParts func(itemSummary) bool) {
 	change := entry.GetDecision().GetSignedProposal().GetProposal().GetChange()
 	f.decidedAtMs, f.actionChecksum, f.resource = entry.GetLedgerTimeMs(), computeActionChecksum(change.GetAction()), change.GetResource()
+	f.affectedNames = governance.ListAffectedNames(change)
 	for item := range listItemSummaries(entry.GetDecision().GetEvidenceSummary(), maxTimeMs) {
 		if item.isBound {
 			f.attestedAtMs = max(f.attestedAtMs, item.issuedAtMs)
@@ -168,7 +172,7 @@ func (f *footprint) hasAttestationUpTo(timeMs int64) bool {
 }
 
 // listWrites yields the keys that the change writes. Its resource is among them only if an attestor or the operators
-// have named it, because a proposer's own text must not block the change of another.
+// have named it, because a proposer's own text must not block the change of another. For that reason, affectedNames need an approval.
 func (f *footprint) listWrites() iter.Seq[conflictKey] {
 	return func(yield func(conflictKey) bool) {
 		if (f.attestedAtMs != 0 || f.escalationEnd != 0) && !yield(bundle.ComputeFingerprint([]byte(f.resource))) {
@@ -176,6 +180,12 @@ func (f *footprint) listWrites() iter.Seq[conflictKey] {
 		}
 		if f.escalationEnd != 0 && !yield(f.computeAllPartsKey()) {
 			return
+		}
+		for _, name := range f.affectedNames {
+			affected := footprint{resource: name}
+			if f.escalationEnd != 0 && name != f.resource && (!yield(bundle.ComputeFingerprint([]byte(name))) || !yield(affected.computeAllPartsKey())) {
+				return
+			}
 		}
 		for _, d := range f.dependencies {
 			if d.isWritten && !yield(d.key) {
@@ -190,6 +200,8 @@ const (
 	dependencyIsWritten = 1 << iota
 	dependencyHasKey
 	dependencyHasResult
+	// affectedNameFlag precedes an element of affectedNames instead of a dependency.
+	affectedNameFlag
 )
 
 // appendEvidence encodes the fields other than entryIndex, decidedAtMs, actionChecksum and resource.
@@ -197,6 +209,9 @@ const (
 func (f *footprint) appendEvidence(encoded []byte) []byte {
 	encoded = binary.AppendUvarint(binary.AppendVarint(append(encoded, f.changeKey[:]...), f.decidedAtMs-f.attestedAtMs), f.escalationEnd)
 	encoded = protowire.AppendBytes(encoded, f.sources)
+	for _, name := range f.affectedNames {
+		encoded = protowire.AppendString(append(encoded, affectedNameFlag), name)
+	}
 	for _, d := range f.dependencies {
 		flagsOffset := len(encoded)
 		encoded = binary.AppendVarint(append(encoded, 0), f.decidedAtMs-d.attestedAtMs)
@@ -221,6 +236,10 @@ func (f *footprint) decodeEvidence(r recordReader) {
 	f.sources = r.readDelimited()
 	for len(r) > 0 {
 		flags := r.readBytes(1)[0]
+		if flags == affectedNameFlag {
+			f.affectedNames = append(f.affectedNames, string(r.readDelimited()))
+			continue
+		}
 		d := dependency{key: f.changeKey, attestedAtMs: f.decidedAtMs - r.readSigned(), isWritten: flags&dependencyIsWritten != 0}
 		if flags&dependencyHasKey != 0 {
 			d.key = conflictKey(r.readBytes(len(d.key)))

@@ -29,7 +29,7 @@ func (l *Ledger) findRestrictedClaim(claim *pb.Claim, footprints []storedFootpri
 	}
 	for offset := range footprints {
 		f := &footprints[offset]
-		if record := l.GetGovernance().FindRestrictionFunc(f.resource, func(action string) bool { return computeActionChecksum(action) == f.actionChecksum }); record != nil {
+		if record := l.GetGovernance().FindRestrictionFunc(append([]string{f.resource}, f.affectedNames...), func(action string) bool { return computeActionChecksum(action) == f.actionChecksum }); record != nil {
 			return &pb.ClaimRecord{Denial: pb.ClaimDenial_CLAIM_DENIAL_RESTRICTED, DeniedIndex: f.entryIndex, BlockingIndex: new(record.GetEntryIndex())}
 		}
 	}

@@ -1,0 +1,140 @@
+package terraform
+
+import (
+	"cmp"
+	"path"
+	"slices"
+	"strings"
+)
+
+// nameSource is a listed attribute that identifies a resource, or the object that the resource configures.
+type nameSource struct {
+	// typePattern selects resource types, as in an exemption.
+	typePattern string
+	// attributes and prefixes are separated by spaces. Each prefix and each value form a name, except that an ARN is a name by itself.
+	attributes, prefixes string
+}
+
+const securityGroupPrefixes = "security-group/ arn:{partition}:ec2:{region}:{account}:security-group/"
+
+var nameSources = []nameSource{
+	{"aws_*", "arn resource_arn", "arn:"},
+	{"aws_security_group", "id", securityGroupPrefixes},
+	{"aws_default_security_group", "id", securityGroupPrefixes},
+	{"aws_*", "security_group_id", securityGroupPrefixes},
+	{"aws_ec2_tag", "resource_id", securityGroupPrefixes + " arn:{partition}:ec2:{region}:{account}:volume/ arn:{partition}:ec2:{region}::snapshot/"},
+	{"aws_s3_*", "bucket", "bucket/ arn:{partition}:s3:::"},
+	{"aws_iam_*", "role roles", "role/ arn:{partition}:iam::{account}:role/"},
+	{"aws_iam_*", "user users", "user/ arn:{partition}:iam::{account}:user/"},
+	{"aws_iam_*", "group groups", "group/ arn:{partition}:iam::{account}:group/"},
+	{"aws_iam_role*", "role_name", "role/ arn:{partition}:iam::{account}:role/"},
+	{"aws_iam_role", "name", "role/"},
+	{"aws_iam_user", "name", "user/"},
+	{"aws_iam_group", "name", "group/"},
+	{"aws_cloudwatch_log_*", "log_group_name", "arn:{partition}:logs:{region}:{account}:log-group:"},
+	{"aws_db_*", "db_instance_identifier", "arn:{partition}:rds:{region}:{account}:db:"},
+	{"aws_docdb_*", "cluster_identifier", "arn:{partition}:rds:{region}:{account}:cluster:"},
+	{"aws_dynamodb_*", "table_name", "arn:{partition}:dynamodb:{region}:{account}:table/"},
+	{"aws_ecr_*", "repository", "arn:{partition}:ecr:{region}:{account}:repository/"},
+	{"aws_efs_*", "file_system_id", "arn:{partition}:elasticfilesystem:{region}:{account}:file-system/"},
+	{"aws_lambda_*", "function_name", "arn:{partition}:lambda:{region}:{account}:function:"},
+	{"aws_rds_*", "cluster_identifier", "arn:{partition}:rds:{region}:{account}:cluster:"},
+	{"aws_secretsmanager_*", "secret_arn secret_id", "arn:{partition}:secretsmanager:{region}:{account}:secret:"},
+	{"aws_snapshot_*", "snapshot_id", "arn:{partition}:ec2:{region}::snapshot/"},
+	{"aws_sqs_*", "queue_url", "arn:{partition}:sqs:{region}:{account}:"},
+	{"aws_volume_attachment", "volume_id", "arn:{partition}:ec2:{region}:{account}:volume/"},
+}
+
+// isNameSource depends on the type, because an attribute such as secret_id holds a credential in another provider.
+func (r resourceIdentity) isNameSource(attribute string) bool {
+	return slices.ContainsFunc(nameSources, func(source nameSource) bool {
+		return strings.Contains(source.attributes, attribute) && matchesAny([]string{source.typePattern}, r.Type) && slices.Contains(strings.Fields(source.attributes), attribute)
+	})
+}
+
+// identifier is one value of a nameSource.
+type identifier struct {
+	attribute, prefixes string
+	// value is a string or unknownValue.
+	value any
+}
+
+// listIdentifiers omits the values that the provider computes, which belong to a new object.
+func (m *resourceMapper) listIdentifiers() (identifiers []identifier) {
+	sources := nameSources
+	if !IsAWSProvider(m.resource.ProviderName) {
+		sources = []nameSource{{"*", "id", ""}}
+	}
+	for _, source := range sources {
+		if !matchesAny([]string{source.typePattern}, m.resource.Type) {
+			continue
+		}
+		for attribute := range strings.FieldsSeq(source.attributes) {
+			isConfigured := slices.ContainsFunc(m.unknownPaths, func(unknown string) bool { return strings.HasPrefix(unknown+".", attribute+".") })
+			for _, value := range slices.Concat(listElements(m.before[attribute]), listElements(m.after[attribute])) {
+				if m.resource.isListed(nil, attribute) && (isKnownText(value) || value == unknownValue && isConfigured) {
+					identifiers = append(identifiers, identifier{attribute, source.prefixes, value})
+				}
+			}
+		}
+	}
+	return identifiers
+}
+
+func (m *resourceMapper) hasUnknownIdentifier() bool {
+	return slices.ContainsFunc(m.listIdentifiers(), func(id identifier) bool { return id.value == unknownValue })
+}
+
+// listAffectedNames returns the sorted names under which restrictions and attestations can refer to what the resource changes.
+// A wildcard replaces each part that is unknown or, with hidesSensitiveValues, sensitive, so that restrictions cover every value of it.
+func (m *resourceMapper) listAffectedNames(hidesSensitiveValues bool) []string {
+	names := []string{m.formatPlanResource()}
+	if previous := m.resource.PreviousAddress; previous != "" {
+		if block, keys, _ := strings.Cut(previous, "["); hidesSensitiveValues && m.checkCopies("", keys) != nil {
+			previous = block + "[*"
+		}
+		names = append(names, "terraform/"+shortenText(previous))
+	}
+	region := m.findRegion()
+	location := strings.NewReplacer("{partition}", findPartition(region), "{region}", cmp.Or(region, "*"), "{account}", cmp.Or(m.findBoundAccount(), "*"))
+	for _, id := range m.listIdentifiers() {
+		text, isKnown := id.value.(string)
+		if !isKnown && m.plan.isProxied && m.resource.write == nil { // Application.BeginWrite gets the final value.
+			continue
+		}
+		prefixes := strings.Split(location.Replace(id.prefixes), " ")
+		switch fields := strings.SplitAfterN(text, ":", 4); {
+		case len(fields) == 4 && fields[0] == "arn:":
+			prefixes, text = []string{strings.Join(fields[:3], "")}, fields[3]
+		case id.attribute == "queue_url":
+			text = path.Base(text)
+		case id.attribute == "secret_id": // The ARN of a secret has a random suffix.
+			text += "-??????"
+		}
+		if !isKnown || hidesSensitiveValues && m.isSensitiveIdentifier(id) {
+			text = "*"
+		}
+		for _, prefix := range prefixes {
+			names = append(names, prefix+text)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+func (m *resourceMapper) isSensitiveIdentifier(id identifier) bool {
+	change := m.resource.Change
+	// A provider can copy a sensitive value into any identifier, except for the ID of a security group, which AWS generates.
+	return m.hasSensitiveOldValue && id.prefixes != securityGroupPrefixes || m.checkCopies("", id.value) != nil ||
+		hasMark(selectMarks(change.BeforeSensitive, id.attribute)) || hasMark(selectMarks(change.AfterSensitive, id.attribute))
+}
+
+func findPartition(region string) string {
+	switch {
+	case strings.HasPrefix(region, "cn-"):
+		return "aws-cn"
+	case strings.HasPrefix(region, "us-gov-"):
+		return "aws-us-gov"
+	}
+	return "aws"
+}
