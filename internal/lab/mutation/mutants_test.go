@@ -47,6 +47,26 @@ var mutants = []mutant{
 		simPackage, "TestBundleWithoutChecksNeverBecomesDurable", "expected only STORED",
 	},
 	{
+		"only its voter serves the plain text of a rationale",
+		[]patch{{"internal/server/api/rationale.go", "isVoter || position == 0", "true"}},
+		"./internal/server/api", "TestDigestThatALiarSignsOnAnotherEntryRevealsNoRedactedRationale", "returned the redacted rationale",
+	},
+	{
+		"a validator reports only a finished conversion of its rationales",
+		[]patch{{"internal/store/archive/rationaleconverter.go", "c.history.LogSize > 0 && c.countUnconverted() == 0", "c.history.LogSize > 0"}},
+		"./internal/store/archive", "TestReportOfAFinishedConversionOutlastsItsSenderAndARestart", "expected validator 0 among them: true",
+	},
+	{
+		"a removal needs more than f records of the conversion",
+		[]patch{{"client/membership.go", "recordCount <= s.Epoch.ByzantineCount", "recordCount < s.Epoch.ByzantineCount"}},
+		"./client", "TestRemovalNeedsMoreThanFRecordsOfTheConversion", "the removal has error <nil>",
+	},
+	{
+		"the manifest alone yields no key of a rationale",
+		[]patch{{"internal/server/rationale/cipher.go", "evidence.GetContents()...", "nil"}},
+		"./internal/server/rationale", "TestTextNeedsTheContentsOfAllEvidenceItems", "decrypt text",
+	},
+	{
 		"holders limit the rationales of each author",
 		[]patch{{"internal/server/rationale/budget.go", "b.usedBytes <= maxBurstBytes", "true"}},
 		simPackage, "TestLiarStoresNoMoreThanItsBudgetOfRationales", "expected about half of the burst",
@@ -58,7 +78,7 @@ var mutants = []mutant{
 	},
 	{
 		"the key of a rationale depends on its evidence",
-		[]patch{{"internal/server/rationale/cipher.go", `"rationale key", evidenceContents...`, `"rationale key"`}},
+		[]patch{{"internal/server/rationale/cipher.go", "*pb.Evidence) Key {", "*pb.Evidence) Key {\n\tevidence = nil"}},
 		simPackage, "TestRedactionAfterTheLossOfTheAuthorSparesTheOtherTextsOfItsBundle", "the key of another entry",
 	},
 	{
@@ -306,6 +326,11 @@ var mutants = []mutant{
 		"a restart repeats a dissent",
 		[]patch{{"internal/server/voting/judging.go", " || v.repeatDissent(t)", ""}},
 		simPackage, "TestRestartRepeatsAWithheldRejectionWithoutAJudgeCall", "called its judge 1 times after the restart",
+	},
+	{
+		"an error that is due to the case is stored",
+		[]patch{{"internal/server/voting/judgefailures.go", "v.storeDissent(t, judge.NewAbstention(reason))", ""}},
+		simPackage, "TestRestartRepeatsAFailedCallOnlyAfterAFailedProbe", "expected an escalation without any",
 	},
 	{
 		"fsync before a dissent",
