@@ -10,6 +10,9 @@ const (
 	// ActionUnmapped stands for whatever a Terraform resource does outside the shipped domains.
 	// It can have the effect of any action, so a restriction of some actions covers it too.
 	ActionUnmapped = "terraform.unmapped"
+	// GrantPrefix precedes an affected name to which a change only grants access. Only restrictions that cover actionGrant apply to it.
+	GrantPrefix = actionGrant + ":"
+	actionGrant = "access.grant"
 	// maxAffectedBytes bounds what the ledger keeps for one authorization.
 	maxAffectedBytes = 8 << 10
 )

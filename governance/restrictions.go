@@ -60,24 +60,24 @@ func (s State) FindRestriction(change *pb.Change) *pb.RestrictionRecord {
 // FindRestrictionFunc is FindRestriction for a change of resources whose action satisfies isAction.
 // A resource with a wildcard counts as every name that begins with the text before the wildcard.
 func (s State) FindRestrictionFunc(resources []string, isAction func(string) bool) *pb.RestrictionRecord {
-	// A change of a resource also changes what it contains.
-	childPrefixes := make([]string, len(resources))
-	for index, resource := range resources {
-		if wildcardOffset := strings.IndexAny(resource, "*?"); wildcardOffset >= 0 {
-			childPrefixes[index] = resource[:wildcardOffset]
-		} else {
-			childPrefixes[index] = strings.TrimRight(resource, "/") + "/"
+	var oldest *pb.RestrictionRecord
+	for _, name := range resources {
+		resource, isGrant := strings.CutPrefix(name, GrantPrefix)
+		wildcardOffset, childPrefix := strings.IndexAny(resource, "*?"), strings.TrimRight(resource, "/")+"/"
+		for offset, record := range s.Restrictions {
+			pattern, actions := record.GetRestriction().GetResource(), record.GetRestriction().GetActions()
+			coversResource := genesis.MatchResource(pattern, resource) || wildcardOffset >= 0 && strings.HasPrefix(pattern, resource[:wildcardOffset])
+			coversChild := strings.HasPrefix(pattern, childPrefix) // A change of a resource also changes what it contains.
+			coversAction := func(action string) bool {
+				return isAction(action) || isAction(ActionUnmapped) && (!isGrant || action == actionGrant)
+			}
+			if (coversResource || coversChild) && (len(actions) == 0 || slices.ContainsFunc(actions, coversAction)) {
+				oldest, s.Restrictions = record, s.Restrictions[:offset]
+				break
+			}
 		}
 	}
-	for _, record := range s.Restrictions {
-		pattern, actions := record.GetRestriction().GetResource(), record.GetRestriction().GetActions()
-		coversResource := slices.ContainsFunc(resources, func(resource string) bool { return genesis.MatchResource(pattern, resource) })
-		coversChild := slices.ContainsFunc(childPrefixes, func(prefix string) bool { return strings.HasPrefix(pattern, prefix) })
-		if (coversResource || coversChild) && (len(actions) == 0 || isAction(ActionUnmapped) || slices.ContainsFunc(actions, isAction)) {
-			return record
-		}
-	}
-	return nil
+	return oldest
 }
 
 // checkUnrestricted returns an error if resolution approves a change that a restriction covers.

@@ -284,12 +284,16 @@ func addGrantChange(m *resourceMapper, added grant, traits changeTraits) {
 			m.addGap("action %s may lead to further access", action)
 		}
 	}
-	resource := added.resource
-	if groups := parentResource().FindStringSubmatch(resource); groups != nil && strings.ContainsAny(resource, "*?") {
-		resource = cmp.Or(groups[1:]...)
-	}
-	m.addChange(actionGrant, resource, attributes{
+	m.addChange(actionGrant, findGrantResource(added.resource), attributes{
 		"principal": added.principal, "actions": added.actions, "resources": []string{added.resource},
 		"duration_hours": hours, "reason": reason,
 	}, traits)
+}
+
+// findGrantResource returns the one resource that contains all matches of pattern, or else pattern.
+func findGrantResource(pattern string) string {
+	if groups := parentResource().FindStringSubmatch(pattern); groups != nil && strings.ContainsAny(pattern, "*?") {
+		return cmp.Or(groups[1:]...)
+	}
+	return pattern
 }

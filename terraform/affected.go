@@ -5,6 +5,10 @@ import (
 	"path"
 	"slices"
 	"strings"
+
+	"github.com/tidwall/gjson"
+
+	"github.com/pilgrim-cloud/declog/governance"
 )
 
 // nameSource is a listed attribute that identifies a resource, or the object that the resource configures.
@@ -37,10 +41,14 @@ var nameSources = []nameSource{
 	{"aws_dynamodb_*", "table_name", "arn:{partition}:dynamodb:{region}:{account}:table/"},
 	{"aws_ecr_*", "repository", "arn:{partition}:ecr:{region}:{account}:repository/"},
 	{"aws_efs_*", "file_system_id", "arn:{partition}:elasticfilesystem:{region}:{account}:file-system/"},
+	{"aws_kinesis_*", "stream_arn", "arn:"},
+	{"aws_kms_*", "key_id target_key_id", "arn:{partition}:kms:{region}:{account}:key/"},
 	{"aws_lambda_*", "function_name", "arn:{partition}:lambda:{region}:{account}:function:"},
+	{"aws_opensearch_*", "domain_name", "arn:{partition}:es:{region}:{account}:domain/"},
 	{"aws_rds_*", "cluster_identifier", "arn:{partition}:rds:{region}:{account}:cluster:"},
 	{"aws_secretsmanager_*", "secret_arn secret_id", "arn:{partition}:secretsmanager:{region}:{account}:secret:"},
 	{"aws_snapshot_*", "snapshot_id", "arn:{partition}:ec2:{region}::snapshot/"},
+	{"aws_sns_*", "topic_arn", "arn:{partition}:sns:"},
 	{"aws_sqs_*", "queue_url", "arn:{partition}:sqs:{region}:{account}:"},
 	{"aws_volume_attachment", "volume_id", "arn:{partition}:ec2:{region}:{account}:volume/"},
 }
@@ -88,7 +96,7 @@ func (m *resourceMapper) hasUnknownIdentifier() bool {
 // listAffectedNames returns the sorted names under which restrictions and attestations can refer to what the resource changes.
 // A wildcard replaces each part that is unknown or, with hidesSensitiveValues, sensitive, so that restrictions cover every value of it.
 func (m *resourceMapper) listAffectedNames(hidesSensitiveValues bool) []string {
-	names := []string{m.formatPlanResource()}
+	names := append(m.listGrantedNames(hidesSensitiveValues), m.formatPlanResource())
 	if previous := m.resource.PreviousAddress; previous != "" {
 		if block, keys, _ := strings.Cut(previous, "["); hidesSensitiveValues && m.checkCopies("", keys) != nil {
 			previous = block + "[*"
@@ -122,10 +130,42 @@ func (m *resourceMapper) listAffectedNames(hidesSensitiveValues bool) []string {
 	return slices.Compact(names)
 }
 
+// listGrantedNames returns the resources on which a new or changed identity policy without a mapping allows actions.
+func (m *resourceMapper) listGrantedNames(hidesSensitiveValues bool) (names []string) {
+	for attribute := range policyAttributes {
+		text, _ := m.after[attribute].(string)
+		if m.mapping.readEffects != nil || m.isUpdate && m.before[attribute] == text || !m.resource.isListed(nil, attribute) {
+			continue
+		}
+		isMarked := hasMark(selectMarks(m.resource.Change.AfterSensitive, attribute))
+		for _, statement := range gjson.Get(text, "Statement").Array() {
+			if statement.Get("Effect").Str == "Deny" || statement.Get("Principal").Exists() { // A resource policy concerns its own resource.
+				continue
+			}
+			if statement.Get("NotResource").Exists() {
+				names = append(names, governance.GrantPrefix+"*")
+			}
+			for _, resource := range statement.Get("Resource").Array() {
+				name := strings.ReplaceAll(findGrantResource(resource.Str), "${", "*{")
+				if hidesSensitiveValues && (isMarked || m.checkCopies("", resource.Str) != nil) {
+					name = "*"
+				}
+				names = append(names, governance.GrantPrefix+name)
+			}
+		}
+	}
+	slices.Sort(names)
+	if names = slices.Compact(names); len(m.encodeJSON(names)) > maxValueBytes/2 {
+		return []string{governance.GrantPrefix + "*"}
+	}
+	return names
+}
+
 func (m *resourceMapper) isSensitiveIdentifier(id identifier) bool {
 	change := m.resource.Change
+	text, _ := id.value.(string)
 	// A provider can copy a sensitive value into any identifier, except for the ID of a security group, which AWS generates.
-	return m.hasSensitiveOldValue && id.prefixes != securityGroupPrefixes || m.checkCopies("", id.value) != nil ||
+	return m.hasSensitiveOldValue && id.prefixes != securityGroupPrefixes || m.checkCopies("", text) != nil || credentialURL().MatchString(text) ||
 		hasMark(selectMarks(change.BeforeSensitive, id.attribute)) || hasMark(selectMarks(change.AfterSensitive, id.attribute))
 }
 

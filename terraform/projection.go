@@ -12,6 +12,9 @@ const unknownText = "(unknown)"
 // hiddenText matches the results of digestValue.
 var hiddenText = compileLazily(`^\((unknown|digest [0-9a-f]{24})\)$`)
 
+// credentialURL matches a URL with user information or a query, either of which can be an unmarked credential.
+var credentialURL = compileLazily(`://([^/]*@|.*\?)`)
+
 // listedPolicyMembers are the members of an IAM policy, of its statements and of their principals. Id and Sid are free text.
 var listedPolicyMembers = newNameSet(`Version Statement Effect Action NotAction Resource NotResource Principal NotPrincipal AWS CanonicalUser Federated Service`)
 
@@ -61,6 +64,9 @@ func (p projection) projectListedValue(name string, value any) any {
 	case string:
 		var document attributes
 		if !policyAttributes[name] {
+			if credentialURL().MatchString(value) {
+				break
+			}
 			return value
 		} else if !p.isOld && json.Unmarshal([]byte(value), &document) == nil && document["Statement"] != nil {
 			return p.projectPolicy(document)

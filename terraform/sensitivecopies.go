@@ -175,10 +175,27 @@ func (p *Plan) listSensitiveValues() []sensitiveValue {
 	return slices.SortedFunc(maps.Keys(set), func(a, b sensitiveValue) int { return cmp.Compare(a.origin, b.origin) })
 }
 
+// listConditionKeys returns the member names in a projection that contain free text, as aws:PrincipalTag/NAME does.
+func listConditionKeys(value any) (keys []any) {
+	switch value := value.(type) {
+	case attributes:
+		for name, member := range value {
+			if keys = append(keys, listConditionKeys(member)...); strings.ContainsAny(name, "/.") {
+				keys = append(keys, name)
+			}
+		}
+	case []any:
+		for _, element := range value {
+			keys = append(keys, listConditionKeys(element)...)
+		}
+	}
+	return keys
+}
+
 // checkCopies returns ErrSensitiveValue if a string or number in value contains a sensitive value. subject names value in the error.
 func (m *resourceMapper) checkCopies(subject string, value any) error {
 	var origins []string
-	texts := slices.DeleteFunc(listMarkedTexts(value, len(m.plan.sensitiveValues) > 0), hiddenText().MatchString)
+	texts := slices.DeleteFunc(listMarkedTexts([]any{value, listConditionKeys(value)}, len(m.plan.sensitiveValues) > 0), hiddenText().MatchString)
 	for _, sensitive := range m.plan.sensitiveValues {
 		if slices.ContainsFunc(texts, sensitive.isContainedIn) && !m.hasListedConstant(sensitive) {
 			origins = append(origins, sensitive.origin)

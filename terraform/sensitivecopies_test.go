@@ -122,3 +122,27 @@ func TestUnmarkedCopyInAConditionKeyIsAnError(t *testing.T) {
 	const policy = `"policy":"{\"Statement\":{\"Condition\":{\"Null\":{\"aws:PrincipalTag/contract\":true}}}}"`
 	checkCopyError(t, formatCopyPlan("aws_iam_policy", "create", "", policy, formatSensitiveOutput(`"contract"`, "")), "output.a", "contract")
 }
+
+func TestURLWithAnUnmarkedCredentialIsADigest(t *testing.T) {
+	for url, isLogged := range map[string]bool{"https://userinfo@example.com/a.git": false, "https://example.com/a?s=signature": false, "https://example.com/a": true} {
+		content := listChanges(t, formatCreation("aws_example", fmt.Sprintf(`"location":%q`, url), ""))[0].GetContent()
+		if strings.Contains(content, url) != isLogged {
+			t.Errorf("content is %s, expected %s in it = %t", content, url, isLogged)
+		}
+	}
+}
+
+func TestCombinedRuleDoesNotRevealASensitivePort(t *testing.T) {
+	rule := formatIngress("198.51.100.7/32", 48213, 48213)
+	changes := listChanges(t, formatResources(
+		formatResource("aws_security_group_rule.a", "no-op", rule, rule, `"after_sensitive":{"from_port":true,"to_port":true}`),
+		formatResource("aws_security_group_rule.b", "create", "", formatIngress("203.0.112.0/24", 40000, 50000)),
+		formatResource("aws_security_group_rule.c", "create", "", formatIngress("203.0.113.0/24", 40000, 50000))))
+	if summary := strings.Join(summarizeChanges(changes), "\n"); strings.Contains(summary, "4821") || !strings.Contains(summary, "203.0.112.0/23 40000 50000") {
+		t.Errorf("changes are\n%s\nexpected the /23 with ports 40000 to 50000, and no boundary at port 48213", summary)
+	}
+}
+
+func TestSensitiveAccountIsAnError(t *testing.T) {
+	checkCopyError(t, addMembers(formatCreation("aws_example", `"name":"a"`, ""), formatSensitiveOutput(`"`+otherAccount+`"`, "")), "its account", otherAccount)
+}

@@ -20,6 +20,11 @@ func init() {
 			simPackage, "TestRestrictionsRaceWithClaimsUnderALyingLeader", "OUTCOME_CLAIMED during a restriction",
 		},
 		mutant{
+			"a claim is validated with the names that its change affects",
+			[]patch{{"internal/protocol/ledger/footprint.go", "governance.ListAffectedNames(change)", "governance.ListAffectedNames(nil)"}},
+			"./internal/protocol/ledger", "TestAffectedNameIsRestrictedAndIsWrittenByAnApproval", "CLAIM_DENIAL_RESTRICTED",
+		},
+		mutant{
 			"a restriction prevents a commit",
 			[]patch{{"internal/protocol/ledger/restrictions.go", "if len(l.restrictions) > 0 &&", "if false &&"}},
 			simPackage, "TestRestrictionsRaceWithClaimsUnderALyingLeader", "OUTCOME_COMMITTED during a restriction",

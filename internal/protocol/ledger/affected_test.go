@@ -3,8 +3,6 @@ package ledger
 import (
 	"strings"
 	"testing"
-
-	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 // decideGroupChange returns the index of the decision on a change that names "group" only in terraform.affects.
