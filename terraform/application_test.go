@@ -167,3 +167,18 @@ func TestProviderRunsOnlyIfItIsTrustedAndHasItsChecksum(t *testing.T) {
 		}
 	}
 }
+
+func TestAppliedCopyOfThePlanHasNoDirectoryEntry(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("an unlinked copy needs procfs")
+	}
+	saved, directory := createSavedPlan(t, formatCreation("aws_example", `"name":"a"`, ""), ""), t.TempDir()
+	command := require.Value(require.Value(saved.ReadPlan(t.Context())).NewApplyCommand(t.Context(), directory))
+	defer command.ExtraFiles[0].Close()
+	if entries := require.Value(os.ReadDir(directory)); len(entries) > 0 {
+		t.Errorf("directory has the entries %v, expected none", entries)
+	}
+	if string(require.Value(os.ReadFile(command.Args[len(command.Args)-1]))) != string(require.Value(os.ReadFile(saved.Path))) {
+		t.Error("the command's argument differs from the saved plan")
+	}
+}
