@@ -54,22 +54,30 @@ func searchRestriction(records []*pb.RestrictionRecord, entryIndex uint64) (offs
 
 // FindRestriction returns the oldest restriction in force that covers the change, or nil.
 func (s State) FindRestriction(change *pb.Change) *pb.RestrictionRecord {
-	return s.FindRestrictionFunc(change.GetResource(), func(action string) bool { return action == change.GetAction() })
+	return s.FindRestrictionFunc(append(ListAffectedNames(change), change.GetResource()), func(action string) bool { return action == change.GetAction() })
 }
 
-// FindRestrictionFunc is FindRestriction for a change whose action satisfies isAction.
+// FindRestrictionFunc is FindRestriction for a change of resources whose action satisfies isAction.
 // A resource with a wildcard counts as every name that begins with the text before the wildcard.
-func (s State) FindRestrictionFunc(resource string, isAction func(string) bool) *pb.RestrictionRecord {
-	wildcardOffset, childPrefix := strings.IndexAny(resource, "*?"), strings.TrimRight(resource, "/")+"/"
-	for _, record := range s.Restrictions {
-		pattern, actions := record.GetRestriction().GetResource(), record.GetRestriction().GetActions()
-		coversResource := genesis.MatchResource(pattern, resource) || wildcardOffset >= 0 && strings.HasPrefix(pattern, resource[:wildcardOffset])
-		coversChild := strings.HasPrefix(pattern, childPrefix) // A change of a resource also changes what it contains.
-		if (coversResource || coversChild) && (len(actions) == 0 || slices.ContainsFunc(actions, isAction)) {
-			return record
+func (s State) FindRestrictionFunc(resources []string, isAction func(string) bool) *pb.RestrictionRecord {
+	var oldest *pb.RestrictionRecord
+	for _, name := range resources {
+		resource, isGrant := strings.CutPrefix(name, GrantPrefix)
+		wildcardOffset, childPrefix := strings.IndexAny(resource, "*?"), strings.TrimRight(resource, "/")+"/"
+		for offset, record := range s.Restrictions {
+			pattern, actions := record.GetRestriction().GetResource(), record.GetRestriction().GetActions()
+			coversResource := genesis.MatchResource(pattern, resource) || wildcardOffset >= 0 && strings.HasPrefix(pattern, resource[:wildcardOffset])
+			coversChild := strings.HasPrefix(pattern, childPrefix) // A change of a resource also changes what it contains.
+			coversAction := func(action string) bool {
+				return isAction(action) || isAction(ActionUnmapped) && (!isGrant || action == actionGrant)
+			}
+			if (coversResource || coversChild) && (len(actions) == 0 || slices.ContainsFunc(actions, coversAction)) {
+				oldest, s.Restrictions = record, s.Restrictions[:offset]
+				break
+			}
 		}
 	}
-	return nil
+	return oldest
 }
 
 // checkUnrestricted returns an error if resolution approves a change that a restriction covers.
