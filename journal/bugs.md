@@ -3,7 +3,7 @@
 ## The open bugs of release 0.3
 
 Release 0.3 listed 104 open bugs. This is their state in release 0.4. A bug with several parts has the state of its worst part.
-The checks of release 0.4 added 22 known issues, whose IDs begin with `V4-`.
+The checks of release 0.4 added 23 known issues, whose IDs begin with `V4-`.
 
 | State | Bugs | Meaning |
 |---|---|---|
