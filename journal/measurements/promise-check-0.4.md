@@ -100,3 +100,5 @@ The checker detected 29 of 29 alterations of the record of run 17. On run 1 it d
 A build with an evidence lease of 5 minutes **passed** on 4 validators with random partitions (seed 4114), so that scenario said little about leases. There, a minority that is cut off from a quorum is too small to decode evidence.
 With 2 of 6 validators cut off for over 15 s (seed 4115), that build served redacted content 41 times in 870 reads. The real build, in run 16, did so 0 times in 839.
 Neither run of that build violated the rule on revocations, so only an altered record shows that this rule can fail.
+
+The recorder and its checker are in commit 74b5f5f8, under `journal/measurements/_promise-recorder`.
