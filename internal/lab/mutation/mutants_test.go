@@ -375,7 +375,7 @@ var mutants = []mutant{
 	{
 		"record checksum",
 		[]patch{{"internal/store/storage/record.go", "binary.BigEndian.Uint32(data[checksumOffset:]) != computeChecksum(uint64(start), data[lengthOffset:length])", "false"}},
-		simPackage, "TestCorruptRecordsAreNeverServed", "holds a wrong|fork",
+		"./internal/store/storage", "TestDamageToAnyFileIsRepaired", "differs from the model",
 	},
 	{
 		"no snapshot below an installed one",
