@@ -15,6 +15,8 @@ import (
 const (
 	// PartSeparator joins the names of a resource and of one of its parts in Attestation.depends_on.
 	PartSeparator = "#"
+	// SubtreeSuffix follows a name in Attestation.depends_on that stands for all resources inside the named one.
+	SubtreeSuffix = "/*"
 	// ResultDigestBytes is the length of ItemSummary.result_digest.
 	ResultDigestBytes = 16
 	// MaxSummaryBytes is an upper bound of the summary of a valid manifest.
@@ -31,6 +33,16 @@ type Fingerprint [8]byte
 func ComputeFingerprint(name []byte) Fingerprint {
 	digest := sha256.Sum256(bytes.TrimRight(name, "/"))
 	return Fingerprint(digest[:])
+}
+
+// AppendAncestors appends the names of the resources that contain the named one, innermost first.
+func AppendAncestors(names []string, name string) []string {
+	for offset := len(strings.TrimRight(name, "/")) - 1; offset > 0; offset-- {
+		if name[offset] == '/' && name[offset-1] != '/' {
+			names = append(names, name[:offset])
+		}
+	}
+	return names
 }
 
 // ComputeSourceChecksum returns the value of ItemSummary.source_checksum.

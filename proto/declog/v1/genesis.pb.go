@@ -1202,7 +1202,10 @@ type Obligation struct {
 	// Attestors set Attestation.describes_result for such items. The predicate must check that the item includes the change.
 	DescribesResult bool `protobuf:"varint,10,opt,name=describes_result,json=describesResult,proto3" json:"describes_result,omitempty"`
 	// The attestation must have single_use, so that the item supports one execution of the change.
-	SingleUse     bool `protobuf:"varint,11,opt,name=single_use,json=singleUse,proto3" json:"single_use,omitempty"`
+	SingleUse bool `protobuf:"varint,11,opt,name=single_use,json=singleUse,proto3" json:"single_use,omitempty"`
+	// The member that dates a record. If it is set, a record supports nothing beside an attested one about the same subject that is
+	// not older and fails the predicate. Records that lack an RFC 3339 time there, or have the same, are ordered by their attestations.
+	LatestBy      string `protobuf:"bytes,12,opt,name=latest_by,json=latestBy,proto3" json:"latest_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1312,6 +1315,13 @@ func (x *Obligation) GetSingleUse() bool {
 		return x.SingleUse
 	}
 	return false
+}
+
+func (x *Obligation) GetLatestBy() string {
+	if x != nil {
+		return x.LatestBy
+	}
+	return ""
 }
 
 // Histogram counts calibration cases by weight, in ascending order of weight.
@@ -2059,7 +2069,7 @@ const file_declog_v1_genesis_proto_rawDesc = "" +
 	"\n" +
 	"PolicyList\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06values\x18\x02 \x03(\tR\x06values\"\xec\x02\n" +
+	"\x06values\x18\x02 \x03(\tR\x06values\"\x89\x03\n" +
 	"\n" +
 	"Obligation\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
@@ -2076,7 +2086,8 @@ const file_declog_v1_genesis_proto_rawDesc = "" +
 	"\x10describes_result\x18\n" +
 	" \x01(\bR\x0fdescribesResult\x12\x1d\n" +
 	"\n" +
-	"single_use\x18\v \x01(\bR\tsingleUse\"=\n" +
+	"single_use\x18\v \x01(\bR\tsingleUse\x12\x1b\n" +
+	"\tlatest_by\x18\f \x01(\tR\blatestBy\"=\n" +
 	"\tHistogram\x12\x18\n" +
 	"\aweights\x18\x01 \x03(\x04R\aweights\x12\x16\n" +
 	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xc4\x06\n" +
