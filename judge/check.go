@@ -1,18 +1,20 @@
 package judge
 
 import (
+	"slices"
+
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 // CheckJudgment returns what a validator signs for its judge's answer. An endorsement or a rejection that passes the check stands.
 // Otherwise the result is a rejection that names an unmet obligation, if there is one, and else an abstention.
-// A rejection without an item gets the record that contradicts its obligation, such as a denial, so that the ledger learns of it.
+// A rejection also gets the citations of justification.CompleteRejection.
 func CheckJudgment(c *justification.Case, judgment Judgment) Judgment {
 	checked := checkVerdict(c, judgment)
-	if vote := checked.Vote; vote.GetVerdict() == pb.Verdict_VERDICT_REJECT && vote.GetCitations()[0].GetItem() == 0 {
-		if citation := justification.FindContraryRecord(c, vote.GetCitations()[0].GetObligation()); citation != nil {
-			checked.Vote = &pb.Vote{Verdict: vote.GetVerdict(), Citations: []*pb.Citation{citation}, RationaleDigest: vote.GetRationaleDigest()}
+	if vote := checked.Vote; vote.GetVerdict() == pb.Verdict_VERDICT_REJECT {
+		if citations := justification.CompleteRejection(c, vote.GetCitations()); !slices.Equal(citations, vote.GetCitations()) {
+			checked.Vote = &pb.Vote{Verdict: vote.GetVerdict(), Citations: citations, RationaleDigest: vote.GetRationaleDigest()}
 		}
 	}
 	return checked

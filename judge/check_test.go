@@ -1,6 +1,7 @@
 package judge_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -95,6 +96,45 @@ func TestRejectionWithoutAnItemGetsTheDenialOfItsChange(t *testing.T) {
 			if vote.GetVerdict() != pb.Verdict_VERDICT_REJECT || vote.GetCitations()[0].GetLocation() != expectedLocation {
 				t.Errorf("denial of %s: the vote is {%v}, expected a rejection at %q", deniedContent, vote, expectedLocation)
 			}
+		}
+	}
+}
+
+func TestRejectionCitesEveryObligationThatAttestedRecordsContradict(t *testing.T) {
+	policy := require.Value(justification.CompilePolicy(&pb.Policy{Domain: "a", Actions: []string{"a"}, Obligations: []*pb.Obligation{
+		{Name: "approved", ItemKind: "approval", Attestors: []string{"ci"}, Predicate: "value.ok && value.content == change.content"},
+		{Name: "verified", ItemKind: "backup", Attestors: []string{"ci"}, Predicate: "value.ok", LatestBy: "time"},
+	}}))
+	// Item 1 is a note. The others are an approval, a denial, a verified and a corrupt backup, unless their time is 0.
+	for name, test := range map[string]struct {
+		timesMs  [4]int64
+		answer   *pb.Vote
+		expected string
+	}{
+		"denial and corrupt backup": {[4]int64{1, 2, 1, 2}, &pb.Vote{Verdict: pb.Verdict_VERDICT_REJECT, Citations: []*pb.Citation{{Obligation: 1, Item: 1}}}, "1:1 1:3 2:0 "},
+		"both are superseded":       {[4]int64{2, 1, 2, 1}, &pb.Vote{Verdict: pb.Verdict_VERDICT_REJECT, Citations: []*pb.Citation{{Item: 1}}}, "0:1 "},
+		"denial without a backup":   {[4]int64{0, 1, 0, 0}, &pb.Vote{Verdict: pb.Verdict_VERDICT_REJECT, Citations: []*pb.Citation{{Obligation: 2}}}, "2:0 1:2 "},
+		"older backup is endorsed": {
+			[4]int64{2, 1, 1, 2}, &pb.Vote{Verdict: pb.Verdict_VERDICT_ENDORSE, Citations: []*pb.Citation{{Obligation: 1, Item: 2}, {Obligation: 2, Item: 4}}}, "2:0 ",
+		},
+	} {
+		items := []bundle.Item{{Name: "0", Kind: "note", Content: []byte("hold")}}
+		for index, timeMs := range test.timesMs {
+			if timeMs != 0 {
+				items = append(items, bundle.Item{
+					Name: fmt.Sprint(index + 1), Kind: []string{"approval", "backup"}[index/2], Content: fmt.Appendf(nil, `{"ok":%t,"content":{}}`, index%2 == 0),
+					Attestation: &pb.Attestation{Attestor: "ci", IssuedAtMs: timeMs, Signature: make([]byte, 64)},
+				})
+			}
+		}
+		c := &justification.Case{Change: require.Value(justification.ParseChange(&pb.Change{Action: "a", Content: "{}"})), Policy: policy, Bundle: require.Value(bundle.New(items))}
+		vote := judge.CheckJudgment(c, judge.Judgment{Vote: test.answer}).Vote
+		var actual strings.Builder
+		for _, citation := range vote.GetCitations() {
+			fmt.Fprintf(&actual, "%d:%d ", citation.GetObligation(), citation.GetItem())
+		}
+		if vote.GetVerdict() != pb.Verdict_VERDICT_REJECT || actual.String() != test.expected || judge.CheckJudgment(c, judge.Judgment{Vote: vote}).Vote != vote {
+			t.Errorf("%s: the vote is {%v}, expected a rejection that cites %s and that a second check keeps", name, vote, test.expected)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package justification
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -167,19 +168,23 @@ func (c *Case) getMaxValueBytes(key citationKey) int {
 }
 
 func (c *Case) checkPredicate(key citationKey, value gjson.Result) error {
+	if err := c.evaluatePredicate(c.Policy, key, value); err != nil {
+		return err
+	}
+	return cmp.Or(c.checkDependencies(key, value), c.checkLatest(key, value))
+}
+
+// evaluatePredicate takes c.Policy or its subject policy.
+func (c *Case) evaluatePredicate(policy *Policy, key citationKey, value gjson.Result) error {
 	if err := checkValueLimits(value.Raw, c.getMaxValueBytes(key)); err != nil {
 		return err
 	}
-	predicate, err := c.Policy.predicates[key.obligation-1]()
+	predicate, err := policy.predicates[key.obligation-1]()
 	if err != nil {
 		return err
 	}
-	err = predicate.evaluate(&activation{
-		policy: c.Policy, change: c.Change, value: convertValue(value, c.Change.isVersion1), valueSize: max(len(value.Raw), len(value.Str)),
+	return predicate.evaluate(&activation{
+		policy: policy, change: c.Change, value: convertValue(value, c.Change.isVersion1), valueSize: max(len(value.Raw), len(value.Str)),
 		limitsOperands: !c.IsDecided, isValueAttested: c.requiresAttestation(key),
 	})
-	if err != nil {
-		return err
-	}
-	return c.checkDependencies(key, value)
 }

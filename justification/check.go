@@ -48,8 +48,15 @@ func checkVoteForm(vote *pb.Vote, obligationCount int) error {
 			}
 		}
 	case pb.Verdict_VERDICT_REJECT:
-		if len(citations) != 1 {
-			return fmt.Errorf("rejection has %d citations, expected 1", len(citations))
+		if len(citations) == 0 || len(citations) > MaxObligations {
+			return fmt.Errorf("rejection has %d citations, expected 1 to %d", len(citations), MaxObligations)
+		}
+		for index, citation := range citations {
+			if slices.ContainsFunc(citations[:index], func(other *pb.Citation) bool {
+				return other.GetObligation() == citation.GetObligation() && other.GetItem() == citation.GetItem()
+			}) {
+				return fmt.Errorf("rejection has %d citations, of which two name obligation %d and item %d", len(citations), citation.GetObligation(), citation.GetItem())
+			}
 		}
 	default:
 		return fmt.Errorf("verdict is %v, expected endorse, reject or abstain", vote.GetVerdict())

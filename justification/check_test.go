@@ -188,7 +188,7 @@ func TestVoteForms(t *testing.T) {
 		"location without item":   {newVote(reject, cite(1, 0, "L1")), "no location"},
 		"missing location":        {newVote(reject, cite(0, 2, "L3")), "has 2 lines"},
 		"obligation out of range": {newVote(reject, cite(3, 0, "")), "obligation 3"},
-		"two objections":          {newVote(reject, first, second), "expected 1"},
+		"repeated objection":      {newVote(reject, first, second, first), "two name obligation"},
 		"rejection with a reason": {&pb.Vote{Verdict: reject, Citations: []*pb.Citation{first}, AbstentionReason: uncertain}, "abstention_reason"},
 		"abstention":              {&pb.Vote{Verdict: abstain, AbstentionReason: uncertain, MissingObligation: 2}, ""},
 		"abstention, no reason":   {newVote(abstain), "defined reason"},

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"github.com/pilgrim-cloud/declog/bundle"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -46,23 +47,20 @@ func expandTemplate(template string, record gjson.Result) (string, error) {
 	}
 }
 
-// ancestorsSuffix ends a template that also stands for each resource that contains the named one.
-const ancestorsSuffix = "/.."
+// overlapSuffix ends a template that also stands for each resource that contains the named one or lies inside it.
+const overlapSuffix = "/.."
 
 // listDependencies returns the names that a valid template stands for.
 func listDependencies(template string, record gjson.Result) ([]string, error) {
-	template, includesAncestors := strings.CutSuffix(template, ancestorsSuffix)
+	template, includesOverlapping := strings.CutSuffix(template, overlapSuffix)
 	name, err := expandTemplate(template, record)
 	if err != nil {
 		return nil, err
 	}
-	names := []string{name}
-	for offset := len(strings.TrimRight(name, "/")) - 1; includesAncestors && offset > 0; offset-- {
-		if name[offset] == '/' && name[offset-1] != '/' {
-			names = append(names, name[:offset])
-		}
+	if !includesOverlapping {
+		return []string{name}, nil
 	}
-	return names, nil
+	return bundle.AppendAncestors([]string{name, strings.TrimRight(name, "/") + bundle.SubtreeSuffix}, name), nil
 }
 
 // checkDependencies checks that the cited item's attestation has the dependencies that the obligation requires for record.

@@ -68,12 +68,24 @@ func ListFaults(c *Case, citation *pb.Citation) (faults []error) {
 			faults = append(faults, err)
 		} else if err := findFailedTerm(terms, number, locations); err != nil {
 			faults = append(faults, fmt.Errorf("item %q %w", item.GetName(), err))
+		} else if err := findSupersession(c, citation.GetObligation(), number, locations); err != nil {
+			faults = append(faults, err)
 		}
 	}
 	if examinedCount == 0 {
 		return []error{fmt.Errorf("the evidence has no item of kind %q", obligation.GetItemKind())}
 	}
 	return faults
+}
+
+// findSupersession returns nil unless a newer record supersedes one of the locations.
+func findSupersession(c *Case, obligation, item uint32, locations []string) error {
+	for _, location := range locations {
+		if err := c.checkMemoized(citationKey{isEndorsement: true, obligation: obligation, item: item, location: location}); errors.Is(err, errSuperseded) {
+			return err
+		}
+	}
+	return nil
 }
 
 // splitObligation returns a copy of c whose policy has one obligation for each operand of the predicate's outermost "&&",

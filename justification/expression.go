@@ -58,6 +58,8 @@ type expression struct {
 	// readsChange is false if the result depends only on the value and the policy.
 	readsChange bool
 	readsValue  bool
+	// isEquated is the result of collectEquated.
+	isEquated map[string]bool
 }
 
 func compileExpression(loadEnvironment func() (*cel.Env, error), source string) (*expression, error) {
@@ -76,6 +78,7 @@ func compileExpression(loadEnvironment func() (*cel.Env, error), source string) 
 		return nil, err
 	}
 	compiled := &expression{
+		isEquated:             map[string]bool{},
 		loadCostLimit:         sync.OnceValues(func() (costLimit, error) { return buildCostLimit(environment, checked, false) }),
 		loadVersion1CostLimit: sync.OnceValues(func() (costLimit, error) { return buildCostLimit(environment, checked, true) }),
 		loadLargeRecordProgram: sync.OnceValues(func() (cel.Program, error) {
@@ -86,6 +89,7 @@ func compileExpression(loadEnvironment func() (*cel.Env, error), source string) 
 		compiled.readsChange = compiled.readsChange || strings.Contains(reference.Name, "change.")
 		compiled.readsValue = compiled.readsValue || reference.Name == "value"
 	}
+	collectEquated(checked.NativeRep().Expr(), compiled.isEquated)
 	compiled.uncounted, err = buildProgram(environment, checked, cel.EvalOptions(cel.OptOptimize))
 	return compiled, err
 }

@@ -121,6 +121,8 @@ func compileObligation(loadEnvironment func() (*cel.Env, error), obligation *pb.
 		return nil, fmt.Errorf("max_age_ms is %d, expected 0 or more", obligation.GetMaxAgeMs())
 	case len(obligation.GetAttestors()) == 0 && (obligation.GetBoundToResource() || obligation.GetMaxAgeMs() > 0):
 		return nil, errors.New("bound_to_resource and max_age_ms need at least one attestor")
+	case obligation.GetLatestBy() != "" && (len(obligation.GetAttestors()) == 0 || !memberSyntax.MatchString(obligation.GetLatestBy())):
+		return nil, fmt.Errorf("latest_by is %q, expected at least one attestor and a name of letters, digits and underscores", obligation.GetLatestBy())
 	}
 	if err := validateDependencies(obligation); err != nil {
 		return nil, err
@@ -141,7 +143,8 @@ func (p *Policy) IsApplicable(obligation *pb.Obligation, change *Change) bool {
 // ignoresChange reports whether the result of an obligation, from 1, depends only on the value and the policy.
 func (p *Policy) ignoresChange(obligation uint32) bool {
 	predicate, err := p.predicates[obligation-1]()
-	return err == nil && !predicate.readsChange && len(p.Source.GetObligations()[obligation-1].GetDependsOn()) == 0
+	source := p.Source.GetObligations()[obligation-1]
+	return err == nil && !predicate.readsChange && len(source.GetDependsOn()) == 0 && source.GetLatestBy() == ""
 }
 
 // Matches reports whether change has one of the policy's actions and satisfies its match. An evaluation error is a mismatch.

@@ -26,7 +26,7 @@ type UnmetObligation struct {
 func ListUnmetObligations(c *Case) (unmet []UnmetObligation) {
 	for index, obligation := range c.Policy.Source.GetObligations() {
 		number := uint32(index + 1)
-		if !c.lacksSupport(number, math.MaxInt) {
+		if !c.lacksSupport(number, math.MaxInt, math.MinInt64) {
 			continue
 		}
 		cause := fmt.Errorf("no item of kind %q satisfies the predicate within its cost limit", obligation.GetItemKind())
@@ -52,7 +52,7 @@ func FindUnmetObligation(c *Case) uint32 {
 		}
 	}
 	for index := range obligationCount {
-		if c.lacksSupport(index+1, c.getMaxTriedCount(index+1)) {
+		if c.lacksSupport(index+1, c.getMaxTriedCount(index+1), math.MinInt64) {
 			return index + 1
 		}
 	}
@@ -66,12 +66,12 @@ func (c *Case) getMaxTriedCount(number uint32) int {
 	return max(maxTriedLocations, min(maxTriedRecords, maxScannedBytes/max(int(c.Bundle.GetSize()), 1)))
 }
 
-// lacksSupport reports whether the obligation has at most maxCount candidate locations, and none supports it.
-func (c *Case) lacksSupport(number uint32, maxCount int) bool {
+// lacksSupport reports whether the obligation has at most maxCount candidate locations in the items that were attested after issuedAfterMs, and none supports it.
+func (c *Case) lacksSupport(number uint32, maxCount int, issuedAfterMs int64) bool {
 	triedCount := 0
 	for index, item := range c.Bundle.Manifest.GetItems() {
 		obligation := c.Policy.Source.GetObligations()[number-1]
-		if CheckItem(c, obligation, item) != nil {
+		if item.GetAttestation().GetIssuedAtMs() <= issuedAfterMs || CheckItem(c, obligation, item) != nil {
 			continue
 		}
 		for location := range c.iterateLocations(uint32(index+1), len(obligation.GetAttestors()) > 0 && !c.IsDecided) {

@@ -44,6 +44,11 @@ var denials = map[pb.ClaimDenial]struct {
 	pb.ClaimDenial_CLAIM_DENIAL_CONFLICT_UNAPPLIED: {ErrConflict, "must wait for the result of a conflicting change that is claimed and may still be applied"},
 	pb.ClaimDenial_CLAIM_DENIAL_CONFLICT_IN_CLAIM:  {ErrConflict, "has evidence that another change of the same claim outdates"},
 	pb.ClaimDenial_CLAIM_DENIAL_EVIDENCE_TOO_OLD:   {ErrConflict, "has evidence that is older than the ledger's record of applied changes"},
+
+	pb.ClaimDenial_CLAIM_DENIAL_MAY_BE_OUTDATED: {ErrConflict, "precedes the upgrade to protocol version 4, so any later refusal or change may have outdated its evidence"},
+	pb.ClaimDenial_CLAIM_DENIAL_MAY_CONFLICT_UNAPPLIED: {
+		ErrConflict, "must wait for the results of the claimed changes from before the upgrade to protocol version 4, or for one execution window",
+	},
 }
 
 // GetClaim returns the claim that the entry answers, or nil for another kind of entry.

@@ -118,7 +118,7 @@ var mutants = []mutant{
 	},
 	{
 		"an attestation has the required dependencies",
-		[]patch{{"justification/case.go", "return c.checkDependencies(key, value)", "return nil"}},
+		[]patch{{"justification/case.go", "c.checkDependencies(key, value), ", ""}},
 		"./internal/operator/domains", "TestAttestationWithoutItsDependencySupportsNothing", "backup_verified",
 	},
 	{

@@ -145,7 +145,7 @@ func TestGrantToOtherFormsOfAGroupIsUnsupported(t *testing.T) {
 }
 
 func TestBackupDependsOnTheResourcesThatContainIt(t *testing.T) {
-	for location, expected := range map[string]string{`"vault/"`: "vault/", `"bucket/b/snapshots/1"`: "bucket/b/snapshots/1 bucket/b/snapshots bucket/b bucket"} {
+	for location, expected := range map[string]string{`"vault/"`: "vault/ vault/*", `"bucket/b/snapshots/1"`: "bucket/b/snapshots/1 bucket/b/snapshots/1/* bucket/b/snapshots bucket/b bucket"} {
 		attestation := &pb.Attestation{Attestor: "backup-service"}
 		justification.AddRequiredDependencies(attestation, domains.ListPolicies(), domains.KindBackup, []byte(formatBackup(location)))
 		if actual := strings.Join(attestation.GetDependsOn(), " "); actual != expected {
@@ -177,6 +177,32 @@ func TestRoleIsJudgedByItsPermissions(t *testing.T) {
 	for _, record := range []string{"", `{"role":"roles/other","permissions":["storage.objects.get"]}`} {
 		proposal{action: "access.grant", content: roleGrantContent, records: map[string]string{domains.KindRole: record}}.assertUnmet(t, "role_permissions")
 	}
+}
+
+func TestViewerRoleMayHaveUnlistedPermissions(t *testing.T) {
+	const permissions = `["bigquery.jobs.create","appengine.runtimes.actAsAdmin","cloudasset.assets.exportIamRoles","iam.googleapis.com/oauthClients.get"]`
+	for role, expected := range map[string]string{"roles/viewer": supported, "projects/p/roles/viewer": "role_permissions", "roles/editor": "role_permissions"} {
+		records := map[string]string{domains.KindRole: fmt.Sprintf(`{"role":%q,"permissions":%s}`, role, permissions)}
+		proposal{action: "access.grant", content: strings.Replace(roleGrantContent, "roles/viewer", role, 1), records: records}.assertUnmet(t, expected)
+	}
+}
+
+func TestOnlyTheLatestRecordSupportsADeletion(t *testing.T) {
+	verified := formatBackup(`"vault"`)
+	for other, expected := range map[string]string{
+		`{"resource":"r","status":"corrupt","snapshot_at":"2026-01-02T00:00:00Z"}`:      "backup_verified",
+		`{"resource":"r","status":"corrupt","snapshot_at":"2025-12-31T23:00:00-01:00"}`: "backup_verified",
+		`{"resource":"r","status":"corrupt"}`:                                           "backup_verified",
+		`{"resource":"r","status":"corrupt","snapshot_at":"2025-12-31T00:00:00Z"}`:      supported,
+		`{"resource":"other","status":"corrupt","snapshot_at":"2026-01-02T00:00:00Z"}`:  supported,
+		strings.Replace(verified, "01T", "02T", 1):                                      supported,
+	} {
+		for _, item := range []string{"[" + verified + "," + other + "]", other + "\r\n" + verified + "\r\n"} {
+			proposal{action: "data.delete", content: deletionContent, records: map[string]string{domains.KindBackup: item}}.assertUnmet(t, expected)
+		}
+	}
+	holds := map[string]string{domains.KindHoldStatus: `[{"resource":"r","holds":[]},{"resource":"r","holds":["MATTER-1"]}]`}
+	proposal{action: "data.delete", content: deletionContent, records: holds}.assertUnmet(t, "no_hold")
 }
 
 func TestRevocationNeedsOnlyAnApproval(t *testing.T) {

@@ -45,6 +45,8 @@ type domain struct {
 	*genesis.Domain
 	// maxWeight is that of the heaviest validator.
 	maxWeight uint64
+	// These are the results of Policy.FindAttestedFields.
+	isResourceAttested, isContentAttested bool
 	// voteMs advances with steadyMs while enough weight is responsive to reach the domain's threshold.
 	voteMs int64
 	// judgeTimers holds each proposal before its judge timeout and deadlineTimers the others, in order of timeout.
@@ -55,6 +57,7 @@ type domain struct {
 
 func newDomain(source *genesis.Domain) *domain {
 	d := &domain{Domain: source}
+	d.isResourceAttested, d.isContentAttested = source.Policy.FindAttestedFields()
 	if source.Rule != nil {
 		d.maxWeight = source.Rule.GetMaxValidatorWeight()
 	}

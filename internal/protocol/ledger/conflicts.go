@@ -129,6 +129,10 @@ func (l *Ledger) validateClaim(claim *pb.Claim, footprints []storedFootprint) *p
 	if denial := l.findRestrictedClaim(claim, footprints); denial != nil {
 		return denial
 	}
+	hasDependencies := func(f storedFootprint) bool { return len(f.dependencies) > 0 }
+	if l.authorizations.isInherited(claim) && (l.authorizations.Inherited.GetIsOutdated() || slices.ContainsFunc(footprints, hasDependencies)) {
+		return &pb.ClaimRecord{Denial: pb.ClaimDenial_CLAIM_DENIAL_MAY_BE_OUTDATED, DeniedIndex: claim.GetEntryIndexes()[0]}
+	}
 	ownWrites := map[conflictKey]keyRecord{}
 	for offset := range footprints {
 		if f := &footprints[offset]; f.state.isOpen() {
@@ -148,7 +152,11 @@ func (l *Ledger) validateClaim(claim *pb.Claim, footprints []storedFootprint) *p
 		}
 		for _, d := range f.dependencies {
 			// An attestor whose clock is ahead cannot have read anything after the decision on its evidence.
-			if denial, blockingIndex := l.validateRead(d.key, min(d.attestedAtMs, f.decidedAtMs), ownWrites[d.key]); denial != pb.ClaimDenial_CLAIM_DENIAL_UNSPECIFIED {
+			readAtMs := min(d.attestedAtMs, f.decidedAtMs)
+			if denial := l.authorizations.validateInheritedRead(readAtMs); denial != pb.ClaimDenial_CLAIM_DENIAL_UNSPECIFIED && d.key != f.changeKey {
+				return &pb.ClaimRecord{Denial: denial, DeniedIndex: f.entryIndex}
+			}
+			if denial, blockingIndex := l.validateRead(d.key, readAtMs, ownWrites[d.key]); denial != pb.ClaimDenial_CLAIM_DENIAL_UNSPECIFIED {
 				return &pb.ClaimRecord{Denial: denial, DeniedIndex: f.entryIndex, BlockingIndex: blockingIndex}
 			}
 		}
@@ -189,6 +197,9 @@ func (l *Ledger) findWrite(key conflictKey) keyRecord {
 func (l *Ledger) openFootprints(footprints []storedFootprint) {
 	for offset := range footprints {
 		f, retainedUntilMs := &footprints[offset], int64(0)
+		if len(f.dependencies) > 0 {
+			l.authorizations.outdateInherited()
+		}
 		if !f.state.isOpen() {
 			l.conflicts.countOpenWrites(&f.footprint, 1)
 			retainedUntilMs = l.getMonotonicTimeMs() + l.log.Parameters.GetExecutionWindowMs()
@@ -202,6 +213,7 @@ func (l *Ledger) trackResult(signed *pb.SignedClaim) {
 	// Ledger time lags in an idle log, or under a leader that omits ballots. A client signs with half of the maximum lifetime,
 	// so the expiry shows its own clock.
 	resultTimeMs := max(l.timeMs, signed.GetExpiresAtMs()-l.log.Parameters.GetMaxProposalLifetimeMs()/2)
+	l.trackInheritedClaim(signed.GetClaim(), resultTimeMs)
 	footprints := l.conflicts.footprints.listFootprints(signed.GetClaim().GetEntryIndexes()...)
 	for offset := range footprints {
 		f := &footprints[offset].footprint
@@ -262,6 +274,7 @@ func (l *Ledger) pruneConflicts() {
 	for offset := range expired {
 		l.closeFootprint(&expired[offset].footprint, l.timeMs)
 	}
+	l.expireInherited()
 	if l.getRules().ValidatesClaims { // A jump of ledger time makes the history forget nothing.
 		a.ForgottenWritesMs = max(a.ForgottenWritesMs, min(nowMs, l.timeMs)-l.getWriteRetentionMs())
 	}

@@ -553,3 +553,33 @@ func BenchmarkConflictState(b *testing.B) {
 		})
 	}
 }
+
+func TestChangeInsideALocationOutdatesItsSubtree(t *testing.T) {
+	h := newClaimHarness(t)
+	location := []string{"bucket/b", "bucket/b/*", "bucket"}
+	first, second, child := h.commitDependent("first", location...), h.commitDependent("second", location...), h.commitDependent("bucket/b/x/y")
+	h.applyChanges(h.commitDependent("bucket/bc/x"), h.commitWithEvidence("bucket/b/unattested"))
+	h.applyChanges(first)
+	h.requireClaim(accepted, proposerName, child)
+	h.requireBlocked(conflictUnapplied, child, second)
+	h.recordResult(pb.ClaimKind_CLAIM_KIND_APPLIED, child)
+	h.requireBlocked(conflict, child, second)
+	h.requireClaim(conflictInClaim, proposerName, h.commitDependent("c/x", "d/*"), h.commitDependent("d/x", "c/*"))
+	h.applyChanges(h.commitDependent("second", location...))
+}
+
+func TestEachCitationOfARejectionCanWithdraw(t *testing.T) {
+	h := newClaimHarness(t)
+	commit, rejection := h.commitDependent("orders"), newItemRejection(1)
+	rejection.Citations = append(rejection.Citations, &pb.Citation{Obligation: 1, Item: 2})
+	refusal := h.decideWithEvidence(refused, rejection, "orders", &pb.Item{}, h.attestItem("orders"))
+	h.requireClaim(pb.ClaimDenial_CLAIM_DENIAL_REFUSED, proposerName, commit)
+	isWithdrawn := IsWithdrawnByRefusal(require.Value(h.verifier.VerifyEntry(h.entries[commit].Entry)), require.Value(h.verifier.VerifyEntry(h.entries[refusal].Entry)))
+	requireEqual(t, "IsWithdrawnByRefusal", isWithdrawn, true)
+
+	for h, secondItem := range map[*harness]uint32{newClaimHarnessInVersion(t, version3): 2, h: 1} {
+		rejection.Citations[1].Item = secondItem
+		h.queueVote(h.online, h.admitWithEvidence("ignored"), rejection)
+		requireEqual(t, "number of entries", len(h.executeBlock(0).Entries), 0)
+	}
+}

@@ -133,7 +133,7 @@ func TestMalformedVotesAndUnknownConfirmationsAreIgnored(t *testing.T) {
 		{Verdict: pb.Verdict_VERDICT_ENDORSE, Citations: citations[:2]},
 		{Verdict: pb.Verdict_VERDICT_ENDORSE, Citations: []*pb.Citation{citations[0], citations[1], {Obligation: 3}, citations[3], citations[4]}},
 		{Verdict: pb.Verdict_VERDICT_REJECT},
-		{Verdict: pb.Verdict_VERDICT_REJECT, Citations: citations},
+		{Verdict: pb.Verdict_VERDICT_REJECT, Citations: []*pb.Citation{citations[0], citations[1], citations[0]}},
 		{Verdict: pb.Verdict_VERDICT_REJECT, Citations: []*pb.Citation{{Obligation: 6}}},
 		{Verdict: pb.Verdict_VERDICT_ABSTAIN},
 		{Verdict: pb.Verdict_VERDICT_ABSTAIN, AbstentionReason: 99},

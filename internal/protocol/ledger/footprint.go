@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"iter"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -192,7 +193,29 @@ func (f *footprint) listWrites() iter.Seq[conflictKey] {
 				return
 			}
 		}
+		for _, name := range f.listWrittenSubtrees() {
+			if !yield(bundle.ComputeFingerprint([]byte(name + bundle.SubtreeSuffix))) {
+				return
+			}
+		}
 	}
+}
+
+// listWrittenSubtrees returns the distinct names of the resources that contain a written one.
+func (f *footprint) listWrittenSubtrees() (ancestors []string) {
+	if f.attestedAtMs == 0 && f.escalationEnd == 0 {
+		return nil
+	}
+	ancestors = bundle.AppendAncestors(nil, f.resource)
+	if f.escalationEnd != 0 {
+		for _, name := range f.affectedNames {
+			ancestors = bundle.AppendAncestors(ancestors, name)
+		}
+		slices.Sort(ancestors)
+	}
+	// A resource whose own name has the suffix already writes that key.
+	parent, isSubtree := strings.CutSuffix(f.resource, bundle.SubtreeSuffix)
+	return slices.DeleteFunc(slices.Compact(ancestors), func(name string) bool { return isSubtree && name == parent })
 }
 
 // The flags of an encoded dependency.

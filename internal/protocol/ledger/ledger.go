@@ -217,7 +217,7 @@ func (l *Ledger) applyBlock(header *pb.BlockHeader, batch *Batch) *Result {
 	l.applyActions(batch)
 	l.updateOutages(l.timeMs - previousTimeMs)
 	// The steps above change a pending proposal only together with an entry or a closed attempt.
-	if l.preparedBatch != batch || len(result.Entries) > 0 || len(result.Closed) > 0 {
+	if l.preparedBatch != batch || previousVersion < l.getRulesVersion() || len(result.Entries) > 0 || len(result.Closed) > 0 {
 		l.stageStatements(batch)
 	}
 	l.applyStatements()

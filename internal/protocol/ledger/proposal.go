@@ -184,6 +184,7 @@ func (l *Ledger) removeProposal(p *proposal, isPenalized bool) {
 	}
 	if isPenalized {
 		l.cooldown.exact.addDigest(p.changeID, l.getMonotonicTimeMs())
+		l.countVariantDraw(p)
 	}
 }
 

@@ -16,6 +16,8 @@ type stagedStatements struct {
 	timedVotes []timedVote
 	// rows backs those citation tables in votes that fit in the memory of their proposals.
 	rows []byte
+	// hasFurtherObjections is the rule under which the statements were staged.
+	hasFurtherObjections bool
 
 	// The remaining fields are buffers of stageStatements.
 	columns      statementColumns
@@ -48,6 +50,7 @@ func (s *stagedVotes) fitsProposal() bool { return len(s.table.rows) <= cap(s.pr
 func (l *Ledger) stageStatements(batch *Batch) {
 	s := &l.staged
 	s.discardChanges()
+	s.hasFurtherObjections = l.getRules().HasFurtherObjections
 	for _, record := range batch.Ballots {
 		if record.IsValid {
 			s.columns.addBallot(record.Ballot, &l.positions, l.attempts)
@@ -156,7 +159,7 @@ func (s *stagedStatements) tallyVotes(staged *stagedVotes) {
 	s.preloadVotes(indexes)
 	for _, index := range indexes {
 		vote := &s.columns.votes[index]
-		if table.applyVote(int(vote.validator), &vote.IndexedVote, &s.columns.index, &s.rowCache) {
+		if table.applyVote(int(vote.validator), &vote.IndexedVote, &s.columns.index, &s.rowCache, s.hasFurtherObjections) {
 			staged.isChanged = true
 		}
 		for _, confirmation := range s.columns.index.GetConfirmations(&vote.IndexedVote) {

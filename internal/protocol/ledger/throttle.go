@@ -59,7 +59,7 @@ func (l *Ledger) checkThrottle(source *pb.Proposal) error {
 	if l.getRules().ThrottlesRefusals {
 		return l.throttle.checkClient(name)
 	}
-	return nil
+	return l.checkVariantLimit(source)
 }
 
 // countDecision is called at each decision, when the proposal is known to be authentic.

@@ -40,14 +40,15 @@ func (a abstention) isJudgeFailure() bool {
 
 // applyVote applies the vote and the confirmations of a statement, and reports whether they can affect the
 // proposal's evaluation.
-func (t *voteTable) applyVote(validator int, vote *ballot.IndexedVote, index *ballot.Index, cache *rowCache) (isChanged bool) {
+func (t *voteTable) applyVote(validator int, vote *ballot.IndexedVote, index *ballot.Index, cache *rowCache, hasFurtherObjections bool) (isChanged bool) {
 	if t.excluded.Contains(validator) {
 		return false
 	}
 	if verdict := vote.GetVerdict(); verdict != pb.Verdict_VERDICT_UNSPECIFIED && !t.endorsedBy.Contains(validator) && !t.rejectedBy.Contains(validator) {
 		if verdict == pb.Verdict_VERDICT_ABSTAIN {
 			isChanged = t.applyAbstention(validator, vote)
-		} else if citations := index.GetCitations(vote); t.applyVerdict(validator, verdict, citations) {
+		} else if citations := index.GetCitations(vote); (hasFurtherObjections || verdict == pb.Verdict_VERDICT_ENDORSE || len(citations) == 1) &&
+			t.applyVerdict(validator, verdict, citations) {
 			t.addCitations(validator, citations, index, cache)
 			t.irrelevantCount--
 			isChanged = verdict == pb.Verdict_VERDICT_REJECT || t.irrelevantCount < 0
@@ -85,13 +86,25 @@ func (t *voteTable) applyVerdict(validator int, verdict pb.Verdict, citations []
 		}
 		t.endorsedBy.Add(validator)
 	} else {
-		if len(citations) != 1 || citations[0].GetObligation() > t.obligationCount {
+		if len(citations) == 0 || !t.hasValidObjections(citations) {
 			return false
 		}
 		t.rejectedBy.Add(validator)
 	}
 	if len(t.abstentions) > 0 {
 		t.removeAbstention(validator)
+	}
+	return true
+}
+
+// hasValidObjections reports whether the citations of a rejection have existing obligations, and distinct pairs of obligation and item.
+func (t *voteTable) hasValidObjections(citations []ballot.IndexedCitation) bool {
+	for index, citation := range citations {
+		if citation.GetObligation() > t.obligationCount || slices.ContainsFunc(citations[:index], func(other ballot.IndexedCitation) bool {
+			return other.GetObligation() == citation.GetObligation() && other.GetItem() == citation.GetItem()
+		}) {
+			return false
+		}
 	}
 	return true
 }

@@ -60,11 +60,15 @@ type Rules struct {
 
 	// ValidatesClaims denies a claim whose evidence a conflicting change has outdated, and enables restrictions and single withdrawals.
 	ValidatesClaims bool
+	// HasFurtherObjections counts a rejection that has several citations.
+	HasFurtherObjections bool
 
 	// DetectsOmissions escalates a refused change that returns without the cited item.
 	DetectsOmissions bool
 	// ThrottlesRefusals admits no proposal of a client of which most recent ones were refused.
 	ThrottlesRefusals bool
+	// LimitsVariants bounds a client's failed draws on the changes that it can reword without an attestor.
+	LimitsVariants bool
 }
 
 func buildRules(version int) Rules {
@@ -97,10 +101,12 @@ func buildRules(version int) Rules {
 
 		BindsActionsToEntries: version >= 4,
 
-		ValidatesClaims: version >= 4,
+		ValidatesClaims:      version >= 4,
+		HasFurtherObjections: version >= 4,
 
 		DetectsOmissions:  version >= 4,
 		ThrottlesRefusals: version < 4,
+		LimitsVariants:    version >= 4,
 	}
 }
 

@@ -111,6 +111,10 @@ const (
 	ClaimDenial_CLAIM_DENIAL_CONFLICT_IN_CLAIM ClaimDenial = 16
 	// The ledger no longer has all writes since the attestation.
 	ClaimDenial_CLAIM_DENIAL_EVIDENCE_TOO_OLD ClaimDenial = 17
+	// The authorization precedes version 4, and the log has since recorded an objection or a claim with dependencies.
+	ClaimDenial_CLAIM_DENIAL_MAY_BE_OUTDATED ClaimDenial = 18
+	// The evidence depends on a resource, and an authorization from before version 4 is claimed and may still be applied.
+	ClaimDenial_CLAIM_DENIAL_MAY_CONFLICT_UNAPPLIED ClaimDenial = 19
 )
 
 // Enum value maps for ClaimDenial.
@@ -134,26 +138,30 @@ var (
 		15: "CLAIM_DENIAL_CONFLICT_UNAPPLIED",
 		16: "CLAIM_DENIAL_CONFLICT_IN_CLAIM",
 		17: "CLAIM_DENIAL_EVIDENCE_TOO_OLD",
+		18: "CLAIM_DENIAL_MAY_BE_OUTDATED",
+		19: "CLAIM_DENIAL_MAY_CONFLICT_UNAPPLIED",
 	}
 	ClaimDenial_value = map[string]int32{
-		"CLAIM_DENIAL_UNSPECIFIED":        0,
-		"CLAIM_DENIAL_ALREADY_CLAIMED":    1,
-		"CLAIM_DENIAL_NOT_AUTHORIZED":     2,
-		"CLAIM_DENIAL_EXPIRED":            3,
-		"CLAIM_DENIAL_NOT_PERMITTED":      4,
-		"CLAIM_DENIAL_NOT_CLAIMED":        5,
-		"CLAIM_DENIAL_SUSPENDED":          6,
-		"CLAIM_DENIAL_CLIENT_REVOKED":     7,
-		"CLAIM_DENIAL_ATTESTOR_REVOKED":   8,
-		"CLAIM_DENIAL_LABELLED":           9,
-		"CLAIM_DENIAL_WITHDRAWN":          10,
-		"CLAIM_DENIAL_REFUSED":            11,
-		"CLAIM_DENIAL_RESTRICTED":         12,
-		"CLAIM_DENIAL_MAY_BE_RESTRICTED":  13,
-		"CLAIM_DENIAL_CONFLICT":           14,
-		"CLAIM_DENIAL_CONFLICT_UNAPPLIED": 15,
-		"CLAIM_DENIAL_CONFLICT_IN_CLAIM":  16,
-		"CLAIM_DENIAL_EVIDENCE_TOO_OLD":   17,
+		"CLAIM_DENIAL_UNSPECIFIED":            0,
+		"CLAIM_DENIAL_ALREADY_CLAIMED":        1,
+		"CLAIM_DENIAL_NOT_AUTHORIZED":         2,
+		"CLAIM_DENIAL_EXPIRED":                3,
+		"CLAIM_DENIAL_NOT_PERMITTED":          4,
+		"CLAIM_DENIAL_NOT_CLAIMED":            5,
+		"CLAIM_DENIAL_SUSPENDED":              6,
+		"CLAIM_DENIAL_CLIENT_REVOKED":         7,
+		"CLAIM_DENIAL_ATTESTOR_REVOKED":       8,
+		"CLAIM_DENIAL_LABELLED":               9,
+		"CLAIM_DENIAL_WITHDRAWN":              10,
+		"CLAIM_DENIAL_REFUSED":                11,
+		"CLAIM_DENIAL_RESTRICTED":             12,
+		"CLAIM_DENIAL_MAY_BE_RESTRICTED":      13,
+		"CLAIM_DENIAL_CONFLICT":               14,
+		"CLAIM_DENIAL_CONFLICT_UNAPPLIED":     15,
+		"CLAIM_DENIAL_CONFLICT_IN_CLAIM":      16,
+		"CLAIM_DENIAL_EVIDENCE_TOO_OLD":       17,
+		"CLAIM_DENIAL_MAY_BE_OUTDATED":        18,
+		"CLAIM_DENIAL_MAY_CONFLICT_UNAPPLIED": 19,
 	}
 )
 
@@ -434,8 +442,10 @@ type AuthorizationState struct {
 	FirstFootprintIndex *uint64 `protobuf:"varint,7,opt,name=first_footprint_index,json=firstFootprintIndex,proto3,oneof" json:"first_footprint_index,omitempty"`
 	// The ledger may have forgotten the writes up to this time.
 	ForgottenWritesMs int64 `protobuf:"varint,8,opt,name=forgotten_writes_ms,json=forgottenWritesMs,proto3" json:"forgotten_writes_ms,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Set if the first block of version 4 found authorizations or unapplied claims.
+	Inherited     *InheritedAuthorizations `protobuf:"bytes,9,opt,name=inherited,proto3" json:"inherited,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AuthorizationState) Reset() {
@@ -524,6 +534,85 @@ func (x *AuthorizationState) GetForgottenWritesMs() int64 {
 	return 0
 }
 
+func (x *AuthorizationState) GetInherited() *InheritedAuthorizations {
+	if x != nil {
+		return x.Inherited
+	}
+	return nil
+}
+
+// InheritedAuthorizations stands for the footprints that the authorizations below first_footprint_index lack.
+type InheritedAuthorizations struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// None of them can be claimed any more.
+	IsOutdated bool `protobuf:"varint,1,opt,name=is_outdated,json=isOutdated,proto3" json:"is_outdated,omitempty"`
+	// The granted claims that are not recorded as applied. They count as applied after open_until_ms, in ledger time without its jumps and corrections.
+	UnappliedCount uint64 `protobuf:"varint,2,opt,name=unapplied_count,json=unappliedCount,proto3" json:"unapplied_count,omitempty"`
+	OpenUntilMs    int64  `protobuf:"varint,3,opt,name=open_until_ms,json=openUntilMs,proto3" json:"open_until_ms,omitempty"`
+	// The ledger time at which the last one was applied.
+	AppliedAtMs   int64 `protobuf:"varint,4,opt,name=applied_at_ms,json=appliedAtMs,proto3" json:"applied_at_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InheritedAuthorizations) Reset() {
+	*x = InheritedAuthorizations{}
+	mi := &file_declog_v1_claim_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InheritedAuthorizations) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InheritedAuthorizations) ProtoMessage() {}
+
+func (x *InheritedAuthorizations) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_claim_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InheritedAuthorizations.ProtoReflect.Descriptor instead.
+func (*InheritedAuthorizations) Descriptor() ([]byte, []int) {
+	return file_declog_v1_claim_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *InheritedAuthorizations) GetIsOutdated() bool {
+	if x != nil {
+		return x.IsOutdated
+	}
+	return false
+}
+
+func (x *InheritedAuthorizations) GetUnappliedCount() uint64 {
+	if x != nil {
+		return x.UnappliedCount
+	}
+	return 0
+}
+
+func (x *InheritedAuthorizations) GetOpenUntilMs() int64 {
+	if x != nil {
+		return x.OpenUntilMs
+	}
+	return 0
+}
+
+func (x *InheritedAuthorizations) GetAppliedAtMs() int64 {
+	if x != nil {
+		return x.AppliedAtMs
+	}
+	return 0
+}
+
 // AuthorizationCutoff ends the execution windows of the entries from the previous cutoff to below end_index, whatever their dates.
 type AuthorizationCutoff struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -536,7 +625,7 @@ type AuthorizationCutoff struct {
 
 func (x *AuthorizationCutoff) Reset() {
 	*x = AuthorizationCutoff{}
-	mi := &file_declog_v1_claim_proto_msgTypes[4]
+	mi := &file_declog_v1_claim_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -548,7 +637,7 @@ func (x *AuthorizationCutoff) String() string {
 func (*AuthorizationCutoff) ProtoMessage() {}
 
 func (x *AuthorizationCutoff) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_claim_proto_msgTypes[4]
+	mi := &file_declog_v1_claim_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -561,7 +650,7 @@ func (x *AuthorizationCutoff) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthorizationCutoff.ProtoReflect.Descriptor instead.
 func (*AuthorizationCutoff) Descriptor() ([]byte, []int) {
-	return file_declog_v1_claim_proto_rawDescGZIP(), []int{4}
+	return file_declog_v1_claim_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AuthorizationCutoff) GetEndIndex() uint64 {
@@ -600,7 +689,7 @@ type AuthorizationGroup struct {
 
 func (x *AuthorizationGroup) Reset() {
 	*x = AuthorizationGroup{}
-	mi := &file_declog_v1_claim_proto_msgTypes[5]
+	mi := &file_declog_v1_claim_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -612,7 +701,7 @@ func (x *AuthorizationGroup) String() string {
 func (*AuthorizationGroup) ProtoMessage() {}
 
 func (x *AuthorizationGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_claim_proto_msgTypes[5]
+	mi := &file_declog_v1_claim_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -625,7 +714,7 @@ func (x *AuthorizationGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthorizationGroup.ProtoReflect.Descriptor instead.
 func (*AuthorizationGroup) Descriptor() ([]byte, []int) {
-	return file_declog_v1_claim_proto_rawDescGZIP(), []int{5}
+	return file_declog_v1_claim_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AuthorizationGroup) GetClient() string {
@@ -714,7 +803,7 @@ const file_declog_v1_claim_proto_rawDesc = "" +
 	"\x10withdrawal_index\x18\x04 \x01(\x04H\x00R\x0fwithdrawalIndex\x88\x01\x01\x12*\n" +
 	"\x0eblocking_index\x18\x05 \x01(\x04H\x01R\rblockingIndex\x88\x01\x01B\x13\n" +
 	"\x11_withdrawal_indexB\x11\n" +
-	"\x0f_blocking_index\"\xb6\x03\n" +
+	"\x0f_blocking_index\"\xf8\x03\n" +
 	"\x12AuthorizationState\x12\x1f\n" +
 	"\vfloor_index\x18\x01 \x01(\x04R\n" +
 	"floorIndex\x12.\n" +
@@ -724,8 +813,15 @@ const file_declog_v1_claim_proto_rawDesc = "" +
 	"\acutoffs\x18\x05 \x03(\v2\x1e.declog.v1.AuthorizationCutoffR\acutoffs\x122\n" +
 	"\x15first_version3_height\x18\x06 \x01(\x04R\x13firstVersion3Height\x127\n" +
 	"\x15first_footprint_index\x18\a \x01(\x04H\x00R\x13firstFootprintIndex\x88\x01\x01\x12.\n" +
-	"\x13forgotten_writes_ms\x18\b \x01(\x03R\x11forgottenWritesMsB\x18\n" +
-	"\x16_first_footprint_index\"V\n" +
+	"\x13forgotten_writes_ms\x18\b \x01(\x03R\x11forgottenWritesMs\x12@\n" +
+	"\tinherited\x18\t \x01(\v2\".declog.v1.InheritedAuthorizationsR\tinheritedB\x18\n" +
+	"\x16_first_footprint_index\"\xab\x01\n" +
+	"\x17InheritedAuthorizations\x12\x1f\n" +
+	"\vis_outdated\x18\x01 \x01(\bR\n" +
+	"isOutdated\x12'\n" +
+	"\x0funapplied_count\x18\x02 \x01(\x04R\x0eunappliedCount\x12\"\n" +
+	"\ropen_until_ms\x18\x03 \x01(\x03R\vopenUntilMs\x12\"\n" +
+	"\rapplied_at_ms\x18\x04 \x01(\x03R\vappliedAtMs\"V\n" +
 	"\x13AuthorizationCutoff\x12\x1b\n" +
 	"\tend_index\x18\x01 \x01(\x04R\bendIndex\x12\"\n" +
 	"\rexpires_at_ms\x18\x02 \x01(\x03R\vexpiresAtMs\"\xa7\x03\n" +
@@ -749,7 +845,7 @@ const file_declog_v1_claim_proto_rawDesc = "" +
 	"\x12CLAIM_KIND_ACQUIRE\x10\x01\x12\x16\n" +
 	"\x12CLAIM_KIND_APPLIED\x10\x02\x12\x15\n" +
 	"\x11CLAIM_KIND_FAILED\x10\x03\x12\x15\n" +
-	"\x11CLAIM_KIND_EXEMPT\x10\x04*\xbf\x04\n" +
+	"\x11CLAIM_KIND_EXEMPT\x10\x04*\x8a\x05\n" +
 	"\vClaimDenial\x12\x1c\n" +
 	"\x18CLAIM_DENIAL_UNSPECIFIED\x10\x00\x12 \n" +
 	"\x1cCLAIM_DENIAL_ALREADY_CLAIMED\x10\x01\x12\x1f\n" +
@@ -769,7 +865,9 @@ const file_declog_v1_claim_proto_rawDesc = "" +
 	"\x15CLAIM_DENIAL_CONFLICT\x10\x0e\x12#\n" +
 	"\x1fCLAIM_DENIAL_CONFLICT_UNAPPLIED\x10\x0f\x12\"\n" +
 	"\x1eCLAIM_DENIAL_CONFLICT_IN_CLAIM\x10\x10\x12!\n" +
-	"\x1dCLAIM_DENIAL_EVIDENCE_TOO_OLD\x10\x11B\x9a\x01\n" +
+	"\x1dCLAIM_DENIAL_EVIDENCE_TOO_OLD\x10\x11\x12 \n" +
+	"\x1cCLAIM_DENIAL_MAY_BE_OUTDATED\x10\x12\x12'\n" +
+	"#CLAIM_DENIAL_MAY_CONFLICT_UNAPPLIED\x10\x13B\x9a\x01\n" +
 	"\rcom.declog.v1B\n" +
 	"ClaimProtoP\x01Z8github.com/pilgrim-cloud/declog/proto/declog/v1;declogv1\xa2\x02\x03DXX\xaa\x02\tDeclog.V1\xca\x02\tDeclog\\V1\xe2\x02\x15Declog\\V1\\GPBMetadata\xea\x02\n" +
 	"Declog::V1b\x06proto3"
@@ -787,30 +885,32 @@ func file_declog_v1_claim_proto_rawDescGZIP() []byte {
 }
 
 var file_declog_v1_claim_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_declog_v1_claim_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_declog_v1_claim_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_declog_v1_claim_proto_goTypes = []any{
-	(ClaimKind)(0),              // 0: declog.v1.ClaimKind
-	(ClaimDenial)(0),            // 1: declog.v1.ClaimDenial
-	(*Claim)(nil),               // 2: declog.v1.Claim
-	(*SignedClaim)(nil),         // 3: declog.v1.SignedClaim
-	(*ClaimRecord)(nil),         // 4: declog.v1.ClaimRecord
-	(*AuthorizationState)(nil),  // 5: declog.v1.AuthorizationState
-	(*AuthorizationCutoff)(nil), // 6: declog.v1.AuthorizationCutoff
-	(*AuthorizationGroup)(nil),  // 7: declog.v1.AuthorizationGroup
+	(ClaimKind)(0),                  // 0: declog.v1.ClaimKind
+	(ClaimDenial)(0),                // 1: declog.v1.ClaimDenial
+	(*Claim)(nil),                   // 2: declog.v1.Claim
+	(*SignedClaim)(nil),             // 3: declog.v1.SignedClaim
+	(*ClaimRecord)(nil),             // 4: declog.v1.ClaimRecord
+	(*AuthorizationState)(nil),      // 5: declog.v1.AuthorizationState
+	(*InheritedAuthorizations)(nil), // 6: declog.v1.InheritedAuthorizations
+	(*AuthorizationCutoff)(nil),     // 7: declog.v1.AuthorizationCutoff
+	(*AuthorizationGroup)(nil),      // 8: declog.v1.AuthorizationGroup
 }
 var file_declog_v1_claim_proto_depIdxs = []int32{
 	0, // 0: declog.v1.Claim.kind:type_name -> declog.v1.ClaimKind
 	2, // 1: declog.v1.SignedClaim.claim:type_name -> declog.v1.Claim
 	2, // 2: declog.v1.ClaimRecord.claim:type_name -> declog.v1.Claim
 	1, // 3: declog.v1.ClaimRecord.denial:type_name -> declog.v1.ClaimDenial
-	7, // 4: declog.v1.AuthorizationState.groups:type_name -> declog.v1.AuthorizationGroup
-	6, // 5: declog.v1.AuthorizationState.cutoffs:type_name -> declog.v1.AuthorizationCutoff
-	1, // 6: declog.v1.AuthorizationGroup.withdrawal:type_name -> declog.v1.ClaimDenial
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	8, // 4: declog.v1.AuthorizationState.groups:type_name -> declog.v1.AuthorizationGroup
+	7, // 5: declog.v1.AuthorizationState.cutoffs:type_name -> declog.v1.AuthorizationCutoff
+	6, // 6: declog.v1.AuthorizationState.inherited:type_name -> declog.v1.InheritedAuthorizations
+	1, // 7: declog.v1.AuthorizationGroup.withdrawal:type_name -> declog.v1.ClaimDenial
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_claim_proto_init() }
@@ -820,14 +920,14 @@ func file_declog_v1_claim_proto_init() {
 	}
 	file_declog_v1_claim_proto_msgTypes[2].OneofWrappers = []any{}
 	file_declog_v1_claim_proto_msgTypes[3].OneofWrappers = []any{}
-	file_declog_v1_claim_proto_msgTypes[5].OneofWrappers = []any{}
+	file_declog_v1_claim_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_claim_proto_rawDesc), len(file_declog_v1_claim_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
