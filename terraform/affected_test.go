@@ -1,7 +1,7 @@
 package terraform_test
 
 import (
-	"slices"
+	"errors"
 	"strings"
 	"testing"
 
@@ -9,11 +9,15 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/terraform"
+	"github.com/pilgrim-cloud/declog/verify"
 )
 
+func newRestrictedState(pattern string, actions ...string) governance.State {
+	return governance.State{Restrictions: []*pb.RestrictionRecord{{Restriction: &pb.Restriction{Resource: pattern, Actions: actions}}}}
+}
+
 func isRestricted(change terraform.Change, pattern string, actions ...string) bool {
-	state := governance.State{Restrictions: []*pb.RestrictionRecord{{Restriction: &pb.Restriction{Resource: pattern, Actions: actions}}}}
-	return state.FindRestriction(change.Change) != nil
+	return newRestrictedState(pattern, actions...).FindRestriction(change.Change) != nil
 }
 
 func mapLastChange(text string) terraform.Change {
@@ -66,12 +70,63 @@ func TestExemptWriteWithAnUnknownIdentifierIsCheckedOnItsFinalValue(t *testing.T
 	plan.Exemptions = &pb.ExemptionList{Exemptions: []*pb.Exemption{
 		{Provider: "hashicorp/aws", ResourceTypes: []string{resourceType}, Operations: []string{"create"}, Attributes: []string{"*"}},
 	}}
-	if names := plan.ListExemptResources()[0].AffectedNames; !slices.Contains(names, "arn:aws:s3:::*") {
-		t.Errorf("planned names are %q, expected a wildcard", names)
-	}
+	require.ErrorIs(t, require.Value(terraform.CreateWorkspace(t.TempDir(), plan)).CheckRestrictions(newRestrictedState("arn:aws:s3:::c")), verify.ErrRestricted)
 	application := require.Value(terraform.CreateApplication(t.TempDir(), plan))
 	step := require.Value(application.BeginWrite(newWrite(resourceType, "", `"region":"r","bucket":"b"`)))
-	if step.Workspace == nil || !slices.Contains(step.Workspace.ExemptResources[0].AffectedNames, "arn:aws:s3:::b") {
-		t.Errorf("workspace is %v, expected an exempt resource with the final name", step.Workspace)
+	require.ErrorIs(t, step.Workspace.CheckRestrictions(newRestrictedState("arn:aws:s3:::b")), verify.ErrRestricted)
+	require.NoError(t, step.Workspace.CheckRestrictions(newRestrictedState("arn:aws:s3:::c")))
+}
+
+// V4-4.
+func TestRestrictionCoversEachResourceThatNamesItsObject(t *testing.T) {
+	const zone, listener = "arn:aws:route53:::hostedzone/Z1", `"arn":"arn:aws:elasticloadbalancing:r:1:listener/l","load_balancer_arn":"arn:aws:elasticloadbalancing:r:1:loadbalancer/b"`
+	record := formatResource("aws_route53_record.a", "create", "", `"zone_id":"Z1","name":"logs","tags":{"a":"Z2"}`)
+	for _, test := range []struct {
+		resource, pattern, action string
+		isCovered                 bool
+	}{
+		{record, zone, "", true},
+		{record, zone, "data.delete", true},
+		{record, "arn:aws:route53:::hostedzone/Z*", "", true},
+		{record, "arn:aws:route53:::hostedzone/*", "", true},
+		{record, "arn:aws:route53:*", "", true},
+		{record, "arn:*", "", true},
+		{record, "zone/Z1", "", true},
+		{record, zone + "0", "", false},
+		{record, "arn:aws:route53:::hostedzone/Z2", "", false},
+		{record, "arn:aws:rds:*", "", false},
+		{record, "bucket/logs", "", false},
+		{formatResource("aws_future_setting.a", "create", "", `"parent":[{"key":"/a/b"}]`), "arn:aws:future:r:1:thing:/a/b", "", true},
+		{formatResource("aws_route.a", "delete", `"route_table_id":"rtb-1"`, ""), "arn:aws:ec2:r:1:route-table/rtb-1", "", true},
+		{formatResource("aws_iam_role_policy.a", "create", "", strings.Replace(formatNamedPolicy(readGrant), `"role":"`, `"role":"deploy","unused":"`, 1)), "arn:aws:iam::1:role/ci/deploy", "", true},
+		{formatResource("aws_lb_listener.a", "delete", listener, ""), "arn:aws:elasticloadbalancing:r:1:loadbalancer/b", "", true},
+		{formatResource("aws_lb_listener.a", "delete", listener, ""), "arn:aws:elasticloadbalancing:r:1:loadbalancer/b", "data.delete", false},
+	} {
+		workspace := require.Value(terraform.CreateWorkspace(t.TempDir(), parsePlan(formatResources(test.resource))))
+		if err := workspace.CheckRestrictions(newRestrictedState(test.pattern, strings.Fields(test.action)...)); errors.Is(err, verify.ErrRestricted) != test.isCovered {
+			t.Errorf("%+v: error is %v", test, err)
+		}
+	}
+}
+
+// V4-24.
+func TestChangeThatCanOutdateEvidenceIsNeverExempt(t *testing.T) {
+	publicRule := formatIngress("198.51.100.0/24", 22, 22)
+	for resource, isExempt := range map[string]bool{
+		formatResource("aws_s3_bucket.a", "delete", `"arn":"arn:aws:s3:::b"`, ""):                                false,
+		formatResource("aws_s3_bucket.a", "create", "", `"bucket":"b"`):                                          true,
+		formatResource(ruleType+".a", "create", "", publicRule):                                                  false,
+		formatResource(ruleType+".a", "create", "", `"protocol":"tcp"`, `"after_unknown":{"cidr_blocks":true},"after_sensitive":{"cidr_blocks":[]}`): false,
+		formatResource(ruleType+".a", "create", "", formatIngress("10.0.0.0/8", 22, 22)):                         true,
+		formatResource(ruleType+".a", "delete", publicRule, ""):                                                  true,
+		formatResource(ruleType+".a", "update", publicRule, publicRule+`,"tags":{"a":"b"}`):                      true,
+	} {
+		plan := parsePlan(formatResources(resource))
+		plan.Exemptions = &pb.ExemptionList{Exemptions: []*pb.Exemption{
+			{Provider: "hashicorp/aws", ResourceTypes: []string{"*"}, Operations: []string{"create", "update", "delete"}, Attributes: []string{"*"}},
+		}}
+		if exempt := plan.ListExemptResources(); (len(exempt) == 1) != isExempt {
+			t.Errorf("exempt resources of %s are %v, expected isExempt=%t", resource, exempt, isExempt)
+		}
 	}
 }

@@ -239,12 +239,14 @@ func (a *Application) mapFinalValues(r *pendingResource, write *Write) (*Workspa
 	mapper := mappers[slices.IndexFunc(mappers, func(m *resourceMapper) bool { return m.resource.write == write })]
 	workspace.Changes, workspace.ExemptResources = nil, mapper.appendExemptResource(nil)
 	if len(workspace.ExemptResources) > 0 {
+		mapper.state = stateExempt
+		workspace.references = listReferences(mapper)
 		return &workspace, nil
 	}
 	if err := mapper.mapResource(); err != nil {
 		return nil, err
 	}
-	workspace.Changes = collectChanges(mapper)
+	workspace.Changes, workspace.references = collectChanges(mapper), listReferences(mapper)
 	return &workspace, workspace.writeChanges()
 }
 

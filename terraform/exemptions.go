@@ -18,8 +18,6 @@ type ExemptResource struct {
 	Attributes []string `json:"attributes,omitempty"`
 	// Exemption is the name of the first exemption that covers the change.
 	Exemption string `json:"exemption"`
-	// AffectedNames are those that a gate must compare with the restrictions in force. They can be sensitive.
-	AffectedNames []string `json:"-"`
 }
 
 // ListExemptResources returns the resources that ListChanges leaves out because of p.Exemptions.
@@ -41,14 +39,14 @@ func (m *resourceMapper) appendExemptResource(exempt []ExemptResource) []ExemptR
 	}
 	_, names := p.readRequestedValues(r)
 	return append(exempt, ExemptResource{
-		Address: r.Address, Operations: r.Change.Actions, Attributes: names, Exemption: exemption.GetName(), AffectedNames: m.listAffectedNames(false),
+		Address: r.Address, Operations: r.Change.Actions, Attributes: names, Exemption: exemption.GetName(),
 	})
 }
 
 // findExemption returns nil unless one exemption covers all that the plan does with the resource.
 func (p *Plan) findExemption(r *resourceChange) *pb.Exemption {
 	if len(p.Exemptions.GetExemptions()) == 0 || !r.isManaged() || !r.hasRegularActions() || r.changesProtectionTag() ||
-		p.mayRunProvisioner(r) {
+		p.mayOutdateEvidence(r) || p.mayRunProvisioner(r) {
 		return nil
 	}
 	values, names := p.readRequestedValues(r)
@@ -61,6 +59,21 @@ func (p *Plan) findExemption(r *resourceChange) *pb.Exemption {
 		}
 	}
 	return nil
+}
+
+// mayOutdateEvidence reports whether the change deletes a data store, which can hold a backup, or can add a public rule.
+// The evidence of other changes depends on both, and only a claimed decision outdates it.
+func (p *Plan) mayOutdateEvidence(r *resourceChange) bool {
+	mapping, isMapped := findResourceType(r)
+	if _, isFirewall := firewallTypes[r.Type]; !isFirewall || !isMapped || r.Change.After == nil {
+		return isMapped && slices.Contains(dataStoreTypes, r.Type) && slices.Contains(r.Change.Actions, "delete")
+	}
+	changesRules := slices.ContainsFunc(r.listChangedAttributes(), func(name string) bool { return !slices.Contains(metadataAttributes, name) })
+	m := &resourceMapper{plan: &planMapper{Plan: p}, resource: r}
+	isPublic := slices.ContainsFunc(mapping.readEffects(m, r.getNewValues()).rules, firewallRule.isPublicIngress)
+	hasUnknownRule := slices.ContainsFunc(slices.Concat(cidrAttributes, []string{"ingress", "type", "protocol", "ip_protocol", "from_port", "to_port"}),
+		func(name string) bool { return hasUnknown(r.getNewValues()[name]) && p.mayConfigure(r, name) })
+	return changesRules && (isPublic || hasUnknownRule)
 }
 
 func (r *resourceChange) hasRegularActions() bool {

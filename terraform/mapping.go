@@ -103,6 +103,8 @@ type planMapper struct {
 	sensitiveDocument string
 	// sensitiveValues is the result of listSensitiveValues.
 	sensitiveValues []sensitiveValue
+	// getUnmarkedCopies caches listUnmarkedCopies.
+	getUnmarkedCopies func() map[string]string
 	// providers caches listProviderBlocks.
 	providers map[string]map[providerAddress]*providerBlock
 	// stateAccounts are those of all ARNs and caller identities in the state.
@@ -159,6 +161,7 @@ func (p *Plan) readResources(digestKey []byte) (mappers []*resourceMapper) {
 		providers: map[string]map[providerAddress]*providerBlock{}, resources: map[string]*resourceMapper{}, sensitiveDocument: p.findSensitiveDocument(),
 		sensitiveValues: p.listSensitiveValues(),
 	}
+	shared.getUnmarkedCopies = sync.OnceValue(shared.listUnmarkedCopies)
 	shared.observeAccounts()
 	for _, resource := range slices.Concat(p.document.ResourceChanges, p.unplanned, p.listEphemeralChanges()) {
 		if mapper := shared.readResource(&resource); resource.hasEffect() {
@@ -311,7 +314,7 @@ func (m *resourceMapper) mapResource() error {
 	if len(m.gaps) > 0 {
 		m.addUnmappedChange()
 	}
-	return m.resource.wrapError(cmp.Or(err, m.err))
+	return m.resource.wrapError(cmp.Or(err, m.err, m.checkDerivedValues()))
 }
 
 // wrapError adds the resource's address to err, which can be nil. It omits instance keys, which can hold a credential.

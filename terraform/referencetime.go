@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
+
 	"github.com/pilgrim-cloud/declog/internal/durable"
 	"github.com/pilgrim-cloud/declog/internal/textfile"
 )

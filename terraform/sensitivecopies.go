@@ -20,6 +20,8 @@ import (
 const (
 	// publicOutput is the root output that lists the values, and the origins of values, that may enter the log.
 	publicOutput = "declog_public"
+	// sensitiveCallOrigin is the origin of the arguments of the function sensitive.
+	sensitiveCallOrigin = "sensitive()"
 	// A value below minSensitiveBytes is not compared, and one below minSubstringBytes matches only whole words: both occur by chance.
 	minSensitiveBytes, minSubstringBytes = 4, 8
 )
@@ -119,14 +121,21 @@ func (s sensitiveValueSet) addModule(address string, module moduleConfiguration,
 // listSensitiveConstants returns the argument of each call of the function sensitive in body, with nil for what is not constant.
 func listSensitiveConstants(body hcl.Body) (constants []any) {
 	if native, isNativeSyntax := body.(*hclsyntax.Body); isNativeSyntax {
-		_ = hclsyntax.VisitAll(native, func(node hclsyntax.Node) hcl.Diagnostics {
-			if call, isCall := node.(*hclsyntax.FunctionCallExpr); isCall && call.Name == "sensitive" && len(call.Args) == 1 {
-				constants = append(constants, evaluateSource(call.Args[0], nil))
-			}
-			return nil
-		})
+		for _, call := range listSensitiveCalls(native) {
+			constants = append(constants, evaluateSource(call.Args[0], nil))
+		}
 	}
 	return constants
+}
+
+func listSensitiveCalls(root hclsyntax.Node) (calls []*hclsyntax.FunctionCallExpr) {
+	_ = hclsyntax.VisitAll(root, func(node hclsyntax.Node) hcl.Diagnostics {
+		if call, isCall := node.(*hclsyntax.FunctionCallExpr); isCall && call.Name == "sensitive" && len(call.Args) == 1 {
+			calls = append(calls, call)
+		}
+		return nil
+	})
+	return calls
 }
 
 // addOutput skips each whole resource in value, which has marks of its own. An output must be sensitive if any attribute in it is.
@@ -153,26 +162,37 @@ func (s sensitiveValueSet) addOutput(origin string, value, marks any, resources 
 func (p *Plan) listSensitiveValues() []sensitiveValue {
 	d, set := &p.document, sensitiveValueSet{}
 	set.addModule("", d.Configuration.RootModule, func(name string) any { return d.Variables[name].Value })
-	set.addInput("sensitive()", p.declarations.sensitiveConstants, true)
+	set.addInput(sensitiveCallOrigin, p.declarations.sensitiveConstants, true)
 	for name, output := range d.OutputChanges {
 		set.addOutput("output."+name, []any{output.Before, output.After}, []any{output.BeforeSensitive, output.AfterSensitive}, p.plannedChanges)
 	}
-	for _, r := range slices.Concat(d.PriorState.Values.RootModule.listResources(), p.postponedReads) {
+	for _, r := range p.listResourceValues() {
 		set.addResource(r.resourceIdentity, r.Values, r.SensitiveValues)
 	}
-	for _, r := range slices.Concat(d.ResourceChanges, d.ResourceDrift) {
-		set.addResource(r.resourceIdentity, r.getOldValues(), r.Change.BeforeSensitive)
-		set.addResource(r.resourceIdentity, r.getNewValues(), r.Change.AfterSensitive)
-	}
-	public := d.OutputChanges[publicOutput]
-	if slices.Contains(public.Actions, "delete") { // A plan with -destroy also deletes an output that the configuration has.
-		public.After = findValue(d.Configuration.RootModule.Outputs[publicOutput], "expression.constant_value")
-	}
-	publicTexts := listMarkedTexts(public.After, true)
+	publicTexts := p.listPublicTexts()
 	maps.DeleteFunc(set, func(v sensitiveValue, _ bool) bool {
 		return len(v.text) < minSensitiveBytes || slices.Contains(publicTexts, v.text) || slices.Contains(publicTexts, strings.ToLower(v.origin))
 	})
 	return slices.SortedFunc(maps.Keys(set), func(a, b sensitiveValue) int { return cmp.Compare(a.origin, b.origin) })
+}
+
+// listResourceValues returns the resources of the state, and both sides of each change.
+func (p *Plan) listResourceValues() []stateResource {
+	resources := slices.Concat(p.document.PriorState.Values.RootModule.listResources(), p.postponedReads)
+	for _, r := range slices.Concat(p.document.ResourceChanges, p.document.ResourceDrift) {
+		resources = append(resources, stateResource{r.resourceIdentity, r.getOldValues(), r.Change.BeforeSensitive},
+			stateResource{r.resourceIdentity, r.getNewValues(), r.Change.AfterSensitive})
+	}
+	return resources
+}
+
+// listPublicTexts returns the elements of publicOutput, in lower case.
+func (p *Plan) listPublicTexts() []string {
+	public := p.document.OutputChanges[publicOutput]
+	if slices.Contains(public.Actions, "delete") { // A plan with -destroy also deletes an output that the configuration has.
+		public.After = findValue(p.document.Configuration.RootModule.Outputs[publicOutput], "expression.constant_value")
+	}
+	return listMarkedTexts(public.After, true)
 }
 
 // listConditionKeys returns the member names in a projection that contain free text, as aws:PrincipalTag/NAME does.
@@ -197,7 +217,7 @@ func (m *resourceMapper) checkCopies(subject string, value any) error {
 	var origins []string
 	texts := slices.DeleteFunc(listMarkedTexts([]any{value, listConditionKeys(value)}, len(m.plan.sensitiveValues) > 0), hiddenText().MatchString)
 	for _, sensitive := range m.plan.sensitiveValues {
-		if slices.ContainsFunc(texts, sensitive.isContainedIn) && !m.hasListedConstant(sensitive) {
+		if slices.ContainsFunc(texts, sensitive.isContainedIn) && !m.plan.hasListedConstant(m.resource.Address, sensitive) {
 			origins = append(origins, sensitive.origin)
 		}
 	}
@@ -209,8 +229,8 @@ func (m *resourceMapper) checkCopies(subject string, value any) error {
 }
 
 // hasListedConstant reports whether the resource's block spells out the value in a listed attribute, which is then no copy.
-func (m *resourceMapper) hasListedConstant(sensitive sensitiveValue) bool {
-	for name, expression := range cmp.Or(m.plan.findConfiguration(m.resource.Address), &resourceConfiguration{}).Expressions {
+func (p *Plan) hasListedConstant(address string, sensitive sensitiveValue) bool {
+	for name, expression := range cmp.Or(p.findConfiguration(address), &resourceConfiguration{}).Expressions {
 		if listedAttributes[name] && slices.ContainsFunc(listMarkedTexts(findValue(expression, "constant_value"), isConstantExpression(expression)), sensitive.isContainedIn) {
 			return true
 		}

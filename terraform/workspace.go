@@ -37,7 +37,8 @@ type Workspace struct {
 	ExemptResources []ExemptResource
 	Exemptions      *pb.ExemptionList
 
-	digestKey []byte
+	digestKey  []byte
+	references []resourceReferences
 }
 
 // GetDefaultDirectory returns the workspace beside a plan file: plan.declog for plan.json.
@@ -98,11 +99,14 @@ func OpenWorkspace(directory string, plan *Plan) (*Workspace, error) {
 		return nil, err
 	}
 	plan.ReferenceTime = reference.Time
-	changes, err := plan.ListChanges(key)
+	mappers, err := plan.mapResources(key)
 	if err != nil {
 		return nil, err
 	}
-	return &Workspace{Directory: directory, PlanID: plan.computeID(key), Changes: changes, ExemptResources: plan.ListExemptResources(), Exemptions: plan.Exemptions, digestKey: key}, nil
+	return &Workspace{
+		Directory: directory, PlanID: plan.computeID(key), Changes: collectChanges(mappers...), ExemptResources: plan.ListExemptResources(), Exemptions: plan.Exemptions,
+		digestKey: key, references: listReferences(mappers...),
+	}, nil
 }
 
 // ListPlanChanges returns the value of verify.GateOptions.PlanChanges.

@@ -18,7 +18,7 @@ const (
 	maxDecompressedBytes = 16 << 20
 	// maxLookaheadBytes bounds what a decoder reads after the end of a stream, as the header of the next one.
 	maxLookaheadBytes = 16
-	// maxEncodedZstdBytes bounds the search for zstd in decoded data without text. Its header has only about 37 fixed bits, so large random data can contain one.
+	// maxEncodedZstdBytes is the offset in decoded data without text up to which a header proves a zstd stream. It has only about 37 fixed bits, so large random data can contain one.
 	maxEncodedZstdBytes = 256
 )
 

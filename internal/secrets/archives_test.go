@@ -127,10 +127,11 @@ func TestEncodedStreamAfterAPrefixIsScannedOrRefused(t *testing.T) {
 	cleanText := strings.Repeat("another line\n", 20)
 	text := cleanText + strings.Repeat(generateToken(" ghp_", alphanumerics, 36), 9)
 	for _, encode := range []func([]byte) string{base64.StdEncoding.EncodeToString, hex.EncodeToString, hex.Dump} {
-		for _, prefix := range []string{"\n", "v1:", "\x01\x00\x00\x00\x5a", "nineteen characters", strings.Repeat("\xff", 200)} {
+		for _, prefix := range []string{"\n", "v1:", "\x01\x00\x00\x00\x5a", "nineteen characters", strings.Repeat("\xff", 200), strings.Repeat("\xff", 2000)} {
 			require.NoError(t, ScanContent([]byte(encode([]byte(prefix+compressText(cleanText))))))
 			for name, test := range map[string]struct{ stream, expected string }{
 				"gzip": {compressText(text), finding}, "zlib": {compressWithZlib(text), finding}, "zip": {createZip("a", text), finding},
+				"7z": {"7z\xbc\xaf\x27\x1c" + strings.Repeat("\x80", 40), refusal}, "lz4": {"\x04\x22\x4d\x18\x64\x40\xa7\x28\x00\x00\x00" + strings.Repeat("\x80", 40), refusal},
 				"xz": {compressWithXZ(text), refusal}, "lzma": {compressWithLZMA(text, 1<<20), refusal}, "zstd": {string(zstd.EncodeTo(nil, []byte(text))), refusal},
 			} {
 				if err := ScanContent([]byte(encode([]byte(prefix + test.stream)))); err == nil || !strings.Contains(err.Error(), test.expected) {

@@ -20,7 +20,7 @@ import (
 
 const (
 	zipMagic, zstdMagic = "PK\x03\x04", "\x28\xb5\x2f\xfd"
-	// compressMagic is so short that it counts only at the start of an item.
+	// compressMagic is so short that it counts by itself only at the start of an item.
 	compressMagic     = "\x1f\x9d\x90"
 	zipEncryptionFlag = 1
 	savedPlanFileName = "tfplan"
@@ -48,12 +48,48 @@ var compressionFormats = []compressionFormat{
 	{"x\x01", openZlib}, {"x\x5e", openZlib}, {"x\x9c", openZlib}, {"x\xda", openZlib},
 }
 
-// refusedStreams are refused anywhere in an item. isHeader gets the bytes from the magic number on, and tells a stream from random data.
-var refusedStreams = []struct {
-	magic    string
+// refusedFormat is refused anywhere in an item.
+type refusedFormat struct {
+	magic string
+	// isHeader gets the bytes from the magic number on, and tells a stream from random data. It is nil if the magic number has 48 bits or more.
 	isHeader func(stream []byte) bool
-}{
+}
+
+// The last of refusedFormats are 7z, RAR, lzop and Snappy, and the skippable frame that pzstd writes first.
+var refusedFormats = []refusedFormat{
 	{"\xfd7zXZ\x00", isXZHeader}, {"BZh", isBzip2Header}, {"]\x00\x00", isLZMAHeader}, {zstdMagic, isZstdHeader},
+	{"\x04\x22\x4d\x18", isLZ4Header}, {"LZIP\x01", isLzipHeader}, {compressMagic, isCompressHeader},
+	{"7z\xbc\xaf\x27\x1c", nil}, {"Rar!\x1a\x07", nil}, {"\x89LZO\x00\r\n", nil}, {"\xff\x06\x00\x00sNaPpY", nil}, {"P*M\x18\x04\x00\x00\x00", nil},
+}
+
+func (f refusedFormat) isPrefixOf(content []byte) bool {
+	return hasAnyPrefix(content, f.magic) && (f.isHeader == nil || f.isHeader(content))
+}
+
+// isLZ4Header requires the reserved bits of the descriptor, and a first block of at most 4 MiB.
+func isLZ4Header(stream []byte) bool {
+	const hasContentSize, hasDictionaryID, isUncompressed, maxBlockBytes = 8, 1, 1 << 31, 4 << 20
+	if len(stream) < 7 || stream[4]&0xc2 != 0x40 || stream[5]&0x8f != 0 {
+		return false
+	}
+	blockOffset := 7 + int(stream[4]&hasContentSize) + 4*int(stream[4]&hasDictionaryID)
+	return len(stream) < blockOffset+4 || binary.LittleEndian.Uint32(stream[blockOffset:])&^isUncompressed <= maxBlockBytes
+}
+
+// isLzipHeader requires the first byte of a range coder.
+func isLzipHeader(stream []byte) bool { return len(stream) > 6 && stream[6] == 0 }
+
+// isCompressHeader requires that none of the first codes of LZW refers to an entry that the table lacks.
+func isCompressHeader(stream []byte) bool {
+	const codeCount, codeBits, firstEntry = 32, 9, 256
+	codes := stream[len(compressMagic):]
+	for index := range codeCount {
+		bit := index * codeBits
+		if len(codes) < bit/8+2 || int(binary.LittleEndian.Uint16(codes[bit/8:]))>>(bit%8)%(1<<codeBits) > firstEntry+index {
+			return false
+		}
+	}
+	return true
 }
 
 func isXZHeader(stream []byte) bool {
@@ -81,19 +117,36 @@ func isZstdHeader(stream []byte) bool {
 	return header.Decode(stream) == nil && header.FirstBlock.OK && max(header.FirstBlock.CompressedSize, header.FirstBlock.DecompressedSize) <= maxBlockBytes
 }
 
-// hasRefusedStream searches the first maxZstdBytes of content for zstd, and all of it for the other formats.
+// hasValidZstdBlocks tells a stream from random data that has a header by chance: its first block decodes, or a valid block header follows that block.
+func hasValidZstdBlocks(stream []byte) bool {
+	const blockHeaderBytes, isLastBlock, smallFrameHeader = 3, 1, zstdMagic + "\x00\x38" // The window is one block.
+	var header zstd.Header
+	blocks, _ := header.DecodeAndStrip(stream)
+	end := min(blockHeaderBytes+header.FirstBlock.CompressedSize, len(blocks))
+	if !header.FirstBlock.Compressed {
+		return !header.FirstBlock.Last && isZstdHeader(append([]byte(smallFrameHeader), blocks[end:min(end+blockHeaderBytes, len(blocks))]...))
+	}
+	frame := append([]byte(smallFrameHeader), blocks[:end]...)
+	frame[len(smallFrameHeader)] |= isLastBlock
+	_, err := zstd.DecodeTo(nil, frame)
+	return err == nil
+}
+
+// hasRefusedStream requires more than a header of a zstd stream that begins after maxZstdBytes.
 func hasRefusedStream(content []byte, maxZstdBytes int) bool {
-	for _, format := range refusedStreams {
-		rest := content
-		if format.magic == zstdMagic {
-			rest = content[:min(len(content), maxZstdBytes)]
-		}
-		for ; ; rest = rest[1:] {
-			offset := bytes.Index(rest, []byte(format.magic))
+	const maxRandomZstdHeaders = 2
+	for _, format := range refusedFormats {
+		// The search starts at a byte that is rare in text.
+		rareOffset := max(slices.IndexFunc([]byte(format.magic), func(character byte) bool { return textSteps[character].increment == 0 }), 0)
+		for start, headerCount := 0, 0; start+rareOffset < len(content); start++ {
+			offset := bytes.Index(content[start+rareOffset:], []byte(format.magic[rareOffset:]))
 			if offset < 0 {
 				break
 			}
-			if rest = rest[offset:]; format.isHeader(rest) {
+			if start += offset; !format.isPrefixOf(content[start:]) {
+				continue
+			}
+			if headerCount++; format.magic != zstdMagic || start < maxZstdBytes || headerCount > maxRandomZstdHeaders || hasValidZstdBlocks(content[start:]) {
 				return true
 			}
 		}
@@ -101,33 +154,17 @@ func hasRefusedStream(content []byte, maxZstdBytes int) bool {
 	return false
 }
 
-const lz4Magic = "\x04\x22\x4d\x18"
-
-// unsupportedMagics are those of 7z, RAR, lzip, lzop and Snappy, and the skippable frame that pzstd writes first.
-var unsupportedMagics = []string{"7z\xbc\xaf\x27\x1c", "Rar!\x1a\x07", "LZIP\x01", "\x89LZO\x00\r\n", "\xff\x06\x00\x00sNaPpY", "P*M\x18\x04\x00\x00\x00"}
-
 func hasUnsupportedPrefix(content []byte) bool {
-	if descriptor, isLZ4 := bytes.CutPrefix(content, []byte(lz4Magic)); isLZ4 {
-		return len(descriptor) > 2 && descriptor[0]&0xc2 == 0x40 && descriptor[1]&0x8f == 0
-	}
-	for _, format := range refusedStreams {
-		if hasAnyPrefix(content, format.magic) && format.isHeader(content) {
-			return true
-		}
-	}
-	return hasAnyPrefix(content, unsupportedMagics...)
+	return slices.ContainsFunc(refusedFormats, func(format refusedFormat) bool { return format.isPrefixOf(content) })
 }
 
 var archiveFirstBytes = func() *alphabet {
-	firstBytes := newAlphabet(lz4Magic[:1])
+	firstBytes := newAlphabet("")
 	for _, format := range compressionFormats {
 		firstBytes[format.magic[0]] = true
 	}
-	for _, format := range refusedStreams {
+	for _, format := range refusedFormats {
 		firstBytes[format.magic[0]] = true
-	}
-	for _, magic := range unsupportedMagics {
-		firstBytes[magic[0]] = true
 	}
 	return firstBytes
 }()

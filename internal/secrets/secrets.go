@@ -16,8 +16,9 @@ import (
 	"unicode/utf8"
 
 	lru "github.com/hashicorp/golang-lru/v2"
-	"github.com/pilgrim-cloud/declog/internal/textfile"
 	"golang.org/x/sync/semaphore"
+
+	"github.com/pilgrim-cloud/declog/internal/textfile"
 )
 
 const (

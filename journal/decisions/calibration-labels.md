@@ -13,6 +13,7 @@
 Two exemptions were wrong, and are deleted. A case without a time never expired; it now counts as arbitrarily old.
 A timestamp within an hour after the case's time counted as the assembly of its evidence, but the end of a short hold has the same form. Such a case now needs a later `time` or its own expiry.
 A date without a time of day still counts only from the day after the case, because most evidence names its own day.
+A third exemption, for cases under 24 hours old, was wrong too: a hold "until noon" ends within them, and no pattern finds it. Every label now needs a confirmation. A false one is a wrong label, which calibration cannot detect.
 
 **`--min-distance`.** 1,980 cases from templates counted as six, and with `--min-distance 0` gave a profile that claimed a risk of 1%. The votes file now has the setting, and the profile's provenance names it.
 A new field of the profile would have changed both verifiers for a text that only people read.

@@ -44,4 +44,6 @@ A message with none of the listed words is refused. That rate was not measured: 
 | Search only the first 20 bytes | Not built. It misses a longer binary prefix |
 | Search it all for streams, without the text rules | Chosen. 16 MiB of random base64 take 727 to 805 ms instead of 615 to 661 ms (three alternating runs, two busy CPUs) |
 
-zstd is searched for only in the first 256 bytes. By estimate, its weak header would otherwise refuse one in some thousand items of 16 MiB of random base64.
+By estimate, the weak header of zstd would refuse one in some thousand items of 16 MiB of random base64, so at first only 256 bytes were searched for it.
+Beyond them a header now counts if its first block decodes, if a valid block header follows an uncompressed block, or if it is the third. That bounds the work at two blocks.
+The rare formats, such as LZ4 and 7z, had a list of their own that applied only to the start of an item. One list now applies anywhere, and each entry fixes about 48 bits or more.

@@ -32,3 +32,25 @@ The table of attributes remains incomplete for other services, and exempt change
 
 Three of the same plans leaked a sensitive value. The one in the key of an IAM condition is fixed. The results of `substr` and `base64encode` on an unmarked copy are still logged.
 That is a bug, not a limit, because the saved plan has the references that would show it.
+
+## A table of types cannot be complete (V4-4)
+
+A record of a frozen DNS zone passed, because the table did not know `zone_id`. Each further row would have fixed one service.
+
+| Option | Result |
+|---|---|
+| Log every value as a possible name | Leaks the unclassified values |
+| Log a short hash of each | A reader can test guesses |
+| Resolve IDs through the plan's state | Misses an ID that is a constant or a variable |
+| The gate compares every value with the restricted names | Chosen. It needs no table for soundness, and one read of the governance state. Operators can still approve such a change, but it does not pass the gate |
+
+The first draft let a restriction of `bucket/logs` block a queue named `logs`. A table now only excludes types of other services, so a missing row causes a refusal and never a pass.
+
+## Exempt changes and conflicts (V4-24)
+
+| Option | Result |
+|---|---|
+| The claim of the exemptions writes the affected names | Nobody attests them, so any client could block the changes of all others |
+| No deletion of a data store and no new public rule is exempt | Chosen. They are what the evidence of the shipped policies depends on. A list that exempted them now sends them to the judges |
+
+For other policies this stays a limit: validators see the same claim from a pipeline that made the change and from one that lies.

@@ -32,10 +32,18 @@ Four rules avoid common false refusals: a minimum length, constants of the resou
 The comparison has about 250 lines, and removes none. Validators, latency and availability are unaffected.
 A sensitive value that equals a public one, such as the port in a database's secret or the region in an output of a whole module, needs one declaration.
 
-## What remains
+## Cut and encoded copies (Y5, CB7)
 
-A copy that the configuration cuts or encodes after it lost the mark is logged. So is a secret that no part of the plan marks, such as `sensitive(file(...))` read back from default tags.
-With a saved plan, an analysis of the sources could find both, so they are open bugs and no limits.
+The comparison missed `substr` and `base64encode` of a copy, and `sensitive(file(...))` read back from default tags.
+
+| Option | Result |
+|---|---|
+| Also compare common encodings and substrings | Never complete, and short substrings match by chance |
+| Refuse the plan if anything refers to a copy | Sound, but refuses plans in which the copy reaches only a tag or an output |
+| Find copies by value, and then follow names from the listed arguments | Chosen, about 170 lines. Release 0.3 had to guess which provider attributes carry a secret. Here the values show that, and the graph may overestimate freely |
+
+An overestimate is a refusal with two remedies, `sensitive()` and `declog_public`. Its rate on public configurations is not measured.
+A value below 4 bytes, a copy that a provider encodes, and a secret that nothing marks give the same plan as a public value.
 
 ## Other results of the same test
 

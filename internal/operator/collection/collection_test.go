@@ -16,6 +16,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/genesis"
@@ -26,7 +28,6 @@ import (
 	"github.com/pilgrim-cloud/declog/justification"
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
-	"google.golang.org/protobuf/proto"
 )
 
 const validatorCount = 3
@@ -211,6 +212,7 @@ func TestDirectoryAndLabelFileGiveTheSameVotes(t *testing.T) {
 		var err error
 		config.Cases, err = ListCases(path, 1<<20)
 		require.NoError(t, err)
+		config.LabelsValidUntil = time.Now().AddDate(1, 0, 0)
 		config.OutputPath = filepath.Join(t.TempDir(), "votes.csv")
 		content, err := collectVotes(t.Context(), config, &mockCluster{version: "first"})
 		require.NoError(t, err)

@@ -9,9 +9,6 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-// defaultLabelLifetime is how long after the time of its case a label holds without a stated expiry.
-const defaultLabelLifetime = 24 * time.Hour
-
 var datePattern = regexp.MustCompile(`20\d\d-\d\d-\d\d(T\d\d:\d\d:\d\d(\.\d+)?(Z|[+-]\d\d:\d\d))?`)
 
 // checkLabel returns an error unless the label of a case still holds. Judges see a case at the present time, so that
@@ -31,7 +28,7 @@ func checkLabel(labelled Case, request *pb.JudgeCaseRequest, allValidUntil, now 
 	if request.GetExpiresAtMs() == 0 {
 		caseTimeText = "an unknown time (it has neither a time nor an attestation)"
 	}
-	if now.Sub(caseTime) > defaultLabelLifetime && now.After(allValidUntil) {
+	if now.After(allValidUntil) {
 		return fmt.Errorf("it dates from %s, and judges see it at the present time; confirm that its label still holds with label_valid_until, "+
 			"or for all cases with --labels-valid-until", caseTimeText)
 	}

@@ -18,7 +18,8 @@ func TestCaseWithAnExpiredLabelIsRefused(t *testing.T) {
 		caseTime, holdEnd, validUntil, allValidUntil time.Time
 		expectedError                                string
 	}{
-		{now, nextMonth, never, never, ""},
+		{now, nextMonth, never, never, "confirm that its label still holds"}, // CJ8: no pattern finds every date.
+		{now, nextMonth, never, nextMonth, ""},
 		{now, nextMonth, lastMonth, nextMonth, "label expired"},
 		{lastYear, lastMonth, never, never, "confirm that its label still holds"},
 		{lastYear, nextMonth, never, lastMonth, "confirm that its label still holds"},
@@ -27,13 +28,13 @@ func TestCaseWithAnExpiredLabelIsRefused(t *testing.T) {
 		{lastYear, lastMonth, nextMonth, never, ""},
 		{lastYear, lastYear, never, nextMonth, ""},
 		{lastYear, lastYear.Add(time.Minute), never, nextMonth, "which has passed"},
-		{now.Add(-20 * time.Minute), now.Add(-10 * time.Minute), never, never, "which has passed"},
+		{now.Add(-20 * time.Minute), now.Add(-10 * time.Minute), never, nextMonth, "which has passed"},
 		{never, nextMonth, never, never, "neither a time nor an attestation"},
 		{never, nextMonth, never, nextMonth, ""},
 		{never, lastMonth, never, nextMonth, "which has passed"},
 		{never, lastMonth, nextMonth, never, ""},
 		{lastYear.Truncate(24 * time.Hour), lastYear.Truncate(24 * time.Hour).Add(18 * time.Hour), never, nextMonth, "which has passed"},
-		{now.Add(-20 * time.Hour), now.Add(-10 * time.Hour), never, never, "which has passed"},
+		{now.Add(-20 * time.Hour), now.Add(-10 * time.Hour), never, nextMonth, "which has passed"},
 	} {
 		config := newConfig(t)
 		request := require.Value(config.Cases[0].Load())

@@ -176,9 +176,12 @@ func (a *Applier) collectAuthorizations(ctx context.Context, workspace *terrafor
 	for index, result := range results {
 		err, authorizations = cmp.Or(err, result.Err), append(authorizations, authorization{workspace.Changes[index], result.Decision})
 	}
+	ctx, cancel := context.WithTimeout(ctx, a.Timeout)
+	defer cancel()
+	if err == nil {
+		err = CheckRestrictions(ctx, a.Cluster, workspace)
+	}
 	if err == nil && len(workspace.ExemptResources) > 0 {
-		ctx, cancel := context.WithTimeout(ctx, a.Timeout)
-		defer cancel()
 		err = ClaimExemptions(ctx, a.Cluster, workspace, a.Options)
 	}
 	return authorizations, err

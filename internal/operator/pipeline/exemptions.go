@@ -55,8 +55,7 @@ func OpenSubmitted(directory string, plan *terraform.Plan) (workspace *terraform
 	return terraform.OpenWorkspace(directory, plan)
 }
 
-// ClaimExemptions logs the exempt resources, and returns nil only if that entry proves the workspace's exemptions to be in force
-// and no restriction covers one of them.
+// ClaimExemptions logs the exempt resources, and returns nil only if that entry proves the workspace's exemptions to be in force.
 func ClaimExemptions(ctx context.Context, cluster *client.Client, workspace *terraform.Workspace, options verify.GateOptions) error {
 	_, err := proveExemptions(ctx, cluster, workspace, "gate", options)
 	return err
@@ -81,31 +80,25 @@ func proveExemptions(ctx context.Context, cluster *client.Client, workspace *ter
 	if err != nil {
 		return nil, fmt.Errorf("claim the exemptions: %w", err)
 	}
-	if err := checkRestrictions(ctx, cluster, workspace.ExemptResources); err != nil {
-		return nil, err
-	}
 	return cluster.GetVerifier().AuthorizeExemptions(answer.Certificate, workspace.Exemptions, options, time.Now())
 }
 
-// checkRestrictions treats exempt resources like unmapped changes. Their names stay out of the log, so the ledger cannot check them.
-func checkRestrictions(ctx context.Context, cluster *client.Client, resources []terraform.ExemptResource) error {
+// CheckRestrictions is Workspace.CheckRestrictions with the restrictions that the cluster reports to be in force.
+func CheckRestrictions(ctx context.Context, cluster *client.Client, workspace *terraform.Workspace) error {
 	state, err := cluster.GetGovernance(ctx)
 	if err != nil {
 		return fmt.Errorf("fetch the restrictions: %w", err)
 	}
-	for _, resource := range resources {
-		if record := state.FindRestrictionFunc(resource.AffectedNames, func(action string) bool { return action == terraform.ActionUnmapped }); record != nil {
-			return fmt.Errorf("%w: entry %d restricts %s, which covers the exempt resource %s",
-				verify.ErrRestricted, record.GetEntryIndex(), verify.DescribeRestriction(record.GetRestriction()), formatAddress(resource.Address))
-		}
-	}
-	return nil
+	return workspace.CheckRestrictions(state)
 }
 
 // storeExemptions replaces the list and the receipt of an earlier submission.
 func storeExemptions(ctx context.Context, cluster *client.Client, workspace *terraform.Workspace) error {
 	listPath, receiptPath := filepath.Join(workspace.Directory, exemptionsFile), filepath.Join(workspace.Directory, exemptionsReceiptFile)
 	if err := errors.Join(os.RemoveAll(listPath), os.RemoveAll(receiptPath)); err != nil || len(workspace.ExemptResources) == 0 {
+		return err
+	}
+	if err := CheckRestrictions(ctx, cluster, workspace); err != nil {
 		return err
 	}
 	answer, err := proveExemptions(ctx, cluster, workspace, "submission", verify.GateOptions{AllowSimulation: true})
