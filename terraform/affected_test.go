@@ -113,13 +113,13 @@ func TestRestrictionCoversEachResourceThatNamesItsObject(t *testing.T) {
 func TestChangeThatCanOutdateEvidenceIsNeverExempt(t *testing.T) {
 	publicRule := formatIngress("198.51.100.0/24", 22, 22)
 	for resource, isExempt := range map[string]bool{
-		formatResource("aws_s3_bucket.a", "delete", `"arn":"arn:aws:s3:::b"`, ""):                                false,
-		formatResource("aws_s3_bucket.a", "create", "", `"bucket":"b"`):                                          true,
-		formatResource(ruleType+".a", "create", "", publicRule):                                                  false,
+		formatResource("aws_s3_bucket.a", "delete", `"arn":"arn:aws:s3:::b"`, ""):                                                                    false,
+		formatResource("aws_s3_bucket.a", "create", "", `"bucket":"b"`):                                                                              true,
+		formatResource(ruleType+".a", "create", "", publicRule):                                                                                      false,
 		formatResource(ruleType+".a", "create", "", `"protocol":"tcp"`, `"after_unknown":{"cidr_blocks":true},"after_sensitive":{"cidr_blocks":[]}`): false,
-		formatResource(ruleType+".a", "create", "", formatIngress("10.0.0.0/8", 22, 22)):                         true,
-		formatResource(ruleType+".a", "delete", publicRule, ""):                                                  true,
-		formatResource(ruleType+".a", "update", publicRule, publicRule+`,"tags":{"a":"b"}`):                      true,
+		formatResource(ruleType+".a", "create", "", formatIngress("10.0.0.0/8", 22, 22)):                                                             true,
+		formatResource(ruleType+".a", "delete", publicRule, ""):                                                                                      true,
+		formatResource(ruleType+".a", "update", publicRule, publicRule+`,"tags":{"a":"b"}`):                                                          true,
 	} {
 		plan := parsePlan(formatResources(resource))
 		plan.Exemptions = &pb.ExemptionList{Exemptions: []*pb.Exemption{

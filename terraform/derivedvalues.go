@@ -37,14 +37,14 @@ func (g referenceGraph) addBlock(module string, block *hcl.Block) {
 	address := joinAddress(module, strings.TrimPrefix(strings.Join(append([]string{block.Type}, block.Labels...), "."), "resource."))
 	for _, reference := range listSourceReferences(module, "", block.Body) {
 		node := address
-		switch {
-		case block.Type == "provider":
+		switch block.Type {
+		case "provider":
 			node = providerNode
-		case block.Type == "locals":
+		case "locals":
 			node = joinAddress(module, "local."+reference.argument)
-		case block.Type == "output":
+		case "output":
 			node, reference.argument = module, block.Labels[0]
-		case block.Type == "module":
+		case "module":
 			node = address + ".var." + reference.argument
 			if reference.target == joinAddress(module, "each.key") || reference.target == joinAddress(module, "each.value") {
 				reference.target, reference.attribute = address+".var.for_each", ""
