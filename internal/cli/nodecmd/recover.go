@@ -16,6 +16,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/operator/recovery"
 	"github.com/pilgrim-cloud/declog/internal/server/node"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/offline"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	"github.com/pilgrim-cloud/declog/verify"
 )
@@ -77,7 +78,7 @@ func (r *recoverCommand) recoverEntries(ctx context.Context, verifier *verify.Ve
 		}
 		buckets = append(buckets, bucket)
 	}
-	offline, err := archive.OpenOffline(verifier, buckets, func(index int, err error) {
+	offline, err := offline.Open(verifier, buckets, func(index int, err error) {
 		fmt.Fprintf(r.Stderr, "declog: warning: %s: %s\n", storePaths[index], console.EscapeText(err.Error()))
 	})
 	if err != nil {

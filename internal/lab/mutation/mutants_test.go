@@ -53,7 +53,7 @@ var mutants = []mutant{
 	},
 	{
 		"a validator reports only a finished conversion of its rationales",
-		[]patch{{"internal/store/archive/rationaleconverter.go", "c.history.LogSize > 0 && c.countUnconverted() == 0", "c.history.LogSize > 0"}},
+		[]patch{{"internal/store/archive/oldrationales/converter.go", "c.history.LogSize > 0 && c.CountUnconverted() == 0", "c.history.LogSize > 0"}},
 		"./internal/store/archive", "TestReportOfAFinishedConversionOutlastsItsSenderAndARestart", "expected validator 0 among them: true",
 	},
 	{
@@ -83,7 +83,7 @@ var mutants = []mutant{
 	},
 	{
 		"a converted rationale belongs to the attempt that its voter signed",
-		[]patch{{"internal/store/archive/oldrationalevotes.go", "!group.MatchesIDs(attemptIDs)", "false"}},
+		[]patch{{"internal/store/archive/oldrationales/votes.go", "!group.MatchesIDs(attemptIDs)", "false"}},
 		"./internal/store/archive", "TestHotRationalesAreConvertedOnceBeforeAnyEviction", "expected only its own",
 	},
 	{

@@ -13,6 +13,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/operator/recovery"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/offline"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -67,7 +68,7 @@ func TestObjectStoresAloneGiveEveryFullCertificate(t *testing.T) {
 		s.nodes[3].eraseBucket()
 
 		verifier, warned := verify.New(s.log), map[int]bool{}
-		source := &recovery.Source{Verifier: verifier, Archive: require.Value(archive.OpenOffline(verifier, buckets, func(index int, _ error) { warned[index] = true }))}
+		source := &recovery.Source{Verifier: verifier, Archive: require.Value(offline.Open(verifier, buckets, func(index int, _ error) { warned[index] = true }))}
 		first, end := source.Archive.GetIndexRange()
 		directory, redactedIndex := t.TempDir(), leaked.receipt.GetEntry().GetIndex()
 		report := require.Value(source.WriteCertificates(t.Context(), directory, first, end, func(uint64) {}))
@@ -80,7 +81,7 @@ func TestObjectStoresAloneGiveEveryFullCertificate(t *testing.T) {
 				s.failf("the certificate of entry %d has another entry, or IsFull %t", expected.Index, decision.IsFull)
 			}
 		}
-		if _, err := archive.OpenOffline(verifier, buckets[:6], func(int, error) {}); !errors.Is(err, archive.ErrUnavailable) {
+		if _, err := offline.Open(verifier, buckets[:6], func(int, error) {}); !errors.Is(err, archive.ErrUnavailable) {
 			s.failf("two intact object stores give error %v, expected ErrUnavailable", err)
 		}
 	})

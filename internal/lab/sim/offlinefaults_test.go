@@ -15,6 +15,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/operator/recovery"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/offline"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	"github.com/pilgrim-cloud/declog/verify"
 )
@@ -28,7 +29,7 @@ func listBuckets(nodes []*node) (buckets []archive.Bucket) {
 
 func (s *simulation) openArchive(buckets []archive.Bucket) *recovery.Source {
 	verifier := verify.New(s.log)
-	offline, err := archive.OpenOffline(verifier, buckets, func(int, error) {})
+	offline, err := offline.Open(verifier, buckets, func(int, error) {})
 	if err != nil {
 		s.failf("OpenOffline failed: %v", err)
 	}

@@ -10,7 +10,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/require"
-	"github.com/pilgrim-cloud/declog/internal/store/archive"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -89,7 +89,7 @@ func (l *leakedBundle) listRequests(n *node) []*pb.PeerMessage {
 	}
 	length := uint64(l.shardSize / 2)
 	for _, name := range n.listSegmentObjects() {
-		segment := archive.DecodeTrailer(readFile(n.bucket.files, name)).GetSegment()
+		segment := format.DecodeTrailer(readFile(n.bucket.files, name)).GetSegment()
 		if entry.GetIndex() < segment.GetFirstIndex() || entry.GetIndex() >= segment.GetEndIndex() {
 			continue
 		}

@@ -10,7 +10,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/protocol/consensus"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
 	"github.com/pilgrim-cloud/declog/internal/server/voting"
-	"github.com/pilgrim-cloud/declog/internal/store/archive"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	"github.com/pilgrim-cloud/declog/judge/simulated"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -76,7 +76,7 @@ func (s *sample) measureChain() (err error) {
 	if expected := countBefore(blockCount); len(b.entries) != expected {
 		return fmt.Errorf("the ledger decided %d of %d proposals", len(b.entries), expected)
 	}
-	sealedBytes := archive.MeasureStripes(b.entries, b.blocks)
+	sealedBytes := format.MeasureStripes(b.entries, b.blocks)
 	seconds := float64(blockCount) / blockRate
 	s.chain = chainRates{
 		blockBytes: b.totals.blockBytes / seconds, ballotBytes: b.totals.ballotBytes / seconds,

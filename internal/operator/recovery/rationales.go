@@ -12,6 +12,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/operator/audit"
 	"github.com/pilgrim-cloud/declog/internal/server/rationale"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/offline"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/verify"
 )
@@ -28,7 +29,7 @@ func getRationalePath(outputDirectory string, index uint64) string {
 // newRationaleFinder returns a Finder whose FindText blocks until it has called done.
 func (s *Source) newRationaleFinder() *rationale.Finder {
 	return rationale.NewFinder(s.Verifier.GetLatestEpoch(), s.Archive.ListRationaleCandidates, func(sealed *pb.RationaleBundle, done func([]byte, error)) {
-		done(archive.ReadOffline(s.Archive, func(r *archive.Reader) ([]byte, error) { return r.GetPackedRationales(sealed) }))
+		done(offline.Read(s.Archive, func(r *archive.Reader) ([]byte, error) { return r.GetPackedRationales(sealed) }))
 	})
 }
 

@@ -21,6 +21,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/durable"
 	"github.com/pilgrim-cloud/declog/internal/server/evidence"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/offline"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/verify"
@@ -31,7 +32,7 @@ const entriesPerDirectory = 10_000
 
 // Source builds certificates. It is safe for concurrent use.
 type Source struct {
-	Archive  *archive.Offline
+	Archive  *offline.Archive
 	Verifier *verify.Verifier
 
 	configurations sync.Map // from the index of the installing entry to *genesis.Log
@@ -83,7 +84,7 @@ func (s *Source) completeCertificate(log *genesis.Log, certificate *pb.Certifica
 	if s.Archive.IsRedacted(func(r *storage.Redactions) bool { return r.FindBundle(manifestDigest) != nil }) {
 		return client.ErrRedacted
 	}
-	packed, err := archive.ReadOffline(s.Archive, func(r *archive.Reader) ([]byte, error) { return r.GetPackedBundle(entry.GetIndex()) })
+	packed, err := offline.Read(s.Archive, func(r *archive.Reader) ([]byte, error) { return r.GetPackedBundle(entry.GetIndex()) })
 	if err != nil {
 		return err
 	}
@@ -97,7 +98,7 @@ func (s *Source) completeCertificate(log *genesis.Log, certificate *pb.Certifica
 	certificate.Evidence = restored.GetEvidence()
 	log.AttachExcerpt(certificate)
 	err = s.Verifier.AttachBallots(certificate, func(height uint64) (*pb.Block, error) {
-		return archive.ReadOffline(s.Archive, func(r *archive.Reader) (*pb.Block, error) { return r.GetBlock(height) })
+		return offline.Read(s.Archive, func(r *archive.Reader) (*pb.Block, error) { return r.GetBlock(height) })
 	})
 	if err == nil {
 		_, err = s.Verifier.VerifyCertificate(certificate)
@@ -112,7 +113,7 @@ func (s *Source) loadConfiguration(reference *pb.ConfigurationReference) (*genes
 	if log, isCached := s.configurations.Load(reference.GetEntryIndex()); isCached {
 		return log.(*genesis.Log), nil
 	}
-	log, err := archive.ReadOffline(s.Archive, func(r *archive.Reader) (*genesis.Log, error) { return r.LoadConfiguration(reference) })
+	log, err := offline.Read(s.Archive, func(r *archive.Reader) (*genesis.Log, error) { return r.LoadConfiguration(reference) })
 	if err == nil {
 		s.configurations.Store(reference.GetEntryIndex(), log)
 	}

@@ -7,11 +7,12 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/read"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 func (s *service) ProveConsistency(ctx context.Context, request *pb.ProveConsistencyRequest) (*pb.ProveConsistencyResponse, error) {
-	if err := archive.ValidateConsistencyRequest(request); err != nil {
+	if err := read.ValidateConsistencyRequest(request); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	backend, _, err := s.requireEntry(ctx, request.GetSecondSize()-1)

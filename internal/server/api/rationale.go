@@ -9,6 +9,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/server/rationale"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/oldrationales"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -44,7 +45,7 @@ func (s *service) GetRationale(ctx context.Context, request *pb.GetRationaleRequ
 	// Plain texts are stored by digest, and a lying voter can sign the digest of this validator's text on a redacted entry.
 	isVoter, isCustodian := false, false
 	for _, query := range queries {
-		position := slices.Index(archive.ListCustodians(backend.Log, query.Entry.GetEpoch(), query.Voter), s.config.Name)
+		position := slices.Index(oldrationales.ListCustodians(backend.Log, query.Entry.GetEpoch(), query.Voter), s.config.Name)
 		isVoter, isCustodian = isVoter || position == 0, isCustodian || position >= 0
 	}
 	if ownErr == nil && isVoter {

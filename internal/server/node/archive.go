@@ -12,6 +12,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
+	"github.com/pilgrim-cloud/declog/internal/store/objectstore"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 )
 
@@ -23,8 +24,8 @@ const segmentsPerWindow = 4
 type ArchiveConfig struct {
 	HotWindowBytes uint64 `toml:"hot_window_bytes,omitempty"`
 	// Directory is the object store unless S3 is set. The default is archive in the data directory.
-	Directory string            `toml:"directory,omitempty"`
-	S3        *archive.S3Config `toml:"s3,omitempty"`
+	Directory string                `toml:"directory,omitempty"`
+	S3        *objectstore.S3Config `toml:"s3,omitempty"`
 
 	ScrubIntervalSeconds uint32 `toml:"scrub_interval_seconds,omitempty"`
 	ScrubBytesPerSecond  uint64 `toml:"scrub_bytes_per_second,omitempty"`
@@ -61,7 +62,7 @@ func (n *node) openBucket(ctx context.Context) (archive.Bucket, error) {
 		// A membership change can raise the minimum for all validators at once. A full window still gets an early seal.
 		n.logger.Warn("the hot window is too small for this epoch, which can delay admission", "error", err)
 	}
-	if bucket := archive.ReopenS3Bucket(ctx, n.earlierSessions.bucket); bucket != nil {
+	if bucket := objectstore.ReopenS3Bucket(ctx, n.earlierSessions.bucket); bucket != nil {
 		return bucket, nil
 	}
 	var err error
@@ -78,7 +79,7 @@ func (c *Config) OpenBucket(ctx context.Context, fileSystem vfs.FS) (archive.Buc
 	case config.Directory != "":
 		return nil, errors.New("archive has both directory and s3, expected one object store")
 	}
-	bucket, err := archive.OpenS3Bucket(ctx, *config.S3)
+	bucket, err := objectstore.OpenS3Bucket(ctx, *config.S3)
 	if err != nil {
 		return nil, fmt.Errorf("archive.s3: %w", err)
 	}

@@ -15,7 +15,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/lab/devnet"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/node"
-	"github.com/pilgrim-cloud/declog/internal/store/archive"
+	"github.com/pilgrim-cloud/declog/internal/store/objectstore"
 	"github.com/pilgrim-cloud/declog/internal/tomlfile"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -45,7 +45,7 @@ func useCredentialProcess(t *testing.T, configPath string) (setFault func(comman
 	writeFile("fault", "")
 	credentialsFile := writeFile("credentials", "[default]\ncredential_process = /bin/sh "+writeFile("script", credentialScript))
 	config := require.Value(node.ReadConfig(configPath))
-	config.Archive.S3 = &archive.S3Config{URL: emptyStore.URL + "/bucket", Region: "us-east-1", CredentialsFile: credentialsFile}
+	config.Archive.S3 = &objectstore.S3Config{URL: emptyStore.URL + "/bucket", Region: "us-east-1", CredentialsFile: credentialsFile}
 	require.NoError(t, tomlfile.Write(configPath, config))
 	return func(command string) { writeFile("fault", command) }
 }

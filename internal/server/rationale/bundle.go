@@ -5,7 +5,7 @@ import (
 	"crypto/sha256"
 
 	"github.com/pilgrim-cloud/declog/genesis"
-	"github.com/pilgrim-cloud/declog/internal/store/archive"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
 	"github.com/pilgrim-cloud/declog/internal/store/erasure"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -27,7 +27,7 @@ func packBundle(rationales []storage.QueuedRationale) (packed []byte, heights *p
 		if queued.IsConverted {
 			added.Signed, added.Converted = nil, added.Signed
 		}
-		sections, heights = append(sections, queued.Ciphertext), archive.JoinRationaleHeights(heights, added)
+		sections, heights = append(sections, queued.Ciphertext), format.JoinRationaleHeights(heights, added)
 	}
 	digest := sha256.Sum256(signing.Marshal(heights))
 	sections[1] = digest[:]

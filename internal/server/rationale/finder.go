@@ -10,6 +10,7 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/oldrationales"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/verify"
@@ -71,7 +72,7 @@ func NewFinder(log *genesis.Log, listCandidates ListCandidatesFunc, retrieveBund
 
 // FindText passes done the verified text. The error is ErrNotDurable only if every bundle that could have it was read.
 func (f *Finder) FindText(query Query, done func([]byte, error)) {
-	s := &search{Finder: f, Query: query, authors: archive.ListCustodians(f.log, query.Entry.GetEpoch(), query.Voter), done: done}
+	s := &search{Finder: f, Query: query, authors: oldrationales.ListCustodians(f.log, query.Entry.GetEpoch(), query.Voter), done: done}
 	s.searchFrom(query.Entry.GetDecision().GetFirstHeight())
 }
 

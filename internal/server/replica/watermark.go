@@ -7,6 +7,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/server/environment"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/offline"
 	"github.com/pilgrim-cloud/declog/internal/store/safety"
 )
 
@@ -57,7 +58,7 @@ func (w *watermark) startRead() {
 	var err error
 	w.environment.Scheduler.RunJob(runloop.PoolWatermark, func() {
 		if height, err = safety.ReadWatermark(w.bucket, w.owner); err == nil {
-			archivedHeight, err = archive.FindLastArchivedHeight(w.bucket, w.owner.LogID)
+			archivedHeight, err = offline.FindLastArchivedHeight(w.bucket, w.owner.LogID)
 		}
 	}, func() {
 		if w.readError = err; errors.Is(err, safety.ErrCorrupt) && w.targetHeight > 0 { // A target follows recovery, so it may replace the object.

@@ -11,6 +11,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/protocol/consensus"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/read"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/verify"
 )
@@ -99,7 +100,7 @@ func (s *Snapshots) requireConsistency(own *pb.Checkpoint, download *snapshotDow
 
 // serveConsistency runs done with the answer to a peer's request, or with nil. Each peer has at most one read in progress.
 func (t *Transfer) serveConsistency(peer int, request *pb.ProveConsistencyRequest, done func(*pb.ProveConsistencyResponse)) {
-	if archive.ValidateConsistencyRequest(request) != nil || request.GetSecondSize() > t.config.Finalized.GetCheckpoint().GetLogSize() || t.provingPeers.Contains(peer) {
+	if read.ValidateConsistencyRequest(request) != nil || request.GetSecondSize() > t.config.Finalized.GetCheckpoint().GetLogSize() || t.provingPeers.Contains(peer) {
 		done(nil)
 		return
 	}

@@ -13,6 +13,8 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/read"
 	"github.com/pilgrim-cloud/declog/internal/store/search"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -34,14 +36,14 @@ func (c *cluster) getModel() (*storage.Store, []*pb.Entry) {
 	store := c.nodes[len(c.nodes)-1].store
 	var entries []*pb.Entry
 	for _, encoded := range require.Value(store.GetEntries(0, c.getSealedSize(), 1<<30)) {
-		entries = append(entries, require.Value(decodeEntry(encoded)))
+		entries = append(entries, require.Value(format.DecodeEntry(encoded)))
 	}
 	return store, entries
 }
 
 func (n *testNode) searchAll(query *pb.SearchQuery, endIndex uint64, pageSize int) (indexes []uint64) {
 	for next := uint64(0); next < endIndex; {
-		page := require.Value(read(n, func(r *Reader) (SearchResult, error) { return r.Search(query, next, endIndex, pageSize) }))
+		page := require.Value(readOnNode(n, func(r *read.Reader) (read.SearchResult, error) { return r.Search(query, next, endIndex, pageSize) }))
 		indexes, next = append(indexes, page.Indexes...), page.NextIndex
 	}
 	return indexes
@@ -52,9 +54,9 @@ func TestEmptyDiskReadsAllSealedHistory(t *testing.T) {
 	t.Parallel()
 	c := newSealedCluster(t, 4, 500)
 	model, entries := c.getModel()
-	catalog, n := Catalog(c.ledger.GetCatalog()), c.nodes[0]
-	if catalog.getSealedCount() < 2*catalogFanout || len(catalog) > catalogFanout+2 {
-		t.Fatalf("%d segments have %d records in the catalog", catalog.getSealedCount(), len(catalog))
+	catalog, n := format.Catalog(c.ledger.GetCatalog()), c.nodes[0]
+	if catalog.GetSealedCount() < 2*format.CatalogFanout || len(catalog) > format.CatalogFanout+2 {
+		t.Fatalf("%d segments have %d records in the catalog", catalog.GetSealedCount(), len(catalog))
 	}
 	n.eraseDisk()
 	checkpoint, random := c.getSealedCheckpoint(), rand.New(rand.NewPCG(1, 1))
@@ -65,16 +67,16 @@ func TestEmptyDiskReadsAllSealedHistory(t *testing.T) {
 			t.Fatalf("receipt of entry %d: error %v, entry {%v}", index, err, entry)
 		}
 		require.NoError(t, n.checkEvidence(index))
-		entryRange := require.Value(read(n, func(r *Reader) (*pb.EntryRange, error) { return r.GetEntryRange(index, 1+index%9, 1<<20, logSize) }))
+		entryRange := require.Value(readOnNode(n, func(r *read.Reader) (*pb.EntryRange, error) { return r.GetEntryRange(index, 1+index%9, 1<<20, logSize) }))
 		require.NoError(t, verify.VerifyEntryRange(entryRange, logSize, checkpoint.GetLogRoot()))
 	}
 	for height := uint64(1); height < catalog.GetEnd().Height; height++ {
-		block := require.Value(read(n, func(r *Reader) (*pb.Block, error) { return r.GetBlock(height) }))
+		block := require.Value(readOnNode(n, func(r *read.Reader) (*pb.Block, error) { return r.GetBlock(height) }))
 		if !proto.Equal(block, require.Value(model.GetBlock(height))) {
 			t.Fatalf("block %d differs from the stored one", height)
 		}
 		if earlier := block.GetHeader().GetCheckpoint(); earlier.GetLogSize() > 0 {
-			hashes := require.Value(read(n, func(r *Reader) ([][]byte, error) { return r.ProveConsistency(earlier.GetLogSize(), logSize) }))
+			hashes := require.Value(readOnNode(n, func(r *read.Reader) ([][]byte, error) { return r.ProveConsistency(earlier.GetLogSize(), logSize) }))
 			require.NoError(t, proof.VerifyConsistency(rfc6962.DefaultHasher, earlier.GetLogSize(), logSize, hashes, earlier.GetLogRoot(), checkpoint.GetLogRoot()))
 		}
 	}
@@ -111,9 +113,9 @@ func TestEmptyDiskReadsAllSealedHistory(t *testing.T) {
 }
 
 func (n *testNode) readObjects() (objects [][]byte) {
-	for number := range Catalog(n.ledger.GetCatalog()).getSealedCount() {
-		segment := require.Value(read(n, func(r *Reader) (*pb.Segment, error) { return r.findSegmentByNumber(number) }))
-		objects = append(objects, require.Value(n.bucket.Get(n.service.env.formatOwnKey(segment))))
+	for number := range format.Catalog(n.ledger.GetCatalog()).GetSealedCount() {
+		segment := require.Value(readOnNode(n, func(r *read.Reader) (*pb.Segment, error) { return r.FindSegmentByNumber(number) }))
+		objects = append(objects, require.Value(n.bucket.Get(n.service.env.FormatOwnKey(segment))))
 	}
 	return objects
 }
@@ -153,7 +155,7 @@ func TestTooFewCorrectShardsGiveAnError(t *testing.T) {
 		byzantine.bucket.isLying.Store(true)
 	}
 	for _, index := range []uint64{1, c.getSealedSize() - 1} {
-		if err := n.checkEvidence(index); !errors.Is(err, ErrUnavailable) {
+		if err := n.checkEvidence(index); !errors.Is(err, read.ErrUnavailable) {
 			t.Errorf("reading the evidence of entry %d gives %v, expected ErrUnavailable", index, err)
 		}
 	}
@@ -163,19 +165,19 @@ func TestTooFewCorrectShardsGiveAnError(t *testing.T) {
 func TestKnownMissingObjectRaisesNoAlarm(t *testing.T) {
 	t.Parallel()
 	c := newSealedCluster(t, 4, 40)
-	n, last := c.nodes[0], Catalog(c.ledger.GetCatalog()).getLast()
+	n, last := c.nodes[0], format.Catalog(c.ledger.GetCatalog()).GetLast()
 	for _, stopped := range c.nodes {
 		stopped.stop()
 	}
-	require.NoError(t, n.bucket.Delete(n.service.env.formatOwnKey(last)))
+	require.NoError(t, n.bucket.Delete(n.service.env.FormatOwnKey(last)))
 	require.NoError(t, n.files.RemoveAll(n.getPath("data")))
 	n.openStore()
-	missing := numberRange{last.GetNumber(), last.GetNumber() + 1}
-	n.startService(&pb.ArchiveProgress{NextSegment: missing.end, UnverifiedSegments: numberSet{missing}.encodeRanges(), NextScrubbedSegment: missing.first})
+	missing := format.NumberRange{First: last.GetNumber(), End: last.GetNumber() + 1}
+	n.startService(&pb.ArchiveProgress{NextSegment: missing.End, UnverifiedSegments: format.NumberSet{missing}.EncodeRanges(), NextScrubbedSegment: missing.First})
 	c.waitUntil("the probe and the scrub have run", func() bool {
-		return callOnLoop(n, func() bool { return n.service.reconciler.nextPassAt > 0 || n.errorLog.Len() > 0 })
+		return callOnLoop(n, func() bool { return n.service.repairer.Reconciler.NextPassAt > 0 || n.errorLog.Len() > 0 })
 	})
-	if logged, unverified := callOnLoop(n, n.errorLog.String), callOnLoop(n, n.service.reconciler.getUnverified); logged != "" || !slices.Equal(unverified, numberSet{missing}) {
+	if logged, unverified := callOnLoop(n, n.errorLog.String), callOnLoop(n, n.service.repairer.Reconciler.GetUnverified); logged != "" || !slices.Equal(unverified, format.NumberSet{missing}) {
 		t.Errorf("segments %v are unverified, expected %v; logged errors: %s", unverified, missing, logged)
 	}
 }
@@ -188,9 +190,9 @@ func TestSummaryMatchesDecodedEntry(t *testing.T) {
 		&pb.Entry{Epoch: 2, Height: 9, Governance: &pb.Governance{Action: &pb.Action{Body: &pb.Action_Resolution{Resolution: resolution}}}},
 		&pb.Entry{LedgerTimeMs: -1, Decision: &pb.Decision{Outcome: pb.Outcome_OUTCOME_CANARY}})
 	for _, entry := range entries {
-		summary := require.Value(summarizeEntry(signing.Marshal(entry)))
-		if summary.epoch != entry.GetEpoch() || summary.height != entry.GetHeight() || summary.timeMs != entry.GetLedgerTimeMs() ||
-			!proto.Equal(summary.encoding, entry.GetDecision().GetEncoding()) || !slices.EqualFunc(summary.searchKeys, search.ListEntryKeys(entry), bytes.Equal) {
+		summary := require.Value(format.SummarizeEntry(signing.Marshal(entry)))
+		if summary.Epoch != entry.GetEpoch() || summary.Height != entry.GetHeight() || summary.TimeMs != entry.GetLedgerTimeMs() ||
+			!proto.Equal(summary.Encoding, entry.GetDecision().GetEncoding()) || !slices.EqualFunc(summary.SearchKeys, search.ListEntryKeys(entry), bytes.Equal) {
 			t.Errorf("entry {%v} has the summary %+v", entry, summary)
 		}
 	}
@@ -199,11 +201,11 @@ func TestSummaryMatchesDecodedEntry(t *testing.T) {
 // TestCatalogStaysShort seals a million segments at peak load, and a few at a load so low that subtrees would span years.
 func TestCatalogStaysShort(t *testing.T) {
 	const maxAgeMs = 34 * 24 * 3600 * 1000
-	for _, test := range []struct{ segmentCount, intervalMs, maxLength int64 }{{1 << 20, 10_000, 4 * catalogFanout}, {1000, 24 * 3600 * 1000, 2 * catalogFanout}} {
-		var catalog Catalog
+	for _, test := range []struct{ segmentCount, intervalMs, maxLength int64 }{{1 << 20, 10_000, 4 * format.CatalogFanout}, {1000, 24 * 3600 * 1000, 2 * format.CatalogFanout}} {
+		var catalog format.Catalog
 		for number := range test.segmentCount {
 			segment := &pb.Segment{Number: uint64(number), SubtreeFirstNumber: uint64(number), SealedAtMs: number * test.intervalMs}
-			children := catalog.listChildren(maxAgeMs)
+			children := catalog.ListChildren(maxAgeMs)
 			if len(children) > 0 {
 				segment.SubtreeFirstNumber = children[0].GetSubtreeFirstNumber()
 			}
@@ -218,7 +220,7 @@ func TestCatalogStaysShort(t *testing.T) {
 func FuzzHandleMessage(f *testing.F) {
 	c := newSealedCluster(f, 4, 20)
 	n, segment := c.nodes[0], c.ledger.GetCatalog()[0]
-	request := &pb.SegmentReadRequest{ShardCount: 4, HeaderRoot: getHeaderRoot(segment), Offset: 1 << 63, Length: 100}
+	request := &pb.SegmentReadRequest{ShardCount: 4, HeaderRoot: format.GetHeaderRoot(segment), Offset: 1 << 63, Length: 100}
 	f.Add(signing.Marshal(&pb.ArchiveMessage{Body: &pb.ArchiveMessage_ReadRequest{ReadRequest: request}}))
 	f.Add(signing.Marshal(&pb.ArchiveMessage{Body: &pb.ArchiveMessage_ReadResponse{ReadResponse: &pb.SegmentReadResponse{RequestId: 1, ShardIndex: 9}}}))
 	f.Add(signing.Marshal(&pb.ArchiveMessage{Body: &pb.ArchiveMessage_Holdings{Holdings: &pb.Holdings{MissingSegments: make([]*pb.IndexRange, 9)}}}))
@@ -228,7 +230,7 @@ func FuzzHandleMessage(f *testing.F) {
 			c.nodes[1].Send(0, runloop.LaneBulk, &pb.PeerMessage{Body: &pb.PeerMessage_Archive{Archive: message}})
 		}
 		require.NoError(t, n.checkEvidence(0))
-		if require.Value(n.service.env.getLayout(segment)).verifyObject(encoded, c.fixture.Log.ID, segment) == nil {
+		if require.Value(n.service.env.GetLayout(segment)).VerifyObject(encoded, c.fixture.Log.ID, segment) == nil {
 			t.Fatal("arbitrary bytes verify as an object")
 		}
 	})

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/seal"
 )
 
 func getProcessTime(b *testing.B) time.Duration {
@@ -52,7 +54,7 @@ func BenchmarkFullCommittee(b *testing.B) {
 	c.appendBlocks(2500, 700)
 	var storedBytes uint64
 	for _, segment := range c.ledger.GetCatalog() {
-		storedBytes += 64 * uint64(len(require.Value(c.nodes[0].bucket.Get(c.nodes[0].service.env.formatOwnKey(segment)))))
+		storedBytes += 64 * uint64(len(require.Value(c.nodes[0].bucket.Get(c.nodes[0].service.env.FormatOwnKey(segment)))))
 	}
 	sealedSize := c.getSealedSize()
 	fmt.Printf("%d decisions in %d segments: %d bytes each for %d of evidence, which is 64/22 of it plus %d\n",
@@ -65,8 +67,8 @@ func BenchmarkFullCommittee(b *testing.B) {
 		c.setDelays(time.Millisecond, bucketDelay)
 		readCold := func(readIndex func(uint64) error) string {
 			return measureLatency(b, endIndex, func(index uint64) error {
-				n.service.readers.caches.headers.Purge()
-				n.service.readers.caches.entries.Purge()
+				n.service.readers.Caches.Headers.Purge()
+				n.service.readers.Caches.Entries.Purge()
 				return readIndex(index)
 			})
 		}
@@ -94,13 +96,13 @@ func BenchmarkBuild(b *testing.B) {
 		b.StopTimer()
 		service := NewService(n.service.env.Config, nil)
 		b.StartTimer()
-		builder := newBuilder(service.env, 0, Catalog(nil).GetEnd(), 0)
-		for require.Value(builder.addItems(n.state.Load().Finalized)) {
+		builder := seal.NewBuilder(service.env, 0, format.Catalog(nil).GetEnd(), 0)
+		for require.Value(builder.AddItems(n.state.Load().Finalized)) {
 			continue
 		}
-		builder.isFull = true
-		require.Value(builder.addItems(n.state.Load().Finalized))
-		builder.finish(nil)
+		builder.IsFull = true
+		require.Value(builder.AddItems(n.state.Load().Finalized))
+		builder.Finish(nil)
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/float64(c.ledger.GetCheckpoint().GetLogSize()), "ns/decision")
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/read"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -16,8 +17,8 @@ func TestArchivedBlocksOfSeveralSegmentsAreFetchedAtOnce(t *testing.T) {
 	v.eraseHistory(0)
 	v.decodeTime = 10 * time.Millisecond
 	const firstHeight = 2
-	endHeight := v.services[0].env.getCatalog()[1].GetEndHeight() - 1
-	blocks := require.Value(readInVirtualTime(v, 0, func(r *Reader) ([]*pb.Block, error) { return r.GetBlocks(firstHeight, endHeight) }))
+	endHeight := v.services[0].env.GetCatalog()[1].GetEndHeight() - 1
+	blocks := require.Value(readInVirtualTime(v, 0, func(r *read.Reader) ([]*pb.Block, error) { return r.GetBlocks(firstHeight, endHeight) }))
 	if uint64(len(blocks)) != endHeight-firstHeight || v.now >= 3*v.decodeTime {
 		t.Fatalf("GetBlocks returned %d blocks after %v, expected %d after two rounds of fetches", len(blocks), v.now, endHeight-firstHeight)
 	}
@@ -35,9 +36,9 @@ func TestBlocksOfALongSpanAreReadWithinTheTimeoutOfACall(t *testing.T) {
 	v := newVirtualCluster(newSealedCluster(t, 4, 1500))
 	v.eraseHistory(0)
 	v.decodeTime = 8 * time.Second
-	endHeight := v.services[0].env.getCatalog().GetEnd().Height
+	endHeight := v.services[0].env.GetCatalog().GetEnd().Height
 	for height := uint64(1); height < endHeight; {
-		height += uint64(len(require.Value(readInVirtualTime(v, 0, func(r *Reader) ([]*pb.Block, error) { return r.GetBlocks(height, endHeight) }))))
+		height += uint64(len(require.Value(readInVirtualTime(v, 0, func(r *read.Reader) ([]*pb.Block, error) { return r.GetBlocks(height, endHeight) }))))
 	}
 	var err error
 	if v.now > callTimeout {

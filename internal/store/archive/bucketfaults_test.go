@@ -7,11 +7,14 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/environment"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
+	"github.com/pilgrim-cloud/declog/internal/store/objectstore"
 )
 
 // sporadicBucket fails every second range read.
 type sporadicBucket struct {
-	Bucket
+	objectstore.Bucket
 	readCount int
 }
 
@@ -27,7 +30,7 @@ func TestSporadicReadErrorsLeaveNoObjectMissing(t *testing.T) {
 	v := newDispersedCluster(t, 4)
 	service := v.services[0]
 	service.env.Bucket = &sporadicBucket{Bucket: service.env.Bucket}
-	service.reconciler.addUnverified(numberRange{0, service.env.getCatalog().getSealedCount()})
+	service.repairer.Reconciler.AddUnverified(format.NumberRange{First: 0, End: service.env.GetCatalog().GetSealedCount()})
 	for range 30 {
 		if v.advanceFor(time.Second); service.GetStatus().GetMissingSegments() > 0 {
 			t.Fatalf("the status is {%v}, expected no missing segment", service.GetStatus())
@@ -35,7 +38,7 @@ func TestSporadicReadErrorsLeaveNoObjectMissing(t *testing.T) {
 	}
 }
 
-type deleteRefusingBucket struct{ Bucket }
+type deleteRefusingBucket struct{ objectstore.Bucket }
 
 func (deleteRefusingBucket) Delete(string) error { return errors.New("403 AccessDenied") }
 
@@ -44,9 +47,9 @@ func TestUploadOfASegmentKeepsTheErrorOfADeletion(t *testing.T) {
 	v := newDispersedCluster(t, 4)
 	service := v.services[0]
 	service.env.Bucket = deleteRefusingBucket{service.env.Bucket}
-	service.SetCatalog(service.env.getCatalog()[1:])
+	service.SetCatalog(service.env.GetCatalog()[1:])
 	v.advanceFor(5 * time.Second)
-	service.writer.runWrite(func() error { return nil }, func(error) {})
+	service.writer.RunWrite(func() error { return nil }, func(error) {})
 	if v.runFor(time.Millisecond); !strings.Contains(service.GetStatus().GetObjectStoreError(), "AccessDenied") {
 		t.Errorf("the status is {%v}, expected the error of the deletion", service.GetStatus())
 	}
@@ -56,14 +59,14 @@ func TestProbeFindsARollbackThatALaterUploadFollows(t *testing.T) {
 	t.Parallel()
 	v := newVirtualCluster(newSealedCluster(t, 4, 40))
 	service := v.services[0]
-	catalog := service.env.getCatalog()
-	service.reconciler.scrubAt = time.Hour
+	catalog := service.env.GetCatalog()
+	service.repairer.Reconciler.ScrubAt = time.Hour
 	service.SetCatalog(catalog[:2])
-	v.advanceFor(maxProbeInterval)
-	key := service.env.formatOwnKey(catalog[2])
+	v.advanceFor(environment.MaxProbeInterval)
+	key := service.env.FormatOwnKey(catalog[2])
 	require.NoError(t, service.env.Bucket.Delete(key))
 	service.SetCatalog(catalog)
-	v.advanceFor(2 * maxProbeInterval)
+	v.advanceFor(2 * environment.MaxProbeInterval)
 	if _, err := service.env.Bucket.Get(key); err != nil {
 		t.Errorf("the object of segment 2 is not rebuilt: %v", err)
 	}
@@ -71,7 +74,7 @@ func TestProbeFindsARollbackThatALaterUploadFollows(t *testing.T) {
 
 // unreadableObjectBucket fails each range read of key.
 type unreadableObjectBucket struct {
-	Bucket
+	objectstore.Bucket
 	key string
 }
 
@@ -86,12 +89,12 @@ func TestOneUnreadableObjectCountsAloneAfterALaterSeal(t *testing.T) {
 	t.Parallel()
 	v := newVirtualCluster(newSealedCluster(t, 4, 40))
 	service := v.services[0]
-	catalog := service.env.getCatalog()
+	catalog := service.env.GetCatalog()
 	service.SetCatalog(catalog[:2])
-	v.advanceFor(maxProbeInterval)
-	service.env.Bucket, service.reconciler.scrubAt = unreadableObjectBucket{service.env.Bucket, service.env.formatOwnKey(catalog[1])}, time.Hour
+	v.advanceFor(environment.MaxProbeInterval)
+	service.env.Bucket, service.repairer.Reconciler.ScrubAt = unreadableObjectBucket{service.env.Bucket, service.env.FormatOwnKey(catalog[1])}, time.Hour
 	service.SetCatalog(catalog)
-	if v.advanceFor(2 * maxProbeInterval); service.GetStatus().GetMissingSegments() != 1 {
+	if v.advanceFor(2 * environment.MaxProbeInterval); service.GetStatus().GetMissingSegments() != 1 {
 		t.Errorf("the status is {%v}, expected one missing segment", service.GetStatus())
 	}
 }

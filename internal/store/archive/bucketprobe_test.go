@@ -9,6 +9,9 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/environment"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/read"
+	"github.com/pilgrim-cloud/declog/internal/store/objectstore"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -16,15 +19,15 @@ func TestUnreadableFirstObjectCountsAlone(t *testing.T) {
 	t.Parallel()
 	v := newDispersedCluster(t, 4)
 	service := v.services[0]
-	service.env.Bucket, service.reconciler.scrubAt = unreadableObjectBucket{service.env.Bucket, service.env.formatOwnKey(service.env.getCatalog()[0])}, time.Hour
-	if v.advanceFor(2 * maxProbeInterval); service.GetStatus().GetMissingSegments() != 1 {
+	service.env.Bucket, service.repairer.Reconciler.ScrubAt = unreadableObjectBucket{service.env.Bucket, service.env.FormatOwnKey(service.env.GetCatalog()[0])}, time.Hour
+	if v.advanceFor(2 * environment.MaxProbeInterval); service.GetStatus().GetMissingSegments() != 1 {
 		t.Errorf("the status is {%v}, expected one missing segment", service.GetStatus())
 	}
 }
 
 // putHookBucket calls beforePut before each upload, which fails with its error.
 type putHookBucket struct {
-	Bucket
+	objectstore.Bucket
 	beforePut func(key string) error
 }
 
@@ -41,7 +44,7 @@ func TestLossDuringARebuildWithADeferredSegmentIsRepaired(t *testing.T) {
 	holder, env := v.cluster.nodes[1], v.services[1].env
 	expected, isLostAgain := holder.readBucket("-shard-"), false
 	keys := slices.Sorted(maps.Keys(expected))
-	v.services[1].reconciler.scrubAt = time.Hour
+	v.services[1].repairer.Reconciler.ScrubAt = time.Hour
 	env.Bucket = putHookBucket{env.Bucket, func(key string) error {
 		switch {
 		case isLostAgain:
@@ -66,7 +69,7 @@ func TestRollbackDuringARebuildThatKeepsTheFirstObjectIsRepaired(t *testing.T) {
 	holder, service := v.cluster.nodes[1], v.services[1]
 	expected, isRolledBack := holder.readBucket("-shard-"), false
 	keys := slices.Sorted(maps.Keys(expected))
-	service.reconciler.scrubAt = time.Hour
+	service.repairer.Reconciler.ScrubAt = time.Hour
 	service.env.Bucket = putHookBucket{service.env.Bucket, func(key string) error {
 		if isRolledBack || key != keys[len(keys)-1] {
 			return nil
@@ -85,7 +88,7 @@ func TestRollbackDuringARebuildThatKeepsTheFirstObjectIsRepaired(t *testing.T) {
 
 // readBackFailingBucket fails the first read of key that would succeed.
 type readBackFailingBucket struct {
-	Bucket
+	objectstore.Bucket
 	key       string
 	hasFailed bool
 }
@@ -115,11 +118,11 @@ func TestUnreadablePrefixOfTheObjectsCountsAfterOneProbe(t *testing.T) {
 	t.Parallel()
 	v := newDispersedCluster(t, 4)
 	service := v.services[0]
-	catalog := service.env.getCatalog()
+	catalog := service.env.GetCatalog()
 	for _, segment := range catalog[:len(catalog)-1] {
-		service.env.Bucket = unreadableObjectBucket{service.env.Bucket, service.env.formatOwnKey(segment)}
+		service.env.Bucket = unreadableObjectBucket{service.env.Bucket, service.env.FormatOwnKey(segment)}
 	}
-	service.reconciler.scrubAt, service.reconciler.probeAt = time.Hour, 0
+	service.repairer.Reconciler.ScrubAt, service.repairer.Reconciler.ProbeAt = time.Hour, 0
 	for range 20 {
 		if v.advanceFor(2 * time.Second); service.GetStatus().GetMissingSegments() < uint64(len(catalog)-1) {
 			t.Fatalf("the status is {%v}, expected at least %d missing segments", service.GetStatus(), len(catalog)-1)
@@ -132,10 +135,10 @@ func TestUnreadableObjectsWithTheRecordsOfEarlierSegmentsAreReportedAfterARestar
 	v := newVirtualCluster(newSealedCluster(t, 4, 300))
 	root := v.cluster.ledger.GetCatalog()[0]
 	for index, service := range v.services {
-		service.env.Bucket, service.env.Store = unreadableObjectBucket{service.env.Bucket, service.env.formatOwnKey(root)}, v.cluster.nodes[index].openEmptyStore()
+		service.env.Bucket, service.env.Store = unreadableObjectBucket{service.env.Bucket, service.env.FormatOwnKey(root)}, v.cluster.nodes[index].openEmptyStore()
 	}
 	v.restartServices((*Service).GetProgress)
-	v.advanceFor(maxProbeInterval)
+	v.advanceFor(environment.MaxProbeInterval)
 	if status := v.services[0].GetStatus(); status.GetMissingSegments() <= root.GetNumber() || status.GetObjectStoreError() == "" {
 		t.Errorf("the status is {%v}, expected an error and more than %d missing segments", status, root.GetNumber())
 	}
@@ -146,10 +149,10 @@ func TestReadableObjectsAfterAnUnreadablePrefixAreVerifiedFirst(t *testing.T) {
 	const unreadableCount = 3
 	v := newDispersedCluster(t, 4)
 	service := v.services[0]
-	for _, segment := range service.env.getCatalog()[:unreadableCount] {
-		service.env.Bucket = unreadableObjectBucket{service.env.Bucket, service.env.formatOwnKey(segment)}
+	for _, segment := range service.env.GetCatalog()[:unreadableCount] {
+		service.env.Bucket = unreadableObjectBucket{service.env.Bucket, service.env.FormatOwnKey(segment)}
 	}
-	service.reconciler.scrubAt, service.reconciler.probeAt = time.Hour, 0
+	service.repairer.Reconciler.ScrubAt, service.repairer.Reconciler.ProbeAt = time.Hour, 0
 	if v.advanceFor(2 * time.Second); service.GetStatus().GetMissingSegments() != unreadableCount {
 		t.Errorf("the status is {%v}, expected %d missing segments", service.GetStatus(), unreadableCount)
 	}
@@ -164,12 +167,12 @@ func TestReadableObjectsAfterAnUnreadablePrefixAreVerifiedSoonAfterAReadOutage(t
 	v := newVirtualCluster(newSealedCluster(t, 4, 400))
 	service := v.services[0]
 	var allSegments []*pb.Segment
-	for number := range service.env.getCatalog().getSealedCount() {
-		allSegments = append(allSegments, require.Value(readInVirtualTime(v, 0, func(r *Reader) (*pb.Segment, error) { return r.findSegmentByNumber(number) })))
+	for number := range service.env.GetCatalog().GetSealedCount() {
+		allSegments = append(allSegments, require.Value(readInVirtualTime(v, 0, func(r *read.Reader) (*pb.Segment, error) { return r.FindSegmentByNumber(number) })))
 	}
 	failReads := func(segments []*pb.Segment) {
 		for _, segment := range segments {
-			service.env.Bucket = unreadableObjectBucket{service.env.Bucket, service.env.formatOwnKey(segment)}
+			service.env.Bucket = unreadableObjectBucket{service.env.Bucket, service.env.FormatOwnKey(segment)}
 		}
 	}
 	checkMissingCount := func() error {
@@ -179,11 +182,11 @@ func TestReadableObjectsAfterAnUnreadablePrefixAreVerifiedSoonAfterAReadOutage(t
 		return nil
 	}
 	failReads(allSegments[:unreadableCount])
-	service.reconciler.scrubAt, service.reconciler.probeAt = time.Hour, 0
+	service.repairer.Reconciler.ScrubAt, service.repairer.Reconciler.ProbeAt = time.Hour, 0
 	require.NoError(t, checkMissingCount())
 
 	bucket := service.env.Bucket
-	service.reconciler.probedNumber = unreadableCount // As if the later segments were sealed after the last probe.
+	service.repairer.Reconciler.ProbedNumber = unreadableCount // As if the later segments were sealed after the last probe.
 	failReads(allSegments[unreadableCount:])
 	v.advanceFor(12 * time.Second)
 	service.env.Bucket = bucket

@@ -4,6 +4,10 @@ import (
 	"testing"
 
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/environment"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/repair"
+	"github.com/pilgrim-cloud/declog/internal/store/objectstore"
 )
 
 // hangingScheduler queues the jobs of runloop.PoolArchive, as if all its workers waited for the object store.
@@ -27,11 +31,11 @@ func TestHangingObjectStoresCountAsNoHolders(t *testing.T) {
 	for _, service := range v.services[1:] {
 		service.env.Scheduler = hangingScheduler{v, &queued}
 	}
-	if v.advanceFor(maxProbeInterval); v.services[1].GetStatus().GetObjectStoreError() == "" {
-		t.Errorf("object_store_error is empty after %v", maxProbeInterval)
+	if v.advanceFor(environment.MaxProbeInterval); v.services[1].GetStatus().GetObjectStoreError() == "" {
+		t.Errorf("object_store_error is empty after %v", environment.MaxProbeInterval)
 	}
-	v.advanceFor(reportInterval)
-	if redundancy := v.services[0].GetStatus().GetLeastRedundancy(); redundancy != -1 || v.services[0].holdings.areReadable(numberRange{0, 1}) {
+	v.advanceFor(repair.ReportInterval)
+	if redundancy := v.services[0].GetStatus().GetLeastRedundancy(); redundancy != -1 || v.services[0].repairer.Holdings.AreReadable(format.NumberRange{First: 0, End: 1}) {
 		t.Errorf("least_redundancy is %d, expected -1 and an unreadable segment 0", redundancy)
 	}
 	for _, service := range v.services {
@@ -40,7 +44,7 @@ func TestHangingObjectStoresCountAsNoHolders(t *testing.T) {
 	for _, runJob := range queued {
 		runJob()
 	}
-	v.advanceFor(2 * reportInterval)
+	v.advanceFor(2 * repair.ReportInterval)
 	if status := v.services[1].GetStatus(); status.GetObjectStoreError() != "" || status.GetLeastRedundancy() != 2 {
 		t.Errorf("the status after the outage is {%v}, expected no error and least_redundancy 2", status)
 	}
@@ -50,11 +54,11 @@ func TestOneReadThatNeverEndsIsReported(t *testing.T) {
 	t.Parallel()
 	v := newDispersedCluster(t, 4)
 	service := v.services[0]
-	service.env.Scheduler, service.reconciler.probeAt = hangingScheduler{v, new([]func())}, 0
-	service.reconciler.reconcileObjects()
+	service.env.Scheduler, service.repairer.Reconciler.ProbeAt = hangingScheduler{v, new([]func())}, 0
+	service.repairer.Reconciler.ReconcileObjects()
 	v.runFor(0)
 	service.env.Scheduler = v
-	if v.advanceFor(s3TransferTimeout + 2*maxProbeInterval); service.GetStatus().GetObjectStoreError() == "" || service.GetStatus().GetMissingSegments() == 0 {
+	if v.advanceFor(objectstore.S3TransferTimeout + 2*environment.MaxProbeInterval); service.GetStatus().GetObjectStoreError() == "" || service.GetStatus().GetMissingSegments() == 0 {
 		t.Errorf("the status is {%v}, expected an error and missing segments", service.GetStatus())
 	}
 }

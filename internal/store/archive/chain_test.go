@@ -9,6 +9,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
 	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
 	"github.com/pilgrim-cloud/declog/internal/store/erasure"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -195,7 +196,7 @@ type executedBlock struct {
 	block             *pb.Block
 	batch             *ledger.Batch
 	result            *ledger.Result
-	catalog           Catalog
+	catalog           format.Catalog
 	steadyClockMs     int64
 	correctionIndexes []uint64
 }

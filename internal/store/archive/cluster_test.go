@@ -20,6 +20,10 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/environment"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/read"
+	"github.com/pilgrim-cloud/declog/internal/store/objectstore"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -74,7 +78,7 @@ type testNode struct {
 
 // faultyBucket delays or corrupts the range reads of a Bucket.
 type faultyBucket struct {
-	Bucket
+	objectstore.Bucket
 	isLying atomic.Bool
 	delay   atomic.Int64
 }
@@ -129,8 +133,8 @@ func (n *testNode) openStore() *storage.Recovered {
 
 func (n *testNode) startService(progress *pb.ArchiveProgress) {
 	loop := runloop.Start()
-	service := NewService(Config{
-		Options: Options{ScrubRate: 1, RepairRate: 1 << 40}, Log: n.fixture.Log, Self: n.index, Scheduler: loop, Network: n,
+	service := NewService(environment.Config{
+		Options: environment.Options{ScrubRate: 1, RepairRate: 1 << 40}, Log: n.fixture.Log, Self: n.index, Scheduler: loop, Network: n,
 		Store: n.store, Bucket: n.bucket, Logger: slog.New(slog.NewTextHandler(&n.errorLog, &slog.HandlerOptions{Level: slog.LevelError})),
 		RepairShard: func(entry *pb.Entry, done func(error)) {
 			loop.RunAfter(0, func() { done(fmt.Errorf("no peer has the shard of entry %d", entry.GetIndex())) })
@@ -163,7 +167,7 @@ func (n *testNode) eraseDisk() {
 	n.stop()
 	require.NoError(n.t, n.files.RemoveAll(n.getPath("data")))
 	n.openStore()
-	checkpoint, sealed := n.ledger.GetCheckpoint(), Catalog(n.ledger.GetCatalog()).GetEnd()
+	checkpoint, sealed := n.ledger.GetCheckpoint(), format.Catalog(n.ledger.GetCatalog()).GetEnd()
 	n.store.SkipTo(checkpoint.GetHeight(), checkpoint.GetLogSize(), n.ledger.GetFrontier())
 	n.store.SetLowWatermark(sealed, storage.Position{})
 	n.startService(nil)
@@ -203,7 +207,7 @@ func callOnLoop[T any](n *testNode, get func() T) T {
 	return <-results
 }
 
-func read[T any](n *testNode, operation func(*Reader) (T, error)) (result T, err error) {
+func readOnNode[T any](n *testNode, operation func(*read.Reader) (T, error)) (result T, err error) {
 	done := make(chan struct{})
 	n.loop.Post(runloop.LaneBulk, func() {
 		Read(n.service, operation, func(value T, readErr error) {
@@ -218,7 +222,7 @@ func read[T any](n *testNode, operation func(*Reader) (T, error)) (result T, err
 // readReceipt returns an entry after verifying its inclusion proof.
 func (n *testNode) readReceipt(index uint64, checkpoint *pb.Checkpoint) (*pb.Entry, error) {
 	certificate := &pb.QuorumCertificate{Header: &pb.BlockHeader{Checkpoint: checkpoint}}
-	receipt, err := read(n, func(r *Reader) (*pb.Certificate, error) { return r.GetReceipt(index, certificate) })
+	receipt, err := readOnNode(n, func(r *read.Reader) (*pb.Certificate, error) { return r.GetReceipt(index, certificate) })
 	if err != nil {
 		return nil, err
 	}
@@ -268,7 +272,7 @@ func (n *testNode) storeBlock(executed executedBlock) {
 // findAcknowledgement returns the record of the next segment once every running validator has acknowledged it.
 func (c *cluster) findAcknowledgement() (segment *pb.Segment) {
 	for _, n := range c.nodes {
-		if segment = n.acknowledgement.Load(); segment == nil || segment.GetNumber() != Catalog(c.ledger.GetCatalog()).getSealedCount() {
+		if segment = n.acknowledgement.Load(); segment == nil || segment.GetNumber() != format.Catalog(c.ledger.GetCatalog()).GetSealedCount() {
 			return nil
 		}
 	}
@@ -319,7 +323,7 @@ func (c *cluster) appendBlocks(blockCount int, maxLagBlocks uint64) {
 	}
 	for result := range drafts {
 		draft := <-result
-		if draft.height >= Catalog(c.ledger.GetCatalog()).GetEnd().Height+maxLagBlocks {
+		if draft.height >= format.Catalog(c.ledger.GetCatalog()).GetEnd().Height+maxLagBlocks {
 			c.waitUntil("the next segment is acknowledged", func() bool { return c.findAcknowledgement() != nil })
 		}
 		// Acknowledgements come at heights that do not depend on timing, unless maxLagBlocks exceeds a segment by far.
@@ -347,11 +351,11 @@ func (c *cluster) appendBlocks(blockCount int, maxLagBlocks uint64) {
 	stages.Wait()
 }
 
-func (c *cluster) getSealedSize() uint64 { return Catalog(c.ledger.GetCatalog()).GetEnd().Index }
+func (c *cluster) getSealedSize() uint64 { return format.Catalog(c.ledger.GetCatalog()).GetEnd().Index }
 
 // getSealedCheckpoint returns the latest checkpoint that has only sealed entries.
 func (c *cluster) getSealedCheckpoint() *pb.Checkpoint {
-	return require.Value(c.nodes[len(c.nodes)-1].store.GetBlock(Catalog(c.ledger.GetCatalog()).GetEnd().Height - 1)).GetHeader().GetCheckpoint()
+	return require.Value(c.nodes[len(c.nodes)-1].store.GetBlock(format.Catalog(c.ledger.GetCatalog()).GetEnd().Height - 1)).GetHeader().GetCheckpoint()
 }
 
 // checkSealedReceipt verifies an entry against the tree of the sealed entries, so that it needs no local data.
@@ -361,7 +365,7 @@ func (n *testNode) checkSealedReceipt(index uint64) error {
 }
 
 func (n *testNode) checkEvidence(index uint64) error {
-	packed, err := read(n, func(r *Reader) ([]byte, error) { return r.GetPackedBundle(index) })
+	packed, err := readOnNode(n, func(r *read.Reader) ([]byte, error) { return r.GetPackedBundle(index) })
 	if err == nil && !bytes.Equal(packed, n.makeEvidence(index)) {
 		return fmt.Errorf("the evidence of entry %d is wrong", index)
 	}

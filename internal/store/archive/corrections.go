@@ -7,10 +7,10 @@ import (
 )
 
 // ListCorrectionIndexes returns the argument of SetCorrectionIndexes. It is safe for concurrent use.
-func (s *Service) ListCorrectionIndexes() []uint64 { return *s.readers.correctionIndexes.Load() }
+func (s *Service) ListCorrectionIndexes() []uint64 { return *s.readers.CorrectionIndexes.Load() }
 
 // SetTimeOriginMs publishes the result of Ledger.GetTimeOriginMs.
-func (s *Service) SetTimeOriginMs(timeMs int64) { s.env.timeOriginMs.Store(timeMs) }
+func (s *Service) SetTimeOriginMs(timeMs int64) { s.env.TimeOriginMs.Store(timeMs) }
 
 // SetMisdatedKeys publishes the result of Ledger.GetMisdatedKeys. It must precede SetCorrectionIndexes.
 func (s *Service) SetMisdatedKeys(keys *pb.MisdatedKeys) { s.misdatedKeys.Store(keys) }

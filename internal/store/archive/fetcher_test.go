@@ -12,7 +12,10 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/net/readquota"
 	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/read"
 	"github.com/pilgrim-cloud/declog/internal/store/erasure"
+	"github.com/pilgrim-cloud/declog/internal/store/objectstore"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
@@ -21,30 +24,30 @@ import (
 func TestSilentPeerDoesNotDelayAFailedFetch(t *testing.T) {
 	t.Parallel()
 	v := newVirtualCluster(newSealedCluster(t, 4, 20))
-	reader, segment := v.services[0], v.services[0].env.getCatalog()[0]
-	require.NoError(t, reader.env.Bucket.Delete(reader.env.formatOwnKey(segment)))
+	reader, segment := v.services[0], v.services[0].env.GetCatalog()[0]
+	require.NoError(t, reader.env.Bucket.Delete(reader.env.FormatOwnKey(segment)))
 	for _, refusing := range v.services[1:3] {
 		refusing.server.quotas[0].ChargeBytes(0, readquota.ClusterRate)
 	}
 	v.silentPeers.Add(3)
 	var fetchErr error
-	reader.fetcher.fetchRun(makeUnitRun(segment, segment.GetHeader()), func(_ *decodedRun, err error) { fetchErr = err })
-	v.runFor(2 * hedgeDelay)
-	require.ErrorIs(t, fetchErr, ErrUnavailable)
+	reader.fetcher.FetchRun(format.MakeUnitRun(segment, segment.GetHeader()), func(_ *format.DecodedRun, err error) { fetchErr = err })
+	v.runFor(2 * read.HedgeDelay)
+	require.ErrorIs(t, fetchErr, read.ErrUnavailable)
 }
 
 // TestWrongPaddingIsAttributedToItsSender corrupts a byte that follows the content, which therefore still has its root.
 func TestWrongPaddingIsAttributedToItsSender(t *testing.T) {
 	coder, content := require.Value(erasure.NewCoder(4, 2)), []byte("odd")
 	encoding, shards := coder.Encode(content)
-	var rows []receivedRow
+	var rows []read.ReceivedRow
 	for index, shard := range shards {
-		rows = append(rows, receivedRow{index, index, bytes.Clone(shard.GetData())})
+		rows = append(rows, read.ReceivedRow{Peer: index, ShardIndex: index, Data: bytes.Clone(shard.GetData())})
 	}
-	rows[1].data[1] ^= 1
-	current := &fetch{run: run{encodings: []*pb.Encoding{encoding}}, layout: layout{Coder: coder}, request: &pb.SegmentReadRequest{Length: 2}}
-	decoded, wrongPeers := current.decodeRows(rows)
-	if decoded == nil || !bytes.Equal(decoded.contents[0], content) || wrongPeers != validatorset.New(1) {
+	rows[1].Data[1] ^= 1
+	current := &read.Fetch{Run: format.Run{Encodings: []*pb.Encoding{encoding}}, Layout: format.Layout{Coder: coder}, Request: &pb.SegmentReadRequest{Length: 2}}
+	decoded, wrongPeers := current.DecodeRows(rows)
+	if decoded == nil || !bytes.Equal(decoded.Contents[0], content) || wrongPeers != validatorset.New(1) {
 		t.Errorf("decoded %v with wrong peers %v, expected %q with wrong peer 1", decoded, slices.Collect(wrongPeers.All()), content)
 	}
 }
@@ -53,15 +56,15 @@ func TestWrongPaddingIsAttributedToItsSender(t *testing.T) {
 func TestRestorationFasterThanTheReadQuotaCompletes(t *testing.T) {
 	t.Parallel()
 	v := newVirtualCluster(newSealedCluster(t, 4, 20))
-	restoring, segment := v.services[0], v.services[0].env.getCatalog()[0]
-	bucket, key := restoring.env.Bucket, restoring.env.formatOwnKey(segment)
+	restoring, segment := v.services[0], v.services[0].env.GetCatalog()[0]
+	bucket, key := restoring.env.Bucket, restoring.env.FormatOwnKey(segment)
 	original := require.Value(bucket.Get(key))
 	require.NoError(t, bucket.Delete(key))
 	for _, service := range v.services {
 		service.server.quotas[0].Quota = readquota.New(readquota.ClusterRate / 2048) // Each peer's share is 2,048 bytes per second.
 	}
 	restoreErr := errors.New("the restoration has not finished")
-	restoring.reconciler.restorer.restoreObject(segment, func(err error) { restoreErr = err })
+	restoring.repairer.Reconciler.Restorer.RestoreObject(segment, func(err error) { restoreErr = err })
 	v.runFor(time.Minute)
 	require.NoError(t, restoreErr)
 	if !bytes.Equal(require.Value(bucket.Get(key)), original) {
@@ -71,7 +74,7 @@ func TestRestorationFasterThanTheReadQuotaCompletes(t *testing.T) {
 
 // badSectorBucket fails each read of the whole object at badKey until that object is replaced.
 type badSectorBucket struct {
-	Bucket
+	objectstore.Bucket
 	badKey string
 }
 
@@ -93,11 +96,11 @@ func TestScrubReplacesAnObjectWithABadSector(t *testing.T) {
 	t.Parallel()
 	v := newVirtualCluster(newSealedCluster(t, 4, 20))
 	scrubbing := v.services[0]
-	key := scrubbing.env.formatOwnKey(scrubbing.env.getCatalog()[0])
+	key := scrubbing.env.FormatOwnKey(scrubbing.env.GetCatalog()[0])
 	original := require.Value(scrubbing.env.Bucket.Get(key))
 	bucket := &badSectorBucket{scrubbing.env.Bucket, key}
 	scrubbing.env.Bucket = bucket
-	scrubbing.reconciler.reconcileObjects()
+	scrubbing.repairer.Reconciler.ReconcileObjects()
 	v.runFor(time.Minute)
 	if object, err := bucket.Get(key); !bytes.Equal(object, original) {
 		t.Errorf("after the scrub the object has %d bytes and error %v, expected the original %d bytes", len(object), err, len(original))
@@ -115,7 +118,7 @@ func newClusterWithFiveLiars(t *testing.T, holderCount int) *virtualCluster {
 	for _, n := range v.cluster.nodes[holderCount:] {
 		n.eraseBucket()
 	}
-	v.decodeTime = maxDecodeAttempts * time.Millisecond
+	v.decodeTime = read.MaxDecodeAttempts * time.Millisecond
 	return v
 }
 
@@ -132,11 +135,11 @@ func TestReadFindsTheOnlyCorrectSubsetOfRows(t *testing.T) {
 func TestRetryUsesTheLiarsThatAnEarlierReadHasFound(t *testing.T) {
 	t.Parallel()
 	v := newClusterWithFiveLiars(t, 28)
-	v.decodeTime = fetchTimeout / 20
-	require.ErrorIs(t, v.checkEvidence(0, 1), ErrUnavailable)
+	v.decodeTime = read.FetchTimeout / 20
+	require.ErrorIs(t, v.checkEvidence(0, 1), read.ErrUnavailable)
 	v.decodeTime = time.Millisecond
-	v.runFor(maxLiarSearchTime)
-	v.decodeTime = fetchTimeout / 20
+	v.runFor(read.MaxLiarSearchTime)
+	v.decodeTime = read.FetchTimeout / 20
 	for index := range uint64(4) {
 		require.NoError(t, v.checkEvidence(0, index))
 	}

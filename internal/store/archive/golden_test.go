@@ -13,6 +13,9 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/environment"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/seal"
 	"github.com/pilgrim-cloud/declog/internal/store/erasure"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -48,17 +51,17 @@ func TestGoldenSegment(t *testing.T) {
 	}
 	const goldenDirectory = "testdata/bucket"
 	actual := storage.NewObjectDirectory(vfs.NewMem(), "/")
-	service := NewService(Config{Log: log, Self: 3, Store: store, Bucket: actual}, nil)
+	service := NewService(environment.Config{Log: log, Self: 3, Store: store, Bucket: actual}, nil)
 	child := &pb.Segment{Version: 1, Number: 30, SubtreeFirstNumber: 30, SealedAtMs: startTimeMs}
-	builder := newBuilder(service.env, 31, storage.Position{Index: 3, Height: 4}, 0)
-	for !builder.isComplete {
-		require.Value(builder.addItems(storage.Position{Index: 20, Height: 21}))
+	builder := seal.NewBuilder(service.env, 31, storage.Position{Index: 3, Height: 4}, 0)
+	for !builder.IsComplete {
+		require.Value(builder.AddItems(storage.Position{Index: 20, Height: 21}))
 	}
-	object := builder.finish([]*pb.Segment{child})
-	require.NoError(t, actual.Put(service.env.formatOwnKey(builder.segment), object))
-	require.NoError(t, actual.Put(formatRationaleKey(log.ID, 31, 0, service.env.formatOwnSuffix()), packOldPart(makeRationale(3))))
+	object := builder.Finish([]*pb.Segment{child})
+	require.NoError(t, actual.Put(service.env.FormatOwnKey(builder.Segment), object))
+	require.NoError(t, actual.Put(format.FormatRationaleKey(log.ID, 31, 0, service.env.FormatOwnSuffix()), packOldPart(makeRationale(3))))
 
-	golden, directoryKey := storage.NewObjectDirectory(vfs.Default, goldenDirectory), formatDirectoryKey(log.ID, 31)
+	golden, directoryKey := storage.NewObjectDirectory(vfs.Default, goldenDirectory), format.FormatDirectoryKey(log.ID, 31)
 	if *updatesGoldenFiles {
 		require.NoError(t, os.RemoveAll(goldenDirectory))
 	}
@@ -71,13 +74,13 @@ func TestGoldenSegment(t *testing.T) {
 		}
 	}
 
-	require.NoError(t, builder.layout.verifyObject(object, log.ID, builder.segment))
-	other := proto.CloneOf(builder.segment)
+	require.NoError(t, builder.Layout.VerifyObject(object, log.ID, builder.Segment))
+	other := proto.CloneOf(builder.Segment)
 	other.EndIndex++
 	for offset := range object {
 		damaged := bytes.Clone(object)
 		damaged[offset] ^= 1
-		if builder.layout.verifyObject(damaged, log.ID, builder.segment) == nil || builder.layout.verifyObject(object, log.ID, other) == nil {
+		if builder.Layout.VerifyObject(damaged, log.ID, builder.Segment) == nil || builder.Layout.VerifyObject(object, log.ID, other) == nil {
 			t.Fatalf("an object verifies with damage at offset %d, or for another record", offset)
 		}
 	}

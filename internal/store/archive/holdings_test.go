@@ -6,12 +6,14 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/environment"
+	"github.com/pilgrim-cloud/declog/internal/store/objectstore"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 // writeRefusingBucket fails each write while refusesWrites is set.
 type writeRefusingBucket struct {
-	Bucket
+	objectstore.Bucket
 	refusesWrites *bool
 }
 
@@ -38,7 +40,7 @@ func TestCorruptObjectCountsAsMissingUntilItIsRebuilt(t *testing.T) {
 	v, refusesWrites := newVirtualCluster(newSealedCluster(t, 4, 40)), true
 	for _, service := range v.services[:3] {
 		env := service.env
-		key := env.formatOwnKey(env.getCatalog()[1])
+		key := env.FormatOwnKey(env.GetCatalog()[1])
 		object := require.Value(env.Bucket.Get(key))
 		object[100+1500*env.Self] ^= 1
 		require.NoError(t, env.Bucket.Put(key, object))
@@ -81,7 +83,7 @@ func (b offlineObjectBucket) Get(key string) ([]byte, error) {
 func (v *virtualCluster) damageObjects(validator int, isCorrupt bool, segments ...*pb.Segment) {
 	env := v.services[validator].env
 	for _, segment := range segments {
-		if key := env.formatOwnKey(segment); isCorrupt {
+		if key := env.FormatOwnKey(segment); isCorrupt {
 			object := require.Value(env.Bucket.Get(key))
 			object[100] ^= 1
 			require.NoError(v.cluster.t, env.Bucket.Put(key, object))
@@ -96,7 +98,7 @@ func TestTwoDamagedSegmentsCountAsTwo(t *testing.T) {
 	t.Parallel()
 	for _, isCorrupt := range []bool{true, false} {
 		v := newVirtualCluster(newSealedCluster(t, 4, 60))
-		catalog := v.services[0].env.getCatalog()
+		catalog := v.services[0].env.GetCatalog()
 		v.damageObjects(0, isCorrupt, catalog[1], catalog[5])
 		v.damageObjects(1, isCorrupt, catalog[3])
 		checkStatus := func(situation string) {
@@ -116,14 +118,14 @@ func TestTwoDamagedSegmentsCountAsTwo(t *testing.T) {
 func TestProbeFindsALossBetweenTwoCorruptObjects(t *testing.T) {
 	t.Parallel()
 	v := newVirtualCluster(newSealedCluster(t, 4, 40))
-	service, catalog := v.services[0], v.services[0].env.getCatalog()
-	v.damageObjects(0, true, catalog[0], catalog.getLast())
+	service, catalog := v.services[0], v.services[0].env.GetCatalog()
+	v.damageObjects(0, true, catalog[0], catalog.GetLast())
 	v.advanceFor(time.Minute)
-	service.reconciler.scrubAt = time.Hour
+	service.repairer.Reconciler.ScrubAt = time.Hour
 	for _, segment := range catalog[1 : len(catalog)-1] {
-		require.NoError(t, service.env.Bucket.Delete(service.env.formatOwnKey(segment)))
+		require.NoError(t, service.env.Bucket.Delete(service.env.FormatOwnKey(segment)))
 	}
-	if v.advanceFor(2 * maxProbeInterval); service.bucketLosses.count == 0 {
+	if v.advanceFor(2 * environment.MaxProbeInterval); service.repairer.BucketLosses.Count == 0 {
 		t.Errorf("the status is {%v}, and the loss of %d objects is not detected", service.GetStatus(), len(catalog)-2)
 	}
 }

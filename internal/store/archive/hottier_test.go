@@ -9,6 +9,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/read"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/repair"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/seal"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -48,7 +51,7 @@ func TestObjectsThatAllStoresLostAreRebuiltFromTheDisks(t *testing.T) {
 func TestObjectsAreRebuiltWithoutTheStoredChildren(t *testing.T) {
 	t.Parallel()
 	v := newVirtualCluster(newSealedCluster(t, 4, 300))
-	originals, key := v.cluster.readShardObjects(), hashChildren(v.cluster.ledger.GetCatalog()[0])
+	originals, key := v.cluster.readShardObjects(), seal.HashChildren(v.cluster.ledger.GetCatalog()[0])
 	for _, n := range v.cluster.nodes {
 		n.eraseBucket()
 		n.store.AppendShard(&pb.Shard{ShardRoot: key[:]})
@@ -69,20 +72,20 @@ func TestChildrenAreRecoveredFromArchivedBlocks(t *testing.T) {
 			c.appendBlocks(300, 10)
 			v, parent := newVirtualCluster(c), c.ledger.GetCatalog()[0]
 			service := v.services[0]
-			expected := &pb.SegmentHeader{Children: service.env.loadHeaderInputs(parent).GetChildren()}
+			expected := &pb.SegmentHeader{Children: seal.LoadHeaderInputs(service.env, parent).GetChildren()}
 			for _, other := range v.services {
-				require.NoError(t, other.env.Bucket.Delete(other.env.formatOwnKey(parent)))
+				require.NoError(t, other.env.Bucket.Delete(other.env.FormatOwnKey(parent)))
 			}
 			service.env.Store = copyBlocks(c.nodes[0], parent.GetFirstHeight())
 			recoveryErr := errors.New("the recovery has not finished")
 			isExpected := func(children []*pb.Segment) bool { return proto.Equal(&pb.SegmentHeader{Children: children}, expected) }
-			recoverChildren(service.units.readers, parent, isExpected, func(_ []*pb.Segment, err error) { recoveryErr = err })
+			repair.RecoverChildren(service.repairer.Units.Readers, parent, isExpected, func(_ []*pb.Segment, err error) { recoveryErr = err })
 			v.runFor(time.Minute)
 			require.NoError(t, recoveryErr)
 
 			// The replay can miss the time at which a correction stopped. No other candidate may replace the sealed one.
 			expected.Children[0].SealedAtMs++
-			recoverChildren(service.units.readers, parent, isExpected, func(_ []*pb.Segment, err error) { recoveryErr = err })
+			repair.RecoverChildren(service.repairer.Units.Readers, parent, isExpected, func(_ []*pb.Segment, err error) { recoveryErr = err })
 			v.runFor(time.Minute)
 			require.ErrorContains(t, recoveryErr, "no replay of the blocks from height")
 		})
@@ -108,7 +111,7 @@ func copyBlocks(n *testNode, firstHeight uint64) *storage.Store {
 func TestChildrenThatAnEarlierReleaseOmittedAreStoredAfterAStart(t *testing.T) {
 	t.Parallel()
 	v := newVirtualCluster(newSealedCluster(t, 4, 300))
-	originals, key := v.cluster.readShardObjects(), hashChildren(v.cluster.ledger.GetCatalog()[0])
+	originals, key := v.cluster.readShardObjects(), seal.HashChildren(v.cluster.ledger.GetCatalog()[0])
 	for _, n := range v.cluster.nodes {
 		n.store.AppendShard(&pb.Shard{ShardRoot: key[:]})
 	}
@@ -165,7 +168,7 @@ func TestSealedSegmentWithALostBundleIsRebuilt(t *testing.T) {
 	v.cluster.nodes[1].eraseBucket()
 	v.advanceFor(time.Minute)
 	v.checkRebuilt(originals)
-	require.ErrorIs(t, v.checkEvidence(1, 0), ErrUnavailable)
+	require.ErrorIs(t, v.checkEvidence(1, 0), read.ErrUnavailable)
 	require.NoError(t, v.checkEvidence(1, 1))
 	v.restartServices((*Service).GetProgress)
 	checkLostEvidence(t, v.services[1], &pb.IndexRange{End: 1})

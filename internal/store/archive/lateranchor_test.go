@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -14,9 +15,9 @@ func TestBackupAppliesTheRedactionsAndDeletionsOfALaterAnchor(t *testing.T) {
 	t.Parallel()
 	v := newVirtualCluster(newSealedCluster(t, 4, 40))
 	service, item := v.services[0], &pb.Item{Digest: []byte("redacted")}
-	catalog := service.env.getCatalog()
+	catalog := service.env.GetCatalog()
 	anchor := &pb.ArchiveAnchor{Catalog: catalog[1:], Redactions: &pb.RedactionList{ItemDigests: [][]byte{item.GetDigest()}}}
-	require.NoError(t, service.env.Bucket.Put(service.env.formatSealedAnchorKey(), signing.Marshal(anchor)))
+	require.NoError(t, service.env.Bucket.Put(service.env.FormatSealedAnchorKey(), signing.Marshal(anchor)))
 	loadCount := 0
 	if service.SetCatalog(catalog[:3]); service.LoadLaterAnchor(catalog[2].GetEndIndex(), func() { loadCount++ }) {
 		t.Fatal("LoadLaterAnchor returned true before the read")
@@ -35,8 +36,8 @@ func TestBackupAppliesTheRedactionsAndDeletionsOfALaterAnchor(t *testing.T) {
 func TestBackupWhoseSegmentsAreAllDeletedReportsThemAsExpired(t *testing.T) {
 	t.Parallel()
 	v := newVirtualCluster(newSealedCluster(t, 4, 40))
-	service, catalog := v.services[0], v.services[0].env.getCatalog()
-	require.NoError(t, service.env.Bucket.Put(service.env.formatSealedAnchorKey(), signing.Marshal(&pb.ArchiveAnchor{Catalog: catalog[2:]})))
+	service, catalog := v.services[0], v.services[0].env.GetCatalog()
+	require.NoError(t, service.env.Bucket.Put(service.env.FormatSealedAnchorKey(), signing.Marshal(&pb.ArchiveAnchor{Catalog: catalog[2:]})))
 	logSize := catalog[0].GetEndIndex() + 1
 	service.SetCatalog(catalog[:1])
 	service.LoadLaterAnchor(logSize, func() {})
@@ -44,7 +45,7 @@ func TestBackupWhoseSegmentsAreAllDeletedReportsThemAsExpired(t *testing.T) {
 	if actual := service.GetStatus().GetFirstRetainedIndex(); actual != logSize {
 		t.Errorf("first_retained_index is %d, expected the backup's log size %d", actual, logSize)
 	}
-	if err := v.checkEvidence(0, 0); !errors.Is(err, ErrPruned) {
+	if err := v.checkEvidence(0, 0); !errors.Is(err, format.ErrPruned) {
 		t.Errorf("the read of bundle 0 returned error %v, expected ErrPruned", err)
 	}
 }
@@ -52,9 +53,9 @@ func TestBackupWhoseSegmentsAreAllDeletedReportsThemAsExpired(t *testing.T) {
 func TestBackupReadsEvidenceThatWasSealedAfterIt(t *testing.T) {
 	t.Parallel()
 	v := newVirtualCluster(newSealedCluster(t, 4, 40))
-	catalog := v.services[0].env.getCatalog()
+	catalog := v.services[0].env.GetCatalog()
 	for _, service := range v.services {
-		require.NoError(t, service.env.Bucket.Put(service.env.formatSealedAnchorKey(), signing.Marshal(&pb.ArchiveAnchor{Catalog: catalog})))
+		require.NoError(t, service.env.Bucket.Put(service.env.FormatSealedAnchorKey(), signing.Marshal(&pb.ArchiveAnchor{Catalog: catalog})))
 		service.SetCatalog(nil)
 		service.LoadLaterAnchor(1, func() {})
 	}
@@ -65,14 +66,14 @@ func TestBackupReadsEvidenceThatWasSealedAfterIt(t *testing.T) {
 func TestBackupWithoutAnAnchorAppliesThoseOfItsPeers(t *testing.T) {
 	t.Parallel()
 	v := newVirtualCluster(newSealedCluster(t, 4, 40))
-	catalog, item := v.services[0].env.getCatalog(), &pb.Item{Digest: []byte("redacted")}
+	catalog, item := v.services[0].env.GetCatalog(), &pb.Item{Digest: []byte("redacted")}
 	anchor := &pb.ArchiveAnchor{Catalog: catalog[1:], Redactions: &pb.RedactionList{ItemDigests: [][]byte{item.GetDigest()}}}
 	for index, service := range v.services {
 		encoded := signing.Marshal(anchor)
 		if index == 0 {
 			encoded = []byte("corrupt")
 		}
-		require.NoError(t, service.env.Bucket.Put(service.env.formatSealedAnchorKey(), encoded))
+		require.NoError(t, service.env.Bucket.Put(service.env.FormatSealedAnchorKey(), encoded))
 		service.SetCatalog(catalog[:3])
 		service.LoadLaterAnchor(catalog[2].GetEndIndex(), func() {})
 	}
@@ -89,11 +90,11 @@ func TestBackupAppliesOnlyWhatMoreThanFPeersRecord(t *testing.T) {
 	t.Parallel()
 	v := newVirtualCluster(newSealedCluster(t, 4, 40))
 	v.cluster.fixture.Log.ByzantineCount = 1
-	service, catalog, redacted, forged := v.services[0], v.services[0].env.getCatalog(), []byte("redacted"), []byte("forged")
+	service, catalog, redacted, forged := v.services[0], v.services[0].env.GetCatalog(), []byte("redacted"), []byte("forged")
 	honest := &pb.ArchiveAnchor{Catalog: catalog[1:], Redactions: &pb.RedactionList{ItemDigests: [][]byte{redacted}}}
 	lie := &pb.ArchiveAnchor{Catalog: catalog[2:], Redactions: &pb.RedactionList{ItemDigests: [][]byte{forged, forged}}}
 	for index, anchor := range []*pb.ArchiveAnchor{{Catalog: catalog[:3]}, lie, honest, honest} {
-		require.NoError(t, v.services[index].env.Bucket.Put(v.services[index].env.formatSealedAnchorKey(), signing.Marshal(anchor)))
+		require.NoError(t, v.services[index].env.Bucket.Put(v.services[index].env.FormatSealedAnchorKey(), signing.Marshal(anchor)))
 	}
 	v.silentPeers.Add(3) // It starts later.
 	service.SetCatalog(catalog[:3])
@@ -120,7 +121,7 @@ func TestBackupWithoutItsAnchorAppliesOnlyRedactionsThatMoreThanFPeersRecord(t *
 		}
 		anchor := &pb.ArchiveAnchor{Redactions: &pb.RedactionList{ItemDigests: [][]byte{item.GetDigest()}}}
 		for _, peer := range v.services[1 : 1+anchorCount] {
-			require.NoError(t, peer.env.Bucket.Put(peer.env.formatSealedAnchorKey(), signing.Marshal(anchor)))
+			require.NoError(t, peer.env.Bucket.Put(peer.env.FormatSealedAnchorKey(), signing.Marshal(anchor)))
 		}
 		v.services[0].LoadLaterAnchor(1, func() {})
 		v.runFor(time.Minute)

@@ -9,6 +9,9 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/read"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/repair"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -22,13 +25,13 @@ type denyingNetwork struct {
 func (n denyingNetwork) Send(peer int, _ runloop.Lane, message *pb.PeerMessage) {
 	if peer < n.denialCount {
 		response := &pb.SegmentReadResponse{RequestId: message.GetArchive().GetReadRequest().GetRequestId(), IsShardAbsent: true}
-		n.RunAfter(0, func() { n.services[n.self].fetcher.handleResponse(peer, response) })
+		n.RunAfter(0, func() { n.services[n.self].fetcher.HandleResponse(peer, response) })
 	}
 }
 
-func (v *virtualCluster) findFirstBundle() run {
-	return require.Value(readInVirtualTime(v, 0, func(r *Reader) (run, error) {
-		_, bundle, err := r.findEvidenceRun(0)
+func (v *virtualCluster) findFirstBundle() format.Run {
+	return require.Value(readInVirtualTime(v, 0, func(r *read.Reader) (format.Run, error) {
+		_, bundle, err := r.FindEvidenceRun(0)
 		return bundle, err
 	}))
 }
@@ -57,7 +60,7 @@ func TestDepartedValidatorsCountAsHoldersOfASealedBundle(t *testing.T) {
 		v.services[0] = NewService(config, nil)
 		v.services[0].SetCatalog(c.ledger.GetCatalog())
 		isLost := !test.isLost
-		v.services[0].losses.confirmLoss(bundle, func(result bool) { isLost = result })
+		v.services[0].repairer.Losses.ConfirmLoss(bundle, func(result bool) { isLost = result })
 		if v.runFor(time.Minute); isLost != test.isLost {
 			t.Errorf("isLost is %t, expected %+v", isLost, test)
 		}
@@ -115,7 +118,7 @@ func TestZeroFilledRowIsRebuiltAfterTheLossOfTheProgress(t *testing.T) {
 	remountObjectStores()
 	v.advanceFor(2 * time.Minute)
 	v.checkRebuilt(originals)
-	if markers := require.Value(v.services[1].env.listLossMarkers()); len(markers) > 0 {
+	if markers := require.Value(repair.ListLossMarkers(v.services[1].env)); len(markers) > 0 {
 		t.Errorf("the loss markers after the rebuild are %v, expected none", markers)
 	}
 }
@@ -131,13 +134,13 @@ func TestRebuildKeepsTheStoredRowOfALostBundle(t *testing.T) {
 	bundle := v.findFirstBundle()
 	for index, service := range v.services {
 		env := service.env
-		key := env.formatOwnKey(env.getCatalog()[0])
+		key := env.FormatOwnKey(env.GetCatalog()[0])
 		object := require.Value(env.Bucket.Get(key))
 		if index == 1 {
 			object[len(object)-1] ^= 1
 		} else {
-			clear(object[bundle.offset:][:c.generator.coder.GetShardSize(bundle.encodings[0].GetPackedSize())])
-			writeChecksum(object)
+			clear(object[bundle.Offset:][:c.generator.coder.GetShardSize(bundle.Encodings[0].GetPackedSize())])
+			format.WriteChecksum(object)
 		}
 		require.NoError(t, env.Bucket.Put(key, object))
 	}

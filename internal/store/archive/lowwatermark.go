@@ -3,6 +3,9 @@ package archive
 import (
 	"slices"
 
+	"github.com/pilgrim-cloud/declog/internal/store/archive/environment"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/read"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -16,10 +19,10 @@ const samplesPerWindow = 64
 // The catalog has that clock only for the sealing of a segment. After an outage of the object stores, which fills the
 // hot window, that alone would stop admission for another idempotency window. So it also samples the log size.
 type lowWatermark struct {
-	env     *environment
-	readers *readerFactory
+	env     *environment.Environment
+	readers *read.Factory
 	// areReadable reports whether enough validators hold each of the segments.
-	areReadable func(segments numberRange) bool
+	areReadable func(segments format.NumberRange) bool
 
 	// index is the end of the sealed entries that are older than the idempotency window.
 	index     uint64
@@ -32,7 +35,7 @@ type lowWatermark struct {
 	// Segment locatedNumber has the entry before locatedIndex. The reads of unmonitoredReaders do not count in the status.
 	locatedIndex, locatedNumber uint64
 	isLocating                  bool
-	unmonitoredReaders          *readerFactory
+	unmonitoredReaders          *read.Factory
 }
 
 type logSizeSample struct {
@@ -40,13 +43,13 @@ type logSizeSample struct {
 	logSize       uint64
 }
 
-// areReadableFrom is areReadable for the segments with the entries from firstIndex on. If it fails for the whole
+// areReadableFrom is AreReadable for the segments with the entries from firstIndex on. If it fails for the whole
 // subtree of firstIndex, a lookup excludes that subtree's earlier segments from later calls.
 func (w *lowWatermark) areReadableFrom(firstIndex uint64) bool {
-	catalog := w.env.getCatalog()
-	segments := catalog.getSegmentsFrom(firstIndex)
+	catalog := w.env.GetCatalog()
+	segments := catalog.GetSegmentsFrom(firstIndex)
 	if firstIndex >= w.locatedIndex {
-		segments.first = max(segments.first, w.locatedNumber)
+		segments.First = max(segments.First, w.locatedNumber)
 	}
 	if w.areReadable(segments) {
 		return true
@@ -55,11 +58,11 @@ func (w *lowWatermark) areReadableFrom(firstIndex uint64) bool {
 		return root.GetSubtreeFirstNumber() < root.GetNumber() && root.GetSubtreeFirstIndex() < firstIndex && firstIndex <= root.GetEndIndex()
 	}) {
 		w.isLocating = true
-		runRead(w.unmonitoredReaders, func(r *Reader) (*pb.Segment, error) { return r.findSegmentByIndex(firstIndex - 1) }, func(segment *pb.Segment, err error) {
+		read.Run(w.unmonitoredReaders, func(r *read.Reader) (*pb.Segment, error) { return r.FindSegmentByIndex(firstIndex - 1) }, func(segment *pb.Segment, err error) {
 			if err == nil {
 				w.locatedIndex, w.locatedNumber = firstIndex, segment.GetNumber()
 			}
-			w.env.Scheduler.RunAfter(retryDelay, func() { w.isLocating = false })
+			w.env.Scheduler.RunAfter(environment.RetryDelay, func() { w.isLocating = false })
 		})
 	}
 	return false
@@ -67,7 +70,7 @@ func (w *lowWatermark) areReadableFrom(firstIndex uint64) bool {
 
 // releaseHistory releases the sealed blocks, and the sealed entries whose idempotency keys are no longer needed.
 func (w *lowWatermark) releaseHistory(state State, archived storage.Position, keepsAll bool) {
-	sealed, windowMs := w.env.getCatalog().GetEnd(), w.env.Log.GetIdempotencyWindowMs()
+	sealed, windowMs := w.env.GetCatalog().GetEnd(), w.env.Log.GetIdempotencyWindowMs()
 	windowStartMs := state.SteadyClockMs - windowMs
 	if count := len(w.samples); count == 0 || state.SteadyClockMs-w.samples[count-1].steadyClockMs > windowMs/samplesPerWindow {
 		w.samples = append(w.samples, logSizeSample{state.SteadyClockMs, state.Finalized.Index})
@@ -86,10 +89,10 @@ func (w *lowWatermark) releaseHistory(state State, archived storage.Position, ke
 	}
 	w.isReading = true
 	isInWindow := func(segment *pb.Segment) bool { return segment.GetSealedAtSteadyClockMs() >= windowStartMs }
-	runRead(w.readers, func(r *Reader) (uint64, error) { return r.findFirstIndex(isInWindow) }, func(index uint64, err error) {
+	read.Run(w.readers, func(r *read.Reader) (uint64, error) { return r.FindFirstIndex(isInWindow) }, func(index uint64, err error) {
 		if err == nil {
 			w.index = max(w.index, index)
 		}
-		w.env.Scheduler.RunAfter(retryDelay, func() { w.isReading = false })
+		w.env.Scheduler.RunAfter(environment.RetryDelay, func() { w.isReading = false })
 	})
 }

@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/environment"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/read"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -36,7 +39,7 @@ func TestRestartedValidatorEvictsOnlyAfterItsPeersHaveReported(t *testing.T) {
 	c.waitUntil("the validators have reported", func() bool {
 		return callOnLoop(n, func() bool { return n.service.lowWatermark.isColdTierReadable })
 	})
-	n.store.SetLowWatermark(Catalog(c.ledger.GetCatalog()).GetEnd(), storage.Position{})
+	n.store.SetLowWatermark(format.Catalog(c.ledger.GetCatalog()).GetEnd(), storage.Position{})
 	v := newVirtualCluster(c)
 	if n.overflowWindow(); n.store.GetWindowUsage().FirstIndex != 0 {
 		t.Fatalf("the usage is %+v before any report, expected FirstIndex 0", n.store.GetWindowUsage())
@@ -51,11 +54,11 @@ func TestOnlyUnreadableSegmentsOfTheHotWindowSuspendEviction(t *testing.T) {
 	t.Parallel()
 	v := newVirtualCluster(newSealedCluster(t, 4, 300))
 	w := v.services[0].lowWatermark
-	segment := require.Value(readInVirtualTime(v, 0, func(r *Reader) (*pb.Segment, error) { return r.findSegmentByNumber(10) }))
+	segment := require.Value(readInVirtualTime(v, 0, func(r *read.Reader) (*pb.Segment, error) { return r.FindSegmentByNumber(10) }))
 	for unreadableNumber, expected := range map[uint64]bool{9: true, 10: false} {
-		w.areReadable = func(segments numberRange) bool { return !segments.contains(unreadableNumber) }
+		w.areReadable = func(segments format.NumberRange) bool { return !segments.Contains(unreadableNumber) }
 		w.areReadableFrom(segment.GetFirstIndex() + 1)
-		if v.runFor(2 * retryDelay); w.areReadableFrom(segment.GetFirstIndex()+1) != expected {
+		if v.runFor(2 * environment.RetryDelay); w.areReadableFrom(segment.GetFirstIndex()+1) != expected {
 			t.Errorf("areReadableFrom is %t within segment 10 if segment %d is unreadable", !expected, unreadableNumber)
 		}
 	}

@@ -3,11 +3,12 @@ package archive
 import (
 	"testing"
 
+	"github.com/pilgrim-cloud/declog/internal/store/archive/read"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 func TestEntriesBeforeACorrectionMayHaveLaterDates(t *testing.T) {
-	s := &Service{readers: &readerFactory{}}
+	s := &Service{readers: &read.Factory{}}
 	s.SetMisdatedKeys(&pb.MisdatedKeys{MaxTimeMs: 5000})
 	s.SetCorrectionIndexes([]uint64{10})
 	for _, test := range []struct {
@@ -22,7 +23,7 @@ func TestEntriesBeforeACorrectionMayHaveLaterDates(t *testing.T) {
 }
 
 func TestEntriesBeforeAnUnrecordedCorrectionMayHaveAnyDate(t *testing.T) {
-	s := &Service{readers: &readerFactory{}}
+	s := &Service{readers: &read.Factory{}}
 	s.SetCorrectionIndexes([]uint64{10})
 	if !s.MayHaveMisdatedEntry(0, 10, 5001) {
 		t.Error("before the first block of version 3, the result is false, expected true")

@@ -10,13 +10,15 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/oldrationales"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
 func packOldPart(texts ...[]byte) []byte {
-	return new(packer).packMessage(&pb.RationaleList{Version: signing.FormatVersion, Texts: texts})
+	return new(format.Packer).PackMessage(&pb.RationaleList{Version: signing.FormatVersion, Texts: texts})
 }
 
 // conversion has a cluster in which validator 0 has signed a rationale on every entry before protocol version 4.
@@ -42,7 +44,7 @@ func newConversion(t *testing.T) *conversion {
 	for _, segment := range sealed.ledger.GetCatalog() {
 		var texts [][]byte
 		for _, entry := range c.entries {
-			if (numberRange{segment.GetFirstHeight(), segment.GetEndHeight()}).contains(entry.GetHeight()) {
+			if (format.NumberRange{First: segment.GetFirstHeight(), End: segment.GetEndHeight()}).Contains(entry.GetHeight()) {
 				texts, c.sealedIndexes = append(texts, makeRationale(entry.GetIndex())), append(c.sealedIndexes, entry.GetIndex())
 			}
 		}
@@ -61,7 +63,7 @@ func newConversion(t *testing.T) *conversion {
 
 func (c *conversion) eraseHotWindow() *storage.Store {
 	c.services[0].env.Store = c.cluster.nodes[0].openEmptyStore()
-	last := Catalog(c.cluster.ledger.GetCatalog()).getLast()
+	last := format.Catalog(c.cluster.ledger.GetCatalog()).GetLast()
 	c.sealedIndexes = slices.DeleteFunc(c.sealedIndexes, func(index uint64) bool { return index >= last.GetEndIndex() })
 	c.cluster.nodes[0].state.Load().OldHistory.LogSize = last.GetEndIndex()
 	c.restartServices((*Service).GetProgress)
@@ -77,7 +79,7 @@ func (c *conversion) putPages() {
 			held := &pb.RationaleShard{
 				Custodian: env.Log.Validators[0].GetName(), Encoding: encoding, Shard: shards[holder], FirstAttemptHeight: c.cluster.ledger.GetCatalog()[number].GetFirstHeight() - 1,
 			}
-			key := formatSegmentPrefix(env.Log.ID, number) + "rationales-page-0" + env.formatOwnSuffix()
+			key := format.FormatSegmentPrefix(env.Log.ID, number) + "rationales-page-0" + env.FormatOwnSuffix()
 			require.NoError(c.t, env.Bucket.Put(key, signing.Marshal(&pb.RationalePage{Shards: []*pb.RationaleShard{held}})))
 		}
 	}
@@ -99,7 +101,7 @@ func TestHotRationalesAreConvertedOnceBeforeAnyEviction(t *testing.T) {
 	t.Parallel()
 	c := newConversion(t)
 	c.redactEntries(c.entries[0])
-	if c.services[0].Advance(*c.cluster.nodes[0].state.Load()); !c.services[0].converter.needsHotWindow() || !c.services[0].AwaitsConversion(1) {
+	if c.services[0].Advance(*c.cluster.nodes[0].state.Load()); !c.services[0].converter.NeedsHotWindow() || !c.services[0].AwaitsConversion(1) {
 		t.Error("the hot window is released before the conversion")
 	}
 	var unredacted []uint64
@@ -108,7 +110,7 @@ func TestHotRationalesAreConvertedOnceBeforeAnyEviction(t *testing.T) {
 	}
 	c.checkQueuedOnce(unredacted)
 	c.restartServices((*Service).GetProgress)
-	if c.checkQueuedOnce(unredacted); c.services[0].converter.needsHotWindow() || c.services[0].AwaitsConversion(1) {
+	if c.checkQueuedOnce(unredacted); c.services[0].converter.NeedsHotWindow() || c.services[0].AwaitsConversion(1) {
 		t.Error("the hot window is kept after the conversion")
 	}
 }
@@ -120,14 +122,14 @@ func TestArchivedRationalesOfEachReleaseAreReadAndConverted(t *testing.T) {
 			t.Parallel()
 			c := newConversion(t)
 			spool, env := c.eraseHotWindow().GetRationaleSpool(), c.services[0].env
-			suffix := map[string]string{"own": env.formatOwnSuffix(), "restored": env.formatOwnSuffix() + "-restored"}[location]
+			suffix := map[string]string{"own": env.FormatOwnSuffix(), "restored": env.FormatOwnSuffix() + "-restored"}[location]
 			for number, packed := range c.parts {
 				if location == "spool" {
 					require.NoError(t, spool.Put(fmt.Sprintf("%012d-part", number), packed))
 					continue
 				}
-				require.NoError(t, env.Bucket.Put(formatRationaleKey(env.Log.ID, number, 0, suffix), []byte("damaged")))
-				require.NoError(t, env.Bucket.Put(formatRationaleKey(env.Log.ID, number, 1, suffix), packed))
+				require.NoError(t, env.Bucket.Put(format.FormatRationaleKey(env.Log.ID, number, 0, suffix), []byte("damaged")))
+				require.NoError(t, env.Bucket.Put(format.FormatRationaleKey(env.Log.ID, number, 1, suffix), packed))
 			}
 			if text, err := c.services[0].FindOldRationale([]uint64{0}, sha256.Sum256(makeRationale(3))); !bytes.Equal(text, makeRationale(3)) {
 				t.Errorf("FindOldRationale returned %q and error %v", text, err)
@@ -152,8 +154,8 @@ func TestPagesWithARedactedVoteAreWithheld(t *testing.T) {
 	c.putPages()
 	c.redactEntries(c.entries[0])
 	for number, isExpected := range []bool{false, true} {
-		texts := textsByDigest{}
-		c.services[0].converter.restoreParts(uint64(number), texts, func(err error) { require.NoError(t, err) })
+		texts := oldrationales.TextsByDigest{}
+		c.services[0].converter.RestoreParts(uint64(number), texts, func(err error) { require.NoError(t, err) })
 		if c.advanceFor(5 * time.Second); len(texts) > 0 != isExpected {
 			t.Errorf("the pages of segment %d restore %d texts, expected some: %t", number, len(texts), isExpected)
 		}
@@ -197,7 +199,7 @@ func TestFloodOfPageRequestsCausesTwoReads(t *testing.T) {
 	for range 2 { // The limit applies only to concurrent reads.
 		responseCount, pageCount := 0, 0
 		for range maxQueuedReads {
-			c.services[1].server.serveRead(0, &pb.SegmentReadRequest{RequestsRationalePage: true}, func(response *pb.SegmentReadResponse) {
+			c.services[1].server.ServeRead(0, &pb.SegmentReadRequest{RequestsRationalePage: true}, func(response *pb.SegmentReadResponse) {
 				if responseCount++; response.GetRationalePage() != nil {
 					pageCount++
 				}

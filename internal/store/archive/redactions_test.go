@@ -8,6 +8,8 @@ import (
 
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/read"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -35,7 +37,7 @@ func TestRedactionInManyStripesWithholdsOnlyItsBundles(t *testing.T) {
 	v.advanceFor(2 * time.Second)
 	for _, entry := range redacted {
 		require.NoError(t, v.checkEvidence(0, entry.GetIndex()+1))
-		if err := v.checkEvidence(0, entry.GetIndex()); !errors.Is(err, ErrUnavailable) {
+		if err := v.checkEvidence(0, entry.GetIndex()); !errors.Is(err, read.ErrUnavailable) {
 			t.Fatalf("reading the redacted bundle of entry %d gives %v, expected ErrUnavailable", entry.GetIndex(), err)
 		}
 	}
@@ -54,14 +56,14 @@ func TestBundleThatIsRedactedBeforeTheUploadBecomesZeros(t *testing.T) {
 	v.redactEntries(entries[3])
 	refusesWrites = false
 	v.advanceFor(10 * time.Second)
-	object := n.readBucket("shard")[v.services[1].env.formatOwnKey(v.cluster.ledger.GetCatalog()[0])]
+	object := n.readBucket("shard")[v.services[1].env.FormatOwnKey(v.cluster.ledger.GetCatalog()[0])]
 	for index := range uint64(6) {
 		_, shard := v.cluster.generator.coder.EncodeShard(v.cluster.makeEvidence(index), 1)
 		if hasShard := strings.Contains(object, string(shard.GetData())); hasShard != (index != 3) {
 			t.Errorf("the object has the shard of entry %d: %t", index, hasShard)
 		}
 	}
-	if DecodeTrailer([]byte(object)) == nil {
+	if format.DecodeTrailer([]byte(object)) == nil {
 		t.Error("the object is corrupt")
 	}
 }

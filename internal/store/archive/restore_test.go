@@ -4,11 +4,15 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/store/archive/environment"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/repair"
+	"github.com/pilgrim-cloud/declog/internal/store/objectstore"
 )
 
 // failedDiskBucket fails every read, and every write unless acceptsWrites is set.
 type failedDiskBucket struct {
-	Bucket
+	objectstore.Bucket
 	acceptsWrites bool
 	putCount      int
 }
@@ -33,7 +37,7 @@ func TestFailedDiskCausesFewRebuilds(t *testing.T) {
 		bucket := &failedDiskBucket{Bucket: service.env.Bucket, acceptsWrites: acceptsWrites}
 		service.env.Bucket, service.env.ScrubInterval = bucket, 24*time.Hour
 		for range 10 * time.Minute / step {
-			service.reconciler.reconcileObjects()
+			service.repairer.Reconciler.ReconcileObjects()
 			cluster.runFor(step)
 		}
 		if bucket.putCount == 0 || bucket.putCount > maxRebuildCount {
@@ -44,12 +48,12 @@ func TestFailedDiskCausesFewRebuilds(t *testing.T) {
 
 func TestScrubPassOverThreeYearsTakesThirtyDays(t *testing.T) {
 	const objectBytes, objectCount, day = 16 << 20, 8_164_800, 24 * time.Hour
-	for rate, expected := range map[uint64]time.Duration{0: 30 * day, minScrubRate: 189 * day} {
-		if passTime := (Options{ScrubRate: rate}).getScrubPeriod(objectBytes, objectCount) * objectCount; passTime.Round(time.Minute) != expected {
+	for rate, expected := range map[uint64]time.Duration{0: 30 * day, repair.MinScrubRate: 189 * day} {
+		if passTime := repair.GetScrubPeriod((environment.Options{ScrubRate: rate}), objectBytes, objectCount) * objectCount; passTime.Round(time.Minute) != expected {
 			t.Errorf("a pass with ScrubRate %d takes %v, expected %v", rate, passTime, expected)
 		}
 	}
-	if period := (Options{}).getScrubPeriod(objectBytes, 1000); period != 2*time.Second {
+	if period := repair.GetScrubPeriod((environment.Options{}), objectBytes, 1000); period != 2*time.Second {
 		t.Errorf("an object of a small archive takes %v, expected 2s", period)
 	}
 }

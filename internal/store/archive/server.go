@@ -6,35 +6,38 @@ import (
 	"math"
 	"slices"
 
+	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/net/readquota"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
-	"github.com/pilgrim-cloud/declog/internal/store/storage"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/environment"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/oldrationales"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/read"
+	"github.com/pilgrim-cloud/declog/internal/store/objectstore"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
 const (
-	maxQueuedReads = 2 * maxActiveFetches
+	maxQueuedReads = 2 * read.MaxActiveFetches
 	// maxQueuedPageReads is lower, because a page of rationales can have tens of megabytes, which are charged only after the read.
 	maxQueuedPageReads = 2
-	// minReadLimit exceeds the row of any unit.
-	minReadLimit = 5 << 20
 	// minAnchorCharge accounts for the bytes of an anchor that are read but not sent.
 	minAnchorCharge = 64 << 10
 )
 
 // server answers reads of this validator's objects.
 type server struct {
-	env    *environment
+	env    *environment.Environment
 	quotas []readQuota
 	// readHotUnit answers a request with from_hot_tier. It passes done the content, or nil.
 	readHotUnit   func(request *pb.SegmentReadRequest, done func([]byte))
-	oldRationales *oldRationales
+	oldRationales *oldrationales.Store
 	// ownIndexes holds the indexes that this validator has had in any epoch, the latest first.
 	ownIndexes []int
 }
 
-func newServer(env *environment) *server {
+func newServer(env *environment.Environment) *server {
 	log := env.Log
 	peers := log.ListPeers()
 	s := &server{env: env, quotas: make([]readQuota, len(peers))}
@@ -54,9 +57,9 @@ type readQuota struct {
 	readquota.Quota
 }
 
-// serveRead calls respond once, and for this validator in a later turn of the loop. A peer over its limits gets an empty
+// ServeRead calls respond once, and for this validator in a later turn of the loop. A peer over its limits gets an empty
 // response, so that it asks another validator at once.
-func (s *server) serveRead(peer int, request *pb.SegmentReadRequest, respond func(*pb.SegmentReadResponse)) {
+func (s *server) ServeRead(peer int, request *pb.SegmentReadRequest, respond func(*pb.SegmentReadResponse)) {
 	scheduler, quota := s.env.Scheduler, &s.quotas[peer]
 	response, now := &pb.SegmentReadResponse{RequestId: request.GetRequestId()}, scheduler.GetElapsed()
 	isQueueFull := quota.queuedCount >= maxQueuedReads || request.GetRequestsRationalePage() && quota.queuedPageCount >= maxQueuedPageReads
@@ -77,13 +80,13 @@ func (s *server) serveRead(peer int, request *pb.SegmentReadRequest, respond fun
 	switch {
 	case request.GetRequestsRationalePage():
 		quota.queuedPageCount++
-		s.oldRationales.servePage(peer, request, response, func(readBytes int) {
+		s.oldRationales.ServePage(peer, request, response, func(readBytes int) {
 			quota.queuedPageCount--
 			quota.ChargeBytes(scheduler.GetElapsed(), readBytes)
 			finish()
 		})
 	case request.GetRequestsAnchor():
-		scheduler.RunJob(runloop.PoolArchive, func() { s.env.fillAnchor(response) }, func() {
+		scheduler.RunJob(runloop.PoolArchive, func() { s.env.FillAnchor(response) }, func() {
 			quota.ChargeBytes(scheduler.GetElapsed(), max(len(response.GetData()), minAnchorCharge))
 			finish()
 		})
@@ -102,32 +105,28 @@ func (s *server) serveRead(peer int, request *pb.SegmentReadRequest, respond fun
 	}
 }
 
-func (e *environment) getMaxReadLength() uint64 {
-	return max(2*e.Log.Parameters.GetMaxBundleBytes(), minReadLimit)
-}
-
 func (s *server) mayServe(peer int, request *pb.SegmentReadRequest) bool {
 	switch {
 	case request.GetRequestsRationalePage():
-		return request.GetLength() == 0 && request.GetNumber() < s.env.getCatalog().getSealedCount()
+		return request.GetLength() == 0 && request.GetNumber() < s.env.GetCatalog().GetSealedCount()
 	case request.GetRequestsAnchor():
 		return request.GetLength() == 0
-	case request.GetLength() == 0 || request.GetLength() > s.env.getMaxReadLength() || request.GetOffset() > math.MaxInt32 || request.GetShardCount() == 0:
+	case request.GetLength() == 0 || request.GetLength() > s.env.GetMaxReadLength() || request.GetOffset() > math.MaxInt32 || request.GetShardCount() == 0:
 		return false
 	case request.GetFromHotTier() || len(request.GetAbsentShardRoot()) > 0 && len(request.GetHeaderRoot()) == 0: // It reads no object.
 		return true
 	}
 	// A member without a catalog has lost its disk, and with it the redactions.
-	lacksState := !s.env.isDeparted() && len(s.env.getCatalog()) == 0 && s.env.laterAnchor.catalog.Load() == nil
-	return !lacksState && !s.env.isWithheld(request)
+	lacksState := !s.env.IsDeparted() && len(s.env.GetCatalog()) == 0 && s.env.LaterAnchor.Catalog.Load() == nil
+	return !lacksState && !s.env.IsWithheld(request)
 }
 
 func (s *server) readRange(request *pb.SegmentReadRequest) (data []byte, shardIndex uint32, err error) {
 	for _, index := range s.ownIndexes {
-		shardIndex := getShardIndex(index, request.GetShardCount())
-		key := formatObjectKey(s.env.Log.ID, request.GetNumber(), request.GetHeaderRoot(), shardIndex)
+		shardIndex := environment.GetShardIndex(index, request.GetShardCount())
+		key := format.FormatObjectKey(s.env.Log.ID, request.GetNumber(), request.GetHeaderRoot(), shardIndex)
 		if data, err := s.env.Bucket.GetRange(key, request.GetOffset(), request.GetLength()); !errors.Is(err, fs.ErrNotExist) {
-			s.env.countBucketAnswer(err)
+			s.env.CountBucketAnswer(err)
 			return data, uint32(shardIndex), err
 		}
 	}
@@ -140,16 +139,37 @@ func (s *server) isShardAbsent(request *pb.SegmentReadRequest) bool {
 	if err != nil || s.env.Store.IsReindexing() {
 		return false
 	}
-	if _, err := s.env.Store.GetShard(root); !isAbsentFromStore(err) {
+	if _, err := s.env.Store.GetShard(root); !environment.IsAbsentFromStore(err) {
 		return false
 	}
 	if len(request.GetHeaderRoot()) == 0 {
-		return request.GetNumber() >= s.env.getCatalog().getSealedCount()
+		return request.GetNumber() >= s.env.GetCatalog().GetSealedCount()
 	}
 	row, _, err := s.readRange(request)
-	return isLoss(err) || err == nil && isZeroFilled(row)
+	return objectstore.IsLoss(err) || err == nil && format.IsZeroFilled(row)
 }
 
-func isAbsentFromStore(err error) bool {
-	return errors.Is(err, storage.ErrNotFound) || errors.Is(err, storage.ErrCorrupt)
+// readSupplement answers a request with from_supplement, unless its stripes contain a part of a redacted bundle.
+func (s *server) readSupplement(request *pb.SegmentReadRequest) ([]byte, error) {
+	log, shardCount := s.env.Log, request.GetShardCount()
+	if !slices.Contains(log.Membership.GetEarlierSizes(), shardCount) {
+		return nil, fs.ErrNotExist
+	}
+	segment := &pb.Segment{ShardCount: shardCount, DataShardCount: uint32(genesis.NewShardLayout(int(shardCount)).DataCount)}
+	code, err := s.env.GetSupplementCode(segment, log.Committee.GetSize())
+	if err != nil {
+		return nil, err
+	}
+	number, headerRoot := request.GetNumber(), request.GetHeaderRoot()
+	stored, covered := code.LocateRange(format.NumberRange{First: request.GetOffset(), End: request.GetOffset() + request.GetLength()})
+	key := format.FormatSupplementKey(log.ID, number, headerRoot, log.Committee.GetSize(), s.env.Self)
+	if s.env.IsWithheld(&pb.SegmentReadRequest{Number: number, HeaderRoot: headerRoot, Offset: covered.First, Length: covered.End - covered.First}) {
+		header, err := s.env.Bucket.GetRange(key, 0, format.SupplementHeaderBytes)
+		if err != nil || s.env.PredatesRedaction(header, func(withheld *pb.WithheldBundle) bool {
+			return withheld.GetFirst().GetSegmentNumber() <= number && number <= withheld.GetEnd().GetSegmentNumber()
+		}) {
+			return nil, read.ErrUnavailable
+		}
+	}
+	return s.env.Bucket.GetRange(key, stored.First, stored.End-stored.First)
 }

@@ -14,6 +14,8 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/read"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -53,7 +55,7 @@ func newVirtualCluster(c *cluster) *virtualCluster {
 		v.services = append(v.services, n.service)
 	}
 	v.restartServices(func(*Service) *pb.ArchiveProgress {
-		return &pb.ArchiveProgress{NextSegment: Catalog(c.ledger.GetCatalog()).getSealedCount()}
+		return &pb.ArchiveProgress{NextSegment: format.Catalog(c.ledger.GetCatalog()).GetSealedCount()}
 	})
 	return v
 }
@@ -93,8 +95,8 @@ func (n *testNode) eraseBucket() { require.NoError(n.t, n.files.RemoveAll(n.getP
 // readBucket returns the objects of sealed segments in the first directory whose key contains infix.
 func (n *testNode) readBucket(infix string) map[string]string {
 	objects := map[string]string{}
-	for _, key := range require.Value(n.bucket.List(formatDirectoryKey(n.fixture.Log.ID, 0))) {
-		if strings.Contains(key, infix) && key < formatSegmentPrefix(n.fixture.Log.ID, Catalog(n.ledger.GetCatalog()).getSealedCount()) {
+	for _, key := range require.Value(n.bucket.List(format.FormatDirectoryKey(n.fixture.Log.ID, 0))) {
+		if strings.Contains(key, infix) && key < format.FormatSegmentPrefix(n.fixture.Log.ID, format.Catalog(n.ledger.GetCatalog()).GetSealedCount()) {
 			objects[key] = string(require.Value(n.bucket.Get(key)))
 		}
 	}
@@ -112,7 +114,7 @@ func (v *virtualCluster) advanceFor(duration time.Duration) {
 	}
 }
 
-func readInVirtualTime[T any](v *virtualCluster, validator int, operation func(*Reader) (T, error)) (result T, err error) {
+func readInVirtualTime[T any](v *virtualCluster, validator int, operation func(*read.Reader) (T, error)) (result T, err error) {
 	errPending := errors.New("the read has not ended")
 	err = errPending
 	Read(v.services[validator], operation, func(value T, readErr error) { result, err = value, readErr })
@@ -123,7 +125,7 @@ func readInVirtualTime[T any](v *virtualCluster, validator int, operation func(*
 }
 
 func (v *virtualCluster) checkEvidence(validator int, index uint64) error {
-	packed, err := readInVirtualTime(v, validator, func(r *Reader) ([]byte, error) { return r.GetPackedBundle(index) })
+	packed, err := readInVirtualTime(v, validator, func(r *read.Reader) ([]byte, error) { return r.GetPackedBundle(index) })
 	if err == nil && !bytes.Equal(packed, v.cluster.makeEvidence(index)) {
 		return fmt.Errorf("the evidence of entry %d is wrong", index)
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/environment"
 )
 
 // slowWriteScheduler delays the end of each job by the writeTime that its work has added.
@@ -23,7 +24,7 @@ func TestHangingWritesAreReportedAsSoonAsHangingReads(t *testing.T) {
 	const uploadTime = time.Minute
 	for _, isHanging := range []bool{false, true} {
 		v := newVirtualCluster(newSealedCluster(t, 4, 20))
-		v.advanceFor(maxProbeInterval)
+		v.advanceFor(environment.MaxProbeInterval)
 		service, scheduler := v.services[0], &slowWriteScheduler{Scheduler: v}
 		service.env.Scheduler, service.env.Bucket = scheduler, putHookBucket{service.env.Bucket, func(key string) error {
 			if key == "large" || isHanging {
@@ -31,14 +32,14 @@ func TestHangingWritesAreReportedAsSoonAsHangingReads(t *testing.T) {
 			}
 			return nil
 		}}
-		service.writer.runWrite(func() error { return service.env.Bucket.Put("large", []byte{0}) }, func(error) {})
-		for elapsed := maxProbeInterval; elapsed < uploadTime; elapsed += maxProbeInterval {
-			v.advanceFor(maxProbeInterval)
+		service.writer.RunWrite(func() error { return service.env.Bucket.Put("large", []byte{0}) }, func(error) {})
+		for elapsed := environment.MaxProbeInterval; elapsed < uploadTime; elapsed += environment.MaxProbeInterval {
+			v.advanceFor(environment.MaxProbeInterval)
 			if status := service.GetStatus(); strings.Contains(status.GetObjectStoreError(), "no write") != isHanging || status.GetMissingSegments() > 0 {
 				t.Fatalf("after %v with isHanging = %t, the status is {%v}", elapsed, isHanging, status)
 			}
 		}
-		if v.advanceFor(2 * maxProbeInterval); service.getBucketError() != nil {
+		if v.advanceFor(2 * environment.MaxProbeInterval); service.getBucketError() != nil {
 			t.Errorf("after the upload with isHanging = %t, the error is %v, expected none", isHanging, service.getBucketError())
 		}
 	}

@@ -1,0 +1,42 @@
+package environment
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	"github.com/pilgrim-cloud/declog/internal/store/objectstore"
+	"github.com/pilgrim-cloud/declog/internal/store/storage"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// Options limit the background work. A zero field has its default value.
+type Options struct {
+	// ScrubInterval is the minimum time between the starts of two passes over all objects. The default is a day.
+	ScrubInterval time.Duration
+	// ScrubRate is in bytes per second from this validator's object store. The default is 8 MiB/s, or more if a pass would exceed 30 days.
+	ScrubRate uint64
+	// RepairRate is in bytes per second from other validators. The default is 64 MiB/s.
+	RepairRate uint64
+}
+
+// Config holds the dependencies of a Service.
+type Config struct {
+	Options
+	Log       *genesis.Log
+	Self      int
+	Scheduler runloop.Scheduler
+	Network   runloop.Network
+	Store     *storage.Store
+	Bucket    objectstore.Bucket
+	// Nonce must differ on every start.
+	Nonce  [32]byte
+	Logger *slog.Logger
+	// RepairShard appends this validator's shard of a decision's evidence to Store, and then runs done on the loop.
+	RepairShard func(entry *pb.Entry, done func(error))
+	// RepairRationaleShard is RepairShard for a bundle of rationales.
+	RepairRationaleShard func(durable *pb.RationaleBundle, done func(error))
+	// QueueOldRationales queues texts of the votes on entry for their dispersal, and then runs done on the loop.
+	QueueOldRationales func(entry *pb.Entry, texts [][]byte, done func(error))
+}

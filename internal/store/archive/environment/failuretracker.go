@@ -1,0 +1,29 @@
+package environment
+
+import (
+	"time"
+)
+
+// lastingFailureTime is the time after which the status reports an operation that keeps failing.
+const lastingFailureTime = 5 * time.Second
+
+// FailureTracker tells a lasting failure of a repeated operation from a transient one. The zero value has none.
+type FailureTracker struct {
+	lastError       error
+	firstAt, lastAt time.Duration
+}
+
+func (t *FailureTracker) RecordResult(now time.Duration, err error) {
+	if t.lastError == nil {
+		t.firstAt = now
+	}
+	t.lastError, t.lastAt = err, now
+}
+
+// DescribeLasting returns the latest error if all attempts over lastingFailureTime have failed, or else "".
+func (t *FailureTracker) DescribeLasting() string {
+	if t.lastError == nil || t.lastAt-t.firstAt < lastingFailureTime {
+		return ""
+	}
+	return t.lastError.Error()
+}

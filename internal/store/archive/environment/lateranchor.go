@@ -1,0 +1,63 @@
+package environment
+
+import (
+	"errors"
+	"io/fs"
+	"slices"
+	"sync/atomic"
+
+	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// laterAnchor is what a replica that serves a backup knows of the log after that backup.
+type laterAnchor struct {
+	// Catalog is nil unless the anchor has more sealed segments than the backup.
+	Catalog atomic.Pointer[format.Catalog]
+	// FirstIndex is the first entry that catalog retains, and at most the backup's log size.
+	FirstIndex atomic.Uint64
+	// The remaining fields are confined to the loop.
+	IsLoadStarted, IsLoadFinished bool
+}
+
+// omitDeleted returns catalog without the subtrees that retention has deleted since, unless none would remain.
+func (a *laterAnchor) omitDeleted(catalog format.Catalog) format.Catalog {
+	later := a.Catalog.Load()
+	if later == nil {
+		return catalog
+	}
+	firstNumber, _ := later.GetFirstRetained()
+	return catalog[max(slices.IndexFunc(catalog, func(segment *pb.Segment) bool { return segment.GetNumber() >= firstNumber }), 0):]
+}
+
+func (a *laterAnchor) IsDeleted(segment *pb.Segment) bool {
+	later := a.Catalog.Load()
+	if later == nil {
+		return false
+	}
+	firstNumber, _ := later.GetFirstRetained()
+	return segment.GetNumber() < firstNumber
+}
+
+// ReadSealedAnchor omits all but the catalog and the redactions.
+func (e *Environment) ReadSealedAnchor() (*pb.ArchiveAnchor, error) {
+	anchor := &pb.ArchiveAnchor{}
+	encoded, err := e.Bucket.Get(e.FormatSealedAnchorKey())
+	if err == nil {
+		err = signing.Unmarshal(encoded, anchor)
+	}
+	return &pb.ArchiveAnchor{Catalog: anchor.GetCatalog(), Redactions: anchor.GetRedactions()}, err
+}
+
+// FillAnchor answers a request with requests_anchor.
+func (e *Environment) FillAnchor(response *pb.SegmentReadResponse) {
+	anchor, err := e.ReadSealedAnchor()
+	if response.IsPartAbsent = errors.Is(err, fs.ErrNotExist); err == nil {
+		response.Data = signing.Marshal(anchor)
+	}
+}
+
+func (e *Environment) FormatSealedAnchorKey() string {
+	return format.FormatSealedAnchorPrefix(e.Log.ID) + e.FormatOwnSuffix()
+}

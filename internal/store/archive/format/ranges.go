@@ -1,0 +1,39 @@
+package format
+
+import (
+	"math"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// NumberRange is a half-open range of segment numbers or entry indexes.
+type NumberRange struct{ First, End uint64 }
+
+var AllNumbers = NumberRange{0, math.MaxUint64}
+
+func DecodeRange(encoded *pb.IndexRange) NumberRange {
+	return NumberRange{encoded.GetFirst(), encoded.GetEnd()}
+}
+
+func (r NumberRange) Encode() *pb.IndexRange { return &pb.IndexRange{First: r.First, End: r.End} }
+
+func (r NumberRange) IsEmpty() bool { return r.First >= r.End }
+
+func (r NumberRange) Contains(value uint64) bool { return r.First <= value && value < r.End }
+
+func (r NumberRange) Intersect(other NumberRange) NumberRange {
+	return NumberRange{max(r.First, other.First), min(r.End, other.End)}
+}
+
+// Join returns the smallest range that contains both.
+func (r NumberRange) Join(other NumberRange) NumberRange {
+	switch {
+	case r.IsEmpty() && other.IsEmpty():
+		return NumberRange{}
+	case r.IsEmpty():
+		return other
+	case other.IsEmpty():
+		return r
+	}
+	return NumberRange{min(r.First, other.First), max(r.End, other.End)}
+}

@@ -1,0 +1,104 @@
+package format
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/store/erasure"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+const (
+	// These two sizes are part of the format.
+	SupplementHeaderBytes = 8
+	supplementBlockBytes  = 64
+	// MaxSupplementAttempts and MaxSupplementDecodeBytes bound one search for correct rows and supplements.
+	MaxSupplementAttempts    = 1024
+	MaxSupplementDecodeBytes = 64 << 20
+)
+
+// SupplementCode makes any t+1 validators suffice for a segment that a committee of another size has sealed.
+//
+// Their objects can have RowCount too few distinct shards. The extra rows are that many rows of the segment's code
+// that no validator holds. A validator's supplement is its shard of those, in the code of the current committee:
+//
+//	redactions end (8) | stripe... | CRC-32C of all earlier bytes (4)
+//
+// Stripe S has one block for each extra row, which is the shard of that row's t+1 blocks from block S*(t+1) on.
+// A stripe mixes adjacent bundles, so all supplements must have zeros for the same ones: those that the entries below
+// the redactions end have redacted.
+type SupplementCode struct {
+	// Extended is the segment's code with the extra rows. A row of a Cauchy matrix does not depend on the number of rows.
+	Extended, Committee     *erasure.Coder
+	FirstRowIndex, RowCount int
+}
+
+// CountExtraRows returns by how many distinct shards t+1 of validatorCount validators can fall short of shards.DataCount.
+func CountExtraRows(shards genesis.ShardLayout, validatorCount int) int {
+	distinctCount := 0
+	for holderCount := 0; holderCount < genesis.NewShardLayout(validatorCount).DataCount; distinctCount++ { // The first shards have the most holders.
+		holderCount += (validatorCount - distinctCount + shards.Count - 1) / shards.Count
+	}
+	return max(shards.DataCount-distinctCount, 0)
+}
+
+func FormatSupplementPrefix(logID signing.Digest, number uint64, headerRoot []byte) string {
+	return fmt.Sprintf("%s%.8x-supplement-", FormatSegmentPrefix(logID, number), headerRoot)
+}
+
+func FormatSupplementKey(logID signing.Digest, number uint64, headerRoot []byte, validatorCount, validator int) string {
+	return fmt.Sprintf("%s%d-%d", FormatSupplementPrefix(logID, number, headerRoot), validatorCount, validator)
+}
+
+// LocateRange returns the bytes of a supplement that restore the bytes requested of the extra rows, and all that they restore.
+func (c SupplementCode) LocateRange(requested NumberRange) (stored, covered NumberRange) {
+	coveredBytes, storedBytes := uint64(c.Committee.GetDataShardCount())*supplementBlockBytes, uint64(c.RowCount)*supplementBlockBytes
+	first, end := requested.First/coveredBytes, (requested.End+coveredBytes-1)/coveredBytes
+	return NumberRange{SupplementHeaderBytes + first*storedBytes, SupplementHeaderBytes + end*storedBytes}, NumberRange{first * coveredBytes, end * coveredBytes}
+}
+
+// FillExtraRows writes the shards of the consecutive contents to extraRows, from offset on.
+func (c SupplementCode) FillExtraRows(extraRows [][]byte, offset uint64, contents [][]byte) {
+	for _, content := range contents {
+		_, shards := c.Extended.Encode(content)
+		for index, row := range extraRows {
+			copy(row[offset:], shards[c.FirstRowIndex+index].GetData())
+		}
+		offset += c.Extended.GetShardSize(uint64(len(content)))
+	}
+}
+
+// EncodeSupplement takes extraRows of whole stripes.
+func (c SupplementCode) EncodeSupplement(extraRows [][]byte, validator int, redactionsEnd uint64) ([]byte, error) {
+	supplement, dataCount := binary.BigEndian.AppendUint64(nil, redactionsEnd), c.Committee.GetDataShardCount()
+	buffer := make([]byte, c.Committee.GetShardCount()*supplementBlockBytes)
+	blocks := slices.Collect(slices.Chunk(buffer, supplementBlockBytes))
+	for offset := 0; offset < len(extraRows[0]); offset += dataCount * supplementBlockBytes {
+		for _, row := range extraRows {
+			copy(buffer[:dataCount*supplementBlockBytes], row[offset:])
+			if err := c.Committee.EncodeRows(blocks); err != nil {
+				return nil, err
+			}
+			supplement = append(supplement, blocks[validator]...)
+		}
+	}
+	supplement = append(supplement, make([]byte, ChecksumBytes)...)
+	WriteChecksum(supplement)
+	return supplement, nil
+}
+
+// DecodeExtraRows takes the same stripes of the supplements by validator, with nil for the absent ones.
+func (c SupplementCode) DecodeExtraRows(supplements [][]byte) ([][]byte, error) {
+	if err := c.Committee.CompleteRows(supplements); err != nil {
+		return nil, err
+	}
+	extraRows := make([][]byte, c.RowCount)
+	for block := range len(supplements[0]) / supplementBlockBytes {
+		for _, supplement := range supplements[:c.Committee.GetDataShardCount()] {
+			extraRows[block%c.RowCount] = append(extraRows[block%c.RowCount], supplement[block*supplementBlockBytes:][:supplementBlockBytes]...)
+		}
+	}
+	return extraRows, nil
+}

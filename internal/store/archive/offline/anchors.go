@@ -1,0 +1,237 @@
+package offline
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
+	"github.com/pilgrim-cloud/declog/internal/store/storage"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+// listingTimeout is the time for which CheckEnd waits for further listings once it has t+1.
+const listingTimeout = 5 * time.Second
+
+// anchorSet holds the anchors of one object store, which may lie.
+type anchorSet struct {
+	Anchors    []*pb.ArchiveAnchor
+	redactions []*storage.Redactions
+	// SealedCount is the number of segments that the store knows to be sealed.
+	SealedCount uint64
+}
+
+// ReadAnchors returns the readable anchors with normalized catalogs. An absent one is an error only if all are.
+func ReadAnchors(verifier *verify.Verifier, store *OfflineStore) (set anchorSet, errs []error) {
+	logID := verifier.GetLatestEpoch().ID
+	var absentErr error
+	keys, err := store.listDirectory(format.FormatLogKey(logID))
+	if err != nil {
+		if errs = append(errs, fmt.Errorf("list %s: %w", format.FormatLogKey(logID), err)); store.isDown.Load() {
+			return set, errs
+		}
+	}
+	sealedKeys := slices.DeleteFunc(slices.Clone(keys), func(key string) bool {
+		return !strings.HasPrefix(key, format.FormatSealedAnchorPrefix(logID)) || path.Ext(key) != ""
+	})
+	for _, key := range slices.Concat(sealedKeys, []string{format.FormatAnchorKey(logID, 1), format.FormatAnchorKey(logID, 0)}) {
+		anchor := &pb.ArchiveAnchor{}
+		encoded, err := retryRequest(store, func() ([]byte, error) { return store.Bucket.Get(key) })
+		if err == nil {
+			err = cmp.Or(signing.Unmarshal(encoded, anchor), verifier.AddEpochs(anchor.GetEpochs()...))
+		}
+		switch {
+		case err == nil:
+			if anchor.Catalog = normalizeCatalog(anchor.GetCatalog()); slices.Contains(sealedKeys, key) {
+				set.SealedCount = max(set.SealedCount, format.Catalog(anchor.GetCatalog()).GetSealedCount())
+			}
+			set.Anchors, set.redactions = append(set.Anchors, anchor), append(set.redactions, storage.NewRedactions(anchor.GetRedactions()))
+		case errors.Is(err, fs.ErrNotExist):
+			absentErr = fmt.Errorf("read %s: %w", key, err)
+		case store.isDown.Load():
+			return set, append(errs, fmt.Errorf("read %s: %w", key, err))
+		default:
+			errs = append(errs, fmt.Errorf("read %s: %w", key, err))
+		}
+	}
+	if len(set.Anchors)+len(errs) == 0 {
+		errs = append(errs, absentErr)
+	}
+	return set, errs
+}
+
+// normalizeCatalog makes the catalogs from before and after the seal of their last segment equal, except for retention.
+func normalizeCatalog(catalog format.Catalog) format.Catalog {
+	last := catalog.GetLast()
+	if last != nil {
+		last.SealedAtMs, last.SealedAtSteadyClockMs = 0, 0
+	}
+	return slices.DeleteFunc(catalog, func(segment *pb.Segment) bool {
+		return segment != last && segment.GetNumber() >= last.GetSubtreeFirstNumber()
+	})
+}
+
+// hasCatalog reports whether the catalog of an anchor ends with catalog.
+func (s anchorSet) hasCatalog(catalog format.Catalog) bool {
+	return slices.ContainsFunc(s.Anchors, func(anchor *pb.ArchiveAnchor) bool {
+		suffix := anchor.GetCatalog()[max(len(anchor.GetCatalog())-len(catalog), 0):]
+		return slices.EqualFunc(suffix, catalog, func(a, b *pb.Segment) bool { return proto.Equal(a, b) })
+	})
+}
+
+// anchorVotes holds the anchors of all object stores. What more than byzantineCount of them state is true.
+type anchorVotes struct {
+	sets           []anchorSet
+	byzantineCount int
+}
+
+func (v anchorVotes) isConfirmed(isStated func(anchorSet) bool) bool {
+	return len(v.sets)-len(slices.DeleteFunc(slices.Clone(v.sets), isStated)) > v.byzantineCount
+}
+
+// findConfirmedMax returns the highest value that the catalogs of more than f object stores reach.
+func (v anchorVotes) findConfirmedMax(getValue func(format.Catalog) uint64) uint64 {
+	values := make([]uint64, max(len(v.sets), v.byzantineCount+1))
+	for index, set := range v.sets {
+		for _, anchor := range set.Anchors {
+			values[index] = max(values[index], getValue(anchor.GetCatalog()))
+		}
+	}
+	slices.Sort(values)
+	return values[len(values)-1-v.byzantineCount]
+}
+
+// listCandidates returns the anchors whose catalog is confirmed, or else the others. They are sorted latest first,
+// and lack the segments that retention has deleted.
+func (v anchorVotes) listCandidates(isConfirmed bool) (candidates []*pb.ArchiveAnchor) {
+	getFirstNumber := func(catalog format.Catalog) uint64 { number, _ := catalog.GetFirstRetained(); return number }
+	firstNumber := v.findConfirmedMax(getFirstNumber)
+	for _, set := range v.sets {
+		for _, anchor := range set.Anchors {
+			anchor = proto.CloneOf(anchor)
+			catalog := slices.DeleteFunc(anchor.GetCatalog(), func(segment *pb.Segment) bool { return segment.GetNumber() < firstNumber })
+			if len(catalog) > 0 && getFirstNumber(catalog) <= firstNumber && v.isConfirmed(func(other anchorSet) bool { return other.hasCatalog(catalog) }) == isConfirmed {
+				anchor.Catalog, candidates = catalog, append(candidates, anchor)
+			}
+		}
+	}
+	slices.SortStableFunc(candidates, func(a, b *pb.ArchiveAnchor) int {
+		return cmp.Compare(format.Catalog(b.GetCatalog()).GetSealedCount(), format.Catalog(a.GetCatalog()).GetSealedCount())
+	})
+	return candidates
+}
+
+// isConfirmedByTrailers reports whether the catalog has no gap, and more than f object stores have each of its records
+// in a trailer. Unlike anchors, trailers are not replaced as the log grows.
+func (o *Archive) isConfirmedByTrailers() bool {
+	catalog := o.readers.Env.GetCatalog()
+	nextNumber, _ := catalog.GetFirstRetained()
+	for _, segment := range catalog {
+		if segment.GetSubtreeFirstNumber() != nextNumber {
+			return false
+		}
+		results := make(chan bool, len(o.stores))
+		for _, store := range o.stores {
+			go func() { results <- o.hasTrailer(store, segment) }()
+		}
+		missingCount := o.votes.byzantineCount + 1
+		for answerCount := 0; answerCount < len(o.stores) && missingCount > 0; answerCount++ {
+			if <-results {
+				missingCount--
+			}
+		}
+		if missingCount > 0 {
+			return false
+		}
+		nextNumber = segment.GetNumber() + 1
+	}
+	return true
+}
+
+func (o *Archive) hasTrailer(store *OfflineStore, segment *pb.Segment) bool {
+	logID := o.readers.Env.Log.ID
+	layout, err := o.readers.Env.GetLayout(segment)
+	if err != nil {
+		return false
+	}
+	keys, _ := store.listDirectory(format.FormatDirectoryKey(logID, segment.GetNumber())) // A store that fails confirms nothing.
+	for layout.ShardIndex = range layout.GetShardCount() {
+		if key := format.FormatObjectKey(logID, segment.GetNumber(), format.GetHeaderRoot(segment), layout.ShardIndex); slices.Contains(keys, key) {
+			trailer := layout.EncodeTrailer(logID, segment)
+			stored, err := retryRequest(store, func() ([]byte, error) {
+				return store.Bucket.GetRange(key, layout.GetRowsSize(segment), uint64(len(trailer)))
+			})
+			if err == nil && bytes.Equal(stored, trailer) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// CheckEnd returns an error if more than f object stores show a segment after GetIndexRange that may have been sealed.
+func (o *Archive) CheckEnd() error {
+	catalog, committee, byzantineCount := o.readers.Env.GetCatalog(), o.readers.Env.Log.Committee, o.votes.byzantineCount
+	nextNumber := catalog.GetSealedCount()
+	listings, timeout := make(chan segmentListing, len(o.stores)), (<-chan time.Time)(nil)
+	for _, store := range o.stores {
+		go func() { listings <- o.listSegments(store, nextNumber) }()
+	}
+	var holderCount, nonHolderCount int
+	for answerCount, isOverdue := 0, false; answerCount < len(o.stores) && !isOverdue; answerCount++ {
+		if timeout == nil && holderCount+nonHolderCount > committee.GetFaultTolerance() {
+			timeout = time.After(listingTimeout)
+		}
+		select {
+		case <-timeout:
+			isOverdue = true
+		case listed := <-listings:
+			if listed.hasNext {
+				holderCount++
+			} else if listed.hasLast {
+				nonHolderCount++
+			}
+		}
+	}
+	mayBeSealed := nonHolderCount <= committee.GetSize()-committee.GetQuorumSize()+byzantineCount
+	if holderCount > byzantineCount && mayBeSealed || o.votes.isConfirmed(func(set anchorSet) bool { return set.SealedCount > nextNumber }) {
+		return fmt.Errorf("any entries from index %d on are not recovered: segment %d was uploaded, but too few of these object stores have its anchor or its shards",
+			catalog.GetEnd().Index, nextNumber)
+	}
+	return nil
+}
+
+// segmentListing tells whether an object store has its shard of the last recovered segment, and of the next.
+type segmentListing struct{ hasLast, hasNext bool }
+
+// listSegments lets each copy of a shared store stand for one of its validators.
+func (o *Archive) listSegments(store *OfflineStore, nextNumber uint64) segmentListing {
+	last, next := o.listShards(store, nextNumber-1), o.listShards(store, nextNumber)
+	if len(last) > 1 && len(next) < len(last) {
+		return segmentListing{true, slices.Contains(next, last[store.index%len(last)])}
+	}
+	return segmentListing{len(last) > 0, len(next) > 0}
+}
+
+// listShards returns the shard indexes in the keys of a segment's objects, without temporary files.
+func (o *Archive) listShards(store *OfflineStore, number uint64) (shardIndexes []string) {
+	logID := o.readers.Env.Log.ID
+	keys, _ := store.listDirectory(format.FormatDirectoryKey(logID, number)) // A store that fails is no evidence either way.
+	prefix := format.FormatSegmentPrefix(logID, number)
+	for _, key := range keys {
+		if _, shardIndex, isShard := strings.Cut(key, "-shard-"); isShard && strings.HasPrefix(key, prefix) && !strings.Contains(shardIndex, ".") {
+			shardIndexes = append(shardIndexes, shardIndex)
+		}
+	}
+	return shardIndexes
+}

@@ -1,0 +1,134 @@
+package read
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/environment"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/validatorset"
+)
+
+// peerAnchorTimeout is the time for which a read-only replica without an anchor waits for those of its peers.
+const peerAnchorTimeout = 2500 * time.Millisecond
+
+// anchorLoader implements Service.LoadLaterAnchor.
+type anchorLoader struct {
+	env       *environment.Environment
+	fetcher   *Fetcher
+	retention *RetentionScanner
+	logSize   uint64
+	onLoad    func()
+	// answered holds the peers that have sent one of peerAnchors, or have none.
+	answered         validatorset.Set
+	peerAnchors      []*pb.ArchiveAnchor
+	hasOwnReadFailed bool
+}
+
+func StartAnchorLoad(fetcher *Fetcher, retention *RetentionScanner, logSize uint64, onLoad func()) {
+	loader := &anchorLoader{env: fetcher.env, fetcher: fetcher, retention: retention, logSize: logSize, onLoad: onLoad}
+	loader.env.Scheduler.RunAfter(FetchTimeout, loader.finishLoad)
+	loader.readOwnAnchor()
+	loader.pollPeers()
+}
+
+func (l *anchorLoader) finishLoad() {
+	if !l.env.LaterAnchor.IsLoadFinished {
+		l.env.LaterAnchor.IsLoadFinished = true
+		l.onLoad()
+	}
+}
+
+func (l *anchorLoader) finishIfAllAnswered() {
+	if l.hasOwnReadFailed && l.answered.Count() == l.env.Log.Committee.GetSize()-1 {
+		l.finishLoad()
+	}
+}
+
+func (l *anchorLoader) readOwnAnchor() {
+	var anchor *pb.ArchiveAnchor
+	var err error
+	l.env.Scheduler.RunJob(runloop.PoolArchive, func() { anchor, err = l.env.ReadSealedAnchor() }, func() {
+		if err == nil {
+			l.env.Store.AdoptRedactionList(anchor.GetRedactions())
+			l.adoptCatalog(anchor.GetCatalog())
+			l.finishLoad()
+			return
+		}
+		if !errors.Is(err, fs.ErrNotExist) {
+			if l.env.Scheduler.RunAfter(environment.MaxProbeInterval, l.readOwnAnchor); !l.hasOwnReadFailed {
+				l.env.Logger.Warn("only peers can report redactions and deletions after the backup, because the anchor is unreadable", "error", err)
+			}
+		}
+		l.hasOwnReadFailed = true
+		l.env.Scheduler.RunAfter(peerAnchorTimeout, l.finishLoad)
+		l.finishIfAllAnswered()
+	})
+}
+
+// pollPeers does not wait for the timeout of a request, because one to a peer that has not started is lost.
+func (l *anchorLoader) pollPeers() {
+	validatorCount := l.env.Log.Committee.GetSize()
+	for peer := range validatorCount {
+		if peer != l.env.Self && !l.answered.Contains(peer) {
+			l.fetcher.queryPeer(peer, &pb.SegmentReadRequest{RequestsAnchor: true}, func(response *pb.SegmentReadResponse) { l.handleAnswer(peer, response) })
+		}
+	}
+	if l.answered.Count() < validatorCount-1 {
+		l.env.Scheduler.RunAfter(environment.RetryDelay, l.pollPeers)
+	}
+}
+
+func (l *anchorLoader) handleAnswer(peer int, response *pb.SegmentReadResponse) {
+	if l.answered.Contains(peer) || len(response.GetData()) == 0 && !response.GetIsPartAbsent() {
+		return
+	}
+	l.answered.Add(peer)
+	if anchor := new(pb.ArchiveAnchor); signing.Unmarshal(response.GetData(), anchor) == nil {
+		l.peerAnchors = append(l.peerAnchors, anchor)
+		l.adoptConfirmed()
+	}
+	l.finishIfAllAnswered()
+}
+
+// adoptConfirmed applies what more than f of peerAnchors contain. The locator finds the rows of the bundles again.
+func (l *anchorLoader) adoptConfirmed() {
+	anchors, liarCount := slices.Clone(l.peerAnchors), l.env.Log.ByzantineCount
+	for range liarCount + 1 { // The known redactions need no confirmation.
+		anchors = append(anchors, &pb.ArchiveAnchor{Redactions: l.env.Store.GetRedactions().GetList()})
+	}
+	list := &pb.RedactionList{ItemDigests: listConfirmedValues(anchors, liarCount,
+		func(anchor *pb.ArchiveAnchor) [][]byte { return anchor.GetRedactions().GetItemDigests() }, func(digest []byte) []byte { return digest })}
+	for _, withheld := range listConfirmedValues(anchors, liarCount,
+		func(anchor *pb.ArchiveAnchor) []*pb.WithheldBundle { return anchor.GetRedactions().GetBundles() },
+		func(withheld *pb.WithheldBundle) []byte { return signing.Marshal(withheld.GetBundle()) }) {
+		list.Bundles = append(list.Bundles, &pb.WithheldBundle{Bundle: withheld.GetBundle(), End: format.MakeAddress(math.MaxUint64, 0)})
+	}
+	slices.SortFunc(list.Bundles, func(a, b *pb.WithheldBundle) int {
+		return cmp.Compare(a.GetBundle().GetEntryIndex(), b.GetBundle().GetEntryIndex())
+	})
+	l.env.Store.AdoptRedactionList(list)
+	for _, catalog := range listConfirmedValues(anchors, liarCount,
+		func(anchor *pb.ArchiveAnchor) []format.Catalog { return []format.Catalog{anchor.GetCatalog()} },
+		func(catalog format.Catalog) []byte { return signing.Marshal(&pb.ArchiveAnchor{Catalog: catalog}) }) {
+		l.adoptCatalog(catalog)
+	}
+}
+
+// adoptCatalog ignores a catalog that is no later than the backup's or the adopted one.
+func (l *anchorLoader) adoptCatalog(catalog format.Catalog) {
+	later := &l.env.LaterAnchor
+	if known := cmp.Or(later.Catalog.Load(), l.env.Catalog.Load()); catalog.GetSealedCount() > known.GetSealedCount() {
+		_, firstIndex := catalog.GetFirstRetained()
+		later.FirstIndex.Store(min(firstIndex, l.logSize))
+		later.Catalog.Store(&catalog)
+		l.retention.idleSealedCount = 0
+	}
+}

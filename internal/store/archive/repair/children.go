@@ -1,0 +1,153 @@
+package repair
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
+	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
+	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/environment"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/read"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/validatorset"
+)
+
+// maxStepBlocks blocks are decoded in one job.
+const maxStepBlocks = 32
+
+// childrenRecovery computes the children of a segment whose header is lost and whose children no disk has stored.
+//
+// A segment's record is in the acknowledgements in later blocks. So a scan in descending order finds each child before
+// it needs the child's own blocks, which may be only in the archive. A replay in ascending order adds the sealing times.
+type childrenRecovery struct {
+	readers *read.Factory
+	parent  *pb.Segment
+	// scanned holds the heights whose acknowledgements are counted.
+	scanned       format.NumberRange
+	acknowledgers map[acknowledgementKey]validatorset.Set
+	// records holds, by number, the records that more than f validators have acknowledged.
+	records map[uint64]*pb.Segment
+	// children is a suffix of the result, without sealing times.
+	children format.Catalog
+
+	replay       *ledger.SealReplay
+	replayHeight uint64
+}
+
+type acknowledgementKey struct {
+	epoch  uint64
+	digest signing.Digest
+}
+
+// RecoverChildren passes done the candidate for the children of parent that isCorrect accepts. It calls isCorrect in a job.
+func RecoverChildren(readers *read.Factory, parent *pb.Segment, isCorrect func([]*pb.Segment) bool, done func([]*pb.Segment, error)) {
+	c := &childrenRecovery{
+		readers: readers, parent: parent, scanned: format.NumberRange{First: parent.GetFirstHeight(), End: parent.GetFirstHeight()},
+		acknowledgers: map[acknowledgementKey]validatorset.Set{}, records: map[uint64]*pb.Segment{},
+	}
+	c.readBlocks(func(err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		var children []*pb.Segment
+		readers.Env.Scheduler.RunJob(runloop.PoolArchive, func() { children, err = c.selectCandidate(isCorrect) }, func() { done(children, err) })
+	})
+}
+
+func (c *childrenRecovery) selectCandidate(isCorrect func([]*pb.Segment) bool) ([]*pb.Segment, error) {
+	for candidate := range c.replay.ListCandidates(c.children, c.parent, c.readers.Env.TimeOriginMs.Load()) {
+		if isCorrect(candidate) {
+			return candidate, nil
+		}
+	}
+	return nil, fmt.Errorf("no replay of the blocks from height %d gives header root %x", c.children[0].GetFirstHeight(), format.GetHeaderRoot(c.parent))
+}
+
+func (c *childrenRecovery) isReplayed() bool {
+	return c.replay != nil && c.replay.GetSealedCount() > c.parent.GetNumber()
+}
+
+func (c *childrenRecovery) readBlocks(done func(error)) {
+	blockCount := 0
+	read.Run(c.readers, func(r *read.Reader) (bool, error) {
+		for ; blockCount < maxStepBlocks && !c.isReplayed(); blockCount++ {
+			if err := c.readNextBlock(r); err != nil {
+				return false, err
+			}
+		}
+		return c.isReplayed(), nil
+	}, func(isReplayed bool, err error) {
+		if isReplayed || err != nil {
+			done(err)
+		} else {
+			c.readers.Env.Scheduler.RunAfter(environment.StepPause, func() { c.readBlocks(done) })
+		}
+	})
+}
+
+// readNextBlock can be repeated after a failure.
+func (c *childrenRecovery) readNextBlock(r *read.Reader) error {
+	if c.replay != nil {
+		block, err := c.getBlock(r, c.replayHeight)
+		if err == nil {
+			c.replay.AddBlock(block)
+			c.replayHeight++
+		}
+		return err
+	}
+	if c.records[c.parent.GetNumber()] == nil { // The seals of all children precede the acknowledgements of the parent.
+		return c.scanBlock(r, c.scanned.End)
+	}
+	endNumber := c.parent.GetNumber()
+	if len(c.children) > 0 {
+		endNumber = c.children[0].GetSubtreeFirstNumber()
+	}
+	switch previous := c.records[endNumber-1]; {
+	case endNumber <= c.parent.GetSubtreeFirstNumber():
+		c.replay, c.replayHeight = ledger.NewSealReplay(r.Env.Log, c.children[0].GetNumber()), c.children[0].GetFirstHeight()
+	case previous != nil:
+		c.children = slices.Insert(c.children, 0, previous)
+	default:
+		return c.scanBlock(r, c.scanned.First-1)
+	}
+	return nil
+}
+
+// getBlock never needs the parent's header.
+func (c *childrenRecovery) getBlock(r *read.Reader, height uint64) (*pb.Block, error) {
+	r.Catalog = c.children
+	block, err := r.GetBlock(height)
+	if err != nil {
+		return nil, fmt.Errorf("read block %d: %w", height, err)
+	}
+	return block, nil
+}
+
+func (c *childrenRecovery) scanBlock(r *read.Reader, height uint64) error {
+	block, err := c.getBlock(r, height)
+	if err != nil {
+		return err
+	}
+	log := r.Env.Log.FindEpoch(block.GetHeader().GetEpoch())
+	ballots, _ := ballot.DecodePayload(block.GetPayload()) // A malformed payload has no ballots.
+	for _, signed := range ballots {
+		if body, err := ballot.Decode(signed); err != nil || len(body.GetSegment()) == 0 {
+			continue
+		}
+		body, err := ballot.Verify(log.Committee, signed)
+		if err != nil {
+			continue
+		}
+		key := acknowledgementKey{log.GetEpoch(), signing.Hash("segment", body.GetSegment())}
+		c.acknowledgers[key] = c.acknowledgers[key].Union(validatorset.New(int(body.GetValidator())))
+		if record := (&pb.Segment{}); c.acknowledgers[key].Count() > log.ByzantineCount && signing.Unmarshal(body.GetSegment(), record) == nil {
+			c.records[record.GetNumber()] = record
+		}
+	}
+	c.scanned = c.scanned.Join(format.NumberRange{First: height, End: height + 1})
+	return nil
+}

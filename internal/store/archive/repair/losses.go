@@ -1,0 +1,116 @@
+package repair
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/pilgrim-cloud/declog/internal/net/hedge"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/environment"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/read"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// LossDetector decides that a bundle can never be restored, so that the rest of its segment can be archived.
+//
+// A failed read proves nothing. So many validators must deny having a shard that the others are too few, which takes
+// more than t faults. A validator that has its shard still archives it, so the decision deletes nothing.
+// A denial can be temporary, as with an unmounted directory, so the reconciler repeats the rebuild of such a segment.
+type LossDetector struct {
+	env     *environment.Environment
+	fetcher *read.Fetcher
+	// lostEntries contains the entries whose loss this validator has confirmed.
+	lostEntries format.NumberRange
+	// zeroFilledSegments holds the segments of those entries, in the order of their next rebuild.
+	zeroFilledSegments []uint64
+	// lostBundles holds the shard roots of the losses that this run has confirmed, and confirmationCount counts those.
+	lostBundles       map[string]bool
+	confirmationCount uint64
+	// isLoadStarted is set unless loadMarkers is due.
+	isLoadStarted bool
+}
+
+// ConfirmLoss takes the row of one bundle. It calls done once, in a later turn of the loop.
+func (d *LossDetector) ConfirmLoss(row format.Run, done func(isLost bool)) {
+	layout, err := d.env.GetLayout(row.Segment)
+	if err != nil {
+		d.env.Scheduler.RunAfter(0, func() { done(false) })
+		return
+	}
+	request, holderCount, subject := d.fetcher.NewRequest(row, layout), d.countHolders(row.Segment.GetEpoch()), row.Bundles[0]
+	request.AbsentShardRoot = row.Encodings[0].GetShardRoot()
+	sources := make([]int, min(holderCount, d.fetcher.PeerCount))
+	for peer := range sources {
+		sources[peer] = peer
+	}
+	d.fetcher.StartQuery(request, &hedge.Request[*pb.SegmentReadResponse]{
+		Sources: sources, MissingCount: holderCount - layout.GetDataShardCount() + 1, SpareCount: holderCount,
+		Verify: func(_ int, response *pb.SegmentReadResponse, report func(bool)) { report(response.GetIsShardAbsent()) },
+		Done: func(isLost bool) {
+			if !isLost {
+				done(false)
+				return
+			}
+			marker := lossMarker{row.Segment.GetNumber(), noEntryIndex}
+			if subject.Rationales == nil {
+				marker.entryIndex = format.FindEntryIndex(subject.Entry)
+				d.env.Logger.Error("the evidence of an entry is lost: too few validators have a shard", "entry", marker.entryIndex, "needed_shards", layout.GetDataShardCount())
+			} else {
+				d.env.Logger.Error("rationales are lost: too few validators have a shard", "bundle", subject.String(), "needed_shards", layout.GetDataShardCount())
+			}
+			d.lostBundles[string(request.GetAbsentShardRoot())] = true
+			d.confirmationCount++
+			d.addLoss(marker)
+			d.putMarker(marker, done)
+		},
+	})
+}
+
+func (d *LossDetector) addLoss(marker lossMarker) {
+	if marker.entryIndex != noEntryIndex {
+		d.lostEntries = d.lostEntries.Join(format.NumberRange{First: marker.entryIndex, End: marker.entryIndex + 1})
+	}
+	if !slices.Contains(d.zeroFilledSegments, marker.segmentNumber) {
+		d.zeroFilledSegments = append(d.zeroFilledSegments, marker.segmentNumber)
+	}
+}
+
+// countHolders counts every validator since firstEpoch, because a departed one may not have handed its shards over.
+func (d *LossDetector) countHolders(firstEpoch uint64) int {
+	names := map[string]bool{}
+	for log := d.env.Log; log != nil && log.GetEpoch() >= min(firstEpoch, d.env.Log.GetEpoch()); log = d.env.Log.FindEpoch(log.GetEpoch() - 1) {
+		for _, validator := range log.Validators {
+			names[validator.GetName()] = true
+		}
+	}
+	return len(names)
+}
+
+// discardSegments ends the rebuilds of segments, which are complete or deleted.
+func (d *LossDetector) discardSegments(segments format.NumberRange) {
+	if !slices.ContainsFunc(d.zeroFilledSegments, segments.Contains) {
+		return
+	}
+	d.deleteMarkers(segments)
+	if d.zeroFilledSegments = slices.DeleteFunc(d.zeroFilledSegments, segments.Contains); len(d.zeroFilledSegments) == 0 {
+		d.lostEntries = format.NumberRange{}
+	}
+}
+
+// SelectLostRows returns the elements of rows whose bundle was confirmed lost.
+func (d *LossDetector) SelectLostRows(rows format.EvidenceRows) format.EvidenceRows {
+	if len(d.lostBundles) == 0 {
+		return nil
+	}
+	lostRows := maps.Clone(rows)
+	maps.DeleteFunc(lostRows, func(_ uint64, row format.EvidenceRow) bool { return !d.lostBundles[row.ShardRoot] })
+	return lostRows
+}
+
+// getLostEvidence returns nil unless a retained entry may have lost its evidence.
+func (d *LossDetector) getLostEvidence() *pb.IndexRange {
+	if _, firstIndex := d.env.GetCatalog().GetFirstRetained(); d.lostEntries.End <= firstIndex {
+		return nil
+	}
+	return d.lostEntries.Encode()
+}

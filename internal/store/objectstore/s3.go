@@ -1,0 +1,168 @@
+package objectstore
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"net/url"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+)
+
+const (
+	s3ReadTimeout = 10 * time.Second
+	// S3TransferTimeout covers a whole object.
+	S3TransferTimeout = 2 * time.Minute
+)
+
+// S3Config locates one validator's objects in a store with the S3 API.
+type S3Config struct {
+	// URL is http(s)://HOST[:PORT]/BUCKET[/PREFIX].
+	URL    string `toml:"url"`
+	Region string `toml:"region,omitempty"`
+	// CredentialsFile is in the format of AWS's shared credentials file. Without it, the credentials are
+	// AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_SESSION_TOKEN.
+	CredentialsFile string `toml:"credentials_file,omitempty"`
+	// UseRole takes temporary credentials from the web identity, the container role or the instance role instead.
+	// It is explicit, so that a missing key is an error at the start and not a request to a metadata service.
+	UseRole bool `toml:"use_role,omitempty"`
+	// RoleEndpoint replaces the URL of AWS's token service or metadata service.
+	RoleEndpoint string `toml:"role_endpoint,omitempty"`
+}
+
+type s3Bucket struct {
+	ctx          context.Context
+	client       *minio.Client
+	name, prefix string
+}
+
+// OpenS3Bucket returns a Bucket whose calls fail once ctx ends. It sends no request.
+func OpenS3Bucket(ctx context.Context, config S3Config) (Bucket, error) {
+	location, err := url.Parse(config.URL)
+	if err != nil {
+		return nil, err
+	}
+	name, prefix, _ := strings.Cut(strings.Trim(location.Path, "/"), "/")
+	if location.Scheme != "http" && location.Scheme != "https" || location.Host == "" || name == "" {
+		return nil, fmt.Errorf("url is %q, expected https://HOST/BUCKET or https://HOST/BUCKET/PREFIX", location.Redacted())
+	}
+	source, err := loadCredentials(config)
+	if err != nil {
+		return nil, err
+	}
+	// The callers retry, and a read asks another validator instead.
+	client, err := minio.New(location.Host, &minio.Options{Creds: source, Secure: location.Scheme == "https", Region: config.Region, MaxRetries: 1})
+	if err != nil {
+		return nil, err
+	}
+	return &s3Bucket{ctx: ctx, client: client, name: name, prefix: prefix}, nil
+}
+
+// ReopenS3Bucket returns a Bucket with the client and credentials of previous, whose calls fail once ctx ends.
+// It returns nil unless previous is an S3 bucket.
+func ReopenS3Bucket(ctx context.Context, previous Bucket) Bucket {
+	if b, isS3 := previous.(*s3Bucket); isS3 {
+		return &s3Bucket{ctx: ctx, client: b.client, name: b.name, prefix: b.prefix}
+	}
+	return nil
+}
+
+func loadCredentials(config S3Config) (*credentials.Credentials, error) {
+	switch {
+	case config.UseRole && config.CredentialsFile != "":
+		return nil, errors.New("use_role and credentials_file exclude each other")
+	case config.UseRole:
+		return credentials.New(&credentials.IAM{Endpoint: config.RoleEndpoint, Region: config.Region}), nil
+	case config.RoleEndpoint != "":
+		return nil, errors.New("role_endpoint requires use_role = true")
+	}
+	source := credentials.NewEnvAWS()
+	if config.CredentialsFile != "" {
+		source = credentials.NewFileAWSCredentials(config.CredentialsFile, "")
+	}
+	if value, err := source.GetWithContext(nil); err != nil {
+		return nil, fmt.Errorf("credentials_file: %w", err)
+	} else if value.AccessKeyID == "" {
+		return nil, errors.New("no access key: set credentials_file, use_role, or AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+	}
+	return source, nil
+}
+
+func (b *s3Bucket) Put(key string, data []byte) error {
+	ctx, cancel := context.WithTimeout(b.ctx, S3TransferTimeout)
+	defer cancel()
+	options := minio.PutObjectOptions{SendContentMd5: true, DisableMultipart: true, DisableContentSha256: true}
+	_, err := b.client.PutObject(ctx, b.name, path.Join(b.prefix, key), bytes.NewReader(data), int64(len(data)), options)
+	return err
+}
+
+func (b *s3Bucket) Get(key string) ([]byte, error) {
+	return b.download(key, minio.GetObjectOptions{}, S3TransferTimeout)
+}
+
+func (b *s3Bucket) GetRange(key string, offset, length uint64) ([]byte, error) {
+	var options minio.GetObjectOptions
+	if err := options.SetRange(int64(offset), int64(offset+length-1)); err != nil {
+		return nil, err
+	}
+	data, err := b.download(key, options, s3ReadTimeout)
+	switch {
+	case err != nil:
+		return nil, err
+	case uint64(len(data)) < length:
+		return nil, io.ErrUnexpectedEOF
+	case uint64(len(data)) > length:
+		return nil, fmt.Errorf("object %s: the server returned %d bytes for a range of %d", key, len(data), length)
+	}
+	return data, nil
+}
+
+func (b *s3Bucket) download(key string, options minio.GetObjectOptions, timeout time.Duration) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(b.ctx, timeout)
+	defer cancel()
+	body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, path.Join(b.prefix, key), options)
+	var data []byte
+	if err == nil {
+		defer body.Close()
+		data, err = io.ReadAll(body)
+	}
+	switch response := minio.ToErrorResponse(err); {
+	case response.Code == minio.NoSuchKey || response.Code == minio.NoSuchBucket:
+		return nil, fmt.Errorf("object %s: %w (%s)", key, fs.ErrNotExist, response.Code)
+	case response.StatusCode == http.StatusRequestedRangeNotSatisfiable:
+		return nil, fmt.Errorf("object %s: %w", key, io.ErrUnexpectedEOF)
+	case err != nil:
+		// The cause is not wrapped: a broken connection gives io.ErrUnexpectedEOF, which would mean a truncated object.
+		return nil, fmt.Errorf("object %s: %s", key, err.Error())
+	}
+	return data, nil
+}
+
+func (b *s3Bucket) List(directoryKey string) ([]string, error) {
+	ctx, cancel := context.WithTimeout(b.ctx, S3TransferTimeout)
+	defer cancel()
+	var keys []string
+	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: path.Join(b.prefix, directoryKey) + "/"}) {
+		if object.Err != nil {
+			return nil, object.Err
+		}
+		keys = append(keys, path.Join(directoryKey, path.Base(object.Key)))
+	}
+	slices.Sort(keys) // Subdirectories follow the objects of each page.
+	return keys, ctx.Err()
+}
+
+func (b *s3Bucket) Delete(key string) error {
+	ctx, cancel := context.WithTimeout(b.ctx, s3ReadTimeout)
+	defer cancel()
+	return b.client.RemoveObject(ctx, b.name, path.Join(b.prefix, key), minio.RemoveObjectOptions{})
+}
