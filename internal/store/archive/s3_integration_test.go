@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/pilgrim-cloud/declog/internal/store/objectstore/objectstoretest"
+	"github.com/pilgrim-cloud/declog/internal/lab/objectstoretest"
 )
 
 func TestS3(t *testing.T) {

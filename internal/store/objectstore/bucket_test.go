@@ -13,9 +13,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/pilgrim-cloud/declog/internal/lab/objectstoretest"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/store/objectstore"
-	"github.com/pilgrim-cloud/declog/internal/store/objectstore/objectstoretest"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 )
 

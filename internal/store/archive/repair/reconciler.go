@@ -310,7 +310,9 @@ func (r *reconciler) refillSegment(stored format.NumberRange) {
 // to the read, and an error if the read was inconclusive.
 func (r *reconciler) verifySegment(number uint64, stored format.NumberRange, done func(period time.Duration, err error)) {
 	var size uint64
-	finish := func(err error) { done(GetScrubPeriod(r.env.Options, size, max(stored.End, stored.First+1)-stored.First), err) }
+	finish := func(err error) {
+		done(GetScrubPeriod(r.env.Options, size, max(stored.End, stored.First+1)-stored.First), err)
+	}
 	clearCorruption := func() { r.corrupt = slices.DeleteFunc(r.corrupt, func(other uint64) bool { return other == number }) }
 	r.inspectObject(number, func(segment *pb.Segment, layout format.Layout) error {
 		object, err := r.env.Bucket.Get(r.env.FormatOwnKey(segment))
