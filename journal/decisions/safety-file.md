@@ -39,6 +39,18 @@ Sync the whole voting state to a file outside the data directory before each vot
 - The manual told operators to empty the data directory of each validator that they had not formatted. With 27 of 64 formatted, as few as 6 of an entry's 43 holders could remain, and its evidence needs 22.
 - The review expected to save about 500 lines. The product lost 1,555 and gained 1,539, because the command, the conversion and the slots are new. Tests lost 1,704 lines and gained 1,390. The gain is in states.
 
+## The remaining forks
+
+| Bug | Cause | Change | Rejected | Cost |
+|---|---|---|---|---|
+| ME2, MK4 | `format --from-data` overrode an intact safety file if only empty blocks were missing | It never changes an intact file, and refuses data that lacks one of its blocks | A jump of the term at each format orders the two chains. But two formats of one backup jump alike, and a replica with an empty disk still finalizes the dropped chain (MK4) | The backup of an idle cluster that has run since needs a successor log |
+| MD4 | A replica compared only certificates of later views, and nobody sent it earlier ones | A repeated block request carries the certificate that finalizes the requester's root. Both sides report the conflict while their own chain is stopped | A halt, with which a liar that kept old certificates could end a working log | One certificate in a repeated request |
+| V4-14 | A copy of the blank file of `init` was valid | One kind of blank file. In a simulation log, a copy counts only once all validators have replied without a block | Requiring `format` on each host, which breaks scripts for release 0.3 | A first start from copies with an absent founder needs `format` |
+| C2x, MB1 | One damaged sector made the file absent | The file holds each sector twice, under one `fdatasync` | A recovery rule for damaged files, which caused the forks MC1 and Y2 | A second write of the same size |
+
+If all safety files are lost too, an old backup has the same bytes as current data. That is the limit of rolled-back machines.
+A holder that has deleted the block at the requester's height reports nothing. The requester then needs its snapshot, and exits if that lacks one of its entries.
+
 ## Evidence
 
 - `TestEveryRestoreContinuesTheHistoryOrSignsNothing` runs the consensus core on every multiset of hosts whose data and safety file are current, old or absent, or that are stopped, with at most `t` rolled back.
@@ -72,7 +84,6 @@ Restarts of 0.3 itself, alternating with the last three, took 11.1, 13.4 and 10.
 
 **Availability.**
 
-- A backup of an idle cluster that has run since needs `format --from-data`.
 - A validator with a corrupt file waits while `t` others are stopped, as a reinstalled one always did. Before, it waited only if `f` = `t`.
 - A validator with a lost data directory signs no timeout until it has fetched the blocks of its file's certificate.
 - A start rewrites the file, so it needs free space in the watermark directory.

@@ -58,7 +58,8 @@ If the validator crashes between an error and the first failed probe, and its ag
 | Load reports | An early call that succeeds counts as running, and stays out of the mean duration, until its proposal is counted. Its bundle's memory is freed only then |
 | Confirmations, fetches | Do not depend on the validator's own verdict |
 | Metrics, status | Count started calls, and the votes of entries |
-| Contention for the judge | **Remains.** If its concurrency limit is reached, the next call starts when the early one ends. That shows a duration, and no verdict |
+| Contention for the judge's slots (V4-10) | An early call keeps its slot until its proposal is counted or its attempt expires, also if it fails. Early calls get at most half of the slots, so orphaned blocks cannot stop the judge, and none is queued |
+| Contention inside an agent | **Remains** if calls within the agent's declared concurrency slow each other down |
 | A case that crashes the agent | **Remains.** Its failed probes are reported |
 
 A call that a restart interrupts is repeated; nobody has seen its result. A validator that has lost its disk has lost its dissents, and counts as faulty.

@@ -18,8 +18,9 @@ func NewFormatCommand(app *console.Application) *cobra.Command {
 		Short: "Create the safety file of a stopped validator",
 		Long: `The safety file holds a validator's votes, outside its data directory. Run this command as the validator's user.
 
-Without --from-data, you state that the key has never signed in this log. A key from init, or from keygen on this host, needs no formatting.
+Without --from-data, you state that the key has never signed in this log. A key from init or keygen on this host needs no formatting.
 With --from-data, you state that the data directory is the validator's latest, and that no receipt is later than FILE.
+An intact safety file is kept, and data that lacks one of its blocks is refused.
 
 A wrong statement on a third of the validators can fork the log. Never format a reinstalled host: it recovers from its peers.
 docs/operations/backup.md has the procedures.`,

@@ -31,7 +31,7 @@ Also write a blank safety file to watermarks/ beside it, which a validator needs
 			if err := signing.WriteKeyFile(arguments[0], key); err != nil {
 				return fmt.Errorf("write key: %w", err)
 			}
-			if _, err := (&node.Config{KeyFile: arguments[0]}).CreateLocalBlankSafetyFile(key); err != nil {
+			if _, err := (&node.Config{KeyFile: arguments[0]}).CreateBlankSafetyFile(key); err != nil {
 				return err
 			}
 			if certificatePath != "" {

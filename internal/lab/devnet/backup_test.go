@@ -55,8 +55,11 @@ func TestBackupAndRestore(t *testing.T) {
 	waitUntilAllHaveVoted(ctx, t, cluster, second)
 	restartAfter(saveAs(".latest"))
 	require.NoError(t, cluster.WaitUntilReady(ctx))
+	minHeight := require.Value(cluster.Client.GetStatus(ctx, 0)).GetHeight() + 3
+	waitForEachStatus(ctx, t, cluster, func(status *pb.GetStatusResponse) bool { return status.GetHeight() >= minHeight })
 
-	for _, lose := range []func(string) error{os.RemoveAll, restoreFrom(".old")} {
+	moveAway := func(directory string) error { return os.Rename(directory, directory+".current") }
+	for _, lose := range []func(string) error{moveAway, restoreFrom(".old")} {
 		restartAfter(lose)
 		waitForUnreadyCause(ctx, t, cluster, "it waits for a validator that has the rest")
 	}
@@ -78,7 +81,9 @@ func TestBackupAndRestore(t *testing.T) {
 
 	// The cluster has certified empty blocks since the latest backup.
 	restartAfter(func(directory string) error {
-		return errors.Join(restoreFrom(".latest")(directory), formatFromData(second)(directory))
+		require.NoError(t, restoreFrom(".latest")(directory))
+		require.ErrorContains(t, formatFromData(second)(directory), "the safety file has the certificate of block")
+		return errors.Join(restoreFrom(".current")(directory), formatFromData(second)(directory))
 	})
 	if third := submitChange(2); third.GetEntry().GetIndex() != 2 {
 		t.Errorf("the entry after the restore has index %d, expected 2", third.GetEntry().GetIndex())

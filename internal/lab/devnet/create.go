@@ -206,9 +206,9 @@ func (d *Deployment) writeNodeDirectory(name string, key signing.PrivateKey, con
 	if err := writeKey(d.getNodePath(name, nodeKeyFile), key); err != nil {
 		return err
 	}
-	// A quorum that is reinstalled from directories with this file begins a second history, so a real log needs declog format.
+	// A copy of this file has no effect in a real log, which needs declog format on each host.
 	if d.Log.Genesis.GetSimulation() {
-		if err := (&node.Config{KeyFile: d.getNodePath(name, nodeKeyFile)}).CreateBlankSafetyFile(key); err != nil {
+		if _, err := (&node.Config{KeyFile: d.getNodePath(name, nodeKeyFile)}).CreateBlankSafetyFile(key); err != nil {
 			return err
 		}
 	}

@@ -182,6 +182,11 @@ var mutants = []mutant{
 		"./internal/server/node", "TestRestoredBlankFileGivesNoSecondFirstStart", "the safety file is present",
 	},
 	{
+		"a copied blank file needs the replies of all validators",
+		[]patch{{"internal/protocol/consensus/lostvotes.go", "== c.committee.GetSize()", ">= c.committee.GetQuorumSize()"}},
+		simPackage, "TestCopiedBlankFilesBeginALogOnlyWithAllValidators", "propos",
+	},
+	{
 		"the data has the block that the safety file finalizes",
 		[]patch{{"internal/protocol/consensus/safetyfile.go", "case header.GetRound() > 1:", "case false:"}},
 		consensusPackage, "TestDataWithLaterViewsMustHaveTheEntriesOfTheSafetyFile", "isComplete is true",
@@ -319,7 +324,7 @@ var mutants = []mutant{
 	},
 	{
 		"load reports omit the end of an early call",
-		[]patch{{"internal/server/load/judgequeue.go", "err == nil && call.IsConcealed", "false"}},
+		[]patch{{"internal/server/load/judgequeue.go", "call.IsConcealed && !judge.IsRateLimit(err)", "false"}},
 		"./internal/server/load", "TestEndOfAConcealedCallIsReportedOnlyOnceItIsRevealed", "a call takes 1s",
 	},
 	{

@@ -64,19 +64,26 @@ func (n *node) tearSafetyFile() {
 	n.safetyDisk = n.safetyDisk.cloneDurableState()
 	n.editSafetyFile(func(durable []byte) []byte {
 		// A write in place changes one slot. Any other is a rename, which is atomic.
-		middle := len(durable) / 2
-		if len(cached) != len(durable) || slices.Equal(cached[:middle], durable[:middle]) == slices.Equal(cached[middle:], durable[middle:]) {
+		slotBytes := len(durable) / 4
+		if len(cached) != len(durable) || slices.Equal(cached[:slotBytes], durable[:slotBytes]) == slices.Equal(cached[slotBytes:2*slotBytes], durable[slotBytes:2*slotBytes]) {
 			return durable
 		}
 		return n.tearWrites(durable, cached)
 	})
 }
 
-func (n *node) corruptSafetyFile() {
-	n.tracef("%v: corrupt the safety file", n)
+// corruptSafetyFile damages both copies of one sector, which makes the file absent.
+func (n *node) corruptSafetyFile() { n.damageSafetyFile(2) }
+
+// damageSafetyFile flips one bit in copyCount of the two copies of a sector.
+func (n *node) damageSafetyFile(copyCount int) {
+	n.tracef("%v: damage %d copies of a sector of the safety file", n, copyCount)
 	n.stop()
 	n.editSafetyFile(func(content []byte) []byte {
-		content[n.random.IntN(len(content))] ^= 1 << n.random.IntN(8)
+		offset, mask := n.random.IntN(len(content)), byte(1)<<n.random.IntN(8)
+		for index := range copyCount {
+			content[(offset+index*len(content)/2)%len(content)] ^= mask
+		}
 		return content
 	})
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/protocol/consensus"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -112,7 +111,6 @@ func TestValidatorWithoutSafetyFileWaitsOnlyWhileTOthersAreStopped(t *testing.T)
 			},
 		} {
 			t.Run(fmt.Sprintf("N=%d,f=%d,%s", members.validatorCount, members.byzantineCount, name), func(t *testing.T) {
-				var waitCause error
 				runScenario(t, func(s *simulation) {
 					s.startCluster(members)
 					s.checkHistoryIsComplete()
@@ -121,17 +119,23 @@ func TestValidatorWithoutSafetyFileWaitsOnlyWhileTOthersAreStopped(t *testing.T)
 					loseFile(damaged)
 					applyFault(s.nodes[:quorumSize], (*node).start, nil)
 					s.runFor(commitDeadline)
-					waitCause = damaged.process.replica.GetIngress().CheckCapacity()
-					require.ErrorIs(t, waitCause, consensus.ErrNoSafetyFile)
+					require.ErrorIs(t, damaged.process.replica.GetIngress().CheckCapacity(), consensus.ErrNoSafetyFile)
 					s.nodes[quorumSize].start()
 					s.runUntil(commitDeadline, pollInterval, damaged.process.replica.GetIngress().CheckCapacity)
 				})
-				if name != "reinstalled" && members.byzantineCount < (members.validatorCount-1)/3 { // A second record of the epoch would avoid this wait.
-					knownbug.ExpectFailure(t, "C2x", waitCause, consensus.ErrNoSafetyFile.Error())
-				}
 			})
 		}
 	}
+}
+
+func TestDamagedSectorsDoNotBlockARestartedQuorum(t *testing.T) {
+	runWithoutHeal(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 4, byzantineCount: 1})
+		s.checkCommitResumes()
+		applyFault(s.nodes, (*node).kill, nil)
+		applyFault(s.nodes[:3], func(n *node) { n.damageSafetyFile(1) }, (*node).start)()
+		s.checkCommitResumes()
+	})
 }
 
 // Node 3 has missed an entry, and only node 2 still has a safety file that covers it.

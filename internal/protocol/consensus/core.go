@@ -34,7 +34,10 @@ type Core struct {
 	isResigned bool
 	// hasDiverged is set with the Halt effect.
 	hasDiverged bool
-	lastToken   uint64
+	// forkError is set by the proof of a second history with earlier views, and cleared by the next new checkpoint.
+	forkError    error
+	forkProvedAt time.Duration
+	lastToken    uint64
 
 	// term is the highest term that the three certificates below prove.
 	term    uint64

@@ -129,6 +129,9 @@ func (c *Core) requestBlocks() {
 	peer := c.selectFetchPeer()
 	targetID := c.highest.id
 	request := &pb.BlockRequest{FirstHeight: c.getFetchHeight(), TargetId: targetID[:]}
+	if f.unsuccessfulCount > 0 && request.GetFirstHeight() == c.tree.root.getHeight()+1 {
+		request.RootProof = c.findRootProof()
+	}
 	c.emitEffect(Send{peer, &pb.ConsensusMessage{Body: &pb.ConsensusMessage_BlockRequest{BlockRequest: request}}})
 
 	timeout := c.timers.leader

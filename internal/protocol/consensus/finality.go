@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"bytes"
 	"fmt"
 
 	"google.golang.org/protobuf/proto"
@@ -156,20 +155,6 @@ func (c *Core) haltIfDiverged(own *pb.Checkpoint, certificate *pb.QuorumCertific
 		c.emitEffect(Halt{fmt.Errorf("%w at height %d", ErrDiverged, own.GetHeight())})
 	}
 	return c.hasDiverged
-}
-
-// haltIfForked halts the Core if the certified header finalizes a chain without the root, and reports whether it does.
-// That takes more faults than the committee tolerates. A snapshot of that chain would otherwise replace the replica's history.
-// It ignores views before the root's, so that a liar cannot halt the later history with certificates of the earlier one.
-func (c *Core) haltIfForked(header *pb.BlockHeader) bool {
-	root := c.tree.root
-	finalizesParent, parentHeight := header.GetRound() > 1, header.GetHeight()-1
-	isForked := finalizesParent && getView(header).isAfter(root.getView()) && parentHeight <= root.getHeight() && !bytes.Equal(header.GetParentId(), root.id[:])
-	if isForked && !c.hasDiverged {
-		c.hasDiverged = true
-		c.emitEffect(Halt{fmt.Errorf("%w without this validator's finalized block %d", ErrForked, root.getHeight())})
-	}
-	return isForked
 }
 
 // findCheckpoint returns the checkpoint that a block in round with a certified parent must carry. It depends on the

@@ -17,7 +17,7 @@ type recovery struct {
 	replied, recovered validatorset.Set
 	// witnesses holds those of replied that have forgotten no vote.
 	witnesses validatorset.Set
-	// file changes only from fileAbsent to filePresent. fileCertificate is the highest one that the file had at the start.
+	// file changes only from fileAbsent. fileCertificate is the highest one that the file had at the start.
 	file            safetyFileState
 	fileCertificate certifiedBlock
 	// minHeight and minHeightError are the arguments of SetMinHeight.
@@ -87,6 +87,7 @@ func (c *Core) InstallSnapshot(now time.Duration, base Base) {
 
 func (c *Core) advanceRecovery() {
 	r := &c.recovery
+	c.confirmFirstStart()
 	if !r.isComplete && decideRecovery(c.getRecoveryFacts()) == maySign {
 		c.completeRecovery()
 	}

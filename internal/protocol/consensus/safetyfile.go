@@ -48,7 +48,7 @@ func (c *Core) getRecoveryFacts() recoveryFacts {
 }
 
 // lacksBlocksOfSafetyFile reports that the chain ends before the certificate in the safety file. In one history, the views decide that.
-// The other conditions refuse the empty blocks that operators have dropped by formatting all validators from an idle backup.
+// The other conditions refuse the empty blocks that were dropped by a restore under release 0.3, or together with all safety files.
 func (c *Core) lacksBlocksOfSafetyFile() bool {
 	recorded, executed := c.recovery.fileCertificate, c.executor.checkpoint
 	header := recorded.certificate.GetHeader()
@@ -86,6 +86,9 @@ func (c *Core) CheckRecovery() error {
 			r.minHeight, facts.replyCount+1, c.getCertifiedHeight())
 	case awaitWitnesses:
 		err := fmt.Errorf("%d validators with a safety file confirm epoch %d, expected %d", facts.countWitnesses(), c.committee.Epoch, facts.countRequiredWitnesses())
+		if r.file == fileAbsent && c.config.MayBeNew && c.getCertifiedHeight() == 0 {
+			err = fmt.Errorf("a first start from a copied directory needs all %d validators, of which %d have replied", facts.validatorCount, facts.replyCount+1)
+		}
 		if r.file == fileAbsent {
 			return fmt.Errorf("%w, and %w", ErrNoSafetyFile, err)
 		}

@@ -24,6 +24,7 @@ func (c *Core) handleBlockRequest(peer int, request *pb.BlockRequest) {
 
 // BuildBlockResponse extends the finalized blocks, which start at the request's first height, with the unfinalized ones that follow them.
 func (c *Core) BuildBlockResponse(request *pb.BlockRequest, finalized []*pb.Block) *pb.ConsensusMessage {
+	c.compareRootProof(request, finalized)
 	firstHeight := request.GetFirstHeight()
 	targetID, _ := signing.DecodeDigest(request.GetTargetId()) // The zero digest names no block.
 	response := &pb.BlockResponse{Blocks: slices.Clip(finalized[:min(len(finalized), maxResponseBlocks)])}

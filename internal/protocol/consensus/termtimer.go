@@ -104,6 +104,7 @@ func (c *Core) recordProgress(certified view) {
 	if t.waitingSince, t.isSkipped = c.now, false; certified.round < firstCheckpointRound {
 		return
 	}
+	c.forkError = nil
 	round := c.now - t.progressAt
 	if base := c.config.LeaderTimeout; round >= base/2 {
 		t.fastRoundCount = 0

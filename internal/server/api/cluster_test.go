@@ -99,7 +99,7 @@ func startClusterWith(t *testing.T, fixture *genesistest.Fixture, runningCount i
 		}
 		require.NoError(t, os.MkdirAll(filepath.Dir(config.KeyFile), 0o700))
 		require.NoError(t, signing.WriteKeyFile(config.KeyFile, fixture.ValidatorKeys[index]))
-		require.NoError(t, config.CreateBlankSafetyFile(fixture.ValidatorKeys[index]))
+		require.Value(config.CreateBlankSafetyFile(fixture.ValidatorKeys[index]))
 		runNode := simnode.Run
 		if config.NewSimulation != nil {
 			runNode = node.Run

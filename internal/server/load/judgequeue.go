@@ -26,7 +26,7 @@ const (
 	callIdle callState = iota
 	callQueued
 	callRunning
-	// callConcealed has ended, but is reported as if it were running.
+	// callConcealed has ended, but keeps its slot and is reported as if it were running.
 	callConcealed
 	callRateLimited
 )
@@ -38,10 +38,12 @@ type Call struct {
 	Deadline time.Duration
 	// Start calls the judge, and must lead to JudgeQueue.FinishCall after it has returned.
 	Start func()
-	// IsConcealed keeps the end of the call out of CountFreeSlots and GetCallDuration until RevealCall, because its duration can indicate its verdict.
+	// IsConcealed keeps the end of the call from affecting other calls, CountFreeSlots and GetCallDuration until RevealCall or RemoveCall,
+	// because its duration can indicate its verdict. It may be set only if CanConcealCall.
 	IsConcealed bool
 
 	state              callState
+	hasFailed          bool
 	round, sequence    uint64
 	startedAt, endedAt time.Duration
 }
@@ -64,10 +66,12 @@ type JudgeQueue struct {
 	lastRounds      map[string]uint64
 	round, sequence uint64
 	// counts holds the number of calls in each state but callIdle.
-	counts       [callRateLimited + 1]int
-	concurrency  float64
-	callDuration time.Duration
-	pausedUntil  time.Duration
+	counts [callRateLimited + 1]int
+	// concealedCount is the number of calls with IsConcealed that hold a slot.
+	concealedCount int
+	concurrency    float64
+	callDuration   time.Duration
+	pausedUntil    time.Duration
 }
 
 // NewJudgeQueue returns an empty queue. getMaxConcurrency returns 0 if the judge has no known limit.
@@ -82,11 +86,29 @@ func (q *JudgeQueue) getConcurrency() int {
 func (q *JudgeQueue) setState(call *Call, state callState) {
 	q.counts[call.state]--
 	q.counts[state]++
+	if call.IsConcealed {
+		q.concealedCount += countSlots(state) - countSlots(call.state)
+	}
 	call.state = state
 }
 
+func countSlots(state callState) int {
+	if state == callRunning || state == callConcealed {
+		return 1
+	}
+	return 0
+}
+
+func (q *JudgeQueue) countUsedSlots() int { return q.counts[callRunning] + q.counts[callConcealed] }
+
+// CanConcealCall reports whether a concealed call would start at once. Such calls get at most half of the slots,
+// because those of an orphaned block keep theirs until they are removed.
+func (q *JudgeQueue) CanConcealCall(now time.Duration) bool {
+	return q.counts[callQueued] == 0 && q.canStartCall(now) && q.concealedCount < q.getConcurrency()/2
+}
+
 func (q *JudgeQueue) canStartCall(now time.Duration) bool {
-	return now >= q.pausedUntil && q.counts[callRunning] < q.getConcurrency()
+	return now >= q.pausedUntil && q.countUsedSlots() < q.getConcurrency()
 }
 
 func (q *JudgeQueue) startCall(call *Call, now time.Duration) {
@@ -134,14 +156,14 @@ func (q *JudgeQueue) RemoveCall(call *Call) (wasQueued bool) {
 // FinishCall records the end of a running call. After a rate limit it counts as load until AddCall or RemoveCall.
 func (q *JudgeQueue) FinishCall(call *Call, err error, now time.Duration) {
 	q.setState(call, callIdle)
-	switch call.endedAt = now; {
-	case err == nil && call.IsConcealed:
+	switch call.endedAt, call.hasFailed = now, err != nil; {
+	case call.IsConcealed && !judge.IsRateLimit(err):
 		q.setState(call, callConcealed)
 	case err == nil:
 		q.recordSuccess(call)
 	case judge.IsRateLimit(err):
 		q.setState(call, callRateLimited)
-		q.concurrency = float64(max(q.counts[callRunning], minConcurrency))
+		q.concurrency = float64(max(q.countUsedSlots(), minConcurrency))
 		if delay := judge.GetRetryDelay(err); delay <= maxPause {
 			q.pausedUntil = max(q.pausedUntil, now+max(delay, minPause))
 		}
@@ -157,10 +179,16 @@ func (q *JudgeQueue) recordSuccess(call *Call) {
 }
 
 // RevealCall clears IsConcealed, and records the end of the call if that has passed.
-func (q *JudgeQueue) RevealCall(call *Call) {
+func (q *JudgeQueue) RevealCall(call *Call, now time.Duration) {
+	if !call.IsConcealed {
+		return
+	}
+	q.concealedCount -= countSlots(call.state)
 	if call.IsConcealed = false; call.state == callConcealed {
-		q.setState(call, callIdle)
-		q.recordSuccess(call)
+		if q.setState(call, callIdle); !call.hasFailed {
+			q.recordSuccess(call)
+		}
+		q.startQueued(now)
 	}
 }
 
@@ -195,7 +223,7 @@ func takeFirst(calls *[]*Call) *Call {
 // CountFreeSlots returns the number of further cases that the judge would start soon. It is negative if the queue is too long.
 func (q *JudgeQueue) CountFreeSlots() int {
 	queuedPerCall := max(float64(minQueueTime)/float64(cmp.Or(q.callDuration, initialCallDuration)), 0.5)
-	return int(float64(q.getConcurrency())*(1+queuedPerCall)) - q.counts[callQueued] - q.counts[callRunning] - q.counts[callConcealed] - q.counts[callRateLimited]
+	return int(float64(q.getConcurrency())*(1+queuedPerCall)) - q.counts[callQueued] - q.countUsedSlots() - q.counts[callRateLimited]
 }
 
 // GetCallDuration returns the moving average of the duration of a successful call, or 0.

@@ -212,7 +212,7 @@ func TestEndOfAConcealedCallIsReportedOnlyOnceItIsRevealed(t *testing.T) {
 	if queue.FinishCall(call, nil, time.Second); queue.CountFreeSlots() != freeCount || queue.GetCallDuration() != 0 {
 		t.Fatalf("%d slots are free and a call takes %v, expected %d and 0", queue.CountFreeSlots(), queue.GetCallDuration(), freeCount)
 	}
-	if queue.RevealCall(call); queue.CountFreeSlots() != freeCount+1 || queue.GetCallDuration() != time.Second {
+	if queue.RevealCall(call, time.Second); queue.CountFreeSlots() != freeCount+1 || queue.GetCallDuration() != time.Second {
 		t.Fatalf("after RevealCall, %d slots are free and a call takes %v, expected %d and 1s", queue.CountFreeSlots(), queue.GetCallDuration(), freeCount+1)
 	}
 }

@@ -18,10 +18,7 @@ import (
 // A blank safety file is that of a key that has signed nothing. It is empty and named after the key, because a key precedes
 // its log and its validator's name. The first start replaces it with the validator's safety file. Only the generation
 // of a key and Format create one, so no command that is repeated on a reinstalled host does.
-//
-//	Kind      Name                        Valid
-//	local     blank-KEY-IDENTITY.safety   While IDENTITY is the digest of its inode number and birth time, so not as a restored copy
-//	portable  blank-KEY.safety            Also as a copy, because init writes it for another host of a simulation
+// Its name is blank-KEY-IDENTITY.safety. It is valid while IDENTITY is the digest of its inode number and birth time, so not as a copy.
 
 func getDefaultWatermarkDirectory(keyFile string) string {
 	return filepath.Join(filepath.Dir(keyFile), "watermarks")
@@ -46,34 +43,32 @@ func (c *Config) getBlankFilePath(key signing.PrivateKey, suffix string) string 
 	return filepath.Join(c.GetWatermarkDirectory(), formatBlankFilePrefix(key)+suffix)
 }
 
-// CreateBlankSafetyFile records in a portable file that key has signed nothing. It uses only KeyFile and WatermarkDirectory.
-func (c *Config) CreateBlankSafetyFile(key signing.PrivateKey) error {
+// CreateBlankSafetyFile records that key has signed nothing, and returns the file's path. It uses only KeyFile and WatermarkDirectory.
+func (c *Config) CreateBlankSafetyFile(key signing.PrivateKey) (string, error) {
+	temporaryPath := c.getBlankFilePath(key, blankFileExtension)
 	err := durable.CreateDirectory(c.GetWatermarkDirectory(), 0o700)
 	if err == nil {
-		err = durable.WriteFile(c.getBlankFilePath(key, blankFileExtension), nil, 0o600)
+		err = durable.WriteFile(temporaryPath, nil, 0o600)
 	}
 	if err != nil {
-		return fmt.Errorf("create the blank safety file of %s: %w", c.KeyFile, err)
+		return "", fmt.Errorf("create the blank safety file of %s: %w", c.KeyFile, err)
 	}
-	return nil
-}
-
-// CreateLocalBlankSafetyFile is CreateBlankSafetyFile for a local file, and returns its path.
-func (c *Config) CreateLocalBlankSafetyFile(key signing.PrivateKey) (string, error) {
-	if err := c.CreateBlankSafetyFile(key); err != nil {
-		return "", err
-	}
-	portablePath := c.getBlankFilePath(key, blankFileExtension)
-	suffix, err := computeLocalSuffix(portablePath)
+	suffix, err := computeLocalSuffix(temporaryPath)
 	if err != nil {
 		return "", err
 	}
 	path := c.getBlankFilePath(key, suffix)
-	return path, errors.Join(os.Rename(portablePath, path), syncParentDirectory(path))
+	return path, errors.Join(os.Rename(temporaryPath, path), syncParentDirectory(path))
 }
 
-// ListBlankSafetyFiles returns the valid blank files of key. It also searches the default watermark directory, because the generation of a key reads no configuration.
-func (c *Config) ListBlankSafetyFiles(key signing.PrivateKey) (paths []string) {
+// ListBlankSafetyFiles returns the valid blank files of key.
+func (c *Config) ListBlankSafetyFiles(key signing.PrivateKey) []string {
+	originals, _ := c.findBlankSafetyFiles(key)
+	return originals
+}
+
+// findBlankSafetyFiles also searches the default watermark directory, because the generation of a key reads no configuration.
+func (c *Config) findBlankSafetyFiles(key signing.PrivateKey) (originals, copies []string) {
 	for _, directory := range slices.Compact([]string{c.GetWatermarkDirectory(), getDefaultWatermarkDirectory(c.KeyFile)}) {
 		files, _ := os.ReadDir(directory) // Without a blank file, the validator waits for its peers.
 		for _, file := range files {
@@ -82,12 +77,14 @@ func (c *Config) ListBlankSafetyFiles(key signing.PrivateKey) (paths []string) {
 				continue
 			}
 			path := filepath.Join(directory, file.Name())
-			if localSuffix, err := computeLocalSuffix(path); err == nil && (suffix == localSuffix || suffix == blankFileExtension) {
-				paths = append(paths, path)
+			if localSuffix, err := computeLocalSuffix(path); err == nil && suffix == localSuffix {
+				originals = append(originals, path)
+			} else {
+				copies = append(copies, path)
 			}
 		}
 	}
-	return paths
+	return originals, copies
 }
 
 // takeBlankSafetyFile reports whether it has durably deleted a blank file. One that remains would also apply after the loss of the host.

@@ -57,14 +57,14 @@ func Format(config Config) (path string, err error) {
 		if !location.IsEmpty() {
 			return fmt.Errorf("watermark_directory %s shows that %s has started before; start it without formatting", location.Directory, location.Name)
 		}
-		path, err = config.CreateLocalBlankSafetyFile(n.key)
+		path, err = config.CreateBlankSafetyFile(n.key)
 		return err
 	})
 	return path, err
 }
 
-// FormatFromData replaces the safety file of a stopped validator with the state in its data directory, and returns its path.
-// It refuses if receipt or the watermark directory shows an entry or an epoch that the data lacks.
+// FormatFromData replaces the absent safety file of a stopped validator with the state in its data directory, and returns its path.
+// It refuses if receipt shows an entry that the data lacks, or the watermark directory a block. It never changes an intact safety file.
 // receipt may be nil only if the data has no entry.
 func FormatFromData(config Config, receipt *pb.Certificate) (path string, err error) {
 	return copyDataState(config, func(log *genesis.Log, state *pb.SafetyState) error { return checkReceipt(log, state, receipt) })
@@ -95,11 +95,15 @@ func copyDataState(config Config, checkState func(*genesis.Log, *pb.SafetyState)
 		if height := safety.GetCertifiedHeight(n.log, state); height > storedHeight {
 			return fmt.Errorf("data_directory has the certificate of block %d, but ends at block %d; if it is a backup that has been started since, restore it again", height, storedHeight)
 		}
-		if err := cmp.Or(checkState(n.log, state), checkWatermarkDirectory(n.log, state, location)); err != nil {
+		existing, err := safety.Read(location)
+		if err != nil && !safety.IsAbsent(err) {
 			return err
 		}
 		path = location.GetPath()
-		_, err := safety.Create(location, n.log, state)
+		err = cmp.Or(checkState(n.log, state), checkExistingFile(n.log, state, existing), checkEarlierWatermark(n.log, state, location))
+		if err == nil && existing == nil {
+			_, err = safety.Create(location, n.log, state)
+		}
 		return err
 	})
 	return path, err
@@ -129,16 +133,22 @@ func checkReceipt(log *genesis.Log, state *pb.SafetyState, receipt *pb.Certifica
 	return nil
 }
 
-// checkWatermarkDirectory returns an error if an intact file shows that state lacks more than empty blocks.
-func checkWatermarkDirectory(log *genesis.Log, state *pb.SafetyState, location safety.Location) error {
-	existing, err := safety.Read(location)
-	if err != nil && !safety.IsAbsent(err) {
-		return err
-	}
+// checkExistingFile returns an error if existing, the state in an intact safety file or nil, has a certified block that state lacks.
+// Even an empty block counts, because a log that dropped it would sign its height a second time.
+func checkExistingFile(log *genesis.Log, state, existing *pb.SafetyState) error {
 	if existing.GetEpoch() > log.GetEpoch() || getCertifiedLogSize(log, existing) > getCertifiedLogSize(log, state) {
 		return fmt.Errorf("the safety file has epoch %d and %d entries, but data_directory has epoch %d and %d entries",
 			existing.GetEpoch(), getCertifiedLogSize(log, existing), log.GetEpoch(), getCertifiedLogSize(log, state))
 	}
+	if fileHeight, height := safety.GetCertifiedHeight(log, existing), safety.GetCertifiedHeight(log, state); fileHeight > height {
+		return fmt.Errorf("the safety file has the certificate of block %d, but data_directory ends at block %d; "+
+			"start a validator that has the later blocks, or if none has them, a successor log (docs/operations/backup.md)", fileHeight, height)
+	}
+	return nil
+}
+
+// checkEarlierWatermark returns an error if the watermark of an earlier release shows a block that state lacks.
+func checkEarlierWatermark(log *genesis.Log, state *pb.SafetyState, location safety.Location) error {
 	minHeight, err := safety.ReadEarlierHeight(location)
 	if height := safety.GetCertifiedHeight(log, state); err == nil && height < minHeight {
 		return fmt.Errorf("the watermark of the earlier release in %s has block %d, but data_directory ends at block %d", location.Directory, minHeight, height)

@@ -6,7 +6,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	"github.com/pilgrim-cloud/declog/internal/store/safety"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -26,16 +25,21 @@ func (n *node) checkWatermarkDisk() error {
 }
 
 // openQueuedSafetyFile is openSafetyFile for a session, whose end a stalled disk must not delay. A read-only node has no file.
-func (n *node) openQueuedSafetyFile(ctx context.Context, dataState *pb.SafetyState) (replica.SafetyFile, error) {
+func (n *node) openQueuedSafetyFile(ctx context.Context, dataState *pb.SafetyState) (queuedSafetyFile, error) {
 	if n.config.IsReadOnly {
-		return nil, nil
+		return queuedSafetyFile{}, nil
 	}
 	if err := n.checkWatermarkDisk(); err != nil {
 		n.logger.Error("the replica waits for a stalled disk", "error", err)
 	}
 	file := queuedSafetyFile{runOperation: func(operation func() error) error { return n.watermarkQueue.runOperation(ctx, operation) }}
-	if err := file.runOperation(func() (err error) { file.File, err = n.openSafetyFile(dataState); return err }); err != nil {
-		return nil, fmt.Errorf("watermark_directory: %w", err)
+	err := file.runOperation(func() (err error) {
+		file.File, err = n.openSafetyFile(dataState)
+		file.mayBeNew = n.mayBeNew(dataState)
+		return err
+	})
+	if err != nil {
+		return queuedSafetyFile{}, fmt.Errorf("watermark_directory: %w", err)
 	}
 	return file, nil
 }
@@ -60,6 +64,14 @@ func (n *node) openSafetyFile(dataState *pb.SafetyState) (*safety.File, error) {
 	return file, nil
 }
 
+// mayBeNew reports that the validator of a simulation log has only a copy of its blank safety file, as after init.
+// The copy does not show whether this is its first start.
+func (n *node) mayBeNew(dataState *pb.SafetyState) bool {
+	_, copies := n.config.findBlankSafetyFiles(n.key)
+	location := n.config.LocateSafetyFile(n.fileSystem, n.log.ID, n.record.GetName())
+	return n.log.Genesis.GetSimulation() && len(copies) > 0 && location.IsEmpty() && !hasVoted(dataState)
+}
+
 // hasVoted reports whether the owner of state has completed a recovery, after which it may have signed.
 func hasVoted(state *pb.SafetyState) bool { return state.GetVotedView().GetRound() > 0 }
 
@@ -67,6 +79,7 @@ func hasVoted(state *pb.SafetyState) bool { return state.GetVotedView().GetRound
 type queuedSafetyFile struct {
 	*safety.File
 	runOperation func(func() error) error
+	mayBeNew     bool
 }
 
 func (f queuedSafetyFile) Save(state *pb.SafetyState) error {

@@ -24,7 +24,7 @@ func createNodeWithNewKey(t *testing.T, keyDirectory string, validator int) *nod
 	log := genesistest.New(4, signingtest.Verifier{}).Log
 	n := &node{fileSystem: vfs.Default, log: log, record: log.Validators[validator], key: signing.GenerateKey(), logger: slog.New(slog.DiscardHandler)}
 	n.config.KeyFile = filepath.Join(keyDirectory, n.record.GetName()+".key")
-	require.Value(n.config.CreateLocalBlankSafetyFile(n.key))
+	require.Value(n.config.CreateBlankSafetyFile(n.key))
 	return n
 }
 
@@ -63,11 +63,11 @@ func TestBlankFileReplacesNoTraceOfAVote(t *testing.T) {
 
 	n := createNodeWithNewKey(t, t.TempDir(), 0)
 	require.NoError(t, require.Value(n.openSafetyFile(nil)).Save(votedState))
-	require.NoError(t, n.config.CreateBlankSafetyFile(n.key))
+	require.Value(n.config.CreateBlankSafetyFile(n.key))
 	if state, blankFiles := n.requireSafetyFile(t, nil, true), n.config.ListBlankSafetyFiles(n.key); !hasVoted(state) || len(blankFiles) > 0 {
 		t.Errorf("the state is {%v} and the blank files are %q, expected the vote and none", state, blankFiles)
 	}
-	require.NoError(t, n.config.CreateBlankSafetyFile(n.key))
+	require.Value(n.config.CreateBlankSafetyFile(n.key))
 	require.NoError(t, os.WriteFile(n.config.LocateSafetyFile(vfs.Default, n.log.ID, n.record.GetName()).GetPath(), []byte("corrupt"), 0o600))
 	n.requireSafetyFile(t, nil, false)
 }
@@ -76,11 +76,13 @@ func TestUndeletableBlankFileIsIgnored(t *testing.T) {
 	n := createNodeWithNewKey(t, t.TempDir(), 0)
 	// File modes do not restrict root, so a directory with a child stands for a file in a read-only key directory.
 	require.NoError(t, os.Remove(n.config.ListBlankSafetyFiles(n.key)[0]))
-	require.NoError(t, os.MkdirAll(filepath.Join(n.config.getBlankFilePath(n.key, blankFileExtension), "child"), 0o700))
+	path := n.config.getBlankFilePath(n.key, blankFileExtension)
+	require.NoError(t, os.MkdirAll(filepath.Join(path, "child"), 0o700))
+	require.NoError(t, os.Rename(path, n.config.getBlankFilePath(n.key, require.Value(computeLocalSuffix(path)))))
 	n.config.WatermarkDirectory = t.TempDir()
 	n.requireSafetyFile(t, nil, false)
 
-	require.Value(n.config.CreateLocalBlankSafetyFile(n.key)) // As Format does.
+	require.Value(n.config.CreateBlankSafetyFile(n.key)) // As Format does.
 	n.requireSafetyFile(t, nil, true)
 	require.NoError(t, os.RemoveAll(n.config.WatermarkDirectory))
 	n.requireSafetyFile(t, nil, false)

@@ -66,6 +66,9 @@ func (r *Replica) runWhenPersisted(effect consensus.Persist, callback func()) {
 
 // checkRecovery returns the reason for which the replica signs nothing, or nil.
 func (r *Replica) checkRecovery() error {
+	if err := r.core.CheckFork(); err != nil {
+		return fmt.Errorf("%w: %w", ingress.ErrUnavailable, addHaltRemedy(err))
+	}
 	err := r.core.CheckRecovery()
 	if err == nil && r.core.GetStatus().IsTermAbandoned {
 		err = r.core.CheckSafetyFile()

@@ -64,7 +64,7 @@ func (v *Voter) markAuthentic(t *task) {
 func (v *Voter) settleEarlyCall(t *task) {
 	if t.isAuthentic && t.isCounted() {
 		v.earlyCalls.removeCharge(t.admitted.ProposalID)
-		v.judgeQueue.RevealCall(&t.call)
+		v.judgeQueue.RevealCall(&t.call, v.config.GetElapsed())
 		v.releaseResult(t)
 	}
 }

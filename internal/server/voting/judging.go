@@ -67,7 +67,8 @@ func (v *Voter) startJudging(t *task) {
 		return
 	}
 	isProposed := t.admitted == nil && t.predictedDraw != nil && t.proposedAt.Height > v.config.Finalized.GetHeight()
-	if !v.needsJudgment(t) && (!isProposed || !v.earlyCalls.chargeCall(t.proposalID, t.getClient(), v.config.GetElapsed())) {
+	mayStartEarly := isProposed && v.judgeQueue.CanConcealCall(v.config.GetElapsed())
+	if !v.needsJudgment(t) && (!mayStartEarly || !v.earlyCalls.chargeCall(t.proposalID, t.getClient(), v.config.GetElapsed())) {
 		return
 	}
 	t.isJudgeStarted, t.judgeStartedAt = true, v.config.GetElapsed()

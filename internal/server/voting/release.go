@@ -78,7 +78,8 @@ func (v *Voter) releaseResult(t *task) {
 	if result == nil || t.isRemoved || !t.isCounted() {
 		return
 	}
-	if t.heldResult = nil; result.isFailure() {
+	t.heldResult = nil
+	if v.judgeQueue.RevealCall(&t.call, v.config.GetElapsed()); result.isFailure() {
 		v.handleJudgeFailure(t, result)
 		return
 	}

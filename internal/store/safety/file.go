@@ -93,8 +93,8 @@ func decodeFile(content []byte, owner Owner) (*pb.SafetyState, error) {
 		return nil, err
 	case record.GetVersion() != fileVersion:
 		return nil, fmt.Errorf("it has version %d, expected %d", record.GetVersion(), fileVersion)
-	case uint64(len(content)) != slotCount*record.GetSlotBytes():
-		return nil, fmt.Errorf("%w: its size is %d bytes, expected %d", ErrCorrupt, len(content), slotCount*record.GetSlotBytes())
+	case uint64(len(content)) != copyCount*slotCount*record.GetSlotBytes():
+		return nil, fmt.Errorf("%w: its size is %d bytes, expected %d", ErrCorrupt, len(content), copyCount*slotCount*record.GetSlotBytes())
 	case !bytes.Equal(record.GetLogId(), owner.LogID[:]) || record.GetValidator() != owner.Name:
 		return nil, fmt.Errorf("it belongs to %q of log %x, expected %q of log %s", record.GetValidator(), record.GetLogId(), owner.Name, owner.LogID)
 	}
@@ -149,7 +149,7 @@ func Open(location Location, log *genesis.Log, dataState *pb.SafetyState) (*File
 		return Create(location, log, state)
 	}
 	directory, probeKey := location.openDirectory(), location.formatLocalKey("probe")
-	if err := directory.Put(probeKey, make([]byte, slotCount*file.slotBytes)); err != nil {
+	if err := directory.Put(probeKey, make([]byte, copyCount*slotCount*file.slotBytes)); err != nil {
 		return nil, err
 	}
 	return file, directory.Delete(probeKey)
@@ -161,7 +161,7 @@ func (f *File) GetInitialState() (state *pb.SafetyState, minHeight uint64) {
 	return f.initialState, f.minHeight
 }
 
-// Save makes state durable. All calls but the first take one write and one fdatasync.
+// Save makes state durable. All calls but the first take one write for each copy, and one fdatasync.
 func (f *File) Save(state *pb.SafetyState) error {
 	record := signing.Marshal(&pb.SafetyRecord{
 		Version: fileVersion, LogId: f.location.LogID[:], Validator: f.location.Name, SlotBytes: uint64(f.slotBytes), State: state,
@@ -177,8 +177,11 @@ func (f *File) Save(state *pb.SafetyState) error {
 	if err != nil {
 		return err
 	}
-	offset := int64(f.sequence%slotCount) * int64(f.slotBytes)
-	if _, err = file.WriteAt(encodeSlot(f.sequence, record, countSectors(len(record))), offset); err == nil {
+	slot := encodeSlot(f.sequence, record, countSectors(len(record)))
+	for index := int64(f.sequence % slotCount); index < copyCount*slotCount && err == nil; index += slotCount {
+		_, err = file.WriteAt(slot, index*int64(f.slotBytes))
+	}
+	if err == nil {
 		err = file.SyncData()
 	}
 	return errors.Join(err, file.Close())
@@ -186,7 +189,7 @@ func (f *File) Save(state *pb.SafetyState) error {
 
 // replaceFile writes both slots atomically. It precedes the fence, which destroys what a conversion needs.
 func (f *File) replaceFile(record []byte) error {
-	content := bytes.Repeat(encodeSlot(f.sequence, record, f.slotBytes/sectorBytes), slotCount)
+	content := bytes.Repeat(encodeSlot(f.sequence, record, f.slotBytes/sectorBytes), copyCount*slotCount)
 	if err := f.location.openDirectory().Put(f.location.formatLocalKey(fileName), content); err != nil {
 		return err
 	}

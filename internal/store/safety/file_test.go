@@ -76,8 +76,8 @@ func TestEveryInterruptedWriteLeavesThePreviousState(t *testing.T) {
 				offsets = append(offsets, offset)
 			}
 		}
-		if len(offsets) != 3 {
-			t.Fatalf("the write changed the sectors at %v, expected three", offsets)
+		if len(offsets) != 3*copyCount {
+			t.Fatalf("the write changed the sectors at %v, expected three in each copy", offsets)
 		}
 		for subset := range 1<<len(offsets) - 1 {
 			torn := slices.Clone(before)
@@ -86,8 +86,12 @@ func TestEveryInterruptedWriteLeavesThePreviousState(t *testing.T) {
 					copy(torn[offset:], after[offset:][:sectorBytes])
 				}
 			}
-			if state, err := decodeFile(torn, location.Owner); !proto.Equal(state, buildState(height-1)) {
-				t.Errorf("sectors %03b of write %d give view {%v} and error %v, expected the previous state", subset, height, state.GetVotedView(), err)
+			expectedHeight := height - 1
+			if subset&0b111 == 0b111 { // The first copy is complete.
+				expectedHeight = height
+			}
+			if state, err := decodeFile(torn, location.Owner); !proto.Equal(state, buildState(expectedHeight)) {
+				t.Errorf("sectors %06b of write %d give view {%v} and error %v, expected the state of write %d", subset, height, state.GetVotedView(), err, expectedHeight)
 			}
 		}
 	}
@@ -99,14 +103,20 @@ func TestNoDamageSelectsTheOlderSlot(t *testing.T) {
 	file := require.Value(Create(location, testLog, large))
 	for height := uint64(2); height < 4; height++ {
 		require.NoError(t, file.Save(buildState(height)))
-		content := location.readContent()
+		content, expected := location.readContent(), buildState(height)
 		for offset := range content {
 			_, err := decodeFile(content[:offset], location.Owner)
 			require.ErrorIs(t, err, ErrCorrupt)
 			content[offset] ^= 1
+			if state, err := decodeFile(content, location.Owner); !proto.Equal(state, expected) {
+				t.Fatalf("damage at offset %d gives view {%v} and error %v, expected the last state", offset, state.GetVotedView(), err)
+			}
+			mirrorOffset := (offset + len(content)/copyCount) % len(content)
+			content[mirrorOffset] ^= 1
 			_, err = decodeFile(content, location.Owner)
 			require.ErrorIs(t, err, ErrCorrupt)
 			content[offset] ^= 1
+			content[mirrorOffset] ^= 1
 		}
 	}
 }

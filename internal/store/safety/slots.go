@@ -18,6 +18,8 @@ import (
 //	Intact, with one sequence             The write was complete           The slot counts
 //	Intact, with several sequences        No signature followed the write  The other slot counts
 //	One has a wrong checksum              The latest record may be lost    The file is corrupt
+//
+// The file's second half mirrors its first, and one fdatasync covers both. A sector has a wrong checksum only if both of its copies have.
 const (
 	sectorBytes       = 512
 	sectorHeaderBytes = 12
@@ -26,6 +28,7 @@ const (
 	// slotAlignmentBytes keeps the slots in separate pages, so that a write of one never rewrites the other.
 	slotAlignmentBytes = 4096
 	slotCount          = 2
+	copyCount          = 2
 )
 
 // ErrCorrupt means that a safety file or a watermark cannot be decoded.
@@ -59,15 +62,28 @@ func encodeSlot(sequence uint64, record []byte, sectorCount int) []byte {
 	return slot
 }
 
-// decodeSlots returns the record of the last complete write.
-func decodeSlots(content []byte) ([]byte, error) {
-	if len(content) == 0 || len(content)%(slotCount*slotAlignmentBytes) != 0 {
-		return nil, fmt.Errorf("%w: its size is %d bytes", ErrCorrupt, len(content))
+// mergeCopies returns the slots, with an intact copy of each sector. Intact copies differ only after an interrupted write, and then either is valid.
+func mergeCopies(mirrored []byte) ([]byte, error) {
+	if len(mirrored) == 0 || len(mirrored)%(copyCount*slotCount*slotAlignmentBytes) != 0 {
+		return nil, fmt.Errorf("%w: its size is %d bytes", ErrCorrupt, len(mirrored))
 	}
-	for offset := 0; offset < len(content); offset += sectorBytes {
-		if !hasValidChecksum(content[offset : offset+sectorBytes]) {
-			return nil, fmt.Errorf("%w: the sector at offset %d has a wrong checksum", ErrCorrupt, offset)
+	merged := make([]byte, 0, len(mirrored)/copyCount)
+	for offset, copyBytes := 0, len(mirrored)/copyCount; offset < copyBytes; offset += sectorBytes {
+		copies := [copyCount][]byte{mirrored[offset:][:sectorBytes], mirrored[copyBytes+offset:][:sectorBytes]}
+		index := slices.IndexFunc(copies[:], hasValidChecksum)
+		if index < 0 {
+			return nil, fmt.Errorf("%w: both copies of the sector at offset %d have a wrong checksum", ErrCorrupt, offset)
 		}
+		merged = append(merged, copies[index]...)
+	}
+	return merged, nil
+}
+
+// decodeSlots returns the record of the last complete write.
+func decodeSlots(mirrored []byte) ([]byte, error) {
+	content, err := mergeCopies(mirrored)
+	if err != nil {
+		return nil, err
 	}
 	var latest []byte
 	var latestSequence uint64

@@ -965,7 +965,9 @@ type BlockRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	FirstHeight uint64                 `protobuf:"varint,1,opt,name=first_height,json=firstHeight,proto3" json:"first_height,omitempty"`
 	// The sender's highest certified block, which the peer may hold without knowing that it is certified.
-	TargetId      []byte `protobuf:"bytes,2,opt,name=target_id,json=targetId,proto3" json:"target_id,omitempty"`
+	TargetId []byte `protobuf:"bytes,2,opt,name=target_id,json=targetId,proto3" json:"target_id,omitempty"`
+	// Set after an unsuccessful request. It finalizes the block before first_height, so a peer with another block there detects the fork.
+	RootProof     *QuorumCertificate `protobuf:"bytes,3,opt,name=root_proof,json=rootProof,proto3" json:"root_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1010,6 +1012,13 @@ func (x *BlockRequest) GetFirstHeight() uint64 {
 func (x *BlockRequest) GetTargetId() []byte {
 	if x != nil {
 		return x.TargetId
+	}
+	return nil
+}
+
+func (x *BlockRequest) GetRootProof() *QuorumCertificate {
+	if x != nil {
+		return x.RootProof
 	}
 	return nil
 }
@@ -1286,10 +1295,12 @@ const file_declog_v1_consensus_proto_rawDesc = "" +
 	"\n" +
 	"is_witness\x18\x04 \x01(\bR\tisWitness\x12 \n" +
 	"\fis_read_only\x18\x05 \x01(\bR\n" +
-	"isReadOnlyJ\x04\b\x06\x10\aR\x10is_epoch_witness\"N\n" +
+	"isReadOnlyJ\x04\b\x06\x10\aR\x10is_epoch_witness\"\x8b\x01\n" +
 	"\fBlockRequest\x12!\n" +
 	"\ffirst_height\x18\x01 \x01(\x04R\vfirstHeight\x12\x1b\n" +
-	"\ttarget_id\x18\x02 \x01(\fR\btargetId\"y\n" +
+	"\ttarget_id\x18\x02 \x01(\fR\btargetId\x12;\n" +
+	"\n" +
+	"root_proof\x18\x03 \x01(\v2\x1c.declog.v1.QuorumCertificateR\trootProof\"y\n" +
 	"\rBlockResponse\x12(\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x10.declog.v1.BlockR\x06blocks\x12>\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x1c.declog.v1.QuorumCertificateR\vcertificate\"\xaa\x01\n" +
@@ -1365,16 +1376,17 @@ var file_declog_v1_consensus_proto_depIdxs = []int32{
 	6,  // 18: declog.v1.CertificateSet.complaint_certificate:type_name -> declog.v1.ComplaintCertificate
 	2,  // 19: declog.v1.ProgressReport.certified_view:type_name -> declog.v1.ConsensusView
 	9,  // 20: declog.v1.CertificateUpdate.certificates:type_name -> declog.v1.CertificateSet
-	17, // 21: declog.v1.BlockResponse.blocks:type_name -> declog.v1.Block
-	18, // 22: declog.v1.BlockResponse.certificate:type_name -> declog.v1.QuorumCertificate
-	16, // 23: declog.v1.SafetyRecord.state:type_name -> declog.v1.SafetyState
-	9,  // 24: declog.v1.SafetyState.certificates:type_name -> declog.v1.CertificateSet
-	2,  // 25: declog.v1.SafetyState.voted_view:type_name -> declog.v1.ConsensusView
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	18, // 21: declog.v1.BlockRequest.root_proof:type_name -> declog.v1.QuorumCertificate
+	17, // 22: declog.v1.BlockResponse.blocks:type_name -> declog.v1.Block
+	18, // 23: declog.v1.BlockResponse.certificate:type_name -> declog.v1.QuorumCertificate
+	16, // 24: declog.v1.SafetyRecord.state:type_name -> declog.v1.SafetyState
+	9,  // 25: declog.v1.SafetyState.certificates:type_name -> declog.v1.CertificateSet
+	2,  // 26: declog.v1.SafetyState.voted_view:type_name -> declog.v1.ConsensusView
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_consensus_proto_init() }
