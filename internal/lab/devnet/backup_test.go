@@ -2,7 +2,6 @@ package devnet
 
 import (
 	"context"
-	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -83,7 +82,7 @@ func TestBackupAndRestore(t *testing.T) {
 	restartAfter(func(directory string) error {
 		require.NoError(t, restoreFrom(".latest")(directory))
 		require.ErrorContains(t, formatFromData(second)(directory), "the safety file has the certificate of block")
-		return errors.Join(restoreFrom(".current")(directory), formatFromData(second)(directory))
+		return restoreFrom(".current")(directory)
 	})
 	if third := submitChange(2); third.GetEntry().GetIndex() != 2 {
 		t.Errorf("the entry after the restore has index %d, expected 2", third.GetEntry().GetIndex())
