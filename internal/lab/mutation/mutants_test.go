@@ -184,7 +184,7 @@ var mutants = []mutant{
 	{
 		"a copied blank file needs the replies of all validators",
 		[]patch{{"internal/protocol/consensus/lostvotes.go", "== c.committee.GetSize()", ">= c.committee.GetQuorumSize()"}},
-		simPackage, "TestCopiedBlankFilesBeginALogOnlyWithAllValidators", "propos",
+		simPackage, "TestCopiedBlankFilesBeginALogOnlyWithAllValidators", "a second history begins",
 	},
 	{
 		"the data has the block that the safety file finalizes",
