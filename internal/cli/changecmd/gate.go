@@ -110,14 +110,14 @@ func (g *gateCommand) claimChanges(ctx context.Context, cluster *client.Client, 
 	if err := g.checkCertificates(cluster.GetVerifier(), arguments); err != nil || errors.Join(g.failures...) != nil {
 		return err
 	}
-	if g.workspace != nil {
-		if err := pipeline.CheckRestrictions(ctx, cluster, g.workspace); err != nil {
-			return fmt.Errorf("blocked: %w", err)
-		}
-	}
 	if len(g.list.Exempt) > 0 {
 		if err := pipeline.ClaimExemptions(ctx, cluster, g.workspace, g.options); err != nil {
 			return g.explainExemptionFailure(err)
+		}
+	}
+	if g.workspace != nil {
+		if err := pipeline.CheckRestrictions(ctx, cluster, g.workspace); err != nil {
+			return fmt.Errorf("blocked: %w", err)
 		}
 	}
 	if len(g.decisions) == 0 {
