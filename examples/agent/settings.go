@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"strings"
 )
 
 const (
@@ -43,9 +44,35 @@ func parseRequestSettings(parametersJSON string, contextTokens int) (settings re
 	if settings.maxPromptBytes = contextTokens - outputTokens - maxTemplateTokens; settings.maxPromptBytes <= 0 {
 		return settings, fmt.Errorf("-context-tokens is %d, expected the model's context length on this server, above %d", contextTokens, outputTokens+maxTemplateTokens)
 	}
+	// A float64 rounds an integer above 2^53, such as a seed.
+	decoder := json.NewDecoder(strings.NewReader(parametersJSON))
+	decoder.UseNumber()
+	if err := decoder.Decode(&settings.parameters); err != nil {
+		return settings, err
+	}
+	normalizeNumbers(settings.parameters)
 	canonical, err := json.Marshal(settings.parameters)
 	settings.parametersDigest = sha256.Sum256(canonical)
 	return settings, err
+}
+
+// normalizeNumbers replaces each json.Number in value by a float64, so that 1 and 1.0 have one digest. It keeps the text of a number from 2^53 on.
+func normalizeNumbers(value any) any {
+	switch typed := value.(type) {
+	case json.Number:
+		if number, err := typed.Float64(); err == nil && math.Abs(number) < 1<<53 {
+			return number
+		}
+	case map[string]any:
+		for name, member := range typed {
+			typed[name] = normalizeNumbers(member)
+		}
+	case []any:
+		for index, element := range typed {
+			typed[index] = normalizeNumbers(element)
+		}
+	}
+	return value
 }
 
 func (s requestSettings) formatVersion(model string) string {
