@@ -42,6 +42,9 @@ type Rules struct {
 	// HasOnlySignedWaivers ignores continue_in_outage, so that only operators waive a lineage.
 	HasOnlySignedWaivers bool
 
+	// RequiresRecoveryReports keeps a validator unusable, also in the next epoch, until the reports that omit it rule out a quorum.
+	RequiresRecoveryReports bool
+
 	// IgnoresOrphanReports admits no orphaned attempt, because no verdict is released before its attempt is finalized.
 	IgnoresOrphanReports bool
 	// CountsInterruptedDraws starts a cooldown for a proposal that governance or the end of an epoch ends, whatever its ordered votes.
@@ -86,6 +89,8 @@ func buildRules(version int) Rules {
 		TracksStaleReports:    version >= 3,
 
 		HasOnlySignedWaivers: version >= 4,
+
+		RequiresRecoveryReports: version >= 4,
 
 		IgnoresOrphanReports:   version >= 4,
 		CountsInterruptedDraws: version >= 4,
