@@ -31,6 +31,7 @@ type judgeFailure struct {
 func runJudgeFailureScenario(t *testing.T, script func(s *lineageScenario, failure *judgeFailure, submit func() *request)) {
 	runWithoutHeal(t, func(base *simulation) {
 		s, failure := &lineageScenario{simulation: base}, &judgeFailure{}
+		s.changesMembership = true
 		injectFailure := func(p *process, isProbe bool, startCall voting.JudgeFunc) voting.JudgeFunc {
 			return func(c *justification.Case, done func(judge.Judgment, error)) {
 				if !slices.Contains(s.lineage, p.node) || failure.reason == 0 && failure.err == nil || isProbe && failure.sparesProbe {

@@ -168,7 +168,9 @@ func adaptToEpoch(log *genesis.Log, state *pb.SnapshotState) error {
 	}
 	state.Successor = nil
 	if state.Outage != nil {
-		state.Outage.Reports, state.Outage.LastUnusableHeights, state.Outage.StaleUnusableValidators = nil, nil, nil
+		if err := transferReports(state, log); err != nil {
+			return fmt.Errorf("outage reports: %w", err)
+		}
 	}
 	if state.Archive != nil {
 		state.Archive.Acknowledgements, state.Archive.SealRequests = nil, nil

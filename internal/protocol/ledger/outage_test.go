@@ -66,8 +66,20 @@ func TestWithheldReportsCauseNoOutage(t *testing.T) {
 	h.requireOutageEntries(h.executeBlock(0))
 }
 
-func TestOmittedBallotsProlongNoOutage(t *testing.T) {
+func TestOnlyReportsOfARecoveryEndAnOutage(t *testing.T) {
 	h := newHarness(t)
+	h.setReports(newSpan(0, 43), firstLineage)
+	h.executeBlock(10)
+	h.online = newSpan(1, validatorCount)
+	h.requireOutageEntries(h.runFor(3_001))
+	h.requireWaitingDomains("access", "deletion", "firewall")
+	h.setReports(newSpan(0, 42), firstLineage)
+	h.requireOutageEntries(h.executeBlock(10), "lineage-0 0 false")
+}
+
+func TestOmittedBallotsProlongNoOutageInVersion3(t *testing.T) {
+	h := newHarness(t)
+	h.blockVersion = 3
 	h.setReports(newSpan(0, 43), firstLineage)
 	h.executeBlock(10)
 	h.online = newSpan(1, validatorCount)
@@ -101,12 +113,14 @@ func TestSlowClocksHideNoOutage(t *testing.T) {
 	h.requireWaitingDomains("access", "deletion", "firewall")
 }
 
-func TestNextEpochInheritsNoUnusableValidator(t *testing.T) {
+func TestNextEpochInheritsOnlyTheContinuingUnusableValidators(t *testing.T) {
 	h := newHarness(t)
-	h.reportOutageWithSlowClocks()
-	h.requireOutageEntries(h.executeBlock(10), "lineage-7 3 false")
-	h.queueAction(0, h.draftReplacement())
-	requireEqual(t, "unusable validators", h.restoreNextEpoch(h.executeBlock(10)).GetUnusable(), validatorset.Set{})
+	h.requireOutageEntries(h.reportUnusable(firstLineage), "lineage-0 3 false")
+	h.queueAction(1, h.draftReplacement())
+	next := h.restoreNextEpoch(h.executeBlock(10))
+	requireEqual(t, "unusable validators", next.GetUnusable(), firstLineage.Subtract(validatorset.New(0)))
+	requireEqual(t, "HasReportedJudgeFailure of the new validator", next.HasReportedJudgeFailure(0), false)
+	requireEqual(t, "HasReportedJudgeFailure of a continuing validator", next.HasReportedJudgeFailure(8), true)
 }
 
 func TestClockErrorEndsAnOutageInVersion2(t *testing.T) {

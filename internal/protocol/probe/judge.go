@@ -31,6 +31,8 @@ type JudgeDetector struct {
 	hasProbeFailed, isWorking bool
 	// refusesProbe is set if the judge has never assessed the probe case, and has attributed its last error to that case.
 	refusesProbe bool
+	// hasResponded is set by the first verdict, or probe that did not fail.
+	hasResponded bool
 }
 
 type callResult int
@@ -80,7 +82,7 @@ func (d *JudgeDetector) StartProbe() bool {
 func (d *JudgeDetector) HandleLiveResult(judgment judge.Judgment, err error) {
 	switch classifyCall(judgment, err) {
 	case resultAssessed:
-		*d = JudgeDetector{isProbing: d.isProbing, hasAssessedProbe: d.hasAssessedProbe, baselineTicks: d.baselineTicks, hasProbeFailed: d.hasProbeFailed, isWorking: true}
+		*d = JudgeDetector{isProbing: d.isProbing, hasAssessedProbe: d.hasAssessedProbe, baselineTicks: d.baselineTicks, hasProbeFailed: d.hasProbeFailed, isWorking: true, hasResponded: true}
 	case resultCaseError, resultFailed:
 		d.isSuspected = true
 	}
@@ -101,6 +103,7 @@ func (d *JudgeDetector) HandleProbeResult(judgment judge.Judgment, err error) {
 	default:
 		next.wasInconclusive, next.refusesProbe = d.isSuspected, result == resultCaseError
 	}
+	next.hasResponded = d.hasResponded || next.failureCount == 0
 	*d = next
 }
 
@@ -116,6 +119,9 @@ func (d *JudgeDetector) TakeRecovery() bool {
 
 // HasFailed reports whether the judge fails on the probe case.
 func (d *JudgeDetector) HasFailed() bool { return d.failureCount >= maxFailureCount }
+
+// HasResponded reports whether any call has ruled out that a failure from before the detector's creation continues.
+func (d *JudgeDetector) HasResponded() bool { return d.hasResponded }
 
 // IsHealthy reports whether a verdict has followed the judge's last error, and TakeRecovery has nothing to report.
 func (d *JudgeDetector) IsHealthy() bool {

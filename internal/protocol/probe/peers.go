@@ -29,11 +29,17 @@ const (
 
 // PeerDetector probes only the peers that are disconnected or whose ballots are missing from the blocks, so a healthy cluster
 // sends no probe. A leader can thus cause probes, but only a peer's own silence or statement causes a report.
+//
+// A peer that is unusable by the ledger stays in the report until it answers. So an observer that has no observation of it,
+// as after a restart or a partition, does not report a recovery.
 type PeerDetector struct {
 	self         int
 	timeoutTicks int
 	tickCount    int
 	peers        []peerState
+	// getLogged returns the validators that are unusable by the ledger. recovered holds those that have answered since, with a working judge.
+	getLogged func() validatorset.Set
+	recovered validatorset.Set
 	// queuedBytes is the evidence that the slowest link has yet to deliver.
 	queuedBytes uint64
 }
@@ -52,8 +58,8 @@ type peerState struct {
 }
 
 // NewPeerDetector returns the detector of validator self. A connected peer has at least timeout to answer.
-func NewPeerDetector(self, validatorCount int, timeout time.Duration) *PeerDetector {
-	return &PeerDetector{self: self, timeoutTicks: max(int((timeout+TickInterval-1)/TickInterval), minTimeoutTicks), peers: make([]peerState, validatorCount)}
+func NewPeerDetector(self, validatorCount int, timeout time.Duration, getLogged func() validatorset.Set) *PeerDetector {
+	return &PeerDetector{self: self, timeoutTicks: max(int((timeout+TickInterval-1)/TickInterval), minTimeoutTicks), peers: make([]peerState, validatorCount), getLogged: getLogged}
 }
 
 // HandleDisconnect shortens the peer's timeout to one tick, until it answers.
@@ -68,7 +74,8 @@ func (d *PeerDetector) AddEvidenceBytes(size uint64) {
 func (d *PeerDetector) HandleAnswer(peer int, hasJudgeFailed bool) {
 	state := &d.peers[peer]
 	*state = peerState{sequence: state.sequence, ownSequence: state.ownSequence, nextProbeTick: d.tickCount + repeatTicks}
-	if hasJudgeFailed {
+	if d.recovered.Add(peer); hasJudgeFailed {
+		d.recovered.Remove(peer)
 		state.judgeFailedUntilTick = d.tickCount + statementTicks
 	}
 }
@@ -77,14 +84,15 @@ func (d *PeerDetector) HandleAnswer(peer int, hasJudgeFailed bool) {
 func (d *PeerDetector) Tick(getSequence func(validator int) uint64) (targets validatorset.Set) {
 	d.tickCount++
 	d.queuedBytes -= min(d.queuedBytes, minLinkBytesPerTick)
-	ownSequence := getSequence(d.self)
+	d.recovered = d.recovered.Intersect(d.getLogged())
+	ownSequence, unrecovered := getSequence(d.self), d.getUnrecovered()
 	for peer := range d.peers {
 		state := &d.peers[peer]
 		if sequence := getSequence(peer); sequence != state.sequence {
 			state.sequence, state.ownSequence = sequence, ownSequence
 		}
 		isDue := d.tickCount >= state.nextProbeTick
-		if state.silentTicks == 0 && !state.isDisconnected && (!isDue || ownSequence <= state.ownSequence+maxBallotLag) {
+		if state.silentTicks == 0 && !state.isDisconnected && (!isDue || ownSequence <= state.ownSequence+maxBallotLag && !unrecovered.Contains(peer)) {
 			continue
 		}
 		if !d.isSilent(state) {
@@ -109,14 +117,19 @@ func (d *PeerDetector) DiscardObservations() {
 		d.HandleAnswer(peer, false)
 		d.peers[peer].nextProbeTick = 0
 	}
+	d.recovered = validatorset.Set{}
 }
 
-// GetUnusable returns the peers that have not answered in time, or that state that their judge has failed.
+func (d *PeerDetector) getUnrecovered() validatorset.Set {
+	return d.getLogged().Subtract(d.recovered).Subtract(validatorset.New(d.self))
+}
+
+// GetUnusable returns the peers that have not answered in time, that state that their judge has failed, or that have not recovered.
 func (d *PeerDetector) GetUnusable() (unusable validatorset.Set) {
 	for peer := range d.peers {
 		if state := &d.peers[peer]; d.isSilent(state) || d.tickCount < state.judgeFailedUntilTick {
 			unusable.Add(peer)
 		}
 	}
-	return unusable
+	return unusable.Union(d.getUnrecovered())
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/judge"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
 type call struct {
@@ -99,7 +100,7 @@ func TestJudgeThatWasNeverIdleFailsAndRecovers(t *testing.T) {
 }
 
 func TestPeersWhoseBallotsAreOrderedAreNotProbed(t *testing.T) {
-	detector := NewPeerDetector(0, 4, 0)
+	detector := NewPeerDetector(0, 4, 0, func() validatorset.Set { return validatorset.Set{} })
 	for tick := range uint64(100) {
 		if targets := detector.Tick(func(validator int) uint64 { return (tick + uint64(validator)) / 4 }); !targets.IsEmpty() {
 			t.Fatalf("tick %d probes %v, expected nobody", tick, targets)

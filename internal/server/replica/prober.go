@@ -24,6 +24,8 @@ type proberHost interface {
 	hasQuorumContact() bool
 	IsParticipating() bool
 	getOrderedSequence(validator int) uint64
+	getLoggedUnusable() validatorset.Set
+	hasReportedJudgeFailure() bool
 	getJudgeVersion() string
 	// syncProbeWrite writes a record, and runs done once that is durable.
 	syncProbeWrite(done func())
@@ -53,13 +55,18 @@ type prober struct {
 }
 
 func newProber(config *Config, host proberHost, timeout time.Duration) *prober {
-	return &prober{config: config, host: host, peers: probe.NewPeerDetector(config.Self, config.Log.Committee.GetSize(), timeout)}
+	return &prober{config: config, host: host, peers: probe.NewPeerDetector(config.Self, config.Log.Committee.GetSize(), timeout, host.getLoggedUnusable)}
+}
+
+// hasJudgeFailed takes the state before a restart or an epoch change from the ledger, until the judge has responded.
+func (p *prober) hasJudgeFailed() bool {
+	return p.judge.HasFailed() || !p.judge.HasResponded() && p.host.IsParticipating() && p.host.hasReportedJudgeFailure()
 }
 
 // getReport returns the validators that this one observes to be unusable.
 func (p *prober) getReport() validatorset.Set {
 	report := p.peers.GetUnusable()
-	if p.judge.HasFailed() {
+	if p.hasJudgeFailed() {
 		report.Add(p.config.Self)
 	}
 	return report
@@ -113,7 +120,7 @@ func (p *prober) probeJudge() {
 
 // stateJudgeHealth broadcasts each change of the judge's health, and repeats a failure every second.
 func (p *prober) stateJudgeHealth() {
-	hasFailed, now := p.judge.HasFailed(), p.config.Scheduler.GetElapsed()
+	hasFailed, now := p.hasJudgeFailed(), p.config.Scheduler.GetElapsed()
 	if hasFailed != p.hasStatedFailure {
 		p.config.Logger.Warn("the judge's health changed", "failed", hasFailed)
 	} else if !hasFailed || now-p.statedAt < time.Second {
@@ -124,7 +131,7 @@ func (p *prober) stateJudgeHealth() {
 }
 
 func (p *prober) buildAnswer() *pb.PeerMessage {
-	answer := &pb.ProbeAnswer{JudgeFailed: p.judge.HasFailed(), CatchingUp: !p.host.IsParticipating()}
+	answer := &pb.ProbeAnswer{JudgeFailed: p.hasJudgeFailed(), CatchingUp: !p.host.IsParticipating()}
 	return &pb.PeerMessage{Body: &pb.PeerMessage_ProbeAnswer{ProbeAnswer: answer}}
 }
 
@@ -177,6 +184,12 @@ func (r *Replica) hasQuorumContact() bool { return r.IsParticipating() && !r.fin
 
 func (r *Replica) getOrderedSequence(validator int) uint64 {
 	return r.speculative.GetSequence(validator)
+}
+
+func (r *Replica) getLoggedUnusable() validatorset.Set { return r.speculative.GetUnusable() }
+
+func (r *Replica) hasReportedJudgeFailure() bool {
+	return r.speculative.HasReportedJudgeFailure(r.config.Self)
 }
 
 func (r *Replica) getJudgeVersion() string {
