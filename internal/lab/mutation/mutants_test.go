@@ -53,7 +53,7 @@ var mutants = []mutant{
 	},
 	{
 		"a validator reports only a finished conversion of its rationales",
-		[]patch{{"internal/store/archive/rationaleconverter.go", "c.history.LogSize > 0 && c.countUnconverted() == 0", "c.history.LogSize > 0"}},
+		[]patch{{"internal/store/archive/oldrationales/converter.go", "c.history.LogSize > 0 && c.CountUnconverted() == 0", "c.history.LogSize > 0"}},
 		"./internal/store/archive", "TestReportOfAFinishedConversionOutlastsItsSenderAndARestart", "expected validator 0 among them: true",
 	},
 	{
@@ -83,7 +83,7 @@ var mutants = []mutant{
 	},
 	{
 		"a converted rationale belongs to the attempt that its voter signed",
-		[]patch{{"internal/store/archive/oldrationalevotes.go", "!group.MatchesIDs(attemptIDs)", "false"}},
+		[]patch{{"internal/store/archive/oldrationales/votes.go", "!group.MatchesIDs(attemptIDs)", "false"}},
 		"./internal/store/archive", "TestHotRationalesAreConvertedOnceBeforeAnyEviction", "expected only its own",
 	},
 	{
@@ -180,6 +180,11 @@ var mutants = []mutant{
 		"a copy of a blank safety file is invalid",
 		[]patch{{"internal/server/node/blankfile.go", "suffix == localSuffix", "len(suffix) == len(localSuffix)"}},
 		"./internal/server/node", "TestRestoredBlankFileGivesNoSecondFirstStart", "the safety file is present",
+	},
+	{
+		"a copied blank file needs the replies of all validators",
+		[]patch{{"internal/protocol/consensus/lostvotes.go", "== c.committee.GetSize()", ">= c.committee.GetQuorumSize()"}},
+		simPackage, "TestCopiedBlankFilesBeginALogOnlyWithAllValidators", "a second history begins",
 	},
 	{
 		"the data has the block that the safety file finalizes",
@@ -319,7 +324,7 @@ var mutants = []mutant{
 	},
 	{
 		"load reports omit the end of an early call",
-		[]patch{{"internal/server/load/judgequeue.go", "err == nil && call.IsConcealed", "false"}},
+		[]patch{{"internal/server/load/judgequeue.go", "call.IsConcealed && !judge.IsRateLimit(err)", "false"}},
 		"./internal/server/load", "TestEndOfAConcealedCallIsReportedOnlyOnceItIsRevealed", "a call takes 1s",
 	},
 	{
