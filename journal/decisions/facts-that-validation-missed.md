@@ -1,0 +1,28 @@
+# Facts that the validation of claims missed
+
+## Problem
+
+After [the first variants](variants-of-known-harm.md), five known ways remained in which a change passed against what the log had seen, and one ordinary grant was refused.
+The alternatives below were rejected by reasoning, unless a number is given.
+
+| Bug | Cause | Chosen | Rejected |
+|---|---|---|---|
+| V4-8: a denial withdrew nothing if judges refused for another reason | A rejection had one citation | The validator adds one for each obligation that attested records contradict. Ballots, entries and both verifiers already had room for several | Replacing the judge's citation loses a hold beside a denial. Marking contrary items in the evidence summary makes every checker evaluate predicates for every valid change |
+| V4-16: a verified backup beside a newer corrupt one | Any one record met an obligation | `latest_by`: the check of an endorsement fails if a record about the same subject is not older and fails the predicate | A rule in the simulated judge helps no real one. Applying it to all obligations would change released policies, and a reviewer's later approval would cancel the owner's |
+| V4-15: a deletion inside a backup's location | Readers named ancestors, but nothing stood for descendants | A change also writes `ANCESTOR/*`, and a backup reads `LOCATION/*`, as with intention locks | Writing the ancestors themselves makes all of `bucket/...` conflict through `bucket` |
+| V4-12: commits from before the upgrade | Version 3 kept no resource or evidence | Such an authorization reads and writes everything | Denying all of them, as after version 1, stops every running pipeline although nothing conflicts. Rebuilding footprints from the archive needs I/O in the ledger |
+| V4-17: unlimited draws by rewording | Version 4 had dropped the throttle on refusals | 128 failed draws per cooldown for one client's changes that differ only in what no attestor covers | The throttle of release 0.3 stops approved changes too, and valid changes raise its allowance without bound |
+| V4-18: `roles/viewer` | Its permissions are not all reads | A list of viewer roles, whose attested permissions must pass only the lists that forbid | A copy of December 2026 (`jdyke/gcp_iam_update_bot`) has 6,407 permissions, of which about 600 are no data actions, mostly with a verb of their own. They fit in no receipt |
+
+## What failed
+
+- The first form of the viewer rule forbade only `iam.serviceAccount*`, so `iam.roles.update` passed. An existing test showed it. Now all of `iam.` must be data actions, which took one more pattern for the published role.
+- The access policy grew past its limit by 208 bytes. Indentation inside its expressions and shorter descriptions paid for that.
+- A limit on rewording at the admission alone lets a burst through. It is therefore checked again at the commit. Variants that are decided before the 128th failure still count as separate changes, because until then they look like a large plan.
+
+## Cost
+
+No round is added. A reader evaluates the predicate for the other records of an item too, which is two more evaluations under the reference load.
+A claim writes one more key for each `/` in its resource. The shipped policies never reach the limit on rewording.
+Under a policy that attests no content, a busy client with 128 refusals in an hour now waits, where release 0.3 allowed half of its proposals to be refused.
+After an upgrade, claims without a result delay dependent changes by up to one execution window.
