@@ -1014,7 +1014,7 @@ func (x *Citation) GetLocation() string {
 type Vote struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Verdict Verdict                `protobuf:"varint,1,opt,name=verdict,proto3,enum=declog.v1.Verdict" json:"verdict,omitempty"`
-	// An endorsement has one citation per obligation, in order. A rejection has exactly one.
+	// An endorsement has one citation per obligation, in order. A rejection has one or more, which differ in obligation or item.
 	Citations        []*Citation      `protobuf:"bytes,2,rep,name=citations,proto3" json:"citations,omitempty"`
 	AbstentionReason AbstentionReason `protobuf:"varint,3,opt,name=abstention_reason,json=abstentionReason,proto3,enum=declog.v1.AbstentionReason" json:"abstention_reason,omitempty"`
 	// In an abstention, the 1-based number of the obligation that could not be assessed, or 0.
