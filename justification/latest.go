@@ -42,7 +42,8 @@ func (c *Case) checkLatest(key citationKey, cited gjson.Result) error {
 			if triedCount++; triedCount > maxTriedRecords {
 				return fmt.Errorf("over %d records of kind %q are not older than it; submit only the relevant ones", maxTriedRecords, item.GetKind())
 			}
-			if c.evaluatePredicate(c.Policy, key, record) != nil && c.evaluatePredicate(c.Policy.loadSubjectPolicy(), key, record) == nil {
+			// A record whose subject is unreadable may be about this change.
+			if c.evaluatePredicate(c.Policy, key, record) != nil && !errors.Is(c.evaluatePredicate(c.Policy.loadSubjectPolicy(), key, record), errPredicateFalse) {
 				return fmt.Errorf("%w in item %q that is not older and does not meet the obligation: %.200s", errSuperseded, item.GetName(), cmp.Or(record.Raw, record.Str))
 			}
 		}
@@ -58,13 +59,13 @@ func parseRecordTime(record gjson.Result, member string) (parsed time.Time) {
 	return parsed
 }
 
-// iterateRecords yields a JSON document, the elements of an array, or the lines of any other item. It requires c.mutex.
+// iterateRecords yields a JSON document, the elements of an array, or the lines of any other item, with null for an invalid one. It requires c.mutex.
 func (c *Case) iterateRecords(item uint32) iter.Seq[gjson.Result] {
 	return func(yield func(gjson.Result) bool) {
 		switch parsed := c.parseItemLocked(item); {
 		case parsed.err != nil:
 			for line := range bytes.Lines(c.getContent(item)) {
-				if record, err := parseText(bytes.TrimRight(line, "\r\n"), MaxAttestedValueBytes); err == nil && len(bytes.TrimSpace(line)) > 0 && !yield(record) {
+				if record, _ := parseText(bytes.TrimRight(line, "\r\n"), MaxAttestedValueBytes); len(bytes.TrimSpace(line)) > 0 && !yield(record) {
 					return
 				}
 			}
