@@ -32,7 +32,8 @@ func NewRecoverCommand(app *console.Application) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "recover STORE... --genesis G --output DIR",
 		Short: "Write the full certificate of each archived entry, from the object stores alone",
-		Long: `Each STORE is a validator's archive directory, or its node.toml. Any t+1 intact ones suffice.
+		Long: `Each STORE is a validator's archive directory, or its node.toml. Any t of the committee may be missing,
+and any with t+1 distinct shards of each segment suffice.
 Each certificate has the entry's evidence and ballots, and is verified against genesis. The stores are only read.
 The rationales of the votes are written to DIR/rationales.`,
 		Example: "  declog recover validator-*/node.toml --genesis genesis.json --output recovered",

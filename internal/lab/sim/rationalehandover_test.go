@@ -162,7 +162,7 @@ func TestRationalesSurviveTheRemovalOfALostValidatorAndTheLossOfItsSuccessor(t *
 	})
 }
 
-func TestAnyTPlusOneObjectStoresRestoreRationalesAfterGrowth(t *testing.T) {
+func TestObjectStoresWithDistinctShardsRestoreRationalesAfterGrowth(t *testing.T) {
 	runScenario(t, func(s *simulation) {
 		spares := s.startClusterWithRationales(4, 1)
 		stopLoad := s.startSteadyLoad(archiveLoadInterval)
@@ -171,12 +171,11 @@ func TestAnyTPlusOneObjectStoresRestoreRationalesAfterGrowth(t *testing.T) {
 		entryCount := s.nodes[1].getArchiveStatus().GetFirstHotIndex()
 		s.operator.changeMembership(spares, nil)
 		s.runUntilHandedOver()
-		s.runUntilSupplemented(s.nodes)
-		for _, n := range s.nodes[1:4] {
+		for _, n := range s.nodes[:3] {
 			n.eraseBucket()
 		}
 		s.runFor(time.Minute)
-		for _, author := range s.nodes[1:4] {
+		for _, author := range s.nodes[:3] {
 			s.checkRationales(s.checker.entries[:entryCount], author, []*node{author})
 		}
 	})

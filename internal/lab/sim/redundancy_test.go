@@ -2,12 +2,12 @@ package sim
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/supplementtest"
+	"github.com/pilgrim-cloud/declog/signing"
 )
 
 // Data of the committee of 7 needs 3 shards, although the committee of 6 codes new data for 2.
@@ -48,12 +48,12 @@ func TestRedundancyCountsARepeatedShardOnce(t *testing.T) {
 	})
 }
 
-func TestAnyTPlusOneObjectStoresServeHistoryAfterGrowth(t *testing.T) {
+func TestStoredSupplementsServeHistoryAfterGrowth(t *testing.T) {
 	runScenario(t, func(s *simulation) {
 		spares := s.startGrowingCluster(committee{validatorCount: 4, retention: longRetention}, 1)
 		s.operator.changeMembership(spares, nil)
 		s.runUntilHandedOver()
-		s.runUntilSupplemented(s.nodes)
+		s.writeSupplements(s.nodes)
 		s.stopBuckets(s.nodes[1:4])
 		if _, err := readHistory(s.nodes[0], func(r *archive.Reader) ([]byte, error) { return r.GetPackedBundle(0) }); err != nil {
 			s.failf("the read of bundle 0 failed: %v", err)
@@ -61,20 +61,16 @@ func TestAnyTPlusOneObjectStoresServeHistoryAfterGrowth(t *testing.T) {
 	})
 }
 
-// Until the supplements are built, validators 0 and 4 store the same bytes, which are half of what a bundle needs.
+// Validators 0 and 4 store the same bytes, which are half of what a bundle needs.
 func TestLeastRedundancyIsExactAtTheEndOfTheHandover(t *testing.T) {
 	runScenario(t, func(s *simulation) {
 		spares := s.createGrowingCluster(committee{validatorCount: 4, retention: longRetention}, 1)
-		s.nodes[0].editConfig = func(_ *process, config *replica.Config) { config.ArchiveOptions.RepairRate = 1 << 10 }
 		s.startNodes()
 		s.checkCommitResumes()
 		index := s.sealEntries(20) - 1
 		s.operator.changeMembership(spares, nil)
 		s.runUntilHandedOver()
 		s.nodes[0].runUntilRedundancy(2)
-		if s.nodes[0].getArchiveStatus().GetMissingSupplements() == 0 {
-			s.failf("%v has built its supplements, expected its repair rate to delay them", s.nodes[0])
-		}
 		readWithout := func(lost ...*node) error {
 			defer s.stopBuckets(lost)()
 			_, err := readHistory(s.nodes[0], func(r *archive.Reader) ([]byte, error) { return r.GetPackedBundle(index) })
@@ -94,20 +90,34 @@ func TestLeastRedundancyIsExactAtTheEndOfTheHandover(t *testing.T) {
 	})
 }
 
-func (s *simulation) runUntilSupplemented(nodes []*node) {
-	s.runUntil(time.Minute, time.Second, func() error {
-		for _, n := range nodes {
-			if missingCount := n.getArchiveStatus().GetMissingSupplements(); missingCount > 0 {
-				return fmt.Errorf("%v lacks %d supplements", n, missingCount)
-			}
-		}
-		return nil
-	})
+// writeSupplements gives the members the objects that release 0.3 built after a change of the committee's size.
+func (s *simulation) writeSupplements(members []*node) {
+	s.sealEntries(20) // The last segment of the earlier epoch is then sealed.
+	s.checkHistoryIsComplete()
+	supplementtest.WriteSupplements(s.log.ID, listBuckets(members))
 }
 
-// The supplements of validator 0 are rebuilt after a redaction that those of the others predate.
-func TestAnyTPlusOneObjectStoresAreRecoverableAfterAChangeOfSize(t *testing.T) {
+func TestStoredSupplementsMakeAnyTPlusOneObjectStoresRecoverable(t *testing.T) {
 	for name, sizes := range map[string]struct{ before, after int }{"growth": {4, 5}, "shrink": {7, 6}} {
+		t.Run(name, func(t *testing.T) {
+			runWithoutHeal(t, func(s *simulation) {
+				spares := s.startGrowingCluster(committee{validatorCount: sizes.before, retention: longRetention}, max(sizes.after-sizes.before, 0))
+				sealedSize := s.sealEntries(20)
+				s.operator.changeMembership(spares, s.nodes[sizes.after:])
+				s.runUntilHandedOver()
+				members := s.nodes[:sizes.after]
+				s.writeSupplements(members)
+				for _, other := range members[1:] {
+					s.checkRecovery(t, listBuckets([]*node{members[0], other}), sealedSize)
+				}
+			})
+		})
+	}
+}
+
+// The objects of validator 0 are rebuilt after a redaction that those of the others predate.
+func TestAnyTObjectStoresMayBeLostAfterAChangeOfSize(t *testing.T) {
+	for name, sizes := range map[string]struct{ before, after int }{"growth": {4, 5}, "shrink": {7, 6}, "shrink by t": {10, 7}} {
 		t.Run(name, func(t *testing.T) {
 			runWithoutHeal(t, func(s *simulation) {
 				spares := s.startGrowingCluster(committee{validatorCount: sizes.before, retention: longRetention}, max(sizes.after-sizes.before, 0))
@@ -115,13 +125,19 @@ func TestAnyTPlusOneObjectStoresAreRecoverableAfterAChangeOfSize(t *testing.T) {
 				sealedSize := s.sealEntries(20)
 				s.operator.changeMembership(spares, s.nodes[sizes.after:])
 				s.runUntilHandedOver()
-				members := s.nodes[:sizes.after]
-				s.runUntilSupplemented(members)
 				leaked.redactBundle()
-				members[0].eraseBucket()
+				s.nodes[0].eraseBucket()
 				s.runFor(30 * time.Second)
-				for _, other := range members[1:] {
-					s.checkRecovery(t, listBuckets([]*node{members[0], other}), sealedSize)
+				for lost := range uint(1) << sizes.after {
+					var remaining []*node
+					for index, n := range s.nodes[:sizes.after] {
+						if lost>>index&1 == 0 {
+							remaining = append(remaining, n)
+						}
+					}
+					if len(remaining) == sizes.after-signing.GetFaultTolerance(sizes.after) {
+						s.checkRecovery(t, listBuckets(remaining), sealedSize)
+					}
 				}
 			})
 		})
@@ -146,7 +162,7 @@ func TestTPlusOneObjectStoresServeEachReadPromptlyAfterAShrink(t *testing.T) {
 				sealedSize := s.sealEntries(20)
 				s.operator.changeMembership(nil, s.nodes[6:])
 				s.runUntilHandedOver()
-				s.runUntilSupplemented(s.nodes[:6])
+				s.writeSupplements(s.nodes[:6])
 				if s.stopBuckets(s.nodes[2:]); isSilent {
 					s.nodes[6].retire()
 				} else {

@@ -58,7 +58,6 @@ func TestUploadThatEndsAfterRetentionLeavesNoObject(t *testing.T) {
 	catalog := service.env.GetCatalog()
 	service.SetCatalog(catalog[1:])
 	n.eraseBucket()
-	require.NoError(t, service.repairer.Supplements.ReplaceSupplement(catalog[0], []byte("supplement")))
 	require.NoError(t, service.env.PutObject(catalog[0], []byte("object"), nil, nil))
 	for key := range n.readBucket("") {
 		t.Errorf("the object %s of a deleted segment remains", key)

@@ -1451,8 +1451,6 @@ type ArchiveStatus struct {
 	ReadError string `protobuf:"bytes,30,opt,name=read_error,json=readError,proto3" json:"read_error,omitempty"`
 	// The error for which the validator keeps failing to build its next segment.
 	BuildError string `protobuf:"bytes,31,opt,name=build_error,json=buildError,proto3" json:"build_error,omitempty"`
-	// Sealed segments of which this validator may lack the supplement that a change of the committee's size requires.
-	MissingSupplements uint64 `protobuf:"varint,32,opt,name=missing_supplements,json=missingSupplements,proto3" json:"missing_supplements,omitempty"`
 	// The entries from before protocol version 4 whose rationales this validator has yet to put into bundles.
 	UnconvertedEntries uint64 `protobuf:"varint,34,opt,name=unconverted_entries,json=unconvertedEntries,proto3" json:"unconverted_entries,omitempty"`
 	// The validators that may still have such entries, as far as this validator knows from their reports.
@@ -1580,13 +1578,6 @@ func (x *ArchiveStatus) GetBuildError() string {
 		return x.BuildError
 	}
 	return ""
-}
-
-func (x *ArchiveStatus) GetMissingSupplements() uint64 {
-	if x != nil {
-		return x.MissingSupplements
-	}
-	return 0
 }
 
 func (x *ArchiveStatus) GetUnconvertedEntries() uint64 {
@@ -1875,7 +1866,7 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\bHoldings\x12@\n" +
 	"\x10missing_segments\x18\x01 \x03(\v2\x15.declog.v1.IndexRangeR\x0fmissingSegments\x12>\n" +
 	"\x0fmissing_entries\x18\x02 \x01(\v2\x15.declog.v1.IndexRangeR\x0emissingEntries\x128\n" +
-	"\x18has_converted_rationales\x18\x03 \x01(\bR\x16hasConvertedRationales\"\xe2\x05\n" +
+	"\x18has_converted_rationales\x18\x03 \x01(\bR\x16hasConvertedRationales\"\xb7\x05\n" +
 	"\rArchiveStatus\x12'\n" +
 	"\x0fsealed_segments\x18\x01 \x01(\x04R\x0esealedSegments\x12&\n" +
 	"\x0fsealed_log_size\x18\x02 \x01(\x04R\rsealedLogSize\x120\n" +
@@ -1893,10 +1884,9 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"read_error\x18\x1e \x01(\tR\treadError\x12\x1f\n" +
 	"\vbuild_error\x18\x1f \x01(\tR\n" +
 	"buildError\x12/\n" +
-	"\x13missing_supplements\x18  \x01(\x04R\x12missingSupplements\x12/\n" +
 	"\x13unconverted_entries\x18\" \x01(\x04R\x12unconvertedEntries\x125\n" +
 	"\x16unconverted_validators\x18# \x03(\tR\x15unconvertedValidatorsB\x13\n" +
-	"\x11_least_redundancyJ\x04\b!\x10\"\"\xe1\x03\n" +
+	"\x11_least_redundancyJ\x04\b \x10!J\x04\b!\x10\"\"\xe1\x03\n" +
 	"\vSearchQuery\x12\x1f\n" +
 	"\vproposal_id\x18\x01 \x01(\fR\n" +
 	"proposalId\x12\x1a\n" +

@@ -168,10 +168,6 @@ type ArchiveProgress struct {
 	CustodyCount     uint32      `protobuf:"varint,20,opt,name=custody_count,json=custodyCount,proto3" json:"custody_count,omitempty"`
 	// The names of the validators whose latest report had has_converted_rationales.
 	ConvertedValidators []string `protobuf:"bytes,29,rep,name=converted_validators,json=convertedValidators,proto3" json:"converted_validators,omitempty"`
-	// The segments whose supplement for this epoch and number of redacted bundles may be missing.
-	UnsupplementedSegments  *IndexRange `protobuf:"bytes,21,opt,name=unsupplemented_segments,json=unsupplementedSegments,proto3" json:"unsupplemented_segments,omitempty"`
-	SupplementEpoch         uint64      `protobuf:"varint,22,opt,name=supplement_epoch,json=supplementEpoch,proto3" json:"supplement_epoch,omitempty"`
-	SupplementRedactedCount uint64      `protobuf:"varint,23,opt,name=supplement_redacted_count,json=supplementRedactedCount,proto3" json:"supplement_redacted_count,omitempty"`
 	// The number of losses of the object store that this message reflects.
 	BucketLossCount uint64 `protobuf:"varint,24,opt,name=bucket_loss_count,json=bucketLossCount,proto3" json:"bucket_loss_count,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -292,27 +288,6 @@ func (x *ArchiveProgress) GetConvertedValidators() []string {
 	return nil
 }
 
-func (x *ArchiveProgress) GetUnsupplementedSegments() *IndexRange {
-	if x != nil {
-		return x.UnsupplementedSegments
-	}
-	return nil
-}
-
-func (x *ArchiveProgress) GetSupplementEpoch() uint64 {
-	if x != nil {
-		return x.SupplementEpoch
-	}
-	return 0
-}
-
-func (x *ArchiveProgress) GetSupplementRedactedCount() uint64 {
-	if x != nil {
-		return x.SupplementRedactedCount
-	}
-	return 0
-}
-
 func (x *ArchiveProgress) GetBucketLossCount() uint64 {
 	if x != nil {
 		return x.BucketLossCount
@@ -396,7 +371,7 @@ const file_declog_v1_repair_proto_rawDesc = "" +
 	"\n" +
 	"IndexRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x04R\x03end\"\xf6\x06\n" +
+	"\x03end\x18\x02 \x01(\x04R\x03end\"\xc5\x05\n" +
 	"\x0fArchiveProgress\x12!\n" +
 	"\fnext_segment\x18\x01 \x01(\x04R\vnextSegment\x12F\n" +
 	"\x13unverified_segments\x18\x02 \x03(\v2\x15.declog.v1.IndexRangeR\x12unverifiedSegments\x122\n" +
@@ -409,12 +384,9 @@ const file_declog_v1_repair_proto_rawDesc = "" +
 	"\x14zero_filled_segments\x18\t \x03(\x04R\x12zeroFilledSegments\x12B\n" +
 	"\x11converted_entries\x18\x1c \x01(\v2\x15.declog.v1.IndexRangeR\x10convertedEntries\x12#\n" +
 	"\rcustody_count\x18\x14 \x01(\rR\fcustodyCount\x121\n" +
-	"\x14converted_validators\x18\x1d \x03(\tR\x13convertedValidators\x12N\n" +
-	"\x17unsupplemented_segments\x18\x15 \x01(\v2\x15.declog.v1.IndexRangeR\x16unsupplementedSegments\x12)\n" +
-	"\x10supplement_epoch\x18\x16 \x01(\x04R\x0fsupplementEpoch\x12:\n" +
-	"\x19supplement_redacted_count\x18\x17 \x01(\x04R\x17supplementRedactedCount\x12*\n" +
+	"\x14converted_validators\x18\x1d \x03(\tR\x13convertedValidators\x12*\n" +
 	"\x11bucket_loss_count\x18\x18 \x01(\x04R\x0fbucketLossCountJ\x04\b\n" +
-	"\x10\x14J\x04\b\x19\x10\x1c\"\x92\x01\n" +
+	"\x10\x14J\x04\b\x15\x10\x18J\x04\b\x19\x10\x1c\"\x92\x01\n" +
 	"\rRetentionScan\x120\n" +
 	"\x14catalog_first_number\x18\x01 \x01(\x04R\x12catalogFirstNumber\x120\n" +
 	"\x14first_retained_index\x18\x02 \x01(\x04R\x12firstRetainedIndex\x12\x1d\n" +
@@ -449,12 +421,11 @@ var file_declog_v1_repair_proto_depIdxs = []int32{
 	1, // 3: declog.v1.ArchiveProgress.lost_evidence:type_name -> declog.v1.IndexRange
 	3, // 4: declog.v1.ArchiveProgress.retention_scan:type_name -> declog.v1.RetentionScan
 	1, // 5: declog.v1.ArchiveProgress.converted_entries:type_name -> declog.v1.IndexRange
-	1, // 6: declog.v1.ArchiveProgress.unsupplemented_segments:type_name -> declog.v1.IndexRange
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_repair_proto_init() }

@@ -49,11 +49,6 @@ func (e *Environment) uploadIfRetained(segmentNumber uint64, upload func() error
 	return upload()
 }
 
-// PutRetained is putReadable within uploadIfRetained.
-func (e *Environment) PutRetained(segmentNumber uint64, key string, object []byte) error {
-	return e.uploadIfRetained(segmentNumber, func() error { return putReadable(e.Bucket, key, object) })
-}
-
 // maxWriteBackoff is short, because admission may be waiting for the upload.
 const maxWriteBackoff = 4 * time.Second
 
@@ -130,5 +125,5 @@ func (e *Environment) PutObject(segment *pb.Segment, object []byte, rows, lostRo
 		}
 		format.WriteChecksum(object)
 	}
-	return e.PutRetained(segment.GetNumber(), e.FormatOwnKey(segment), object)
+	return e.uploadIfRetained(segment.GetNumber(), func() error { return putReadable(e.Bucket, e.FormatOwnKey(segment), object) })
 }

@@ -1,9 +1,7 @@
 package format
 
 import (
-	"encoding/binary"
 	"fmt"
-	"slices"
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/store/erasure"
@@ -19,7 +17,8 @@ const (
 	MaxSupplementDecodeBytes = 64 << 20
 )
 
-// SupplementCode makes any t+1 validators suffice for a segment that a committee of another size has sealed.
+// SupplementCode describes the supplements that release 0.3 wrote, and no later release writes.
+// With them, any t+1 validators suffice for a segment that a committee of another size has sealed.
 //
 // Their objects can have RowCount too few distinct shards. The extra rows are that many rows of the segment's code
 // that no validator holds. A validator's supplement is its shard of those, in the code of the current committee:
@@ -57,36 +56,6 @@ func (c SupplementCode) LocateRange(requested NumberRange) (stored, covered Numb
 	coveredBytes, storedBytes := uint64(c.Committee.GetDataShardCount())*supplementBlockBytes, uint64(c.RowCount)*supplementBlockBytes
 	first, end := requested.First/coveredBytes, (requested.End+coveredBytes-1)/coveredBytes
 	return NumberRange{SupplementHeaderBytes + first*storedBytes, SupplementHeaderBytes + end*storedBytes}, NumberRange{first * coveredBytes, end * coveredBytes}
-}
-
-// FillExtraRows writes the shards of the consecutive contents to extraRows, from offset on.
-func (c SupplementCode) FillExtraRows(extraRows [][]byte, offset uint64, contents [][]byte) {
-	for _, content := range contents {
-		_, shards := c.Extended.Encode(content)
-		for index, row := range extraRows {
-			copy(row[offset:], shards[c.FirstRowIndex+index].GetData())
-		}
-		offset += c.Extended.GetShardSize(uint64(len(content)))
-	}
-}
-
-// EncodeSupplement takes extraRows of whole stripes.
-func (c SupplementCode) EncodeSupplement(extraRows [][]byte, validator int, redactionsEnd uint64) ([]byte, error) {
-	supplement, dataCount := binary.BigEndian.AppendUint64(nil, redactionsEnd), c.Committee.GetDataShardCount()
-	buffer := make([]byte, c.Committee.GetShardCount()*supplementBlockBytes)
-	blocks := slices.Collect(slices.Chunk(buffer, supplementBlockBytes))
-	for offset := 0; offset < len(extraRows[0]); offset += dataCount * supplementBlockBytes {
-		for _, row := range extraRows {
-			copy(buffer[:dataCount*supplementBlockBytes], row[offset:])
-			if err := c.Committee.EncodeRows(blocks); err != nil {
-				return nil, err
-			}
-			supplement = append(supplement, blocks[validator]...)
-		}
-	}
-	supplement = append(supplement, make([]byte, ChecksumBytes)...)
-	WriteChecksum(supplement)
-	return supplement, nil
 }
 
 // DecodeExtraRows takes the same stripes of the supplements by validator, with nil for the absent ones.

@@ -130,7 +130,7 @@ func (o *Archive) restoreRun(requested format.Run) (*format.DecodedRun, error) {
 	if decoded := f.decodeFromSupplements(o.readers.Env, stores); decoded != nil {
 		return decoded, nil
 	}
-	err = fmt.Errorf("%w: fewer than %d object stores returned correct shards of segment %d", read.ErrUnavailable, layout.GetDataShardCount(), requested.Segment.GetNumber())
+	err = fmt.Errorf("%w: fewer than %d object stores returned correct shards of segment %d with distinct indexes", read.ErrUnavailable, layout.GetDataShardCount(), requested.Segment.GetNumber())
 	if f.lastErr != nil {
 		err = fmt.Errorf("%w; one failed with: %s", err, f.lastErr.Error())
 	}

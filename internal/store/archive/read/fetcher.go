@@ -38,7 +38,7 @@ const (
 // ErrUnavailable means that too few validators returned correct shards in time. A retry may succeed.
 var ErrUnavailable = errors.New("archived data is unavailable")
 
-// Fetcher restores runs from the objects of any t+1 validators.
+// Fetcher restores runs from any objects with t+1 distinct shards.
 type Fetcher struct {
 	env             *environment.Environment
 	ownServer       readServer
@@ -390,7 +390,7 @@ func (f *Fetcher) finishFetch(finished *Fetch) {
 		f.continueFailedFetch(finished, func(decoded *format.DecodedRun) {
 			var err error
 			if decoded == nil {
-				err = fmt.Errorf("%w: fewer than %d validators returned correct shards of segment %d",
+				err = fmt.Errorf("%w: fewer than %d validators returned correct shards of segment %d with distinct indexes",
 					ErrUnavailable, finished.Layout.GetDataShardCount(), finished.Segment.GetNumber())
 			}
 			finished.done(decoded, err)

@@ -11,6 +11,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/environment"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/supplementtest"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
@@ -51,12 +52,14 @@ func TestSupplementsRestoreARunFromTheLeastDiverseHolders(t *testing.T) {
 		require.Value(random.Read(content))
 		encoding, sealed := layout.Encode(content)
 		f := &Fetch{Run: format.Run{Segment: segment, Offset: offset, Encodings: []*pb.Encoding{encoding}}, Layout: layout, Random: rand.New(random)}
-		stored, covered := code.LocateRange(f.GetByteRange())
-		extraRows := slices.Collect(slices.Chunk(make([]byte, int(covered.End)*code.RowCount), int(covered.End)))
-		code.FillExtraRows(extraRows, offset, [][]byte{content})
+		stored, _ := code.LocateRange(f.GetByteRange())
+		var dataRows [][]byte
+		for _, shard := range sealed[:shards.DataCount] {
+			dataRows = append(dataRows, append(make([]byte, offset), shard.GetData()...))
+		}
 		var rows, supplements []ReceivedRow
 		for position, holder := range listLeastDiverseHolders(shards, test.after, code.Committee.GetDataShardCount()+test.liarCount) {
-			row, supplement := bytes.Clone(sealed[shards.GetShardIndex(holder)].GetData()), require.Value(code.EncodeSupplement(extraRows, holder, 0))[stored.First:stored.End]
+			row, supplement := bytes.Clone(sealed[shards.GetShardIndex(holder)].GetData()), supplementtest.EncodeSupplement(code, dataRows, holder)[stored.First:stored.End]
 			if position < test.liarCount {
 				clear(row)
 				clear(supplement)

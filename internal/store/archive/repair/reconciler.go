@@ -52,8 +52,6 @@ type reconciler struct {
 	mayPrune func(endNumber uint64) bool
 	// onLoss is called when the object store has lost an object, and so may have lost others.
 	onLoss func()
-	// onScrub is called for each segment that the scrub has passed.
-	onScrub func(number uint64)
 
 	isBusy bool
 	// unverified is the rest of the current sweep for missing objects. deferred holds those that the sweep failed on,
@@ -263,7 +261,6 @@ func (r *reconciler) scrubSegment(stored format.NumberRange) {
 		if r.scrubFailureCount++; err != nil && r.scrubFailureCount < maxScrubAttempts {
 			r.ScrubAt = finishedAt + period + environment.RetryDelay
 		} else {
-			r.onScrub(r.scrubNumber)
 			r.scrubNumber, r.scrubFailureCount = r.scrubNumber+1, 0
 		}
 		r.resumeAfter(environment.CheckPause)

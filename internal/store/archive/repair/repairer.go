@@ -21,7 +21,6 @@ type Repairer struct {
 	Losses       *LossDetector
 	Units        *unitBuilder
 	Reconciler   *reconciler
-	Supplements  *supplementBuilder
 	BucketLosses *durableCounter
 	watchdog     bucketWatchdog
 }
@@ -41,17 +40,13 @@ func NewRepairer(readers *read.Factory, objects *read.Fetcher, writer *environme
 	r.Readers = readers.CloneWithFetcher(&repairFetcher{env: env, objects: objects, units: r.Units, losses: r.Losses})
 	r.Units.Readers = r.Readers
 	restorer := &restorer{env: env, readers: readers, repairReaders: r.Readers, areReadable: r.Holdings.AreReadable, writer: writer, losses: r.Losses}
-	r.Supplements = newSupplementBuilder(*restorer, progress)
 	r.Reconciler = newReconciler(restorer, progress, getBuiltCount, func() {
 		r.BucketLosses.raiseCount(r.BucketLosses.Count + 1)
-		r.Supplements.repeatSegments(format.AllNumbers)
 	})
 	r.BucketLosses = loadDurableCounter(env, lossCountKey, progress.GetBucketLossCount())
 	if r.BucketLosses.Count > progress.GetBucketLossCount() {
 		r.Reconciler.AddUnverified(format.NumberRange{First: progress.GetFirstUnprunedSegment(), End: progress.GetNextSegment()})
-		r.Supplements.repeatSegments(format.AllNumbers)
 	}
-	r.Reconciler.onScrub = r.Supplements.scrubSegment
 	return r
 }
 
@@ -74,7 +69,6 @@ func (r *Repairer) StartRepairs() {
 	r.watchdog.checkAnswers(r.Reconciler.getReadDuration())
 	r.Reconciler.ReconcileObjects()
 	r.Units.backfillChildren()
-	r.Supplements.buildNextSupplement()
 }
 
 func (r *Repairer) FillProgress(progress *pb.ArchiveProgress) {
@@ -82,17 +76,15 @@ func (r *Repairer) FillProgress(progress *pb.ArchiveProgress) {
 	progress.NextScrubbedSegment, progress.FirstUnprunedSegment = r.Reconciler.scrubNumber, r.Reconciler.firstUnprunedNumber
 	progress.BucketLossCount = r.BucketLosses.Count
 	progress.ZeroFilledSegments, progress.LostEvidence = slices.Clone(r.Losses.zeroFilledSegments), r.Losses.getLostEvidence()
-	progress.SupplementEpoch, progress.SupplementRedactedCount = r.env.Log.GetEpoch(), r.Supplements.redactedCount
-	progress.UnsupplementedSegments = r.Supplements.getUnverified().Encode()
 }
 
 func (r *Repairer) FillStatus(status *pb.ArchiveStatus) {
-	status.LeastRedundancy, status.MissingSupplements, status.LostEvidence = r.Holdings.getLeastRedundancy(), r.Supplements.countUnverified(), r.Losses.getLostEvidence()
+	status.LeastRedundancy, status.LostEvidence = r.Holdings.getLeastRedundancy(), r.Losses.getLostEvidence()
 }
 
 // GetBucketError has a writer for each kind of write, because a store may refuse only large objects, or only deletions.
 func (r *Repairer) GetBucketError() error {
-	return cmp.Or(r.Reconciler.writer.LastError, r.Supplements.restorer.writer.LastError, r.Reconciler.getReadError(), r.watchdog.err)
+	return cmp.Or(r.Reconciler.writer.LastError, r.Reconciler.getReadError(), r.watchdog.err)
 }
 
 // CanReadNewObjects ignores the read errors of single objects while the probe can read the newest.

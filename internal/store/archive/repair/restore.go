@@ -45,43 +45,27 @@ func (s *restorer) clearObsoleteError(unverified format.NumberSet) {
 	}
 }
 
-// restoration builds this validator's object or supplement of one segment from the objects of the others, or from the hot tiers.
+// restoration builds this validator's object of one segment from the objects of the others, or from the hot tiers.
 // Every row is derived from content that was verified against a root in the sealed header or in an entry.
 type restoration struct {
 	*restorer
 	evidenceRows format.EvidenceRows
 	segment      *pb.Segment
 	layout       format.Layout
-	// needsContents excludes the hot tiers, which give only this validator's rows of evidence.
-	needsContents  bool
-	bytesPerSecond uint64
-	// consumeRun and putResult run in jobs. consumeRun may receive a run several times.
-	consumeRun func(offset uint64, decoded *format.DecodedRun)
-	putResult  func(lostRows format.EvidenceRows) error
-	done       func(error)
+	rows         []byte
+	done         func(error)
 }
 
 // restoreStep copies some rows into the object, and returns their total size.
 type restoreStep func(*read.Reader) (uint64, error)
 
 func (s *restorer) RestoreObject(segment *pb.Segment, done func(error)) {
-	s.readSegment(segment, done, func(r *restoration) {
-		rows := make([]byte, r.layout.GetRowsSize(segment))
-		r.consumeRun = func(offset uint64, decoded *format.DecodedRun) { copy(rows[offset:], decoded.Row) }
-		r.putResult = func(lostRows format.EvidenceRows) error {
-			return s.env.PutObject(segment, r.layout.FinishObject([][]byte{rows}, s.env.Log.ID, segment), r.evidenceRows, lostRows)
-		}
-	})
-}
-
-// readSegment runs a restoration, of which configure must set consumeRun and putResult.
-func (s *restorer) readSegment(segment *pb.Segment, done func(error), configure func(*restoration)) {
 	if s.writer.LastError != nil && s.env.Scheduler.GetElapsed() < s.restoreAt {
 		done(errUploadsFail)
 		return
 	}
 	read.Run(s.repairReaders, func(r *read.Reader) (*pb.SegmentHeader, error) { return r.LoadHeader(segment) }, func(header *pb.SegmentHeader, err error) {
-		r := &restoration{restorer: s, segment: segment, evidenceRows: format.EvidenceRows{}, bytesPerSecond: s.env.RepairRate, done: done}
+		r := &restoration{restorer: s, segment: segment, evidenceRows: format.EvidenceRows{}, done: done}
 		if err == nil {
 			r.layout, err = s.env.GetLayout(segment)
 		}
@@ -89,7 +73,7 @@ func (s *restorer) readSegment(segment *pb.Segment, done func(error), configure 
 			done(err)
 			return
 		}
-		configure(r)
+		r.rows = make([]byte, r.layout.GetRowsSize(segment))
 		steps := []restoreStep{r.makeUnitStep(segment.GetHeader()), r.makeUnitStep(header.GetFilters())}
 		for _, stripe := range header.GetBlockStripes() {
 			steps = append(steps, r.makeUnitStep(stripe.GetBlocks()))
@@ -104,7 +88,7 @@ func (s *restorer) readSegment(segment *pb.Segment, done func(error), configure 
 func (r *restoration) copyRun(reader *read.Reader, source format.Run) (*format.DecodedRun, error) {
 	decoded, err := reader.LoadRun(source)
 	if err == nil {
-		r.consumeRun(source.Offset, decoded)
+		copy(r.rows[source.Offset:], decoded.Row)
 	}
 	return decoded, err
 }
@@ -150,7 +134,7 @@ func (r *restoration) runSteps(steps []restoreStep, batchSize int) {
 	}
 	batch, startedAt := steps[:min(len(steps), batchSize)], r.env.Scheduler.GetElapsed()
 	readers, number := r.readers, r.segment.GetNumber()
-	if !r.needsContents && (batchSize == 1 || !r.areReadable(format.NumberRange{First: number, End: number + 1})) {
+	if batchSize == 1 || !r.areReadable(format.NumberRange{First: number, End: number + 1}) {
 		readers = r.repairReaders
 	}
 	read.Run(readers, func(reader *read.Reader) (totalSize uint64, firstErr error) {
@@ -169,14 +153,16 @@ func (r *restoration) runSteps(steps []restoreStep, batchSize int) {
 			r.done(err)
 			return
 		}
-		nextAt := startedAt + environment.GetTransferTime(size*uint64(r.layout.GetDataShardCount()), r.bytesPerSecond)
+		nextAt := startedAt + environment.GetTransferTime(size*uint64(r.layout.GetDataShardCount()), r.env.RepairRate)
 		r.env.Scheduler.RunAfter(max(nextAt-r.env.Scheduler.GetElapsed(), 0), func() { r.runSteps(steps[len(batch):], restoreBatchSize) })
 	})
 }
 
 func (r *restoration) uploadObject() {
 	lostRows := r.losses.SelectLostRows(r.evidenceRows)
-	r.writer.RunWrite(func() error { return r.putResult(lostRows) }, func(err error) {
+	r.writer.RunWrite(func() error {
+		return r.env.PutObject(r.segment, r.layout.FinishObject([][]byte{r.rows}, r.env.Log.ID, r.segment), r.evidenceRows, lostRows)
+	}, func(err error) {
 		if r.uploadError, r.uploadedNumber = err, r.segment.GetNumber(); err == nil {
 			r.restoreBackoff = 0
 		} else {
