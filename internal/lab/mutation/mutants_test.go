@@ -57,6 +57,11 @@ var mutants = []mutant{
 		"./internal/store/archive", "TestReportOfAFinishedConversionOutlastsItsSenderAndARestart", "expected validator 0 among them: true",
 	},
 	{
+		"a committee keeps the data of all earlier ones after t losses",
+		[]patch{{"genesis/shards.go", "layout.CountTolerableLosses(all) < tolerance", "layout.CountTolerableLosses(all) < tolerance-1"}},
+		"./governance", "TestCommitteeCannotShrinkBelowItsEarlierShardCounts", "expected a refusal",
+	},
+	{
 		"a removal needs more than f records of the conversion",
 		[]patch{{"client/membership.go", "recordCount <= s.Epoch.ByzantineCount", "recordCount < s.Epoch.ByzantineCount"}},
 		"./client", "TestRemovalNeedsMoreThanFRecordsOfTheConversion", "the removal has error <nil>",

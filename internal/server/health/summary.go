@@ -66,7 +66,6 @@ type ArchiveStatus struct {
 	FirstRetainedIndex uint64 `json:"first_retained_index"`
 	FirstHotIndex      uint64 `json:"first_hot_index"`
 	MissingSegments    uint64 `json:"missing_segments"`
-	MissingSupplements uint64 `json:"missing_supplements"`
 	UnconvertedEntries uint64 `json:"unconverted_entries"`
 	HotBytes           uint64 `json:"hot_bytes"`
 	HotWindowBytes     uint64 `json:"hot_window_bytes"`
@@ -87,7 +86,7 @@ func convertArchiveStatus(status *pb.ArchiveStatus) ArchiveStatus {
 	}
 	return ArchiveStatus{
 		SealedLogSize: status.SealedLogSize, FirstRetainedIndex: status.FirstRetainedIndex, FirstHotIndex: status.FirstHotIndex,
-		MissingSegments: status.MissingSegments, MissingSupplements: status.MissingSupplements,
+		MissingSegments:    status.MissingSegments,
 		UnconvertedEntries: status.UnconvertedEntries, UnconvertedValidators: status.UnconvertedValidators,
 		LostEvidence: IndexRange{status.LostEvidence.GetFirst(), status.LostEvidence.GetEnd()},
 		HotBytes:     status.HotBytes, HotWindowBytes: status.HotWindowBytes, HotWindowFull: status.HotWindowFull,
