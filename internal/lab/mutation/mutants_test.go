@@ -47,6 +47,16 @@ var mutants = []mutant{
 		simPackage, "TestBundleWithoutChecksNeverBecomesDurable", "expected only STORED",
 	},
 	{
+		"evidence without an attestation gets a salt",
+		[]patch{{"internal/server/evidence/push.go", "; bundle.NeedsSalt(b.Manifest) {", "; false {"}},
+		simPackage, "TestGuessedEvidenceWithoutAttestationsDecryptsNoRationale", "expected ErrNotDurable",
+	},
+	{
+		"a rationale waits until its salt is final",
+		[]patch{{"internal/server/voting/salt.go", "return t.hasSaltedKey &&", "return false &&"}},
+		simPackage, "TestRationalesSurviveASaltedAttemptThatNeverBecomesAvailable", "is unreadable",
+	},
+	{
 		"only its voter serves the plain text of a rationale",
 		[]patch{{"internal/server/api/rationale.go", "isVoter || position == 0", "true"}},
 		"./internal/server/api", "TestDigestThatALiarSignsOnAnotherEntryRevealsNoRedactedRationale", "returned the redacted rationale",

@@ -153,6 +153,11 @@ func (n *node) startSession(watermarkMemory *replica.WatermarkMemory) {
 		Log: p.epoch, Self: p.self, Signer: p, Scheduler: p, Network: p, Judge: config.Judge, Seed: n.random.Uint64(), Mutator: n.mutator,
 	}))
 	config.Network, config.Judge, config.Nonce = p.adversary, p.adversary.Judge, signing.Hash("nonce", fmt.Append(nil, n.random.Uint64()))
+	salt := config.Nonce
+	config.NewSalt = func() [32]byte {
+		salt = signing.Hash("salt", salt[:])
+		return salt
+	}
 	p.replica, err = replica.Start(config)
 	if errors.Is(err, statesync.ErrLaterEpoch) && n.disk.hasDamage {
 		n.process, n.standby = nil, p

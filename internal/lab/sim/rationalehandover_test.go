@@ -48,7 +48,7 @@ func (n *node) findRationaleText(decision *verify.Decision, author int, expected
 			obstacle, result = nil, err
 			return
 		}
-		query := rationale.Query{Entry: decision.Entry, Voter: author, Digest: sha256.Sum256(expected), Key: rationale.DeriveKey(evidence.GetEvidence())}
+		query := rationale.Query{Entry: decision.Entry, Voter: author, Digest: sha256.Sum256(expected), Key: rationale.DeriveKey(evidence.GetEvidence()), NeedsSalt: bundle.NeedsSalt(evidence.Manifest)}
 		reader.FindRationale(query, func(text []byte, err error) {
 			if obstacle, result = nil, err; err == nil && !bytes.Equal(text, expected) {
 				n.failf("%v returned the rationale %q, expected %q", n, text, expected)

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/internal/durable"
 	"github.com/pilgrim-cloud/declog/internal/operator/audit"
 	"github.com/pilgrim-cloud/declog/internal/server/rationale"
@@ -29,7 +30,7 @@ func getRationalePath(outputDirectory string, index uint64) string {
 func (s *Source) newRationaleFinder() *rationale.Finder {
 	return rationale.NewFinder(s.Verifier.GetLatestEpoch(), s.Archive.ListRationaleCandidates, func(sealed *pb.RationaleBundle, done func([]byte, error)) {
 		done(archive.ReadOffline(s.Archive, func(r *archive.Reader) ([]byte, error) { return r.GetPackedRationales(sealed) }))
-	})
+	}, func(entry *pb.Entry, done func(*bundle.Bundle, error)) { done(s.readBundle(entry)) })
 }
 
 // writeRationales writes the rationales of a verified full certificate, if it has any. It keeps the texts of an earlier run.

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/governance"
@@ -77,17 +78,22 @@ func (s *Source) RecoverEntry(index uint64) (*pb.Certificate, error) {
 	return full, nil
 }
 
+func (s *Source) readBundle(entry *pb.Entry) (*bundle.Bundle, error) {
+	packed, err := archive.ReadOffline(s.Archive, func(r *archive.Reader) ([]byte, error) { return r.GetPackedBundle(entry.GetIndex()) })
+	if err != nil {
+		return nil, err
+	}
+	maxBundleBytes := s.Verifier.GetLatestEpoch().FindEpoch(entry.GetEpoch()).Parameters.GetMaxBundleBytes()
+	return evidence.UnpackBundle(packed, governance.IdentifyBundle(entry).GetManifestDigest(), maxBundleBytes)
+}
+
 func (s *Source) completeCertificate(log *genesis.Log, certificate *pb.Certificate) error {
 	entry := certificate.GetEntry()
 	manifestDigest := governance.IdentifyBundle(entry).GetManifestDigest()
 	if s.Archive.IsRedacted(func(r *storage.Redactions) bool { return r.FindBundle(manifestDigest) != nil }) {
 		return client.ErrRedacted
 	}
-	packed, err := archive.ReadOffline(s.Archive, func(r *archive.Reader) ([]byte, error) { return r.GetPackedBundle(entry.GetIndex()) })
-	if err != nil {
-		return err
-	}
-	restored, err := evidence.UnpackBundle(packed, manifestDigest, log.Parameters.GetMaxBundleBytes())
+	restored, err := s.readBundle(entry)
 	if err != nil {
 		return err
 	}

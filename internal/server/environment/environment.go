@@ -26,8 +26,10 @@ type Environment struct {
 	Scheduler runloop.Scheduler
 	Network   runloop.Network
 	// Nonce differs on every start.
-	Nonce  [32]byte
-	Logger *slog.Logger
+	Nonce [32]byte
+	// NewSalt is nil except in the simulator.
+	NewSalt func() [32]byte
+	Logger  *slog.Logger
 	// Fail stops the replica.
 	Fail func(error)
 }

@@ -24,7 +24,7 @@ type verifiedBundle struct {
 	manifest *pb.Manifest
 	// packed has all items. Only re-encoding shows that it is what a shard root commits to.
 	packed packedBundle
-	// complete is packed.marshal(), or nil if some items were omitted in transit.
+	// complete is packed.marshal() or its salted form, or nil if some items were omitted in transit.
 	complete []byte
 	// heldBytes is the memory that the value keeps alive, cached items included.
 	heldBytes uint64
@@ -111,6 +111,9 @@ func marshalLargeBundle(packed packedBundle, joinedItems [][]byte) []byte {
 // unpackBundle verifies untrusted packed bytes against manifestDigest. It takes omitted items from the cache,
 // or returns errItemOmitted. Uncompressed items share the memory of data.
 func (c *codec) unpackBundle(data, manifestDigest []byte) (*verifiedBundle, contents, error) {
+	if isSalted(data) {
+		return c.unpackSaltedBundle(data, manifestDigest)
+	}
 	packed, err := parsePacked(data)
 	if err != nil {
 		return nil, contents{}, err

@@ -66,7 +66,7 @@ func TestUnpackRefusesMalformedBundles(t *testing.T) {
 	b := newCluster(t, 4).newBundle(sharedItem)
 	joined := slices.Concat(b.Contents[:3]...)
 	for expectedText, alter := range map[string]func(*packedBundle){
-		"version 1 to 2":                 func(p *packedBundle) { p.version = 3 },
+		"version 1 to 2":                 func(p *packedBundle) { p.version = saltedVersion + 1 },
 		"0 separate items, expected 1":   func(p *packedBundle) { p.items = nil },
 		"indexes [4]":                    func(p *packedBundle) { p.separateIndexes = []byte{4} },
 		"indexes [3 3]":                  func(p *packedBundle) { p.separateIndexes = []byte{3, 3} },

@@ -28,6 +28,11 @@ func (s *Service) Encode(log *genesis.Log, b *bundle.Bundle) (*Encoded, error) {
 		return nil, err
 	}
 	verified, pushed := s.codec.packBundle(b)
+	if b = (&bundle.Bundle{Manifest: b.Manifest, Contents: b.Contents}); bundle.NeedsSalt(b.Manifest) {
+		salt := s.config.NewSalt()
+		b.Salt, pushed = salt[:], addSalt(verified.complete, salt[:])
+		verified.setSaltedBytes(pushed)
+	}
 	encoding, shards := s.coder.Encode(verified.getPackedBytes())
 	return &Encoded{Encoding: encoding, verified: verified, contents: contents{bundle: b, heldBytes: b.GetSize()}, pushed: pushed, shards: shards}, nil
 }

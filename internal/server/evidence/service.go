@@ -60,7 +60,7 @@ type Handler interface {
 	IsProposed(attemptID signing.Digest) bool
 }
 
-// Config holds the dependencies of a Service. All but MemoryBytes and GetFreeMemoryBytes are required.
+// Config holds the dependencies of a Service. All but MemoryBytes, GetFreeMemoryBytes and NewSalt are required.
 type Config struct {
 	Log       *genesis.Log
 	Self      int
@@ -75,6 +75,8 @@ type Config struct {
 	GetFreeMemoryBytes func() int64
 	// FindConfiguration returns the configuration that an attempt names, or nil if the ledger does not have it.
 	FindConfiguration func(sequence uint64) *genesis.Log
+	// NewSalt replaces crypto/rand in the simulator. It is called in jobs.
+	NewSalt func() [32]byte
 }
 
 // Service is one validator's part in evidence dissemination. Except for Encode, its methods are called on the loop.
@@ -129,6 +131,9 @@ type peerState struct {
 
 // NewService returns a running Service. It is called on the loop.
 func NewService(config Config) *Service {
+	if config.NewSalt == nil {
+		config.NewSalt = newRandomSalt
+	}
 	committee, parameters := config.Log.Committee, config.Log.Parameters
 	peerCount, accountCount := committee.GetSize(), len(config.Log.ListPeers())+1
 	layouts := newLayouts(config.Log, config.Self)

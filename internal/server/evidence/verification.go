@@ -3,6 +3,7 @@ package evidence
 import (
 	"errors"
 
+	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	"github.com/pilgrim-cloud/declog/justification"
@@ -66,6 +67,9 @@ type verification struct {
 // estimateMemory bounds the bytes that input occupies during and after its verification.
 func (s *Service) estimateMemory(input input) uint64 {
 	receivedSize := len(input.packed) + len(input.shard.GetData()) + len(input.shard.GetProof()) + len(input.shard.GetShardRoot())
+	if isSalted(input.packed) {
+		receivedSize += len(input.packed)
+	}
 	return recordOverhead + uint64(receivedSize) + min(readContentSize(input.packed), s.codec.maxBundleBytes)
 }
 
@@ -162,10 +166,15 @@ func (v *verification) computeResult() {
 	if !v.needsBundle && !needsRoot || !v.unpackInput() {
 		return
 	}
-	if needsRoot && !outcome.isRootConfirmed {
+	// Only the shard root covers a salt. With another one, a reader would encrypt its rationale under a key that nobody can derive.
+	needsSalt := bundle.NeedsSalt(outcome.verified.manifest)
+	if (needsRoot || needsSalt) && !outcome.isRootConfirmed {
 		shard, err := s.deriveShard(encoding, outcome.verified)
 		if err != nil {
 			outcome.err, outcome.hasWrongPacking, outcome.needsAllItems = err, true, outcome.verified.complete == nil
+			if needsSalt {
+				outcome.verified, outcome.contents = nil, contents{}
+			}
 			return
 		}
 		outcome.shard, outcome.isRootConfirmed = shard, true

@@ -46,6 +46,14 @@ func DeriveKey(evidence *pb.Evidence) Key {
 	return Key(signing.Hash("rationale key", append([][]byte{signing.Marshal(evidence.GetManifest())}, evidence.GetContents()...)...))
 }
 
+// AddSalt returns the key for evidence that is stored with salt, which may be empty.
+func (k Key) AddSalt(salt []byte) Key {
+	if len(salt) == 0 {
+		return k
+	}
+	return Key(signing.Hash("salted rationale key", k[:], salt))
+}
+
 func (k Key) deriveTag(digest signing.Digest) []byte {
 	tagDigest := signing.Hash("rationale tag", k[:], digest[:])
 	return tagDigest[:tagBytes]

@@ -7,6 +7,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
@@ -30,14 +31,16 @@ type Query struct {
 	// Voter is an index in the entry's epoch.
 	Voter  int
 	Digest signing.Digest
-	Key    Key
+	// Key is the result of DeriveKey. If NeedsSalt, the Finder retrieves the salt and adds it.
+	Key       Key
+	NeedsSalt bool
 	// VotedAtMs is the timestamp of the voter's ballot. It only shortens the search.
 	VotedAtMs int64
 }
 
 // ListQueries returns a query for each rationale that a ballot of the verified full certificate has.
 func ListQueries(certificate *pb.Certificate) (queries []Query, err error) {
-	key := DeriveKey(certificate.GetEvidence())
+	key, needsSalt := DeriveKey(certificate.GetEvidence()), bundle.NeedsSalt(certificate.GetEvidence().GetManifest())
 	for _, proof := range certificate.GetBallots() {
 		references, listErr := verify.ListRationales(&pb.Certificate{Attempts: certificate.GetAttempts(), Ballots: []*pb.BallotProof{proof}})
 		body, err := ballot.Decode(proof.GetBallot())
@@ -45,7 +48,7 @@ func ListQueries(certificate *pb.Certificate) (queries []Query, err error) {
 			return nil, err
 		}
 		for _, reference := range references {
-			queries = append(queries, Query{Entry: certificate.GetEntry(), Voter: reference.Validator, Digest: reference.Digest, Key: key, VotedAtMs: body.GetTimestampMs()})
+			queries = append(queries, Query{Entry: certificate.GetEntry(), Voter: reference.Validator, Digest: reference.Digest, Key: key, NeedsSalt: needsSalt, VotedAtMs: body.GetTimestampMs()})
 		}
 	}
 	return queries, nil
@@ -54,23 +57,37 @@ func ListQueries(certificate *pb.Certificate) (queries []Query, err error) {
 // ListCandidatesFunc is archive.Service.ListRationaleCandidates, or its offline counterpart.
 type ListCandidatesFunc func(entry *pb.Entry, firstHeight uint64, done func(archive.RationaleCandidates, error))
 
-// Finder reads texts from durable bundles. It is safe for concurrent use if its two functions are.
+// Finder reads texts from durable bundles. It is safe for concurrent use if its functions are.
 type Finder struct {
-	log            *genesis.Log
-	listCandidates ListCandidatesFunc
-	retrieveBundle func(durable *pb.RationaleBundle, done func(packed []byte, err error))
+	log              *genesis.Log
+	listCandidates   ListCandidatesFunc
+	retrieveBundle   func(durable *pb.RationaleBundle, done func(packed []byte, err error))
+	retrieveEvidence func(entry *pb.Entry, done func(*bundle.Bundle, error))
 	// packedByRoot serves the reads of consecutive entries, whose texts share their bundles.
 	packedByRoot *lru.Cache[string, []byte]
 }
 
-// NewFinder takes the function that restores the content of a bundle from either tier.
-func NewFinder(log *genesis.Log, listCandidates ListCandidatesFunc, retrieveBundle func(*pb.RationaleBundle, func([]byte, error))) *Finder {
+// NewFinder takes the functions that restore the content of a bundle and the evidence of an entry from either tier.
+func NewFinder(log *genesis.Log, listCandidates ListCandidatesFunc, retrieveBundle func(*pb.RationaleBundle, func([]byte, error)),
+	retrieveEvidence func(*pb.Entry, func(*bundle.Bundle, error)),
+) *Finder {
 	cache, _ := lru.New[string, []byte](cachedBundleCount) // It fails only if the size is not positive.
-	return &Finder{log: log, listCandidates: listCandidates, retrieveBundle: retrieveBundle, packedByRoot: cache}
+	return &Finder{log: log, listCandidates: listCandidates, retrieveBundle: retrieveBundle, retrieveEvidence: retrieveEvidence, packedByRoot: cache}
 }
 
 // FindText passes done the verified text. The error is ErrNotDurable only if every bundle that could have it was read.
 func (f *Finder) FindText(query Query, done func([]byte, error)) {
+	if query.NeedsSalt {
+		f.retrieveEvidence(query.Entry, func(evidence *bundle.Bundle, err error) {
+			if err != nil {
+				done(nil, err)
+				return
+			}
+			query.Key, query.NeedsSalt = query.Key.AddSalt(evidence.Salt), false
+			f.FindText(query, done)
+		})
+		return
+	}
 	s := &search{Finder: f, Query: query, authors: archive.ListCustodians(f.log, query.Entry.GetEpoch(), query.Voter), done: done}
 	s.searchFrom(query.Entry.GetDecision().GetFirstHeight())
 }

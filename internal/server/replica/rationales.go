@@ -38,7 +38,7 @@ func (r *Replica) connectRationales() {
 	})
 	r.rationales.finder = rationale.NewFinder(r.config.Log, r.archive.ListRationaleCandidates, func(durable *pb.RationaleBundle, done func([]byte, error)) {
 		r.retriever.retrieveRationales(durable, done)
-	})
+	}, r.RetrieveBundle)
 	if !r.config.IsReadOnly {
 		r.rationales.disperser = newDisperser(r.config, r.syncer.RunAfterSharedSync, send)
 	}
@@ -67,7 +67,7 @@ func (r *Replica) queueOldRationales(entry *pb.Entry, texts [][]byte, done func(
 		}
 		var converted []storage.QueuedRationale
 		r.config.Scheduler.RunJob(runloop.PoolEvidence, func() {
-			key := rationale.DeriveKey(evidence.GetEvidence())
+			key := rationale.DeriveKey(evidence.GetEvidence()).AddSalt(evidence.Salt)
 			for _, text := range texts {
 				converted = append(converted, key.EncryptText(text, entry.GetHeight()))
 			}

@@ -61,8 +61,10 @@ type Config struct {
 	// HasSingleCore reports that jobs and sends cannot run in parallel with the loop.
 	HasSingleCore bool
 	// Nonce must differ on every start. It makes the replies to recovery queries fresh.
-	Nonce  [32]byte
-	Logger *slog.Logger
+	Nonce [32]byte
+	// NewSalt is nil except in the simulator.
+	NewSalt func() [32]byte
+	Logger  *slog.Logger
 	// Fail reports a storage failure. The owner must stop the loop, reopen the store and start a new Replica.
 	Fail func(error)
 	// EndEpoch delivers the proof of the next epoch. The owner must stop the loop, save the proof and start anew.

@@ -18,7 +18,7 @@ func (r *Replica) restoreState() (*pb.ArchiveProgress, error) {
 	config := &r.config
 	r.environment = &environment.Environment{
 		Log: config.Log, Self: config.Self, Signer: config.Signer, Store: config.Store, Scheduler: config.Scheduler,
-		Network: config.Network, Nonce: config.Nonce, Logger: config.Logger,
+		Network: config.Network, Nonce: config.Nonce, NewSalt: config.NewSalt, Logger: config.Logger,
 		Fail: func(err error) {
 			r.executor.ClearView()
 			config.Fail(err)

@@ -50,7 +50,7 @@ func (v *Voter) acceptResult(t *task, result callResult) {
 			result.judgment.Rationale = string(text)
 		}
 		if checked = judge.CheckJudgment(judged, result.judgment); result.judgment.Rationale != "" {
-			result.rationaleKey = rationale.DeriveKey(judged.Bundle.GetEvidence())
+			result.rationaleKey = rationale.DeriveKey(judged.Bundle.GetEvidence()).AddSalt(judged.Bundle.Salt)
 		}
 	}, func() {
 		if checked.Vote != result.judgment.Vote {
@@ -75,7 +75,7 @@ func (v *Voter) holdResult(t *task, result callResult) {
 // releaseResult does nothing unless the task is counted and holds a result.
 func (v *Voter) releaseResult(t *task) {
 	result := t.heldResult
-	if result == nil || t.isRemoved || !t.isCounted() {
+	if result == nil || t.isRemoved || !t.isCounted() || v.awaitsFinalSalt(t) {
 		return
 	}
 	if t.heldResult = nil; result.isFailure() {

@@ -75,6 +75,8 @@ type task struct {
 	earlyBundle *bundle.Bundle
 	// isEvidenceChecked and an unused idempotency key together make isChecked.
 	isEvidenceChecked, isLookingUpKey, isChecked bool
+	// hasSaltedKey is bundle.NeedsSalt of the manifest. isAvailabilityFinal is set once a finalized block has made the attempt available.
+	hasSaltedKey, isAvailabilityFinal bool
 	judgment
 
 	// sent is the union of the statements sent; sentSequence is the latest ballot that had one.
@@ -93,7 +95,7 @@ func New(config Config) (*Voter, *evidence.Service) {
 	}
 	v.evidence = evidence.NewService(evidence.Config{
 		Log: config.Log, Self: config.Self, Scheduler: config.Scheduler, Network: config.Network, MemoryBytes: config.MemoryBytes, GetFreeMemoryBytes: config.GetFreeMemoryBytes,
-		Store: config.Store, Handler: v, Logger: config.Logger, FindConfiguration: config.Finalized.FindConfiguration,
+		Store: config.Store, Handler: v, Logger: config.Logger, FindConfiguration: config.Finalized.FindConfiguration, NewSalt: config.NewSalt,
 	})
 	return v, v.evidence
 }
@@ -138,7 +140,7 @@ func (v *Voter) HandleShard(attemptID signing.Digest) {
 func (v *Voter) HandleBundle(attemptID, proposalID signing.Digest, attempt *pb.Attempt, received *bundle.Bundle, authenticChange *justification.Change) {
 	t := v.ensureTask(attemptID)
 	t.header, t.proposalID, t.manifest = attempt, proposalID, received.Manifest
-	t.attestedAtMs = search.FindAttestedTimeMs(received.Manifest)
+	t.attestedAtMs, t.hasSaltedKey = search.FindAttestedTimeMs(received.Manifest), bundle.NeedsSalt(received.Manifest)
 	if v.prepareCase(t, attempt, received, authenticChange); authenticChange != nil {
 		v.markAuthentic(t)
 	}
@@ -240,6 +242,7 @@ func (v *Voter) HandleFinalized(blockID signing.Digest, result *ledger.Result) {
 			v.adoptAttempt(attempt)
 		}
 	}
+	v.finalizeAvailability(result.Available...)
 	v.pruneDissents()
 	storedRoots := make(map[signing.Digest]bool, len(result.Closed))
 	for _, id := range result.Closed {
@@ -307,7 +310,9 @@ func (v *Voter) AdoptLedger() {
 	}
 	v.forgetProposedPositions()
 	for attempt := range v.config.Speculative.ListAttempts() {
-		v.adoptAttempt(attempt)
+		if v.adoptAttempt(attempt); attempt.IsAvailable() {
+			v.finalizeAvailability(attempt.ID)
+		}
 	}
 }
 

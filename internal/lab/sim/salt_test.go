@@ -1,0 +1,82 @@
+package sim
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/internal/lab/workload"
+	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/server/rationale"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+func (s *simulation) decideUnattested(options requestOptions) (*request, *verify.Decision) {
+	source := s.generateCase(workload.Options{Kind: workload.Unsupported})
+	source.Bundle = require.Value(bundle.New([]bundle.Item{{Name: "note.txt", Kind: "note", Content: []byte("the PIN is 1234")}}))
+	options.mayEscalate = true
+	submitted := s.submitCase(source, options, s.buildTimedKey("unattested"))
+	s.runUntilAnswered()
+	s.runFor(dispersalDeadline)
+	return submitted, s.checker.entries[submitted.receipt.GetEntry().GetIndex()]
+}
+
+// listAuthors returns the validators that have stored a rationale on the decision. It requires that another one can read each.
+func (s *simulation) listAuthors(decision *verify.Decision) (authors []int) {
+	for author, n := range s.nodes {
+		if _, err := n.process.store.GetRationale(sha256.Sum256([]byte(formatRationale(author, decision.ProposalID)))); err != nil {
+			continue
+		}
+		if err := s.nodes[(author+1)%len(s.nodes)].findRationale(decision, author); err != nil {
+			s.failf("the rationale of validator %d is unreadable: %v", author, err)
+		}
+		authors = append(authors, author)
+	}
+	if len(authors) == 0 {
+		s.failf("no validator has stored a rationale on entry %d", decision.Index)
+	}
+	return authors
+}
+
+func TestGuessedEvidenceWithoutAttestationsDecryptsNoRationale(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startClusterWithRationales(7, 0)
+		submitted, decision := s.decideUnattested(requestOptions{})
+		author, searchErr := s.listAuthors(decision)[0], errors.New("the search has not ended")
+		s.nodes[1].process.replica.FindRationale(rationale.Query{
+			Entry: decision.Entry, Voter: author, Digest: sha256.Sum256([]byte(formatRationale(author, decision.ProposalID))),
+			Key: rationale.DeriveKey(submitted.source.Bundle.GetEvidence()),
+		}, func(_ []byte, err error) { searchErr = err })
+		if s.runFor(time.Second); !errors.Is(searchErr, rationale.ErrNotDurable) {
+			s.failf("the search with the guessed evidence returned error %v, expected ErrNotDurable", searchErr)
+		}
+	})
+}
+
+func TestRationalesSurviveASaltedAttemptThatNeverBecomesAvailable(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startClusterWithRationales(7, 0)
+		var firstAttempt []byte
+		pushCount, isRetried := 0, false
+		s.network.dropsMessage = func(message *pb.PeerMessage) bool {
+			pushes := message.GetEvidence().GetPushBatch().GetPushes()
+			if len(pushes) == 0 {
+				return !isRetried && message.GetEvidence().GetPullRequest() != nil
+			}
+			if pushCount++; firstAttempt == nil {
+				firstAttempt = pushes[0].GetAttempt()
+			}
+			isFirst := bytes.Equal(pushes[0].GetAttempt(), firstAttempt)
+			isRetried = isRetried || !isFirst
+			return isFirst && pushCount > 2
+		}
+		_, decision := s.decideUnattested(requestOptions{hedgeDelay: time.Second})
+		if s.listAuthors(decision); !isRetried {
+			s.failf("the first attempt was decided")
+		}
+	})
+}
