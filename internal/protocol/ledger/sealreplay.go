@@ -22,9 +22,10 @@ type SealReplay struct {
 	firstNumber uint64
 	// seals[i] belongs to segment firstNumber+i.
 	seals []replayedSeal
-	// steps holds the changes of ledger time since the first seal.
-	steps []clockStep
-	// The remaining fields bound countedTimestampMs at the first seal.
+	// steps holds the changes of ledger time since the start, which is genesis if firstNumber is 0 and otherwise the first seal.
+	steps       []clockStep
+	startTimeMs int64
+	// The remaining fields bound countedTimestampMs at the start.
 	minCountedMs, maxCountedMs int64
 }
 
@@ -61,13 +62,14 @@ func (r *SealReplay) AddBlock(block *pb.Block) {
 	if _, step.trailingMs = l.selectTimestamps(); l.legacy == nil || l.header.GetVersion() >= version2 {
 		step.maxGapMs = max(maxClockStepMs, 2*l.log.Parameters.GetLeaderTimeoutMs())
 	}
-	if len(r.seals) > 0 && step.distanceMs != 0 {
+	if (len(r.seals) > 0 || r.firstNumber == 0) && step.distanceMs != 0 {
 		r.steps = append(r.steps, step)
 	}
 	if l.applyAcknowledgements(batch); l.archive.getSealedCount() == r.GetSealedCount() {
 		return
 	}
-	if len(r.seals) == 0 { // takeSteadyStep treats all values below minCountedMs alike.
+	if len(r.seals) == 0 && r.firstNumber > 0 { // takeSteadyStep treats all values below minCountedMs alike.
+		r.startTimeMs = l.timeMs
 		r.minCountedMs, r.maxCountedMs = step.trailingMs-step.maxGapMs-1, min(l.timeMs, step.trailingMs+step.maxGapMs)
 	}
 	r.seals = append(r.seals, replayedSeal{l.timeMs, len(r.steps)})
@@ -88,12 +90,24 @@ func (r *SealReplay) enterEpoch(epoch uint64) {
 
 // ListCandidates yields copies of children with their possible sealing times. The replay must have sealed parent,
 // which has its sealing times. timeOriginMs is the result of Ledger.GetTimeOriginMs.
-func (r *SealReplay) ListCandidates(children []*pb.Segment, parent *pb.Segment, timeOriginMs int64) iter.Seq[[]*pb.Segment] {
+//
+// The limit of a correction depends on the steady clock before it. That is known if the replay began at genesis,
+// or if first, which may be nil, is the sealed record of segment firstNumber. Otherwise only the likely limits are tried.
+func (r *SealReplay) ListCandidates(first *pb.Segment, children []*pb.Segment, parent *pb.Segment, timeOriginMs int64) iter.Seq[[]*pb.Segment] {
+	var limits []correctionLimit
+	if first != nil || r.firstNumber == 0 { // This is getMinTimeMs of version 2. Later releases store the children.
+		limits = append(limits, func(steadyMs int64) int64 {
+			return timeOriginMs + max(first.GetSealedAtSteadyClockMs()+steadyMs-maxSteadyErrorMs, 0)
+		})
+	}
+	for _, limitMs := range r.listCorrectionLimits(children, parent, timeOriginMs) {
+		limits = append(limits, newConstantLimit(limitMs))
+	}
 	return func(yield func([]*pb.Segment) bool) {
-		for _, minTimeMs := range r.listCorrectionLimits(children, parent, timeOriginMs) {
+		for _, getLimitMs := range limits {
 			var previous []sealingTime
 			for countedMs := r.maxCountedMs; countedMs >= r.minCountedMs; countedMs-- {
-				times := r.computeSealingTimes(countedMs, minTimeMs)
+				times := r.computeSealingTimes(countedMs, getLimitMs)
 				if slices.Equal(times, previous) {
 					continue
 				}
@@ -140,20 +154,25 @@ func (r *SealReplay) listCorrectionLimits(children []*pb.Segment, parent *pb.Seg
 func (r *SealReplay) deriveLimits(stepIndex int, maxLimitMs int64, parent *pb.Segment, timeOriginMs int64) []int64 {
 	laterStepCount := max(r.seals[parent.GetNumber()-r.firstNumber].stepCount-stepIndex, 0)
 	later := SealReplay{steps: r.steps[stepIndex:], seals: []replayedSeal{{stepCount: laterStepCount}}}
-	excessMs := parent.GetSealedAtSteadyClockMs() - later.computeSealingTimes(maxLimitMs, maxLimitMs)[0].steadyMs - maxSteadyErrorMs
+	excessMs := parent.GetSealedAtSteadyClockMs() - later.computeSealingTimes(maxLimitMs, newConstantLimit(maxLimitMs))[0].steadyMs - maxSteadyErrorMs
 	return []int64{timeOriginMs + max(excessMs, 0), r.log.Genesis.GetCreatedAtMs() + excessMs}
 }
 
-// sealingTime has a steady clock that is relative to the first seal.
+// correctionLimit returns the ledger time below which no correction goes, for a steady clock that is relative to the start.
+type correctionLimit func(steadyMs int64) int64
+
+func newConstantLimit(limitMs int64) correctionLimit { return func(int64) int64 { return limitMs } }
+
+// sealingTime has a steady clock that is relative to the start.
 type sealingTime struct{ timeMs, steadyMs int64 }
 
-// computeSealingTimes assumes that countedTimestampMs was countedMs at the first seal, and that no correction went below minTimeMs.
-func (r *SealReplay) computeSealingTimes(countedMs, minTimeMs int64) []sealingTime {
-	c, timeMs, stepCount, times := clocks{countedTimestampMs: countedMs}, r.seals[0].timeMs, 0, make([]sealingTime, len(r.seals))
+// computeSealingTimes assumes that countedTimestampMs was countedMs at the start.
+func (r *SealReplay) computeSealingTimes(countedMs int64, getLimitMs correctionLimit) []sealingTime {
+	c, timeMs, stepCount, times := clocks{countedTimestampMs: countedMs}, r.startTimeMs, 0, make([]sealingTime, len(r.seals))
 	for index, seal := range r.seals {
 		for _, step := range r.steps[stepCount:seal.stepCount] {
 			if step.distanceMs < 0 {
-				timeMs = max(step.timeMs, minTimeMs)
+				timeMs = max(step.timeMs, getLimitMs(c.steadyMs))
 				c.countedTimestampMs = min(c.countedTimestampMs, timeMs-maxClockStepMs)
 			} else if step.timeMs > timeMs {
 				c.steadyMs += c.takeSteadyStep(step.timeMs-timeMs, step.trailingMs, step.maxGapMs)

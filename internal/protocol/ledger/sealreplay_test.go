@@ -16,10 +16,15 @@ import (
 // findReplayedSealingTimes returns the index of the correct candidate, or -1. It calls beforeSegment before each segment's blocks.
 // The clock skew peaks before the first replayed block, and still determines the steady clock afterwards.
 func findReplayedSealingTimes(t *testing.T, beforeSegment func(h *harness, number int)) int {
-	const blocksPerSegment, firstNumber = 4, 2
+	return findSealingTimesFrom(t, 2, false, beforeSegment)
+}
+
+// findSealingTimesFrom replays from segment firstNumber on, whose sealed record ListCandidates gets if isFirstKnown.
+func findSealingTimesFrom(t *testing.T, firstNumber int, isFirstKnown bool, beforeSegment func(h *harness, number int)) int {
+	const blocksPerSegment = 4
 	h, random := newHarness(t, func(source *pb.Genesis) { source.CreatedAtMs = startTimeMs }), rand.New(rand.NewPCG(1, 2))
 	h.online = validatorset.Set{}
-	replay := NewSealReplay(h.Log, firstNumber)
+	replay := NewSealReplay(h.Log, uint64(firstNumber))
 	for number, maxSkewMs := range []int64{1, 3000, 1, 1, 1000, 6000, 1, 8000, 1} {
 		beforeSegment(h, number)
 		for offset := range blocksPerSegment {
@@ -37,11 +42,15 @@ func findReplayedSealingTimes(t *testing.T, beforeSegment func(h *harness, numbe
 	}
 	catalog := h.ledger.GetCatalog()
 	expected, parent := catalog[firstNumber:len(catalog)-1], catalog[len(catalog)-1]
+	var first *pb.Segment
+	if isFirstKnown {
+		first, expected = expected[0], expected[1:]
+	}
 	var children []*pb.Segment
 	for _, child := range expected {
 		children = append(children, newSegment(child.GetNumber(), validatorCount))
 	}
-	candidates := slices.Collect(replay.ListCandidates(children, parent, h.ledger.GetTimeOriginMs()))
+	candidates := slices.Collect(replay.ListCandidates(first, children, parent, h.ledger.GetTimeOriginMs()))
 	return slices.IndexFunc(candidates, func(candidate []*pb.Segment) bool {
 		return slices.EqualFunc(candidate, expected, func(a, b *pb.Segment) bool { return proto.Equal(a, b) })
 	})
@@ -88,5 +97,25 @@ func TestSealReplayFindsALimitOfACorrectionThatNoRecordHas(t *testing.T) {
 		if err := checkUnrecordedLimit(t, initialSteadyMs, yearMs, yearMs); err != nil {
 			t.Errorf("with initialSteadyMs = %d: %v", initialSteadyMs, err)
 		}
+	}
+}
+
+func TestSealReplayFindsALimitThatTheClocksPassWithoutAJump(t *testing.T) {
+	setClocksBack := func(h *harness, number int) {
+		if h.nowMs -= map[int]int64{3: maxSteadyErrorMs + 4000}[number]; number == 0 {
+			h.ledger.steadyMs += yearMs
+		}
+	}
+	if findSealingTimesFrom(t, 2, false, setClocksBack) >= 0 {
+		t.Fatal("a likely limit has the sealing times, expected that the previous segment is needed")
+	}
+	if findSealingTimesFrom(t, 1, true, setClocksBack) < 0 {
+		t.Error("no candidate has the sealing times")
+	}
+}
+
+func TestSealReplayFromGenesisNeedsOneCandidate(t *testing.T) {
+	if index := findSealingTimesFrom(t, 0, false, func(*harness, int) {}); index != 0 {
+		t.Errorf("the sealing times are candidate %d, expected 0", index)
 	}
 }

@@ -30,6 +30,11 @@ type childrenRecovery struct {
 	// children is a suffix of the result, without sealing times.
 	children Catalog
 
+	// predecessor is the sealed record before the first child. A second replay begins with it if needsPredecessor,
+	// because the first replay can miss the limit at which a correction of ledger time stopped.
+	predecessor      *pb.Segment
+	needsPredecessor bool
+
 	replay       *ledger.SealReplay
 	replayHeight uint64
 }
@@ -45,18 +50,29 @@ func recoverChildren(readers *readerFactory, parent *pb.Segment, isCorrect func(
 		readers: readers, parent: parent, scanned: numberRange{parent.GetFirstHeight(), parent.GetFirstHeight()},
 		acknowledgers: map[acknowledgementKey]validatorset.Set{}, records: map[uint64]*pb.Segment{},
 	}
+	c.runReplay(isCorrect, done)
+}
+
+func (c *childrenRecovery) runReplay(isCorrect func([]*pb.Segment) bool, done func([]*pb.Segment, error)) {
 	c.readBlocks(func(err error) {
 		if err != nil {
 			done(nil, err)
 			return
 		}
 		var children []*pb.Segment
-		readers.env.Scheduler.RunJob(runloop.PoolArchive, func() { children, err = c.selectCandidate(isCorrect) }, func() { done(children, err) })
+		c.readers.env.Scheduler.RunJob(runloop.PoolArchive, func() { children, err = c.selectCandidate(isCorrect) }, func() {
+			if err == nil || c.needsPredecessor || c.children[0].GetNumber() == 0 {
+				done(children, err)
+				return
+			}
+			c.replay, c.needsPredecessor = nil, true
+			c.runReplay(isCorrect, done)
+		})
 	})
 }
 
 func (c *childrenRecovery) selectCandidate(isCorrect func([]*pb.Segment) bool) ([]*pb.Segment, error) {
-	for candidate := range c.replay.ListCandidates(c.children, c.parent, c.readers.env.timeOriginMs.Load()) {
+	for candidate := range c.replay.ListCandidates(c.predecessor, c.children, c.parent, c.readers.env.timeOriginMs.Load()) {
 		if isCorrect(candidate) {
 			return candidate, nil
 		}
@@ -96,6 +112,9 @@ func (c *childrenRecovery) readNextBlock(r *Reader) error {
 		}
 		return err
 	}
+	if c.needsPredecessor {
+		return c.startAtPredecessor(r)
+	}
 	if c.records[c.parent.GetNumber()] == nil { // The seals of all children precede the acknowledgements of the parent.
 		return c.scanBlock(r, c.scanned.end)
 	}
@@ -114,9 +133,25 @@ func (c *childrenRecovery) readNextBlock(r *Reader) error {
 	return nil
 }
 
+func (c *childrenRecovery) startAtPredecessor(r *Reader) (err error) {
+	first := c.children[0]
+	if firstRetained, _ := r.catalog.getFirstRetained(); first.GetNumber() <= firstRetained {
+		return fmt.Errorf("the sealing times after segment %d depend on its blocks, which retention has deleted", first.GetNumber()-1)
+	}
+	if first.GetSubtreeFirstNumber() < first.GetNumber() {
+		r.catalog = c.children
+	}
+	if c.predecessor, err = r.findSegmentByNumber(first.GetNumber() - 1); err == nil {
+		c.replay, c.replayHeight = ledger.NewSealReplay(r.env.Log, c.predecessor.GetNumber()), c.predecessor.GetFirstHeight()
+	}
+	return err
+}
+
 // getBlock never needs the parent's header.
 func (c *childrenRecovery) getBlock(r *Reader, height uint64) (*pb.Block, error) {
-	r.catalog = c.children
+	if r.catalog = c.children; height < c.predecessor.GetEndHeight() {
+		r.catalog = Catalog{c.predecessor}
+	}
 	block, err := r.GetBlock(height)
 	if err != nil {
 		return nil, fmt.Errorf("read block %d: %w", height, err)

@@ -89,6 +89,27 @@ func TestChildrenAreRecoveredFromArchivedBlocks(t *testing.T) {
 	}
 }
 
+func TestSecondReplayBeginsWithTheSegmentBeforeTheChildren(t *testing.T) {
+	t.Parallel()
+	shape := workloadShape{validatorCount: 4, attemptsPerBlock: 5, evidenceBytes: 300}
+	c := newCluster(t, clusterOptions{workloadShape: shape, runningCount: 4, segmentBytes: 24 << 10, snapshotInterval: 1})
+	c.appendBlocks(600, 10)
+	v, parent := newVirtualCluster(c), c.ledger.GetCatalog()[1]
+	expected, matchCount := &pb.SegmentHeader{Children: v.services[0].env.loadHeaderInputs(parent).GetChildren()}, 0
+	if len(expected.GetChildren()) == 0 {
+		t.Fatalf("segment %d has no children", parent.GetNumber())
+	}
+	recoveryErr := errors.New("the recovery has not finished")
+	recoverChildren(v.services[0].units.readers, parent, func(children []*pb.Segment) bool {
+		if proto.Equal(&pb.SegmentHeader{Children: children}, expected) {
+			matchCount++
+		}
+		return matchCount == 2
+	}, func(_ []*pb.Segment, err error) { recoveryErr = err })
+	v.runFor(time.Minute)
+	require.NoError(t, recoveryErr)
+}
+
 // copyBlocks returns a store that has only the node's blocks from firstHeight on.
 func copyBlocks(n *testNode, firstHeight uint64) *storage.Store {
 	store, _, err := storage.Open(storage.Options{FS: n.files, Directory: n.getPath("copy"), LogID: n.fixture.Log.ID, OpenIndex: storage.OpenMemoryIndex})
