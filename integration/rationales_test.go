@@ -31,6 +31,16 @@ func (c *savedCluster) readDurableRationales(index int) []audit.Rationale {
 	}
 }
 
+// listReadableRefusals omits those that the release has redacted.
+func (c *savedCluster) listReadableRefusals() (indexes []int) {
+	for _, entry := range c.readLog() {
+		if entry.Outcome == "refused" && c.buildCommand(c.t.Context(), fmt.Sprint("evidence ", entry.Index, clientFlags)).Run() == nil {
+			indexes = append(indexes, entry.Index)
+		}
+	}
+	return indexes
+}
+
 // In the end, the voters of some texts are stopped, and no validator has an object that the release wrote for rationales.
 func TestRationalesOfEachReleaseAreConvertedAndStayRedactable(t *testing.T) {
 	executable := buildExecutable(t)
@@ -49,13 +59,9 @@ func TestRationalesOfEachReleaseAreConvertedAndStayRedactable(t *testing.T) {
 				stopNode[filepath.Base(directory)] = c.startNodes(filepath.Base(directory))
 			}
 			c.waitForStoredProposals()
-			var indexes []int
-			converted := map[int][]audit.Rationale{}
-			for _, entry := range c.readLog() {
-				if entry.Outcome != "refused" || c.buildCommand(t.Context(), fmt.Sprint("evidence ", entry.Index, clientFlags)).Run() != nil { // The release may have redacted it.
-					continue
-				}
-				indexes, converted[entry.Index] = append(indexes, entry.Index), c.readDurableRationales(entry.Index)
+			indexes, converted := c.listReadableRefusals(), map[int][]audit.Rationale{}
+			for _, index := range indexes {
+				converted[index] = c.readDurableRationales(index)
 			}
 			oldObjects := require.Value(filepath.Glob(filepath.Join(c.directory, "cluster/nodes/*/data/archive/*/*/*-rationales-*")))
 			if t.Logf("%d refusals, %d objects with rationales", len(indexes), len(oldObjects)); len(indexes) < 2 || len(converted[indexes[0]]) == 0 || len(oldObjects) == 0 {
@@ -94,6 +100,11 @@ func TestValidatorIsRemovedOnlyAfterItHasConvertedItsRationales(t *testing.T) {
 	removal := "governance apply --allow-uncalibrated --remove-member " + removedName + operatorFlags + " --timeout 40s"
 	c.startNodes(otherNames...)
 	c.requireFailure(removal, "the removal of "+removedName+" could lose rationales")
+	redaction := fmt.Sprintf("redact %d --all-items --from %[1]d --to %[1]d%s", c.listReadableRefusals()[0], operatorFlags)
+	for _, command := range []string{removal + " --force", redaction} {
+		c.requireFailure(command, "the action could lose rationales")
+	}
+	c.runCommand(redaction + " --abandon-rationales")
 
 	stopRemoved := c.startNodes(removedName)
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(200 * time.Millisecond) {

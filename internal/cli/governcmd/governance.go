@@ -31,6 +31,7 @@ type actionFlags struct {
 	keyPaths    []string
 	draftPath   string
 	isForced    bool
+	options     client.ActionOptions
 }
 
 func (f *actionFlags) addFlags(command *cobra.Command, canSubmit, canDraft bool) {
@@ -54,6 +55,10 @@ func (f *actionFlags) addFlags(command *cobra.Command, canSubmit, canDraft bool)
 	}
 }
 
+func addAbandonFlag(command *cobra.Command, options *client.ActionOptions) {
+	command.Flags().BoolVar(&options.AbandonsRationales, "abandon-rationales", false, "accept the loss of rationales from before release 0.4 that are not yet converted")
+}
+
 // runAction drafts an action for the state in force, signs it with the keys, and submits it or writes the draft.
 func (f *actionFlags) runAction(command *cobra.Command, app *console.Application, buildDraft func(context.Context, *client.Client, governance.State) (*governance.Draft, error)) error {
 	// An unset shell variable must not turn a draft into a submission.
@@ -75,7 +80,7 @@ func (f *actionFlags) runAction(command *cobra.Command, app *console.Application
 		if f.draftPath != "" {
 			return saveDraft(app, draft, f.draftPath)
 		}
-		return submitDraft(ctx, app, cluster, draft, &f.certificate, f.isForced)
+		return submitDraft(ctx, app, cluster, draft, &f.certificate, f.isForced, f.options)
 	})
 }
 
@@ -109,7 +114,7 @@ func saveDraft(app *console.Application, draft *governance.Draft, path string) e
 	return printDraft(app, draft)
 }
 
-func submitDraft(ctx context.Context, app *console.Application, cluster *client.Client, draft *governance.Draft, certificate *console.CertificateFlags, isForced bool) error {
+func submitDraft(ctx context.Context, app *console.Application, cluster *client.Client, draft *governance.Draft, certificate *console.CertificateFlags, isForced bool, options client.ActionOptions) error {
 	if err := certificate.CheckOutputPath(); err != nil {
 		return err
 	}
@@ -127,7 +132,7 @@ func submitDraft(ctx context.Context, app *console.Application, cluster *client.
 			fmt.Fprintf(app.Stderr, "Legal hold %q keeps only the remaining entries.\n", hold.GetName())
 		}
 	}
-	decision, err := cluster.SubmitAction(ctx, draft.Signed)
+	decision, err := cluster.SubmitActionWithOptions(ctx, draft.Signed, options)
 	if resolution := draft.Signed.GetAction().GetResolution(); resolution != nil && errors.Is(err, client.ErrKeyConflict) {
 		// As in a group, only the opposite answer is a conflict.
 		earlier, lookupErr := cluster.GetResolution(ctx, resolution.GetEscalationIndex())
@@ -216,6 +221,7 @@ func newSubmitDraftCommand(app *console.Application) *cobra.Command {
 	var flags console.ClusterFlags
 	var certificate console.CertificateFlags
 	var isForced bool
+	var options client.ActionOptions
 	command := &cobra.Command{
 		Use:   "submit DRAFT... --config C",
 		Short: "Submit a signed draft",
@@ -235,7 +241,7 @@ func newSubmitDraftCommand(app *console.Application) *cobra.Command {
 						return fmt.Errorf("%s and %s: %w", arguments[0], path, err)
 					}
 				}
-				if err := submitDraft(ctx, app, cluster, merged, &certificate, isForced); err != nil {
+				if err := submitDraft(ctx, app, cluster, merged, &certificate, isForced, options); err != nil {
 					return err
 				}
 				return checkRedactionIsComplete(command.Context(), app, cluster, merged.Signed.GetAction(), flags.Timeout)
@@ -245,5 +251,6 @@ func newSubmitDraftCommand(app *console.Application) *cobra.Command {
 	flags.AddFlags(command, console.DefaultDecisionTimeout)
 	certificate.AddOutputFlag(command)
 	addForceFlag(command, &isForced)
+	addAbandonFlag(command, &options)
 	return command
 }

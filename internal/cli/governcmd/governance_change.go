@@ -50,6 +50,7 @@ A new policy, judge version or quarantine needs new profiles in the same change:
 		command.Example += " --output change.json"
 	} else {
 		addForceFlag(command, &action.isForced)
+		addAbandonFlag(command, &action.options)
 		command.Example += " --key D/operators/operator-0.key --key D/operators/operator-1.key"
 	}
 	action.addFlags(command, name != "draft", name == "draft")

@@ -83,6 +83,9 @@ func (s *service) SubmitAction(ctx context.Context, request *pb.SubmitActionRequ
 	if err == nil {
 		err = s.checkRedactedBundles(ctx, action, request.GetSignedAction().GetAction().GetRedaction())
 	}
+	if err == nil {
+		err = checkConversion(ctx, backend, action, request)
+	}
 	var index uint64
 	if err == nil {
 		index, err = callOnLoop(ctx, backend, func(done func(uint64, error)) { backend.Replica.GetActionSubmitter().SubmitAction(action, done) })

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
 	"github.com/pilgrim-cloud/declog/internal/secrets"
@@ -33,8 +34,10 @@ type Action struct {
 
 	// DecidedIndex is set if the log already has the action.
 	DecidedIndex *uint64
-	encoded      []byte
-	isChange     bool
+	// NextLog is the configuration after the action, unless DecidedIndex is set.
+	NextLog  *genesis.Log
+	encoded  []byte
+	isChange bool
 }
 
 type queuedAction struct {
@@ -66,6 +69,7 @@ func (s *ActionSubmitter) PrepareAction(signed *pb.SignedAction) (*Action, error
 	}
 	switch {
 	case err == nil: // A failed lookup must not delay a suspension. The ledger refuses a repeated action.
+		action.NextLog = next.Log
 		return action, nil
 	case lookupErr != nil:
 		return nil, lookupErr
