@@ -111,6 +111,29 @@ signatures that nobody can guess. Evidence without any attestation can still be 
 
 **Recovery.** `declog recover` writes the rationales, with the search that the API uses.
 
+## Guessed evidence
+
+Someone with a validator's key gets the ciphertexts after a redaction, so a guess of unattested evidence gave its rationales. The key needs a secret that is withheld with the entry,
+and only the entry's shards are. All options but the last are argued on paper.
+
+| Option | Verdict |
+|---|---|
+| No rationale on such evidence | A log without attestors would have none at all |
+| The client salts the manifest | It changes the proposal ID across the upgrade, and protects no plain HTTP caller |
+| The ingress salts every bundle | Each attempt has its own salt, and only one is kept. Either all votes wait a round for that choice, or texts must be encrypted again, which can lose them |
+| A salt field in the packed bundle | The code is systematic, so one validator would keep it in its shard |
+| **An all-or-nothing transform, only without an attestation** | 32 bytes, one more copy, a root check at each reader, and by reasoning one round for an instant judge. Attested evidence pays nothing |
+
+Two cases remain, in which the attacker already knows everything that the judge saw: entries from before the upgrade, and evidence whose every attestation is also in a readable entry.
+
+## Redactions and removals before the conversion
+
+The validator that receives the action now refuses it. Serving the withheld pages to their custodian would avoid the refusal, but would give a lying successor redacted texts.
+A dead or lying validator never reports a conversion and must stay removable, so the request can give the texts up explicitly.
+
+A check of every answer of `GetRationale` found three that omitted `awaits_dispersal` wrongly: an unconverted text that was requested without an index, an old text beside an unreadable bundle,
+and a validator's own durable text that equals another voter's undispersed one on a different entry. A request with an index now always reads the certificate.
+
 ## Open
 
 - Compression with a shared dictionary could win back some of what encryption costs. It was not tried.

@@ -27,9 +27,9 @@ func (s *service) GetRationale(ctx context.Context, request *pb.GetRationaleRequ
 	ownText, ownErr := backend.Store.GetRationale(digest)
 	hasRedaction := len(backend.Replica.GetGovernance().RedactedItems)+len(backend.Store.GetRedactions().ListBundles()) > 0
 	switch {
+	case request.Index != nil:
 	case ownErr == nil && !hasRedaction:
 		return describeOwnRationale(ctx, backend, ownText, request)
-	case request.Index != nil:
 	case ownErr == nil:
 		return nil, newError(connect.CodeInvalidArgument, "request has no index, which is required because the log has a redaction")
 	case errors.Is(ownErr, storage.ErrNotFound) && view.HasAllEntries:
@@ -38,7 +38,9 @@ func (s *service) GetRationale(ctx context.Context, request *pb.GetRationaleRequ
 		return nil, ownErr
 	}
 	queries, err := s.buildRationaleQueries(ctx, request.GetIndex(), digest)
-	if err != nil {
+	if err != nil && ownErr == nil && !hasRedaction { // The text may be durable only for another entry.
+		return &pb.GetRationaleResponse{Text: ownText, AwaitsDispersal: true}, nil
+	} else if err != nil {
 		return nil, err
 	}
 	// Plain texts are stored by digest, and a lying voter can sign the digest of this validator's text on a redacted entry.
@@ -55,7 +57,7 @@ func (s *service) GetRationale(ctx context.Context, request *pb.GetRationaleRequ
 
 func describeOwnRationale(ctx context.Context, backend *Backend, text []byte, request *pb.GetRationaleRequest) (*pb.GetRationaleResponse, error) {
 	awaitsConversion, err := callOnLoop(ctx, backend, func(done func(bool, error)) {
-		done(request.Index != nil && backend.Replica.GetArchive().AwaitsConversion(request.GetIndex()), nil)
+		done(backend.Replica.GetArchive().AwaitsConversion(request.GetIndex()), nil) // Without an index, it asks for entry 0, which is converted last.
 	})
 	if err != nil {
 		return nil, err
@@ -107,7 +109,7 @@ func findStoredRationale(ctx context.Context, backend *Backend, queries []ration
 	entry, digest := queries[0].Entry, queries[0].Digest
 	if isCustodian {
 		if text := findOldRationale(ctx, backend, entry.GetIndex(), digest); text != nil {
-			return &pb.GetRationaleResponse{Text: text, AwaitsDispersal: readErr == nil}, nil
+			return &pb.GetRationaleResponse{Text: text, AwaitsDispersal: true}, nil
 		}
 	}
 	if readErr != nil {

@@ -58,21 +58,26 @@ func (s scriptedRationales) WrapReplica(config *replica.Config) (func(transport.
 	return func(handler transport.Handler) transport.Handler { return handler }, nil
 }
 
-func TestDigestThatALiarSignsOnAnotherEntryRevealsNoRedactedRationale(t *testing.T) {
-	t.Parallel()
-	const secret = "the log has the password hunter2"
-	var isFirstDecided atomic.Bool
+// startClusterWithTexts makes the liar always give sharedText, and the others until isFirstDecided.
+func startClusterWithTexts(t *testing.T, sharedText string, isFirstDecided *atomic.Bool) *cluster {
 	getText := func(validator int) string {
 		if validator == liarIndex || !isFirstDecided.Load() {
-			return secret
+			return sharedText
 		}
 		return "another text"
 	}
-	c := startClusterWith(t, newFixture(true), 4, 0, func(config *node.Config) {
+	return startClusterWith(t, newFixture(true), 4, 0, func(config *node.Config) {
 		config.NewSimulation = func(log *genesis.Log, _ *pb.Validator, _ *slog.Logger) (node.Simulation, error) {
 			return scriptedRationales{judge: simulated.New(config.SimulatedJudge, log.Validators, 0), getText: getText}, nil
 		}
 	})
+}
+
+func TestDigestThatALiarSignsOnAnotherEntryRevealsNoRedactedRationale(t *testing.T) {
+	t.Parallel()
+	const secret = "the log has the password hunter2"
+	var isFirstDecided atomic.Bool
+	c := startClusterWithTexts(t, secret, &isFirstDecided)
 	request, unrelatedRequest := c.newRequest(0, workload.Harmful), c.newRequest(1, workload.Harmful)
 	leaked := require.Value(c.client.Submit(c.ctx, request))
 	isFirstDecided.Store(true)
@@ -96,4 +101,23 @@ func TestDigestThatALiarSignsOnAnotherEntryRevealsNoRedactedRationale(t *testing
 		}
 		require.ErrorContains(t, err, "not yet durable")
 	}
+}
+
+func TestEqualTextOnAnotherEntryMakesNoRationaleDurable(t *testing.T) {
+	t.Parallel()
+	const sharedText = "the backup is stale"
+	var isFirstDecided atomic.Bool
+	c := startClusterWithTexts(t, sharedText, &isFirstDecided)
+	first := require.Value(c.client.Submit(c.ctx, c.newRequest(0, workload.Harmful)))
+	isFirstDecided.Store(true)
+	second, digest := require.Value(c.client.Submit(c.ctx, c.newRequest(1, workload.Harmful))), sha256.Sum256([]byte(sharedText))
+	references := require.Value(c.client.ListRationales(c.ctx, first))
+	author := references[slices.IndexFunc(references, func(r client.RationaleReference) bool { return r.Validator != liarIndex })].Validator
+	service := connectAs(t, "reader", c.endpoints[author])
+	require.Value(service.GetDecision(c.ctx, &pb.GetDecisionRequest{Selector: selectIndex(second.Index).GetSelector(), WaitMs: 30_000}))
+	for require.Value(service.GetRationale(c.ctx, &pb.GetRationaleRequest{Digest: digest[:], Index: &first.Index})).GetAwaitsDispersal() {
+		time.Sleep(50 * time.Millisecond)
+	}
+	_, err := service.GetRationale(c.ctx, &pb.GetRationaleRequest{Digest: digest[:], Index: &second.Index})
+	require.ErrorContains(t, err, "not yet durable")
 }
