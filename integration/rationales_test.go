@@ -31,6 +31,18 @@ func (c *savedCluster) readDurableRationales(index int) []audit.Rationale {
 	}
 }
 
+func (c *savedCluster) waitForConversion() {
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(200 * time.Millisecond) {
+		status, _ := c.buildCommand(c.t.Context(), "status --json"+clientFlags).Output() // An unreachable validator sets the exit code.
+		if strings.Contains(string(status), `"unconverted_entries":0`) && !strings.Contains(string(status), "unconverted_validators") {
+			break
+		}
+		if time.Now().After(deadline) {
+			c.t.Fatalf("status is %s, expected no unconverted validator", status)
+		}
+	}
+}
+
 // listReadableRefusals omits those that the release has redacted.
 func (c *savedCluster) listReadableRefusals() (indexes []int) {
 	for _, entry := range c.readLog() {
@@ -68,6 +80,7 @@ func TestRationalesOfEachReleaseAreConvertedAndStayRedactable(t *testing.T) {
 				t.Fatal("expected at least two refusals, and archived rationales")
 			}
 
+			c.waitForConversion()
 			for _, object := range oldObjects {
 				require.NoError(t, os.Remove(object))
 			}
@@ -107,15 +120,7 @@ func TestValidatorIsRemovedOnlyAfterItHasConvertedItsRationales(t *testing.T) {
 	c.runCommand(redaction + " --abandon-rationales")
 
 	stopRemoved := c.startNodes(removedName)
-	for deadline := time.Now().Add(time.Minute); ; time.Sleep(200 * time.Millisecond) {
-		status, _ := c.buildCommand(t.Context(), "status --json"+clientFlags).Output() // An unreachable validator sets the exit code.
-		if strings.Contains(string(status), `"unconverted_entries":0`) && !strings.Contains(string(status), "unconverted_validators") {
-			break
-		}
-		if time.Now().After(deadline) {
-			t.Fatalf("status is %s, expected no unconverted validator", status)
-		}
-	}
+	c.waitForConversion()
 	stopRemoved()
 	c.runCommand(removal)
 }

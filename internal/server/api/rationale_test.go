@@ -59,7 +59,7 @@ func (s scriptedRationales) WrapReplica(config *replica.Config) (func(transport.
 }
 
 // startClusterWithTexts makes the liar always give sharedText, and the others until isFirstDecided.
-func startClusterWithTexts(t *testing.T, sharedText string, isFirstDecided *atomic.Bool) *cluster {
+func startClusterWithTexts(t *testing.T, sharedText string, isFirstDecided *atomic.Bool) *testCluster {
 	getText := func(validator int) string {
 		if validator == liarIndex || !isFirstDecided.Load() {
 			return sharedText
