@@ -115,6 +115,11 @@ func (g *gateCommand) claimChanges(ctx context.Context, cluster *client.Client, 
 			return g.explainExemptionFailure(err)
 		}
 	}
+	if g.workspace != nil {
+		if err := pipeline.CheckRestrictions(ctx, cluster, g.workspace); err != nil {
+			return fmt.Errorf("blocked: %w", err)
+		}
+	}
 	if len(g.decisions) == 0 {
 		return nil
 	}
