@@ -47,6 +47,16 @@ var mutants = []mutant{
 		simPackage, "TestBundleWithoutChecksNeverBecomesDurable", "expected only STORED",
 	},
 	{
+		"evidence without an attestation gets a salt",
+		[]patch{{"internal/server/evidence/push.go", "; bundle.NeedsSalt(b.Manifest) {", "; false {"}},
+		simPackage, "TestGuessedEvidenceWithoutAttestationsDecryptsNoRationale", "expected ErrNotDurable",
+	},
+	{
+		"a rationale waits until its salt is final",
+		[]patch{{"internal/server/voting/salt.go", "return t.hasSaltedKey &&", "return false &&"}},
+		simPackage, "TestRationalesSurviveASaltedAttemptThatNeverBecomesAvailable", "is unreadable",
+	},
+	{
 		"only its voter serves the plain text of a rationale",
 		[]patch{{"internal/server/api/rationale.go", "isVoter || position == 0", "true"}},
 		"./internal/server/api", "TestDigestThatALiarSignsOnAnotherEntryRevealsNoRedactedRationale", "returned the redacted rationale",
@@ -187,6 +197,11 @@ var mutants = []mutant{
 		"./internal/server/node", "TestRestoredBlankFileGivesNoSecondFirstStart", "the safety file is present",
 	},
 	{
+		"a copied blank file needs the replies of all validators",
+		[]patch{{"internal/protocol/consensus/lostvotes.go", "== c.committee.GetSize()", ">= c.committee.GetQuorumSize()"}},
+		simPackage, "TestCopiedBlankFilesBeginALogOnlyWithAllValidators", "a second history begins",
+	},
+	{
 		"the data has the block that the safety file finalizes",
 		[]patch{{"internal/protocol/consensus/safetyfile.go", "case header.GetRound() > 1:", "case false:"}},
 		consensusPackage, "TestDataWithLaterViewsMustHaveTheEntriesOfTheSafetyFile", "isComplete is true",
@@ -324,7 +339,7 @@ var mutants = []mutant{
 	},
 	{
 		"load reports omit the end of an early call",
-		[]patch{{"internal/server/load/judgequeue.go", "err == nil && call.IsConcealed", "false"}},
+		[]patch{{"internal/server/load/judgequeue.go", "call.IsConcealed && !judge.IsRateLimit(err)", "false"}},
 		"./internal/server/load", "TestEndOfAConcealedCallIsReportedOnlyOnceItIsRevealed", "a call takes 1s",
 	},
 	{
