@@ -47,6 +47,16 @@ var mutants = []mutant{
 		simPackage, "TestBundleWithoutChecksNeverBecomesDurable", "expected only STORED",
 	},
 	{
+		"evidence without an attestation gets a salt",
+		[]patch{{"internal/server/evidence/push.go", "; bundle.NeedsSalt(b.Manifest) {", "; false {"}},
+		simPackage, "TestGuessedEvidenceWithoutAttestationsDecryptsNoRationale", "expected ErrNotDurable",
+	},
+	{
+		"a rationale waits until its salt is final",
+		[]patch{{"internal/server/voting/salt.go", "return t.hasSaltedKey &&", "return false &&"}},
+		simPackage, "TestRationalesSurviveASaltedAttemptThatNeverBecomesAvailable", "is unreadable",
+	},
+	{
 		"only its voter serves the plain text of a rationale",
 		[]patch{{"internal/server/api/rationale.go", "isVoter || position == 0", "true"}},
 		"./internal/server/api", "TestDigestThatALiarSignsOnAnotherEntryRevealsNoRedactedRationale", "returned the redacted rationale",
@@ -55,6 +65,11 @@ var mutants = []mutant{
 		"a validator reports only a finished conversion of its rationales",
 		[]patch{{"internal/store/archive/oldrationales/converter.go", "c.history.LogSize > 0 && c.CountUnconverted() == 0", "c.history.LogSize > 0"}},
 		"./internal/store/archive", "TestReportOfAFinishedConversionOutlastsItsSenderAndARestart", "expected validator 0 among them: true",
+	},
+	{
+		"a committee keeps the data of all earlier ones after t losses",
+		[]patch{{"genesis/shards.go", "layout.CountTolerableLosses(all) < tolerance", "layout.CountTolerableLosses(all) < tolerance-1"}},
+		"./governance", "TestCommitteeCannotShrinkBelowItsEarlierShardCounts", "expected a refusal",
 	},
 	{
 		"a removal needs more than f records of the conversion",
