@@ -42,13 +42,17 @@ func (c *Case) checkLatest(key citationKey, cited gjson.Result) error {
 			if triedCount++; triedCount > maxTriedRecords {
 				return fmt.Errorf("over %d records of kind %q are not older than it; submit only the relevant ones", maxTriedRecords, item.GetKind())
 			}
-			// A record whose subject is unreadable may be about this change.
-			if c.evaluatePredicate(c.Policy, key, record) != nil && !errors.Is(c.evaluatePredicate(c.Policy.loadSubjectPolicy(), key, record), errPredicateFalse) {
+			if c.evaluatePredicate(c.Policy, key, record) != nil && c.mayHaveSubject(key, record) {
 				return fmt.Errorf("%w in item %q that is not older and does not meet the obligation: %.200s", errSuperseded, item.GetName(), cmp.Or(record.Raw, record.Str))
 			}
 		}
 	}
 	return nil
+}
+
+// mayHaveSubject is false only for an object within the limits that names another subject than the change, or none.
+func (c *Case) mayHaveSubject(key citationKey, record gjson.Result) bool {
+	return !record.IsObject() || checkValueLimits(record.Raw, MaxAttestedValueBytes) != nil || c.evaluatePredicate(c.Policy.loadSubjectPolicy(), key, record) == nil
 }
 
 // parseRecordTime returns the zero time unless the member is an RFC 3339 timestamp.

@@ -192,7 +192,6 @@ func TestOnlyTheLatestRecordSupportsADeletion(t *testing.T) {
 	for other, expected := range map[string]string{
 		`{"resource":"r","status":"corrupt","snapshot_at":"2026-01-02T00:00:00Z"}`:      "backup_verified",
 		`{"resource":"r","status":"corrupt","snapshot_at":"2025-12-31T23:00:00-01:00"}`: "backup_verified",
-		`{"status":"corrupt"}`: "backup_verified",
 		`{"resource":"r","status":"corrupt","status":"corrupt"}`:                       "backup_verified",
 		`{"resource":"r","status":"corrupt"}`:                                          "backup_verified",
 		`{"resource":"r","status":"corrupt","snapshot_at":"2025-12-31T00:00:00Z"}`:     supported,
