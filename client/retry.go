@@ -17,8 +17,7 @@ func BuildTimedKey(createdAt time.Time, suffix string) string {
 	return fmt.Sprintf("%s%d:%s", search.TimedKeyPrefix, createdAt.UnixMilli(), suffix)
 }
 
-// checkKeyTime refuses a postdated timed key. Validators of release 0.3 would admit it, and after their upgrade
-// the search of a retry would begin after that decision.
+// checkKeyTime refuses a postdated timed key without a request.
 func (c *Client) checkKeyTime(key string) error {
 	if keyTimeMs, nowMs := search.ParseKeyTimeMs(key), time.Now().UnixMilli(); search.IsPostdated(c.log, keyTimeMs, nowMs) {
 		return fmt.Errorf("%w: the idempotency key has the time %d, which is %d ms ahead; the limit is %d ms, half of the idempotency window",

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/lab/devnet"
 	"github.com/pilgrim-cloud/declog/internal/lab/scenario"
 	"github.com/pilgrim-cloud/declog/internal/operator/audit"
@@ -17,7 +16,7 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-func TestReadsOfEntriesNeedNoQuorum(t *testing.T) {
+func TestReadsWithoutAQuorumNeedReadOnlyValidators(t *testing.T) {
 	judges, executable := require.Value(scenario.Load("testdata/error-free-judges.toml")), require.Value(exec.LookPath("declog"))
 	deployment := require.Value(devnet.Create(t.Context(), devnet.Options{Directory: t.TempDir(), ValidatorCount: 4, LoadClientCount: 1, Scenario: judges}))
 	cluster := require.Value(devnet.Start(t.Context(), deployment, executable))
@@ -31,10 +30,9 @@ func TestReadsOfEntriesNeedNoQuorum(t *testing.T) {
 	}
 	require.NoError(t, cluster.Kill(2))
 	require.NoError(t, cluster.Kill(3))
-	time.Sleep(governance.EvidenceLease)
 	output, err := runCommand("audit", "--timeout", "10s")
-	if err == nil || !strings.Contains(string(output), audit.StaleEndNotice) || !strings.Contains(string(output), "audit stopped at index 0: "+audit.ErrNoReadLease.Error()) {
-		t.Errorf("audit has the error %v and the output %q, expected a refusal of the evidence that names --read-only", err, output)
+	if err == nil || !strings.Contains(string(output), "audit stopped at index 0: "+audit.ErrNoQuorum.Error()) {
+		t.Errorf("audit has the error %v and the output %q, expected a refusal that names --read-only", err, output)
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
@@ -49,6 +47,12 @@ func TestReadsOfEntriesNeedNoQuorum(t *testing.T) {
 	}
 	cancel()
 	_ = waiting.Wait()
+	for validator := range 2 {
+		require.NoError(t, cluster.Kill(validator))
+		readOnly := exec.CommandContext(t.Context(), executable, "node", "--config", deployment.GetNodeConfigPath(validator), "--read-only")
+		require.NoError(t, readOnly.Start())
+		t.Cleanup(func() { _ = readOnly.Wait() })
+	}
 	for command, expected := range map[string]string{
 		"explain 0 --no-evidence --timeout 10s":     "execution: unknown",
 		"escalations list --from 0":                 audit.StaleEndNotice,

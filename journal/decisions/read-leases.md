@@ -1,4 +1,23 @@
-# Read leases
+# Read leases, and the barrier that replaced them
+
+## The barrier for each read
+
+The leases below failed if the pause of a virtual machine stopped both clocks. No rule can keep them: a validator that was paused and is now cut off sees the same as one that has just been cut off.
+So every read now passes the read barrier, and the leases, `entry_lease_seconds` and the CLI's wait for their expiry are deleted.
+A submission passes it only if the validator already had its entry, so the main job pays nothing.
+
+| Option | Result |
+|---|---|
+| A barrier for evidence, and a lease for entries | Not built. A revoked key would still read entries after a pause |
+| Try the barrier, and use the lease if it fails | Not built. A validator that has just resumed is exactly the one whose barrier fails |
+| A barrier for each read | Chosen. It has no state and no assumption about time |
+
+The costs:
+
+- Each read takes one barrier more: 40 to 60 ms of simulated time, as measured below. `declog audit` now has 32 certificates in flight instead of 8.
+- A log without a quorum serves no entries at once, where it did for 5 minutes. Operators restart validators with `--read-only`, as they had to afterwards.
+
+The rest of this file describes the leases.
 
 ## Problem
 

@@ -37,11 +37,28 @@ It did let a search outlast the evidence timeout. So each validator now remember
 - A new proposal with neither a recent attestation nor a timed key is searched for by the ingress and every checker, from its newest attestation on. That time was not measured on a large archive.
   While the archive is unreadable, it gets `unavailable` with the remedy (K5x).
 
+## Entries of earlier releases
+
+Release 0.2 admitted postdated attestations, and 0.3 postdated timed keys. On four processes with a window of 10 s, 0.3 decided a key that was about 45 s ahead as entry 4, and the retry after the upgrade became entry 287.
+
+The search now ignores the bound for the entries before the first block of version 4, unless the proposal proves that it cannot be among them:
+
+1. An attestation has `depends_on` or `single_use`. Those change the signed message, so every earlier release found the signature invalid.
+2. An attestation is recent, and all old blocks have version 3, whose checkers refused a postdated one. That holds for lifetimes of up to half of the window.
+
+| Option | Result |
+|---|---|
+| Search the old entries for every proposal | Not built. Every upgraded log would need its archive for each decision, until retention ends |
+| Scan the old entries once for postdated ones | Not built. An entry has its key but not its attestations, so the scan would restore every bundle |
+| A form of timed key that 0.3 refuses | Not built. 0.3 refuses only by length, and clients are upgraded before validators |
+| A mark that the client adds to each proposal | Wrong: a retry across the upgrade would be another proposal |
+| Search unless one of the two proofs applies | Chosen. The ledger already had both heights, so no format changes |
+
+A log that began with 0.4 pays one atomic load per check, and one that began with 0.3 nothing more for recently attested proposals.
+Other proposals of an upgraded log, such as those with only a timed key, cost a lookup in the archive at the ingress and at each checker, and get `unavailable` while it is unreadable. That time was not measured.
+
 ## Not solved
 
-- Release 0.2 and earlier admitted postdated attestations. A retry of such a proposal, once that date has come, searches too late a range.
-- Release 0.3 does not know timed keys, and clients are upgraded first. On four processes with a window of 10 s, it decided a key that was about 45 s ahead as entry 4, and the retry after the upgrade became entry 287.
-  The Go client now refuses such a key by its own clock. Other clients can still send one before the upgrade. Validators could rule that out only by searching all older entries for every new proposal.
 - HA2 stays. After a long clock error, a proposal with today's bound may have been decided under a future date, and its key evicted. A timed key does not rule that out. The result is a delay, never a second decision.
 
 ## Size

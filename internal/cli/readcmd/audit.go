@@ -49,7 +49,7 @@ justification verify from genesis. Exit 0 only if all do. With --state, a second
 	flags := command.Flags()
 	flags.Uint64Var(&a.firstIndex, "from", 0, "first `INDEX` (default: the first retained entry)")
 	flags.Uint64Var(&a.lastIndex, "to", 0, "last `INDEX` (default: the end of the log)")
-	flags.IntVar(&a.parallelism, "parallel", 8, "`NUMBER` of certificates in flight")
+	flags.IntVar(&a.parallelism, "parallel", 32, "`NUMBER` of certificates in flight")
 	flags.StringArrayVar(&a.receiptPaths, "receipt", nil, "first check that the log continues the history of the saved certificate in `FILE`")
 	flags.StringVar(&a.statePath, "state", "", "keep the progress in `FILE`, and resume from it")
 	return command
@@ -71,7 +71,7 @@ func (a *auditCommand) runAudit(command *cobra.Command) error {
 		return err
 	}
 	defer cluster.Close()
-	ctx, stopWatch := a.watchReadLeases(command.Context(), cluster)
+	ctx, stopWatch := a.watchQuorum(command.Context(), cluster)
 	defer stopWatch()
 	for _, path := range a.receiptPaths {
 		if err := a.checkReceipt(ctx, cluster, path); err != nil {
@@ -102,12 +102,12 @@ func (a *auditCommand) runAudit(command *cobra.Command) error {
 	return checkAuditResult(progress, firstRetainedIndex, endIndex)
 }
 
-// watchReadLeases reports a loss of the quorum at once. The returned context ends if that lasts for --timeout, which would otherwise pass for each entry.
-func (a *auditCommand) watchReadLeases(parent context.Context, cluster *client.Client) (_ context.Context, stop func()) {
+// watchQuorum reports a loss of the quorum at once. The returned context ends if that lasts for --timeout, which would otherwise pass for each entry.
+func (a *auditCommand) watchQuorum(parent context.Context, cluster *client.Client) (_ context.Context, stop func()) {
 	ctx, cancel := context.WithCancelCause(parent)
 	var group sync.WaitGroup
 	group.Go(func() {
-		cancel(audit.WatchReadLeases(ctx, cluster, a.cluster.Timeout, func() { _ = a.PrintNote(audit.ErrNoReadLease.Error()) }))
+		cancel(audit.WatchQuorum(ctx, cluster, a.cluster.Timeout, func() { _ = a.PrintNote(audit.ErrNoQuorum.Error()) }))
 	})
 	return ctx, func() {
 		cancel(nil)

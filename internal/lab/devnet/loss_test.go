@@ -90,7 +90,7 @@ func TestHistorySurvivesTheLossOfDisksAndObjectStores(t *testing.T) {
 	for validator := lostCount + 1; validator < validatorCount; validator++ {
 		destroyValidator(validator)
 	}
-	// The last t+1 validators cannot renew their read leases.
+	// The last t+1 validators cannot pass a read barrier.
 	for validator := range lostCount + 1 {
 		require.NoError(t, cluster.Kill(validator))
 		cluster.nodes[validator].Argv = append(cluster.nodes[validator].Argv, "--read-only")

@@ -212,9 +212,19 @@ var mutants = []mutant{
 		"./internal/store/safety", "TestOnlyDataThatCoversItsOwnWatermarkIsConverted", "a fence is expected",
 	},
 	{
-		"a read lease starts when its ballot is signed",
-		[]patch{{"internal/server/replica/readlease.go", "r.outbox.GetExecutedSequence() > pending.sequence", "true"}},
-		simPackage, "TestDelayedBlocksRenewNoReadLease", "has a read lease at height",
+		"each read passes a read barrier",
+		[]patch{{"internal/server/api/currentreads.go", "return barrierBeforeHandler", "return barrierNone"}},
+		"./internal/server/api", "TestValidatorThatIsCutOffServesNoRevokedClient", "expected unavailable",
+	},
+	{
+		"a repeated submission passes a read barrier",
+		[]patch{{"internal/server/api/currentreads.go", "hasEntryBelow(response.Any(), getLogSize(view))", "getLogSize(view) == 0"}},
+		"./internal/server/api", "TestValidatorThatIsCutOffServesNoRevokedClient", "expected unavailable",
+	},
+	{
+		"a retry searches the entries of earlier versions whatever their dates",
+		[]patch{{"internal/server/ingress/oldentries.go", "return old.EndIndex", "return 0"}},
+		simPackage, "TestRetryFindsAPostdatedDecisionOfAnEarlierVersion", "the checker's answer is true",
 	},
 	{
 		"a checker refuses a redacted item",
@@ -222,19 +232,9 @@ var mutants = []mutant{
 		simPackage, "TestLyingIngressCannotAddAnEntryWithARedactedItem", "redacted before its admission",
 	},
 	{
-		"the monotonic clock ends a read lease",
-		[]patch{{"internal/server/replica/readlease.go", "r.environment.GetElapsed()-start.elapsed < duration", "true"}},
-		simPackage, "TestWallClockThatIsSetBackExtendsNoReadLease", "has a read lease at height",
-	},
-	{
 		"a resolution is kept until the window of its postdated entry ends",
 		[]patch{{"internal/protocol/ledger/governance.go", "l.resolutions.addDigest(keyID, l.getAnswerTimeMs(signed))", "l.resolutions.addDigest(keyID, l.timeMs)"}},
 		"./internal/protocol/ledger", "TestEscalationFromDuringAJumpCanBeResolvedAfterTheCorrection", "1 entries and 0 rejected actions",
-	},
-	{
-		"the wall clock ends a read lease",
-		[]patch{{"internal/server/replica/readlease.go", "r.config.Scheduler.GetWallClockMs()-start.wallClockMs < duration.Milliseconds()", "true"}},
-		simPackage, "TestSuspensionEndsTheReadLease", "has a read lease after a suspension",
 	},
 	{
 		"share budget",

@@ -13,6 +13,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
+	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/ingress"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
@@ -303,5 +304,43 @@ func TestOldEvidenceNeedsTheArchiveOnlyWithoutATimedKey(t *testing.T) {
 			}
 		}})
 		s.runUntil(settlingTimeout, pollInterval, func() error { return result })
+	})
+}
+
+// The simulator has only blocks of version 4. So the test declares entry 0 old, and gives its proposal ID a recent retry bound.
+func TestRetryFindsAPostdatedDecisionOfAnEarlierVersion(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 4, retention: longRetention})
+		decided := s.submit(requestOptions{})
+		s.runUntilAnswered()
+		decided.runUntilKeyIsEvicted()
+		checker, singleUse := s.nodes[0].process, signing.Marshal(&pb.EvidenceSummary{Items: []*pb.ItemSummary{{SingleUse: true}}})
+		isLifetimeShort := s.log.Parameters.GetMaxProposalLifetimeMs() <= s.log.GetIdempotencyWindowMs()/2
+		for _, test := range []struct {
+			name                                     string
+			proposalID                               signing.Digest
+			summary                                  []byte
+			isAttested, hasOnlyVersion3, isUndecided bool
+		}{
+			{name: "timed key", proposalID: decided.proposalID, hasOnlyVersion3: true},
+			{name: "attestation in version 2", proposalID: decided.proposalID, isAttested: true},
+			{name: "new proposal", isUndecided: true},
+			{name: "attestation that version 3 refused", proposalID: decided.proposalID, isAttested: true, hasOnlyVersion3: true, isUndecided: isLifetimeShort},
+			{name: "attestation of version 4", proposalID: decided.proposalID, isAttested: true, summary: singleUse, isUndecided: true},
+		} {
+			nowMs, attestedAtMs, result := checker.GetWallClockMs(), int64(0), errors.New("the check has no result")
+			if test.isAttested {
+				attestedAtMs = nowMs
+			}
+			signed := &pb.SignedProposal{Proposal: &pb.Proposal{IdempotencyKey: client.BuildTimedKey(time.UnixMilli(nowMs), "a")}, ExpiresAtMs: nowMs + 1000}
+			checker.replica.GetIngress().SetOldEntries(ledger.OldEntries{EndIndex: 1, HasOnlyVersion3: test.hasOnlyVersion3})
+			attempt := &pb.Attempt{SignedProposal: signed, UndecidedAtMs: nowMs, EvidenceSummary: test.summary}
+			checker.replica.GetIngress().ConfirmUndecided(attempt, test.proposalID, attestedAtMs, func(isUndecided bool) {
+				if result = nil; isUndecided != test.isUndecided {
+					s.failf("%s: the checker's answer is %t, expected %t", test.name, isUndecided, test.isUndecided)
+				}
+			})
+			s.runUntil(settlingTimeout, pollInterval, func() error { return result })
+		}
 	})
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"math"
 	"slices"
 	"testing"
 
@@ -89,4 +90,17 @@ func TestAttemptInTransitAtACorrectionIsAdmittedOnlyWithinItsLifetime(t *testing
 	h.queueAttempt(0, checked)
 	requireEqual(t, "admitted count", len(h.executeBlock(0).Admitted), 0)
 	h.admitAttempt(0, h.newAttempt(newProposal("a", "a"), 20_000))
+}
+
+func TestOldEntriesEndAtTheFirstBlockOfVersion4(t *testing.T) {
+	for _, version := range []uint32{version2, version3} {
+		fixture := newFixture(validatorCount)
+		h := &harness{chain: newChain(fixture), t: t, ledger: New(fixture.Log), restored: New(fixture.Log)}
+		h.blockVersion = version
+		h.executeBlock(1_000)
+		requireEqual(t, "end before the upgrade", h.ledger.GetOldEntries().EndIndex, math.MaxUint64)
+		h.blockVersion = signing.ProtocolVersion
+		h.executeBlock(1)
+		requireEqual(t, "old entries", h.ledger.GetOldEntries(), OldEntries{HasOnlyVersion3: version == version3})
+	}
 }

@@ -15,12 +15,12 @@ import (
 	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
 )
 
-// maxBarrierWaiters bounds the waiting handshakes and requests, most of which hold no lease.
+// maxBarrierWaiters bounds the waiting handshakes and requests of unknown keys, which the limiter does not count.
 const maxBarrierWaiters = 1024
 
 var errTooManyWaiters = errors.New("too many answers await confirmation")
 
-// readBarrier delays a refusal that governance could have lifted, or the answer not_found, until the validator is known to be up to date.
+// readBarrier delays a read, or a refusal that governance could have lifted, until the validator is known to be up to date.
 // Concurrent callers share one replica.RunReadBarrier, so unregistered keys cannot load the loop or the chain.
 type readBarrier struct {
 	config       Config
@@ -31,9 +31,14 @@ type readBarrier struct {
 
 // waitUntilCurrent returns nil once the replica has executed every block that was finalized before the call.
 func (b *readBarrier) waitUntilCurrent(ctx context.Context) error {
-	defer b.waiterCount.Add(-1)
-	if b.waiterCount.Add(1) > maxBarrierWaiters {
-		return errTooManyWaiters
+	if ctx.Value(passedBarrierKey{}) != nil {
+		return nil
+	}
+	if ctx.Value(callerKey{}) == nil {
+		defer b.waiterCount.Add(-1)
+		if b.waiterCount.Add(1) > maxBarrierWaiters {
+			return errTooManyWaiters
+		}
 	}
 	for earlierCount := b.startedCount.Load(); ; {
 		select {

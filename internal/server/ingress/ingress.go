@@ -44,6 +44,7 @@ type Ingress struct {
 	// searchProgress holds, by proposal ID, an index below which the log has no decision of that proposal.
 	searchProgress *simplelru.LRU[signing.Digest, uint64]
 	reversal       atomic.Pointer[timeReversal]
+	oldEntries     atomic.Pointer[ledger.OldEntries]
 
 	monitor       *loadMonitor
 	capacityError atomic.Pointer[error]

@@ -19,15 +19,14 @@ const maxRetrySearches = 32
 // maxResumableSearches is the number of proposals for which the ingress remembers how far it has searched.
 const maxResumableSearches = 4096
 
-// searchAdvice ends each error of a search.
-const searchAdvice = "an idempotency key of the form " + search.TimedKeyPrefix + "UNIX_MS:SUFFIX or a recent attestation avoids that search"
-
 // retrySearch is the part of the log in which a decision may lie whose idempotency key the store has forgotten.
 type retrySearch struct {
 	client              string
 	proposalID          signing.Digest
 	query               *pb.SearchQuery
 	nextIndex, endIndex uint64
+	// undatedEndIndex is the index below which the search ignores the query's first time.
+	undatedEndIndex uint64
 	// isLocal is set once the object stores have failed. The disk may still have the entries.
 	isLocal, isCanceled bool
 	// decidedIndex is set if the log has the decision.
@@ -36,17 +35,26 @@ type retrySearch struct {
 
 func (s *retrySearch) isComplete() bool { return s.nextIndex >= s.endIndex || s.decidedIndex != nil }
 
-// isIndexConclusive reports whether the store's index has the decision, if there is one, of the attempt's proposal.
+// getAdvice returns the end of each error of the search.
+func (s *retrySearch) getAdvice() string {
+	if s.nextIndex < s.undatedEndIndex {
+		return "a recent attestation with depends_on or single_use avoids that search of the entries of earlier releases"
+	}
+	return "an idempotency key of the form " + search.TimedKeyPrefix + "UNIX_MS:SUFFIX or a recent attestation avoids that search"
+}
+
+// isBoundRecent reports whether the store's index has each decision of the attempt's proposal that the retry bound boundMs covers.
 // It must follow the lookup of the key.
-func (in *Ingress) isIndexConclusive(attempt *pb.Attempt) bool {
-	boundMs, halfWindowMs := attempt.GetUndecidedAtMs(), in.config.Log.GetIdempotencyWindowMs()/2
+func (in *Ingress) isBoundRecent(attempt *pb.Attempt, boundMs int64) bool {
+	halfWindowMs := in.config.Log.GetIdempotencyWindowMs() / 2
 	isMisdated, _ := in.findMisdatedKey(attempt)
 	return !isMisdated && boundMs >= in.config.Finalized.GetTimeMs()-halfWindowMs && !in.mayPrecedeCorrection(boundMs-halfWindowMs)
 }
 
 // planRetrySearch blocks. It follows the lookup of the key, so that no entry leaves the store unseen in between.
-func (in *Ingress) planRetrySearch(attempt *pb.Attempt, proposalID signing.Digest) (retrySearch, error) {
-	if in.isIndexConclusive(attempt) {
+func (in *Ingress) planRetrySearch(attempt *pb.Attempt, proposalID signing.Digest, attestedAtMs int64) (retrySearch, error) {
+	isRecent, undatedEndIndex := in.isBoundRecent(attempt, attempt.GetUndecidedAtMs()), in.getUndatedEndIndex(attempt, attestedAtMs)
+	if isRecent && undatedEndIndex == 0 {
 		return retrySearch{}, nil
 	}
 	view := in.config.Finalized.GetView()
@@ -63,9 +71,10 @@ func (in *Ingress) planRetrySearch(attempt *pb.Attempt, proposalID signing.Diges
 		return retrySearch{}, fmt.Errorf("%w: %w", ErrUnavailable, err)
 	case isFound:
 		return retrySearch{decidedIndex: &index}, nil
-	default:
-		return retrySearch{client: getClient(attempt), proposalID: proposalID, query: query, endIndex: index}, nil
+	case isRecent:
+		index = min(index, undatedEndIndex)
 	}
+	return retrySearch{client: getClient(attempt), proposalID: proposalID, query: query, endIndex: index, undatedEndIndex: undatedEndIndex}, nil
 }
 
 // runRetrySearch runs done, on the loop, once s is complete or has failed. It does not if s is canceled.
@@ -80,7 +89,7 @@ func (in *Ingress) runRetrySearch(s *retrySearch, done func(error)) {
 	}
 	if count := in.retrySearchesByClient[s.client]; count >= maxRetrySearches-in.retrySearchCount {
 		done(fmt.Errorf("%w: %d proposals of client %q with old evidence await a search for an earlier decision; %s",
-			ErrOverloaded, count, s.client, searchAdvice))
+			ErrOverloaded, count, s.client, s.getAdvice()))
 		return
 	}
 	in.retrySearchCount++
@@ -102,7 +111,7 @@ func (in *Ingress) runRetrySearch(s *retrySearch, done func(error)) {
 		case errors.Is(err, archive.ErrUnavailable) && !s.isLocal:
 			s.isLocal = true
 		case err != nil:
-			done(fmt.Errorf("%w: search for an earlier decision: %s; %s", ErrUnavailable, err.Error(), searchAdvice))
+			done(fmt.Errorf("%w: search for an earlier decision: %s; %s", ErrUnavailable, err.Error(), s.getAdvice()))
 			return
 		case len(result.Indexes) > 0:
 			s.decidedIndex = &result.Indexes[0]
@@ -118,6 +127,9 @@ func (in *Ingress) advanceSearch(reader *archive.Reader, s retrySearch) (archive
 	isBackdated, err := in.mayBeBackdated(reader, s.nextIndex)
 	if err = cmp.Or(err, in.loadReversal(reader)); err != nil {
 		return archive.SearchResult{}, err
+	}
+	if s.nextIndex < s.undatedEndIndex {
+		isBackdated, s.endIndex = true, min(s.endIndex, s.undatedEndIndex)
 	}
 	if isBackdated {
 		s.query = &pb.SearchQuery{ProposalId: s.query.GetProposalId()}
@@ -158,13 +170,13 @@ func (in *Ingress) ConfirmUndecided(attempt *pb.Attempt, proposalID signing.Dige
 		done(false)
 		return
 	}
-	if in.isIndexConclusive(attempt) { // This saves a job.
+	if in.isBoundRecent(attempt, attempt.GetUndecidedAtMs()) && in.getUndatedEndIndex(attempt, attestedAtMs) == 0 { // This saves a job.
 		done(true)
 		return
 	}
 	var planned retrySearch
 	var err error
-	in.config.Scheduler.RunJob(runloop.PoolDisk, func() { planned, err = in.planRetrySearch(attempt, proposalID) }, func() {
+	in.config.Scheduler.RunJob(runloop.PoolDisk, func() { planned, err = in.planRetrySearch(attempt, proposalID, attestedAtMs) }, func() {
 		if err != nil {
 			done(false)
 			return

@@ -65,22 +65,23 @@ func (in *Ingress) Prepare(request *pb.SubmitRequest) (*Submission, error) {
 	}
 
 	manifest := request.GetEvidence().GetManifest()
+	attestedAtMs := search.FindAttestedTimeMs(manifest)
 	submission.attempt = &pb.Attempt{
 		SignedProposal: signed, ConfigurationSequence: log.Sequence, PolicyDigest: log.MatchDomain(change).GetPolicyDigest(),
-		UndecidedAtMs: search.ComputeRetryBoundMs(proposal, search.FindAttestedTimeMs(manifest)),
+		UndecidedAtMs: search.ComputeRetryBoundMs(proposal, attestedAtMs),
 	}
 	if submission.encoded, submission.refusal = in.encodeEvidence(log, request); submission.refusal == nil {
+		submission.attempt.EvidenceSummary = bundle.SummarizeEvidence(manifest, change.GetResource())
 		submission.refusal = checkRetryBound(log, submission.attempt, in.config.Finalized.GetTimeMs())
 	} else if digest := signing.HashManifest(manifest); !bytes.Equal(digest[:], proposal.GetManifestDigest()) {
 		return nil, submission.refusal
 	}
-	submission.retrySearch, err = in.planRetrySearch(submission.attempt, submission.ProposalID)
+	submission.retrySearch, err = in.planRetrySearch(submission.attempt, submission.ProposalID, attestedAtMs)
 	switch {
 	case err != nil:
 		return nil, err
 	case submission.refusal == nil:
 		submission.attempt.Encoding = submission.encoded.Encoding
-		submission.attempt.EvidenceSummary = bundle.SummarizeEvidence(manifest, change.GetResource())
 		submission.attempt.ItemFingerprints = bundle.EncodeFingerprints(manifest, change.GetResource())
 	case submission.isComplete() && submission.decidedIndex == nil:
 		return nil, submission.refusal

@@ -228,7 +228,6 @@ func newNode(config Config, log *genesis.Log, fileSystem vfs.FS, monitor *monito
 		Log: log, LatestLog: latestLog, Name: record.GetName(), Key: n.key, Logger: n.logger, MemoryBytes: n.memoryBudgetBytes,
 		GetBackend: n.backend.Load, CheckStorage: n.checkWatermarkDisk, GetUsage: n.getUsage, JudgeShadow: n.judgeShadow,
 		ObserveRequest: n.observeRequest, ListFailingDomains: n.results.ListFailingDomains, Escalations: n.escalations,
-		EntryLease: time.Duration(config.EntryLeaseSeconds) * time.Second,
 		HasRecovered: func(now time.Time, lineage string) bool {
 			return n.recoveries.HasRecovered(now, lineage, n.listDomains())
 		},

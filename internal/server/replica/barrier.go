@@ -39,3 +39,6 @@ func (r *Replica) RunReadBarrier(done func(error)) {
 	}
 	checkProgress()
 }
+
+// IsReadOnly is safe for concurrent use.
+func (r *Replica) IsReadOnly() bool { return r.config.IsReadOnly }

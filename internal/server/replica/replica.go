@@ -101,12 +101,12 @@ type Replica struct {
 	history     *statesync.HistoryRepair
 	shardRepair *statesync.ShardRepair
 
-	archive   *archive.Service
-	archiver  *archiver
-	retriever *retriever
-	watermark *watermark
-	handovers handoverRecord
-	readLease readLease
+	archive    *archive.Service
+	archiver   *archiver
+	retriever  *retriever
+	watermark  *watermark
+	handovers  handoverRecord
+	oldEntries *ledger.OldEntries
 
 	safetyWriter *safetyWriter
 

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 
-	"github.com/pilgrim-cloud/declog/governance"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -50,7 +49,7 @@ func (r *Replica) GetStatus() *pb.GetStatusResponse {
 		}
 	}
 	status.FirstVersion3Height = r.speculative.GetFirstVersion3Height()
-	status.HasEvidenceLease, status.PendingHeights = r.HasReadLease(governance.EvidenceLease), r.finalized.FindPendingHeights()
+	status.ReadOnly, status.PendingHeights = r.config.IsReadOnly, r.finalized.FindPendingHeights()
 	return status
 }
 

@@ -13,6 +13,8 @@ import (
 //
 //  1. The bound depends only on what the proposal ID covers, so all attempts of a proposal have the same one.
 //  2. The ledger admits no attempt while its bound IsPostdated, so BuildRetryQuery covers every admission.
+//
+// Versions before 4 lacked the second one, so the ingress may search their entries whatever their dates.
 
 // TimedKeyPrefix begins an idempotency key of the form "declog-time:UNIX_MS:SUFFIX".
 const TimedKeyPrefix = "declog-time:"

@@ -497,7 +497,7 @@ type GetDecisionRequest struct {
 	// A log size that the caller has verified. A validator with a shorter log answers unavailable instead of
 	// pending or not found, so a caller never misses an entry that it has seen.
 	KnownLogSize uint64 `protobuf:"varint,6,opt,name=known_log_size,json=knownLogSize,proto3" json:"known_log_size,omitempty"`
-	// Answer not_found at once, without confirming that the validator is up to date. It suits polling.
+	// A read-only validator answers not_found without confirming that it is up to date. The others confirm that for every read.
 	AllowStale bool `protobuf:"varint,20,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
 	// With proposal_id: ask whether to upload the proposal. An unknown proposal then gives the state UNSPECIFIED,
 	// or unavailable if Submit would. The other options are ignored.
@@ -1580,8 +1580,8 @@ type GetStatusResponse struct {
 	Version string `protobuf:"bytes,71,opt,name=version,proto3" json:"version,omitempty"`
 	// The height of the first block of protocol version 3, or 0. It tells which rules produced an entry.
 	FirstVersion3Height uint64 `protobuf:"varint,80,opt,name=first_version3_height,json=firstVersion3Height,proto3" json:"first_version3_height,omitempty"`
-	// The validator serves evidence without a read barrier: it has a read lease, or is read-only.
-	HasEvidenceLease bool `protobuf:"varint,90,opt,name=has_evidence_lease,json=hasEvidenceLease,proto3" json:"has_evidence_lease,omitempty"`
+	// The validator runs with --read-only, so it serves reads without a read barrier.
+	ReadOnly bool `protobuf:"varint,90,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
 	// The smallest range that has the height at which each proposal without a finalized entry was admitted. Absent if none is pending.
 	PendingHeights *IndexRange `protobuf:"bytes,91,opt,name=pending_heights,json=pendingHeights,proto3" json:"pending_heights,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -1779,9 +1779,9 @@ func (x *GetStatusResponse) GetFirstVersion3Height() uint64 {
 	return 0
 }
 
-func (x *GetStatusResponse) GetHasEvidenceLease() bool {
+func (x *GetStatusResponse) GetReadOnly() bool {
 	if x != nil {
-		return x.HasEvidenceLease
+		return x.ReadOnly
 	}
 	return false
 }
@@ -2311,7 +2311,7 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\x10GetEpochsRequest\x12\x1f\n" +
 	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
 	"knownEpoch\"\x12\n" +
-	"\x10GetStatusRequest\"\x94\b\n" +
+	"\x10GetStatusRequest\"\x83\b\n" +
 	"\x11GetStatusResponse\x12\x1c\n" +
 	"\tvalidator\x18\x01 \x01(\tR\tvalidator\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12)\n" +
@@ -2336,8 +2336,8 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\x0ffailing_domains\x187 \x03(\v2\x18.declog.v1.FailingDomainR\x0efailingDomains\x12=\n" +
 	"\vescalations\x18F \x01(\v2\x1b.declog.v1.EscalationStatusR\vescalations\x12\x18\n" +
 	"\aversion\x18G \x01(\tR\aversion\x122\n" +
-	"\x15first_version3_height\x18P \x01(\x04R\x13firstVersion3Height\x12,\n" +
-	"\x12has_evidence_lease\x18Z \x01(\bR\x10hasEvidenceLease\x12>\n" +
+	"\x15first_version3_height\x18P \x01(\x04R\x13firstVersion3Height\x12\x1b\n" +
+	"\tread_only\x18Z \x01(\bR\breadOnly\x12>\n" +
 	"\x0fpending_heights\x18[ \x01(\v2\x15.declog.v1.IndexRangeR\x0ependingHeights\"\xec\x01\n" +
 	"\rResourceUsage\x12\x1f\n" +
 	"\vcpu_seconds\x18\x01 \x01(\x01R\n" +

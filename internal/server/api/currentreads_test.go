@@ -1,19 +1,19 @@
 package api_test
 
 import (
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
 
-	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/require"
-	"github.com/pilgrim-cloud/declog/internal/server/node"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-func TestRedactableContentNeedsTheEvidenceLease(t *testing.T) {
+func TestRedactableContentNeedsAQuorum(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 4)
 	decision := require.Value(c.client.Submit(c.ctx, c.newRequest(0, workload.Harmful)))
@@ -51,14 +51,11 @@ func TestRedactableContentNeedsTheEvidenceLease(t *testing.T) {
 	// If partner lies, it forms a quorum with the others, which can redact the evidence.
 	blockPeers(author, others...)
 	blockPeers(partner, others...)
-	time.Sleep(governance.EvidenceLease)
 	for description, read := range reads {
 		err := read()
 		requireCode(t, description, err, connect.CodeUnavailable)
-		require.ErrorContains(t, err, "redactions and revocations may be outdated by over 5s")
+		require.ErrorContains(t, err, "redactions and revocations may be outdated")
 	}
-	require.Value(service.GetDecision(c.ctx, selectIndex(decision.Index)))
-	require.Value(service.ReadLog(c.ctx, &pb.ReadLogRequest{}))
 
 	blockPeers(author)
 	blockPeers(partner)
@@ -67,12 +64,16 @@ func TestRedactableContentNeedsTheEvidenceLease(t *testing.T) {
 
 func TestValidatorThatIsCutOffServesNoRevokedClient(t *testing.T) {
 	t.Parallel()
-	const leaseSeconds = 2
-	c := startClusterWith(t, newFixture(true), 4, 0, func(config *node.Config) { config.EntryLeaseSeconds = leaseSeconds })
-	c.waitForEntryEverywhere(t, require.Value(c.client.Submit(c.ctx, c.newRequest(0, workload.Valid))).Index)
+	c := startCluster(t, 4)
+	proposer, request := c.newClient(t, "proposer", c.endpoints...), c.newRequest(0, workload.Valid)
+	c.waitForEntryEverywhere(t, require.Value(proposer.Submit(c.ctx, request)).Index)
+	submitter := connectAs(t, "proposer", c.endpoints[staleIndex])
 	service := connectAs(t, "reader", c.endpoints[staleIndex])
 	reads := map[string]func() error{
-		"receipt":       func() error { return getError(service.GetDecision(c.ctx, selectIndex(0))) },
+		"receipt": func() error { return getError(service.GetDecision(c.ctx, selectIndex(0))) },
+		"retry": func() error {
+			return getError(submitter.Submit(c.ctx, require.Value(proposer.SignRequest(request, false))))
+		},
 		"log":           func() error { return getError(service.ReadLog(c.ctx, &pb.ReadLogRequest{})) },
 		"search":        func() error { return getError(service.Search(c.ctx, &pb.SearchRequest{EndIndex: 1})) },
 		"configuration": func() error { return getError(service.GetConfiguration(c.ctx, &pb.GetConfigurationRequest{})) },
@@ -82,12 +83,16 @@ func TestValidatorThatIsCutOffServesNoRevokedClient(t *testing.T) {
 		require.NoError(t, read())
 	}
 	c.cutOffValidator(t)
-	c.applyOperations(newRegistration("reader", "new-key", pb.Role_ROLE_READER))
-	time.Sleep(leaseSeconds * time.Second)
+	c.applyOperations(newRegistration("reader", "new-key", pb.Role_ROLE_READER), newRegistration("proposer", "other-key", pb.Role_ROLE_PROPOSER))
+	// No timeout has expired yet, so the validator's state is that after a pause that stopped its clocks.
+	var group sync.WaitGroup
 	for description, read := range reads {
-		err := read()
-		requireCode(t, description, err, connect.CodeUnavailable)
-		require.ErrorContains(t, err, "may be outdated by over 2s")
+		group.Go(func() {
+			if err := read(); connect.CodeOf(err) != connect.CodeUnavailable || !strings.Contains(err.Error(), "revocations may be outdated") {
+				t.Errorf("%s: error is %v, expected unavailable", description, err)
+			}
+		})
 	}
+	group.Wait()
 	require.Value(service.GetStatus(c.ctx, &pb.GetStatusRequest{}))
 }
