@@ -307,7 +307,7 @@ func TestOldEvidenceNeedsTheArchiveOnlyWithoutATimedKey(t *testing.T) {
 	})
 }
 
-// The simulator has only blocks of version 4. So the test declares entry 0 old, and gives its proposal ID a recent retry bound.
+// The simulator has only blocks of version 4. So the test declares an entry old, and gives its proposal ID a recent retry bound.
 func TestRetryFindsAPostdatedDecisionOfAnEarlierVersion(t *testing.T) {
 	runScenario(t, func(s *simulation) {
 		s.startCluster(committee{validatorCount: 4, retention: longRetention})
@@ -333,7 +333,7 @@ func TestRetryFindsAPostdatedDecisionOfAnEarlierVersion(t *testing.T) {
 				attestedAtMs = nowMs
 			}
 			signed := &pb.SignedProposal{Proposal: &pb.Proposal{IdempotencyKey: client.BuildTimedKey(time.UnixMilli(nowMs), "a")}, ExpiresAtMs: nowMs + 1000}
-			checker.replica.GetIngress().SetOldEntries(ledger.OldEntries{EndIndex: 1, HasOnlyVersion3: test.hasOnlyVersion3})
+			checker.replica.GetIngress().SetOldEntries(ledger.OldEntries{EndIndex: decided.receipt.GetEntry().GetIndex() + 1, HasOnlyVersion3: test.hasOnlyVersion3})
 			attempt := &pb.Attempt{SignedProposal: signed, UndecidedAtMs: nowMs, EvidenceSummary: test.summary}
 			checker.replica.GetIngress().ConfirmUndecided(attempt, test.proposalID, attestedAtMs, func(isUndecided bool) {
 				if result = nil; isUndecided != test.isUndecided {
