@@ -11,7 +11,6 @@ import (
 
 const propagationPollInterval = 100 * time.Millisecond
 
-
 // WaitForPendingProposals waits, for at most timeout, until a quorum of validators have decided or dropped the proposals that
 // were pending in their first answers. It calls onWait once if it has to wait. Later proposals do not prolong it.
 func WaitForPendingProposals(ctx context.Context, cluster *client.Client, timeout time.Duration, onWait func()) error {
