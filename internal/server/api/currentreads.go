@@ -13,7 +13,7 @@ import (
 type barrierMode int
 
 const (
-	// barrierNone is for a response without content of the log.
+	// barrierNone is for a response without an entry, evidence or a rationale.
 	barrierNone barrierMode = iota
 	// barrierForOldEntry is for a submission. It passes the barrier only if the validator had its entry before the request.
 	barrierForOldEntry
@@ -28,6 +28,10 @@ func selectBarrierMode(request connect.AnyRequest) barrierMode {
 		return barrierNone
 	case declogv1connect.DecisionServiceSubmitProcedure, declogv1connect.DecisionServiceSubmitActionProcedure, declogv1connect.DecisionServiceSubmitClaimProcedure:
 		return barrierForOldEntry
+	case declogv1connect.DecisionServiceGetConfigurationProcedure:
+		if !request.Any().(*pb.GetConfigurationRequest).GetRequireCurrent() { // The diagnosis of an outage needs it, like the status.
+			return barrierNone
+		}
 	case declogv1connect.DecisionServiceGetDecisionProcedure:
 		if query := request.Any().(*pb.GetDecisionRequest); query.GetBeforeSubmit() && query.GetProposalId() != nil {
 			return barrierForOldEntry

@@ -74,10 +74,12 @@ func TestValidatorThatIsCutOffServesNoRevokedClient(t *testing.T) {
 		"retry": func() error {
 			return getError(submitter.Submit(c.ctx, require.Value(proposer.SignRequest(request, false))))
 		},
-		"log":           func() error { return getError(service.ReadLog(c.ctx, &pb.ReadLogRequest{})) },
-		"search":        func() error { return getError(service.Search(c.ctx, &pb.SearchRequest{EndIndex: 1})) },
-		"configuration": func() error { return getError(service.GetConfiguration(c.ctx, &pb.GetConfigurationRequest{})) },
-		"evidence":      func() error { return getError(service.GetEvidence(c.ctx, &pb.GetEvidenceRequest{})) },
+		"log":    func() error { return getError(service.ReadLog(c.ctx, &pb.ReadLogRequest{})) },
+		"search": func() error { return getError(service.Search(c.ctx, &pb.SearchRequest{EndIndex: 1})) },
+		"configuration": func() error {
+			return getError(service.GetConfiguration(c.ctx, &pb.GetConfigurationRequest{RequireCurrent: true}))
+		},
+		"evidence": func() error { return getError(service.GetEvidence(c.ctx, &pb.GetEvidenceRequest{})) },
 	}
 	for _, read := range reads {
 		require.NoError(t, read())
