@@ -61,7 +61,7 @@ func (b *readBarrier) enforceBarrier(next connect.UnaryFunc) connect.UnaryFunc {
 			return next(context.WithValue(ctx, passedBarrierKey{}, true), request)
 		}
 		response, err := next(ctx, request)
-		if err == nil && hasEntryBelow(response.Any(), getLogSize(view)) {
+		if connect.CodeOf(err) == connect.CodeAlreadyExists || err == nil && hasEntryBelow(response.Any(), getLogSize(view)) {
 			if err := b.requireCurrentAccess(ctx); err != nil {
 				return nil, err
 			}
