@@ -33,6 +33,11 @@ type childrenRecovery struct {
 	// children is a suffix of the result, without sealing times.
 	children format.Catalog
 
+	// predecessor is the sealed record before the first child. A second replay begins with it if needsPredecessor,
+	// because the first replay can miss the limit at which a correction of ledger time stopped.
+	predecessor      *pb.Segment
+	needsPredecessor bool
+
 	replay       *ledger.SealReplay
 	replayHeight uint64
 }
@@ -48,18 +53,29 @@ func RecoverChildren(readers *read.Factory, parent *pb.Segment, isCorrect func([
 		readers: readers, parent: parent, scanned: format.NumberRange{First: parent.GetFirstHeight(), End: parent.GetFirstHeight()},
 		acknowledgers: map[acknowledgementKey]validatorset.Set{}, records: map[uint64]*pb.Segment{},
 	}
+	c.runReplay(isCorrect, done)
+}
+
+func (c *childrenRecovery) runReplay(isCorrect func([]*pb.Segment) bool, done func([]*pb.Segment, error)) {
 	c.readBlocks(func(err error) {
 		if err != nil {
 			done(nil, err)
 			return
 		}
 		var children []*pb.Segment
-		readers.Env.Scheduler.RunJob(runloop.PoolArchive, func() { children, err = c.selectCandidate(isCorrect) }, func() { done(children, err) })
+		c.readers.Env.Scheduler.RunJob(runloop.PoolArchive, func() { children, err = c.selectCandidate(isCorrect) }, func() {
+			if err == nil || c.needsPredecessor || c.children[0].GetNumber() == 0 {
+				done(children, err)
+				return
+			}
+			c.replay, c.needsPredecessor = nil, true
+			c.runReplay(isCorrect, done)
+		})
 	})
 }
 
 func (c *childrenRecovery) selectCandidate(isCorrect func([]*pb.Segment) bool) ([]*pb.Segment, error) {
-	for candidate := range c.replay.ListCandidates(c.children, c.parent, c.readers.Env.TimeOriginMs.Load()) {
+	for candidate := range c.replay.ListCandidates(c.predecessor, c.children, c.parent, c.readers.Env.TimeOriginMs.Load()) {
 		if isCorrect(candidate) {
 			return candidate, nil
 		}
@@ -99,6 +115,9 @@ func (c *childrenRecovery) readNextBlock(r *read.Reader) error {
 		}
 		return err
 	}
+	if c.needsPredecessor {
+		return c.startAtPredecessor(r)
+	}
 	if c.records[c.parent.GetNumber()] == nil { // The seals of all children precede the acknowledgements of the parent.
 		return c.scanBlock(r, c.scanned.End)
 	}
@@ -117,9 +136,25 @@ func (c *childrenRecovery) readNextBlock(r *read.Reader) error {
 	return nil
 }
 
+func (c *childrenRecovery) startAtPredecessor(r *read.Reader) (err error) {
+	first := c.children[0]
+	if firstRetained, _ := r.Catalog.GetFirstRetained(); first.GetNumber() <= firstRetained {
+		return fmt.Errorf("the sealing times after segment %d depend on its blocks, which retention has deleted", first.GetNumber()-1)
+	}
+	if first.GetSubtreeFirstNumber() < first.GetNumber() {
+		r.Catalog = c.children
+	}
+	if c.predecessor, err = r.FindSegmentByNumber(first.GetNumber() - 1); err == nil {
+		c.replay, c.replayHeight = ledger.NewSealReplay(r.Env.Log, c.predecessor.GetNumber()), c.predecessor.GetFirstHeight()
+	}
+	return err
+}
+
 // getBlock never needs the parent's header.
 func (c *childrenRecovery) getBlock(r *read.Reader, height uint64) (*pb.Block, error) {
-	r.Catalog = c.children
+	if r.Catalog = c.children; height < c.predecessor.GetEndHeight() {
+		r.Catalog = format.Catalog{c.predecessor}
+	}
 	block, err := r.GetBlock(height)
 	if err != nil {
 		return nil, fmt.Errorf("read block %d: %w", height, err)
