@@ -46,14 +46,14 @@ func (j *Judge) Decide(c *justification.Case) (judge.Judgment, time.Duration) {
 // GetLatency returns the latency that Decide returns, without reading the evidence.
 func (j *Judge) GetLatency(c *justification.Case) time.Duration { return j.drawLatency(hashCase(c)) }
 
-// Judge calls Decide and waits for the simulated latency, unless StartCall refuses.
+// Judge calls Decide and ExtendRationale, and waits for the simulated latency, unless StartCall refuses.
 func (j *Judge) Judge(ctx context.Context, c *justification.Case) (judge.Judgment, error) {
 	if err := j.StartCall(); err != nil {
 		return judge.Judgment{}, err
 	}
 	defer j.EndCall()
 	judgment, latency := j.Decide(c)
-	if latency <= 0 {
+	if j.ExtendRationale(c, &judgment); latency <= 0 {
 		return judgment, nil
 	}
 	select {

@@ -151,7 +151,10 @@ func (s *simulation) newJudgeFunc(scheduler runloop.Scheduler) voting.JudgeFunc 
 			s.judge.EndCall()
 			done(judgment, nil)
 		}
-		batcher.RunJob(func() { judgment, latency = s.judge.Decide(c) }, func() {
+		batcher.RunJob(func() {
+			judgment, latency = s.judge.Decide(c)
+			s.judge.ExtendRationale(c, &judgment)
+		}, func() {
 			if latency == 0 {
 				finishCall()
 			} else {
