@@ -51,7 +51,8 @@ func (r *Report) AddRationale(ctx context.Context, source RationaleSource, decis
 	ctx, cancel := context.WithTimeout(ctx, rationaleTimeout)
 	defer cancel()
 	if text, err := source.FindRationale(ctx, decision, r.Objections[0].rejecters); err == nil {
-		r.Objections[0].Rationale = fmt.Sprintf("%.*s", maxQuotedLength, text)
+		firstParagraph, _, _ := strings.Cut(strings.TrimSpace(text), "\n\n")
+		r.Objections[0].Rationale = fmt.Sprintf("%.*s", maxQuotedLength, firstParagraph)
 	}
 }
 
