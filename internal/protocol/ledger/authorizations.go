@@ -63,6 +63,7 @@ func (l *Ledger) trackAuthorizations() {
 	}
 	if l.getRules().ValidatesClaims && l.authorizations.FirstFootprintIndex == nil {
 		l.authorizations.FirstFootprintIndex = new(l.frontier.End() - uint64(len(l.result.Entries)))
+		l.authorizations.FirstVersion4Height = l.header.GetHeight()
 		l.startInheritance()
 	}
 	for _, appended := range l.result.Entries {

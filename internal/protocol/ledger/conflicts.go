@@ -111,6 +111,9 @@ func (l *Ledger) trackApprovedEvidence(escalation *pb.Entry) {
 
 func (l *Ledger) addFootprint(f footprint, decided *pb.Entry, parameters *pb.Parameters, writesParts func(itemSummary) bool) {
 	f.addEvidence(decided, getMaxEvidenceTimeMs(l.log, decided.GetLedgerTimeMs()), writesParts)
+	if f.attestedAtMs == 0 && decided.GetDecision().GetFirstHeight() < l.authorizations.GetFirstVersion4Height() {
+		f.assumeOldestEvidence()
+	}
 	l.conflicts.footprints.addFootprint(&f, l.getMonotonicTimeMs(), parameters.GetExecutionWindowMs())
 }
 

@@ -113,6 +113,12 @@ func (f *footprint) addEvidence(entry *pb.Entry, maxTimeMs int64, writesParts fu
 	}
 }
 
+// assumeOldestEvidence is for a proposal that was admitted before version 4, and so has no summary. Its change then
+// writes its resource, and every objection to that resource withdraws it.
+func (f *footprint) assumeOldestEvidence() {
+	f.attestedAtMs, f.sources = 1, binary.AppendUvarint(binary.BigEndian.AppendUint32(nil, anySource), 0)
+}
+
 // computeAllPartsKey returns the key that every reader of a part of the resource also reads. An approval writes it,
 // because no policy has checked that its evidence names the parts that it changes.
 func (f *footprint) computeAllPartsKey() conflictKey {

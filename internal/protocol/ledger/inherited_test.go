@@ -53,3 +53,14 @@ func TestInheritedClaimOutdatesEveryDependency(t *testing.T) {
 		}
 	}
 }
+
+func TestProposalThatIsPendingAtTheUpgradeWritesItsResource(t *testing.T) {
+	h := newClaimHarnessInVersion(t, version3)
+	id := h.admitWithEvidence("replica")
+	h.blockVersion = signing.ProtocolVersion
+	h.queueVote(h.online, id, newEndorsement(""))
+	replica := h.executeBlock(0).Entries[0].Entry.GetIndex()
+	primary := h.commitDependent("primary", "replica")
+	h.applyChanges(replica)
+	h.requireBlocked(conflict, replica, primary)
+}

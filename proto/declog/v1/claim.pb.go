@@ -443,9 +443,11 @@ type AuthorizationState struct {
 	// The ledger may have forgotten the writes up to this time.
 	ForgottenWritesMs int64 `protobuf:"varint,8,opt,name=forgotten_writes_ms,json=forgottenWritesMs,proto3" json:"forgotten_writes_ms,omitempty"`
 	// Set if the first block of version 4 found authorizations or unapplied claims.
-	Inherited     *InheritedAuthorizations `protobuf:"bytes,9,opt,name=inherited,proto3" json:"inherited,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Inherited *InheritedAuthorizations `protobuf:"bytes,9,opt,name=inherited,proto3" json:"inherited,omitempty"`
+	// The height of the first block of version 4, or 0.
+	FirstVersion4Height uint64 `protobuf:"varint,10,opt,name=first_version4_height,json=firstVersion4Height,proto3" json:"first_version4_height,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *AuthorizationState) Reset() {
@@ -539,6 +541,13 @@ func (x *AuthorizationState) GetInherited() *InheritedAuthorizations {
 		return x.Inherited
 	}
 	return nil
+}
+
+func (x *AuthorizationState) GetFirstVersion4Height() uint64 {
+	if x != nil {
+		return x.FirstVersion4Height
+	}
+	return 0
 }
 
 // InheritedAuthorizations stands for the footprints that the authorizations below first_footprint_index lack.
@@ -803,7 +812,7 @@ const file_declog_v1_claim_proto_rawDesc = "" +
 	"\x10withdrawal_index\x18\x04 \x01(\x04H\x00R\x0fwithdrawalIndex\x88\x01\x01\x12*\n" +
 	"\x0eblocking_index\x18\x05 \x01(\x04H\x01R\rblockingIndex\x88\x01\x01B\x13\n" +
 	"\x11_withdrawal_indexB\x11\n" +
-	"\x0f_blocking_index\"\xf8\x03\n" +
+	"\x0f_blocking_index\"\xac\x04\n" +
 	"\x12AuthorizationState\x12\x1f\n" +
 	"\vfloor_index\x18\x01 \x01(\x04R\n" +
 	"floorIndex\x12.\n" +
@@ -814,7 +823,9 @@ const file_declog_v1_claim_proto_rawDesc = "" +
 	"\x15first_version3_height\x18\x06 \x01(\x04R\x13firstVersion3Height\x127\n" +
 	"\x15first_footprint_index\x18\a \x01(\x04H\x00R\x13firstFootprintIndex\x88\x01\x01\x12.\n" +
 	"\x13forgotten_writes_ms\x18\b \x01(\x03R\x11forgottenWritesMs\x12@\n" +
-	"\tinherited\x18\t \x01(\v2\".declog.v1.InheritedAuthorizationsR\tinheritedB\x18\n" +
+	"\tinherited\x18\t \x01(\v2\".declog.v1.InheritedAuthorizationsR\tinherited\x122\n" +
+	"\x15first_version4_height\x18\n" +
+	" \x01(\x04R\x13firstVersion4HeightB\x18\n" +
 	"\x16_first_footprint_index\"\xab\x01\n" +
 	"\x17InheritedAuthorizations\x12\x1f\n" +
 	"\vis_outdated\x18\x01 \x01(\bR\n" +
