@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/pilgrim-cloud/declog/genesis"
@@ -111,7 +112,7 @@ func (l *Ledger) trackApprovedEvidence(escalation *pb.Entry) {
 
 func (l *Ledger) addFootprint(f footprint, decided *pb.Entry, parameters *pb.Parameters, writesParts func(itemSummary) bool) {
 	f.addEvidence(decided, getMaxEvidenceTimeMs(l.log, decided.GetLedgerTimeMs()), writesParts)
-	if f.attestedAtMs == 0 && decided.GetDecision().GetFirstHeight() < l.authorizations.GetFirstVersion4Height() {
+	if f.attestedAtMs == 0 && decided.GetDecision().GetFirstHeight() < cmp.Or(l.authorizations.GetFirstVersion4Height(), l.header.GetHeight()) {
 		f.assumeOldestEvidence()
 	}
 	l.conflicts.footprints.addFootprint(&f, l.getMonotonicTimeMs(), parameters.GetExecutionWindowMs())
