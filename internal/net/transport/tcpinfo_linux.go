@@ -1,6 +1,10 @@
 package transport
 
-import "golang.org/x/sys/unix"
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
 
 // isPathAlive reports whether the peer's kernel acknowledges what this socket sends, whatever its process does.
 // One lost keepalive of TCP does not count.
@@ -13,3 +17,13 @@ func (s *socket) isPathAlive() (isAlive bool) {
 }
 
 func (s *socket) isRetransmitting() bool { return !s.isPathAlive() }
+
+// getMinRoundTrip returns the kernel's recent minimum, which no process delays, or 0.
+func (s *socket) getMinRoundTrip() (roundTrip time.Duration) {
+	_ = s.rawConn.Control(func(descriptor uintptr) { // It fails only on a closed socket.
+		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			roundTrip = time.Duration(info.Min_rtt) * time.Microsecond
+		}
+	})
+	return roundTrip
+}

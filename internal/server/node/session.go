@@ -95,6 +95,7 @@ func (n *node) runSession(ctx context.Context) error {
 		Bucket: bucket, ArchiveOptions: n.config.Archive.getOptions(),
 		SafetyFile: safetyFile, MayBeNew: safetyFile.mayBeNew, WatermarkMemory: n.watermarkMemory, IsReadOnly: n.config.IsReadOnly,
 		Scheduler: loop, Network: blockstream.WrapNetwork(peerTransport), HasSingleCore: runtime.GOMAXPROCS(0) == 1,
+		GetRoundTrip: peerTransport.GetRoundTrip,
 		Fail: func(err error) {
 			loop.Stop()
 			endSession(err)

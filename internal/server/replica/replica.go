@@ -54,6 +54,8 @@ type Config struct {
 	GetJudgeConcurrency func(judgeVersion string) int
 	// MemoryBytes is the memory budget, or 0 if none applies.
 	MemoryBytes int64
+	// GetRoundTrip, if not nil, returns the network's round-trip time to a peer, or 0.
+	GetRoundTrip func(peer int) time.Duration
 	// GetFreeMemoryBytes, if not nil, returns what remains of the memory budget.
 	GetFreeMemoryBytes func() int64
 	// ProbeJudge, if not nil, is Judge for the probe case. It must not fail because of the calls of Judge.
