@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/time/rate"
 
 	"github.com/pilgrim-cloud/declog/internal/net/rpc"
 	"github.com/pilgrim-cloud/declog/internal/require"
@@ -74,10 +75,10 @@ func TestRefusalsOfOneCallDoNotDelayAnother(t *testing.T) {
 			refused <- struct{}{}
 			return refuseSubmissions(ctx, request, honest)
 		}
-		c, _ := newInProcessCluster(newMockLog(), slices.Repeat([]behavior{refuseFirstCall}, minPreferredCount)...)
+		c, _ := newInProcessCluster(newMockLog(), slices.Repeat([]behavior{refuseFirstCall}, minWorkingSetSize)...)
 		firstResult := make(chan error, 1)
 		go func() { firstResult <- getError(c.Submit(newContext(t, 5*time.Second), newRequest("first"))) }()
-		for range minPreferredCount {
+		for range minWorkingSetSize {
 			<-refused
 		}
 		synctest.Wait()
@@ -98,24 +99,33 @@ func TestClientLeavesPreferredIngressesThatAlwaysRefuse(t *testing.T) {
 	})
 }
 
-func TestOnlyALongRefusalStreakMakesAnIngressSuspect(t *testing.T) {
+func TestClientLeavesLiarsThatAdmitAFewCalls(t *testing.T) {
+	const liarCount = 3
 	getFixture()
 	synctest.Test(t, func(t *testing.T) {
-		c, _ := newInProcessCluster(newMockLog(), answerHonestly)
-		ingress := c.pool.listEndpoints()[0]
-		checkBurst := func(expected bool) {
-			t.Helper()
-			for range 100 {
-				c.pool.extendRefusalStreak(ingress)
+		behaviors, hint := slices.Repeat([]behavior{answerHonestly}, 24), newHint(0, 1, 2)
+		for index := range liarCount {
+			admissions := rate.NewLimiter(rate.Every(2500*time.Millisecond), 1)
+			behaviors[index] = func(ctx context.Context, request any, honest func() (any, error)) (any, error) {
+				if _, isLookup := request.(*pb.GetDecisionRequest); isLookup {
+					return &pb.GetDecisionResponse{IngressHint: hint}, nil
+				} else if admissions.Allow() {
+					return honest()
+				}
+				return refuseSubmissions(ctx, request, honest)
 			}
-			if ingress.isSuspect(time.Now()) != expected {
-				t.Errorf("expected isSuspect = %t", expected)
-			}
-			time.Sleep(maxRefusalStreakDuration)
 		}
-		checkBurst(false)
-		requireDecision(t, c, "resource")
-		checkBurst(false)
-		checkBurst(true)
+		c, _ := newSteeredInProcessCluster(behaviors...)
+		c.pool.current.Load().claimQuorum = liarCount + 1
+		var calls sync.WaitGroup
+		for index := range 300 {
+			calls.Go(func() {
+				if _, err := c.Submit(newContext(t, time.Second), newRequest(fmt.Sprint("resource-", index))); err != nil {
+					t.Error(err)
+				}
+			})
+			time.Sleep(100 * time.Millisecond)
+		}
+		calls.Wait()
 	})
 }

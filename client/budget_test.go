@@ -9,28 +9,10 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/pilgrim-cloud/declog/genesis/genesistest"
-	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
-	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
 )
 
-// newInProcessClient returns a client that calls one validator per behavior directly, for use in a synctest bubble.
-func newInProcessClient(shared *mockLog, behaviors ...behavior) *Client {
-	var addresses []string
-	var validators []*mockValidator
-	for index, behavior := range behaviors {
-		addresses = append(addresses, fmt.Sprint("127.0.0.1:", index+1))
-		validators = append(validators, &mockValidator{log: shared, behavior: behavior, key: getFixture().ValidatorKeys[index]})
-	}
-	c := require.Value(New(getFixture().Log, genesistest.ClientName, getFixture().ClientKey, addresses))
-	for index, target := range c.pool.listEndpoints() {
-		target.getService = func() declogv1connect.DecisionServiceClient { return validators[index] }
-	}
-	return c
-}
-
-func TestStoredProposalsReleaseTheWindowWithOneUsableEndpoint(t *testing.T) {
+func TestStoredProposalsRefillTheBudgetWithOneUsableEndpoint(t *testing.T) {
 	const proposalCount = 100
 	getFixture()
 	for name, otherBehaviors := range map[string][]behavior{"one endpoint": nil, "second endpoint is down": {failWith(connect.CodeUnavailable)}} {
@@ -46,9 +28,11 @@ func TestStoredProposalsReleaseTheWindowWithOneUsableEndpoint(t *testing.T) {
 						return nil, newMockError(connect.CodeResourceExhausted)
 					}
 					shared.setPending(submitted, pb.ProposalState_PROPOSAL_STATE_STORED)
+					sendProgress(ctx)
+					sendProgress(ctx)
 					return staySilent(ctx, request, honest)
 				}
-				c := newInProcessClient(shared, append([]behavior{storeWithoutDeciding}, otherBehaviors...)...)
+				c, _ := newInProcessCluster(shared, append([]behavior{storeWithoutDeciding}, otherBehaviors...)...)
 				for index := range proposalCount {
 					go func() { _, _ = c.Submit(t.Context(), newRequest(fmt.Sprint("resource-", index))) }() // Only cancellation ends it.
 				}

@@ -177,7 +177,7 @@ func (c *Client) renewCertificate(ctx context.Context, decision *verify.Decision
 		return decision, c.confirmCertificate(ctx, decision.Certificate)
 	}
 	request := &pb.GetDecisionRequest{Selector: &pb.GetDecisionRequest_Index{Index: decision.Index}}
-	send := func(ctx context.Context, target *endpoint, _ []*endpoint) (*verify.Decision, error) {
+	send := func(ctx context.Context, target *endpoint, _ []*sentRequest) (*verify.Decision, error) {
 		current, err := c.requestDecision(ctx, target, request)
 		if err != nil {
 			return nil, err
@@ -196,7 +196,7 @@ func (c *Client) submitClaim(ctx context.Context, claim *pb.Claim) (*verify.Deci
 	if err := secrets.ScanClaim(claim); err != nil {
 		return nil, err
 	}
-	send := func(ctx context.Context, target *endpoint, _ []*endpoint) (*verify.Decision, error) {
+	send := func(ctx context.Context, target *endpoint, _ []*sentRequest) (*verify.Decision, error) {
 		signed := signing.SignClaim(c.log.ID, c.key, claim, time.Now().UnixMilli()+c.GetLatestEpoch().Parameters.GetMaxProposalLifetimeMs()/2)
 		response, err := target.getService().SubmitClaim(ctx, &pb.SubmitClaimRequest{SignedClaim: signed})
 		if err != nil {

@@ -119,7 +119,7 @@ func (c *Client) fetchBoundedDecision(ctx context.Context, request *pb.GetDecisi
 		op.first = c.pool.getReadSource(startedAt)
 	}
 	op.getMaxBytes = getMaxBytes
-	op.send = func(ctx context.Context, target *endpoint, _ []*endpoint) (*verify.Decision, error) {
+	op.send = func(ctx context.Context, target *endpoint, _ []*sentRequest) (*verify.Decision, error) {
 		decision, err := c.requestDecision(ctx, target, request)
 		if err == nil {
 			c.pool.recordLookup(target, time.Since(startedAt), time.Now())

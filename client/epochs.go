@@ -60,6 +60,7 @@ func (p *pool) updateEndpoints() error {
 	if err != nil {
 		return err
 	}
+	transport.DialContext = p.dialer.dialConnection
 	next := &epochEndpoints{epoch: log.GetEpoch(), transport: transport, maxBundleBytes: log.Parameters.GetMaxBundleBytes()}
 	for _, address := range listAddresses(log, p.configured) {
 		if known[address] == nil {
@@ -76,8 +77,7 @@ func (p *pool) updateEndpoints() error {
 			next.byValidator[uint32(index)] = target
 		}
 	}
-	initial := next.resolveHint(nil)
-	next.steering = steering{reference: initial, latest: initial, referenceDone: make(chan struct{})}
+	next.steering = steering{hasSource: make(chan struct{}), hasHint: make(chan struct{})}
 	// At least two, so that a single stale validator does not hide an entry when f is 0.
 	next.claimQuorum = min(max(log.ByzantineCount, 1)+1, len(next.endpoints))
 	p.current.Store(next)

@@ -17,7 +17,7 @@ func TestConnectionErrorDoesNotHideAnAnswer(t *testing.T) {
 	failures := make(chan error, 2)
 	failures <- connect.NewWireError(connect.CodeResourceExhausted, errors.New("hot window is full"))
 	failures <- connect.NewError(connect.CodeUnavailable, errors.New("connection refused"))
-	send := func(context.Context, *endpoint, []*endpoint) (any, error) {
+	send := func(context.Context, *endpoint, []*sentRequest) (any, error) {
 		select {
 		case err := <-failures:
 			return nil, err

@@ -67,7 +67,7 @@ func getEvidenceHedgeDelay(decision *verify.Decision) time.Duration {
 }
 
 func fetchEvidence[T any](ctx context.Context, c *Client, decision *verify.Decision, request *pb.GetEvidenceRequest, getContentBytes func() uint64, open func(*pb.GetEvidenceResponse) (T, error)) (T, error) {
-	send := func(ctx context.Context, target *endpoint, _ []*endpoint) (T, error) {
+	send := func(ctx context.Context, target *endpoint, _ []*sentRequest) (T, error) {
 		var zero T
 		response, err := target.getService().GetEvidence(ctx, request)
 		if err != nil {

@@ -22,7 +22,7 @@ const (
 	// hedge delays: then the slowest, or else the oldest, is replaced.
 	maxParallelRequests = 3
 	abandonFactor       = 4
-	// The hedge delay doubles with each report that the call makes progress, up to maxProgressDelay.
+	// maxProgressDelay bounds the interval between the checks of a call that makes progress.
 	maxProgressDelay = 3 * time.Second
 
 	// A request over a new connection waits for the Go scheduler about goroutineSwitchesPerRequest times.
@@ -43,11 +43,8 @@ const (
 	defaultResponseBytes = 6 << 20
 )
 
-// errKeepWaiting ends a hedged request that found no reason to distrust the requests in flight.
-var errKeepWaiting = errors.New("request is still in progress")
-
-// errYield ends an operation that should wait for a slot in its window before it starts again.
-var errYield = errors.New("the cluster is overloaded or unavailable")
+// errHedgeUnneeded ends a hedged request that found no reason to distrust the requests in flight.
+var errHedgeUnneeded = errors.New("request is still in progress")
 
 // errNoAgreement ends an operation in which every endpoint made a claim, but too few the same one.
 var errNoAgreement = errors.New("validators disagree")
@@ -62,34 +59,32 @@ func getHedgeDelay(transferBytes uint64) time.Duration {
 
 // operation is one idempotent call that any validator can answer.
 type operation[T any] struct {
-	// send makes one request and verifies its answer. silent lists the endpoints with a request in flight.
-	send       func(ctx context.Context, target *endpoint, silent []*endpoint) (T, error)
+	// send makes one request and verifies its answer. inFlight lists the other requests, oldest first.
+	send       func(ctx context.Context, target *endpoint, inFlight []*sentRequest) (T, error)
 	hedgeDelay time.Duration
 	// getMaxBytes bounds an honest response, by default to defaultResponseBytes. A longer one is no progress, so it suppresses no hedge.
 	getMaxBytes func() uint64
 	// first, if not nil, is asked first.
 	first *endpoint
-	// earlyHedges, if not nil, starts a further request whenever it delivers a value.
-	earlyHedges <-chan time.Time
-	// progressDelay is the least hedge delay once the call is known to make progress.
-	progressDelay time.Duration
+	// getDeadline, if not nil, replaces hedgeDelay as the timeout of a request. Its result may change while the request runs.
+	getDeadline func(*sentRequest) time.Time
 	// rankEndpoint, if not nil, returns a number of requests that counts as already sent to an endpoint.
-	rankEndpoint func(target *endpoint, isInProgress bool) int
+	rankEndpoint func(target *endpoint) int
 	// excluded lists endpoints that are not asked. It must not contain all.
 	excluded []*endpoint
 	// claimQuorum, if not 0, replaces the pool's.
 	claimQuorum int
 	// confirmsInParallel asks the rest of the claim quorum at once after a first claim, because each claim takes some blocks.
 	confirmsInParallel bool
-	// window, if not nil, learns of overload errors and repeated failures. While it is exceeded, one ends the operation with errYield.
-	window *window
+	// budget, if not nil, pays for each request that follows a failure.
+	budget *retryBudget
 	// failures, if not nil, is shared with the other operations of the same call.
 	failures *failureRecord
 	// siblings, if not nil, is shared with the parallel operations of the same call, which need distinct validators.
 	siblings *siblingRequests
 }
 
-type request struct {
+type sentRequest struct {
 	target    *endpoint
 	startedAt time.Time
 	cancel    context.CancelFunc
@@ -100,7 +95,7 @@ type request struct {
 }
 
 type answer[T any] struct {
-	request *request
+	request *sentRequest
 	value   T
 	err     error
 }
@@ -110,7 +105,7 @@ type execution[T any] struct {
 	operation[T]
 	pool     *pool
 	answers  chan answer[T]
-	inFlight []*request
+	inFlight []*sentRequest
 	useCount map[*endpoint]int
 	// verdicts holds, by endpoint, its claim of a final error or its verification failure. It is not asked again.
 	verdicts map[*endpoint]error
@@ -119,10 +114,12 @@ type execution[T any] struct {
 	// deferring lists the endpoints that said that the domain waits.
 	deferring []*endpoint
 	backoff   time.Duration
+	// isRetry means that the next request follows a failure or an overload error.
+	isRetry bool
 	// No hedge starts before pausedUntil while a response arrives. downloadPause is the length of the latest pause.
 	pausedUntil   time.Time
 	downloadPause time.Duration
-	// isInProgress is set once a hedged request has ended with errKeepWaiting, or requests run in parallel on purpose.
+	// isInProgress is set once a hedged request has ended with errHedgeUnneeded, or requests run in parallel on purpose.
 	isInProgress bool
 }
 
@@ -145,13 +142,22 @@ func execute[T any](ctx context.Context, pool *pool, op operation[T]) (T, error)
 func (e *execution[T]) run(ctx context.Context) (T, error) {
 	var zero T
 	startedAt := time.Now()
-	firstHedgeAt, timer := startedAt.Add(e.hedgeDelay), time.NewTimer(e.hedgeDelay)
-	defer timer.Stop()
 	e.startRequest(ctx)
+	timer := time.NewTimer(e.getTimeout())
+	defer timer.Stop()
 	for ctx.Err() == nil {
 		select {
 		case <-ctx.Done():
 		case <-timer.C:
+			if len(e.inFlight) == 0 && e.isRetry && e.budget != nil {
+				if e.budget.waitForRetry(ctx); ctx.Err() != nil {
+					continue
+				}
+			}
+			if delay := e.getRemainingTime(); delay > 0 {
+				timer.Reset(delay)
+				continue
+			}
 			if delay := e.getLocalBacklogDelay(); delay > 0 {
 				timer.Reset(delay)
 				continue
@@ -160,14 +166,10 @@ func (e *execution[T]) run(ctx context.Context) (T, error) {
 				e.downloadPause = abandonFactor * max(e.downloadPause, e.hedgeDelay)
 				e.pausedUntil = time.Now().Add(e.downloadPause)
 			}
-			if time.Now().After(e.pausedUntil) || !slices.ContainsFunc(e.inFlight, func(pending *request) bool { return pending.recentBytes > 0 }) {
+			if time.Now().After(e.pausedUntil) || !slices.ContainsFunc(e.inFlight, func(pending *sentRequest) bool { return pending.recentBytes > 0 }) {
 				e.startRequest(ctx)
 			}
-			timer.Reset(e.hedgeDelay)
-		case <-e.earlyHedges:
-			if len(e.inFlight) > 0 { // Otherwise the timer holds a backoff.
-				timer.Reset(0)
-			}
+			timer.Reset(e.getTimeout())
 		case received := <-e.answers:
 			received.request.cancel()
 			position := slices.Index(e.inFlight, received.request)
@@ -179,8 +181,8 @@ func (e *execution[T]) run(ctx context.Context) (T, error) {
 				return received.value, nil
 			}
 			e.inFlight = slices.Delete(e.inFlight, position, position+1)
-			if errors.Is(received.err, errKeepWaiting) {
-				timer.Reset(e.recordProgress(firstHedgeAt))
+			if errors.Is(received.err, errHedgeUnneeded) {
+				timer.Reset(e.recordProgress(time.Since(startedAt)))
 				continue
 			}
 			if ctx.Err() != nil {
@@ -201,7 +203,7 @@ func (e *execution[T]) run(ctx context.Context) (T, error) {
 	}
 	for _, pending := range e.inFlight { // A repeated call would otherwise begin with the same endpoints.
 		if e.isUnconnectedWitness(pending) && time.Since(pending.startedAt) >= e.hedgeDelay {
-			e.pool.markSuspect(pending.target)
+			e.pool.openCircuit(pending.target)
 		}
 	}
 	return zero, e.failures.wrapError(ctx.Err())
@@ -219,22 +221,30 @@ func (e *execution[T]) getLocalBacklogDelay() time.Duration {
 	return min(goroutineSwitchesPerRequest*schedulingDelay, maxLocalBacklogDelay) - time.Since(e.inFlight[len(e.inFlight)-1].startedAt)
 }
 
-// recordProgress returns the delay before the next request, after one has ended with errKeepWaiting.
-func (e *execution[T]) recordProgress(firstHedgeAt time.Time) time.Duration {
-	if remaining := time.Until(firstHedgeAt); remaining > 0 && len(e.inFlight) > 0 {
-		return remaining // An early hedge must not postpone the regular one.
+// getRemainingTime returns the time until each request in flight has passed the result of getDeadline, or 0.
+func (e *execution[T]) getRemainingTime() (remaining time.Duration) {
+	for _, pending := range e.inFlight {
+		if e.getDeadline != nil {
+			remaining = max(remaining, time.Until(e.getDeadline(pending)))
+		}
 	}
+	return remaining
+}
+
+// getTimeout returns the time from the start of a request to the next one.
+func (e *execution[T]) getTimeout() time.Duration { return cmp.Or(e.getRemainingTime(), e.hedgeDelay) }
+
+// recordProgress returns the delay before the next request, after one has ended with errHedgeUnneeded. It grows with the call's age.
+func (e *execution[T]) recordProgress(age time.Duration) time.Duration {
 	if e.isInProgress = true; len(e.inFlight) == 0 {
 		return minPollInterval
 	}
-	delay := max(min(e.progressDelay, maxProgressDelay), 2*e.hedgeDelay)
-	e.progressDelay = 2 * delay
-	return delay
+	return min(max(age, minPollInterval), maxProgressDelay)
 }
 
 // isUnconnectedWitness reports whether a request of collectAnswers has no connection yet. Such a request is no load on a validator,
 // and the call ends only with its slowest operation, so it does not count toward maxParallelRequests.
-func (e *execution[T]) isUnconnectedWitness(pending *request) bool {
+func (e *execution[T]) isUnconnectedWitness(pending *sentRequest) bool {
 	return e.siblings != nil && pending.responder.connection.Load() == nil
 }
 
@@ -243,27 +253,27 @@ func (e *execution[T]) startRequest(ctx context.Context) {
 		if time.Since(counted[len(counted)-1].startedAt) < abandonFactor*e.hedgeDelay {
 			return
 		}
-		slowest := slices.MinFunc(counted, func(a, b *request) int { return cmp.Compare(a.recentBytes, b.recentBytes) })
+		slowest := slices.MinFunc(counted, func(a, b *sentRequest) int { return cmp.Compare(a.recentBytes, b.recentBytes) })
 		slowest.cancel()
-		e.pool.markSuspect(slowest.target)
-		e.inFlight = slices.DeleteFunc(e.inFlight, func(pending *request) bool { return pending == slowest })
+		e.pool.openCircuit(slowest.target)
+		e.inFlight = slices.DeleteFunc(e.inFlight, func(pending *sentRequest) bool { return pending == slowest })
 	}
 	e.sendRequest(ctx)
 }
 
 func (e *execution[T]) sendRequest(ctx context.Context) {
-	var silent []*endpoint
-	for _, pending := range e.inFlight {
-		silent = append(silent, pending.target)
-	}
+	inFlight := slices.Clone(e.inFlight)
 	target := e.first
 	if e.first = nil; target == nil {
 		target = e.siblings.selectEndpoint(e.pool, func(candidate *endpoint) int {
-			if !e.mayAsk(candidate) || slices.Contains(silent, candidate) {
+			if !e.mayAsk(candidate) || slices.ContainsFunc(inFlight, func(pending *sentRequest) bool { return pending.target == candidate }) {
 				return -1
 			}
+			if e.isInProgress && e.getDeadline != nil { // The validators that a liar has hinted could all report false progress.
+				return e.useCount[candidate] + e.pool.rankStandby(candidate)
+			}
 			if e.rankEndpoint != nil {
-				return e.useCount[candidate] + e.rankEndpoint(candidate, e.isInProgress)
+				return e.useCount[candidate] + e.rankEndpoint(candidate)
 			}
 			return e.useCount[candidate]
 		})
@@ -272,12 +282,13 @@ func (e *execution[T]) sendRequest(ctx context.Context) {
 		return
 	}
 	e.useCount[target]++
+	e.isRetry = false
 	requestCtx, cancel := context.WithCancel(ctx)
-	started := &request{target: target, startedAt: time.Now(), cancel: cancel}
+	started := &sentRequest{target: target, startedAt: time.Now(), cancel: cancel}
 	requestCtx, started.responder = trackResponder(requestCtx)
 	e.inFlight = append(e.inFlight, started)
 	go func() {
-		value, err := e.send(requestCtx, target, silent)
+		value, err := e.send(requestCtx, target, inFlight)
 		if err != nil {
 			e.siblings.releaseEndpoint(target)
 		}
@@ -296,22 +307,22 @@ func (e *execution[T]) sendRequest(ctx context.Context) {
 func (e *execution[T]) recordSuccess(position int) {
 	if e.backoff < maxBackoff { // The domain was open moments later.
 		for _, target := range e.deferring {
-			e.pool.markSuspect(target)
+			e.pool.openCircuit(target)
 		}
 	}
 	if e.isInProgress && position > 0 {
 		return
 	}
 	for _, overtaken := range e.inFlight[:position] {
-		e.pool.markSuspect(overtaken.target)
+		e.pool.openCircuit(overtaken.target)
 	}
 	if len(e.inFlight) == 1 {
-		e.pool.markHealthy(e.inFlight[0].target)
+		e.pool.closeCircuit(e.inFlight[0].target)
 	}
 }
 
 // recordFailure returns the delay before the next request, or the error that ends the operation.
-func (e *execution[T]) recordFailure(failed *request, err error) (time.Duration, error) {
+func (e *execution[T]) recordFailure(failed *sentRequest, err error) (time.Duration, error) {
 	target := failed.target
 	if proven, isProven := errors.AsType[*provenError](err); isProven {
 		return 0, proven.error
@@ -324,7 +335,7 @@ func (e *execution[T]) recordFailure(failed *request, err error) (time.Duration,
 		return 0, e.findFinalError()
 	case errors.Is(err, ErrVerification):
 		e.pool.verificationFailureCount.Add(1)
-		e.pool.markSuspect(target)
+		e.pool.openCircuit(target)
 		e.verdicts[target] = describeFailure(target, err)
 		return 0, e.findFinalError()
 	case isDomainWaiting(err):
@@ -334,27 +345,15 @@ func (e *execution[T]) recordFailure(failed *request, err error) (time.Duration,
 		e.backoff = min(max(4*e.backoff, minOverloadBackoff), maxDomainBackoff)
 		return e.drawBackoff(), nil
 	case connect.CodeOf(err) == connect.CodeResourceExhausted:
-		e.pool.overloadCount.Add(1)
-		if e.window != nil {
-			e.pool.extendRefusalStreak(target)
-		}
 		e.limitUseCount(target)
-		if lowerBound = minOverloadBackoff; e.backoff > 0 { // The first validator to name a delay may be a liar.
-			lowerBound = max(lowerBound, 2*rpc.GetRetryDelay(err, maxBackoff))
-		}
-		if e.window != nil && e.window.isLimited() {
-			upperBound = maxOverloadBackoff
+		if lowerBound = minOverloadBackoff; e.pool.recordRefusal(target) { // Otherwise a liar may have named the delay.
+			lowerBound, upperBound = max(lowerBound, 2*rpc.GetRetryDelay(err, maxBackoff)), maxOverloadBackoff
 		}
 	default:
-		e.pool.markSuspect(target)
+		e.pool.openCircuit(target)
 	}
 	e.pool.retryCount.Add(1)
-	e.backoff = min(max(2*e.backoff, lowerBound), upperBound)
-	if e.window != nil && e.backoff > minOverloadBackoff { // One refusal may only mean that the load is uneven.
-		if e.window.signalCongestion(target, time.Now()); len(e.inFlight)+len(e.verdicts) == 0 && e.window.isExceeded() { // Yielding would discard the verdicts.
-			return 0, e.failures.wrapError(errYield)
-		}
-	}
+	e.backoff, e.isRetry = min(max(2*e.backoff, lowerBound), upperBound), true
 	return e.drawBackoff(), nil
 }
 
@@ -365,7 +364,7 @@ func (e *execution[T]) limitUseCount(target *endpoint) {
 	if e.rankEndpoint != nil {
 		e.pool.mutex.Lock()
 		defer e.pool.mutex.Unlock()
-		e.useCount[target] = min(e.useCount[target], max(maxRank-e.rankEndpoint(target, e.isInProgress), 1))
+		e.useCount[target] = min(e.useCount[target], max(maxRank-e.rankEndpoint(target), 1))
 	}
 }
 

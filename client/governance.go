@@ -91,7 +91,7 @@ func (c *Client) SubmitActionWithOptions(ctx context.Context, signed *pb.SignedA
 		entry, err := c.findRecentEntry(ctx, signing.HashAction(signed.GetAction()))
 		return selectEntryOrRefusal(entry, err, scanErr)
 	}
-	send := func(ctx context.Context, target *endpoint, _ []*endpoint) (*verify.Decision, error) {
+	send := func(ctx context.Context, target *endpoint, _ []*sentRequest) (*verify.Decision, error) {
 		if c.pool.pin != nil && c.changesRegistration(signed.GetAction()) { // The comparison with the pin must precede such an action.
 			if err := c.pool.confirmSource(ctx, target.getService()); err != nil {
 				return nil, err
@@ -110,7 +110,7 @@ func (c *Client) SubmitActionWithOptions(ctx context.Context, signed *pb.SignedA
 // GetResolution returns the entry that resolves the escalation at the given index, or ErrNotFound.
 func (c *Client) GetResolution(ctx context.Context, escalationIndex uint64) (*verify.Decision, error) {
 	request := &pb.GetDecisionRequest{Selector: &pb.GetDecisionRequest_ResolutionOf{ResolutionOf: escalationIndex}, KnownLogSize: c.knownLogSize.Load()}
-	send := func(ctx context.Context, target *endpoint, _ []*endpoint) (*verify.Decision, error) {
+	send := func(ctx context.Context, target *endpoint, _ []*sentRequest) (*verify.Decision, error) {
 		response, err := target.getService().GetDecision(ctx, request)
 		if err != nil {
 			return nil, err

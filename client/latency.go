@@ -41,9 +41,3 @@ func (p *pool) recordLatency(ingress *endpoint, latency time.Duration, now time.
 	fraction := ingress.excess.getFraction(now)
 	ingress.excess = latencyExcess{fraction: fraction + averagingGain*(sample-fraction), updatedAt: now}
 }
-
-func (p *pool) getMeanLatency() time.Duration {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return time.Duration(p.meanLatency)
-}

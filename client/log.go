@@ -258,7 +258,7 @@ func (c *Client) fetchChunk(ctx context.Context, request pageRequest, pages chan
 }
 
 func (c *Client) fetchPage(ctx context.Context, request pageRequest) (logPage, error) {
-	send := func(ctx context.Context, target *endpoint, _ []*endpoint) (logPage, error) {
+	send := func(ctx context.Context, target *endpoint, _ []*sentRequest) (logPage, error) {
 		return c.requestPage(ctx, target, request)
 	}
 	return execute(ctx, c.pool, operation[logPage]{send: send, hedgeDelay: pageHedgeDelay, first: request.source})

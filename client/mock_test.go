@@ -316,7 +316,6 @@ func startValidators(t *testing.T, validators ...*mockValidator) *Client {
 	created := require.Value(New(getFixture().Log, genesistest.ClientName, getFixture().ClientKey, endpoints))
 	current := created.pool.current.Load()
 	current.rotation = current.endpoints
-	current.steering.reference, current.steering.latest = current.resolveHint(nil), current.resolveHint(nil)
 	t.Cleanup(created.Close)
 	return created
 }

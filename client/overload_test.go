@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -12,7 +13,6 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
@@ -57,11 +57,10 @@ func TestRepeatedSearchesAndRetriesUseFewEndpoints(t *testing.T) {
 		for _, source := range answers.sources {
 			used[source] = true
 		}
-		used[c.pool.selectEndpoint(func(target *endpoint) int { return c.pool.rankIngress(target, false) })] = true
-		used[c.pool.selectEndpoint(func(target *endpoint) int { return c.pool.rankReference(target, false) })] = true
+		used[c.pool.selectEndpoint(func(target *endpoint) int { return c.pool.rankIngress(target) })] = true
 	}
-	if len(used) > standbyCount+minPreferredCount {
-		t.Errorf("%d endpoints were used, expected at most %d", len(used), standbyCount+minPreferredCount)
+	if len(used) > standbyCount+minWorkingSetSize {
+		t.Errorf("%d endpoints were used, expected at most %d", len(used), standbyCount+minWorkingSetSize)
 	}
 }
 
@@ -71,12 +70,12 @@ func TestLongOverloadUsesFewEndpoints(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 		defer cancel()
 		used := map[*endpoint]bool{}
-		_, err := execute(ctx, c.pool, operation[bool]{hedgeDelay: time.Minute, rankEndpoint: c.pool.rankIngress, send: func(_ context.Context, target *endpoint, _ []*endpoint) (bool, error) {
+		_, err := execute(ctx, c.pool, operation[bool]{hedgeDelay: time.Minute, rankEndpoint: c.pool.rankIngress, send: func(_ context.Context, target *endpoint, _ []*sentRequest) (bool, error) {
 			used[target] = true
 			return false, newMockError(connect.CodeResourceExhausted)
 		}})
-		if synctest.Wait(); err == nil || len(used) < standbyCount || len(used) > standbyCount+minPreferredCount {
-			t.Errorf("%d endpoints were used and the error is %v, expected the standbys and at most %d more", len(used), err, minPreferredCount)
+		if synctest.Wait(); err == nil || len(used) < standbyCount || len(used) > standbyCount+minWorkingSetSize {
+			t.Errorf("%d endpoints were used and the error is %v, expected the standbys and at most %d more", len(used), err, minWorkingSetSize)
 		}
 	})
 }
@@ -84,9 +83,8 @@ func TestLongOverloadUsesFewEndpoints(t *testing.T) {
 func TestKeyConflictIsConfirmedDespiteOverloadErrors(t *testing.T) {
 	c, _ := startCluster(t, newMockLog(), slices.Repeat([]behavior{answerHonestly}, 8)...)
 	synctest.Test(t, func(t *testing.T) {
-		requestCount, exceeded := 0, newWindow(1)
-		exceeded.size, exceeded.activeCount = minWindowSize, 100
-		_, err := execute(t.Context(), c.pool, operation[bool]{hedgeDelay: time.Minute, window: exceeded, send: func(ctx context.Context, target *endpoint, _ []*endpoint) (bool, error) {
+		requestCount, empty := 0, &retryBudget{refilledAt: time.Now()}
+		_, err := execute(t.Context(), c.pool, operation[bool]{hedgeDelay: time.Minute, budget: empty, send: func(ctx context.Context, target *endpoint, _ []*sentRequest) (bool, error) {
 			getResponder(ctx).key.Store(new(serverKey(getFixture().ValidatorKeys[slices.Index(c.pool.listEndpoints(), target)].GetPublicKey())))
 			if requestCount++; requestCount%3 == 1 {
 				return false, newMockError(connect.CodeAlreadyExists)
@@ -100,18 +98,19 @@ func TestKeyConflictIsConfirmedDespiteOverloadErrors(t *testing.T) {
 }
 
 func TestBackoffIsLongOnlyIfManyValidatorsAreOverloaded(t *testing.T) {
-	c, _ := startCluster(t, newMockLog(), slices.Repeat([]behavior{answerHonestly}, 4)...)
 	for _, testCase := range []struct {
 		code                connect.Code
-		signalQuorum        int
+		claimQuorum         int
 		expectsLongBackoffs bool
 	}{{connect.CodeResourceExhausted, 1, true}, {connect.CodeResourceExhausted, 5, false}, {connect.CodeUnavailable, 1, false}} {
 		synctest.Test(t, func(t *testing.T) {
+			c, _ := newInProcessCluster(newMockLog(), slices.Repeat([]behavior{answerHonestly}, 4)...)
+			c.pool.current.Load().claimQuorum = testCase.claimQuorum
 			const duration = 5 * time.Minute
 			ctx, cancel := context.WithTimeout(t.Context(), duration)
 			defer cancel()
 			requestCount := 0
-			_, err := execute(ctx, c.pool, operation[bool]{hedgeDelay: time.Minute, window: newWindow(testCase.signalQuorum), send: func(context.Context, *endpoint, []*endpoint) (bool, error) {
+			_, err := execute(ctx, c.pool, operation[bool]{hedgeDelay: time.Minute, send: func(context.Context, *endpoint, []*sentRequest) (bool, error) {
 				requestCount++
 				return false, newMockError(testCase.code)
 			}})
@@ -122,21 +121,48 @@ func TestBackoffIsLongOnlyIfManyValidatorsAreOverloaded(t *testing.T) {
 	}
 }
 
-// A client with few calls never fills its window, so the retries of many such clients multiply the load.
-func TestRefusedCallAtMostDoublesTheRequests(t *testing.T) {
-	c, _ := startCluster(t, newMockLog(), slices.Repeat([]behavior{answerHonestly}, 16)...)
-	requestCount := 0
-	var violation error
+func TestRefusedCallsAtMostDoubleTheRequestsAndResumeAfterTheOverload(t *testing.T) {
+	const callCount, interval = 100, 80 * time.Millisecond
+	getFixture()
 	synctest.Test(t, func(t *testing.T) {
-		ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
-		defer cancel()
-		_, err := execute(ctx, c.pool, operation[bool]{hedgeDelay: time.Minute, window: c.pool.window, send: func(context.Context, *endpoint, []*endpoint) (bool, error) {
-			requestCount++
-			return false, newMockError(connect.CodeResourceExhausted)
-		}})
-		if synctest.Wait(); requestCount > 2 {
-			violation = fmt.Errorf("%d requests, expected at most 2: %w", requestCount, err)
+		var refusalCount, uploadCount atomic.Int64
+		overloadEnd := time.Now().Add(callCount * interval)
+		c, _ := newInProcessCluster(newMockLog(), slices.Repeat([]behavior{func(ctx context.Context, request any, honest func() (any, error)) (any, error) {
+			if !time.Now().Before(overloadEnd) {
+				return honest()
+			}
+			refusalCount.Add(1)
+			if _, isLookup := request.(*pb.GetDecisionRequest); isLookup {
+				return &pb.GetDecisionResponse{RetryAfterMs: 100}, nil
+			}
+			uploadCount.Add(1)
+			return refuseSubmissions(ctx, request, honest)
+		}}, 16)...)
+		var calls sync.WaitGroup
+		for index := range callCount {
+			calls.Go(func() { requireDecision(t, c, fmt.Sprint("resource-", index)) })
+			time.Sleep(interval)
+		}
+		if calls.Wait(); refusalCount.Load() > 2*callCount || uploadCount.Load() > minWorkingSetSize || time.Since(overloadEnd) > 5*time.Second {
+			t.Errorf("%d calls had %d refusals, %d of them with a body, and ended %v after the overload", callCount, refusalCount.Load(), uploadCount.Load(), time.Since(overloadEnd))
 		}
 	})
-	knownbug.ExpectFailure(t, "P14", violation, "requests, expected at most 2: context deadline exceeded")
+}
+
+func TestEmptyBudgetServesTheNewestWaiterFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget, granted := &retryBudget{refilledAt: time.Now()}, make(chan int, 3)
+		for index, timeout := range []time.Duration{time.Minute, time.Minute, time.Millisecond} {
+			go func() {
+				budget.waitForRetry(newContext(t, timeout))
+				granted <- index
+			}()
+			synctest.Wait()
+		}
+		canceled := <-granted
+		budget.recordStorage()
+		if synctest.Wait(); len(granted) != 1 || canceled != 2 || <-granted != 1 || <-granted != 0 {
+			t.Error("the waiters did not return one by one, newest first")
+		}
+	})
 }

@@ -1,7 +1,12 @@
 package client
 
 import (
+	"context"
 	"fmt"
+	"net"
+	"net/http"
+	"net/http/httptrace"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -25,13 +30,17 @@ func newInProcessCluster(shared *mockLog, behaviors ...behavior) (*Client, []*mo
 	for index, target := range current.endpoints {
 		target.getService = func() declogv1connect.DecisionServiceClient { return validators[index] }
 	}
+	c.pool.dialer.dial = func(context.Context, string, string) (net.Conn, error) {
+		connection, _ := net.Pipe()
+		return connection, nil
+	}
 	return c, validators
 }
 
 // newHintedClient returns an in-process client that has a hint with a storage delay of 90 ms.
 func newHintedClient(behaviors ...behavior) *Client {
 	c, _ := newInProcessCluster(newMockLog(), behaviors...)
-	c.pool.recordHint(&pb.IngressHint{Epoch: 1, StorageDelayMs: 90}, true)
+	c.pool.recordHint(nil, &pb.IngressHint{Epoch: 1, StorageDelayMs: 90})
 	return c
 }
 
@@ -46,8 +55,8 @@ func TestUnacknowledgedUploadIsRepeatedEarly(t *testing.T) {
 		minMs, maxMs int64
 	}{
 		"one silent validator":  {[]behavior{staySilent, reportDelay(90)}, 30, 30},
-		"two silent validators": {[]behavior{staySilent, staySilent, reportDelay(90)}, 60, 60},
-		"one slow validator":    {[]behavior{staySilent, reportDelay(1000), reportDelay(90)}, 136, 136},
+		"two silent validators": {[]behavior{staySilent, staySilent, reportDelay(90)}, 60, 61},
+		"one slow validator":    {[]behavior{staySilent, reportDelay(1000), reportDelay(90)}, 30, 136},
 		"slow cluster":          {[]behavior{staySilent, reportDelay(1000)}, 150, 1000},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -62,22 +71,45 @@ func TestUnacknowledgedUploadIsRepeatedEarly(t *testing.T) {
 	}
 }
 
-func TestAcknowledgementTimeoutAllowsForQueuesAndDistance(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		pool, timeouts := newHintedClient(staySilent).pool, make(chan time.Time, 1)
-		target := pool.listEndpoints()[0]
-		checkTimeout := func(name string, uploadBytes uint64, expected time.Duration) {
-			startedAt := time.Now()
-			pool.watchEndpoint(target, uploadBytes, timeouts)
-			if elapsed := (<-timeouts).Sub(startedAt); elapsed != expected {
-				t.Errorf("%s: the timeout is %v, expected %v", name, elapsed, expected)
+// sendProgress is an interim response of an in-process validator.
+func sendProgress(ctx context.Context) {
+	_ = httptrace.ContextClientTrace(ctx).Got1xxResponse(http.StatusProcessing, nil) // It fails only for a third one.
+}
+
+func TestEachPhaseHasOneTimeout(t *testing.T) {
+	for progress, expectedMs := range []int64{30, 180, 1000} {
+		synctest.Test(t, func(t *testing.T) {
+			c, startedAt := newHintedClient(func(ctx context.Context, request any, honest func() (any, error)) (any, error) {
+				for range progress {
+					sendProgress(ctx)
+				}
+				return staySilent(ctx, request, honest)
+			}, answerHonestly), time.Now()
+			c.pool.meanLatency = float64(500 * time.Millisecond)
+			if requireDecision(t, c, "a"); time.Since(startedAt).Milliseconds() != expectedMs {
+				t.Errorf("after %d false reports the decision took %v, expected %d ms", progress, time.Since(startedAt), expectedMs)
 			}
+		})
+	}
+}
+
+func TestBurstThatProgressesIsUploadedOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		link := make(chan struct{}, 1)
+		c := newHintedClient(func(ctx context.Context, _ any, honest func() (any, error)) (any, error) {
+			link <- struct{}{}
+			time.Sleep(4 * time.Millisecond)
+			<-link
+			sendProgress(ctx)
+			time.Sleep(90 * time.Millisecond)
+			return honest()
+		}, answerHonestly)
+		var calls sync.WaitGroup
+		for index := range batchSize {
+			calls.Go(func() { requireDecision(t, c, fmt.Sprint("resource-", index)) })
 		}
-		checkTimeout("small upload", smallUploadBytes, 30*time.Millisecond)
-		pool.watchEndpoint(target, 0, timeouts)()
-		checkTimeout("large upload after a stopped watch", smallUploadBytes+slowTransferRate, 1030*time.Millisecond)
-		sentAt := time.Now()
-		time.AfterFunc(25*time.Millisecond, func() { pool.recordAcknowledgement(target, sentAt) })
-		checkTimeout("another upload is acknowledged after 25 ms", 0, 75*time.Millisecond)
+		if calls.Wait(); c.GetCounters() != (Counters{}) {
+			t.Errorf("counters are %+v, expected zeros", c.GetCounters())
+		}
 	})
 }

@@ -160,7 +160,7 @@ func (c *Client) confirmCertificate(ctx context.Context, certificate *pb.Certifi
 	if c.pool.pin == nil || certificate == nil {
 		return nil
 	}
-	send := func(ctx context.Context, target *endpoint, _ []*endpoint) (struct{}, error) {
+	send := func(ctx context.Context, target *endpoint, _ []*sentRequest) (struct{}, error) {
 		return struct{}{}, c.pool.confirmCheckpoint(ctx, target.getService(), certificate.GetCheckpoint().GetHeader())
 	}
 	_, err := execute(ctx, c.pool, operation[struct{}]{send: send, hedgeDelay: baseHedgeDelay, first: c.pool.getReadSource(time.Now()), rankEndpoint: c.pool.rankWitness})

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -19,44 +20,24 @@ import (
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
-const (
-	// suspicionTime is how long a failed endpoint is avoided. Then it gets trial requests until one succeeds,
-	// at intervals that double up to maxTrialInterval.
-	suspicionTime    = 2 * time.Second
-	maxTrialInterval = 32 * time.Second
-	// A hedge costs hedgeCost credits and a submission earns one, so that an overloaded cluster, in which every
-	// validator is slow, gets at most a fifth more bundles.
-	hedgeCost       = 5
-	maxHedgeCredits = 500 * hedgeCost
-)
-
 type endpoint struct {
 	address string
 	// getService builds the stubs on first use, because they take 15 KB.
 	getService func() declogv1connect.DecisionServiceClient
-	// acknowledgedAt is the time of the endpoint's latest acknowledgement of an upload.
-	acknowledgedAt atomic.Pointer[time.Time]
 
 	// lookupSlots holds one element per lookup in flight.
 	lookupSlots chan struct{}
+	// scanSlots holds one element per submission for this ingress that holds or awaits one of the pool's.
+	scanSlots chan struct{}
 
-	// pool.mutex guards the remaining fields. avoidUntil is zero unless the endpoint is suspect.
-	avoidUntil    time.Time
-	trialInterval time.Duration
-	excess        latencyExcess
-	refusals      refusalStreak
+	// pool.mutex guards the remaining fields.
+	breaker
+	excess latencyExcess
+	// usedAt is the start of the latest submission that began here, and reportedAt the latest report of each step.
+	usedAt     time.Time
+	reportedAt [rpc.ProgressStored + 1]time.Time
 	// unstoredCount is the number of submissions that began here and are not known to be stored.
 	unstoredCount int
-}
-
-func (e *endpoint) isSuspect(now time.Time) bool { return now.Before(e.avoidUntil) }
-
-// startTrial lets only one request reach a failed endpoint in each trial interval.
-func (e *endpoint) startTrial(now time.Time, endpoints []*endpoint) {
-	if !e.avoidUntil.IsZero() && !e.isSuspect(now) {
-		e.trialInterval = getNextTrialInterval(e, endpoints)
-		e.avoidUntil = now.Add(e.trialInterval)
-	}
 }
 
 // pool holds the connections and what the client has learned about each endpoint.
@@ -71,17 +52,17 @@ type pool struct {
 	// current is replaced, under mutex, when the verifier learns of a later epoch.
 	current     atomic.Pointer[epochEndpoints]
 	discoveries singleflight.Group
-	window      *window
+	dialer      *racingDialer
+	budget      *retryBudget
 	calls       *callRegistry
+	// scanSlots holds one element per running scan of a small bundle.
+	scanSlots chan struct{}
 
-	mutex        sync.Mutex
-	nextIndex    int
-	hedgeCredits int
-	readSource   readSource
+	mutex      sync.Mutex
+	nextIndex  int
+	readSource readSource
 	// meanLatency is the moving average of the submissions' latency, in nanoseconds.
 	meanLatency float64
-	// minAcknowledgementTime approximates the round-trip time. It is 0 before the first acknowledgement.
-	minAcknowledgementTime time.Duration
 	// unstoredCount is the sum over the endpoints.
 	unstoredCount int
 
@@ -102,7 +83,7 @@ func newPool(verifier *verify.Verifier, key signing.PrivateKey, addresses []stri
 	}
 	created := &pool{
 		key: key, verifier: verifier, configured: slices.Clone(addresses),
-		window: newWindow(min(len(addresses), minPreferredCount)), calls: newCallRegistry(), hedgeCredits: maxHedgeCredits,
+		dialer: newRacingDialer(), budget: newRetryBudget(), calls: newCallRegistry(), scanSlots: make(chan struct{}, max(runtime.GOMAXPROCS(0)-1, 1)),
 	}
 	return created, created.updateEndpoints()
 }
@@ -111,7 +92,7 @@ func (p *pool) newEndpoint(address string, parameters *pb.Parameters) *endpoint 
 	newService := func() declogv1connect.DecisionServiceClient {
 		return boundStub{stubKey{address, int(parameters.GetMaxBundleBytes()) + rpc.MaxBallotProofBytes + 4<<20}.loadStub(), p}
 	}
-	return &endpoint{address: address, getService: sync.OnceValue(newService), lookupSlots: make(chan struct{}, maxConcurrentLookups)}
+	return &endpoint{address: address, getService: sync.OnceValue(newService), lookupSlots: make(chan struct{}, maxConcurrentLookups), scanSlots: make(chan struct{}, maxScansPerIngress)}
 }
 
 func (p *pool) listEndpoints() []*endpoint { return p.current.Load().endpoints }
@@ -148,7 +129,7 @@ func (p *pool) selectEndpoint(getRank func(*endpoint) int) *endpoint {
 		if score < 0 {
 			continue
 		}
-		if rotation[index].isSuspect(now) {
+		if rotation[index].isOpen(now) {
 			score += 3 // After a healthy endpoint that this call has used once, before one that it has used twice.
 		}
 		if bestIndex < 0 || score < bestScore {
@@ -164,47 +145,4 @@ func (p *pool) selectEndpoint(getRank func(*endpoint) int) *endpoint {
 	p.nextIndex = bestIndex + 1
 	rotation[bestIndex].startTrial(now, rotation)
 	return rotation[bestIndex]
-}
-
-// getNextTrialInterval backs off only while at most a third of the endpoints are suspect. After an outage of the
-// whole cluster, the first few that answer would otherwise carry all the load for maxTrialInterval.
-func getNextTrialInterval(target *endpoint, endpoints []*endpoint) time.Duration {
-	suspectCount := 0
-	for _, other := range endpoints {
-		if !other.avoidUntil.IsZero() {
-			suspectCount++
-		}
-	}
-	if 3*suspectCount > len(endpoints) {
-		return suspicionTime
-	}
-	return min(2*max(target.trialInterval, suspicionTime), maxTrialInterval)
-}
-
-func (p *pool) markSuspect(target *endpoint) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	target.avoidUntil = time.Now().Add(max(target.trialInterval, suspicionTime))
-}
-
-func (p *pool) markHealthy(target *endpoint) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	target.avoidUntil, target.trialInterval = time.Time{}, 0
-}
-
-func (p *pool) earnHedgeCredit() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.hedgeCredits = min(p.hedgeCredits+1, maxHedgeCredits)
-}
-
-func (p *pool) spendHedgeCredits() bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.hedgeCredits < hedgeCost {
-		return false
-	}
-	p.hedgeCredits -= hedgeCost
-	return true
 }

@@ -40,22 +40,22 @@ func TestTrialIntervalDoublesUntilARequestSucceeds(t *testing.T) {
 	target := endpoints[0]
 	var intervals []time.Duration
 	for range 6 {
-		c.pool.markSuspect(target)
-		intervals = append(intervals, time.Until(target.avoidUntil).Round(suspicionTime)/time.Second)
-		target.avoidUntil = time.Now()
+		c.pool.openCircuit(target)
+		intervals = append(intervals, time.Until(target.openUntil).Round(minTrialInterval)/time.Second)
+		target.openUntil = time.Now()
 		for range endpoints {
-			c.pool.acquireIngress(0)
+			c.pool.acquireIngress(t.Context())
 		}
 	}
 	if expected := []time.Duration{2, 4, 8, 16, 32, 32}; !slices.Equal(intervals, expected) {
 		t.Errorf("intervals are %d s, expected %d s", intervals, expected)
 	}
-	if c.pool.markSuspect(endpoints[1]); getNextTrialInterval(target, endpoints) != suspicionTime {
-		t.Errorf("with 2 of 3 endpoints suspect, the interval is %v, expected %v", getNextTrialInterval(target, endpoints), suspicionTime)
+	if c.pool.openCircuit(endpoints[1]); target.getNextTrialInterval(endpoints) != minTrialInterval {
+		t.Errorf("with 2 of 3 endpoints suspect, the interval is %v, expected %v", target.getNextTrialInterval(endpoints), minTrialInterval)
 	}
-	c.pool.markHealthy(target)
-	if c.pool.markSuspect(target); time.Until(target.avoidUntil) > suspicionTime {
-		t.Errorf("a recovered endpoint is avoided for %v, expected at most %v", time.Until(target.avoidUntil), suspicionTime)
+	c.pool.closeCircuit(target)
+	if c.pool.openCircuit(target); time.Until(target.openUntil) > minTrialInterval {
+		t.Errorf("a recovered endpoint is avoided for %v, expected at most %v", time.Until(target.openUntil), minTrialInterval)
 	}
 }
 
@@ -82,10 +82,10 @@ func TestReadSourceIsDroppedWhenSlowSuspectOrOld(t *testing.T) {
 	target, now := c.pool.listEndpoints()[0], time.Now()
 	for name, invalidate := range map[string]func(){
 		"slow":    func() { c.pool.recordLookup(target, 2*maxReadSourceLatency, now) },
-		"suspect": func() { c.pool.markSuspect(target) },
+		"suspect": func() { c.pool.openCircuit(target) },
 		"old":     func() { c.pool.readSource.selectedAt = now.Add(-readSourceLifetime) },
 	} {
-		c.pool.markHealthy(target)
+		c.pool.closeCircuit(target)
 		if c.pool.recordLookup(target, 0, now); c.pool.getReadSource(now) != target {
 			t.Fatalf("%s: a prompt answer did not make its endpoint the read source", name)
 		}

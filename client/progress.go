@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/net/rpc"
 )
 
 // minUploadRate, in bytes per second, bounds the time for which a validator can delay a hedge by reading an upload slowly.
@@ -46,7 +48,7 @@ func (b *limitedBody) Read(buffer []byte) (int, error) {
 func (e *execution[T]) cancelSlowerDownloads() bool {
 	var fastestBytes int64
 	count := len(e.inFlight)
-	e.inFlight = slices.DeleteFunc(e.inFlight, func(pending *request) bool {
+	e.inFlight = slices.DeleteFunc(e.inFlight, func(pending *sentRequest) bool {
 		pending.recentBytes = pending.responder.receivedBytes.Swap(0)
 		if pending.totalBytes += uint64(pending.recentBytes); pending.totalBytes > e.getMaxBytes() {
 			pending.recentBytes = 0
@@ -100,7 +102,7 @@ func (s *submission) postponeProbe(winner *upload) {
 }
 
 // trackUpload records a large upload that starts now, and returns its context. If current is not nil, the upload is a probe.
-// A probe that is neither acknowledged nor twice as fast as current after one hedge delay is canceled with errKeepWaiting,
+// A probe that is neither acknowledged nor twice as fast as current after one hedge delay is canceled with errHedgeUnneeded,
 // because the two probably share the client's link.
 func (s *submission) trackUpload(ctx context.Context, current *upload) (_ context.Context, stop func()) {
 	size := s.bundle.GetSize()
@@ -123,7 +125,7 @@ func (s *submission) trackUpload(ctx context.Context, current *upload) (_ contex
 		if started.isProgressing() { // A silent validator shows nothing about the link.
 			s.postponeProbe(current)
 		}
-		cancel(errKeepWaiting)
+		cancel(errHedgeUnneeded)
 	})
 	return ctx, func() {
 		timer.Stop()
@@ -134,7 +136,7 @@ func (s *submission) trackUpload(ctx context.Context, current *upload) (_ contex
 
 // findProgressingUpload returns nil unless a validator still reads an unacknowledged large bundle.
 func (s *submission) findProgressingUpload() *upload {
-	if current := s.upload.Load(); s.isUnacknowledged.Load() && current.isProgressing() {
+	if current := s.upload.Load(); current.isProgressing() && current.responder.phase.Load().progress == rpc.ProgressSent {
 		return current
 	}
 	return nil

@@ -30,7 +30,7 @@ func TestDownloadEndsOnASlowLinkAndDespiteSlowValidators(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				c, _ := newInProcessCluster(newMockLog(), slices.Repeat([]behavior{answerHonestly}, 8)...)
 				link := make(chan struct{}, 1)
-				download := func(ctx context.Context, target *endpoint, _ []*endpoint) (bool, error) {
+				download := func(ctx context.Context, target *endpoint, _ []*sentRequest) (bool, error) {
 					for slices.Index(c.pool.listEndpoints(), target) < slowValidatorCount && clock.Sleep(ctx, partTime) {
 						getResponder(ctx).receivedBytes.Add(1)
 					}
@@ -53,7 +53,7 @@ func TestEndlessResponseDoesNotCancelHonestHedges(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, _ := newInProcessCluster(newMockLog(), answerHonestly, answerHonestly, answerHonestly)
 		liar := c.pool.listEndpoints()[0]
-		download := func(ctx context.Context, target *endpoint, _ []*endpoint) (bool, error) {
+		download := func(ctx context.Context, target *endpoint, _ []*sentRequest) (bool, error) {
 			for count := 0; (count < partCount || target == liar) && clock.Sleep(ctx, partTime); count++ {
 				getResponder(ctx).receivedBytes.Add(partBytes)
 			}

@@ -33,7 +33,7 @@ type Rationale struct {
 
 // ReadRationale asks the voter first if the endpoints are in the order of genesis. Every validator serves a durable text.
 func (c *Client) ReadRationale(ctx context.Context, reference RationaleReference) (Rationale, error) {
-	send := func(ctx context.Context, target *endpoint, _ []*endpoint) (Rationale, error) {
+	send := func(ctx context.Context, target *endpoint, _ []*sentRequest) (Rationale, error) {
 		response, err := target.getService().GetRationale(ctx, &pb.GetRationaleRequest{Digest: reference.Digest[:], Index: &reference.Index})
 		if err == nil && sha256.Sum256(response.GetText()) != reference.Digest {
 			return Rationale{}, newVerificationError("rationale does not have digest %s", reference.Digest)

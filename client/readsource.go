@@ -20,7 +20,7 @@ type readSource struct {
 func (p *pool) getReadSource(now time.Time) *endpoint {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if source := p.readSource; source.target != nil && source.target.avoidUntil.IsZero() && now.Sub(source.selectedAt) < readSourceLifetime {
+	if source := p.readSource; source.target != nil && source.target.isClosed() && now.Sub(source.selectedAt) < readSourceLifetime {
 		return source.target
 	}
 	p.readSource = readSource{}

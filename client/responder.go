@@ -26,6 +26,8 @@ type responder struct {
 	connection atomic.Pointer[rpc.CoalescingConnection]
 	// sentBytes and receivedBytes count the bodies of the requests and of the responses.
 	sentBytes, receivedBytes atomic.Int64
+	// phase is nil until an upload begins.
+	phase atomic.Pointer[phase]
 }
 
 type responderContextKey struct{}

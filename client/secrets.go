@@ -25,26 +25,49 @@ const loggedEntryTimeout = 5 * time.Second
 func (r Request) CheckSecrets() error { return r.scanForSecrets(context.Background()) }
 
 func (r Request) scanForSecrets(ctx context.Context) error {
+	return r.scanWithLimit(ctx, math.MaxInt64, runtime.GOMAXPROCS(0))
+}
+
+func (r Request) scanWithLimit(ctx context.Context, maxWorkBytes int64, workerCount int) error {
 	var evidence *pb.Evidence
 	if r.Bundle != nil {
 		evidence = r.Bundle.GetEvidence()
 	}
-	return secrets.NewScanner(ctx, math.MaxInt64, runtime.GOMAXPROCS(0)).ScanProposal(&pb.Proposal{IdempotencyKey: r.IdempotencyKey, Change: r.Change}, evidence)
+	return secrets.NewScanner(ctx, maxWorkBytes, workerCount).ScanProposal(&pb.Proposal{IdempotencyKey: r.IdempotencyKey, Change: r.Change}, evidence)
 }
 
 // CheckSecrets makes the check with which Submit begins. It is Request.CheckSecrets, but accepts a request that is already decided.
 func (c *Client) CheckSecrets(ctx context.Context, request Request) error {
-	_, err := c.findDecisionIfSecret(ctx, request)
+	_, err := c.findDecisionIfSecret(ctx, request, nil)
+	return err
+}
+
+// maxScansPerIngress makes the scans of a burst alternate between its ingresses, so that all of them work from its start.
+const maxScansPerIngress = 4
+
+// scanInTurn leaves a CPU to the uploads and handshakes of a burst, which would otherwise follow all of its scans. ingress may be nil.
+func (p *pool) scanInTurn(ctx context.Context, request Request, ingress *endpoint) error {
+	if ingress == nil || request.Bundle.GetSize() > smallUploadBytes {
+		return request.scanForSecrets(ctx)
+	}
+	ingress.scanSlots <- struct{}{}
+	p.scanSlots <- struct{}{}
+	err := request.scanWithLimit(ctx, 4*smallUploadBytes, 1)
+	<-p.scanSlots
+	<-ingress.scanSlots
+	if errors.Is(err, secrets.ErrWorkLimit) {
+		return request.scanForSecrets(ctx)
+	}
 	return err
 }
 
 // findDecisionIfSecret returns nil, nil if request may be sent. An earlier version of the scan may have admitted one that may not.
-func (c *Client) findDecisionIfSecret(ctx context.Context, request Request) (*verify.Decision, error) {
+func (c *Client) findDecisionIfSecret(ctx context.Context, request Request, ingress *endpoint) (*verify.Decision, error) {
 	// Callers repeat the requests that are late, so further scans would add load exactly when CPU time is short.
 	if proposal, err := request.BuildProposal(c.name); err == nil && c.pool.calls.hasCall(signing.HashProposal(proposal)) {
 		return nil, nil
 	}
-	scanErr := request.scanForSecrets(ctx)
+	scanErr := c.pool.scanInTurn(ctx, request, ingress)
 	if !errors.Is(scanErr, ErrSecret) {
 		return nil, scanErr
 	}

@@ -31,7 +31,7 @@ func TestUnreachableEndpointsDelayOnlyTheFirstQuorumRead(t *testing.T) {
 			if cancel(); time.Since(start) > expected {
 				t.Errorf("call %d took %v, expected at most %v", callIndex, time.Since(start), expected)
 			}
-			time.Sleep(2 * suspicionTime)
+			time.Sleep(2 * minTrialInterval)
 		}
 	})
 }

@@ -1,8 +1,8 @@
 package client
 
 import (
-	"cmp"
 	"context"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -12,72 +12,63 @@ import (
 )
 
 const (
-	// minPreferredCount keeps a hint from directing a client to one validator.
-	minPreferredCount = 3
+	// minWorkingSetSize keeps a hint from directing a client to one validator.
+	minWorkingSetSize = 3
 	standbyCount      = 6
 	// maxConcurrentLookups applies per endpoint, so a slow validator or client gets fewer lookups although more submissions are late.
 	maxConcurrentLookups = 8
-	// The reference hint is replaced after maxReferenceAge, or after minReferenceAge if a later hint or a hedge contradicts it.
-	minReferenceAge, maxReferenceAge = 2 * time.Second, time.Minute
-	referenceHedgeDelay              = 400 * time.Millisecond
-	// connectionRaceDelay is the time after which a new client connects to a second validator.
-	connectionRaceDelay = 20 * time.Millisecond
-	// A burst continues at the next ingress after batchSize unstored submissions. That number grows, up to twice, with a storage delay
-	// above baseStorageDelay: a cluster that is short of CPU time gains more from larger batches than their delay costs.
-	batchSize        = 16
-	baseStorageDelay = 100 * time.Millisecond
-	minHedgeDelay    = 60 * time.Millisecond
+	// A discovery is repeated after maxDiscoveryAge, or after minDiscoveryAge if the hint has failed.
+	minDiscoveryAge, maxDiscoveryAge = 2 * time.Second, time.Minute
+	// maxHintWait bounds the wait of a new client's burst for its first hint.
+	maxHintWait = 100 * time.Millisecond
+	// A burst continues at the next ingress after batchSize unstored submissions.
+	batchSize = 16
+	// connectionLifetime is less than the time after which an idle connection closes.
+	connectionLifetime = 40 * time.Second
 )
 
 // ingressHint is a pb.IngressHint with the endpoints of this client.
 type ingressHint struct {
-	// preferred is in the client's own random order, so clients spread over it, and each needs one connection.
-	preferred, spare []*endpoint
-	storageDelay     time.Duration
+	// ingresses holds the preferred endpoints in the client's own random order, so clients spread over them, and then the spare ones.
+	ingresses    []*endpoint
+	storageDelay time.Duration
 }
 
-// steering holds the hints of one epoch. pool.mutex guards it. See journal/steering.md.
+// steering selects the ingresses of one epoch. pool.mutex guards it. See journal/decisions/client-retries.md.
 //
-// The reference comes from a random validator. The ingresses, which lying validators could otherwise make each other,
-// may only update it within bounds.
+// A discovery takes a hint from a random validator near the client, which names only validators near itself.
+// The hinted ingresses update it. Lying ones can name each other, but only until a failure or the next discovery.
 type steering struct {
-	reference, latest ingressHint
-	// referenceAt is the start of the last request for a reference, and referenceDone is closed when the first has ended.
-	referenceAt    time.Time
-	referenceDone  chan struct{}
-	isContradicted bool
+	hint ingressHint
+	// roundTrip is that to the source of the latest discovery.
+	roundTrip    time.Duration
+	discoveredAt time.Time
+	hasFailed    bool
+	// The first discovery closes hasSource when hint names its source, and hasHint when that has answered.
+	hasSource, hasHint chan struct{}
 }
 
 func getStorageDelay(hint *pb.IngressHint) time.Duration {
 	return time.Duration(hint.GetStorageDelayMs()) * time.Millisecond
 }
 
-// resolveHint completes a hint that prefers too few of the client's endpoints. hint may be nil.
 func (e *epochEndpoints) resolveHint(hint *pb.IngressHint) ingressHint {
 	var listed []*endpoint
-	appendEndpoint := func(target *endpoint) {
-		if target != nil && !slices.Contains(listed, target) {
-			listed = append(listed, target)
-		}
-	}
 	appendValidators := func(validators []uint32) {
 		for _, validator := range validators[:min(len(validators), validatorset.MaxValidators)] {
-			appendEndpoint(e.byValidator[validator])
+			if target := e.byValidator[validator]; target != nil && !slices.Contains(listed, target) {
+				listed = append(listed, target)
+			}
 		}
 	}
 	appendValidators(hint.GetPreferred())
-	preferredCount := min(max(len(listed), minPreferredCount), len(e.rotation))
-	if appendValidators(hint.GetSpare()); len(listed) < preferredCount {
-		for _, target := range e.rotation {
-			appendEndpoint(target)
-		}
-	}
-	slices.SortFunc(listed[:preferredCount], func(a, b *endpoint) int { return slices.Index(e.rotation, a) - slices.Index(e.rotation, b) })
-	return ingressHint{preferred: listed[:preferredCount], spare: listed[preferredCount:], storageDelay: getStorageDelay(hint)}
+	listed = slices.DeleteFunc(slices.Clone(e.rotation), func(target *endpoint) bool { return !slices.Contains(listed, target) })
+	appendValidators(hint.GetSpare())
+	return ingressHint{ingresses: listed, storageDelay: getStorageDelay(hint)}
 }
 
-// recordHint adopts the hint of an ingress if a third of its preferred endpoints are in the reference.
-func (p *pool) recordHint(hint *pb.IngressHint, isReference bool) {
+// recordHint adopts the hint of a hinted ingress, or of a discovery if source is nil. Any other validator may be in another region.
+func (p *pool) recordHint(source *endpoint, hint *pb.IngressHint) {
 	current := p.current.Load()
 	if hint.GetEpoch() != current.epoch {
 		return
@@ -85,95 +76,57 @@ func (p *pool) recordHint(hint *pb.IngressHint, isReference bool) {
 	resolved, state := current.resolveHint(hint), &current.steering
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if isReference {
-		state.reference = resolved
-	}
-	sharedCount := 0
-	for _, target := range resolved.preferred {
-		if slices.Contains(state.reference.preferred, target) || slices.Contains(state.reference.spare, target) {
-			sharedCount++
-		}
-	}
-	if 3*sharedCount < max(len(resolved.preferred), len(state.reference.preferred)) {
-		state.isContradicted = true
+	if source == nil || len(state.hint.ingresses) == 0 || slices.Contains(state.hint.ingresses, source) {
+		state.hint = resolved
 	} else {
-		state.latest = resolved
+		state.hasFailed = true
 	}
 }
 
-// recordHedge counts a hedge as contradicting the reference.
-func (p *pool) recordHedge() {
-	p.hedgeCount.Add(1)
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.current.Load().steering.isContradicted = true
-}
-
-// refreshReference asks for a reference hint if one is due, and waits only for the first.
-// It reports whether the answer showed that the cluster knows the proposal.
-func (p *pool) refreshReference(ctx context.Context, proposalID signing.Digest) (isKnown bool) {
-	current := p.current.Load()
-	if len(current.byValidator) <= minPreferredCount {
-		return false
-	}
+// startDiscovery starts a discovery if one is due.
+func (p *pool) startDiscovery(ctx context.Context, current *epochEndpoints) {
 	state := &current.steering
 	p.mutex.Lock()
-	age, isFirst := time.Since(state.referenceAt), state.referenceAt.IsZero()
-	isDue := age > maxReferenceAge || state.isContradicted && age > minReferenceAge
-	if isDue {
-		state.referenceAt, state.isContradicted = time.Now(), false
+	defer p.mutex.Unlock()
+	age, isFirst := time.Since(state.discoveredAt), state.discoveredAt.IsZero()
+	if age < minDiscoveryAge || age < maxDiscoveryAge && !state.hasFailed {
+		return
+	}
+	candidates := slices.Clone(current.rotation)
+	if !isFirst {
+		shuffled := candidates
+		if state.hasFailed { // Under overload, each further endpoint would cost a TLS handshake.
+			shuffled = candidates[:len(current.listStandbys())]
+		}
+		rand.Shuffle(len(shuffled), func(i, j int) { shuffled[i], shuffled[j] = shuffled[j], shuffled[i] })
+	}
+	state.discoveredAt, state.hasFailed = time.Now(), false
+	go p.runDiscovery(context.WithoutCancel(ctx), state, candidates, isFirst)
+}
+
+// runDiscovery ignores errors, because a submission needs no hint and reports its own failures.
+func (p *pool) runDiscovery(ctx context.Context, state *steering, candidates []*endpoint, isFirst bool) {
+	ctx, cancel := context.WithTimeout(ctx, baseHedgeDelay)
+	defer cancel()
+	source, roundTrip := p.dialer.findNearest(ctx, candidates)
+	p.mutex.Lock()
+	if state.roundTrip = roundTrip; isFirst && source != nil { // The first uploads share the lookup's connection, and do not wait for its answer.
+		state.hint.ingresses, source.usedAt = []*endpoint{source}, time.Now()
 	}
 	p.mutex.Unlock()
 	if isFirst {
-		defer close(state.referenceDone)
-		source, isKnown := p.fetchReference(ctx, proposalID, time.After(connectionRaceDelay))
-		p.preferEndpoint(source) // A client with one submission then needs one connection.
-		return isKnown
+		close(state.hasSource)
+		defer close(state.hasHint)
 	}
-	if isDue {
-		go p.fetchReference(context.WithoutCancel(ctx), proposalID, nil)
-	}
-	select {
-	case <-state.referenceDone:
-	case <-ctx.Done():
-	}
-	return false
-}
-
-// fetchReference ignores errors, because a submission needs no hint and reports its own failures.
-func (p *pool) fetchReference(ctx context.Context, proposalID signing.Digest, earlyHedges <-chan time.Time) (source *endpoint, isKnown bool) {
-	ctx, cancel := context.WithTimeout(ctx, baseHedgeDelay)
-	defer cancel()
-	answer, _ := execute(ctx, p, operation[sourcedAnswer[*pb.GetDecisionResponse]]{
-		hedgeDelay: referenceHedgeDelay, earlyHedges: earlyHedges, rankEndpoint: p.rankReference,
-		send: attachSource(func(ctx context.Context, target *endpoint) (*pb.GetDecisionResponse, error) {
-			return lookUpProposal(ctx, target, proposalID, nil)
-		}),
-	})
-	p.recordHint(answer.value.GetIngressHint(), true)
-	return answer.source, answer.value.GetState() != pb.ProposalState_PROPOSAL_STATE_UNSPECIFIED
-}
-
-// preferEndpoint makes a hinted endpoint the first choice until the next hint.
-func (p *pool) preferEndpoint(target *endpoint) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	hint := &p.current.Load().steering.latest
-	listOthers := func(endpoints []*endpoint) []*endpoint {
-		return slices.DeleteFunc(slices.Clone(endpoints), func(other *endpoint) bool { return other == target })
-	}
-	if slices.Contains(hint.preferred, target) || slices.Contains(hint.spare, target) {
-		hint.preferred, hint.spare = slices.Insert(listOthers(hint.preferred), 0, target), listOthers(hint.spare)
+	if source != nil {
+		p.recordHint(nil, fetchHint(ctx, source))
 	}
 }
 
-// rankReference prefers the standbys, which are random and outnumber the liars. Under overload, references are replaced
-// most often, and each further endpoint would cost a TLS handshake.
-func (p *pool) rankReference(target *endpoint, _ bool) int {
-	if slices.Contains(p.current.Load().listStandbys(), target) {
-		return 0
-	}
-	return 2
+// fetchHint returns nil after an error. It names no proposal, because it precedes the scan for secrets.
+func fetchHint(ctx context.Context, target *endpoint) *pb.IngressHint {
+	response, _ := lookUpProposal(ctx, target, signing.Digest{}, nil)
+	return response.GetIngressHint()
 }
 
 // lookUpProposal also asks whether the domain of deferred, unless that is nil, still waits.
@@ -187,72 +140,109 @@ func lookUpProposal(ctx context.Context, target *endpoint, proposalID signing.Di
 	return target.getService().GetDecision(ctx, &pb.GetDecisionRequest{Selector: selectProposal(proposalID), BeforeSubmit: true, Proposal: deferred})
 }
 
-// rankIngress returns how often a submission asks each preferred endpoint before it asks target. The caller holds the mutex.
-func (p *pool) rankIngress(target *endpoint, isInProgress bool) int {
-	current := p.current.Load()
-	preferred := current.steering.latest.preferred
-	if isInProgress { // The validators that a liar has hinted could all report false progress.
-		preferred = current.rotation[:min(minPreferredCount, len(current.rotation))]
-	}
-	// A client that tried every preferred endpoint would pay a TLS handshake for each, exactly when the cluster is overloaded.
-	now, usableCount := time.Now(), 0
-	for _, candidate := range preferred[:min(standbyCount, len(preferred))] {
-		if candidate.isSuspect(now) {
-			continue
-		}
-		if usableCount++; candidate == target && (usableCount <= minPreferredCount || target.unstoredCount > 0) {
-			return 0
-		}
-	}
-	if slices.Contains(preferred[:min(minPreferredCount, len(preferred))], target) || slices.Contains(current.listStandbys(), target) {
-		return 2
-	}
-	return 10
-}
-
 // listStandbys returns the endpoints that replace the hinted ones. There are few, because in a stall of the
 // whole cluster every client would otherwise connect to every validator.
 func (e *epochEndpoints) listStandbys() []*endpoint {
-	return e.rotation[:min(standbyCount, len(e.rotation))]
+	return e.rotation[:min(max(standbyCount, e.claimQuorum), len(e.rotation))]
 }
 
-// acquireIngress returns the endpoint for the first request of a submission, and the delay of its hedge.
-// The caller must call releaseIngress.
-func (p *pool) acquireIngress(bundleBytes uint64) (*endpoint, time.Duration) {
-	now, isCongested := time.Now(), p.window.isLimited()
+// listWorkingSet returns the first ingresses without an open circuit, of which one is honest if there are enough.
+// Refusals move a client only among those, because it would otherwise pay a TLS handshake for each, exactly when the cluster is overloaded.
+func (e *epochEndpoints) listWorkingSet(now time.Time) (workingSet []*endpoint) {
+	for _, candidates := range [...][]*endpoint{e.steering.hint.ingresses, e.listStandbys()} {
+		for _, candidate := range candidates[:min(len(candidates), 2*standbyCount)] {
+			if len(workingSet) < max(minWorkingSetSize, e.claimQuorum) && !candidate.isOpen(now) && !slices.Contains(workingSet, candidate) {
+				workingSet = append(workingSet, candidate)
+			}
+		}
+	}
+	return workingSet
+}
+
+// rankIngress returns how often a submission asks each endpoint of the working set before it asks target. The caller holds the mutex.
+func (p *pool) rankIngress(target *endpoint) int {
+	switch current, now := p.current.Load(), time.Now(); {
+	case !slices.Contains(current.listWorkingSet(now), target):
+		return max(p.rankStandby(target), standbyRank)
+	case target.hasRefused(now):
+		return 1
+	default:
+		return 0
+	}
+}
+
+// rankStandby prefers a few endpoints that no hint has chosen. The caller holds the mutex.
+func (p *pool) rankStandby(target *endpoint) int {
+	switch position := slices.Index(p.current.Load().listStandbys(), target); {
+	case position < 0:
+		return 5 * standbyRank
+	case position < minWorkingSetSize:
+		return 0
+	default:
+		return standbyRank
+	}
+}
+
+// standbyRank exceeds the ranks of the working set.
+const standbyRank = 2
+
+// acquireIngress returns the endpoint for the first request of a submission. The caller must call releaseIngress.
+func (p *pool) acquireIngress(ctx context.Context) *endpoint {
+	current := p.current.Load()
+	isSteered := len(current.byValidator) > minWorkingSetSize
+	if isSteered {
+		p.startDiscovery(ctx, current)
+		waitForClose(ctx, current.steering.hasSource, baseHedgeDelay)
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	current := p.current.Load()
-	hint := current.steering.latest
-	maxCount := int(batchSize * min(max(hint.storageDelay, baseStorageDelay), 2*baseStorageDelay) / baseStorageDelay)
-	if isCongested { // The ingresses' windows are small then.
-		maxCount = batchSize / 2
+	if isSteered && p.unstoredCount >= batchSize {
+		p.mutex.Unlock()
+		waitForClose(ctx, current.steering.hasHint, maxHintWait)
+		p.mutex.Lock()
 	}
-	var selected *endpoint
-	var lowestCost [3]int
-	for tier, candidates := range [][]*endpoint{hint.preferred, hint.spare, current.listStandbys()} {
-		for _, candidate := range candidates {
-			cost := [3]int{1, tier, candidate.unstoredCount / batchSize}
-			switch {
-			case candidate.isSuspect(now):
-				cost[0] = 2
-			case candidate.unstoredCount < maxCount && !candidate.excess.isSlow(now) && (tier == 0 || tier == 1 && !isCongested && selected.unstoredCount > 0):
-				cost = [3]int{}
-			}
-			if selected == nil || slices.Compare(cost[:], lowestCost[:]) < 0 {
-				selected, lowestCost = candidate, cost
-			}
-		}
-		if lowestCost[0] == 0 {
-			break
-		}
+	now := time.Now()
+	selected := current.selectIngress(now)
+	if isSteered && p.unstoredCount >= batchSize && now.Sub(selected.usedAt) > connectionLifetime {
+		go fetchHint(ctx, selected) // The handshake then overlaps the scans of the burst.
 	}
 	selected.startTrial(now, current.rotation)
+	selected.usedAt = now
 	selected.unstoredCount++
 	p.unstoredCount++
-	// Nearly all submissions are ordered by this time, unless the client's own burst delays them.
-	delay := max(cmp.Or(hint.storageDelay, baseHedgeDelay)*3/2, minHedgeDelay) + time.Duration(p.unstoredCount)*time.Millisecond
-	return selected, min(delay, baseHedgeDelay) + getTransferTime(bundleBytes)
+	return selected
+}
+
+func waitForClose(ctx context.Context, channel <-chan struct{}, timeout time.Duration) {
+	select {
+	case <-channel:
+	case <-ctx.Done():
+	case <-time.After(timeout):
+	}
+}
+
+// selectIngress fills the hinted ingresses in batches. If none is usable, it returns the endpoint of the working set that has refused least recently.
+func (e *epochEndpoints) selectIngress(now time.Time) (selected *endpoint) {
+	candidates, workingSet := e.steering.hint.ingresses, e.listWorkingSet(now)
+	if len(candidates) < minWorkingSetSize || !slices.ContainsFunc(workingSet, func(target *endpoint) bool { return !target.hasRefused(now) }) {
+		candidates = workingSet
+	}
+	for _, candidate := range candidates {
+		isUsable := !candidate.isOpen(now) && !candidate.hasRefused(now) && !candidate.excess.isSlow(now)
+		if isUsable && (selected == nil || candidate.unstoredCount/batchSize < selected.unstoredCount/batchSize) {
+			if selected = candidate; selected.unstoredCount < batchSize {
+				break
+			}
+		}
+	}
+	switch {
+	case selected != nil:
+		return selected
+	case len(workingSet) == 0:
+		return slices.MinFunc(e.listStandbys(), func(a, b *endpoint) int { return a.openUntil.Compare(b.openUntil) })
+	default:
+		return slices.MinFunc(workingSet, func(a, b *endpoint) int { return a.refusedAt.Compare(b.refusedAt) })
+	}
 }
 
 func (p *pool) releaseIngress(ingress *endpoint) {

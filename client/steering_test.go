@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"strings"
 	"sync"
@@ -15,7 +16,9 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/pilgrim-cloud/declog/internal/clock"
 	"github.com/pilgrim-cloud/declog/internal/net/rpc"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/verify"
@@ -45,8 +48,9 @@ func assignValidatorIndexes(c *Client) {
 func countIngresses(c *Client, burstSize int) []int {
 	counts := make([]int, len(c.pool.listEndpoints()))
 	for range burstSize {
-		ingress, _ := c.pool.acquireIngress(0)
-		defer c.pool.releaseIngress(ingress)
+		ingress := c.pool.current.Load().selectIngress(time.Now())
+		ingress.unstoredCount++
+		defer func() { ingress.unstoredCount-- }()
 		counts[slices.Index(c.pool.listEndpoints(), ingress)]++
 	}
 	return counts
@@ -68,37 +72,37 @@ func answerLookups(getResponse func() *pb.GetDecisionResponse) behavior {
 	}
 }
 
-func TestNewClientRacesTwoValidatorsAndFollowsTheHint(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		giveHint := answerLookups(func() *pb.GetDecisionResponse { return &pb.GetDecisionResponse{IngressHint: newHint(4, 3, 2)} })
-		c, validators := newSteeredInProcessCluster(staySilent, giveHint, giveHint, giveHint, giveHint)
-		requireDecision(t, c, "a")
-		if count := validators[2].submitCount.Load(); count != 1 || validators[0].submitCount.Load() != 0 {
-			t.Errorf("the first preferred ingress received %d of %d bundles, expected the only one", count, countSubmits(validators))
-		}
-	})
+func TestNewClientUploadsToANearValidator(t *testing.T) {
+	getFixture()
+	for nearIndex, expected := range map[int]struct{ elapsedMs, dialCount int64 }{0: {1, 1}, 9: {11, raceSize}} {
+		synctest.Test(t, func(t *testing.T) {
+			var dialCount atomic.Int64
+			c, validators := newSteeredInProcessCluster(slices.Repeat([]behavior{answerHonestly}, 24)...)
+			dial, startedAt := c.pool.dialer.dial, time.Now()
+			c.pool.dialer.dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+				roundTrip := 80 * time.Millisecond
+				if dialCount.Add(1); address == c.pool.listEndpoints()[nearIndex].address {
+					roundTrip = time.Millisecond
+				}
+				if !clock.Sleep(ctx, roundTrip) {
+					return nil, ctx.Err()
+				}
+				return dial(ctx, network, address)
+			}
+			requireDecision(t, c, "a")
+			if validators[nearIndex].submitCount.Load() != 1 || time.Since(startedAt).Milliseconds() != expected.elapsedMs || dialCount.Load() != expected.dialCount {
+				t.Errorf("validator %d has %d uploads after %v and %d dials, expected 1 and %+v", nearIndex, validators[nearIndex].submitCount.Load(), time.Since(startedAt), dialCount.Load(), expected)
+			}
+		})
+	}
 }
 
-func TestNewClientAsksAThirdValidatorAfter400Milliseconds(t *testing.T) {
+func TestNewClientLeavesTwoSilentValidators(t *testing.T) {
 	getFixture()
 	synctest.Test(t, func(t *testing.T) {
-		startedAt, requestDelays := time.Now(), make(chan time.Duration, 100)
-		recordRequest := func(ctx context.Context, request any, honest func() (any, error)) (any, error) {
-			requestDelays <- time.Since(startedAt)
-			return staySilent(ctx, request, honest)
-		}
-		c, _ := newSteeredInProcessCluster(slices.Repeat([]behavior{recordRequest}, 8)...)
-		c.pool.refreshReference(t.Context(), signing.Digest{})
-		synctest.Wait()
-		var actual []time.Duration
-		for len(requestDelays) > 0 {
-			actual = append(actual, <-requestDelays)
-		}
-		// The third request follows the second by 400 ms.
-		if expected := []time.Duration{0, 20 * time.Millisecond, 420 * time.Millisecond}; !slices.Equal(actual, expected) {
-			t.Errorf("validators were asked after %v, expected %v", actual, expected)
-		}
+		c, _ := newSteeredInProcessCluster(staySilent, staySilent, answerHonestly, answerHonestly, answerHonestly)
+		require.NoError(t, getError(c.Submit(newContext(t, 210*time.Millisecond), newRequest("a"))))
+		time.Sleep(baseHedgeDelay) // The discovery outlives the call.
 	})
 }
 
@@ -107,12 +111,14 @@ func TestNewClientUploadsOnItsFirstConnectionAndThenFollowsTheHint(t *testing.T)
 		hint := &pb.IngressHint{Epoch: 1, Preferred: []uint32{1, 2, 3}, Spare: []uint32{0}}
 		giveHint := func(ctx context.Context, request any, honest func() (any, error)) (any, error) {
 			if _, isLookup := request.(*pb.GetDecisionRequest); isLookup {
+				time.Sleep(time.Millisecond)
 				return &pb.GetDecisionResponse{IngressHint: hint}, nil
 			}
 			return alterResponse(func(response *pb.SubmitResponse) { response.IngressHint = hint })(ctx, request, honest)
 		}
 		c, validators := newSteeredInProcessCluster(giveHint, giveHint, giveHint, giveHint)
 		requireDecision(t, c, "a")
+		time.Sleep(2 * time.Millisecond)
 		requireDecision(t, c, "b")
 		for index, expected := range []int64{2, 1, 0, 0} {
 			if count := validators[index].requestCount.Load(); count != expected {
@@ -125,14 +131,16 @@ func TestNewClientUploadsOnItsFirstConnectionAndThenFollowsTheHint(t *testing.T)
 func TestBurstSpreadsOverSpareIngressesUnlessTheClusterIsCongested(t *testing.T) {
 	t.Parallel()
 	c, _ := startSteeredCluster(t, slices.Repeat([]behavior{answerHonestly}, 6)...)
-	c.pool.recordHint(&pb.IngressHint{Epoch: 1, Preferred: []uint32{3, 2, 1}, Spare: []uint32{5}}, true)
+	c.pool.recordHint(nil, &pb.IngressHint{Epoch: 1, Preferred: []uint32{3, 2, 1}, Spare: []uint32{5}})
 	for size, expected := range map[int][]int{16: {0, 16, 0, 0, 0, 0}, 50: {0, 16, 16, 16, 0, 2}, 112: {0, 32, 32, 32, 0, 16}} {
 		if counts := countIngresses(c, size); !slices.Equal(counts, expected) {
 			t.Errorf("a burst of %d is spread as %d, expected %d", size, counts, expected)
 		}
 	}
-	c.pool.window.size = 1000
-	if counts, expected := countIngresses(c, 96), []int{0, 32, 32, 32, 0, 0}; !slices.Equal(counts, expected) {
+	for _, target := range c.pool.listEndpoints()[1:4] {
+		c.pool.recordRefusal(target)
+	}
+	if counts, expected := countIngresses(c, 96), []int{0, 96, 0, 0, 0, 0}; !slices.Equal(counts, expected) {
 		t.Errorf("under congestion a burst is spread as %d, expected %d", counts, expected)
 	}
 }
@@ -140,17 +148,18 @@ func TestBurstSpreadsOverSpareIngressesUnlessTheClusterIsCongested(t *testing.T)
 func TestIngressCannotAttractAllLoad(t *testing.T) {
 	t.Parallel()
 	c, _ := startSteeredCluster(t, slices.Repeat([]behavior{answerHonestly}, 6)...)
-	c.pool.recordHint(newHint(3, 4, 5), true)
+	c.pool.recordHint(nil, newHint(3, 4, 5))
 	for _, step := range []struct {
+		source   int
 		hint     *pb.IngressHint
 		expected []int
 	}{
-		{newHint(0, 0, 0, 900), []int{0, 0, 0, 16, 16, 16}},
-		{newHint(0, 1, 5), []int{16, 16, 0, 0, 0, 16}},
-		{newHint(0, 1, 2), []int{16, 16, 0, 0, 0, 16}},
-		{newHint(4), []int{16, 16, 0, 0, 16, 0}},
+		{0, newHint(0, 1, 2), []int{0, 0, 0, 16, 16, 16}},
+		{5, newHint(0, 1, 5), []int{16, 16, 0, 0, 0, 16}},
+		{0, newHint(0, 0, 0, 900), []int{16, 16, 16, 0, 0, 0}},
+		{0, newHint(4), []int{16, 16, 0, 0, 16, 0}},
 	} {
-		c.pool.recordHint(step.hint, false)
+		c.pool.recordHint(c.pool.listEndpoints()[step.source], step.hint)
 		if counts := countIngresses(c, 3*batchSize); !slices.Equal(counts, step.expected) {
 			t.Errorf("after the hint {%v} a burst is spread as %d, expected %d", step.hint, counts, step.expected)
 		}
@@ -160,16 +169,17 @@ func TestIngressCannotAttractAllLoad(t *testing.T) {
 func TestHedgeFollowsTheStorageDelay(t *testing.T) {
 	t.Parallel()
 	c, _ := startSteeredCluster(t, answerHonestly, answerHonestly, answerHonestly)
-	for delayMs, expectedMs := range map[uint32]int64{0: 1000, 1: 61, 50: 76, 1 << 31: 1000} {
-		c.pool.recordHint(&pb.IngressHint{Epoch: 1, StorageDelayMs: delayMs}, true)
-		ingress, delay := c.pool.acquireIngress(0)
-		if c.pool.releaseIngress(ingress); delay.Milliseconds() != expectedMs {
-			t.Errorf("the hedge delay for a storage delay of %d ms is %v, expected %d ms", delayMs, delay, expectedMs)
+	upload, receivedAt := &sentRequest{target: c.pool.listEndpoints()[0], responder: &responder{}}, time.Now().Add(-time.Second)
+	upload.responder.phase.Store(&phase{progress: rpc.ProgressReceived, startedAt: receivedAt})
+	for delayMs, expectedMs := range map[uint32]int64{0: 600, 1: 60, 50: 100, 1 << 31: 1000} {
+		c.pool.recordHint(nil, &pb.IngressHint{Epoch: 1, StorageDelayMs: delayMs})
+		if timeout := c.pool.getPhaseDeadline(upload).Sub(receivedAt); timeout.Milliseconds() != expectedMs {
+			t.Errorf("the timeout for a storage delay of %d ms is %v, expected %d ms", delayMs, timeout, expectedMs)
 		}
 	}
-	for delayMs, expected := range map[uint32]bool{50: true, 1500: false} {
+	for delayMs, expected := range map[uint32]bool{50: true, 15_000: false} {
 		lookup := &pb.GetDecisionResponse{IngressHint: &pb.IngressHint{StorageDelayMs: delayMs}}
-		if isApproved := (&submission{client: c}).approveHedge(lookup, time.Second, nil, nil); isApproved != expected {
+		if isApproved := (&submission{client: c}).approveHedge(lookup, 0, []*sentRequest{upload}, nil); isApproved != expected {
 			t.Errorf("a hedge after 1 s at a storage delay of %d ms is approved: %t, expected %t", delayMs, isApproved, expected)
 		}
 	}
@@ -246,16 +256,16 @@ func TestHintedLiarsDelayTheHedgeOnlyOnce(t *testing.T) {
 		return &pb.GetDecisionResponse{State: pb.ProposalState_PROPOSAL_STATE_STORED}, nil
 	}
 	c, _ := startCluster(t, newMockLog(), answerHonestly, answerHonestly, answerHonestly, claimStored, claimStored, claimStored)
-	c.pool.current.Load().steering.latest.preferred = c.pool.listEndpoints()[3:]
-	if requireDecision(t, c, "a"); lookupCount.Load() != 1 || !c.pool.current.Load().steering.isContradicted {
-		t.Errorf("the liars answered %d lookups, expected 1 and then a new reference", lookupCount.Load())
+	c.pool.current.Load().steering.hint.ingresses = c.pool.listEndpoints()[3:]
+	if requireDecision(t, c, "a"); lookupCount.Load() != 1 {
+		t.Errorf("the liars answered %d lookups, expected 1", lookupCount.Load())
 	}
 }
 
 func TestWaitingDomainDelaysNoOtherSubmission(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		const waitingCount = 3 * minWindowSize
+		const waitingCount = 12
 		refusals := make(chan struct{}, 1000)
 		refuseWaiting := func(_ context.Context, request any, honest func() (any, error)) (any, error) {
 			upload, _ := request.(*pb.SubmitRequest)
@@ -277,8 +287,8 @@ func TestWaitingDomainDelaysNoOtherSubmission(t *testing.T) {
 				t.Fatal("the waiting submissions are not retried")
 			}
 		}
-		if requireDecision(t, c, "other"); c.pool.window.isLimited() || countSubmits(validators) != waitingCount+1 {
-			t.Errorf("the window is limited: %t, after %d uploads; expected no limit and %d", c.pool.window.isLimited(), countSubmits(validators), waitingCount+1)
+		if requireDecision(t, c, "other"); !c.pool.budget.spendTokens(initialTokens) || countSubmits(validators) != waitingCount+1 {
+			t.Errorf("%d uploads, expected %d and an unused budget", countSubmits(validators), waitingCount+1)
 		}
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +20,9 @@ import (
 )
 
 var errOverloaded = errors.New("validator is overloaded")
+
+// maxUnaskedUploadBytes is the size above which a lookup precedes even the first upload, so that a refusal precedes the body.
+const maxUnaskedUploadBytes = 1 << 20
 
 // Request is a change with its evidence.
 type Request struct {
@@ -61,32 +65,56 @@ func (r Request) BuildProposal(clientName string) (*pb.Proposal, error) {
 // If ctx ends first, the proposal may still be decided: submit the same request again, or call WaitByID.
 // A request that CheckSecrets refuses is not sent.
 func (c *Client) Submit(ctx context.Context, request Request) (*verify.Decision, error) {
-	if decision, err := c.findDecisionIfSecret(ctx, request); decision != nil || err != nil {
-		return decision, err
-	}
-	submission, err := retryWithCurrentLimit(ctx, c, func() (*submission, error) { return c.prepareSubmission(request, false) })
-	if err != nil {
-		return nil, err
-	}
-	return submission.run(ctx)
+	_, decision, err := c.submitRequest(ctx, request, false)
+	return decision, err
 }
 
 // SubmitDetached returns the proposal ID once the proposal is decided, or more validators than may lie report
 // that a quorum has stored its evidence.
 func (c *Client) SubmitDetached(ctx context.Context, request Request) (signing.Digest, error) {
-	if decision, err := c.findDecisionIfSecret(ctx, request); err != nil {
+	proposalID, _, err := c.submitRequest(ctx, request, true)
+	if err != nil && !errors.Is(err, ErrPending) {
 		return signing.Digest{}, err
-	} else if decision != nil {
-		return decision.ProposalID, nil
 	}
-	submission, err := retryWithCurrentLimit(ctx, c, func() (*submission, error) { return c.prepareSubmission(request, true) })
+	return proposalID, nil
+}
+
+// submitRequest selects the ingress before the scan, so that a new connection opens meanwhile.
+func (c *Client) submitRequest(ctx context.Context, request Request, detach bool) (signing.Digest, *verify.Decision, error) {
+	s, err := c.prepareSubmission(request, detach)
 	if err != nil {
-		return signing.Digest{}, err
+		if err := request.scanForSecrets(ctx); err != nil { // The other error may quote the secret.
+			return signing.Digest{}, nil, err
+		}
+		if s, err = retryWithCurrentLimit(ctx, c, func() (*submission, error) { return c.prepareSubmission(request, detach) }); err != nil {
+			return signing.Digest{}, nil, err
+		}
 	}
-	if _, err := submission.run(ctx); err != nil && !errors.Is(err, ErrPending) {
-		return signing.Digest{}, err
+	if err := c.checkKeyTime(s.proposal.GetIdempotencyKey()); err != nil {
+		return signing.Digest{}, nil, err
 	}
-	return submission.proposalID, nil
+	if c.exemptsSubmissions {
+		ctx = addPinExemption(ctx)
+	}
+	ingress := c.pool.acquireIngress(ctx)
+	s.ingress.Store(ingress)
+	defer s.releaseIngress()
+	deliverProposal := func(isRepeated bool) (*verify.Decision, error) {
+		s.needsLookup.Store(isRepeated || s.bundle.GetSize() > maxUnaskedUploadBytes || c.pool.hasRefused(ingress))
+		return execute(ctx, c.pool, operation[*verify.Decision]{
+			send: s.send, first: ingress, hedgeDelay: getHedgeDelay(s.bundle.GetSize()),
+			getDeadline: c.pool.getPhaseDeadline, rankEndpoint: c.pool.rankIngress, budget: c.pool.budget,
+		})
+	}
+	decision, err := c.findDecisionIfSecret(ctx, request, ingress)
+	switch {
+	case decision != nil || err != nil:
+	case detach: // It must not wait for the decision that a concurrent call awaits.
+		decision, err = deliverProposal(false)
+	default:
+		decision, err = c.pool.calls.runExclusively(ctx, s.proposalID, deliverProposal)
+	}
+	return s.proposalID, decision, err
 }
 
 // SignRequest returns the message that Submit would send now, for use with another HTTP or gRPC client.
@@ -121,18 +149,13 @@ type submission struct {
 	proposalID signing.Digest
 	bundle     *bundle.Bundle
 	detach     bool
-	// sentAt is the start of the last upload, or of the submission.
-	sentAt atomic.Pointer[time.Time]
-	// isUnacknowledged is set from the start of an upload until a validator acknowledges one.
-	isUnacknowledged atomic.Bool
 	// upload is the latest of a large bundle.
 	upload atomic.Pointer[upload]
-	// earlyHedges receives the acknowledgement timeouts of its requests.
-	earlyHedges chan time.Time
-	// ingress is set while the submission counts against the window and against the endpoint at which it began.
-	ingress atomic.Pointer[endpoint]
-	// isRetry is set once the proposal may have been sent. A lookup then precedes each upload.
-	isRetry atomic.Bool
+	// ingress is the endpoint at which the submission began, until the proposal is stored or that request has failed.
+	ingress  atomic.Pointer[endpoint]
+	isStored atomic.Bool
+	// needsLookup is set once the proposal may have been sent, or an upload may be refused. A lookup then precedes each upload.
+	needsLookup atomic.Bool
 	// deferred is set to proposal once a validator has said that its domain waits.
 	deferred atomic.Pointer[pb.Proposal]
 
@@ -150,52 +173,19 @@ func (c *Client) prepareSubmission(request Request, detach bool) (*submission, e
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	return &submission{
-		client: c, proposal: proposal, proposalID: signing.HashProposal(proposal), earlyHedges: make(chan time.Time, 1),
-		bundle: request.Bundle, detach: detach,
+		client: c, proposal: proposal, proposalID: signing.HashProposal(proposal), bundle: request.Bundle, detach: detach,
 	}, nil
 }
 
-func (s *submission) run(ctx context.Context) (*verify.Decision, error) {
-	if err := s.client.checkKeyTime(s.proposal.GetIdempotencyKey()); err != nil {
-		return nil, err
-	}
-	if s.client.exemptsSubmissions {
-		ctx = addPinExemption(ctx)
-	}
-	if s.detach { // It must not wait for the decision that a concurrent call awaits.
-		return s.deliverProposal(ctx, false)
-	}
-	return s.client.pool.calls.runExclusively(ctx, s.proposalID, func(isRepeated bool) (*verify.Decision, error) { return s.deliverProposal(ctx, isRepeated) })
-}
-
-func (s *submission) deliverProposal(ctx context.Context, isRepeated bool) (*verify.Decision, error) {
-	pool := s.client.pool
-	s.isRetry.Store(pool.refreshReference(ctx, s.proposalID) || isRepeated)
-	pool.earnHedgeCredit()
-	failures := &failureRecord{}
-	for cause := errYield; ; {
-		if err := pool.window.acquire(ctx); err != nil {
-			return nil, fmt.Errorf("%w; %s", err, cause.Error())
-		}
-		op := operation[*verify.Decision]{
-			send: s.send, window: pool.window, failures: failures,
-			rankEndpoint: pool.rankIngress, progressDelay: pool.getMeanLatency(), earlyHedges: s.earlyHedges,
-		}
-		op.first, op.hedgeDelay = pool.acquireIngress(s.bundle.GetSize())
-		s.ingress.Store(op.first)
-		s.sentAt.Store(new(time.Now()))
-		decision, err := execute(ctx, pool, op)
-		s.releaseSlot(err == nil || errors.Is(err, ErrPending))
-		if cause = err; !errors.Is(err, errYield) {
-			return decision, err
-		}
-	}
-}
-
-func (s *submission) releaseSlot(isAccepted bool) {
+func (s *submission) releaseIngress() {
 	if ingress := s.ingress.Swap(nil); ingress != nil {
 		s.client.pool.releaseIngress(ingress)
-		s.client.pool.window.release(isAccepted)
+	}
+}
+
+func (s *submission) recordStorage() {
+	if s.releaseIngress(); !s.isStored.Swap(true) {
+		s.client.pool.budget.recordStorage()
 	}
 }
 
@@ -219,28 +209,31 @@ func (s *submission) discardSignature() {
 	s.signed = nil
 }
 
-func (s *submission) send(ctx context.Context, target *endpoint, silent []*endpoint) (*verify.Decision, error) {
-	decision, err := s.sendIfNeeded(ctx, target, silent)
-	if isDomainWaiting(err) {
+func (s *submission) send(ctx context.Context, target *endpoint, inFlight []*sentRequest) (*verify.Decision, error) {
+	decision, err := s.sendIfNeeded(ctx, target, inFlight)
+	switch {
+	case err == nil || errors.Is(err, ErrPending):
+		s.recordStorage()
+	case isDomainWaiting(err):
 		s.deferred.Store(s.proposal)
-		s.releaseSlot(false) // The proposals of other domains must not wait for it.
+		s.releaseIngress()
+	case len(inFlight) == 0:
+		s.releaseIngress()
 	}
 	return decision, err
 }
 
 // sendIfNeeded sends the bundle to target, unless a lookup there shows that it is not needed or would be refused.
-func (s *submission) sendIfNeeded(ctx context.Context, target *endpoint, silent []*endpoint) (*verify.Decision, error) {
-	if !s.isRetry.Swap(true) {
+func (s *submission) sendIfNeeded(ctx context.Context, target *endpoint, inFlight []*sentRequest) (*verify.Decision, error) {
+	if !s.needsLookup.Swap(true) {
 		return s.sendBundle(ctx, target, nil)
 	}
-	pool, startedAt, waitingTime := s.client.pool, time.Now(), time.Since(*s.sentAt.Load())
-	stopWatching := pool.watchEndpoint(target, 0, s.earlyHedges)
+	startedAt := time.Now()
 	response, err := lookUpProposal(ctx, target, s.proposalID, s.deferred.Load())
-	stopWatching()
-	waitingTime = min(waitingTime, time.Since(*s.sentAt.Load())) // A concurrent request may have uploaded meanwhile.
-	// Whatever has delayed the lookup, such as the client's own backlog, has probably delayed the upload too.
-	waitingTime -= 2 * max(time.Since(startedAt)-max(getStorageDelay(response.GetIngressHint())/4, minHedgeDelay), 0)
-	pool.recordHint(response.GetIngressHint(), false)
+	uploads := slices.DeleteFunc(inFlight, func(pending *sentRequest) bool { return pending.responder.phase.Load() == nil })
+	if len(uploads) == 0 { // One slow validator must not extend the timeouts of the others.
+		s.client.pool.recordHint(target, response.GetIngressHint())
+	}
 	switch {
 	case err != nil && findClaim(err) == nil:
 		return nil, err
@@ -249,18 +242,16 @@ func (s *submission) sendIfNeeded(ctx context.Context, target *endpoint, silent 
 	case response.GetState() == pb.ProposalState_PROPOSAL_STATE_STORED && s.detach:
 		return nil, newPendingClaim(s.proposalID)
 	case response.GetState() == pb.ProposalState_PROPOSAL_STATE_STORED:
-		pool.endRefusalStreaks(silent...)
-		s.releaseSlot(true) // The validators account for the proposals that wait for judges.
-		if len(silent) > 0 {
-			return nil, errKeepWaiting
+		if s.recordStorage(); len(uploads) > 0 {
+			return nil, errHedgeUnneeded
 		}
 		return s.pollDecision(ctx, target)
-	case len(silent) > 0:
+	case len(uploads) > 0:
 		current := s.findProgressingUpload()
-		if !s.approveHedge(response, waitingTime, silent, current) {
-			return nil, errKeepWaiting
+		if !s.approveHedge(response, time.Since(startedAt), uploads, current) {
+			return nil, errHedgeUnneeded
 		}
-		pool.recordHedge()
+		s.client.pool.hedgeCount.Add(1)
 		return s.sendBundle(ctx, target, current)
 	case response.GetRetryAfterMs() > 0:
 		return nil, rpc.NewRetryableError(connect.CodeResourceExhausted, errOverloaded, time.Duration(response.GetRetryAfterMs())*time.Millisecond)
@@ -274,55 +265,51 @@ func (s *submission) pollDecision(ctx context.Context, target *endpoint) (*verif
 		Selector: selectProposal(s.proposalID), WaitMs: uint32(pollTime.Milliseconds()), AllowStale: true,
 	})
 	if findClaim(err) != nil {
-		return nil, errKeepWaiting
+		return nil, errHedgeUnneeded
 	}
 	return decision, err
 }
 
-// approveHedge reports whether to upload again. It does not if the validator that gave lookup is about as slow as
-// the silent ones, so a slow cluster gets no additional load.
-func (s *submission) approveHedge(lookup *pb.GetDecisionResponse, waitingTime time.Duration, silent []*endpoint, current *upload) bool {
-	pool, minWaitingTime := s.client.pool, getStorageDelay(lookup.GetIngressHint())*5/4
+// approveHedge reports whether to repeat the uploads that are in flight. It does not if the validator that gave lookup
+// is about as slow as their ingresses, so a slow cluster gets no additional load.
+func (s *submission) approveHedge(lookup *pb.GetDecisionResponse, lookupTime time.Duration, uploads []*sentRequest, current *upload) bool {
+	pool, latest := s.client.pool, uploads[len(uploads)-1]
+	reported, storageDelay := latest.responder.phase.Load(), getStorageDelay(lookup.GetIngressHint())
+	// Whatever has delayed the lookup, such as the client's own backlog, has probably delayed the upload too.
+	waitingTime := time.Since(reported.startedAt) - 2*max(lookupTime-max(storageDelay/4, minStorageTimeout), 0)
+	minWaitingTime, tokenCount := storageDelay*3/2, duplicateTokens
 	if lookup.GetState() == pb.ProposalState_PROPOSAL_STATE_ORDERED {
-		minWaitingTime *= 3
-	} else if s.isUnacknowledged.Load() {
-		minWaitingTime /= 8
+		minWaitingTime = 4 * storageDelay
+	} else if reported.progress == rpc.ProgressSent {
+		minWaitingTime, tokenCount = storageDelay/4, retryTokens
 	}
-	if lookup.GetRetryAfterMs() > 0 || waitingTime < minWaitingTime || current != nil && !s.reserveProbe(current) {
+	if lookup.GetRetryAfterMs() > 0 || waitingTime < minWaitingTime || time.Now().Before(pool.getPhaseDeadline(latest)) || current != nil && !s.reserveProbe(current) {
 		return false
 	}
-	for _, ingress := range silent {
-		pool.markSuspect(ingress)
+	for _, pending := range uploads {
+		pool.openCircuit(pending.target)
 	}
-	return pool.spendHedgeCredits() || waitingTime.Milliseconds() >= s.client.GetLatestEpoch().Parameters.GetEvidenceTimeoutMs()
+	return pool.budget.spendTokens(tokenCount) || waitingTime.Milliseconds() >= s.client.GetLatestEpoch().Parameters.GetEvidenceTimeoutMs()
 }
 
 // sendBundle uploads to target, as a probe if current is not nil.
 func (s *submission) sendBundle(ctx context.Context, target *endpoint, current *upload) (*verify.Decision, error) {
-	sentAt := time.Now()
-	s.sentAt.Store(&sentAt)
-	s.isUnacknowledged.Store(true)
-	isLarge := s.bundle.GetSize() > smallUploadBytes
-	if isLarge {
+	sentAt, tracked := time.Now(), getResponder(ctx)
+	tracked.phase.Store(&phase{startedAt: sentAt, uploadBytes: s.bundle.GetSize()})
+	if s.bundle.GetSize() > smallUploadBytes {
 		var stopTracking func()
 		ctx, stopTracking = s.trackUpload(ctx, current)
 		defer stopTracking()
 	}
-	defer s.watchStorage(ctx, target)()
-	stopWatching := s.client.pool.watchEndpoint(target, s.bundle.GetSize(), s.earlyHedges)
-	response, err := target.getService().Submit(rpc.RequestAcknowledgement(ctx, func() {
-		stopWatching()
-		if isLarge { // The time of the transfer is not the ingress's delay.
-			s.sentAt.Store(new(time.Now()))
+	response, err := target.getService().Submit(rpc.RequestProgress(ctx, func(progress rpc.Progress) {
+		if tracked.phase.Store(s.client.pool.recordProgress(target, progress)); progress == rpc.ProgressStored {
+			s.recordStorage()
 		}
-		s.isUnacknowledged.Store(false)
-		s.client.pool.recordAcknowledgement(target, sentAt)
 	}), s.buildMessage())
-	stopWatching()
-	s.client.pool.recordHint(response.GetIngressHint(), false)
+	s.client.pool.recordHint(target, response.GetIngressHint())
 	switch {
-	case err != nil && errors.Is(context.Cause(ctx), errKeepWaiting):
-		return nil, errKeepWaiting
+	case err != nil && errors.Is(context.Cause(ctx), errHedgeUnneeded):
+		return nil, errHedgeUnneeded
 	case connect.CodeOf(err) == connect.CodeFailedPrecondition:
 		s.discardSignature()
 		return nil, err
@@ -336,12 +323,10 @@ func (s *submission) sendBundle(ctx context.Context, target *endpoint, current *
 	case err != nil:
 		return nil, err
 	case s.detach && response.GetCertificate() == nil:
-		s.client.pool.endRefusalStreaks(target)
 		return nil, newPendingClaim(s.proposalID)
 	}
 	decision, err := s.client.verifyProposalCertificate(response.GetCertificate(), s.proposalID)
 	if err == nil {
-		s.client.pool.endRefusalStreaks(target)
 		s.client.pool.recordLatency(target, time.Since(sentAt), time.Now())
 	}
 	return decision, err

@@ -174,10 +174,10 @@ func TestFalseStoredClaimOnlyDelaysTheHedge(t *testing.T) {
 	requireDecision(t, c, "a")
 }
 
-func TestHedgesAreLimitedByCredits(t *testing.T) {
+func TestHedgesAreLimitedByTheBudget(t *testing.T) {
 	t.Parallel()
 	c, validators := startCluster(t, newMockLog(), staySilent, answerHonestly)
-	c.pool.hedgeCredits = 0
+	c.pool.budget = &retryBudget{tokenCount: -initialTokens, refilledAt: time.Now()}
 	_, err := c.Submit(newContext(t, 2*baseHedgeDelay), newRequest("a"))
 	if !errors.Is(err, context.DeadlineExceeded) || validators[1].submitCount.Load() != 0 {
 		t.Fatalf("error is %v after %d hedges, expected a timeout after 0", err, validators[1].submitCount.Load())
@@ -309,25 +309,5 @@ func TestNewRefusesBadEndpoints(t *testing.T) {
 		if _, err := New(getFixture().Log, genesistest.ClientName, getFixture().ClientKey, endpoints); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("New(%q): error is %v, expected %q", endpoints, err, expected)
 		}
-	}
-}
-
-func TestStoredSubmissionLeavesTheWindow(t *testing.T) {
-	t.Parallel()
-	shared, activeCounts := newMockLog(), make(chan int, 16)
-	var cluster atomic.Pointer[Client]
-	judgeSlowly := func(_ context.Context, request any, honest func() (any, error)) (any, error) {
-		shared.setPending(request.(*pb.SubmitRequest), pb.ProposalState_PROPOSAL_STATE_STORED)
-		if before, after := <-activeCounts, <-activeCounts; before != 1 || after != 0 {
-			t.Errorf("active counts at the first two probes are %d and %d, expected 1 and 0", before, after)
-		}
-		return honest()
-	}
-	reportProbe := alterResponse(func(*pb.GetDecisionResponse) { activeCounts <- cluster.Load().pool.window.countActive() })
-	c, _ := startCluster(t, shared, judgeSlowly, reportProbe, reportProbe)
-	cluster.Store(c)
-	requireDecision(t, c, "a")
-	if count := c.pool.window.countActive(); count != 0 {
-		t.Errorf("active count is %d after the decision, expected 0", count)
 	}
 }

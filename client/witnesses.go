@@ -19,8 +19,8 @@ type sourcedAnswer[T any] struct {
 }
 
 // attachSource returns the send function of an operation whose result names the endpoint and the validator that answered.
-func attachSource[T any](request func(context.Context, *endpoint) (T, error)) func(context.Context, *endpoint, []*endpoint) (sourcedAnswer[T], error) {
-	return func(ctx context.Context, target *endpoint, _ []*endpoint) (sourcedAnswer[T], error) {
+func attachSource[T any](request func(context.Context, *endpoint) (T, error)) func(context.Context, *endpoint, []*sentRequest) (sourcedAnswer[T], error) {
+	return func(ctx context.Context, target *endpoint, _ []*sentRequest) (sourcedAnswer[T], error) {
 		value, err := request(ctx, target)
 		return sourcedAnswer[T]{target, getResponder(ctx).getKey(), value}, err
 	}
@@ -100,8 +100,8 @@ func collectAnswers[T any](ctx context.Context, pool *pool, answers *answerSet[T
 
 // rankWitness prefers the same few random endpoints in every call, so that a client that gates many changes does not connect to every validator.
 // The next one replaces an endpoint that has failed, until that has answered another call. The caller holds p.mutex.
-func (p *pool) rankWitness(target *endpoint, _ bool) int {
-	if !target.avoidUntil.IsZero() {
+func (p *pool) rankWitness(target *endpoint) int {
+	if !target.isClosed() {
 		return 2
 	}
 	current, precedingCount := p.current.Load(), 0
@@ -109,7 +109,7 @@ func (p *pool) rankWitness(target *endpoint, _ bool) int {
 		if other == target {
 			return 0
 		}
-		if other.avoidUntil.IsZero() {
+		if other.isClosed() {
 			if precedingCount++; precedingCount == max(current.claimQuorum+2, standbyCount) {
 				break
 			}

@@ -22,7 +22,7 @@ func NewTransport(key signing.PrivateKey, accept func(publicKey []byte) error) (
 	protocols.SetHTTP2(true)
 	return &http.Transport{
 		TLSClientConfig:     tlsConfig,
-		DialContext:         dialConnection,
+		DialContext:         DialConnection,
 		TLSHandshakeTimeout: dialTimeout,
 		MaxConnsPerHost:     1, // Concurrent first requests share one handshake.
 		IdleConnTimeout:     45 * time.Second,
@@ -32,7 +32,8 @@ func NewTransport(key signing.PrivateKey, accept func(publicKey []byte) error) (
 	}, nil
 }
 
-func dialConnection(ctx context.Context, network, address string) (net.Conn, error) {
+// DialConnection is the dial function of NewTransport.
+func DialConnection(ctx context.Context, network, address string) (net.Conn, error) {
 	connection, err := (&net.Dialer{Timeout: dialTimeout, KeepAlive: -1}).DialContext(ctx, network, address) // HTTP/2 has its own pings.
 	if err != nil {
 		return nil, err

@@ -15,6 +15,7 @@ import (
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/net/identity"
 	"github.com/pilgrim-cloud/declog/internal/net/rpc"
+	"github.com/pilgrim-cloud/declog/internal/server/ingress"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -58,8 +59,8 @@ type caller struct {
 	procedure string
 	// checkAccess repeats the check of the key and the role, which governance may have revoked.
 	checkAccess func(context.Context) error
-	// sendAcknowledgement tells the client that its request has arrived.
-	sendAcknowledgement func()
+	// sendProgress sends an interim response.
+	sendProgress func(rpc.Progress)
 }
 
 type callerKey struct{}
@@ -179,7 +180,7 @@ func (a *admission) serveAdmitted(response http.ResponseWriter, request *http.Re
 	defer lease.close()
 	request = request.WithContext(context.WithValue(ctx, callerKey{}, caller{
 		client: client, state: authorized.state, lease: lease, procedure: procedure, checkAccess: checkAccess,
-		sendAcknowledgement: func() { rpc.SendAcknowledgement(response, request) },
+		sendProgress: func(progress rpc.Progress) { rpc.SendProgress(response, request, progress) },
 	}))
 	if request.ContentLength < 0 { // gRPC declares no length. net/http enforces a declared one.
 		request.Body = &meteredBody{ReadCloser: request.Body, lease: lease, maxBytes: maxBytes}

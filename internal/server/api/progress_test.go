@@ -10,15 +10,26 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/net/rpc"
 	"github.com/pilgrim-cloud/declog/internal/require"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 )
 
-func TestUploadIsAcknowledgedBeforeItsDecision(t *testing.T) {
+func TestStorageIsReportedBeforeTheDecision(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 4)
 	c.setJudgeLatency(t, 120_000)
 	ctx, cancel := context.WithCancel(c.ctx)
 	defer cancel()
 	message := require.Value(c.client.SignRequest(c.newRequest(0, workload.Valid), false))
-	_, err := connectAs(t, genesistest.ClientName, c.endpoints[0]).Submit(rpc.RequestAcknowledgement(ctx, cancel), message)
-	requireCode(t, "a call that its acknowledgement cancels", err, connect.CodeCanceled)
+	service := connectAs(t, genesistest.ClientName, c.endpoints[0])
+	_, err := service.Submit(rpc.RequestProgress(ctx, func(progress rpc.Progress) {
+		if progress == rpc.ProgressStored {
+			cancel()
+		}
+	}), message)
+	requireCode(t, "a call that the report of its storage cancels", err, connect.CodeCanceled)
+	proposalID := signing.HashProposal(message.GetSignedProposal().GetProposal())
+	if state := require.Value(service.GetDecision(c.ctx, selectProposal(proposalID[:]))).GetState(); state != pb.ProposalState_PROPOSAL_STATE_STORED {
+		t.Errorf("state is %v, expected STORED", state)
+	}
 }

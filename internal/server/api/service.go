@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/net/rpc"
 	"github.com/pilgrim-cloud/declog/internal/server/ingress"
 	"github.com/pilgrim-cloud/declog/internal/version"
 	"github.com/pilgrim-cloud/declog/judge"
@@ -52,7 +53,7 @@ func (s *service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 	if err != nil {
 		return nil, err
 	}
-	getCaller(ctx).sendAcknowledgement()
+	getCaller(ctx).sendProgress(rpc.ProgressReceived)
 	submission, queuedAt, err := s.prepareSubmission(ctx, backend, request)
 	if err != nil {
 		return nil, err
@@ -62,36 +63,53 @@ func (s *service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 	request.Evidence = nil
 	getCaller(ctx).lease.releaseBytes()
 
-	type outcome struct {
-		isDecided bool
-		index     uint64
-	}
-	var cancel func() // Used on the loop only.
-	result, err := callOnLoop(ctx, backend, func(done func(outcome, error)) {
-		waiter := ingress.Waiter{OnDone: func(index uint64, err error) { done(outcome{isDecided: true, index: index}, err) }}
-		if detach {
-			waiter.OnStored = func() { done(outcome{}, nil) }
-		}
-		submission.QueueTime = time.Since(queuedAt)
-		cancel = backend.Replica.GetIngress().Submit(submission, waiter)
-	})
-	if !result.isDecided {
-		backend.Post(func() { cancel() })
-	}
+	index, err := awaitDecision(ctx, backend, submission, queuedAt, detach)
 	if err != nil {
 		return nil, err
 	}
 	response := &pb.SubmitResponse{ProposalId: proposalID[:], IngressHint: backend.Replica.GetIngress().GetIngressHint()}
-	if result.isDecided {
+	if index != nil {
 		view := backend.Replica.GetView()
 		if view == nil {
 			return nil, errRecovering
 		}
-		if response.Certificate, err = s.buildReceipt(ctx, backend, view, result.index); err != nil {
+		if response.Certificate, err = s.buildReceipt(ctx, backend, view, *index); err != nil {
 			return nil, err
 		}
 	}
 	return response, nil
+}
+
+// awaitDecision submits on the loop, reports the storage to the client, and returns the index of the decision.
+// With detach, it returns nil after the storage instead.
+func awaitDecision(ctx context.Context, backend *Backend, submission *ingress.Submission, queuedAt time.Time, detach bool) (*uint64, error) {
+	type result struct {
+		index uint64
+		err   error
+	}
+	stored, results := make(chan struct{}), make(chan result, 1)
+	waiter := ingress.Waiter{OnStored: func() { close(stored) }, OnDone: func(index uint64, err error) { results <- result{index, err} }}
+	var cancel func() // Used on the loop only.
+	backend.Post(func() {
+		submission.QueueTime = time.Since(queuedAt)
+		cancel = backend.Replica.GetIngress().Submit(submission, waiter)
+	})
+	for awaited := stored; ; awaited = nil {
+		select {
+		case done := <-results:
+			return &done.index, done.err
+		case <-backend.Stopped:
+			return nil, errStopped
+		case <-ctx.Done():
+		case <-awaited:
+			if !detach {
+				getCaller(ctx).sendProgress(rpc.ProgressStored)
+				continue
+			}
+		}
+		backend.Post(func() { cancel() })
+		return nil, ctx.Err()
+	}
 }
 
 func (s *service) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {

@@ -59,6 +59,8 @@ type Config struct {
 	Voter       Voter
 	// GetUnusablePeers returns the peers that do not answer probes.
 	GetUnusablePeers func() validatorset.Set
+	// GetRoundTrip, if not nil, returns the network's round-trip time to a peer, or 0.
+	GetRoundTrip func(peer int) time.Duration
 	// GetFreeMemoryBytes, if not nil, returns what remains of the memory budget.
 	GetFreeMemoryBytes func() int64
 	// IsRestart means that an earlier run has voted, so clients may have accumulated a backlog since.

@@ -198,6 +198,9 @@ func (m *loadMonitor) updateLimits(unstored []*admission) {
 	sample.Oldest = m.history.measureWait(m.findLongestWait(unstored, now), now)
 	if now/time.Second != m.sampledAt/time.Second {
 		m.gate.DecayDecisions()
+		if m.config.GetRoundTrip != nil {
+			m.steering.UpdateDistances(m.config.GetRoundTrip)
+		}
 	}
 	m.sample, m.sampledAt = load.Sample{}, now
 

@@ -20,6 +20,8 @@ const (
 	minExcessDelay = 20 * time.Millisecond
 	minSlowTime    = 1500 * time.Millisecond
 	exclusionTime  = time.Minute
+	// A validator beyond maxNearRoundTrip is in another region.
+	maxNearRoundTrip = 15 * time.Millisecond
 )
 
 // Steering selects the ingresses that a validator recommends. All validators start from the same order,
@@ -28,8 +30,8 @@ type Steering struct {
 	order          []int
 	preferredCount int
 	rate, byteRate float64
-	// preferred holds the last selection.
-	preferred validatorset.Set
+	// preferred holds the last selection, and distant the validators in other regions.
+	preferred, distant validatorset.Set
 	// slowTimes holds by validator for how long it has been slow, and exclusionTimes what remains of its exclusionTime.
 	slowTimes, exclusionTimes [validatorset.MaxValidators]time.Duration
 }
@@ -45,7 +47,19 @@ func NewSteering(leaders []int) *Steering {
 	return steering
 }
 
-// SelectIngresses returns at least minCount preferred validators, if there are as many. It takes those in avoided last.
+// UpdateDistances takes the round-trip time to each validator. The time 0 leaves a distance unchanged.
+func (s *Steering) UpdateDistances(getRoundTrip func(validator int) time.Duration) {
+	for _, validator := range s.order {
+		if roundTrip := getRoundTrip(validator); roundTrip > maxNearRoundTrip {
+			s.distant.Add(validator)
+		} else if roundTrip > 0 {
+			s.distant.Remove(validator)
+		}
+	}
+}
+
+// SelectIngresses prefers at least minCount validators, if there are as many, and returns this region's share of them.
+// It takes those in avoided last.
 func (s *Steering) SelectIngresses(sample Sample, reports *Reports, avoided validatorset.Set, minCount int) (preferred, spare []uint32) {
 	sample.updateAverage(&s.rate, float64(sample.ClusterStoredCount)/sample.Interval.Seconds(), time.Second)
 	sample.updateAverage(&s.byteRate, float64(sample.ClusterPackedBytes)/sample.Interval.Seconds(), time.Second)
@@ -63,6 +77,9 @@ func (s *Steering) SelectIngresses(sample Sample, reports *Reports, avoided vali
 	}
 	usable = append(usable, others[:min(max(minPreferredCount-len(usable), 0), len(others))]...)
 	preferredCount := min(s.preferredCount, len(usable))
+	if near := slices.DeleteFunc(slices.Clone(usable), func(validator uint32) bool { return s.distant.Contains(int(validator)) }); len(near) >= minPreferredCount {
+		usable, preferredCount = near, max(preferredCount*len(near)/len(usable), minPreferredCount)
+	}
 	s.preferred = validatorset.Set{}
 	for _, validator := range usable[:preferredCount] {
 		s.preferred.Add(int(validator))
