@@ -30,6 +30,8 @@ type Bundle struct {
 	Contents [][]byte
 	// Salt is set only within validators, if NeedsSalt. It is random, is stored with the evidence, and has no effect on any digest.
 	Salt []byte
+	// Secrets is nil, or has the secret that HashContent returns for each item.
+	Secrets []signing.Digest
 }
 
 // NeedsSalt reports whether the evidence has items but no attestation, so that a guess of the items would yield all its bytes.
@@ -94,17 +96,6 @@ func Open(evidence *pb.Evidence, manifestDigest []byte, maxBytes uint64) (*Bundl
 		}
 	}
 	return &Bundle{Manifest: manifest, Contents: contents}, nil
-}
-
-// VerifyContent checks that content has the size and digest of item.
-func VerifyContent(item *pb.Item, content []byte) error {
-	if uint64(len(content)) != item.GetSize() {
-		return fmt.Errorf("%w: item %q has %d bytes, expected %d", ErrWrongDigest, item.GetName(), len(content), item.GetSize())
-	}
-	if digest := signing.Digest(sha256.Sum256(content)); !bytes.Equal(digest[:], item.GetDigest()) {
-		return fmt.Errorf("%w: item %q has digest sha256:%s, expected sha256:%x", ErrWrongDigest, item.GetName(), digest, item.GetDigest())
-	}
-	return nil
 }
 
 // GetEvidence returns the bundle as a message that shares its memory.

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"crypto/sha256"
 	"fmt"
 
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -35,7 +34,7 @@ type Rationale struct {
 func (c *Client) ReadRationale(ctx context.Context, reference RationaleReference) (Rationale, error) {
 	send := func(ctx context.Context, target *endpoint, _ []*endpoint) (Rationale, error) {
 		response, err := target.getService().GetRationale(ctx, &pb.GetRationaleRequest{Digest: reference.Digest[:], Index: &reference.Index})
-		if err == nil && sha256.Sum256(response.GetText()) != reference.Digest {
+		if err == nil && !reference.MatchesText(response.GetText(), response.GetLeaves()) {
 			return Rationale{}, newVerificationError("rationale does not have digest %s", reference.Digest)
 		}
 		return Rationale{response.GetText(), response.GetAwaitsDispersal()}, c.confirmRedaction(ctx, err, &pb.GetEvidenceRequest{Index: reference.Index})

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"testing"
 	"time"
@@ -19,15 +18,15 @@ import (
 func TestEverySignedRationaleIsDurable(t *testing.T) {
 	runScenario(t, func(s *simulation) {
 		s.createCluster(committee{validatorCount: 4})
-		authors, checkedCount := map[signing.Digest]*process{}, 0
+		textCount, checkedCounts := 0, map[bool]int{}
 		for _, n := range s.nodes {
 			n.diskLatency, n.judgeLatency = 30*time.Millisecond, 100*time.Millisecond
-			n.editConfig = func(p *process, config *replica.Config) {
+			n.editConfig = func(_ *process, config *replica.Config) {
 				judgeCase := config.Judge
 				config.Judge = func(judged *justification.Case, done func(judge.Judgment, error)) {
 					judgeCase(judged, func(judgment judge.Judgment, err error) {
-						judgment.Rationale = fmt.Sprint("rationale ", len(authors))
-						authors[sha256.Sum256([]byte(judgment.Rationale))] = p
+						textCount++
+						judgment.Rationale = fmt.Sprint("rationale ", textCount)
 						done(judgment, err)
 					})
 				}
@@ -37,19 +36,21 @@ func TestEverySignedRationaleIsDurable(t *testing.T) {
 		s.checkCommitResumes()
 		s.network.dropsMessage = func(message *pb.PeerMessage) bool {
 			for _, digest := range listRationaleDigests(message.GetBallot()) {
-				store, _ := s.checker.recoverDurableState(authors[digest])
-				if _, err := store.GetRationale(digest); err != nil {
-					s.failf("%v sent a vote before its rationale was durable: %v", authors[digest], err)
+				author := s.nodes[require.Value(ballot.Decode(message.GetBallot())).GetValidator()].process
+				store, _ := s.checker.recoverDurableState(author)
+				_, liveErr := author.store.GetRationale(digest) // A shared digest has no plain text.
+				if _, err := store.GetRationale(digest); !store.IsRationaleQueued(digest) || liveErr == nil && err != nil {
+					s.failf("%v sent a vote before its rationale was durable: %v", author, err)
 				}
-				checkedCount++
+				checkedCounts[liveErr == nil]++
 			}
-			return false
+			return isRationaleMessage(message) // All texts thus stay queued.
 		}
 		stopLoad := s.startSteadyLoad(30 * time.Millisecond)
 		s.runFor(time.Second)
 		stopLoad()
-		if s.network.dropsMessage = nil; checkedCount == 0 {
-			s.failf("no ballot had a rationale digest")
+		if s.network.dropsMessage = nil; len(checkedCounts) < 2 {
+			s.failf("the ballots had %d own and %d shared digests, expected both", checkedCounts[true], checkedCounts[false])
 		}
 	})
 }

@@ -126,8 +126,8 @@ func TestRedactionAfterTheLossOfTheAuthorSparesTheOtherTextsOfItsBundle(t *testi
 		s.checkRationales([]*verify.Decision{spared, redacted}, s.nodes[0], s.nodes[1:7])
 
 		var searchErr error
-		query := rationale.Query{Entry: spared.Entry, Digest: sha256.Sum256(secret), Key: rationale.DeriveKey(s.requestsByID[spared.ProposalID].source.Bundle.GetEvidence())}
-		reader.process.replica.FindRationale(query, func(_ []byte, err error) { searchErr = err })
+		query := rationale.Query{Entry: spared.Entry, Digest: sha256.Sum256(secret), Key: rationale.DeriveKey(s.requestsByID[spared.ProposalID].source.Bundle)}
+		reader.process.replica.FindRationale(query, func(_ rationale.Text, err error) { searchErr = err })
 		if s.runFor(time.Second); !errors.Is(searchErr, rationale.ErrNotDurable) {
 			s.failf("the search with the key of another entry returned error %v, expected ErrNotDurable", searchErr)
 		}

@@ -41,6 +41,16 @@ func (n *node) findRationale(decision *verify.Decision, author int) error {
 }
 
 func (n *node) findRationaleText(decision *verify.Decision, author int, expected []byte) error {
+	err := n.findRationaleByDigest(decision, author, sha256.Sum256(expected), expected)
+	for _, digest := range n.listSharedRationaleDigests(decision, author) {
+		if errors.Is(err, rationale.ErrNotDurable) {
+			err = n.findRationaleByDigest(decision, author, digest, expected)
+		}
+	}
+	return err
+}
+
+func (n *node) findRationaleByDigest(decision *verify.Decision, author int, digest signing.Digest, expected []byte) error {
 	obstacle, result := fmt.Errorf("a search for a rationale at %v has not ended", n), error(nil)
 	reader := n.process.replica
 	reader.RetrieveBundle(decision.Entry, func(evidence *bundle.Bundle, err error) {
@@ -48,10 +58,10 @@ func (n *node) findRationaleText(decision *verify.Decision, author int, expected
 			obstacle, result = nil, err
 			return
 		}
-		query := rationale.Query{Entry: decision.Entry, Voter: author, Digest: sha256.Sum256(expected), Key: rationale.DeriveKey(evidence.GetEvidence()), NeedsSalt: bundle.NeedsSalt(evidence.Manifest)}
-		reader.FindRationale(query, func(text []byte, err error) {
-			if obstacle, result = nil, err; err == nil && !bytes.Equal(text, expected) {
-				n.failf("%v returned the rationale %q, expected %q", n, text, expected)
+		query := rationale.Query{Entry: decision.Entry, Voter: author, Digest: digest, Key: rationale.DeriveKey(&bundle.Bundle{Manifest: evidence.Manifest, Contents: evidence.Contents}), NeedsSalt: bundle.NeedsSalt(evidence.Manifest)}
+		reader.FindRationale(query, func(text rationale.Text, err error) {
+			if obstacle, result = nil, err; err == nil && !bytes.Equal(text.Content, expected) {
+				n.failf("%v returned the rationale %q, expected %q", n, text.Content, expected)
 			}
 		})
 	})

@@ -49,8 +49,8 @@ func TestGuessedEvidenceWithoutAttestationsDecryptsNoRationale(t *testing.T) {
 		author, searchErr := s.listAuthors(decision)[0], errors.New("the search has not ended")
 		s.nodes[1].process.replica.FindRationale(rationale.Query{
 			Entry: decision.Entry, Voter: author, Digest: sha256.Sum256([]byte(formatRationale(author, decision.ProposalID))),
-			Key: rationale.DeriveKey(submitted.source.Bundle.GetEvidence()),
-		}, func(_ []byte, err error) { searchErr = err })
+			Key: rationale.DeriveKey(submitted.source.Bundle),
+		}, func(_ rationale.Text, err error) { searchErr = err })
 		if s.runFor(time.Second); !errors.Is(searchErr, rationale.ErrNotDurable) {
 			s.failf("the search with the guessed evidence returned error %v, expected ErrNotDurable", searchErr)
 		}

@@ -58,6 +58,8 @@ type Rationale struct {
 	Verdict   string `json:"verdict"`
 	Text      string `json:"text,omitempty"`
 	Error     string `json:"error,omitempty"`
+	// Leaves, in hexadecimal, proves a recovered Text whose digest is shared.
+	Leaves string `json:"leaves,omitempty"`
 	// AwaitsDispersal means that Text is not yet durable.
 	AwaitsDispersal bool `json:"awaits_dispersal,omitempty"`
 }

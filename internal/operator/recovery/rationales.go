@@ -1,7 +1,7 @@
 package recovery
 
 import (
-	"crypto/sha256"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"os"
@@ -52,12 +52,15 @@ func (s *Source) writeRationales(path string, certificate *pb.Certificate, finde
 	for _, reference := range references {
 		voter := validators[reference.Validator]
 		recovered := audit.Rationale{Validator: voter.GetName(), Lineage: voter.GetLineage(), Verdict: audit.FormatEnum(reference.Verdict)}
-		if position := slices.IndexFunc(earlier.Rationales, func(r audit.Rationale) bool { return sha256.Sum256([]byte(r.Text)) == reference.Digest }); position >= 0 {
-			recovered.Text = earlier.Rationales[position].Text
+		if position := slices.IndexFunc(earlier.Rationales, func(r audit.Rationale) bool {
+			leaves, _ := hex.DecodeString(r.Leaves) // Malformed leaves match no text.
+			return reference.MatchesText([]byte(r.Text), leaves)
+		}); position >= 0 {
+			recovered.Text, recovered.Leaves = earlier.Rationales[position].Text, earlier.Rationales[position].Leaves
 		} else {
 			position = slices.IndexFunc(queries, func(q rationale.Query) bool { return q.Voter == reference.Validator && q.Digest == reference.Digest })
-			finder.FindText(queries[position], func(text []byte, err error) {
-				if recovered.Text = string(text); errors.Is(err, rationale.ErrNotDurable) {
+			finder.FindText(queries[position], func(text rationale.Text, err error) {
+				if recovered.Text, recovered.Leaves = string(text.Content), hex.EncodeToString(text.Leaves); errors.Is(err, rationale.ErrNotDurable) {
 					recovered.Error = "no archived bundle has the text"
 				} else if err != nil {
 					recovered.Error = err.Error()

@@ -30,7 +30,7 @@ func EncodeBody(ballot *pb.Ballot, statements []Statement) []byte {
 	slices.SortStableFunc(statements, func(a, b Statement) int { return a.Position.Compare(b.Position) })
 	ballot.Version = signing.FormatVersion
 	ballot.Statements, ballot.AttemptIdsDigest = nil, nil
-	if len(statements) > 0 {
+	if statements = insertMarkers(statements); len(statements) > 0 {
 		ballot.Statements, ballot.AttemptIdsDigest = encodeStatements(statements), encodeGroups(statements)
 	}
 	return signing.Marshal(ballot)

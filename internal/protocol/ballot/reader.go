@@ -31,7 +31,7 @@ type Record struct {
 	AbstentionReason  pb.AbstentionReason
 	MissingObligation uint32
 
-	citations, confirmations, rationale span
+	citations, confirmations, rationale, marker span
 }
 
 // Citation is a decoded citation of a vote or a confirmation. Reader.GetLocation resolves its location.
@@ -69,6 +69,7 @@ type Reader struct {
 func (r *Reader) Read(encoded []byte) ([]Record, error) {
 	r.beginStatements(encoded)
 	var position Position
+	var marker span
 	for r.cursor < len(encoded) {
 		if len(r.records) == MaxStatements {
 			r.setError(errTooManyStatements)
@@ -77,8 +78,11 @@ func (r *Reader) Read(encoded []byte) ([]Record, error) {
 		flags := encoded[r.cursor]
 		r.cursor++
 		r.readPosition(flags, &position)
-		r.records = append(r.records, Record{Position: position})
-		r.readContent(flags, &r.records[len(r.records)-1])
+		r.records = append(r.records, Record{Position: position, marker: marker})
+		record := &r.records[len(r.records)-1]
+		if r.readContent(flags, record); flags&(flagsVerdict|flagRationale) == flagRationale {
+			marker = record.rationale
+		}
 	}
 	if r.err != nil {
 		return nil, fmt.Errorf("decode ballot statements: %w", r.err)
@@ -267,7 +271,9 @@ func (r *Reader) buildStatement(record *Record) Statement {
 		for _, citation := range r.GetCitations(record) {
 			vote.Citations = append(vote.Citations, r.buildCitation(&citation))
 		}
-		statement.Vote = vote
+		if statement.Vote = vote; canShareRationale(vote) && record.marker != (span{}) {
+			statement.SharedRationale = r.getSharedRationale(record)
+		}
 	}
 	for _, citation := range r.GetConfirmations(record) {
 		statement.Confirmations = append(statement.Confirmations, Confirmation{Verdict: citation.Verdict, Citation: r.buildCitation(&citation)})

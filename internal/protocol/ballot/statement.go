@@ -63,6 +63,9 @@ type Statement struct {
 	// numbers of an endorsement, and the limits on citations and locations apply when it is decoded.
 	Vote          *pb.Vote
 	Confirmations []Confirmation
+	// SharedRationale is the digest that an endorsement without its own shares with others, or nil.
+	SharedRationale *signing.Digest
+	marker          *signing.Digest
 }
 
 // GetMaxSize returns an upper bound of the bytes that the statement adds to a ballot body.
@@ -70,6 +73,9 @@ func (s *Statement) GetMaxSize() int {
 	// Verdict, obligation, item, location index and location length.
 	const maxCitationBytes = 1 + 4*binary.MaxVarintLen32
 	size := maxHeaderBytes + maxGroupBytes
+	if s.SharedRationale != nil { // One marker sets it, and another may end it.
+		size += 2 * maxMarkerBytes
+	}
 	if s.Vote != nil {
 		size += 2*binary.MaxVarintLen32 + len(s.Vote.GetRationaleDigest())
 	}
@@ -108,6 +114,9 @@ func (e *encoder) appendStatement(statement *Statement) {
 	flagsIndex := len(e.statements)
 	e.statements = append(e.statements, 0)
 	flags := e.appendPosition(statement.Position) | e.appendVote(statement.Vote)
+	if statement.marker != nil {
+		flags, e.statements = flags|flagRationale, append(e.statements, statement.marker[:]...)
+	}
 	if statement.Stored {
 		flags |= flagStored
 	}

@@ -95,10 +95,11 @@ func findStoredRationale(ctx context.Context, backend *Backend, queries []ration
 	defer release()
 	var readErr error
 	for _, query := range queries {
+		query.Queued = backend.Store.FindQueuedCiphertext(query.Digest)
 		// A search cannot be canceled, so it keeps the slot until it ends.
-		text, err := callOnLoop(context.WithoutCancel(ctx), backend, func(done func([]byte, error)) { backend.Replica.FindRationale(query, done) })
+		text, err := callOnLoop(context.WithoutCancel(ctx), backend, func(done func(rationale.Text, error)) { backend.Replica.FindRationale(query, done) })
 		if err == nil {
-			return &pb.GetRationaleResponse{Text: text}, nil
+			return &pb.GetRationaleResponse{Text: text.Content, Leaves: text.Leaves, AwaitsDispersal: text.IsQueued}, nil
 		}
 		if !errors.Is(err, rationale.ErrNotDurable) {
 			readErr = err

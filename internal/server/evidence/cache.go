@@ -9,6 +9,7 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
@@ -27,6 +28,7 @@ const (
 // cachedItem is a verified item. Its slices are never modified.
 type cachedItem struct {
 	content []byte
+	secret  signing.Digest
 	// getPacked returns this validator's own packContent(content), never a peer's bytes. Otherwise a faulty ingress could
 	// insert another valid compression, and the re-encoding of each honest bundle that omits the item would fail.
 	// It compresses at its first call, which the items of a bundle that is merely retried never reach.
@@ -84,6 +86,7 @@ func (c *itemCache) observeItem(digest signing.Digest, content []byte) {
 		return
 	}
 	entry := &cachedItem{content: bytes.Clone(content)} // The copy does not keep the bundle's buffer alive.
+	_, entry.secret = bundle.HashContent(content)
 	entry.getPacked = sync.OnceValue(func() []byte { return packContent(entry.content, nil) })
 
 	c.mutex.Lock()

@@ -127,14 +127,7 @@ func (c *codec) unpackBundle(data, manifestDigest []byte) (*verifiedBundle, cont
 	if err := c.resolveCachedItems(verified, &unpacked); err != nil {
 		return nil, contents{}, err
 	}
-	err = verified.decodeRemainingItems(&unpacked, func(item *pb.Item, content []byte) error {
-		err := bundle.VerifyContent(item, content)
-		if err == nil {
-			c.cache.observeItem(signing.Digest(item.GetDigest()), content)
-		}
-		return err
-	})
-	if err != nil {
+	if err := verified.decodeRemainingItems(&unpacked, c.cache); err != nil {
 		return nil, contents{}, err
 	}
 	return verified, unpacked, nil
@@ -192,7 +185,7 @@ func (c *codec) resolveCachedItems(verified *verifiedBundle, unpacked *contents)
 			fallthrough
 		// Other bytes than the cached ones must be decoded, because a check vouches that the shards restore the item.
 		case isCached && bytes.Equal(section, cached.getPacked()):
-			unpacked.bundle.Contents[index] = cached.content
+			unpacked.bundle.Contents[index], unpacked.bundle.Secrets[index] = cached.content, cached.secret
 			unpacked.heldBytes += item.GetSize()
 		case isOmitted:
 			return fmt.Errorf("%w: %q is not cached", errItemOmitted, item.GetName())
@@ -203,11 +196,12 @@ func (c *codec) resolveCachedItems(verified *verifiedBundle, unpacked *contents)
 
 // newContents returns contents that lack all items.
 func (v *verifiedBundle) newContents() contents {
-	return contents{bundle: &bundle.Bundle{Manifest: v.manifest, Contents: make([][]byte, len(v.manifest.GetItems()))}}
+	itemCount := len(v.manifest.GetItems())
+	return contents{bundle: &bundle.Bundle{Manifest: v.manifest, Contents: make([][]byte, itemCount), Secrets: make([]signing.Digest, itemCount)}}
 }
 
-// decodeRemainingItems fills in the items that unpacked lacks, and passes each to verify.
-func (v *verifiedBundle) decodeRemainingItems(unpacked *contents, verify func(*pb.Item, []byte) error) error {
+// decodeRemainingItems fills in the items that unpacked lacks, verifies each and passes it to cache.
+func (v *verifiedBundle) decodeRemainingItems(unpacked *contents, cache *itemCache) error {
 	items, itemContents := v.manifest.GetItems(), unpacked.bundle.Contents
 	joinedSize, bufferSize := int(v.packed.contentSize), 0
 	for position, index := range v.packed.separateIndexes {
@@ -238,9 +232,10 @@ func (v *verifiedBundle) decodeRemainingItems(unpacked *contents, verify func(*p
 		} else if itemContents[index], err = unpackContent(v.packed.items[position], size, &buffer); err != nil {
 			return fmt.Errorf("item %q: %w", item.GetName(), err)
 		}
-		if err := verify(item, itemContents[index]); err != nil {
+		if unpacked.bundle.Secrets[index], err = bundle.OpenContent(item, itemContents[index]); err != nil {
 			return err
 		}
+		cache.observeItem(signing.Digest(item.GetDigest()), itemContents[index])
 	}
 	return nil
 }

@@ -16,9 +16,10 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
-	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/verify"
 )
 
 const (
@@ -41,17 +42,23 @@ var (
 // Key protects the rationales of the votes on one bundle of evidence.
 type Key signing.Digest
 
-// DeriveKey hashes the contents, because a redaction publishes their digests, and the manifest, whose signatures cannot be guessed.
-func DeriveKey(evidence *pb.Evidence) Key {
-	return Key(signing.Hash("rationale key", append([][]byte{signing.Marshal(evidence.GetManifest())}, evidence.GetContents()...)...))
-}
-
-// AddSalt returns the key for evidence that is stored with salt, which may be empty.
-func (k Key) AddSalt(salt []byte) Key {
-	if len(salt) == 0 {
-		return k
+// DeriveKey hashes the items' secrets, because a redaction publishes their digests, and the signatures and the salt, which cannot be guessed.
+func DeriveKey(evidence *bundle.Bundle) Key {
+	material := make([]byte, 0, 2048)
+	for index, content := range evidence.Contents {
+		var secret signing.Digest
+		if evidence.Secrets != nil {
+			secret = evidence.Secrets[index]
+		} else {
+			_, secret = bundle.HashContent(content)
+		}
+		material = append(material, secret[:]...)
 	}
-	return Key(signing.Hash("salted rationale key", k[:], salt))
+	secretSize := len(material)
+	for _, item := range evidence.Manifest.GetItems() {
+		material = append(material, item.GetAttestation().GetSignature()...)
+	}
+	return Key(signing.Hash("rationale key", material[:secretSize], material[secretSize:], evidence.Salt))
 }
 
 func (k Key) deriveTag(digest signing.Digest) []byte {
@@ -77,43 +84,67 @@ func (k Key) encryptFrame(digest signing.Digest, ciphertext []byte) {
 	k.newStream(digest, ciphertext).XORKeyStream(frame, frame)
 }
 
-// EncryptText returns the queue's record of a text whose proposal was pending at height.
+// EncryptText returns the queue's record of a text with its own digest, whose proposal was pending at height.
 func (k Key) EncryptText(text []byte, height uint64) storage.QueuedRationale {
-	compressor := compressors.Get().(*zstd.Encoder)
-	defer compressors.Put(compressor)
 	digest := sha256.Sum256(text)
-	ciphertext := compressor.EncodeAll(text, make([]byte, ciphertextHeaderBytes, ciphertextHeaderBytes+len(text)))
-	k.encryptFrame(digest, ciphertext)
-	return storage.QueuedRationale{Digest: digest, Height: height, Ciphertext: ciphertext}
+	return storage.QueuedRationale{Digest: digest, Height: height, Ciphertext: k.encryptText(text, digest)}
 }
 
-// findText returns the text with digest from untrusted, concatenated ciphertexts, or nil.
-func (k Key) findText(ciphertexts []byte, digest signing.Digest) []byte {
-	tag := k.deriveTag(digest)
-	for len(ciphertexts) >= ciphertextHeaderBytes {
-		end := ciphertextHeaderBytes + uint64(binary.BigEndian.Uint32(ciphertexts[tagBytes:]))
-		if end > uint64(len(ciphertexts)) {
+// encryptText takes the text's SHA-256 or its leaf as digest.
+func (k Key) encryptText(text []byte, digest signing.Digest) []byte {
+	compressor := compressors.Get().(*zstd.Encoder)
+	defer compressors.Put(compressor)
+	ciphertext := compressor.EncodeAll(text, make([]byte, ciphertextHeaderBytes, ciphertextHeaderBytes+len(text)))
+	k.encryptFrame(digest, ciphertext)
+	return ciphertext
+}
+
+// findSection returns the first of the untrusted, concatenated ciphertexts and lists of leaves that has tag, or nil.
+func findSection(sections, tag []byte) []byte {
+	for len(sections) >= ciphertextHeaderBytes {
+		end := ciphertextHeaderBytes + uint64(binary.BigEndian.Uint32(sections[tagBytes:]))
+		if end > uint64(len(sections)) {
 			break
 		}
-		if !bytes.HasPrefix(ciphertexts, tag) {
-			ciphertexts = ciphertexts[end:]
-			continue
+		if bytes.HasPrefix(sections, tag) {
+			return sections[:end]
 		}
-		frame := make([]byte, end-ciphertextHeaderBytes)
-		k.newStream(digest, ciphertexts).XORKeyStream(frame, ciphertexts[ciphertextHeaderBytes:end])
-		if text, err := decompressor.DecodeAll(frame, nil); err == nil && sha256.Sum256(text) == digest {
-			return text
-		}
-		break
+		sections = sections[end:]
 	}
 	return nil
 }
 
-// StoreText buffers a text for its author's reads and for its dispersal, and returns its digest.
-// The proposal must be pending at height. A ballot may have the digest only after the next sync.
-func StoreText(store *storage.Store, key Key, text []byte, height uint64) signing.Digest {
-	queued := key.EncryptText(text, height)
-	store.AppendRationale(queued.Digest, text)
-	store.QueueRationale(queued)
-	return queued.Digest
+// decryptText returns the unverified text that was encrypted with digest, or nil.
+func (k Key) decryptText(sections []byte, digest signing.Digest) []byte {
+	ciphertext := findSection(sections, k.deriveTag(digest))
+	if ciphertext == nil {
+		return nil
+	}
+	frame := make([]byte, len(ciphertext)-ciphertextHeaderBytes)
+	k.newStream(digest, ciphertext).XORKeyStream(frame, ciphertext[ciphertextHeaderBytes:])
+	text, _ := decompressor.DecodeAll(frame, nil) // The caller verifies the text.
+	return text
+}
+
+// findText returns the text whose SHA-256 is digest, or nil.
+func (k Key) findText(sections []byte, digest signing.Digest) []byte {
+	if text := k.decryptText(sections, digest); len(text) > 0 && sha256.Sum256(text) == digest {
+		return text
+	}
+	return nil
+}
+
+// findSharedText returns the text on a proposal in the group with digest, and the group's leaves.
+func (k Key) findSharedText(sections []byte, digest, proposalID signing.Digest) Text {
+	list := findSection(sections, digest[:tagBytes])
+	if list == nil || len(list) > ciphertextHeaderBytes+maxSharedTextCount*sha256.Size {
+		return Text{}
+	}
+	reference, leaves := verify.RationaleReference{Digest: digest, IsShared: true, ProposalID: proposalID}, list[ciphertextHeaderBytes:]
+	for offset := 0; offset+sha256.Size <= len(leaves); offset += sha256.Size {
+		if text := k.decryptText(sections, signing.Digest(leaves[offset:])); len(text) > 0 && reference.MatchesText(text, leaves) {
+			return Text{Content: text, Leaves: leaves}
+		}
+	}
+	return Text{}
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/store/erasure"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
@@ -111,12 +112,12 @@ func BenchmarkOneSecondOfPeakLoad(b *testing.B) {
 	}
 }
 
-func deriveContentKey(contents [][]byte) Key { return DeriveKey(&pb.Evidence{Contents: contents}) }
+func deriveContentKey(contents [][]byte) Key { return DeriveKey(&bundle.Bundle{Contents: contents}) }
 
 func TestGuessedContentsDecryptNoTextOfAttestedEvidence(t *testing.T) {
 	deriveAttestedKey := func(signature string) Key {
 		manifest := &pb.Manifest{Items: []*pb.Item{{Name: "ticket", Attestation: &pb.Attestation{Signature: []byte(signature)}}}}
-		return DeriveKey(&pb.Evidence{Manifest: manifest, Contents: [][]byte{[]byte("approved")}})
+		return DeriveKey(&bundle.Bundle{Manifest: manifest, Contents: [][]byte{[]byte("approved")}})
 	}
 	text := []byte("the ticket is approved")
 	ciphertext := deriveAttestedKey("actual").EncryptText(text, 1).Ciphertext

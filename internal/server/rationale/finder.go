@@ -32,16 +32,33 @@ type Query struct {
 	// Voter is an index in the entry's epoch.
 	Voter  int
 	Digest signing.Digest
-	// Key is the result of DeriveKey. If NeedsSalt, the Finder retrieves the salt and adds it.
+	// If NeedsSalt, the Finder replaces Key by that of the stored evidence.
 	Key       Key
 	NeedsSalt bool
 	// VotedAtMs is the timestamp of the voter's ballot. It only shortens the search.
 	VotedAtMs int64
+	// Queued is this validator's undispersed record with Digest, or nil. It is searched first.
+	Queued []byte
+}
+
+// Text is a verified rationale. Leaves is empty unless its digest is shared.
+type Text struct {
+	Content, Leaves []byte
+	// IsQueued means that the text is from Query.Queued.
+	IsQueued bool
+}
+
+func (q Query) searchSections(sections []byte) Text {
+	if content := q.Key.findText(sections, q.Digest); content != nil {
+		return Text{Content: content}
+	}
+	return q.Key.findSharedText(sections, q.Digest, signing.HashProposal(q.Entry.GetDecision().GetSignedProposal().GetProposal()))
 }
 
 // ListQueries returns a query for each rationale that a ballot of the verified full certificate has.
 func ListQueries(certificate *pb.Certificate) (queries []Query, err error) {
-	key, needsSalt := DeriveKey(certificate.GetEvidence()), bundle.NeedsSalt(certificate.GetEvidence().GetManifest())
+	evidence := &bundle.Bundle{Manifest: certificate.GetEvidence().GetManifest(), Contents: certificate.GetEvidence().GetContents()}
+	key, needsSalt := DeriveKey(evidence), bundle.NeedsSalt(evidence.Manifest)
 	for _, proof := range certificate.GetBallots() {
 		references, listErr := verify.ListRationales(&pb.Certificate{Attempts: certificate.GetAttempts(), Ballots: []*pb.BallotProof{proof}})
 		body, err := ballot.Decode(proof.GetBallot())
@@ -77,16 +94,21 @@ func NewFinder(log *genesis.Log, listCandidates ListCandidatesFunc, retrieveBund
 }
 
 // FindText passes done the verified text. The error is ErrNotDurable only if every bundle that could have it was read.
-func (f *Finder) FindText(query Query, done func([]byte, error)) {
+func (f *Finder) FindText(query Query, done func(Text, error)) {
 	if query.NeedsSalt {
 		f.retrieveEvidence(query.Entry, func(evidence *bundle.Bundle, err error) {
 			if err != nil {
-				done(nil, err)
+				done(Text{}, err)
 				return
 			}
-			query.Key, query.NeedsSalt = query.Key.AddSalt(evidence.Salt), false
+			query.Key, query.NeedsSalt = DeriveKey(evidence), false
 			f.FindText(query, done)
 		})
+		return
+	}
+	if text := query.searchSections(query.Queued); text.Content != nil {
+		text.IsQueued = true
+		done(text, nil)
 		return
 	}
 	s := &search{Finder: f, Query: query, authors: oldrationales.ListCustodians(f.log, query.Entry.GetEpoch(), query.Voter), done: done}
@@ -99,7 +121,7 @@ type search struct {
 	// authors has the voter, and its successors, which may have converted a text of an earlier release.
 	authors  []string
 	firstErr error
-	done     func([]byte, error)
+	done     func(Text, error)
 }
 
 func (s *search) searchFrom(firstHeight uint64) {
@@ -122,7 +144,7 @@ func (s *search) searchFrom(firstHeight uint64) {
 func (s *search) searchBundles(bundles []*pb.RationaleBundle, nextHeight uint64) {
 	if len(bundles) == 0 {
 		if nextHeight == 0 {
-			s.done(nil, cmp.Or(s.firstErr, ErrNotDurable))
+			s.done(Text{}, cmp.Or(s.firstErr, ErrNotDurable))
 		} else {
 			s.searchFrom(nextHeight)
 		}
@@ -133,7 +155,7 @@ func (s *search) searchBundles(bundles []*pb.RationaleBundle, nextHeight uint64)
 		if s.firstErr = cmp.Or(s.firstErr, err); err == nil {
 			s.packedByRoot.Add(root, packed)
 		}
-		if text := s.Key.findText(getCiphertexts(packed), s.Digest); text != nil {
+		if text := s.searchSections(getCiphertexts(packed)); text.Content != nil {
 			s.done(text, nil)
 		} else {
 			s.searchBundles(bundles[1:], nextHeight)

@@ -67,7 +67,7 @@ func (r *Replica) queueOldRationales(entry *pb.Entry, texts [][]byte, done func(
 		}
 		var converted []storage.QueuedRationale
 		r.config.Scheduler.RunJob(runloop.PoolEvidence, func() {
-			key := rationale.DeriveKey(evidence.GetEvidence()).AddSalt(evidence.Salt)
+			key := rationale.DeriveKey(evidence)
 			for _, text := range texts {
 				converted = append(converted, key.EncryptText(text, entry.GetHeight()))
 			}
@@ -82,7 +82,7 @@ func (r *Replica) queueOldRationales(entry *pb.Entry, texts [][]byte, done func(
 }
 
 // FindRationale reads a text from the durable bundles in either tier, and runs done on the loop.
-func (r *Replica) FindRationale(query rationale.Query, done func([]byte, error)) {
+func (r *Replica) FindRationale(query rationale.Query, done func(rationale.Text, error)) {
 	r.rationales.finder.FindText(query, done)
 }
 

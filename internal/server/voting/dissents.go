@@ -33,7 +33,7 @@ func (v *Voter) repeatDissent(t *task) bool {
 	if dissent.GetVote() == nil || !t.hasJudgeAndPolicy(dissent.GetJudgeVersion(), dissent.GetPolicyDigest()) {
 		return false
 	}
-	v.repeatVote(t, dissent.GetVote())
+	v.repeatVote(t, dissent.GetVote(), "")
 	return true
 }
 

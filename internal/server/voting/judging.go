@@ -11,6 +11,7 @@ import (
 	"github.com/pilgrim-cloud/declog/judge"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 )
 
 // judgment is the part of a task that concerns verdicts.
@@ -45,6 +46,9 @@ type judgment struct {
 	// judging is the argument of the judge call in progress.
 	judging *justification.Case
 	vote    *pb.Vote
+	// sharedRationale is the result of rationale.Writer.AddText. The store has no plain copy of such a text, so a repeated vote takes sharedText.
+	sharedRationale *signing.Digest
+	sharedText      string
 
 	confirmationRequestCount int
 	isConfirming             bool
@@ -109,24 +113,24 @@ func (v *Voter) withdrawQueuedCall(t *task) {
 	}
 }
 
-// storeRationale returns the judgment's vote with the digest of its rationale, which it queues for dispersal.
+// storeRationale queues text, which may be nil, for dispersal, and returns the vote that gets its digest at the next sync.
 // It omits the rationale while that queue is full, because a signed one must never be dropped.
-func (v *Voter) storeRationale(result judge.Judgment, key rationale.Key) *pb.Vote {
+func (v *Voter) storeRationale(t *task, result judge.Judgment, text *rationale.Encrypted) *pb.Vote {
 	vote := &pb.Vote{
 		Verdict: result.Vote.GetVerdict(), Citations: result.Vote.GetCitations(),
 		AbstentionReason: result.Vote.GetAbstentionReason(), MissingObligation: result.Vote.GetMissingObligation(),
 	}
-	if result.Rationale != "" && len(result.Rationale) <= rationale.MaxTextBytes && v.config.Store.GetRationaleQueueUsage() < 1 {
-		digest := rationale.StoreText(v.config.Store, key, []byte(result.Rationale), v.config.Finalized.GetHeight())
-		vote.RationaleDigest = digest[:]
+	if t.sharedRationale, t.sharedText = nil, ""; text != nil && v.config.Store.GetRationaleQueueUsage() < 1 {
+		if t.sharedRationale = v.rationales.AddText(text, vote, v.config.Finalized.GetHeight()); t.sharedRationale != nil {
+			t.sharedText = text.Text
+		}
+		t.voteSyncNumber = v.config.Syncer.GetNextSyncNumber()
 	}
 	return vote
 }
 
 func (v *Voter) setVote(t *task, vote *pb.Vote) {
-	if t.vote = vote; len(vote.GetRationaleDigest()) > 0 {
-		t.voteSyncNumber = v.config.Syncer.GetNextSyncNumber()
-	}
+	t.vote = vote
 	v.markUnsent(t)
 }
 

@@ -24,8 +24,8 @@ type callResult struct {
 	isCaseError bool
 	// isRepeated is set if judgment.Vote was released before. It then names its stored rationale.
 	isRepeated bool
-	// rationaleKey is set by the check of a judgment with a rationale.
-	rationaleKey rationale.Key
+	// rationale is set by the check of a judgment that has one.
+	rationale *rationale.Encrypted
 }
 
 func (r *callResult) isFailure() bool {
@@ -49,21 +49,21 @@ func (v *Voter) acceptResult(t *task, result callResult) {
 			text, _ := v.config.Store.GetRationale(digest) // Without the text, the vote has no rationale.
 			result.judgment.Rationale = string(text)
 		}
-		if checked = judge.CheckJudgment(judged, result.judgment); result.judgment.Rationale != "" {
-			result.rationaleKey = rationale.DeriveKey(judged.Bundle.GetEvidence()).AddSalt(judged.Bundle.Salt)
+		if checked = judge.CheckJudgment(judged, result.judgment); checked.Rationale != "" {
+			result.rationale = rationale.Encrypt(rationale.DeriveKey(judged.Bundle), judged.ProposalID, checked.Vote.GetVerdict(), checked.Rationale)
 		}
 	}, func() {
 		if checked.Vote != result.judgment.Vote {
-			result = callResult{judgment: checked, rationaleKey: result.rationaleKey}
+			result = callResult{judgment: checked, rationale: result.rationale}
 		}
 		v.holdResult(t, result)
 	})
 }
 
 // repeatVote gives the task a vote that this validator has released for its proposal. It is checked again, because the attempts' expiries may differ.
-func (v *Voter) repeatVote(t *task, vote *pb.Vote) {
+func (v *Voter) repeatVote(t *task, vote *pb.Vote, sharedText string) {
 	t.isJudgeStarted, t.judgeStartedAt = true, v.config.GetElapsed()
-	v.acceptResult(t, callResult{judgment: judge.Judgment{Vote: vote}, isRepeated: true, isCaseError: judge.IsFailureReason(vote.GetAbstentionReason())})
+	v.acceptResult(t, callResult{judgment: judge.Judgment{Vote: vote, Rationale: sharedText}, isRepeated: true, isCaseError: judge.IsFailureReason(vote.GetAbstentionReason())})
 }
 
 func (v *Voter) holdResult(t *task, result callResult) {
@@ -83,7 +83,7 @@ func (v *Voter) releaseResult(t *task) {
 		v.handleJudgeFailure(t, result)
 		return
 	}
-	vote := v.storeRationale(result.judgment, result.rationaleKey)
+	vote := v.storeRationale(t, result.judgment, result.rationale)
 	v.storeDissent(t, vote)
 	t.isBundleRead = true
 	v.recycleBundle(t)

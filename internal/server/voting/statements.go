@@ -65,7 +65,7 @@ func (v *Voter) TakeStatements(sequence uint64, maxBytes int) []ballot.Statement
 			Stored: isShardDurable && !t.sent.Stored, Checked: t.isChecked && !t.sent.Checked && v.admitItems(t),
 		}
 		if t.vote != t.sent.Vote {
-			if statement.Vote = t.vote; t.vote == t.retriedAbstention {
+			if statement.Vote, statement.SharedRationale = t.vote, t.sharedRationale; t.vote == t.retriedAbstention {
 				statement.Confirmations = append(slices.Clip(t.confirmations), ballot.NewRetryNotice())
 			}
 		}

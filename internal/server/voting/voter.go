@@ -11,6 +11,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/server/evidence"
 	"github.com/pilgrim-cloud/declog/internal/server/execution"
 	"github.com/pilgrim-cloud/declog/internal/server/load"
+	"github.com/pilgrim-cloud/declog/internal/server/rationale"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	"github.com/pilgrim-cloud/declog/internal/store/search"
 	"github.com/pilgrim-cloud/declog/justification"
@@ -24,9 +25,10 @@ import (
 // The fast path acknowledges, checks and judges an attempt as soon as it is in a proposed block, and sends the vote once that block
 // is finalized. Periodic reconciliation with the ledger repairs whatever that path loses: orphaned blocks, dropped pushes and ballots, restarts.
 type Voter struct {
-	config   Config
-	evidence *evidence.Service
-	tasks    map[signing.Digest]*task
+	config     Config
+	evidence   *evidence.Service
+	rationales *rationale.Writer
+	tasks      map[signing.Digest]*task
 	// orderedTasks lists the tasks that are not parked, for deterministic iteration. It may contain removed ones.
 	orderedTasks []*task
 	// parked is in ascending order of until.
@@ -93,6 +95,8 @@ func New(config Config) (*Voter, *evidence.Service) {
 		earlyCalls: newEarlyCalls(),
 		checks:     runloop.NewBatcher(config.Scheduler, runloop.PoolEvidence), keyLookups: runloop.NewBatcher(config.Scheduler, runloop.PoolDisk),
 	}
+	v.rationales = rationale.NewWriter(config.Store)
+	config.Syncer.BeforeSync = v.rationales.Flush
 	v.evidence = evidence.NewService(evidence.Config{
 		Log: config.Log, Self: config.Self, Scheduler: config.Scheduler, Network: config.Network, MemoryBytes: config.MemoryBytes, GetFreeMemoryBytes: config.GetFreeMemoryBytes,
 		Store: config.Store, Handler: v, Logger: config.Logger, FindConfiguration: config.Finalized.FindConfiguration, NewSalt: config.NewSalt,

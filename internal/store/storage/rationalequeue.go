@@ -127,9 +127,19 @@ func (s *Store) DequeueRationales(count int) {
 
 // IsRationaleQueued reports whether a text with digest awaits its dispersal. It does not block.
 func (s *Store) IsRationaleQueued(digest signing.Digest) bool {
+	return s.FindQueuedCiphertext(digest) != nil
+}
+
+// FindQueuedCiphertext returns the ciphertext of the queued record with digest, or nil. It does not block.
+func (s *Store) FindQueuedCiphertext(digest signing.Digest) []byte {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return slices.ContainsFunc(s.rationaleQueue.records, func(queued queueRecord) bool { return queued.getDigest() == digest })
+	for _, queued := range s.rationaleQueue.records {
+		if queued.getDigest() == digest {
+			return queued.payload[queuedCiphertextOffset:]
+		}
+	}
+	return nil
 }
 
 // GetRationaleQueueUsage returns the used fraction of the queue's capacity. Callers queue nothing from 1 on. It does not block.

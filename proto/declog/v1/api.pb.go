@@ -1154,7 +1154,7 @@ func (x *GetEvidenceResponse) GetContents() [][]byte {
 
 type GetRationaleRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Vote.rationale_digest.
+	// Vote.rationale_digest, or the shared digest of an endorsement.
 	Digest []byte `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The index of the vote's entry. Without it, only the author's hot window has the text. Required once the log has a redaction.
 	Index         *uint64 `protobuf:"varint,2,opt,name=index,proto3,oneof" json:"index,omitempty"`
@@ -1211,8 +1211,10 @@ type GetRationaleResponse struct {
 	Text  []byte                 `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
 	// The text is not yet durable: the loss of this validator's storage could lose it.
 	AwaitsDispersal bool `protobuf:"varint,2,opt,name=awaits_dispersal,json=awaitsDispersal,proto3" json:"awaits_dispersal,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For a shared digest, the concatenated leaves of all texts that it covers.
+	Leaves        []byte `protobuf:"bytes,3,opt,name=leaves,proto3" json:"leaves,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetRationaleResponse) Reset() {
@@ -1257,6 +1259,13 @@ func (x *GetRationaleResponse) GetAwaitsDispersal() bool {
 		return x.AwaitsDispersal
 	}
 	return false
+}
+
+func (x *GetRationaleResponse) GetLeaves() []byte {
+	if x != nil {
+		return x.Leaves
+	}
+	return nil
 }
 
 type JudgeCaseRequest struct {
@@ -2302,10 +2311,11 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\x13GetRationaleRequest\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x19\n" +
 	"\x05index\x18\x02 \x01(\x04H\x00R\x05index\x88\x01\x01B\b\n" +
-	"\x06_index\"U\n" +
+	"\x06_index\"m\n" +
 	"\x14GetRationaleResponse\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\fR\x04text\x12)\n" +
-	"\x10awaits_dispersal\x18\x02 \x01(\bR\x0fawaitsDispersal\"\xe2\x01\n" +
+	"\x10awaits_dispersal\x18\x02 \x01(\bR\x0fawaitsDispersal\x12\x16\n" +
+	"\x06leaves\x18\x03 \x01(\fR\x06leaves\"\xe2\x01\n" +
 	"\x10JudgeCaseRequest\x12)\n" +
 	"\x06change\x18\x01 \x01(\v2\x11.declog.v1.ChangeR\x06change\x12/\n" +
 	"\bevidence\x18\x02 \x01(\v2\x13.declog.v1.EvidenceR\bevidence\x12)\n" +
