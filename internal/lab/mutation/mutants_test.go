@@ -43,7 +43,7 @@ var mutants = []mutant{
 	},
 	{
 		"a bundle of rationales needs more than f checks",
-		[]patch{{"internal/protocol/ledger/rationales.go", "(&chosen.storedBy, &chosen.checkedBy)", "(&chosen.storedBy, &chosen.storedBy)"}},
+		[]patch{{"internal/protocol/ledger/rationales.go", "(&holders, &c.checkedBy)", "(&holders, &holders)"}},
 		simPackage, "TestBundleWithoutChecksNeverBecomesDurable", "expected only STORED",
 	},
 	{

@@ -54,6 +54,10 @@ type rationaleCandidate struct {
 	storedBy, checkedBy validatorset.Set
 }
 
+func (c *rationaleCandidate) hasRoot(root []byte) bool {
+	return bytes.Equal(c.bundle.GetEncoding().GetShardRoot(), root)
+}
+
 // OldHistory describes the entries that can have votes from before protocol version 4, whose rationales are in no bundle.
 type OldHistory struct {
 	LogSize uint64
@@ -86,8 +90,7 @@ func (l *Ledger) GetNextRationaleNumber(author string) (number uint64, hasCapaci
 // HasRationaleAcknowledgement reports whether the validator counts as a holder of the candidate, and with needsCheck as its checker.
 func (l *Ledger) HasRationaleAcknowledgement(validator int, bundle *pb.RationaleBundle, needsCheck bool) bool {
 	return slices.ContainsFunc(l.archive.rationales.getAuthor(bundle.GetAuthor()).candidates, func(c *rationaleCandidate) bool {
-		return c.storedBy.Contains(validator) && (!needsCheck || c.checkedBy.Contains(validator)) &&
-			bytes.Equal(c.bundle.GetEncoding().GetShardRoot(), bundle.GetEncoding().GetShardRoot())
+		return c.storedBy.Contains(validator) && (!needsCheck || c.checkedBy.Contains(validator)) && c.hasRoot(bundle.GetEncoding().GetShardRoot())
 	})
 }
 
@@ -149,9 +152,15 @@ func (l *Ledger) applyRationaleAcknowledgements(batch *Batch) {
 		if isStale || signing.Unmarshal(encoded, acknowledged) != nil {
 			continue
 		}
-		for position, bundle := range slices.Concat(acknowledged.GetChecked(), acknowledged.GetStored()) {
-			if slices.ContainsFunc(listPeers(), func(peer *pb.Validator) bool { return peer.GetName() == bundle.GetAuthor() }) {
-				l.addRationaleHolder(bundle, int(record.Ballot.GetValidator()), position < len(acknowledged.GetChecked()))
+		validator := int(record.Ballot.GetValidator())
+		for _, bundle := range acknowledged.GetChecked() {
+			if IsValidRationaleEncoding(bundle.GetEncoding()) && slices.ContainsFunc(listPeers(), func(peer *pb.Validator) bool { return peer.GetName() == bundle.GetAuthor() }) {
+				l.addRationaleHolder(validator, bundle.GetAuthor(), bundle.GetNumber(), bundle.GetEncoding().GetShardRoot(), bundle)
+			}
+		}
+		for stored, remaining, isFound := cutStoredAcknowledgement(acknowledged.GetStored()); isFound; stored, remaining, isFound = cutStoredAcknowledgement(remaining) {
+			if peers := listPeers(); stored.peer < uint64(len(peers)) {
+				l.addRationaleHolder(validator, peers[stored.peer].GetName(), stored.number, stored.shardRoot, nil)
 			}
 		}
 	}
@@ -166,29 +175,46 @@ func (l *Ledger) applyRationaleAcknowledgements(batch *Batch) {
 
 // addRationaleHolder moves the validator from its previous candidate of the same author to bundle.
 // A leader can order an old ballot again, so the number keeps a bundle from becoming durable twice.
-func (l *Ledger) addRationaleHolder(bundle *pb.RationaleBundle, validator int, isChecker bool) {
-	if number, hasCapacity := l.GetNextRationaleNumber(bundle.GetAuthor()); bundle.GetNumber() != number || !hasCapacity || !IsValidRationaleEncoding(bundle.GetEncoding()) {
+// checked is nil unless the validator is a checker. Over f checkers must agree on it, while holders need only the same root.
+func (l *Ledger) addRationaleHolder(validator int, name string, number uint64, root []byte, checked *pb.RationaleBundle) {
+	if nextNumber, hasCapacity := l.GetNextRationaleNumber(name); number != nextNumber || !hasCapacity {
 		return
 	}
 	s := &l.archive.rationales
-	author := s.ensureAuthor(bundle.GetAuthor())
-	position := slices.IndexFunc(author.candidates, func(c *rationaleCandidate) bool { return proto.Equal(c.bundle, bundle) })
+	author := s.ensureAuthor(name)
+	position := slices.IndexFunc(author.candidates, func(c *rationaleCandidate) bool {
+		if checked == nil {
+			return c.hasRoot(root) && c.checkedBy.IsEmpty()
+		}
+		return proto.Equal(c.bundle, checked)
+	})
 	if position < 0 {
-		position, author.candidates = len(author.candidates), append(author.candidates, &rationaleCandidate{bundle: bundle})
+		added := &rationaleCandidate{bundle: checked}
+		if checked == nil {
+			added.bundle = &pb.RationaleBundle{Encoding: &pb.Encoding{ShardRoot: bytes.Clone(root)}}
+		}
+		position, author.candidates = len(author.candidates), append(author.candidates, added)
 	}
 	chosen := author.candidates[position]
-	if chosen.storedBy.Add(validator); isChecker {
+	if chosen.storedBy.Add(validator); checked != nil {
 		chosen.checkedBy.Add(validator)
 	}
+	var holders validatorset.Set
 	author.candidates = slices.DeleteFunc(author.candidates, func(c *rationaleCandidate) bool {
 		if c != chosen {
 			c.storedBy.Remove(validator)
 			c.checkedBy.Remove(validator)
 		}
+		if c.hasRoot(root) {
+			holders = holders.Union(c.storedBy)
+		}
 		return c.storedBy.IsEmpty()
 	})
-	if l.hasDurableEvidence(&chosen.storedBy, &chosen.checkedBy) {
-		durable := proto.CloneOf(bundle)
+	if position = slices.IndexFunc(author.candidates, func(c *rationaleCandidate) bool {
+		return c.hasRoot(root) && l.hasDurableEvidence(&holders, &c.checkedBy)
+	}); position >= 0 {
+		durable := proto.CloneOf(author.candidates[position].bundle)
+		durable.Author, durable.Number = name, number
 		durable.Epoch, durable.Height = l.log.GetEpoch(), l.header.GetHeight()
 		*author = rationaleAuthor{lastDurable: durable, unsealedCount: author.unsealedCount + 1}
 		s.unsealed = append(s.unsealed, durable)

@@ -19,9 +19,13 @@ func (h *harness) newRationaleBundle(author int, number uint64, content string) 
 // signRationaleAcknowledgements returns ballots for the next block from the first holderCount validators, of which the first checkerCount are checkers.
 func (h *harness) signRationaleAcknowledgements(bundle *pb.RationaleBundle, holderCount, checkerCount int) (ballots []*pb.SignedBallot) {
 	for validator := range holderCount {
-		acknowledged := &pb.RationaleAcknowledgements{Stored: []*pb.RationaleBundle{bundle}}
+		peer, isMember := h.Log.FindValidatorByName(bundle.GetAuthor())
+		if !isMember {
+			peer = len(h.Log.Validators)
+		}
+		acknowledged := &pb.RationaleAcknowledgements{Stored: AppendStoredAcknowledgement(nil, peer, bundle)}
 		if validator < checkerCount {
-			acknowledged.Stored, acknowledged.Checked = nil, acknowledged.Stored
+			acknowledged.Stored, acknowledged.Checked = nil, []*pb.RationaleBundle{bundle}
 		}
 		body := &pb.Ballot{Validator: uint32(validator), Sequence: h.height + 1, TimestampMs: h.nowMs, Segment: signing.Marshal(acknowledged)}
 		ballots = append(ballots, ballot.Sign(h.Log.Committee.Scope, h.Validators[validator], body, nil))
@@ -53,6 +57,17 @@ func TestRationaleBundleNeedsAQuorumOfHoldersAndMoreThanFCheckers(t *testing.T) 
 	requireEqual(t, "bundles after a replay", h.orderRationaleBallots(h.signDurableRationales(first)), 2)
 	requireEqual(t, "pending roots", len(h.ledger.ListPendingRationaleRoots(0)), 0)
 	requireEqual(t, "segment acknowledgements", len(h.ledger.archive.acknowledgements), 0)
+}
+
+func TestLyingCheckersCannotChangeTheHeightsOfARationaleBundle(t *testing.T) {
+	h := newHarness(t)
+	genuine, forged := h.newRationaleBundle(0, 0, "texts"), h.newRationaleBundle(0, 0, "texts")
+	forged.Heights = &pb.RationaleHeights{Signed: &pb.IndexRange{First: 7, End: 8}}
+	liarCount := h.Log.ByzantineCount
+	h.orderRationaleBallots(h.signDurableRationales(forged)[:liarCount])
+	requireEqual(t, "bundles with one honest checker", h.orderRationaleBallots(h.signDurableRationales(genuine)[liarCount:]), 0)
+	requireEqual(t, "bundles with f+1", h.orderRationaleBallots(h.signRationaleAcknowledgements(genuine, 2*liarCount+1, 2*liarCount+1)[liarCount:]), 1)
+	requireEqual(t, "has heights", h.ledger.ListUnsealedRationaleBundles()[0].GetHeights() != nil, false)
 }
 
 func TestWithheldRationaleAcknowledgementsExpire(t *testing.T) {

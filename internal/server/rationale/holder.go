@@ -189,7 +189,8 @@ func (h *Holder) HasUnsent() bool {
 func (h *Holder) TakeUnsent(sequence uint64) []byte {
 	acknowledged, size := &pb.RationaleAcknowledgements{}, 0
 	for offset := range h.authors { // The start rotates, so that a full ballot starves no author.
-		held := h.authors[(sequence+uint64(offset))%uint64(len(h.authors))].held
+		peer := int((sequence + uint64(offset)) % uint64(len(h.authors)))
+		held := h.authors[peer].held
 		if !h.needsAcknowledgement(held) || !h.config.Syncer.IsSynced(held.syncNumber) {
 			continue
 		}
@@ -200,7 +201,7 @@ func (h *Holder) TakeUnsent(sequence uint64) []byte {
 		if held.sentSequence = sequence; held.isChecked {
 			acknowledged.Checked = append(acknowledged.Checked, held.bundle)
 		} else {
-			acknowledged.Stored = append(acknowledged.Stored, held.bundle)
+			acknowledged.Stored = ledger.AppendStoredAcknowledgement(acknowledged.Stored, peer, held.bundle)
 		}
 	}
 	if size == 0 {

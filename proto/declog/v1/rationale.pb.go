@@ -231,8 +231,9 @@ func (x *RationaleHeights) GetConverted() *IndexRange {
 // RationaleAcknowledgements names the bundles of which a validator has synced its shard. It is a value of Ballot.segment
 // from blocks of version 4 on, so Segment must not use its field numbers.
 type RationaleAcknowledgements struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Stored []*RationaleBundle     `protobuf:"bytes,100,rep,name=stored,proto3" json:"stored,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For each bundle: its author's index among the peers and its number, as varints, and its shard root.
+	Stored []byte `protobuf:"bytes,102,opt,name=stored,proto3" json:"stored,omitempty"`
 	// The validator has also confirmed that the content codes to the shard root.
 	Checked       []*RationaleBundle `protobuf:"bytes,101,rep,name=checked,proto3" json:"checked,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -269,7 +270,7 @@ func (*RationaleAcknowledgements) Descriptor() ([]byte, []int) {
 	return file_declog_v1_rationale_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *RationaleAcknowledgements) GetStored() []*RationaleBundle {
+func (x *RationaleAcknowledgements) GetStored() []byte {
 	if x != nil {
 		return x.Stored
 	}
@@ -426,8 +427,9 @@ func (x *RationaleAuthor) GetCandidates() []*RationaleCandidate {
 }
 
 type RationaleCandidate struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Bundle *RationaleBundle       `protobuf:"bytes,1,opt,name=bundle,proto3" json:"bundle,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It has only the shard root if checked_by is empty.
+	Bundle *RationaleBundle `protobuf:"bytes,1,opt,name=bundle,proto3" json:"bundle,omitempty"`
 	// Validator bitmaps.
 	StoredBy      []byte `protobuf:"bytes,2,opt,name=stored_by,json=storedBy,proto3" json:"stored_by,omitempty"`
 	CheckedBy     []byte `protobuf:"bytes,3,opt,name=checked_by,json=checkedBy,proto3" json:"checked_by,omitempty"`
@@ -698,10 +700,10 @@ const file_declog_v1_rationale_proto_rawDesc = "" +
 	"\x06height\x18\a \x01(\x04R\x06height\"v\n" +
 	"\x10RationaleHeights\x12-\n" +
 	"\x06signed\x18\x01 \x01(\v2\x15.declog.v1.IndexRangeR\x06signed\x123\n" +
-	"\tconverted\x18\x02 \x01(\v2\x15.declog.v1.IndexRangeR\tconverted\"\x85\x01\n" +
-	"\x19RationaleAcknowledgements\x122\n" +
-	"\x06stored\x18d \x03(\v2\x1a.declog.v1.RationaleBundleR\x06stored\x124\n" +
-	"\achecked\x18e \x03(\v2\x1a.declog.v1.RationaleBundleR\achecked\"\xef\x01\n" +
+	"\tconverted\x18\x02 \x01(\v2\x15.declog.v1.IndexRangeR\tconverted\"o\n" +
+	"\x19RationaleAcknowledgements\x12\x16\n" +
+	"\x06stored\x18f \x01(\fR\x06stored\x124\n" +
+	"\achecked\x18e \x03(\v2\x1a.declog.v1.RationaleBundleR\acheckedJ\x04\bd\x10e\"\xef\x01\n" +
 	"\x0eRationaleState\x124\n" +
 	"\aauthors\x18\x01 \x03(\v2\x1a.declog.v1.RationaleAuthorR\aauthors\x126\n" +
 	"\bunsealed\x18\x02 \x03(\v2\x1a.declog.v1.RationaleBundleR\bunsealed\x12!\n" +
@@ -775,23 +777,22 @@ var file_declog_v1_rationale_proto_depIdxs = []int32{
 	2,  // 1: declog.v1.RationaleBundle.heights:type_name -> declog.v1.RationaleHeights
 	11, // 2: declog.v1.RationaleHeights.signed:type_name -> declog.v1.IndexRange
 	11, // 3: declog.v1.RationaleHeights.converted:type_name -> declog.v1.IndexRange
-	1,  // 4: declog.v1.RationaleAcknowledgements.stored:type_name -> declog.v1.RationaleBundle
-	1,  // 5: declog.v1.RationaleAcknowledgements.checked:type_name -> declog.v1.RationaleBundle
-	5,  // 6: declog.v1.RationaleState.authors:type_name -> declog.v1.RationaleAuthor
-	1,  // 7: declog.v1.RationaleState.unsealed:type_name -> declog.v1.RationaleBundle
-	1,  // 8: declog.v1.RationaleAuthor.last_durable:type_name -> declog.v1.RationaleBundle
-	6,  // 9: declog.v1.RationaleAuthor.candidates:type_name -> declog.v1.RationaleCandidate
-	1,  // 10: declog.v1.RationaleCandidate.bundle:type_name -> declog.v1.RationaleBundle
-	8,  // 11: declog.v1.RationaleMessage.offer:type_name -> declog.v1.RationaleOffer
-	9,  // 12: declog.v1.RationaleMessage.reply:type_name -> declog.v1.RationaleReply
-	1,  // 13: declog.v1.RationaleOffer.bundle:type_name -> declog.v1.RationaleBundle
-	12, // 14: declog.v1.RationaleOffer.shard:type_name -> declog.v1.Shard
-	0,  // 15: declog.v1.RationaleReply.progress:type_name -> declog.v1.RationaleProgress
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	1,  // 4: declog.v1.RationaleAcknowledgements.checked:type_name -> declog.v1.RationaleBundle
+	5,  // 5: declog.v1.RationaleState.authors:type_name -> declog.v1.RationaleAuthor
+	1,  // 6: declog.v1.RationaleState.unsealed:type_name -> declog.v1.RationaleBundle
+	1,  // 7: declog.v1.RationaleAuthor.last_durable:type_name -> declog.v1.RationaleBundle
+	6,  // 8: declog.v1.RationaleAuthor.candidates:type_name -> declog.v1.RationaleCandidate
+	1,  // 9: declog.v1.RationaleCandidate.bundle:type_name -> declog.v1.RationaleBundle
+	8,  // 10: declog.v1.RationaleMessage.offer:type_name -> declog.v1.RationaleOffer
+	9,  // 11: declog.v1.RationaleMessage.reply:type_name -> declog.v1.RationaleReply
+	1,  // 12: declog.v1.RationaleOffer.bundle:type_name -> declog.v1.RationaleBundle
+	12, // 13: declog.v1.RationaleOffer.shard:type_name -> declog.v1.Shard
+	0,  // 14: declog.v1.RationaleReply.progress:type_name -> declog.v1.RationaleProgress
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_rationale_proto_init() }
