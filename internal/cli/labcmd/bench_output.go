@@ -104,6 +104,9 @@ func printBenchReport(app *console.Application, report *bench.Report) error {
 		fmt.Fprintf(table, "reads\t%d entries followed, %d random reads at p99 %.1f ms, %d errors\n",
 			report.FollowedEntries, report.RandomReads, report.ReadP99Ms, report.ReadErrors)
 	}
+	for _, step := range report.Steps {
+		fmt.Fprintf(table, "%s\t%d times, mean %.1f ms, p99 %.1f ms\n", console.EscapeText(step.Name), step.Count, step.MeanMs, step.P99Ms)
+	}
 	fmt.Fprintf(table, "cost per decision\t%.1f CPU-ms, %.0f KB sent, %.0f KB stored, %.1f judge calls\n",
 		report.CPUMsPerDecision, report.NetworkBytesPerDecision/1000, report.StoredBytesPerDecision/1000, report.JudgeCallsPerDecision)
 	fmt.Fprintf(table, "largest validator\t%d MiB resident\n", report.MaxRSSBytes>>20)

@@ -92,6 +92,8 @@ type Report struct {
 	JudgeCallsPerDecision   float64 `json:"judge_calls_per_decision"`
 	// MaxRSSBytes is the peak resident memory of the largest validator since its start.
 	MaxRSSBytes uint64 `json:"max_rss_bytes"`
+	// Steps sums the traces of all validators.
+	Steps []StepLatency `json:"steps,omitempty"`
 
 	// These are set only in a row of the table.
 	Row           string         `json:"row,omitempty"`

@@ -78,6 +78,7 @@ func (m *usageMonitor) add(endpoint int, status *pb.GetStatusResponse) {
 		m.total.NetworkSentBytes += getIncrease(previous.GetNetworkSentBytes(), current.GetNetworkSentBytes())
 		m.total.StoredBytes += getIncrease(previous.GetStoredBytes(), current.GetStoredBytes())
 		m.total.JudgeCalls += getIncrease(previous.GetJudgeCalls(), current.GetJudgeCalls())
+		addStepIncreases(&m.total, previous, current)
 	}
 	m.previous[endpoint] = status
 	m.total.MaxRssBytes = max(m.total.MaxRssBytes, current.GetMaxRssBytes())
@@ -97,6 +98,7 @@ func getIncrease[Counter uint64 | float64](previous, current Counter) Counter {
 func (m *usageMonitor) fillReport(report *Report) {
 	report.LeaderChanges = m.lastTerm - m.firstTerm
 	report.Blocks = m.lastHeight - m.firstHeight
+	report.Steps = summarizeSteps(m.total.GetSteps())
 	report.MaxRSSBytes = m.total.GetMaxRssBytes()
 	if m.total.GetCpuSeconds() > 0 {
 		report.GCCPUFraction = m.total.GetGcCpuSeconds() / m.total.GetCpuSeconds()

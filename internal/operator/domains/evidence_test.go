@@ -192,11 +192,11 @@ func TestOnlyTheLatestRecordSupportsADeletion(t *testing.T) {
 	for other, expected := range map[string]string{
 		`{"resource":"r","status":"corrupt","snapshot_at":"2026-01-02T00:00:00Z"}`:      "backup_verified",
 		`{"resource":"r","status":"corrupt","snapshot_at":"2025-12-31T23:00:00-01:00"}`: "backup_verified",
-		`{"resource":"r","status":"corrupt","status":"corrupt"}`:                       "backup_verified",
-		`{"resource":"r","status":"corrupt"}`:                                          "backup_verified",
-		`{"resource":"r","status":"corrupt","snapshot_at":"2025-12-31T00:00:00Z"}`:     supported,
-		`{"resource":"other","status":"corrupt","snapshot_at":"2026-01-02T00:00:00Z"}`: supported,
-		strings.Replace(verified, "01T", "02T", 1):                                     supported,
+		`{"resource":"r","status":"corrupt","status":"corrupt"}`:                        "backup_verified",
+		`{"resource":"r","status":"corrupt"}`:                                           "backup_verified",
+		`{"resource":"r","status":"corrupt","snapshot_at":"2025-12-31T00:00:00Z"}`:      supported,
+		`{"resource":"other","status":"corrupt","snapshot_at":"2026-01-02T00:00:00Z"}`:  supported,
+		strings.Replace(verified, "01T", "02T", 1):                                      supported,
 	} {
 		for _, item := range []string{"[" + verified + "," + other + "]", other + "\r\n" + verified + "\r\n"} {
 			proposal{action: "data.delete", content: deletionContent, records: map[string]string{domains.KindBackup: item}}.assertUnmet(t, expected)

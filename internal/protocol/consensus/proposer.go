@@ -89,9 +89,9 @@ func (c *Core) isIdle(parent *blockNode) bool {
 	return parent.getView().round > firstCheckpointRound && logSize <= publishedLogSize && !c.demand.HasWork
 }
 
-// Propose answers a BuildPayload effect. It broadcasts before the block is durable. That cannot cause equivocation,
+// Propose answers a BuildPayload effect, and returns the block ID. It broadcasts before the block is durable. That cannot cause equivocation,
 // because start-up recovery skips the view whatever the disk holds.
-func (c *Core) Propose(payload []byte) {
+func (c *Core) Propose(payload []byte) signing.Digest {
 	proposedView, parent := c.getNextView(), c.tree.tip
 	checkpoint := c.findCheckpoint(parent, proposedView.round)
 	payloadDigest, parentID := signing.HashPayload(payload), parent.id
@@ -122,6 +122,7 @@ func (c *Core) Propose(payload []byte) {
 	}
 	c.voter.candidate = c.proposer.node
 	c.advanceVoter()
+	return id
 }
 
 func (c *Core) retransmitProposal() {

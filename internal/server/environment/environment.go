@@ -9,6 +9,7 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/protocol/probe"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	"github.com/pilgrim-cloud/declog/internal/server/trace"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -16,7 +17,7 @@ import (
 // MaintenanceInterval is the period of timeout checks, retransmission and background repair.
 const MaintenanceInterval = probe.TickInterval
 
-// Environment is immutable for the life of a replica.
+// Environment is immutable for the life of a replica, except for Trace.
 type Environment struct {
 	// Log is the start of the epoch in which the replica runs.
 	Log       *genesis.Log
@@ -31,7 +32,13 @@ type Environment struct {
 	NewSalt func() [32]byte
 	Logger  *slog.Logger
 	// Fail stops the replica.
-	Fail func(error)
+	Fail  func(error)
+	Trace trace.Trace
+}
+
+// RecordStepSince counts a step that ends now. It must be called on the loop.
+func (e *Environment) RecordStepSince(step trace.Step, startedAt time.Duration) {
+	e.Trace.RecordStep(step, e.GetElapsed()-startedAt)
 }
 
 // GetElapsed returns the monotonic time since the start of the loop.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	"github.com/pilgrim-cloud/declog/internal/server/trace"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -179,6 +180,7 @@ func (in *Ingress) TakeUnsent(sequence uint64, maxBytes int) (attempts []*pb.Att
 			break
 		}
 		attempts, size, entered.sentSequence = append(attempts, entered.attempt), size+attemptBytes, sequence
+		in.config.RecordStepSince(trace.AdmissionToBallot, entered.startedAt)
 	}
 	in.config.Evidence.HandleBallot()
 	return attempts, size
@@ -306,6 +308,7 @@ func (in *Ingress) ReleaseCovered(logSize uint64) {
 		if entered.index >= logSize {
 			return false
 		}
+		in.config.RecordStepSince(trace.AdmissionToReceipt, entered.startedAt)
 		for _, waiter := range entered.waiters {
 			waiter.OnDone(entered.index, nil)
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/protocol/consensus"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	"github.com/pilgrim-cloud/declog/internal/server/trace"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -71,12 +72,15 @@ func (r *Replica) applyEffects() (hasExecuted bool) {
 		case consensus.Persist:
 			r.persistState(effect)
 		case consensus.BuildPayload:
-			r.core.Propose(r.mempool.BuildPayload(effect.Round))
+			r.rounds.recordProposal(r.core.Propose(r.mempool.BuildPayload(effect.Round)))
 		case consensus.Execute:
 			if r.GetView() != nil {
 				r.publishView() // Clients need not wait for the execution of the next block.
 			}
+			r.rounds.recordCertificate(effect.ID, r.HasUnfinalizedContent())
+			startedAt := r.environment.GetElapsed()
 			r.core.HandleExecuted(effect.ID, r.executeBlock(effect.ID, effect.Block))
+			r.environment.RecordStepSince(trace.VoterExecution, startedAt)
 			hasExecuted = true
 		case consensus.Finalize:
 			r.finalizeBlock(effect.ID, effect.Block)
@@ -118,7 +122,10 @@ func (r *Replica) persistState(effect consensus.Persist) {
 	r.runWhenPersisted(effect, func() {
 		r.prober.recordSync()
 		r.mempool.RecordSync(r.environment.GetElapsed() - startedAt)
-		r.executor.RunAfterDecoding(func() { r.sendVote(effect.Token) })
+		r.executor.RunAfterDecoding(func() {
+			r.environment.RecordStepSince(trace.VoterVote, startedAt)
+			r.sendVote(effect.Token)
+		})
 	})
 	r.decodeProposed()
 }
@@ -147,7 +154,7 @@ func (r *Replica) setCertificate(certificate *pb.QuorumCertificate) {
 }
 
 func (r *Replica) enterTerm(term uint64, leader int) {
-	r.leader = leader
+	r.leader, r.rounds = leader, roundTracer{environment: r.environment}
 	r.executor.DropUndecoded()
 	r.voter.EnterTerm()
 	r.mempool.EnterTerm(term)

@@ -113,6 +113,7 @@ type Replica struct {
 	oldEntries *ledger.OldEntries
 
 	safetyWriter *safetyWriter
+	rounds       roundTracer
 
 	leader int
 	// tickAt is the time of the earliest scheduled call of Tick, or 0.
@@ -165,6 +166,7 @@ func (r *Replica) HandleMessage(peer int, message *pb.PeerMessage) {
 	case *pb.PeerMessage_Rationale:
 		r.handleRationaleMessage(peer, body.Rationale)
 	case *pb.PeerMessage_Ballot:
+		r.rounds.recordBallot(body.Ballot)
 		r.mempool.HandleBallot(peer, body.Ballot)
 		r.Tick()
 	case *pb.PeerMessage_OverdueBallot:

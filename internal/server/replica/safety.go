@@ -7,6 +7,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/protocol/consensus"
 	"github.com/pilgrim-cloud/declog/internal/server/ingress"
+	"github.com/pilgrim-cloud/declog/internal/server/trace"
 	"github.com/pilgrim-cloud/declog/internal/store/safety"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -47,7 +48,7 @@ func (r *Replica) restoreSafetyFile() {
 // runWhenPersisted syncs the data directory and the safety file in parallel, and runs callback after both.
 // The file cannot get ahead of all disks, because a quorum has stored each block whose certificate it holds.
 func (r *Replica) runWhenPersisted(effect consensus.Persist, callback func()) {
-	pendingCount := 2
+	pendingCount, startedAt := 2, r.environment.GetElapsed()
 	finishWrite := func() {
 		if pendingCount--; pendingCount == 0 {
 			callback()
@@ -61,7 +62,10 @@ func (r *Replica) runWhenPersisted(effect consensus.Persist, callback func()) {
 	default:
 		finishWrite()
 	}
-	r.snapshots.RunWhenDurable(finishWrite)
+	r.snapshots.RunWhenDurable(func() {
+		r.environment.RecordStepSince(trace.VoterLogSync, startedAt)
+		finishWrite()
+	})
 }
 
 // checkRecovery returns the reason for which the replica signs nothing, or nil.

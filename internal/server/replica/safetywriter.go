@@ -6,6 +6,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/server/environment"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	"github.com/pilgrim-cloud/declog/internal/server/trace"
 )
 
 // StalledSafetyFileTime is the duration of an operation on the safety file beyond which its disk counts as stalled.
@@ -39,6 +40,7 @@ func (w *safetyWriter) startWrite() {
 	}
 	w.waiting, w.isWriting, w.startedAt = nil, true, w.environment.GetElapsed()
 	w.environment.RunWrite(runloop.PoolOrdering, "watermark_directory", next.write, func() {
+		w.environment.RecordStepSince(trace.VoterSafetySync, w.startedAt)
 		w.isWriting = false
 		w.startWrite()
 		next.done()

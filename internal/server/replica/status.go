@@ -30,7 +30,7 @@ func (r *Replica) GetStatus() *pb.GetStatusResponse {
 		LedgerTimeMs:     r.speculative.GetTimeMs(),
 		PendingProposals: uint64(r.speculative.CountPending()),
 		Archive:          r.archive.GetStatus(),
-		Usage:            &pb.ResourceUsage{JudgeCalls: r.voter.CountJudgeCalls(), StoredBytes: r.config.Store.GetStoredBytes()},
+		Usage:            &pb.ResourceUsage{JudgeCalls: r.voter.CountJudgeCalls(), StoredBytes: r.config.Store.GetStoredBytes(), Steps: r.environment.Trace.Encode()},
 	}
 	if err := r.watermark.writeError; err != nil && status.Archive.ObjectStoreError == "" {
 		status.Archive.ObjectStoreError = "write the watermark: " + err.Error()

@@ -85,6 +85,7 @@ func (v *Voter) releaseResult(t *task) {
 	}
 	vote := v.storeRationale(result.judgment, result.rationaleKey)
 	v.storeDissent(t, vote)
+	v.config.RecordStepSince(t.verdictStep, t.admittedAt)
 	t.isBundleRead = true
 	v.recycleBundle(t)
 	v.setVote(t, vote)

@@ -12,6 +12,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/server/execution"
 	"github.com/pilgrim-cloud/declog/internal/server/load"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	"github.com/pilgrim-cloud/declog/internal/server/trace"
 	"github.com/pilgrim-cloud/declog/internal/store/search"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -54,6 +55,8 @@ type task struct {
 	// admitted is the ledger's record, once the attempt is in a finalized block.
 	admitted   *ledger.Attempt
 	admittedAt time.Duration
+	// verdictStep is the result of classifyVerdict at admittedAt.
+	verdictStep trace.Step
 	// proposedAt is the attempt's position in the block proposedIn, if its height is above the finalized height.
 	proposedAt ballot.Position
 	proposedIn signing.Digest
@@ -249,6 +252,7 @@ func (v *Voter) HandleFinalized(blockID signing.Digest, result *ledger.Result) {
 		if t := v.tasks[id]; t != nil && v.hasDurableShard(t) && t.admitted != nil {
 			storedRoots[signing.Digest(t.admitted.Header.GetEncoding().GetShardRoot())] = true
 		}
+		v.traceDecision(v.tasks[id])
 		v.removeTask(id)
 		v.evidence.Release(id)
 	}
@@ -283,6 +287,7 @@ func (v *Voter) adoptAttempt(attempt *ledger.Attempt) {
 	t := v.ensureTask(attempt.ID)
 	if t.admitted == nil {
 		t.admittedAt, t.expectsPush = v.config.GetElapsed(), v.config.IsParticipating()
+		t.verdictStep = t.classifyVerdict()
 		v.evidence.Retain(attempt.ID)
 		v.fallbacks.admittedCount++
 	} else if t.admitted != attempt {

@@ -1811,7 +1811,8 @@ type ResourceUsage struct {
 	MaxRssBytes      uint64                 `protobuf:"varint,4,opt,name=max_rss_bytes,json=maxRssBytes,proto3" json:"max_rss_bytes,omitempty"`
 	JudgeCalls       uint64                 `protobuf:"varint,5,opt,name=judge_calls,json=judgeCalls,proto3" json:"judge_calls,omitempty"`
 	// The Go runtime's estimate of the garbage collector's part of cpu_seconds.
-	GcCpuSeconds  float64 `protobuf:"fixed64,40,opt,name=gc_cpu_seconds,json=gcCpuSeconds,proto3" json:"gc_cpu_seconds,omitempty"`
+	GcCpuSeconds  float64          `protobuf:"fixed64,40,opt,name=gc_cpu_seconds,json=gcCpuSeconds,proto3" json:"gc_cpu_seconds,omitempty"`
+	Steps         []*StepHistogram `protobuf:"bytes,41,rep,name=steps,proto3" json:"steps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1888,6 +1889,75 @@ func (x *ResourceUsage) GetGcCpuSeconds() float64 {
 	return 0
 }
 
+func (x *ResourceUsage) GetSteps() []*StepHistogram {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
+// StepHistogram counts the durations of one step of proposals or rounds, since the start of the epoch's replica.
+type StepHistogram struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Name         string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	TotalSeconds float64                `protobuf:"fixed64,2,opt,name=total_seconds,json=totalSeconds,proto3" json:"total_seconds,omitempty"`
+	// The bucket at index i ends at 0.25 ms times 2^(i/4).
+	BucketCounts  []uint64 `protobuf:"varint,3,rep,packed,name=bucket_counts,json=bucketCounts,proto3" json:"bucket_counts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StepHistogram) Reset() {
+	*x = StepHistogram{}
+	mi := &file_declog_v1_api_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StepHistogram) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StepHistogram) ProtoMessage() {}
+
+func (x *StepHistogram) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_api_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StepHistogram.ProtoReflect.Descriptor instead.
+func (*StepHistogram) Descriptor() ([]byte, []int) {
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *StepHistogram) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *StepHistogram) GetTotalSeconds() float64 {
+	if x != nil {
+		return x.TotalSeconds
+	}
+	return 0
+}
+
+func (x *StepHistogram) GetBucketCounts() []uint64 {
+	if x != nil {
+		return x.BucketCounts
+	}
+	return nil
+}
+
 // Faults configures fault injection in one validator of a simulation log.
 type Faults struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1922,7 +1992,7 @@ type Faults struct {
 
 func (x *Faults) Reset() {
 	*x = Faults{}
-	mi := &file_declog_v1_api_proto_msgTypes[26]
+	mi := &file_declog_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1934,7 +2004,7 @@ func (x *Faults) String() string {
 func (*Faults) ProtoMessage() {}
 
 func (x *Faults) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[26]
+	mi := &file_declog_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1947,7 +2017,7 @@ func (x *Faults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Faults.ProtoReflect.Descriptor instead.
 func (*Faults) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Faults) GetBlockedPeers() []uint32 {
@@ -2058,7 +2128,7 @@ type JudgeTiming struct {
 
 func (x *JudgeTiming) Reset() {
 	*x = JudgeTiming{}
-	mi := &file_declog_v1_api_proto_msgTypes[27]
+	mi := &file_declog_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2070,7 +2140,7 @@ func (x *JudgeTiming) String() string {
 func (*JudgeTiming) ProtoMessage() {}
 
 func (x *JudgeTiming) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[27]
+	mi := &file_declog_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2083,7 +2153,7 @@ func (x *JudgeTiming) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JudgeTiming.ProtoReflect.Descriptor instead.
 func (*JudgeTiming) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *JudgeTiming) GetMinLatencyMs() int64 {
@@ -2158,7 +2228,7 @@ type Interruption struct {
 
 func (x *Interruption) Reset() {
 	*x = Interruption{}
-	mi := &file_declog_v1_api_proto_msgTypes[28]
+	mi := &file_declog_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2170,7 +2240,7 @@ func (x *Interruption) String() string {
 func (*Interruption) ProtoMessage() {}
 
 func (x *Interruption) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[28]
+	mi := &file_declog_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2183,7 +2253,7 @@ func (x *Interruption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interruption.ProtoReflect.Descriptor instead.
 func (*Interruption) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Interruption) GetDurationMs() int64 {
@@ -2348,7 +2418,7 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\aversion\x18G \x01(\tR\aversion\x122\n" +
 	"\x15first_version3_height\x18P \x01(\x04R\x13firstVersion3Height\x12\x1b\n" +
 	"\tread_only\x18Z \x01(\bR\breadOnly\x12>\n" +
-	"\x0fpending_heights\x18[ \x01(\v2\x15.declog.v1.IndexRangeR\x0ependingHeights\"\xec\x01\n" +
+	"\x0fpending_heights\x18[ \x01(\v2\x15.declog.v1.IndexRangeR\x0ependingHeights\"\x9c\x02\n" +
 	"\rResourceUsage\x12\x1f\n" +
 	"\vcpu_seconds\x18\x01 \x01(\x01R\n" +
 	"cpuSeconds\x12,\n" +
@@ -2357,7 +2427,12 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\rmax_rss_bytes\x18\x04 \x01(\x04R\vmaxRssBytes\x12\x1f\n" +
 	"\vjudge_calls\x18\x05 \x01(\x04R\n" +
 	"judgeCalls\x12$\n" +
-	"\x0egc_cpu_seconds\x18( \x01(\x01R\fgcCpuSeconds\"\xb4\x04\n" +
+	"\x0egc_cpu_seconds\x18( \x01(\x01R\fgcCpuSeconds\x12.\n" +
+	"\x05steps\x18) \x03(\v2\x18.declog.v1.StepHistogramR\x05steps\"m\n" +
+	"\rStepHistogram\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
+	"\rtotal_seconds\x18\x02 \x01(\x01R\ftotalSeconds\x12#\n" +
+	"\rbucket_counts\x18\x03 \x03(\x04R\fbucketCounts\"\xb4\x04\n" +
 	"\x06Faults\x12#\n" +
 	"\rblocked_peers\x18\x01 \x03(\rR\fblockedPeers\x12*\n" +
 	"\x11evidence_delay_ms\x18\x02 \x01(\x03R\x0fevidenceDelayMs\x12/\n" +
@@ -2425,7 +2500,7 @@ func file_declog_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_declog_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_declog_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_declog_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_declog_v1_api_proto_goTypes = []any{
 	(ProposalState)(0),               // 0: declog.v1.ProposalState
 	(*SubmitRequest)(nil),            // 1: declog.v1.SubmitRequest
@@ -2454,108 +2529,110 @@ var file_declog_v1_api_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),         // 24: declog.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),        // 25: declog.v1.GetStatusResponse
 	(*ResourceUsage)(nil),            // 26: declog.v1.ResourceUsage
-	(*Faults)(nil),                   // 27: declog.v1.Faults
-	(*JudgeTiming)(nil),              // 28: declog.v1.JudgeTiming
-	(*Interruption)(nil),             // 29: declog.v1.Interruption
-	(*SignedProposal)(nil),           // 30: declog.v1.SignedProposal
-	(*Evidence)(nil),                 // 31: declog.v1.Evidence
-	(*Certificate)(nil),              // 32: declog.v1.Certificate
-	(*IngressHint)(nil),              // 33: declog.v1.IngressHint
-	(*SignedAction)(nil),             // 34: declog.v1.SignedAction
-	(*SignedClaim)(nil),              // 35: declog.v1.SignedClaim
-	(*ConfigurationVersion)(nil),     // 36: declog.v1.ConfigurationVersion
-	(*SuspensionRecord)(nil),         // 37: declog.v1.SuspensionRecord
-	(*RestrictionRecord)(nil),        // 38: declog.v1.RestrictionRecord
-	(*Proposal)(nil),                 // 39: declog.v1.Proposal
-	(*QuorumCertificate)(nil),        // 40: declog.v1.QuorumCertificate
-	(*EntryRange)(nil),               // 41: declog.v1.EntryRange
-	(*SearchQuery)(nil),              // 42: declog.v1.SearchQuery
-	(*Manifest)(nil),                 // 43: declog.v1.Manifest
-	(*Change)(nil),                   // 44: declog.v1.Change
-	(*Policy)(nil),                   // 45: declog.v1.Policy
-	(*Vote)(nil),                     // 46: declog.v1.Vote
-	(*OutageStatus)(nil),             // 47: declog.v1.OutageStatus
-	(*DriftStatus)(nil),              // 48: declog.v1.DriftStatus
-	(*ArchiveStatus)(nil),            // 49: declog.v1.ArchiveStatus
-	(*FailingDomain)(nil),            // 50: declog.v1.FailingDomain
-	(*EscalationStatus)(nil),         // 51: declog.v1.EscalationStatus
-	(*IndexRange)(nil),               // 52: declog.v1.IndexRange
-	(*ListEscalationsRequest)(nil),   // 53: declog.v1.ListEscalationsRequest
-	(*ProveConsistencyRequest)(nil),  // 54: declog.v1.ProveConsistencyRequest
-	(*ListEscalationsResponse)(nil),  // 55: declog.v1.ListEscalationsResponse
-	(*ProveConsistencyResponse)(nil), // 56: declog.v1.ProveConsistencyResponse
-	(*EpochChain)(nil),               // 57: declog.v1.EpochChain
+	(*StepHistogram)(nil),            // 27: declog.v1.StepHistogram
+	(*Faults)(nil),                   // 28: declog.v1.Faults
+	(*JudgeTiming)(nil),              // 29: declog.v1.JudgeTiming
+	(*Interruption)(nil),             // 30: declog.v1.Interruption
+	(*SignedProposal)(nil),           // 31: declog.v1.SignedProposal
+	(*Evidence)(nil),                 // 32: declog.v1.Evidence
+	(*Certificate)(nil),              // 33: declog.v1.Certificate
+	(*IngressHint)(nil),              // 34: declog.v1.IngressHint
+	(*SignedAction)(nil),             // 35: declog.v1.SignedAction
+	(*SignedClaim)(nil),              // 36: declog.v1.SignedClaim
+	(*ConfigurationVersion)(nil),     // 37: declog.v1.ConfigurationVersion
+	(*SuspensionRecord)(nil),         // 38: declog.v1.SuspensionRecord
+	(*RestrictionRecord)(nil),        // 39: declog.v1.RestrictionRecord
+	(*Proposal)(nil),                 // 40: declog.v1.Proposal
+	(*QuorumCertificate)(nil),        // 41: declog.v1.QuorumCertificate
+	(*EntryRange)(nil),               // 42: declog.v1.EntryRange
+	(*SearchQuery)(nil),              // 43: declog.v1.SearchQuery
+	(*Manifest)(nil),                 // 44: declog.v1.Manifest
+	(*Change)(nil),                   // 45: declog.v1.Change
+	(*Policy)(nil),                   // 46: declog.v1.Policy
+	(*Vote)(nil),                     // 47: declog.v1.Vote
+	(*OutageStatus)(nil),             // 48: declog.v1.OutageStatus
+	(*DriftStatus)(nil),              // 49: declog.v1.DriftStatus
+	(*ArchiveStatus)(nil),            // 50: declog.v1.ArchiveStatus
+	(*FailingDomain)(nil),            // 51: declog.v1.FailingDomain
+	(*EscalationStatus)(nil),         // 52: declog.v1.EscalationStatus
+	(*IndexRange)(nil),               // 53: declog.v1.IndexRange
+	(*ListEscalationsRequest)(nil),   // 54: declog.v1.ListEscalationsRequest
+	(*ProveConsistencyRequest)(nil),  // 55: declog.v1.ProveConsistencyRequest
+	(*ListEscalationsResponse)(nil),  // 56: declog.v1.ListEscalationsResponse
+	(*ProveConsistencyResponse)(nil), // 57: declog.v1.ProveConsistencyResponse
+	(*EpochChain)(nil),               // 58: declog.v1.EpochChain
 }
 var file_declog_v1_api_proto_depIdxs = []int32{
-	30, // 0: declog.v1.SubmitRequest.signed_proposal:type_name -> declog.v1.SignedProposal
-	31, // 1: declog.v1.SubmitRequest.evidence:type_name -> declog.v1.Evidence
-	32, // 2: declog.v1.SubmitResponse.certificate:type_name -> declog.v1.Certificate
-	33, // 3: declog.v1.SubmitResponse.ingress_hint:type_name -> declog.v1.IngressHint
-	34, // 4: declog.v1.SubmitActionRequest.signed_action:type_name -> declog.v1.SignedAction
-	32, // 5: declog.v1.SubmitActionResponse.certificate:type_name -> declog.v1.Certificate
-	35, // 6: declog.v1.SubmitClaimRequest.signed_claim:type_name -> declog.v1.SignedClaim
-	32, // 7: declog.v1.SubmitClaimResponse.certificate:type_name -> declog.v1.Certificate
-	36, // 8: declog.v1.GetConfigurationResponse.version:type_name -> declog.v1.ConfigurationVersion
-	37, // 9: declog.v1.GetConfigurationResponse.suspensions:type_name -> declog.v1.SuspensionRecord
-	38, // 10: declog.v1.GetConfigurationResponse.restrictions:type_name -> declog.v1.RestrictionRecord
-	39, // 11: declog.v1.GetDecisionRequest.proposal:type_name -> declog.v1.Proposal
+	31, // 0: declog.v1.SubmitRequest.signed_proposal:type_name -> declog.v1.SignedProposal
+	32, // 1: declog.v1.SubmitRequest.evidence:type_name -> declog.v1.Evidence
+	33, // 2: declog.v1.SubmitResponse.certificate:type_name -> declog.v1.Certificate
+	34, // 3: declog.v1.SubmitResponse.ingress_hint:type_name -> declog.v1.IngressHint
+	35, // 4: declog.v1.SubmitActionRequest.signed_action:type_name -> declog.v1.SignedAction
+	33, // 5: declog.v1.SubmitActionResponse.certificate:type_name -> declog.v1.Certificate
+	36, // 6: declog.v1.SubmitClaimRequest.signed_claim:type_name -> declog.v1.SignedClaim
+	33, // 7: declog.v1.SubmitClaimResponse.certificate:type_name -> declog.v1.Certificate
+	37, // 8: declog.v1.GetConfigurationResponse.version:type_name -> declog.v1.ConfigurationVersion
+	38, // 9: declog.v1.GetConfigurationResponse.suspensions:type_name -> declog.v1.SuspensionRecord
+	39, // 10: declog.v1.GetConfigurationResponse.restrictions:type_name -> declog.v1.RestrictionRecord
+	40, // 11: declog.v1.GetDecisionRequest.proposal:type_name -> declog.v1.Proposal
 	0,  // 12: declog.v1.GetDecisionResponse.state:type_name -> declog.v1.ProposalState
-	32, // 13: declog.v1.GetDecisionResponse.certificate:type_name -> declog.v1.Certificate
-	33, // 14: declog.v1.GetDecisionResponse.ingress_hint:type_name -> declog.v1.IngressHint
-	40, // 15: declog.v1.ReadLogResponse.checkpoint:type_name -> declog.v1.QuorumCertificate
-	41, // 16: declog.v1.ReadLogResponse.range:type_name -> declog.v1.EntryRange
-	42, // 17: declog.v1.SearchRequest.query:type_name -> declog.v1.SearchQuery
-	32, // 18: declog.v1.SearchResponse.certificates:type_name -> declog.v1.Certificate
-	43, // 19: declog.v1.GetEvidenceResponse.manifest:type_name -> declog.v1.Manifest
-	44, // 20: declog.v1.JudgeCaseRequest.change:type_name -> declog.v1.Change
-	31, // 21: declog.v1.JudgeCaseRequest.evidence:type_name -> declog.v1.Evidence
-	45, // 22: declog.v1.JudgeCaseRequest.policy:type_name -> declog.v1.Policy
-	46, // 23: declog.v1.JudgeCaseResponse.vote:type_name -> declog.v1.Vote
-	27, // 24: declog.v1.SetFaultsRequest.faults:type_name -> declog.v1.Faults
+	33, // 13: declog.v1.GetDecisionResponse.certificate:type_name -> declog.v1.Certificate
+	34, // 14: declog.v1.GetDecisionResponse.ingress_hint:type_name -> declog.v1.IngressHint
+	41, // 15: declog.v1.ReadLogResponse.checkpoint:type_name -> declog.v1.QuorumCertificate
+	42, // 16: declog.v1.ReadLogResponse.range:type_name -> declog.v1.EntryRange
+	43, // 17: declog.v1.SearchRequest.query:type_name -> declog.v1.SearchQuery
+	33, // 18: declog.v1.SearchResponse.certificates:type_name -> declog.v1.Certificate
+	44, // 19: declog.v1.GetEvidenceResponse.manifest:type_name -> declog.v1.Manifest
+	45, // 20: declog.v1.JudgeCaseRequest.change:type_name -> declog.v1.Change
+	32, // 21: declog.v1.JudgeCaseRequest.evidence:type_name -> declog.v1.Evidence
+	46, // 22: declog.v1.JudgeCaseRequest.policy:type_name -> declog.v1.Policy
+	47, // 23: declog.v1.JudgeCaseResponse.vote:type_name -> declog.v1.Vote
+	28, // 24: declog.v1.SetFaultsRequest.faults:type_name -> declog.v1.Faults
 	26, // 25: declog.v1.GetStatusResponse.usage:type_name -> declog.v1.ResourceUsage
-	47, // 26: declog.v1.GetStatusResponse.outage:type_name -> declog.v1.OutageStatus
-	48, // 27: declog.v1.GetStatusResponse.drift:type_name -> declog.v1.DriftStatus
-	49, // 28: declog.v1.GetStatusResponse.archive:type_name -> declog.v1.ArchiveStatus
-	50, // 29: declog.v1.GetStatusResponse.failing_domains:type_name -> declog.v1.FailingDomain
-	51, // 30: declog.v1.GetStatusResponse.escalations:type_name -> declog.v1.EscalationStatus
-	52, // 31: declog.v1.GetStatusResponse.pending_heights:type_name -> declog.v1.IndexRange
-	28, // 32: declog.v1.Faults.judge_timing:type_name -> declog.v1.JudgeTiming
-	29, // 33: declog.v1.Faults.interruption:type_name -> declog.v1.Interruption
-	1,  // 34: declog.v1.DecisionService.Submit:input_type -> declog.v1.SubmitRequest
-	9,  // 35: declog.v1.DecisionService.GetDecision:input_type -> declog.v1.GetDecisionRequest
-	11, // 36: declog.v1.DecisionService.ReadLog:input_type -> declog.v1.ReadLogRequest
-	13, // 37: declog.v1.DecisionService.Search:input_type -> declog.v1.SearchRequest
-	53, // 38: declog.v1.DecisionService.ListEscalations:input_type -> declog.v1.ListEscalationsRequest
-	15, // 39: declog.v1.DecisionService.GetEvidence:input_type -> declog.v1.GetEvidenceRequest
-	17, // 40: declog.v1.DecisionService.GetRationale:input_type -> declog.v1.GetRationaleRequest
-	3,  // 41: declog.v1.DecisionService.SubmitAction:input_type -> declog.v1.SubmitActionRequest
-	5,  // 42: declog.v1.DecisionService.SubmitClaim:input_type -> declog.v1.SubmitClaimRequest
-	7,  // 43: declog.v1.DecisionService.GetConfiguration:input_type -> declog.v1.GetConfigurationRequest
-	24, // 44: declog.v1.DecisionService.GetStatus:input_type -> declog.v1.GetStatusRequest
-	19, // 45: declog.v1.DecisionService.JudgeCase:input_type -> declog.v1.JudgeCaseRequest
-	54, // 46: declog.v1.DecisionService.ProveConsistency:input_type -> declog.v1.ProveConsistencyRequest
-	23, // 47: declog.v1.DecisionService.GetEpochs:input_type -> declog.v1.GetEpochsRequest
-	21, // 48: declog.v1.DecisionService.SetFaults:input_type -> declog.v1.SetFaultsRequest
-	2,  // 49: declog.v1.DecisionService.Submit:output_type -> declog.v1.SubmitResponse
-	10, // 50: declog.v1.DecisionService.GetDecision:output_type -> declog.v1.GetDecisionResponse
-	12, // 51: declog.v1.DecisionService.ReadLog:output_type -> declog.v1.ReadLogResponse
-	14, // 52: declog.v1.DecisionService.Search:output_type -> declog.v1.SearchResponse
-	55, // 53: declog.v1.DecisionService.ListEscalations:output_type -> declog.v1.ListEscalationsResponse
-	16, // 54: declog.v1.DecisionService.GetEvidence:output_type -> declog.v1.GetEvidenceResponse
-	18, // 55: declog.v1.DecisionService.GetRationale:output_type -> declog.v1.GetRationaleResponse
-	4,  // 56: declog.v1.DecisionService.SubmitAction:output_type -> declog.v1.SubmitActionResponse
-	6,  // 57: declog.v1.DecisionService.SubmitClaim:output_type -> declog.v1.SubmitClaimResponse
-	8,  // 58: declog.v1.DecisionService.GetConfiguration:output_type -> declog.v1.GetConfigurationResponse
-	25, // 59: declog.v1.DecisionService.GetStatus:output_type -> declog.v1.GetStatusResponse
-	20, // 60: declog.v1.DecisionService.JudgeCase:output_type -> declog.v1.JudgeCaseResponse
-	56, // 61: declog.v1.DecisionService.ProveConsistency:output_type -> declog.v1.ProveConsistencyResponse
-	57, // 62: declog.v1.DecisionService.GetEpochs:output_type -> declog.v1.EpochChain
-	22, // 63: declog.v1.DecisionService.SetFaults:output_type -> declog.v1.SetFaultsResponse
-	49, // [49:64] is the sub-list for method output_type
-	34, // [34:49] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	48, // 26: declog.v1.GetStatusResponse.outage:type_name -> declog.v1.OutageStatus
+	49, // 27: declog.v1.GetStatusResponse.drift:type_name -> declog.v1.DriftStatus
+	50, // 28: declog.v1.GetStatusResponse.archive:type_name -> declog.v1.ArchiveStatus
+	51, // 29: declog.v1.GetStatusResponse.failing_domains:type_name -> declog.v1.FailingDomain
+	52, // 30: declog.v1.GetStatusResponse.escalations:type_name -> declog.v1.EscalationStatus
+	53, // 31: declog.v1.GetStatusResponse.pending_heights:type_name -> declog.v1.IndexRange
+	27, // 32: declog.v1.ResourceUsage.steps:type_name -> declog.v1.StepHistogram
+	29, // 33: declog.v1.Faults.judge_timing:type_name -> declog.v1.JudgeTiming
+	30, // 34: declog.v1.Faults.interruption:type_name -> declog.v1.Interruption
+	1,  // 35: declog.v1.DecisionService.Submit:input_type -> declog.v1.SubmitRequest
+	9,  // 36: declog.v1.DecisionService.GetDecision:input_type -> declog.v1.GetDecisionRequest
+	11, // 37: declog.v1.DecisionService.ReadLog:input_type -> declog.v1.ReadLogRequest
+	13, // 38: declog.v1.DecisionService.Search:input_type -> declog.v1.SearchRequest
+	54, // 39: declog.v1.DecisionService.ListEscalations:input_type -> declog.v1.ListEscalationsRequest
+	15, // 40: declog.v1.DecisionService.GetEvidence:input_type -> declog.v1.GetEvidenceRequest
+	17, // 41: declog.v1.DecisionService.GetRationale:input_type -> declog.v1.GetRationaleRequest
+	3,  // 42: declog.v1.DecisionService.SubmitAction:input_type -> declog.v1.SubmitActionRequest
+	5,  // 43: declog.v1.DecisionService.SubmitClaim:input_type -> declog.v1.SubmitClaimRequest
+	7,  // 44: declog.v1.DecisionService.GetConfiguration:input_type -> declog.v1.GetConfigurationRequest
+	24, // 45: declog.v1.DecisionService.GetStatus:input_type -> declog.v1.GetStatusRequest
+	19, // 46: declog.v1.DecisionService.JudgeCase:input_type -> declog.v1.JudgeCaseRequest
+	55, // 47: declog.v1.DecisionService.ProveConsistency:input_type -> declog.v1.ProveConsistencyRequest
+	23, // 48: declog.v1.DecisionService.GetEpochs:input_type -> declog.v1.GetEpochsRequest
+	21, // 49: declog.v1.DecisionService.SetFaults:input_type -> declog.v1.SetFaultsRequest
+	2,  // 50: declog.v1.DecisionService.Submit:output_type -> declog.v1.SubmitResponse
+	10, // 51: declog.v1.DecisionService.GetDecision:output_type -> declog.v1.GetDecisionResponse
+	12, // 52: declog.v1.DecisionService.ReadLog:output_type -> declog.v1.ReadLogResponse
+	14, // 53: declog.v1.DecisionService.Search:output_type -> declog.v1.SearchResponse
+	56, // 54: declog.v1.DecisionService.ListEscalations:output_type -> declog.v1.ListEscalationsResponse
+	16, // 55: declog.v1.DecisionService.GetEvidence:output_type -> declog.v1.GetEvidenceResponse
+	18, // 56: declog.v1.DecisionService.GetRationale:output_type -> declog.v1.GetRationaleResponse
+	4,  // 57: declog.v1.DecisionService.SubmitAction:output_type -> declog.v1.SubmitActionResponse
+	6,  // 58: declog.v1.DecisionService.SubmitClaim:output_type -> declog.v1.SubmitClaimResponse
+	8,  // 59: declog.v1.DecisionService.GetConfiguration:output_type -> declog.v1.GetConfigurationResponse
+	25, // 60: declog.v1.DecisionService.GetStatus:output_type -> declog.v1.GetStatusResponse
+	20, // 61: declog.v1.DecisionService.JudgeCase:output_type -> declog.v1.JudgeCaseResponse
+	57, // 62: declog.v1.DecisionService.ProveConsistency:output_type -> declog.v1.ProveConsistencyResponse
+	58, // 63: declog.v1.DecisionService.GetEpochs:output_type -> declog.v1.EpochChain
+	22, // 64: declog.v1.DecisionService.SetFaults:output_type -> declog.v1.SetFaultsResponse
+	50, // [50:65] is the sub-list for method output_type
+	35, // [35:50] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_api_proto_init() }
@@ -2590,7 +2667,7 @@ func file_declog_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_api_proto_rawDesc), len(file_declog_v1_api_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

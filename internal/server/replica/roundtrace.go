@@ -1,0 +1,46 @@
+package replica
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/server/environment"
+	"github.com/pilgrim-cloud/declog/internal/server/trace"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// roundTracer times the rounds that the replica leads.
+type roundTracer struct {
+	environment      *environment.Environment
+	latest, previous tracedProposal
+}
+
+type tracedProposal struct {
+	id         signing.Digest
+	proposedAt time.Duration
+	// hasWork is set if the leader had work at the certificate, so that no idle interval followed.
+	hasWork bool
+}
+
+func (t *roundTracer) recordProposal(id signing.Digest) {
+	if t.latest.hasWork {
+		t.environment.RecordStepSince(trace.LeaderRound, t.latest.proposedAt)
+	}
+	t.previous, t.latest = t.latest, tracedProposal{id: id, proposedAt: t.environment.GetElapsed()}
+}
+
+func (t *roundTracer) recordCertificate(id signing.Digest, hasWork bool) {
+	if id == t.latest.id {
+		t.latest.hasWork = hasWork
+		t.environment.RecordStepSince(trace.LeaderCertificate, t.latest.proposedAt)
+	}
+}
+
+func (t *roundTracer) recordBallot(signed *pb.SignedBallot) {
+	if bytes.Equal(signed.GetVotedBlockId(), t.latest.id[:]) {
+		t.environment.RecordStepSince(trace.LeaderTimelyBallot, t.latest.proposedAt)
+	} else if bytes.Equal(signed.GetVotedBlockId(), t.previous.id[:]) {
+		t.environment.RecordStepSince(trace.LeaderLateBallot, t.previous.proposedAt)
+	}
+}

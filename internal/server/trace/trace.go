@@ -1,0 +1,80 @@
+// Package trace counts the durations of the steps of proposals and rounds. docs/reference/benchmarks.md defines the steps.
+package trace
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// Step names an interval, as "group/name". The steps of the groups verdict and decision exclude each other.
+type Step int
+
+// The steps, in the order of a report.
+const (
+	AdmissionToBallot Step = iota
+	AdmissionToReceipt
+	DecisionAfter2Blocks
+	DecisionAfter3Blocks
+	DecisionAfter4Blocks
+	DecisionAfterMoreBlocks
+	VerdictReady
+	VerdictLacksBundle
+	VerdictAwaitsCheck
+	VerdictAwaitsJudge
+	LeaderCertificate
+	LeaderRound
+	LeaderTimelyBallot
+	LeaderLateBallot
+	VoterExecution
+	VoterLogSync
+	VoterSafetySync
+	VoterVote
+	stepCount
+)
+
+var stepNames = [stepCount]string{
+	"ingress/to_ballot", "ingress/to_receipt",
+	"decision/2_blocks", "decision/3_blocks", "decision/4_blocks", "decision/more_blocks",
+	"verdict/ready", "verdict/lacks_bundle", "verdict/awaits_check", "verdict/awaits_judge",
+	"leader/certificate", "leader/round", "leader/timely_ballot", "leader/late_ballot",
+	"voter/execution", "voter/log_sync", "voter/safety_sync", "voter/vote",
+}
+
+const (
+	firstBucketBound   = 250 * time.Microsecond
+	bucketsPerDoubling = 4
+	maxBucketIndex     = 16 * bucketsPerDoubling
+)
+
+// GetBucketBound returns the longest duration in the bucket at index. The last bucket also has all longer ones.
+func GetBucketBound(index int) time.Duration {
+	return time.Duration(float64(firstBucketBound) * math.Exp2(float64(index)/bucketsPerDoubling))
+}
+
+// Trace holds a histogram for each step. The zero value is empty. It is not safe for concurrent use.
+type Trace struct {
+	totals       [stepCount]time.Duration
+	bucketCounts [stepCount][]uint64
+}
+
+// RecordStep counts one occurrence of step.
+func (t *Trace) RecordStep(step Step, duration time.Duration) {
+	index := min(int(math.Ceil(bucketsPerDoubling*math.Log2(max(float64(duration)/float64(firstBucketBound), 1)))), maxBucketIndex)
+	for len(t.bucketCounts[step]) <= index {
+		t.bucketCounts[step] = append(t.bucketCounts[step], 0)
+	}
+	t.bucketCounts[step][index]++
+	t.totals[step] += duration
+}
+
+// Encode returns the histograms of all steps, in their order.
+func (t *Trace) Encode() []*pb.StepHistogram {
+	histograms := make([]*pb.StepHistogram, stepCount)
+	for step, name := range stepNames {
+		histograms[step] = &pb.StepHistogram{Name: name, TotalSeconds: t.totals[step].Seconds(), BucketCounts: slices.Clone(t.bucketCounts[step])}
+	}
+	return histograms
+}
