@@ -78,7 +78,7 @@ var mutants = []mutant{
 	},
 	{
 		"the manifest alone yields no key of a rationale",
-		[]patch{{"internal/server/rationale/cipher.go", "evidence.GetContents()...", "nil"}},
+		[]patch{{"internal/server/rationale/cipher.go", "material[:secretSize]", "nil"}},
 		"./internal/server/rationale", "TestTextNeedsTheContentsOfAllEvidenceItems", "decrypt text",
 	},
 	{
@@ -93,7 +93,7 @@ var mutants = []mutant{
 	},
 	{
 		"the key of a rationale depends on its evidence",
-		[]patch{{"internal/server/rationale/cipher.go", "*pb.Evidence) Key {", "*pb.Evidence) Key {\n\tevidence = nil"}},
+		[]patch{{"internal/server/rationale/cipher.go", "*bundle.Bundle) Key {", "*bundle.Bundle) Key {\n\tevidence = &bundle.Bundle{}"}},
 		simPackage, "TestRedactionAfterTheLossOfTheAuthorSparesTheOtherTextsOfItsBundle", "the key of another entry",
 	},
 	{

@@ -9,6 +9,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/verify"
 )
 
 // checkFullCertificates builds the full certificate of every decision from the finalized blocks, and verifies it.
@@ -20,6 +21,10 @@ func (c *checker) checkFullCertificates() {
 
 // verifyFullCertificates covers the decisions from firstIndex on, and uses only the blocks from firstHeight on.
 func (c *checker) verifyFullCertificates(firstIndex, firstHeight uint64) error {
+	return c.visitFullCertificates(c.entries[firstIndex:c.checkpoint.GetHeader().GetCheckpoint().GetLogSize()], firstHeight, func(*pb.Certificate) {})
+}
+
+func (c *checker) visitFullCertificates(decisions []*verify.Decision, firstHeight uint64, visit func(*pb.Certificate)) error {
 	logSize, tree := c.checkpoint.GetHeader().GetCheckpoint().GetLogSize(), testonly.New(rfc6962.DefaultHasher)
 	for _, decision := range c.entries {
 		tree.AppendData(signing.Marshal(decision.Entry))
@@ -30,7 +35,7 @@ func (c *checker) verifyFullCertificates(firstIndex, firstHeight uint64) error {
 		}
 		return c.blocks[c.finalizedIDs[height-1]].Block, nil
 	}
-	for _, decision := range c.entries[firstIndex:logSize] {
+	for _, decision := range decisions {
 		if decision.Entry.GetDecision() == nil {
 			continue
 		}
@@ -46,6 +51,7 @@ func (c *checker) verifyFullCertificates(firstIndex, firstHeight uint64) error {
 		if err != nil {
 			return fmt.Errorf("entry %d has no full certificate that verifies: %w", decision.Index, err)
 		}
+		visit(certificate)
 	}
 	return nil
 }

@@ -42,6 +42,9 @@ func (n *node) findRationale(decision *verify.Decision, author int) error {
 
 func (n *node) findRationaleText(decision *verify.Decision, author int, expected []byte) error {
 	err := n.findRationaleByDigest(decision, author, sha256.Sum256(expected), expected)
+	if !errors.Is(err, rationale.ErrNotDurable) {
+		return err
+	}
 	for _, digest := range n.listSharedRationaleDigests(decision, author) {
 		if errors.Is(err, rationale.ErrNotDurable) {
 			err = n.findRationaleByDigest(decision, author, digest, expected)

@@ -12,16 +12,13 @@ import (
 
 // listSharedRationaleDigests reads the author's ballots, as a client does.
 func (s *simulation) listSharedRationaleDigests(decision *verify.Decision, author int) (digests []signing.Digest) {
-	certificate := &pb.Certificate{Entry: decision.Entry}
-	decision.Configuration.AttachExcerpt(certificate)
-	requireNoError(s.checker.verifier.AttachBallots(certificate, func(height uint64) (*pb.Block, error) {
-		return s.checker.blocks[s.checker.finalizedIDs[height-1]].Block, nil
-	}))
-	for _, reference := range require.Value(verify.ListRationales(certificate)) {
-		if reference.Validator == author && reference.IsShared {
-			digests = append(digests, reference.Digest)
+	requireNoError(s.checker.visitFullCertificates([]*verify.Decision{decision}, 0, func(certificate *pb.Certificate) {
+		for _, reference := range require.Value(verify.ListRationales(certificate)) {
+			if reference.Validator == author && reference.IsShared {
+				digests = append(digests, reference.Digest)
+			}
 		}
-	}
+	}))
 	return digests
 }
 

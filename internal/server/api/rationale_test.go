@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -24,6 +25,7 @@ import (
 	"github.com/pilgrim-cloud/declog/judge/simulated"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/verify"
 )
 
 const liarIndex = 0
@@ -120,4 +122,31 @@ func TestEqualTextOnAnotherEntryMakesNoRationaleDurable(t *testing.T) {
 	}
 	_, err := service.GetRationale(c.ctx, &pb.GetRationaleRequest{Digest: digest[:], Index: &second.Index})
 	require.ErrorContains(t, err, "not yet durable")
+}
+
+func TestClientReadsTheRationalesOfABurstUnderTheirSharedDigests(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithTexts(t, "the backup is recent", &atomic.Bool{})
+	decisions := make([]*verify.Decision, 16)
+	var group sync.WaitGroup
+	for index := range decisions {
+		request := c.newRequest(uint64(index), workload.Valid)
+		group.Go(func() { decisions[index] = require.Value(c.client.Submit(c.ctx, request)) })
+	}
+	group.Wait()
+	sharedCount := 0
+	for _, decision := range decisions {
+		for _, reference := range require.Value(c.client.ListRationales(c.ctx, decision)) {
+			read := require.Value(c.client.ReadRationale(c.ctx, reference))
+			if reference.Validator == liarIndex && !read.AwaitsDispersal {
+				t.Errorf("the undispersed rationale %+v is reported as durable", reference)
+			}
+			if reference.IsShared {
+				sharedCount++
+			}
+		}
+	}
+	if sharedCount == 0 {
+		t.Error("no rationale has a shared digest")
+	}
 }
