@@ -61,6 +61,14 @@ func CreateDirectory(path string, permissions fs.FileMode) error {
 	return errors.Join(os.MkdirAll(path, permissions), syncDirectory(parent))
 }
 
+// RenameDirectory moves a directory whose files are synced to another name within its parent.
+func RenameDirectory(oldPath, newPath string) error {
+	if err := syncDirectory(oldPath); err != nil {
+		return err
+	}
+	return errors.Join(os.Rename(oldPath, newPath), syncDirectory(filepath.Dir(newPath)))
+}
+
 func syncDirectory(path string) error {
 	directory, err := os.Open(path)
 	if err != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
 	"github.com/pilgrim-cloud/declog/internal/operator/audit"
+	"github.com/pilgrim-cloud/declog/internal/operator/export"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/verify"
@@ -22,6 +23,7 @@ type redactCommand struct {
 	*console.Application
 	flags                 actionFlags
 	itemNames             []string
+	exportDirectory       string
 	redactsAll            bool
 	firstIndex, lastIndex uint64
 }
@@ -31,7 +33,8 @@ func NewRedactCommand(app *console.Application) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "redact INDEX|ID [--item NAME... | --all-items] --config C (--key K... | --output FILE)",
 		Short: "Withhold evidence from clients and validators for good, with the operators' threshold",
-		Long: `The command reads each manifest of the log, and the action lists the entries that have any of the items.
+		Long: `The command reads each manifest of the log, or with --export only the candidates, and the action lists the entries that have any of the items.
+Each 1,000 entries take one action. With --output, the further ones are FILE.2, FILE.3 and so on; submit them in that order.
 All evidence and all rationales of those entries become unreadable, and validators refuse new proposals with the items.
 Digests and receipts stay valid. Shards stay on the validators' disks, so also rotate a leaked secret.
 If INDEX is a redaction, the command extends it to the entries that it does not list.`,
@@ -46,6 +49,7 @@ If INDEX is a redaction, the command extends it to the entries that it does not 
 	flags.BoolVar(&r.redactsAll, "all-items", false, "redact every item of the entry, including those that other entries share")
 	flags.Uint64Var(&r.firstIndex, "from", 0, "first `INDEX` to search for the items (default: the first retained entry)")
 	flags.Uint64Var(&r.lastIndex, "to", 0, "last `INDEX` to search (default: the end of the log)")
+	flags.StringVar(&r.exportDirectory, "export", "", "`DIRECTORY` of 'declog export'; of its entries, only those that may have the items are read from the log")
 	command.MarkFlagsMutuallyExclusive("item", "all-items")
 	return command
 }
@@ -67,9 +71,7 @@ func (r *redactCommand) runRedaction(command *cobra.Command, arguments []string)
 		return errors.New("no entry of the searched range has the items, apart from those that are already redacted")
 	}
 	for len(entries) > 0 && err == nil {
-		err = r.flags.runAction(command, r.Application, func(_ context.Context, _ *client.Client, state governance.State) (*governance.Draft, error) {
-			return wrapDraft(state)(state.DraftRedaction(r.flags.reason, itemDigests, entries...))
-		})
+		err = r.runActions(command, itemDigests, entries)
 		if err != nil || r.flags.draftPath != "" || command.Flags().Changed("to") {
 			return err
 		}
@@ -83,6 +85,26 @@ func (r *redactCommand) runRedaction(command *cobra.Command, arguments []string)
 		})
 	}
 	return err
+}
+
+// runActions begins with the last entries, because the submission of a draft checks that no later entry remains readable.
+func (r *redactCommand) runActions(command *cobra.Command, itemDigests [][]byte, entries []*pb.Entry) error {
+	slices.Reverse(entries)
+	for offset, listed := range slices.Collect(slices.Chunk(entries, governance.MaxRedactedBundles)) {
+		flags := r.flags
+		if offset > 0 && flags.draftPath != "" {
+			flags.draftPath += fmt.Sprintf(".%d", offset+1)
+		}
+		if err := flags.runAction(command, r.Application, func(_ context.Context, _ *client.Client, state governance.State) (*governance.Draft, error) {
+			return wrapDraft(state)(state.DraftRedaction(flags.reason, itemDigests, listed...))
+		}); err != nil {
+			return err
+		}
+		if offset > 0 && flags.draftPath != "" {
+			_ = r.PrintNote("the redaction also needs the draft " + flags.draftPath)
+		}
+	}
+	return nil
 }
 
 func (r *redactCommand) selectItems(ctx context.Context, cluster *client.Client, decision *verify.Decision) ([][]byte, error) {
@@ -110,7 +132,11 @@ func (r *redactCommand) findEntries(command *cobra.Command, cluster *client.Clie
 	}
 	bar := r.NewProgressBar("entries")
 	defer bar.Clear()
-	return searched.FindEntriesToRedact(command.Context(), cluster, itemDigests, func(index uint64) {
+	readEntries := audit.LogRange.ReadEntries
+	if r.exportDirectory != "" {
+		readEntries = export.NewCandidateReader(r.exportDirectory, export.SelectByItem(itemDigests))
+	}
+	return searched.FindEntriesToRedact(command.Context(), cluster, readEntries, itemDigests, func(index uint64) {
 		r.firstIndex = index + 1
 		bar.ShowCount(index-searched.FirstIndex, searched.Count)
 	})
@@ -135,7 +161,7 @@ func checkRedactionIsComplete(ctx context.Context, app *console.Application, clu
 	}
 	searched := audit.LogRange{FirstIndex: app.SkipPrunedEntries(ctx, cluster, bundles[len(bundles)-1].GetEntryIndex()+1), Timeout: timeout}
 	bar := app.NewProgressBar("entries")
-	entries, err := searched.FindEntriesToRedact(ctx, cluster, action.GetRedaction().GetItemDigests(), func(index uint64) { bar.ShowCount(index-searched.FirstIndex, 0) })
+	entries, err := searched.FindEntriesToRedact(ctx, cluster, audit.LogRange.ReadEntries, action.GetRedaction().GetItemDigests(), func(index uint64) { bar.ShowCount(index-searched.FirstIndex, 0) })
 	bar.Clear()
 	if err != nil {
 		return fmt.Errorf("the redaction is in force, but the search for later entries with its items failed (%s); %s", err.Error(), remedy)

@@ -22,6 +22,7 @@ import (
 
 const (
 	maxAuditParallelism = 1024
+	maxSampleCount      = 10_000_000
 	auditSaveInterval   = time.Second
 )
 
@@ -29,6 +30,7 @@ type auditCommand struct {
 	*console.Application
 	cluster               console.ClusterFlags
 	firstIndex, lastIndex uint64
+	sampleCount           uint64
 	parallelism           int
 	statePath             string
 	receiptPaths          []string
@@ -37,7 +39,7 @@ type auditCommand struct {
 func NewAuditCommand(app *console.Application) *cobra.Command {
 	a := &auditCommand{Application: app}
 	command := &cobra.Command{
-		Use:   "audit --config C [--from N] [--to N] [--state FILE] [--receipt FILE]...",
+		Use:   "audit --config C [--from N] [--to N] [--state FILE | --sample N] [--receipt FILE]...",
 		Short: "Verify the full certificate of every entry in a range",
 		Long: `Check that the entries form one gap-free log, and for each that its ballots' signatures, its evidence and every
 justification verify from genesis. Exit 0 only if all do. With --state, a second run tries the failures again and continues.`,
@@ -52,6 +54,8 @@ justification verify from genesis. Exit 0 only if all do. With --state, a second
 	flags.IntVar(&a.parallelism, "parallel", 8, "`NUMBER` of certificates in flight")
 	flags.StringArrayVar(&a.receiptPaths, "receipt", nil, "first check that the log continues the history of the saved certificate in `FILE`")
 	flags.StringVar(&a.statePath, "state", "", "keep the progress in `FILE`, and resume from it")
+	flags.Uint64Var(&a.sampleCount, "sample", 0, "verify only this `NUMBER` of random entries, and bound the fraction of the others that would fail")
+	command.MarkFlagsMutuallyExclusive("state", "sample")
 	return command
 }
 
@@ -65,6 +69,9 @@ func (a *auditCommand) runAudit(command *cobra.Command) error {
 	}
 	if a.parallelism < 1 || a.parallelism > maxAuditParallelism {
 		return console.NewUsageError("--parallel is %d, expected 1 to %d", a.parallelism, maxAuditParallelism)
+	}
+	if command.Flags().Changed("sample") && (a.sampleCount < 1 || a.sampleCount > maxSampleCount) {
+		return console.NewUsageError("--sample is %d, expected 1 to %d", a.sampleCount, maxSampleCount)
 	}
 	cluster, err := a.cluster.OpenClient()
 	if err != nil {
@@ -82,6 +89,9 @@ func (a *auditCommand) runAudit(command *cobra.Command) error {
 	if !command.Flags().Changed("from") {
 		firstRetainedIndex = a.SkipPrunedEntries(ctx, cluster, 0)
 		a.firstIndex = firstRetainedIndex
+	}
+	if a.sampleCount > 0 {
+		return a.auditSample(ctx, cluster, endIndex)
 	}
 	progress, err := a.loadProgress(cluster.GetLog().ID.String(), command.Flags().Changed("from"))
 	if err != nil {
@@ -152,26 +162,60 @@ func (s auditSource) ReadLog(ctx context.Context, firstIndex uint64) iter.Seq2[*
 	return s.ReadAvailableLog(ctx, firstIndex, s.command.cluster.Timeout/2, func() { _ = s.command.PrintNote(audit.StaleEndNotice) })
 }
 
-func (a *auditCommand) sweepRange(ctx context.Context, cluster *client.Client, progress *audit.Progress, firstRetainedIndex, endIndex uint64) error {
-	// The validators' claims only scale the bar.
-	logSize := progress.NextIndex
+// estimateLogSize returns the greatest of minSize and the validators' unverified claims. It only scales a progress bar.
+func estimateLogSize(ctx context.Context, cluster *client.Client, minSize uint64) uint64 {
 	for _, status := range cluster.SurveyValidators(ctx).Statuses {
-		logSize = max(logSize, status.GetLogSize())
+		minSize = max(minSize, status.GetLogSize())
 	}
+	return minSize
+}
+
+func (a *auditCommand) newSweep(cluster *client.Client, firstRetainedIndex, endIndex uint64, observe func(*audit.Progress) error) audit.Sweep {
+	return audit.Sweep{
+		Source: auditSource{cluster, a}, EndIndex: endIndex, FirstRetainedIndex: firstRetainedIndex, Parallelism: a.parallelism, Timeout: a.cluster.Timeout, Observe: observe,
+		FetchFirstRetainedIndex: func(ctx context.Context) uint64 { return cluster.SurveyValidators(ctx).GetFirstRetainedIndex() },
+	}
+}
+
+func (a *auditCommand) auditSample(ctx context.Context, cluster *client.Client, endIndex uint64) error {
+	sizeCtx, cancel := context.WithTimeout(ctx, a.cluster.Timeout)
+	defer cancel()
+	logSize, err := cluster.GetLogSize(sizeCtx)
+	if err != nil {
+		return fmt.Errorf("read the size of the log: %w", err)
+	} else if logSize <= a.firstIndex || logSize < endIndex && endIndex != math.MaxUint64 {
+		return fmt.Errorf("the log has no entry with index %d", logSize)
+	}
+	endIndex = min(endIndex, logSize)
+	bar, checkedCount := a.NewProgressBar("entries"), uint64(0)
+	sample, err := a.newSweep(cluster, 0, endIndex, func(*audit.Progress) error {
+		checkedCount++
+		bar.ShowCount(checkedCount, min(a.sampleCount, endIndex-a.firstIndex))
+		return nil
+	}).RunSample(ctx, cluster.GetLog().ID.String(), a.firstIndex, a.sampleCount)
+	if bar.Clear(); err != nil {
+		return err
+	}
+	if a.JSONOutput {
+		err = a.PrintJSON(sample)
+	} else if a.printResults(&sample.Progress, sample.Count, "random entries"); len(sample.Failures) == 0 {
+		a.PrintText("with %g%% confidence, at most %.3g%% of the %d entries would fail", 100*sample.Confidence, 100*sample.MaxFailingFraction, endIndex-a.firstIndex)
+	}
+	return errors.Join(err, checkAuditResult(&sample.Progress, 0, 0))
+}
+
+func (a *auditCommand) sweepRange(ctx context.Context, cluster *client.Client, progress *audit.Progress, firstRetainedIndex, endIndex uint64) error {
+	logSize := estimateLogSize(ctx, cluster, progress.NextIndex)
 	bar := a.NewProgressBar("entries")
 	defer bar.Clear()
 	total, resumedIndex, savedAt := max(min(logSize, endIndex), progress.NextIndex)-progress.NextIndex, progress.NextIndex, time.Time{}
-	sweep := audit.Sweep{
-		Source: auditSource{cluster, a}, EndIndex: endIndex, FirstRetainedIndex: firstRetainedIndex, Parallelism: a.parallelism, Timeout: a.cluster.Timeout,
-		FetchFirstRetainedIndex: func(ctx context.Context) uint64 { return cluster.SurveyValidators(ctx).GetFirstRetainedIndex() },
-		Observe: func(progress *audit.Progress) error {
-			if bar.ShowCount(progress.NextIndex-resumedIndex, total); time.Since(savedAt) < auditSaveInterval {
-				return nil
-			}
-			savedAt = time.Now()
-			return progress.WriteFile(a.statePath)
-		},
-	}
+	sweep := a.newSweep(cluster, firstRetainedIndex, endIndex, func(progress *audit.Progress) error {
+		if bar.ShowCount(progress.NextIndex-resumedIndex, total); time.Since(savedAt) < auditSaveInterval {
+			return nil
+		}
+		savedAt = time.Now()
+		return progress.WriteFile(a.statePath)
+	})
 	return errors.Join(sweep.Run(ctx, progress), progress.WriteFile(a.statePath))
 }
 
@@ -189,9 +233,13 @@ func (a *auditCommand) printProgress(progress *audit.Progress) error {
 	if a.JSONOutput {
 		return a.PrintJSON(progress)
 	}
-	count := progress.NextIndex - progress.FirstIndex
-	a.PrintText("%d of %d entries from index %d verified in full, with %d signed ballots and %s of evidence",
-		count-progress.ExpiredCount-uint64(len(progress.Failures)+len(progress.Redacted)), count, progress.FirstIndex, progress.BallotCount, humanize.Bytes(progress.EvidenceBytes))
+	a.printResults(progress, progress.NextIndex-progress.FirstIndex, "entries")
+	return nil
+}
+
+func (a *auditCommand) printResults(progress *audit.Progress, count uint64, subject string) {
+	a.PrintText("%d of %d %s from index %d verified in full, with %d signed ballots and %s of evidence",
+		count-progress.ExpiredCount-uint64(len(progress.Failures)+len(progress.Redacted)), count, subject, progress.FirstIndex, progress.BallotCount, humanize.Bytes(progress.EvidenceBytes))
 	for _, outcome := range slices.Sorted(maps.Keys(progress.Outcomes)) {
 		a.PrintText("  %s: %d", console.EscapeText(outcome), progress.Outcomes[outcome])
 	}
@@ -207,5 +255,4 @@ func (a *auditCommand) printProgress(progress *audit.Progress) error {
 	for _, failure := range progress.Failures {
 		a.PrintText("entry %d failed: %s", failure.Index, console.EscapeText(failure.Error))
 	}
-	return nil
 }

@@ -92,9 +92,13 @@ func (l *LogCommand) printEntries(ctx context.Context, cluster *client.Client, o
 	})
 }
 
+func (l *LogCommand) getRange() audit.LogRange {
+	return audit.LogRange{FirstIndex: l.FirstIndex, Count: l.count, IsFollowed: l.follow, Timeout: l.Cluster.Timeout, OnStaleEnd: l.onStaleEnd}
+}
+
 // ReadEntries calls handleEntry for each entry of the selected range.
 func (l *LogCommand) ReadEntries(ctx context.Context, cluster *client.Client, handleEntry func(*verify.Decision) error) error {
-	return audit.LogRange{FirstIndex: l.FirstIndex, Count: l.count, IsFollowed: l.follow, Timeout: l.Cluster.Timeout, OnStaleEnd: l.onStaleEnd}.ReadEntries(ctx, cluster, handleEntry)
+	return l.getRange().ReadEntries(ctx, cluster, handleEntry)
 }
 
 func writeLogLine(output io.Writer, decision *verify.Decision, asJSON bool) error {

@@ -4,12 +4,14 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"sync/atomic"
 
 	"github.com/spf13/cobra"
 
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
 	"github.com/pilgrim-cloud/declog/internal/operator/audit"
+	"github.com/pilgrim-cloud/declog/internal/operator/export"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/verify"
 )
@@ -17,6 +19,7 @@ import (
 func NewRecountCommand(app *console.Application) *cobra.Command {
 	var reader LogCommand
 	var names []string
+	var exportDirectory string
 	command := &cobra.Command{
 		Use:   "recount --without NAME --config C",
 		Short: "List the committed entries that depended on a lineage, source, validator or attestor",
@@ -46,18 +49,28 @@ had signed nothing. List the entries that do not pass, then the totals. The time
 			if err != nil {
 				return console.NewUsageError("--without: %w", err)
 			}
-			return recountEntries(command.Context(), app, cluster, &reader, exclusion)
+			return recountEntries(command.Context(), app, cluster, &reader, exclusion, exportDirectory)
 		},
 	}
 	reader.addFlags(command)
 	command.Flags().StringArrayVar(&names, "without", nil, "`NAME` of a lineage, source, validator or attestor, optionally with a prefix such as source:; repeatable")
+	command.Flags().StringVar(&exportDirectory, "export", "", "`DIRECTORY` of 'declog export'; of its entries, only those that may not pass are read from the log")
 	cobra.CheckErr(command.MarkFlagRequired("without"))
 	return command
 }
 
-func recountEntries(ctx context.Context, app *console.Application, cluster *client.Client, reader *LogCommand, exclusion *audit.Exclusion) error {
+func recountEntries(ctx context.Context, app *console.Application, cluster *client.Client, reader *LogCommand, exclusion *audit.Exclusion, exportDirectory string) error {
 	counts := map[string]int{}
-	err := reader.ReadEntries(ctx, cluster, func(decision *verify.Decision) error {
+	var exportedPassCount atomic.Uint64
+	readEntries := audit.LogRange.ReadEntries
+	if exportDirectory != "" {
+		readEntries = export.NewCandidateReader(exportDirectory, export.SelectForRecount(exclusion, func(ctx context.Context, index uint64) (*verify.Decision, error) {
+			ctx, cancel := context.WithTimeout(ctx, reader.Cluster.Timeout)
+			defer cancel()
+			return cluster.GetByIndex(ctx, index)
+		}, &exportedPassCount))
+	}
+	err := readEntries(reader.getRange(), ctx, cluster, func(decision *verify.Decision) error {
 		if decision.Outcome != pb.Outcome_OUTCOME_COMMITTED {
 			return nil
 		}
@@ -77,7 +90,7 @@ func recountEntries(ctx context.Context, app *console.Application, cluster *clie
 	if err != nil {
 		return err
 	}
-	fails, undetermined, passes := counts[audit.ResultFails], counts[audit.ResultUndetermined], counts[audit.ResultPasses]
+	fails, undetermined, passes := counts[audit.ResultFails], counts[audit.ResultUndetermined], counts[audit.ResultPasses]+int(exportedPassCount.Load())
 	if app.JSONOutput {
 		return app.PrintJSON(map[string]any{
 			"committed": fails + undetermined + passes, "fails": fails, "undetermined": undetermined, "passes": passes, "notice": audit.RecountNotice,

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,22 +13,24 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pilgrim-cloud/declog/client"
-	"github.com/pilgrim-cloud/declog/governance"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
 const itemSearchParallelism = 16
 
+// ErrLostEvidence means that more than f validators report the evidence of an entry as lost.
+var ErrLostEvidence = errors.New("evidence is lost")
+
 // FindEntriesToRedact returns the decisions of the range that have any of the items, and that no redaction lists yet.
-// It reads the manifest of each decision, and calls reportProgress with each index.
+// It reads the manifest of each decision that readEntries yields, and calls reportProgress with each index.
 // It skips, with a warning, an entry whose evidence is lost.
-func (r LogRange) FindEntriesToRedact(ctx context.Context, cluster *client.Client, itemDigests [][]byte, reportProgress func(index uint64)) ([]*pb.Entry, error) {
+func (r LogRange) FindEntriesToRedact(ctx context.Context, cluster *client.Client, readEntries EntryReader, itemDigests [][]byte, reportProgress func(index uint64)) ([]*pb.Entry, error) {
 	var mutex sync.Mutex
 	var entries []*pb.Entry
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(itemSearchParallelism)
-	readErr := r.ReadEntries(groupCtx, cluster, func(decision *verify.Decision) error {
+	readErr := readEntries(r, groupCtx, cluster, func(decision *verify.Decision) error {
 		reportProgress(decision.Index)
 		group.Go(func() error {
 			isMatch, err := r.hasUnlistedItem(groupCtx, cluster, decision, itemDigests)
@@ -39,9 +42,6 @@ func (r LogRange) FindEntriesToRedact(ctx context.Context, cluster *client.Clien
 			if isMatch {
 				entries = append(entries, decision.Entry)
 			}
-			if len(entries) > governance.MaxRedactedBundles {
-				return fmt.Errorf("more than %d entries up to index %d have the items, which is the limit of one redaction; redact a shorter range, and then extend it", governance.MaxRedactedBundles, decision.Index)
-			}
 			return nil
 		})
 		return groupCtx.Err()
@@ -49,6 +49,7 @@ func (r LogRange) FindEntriesToRedact(ctx context.Context, cluster *client.Clien
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
+	slices.SortFunc(entries, func(a, b *pb.Entry) int { return cmp.Compare(a.GetIndex(), b.GetIndex()) })
 	return entries, readErr
 }
 
@@ -69,6 +70,17 @@ func isReportedLost(survey client.Survey, index uint64) bool {
 	return reportCount > survey.Epoch.ByzantineCount
 }
 
+// FetchManifest is Client.GetManifest with the range's timeout. It can also return ErrLostEvidence.
+func (r LogRange) FetchManifest(ctx context.Context, cluster manifestSource, decision *verify.Decision) (*pb.Manifest, error) {
+	readCtx, cancel := context.WithTimeout(ctx, r.Timeout)
+	defer cancel()
+	manifest, err := cluster.GetManifest(readCtx, decision)
+	if err != nil && !errors.Is(err, client.ErrRedacted) && ctx.Err() == nil && isReportedLost(cluster.SurveyValidators(ctx), decision.Index) {
+		return nil, fmt.Errorf("%w: %w", ErrLostEvidence, err)
+	}
+	return manifest, err
+}
+
 func (r LogRange) hasUnlistedItem(ctx context.Context, cluster manifestSource, decision *verify.Decision, itemDigests [][]byte) (bool, error) {
 	if decision.Entry.GetDecision() == nil {
 		return false, nil
@@ -76,13 +88,11 @@ func (r LogRange) hasUnlistedItem(ctx context.Context, cluster manifestSource, d
 	isSelected := func(digest []byte) bool {
 		return slices.ContainsFunc(itemDigests, func(selected []byte) bool { return bytes.Equal(selected, digest) })
 	}
-	readCtx, cancel := context.WithTimeout(ctx, r.Timeout)
-	defer cancel()
-	manifest, err := cluster.GetManifest(readCtx, decision)
+	manifest, err := r.FetchManifest(ctx, cluster, decision)
 	if refusal, isRedacted := errors.AsType[*client.RedactionError](err); isRedacted {
 		return !refusal.IsListed() && slices.ContainsFunc(refusal.Redaction.GetAction().GetRedaction().GetItemDigests(), isSelected), nil
 	}
-	if err != nil && ctx.Err() == nil && isReportedLost(cluster.SurveyValidators(ctx), decision.Index) {
+	if errors.Is(err, ErrLostEvidence) {
 		slog.Warn("the redaction omits an entry whose evidence is lost; extend it if that evidence returns", "index", decision.Index, "error", err)
 		return false, nil
 	}

@@ -26,6 +26,17 @@ type LogRange struct {
 	OnStaleEnd func()
 }
 
+// GetEndIndex returns the index after the range.
+func (r LogRange) GetEndIndex() uint64 {
+	if r.Count == 0 || r.Count > math.MaxUint64-r.FirstIndex {
+		return math.MaxUint64
+	}
+	return r.FirstIndex + r.Count
+}
+
+// EntryReader is LogRange.ReadEntries, or a function that skips entries which its caller would ignore.
+type EntryReader func(r LogRange, ctx context.Context, cluster *client.Client, handleEntry func(*verify.Decision) error) error
+
 // ReadEntries calls handleEntry for each verified entry of the range.
 func (r LogRange) ReadEntries(ctx context.Context, cluster *client.Client, handleEntry func(*verify.Decision) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)

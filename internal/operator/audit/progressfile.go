@@ -10,11 +10,15 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/textfile"
 )
 
+func newProgress(logID string, firstIndex uint64) *Progress {
+	return &Progress{LogID: logID, FirstIndex: firstIndex, NextIndex: firstIndex, Outcomes: map[string]uint64{}, Failures: []Failure{}}
+}
+
 // OpenProgress reads the file at path, or creates it for a sweep from firstIndex. An empty path means no file.
 func OpenProgress(path, logID string, firstIndex uint64) (*Progress, error) {
 	content, err := textfile.ReadFile(path, textfile.MaxMessageBytes)
 	if errors.Is(err, fs.ErrNotExist) {
-		progress := &Progress{LogID: logID, FirstIndex: firstIndex, NextIndex: firstIndex, Outcomes: map[string]uint64{}, Failures: []Failure{}}
+		progress := newProgress(logID, firstIndex)
 		return progress, progress.WriteFile(path)
 	}
 	progress := &Progress{}

@@ -105,7 +105,7 @@ func (e *Exclusion) RecountDecision(decision *verify.Decision, getManifest func(
 	endorsers := decision.Endorsers.Subtract(excluded)
 	possible := validatorset.NewRange(len(decision.Configuration.Validators)).Subtract(decodeBitmap(record.GetVotes().GetRejectedBy())).Subtract(excluded)
 	var manifest *pb.Manifest
-	for index, obligation := range decision.Configuration.FindDomainByPolicy(record.GetPolicyDigest()).Policy.Source.GetObligations() {
+	for index, obligation := range listObligations(decision) {
 		remaining := slices.DeleteFunc(slices.Clone(obligation.GetAttestors()), e.excludesAttestor)
 		if len(remaining) == len(obligation.GetAttestors()) {
 			continue
@@ -136,26 +136,48 @@ func (e *Exclusion) RecountDecision(decision *verify.Decision, getManifest func(
 			possible = validatorset.Set{}
 		}
 	}
-	rule := removeMinimums(decision.Rule, excluded)
-	commits := func(endorsers validatorset.Set) bool {
-		return rule.EvaluateTally(policy.Tally{
-			Endorsers: endorsers, Rejecters: decision.Rejecters.Subtract(excluded), IsPastDeadline: true,
-			Panel: decision.PinnedPanel, WaivedLineage: record.GetWaivedLineage(),
-		}).Outcome == pb.Outcome_OUTCOME_COMMITTED
-	}
+	commits := newCommitCheck(decision, excluded)
 	recount.RemainingWeight, recount.PossibleWeight = decision.Rule.SumWeight(endorsers), decision.Rule.SumWeight(possible)
 	if decision.Panel != nil {
 		recount.RemainingWeight = decision.Rule.SumWeight(endorsers.Intersect(decision.Panel.Members))
 	}
 	switch {
-	case commits(endorsers):
+	case commits(endorsers, decision.Rejecters):
 		recount.Result = ResultPasses
-	case commits(possible):
+	case commits(possible, decision.Rejecters):
 		recount.Result = ResultUndetermined
 	default:
 		recount.Result = ResultFails
 	}
 	return recount, nil
+}
+
+// TallyCheck reports whether a decision with these votes passes a recount.
+type TallyCheck func(endorsers, rejecters validatorset.Set) bool
+
+// NewTallyCheck returns the check for all commits with the configuration, domain, panel and waiver of decision.
+// If an obligation accepts an excluded attestor, the votes do not suffice, and the check passes nothing.
+func (e *Exclusion) NewTallyCheck(decision *verify.Decision) TallyCheck {
+	for _, obligation := range listObligations(decision) {
+		if slices.ContainsFunc(obligation.GetAttestors(), e.excludesAttestor) {
+			return func(_, _ validatorset.Set) bool { return false }
+		}
+	}
+	return newCommitCheck(decision, e.findValidators(decision.Configuration))
+}
+
+func listObligations(decision *verify.Decision) []*pb.Obligation {
+	return decision.Configuration.FindDomainByPolicy(decision.Entry.GetDecision().GetPolicyDigest()).Policy.Source.GetObligations()
+}
+
+func newCommitCheck(decision *verify.Decision, excluded validatorset.Set) TallyCheck {
+	rule := removeMinimums(decision.Rule, excluded)
+	return func(endorsers, rejecters validatorset.Set) bool {
+		return rule.EvaluateTally(policy.Tally{
+			Endorsers: endorsers.Subtract(excluded), Rejecters: rejecters.Subtract(excluded), IsPastDeadline: true,
+			Panel: decision.PinnedPanel, WaivedLineage: decision.Entry.GetDecision().GetWaivedLineage(),
+		}).Outcome == pb.Outcome_OUTCOME_COMMITTED
+	}
 }
 
 func (e *Exclusion) findValidators(log *genesis.Log) (excluded validatorset.Set) {

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/client"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/verify"
 )
@@ -153,8 +154,8 @@ func (s *Sweep) runUntilExpiry(ctx context.Context, progress *Progress) error {
 		if err := finishChecks(s.Parallelism - 1); err != nil {
 			return err
 		}
-		if len(progress.Failures) >= maxFailures {
-			return fmt.Errorf("stopped after %d failures", len(progress.Failures))
+		if err := progress.checkFailureCount(); err != nil {
+			return err
 		}
 		if decision.Index+1 >= s.EndIndex {
 			break
@@ -165,8 +166,16 @@ func (s *Sweep) runUntilExpiry(ctx context.Context, progress *Progress) error {
 	return finishChecks(0)
 }
 
-func hashEntry(decision *verify.Decision) string {
-	return fmt.Sprintf("%x", sha256.Sum256(signing.Marshal(decision.Entry)))
+// HashEntry returns the digest by which a saved result recognizes its history.
+func HashEntry(entry *pb.Entry) string {
+	return fmt.Sprintf("%x", sha256.Sum256(signing.Marshal(entry)))
+}
+
+func (p *Progress) checkFailureCount() error {
+	if len(p.Failures) >= maxFailures {
+		return fmt.Errorf("stopped after %d failures", len(p.Failures))
+	}
+	return nil
 }
 
 // checkContinuation fails unless the log still has the last entry that progress covers, or retention has deleted it.
@@ -177,7 +186,7 @@ func (s Sweep) checkContinuation(ctx context.Context, progress *Progress) error 
 	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
 	defer cancel()
 	last, err := s.Source.GetByIndex(ctx, progress.NextIndex-1)
-	if err == nil && progress.LastEntryDigest != "" && hashEntry(last) != progress.LastEntryDigest {
+	if err == nil && progress.LastEntryDigest != "" && HashEntry(last.Entry) != progress.LastEntryDigest {
 		err = errors.New("it has another entry there")
 	}
 	if err != nil {
@@ -208,7 +217,7 @@ func (s Sweep) startCheck(ctx context.Context, index uint64, listed *verify.Deci
 
 func (p *Progress) recordCheck(c *check) {
 	if p.NextIndex = max(p.NextIndex, c.index+1); c.listed != nil {
-		p.LastEntryDigest = hashEntry(c.listed)
+		p.LastEntryDigest = HashEntry(c.listed.Entry)
 	}
 	p.Failures = slices.DeleteFunc(p.Failures, func(failure Failure) bool { return failure.Index == c.index })
 	if errors.Is(c.err, client.ErrRedacted) {

@@ -1,0 +1,150 @@
+package export
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/internal/durable"
+	"github.com/pilgrim-cloud/declog/internal/operator/audit"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+// Exporter adds the entries of a range that Directory lacks. Exporters with disjoint ranges may share a directory.
+type Exporter struct {
+	Cluster   *client.Client
+	Directory string
+	Range     audit.LogRange
+	// Parallelism bounds the manifests in flight.
+	Parallelism int
+	// PartInterval is the time from a part's first entry to its publication, and thus the work that a crash can discard.
+	PartInterval time.Duration
+	// ReportEntry is called with the index of each entry that has been added to a part.
+	ReportEntry func(index uint64)
+}
+
+// Run publishes the entries that it has read, also if it fails or ctx ends.
+func (e Exporter) Run(ctx context.Context) error {
+	if err := durable.CreateDirectory(e.Directory, directoryPermissions); err != nil {
+		return err
+	}
+	parts, err := listParts(e.Directory, 0, math.MaxUint64)
+	if len(parts) > 0 {
+		err = parts[len(parts)-1].checkHistory(ctx, e.Cluster, e.Directory, e.Range.Timeout)
+	}
+	for _, gap := range listGaps(e.Range, parts) {
+		if err == nil {
+			err = e.exportRange(ctx, gap)
+		}
+	}
+	return err
+}
+
+// listGaps returns the ranges within whole that none of parts has.
+func listGaps(whole audit.LogRange, parts []part) (gaps []audit.LogRange) {
+	gap, endIndex := whole, whole.GetEndIndex()
+	for _, p := range append(parts, part{endIndex, endIndex}) {
+		if gapEndIndex := min(p.firstIndex, endIndex); gap.FirstIndex < gapEndIndex {
+			if gap.Count = gapEndIndex - gap.FirstIndex; gapEndIndex == math.MaxUint64 {
+				gap.Count = 0
+			}
+			gaps = append(gaps, gap)
+		}
+		gap.FirstIndex = max(gap.FirstIndex, p.endIndex)
+	}
+	return gaps
+}
+
+// pendingEntry is an entry whose manifest is being fetched.
+type pendingEntry struct {
+	done chan struct{}
+	rows entryRows
+	err  error
+}
+
+func (e Exporter) exportRange(parent context.Context, gap audit.LogRange) error {
+	group, ctx := errgroup.WithContext(parent)
+	pending := make(chan *pendingEntry, e.Parallelism-1)
+	group.Go(func() error {
+		defer close(pending)
+		return gap.ReadEntries(ctx, e.Cluster, func(decision *verify.Decision) error {
+			entry := &pendingEntry{done: make(chan struct{})}
+			select {
+			case pending <- entry:
+				go func() {
+					defer close(entry.done)
+					entry.rows, entry.err = e.fetchRows(ctx, decision)
+				}()
+			case <-ctx.Done():
+			}
+			return ctx.Err()
+		})
+	})
+	var writeErr error
+	group.Go(func() error {
+		for first := range pending {
+			if writeErr = e.writePart(first, pending); writeErr != nil {
+				break
+			}
+		}
+		return writeErr
+	})
+	err := group.Wait()
+	if writeErr != nil && !errors.Is(writeErr, context.Canceled) {
+		return writeErr
+	} else if gap.IsFollowed && parent.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+func (e Exporter) fetchRows(ctx context.Context, decision *verify.Decision) (entryRows, error) {
+	if decision.Entry.GetDecision() == nil {
+		return buildRows(decision, nil, ""), nil
+	}
+	switch manifest, err := e.Range.FetchManifest(ctx, e.Cluster, decision); {
+	case err == nil:
+		return buildRows(decision, manifest, evidenceListed), nil
+	case errors.Is(err, client.ErrRedacted):
+		return buildRows(decision, nil, evidenceRedacted), nil
+	case errors.Is(err, audit.ErrLostEvidence):
+		return buildRows(decision, nil, evidenceLost), nil
+	default:
+		return entryRows{}, errors.Join(fmt.Errorf("read the manifest of entry %d: %w", decision.Index, err), ctx.Err())
+	}
+}
+
+// writePart publishes entry and those that follow it, until PartInterval has passed, pending is closed or an entry has failed.
+func (e Exporter) writePart(entry *pendingEntry, pending <-chan *pendingEntry) error {
+	if <-entry.done; entry.err != nil {
+		return entry.err
+	}
+	writer, err := createPart(e.Directory, entry.rows.decision.Index)
+	if err != nil {
+		return err
+	}
+	defer writer.discard()
+	for deadline := time.After(e.PartInterval); entry != nil; {
+		if <-entry.done; entry.err != nil {
+			break
+		}
+		if err := writer.addEntry(entry.rows); err != nil {
+			return err
+		}
+		e.ReportEntry(entry.rows.decision.Index)
+		select {
+		case entry = <-pending:
+		case <-deadline:
+			entry = nil
+		}
+	}
+	if err := writer.publish(e.Cluster.GetLog().ID.String()); err != nil || entry == nil {
+		return err
+	}
+	return entry.err
+}
