@@ -110,8 +110,9 @@ func (c *testCluster) installModel(ctx context.Context, t *testing.T, model stri
 	require.NoError(t, err)
 	firewall := state.Log.FindDomain(domains.Firewall).Policy
 	config := collection.Config{
-		Validators: proto.CloneOf(state.Log.Configuration).GetValidators(),
-		Policies:   []*justification.Policy{firewall}, OutputPath: filepath.Join(t.TempDir(), "votes.csv"),
+		LabelsValidUntil: time.Now().AddDate(1, 0, 0),
+		Validators:       proto.CloneOf(state.Log.Configuration).GetValidators(),
+		Policies:         []*justification.Policy{firewall}, OutputPath: filepath.Join(t.TempDir(), "votes.csv"),
 	}
 	config.Validators[0].JudgeVersion = formatVersion(model)
 	for index := range 40 {

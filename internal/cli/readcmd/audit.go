@@ -181,6 +181,13 @@ func (a *auditCommand) auditSample(ctx context.Context, cluster *client.Client, 
 	sizeCtx, cancel := context.WithTimeout(ctx, a.cluster.Timeout)
 	defer cancel()
 	logSize, err := cluster.GetLogSize(sizeCtx)
+	if err == nil && logSize < endIndex { // That size may be stale.
+		tail := audit.LogRange{FirstIndex: logSize, Timeout: a.cluster.Timeout, OnStaleEnd: func() { _ = a.PrintNote(audit.StaleEndNotice) }}
+		err = tail.ReadEntries(ctx, cluster, func(*verify.Decision) error {
+			logSize++
+			return nil
+		})
+	}
 	if err != nil {
 		return fmt.Errorf("read the size of the log: %w", err)
 	} else if logSize <= a.firstIndex || logSize < endIndex && endIndex != math.MaxUint64 {

@@ -146,3 +146,26 @@ func TestSweepSkipsOnlyTheEntriesThatValidatorsReportAsExpired(t *testing.T) {
 		}
 	}
 }
+
+func TestSampleBoundsFailuresOnlyIfItFoundNone(t *testing.T) {
+	sample, err := newSweep(mockSource{size: 1000}).RunSample(t.Context(), "", 0, 459)
+	if err != nil || sample.VerifiedCount != 459 || sample.MaxFailingFraction > 0.01 || sample.MaxFailingFraction < 0.0099 {
+		t.Errorf("sample is %+v with error %v, expected a bound just below 1%%", sample, err)
+	}
+	sample, err = newSweep(mockSource{size: 1000, lostIndexes: []uint64{899, 900, 999}}).RunSample(t.Context(), "", 900, 459)
+	if err != nil || sample.Count != 100 || sample.MaxFailingFraction != 1 || len(sample.Failures) != 2 {
+		t.Errorf("sample is %+v with error %v, expected all 100 entries, 2 failures and no bound", sample, err)
+	}
+}
+
+func TestSampleIsUniform(t *testing.T) {
+	var counts [10]int
+	for range 10_000 {
+		for _, index := range drawIndexes(5, 15, 3) {
+			counts[index-5]++
+		}
+	}
+	if slices.Min(counts[:]) < 2650 || slices.Max(counts[:]) > 3350 { // 7.6 standard deviations.
+		t.Errorf("counts are %d, expected about 3000 each", counts)
+	}
+}

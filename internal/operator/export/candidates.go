@@ -2,6 +2,7 @@ package export
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"runtime"
 	"slices"
@@ -132,6 +133,10 @@ func SelectByItem(itemDigests [][]byte) Selector {
 			return err
 		}
 		return scan.openTable(scan.directory, itemsFile, func(items *parquet.File) error {
+			expected, _ := scan.decisions.Lookup(filterChecksumKey)
+			if checksum, err := computeFilterChecksum(items); err != nil || checksum != expected {
+				return errors.Join(errors.New("its Bloom filters are damaged or of another part; delete its directory, and export again"), err)
+			}
 			for _, group := range items.RowGroups() {
 				if err := scan.addItemMatches(group, isSelected); err != nil {
 					return err

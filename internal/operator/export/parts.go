@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"os"
 	"path/filepath"
@@ -48,7 +49,11 @@ func listParts(directory string, firstIndex, endIndex uint64) (parts []part, err
 
 // openTable calls useFile with one table of a part.
 func (p part) openTable(directory, table string, useFile func(*parquet.File) error) error {
-	file, err := os.Open(filepath.Join(directory, p.formatName(), table))
+	return openParquetFile(filepath.Join(directory, p.formatName(), table), useFile)
+}
+
+func openParquetFile(path string, useFile func(*parquet.File) error) error {
+	file, err := os.Open(path)
 	if err != nil {
 		return err
 	}
@@ -65,6 +70,19 @@ func (p part) openTable(directory, table string, useFile func(*parquet.File) err
 		return fmt.Errorf("%s: %w", file.Name(), err)
 	}
 	return nil
+}
+
+// computeFilterChecksum covers the Bloom filters of file, which have no checksum in Parquet. A damaged one would hide an item.
+func computeFilterChecksum(file *parquet.File) (string, error) {
+	checksum := crc32.NewIEEE()
+	for _, group := range file.Metadata().RowGroups {
+		for _, column := range group.Columns {
+			if _, err := io.CopyN(checksum, io.NewSectionReader(file, column.MetaData.BloomFilterOffset, file.Size()), int64(column.MetaData.BloomFilterLength)); err != nil {
+				return "", err
+			}
+		}
+	}
+	return fmt.Sprintf("%08x", checksum.Sum32()), nil
 }
 
 // scanRows reads the columns of Row. handleRow must not keep its argument.

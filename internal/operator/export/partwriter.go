@@ -22,7 +22,12 @@ const (
 )
 
 // The keys of the metadata in decisionsFile.
-const logIDKey, lastEntryKey, unlistedCountKey = "declog.log_id", "declog.last_entry_digest", "declog.unlisted_evidence_count"
+const (
+	logIDKey          = "declog.log_id"
+	lastEntryKey      = "declog.last_entry_digest"
+	unlistedCountKey  = "declog.unlisted_evidence_count"
+	filterChecksumKey = "declog.item_filter_checksum"
+)
 
 type tableWriter[Row any] struct {
 	*parquet.GenericWriter[Row]
@@ -95,10 +100,17 @@ func isUnlisted(evidenceState string) bool {
 }
 
 func (w *partWriter) publish(logID string) error {
+	if err := errors.Join(w.votes.syncFile(), w.items.syncFile(), openParquetFile(w.items.file.Name(), func(items *parquet.File) error {
+		checksum, err := computeFilterChecksum(items)
+		w.decisions.SetKeyValueMetadata(filterChecksumKey, checksum)
+		return err
+	})); err != nil {
+		return err
+	}
 	w.decisions.SetKeyValueMetadata(logIDKey, logID)
 	w.decisions.SetKeyValueMetadata(lastEntryKey, audit.HashEntry(w.lastEntry))
 	w.decisions.SetKeyValueMetadata(unlistedCountKey, strconv.Itoa(w.unlistedCount))
-	if err := errors.Join(w.decisions.syncFile(), w.votes.syncFile(), w.items.syncFile()); err != nil {
+	if err := w.decisions.syncFile(); err != nil {
 		return err
 	}
 	if others, err := listParts(w.exportDirectory, w.firstIndex, w.endIndex); err != nil {
