@@ -21,6 +21,16 @@ const startTimeout = 2 * time.Minute
 
 // StartSeaweedFS returns a function that opens a prefix of a new bucket.
 func StartSeaweedFS(t *testing.T) func(prefix string) objectstore.Bucket {
+	config, _ := StartSeaweedFSServer(t)
+	return func(prefix string) objectstore.Bucket {
+		prefixed := config
+		prefixed.URL += "/" + prefix
+		return require.Value(objectstore.OpenS3Bucket(context.WithoutCancel(t.Context()), prefixed))
+	}
+}
+
+// StartSeaweedFSServer returns the configuration of a new bucket, and a client that may create others.
+func StartSeaweedFSServer(t *testing.T) (objectstore.S3Config, *minio.Client) {
 	directory, s3Port := t.TempDir(), require.Value(ports.Reserve(1))
 	identitiesPath, credentialsPath := filepath.Join(directory, "identities.json"), filepath.Join(directory, "credentials")
 	identities := `{"identities": [{"name": "test", "credentials": [{"accessKey": "key", "secretKey": "secret"}], "actions": ["Admin", "Read", "Write", "List"]}]}`
@@ -40,15 +50,13 @@ func StartSeaweedFS(t *testing.T) func(prefix string) objectstore.Bucket {
 		_ = server.Wait() // It reports the signal.
 	})
 
-	openPrefix := func(prefix string) objectstore.Bucket {
-		return require.Value(objectstore.OpenS3Bucket(ctx, objectstore.S3Config{URL: fmt.Sprintf("http://127.0.0.1:%d/declog/%s", s3Port, prefix), CredentialsFile: credentialsPath}))
-	}
-	probe := openPrefix("probe")
+	config := objectstore.S3Config{URL: fmt.Sprintf("http://127.0.0.1:%d/declog", s3Port), CredentialsFile: credentialsPath}
+	probe := require.Value(objectstore.OpenS3Bucket(ctx, config))
 	client := require.Value(minio.New(fmt.Sprint("127.0.0.1:", s3Port), &minio.Options{Creds: credentials.NewStaticV4("key", "secret", ""), MaxRetries: 1}))
 	for deadline := time.Now().Add(startTimeout); ; time.Sleep(200 * time.Millisecond) {
 		_ = client.MakeBucket(ctx, "declog", minio.MakeBucketOptions{}) // It fails once the bucket exists.
 		if err := probe.Put("ready", []byte("ready")); err == nil {
-			return openPrefix
+			return config, client
 		} else if time.Now().After(deadline) {
 			t.Fatalf("SeaweedFS did not start: %v", err)
 		}

@@ -41,6 +41,7 @@ func RunChecks(ctx context.Context, config node.Config, peerTimeout time.Duratio
 	local := slices.Concat(
 		[]Result{describeIdentity(identity), checkKeyFile(config.KeyFile)},
 		checkDisk(config, identity),
+		checkBucket(ctx, config.Archive.S3),
 		checkJudge(ctx, config, identity),
 	)
 	// The ports open only now, because a peer stops listening soon after all hosts have answered it.

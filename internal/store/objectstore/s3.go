@@ -37,16 +37,34 @@ type S3Config struct {
 	UseRole bool `toml:"use_role,omitempty"`
 	// RoleEndpoint replaces the URL of AWS's token service or metadata service.
 	RoleEndpoint string `toml:"role_endpoint,omitempty"`
+	// Addressing is "path" or "virtual-hosted". By default, only the hosts of the large clouds get the bucket's name as a subdomain.
+	Addressing string `toml:"addressing,omitempty"`
+	// StorageClass, LockMode and LockDays apply to the shards of segments.
+	StorageClass string `toml:"storage_class,omitempty"`
+	LockMode     string `toml:"lock_mode,omitempty"`
+	LockDays     int    `toml:"lock_days,omitempty"`
 }
 
 type s3Bucket struct {
 	ctx          context.Context
 	client       *minio.Client
+	config       S3Config
 	name, prefix string
 }
 
 // OpenS3Bucket returns a Bucket whose calls fail once ctx ends. It sends no request.
 func OpenS3Bucket(ctx context.Context, config S3Config) (Bucket, error) {
+	bucket, err := openS3Bucket(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	return bucket, nil
+}
+
+func openS3Bucket(ctx context.Context, config S3Config) (*s3Bucket, error) {
+	if err := config.checkOptions(); err != nil {
+		return nil, err
+	}
 	location, err := url.Parse(config.URL)
 	if err != nil {
 		return nil, err
@@ -60,18 +78,20 @@ func OpenS3Bucket(ctx context.Context, config S3Config) (Bucket, error) {
 		return nil, err
 	}
 	// The callers retry, and a read asks another validator instead.
-	client, err := minio.New(location.Host, &minio.Options{Creds: source, Secure: location.Scheme == "https", Region: config.Region, MaxRetries: 1})
+	client, err := minio.New(location.Host, &minio.Options{
+		Creds: source, Secure: location.Scheme == "https", Region: config.Region, MaxRetries: 1, BucketLookup: lookupsByAddressing[config.Addressing],
+	})
 	if err != nil {
 		return nil, err
 	}
-	return &s3Bucket{ctx: ctx, client: client, name: name, prefix: prefix}, nil
+	return &s3Bucket{ctx: ctx, client: client, config: config, name: name, prefix: prefix}, nil
 }
 
 // ReopenS3Bucket returns a Bucket with the client and credentials of previous, whose calls fail once ctx ends.
 // It returns nil unless previous is an S3 bucket.
 func ReopenS3Bucket(ctx context.Context, previous Bucket) Bucket {
 	if b, isS3 := previous.(*s3Bucket); isS3 {
-		return &s3Bucket{ctx: ctx, client: b.client, name: b.name, prefix: b.prefix}
+		return &s3Bucket{ctx: ctx, client: b.client, config: b.config, name: b.name, prefix: b.prefix}
 	}
 	return nil
 }
@@ -100,8 +120,7 @@ func loadCredentials(config S3Config) (*credentials.Credentials, error) {
 func (b *s3Bucket) Put(key string, data []byte) error {
 	ctx, cancel := context.WithTimeout(b.ctx, S3TransferTimeout)
 	defer cancel()
-	options := minio.PutObjectOptions{SendContentMd5: true, DisableMultipart: true, DisableContentSha256: true}
-	_, err := b.client.PutObject(ctx, b.name, path.Join(b.prefix, key), bytes.NewReader(data), int64(len(data)), options)
+	_, err := b.client.PutObject(ctx, b.name, path.Join(b.prefix, key), bytes.NewReader(data), int64(len(data)), b.config.buildPutOptions(key))
 	return err
 }
 

@@ -1,0 +1,63 @@
+package objectstore
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
+)
+
+func setAccessKey(t *testing.T) {
+	t.Setenv("AWS_ACCESS_KEY_ID", "key")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
+}
+
+func TestAddressingSelectsTheHost(t *testing.T) {
+	setAccessKey(t)
+	for addressing, expected := range map[string]string{"path": "store.example/archive/a", "virtual-hosted": "archive.store.example/a"} {
+		b := require.Value(openS3Bucket(t.Context(), S3Config{URL: "https://store.example/archive", Region: "r", Addressing: addressing}))
+		if location := require.Value(b.client.PresignedGetObject(t.Context(), b.name, "a", time.Minute, nil)); location.Host+location.Path != expected { // It sends no request.
+			t.Errorf("URL is %s, expected %s", location, expected)
+		}
+	}
+}
+
+func TestInvalidOptionIsNamed(t *testing.T) {
+	for expected, config := range map[string]S3Config{
+		"addressing is": {Addressing: "dns"}, "read at once": {StorageClass: "glacier"}, `lock_mode is ""`: {LockDays: 1}, "lock_days is 0": {LockMode: "compliance"},
+	} {
+		require.ErrorContains(t, config.checkOptions(), expected)
+	}
+}
+
+func TestLifecycleRulesThatLoseOrKeepDataAreReported(t *testing.T) {
+	setAccessKey(t)
+	const oldVersions, expiration = "<NoncurrentVersionExpiration><NoncurrentDays>7</NoncurrentDays></NoncurrentVersionExpiration>", "<Expiration><Days>9</Days></Expiration>"
+	const offline = "<Transition><Days>90</Days><StorageClass>GLACIER</StorageClass></Transition>"
+	for rule, expected := range map[string]string{
+		oldVersions:              "",
+		oldVersions + expiration: "deletes current objects",
+		oldVersions + offline:    "takes them offline",
+		oldVersions + expiration + "<Filter><Prefix>other/</Prefix></Filter>":                                "keeps replaced and deleted objects",
+		oldVersions + "<Expiration><ExpiredObjectDeleteMarker>true</ExpiredObjectDeleteMarker></Expiration>": "",
+	} {
+		server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+			switch query := request.URL.Query(); {
+			case query.Has("lifecycle"):
+				fmt.Fprint(response, "<LifecycleConfiguration><Rule><Status>Enabled</Status>"+rule+"</Rule></LifecycleConfiguration>")
+			case query.Has("versioning"):
+				fmt.Fprint(response, "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")
+			case query.Has("object-lock"):
+				response.WriteHeader(http.StatusNotFound)
+			}
+		}))
+		problems, err := ListSettingsProblems(t.Context(), S3Config{URL: server.URL + "/archive/log", Region: "r"})
+		if server.Close(); err != nil || len(problems) != min(len(expected), 1) || !strings.Contains(fmt.Sprint(problems), expected) {
+			t.Errorf("problems of %s are %v with error %v, expected %q", rule, problems, err, expected)
+		}
+	}
+}
