@@ -44,7 +44,7 @@ func TestRedactedItemAndRationalesAreWithheldInBothTiers(t *testing.T) {
 	redactedName, keptName := items[position].GetName(), items[(position+1)%len(items)].GetName()
 	itemDigests := require.Value(governance.SelectItemDigests(request.Bundle.Manifest, redactedName))
 	searched := audit.LogRange{Count: renamed.Index + 1, Timeout: time.Minute}
-	if found := require.Value(searched.FindEntriesToRedact(c.ctx, c.client, itemDigests, func(uint64) {})); len(found) != 3 {
+	if found := require.Value(searched.FindEntriesToRedact(c.ctx, c.client, audit.LogRange.ReadEntries, itemDigests, func(uint64) {})); len(found) != 3 {
 		t.Fatalf("the search found %d entries with the item, expected 3", len(found))
 	}
 	action := require.Value(governance.State{Log: c.Log}.DraftRedaction("leak", itemDigests, leaked.Entry)).GetAction()
@@ -78,7 +78,7 @@ func TestRedactedItemAndRationalesAreWithheldInBothTiers(t *testing.T) {
 		require.ErrorIs(t, getError(c.client.GetItem(c.ctx, leaked, keptName)), client.ErrRedacted)
 		require.NoError(t, getError(c.client.GetItem(c.ctx, renamed, keptName)))
 		require.NoError(t, getError(c.client.GetBundle(c.ctx, unrelated)))
-		if found := require.Value(searched.FindEntriesToRedact(c.ctx, c.client, itemDigests, func(uint64) {})); len(found) != 2 {
+		if found := require.Value(searched.FindEntriesToRedact(c.ctx, c.client, audit.LogRange.ReadEntries, itemDigests, func(uint64) {})); len(found) != 2 {
 			t.Fatalf("the search found %d entries that the redaction does not list, expected 2", len(found))
 		}
 		require.NoError(t, getError(c.client.GetRationale(c.ctx, references[unrelated])))
