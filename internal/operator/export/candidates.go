@@ -22,7 +22,9 @@ import (
 const (
 	digestColumn = "digest"
 	// candidateBatchSize is the number of candidates that are fetched at once.
-	candidateBatchSize = 64
+	candidateBatchSize = 256
+	// lookupCost is the number of consecutive entries that cost as much as the receipt of one.
+	lookupCost = 24
 )
 
 // Selector finds the entries of a part that its caller must read from the log. It runs concurrently for several parts.
@@ -108,6 +110,18 @@ func scanParts(ctx context.Context, directory, logID string, parts []part, reque
 
 func fetchCandidates(ctx context.Context, cluster *client.Client, searched audit.LogRange, indexes []uint64, handleEntry func(*verify.Decision) error) error {
 	for batch := range slices.Chunk(indexes, candidateBatchSize) {
+		if span := batch[len(batch)-1] - batch[0] + 1; span < lookupCost*uint64(len(batch)-1) {
+			dense := audit.LogRange{FirstIndex: batch[0], Count: span, Timeout: searched.Timeout}
+			if err := dense.ReadEntries(ctx, cluster, func(decision *verify.Decision) error {
+				if _, isCandidate := slices.BinarySearch(batch, decision.Index); !isCandidate {
+					return nil
+				}
+				return handleEntry(decision)
+			}); err != nil {
+				return err
+			}
+			continue
+		}
 		batchCtx, cancel := context.WithTimeout(ctx, searched.Timeout)
 		decisions, err := cluster.WaitByIndexes(batchCtx, batch)
 		if cancel(); err != nil {
