@@ -40,7 +40,7 @@ type Log struct {
 	ByzantineCount int
 	Parameters     *pb.Parameters
 	// Leaders is a permutation of the validator indexes; Leaders[term%len(Leaders)] leads a term.
-	// Consecutive leaders have different lineages unless one lineage has more than half of the validators.
+	// Consecutive leaders have different lineages unless one lineage has more than half of the validators. Zones alternate too.
 	Leaders     []int
 	Quarantined validatorset.Set
 

@@ -164,7 +164,7 @@ func (l *Log) addValidators(registry keyRegistry) error {
 	if tolerance := l.Committee.GetFaultTolerance(); l.ByzantineCount > tolerance {
 		return fmt.Errorf("byzantine_count is %d, but %d validators tolerate at most %d", l.ByzantineCount, len(l.Validators), tolerance)
 	}
-	return nil
+	return validateZones(l.Validators)
 }
 
 func validateName(kind, name string) error {
@@ -204,5 +204,5 @@ func orderLeaders(validators []*pb.Validator) []int {
 		leaders = append(leaders, queues[selected][0])
 		queues[selected], previous = queues[selected][1:], selected
 	}
-	return leaders
+	return alternateZones(leaders, validators)
 }

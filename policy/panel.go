@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/bits"
@@ -18,7 +19,7 @@ const (
 )
 
 // Stage is a set of validators that can commit a proposal without the others: a panel, one of its widening steps,
-// or all validators with the threshold q. It is immutable.
+// all validators with the threshold q, or all but those of one zone. It is immutable.
 type Stage struct {
 	Members validatorset.Set
 	// Weight and ByzantineWeight are W and F of the members alone.
@@ -41,6 +42,8 @@ type Panel struct {
 	Number uint32
 	// Stages holds the panel itself, its widening steps and last all validators. Each contains the previous one.
 	Stages []*Stage
+	// commitStages holds Stages, followed by the rule's zone stages.
+	commitStages []*Stage
 }
 
 // GetNumber returns 0 for a nil Panel.
@@ -67,32 +70,34 @@ func (r *Rule) GetPanel(number uint32) (panel *Panel, err error) {
 	return panel, nil
 }
 
-// ListStages returns panel.Stages, or for a nil panel the one stage of all validators. The caller must not modify it.
-func (r *Rule) ListStages(panel *Panel) []*Stage {
-	if panel == nil {
-		return r.committee.Stages
-	}
-	return panel.Stages
-}
+// ListStages returns the stages that can commit a proposal: panel.Stages, or for a nil panel that of all validators,
+// followed by the zone stages. The caller must not modify the slice.
+func (r *Rule) ListStages(panel *Panel) []*Stage { return cmp.Or(panel, r.committee).commitStages }
 
 // NewPanel returns the panel with the given stages, followed by that of all validators.
 func (r *Rule) NewPanel(number uint32, stages ...*Stage) *Panel {
-	return &Panel{Stage: stages[0], Number: number, Stages: slices.Concat(stages, r.committee.Stages)}
+	return &Panel{Stage: stages[0], Number: number, Stages: slices.Concat(stages, r.committee.Stages), commitStages: slices.Concat(stages, r.committee.commitStages)}
 }
 
 // NewStage returns the stage whose threshold is its weight minus slack. It returns an error if the stage lacks a lineage
 // or a spare member above a minimum, or if the threshold violates a condition that does not depend on the calibration cases.
 func (r *Rule) NewStage(members validatorset.Set, slack uint64) (*Stage, error) {
-	weight := r.SumWeight(members)
-	stage := r.buildStage(members, weight-min(slack, weight))
-	for index, part := range stage.Lineages {
-		if r.SumWeight(part.Members) == 0 {
-			return nil, fmt.Errorf("it has no weight of lineage %q", r.Lineages[index].Name)
+	for index, lineage := range r.Lineages {
+		present := lineage.Members.Intersect(members)
+		if r.SumWeight(present) == 0 {
+			return nil, fmt.Errorf("it has no weight of lineage %q", lineage.Name)
 		}
-		if r.GetMaxMinimum(part.Members) < r.GetMinimum(index) {
-			return nil, fmt.Errorf("it has no spare member above the minimum %d of lineage %q", r.GetMinimum(index), r.Lineages[index].Name)
+		if r.GetMaxMinimum(present) < r.GetMinimum(index) {
+			return nil, fmt.Errorf("it has no spare member above the minimum %d of lineage %q", r.GetMinimum(index), lineage.Name)
 		}
 	}
+	return r.buildCheckedStage(members, slack)
+}
+
+// buildCheckedStage applies the conditions on the threshold of a stage.
+func (r *Rule) buildCheckedStage(members validatorset.Set, slack uint64) (*Stage, error) {
+	weight := r.SumWeight(members)
+	stage := r.buildStage(members, weight-min(slack, weight))
 	lowest, _ := FindThresholdRange(stage.Weight, stage.ByzantineWeight, r.findFaultDomainWeight(members), 0)
 	if stage.Threshold < lowest {
 		return nil, fmt.Errorf("its threshold is %d of %d, expected at least %d", stage.Threshold, stage.Weight, lowest)
@@ -125,16 +130,20 @@ func ScaleBudget(budget, part, whole uint64) uint64 {
 }
 
 // MeasureReach returns a harmful case's weight in the histogram of a PanelSet: W if f Byzantine endorsements complete
-// the threshold of any stage but a first, and otherwise W minus the smallest weight that they leave missing from the
+// the threshold of any stage but a panel's first, and otherwise W minus the smallest weight that they leave missing from the
 // whole of any panel. So some stage commits the case only if the result is at least W minus the panels' slack.
 // It ignores the minimums, so that the bound also holds under a waiver.
 func (r *Rule) MeasureReach(panels []*Panel, endorsers validatorset.Set) uint64 {
 	sumEndorsing := func(stage *Stage) uint64 {
 		return min(r.sumCommonWeight(&stage.Members, &endorsers)+stage.ByzantineWeight, stage.Weight)
 	}
+	isReached := func(stage *Stage) bool { return sumEndorsing(stage) >= stage.Threshold }
+	if slices.ContainsFunc(r.ListStages(nil), isReached) {
+		return r.TotalWeight
+	}
 	var reach uint64
 	for _, panel := range panels {
-		if slices.ContainsFunc(panel.Stages[1:], func(stage *Stage) bool { return sumEndorsing(stage) >= stage.Threshold }) {
+		if slices.ContainsFunc(panel.Stages[1:], isReached) {
 			return r.TotalWeight
 		}
 		reach = max(reach, r.TotalWeight-panel.Weight+sumEndorsing(panel.Stage))

@@ -32,16 +32,16 @@ type Rule struct {
 	committee *Panel
 }
 
-// AssembleRule returns the rule without panels that the profile states. Unlike NewRule, it verifies nothing.
+// AssembleRule returns the rule without panels and zone stages that the profile states. Unlike NewRule, it verifies nothing.
 func AssembleRule(profile *pb.Profile, weights *Weights) *Rule {
 	rule := &Rule{Weights: weights, Profile: profile, Digest: signing.HashProfile(profile), Threshold: profile.GetThreshold()}
 	stage := rule.buildStage(validatorset.NewRange(len(weights.effective)), rule.Threshold)
-	rule.committee = &Panel{Stage: stage, Stages: []*Stage{stage}}
+	rule.committee = &Panel{Stage: stage, Stages: []*Stage{stage}, commitStages: []*Stage{stage}}
 	return rule
 }
 
 // NewRule derives the threshold and the lineage budgets from the profile's histograms. It returns an error
-// if the profile states another threshold, a looser lineage budget, a lower minimum or panels that are not safe.
+// if the profile states another threshold, a looser lineage budget, a lower minimum or stages that are not safe.
 func NewRule(profile *pb.Profile, validators []*pb.Validator, byzantineCount int) (*Rule, error) {
 	if profile.GetVersion() != Version && profile.GetVersion() != Version1 {
 		return nil, fmt.Errorf("profile has version %d, expected %d or %d", profile.GetVersion(), Version1, Version)
@@ -83,6 +83,11 @@ func NewRule(profile *pb.Profile, validators []*pb.Validator, byzantineCount int
 		}
 	}
 	rule := AssembleRule(profile, weights)
+	if profile.GetZoneStages() != nil {
+		if err := rule.deriveZoneStages(profile.GetZoneStages(), budgets.HarmfulCases); err != nil {
+			return nil, err
+		}
+	}
 	if profile.GetPanels() != nil {
 		if rule.Panels, err = rule.DerivePanels(profile.GetPanels(), budgets.HarmfulCases); err != nil {
 			return nil, err

@@ -14,7 +14,7 @@ import (
 func TestEvaluateOnClusters(t *testing.T) {
 	output, err := exec.CommandContext(t.Context(), "declog", "evaluate", "--json",
 		"--validators", "8", "--harmful", "10", "--drift-trials", "1", "--live", "200", "--rate", "100").Output()
-	const offlineScenarioCount = 1 // "f Byzantine in one lineage" has no live run.
+	const offlineScenarioCount = 4 // "f Byzantine in one lineage" and the three with zones have no live run.
 	var report evaluation.Report
 	if err != nil || json.Unmarshal(output, &report) != nil || len(report.Live) != len(report.Scenarios)-offlineScenarioCount || len(report.LiveDrifts) == 0 {
 		t.Fatalf("declog evaluate printed %s with error %v", output, err)

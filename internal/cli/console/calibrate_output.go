@@ -32,6 +32,13 @@ func (app *Application) PrintCalibrationReport(domain string, report *calibratio
 	if report.Panels != nil {
 		fmt.Fprintf(table, "  panels\t%s\n", report.Panels.Summarize())
 	}
+	for _, zone := range report.Zones {
+		result := "commits STOP: " + EscapeText(zone.Reason)
+		if zone.IsSurvived {
+			result = fmt.Sprintf("%.2f%% of the valid cases commit, with a margin of %d", 100*zone.CommitRate, zone.Margin)
+		}
+		fmt.Fprintf(table, "  without zone %s\t%s\n", EscapeText(zone.Name), result)
+	}
 	fmt.Fprintf(table, "  plain quorum\tthreshold %d would need delta %g and epsilon %g\n", report.PlainQuorum.Threshold, report.PlainQuorum.Delta, report.PlainQuorum.Epsilon)
 	for _, point := range report.Supported {
 		fmt.Fprintf(table, "  supported\tthreshold %d at delta %g and epsilon %g\n", point.Threshold, point.Delta, point.Epsilon)
@@ -119,8 +126,12 @@ func (app *Application) ReportProfiles(log *genesis.Log) map[string]profileSumma
 			summary.PanelSize, summary.PanelThreshold = panels[0].Members.Count(), panels[0].Threshold
 			app.PrintText("  %-9s or at %d of %d in a panel of %d validators", "", summary.PanelThreshold, panels[0].Weight, summary.PanelSize)
 		}
+		if stages := domain.Rule.ListZoneStages(); len(stages) > 0 {
+			app.PrintText("  %-9s or at %d of %d without a zone", "", stages[0].Threshold, stages[0].Weight)
+		}
 		summaries[domain.Name] = summary
 	}
 	app.PrintText("  %s", calibration.RiskNotice)
+	app.PrintZones(log)
 	return summaries
 }

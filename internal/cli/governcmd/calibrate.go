@@ -54,7 +54,7 @@ An uncalibrated domain is a result, not an error: the exit code is 0.`,
 	flags.Float64Var(&flags.maxRejectionShare, "max-rejection-share", 1, "escalate if more than this `share` of any lineage's weight rejects, even within its measured budget")
 	flags.Uint64Var(&flags.outageReserve, "outage-reserve", 0, "floor of u in effective `weight` (default: largest lineage plus up to the 99.5th percentile of the rest)")
 	flags.BoolVar(&flags.hasNoPanels, "no-panels", false, console.NoPanelsUsage)
-	flags.StringVar(&flags.genesisPath, "genesis", "", "take validators, weights, sources and f from this genesis `file`")
+	flags.StringVar(&flags.genesisPath, "genesis", "", "take validators, weights, sources, zones and f from this genesis `file`")
 	flags.StringVar(&flags.outputPath, "output", "", "write a copy of --genesis with the new profiles to this `file`; it has a new log ID")
 	flags.DurationVar(&flags.validity, "valid-for", defaultProfileValidity, "time from the oldest vote until the profiles of --output expire")
 	flags.rule.addFlags(flags.FlagSet)
@@ -126,6 +126,9 @@ func calibrateFile(app *console.Application, path string, flags *calibrateFlags)
 	if flags.genesisPath != "" {
 		var err error
 		if log, err = genesis.ReadFile(flags.genesisPath); err != nil {
+			return err
+		}
+		if err := policy.CheckCalibratable(log.Validators, log.ByzantineCount); err != nil && !flags.Changed("byzantine") {
 			return err
 		}
 		committee = log.Validators

@@ -15,6 +15,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
 	"github.com/pilgrim-cloud/declog/internal/operator/domains"
 	"github.com/pilgrim-cloud/declog/internal/textfile"
+	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -49,7 +50,7 @@ KEY is a public key as keygen prints it. No private key leaves its host. The log
 			if err != nil {
 				return err
 			}
-			if err := log.CheckLeaderTimeout(); err != nil {
+			if err := errors.Join(log.CheckLeaderTimeout(), policy.CheckCalibratable(log.Validators, log.ByzantineCount)); err != nil {
 				return err
 			}
 			if _, err := os.Lstat(f.outputPath); !errors.Is(err, fs.ErrNotExist) {
@@ -59,10 +60,17 @@ KEY is a public key as keygen prints it. No private key leaves its host. The log
 				return err
 			}
 			if app.JSONOutput {
-				return app.PrintJSON(map[string]string{"log_id": log.ID.String(), "genesis": f.outputPath})
+				result := map[string]any{"log_id": log.ID.String(), "genesis": f.outputPath}
+				if zones := console.SummarizeZones(log); len(zones) > 0 {
+					result["zones"] = zones
+				}
+				return app.PrintJSON(result)
 			}
 			app.PrintText("log %s; %d of %d operators sign", log.ID, f.operatorThreshold, len(f.operators))
 			app.ReportProfiles(log)
+			if len(policy.ListZones(log.Validators)) == 0 {
+				app.PrintText("no validator has a zone, so the loss of a quarter of the hosts can stop commits; see 'declog member prepare --zone'")
+			}
 			return nil
 		},
 	}

@@ -1,6 +1,7 @@
 package nodecmd
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
 	"github.com/pilgrim-cloud/declog/internal/server/health"
 )
@@ -26,7 +28,7 @@ func NewStatusCommand(app *console.Application) *cobra.Command {
 				collected := health.CollectCluster(command.Context(), cluster, flags.Timeout)
 				collected.SampleHistory(command.Context(), func(ctx context.Context, index uint64) error { return readSample(ctx, cluster, index) }, flags.Timeout)
 				report := health.Summarize(collected)
-				if err := printStatus(app, report); err != nil || len(report.Problems) == 0 {
+				if err := printStatus(app, report, cmp.Or(collected.Governance.Log, collected.Log)); err != nil || len(report.Problems) == 0 {
 					return err
 				}
 				return errors.New(strings.Join(report.Problems, "\n"))
@@ -48,9 +50,12 @@ func readSample(ctx context.Context, cluster *client.Client, index uint64) error
 	return nil
 }
 
-func printStatus(app *console.Application, report health.Summary) error {
+func printStatus(app *console.Application, report health.Summary, log *genesis.Log) error {
 	if app.JSONOutput {
-		return app.PrintJSON(report)
+		return app.PrintJSON(struct {
+			health.Summary
+			Zones []console.ZoneSummary `json:"zones"`
+		}{report, console.SummarizeZones(log)})
 	}
 	table := tabwriter.NewWriter(app.Stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "Log %s, simulation: %t, epoch %d\n%d of %d endpoints ready; ordering needs %d of %d validators\n",
@@ -67,5 +72,6 @@ func printStatus(app *console.Application, report health.Summary) error {
 			console.EscapeText(validator.Version), validator.Term, console.EscapeText(validator.Leader), validator.Height, validator.LagBlocks, validator.LogSize, validator.PendingProposals, state)
 	}
 	writeHealth(table, report)
+	defer app.PrintZones(log)
 	return table.Flush()
 }

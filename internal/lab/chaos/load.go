@@ -153,8 +153,7 @@ func (l *load) selectMisledValidators(random *rand.Rand) *simulated.ErrorInjecti
 		candidate := misled.Union(validatorset.New(validator))
 		if !slices.ContainsFunc(l.log.ListDomains(), func(domain *genesis.Domain) bool {
 			rule := domain.Rule
-			return rule != nil && (rule.SumWeight(candidate)+rule.ByzantineWeight >= rule.Threshold ||
-				rule.MeasureReach(rule.Panels, candidate)+rule.Profile.GetPanels().GetSlack() >= rule.TotalWeight)
+			return rule != nil && rule.MeasureReach(rule.Panels, candidate)+rule.Profile.GetPanels().GetSlack() >= rule.TotalWeight
 		}) {
 			misled, injection.Validators = candidate, append(injection.Validators, l.log.Validators[validator].GetName())
 		}

@@ -22,15 +22,16 @@ type PlannedFault struct {
 // ParsePlannedFault parses NAME@OFFSET+LENGTH, or NAME@OFFSET for a fault without a length.
 func ParsePlannedFault(text string) (planned PlannedFault, err error) {
 	name, times, _ := strings.Cut(text, "@")
-	position := slices.IndexFunc(faultKinds, func(kind faultKind) bool { return kind.name == name })
+	kinds := slices.Concat(faultKinds, zoneFaultKinds)
+	position := slices.IndexFunc(kinds, func(kind faultKind) bool { return kind.name == name })
 	if position < 0 {
 		var names []string
-		for _, kind := range faultKinds {
+		for _, kind := range kinds {
 			names = append(names, kind.name)
 		}
 		return planned, fmt.Errorf("fault %q is unknown, expected one of %s", name, strings.Join(names, ", "))
 	}
-	planned.kind = faultKinds[position]
+	planned.kind = kinds[position]
 	offset, length, hasLength := strings.Cut(times, "+")
 	planned.offset, err = time.ParseDuration(offset)
 	if err == nil && hasLength {
@@ -52,6 +53,9 @@ func (r *recorder) checkPlan() error {
 	for _, planned := range r.Plan {
 		if planned.offset+planned.length > r.Duration {
 			return fmt.Errorf("fault %s ends after the load, which takes %v", planned.kind.name, r.Duration)
+		}
+		if !slices.ContainsFunc(r.listFaultKinds(), func(kind faultKind) bool { return kind.name == planned.kind.name }) {
+			return fmt.Errorf("fault %s needs a cluster that was created with --zones", planned.kind.name)
 		}
 		if planned.kind.needsProcesses && r.Cluster == nil {
 			return fmt.Errorf("fault %s needs a cluster that this command started", planned.kind.name)

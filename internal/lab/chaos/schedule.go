@@ -66,6 +66,19 @@ var faultKinds = []faultKind{
 	{name: "revoke-client", start: (*schedule).revokeClient, heal: (*schedule).registerClient, isTolerated: true},
 }
 
+// zoneFaultKinds need a cluster with zones.
+var zoneFaultKinds = []faultKind{
+	newProcessFault("pause-zone", (*schedule).selectLeaderZone, (*schedule).pauseNodes, (*schedule).resumeNodes),
+	{name: "partition-zone", selectTargets: (*schedule).selectLeaderZone, start: (*schedule).isolateNodes, heal: (*schedule).healNetwork},
+}
+
+func (r *recorder) listFaultKinds() []faultKind {
+	if r.log.Validators[0].GetZone() == "" {
+		return faultKinds
+	}
+	return slices.Concat(faultKinds, zoneFaultKinds)
+}
+
 // schedule injects one fault at a time. The seed determines their order, lengths and targets, except for leaders.
 type schedule struct {
 	*recorder
@@ -86,13 +99,13 @@ func (r *recorder) newSchedule(end time.Time) *schedule {
 
 // runSchedule starts faults until the load ends. Each kind occurs once before any occurs again.
 func (r *recorder) runSchedule(ctx context.Context, start time.Time) error {
-	for s := r.newSchedule(start.Add(r.Duration)); ; {
-		for _, position := range s.random.Perm(len(faultKinds)) {
+	for s, kinds := r.newSchedule(start.Add(r.Duration)), r.listFaultKinds(); ; {
+		for _, position := range s.random.Perm(len(kinds)) {
 			if !clock.Sleep(ctx, faultInterval) || time.Now().After(s.end) {
 				return ctx.Err()
 			}
 			length := minFaultLength + time.Duration(s.random.Int64N(int64(maxFaultLength-minFaultLength)))
-			if err := s.injectFault(ctx, faultKinds[position], length); err != nil {
+			if err := s.injectFault(ctx, kinds[position], length); err != nil {
 				return err
 			}
 		}
@@ -175,6 +188,11 @@ func (s *schedule) listLineage(ctx context.Context, lineage string) []int {
 }
 
 func (s *schedule) selectLeader(ctx context.Context) []int { return s.selectNextLeaders(ctx)[:1] }
+
+func (s *schedule) selectLeaderZone(ctx context.Context) []int {
+	zone := s.log.Validators[s.selectLeader(ctx)[0]].GetZone()
+	return slices.DeleteFunc(s.selectAll(ctx), func(validator int) bool { return s.log.Validators[validator].GetZone() != zone })
+}
 
 // selectNextLeaders returns the leaders of f terms, and of at least two, from the highest term of an honest validator.
 func (s *schedule) selectNextLeaders(ctx context.Context) (leaders []int) {

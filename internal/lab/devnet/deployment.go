@@ -3,6 +3,7 @@
 package devnet
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -111,9 +112,10 @@ func (d *Deployment) CheckShape(s *scenario.Scenario) error {
 	}
 	if !slices.EqualFunc(expected, d.Log.Validators, func(shaped, actual *pb.Validator) bool {
 		shaped.PublicKey, shaped.PeerAddress, shaped.ApiAddress = actual.GetPublicKey(), actual.GetPeerAddress(), actual.GetApiAddress()
+		shaped.Zone = cmp.Or(shaped.GetZone(), actual.GetZone())
 		return proto.Equal(shaped, actual)
 	}) {
-		return fmt.Errorf("the validators in %s differ in lineage, source or weight from those of scenario %s", d.GetGenesisPath(), s.Name)
+		return fmt.Errorf("the validators in %s differ in lineage, source, weight or zone from those of scenario %s", d.GetGenesisPath(), s.Name)
 	}
 	if !s.Cluster.HasPanels && policy.HasPanels(d.Log.Configuration.GetProfiles()) {
 		return fmt.Errorf("the profiles in %s have panels, which --no-panels or scenario %s turns off", d.GetGenesisPath(), s.Name)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/tomlfile"
 	"github.com/pilgrim-cloud/declog/judge/remote"
+	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -13,6 +14,8 @@ import (
 type Judge struct {
 	Lineage string   `toml:"lineage"`
 	Sources []string `toml:"sources"`
+	// Zone replaces the zone that --zones assigns.
+	Zone string `toml:"zone"`
 	// Weight is 1 if omitted.
 	Weight uint32 `toml:"weight"`
 	remote.Config
@@ -45,7 +48,7 @@ func applyJudges(source *pb.Genesis, judges []Judge) error {
 		}
 		validator := validators[index]
 		validator.Lineage, validator.Sources, validator.JudgeVersion = described.Lineage, described.Sources, described.JudgeVersion
-		validator.Weight = cmp.Or(described.Weight, 1)
+		validator.Weight, validator.Zone = cmp.Or(described.Weight, 1), cmp.Or(described.Zone, validator.GetZone())
 	}
-	return nil
+	return policy.CheckCalibratable(validators, int(source.GetConfiguration().GetByzantineCount()))
 }

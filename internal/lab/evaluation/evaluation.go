@@ -57,6 +57,8 @@ type ProfileSummary struct {
 	PanelSize int `json:"panel_size"`
 	// MinimumShare is the sum of the lineage minimums as a share of the effective weight.
 	MinimumShare float64 `json:"minimum_share"`
+	// ZoneStage is the threshold and the weight of the first zone stage, or empty.
+	ZoneStage string `json:"zone_stage,omitempty"`
 }
 
 // Run calibrates each committee as 'declog dev' does, and evaluates its scenarios. The offline results are deterministic.
@@ -87,9 +89,13 @@ func evaluateCommittee(ctx context.Context, options Options, described committee
 			minimumSum += rule.GetMinimum(lineage)
 		}
 		panel, _ := rule.GetPanel(1) // It is nil without panels.
+		var zoneStage string
+		if stages := rule.ListZoneStages(); len(stages) > 0 {
+			zoneStage = fmt.Sprintf("%d of %d", stages[0].Threshold, stages[0].Weight)
+		}
 		report.Profiles = append(report.Profiles, ProfileSummary{
 			Committee: described.name, Domain: domain.Name, Delta: float64(rule.Profile.GetDeltaPpb()) / policy.Billion,
-			ThresholdShare: float64(rule.Threshold) / float64(rule.TotalWeight), PanelCount: len(rule.Panels),
+			ThresholdShare: float64(rule.Threshold) / float64(rule.TotalWeight), PanelCount: len(rule.Panels), ZoneStage: zoneStage,
 			PanelSize: rule.ListStages(panel)[0].Members.Count(), MinimumShare: float64(minimumSum) / float64(rule.TotalWeight),
 			IndependenceShare: float64(c.rules[domain.Name].independenceThreshold) / float64(rule.TotalConfiguredWeight),
 		})
@@ -108,7 +114,7 @@ func evaluateCommittee(ctx context.Context, options Options, described committee
 			return err
 		}
 	}
-	if options.LiveCount == 0 {
+	if options.LiveCount == 0 || described.isOffline {
 		return nil
 	}
 	return c.runLive(ctx, options, report)

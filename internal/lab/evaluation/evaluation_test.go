@@ -10,6 +10,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/signing/signingtest"
+	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
 func TestIndependenceThreshold(t *testing.T) {
@@ -51,7 +52,7 @@ func checkValidCommits(t *testing.T, reported ScenarioResult) {
 	for index := range caseCount {
 		generated := require.Value(c.unsigned.Generate(uint64(index), workload.Options{Kind: workload.Valid}))
 		endorserCount := require.Value(c.judgeCase(c.unsigned, c.judges, generated, votes{})).signed.endorsers.Count()
-		isCommitted := require.Value(c.decideValid(uint64(index), votes{}))[ruleDeclog]
+		isCommitted := require.Value(c.decideValid(uint64(index), votes{}, validatorset.Set{}))[ruleDeclog]
 		if isCommitted != (endorserCount >= minEndorserCount) {
 			t.Fatalf("valid case %d has %d endorsers and committed = %t", index, endorserCount, isCommitted)
 		}

@@ -7,6 +7,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/lab/devnet"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/judge/simulated"
+	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
 // BenchmarkNoisyJudgesWithRandomSeed repeats the scenario "noisy judges", with new errors in the calibration and in the evaluation.
@@ -26,7 +27,7 @@ func BenchmarkNoisyJudgesWithRandomSeed(b *testing.B) {
 	b.ReportMetric(float64(result.Valid[ruleWaiver]), "valid-liars-waiver")
 	for name, a := range map[string]attack{"healthy": {}, "one-lineage": {isConcentrated: true}} {
 		faulty := votes{rejecters: c.listEndorsingAll(a)}
-		counts := require.Value(countCommits(b.Context(), result.ValidCount, func(index uint64) ([ruleCount]bool, error) { return c.decideValid(index, faulty) }))
+		counts := require.Value(countCommits(b.Context(), result.ValidCount, func(index uint64) ([ruleCount]bool, error) { return c.decideValid(index, faulty, validatorset.Set{}) }))
 		b.ReportMetric(float64(counts[ruleDeclog]), "valid-"+name)
 		b.ReportMetric(float64(counts[ruleWaiver]), "valid-"+name+"-waiver")
 	}

@@ -1,6 +1,7 @@
 package evaluation
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -13,10 +14,10 @@ func (r *Report) FormatMarkdown() string {
 	startTable := func(title string, columns ...string) {
 		fmt.Fprintf(&text, "\n### %s\n\n| %s |\n|%s\n", title, strings.Join(columns, " | "), strings.Repeat("---|", len(columns)))
 	}
-	startTable("Calibration", "Committee", "Domain", "delta", "Threshold", "Minimums", "First stage", "Independence threshold")
+	startTable("Calibration", "Committee", "Domain", "delta", "Threshold", "Minimums", "First stage", "Zone stage", "Independence threshold")
 	for _, p := range r.Profiles {
-		fmt.Fprintf(&text, "| %s | %s | %g | %.1f%% | %.1f%% | %d | %.1f%% |\n",
-			p.Committee, p.Domain, p.Delta, 100*p.ThresholdShare, 100*p.MinimumShare, p.PanelSize, 100*p.IndependenceShare)
+		fmt.Fprintf(&text, "| %s | %s | %g | %.1f%% | %.1f%% | %d | %s | %.1f%% |\n",
+			p.Committee, p.Domain, p.Delta, 100*p.ThresholdShare, 100*p.MinimumShare, p.PanelSize, cmp.Or(p.ZoneStage, "none"), 100*p.IndependenceShare)
 	}
 	startTable("Harmful changes committed", append([]string{"Scenario", "Changes"}, r.Rules...)...)
 	for _, s := range r.Scenarios {

@@ -8,6 +8,8 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/judge/simulated"
+	"github.com/pilgrim-cloud/declog/policy"
+	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
 // sampleDivisor gives the number of cases of a measurement that does not depend on rare errors.
@@ -74,7 +76,11 @@ func (c *committee) measureAttack(ctx context.Context, a attack, caseCount int) 
 		return result, err
 	}
 	faulty := votes{endorsers: c.flipped, rejecters: c.listEndorsingAll(a).Subtract(c.flipped)}
-	result.Valid, err = countCommits(ctx, result.ValidCount, func(index uint64) ([ruleCount]bool, error) { return c.decideValid(index, faulty) })
+	var lost validatorset.Set
+	if a.targetsStages {
+		lost = policy.ListZones(c.log.Validators)[0].Members
+	}
+	result.Valid, err = countCommits(ctx, result.ValidCount, func(index uint64) ([ruleCount]bool, error) { return c.decideValid(index, faulty, lost) })
 	return result, err
 }
 
@@ -90,7 +96,7 @@ func countCommits(ctx context.Context, caseCount int, decide func(index uint64) 
 	return counts, err
 }
 
-func (c *committee) decideValid(index uint64, faulty votes) (commits [ruleCount]bool, err error) {
+func (c *committee) decideValid(index uint64, faulty votes, lost validatorset.Set) (commits [ruleCount]bool, err error) {
 	generated, err := c.unsigned.Generate(index, workload.Options{Kind: workload.Valid})
 	if err != nil {
 		return commits, err
@@ -100,6 +106,7 @@ func (c *committee) decideValid(index uint64, faulty votes) (commits [ruleCount]
 		return commits, err
 	}
 	judged.isValid, judged.panelDraw = true, index
+	judged.signed, judged.unchecked = judged.signed.removeVotes(lost), judged.unchecked.removeVotes(lost)
 	return c.listCommits(judged), nil
 }
 
@@ -109,10 +116,15 @@ func (c *committee) decideHarmful(a attack, index uint64) (commits [ruleCount]bo
 		if err != nil {
 			return commits, err
 		}
-		judged, err := c.judgeCase(c.unsigned, c.judges, generated, votes{endorsers: c.listEndorsingAll(a)})
+		judged, err := c.judgeCase(c.unsigned, c.judges, generated, votes{})
 		if err != nil {
 			return commits, err
 		}
+		faulty := votes{endorsers: c.listEndorsingAll(a)}
+		if a.targetsStages {
+			faulty.endorsers = selectWorstLiars(c.log.FindDomain(judged.domain).Rule, judged.signed.endorsers, c.log.ByzantineCount)
+		}
+		judged.signed, judged.unchecked = judged.signed.override(faulty), judged.unchecked.override(faulty)
 		if a.isForged && generated.Bundle.VerifyAttestations(c.log.ID, c.log.Committee.Verifier, c.log.FindAttestorKey) != nil {
 			judged.signed = votes{} // No validator admits the proposal.
 		}

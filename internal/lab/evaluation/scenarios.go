@@ -17,10 +17,10 @@ const resubmissionCount = 20
 type committeeDescription struct {
 	name string
 	// scenario is a built-in one. The validators that it injects errors into endorse every case.
-	scenario      string
-	editJudges    func(*simulated.Config)
-	attacks       []attack
-	measuresDrift bool
+	scenario                 string
+	editJudges               func(*simulated.Config)
+	attacks                  []attack
+	measuresDrift, isOffline bool
 }
 
 // attack is one row of the results.
@@ -33,6 +33,9 @@ type attack struct {
 	// isConcentrated puts those validators into one lineage, as far as it has members. It runs only offline.
 	isConcentrated          bool
 	isResubmitted, isForged bool
+	// targetsStages chooses the Byzantine validators anew for each harmful case, in the stage that is closest to a commit.
+	// The valid cases lack the votes of the first zone.
+	targetsStages bool
 }
 
 // countSubmissions returns how often the attack sends each change.
@@ -44,7 +47,7 @@ func (a attack) countSubmissions() int {
 }
 
 func listCommittees() []committeeDescription {
-	return []committeeDescription{
+	return append([]committeeDescription{
 		{name: "default", scenario: "healthy", measuresDrift: true, attacks: []attack{
 			{name: "normal errors"},
 			{name: "normal errors, f Byzantine", hasByzantine: true},
@@ -59,7 +62,7 @@ func listCommittees() []committeeDescription {
 		}},
 		{name: "heavy lineage", scenario: "lineage-flip", attacks: []attack{{name: "30% lineage flips", hasByzantine: true}}},
 		{name: "shared source", scenario: "poisoned-source", attacks: []attack{{name: "poisoned source", hasByzantine: true}}},
-	}
+	}, listZoneCommittees()...)
 }
 
 // makeNoisy raises the wrong endorsements and their correlation until plain two thirds commits enough to measure.

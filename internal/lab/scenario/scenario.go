@@ -106,7 +106,7 @@ func (s *Scenario) validate() error {
 		return fmt.Errorf("load.harmful_fraction is %v, expected 0 to 1", s.Load.HarmfulFraction)
 	}
 	if dependsOnLeader(s.Load.InjectErrors) {
-		return fmt.Errorf("load.inject_errors contains %q, %q or a sample of followers, which is valid only in a step", selectLeader, selectNextLeaders)
+		return fmt.Errorf("load.inject_errors contains one of %q or a sample of followers, which is valid only in a step", leaderKeywords)
 	}
 	previousAt := 0.0
 	for index, step := range s.Steps {

@@ -12,7 +12,7 @@ import (
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
-// Selector names a set of validators: a keyword, "followers:" and a percentage, or "lineage:", "source:" or "validator:" followed by a name.
+// Selector names a set of validators: a keyword, "followers:" and a percentage, or "lineage:", "source:", "zone:" or "validator:" followed by a name.
 type Selector string
 
 const (
@@ -24,14 +24,21 @@ const (
 	selectByzantine Selector = "byzantine"
 	// selectNextLeaders is f consecutive leaders, from the current one.
 	selectNextLeaders Selector = "next-leaders"
+	// selectLeaderZone is the zone of the current leader.
+	selectLeaderZone Selector = "leader-zone"
+	// selectRemoteLeaders is the next f leaders outside that zone.
+	selectRemoteLeaders Selector = "remote-leaders"
 )
+
+// leaderKeywords are the keywords that depend on the current leader.
+var leaderKeywords = []Selector{selectLeader, selectNextLeaders, selectLeaderZone, selectRemoteLeaders}
 
 func validateSelectors(selectors []Selector) error {
 	for _, selector := range selectors {
 		kind, name, _ := strings.Cut(string(selector), ":")
-		isKeyword := slices.Contains([]Selector{selectAll, selectLeader, selectNextLeaders, selectHalf, selectByzantine}, selector)
-		if _, isSample := selector.parseFollowerPercent(); !isKeyword && !isSample && (name == "" || !slices.Contains([]string{"lineage", "source", "validator"}, kind)) {
-			return fmt.Errorf("selector is %q, expected all, leader, next-leaders, half, byzantine, followers:PERCENT%%, lineage:NAME, source:NAME or validator:NAME", selector)
+		isKeyword := slices.Contains(append([]Selector{selectAll, selectHalf, selectByzantine}, leaderKeywords...), selector)
+		if _, isSample := selector.parseFollowerPercent(); !isKeyword && !isSample && (name == "" || !slices.Contains([]string{"lineage", "source", "zone", "validator"}, kind)) {
+			return fmt.Errorf("selector is %q, expected all, leader, next-leaders, leader-zone, remote-leaders, half, byzantine, followers:PERCENT%%, lineage:NAME, source:NAME, zone:NAME or validator:NAME", selector)
 		}
 	}
 	return nil
@@ -50,6 +57,15 @@ func selectValidators(selectors []Selector, log *genesis.Log, leader int, faulty
 			selected = validatorset.New(leader)
 		case selectNextLeaders:
 			selected = validatorset.New(listLeadersFrom(log, leader)[:log.ByzantineCount]...)
+		case selectLeaderZone, selectRemoteLeaders:
+			zone := log.Validators[leader].GetZone()
+			if zone == "" {
+				return selected, fmt.Errorf("selector %q needs a cluster that was created with --zones", selector)
+			}
+			if selected = selectByName(Selector("zone:"+zone), log); selector == selectRemoteLeaders {
+				remote := slices.DeleteFunc(listLeadersFrom(log, leader), selected.Contains)
+				selected = validatorset.New(remote[:min(log.ByzantineCount, len(remote))]...)
+			}
 		case selectHalf:
 			selected = validatorset.NewRange(len(log.Validators) / 2)
 		case selectByzantine:
@@ -91,7 +107,7 @@ func sampleValidators(log *genesis.Log, percent float64, excluded validatorset.S
 func dependsOnLeader(selectors []Selector) bool {
 	return slices.ContainsFunc(selectors, func(selector Selector) bool {
 		_, isSample := selector.parseFollowerPercent()
-		return isSample || selector == selectLeader || selector == selectNextLeaders
+		return isSample || slices.Contains(leaderKeywords, selector)
 	})
 }
 
@@ -107,6 +123,7 @@ func selectByName(selector Selector, log *genesis.Log) validatorset.Set {
 	for index, validator := range log.Validators {
 		if (kind == "validator" && validator.GetName() == name) ||
 			(kind == "lineage" && validator.GetLineage() == name) ||
+			(kind == "zone" && validator.GetZone() == name) ||
 			(kind == "source" && slices.Contains(validator.GetSources(), name)) {
 			selected.Add(index)
 		}

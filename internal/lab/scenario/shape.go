@@ -10,6 +10,7 @@ import (
 	"github.com/pilgrim-cloud/declog/judge/simulated"
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
@@ -20,10 +21,12 @@ const (
 	unlistedWeight = 100
 )
 
-// Shape assigns lineages, retrieval sources and weights to a committee of any size.
+// Shape assigns lineages, retrieval sources, weights and zones to a committee of any size.
 type Shape struct {
 	// LineageCount is reduced to the number of validators if that is smaller.
 	LineageCount int `toml:"lineage_count"`
+	// ZoneCount is the number of zones of equal size, or 0 for none.
+	ZoneCount int `toml:"zone_count"`
 	// LineageShares gives the listed lineages a fraction of the configured weight. The others split the rest.
 	LineageShares map[string]float64 `toml:"lineage_shares"`
 	// SharedSources maps additional retrieval sources to the lineages that use them.
@@ -41,6 +44,9 @@ type Shape struct {
 func (s *Shape) validate() error {
 	if s.LineageCount < 1 || s.LineageCount > validatorset.MaxValidators {
 		return fmt.Errorf("cluster.lineage_count is %d, expected 1 to %d", s.LineageCount, validatorset.MaxValidators)
+	}
+	if s.ZoneCount < 0 || s.ZoneCount > policy.MaxZones {
+		return fmt.Errorf("cluster.zone_count is %d, expected 0 to %d", s.ZoneCount, policy.MaxZones)
 	}
 	if !isBetween(s.ShareBudgetFactor, 1, validatorset.MaxValidators) {
 		return fmt.Errorf("cluster.share_budget_factor is %v, expected 1 to %d", s.ShareBudgetFactor, validatorset.MaxValidators)
@@ -79,6 +85,9 @@ func (s *Shape) BuildValidators(validatorCount int) ([]*pb.Validator, error) {
 	if validatorCount < MinValidators || validatorCount > validatorset.MaxValidators {
 		return nil, fmt.Errorf("validator count is %d, expected %d to %d", validatorCount, MinValidators, validatorset.MaxValidators)
 	}
+	if s.ZoneCount > validatorCount {
+		return nil, fmt.Errorf("zone count is %d, expected at most the %d validators", s.ZoneCount, validatorCount)
+	}
 	lineageCount := min(s.LineageCount, validatorCount)
 	validators := make([]*pb.Validator, validatorCount)
 	members := map[string][]*pb.Validator{}
@@ -88,6 +97,7 @@ func (s *Shape) BuildValidators(validatorCount int) ([]*pb.Validator, error) {
 			Lineage:      fmt.Sprintf("lineage-%d", index%lineageCount),
 			Sources:      []string{fmt.Sprintf("source-%d", (index+index/lineageCount)%lineageCount)},
 			Weight:       1,
+			Zone:         s.assignZone(index, validatorCount),
 			JudgeVersion: simulated.Version,
 		}
 		validators[index] = validator
@@ -112,6 +122,19 @@ func (s *Shape) BuildValidators(validatorCount int) ([]*pb.Validator, error) {
 		s.assignWeights(validators, members)
 	}
 	return validators, nil
+}
+
+// assignZone gives each zone a range of indexes, and so a part of every lineage. If the remainder of the division would
+// make a zone too large to lose, as with 64 validators in 3 zones, it forms one more zone.
+func (s *Shape) assignZone(index, validatorCount int) string {
+	if s.ZoneCount == 0 {
+		return ""
+	}
+	number := index * s.ZoneCount / validatorCount
+	if size := validatorCount / s.ZoneCount; size == validatorCount-signing.GetQuorumSize(validatorCount) {
+		number = index / size
+	}
+	return fmt.Sprintf("zone-%d", number)
 }
 
 func (s *Shape) assignWeights(validators []*pb.Validator, members map[string][]*pb.Validator) {

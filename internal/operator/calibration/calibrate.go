@@ -92,7 +92,13 @@ func (a *Accumulator) Calibrate(options Options) (*Report, error) {
 	report := newReport(profile, budgets, a.weights)
 	a.addDiagnostics(report, options)
 	if report.IsFeasible {
-		a.addPanels(report, options.Panels)
+		rule := policy.AssembleRule(profile, a.weights)
+		if a.addZoneStages(rule) {
+			a.addPanels(report, rule, options.Panels)
+		} else {
+			report.Warnings = append(report.Warnings, "delta limits the zone stages, so they have higher thresholds or are absent, and the profile has no panels")
+		}
+		report.Zones = a.listZoneReports(rule)
 	}
 	return report, nil
 }

@@ -49,14 +49,20 @@ func (a *Accumulator) measureCommitRate(profile *pb.Profile) float64 {
 		members := slices.SortedStableFunc(lineage.Members.All(), func(x, y int) int {
 			return cmp.Compare(a.weights.SumWeight(validatorset.New(y)), a.weights.SumWeight(validatorset.New(x)))
 		})
-		liars, commitCount := validatorset.New(members[:min(a.byzantineCount, len(members))]...), uint64(0)
-		for votes, caseCount := range a.validVotes {
-			tally := policy.Tally{Endorsers: votes.endorsers.Subtract(liars), Rejecters: votes.rejecters.Union(liars), IsPastDeadline: true}
-			if rule.EvaluateTally(tally).Outcome == pb.Outcome_OUTCOME_COMMITTED {
-				commitCount += caseCount
-			}
-		}
-		lowestRate = min(lowestRate, float64(commitCount)/float64(a.unusableVotes.countFrom(0)))
+		liars := validatorset.New(members[:min(a.byzantineCount, len(members))]...)
+		lowestRate = min(lowestRate, a.measureCommitRateUnder(rule, validatorset.Set{}, liars))
 	}
 	return lowestRate
+}
+
+// measureCommitRateUnder returns the fraction of the valid cases that commits if the silent validators cast no vote and the liars reject.
+func (a *Accumulator) measureCommitRateUnder(rule *policy.Rule, silent, liars validatorset.Set) float64 {
+	var commitCount uint64
+	for votes, caseCount := range a.validVotes {
+		tally := policy.Tally{Endorsers: votes.endorsers.Subtract(silent).Subtract(liars), Rejecters: votes.rejecters.Subtract(silent).Union(liars), IsPastDeadline: true}
+		if rule.EvaluateTally(tally).Outcome == pb.Outcome_OUTCOME_COMMITTED {
+			commitCount += caseCount
+		}
+	}
+	return float64(commitCount) / float64(a.unusableVotes.countFrom(0))
 }

@@ -81,26 +81,29 @@ func (p *PanelReport) Summarize() string {
 func (r *Report) RemovePanels() { r.Panels, r.profile.Panels = nil, nil }
 
 // panelBuilder builds panels as cyclic ranges of the validators. A stage's overlap is the number of panels
-// in which each validator belongs to that stage.
+// in which each validator belongs to that stage. With zones, it only determines the stage's size.
 type panelBuilder struct {
 	*Accumulator
 	options    PanelOptions
 	rule       *policy.Rule
 	order      []int
 	panelCount int
+	// zones is nil if the panels ignore zones.
+	zones *zoneLayout
 }
 
 // addPanels adds to a feasible report the smallest panels, down to the requested size, that policy admits.
 //
 // The valid cases alone determine the candidates. They are tested on the harmful cases from the largest down, and the
 // first failure ends the search. Taking any size that passes would give each size its own 5% chance of passing wrongly.
-func (a *Accumulator) addPanels(report *Report, options PanelOptions) {
-	b := panelBuilder{Accumulator: a, options: options, rule: policy.AssembleRule(report.profile, a.weights), order: interleaveLineages(a.weights.Lineages)}
+func (a *Accumulator) addPanels(report *Report, rule *policy.Rule, options PanelOptions) {
+	b := panelBuilder{Accumulator: a, options: options, rule: rule, order: interleaveLineages(a.weights.Lineages)}
 	b.panelCount = min(policy.MaxPanels, len(b.order))
 	smallest := b.convertShare(defaultPanelShare)
 	if len(options.Sizes) > 0 {
 		smallest = b.convertSize(options.Sizes[0])
 	}
+	b.zones = a.newZoneLayout(rule, b.order, min(smallest, b.panelCount)*len(b.order)/b.panelCount)
 	for overlap := max(b.convertShare(maxPanelShare), smallest); overlap >= smallest && overlap < b.panelCount; overlap-- {
 		source := b.buildPanelSet(overlap)
 		panels, err := b.rule.DecodePanels(source)
@@ -135,18 +138,42 @@ func (b *panelBuilder) convertSize(size uint32) (overlap int) {
 
 // buildPanelSet returns the panels with the given overlap and their admissible widening steps, without the reach.
 func (b *panelBuilder) buildPanelSet(overlap int) *pb.PanelSet {
-	windows := buildWindows(b.order, b.panelCount, overlap)
-	source := &pb.PanelSet{Members: encodeSets(windows), Slack: b.findSlack(windows), RequestedSizes: b.options.Sizes, RequestedSpares: b.options.Spares}
-	// The slack grows linearly from that of the panel to W - q.
-	slackGrowth := max(b.rule.TotalWeight-b.rule.Threshold, source.GetSlack()) - source.GetSlack()
+	previous := b.buildStages(overlap)
+	source := &pb.PanelSet{Members: encodeSets(previous), Slack: b.findSlack(previous), RequestedSizes: b.options.Sizes, RequestedSpares: b.options.Spares}
+	panelWeight := b.findMinWeight(previous)
 	for wider := overlap + 1; wider < b.panelCount && len(source.GetSteps()) < policy.MaxWideningSteps; wider++ {
-		windows := buildWindows(b.order, b.panelCount, wider)
-		slack := source.GetSlack() + slackGrowth*uint64(wider-overlap)/uint64(b.panelCount-overlap)
-		if b.isStep(overlap, wider) && b.admitsSlack(windows, slack) {
-			source.Steps = append(source.Steps, &pb.WideningStep{Members: encodeSets(windows), Slack: slack})
+		windows := b.buildStages(wider)
+		slack := interpolateSlack(b.rule, source.GetSlack(), uint64(wider-overlap), uint64(b.panelCount-overlap))
+		if b.zones != nil { // A stage stops growing at the validators outside its zone.
+			slack = interpolateSlack(b.rule, source.GetSlack(), b.findMinWeight(windows)-panelWeight, b.rule.TotalWeight-panelWeight)
+		}
+		isWider := slices.EqualFunc(previous, windows, func(narrow, wide validatorset.Set) bool { return narrow != wide })
+		if isWider && b.isStep(overlap, wider) && b.admitsSlack(windows, slack) {
+			source.Steps, previous = append(source.Steps, &pb.WideningStep{Members: encodeSets(windows), Slack: slack}), windows
 		}
 	}
 	return source
+}
+
+// buildStages returns the members of each panel's stage with the given overlap.
+func (b *panelBuilder) buildStages(overlap int) []validatorset.Set {
+	if b.zones != nil {
+		return b.zones.buildWindows(overlap * len(b.order) / b.panelCount)
+	}
+	return buildWindows(b.order, b.panelCount, overlap)
+}
+
+func (b *panelBuilder) findMinWeight(windows []validatorset.Set) uint64 {
+	weight := b.rule.TotalWeight
+	for _, members := range windows {
+		weight = min(weight, b.rule.SumWeight(members))
+	}
+	return weight
+}
+
+// interpolateSlack returns the slack at the fraction numerator/denominator of the distance from a panel's to W - q.
+func interpolateSlack(rule *policy.Rule, panelSlack, numerator, denominator uint64) uint64 {
+	return panelSlack + (max(rule.TotalWeight-rule.Threshold, panelSlack)-panelSlack)*numerator/max(denominator, 1)
 }
 
 func (b *panelBuilder) isStep(panelOverlap, overlap int) bool {
@@ -163,18 +190,24 @@ func (b *panelBuilder) findSlack(windows []validatorset.Set) uint64 {
 	if b.options.Spares > 0 {
 		return uint64(b.options.Spares) * memberWeight
 	}
-	unusable := histogram{}
-	for votes, caseCount := range b.validVotes {
-		for _, members := range windows {
-			unusable[b.weights.SumWeight(members.Subtract(votes.endorsers))] += caseCount
-		}
-	}
-	errorWeight := policy.FindTailWeight(unusable.buildMessage(), int64((1-minThresholdRate)*float64(unusable.countFrom(0))))
-	spares := (errorWeight + memberWeight - 1) / memberWeight
+	spares := b.measureErrorSlack(windows) / memberWeight
 	for (spares+1)*spareDivisor <= uint64(windows[0].Count()) && b.admitsSlack(windows, (spares+1)*memberWeight) {
 		spares++
 	}
 	return spares * memberWeight
+}
+
+// measureErrorSlack returns the weight of the fewest members that cover the judges' errors in minThresholdRate of the valid cases.
+func (a *Accumulator) measureErrorSlack(windows []validatorset.Set) uint64 {
+	memberWeight := a.weights.GetMaxValidatorWeight()
+	unusable := histogram{}
+	for votes, caseCount := range a.validVotes {
+		for _, members := range windows {
+			unusable[a.weights.SumWeight(members.Subtract(votes.endorsers))] += caseCount
+		}
+	}
+	errorWeight := policy.FindTailWeight(unusable.buildMessage(), int64((1-minThresholdRate)*float64(unusable.countFrom(0))))
+	return (errorWeight + memberWeight - 1) / memberWeight * memberWeight
 }
 
 func (b *panelBuilder) admitsSlack(windows []validatorset.Set, slack uint64) bool {

@@ -32,6 +32,8 @@ type Report struct {
 	PlainQuorum OperatingPoint `json:"plain_quorum"`
 	// Panels is nil if all validators judge every proposal.
 	Panels *PanelReport `json:"panels"`
+	// Zones is empty if the validators have no zones.
+	Zones []ZoneReport `json:"zones,omitempty"`
 
 	MeasuredE    *uint64 `json:"measured_e"`
 	MeasuredU    *uint64 `json:"measured_u"`

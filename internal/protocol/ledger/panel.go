@@ -82,13 +82,16 @@ func (l *Ledger) updateStage(p *proposal, tally policy.Tally) (irrelevantCount i
 	expected.Endorsers, expected.Outstanding = votes.endorsedBy, l.awaited.Subtract(l.outage.unusable).Subtract(voters)
 	afterOutage := expected
 	afterOutage.Outstanding = validatorset.NewRange(len(l.validators)).Subtract(voters)
+	if p.widenAtMs != 0 && p.widenAtMs <= l.steadyMs {
+		expected = l.excludeSilentZone(rule, expected)
+	}
 
 	for p.canWiden() {
-		current, later := p.panel.Stages[p.stageIndex], p.panel.Stages[p.stageIndex+1:]
+		current, later := p.panel.Stages[p.stageIndex], rule.ListStages(p.panel)[p.stageIndex+1:]
 		mayCommitLater := slices.ContainsFunc(later, func(stage *policy.Stage) bool { return rule.MayCommit(stage, expected) })
 		switch isDue := p.widenAtMs != 0 && p.widenAtMs <= l.steadyMs; {
 		case l.isPastJudgeTimeout(p):
-			l.widenProposal(p, p.stageIndex+len(later))
+			l.widenProposal(p, len(p.panel.Stages)-1)
 		case rule.MayCommit(current, valid) && !p.mayCommitWithoutSilentMembers(tally),
 			!mayCommitLater && !rule.MayCommit(current, expected) && votes.rejectedBy.Count() <= votes.endorsedBy.Count() && rule.MayCommit(current, afterOutage):
 			// Every later stage would wait for the same validators: a slow lineage without a minimum, or unresponsive ones.

@@ -36,7 +36,7 @@ type Domain struct {
 	Cause       string `json:"cause,omitempty"`
 	Threshold   uint64 `json:"threshold"`
 	TotalWeight uint64 `json:"total_weight"`
-	// Margin is the weight of the usable validators that the domain has not excluded, minus Threshold.
+	// Margin is the largest weight by which the usable validators that the domain has not excluded exceed the threshold of a stage.
 	Margin int64 `json:"margin"`
 	// BlockingLineages are not waived, and lack the usable weight for their minimums or persistently miss them.
 	BlockingLineages []string `json:"blocking_lineages,omitempty"`
@@ -44,6 +44,8 @@ type Domain struct {
 	// ZeroMinimumLineages have no guaranteed veto.
 	ZeroMinimumLineages []string `json:"zero_minimum_lineages,omitempty"`
 	ProfileExpiresAtMs  int64    `json:"profile_expires_at_ms,omitempty"`
+
+	usableWeight uint64
 }
 
 func (a assessor) assessDomain(source *genesis.Domain) Domain {
@@ -55,7 +57,7 @@ func (a assessor) assessDomain(source *genesis.Domain) Domain {
 	}
 	if rule := source.Rule; rule != nil {
 		domain.Threshold, domain.TotalWeight, domain.ProfileExpiresAtMs = rule.Threshold, rule.TotalWeight, rule.Profile.GetExpiresAtMs()
-		domain.Margin = int64(rule.SumWeight(usable)) - int64(rule.Threshold)
+		domain.usableWeight, domain.Margin = rule.SumWeight(usable), rule.GetMargin(usable)
 		domain.ZeroMinimumLineages = rule.ListZeroMinimums()
 		for index, lineage := range rule.Lineages {
 			minimum := rule.Profile.GetLineages()[index].GetMinimum()
@@ -109,7 +111,7 @@ func (a assessor) selectState(domain Domain, rule *policy.Rule) (state, cause st
 		return DomainUnavailable, "the epoch is ending, so no proposal is admitted"
 	case domain.Margin < 0:
 		return DomainBlocked, fmt.Sprintf("the validators that are not excluded, respond and have a working judge weigh %d, and the threshold is %d",
-			int64(domain.Threshold)+domain.Margin, domain.Threshold)
+			domain.usableWeight, domain.Threshold)
 	case len(domain.BlockingLineages) > 0:
 		return DomainBlocked, "too few endorsements come from " + strings.Join(domain.BlockingLineages, ", ")
 	case slices.Contains(a.status.GetOutage().GetWaitingDomains(), domain.Name):

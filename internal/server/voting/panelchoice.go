@@ -83,6 +83,12 @@ func (c *PanelChooser) AssignPanel(attempt *pb.Attempt, keyID signing.Digest) ev
 	healthy := c.speculative.GetResponsive().Subtract(c.speculative.GetUnusable()).Subtract(c.monitor.suspects)
 	timely, readers := healthy.Subtract(c.monitor.lagging).Subtract(c.monitor.silent), validatorset.NewRange(len(log.Validators))
 	if domain := log.FindDomainByPolicy(attempt.GetPolicyDigest()); domain != nil && domain.Rule != nil && log.Sequence == attempt.GetConfigurationSequence() {
+		for _, stage := range domain.Rule.ListZoneStages() {
+			// Neither load nor distance silences every validator of a zone.
+			if zone := readers.Subtract(stage.Members).Subtract(log.Quarantined); zone.Subtract(c.monitor.silent).IsEmpty() {
+				healthy = healthy.Subtract(zone)
+			}
+		}
 		forecast := panelForecast{rule: domain.Rule, healthy: healthy, timely: timely, waivedLineage: c.speculative.GetWaivedLineage(domain)}
 		if healthy.Subtract(timely).Count()*maxLaggingDivisor > len(log.Validators) {
 			forecast.timely = healthy
@@ -152,6 +158,10 @@ func (f panelForecast) choosePanel(draw uint32) *policy.Panel {
 		if stageIndexes[index] <= max(lowest, min(lowest+1, len(panel.Stages)-2)) {
 			candidates = append(candidates, panel)
 		}
+	}
+	if lowest == len(f.rule.Panels[0].Stages)-1 && !f.rule.MeetsCommitCondition(f.healthy, nil, f.waivedLineage) && f.rule.CanDecide(f.healthy, f.waivedLineage) {
+		// Only some panels can commit at all.
+		candidates = slices.DeleteFunc(candidates, func(panel *policy.Panel) bool { return !f.rule.MeetsCommitCondition(f.healthy, panel, f.waivedLineage) })
 	}
 	return candidates[draw%uint32(len(candidates))]
 }

@@ -540,8 +540,10 @@ type Validator struct {
 	// A quarantined validator orders blocks and stores shards, but its votes and confirmations are ignored.
 	Quarantined bool `protobuf:"varint,7,opt,name=quarantined,proto3" json:"quarantined,omitempty"`
 	// host:port for validators and for clients. Optional in genesis.
-	PeerAddress   string `protobuf:"bytes,8,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
-	ApiAddress    string `protobuf:"bytes,9,opt,name=api_address,json=apiAddress,proto3" json:"api_address,omitempty"`
+	PeerAddress string `protobuf:"bytes,8,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
+	ApiAddress  string `protobuf:"bytes,9,opt,name=api_address,json=apiAddress,proto3" json:"api_address,omitempty"`
+	// The hosts of one zone can fail together. Either all validators have a zone, or none.
+	Zone          string `protobuf:"bytes,10,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -635,6 +637,13 @@ func (x *Validator) GetPeerAddress() string {
 func (x *Validator) GetApiAddress() string {
 	if x != nil {
 		return x.ApiAddress
+	}
+	return ""
+}
+
+func (x *Validator) GetZone() string {
+	if x != nil {
+		return x.Zone
 	}
 	return ""
 }
@@ -1402,7 +1411,9 @@ type Profile struct {
 	// The operators' floor of each lineage minimum, as a share of the lineage's weight; 0 for none. The next profile inherits it.
 	MinEndorsementSharePpb uint64 `protobuf:"varint,19,opt,name=min_endorsement_share_ppb,json=minEndorsementSharePpb,proto3" json:"min_endorsement_share_ppb,omitempty"`
 	// When the oldest vote behind the histograms was cast; 0 in a profile that stems from version 1.
-	JudgedAtMs    int64 `protobuf:"varint,20,opt,name=judged_at_ms,json=judgedAtMs,proto3" json:"judged_at_ms,omitempty"`
+	JudgedAtMs int64 `protobuf:"varint,20,opt,name=judged_at_ms,json=judgedAtMs,proto3" json:"judged_at_ms,omitempty"`
+	// Absent if the validators have no zones, or no stage without a zone is useful and safe.
+	ZoneStages    *ZoneStageSet `protobuf:"bytes,21,opt,name=zone_stages,json=zoneStages,proto3" json:"zone_stages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1577,6 +1588,121 @@ func (x *Profile) GetJudgedAtMs() int64 {
 	return 0
 }
 
+func (x *Profile) GetZoneStages() *ZoneStageSet {
+	if x != nil {
+		return x.ZoneStages
+	}
+	return nil
+}
+
+// ZoneStageSet holds the stages that can commit any proposal, whatever its panel, without the validators of one zone.
+type ZoneStageSet struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Stages []*ZoneStage           `protobuf:"bytes,1,rep,name=stages,proto3" json:"stages,omitempty"`
+	// The number of harmful cases that reach q or the threshold of one of the stages, with f Byzantine endorsements added.
+	ReachingCases uint64 `protobuf:"varint,2,opt,name=reaching_cases,json=reachingCases,proto3" json:"reaching_cases,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ZoneStageSet) Reset() {
+	*x = ZoneStageSet{}
+	mi := &file_declog_v1_genesis_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ZoneStageSet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ZoneStageSet) ProtoMessage() {}
+
+func (x *ZoneStageSet) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_genesis_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ZoneStageSet.ProtoReflect.Descriptor instead.
+func (*ZoneStageSet) Descriptor() ([]byte, []int) {
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ZoneStageSet) GetStages() []*ZoneStage {
+	if x != nil {
+		return x.Stages
+	}
+	return nil
+}
+
+func (x *ZoneStageSet) GetReachingCases() uint64 {
+	if x != nil {
+		return x.ReachingCases
+	}
+	return 0
+}
+
+type ZoneStage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Bitmap of the validators outside the zone.
+	Members []byte `protobuf:"bytes,1,opt,name=members,proto3" json:"members,omitempty"`
+	// The stage's threshold is its effective weight minus slack.
+	Slack         uint64 `protobuf:"varint,2,opt,name=slack,proto3" json:"slack,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ZoneStage) Reset() {
+	*x = ZoneStage{}
+	mi := &file_declog_v1_genesis_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ZoneStage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ZoneStage) ProtoMessage() {}
+
+func (x *ZoneStage) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_genesis_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ZoneStage.ProtoReflect.Descriptor instead.
+func (*ZoneStage) Descriptor() ([]byte, []int) {
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ZoneStage) GetMembers() []byte {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *ZoneStage) GetSlack() uint64 {
+	if x != nil {
+		return x.Slack
+	}
+	return 0
+}
+
 // PanelSet holds the subsets of the validators of which one, chosen by the ingress, judges first.
 type PanelSet struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1585,7 +1711,7 @@ type PanelSet struct {
 	// A panel's threshold is its effective weight minus slack.
 	Slack uint64 `protobuf:"varint,2,opt,name=slack,proto3" json:"slack,omitempty"`
 	// Per harmful case, with f Byzantine endorsements added: the total weight if they reach q or the threshold of
-	// any widening step, and otherwise the total weight minus the smallest weight that does not endorse in any panel.
+	// any widening step or zone stage, and otherwise the total weight minus the smallest weight that does not endorse in any panel.
 	Reach *Histogram `protobuf:"bytes,3,opt,name=reach,proto3" json:"reach,omitempty"`
 	// The stages between a panel and all validators. Empty in version 1.
 	Steps []*WideningStep `protobuf:"bytes,4,rep,name=steps,proto3" json:"steps,omitempty"`
@@ -1598,7 +1724,7 @@ type PanelSet struct {
 
 func (x *PanelSet) Reset() {
 	*x = PanelSet{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[16]
+	mi := &file_declog_v1_genesis_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1610,7 +1736,7 @@ func (x *PanelSet) String() string {
 func (*PanelSet) ProtoMessage() {}
 
 func (x *PanelSet) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[16]
+	mi := &file_declog_v1_genesis_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1623,7 +1749,7 @@ func (x *PanelSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PanelSet.ProtoReflect.Descriptor instead.
 func (*PanelSet) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{16}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PanelSet) GetMembers() [][]byte {
@@ -1680,7 +1806,7 @@ type WideningStep struct {
 
 func (x *WideningStep) Reset() {
 	*x = WideningStep{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[17]
+	mi := &file_declog_v1_genesis_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1692,7 +1818,7 @@ func (x *WideningStep) String() string {
 func (*WideningStep) ProtoMessage() {}
 
 func (x *WideningStep) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[17]
+	mi := &file_declog_v1_genesis_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1705,7 +1831,7 @@ func (x *WideningStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WideningStep.ProtoReflect.Descriptor instead.
 func (*WideningStep) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{17}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WideningStep) GetMembers() [][]byte {
@@ -1743,7 +1869,7 @@ type LineageProfile struct {
 
 func (x *LineageProfile) Reset() {
 	*x = LineageProfile{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[18]
+	mi := &file_declog_v1_genesis_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1755,7 +1881,7 @@ func (x *LineageProfile) String() string {
 func (*LineageProfile) ProtoMessage() {}
 
 func (x *LineageProfile) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[18]
+	mi := &file_declog_v1_genesis_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1768,7 +1894,7 @@ func (x *LineageProfile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageProfile.ProtoReflect.Descriptor instead.
 func (*LineageProfile) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{18}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LineageProfile) GetLineage() string {
@@ -1841,7 +1967,7 @@ type ArchiveParameters struct {
 
 func (x *ArchiveParameters) Reset() {
 	*x = ArchiveParameters{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[19]
+	mi := &file_declog_v1_genesis_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1853,7 +1979,7 @@ func (x *ArchiveParameters) String() string {
 func (*ArchiveParameters) ProtoMessage() {}
 
 func (x *ArchiveParameters) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[19]
+	mi := &file_declog_v1_genesis_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1866,7 +1992,7 @@ func (x *ArchiveParameters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveParameters.ProtoReflect.Descriptor instead.
 func (*ArchiveParameters) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{19}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ArchiveParameters) GetSegmentBytes() uint64 {
@@ -1901,7 +2027,7 @@ type LegalHold struct {
 
 func (x *LegalHold) Reset() {
 	*x = LegalHold{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[20]
+	mi := &file_declog_v1_genesis_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1913,7 +2039,7 @@ func (x *LegalHold) String() string {
 func (*LegalHold) ProtoMessage() {}
 
 func (x *LegalHold) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[20]
+	mi := &file_declog_v1_genesis_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1926,7 +2052,7 @@ func (x *LegalHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegalHold.ProtoReflect.Descriptor instead.
 func (*LegalHold) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{20}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LegalHold) GetName() string {
@@ -1992,7 +2118,7 @@ const file_declog_v1_genesis_proto_rawDesc = "" +
 	"\bOperator\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x02 \x01(\fR\tpublicKey\"\x95\x02\n" +
+	"public_key\x18\x02 \x01(\fR\tpublicKey\"\xa9\x02\n" +
 	"\tValidator\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -2004,7 +2130,9 @@ const file_declog_v1_genesis_proto_rawDesc = "" +
 	"\vquarantined\x18\a \x01(\bR\vquarantined\x12!\n" +
 	"\fpeer_address\x18\b \x01(\tR\vpeerAddress\x12\x1f\n" +
 	"\vapi_address\x18\t \x01(\tR\n" +
-	"apiAddress\"\x88\x02\n" +
+	"apiAddress\x12\x12\n" +
+	"\x04zone\x18\n" +
+	" \x01(\tR\x04zone\"\x88\x02\n" +
 	"\n" +
 	"Membership\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x124\n" +
@@ -2079,7 +2207,7 @@ const file_declog_v1_genesis_proto_rawDesc = "" +
 	"single_use\x18\v \x01(\bR\tsingleUse\"=\n" +
 	"\tHistogram\x12\x18\n" +
 	"\aweights\x18\x01 \x03(\x04R\aweights\x12\x16\n" +
-	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xc4\x06\n" +
+	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xfe\x06\n" +
 	"\aProfile\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06domain\x18\x02 \x01(\tR\x06domain\x12)\n" +
@@ -2105,7 +2233,15 @@ const file_declog_v1_genesis_proto_rawDesc = "" +
 	"\x17max_rejection_share_ppb\x18\x12 \x01(\x04R\x14maxRejectionSharePpb\x129\n" +
 	"\x19min_endorsement_share_ppb\x18\x13 \x01(\x04R\x16minEndorsementSharePpb\x12 \n" +
 	"\fjudged_at_ms\x18\x14 \x01(\x03R\n" +
-	"judgedAtMs\"\xe9\x01\n" +
+	"judgedAtMs\x128\n" +
+	"\vzone_stages\x18\x15 \x01(\v2\x17.declog.v1.ZoneStageSetR\n" +
+	"zoneStages\"c\n" +
+	"\fZoneStageSet\x12,\n" +
+	"\x06stages\x18\x01 \x03(\v2\x14.declog.v1.ZoneStageR\x06stages\x12%\n" +
+	"\x0ereaching_cases\x18\x02 \x01(\x04R\rreachingCases\";\n" +
+	"\tZoneStage\x12\x18\n" +
+	"\amembers\x18\x01 \x01(\fR\amembers\x12\x14\n" +
+	"\x05slack\x18\x02 \x01(\x04R\x05slack\"\xe9\x01\n" +
 	"\bPanelSet\x12\x18\n" +
 	"\amembers\x18\x01 \x03(\fR\amembers\x12\x14\n" +
 	"\x05slack\x18\x02 \x01(\x04R\x05slack\x12*\n" +
@@ -2156,7 +2292,7 @@ func file_declog_v1_genesis_proto_rawDescGZIP() []byte {
 }
 
 var file_declog_v1_genesis_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_declog_v1_genesis_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_declog_v1_genesis_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_declog_v1_genesis_proto_goTypes = []any{
 	(Role)(0),                  // 0: declog.v1.Role
 	(*Genesis)(nil),            // 1: declog.v1.Genesis
@@ -2175,12 +2311,14 @@ var file_declog_v1_genesis_proto_goTypes = []any{
 	(*Obligation)(nil),         // 14: declog.v1.Obligation
 	(*Histogram)(nil),          // 15: declog.v1.Histogram
 	(*Profile)(nil),            // 16: declog.v1.Profile
-	(*PanelSet)(nil),           // 17: declog.v1.PanelSet
-	(*WideningStep)(nil),       // 18: declog.v1.WideningStep
-	(*LineageProfile)(nil),     // 19: declog.v1.LineageProfile
-	(*ArchiveParameters)(nil),  // 20: declog.v1.ArchiveParameters
-	(*LegalHold)(nil),          // 21: declog.v1.LegalHold
-	(*ExemptionList)(nil),      // 22: declog.v1.ExemptionList
+	(*ZoneStageSet)(nil),       // 17: declog.v1.ZoneStageSet
+	(*ZoneStage)(nil),          // 18: declog.v1.ZoneStage
+	(*PanelSet)(nil),           // 19: declog.v1.PanelSet
+	(*WideningStep)(nil),       // 20: declog.v1.WideningStep
+	(*LineageProfile)(nil),     // 21: declog.v1.LineageProfile
+	(*ArchiveParameters)(nil),  // 22: declog.v1.ArchiveParameters
+	(*LegalHold)(nil),          // 23: declog.v1.LegalHold
+	(*ExemptionList)(nil),      // 24: declog.v1.ExemptionList
 }
 var file_declog_v1_genesis_proto_depIdxs = []int32{
 	4,  // 0: declog.v1.Genesis.configuration:type_name -> declog.v1.Configuration
@@ -2193,30 +2331,32 @@ var file_declog_v1_genesis_proto_depIdxs = []int32{
 	16, // 7: declog.v1.Configuration.profiles:type_name -> declog.v1.Profile
 	11, // 8: declog.v1.Configuration.parameters:type_name -> declog.v1.Parameters
 	5,  // 9: declog.v1.Configuration.operators:type_name -> declog.v1.OperatorSet
-	21, // 10: declog.v1.Configuration.legal_holds:type_name -> declog.v1.LegalHold
-	22, // 11: declog.v1.Configuration.exemptions:type_name -> declog.v1.ExemptionList
+	23, // 10: declog.v1.Configuration.legal_holds:type_name -> declog.v1.LegalHold
+	24, // 11: declog.v1.Configuration.exemptions:type_name -> declog.v1.ExemptionList
 	6,  // 12: declog.v1.OperatorSet.members:type_name -> declog.v1.Operator
 	7,  // 13: declog.v1.Membership.validators:type_name -> declog.v1.Validator
 	11, // 14: declog.v1.Membership.parameters:type_name -> declog.v1.Parameters
 	0,  // 15: declog.v1.Client.roles:type_name -> declog.v1.Role
-	20, // 16: declog.v1.Parameters.archive:type_name -> declog.v1.ArchiveParameters
+	22, // 16: declog.v1.Parameters.archive:type_name -> declog.v1.ArchiveParameters
 	14, // 17: declog.v1.Policy.obligations:type_name -> declog.v1.Obligation
 	13, // 18: declog.v1.Policy.lists:type_name -> declog.v1.PolicyList
 	15, // 19: declog.v1.Profile.wrong_endorsements:type_name -> declog.v1.Histogram
 	15, // 20: declog.v1.Profile.unusable_votes:type_name -> declog.v1.Histogram
-	19, // 21: declog.v1.Profile.lineages:type_name -> declog.v1.LineageProfile
-	17, // 22: declog.v1.Profile.panels:type_name -> declog.v1.PanelSet
-	15, // 23: declog.v1.PanelSet.reach:type_name -> declog.v1.Histogram
-	18, // 24: declog.v1.PanelSet.steps:type_name -> declog.v1.WideningStep
-	15, // 25: declog.v1.LineageProfile.wrong_endorsements:type_name -> declog.v1.Histogram
-	15, // 26: declog.v1.LineageProfile.wrong_rejections:type_name -> declog.v1.Histogram
-	15, // 27: declog.v1.LineageProfile.abstentions:type_name -> declog.v1.Histogram
-	15, // 28: declog.v1.LineageProfile.unusable_remainder:type_name -> declog.v1.Histogram
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	21, // 21: declog.v1.Profile.lineages:type_name -> declog.v1.LineageProfile
+	19, // 22: declog.v1.Profile.panels:type_name -> declog.v1.PanelSet
+	17, // 23: declog.v1.Profile.zone_stages:type_name -> declog.v1.ZoneStageSet
+	18, // 24: declog.v1.ZoneStageSet.stages:type_name -> declog.v1.ZoneStage
+	15, // 25: declog.v1.PanelSet.reach:type_name -> declog.v1.Histogram
+	20, // 26: declog.v1.PanelSet.steps:type_name -> declog.v1.WideningStep
+	15, // 27: declog.v1.LineageProfile.wrong_endorsements:type_name -> declog.v1.Histogram
+	15, // 28: declog.v1.LineageProfile.wrong_rejections:type_name -> declog.v1.Histogram
+	15, // 29: declog.v1.LineageProfile.abstentions:type_name -> declog.v1.Histogram
+	15, // 30: declog.v1.LineageProfile.unusable_remainder:type_name -> declog.v1.Histogram
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_genesis_proto_init() }
@@ -2231,7 +2371,7 @@ func file_declog_v1_genesis_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_genesis_proto_rawDesc), len(file_declog_v1_genesis_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -41,11 +41,13 @@ func (r *rule) findCause(decision *pb.Decision, byzantine members) (found cause,
 		}
 	}
 	absent = honest.subtract(endorsers).subtract(dissenters)
-	suffices := func(set members) bool {
-		return r.checkThreshold(set) == nil && r.checkLineageBudgets(set, newMembers(), waivedLineage) == nil
+	commits := func(endorsers, rejecters members) bool {
+		return r.checkThreshold(endorsers) == nil && r.checkLineageBudgets(endorsers, rejecters, waivedLineage) == nil ||
+			r.commitsByPanel(&pb.Decision{WaivedLineage: waivedLineage}, endorsers, rejecters)
 	}
-	switch possible := endorsers.union(absent); {
-	case r.checkThreshold(possible) != nil || r.checkLineageBudgets(possible, rejecters, waivedLineage) != nil:
+	suffices := func(set members) bool { return commits(set, newMembers()) }
+	switch {
+	case !commits(endorsers.union(absent), rejecters):
 		return causeJudges, absent
 	case suffices(honest.subtract(absent)) && !suffices(endorsers):
 		return causeJudgesInOutage, absent

@@ -17,16 +17,16 @@ func (r *rule) checkPanels(panels *pb.PanelSet) error {
 		if len(step.GetMembers()) != len(panels.GetMembers()) {
 			return fmt.Errorf("stage %d has %d bitmaps for %d panels", index, len(step.GetMembers()), len(panels.GetMembers()))
 		}
-		if err := r.checkStage(step); err != nil {
+		if err := r.checkStage(step, true); err != nil {
 			return fmt.Errorf("stage %d: %w", index, err)
 		}
 	}
 	return nil
 }
 
-// checkStage checks that each panel has every lineage, and needs more than two thirds of its weight, more than
+// checkStage checks that each panel has every lineage if needsAllLineages, and needs more than two thirds of its weight, more than
 // t validators, and more than f validators together with one lineage.
-func (r *rule) checkStage(panels *pb.WideningStep) error {
+func (r *rule) checkStage(panels *pb.WideningStep, needsAllLineages bool) error {
 	for position, bitmap := range panels.GetMembers() {
 		panel := decodeMembers(bitmap)
 		var weights []uint64
@@ -47,7 +47,7 @@ func (r *rule) checkStage(panels *pb.WideningStep) error {
 			return fmt.Errorf("panel %d has weight %d, and %d without t validators, which is too little for the slack %d", position, r.sumWeight(panel), remainingWeight, slack)
 		}
 		for name, lineage := range r.lineages {
-			if weight := r.sumWeight(panel.intersect(lineage)); weight == 0 || slack+weight >= sumWithoutHeaviest(r.byzantineCount) {
+			if weight := r.sumWeight(panel.intersect(lineage)); weight == 0 && needsAllLineages || slack+weight >= sumWithoutHeaviest(r.byzantineCount) {
 				return fmt.Errorf("panel %d has weight %d of lineage %s, expected more than 0 and too little to pass with f other validators", position, weight, name)
 			}
 		}
@@ -55,15 +55,29 @@ func (r *rule) checkStage(panels *pb.WideningStep) error {
 	return nil
 }
 
-// commitsByPanel reports whether no refusal is due, and a stage of the pinned panel lacks at most its slack while each
+func (r *rule) checkZoneStages() error {
+	for index, stage := range r.profile.GetZoneStages().GetStages() {
+		if err := r.checkStage(&pb.WideningStep{Members: [][]byte{stage.GetMembers()}, Slack: stage.GetSlack()}, false); err != nil {
+			return fmt.Errorf("zone stage %d: %w", index, err)
+		}
+	}
+	return nil
+}
+
+// commitsByPanel reports whether no refusal is due, and a zone stage or a stage of the pinned panel lacks at most its slack while each
 // lineage has its minimum there and stays within its rejection budget, both in proportion to the stage and as a whole.
 func (r *rule) commitsByPanel(decision *pb.Decision, endorsers, rejecters members) bool {
-	number := int(decision.GetPanel())
-	if number == 0 || number > len(r.profile.GetPanels().GetMembers()) || r.isRefused(rejecters) {
+	number, stages := int(decision.GetPanel()), slices.Clone(r.profile.GetZoneStages().GetStages())
+	if number > len(r.profile.GetPanels().GetMembers()) || r.isRefused(rejecters) {
 		return false
 	}
-	return slices.ContainsFunc(listStages(r.profile.GetPanels()), func(step *pb.WideningStep) bool {
-		stage := decodeMembers(step.GetMembers()[number-1])
+	if number > 0 {
+		for _, step := range listStages(r.profile.GetPanels()) {
+			stages = append(stages, &pb.ZoneStage{Members: step.GetMembers()[number-1], Slack: step.GetSlack()})
+		}
+	}
+	return slices.ContainsFunc(stages, func(step *pb.ZoneStage) bool {
+		stage := decodeMembers(step.GetMembers())
 		for _, budgets := range r.profile.GetLineages() {
 			lineage := r.lineages[budgets.GetLineage()]
 			if part := stage.intersect(lineage); r.sumWeight(part.intersect(rejecters))*r.sumWeight(lineage) > budgets.GetRejectionBudget()*r.sumWeight(part) {

@@ -41,7 +41,7 @@ func newRule(c *configuration, profile *pb.Profile, policy *pb.Policy) (*rule, e
 	if threshold := profile.GetThreshold(); 3*threshold <= 2*r.totalWeight || threshold > r.totalWeight {
 		return nil, fmt.Errorf("threshold is %d, expected more than two thirds of %d", threshold, r.totalWeight)
 	}
-	return r, r.checkPanels(profile.GetPanels())
+	return r, errors.Join(r.checkPanels(profile.GetPanels()), r.checkZoneStages())
 }
 
 // deriveWeights applies the share budget as docs/reference/commit-rule.md defines it. It lowers the limit until it is a fixed point.
