@@ -117,6 +117,9 @@ func describeLineageRules(profile *pb.Profile) (lines []string) {
 	for _, lineage := range profile.GetLineages() {
 		lines = append(lines, fmt.Sprintf("  lineage %q: minimum %d, rejection budget %d", lineage.GetLineage(), lineage.GetMinimum(), lineage.GetRejectionBudget()))
 	}
+	for index, stage := range profile.GetZoneStages().GetStages() {
+		lines = append(lines, fmt.Sprintf("  zone stage %d: commits without one zone and the further weight %d", index+1, stage.GetSlack()))
+	}
 	return append(lines, fmt.Sprintf("  panels: %d, each of which commits without the weight %d", len(profile.GetPanels().GetMembers()), profile.GetPanels().GetSlack()))
 }
 

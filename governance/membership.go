@@ -70,6 +70,9 @@ func describeMembership(change *pb.MembershipChange) []string {
 		v := member.GetValidator()
 		line := fmt.Sprintf("  %q: lineage %q, judge %q, weight %d, sources %q, key %s, at %s and %s", v.GetName(), v.GetLineage(), v.GetJudgeVersion(),
 			v.GetWeight(), v.GetSources(), formatKey(v.GetPublicKey()), v.GetPeerAddress(), v.GetApiAddress())
+		if v.GetZone() != "" {
+			line += fmt.Sprintf(" in zone %q", v.GetZone())
+		}
 		if v.GetQuarantined() {
 			line += ", quarantined"
 		}

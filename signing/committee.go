@@ -36,7 +36,12 @@ func (c *Committee) GetFaultTolerance() int { return GetFaultTolerance(len(c.Key
 func GetFaultTolerance(validatorCount int) int { return (validatorCount - 1) / 3 }
 
 // GetQuorumSize returns the size of an ordering quorum. Any two share more than t validators.
-func (c *Committee) GetQuorumSize() int { return (len(c.Keys)+c.GetFaultTolerance())/2 + 1 }
+func (c *Committee) GetQuorumSize() int { return GetQuorumSize(len(c.Keys)) }
+
+// GetQuorumSize returns the size of an ordering quorum for a committee of the given size.
+func GetQuorumSize(validatorCount int) int {
+	return (validatorCount+GetFaultTolerance(validatorCount))/2 + 1
+}
 
 // BuildBlockVoteMessage returns what a validator signs to vote for a block.
 func (c *Committee) BuildBlockVoteMessage(blockID Digest) Digest {

@@ -42,7 +42,7 @@ function verifyProposal(logId, clients, {proposal, expires_at_ms: expiresAtMs, s
  */
 function findProfile({validators, profiles}, policyDigest, {version, ledger_time_ms: ledgerTimeMs}) {
   const committeeDigest = hashParts('committee', ...validators.map((/** @type {Message} */ validator) =>
-    encodeMessage('Validator', {...validator, public_key: null, quarantined: null, peer_address: null, api_address: null})));
+    encodeMessage('Validator', {...validator, public_key: null, quarantined: null, peer_address: null, api_address: null, zone: null})));
   const quarantined = [...validators.keys()].filter((index) => validators[index].quarantined);
   return profiles.find((/** @type {Message} */ profile) =>
     profile.version === version && profile.policy_digest.equals(policyDigest) && profile.committee_digest.equals(committeeDigest) &&

@@ -110,7 +110,9 @@ export function applyCommitRule(validators, profile, {endorsers, rejecters, pane
   const total = sumValues(effective);
   /** @type {Stage} */
   const everyone = {members: [...validators.keys()], slack: total - BigInt(profile.threshold)};
-  const stages = [...listPanelStages(profile, panelNumber, validators.length), everyone];
+  /** @type {Stage[]} */
+  const zoneStages = (profile.zone_stages?.stages ?? []).map((/** @type {Message} */ {members, slack}) => ({members: decodeBitmap(members, validators.length), slack}));
+  const stages = [...listPanelStages(profile, panelNumber, validators.length), everyone, ...zoneStages];
 
   /** @param {number[][]} sets */
   const sumCommon = (...sets) => sumWeights(effective, everyone.members.filter((member) => sets.every((set) => set.includes(member))));

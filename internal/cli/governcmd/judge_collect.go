@@ -93,6 +93,9 @@ func (f *collectFlags) validateValues(hasCases bool) error {
 
 func (f *collectFlags) buildConfig(log *genesis.Log, arguments []string) (config collection.Config, err error) {
 	config = collection.Config{OutputPath: f.outputPath, ReusePaths: f.reusePaths, ReuseSince: time.Now().Add(-f.reuseMaxAge), MinDistance: f.minDistance, LabelsValidUntil: f.labelsValidUntil}
+	if err := policy.CheckCalibratable(log.Validators, log.ByzantineCount); err != nil && !f.asksQuarantined {
+		return config, err
+	}
 	if config.Validators, err = collection.ReplaceJudgeVersions(log.Validators, f.judgeVersions); err != nil {
 		return config, console.NewUsageError("--judge-version: %v", err)
 	}

@@ -66,6 +66,7 @@ An existing one keeps the fields that are not given.`,
 	flags.StringVar(&keyPath, "key", "", "the validator's key `FILE`")
 	flags.StringVar(&outputPath, "output", "", "`FILE` to write; it holds no secret")
 	flags.StringVar(&validator.Lineage, "lineage", "", "`NAME` of the judge's model family")
+	flags.StringVar(&validator.Zone, "zone", "", "`NAME` of the group of hosts that can fail together with this one")
 	flags.Uint32Var(&validator.Weight, "weight", 0, "configured `WEIGHT`")
 	flags.StringArrayVar(&validator.Sources, "source", nil, "retrieval source or provider `NAME`; repeat it for each")
 	flags.StringVar(&validator.JudgeVersion, "judge-version", "", "`VERSION` of the judge")

@@ -20,19 +20,20 @@ const memberFlagUsage = "add or update the validator in this `FILE` of 'declog m
 
 // memberFlags are the flags of a configuration change that ends the epoch.
 type memberFlags struct {
-	paths, departing []string
-	byzantineCount   uint32
+	paths, departing, zones []string
+	byzantineCount          uint32
 }
 
 func (f *memberFlags) addFlags(flags *pflag.FlagSet) {
 	flags.StringArrayVar(&f.paths, "member", nil, memberFlagUsage)
 	flags.StringArrayVar(&f.departing, "remove-member", nil, "remove the validator `NAME`; an added one takes over its shards")
+	flags.StringArrayVar(&f.zones, "zone", nil, zoneFlagUsage)
 	flags.Uint32Var(&f.byzantineCount, "byzantine", 0, "number `f` of validators that may lie from then on (default: as before)")
 }
 
 // listOperations returns the membership operation, or none.
 func (f *memberFlags) listOperations(flags *pflag.FlagSet, current *genesis.Log) ([]*pb.Operation, error) {
-	if len(f.paths)+len(f.departing) == 0 && !flags.Changed("byzantine") {
+	if len(f.paths)+len(f.departing)+len(f.zones) == 0 && !flags.Changed("byzantine") {
 		return nil, nil
 	}
 	members, err := readMemberFiles(f.paths)
@@ -46,7 +47,7 @@ func (f *memberFlags) listOperations(flags *pflag.FlagSet, current *genesis.Log)
 	if flags.Changed("byzantine") {
 		change.ByzantineCount = f.byzantineCount
 	}
-	return []*pb.Operation{{Body: &pb.Operation_SetMembership{SetMembership: change}}}, nil
+	return []*pb.Operation{{Body: &pb.Operation_SetMembership{SetMembership: change}}}, assignZones(change, f.zones)
 }
 
 func readMemberFiles(paths []string) ([]*pb.Member, error) {

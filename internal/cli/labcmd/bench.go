@@ -1,6 +1,7 @@
 package labcmd
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -78,6 +79,7 @@ func NewBenchCommand(app *console.Application) *cobra.Command {
 	}
 	command.MarkFlagsOneRequired("validators", "config", "merge")
 	command.MarkFlagsMutuallyExclusive("validators", "config", "merge")
+	command.MarkFlagsMutuallyExclusive("zones", "config", "merge")
 	command.MarkFlagsMutuallyExclusive("workload", "trace")
 	return command
 }
@@ -127,6 +129,7 @@ func collectReports(ctx context.Context, app *console.Application, flags *benchF
 	}
 	var records []*bench.Record
 	runOnce := func(ctx context.Context, options bench.Options) error {
+		options.Scenario.Cluster.ZoneCount = cmp.Or(flags.selection.zoneCount, options.Scenario.Cluster.ZoneCount)
 		record, err := runBench(ctx, app, flags, options)
 		if err != nil {
 			return err

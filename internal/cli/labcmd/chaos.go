@@ -81,6 +81,7 @@ func NewChaosCommand(app *console.Application) *cobra.Command {
 	command.MarkFlagsMutuallyExclusive("generators", "check")
 	command.MarkFlagsMutuallyExclusive("validators", "replacement")
 	command.MarkFlagsMutuallyExclusive("config", "no-panels")
+	command.MarkFlagsMutuallyExclusive("config", "zones")
 	command.MarkFlagsOneRequired("validators", "config", "check")
 	command.MarkFlagsMutuallyExclusive("validators", "config")
 	command.MarkFlagsMutuallyExclusive("validators", "check")

@@ -1,7 +1,9 @@
 package labcmd
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"os"
 	"runtime"
 	"strings"
@@ -11,6 +13,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
 	"github.com/pilgrim-cloud/declog/internal/lab/devnet"
 	"github.com/pilgrim-cloud/declog/internal/lab/scenario"
+	"github.com/pilgrim-cloud/declog/policy"
 )
 
 // getDefaultValidatorCount returns two validators for each core, as a multiple of the 8 lineages, up to 64.
@@ -20,19 +23,26 @@ func getDefaultValidatorCount() int { return min(max(2*runtime.GOMAXPROCS(0)/8*8
 type scenarioFlags struct {
 	name        string
 	hasNoPanels bool
+	zoneCount   int
 }
 
 func (f *scenarioFlags) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&f.name, "scenario", scenario.DefaultName, "a scenario file, or one of "+strings.Join(scenario.ListNames(), ", "))
 	flags.BoolVar(&f.hasNoPanels, "no-panels", false, console.NoPanelsUsage)
+	flags.IntVar(&f.zoneCount, "zones", 0, "divide the validators, in order, into `N` zones whose loss commits survive (default: as in the scenario)")
 }
 
 func (f *scenarioFlags) loadScenario() (*scenario.Scenario, error) {
-	loaded, err := scenario.Load(f.name)
-	if err == nil && f.hasNoPanels {
-		loaded.Cluster.HasPanels = false
+	if f.zoneCount < 0 || f.zoneCount > policy.MaxZones {
+		return nil, fmt.Errorf("--zones is %d, expected 1 to %d", f.zoneCount, policy.MaxZones)
 	}
-	return loaded, err
+	loaded, err := scenario.Load(f.name)
+	if err != nil {
+		return nil, err
+	}
+	loaded.Cluster.HasPanels = loaded.Cluster.HasPanels && !f.hasNoPanels
+	loaded.Cluster.ZoneCount = cmp.Or(f.zoneCount, loaded.Cluster.ZoneCount)
+	return loaded, nil
 }
 
 // addDeploymentFlags defines the flags that dev and init share.

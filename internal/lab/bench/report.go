@@ -54,6 +54,10 @@ type Report struct {
 	FaultP99Ms float64 `json:"fault_p99_ms,omitempty"`
 	// QuietSlowdown divides the quiet clients' p99 during the fault by that before it. In a flood, all other clients count as quiet.
 	QuietSlowdown float64 `json:"quiet_slowdown,omitempty"`
+	// SettledSlowdown divides the p99 from 5 s after that step until the next one by the baseline.
+	SettledSlowdown *float64 `json:"settled_slowdown,omitempty"`
+	// RecoverySlowdown does the same from the last step on, if that is a later one.
+	RecoverySlowdown *float64 `json:"recovery_slowdown,omitempty"`
 	// NormalAfterMs is the time in whole seconds from the last step until the p99 is below twice the baseline, both over
 	// the next 2 s and over the rest of the run. It is nil if that never happens.
 	NormalAfterMs *float64 `json:"normal_after_ms,omitempty"`

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// AllRows selects the whole table.
+	// AllRows selects the rows that run on any cluster.
 	AllRows = "all"
 	// setupTime precedes each row, and restartTime too if the validators must restart to change their agents.
 	setupTime   = 5 * time.Second
@@ -73,12 +73,22 @@ var (
 		newRow("uneven-agents", 120, slowJudgeTargets...),
 		newRow("judge-overload", 120, overloadTargets...),
 	}
+
+	zoneTargets = []Target{setMaximum("max_commit_gap_ms", 2000), setMaximum("settled_slowdown", 2)}
+	// zoneRows need a cluster with zones, so AllRows leaves them out.
+	zoneRows = []Row{
+		newRow("zone-lost", 40, zoneTargets...),
+		newRow("zone-cut-off", 40, zoneTargets...),
+		newRow("zone-lost-of-three", 40, zoneTargets...),
+		newRow("zone-erased", 60, append(zoneTargets, setMaximum("recovery_slowdown", 2))...),
+	}
 )
 
 // SelectRows returns the named rows in the given order.
 func SelectRows(names []string) (rows []Row, err error) {
 	var knownNames []string
-	for _, row := range tableRows {
+	knownRows := slices.Concat(tableRows, zoneRows)
+	for _, row := range knownRows {
 		knownNames = append(knownNames, row.Name)
 	}
 	for _, name := range names {
@@ -86,7 +96,7 @@ func SelectRows(names []string) (rows []Row, err error) {
 		case name == AllRows:
 			rows = append(rows, tableRows...)
 		case index >= 0:
-			rows = append(rows, tableRows[index])
+			rows = append(rows, knownRows[index])
 		default:
 			return nil, fmt.Errorf("row is %q, expected %s or one of %s", name, AllRows, strings.Join(knownNames, ", "))
 		}

@@ -12,6 +12,8 @@ import (
 const (
 	// faultWindowLength is the time from a fault's onset that its p99 covers.
 	faultWindowLength = 20 * time.Second
+	// settlingTime after its onset, a lasting fault must have become the normal state.
+	settlingTime = 5 * time.Second
 	// Latency is normal once its p99 is at most normalLatencyFactor times that before the fault,
 	// both over normalWindowLength and over the rest of the run.
 	normalLatencyFactor = 2
@@ -22,6 +24,8 @@ const (
 type Timeline struct {
 	// Baseline and Fault are zero if no step follows the start.
 	Baseline, Fault Window
+	// Settled begins settlingTime after the onset, and ends at the next step or with the run.
+	Settled Window
 	// Recovery ends at the last step, and begins at the latest earlier one.
 	Recovery Window
 	HasSteps bool
@@ -42,6 +46,10 @@ func (l Load) buildTimeline() Timeline {
 		onset := steps[index].GetOffset(l.Duration)
 		// The baseline omits the clients' first connections, and the proposals that are in progress at the onset.
 		t.Baseline, t.Fault = Window{onset / 4, onset * 3 / 4}, Window{onset, min(onset+faultWindowLength, l.Duration)}
+		t.Settled = Window{onset + settlingTime, l.Duration}
+		if next := slices.IndexFunc(steps, func(step scenario.Step) bool { return step.At > steps[index].At }); next >= 0 {
+			t.Settled.To = steps[next].GetOffset(l.Duration)
+		}
 		if floods := l.listFloods(); len(floods) > 0 {
 			t.Fault = floods[0].Window
 		}
@@ -122,6 +130,15 @@ func (t Timeline) fillReport(report *Report, samples []sample, series latencySer
 	report.BaselineP99Ms, report.FaultP99Ms = baseline.getP99Ms(), fault.getP99Ms()
 	if beforeMs := baseline.selectQuiet().getP99Ms(); beforeMs > 0 {
 		report.QuietSlowdown = fault.selectQuiet().getP99Ms() / beforeMs
+	}
+	measureSlowdown := func(window Window) *float64 {
+		if selected := series.selectWindow(window); report.BaselineP99Ms > 0 && len(selected.samples) > 0 {
+			return new(selected.getP99Ms() / report.BaselineP99Ms)
+		}
+		return nil
+	}
+	if report.SettledSlowdown = measureSlowdown(t.Settled); t.Recovery.From > 0 {
+		report.RecoverySlowdown = measureSlowdown(Window{From: t.Recovery.To})
 	}
 	limitMs := min(normalLatencyFactor*report.BaselineP99Ms, convertToMs(series.timeout))
 	for start := t.Recovery.To; ; start += time.Second {

@@ -294,7 +294,7 @@ var mutants = []mutant{
 	},
 	{
 		"deadlines pause in an outage",
-		[]patch{{"internal/protocol/ledger/clock.go", "min(rule.Threshold+rule.ByzantineWeight, rule.TotalWeight-rule.ByzantineWeight)", "0"}},
+		[]patch{{"internal/protocol/ledger/clock.go", "max(stage.Threshold, min(stage.Threshold+stage.ByzantineWeight, stage.Weight-stage.ByzantineWeight))", "uint64(0)"}},
 		simPackage, "TestOutageBelowTheThresholdDoesNotEscalate", "is OUTCOME_ESCALATED",
 	},
 	{
@@ -398,6 +398,21 @@ var mutants = []mutant{
 		"lineage rejection budget of a panel",
 		[]patch{{"policy/tally.go", "> part.RejectionBudget", "> part.RejectionBudget && stage == r.committee.Stage"}},
 		simPackage, "TestDissentInThePanelReachesTheWholeLineage", "expected both members|exceeds the budget of lineage",
+	},
+	{
+		"zone stages meet delta",
+		[]patch{{"policy/zones.go", "if !r.AllowsReachingCases(source.GetReachingCases(), harmfulCases) {", "if false {"}},
+		"./policy", "TestNewRuleRejectsUnsafeZoneStages", "exceed delta|2 of 50000 harmful",
+	},
+	{
+		"the reach covers the zone stages",
+		[]patch{{"policy/panel.go", "slices.ContainsFunc(r.ListStages(nil), isReached)", "isReached(r.committee.Stage)"}},
+		"./internal/operator/calibration", "TestPlacementAndHarmfulCasesDetermineTheZoneStages", "with 34 wrong endorsements give",
+	},
+	{
+		"a zone stage waits for a lineage that it lacks",
+		[]patch{{"policy/tally.go", "counted = r.committee.Stage", ""}},
+		"./policy", "TestZoneStageWaitsForALineageThatItLacks", "with 8 outstanding members",
 	},
 	{
 		"the origin has no certificate",

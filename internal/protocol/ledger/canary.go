@@ -52,7 +52,7 @@ func (l *Ledger) countMissingVotes(p *proposal) int {
 
 // canCommit is true in more states than isVoteClockRunning, which allows for liars among the responsive validators.
 func (l *Ledger) canCommit(d *domain) bool {
-	return l.hasResponsiveSupport(d) && len(l.listAwaitedLineages(d)) == 0
+	return l.hasResponsiveQuorum() && (!l.isCalibrated(d) || d.Rule.GetPanelMargin(l.responsive, nil) >= 0) && len(l.listAwaitedLineages(d)) == 0
 }
 
 func (l *Ledger) decideCanary(p *proposal, result policy.Result) {

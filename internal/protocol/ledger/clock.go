@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
@@ -25,6 +26,8 @@ type clocks struct {
 	// responsive is judged by timeMs and awaited by steadyMs. They differ after an outage: awaited then keeps the
 	// validators whose next ballot is not ordered yet, so that a commit still waits for a lineage without a minimum.
 	responsive, awaited validatorset.Set
+	// recentAuthors is awaited for the window zoneSilenceMs.
+	recentAuthors validatorset.Set
 	// isDegraded is set if hasResponsiveSupport is false for any domain.
 	isDegraded bool
 }
@@ -66,9 +69,9 @@ func (l *Ledger) isCalibrated(d *domain) bool {
 	return d != nil && d.Rule != nil && d.Rule.IsInForce(l.timeMs)
 }
 
-// hasResponsiveSupport reports whether the responsive validators can decide a proposal of the domain, which may be nil.
+// hasResponsiveSupport reports whether the responsive validators can decide a new proposal of the domain, which may be nil.
 func (l *Ledger) hasResponsiveSupport(d *domain) bool {
-	return l.hasResponsiveQuorum() && (!l.isCalibrated(d) || d.Rule.SumWeight(l.responsive) >= d.Rule.Threshold)
+	return l.hasResponsiveQuorum() && (!l.isCalibrated(d) || d.Rule.SumWeight(l.responsive) >= d.Rule.Threshold || d.Rule.GetMargin(l.responsive) >= 0)
 }
 
 func (l *Ledger) hasResponsiveQuorum() bool {
@@ -135,9 +138,12 @@ func (l *Ledger) advanceTime(batch *Batch) {
 }
 
 // isVoteClockRunning allows for F of the responsive weight to send heartbeats without voting, or to be silent to stop the clock.
+// It counts only on the stages that every proposal has, so that none escalates because its panel is cut off.
 func (l *Ledger) isVoteClockRunning(d *domain) bool {
-	rule := d.Rule
-	return len(l.listAwaitedLineages(d)) == 0 && rule.SumWeight(l.responsive) >= min(rule.Threshold+rule.ByzantineWeight, rule.TotalWeight-rule.ByzantineWeight)
+	return len(l.listAwaitedLineages(d)) == 0 && slices.ContainsFunc(d.Rule.ListStages(nil), func(stage *policy.Stage) bool {
+		requiredWeight := max(stage.Threshold, min(stage.Threshold+stage.ByzantineWeight, stage.Weight-stage.ByzantineWeight))
+		return d.Rule.SumWeight(stage.Members.Intersect(l.responsive)) >= requiredWeight
+	})
 }
 
 // selectTimestamps returns the (t+1)-th largest latest timestamp, which t validators can neither raise nor stop,
@@ -169,7 +175,7 @@ func (c *clocks) takeSteadyStep(distanceMs, trailingMs, maxGapMs int64) int64 {
 
 func (l *Ledger) updateResponsive() {
 	windowMs := l.log.Parameters.GetResponsiveWindowMs()
-	l.responsive, l.awaited = validatorset.Set{}, validatorset.Set{}
+	l.responsive, l.awaited, l.recentAuthors = validatorset.Set{}, validatorset.Set{}, validatorset.Set{}
 	for index, validator := range l.validators {
 		if validator.sequence > 0 && l.timeMs-validator.orderedAtMs <= windowMs {
 			l.responsive.Add(index)
@@ -177,6 +183,9 @@ func (l *Ledger) updateResponsive() {
 		// At genesis every validator is awaited, so that the first decisions also hear a lineage that starts late.
 		if l.steadyMs-validator.orderedAtSteadyMs <= windowMs {
 			l.awaited.Add(index)
+		}
+		if l.steadyMs-validator.orderedAtSteadyMs <= zoneSilenceMs {
+			l.recentAuthors.Add(index)
 		}
 	}
 	l.isDegraded = !l.hasResponsiveQuorum() || slices.ContainsFunc(l.current.domains, func(d *domain) bool { return !l.hasResponsiveSupport(d) })

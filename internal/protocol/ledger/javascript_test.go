@@ -50,6 +50,12 @@ func TestJavaScriptVerifiesTheEscalationOfAChangeOverTheCostLimit(t *testing.T) 
 	h.checkDecisionsInJavaScript()
 }
 
+func TestJavaScriptVerifiesACommitInAZoneStage(t *testing.T) {
+	h, survivors := newZoneHarness(t, signing.Ed25519Verifier{})
+	h.commitInZoneStage(survivors)
+	h.checkDecisionsInJavaScript()
+}
+
 func (h *harness) checkDecisionsInJavaScript() {
 	h.t.Helper()
 	lines := [][]byte{require.Value(protojson.Marshal(h.Log.Genesis))}

@@ -128,10 +128,14 @@ func (l *Ledger) scheduleWidening(p *proposal, silent validatorset.Set) (irrelev
 	if p.widenedAtMs != 0 {
 		added = added.Subtract(p.panel.Stages[p.stageIndex-1].Members)
 	}
-	missingCount := silent.Intersect(added).Count() - max(added.Count()/2, l.log.ByzantineCount)
+	missingCount := l.countVotesUntilHalf(p.domain.Rule, added, silent)
 	if p.widenAtMs == 0 && missingCount <= 0 {
 		// The second half gets 1.5 times as long as the first has taken, which adapts to hard cases and to queues.
-		l.setWideningTimer(p, l.steadyMs+panelGraceMs+l.getStageAgeMs(p)*3/2)
+		delayMs := l.getStageAgeMs(p) * 3 / 2
+		if !silent.Intersect(l.findSilentZone(p.domain.Rule)).IsEmpty() {
+			delayMs = 0
+		}
+		l.setWideningTimer(p, l.steadyMs+panelGraceMs+delayMs)
 	}
 	switch {
 	case p.votes.rejectedBy.Count() > p.votes.endorsedBy.Count():
