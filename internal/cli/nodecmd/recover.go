@@ -16,6 +16,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/operator/recovery"
 	"github.com/pilgrim-cloud/declog/internal/server/node"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/offline"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	"github.com/pilgrim-cloud/declog/verify"
 )
@@ -31,7 +32,8 @@ func NewRecoverCommand(app *console.Application) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "recover STORE... --genesis G --output DIR",
 		Short: "Write the full certificate of each archived entry, from the object stores alone",
-		Long: `Each STORE is a validator's archive directory, or its node.toml. Any t+1 intact ones suffice.
+		Long: `Each STORE is a validator's archive directory, or its node.toml. Any t of the committee may be missing,
+and any with t+1 distinct shards of each segment suffice.
 Each certificate has the entry's evidence and ballots, and is verified against genesis. The stores are only read.
 The rationales of the votes are written to DIR/rationales.`,
 		Example: "  declog recover validator-*/node.toml --genesis genesis.json --output recovered",
@@ -77,7 +79,7 @@ func (r *recoverCommand) recoverEntries(ctx context.Context, verifier *verify.Ve
 		}
 		buckets = append(buckets, bucket)
 	}
-	offline, err := archive.OpenOffline(verifier, buckets, func(index int, err error) {
+	offline, err := offline.Open(verifier, buckets, func(index int, err error) {
 		fmt.Fprintf(r.Stderr, "declog: warning: %s: %s\n", storePaths[index], console.EscapeText(err.Error()))
 	})
 	if err != nil {

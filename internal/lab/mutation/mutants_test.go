@@ -47,14 +47,29 @@ var mutants = []mutant{
 		simPackage, "TestBundleWithoutChecksNeverBecomesDurable", "expected only STORED",
 	},
 	{
+		"evidence without an attestation gets a salt",
+		[]patch{{"internal/server/evidence/push.go", "; bundle.NeedsSalt(b.Manifest) {", "; false {"}},
+		simPackage, "TestGuessedEvidenceWithoutAttestationsDecryptsNoRationale", "expected ErrNotDurable",
+	},
+	{
+		"a rationale waits until its salt is final",
+		[]patch{{"internal/server/voting/salt.go", "return t.hasSaltedKey &&", "return false &&"}},
+		simPackage, "TestRationalesSurviveASaltedAttemptThatNeverBecomesAvailable", "is unreadable",
+	},
+	{
 		"only its voter serves the plain text of a rationale",
 		[]patch{{"internal/server/api/rationale.go", "isVoter || position == 0", "true"}},
 		"./internal/server/api", "TestDigestThatALiarSignsOnAnotherEntryRevealsNoRedactedRationale", "returned the redacted rationale",
 	},
 	{
 		"a validator reports only a finished conversion of its rationales",
-		[]patch{{"internal/store/archive/rationaleconverter.go", "c.history.LogSize > 0 && c.countUnconverted() == 0", "c.history.LogSize > 0"}},
+		[]patch{{"internal/store/archive/oldrationales/converter.go", "c.history.LogSize > 0 && c.CountUnconverted() == 0", "c.history.LogSize > 0"}},
 		"./internal/store/archive", "TestReportOfAFinishedConversionOutlastsItsSenderAndARestart", "expected validator 0 among them: true",
+	},
+	{
+		"a committee keeps the data of all earlier ones after t losses",
+		[]patch{{"genesis/shards.go", "layout.CountTolerableLosses(all) < tolerance", "layout.CountTolerableLosses(all) < tolerance-1"}},
+		"./governance", "TestCommitteeCannotShrinkBelowItsEarlierShardCounts", "expected a refusal",
 	},
 	{
 		"a removal needs more than f records of the conversion",
@@ -83,7 +98,7 @@ var mutants = []mutant{
 	},
 	{
 		"a converted rationale belongs to the attempt that its voter signed",
-		[]patch{{"internal/store/archive/oldrationalevotes.go", "!group.MatchesIDs(attemptIDs)", "false"}},
+		[]patch{{"internal/store/archive/oldrationales/votes.go", "!group.MatchesIDs(attemptIDs)", "false"}},
 		"./internal/store/archive", "TestHotRationalesAreConvertedOnceBeforeAnyEviction", "expected only its own",
 	},
 	{
@@ -180,6 +195,11 @@ var mutants = []mutant{
 		"a copy of a blank safety file is invalid",
 		[]patch{{"internal/server/node/blankfile.go", "suffix == localSuffix", "len(suffix) == len(localSuffix)"}},
 		"./internal/server/node", "TestRestoredBlankFileGivesNoSecondFirstStart", "the safety file is present",
+	},
+	{
+		"a copied blank file needs the replies of all validators",
+		[]patch{{"internal/protocol/consensus/lostvotes.go", "== c.committee.GetSize()", ">= c.committee.GetQuorumSize()"}},
+		simPackage, "TestCopiedBlankFilesBeginALogOnlyWithAllValidators", "a second history begins",
 	},
 	{
 		"the data has the block that the safety file finalizes",
@@ -319,7 +339,7 @@ var mutants = []mutant{
 	},
 	{
 		"load reports omit the end of an early call",
-		[]patch{{"internal/server/load/judgequeue.go", "err == nil && call.IsConcealed", "false"}},
+		[]patch{{"internal/server/load/judgequeue.go", "call.IsConcealed && !judge.IsRateLimit(err)", "false"}},
 		"./internal/server/load", "TestEndOfAConcealedCallIsReportedOnlyOnceItIsRevealed", "a call takes 1s",
 	},
 	{

@@ -15,12 +15,14 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/durable"
 	"github.com/pilgrim-cloud/declog/internal/server/evidence"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/offline"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/verify"
@@ -31,7 +33,7 @@ const entriesPerDirectory = 10_000
 
 // Source builds certificates. It is safe for concurrent use.
 type Source struct {
-	Archive  *archive.Offline
+	Archive  *offline.Archive
 	Verifier *verify.Verifier
 
 	configurations sync.Map // from the index of the installing entry to *genesis.Log
@@ -77,17 +79,22 @@ func (s *Source) RecoverEntry(index uint64) (*pb.Certificate, error) {
 	return full, nil
 }
 
+func (s *Source) readBundle(entry *pb.Entry) (*bundle.Bundle, error) {
+	packed, err := offline.Read(s.Archive, func(r *archive.Reader) ([]byte, error) { return r.GetPackedBundle(entry.GetIndex()) })
+	if err != nil {
+		return nil, err
+	}
+	maxBundleBytes := s.Verifier.GetLatestEpoch().FindEpoch(entry.GetEpoch()).Parameters.GetMaxBundleBytes()
+	return evidence.UnpackBundle(packed, governance.IdentifyBundle(entry).GetManifestDigest(), maxBundleBytes)
+}
+
 func (s *Source) completeCertificate(log *genesis.Log, certificate *pb.Certificate) error {
 	entry := certificate.GetEntry()
 	manifestDigest := governance.IdentifyBundle(entry).GetManifestDigest()
 	if s.Archive.IsRedacted(func(r *storage.Redactions) bool { return r.FindBundle(manifestDigest) != nil }) {
 		return client.ErrRedacted
 	}
-	packed, err := archive.ReadOffline(s.Archive, func(r *archive.Reader) ([]byte, error) { return r.GetPackedBundle(entry.GetIndex()) })
-	if err != nil {
-		return err
-	}
-	restored, err := evidence.UnpackBundle(packed, manifestDigest, log.Parameters.GetMaxBundleBytes())
+	restored, err := s.readBundle(entry)
 	if err != nil {
 		return err
 	}
@@ -97,7 +104,7 @@ func (s *Source) completeCertificate(log *genesis.Log, certificate *pb.Certifica
 	certificate.Evidence = restored.GetEvidence()
 	log.AttachExcerpt(certificate)
 	err = s.Verifier.AttachBallots(certificate, func(height uint64) (*pb.Block, error) {
-		return archive.ReadOffline(s.Archive, func(r *archive.Reader) (*pb.Block, error) { return r.GetBlock(height) })
+		return offline.Read(s.Archive, func(r *archive.Reader) (*pb.Block, error) { return r.GetBlock(height) })
 	})
 	if err == nil {
 		_, err = s.Verifier.VerifyCertificate(certificate)
@@ -112,7 +119,7 @@ func (s *Source) loadConfiguration(reference *pb.ConfigurationReference) (*genes
 	if log, isCached := s.configurations.Load(reference.GetEntryIndex()); isCached {
 		return log.(*genesis.Log), nil
 	}
-	log, err := archive.ReadOffline(s.Archive, func(r *archive.Reader) (*genesis.Log, error) { return r.LoadConfiguration(reference) })
+	log, err := offline.Read(s.Archive, func(r *archive.Reader) (*genesis.Log, error) { return r.LoadConfiguration(reference) })
 	if err == nil {
 		s.configurations.Store(reference.GetEntryIndex(), log)
 	}
