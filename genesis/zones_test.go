@@ -19,7 +19,7 @@ func buildZonedValidators(zoneSize int) (validators []*pb.Validator) {
 func TestValidateZones(t *testing.T) {
 	require.NoError(t, validateZones(buildZonedValidators(4)))
 	require.ErrorContains(t, validateZones(buildZonedValidators(3)), "22 zones, expected at most 16")
-	for zone, expectedText := range map[string]string{"": `"v0" has no zone`, "Zone-0": "differs only in case", "zone-0 ": "surrounding whitespace"} {
+	for zone, expectedText := range map[string]string{"": `"v0" has no zone`, "Zone-0": "differs only in case", "zone\n0": "control character"} {
 		validators := buildZonedValidators(16)
 		validators[0].Zone = zone
 		require.ErrorContains(t, validateZones(validators), expectedText)
