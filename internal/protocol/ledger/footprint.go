@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"iter"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -112,6 +113,12 @@ func (f *footprint) addEvidence(entry *pb.Entry, maxTimeMs int64, writesParts fu
 	}
 }
 
+// assumeOldestEvidence is for a proposal that was admitted before version 4, and so has no summary. Its change then
+// writes its resource, and every objection to that resource withdraws it.
+func (f *footprint) assumeOldestEvidence() {
+	f.attestedAtMs, f.sources = 1, binary.AppendUvarint(binary.BigEndian.AppendUint32(nil, anySource), 0)
+}
+
 // computeAllPartsKey returns the key that every reader of a part of the resource also reads. An approval writes it,
 // because no policy has checked that its evidence names the parts that it changes.
 func (f *footprint) computeAllPartsKey() conflictKey {
@@ -192,7 +199,29 @@ func (f *footprint) listWrites() iter.Seq[conflictKey] {
 				return
 			}
 		}
+		for _, name := range f.listWrittenSubtrees() {
+			if !yield(bundle.ComputeFingerprint([]byte(name + bundle.SubtreeSuffix))) {
+				return
+			}
+		}
 	}
+}
+
+// listWrittenSubtrees returns the distinct names of the resources that contain a written one.
+func (f *footprint) listWrittenSubtrees() (ancestors []string) {
+	if f.attestedAtMs == 0 && f.escalationEnd == 0 {
+		return nil
+	}
+	ancestors = bundle.AppendAncestors(nil, f.resource)
+	if f.escalationEnd != 0 {
+		for _, name := range f.affectedNames {
+			ancestors = bundle.AppendAncestors(ancestors, name)
+		}
+		slices.Sort(ancestors)
+	}
+	// A resource whose own name has the suffix already writes that key.
+	parent, isSubtree := strings.CutSuffix(f.resource, bundle.SubtreeSuffix)
+	return slices.DeleteFunc(slices.Compact(ancestors), func(name string) bool { return isSubtree && name == parent })
 }
 
 // The flags of an encoded dependency.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 
-	"github.com/pilgrim-cloud/declog/governance"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -31,7 +30,7 @@ func (r *Replica) GetStatus() *pb.GetStatusResponse {
 		LedgerTimeMs:     r.speculative.GetTimeMs(),
 		PendingProposals: uint64(r.speculative.CountPending()),
 		Archive:          r.archive.GetStatus(),
-		Usage:            &pb.ResourceUsage{JudgeCalls: r.voter.CountJudgeCalls(), StoredBytes: r.config.Store.GetStoredBytes()},
+		Usage:            &pb.ResourceUsage{JudgeCalls: r.voter.CountJudgeCalls(), StoredBytes: r.config.Store.GetStoredBytes(), Steps: r.environment.Trace.Encode()},
 	}
 	if err := r.watermark.writeError; err != nil && status.Archive.ObjectStoreError == "" {
 		status.Archive.ObjectStoreError = "write the watermark: " + err.Error()
@@ -50,7 +49,7 @@ func (r *Replica) GetStatus() *pb.GetStatusResponse {
 		}
 	}
 	status.FirstVersion3Height = r.speculative.GetFirstVersion3Height()
-	status.HasEvidenceLease, status.PendingHeights = r.HasReadLease(governance.EvidenceLease), r.finalized.FindPendingHeights()
+	status.ReadOnly, status.PendingHeights = r.config.IsReadOnly, r.finalized.FindPendingHeights()
 	return status
 }
 
