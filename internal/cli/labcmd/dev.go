@@ -64,7 +64,7 @@ func openDeployment(app *console.Application, command *cobra.Command, options de
 	if existing := len(deployment.Log.Validators); command.Flags().Changed("validators") && existing != options.ValidatorCount {
 		return nil, console.NewUsageError("--validators is %d, but %s holds a cluster of %d", options.ValidatorCount, options.Directory, existing)
 	}
-	if command.Flags().Changed("scenario") || command.Flags().Changed("no-panels") {
+	if command.Flags().Changed("scenario") || command.Flags().Changed("no-panels") || command.Flags().Changed("zones") {
 		if err := deployment.CheckShape(options.Scenario); err != nil {
 			return nil, &console.ExitError{Code: console.ExitUsage, Err: err}
 		}

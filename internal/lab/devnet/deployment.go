@@ -3,7 +3,6 @@
 package devnet
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -110,12 +109,15 @@ func (d *Deployment) CheckShape(s *scenario.Scenario) error {
 	if err != nil {
 		return err
 	}
+	if s.Cluster.ZoneCount > 0 && !slices.Equal(policy.ListZones(expected), policy.ListZones(d.Log.Validators)) {
+		return fmt.Errorf("the validators in %s do not have the %d zones of --zones or scenario %s", d.GetGenesisPath(), s.Cluster.ZoneCount, s.Name)
+	}
 	if !slices.EqualFunc(expected, d.Log.Validators, func(shaped, actual *pb.Validator) bool {
 		shaped.PublicKey, shaped.PeerAddress, shaped.ApiAddress = actual.GetPublicKey(), actual.GetPeerAddress(), actual.GetApiAddress()
-		shaped.Zone = cmp.Or(shaped.GetZone(), actual.GetZone())
+		shaped.Zone = actual.GetZone()
 		return proto.Equal(shaped, actual)
 	}) {
-		return fmt.Errorf("the validators in %s differ in lineage, source, weight or zone from those of scenario %s", d.GetGenesisPath(), s.Name)
+		return fmt.Errorf("the validators in %s differ in lineage, source or weight from those of scenario %s", d.GetGenesisPath(), s.Name)
 	}
 	if !s.Cluster.HasPanels && policy.HasPanels(d.Log.Configuration.GetProfiles()) {
 		return fmt.Errorf("the profiles in %s have panels, which --no-panels or scenario %s turns off", d.GetGenesisPath(), s.Name)
