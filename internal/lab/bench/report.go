@@ -54,6 +54,10 @@ type Report struct {
 	FaultP99Ms float64 `json:"fault_p99_ms,omitempty"`
 	// QuietSlowdown divides the quiet clients' p99 during the fault by that before it. In a flood, all other clients count as quiet.
 	QuietSlowdown float64 `json:"quiet_slowdown,omitempty"`
+	// SettledSlowdown divides the p99 from 5 s after that step until the next one by the baseline.
+	SettledSlowdown *float64 `json:"settled_slowdown,omitempty"`
+	// RecoverySlowdown does the same from the last step on, if that is a later one.
+	RecoverySlowdown *float64 `json:"recovery_slowdown,omitempty"`
 	// NormalAfterMs is the time in whole seconds from the last step until the p99 is below twice the baseline, both over
 	// the next 2 s and over the rest of the run. It is nil if that never happens.
 	NormalAfterMs *float64 `json:"normal_after_ms,omitempty"`
@@ -92,6 +96,8 @@ type Report struct {
 	JudgeCallsPerDecision   float64 `json:"judge_calls_per_decision"`
 	// MaxRSSBytes is the peak resident memory of the largest validator since its start.
 	MaxRSSBytes uint64 `json:"max_rss_bytes"`
+	// Steps sums the traces of all validators.
+	Steps []StepLatency `json:"steps,omitempty"`
 
 	// These are set only in a row of the table.
 	Row           string         `json:"row,omitempty"`

@@ -109,8 +109,12 @@ func (d *Deployment) CheckShape(s *scenario.Scenario) error {
 	if err != nil {
 		return err
 	}
+	if s.Cluster.ZoneCount > 0 && !slices.Equal(policy.ListZones(expected), policy.ListZones(d.Log.Validators)) {
+		return fmt.Errorf("the validators in %s do not have the %d zones of --zones or scenario %s", d.GetGenesisPath(), s.Cluster.ZoneCount, s.Name)
+	}
 	if !slices.EqualFunc(expected, d.Log.Validators, func(shaped, actual *pb.Validator) bool {
 		shaped.PublicKey, shaped.PeerAddress, shaped.ApiAddress = actual.GetPublicKey(), actual.GetPeerAddress(), actual.GetApiAddress()
+		shaped.Zone = actual.GetZone()
 		return proto.Equal(shaped, actual)
 	}) {
 		return fmt.Errorf("the validators in %s differ in lineage, source or weight from those of scenario %s", d.GetGenesisPath(), s.Name)

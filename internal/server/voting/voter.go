@@ -11,7 +11,9 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/server/evidence"
 	"github.com/pilgrim-cloud/declog/internal/server/execution"
 	"github.com/pilgrim-cloud/declog/internal/server/load"
+	"github.com/pilgrim-cloud/declog/internal/server/rationale"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	"github.com/pilgrim-cloud/declog/internal/server/trace"
 	"github.com/pilgrim-cloud/declog/internal/store/search"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -24,9 +26,10 @@ import (
 // The fast path acknowledges, checks and judges an attempt as soon as it is in a proposed block, and sends the vote once that block
 // is finalized. Periodic reconciliation with the ledger repairs whatever that path loses: orphaned blocks, dropped pushes and ballots, restarts.
 type Voter struct {
-	config   Config
-	evidence *evidence.Service
-	tasks    map[signing.Digest]*task
+	config     Config
+	evidence   *evidence.Service
+	rationales *rationale.Writer
+	tasks      map[signing.Digest]*task
 	// orderedTasks lists the tasks that are not parked, for deterministic iteration. It may contain removed ones.
 	orderedTasks []*task
 	// parked is in ascending order of until.
@@ -54,6 +57,8 @@ type task struct {
 	// admitted is the ledger's record, once the attempt is in a finalized block.
 	admitted   *ledger.Attempt
 	admittedAt time.Duration
+	// verdictStep is the result of classifyVerdict at admittedAt.
+	verdictStep trace.Step
 	// proposedAt is the attempt's position in the block proposedIn, if its height is above the finalized height.
 	proposedAt ballot.Position
 	proposedIn signing.Digest
@@ -93,6 +98,8 @@ func New(config Config) (*Voter, *evidence.Service) {
 		earlyCalls: newEarlyCalls(),
 		checks:     runloop.NewBatcher(config.Scheduler, runloop.PoolEvidence), keyLookups: runloop.NewBatcher(config.Scheduler, runloop.PoolDisk),
 	}
+	v.rationales = rationale.NewWriter(config.Store)
+	config.Syncer.BeforeSync = v.rationales.Flush
 	v.evidence = evidence.NewService(evidence.Config{
 		Log: config.Log, Self: config.Self, Scheduler: config.Scheduler, Network: config.Network, MemoryBytes: config.MemoryBytes, GetFreeMemoryBytes: config.GetFreeMemoryBytes,
 		Store: config.Store, Handler: v, Logger: config.Logger, FindConfiguration: config.Finalized.FindConfiguration, NewSalt: config.NewSalt,
@@ -249,6 +256,7 @@ func (v *Voter) HandleFinalized(blockID signing.Digest, result *ledger.Result) {
 		if t := v.tasks[id]; t != nil && v.hasDurableShard(t) && t.admitted != nil {
 			storedRoots[signing.Digest(t.admitted.Header.GetEncoding().GetShardRoot())] = true
 		}
+		v.traceDecision(v.tasks[id])
 		v.removeTask(id)
 		v.evidence.Release(id)
 	}
@@ -283,6 +291,7 @@ func (v *Voter) adoptAttempt(attempt *ledger.Attempt) {
 	t := v.ensureTask(attempt.ID)
 	if t.admitted == nil {
 		t.admittedAt, t.expectsPush = v.config.GetElapsed(), v.config.IsParticipating()
+		t.verdictStep = t.classifyVerdict()
 		v.evidence.Retain(attempt.ID)
 		v.fallbacks.admittedCount++
 	} else if t.admitted != attempt {
