@@ -16,7 +16,7 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-func TestReadsWithoutAQuorumNeedReadOnlyValidators(t *testing.T) {
+func TestReadsOfEntriesNeedNoQuorum(t *testing.T) {
 	judges, executable := require.Value(scenario.Load("testdata/error-free-judges.toml")), require.Value(exec.LookPath("declog"))
 	deployment := require.Value(devnet.Create(t.Context(), devnet.Options{Directory: t.TempDir(), ValidatorCount: 4, LoadClientCount: 1, Scenario: judges}))
 	cluster := require.Value(devnet.Start(t.Context(), deployment, executable))
@@ -30,9 +30,10 @@ func TestReadsWithoutAQuorumNeedReadOnlyValidators(t *testing.T) {
 	}
 	require.NoError(t, cluster.Kill(2))
 	require.NoError(t, cluster.Kill(3))
+	time.Sleep(5 * time.Second)
 	output, err := runCommand("audit", "--timeout", "10s")
-	if err == nil || !strings.Contains(string(output), "audit stopped at index 0: ") || !strings.Contains(string(output), audit.ErrNoQuorum.Error()) {
-		t.Errorf("audit has the error %v and the output %q, expected a refusal that names --read-only", err, output)
+	if err == nil || !strings.Contains(string(output), audit.StaleEndNotice) || !strings.Contains(string(output), "audit stopped at index 0: "+audit.ErrNoQuorum.Error()) {
+		t.Errorf("audit has the error %v and the output %q, expected a refusal of the evidence that names --read-only", err, output)
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
@@ -47,16 +48,10 @@ func TestReadsWithoutAQuorumNeedReadOnlyValidators(t *testing.T) {
 	}
 	cancel()
 	_ = waiting.Wait()
-	for validator := range 2 {
-		require.NoError(t, cluster.Kill(validator))
-		readOnly := exec.CommandContext(t.Context(), executable, "node", "--config", deployment.GetNodeConfigPath(validator), "--read-only")
-		require.NoError(t, readOnly.Start())
-		t.Cleanup(func() { _ = readOnly.Wait() })
-	}
 	for command, expected := range map[string]string{
-		"explain 0 --no-evidence --timeout 10s":     "committed: entry 0",
-		"escalations list --from 0":                 "INDEX",
-		"log":                                       "committed  firewall.add_rule",
+		"explain 0 --no-evidence --timeout 10s":     "execution: unknown",
+		"escalations list --from 0":                 audit.StaleEndNotice,
+		"log":                                       audit.StaleEndNotice,
 		"recount --count 1 --without attestor:none": "1 committed entries",
 	} {
 		t.Run(command, func(t *testing.T) {

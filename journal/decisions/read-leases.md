@@ -1,23 +1,4 @@
-# Read leases, and the barrier that replaced them
-
-## The barrier for each read
-
-The leases below failed if the pause of a virtual machine stopped both clocks. No rule can keep them: a validator that was paused and is now cut off sees the same as one that has just been cut off.
-So every read now passes the read barrier, and the leases, `entry_lease_seconds` and the CLI's wait for their expiry are deleted.
-A submission passes it only if the validator already had its entry, so the main job pays nothing.
-
-| Option | Result |
-|---|---|
-| A barrier for evidence, and a lease for entries | Not built. A revoked key would still read entries after a pause |
-| Try the barrier, and use the lease if it fails | Not built. A validator that has just resumed is exactly the one whose barrier fails |
-| A barrier for each read | Chosen. It has no state and no assumption about time |
-
-The costs:
-
-- Each read takes one barrier more: 40 to 60 ms of simulated time, as measured below. `declog audit` now has 32 certificates in flight instead of 8.
-- A log without a quorum serves no entries at once, where it did for 5 minutes. Operators restart validators with `--read-only`, as they had to afterwards.
-
-The rest of this file describes the leases.
+# Read leases
 
 ## Problem
 
@@ -65,6 +46,18 @@ A log without a quorum serves no evidence after 5 s and no entries after 5 minut
 An earlier attempt was undone for that reason: `TestHistorySurvivesTheLossOfDisksAndObjectStores` audits the last `t+1` validators. It now restarts them with the flag.
 
 Without tests and generated code, the change removed 225 lines and added 212. The lease has about 100 of those, and the reports of the CLI most of the rest.
+
+## Evidence lost its lease
+
+If the pause of a virtual machine stops both clocks, the lease outlasts it. No rule can keep a lease then: a validator that was paused and is now cut off sees the same as one that has just been cut off.
+
+| Option | Result |
+|---|---|
+| Try the barrier, and use the lease if it fails | Not built. A validator that has just resumed is exactly the one whose barrier fails |
+| A barrier for each read | Built in e0b51e37, and undone for entries. It deleted the leases, but `log`, `get` and the web page failed as soon as the quorum was lost, which release 0.3 documents to work, and each receipt took 40 to 60 ms more |
+| A barrier for evidence, rationales and full certificates, and the lease for entries | Chosen. A paused validator then gives a revoked key only entries that the key could read before its revocation |
+
+Each read of evidence now takes one barrier, so `declog audit` has 32 certificates in flight instead of 8.
 
 ## Redactions that are signed offline
 

@@ -149,6 +149,9 @@ func submitDraft(ctx context.Context, app *console.Application, cluster *client.
 	if err := cluster.WaitForEpoch(ctx, draft.After.Log.GetEpoch()); err != nil {
 		fmt.Fprintf(app.Stderr, "The change is in the log, but %v\n", err)
 	}
+	if err := reportPropagation(ctx, app, cluster, draft, decision.Index); err != nil {
+		return err
+	}
 	return certificate.DeliverDecision(ctx, app, cluster, decision)
 }
 

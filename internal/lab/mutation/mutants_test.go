@@ -232,14 +232,24 @@ var mutants = []mutant{
 		"./internal/store/safety", "TestOnlyDataThatCoversItsOwnWatermarkIsConverted", "a fence is expected",
 	},
 	{
-		"each read passes a read barrier",
-		[]patch{{"internal/server/api/currentreads.go", "return barrierBeforeHandler", "return barrierNone"}},
+		"each read of evidence passes a read barrier",
+		[]patch{{"internal/server/api/currentreads.go", "lease > 0 && backend.Replica.HasReadLease(lease)", "backend.Replica.HasReadLease(time.Minute)"}},
 		"./internal/server/api", "TestValidatorThatIsCutOffServesNoRevokedClient", "expected unavailable",
 	},
 	{
-		"a repeated submission passes a read barrier",
-		[]patch{{"internal/server/api/currentreads.go", "hasEntryBelow(response.Any(), getLogSize(view))", "getLogSize(view) == 0"}},
-		"./internal/server/api", "TestValidatorThatIsCutOffServesNoRevokedClient", "expected unavailable",
+		"a read lease starts when its ballot is signed",
+		[]patch{{"internal/server/replica/readlease.go", "r.outbox.GetExecutedSequence() > pending.sequence", "true"}},
+		simPackage, "TestDelayedBlocksRenewNoReadLease", "has a read lease at height",
+	},
+	{
+		"the monotonic clock ends a read lease",
+		[]patch{{"internal/server/replica/readlease.go", "r.environment.GetElapsed()-start.elapsed < duration", "true"}},
+		simPackage, "TestWallClockThatIsSetBackExtendsNoReadLease", "has a read lease at height",
+	},
+	{
+		"the wall clock ends a read lease",
+		[]patch{{"internal/server/replica/readlease.go", "r.config.Scheduler.GetWallClockMs()-start.wallClockMs < duration.Milliseconds()", "true"}},
+		simPackage, "TestSuspensionEndsTheReadLease", "has a read lease after a suspension",
 	},
 	{
 		"a retry searches the entries of earlier versions whatever their dates",
@@ -501,7 +511,7 @@ var mutants = []mutant{
 	},
 	{
 		"checkers search before a late retry",
-		[]patch{{"internal/server/ingress/lateretry.go", "if in.isIndexConclusive(attempt) { // This saves a job.", "if true {"}},
+		[]patch{{"internal/server/ingress/lateretry.go", "if in.isBoundRecent(attempt, attempt.GetUndecidedAtMs()) && in.getUndatedEndIndex(attempt, attestedAtMs) == 0 { // This saves a job.", "if true {"}},
 		simPackage, "TestLyingIngressCannotHaveALateRetryDecidedAgain", "two decisions",
 	},
 	{

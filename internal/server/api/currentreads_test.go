@@ -10,6 +10,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/server/node"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -56,6 +57,8 @@ func TestRedactableContentNeedsAQuorum(t *testing.T) {
 		requireCode(t, description, err, connect.CodeUnavailable)
 		require.ErrorContains(t, err, "redactions and revocations may be outdated")
 	}
+	require.Value(service.GetDecision(c.ctx, selectIndex(decision.Index)))
+	require.Value(service.ReadLog(c.ctx, &pb.ReadLogRequest{}))
 
 	blockPeers(author)
 	blockPeers(partner)
@@ -64,7 +67,8 @@ func TestRedactableContentNeedsAQuorum(t *testing.T) {
 
 func TestValidatorThatIsCutOffServesNoRevokedClient(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 4)
+	const leaseSeconds = 2
+	c := startClusterWith(t, newFixture(true), 4, 0, func(config *node.Config) { config.EntryLeaseSeconds = leaseSeconds })
 	proposer, request := c.newClient(t, "proposer", c.endpoints...), c.newRequest(0, workload.Valid)
 	c.waitForEntryEverywhere(t, require.Value(proposer.Submit(c.ctx, request)).Index)
 	submitter := connectAs(t, "proposer", c.endpoints[staleIndex])
@@ -87,6 +91,10 @@ func TestValidatorThatIsCutOffServesNoRevokedClient(t *testing.T) {
 	c.cutOffValidator(t)
 	c.applyOperations(newRegistration("reader", "new-key", pb.Role_ROLE_READER), newRegistration("proposer", "other-key", pb.Role_ROLE_PROPOSER))
 	// No timeout has expired yet, so the validator's state is that after a pause that stopped its clocks.
+	if err := reads["evidence"](); connect.CodeOf(err) != connect.CodeUnavailable {
+		t.Errorf("evidence: error is %v, expected unavailable", err)
+	}
+	time.Sleep(leaseSeconds * time.Second)
 	var group sync.WaitGroup
 	for description, read := range reads {
 		group.Go(func() {

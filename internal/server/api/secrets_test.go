@@ -127,7 +127,7 @@ func TestLongScansOfTwoClientsLeaveUnstoredBytesToOthers(t *testing.T) {
 func submitUntilCanceled(ctx context.Context, t *testing.T, service declogv1connect.DecisionServiceClient, message *pb.SubmitRequest, onAcknowledged func()) {
 	acknowledge := sync.OnceFunc(onAcknowledged)
 	defer acknowledge()
-	if _, err := service.Submit(rpc.RequestAcknowledgement(ctx, acknowledge), message); ctx.Err() == nil && !strings.Contains(fmt.Sprint(err), "cannot be scanned") {
+	if _, err := service.Submit(rpc.RequestProgress(ctx, func(rpc.Progress) { acknowledge() }), message); ctx.Err() == nil && !strings.Contains(fmt.Sprint(err), "cannot be scanned") {
 		t.Errorf("a long scan ended with %v, expected a refusal of its cost", err)
 	}
 }

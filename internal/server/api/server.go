@@ -4,7 +4,7 @@
 // is up to date; admission, which checks role, size and load before the body is read; and its handler.
 // Handlers serve only entries that a quorum-signed checkpoint covers, and report missing history as unavailable,
 // never as absent. Each stage passes a read barrier before a refusal that governance could have lifted,
-// and every read passes one, so no answer ignores a revocation or redaction that preceded its request.
+// and so does every read of evidence. For entries, a read lease bounds the age of the revocations under which a handler runs.
 package api
 
 import (
@@ -66,6 +66,8 @@ type Config struct {
 	Key  signing.PrivateKey
 	// MemoryBytes is the memory budget, or 0 if the validator shares its process.
 	MemoryBytes int64
+	// EntryLease is at most governance.MaxEntryLease, which 0 selects.
+	EntryLease time.Duration
 	// GetBackend returns nil while storage is down, and outside the committee.
 	GetBackend func() *Backend
 	// CheckStorage, if not nil, returns the cause for which storage is down, or nil if that is unknown.
@@ -105,7 +107,7 @@ func NewServer(config Config) *Server {
 	options := connect.WithHandlerOptions(
 		rpc.NewHandlerOptions(),
 		connect.WithReadMaxBytes(int(max(getMaxRequestBytes(config.Log), maxActionRequestBytes))),
-		connect.WithInterceptors(observeHandler(config), connect.UnaryInterceptorFunc(barrier.enforceBarrier)),
+		connect.WithInterceptors(observeHandler(config), connect.UnaryInterceptorFunc(barrier.enforceFreshness)),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(barrier.wrapHandler), attachEpochs(config.Log)),
 		connect.WithInterceptors(config.Interceptors...),
 	)

@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/net/transport"
 	"github.com/pilgrim-cloud/declog/internal/tomlfile"
 	"github.com/pilgrim-cloud/declog/judge/remote"
@@ -30,6 +31,8 @@ type Config struct {
 	IsReadOnly bool `toml:"-"`
 	// MemoryBytes is the memory budget. 0 selects a share of the machine or cgroup, of at most 2 GiB.
 	MemoryBytes int64 `toml:"memory_bytes,omitempty"`
+	// EntryLeaseSeconds is how long a validator that is cut off serves entries and receipts. 0 selects governance.MaxEntryLease.
+	EntryLeaseSeconds int64 `toml:"entry_lease_seconds,omitempty"`
 	// OwnsProcess means that the heap is this validator's alone. Only then does the memory budget apply.
 	OwnsProcess bool `toml:"-"`
 	// NewSimulation is used only with a genesis that has simulation set.
@@ -90,6 +93,9 @@ func (c *Config) validate() error {
 	}
 	if c.MemoryBytes != 0 && c.MemoryBytes < minMemoryBudgetBytes {
 		return fmt.Errorf("memory_bytes is %d, expected at least %d", c.MemoryBytes, minMemoryBudgetBytes)
+	}
+	if maxSeconds := int64(governance.MaxEntryLease.Seconds()); c.EntryLeaseSeconds < 0 || c.EntryLeaseSeconds > maxSeconds {
+		return fmt.Errorf("entry_lease_seconds is %d, expected 1 to %d", c.EntryLeaseSeconds, maxSeconds)
 	}
 	for _, seed := range c.Seeds {
 		if _, _, err := net.SplitHostPort(seed); err != nil {

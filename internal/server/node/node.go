@@ -225,7 +225,8 @@ func newNode(config Config, log *genesis.Log, fileSystem vfs.FS, monitor *monito
 		LogID: log.ID, Directory: storage.NewObjectDirectory(fileSystem, config.DataDirectory), IsReadOnly: config.IsReadOnly, Logger: n.logger,
 	})
 	server := api.Config{
-		Log: log, LatestLog: latestLog, Name: record.GetName(), Key: n.key, Logger: n.logger, MemoryBytes: n.memoryBudgetBytes,
+		EntryLease: time.Duration(config.EntryLeaseSeconds) * time.Second,
+		Log:        log, LatestLog: latestLog, Name: record.GetName(), Key: n.key, Logger: n.logger, MemoryBytes: n.memoryBudgetBytes,
 		GetBackend: n.backend.Load, CheckStorage: n.checkWatermarkDisk, GetUsage: n.getUsage, JudgeShadow: n.judgeShadow,
 		ObserveRequest: n.observeRequest, ListFailingDomains: n.results.ListFailingDomains, Escalations: n.escalations,
 		HasRecovered: func(now time.Time, lineage string) bool {

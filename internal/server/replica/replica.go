@@ -112,6 +112,7 @@ type Replica struct {
 	retriever  *retriever
 	watermark  *watermark
 	handovers  handoverRecord
+	readLease  readLease
 	oldEntries *ledger.OldEntries
 
 	safetyWriter *safetyWriter

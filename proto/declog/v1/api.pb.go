@@ -506,7 +506,7 @@ type GetDecisionRequest struct {
 	// A log size that the caller has verified. A validator with a shorter log answers unavailable instead of
 	// pending or not found, so a caller never misses an entry that it has seen.
 	KnownLogSize uint64 `protobuf:"varint,6,opt,name=known_log_size,json=knownLogSize,proto3" json:"known_log_size,omitempty"`
-	// A read-only validator answers not_found without confirming that it is up to date. The others confirm that for every read.
+	// Answer not_found at once, without confirming that the validator is up to date. It suits polling.
 	AllowStale bool `protobuf:"varint,20,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
 	// With proposal_id: ask whether to upload the proposal. An unknown proposal then gives the state UNSPECIFIED,
 	// or unavailable if Submit would. The other options are ignored.
