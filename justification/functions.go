@@ -28,9 +28,13 @@ var (
 		cel.Overload("total_prefix_length_list", []*cel.Type{cel.ListType(ext.CIDRType)}, cel.IntType, cel.UnaryBinding(computeTotalPrefixLength)))
 )
 
-// normalizeName gives the spellings of a principal, such as "User:Bob " and "user/bob", the same text.
 func normalizeName(name ref.Val) ref.Val {
-	return types.String(strings.Map(func(character rune) rune {
+	return types.String(NormalizeName(string(name.(types.String))))
+}
+
+// NormalizeName gives the spellings of a principal, such as "User:Bob " and "user/bob", the same text.
+func NormalizeName(name string) string {
+	return strings.Map(func(character rune) rune {
 		switch {
 		case character <= ' ':
 			return -1
@@ -38,7 +42,7 @@ func normalizeName(name ref.Val) ref.Val {
 			return '/'
 		}
 		return character
-	}, lowerASCII(string(name.(types.String)))))
+	}, lowerASCII(name))
 }
 
 // computeTotalPrefixLength returns the length of the longest prefix that has at least as many addresses as the union of ranges.
