@@ -11,6 +11,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/environment"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/index"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/oldrationales"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/read"
 	"github.com/pilgrim-cloud/declog/internal/store/objectstore"
@@ -28,8 +29,9 @@ const (
 
 // server answers reads of this validator's objects.
 type server struct {
-	env    *environment.Environment
-	quotas []readQuota
+	env     *environment.Environment
+	quotas  []readQuota
+	indexer *index.Indexer
 	// readHotUnit answers a request with from_hot_tier. It passes done the content, or nil.
 	readHotUnit   func(request *pb.SegmentReadRequest, done func([]byte))
 	oldRationales *oldrationales.Store
@@ -85,6 +87,11 @@ func (s *server) ServeRead(peer int, request *pb.SegmentReadRequest, respond fun
 			quota.ChargeBytes(scheduler.GetElapsed(), readBytes)
 			finish()
 		})
+	case request.GetIndexObject() != nil:
+		quota.ChargeBytes(now, s.indexer.ServeObject(request.GetIndexObject(), func(object []byte) {
+			response.Data = object
+			finish()
+		}))
 	case request.GetRequestsAnchor():
 		scheduler.RunJob(runloop.PoolArchive, func() { s.env.FillAnchor(response) }, func() {
 			quota.ChargeBytes(scheduler.GetElapsed(), max(len(response.GetData()), minAnchorCharge))
@@ -109,7 +116,7 @@ func (s *server) mayServe(peer int, request *pb.SegmentReadRequest) bool {
 	switch {
 	case request.GetRequestsRationalePage():
 		return request.GetLength() == 0 && request.GetNumber() < s.env.GetCatalog().GetSealedCount()
-	case request.GetRequestsAnchor():
+	case request.GetRequestsAnchor() || request.GetIndexObject() != nil:
 		return request.GetLength() == 0
 	case request.GetLength() == 0 || request.GetLength() > s.env.GetMaxReadLength() || request.GetOffset() > math.MaxInt32 || request.GetShardCount() == 0:
 		return false

@@ -3,7 +3,7 @@
 // docs/operations/archive.md has the formats and the safety argument.
 //
 // A Service connects the subpackages, each of which imports only those before it:
-// format, environment, read, seal, repair, and then offline and oldrationales.
+// format, environment, index, read, seal, repair, and then offline and oldrationales.
 // It runs on the replica's loop, and does all I/O and computation in jobs.
 package archive
 
@@ -15,6 +15,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/environment"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/index"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/oldrationales"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/read"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/repair"
@@ -51,6 +52,7 @@ type Service struct {
 	retention    *read.RetentionScanner
 	anchor       *seal.AnchorWriter
 	monitor      *read.Monitor
+	indexer      *index.Indexer
 }
 
 // NewService returns a Service that resumes from progress, which may be nil.
@@ -74,6 +76,8 @@ func NewService(config environment.Config, progress *pb.ArchiveProgress) *Servic
 	s.lowWatermark = &lowWatermark{
 		env: env, readers: s.readers, areReadable: s.repairer.Holdings.AreReadable, unmonitoredReaders: unmonitoredReaders,
 	}
+	s.indexer = index.NewIndexer(env, read.NewIndexSource(unmonitoredReaders, s.fetcher))
+	s.readers.Index, s.server.indexer = s.indexer.Index, s.indexer
 	s.locator = read.NewLocator(s.readers)
 	s.retention = read.NewRetentionScanner(s.readers, progress.GetRetentionScan())
 	s.SetCatalog(nil)
@@ -129,6 +133,7 @@ func (s *Service) Advance(state State) {
 	s.env.WriteWatchdog.CheckWrites(s.env)
 	s.repairer.StartRepairs()
 	s.converter.ConvertEntries(state.OldHistory)
+	s.indexer.StartTasks()
 	s.repairer.Holdings.PublishReport(s.repairer.GetDamagedSegments(), s.getUnstoredSegments(), state.MissingEntries, s.converter.IsFinished())
 	archived := s.sealer.Archived
 	if !s.repairer.GetUnreadableSegments().IsEmpty() {
@@ -174,6 +179,7 @@ func (s *Service) GetStatus() *pb.ArchiveStatus {
 		ReadError:     s.monitor.Failure.DescribeLasting(), BuildError: s.sealer.Failure.DescribeLasting(), UnconvertedEntries: s.converter.CountUnconverted(),
 	}
 	s.repairer.FillStatus(status)
+	s.indexer.FillStatus(status)
 	status.FirstRetainedIndex = s.NewReader().GetFirstRetainedIndex()
 	status.MissingSegments, status.UnconvertedValidators = s.countMissingSegments(), s.converter.ListUnconvertedValidators()
 	if err := s.getBucketError(); err != nil {

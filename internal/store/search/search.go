@@ -96,11 +96,8 @@ func Matches(query *pb.SearchQuery, entry *pb.Entry) bool {
 	if !matchesDomain(query, entry) {
 		return false
 	}
-	if label := entry.GetGovernance().GetAction().GetLabel(); query != nil && query.LabelOf != nil && (label == nil || label.GetEntryIndex() != query.GetLabelOf()) {
-		return false
-	}
-	entryKeys := ListEntryKeys(entry)
-	for _, key := range ListQueryKeys(query) {
+	entryKeys := append(ListEntryKeys(entry), ListUnfilteredEntryKeys(entry)...)
+	for _, key := range append(ListQueryKeys(query), ListUnfilteredKeys(query)...) {
 		if !slices.ContainsFunc(entryKeys, func(other []byte) bool { return bytes.Equal(key, other) }) {
 			return false
 		}

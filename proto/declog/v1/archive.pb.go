@@ -1161,8 +1161,10 @@ type SegmentReadRequest struct {
 	RequestsAnchor bool `protobuf:"varint,18,opt,name=requests_anchor,json=requestsAnchor,proto3" json:"requests_anchor,omitempty"`
 	// Asks instead for the shards in the requester's custody from the segment's RationalePage whose number is offset.
 	RequestsRationalePage bool `protobuf:"varint,19,opt,name=requests_rationale_page,json=requestsRationalePage,proto3" json:"requests_rationale_page,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Asks instead for an object of the receiver's search index.
+	IndexObject   *IndexObjectRequest `protobuf:"bytes,40,opt,name=index_object,json=indexObject,proto3" json:"index_object,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SegmentReadRequest) Reset() {
@@ -1270,6 +1272,13 @@ func (x *SegmentReadRequest) GetRequestsRationalePage() bool {
 		return x.RequestsRationalePage
 	}
 	return false
+}
+
+func (x *SegmentReadRequest) GetIndexObject() *IndexObjectRequest {
+	if x != nil {
+		return x.IndexObject
+	}
+	return nil
 }
 
 // SegmentReadResponse has no data if the peer lacks it or is over its limit for the requester.
@@ -1451,6 +1460,12 @@ type ArchiveStatus struct {
 	ReadError string `protobuf:"bytes,30,opt,name=read_error,json=readError,proto3" json:"read_error,omitempty"`
 	// The error for which the validator keeps failing to build its next segment.
 	BuildError string `protobuf:"bytes,31,opt,name=build_error,json=buildError,proto3" json:"build_error,omitempty"`
+	// Sealed segments that a search may have to scan, because this validator's search index lacks them.
+	UnindexedSegments uint64 `protobuf:"varint,50,opt,name=unindexed_segments,json=unindexedSegments,proto3" json:"unindexed_segments,omitempty"`
+	// The size of the search index in this validator's object store.
+	IndexBytes uint64 `protobuf:"varint,51,opt,name=index_bytes,json=indexBytes,proto3" json:"index_bytes,omitempty"`
+	// The error for which the validator keeps failing to maintain its search index.
+	IndexError string `protobuf:"bytes,52,opt,name=index_error,json=indexError,proto3" json:"index_error,omitempty"`
 	// Sealed segments of which this validator may lack the supplement that a change of the committee's size requires.
 	MissingSupplements uint64 `protobuf:"varint,32,opt,name=missing_supplements,json=missingSupplements,proto3" json:"missing_supplements,omitempty"`
 	// The entries from before protocol version 4 whose rationales this validator has yet to put into bundles.
@@ -1582,6 +1597,27 @@ func (x *ArchiveStatus) GetBuildError() string {
 	return ""
 }
 
+func (x *ArchiveStatus) GetUnindexedSegments() uint64 {
+	if x != nil {
+		return x.UnindexedSegments
+	}
+	return 0
+}
+
+func (x *ArchiveStatus) GetIndexBytes() uint64 {
+	if x != nil {
+		return x.IndexBytes
+	}
+	return 0
+}
+
+func (x *ArchiveStatus) GetIndexError() string {
+	if x != nil {
+		return x.IndexError
+	}
+	return ""
+}
+
 func (x *ArchiveStatus) GetMissingSupplements() uint64 {
 	if x != nil {
 		return x.MissingSupplements
@@ -1601,6 +1637,217 @@ func (x *ArchiveStatus) GetUnconvertedValidators() []string {
 		return x.UnconvertedValidators
 	}
 	return nil
+}
+
+// IndexManifest describes one run of a validator's search index. All validators compute the same one for the same segments.
+type IndexManifest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Version  uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Segments *IndexRange            `protobuf:"bytes,2,opt,name=segments,proto3" json:"segments,omitempty"`
+	Entries  *IndexRange            `protobuf:"bytes,3,opt,name=entries,proto3" json:"entries,omitempty"`
+	// The header root of the last segment, which commits to all entries up to it.
+	HeaderRoot []byte `protobuf:"bytes,4,opt,name=header_root,json=headerRoot,proto3" json:"header_root,omitempty"`
+	// In ascending order of their keys.
+	Tables        []*IndexTable `protobuf:"bytes,5,rep,name=tables,proto3" json:"tables,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexManifest) Reset() {
+	*x = IndexManifest{}
+	mi := &file_declog_v1_archive_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexManifest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexManifest) ProtoMessage() {}
+
+func (x *IndexManifest) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_archive_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexManifest.ProtoReflect.Descriptor instead.
+func (*IndexManifest) Descriptor() ([]byte, []int) {
+	return file_declog_v1_archive_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *IndexManifest) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *IndexManifest) GetSegments() *IndexRange {
+	if x != nil {
+		return x.Segments
+	}
+	return nil
+}
+
+func (x *IndexManifest) GetEntries() *IndexRange {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *IndexManifest) GetHeaderRoot() []byte {
+	if x != nil {
+		return x.HeaderRoot
+	}
+	return nil
+}
+
+func (x *IndexManifest) GetTables() []*IndexTable {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
+// IndexTable describes one sstable of a run.
+type IndexTable struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	LastKey []byte                 `protobuf:"bytes,1,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`
+	// The first 16 bytes of the SHA-256 of the object.
+	Digest []byte `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	Size   uint32 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	// The tail is what follows the data blocks. Its checksum is CRC-32C.
+	TailOffset    uint32 `protobuf:"varint,4,opt,name=tail_offset,json=tailOffset,proto3" json:"tail_offset,omitempty"`
+	TailChecksum  uint32 `protobuf:"fixed32,5,opt,name=tail_checksum,json=tailChecksum,proto3" json:"tail_checksum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexTable) Reset() {
+	*x = IndexTable{}
+	mi := &file_declog_v1_archive_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexTable) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexTable) ProtoMessage() {}
+
+func (x *IndexTable) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_archive_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexTable.ProtoReflect.Descriptor instead.
+func (*IndexTable) Descriptor() ([]byte, []int) {
+	return file_declog_v1_archive_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *IndexTable) GetLastKey() []byte {
+	if x != nil {
+		return x.LastKey
+	}
+	return nil
+}
+
+func (x *IndexTable) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *IndexTable) GetSize() uint32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *IndexTable) GetTailOffset() uint32 {
+	if x != nil {
+		return x.TailOffset
+	}
+	return 0
+}
+
+func (x *IndexTable) GetTailChecksum() uint32 {
+	if x != nil {
+		return x.TailChecksum
+	}
+	return 0
+}
+
+// IndexObjectRequest asks for a table of the run of segments or, without table_position, for its manifest.
+type IndexObjectRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Segments      *IndexRange            `protobuf:"bytes,1,opt,name=segments,proto3" json:"segments,omitempty"`
+	TablePosition *uint32                `protobuf:"varint,2,opt,name=table_position,json=tablePosition,proto3,oneof" json:"table_position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexObjectRequest) Reset() {
+	*x = IndexObjectRequest{}
+	mi := &file_declog_v1_archive_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexObjectRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexObjectRequest) ProtoMessage() {}
+
+func (x *IndexObjectRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_archive_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexObjectRequest.ProtoReflect.Descriptor instead.
+func (*IndexObjectRequest) Descriptor() ([]byte, []int) {
+	return file_declog_v1_archive_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *IndexObjectRequest) GetSegments() *IndexRange {
+	if x != nil {
+		return x.Segments
+	}
+	return nil
+}
+
+func (x *IndexObjectRequest) GetTablePosition() uint32 {
+	if x != nil && x.TablePosition != nil {
+		return *x.TablePosition
+	}
+	return 0
 }
 
 // SearchQuery selects the entries that match all of its non-zero fields.
@@ -1629,13 +1876,17 @@ type SearchQuery struct {
 	Action string `protobuf:"bytes,42,opt,name=action,proto3" json:"action,omitempty"`
 	// With domain: also the decisions that name no domain. The Go client keeps those whose action and resource the domain's policy covers.
 	IncludesUnmatched bool `protobuf:"varint,43,opt,name=includes_unmatched,json=includesUnmatched,proto3" json:"includes_unmatched,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The idempotency key of a decided proposal. Keys belong to a client, which can use one again after the idempotency window.
+	IdempotencyKey string `protobuf:"bytes,44,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	// The member "principal" of the change's content. ASCII case and white space are ignored, and ":" equals "/".
+	Principal     string `protobuf:"bytes,45,opt,name=principal,proto3" json:"principal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SearchQuery) Reset() {
 	*x = SearchQuery{}
-	mi := &file_declog_v1_archive_proto_msgTypes[19]
+	mi := &file_declog_v1_archive_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1647,7 +1898,7 @@ func (x *SearchQuery) String() string {
 func (*SearchQuery) ProtoMessage() {}
 
 func (x *SearchQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_archive_proto_msgTypes[19]
+	mi := &file_declog_v1_archive_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1660,7 +1911,7 @@ func (x *SearchQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchQuery.ProtoReflect.Descriptor instead.
 func (*SearchQuery) Descriptor() ([]byte, []int) {
-	return file_declog_v1_archive_proto_rawDescGZIP(), []int{19}
+	return file_declog_v1_archive_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SearchQuery) GetProposalId() []byte {
@@ -1752,6 +2003,20 @@ func (x *SearchQuery) GetIncludesUnmatched() bool {
 		return x.IncludesUnmatched
 	}
 	return false
+}
+
+func (x *SearchQuery) GetIdempotencyKey() string {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return ""
+}
+
+func (x *SearchQuery) GetPrincipal() string {
+	if x != nil {
+		return x.Principal
+	}
+	return ""
 }
 
 var File_declog_v1_archive_proto protoreflect.FileDescriptor
@@ -1847,7 +2112,7 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\fread_request\x18\x01 \x01(\v2\x1d.declog.v1.SegmentReadRequestH\x00R\vreadRequest\x12E\n" +
 	"\rread_response\x18\x02 \x01(\v2\x1e.declog.v1.SegmentReadResponseH\x00R\freadResponse\x121\n" +
 	"\bholdings\x18\x03 \x01(\v2\x13.declog.v1.HoldingsH\x00R\bholdingsB\x06\n" +
-	"\x04body\"\xa3\x03\n" +
+	"\x04body\"\xe5\x03\n" +
 	"\x12SegmentReadRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1f\n" +
@@ -1862,7 +2127,8 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\x11absent_shard_root\x18\b \x01(\fR\x0fabsentShardRoot\x12'\n" +
 	"\x0ffrom_supplement\x18\f \x01(\bR\x0efromSupplement\x12'\n" +
 	"\x0frequests_anchor\x18\x12 \x01(\bR\x0erequestsAnchor\x126\n" +
-	"\x17requests_rationale_page\x18\x13 \x01(\bR\x15requestsRationalePageJ\x04\b\t\x10\fJ\x04\b\r\x10\x12\"\x8a\x02\n" +
+	"\x17requests_rationale_page\x18\x13 \x01(\bR\x15requestsRationalePage\x12@\n" +
+	"\findex_object\x18( \x01(\v2\x1d.declog.v1.IndexObjectRequestR\vindexObjectJ\x04\b\t\x10\fJ\x04\b\r\x10\x12\"\x8a\x02\n" +
 	"\x13SegmentReadResponse\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x12\n" +
@@ -1875,7 +2141,7 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\bHoldings\x12@\n" +
 	"\x10missing_segments\x18\x01 \x03(\v2\x15.declog.v1.IndexRangeR\x0fmissingSegments\x12>\n" +
 	"\x0fmissing_entries\x18\x02 \x01(\v2\x15.declog.v1.IndexRangeR\x0emissingEntries\x128\n" +
-	"\x18has_converted_rationales\x18\x03 \x01(\bR\x16hasConvertedRationales\"\xe2\x05\n" +
+	"\x18has_converted_rationales\x18\x03 \x01(\bR\x16hasConvertedRationales\"\xd3\x06\n" +
 	"\rArchiveStatus\x12'\n" +
 	"\x0fsealed_segments\x18\x01 \x01(\x04R\x0esealedSegments\x12&\n" +
 	"\x0fsealed_log_size\x18\x02 \x01(\x04R\rsealedLogSize\x120\n" +
@@ -1892,11 +2158,35 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\n" +
 	"read_error\x18\x1e \x01(\tR\treadError\x12\x1f\n" +
 	"\vbuild_error\x18\x1f \x01(\tR\n" +
-	"buildError\x12/\n" +
+	"buildError\x12-\n" +
+	"\x12unindexed_segments\x182 \x01(\x04R\x11unindexedSegments\x12\x1f\n" +
+	"\vindex_bytes\x183 \x01(\x04R\n" +
+	"indexBytes\x12\x1f\n" +
+	"\vindex_error\x184 \x01(\tR\n" +
+	"indexError\x12/\n" +
 	"\x13missing_supplements\x18  \x01(\x04R\x12missingSupplements\x12/\n" +
 	"\x13unconverted_entries\x18\" \x01(\x04R\x12unconvertedEntries\x125\n" +
 	"\x16unconverted_validators\x18# \x03(\tR\x15unconvertedValidatorsB\x13\n" +
-	"\x11_least_redundancyJ\x04\b!\x10\"\"\xe1\x03\n" +
+	"\x11_least_redundancyJ\x04\b!\x10\"\"\xdd\x01\n" +
+	"\rIndexManifest\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x121\n" +
+	"\bsegments\x18\x02 \x01(\v2\x15.declog.v1.IndexRangeR\bsegments\x12/\n" +
+	"\aentries\x18\x03 \x01(\v2\x15.declog.v1.IndexRangeR\aentries\x12\x1f\n" +
+	"\vheader_root\x18\x04 \x01(\fR\n" +
+	"headerRoot\x12-\n" +
+	"\x06tables\x18\x05 \x03(\v2\x15.declog.v1.IndexTableR\x06tables\"\x99\x01\n" +
+	"\n" +
+	"IndexTable\x12\x19\n" +
+	"\blast_key\x18\x01 \x01(\fR\alastKey\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x12\n" +
+	"\x04size\x18\x03 \x01(\rR\x04size\x12\x1f\n" +
+	"\vtail_offset\x18\x04 \x01(\rR\n" +
+	"tailOffset\x12#\n" +
+	"\rtail_checksum\x18\x05 \x01(\aR\ftailChecksum\"\x86\x01\n" +
+	"\x12IndexObjectRequest\x121\n" +
+	"\bsegments\x18\x01 \x01(\v2\x15.declog.v1.IndexRangeR\bsegments\x12*\n" +
+	"\x0etable_position\x18\x02 \x01(\rH\x00R\rtablePosition\x88\x01\x01B\x11\n" +
+	"\x0f_table_position\"\xa8\x04\n" +
 	"\vSearchQuery\x12\x1f\n" +
 	"\vproposal_id\x18\x01 \x01(\fR\n" +
 	"proposalId\x12\x1a\n" +
@@ -1911,7 +2201,9 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\bclaim_of\x18( \x01(\x04H\x02R\aclaimOf\x88\x01\x01\x12\x16\n" +
 	"\x06domain\x18) \x01(\tR\x06domain\x12\x16\n" +
 	"\x06action\x18* \x01(\tR\x06action\x12-\n" +
-	"\x12includes_unmatched\x18+ \x01(\bR\x11includesUnmatchedB\x10\n" +
+	"\x12includes_unmatched\x18+ \x01(\bR\x11includesUnmatched\x12'\n" +
+	"\x0fidempotency_key\x18, \x01(\tR\x0eidempotencyKey\x12\x1c\n" +
+	"\tprincipal\x18- \x01(\tR\tprincipalB\x10\n" +
 	"\x0e_resolution_ofB\v\n" +
 	"\t_label_ofB\v\n" +
 	"\t_claim_ofB\x9c\x01\n" +
@@ -1930,7 +2222,7 @@ func file_declog_v1_archive_proto_rawDescGZIP() []byte {
 	return file_declog_v1_archive_proto_rawDescData
 }
 
-var file_declog_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_declog_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_declog_v1_archive_proto_goTypes = []any{
 	(*Segment)(nil),                // 0: declog.v1.Segment
 	(*Extent)(nil),                 // 1: declog.v1.Extent
@@ -1951,50 +2243,58 @@ var file_declog_v1_archive_proto_goTypes = []any{
 	(*SegmentReadResponse)(nil),    // 16: declog.v1.SegmentReadResponse
 	(*Holdings)(nil),               // 17: declog.v1.Holdings
 	(*ArchiveStatus)(nil),          // 18: declog.v1.ArchiveStatus
-	(*SearchQuery)(nil),            // 19: declog.v1.SearchQuery
-	(*RationaleHeights)(nil),       // 20: declog.v1.RationaleHeights
-	(*Encoding)(nil),               // 21: declog.v1.Encoding
-	(*RationaleBundle)(nil),        // 22: declog.v1.RationaleBundle
-	(*Block)(nil),                  // 23: declog.v1.Block
-	(*Shard)(nil),                  // 24: declog.v1.Shard
-	(*RationaleState)(nil),         // 25: declog.v1.RationaleState
-	(*IndexRange)(nil),             // 26: declog.v1.IndexRange
-	(Outcome)(0),                   // 27: declog.v1.Outcome
+	(*IndexManifest)(nil),          // 19: declog.v1.IndexManifest
+	(*IndexTable)(nil),             // 20: declog.v1.IndexTable
+	(*IndexObjectRequest)(nil),     // 21: declog.v1.IndexObjectRequest
+	(*SearchQuery)(nil),            // 22: declog.v1.SearchQuery
+	(*RationaleHeights)(nil),       // 23: declog.v1.RationaleHeights
+	(*Encoding)(nil),               // 24: declog.v1.Encoding
+	(*RationaleBundle)(nil),        // 25: declog.v1.RationaleBundle
+	(*Block)(nil),                  // 26: declog.v1.Block
+	(*Shard)(nil),                  // 27: declog.v1.Shard
+	(*RationaleState)(nil),         // 28: declog.v1.RationaleState
+	(*IndexRange)(nil),             // 29: declog.v1.IndexRange
+	(Outcome)(0),                   // 30: declog.v1.Outcome
 }
 var file_declog_v1_archive_proto_depIdxs = []int32{
 	1,  // 0: declog.v1.Segment.header:type_name -> declog.v1.Extent
 	2,  // 1: declog.v1.Segment.nodes:type_name -> declog.v1.TreeNode
-	20, // 2: declog.v1.Segment.subtree_rationale_heights:type_name -> declog.v1.RationaleHeights
-	21, // 3: declog.v1.Extent.encoding:type_name -> declog.v1.Encoding
+	23, // 2: declog.v1.Segment.subtree_rationale_heights:type_name -> declog.v1.RationaleHeights
+	24, // 3: declog.v1.Extent.encoding:type_name -> declog.v1.Encoding
 	0,  // 4: declog.v1.SegmentHeader.children:type_name -> declog.v1.Segment
 	4,  // 5: declog.v1.SegmentHeader.entry_stripes:type_name -> declog.v1.EntryStripe
 	5,  // 6: declog.v1.SegmentHeader.block_stripes:type_name -> declog.v1.BlockStripe
 	1,  // 7: declog.v1.SegmentHeader.filters:type_name -> declog.v1.Extent
-	22, // 8: declog.v1.SegmentHeader.rationale_bundles:type_name -> declog.v1.RationaleBundle
+	25, // 8: declog.v1.SegmentHeader.rationale_bundles:type_name -> declog.v1.RationaleBundle
 	1,  // 9: declog.v1.EntryStripe.entries:type_name -> declog.v1.Extent
 	2,  // 10: declog.v1.EntryStripe.nodes:type_name -> declog.v1.TreeNode
 	1,  // 11: declog.v1.BlockStripe.blocks:type_name -> declog.v1.Extent
-	23, // 12: declog.v1.BlockList.blocks:type_name -> declog.v1.Block
+	26, // 12: declog.v1.BlockList.blocks:type_name -> declog.v1.Block
 	0,  // 13: declog.v1.SegmentTrailer.segment:type_name -> declog.v1.Segment
-	21, // 14: declog.v1.RationaleShard.encoding:type_name -> declog.v1.Encoding
-	24, // 15: declog.v1.RationaleShard.shard:type_name -> declog.v1.Shard
+	24, // 14: declog.v1.RationaleShard.encoding:type_name -> declog.v1.Encoding
+	27, // 15: declog.v1.RationaleShard.shard:type_name -> declog.v1.Shard
 	10, // 16: declog.v1.RationalePage.shards:type_name -> declog.v1.RationaleShard
 	0,  // 17: declog.v1.ArchiveState.catalog:type_name -> declog.v1.Segment
 	13, // 18: declog.v1.ArchiveState.acknowledgements:type_name -> declog.v1.SegmentAcknowledgement
-	25, // 19: declog.v1.ArchiveState.rationales:type_name -> declog.v1.RationaleState
+	28, // 19: declog.v1.ArchiveState.rationales:type_name -> declog.v1.RationaleState
 	15, // 20: declog.v1.ArchiveMessage.read_request:type_name -> declog.v1.SegmentReadRequest
 	16, // 21: declog.v1.ArchiveMessage.read_response:type_name -> declog.v1.SegmentReadResponse
 	17, // 22: declog.v1.ArchiveMessage.holdings:type_name -> declog.v1.Holdings
-	11, // 23: declog.v1.SegmentReadResponse.rationale_page:type_name -> declog.v1.RationalePage
-	26, // 24: declog.v1.Holdings.missing_segments:type_name -> declog.v1.IndexRange
-	26, // 25: declog.v1.Holdings.missing_entries:type_name -> declog.v1.IndexRange
-	26, // 26: declog.v1.ArchiveStatus.lost_evidence:type_name -> declog.v1.IndexRange
-	27, // 27: declog.v1.SearchQuery.outcome:type_name -> declog.v1.Outcome
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	21, // 23: declog.v1.SegmentReadRequest.index_object:type_name -> declog.v1.IndexObjectRequest
+	11, // 24: declog.v1.SegmentReadResponse.rationale_page:type_name -> declog.v1.RationalePage
+	29, // 25: declog.v1.Holdings.missing_segments:type_name -> declog.v1.IndexRange
+	29, // 26: declog.v1.Holdings.missing_entries:type_name -> declog.v1.IndexRange
+	29, // 27: declog.v1.ArchiveStatus.lost_evidence:type_name -> declog.v1.IndexRange
+	29, // 28: declog.v1.IndexManifest.segments:type_name -> declog.v1.IndexRange
+	29, // 29: declog.v1.IndexManifest.entries:type_name -> declog.v1.IndexRange
+	20, // 30: declog.v1.IndexManifest.tables:type_name -> declog.v1.IndexTable
+	29, // 31: declog.v1.IndexObjectRequest.segments:type_name -> declog.v1.IndexRange
+	30, // 32: declog.v1.SearchQuery.outcome:type_name -> declog.v1.Outcome
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_archive_proto_init() }
@@ -2013,14 +2313,15 @@ func file_declog_v1_archive_proto_init() {
 		(*ArchiveMessage_Holdings)(nil),
 	}
 	file_declog_v1_archive_proto_msgTypes[18].OneofWrappers = []any{}
-	file_declog_v1_archive_proto_msgTypes[19].OneofWrappers = []any{}
+	file_declog_v1_archive_proto_msgTypes[21].OneofWrappers = []any{}
+	file_declog_v1_archive_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_archive_proto_rawDesc), len(file_declog_v1_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

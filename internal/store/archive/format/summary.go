@@ -21,6 +21,7 @@ const (
 	signedProposalField                                                    = 1
 	proposalClientField, proposalChangeField                               = 2, 4
 	proposalManifestField                                                  = 5
+	proposalKeyField, changeContentField                                   = 3, 3
 	changeResourceField                                                    = 2
 )
 
@@ -53,6 +54,21 @@ func SummarizeEntry(encoded wire.View) (EntrySummary, error) {
 		Waived: len(decision.GetBytes(decisionWaivedLineageField)) > 0,
 	})
 	return summary, nil
+}
+
+// ListIndexKeys returns the results of search.ListEntryKeys and search.ListUnfilteredEntryKeys, without decoding a decision.
+func ListIndexKeys(encoded wire.View) ([][]byte, error) {
+	decision := encoded.GetBytes(entryDecisionField)
+	if decision == nil {
+		entry, err := DecodeEntry(encoded)
+		return append(search.ListEntryKeys(entry), search.ListUnfilteredEntryKeys(entry)...), err
+	}
+	summary, err := SummarizeEntry(encoded)
+	proposal := decision.GetBytes(decisionProposalField).GetBytes(signedProposalField)
+	return append(summary.SearchKeys, search.ListUnfilteredKeys(&pb.SearchQuery{
+		IdempotencyKey: string(proposal.GetBytes(proposalKeyField)),
+		Principal:      search.FindPrincipal(string(proposal.GetBytes(proposalChangeField).GetBytes(changeContentField))),
+	})...), err
 }
 
 // findEncoding returns the encoding of an entry's evidence, or nil.

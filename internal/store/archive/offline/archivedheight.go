@@ -3,15 +3,12 @@ package offline
 import (
 	"path"
 	"slices"
-	"strings"
+	"strconv"
 
 	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
 	"github.com/pilgrim-cloud/declog/internal/store/objectstore"
 	"github.com/pilgrim-cloud/declog/signing"
 )
-
-// watermarkName begins the names of the objects that package safety keeps beside the segments.
-const watermarkName = "watermark"
 
 // FindLastArchivedHeight returns the height of the last block in the bucket's segments, or 0. It blocks.
 func FindLastArchivedHeight(bucket objectstore.Bucket, logID signing.Digest) (uint64, error) {
@@ -20,7 +17,7 @@ func FindLastArchivedHeight(bucket objectstore.Bucket, logID signing.Digest) (ui
 		return 0, err
 	}
 	for _, directoryKey := range slices.Backward(directoryKeys) {
-		if name := path.Base(directoryKey); strings.HasPrefix(name, watermarkName) || strings.HasPrefix(name, format.AnchorName) {
+		if _, err := strconv.ParseUint(path.Base(directoryKey), 10, 64); err != nil { // Only the directories of segments are numbered.
 			continue
 		}
 		keys, err := bucket.List(directoryKey)

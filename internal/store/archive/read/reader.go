@@ -15,6 +15,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/environment"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/index"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -32,6 +33,9 @@ type Reader struct {
 	Catalog format.Catalog
 	fetched map[format.RunKey]*format.DecodedRun
 	missing []format.Run
+	// lookups holds the lookups that searches have planned, and missingLookups those that have not run.
+	lookups        map[lookupKey][]*index.Lookup
+	missingLookups []*index.Lookup
 }
 
 // hotStore is the part of storage.Store from which a Reader takes entries, blocks and tree nodes.
@@ -53,6 +57,8 @@ type Factory struct {
 	fetcher           runFetcher
 	Caches            unitCaches
 	CorrectionIndexes atomic.Pointer[[]uint64]
+	// Index is nil unless the Readers can search.
+	Index *index.Index
 }
 
 func NewFactory(env *environment.Environment, fetcher runFetcher) *Factory {
@@ -114,6 +120,11 @@ func RunBlocking[T any](factory *Factory, store hotStore, restoreRun func(format
 }
 
 func (r *Reader) fetchMissing(done func(error)) {
+	if lookups := r.missingLookups; len(lookups) > 0 {
+		r.missingLookups = nil
+		r.factory.Index.RunLookups(lookups, func() { done(nil) })
+		return
+	}
 	outstandingCount := len(r.missing)
 	var firstErr error
 	for _, requested := range r.missing {

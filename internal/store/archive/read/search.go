@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/index"
 	"github.com/pilgrim-cloud/declog/internal/store/search"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -21,6 +22,8 @@ const (
 	maxSearchedSegments = 16
 	maxSearchedStripes  = 32
 	maxScannedEntries   = 4096
+	// maxCandidateDistance bounds the entries that one read of candidates spans.
+	maxCandidateDistance = 512
 )
 
 // SearchResult is the outcome of examining the entries from some index to NextIndex.
@@ -45,29 +48,59 @@ func (r *Reader) Search(query *pb.SearchQuery, firstIndex, endIndex uint64, maxC
 	if !r.isSealed(s.NextIndex) {
 		return r.SearchLocally(query, s.NextIndex, endIndex, maxCount)
 	}
-	if query.GetFirstTimeMs() != 0 {
-		index, err := r.FindFirstIndex(func(segment *pb.Segment) bool {
-			return segment.GetEndIndex() > s.NextIndex && s.mayReachRange(segment.GetEndIndex(), segment.GetEndTimeMs())
-		})
-		if err != nil {
-			return SearchResult{}, err
-		}
-		s.NextIndex = max(s.NextIndex, index)
+	err := s.searchSealed(index.NewQuery(query))
+	s.NextIndex = min(s.NextIndex, s.endIndex)
+	return s.SearchResult, err
+}
+
+// searchSealed scans only if the search index has no answer for the entry at s.NextIndex.
+func (s *searcher) searchSealed(query index.Query) error {
+	// For a selective query, a lookup in some needless runs costs less than a walk through the catalog.
+	if err := s.skipOlderSegments(!query.IsSelective()); err != nil {
+		return err
 	}
-	var firstErr error
+	startIndex := s.NextIndex
+	if err := s.searchIndex(query); err != nil || s.NextIndex > startIndex || s.isDone() {
+		return err
+	}
+	if err := s.skipOlderSegments(true); err != nil {
+		return err
+	}
+	return s.scanSegments()
+}
+
+// skipOlderSegments skips the subtrees of the catalog that precede the query's time range and, if readsHeaders is set, all such segments.
+func (s *searcher) skipOlderSegments(readsHeaders bool) error {
+	if s.query.GetFirstTimeMs() == 0 {
+		return nil
+	}
+	isReached := func(segment *pb.Segment) bool {
+		return segment.GetEndIndex() > s.NextIndex && s.mayReachRange(segment.GetEndIndex(), segment.GetEndTimeMs())
+	}
+	if position := slices.IndexFunc(s.Catalog, isReached); position >= 0 && !readsHeaders {
+		s.NextIndex = max(s.NextIndex, s.Catalog[position].GetSubtreeFirstIndex())
+		return nil
+	}
+	firstIndex, err := s.FindFirstIndex(isReached)
+	if err == nil {
+		s.NextIndex = max(s.NextIndex, firstIndex)
+	}
+	return err
+}
+
+func (s *searcher) scanSegments() (firstErr error) {
 	stripeBudget := maxSearchedStripes
 	for range maxSearchedSegments { // The loop goes on after an error, so that all missing units are fetched at once.
-		if s.isDone() || !r.isSealed(s.NextIndex) || stripeBudget == 0 {
+		if s.isDone() || !s.isSealed(s.NextIndex) || stripeBudget == 0 {
 			break
 		}
-		segment, err := r.FindSegmentByIndex(s.NextIndex)
+		segment, err := s.FindSegmentByIndex(s.NextIndex)
 		if err != nil {
-			return SearchResult{}, cmp.Or(firstErr, err)
+			return cmp.Or(firstErr, err)
 		}
 		firstErr = cmp.Or(firstErr, s.searchSegment(segment, &stripeBudget))
 	}
-	s.NextIndex = min(s.NextIndex, s.endIndex)
-	return s.SearchResult, firstErr
+	return firstErr
 }
 
 // GetFirstRetainedIndex returns the index from which retention has kept all entries and what they depend on.
