@@ -42,6 +42,9 @@ type Rules struct {
 	// HasOnlySignedWaivers ignores continue_in_outage, so that only operators waive a lineage.
 	HasOnlySignedWaivers bool
 
+	// RequiresRecoveryReports keeps a validator unusable, also in the next epoch, until the reports that omit it rule out a quorum.
+	RequiresRecoveryReports bool
+
 	// IgnoresOrphanReports admits no orphaned attempt, because no verdict is released before its attempt is finalized.
 	IgnoresOrphanReports bool
 	// CountsInterruptedDraws starts a cooldown for a proposal that governance or the end of an epoch ends, whatever its ordered votes.
@@ -60,11 +63,15 @@ type Rules struct {
 
 	// ValidatesClaims denies a claim whose evidence a conflicting change has outdated, and enables restrictions and single withdrawals.
 	ValidatesClaims bool
+	// HasFurtherObjections counts a rejection that has several citations.
+	HasFurtherObjections bool
 
 	// DetectsOmissions escalates a refused change that returns without the cited item.
 	DetectsOmissions bool
 	// ThrottlesRefusals admits no proposal of a client of which most recent ones were refused.
 	ThrottlesRefusals bool
+	// LimitsVariants bounds a client's failed draws on the changes that it can reword without an attestor.
+	LimitsVariants bool
 }
 
 func buildRules(version int) Rules {
@@ -87,6 +94,8 @@ func buildRules(version int) Rules {
 
 		HasOnlySignedWaivers: version >= 4,
 
+		RequiresRecoveryReports: version >= 4,
+
 		IgnoresOrphanReports:   version >= 4,
 		CountsInterruptedDraws: version >= 4,
 		CountsIncompleteDraws:  version >= 4,
@@ -97,10 +106,12 @@ func buildRules(version int) Rules {
 
 		BindsActionsToEntries: version >= 4,
 
-		ValidatesClaims: version >= 4,
+		ValidatesClaims:      version >= 4,
+		HasFurtherObjections: version >= 4,
 
 		DetectsOmissions:  version >= 4,
 		ThrottlesRefusals: version < 4,
+		LimitsVariants:    version >= 4,
 	}
 }
 

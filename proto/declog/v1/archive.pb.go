@@ -1466,8 +1466,6 @@ type ArchiveStatus struct {
 	IndexBytes uint64 `protobuf:"varint,51,opt,name=index_bytes,json=indexBytes,proto3" json:"index_bytes,omitempty"`
 	// The error for which the validator keeps failing to maintain its search index.
 	IndexError string `protobuf:"bytes,52,opt,name=index_error,json=indexError,proto3" json:"index_error,omitempty"`
-	// Sealed segments of which this validator may lack the supplement that a change of the committee's size requires.
-	MissingSupplements uint64 `protobuf:"varint,32,opt,name=missing_supplements,json=missingSupplements,proto3" json:"missing_supplements,omitempty"`
 	// The entries from before protocol version 4 whose rationales this validator has yet to put into bundles.
 	UnconvertedEntries uint64 `protobuf:"varint,34,opt,name=unconverted_entries,json=unconvertedEntries,proto3" json:"unconverted_entries,omitempty"`
 	// The validators that may still have such entries, as far as this validator knows from their reports.
@@ -1616,13 +1614,6 @@ func (x *ArchiveStatus) GetIndexError() string {
 		return x.IndexError
 	}
 	return ""
-}
-
-func (x *ArchiveStatus) GetMissingSupplements() uint64 {
-	if x != nil {
-		return x.MissingSupplements
-	}
-	return 0
 }
 
 func (x *ArchiveStatus) GetUnconvertedEntries() uint64 {
@@ -2141,7 +2132,7 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\bHoldings\x12@\n" +
 	"\x10missing_segments\x18\x01 \x03(\v2\x15.declog.v1.IndexRangeR\x0fmissingSegments\x12>\n" +
 	"\x0fmissing_entries\x18\x02 \x01(\v2\x15.declog.v1.IndexRangeR\x0emissingEntries\x128\n" +
-	"\x18has_converted_rationales\x18\x03 \x01(\bR\x16hasConvertedRationales\"\xd3\x06\n" +
+	"\x18has_converted_rationales\x18\x03 \x01(\bR\x16hasConvertedRationales\"\xa8\x06\n" +
 	"\rArchiveStatus\x12'\n" +
 	"\x0fsealed_segments\x18\x01 \x01(\x04R\x0esealedSegments\x12&\n" +
 	"\x0fsealed_log_size\x18\x02 \x01(\x04R\rsealedLogSize\x120\n" +
@@ -2164,10 +2155,9 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"indexBytes\x12\x1f\n" +
 	"\vindex_error\x184 \x01(\tR\n" +
 	"indexError\x12/\n" +
-	"\x13missing_supplements\x18  \x01(\x04R\x12missingSupplements\x12/\n" +
 	"\x13unconverted_entries\x18\" \x01(\x04R\x12unconvertedEntries\x125\n" +
 	"\x16unconverted_validators\x18# \x03(\tR\x15unconvertedValidatorsB\x13\n" +
-	"\x11_least_redundancyJ\x04\b!\x10\"\"\xdd\x01\n" +
+	"\x11_least_redundancyJ\x04\b \x10!J\x04\b!\x10\"\"\xdd\x01\n" +
 	"\rIndexManifest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x121\n" +
 	"\bsegments\x18\x02 \x01(\v2\x15.declog.v1.IndexRangeR\bsegments\x12/\n" +
