@@ -37,6 +37,26 @@ var mutants = []mutant{
 		simPackage, "TestTwinLeadersOnOneNetwork", "signed two blocks",
 	},
 	{
+		"the tail of an index table matches its manifest",
+		[]patch{{"internal/store/archive/index/cursor.go", "crc32.Checksum(tail, castagnoliTable) != o.tailChecksum", "crc32.Size == 0"}},
+		"./internal/store/archive/index", "TestValidTableOfAnotherRunHidesNoEntry", "expected a failure",
+	},
+	{
+		"a failed lookup covers no entry",
+		[]patch{{"internal/store/archive/index/lookup.go", "return candidates{}, c.position", "return found, c.position"}},
+		"./internal/store/archive", "TestDamagedIndexChangesNoSearchResult", "found .* expected",
+	},
+	{
+		"a run of the index belongs to the sealed history",
+		[]patch{{"internal/store/archive/index/directories.go", "bytes.Equal(format.GetHeaderRoot(last), loaded.headerRoot)", "!bytes.Equal(format.GetHeaderRoot(last), nil)"}},
+		"./internal/store/archive/index", "TestRunsOfAnotherHistoryAreRebuilt", "found .* expected",
+	},
+	{
+		"a copied run of the index needs more than f senders",
+		[]patch{{"internal/store/archive/index/peers.go", "x.env.Log.ByzantineCount+1", "1"}},
+		"./internal/store/archive/index", "TestNewValidatorCopiesOnlyWhatMoreThanTheLiarsHave", "found .* expected",
+	},
+	{
 		"first block of a term extends the lock",
 		[]patch{{"internal/protocol/consensus/voter.go", " && !getLockedView(candidate).isAfter(parentView)", ""}},
 		consensusPackage, "TestFirstBlockOfTermMustExtendTheLock", "is true, expected false",

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -83,9 +84,11 @@ func (n *node) eraseBucket() {
 	requireNoError(n.bucket.files.RemoveAll(bucketDirectory))
 }
 
-// listSegmentObjects leaves out the watermark and the anchors, which change with the log.
+// listSegmentObjects leaves out the watermark, the anchors and the search index, which change with the log.
 func (n *node) listSegmentObjects() []string {
-	return slices.DeleteFunc(listFiles(n.bucket.files, bucketDirectory), func(name string) bool { return path.Dir(path.Dir(name)) == bucketDirectory })
+	return slices.DeleteFunc(listFiles(n.bucket.files, bucketDirectory), func(name string) bool {
+		return path.Dir(path.Dir(name)) == bucketDirectory || strings.Contains(name, "/index-")
+	})
 }
 
 func (n *node) corruptObject() {
