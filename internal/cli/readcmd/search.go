@@ -32,7 +32,8 @@ func NewSearchCommand(app *console.Application) *cobra.Command {
 		Short: "Print the entries that match all filters, archived ones included",
 		Long: `Print the matching entries in log order, as 'declog log' does. Each is verified and checked against the filters.
 More validators than may lie search each range, so that they cannot omit a result.
-The time grows with the range that is searched, so give --since and --until on a long log.`,
+An index serves all filters except --domain, --action and --outcome committed. With only those, the time grows
+with the range that is searched, so give --since and --until on a long log.`,
 		Example: "  declog search --config D/client.toml --resource 'network/*' --outcome committed --since 2027-01-01",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -55,6 +56,8 @@ The time grows with the range that is searched, so give --since and --until on a
 	flags.StringVar(&s.filter.ProposalID, "proposal", "", "the proposal's or action's `ID`")
 	flags.StringVar(&s.filter.Resource, "resource", "", "the change's resource: a `NAME`, or a prefix followed by *")
 	flags.StringVar(&s.filter.Client, "client", "", "the `NAME` of the client that proposed the change")
+	flags.StringVar(&s.filter.IdempotencyKey, "idempotency-key", "", "the proposal's idempotency `KEY`")
+	flags.StringVar(&s.filter.Principal, "principal", "", "the `PRINCIPAL` of a grant or revocation, such as user/bob")
 	flags.StringVar(&s.filter.Domain, "domain", "", "the `DOMAIN` of the decision, or of the escalation that a resolution answers")
 	flags.StringVar(&s.filter.Action, "action", "", "the change's action: a `NAME`, or a prefix followed by *")
 	flags.BoolVar(&s.isCSV, "csv", false, "print CSV, with the endorsers, rejecters and operators of each entry")
