@@ -30,7 +30,7 @@ func (c *Client) GetByIndex(ctx context.Context, index uint64) (*verify.Decision
 }
 
 // GetByID returns the decision on a proposal, ErrPending if it is undecided, or ErrNotFound if it is unknown.
-// For a proposal outside the hot window it searches the archive, in a time proportional to history.
+// For a proposal outside the hot window it searches the archive's index.
 // Without the reader role, it cannot tell an unknown proposal from another client's, and returns ErrPermission for both.
 func (c *Client) GetByID(ctx context.Context, proposalID signing.Digest) (*verify.Decision, error) {
 	request := &pb.GetDecisionRequest{Selector: selectProposal(proposalID), KnownLogSize: c.knownLogSize.Load()}

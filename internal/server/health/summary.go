@@ -74,6 +74,9 @@ type ArchiveStatus struct {
 	ObjectStoreError   string `json:"object_store_error,omitempty"`
 	ReadError          string `json:"read_error,omitempty"`
 	BuildError         string `json:"build_error,omitempty"`
+	UnindexedSegments  uint64 `json:"unindexed_segments"`
+	IndexBytes         uint64 `json:"index_bytes"`
+	IndexError         string `json:"index_error,omitempty"`
 	// UnconvertedValidators have not reported to this validator that their UnconvertedEntries is 0.
 	UnconvertedValidators []string `json:"unconverted_validators,omitempty"`
 	// LostEvidence contains the entries whose evidence the validator has archived as lost.
@@ -91,6 +94,7 @@ func convertArchiveStatus(status *pb.ArchiveStatus) ArchiveStatus {
 		LostEvidence: IndexRange{status.LostEvidence.GetFirst(), status.LostEvidence.GetEnd()},
 		HotBytes:     status.HotBytes, HotWindowBytes: status.HotWindowBytes, HotWindowFull: status.HotWindowFull,
 		LeastRedundancy: status.LeastRedundancy, ObjectStoreError: status.ObjectStoreError, ReadError: status.ReadError, BuildError: status.BuildError,
+		UnindexedSegments: status.UnindexedSegments, IndexBytes: status.IndexBytes, IndexError: status.IndexError,
 	}
 }
 

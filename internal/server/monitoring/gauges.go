@@ -84,6 +84,7 @@ func (s sink) sendArchive(archive *pb.ArchiveStatus) {
 	s.send("archive_missing_segments", "Sealed segments whose shard the object store may lack.", float64(archive.GetMissingSegments()), nil)
 	s.send("archive_write_failing", "Whether the last write to the object store failed.", convertBool(archive.GetObjectStoreError() != ""), nil)
 	s.send("archive_read_failing", "Whether a read of archived history keeps failing.", convertBool(archive.GetReadError() != ""), nil)
+	s.send("archive_unindexed_segments", "Sealed segments that the search index lacks.", float64(archive.GetUnindexedSegments()), nil)
 	s.send("archive_build_failing", "Whether the build of the next segment keeps failing.", convertBool(archive.GetBuildError() != ""), nil)
 	if archive != nil && archive.LeastRedundancy != nil {
 		s.send("least_redundancy_shards", "Shards that the least redundant data can still lose.", float64(archive.GetLeastRedundancy()), nil)
