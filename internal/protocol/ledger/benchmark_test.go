@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	"github.com/pilgrim-cloud/declog/policy"
@@ -45,11 +47,12 @@ type testBlock struct {
 }
 
 // buildSteadyLoad returns blocks in which each validator stores every attempt and its panel votes on it: 1% reject,
-// and each endorsement cites one of two locations for each of three obligations.
+// and each endorsement cites one of three records for the second obligation. Each validator disperses one bundle of rationales per second.
 func buildSteadyLoad(blockCount int, minLatency, maxLatency uint64) (*genesistest.Fixture, []testBlock) {
 	fixture := genesistest.NewWithPanels(validatorCount, signingtest.Verifier{})
 	fixture.Log.Committee.Verifier = acceptingVerifier{}
 	c, random := newChain(fixture), rand.New(rand.NewPCG(1, 2))
+	resourceRanks, randomBytes := rand.NewZipf(random, 1.1, 1, 10_000), rand.NewChaCha8([32]byte{})
 	scheduled := map[uint64]*[validatorCount][]ballot.Statement{}
 	scheduleStatement := func(height uint64, validator int, statement ballot.Statement) {
 		if scheduled[height] == nil {
@@ -63,28 +66,35 @@ func buildSteadyLoad(blockCount int, minLatency, maxLatency uint64) (*genesistes
 		var panels []validatorset.Set
 		for index := range attemptsPerBlock {
 			name := fmt.Sprintf("%08d-%02d", c.height, index)
-			proposal := newProposal("request-"+name, "network/"+name)
+			proposal := newProposal("request-"+name, fmt.Sprint("network/", resourceRanks.Uint64()))
+			proposal.Change.Content = strings.Replace(proposal.GetChange().GetContent(), "release", name, 1)
 			c.panelNumber = 1 + random.Uint32N(policy.MaxPanels)
-			ids = append(ids, c.queueAttempt(random.IntN(validatorCount), c.newAttempt(proposal, 60_000)))
+			attempt, resource := c.newAttempt(proposal, 60_000), proposal.GetChange().GetResource()
+			attempt.EvidenceSummary = bundle.SummarizeEvidence(&pb.Manifest{Items: []*pb.Item{
+				{Kind: "approval", Attestation: &pb.Attestation{Attestor: "approval-service", Resource: resource, IssuedAtMs: c.nowMs - random.Int64N(3_600_000), SingleUse: true}},
+				{Kind: "reachability", Attestation: &pb.Attestation{Attestor: "network-analyzer", Resource: resource, IssuedAtMs: c.nowMs - random.Int64N(600_000)}},
+			}}, resource)
+			attempt.ItemFingerprints = make([]byte, 210)
+			_, _ = randomBytes.Read(attempt.ItemFingerprints)
+			ids = append(ids, c.queueAttempt(random.IntN(validatorCount), attempt))
 			panels = append(panels, fixture.Log.FindDomain("firewall").FindPanel(c.panelNumber).Members)
 		}
 		if due := scheduled[c.height+1]; due != nil {
 			c.statements = due[:]
 			delete(scheduled, c.height+1)
 		}
+		c.segment = encodeRationaleAcknowledgements(c)
 		header, payload := c.buildBlock(blockIntervalMs)
 		blocks = append(blocks, testBlock{header, payload})
 		for number, id := range ids {
-			var citations [4][2]*pb.Citation
-			for index := range 8 {
-				location := fmt.Sprintf("/records/%d", random.IntN(20))
-				citations[index/2][index%2] = &pb.Citation{Obligation: uint32(index/2 + 1), Item: uint32(index/2 + 1), Location: location}
-			}
 			for validator := range validatorCount {
-				vote := &pb.Vote{Verdict: pb.Verdict_VERDICT_ENDORSE, Citations: []*pb.Citation{citations[0][validator%2], citations[1][validator/2%2], citations[2][validator/4%2], citations[3][validator/8%2]}}
+				vote := newEndorsement("")
+				vote.Citations[1].Location = fmt.Sprint("/", random.IntN(3))
 				if (validator+number)%validatorCount == 0 && random.IntN(3) > 0 {
 					vote = newRejection("/findings/0")
 				}
+				rationaleDigest := signing.Hash(fmt.Sprint(validator, c.height))
+				vote.RationaleDigest = rationaleDigest[:]
 				isMember := panels[number].Contains(validator)
 				stored := ballot.Statement{Position: c.positions[id], AttemptID: id, Stored: true, Checked: validator%6 == 0}
 				if latency := minLatency + random.Uint64N(maxLatency-minLatency+1); isMember && latency == 1 {
@@ -99,7 +109,20 @@ func buildSteadyLoad(blockCount int, minLatency, maxLatency uint64) (*genesistes
 	return fixture, blocks
 }
 
-// BenchmarkSteadyLoad reports the cost of each stage per proposal, which has 24 votes and 64 acknowledgements.
+// encodeRationaleAcknowledgements returns the acknowledgements of the bundles that are due in the next block.
+func encodeRationaleAcknowledgements(c *chain) []byte {
+	const blocksPerSecond = 1000 / blockIntervalMs
+	acknowledged := &pb.RationaleAcknowledgements{}
+	for author := int(c.height % blocksPerSecond); author < validatorCount; author += blocksPerSecond {
+		root := signing.Hash(fmt.Sprint(author, c.height))
+		acknowledged.Checked = append(acknowledged.Checked, &pb.RationaleBundle{
+			Author: c.Log.Validators[author].GetName(), Number: c.height / blocksPerSecond, Encoding: &pb.Encoding{ShardRoot: root[:], PackedSize: 1000},
+		})
+	}
+	return signing.Marshal(acknowledged)
+}
+
+// BenchmarkSteadyLoad reports the cost of each stage per proposal, which has its panel's votes and 64 acknowledgements.
 func BenchmarkSteadyLoad(b *testing.B) {
 	const warmupBlocks, measuredBlocks = 250, 250
 	for _, latency := range judgeLatencies {
@@ -107,6 +130,7 @@ func BenchmarkSteadyLoad(b *testing.B) {
 		b.Run(latency.name, func(b *testing.B) {
 			durations := map[string]time.Duration{}
 			var l *Ledger
+			b.ReportAllocs()
 			for b.Loop() {
 				l = New(fixture.Log)
 				for _, block := range blocks[:warmupBlocks] {
@@ -114,6 +138,9 @@ func BenchmarkSteadyLoad(b *testing.B) {
 				}
 				for _, block := range blocks[warmupBlocks:] {
 					executeInStages(l, block, durations)
+				}
+				if decidedCount := l.frontier.End(); decidedCount < measuredBlocks*attemptsPerBlock*9/10 {
+					b.Fatalf("only %d proposals are decided", decidedCount)
 				}
 				start := time.Now()
 				l.buildSnapshot()
@@ -123,6 +150,7 @@ func BenchmarkSteadyLoad(b *testing.B) {
 				b.ReportMetric(durations[stage].Seconds()*1e6/float64(b.N*measuredBlocks*attemptsPerBlock), stage+"-us/proposal")
 			}
 			b.ReportMetric(durations["snapshot"].Seconds()*1e3/float64(b.N), "snapshot-ms")
+			b.Logf("snapshot digest is %s", l.buildSnapshot().Digest)
 			b.ReportMetric(float64(l.CountPending()), "pending")
 			b.ReportMetric(float64(len(blocks[len(blocks)-1].payload))/attemptsPerBlock, "payload-B/proposal")
 		})

@@ -62,6 +62,8 @@ type chain struct {
 	statements   [][]ballot.Statement
 	// reports holds, by validator, the unusable_validators of its ballots.
 	reports map[int][]byte
+	// segment is Ballot.segment of all ballots.
+	segment []byte
 	// extraBallots go first in the next block.
 	extraBallots []*pb.SignedBallot
 	// positions holds each attempt's latest position.
@@ -122,7 +124,7 @@ func (c *chain) queueVote(validators validatorset.Set, id signing.Digest, vote *
 // signBallot consumes what is queued for the validator.
 func (c *chain) signBallot(validator int, sequence uint64, timestampMs int64) *pb.SignedBallot {
 	body := &pb.Ballot{Validator: uint32(validator), Sequence: sequence, TimestampMs: timestampMs, Attempts: c.attempts[validator]}
-	body.UnusableValidators = c.reports[validator]
+	body.UnusableValidators, body.Segment = c.reports[validator], c.segment
 	body.ClockBehind = timestampMs < c.ledgerTimeMs-minJumpMs
 	signed := ballot.Sign(c.Log.Committee.Scope, c.Validators[validator], body, c.statements[validator])
 	c.attempts[validator], c.statements[validator] = nil, nil
