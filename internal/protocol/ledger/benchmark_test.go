@@ -46,8 +46,8 @@ type testBlock struct {
 	payload []byte
 }
 
-// buildSteadyLoad returns blocks in which each validator stores every attempt and its panel votes on it: 1% reject,
-// and each endorsement cites one of three records for the second obligation. Each validator disperses one bundle of rationales per second.
+// buildSteadyLoad returns blocks in which each validator stores every attempt and its panel votes on it. All vote on one in 40, and one of them rejects it.
+// Each endorsement cites one of three records for the second obligation. Each validator disperses one bundle of rationales per second.
 func buildSteadyLoad(blockCount int, minLatency, maxLatency uint64) (*genesistest.Fixture, []testBlock) {
 	fixture := genesistest.NewWithPanels(validatorCount, signingtest.Verifier{})
 	fixture.Log.Committee.Verifier = acceptingVerifier{}
@@ -90,12 +90,10 @@ func buildSteadyLoad(blockCount int, minLatency, maxLatency uint64) (*genesistes
 			for validator := range validatorCount {
 				vote := newEndorsement("")
 				vote.Citations[1].Location = fmt.Sprint("/", random.IntN(3))
-				if (validator+number)%validatorCount == 0 && random.IntN(3) > 0 {
+				if number == 0 && validator == int(c.height%validatorCount) {
 					vote = newRejection("/findings/0")
 				}
-				rationaleDigest := signing.Hash(fmt.Sprint(validator, c.height))
-				vote.RationaleDigest = rationaleDigest[:]
-				isMember := panels[number].Contains(validator)
+				isMember := number == 0 || panels[number].Contains(validator)
 				stored := ballot.Statement{Position: c.positions[id], AttemptID: id, Stored: true, Checked: validator%6 == 0}
 				if latency := minLatency + random.Uint64N(maxLatency-minLatency+1); isMember && latency == 1 {
 					stored.Vote = vote
