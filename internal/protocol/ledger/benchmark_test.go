@@ -47,7 +47,7 @@ type testBlock struct {
 }
 
 // buildSteadyLoad returns blocks in which each validator stores every attempt and its panel votes on it. All vote on one in 40, and one of them rejects it.
-// Each endorsement cites one of three records for the second obligation. Each validator disperses one bundle of rationales per second.
+// Each endorsement cites one of two records for the second obligation. Each validator disperses one bundle of rationales per second.
 func buildSteadyLoad(blockCount int, minLatency, maxLatency uint64) (*genesistest.Fixture, []testBlock) {
 	fixture := genesistest.NewWithPanels(validatorCount, signingtest.Verifier{})
 	fixture.Log.Committee.Verifier = acceptingVerifier{}
@@ -89,7 +89,7 @@ func buildSteadyLoad(blockCount int, minLatency, maxLatency uint64) (*genesistes
 		for number, id := range ids {
 			for validator := range validatorCount {
 				vote := newEndorsement("")
-				vote.Citations[1].Location = fmt.Sprint("/", random.IntN(3))
+				vote.Citations[1].Location = fmt.Sprint("/", random.IntN(2))
 				if number == 0 && validator == int(c.height%validatorCount) {
 					vote = newRejection("/findings/0")
 				}
