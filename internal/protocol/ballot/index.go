@@ -2,11 +2,11 @@ package ballot
 
 import (
 	"bytes"
-	"encoding/binary"
 	"fmt"
 	"math"
 	"slices"
 
+	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -150,28 +150,23 @@ func (x *Index) addLocations() {
 	}
 }
 
-// addShortEndorsement decodes the usual vote, up to four citations of two bytes each, from one word.
-// If it reports false, it has changed nothing.
+// addShortEndorsement decodes the usual vote, whose citations have two bytes each. If it reports false, it has changed nothing.
 func (x *Index) addShortEndorsement(vote *IndexedVote) bool {
-	const maxCount, continuationBits = 4, 0x8080808080808080
 	next := x.reader.encoded[x.reader.cursor:]
-	if len(next) < 1+2*maxCount || next[0] > maxCount {
+	if len(next) == 0 || next[0] > justification.MaxObligations || len(next) <= 2*int(next[0]) {
 		return false
 	}
-	count, word, citations := uint32(next[0]), binary.LittleEndian.Uint64(next[1:]), x.citations
-	if word&continuationBits&(1<<(16*count)-1) != 0 {
-		return false
-	}
+	count, start := int(next[0]), len(x.citations)
+	citations, pairs := slices.Grow(x.citations, count)[:start+count], next[1:]
 	for index := range count {
-		item, tableIndex := byte(word), int(byte(word>>8))
-		if tableIndex >= len(x.ballotLocations) {
+		item, tableIndex := pairs[2*index], pairs[2*index+1]
+		if item|tableIndex >= 0x80 || int(tableIndex) >= len(x.ballotLocations) {
 			return false
 		}
-		citations = append(citations, packCitation(pb.Verdict_VERDICT_ENDORSE, index+1, uint32(item), x.ballotLocations[tableIndex]))
-		word >>= 16
+		citations[start+index] = packCitation(pb.Verdict_VERDICT_ENDORSE, uint32(index+1), uint32(item), x.ballotLocations[tableIndex])
 	}
-	vote.start, vote.verdict, vote.citationCount = uint32(len(x.citations)), uint8(pb.Verdict_VERDICT_ENDORSE), uint8(count)
-	x.citations, x.reader.cursor = citations, x.reader.cursor+1+2*int(count)
+	vote.start, vote.verdict, vote.citationCount = uint32(start), uint8(pb.Verdict_VERDICT_ENDORSE), uint8(count)
+	x.citations, x.reader.cursor = citations, x.reader.cursor+1+2*count
 	return true
 }
 
