@@ -154,6 +154,9 @@ func describePolicy(source *pb.Policy) []string {
 		if obligation.GetSingleUse() {
 			requirement += ", for a single use"
 		}
+		if obligation.GetLatestBy() != "" {
+			requirement += fmt.Sprintf(", that is the latest by %q", obligation.GetLatestBy())
+		}
 		if obligation.GetCondition() != "" {
 			requirement += ", only if: " + obligation.GetCondition()
 		}
