@@ -49,7 +49,7 @@ func TestNoApprovalOverridesARuleOnTheChange(t *testing.T) {
 
 func TestDescriptionShowsEveryFieldOfAPolicy(t *testing.T) {
 	source := proto.CloneOf(fixture.Log.Configuration.GetPolicies()[0])
-	source.ContinueInOutage = true
+	source.ContinueInOutage, source.Obligations[0].LatestBy = true, "time"
 	source.Obligations[0].Condition, source.Obligations[0].DependsOn, source.Obligations[0].DescribesResult = "true", []string{"{resource}"}, true
 	complete := describePolicy(source)
 	for _, selectMessage := range []func(*pb.Policy) protoreflect.Message{
