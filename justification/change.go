@@ -8,6 +8,8 @@ import (
 	"math"
 	"strings"
 
+	"cel.dev/cel-go/common/types"
+	"cel.dev/cel-go/common/types/ref"
 	"github.com/go-json-experiment/json/jsontext"
 
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -24,6 +26,15 @@ type Change struct {
 	*pb.Change
 	content    jsonObject
 	isVersion1 bool
+	// action and resource are CEL values.
+	action, resource ref.Val
+}
+
+func newChange(source *pb.Change, isVersion1 bool) *Change {
+	return &Change{
+		Change: source, content: jsonObject{text: source.GetContent()}, isVersion1: isVersion1,
+		action: types.String(source.GetAction()), resource: types.String(source.GetResource()),
+	}
 }
 
 // WithProtocolVersion returns the change on which expressions give the results of that protocol version. In version 1,
@@ -32,7 +43,7 @@ func (c *Change) WithProtocolVersion(version uint32) *Change {
 	if c.isVersion1 == (version == 1) {
 		return c
 	}
-	return &Change{Change: c.Change, content: jsonObject{text: c.content.text}, isVersion1: version == 1}
+	return newChange(c.Change, version == 1)
 }
 
 // ParseChange checks that change.Content is an RFC 8785 canonical JSON object of at most MaxContentBytes.
@@ -45,7 +56,7 @@ func ParseChange(change *pb.Change) (*Change, error) {
 	if err := checkCanonicalObject(content); err != nil {
 		return nil, err
 	}
-	return &Change{Change: change, content: jsonObject{text: content}}, nil
+	return newChange(change, false), nil
 }
 
 func checkCanonicalObject(content string) error {

@@ -50,7 +50,8 @@ var loadPredicateEnvironment = sync.OnceValues(func() (*cel.Env, error) {
 // expression is a compiled CEL expression. Counting cost doubles the time of an evaluation, so it is counted
 // only for inputs that are large enough to reach maxExpressionCost.
 type expression struct {
-	uncounted cel.Program
+	uncounted   cel.Program
+	loadClosure func() closure
 	// loadCostLimit runs at the first evaluation, because loading a configuration compiles predicates and evaluates none.
 	loadCostLimit, loadVersion1CostLimit func() (costLimit, error)
 	// loadLargeRecordProgram enforces maxLargeRecordCost.
@@ -78,6 +79,7 @@ func compileExpression(loadEnvironment func() (*cel.Env, error), source string) 
 		return nil, err
 	}
 	compiled := &expression{
+		loadClosure:           sync.OnceValue(func() closure { return compileClosure(environment, checked.NativeRep()) }),
 		isEquated:             map[string]bool{},
 		loadCostLimit:         sync.OnceValues(func() (costLimit, error) { return buildCostLimit(environment, checked, false) }),
 		loadVersion1CostLimit: sync.OnceValues(func() (costLimit, error) { return buildCostLimit(environment, checked, true) }),
@@ -154,9 +156,9 @@ func (a *activation) ResolveName(name string) (any, bool) {
 	case "change.content":
 		return &a.change.content, !a.hidesContent
 	case "change.action":
-		return types.String(a.change.GetAction()), true
+		return a.change.action, true
 	case "change.resource":
-		return types.String(a.change.GetResource()), true
+		return a.change.resource, true
 	case operandBudgetName:
 		return &a.operands, a.limitsOperands
 	case "policy.digest":
@@ -172,6 +174,24 @@ var errPredicateFalse = errors.New("the predicate is false")
 
 // evaluate returns nil only if the expression yields true.
 func (e *expression) evaluate(variables *activation) error {
+	if !variables.change.isVersion1 {
+		frame := framePool.Get().(*closureFrame)
+		frame.activation = *variables
+		result := e.loadClosure()(frame)
+		*frame = closureFrame{}
+		if framePool.Put(frame); result == types.True {
+			return nil
+		} else if result == types.False {
+			return errPredicateFalse
+		}
+	}
+	return e.interpret(new(*variables))
+}
+
+var framePool = sync.Pool{New: func() any { return new(closureFrame) }}
+
+// interpret defines the result of evaluate.
+func (e *expression) interpret(variables *activation) error {
 	// No string, list or map in a variable is larger than the variable's text.
 	inputSize := max(variables.valueSize, minEstimatedSize)
 	if change := variables.change; e.readsChange {

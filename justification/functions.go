@@ -14,13 +14,14 @@ import (
 )
 
 const (
+	coversName            = "covers"
 	totalPrefixLengthName = "totalPrefixLength"
 	maxPrefixLength       = 128
 )
 
 // These declare the functions that docs/guide/policies.md adds to CEL.
 var (
-	coversFunction = cel.Function("covers",
+	coversFunction = cel.Function(coversName,
 		cel.MemberOverload("list_covers_string", []*cel.Type{cel.ListType(cel.StringType), cel.StringType}, cel.BoolType, cel.BinaryBinding(evaluateCovers)))
 	normalizeNameFunction = cel.Function("normalizeName",
 		cel.Overload("normalize_name_string", []*cel.Type{cel.StringType}, cel.StringType, cel.UnaryBinding(normalizeName)))

@@ -31,7 +31,7 @@ var (
 type policyList struct {
 	traits.Lister
 	// loadPatterns returns the patterns that apply to a whole name, and those that apply to its last segment.
-	loadPatterns func() (whole, lastSegment *regexp.Regexp)
+	loadPatterns func() (whole, lastSegment *automaton)
 }
 
 // policyLists holds the lists of a policy by the names of their CEL variables.
@@ -47,14 +47,16 @@ func buildLists(sources []*pb.PolicyList) (policyLists, error) {
 		if !listNameSyntax.MatchString(name) || lists[listVariablePrefix+name] != nil {
 			return nil, fmt.Errorf("list name is %q, expected a unique name of lowercase letters, digits and underscores", name)
 		}
+		var elements []ref.Val
 		for _, value := range values {
+			elements = append(elements, types.String(value))
 			if !listValueSyntax.MatchString(value) {
 				return nil, fmt.Errorf("list %q has the value %q, expected printable ASCII without a leading or trailing space", name, value)
 			}
 		}
 		lists[listVariablePrefix+name] = &policyList{
-			Lister:       types.NewStringList(types.DefaultTypeAdapter, values),
-			loadPatterns: sync.OnceValues(func() (*regexp.Regexp, *regexp.Regexp) { return compilePatterns(values) }),
+			Lister:       types.NewRefValList(types.DefaultTypeAdapter, elements),
+			loadPatterns: sync.OnceValues(func() (*automaton, *automaton) { return compilePatterns(values) }),
 		}
 	}
 	return lists, nil
@@ -78,7 +80,7 @@ func (lists policyLists) extendEnvironment(loadBase func() (*cel.Env, error)) fu
 	})
 }
 
-func compilePatterns(patterns []string) (whole, lastSegment *regexp.Regexp) {
+func compilePatterns(patterns []string) (whole, lastSegment *automaton) {
 	const emptyClass = `[^\s\S]`
 	wholeSources, segmentSources := []string{emptyClass}, []string{emptyClass}
 	for _, pattern := range patterns {
@@ -89,8 +91,9 @@ func compilePatterns(patterns []string) (whole, lastSegment *regexp.Regexp) {
 			segmentSources = append(segmentSources, source)
 		}
 	}
-	compileAlternatives := func(sources []string) *regexp.Regexp {
-		return regexp.MustCompile("^(?s:" + strings.Join(sources, "|") + ")$")
+	compileAlternatives := func(sources []string) *automaton {
+		compiled, _ := compileAutomaton("^(?s:" + strings.Join(sources, "|") + ")$") // The values are quoted, and within maxListBytes.
+		return compiled
 	}
 	return compileAlternatives(wholeSources), compileAlternatives(segmentSources)
 }
@@ -103,7 +106,7 @@ func evaluateCovers(receiver, argument ref.Val) ref.Val {
 	}
 	whole, lastSegment := list.loadPatterns()
 	name := lowerASCII(string(argument.(types.String)))
-	return types.Bool(whole.MatchString(name) || lastSegment.MatchString(name[strings.LastIndexAny(name, ":.")+1:]))
+	return types.Bool(whole.matchString(name) || lastSegment.matchString(name[strings.LastIndexAny(name, ":.")+1:]))
 }
 
 // lowerASCII does not depend on the Unicode version, unlike strings.ToLower.

@@ -78,12 +78,29 @@ func (o *jsonObject) Find(key ref.Val) (ref.Val, bool) {
 	if !isString {
 		return nil, false
 	}
-	members := o.listMembers()
-	index, isFound := sort.Find(len(members), func(index int) int { return strings.Compare(string(name), members[index].key) })
-	if !isFound {
+	index := o.findMember(string(name))
+	if index < 0 {
 		return nil, false
 	}
 	return o.convertMember(index), true
+}
+
+// findMember returns the index of a member, or -1.
+func (o *jsonObject) findMember(name string) int {
+	const maxScannedCount = 16
+	members := o.listMembers()
+	if len(members) > maxScannedCount {
+		if index, isFound := sort.Find(len(members), func(index int) int { return strings.Compare(name, members[index].key) }); isFound {
+			return index
+		}
+		return -1
+	}
+	for index := range members {
+		if members[index].key == name {
+			return index
+		}
+	}
+	return -1
 }
 
 func (o *jsonObject) convertMember(index int) ref.Val {
