@@ -19,6 +19,9 @@ const (
 	tickInterval   = 100 * time.Millisecond
 	// The time between two polls of the holders doubles from minPollInterval to maxPollInterval.
 	minPollInterval, maxPollInterval = 500 * time.Millisecond, 2 * time.Second
+	// A bundle is normally durable within dispersalBlockCount blocks. The first poll waits for those, for at most maxFirstPollDelay,
+	// because slow rounds would otherwise cause two more messages per holder.
+	dispersalBlockCount, maxFirstPollDelay = 6, 1500 * time.Millisecond
 )
 
 // SendFunc delivers a message to a peer, which may be the sender itself, in a later turn of the loop.
@@ -33,12 +36,14 @@ type DisperserConfig struct {
 	Send      SendFunc
 	// RunAfterSync runs a callback once the store's earlier appends are durable. A text reveals its verdict, whose dissent record must survive a restart.
 	RunAfterSync func(callback func())
+	// GetProgress returns the finalized height and the responsive validators. It is nil for a departed validator, which has no ledger.
+	GetProgress func() (height uint64, responsive validatorset.Set)
 }
 
-// Disperser empties the store's queue of rationales, one bundle at a time. It reads no ledger and signs nothing,
+// Disperser empties the store's queue of rationales, one bundle at a time. It needs no ledger and signs nothing,
 // so it works alike after a restart, in a new epoch and after the validator's departure.
 //
-// It removes texts from the queue only after more than t validators have replied that their bundle is durable.
+// It removes texts from the queue only after its own Holder, or more than t others, have replied that their bundle is durable.
 // A poll carries no data, and data is sent again only to a holder that asks for it, once per poll.
 type Disperser struct {
 	config DisperserConfig
@@ -47,7 +52,7 @@ type Disperser struct {
 	current    *dispersal
 	isEncoding bool
 	nextAt     time.Duration
-	// unresponsive holds the validators that have not replied since the previous bundle began. They are the last choice for checkers.
+	// unresponsive holds the validators that the ledger does not hear, or else that have not replied since the previous bundle began. They are the last choice for checkers.
 	unresponsive validatorset.Set
 	bundleCount  int
 }
@@ -63,6 +68,9 @@ type dispersal struct {
 	polled               validatorset.Set
 	spareCheckerCount    int
 	pollAt, pollInterval time.Duration
+	// sentAt and sentHeight are those of the first offers.
+	sentAt     time.Duration
+	sentHeight uint64
 }
 
 // StartDisperser is called on the loop.
@@ -82,12 +90,20 @@ func (d *Disperser) sendOffer(holder int, offer *pb.RationaleOffer) {
 
 func (d *Disperser) runTick() {
 	switch now := d.config.Scheduler.GetElapsed(); {
-	case d.current != nil && now >= d.current.pollAt:
+	case d.current != nil && now >= d.current.pollAt && !d.awaitsBlocks(now):
 		d.pollHolders(now)
 	case d.current == nil && !d.isEncoding && now >= d.nextAt:
 		d.startBundle(now)
 	}
 	d.config.Scheduler.RunAfter(tickInterval, d.runTick)
+}
+
+func (d *Disperser) awaitsBlocks(now time.Duration) bool {
+	if d.config.GetProgress == nil || now >= d.current.sentAt+maxFirstPollDelay {
+		return false
+	}
+	height, _ := d.config.GetProgress()
+	return height < d.current.sentHeight+dispersalBlockCount
 }
 
 func (d *Disperser) startBundle(now time.Duration) {
@@ -111,6 +127,10 @@ func (d *Disperser) startBundle(now time.Duration) {
 			next.bundle.Encoding, next.shards = d.coder.Encode(next.packed)
 		}, func() {
 			d.current, d.isEncoding, next.pollAt = next, false, d.config.Scheduler.GetElapsed()+minPollInterval
+			if next.sentAt = d.config.Scheduler.GetElapsed(); d.config.GetProgress != nil {
+				height, responsive := d.config.GetProgress()
+				next.sentHeight, d.unresponsive = height, d.listHolders().Subtract(responsive)
+			}
 			checkers := d.chooseCheckers()
 			d.unresponsive = d.listHolders()
 			for holder := range d.listHolders().All() {
@@ -168,7 +188,7 @@ func (d *Disperser) HandleReply(holder int, reply *pb.RationaleReply) {
 	current.polled.Remove(holder)
 	switch progress := reply.GetProgress(); {
 	case progress == pb.RationaleProgress_RATIONALE_PROGRESS_DURABLE:
-		if current.confirmers.Add(holder); current.confirmers.Count() > committee.GetFaultTolerance() {
+		if current.confirmers.Add(holder); holder == d.config.Self || current.confirmers.Count() > committee.GetFaultTolerance() {
 			d.config.Store.DequeueRationales(current.textCount)
 			d.current = nil
 		}

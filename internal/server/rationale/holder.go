@@ -211,7 +211,7 @@ func (h *Holder) TakeUnsent(sequence uint64) []byte {
 }
 
 // HandleFinalized takes the unsealed bundles of a ledger that has executed only finalized blocks.
-// It confirms the new ones to their authors, and schedules the repair of those of which it holds no shard.
+// It confirms the new ones of this validator and of departed ones, which have no ledger, and schedules the repair of those of which it holds no shard.
 func (h *Holder) HandleFinalized(unsealed []*pb.RationaleBundle) {
 	h.repairs.dropSealed(unsealed)
 	firstNew := sort.Search(len(unsealed), func(position int) bool { return unsealed[position].GetHeight() > h.handledHeight })
@@ -225,8 +225,9 @@ func (h *Holder) HandleFinalized(unsealed []*pb.RationaleBundle) {
 		if !h.config.Syncer.IsSynced(h.authors[peer].held.syncNumber) {
 			h.repairs.addBundle(durable)
 		}
-		h.authors[peer].held = nil
-		h.sendReply(peer, durable, pb.RationaleProgress_RATIONALE_PROGRESS_DURABLE)
+		if h.authors[peer].held = nil; peer == h.config.Self || peer >= h.config.Log.Committee.GetSize() {
+			h.sendReply(peer, durable, pb.RationaleProgress_RATIONALE_PROGRESS_DURABLE)
+		}
 	}
 }
 
