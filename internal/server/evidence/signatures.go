@@ -29,9 +29,10 @@ func (s *Service) deferSignatures(verifications []*verification) {
 	}
 }
 
-// FlushSignatures verifies the waiting signatures, reports the results to the Handler and then calls done.
+// FlushSignatures verifies the waiting signatures, reports the results to the Handler and then calls done. It also starts the waiting reads.
 // The replica calls it when a block proposes attempts.
 func (s *Service) FlushSignatures(done func()) {
+	defer s.flushReads() // The checks go first, because the block vote waits for them.
 	verifications := s.signatures.verifications
 	if s.signatures.verifications = nil; len(verifications) == 0 {
 		done()
