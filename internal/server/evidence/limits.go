@@ -48,8 +48,6 @@ const (
 	signatureBatchSize = 24
 	// maxSignatureDelay is the time for which the signatures of a proposed attempt wait for those of running jobs.
 	maxSignatureDelay = time.Millisecond
-	// readBatchSize bundles take a worker about 2 ms, which is the most by which their batch delays a judge.
-	readBatchSize, maxActiveReadCount = 16, 96
 	// maxJobCost is the number of bytes from which no further push joins a job.
 	maxJobCost            = 1 << 20
 	maxRunningComputeJobs = 24

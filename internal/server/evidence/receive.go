@@ -31,9 +31,6 @@ func (s *Service) handlePushes(peer int, pushes []*pb.Push) {
 			v.verifyOnLoop()
 			continue
 		}
-		if s.deferRead(v) {
-			continue
-		}
 		verifications = append(verifications, v)
 		if cost += v.reserved.size; cost >= maxJobCost {
 			s.submitVerifications(verifications...)

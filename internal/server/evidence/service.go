@@ -94,7 +94,6 @@ type Service struct {
 
 	outgoing   outgoingBatch
 	signatures signatureBatch
-	reads      readBatch
 	// activeVerificationCounts holds, by account, the number of verifications that have left the queue and are not finished.
 	activeVerificationCounts []int
 

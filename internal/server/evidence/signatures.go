@@ -29,10 +29,9 @@ func (s *Service) deferSignatures(verifications []*verification) {
 	}
 }
 
-// FlushSignatures verifies the waiting signatures, reports the results to the Handler and then calls done. It also starts the waiting reads.
+// FlushSignatures verifies the waiting signatures, reports the results to the Handler and then calls done.
 // The replica calls it when a block proposes attempts.
 func (s *Service) FlushSignatures(done func()) {
-	defer s.flushReads() // The checks go first, because the block vote waits for them.
 	verifications := s.signatures.verifications
 	if s.signatures.verifications = nil; len(verifications) == 0 {
 		done()

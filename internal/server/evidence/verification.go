@@ -44,11 +44,10 @@ type result struct {
 
 // verification turns an input into a result.
 type verification struct {
-	service       *Service
-	record        *record
-	reserved      reservation
-	done          func(result)
-	isBatchedRead bool
+	service  *Service
+	record   *record
+	reserved reservation
+	done     func(result)
 
 	// The job reads only the fields below. attempt is nil if the input has only a shard.
 	attempt    *pb.Attempt
@@ -89,16 +88,13 @@ func (s *Service) newVerification(r *record, reserved reservation, input input, 
 // if they fill a batch or the account has a backlog, so that a flood of signatures delays only its sender.
 func (s *Service) submitVerifications(verifications ...*verification) {
 	account, hasBacklog := verifications[0].reserved.account, false
-	if verifications[0].isBatchedRead {
-		account = s.config.Self
-	}
 	j := &job{
 		prepare: func() {
+			s.activeVerificationCounts[account] += len(verifications)
+			hasBacklog = s.activeVerificationCounts[account] > signatureBatchSize
 			for _, v := range verifications {
-				s.activeVerificationCounts[v.reserved.account]++
 				v.readNeeds()
 			}
-			hasBacklog = s.activeVerificationCounts[account] > signatureBatchSize
 		},
 		work: func() {
 			for _, v := range verifications {
@@ -107,7 +103,7 @@ func (s *Service) submitVerifications(verifications ...*verification) {
 			for _, v := range verifications {
 				v.inspectAttempt()
 			}
-			if hasBacklog || verifications[0].isBatchedRead || countClaims(verifications) >= signatureBatchSize {
+			if hasBacklog || countClaims(verifications) >= signatureBatchSize {
 				s.verifyClaims(verifications)
 			}
 		},
