@@ -197,10 +197,10 @@ func (r *request) sendAttempt() {
 		retryAfter(retryDelay)
 	}
 	// With limited CPU time it matters that the API refuses a request before it incurs submissionCost.
-	var reservation *load.Reservation
+	var ticket *load.Ticket
 	var err error
 	if p.resources.cpuFactor > 0 {
-		if reservation, err = p.replica.GetIngress().Reserve(r.proposal.GetClient()); err != nil {
+		if ticket, err = p.replica.GetIngress().AcquireTicket(r.proposal.GetClient(), 0); err != nil {
 			handleAnswer(0, err)
 			return
 		}
@@ -210,11 +210,13 @@ func (r *request) sendAttempt() {
 	var submission *ingress.Submission
 	p.RunJob(runloop.PoolDisk, func() { submission, err = p.replica.GetIngress().Prepare(message) }, func() {
 		if err != nil {
-			reservation.Release()
+			if ticket != nil {
+				ticket.Release()
+			}
 			handleAnswer(0, err)
 			return
 		}
-		submission.Reservation, submission.QueueTime = reservation, r.now-receivedAt
+		submission.Ticket, submission.QueueTime = cmp.Or(ticket, submission.Ticket), r.now-receivedAt
 		p.replica.GetIngress().Submit(submission, ingress.Waiter{
 			OnStored: func() { r.isStored = r.isStored || !p.isByzantine },
 			// The API reads the receipt outside the loop.

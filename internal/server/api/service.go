@@ -49,10 +49,7 @@ func newService(config Config, barrier *readBarrier) *service {
 func (s *service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.SubmitResponse, error) {
 	s.submissionCount.Add(1)
 	defer s.submissionCount.Add(-1)
-	backend, _, err := getView(s.config)
-	if err != nil {
-		return nil, err
-	}
+	backend := getCaller(ctx).ticket.backend
 	getCaller(ctx).sendProgress(rpc.ProgressReceived)
 	submission, queuedAt, err := s.prepareSubmission(ctx, backend, request)
 	if err != nil {
@@ -89,6 +86,8 @@ func awaitDecision(ctx context.Context, backend *Backend, submission *ingress.Su
 	}
 	stored, results := make(chan struct{}), make(chan result, 1)
 	waiter := ingress.Waiter{OnStored: func() { close(stored) }, OnDone: func(index uint64, err error) { results <- result{index, err} }}
+	ticket := getCaller(ctx).ticket
+	submission.Ticket, ticket.isTransferred = ticket.Ticket, true
 	var cancel func() // Used on the loop only.
 	backend.Post(func() {
 		submission.QueueTime = time.Since(queuedAt)

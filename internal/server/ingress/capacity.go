@@ -24,15 +24,13 @@ func (in *Ingress) CheckCapacity() error {
 	return ErrCatchingUp
 }
 
-// CheckClient is CheckCapacity for one client, so that the caller can refuse a request before it reads the evidence.
+// CheckClient returns the error that AcquireTicket would for a small bundle.
 func (in *Ingress) CheckClient(client string) error {
-	if err := in.CheckCapacity(); err != nil {
-		return err
+	ticket, err := in.AcquireTicket(client, 0)
+	if err == nil {
+		ticket.Release()
 	}
-	if err := in.config.Debts.CheckClient(client); err != nil {
-		return err
-	}
-	return in.monitor.gate.CheckClient(client)
+	return err
 }
 
 // CheckDomain returns an error for which IsDomainWaiting holds, or nil.
@@ -48,23 +46,21 @@ func IsDomainWaiting(err error) bool {
 	return errors.Is(err, ledger.ErrLineageUnavailable) || errors.Is(err, ledger.ErrUnresponsive)
 }
 
-// Reserve counts a submission from before Prepare; see Submission.Reservation. It is safe for concurrent use.
-func (in *Ingress) Reserve(client string) (*load.Reservation, error) {
-	if err := in.CheckCapacity(); err != nil { // Otherwise Prepare would take CPU time for a submission that Submit refuses.
+// AcquireTicket admits a submission before its body is read; see Submission.Ticket. It is safe for concurrent use.
+func (in *Ingress) AcquireTicket(client string, bundleBytes int) (*load.Ticket, error) {
+	if err := cmp.Or(in.CheckCapacity(), in.config.Debts.CheckClient(client)); err != nil {
 		return nil, err
 	}
-	return in.monitor.gate.Reserve(client)
+	return in.monitor.controller.AcquireTicket(client, bundleBytes)
 }
 
 // reserveCapacity charges an admission to the client that signed it.
 func (in *Ingress) reserveCapacity(entered *admission) error {
 	client := getClient(entered.attempt)
-	err := cmp.Or(in.checkCapacity(), in.config.Debts.CheckClient(client))
-	if err == nil && (entered.Reservation == nil || entered.Reservation.Client != client) {
-		entered.Reservation.Release()
-		entered.Reservation, err = in.monitor.gate.Reserve(client)
+	if err := cmp.Or(in.checkCapacity(), in.config.Debts.CheckClient(client)); err != nil {
+		return err
 	}
-	return err
+	return entered.Ticket.Renew(client, 0)
 }
 
 // UpdateCapacity recomputes the result of CheckCapacity.

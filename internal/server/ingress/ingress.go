@@ -75,7 +75,7 @@ func New(config Config) *Ingress {
 func (in *Ingress) submit(submission *Submission, waiter Waiter) (cancel func()) {
 	entered := in.admissions[submission.keyID]
 	if entered != nil {
-		submission.Reservation.Release()
+		submission.Ticket.Release()
 	}
 	switch {
 	case entered == nil:
@@ -100,7 +100,7 @@ func (in *Ingress) admit(entered *admission) {
 		return
 	}
 	if in.config.Finalized.IsAwaitingFinality(entered.ProposalID) {
-		entered.Reservation.Release()
+		entered.Ticket.Release()
 		in.admissions[entered.keyID], entered.encoded = entered, nil
 		return
 	}
@@ -269,7 +269,7 @@ func (in *Ingress) recordStorage(entered *admission) {
 }
 
 func (in *Ingress) markStored(entered *admission) {
-	entered.Reservation.Release()
+	entered.Ticket.Release()
 	entered.isStored = true
 	for _, waiter := range entered.waiters {
 		if waiter.OnStored != nil {
@@ -283,7 +283,7 @@ func (in *Ingress) close(entered *admission) {
 		delete(in.admissions, entered.keyID)
 	}
 	entered.isClosed = true
-	entered.Reservation.Release()
+	entered.Ticket.Release()
 }
 
 func (in *Ingress) fail(entered *admission, err error) {

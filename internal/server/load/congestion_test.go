@@ -51,35 +51,35 @@ func TestLongQueueShrinksTheWindowToItsMinimumUnlessItDrainsInOrder(t *testing.T
 }
 
 func TestQueuedSubmissionsAreRefusedOnceTheWindowHasShrunk(t *testing.T) {
-	gate := NewGate()
-	var reservations []*Reservation
+	controller := NewController(DefaultMemoryBytes)
+	var tickets []*Ticket
 	for range maxBurstSize {
-		reservations = append(reservations, require.Value(gate.Reserve("flooding")))
+		tickets = append(tickets, require.Value(controller.AcquireTicket("flooding", 0)))
 	}
-	quiet := require.Value(gate.Reserve("quiet"))
-	gate.SetLimits(Limits{MaxUnstored: minWindowSize, MaxPending: math.MaxInt32})
-	require.NoError(t, quiet.Confirm(2*maxQueueTime))
+	quiet := require.Value(controller.AcquireTicket("quiet", 0))
+	controller.SetLimits(Limits{MaxUnstored: minWindowSize, MaxPending: math.MaxInt32})
+	require.NoError(t, quiet.ConfirmAfterWait(2*maxQueueTime))
 	quiet.Release()
-	for _, reservation := range reservations {
-		if require.NoError(t, reservation.Confirm(maxQueueTime)); reservation.Confirm(2*maxQueueTime) != nil {
-			reservation.Release()
+	for _, ticket := range tickets {
+		if require.NoError(t, ticket.ConfirmAfterWait(maxQueueTime)); ticket.ConfirmAfterWait(2*maxQueueTime) != nil {
+			ticket.Release()
 		}
 	}
-	if gate.unstored.total != minWindowSize {
-		t.Errorf("%d submissions remain, expected %d", gate.unstored.total, minWindowSize)
+	if controller.unstored.used != minWindowSize {
+		t.Errorf("%d submissions remain, expected %d", controller.unstored.used, minWindowSize)
 	}
 }
 
 func TestManyQuietClientsKeepToTheWindowWhileStorageIsSlow(t *testing.T) {
-	for storageDelay, expectedCount := range map[time.Duration]int{time.Second: quietWindowFactor * minWindowSize, maxStorageDelay: minWindowSize} {
-		gate := NewGate()
-		gate.RecordDecisions(slices.Repeat([]string{"busy"}, 100))
-		gate.SetLimits(Limits{MaxUnstored: minWindowSize, MaxPending: math.MaxInt32, StorageDelay: storageDelay})
+	for storageDelay, expectedCount := range map[time.Duration]int{time.Second: unstoredFactor * minWindowSize, maxStorageDelay: 2 * minWindowSize} {
+		controller := NewController(DefaultMemoryBytes)
+		controller.RecordDecisions(slices.Repeat([]string{"busy"}, 100))
+		controller.SetLimits(Limits{MaxUnstored: minWindowSize, MaxPending: math.MaxInt32, StorageDelay: storageDelay})
 		for index := range 1000 {
-			_, _ = gate.Reserve(strconv.Itoa(index)) // Most are refused.
+			_, _ = controller.AcquireTicket(strconv.Itoa(index), 0) // Most are refused.
 		}
-		if gate.unstored.total != expectedCount {
-			t.Errorf("%d submissions are admitted at a storage delay of %v, expected %d", gate.unstored.total, storageDelay, expectedCount)
+		if controller.unstored.used != expectedCount {
+			t.Errorf("%d submissions are admitted at a storage delay of %v, expected %d", controller.unstored.used, storageDelay, expectedCount)
 		}
 	}
 }
