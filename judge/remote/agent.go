@@ -1,193 +1,216 @@
 package remote
 
 import (
-	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
-	"fmt"
-	"log/slog"
-	"sync/atomic"
+	"slices"
+	"sync"
 	"time"
 
-	"connectrpc.com/connect"
-	"golang.org/x/sync/semaphore"
-
-	"github.com/pilgrim-cloud/declog/internal/clock"
+	"github.com/pilgrim-cloud/declog/internal/resumable"
 	"github.com/pilgrim-cloud/declog/judge"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 )
-
-// callsPerConnection bounds the cost of a frame, for which Go's HTTP/2 server visits every open stream.
-const callsPerConnection = 256
 
 // ErrUnavailable means that the agent is down or busy and has not assessed the case. The call may be repeated.
 var ErrUnavailable = errors.New("agent is unavailable")
 
-var errBreakerOpen = fmt.Errorf("%w: its circuit breaker is open, so %w", ErrUnavailable, judge.ErrNotSent)
-
-// agent applies the limits, the circuit breaker and the version check to the calls of one client.
+// agent distributes the cases of one judge version over its endpoints.
+//
+// Invariant: a case is at one endpoint at a time, and moves only after a failure that the endpoint reports as independent
+// of the case, or that its probe shows too. A race between two calls would favor the faster verdict, and so be a second draw.
 type agent struct {
-	version        string
-	maxConcurrency int
-	// clients take the calls in turn.
-	clients   []*Client
-	callCount atomic.Uint64
-	options   Options
-	logger    *slog.Logger
-	// The breakers are separate so that calibration cases can neither open that of live proposals nor hold its probe.
-	liveBreaker, shadowBreaker breaker
-	pushback                   pushback
-	// admitted counts live calls that run or wait. running counts all calls that run, and shadows those of calibration.
-	admitted, running, shadows *semaphore.Weighted
-	// nextWarningAt is in Unix nanoseconds.
-	nextWarningAt atomic.Int64
+	options Options
+	// mutex guards the remaining fields, and those of the endpoints, their connections and their calls.
+	mutex     sync.Mutex
+	endpoints []*endpoint
+	// changed is closed when a call or a probe ends, or an endpoint fails. It is nil while nothing waits.
+	changed                             chan struct{}
+	maxQueued, queuedCount, shadowCount int
+	// hasAssessedProbe makes every error on the probe case a failure.
+	hasAssessedProbe bool
 }
 
-func newAgent(config Config, options Options) (*agent, error) {
-	if err := config.Validate(); err != nil {
-		return nil, err
-	}
-	concurrency := int64(cmp.Or(config.MaxConcurrency, defaultMaxConcurrency))
-	var clients []*Client
-	for range (concurrency + callsPerConnection - 1) / callsPerConnection {
-		client, err := NewClient(config.Address, config.PublicKey, options.Key)
-		if err != nil {
-			return nil, err
+// waitUntil requires the mutex, and releases it while it waits.
+func (a *agent) waitUntil(ctx context.Context, isReady func() bool) error {
+	for ctx.Err() == nil && !isReady() {
+		if a.changed == nil {
+			a.changed = make(chan struct{})
 		}
-		clients = append(clients, client)
+		changed := a.changed
+		a.mutex.Unlock()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+		a.mutex.Lock()
 	}
-	return &agent{
-		version: config.JudgeVersion, maxConcurrency: int(concurrency), clients: clients, options: options,
-		logger:   options.Logger.With("agent", config.Address, "judge_version", config.JudgeVersion),
-		admitted: semaphore.NewWeighted(concurrency + int64(cmp.Or(config.MaxQueued, defaultMaxQueued))),
-		running:  semaphore.NewWeighted(concurrency), shadows: semaphore.NewWeighted(concurrency / 2),
-	}, nil
+	return ctx.Err()
 }
 
-// judgeLive waits in a bounded first-in, first-out queue.
-func (a *agent) judgeLive(ctx context.Context, c *justification.Case) (judge.Judgment, error) {
-	if !a.admitted.TryAcquire(1) {
-		a.logWarning("the agent's queue is full")
-		return judge.Judgment{}, newOverloadError("max_queued cases are waiting")
+func (a *agent) notifyWaiters() {
+	if a.changed != nil {
+		close(a.changed)
+		a.changed = nil
 	}
-	defer a.admitted.Release(1)
-	if !a.running.TryAcquire(1) {
-		if a.liveBreaker.isOpen() {
-			return judge.Judgment{}, errBreakerOpen
-		}
-		if err := a.running.Acquire(ctx, 1); err != nil {
-			return judge.Judgment{}, err
+}
+
+// selectEndpoint returns the usable endpoint outside excluded with the lowest share of its slots in use, which may be full.
+// Without one, it returns the cause that ends first.
+func (a *agent) selectEndpoint(excluded []*endpoint) (selected *endpoint, cause error) {
+	now := time.Now()
+	for _, candidate := range a.endpoints {
+		switch err := candidate.checkUsable(now); {
+		case slices.Contains(excluded, candidate):
+		case err != nil:
+			if cause == nil || judge.GetRetryDelay(err) < judge.GetRetryDelay(cause) {
+				cause = err
+			}
+		case selected == nil || candidate.usedSlotCount*selected.maxConcurrency < selected.usedSlotCount*candidate.maxConcurrency:
+			selected = candidate
 		}
 	}
-	defer a.running.Release(1)
-	return a.callAgent(ctx, c, &a.liveBreaker)
+	if selected != nil {
+		return selected, nil
+	}
+	return nil, cause
 }
 
-// judgeShadow uses at most half of the calls, and starts none while a live case waits.
-func (a *agent) judgeShadow(ctx context.Context, c *justification.Case) (judge.Judgment, error) {
-	if err := a.shadows.Acquire(ctx, 1); err != nil {
-		return judge.Judgment{}, err
-	}
-	defer a.shadows.Release(1)
-	if !a.running.TryAcquire(1) {
-		return judge.Judgment{}, newOverloadError("live proposals use all of max_concurrency")
-	}
-	defer a.running.Release(1)
-	return a.callAgent(ctx, shiftToPresent(c, time.Now(), a.options.SignatureLifetime), &a.shadowBreaker)
-}
-
-// judgeProbe returns only a failure of the probe itself. So it waits for a free call and for the end of a failure's pushback,
-// and has no circuit breaker that the timeouts of a loaded agent could open.
-func (a *agent) judgeProbe(ctx context.Context, c *justification.Case) (judge.Judgment, error) {
-	if err := a.running.Acquire(ctx, 1); err != nil {
-		return judge.Judgment{}, err
-	}
-	defer a.running.Release(1)
-	for {
-		switch err := a.pushback.reserveNextCall(time.Now()); {
-		case err == nil:
-			return a.sendCase(ctx, c, &breaker{})
-		case judge.IsRateLimit(err):
-			return judge.Judgment{}, err
-		case !clock.Sleep(ctx, judge.GetRetryDelay(err)+time.Millisecond): // The trailer rounds the agent's delay down.
-			return judge.Judgment{}, ctx.Err()
+// sumConcurrency leaves out the failed endpoints, unless all have failed.
+func (a *agent) sumConcurrency() int {
+	var total, working int
+	for _, e := range a.endpoints {
+		if total += e.maxConcurrency; e.fault == nil {
+			working += e.maxConcurrency + e.slotlessCount
 		}
 	}
+	if working == 0 {
+		return total
+	}
+	return working
 }
 
-func (a *agent) callAgent(ctx context.Context, c *justification.Case, circuit *breaker) (judge.Judgment, error) {
-	if err := a.pushback.checkDelay(time.Now()); err != nil {
-		return judge.Judgment{}, err
+// acquireEndpoint returns an endpoint with a free slot. Only a live case waits for one, in a bounded queue.
+func (a *agent) acquireEndpoint(ctx context.Context, excluded []*endpoint, isLive bool) (selected *endpoint, err error) {
+	isDecided := func() bool {
+		selected, err = a.selectEndpoint(excluded)
+		return selected == nil || selected.usedSlotCount < selected.maxConcurrency
 	}
-	return a.sendCase(ctx, c, circuit)
-}
-
-// isReservedReason reports whether only a validator may give this reason, because the ledger would not take it as the judge's final answer.
-// Outside a live case an agent may state a failure, so that it counts neither as a calibration vote nor as health.
-func isReservedReason(reason pb.AbstentionReason, isLive bool) bool {
-	return reason == pb.AbstentionReason_ABSTENTION_REASON_EVIDENCE_MISSING || reason == pb.AbstentionReason_ABSTENTION_REASON_ATTEMPT_LIMIT ||
-		isLive && judge.IsFailureReason(reason)
-}
-
-func (a *agent) sendCase(ctx context.Context, c *justification.Case, circuit *breaker) (judge.Judgment, error) {
-	startedAt := time.Now()
-	isAdmitted, isProbe := circuit.admitCall(startedAt)
-	if !isAdmitted {
-		return judge.Judgment{}, errBreakerOpen
-	}
-	if isProbe {
-		a.closeIdleConnections() // A connection to a host that went silent would otherwise last until TCP times out.
-	}
-	callCtx, cancel := context.WithTimeout(ctx, a.options.CallTimeout)
-	defer cancel()
-	judgment, err := a.clients[a.callCount.Add(1)%uint64(len(a.clients))].Judge(callCtx, c)
-	a.pushback.recordError(time.Now(), err)
-
-	result, cause, elapsed := resultSuccess, err, time.Since(startedAt)
 	switch {
-	case err == nil && judgment.Version != a.version:
-		a.logWarning("the agent reports another version", "reported_version", judgment.Version)
-		judgment = judge.Judgment{Version: judgment.Version, Vote: judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUDGE_VERSION_MISMATCH)}
-	case err == nil:
-		if isReservedReason(judgment.Vote.GetAbstentionReason(), circuit == &a.liveBreaker) {
-			judgment.Vote.AbstentionReason = pb.AbstentionReason_ABSTENTION_REASON_UNCERTAIN
+	case isDecided() && (isLive || a.queuedCount == 0):
+		return selected, err
+	case !isLive:
+		return nil, newOverloadError("live proposals use all of max_concurrency")
+	case a.queuedCount >= a.maxQueued:
+		selected.logWarning("the agent's queue is full")
+		return nil, newOverloadError("max_queued cases are waiting")
+	}
+	a.queuedCount++
+	defer func() { a.queuedCount-- }()
+	if waitErr := a.waitUntil(ctx, isDecided); waitErr != nil {
+		return nil, waitErr
+	}
+	return selected, err
+}
+
+// judgeWithFailover tries each endpoint at most once. It requires the mutex, and releases it while it waits.
+func (a *agent) judgeWithFailover(ctx context.Context, c *justification.Case, isLive bool) (judge.Judgment, error) {
+	id := a.identifyCall(c, isLive)
+	var tried []*endpoint
+	hasAlternative := func() bool {
+		next, _ := a.selectEndpoint(tried)
+		return next != nil
+	}
+	for {
+		target, err := a.acquireEndpoint(ctx, tried, isLive)
+		if err != nil {
+			return judge.Judgment{}, err
 		}
-	case ctx.Err() != nil && elapsed < a.options.JudgeTimeout:
-		result = resultInconclusive
-	case ctx.Err() != nil:
-		// The calls of a hung agent end here: the other validators decide before CallTimeout.
-		result = resultFailure
-	case elapsed >= a.options.CallTimeout || connect.CodeOf(err) == connect.CodeDeadlineExceeded && !errors.Is(err, ErrUnavailable):
-		result, err = resultFailure, nil
-		judgment = judge.Judgment{Version: a.version, Vote: judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT)}
-	case judge.IsRateLimit(err):
-		a.logWarning("the agent is rate-limited", "retry_after", judge.GetRetryDelay(err), "error", err)
-		result = resultInconclusive
-	case errors.Is(err, ErrUnavailable):
-		result = resultFailure
-	default:
-		// The error concerns this case. Counting it would let a client open the breaker with malformed evidence.
-		a.logWarning("the agent failed on a case", "error", err)
-		result, err = resultInconclusive, nil
-		judgment = judge.Judgment{Version: a.version, Vote: judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE)}
-	}
-	if circuit.recordResult(time.Now(), isProbe, result) {
-		a.logger.Warn("the agent's circuit breaker changed state", "open", circuit.isOpen(), "shadow", circuit == &a.shadowBreaker, "error", cause)
-	}
-	return judgment, err
-}
-
-func (a *agent) closeIdleConnections() {
-	for _, client := range a.clients {
-		client.Close()
+		tried = append(tried, target)
+		result := target.runCall(ctx, &call{id: id, isLive: isLive, hasAlternative: hasAlternative}, c)
+		if result.kind == resultAssessed || ctx.Err() != nil || !hasAlternative() {
+			return result.judgment, result.err
+		}
+		mayDependOnCase := result.kind == resultCaseError || result.kind == resultTimeout
+		if mayDependOnCase && a.awaitProbe(ctx, target).kind != resultFailed {
+			return result.judgment, result.err
+		}
 	}
 }
 
-// logWarning writes at most one record a second, because its causes recur with every proposal.
-func (a *agent) logWarning(message string, attributes ...any) {
-	now, next := time.Now().UnixNano(), a.nextWarningAt.Load()
-	if now >= next && a.nextWarningAt.CompareAndSwap(next, now+int64(time.Second)) {
-		a.logger.Warn(message, attributes...)
+// identifyCall is specific to the validator, so that validators which share an agent get independent verdicts.
+func (a *agent) identifyCall(c *justification.Case, isLive bool) (id signing.Digest) {
+	if !isLive || c.ProposalID == id || a.options.Key == nil {
+		_, _ = rand.Read(id[:]) // crypto/rand.Read never returns an error.
+		return id
 	}
+	caseID := resumable.IdentifyCase(c)
+	return signing.Hash("judge-call", a.options.Key.GetPublicKey(), caseID[:])
+}
+
+func (a *agent) judgeLive(ctx context.Context, c *justification.Case) (judge.Judgment, error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.judgeWithFailover(ctx, c, true)
+}
+
+// judgeShadow uses at most half of the slots, and takes none while a live case waits.
+func (a *agent) judgeShadow(ctx context.Context, c *justification.Case) (judge.Judgment, error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if err := a.waitUntil(ctx, func() bool { return a.shadowCount < a.sumConcurrency()/2 }); err != nil {
+		return judge.Judgment{}, err
+	}
+	a.shadowCount++
+	defer a.notifyWaiters()
+	defer func() { a.shadowCount-- }()
+	a.mutex.Unlock()
+	c = shiftToPresent(c, time.Now(), a.options.SignatureLifetime)
+	a.mutex.Lock()
+	return a.judgeWithFailover(ctx, c, false)
+}
+
+func (a *agent) judgeProbe(ctx context.Context, _ *justification.Case) (judge.Judgment, error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for _, e := range a.endpoints {
+		// The probe that has ended a failure spares the validator the duration of another one.
+		if e.hasUnreportedRecovery {
+			e.hasUnreportedRecovery = false
+			return e.probeResult.judgment, e.probeResult.err
+		}
+	}
+	result := a.awaitProbe(ctx, a.endpoints...)
+	return result.judgment, result.err
+}
+
+// awaitProbe probes the targets, and returns the first assessment or else the best result. It requires the mutex, and releases it while it waits.
+func (a *agent) awaitProbe(ctx context.Context, targets ...*endpoint) (best callResult) {
+	requestedAt := time.Now()
+	for _, e := range targets {
+		e.requestProbe()
+	}
+	err := a.waitUntil(ctx, func() bool {
+		best = callResult{kind: resultCanceled}
+		isComplete := true
+		for _, e := range targets {
+			if result, isKnown := e.findProbeResult(requestedAt); !isKnown {
+				isComplete = false
+			} else if result.kind < best.kind {
+				best = result
+			}
+		}
+		return isComplete || best.kind == resultAssessed
+	})
+	if err != nil {
+		return callResult{kind: resultCanceled, err: err}
+	}
+	return best
+}
+
+func newFailureJudgment(version string, reason pb.AbstentionReason) judge.Judgment {
+	return judge.Judgment{Version: version, Vote: judge.NewAbstention(reason)}
 }

@@ -3,6 +3,7 @@ package remote
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -33,11 +34,35 @@ const (
 type Client struct {
 	service   declogv1connect.JudgeServiceClient
 	transport *http.Transport
+	target    pinnedAddress
+	tlsConfig *tls.Config
+	// disconnect closes all connections for good, without canceling their calls at the agent.
+	disconnect context.CancelFunc
+}
+
+// scopedConnection is closed when its client disconnects.
+type scopedConnection struct {
+	net.Conn
+	lifetime   context.Context
+	unregister func() bool
+}
+
+// Write fails from the moment of the disconnection, because the socket closes asynchronously.
+func (c *scopedConnection) Write(data []byte) (int, error) {
+	if c.lifetime.Err() != nil {
+		return 0, net.ErrClosed
+	}
+	return c.Conn.Write(data)
+}
+
+func (c *scopedConnection) Close() error {
+	c.unregister()
+	return c.Conn.Close()
 }
 
 // NewClient returns a client that connects on demand. With agentKey, it authenticates itself by key.
 func NewClient(address, agentKey string, key signing.PrivateKey) (*Client, error) {
-	target, err := parseEndpoint(address, agentKey)
+	target, err := parseAddress(address, agentKey)
 	if err != nil {
 		return nil, err
 	}
@@ -45,11 +70,26 @@ func NewClient(address, agentKey string, key signing.PrivateKey) (*Client, error
 	if err != nil {
 		return nil, err
 	}
+	return newClient(target, tlsConfig), nil
+}
+
+// clone returns a client that shares no connection with c.
+func (c *Client) clone() *Client { return newClient(c.target, c.tlsConfig) }
+
+// disconnectAfterWrites leaves time for the cancellations of the last requests to reach the agent.
+func (c *Client) disconnectAfterWrites() { time.AfterFunc(writeTimeout, c.disconnect) }
+
+func newClient(target pinnedAddress, tlsConfig *tls.Config) *Client {
+	lifetime, disconnect := context.WithCancel(context.Background())
 	transport := &http.Transport{
 		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
-			return NewDialer(dialTimeout).DialContext(ctx, target.network, target.address)
+			dialed, err := NewDialer(dialTimeout).DialContext(ctx, target.network, target.address)
+			if err != nil {
+				return nil, err
+			}
+			return &scopedConnection{dialed, lifetime, context.AfterFunc(lifetime, func() { _ = dialed.Close() })}, nil
 		},
-		TLSClientConfig: tlsConfig, TLSHandshakeTimeout: dialTimeout, DisableCompression: true,
+		TLSClientConfig: tlsConfig.Clone(), TLSHandshakeTimeout: dialTimeout, DisableCompression: true,
 		Protocols: selectProtocols(tlsConfig != nil),
 		// A frozen agent acknowledges no cancellation, so without the strict limit, connections could accumulate.
 		// There are no keepalive pings, because gRPC servers disconnect a client that sends them often.
@@ -60,8 +100,8 @@ func NewClient(address, agentKey string, key signing.PrivateKey) (*Client, error
 		url = "https://localhost"
 	}
 	httpClient := &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
-	return &Client{transport: transport, service: declogv1connect.NewJudgeServiceClient(httpClient, url,
-		connect.WithGRPC(), rpc.NewClientOptions(), connect.WithCodec(responseCodec{rpc.NewClientCodec()}), connect.WithReadMaxBytes(maxResponseBytes))}, nil
+	return &Client{transport: transport, target: target, tlsConfig: tlsConfig, disconnect: disconnect, service: declogv1connect.NewJudgeServiceClient(httpClient, url,
+		connect.WithGRPC(), rpc.NewClientOptions(), connect.WithCodec(responseCodec{rpc.NewClientCodec()}), connect.WithReadMaxBytes(maxResponseBytes))}
 }
 
 func selectProtocols(hasTLS bool) *http.Protocols {
@@ -77,31 +117,45 @@ func (c *Client) Close() { c.transport.CloseIdleConnections() }
 // Judge returns the agent's unchecked judgment, whatever its version. An error that does not depend on the case is a
 // judge.TransientError that wraps ErrUnavailable.
 func (c *Client) Judge(ctx context.Context, judged *justification.Case) (judge.Judgment, error) {
+	response, err := c.requestJudgment(ctx, signing.Digest{}, judged)
+	return decodeJudgment(response), err
+}
+
+func decodeJudgment(response *pb.JudgeResponse) judge.Judgment {
+	return judge.Judgment{Vote: response.GetVote(), Rationale: response.GetRationale(), Version: response.GetJudgeVersion()}
+}
+
+// requestJudgment sends no call_id if callID is zero.
+func (c *Client) requestJudgment(ctx context.Context, callID signing.Digest, judged *justification.Case) (*pb.JudgeResponse, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stream, err := c.service.Judge(ctx)
 	if err != nil {
-		return judge.Judgment{}, decodeError(ctx, err)
+		return nil, decodeError(ctx, err)
 	}
 	// After io.EOF, the agent has ended the call, and the response holds its reason.
-	if err := sendCase(stream.Send, judged); err != nil && !errors.Is(err, io.EOF) {
-		return judge.Judgment{}, decodeError(ctx, err)
+	if err := sendCase(stream.Send, callID, judged); err != nil && !errors.Is(err, io.EOF) {
+		return nil, decodeError(ctx, err)
 	}
 	response, err := stream.CloseAndReceive()
 	if err != nil {
-		return judge.Judgment{}, decodeError(ctx, err)
+		return nil, decodeError(ctx, err)
 	}
 	if response.GetVote() != nil {
 		response.Vote.RationaleDigest = nil
 	}
-	return judge.Judgment{Vote: response.GetVote(), Rationale: response.GetRationale(), Version: response.GetJudgeVersion()}, nil
+	return response, nil
 }
 
-func sendCase(send func(*pb.JudgeRequest) error, judged *justification.Case) error {
-	if err := send(&pb.JudgeRequest{Part: &pb.JudgeRequest_Header{Header: &pb.CaseHeader{
+func sendCase(send func(*pb.JudgeRequest) error, callID signing.Digest, judged *justification.Case) error {
+	header := &pb.CaseHeader{
 		Change: judged.Change.Change, Policy: judged.Policy.Source, PolicyDigest: "sha256:" + judged.Policy.Digest.String(),
 		Manifest: eraseSignatures(judged.Bundle.Manifest), ExpiresAtMs: judged.ExpiresAtMs,
-	}}}); err != nil {
+	}
+	if callID != (signing.Digest{}) {
+		header.CallId = callID[:]
+	}
+	if err := send(&pb.JudgeRequest{Part: &pb.JudgeRequest_Header{Header: header}}); err != nil {
 		return err
 	}
 	// Each message costs a system call on both sides, so small items share one.

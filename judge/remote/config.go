@@ -22,7 +22,7 @@ const (
 	defaultMaxQueued      = 256
 )
 
-// Config describes one agent. It is an element of "agents" in node.toml.
+// Config describes one endpoint of an agent. It is an element of "agents" in node.toml.
 type Config struct {
 	// JudgeVersion is the version that the agent must report with each vote.
 	JudgeVersion string `toml:"judge_version"`
@@ -43,7 +43,7 @@ func (c Config) Validate() error {
 	if c.MaxConcurrency < 0 || c.MaxConcurrency == 1 || c.MaxQueued < 0 {
 		return fmt.Errorf("max_concurrency is %d and max_queued is %d, expected at least 2 and 1", c.MaxConcurrency, c.MaxQueued)
 	}
-	_, err := parseEndpoint(c.Address, c.PublicKey)
+	_, err := parseAddress(c.Address, c.PublicKey)
 	return err
 }
 
@@ -54,24 +54,24 @@ func (c *Config) ResolvePath(directory string) {
 	}
 }
 
-// endpoint is an agent's address with the key that the other side must have.
-type endpoint struct {
+// pinnedAddress is an agent's address with the key that the other side must have.
+type pinnedAddress struct {
 	network, address string
 	// peerKey is nil for a connection without TLS.
 	peerKey []byte
 }
 
-func parseEndpoint(address, peerKey string) (endpoint, error) {
-	parsed := endpoint{network: "tcp", address: address}
+func parseAddress(address, peerKey string) (pinnedAddress, error) {
+	parsed := pinnedAddress{network: "tcp", address: address}
 	if path, isUnix := strings.CutPrefix(address, unixPrefix); isUnix && path != "" {
 		parsed.network, parsed.address = "unix", path
 	} else if _, port, err := net.SplitHostPort(address); err != nil || port == "" {
-		return endpoint{}, fmt.Errorf("address is %q, expected unix:PATH or host:port", address)
+		return pinnedAddress{}, fmt.Errorf("address is %q, expected unix:PATH or host:port", address)
 	}
 	if peerKey == "" {
 		// A name such as localhost does not count, because a resolver decides where it leads.
 		if numeric, err := netip.ParseAddrPort(address); parsed.network == "tcp" && (err != nil || !numeric.Addr().IsLoopback()) {
-			return endpoint{}, fmt.Errorf("address %q is neither a Unix socket nor a loopback IP address, so it requires the other side's public key", address)
+			return pinnedAddress{}, fmt.Errorf("address %q is neither a Unix socket nor a loopback IP address, so it requires the other side's public key", address)
 		}
 		return parsed, nil
 	}
@@ -80,7 +80,7 @@ func parseEndpoint(address, peerKey string) (endpoint, error) {
 		_, err = signing.ParsePublicKey(parsed.peerKey)
 	}
 	if err != nil {
-		return endpoint{}, fmt.Errorf("public key %q is not an Ed25519 key in base64: %w", peerKey, err)
+		return pinnedAddress{}, fmt.Errorf("public key %q is not an Ed25519 key in base64: %w", peerKey, err)
 	}
 	return parsed, nil
 }
@@ -88,7 +88,7 @@ func parseEndpoint(address, peerKey string) (endpoint, error) {
 type tlsConfigFunc func(key signing.PrivateKey, accept func(publicKey []byte) error) (*tls.Config, error)
 
 // buildTLSConfig returns nil if no key is pinned.
-func (e endpoint) buildTLSConfig(key signing.PrivateKey, newConfig tlsConfigFunc) (*tls.Config, error) {
+func (e pinnedAddress) buildTLSConfig(key signing.PrivateKey, newConfig tlsConfigFunc) (*tls.Config, error) {
 	if e.peerKey == nil {
 		return nil, nil
 	}

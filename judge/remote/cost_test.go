@@ -4,9 +4,11 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 )
 
 type countingListener struct {
@@ -27,13 +29,16 @@ func TestHighConcurrencyUsesSeveralConnections(t *testing.T) {
 	listener := &countingListener{Listener: server.listener}
 	server.listener = listener
 	stopped := make(chan error, 1)
-	go func() { stopped <- server.Serve(t.Context(), newRejecter("v1")) }()
+	blocker, started, _ := newBlocker()
+	go func() { stopped <- server.Serve(t.Context(), blocker) }()
 	t.Cleanup(func() { require.NoError(t, <-stopped) })
 
 	router := newTestRouter(t, longTimeouts, Config{JudgeVersion: "v1", Address: server.GetAddress(), MaxConcurrency: 2*callsPerConnection + 1})
-	for range 6 {
-		_, err := router.Judge(t.Context(), buildCase(t, "v1"))
-		require.NoError(t, err)
+	c := buildCase(t, "v1")
+	router.agents["v1"].endpoints[0].callDuration.addSample(time.Hour) // No call is overdue, so no probe connects.
+	for range 2*callsPerConnection + 1 {
+		go func() { _, _ = router.Judge(t.Context(), c) }()
+		<-started
 	}
 	if count := listener.connectionCount.Load(); count != 3 {
 		t.Errorf("the agent accepted %d connections, expected 3", count)
@@ -45,7 +50,7 @@ func TestSmallItemsShareOneChunk(t *testing.T) {
 	require.NoError(t, sendCase(func(*pb.JudgeRequest) error {
 		messageCount++
 		return nil
-	}, judged))
+	}, signing.Digest{}, judged))
 	if itemCount := len(judged.Bundle.Contents); itemCount < 2 || messageCount != 2 {
 		t.Errorf("%d items took %d messages, expected several items in a header and one chunk", itemCount, messageCount)
 	}

@@ -15,7 +15,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/pilgrim-cloud/declog/bundle"
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/justification"
 )
@@ -118,16 +117,6 @@ func TestCallInProgressSurvivesAPartition(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestNewCallAvoidsAStalledConnection(t *testing.T) {
-	t.Parallel()
-	client, _ := startPartitionedCall(t)
-	violation := callWithTimeout(t, client, 10*time.Second)
-	if connect.CodeOf(violation) == connect.CodeUnimplemented {
-		violation = nil
-	}
-	knownbug.ExpectFailure(t, "CJ5", violation, "deadline_exceeded")
 }
 
 func TestDialerLimitsTheRetransmissionTimeout(t *testing.T) {

@@ -37,23 +37,3 @@ func TestWaitingProbePrecedesOtherCalls(t *testing.T) {
 	require.NoError(t, delay.reserveNextCall(now))
 	require.NoError(t, delay.checkDelay(now.Add(reservationDuration)))
 }
-
-func TestProbeStaysWithinMaxConcurrency(t *testing.T) {
-	blocker, started, _ := newBlocker()
-	router := newTestRouter(t, longTimeouts, Config{JudgeVersion: "v1", Address: startAgent(t, loopbackAddress, "", nil, blocker), MaxConcurrency: 2})
-	liveCtx, cancelLive := context.WithCancel(t.Context())
-	defer cancelLive()
-	c := buildCase(t, "v1")
-	for range 2 {
-		go func() { _, _ = router.Judge(liveCtx, c) }()
-		<-started
-	}
-	go func() { _, _ = router.JudgeProbe(t.Context(), c) }()
-	select {
-	case <-started:
-		t.Fatal("the probe is a third call, but max_concurrency is 2")
-	case <-time.After(300 * time.Millisecond):
-	}
-	cancelLive()
-	<-started
-}

@@ -101,5 +101,5 @@ func (p *pushback) buildError(remaining time.Duration) error {
 	if remaining <= 0 {
 		return nil
 	}
-	return &judge.TransientError{IsRateLimit: p.cause.IsRateLimit, RetryAfter: remaining, Cause: p.cause.Cause}
+	return &judge.TransientError{IsRateLimit: p.cause.IsRateLimit, RetryAfter: min(remaining, maxRetryDelay), Cause: p.cause.Cause}
 }

@@ -42,7 +42,7 @@ func newRejecter(version string) judgeFunc {
 
 // newBlocker returns a judge that reports the start and the cancellation of each call.
 func newBlocker() (blocker judgeFunc, started, canceled chan struct{}) {
-	started, canceled = make(chan struct{}, 64), make(chan struct{}, 64)
+	started, canceled = make(chan struct{}, 1024), make(chan struct{}, 1024)
 	return func(ctx context.Context, _ *justification.Case) (judge.Judgment, error) {
 		started <- struct{}{}
 		<-ctx.Done()
@@ -214,70 +214,6 @@ func TestShadowCallsLeaveCapacityForLiveCalls(t *testing.T) {
 	}
 }
 
-func TestTimeoutsAbstainAndOpenTheBreaker(t *testing.T) {
-	blocker, _, _ := newBlocker()
-	router := newTestRouter(t, Options{CallTimeout: 20 * time.Millisecond}, Config{JudgeVersion: "v1", Address: startAgent(t, loopbackAddress, "", nil, blocker)})
-	for range breakerThreshold {
-		if judgment, err := router.Judge(t.Context(), buildCase(t, "v1")); judgment.Vote.GetAbstentionReason() != pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT {
-			t.Fatalf("vote is %v with error %v, expected a timeout", judgment.Vote, err)
-		}
-	}
-	if !router.agents["v1"].liveBreaker.isOpen() {
-		t.Error("the breaker is closed")
-	}
-}
-
-func TestOnlyOutagesOpenTheBreaker(t *testing.T) {
-	var failure atomic.Pointer[error]
-	address := startAgent(t, loopbackAddress, "", nil, judgeFunc(func(ctx context.Context, c *justification.Case) (judge.Judgment, error) {
-		judgment, _ := newRejecter("v1")(ctx, c)
-		return judgment, *failure.Load()
-	}))
-	router, c := newTestRouter(t, longTimeouts, Config{JudgeVersion: "v1", Address: address}), buildCase(t, "v1")
-	for _, cause := range []error{errors.New("malformed item"), ErrUnavailable} {
-		failure.Store(&cause)
-		isOutage := errors.Is(cause, ErrUnavailable)
-		for range breakerThreshold {
-			if _, err := router.Judge(t.Context(), c); (err != nil) != isOutage {
-				t.Fatalf("cause %q: error is %v", cause, err)
-			}
-		}
-		if router.agents["v1"].liveBreaker.isOpen() != isOutage {
-			t.Fatalf("cause %q: the breaker's state is not %v", cause, isOutage)
-		}
-	}
-	failure.Store(new(error))
-	for _, err := router.Judge(t.Context(), c); err != nil; _, err = router.Judge(t.Context(), c) {
-		if !strings.Contains(err.Error(), "circuit breaker is open") {
-			t.Fatal(err)
-		}
-		time.Sleep(probeInterval / 10)
-	}
-}
-
-func TestOpenBreakerAdmitsOneProbe(t *testing.T) {
-	var b breaker
-	now := time.Unix(0, 0)
-	for range breakerThreshold {
-		b.recordResult(now, false, resultFailure)
-	}
-	requireAdmission := func(expected bool) {
-		t.Helper()
-		if actual, _ := b.admitCall(now); actual != expected {
-			t.Fatalf("admission is %v, expected %v", actual, expected)
-		}
-	}
-	requireAdmission(false)
-	now = now.Add(probeInterval)
-	requireAdmission(true)
-	requireAdmission(false)
-	b.recordResult(now, true, resultInconclusive)
-	requireAdmission(true)
-	b.recordResult(now, true, resultSuccess)
-	requireAdmission(true)
-	requireAdmission(true)
-}
-
 func FuzzAssembleCase(f *testing.F) {
 	var header, data []byte
 	require.NoError(f, sendCase(func(request *pb.JudgeRequest) error {
@@ -286,7 +222,7 @@ func FuzzAssembleCase(f *testing.F) {
 		}
 		data = append(data, request.GetChunk()...)
 		return nil
-	}, buildCase(f, "v1")))
+	}, signing.Digest{}, buildCase(f, "v1")))
 	opener := judge.NewCaseOpener(maxCaseBytes)
 	f.Add(header, data)
 	f.Add(header, data[1:])
@@ -331,7 +267,7 @@ func TestRetryDelayStopsAllCalls(t *testing.T) {
 				cancel()
 				require.ErrorIs(t, err, context.DeadlineExceeded)
 			}
-			delay := &router.agents["v1"].pushback
+			delay := &router.agents["v1"].endpoints[0].pushback
 			require.ErrorContains(t, delay.checkDelay(time.Now()), "quota")
 			require.NoError(t, delay.checkDelay(time.Now().Add(maxRetryDelay+reservationDuration)))
 		}
@@ -341,14 +277,14 @@ func TestRetryDelayStopsAllCalls(t *testing.T) {
 	}
 }
 
-func TestRateLimitsLeaveTheBreakerClosed(t *testing.T) {
+func TestRateLimitsAreNoFailure(t *testing.T) {
 	var callCount atomic.Int64
 	address := startAgent(t, loopbackAddress, "", nil, judgeFunc(func(context.Context, *justification.Case) (judge.Judgment, error) {
 		callCount.Add(1)
 		return judge.Judgment{}, &judge.TransientError{IsRateLimit: true, RetryAfter: time.Millisecond, Cause: errors.New("quota")}
 	}))
 	router, c := newTestRouter(t, longTimeouts, Config{JudgeVersion: "v1", Address: address}), buildCase(t, "v1")
-	for callCount.Load() <= breakerThreshold {
+	for callCount.Load() <= 4*maxProbeFailures {
 		if _, err := router.Judge(t.Context(), c); !judge.IsRateLimit(err) {
 			t.Fatalf("error is %v, expected a rate limit", err)
 		}

@@ -1,9 +1,11 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/judge"
@@ -16,7 +18,7 @@ import (
 type Options struct {
 	// Key authenticates the validator to agents that use TLS.
 	Key signing.PrivateKey
-	// JudgeTimeout is the time after which a canceled call counts as a failure of the agent.
+	// JudgeTimeout is the time that an endpoint has for a probe until it has answered one.
 	JudgeTimeout time.Duration
 	// CallTimeout ends a call with an abstention.
 	CallTimeout time.Duration
@@ -25,7 +27,7 @@ type Options struct {
 	Logger            *slog.Logger
 }
 
-// Router is a validator's judge: it sends each case to the agent that has the case's JudgeVersion.
+// Router is a validator's judge: it sends each case to a working endpoint with the case's JudgeVersion.
 // It is safe for concurrent use.
 type Router struct {
 	agents map[string]*agent
@@ -35,31 +37,70 @@ type Router struct {
 func NewRouter(configs []Config, options Options) (*Router, error) {
 	router := &Router{agents: map[string]*agent{}}
 	for index, config := range configs {
-		if router.agents[config.JudgeVersion] != nil {
-			return nil, fmt.Errorf("agents lists judge_version %q twice", config.JudgeVersion)
-		}
-		created, err := newAgent(config, options)
-		if err != nil {
+		if err := router.addEndpoint(config, options); err != nil {
 			return nil, fmt.Errorf("agents[%d]: %w", index, err)
 		}
-		router.agents[config.JudgeVersion] = created
 	}
 	return router, nil
 }
 
-// Close closes the connections that no call uses.
+func (r *Router) addEndpoint(config Config, options Options) error {
+	if err := config.Validate(); err != nil {
+		return err
+	}
+	template, err := NewClient(config.Address, config.PublicKey, options.Key)
+	if err != nil {
+		return err
+	}
+	owner := cmp.Or(r.agents[config.JudgeVersion], &agent{options: options})
+	if slices.ContainsFunc(owner.endpoints, func(e *endpoint) bool { return e.config.Address == config.Address }) {
+		return fmt.Errorf("address %q is listed twice for judge_version %q", config.Address, config.JudgeVersion)
+	}
+	owner.maxQueued += cmp.Or(config.MaxQueued, defaultMaxQueued)
+	owner.endpoints = append(owner.endpoints, &endpoint{
+		agent: owner, config: config, template: template, maxConcurrency: cmp.Or(config.MaxConcurrency, defaultMaxConcurrency),
+		logger: options.Logger.With("agent", config.Address, "judge_version", config.JudgeVersion),
+	})
+	r.agents[config.JudgeVersion] = owner
+	return nil
+}
+
+// Close ends all probes, calls and connections. A resumable agent continues the calls, for a later router with the same key.
 func (r *Router) Close() {
 	for _, target := range r.agents {
-		target.closeIdleConnections()
+		target.mutex.Lock()
+		for _, e := range target.endpoints {
+			e.closeConnections()
+		}
+		target.mutex.Unlock()
 	}
 }
 
-// GetMaxConcurrency returns the max_concurrency of the agent with judgeVersion, or 0 if there is none.
+// GetMaxConcurrency returns the number of calls that the endpoints with judgeVersion can have in progress, or 0 if there is none.
 func (r *Router) GetMaxConcurrency(judgeVersion string) int {
-	if target := r.agents[judgeVersion]; target != nil {
-		return target.maxConcurrency
+	target := r.agents[judgeVersion]
+	if target == nil {
+		return 0
 	}
-	return 0
+	target.mutex.Lock()
+	defer target.mutex.Unlock()
+	return target.sumConcurrency()
+}
+
+// ListFaults returns why each endpoint with judgeVersion that hangs, fails or is rate-limited assesses no case, and whether any other remains.
+func (r *Router) ListFaults(judgeVersion string) (faults []error, hasWorkingEndpoint bool) {
+	target := r.agents[judgeVersion]
+	if target == nil {
+		return []error{fmt.Errorf("agents lists no endpoint with judge_version %q", judgeVersion)}, false
+	}
+	target.mutex.Lock()
+	defer target.mutex.Unlock()
+	for _, e := range target.endpoints {
+		if fault := e.getFault(time.Now()); fault != nil {
+			faults = append(faults, fault)
+		}
+	}
+	return faults, len(faults) < len(target.endpoints)
 }
 
 // Judge assesses a live proposal. The vote is an abstention if no agent has the version or the agent reports
@@ -73,7 +114,7 @@ func (r *Router) JudgeShadow(ctx context.Context, c *justification.Case) (judge.
 	return r.routeCase(ctx, c, (*agent).judgeShadow)
 }
 
-// JudgeProbe is Judge for a health check. It waits for a free call and for the end of a failure's pushback.
+// JudgeProbe is Judge for a health check. It sends the probe case to the endpoints with the JudgeVersion of c, and returns the best result.
 func (r *Router) JudgeProbe(ctx context.Context, c *justification.Case) (judge.Judgment, error) {
 	return r.routeCase(ctx, c, (*agent).judgeProbe)
 }

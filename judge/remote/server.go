@@ -17,6 +17,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/net/identity"
 	"github.com/pilgrim-cloud/declog/internal/net/rpc"
+	"github.com/pilgrim-cloud/declog/internal/resumable"
 	"github.com/pilgrim-cloud/declog/judge"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -36,7 +37,7 @@ type Server struct {
 // Listen binds address. With validatorKey, it completes a handshake only with that validator, and authenticates
 // itself by key. Without, address must be a Unix socket or a loopback IP address.
 func Listen(address, validatorKey string, key signing.PrivateKey) (*Server, error) {
-	local, err := parseEndpoint(address, validatorKey)
+	local, err := parseAddress(address, validatorKey)
 	if err != nil {
 		return nil, err
 	}
@@ -75,19 +76,19 @@ func (s *Server) GetAddress() string {
 
 // Serve answers with agent until ctx ends, and then returns nil. The agent must set Judgment.Version,
 // and return a judge.TransientError, or wrap ErrUnavailable, for a cause that does not depend on the case.
-// The agent gets no call during the RetryAfter of such an error.
+// The agent gets no call during the RetryAfter of such an error. A call continues if its connection is lost, until the validator resumes it.
 func (s *Server) Serve(ctx context.Context, agent judge.Judge) error {
-	_, handler := declogv1connect.NewJudgeServiceHandler(service{agent, judge.NewCaseOpener(maxCaseBytes), &pushback{}}, rpc.NewHandlerOptions(), connect.WithReadMaxBytes(4*maxChunkBytes))
+	_, handler := declogv1connect.NewJudgeServiceHandler(service{agent, judge.NewCaseOpener(maxCaseBytes), &pushback{}, resumable.NewCalls(), ctx}, rpc.NewHandlerOptions(), connect.WithReadMaxBytes(4*maxChunkBytes))
 	server := &http.Server{
 		Handler: handler, TLSConfig: s.tlsConfig, Protocols: selectProtocols(s.tlsConfig != nil),
-		HTTP2: rpc.NewHTTP2Config(), ReadHeaderTimeout: 10 * time.Second,
+		HTTP2: rpc.NewHTTP2Config(), ReadHeaderTimeout: 10 * time.Second, ConnContext: attachConnection,
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	var err error
 	if s.tlsConfig != nil {
-		err = server.ServeTLS(s.listener, "", "")
+		err = server.ServeTLS(observedListener{s.listener}, "", "")
 	} else {
-		err = server.Serve(s.listener)
+		err = server.Serve(observedListener{s.listener})
 	}
 	if errors.Is(err, http.ErrServerClosed) {
 		return nil
@@ -99,11 +100,18 @@ type service struct {
 	agent    judge.Judge
 	opener   *judge.CaseOpener
 	pushback *pushback
+	calls    *resumable.Calls
+	// lifetime ends with the server.
+	lifetime context.Context
 }
 
 func (s service) Judge(ctx context.Context, stream *connect.ClientStream[pb.JudgeRequest]) (*pb.JudgeResponse, error) {
+	var callID []byte
 	judged, err := assembleCase(s.opener, func(yield func(*pb.JudgeRequest) bool) {
 		for stream.Receive() && yield(stream.Msg()) {
+			if header := stream.Msg().GetHeader(); header != nil {
+				callID = header.GetCallId()
+			}
 		}
 	})
 	if stream.Err() != nil {
@@ -111,15 +119,37 @@ func (s service) Judge(ctx context.Context, stream *connect.ClientStream[pb.Judg
 	} else if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	if err := s.pushback.checkDelay(time.Now()); err != nil {
-		return nil, encodeError(err)
+	judgeCase := func(ctx context.Context) (judge.Judgment, error) { return s.judgeCase(ctx, judged) }
+	var judgment judge.Judgment
+	if id, idErr := signing.DecodeDigest(callID); idErr == nil {
+		judgment, err = s.calls.RunCall(ctx, id, func() bool { return isConnectionLost(ctx) }, judgeCase)
+	} else {
+		judgment, err = judgeCase(ctx)
 	}
-	judgment, err := s.agent.Judge(ctx, judged)
 	if err != nil {
-		s.pushback.recordError(time.Now(), err)
 		return nil, encodeError(err)
 	}
-	return &pb.JudgeResponse{JudgeVersion: judgment.Version, Vote: judgment.Vote, Rationale: sanitizeRationale(judgment.Rationale)}, nil
+	return &pb.JudgeResponse{JudgeVersion: judgment.Version, Vote: judgment.Vote, Rationale: sanitizeRationale(judgment.Rationale), Resumable: true}, nil
+}
+
+// judgeCase recovers from a panic, which the HTTP server does only on the goroutine of a request.
+func (s service) judgeCase(ctx context.Context, judged *justification.Case) (judgment judge.Judgment, err error) {
+	if err := s.pushback.checkDelay(time.Now()); err != nil {
+		return judgment, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(s.lifetime, cancel)()
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("the judge panicked: %v", cause)
+		}
+	}()
+	if judgment, err = s.agent.Judge(ctx, judged); err != nil && s.lifetime.Err() != nil {
+		return judgment, fmt.Errorf("%w: it is stopping", ErrUnavailable)
+	}
+	s.pushback.recordError(time.Now(), err)
+	return judgment, err
 }
 
 // assembleCase is the inverse of sendCase.

@@ -2,7 +2,7 @@ package ballot
 
 const retryNoticeLocation, failureNoticeLocation = "retry", "failed"
 
-// NewRetryNotice accompanies an abstention after which the validator calls its judge again. It is encoded like a failure notice.
+// NewRetryNotice states that the validator repeats a call that has timed out on a working judge. It is encoded like a failure notice.
 func NewRetryNotice() Confirmation { return newItemlessConfirmation(retryNoticeLocation) }
 
 // IsRetryNotice reports whether the confirmation is a result of NewRetryNotice.

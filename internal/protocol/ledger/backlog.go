@@ -3,7 +3,6 @@ package ledger
 import (
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
-	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
@@ -56,55 +55,4 @@ func (l *Ledger) findRecentlyResponsive() validatorset.Set {
 		}
 	}
 	return responsive
-}
-
-// findRepeatingValidators returns the validators that may still have to repeat a call that failed with a retryable error, or during an outage.
-func (l *Ledger) findRepeatingValidators(p *proposal) validatorset.Set {
-	retrying := p.retryNotices
-	if l.findWaivedLineage(p.domain) != "" { // Otherwise the first unusable members of a lineage would end the wait before its outage is logged.
-		retrying = retrying.Subtract(l.outage.unusable)
-	}
-	if p.isInGracePeriod() {
-		retrying = validatorset.NewRange(len(l.validators))
-	}
-	return l.outage.findRecoveredSince(p.firstPosition.Height).Union(retrying).Subtract(p.failureNotices)
-}
-
-// IsNearDeadline reports whether the attempt's proposal needs votes, and can pass its deadline before an outage is logged.
-func (l *Ledger) IsNearDeadline(attemptID signing.Digest) bool {
-	attempt := l.FindAttempt(attemptID)
-	if attempt == nil {
-		return false
-	}
-	p := attempt.proposal
-	return p.available != nil && p.needsVotes() && p.domain.voteMs-p.availableAtMs+outageGraceMs >= l.log.Parameters.GetDecisionDeadlineMs()
-}
-
-// AwaitsRepeatedCall reports whether the attempt's deadline is extended, and the validator's judge failure counts as a queued call.
-func (l *Ledger) AwaitsRepeatedCall(attemptID signing.Digest, validator int) bool {
-	if !l.IsNearDeadline(attemptID) {
-		return false
-	}
-	p := l.FindAttempt(attemptID).proposal
-	return l.isPastDeadline(p) && l.findRepeatingValidators(p).Contains(validator)
-}
-
-func (o *outageState) recordUnusableHeight(height uint64) {
-	if len(o.lastUnusableHeights) != len(o.reports) {
-		o.lastUnusableHeights = make([]uint64, len(o.reports))
-	}
-	for validator := range o.unusable.All() {
-		o.lastUnusableHeights[validator] = height
-	}
-}
-
-// findRecoveredSince returns the usable validators that were unusable during an outage at height or later. Only they repeat their failed calls.
-func (o *outageState) findRecoveredSince(height uint64) (recovered validatorset.Set) {
-	for validator, lastHeight := range o.lastUnusableHeights {
-		// Outages are updated after a block's admissions.
-		if lastHeight != 0 && lastHeight+1 >= height && !o.unusable.Contains(validator) {
-			recovered.Add(validator)
-		}
-	}
-	return recovered
 }

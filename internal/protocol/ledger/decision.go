@@ -141,5 +141,5 @@ func (l *Ledger) decideProposal(p *proposal, result policy.Result) (isLogged boo
 
 // hasUsedDraw reports whether a proposal that ends without a commit starts a cooldown of its change.
 func (l *Ledger) hasUsedDraw(p *proposal) bool {
-	return p.votes.hasDissent() || l.getRules().CountsJudgeErrors && p.votes.hasJudgeErrors()
+	return p.votes.hasDissent() || l.hasJudgeDissent(p)
 }

@@ -46,8 +46,10 @@ func TestFinalErrorOfARecoveredLineageDoesNotExtendTheDeadline(t *testing.T) {
 	notice := ballot.Statement{Confirmations: []ballot.Confirmation{ballot.NewFailureNotice()}}
 	h.queueStatement(everyone.Subtract(lastLineage).Union(validatorset.New(7, 15)), id, notice)
 	h.runFor(1_000)
-	requireEqual(t, "wait for validator 15", h.ledger.AwaitsRepeatedCall(id, 15), false)
-	requireEqual(t, "wait for validator 23", h.ledger.AwaitsRepeatedCall(id, 23), true)
+	for validator, expected := range map[int]bool{15: false, 23: true} {
+		_, lacksFailureNotice := h.ledger.FindMissingNotices(id, validator)
+		requireEqual(t, "lacksFailureNotice", lacksFailureNotice, expected)
+	}
 	h.queueStatement(validatorset.New(23), id, notice)
 	h.requireDecision(h.executeBlock(10), escalated, pb.EscalationReason_ESCALATION_REASON_LINEAGE_MINIMUM)
 }

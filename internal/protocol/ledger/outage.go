@@ -124,7 +124,7 @@ func (l *Ledger) updateOutages(elapsedMs int64) {
 		}
 	}
 	o.logged = slices.DeleteFunc(observed, func(outage *pb.Outage) bool { return len(outage.GetDomains()) == 0 })
-	if len(o.logged) > 0 && l.getRules().TracksStaleReports {
+	if len(o.logged) > 0 && l.getRules().TracksStaleReports && !l.getRules().RequiresFailureNotices {
 		o.recordUnusableHeight(l.header.GetHeight())
 	}
 }

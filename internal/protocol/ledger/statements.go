@@ -213,8 +213,7 @@ func (l *Ledger) applyStatements() {
 		p.votes = staged.table
 		l.applyRefutations(p, staged.refutations)
 		if l.getRules().ExtendsBacklogs {
-			p.retryNotices.AddAll(&staged.retryNotices)
-			p.failureNotices.AddAll(&staged.failureNotices)
+			l.applyNotices(p, &staged.retryNotices, &staged.failureNotices)
 		}
 	}
 	for _, vote := range l.staged.timedVotes {

@@ -179,18 +179,6 @@ func (t *voteTable) hasDissent() bool {
 	return !rejecters.IsEmpty() || t.getDissenters().Count() > t.byzantineCount
 }
 
-// hasJudgeErrors is hasDissent for judges that fail or time out on the case, which an agent can do instead of rejecting it.
-// Timeouts count only beside an honest endorsement: without one, they show slow judges and no disagreement.
-func (t *voteTable) hasJudgeErrors() bool {
-	dissenters := t.getDissenters()
-	for _, row := range t.abstentions {
-		if row.isJudgeFailure() && (row.reason != pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT || t.endorsedBy.Count() > t.byzantineCount) {
-			dissenters = dissenters.Union(row.validators)
-		}
-	}
-	return dissenters.Count() > t.byzantineCount
-}
-
 func (t *voteTable) listUnconfirmed(validator int) []ballot.Confirmation {
 	var unconfirmed []ballot.Confirmation
 	for _, row := range t.listRows() {

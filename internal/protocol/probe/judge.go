@@ -33,14 +33,15 @@ type JudgeDetector struct {
 	refusesProbe bool
 	// hasResponded is set by the first verdict, or probe that did not fail.
 	hasResponded bool
+	// initialErrorCount is the number of errors on live cases before the first verdict, or -1 after that.
+	initialErrorCount int
 }
 
 type callResult int
 
 const (
 	resultAssessed callResult = iota
-	// resultLoaded is a rate limit or a timeout.
-	resultLoaded
+	resultRateLimited
 	// resultCaseError is an error that the judge attributes to the case.
 	resultCaseError
 	resultFailed
@@ -48,9 +49,9 @@ const (
 
 func classifyCall(judgment judge.Judgment, err error) callResult {
 	switch reason := judgment.Vote.GetAbstentionReason(); {
-	case judge.IsRateLimit(err) || reason == pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT:
-		return resultLoaded
-	case err != nil || reason == pb.AbstentionReason_ABSTENTION_REASON_JUDGE_VERSION_MISMATCH:
+	case judge.IsRateLimit(err):
+		return resultRateLimited
+	case err != nil || reason == pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT || reason == pb.AbstentionReason_ABSTENTION_REASON_JUDGE_VERSION_MISMATCH:
 		return resultFailed
 	case reason == pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE:
 		return resultCaseError
@@ -82,8 +83,15 @@ func (d *JudgeDetector) StartProbe() bool {
 func (d *JudgeDetector) HandleLiveResult(judgment judge.Judgment, err error) {
 	switch classifyCall(judgment, err) {
 	case resultAssessed:
-		*d = JudgeDetector{isProbing: d.isProbing, hasAssessedProbe: d.hasAssessedProbe, baselineTicks: d.baselineTicks, hasProbeFailed: d.hasProbeFailed, isWorking: true, hasResponded: true}
-	case resultCaseError, resultFailed:
+		*d = JudgeDetector{
+			isProbing: d.isProbing, hasAssessedProbe: d.hasAssessedProbe, baselineTicks: d.baselineTicks, hasProbeFailed: d.hasProbeFailed,
+			isWorking: true, hasResponded: true, initialErrorCount: -1,
+		}
+	case resultCaseError:
+		if d.isSuspected = true; d.initialErrorCount >= 0 {
+			d.initialErrorCount++
+		}
+	case resultFailed:
 		d.isSuspected = true
 	}
 }
@@ -93,12 +101,13 @@ func (d *JudgeDetector) HandleProbeResult(judgment judge.Judgment, err error) {
 	result := classifyCall(judgment, err)
 	next := JudgeDetector{
 		hasAssessedProbe: d.hasAssessedProbe, baselineTicks: idleTicks, hasProbeFailed: d.hasProbeFailed || result == resultFailed || result == resultCaseError,
+		initialErrorCount: d.initialErrorCount,
 	}
 	switch {
 	case result == resultAssessed:
 		next.hasAssessedProbe, next.isWorking = true, true
-	// A judge that has never assessed the probe case may be unable to, and yet work.
-	case result == resultFailed || result == resultCaseError && d.hasAssessedProbe:
+	// A judge that has never assessed the probe case may be unable to, and yet work. It has failed if it assesses no other case either.
+	case result == resultFailed || result == resultCaseError && (d.hasAssessedProbe || d.initialErrorCount >= maxFailureCount):
 		next.failureCount = d.failureCount + 1
 	default:
 		next.wasInconclusive, next.refusesProbe = d.isSuspected, result == resultCaseError

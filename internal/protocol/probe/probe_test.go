@@ -37,7 +37,7 @@ func TestOnlyConsecutiveProbeFailuresCount(t *testing.T) {
 		"errors on a known case":     {[]call{assessed, caseError, caseError, caseError}, true},
 		"probe case never supported": {[]call{caseError, caseError, caseError}, false},
 		"rate limit":                 {[]call{rateLimited, rateLimited, rateLimited}, false},
-		"slow":                       {[]call{timedOut, timedOut, timedOut}, false},
+		"hanging":                    {[]call{timedOut, timedOut, timedOut}, true},
 		"intermittent":               {[]call{failed, failed, assessed, failed, failed}, false},
 		"recovered":                  {[]call{failed, failed, failed, assessed}, false},
 		"only live cases fail":       {[]call{assessed, assessed, assessed}, false},
@@ -104,6 +104,18 @@ func TestPeersWhoseBallotsAreOrderedAreNotProbed(t *testing.T) {
 	for tick := range uint64(100) {
 		if targets := detector.Tick(func(validator int) uint64 { return (tick + uint64(validator)) / 4 }); !targets.IsEmpty() {
 			t.Fatalf("tick %d probes %v, expected nobody", tick, targets)
+		}
+	}
+}
+
+func TestJudgeWithOnlyCaseErrorsSinceTheStartFails(t *testing.T) {
+	for _, hasVerdict := range []bool{false, true} {
+		var detector JudgeDetector
+		if hasVerdict {
+			detector.HandleLiveResult(assessed.judgment, nil)
+		}
+		if runTicks(&detector, 3*repeatTicks, caseError); detector.HasFailed() == hasVerdict {
+			t.Errorf("HasFailed is %t with hasVerdict %[1]t, expected the opposite", hasVerdict)
 		}
 	}
 }

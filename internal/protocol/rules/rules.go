@@ -44,6 +44,8 @@ type Rules struct {
 
 	// RequiresRecoveryReports keeps a validator unusable, also in the next epoch, until the reports that omit it rule out a quorum.
 	RequiresRecoveryReports bool
+	// RequiresFailureNotices takes a judge's error or timeout as an answer only after its validator has attributed it to the case.
+	RequiresFailureNotices bool
 
 	// IgnoresOrphanReports admits no orphaned attempt, because no verdict is released before its attempt is finalized.
 	IgnoresOrphanReports bool
@@ -91,6 +93,7 @@ func buildRules(version int) Rules {
 		HasOnlySignedWaivers: version >= 4,
 
 		RequiresRecoveryReports: version >= 4,
+		RequiresFailureNotices:  version >= 4,
 
 		IgnoresOrphanReports:   version >= 4,
 		CountsInterruptedDraws: version >= 4,

@@ -5,12 +5,39 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/resumable"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	"github.com/pilgrim-cloud/declog/internal/server/voting"
 	"github.com/pilgrim-cloud/declog/judge"
 	"github.com/pilgrim-cloud/declog/judge/remote"
 	"github.com/pilgrim-cloud/declog/justification"
 )
+
+// agentCalls keeps judge calls and their results across the sessions and epochs of a process, so that the next replica resumes them.
+type agentCalls struct {
+	*resumable.Calls
+	// retired holds the routers of the epochs that have ended.
+	retired []*remote.Router
+}
+
+func newAgentCalls() *agentCalls { return &agentCalls{Calls: resumable.NewCalls()} }
+
+// retireRouter closes the router once its calls have ended.
+func (a *agentCalls) retireRouter(router *remote.Router, callTimeout time.Duration) {
+	a.retired = append(a.retired, router)
+	time.AfterFunc(callTimeout, router.Close)
+}
+
+func (a *agentCalls) closeRouters() {
+	for _, router := range a.retired {
+		router.Close()
+	}
+}
+
+// getCallTimeout exceeds the judge timeout, because a later verdict still replaces the abstention.
+func (n *node) getCallTimeout() time.Duration {
+	return time.Duration(n.log.Parameters.GetDecisionDeadlineMs()) * time.Millisecond
+}
 
 // connectAgents sets n.agents if the configuration lists any.
 func (n *node) connectAgents() (err error) {
@@ -20,11 +47,10 @@ func (n *node) connectAgents() (err error) {
 		}
 		return nil
 	}
-	// A verdict that arrives after the judge timeout still replaces the abstention, until the decision deadline.
 	n.agents, err = remote.NewRouter(n.config.Agents, remote.Options{
 		Key: n.key, Logger: n.logger, SignatureLifetime: time.Duration(n.log.Parameters.GetMaxProposalLifetimeMs()/2) * time.Millisecond,
 		JudgeTimeout: time.Duration(n.log.Parameters.GetJudgeTimeoutMs()) * time.Millisecond,
-		CallTimeout:  time.Duration(n.log.Parameters.GetDecisionDeadlineMs()) * time.Millisecond,
+		CallTimeout:  n.getCallTimeout(),
 	})
 	return err
 }
@@ -53,7 +79,8 @@ func (n *node) selectJudge(ctx context.Context, loop *runloop.Loop) (voting.Judg
 		callCtx, cancel := context.WithCancel(ctx)
 		cancelFuncs[c] = cancel
 		go func() {
-			judgment, err := n.agents.Judge(callCtx, c)
+			judgment, err := n.agentCalls.RunCall(callCtx, resumable.IdentifyCase(c), func() bool { return ctx.Err() != nil },
+				func(ctx context.Context) (judge.Judgment, error) { return n.agents.Judge(ctx, c) })
 			loop.Post(runloop.LaneBulk, func() {
 				cancelCall(c)
 				done(judgment, err)

@@ -44,7 +44,7 @@ type Config struct {
 	PprofListen string `toml:"pprof_listen,omitempty"`
 	// MonitoringListen is an optional address for /metrics, /livez and /readyz, which have no authentication.
 	MonitoringListen string `toml:"monitoring_listen,omitempty"`
-	// Agents lists one agent for each judge version: the one in force and, during an upgrade, the next.
+	// Agents lists the endpoints of each judge version: the one in force and, during an upgrade, the next.
 	Agents []remote.Config `toml:"agents,omitempty"`
 	// SimulatedJudge is used if Agents is empty. It needs a genesis with simulation set.
 	SimulatedJudge simulated.Config `toml:"simulated_judge,omitempty"`

@@ -59,7 +59,9 @@ type node struct {
 	simulation Simulation
 	// agents is nil if the validator uses the simulated judge.
 	agents *remote.Router
-	server *api.Server
+	// agentCalls outlives the epoch.
+	agentCalls *agentCalls
+	server     *api.Server
 	// observers has nil fields while monitoring is off.
 	observers   monitoring.Observers
 	results     health.ResultTracker
@@ -97,6 +99,8 @@ func Run(ctx context.Context, config Config, fileSystem vfs.FS, logger *slog.Log
 	watermarkMemory, watermarkQueue, abandonedArchiveWrites := &replica.WatermarkMemory{}, &diskQueue{}, &abandonedWrites{}
 	probeBaseline, waitForBaselineWrites := loadProbeBaseline(config, fileSystem, logger)
 	defer waitForBaselineWrites()
+	agentCalls := newAgentCalls()
+	defer agentCalls.closeRouters()
 	var earlierSessions sessionHistory
 	recoveries := health.NewRecoveryTracker()
 	for err == nil && ctx.Err() == nil {
@@ -104,6 +108,7 @@ func Run(ctx context.Context, config Config, fileSystem vfs.FS, logger *slog.Log
 		if n, err = newNode(config, log, fileSystem, monitor, logger); err == nil {
 			n.watermarkMemory, n.watermarkQueue, n.probeBaseline = watermarkMemory, watermarkQueue, probeBaseline
 			n.abandonedArchiveWrites, n.earlierSessions, n.recoveries = abandonedArchiveWrites, earlierSessions, recoveries
+			n.agentCalls = agentCalls
 			// SetSource shares n with the monitor's goroutines, so it follows all assignments.
 			if monitor != nil {
 				monitor.SetSource(n.takeSample)
@@ -119,7 +124,7 @@ func Run(ctx context.Context, config Config, fileSystem vfs.FS, logger *slog.Log
 // runEpoch returns the start of a later epoch once its proof is saved, or nil when ctx ends.
 func (n *node) runEpoch(ctx context.Context) (*genesis.Log, error) {
 	if n.agents != nil {
-		defer n.agents.Close()
+		defer n.agentCalls.retireRouter(n.agents, n.getCallTimeout())
 	} else if n.simulation == nil {
 		return nil, fmt.Errorf("agents is empty: %w", errNoSimulation)
 	}

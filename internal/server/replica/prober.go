@@ -2,6 +2,8 @@ package replica
 
 import (
 	"crypto/sha256"
+	"fmt"
+	"strings"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
@@ -14,6 +16,9 @@ import (
 
 // maxSyncAge is the age up to which a synced write lets a validator answer probes. At a third of it, a probe starts a new write.
 const maxSyncAge = 3 * time.Second
+
+// maxFaultLength bounds the characters of an error in the status, which an agent chooses.
+const maxFaultLength = 300
 
 // probeRecord is the content of a write that only tests the disk. It is stored like a rationale, which nothing refers to.
 var probeRecord = []byte("probe")
@@ -99,14 +104,17 @@ func (p *prober) handleProposed(batch *ledger.Batch) {
 func (p *prober) probeJudge() {
 	p.judge.Tick()
 	p.judge.SyncBaseline(p.config.ProbeBaseline, p.host.getJudgeVersion())
+	if faults, isWorking := p.listFaults(); !isWorking { // A call that hangs has no result that would start a probe.
+		p.judge.HandleLiveResult(judge.Judgment{}, faults[0])
+	}
 	if p.judge.IsRecoveryPending() {
 		p.host.handleProbeFailure()
 	}
 	if p.judge.TakeRecovery() {
 		p.host.handleJudgeRecovery()
 	}
-	if p.judge.IsHealthy() || p.judge.RefusesProbe() {
-		p.host.queueFailureNotices(p.judge.IsHealthy())
+	if isWorking := p.judge.IsHealthy() || p.config.ProbeJudge == nil; isWorking || p.judge.RefusesProbe() {
+		p.host.queueFailureNotices(isWorking)
 	}
 	p.stateJudgeHealth()
 	if p.config.ProbeJudge == nil || !p.judge.StartProbe() {
@@ -116,6 +124,29 @@ func (p *prober) probeJudge() {
 		p.judge.HandleProbeResult(judgment, err)
 		p.stateJudgeHealth()
 	})
+}
+
+func (p *prober) listFaults() (faults []error, hasWorkingEndpoint bool) {
+	if p.config.ListJudgeFaults == nil {
+		return nil, true
+	}
+	return p.config.ListJudgeFaults(p.host.getJudgeVersion())
+}
+
+// describeFaults returns judge_fault and degraded_judge_endpoints of GetStatusResponse.
+func (p *prober) describeFaults() (judgeFault string, degradedEndpoints []string) {
+	faults, isWorking := p.listFaults()
+	for _, fault := range faults {
+		degradedEndpoints = append(degradedEndpoints, strings.ToValidUTF8(fmt.Sprintf("%.*s", maxFaultLength, fault), "?"))
+	}
+	switch {
+	case !isWorking:
+		return strings.Join(degradedEndpoints, "; "), nil
+	case p.hasJudgeFailed():
+		return "the judge fails on the probe case", degradedEndpoints
+	default:
+		return "", degradedEndpoints
+	}
 }
 
 // stateJudgeHealth broadcasts each change of the judge's health, and repeats a failure every second.

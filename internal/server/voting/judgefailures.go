@@ -18,30 +18,33 @@ const minJudgeRetryDelay, maxJudgeRetryDelay = 100 * time.Millisecond, 3200 * ti
 const minPersistentErrorCount = 3
 
 // handleJudgeFailure takes a call that ended with err or with a failure reason. A provisional abstention lets the ledger ask further validators.
-// The call is repeated until the proposal is decided, unless the judge attributes the error to the case.
+//
+//	Cause                           The call is repeated                       Failure notice, from the deadline on
+//	rate limit, failed judge        always                                     after three outages
+//	other retryable error           always                                     after three in a row
+//	timeout of a working judge      once, as another attempt of the change     after that
+//	error attributed to the case    only if a probe has failed too             yes
 func (v *Voter) handleJudgeFailure(t *task, result *callResult) {
 	reason, err := result.judgment.Vote.GetAbstentionReason(), result.err
-	if t.awaitsRecovery = result.isCaseError; t.awaitsRecovery && !v.isRecoveryPending {
+	t.awaitsRecovery = result.isCaseError
+	if reason != pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT {
+		reason = pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE // The ledger takes a version mismatch as final.
+	} else if !t.awaitsRecovery && !v.isRecoveryPending {
+		t.awaitsRecovery = t.hasRepeatedDraw || !v.config.Speculative.MayRepeatDraw(t.id)
+		t.hasRepeatedDraw = t.hasRepeatedDraw || !t.awaitsRecovery
+	}
+	if t.awaitsRecovery && !v.isRecoveryPending {
 		v.storeDissent(t, judge.NewAbstention(reason))
 	}
-	isTimeout := reason == pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT && !t.awaitsRecovery
-	if err == nil && !isTimeout || judge.IsRateLimit(err) {
-		t.errorCount, t.hasFailedSinceRecovery = 0, err == nil
+	if err == nil || judge.IsRateLimit(err) {
+		t.errorCount, t.hasFailedSinceRecovery = 0, t.awaitsRecovery || err == nil && reason != pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT
 	} else if !errors.Is(err, judge.ErrNotSent) {
 		t.errorCount++
 		t.hasFailedSinceRecovery = t.errorCount >= minPersistentErrorCount
 	}
-	// A rate limit is a backlog, for which the ledger extends the deadline only if the validator has not abstained.
+	// One error or a rate limit does not justify the cost of a wider panel.
 	if t.vote == nil && (err == nil || t.retryDelay > 0 && !judge.IsRateLimit(err)) {
-		if !isTimeout {
-			reason = pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE // The ledger takes a version mismatch as final.
-		}
-		abstention := judge.NewAbstention(reason)
-		// Near the deadline, the abstention would escalate the proposal before a probe shows whether the case is the cause.
-		if err != nil || reason == pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE && v.config.Speculative.IsNearDeadline(t.id) {
-			t.retriedAbstention = abstention
-		}
-		v.setVote(t, abstention)
+		v.setVote(t, judge.NewAbstention(reason))
 	}
 	if t.awaitsRecovery {
 		return
@@ -79,19 +82,30 @@ func (v *Voter) HandleJudgeRecovery() {
 	}
 }
 
-// QueueFailureNotices ends the ledger's wait for the repeated calls that have failed too. A probe must have followed the judge's
-// last failure: otherwise the start of another outage would escalate the backlog. Without isJudgeWorking, only final errors count.
+// QueueFailureNotices sends the notices that the ledger lacks. A probe must have followed the judge's last failure:
+// otherwise the start of an outage would count as a dissent. Without isJudgeWorking, only final errors count.
 func (v *Voter) QueueFailureNotices(isJudgeWorking bool) {
 	for _, t := range v.orderedTasks {
-		if (isJudgeWorking || t.awaitsRecovery) && v.needsFailureNotice(t) && t.sentSequence == 0 && len(t.confirmations) == 0 {
-			t.confirmations = append(t.confirmations, ballot.NewFailureNotice())
+		if notices := v.listDueNotices(t, isJudgeWorking); len(notices) > 0 && t.sentSequence == 0 && len(t.confirmations) == 0 {
+			t.confirmations = notices
 			v.markUnsent(t)
 		}
 	}
 }
 
-func (v *Voter) needsFailureNotice(t *task) bool {
-	return (t.hasFailedSinceRecovery || t.outageCount >= minPersistentErrorCount) && v.config.Speculative.AwaitsRepeatedCall(t.id, v.config.Self)
+func (v *Voter) listDueNotices(t *task, isJudgeWorking bool) (notices []ballot.Confirmation) {
+	failsOnCase := (t.hasFailedSinceRecovery || t.outageCount >= minPersistentErrorCount) && (isJudgeWorking || t.awaitsRecovery)
+	if !failsOnCase && !t.hasRepeatedDraw {
+		return nil
+	}
+	lacksRetryNotice, lacksFailureNotice := v.config.Speculative.FindMissingNotices(t.id, v.config.Self)
+	if t.hasRepeatedDraw && lacksRetryNotice {
+		notices = append(notices, ballot.NewRetryNotice())
+	}
+	if failsOnCase && lacksFailureNotice {
+		notices = append(notices, ballot.NewFailureNotice())
+	}
+	return notices
 }
 
 // hasFailedCall reports whether the task's call has failed, and no repetition is scheduled.

@@ -31,12 +31,12 @@ type judgment struct {
 	awaitsRecovery bool
 	// hasFailedSinceRecovery is set if the latest call ended after the judge's last recovery, with a failure that is likely to be due to the case.
 	hasFailedSinceRecovery bool
-	// errorCount is the number of consecutive calls that reached the judge and timed out, or got a retryable error other than a rate limit.
+	// errorCount is the number of consecutive calls that reached the judge and got a retryable error other than a rate limit.
 	errorCount int
 	// outageCount is the number of the judge's recoveries that a failed call on this case has preceded.
 	outageCount int
-	// retriedAbstention is the vote for a failed call that may be repeated, or nil. A retry notice accompanies it.
-	retriedAbstention *pb.Vote
+	// hasRepeatedDraw is set once a call is repeated after a timeout of a working judge.
+	hasRepeatedDraw bool
 	// retryDelay is the backoff after the last failed call, or 0.
 	retryDelay     time.Duration
 	isJudgeStarted bool

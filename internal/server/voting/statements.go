@@ -1,8 +1,6 @@
 package voting
 
 import (
-	"slices"
-
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -65,9 +63,7 @@ func (v *Voter) TakeStatements(sequence uint64, maxBytes int) []ballot.Statement
 			Stored: isShardDurable && !t.sent.Stored, Checked: t.isChecked && !t.sent.Checked && v.admitItems(t),
 		}
 		if t.vote != t.sent.Vote {
-			if statement.Vote = t.vote; t.vote == t.retriedAbstention {
-				statement.Confirmations = append(slices.Clip(t.confirmations), ballot.NewRetryNotice())
-			}
+			statement.Vote = t.vote
 		}
 		size := statement.GetMaxSize()
 		if size > maxBytes || !v.config.Syncer.IsSynced(t.voteSyncNumber) {

@@ -1593,8 +1593,12 @@ type GetStatusResponse struct {
 	HasEvidenceLease bool `protobuf:"varint,90,opt,name=has_evidence_lease,json=hasEvidenceLease,proto3" json:"has_evidence_lease,omitempty"`
 	// The smallest range that has the height at which each proposal without a finalized entry was admitted. Absent if none is pending.
 	PendingHeights *IndexRange `protobuf:"bytes,91,opt,name=pending_heights,json=pendingHeights,proto3" json:"pending_heights,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Why no endpoint of the validator's judge assesses cases now, or empty. It can quote the agent.
+	JudgeFault string `protobuf:"bytes,110,opt,name=judge_fault,json=judgeFault,proto3" json:"judge_fault,omitempty"`
+	// The faults of single endpoints, while another one works.
+	DegradedJudgeEndpoints []string `protobuf:"bytes,111,rep,name=degraded_judge_endpoints,json=degradedJudgeEndpoints,proto3" json:"degraded_judge_endpoints,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -1798,6 +1802,20 @@ func (x *GetStatusResponse) GetHasEvidenceLease() bool {
 func (x *GetStatusResponse) GetPendingHeights() *IndexRange {
 	if x != nil {
 		return x.PendingHeights
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetJudgeFault() string {
+	if x != nil {
+		return x.JudgeFault
+	}
+	return ""
+}
+
+func (x *GetStatusResponse) GetDegradedJudgeEndpoints() []string {
+	if x != nil {
+		return x.DegradedJudgeEndpoints
 	}
 	return nil
 }
@@ -2321,7 +2339,7 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\x10GetEpochsRequest\x12\x1f\n" +
 	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
 	"knownEpoch\"\x12\n" +
-	"\x10GetStatusRequest\"\x94\b\n" +
+	"\x10GetStatusRequest\"\xef\b\n" +
 	"\x11GetStatusResponse\x12\x1c\n" +
 	"\tvalidator\x18\x01 \x01(\tR\tvalidator\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12)\n" +
@@ -2348,7 +2366,10 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\aversion\x18G \x01(\tR\aversion\x122\n" +
 	"\x15first_version3_height\x18P \x01(\x04R\x13firstVersion3Height\x12,\n" +
 	"\x12has_evidence_lease\x18Z \x01(\bR\x10hasEvidenceLease\x12>\n" +
-	"\x0fpending_heights\x18[ \x01(\v2\x15.declog.v1.IndexRangeR\x0ependingHeights\"\xec\x01\n" +
+	"\x0fpending_heights\x18[ \x01(\v2\x15.declog.v1.IndexRangeR\x0ependingHeights\x12\x1f\n" +
+	"\vjudge_fault\x18n \x01(\tR\n" +
+	"judgeFault\x128\n" +
+	"\x18degraded_judge_endpoints\x18o \x03(\tR\x16degradedJudgeEndpoints\"\xec\x01\n" +
 	"\rResourceUsage\x12\x1f\n" +
 	"\vcpu_seconds\x18\x01 \x01(\x01R\n" +
 	"cpuSeconds\x12,\n" +

@@ -114,7 +114,9 @@ type CaseHeader struct {
 	PolicyDigest string    `protobuf:"bytes,3,opt,name=policy_digest,json=policyDigest,proto3" json:"policy_digest,omitempty"`
 	Manifest     *Manifest `protobuf:"bytes,4,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	// The time at which the age of an attestation is measured.
-	ExpiresAtMs   int64 `protobuf:"varint,5,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	ExpiresAtMs int64 `protobuf:"varint,5,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	// 32 opaque bytes, or empty. A request that continues a call after a lost connection or a validator's restart has the same value.
+	CallId        []byte `protobuf:"bytes,6,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -184,6 +186,13 @@ func (x *CaseHeader) GetExpiresAtMs() int64 {
 	return 0
 }
 
+func (x *CaseHeader) GetCallId() []byte {
+	if x != nil {
+		return x.CallId
+	}
+	return nil
+}
+
 type JudgeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Names the model and prompt that produced this vote. The validator abstains unless it is the version in force.
@@ -191,7 +200,10 @@ type JudgeResponse struct {
 	// rationale_digest is ignored.
 	Vote *Vote `protobuf:"bytes,2,opt,name=vote,proto3" json:"vote,omitempty"`
 	// Optional free text of at most 64 KiB.
-	Rationale     string `protobuf:"bytes,3,opt,name=rationale,proto3" json:"rationale,omitempty"`
+	Rationale string `protobuf:"bytes,3,opt,name=rationale,proto3" json:"rationale,omitempty"`
+	// The agent continues a call whose connection is lost, and gives its result to a later request with the same call_id.
+	// The validator then moves calls from a silent connection to a new one.
+	Resumable     bool `protobuf:"varint,4,opt,name=resumable,proto3" json:"resumable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -247,6 +259,13 @@ func (x *JudgeResponse) GetRationale() string {
 	return ""
 }
 
+func (x *JudgeResponse) GetResumable() bool {
+	if x != nil {
+		return x.Resumable
+	}
+	return false
+}
+
 var File_declog_v1_judge_proto protoreflect.FileDescriptor
 
 const file_declog_v1_judge_proto_rawDesc = "" +
@@ -255,18 +274,20 @@ const file_declog_v1_judge_proto_rawDesc = "" +
 	"\fJudgeRequest\x12/\n" +
 	"\x06header\x18\x01 \x01(\v2\x15.declog.v1.CaseHeaderH\x00R\x06header\x12\x16\n" +
 	"\x05chunk\x18\x02 \x01(\fH\x00R\x05chunkB\x06\n" +
-	"\x04part\"\xdc\x01\n" +
+	"\x04part\"\xf5\x01\n" +
 	"\n" +
 	"CaseHeader\x12)\n" +
 	"\x06change\x18\x01 \x01(\v2\x11.declog.v1.ChangeR\x06change\x12)\n" +
 	"\x06policy\x18\x02 \x01(\v2\x11.declog.v1.PolicyR\x06policy\x12#\n" +
 	"\rpolicy_digest\x18\x03 \x01(\tR\fpolicyDigest\x12/\n" +
 	"\bmanifest\x18\x04 \x01(\v2\x13.declog.v1.ManifestR\bmanifest\x12\"\n" +
-	"\rexpires_at_ms\x18\x05 \x01(\x03R\vexpiresAtMs\"w\n" +
+	"\rexpires_at_ms\x18\x05 \x01(\x03R\vexpiresAtMs\x12\x17\n" +
+	"\acall_id\x18\x06 \x01(\fR\x06callId\"\x95\x01\n" +
 	"\rJudgeResponse\x12#\n" +
 	"\rjudge_version\x18\x01 \x01(\tR\fjudgeVersion\x12#\n" +
 	"\x04vote\x18\x02 \x01(\v2\x0f.declog.v1.VoteR\x04vote\x12\x1c\n" +
-	"\trationale\x18\x03 \x01(\tR\trationale2L\n" +
+	"\trationale\x18\x03 \x01(\tR\trationale\x12\x1c\n" +
+	"\tresumable\x18\x04 \x01(\bR\tresumable2L\n" +
 	"\fJudgeService\x12<\n" +
 	"\x05Judge\x12\x17.declog.v1.JudgeRequest\x1a\x18.declog.v1.JudgeResponse(\x01B\x9a\x01\n" +
 	"\rcom.declog.v1B\n" +

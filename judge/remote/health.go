@@ -1,0 +1,332 @@
+package remote
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/protocol/probe"
+	"github.com/pilgrim-cloud/declog/judge"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+const (
+	checkInterval = 100 * time.Millisecond
+	// minSilence is the time without an answer after which an overdue call causes a probe.
+	minSilence = time.Second
+	// A probe is overdue after probeSlack plus twice the usual duration of a probe.
+	probeSlack = 2 * time.Second
+	// While probes are unanswered, a failed endpoint gets another after recoveryProbeInterval, and one that never answered after firstProbeInterval.
+	recoveryProbeInterval, firstProbeInterval = 2 * time.Second, 8 * time.Second
+	maxProbeFailures                          = 3
+	// lossDelay is the time that a recovered endpoint has to answer its earlier requests, as one does that was only paused.
+	lossDelay = 500 * time.Millisecond
+	// minRateLimitDuration is the time without an assessment after which a rate limit is reported.
+	minRateLimitDuration = 3 * time.Second
+)
+
+// health decides whether an endpoint works. Only the probe case can show a failure, because clients choose the other cases.
+// Each probe has its own connection and takes no slot. See journal/decisions/provider-failures.md.
+//
+//	State      Fields        New cases  Ends when
+//	working                  yes        a call fails, or is overdue on a silent connection: suspected
+//	suspected  probes        yes        an answer: working. Three probes fail, or one is overdue without any answer: failed
+//	failed     fault         no         an answer: recovered. Meanwhile its calls move to other endpoints, if there are any
+//	recovered  recoveredAt   yes        lossDelay passes: working. If it has lost a probe, its earlier calls are repeated
+type health struct {
+	fault                   error
+	isCheckScheduled        bool
+	answeredAt, recoveredAt time.Time
+	callDuration            peakDuration
+	// rateLimitedAt is the time of the first rate limit since the last assessment, or zero.
+	rateLimitedAt time.Time
+	// nextReconnectAt makes the intervals between the replacements of silent connections double.
+	nextReconnectAt time.Time
+
+	// probes holds those in progress, oldest first.
+	probes            []*call
+	probeDuration     peakDuration
+	probeFailureCount int
+	// probeResult is that of the probe that ended last, which ran from probeStartedAt to probeEndedAt.
+	probeResult                                           callResult
+	probeStartedAt, probeEndedAt                          time.Time
+	isProbeRequested, hasLostProbe, hasUnreportedRecovery bool
+}
+
+// peakDuration is a decaying maximum, or 0 without a sample. One outlier can about double it.
+type peakDuration struct{ time.Duration }
+
+func (p *peakDuration) addSample(sample time.Duration) {
+	if p.Duration > 0 {
+		sample = min(sample, 2*p.Duration+minSilence/2)
+	}
+	p.Duration = max(sample, p.Duration-(p.Duration-sample)/16, 1)
+}
+
+func (e *endpoint) getProbeTimeout() time.Duration {
+	if e.probeDuration.Duration == 0 {
+		return e.agent.options.JudgeTimeout
+	}
+	return probeSlack + 2*e.probeDuration.Duration
+}
+
+// getFault also reports a lasting rate limit.
+func (e *endpoint) getFault(now time.Time) error {
+	if e.fault == nil && !e.rateLimitedAt.IsZero() && now.Sub(e.rateLimitedAt) >= minRateLimitDuration {
+		return newOverloadError(e.config.Address + " is rate-limited")
+	}
+	return e.fault
+}
+
+func (e *endpoint) setFault(cause string) {
+	if e.fault == nil {
+		e.logger.Warn("the agent's endpoint has failed", "cause", cause)
+	}
+	e.fault, e.recoveredAt, e.hasUnreportedRecovery = fmt.Errorf("%w: %s %s", ErrUnavailable, e.config.Address, cause), time.Time{}, false
+	e.agent.notifyWaiters()
+}
+
+// recordAnswer takes a response that shows the endpoint to work.
+func (e *endpoint) recordAnswer(kind resultKind) {
+	e.answeredAt, e.probeFailureCount = time.Now(), 0
+	if kind != resultRateLimited {
+		e.rateLimitedAt = time.Time{}
+	} else if e.rateLimitedAt.IsZero() {
+		e.rateLimitedAt = e.answeredAt
+	}
+	if e.fault != nil && !e.isClosed {
+		e.logger.Warn("the agent's endpoint has recovered")
+		e.fault, e.recoveredAt = nil, e.answeredAt
+	}
+}
+
+func (e *endpoint) observeCall(result callResult, duration time.Duration) {
+	switch result.kind {
+	case resultAssessed:
+		e.callDuration.addSample(duration)
+		e.nextReconnectAt = time.Time{}
+		e.recordAnswer(result.kind)
+	case resultRateLimited:
+		e.recordAnswer(result.kind)
+	case resultCaseError, resultTimeout, resultFailed:
+		e.hasUnreportedRecovery = false
+		e.requestProbe()
+	}
+}
+
+func (e *endpoint) requestProbe() {
+	e.isProbeRequested = true
+	e.startDueProbe(time.Now())
+	e.scheduleCheck()
+}
+
+// findProbeResult returns the result of a probe that started at requestedAt or later, or the reason for which none can succeed now.
+func (e *endpoint) findProbeResult(requestedAt time.Time) (result callResult, isKnown bool) {
+	if e.fault != nil {
+		return callResult{kind: resultFailed, err: e.fault}, true
+	}
+	if err := e.pushback.checkDelay(time.Now()); judge.IsRateLimit(err) {
+		return callResult{kind: resultRateLimited, err: err}, true
+	}
+	return e.probeResult, !e.probeStartedAt.Before(requestedAt)
+}
+
+// scheduleCheck keeps a timer running until the endpoint is idle and works.
+func (e *endpoint) scheduleCheck() {
+	isIdle := e.usedSlotCount+e.slotlessCount+len(e.probes) == 0 && !e.isProbeRequested
+	if e.isCheckScheduled || e.isClosed || isIdle && e.fault == nil && e.recoveredAt.IsZero() && e.rateLimitedAt.IsZero() {
+		return
+	}
+	e.isCheckScheduled = true
+	time.AfterFunc(checkInterval, func() {
+		e.agent.mutex.Lock()
+		defer e.agent.mutex.Unlock()
+		if e.isCheckScheduled = false; !e.isClosed {
+			e.checkHealth(time.Now())
+			e.scheduleCheck()
+		}
+	})
+}
+
+func (e *endpoint) checkHealth(now time.Time) {
+	for index, sent := range e.probes {
+		if now.Sub(sent.startedAt) < e.getProbeTimeout() {
+			break
+		}
+		if e.fault == nil && sent.startedAt.After(e.answeredAt) {
+			e.setFault(fmt.Sprintf("hangs: it has answered neither a case nor a probe for %v", now.Sub(sent.startedAt).Round(checkInterval)))
+		}
+		if index > 0 { // The oldest one stays, and so shows whether the endpoint is slow or loses requests.
+			sent.interrupt(nil)
+		}
+	}
+	if e.fault != nil {
+		e.interruptCalls(e.fault, func(c *call) bool { return c.hasAlternative() })
+	}
+	if !e.recoveredAt.IsZero() && now.Sub(e.recoveredAt) >= lossDelay {
+		e.completeRecovery()
+	}
+	e.startDueProbe(now)
+}
+
+// completeRecovery repeats the calls from before the recovery if the endpoint has lost a probe, and otherwise takes them off their connections.
+func (e *endpoint) completeRecovery() {
+	hasLostProbe := e.hasLostProbe || len(e.probes) > 0 && e.probeStartedAt.Sub(e.probes[0].startedAt) >= recoveryProbeInterval
+	if hasLostProbe {
+		e.interruptCalls(errLost, func(c *call) bool { return c.startedAt.Before(e.recoveredAt) })
+		e.cancelProbes(e.recoveredAt)
+	}
+	for _, old := range e.connections {
+		if old.answeredAt.Before(e.recoveredAt) && old.hasCallBefore(e.recoveredAt) {
+			if old.isRetired = true; !hasLostProbe {
+				e.retireConnection(old)
+			}
+		}
+	}
+	e.recoveredAt, e.hasLostProbe = time.Time{}, false
+}
+
+func (e *endpoint) interruptCalls(cause error, isAffected func(*call) bool) {
+	for _, used := range e.connections {
+		for running := range used.calls {
+			if isAffected(running) {
+				running.interrupt(cause)
+			}
+		}
+	}
+}
+
+func (e *endpoint) cancelProbes(startedBefore time.Time) {
+	for _, sent := range e.probes {
+		if sent.startedAt.Before(startedBefore) {
+			sent.interrupt(nil)
+		}
+	}
+}
+
+func (c *connection) hasCallBefore(limit time.Time) bool {
+	for running := range c.calls {
+		if running.startedAt.Before(limit) {
+			return true
+		}
+	}
+	return false
+}
+
+// isSilent reports whether the connection has an overdue call, and no recent answer.
+func (e *endpoint) isSilent(c *connection, now time.Time) bool {
+	return now.Sub(c.answeredAt) >= minSilence && c.hasCallBefore(now.Add(-e.callDuration.Duration-minSilence))
+}
+
+func (e *endpoint) isProbeDue(now time.Time) bool {
+	if len(e.probes) > 0 {
+		switch startedAt := e.probes[len(e.probes)-1].startedAt; {
+		case e.fault != nil:
+			return now.Sub(startedAt) >= recoveryProbeInterval
+		case e.probeDuration.Duration == 0:
+			return now.Sub(startedAt) >= firstProbeInterval
+		case now.Sub(startedAt) < e.getProbeTimeout() && (startedAt.After(e.answeredAt) || now.Sub(e.answeredAt) < minSilence):
+			return false
+		}
+	}
+	if e.isProbeRequested && e.fault == nil {
+		return now.Sub(e.probeEndedAt) >= checkInterval
+	}
+	return now.Sub(e.probeEndedAt) >= minSilence &&
+		(e.getFault(now) != nil || slices.ContainsFunc(e.connections, func(c *connection) bool { return e.isSilent(c, now) }))
+}
+
+func (e *endpoint) startDueProbe(now time.Time) {
+	if e.isClosed || !e.isProbeDue(now) || e.pushback.reserveNextCall(now) != nil {
+		return
+	}
+	ctx, cancel := context.WithCancelCause(context.Background())
+	sent, client := &call{startedAt: now, interrupt: cancel}, e.template.clone()
+	e.probes, e.isProbeRequested = append(e.probes, sent), false
+	go func() {
+		defer cancel(nil)
+		defer client.disconnect()
+		c := probe.NewCase(e.config.JudgeVersion, now.UnixMilli())
+		e.agent.mutex.Lock()
+		defer e.agent.mutex.Unlock()
+		result := e.exchangeCase(ctx, client, sent, c, e.agent.options.CallTimeout)
+		e.probes = slices.DeleteFunc(e.probes, func(other *call) bool { return other == sent })
+		if result.kind != resultCanceled && !e.isClosed {
+			e.observeProbe(sent.startedAt, result)
+			e.agent.notifyWaiters()
+			e.scheduleCheck()
+		}
+	}()
+}
+
+func (e *endpoint) observeProbe(startedAt time.Time, result callResult) {
+	if result.kind == resultAssessed && judge.IsFailureReason(result.judgment.Vote.GetAbstentionReason()) {
+		result.kind = resultCaseError
+	}
+	if result.kind == resultCaseError && e.agent.hasAssessedProbe {
+		result.kind = resultFailed
+	}
+	now, hadFailed := time.Now(), e.fault != nil
+	e.probeResult, e.probeStartedAt, e.probeEndedAt = result, startedAt, now
+	switch result.kind {
+	case resultTimeout:
+		if startedAt.After(e.answeredAt) {
+			e.hasLostProbe = true
+			e.setFault("hangs: a probe has timed out")
+		}
+	case resultFailed:
+		if e.probeFailureCount++; e.probeFailureCount >= maxProbeFailures {
+			e.setFault(describeProbeFailure(result))
+		}
+		e.isProbeRequested = true
+	case resultRateLimited:
+		e.recordAnswer(result.kind)
+	default: // An agent that has never assessed the probe case may be unable to, and yet work.
+		e.agent.hasAssessedProbe = e.agent.hasAssessedProbe || result.kind == resultAssessed
+		e.probeDuration.addSample(now.Sub(startedAt))
+		if e.recordAnswer(result.kind); hadFailed {
+			e.hasUnreportedRecovery, e.isProbeRequested = true, false
+		} else if e.recoveredAt.IsZero() {
+			e.bypassSilentConnections(startedAt)
+		}
+	}
+}
+
+func describeProbeFailure(result callResult) string {
+	switch {
+	case result.err != nil:
+		return "fails: " + strings.TrimPrefix(result.err.Error(), ErrUnavailable.Error()+": ")
+	case result.judgment.Vote.GetAbstentionReason() == pb.AbstentionReason_ABSTENTION_REASON_JUDGE_VERSION_MISMATCH:
+		return fmt.Sprintf("reports the version %q", result.judgment.Version)
+	default:
+		return "fails on the probe case"
+	}
+}
+
+// bypassSilentConnections follows an answer to a probe that started at probedAt. The overdue calls are then slow, lost or on a broken connection.
+// Repeating a slow one would be a second draw, so they continue. If they occupy all slots, they give those up.
+func (e *endpoint) bypassSilentConnections(probedAt time.Time) {
+	now, oldestStart, silentCallCount := time.Now(), probedAt, 0
+	if now.Before(e.nextReconnectAt) {
+		return
+	}
+	silent := slices.DeleteFunc(slices.Clone(e.connections), func(c *connection) bool { return !e.isSilent(c, probedAt) })
+	for _, c := range silent {
+		silentCallCount += len(c.calls)
+	}
+	freesSlots := silentCallCount == e.maxConcurrency && e.slotlessCount == 0 && e.callDuration.Duration > 0
+	for _, c := range silent {
+		for running := range c.calls {
+			if running.hasSlot = running.hasSlot && !freesSlots; running.startedAt.Before(oldestStart) {
+				oldestStart = running.startedAt
+			}
+		}
+		e.retireConnection(c)
+		e.nextReconnectAt = now.Add(now.Sub(oldestStart))
+	}
+	if freesSlots {
+		e.usedSlotCount, e.slotlessCount = 0, silentCallCount
+	}
+}
