@@ -72,6 +72,7 @@ var (
 		newRow("uneven-judges", 600, slowJudgeTargets...),
 		newRow("uneven-agents", 120, slowJudgeTargets...),
 		newRow("judge-overload", 120, overloadTargets...),
+		newRow("provider-hang", 60, setMaximum("resume_ms", 10_000), setMaximum("normal_after_ms", 15_000)),
 	}
 )
 

@@ -13,6 +13,28 @@ func init() {
 			[]patch{{"internal/server/replica/prober.go", "&& p.host.hasReportedJudgeFailure()", "&& false"}},
 			simPackage, "TestLostObservationsDoNotEndAnOutage", wrongEntries,
 		},
+		mutant{
+			"a case fails over only if the probe fails too",
+			[]patch{{"judge/remote/agent.go", "if mayDependOnCase &&", "if false && mayDependOnCase &&"}},
+			"./judge/remote", "TestWorkingEndpointKeepsACaseOnWhichItFails", "has judged 1 cases, expected 0",
+		},
+		mutant{
+			"only an endpoint that has lost a probe repeats its calls",
+			[]patch{{"judge/remote/health.go", "hasLostProbe := e.hasLostProbe ||", "hasLostProbe := true ||"}},
+			"./judge/remote", "TestPausedEndpointKeepsItsCall", "has judged 2 cases, expected 1",
+		},
+		mutant{
+			"a call survives the loss of its connection",
+			[]patch{{"judge/remote/server.go", "return isConnectionLost(ctx)", "return false"}},
+			"./judge/remote", "TestCallSurvivesALostConnectionAndARestartOfTheValidator", "has judged 2 cases, expected 1",
+		},
+		mutant{
+			"a timeout of a working judge is repeated once",
+			[]patch{{"internal/server/voting/judgefailures.go", "t.hasRepeatedDraw || !v.config", "!v.config"}},
+			simPackage, "TestCaseOnWhichAReturningLineageHangsEscalatesAtItsDeadline", "expected an escalation after",
+		},
+		buildClaimMutant("a repeated draw uses an attempt", "judgefailures.go", "&& !wasCounted &&", "&& false && !wasCounted &&",
+			"TestRepeatedCallOfAWorkingJudgeUsesAnAttempt", "MayRepeatDraw of another proposal"),
 		buildClaimMutant("a missing report ends no outage", "outagereports.go", "if l.getRules().RequiresRecoveryReports {", "if false {",
 			"TestOnlyReportsOfARecoveryEndAnOutage", "list of outage entries"),
 	)

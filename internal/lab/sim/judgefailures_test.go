@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/operator/domains"
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
@@ -298,7 +297,6 @@ func TestOutageThatBeginsJustBeforeTheDeadlineEscalatesNothing(t *testing.T) {
 }
 
 func TestOneJudgeTimeoutDoesNotEscalateABacklog(t *testing.T) {
-	var violation error
 	runJudgeFailureScenario(t, func(s *lineageScenario, failure *judgeFailure, submit func() *request) {
 		*failure = judgeFailure{err: &judge.TransientError{IsRateLimit: true, Cause: errors.New("status 429")}, sparesProbe: true}
 		pending := submit()
@@ -308,14 +306,12 @@ func TestOneJudgeTimeoutDoesNotEscalateABacklog(t *testing.T) {
 		s.runFor(5 * time.Second)
 		*failure = judgeFailure{}
 		if outcome := pending.waitForOutcome(time.Duration(s.log.Parameters.GetJudgeTimeoutMs())*time.Millisecond + commitDeadline); outcome != pb.Outcome_OUTCOME_COMMITTED {
-			violation = fmt.Errorf("the outcome is %v, although every repeated call would endorse the proposal", outcome)
+			s.failf("the outcome is %v, although every repeated call would endorse the proposal", outcome)
 		}
 	})
-	knownbug.ExpectFailure(t, "LF1", violation, "the outcome is OUTCOME_ESCALATED")
 }
 
 func TestOutageThatSlowProbesDetectLateEscalatesNothing(t *testing.T) {
-	var violation error
 	runJudgeFailureScenario(t, func(s *lineageScenario, failure *judgeFailure, submit func() *request) {
 		deadline := time.Duration(s.log.Parameters.GetDecisionDeadlineMs()) * time.Millisecond
 		*failure = judgeFailure{reason: pb.AbstentionReason_ABSTENTION_REASON_JUDGE_VERSION_MISMATCH, probeDelay: deadline * 2 / 5}
@@ -324,25 +320,40 @@ func TestOutageThatSlowProbesDetectLateEscalatesNothing(t *testing.T) {
 		s.runFor(2 * deadline)
 		*failure = judgeFailure{}
 		if outcome := pending.waitForOutcome(deadline); outcome != pb.Outcome_OUTCOME_COMMITTED {
-			violation = fmt.Errorf("the outcome is %v, expected a commit after the outage", outcome)
+			s.failf("the outcome is %v, expected a commit after the outage", outcome)
 		}
 	})
-	knownbug.ExpectFailure(t, "LG4", violation, "the outcome is OUTCOME_ESCALATED")
 }
 
 func TestCaseOnWhichAReturningLineageHangsEscalatesAtItsDeadline(t *testing.T) {
-	var violation error
+	t.Parallel()
+	// With the longer delay, the second call ends after the deadline.
+	for _, liveDelay := range []time.Duration{0, 15 * time.Second} {
+		t.Run(liveDelay.String(), func(t *testing.T) {
+			runJudgeFailureScenario(t, func(s *lineageScenario, failure *judgeFailure, submit func() *request) {
+				failure.err = errModelDown
+				pending := submit()
+				s.runFor(6 * time.Second)
+				pending.mayEscalate = true
+				*failure = judgeFailure{reason: pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT, sparesProbe: true, liveDelay: liveDelay}
+				callDuration := time.Duration(s.log.Parameters.GetJudgeTimeoutMs())*time.Millisecond + liveDelay
+				timeout := max(time.Duration(s.log.Parameters.GetDecisionDeadlineMs())*time.Millisecond, 2*callDuration) + commitDeadline
+				if outcome := pending.waitForOutcome(timeout); outcome != pb.Outcome_OUTCOME_ESCALATED || failure.liveCallCount != 2*len(s.lineage) {
+					s.failf("the outcome is %v after %d calls, expected an escalation after %d", outcome, failure.liveCallCount, 2*len(s.lineage))
+				}
+				*failure = judgeFailure{}
+			})
+		})
+	}
+}
+
+func TestProviderThatHangsForTenMinutesEscalatesNothing(t *testing.T) {
 	runJudgeFailureScenario(t, func(s *lineageScenario, failure *judgeFailure, submit func() *request) {
-		failure.err = errModelDown
+		failure.reason = pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT
 		pending := submit()
-		s.runFor(6 * time.Second)
-		pending.mayEscalate = true
-		*failure = judgeFailure{reason: pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT, sparesProbe: true, liveDelay: 15 * time.Second}
-		s.runFor(time.Duration(s.log.Parameters.GetDecisionDeadlineMs())*time.Millisecond + commitDeadline)
-		if pending.receipt == nil {
-			violation = errors.New("the proposal is pending after its deadline and a timeout of each repeated call")
-		}
+		s.runFor(10 * time.Minute)
+		s.checkOutageEntries(pb.Outcome_OUTCOME_OUTAGE)
 		*failure = judgeFailure{}
+		s.checkCommit(pending, time.Duration(s.log.Parameters.GetJudgeTimeoutMs())*time.Millisecond+commitDeadline, "")
 	})
-	knownbug.ExpectFailure(t, "LG5", violation, "pending after its deadline")
 }

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	"github.com/pilgrim-cloud/declog/judge"
 	"github.com/pilgrim-cloud/declog/justification"
@@ -79,14 +78,19 @@ func TestRestartAfterUncertifiedSnapshotsKeepsASnapshotAvailable(t *testing.T) {
 
 func TestRollingRestartDoesNotRepeatJudgeCalls(t *testing.T) {
 	const judgeLatency = 30 * time.Second
-	var violation error
 	runWithoutHeal(t, func(s *simulation) {
 		// node.judgeLatency draws each duration, so a repeated call could end before the longest first one.
 		var fixedLatency time.Duration
+		// The agents resume calls, which the tests of judge/remote show for the real ones.
+		endTimes := map[string]time.Duration{}
 		s.startClusterWithConfig(loadShippedCommitteeOfSize(4, "healthy"), func(p *process, config *replica.Config) {
 			startCall := config.Judge
 			config.Judge = func(c *justification.Case, done func(judge.Judgment, error)) {
-				p.RunAfter(fixedLatency, func() { startCall(c, done) })
+				callID := fmt.Sprint(p.validator, c.ProposalID)
+				if endTimes[callID] == 0 {
+					endTimes[callID] = s.now + fixedLatency
+				}
+				p.RunAfter(max(endTimes[callID]-s.now, 0), func() { startCall(c, done) })
 			}
 		})
 		fixedLatency = judgeLatency
@@ -102,8 +106,7 @@ func TestRollingRestartDoesNotRepeatJudgeCalls(t *testing.T) {
 		pending.waitForOutcome(judgeLatency + commitDeadline)
 		pending.checkOutcome(pb.Outcome_OUTCOME_COMMITTED, pb.EscalationReason_ESCALATION_REASON_UNSPECIFIED)
 		if latency, maxLatency := s.now-submittedAt, judgeLatency+3*time.Second; latency > maxLatency {
-			violation = fmt.Errorf("the commit took %v, expected at most %v", latency, maxLatency)
+			s.failf("the commit took %v, expected at most %v", latency, maxLatency)
 		}
 	})
-	knownbug.ExpectFailure(t, "R10", violation, "the commit took")
 }

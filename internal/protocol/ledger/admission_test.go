@@ -241,6 +241,6 @@ func TestFaultyRejectionsDoNotStartCooldown(t *testing.T) {
 	id := h.startVoting("first", "network")
 	h.queueVote(newSpan(0, 5), id, newRejection("/invented"))
 	h.queueVote(newSpan(5, 64), id, newAbstention(judgeTimeout))
-	h.requireDecision(h.runFor(30_000), escalated, pb.EscalationReason_ESCALATION_REASON_DEADLINE)
+	h.requireDecision(h.runFor(MaxDeadlineFactor*30_000), escalated, pb.EscalationReason_ESCALATION_REASON_DEADLINE)
 	requireEqual(t, "NeedsVotes", h.requirePending(h.admitProposal("second", "network")).NeedsVotes(), true)
 }

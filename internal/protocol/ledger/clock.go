@@ -137,7 +137,7 @@ func (l *Ledger) advanceTime(batch *Batch) {
 // isVoteClockRunning allows for F of the responsive weight to send heartbeats without voting, or to be silent to stop the clock.
 func (l *Ledger) isVoteClockRunning(d *domain) bool {
 	rule := d.Rule
-	return len(l.listAwaitedLineages(d)) == 0 && rule.SumWeight(l.responsive) >= min(rule.Threshold+rule.ByzantineWeight, rule.TotalWeight-rule.ByzantineWeight)
+	return len(l.listAwaitedLineages(d)) == 0 && rule.SumWeight(l.getWorkingJudges()) >= min(rule.Threshold+rule.ByzantineWeight, rule.TotalWeight-rule.ByzantineWeight)
 }
 
 // selectTimestamps returns the (t+1)-th largest latest timestamp, which t validators can neither raise nor stop,

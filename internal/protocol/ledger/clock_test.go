@@ -45,7 +45,7 @@ func TestDeadlineStartsAtAvailability(t *testing.T) {
 	id := h.admitProposal("key", "network")
 	h.runFor(9_000)
 	h.queueEvidence(id)
-	h.queueVote(everyone, id, newAbstention(judgeTimeout))
+	h.queueCaseFailure(everyone, id, judgeTimeout)
 	h.executeBlock(0)
 	h.runFor(29_999)
 	h.requireDecision(h.runFor(1), escalated, pb.EscalationReason_ESCALATION_REASON_DEADLINE)

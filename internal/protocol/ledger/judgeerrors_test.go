@@ -9,12 +9,45 @@ import (
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
+// queueCaseFailure queues an abstention with a failure notice.
+func (h *harness) queueCaseFailure(validators validatorset.Set, id signing.Digest, reason pb.AbstentionReason) {
+	h.queueStatement(validators, id, ballot.Statement{Vote: newAbstention(reason), Confirmations: []ballot.Confirmation{ballot.NewFailureNotice()}})
+}
+
+func TestProviderFailureNeitherEscalatesNorUsesAnAttempt(t *testing.T) {
+	h, failed := newHarness(t, allowOneAttempt), newSpan(0, 24) // No lineage is in an outage, but the threshold is out of reach.
+	id := h.startVoting("first", "network")
+	h.queueVote(everyone.Subtract(failed), id, newEndorsement(""))
+	h.queueVote(failed, id, newAbstention(judgeTimeout))
+	h.runFor(2 * h.Log.Parameters.GetDecisionDeadlineMs())
+	h.requirePending(id)
+	h.requireOutageEntries(h.reportUnusable(failed))
+	h.runFor(MaxDeadlineFactor * h.Log.Parameters.GetDecisionDeadlineMs())
+	h.queueVote(failed, h.requirePending(id).ID, newEndorsement(""))
+	h.requireDecision(h.reportUnusable(validatorset.Set{}), committed, 0)
+	requireEqual(t, "NeedsVotes", h.requirePending(h.admitProposal("second", "network")).NeedsVotes(), true)
+}
+
+func TestRepeatedCallOfAWorkingJudgeUsesAnAttempt(t *testing.T) {
+	h := newHarness(t, editParameters(func(p *pb.Parameters) { p.MaxAttemptsPerChange = 3 }))
+	notice := ballot.Statement{Confirmations: []ballot.Confirmation{ballot.NewRetryNotice()}}
+	first, second := h.startVoting("first", "network"), h.startVoting("second", "network")
+	h.queueStatement(newSpan(0, h.Log.ByzantineCount), first, notice)
+	h.executeBlock(10)
+	requireEqual(t, "MayRepeatDraw after f notices", h.ledger.MayRepeatDraw(second), true)
+	h.queueStatement(firstLineage, first, notice)
+	h.executeBlock(10)
+	requireEqual(t, "MayRepeatDraw of the counted proposal", h.ledger.MayRepeatDraw(first), true)
+	requireEqual(t, "MayRepeatDraw of another proposal", h.ledger.MayRepeatDraw(second), false)
+	requireEqual(t, "NeedsVotes", h.requirePending(h.admitProposal("third", "network")).NeedsVotes(), false)
+}
+
 func TestErrorsOfJudgesStartTheCooldown(t *testing.T) {
 	for _, reason := range []pb.AbstentionReason{pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE, pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT} {
 		h := newHarness(t, allowOneAttempt)
 		id := h.startVoting("first", "network")
 		h.queueVote(everyone.Subtract(firstLineage), id, newEndorsement(""))
-		h.queueVote(firstLineage, id, newAbstention(reason))
+		h.queueCaseFailure(firstLineage, id, reason)
 		h.requireDecision(h.runFor(30_000), escalated, pb.EscalationReason_ESCALATION_REASON_LINEAGE_MINIMUM)
 		requireEqual(t, "NeedsVotes after "+reason.String(), h.requirePending(h.admitProposal("second", "network")).NeedsVotes(), false)
 	}
@@ -26,7 +59,8 @@ func TestOutageOfAnotherLineageDoesNotExtendTheDeadline(t *testing.T) {
 	h.applyAction(h.signWaiver("lineage-7", dayMs))
 	id := h.startVoting("key", "network")
 	h.queueVote(everyone.Subtract(firstLineage).Subtract(lastLineage), id, newEndorsement(""))
-	h.queueVote(firstLineage.Union(lastLineage), id, newAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE))
+	h.queueCaseFailure(firstLineage, id, pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE)
+	h.queueVote(lastLineage, id, newAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE))
 	h.requireDecision(h.runFor(30_000), escalated, pb.EscalationReason_ESCALATION_REASON_DEADLINE)
 }
 

@@ -8,6 +8,14 @@ import (
 // A judge's error or timeout says nothing about a case until its validator sends a failure notice: the judge works, and yet fails on it.
 // Without that notice the validator still owes its verdict. With it, the validator has dissented. See journal/decisions/provider-failures.md.
 
+// getWorkingJudges returns the validators that keep a vote clock running.
+func (l *Ledger) getWorkingJudges() validatorset.Set {
+	if !l.getRules().RequiresFailureNotices {
+		return l.responsive
+	}
+	return l.responsive.Subtract(l.outage.unusable)
+}
+
 // findRepeatingValidators returns the validators that owe a verdict although their judges have failed.
 func (l *Ledger) findRepeatingValidators(p *proposal) validatorset.Set {
 	if !l.getRules().RequiresFailureNotices {
