@@ -33,6 +33,8 @@ func init() {
 			[]patch{{"internal/server/voting/judgefailures.go", "t.hasRepeatedDraw || !v.config", "!v.config"}},
 			simPackage, "TestCaseOnWhichAReturningLineageHangsEscalatesAtItsDeadline", "expected an escalation after",
 		},
+		buildClaimMutant("a proposal that the end of an epoch drops uses an attempt", "epoch.go", "l.hasUsedInterruptedDraw(p))", "!isDropped[p])",
+			"TestEpochEndsAtOnceAndCountsTheDroppedProposal", "NeedsVotes of a third draw"),
 		buildClaimMutant("a repeated draw uses an attempt", "judgefailures.go", "&& !wasCounted &&", "&& false && !wasCounted &&",
 			"TestRepeatedCallOfAWorkingJudgeUsesAnAttempt", "MayRepeatDraw of another proposal"),
 		buildClaimMutant("a missing report ends no outage", "outagereports.go", "if l.getRules().RequiresRecoveryReports {", "if false {",

@@ -5,8 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
-	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -31,19 +29,18 @@ func TestSlowNetworkStillCommits(t *testing.T) {
 }
 
 func TestSlowProposalDoesNotCloseAdmissionDuringAChange(t *testing.T) {
-	var violation error
 	runWithoutHeal(t, func(s *simulation) {
 		s.startGrowingCluster(loadShippedCommitteeOfSize(4, "healthy"), 0)
 		restoreJudges := applyFault(s.nodes, func(n *node) { n.judgeLatency = 50 * time.Second }, func(n *node) { n.judgeLatency = 0 })
-		s.submit(requestOptions{})
+		slow := s.submit(requestOptions{})
 		s.runFor(time.Second)
 		restoreJudges()
-		change := &pb.Operation{Body: &pb.Operation_SetParameters{SetParameters: &pb.Parameters{CooldownMs: 2 * s.log.Parameters.GetCooldownMs()}}}
-		s.operator.submitChange(require.Value(s.operator.state.DraftChange("simulation", change)))
+		s.changeCooldown()
 		s.runUntilEpochEnds(s.nodes[1])
 		if outcome := s.submit(requestOptions{}).waitForOutcome(commitDeadline); outcome != pb.Outcome_OUTCOME_COMMITTED {
-			violation = fmt.Errorf("the outcome is %v, expected a commit within %v of the change", outcome, commitDeadline)
+			s.failf("the outcome is %v, expected a commit within %v of the change", outcome, commitDeadline)
 		}
+		slow.waitForOutcome(commitDeadline)
+		slow.checkOutcome(pb.Outcome_OUTCOME_COMMITTED, pb.EscalationReason_ESCALATION_REASON_UNSPECIFIED)
 	})
-	knownbug.ExpectFailure(t, "P24", violation, "the outcome is OUTCOME_UNSPECIFIED")
 }

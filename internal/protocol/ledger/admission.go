@@ -45,7 +45,7 @@ func (l *Ledger) CheckAdmission(signed *pb.SignedProposal, proposalID signing.Di
 	if err := l.checkKey(signed.GetProposal(), proposalID, signing.HashIdempotencyKey(signed.GetProposal())); err != nil {
 		return err
 	}
-	if err := l.checkAdmitting(); err != nil {
+	if err := cmp.Or(l.checkAdmitting(), l.checkResubmittable(signed.GetProposal().GetChange())); err != nil {
 		return err
 	}
 	if err := l.checkThrottle(signed.GetProposal()); err != nil {
@@ -166,7 +166,7 @@ func (l *Ledger) admitAttempt(ordered *BatchAttempt, candidate *candidate, posit
 	}
 
 	if p == nil {
-		if err := l.checkThrottle(signed.GetProposal()); err != nil {
+		if err := cmp.Or(l.checkThrottle(signed.GetProposal()), l.checkResubmittable(signed.GetProposal().GetChange())); err != nil {
 			return err
 		}
 		p = l.createProposal(candidate, ordered, position)

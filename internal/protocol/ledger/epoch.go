@@ -26,8 +26,32 @@ func (e *EpochError) Error() string { return fmt.Sprintf("snapshot belongs to ep
 // IsEpochEnding reports whether a membership change is ordered.
 func (l *Ledger) IsEpochEnding() bool { return l.drain != nil || l.successor != nil }
 
-// IsDraining reports whether a membership change has closed admission.
-func (l *Ledger) IsDraining() bool { return l.IsEpochEnding() && !l.isDrainPostponed() }
+// IsDraining reports whether a membership change has closed admission for all proposals.
+func (l *Ledger) IsDraining() bool {
+	return l.successor != nil || l.drain != nil && !l.allowsResubmission(0, 1) && !l.isDrainPostponed()
+}
+
+// allowsResubmission reports whether a change with these counts would take votes again on all its undecided proposals, after each has used an attempt.
+func (l *Ledger) allowsResubmission(cooldownCount, undecidedCount uint32) bool {
+	return l.getRules().DropsProposalsAtEpochEnd && cooldownCount+2*undecidedCount <= l.log.Parameters.GetMaxAttemptsPerChange()
+}
+
+// isLeftToNextEpoch reports whether the end of the epoch drops the proposal instead of waiting for it. Its client then submits it
+// again, and the continuing validators resume their judge calls. See journal/decisions/epoch-changes.md.
+func (l *Ledger) isLeftToNextEpoch(p *proposal) bool {
+	return !p.isCanary && l.allowsResubmission(l.cooldown.getCount(p.changeID), l.drawsByChange[p.changeID])
+}
+
+// checkResubmittable refuses a new proposal of the change if the end of the epoch would have to wait for it.
+func (l *Ledger) checkResubmittable(change *pb.Change) error {
+	if l.drain == nil || !l.allowsResubmission(0, 1) { // Otherwise IsDraining applies.
+		return nil
+	}
+	if changeID := signing.HashEncodedChange(signing.Marshal(change)); !l.allowsResubmission(l.cooldown.getCount(changeID), l.drawsByChange[changeID]+1) {
+		return ErrEpochEnding
+	}
+	return nil
+}
 
 // isDrainPostponed keeps admission open, for at most the decision deadline, while a pending proposal waits for the end of a lineage outage.
 func (l *Ledger) isDrainPostponed() bool {
@@ -44,7 +68,7 @@ func (l *Ledger) isDrainPostponed() bool {
 		}
 		for _, timers := range []*linkedList[proposal]{&d.judgeTimers, &d.deadlineTimers} {
 			for p := range timers.listValues() {
-				if !p.isCanary {
+				if !p.isCanary && !l.isLeftToNextEpoch(p) {
 					return true
 				}
 			}
@@ -81,8 +105,8 @@ func (l *Ledger) advanceDrain() {
 	l.drain, l.successor, l.suspensions = nil, next.Log.Version, next.Suspensions
 }
 
-// delaysEpochEnd reports whether a pending proposal may still be decided by its votes. Admission is closed meanwhile.
-// At peak load some proposal is always waiting for its deadline with all votes in, and would close it for that long.
+// delaysEpochEnd reports whether a pending proposal that cannot be submitted again may still be decided by its votes.
+// One that waits for its deadline with all votes in would delay the change for that long.
 func (l *Ledger) delaysEpochEnd(drainMs int64) bool {
 	if drainMs >= l.log.Parameters.GetDecisionDeadlineMs() {
 		return false
@@ -91,6 +115,7 @@ func (l *Ledger) delaysEpochEnd(drainMs int64) bool {
 		switch {
 		case p.isCanary:
 			// A canary authorizes nothing, and would wait half the judge timeout for the last f votes.
+		case l.isLeftToNextEpoch(p):
 		case p.available == nil:
 			// Dropping the attempt leaves no entry, so its client can retry with the next committee.
 			if drainMs < l.log.Parameters.GetLeaderTimeoutMs() {
@@ -123,11 +148,15 @@ func (l *Ledger) expectsVotes(p *proposal) bool {
 	})
 }
 
-// closeProposals escalates the available proposals and forgets the others, so that no vote outlives its committee.
+// closeProposals escalates the available proposals that cannot be submitted again and forgets the others, so that no vote outlives its committee.
 func (l *Ledger) closeProposals() {
 	l.authenticateOlderThan(0)
+	isDropped := map[*proposal]bool{}
+	for _, p := range l.pending { // Each removal changes the counts of its change.
+		isDropped[p] = l.isLeftToNextEpoch(p)
+	}
 	for _, p := range l.listProposals() {
-		if p.available == nil {
+		if p.available == nil || isDropped[p] {
 			l.removeProposal(p, l.hasUsedInterruptedDraw(p))
 			continue
 		}

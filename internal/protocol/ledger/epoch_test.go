@@ -63,7 +63,7 @@ func (h *harness) enterNextEpoch(result *Result) {
 }
 
 func TestDrainDecidesPendingProposalsAndAdmitsOnlySuspensions(t *testing.T) {
-	h := newHarness(t, editParameters(func(parameters *pb.Parameters) { parameters.SnapshotIntervalBlocks = 2 }))
+	h := newHarness(t, editParameters(func(parameters *pb.Parameters) { parameters.SnapshotIntervalBlocks = 2 }), allowOneAttempt)
 	pending := h.startVoting("pending", "a")
 	h.orderReplacement()
 	h.requireIgnored(1, h.newAttempt(newProposal("late", "b"), 60_000), ErrEpochEnding)
@@ -82,6 +82,37 @@ func TestDrainDecidesPendingProposalsAndAdmitsOnlySuspensions(t *testing.T) {
 	require.ErrorIs(t, next.CheckAdmission(h.entries[1].Entry.GetDecision().GetSignedProposal(), h.entries[1].ProposalID), ErrDuplicateKey)
 }
 
+func TestEpochEndsAtOnceAndCountsTheDroppedProposal(t *testing.T) {
+	h := newHarness(t, editParameters(func(parameters *pb.Parameters) { parameters.MaxAttemptsPerChange = 2 }))
+	h.queueVote(newSpan(0, 32), h.startVoting("pending", "a"), newEndorsement(""))
+	h.queueAction(1, h.draftReplacement())
+	result := h.executeBlock(0)
+	requireEqual(t, "entry count", len(result.Entries), 1)
+	h.enterNextEpoch(result)
+	h.Validators[0] = genesistest.DeriveKey("joining")
+
+	retry := h.startVoting("pending", "a")
+	requireEqual(t, "NeedsVotes of a third draw", h.requirePending(h.admitProposal("third", "a")).NeedsVotes(), false)
+	h.queueVote(newSpan(32, 64), retry, newEndorsement(""))
+	requireEqual(t, "entry count without the votes of the old epoch", len(h.executeBlock(0).Entries), 0)
+	h.queueVote(newSpan(0, 32), retry, newEndorsement(""))
+	h.requireDecision(h.executeBlock(0), committed, 0)
+}
+
+func TestEpochWaitsOnlyForALastAttemptAndAdmitsOtherChanges(t *testing.T) {
+	h := newHarness(t, editParameters(func(parameters *pb.Parameters) { parameters.MaxAttemptsPerChange = 2 }))
+	first, second := h.startVoting("first", "a"), h.startVoting("second", "a")
+	h.orderReplacement()
+	h.startVoting("other", "b")
+	last := h.newAttempt(newProposal("last", "b"), 60_000)
+	require.ErrorIs(t, h.checkAdmission(last), ErrEpochEnding)
+	h.requireIgnored(1, last, ErrEpochEnding)
+	h.queueVote(everyone, first, newEndorsement(""))
+	h.queueVote(everyone, second, newEndorsement(""))
+	requireEqual(t, "entry count", len(h.executeBlock(0).Entries), 3)
+	requireEqual(t, "next epoch", h.ledger.GetNextMembership().GetEpoch(), 2)
+}
+
 // queueUndecidedVotes leaves the proposal two endorsements short of q. Validator 0 has yet to vote, and validator 63 is unresponsive.
 func (h *harness) queueUndecidedVotes(id signing.Digest) {
 	h.online.Remove(63)
@@ -91,7 +122,7 @@ func (h *harness) queueUndecidedVotes(id signing.Digest) {
 }
 
 func TestDrainWaitsNeitherForDeadlinesNorForMissingEvidence(t *testing.T) {
-	h := newHarness(t)
+	h := newHarness(t, allowOneAttempt)
 	undecidable := h.startVoting("undecidable", "a")
 	h.queueUndecidedVotes(undecidable)
 	h.admitProposal("without evidence", "b")
@@ -107,7 +138,7 @@ func TestDrainWaitsNeitherForDeadlinesNorForMissingEvidence(t *testing.T) {
 }
 
 func TestNextEpochResolvesAnEscalationOfTheDrain(t *testing.T) {
-	h := newHarness(t)
+	h := newHarness(t, allowOneAttempt)
 	undecidable := h.startVoting("undecidable", "a")
 	h.queueUndecidedVotes(undecidable)
 	h.orderReplacement()
@@ -160,7 +191,7 @@ func TestFaultyValidatorDoesNotDelayTheDrain(t *testing.T) {
 		"unconfirmed citation": func(h *harness, id signing.Digest) { h.queueVote(newSpan(0, 1), id, newEndorsement("/invented")) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			h := newHarness(t, useDefaultTimeouts)
+			h := newHarness(t, useDefaultTimeouts, allowOneAttempt)
 			id := h.startVoting("divided", "a")
 			h.queueVote(newSpan(1, 64).Subtract(firstLineageAbstainers), id, newEndorsement(""))
 			h.queueVote(firstLineageAbstainers, id, newAbstention(pb.AbstentionReason_ABSTENTION_REASON_UNCERTAIN))
@@ -184,7 +215,7 @@ func (h *harness) runUntilEpochEnd(timeoutMs int64) {
 
 func TestDrainWaitsForSlowJudges(t *testing.T) {
 	const latencyMs = 10_000
-	h := newHarness(t, useDefaultTimeouts)
+	h := newHarness(t, useDefaultTimeouts, allowOneAttempt)
 	id := h.startVoting("slow", "a")
 	h.queueVote(everyone.Subtract(firstLineage), id, newEndorsement(""))
 	h.orderReplacement()
@@ -198,7 +229,7 @@ func TestDrainWaitsForSlowJudges(t *testing.T) {
 }
 
 func newHarnessWithAWaitingDeletion(t *testing.T) *harness {
-	h := newHarness(t, useDefaultTimeouts)
+	h := newHarness(t, useDefaultTimeouts, allowOneAttempt)
 	h.executeBlock(0)
 	h.applyAction(h.signWaiver("lineage-7", dayMs, "access", "firewall"))
 	deletion := newProposal("waiting", "a")
@@ -238,7 +269,7 @@ func TestDomainInAnOutageDoesNotCloseAdmissionForTheOthers(t *testing.T) {
 }
 
 func TestOverdueProposalDoesNotReopenAdmissionDuringAChange(t *testing.T) {
-	h := newHarness(t, useDefaultTimeouts)
+	h := newHarness(t, useDefaultTimeouts, allowOneAttempt)
 	h.startVoting("earlier", "a")
 	h.orderReplacement()
 	h.runFor(2 * h.Log.Parameters.GetResponsiveWindowMs())

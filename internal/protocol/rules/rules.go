@@ -46,6 +46,8 @@ type Rules struct {
 	RequiresRecoveryReports bool
 	// RequiresFailureNotices takes a judge's error or timeout as an answer only after its validator has attributed it to the case.
 	RequiresFailureNotices bool
+	// DropsProposalsAtEpochEnd ends an epoch without a decision on the proposals whose retries the next one would put to a vote.
+	DropsProposalsAtEpochEnd bool
 
 	// IgnoresOrphanReports admits no orphaned attempt, because no verdict is released before its attempt is finalized.
 	IgnoresOrphanReports bool
@@ -96,8 +98,9 @@ func buildRules(version int) Rules {
 
 		HasOnlySignedWaivers: version >= 4,
 
-		RequiresRecoveryReports: version >= 4,
-		RequiresFailureNotices:  version >= 4,
+		RequiresRecoveryReports:  version >= 4,
+		RequiresFailureNotices:   version >= 4,
+		DropsProposalsAtEpochEnd: version >= 4,
 
 		IgnoresOrphanReports:   version >= 4,
 		CountsInterruptedDraws: version >= 4,
