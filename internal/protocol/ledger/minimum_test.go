@@ -29,7 +29,7 @@ func TestMissedMinimumWaitsWhileVotesCanCome(t *testing.T) {
 	} {
 		h := newHarness(t)
 		id := h.startWithoutFirstLineage("one endorsement")
-		h.queueVote(firstLineage, id, newAbstention(reason))
+		h.queueCaseFailure(firstLineage, id, reason)
 		h.queueVote(validatorset.New(0), id, newEndorsement(""))
 		h.runFor(deadlineMs - 5_001)
 		decision := h.requireDecision(h.runFor(1), escalated, lineageMinimum)
