@@ -173,7 +173,9 @@ func (e *endpoint) checkHealth(now time.Time) {
 
 // completeRecovery repeats the calls from before the recovery if the endpoint has lost a probe, and otherwise takes them off their connections.
 func (e *endpoint) completeRecovery() {
-	hasLostProbe := e.hasLostProbe || len(e.probes) > 0 && e.probeStartedAt.Sub(e.probes[0].startedAt) >= recoveryProbeInterval
+	// A probe is lost if it has taken more than twice as long as a later one.
+	hasLostProbe := e.hasLostProbe ||
+		len(e.probes) > 0 && e.probeStartedAt.Sub(e.probes[0].startedAt) >= probeSlack/2+e.probeEndedAt.Sub(e.probeStartedAt)
 	if hasLostProbe {
 		e.interruptCalls(errLost, func(c *call) bool { return c.startedAt.Before(e.recoveredAt) })
 		e.cancelProbes(e.recoveredAt)

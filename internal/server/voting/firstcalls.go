@@ -94,7 +94,8 @@ func (v *Voter) forgetCall(t *task) {
 	if v.findOwnCall(t) != nil {
 		delete(v.firstCalls.byProposal, t.proposalID)
 	}
-	if t.judging != nil && v.config.CancelJudge != nil {
+	// The next epoch resumes the calls on the proposals that the last block of this one has dropped.
+	if t.judging != nil && v.config.CancelJudge != nil && v.config.Speculative.GetNextMembership() == nil {
 		v.config.CancelJudge(t.judging)
 	}
 }
