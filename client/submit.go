@@ -246,7 +246,7 @@ func (s *submission) sendIfNeeded(ctx context.Context, target *endpoint, silent 
 		return nil, err
 	case response.GetCertificate() != nil:
 		return s.client.verifyProposalCertificate(response.GetCertificate(), s.proposalID)
-	case response.GetState() == pb.ProposalState_PROPOSAL_STATE_STORED && s.detach:
+	case response.GetState() == pb.ProposalState_PROPOSAL_STATE_STORED && s.detach && !response.GetMayBeDropped():
 		return nil, newPendingClaim(s.proposalID)
 	case response.GetState() == pb.ProposalState_PROPOSAL_STATE_STORED:
 		pool.endRefusalStreaks(silent...)

@@ -33,6 +33,11 @@ func init() {
 			[]patch{{"internal/server/voting/judgefailures.go", "t.hasRepeatedDraw || !v.config", "!v.config"}},
 			simPackage, "TestCaseOnWhichAReturningLineageHangsEscalatesAtItsDeadline", "expected an escalation after",
 		},
+		mutant{
+			"the end of an epoch drops no detached proposal",
+			[]patch{{"internal/protocol/ledger/epoch.go", "&& !p.isDetached() &&", "&&"}},
+			simPackage, "TestChangeEscalatesProposalsThatCannotBeDecided", "the log has no decision",
+		},
 		buildClaimMutant("a proposal that the end of an epoch drops uses an attempt", "epoch.go", "l.hasUsedInterruptedDraw(p))", "!isDropped[p])",
 			"TestEpochEndsAtOnceAndCountsTheDroppedProposal", "NeedsVotes of a third draw"),
 		buildClaimMutant("a repeated draw uses an attempt", "judgefailures.go", "&& !wasCounted &&", "&& false && !wasCounted &&",

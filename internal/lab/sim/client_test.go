@@ -58,6 +58,7 @@ type request struct {
 	// endorsedBy and rejectedBy hold the validators whose judges gave that verdict at any time.
 	endorsedBy, rejectedBy validatorset.Set
 	isStored               bool
+	isDecisionPromised     bool
 	hasKeyConflict         bool
 	// receipt is the first verified one.
 	receipt   *pb.Certificate
@@ -140,7 +141,7 @@ func (r *request) String() string {
 }
 
 func (r *request) isAnswered() bool {
-	return r.receipt != nil || r.hasKeyConflict || r.isDetached && r.isStored
+	return r.receipt != nil || r.hasKeyConflict || r.isDetached && r.isDecisionPromised
 }
 
 func (r *request) recordVerdict(validator int, verdict pb.Verdict) {
@@ -158,7 +159,7 @@ func (r *request) buildMessage() *pb.SubmitRequest {
 	if r.signed.GetExpiresAtMs() < nowMs+validityMs/2 {
 		r.signed = r.fixture.SignProposal(r.proposal, nowMs+validityMs)
 	}
-	return &pb.SubmitRequest{SignedProposal: r.signed, Evidence: r.source.Bundle.GetEvidence()}
+	return &pb.SubmitRequest{SignedProposal: r.signed, Evidence: r.source.Bundle.GetEvidence(), Detach: r.isDetached}
 }
 
 // sendAttempt submits to the next node. Earlier attempts stay outstanding, and every answer is checked.
@@ -216,7 +217,10 @@ func (r *request) sendAttempt() {
 		}
 		submission.Reservation, submission.QueueTime = reservation, r.now-receivedAt
 		p.replica.GetIngress().Submit(submission, ingress.Waiter{
-			OnStored: func() { r.isStored = r.isStored || !p.isByzantine },
+			OnStored: func() {
+				r.isStored = r.isStored || !p.isByzantine
+				r.isDecisionPromised = r.isDecisionPromised || !p.isByzantine && !p.replica.MayDropProposal(r.proposalID)
+			},
 			// The API reads the receipt outside the loop.
 			OnDone: func(index uint64, err error) { p.RunAfter(0, func() { handleAnswer(index, err) }) },
 		})

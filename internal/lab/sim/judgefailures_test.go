@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -63,6 +64,19 @@ func runJudgeFailureScenario(t *testing.T, script func(s *lineageScenario, failu
 		s.runFor(time.Second)
 		script(s, failure, func() *request { return s.submit(requestOptions{Options: workload.Options{Domain: domains.Firewall}}) })
 	})
+}
+
+// limitCallDuration is an agent that gives up on a case after timeout.
+func (p *process) limitCallDuration(startCall voting.JudgeFunc, timeout time.Duration) voting.JudgeFunc {
+	return func(c *justification.Case, done func(judge.Judgment, error)) {
+		var once sync.Once
+		startCall(c, func(judgment judge.Judgment, err error) { once.Do(func() { done(judgment, err) }) })
+		p.RunAfter(timeout, func() {
+			once.Do(func() {
+				done(judge.Judgment{Vote: judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT)}, nil)
+			})
+		})
+	}
 }
 
 func TestReturningLineageJudgesTheProposalsThatWaited(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/lab/adversary"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
+	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -151,9 +152,12 @@ func (liar *node) sendOverdueBallot(receivers []*node, sequence uint64, byteCoun
 func TestIdleLogKeepsRealTimeWithFewBlocks(t *testing.T) {
 	const deadline = 30 * time.Second
 	runScenario(t, func(s *simulation) {
-		s.startClusterWithConfig(committee{validatorCount: 7, byzantineCount: 1}, editParameters(func(parameters *pb.Parameters) {
-			parameters.JudgeTimeoutMs, parameters.DecisionDeadlineMs = deadline.Milliseconds(), deadline.Milliseconds()
-		}))
+		s.startClusterWithConfig(committee{validatorCount: 7, byzantineCount: 1}, func(p *process, config *replica.Config) {
+			editParameters(func(parameters *pb.Parameters) {
+				parameters.JudgeTimeoutMs, parameters.DecisionDeadlineMs = deadline.Milliseconds(), deadline.Milliseconds()
+			})(p, config)
+			config.Judge = p.limitCallDuration(config.Judge, deadline/2)
+		})
 		s.runFor(5500 * time.Millisecond)
 		// Five rounds of 20 ms, and two for the submission and the receipt.
 		if latency := s.measureLatencies(s.nodes, time.Second, time.Second)[0]; latency > 140*time.Millisecond {

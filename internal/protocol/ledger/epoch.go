@@ -39,7 +39,23 @@ func (l *Ledger) allowsResubmission(cooldownCount, undecidedCount uint32) bool {
 // isLeftToNextEpoch reports whether the end of the epoch drops the proposal instead of waiting for it. Its client then submits it
 // again, and the continuing validators resume their judge calls. See journal/decisions/epoch-changes.md.
 func (l *Ledger) isLeftToNextEpoch(p *proposal) bool {
-	return !p.isCanary && l.allowsResubmission(l.cooldown.getCount(p.changeID), l.drawsByChange[p.changeID])
+	return !p.isCanary && !p.isDetached() && l.allowsResubmission(l.cooldown.getCount(p.changeID), l.drawsByChange[p.changeID])
+}
+
+// IsDetached reports whether the proposal is available, and its client does not wait for the decision.
+func (l *Ledger) IsDetached(proposalID signing.Digest) bool {
+	p := l.pending[proposalID]
+	return p != nil && p.isDetached()
+}
+
+func (p *proposal) isDetached() bool { return p.available != nil && p.available.Header.GetDetached() }
+
+// checkDetachable refuses a detached attempt while the epoch ends, which would have to wait for it.
+func (l *Ledger) checkDetachable(attempt *pb.Attempt) error {
+	if l.drain != nil && attempt.GetDetached() {
+		return ErrEpochEnding
+	}
+	return nil
 }
 
 // checkResubmittable refuses a new proposal of the change if the end of the epoch would have to wait for it.

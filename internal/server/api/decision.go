@@ -68,6 +68,13 @@ func (s *service) adviseSubmitter(ctx context.Context, request *pb.GetDecisionRe
 			return nil, err
 		}
 	}
+	if response.GetState() == pb.ProposalState_PROPOSAL_STATE_STORED {
+		if response.MayBeDropped, err = callOnLoop(ctx, backend, func(done func(bool, error)) {
+			done(backend.Replica.MayDropProposal(signing.Digest(request.GetProposalId())), nil)
+		}); err != nil {
+			return nil, err
+		}
+	}
 	if response.GetState() < pb.ProposalState_PROPOSAL_STATE_STORED {
 		err := backend.Replica.GetIngress().CheckClient(getCaller(ctx).client.Name)
 		if overload, isOverload := errors.AsType[*load.OverloadError](err); isOverload {

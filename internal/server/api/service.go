@@ -70,7 +70,11 @@ func (s *service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 	result, err := callOnLoop(ctx, backend, func(done func(outcome, error)) {
 		waiter := ingress.Waiter{OnDone: func(index uint64, err error) { done(outcome{isDecided: true, index: index}, err) }}
 		if detach {
-			waiter.OnStored = func() { done(outcome{}, nil) }
+			waiter.OnStored = func() {
+				if !backend.Replica.MayDropProposal(proposalID) { // Otherwise the call waits for the decision.
+					done(outcome{}, nil)
+				}
+			}
 		}
 		submission.QueueTime = time.Since(queuedAt)
 		cancel = backend.Replica.GetIngress().Submit(submission, waiter)
