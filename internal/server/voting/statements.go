@@ -63,7 +63,7 @@ func (v *Voter) TakeStatements(sequence uint64, maxBytes int) []ballot.Statement
 			Stored: isShardDurable && !t.sent.Stored, Checked: t.isChecked && !t.sent.Checked && v.admitItems(t),
 		}
 		if t.vote != t.sent.Vote {
-			statement.Vote = t.vote
+			statement.Vote, statement.SharedRationale = t.vote, t.sharedRationale
 		}
 		size := statement.GetMaxSize()
 		if size > maxBytes || !v.config.Syncer.IsSynced(t.voteSyncNumber) {
