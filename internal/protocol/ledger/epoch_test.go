@@ -85,11 +85,10 @@ func TestDrainDecidesPendingProposalsAndAdmitsOnlySuspensions(t *testing.T) {
 func TestEpochEndsAtOnceAndCountsTheDroppedProposal(t *testing.T) {
 	h := newHarness(t, editParameters(func(parameters *pb.Parameters) { parameters.MaxAttemptsPerChange = 2 }))
 	h.queueVote(newSpan(0, 32), h.startVoting("pending", "a"), newEndorsement(""))
-	h.queueAction(1, h.draftReplacement())
+	h.queueAction(1, h.draftChange(&pb.Operation{Body: &pb.Operation_SetParameters{SetParameters: &pb.Parameters{CooldownMs: dayMs}}}))
 	result := h.executeBlock(0)
 	requireEqual(t, "entry count", len(result.Entries), 1)
 	h.enterNextEpoch(result)
-	h.Validators[0] = genesistest.DeriveKey("joining")
 
 	retry := h.startVoting("pending", "a")
 	requireEqual(t, "NeedsVotes of a third draw", h.requirePending(h.admitProposal("third", "a")).NeedsVotes(), false)
