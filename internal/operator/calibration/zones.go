@@ -61,13 +61,16 @@ func (a *Accumulator) addZoneStages(rule *policy.Rule) (hasPassed bool) {
 // findZoneStage returns the zone's stage with the largest useful slack. It returns nil if no stage can commit
 // without the zone, or if q is no higher than that stage's threshold.
 func (a *Accumulator) findZoneStage(rule *policy.Rule, zone policy.Zone) *pb.ZoneStage {
-	if len(a.validators)-zone.Members.Count() < signing.GetQuorumSize(len(a.validators)) {
+	spareCount := len(a.validators) - zone.Members.Count() - signing.GetQuorumSize(len(a.validators))
+	if spareCount < 0 {
 		return nil
 	}
 	members, memberWeight := a.getRemainder(zone), a.weights.GetMaxValidatorWeight()
 	weight, panelWeight := rule.SumWeight(members), uint64(defaultPanelShare*float64(rule.TotalWeight))
-	// The slack is that of a default widening step of this weight, and covers at least the judges' own errors.
-	slack := max(interpolateSlack(rule, panelWeight/spareDivisor, weight-min(panelWeight, weight), rule.TotalWeight-panelWeight), a.measureErrorSlack([]validatorset.Set{members}))
+	// The slack is that of a default widening step of this weight, and covers at least the judges' own errors
+	// together with as many silent liars as ordering then tolerates.
+	liarWeight := uint64(min(a.byzantineCount, spareCount)) * memberWeight
+	slack := max(interpolateSlack(rule, panelWeight/spareDivisor, weight-min(panelWeight, weight), rule.TotalWeight-panelWeight), a.measureErrorSlack([]validatorset.Set{members})+liarWeight)
 	for ; weight < rule.Threshold+slack; slack -= min(memberWeight, slack) {
 		source := &pb.ZoneStage{Members: members.Encode(), Slack: slack}
 		if _, err := rule.DecodeZoneStage(source); err == nil {
