@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/governance"
+	"github.com/pilgrim-cloud/declog/internal/net/survey"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -88,14 +88,9 @@ func collectEndpoints(ctx context.Context, source Source, timeout time.Duration)
 	defer cancel()
 	addresses := source.GetEndpoints()
 	endpoints := make([]Endpoint, len(addresses))
-	var group sync.WaitGroup
-	for index, address := range addresses {
-		group.Go(func() {
-			status, err := source.GetStatus(ctx, index)
-			endpoints[index] = Endpoint{address, status, err}
-		})
+	for index, result := range survey.CollectResults(ctx, len(addresses), survey.MinGracePeriod, source.GetStatus) {
+		endpoints[index] = Endpoint{addresses[index], result.Value, result.Err}
 	}
-	group.Wait()
 	return endpoints
 }
 
@@ -146,16 +141,16 @@ func (c *Cluster) ListProblems() []string {
 	// A client's configuration can omit validators, which may then be ready.
 	unlistedCount := max(c.Log.Committee.GetSize()-len(c.Endpoints), 0)
 	if quorumSize := c.Log.Committee.GetQuorumSize(); c.ReadyCount == 0 {
-		problems = append(problems, "no validator is ready")
+		problems = append(problems, "no validator is ready; next step: "+quorumStep)
 	} else if c.ReadyCount+unlistedCount < quorumSize {
-		problems = append(problems, fmt.Sprintf("%d validators are reachable and ready, and ordering needs %d", c.ReadyCount, quorumSize))
+		problems = append(problems, fmt.Sprintf("%d validators are reachable and ready, and ordering needs %d; next step: %s", c.ReadyCount, quorumSize, quorumStep))
 	}
 	if c.Report == nil {
 		return append(problems, fmt.Sprintf("the state of the domains is unknown: %v", c.Err))
 	}
 	for _, domain := range c.Report.Domains {
 		if domain.State != DomainActive {
-			problems = append(problems, fmt.Sprintf("domain %s cannot commit (%s): %s", domain.Name, domain.State, domain.Cause))
+			problems = append(problems, fmt.Sprintf("domain %s cannot commit (%s): %s; next step: %s", domain.Name, domain.State, domain.Cause, domain.NextStep))
 		}
 	}
 	return append(problems, c.listArchiveProblems()...)
@@ -163,11 +158,15 @@ func (c *Cluster) ListProblems() []string {
 
 // ListWarnings returns what weakens the guarantees of the commits that do occur.
 func (c *Cluster) ListWarnings() []string {
-	warnings := append([]string{}, c.listLossWarnings()...)
+	warnings := append([]string{}, slices.Concat(c.listLossWarnings(), c.listZoneWarnings())...)
 	addWarning := func(format string, arguments ...any) { warnings = append(warnings, fmt.Sprintf(format, arguments...)) }
 	outages := c.Reference.GetOutage()
 	for _, outage := range outages.GetOutages() {
-		addWarning("lineage %s has an outage (entry %d); a domain that waits goes on without its veto after `declog governance waive %[1]s`", outage.GetLineage(), outage.GetEntryIndex())
+		advice := ""
+		if c.Report != nil && slices.ContainsFunc(c.Report.Domains, func(domain Domain) bool { return domain.sufficientWaiver == outage.GetLineage() }) {
+			advice = fmt.Sprintf("; a domain that waits goes on without its veto after `declog governance waive %s`", outage.GetLineage())
+		}
+		addWarning("lineage %s has an outage (entry %d)%s", outage.GetLineage(), outage.GetEntryIndex(), advice)
 	}
 	if waiver := outages.GetWaiver(); waiver.GetLineage() != "" {
 		addWarning("operators have waived lineage %s until %s", waiver.GetLineage(), formatTime(waiver.GetExpiresAtMs()))

@@ -1,6 +1,7 @@
 package health
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
 // States of a Domain. Only DomainActive commits. docs/operations/monitoring.md defines them.
@@ -32,8 +34,9 @@ var DomainStates = []string{
 type Domain struct {
 	Name  string `json:"name"`
 	State string `json:"state"`
-	// Cause explains any state but DomainActive.
+	// Cause explains any state but DomainActive, and NextStep says what ends it.
 	Cause       string `json:"cause,omitempty"`
+	NextStep    string `json:"next_step,omitempty"`
 	Threshold   uint64 `json:"threshold"`
 	TotalWeight uint64 `json:"total_weight"`
 	// Margin is the largest weight by which the usable validators that the domain has not excluded exceed the threshold of a stage.
@@ -45,7 +48,10 @@ type Domain struct {
 	ZeroMinimumLineages []string `json:"zero_minimum_lineages,omitempty"`
 	ProfileExpiresAtMs  int64    `json:"profile_expires_at_ms,omitempty"`
 
-	usableWeight uint64
+	// usable omits the validators that the domain has excluded.
+	usable validatorset.Set
+	// sufficientWaiver is the result of findSufficientWaiver.
+	sufficientWaiver string
 }
 
 func (a assessor) assessDomain(source *genesis.Domain) Domain {
@@ -57,7 +63,7 @@ func (a assessor) assessDomain(source *genesis.Domain) Domain {
 	}
 	if rule := source.Rule; rule != nil {
 		domain.Threshold, domain.TotalWeight, domain.ProfileExpiresAtMs = rule.Threshold, rule.TotalWeight, rule.Profile.GetExpiresAtMs()
-		domain.usableWeight, domain.Margin = rule.SumWeight(usable), rule.GetMargin(usable)
+		domain.usable, domain.Margin = usable, rule.GetMargin(usable)
 		domain.ZeroMinimumLineages = rule.ListZeroMinimums()
 		for index, lineage := range rule.Lineages {
 			minimum := rule.Profile.GetLineages()[index].GetMinimum()
@@ -67,10 +73,12 @@ func (a assessor) assessDomain(source *genesis.Domain) Domain {
 				domain.BlockingLineages = append(domain.BlockingLineages, lineage.Name)
 			}
 		}
+		domain.sufficientWaiver = findSufficientWaiver(domain, rule)
 	}
-	domain.State, domain.Cause = a.selectState(domain, source.Rule)
+	domain.State, domain.Cause, domain.NextStep = a.selectState(domain, source.Rule)
 	if obligation := a.findUnattestable(source); obligation != nil && domain.State == DomainActive {
 		domain.State, domain.Cause = DomainBlocked, fmt.Sprintf("no attestor of obligation %s is registered: %s", obligation.GetName(), strings.Join(obligation.GetAttestors(), ", "))
+		domain.NextStep = "sign `declog governance draft --register-attestor NAME=KEY`"
 	}
 	return domain
 }
@@ -93,36 +101,37 @@ func (a assessor) isWaived(domain *genesis.Domain, lineage string) bool {
 	return waiver.GetLineage() == lineage && (len(waiver.GetDomains()) == 0 || slices.Contains(waiver.GetDomains(), domain.Name))
 }
 
-func (a assessor) selectState(domain Domain, rule *policy.Rule) (state, cause string) {
+func (a assessor) selectState(domain Domain, rule *policy.Rule) (state, cause, nextStep string) {
 	switch {
 	case a.status.GetUnreadyCause() != "":
-		return DomainUnavailable, a.status.GetUnreadyCause()
+		return DomainUnavailable, a.status.GetUnreadyCause(), quorumStep + ", and look for `replica stopped` in their logs"
 	case a.state.Log.NeedsUpgrade():
-		return DomainUpgradePending, "operators have yet to sign the upgrade of the protocol"
+		return DomainUpgradePending, "operators have yet to sign the upgrade of the protocol", "sign `declog governance draft --upgrade`"
 	case a.state.FindSuspension(domain.Name) != nil:
-		return DomainSuspended, "it commits nothing until operators resume it"
+		return DomainSuspended, "it commits nothing until operators resume it",
+			fmt.Sprintf("remove the cause in entry %d, and sign `declog governance draft --resume %s`", a.state.FindSuspension(domain.Name).GetEntryIndex(), domain.Name)
 	case rule == nil:
-		return DomainUncalibrated, "no profile matches its policy and the validators"
+		return DomainUncalibrated, "no profile matches its policy and the validators", calibrateStep
 	case !rule.IsInForce(a.status.GetLedgerTimeMs()):
-		return DomainExpired, "its profile expired at " + formatTime(domain.ProfileExpiresAtMs)
+		return DomainExpired, "its profile expired at " + formatTime(domain.ProfileExpiresAtMs), calibrateStep
 	case a.status.GetArchive().GetHotWindowFull():
-		return DomainUnavailable, "the hot window is full, so no proposal is admitted"
+		return DomainUnavailable, "the hot window is full, so no proposal is admitted", "repair the object stores, or raise hot_window_bytes"
 	case a.status.GetEpochEnding():
-		return DomainUnavailable, "the epoch is ending, so no proposal is admitted"
+		return DomainUnavailable, "the epoch is ending, so no proposal is admitted", "wait for the next epoch, and start its new validators"
 	case domain.Margin < 0:
 		return DomainBlocked, fmt.Sprintf("the validators that are not excluded, respond and have a working judge weigh %d, and the threshold is %d",
-			domain.usableWeight, domain.Threshold)
+			rule.SumWeight(domain.usable), domain.Threshold), a.describeUnblocking(domain)
 	case len(domain.BlockingLineages) > 0:
-		return DomainBlocked, "too few endorsements come from " + strings.Join(domain.BlockingLineages, ", ")
-	case slices.Contains(a.status.GetOutage().GetWaitingDomains(), domain.Name):
-		return DomainBlocked, "the minimum of a lineage is out of reach and not waived"
+		return DomainBlocked, "too few endorsements come from " + strings.Join(domain.BlockingLineages, ", "), a.describeUnblocking(domain)
+	case slices.Contains(a.status.GetOutage().GetWaitingDomains(), domain.Name), !rule.CanDecide(domain.usable, cmp.Or(domain.WaivedLineages...)):
+		return DomainBlocked, "the minimum of a lineage is out of reach and not waived", a.describeUnblocking(domain)
 	}
 	for _, failing := range a.status.GetFailingDomains() {
 		if failing.GetDomain() == "" || failing.GetDomain() == domain.Name {
-			return DomainFailing, failing.GetDescription()
+			return DomainFailing, failing.GetDescription(), "run `declog explain` on the latest entries; the next commit ends this state"
 		}
 	}
-	return DomainActive, ""
+	return DomainActive, "", ""
 }
 
 func formatTime(timeMs int64) string { return time.UnixMilli(timeMs).UTC().Format(time.RFC3339) }
