@@ -67,6 +67,7 @@ func Open(config Config) (*Client, error) {
 		return nil, err
 	}
 	client.pool.epochStore, client.pool.pin, client.exemptsSubmissions = store, store.OpenPin(), !config.PinSubmissions
+	client.pool.racesConnections = config.RacesConnections
 	return client, nil
 }
 

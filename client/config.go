@@ -20,6 +20,9 @@ type Config struct {
 	// PinSubmissions compares the receipts of Submit with the pinned checkpoint too, as the CLI does. It is off by default because it adds a round trip
 	// and a synced write, and ClaimChanges makes that comparison anyway. Set it if the program acts on a receipt without a claim. See journal/decisions/pins.md.
 	PinSubmissions bool `toml:"-"`
+	// RacesConnections dials another validator after each 150 ms without a connection, as the CLI does, instead of after 1 to 2 s. It is off by default because
+	// many clients would multiply the handshakes of an overloaded cluster. Set it in a short-lived program. See journal/decisions/status.md.
+	RacesConnections bool `toml:"-"`
 }
 
 // ReadConfig reads a configuration file, and resolves the paths in it against the file's directory.

@@ -112,6 +112,7 @@ type execution[T any] struct {
 	answers  chan answer[T]
 	inFlight []*request
 	useCount map[*endpoint]int
+	race     connectionRace
 	// verdicts holds, by endpoint, its claim of a final error or its verification failure. It is not asked again.
 	verdicts map[*endpoint]error
 	// claims holds the latest claim of each validator.
@@ -136,6 +137,9 @@ func execute[T any](ctx context.Context, pool *pool, op operation[T]) (T, error)
 	e := &execution[T]{
 		operation: op, pool: pool, answers: make(chan answer[T]),
 		useCount: map[*endpoint]int{}, verdicts: map[*endpoint]error{}, claims: map[serverKey]*claimError{},
+	}
+	if pool.racesConnections && op.earlyHedges == nil {
+		e.race = newConnectionRace()
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -164,6 +168,10 @@ func (e *execution[T]) run(ctx context.Context) (T, error) {
 				e.startRequest(ctx)
 			}
 			timer.Reset(e.hedgeDelay)
+		case <-e.race.ticks:
+			e.extendRace(ctx)
+		case winner := <-e.race.connected:
+			e.endRace(winner)
 		case <-e.earlyHedges:
 			if len(e.inFlight) > 0 { // Otherwise the timer holds a backoff.
 				timer.Reset(0)
@@ -274,7 +282,7 @@ func (e *execution[T]) sendRequest(ctx context.Context) {
 	e.useCount[target]++
 	requestCtx, cancel := context.WithCancel(ctx)
 	started := &request{target: target, startedAt: time.Now(), cancel: cancel}
-	requestCtx, started.responder = trackResponder(requestCtx)
+	requestCtx, started.responder = trackResponder(e.race.watchConnection(requestCtx, started))
 	e.inFlight = append(e.inFlight, started)
 	go func() {
 		value, err := e.send(requestCtx, target, silent)

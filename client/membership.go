@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/net/survey"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
@@ -27,22 +27,24 @@ type Survey struct {
 	Statuses []*pb.GetStatusResponse
 }
 
-// SurveyValidators asks each validator once.
+// SurveyValidators asks each validator once. It waits only briefly for the last third.
 func (c *Client) SurveyValidators(ctx context.Context) Survey {
+	return c.collectSurvey(ctx, survey.MinGracePeriod)
+}
+
+func (c *Client) collectSurvey(ctx context.Context, minGracePeriod time.Duration) Survey {
 	epoch, endpoints := c.GetLatestEpoch(), c.pool.listEndpoints()
 	requestCtx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
-	answers := make([]*pb.GetStatusResponse, len(endpoints))
-	var group sync.WaitGroup
-	for index, target := range endpoints {
-		group.Go(func() { answers[index], _ = c.fetchStatus(requestCtx, target) })
-	}
-	group.Wait()
+	answers := survey.CollectResults(requestCtx, len(endpoints), minGracePeriod, func(ctx context.Context, index int) (*pb.GetStatusResponse, error) {
+		return c.fetchStatus(ctx, endpoints[index])
+	})
 	if c.GetLatestEpoch() != epoch { // The endpoints have changed.
-		return c.SurveyValidators(ctx)
+		return c.collectSurvey(ctx, minGracePeriod)
 	}
 	survey := Survey{Epoch: epoch, Statuses: make([]*pb.GetStatusResponse, len(epoch.Validators))}
-	for _, status := range answers {
+	for _, answer := range answers {
+		status := answer.Value
 		if index, isFound := epoch.FindValidatorByName(status.GetValidator()); isFound && status.GetEpoch() == epoch.GetEpoch() {
 			survey.Statuses[index] = status
 		}
@@ -111,8 +113,8 @@ func (s Survey) ListNames(validators validatorset.Set) (names []string) {
 func (c *Client) surveyUntil(ctx context.Context, findObstacle func(survey Survey, incomplete validatorset.Set) error) error {
 	var epoch *genesis.Log
 	var incomplete validatorset.Set
-	for {
-		survey := c.SurveyValidators(ctx)
+	for minGracePeriod := survey.MinGracePeriod; ; minGracePeriod = surveyTimeout {
+		survey := c.collectSurvey(ctx, minGracePeriod)
 		if survey.Epoch != epoch {
 			epoch, incomplete = survey.Epoch, survey.FindIncomplete()
 		}

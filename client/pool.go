@@ -66,6 +66,8 @@ type pool struct {
 	// epochStore and pin are nil unless the client was opened from a configuration file.
 	epochStore *genesis.EpochStore
 	pin        *genesis.Pin
+	// racesConnections is Config.RacesConnections.
+	racesConnections bool
 	// configured holds the addresses that the caller gave.
 	configured []string
 	// current is replaced, under mutex, when the verifier learns of a later epoch.

@@ -42,7 +42,7 @@ func (f *ClusterFlags) OpenClient() (*client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	config.PinSubmissions = true
+	config.PinSubmissions, config.RacesConnections = true, true
 	return client.Open(config)
 }
 

@@ -1,0 +1,40 @@
+package client
+
+import (
+	"context"
+	"net/http/httptrace"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/net/rpc"
+	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+func TestFirstConnectionCancelsTheRequestsToSilentValidators(t *testing.T) {
+	const silentCount = maxParallelRequests + 1
+	p := require.Value(newPool(verify.NewVerifier(getFixture().Log), getFixture().ClientKey, []string{"a:1", "b:1", "c:1", "d:1", "e:1", "f:1"}))
+	p.racesConnections = true
+	var requestCount atomic.Int32
+	var silentRequests sync.WaitGroup
+	silentRequests.Add(silentCount)
+	// send dials nothing.
+	send := func(ctx context.Context, _ *endpoint, _ []*endpoint) (struct{}, error) {
+		if requestCount.Add(1) <= silentCount {
+			defer silentRequests.Done()
+			<-ctx.Done()
+			return struct{}{}, ctx.Err()
+		}
+		getResponder(ctx).connection.Store(&rpc.CoalescingConnection{})
+		httptrace.ContextClientTrace(ctx).GotConn(httptrace.GotConnInfo{})
+		silentRequests.Wait()
+		time.Sleep(2 * raceInterval)
+		return struct{}{}, nil
+	}
+	_, err := execute(newContext(t, time.Minute), p, operation[struct{}]{send: send, hedgeDelay: time.Hour})
+	if err != nil || requestCount.Load() != silentCount+1 {
+		t.Errorf("error is %v after %d requests, expected none after %d", err, requestCount.Load(), silentCount+1)
+	}
+}
