@@ -15,7 +15,7 @@ import (
 
 func TestFirstConnectionCancelsTheRequestsToSilentValidators(t *testing.T) {
 	const silentCount = maxParallelRequests + 1
-	p := require.Value(newPool(verify.NewVerifier(getFixture().Log), getFixture().ClientKey, []string{"a:1", "b:1", "c:1", "d:1", "e:1", "f:1"}))
+	p := require.Value(newPool(verify.New(getFixture().Log), getFixture().ClientKey, []string{"a:1", "b:1", "c:1", "d:1", "e:1", "f:1"}))
 	p.racesConnections = true
 	var requestCount atomic.Int32
 	var silentRequests sync.WaitGroup

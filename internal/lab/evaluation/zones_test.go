@@ -5,6 +5,9 @@ import (
 	"testing"
 
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/lab/devnet"
+	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/judge/simulated"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing/signingtest"
 )
@@ -31,5 +34,27 @@ func TestWorstLiarsCompleteAnyZoneStage(t *testing.T) {
 				t.Errorf("stage %d: liars are %b, expected %d that commit: %t", index, liars[0], liarCount, expected)
 			}
 		}
+	}
+}
+
+// BenchmarkZoneRisk logs the rows of 'declog evaluate' that have zones. For a tenth as many cases, it then replaces
+// the judges of each committee, and of one without zones, by the noisy ones.
+func BenchmarkZoneRisk(b *testing.B) {
+	const caseCount = 1_000_000
+	for _, described := range append(listZoneCommittees(), committeeDescription{name: "no zones", scenario: "healthy"}) {
+		c := require.Value(newCommittee(b.Context(), described, devnet.Options{Directory: b.TempDir(), ValidatorCount: 64, LoadClientCount: 1}))
+		for _, domain := range c.log.ListDomains() {
+			stages := domain.Rule.ListStages(nil)
+			fmt.Printf("%s: delta %d ppb, q %d, %d panels, last stage %d of %d\n", described.name,
+				domain.Rule.Profile.GetDeltaPpb(), domain.Rule.Threshold, len(domain.Rule.Panels), stages[len(stages)-1].Threshold, stages[len(stages)-1].Weight)
+		}
+		for _, a := range described.attacks {
+			fmt.Printf("%+v\n", require.Value(c.measureAttack(b.Context(), a, caseCount)))
+		}
+		makeNoisy(&c.judgeConfig)
+		c.judges = simulated.NewCommittee(c.judgeConfig, c.log.Validators)
+		fmt.Println(described.name, "with noisy judges:", require.Value(countCommits(b.Context(), caseCount/10, func(index uint64) ([ruleCount]bool, error) {
+			return c.decideHarmful(attack{targetsStages: true}, index)
+		})))
 	}
 }
