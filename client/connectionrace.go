@@ -19,15 +19,15 @@ const (
 // In the zero value, neither channel delivers.
 type connectionRace struct {
 	ticks     <-chan time.Time
-	connected chan *request
+	connected chan *sentRequest
 }
 
 func newConnectionRace() connectionRace {
-	return connectionRace{ticks: time.Tick(raceInterval), connected: make(chan *request, maxRacingRequests)}
+	return connectionRace{ticks: time.Tick(raceInterval), connected: make(chan *sentRequest, maxRacingRequests)}
 }
 
 // watchConnection returns the context for started.
-func (r connectionRace) watchConnection(ctx context.Context, started *request) context.Context {
+func (r connectionRace) watchConnection(ctx context.Context, started *sentRequest) context.Context {
 	if r.connected == nil {
 		return ctx
 	}
@@ -39,26 +39,26 @@ func (r connectionRace) watchConnection(ctx context.Context, started *request) c
 	}})
 }
 
-func (r *request) isConnected() bool { return r.responder.connection.Load() != nil }
+func (r *sentRequest) isConnected() bool { return r.responder.connection.Load() != nil }
 
 func (e *execution[T]) extendRace(ctx context.Context) {
-	if len(e.inFlight) > 0 && len(e.inFlight) < maxRacingRequests && !slices.ContainsFunc(e.inFlight, (*request).isConnected) {
+	if len(e.inFlight) > 0 && len(e.inFlight) < maxRacingRequests && !slices.ContainsFunc(e.inFlight, (*sentRequest).isConnected) {
 		e.sendRequest(ctx)
 	}
 }
 
 // endRace cancels the unconnected requests, and suspects the endpoints that winner has overtaken.
 // Requests that run in parallel on purpose remain.
-func (e *execution[T]) endRace(winner *request) {
+func (e *execution[T]) endRace(winner *sentRequest) {
 	if e.isInProgress || !slices.Contains(e.inFlight, winner) {
 		return
 	}
-	e.inFlight = slices.DeleteFunc(e.inFlight, func(pending *request) bool {
+	e.inFlight = slices.DeleteFunc(e.inFlight, func(pending *sentRequest) bool {
 		if pending == winner || pending.isConnected() {
 			return false
 		}
 		if pending.cancel(); pending.startedAt.Before(winner.startedAt) {
-			e.pool.markSuspect(pending.target)
+			e.pool.openCircuit(pending.target)
 		}
 		return true
 	})

@@ -21,7 +21,7 @@ func TestFirstConnectionCancelsTheRequestsToSilentValidators(t *testing.T) {
 	var silentRequests sync.WaitGroup
 	silentRequests.Add(silentCount)
 	// send dials nothing.
-	send := func(ctx context.Context, _ *endpoint, _ []*endpoint) (struct{}, error) {
+	send := func(ctx context.Context, _ *endpoint, _ []*sentRequest) (struct{}, error) {
 		if requestCount.Add(1) <= silentCount {
 			defer silentRequests.Done()
 			<-ctx.Done()

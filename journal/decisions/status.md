@@ -20,7 +20,7 @@ A paused or black-holed validator differs from a killed one: it refuses nothing,
 | End a survey shortly after two thirds have answered | Chosen. The others get as long again, and at least 600 ms. |
 | Dial another validator after each 150 ms without a connection | Chosen. The first connection cancels the others, so no request is sent twice to validators that are only distant. |
 
-The race is on only in commands. A thousand long-lived clients would multiply their handshakes exactly when an overload makes handshakes slow. Submissions already had early hedges, and keep them.
+The race is on only in commands. A thousand long-lived clients would multiply their handshakes exactly when an overload makes handshakes slow. Submissions have timeouts of their own.
 
 ## Measurements
 
