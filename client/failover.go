@@ -22,6 +22,8 @@ const (
 	// hedge delays: then the slowest, or else the oldest, is replaced.
 	maxParallelRequests = 3
 	abandonFactor       = 4
+	// A submission replaces its oldest lookup after lookupTimeout instead.
+	lookupTimeout = 400 * time.Millisecond
 	// maxProgressDelay bounds the interval between the checks of a call that makes progress.
 	maxProgressDelay = 3 * time.Second
 
@@ -94,6 +96,8 @@ type sentRequest struct {
 	totalBytes  uint64
 }
 
+func (r *sentRequest) isUpload() bool { return r.responder.phase.Load() != nil }
+
 type answer[T any] struct {
 	request *sentRequest
 	value   T
@@ -107,6 +111,7 @@ type execution[T any] struct {
 	answers  chan answer[T]
 	inFlight []*sentRequest
 	useCount map[*endpoint]int
+	race     connectionRace
 	// verdicts holds, by endpoint, its claim of a final error or its verification failure. It is not asked again.
 	verdicts map[*endpoint]error
 	// claims holds the latest claim of each validator.
@@ -133,6 +138,9 @@ func execute[T any](ctx context.Context, pool *pool, op operation[T]) (T, error)
 	e := &execution[T]{
 		operation: op, pool: pool, answers: make(chan answer[T]),
 		useCount: map[*endpoint]int{}, verdicts: map[*endpoint]error{}, claims: map[serverKey]*claimError{},
+	}
+	if pool.racesConnections && op.getDeadline == nil {
+		e.race = newConnectionRace()
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -170,6 +178,10 @@ func (e *execution[T]) run(ctx context.Context) (T, error) {
 				e.startRequest(ctx)
 			}
 			timer.Reset(e.getTimeout())
+		case <-e.race.ticks:
+			e.extendRace(ctx)
+		case winner := <-e.race.connected:
+			e.endRace(winner)
 		case received := <-e.answers:
 			received.request.cancel()
 			position := slices.Index(e.inFlight, received.request)
@@ -232,7 +244,12 @@ func (e *execution[T]) getRemainingTime() (remaining time.Duration) {
 }
 
 // getTimeout returns the time from the start of a request to the next one.
-func (e *execution[T]) getTimeout() time.Duration { return cmp.Or(e.getRemainingTime(), e.hedgeDelay) }
+func (e *execution[T]) getTimeout() time.Duration {
+	if e.getDeadline == nil {
+		return e.hedgeDelay
+	}
+	return cmp.Or(e.getRemainingTime(), lookupTimeout)
+}
 
 // recordProgress returns the delay before the next request, after one has ended with errHedgeUnneeded. It grows with the call's age.
 func (e *execution[T]) recordProgress(age time.Duration) time.Duration {
@@ -250,7 +267,11 @@ func (e *execution[T]) isUnconnectedWitness(pending *sentRequest) bool {
 
 func (e *execution[T]) startRequest(ctx context.Context) {
 	if counted := slices.DeleteFunc(slices.Clone(e.inFlight), e.isUnconnectedWitness); len(counted) >= maxParallelRequests {
-		if time.Since(counted[len(counted)-1].startedAt) < abandonFactor*e.hedgeDelay {
+		silence, timeout := time.Since(counted[len(counted)-1].startedAt), abandonFactor*e.hedgeDelay
+		if lookups := slices.DeleteFunc(slices.Clone(counted), (*sentRequest).isUpload); e.getDeadline != nil && len(lookups) > 0 {
+			counted, timeout = lookups, lookupTimeout
+		}
+		if silence < timeout {
 			return
 		}
 		slowest := slices.MinFunc(counted, func(a, b *sentRequest) int { return cmp.Compare(a.recentBytes, b.recentBytes) })
@@ -285,7 +306,7 @@ func (e *execution[T]) sendRequest(ctx context.Context) {
 	e.isRetry = false
 	requestCtx, cancel := context.WithCancel(ctx)
 	started := &sentRequest{target: target, startedAt: time.Now(), cancel: cancel}
-	requestCtx, started.responder = trackResponder(requestCtx)
+	requestCtx, started.responder = trackResponder(e.race.watchConnection(requestCtx, started))
 	e.inFlight = append(e.inFlight, started)
 	go func() {
 		value, err := e.send(requestCtx, target, inFlight)

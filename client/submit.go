@@ -230,7 +230,7 @@ func (s *submission) sendIfNeeded(ctx context.Context, target *endpoint, inFligh
 	}
 	startedAt := time.Now()
 	response, err := lookUpProposal(ctx, target, s.proposalID, s.deferred.Load())
-	uploads := slices.DeleteFunc(inFlight, func(pending *sentRequest) bool { return pending.responder.phase.Load() == nil })
+	uploads := slices.DeleteFunc(inFlight, func(pending *sentRequest) bool { return !pending.isUpload() })
 	if len(uploads) == 0 { // One slow validator must not extend the timeouts of the others.
 		s.client.pool.recordHint(target, response.GetIngressHint())
 	}
@@ -239,7 +239,7 @@ func (s *submission) sendIfNeeded(ctx context.Context, target *endpoint, inFligh
 		return nil, err
 	case response.GetCertificate() != nil:
 		return s.client.verifyProposalCertificate(response.GetCertificate(), s.proposalID)
-	case response.GetState() == pb.ProposalState_PROPOSAL_STATE_STORED && s.detach:
+	case response.GetState() == pb.ProposalState_PROPOSAL_STATE_STORED && s.detach && !response.GetMayBeDropped():
 		return nil, newPendingClaim(s.proposalID)
 	case response.GetState() == pb.ProposalState_PROPOSAL_STATE_STORED:
 		if s.recordStorage(); len(uploads) > 0 {

@@ -28,7 +28,7 @@ const (
 	ProposalState_PROPOSAL_STATE_UNSPECIFIED ProposalState = 0
 	// An attempt is ordered. It is dropped unless its evidence reaches a quorum.
 	ProposalState_PROPOSAL_STATE_ORDERED ProposalState = 1
-	// A quorum has stored the evidence. A decision follows without the client or the ingress.
+	// A quorum has stored the evidence. A decision follows without the client or the ingress, unless may_be_dropped is set and the epoch ends first.
 	ProposalState_PROPOSAL_STATE_STORED  ProposalState = 2
 	ProposalState_PROPOSAL_STATE_DECIDED ProposalState = 3
 )
@@ -655,7 +655,9 @@ type GetDecisionResponse struct {
 	// With before_submit only.
 	IngressHint *IngressHint `protobuf:"bytes,3,opt,name=ingress_hint,json=ingressHint,proto3" json:"ingress_hint,omitempty"`
 	// With before_submit only. Unless it is 0, Submit would refuse this client for overload, and name this delay.
-	RetryAfterMs  uint32 `protobuf:"varint,4,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	RetryAfterMs uint32 `protobuf:"varint,4,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	// With before_submit only. The stored proposal was not submitted with detach, so it must be submitted again if the epoch ends.
+	MayBeDropped  bool `protobuf:"varint,10,opt,name=may_be_dropped,json=mayBeDropped,proto3" json:"may_be_dropped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -716,6 +718,13 @@ func (x *GetDecisionResponse) GetRetryAfterMs() uint32 {
 		return x.RetryAfterMs
 	}
 	return 0
+}
+
+func (x *GetDecisionResponse) GetMayBeDropped() bool {
+	if x != nil {
+		return x.MayBeDropped
+	}
+	return false
 }
 
 type ReadLogRequest struct {
@@ -1602,8 +1611,12 @@ type GetStatusResponse struct {
 	ReadOnly bool `protobuf:"varint,90,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
 	// The smallest range that has the height at which each proposal without a finalized entry was admitted. Absent if none is pending.
 	PendingHeights *IndexRange `protobuf:"bytes,91,opt,name=pending_heights,json=pendingHeights,proto3" json:"pending_heights,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Why no endpoint of the validator's judge assesses cases now, or empty. It can quote the agent.
+	JudgeFault string `protobuf:"bytes,110,opt,name=judge_fault,json=judgeFault,proto3" json:"judge_fault,omitempty"`
+	// The faults of single endpoints, while another one works.
+	DegradedJudgeEndpoints []string `protobuf:"bytes,111,rep,name=degraded_judge_endpoints,json=degradedJudgeEndpoints,proto3" json:"degraded_judge_endpoints,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -1807,6 +1820,20 @@ func (x *GetStatusResponse) GetReadOnly() bool {
 func (x *GetStatusResponse) GetPendingHeights() *IndexRange {
 	if x != nil {
 		return x.PendingHeights
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetJudgeFault() string {
+	if x != nil {
+		return x.JudgeFault
+	}
+	return ""
+}
+
+func (x *GetStatusResponse) GetDegradedJudgeEndpoints() []string {
+	if x != nil {
+		return x.DegradedJudgeEndpoints
 	}
 	return nil
 }
@@ -2336,12 +2363,14 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\rbefore_submit\x18\x15 \x01(\bR\fbeforeSubmit\x12/\n" +
 	"\bproposal\x18\x16 \x01(\v2\x13.declog.v1.ProposalR\bproposalB\n" +
 	"\n" +
-	"\bselector\"\xe0\x01\n" +
+	"\bselector\"\x86\x02\n" +
 	"\x13GetDecisionResponse\x12.\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x18.declog.v1.ProposalStateR\x05state\x128\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x16.declog.v1.CertificateR\vcertificate\x129\n" +
 	"\fingress_hint\x18\x03 \x01(\v2\x16.declog.v1.IngressHintR\vingressHint\x12$\n" +
-	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\"\xb6\x01\n" +
+	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\x12$\n" +
+	"\x0emay_be_dropped\x18\n" +
+	" \x01(\bR\fmayBeDropped\"\xb6\x01\n" +
 	"\x0eReadLogRequest\x12\x1f\n" +
 	"\vfirst_index\x18\x01 \x01(\x04R\n" +
 	"firstIndex\x12\x1b\n" +
@@ -2401,7 +2430,7 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\x10GetEpochsRequest\x12\x1f\n" +
 	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
 	"knownEpoch\"\x12\n" +
-	"\x10GetStatusRequest\"\x83\b\n" +
+	"\x10GetStatusRequest\"\xde\b\n" +
 	"\x11GetStatusResponse\x12\x1c\n" +
 	"\tvalidator\x18\x01 \x01(\tR\tvalidator\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12)\n" +
@@ -2428,7 +2457,10 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\aversion\x18G \x01(\tR\aversion\x122\n" +
 	"\x15first_version3_height\x18P \x01(\x04R\x13firstVersion3Height\x12\x1b\n" +
 	"\tread_only\x18Z \x01(\bR\breadOnly\x12>\n" +
-	"\x0fpending_heights\x18[ \x01(\v2\x15.declog.v1.IndexRangeR\x0ependingHeights\"\x9c\x02\n" +
+	"\x0fpending_heights\x18[ \x01(\v2\x15.declog.v1.IndexRangeR\x0ependingHeights\x12\x1f\n" +
+	"\vjudge_fault\x18n \x01(\tR\n" +
+	"judgeFault\x128\n" +
+	"\x18degraded_judge_endpoints\x18o \x03(\tR\x16degradedJudgeEndpoints\"\x9c\x02\n" +
 	"\rResourceUsage\x12\x1f\n" +
 	"\vcpu_seconds\x18\x01 \x01(\x01R\n" +
 	"cpuSeconds\x12,\n" +
