@@ -27,7 +27,7 @@ const (
 	// minBulkFrameLimit fits a state transfer response, however small the bundle limit is.
 	minBulkFrameLimit = 16 << 20
 	// bulkHeaderBytes fits the manifest and the attempt that accompany a bundle.
-	bulkHeaderBytes = 2 << 20
+	bulkHeaderBytes = 1 << 20
 )
 
 var (

@@ -212,6 +212,19 @@ type submissionTicket struct {
 	isTransferred bool
 }
 
+func (t *submissionTicket) waitForStart(ctx context.Context) error {
+	started := make(chan struct{})
+	t.Start(func() { close(started) })
+	select {
+	case <-started:
+		return nil
+	case <-t.backend.Stopped:
+		return errStopped
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
 func (t *submissionTicket) releaseUnlessTransferred() {
 	if !t.isTransferred {
 		t.Release()

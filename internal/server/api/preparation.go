@@ -37,12 +37,12 @@ func (s *service) prepareSubmission(ctx context.Context, backend *Backend, reque
 	if ticket.OnRelease, err = s.bundles.acquireBytes(ctx, clientName, bundleBytes, backend.Stopped); err != nil {
 		return nil, time.Time{}, err
 	}
+	if err := ticket.waitForStart(ctx); err != nil {
+		return nil, time.Time{}, err
+	}
 	queuedAt = time.Now()
 	// With a slot for each step, a whole burst would be encoded before its first submission is scanned.
 	err = s.scans.short.runTask(ctx, clientName, func() (err error) {
-		if err := ticket.ConfirmAfterWait(time.Since(queuedAt)); err != nil {
-			return err
-		}
 		if submission, err = backend.Replica.GetIngress().Prepare(request); err != nil || !submission.MayBeOrdered() {
 			return err
 		}

@@ -95,7 +95,8 @@ func (in *Ingress) checkCapacity() error {
 
 func (in *Ingress) checkWindow() error {
 	if usage := in.config.Store.GetWindowUsage(); usage.IsFull {
-		return fmt.Errorf("%w: its hot window of %d bytes is full of data that is not archived yet, or is within the idempotency window",
+		return fmt.Errorf("%w: its hot window of %d bytes is full of data that is not archived yet, is within the idempotency window, "+
+			"or is too recent: the disk keeps all data until 4 times evidence_timeout_ms after the next snapshot",
 			ErrUnavailable, usage.LimitBytes)
 	}
 	return nil

@@ -122,7 +122,6 @@ func (in *Ingress) admit(entered *admission) {
 	in.admissions[entered.keyID] = entered
 	in.unstored = append(in.unstored, entered)
 	in.unstoredBytes += entered.attempt.GetEncoding().GetPackedSize()
-	in.monitor.sample.QueueTimes = append(in.monitor.sample.QueueTimes, entered.QueueTime)
 	in.unsent = append(in.unsent, entered)
 	in.pushEvidence(entered)
 	entered.encoded = nil

@@ -61,7 +61,7 @@ func newLoadMonitor(config Config) *loadMonitor {
 		steering: load.NewSteering(config.Log.Leaders), pending: map[signing.Digest]pendingAttempt{}, sampledAt: config.GetElapsed(),
 	}
 	if config.IsRestart { // The replica can become ready before the first sample.
-		m.controller.SetLimits(load.Limits{MaxUnstored: m.window.RecordOutage(), MaxPending: math.MaxInt32})
+		m.controller.SetLimits(m.window.RecordOutage())
 	}
 	m.adoptLedger()
 	return m
@@ -190,7 +190,9 @@ func (m *loadMonitor) updateLimits(unstored []*admission) {
 	m.sample, m.sampledAt = load.Sample{}, now
 
 	m.updateBundleSizes(now, m.config.Evidence.GetContentSize)
-	maxUnstored, delay := m.window.Update(sample)
+	sample.QueueTime = m.controller.MeasureQueueTime(now)
+	limits := m.window.Update(sample)
+	delay := limits.StorageDelay
 	report := &pb.LoadReport{
 		MaxPending: m.computeMaxPending(sample.Interval), StorageDelayMs: uint32(delay.Milliseconds()), Overloaded: m.window.HasRefusedRecently(),
 		JudgeTimeMs: uint32(m.config.Voter.GetJudgeTime().Milliseconds()),
@@ -198,10 +200,9 @@ func (m *loadMonitor) updateLimits(unstored []*admission) {
 	if m.reports.UpdateOwn(report, delay == 0 && sample.PendingCount+sample.ClusterStoredCount == 0, now) {
 		m.config.Network.Broadcast(runloop.LaneOrdering, &pb.PeerMessage{Body: &pb.PeerMessage_LoadReport{LoadReport: report}})
 	}
-	m.controller.SetLimits(load.Limits{
-		MaxUnstored: maxUnstored, MaxPending: min(m.findReportedLimit(), m.votes.Update(sample)), StorageDelay: delay,
-		MaxOwn: int(m.config.Speculative.GetGovernance().Log.Parameters.GetMaxPendingPerIngress()),
-	})
+	limits.MaxPending = min(m.findReportedLimit(), m.votes.Update(sample))
+	limits.MaxOwn = int(m.config.Speculative.GetGovernance().Log.Parameters.GetMaxPendingPerIngress())
+	m.controller.SetLimits(limits)
 
 	// The leader's blocks would queue behind the evidence.
 	avoided := validatorset.NewRange(len(log.Validators)).Subtract(m.config.Speculative.GetResponsive()).Union(m.config.GetUnusablePeers()).Union(m.config.Panels.GetLagging())

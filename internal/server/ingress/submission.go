@@ -20,7 +20,7 @@ type Submission struct {
 	ProposalID signing.Digest
 	// Ticket is closed, unless the caller replaces it with a result of AcquireTicket. Submit renews and releases it.
 	Ticket *load.Ticket
-	// QueueTime is the time from the arrival of the request to Submit.
+	// QueueTime is the time from the start of the ticket to Submit.
 	QueueTime time.Duration
 
 	keyID signing.Digest

@@ -10,63 +10,43 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/require"
 )
 
-func TestWindowAdmitsNoFullBurstSoonAfterACongestion(t *testing.T) {
+func TestWindowsNeverStartAFullBurst(t *testing.T) {
 	const ingressCount, storedPerSecond, interval = 16, 80, 200 * time.Millisecond
 	window := NewStorageWindow(ingressCount)
-	runSamples := func(duration, delay time.Duration) (size int) {
+	for _, delay := range []time.Duration{100 * time.Millisecond, 4 * time.Second, 100 * time.Millisecond} {
 		wait := Wait{Delay: delay, QueueLength: int(storedPerSecond * delay.Seconds())}
-		for range duration / interval {
-			size, _ = window.Update(Sample{
+		for range 5 * time.Second / interval {
+			limits := window.Update(Sample{
 				Interval: interval, Stored: []Wait{wait}, UnstoredCount: 1, Oldest: wait,
 				ClusterOrderedCount: ingressCount, ClusterStoredCount: ingressCount, ActiveIngressCount: ingressCount,
 			})
-		}
-		return size
-	}
-	normalSize := runSamples(2*time.Second, 100*time.Millisecond)
-	runSamples(4*time.Second, 4*time.Second)
-	if size := runSamples(5*time.Second, 100*time.Millisecond); size*ingressCount > 4*storedPerSecond {
-		t.Errorf("%d windows of size %d hold more than the cluster stores in 4 s", ingressCount, size)
-	}
-	if size := runSamples(20*time.Second, 100*time.Millisecond); size < normalSize {
-		t.Errorf("the size is %d long after the congestion, expected at least %d", size, normalSize)
-	}
-}
-
-func TestLongQueueShrinksTheWindowToItsMinimumUnlessItDrainsInOrder(t *testing.T) {
-	const ingressCount = 4
-	oldest := Wait{Delay: 4 * time.Second, QueueLength: 400}
-	for _, stored := range []Wait{oldest, {Delay: time.Second, QueueLength: 100}} {
-		window, size := NewStorageWindow(ingressCount), 0
-		for range 20 {
-			size, _ = window.Update(Sample{
-				Interval: 200 * time.Millisecond, Stored: []Wait{stored}, UnstoredCount: 100, Oldest: oldest,
-				ClusterStoredCount: 20, ActiveIngressCount: ingressCount, IsClusterOverloaded: true,
-			})
-		}
-		if isInOrder := stored == oldest; (size > minWindowSize) != isInOrder {
-			t.Errorf("the size is %d after stored waits of %v, expected more than %d only after waits of %v", size, stored.Delay, minWindowSize, oldest.Delay)
+			if limits.MaxStarted*ingressCount > 4*storedPerSecond || limits.MaxUnstored < minBurstSize {
+				t.Fatalf("at a delay of %v the limits are %+v, expected room for a burst, of which less starts than the cluster stores in 4 s", delay, limits)
+			}
 		}
 	}
 }
 
-func TestQueuedSubmissionsAreRefusedOnceTheWindowHasShrunk(t *testing.T) {
+func TestWaitingTicketsStartInTheOrderOfTheirClientsUsage(t *testing.T) {
 	controller := NewController(DefaultMemoryBytes)
+	controller.SetLimits(Limits{MaxUnstored: 100, MaxStarted: 1, MaxPending: math.MaxInt32})
 	var tickets []*Ticket
-	for range maxBurstSize {
-		tickets = append(tickets, require.Value(controller.AcquireTicket("flooding", 0)))
+	var started []int
+	for index, client := range []string{"busy", "busy", "busy", "busy", "busy", "first", "second"} {
+		tickets = append(tickets, require.Value(controller.AcquireTicket(client, 0)))
+		tickets[index].Start(func() { started = append(started, index) })
 	}
-	quiet := require.Value(controller.AcquireTicket("quiet", 0))
-	controller.SetLimits(Limits{MaxUnstored: minWindowSize, MaxPending: math.MaxInt32})
-	require.NoError(t, quiet.ConfirmAfterWait(2*maxQueueTime))
-	quiet.Release()
+	for _, index := range []int{1, 0, 5, 6} {
+		tickets[index].Release()
+	}
+	if expected := []int{0, 5, 6, 2}; !slices.Equal(started, expected) {
+		t.Errorf("the tickets %d started, expected %d", started, expected)
+	}
 	for _, ticket := range tickets {
-		if require.NoError(t, ticket.ConfirmAfterWait(maxQueueTime)); ticket.ConfirmAfterWait(2*maxQueueTime) != nil {
-			ticket.Release()
-		}
+		ticket.Release()
 	}
-	if controller.unstored.used != minWindowSize {
-		t.Errorf("%d submissions remain, expected %d", controller.unstored.used, minWindowSize)
+	if controller.started.used != 0 || controller.unstored.used != 0 || controller.usage.total != 0 {
+		t.Errorf("after the last release, %d are started and %d open, with the usage %d", controller.started.used, controller.unstored.used, controller.usage.total)
 	}
 }
 

@@ -75,13 +75,14 @@ type resource struct {
 	used, limit int
 	// reserveFactor is the multiple of limit that a client without usage may fill.
 	reserveFactor float64
+	isElastic     bool
 	retryDelay    time.Duration
 }
 
 // Limits are the results of the latest measurements.
 type Limits struct {
-	// MaxUnstored bounds this validator's submissions that await storage.
-	MaxUnstored int
+	// MaxUnstored bounds this validator's submissions that await storage, and MaxStarted those of them that it works on.
+	MaxUnstored, MaxStarted int
 	// MaxPending bounds the cluster's proposals that await votes.
 	MaxPending int
 	// MaxOwn, if not 0, is the ledger's limit on this validator's undecided submissions.
@@ -99,6 +100,11 @@ type Controller struct {
 	// unstored and unstoredBytes count the open tickets. pending and pendingBytes count the cluster's stored proposals,
 	// and own those of them that this validator has submitted. The bytes are those of large bundles.
 	unstored, unstoredBytes, pending, pendingBytes, own resource
+	// started counts the started tickets, and queue holds the waiting ones, oldest first.
+	started resource
+	queue   []*Ticket
+	// now is the time of the latest call of MeasureQueueTime.
+	now time.Duration
 	// decided is the part of usage that decays.
 	usage, decided clientCounts
 	// hasRefused is set by a refusal for MaxUnstored.
@@ -108,8 +114,8 @@ type Controller struct {
 // NewController returns a Controller with the limits of an idle cluster and the memory budget memoryBytes.
 func NewController(memoryBytes int64) *Controller {
 	c := &Controller{
-		unstored: resource{description: "bundles that await storage"},
-		pending:  resource{description: "undecided proposals for which the validators that commits need have capacity", reserveFactor: 2, retryDelay: pendingRetryDelay},
+		unstored: resource{description: "bundles that await storage", isElastic: true},
+		pending:  resource{description: "undecided proposals for which the validators that commits need have capacity", isElastic: true, reserveFactor: 2, retryDelay: pendingRetryDelay},
 		own:      resource{description: "undecided proposals of this ingress, of max_pending_per_ingress", reserveFactor: 1.25, retryDelay: pendingRetryDelay},
 		unstoredBytes: resource{
 			description: "bytes of large bundles that await storage, of memory_bytes", limit: int(memoryBytes / unstoredMemoryDivisor), reserveFactor: 2, retryDelay: pendingRetryDelay,
@@ -119,14 +125,15 @@ func NewController(memoryBytes int64) *Controller {
 		},
 		usage: clientCounts{byClient: map[string]int{}}, decided: clientCounts{byClient: map[string]int{}},
 	}
-	c.SetLimits(Limits{MaxUnstored: maxBurstSize, MaxPending: math.MaxInt32})
+	c.SetLimits(Limits{MaxUnstored: maxBurstSize, MaxStarted: minBurstSize, MaxPending: math.MaxInt32})
 	return c
 }
 
 // SetLimits replaces the limits.
 func (c *Controller) SetLimits(limits Limits) {
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	defer c.startTicketsAndUnlock()
+	c.started.limit, c.started.reserveFactor = limits.MaxStarted, 2
 	c.unstored.limit, c.pending.limit, c.own.limit = limits.MaxUnstored, limits.MaxPending, int(float64(cmp.Or(limits.MaxOwn, math.MaxInt32))/c.own.reserveFactor)
 	c.unstored.retryDelay = min(max(limits.StorageDelay, minRetryDelay), maxRetryDelay)
 	if c.unstored.reserveFactor = min(unstoredFactor, 1+minBurstSize/float64(limits.MaxUnstored)); limits.StorageDelay > maxReserveDelay {
@@ -181,15 +188,19 @@ func (c *Controller) DecayDecisions() {
 	}
 }
 
-// checkResource admits any amount of an unused resource, so that no valid request is refused forever.
+// hasCapacity admits any amount of an unused resource, so that no valid request is refused forever.
 // A limit can fall far below what was admitted under an earlier one. If isElastic is set, that excess counts only by the client's share.
-func (c *Controller) checkResource(r *resource, client string, amount, otherUsed int, isElastic bool) error {
-	used := r.used + otherUsed
+func (c *Controller) hasCapacity(r *resource, client string, amount, used int) bool {
 	if amount == 0 || used == 0 || used+amount <= r.limit {
-		return nil
+		return true
 	}
-	share := c.usage.computeShare(client)
-	if total := float64(used + amount); total*max(share, 1/r.reserveFactor) <= float64(r.limit) || isElastic && total*share*r.reserveFactor+float64(len(c.usage.byClient)) <= float64(r.limit) {
+	share, total := c.usage.computeShare(client), float64(used+amount)
+	return total*max(share, 1/r.reserveFactor) <= float64(r.limit) || r.isElastic && total*share*r.reserveFactor+float64(len(c.usage.byClient)) <= float64(r.limit)
+}
+
+func (c *Controller) checkResource(r *resource, client string, amount, otherUsed int) error {
+	used := r.used + otherUsed
+	if c.hasCapacity(r, client, amount, used) {
 		return nil
 	}
 	return &OverloadError{RetryAfter: r.retryDelay, Cause: fmt.Sprintf("the limit is %d %s; there are %d, and client %q has its share", r.limit, r.description, used, client)}
@@ -198,14 +209,17 @@ func (c *Controller) checkResource(r *resource, client string, amount, otherUsed
 func (c *Controller) checkRequest(client string, largeBytes int) error {
 	if err := cmp.Or(
 		// Other ingresses admit at the same time, and their submissions are counted only once they are stored.
-		c.checkResource(&c.pending, client, 1, minPreferredCount*c.unstored.used, true),
-		c.checkResource(&c.own, client, 1, c.unstored.used, false),
-		c.checkResource(&c.pendingBytes, client, largeBytes, 0, false),
-		c.checkResource(&c.unstoredBytes, client, largeBytes, 0, false),
+		c.checkResource(&c.pending, client, 1, minPreferredCount*c.unstored.used),
+		c.checkResource(&c.own, client, 1, c.unstored.used),
+		c.checkResource(&c.pendingBytes, client, largeBytes, 0),
+		c.checkResource(&c.unstoredBytes, client, largeBytes, 0),
 	); err != nil {
 		return err
 	}
-	err := c.checkResource(&c.unstored, client, 1, 0, true)
+	if c.hasCapacity(&c.started, client, 1, c.unstored.used-len(c.queue)) { // It overtakes the queue.
+		return nil
+	}
+	err := c.checkResource(&c.unstored, client, 1, 0)
 	c.hasRefused = c.hasRefused || err != nil
 	return err
 }
@@ -220,69 +234,4 @@ func (c *Controller) AcquireTicket(client string, bundleBytes int) (*Ticket, err
 		return nil, err
 	}
 	return ticket, nil
-}
-
-// Ticket holds one submission's resources, from before its body is read until its evidence is stored.
-// It is open after AcquireTicket or Renew has succeeded, and closed after Release or any error.
-type Ticket struct {
-	// OnRelease, if not nil, runs in the next call of Release. It must not block or call the Controller.
-	OnRelease  func()
-	controller *Controller
-	client     string
-	largeBytes int
-	isOpen     bool
-}
-
-// setOpen requires the controller's mutex.
-func (t *Ticket) setOpen(isOpen bool) {
-	if isOpen == t.isOpen {
-		return
-	}
-	c, change := t.controller, -1
-	if t.isOpen = isOpen; isOpen {
-		change = 1
-	}
-	c.unstored.used += change
-	c.unstoredBytes.used += change * t.largeBytes
-	c.usage.addCount(t.client, change*(1+t.largeBytes/usageUnitBytes))
-}
-
-// reopen admits the submission as if it were new. It requires the controller's mutex.
-func (t *Ticket) reopen(client string, largeBytes int) error {
-	t.setOpen(false)
-	t.client, t.largeBytes = client, largeBytes
-	err := t.controller.checkRequest(client, largeBytes)
-	t.setOpen(err == nil)
-	return err
-}
-
-// Renew repeats the admission if the ticket is closed, or the body has shown another signer or a larger bundle than the request's head.
-func (t *Ticket) Renew(client string, bundleBytes int) error {
-	t.controller.mutex.Lock()
-	defer t.controller.mutex.Unlock()
-	if t.isOpen && client == t.client && getLargeBytes(bundleBytes) <= t.largeBytes {
-		return nil
-	}
-	return t.reopen(client, max(getLargeBytes(bundleBytes), t.largeBytes))
-}
-
-// ConfirmAfterWait repeats the admission of a small bundle that has waited for the CPU for longer than maxQueueTime.
-// At the onset of an overload, the windows admit several seconds of work before they shrink.
-func (t *Ticket) ConfirmAfterWait(queueTime time.Duration) error {
-	t.controller.mutex.Lock()
-	defer t.controller.mutex.Unlock()
-	if queueTime <= maxQueueTime || t.largeBytes > 0 {
-		return nil
-	}
-	return t.reopen(t.client, 0)
-}
-
-// Release may be called repeatedly and concurrently.
-func (t *Ticket) Release() {
-	t.controller.mutex.Lock()
-	defer t.controller.mutex.Unlock()
-	if t.setOpen(false); t.OnRelease != nil {
-		t.OnRelease()
-		t.OnRelease = nil
-	}
 }

@@ -77,7 +77,7 @@ func runPipelineWithWindow(window *StorageWindow, rate, burstSize, capacity int,
 	const warmupTicks, ticksPerSecond = 100, int(time.Second / tick)
 	var storedAt []time.Duration
 	var admittedAt []time.Duration
-	size := maxBurstSize
+	limits, waitingCount := Limits{MaxStarted: maxBurstSize, MaxUnstored: maxBurstSize}, 0
 	for index := range warmupTicks + 150 {
 		now, offeredCount, currentDelay := time.Duration(index)*tick, rate/ticksPerSecond, delay
 		if index < warmupTicks {
@@ -93,13 +93,14 @@ func runPipelineWithWindow(window *StorageWindow, rate, burstSize, capacity int,
 		for ; len(admittedAt) > 0 && now-admittedAt[0] >= currentDelay && len(sample.Stored) < capacity/ticksPerSecond; admittedAt = admittedAt[1:] {
 			sample.Stored, storedAt = append(sample.Stored, measureOldest()), append(storedAt, now)
 		}
-		admittedCount := min(max(size-len(admittedAt), 0), offeredCount)
-		admittedAt = append(admittedAt, slices.Repeat([]time.Duration{now}, admittedCount)...)
-		sample.ClusterOrderedCount = admittedCount
+		admittedCount := min(max(limits.MaxUnstored-len(admittedAt)-waitingCount, 0), offeredCount)
+		startedCount := min(max(limits.MaxStarted-len(admittedAt), 0), waitingCount+admittedCount)
+		admittedAt, waitingCount = append(admittedAt, slices.Repeat([]time.Duration{now}, startedCount)...), waitingCount+admittedCount-startedCount
+		sample.ClusterOrderedCount = startedCount
 		sample.UnstoredCount, sample.IsClusterOverloaded = len(admittedAt), window.HasRefusedRecently()
 		refusedCount += offeredCount - admittedCount
 		sample.ClusterStoredCount, sample.HasRefused, sample.Oldest = len(sample.Stored), admittedCount < offeredCount, measureOldest()
-		if size, _ = window.Update(sample); index >= warmupTicks+50 {
+		if limits = window.Update(sample); index >= warmupTicks+50 {
 			storedRate, maxQueued = storedRate+len(sample.Stored), max(maxQueued, len(admittedAt))
 		}
 	}

@@ -1,7 +1,6 @@
 package load
 
 import (
-	"slices"
 	"time"
 )
 
@@ -13,8 +12,8 @@ type Sample struct {
 	// UnstoredCount of them still wait. Oldest is the longest wait of those that no later one has overtaken.
 	UnstoredCount int
 	Oldest        Wait
-	// QueueTimes holds the time that each newly admitted submission has spent in this validator before its push.
-	QueueTimes []time.Duration
+	// QueueTime is the median wait of the tickets that have not started.
+	QueueTime time.Duration
 	// These count the submissions of all ingresses.
 	ClusterOrderedCount, ClusterStoredCount int
 	// ClusterPackedBytes is the size of the bundles that were decided.
@@ -37,11 +36,6 @@ type Sample struct {
 	IsMedianHonest bool
 	// JudgeTime is the duration of a call of the slowest judges.
 	JudgeTime time.Duration
-}
-
-// getQueueTime returns the median, which a client with a few slow submissions cannot raise.
-func (s Sample) getQueueTime() time.Duration {
-	return getMedian(slices.Sorted(slices.Values(s.QueueTimes)))
 }
 
 // Wait describes how long one submission has awaited storage.
