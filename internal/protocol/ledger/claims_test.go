@@ -305,7 +305,11 @@ func appendSyntheticCommits(l *Ledger, count int) {
 			proposal := &pb.Proposal{Client: fmt.Sprint("client-", entry.GetIndex()%1000), Change: change}
 			entry.Decision = &pb.Decision{Outcome: committed, Domain: "firewall", SignedProposal: &pb.SignedProposal{Proposal: proposal}}
 			approval := &pb.ItemSummary{Number: 1, IssuedAtMs: l.timeMs - 60_000, IsBound: true, SingleUse: true}
-			entry.LedgerTimeMs, entry.Decision.EvidenceSummary = l.timeMs, signing.Marshal(&pb.EvidenceSummary{Items: []*pb.ItemSummary{approval}})
+			items := []*pb.ItemSummary{approval, {Number: 2, IssuedAtMs: l.timeMs - int64(number), IsBound: true, SourceChecksum: 2}}
+			if number%9 == 0 { // A deletion has a third item, and its backup has three dependencies.
+				items = append(items, &pb.ItemSummary{Number: 3, IssuedAtMs: l.timeMs - 100_000, IsBound: true, SourceChecksum: 3, Dependencies: []byte("location subtreeancestor")})
+			}
+			entry.LedgerTimeMs, entry.Decision.EvidenceSummary = l.timeMs, signing.Marshal(&pb.EvidenceSummary{Items: items})
 			l.addFootprint(footprint{entryIndex: entry.GetIndex(), changeKey: bundle.ComputeFingerprint(fmt.Append(nil, entry.GetIndex()))}, entry, l.log.Parameters, nil)
 		}
 		l.appendLeaf(entry, []byte{0}, signing.Digest{}, signing.Digest{})

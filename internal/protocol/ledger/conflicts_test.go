@@ -516,29 +516,37 @@ func TestRestoredLedgerAgreesAcrossRewritesAndExpiries(t *testing.T) {
 	}
 }
 
-// BenchmarkConflictState measures one validator's state after an hour at 2,000 commits/s, each with a single-use approval, on 10,000 resources.
+// BenchmarkConflictState measures one validator's state after an hour at 2,000 commits/s, each with two or three attestations, on 10,000 resources.
 func BenchmarkConflictState(b *testing.B) {
+	const resultLag, blocksPerSnapshot = 3 * 2000 * 30, maxReplayMs / blockIntervalMs // A result follows its claim after 30 s.
 	for stepCount, name := range []string{"unclaimed", "claimed", "applied"} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				l := startHarness(b, newFixture(4, addClaimants)).ledger
-				var claimTime time.Duration
-				for range 3600 {
-					firstIndex := l.frontier.End()
-					appendSyntheticCommits(l, 2000)
-					start := time.Now()
-					for number := range uint64(2000 * min(stepCount, 1)) {
-						claim := &pb.Claim{Kind: pb.ClaimKind_CLAIM_KIND_APPLIED, EntryIndexes: []uint64{firstIndex + 3*number}}
-						footprints := l.conflicts.footprints.listFootprints(claim.GetEntryIndexes()...)
-						if denial := l.validateClaim(claim, footprints); denial != nil {
-							b.Fatal(denial)
-						}
-						if l.openFootprints(footprints); stepCount > 1 {
+				var claimTime, snapshotTime time.Duration
+				var blockTimes []time.Duration
+				for blockNumber := range 3600 * 1000 / blockIntervalMs {
+					firstIndex, start := l.frontier.End(), time.Now()
+					appendSyntheticCommits(l, attemptsPerBlock)
+					claimStart := time.Now()
+					for number := range uint64(attemptsPerBlock * min(stepCount, 1)) {
+						claim := &pb.Claim{Kind: pb.ClaimKind_CLAIM_KIND_ACQUIRE, Client: "executor", EntryIndexes: []uint64{firstIndex + 3*number}}
+						requireEqual(b, "denial", l.acquireClaim(claim).GetDenial(), accepted)
+						if stepCount > 1 && firstIndex >= resultLag {
+							claim.Kind, claim.EntryIndexes[0] = pb.ClaimKind_CLAIM_KIND_APPLIED, claim.EntryIndexes[0]-resultLag
+							requireEqual(b, "result is held", l.authorizations.recordResult(claim), true)
 							l.trackResult(&pb.SignedClaim{Claim: claim})
 						}
 					}
-					claimTime += time.Since(start)
+					claimTime, blockTimes = claimTime+time.Since(claimStart), append(blockTimes, time.Since(start))
+					if start = time.Now(); blockNumber%blocksPerSnapshot == 0 {
+						l.buildSnapshot()
+						snapshotTime += time.Since(start)
+					}
 				}
+				slices.Sort(blockTimes)
+				b.ReportMetric(blockTimes[len(blockTimes)*999/1000].Seconds()*1e3, "p99.9-block-ms")
+				b.ReportMetric(snapshotTime.Seconds()*1e3*blocksPerSnapshot/float64(len(blockTimes)), "snapshot-ms")
 				var memory runtime.MemStats
 				runtime.GC()
 				runtime.ReadMemStats(&memory)
