@@ -26,6 +26,8 @@ type Executor struct {
 	afterDecoding []func()
 	// contentHeight is the highest block with attempts or statements.
 	contentHeight uint64
+	// verified holds the latest finalized blocks of which this process has found every ballot valid.
+	verified heightRange
 }
 
 // ExecutedBlock is a block that the ledger has executed.
@@ -76,6 +78,7 @@ func (e *Executor) Finalize(id signing.Digest, block *pb.Block) *ExecutedBlock {
 	executed, height := e.finalized.speculated, block.GetHeader().GetHeight()
 	e.finalized.speculated = nil
 	e.dropProposed(height)
+	e.recordVerified(height, executed.Batch)
 
 	entries, hasAction := make([]storage.Entry, len(executed.Result.Entries)), false
 	for offset, entry := range executed.Result.Entries {

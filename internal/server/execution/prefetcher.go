@@ -44,16 +44,17 @@ func (p *prefetcher) startJobs() {
 		if next.getBatch != nil {
 			continue
 		}
-		getBatch := newBatchGetter(next.payload, p.finalized.GetGovernance().Log)
+		getBatch := newBatchGetter(next.payload, p.finalized.GetGovernance().Log, false)
 		next.getBatch = getBatch
 		p.scheduler.RunJob(runloop.PoolOrdering, func() { getBatch() }, func() {})
 	}
 }
 
 // newBatchGetter returns a function whose first caller decodes the payload and verifies its signatures.
-func newBatchGetter(payload []byte, log *genesis.Log) func() *ledger.Batch {
+func newBatchGetter(payload []byte, log *genesis.Log, hasVerifiedBallots bool) func() *ledger.Batch {
 	return sync.OnceValue(func() *ledger.Batch {
 		batch := ledger.DecodeBatch(payload)
+		batch.HasVerifiedBallots = hasVerifiedBallots
 		batch.VerifySignatures(log)
 		return batch
 	})

@@ -16,15 +16,28 @@ import (
 // rollbackRetryInterval is the time after which a rollback reads again a block that was unreadable.
 const rollbackRetryInterval = time.Second
 
+// heightRange is half-open.
+type heightRange struct{ first, end uint64 }
+
+// recordVerified follows the finalization of the block at height.
+func (e *Executor) recordVerified(height uint64, batch *ledger.Batch) {
+	if !batch.AreBallotsValid() {
+		e.verified.first = height + 1
+	} else if height != e.verified.end {
+		e.verified.first = height
+	}
+	e.verified.end = height + 1
+}
+
 // RollBack builds a new ledger outside the loop, so that the replica still takes part in changes of the term.
 // A snapshot that is installed in the meantime makes the result obsolete; otherwise done receives it.
 // getSnapshot returns the latest snapshot of a finalized block, or nil.
 func (e *Executor) RollBack(getSnapshot func() *ledger.Snapshot, done func(*ledger.Ledger)) {
 	orphan := e.finalized.speculated
-	snapshot := getSnapshot()
+	snapshot, verified := getSnapshot(), e.verified
 	var rebuilt *ledger.Ledger
 	var err error
-	e.environment.Scheduler.RunJob(runloop.PoolDisk, func() { rebuilt, err = e.rebuildLedger(snapshot, orphan.parent.Checkpoint.GetHeight()) }, func() {
+	e.environment.Scheduler.RunJob(runloop.PoolDisk, func() { rebuilt, err = e.rebuildLedger(snapshot, orphan.parent.Checkpoint.GetHeight(), verified) }, func() {
 		switch {
 		case e.finalized.speculated != orphan:
 		case err != nil:
@@ -43,10 +56,10 @@ func (e *Executor) RollBack(getSnapshot func() *ledger.Snapshot, done func(*ledg
 }
 
 // rebuildLedger executes the finalized blocks up to height, from snapshot or, if that is nil, from genesis. It blocks.
-func (e *Executor) rebuildLedger(snapshot *ledger.Snapshot, height uint64) (rebuilt *ledger.Ledger, err error) {
+func (e *Executor) rebuildLedger(snapshot *ledger.Snapshot, height uint64, verified heightRange) (rebuilt *ledger.Ledger, err error) {
 	if snapshot == nil {
 		rebuilt = ledger.New(e.environment.Log)
-	} else if rebuilt, _, err = ledger.Restore(e.environment.Log, snapshot.Parts); err != nil {
+	} else if rebuilt, err = snapshot.RestoreLedger(e.environment.Log); err != nil {
 		return nil, fmt.Errorf("restore the snapshot at height %d: %w", snapshot.Height, err)
 	}
 	type decodingBlock struct {
@@ -61,7 +74,7 @@ func (e *Executor) rebuildLedger(snapshot *ledger.Snapshot, height uint64) (rebu
 		if err != nil {
 			return nil, fmt.Errorf("read block %d: %w", next, err)
 		}
-		getBatch := newBatchGetter(block.GetPayload(), rebuilt.GetGovernance().Log)
+		getBatch := newBatchGetter(block.GetPayload(), rebuilt.GetGovernance().Log, verified.first <= next && next < verified.end)
 		decoders.Go(func() { getBatch() })
 		queue = append(queue, decodingBlock{block.GetHeader(), getBatch})
 		for ; len(queue) == maxDecodedBlocks || next == height && len(queue) > 0; queue = slices.Delete(queue, 0, 1) {
