@@ -21,6 +21,8 @@ type Batch struct {
 	Attempts []BatchAttempt
 	// VerifiedCertificate, if set before VerifySignatures, holds signatures that need no second verification.
 	VerifiedCertificate *pb.QuorumCertificate
+	// HasVerifiedBallots may be set before VerifySignatures if AreBallotsValid was true of the same payload and committee.
+	HasVerifiedBallots bool
 
 	// payload is what a block of version 1 is executed from.
 	payload    []byte
@@ -87,7 +89,7 @@ func (b *Batch) VerifySignatures(log *genesis.Log) {
 		for index := range b.Ballots {
 			record := &b.Ballots[index]
 			if claim, err := ballot.BuildClaim(log.Committee, record.Signed, record.Ballot); err == nil {
-				if record.IsValid = slices.ContainsFunc(verified, claim.Equal); !record.IsValid {
+				if record.IsValid = b.HasVerifiedBallots || slices.ContainsFunc(verified, claim.Equal); !record.IsValid {
 					claims, records = append(claims, claim), append(records, record)
 				}
 			}
@@ -97,6 +99,11 @@ func (b *Batch) VerifySignatures(log *genesis.Log) {
 		}
 		b.candidates, b.claims, b.sequence = b.inspectAttempts(log), b.inspectClaims(log), log.Sequence
 	})
+}
+
+// AreBallotsValid must follow VerifySignatures.
+func (b *Batch) AreBallotsValid() bool {
+	return !slices.ContainsFunc(b.Ballots, func(record BatchBallot) bool { return !record.IsValid })
 }
 
 // listCandidates repeats the checks of the attempts if the configuration has changed since VerifySignatures.

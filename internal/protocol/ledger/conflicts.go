@@ -28,6 +28,11 @@ type conflictState struct {
 	openWrites keyTable
 	// history has the time and the entry of each key's last write. It also holds the refusals, under getRefusalKey.
 	history keyTable
+
+	// The remaining fields are buffers of addFootprint.
+	codec        evidenceCodec
+	sources      []byte
+	dependencies []dependency
 }
 
 // addWriter changes a record of openWrites. delta is 1 to add the entry, and -1 to remove it.
@@ -111,11 +116,14 @@ func (l *Ledger) trackApprovedEvidence(escalation *pb.Entry) {
 }
 
 func (l *Ledger) addFootprint(f footprint, decided *pb.Entry, parameters *pb.Parameters, writesParts func(itemSummary) bool) {
+	c := &l.conflicts
+	f.sources, f.dependencies = c.sources[:0], c.dependencies[:0]
 	f.addEvidence(decided, getMaxEvidenceTimeMs(l.log, decided.GetLedgerTimeMs()), writesParts)
 	if f.attestedAtMs == 0 && decided.GetDecision().GetFirstHeight() < cmp.Or(l.authorizations.GetFirstVersion4Height(), l.header.GetHeight()) {
 		f.assumeOldestEvidence()
 	}
-	l.conflicts.footprints.addFootprint(&f, l.getMonotonicTimeMs(), parameters.GetExecutionWindowMs())
+	c.footprints.addFootprint(&f, l.getMonotonicTimeMs(), parameters.GetExecutionWindowMs(), &c.codec)
+	c.sources, c.dependencies = f.sources, f.dependencies
 }
 
 // isFootprintExpired reports whether an unclaimed authorization of version 4 is past its execution window.

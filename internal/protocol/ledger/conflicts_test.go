@@ -461,6 +461,35 @@ func TestWriteHistoryKeepsOrReportsEveryWrite(t *testing.T) {
 	}
 }
 
+func TestFootprintTableAgreesWithAMap(t *testing.T) {
+	var table footprintTable
+	var codec evidenceCodec
+	random, expected := rand.New(rand.NewPCG(1, 2)), map[uint64]string{}
+	const count = 8 * maxReencodedFootprints
+	for index := range uint64(count) {
+		summary := &pb.EvidenceSummary{}
+		for range random.IntN(12) {
+			summary.Items = append(summary.Items, &pb.ItemSummary{
+				IssuedAtMs: 1 + random.Int64N(20)<<random.IntN(30), IsBound: random.IntN(4) > 0, SingleUse: random.IntN(4) == 0, SourceChecksum: random.Uint32N(3),
+				Dependencies: fmt.Appendf(nil, "%08d", random.IntN(4))[:8*random.IntN(2)], ResultDigest: make([]byte, bundle.ResultDigestBytes*random.IntN(2)),
+			})
+		}
+		change := &pb.Change{Action: fmt.Sprint(index % 3), Resource: fmt.Sprint(random.IntN(100)), Content: []string{"{}", `{"terraform":{"affects":["a",""]}}`}[random.IntN(2)]}
+		f := footprint{entryIndex: index, changeKey: bundle.ComputeFingerprint(fmt.Append(nil, index)), escalationEnd: random.Uint64N(2)}
+		f.addEvidence(&pb.Entry{LedgerTimeMs: random.Int64N(1 << 20), Decision: &pb.Decision{
+			EvidenceSummary: signing.Marshal(summary), SignedProposal: &pb.SignedProposal{Proposal: &pb.Proposal{Change: change}},
+		}}, 1<<40, nil)
+		table.addFootprint(&f, 0, 1, &codec)
+		expected[index] = fmt.Sprint([]storedFootprint{{footprint: f}})
+	}
+	for _, index := range random.Perm(count) {
+		requireEqual(t, "footprint", fmt.Sprint(table.listFootprints(uint64(index))), expected[uint64(index)])
+		table.setState(uint64(index), stateClosed, 0)
+		requireEqual(t, "number of closed footprints", len(table.listFootprints(uint64(index))), 0)
+	}
+	requireEqual(t, "number of chunks", len(table), 0)
+}
+
 func TestAppliedChangesLeaveNoFootprint(t *testing.T) {
 	l := startHarness(t, newFixture(4, addClaimants)).ledger
 	for range 10 {
@@ -477,9 +506,9 @@ func TestAppliedChangesLeaveNoFootprint(t *testing.T) {
 		require.NoError(t, err)
 	}
 	var footprintCount, openWriteCount int
-	for _, shard := range &l.conflicts.openWrites.positions {
-		for key := range shard {
-			openWriteCount += int(l.conflicts.openWrites.findRecord(key).value)
+	for shard := range keyShardCount {
+		for _, record := range l.conflicts.openWrites.listUpdates(uint8(shard)) {
+			openWriteCount += int(record.value)
 		}
 	}
 	for _, chunk := range l.conflicts.footprints {
@@ -550,13 +579,13 @@ func BenchmarkConflictState(b *testing.B) {
 				var memory runtime.MemStats
 				runtime.GC()
 				runtime.ReadMemStats(&memory)
-				parts, start := l.buildSnapshot().Parts, time.Now()
-				_, _, err := Restore(l.log, parts)
+				snapshot, start := l.buildSnapshot(), time.Now()
+				_, err := snapshot.RestoreLedger(l.log)
 				require.NoError(b, err)
 				b.ReportMetric(time.Since(start).Seconds(), "restore-s")
 				b.ReportMetric(float64(claimTime.Microseconds())/7.2e6, "us/claim")
 				b.ReportMetric(float64(memory.HeapAlloc)/1e6, "heap-MB")
-				b.ReportMetric(float64(len(slices.Concat(parts...)))/1e6, "snapshot-MB")
+				b.ReportMetric(float64(len(slices.Concat(snapshot.Parts...)))/1e6, "snapshot-MB")
 			}
 		})
 	}

@@ -65,12 +65,15 @@ func listItemSummaries(encoded []byte, maxTimeMs int64) iter.Seq[itemSummary] {
 	return func(yield func(itemSummary) bool) {
 		for items := wire.NewReader(encoded); ; {
 			message := items.ReadMessage(1)
+			if message == nil {
+				return
+			}
 			r := wire.NewReader(message)
 			item := itemSummary{
 				number: r.ReadUint32(1), issuedAtMs: max(min(int64(r.ReadUint64(2)), maxTimeMs), 1), isBound: r.ReadBool(3), isSingleUse: r.ReadBool(4),
 				dependencies: r.ReadBytes(5), parts: r.ReadBytes(6), resultDigest: r.ReadBytes(7), sourceChecksum: r.ReadUint32(8),
 			}
-			if message == nil || !yield(item) {
+			if !yield(item) {
 				return
 			}
 		}
@@ -86,13 +89,18 @@ func (item *itemSummary) isAttestedFor(obligation *pb.Obligation) bool {
 
 func computeActionChecksum(action string) uint32 { return crc32.ChecksumIEEE([]byte(action)) }
 
+// typicalAttestationCount is the number of items up to which addEvidence allocates no list of them.
+const typicalAttestationCount = 4
+
 // addEvidence completes a footprint that has its changeKey from the decision's entry.
 // The change writes the parts of the items for which writesParts holds, or of all if it is nil.
 func (f *footprint) addEvidence(entry *pb.Entry, maxTimeMs int64, writesParts func(itemSummary) bool) {
 	change := entry.GetDecision().GetSignedProposal().GetProposal().GetChange()
 	f.decidedAtMs, f.actionChecksum, f.resource = entry.GetLedgerTimeMs(), computeActionChecksum(change.GetAction()), change.GetResource()
 	f.affectedNames = governance.ListAffectedNames(change)
+	items := make([]itemSummary, 0, typicalAttestationCount)
 	for item := range listItemSummaries(entry.GetDecision().GetEvidenceSummary(), maxTimeMs) {
+		items = append(items, item)
 		if item.isBound {
 			f.attestedAtMs = max(f.attestedAtMs, item.issuedAtMs)
 		}
@@ -106,7 +114,7 @@ func (f *footprint) addEvidence(entry *pb.Entry, maxTimeMs int64, writesParts fu
 			f.addDependencies(key[:], dependency{attestedAtMs: item.issuedAtMs, resultDigest: item.resultDigest})
 		}
 	}
-	for item := range listItemSummaries(entry.GetDecision().GetEvidenceSummary(), maxTimeMs) {
+	for _, item := range items {
 		if item.isBound {
 			f.sources = binary.AppendUvarint(binary.BigEndian.AppendUint32(f.sources, item.sourceChecksum), uint64(f.attestedAtMs-item.issuedAtMs))
 		}
@@ -229,54 +237,98 @@ const (
 	dependencyIsWritten = 1 << iota
 	dependencyHasKey
 	dependencyHasResult
-	// affectedNameFlag precedes an element of affectedNames instead of a dependency.
+	// affectedNameFlag precedes an element of affectedNames instead of a dependency, and sourceFlag one of sources.
 	affectedNameFlag
+	sourceFlag
 )
 
-// appendEvidence encodes the fields other than entryIndex, decidedAtMs, actionChecksum and resource.
-// Times are ages at decidedAtMs, and a dependency on the change itself has no key.
-func (f *footprint) appendEvidence(encoded []byte) []byte {
-	encoded = binary.AppendUvarint(binary.AppendVarint(append(encoded, f.changeKey[:]...), f.decidedAtMs-f.attestedAtMs), f.escalationEnd)
-	encoded = protowire.AppendBytes(encoded, f.sources)
-	for _, name := range f.affectedNames {
-		encoded = protowire.AppendString(append(encoded, affectedNameFlag), name)
-	}
-	for _, d := range f.dependencies {
-		flagsOffset := len(encoded)
-		encoded = binary.AppendVarint(append(encoded, 0), f.decidedAtMs-d.attestedAtMs)
-		if d.isWritten {
-			encoded[flagsOffset] |= dependencyIsWritten
-		}
-		if d.key != f.changeKey {
-			encoded = append(encoded, d.key[:]...)
-			encoded[flagsOffset] |= dependencyHasKey
-		}
-		if len(d.resultDigest) == bundle.ResultDigestBytes {
-			encoded = append(encoded, d.resultDigest...)
-			encoded[flagsOffset] |= dependencyHasResult
-		}
-	}
-	return encoded
+// maxSharedTimes is the number of a footprint's distinct times that its shape can refer to. Further ones are repeated.
+const maxSharedTimes = 8
+
+// evidenceCodec splits a footprint into its values, which are its changeKey and its distinct times, and its shape, which is all else.
+// Changes of one kind have the same shape, so a chunk stores that once.
+type evidenceCodec struct {
+	shape, values recordReader
+	decidedAtMs   int64
+	timesMs       [maxSharedTimes]int64
+	timeCount     int
 }
 
-// decodeEvidence is the inverse of appendEvidence. It needs decidedAtMs.
-func (f *footprint) decodeEvidence(r recordReader) {
-	f.changeKey, f.attestedAtMs, f.escalationEnd = conflictKey(r.readBytes(len(f.changeKey))), f.decidedAtMs-r.readSigned(), r.readUnsigned()
-	f.sources = r.readDelimited()
-	for len(r) > 0 {
-		flags := r.readBytes(1)[0]
-		if flags == affectedNameFlag {
-			f.affectedNames = append(f.affectedNames, string(r.readDelimited()))
-			continue
+func (c *evidenceCodec) rememberTime(timeMs int64) {
+	if c.timeCount < maxSharedTimes {
+		c.timesMs[c.timeCount], c.timeCount = timeMs, c.timeCount+1
+	}
+}
+
+// appendTime adds to the shape the number of an earlier time, or else 0, and then to the values the age at decidedAtMs.
+func (c *evidenceCodec) appendTime(timeMs int64) {
+	number := slices.Index(c.timesMs[:c.timeCount], timeMs) + 1
+	if c.shape = append(c.shape, byte(number)); number == 0 {
+		c.values = binary.AppendVarint(c.values, c.decidedAtMs-timeMs)
+		c.rememberTime(timeMs)
+	}
+}
+
+func (c *evidenceCodec) readTime() int64 {
+	if number := c.shape.readBytes(1)[0]; number > 0 {
+		return c.timesMs[number-1]
+	}
+	timeMs := c.decidedAtMs - c.values.readSigned()
+	c.rememberTime(timeMs)
+	return timeMs
+}
+
+// encodeEvidence replaces the codec's content with the fields of f other than entryIndex, decidedAtMs and resource.
+func (c *evidenceCodec) encodeEvidence(f *footprint) {
+	*c = evidenceCodec{shape: binary.BigEndian.AppendUint32(c.shape[:0], f.actionChecksum), values: append(c.values[:0], f.changeKey[:]...), decidedAtMs: f.decidedAtMs}
+	c.shape = binary.AppendUvarint(c.shape, f.escalationEnd)
+	c.appendTime(f.attestedAtMs)
+	for sources := recordReader(f.sources); len(sources) > 0; {
+		c.shape = append(append(c.shape, sourceFlag), sources.readBytes(crc32.Size)...)
+		c.appendTime(f.attestedAtMs - int64(sources.readUnsigned()))
+	}
+	for _, name := range f.affectedNames {
+		c.shape = protowire.AppendString(append(c.shape, affectedNameFlag), name)
+	}
+	for _, d := range f.dependencies {
+		flagsOffset := len(c.shape)
+		c.shape = append(c.shape, 0)
+		if c.appendTime(d.attestedAtMs); d.isWritten {
+			c.shape[flagsOffset] |= dependencyIsWritten
 		}
-		d := dependency{key: f.changeKey, attestedAtMs: f.decidedAtMs - r.readSigned(), isWritten: flags&dependencyIsWritten != 0}
-		if flags&dependencyHasKey != 0 {
-			d.key = conflictKey(r.readBytes(len(d.key)))
+		if d.key != f.changeKey {
+			c.shape = append(c.shape, d.key[:]...)
+			c.shape[flagsOffset] |= dependencyHasKey
 		}
-		if flags&dependencyHasResult != 0 {
-			d.resultDigest = r.readBytes(bundle.ResultDigestBytes)
+		if len(d.resultDigest) == bundle.ResultDigestBytes {
+			c.values = append(c.values, d.resultDigest...)
+			c.shape[flagsOffset] |= dependencyHasResult
 		}
-		f.dependencies = append(f.dependencies, d)
+	}
+}
+
+// decodeEvidence is the inverse of encodeEvidence. It needs decidedAtMs.
+func (f *footprint) decodeEvidence(shape, values recordReader) {
+	c := evidenceCodec{shape: shape, values: values, decidedAtMs: f.decidedAtMs}
+	f.actionChecksum, f.changeKey = binary.BigEndian.Uint32(c.shape.readBytes(crc32.Size)), conflictKey(c.values.readBytes(len(f.changeKey)))
+	f.escalationEnd, f.attestedAtMs = c.shape.readUnsigned(), c.readTime()
+	for len(c.shape) > 0 {
+		switch flags := c.shape.readBytes(1)[0]; flags {
+		case sourceFlag:
+			f.sources = append(slices.Grow(f.sources, len(c.shape)), c.shape.readBytes(crc32.Size)...)
+			f.sources = binary.AppendUvarint(f.sources, uint64(f.attestedAtMs-c.readTime()))
+		case affectedNameFlag:
+			f.affectedNames = append(f.affectedNames, string(c.shape.readDelimited()))
+		default:
+			d := dependency{key: f.changeKey, attestedAtMs: c.readTime(), isWritten: flags&dependencyIsWritten != 0}
+			if flags&dependencyHasKey != 0 {
+				d.key = conflictKey(c.shape.readBytes(len(d.key)))
+			}
+			if flags&dependencyHasResult != 0 {
+				d.resultDigest = c.values.readBytes(bundle.ResultDigestBytes)
+			}
+			f.dependencies = append(f.dependencies, d)
+		}
 	}
 }
 

@@ -32,13 +32,16 @@ func (s footprintState) isOpen() bool { return s == stateClaimed || s == stateFa
 // maxChunkBytes is the size at which a chunk accepts no further footprint. A larger chunk repeats fewer targets, but each snapshot stores the newest again.
 const maxChunkBytes = 1 << 20
 
+// maxReencodedFootprints take about 0.5 ms.
+const maxReencodedFootprints = 1024
+
 // footprintChunk holds the footprints of a short period in ascending order of entry index.
 // It is never empty, and fewer than half of its footprints are closed.
 type footprintChunk struct {
 	// records only grows, so snapshots share it. Its retainedUntilMs is the end of the last execution window in it.
-	// A record has its length, its entry index and time relative to the first, the byte offset of its target, and its evidence.
+	// A record has its length, its entry index and time relative to the first, the byte offsets of its shape and its resource in targets, and its values.
 	records bucket
-	// targets has the entry index and time of the first record, and then each distinct pair of action checksum and resource behind its length.
+	// targets has the entry index and time of the first record, and then each distinct shape and resource behind its length.
 	targets bucket
 	// states has one footprintState per record. Its retainedUntilMs is one execution window after the last grant.
 	states bucket
@@ -78,14 +81,13 @@ func (c *footprintChunk) getFootprint(offset int) storedFootprint {
 	_, firstTimeMs, _ := c.openTargets()
 	entryIndex, r := c.openRecord(offset)
 	f := footprint{entryIndex: entryIndex, decidedAtMs: firstTimeMs + r.readSigned()}
-	target := recordReader(c.targets.data[r.readUnsigned():])
-	target = target.readDelimited()
-	f.actionChecksum, f.resource = binary.BigEndian.Uint32(target), string(target[4:])
-	f.decodeEvidence(r)
+	shape, resource := recordReader(c.targets.data[r.readUnsigned():]), recordReader(c.targets.data[r.readUnsigned():])
+	f.resource = string(resource.readDelimited())
+	f.decodeEvidence(shape.readDelimited(), r)
 	return storedFootprint{footprint: f, state: footprintState(c.states.data[offset])}
 }
 
-func (c *footprintChunk) internTarget(f *footprint) (byteOffset uint64) {
+func (c *footprintChunk) internTarget(target []byte) (byteOffset uint64) {
 	if c.targetOffsets == nil {
 		c.targetOffsets = map[string]uint64{}
 		for _, _, r := c.openTargets(); len(r) > 0; {
@@ -93,7 +95,6 @@ func (c *footprintChunk) internTarget(f *footprint) (byteOffset uint64) {
 			c.targetOffsets[string(r.readDelimited())] = byteOffset
 		}
 	}
-	target := append(binary.BigEndian.AppendUint32(make([]byte, 0, 128), f.actionChecksum), f.resource...)
 	byteOffset, isFound := c.targetOffsets[string(target)]
 	if !isFound {
 		byteOffset = uint64(len(c.targets.data))
@@ -102,13 +103,15 @@ func (c *footprintChunk) internTarget(f *footprint) (byteOffset uint64) {
 	return byteOffset
 }
 
-func (c *footprintChunk) appendFootprint(f *footprint, state footprintState) {
+func (c *footprintChunk) appendFootprint(f *footprint, state footprintState, codec *evidenceCodec) {
 	if len(c.targets.data) == 0 {
 		c.targets.data = binary.AppendVarint(binary.AppendUvarint(nil, f.entryIndex), f.decidedAtMs)
 	}
 	firstIndex, firstTimeMs, _ := c.openTargets()
 	record := binary.AppendVarint(binary.AppendUvarint(make([]byte, 0, 128), f.entryIndex-firstIndex), f.decidedAtMs-firstTimeMs)
-	record = f.appendEvidence(binary.AppendUvarint(record, c.internTarget(f)))
+	codec.encodeEvidence(f)
+	record = binary.AppendUvarint(record, c.internTarget(codec.shape))
+	record = append(binary.AppendUvarint(record, c.internTarget([]byte(f.resource))), codec.values...)
 	c.byteOffsets = append(c.getByteOffsets(), uint32(len(c.records.data)))
 	c.records.data, c.states.data = protowire.AppendBytes(c.records.data, record), append(c.states.data, byte(state))
 }
@@ -124,10 +127,21 @@ func (c *footprintChunk) removeClosed() {
 	compacted := footprintChunk{
 		records: bucket{openedAtMs: c.records.openedAtMs, retainedUntilMs: c.records.retainedUntilMs}, states: bucket{retainedUntilMs: c.states.retainedUntilMs},
 	}
+	// Only encoding the records again drops unused targets, and that takes too long for many.
+	keepsTargets := len(c.states.data)-c.closedCount > maxReencodedFootprints
+	if keepsTargets {
+		compacted.targets, compacted.records.data = c.targets, make([]byte, 0, len(c.records.data))
+	}
+	var codec evidenceCodec
+	records := recordReader(c.records.data)
 	for offset, state := range c.states.data {
-		if footprintState(state) != stateClosed {
+		switch record := records.readDelimited(); {
+		case footprintState(state) == stateClosed:
+		case keepsTargets:
+			compacted.records.data, compacted.states.data = protowire.AppendBytes(compacted.records.data, record), append(compacted.states.data, state)
+		default:
 			f := c.getFootprint(offset)
-			compacted.appendFootprint(&f.footprint, f.state)
+			compacted.appendFootprint(&f.footprint, f.state, &codec)
 		}
 	}
 	*c = compacted
@@ -143,7 +157,7 @@ type storedFootprint struct {
 // footprintTable holds the authorizations that can still be claimed or applied, in log order. Its times are monotonic.
 type footprintTable []*footprintChunk
 
-func (t *footprintTable) addFootprint(f *footprint, nowMs, windowMs int64) {
+func (t *footprintTable) addFootprint(f *footprint, nowMs, windowMs int64, codec *evidenceCodec) {
 	var chunk *footprintChunk
 	if len(*t) > 0 {
 		chunk = (*t)[len(*t)-1]
@@ -156,7 +170,7 @@ func (t *footprintTable) addFootprint(f *footprint, nowMs, windowMs int64) {
 		chunk = &footprintChunk{records: bucket{openedAtMs: nowMs}}
 		*t = append(*t, chunk)
 	}
-	chunk.appendFootprint(f, stateUnclaimed)
+	chunk.appendFootprint(f, stateUnclaimed, codec)
 	chunk.records.retainedUntilMs = max(chunk.records.retainedUntilMs, nowMs+windowMs)
 }
 

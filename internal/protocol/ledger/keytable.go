@@ -1,10 +1,10 @@
 package ledger
 
 import (
-	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
-	"maps"
+	"math/bits"
 	"slices"
 	"sort"
 )
@@ -45,26 +45,53 @@ type keyTable struct {
 	pageRecordCount int
 	// journal is oldest first. Each bucket has the number of the shard that it causes to be rewritten, and then its records.
 	journal []*bucket
-	// positions locates, by shard, the last record of each key in the journal.
-	positions [keyShardCount]map[conflictKey]journalPosition
+
+	// The remaining fields are a chained hash table of each key's last record in the journal. Records are numbered from 1 in order of
+	// their addition, and a chain ends at any number up to droppedCount, so dropping a bucket needs no update.
+	heads [keyShardCount]*[journalBucketRecords]uint64
+	// links is parallel to journal, and has the number of each record's successor in its chain.
+	links        [][]uint64
+	droppedCount uint64
 }
 
-type journalPosition struct {
-	bucketShard uint8
-	byteOffset  uint16
+// locateRecord takes the number of a record in the journal.
+func (t *keyTable) locateRecord(number uint64) (encoded []byte, link *uint64) {
+	position := number - t.droppedCount - 1
+	bucketIndex, offset := position/journalBucketRecords, position%journalBucketRecords
+	return t.journal[bucketIndex].data[1+offset*keyRecordBytes:], &t.links[bucketIndex][offset]
 }
 
-func (t *keyTable) readJournal(position journalPosition) keyRecord {
-	return decodeKeyRecord(t.journal[position.bucketShard-t.journal[0].data[0]].data[position.byteOffset:])
+func (t *keyTable) getHead(key conflictKey) *uint64 {
+	slot, _ := bits.Mul64(binary.LittleEndian.Uint64(key[:])*slotMultiplier, journalBucketRecords)
+	return &t.heads[key[0]][slot]
+}
+
+// findLink returns the link that leads to the key's record, or else the end of its chain. The key's shard must have heads.
+func (t *keyTable) findLink(key conflictKey) *uint64 {
+	link := t.getHead(key)
+	for *link > t.droppedCount {
+		encoded, next := t.locateRecord(*link)
+		if conflictKey(encoded) == key {
+			break
+		}
+		link = next
+	}
+	return link
 }
 
 func (t *keyTable) findRecord(key conflictKey) keyRecord {
-	if position, isFound := t.positions[key[0]][key]; isFound {
-		return t.readJournal(position)
+	if t.heads[key[0]] != nil {
+		if number := *t.findLink(key); number > t.droppedCount {
+			encoded, _ := t.locateRecord(number)
+			return decodeKeyRecord(encoded)
+		}
 	}
-	if end := sort.Search(len(t.pages), func(number int) bool { return bytes.Compare(t.pages[number].data[:len(key)], key[:]) > 0 }); end > 0 {
+	searched := binary.BigEndian.Uint64(key[:])
+	if end := sort.Search(len(t.pages), func(number int) bool { return binary.BigEndian.Uint64(t.pages[number].data) > searched }); end > 0 {
 		page := t.pages[end-1].data
-		number, isFound := sort.Find(len(page)/keyRecordBytes, func(number int) int { return bytes.Compare(key[:], page[number*keyRecordBytes:][:len(key)]) })
+		number, isFound := sort.Find(len(page)/keyRecordBytes, func(number int) int {
+			return cmp.Compare(searched, binary.BigEndian.Uint64(page[number*keyRecordBytes:]))
+		})
 		if isFound {
 			return decodeKeyRecord(page[number*keyRecordBytes:])
 		}
@@ -76,56 +103,77 @@ func (t *keyTable) findRecord(key conflictKey) keyRecord {
 func (t *keyTable) setRecord(record keyRecord, obsoleteValue int64) (hasRewritten bool) {
 	const fullBytes = 1 + journalBucketRecords*keyRecordBytes
 	if len(t.journal) == 0 {
-		t.journal = []*bucket{{data: []byte{0}}}
+		t.appendBucket(&bucket{data: []byte{0}})
 	}
 	newest := t.journal[len(t.journal)-1]
 	newest.data = record.appendEncoded(newest.data)
-	if t.indexRecord(newest, len(newest.data)-keyRecordBytes); len(newest.data) < fullBytes {
+	if t.indexRecord(record.key); len(newest.data) < fullBytes {
 		return false
 	}
 	t.rewriteShard(newest.data[0], obsoleteValue)
 	if len(t.journal) == keyShardCount {
-		oldest := t.journal[0].data
-		for encoded := range slices.Chunk(oldest[1:], keyRecordBytes) {
-			if key := conflictKey(encoded); t.positions[key[0]][key].bucketShard == oldest[0] {
-				delete(t.positions[key[0]], key)
-			}
-		}
-		t.journal = slices.Delete(t.journal, 0, 1)
+		t.journal, t.links, t.droppedCount = slices.Delete(t.journal, 0, 1), slices.Delete(t.links, 0, 1), t.droppedCount+journalBucketRecords
 	}
-	t.journal = append(t.journal, &bucket{data: append(make([]byte, 0, fullBytes), newest.data[0]+1)})
+	t.appendBucket(&bucket{data: append(make([]byte, 0, fullBytes), newest.data[0]+1)})
 	return true
 }
 
-func (t *keyTable) indexRecord(b *bucket, byteOffset int) {
-	key := conflictKey(b.data[byteOffset:])
-	if t.positions[key[0]] == nil {
-		t.positions[key[0]] = map[conflictKey]journalPosition{}
+func (t *keyTable) appendBucket(b *bucket) {
+	t.journal, t.links = append(t.journal, b), append(t.links, nil)
+}
+
+// indexRecord takes the key of the newest bucket's next record. Each chain stays in descending order of number.
+func (t *keyTable) indexRecord(key conflictKey) {
+	if t.heads[key[0]] == nil {
+		t.heads[key[0]] = new([journalBucketRecords]uint64)
 	}
-	t.positions[key[0]][key] = journalPosition{bucketShard: b.data[0], byteOffset: uint16(byteOffset)}
+	if link := t.findLink(key); *link > t.droppedCount {
+		_, next := t.locateRecord(*link)
+		*link = *next
+	}
+	head, last := t.getHead(key), len(t.links)-1
+	t.links[last] = append(t.links[last], *head)
+	*head = t.droppedCount + uint64(last*journalBucketRecords+len(t.links[last]))
+}
+
+// listUpdates returns the last record of each of the shard's keys in the journal, in ascending order of key.
+func (t *keyTable) listUpdates(shard uint8) (updates []keyRecord) {
+	if t.heads[shard] == nil {
+		return nil
+	}
+	for _, number := range t.heads[shard] {
+		for number > t.droppedCount {
+			encoded, next := t.locateRecord(number)
+			updates, number = append(updates, decodeKeyRecord(encoded)), *next
+		}
+	}
+	slices.SortFunc(updates, func(a, b keyRecord) int {
+		return cmp.Compare(binary.BigEndian.Uint64(a.key[:]), binary.BigEndian.Uint64(b.key[:]))
+	})
+	return updates
 }
 
 // rewriteShard merges the journal's records of a shard with its pages.
 func (t *keyTable) rewriteShard(shard uint8, obsoleteValue int64) {
 	start := sort.Search(len(t.pages), func(number int) bool { return t.pages[number].data[0] >= shard })
 	end := sort.Search(len(t.pages), func(number int) bool { return t.pages[number].data[0] > shard })
-	updatedKeys := slices.SortedFunc(maps.Keys(t.positions[shard]), func(a, b conflictKey) int { return bytes.Compare(a[:], b[:]) })
+	updates := t.listUpdates(shard)
 	var previousBytes int
 	for _, page := range t.pages[start:end] {
 		previousBytes += len(page.data)
 	}
-	merged := make([]byte, 0, previousBytes+len(updatedKeys)*keyRecordBytes)
+	merged := make([]byte, 0, previousBytes+len(updates)*keyRecordBytes)
 	appendNextUpdate := func() {
-		if record := t.readJournal(t.positions[shard][updatedKeys[0]]); record.value > obsoleteValue {
-			merged = record.appendEncoded(merged)
+		if updates[0].value > obsoleteValue {
+			merged = updates[0].appendEncoded(merged)
 		}
-		updatedKeys = updatedKeys[1:]
+		updates = updates[1:]
 	}
 	for _, page := range t.pages[start:end] {
 		for encoded := range slices.Chunk(page.data, keyRecordBytes) {
 			record, isReplaced := decodeKeyRecord(encoded), false
-			for len(updatedKeys) > 0 && binary.BigEndian.Uint64(updatedKeys[0][:]) <= binary.BigEndian.Uint64(encoded) {
-				isReplaced = updatedKeys[0] == record.key
+			for len(updates) > 0 && binary.BigEndian.Uint64(updates[0].key[:]) <= binary.BigEndian.Uint64(encoded) {
+				isReplaced = updates[0].key == record.key
 				appendNextUpdate()
 			}
 			if !isReplaced && record.value > obsoleteValue {
@@ -133,7 +181,7 @@ func (t *keyTable) rewriteShard(shard uint8, obsoleteValue int64) {
 			}
 		}
 	}
-	for len(updatedKeys) > 0 {
+	for len(updates) > 0 {
 		appendNextUpdate()
 	}
 	var pages []*bucket
@@ -151,9 +199,9 @@ func (t *keyTable) restoreBucket(b bucket) error {
 	case size > 0 && size%keyRecordBytes == 0:
 		t.pages, t.pageRecordCount = append(t.pages, &b), t.pageRecordCount+size/keyRecordBytes
 	case size%keyRecordBytes == 1:
-		t.journal = append(t.journal, &b)
+		t.appendBucket(&b)
 		for byteOffset := 1; byteOffset < size; byteOffset += keyRecordBytes {
-			t.indexRecord(&b, byteOffset)
+			t.indexRecord(conflictKey(b.data[byteOffset:]))
 		}
 	default:
 		return fmt.Errorf("bucket of a key table has %d bytes, expected records of %d bytes after at most one byte", size, keyRecordBytes)

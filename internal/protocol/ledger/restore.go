@@ -17,7 +17,17 @@ import (
 // parts against the first. For a peer's snapshot, the caller must compare Snapshot.Digest with a certified checkpoint.
 // The last snapshot of the previous epoch gives the first state of log's epoch; any other epoch gives an *EpochError.
 func Restore(log *genesis.Log, parts [][]byte) (*Ledger, *Snapshot, error) {
-	state, buckets, err := decodeSnapshot(log, parts)
+	return restoreParts(log, parts, true)
+}
+
+// RestoreLedger is Restore for a snapshot that Execute or Restore has returned. It does not hash the parts again.
+func (s *Snapshot) RestoreLedger(log *genesis.Log) (*Ledger, error) {
+	l, _, err := restoreParts(log, s.Parts, false)
+	return l, err
+}
+
+func restoreParts(log *genesis.Log, parts [][]byte, verifiesParts bool) (*Ledger, *Snapshot, error) {
+	state, buckets, err := decodeSnapshot(log, parts, verifiesParts)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -40,7 +50,7 @@ func Restore(log *genesis.Log, parts [][]byte) (*Ledger, *Snapshot, error) {
 }
 
 // decodeSnapshot returns the state, and the buckets without their times.
-func decodeSnapshot(log *genesis.Log, parts [][]byte) (*pb.SnapshotState, []bucket, error) {
+func decodeSnapshot(log *genesis.Log, parts [][]byte, verifiesParts bool) (*pb.SnapshotState, []bucket, error) {
 	if len(parts) == 0 {
 		return nil, nil, errors.New("snapshot has no parts")
 	}
@@ -57,8 +67,8 @@ func decodeSnapshot(log *genesis.Log, parts [][]byte) (*pb.SnapshotState, []buck
 	var encodedState []byte
 	var buckets []bucket
 	for number, part := range parts[1:] {
-		if actual := HashSnapshotPart(part); actual != digests[number] {
-			return nil, nil, fmt.Errorf("snapshot part %d has digest %s, expected %s", number+1, actual, digests[number])
+		if verifiesParts && HashSnapshotPart(part) != digests[number] {
+			return nil, nil, fmt.Errorf("snapshot part %d has digest %s, expected %s", number+1, HashSnapshotPart(part), digests[number])
 		}
 		if uint32(number) < index.GetStatePartCount() {
 			encodedState = append(encodedState, part...)
