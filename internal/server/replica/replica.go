@@ -54,10 +54,14 @@ type Config struct {
 	GetJudgeConcurrency func(judgeVersion string) int
 	// MemoryBytes is the memory budget, or 0 if none applies.
 	MemoryBytes int64
+	// GetRoundTrip, if not nil, returns the network's round-trip time to a peer, or 0.
+	GetRoundTrip func(peer int) time.Duration
 	// GetFreeMemoryBytes, if not nil, returns what remains of the memory budget.
 	GetFreeMemoryBytes func() int64
 	// ProbeJudge, if not nil, is Judge for the probe case. It must not fail because of the calls of Judge.
 	ProbeJudge voting.JudgeFunc
+	// ListJudgeFaults, if not nil, returns the faults of the endpoints of a judge version.
+	ListJudgeFaults func(judgeVersion string) (faults []error, hasWorkingEndpoint bool)
 	// ProbeBaseline, if not nil, is shared with the replicas of the process's other epochs.
 	ProbeBaseline *probe.Baseline
 	// HasSingleCore reports that jobs and sends cannot run in parallel with the loop.
@@ -110,6 +114,7 @@ type Replica struct {
 	retriever  *retriever
 	watermark  *watermark
 	handovers  handoverRecord
+	readLease  readLease
 	oldEntries *ledger.OldEntries
 
 	safetyWriter *safetyWriter
