@@ -1,6 +1,8 @@
 package justification
 
 import (
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -16,6 +18,31 @@ func TestParseChangeAcceptsOnlyCanonicalObjects(t *testing.T) {
 		if _, err := ParseChange(&pb.Change{Content: content}); (err == nil) != (content == canonicalContent) {
 			t.Errorf("ParseChange(%q) returned error %v", content, err)
 		}
+	}
+}
+
+func TestPlainObjectsAreCanonical(t *testing.T) {
+	objects := grammar{
+		'α': {`{}`, `{γ:β}`, `{γ:β,γ:β}`, `{"":β,"a":β,"b":β}`},
+		'β': {"1", "γ", "γ", "α", "[]", "[β]", "[β,β]", "0", "10", "true", "false", "null", "-0", "1.0", "1e2", "999999999999999", "9007199254740993"},
+		'γ': {`"a"`, `""`, `"b"`, `"ab"`, `"<&/ ~"`, `"\/"`, `"\""`, `"é"`},
+	}
+	random, plainCount := rand.New(rand.NewPCG(1, 2)), 0
+	for range 100_000 {
+		text := objects.generateText(random, 'α', 4)
+		if offset := random.IntN(2 * len(text)); offset < len(text) {
+			const inserted = "{}[],:\"0 \n\x7f"
+			text = text[:offset] + inserted[random.IntN(len(inserted)):][:random.IntN(2)] + text[offset+random.IntN(2):]
+		}
+		if members, isPlain := splitPlainObject(text); isPlain {
+			plainCount++
+			if err := checkCanonicalObject(text); err != nil || !slices.Equal(members, (&jsonObject{text: text}).listMembers()) {
+				t.Fatalf("%q has the members %v, and the general check returns %v", text, members, err)
+			}
+		}
+	}
+	if plainCount < 10_000 {
+		t.Errorf("%d objects are plain, expected at least 10,000", plainCount)
 	}
 }
 

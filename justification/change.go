@@ -50,6 +50,13 @@ func (c *Change) WithProtocolVersion(version uint32) *Change {
 // It refuses a number above 2^53-1, which the canonical form could round.
 func ParseChange(change *pb.Change) (*Change, error) {
 	content := change.GetContent()
+	if len(content) <= MaxContentBytes {
+		if members, isPlain := splitPlainObject(content); isPlain {
+			parsed := newChange(change, false)
+			parsed.content.once.Do(func() { parsed.content.members = members })
+			return parsed, nil
+		}
+	}
 	if err := checkContentLimits(content); err != nil {
 		return nil, err
 	}

@@ -3,10 +3,10 @@ package justification
 import (
 	"maps"
 	"slices"
+	"sync"
 
 	"cel.dev/cel-go/cel"
 	"cel.dev/cel-go/common/ast"
-	"cel.dev/cel-go/common/decls"
 	"cel.dev/cel-go/common/functions"
 	"cel.dev/cel-go/common/operators"
 	"cel.dev/cel-go/common/overloads"
@@ -57,7 +57,6 @@ func measureOperand(operand ref.Val) int64 {
 
 type closureCompiler struct {
 	environment *cel.Env
-	functions   map[string]*decls.FunctionDecl
 	checked     *ast.AST
 	// slots maps the loop variables in scope to their indexes, which are below slotCount.
 	slots     map[string]int
@@ -65,7 +64,7 @@ type closureCompiler struct {
 }
 
 func compileClosure(environment *cel.Env, checked *ast.AST) closure {
-	root := closureCompiler{environment: environment, functions: environment.Functions(), checked: checked, slots: map[string]int{}}.compileNode(checked.Expr())
+	root := closureCompiler{environment: environment, checked: checked, slots: map[string]int{}}.compileNode(checked.Expr())
 	nodeCost := computeNodeCost(checked.Expr())
 	return func(f *closureFrame) ref.Val {
 		f.costBound = nodeCost
@@ -199,16 +198,15 @@ func (c closureCompiler) compileLoop(loop ast.ComprehensionExpr) closure {
 
 func (c closureCompiler) compileCall(node ast.Expr) closure {
 	call := node.AsCall()
+	if name := call.FunctionName(); name == operators.LogicalAnd || name == operators.LogicalOr {
+		return compileLogical(c.compileNodes(listOperands(node, name)), name == operators.LogicalOr)
+	}
 	nodes := call.Args()
 	if call.IsMemberFunction() {
 		nodes = append([]ast.Expr{call.Target()}, nodes...)
 	}
 	operands := c.compileNodes(nodes)
 	switch name := call.FunctionName(); name {
-	case operators.LogicalAnd:
-		return compileConditional(operands[0], requireBool(operands[1]), returnConstant(types.False))
-	case operators.LogicalOr:
-		return compileConditional(operands[0], returnConstant(types.True), requireBool(operands[1]))
 	case operators.Conditional:
 		return compileConditional(operands[0], operands[1], operands[2])
 	case operators.NotStrictlyFalse:
@@ -241,14 +239,23 @@ func (c closureCompiler) compileCall(node ast.Expr) closure {
 			return nil
 		}
 	default:
-		return compileOverload(c.findOverload(name, c.checked.GetOverloadIDs(node.ID())), operands, name == overloads.Size || name == overloads.TypeConvertType)
+		return compileOverload(findOverload(name, c.checked.GetOverloadIDs(node.ID())), operands, name == overloads.Size || name == overloads.TypeConvertType)
 	}
 }
 
+// loadBindings returns the functions of all policies, which share them so that fewer cache lines are loaded.
+var loadBindings = sync.OnceValue(func() map[string][]*functions.Overload {
+	environment, _ := loadMatchEnvironment() // An expression has been compiled, which also validates the bindings.
+	bindings := map[string][]*functions.Overload{}
+	for name, function := range environment.Functions() {
+		bindings[name], _ = function.Bindings()
+	}
+	return bindings
+})
+
 // findOverload chooses as cel-go's planner does. It returns nil if the function has no binding.
-func (c closureCompiler) findOverload(name string, overloadIDs []string) (found *functions.Overload) {
-	bindings, _ := c.functions[name].Bindings() // The environment has validated them.
-	for _, binding := range bindings {
+func findOverload(name string, overloadIDs []string) (found *functions.Overload) {
+	for _, binding := range loadBindings()[name] {
 		if len(overloadIDs) == 1 && binding.Operator == overloadIDs[0] {
 			return binding
 		} else if binding.Operator == name {
@@ -314,13 +321,17 @@ func compileConditional(condition, ifTrue, ifFalse closure) closure {
 	}
 }
 
-func requireBool(operand closure) closure {
+// compileLogical takes the value that ends the evaluation.
+func compileLogical(operands []closure, decisive types.Bool) closure {
 	return func(f *closureFrame) ref.Val {
-		result := operand(f)
-		if _, isBool := result.(types.Bool); !isBool {
-			return nil
+		for _, operand := range operands {
+			if value, isBool := operand(f).(types.Bool); !isBool {
+				return nil
+			} else if value == decisive {
+				return decisive
+			}
 		}
-		return result
+		return !decisive
 	}
 }
 

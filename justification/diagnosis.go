@@ -102,7 +102,7 @@ func splitObligation(c *Case, obligation *pb.Obligation) (*Case, error) {
 	terms := c.WithBundle(c.Bundle)
 	terms.Policy = &Policy{Source: &pb.Policy{}, digestValue: c.Policy.digestValue, lists: c.Policy.lists}
 	loadEnvironment := c.Policy.lists.extendEnvironment(loadPredicateEnvironment)
-	for _, operand := range listConjuncts(parsed.NativeRep().Expr()) {
+	for _, operand := range listOperands(parsed.NativeRep().Expr(), operators.LogicalAnd) {
 		text, err := cel.ExprToString(operand, parsed.NativeRep().SourceInfo())
 		if err != nil {
 			return nil, err
@@ -115,9 +115,10 @@ func splitObligation(c *Case, obligation *pb.Obligation) (*Case, error) {
 	return terms, nil
 }
 
-func listConjuncts(node ast.Expr) []ast.Expr {
-	if call := node.AsCall(); call.FunctionName() == operators.LogicalAnd {
-		return append(listConjuncts(call.Args()[0]), listConjuncts(call.Args()[1])...)
+// listOperands flattens a chain of one binary operator.
+func listOperands(node ast.Expr, operator string) []ast.Expr {
+	if call := node.AsCall(); call.FunctionName() == operator {
+		return append(listOperands(call.Args()[0], operator), listOperands(call.Args()[1], operator)...)
 	}
 	return []ast.Expr{node}
 }

@@ -53,6 +53,8 @@ type jsonObject struct {
 	keys  traits.Lister
 }
 
+const typicalMemberCount = 8
+
 type jsonMember struct {
 	key   string
 	text  string
@@ -63,7 +65,7 @@ var _ traits.Mapper = (*jsonObject)(nil)
 
 func (o *jsonObject) listMembers() []jsonMember {
 	o.once.Do(func() {
-		o.members = make([]jsonMember, 0, 8)
+		o.members = make([]jsonMember, 0, typicalMemberCount)
 		gjson.Result{Type: gjson.JSON, Raw: o.text}.ForEach(func(key, value gjson.Result) bool {
 			o.members = append(o.members, jsonMember{key: key.Str, text: value.Raw})
 			return true
