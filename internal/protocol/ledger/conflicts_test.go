@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
@@ -545,32 +547,45 @@ func TestRestoredLedgerAgreesAcrossRewritesAndExpiries(t *testing.T) {
 	}
 }
 
+func getThreadTime(b *testing.B) time.Duration {
+	var now unix.Timespec
+	require.NoError(b, unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &now))
+	return time.Duration(now.Nano())
+}
+
 // BenchmarkConflictState measures one validator's state after an hour at 2,000 commits/s, each with two or three attestations, on 10,000 resources.
 func BenchmarkConflictState(b *testing.B) {
 	const resultLag, blocksPerSnapshot = 3 * 2000 * 30, maxReplayMs / blockIntervalMs // A result follows its claim after 30 s.
 	for stepCount, name := range []string{"unclaimed", "claimed", "applied"} {
 		b.Run(name, func(b *testing.B) {
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
 			for b.Loop() {
 				l := startHarness(b, newFixture(4, addClaimants)).ledger
 				var claimTime, snapshotTime time.Duration
 				var blockTimes []time.Duration
 				for blockNumber := range 3600 * 1000 / blockIntervalMs {
-					firstIndex, start := l.frontier.End(), time.Now()
+					firstIndex, start := l.frontier.End(), getThreadTime(b)
 					appendSyntheticCommits(l, attemptsPerBlock)
-					claimStart := time.Now()
+					claimStart := getThreadTime(b)
 					for number := range uint64(attemptsPerBlock * min(stepCount, 1)) {
 						claim := &pb.Claim{Kind: pb.ClaimKind_CLAIM_KIND_ACQUIRE, Client: "executor", EntryIndexes: []uint64{firstIndex + 3*number}}
-						requireEqual(b, "denial", l.acquireClaim(claim).GetDenial(), accepted)
+						if record := l.acquireClaim(claim); record.GetDenial() != accepted {
+							b.Fatal(record)
+						}
 						if stepCount > 1 && firstIndex >= resultLag {
 							claim.Kind, claim.EntryIndexes[0] = pb.ClaimKind_CLAIM_KIND_APPLIED, claim.EntryIndexes[0]-resultLag
-							requireEqual(b, "result is held", l.authorizations.recordResult(claim), true)
+							if !l.authorizations.recordResult(claim) {
+								b.Fatalf("claim {%v} has no holder", claim)
+							}
 							l.trackResult(&pb.SignedClaim{Claim: claim})
 						}
 					}
-					claimTime, blockTimes = claimTime+time.Since(claimStart), append(blockTimes, time.Since(start))
-					if start = time.Now(); blockNumber%blocksPerSnapshot == 0 {
+					end := getThreadTime(b)
+					claimTime, blockTimes = claimTime+end-claimStart, append(blockTimes, end-start)
+					if blockNumber%blocksPerSnapshot == 0 {
 						l.buildSnapshot()
-						snapshotTime += time.Since(start)
+						snapshotTime += getThreadTime(b) - end
 					}
 				}
 				slices.Sort(blockTimes)

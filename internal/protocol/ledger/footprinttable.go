@@ -47,6 +47,7 @@ type footprintChunk struct {
 	states bucket
 
 	// The remaining fields follow from the buckets. byteOffsets and targetOffsets are built on their first use.
+	firstIndex    uint64
 	closedCount   int
 	byteOffsets   []uint32
 	targetOffsets map[string]uint64
@@ -70,10 +71,9 @@ func (c *footprintChunk) getByteOffsets() []uint32 {
 
 // openRecord returns the entry index of a record, and its other fields.
 func (c *footprintChunk) openRecord(offset int) (entryIndex uint64, r recordReader) {
-	firstIndex, _, _ := c.openTargets()
 	r = c.records.data[c.getByteOffsets()[offset]:]
 	r = r.readDelimited()
-	entryIndex = firstIndex + r.readUnsigned()
+	entryIndex = c.firstIndex + r.readUnsigned()
 	return entryIndex, r
 }
 
@@ -105,7 +105,7 @@ func (c *footprintChunk) internTarget(target []byte) (byteOffset uint64) {
 
 func (c *footprintChunk) appendFootprint(f *footprint, state footprintState, codec *evidenceCodec) {
 	if len(c.targets.data) == 0 {
-		c.targets.data = binary.AppendVarint(binary.AppendUvarint(nil, f.entryIndex), f.decidedAtMs)
+		c.firstIndex, c.targets.data = f.entryIndex, binary.AppendVarint(binary.AppendUvarint(nil, f.entryIndex), f.decidedAtMs)
 	}
 	firstIndex, firstTimeMs, _ := c.openTargets()
 	record := binary.AppendVarint(binary.AppendUvarint(make([]byte, 0, 128), f.entryIndex-firstIndex), f.decidedAtMs-firstTimeMs)
@@ -130,7 +130,7 @@ func (c *footprintChunk) removeClosed() {
 	// Only encoding the records again drops unused targets, and that takes too long for many.
 	keepsTargets := len(c.states.data)-c.closedCount > maxReencodedFootprints
 	if keepsTargets {
-		compacted.targets, compacted.records.data = c.targets, make([]byte, 0, len(c.records.data))
+		compacted.firstIndex, compacted.targets, compacted.records.data = c.firstIndex, c.targets, make([]byte, 0, len(c.records.data))
 	}
 	var codec evidenceCodec
 	records := recordReader(c.records.data)
@@ -176,10 +176,7 @@ func (t *footprintTable) addFootprint(f *footprint, nowMs, windowMs int64, codec
 
 // searchFootprint returns a nil chunk if the entry has no footprint, or a closed one.
 func (t footprintTable) searchFootprint(entryIndex uint64) (chunk *footprintChunk, offset int) {
-	end := sort.Search(len(t), func(number int) bool {
-		firstIndex, _, _ := t[number].openTargets()
-		return firstIndex > entryIndex
-	})
+	end := sort.Search(len(t), func(number int) bool { return t[number].firstIndex > entryIndex })
 	if end == 0 {
 		return nil, 0
 	}
@@ -235,6 +232,7 @@ func (t *footprintTable) restoreBucket(b bucket) error {
 		*t = append(*t, &footprintChunk{records: b})
 	} else if chunk := (*t)[len(*t)-1]; chunk.targets.data == nil {
 		chunk.targets = b
+		chunk.firstIndex, _ = binary.Uvarint(b.data)
 	} else {
 		chunk.states, chunk.closedCount = b, bytes.Count(b.data, []byte{byte(stateClosed)})
 	}

@@ -89,14 +89,36 @@ func (t *keyTable) findRecord(key conflictKey) keyRecord {
 	searched := binary.BigEndian.Uint64(key[:])
 	if end := sort.Search(len(t.pages), func(number int) bool { return binary.BigEndian.Uint64(t.pages[number].data) > searched }); end > 0 {
 		page := t.pages[end-1].data
-		number, isFound := sort.Find(len(page)/keyRecordBytes, func(number int) int {
-			return cmp.Compare(searched, binary.BigEndian.Uint64(page[number*keyRecordBytes:]))
-		})
+		number, isFound := searchKeyPage(page, searched)
 		if isFound {
 			return decodeKeyRecord(page[number*keyRecordBytes:])
 		}
 	}
 	return keyRecord{key: key}
+}
+
+// searchKeyPage begins where a uniformly distributed key would be, because each step of a binary search misses the cache.
+func searchKeyPage(page []byte, key uint64) (number int, isFound bool) {
+	getKey := func(number int) uint64 { return binary.BigEndian.Uint64(page[number*keyRecordBytes:]) }
+	const interpolationCount = 4
+	// The record is in [low, high), whose keys are expected from lowKey to highKey.
+	low, high, lowKey, highKey := 0, len(page)/keyRecordBytes, key>>56<<56, key|(1<<56-1)
+	for step := 0; low < high; step++ {
+		if number = (low + high) / 2; step < interpolationCount {
+			upper, lower := bits.Mul64(key-lowKey, uint64(high-low))
+			distance, _ := bits.Div64(upper, lower, highKey-lowKey+1)
+			number = low + int(distance)
+		}
+		switch found := getKey(number); {
+		case found < key:
+			low, lowKey = number+1, max(found, lowKey)
+		case found > key:
+			high, highKey = number, min(found, highKey)
+		default:
+			return number, true
+		}
+	}
+	return 0, false
 }
 
 // setRecord may forget any record whose value is at most obsoleteValue. It reports whether it has rewritten a shard.
