@@ -117,6 +117,8 @@ func TestStatusReportsStoppedModels(t *testing.T) {
 
 func TestStatusReportsAnEndingEpoch(t *testing.T) {
 	c := startStatusCluster(t, 4, scenario.Archive{})
+	c.runCommand(0, "governance apply --parameter max_attempts_per_change=1"+operatorKeyFlags) // Only then does a change close admission.
+	c.waitForStatus(0, "epoch 2\n4 of 4")
 	c.setFaults("", &pb.Faults{MinJudgeLatencyMs: 60_000, MaxJudgeLatencyMs: 60_000})
 	c.runCommand(0, "submit examples/commit.json --detach")
 	c.startCommand("governance apply --parameter cooldown_ms=2h" + operatorKeyFlags)
