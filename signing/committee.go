@@ -77,19 +77,24 @@ func (c *Committee) VerifyCertificate(certificate *pb.QuorumCertificate) error {
 
 // ListCertificateClaims returns the signatures of a well-formed certificate, without verifying them.
 func (c *Committee) ListCertificateClaims(certificate *pb.QuorumCertificate) ([]Claim, error) {
+	return c.ListVoteClaims(HashBlockHeader(certificate.GetHeader()), certificate, c.GetQuorumSize())
+}
+
+// ListVoteClaims is ListCertificateClaims for at least minSignerCount votes for blockID. It ignores the header of certificate.
+func (c *Committee) ListVoteClaims(blockID Digest, certificate *pb.QuorumCertificate, minSignerCount int) ([]Claim, error) {
 	signers, err := validatorset.Decode(certificate.GetSigners(), c.GetSize())
 	if err != nil {
 		return nil, fmt.Errorf("quorum certificate signers: %w", err)
 	}
 	signatures, ballotDigests := certificate.GetSignatures(), certificate.GetBallotDigests()
-	if signers.Count() < c.GetQuorumSize() || len(signatures) != signers.Count()*SignatureSize {
+	if signers.Count() < minSignerCount || len(signatures) != signers.Count()*SignatureSize {
 		return nil, fmt.Errorf("quorum certificate has %d signers and %d signature bytes, expected at least %d signers with %d bytes each",
-			signers.Count(), len(signatures), c.GetQuorumSize(), SignatureSize)
+			signers.Count(), len(signatures), minSignerCount, SignatureSize)
 	}
 	if expected := signers.Count() * len(Digest{}); len(ballotDigests) != 0 && len(ballotDigests) != expected {
 		return nil, fmt.Errorf("quorum certificate has %d bytes of ballot_digests, expected 0 or %d", len(ballotDigests), expected)
 	}
-	blockID, claims := HashBlockHeader(certificate.GetHeader()), make([]Claim, 0, signers.Count())
+	claims := make([]Claim, 0, signers.Count())
 	for signer := range signers.All() {
 		var ballotDigest Digest
 		ballotDigests = ballotDigests[copy(ballotDigest[:], ballotDigests):]

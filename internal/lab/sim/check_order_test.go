@@ -46,6 +46,8 @@ type checker struct {
 type proposedBlock struct {
 	id signing.Digest
 	*pb.Block
+	// hasEarlyVotes is set if an honest replica has sent a vote on one of its attempts before it finalized the block.
+	hasEarlyVotes bool
 }
 
 type signedView struct {
@@ -111,9 +113,12 @@ func (c *checker) checkCatchUp(p *process) {
 func (c *checker) observeMessage(p *process, message *pb.PeerMessage) {
 	if block := message.GetConsensus().GetProposal().GetBlock(); block != nil {
 		id := signing.HashBlockHeader(block.GetHeader())
+		if message.GetConsensus().GetProposal().GetOmitsPayload() {
+			block = c.restorePayload(block)
+		}
 		// A faulty leader can send one header with several payloads.
 		if digest := signing.HashPayload(block.GetPayload()); c.blocks[id] == nil && slices.Equal(digest[:], block.GetHeader().GetPayloadDigest()) {
-			proposed, height := &proposedBlock{id, block}, block.GetHeader().GetHeight()
+			proposed, height := &proposedBlock{id: id, Block: block}, block.GetHeader().GetHeight()
 			c.blocks[id], c.blocksByVote[p.epoch.Committee.BuildBlockVoteMessage(id)] = proposed, proposed
 			c.blocksByHeight[height] = append(c.blocksByHeight[height], proposed)
 		}
@@ -135,8 +140,18 @@ func (c *checker) observeMessage(p *process, message *pb.PeerMessage) {
 			c.observeVote(p, c.blocks[id])
 		}
 		c.checkShardsAreDurable(p, signed)
-		c.checkVotesFollowFinalization(p, signed)
+		c.checkVotesFollowCount(p, signed)
 	}
+}
+
+// restorePayload returns a copy of block with the payload of the earlier block that it repeats.
+func (c *checker) restorePayload(block *pb.Block) *pb.Block {
+	for _, earlier := range c.blocksByHeight[block.GetHeader().GetHeight()] {
+		if slices.Equal(earlier.GetHeader().GetPayloadDigest(), block.GetHeader().GetPayloadDigest()) {
+			return &pb.Block{Header: block.GetHeader(), ParentCertificate: block.GetParentCertificate(), Payload: earlier.GetPayload()}
+		}
+	}
+	return block
 }
 
 // observeSignature recognizes only the votes that cover no ballot; observeMessage sees the others.
@@ -259,6 +274,7 @@ func (c *checker) checkFinalizedChain(p *process) {
 		c.failf("%v holds a wrong block at height %d: no leader proposed %s", p, height, id)
 	}
 	for ; height > knownCount; height-- {
+		c.checkEarlyVotesAreCounted(c.blocks[id].GetHeader())
 		c.finalizedIDs[height-1], id = id, signing.Digest(c.blocks[id].GetHeader().GetParentId())
 	}
 	if height > 0 && c.finalizedIDs[height-1] != id {

@@ -36,7 +36,7 @@ func (s *Stream) EncodeMessage(message *pb.PeerMessage) *pb.PeerMessage {
 	block := proposal.GetBlock()
 	remainder := &pb.Block{Header: block.GetHeader(), Payload: bytes.TrimPrefix(block.GetPayload(), s.payloadPrefix)}
 	abbreviated := &pb.AbbreviatedProposal{
-		Proposal:          &pb.BlockProposal{Block: remainder, TimeoutCertificate: proposal.GetTimeoutCertificate()},
+		Proposal:          replaceBlock(proposal, remainder),
 		OmitsPayloadParts: len(remainder.GetPayload()) < len(block.GetPayload()),
 		OmitsCertificate:  s.certificate != nil && s.certificate == block.GetParentCertificate(),
 	}
@@ -71,6 +71,12 @@ func (s *Stream) DecodeMessage(message *pb.PeerMessage) *pb.PeerMessage {
 			return nil
 		}
 	}
-	proposal := &pb.BlockProposal{Block: block, TimeoutCertificate: abbreviated.GetProposal().GetTimeoutCertificate()}
+	proposal := replaceBlock(abbreviated.GetProposal(), block)
 	return &pb.PeerMessage{Body: &pb.PeerMessage_Consensus{Consensus: &pb.ConsensusMessage{Body: &pb.ConsensusMessage_Proposal{Proposal: proposal}}}}
+}
+
+func replaceBlock(proposal *pb.BlockProposal, block *pb.Block) *pb.BlockProposal {
+	return &pb.BlockProposal{
+		Block: block, TimeoutCertificate: proposal.GetTimeoutCertificate(), FurtherParentVotes: proposal.GetFurtherParentVotes(), OmitsPayload: proposal.GetOmitsPayload(),
+	}
 }

@@ -47,16 +47,17 @@ type Core struct {
 	// complaintCertificate is non-nil if the replica has abandoned term.
 	complaintCertificate *pb.ComplaintCertificate
 
-	tree      blockTree
-	executor  executor
-	voter     voter
-	proposer  proposer
-	termTimer termTimer
-	pacemaker pacemaker
-	recovery  recovery
-	fetcher   fetcher
-	peers     peerTable
-	latency   latencyMonitor
+	tree         blockTree
+	executor     executor
+	voter        voter
+	proposer     proposer
+	termTimer    termTimer
+	pacemaker    pacemaker
+	recovery     recovery
+	fetcher      fetcher
+	payloadFetch payloadFetch
+	peers        peerTable
+	latency      latencyMonitor
 }
 
 // New returns a replica whose last executed block is base. Call Restore, if there is stored state, and then Tick.
@@ -129,6 +130,10 @@ func (c *Core) HandleMessage(now time.Duration, peer int, message *pb.ConsensusM
 		c.handleBlockRequest(peer, body.BlockRequest)
 	case *pb.ConsensusMessage_BlockResponse:
 		c.handleBlockResponse(peer, body.BlockResponse)
+	case *pb.ConsensusMessage_PayloadRequest:
+		c.handlePayloadRequest(peer, body.PayloadRequest)
+	case *pb.ConsensusMessage_PayloadResponse:
+		c.handlePayloadResponse(body.PayloadResponse)
 	case *pb.ConsensusMessage_LatencyProbe:
 		c.handleLatencyProbe(peer, body.LatencyProbe)
 	case *pb.ConsensusMessage_LatencyAnswer:
@@ -157,6 +162,7 @@ func (c *Core) GetStatus() Status {
 		Term:            c.term,
 		Leader:          c.getLeader(c.term),
 		FinalizedHeight: c.tree.root.getHeight(),
+		IrrevocableID:   c.executor.irrevocableID,
 		IsRecovered:     c.recovery.hasCaughtUp,
 		IsCaughtUp:      c.isCaughtUp(),
 		IsTermAbandoned: c.isTermAbandoned(),

@@ -23,12 +23,17 @@ func SignComplaint(committee *signing.Committee, signer signing.Signer, term uin
 	return &pb.ConsensusMessage{Body: &pb.ConsensusMessage_Complaint{Complaint: complaint}}
 }
 
-// SignTimeout returns the signed timeout for the term of complaints. highest is nil if no block is certified.
+// SignTimeout returns the signed timeout for the term of complaints, without a pending payload. highest is nil if no block is certified.
 func SignTimeout(
 	committee *signing.Committee, signer signing.Signer, complaints *pb.ComplaintCertificate, highest *pb.QuorumCertificate,
 ) *pb.ConsensusMessage {
-	signature := signer.Sign(buildTimeoutMessage(committee, complaints.GetTerm(), getView(highest.GetHeader())))
-	return wrapTimeout(&pb.Timeout{ComplaintCertificate: complaints, Signature: signature, HighestCertificate: highest})
+	return addTimeoutSignature(committee, signer, &pb.Timeout{ComplaintCertificate: complaints, HighestCertificate: highest})
+}
+
+func addTimeoutSignature(committee *signing.Committee, signer signing.Signer, timeout *pb.Timeout) *pb.ConsensusMessage {
+	term, certified := timeout.GetComplaintCertificate().GetTerm(), getView(timeout.GetHighestCertificate().GetHeader())
+	timeout.Signature = signer.Sign(buildTimeoutMessage(committee, term, certified, timeout.GetPendingPayloadDigest()))
+	return wrapTimeout(timeout)
 }
 
 func wrapTimeout(timeout *pb.Timeout) *pb.ConsensusMessage {
@@ -43,8 +48,12 @@ func buildComplaintMessage(committee *signing.Committee, term uint64) signing.Di
 	return committee.BuildMessage("complaint", encodeUint64(term))
 }
 
-func buildTimeoutMessage(committee *signing.Committee, term uint64, certified view) signing.Digest {
-	return committee.BuildMessage("timeout", encodeUint64(term), encodeUint64(certified.term), encodeUint64(certified.round))
+func buildTimeoutMessage(committee *signing.Committee, term uint64, certified view, pendingPayloadDigest []byte) signing.Digest {
+	fields := [][]byte{encodeUint64(term), encodeUint64(certified.term), encodeUint64(certified.round)}
+	if len(pendingPayloadDigest) > 0 {
+		fields = append(fields, pendingPayloadDigest)
+	}
+	return committee.BuildMessage("timeout", fields...)
 }
 
 func encodeUint64(value uint64) []byte { return binary.BigEndian.AppendUint64(nil, value) }

@@ -27,8 +27,9 @@ type pacemaker struct {
 	timeout      *pb.ConsensusMessage
 	retransmitAt time.Duration
 	timeouts     collector
-	// certifiedViews holds, by signer, the view that the signature in timeouts covers.
-	certifiedViews []view
+	// certifiedViews and pendingPayloads hold, by signer, what the signature in timeouts covers.
+	certifiedViews  []view
+	pendingPayloads [][]byte
 }
 
 // resetComplaints runs once per term, at the first certificate of a round of at least firstCheckpointRound.
@@ -86,7 +87,9 @@ func (c *Core) advancePacemaker() {
 	}
 	maySignTimeout := c.recovery.isComplete && p.announced.Count() >= c.committee.GetQuorumSize() && !c.isAwaitingPeerTimeouts()
 	if maySignTimeout && !p.timeouts.signers.Contains(c.config.Self) {
-		p.timeout = SignTimeout(c.committee, c.config.Signer, c.complaintCertificate, c.highest.certificate)
+		p.timeout = addTimeoutSignature(c.committee, c.config.Signer, &pb.Timeout{
+			ComplaintCertificate: c.complaintCertificate, HighestCertificate: c.highest.certificate, PendingPayloadDigest: c.findPendingPayload(),
+		})
 		p.retransmitAt = c.now + c.timers.retransmit
 		c.emitEffect(Broadcast{p.timeout})
 		c.collectTimeout(c.config.Self, p.timeout.GetTimeout())
@@ -110,6 +113,9 @@ func (c *Core) handleTimeout(peer int, timeout *pb.Timeout) error {
 	if complaints == nil {
 		return errors.New("timeout has no complaint certificate")
 	}
+	if exceedsDigestSize(timeout.GetPendingPayloadDigest()) {
+		return errors.New("pending_payload_digest is longer than a digest")
+	}
 	err := c.mergeCertificates(&pb.CertificateSet{HighestCertificate: timeout.GetHighestCertificate(), ComplaintCertificate: complaints})
 	if err != nil {
 		return err
@@ -128,13 +134,13 @@ func (c *Core) handleTimeout(peer int, timeout *pb.Timeout) error {
 func (c *Core) collectTimeout(signer int, timeout *pb.Timeout) {
 	p := &c.pacemaker
 	certified := getView(timeout.GetHighestCertificate().GetHeader())
-	if !c.collectSignature(&p.timeouts, signer, buildTimeoutMessage(c.committee, c.term, certified), timeout.GetSignature()) {
+	if !c.collectSignature(&p.timeouts, signer, buildTimeoutMessage(c.committee, c.term, certified, timeout.GetPendingPayloadDigest()), timeout.GetSignature()) {
 		return
 	}
 	if p.certifiedViews == nil {
-		p.certifiedViews = make([]view, c.committee.GetSize())
+		p.certifiedViews, p.pendingPayloads = make([]view, c.committee.GetSize()), make([][]byte, c.committee.GetSize())
 	}
-	p.certifiedViews[signer] = certified
+	p.certifiedViews[signer], p.pendingPayloads[signer] = certified, timeout.GetPendingPayloadDigest()
 	if !c.verifyThreshold(&p.timeouts, c.committee.GetQuorumSize()) {
 		return
 	}
@@ -142,6 +148,7 @@ func (c *Core) collectTimeout(signer int, timeout *pb.Timeout) {
 	certificate.Signers, certificate.Signatures = p.timeouts.encode()
 	for member := range p.timeouts.signers.All() {
 		certificate.CertifiedViews = append(certificate.CertifiedViews, p.certifiedViews[member].encode())
+		certificate.PendingPayloadDigests = append(certificate.PendingPayloadDigests, p.pendingPayloads[member])
 	}
 	c.adoptTimeoutCertificate(certificate)
 }

@@ -43,6 +43,7 @@ func runRandomFaults(t *testing.T, seed uint64) *cluster {
 		validatorCount = 64
 	}
 	c := newCluster(t, validatorCount, seed)
+	c.exceedsByzantineCount = true
 	replaceable := assignFaultyValidators(c)
 	backups := make([]simulatedDisk, len(replaceable))
 	for _, node := range c.nodes {
@@ -62,13 +63,17 @@ func runRandomFaults(t *testing.T, seed uint64) *cluster {
 			node.start()
 		}
 	}
+	c.healFaults()
+	c.requireProgress(10 * time.Second)
+	return c
+}
+
+func (c *cluster) healFaults() {
 	c.isBlocked, c.lossRate, c.maxNetworkDelay, c.maxSyncDelay = nil, 0, 5*time.Millisecond, 20*time.Millisecond
 	c.startAll()
 	for _, node := range c.nodes {
 		node.pausedUntil = 0
 	}
-	c.requireProgress(10 * time.Second)
-	return c
 }
 
 // assignFaultyValidators divides t consecutive leaders into adversaries and honest nodes whose disks may be replaced.

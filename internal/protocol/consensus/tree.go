@@ -15,7 +15,8 @@ type blockNode struct {
 	// parent is nil for the root.
 	parent *blockNode
 	// certificate is nil until a verified one is known.
-	certificate *pb.QuorumCertificate
+	certificate   *pb.QuorumCertificate
+	isIrrevocable bool
 }
 
 func (n *blockNode) getView() view     { return getView(n.block.GetHeader()) }

@@ -104,14 +104,20 @@ func verifyTimeoutCertificate(committee *signing.Committee, certificate *pb.Time
 	if signatureBytes := len(certificate.GetSignatures()); signatureBytes != len(views)*signing.SignatureSize {
 		return fmt.Errorf("timeout certificate of term %d has %d views and %d signature bytes", term, len(views), signatureBytes)
 	}
+	digests := make([][]byte, len(views))
+	if copy(digests, certificate.GetPendingPayloadDigests()) < len(certificate.GetPendingPayloadDigests()) || slices.ContainsFunc(digests, exceedsDigestSize) {
+		return fmt.Errorf("timeout certificate of term %d has too many or too long pending_payload_digests", term)
+	}
 	err := verifySignatures(committee, certificate, committee.GetQuorumSize(), func(index int) signing.Digest {
-		return buildTimeoutMessage(committee, term, getView(views[index]))
+		return buildTimeoutMessage(committee, term, getView(views[index]), digests[index])
 	})
 	if err != nil {
 		return fmt.Errorf("timeout certificate of term %d: %w", term, err)
 	}
 	return nil
 }
+
+func exceedsDigestSize(digest []byte) bool { return len(digest) > len(signing.Digest{}) }
 
 type multiSignature interface {
 	GetSigners() []byte

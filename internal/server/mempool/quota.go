@@ -107,7 +107,7 @@ func (q *quotas) prepareBlock(state *execution.SpeculativeLedger, header *pb.Blo
 // chargeBlock accounts for an executed block, and reports whether no honest leader would have proposed it.
 func (q *quotas) chargeBlock(state *execution.SpeculativeLedger, block *pb.Block, batch *ledger.Batch, result *ledger.Result) (isLeaderFaulty bool) {
 	header := block.GetHeader()
-	if header.GetTerm() != q.term {
+	if header.GetTerm() != q.term || header.GetRound() == 1 { // The first block can repeat the payload of an earlier leader.
 		return false
 	}
 	maxPayloadBytes := payloadFramingBytes

@@ -111,13 +111,13 @@ func (v *Voter) withdrawQueuedCall(t *task) {
 
 // storeRationale returns the judgment's vote with the digest of its rationale, which it queues for dispersal.
 // It omits the rationale while that queue is full, because a signed one must never be dropped.
-func (v *Voter) storeRationale(result judge.Judgment, key rationale.Key) *pb.Vote {
+func (v *Voter) storeRationale(t *task, result judge.Judgment, key rationale.Key) *pb.Vote {
 	vote := &pb.Vote{
 		Verdict: result.Vote.GetVerdict(), Citations: result.Vote.GetCitations(),
 		AbstentionReason: result.Vote.GetAbstentionReason(), MissingObligation: result.Vote.GetMissingObligation(),
 	}
 	if result.Rationale != "" && len(result.Rationale) <= rationale.MaxTextBytes && v.config.Store.GetRationaleQueueUsage() < 1 {
-		digest := rationale.StoreText(v.config.Store, key, []byte(result.Rationale), v.config.Finalized.GetHeight())
+		digest := rationale.StoreText(v.config.Store, key, []byte(result.Rationale), max(v.config.Finalized.GetHeight(), t.admitted.Position.Height))
 		vote.RationaleDigest = digest[:]
 	}
 	return vote

@@ -9,7 +9,7 @@ import (
 
 // callResult is the end of a judge call.
 //
-// Invariant: it reaches no ballot, store or load report until a finalized block has counted its proposal toward
+// Invariant: it reaches no ballot, store or load report until an irrevocable or finalized block has counted its proposal toward
 // max_attempts_per_change. Only releaseResult passes it on. See journal/decisions/verdict-release.md.
 //
 //	State     Fields of the task           Ends when
@@ -32,7 +32,7 @@ func (r *callResult) isFailure() bool {
 	return r.err != nil || judge.IsFailureReason(r.judgment.Vote.GetAbstentionReason())
 }
 
-// isCounted reports whether a finalized block has counted the attempt's proposal, provided that the attempt is authentic.
+// isCounted reports whether an irrevocable or finalized block has counted the attempt's proposal, provided that the attempt is authentic.
 func (t *task) isCounted() bool { return t.admitted != nil && t.admitted.NeedsVotes() }
 
 // acceptResult checks the justification at once, so that the release needs no job and shares the sync of the next block vote.
@@ -83,7 +83,7 @@ func (v *Voter) releaseResult(t *task) {
 		v.handleJudgeFailure(t, result)
 		return
 	}
-	vote := v.storeRationale(result.judgment, result.rationaleKey)
+	vote := v.storeRationale(t, result.judgment, result.rationaleKey)
 	v.storeDissent(t, vote)
 	v.config.RecordStepSince(t.verdictStep, t.admittedAt)
 	t.isBundleRead = true

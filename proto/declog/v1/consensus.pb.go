@@ -38,6 +38,8 @@ type ConsensusMessage struct {
 	//	*ConsensusMessage_BlockResponse
 	//	*ConsensusMessage_LatencyProbe
 	//	*ConsensusMessage_LatencyAnswer
+	//	*ConsensusMessage_PayloadRequest
+	//	*ConsensusMessage_PayloadResponse
 	Body          isConsensusMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -179,6 +181,24 @@ func (x *ConsensusMessage) GetLatencyAnswer() *LatencyProbe {
 	return nil
 }
 
+func (x *ConsensusMessage) GetPayloadRequest() []byte {
+	if x != nil {
+		if x, ok := x.Body.(*ConsensusMessage_PayloadRequest); ok {
+			return x.PayloadRequest
+		}
+	}
+	return nil
+}
+
+func (x *ConsensusMessage) GetPayloadResponse() []byte {
+	if x != nil {
+		if x, ok := x.Body.(*ConsensusMessage_PayloadResponse); ok {
+			return x.PayloadResponse
+		}
+	}
+	return nil
+}
+
 type isConsensusMessage_Body interface {
 	isConsensusMessage_Body()
 }
@@ -227,6 +247,15 @@ type ConsensusMessage_LatencyAnswer struct {
 	LatencyAnswer *LatencyProbe `protobuf:"bytes,11,opt,name=latency_answer,json=latencyAnswer,proto3,oneof"`
 }
 
+type ConsensusMessage_PayloadRequest struct {
+	// The digest of a payload that the first block of a term must repeat, and that payload.
+	PayloadRequest []byte `protobuf:"bytes,12,opt,name=payload_request,json=payloadRequest,proto3,oneof"`
+}
+
+type ConsensusMessage_PayloadResponse struct {
+	PayloadResponse []byte `protobuf:"bytes,13,opt,name=payload_response,json=payloadResponse,proto3,oneof"`
+}
+
 func (*ConsensusMessage_Proposal) isConsensusMessage_Body() {}
 
 func (*ConsensusMessage_Vote) isConsensusMessage_Body() {}
@@ -248,6 +277,10 @@ func (*ConsensusMessage_BlockResponse) isConsensusMessage_Body() {}
 func (*ConsensusMessage_LatencyProbe) isConsensusMessage_Body() {}
 
 func (*ConsensusMessage_LatencyAnswer) isConsensusMessage_Body() {}
+
+func (*ConsensusMessage_PayloadRequest) isConsensusMessage_Body() {}
+
+func (*ConsensusMessage_PayloadResponse) isConsensusMessage_Body() {}
 
 // LatencyProbe measures a round trip while the leader timeout is extended.
 type LatencyProbe struct {
@@ -362,8 +395,12 @@ type BlockProposal struct {
 	Block *Block                 `protobuf:"bytes,1,opt,name=block,proto3" json:"block,omitempty"`
 	// In round 1: ends the previous term.
 	TimeoutCertificate *TimeoutCertificate `protobuf:"bytes,2,opt,name=timeout_certificate,json=timeoutCertificate,proto3" json:"timeout_certificate,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Votes beyond the parent's certificate that make the parent irrevocable. It has no header.
+	FurtherParentVotes *QuorumCertificate `protobuf:"bytes,3,opt,name=further_parent_votes,json=furtherParentVotes,proto3" json:"further_parent_votes,omitempty"`
+	// The block repeats the payload of an earlier one, which this message omits.
+	OmitsPayload  bool `protobuf:"varint,4,opt,name=omits_payload,json=omitsPayload,proto3" json:"omits_payload,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BlockProposal) Reset() {
@@ -408,6 +445,20 @@ func (x *BlockProposal) GetTimeoutCertificate() *TimeoutCertificate {
 		return x.TimeoutCertificate
 	}
 	return nil
+}
+
+func (x *BlockProposal) GetFurtherParentVotes() *QuorumCertificate {
+	if x != nil {
+		return x.FurtherParentVotes
+	}
+	return nil
+}
+
+func (x *BlockProposal) GetOmitsPayload() bool {
+	if x != nil {
+		return x.OmitsPayload
+	}
+	return false
 }
 
 type BlockVote struct {
@@ -590,12 +641,14 @@ func (x *ComplaintCertificate) GetSignatures() []byte {
 type Timeout struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
 	ComplaintCertificate *ComplaintCertificate  `protobuf:"bytes,1,opt,name=complaint_certificate,json=complaintCertificate,proto3" json:"complaint_certificate,omitempty"`
-	// Set once a quorum has announced the same. Covers the term and the view of highest_certificate.
+	// Set once a quorum has announced the same. Covers the term, the view of highest_certificate and pending_payload_digest.
 	Signature []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
 	// Absent without a signature, and before the first certified block.
 	HighestCertificate *QuorumCertificate `protobuf:"bytes,3,opt,name=highest_certificate,json=highestCertificate,proto3" json:"highest_certificate,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Empty, or the payload digest of the sender's latest child of that certified block.
+	PendingPayloadDigest []byte `protobuf:"bytes,4,opt,name=pending_payload_digest,json=pendingPayloadDigest,proto3" json:"pending_payload_digest,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Timeout) Reset() {
@@ -649,6 +702,13 @@ func (x *Timeout) GetHighestCertificate() *QuorumCertificate {
 	return nil
 }
 
+func (x *Timeout) GetPendingPayloadDigest() []byte {
+	if x != nil {
+		return x.PendingPayloadDigest
+	}
+	return nil
+}
+
 // TimeoutCertificate holds the signed timeouts of a quorum, and starts the next term.
 type TimeoutCertificate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -658,8 +718,10 @@ type TimeoutCertificate struct {
 	Signatures []byte `protobuf:"bytes,3,opt,name=signatures,proto3" json:"signatures,omitempty"`
 	// The view of each signer's highest certificate, in the order of the signatures.
 	CertifiedViews []*ConsensusView `protobuf:"bytes,4,rep,name=certified_views,json=certifiedViews,proto3" json:"certified_views,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// In the same order. Releases before 0.4 stored none.
+	PendingPayloadDigests [][]byte `protobuf:"bytes,5,rep,name=pending_payload_digests,json=pendingPayloadDigests,proto3" json:"pending_payload_digests,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *TimeoutCertificate) Reset() {
@@ -716,6 +778,13 @@ func (x *TimeoutCertificate) GetSignatures() []byte {
 func (x *TimeoutCertificate) GetCertifiedViews() []*ConsensusView {
 	if x != nil {
 		return x.CertifiedViews
+	}
+	return nil
+}
+
+func (x *TimeoutCertificate) GetPendingPayloadDigests() [][]byte {
+	if x != nil {
+		return x.PendingPayloadDigests
 	}
 	return nil
 }
@@ -1230,7 +1299,7 @@ var File_declog_v1_consensus_proto protoreflect.FileDescriptor
 
 const file_declog_v1_consensus_proto_rawDesc = "" +
 	"\n" +
-	"\x19declog/v1/consensus.proto\x12\tdeclog.v1\x1a\x13declog/v1/log.proto\"\xa3\x05\n" +
+	"\x19declog/v1/consensus.proto\x12\tdeclog.v1\x1a\x13declog/v1/log.proto\"\xfb\x05\n" +
 	"\x10ConsensusMessage\x126\n" +
 	"\bproposal\x18\x01 \x01(\v2\x18.declog.v1.BlockProposalH\x00R\bproposal\x12*\n" +
 	"\x04vote\x18\x02 \x01(\v2\x14.declog.v1.BlockVoteH\x00R\x04vote\x124\n" +
@@ -1243,7 +1312,9 @@ const file_declog_v1_consensus_proto_rawDesc = "" +
 	"\x0eblock_response\x18\t \x01(\v2\x18.declog.v1.BlockResponseH\x00R\rblockResponse\x12>\n" +
 	"\rlatency_probe\x18\n" +
 	" \x01(\v2\x17.declog.v1.LatencyProbeH\x00R\flatencyProbe\x12@\n" +
-	"\x0elatency_answer\x18\v \x01(\v2\x17.declog.v1.LatencyProbeH\x00R\rlatencyAnswerB\x06\n" +
+	"\x0elatency_answer\x18\v \x01(\v2\x17.declog.v1.LatencyProbeH\x00R\rlatencyAnswer\x12)\n" +
+	"\x0fpayload_request\x18\f \x01(\fH\x00R\x0epayloadRequest\x12+\n" +
+	"\x10payload_response\x18\r \x01(\fH\x00R\x0fpayloadResponseB\x06\n" +
 	"\x04body\"V\n" +
 	"\fLatencyProbe\x12\x1c\n" +
 	"\n" +
@@ -1251,10 +1322,12 @@ const file_declog_v1_consensus_proto_rawDesc = "" +
 	"\x10sync_duration_ns\x18\x02 \x01(\x03R\x0esyncDurationNs\"9\n" +
 	"\rConsensusView\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05round\x18\x02 \x01(\x04R\x05round\"\x87\x01\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\"\xfc\x01\n" +
 	"\rBlockProposal\x12&\n" +
 	"\x05block\x18\x01 \x01(\v2\x10.declog.v1.BlockR\x05block\x12N\n" +
-	"\x13timeout_certificate\x18\x02 \x01(\v2\x1d.declog.v1.TimeoutCertificateR\x12timeoutCertificate\"i\n" +
+	"\x13timeout_certificate\x18\x02 \x01(\v2\x1d.declog.v1.TimeoutCertificateR\x12timeoutCertificate\x12N\n" +
+	"\x14further_parent_votes\x18\x03 \x01(\v2\x1c.declog.v1.QuorumCertificateR\x12furtherParentVotes\x12#\n" +
+	"\romits_payload\x18\x04 \x01(\bR\fomitsPayload\"i\n" +
 	"\tBlockVote\x12\x19\n" +
 	"\bblock_id\x18\x01 \x01(\fR\ablockId\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12#\n" +
@@ -1267,18 +1340,20 @@ const file_declog_v1_consensus_proto_rawDesc = "" +
 	"\asigners\x18\x02 \x01(\fR\asigners\x12\x1e\n" +
 	"\n" +
 	"signatures\x18\x03 \x01(\fR\n" +
-	"signatures\"\xcc\x01\n" +
+	"signatures\"\x82\x02\n" +
 	"\aTimeout\x12T\n" +
 	"\x15complaint_certificate\x18\x01 \x01(\v2\x1f.declog.v1.ComplaintCertificateR\x14complaintCertificate\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12M\n" +
-	"\x13highest_certificate\x18\x03 \x01(\v2\x1c.declog.v1.QuorumCertificateR\x12highestCertificate\"\xa5\x01\n" +
+	"\x13highest_certificate\x18\x03 \x01(\v2\x1c.declog.v1.QuorumCertificateR\x12highestCertificate\x124\n" +
+	"\x16pending_payload_digest\x18\x04 \x01(\fR\x14pendingPayloadDigest\"\xdd\x01\n" +
 	"\x12TimeoutCertificate\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\asigners\x18\x02 \x01(\fR\asigners\x12\x1e\n" +
 	"\n" +
 	"signatures\x18\x03 \x01(\fR\n" +
 	"signatures\x12A\n" +
-	"\x0fcertified_views\x18\x04 \x03(\v2\x18.declog.v1.ConsensusViewR\x0ecertifiedViews\"\x85\x02\n" +
+	"\x0fcertified_views\x18\x04 \x03(\v2\x18.declog.v1.ConsensusViewR\x0ecertifiedViews\x126\n" +
+	"\x17pending_payload_digests\x18\x05 \x03(\fR\x15pendingPayloadDigests\"\x85\x02\n" +
 	"\x0eCertificateSet\x12M\n" +
 	"\x13highest_certificate\x18\x01 \x01(\v2\x1c.declog.v1.QuorumCertificateR\x12highestCertificate\x12N\n" +
 	"\x13timeout_certificate\x18\x02 \x01(\v2\x1d.declog.v1.TimeoutCertificateR\x12timeoutCertificate\x12T\n" +
@@ -1368,25 +1443,26 @@ var file_declog_v1_consensus_proto_depIdxs = []int32{
 	1,  // 10: declog.v1.ConsensusMessage.latency_answer:type_name -> declog.v1.LatencyProbe
 	17, // 11: declog.v1.BlockProposal.block:type_name -> declog.v1.Block
 	8,  // 12: declog.v1.BlockProposal.timeout_certificate:type_name -> declog.v1.TimeoutCertificate
-	6,  // 13: declog.v1.Timeout.complaint_certificate:type_name -> declog.v1.ComplaintCertificate
-	18, // 14: declog.v1.Timeout.highest_certificate:type_name -> declog.v1.QuorumCertificate
-	2,  // 15: declog.v1.TimeoutCertificate.certified_views:type_name -> declog.v1.ConsensusView
-	18, // 16: declog.v1.CertificateSet.highest_certificate:type_name -> declog.v1.QuorumCertificate
-	8,  // 17: declog.v1.CertificateSet.timeout_certificate:type_name -> declog.v1.TimeoutCertificate
-	6,  // 18: declog.v1.CertificateSet.complaint_certificate:type_name -> declog.v1.ComplaintCertificate
-	2,  // 19: declog.v1.ProgressReport.certified_view:type_name -> declog.v1.ConsensusView
-	9,  // 20: declog.v1.CertificateUpdate.certificates:type_name -> declog.v1.CertificateSet
-	18, // 21: declog.v1.BlockRequest.root_proof:type_name -> declog.v1.QuorumCertificate
-	17, // 22: declog.v1.BlockResponse.blocks:type_name -> declog.v1.Block
-	18, // 23: declog.v1.BlockResponse.certificate:type_name -> declog.v1.QuorumCertificate
-	16, // 24: declog.v1.SafetyRecord.state:type_name -> declog.v1.SafetyState
-	9,  // 25: declog.v1.SafetyState.certificates:type_name -> declog.v1.CertificateSet
-	2,  // 26: declog.v1.SafetyState.voted_view:type_name -> declog.v1.ConsensusView
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	18, // 13: declog.v1.BlockProposal.further_parent_votes:type_name -> declog.v1.QuorumCertificate
+	6,  // 14: declog.v1.Timeout.complaint_certificate:type_name -> declog.v1.ComplaintCertificate
+	18, // 15: declog.v1.Timeout.highest_certificate:type_name -> declog.v1.QuorumCertificate
+	2,  // 16: declog.v1.TimeoutCertificate.certified_views:type_name -> declog.v1.ConsensusView
+	18, // 17: declog.v1.CertificateSet.highest_certificate:type_name -> declog.v1.QuorumCertificate
+	8,  // 18: declog.v1.CertificateSet.timeout_certificate:type_name -> declog.v1.TimeoutCertificate
+	6,  // 19: declog.v1.CertificateSet.complaint_certificate:type_name -> declog.v1.ComplaintCertificate
+	2,  // 20: declog.v1.ProgressReport.certified_view:type_name -> declog.v1.ConsensusView
+	9,  // 21: declog.v1.CertificateUpdate.certificates:type_name -> declog.v1.CertificateSet
+	18, // 22: declog.v1.BlockRequest.root_proof:type_name -> declog.v1.QuorumCertificate
+	17, // 23: declog.v1.BlockResponse.blocks:type_name -> declog.v1.Block
+	18, // 24: declog.v1.BlockResponse.certificate:type_name -> declog.v1.QuorumCertificate
+	16, // 25: declog.v1.SafetyRecord.state:type_name -> declog.v1.SafetyState
+	9,  // 26: declog.v1.SafetyState.certificates:type_name -> declog.v1.CertificateSet
+	2,  // 27: declog.v1.SafetyState.voted_view:type_name -> declog.v1.ConsensusView
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_consensus_proto_init() }
@@ -1407,6 +1483,8 @@ func file_declog_v1_consensus_proto_init() {
 		(*ConsensusMessage_BlockResponse)(nil),
 		(*ConsensusMessage_LatencyProbe)(nil),
 		(*ConsensusMessage_LatencyAnswer)(nil),
+		(*ConsensusMessage_PayloadRequest)(nil),
+		(*ConsensusMessage_PayloadResponse)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
