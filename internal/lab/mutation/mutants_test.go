@@ -162,6 +162,21 @@ var mutants = []mutant{
 		"./internal/operator/domains", "TestAttestationWithoutItsDependencySupportsNothing", "owner_approval",
 	},
 	{
+		"a timeout names the pending payload",
+		[]patch{{"internal/protocol/consensus/pacemaker.go", "c.findPendingPayload()", "nil"}},
+		simPackage, "TestAttemptWithReleasedVerdictsSurvivesItsLeader", "has another parent or payload",
+	},
+	{
+		"a term's first block has the required payload",
+		[]patch{{"internal/protocol/consensus/voter.go", "required != nil &&", "false &&"}},
+		consensusPackage, "TestFirstBlockMustRepeatTheRequiredPayload", "is true, expected false",
+	},
+	{
+		"an irrevocable block has f further votes",
+		[]patch{{"internal/protocol/consensus/irrevocable.go", "+c.config.ByzantineCount", ""}},
+		consensusPackage, "TestOnlyValidDistinctVotesMakeABlockIrrevocable", "the block is irrevocable: true",
+	},
+	{
 		"rollback of an orphaned block",
 		[]patch{{"internal/protocol/consensus/finality.go", "c.emitEffect(RollBack{})", ""}},
 		simPackage, "TestOrphanedDecisionLeavesNoTrace", "has not rejoined",

@@ -98,8 +98,11 @@ func (s *simulation) startWithTwinLeader() (twins []*node) {
 	s.exceedsByzantineCount = true
 	twins = []*node{s.getLeader(twinTerm).addTwin(), s.getLeader(twinTerm + 1).addTwin()}
 	s.startNodes()
-	for s.checkCommitResumes(); s.getTerm() < twinTerm; s.checkCommitResumes() {
+	for s.checkCommitResumes(); !s.getLeader(s.getTerm()).isByzantine; s.checkCommitResumes() {
 		term := s.getTerm()
+		if term > 10*uint64(len(s.log.Leaders)) { // Twins can lose their terms at once, by proposing different blocks.
+			s.failf("term %d has an honest leader, expected a twin", term)
+		}
 		leader := s.getLeader(term)
 		leader.setPaused(true)
 		s.runUntil(commitDeadline, pollInterval, func() error {
@@ -109,9 +112,6 @@ func (s *simulation) startWithTwinLeader() (twins []*node) {
 			return nil
 		})
 		leader.setPaused(false)
-	}
-	if !s.getLeader(s.getTerm()).isByzantine {
-		s.failf("term %d has an honest leader, expected a twin", s.getTerm())
 	}
 	return twins
 }

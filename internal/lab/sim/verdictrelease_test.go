@@ -45,7 +45,7 @@ func (c *checker) checkVotesFollowCount(p *process, signed *pb.SignedBallot) {
 func (c *checker) checkEarlyVotesAreCounted(finalized *pb.BlockHeader) {
 	for _, block := range c.blocksByHeight[finalized.GetHeight()] {
 		header := block.GetHeader()
-		if block.hasEarlyVotes && (!slices.Equal(header.GetParentId(), finalized.GetParentId()) || !slices.Equal(header.GetPayloadDigest(), finalized.GetPayloadDigest())) {
+		if block.hasEarlyVotes && !c.exceedsByzantineCount && (!slices.Equal(header.GetParentId(), finalized.GetParentId()) || !slices.Equal(header.GetPayloadDigest(), finalized.GetPayloadDigest())) {
 			c.failf("votes were sent on the attempts of block %s, but the finalized block at height %d has another parent or payload", block.id, header.GetHeight())
 		}
 	}

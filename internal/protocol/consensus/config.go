@@ -42,8 +42,6 @@ type Config struct {
 type Demand struct {
 	// HasWork makes a leader propose after Config.BlockInterval instead of the idle interval.
 	HasWork bool
-	// PacedInterval, if longer, replaces Config.BlockInterval.
-	PacedInterval time.Duration
 	// ExpectsBlock reports that the unfinalized blocks give the leader work, so that it may not idle.
 	ExpectsBlock bool
 }

@@ -86,7 +86,7 @@ func (c *Core) getProposalInterval(parent *blockNode) time.Duration {
 	if c.isIdle(parent) {
 		return c.timers.idle
 	}
-	return max(c.config.BlockInterval, c.demand.PacedInterval)
+	return c.config.BlockInterval
 }
 
 // isIdle reports whether nobody waits for the child of parent.
@@ -190,9 +190,11 @@ func (p *proposer) encodeVotes(signers validatorset.Set) *pb.QuorumCertificate {
 }
 
 // shouldAnnounceCertificate reports whether the certificate of the latest proposal is worth a broadcast ahead of the next one.
-// The followers then execute a large block while the leader does, and do not wait for a proposal that is far off.
+// The followers then execute a large block while the leader does, and clients do not wait for a proposal that is far off.
 func (c *Core) shouldAnnounceCertificate() bool {
 	p := &c.proposer
-	isLarge := !c.config.HasSingleCore && len(p.node.block.GetPayload()) >= minEarlyCertificatePayloadBytes
-	return isLarge || p.proposedAt+c.getProposalInterval(p.node)-c.now > c.config.BlockInterval
+	block, spareTime := p.node.block, p.proposedAt+c.getProposalInterval(p.node)-c.now
+	isLarge := len(block.GetPayload()) >= minEarlyCertificatePayloadBytes
+	hasReceipts := block.GetHeader().GetCheckpoint().GetLogSize() > block.GetParentCertificate().GetHeader().GetCheckpoint().GetLogSize()
+	return spareTime > c.config.BlockInterval || hasReceipts && spareTime > 0 || !c.config.HasSingleCore && (isLarge || hasReceipts)
 }

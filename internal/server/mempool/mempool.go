@@ -47,7 +47,7 @@ type Config struct {
 	Syncer      *environment.Syncer
 	Consensus   Consensus
 	Content     Content
-	// HasSingleCore trades latency for CPU time: the leader paces its rounds, and sends each block in one message.
+	// HasSingleCore trades latency for CPU time: the leader sends each block in one message, and no round has a second ballot.
 	HasSingleCore bool
 }
 
@@ -72,7 +72,6 @@ type Mempool struct {
 	outbox       *Outbox
 	overdue      *overdueBallots
 	monitor      *leadermonitor.Monitor
-	pacer        *roundPacer
 	// executionStartedAt is the time of the last PrepareBlock, and tickAt the earliest time for the monitor's next tick.
 	executionStartedAt, tickAt time.Duration
 	pingCount                  int
@@ -86,10 +85,6 @@ func New(config Config) *Mempool {
 	m := &Mempool{
 		config: config, pool: newBallotPool(validatorCount), quotas: &quotas{accounts: make([]account, validatorCount)},
 		monitor: leadermonitor.New(validatorCount, config.Log.ByzantineCount, leaderTimeout, consensus.GetIdleInterval(leaderTimeout)),
-		pacer:   &roundPacer{minInterval: config.GetBlockInterval()},
-	}
-	if config.HasSingleCore {
-		m.pacer = newRoundPacer(validatorCount, config.GetBlockInterval(), leaderTimeout)
 	}
 	m.overdue = &overdueBallots{
 		config: config, pool: m.pool, quotas: m.quotas, monitor: m.monitor, fetcher: newBallotFetcher(leaderTimeout / 14),
@@ -138,9 +133,6 @@ func (m *Mempool) sendPing(peer int) {
 	}
 }
 
-// GetRoundInterval returns the time between two proposals for the present load.
-func (m *Mempool) GetRoundInterval() time.Duration { return m.pacer.getInterval() }
-
 // HasContent reports whether a pooled ballot is more than a heartbeat.
 func (m *Mempool) HasContent() bool { return m.pool.hasContent() }
 
@@ -157,7 +149,6 @@ func (m *Mempool) PrepareBlock(header *pb.BlockHeader) {
 func (m *Mempool) HandleExecuted(header *pb.BlockHeader, batch *ledger.Batch) {
 	now := m.config.GetElapsed()
 	m.monitor.RecordBlock(now-m.executionStartedAt, isBlockFull(header.GetRound(), batch))
-	m.pacer.recordBlock(now, len(batch.Attempts))
 	m.outbox.handleExecuted(batch)
 	if header.GetTerm() == m.config.Consensus.GetConsensusStatus().Term {
 		m.outbox.executedRound = header.GetRound()
@@ -191,7 +182,6 @@ func (m *Mempool) EnterTerm(term uint64) {
 	m.secondBallot = secondBallotTimer{}
 	m.quotas.enterTerm(term)
 	m.monitor.EnterTerm(m.config.GetElapsed())
-	m.pacer.enterTerm()
 	m.outbox.enterTerm()
 	m.overdue.enterTerm()
 }
@@ -218,7 +208,7 @@ func (m *Mempool) Tick(now time.Duration) {
 	}
 	m.overdue.dropSatisfied()
 	m.overdue.requestBallots()
-	allowance := m.getBackoff() + 2*m.pacer.getPacedInterval()
+	allowance := m.getBackoff() + 2*m.config.GetBlockInterval()
 	actions := m.monitor.Tick(now, m.outbox.listInFlight, allowance, !m.config.Consensus.HasUnfinalizedContent())
 	m.overdue.offerBallots(actions.Offers)
 	if actions.ShouldPublish {

@@ -57,15 +57,15 @@ func GetBucketBound(index int) time.Duration {
 // Trace holds a histogram for each step. The zero value is empty. It is not safe for concurrent use.
 type Trace struct {
 	totals       [stepCount]time.Duration
-	bucketCounts [stepCount][]uint64
+	bucketCounts [stepCount][maxBucketIndex + 1]uint64
+	// endIndexes bounds the buckets that are not zero.
+	endIndexes [stepCount]int
 }
 
 // RecordStep counts one occurrence of step.
 func (t *Trace) RecordStep(step Step, duration time.Duration) {
 	index := min(int(math.Ceil(bucketsPerDoubling*math.Log2(max(float64(duration)/float64(firstBucketBound), 1)))), maxBucketIndex)
-	for len(t.bucketCounts[step]) <= index {
-		t.bucketCounts[step] = append(t.bucketCounts[step], 0)
-	}
+	t.endIndexes[step] = max(t.endIndexes[step], index+1)
 	t.bucketCounts[step][index]++
 	t.totals[step] += duration
 }
@@ -74,7 +74,7 @@ func (t *Trace) RecordStep(step Step, duration time.Duration) {
 func (t *Trace) Encode() []*pb.StepHistogram {
 	histograms := make([]*pb.StepHistogram, stepCount)
 	for step, name := range stepNames {
-		histograms[step] = &pb.StepHistogram{Name: name, TotalSeconds: t.totals[step].Seconds(), BucketCounts: slices.Clone(t.bucketCounts[step])}
+		histograms[step] = &pb.StepHistogram{Name: name, TotalSeconds: t.totals[step].Seconds(), BucketCounts: slices.Clone(t.bucketCounts[step][:t.endIndexes[step]])}
 	}
 	return histograms
 }
