@@ -191,10 +191,11 @@ func (p *proposer) encodeVotes(signers validatorset.Set) *pb.QuorumCertificate {
 
 // shouldAnnounceCertificate reports whether the certificate of the latest proposal is worth a broadcast ahead of the next one.
 // The followers then execute a large block while the leader does, and clients do not wait for a proposal that is far off.
+// In a round that is much longer than the block interval, the next proposal follows at once and CPU time may be short.
 func (c *Core) shouldAnnounceCertificate() bool {
 	p := &c.proposer
 	block, spareTime := p.node.block, p.proposedAt+c.getProposalInterval(p.node)-c.now
 	isLarge := len(block.GetPayload()) >= minEarlyCertificatePayloadBytes
 	hasReceipts := block.GetHeader().GetCheckpoint().GetLogSize() > block.GetParentCertificate().GetHeader().GetCheckpoint().GetLogSize()
-	return spareTime > c.config.BlockInterval || hasReceipts && spareTime > 0 || !c.config.HasSingleCore && (isLarge || hasReceipts)
+	return spareTime > c.config.BlockInterval || hasReceipts && spareTime > -c.config.BlockInterval/2 || isLarge && !c.config.HasSingleCore
 }
