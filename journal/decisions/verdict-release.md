@@ -21,7 +21,7 @@ The judge still starts when the block is proposed. Its result stays in memory un
 | The same point, but the leader announces the finalizing certificate at once and waits for a separate ballot (reasoned) | 1, if a round trip is much shorter than the block interval | Yes. It adds 64 signature checks per validator and round |
 | Encrypted in the first ballot, with decryption shares in the next block's votes (reasoned) | 0 | Yes. It needs threshold keys for each epoch, and changes how a block is executed |
 
-The last two are the candidates if instant judges must become faster again.
+One of the two rounds was later won back by [irrevocable blocks](irrevocable-blocks.md).
 
 The justification is checked while the result waits. The release then runs in the step that finalizes the block, just before the sync of the next block vote, so a rationale shares that sync.
 A check after the release would end during the sync, and by reasoning cost every vote with a rationale a third round.

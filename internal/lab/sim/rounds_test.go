@@ -8,7 +8,7 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-// TestDecisionsInThreeRegionsTakeFewRoundTrips expects five rounds and the wait for the first, and from another region
+// TestDecisionsInThreeRegionsTakeFewRoundTrips expects four rounds and the wait for the first, and from another region
 // than the leader's one more round trip.
 func TestDecisionsInThreeRegionsTakeFewRoundTrips(t *testing.T) {
 	const regionCount, roundTrip = 3, 80 * time.Millisecond
@@ -26,7 +26,7 @@ func TestDecisionsInThreeRegionsTakeFewRoundTrips(t *testing.T) {
 		}
 		s.measureLatencies(s.nodes, 100*time.Millisecond, time.Second)
 		for _, ingresses := range regions {
-			maxMedian := roundTrip * 7
+			maxMedian := roundTrip * 6
 			if slices.Contains(ingresses, leader) {
 				maxMedian -= roundTrip * 3 / 4
 			}
