@@ -183,7 +183,7 @@ var mutants = []mutant{
 	},
 	{
 		"fsync before a vote",
-		[]patch{{"internal/server/replica/safety.go", "r.snapshots.RunWhenDurable(finishWrite)", "r.syncer.RunAfterSync(func() {})\n\tr.config.Scheduler.RunAfter(0, finishWrite)"}},
+		[]patch{{"internal/server/replica/safety.go", "r.snapshots.RunWhenDurable(func() {", "r.config.Scheduler.RunAfter(0, func() {"}},
 		simPackage, "TestEveryVoteAndAcknowledgementIsDurable", "before that was durable",
 	},
 	{

@@ -50,6 +50,7 @@ func TestBallotFromBeforeARestartDoesNotCompleteTheReadBarrier(t *testing.T) {
 		for s.operator.submitAction(leader.process, s.operator.pending); s.operator.pending != nil; {
 			s.runFor(10 * time.Millisecond)
 		}
+		s.runFor(50 * time.Millisecond) // The receipt precedes the proposal that carries its certificate.
 		if !slices.ContainsFunc(delayed, func(message *pb.PeerMessage) bool { return containsBallot(message, withheld.GetBallot()) }) {
 			s.failf("none of the %d delayed proposals has the ballot from before the restart", len(delayed))
 		}

@@ -121,7 +121,8 @@ func (v *Voter) storeRationale(t *task, result judge.Judgment, text *rationale.E
 		AbstentionReason: result.Vote.GetAbstentionReason(), MissingObligation: result.Vote.GetMissingObligation(),
 	}
 	if t.sharedRationale, t.sharedText = nil, ""; text != nil && v.config.Store.GetRationaleQueueUsage() < 1 {
-		if t.sharedRationale = v.rationales.AddText(text, vote, max(v.config.Finalized.GetHeight(), t.admitted.Position.Height)); t.sharedRationale != nil {
+		position, _ := v.findPosition(t)
+		if t.sharedRationale = v.rationales.AddText(text, vote, max(v.config.Finalized.GetHeight(), position.Height)); t.sharedRationale != nil {
 			t.sharedText = text.Text
 		}
 		t.voteSyncNumber = v.config.Syncer.GetNextSyncNumber()
