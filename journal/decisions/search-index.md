@@ -1,0 +1,58 @@
+# A tiered search index in each validator's object store
+
+## Problem
+
+A lookup by ID read the header and the Bloom filters of every segment. On four validators that took 250 requests with 32 segments, and 2,550 with 317.
+Three years of peak load have 8.15 million segments, for which a review computed 14 hours per lookup. One submission without an attestation starts such a lookup.
+A prefix read every entry, and nothing could find an idempotency key or a principal. The [measurements](../measurements/search-index.md) have all figures.
+
+## Design
+
+A run maps terms to the entry indexes of consecutive segments. It consists of Pebble sstables and a manifest. The package comment of `archive/index` has the three invariants that keep a search complete.
+The scan stays, and serves whatever no successful lookup covers. So no state of the index needs its own answer in the API.
+
+| Question | Options | Choice and reason |
+|---|---|---|
+| Fanout | 32, as reviewed: up to 340 runs, 3 rewrites (computed). 2: one run for each set bit of the segment count, about 9 rewrites (computed) | 2, up to 2^18 segments. 8.15 million segments have 40 runs, and an absent ID takes 80 requests. A rewrite cost 1.2 µs of CPU time per entry before compression was added |
+| What a term points to | A segment, as reviewed, or an entry | An entry. The sealed filters lack the new keys, so a segment would have to be read in full. An entry that is still on the disk needs no request |
+| Table format, for 720,000 entries | Columnar: 35.2 bytes per entry. Columnar with Zstandard: 33.5. Rows with Zstandard: 26.9 | Rows. With blocks of 64 KiB and a restart interval of 128, 2.3 million entries took 25.2 |
+| Table size | 4 MiB: 139 MiB of manifests in memory at full size. 8 MiB with compression: 66 MiB | 8 MiB |
+| Caches and Bloom filters for tables | None, or either | None. A million tables defeat a cache of their tails, and a filter would replace one request with a larger one. Neither was built |
+| Durable state | `ArchiveProgress`, or a listing | A listing. A manifest describes sealed entries, so a rolled-back bucket has only fewer runs, never wrong ones |
+| Repair | Read the entries again, or copy from peers | Both. With 64 validators a stripe takes 22 requests, and a rate that leaves the object stores usable gives 1.5 MB of entries per second. The largest run would take weeks. Tables depend only on their entries, so `f+1` equal manifests authenticate a copy, and 4.7 TB take 20 hours at the default rate (computed) |
+| A predecessor's index | Adopt it, or delete it | Delete it. It has no proof, and its owner may have lied |
+
+## What failed
+
+- **The checksum of a table's tail did not identify the table.** The guess was that the index block commits to the rows. Pebble shortens separator keys, so two tables with different rows had the same tail, and a swapped table answered "absent".
+  `TestValidTableOfAnotherRunHidesNoEntry` found it. Each object now ends with the digest of its sstable.
+- **The columnar format was expected to be the smallest**, because it stores constant trailers in no space. It was the largest.
+- **A rebuild in the same directory left the earlier tables behind.** The listing of a run now deletes them.
+- **Sorting strings took a quarter of a build**, mostly in the comparison of terms. A posting now carries the first 8 bytes of its term. Together with the new table format, a build fell from 9.3 to 6.1 µs per entry; the two were not timed apart.
+- **`FindLastArchivedHeight` read every directory as one of segments.** A binary without the fix did not become ready beside an index. It now reads only numbered directories.
+
+## What each part gains
+
+| Part | Gain at 317 segments on four validators |
+|---|---|
+| Runs | An absent ID takes 24 requests instead of 2,560, and an unattested submission 48 instead of 1,790 |
+| Resources in order | An absent prefix takes 24 requests instead of 4,690 |
+| Merges | 6 runs instead of 80 or more (computed) |
+| Copies from peers | In `TestDamagedRunHidesNoEntryAndIsRestored`, the repair reads no entry |
+
+The number of requests follows the set bits of the segment count, so it is not monotonic. Exactly ten times the segments have at most twice the set bits, because 10 has two.
+But 32 segments are one run and 317 are six. Above 2^18 segments, each 35 days of peak load add a run, until retention deletes one.
+
+## Cost
+
+- The index added about 2,040 lines and removed 28, without tests and generated code.
+- Its work is off the path of a commit, and each validator starts it at another phase of 5 s. Its effect on the p99 of commits was not measured.
+- If a validator's own object store hangs, a search waits 2 s before it scans. Further searches do not wait while that request is outstanding.
+- A validator runs six lookups at once. At full size that is 3.5 absent IDs per second (computed), in one queue for all clients.
+
+## What remains
+
+- After an upgrade all validators read the same entries. `2f+1` of them would suffice for each run.
+- A prefix with very many matches in a run is scanned. That is slow if all matches lie at the end of the run. Terms for the prefixes that end at a slash would help.
+- A merge starts again after a restart.
+- A lookup needs an object store, so HA2 has become cheap, but a proposal after a long clock error still waits while all object stores are down.
