@@ -25,7 +25,7 @@ func (r *Replica) Tick() {
 	for isDue := true; isDue; isDue = r.applyEffects() {
 		now = r.environment.GetElapsed()
 		r.mempool.Tick(now)
-		next = r.core.Tick(now, consensus.Demand{HasWork: r.hasWork(), PacedInterval: r.mempool.GetRoundInterval(), ExpectsBlock: r.HasUnfinalizedContent()})
+		next = r.core.Tick(now, consensus.Demand{HasWork: r.hasWork(), ExpectsBlock: r.HasUnfinalizedContent()})
 	}
 	next = min(next, r.mempool.GetNextTick())
 	r.voter.UpdateParticipation(now)
@@ -82,6 +82,8 @@ func (r *Replica) applyEffects() (hasExecuted bool) {
 			r.core.HandleExecuted(effect.ID, r.executeBlock(effect.ID, effect.Block))
 			r.environment.RecordStepSince(trace.VoterExecution, startedAt)
 			hasExecuted = true
+		case consensus.MarkIrrevocable:
+			r.voter.AdoptAdmitted(effect.ID, r.executor.GetSpeculatedResult())
 		case consensus.Finalize:
 			r.finalizeBlock(effect.ID, effect.Block)
 		case consensus.RollBack:
