@@ -95,7 +95,8 @@ func (c *Config) shouldDial(from, to int) bool {
 // getMaxBulkFrameBytes allows a largest bundle with one of its t+1 data shards. Each peer can hold that much memory in an unfinished frame.
 func (c *Config) getMaxBulkFrameBytes() int {
 	validatorCount := len(slices.DeleteFunc(slices.Clone(c.Peers), func(peer Peer) bool { return peer.HasDeparted }))
-	return max(c.MaxBundleBytes+c.MaxBundleBytes/((validatorCount-1)/3+1)+bulkHeaderBytes, minBulkFrameLimit)
+	bundleBytes := c.MaxBundleBytes + bulkHeaderBytes
+	return max(bundleBytes+bundleBytes/((validatorCount-1)/3+1), minBulkFrameLimit)
 }
 
 // Transport keeps one validator connected to all others.

@@ -207,7 +207,8 @@ func (m *loadMonitor) updateLimits(unstored []*admission) {
 	// The leader's blocks would queue behind the evidence.
 	avoided := validatorset.NewRange(len(log.Validators)).Subtract(m.config.Speculative.GetResponsive()).Union(m.config.GetUnusablePeers()).Union(m.config.Panels.GetLagging())
 	avoided.Add(log.Leaders[m.config.Speculative.GetHeader().GetTerm()%uint64(len(log.Leaders))])
-	hint := &pb.IngressHint{Epoch: log.GetEpoch(), StorageDelayMs: uint32(cmp.Or(delay, sample.MedianDelay).Milliseconds())}
+	clientDelay := cmp.Or(delay, sample.MedianDelay) + 2*sample.QueueTime // The median ticket has half of its wait ahead.
+	hint := &pb.IngressHint{Epoch: log.GetEpoch(), StorageDelayMs: uint32(clientDelay.Milliseconds())}
 	// A quarter of the validators absorbs a sudden peak until the hints follow it.
 	minCount := max(len(log.Validators)/4, 3*len(m.pending)/int(log.Parameters.GetMaxPendingPerIngress()))
 	hint.Preferred, hint.Spare = m.steering.SelectIngresses(sample, m.reports, avoided, minCount)
