@@ -134,7 +134,7 @@ func (c *Controller) SetLimits(limits Limits) {
 	c.mutex.Lock()
 	defer c.startTicketsAndUnlock()
 	c.started.limit, c.started.reserveFactor = limits.MaxStarted, 2
-	c.unstored.limit, c.pending.limit, c.own.limit = limits.MaxUnstored, limits.MaxPending, int(float64(cmp.Or(limits.MaxOwn, math.MaxInt32))/c.own.reserveFactor)
+	c.unstored.limit, c.pending.limit, c.own.limit = limits.MaxUnstored, limits.MaxPending, int(math.Ceil(float64(cmp.Or(limits.MaxOwn, math.MaxInt32))/c.own.reserveFactor))
 	c.unstored.retryDelay = min(max(limits.StorageDelay, minRetryDelay), maxRetryDelay)
 	if c.unstored.reserveFactor = min(unstoredFactor, 1+minBurstSize/float64(limits.MaxUnstored)); limits.StorageDelay > maxReserveDelay {
 		c.unstored.reserveFactor = min(c.unstored.reserveFactor, 2)
