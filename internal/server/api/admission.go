@@ -202,7 +202,11 @@ func (a *admission) admitSubmission(clientName string, bodyBytes int64) (*submis
 		return nil, err
 	}
 	ticket, err := backend.Replica.GetIngress().AcquireTicket(clientName, int(bodyBytes))
-	return &submissionTicket{Ticket: ticket, backend: backend}, err
+	if err != nil {
+		return nil, err
+	}
+	ticket.AwaitBody()
+	return &submissionTicket{Ticket: ticket, backend: backend}, nil
 }
 
 // submissionTicket belongs to the request until isTransferred is set, and then to the ingress of backend.

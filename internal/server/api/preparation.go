@@ -22,7 +22,7 @@ func (s *service) prepareSubmission(ctx context.Context, backend *Backend, reque
 		return nil, time.Time{}, err
 	}
 	ticket := getCaller(ctx).ticket
-	if err := ticket.Renew(clientName, int(bundleBytes)); err != nil { // gRPC declares no length.
+	if err := ticket.Renew(clientName, int(bundleBytes)); err != nil {
 		return nil, time.Time{}, err
 	}
 	runShortScan := func() error { return s.scans.short.scanProposal(ctx, request) }

@@ -10,15 +10,16 @@ import (
 //	State    Entered by                     Counts toward
 //	closed   NewTicket, Release, an error   Nothing
 //	open     AcquireTicket, Renew           MaxUnstored and the memory budget
-//	waiting  Start                          The same. It holds its body, and takes no CPU time
+//	reading  AwaitBody                      Only the memory budget, so that stalled uploads fill no window
+//	waiting  Start                          As if open. It holds its body, and takes no CPU time
 //	started  Start, or its turn             Also MaxStarted
 type Ticket struct {
 	// OnRelease, if not nil, runs in the next call of Release. It must not block or call the Controller.
-	OnRelease         func()
-	controller        *Controller
-	client            string
-	largeBytes        int
-	isOpen, isStarted bool
+	OnRelease                     func()
+	controller                    *Controller
+	client                        string
+	largeBytes                    int
+	isOpen, isStarted, awaitsBody bool
 	// onStart and queuedAt are set while the ticket waits.
 	onStart  func()
 	queuedAt time.Duration
@@ -39,9 +40,20 @@ func (t *Ticket) setOpen(isOpen bool) {
 	if t.onStart != nil {
 		c.queue, t.onStart = slices.DeleteFunc(c.queue, func(other *Ticket) bool { return other == t }), nil
 	}
-	c.unstored.used += change
+	if !t.awaitsBody {
+		c.unstored.used += change
+	}
+	t.awaitsBody = false
 	c.unstoredBytes.used += change * t.largeBytes
 	c.usage.addCount(t.client, change*(1+t.largeBytes/usageUnitBytes))
+}
+
+// AwaitBody follows AcquireTicket if the body is unread. Renew must follow its arrival.
+func (t *Ticket) AwaitBody() {
+	t.controller.mutex.Lock()
+	defer t.controller.mutex.Unlock()
+	t.controller.unstored.used--
+	t.awaitsBody = true
 }
 
 // reopen admits the submission as if it were new. It requires the controller's mutex.
@@ -53,11 +65,11 @@ func (t *Ticket) reopen(client string, largeBytes int) error {
 	return err
 }
 
-// Renew repeats the admission if the ticket is closed, or the body has shown another signer or a larger bundle than the request's head.
+// Renew repeats the admission if the ticket is not open, or has another client or a smaller bundle.
 func (t *Ticket) Renew(client string, bundleBytes int) error {
 	t.controller.mutex.Lock()
 	defer t.controller.startTicketsAndUnlock()
-	if t.isOpen && client == t.client && getLargeBytes(bundleBytes) <= t.largeBytes {
+	if t.isOpen && !t.awaitsBody && client == t.client && getLargeBytes(bundleBytes) <= t.largeBytes {
 		return nil
 	}
 	wasStarted := t.isStarted
