@@ -200,10 +200,18 @@ func TestTimeoutOfAHungEndpointIsNotAttributedToTheCase(t *testing.T) {
 func TestPausedEndpointKeepsItsCall(t *testing.T) {
 	t.Parallel()
 	mock := startMockEndpoint(t)
-	router, release := newProbedRouter(t, longTimeouts, mock.Config), mock.holdLiveCalls()
+	router, releaseProbes := newProbedRouter(t, longTimeouts, mock.Config), mock.holdLiveCalls()
 	mock.judgeProbe.Store(mock.judgeLive.Load())
+	release := mock.holdLiveCalls()
 	requireRejection := startCall(t, router, buildCase(t, "v1"))
 	waitForFaults(t, router, 1)
+	releaseProbes()
+	waitUntil(t, "the end of the recovery", func() bool {
+		paused := router.agents["v1"]
+		paused.mutex.Lock()
+		defer paused.mutex.Unlock()
+		return paused.endpoints[0].fault == nil && paused.endpoints[0].recoveredAt.IsZero()
+	})
 	release()
 	requireRejection()
 	mock.requireLiveCallCount(t, 1)

@@ -1,0 +1,29 @@
+# An epoch ends without waiting for slow judges
+
+**Problem (P24).** A membership or parameter change closed admission until the pending proposals were decided. The next commit then took another judge time.
+
+**Decision.** The last block drops the pending proposals, and counts one attempt for each. Their clients submit them again, as after any restart, and each validator's process keeps its judge calls across the epoch.
+The epoch still waits for a detached proposal, which nobody would submit again, and for a last attempt, whose retry would escalate. Meanwhile it refuses only further such proposals.
+
+| Option | Why not |
+|---|---|
+| Carry proposals and votes into the next epoch (reasoned) | Votes, panels and shards belong to one committee. It is the only design without a second upload, and the next step if that upload is too slow at the peak |
+| Drop without counting (reasoned) | A validator that has lost its result would draw again for free |
+| Keep admission open and wait | [Tried before](../bug-le3-reopened-admission-escalates-valid-proposals.md): the later proposals escalated |
+
+**Measurements.** Real processes with mock agents of 4 to 12 s, 30 proposals/s, on 3 shared CPUs. Without a change, the longest gap is 0.3 s. Nothing was measured at 2,000/s.
+
+| Variant | Longest gap | p99 of the proposals pending at the change | p99 of later ones | Repeated calls |
+|---|---|---|---|---|
+| Before; parameter change, 7 validators, one run | 7.5 s | 11.7 s | 29.7 s | 0 |
+| Dropping alone, one run | 1.8 s | 23.0 s | 15.0 s | about 1,570 |
+| With resumed calls, three runs | 1.4, 1.9, 2.1 s | 11.9, 12.8, 13.2 s | 12.1, 12.6, 12.8 s | 0 |
+| Removal of one of 8 validators, one run | 1.4 s | 11.9 s | 12.3 s | not counted |
+
+One run misses the target of 2 s. The restart of the replicas, up to the first stable term, takes 0.5 to 0.8 s of the gap; the rest is probably the clients' backoff and the new uploads.
+Nothing escalated as `epoch_ended` or `attempt_limit`. Up to 4 of 1,400 proposals escalated for the simulated judges' errors, as many as in a run without a change.
+
+**What failed.** The first version canceled the calls, because the last block closes their attempts; only the count of calls showed that.
+It also dropped detached proposals, and so lost confirmed work. `TestParameterSeeds` found that.
+
+**Cost.** Each pending change loses one attempt, and its bundle is uploaded again. A proposal whose client has given up without `detach` stays undecided. About 110 lines are added and 35 removed.

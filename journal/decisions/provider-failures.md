@@ -1,0 +1,51 @@
+# A provider's failure says nothing about a case
+
+## Problem
+
+A stress test showed two failures. After a hang of 20 s nothing committed for about 100 s, because hung calls held every slot, the probe needed a slot, and the circuit breaker admitted one trial call.
+And timeouts counted as dissents, so valid changes escalated as `ATTEMPT_LIMIT` for an hour. CJ5, CM3, R10, LF1, LG4, LG5 and N82 have the same two causes: a call was tied to one connection, and the ledger guessed why a judge had failed.
+
+## Decision
+
+| Part | Rule | What it gains by itself |
+|---|---|---|
+| Probes | Each has its own connection and no slot. An overdue call on a silent connection starts one | A hang is an outage, and `status` exited with 1 five seconds into it |
+| Recovery | Calls are repeated only if a later probe is answered while an earlier one is not | The first commit 1.3 s after the recovery, against about 100 s |
+| Endpoints | All take cases, by their share of used slots. A case moves only for a cause that is independent of it | A gap of 0.4 s instead of the whole outage |
+| `call_id` | The agent continues a call whose connection is lost | A rolling restart repeated none of 490 calls |
+| Failure notices | An error or timeout is neither an answer nor a dissent until its validator states that a working judge fails on the case | No escalation and no used attempt after a hang of 160 s |
+| Vote clock | It stops while too few judges work | No escalation after more than ten deadlines (ledger test) |
+
+The rows were measured with all parts in place, each in a scenario that depends on that part.
+
+## Options
+
+- **Hedge a slow call at a second endpoint** (reasoned). It would bound every call's latency, but the first answer wins, and a rejection may take longer than an endorsement. That is an uncounted draw.
+- **Cancel calls when the endpoint hangs** (reasoned). An agent that handles one request at a time looks hung during each slow case, so it would lose just those. Calls are therefore canceled at the hang only if another endpoint can take them; such endpoints must answer probes while they are busy.
+- **A primary and a standby** (reasoned). All calls would wait for the detection, which takes 3 s plus two probe durations.
+- **Require every agent to answer the probe.** That would delete the stored baseline, but would stop a working lineage at the upgrade. An agent now fails if it has assessed neither the probe nor its first three cases.
+- **LF1 against LG5.** One timeout of a working judge may be a lost request or a way to reject. The call is repeated once, and the ledger counts that as an attempt. Such a case escalates after two call timeouts, instead of one normally and ten after an outage.
+
+## Measurements
+
+Real processes with mock agents, on 3 CPUs that other tests shared; one run each. Three validators' agents have the fault.
+
+| Scenario | Result |
+|---|---|
+| 7 validators, two endpoints each, judges of 0.5 to 1.5 s, 10/s. One endpoint hangs, fails, or is rate-limited | Longest gap 0.4 s in each, against 0.3 s. p99 5.9, 1.6 and 1.6 s, against 1.6 s. All 529 committed |
+| 7 validators, instant judges, 5/s, hang of 20 s | First commit 1.3 s after the recovery. All 185 committed |
+| The same at 1/s, hang of 10 minutes | 1.8 s. All 635 committed |
+| 9 validators, 6 changes submitted three times in a hang of 160 s, and once after it | 2.0 s. All committed |
+| Rolling restart, judges of 5 to 15 s | 490 calls for 70 proposals. Slowest decision 18.8 s |
+| `bench --validators 16 --rate 10 --table provider-hang` | `resume_ms` 181, but the other lineages kept committing. `normal_after_ms` missed its target of 15 s, also in a second run; the cause was not examined |
+
+The floor for the recovery is the probe interval of 2 s, one probe, and one judge call. If a probe takes as long as a case, that exceeds 10 s plus one judge time from about 7 s on.
+
+## Cost and what remains
+
+- One small model call a second while a call is overdue and no other is answered.
+- A hang that is shorter than the usual duration of a call starts no probe. Its calls wait for `decision_deadline_ms`, and their repetition uses an attempt.
+- When the mock's latency rose from 0 to 8 s at once, its endpoints counted as failed for about 2 s.
+- A rate limit is no outage, so one that lasts ten deadlines still escalates proposals, and uses their attempts.
+
+**Lines.** Without tests and generated code, about 1,370 are added and 375 removed. The rules of version 3 stay for replay.
