@@ -38,6 +38,7 @@ func newArchiveConfig(config Config) archive.Config {
 	return archive.Config{
 		Options: config.ArchiveOptions, Log: config.Log, Self: config.Self, Scheduler: config.Scheduler,
 		Network: config.Network, Store: config.Store, Bucket: config.Bucket, Nonce: config.Nonce, Logger: config.Logger,
+		SecretSeed: signing.Hash("archive-seed", config.Signer.Sign(signing.Hash("archive-seed", config.Nonce[:]))),
 	}
 }
 

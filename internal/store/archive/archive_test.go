@@ -175,9 +175,9 @@ func TestKnownMissingObjectRaisesNoAlarm(t *testing.T) {
 	missing := format.NumberRange{First: last.GetNumber(), End: last.GetNumber() + 1}
 	n.startService(&pb.ArchiveProgress{NextSegment: missing.End, UnverifiedSegments: format.NumberSet{missing}.EncodeRanges(), NextScrubbedSegment: missing.First})
 	c.waitUntil("the probe and the scrub have run", func() bool {
-		return callOnLoop(n, func() bool { return n.service.repairer.Reconciler.NextPassAt > 0 || n.errorLog.Len() > 0 })
+		return callOnLoop(n, func() bool { return n.service.repairer.Reconciler.Scrub.NextPassAt > 0 || n.errorLog.Len() > 0 })
 	})
-	if logged, unverified := callOnLoop(n, n.errorLog.String), callOnLoop(n, n.service.repairer.Reconciler.GetUnverified); logged != "" || !slices.Equal(unverified, format.NumberSet{missing}) {
+	if logged, unverified := callOnLoop(n, n.errorLog.String), callOnLoop(n, n.service.repairer.Reconciler.GetMissing); logged != "" || !slices.Equal(unverified, format.NumberSet{missing}) {
 		t.Errorf("segments %v are unverified, expected %v; logged errors: %s", unverified, missing, logged)
 	}
 }

@@ -30,7 +30,7 @@ func TestSporadicReadErrorsLeaveNoObjectMissing(t *testing.T) {
 	v := newDispersedCluster(t, 4)
 	service := v.services[0]
 	service.env.Bucket = &sporadicBucket{Bucket: service.env.Bucket}
-	service.repairer.Reconciler.AddUnverified(format.NumberRange{First: 0, End: service.env.GetCatalog().GetSealedCount()})
+	service.repairer.Reconciler.AddSkipped(format.NumberRange{First: 0, End: service.env.GetCatalog().GetSealedCount()})
 	for range 30 {
 		if v.advanceFor(time.Second); service.GetStatus().GetMissingSegments() > 0 {
 			t.Fatalf("the status is {%v}, expected no missing segment", service.GetStatus())
@@ -60,7 +60,7 @@ func TestProbeFindsARollbackThatALaterUploadFollows(t *testing.T) {
 	v := newVirtualCluster(newSealedCluster(t, 4, 40))
 	service := v.services[0]
 	catalog := service.env.GetCatalog()
-	service.repairer.Reconciler.ScrubAt = time.Hour
+	service.repairer.Reconciler.Scrub.DueAt = time.Hour
 	service.SetCatalog(catalog[:2])
 	v.advanceFor(environment.MaxProbeInterval)
 	key := service.env.FormatOwnKey(catalog[2])
@@ -92,7 +92,7 @@ func TestOneUnreadableObjectCountsAloneAfterALaterSeal(t *testing.T) {
 	catalog := service.env.GetCatalog()
 	service.SetCatalog(catalog[:2])
 	v.advanceFor(environment.MaxProbeInterval)
-	service.env.Bucket, service.repairer.Reconciler.ScrubAt = unreadableObjectBucket{service.env.Bucket, service.env.FormatOwnKey(catalog[1])}, time.Hour
+	service.env.Bucket, service.repairer.Reconciler.Scrub.DueAt = unreadableObjectBucket{service.env.Bucket, service.env.FormatOwnKey(catalog[1])}, time.Hour
 	service.SetCatalog(catalog)
 	if v.advanceFor(2 * environment.MaxProbeInterval); service.GetStatus().GetMissingSegments() != 1 {
 		t.Errorf("the status is {%v}, expected one missing segment", service.GetStatus())

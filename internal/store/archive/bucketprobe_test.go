@@ -19,7 +19,7 @@ func TestUnreadableFirstObjectCountsAlone(t *testing.T) {
 	t.Parallel()
 	v := newDispersedCluster(t, 4)
 	service := v.services[0]
-	service.env.Bucket, service.repairer.Reconciler.ScrubAt = unreadableObjectBucket{service.env.Bucket, service.env.FormatOwnKey(service.env.GetCatalog()[0])}, time.Hour
+	service.env.Bucket, service.repairer.Reconciler.Scrub.DueAt = unreadableObjectBucket{service.env.Bucket, service.env.FormatOwnKey(service.env.GetCatalog()[0])}, time.Hour
 	if v.advanceFor(2 * environment.MaxProbeInterval); service.GetStatus().GetMissingSegments() != 1 {
 		t.Errorf("the status is {%v}, expected one missing segment", service.GetStatus())
 	}
@@ -44,7 +44,7 @@ func TestLossDuringARebuildWithADeferredSegmentIsRepaired(t *testing.T) {
 	holder, env := v.cluster.nodes[1], v.services[1].env
 	expected, isLostAgain := holder.readBucket("-shard-"), false
 	keys := slices.Sorted(maps.Keys(expected))
-	v.services[1].repairer.Reconciler.ScrubAt = time.Hour
+	v.services[1].repairer.Reconciler.Scrub.DueAt = time.Hour
 	env.Bucket = putHookBucket{env.Bucket, func(key string) error {
 		switch {
 		case isLostAgain:
@@ -69,7 +69,7 @@ func TestRollbackDuringARebuildThatKeepsTheFirstObjectIsRepaired(t *testing.T) {
 	holder, service := v.cluster.nodes[1], v.services[1]
 	expected, isRolledBack := holder.readBucket("-shard-"), false
 	keys := slices.Sorted(maps.Keys(expected))
-	service.repairer.Reconciler.ScrubAt = time.Hour
+	service.repairer.Reconciler.Scrub.DueAt = time.Hour
 	service.env.Bucket = putHookBucket{service.env.Bucket, func(key string) error {
 		if isRolledBack || key != keys[len(keys)-1] {
 			return nil
@@ -122,7 +122,7 @@ func TestUnreadablePrefixOfTheObjectsCountsAfterOneProbe(t *testing.T) {
 	for _, segment := range catalog[:len(catalog)-1] {
 		service.env.Bucket = unreadableObjectBucket{service.env.Bucket, service.env.FormatOwnKey(segment)}
 	}
-	service.repairer.Reconciler.ScrubAt, service.repairer.Reconciler.ProbeAt = time.Hour, 0
+	service.repairer.Reconciler.Scrub.DueAt, service.repairer.Reconciler.Probe.DueAt = time.Hour, 0
 	for range 20 {
 		if v.advanceFor(2 * time.Second); service.GetStatus().GetMissingSegments() < uint64(len(catalog)-1) {
 			t.Fatalf("the status is {%v}, expected at least %d missing segments", service.GetStatus(), len(catalog)-1)
@@ -152,7 +152,7 @@ func TestReadableObjectsAfterAnUnreadablePrefixAreVerifiedFirst(t *testing.T) {
 	for _, segment := range service.env.GetCatalog()[:unreadableCount] {
 		service.env.Bucket = unreadableObjectBucket{service.env.Bucket, service.env.FormatOwnKey(segment)}
 	}
-	service.repairer.Reconciler.ScrubAt, service.repairer.Reconciler.ProbeAt = time.Hour, 0
+	service.repairer.Reconciler.Scrub.DueAt, service.repairer.Reconciler.Probe.DueAt = time.Hour, 0
 	if v.advanceFor(2 * time.Second); service.GetStatus().GetMissingSegments() != unreadableCount {
 		t.Errorf("the status is {%v}, expected %d missing segments", service.GetStatus(), unreadableCount)
 	}
@@ -182,11 +182,11 @@ func TestReadableObjectsAfterAnUnreadablePrefixAreVerifiedSoonAfterAReadOutage(t
 		return nil
 	}
 	failReads(allSegments[:unreadableCount])
-	service.repairer.Reconciler.ScrubAt, service.repairer.Reconciler.ProbeAt = time.Hour, 0
+	service.repairer.Reconciler.Scrub.DueAt, service.repairer.Reconciler.Probe.DueAt = time.Hour, 0
 	require.NoError(t, checkMissingCount())
 
 	bucket := service.env.Bucket
-	service.repairer.Reconciler.ProbedNumber = unreadableCount // As if the later segments were sealed after the last probe.
+	service.repairer.Reconciler.Probe.SealedEnd = unreadableCount + 1 // As if the later segments were sealed after the last probe.
 	failReads(allSegments[unreadableCount:])
 	v.advanceFor(12 * time.Second)
 	service.env.Bucket = bucket

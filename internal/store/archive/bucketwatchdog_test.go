@@ -54,7 +54,7 @@ func TestOneReadThatNeverEndsIsReported(t *testing.T) {
 	t.Parallel()
 	v := newDispersedCluster(t, 4)
 	service := v.services[0]
-	service.env.Scheduler, service.repairer.Reconciler.ProbeAt = hangingScheduler{v, new([]func())}, 0
+	service.env.Scheduler, service.repairer.Reconciler.Probe.DueAt = hangingScheduler{v, new([]func())}, 0
 	service.repairer.Reconciler.ReconcileObjects()
 	v.runFor(0)
 	service.env.Scheduler = v

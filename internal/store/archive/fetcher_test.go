@@ -62,6 +62,7 @@ func TestRestorationFasterThanTheReadQuotaCompletes(t *testing.T) {
 	require.NoError(t, bucket.Delete(key))
 	for _, service := range v.services {
 		service.server.quotas[0].Quota = readquota.New(readquota.ClusterRate / 2048) // Each peer's share is 2,048 bytes per second.
+		service.server.repairQuotas[0].ChargeBytes(0, 3600*readquota.ClusterRate)    // Each span is refused.
 	}
 	restoreErr := errors.New("the restoration has not finished")
 	restoring.repairer.Reconciler.Restorer.RestoreObject(segment, func(err error) { restoreErr = err })

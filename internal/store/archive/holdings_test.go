@@ -121,11 +121,11 @@ func TestProbeFindsALossBetweenTwoCorruptObjects(t *testing.T) {
 	service, catalog := v.services[0], v.services[0].env.GetCatalog()
 	v.damageObjects(0, true, catalog[0], catalog.GetLast())
 	v.advanceFor(time.Minute)
-	service.repairer.Reconciler.ScrubAt = time.Hour
+	service.repairer.Reconciler.Scrub.DueAt = time.Hour
 	for _, segment := range catalog[1 : len(catalog)-1] {
 		require.NoError(t, service.env.Bucket.Delete(service.env.FormatOwnKey(segment)))
 	}
-	if v.advanceFor(2 * environment.MaxProbeInterval); service.repairer.BucketLosses.Count == 0 {
+	if v.advanceFor(2 * environment.MaxProbeInterval); service.repairer.Reconciler.BucketLosses.Count == 0 {
 		t.Errorf("the status is {%v}, and the loss of %d objects is not detected", service.GetStatus(), len(catalog)-2)
 	}
 }

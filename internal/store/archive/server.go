@@ -13,6 +13,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/oldrationales"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/read"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/repair"
 	"github.com/pilgrim-cloud/declog/internal/store/objectstore"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -24,12 +25,18 @@ const (
 	maxQueuedPageReads = 2
 	// minAnchorCharge accounts for the bytes of an anchor that are read but not sent.
 	minAnchorCharge = 64 << 10
+	// A byte of a span costs 1/repairChargeDivisor, so that a rebuild can fill a link of 10 Gbit/s.
+	repairChargeDivisor = 5
+	// A byte that is read for a fingerprint, and not sent, costs 1/fingerprintChargeDivisor.
+	fingerprintChargeDivisor = 20
 )
 
 // server answers reads of this validator's objects.
 type server struct {
-	env    *environment.Environment
-	quotas []readQuota
+	env *environment.Environment
+	// repairQuotas apply to requests with is_repair, so that those delay no read of a client.
+	quotas, repairQuotas []readQuota
+	serveFingerprint     func(request *pb.SegmentReadRequest, done func(fingerprint []byte, readBytes int))
 	// readHotUnit answers a request with from_hot_tier. It passes done the content, or nil.
 	readHotUnit   func(request *pb.SegmentReadRequest, done func([]byte))
 	oldRationales *oldrationales.Store
@@ -40,9 +47,9 @@ type server struct {
 func newServer(env *environment.Environment) *server {
 	log := env.Log
 	peers := log.ListPeers()
-	s := &server{env: env, quotas: make([]readQuota, len(peers))}
+	s := &server{env: env, quotas: make([]readQuota, len(peers)), repairQuotas: make([]readQuota, len(peers))}
 	for peer := range peers {
-		s.quotas[peer].Quota = readquota.New(len(peers))
+		s.quotas[peer].Quota, s.repairQuotas[peer].Quota = readquota.New(len(peers)), readquota.New(len(peers))
 	}
 	for start := log; start != nil; start = log.FindEpoch(start.GetEpoch() - 1) {
 		if index, isMember := start.FindValidatorByName(peers[env.Self].GetName()); isMember && !slices.Contains(s.ownIndexes, index) {
@@ -53,16 +60,21 @@ func newServer(env *environment.Environment) *server {
 }
 
 type readQuota struct {
-	queuedCount, queuedPageCount int
+	queuedCount, queuedPageCount, queuedFingerprintCount int
 	readquota.Quota
 }
 
 // ServeRead calls respond once, and for this validator in a later turn of the loop. A peer over its limits gets an empty
 // response, so that it asks another validator at once.
 func (s *server) ServeRead(peer int, request *pb.SegmentReadRequest, respond func(*pb.SegmentReadResponse)) {
-	scheduler, quota := s.env.Scheduler, &s.quotas[peer]
+	scheduler, quota, charge := s.env.Scheduler, &s.quotas[peer], request.GetLength()
+	if request.GetIsRepair() {
+		quota, charge = &s.repairQuotas[peer], charge/repairChargeDivisor
+	}
+	isFingerprint := len(request.GetFingerprintSeed()) > 0
 	response, now := &pb.SegmentReadResponse{RequestId: request.GetRequestId()}, scheduler.GetElapsed()
-	isQueueFull := quota.queuedCount >= maxQueuedReads || request.GetRequestsRationalePage() && quota.queuedPageCount >= maxQueuedPageReads
+	isQueueFull := quota.queuedCount >= maxQueuedReads || request.GetRequestsRationalePage() && quota.queuedPageCount >= maxQueuedPageReads ||
+		isFingerprint && quota.queuedFingerprintCount >= repair.MaxActiveVerifications
 	if !s.mayServe(peer, request) || isQueueFull || quota.GetDelay(now) > 0 {
 		if peer == s.env.Self {
 			scheduler.RunAfter(0, func() { respond(response) })
@@ -72,7 +84,7 @@ func (s *server) ServeRead(peer int, request *pb.SegmentReadRequest, respond fun
 		return
 	}
 	quota.queuedCount++
-	quota.ChargeBytes(now, int(request.GetLength()))
+	quota.ChargeBytes(now, int(charge))
 	finish := func() {
 		quota.queuedCount--
 		respond(response)
@@ -98,6 +110,14 @@ func (s *server) ServeRead(peer int, request *pb.SegmentReadRequest, respond fun
 		})
 	case len(request.GetAbsentShardRoot()) > 0:
 		scheduler.RunJob(runloop.PoolArchive, func() { response.IsShardAbsent = s.isShardAbsent(request) }, finish)
+	case isFingerprint:
+		quota.queuedFingerprintCount++
+		s.serveFingerprint(request, func(fingerprint []byte, readBytes int) {
+			quota.queuedFingerprintCount--
+			quota.ChargeBytes(scheduler.GetElapsed(), readBytes/fingerprintChargeDivisor)
+			response.Data = fingerprint
+			finish()
+		})
 	case request.GetFromSupplement():
 		scheduler.RunJob(runloop.PoolArchive, func() { response.Data, _ = s.readSupplement(request) }, finish)
 	default: // The requester treats every cause of an empty response alike.

@@ -56,7 +56,7 @@ type Service struct {
 // NewService returns a Service that resumes from progress, which may be nil.
 func NewService(config environment.Config, progress *pb.ArchiveProgress) *Service {
 	config.ScrubInterval = cmp.Or(config.ScrubInterval, 24*time.Hour)
-	config.RepairRate = cmp.Or(config.RepairRate, 64<<20)
+	config.RepairRate = cmp.Or(config.RepairRate, 640<<20)
 	env := &environment.Environment{Config: config}
 	s := &Service{env: env, writer: &environment.BucketWriter{Env: env}, server: newServer(env), anchor: seal.NewAnchorWriter(env)}
 	s.fetcher = read.NewFetcher(env, s.server)
@@ -69,6 +69,7 @@ func NewService(config environment.Config, progress *pb.ArchiveProgress) *Servic
 	// These reads do not count in the status.
 	unmonitoredReaders := s.readers.CloneWithFetcher(s.fetcher)
 	s.server.oldRationales, s.server.readHotUnit = oldrationales.NewStore(unmonitoredReaders, s.fetcher), s.repairer.ServeHotUnit
+	s.server.serveFingerprint = s.repairer.ServeFingerprint
 	s.converter = oldrationales.NewConverter(s.server.oldRationales, s.repairer.Losses, progress)
 	s.sealer = seal.NewSealer(s.repairer.Readers, s.writer, s.repairer.Losses, s.repairer.RequestRestore, progress.GetNextSegment())
 	s.lowWatermark = &lowWatermark{
@@ -129,7 +130,7 @@ func (s *Service) Advance(state State) {
 	s.env.WriteWatchdog.CheckWrites(s.env)
 	s.repairer.StartRepairs()
 	s.converter.ConvertEntries(state.OldHistory)
-	s.repairer.Holdings.PublishReport(s.repairer.GetDamagedSegments(), s.getUnstoredSegments(), state.MissingEntries, s.converter.IsFinished())
+	s.repairer.Holdings.PublishReport(s.repairer.GetUncountedSegments(), s.getUnstoredSegments(), state.MissingEntries, s.converter.IsFinished())
 	archived := s.sealer.Archived
 	if !s.repairer.GetUnreadableSegments().IsEmpty() {
 		archived = storage.Position{}

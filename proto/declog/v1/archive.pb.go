@@ -1161,8 +1161,13 @@ type SegmentReadRequest struct {
 	RequestsAnchor bool `protobuf:"varint,18,opt,name=requests_anchor,json=requestsAnchor,proto3" json:"requests_anchor,omitempty"`
 	// Asks instead for the shards in the requester's custody from the segment's RationalePage whose number is offset.
 	RequestsRationalePage bool `protobuf:"varint,19,opt,name=requests_rationale_page,json=requestsRationalePage,proto3" json:"requests_rationale_page,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Charges the request to the quota of background repairs.
+	IsRepair bool `protobuf:"varint,20,opt,name=is_repair,json=isRepair,proto3" json:"is_repair,omitempty"`
+	// Asks instead for the linear fingerprint of fingerprint_ranges of a verified object, under this seed of 32 bytes.
+	FingerprintSeed   []byte        `protobuf:"bytes,21,opt,name=fingerprint_seed,json=fingerprintSeed,proto3" json:"fingerprint_seed,omitempty"`
+	FingerprintRanges []*IndexRange `protobuf:"bytes,22,rep,name=fingerprint_ranges,json=fingerprintRanges,proto3" json:"fingerprint_ranges,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SegmentReadRequest) Reset() {
@@ -1272,6 +1277,27 @@ func (x *SegmentReadRequest) GetRequestsRationalePage() bool {
 	return false
 }
 
+func (x *SegmentReadRequest) GetIsRepair() bool {
+	if x != nil {
+		return x.IsRepair
+	}
+	return false
+}
+
+func (x *SegmentReadRequest) GetFingerprintSeed() []byte {
+	if x != nil {
+		return x.FingerprintSeed
+	}
+	return nil
+}
+
+func (x *SegmentReadRequest) GetFingerprintRanges() []*IndexRange {
+	if x != nil {
+		return x.FingerprintRanges
+	}
+	return nil
+}
+
 // SegmentReadResponse has no data if the peer lacks it or is over its limit for the requester.
 type SegmentReadResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1361,7 +1387,7 @@ func (x *SegmentReadResponse) GetRationalePage() *RationalePage {
 	return nil
 }
 
-// Holdings is periodic gossip about the shards that the sender may lack.
+// Holdings is periodic gossip about the shards that the sender may lack or has not verified.
 type Holdings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 32 ranges of segment numbers. The last, which may be empty, begins at the next segment that the sender uploads.
@@ -1455,8 +1481,12 @@ type ArchiveStatus struct {
 	UnconvertedEntries uint64 `protobuf:"varint,34,opt,name=unconverted_entries,json=unconvertedEntries,proto3" json:"unconverted_entries,omitempty"`
 	// The validators that may still have such entries, as far as this validator knows from their reports.
 	UnconvertedValidators []string `protobuf:"bytes,35,rep,name=unconverted_validators,json=unconvertedValidators,proto3" json:"unconverted_validators,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Sealed segments whose object this validator has adopted and not yet verified. They do not count in least_redundancy.
+	UnverifiedSegments uint64 `protobuf:"varint,50,opt,name=unverified_segments,json=unverifiedSegments,proto3" json:"unverified_segments,omitempty"`
+	// The entries of lost_evidence. Beyond 4,096 ranges, the closest are joined.
+	LostEntries   []*IndexRange `protobuf:"bytes,51,rep,name=lost_entries,json=lostEntries,proto3" json:"lost_entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ArchiveStatus) Reset() {
@@ -1590,6 +1620,20 @@ func (x *ArchiveStatus) GetUnconvertedEntries() uint64 {
 func (x *ArchiveStatus) GetUnconvertedValidators() []string {
 	if x != nil {
 		return x.UnconvertedValidators
+	}
+	return nil
+}
+
+func (x *ArchiveStatus) GetUnverifiedSegments() uint64 {
+	if x != nil {
+		return x.UnverifiedSegments
+	}
+	return 0
+}
+
+func (x *ArchiveStatus) GetLostEntries() []*IndexRange {
+	if x != nil {
+		return x.LostEntries
 	}
 	return nil
 }
@@ -1838,7 +1882,7 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\fread_request\x18\x01 \x01(\v2\x1d.declog.v1.SegmentReadRequestH\x00R\vreadRequest\x12E\n" +
 	"\rread_response\x18\x02 \x01(\v2\x1e.declog.v1.SegmentReadResponseH\x00R\freadResponse\x121\n" +
 	"\bholdings\x18\x03 \x01(\v2\x13.declog.v1.HoldingsH\x00R\bholdingsB\x06\n" +
-	"\x04body\"\xa3\x03\n" +
+	"\x04body\"\xb1\x04\n" +
 	"\x12SegmentReadRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1f\n" +
@@ -1853,7 +1897,10 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\x11absent_shard_root\x18\b \x01(\fR\x0fabsentShardRoot\x12'\n" +
 	"\x0ffrom_supplement\x18\f \x01(\bR\x0efromSupplement\x12'\n" +
 	"\x0frequests_anchor\x18\x12 \x01(\bR\x0erequestsAnchor\x126\n" +
-	"\x17requests_rationale_page\x18\x13 \x01(\bR\x15requestsRationalePageJ\x04\b\t\x10\fJ\x04\b\r\x10\x12\"\x8a\x02\n" +
+	"\x17requests_rationale_page\x18\x13 \x01(\bR\x15requestsRationalePage\x12\x1b\n" +
+	"\tis_repair\x18\x14 \x01(\bR\bisRepair\x12)\n" +
+	"\x10fingerprint_seed\x18\x15 \x01(\fR\x0ffingerprintSeed\x12D\n" +
+	"\x12fingerprint_ranges\x18\x16 \x03(\v2\x15.declog.v1.IndexRangeR\x11fingerprintRangesJ\x04\b\t\x10\fJ\x04\b\r\x10\x12\"\x8a\x02\n" +
 	"\x13SegmentReadResponse\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x12\n" +
@@ -1866,7 +1913,7 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\bHoldings\x12@\n" +
 	"\x10missing_segments\x18\x01 \x03(\v2\x15.declog.v1.IndexRangeR\x0fmissingSegments\x12>\n" +
 	"\x0fmissing_entries\x18\x02 \x01(\v2\x15.declog.v1.IndexRangeR\x0emissingEntries\x128\n" +
-	"\x18has_converted_rationales\x18\x03 \x01(\bR\x16hasConvertedRationales\"\xb7\x05\n" +
+	"\x18has_converted_rationales\x18\x03 \x01(\bR\x16hasConvertedRationales\"\xa2\x06\n" +
 	"\rArchiveStatus\x12'\n" +
 	"\x0fsealed_segments\x18\x01 \x01(\x04R\x0esealedSegments\x12&\n" +
 	"\x0fsealed_log_size\x18\x02 \x01(\x04R\rsealedLogSize\x120\n" +
@@ -1885,7 +1932,9 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\vbuild_error\x18\x1f \x01(\tR\n" +
 	"buildError\x12/\n" +
 	"\x13unconverted_entries\x18\" \x01(\x04R\x12unconvertedEntries\x125\n" +
-	"\x16unconverted_validators\x18# \x03(\tR\x15unconvertedValidatorsB\x13\n" +
+	"\x16unconverted_validators\x18# \x03(\tR\x15unconvertedValidators\x12/\n" +
+	"\x13unverified_segments\x182 \x01(\x04R\x12unverifiedSegments\x128\n" +
+	"\flost_entries\x183 \x03(\v2\x15.declog.v1.IndexRangeR\vlostEntriesB\x13\n" +
 	"\x11_least_redundancyJ\x04\b \x10!J\x04\b!\x10\"\"\xe1\x03\n" +
 	"\vSearchQuery\x12\x1f\n" +
 	"\vproposal_id\x18\x01 \x01(\fR\n" +
@@ -1975,16 +2024,18 @@ var file_declog_v1_archive_proto_depIdxs = []int32{
 	15, // 20: declog.v1.ArchiveMessage.read_request:type_name -> declog.v1.SegmentReadRequest
 	16, // 21: declog.v1.ArchiveMessage.read_response:type_name -> declog.v1.SegmentReadResponse
 	17, // 22: declog.v1.ArchiveMessage.holdings:type_name -> declog.v1.Holdings
-	11, // 23: declog.v1.SegmentReadResponse.rationale_page:type_name -> declog.v1.RationalePage
-	26, // 24: declog.v1.Holdings.missing_segments:type_name -> declog.v1.IndexRange
-	26, // 25: declog.v1.Holdings.missing_entries:type_name -> declog.v1.IndexRange
-	26, // 26: declog.v1.ArchiveStatus.lost_evidence:type_name -> declog.v1.IndexRange
-	27, // 27: declog.v1.SearchQuery.outcome:type_name -> declog.v1.Outcome
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	26, // 23: declog.v1.SegmentReadRequest.fingerprint_ranges:type_name -> declog.v1.IndexRange
+	11, // 24: declog.v1.SegmentReadResponse.rationale_page:type_name -> declog.v1.RationalePage
+	26, // 25: declog.v1.Holdings.missing_segments:type_name -> declog.v1.IndexRange
+	26, // 26: declog.v1.Holdings.missing_entries:type_name -> declog.v1.IndexRange
+	26, // 27: declog.v1.ArchiveStatus.lost_evidence:type_name -> declog.v1.IndexRange
+	26, // 28: declog.v1.ArchiveStatus.lost_entries:type_name -> declog.v1.IndexRange
+	27, // 29: declog.v1.SearchQuery.outcome:type_name -> declog.v1.Outcome
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_archive_proto_init() }

@@ -154,12 +154,12 @@ type ArchiveProgress struct {
 	NextScrubbedSegment uint64        `protobuf:"varint,3,opt,name=next_scrubbed_segment,json=nextScrubbedSegment,proto3" json:"next_scrubbed_segment,omitempty"`
 	// The object store has no segment below this one.
 	FirstUnprunedSegment uint64 `protobuf:"varint,4,opt,name=first_unpruned_segment,json=firstUnprunedSegment,proto3" json:"first_unpruned_segment,omitempty"`
-	// Segments whose object the scrub has found corrupt, and that are not rebuilt.
+	// Segments whose object the scrub of a release before 0.4 has found corrupt.
 	CorruptSegments []uint64 `protobuf:"varint,5,rep,packed,name=corrupt_segments,json=corruptSegments,proto3" json:"corrupt_segments,omitempty"`
 	// A release before protocol version 4 has stored this validator's rationales in the blocks below this height outside the hot window.
 	RationaleHeight uint64 `protobuf:"varint,6,opt,name=rationale_height,json=rationaleHeight,proto3" json:"rationale_height,omitempty"`
 	// Contains the entries whose evidence this validator has archived as lost.
-	LostEvidence  *IndexRange    `protobuf:"bytes,7,opt,name=lost_evidence,json=lostEvidence,proto3" json:"lost_evidence,omitempty"`
+	LostEvidence  []*IndexRange  `protobuf:"bytes,7,rep,name=lost_evidence,json=lostEvidence,proto3" json:"lost_evidence,omitempty"`
 	RetentionScan *RetentionScan `protobuf:"bytes,8,opt,name=retention_scan,json=retentionScan,proto3" json:"retention_scan,omitempty"`
 	// Segments whose object may have zeros for lost evidence. Their rebuild is repeated.
 	ZeroFilledSegments []uint64 `protobuf:"varint,9,rep,packed,name=zero_filled_segments,json=zeroFilledSegments,proto3" json:"zero_filled_segments,omitempty"`
@@ -170,6 +170,10 @@ type ArchiveProgress struct {
 	ConvertedValidators []string `protobuf:"bytes,29,rep,name=converted_validators,json=convertedValidators,proto3" json:"converted_validators,omitempty"`
 	// The number of losses of the object store that this message reflects.
 	BucketLossCount uint64 `protobuf:"varint,24,opt,name=bucket_loss_count,json=bucketLossCount,proto3" json:"bucket_loss_count,omitempty"`
+	// Segments whose object is absent, or has failed a read of all its bytes.
+	DamagedSegments []*IndexRange `protobuf:"bytes,40,rep,name=damaged_segments,json=damagedSegments,proto3" json:"damaged_segments,omitempty"`
+	// Segments whose object, if it exists, another validator may have written, and that are not verified.
+	AdoptedSegments []*IndexRange `protobuf:"bytes,41,rep,name=adopted_segments,json=adoptedSegments,proto3" json:"adopted_segments,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -246,7 +250,7 @@ func (x *ArchiveProgress) GetRationaleHeight() uint64 {
 	return 0
 }
 
-func (x *ArchiveProgress) GetLostEvidence() *IndexRange {
+func (x *ArchiveProgress) GetLostEvidence() []*IndexRange {
 	if x != nil {
 		return x.LostEvidence
 	}
@@ -293,6 +297,20 @@ func (x *ArchiveProgress) GetBucketLossCount() uint64 {
 		return x.BucketLossCount
 	}
 	return 0
+}
+
+func (x *ArchiveProgress) GetDamagedSegments() []*IndexRange {
+	if x != nil {
+		return x.DamagedSegments
+	}
+	return nil
+}
+
+func (x *ArchiveProgress) GetAdoptedSegments() []*IndexRange {
+	if x != nil {
+		return x.AdoptedSegments
+	}
+	return nil
 }
 
 // RetentionScan is the state of the search for expired entries whose configuration or ballots retention has deleted.
@@ -371,7 +389,7 @@ const file_declog_v1_repair_proto_rawDesc = "" +
 	"\n" +
 	"IndexRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x04R\x03end\"\xc5\x05\n" +
+	"\x03end\x18\x02 \x01(\x04R\x03end\"\xc9\x06\n" +
 	"\x0fArchiveProgress\x12!\n" +
 	"\fnext_segment\x18\x01 \x01(\x04R\vnextSegment\x12F\n" +
 	"\x13unverified_segments\x18\x02 \x03(\v2\x15.declog.v1.IndexRangeR\x12unverifiedSegments\x122\n" +
@@ -379,13 +397,15 @@ const file_declog_v1_repair_proto_rawDesc = "" +
 	"\x16first_unpruned_segment\x18\x04 \x01(\x04R\x14firstUnprunedSegment\x12)\n" +
 	"\x10corrupt_segments\x18\x05 \x03(\x04R\x0fcorruptSegments\x12)\n" +
 	"\x10rationale_height\x18\x06 \x01(\x04R\x0frationaleHeight\x12:\n" +
-	"\rlost_evidence\x18\a \x01(\v2\x15.declog.v1.IndexRangeR\flostEvidence\x12?\n" +
+	"\rlost_evidence\x18\a \x03(\v2\x15.declog.v1.IndexRangeR\flostEvidence\x12?\n" +
 	"\x0eretention_scan\x18\b \x01(\v2\x18.declog.v1.RetentionScanR\rretentionScan\x120\n" +
 	"\x14zero_filled_segments\x18\t \x03(\x04R\x12zeroFilledSegments\x12B\n" +
 	"\x11converted_entries\x18\x1c \x01(\v2\x15.declog.v1.IndexRangeR\x10convertedEntries\x12#\n" +
 	"\rcustody_count\x18\x14 \x01(\rR\fcustodyCount\x121\n" +
 	"\x14converted_validators\x18\x1d \x03(\tR\x13convertedValidators\x12*\n" +
-	"\x11bucket_loss_count\x18\x18 \x01(\x04R\x0fbucketLossCountJ\x04\b\n" +
+	"\x11bucket_loss_count\x18\x18 \x01(\x04R\x0fbucketLossCount\x12@\n" +
+	"\x10damaged_segments\x18( \x03(\v2\x15.declog.v1.IndexRangeR\x0fdamagedSegments\x12@\n" +
+	"\x10adopted_segments\x18) \x03(\v2\x15.declog.v1.IndexRangeR\x0fadoptedSegmentsJ\x04\b\n" +
 	"\x10\x14J\x04\b\x15\x10\x18J\x04\b\x19\x10\x1c\"\x92\x01\n" +
 	"\rRetentionScan\x120\n" +
 	"\x14catalog_first_number\x18\x01 \x01(\x04R\x12catalogFirstNumber\x120\n" +
@@ -421,11 +441,13 @@ var file_declog_v1_repair_proto_depIdxs = []int32{
 	1, // 3: declog.v1.ArchiveProgress.lost_evidence:type_name -> declog.v1.IndexRange
 	3, // 4: declog.v1.ArchiveProgress.retention_scan:type_name -> declog.v1.RetentionScan
 	1, // 5: declog.v1.ArchiveProgress.converted_entries:type_name -> declog.v1.IndexRange
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	1, // 6: declog.v1.ArchiveProgress.damaged_segments:type_name -> declog.v1.IndexRange
+	1, // 7: declog.v1.ArchiveProgress.adopted_segments:type_name -> declog.v1.IndexRange
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_repair_proto_init() }

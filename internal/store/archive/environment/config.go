@@ -17,8 +17,10 @@ type Options struct {
 	ScrubInterval time.Duration
 	// ScrubRate is in bytes per second from this validator's object store. The default is 8 MiB/s, or more if a pass would exceed 30 days.
 	ScrubRate uint64
-	// RepairRate is in bytes per second from other validators. The default is 64 MiB/s.
+	// RepairRate is in bytes per second from other validators. The default is 640 MiB/s.
 	RepairRate uint64
+	// RepairCoreCount is the number of jobs that decode for rebuilds at once. The default is 1.
+	RepairCoreCount int
 }
 
 // Config holds the dependencies of a Service.
@@ -31,8 +33,10 @@ type Config struct {
 	Store     *storage.Store
 	Bucket    objectstore.Bucket
 	// Nonce must differ on every start.
-	Nonce  [32]byte
-	Logger *slog.Logger
+	Nonce [32]byte
+	// SecretSeed must differ on every start too, and be unpredictable for other validators.
+	SecretSeed [32]byte
+	Logger     *slog.Logger
 	// RepairShard appends this validator's shard of a decision's evidence to Store, and then runs done on the loop.
 	RepairShard func(entry *pb.Entry, done func(error))
 	// RepairRationaleShard is RepairShard for a bundle of rationales.

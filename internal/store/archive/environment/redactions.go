@@ -2,7 +2,9 @@ package environment
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
@@ -18,6 +20,21 @@ func (e *Environment) IsWithheld(request *pb.SegmentReadRequest) bool {
 		}
 		return format.CompareAddresses(first, withheld.GetEnd()) < 0 && format.CompareAddresses(withheld.GetFirst(), end) < 0
 	})
+}
+
+// ListWithheldRows returns the bytes of a sealed segment's objects that may belong to a redacted bundle. If isLocated is set, all of them do.
+func (e *Environment) ListWithheldRows(number uint64) (rows format.NumberSet, isLocated bool) {
+	getOffset := func(address *pb.ArchiveAddress) uint64 {
+		return [...]uint64{0, address.GetOffset(), math.MaxUint64}[cmp.Compare(address.GetSegmentNumber(), number)+1]
+	}
+	var ranges []format.NumberRange
+	isLocated = true
+	for _, withheld := range e.Store.GetRedactions().ListBundles() {
+		if row := (format.NumberRange{First: getOffset(withheld.GetFirst()), End: getOffset(withheld.GetEnd())}); !row.IsEmpty() {
+			ranges, isLocated = append(ranges, row), isLocated && withheld.GetHeaderRoot() != nil
+		}
+	}
+	return rows.AddRanges(ranges...), isLocated
 }
 
 // IsRedacted reports whether the encoded entry has redacted evidence. A new object has zeros for its row.

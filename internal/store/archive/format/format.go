@@ -9,7 +9,10 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math/bits"
+	"path"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/golang/snappy"
@@ -81,6 +84,29 @@ func (l Layout) AppendUnitRow(object []byte, shard *pb.Shard) []byte {
 	return append(object, make([]byte, l.GetProofSize(0)-len(shard.GetProof()))...)
 }
 
+func (l Layout) LocateUnitRow(extent *pb.Extent) NumberRange {
+	return NumberRange{extent.GetOffset(), extent.GetOffset() + l.GetUnitRowSize(extent)}
+}
+
+// OpenUnitRow returns the shard in the row of a unit, and an error unless its proof is valid for index.
+func (l Layout) OpenUnitRow(encoding *pb.Encoding, row []byte, index int) ([]byte, error) {
+	size := l.GetShardSize(encoding.GetPackedSize())
+	shard := &pb.Shard{ShardRoot: encoding.GetShardRoot(), Index: uint32(index), Data: row[:size:size], Proof: row[size:][:l.GetProofSize(index)]}
+	return shard.GetData(), l.VerifyShard(encoding, shard, index)
+}
+
+// ListUnits returns all units of a segment. Its other rows are shards of bundles.
+func ListUnits(segment *pb.Segment, header *pb.SegmentHeader) []*pb.Extent {
+	units := []*pb.Extent{segment.GetHeader(), header.GetFilters()}
+	for _, stripe := range header.GetBlockStripes() {
+		units = append(units, stripe.GetBlocks())
+	}
+	for _, stripe := range header.GetEntryStripes() {
+		units = append(units, stripe.GetEntries())
+	}
+	return units
+}
+
 // GetRowsSize returns the offset of the trailer.
 func (l Layout) GetRowsSize(segment *pb.Segment) uint64 {
 	return segment.GetHeader().GetOffset() + l.GetUnitRowSize(segment.GetHeader())
@@ -149,6 +175,15 @@ func FormatSegmentPrefix(logID signing.Digest, number uint64) string {
 // FormatObjectKey names the header's root, so that a second build with other bytes never replaces an acknowledged object.
 func FormatObjectKey(logID signing.Digest, number uint64, headerRoot []byte, shardIndex int) string {
 	return fmt.Sprintf("%s%.8x-shard-%d", FormatSegmentPrefix(logID, number), headerRoot, shardIndex)
+}
+
+// ParseObjectKey returns two arguments of FormatObjectKey.
+func ParseObjectKey(key string) (number uint64, shardIndex int, isObjectKey bool) {
+	numberText, rest, _ := strings.Cut(path.Base(key), "-")
+	_, indexText, _ := strings.Cut(rest, "-shard-")
+	number, numberErr := strconv.ParseUint(numberText, 10, 63)
+	shardIndex, indexErr := strconv.Atoi(indexText)
+	return number, shardIndex, numberErr == nil && indexErr == nil
 }
 
 // FormatOwnerSuffix ends the keys of objects whose content depends on the validator, because validators may share a bucket.

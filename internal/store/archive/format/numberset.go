@@ -67,14 +67,38 @@ func (s NumberSet) AddNumbers(numbers ...uint64) NumberSet {
 	return s.AddRanges(added...)
 }
 
-func (s NumberSet) RemoveRange(removed NumberRange) (remainder NumberSet) {
+// GetBounds returns the smallest range that contains s.
+func (s NumberSet) GetBounds() NumberRange {
+	if s.IsEmpty() {
+		return NumberRange{}
+	}
+	return NumberRange{s[0].First, s[len(s)-1].End}
+}
+
+func (s NumberSet) Subtract(removed NumberSet) (remainder NumberSet) {
+	for _, r := range s {
+		for ; len(removed) > 0 && removed[0].First < r.End; removed = removed[1:] {
+			if r.First < removed[0].First {
+				remainder = append(remainder, NumberRange{r.First, removed[0].First})
+			}
+			if r.First = max(r.First, removed[0].End); r.IsEmpty() {
+				break
+			}
+		}
+		if !r.IsEmpty() {
+			remainder = append(remainder, r)
+		}
+	}
+	return remainder
+}
+
+func (s NumberSet) Intersect(other NumberSet) NumberSet { return s.Subtract(s.Subtract(other)) }
+
+func (s NumberSet) RemoveRange(removed NumberRange) NumberSet {
 	if removed.IsEmpty() {
 		return s
 	}
-	for _, r := range s {
-		remainder = append(remainder, NumberRange{r.First, min(r.End, removed.First)}, NumberRange{max(r.First, removed.End), r.End})
-	}
-	return slices.DeleteFunc(remainder, NumberRange.IsEmpty)
+	return s.Subtract(NumberSet{removed})
 }
 
 func (s NumberSet) RemoveNumber(number uint64) NumberSet {

@@ -11,6 +11,9 @@ type NumberRange struct{ First, End uint64 }
 
 var AllNumbers = NumberRange{0, math.MaxUint64}
 
+// MakeRangeOf returns the range that contains only number.
+func MakeRangeOf(number uint64) NumberRange { return NumberRange{number, number + 1} }
+
 func DecodeRange(encoded *pb.IndexRange) NumberRange {
 	return NumberRange{encoded.GetFirst(), encoded.GetEnd()}
 }

@@ -300,7 +300,7 @@ func (f *Fetch) DecodeRows(rows []ReceivedRow) (decoded *format.DecodedRun, wron
 		if f.AttemptCount++; !isFirstAttempt {
 			shuffleRows(f.Random, rows)
 		}
-		switch decoded = f.decodeSelected(selectRows(f.Layout.Coder, rows)); {
+		switch decoded = f.decodeSelected(SelectRows(f.Layout.Coder, rows)); {
 		case decoded == nil:
 		case f.IsUnit:
 			return decoded, wrongPeers
@@ -329,16 +329,9 @@ func (f *Fetch) decodeSelected(selected [][]byte) *format.DecodedRun {
 
 // verifyUnitRows returns the shards of the rows that have a valid proof, and the peers of the others.
 func (f *Fetch) verifyUnitRows(rows []ReceivedRow) (shards []ReceivedRow, wrongPeers validatorset.Set) {
-	encoding := f.Encodings[0]
-	shardSize := int(f.Layout.GetShardSize(encoding.GetPackedSize()))
 	for _, row := range rows {
-		index := row.ShardIndex
-		shard := &pb.Shard{
-			ShardRoot: encoding.GetShardRoot(), Index: uint32(index),
-			Data: row.Data[:shardSize:shardSize], Proof: row.Data[shardSize:][:f.Layout.GetProofSize(index)],
-		}
-		if f.Layout.VerifyShard(encoding, shard, index) == nil {
-			shards = append(shards, ReceivedRow{row.Peer, index, shard.GetData()})
+		if shard, err := f.Layout.OpenUnitRow(f.Encodings[0], row.Data, row.ShardIndex); err == nil {
+			shards = append(shards, ReceivedRow{row.Peer, row.ShardIndex, shard})
 		} else {
 			wrongPeers.Add(row.Peer)
 		}
@@ -346,8 +339,8 @@ func (f *Fetch) verifyUnitRows(rows []ReceivedRow) (shards []ReceivedRow, wrongP
 	return shards, wrongPeers
 }
 
-// selectRows returns, by shard index, the first t+1 rows with distinct indexes.
-func selectRows(coder *erasure.Coder, rows []ReceivedRow) [][]byte {
+// SelectRows returns, by shard index, the first t+1 rows with distinct indexes.
+func SelectRows(coder *erasure.Coder, rows []ReceivedRow) [][]byte {
 	selected, missingCount := make([][]byte, coder.GetShardCount()), coder.GetDataShardCount()
 	for _, row := range rows {
 		if missingCount > 0 && selected[row.ShardIndex] == nil {

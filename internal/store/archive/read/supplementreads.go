@@ -119,7 +119,7 @@ func (f *Fetch) DecodeWithSupplements(code format.SupplementCode, rows, suppleme
 	for range min(format.MaxSupplementAttempts, 1+format.MaxSupplementDecodeBytes/(rowSize*dataCount)) {
 		shuffleRows(f.Random, rows)
 		shuffleRows(f.Random, supplements)
-		extraRows, err := code.DecodeExtraRows(selectRows(code.Committee, supplements))
+		extraRows, err := code.DecodeExtraRows(SelectRows(code.Committee, supplements))
 		if err != nil {
 			return nil
 		}
@@ -127,7 +127,7 @@ func (f *Fetch) DecodeWithSupplements(code format.SupplementCode, rows, suppleme
 		for index, row := range extraRows {
 			candidates = append(candidates, ReceivedRow{ShardIndex: code.FirstRowIndex + index, Data: row[f.Offset-covered.First:][:rowSize]})
 		}
-		selected := selectRows(code.Extended, append(candidates, rows...))
+		selected := SelectRows(code.Extended, append(candidates, rows...))
 		if code.Extended.CompleteRows(selected) != nil {
 			return nil
 		}

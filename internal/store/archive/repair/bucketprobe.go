@@ -2,6 +2,7 @@ package repair
 
 import (
 	"errors"
+	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/store/archive/environment"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
@@ -9,140 +10,94 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-// probeBucket checks the first object that is not known to be missing, and those from the last probed one on, because a later
-// upload hides a rollback. Without one of them, any other may be lost too.
-func (r *reconciler) probeBucket(stored format.NumberRange) {
-	r.ProbeAt = r.env.Scheduler.GetElapsed() + min(environment.MaxProbeInterval-2*readRetryTimeout, r.env.ScrubInterval)
-	r.isSweepDescending = true // Reads may have recovered since it last failed.
-	probed, missing := stored, r.GetUnverified()
-	if missing.Contains(probed.First) {
-		probed.First = missing.FindRange(probed.First).End
+// probe detects the loss, rollback or outage of the whole object store with a few reads.
+//
+// A rollback that loses any upload also loses the last one before it. That object is read afterwards: by the next probe
+// if it is still the last, and otherwise once the next upload has superseded it.
+type probe struct {
+	task
+	// superseded holds the segments that await that read.
+	superseded format.NumberSet
+	// The sealer's last upload precedes SealedEnd. lastRebuilt is empty before the first rebuild.
+	SealedEnd   uint64
+	lastRebuilt format.NumberRange
+	// unreadable holds all stored segments before the first probe, and while the newest object is unreadable.
+	unreadable format.NumberRange
+}
+
+func (p *probe) addSealed(stored format.NumberRange, held format.NumberSet) {
+	if stored.End > p.SealedEnd {
+		p.superseded = p.superseded.AddRanges(format.NumberRange{First: max(p.SealedEnd, 1) - 1, End: stored.End - 1})
 	}
-	if missing.Contains(probed.End - 1) {
-		probed.End = missing.FindRange(probed.End - 1).First
-	}
-	if probed.IsEmpty() {
-		r.unreadable = format.NumberRange{}
-		r.resumeAfter(0)
-		return
-	}
-	r.inspectObjectOrRoot(probed.First, r.checkTrailer, func(firstErr error) {
-		r.probeSegments(format.NumberRange{First: min(max(r.ProbedNumber, probed.First+1), probed.End-1), End: probed.End}, func(lastErr error) {
-			if lastErr == nil || objectstore.IsLoss(lastErr) {
-				r.ProbedNumber = probed.End - 1
-			}
-			isPartlyUnreadable := lastErr == nil && errors.Is(firstErr, objectstore.ErrUnreadable)
-			if isPartlyUnreadable {
-				r.deferSegment(probed.First)
-				firstErr = nil
-			}
-			err := errors.Join(firstErr, lastErr)
-			if r.unreadable = (format.NumberRange{}); errors.Is(err, objectstore.ErrUnreadable) {
-				r.unreadable = stored
-			}
-			if objectstore.IsLoss(err) {
-				r.reportLoss(stored, err)
-			}
-			// A probe that outlasts its interval must leave the other work a turn.
-			r.ProbeAt = max(r.ProbeAt, r.env.Scheduler.GetElapsed()+environment.RetryDelay)
-			if isPartlyUnreadable && probed.First+1 < probed.End {
-				r.probeLaterSegments(format.NumberRange{First: probed.First + 1, End: probed.End})
-			} else {
-				r.resumeAfter(0)
-			}
-		})
+	p.superseded, p.SealedEnd = p.superseded.Intersect(held), stored.End
+}
+
+func (p *probe) addRebuilt(number uint64) {
+	p.superseded, p.lastRebuilt = p.superseded.AddRanges(p.lastRebuilt), format.MakeRangeOf(number)
+}
+
+func (r *reconciler) recheckSegment(number uint64, done func(time.Duration)) {
+	r.inspector.checkTrailer(number, func(_ *pb.Segment, err error) {
+		if r.Probe.superseded = r.Probe.superseded.RemoveNumber(number); objectstore.IsLoss(err) {
+			r.reportLoss(number, err)
+		} else if err != nil {
+			r.markUnchecked(format.MakeRangeOf(number))
+		}
+		done(getRetryPause(err))
 	})
 }
 
-// inspectObjectOrRoot is inspectObject. If the record of number is unavailable, it inspects the object of the catalog's root
-// that lists it instead, because the same fault may affect all object stores.
-func (r *reconciler) inspectObjectOrRoot(number uint64, inspect func(*pb.Segment, format.Layout) error, done func(error)) {
-	r.inspectObject(number, inspect, func(segment *pb.Segment, err error) {
+// probeBucket reads the trailers of the oldest, the newest and the last rebuilt object that are not known to be missing.
+func (r *reconciler) probeBucket(done func(time.Duration)) bool {
+	stored, present := r.getStoredSegments(), r.getPresent()
+	if present.IsEmpty() {
+		r.Probe.unreadable = format.NumberRange{}
+		return false
+	}
+	r.Probe.DueAt = r.env.Scheduler.GetElapsed() + min(environment.MaxProbeInterval-2*readRetryTimeout, r.env.ScrubInterval)
+	bounds := present.GetBounds()
+	r.probeSegment(bounds.First, func(isOldestUnreadable bool) {
+		r.probeSegment(bounds.End-1, func(isNewestUnreadable bool) {
+			r.Probe.unreadable = format.NumberRange{}
+			switch rebuilt := r.Probe.lastRebuilt; {
+			case isNewestUnreadable:
+				r.Probe.unreadable = stored
+				done(0)
+			case isOldestUnreadable:
+				r.markUnchecked(format.MakeRangeOf(bounds.First))
+				r.probeSegment(bounds.First+1, func(isUnreadable bool) {
+					if isUnreadable { // No validator may evict its copy of another unreadable segment.
+						r.markUnchecked(bounds)
+					}
+					done(0)
+				})
+			case !rebuilt.IsEmpty():
+				r.probeSegment(rebuilt.First, func(bool) { done(0) })
+			default:
+				done(0)
+			}
+		})
+	})
+	return true
+}
+
+// probeSegment skips a missing segment. If the record of number is unavailable, it probes the catalog's root that lists
+// it instead, because the same fault may affect all object stores.
+func (r *reconciler) probeSegment(number uint64, done func(isUnreadable bool)) {
+	if !r.getPresent().Contains(number) {
+		done(false)
+		return
+	}
+	r.inspector.checkTrailer(number, func(segment *pb.Segment, err error) {
 		for _, root := range r.env.GetCatalog() {
-			rootNumber := root.GetNumber()
-			isListed := format.NumberRange{First: root.GetSubtreeFirstNumber(), End: rootNumber}.Contains(number)
-			if segment == nil && isListed && rootNumber < r.getBuiltCount() && !r.GetUnverified().Contains(rootNumber) {
-				r.inspectObjectOrRoot(rootNumber, inspect, done)
+			if segment == nil && (format.NumberRange{First: root.GetSubtreeFirstNumber(), End: root.GetNumber()}).Contains(number) {
+				r.probeSegment(root.GetNumber(), done)
 				return
 			}
 		}
-		done(err)
-	})
-}
-
-// probeLaterSegments takes the segments after an unreadable object. If the first of them fails too,
-// all count as missing until a sweep has read them, so that no validator evicts its copy of another unreadable one.
-func (r *reconciler) probeLaterSegments(numbers format.NumberRange) {
-	r.inspectObject(numbers.First, r.checkTrailer, func(_ *pb.Segment, err error) {
-		if err != nil {
-			r.AddUnverified(numbers)
+		if objectstore.IsLoss(err) {
+			r.reportLoss(number, err)
 		}
-		r.resumeAfter(0)
+		done(errors.Is(err, objectstore.ErrUnreadable))
 	})
-}
-
-// verifyLastSegment shortens unverified from its end, because eviction waits for the segments in the hot windows.
-func (r *reconciler) verifyLastSegment() {
-	number := r.unverified[len(r.unverified)-1].End - 1
-	r.inspectObject(number, r.checkTrailer, func(_ *pb.Segment, err error) {
-		if r.isSweepDescending = err == nil; err == nil {
-			r.unverified, r.swept = r.unverified.RemoveNumber(number), r.swept.AddNumbers(number)
-		}
-		r.resumeAfter(environment.CheckPause)
-	})
-}
-
-func (r *reconciler) reportLoss(stored format.NumberRange, cause error) {
-	r.env.Logger.Error("the object store has lost data; checking all objects", "error", cause)
-	r.AddUnverified(stored)
-	r.onLoss()
-}
-
-func (r *reconciler) mayHaveUnreportedLoss() bool {
-	return !r.swept.IsEmpty()
-}
-
-// probeSweptSegment checks the next object of a finished sweep again, because probeBucket skips those of GetUnverified.
-// It leaves those of deferred to the next sweep.
-func (r *reconciler) probeSweptSegment(stored format.NumberRange) {
-	number := r.swept[0].First
-	if r.deferred.Contains(number) {
-		r.swept = r.swept.RemoveRange(r.deferred.FindRange(number))
-		r.resumeAfter(0)
-		return
-	}
-	r.inspectObject(number, r.checkTrailer, func(_ *pb.Segment, err error) {
-		switch r.swept = r.swept.RemoveNumber(number); {
-		case err == nil || !r.env.IsRetained(number):
-		case objectstore.IsLoss(err):
-			r.swept = nil
-			r.reportLoss(stored, err)
-		default:
-			r.deferSegment(number)
-		}
-		r.resumeAfter(0)
-	})
-}
-
-// probeSegments checks about maxProbedSegments evenly spaced objects of numbers, with the first and the last, until one fails.
-func (r *reconciler) probeSegments(numbers format.NumberRange, done func(error)) {
-	lastNumber, stride := numbers.End-1, (numbers.End-numbers.First-1)/maxProbedSegments+1
-	var probeSegment func(number uint64)
-	probeSegment = func(number uint64) {
-		if missing := r.GetUnverified().FindRange(number); !missing.IsEmpty() {
-			number = min(missing.End, lastNumber)
-		}
-		r.inspectObject(number, r.checkTrailer, func(_ *pb.Segment, err error) {
-			switch {
-			case number < lastNumber && err == nil:
-				probeSegment(min(number+stride, lastNumber))
-			case number < lastNumber && errors.Is(err, objectstore.ErrUnreadable): // The last object shows whether the whole store fails.
-				r.AddUnverified(format.NumberRange{First: number, End: lastNumber})
-				probeSegment(lastNumber)
-			default:
-				done(err)
-			}
-		})
-	}
-	probeSegment(numbers.First)
 }

@@ -82,7 +82,11 @@ func (h *holdings) getLeastRedundancy() *int32 {
 
 // AreReadable reports whether enough validators hold each of the segments for a read to succeed although f of them lie.
 func (h *holdings) AreReadable(segments format.NumberRange) bool {
-	return h.env.Log.ByzantineCount <= h.getSegmentRedundancy(segments, func(r report, shards genesis.ShardLayout) format.NumberSet {
+	return h.countSpareHolders(segments) >= h.env.Log.ByzantineCount
+}
+
+func (h *holdings) countSpareHolders(segments format.NumberRange) int {
+	return h.getSegmentRedundancy(segments, func(r report, shards genesis.ShardLayout) format.NumberSet {
 		if shards.Count == len(h.reports) {
 			return r.missingSegments
 		}

@@ -19,9 +19,25 @@ type repairFetcher struct {
 	objects *read.Fetcher
 	units   *unitBuilder
 	losses  *LossDetector
+	// waiting holds the callbacks of each fetch in progress. Operations on adjacent segments need the same headers.
+	waiting map[format.RunKey][]func(*format.DecodedRun, error)
 }
 
 func (f *repairFetcher) FetchRun(requested format.Run, done func(*format.DecodedRun, error)) {
+	key := requested.GetKey()
+	if f.waiting[key] = append(f.waiting[key], done); len(f.waiting[key]) > 1 {
+		return
+	}
+	f.fetchFromAnyTier(requested, func(decoded *format.DecodedRun, err error) {
+		callbacks := f.waiting[key]
+		delete(f.waiting, key)
+		for _, callback := range callbacks {
+			callback(decoded, err)
+		}
+	})
+}
+
+func (f *repairFetcher) fetchFromAnyTier(requested format.Run, done func(*format.DecodedRun, error)) {
 	f.objects.FetchRun(requested, func(decoded *format.DecodedRun, fetchErr error) {
 		finish := func(decoded *format.DecodedRun) {
 			if decoded != nil {

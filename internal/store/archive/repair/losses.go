@@ -20,14 +20,14 @@ type LossDetector struct {
 	env     *environment.Environment
 	fetcher *read.Fetcher
 	// lostEntries contains the entries whose loss this validator has confirmed.
-	lostEntries format.NumberRange
-	// zeroFilledSegments holds the segments of those entries, in the order of their next rebuild.
-	zeroFilledSegments []uint64
+	lostEntries format.NumberSet
+	// zeroFilledSegments holds the segments of those entries.
+	zeroFilledSegments format.NumberSet
 	// lostBundles holds the shard roots of the losses that this run has confirmed, and confirmationCount counts those.
 	lostBundles       map[string]bool
 	confirmationCount uint64
-	// isLoadStarted is set unless loadMarkers is due.
-	isLoadStarted bool
+	// isLoadStarted is set unless loadMarkers is due, and isLoaded once it has succeeded.
+	isLoadStarted, isLoaded bool
 }
 
 // ConfirmLoss takes the row of one bundle. It calls done once, in a later turn of the loop.
@@ -68,11 +68,14 @@ func (d *LossDetector) ConfirmLoss(row format.Run, done func(isLost bool)) {
 
 func (d *LossDetector) addLoss(marker lossMarker) {
 	if marker.entryIndex != noEntryIndex {
-		d.lostEntries = d.lostEntries.Join(format.NumberRange{First: marker.entryIndex, End: marker.entryIndex + 1})
+		d.lostEntries = d.lostEntries.AddNumbers(marker.entryIndex)
 	}
-	if !slices.Contains(d.zeroFilledSegments, marker.segmentNumber) {
-		d.zeroFilledSegments = append(d.zeroFilledSegments, marker.segmentNumber)
-	}
+	d.zeroFilledSegments = d.zeroFilledSegments.AddNumbers(marker.segmentNumber)
+}
+
+// hasAllRows reports whether this validator's object of a segment is known to have no zeros for a lost bundle.
+func (d *LossDetector) hasAllRows(number uint64) bool {
+	return d.isLoaded && !d.zeroFilledSegments.Contains(number)
 }
 
 // countHolders counts every validator since firstEpoch, because a departed one may not have handed its shards over.
@@ -86,14 +89,15 @@ func (d *LossDetector) countHolders(firstEpoch uint64) int {
 	return len(names)
 }
 
-// discardSegments ends the rebuilds of segments, which are complete or deleted.
-func (d *LossDetector) discardSegments(segments format.NumberRange) {
-	if !slices.ContainsFunc(d.zeroFilledSegments, segments.Contains) {
+// discardSegments ends the rebuilds of segments, which are deleted or have the evidence of entries again.
+func (d *LossDetector) discardSegments(segments, entries format.NumberRange) {
+	remaining := d.zeroFilledSegments.RemoveRange(segments)
+	if slices.Equal(remaining, d.zeroFilledSegments) {
 		return
 	}
 	d.deleteMarkers(segments)
-	if d.zeroFilledSegments = slices.DeleteFunc(d.zeroFilledSegments, segments.Contains); len(d.zeroFilledSegments) == 0 {
-		d.lostEntries = format.NumberRange{}
+	if d.zeroFilledSegments, d.lostEntries = remaining, d.lostEntries.RemoveRange(entries); remaining.IsEmpty() {
+		d.lostEntries = nil // Releases before 0.4 saved the bounding range.
 	}
 }
 
@@ -107,10 +111,8 @@ func (d *LossDetector) SelectLostRows(rows format.EvidenceRows) format.EvidenceR
 	return lostRows
 }
 
-// getLostEvidence returns nil unless a retained entry may have lost its evidence.
-func (d *LossDetector) getLostEvidence() *pb.IndexRange {
-	if _, firstIndex := d.env.GetCatalog().GetFirstRetained(); d.lostEntries.End <= firstIndex {
-		return nil
-	}
-	return d.lostEntries.Encode()
+// listLostEntries returns the retained entries whose evidence is lost.
+func (d *LossDetector) listLostEntries() format.NumberSet {
+	_, firstIndex := d.env.GetCatalog().GetFirstRetained()
+	return d.lostEntries.RemoveRange(format.NumberRange{End: firstIndex})
 }

@@ -49,7 +49,7 @@ func (d *LossDetector) loadMarkers() {
 		for _, marker := range markers {
 			d.addLoss(marker)
 		}
-		if err != nil {
+		if d.isLoaded = err == nil; err != nil {
 			d.env.Scheduler.RunAfter(environment.MaxProbeInterval, func() { d.isLoadStarted = false })
 		}
 	})

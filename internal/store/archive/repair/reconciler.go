@@ -1,119 +1,143 @@
 package repair
 
 import (
-	"bytes"
 	"errors"
-	"fmt"
 	"io/fs"
-	"slices"
-	"syscall"
+	"math"
 	"time"
 
-	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/environment"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
-	"github.com/pilgrim-cloud/declog/internal/store/archive/read"
 	"github.com/pilgrim-cloud/declog/internal/store/objectstore"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 const (
-	// maxProbedSegments new objects are checked by one probe.
-	maxProbedSegments = 16
-	// A read that fails is repeated after delays that double from minReadBackoff, until readRetryTimeout after the first attempt.
-	minReadBackoff   = 10 * time.Millisecond
-	readRetryTimeout = 700 * time.Millisecond
-	// maxScrubAttempts keeps one object from holding up the scrub of the others.
-	maxScrubAttempts = 60
-	// The scrub pauses while maxCorruptCount objects await their rebuild.
-	maxCorruptCount = 4096
-	// Beyond maxDeferredRanges, a sweep also repeats the intact objects between the closest ones.
-	maxDeferredRanges = 4096
-	// Unless a rate is configured, the scrub reads at MinScrubRate, in bytes per second, or as fast as a pass of maxScrubPassTime needs.
-	MinScrubRate     = 8 << 20
-	maxScrubPassTime = 30 * 24 * time.Hour
-	// maxScrubLag is how far the scrub catches up with its schedule, so that the latency of its reads does not lower its rate.
-	maxScrubLag = time.Second
+	// maxActiveChecks leaves half of the workers of runloop.PoolArchive to other requests.
+	maxActiveChecks = 8
+	// Beyond maxSetRanges, a set also has the segments between its closest ranges, which costs a read of each.
+	maxSetRanges = 4096
 	// The delay between rebuilds of objects with lost evidence doubles from minRefillBackoff to maxRefillBackoff.
 	minRefillBackoff = 10 * time.Second
 	maxRefillBackoff = 10 * time.Minute
 )
 
-// reconciler maintains this validator's objects of sealed segments, one operation at a time: it deletes those that
-// retention has dropped, rebuilds those that are missing, and scrubs the others.
+// reconciler is the loop that maintains this validator's objects. Each sealed segment that the sealer has passed is in
+// the first of these states whose set contains it, and one operation at a time works on it:
+//
+//	State       Its object                   Counts as    Operation                        Next state
+//	damaged     is absent, or failed a read  missing      read it, and else rebuild it     unverified or held
+//	unchecked   may be absent                missing      read its trailer, or list it     any other
+//	unverified  may be another validator's   unverified   prove it, and else rebuild it    held or damaged
+//	held        is intact as far as known    redundancy   probe and scrub                  damaged or unchecked
+//
+// A failed operation leaves the state as it is, and the next pass repeats it.
 type reconciler struct {
-	env      *environment.Environment
-	readers  *read.Factory
-	writer   *environment.BucketWriter
-	Restorer *restorer
+	env       *environment.Environment
+	inspector *inspector
+	Restorer  *restorer
+	verifier  *verifier
+	// writer runs the deletions.
+	writer *environment.BucketWriter
+	// BucketLosses counts the calls of reportLoss.
+	BucketLosses *durableCounter
 	// getBuiltCount returns the number of segments that the sealer has finished or skipped.
 	getBuiltCount func() uint64
 	// mayPrune reports whether the objects below a segment number may be deleted now.
 	mayPrune func(endNumber uint64) bool
-	// onLoss is called when the object store has lost an object, and so may have lost others.
-	onLoss func()
 
-	isBusy bool
-	// unverified is the rest of the current sweep for missing objects. deferred holds those that the sweep failed on,
-	// so that one segment that cannot be restored does not hold up the others.
-	unverified, deferred format.NumberSet
-	retryAt              time.Duration
-	// isSweepDescending is set from each probe until verifyLastSegment fails.
-	isSweepDescending bool
-	// swept contains the objects that a sweep has verified or rebuilt, and that await probeSweptSegment.
-	swept format.NumberSet
-	// corrupt holds the objects that the scrub has found corrupt, in the order of their next check at recheckAt.
-	// Only a rebuild or a read of the whole object removes one.
-	corrupt           []uint64
-	recheckAt         time.Duration
-	scrubFailureCount int
-	// unreadable holds all stored objects before the first probe, and while the latest one failed with an error that
-	// does not mean a loss.
-	unreadable format.NumberRange
-	// readError is the latest such error of any read.
-	readError error
+	// damaged and unchecked are disjoint. unverified may overlap both. active holds the segments of the operations in progress.
+	damaged, unchecked, unverified, active format.NumberSet
 
-	scrubNumber         uint64
-	ScrubAt, NextPassAt time.Duration
-	ProbeAt             time.Duration
-	firstUnprunedNumber uint64
-	pruneAt             time.Duration
-
-	refillAt, refillBackoff time.Duration
-
-	// ProbedNumber is the last segment of the earlier probes.
-	ProbedNumber uint64
-	// readStartedAt applies while isReading is set.
-	readStartedAt time.Duration
-	isReading     bool
+	tasks                 []*task
+	rebuild, verification *task
+	Probe                 probe
+	Scrub                 scrub
+	firstUnprunedNumber   uint64
+	refillBackoff         time.Duration
 }
 
-func newReconciler(restorer *restorer, progress *pb.ArchiveProgress, getBuiltCount func() uint64, onLoss func()) *reconciler {
-	return &reconciler{
-		env: restorer.env, readers: restorer.repairReaders, writer: &environment.BucketWriter{Env: restorer.env}, Restorer: restorer, onLoss: onLoss,
-		getBuiltCount: getBuiltCount, unverified: format.DecodeSet(progress.GetUnverifiedSegments()),
-		scrubNumber: progress.GetNextScrubbedSegment(), firstUnprunedNumber: progress.GetFirstUnprunedSegment(),
-		corrupt: slices.Clone(progress.GetCorruptSegments()), unreadable: format.NumberRange{First: progress.GetFirstUnprunedSegment(), End: progress.GetNextSegment()},
-		ProbedNumber: max(progress.GetNextSegment(), 1) - 1,
+func newReconciler(restorer *restorer, verifier *verifier, progress *pb.ArchiveProgress, getBuiltCount func() uint64) *reconciler {
+	env, built := restorer.env, format.NumberRange{First: progress.GetFirstUnprunedSegment(), End: progress.GetNextSegment()}
+	r := &reconciler{
+		env: env, inspector: verifier.inspector, Restorer: restorer, verifier: verifier, writer: &environment.BucketWriter{Env: env},
+		BucketLosses: loadDurableCounter(env, lossCountKey, progress.GetBucketLossCount()), getBuiltCount: getBuiltCount,
+		damaged:    format.DecodeSet(progress.GetDamagedSegments()).AddNumbers(progress.GetCorruptSegments()...),
+		unverified: format.DecodeSet(progress.GetAdoptedSegments()), firstUnprunedNumber: built.First,
+	}
+	r.AddSkipped(format.DecodeSet(progress.GetUnverifiedSegments())...)
+	if r.BucketLosses.Count > progress.GetBucketLossCount() {
+		r.markUnchecked(built)
+	}
+	r.Probe = probe{task: task{startOperation: r.probeBucket, slotCount: 1}, unreadable: built, SealedEnd: built.End}
+	r.Scrub = scrub{task: task{startOperation: r.scrubNextSegment, slotCount: 1}, nextNumber: progress.GetNextScrubbedSegment()}
+	r.rebuild = r.newSweep(0, func() format.NumberSet { return r.damaged }, r.rebuildSegment)
+	r.verification = r.newSweep(MaxActiveVerifications, r.getUnverified, r.verifySegment)
+	r.tasks = []*task{
+		{startOperation: r.pruneDirectory, slotCount: 1},
+		&r.Probe.task,
+		r.newSweep(maxActiveChecks, func() format.NumberSet { return r.Probe.superseded }, r.recheckSegment),
+		r.newSweep(maxActiveChecks, func() format.NumberSet { return r.unchecked }, r.checkSegment),
+		r.rebuild,
+		r.verification,
+		r.newSweep(1, func() format.NumberSet { return restorer.losses.zeroFilledSegments.Subtract(r.GetMissing()) }, r.refillSegment),
+		&r.Scrub.task,
+	}
+	return r
+}
+
+// ReconcileObjects starts the operations that are due.
+func (r *reconciler) ReconcileObjects() {
+	stored := r.getStoredSegments()
+	pruned := format.NumberRange{End: stored.First}
+	r.damaged, r.unchecked, r.unverified = r.damaged.RemoveRange(pruned), r.unchecked.RemoveRange(pruned), r.unverified.RemoveRange(pruned)
+	r.Restorer.losses.discardSegments(pruned, format.NumberRange{})
+	r.Restorer.clearObsoleteError(r.GetMissing())
+	r.Probe.addSealed(stored, r.getHeld())
+	r.rebuild.slotCount = r.Restorer.getMaxActiveCount()
+	for _, t := range r.tasks {
+		finish := func(pause time.Duration) {
+			r.env.Scheduler.RunAfter(pause, func() {
+				t.activeCount--
+				r.ReconcileObjects()
+			})
+		}
+		for t.activeCount < t.slotCount && r.env.Scheduler.GetElapsed() >= t.DueAt && t.startOperation(finish) {
+			t.activeCount++
+		}
 	}
 }
 
-func (r *reconciler) AddUnverified(added format.NumberRange) {
-	r.unverified = r.unverified.AddRanges(added)
+// segmentOperation passes done the time for which its slot stays occupied.
+type segmentOperation func(number uint64, done func(pause time.Duration))
+
+// newSweep returns a task that runs operation on the stored segments of listPending.
+func (r *reconciler) newSweep(slotCount int, listPending func() format.NumberSet, operation segmentOperation) *task {
+	var position cursor
+	return &task{slotCount: slotCount, startOperation: func(done func(time.Duration)) bool {
+		unstored := format.NumberRange{First: r.getStoredSegments().End, End: math.MaxUint64}
+		number, isFound := position.selectNext(listPending().Subtract(r.active).RemoveRange(unstored))
+		if isFound {
+			r.runExclusively(number, operation, done)
+		}
+		return isFound
+	}}
 }
 
-// getUnswept returns the segments that await a sweep.
-func (r *reconciler) getUnswept() format.NumberSet { return r.unverified.AddRanges(r.deferred...) }
+// runExclusively keeps number active during the pause too, which delays the retry of a failure.
+func (r *reconciler) runExclusively(number uint64, operation segmentOperation, done func(time.Duration)) {
+	r.active = r.active.AddNumbers(number)
+	operation(number, func(pause time.Duration) {
+		r.env.Scheduler.RunAfter(min(pause, environment.RetryDelay), func() { r.active = r.active.RemoveNumber(number) })
+		done(pause)
+	})
+}
 
-// GetUnverified returns the segments whose object is corrupt or awaits a sweep.
-func (r *reconciler) GetUnverified() format.NumberSet { return r.getUnswept().AddNumbers(r.corrupt...) }
-
-// getReadError returns nil once every object that a read failed on has been read.
-func (r *reconciler) getReadError() error {
-	if r.GetUnverified().IsEmpty() && r.unreadable.IsEmpty() {
-		r.readError = nil
+func getRetryPause(err error) time.Duration {
+	if err != nil {
+		return environment.RetryDelay
 	}
-	return r.readError
+	return environment.CheckPause
 }
 
 func (r *reconciler) getStoredSegments() format.NumberRange {
@@ -122,253 +146,168 @@ func (r *reconciler) getStoredSegments() format.NumberRange {
 	return format.NumberRange{First: firstNumber, End: min(r.getBuiltCount(), catalog.GetSealedCount())}
 }
 
-func (r *reconciler) ReconcileObjects() {
-	if r.isBusy {
-		return
+// GetMissing returns the segments that are damaged or unchecked.
+func (r *reconciler) GetMissing() format.NumberSet { return r.damaged.AddRanges(r.unchecked...) }
+
+func (r *reconciler) getUnverified() format.NumberSet { return r.unverified.Subtract(r.GetMissing()) }
+
+// getPresent returns the segments that are unverified or held.
+func (r *reconciler) getPresent() format.NumberSet {
+	return format.NumberSet{}.AddRanges(r.getStoredSegments()).Subtract(r.GetMissing())
+}
+
+func (r *reconciler) getHeld() format.NumberSet { return r.getPresent().Subtract(r.unverified) }
+
+// AddSkipped takes segments of which this validator has no record of an upload.
+func (r *reconciler) AddSkipped(numbers ...format.NumberRange) {
+	r.unverified = r.unverified.AddRanges(numbers...)
+	r.markUnchecked(numbers...)
+}
+
+func (r *reconciler) markUnchecked(numbers ...format.NumberRange) {
+	r.unchecked = r.unchecked.AddRanges(numbers...).Subtract(r.damaged)
+}
+
+func (r *reconciler) markDamaged(numbers ...format.NumberRange) {
+	r.damaged = r.damaged.AddRanges(numbers...).LimitRanges(maxSetRanges)
+	r.unchecked = r.unchecked.Subtract(r.damaged)
+}
+
+// reportLoss takes a segment whose object has disappeared. Any other may have too.
+func (r *reconciler) reportLoss(number uint64, cause error) {
+	if r.getPresent().Contains(number) {
+		r.env.Logger.Error("the object store has lost data; checking all objects", "segment", number, "error", cause)
+		r.markUnchecked(r.getStoredSegments())
+		r.BucketLosses.raiseCount(r.BucketLosses.Count + 1)
 	}
-	stored := r.getStoredSegments()
-	firstNumber, now := stored.First, r.env.Scheduler.GetElapsed()
-	r.unverified = r.unverified.RemoveRange(format.NumberRange{First: 0, End: firstNumber})
-	r.corrupt = slices.DeleteFunc(r.corrupt, func(number uint64) bool { return number < firstNumber })
-	r.Restorer.losses.discardSegments(format.NumberRange{First: 0, End: firstNumber})
-	r.Restorer.clearObsoleteError(r.GetUnverified())
-	r.isBusy = true
+	r.markDamaged(format.MakeRangeOf(number))
+}
+
+// reportReadFailure takes the result of a read of a whole object.
+func (r *reconciler) reportReadFailure(number uint64, err error) {
 	switch {
-	case r.firstUnprunedNumber < firstNumber && now >= r.pruneAt && r.mayPrune(firstNumber):
-		r.pruneDirectory(firstNumber)
-	case !stored.IsEmpty() && now >= r.ProbeAt:
-		r.probeBucket(stored)
-	case r.isSweepDescending && !r.unverified.IsEmpty():
-		r.verifyLastSegment()
-	case !r.unverified.IsEmpty():
-		r.sweepSegment(r.unverified[0].First)
-	case !r.swept.IsEmpty():
-		r.probeSweptSegment(stored)
-	case !r.deferred.IsEmpty() && now >= r.retryAt:
-		r.unverified, r.deferred = r.deferred, nil
-		r.resumeAfter(0)
-	case len(r.corrupt) > 0 && now >= r.recheckAt:
-		r.recheckSegment(stored)
-	case len(r.Restorer.losses.zeroFilledSegments) > 0 && now >= r.refillAt:
-		r.refillSegment(stored)
-	case !stored.IsEmpty() && now >= r.ScrubAt && len(r.corrupt) < maxCorruptCount:
-		r.scrubSegment(stored)
-	default:
-		r.isBusy = false
+	case errors.Is(err, fs.ErrNotExist):
+		r.reportLoss(number, err)
+	case needsRebuild(err):
+		r.env.Logger.Error("an archived object is lost or corrupt and awaits repair", "segment", number, "error", err)
+		fallthrough
+	case errors.Is(err, objectstore.ErrUnreadable):
+		r.markDamaged(format.MakeRangeOf(number))
 	}
 }
 
-func (r *reconciler) resumeAfter(delay time.Duration) {
-	r.env.Scheduler.RunAfter(delay, func() {
-		r.isBusy = false
-		r.ReconcileObjects()
-	})
-}
-
-// inspectObject runs inspect, in a job, on the record of a segment, and passes the record and any error to done.
-func (r *reconciler) inspectObject(number uint64, inspect func(*pb.Segment, format.Layout) error, done func(*pb.Segment, error)) {
-	read.Run(r.readers, func(reader *read.Reader) (*pb.Segment, error) { return reader.FindSegmentByNumber(number) }, func(segment *pb.Segment, err error) {
-		var layout format.Layout
-		if err == nil {
-			layout, err = r.env.GetLayout(segment)
-		}
-		if err != nil {
-			done(nil, err)
-			return
-		}
-		r.readStartedAt, r.isReading = r.env.Scheduler.GetElapsed(), true
-		retryRead(r.env, func() error { return inspect(segment, layout) }, func(err error) {
-			if r.isReading = false; err != nil && !objectstore.IsLoss(err) {
-				if err = fmt.Errorf("%w: %w", objectstore.ErrUnreadable, err); r.getReadError() == nil {
-					r.env.Logger.Error("reading from the object store failed", "segment", number, "error", err)
-				}
-				r.readError = err
-			}
-			done(segment, err)
-		})
-	})
-}
-
-func (r *reconciler) getReadDuration() time.Duration {
-	if !r.isReading {
-		return 0
+func (r *reconciler) checkSegment(number uint64, done func(time.Duration)) {
+	if r.unverified.Contains(number) && number < r.verifier.inheritedEnd {
+		r.adoptDirectory(number, done)
+		return
 	}
-	return r.env.Scheduler.GetElapsed() - r.readStartedAt
-}
-
-// retryRead runs read in a job. It hides sporadic errors, each of which would make a whole range of objects count as missing.
-func retryRead(e *environment.Environment, read func() error, done func(error)) {
-	repeatRead(e, read, e.Scheduler.GetElapsed()+readRetryTimeout, minReadBackoff, done)
-}
-
-func repeatRead(e *environment.Environment, read func() error, deadline, backoff time.Duration, done func(error)) {
-	var err error
-	e.Scheduler.RunJob(runloop.PoolArchive, func() { err = read() }, func() {
-		if e.CountBucketAnswer(err); err == nil || objectstore.IsLoss(err) || e.Scheduler.GetElapsed()+backoff > deadline {
-			done(err)
-		} else {
-			e.Scheduler.RunAfter(backoff, func() { repeatRead(e, read, deadline, 2*backoff, done) })
+	lossCount := r.BucketLosses.Count
+	r.inspector.checkTrailer(number, func(segment *pb.Segment, err error) {
+		if segment != nil && !r.verifier.isInherited(segment) {
+			r.unverified = r.unverified.RemoveRange(format.NumberRange{First: number, End: math.MaxUint64})
 		}
-	})
-}
-
-// checkTrailer reads only the end of the object.
-func (r *reconciler) checkTrailer(segment *pb.Segment, layout format.Layout) error {
-	trailer := layout.EncodeTrailer(r.env.Log.ID, segment)
-	stored, err := r.env.Bucket.GetRange(r.env.FormatOwnKey(segment), layout.GetRowsSize(segment), uint64(len(trailer))+format.ChecksumBytes)
-	if err == nil && !bytes.HasPrefix(stored, trailer) {
-		return objectstore.ErrCorruptObject
-	}
-	return err
-}
-
-func (r *reconciler) deferSegment(number uint64) {
-	r.deferred, r.retryAt = r.deferred.AddNumbers(number).LimitRanges(maxDeferredRanges), r.env.Scheduler.GetElapsed()+2*environment.RetryDelay
-}
-
-func (r *reconciler) sweepSegment(number uint64) {
-	finish := func(err error) {
-		r.unverified = r.unverified.RemoveNumber(number)
-		if err == nil {
-			r.swept = r.swept.AddNumbers(number)
-			r.resumeAfter(environment.CheckPause)
-			return
-		}
-		r.deferSegment(number)
-		r.resumeAfter(environment.RetryDelay)
-	}
-	r.inspectObject(number, r.checkTrailer, func(segment *pb.Segment, err error) {
 		if objectstore.IsLoss(err) {
-			r.Restorer.RestoreObject(segment, finish)
-		} else {
-			finish(err)
+			r.markDamaged(format.MakeRangeOf(number))
+			err = nil
+		} else if err == nil && lossCount == r.BucketLosses.Count {
+			r.unchecked = r.unchecked.RemoveNumber(number)
 		}
+		done(getRetryPause(err))
 	})
 }
 
-func (r *reconciler) scrubSegment(stored format.NumberRange) {
-	now := r.env.Scheduler.GetElapsed()
-	if r.scrubNumber >= stored.End {
-		r.scrubNumber, r.ScrubAt = 0, max(r.NextPassAt, now+environment.RetryDelay)
-		r.NextPassAt = r.ScrubAt + r.env.ScrubInterval
-		r.resumeAfter(0)
-		return
+// adoptDirectory checks the inherited segments up to lastNumber in its directory with one listing. They stay unverified.
+func (r *reconciler) adoptDirectory(lastNumber uint64, done func(time.Duration)) {
+	directory := format.NumberSet{{First: lastNumber - lastNumber%format.SegmentsPerDirectory, End: lastNumber + 1}}
+	numbers, lossCount := directory.Intersect(r.unchecked).Intersect(r.unverified), r.BucketLosses.Count
+	claimed := numbers.Subtract(r.active)
+	r.active = r.active.AddRanges(claimed...)
+	r.inspector.listObjects(lastNumber, func(listed format.NumberSet, err error) {
+		if err == nil && lossCount == r.BucketLosses.Count {
+			r.markDamaged(numbers.Intersect(r.unchecked).Subtract(listed)...)
+			r.unchecked = r.unchecked.Subtract(numbers)
+		}
+		r.env.Scheduler.RunAfter(getRetryPause(err), func() { r.active = r.active.Subtract(claimed) })
+		done(getRetryPause(err))
+	})
+}
+
+// rebuildSegment keeps a corrupt object until its replacement is ready, because most of its rows are still of use.
+func (r *reconciler) rebuildSegment(number uint64, done func(time.Duration)) {
+	lossCount := r.BucketLosses.Count
+	finish := func(isStored bool, err error) {
+		if isStored {
+			if r.damaged = r.damaged.RemoveNumber(number); err != nil || lossCount != r.BucketLosses.Count {
+				r.markUnchecked(format.MakeRangeOf(number))
+			}
+		}
+		done(getRetryPause(err))
 	}
-	r.scrubNumber = max(r.scrubNumber, stored.First)
-	r.verifySegment(r.scrubNumber, stored, func(period time.Duration, err error) {
-		finishedAt := r.env.Scheduler.GetElapsed()
-		r.ScrubAt = max(r.ScrubAt, finishedAt-maxScrubLag) + period
-		if r.scrubFailureCount++; err != nil && r.scrubFailureCount < maxScrubAttempts {
-			r.ScrubAt = finishedAt + period + environment.RetryDelay
-		} else {
-			r.scrubNumber, r.scrubFailureCount = r.scrubNumber+1, 0
+	r.inspector.checkObject(number, func(segment *pb.Segment, err error) {
+		if segment == nil || !needsRebuild(err) {
+			finish(err == nil, err)
+			return
 		}
-		r.resumeAfter(environment.CheckPause)
+		// After ErrUnreadable the object is replaced, and another rebuild would not help.
+		r.restoreObject(segment, func(err error) { finish(err == nil || errors.Is(err, objectstore.ErrUnreadable), err) })
 	})
 }
 
-func (r *reconciler) recheckSegment(stored format.NumberRange) {
-	number := r.corrupt[0]
-	r.corrupt = append(r.corrupt[1:], number)
-	r.verifySegment(number, stored, func(period time.Duration, _ error) {
-		r.recheckAt = r.env.Scheduler.GetElapsed() + period + environment.RetryDelay
-		r.resumeAfter(environment.CheckPause)
+func (r *reconciler) restoreObject(segment *pb.Segment, done func(error)) {
+	r.Restorer.RestoreObject(segment, func(err error) {
+		if err == nil {
+			r.unverified = r.unverified.RemoveNumber(segment.GetNumber())
+			r.Probe.addRebuilt(segment.GetNumber())
+		}
+		done(err)
 	})
 }
 
-// refillSegment rebuilds the next object that has zeros for lost evidence, in case enough shards have returned.
-func (r *reconciler) refillSegment(stored format.NumberRange) {
+// verifySegment reads at the rate of the scrub.
+func (r *reconciler) verifySegment(number uint64, done func(time.Duration)) {
+	r.verifier.proveObject(number, func(segment *pb.Segment, err error) {
+		r.paceTask(r.verification, segment)
+		finish := func(err error) { done(getRetryPause(err)) }
+		switch {
+		case err == nil:
+			r.unverified = r.unverified.RemoveNumber(number)
+		case errors.Is(err, errUnprovable):
+			r.restoreObject(segment, finish)
+			return
+		case segment != nil:
+			r.reportReadFailure(number, err)
+		}
+		finish(err)
+	})
+}
+
+// refillSegment rebuilds an object that has zeros for lost evidence, in case enough shards have returned.
+func (r *reconciler) refillSegment(number uint64, done func(time.Duration)) {
 	losses := r.Restorer.losses
-	number, confirmationCount := losses.zeroFilledSegments[0], losses.confirmationCount
-	losses.zeroFilledSegments = append(losses.zeroFilledSegments[1:], number)
-	finish := func(err error) {
-		r.refillBackoff = min(max(2*r.refillBackoff, minRefillBackoff), maxRefillBackoff)
-		if err == nil && losses.confirmationCount == confirmationCount {
-			losses.discardSegments(format.NumberRange{First: number, End: number + 1})
-			r.refillBackoff = 0
+	confirmationCount := losses.confirmationCount
+	r.inspector.findSegment(number, func(segment *pb.Segment, _ format.Layout, err error) {
+		finish := func(err error) {
+			r.refillBackoff = min(max(2*r.refillBackoff, minRefillBackoff), maxRefillBackoff)
+			if err == nil && losses.confirmationCount == confirmationCount {
+				losses.discardSegments(format.MakeRangeOf(number), format.NumberRange{First: segment.GetFirstIndex(), End: segment.GetEndIndex()})
+				r.refillBackoff = 0
+			}
+			done(r.refillBackoff)
 		}
-		r.refillAt = r.env.Scheduler.GetElapsed() + r.refillBackoff
-		r.resumeAfter(environment.CheckPause)
-	}
-	if !stored.Contains(number) {
-		finish(fs.ErrNotExist)
-		return
-	}
-	read.Run(r.readers, func(reader *read.Reader) (*pb.Segment, error) { return reader.FindSegmentByNumber(number) }, func(segment *pb.Segment, err error) {
 		if err != nil {
 			finish(err)
 		} else {
-			r.Restorer.RestoreObject(segment, finish)
+			r.restoreObject(segment, finish)
 		}
 	})
 }
 
-// verifySegment reads a whole object, and rebuilds it if it is corrupt. It passes done the time that the scrub allots
-// to the read, and an error if the read was inconclusive.
-func (r *reconciler) verifySegment(number uint64, stored format.NumberRange, done func(period time.Duration, err error)) {
-	var size uint64
-	finish := func(err error) {
-		done(GetScrubPeriod(r.env.Options, size, max(stored.End, stored.First+1)-stored.First), err)
+// pruneDirectory deletes the objects that retention has dropped from the first directory that may have some.
+func (r *reconciler) pruneDirectory(done func(time.Duration)) bool {
+	firstNumber, endNumber := r.firstUnprunedNumber, r.getStoredSegments().First
+	if firstNumber >= endNumber || !r.mayPrune(endNumber) {
+		return false
 	}
-	clearCorruption := func() { r.corrupt = slices.DeleteFunc(r.corrupt, func(other uint64) bool { return other == number }) }
-	r.inspectObject(number, func(segment *pb.Segment, layout format.Layout) error {
-		object, err := r.env.Bucket.Get(r.env.FormatOwnKey(segment))
-		if size = uint64(len(object)); err != nil {
-			return err
-		}
-		return layout.VerifyObject(object, r.env.Log.ID, segment)
-	}, func(segment *pb.Segment, err error) {
-		// EIO reports a bad sector. Only the scrub repairs it, because on a failed disk it recurs after each repair.
-		if !objectstore.IsLoss(err) && !errors.Is(err, syscall.EIO) {
-			if err == nil {
-				clearCorruption()
-			} else if errors.Is(err, objectstore.ErrUnreadable) { // It counts as missing until a sweep can read it.
-				r.deferSegment(number)
-			}
-			finish(err)
-			return
-		}
-		isAbsent := errors.Is(err, fs.ErrNotExist)
-		isKnown := isAbsent && r.deferred.Contains(number) || !isAbsent && slices.Contains(r.corrupt, number)
-		if !isKnown {
-			r.env.Logger.Error("an archived object is lost or corrupt and awaits repair", "segment", number, "error", err)
-			if isAbsent {
-				r.AddUnverified(format.NumberRange{First: number, End: stored.End})
-				r.onLoss()
-			} else {
-				r.corrupt = append(r.corrupt, number)
-			}
-		}
-		if isAbsent {
-			clearCorruption()
-			finish(nil)
-			return
-		}
-		// The object stays until its replacement is ready, because most of its rows are still of use.
-		r.Restorer.RestoreObject(segment, func(err error) {
-			if errors.Is(err, objectstore.ErrUnreadable) { // The object is replaced, and another rebuild would not help.
-				r.deferSegment(number)
-				err = nil
-			}
-			if err == nil {
-				clearCorruption()
-			}
-			finish(nil)
-		})
-	})
-}
-
-// GetScrubPeriod returns the time that the scrub allots to an object of size bytes, among objectCount.
-func GetScrubPeriod(o environment.Options, size, objectCount uint64) time.Duration {
-	if o.ScrubRate > 0 {
-		return environment.GetTransferTime(size, o.ScrubRate)
-	}
-	return min(environment.GetTransferTime(size, MinScrubRate), maxScrubPassTime/time.Duration(objectCount))
-}
-
-// pruneDirectory deletes the objects below segment endNumber from the first directory that may have some.
-func (r *reconciler) pruneDirectory(endNumber uint64) {
-	firstNumber := r.firstUnprunedNumber
 	r.writer.RunWrite(func() error {
 		keys, err := r.env.Bucket.List(format.FormatDirectoryKey(r.env.Log.ID, firstNumber))
 		endKey := format.FormatSegmentPrefix(r.env.Log.ID, endNumber)
@@ -379,11 +318,12 @@ func (r *reconciler) pruneDirectory(endNumber uint64) {
 		}
 		return err
 	}, func(err error) {
-		if err == nil {
-			r.firstUnprunedNumber = min(endNumber, (firstNumber/format.SegmentsPerDirectory+1)*format.SegmentsPerDirectory)
-		} else {
-			r.pruneAt = r.env.Scheduler.GetElapsed() + environment.MaxProbeInterval
+		if err != nil {
+			done(environment.MaxProbeInterval)
+			return
 		}
-		r.resumeAfter(environment.CheckPause)
+		r.firstUnprunedNumber = min(endNumber, (firstNumber/format.SegmentsPerDirectory+1)*format.SegmentsPerDirectory)
+		done(environment.CheckPause)
 	})
+	return true
 }

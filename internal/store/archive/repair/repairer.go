@@ -3,7 +3,6 @@ package repair
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/store/archive/environment"
@@ -16,13 +15,12 @@ import (
 type Repairer struct {
 	env *environment.Environment
 	// Readers fall back to the validators' hot tiers.
-	Readers      *read.Factory
-	Holdings     *holdings
-	Losses       *LossDetector
-	Units        *unitBuilder
-	Reconciler   *reconciler
-	BucketLosses *durableCounter
-	watchdog     bucketWatchdog
+	Readers    *read.Factory
+	Holdings   *holdings
+	Losses     *LossDetector
+	Units      *unitBuilder
+	Reconciler *reconciler
+	watchdog   bucketWatchdog
 }
 
 // NewRepairer resumes from progress. getBuiltCount returns the number of segments that the sealer has finished or skipped.
@@ -30,23 +28,22 @@ func NewRepairer(readers *read.Factory, objects *read.Fetcher, writer *environme
 	env := readers.Env
 	r := &Repairer{env: env, watchdog: bucketWatchdog{env: env}, Holdings: &holdings{env: env, reports: make([]report, env.Log.Committee.GetSize())}}
 	r.Losses = &LossDetector{
-		env: env, fetcher: objects, lostEntries: format.DecodeRange(progress.GetLostEvidence()),
-		zeroFilledSegments: slices.Clone(progress.GetZeroFilledSegments()), lostBundles: map[string]bool{},
+		env: env, fetcher: objects, lostEntries: format.DecodeSet(progress.GetLostEvidence()),
+		zeroFilledSegments: format.NumberSet{}.AddNumbers(progress.GetZeroFilledSegments()...), lostBundles: map[string]bool{},
 	}
 	r.Units = &unitBuilder{
 		env: env, areReadable: r.Holdings.AreReadable, built: read.NewCache[[]byte](read.CachedStripeCount), waiting: map[uint64][]func(){},
 		recoverAt: map[uint64]time.Duration{},
 	}
-	r.Readers = readers.CloneWithFetcher(&repairFetcher{env: env, objects: objects, units: r.Units, losses: r.Losses})
-	r.Units.Readers = r.Readers
-	restorer := &restorer{env: env, readers: readers, repairReaders: r.Readers, areReadable: r.Holdings.AreReadable, writer: writer, losses: r.Losses}
-	r.Reconciler = newReconciler(restorer, progress, getBuiltCount, func() {
-		r.BucketLosses.raiseCount(r.BucketLosses.Count + 1)
+	r.Readers = readers.CloneWithFetcher(&repairFetcher{
+		env: env, objects: objects, units: r.Units, losses: r.Losses, waiting: map[format.RunKey][]func(*format.DecodedRun, error){},
 	})
-	r.BucketLosses = loadDurableCounter(env, lossCountKey, progress.GetBucketLossCount())
-	if r.BucketLosses.Count > progress.GetBucketLossCount() {
-		r.Reconciler.AddUnverified(format.NumberRange{First: progress.GetFirstUnprunedSegment(), End: progress.GetNextSegment()})
+	r.Units.Readers = r.Readers
+	restorer := &restorer{
+		env: env, readers: readers, repairReaders: r.Readers, fetcher: objects, areReadable: r.Holdings.AreReadable, writer: writer, losses: r.Losses,
+		throttle: newThrottle(env),
 	}
+	r.Reconciler = newReconciler(restorer, newVerifier(&inspector{env: env, readers: r.Readers}, objects, r.Holdings), progress, getBuiltCount)
 	return r
 }
 
@@ -56,7 +53,7 @@ func (r *Repairer) SetPruneCondition(mayPrune func(endNumber uint64) bool) {
 }
 
 // RequestRestore takes the sealed segments that the sealer has not built.
-func (r *Repairer) RequestRestore(numbers format.NumberRange) { r.Reconciler.AddUnverified(numbers) }
+func (r *Repairer) RequestRestore(numbers format.NumberRange) { r.Reconciler.AddSkipped(numbers) }
 
 // ServeHotUnit answers a request with from_hot_tier. It passes done the content, or nil.
 func (r *Repairer) ServeHotUnit(request *pb.SegmentReadRequest, done func([]byte)) {
@@ -66,41 +63,64 @@ func (r *Repairer) ServeHotUnit(request *pb.SegmentReadRequest, done func([]byte
 // StartRepairs starts the background work that is due.
 func (r *Repairer) StartRepairs() {
 	r.Losses.loadMarkers()
-	r.watchdog.checkAnswers(r.Reconciler.getReadDuration())
+	r.watchdog.checkAnswers(r.Reconciler.inspector.getReadDuration())
 	r.Reconciler.ReconcileObjects()
 	r.Units.backfillChildren()
 }
 
 func (r *Repairer) FillProgress(progress *pb.ArchiveProgress) {
-	progress.UnverifiedSegments, progress.CorruptSegments = r.Reconciler.getUnswept().EncodeRanges(), slices.Clone(r.Reconciler.corrupt)
-	progress.NextScrubbedSegment, progress.FirstUnprunedSegment = r.Reconciler.scrubNumber, r.Reconciler.firstUnprunedNumber
-	progress.BucketLossCount = r.BucketLosses.Count
-	progress.ZeroFilledSegments, progress.LostEvidence = slices.Clone(r.Losses.zeroFilledSegments), r.Losses.getLostEvidence()
+	c := r.Reconciler
+	progress.DamagedSegments, progress.UnverifiedSegments, progress.AdoptedSegments = c.damaged.EncodeRanges(), c.unchecked.EncodeRanges(), c.unverified.EncodeRanges()
+	progress.NextScrubbedSegment, progress.FirstUnprunedSegment, progress.BucketLossCount = c.Scrub.nextNumber, c.firstUnprunedNumber, c.BucketLosses.Count
+	progress.LostEvidence = r.Losses.listLostEntries().EncodeRanges()
+	for _, numbers := range r.Losses.zeroFilledSegments {
+		for number := numbers.First; number < numbers.End; number++ {
+			progress.ZeroFilledSegments = append(progress.ZeroFilledSegments, number)
+		}
+	}
 }
 
 func (r *Repairer) FillStatus(status *pb.ArchiveStatus) {
-	status.LeastRedundancy, status.LostEvidence = r.Holdings.getLeastRedundancy(), r.Losses.getLostEvidence()
+	status.LeastRedundancy, status.UnverifiedSegments = r.Holdings.getLeastRedundancy(), r.Reconciler.getUnverified().CountNumbers()
+	if lost := r.Losses.listLostEntries(); !lost.IsEmpty() {
+		status.LostEvidence, status.LostEntries = lost.GetBounds().Encode(), lost.LimitRanges(maxSetRanges).EncodeRanges()
+	}
 }
 
 // GetBucketError has a writer for each kind of write, because a store may refuse only large objects, or only deletions.
 func (r *Repairer) GetBucketError() error {
-	return cmp.Or(r.Reconciler.writer.LastError, r.Reconciler.getReadError(), r.watchdog.err)
+	return cmp.Or(r.Reconciler.writer.LastError, r.getReadError(), r.watchdog.err)
+}
+
+// getReadError returns nil once every object that a read failed on has been read.
+func (r *Repairer) getReadError() error {
+	c := r.Reconciler
+	if c.GetMissing().IsEmpty() && c.Probe.unreadable.IsEmpty() {
+		c.inspector.readError = nil
+	}
+	return c.inspector.readError
 }
 
 // CanReadNewObjects ignores the read errors of single objects while the probe can read the newest.
 func (r *Repairer) CanReadNewObjects() bool {
-	return r.watchdog.err == nil && (r.Reconciler.getReadError() == nil || r.Reconciler.unreadable.IsEmpty())
+	return r.watchdog.err == nil && (r.getReadError() == nil || r.Reconciler.Probe.unreadable.IsEmpty())
 }
 
-func (r *Repairer) MayHaveUnreportedLoss() bool { return r.Reconciler.mayHaveUnreportedLoss() }
+func (r *Repairer) MayHaveUnreportedLoss() bool { return !r.Reconciler.Probe.superseded.IsEmpty() }
 
+// GetDamagedSegments returns the stored segments that count as missing.
 func (r *Repairer) GetDamagedSegments() format.NumberSet {
-	return r.Reconciler.GetUnverified().AddRanges(r.GetUnreadableSegments())
+	return r.Reconciler.GetMissing().AddRanges(r.GetUnreadableSegments())
+}
+
+// GetUncountedSegments returns the stored segments whose object adds no redundancy.
+func (r *Repairer) GetUncountedSegments() format.NumberSet {
+	return r.GetDamagedSegments().AddRanges(r.Reconciler.unverified...)
 }
 
 func (r *Repairer) GetUnreadableSegments() format.NumberRange {
 	if r.watchdog.err == nil {
-		return r.Reconciler.unreadable
+		return r.Reconciler.Probe.unreadable
 	}
-	return r.Reconciler.unreadable.Join(r.Reconciler.getStoredSegments())
+	return r.Reconciler.Probe.unreadable.Join(r.Reconciler.getStoredSegments())
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/net/readquota"
+	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/environment"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/read"
@@ -17,6 +18,10 @@ const (
 	// restoreBatchSize stripes are fetched at once, each with at most a few megabytes of evidence.
 	restoreBatchSize  = 4
 	maxRestoreBackoff = time.Minute
+	maxActiveRebuilds = 16
+	// A span has at most maxSpanRowBytes from one peer and maxSpanBytes from all, unless it is a single step.
+	maxSpanRowBytes = 1 << 20
+	maxSpanBytes    = 16 << 20
 )
 
 var errUploadsFail = errors.New("the latest upload has failed")
@@ -26,6 +31,8 @@ type restorer struct {
 	env *environment.Environment
 	// readers use only objects, and repairReaders also the hot tiers.
 	readers, repairReaders *read.Factory
+	fetcher                *read.Fetcher
+	throttle               *throttle
 	areReadable            func(segments format.NumberRange) bool
 	writer                 *environment.BucketWriter
 	losses                 *LossDetector
@@ -38,11 +45,22 @@ type restorer struct {
 
 // clearObsoleteError clears the writer's error if that is of an object that needs no further upload,
 // because the failed one stored it or retention has dropped it.
-func (s *restorer) clearObsoleteError(unverified format.NumberSet) {
-	isNeeded := unverified.Contains(s.uploadedNumber) || slices.Contains(s.losses.zeroFilledSegments, s.uploadedNumber)
+func (s *restorer) clearObsoleteError(missing format.NumberSet) {
+	isNeeded := missing.Contains(s.uploadedNumber) || s.losses.zeroFilledSegments.Contains(s.uploadedNumber)
 	if !isNeeded && errors.Is(s.writer.LastError, s.uploadError) {
 		s.writer.LastError, s.uploadError = nil, nil
 	}
+}
+
+// getMaxActiveCount allows one rebuild at a time while uploads fail, and none during their backoff.
+func (s *restorer) getMaxActiveCount() int {
+	switch {
+	case s.writer.LastError == nil:
+		return maxActiveRebuilds
+	case s.env.Scheduler.GetElapsed() < s.restoreAt:
+		return 0
+	}
+	return 1
 }
 
 // restoration builds this validator's object of one segment from the objects of the others, or from the hot tiers.
@@ -56,59 +74,80 @@ type restoration struct {
 	done         func(error)
 }
 
-// restoreStep copies some rows into the object, and returns their total size.
-type restoreStep func(*read.Reader) (uint64, error)
+// runLoader is a read.Reader or a read.Span.
+type runLoader interface {
+	LoadRun(format.Run) (*format.DecodedRun, error)
+}
+
+// restoreStep restores byteRange of the object. copyRows runs in a job, and can be repeated.
+type restoreStep struct {
+	byteRange format.NumberRange
+	copyRows  func(runLoader) error
+}
 
 func (s *restorer) RestoreObject(segment *pb.Segment, done func(error)) {
-	if s.writer.LastError != nil && s.env.Scheduler.GetElapsed() < s.restoreAt {
-		done(errUploadsFail)
+	layout, err := s.env.GetLayout(segment)
+	if err != nil || s.getMaxActiveCount() == 0 {
+		done(cmp.Or(err, errUploadsFail))
 		return
 	}
 	read.Run(s.repairReaders, func(r *read.Reader) (*pb.SegmentHeader, error) { return r.LoadHeader(segment) }, func(header *pb.SegmentHeader, err error) {
-		r := &restoration{restorer: s, segment: segment, evidenceRows: format.EvidenceRows{}, done: done}
-		if err == nil {
-			r.layout, err = s.env.GetLayout(segment)
-		}
 		if err != nil {
 			done(err)
 			return
 		}
-		r.rows = make([]byte, r.layout.GetRowsSize(segment))
-		steps := []restoreStep{r.makeUnitStep(segment.GetHeader()), r.makeUnitStep(header.GetFilters())}
-		for _, stripe := range header.GetBlockStripes() {
-			steps = append(steps, r.makeUnitStep(stripe.GetBlocks()))
-		}
-		for _, stripe := range header.GetEntryStripes() {
-			steps = append(steps, r.makeEntryStep(stripe))
-		}
-		r.runSteps(append(steps, r.makeRationaleSteps(header)...), restoreBatchSize)
+		s.throttle.memory.acquireWeight(layout.GetRowsSize(segment), func(release func()) {
+			r := &restoration{restorer: s, segment: segment, layout: layout, evidenceRows: format.EvidenceRows{}, rows: make([]byte, layout.GetRowsSize(segment))}
+			r.done = func(err error) {
+				release()
+				done(err)
+			}
+			r.runSteps(r.listSteps(header))
+		})
 	})
 }
 
-func (r *restoration) copyRun(reader *read.Reader, source format.Run) (*format.DecodedRun, error) {
-	decoded, err := reader.LoadRun(source)
+// listSteps returns them in ascending order of offset.
+func (r *restoration) listSteps(header *pb.SegmentHeader) []restoreStep {
+	steps := append(r.makeRationaleSteps(header), r.makeUnitStep(r.segment.GetHeader()), r.makeUnitStep(header.GetFilters()))
+	for _, stripe := range header.GetBlockStripes() {
+		steps = append(steps, r.makeUnitStep(stripe.GetBlocks()))
+	}
+	for _, stripe := range header.GetEntryStripes() {
+		steps = append(steps, r.makeEntryStep(stripe))
+	}
+	slices.SortFunc(steps, func(a, b restoreStep) int { return cmp.Compare(a.byteRange.First, b.byteRange.First) })
+	return steps
+}
+
+func (r *restoration) copyRun(loader runLoader, source format.Run) (*format.DecodedRun, error) {
+	decoded, err := loader.LoadRun(source)
 	if err == nil {
 		copy(r.rows[source.Offset:], decoded.Row)
 	}
 	return decoded, err
 }
 
+func (r *restoration) makeRunStep(source format.Run) restoreStep {
+	return restoreStep{format.NumberRange{First: source.Offset, End: source.Offset + r.layout.GetRunSize(source)}, func(loader runLoader) error {
+		_, err := r.copyRun(loader, source)
+		return err
+	}}
+}
+
 func (r *restoration) makeUnitStep(extent *pb.Extent) restoreStep {
-	return func(reader *read.Reader) (uint64, error) {
-		_, err := r.copyRun(reader, format.MakeUnitRun(r.segment, extent))
-		return r.layout.GetUnitRowSize(extent), err
-	}
+	return r.makeRunStep(format.MakeUnitRun(r.segment, extent))
 }
 
 func (r *restoration) makeEntryStep(stripe *pb.EntryStripe) restoreStep {
-	return func(reader *read.Reader) (uint64, error) {
-		decoded, err := r.copyRun(reader, format.MakeUnitRun(r.segment, stripe.GetEntries()))
+	return restoreStep{format.NumberRange{First: stripe.GetEvidenceOffset(), End: r.layout.LocateUnitRow(stripe.GetEntries()).End}, func(loader runLoader) error {
+		decoded, err := r.copyRun(loader, format.MakeUnitRun(r.segment, stripe.GetEntries()))
 		if err != nil {
-			return 0, err
+			return err
 		}
 		var content format.EntryStripe
 		if err := format.DecodeEntryStripe(decoded.Contents[0], &content); err != nil {
-			return 0, err
+			return err
 		}
 		r.evidenceRows.AddStripe(r.layout, content.Entries, stripe.GetEvidenceOffset())
 		first := content.FirstIndex
@@ -117,44 +156,95 @@ func (r *restoration) makeEntryStep(stripe *pb.EntryStripe) restoreStep {
 				continue
 			}
 			if evidence := r.layout.MakeEvidenceRun(r.segment, stripe, &content, first, end); len(evidence.Encodings) > 0 {
-				_, runErr := r.copyRun(reader, evidence)
+				_, runErr := r.copyRun(loader, evidence)
 				err = cmp.Or(err, runErr)
 			}
 			first = end + 1
 		}
-		return stripe.GetEntries().GetOffset() - stripe.GetEvidenceOffset() + uint64(len(decoded.Row)), err
-	}
+		return err
+	}}
 }
 
-// runSteps runs batchSize steps and then the others in batches, at the repair rate, and uploads the object.
-func (r *restoration) runSteps(steps []restoreStep, batchSize int) {
+// runSteps fetches the first steps as one span, continues with the others, and then uploads the object.
+func (r *restoration) runSteps(steps []restoreStep) {
 	if len(steps) == 0 {
 		r.uploadObject()
 		return
 	}
-	batch, startedAt := steps[:min(len(steps), batchSize)], r.env.Scheduler.GetElapsed()
-	readers, number := r.readers, r.segment.GetNumber()
-	if batchSize == 1 || !r.areReadable(format.NumberRange{First: number, End: number + 1}) {
+	byteRange, stepCount, rowCount := steps[0].byteRange, 1, uint64(r.layout.GetDataShardCount())
+	for ; stepCount < len(steps) && steps[stepCount].byteRange.End-byteRange.First <= min(maxSpanRowBytes, maxSpanBytes/rowCount); stepCount++ {
+		byteRange.End = steps[stepCount].byteRange.End
+	}
+	byteCount := (byteRange.End - byteRange.First) * rowCount
+	r.throttle.admitSpan(byteCount, func(release func()) {
+		startedAt := r.env.Scheduler.GetElapsed()
+		r.fetcher.FetchSpan(r.segment, r.layout, byteRange, func(span *read.Span) {
+			r.throttle.resizeWindow(byteCount, r.env.Scheduler.GetElapsed()-startedAt)
+			r.decodeSpan(span, steps[:stepCount], func(remaining []restoreStep) {
+				release()
+				r.runFallback(remaining, func() { r.runSteps(steps[stepCount:]) })
+			})
+		})
+	})
+}
+
+// decodeSpan takes a span, or nil. It passes done the steps from the first one that fails.
+func (r *restoration) decodeSpan(span *read.Span, steps []restoreStep, done func(remaining []restoreStep)) {
+	if span == nil || len(steps) == 0 {
+		done(steps)
+		return
+	}
+	r.throttle.cores.acquireWeight(1, func(release func()) {
+		var err error
+		r.env.Scheduler.RunJob(runloop.PoolArchive, func() { err = steps[0].copyRows(span) }, func() {
+			if release(); err != nil {
+				done(steps)
+			} else {
+				r.decodeSpan(span, steps[1:], done)
+			}
+		})
+	})
+}
+
+// runFallback fetches each run of steps by itself, which exposes liars, omits redacted bundles and can use the hot tiers.
+// It calls next, or ends the restoration.
+func (r *restoration) runFallback(steps []restoreStep, next func()) {
+	if len(steps) == 0 {
+		next()
+		return
+	}
+	r.throttle.fallback.acquireWeight(1, func(release func()) {
+		r.runBatches(steps, restoreBatchSize, func(err error) {
+			if release(); err != nil {
+				r.done(err)
+			} else {
+				next()
+			}
+		})
+	})
+}
+
+// runBatches runs batchSize steps at once, and then the others.
+func (r *restoration) runBatches(steps []restoreStep, batchSize int, done func(error)) {
+	batch, readers := steps[:min(len(steps), batchSize)], r.readers
+	if batchSize == 1 || !r.areReadable(format.MakeRangeOf(r.segment.GetNumber())) {
 		readers = r.repairReaders
 	}
-	read.Run(readers, func(reader *read.Reader) (totalSize uint64, firstErr error) {
+	read.Run(readers, func(reader *read.Reader) (_ struct{}, firstErr error) {
 		for _, step := range batch {
-			size, err := step(reader)
-			totalSize, firstErr = totalSize+size, cmp.Or(firstErr, err)
+			firstErr = cmp.Or(firstErr, step.copyRows(reader))
 		}
-		return totalSize, firstErr
-	}, func(size uint64, err error) {
-		if errors.Is(err, read.ErrUnavailable) && batchSize > 1 {
+		return struct{}{}, firstErr
+	}, func(_ struct{}, err error) {
+		switch {
+		case errors.Is(err, read.ErrUnavailable) && batchSize > 1:
 			// The peers' read quotas may be exhausted. A restart of the object would exhaust them again.
-			r.env.Scheduler.RunAfter(readquota.BurstTime, func() { r.runSteps(steps, 1) })
-			return
+			r.env.Scheduler.RunAfter(readquota.BurstTime, func() { r.runBatches(steps, 1, done) })
+		case err != nil || len(batch) == len(steps):
+			done(err)
+		default:
+			r.runBatches(steps[len(batch):], restoreBatchSize, done)
 		}
-		if err != nil {
-			r.done(err)
-			return
-		}
-		nextAt := startedAt + environment.GetTransferTime(size*uint64(r.layout.GetDataShardCount()), r.env.RepairRate)
-		r.env.Scheduler.RunAfter(max(nextAt-r.env.Scheduler.GetElapsed(), 0), func() { r.runSteps(steps[len(batch):], restoreBatchSize) })
 	})
 }
 
@@ -163,12 +253,13 @@ func (r *restoration) uploadObject() {
 	r.writer.RunWrite(func() error {
 		return r.env.PutObject(r.segment, r.layout.FinishObject([][]byte{r.rows}, r.env.Log.ID, r.segment), r.evidenceRows, lostRows)
 	}, func(err error) {
-		if r.uploadError, r.uploadedNumber = err, r.segment.GetNumber(); err == nil {
-			r.restoreBackoff = 0
-		} else {
+		r.uploadError, r.uploadedNumber = err, r.segment.GetNumber()
+		if now := r.env.Scheduler.GetElapsed(); err == nil {
+			r.restoreAt, r.restoreBackoff = now, 0
+		} else if now >= r.restoreAt { // Concurrent failures count once.
 			r.restoreBackoff = min(max(2*r.restoreBackoff, environment.RetryDelay), maxRestoreBackoff)
+			r.restoreAt = now + r.restoreBackoff
 		}
-		r.restoreAt = r.env.Scheduler.GetElapsed() + r.restoreBackoff
 		r.done(err)
 	})
 }
@@ -181,10 +272,7 @@ func (r *restoration) makeRationaleSteps(header *pb.SegmentHeader) (steps []rest
 			joined.Encodings, joined.Bundles = append(joined.Encodings, rows[0].Encodings...), append(joined.Bundles, rows[0].Bundles...)
 			r.evidenceRows[rows[0].Offset] = format.EvidenceRow{ShardRoot: string(rows[0].Encodings[0].GetShardRoot()), Size: r.layout.GetRunSize(rows[0])}
 		}
-		steps = append(steps, func(reader *read.Reader) (uint64, error) {
-			_, err := r.copyRun(reader, joined)
-			return r.layout.GetRunSize(joined), err
-		})
+		steps = append(steps, r.makeRunStep(joined))
 	}
 	return steps
 }

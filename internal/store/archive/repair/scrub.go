@@ -1,0 +1,79 @@
+package repair
+
+import (
+	"errors"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/store/archive/environment"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+const (
+	// maxScrubAttempts keeps a segment whose record is unavailable from delaying the scrub of the others.
+	maxScrubAttempts = 60
+	// Unless a rate is configured, the scrub reads at MinScrubRate, in bytes per second, or as fast as a pass of maxScrubPassTime needs.
+	MinScrubRate     = 8 << 20
+	maxScrubPassTime = 30 * 24 * time.Hour
+	// maxScrubLag is how far the scrub catches up with its schedule, so that the latency of its reads does not lower its rate.
+	maxScrubLag = time.Second
+)
+
+// scrub reads the objects in ascending passes, except those that another task reads whole.
+type scrub struct {
+	task
+	nextNumber   uint64
+	attemptCount int
+	NextPassAt   time.Duration
+}
+
+func (r *reconciler) scrubNextSegment(done func(time.Duration)) bool {
+	s, stored := &r.Scrub, r.getStoredSegments()
+	remaining := format.NumberSet{}.AddRanges(stored).RemoveRange(format.NumberRange{End: s.nextNumber}).Subtract(r.damaged).Subtract(r.unverified)
+	if remaining.IsEmpty() && !stored.IsEmpty() {
+		s.nextNumber, s.DueAt = 0, max(s.NextPassAt, r.env.Scheduler.GetElapsed()+environment.RetryDelay)
+		s.NextPassAt = s.DueAt + r.env.ScrubInterval
+	}
+	if remaining.IsEmpty() || r.active.Contains(remaining[0].First) {
+		return false
+	}
+	r.runExclusively(remaining[0].First, r.scrubSegment, done)
+	return true
+}
+
+func (r *reconciler) scrubSegment(number uint64, done func(time.Duration)) {
+	s, checkObject := &r.Scrub, r.inspector.checkObject
+	if r.verifier.drawSample() {
+		checkObject = r.verifier.proveObject
+	}
+	checkObject(number, func(segment *pb.Segment, err error) {
+		if s.attemptCount++; segment != nil || s.attemptCount >= maxScrubAttempts {
+			s.nextNumber, s.attemptCount = number+1, 0
+		}
+		if segment != nil {
+			r.reportReadFailure(number, err)
+		}
+		if errors.Is(err, errForgedObject) { // Another writer has replaced an object after its verification.
+			r.AddSkipped(r.getStoredSegments())
+		}
+		r.paceTask(&s.task, segment)
+		done(getRetryPause(err))
+	})
+}
+
+// paceTask limits t to the rate of the scrub. segment is the one that it has read, or nil.
+func (r *reconciler) paceTask(t *task, segment *pb.Segment) {
+	if layout, err := r.env.GetLayout(segment); err == nil {
+		stored := r.getStoredSegments()
+		period := GetScrubPeriod(r.env.Options, layout.GetRowsSize(segment), max(stored.End, stored.First+1)-stored.First)
+		t.DueAt = max(t.DueAt, r.env.Scheduler.GetElapsed()-maxScrubLag) + period
+	}
+}
+
+// GetScrubPeriod returns the time that the scrub allots to an object of size bytes, among objectCount.
+func GetScrubPeriod(o environment.Options, size, objectCount uint64) time.Duration {
+	if o.ScrubRate > 0 {
+		return environment.GetTransferTime(size, o.ScrubRate)
+	}
+	return min(environment.GetTransferTime(size, MinScrubRate), maxScrubPassTime/time.Duration(objectCount))
+}

@@ -1,0 +1,229 @@
+package repair
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/net/hedge"
+	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/environment"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/read"
+	"github.com/pilgrim-cloud/declog/internal/store/erasure"
+	"github.com/pilgrim-cloud/declog/internal/store/objectstore"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+const (
+	// MaxActiveVerifications is also the number of fingerprints that a validator computes for one peer at a time.
+	MaxActiveVerifications = 2
+	// maxCodewordAttempts subsets of the fingerprints are tried after each answer.
+	maxCodewordAttempts = 64
+)
+
+var (
+	errForgedObject = fmt.Errorf("%w: it has a valid checksum, but not this validator's shard", objectstore.ErrCorruptObject)
+	errUnprovable   = errors.New("too few validators have verified objects with consistent fingerprints")
+	errProofDelayed = errors.New("the fingerprints are not available yet")
+)
+
+// verifier proves that an object that another validator may have written is this validator's shard.
+// Units have Merkle proofs. Bundles have none, so the fingerprint of their rows must extend the codeword of the peers'
+// fingerprints. journal/decisions/shard-adoption.md has the soundness argument.
+type verifier struct {
+	env       *environment.Environment
+	inspector *inspector
+	fetcher   *read.Fetcher
+	holdings  *holdings
+	// secrets is unpredictable for other validators.
+	secrets *rand.ChaCha8
+	// firstOwnEpoch is the epoch since which this validator has had its index. The segments of earlier epochs are inherited.
+	firstOwnEpoch uint64
+	// The segments below inheritedEnd are known to be inherited.
+	inheritedEnd uint64
+}
+
+func newVerifier(inspector *inspector, fetcher *read.Fetcher, holdings *holdings) *verifier {
+	env := inspector.env
+	v := &verifier{env: env, inspector: inspector, fetcher: fetcher, holdings: holdings, secrets: rand.NewChaCha8(env.SecretSeed)}
+	name := env.Log.ListPeers()[env.Self].GetName()
+	for v.firstOwnEpoch = env.Log.GetEpoch(); v.firstOwnEpoch > genesis.Epoch; v.firstOwnEpoch-- {
+		if index, wasMember := env.Log.FindEpoch(v.firstOwnEpoch - 1).FindValidatorByName(name); !wasMember || index != env.Self {
+			break
+		}
+	}
+	return v
+}
+
+// isInherited also raises inheritedEnd.
+func (v *verifier) isInherited(segment *pb.Segment) bool {
+	if segment.GetEpoch() < v.firstOwnEpoch {
+		v.inheritedEnd = max(v.inheritedEnd, segment.GetNumber()+1)
+	}
+	return segment.GetNumber() < v.inheritedEnd
+}
+
+// drawSample selects so few objects for another proof that a validator reads less for its peers' samples than for its scrub.
+func (v *verifier) drawSample() bool {
+	return rand.New(v.secrets).IntN(v.env.Log.Committee.GetSize()) == 0
+}
+
+// proveObject is inspector.checkObject, and for an inherited segment also passes done an error unless the object is proven.
+func (v *verifier) proveObject(number uint64, done func(*pb.Segment, error)) {
+	v.inspector.findSegment(number, func(segment *pb.Segment, layout format.Layout, err error) {
+		switch {
+		case err != nil:
+			done(nil, err)
+		case !v.isInherited(segment):
+			v.inspector.checkObject(number, done)
+		default:
+			read.Run(v.inspector.readers, func(r *read.Reader) (*pb.SegmentHeader, error) { return r.LoadHeader(segment) }, func(header *pb.SegmentHeader, err error) {
+				if err != nil {
+					done(nil, err)
+				} else {
+					v.proveRows(segment, layout, header, func(err error) { done(segment, err) })
+				}
+			})
+		}
+	})
+}
+
+// proveRows reveals the seed only after it has read the object.
+func (v *verifier) proveRows(segment *pb.Segment, layout format.Layout, header *pb.SegmentHeader, done func(error)) {
+	withheld, isLocated := v.env.ListWithheldRows(segment.GetNumber())
+	if !isLocated {
+		done(errProofDelayed)
+		return
+	}
+	var seed [32]byte
+	_, _ = v.secrets.Read(seed[:]) // ChaCha8.Read never fails.
+	request := &pb.SegmentReadRequest{
+		Number: segment.GetNumber(), HeaderRoot: format.GetHeaderRoot(segment), ShardCount: segment.GetShardCount(),
+		Offset: layout.GetRowsSize(segment), Length: erasure.FingerprintSize, FingerprintSeed: seed[:], IsRepair: true,
+	}
+	var own []byte
+	v.inspector.runRead(segment.GetNumber(), func() error {
+		object, err := v.inspector.loadObject(segment, layout)
+		if err != nil {
+			return err
+		}
+		var unitRows []format.NumberRange
+		for _, extent := range format.ListUnits(segment, header) {
+			row := layout.LocateUnitRow(extent)
+			if _, err := layout.OpenUnitRow(extent.GetEncoding(), object[row.First:row.End], layout.ShardIndex); err != nil {
+				return errForgedObject
+			}
+			unitRows = append(unitRows, row)
+		}
+		bundleRows := format.NumberSet{{End: layout.GetRowsSize(segment)}}.Subtract(withheld.AddRanges(unitRows...))
+		request.FingerprintRanges, own = bundleRows.EncodeRanges(), computeFingerprint(seed, object, bundleRows)
+		return nil
+	}, func(err error) {
+		if err != nil || len(request.GetFingerprintRanges()) == 0 {
+			done(err)
+			return
+		}
+		v.fetchFingerprint(request, layout, func(expected []byte, err error) {
+			if err == nil && !bytes.Equal(own, expected) {
+				err = errForgedObject
+			}
+			done(err)
+		})
+	})
+}
+
+// computeFingerprint overwrites object.
+func computeFingerprint(seed [32]byte, object []byte, ranges format.NumberSet) []byte {
+	selected := object[:0]
+	for _, byteRange := range ranges {
+		selected = append(selected, object[byteRange.First:byteRange.End]...)
+	}
+	return erasure.ComputeFingerprint(seed, selected)
+}
+
+// fetchFingerprint passes done the fingerprint that this validator's shard must have.
+func (v *verifier) fetchFingerprint(request *pb.SegmentReadRequest, layout format.Layout, done func([]byte, error)) {
+	shards, liarCount := genesis.NewShardLayout(layout.GetShardCount()), v.env.Log.ByzantineCount
+	answers := map[int][]byte{}
+	var expected []byte
+	query := &hedge.Request[*pb.SegmentReadResponse]{Sources: v.fetcher.ListOtherMembers(), MissingCount: shards.DataCount + liarCount}
+	query.Verify = func(peer int, response *pb.SegmentReadResponse, report func(bool)) {
+		isWellFormed := len(response.GetData()) == erasure.FingerprintSize
+		if isWellFormed {
+			answers[peer] = response.GetData()
+		}
+		if !isWellFormed || query.MissingCount > 1 {
+			report(isWellFormed)
+			return
+		}
+		received, random := maps.Clone(answers), rand.New(rand.NewPCG(v.secrets.Uint64(), 0))
+		var derived []byte
+		v.env.Scheduler.RunJob(runloop.PoolArchive, func() { derived = deriveFingerprint(layout, received, liarCount, random) }, func() {
+			if derived != nil {
+				expected = derived
+			} else {
+				query.SpareCount = v.fetcher.PeerCount
+			}
+			report(derived != nil)
+		})
+	}
+	query.Done = func(bool) {
+		hasFewAnswers := shards.CountTolerableLosses(slices.Collect(maps.Keys(answers))) < liarCount
+		switch {
+		case expected != nil:
+			done(expected, nil)
+		case hasFewAnswers && v.holdings.countSpareHolders(format.MakeRangeOf(request.GetNumber())) >= 2*liarCount: // Enough honest holders remain.
+			done(nil, errProofDelayed)
+		default:
+			done(nil, errUnprovable)
+		}
+	}
+	request.RequestId = v.fetcher.AllocateRequestID()
+	v.fetcher.StartQuery(request, query)
+}
+
+// deriveFingerprint returns the element at layout.ShardIndex of a codeword that agrees with so many answers, by
+// validator, that they determine it without any liarCount of them. It returns nil if it finds none.
+func deriveFingerprint(layout format.Layout, answers map[int][]byte, liarCount int, random *rand.Rand) []byte {
+	shards, validators := genesis.NewShardLayout(layout.GetShardCount()), slices.Sorted(maps.Keys(answers))
+	for range maxCodewordAttempts {
+		var rows []read.ReceivedRow
+		for _, position := range random.Perm(len(validators)) {
+			rows = append(rows, read.ReceivedRow{ShardIndex: shards.GetShardIndex(validators[position]), Data: answers[validators[position]]})
+		}
+		codeword := read.SelectRows(layout.Coder, rows)
+		if layout.CompleteRows(codeword) != nil {
+			return nil
+		}
+		agreeing := slices.DeleteFunc(slices.Clone(validators), func(validator int) bool {
+			return !bytes.Equal(answers[validator], codeword[shards.GetShardIndex(validator)])
+		})
+		if shards.CountTolerableLosses(agreeing) >= liarCount {
+			return codeword[layout.ShardIndex]
+		}
+	}
+	return nil
+}
+
+// ServeFingerprint answers a request with fingerprint_seed. It passes done the fingerprint, or nil, and the bytes that it has read.
+// A fingerprint of a few bytes reveals them, so it must cover no redacted bundle.
+func (r *Repairer) ServeFingerprint(request *pb.SegmentReadRequest, done func(fingerprint []byte, readBytes int)) {
+	env, number := r.env, request.GetNumber()
+	isVerified := r.Reconciler.getHeld().Contains(number) && r.Losses.hasAllRows(number)
+	var fingerprint, object []byte
+	env.Scheduler.RunJob(runloop.PoolArchive, func() {
+		ranges := format.DecodeSet(request.GetFingerprintRanges())
+		if withheld, _ := env.ListWithheldRows(number); !isVerified || len(request.GetFingerprintSeed()) != 32 || !ranges.Intersect(withheld).IsEmpty() {
+			return
+		}
+		object, _ = env.Bucket.Get(format.FormatObjectKey(env.Log.ID, number, request.GetHeaderRoot(), environment.GetShardIndex(env.Self, request.GetShardCount())))
+		if format.HasValidChecksum(object) && ranges.GetBounds().End <= uint64(len(object)) {
+			fingerprint = computeFingerprint([32]byte(request.GetFingerprintSeed()), object, ranges)
+		}
+	}, func() { done(fingerprint, len(object)) })
+}
