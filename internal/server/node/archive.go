@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"runtime"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -47,6 +48,7 @@ func (c *ArchiveConfig) resolvePaths(baseDirectory string) {
 func (c *ArchiveConfig) getOptions() archive.Options {
 	return archive.Options{
 		ScrubInterval: time.Duration(c.ScrubIntervalSeconds) * time.Second, ScrubRate: c.ScrubBytesPerSecond, RepairRate: c.RepairBytesPerSecond,
+		RepairCoreCount: runtime.GOMAXPROCS(0) / 4,
 	}
 }
 
