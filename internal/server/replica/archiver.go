@@ -35,10 +35,14 @@ type archiverConfig struct {
 }
 
 func newArchiveConfig(config Config) archive.Config {
+	var seed signing.Digest
+	if config.Signer != nil { // A departed validator has none, and verifies nothing. Peers know the nonce, but never see this signature.
+		seed = signing.Hash("archive-seed", config.Signer.Sign(signing.Hash("archive-seed", config.Nonce[:])))
+	}
 	return archive.Config{
 		Options: config.ArchiveOptions, Log: config.Log, Self: config.Self, Scheduler: config.Scheduler,
 		Network: config.Network, Store: config.Store, Bucket: config.Bucket, Nonce: config.Nonce, Logger: config.Logger,
-		SecretSeed: signing.Hash("archive-seed", config.Signer.Sign(signing.Hash("archive-seed", config.Nonce[:]))),
+		SecretSeed: seed,
 	}
 }
 

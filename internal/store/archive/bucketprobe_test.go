@@ -44,13 +44,14 @@ func TestLossDuringARebuildWithADeferredSegmentIsRepaired(t *testing.T) {
 	holder, env := v.cluster.nodes[1], v.services[1].env
 	expected, isLostAgain := holder.readBucket("-shard-"), false
 	keys := slices.Sorted(maps.Keys(expected))
+	slices.Reverse(keys) // This is the order of the rebuilds.
 	v.services[1].repairer.Reconciler.Scrub.DueAt = time.Hour
 	env.Bucket = putHookBucket{env.Bucket, func(key string) error {
 		switch {
 		case isLostAgain:
 		case key == keys[0]:
 			return errors.New("503 SlowDown")
-		case key == keys[len(keys)-1]:
+		case slices.Contains(keys, key) && len(holder.readBucket("-shard-")) == len(keys)-2: // Only keys[0] follows.
 			isLostAgain = true
 			holder.eraseBucket()
 		}
@@ -68,14 +69,17 @@ func TestRollbackDuringARebuildThatKeepsTheFirstObjectIsRepaired(t *testing.T) {
 	v := newDispersedCluster(t, 4)
 	holder, service := v.cluster.nodes[1], v.services[1]
 	expected, isRolledBack := holder.readBucket("-shard-"), false
-	keys := slices.Sorted(maps.Keys(expected))
+	var uploadedKeys []string
 	service.repairer.Reconciler.Scrub.DueAt = time.Hour
 	service.env.Bucket = putHookBucket{service.env.Bucket, func(key string) error {
-		if isRolledBack || key != keys[len(keys)-1] {
+		if expected[key] != "" {
+			uploadedKeys = append(uploadedKeys, key)
+		}
+		if isRolledBack || len(uploadedKeys) < len(expected) {
 			return nil
 		}
 		isRolledBack = true
-		return holder.bucket.Delete(keys[len(keys)-2])
+		return holder.bucket.Delete(uploadedKeys[len(uploadedKeys)-2])
 	}}
 	holder.eraseBucket()
 	for deadline := v.now + time.Minute; (!isRolledBack || !service.IsComplete()) && v.now < deadline; {
@@ -106,7 +110,7 @@ func TestFailedReadBackOfTheLastRebuiltObjectLeavesNoError(t *testing.T) {
 	t.Parallel()
 	v := newDispersedCluster(t, 4)
 	holder, service := v.cluster.nodes[1], v.services[1]
-	bucket := &readBackFailingBucket{Bucket: service.env.Bucket, key: slices.Max(slices.Collect(maps.Keys(holder.readBucket("-shard-"))))}
+	bucket := &readBackFailingBucket{Bucket: service.env.Bucket, key: slices.Min(slices.Collect(maps.Keys(holder.readBucket("-shard-"))))}
 	service.env.Bucket = bucket
 	holder.eraseBucket()
 	if v.advanceFor(time.Minute); !bucket.hasFailed || service.getBucketError() != nil {

@@ -150,3 +150,17 @@ func TestRebuildKeepsTheStoredRowOfALostBundle(t *testing.T) {
 		t.Error("the rebuilt objects of validator 1 differ from its original ones")
 	}
 }
+
+func TestLostEntriesOmitThoseBetweenTwoLosses(t *testing.T) {
+	t.Parallel()
+	v := newSealedCluster(t, 4, 40).restoreOldCopies(3)
+	for _, n := range v.cluster.nodes[1:] {
+		_, shard := n.generator.coder.EncodeShard(n.makeEvidence(1), n.index)
+		n.store.AppendShard(shard)
+	}
+	v.advanceFor(time.Minute)
+	v.restartServices((*Service).GetProgress)
+	if lost := format.DecodeSet(v.services[1].GetStatus().GetLostEntries()); lost.CountNumbers() != 2 || lost.Contains(1) {
+		t.Errorf("lost_entries is %v, expected the entries 0 and 2", lost)
+	}
+}

@@ -1484,9 +1484,11 @@ type ArchiveStatus struct {
 	// Sealed segments whose object this validator has adopted and not yet verified. They do not count in least_redundancy.
 	UnverifiedSegments uint64 `protobuf:"varint,50,opt,name=unverified_segments,json=unverifiedSegments,proto3" json:"unverified_segments,omitempty"`
 	// The entries of lost_evidence. Beyond 4,096 ranges, the closest are joined.
-	LostEntries   []*IndexRange `protobuf:"bytes,51,rep,name=lost_entries,json=lostEntries,proto3" json:"lost_entries,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LostEntries []*IndexRange `protobuf:"bytes,51,rep,name=lost_entries,json=lostEntries,proto3" json:"lost_entries,omitempty"`
+	// The departed validators that have not told this run of the validator that they have dispersed all their rationales.
+	UnfinishedDepartures []string `protobuf:"bytes,52,rep,name=unfinished_departures,json=unfinishedDepartures,proto3" json:"unfinished_departures,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ArchiveStatus) Reset() {
@@ -1634,6 +1636,13 @@ func (x *ArchiveStatus) GetUnverifiedSegments() uint64 {
 func (x *ArchiveStatus) GetLostEntries() []*IndexRange {
 	if x != nil {
 		return x.LostEntries
+	}
+	return nil
+}
+
+func (x *ArchiveStatus) GetUnfinishedDepartures() []string {
+	if x != nil {
+		return x.UnfinishedDepartures
 	}
 	return nil
 }
@@ -1913,7 +1922,7 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\bHoldings\x12@\n" +
 	"\x10missing_segments\x18\x01 \x03(\v2\x15.declog.v1.IndexRangeR\x0fmissingSegments\x12>\n" +
 	"\x0fmissing_entries\x18\x02 \x01(\v2\x15.declog.v1.IndexRangeR\x0emissingEntries\x128\n" +
-	"\x18has_converted_rationales\x18\x03 \x01(\bR\x16hasConvertedRationales\"\xa2\x06\n" +
+	"\x18has_converted_rationales\x18\x03 \x01(\bR\x16hasConvertedRationales\"\xd7\x06\n" +
 	"\rArchiveStatus\x12'\n" +
 	"\x0fsealed_segments\x18\x01 \x01(\x04R\x0esealedSegments\x12&\n" +
 	"\x0fsealed_log_size\x18\x02 \x01(\x04R\rsealedLogSize\x120\n" +
@@ -1934,7 +1943,8 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\x13unconverted_entries\x18\" \x01(\x04R\x12unconvertedEntries\x125\n" +
 	"\x16unconverted_validators\x18# \x03(\tR\x15unconvertedValidators\x12/\n" +
 	"\x13unverified_segments\x182 \x01(\x04R\x12unverifiedSegments\x128\n" +
-	"\flost_entries\x183 \x03(\v2\x15.declog.v1.IndexRangeR\vlostEntriesB\x13\n" +
+	"\flost_entries\x183 \x03(\v2\x15.declog.v1.IndexRangeR\vlostEntries\x123\n" +
+	"\x15unfinished_departures\x184 \x03(\tR\x14unfinishedDeparturesB\x13\n" +
 	"\x11_least_redundancyJ\x04\b \x10!J\x04\b!\x10\"\"\xe1\x03\n" +
 	"\vSearchQuery\x12\x1f\n" +
 	"\vproposal_id\x18\x01 \x01(\fR\n" +

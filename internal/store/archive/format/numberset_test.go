@@ -9,8 +9,8 @@ import (
 
 func TestNumberSetMatchesABitmap(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	var set NumberSet
-	var bitmap uint64
+	var set, earlier NumberSet
+	var bitmap, earlierBitmap uint64
 	for range 10_000 {
 		first := 2 + random.Uint64N(54)
 		changed, mask := NumberRange{first, first + random.Uint64N(8) - 2}, uint64(0)
@@ -21,6 +21,12 @@ func TestNumberSetMatchesABitmap(t *testing.T) {
 			set, bitmap = set.AddRanges(changed), bitmap|mask
 		} else {
 			set, bitmap = set.RemoveRange(changed), bitmap&^mask
+		}
+		if random.IntN(30) == 0 {
+			earlier, earlierBitmap = set, bitmap
+		}
+		if common := set.Intersect(earlier); common.CountNumbers() != uint64(bits.OnesCount64(bitmap&earlierBitmap)) || !slices.Equal(common, earlier.Intersect(set)) {
+			t.Fatalf("the intersection of %v and %v is %v", set, earlier, common)
 		}
 		limited := set.LimitRanges(3)
 		for number := range uint64(64) {

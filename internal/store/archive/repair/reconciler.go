@@ -271,6 +271,9 @@ func (r *reconciler) verifySegment(number uint64, done func(time.Duration)) {
 		switch {
 		case err == nil:
 			r.unverified = r.unverified.RemoveNumber(number)
+		case errors.Is(err, errForgedObject):
+			r.env.Logger.Error("an adopted object is wrong and will be rebuilt", "segment", number, "error", err)
+			fallthrough
 		case errors.Is(err, errUnprovable):
 			r.restoreObject(segment, finish)
 			return

@@ -53,7 +53,8 @@ func (r *reconciler) scrubSegment(number uint64, done func(time.Duration)) {
 		if segment != nil {
 			r.reportReadFailure(number, err)
 		}
-		if errors.Is(err, errForgedObject) { // Another writer has replaced an object after its verification.
+		if errors.Is(err, errForgedObject) {
+			r.env.Logger.Error("another writer has replaced an object; verifying all adopted objects again", "segment", number)
 			r.AddSkipped(r.getStoredSegments())
 		}
 		r.paceTask(&s.task, segment)

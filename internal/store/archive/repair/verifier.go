@@ -3,7 +3,6 @@ package repair
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -15,7 +14,6 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/read"
 	"github.com/pilgrim-cloud/declog/internal/store/erasure"
-	"github.com/pilgrim-cloud/declog/internal/store/objectstore"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -27,7 +25,7 @@ const (
 )
 
 var (
-	errForgedObject = fmt.Errorf("%w: it has a valid checksum, but not this validator's shard", objectstore.ErrCorruptObject)
+	errForgedObject = errors.New("the object has a valid checksum, but is not this validator's shard")
 	errUnprovable   = errors.New("too few validators have verified objects with consistent fingerprints")
 	errProofDelayed = errors.New("the fingerprints are not available yet")
 )
