@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -79,23 +80,48 @@ func (s Survey) findStoppedAfterHandover() (stopped validatorset.Set) {
 // checkConversion refuses the removal of a validator that may have the only copy of rationales from before protocol version 4.
 func (s Survey) checkConversion(next *genesis.Log) error {
 	for index, validator := range s.Epoch.Validators {
-		name, recordCount := validator.GetName(), 0
+		name := validator.GetName()
 		if _, isContinuing := next.FindValidatorByName(name); isContinuing {
 			continue
 		}
 		if entryCount := s.Statuses[index].GetArchive().GetUnconvertedEntries(); entryCount > 0 {
 			return fmt.Errorf("the removal of %s could lose rationales: it has yet to convert those of %d entries from before the upgrade", name, entryCount)
 		}
-		for _, status := range s.Statuses {
-			if status != nil && !slices.Contains(status.GetArchive().GetUnconvertedValidators(), name) {
-				recordCount++
-			}
-		}
+		recordCount := s.countOmissions(name, (*pb.ArchiveStatus).GetUnconvertedValidators)
 		if recordCount <= s.Epoch.ByzantineCount {
 			return fmt.Errorf("the removal of %s could lose rationales: it has not reported that it converted those from before the upgrade, so start it if its data exists", name)
 		}
 	}
 	return nil
+}
+
+// checkVerification refuses a change that would rely on adopted objects that are not verified.
+func (s Survey) checkVerification(current, next *genesis.Log, incomplete validatorset.Set) error {
+	var verifying validatorset.Set
+	for index, status := range s.Statuses {
+		if status.GetArchive().GetUnverifiedSegments() > 0 {
+			verifying.Add(index)
+		}
+	}
+	if err := current.CheckRedundancy(next, incomplete.Union(verifying)); err != nil {
+		return fmt.Errorf("the validators %q have not verified the objects that they adopted: %w", s.ListNames(verifying), err)
+	}
+	return nil
+}
+
+// HasFinishedDeparture reports whether more than f validators know that a departed one has dispersed all its rationales.
+func (s Survey) HasFinishedDeparture(name string) bool {
+	return s.countOmissions(name, (*pb.ArchiveStatus).GetUnfinishedDepartures) > s.Epoch.ByzantineCount
+}
+
+// countOmissions counts the statuses in which listNames lacks name.
+func (s Survey) countOmissions(name string, listNames func(*pb.ArchiveStatus) []string) (count int) {
+	for _, status := range s.Statuses {
+		if status != nil && !slices.Contains(listNames(status.GetArchive()), name) {
+			count++
+		}
+	}
+	return count
 }
 
 // ListNames returns the names of some of the validators.
@@ -196,6 +222,6 @@ func (c *Client) WaitUntilSafeToChange(ctx context.Context, current, next *genes
 		if err != nil {
 			return fmt.Errorf("the validators %q are unreachable or lack history: %w", survey.ListNames(incomplete), err)
 		}
-		return survey.checkConversion(next)
+		return cmp.Or(survey.checkVerification(current, next, incomplete), survey.checkConversion(next))
 	})
 }

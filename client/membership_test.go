@@ -8,6 +8,7 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
 func (v *mockValidator) GetStatus(ctx context.Context, request *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
@@ -52,6 +53,21 @@ func TestRemovalNeedsMoreThanFRecordsOfTheConversion(t *testing.T) {
 		}
 		if err := survey.checkConversion(next); (err == nil) != test.isAllowed || survey.checkConversion(current) != nil {
 			t.Errorf("%+v: the removal has error %v, and a change without one has error %v", test, err, survey.checkConversion(current))
+		}
+	}
+}
+
+func TestUnverifiedValidatorsCountAsDepartingInAChange(t *testing.T) {
+	current := genesistest.New(16, signing.Ed25519Verifier{})
+	next, _ := current.ReplaceValidator(15, 16, 10)
+	limit := current.Log.Committee.GetFaultTolerance() - current.Log.ByzantineCount
+	for verifyingCount, isAllowed := range map[int]bool{limit - 1: true, limit: false} {
+		survey := Survey{Epoch: current.Log, Statuses: make([]*pb.GetStatusResponse, 16)}
+		for index := range verifyingCount {
+			survey.Statuses[index] = &pb.GetStatusResponse{Archive: &pb.ArchiveStatus{UnverifiedSegments: 1}}
+		}
+		if err := survey.checkVerification(current.Log, next.Log, validatorset.Set{}); (err == nil) != isAllowed {
+			t.Errorf("with %d unverified validators the replacement has error %v, expected it to be allowed: %t", verifyingCount, err, isAllowed)
 		}
 	}
 }

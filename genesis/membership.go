@@ -43,7 +43,7 @@ func (l *Log) DeriveEpoch(configuration *pb.Configuration, members []*pb.Member)
 			return nil, fmt.Errorf("validator %q: %w", member.GetValidator().GetName(), err)
 		}
 	}
-	if err := l.checkRedundancy(next, validatorset.Set{}); err != nil {
+	if err := l.CheckRedundancy(next, validatorset.Set{}); err != nil {
 		return nil, err
 	}
 	return next, nil

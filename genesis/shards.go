@@ -51,7 +51,7 @@ func (l *Log) CheckHandover(next *Log, incomplete validatorset.Set) error {
 	if quorumSize := next.Committee.GetQuorumSize(); unchangedCount < quorumSize {
 		return fmt.Errorf("%d working validators keep their key and address, but the next committee needs %d to order blocks", unchangedCount, quorumSize)
 	}
-	return l.checkRedundancy(next, incomplete)
+	return l.CheckRedundancy(next, incomplete)
 }
 
 // FindJoinedValidators returns the validators that the previous epoch did not have at their index: new ones, and those
@@ -88,9 +88,9 @@ func (l *Log) CheckJoinedValidators(next *Log, incomplete validatorset.Set) erro
 	return nil
 }
 
-// checkRedundancy refuses a committee that could not keep the data of earlier epochs. It counts neither on the
+// CheckRedundancy refuses a committee that could not keep the data of earlier epochs. It counts neither on the
 // incomplete validators nor on the departing ones, whose disks or keys may be the reason for the change.
-func (l *Log) checkRedundancy(next *Log, incomplete validatorset.Set) error {
+func (l *Log) CheckRedundancy(next *Log, incomplete validatorset.Set) error {
 	var all, continuing []int
 	for index, validator := range next.Validators {
 		all = append(all, index)

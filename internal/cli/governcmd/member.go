@@ -3,6 +3,7 @@ package governcmd
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -100,28 +101,48 @@ func newHandoverCommand(app *console.Application) *cobra.Command {
 func waitForHandover(ctx context.Context, app *console.Application, cluster *client.Client, epoch uint64) error {
 	bar := app.NewProgressBar("shards")
 	var totalCount uint64
+	var lastSurvey client.Survey
 	err := cluster.WaitForHandover(ctx, epoch, func(survey client.Survey, incomplete validatorset.Set) {
 		var missingCount uint64
 		for index := range incomplete.All() {
-			missingCount += survey.Statuses[index].GetMissingShards()
+			missingCount += survey.Statuses[index].GetMissingShards() + survey.Statuses[index].GetArchive().GetMissingSegments()
 		}
-		totalCount = max(totalCount, missingCount)
+		totalCount, lastSurvey = max(totalCount, missingCount), survey
 		bar.ShowCount(totalCount-missingCount, totalCount)
 	})
 	if bar.Clear(); err != nil {
 		return &console.ExitError{Code: console.ExitFailure, Err: fmt.Errorf("the handover is not complete: %w", err)}
 	}
-	latest := cluster.GetLatestEpoch()
-	departed := []string{}
+	return printHandover(app, lastSurvey)
+}
+
+func printHandover(app *console.Application, survey client.Survey) error {
+	latest, departed, unfinished, verifying := survey.Epoch, []string{}, []string{}, []string{}
 	for _, validator := range latest.ListPeers()[len(latest.Validators):] {
-		departed = append(departed, validator.GetName())
+		if departed = append(departed, validator.GetName()); !survey.HasFinishedDeparture(validator.GetName()) {
+			unfinished = append(unfinished, validator.GetName())
+		}
+	}
+	for _, status := range survey.Statuses {
+		if status.GetArchive().GetUnverifiedSegments() > 0 {
+			verifying = append(verifying, status.GetValidator())
+		}
 	}
 	if app.JSONOutput {
-		return app.PrintJSON(map[string]any{"epoch": latest.GetEpoch(), "validators": len(latest.Validators), "departed": departed})
+		return app.PrintJSON(map[string]any{
+			"epoch": latest.GetEpoch(), "validators": len(latest.Validators), "departed": departed, "unfinished_departures": unfinished, "verifying": verifying,
+		})
 	}
 	app.PrintText("all %d validators of epoch %d report a complete history", len(latest.Validators), latest.GetEpoch())
+	for _, name := range verifying {
+		app.PrintText("%s is verifying the objects that it adopted, which add no redundancy until then", console.EscapeText(name))
+	}
 	for _, name := range departed {
-		app.PrintText("%s can be shut down", console.EscapeText(name))
+		if slices.Contains(unfinished, name) {
+			app.PrintText("warning: %s has not handed over its last rationales; start it once if its disk is intact", console.EscapeText(name))
+		} else {
+			app.PrintText("%s can be shut down", console.EscapeText(name))
+		}
 	}
 	return nil
 }

@@ -72,6 +72,46 @@ var mutants = []mutant{
 		"./governance", "TestCommitteeCannotShrinkBelowItsEarlierShardCounts", "expected a refusal",
 	},
 	{
+		"an unverified object adds no redundancy",
+		[]patch{{"internal/store/archive/repair/repairer.go", "r.GetDamagedSegments().AddRanges(r.Reconciler.unverified...)", "r.GetDamagedSegments()"}},
+		"./internal/store/archive", "TestAdoptedObjectsCountOnlyOnceVerified", "expected least_redundancy 1",
+	},
+	{
+		"an adopted object needs the fingerprint of its shard",
+		[]patch{{"internal/store/archive/repair/verifier.go", "!bytes.Equal(own, expected)", "len(own) != len(expected)"}},
+		"./internal/store/archive", "TestForgedAndAbsentObjectsOfAPredecessorAreRebuilt", "has the original objects: false",
+	},
+	{
+		"an adopted object needs the proof of each unit",
+		[]patch{{"internal/store/archive/repair/verifier.go", "layout.ShardIndex); err != nil", "layout.ShardIndex); err != nil && false"}},
+		"./internal/store/archive", "TestForgedAndAbsentObjectsOfAPredecessorAreRebuilt", "has the original objects: false",
+	},
+	{
+		"fingerprints determine a codeword without f of them",
+		[]patch{{"internal/store/archive/repair/verifier.go", ", v.env.Log.ByzantineCount", ", 0"}},
+		"./internal/store/archive", "TestCollusionVerifiesNoForgedObject", "counts as verified with a lying peer",
+	},
+	{
+		"only a verified object gives a fingerprint",
+		[]patch{{"internal/store/archive/repair/verifier.go", "getHeld()", "getPresent()"}},
+		"./internal/store/archive", "TestCollusionVerifiesNoForgedObject", "counts as verified with lying predecessors",
+	},
+	{
+		"a fingerprint covers no redacted bundle",
+		[]patch{{"internal/store/archive/repair/verifier.go", "ranges.Intersect(withheld)", "ranges.Intersect(withheld[:0])"}},
+		"./internal/store/archive", "TestFingerprintCoversNoRedactedByte", "has 16 bytes, expected 0",
+	},
+	{
+		"each rebuilt object is read after the next upload",
+		[]patch{{"internal/store/archive/repair/bucketprobe.go", "p.superseded.AddRanges(p.lastRebuilt)", "p.superseded.AddRanges()"}},
+		"./internal/store/archive", "TestRollbackDuringARebuildThatKeepsTheFirstObjectIsRepaired", "IsComplete is true",
+	},
+	{
+		"a membership change relies on no unverified object",
+		[]patch{{"client/membership.go", "incomplete.Union(verifying)", "incomplete"}},
+		"./client", "TestUnverifiedValidatorsCountAsDepartingInAChange", "has error <nil>",
+	},
+	{
 		"a removal needs more than f records of the conversion",
 		[]patch{{"client/membership.go", "recordCount <= s.Epoch.ByzantineCount", "recordCount < s.Epoch.ByzantineCount"}},
 		"./client", "TestRemovalNeedsMoreThanFRecordsOfTheConversion", "the removal has error <nil>",

@@ -58,11 +58,11 @@ type manifestSource interface {
 	SurveyValidators(context.Context) client.Survey
 }
 
-// isReportedLost reports whether more than f validators have index in their range of lost evidence.
+// isReportedLost reports whether more than f validators have index among their lost entries.
 func isReportedLost(survey client.Survey, index uint64) bool {
 	reportCount := 0
 	for _, status := range survey.Statuses {
-		if lost := status.GetArchive().GetLostEvidence(); lost.GetFirst() <= index && index < lost.GetEnd() {
+		if slices.ContainsFunc(status.GetArchive().GetLostEntries(), func(lost *pb.IndexRange) bool { return lost.GetFirst() <= index && index < lost.GetEnd() }) {
 			reportCount++
 		}
 	}

@@ -21,7 +21,7 @@ func (unreadableManifests) GetManifest(context.Context, *verify.Decision) (*pb.M
 func (u unreadableManifests) SurveyValidators(context.Context) client.Survey {
 	survey := client.Survey{Epoch: &genesis.Log{ByzantineCount: 1}, Statuses: make([]*pb.GetStatusResponse, 4)}
 	for index := range u.reportCount {
-		survey.Statuses[index] = &pb.GetStatusResponse{Archive: &pb.ArchiveStatus{LostEvidence: &pb.IndexRange{First: 3, End: 4}}}
+		survey.Statuses[index] = &pb.GetStatusResponse{Archive: &pb.ArchiveStatus{LostEntries: []*pb.IndexRange{{First: 3, End: 4}}}}
 	}
 	return survey
 }

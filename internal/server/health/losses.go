@@ -3,12 +3,21 @@ package health
 import (
 	"fmt"
 	"math"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 // IndexRange is a half-open range of entries.
 type IndexRange struct {
 	First uint64 `json:"first"`
 	End   uint64 `json:"end"`
+}
+
+func convertRanges(encoded []*pb.IndexRange) (ranges []IndexRange) {
+	for _, indexes := range encoded {
+		ranges = append(ranges, IndexRange{indexes.GetFirst(), indexes.GetEnd()})
+	}
+	return ranges
 }
 
 // listLossWarnings has a warning if more than f validators have archived evidence as lost.
@@ -22,5 +31,5 @@ func (c *Cluster) listLossWarnings() []string {
 	if reportCount <= c.Log.ByzantineCount {
 		return nil
 	}
-	return []string{fmt.Sprintf("evidence is lost among the entries %d to %d; the logs of %d validators name each entry", lost.First, lost.End-1, reportCount)}
+	return []string{fmt.Sprintf("evidence is lost among the entries %d to %d; archive.lost_entries of %d validators lists them", lost.First, lost.End-1, reportCount)}
 }

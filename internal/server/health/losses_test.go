@@ -20,3 +20,11 @@ func TestLostEvidenceNeedsMoreThanFReports(t *testing.T) {
 		}
 	}
 }
+
+func TestHistoryWithLostEvidenceIsNotComplete(t *testing.T) {
+	status := &pb.GetStatusResponse{Ready: true, HistoryComplete: true, Archive: &pb.ArchiveStatus{LostEntries: []*pb.IndexRange{{First: 3, End: 4}, {First: 7, End: 8}}}}
+	cluster := &Cluster{Log: genesistest.New(4, signing.Ed25519Verifier{}).Log, Endpoints: []Endpoint{{Status: status}}}
+	if actual := Summarize(cluster).Validators[0]; actual.HistoryComplete || !slices.Equal(actual.Archive.LostEntries, []IndexRange{{3, 4}, {7, 8}}) {
+		t.Errorf("the summary is %+v, expected an incomplete history that lacks the entries 3 and 7", actual)
+	}
+}

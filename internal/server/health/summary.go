@@ -66,6 +66,7 @@ type ArchiveStatus struct {
 	FirstRetainedIndex uint64 `json:"first_retained_index"`
 	FirstHotIndex      uint64 `json:"first_hot_index"`
 	MissingSegments    uint64 `json:"missing_segments"`
+	UnverifiedSegments uint64 `json:"unverified_segments"`
 	UnconvertedEntries uint64 `json:"unconverted_entries"`
 	HotBytes           uint64 `json:"hot_bytes"`
 	HotWindowBytes     uint64 `json:"hot_window_bytes"`
@@ -78,6 +79,8 @@ type ArchiveStatus struct {
 	UnconvertedValidators []string `json:"unconverted_validators,omitempty"`
 	// LostEvidence contains the entries whose evidence the validator has archived as lost.
 	LostEvidence IndexRange `json:"lost_evidence,omitzero"`
+	// LostEntries has exactly those entries.
+	LostEntries []IndexRange `json:"lost_entries,omitempty"`
 }
 
 func convertArchiveStatus(status *pb.ArchiveStatus) ArchiveStatus {
@@ -86,7 +89,7 @@ func convertArchiveStatus(status *pb.ArchiveStatus) ArchiveStatus {
 	}
 	return ArchiveStatus{
 		SealedLogSize: status.SealedLogSize, FirstRetainedIndex: status.FirstRetainedIndex, FirstHotIndex: status.FirstHotIndex,
-		MissingSegments:    status.MissingSegments,
+		MissingSegments: status.MissingSegments, UnverifiedSegments: status.UnverifiedSegments, LostEntries: convertRanges(status.LostEntries),
 		UnconvertedEntries: status.UnconvertedEntries, UnconvertedValidators: status.UnconvertedValidators,
 		LostEvidence: IndexRange{status.LostEvidence.GetFirst(), status.LostEvidence.GetEnd()},
 		HotBytes:     status.HotBytes, HotWindowBytes: status.HotWindowBytes, HotWindowFull: status.HotWindowFull,
@@ -110,8 +113,9 @@ func Summarize(cluster *Cluster) Summary {
 	for _, endpoint := range cluster.Endpoints {
 		status := endpoint.Status
 		validator := ValidatorStatus{
-			Endpoint: endpoint.Address, Version: status.GetVersion(), Name: status.GetValidator(), Ready: status.GetReady(), HistoryComplete: status.GetHistoryComplete(),
-			Term: status.GetTerm(), Leader: status.GetLeader(), Height: status.GetHeight(), LogSize: status.GetLogSize(),
+			Endpoint: endpoint.Address, Version: status.GetVersion(), Name: status.GetValidator(), Ready: status.GetReady(),
+			HistoryComplete: status.GetHistoryComplete() && len(status.GetArchive().GetLostEntries()) == 0,
+			Term:            status.GetTerm(), Leader: status.GetLeader(), Height: status.GetHeight(), LogSize: status.GetLogSize(),
 			LedgerTimeMs: status.GetLedgerTimeMs(), PendingProposals: status.GetPendingProposals(),
 			UnresponsiveValidators: status.GetUnresponsiveValidators(),
 			Epoch:                  status.GetEpoch(), EpochEnding: status.GetEpochEnding(), MissingShards: status.GetMissingShards(),
@@ -176,8 +180,12 @@ func describeValidator(validator ValidatorStatus) string {
 		state = fmt.Sprintf("ready, restoring history: %d segments left", validator.Archive.MissingSegments)
 	case validator.MissingShards > 0:
 		state = fmt.Sprintf("ready, restoring history: %d shards left", validator.MissingShards)
+	case len(validator.Archive.LostEntries) > 0:
+		state = "ready, some evidence is lost"
 	case !validator.HistoryComplete:
 		state = "ready, restoring history"
+	case validator.Archive.UnverifiedSegments > 0:
+		state = fmt.Sprintf("ready, verifying adopted history: %d segments left", validator.Archive.UnverifiedSegments)
 	}
 	if validator.Archive.HotWindowFull {
 		state = "hot window full, admits nothing; " + state

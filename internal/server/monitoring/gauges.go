@@ -82,6 +82,7 @@ func (s sink) sendArchive(archive *pb.ArchiveStatus) {
 	s.send("hot_window_full", "Whether the validator admits no proposal, because its hot window is full.", convertBool(archive.GetHotWindowFull()), nil)
 	s.send("archive_sealed_entries", "Entries in sealed segments.", float64(archive.GetSealedLogSize()), nil)
 	s.send("archive_missing_segments", "Sealed segments whose shard the object store may lack.", float64(archive.GetMissingSegments()), nil)
+	s.send("archive_unverified_segments", "Sealed segments whose adopted object is not yet verified.", float64(archive.GetUnverifiedSegments()), nil)
 	s.send("archive_write_failing", "Whether the last write to the object store failed.", convertBool(archive.GetObjectStoreError() != ""), nil)
 	s.send("archive_read_failing", "Whether a read of archived history keeps failing.", convertBool(archive.GetReadError() != ""), nil)
 	s.send("archive_build_failing", "Whether the build of the next segment keeps failing.", convertBool(archive.GetBuildError() != ""), nil)

@@ -77,6 +77,8 @@ type author struct {
 	// isAwaited is set for a departed author until it has nothing left to disperse. offeredAt is the time of its latest offer.
 	isAwaited bool
 	offeredAt time.Duration
+	// hasFinished is set if the latest offer was empty.
+	hasFinished bool
 }
 
 type heldShard struct {
@@ -106,6 +108,7 @@ func (h *Holder) sendReply(peer int, bundle *pb.RationaleBundle, progress pb.Rat
 func (h *Holder) HandleOffer(peer int, offer *pb.RationaleOffer) {
 	sender, offered := &h.authors[peer], offer.GetBundle()
 	sender.offeredAt, sender.isAwaited = h.config.GetElapsed(), offered != nil && peer >= h.config.Log.Committee.GetSize()
+	sender.hasFinished = offered == nil
 	if !ledger.IsValidRationaleEncoding(offered.GetEncoding()) || sender.isVerifying {
 		return
 	}
@@ -250,4 +253,14 @@ func (h *Holder) RunMaintenance() {
 func (h *Holder) IsComplete() bool {
 	awaitsDeparted := h.config.GetElapsed() < h.joinedAt+maxDepartedWait && slices.ContainsFunc(h.authors, func(sender author) bool { return sender.isAwaited })
 	return len(h.repairs.queue) == 0 && !awaitsDeparted
+}
+
+// ListUnfinishedDepartures returns the departed authors that have not reported that they have nothing left to disperse.
+func (h *Holder) ListUnfinishedDepartures() (names []string) {
+	for _, sender := range h.authors[h.config.Log.Committee.GetSize():] {
+		if !sender.hasFinished {
+			names = append(names, sender.name)
+		}
+	}
+	return names
 }

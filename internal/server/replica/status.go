@@ -41,7 +41,7 @@ func (r *Replica) GetStatus() *pb.GetStatusResponse {
 	if !r.outbox.AllowsAttempts() {
 		status.FailingDomains = []*pb.FailingDomain{{Description: "ballots without effect have used up the quota of block space, so no proposal is ordered"}}
 	}
-	status.CompletedHandovers = r.listCompletedHandovers()
+	status.CompletedHandovers, status.Archive.UnfinishedDepartures = r.listCompletedHandovers(), r.rationales.holder.ListUnfinishedDepartures()
 	responsive := r.speculative.GetResponsive()
 	for index, validator := range validators {
 		if !responsive.Contains(index) {

@@ -1559,7 +1559,7 @@ type GetStatusResponse struct {
 	Validator string                 `protobuf:"bytes,1,opt,name=validator,proto3" json:"validator,omitempty"`
 	// The validator has recovered and caught up.
 	Ready bool `protobuf:"varint,2,opt,name=ready,proto3" json:"ready,omitempty"`
-	// The validator holds every entry, block and shard of the log.
+	// The validator holds every entry, block and shard of the log that can be restored. archive.lost_entries has the others.
 	HistoryComplete bool   `protobuf:"varint,3,opt,name=history_complete,json=historyComplete,proto3" json:"history_complete,omitempty"`
 	Term            uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
 	Leader          string `protobuf:"bytes,5,opt,name=leader,proto3" json:"leader,omitempty"`
