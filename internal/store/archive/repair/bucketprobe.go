@@ -58,6 +58,9 @@ func (r *reconciler) probeBucket(done func(time.Duration)) bool {
 	bounds := present.GetBounds()
 	r.probeSegment(bounds.First, func(isOldestUnreadable bool) {
 		r.probeSegment(bounds.End-1, func(isNewestUnreadable bool) {
+			if writer := r.Restorer.writer; !isNewestUnreadable && !r.Probe.unreadable.IsEmpty() && errors.Is(writer.LastError, objectstore.ErrUnreadable) {
+				writer.LastError = nil // The outage that failed the upload's read has ended.
+			}
 			r.Probe.unreadable = format.NumberRange{}
 			switch rebuilt := r.Probe.lastRebuilt; {
 			case isNewestUnreadable:

@@ -90,7 +90,8 @@ func newReconciler(restorer *restorer, verifier *verifier, progress *pb.ArchiveP
 func (r *reconciler) ReconcileObjects() {
 	stored := r.getStoredSegments()
 	pruned := format.NumberRange{End: stored.First}
-	r.damaged, r.unchecked, r.unverified = r.damaged.RemoveRange(pruned), r.unchecked.RemoveRange(pruned), r.unverified.RemoveRange(pruned)
+	r.damaged, r.unverified = r.damaged.RemoveRange(pruned), r.unverified.RemoveRange(pruned).LimitRanges(maxSetRanges)
+	r.unchecked = r.unchecked.RemoveRange(pruned).LimitRanges(2 * maxSetRanges).Subtract(r.damaged)
 	r.Restorer.losses.discardSegments(pruned, format.NumberRange{})
 	r.Restorer.clearObsoleteError(r.GetMissing())
 	r.Probe.addSealed(stored, r.getHeld())
