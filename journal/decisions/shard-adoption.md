@@ -1,0 +1,66 @@
+# A successor adopts its predecessor's objects
+
+## Problem
+
+A new validator rebuilt every object from 22 others, and the next membership change waited for it. A model that reviewed the archive computed 519 days for three years of peak load.
+The documented remedy was a copy by hand, after which a validator checked only trailers and checksums. A predecessor can compute both for any bytes, so the status could count shards that did not exist.
+
+## Options
+
+| Option | Traffic between validators per object | Result |
+|---|---|---|
+| Rebuild in parallel | 22 times its size | 52 days at 640 MiB/s. It remains the fallback |
+| Store a Merkle proof with each evidence shard | None | 192 bytes per shard of about 700, a new format, and nothing for existing archives |
+| Fetch the other leaves of each bundle's tree | 3 times its size | Needs all 63 other validators, and one liar stops it |
+| Sample rows and rebuild those | Small | Misses the one bundle that a liar wants to lose |
+| Linear fingerprints | The header, and 27 answers of 16 bytes | Chosen |
+
+## Design
+
+A segment is *inherited* if its epoch precedes the one since which the validator has had its index. That follows from the epoch proofs, so no marker in the bucket is trusted.
+An inherited segment of which the validator has no record is listed, and is then *unverified*. That completes the handover. The reports to peers include it as missing, so it counts neither in `least_redundancy` nor for eviction.
+The check before the next membership change counts such a validator as departing, and allows `t-f` of those.
+
+The verifier reads an object once, and checks the trailer, the checksum and the Merkle proof of each unit against the sealed header. All other rows, less the redacted ones, form its *selected bytes* `x`.
+It computes `F(x)` under a new secret seed. Only then does it send the seed and the byte ranges to other members. It looks for a codeword that agrees with so many answers that `k = t+1` distinct shards remain without any `f` of the senders.
+It accepts if `F(x)` is that codeword's element at its own index. Otherwise it rebuilds the object, or retries while too few have answered.
+
+## Soundness
+
+Assume that at most `f` current members lie. Any number of predecessors may. Let `r_j` be the true selected bytes of shard `j`, and `i` the verifier's shard.
+
+1. The rows have the same offsets in all objects, and the code acts on each byte position alone. So the `r_j` are a codeword.
+2. `F` is linear over GF(2^8), and the same for all senders. So the `F(r_j)` are a codeword too.
+3. An honest member answers only for an object that it has built from verified shards, rebuilt or proven, that has a valid checksum, and that has no zeros for a lost bundle. It refuses ranges that overlap a redaction that it knows, and it has zeros for no other. By induction over the proofs, its answer is `F(r_j)`.
+   A sender's shard index follows from its position in the committee, not from its message.
+4. The accepted codeword agrees with honest answers at `k` distinct shards. The code is MDS, so it is the codeword of step 2, whatever the liars chose after seeing the seed. Hence `F(x) = F(r_i)`.
+5. `x - r_i` was fixed before anyone else knew the seed. Each round of `F` cuts its input into 128 chunks, and multiplies them by a new uniform matrix of 16 by 128. A nonzero input has a nonzero column, whose image is uniform, and so zero with a probability of 2^-128.
+   An object of 16 MiB takes 7 rounds. So a wrong object passes with a probability below 2^-125, plus the advantage against ChaCha8.
+
+The seeds derive from a signature of the start's nonce that is never sent. My first plan was the nonce itself, but recovery queries reveal it.
+
+A fingerprint of 16 bytes reveals them, so step 3's refusal also keeps redacted bundles secret. Other rows are readable by every peer anyway.
+
+Each condition has a mutant: the comparison, the proofs of units, the margin of `f`, answers from unverified objects, redacted ranges, and the reports.
+
+### What it does not cover
+
+- Whoever can write to a bucket after a proof can undo it. The procedure therefore revokes the predecessor's write access first, and finishes a copy before the change.
+  As a second defense the scrub proves one in `N` inherited objects per pass again, and one failure makes all unverified. That finds `m` altered objects in one pass with a probability of `1-(1-1/N)^m`.
+- Objects that were copied by hand and counted under release 0.3 stay counted, and get only that sample. Treating all as unverified would leave a cluster that has replaced most validators without any verified holder.
+- With more than `f` lying members a wrong object can count. Reads still verify against the sealed roots.
+- Until they are rebuilt, forged objects slow reads like those of liars.
+
+## Results
+
+In virtual time, with 200 ms per request, 8,150,000 segments were adopted in 3 min 39 s with 8,151 listings and 104 reads of the own store, and no shard bytes from peers. The store generated its listings.
+An archive of release 0.3 has three objects per segment, so S3 needs three pages per listing: about 11 minutes, computed.
+
+On 16 real processes, with an S3 server at 20 ms and 10 proposals/s on two shared cores, both validators of a lineage were replaced from copies in 14 s, including calibration. Three of one copy's 27 objects were forged with valid checksums.
+All were verified within another 7 s, and exactly those three were reported and rebuilt. Then both predecessors' stores and five others were destroyed, and `audit` verified all 569 entries.
+
+Verification runs at the rate of the scrub, so in 30 days or less by design. Each proof makes `t+1+f` peers read their object: for one successor among 64, each peer reads 0.43 times as much as for its own scrub.
+
+## What failed
+
+I first marked a forged object as damaged. The rebuild begins with a read of the checksum, which was valid, so the object went back to unverified without end. The verification now rebuilds it itself.
