@@ -30,7 +30,7 @@ func (c *Client) GetByIndex(ctx context.Context, index uint64) (*verify.Decision
 }
 
 // GetByID returns the decision on a proposal, ErrPending if it is undecided, or ErrNotFound if it is unknown.
-// For a proposal outside the hot window it searches the archive, in a time proportional to history.
+// For a proposal outside the hot window it searches the archive's index.
 // Without the reader role, it cannot tell an unknown proposal from another client's, and returns ErrPermission for both.
 func (c *Client) GetByID(ctx context.Context, proposalID signing.Digest) (*verify.Decision, error) {
 	request := &pb.GetDecisionRequest{Selector: selectProposal(proposalID), KnownLogSize: c.knownLogSize.Load()}
@@ -119,7 +119,7 @@ func (c *Client) fetchBoundedDecision(ctx context.Context, request *pb.GetDecisi
 		op.first = c.pool.getReadSource(startedAt)
 	}
 	op.getMaxBytes = getMaxBytes
-	op.send = func(ctx context.Context, target *endpoint, _ []*endpoint) (*verify.Decision, error) {
+	op.send = func(ctx context.Context, target *endpoint, _ []*sentRequest) (*verify.Decision, error) {
 		decision, err := c.requestDecision(ctx, target, request)
 		if err == nil {
 			c.pool.recordLookup(target, time.Since(startedAt), time.Now())

@@ -11,6 +11,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/environment"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/index"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/oldrationales"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/read"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/repair"
@@ -37,6 +38,7 @@ type server struct {
 	// repairQuotas apply to requests with is_repair, so that those delay no read of a client.
 	quotas, repairQuotas []readQuota
 	serveFingerprint     func(request *pb.SegmentReadRequest, done func(fingerprint []byte, readBytes int))
+	indexer              *index.Indexer
 	// readHotUnit answers a request with from_hot_tier. It passes done the content, or nil.
 	readHotUnit   func(request *pb.SegmentReadRequest, done func([]byte))
 	oldRationales *oldrationales.Store
@@ -97,6 +99,11 @@ func (s *server) ServeRead(peer int, request *pb.SegmentReadRequest, respond fun
 			quota.ChargeBytes(scheduler.GetElapsed(), readBytes)
 			finish()
 		})
+	case request.GetIndexObject() != nil:
+		quota.ChargeBytes(now, s.indexer.ServeObject(request.GetIndexObject(), func(object []byte) {
+			response.Data = object
+			finish()
+		}))
 	case request.GetRequestsAnchor():
 		scheduler.RunJob(runloop.PoolArchive, func() { s.env.FillAnchor(response) }, func() {
 			quota.ChargeBytes(scheduler.GetElapsed(), max(len(response.GetData()), minAnchorCharge))
@@ -129,7 +136,7 @@ func (s *server) mayServe(peer int, request *pb.SegmentReadRequest) bool {
 	switch {
 	case request.GetRequestsRationalePage():
 		return request.GetLength() == 0 && request.GetNumber() < s.env.GetCatalog().GetSealedCount()
-	case request.GetRequestsAnchor():
+	case request.GetRequestsAnchor() || request.GetIndexObject() != nil:
 		return request.GetLength() == 0
 	case request.GetLength() == 0 || request.GetLength() > s.env.GetMaxReadLength() || request.GetOffset() > math.MaxInt32 || request.GetShardCount() == 0:
 		return false
