@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
@@ -461,6 +463,35 @@ func TestWriteHistoryKeepsOrReportsEveryWrite(t *testing.T) {
 	}
 }
 
+func TestFootprintTableAgreesWithAMap(t *testing.T) {
+	var table footprintTable
+	var codec evidenceCodec
+	random, expected := rand.New(rand.NewPCG(1, 2)), map[uint64]string{}
+	const count = 8 * maxReencodedFootprints
+	for index := range uint64(count) {
+		summary := &pb.EvidenceSummary{}
+		for range random.IntN(12) {
+			summary.Items = append(summary.Items, &pb.ItemSummary{
+				IssuedAtMs: 1 + random.Int64N(20)<<random.IntN(30), IsBound: random.IntN(4) > 0, SingleUse: random.IntN(4) == 0, SourceChecksum: random.Uint32N(3),
+				Dependencies: fmt.Appendf(nil, "%08d", random.IntN(4))[:8*random.IntN(2)], ResultDigest: make([]byte, bundle.ResultDigestBytes*random.IntN(2)),
+			})
+		}
+		change := &pb.Change{Action: fmt.Sprint(index % 3), Resource: fmt.Sprint(random.IntN(100)), Content: []string{"{}", `{"terraform":{"affects":["a",""]}}`}[random.IntN(2)]}
+		f := footprint{entryIndex: index, changeKey: bundle.ComputeFingerprint(fmt.Append(nil, index)), escalationEnd: random.Uint64N(2)}
+		f.addEvidence(&pb.Entry{LedgerTimeMs: random.Int64N(1 << 20), Decision: &pb.Decision{
+			EvidenceSummary: signing.Marshal(summary), SignedProposal: &pb.SignedProposal{Proposal: &pb.Proposal{Change: change}},
+		}}, 1<<40, nil)
+		table.addFootprint(&f, 0, 1, &codec)
+		expected[index] = fmt.Sprint([]storedFootprint{{footprint: f}})
+	}
+	for _, index := range random.Perm(count) {
+		requireEqual(t, "footprint", fmt.Sprint(table.listFootprints(uint64(index))), expected[uint64(index)])
+		table.setState(uint64(index), stateClosed, 0)
+		requireEqual(t, "number of closed footprints", len(table.listFootprints(uint64(index))), 0)
+	}
+	requireEqual(t, "number of chunks", len(table), 0)
+}
+
 func TestAppliedChangesLeaveNoFootprint(t *testing.T) {
 	l := startHarness(t, newFixture(4, addClaimants)).ledger
 	for range 10 {
@@ -477,9 +508,9 @@ func TestAppliedChangesLeaveNoFootprint(t *testing.T) {
 		require.NoError(t, err)
 	}
 	var footprintCount, openWriteCount int
-	for _, shard := range &l.conflicts.openWrites.positions {
-		for key := range shard {
-			openWriteCount += int(l.conflicts.openWrites.findRecord(key).value)
+	for shard := range keyShardCount {
+		for _, record := range l.conflicts.openWrites.listUpdates(uint8(shard)) {
+			openWriteCount += int(record.value)
 		}
 	}
 	for _, chunk := range l.conflicts.footprints {
@@ -516,39 +547,60 @@ func TestRestoredLedgerAgreesAcrossRewritesAndExpiries(t *testing.T) {
 	}
 }
 
-// BenchmarkConflictState measures one validator's state after an hour at 2,000 commits/s, each with a single-use approval, on 10,000 resources.
+func getThreadTime(b *testing.B) time.Duration {
+	var now unix.Timespec
+	require.NoError(b, unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &now))
+	return time.Duration(now.Nano())
+}
+
+// BenchmarkConflictState measures one validator's state after an hour at 2,000 commits/s, each with two or three attestations, on 10,000 resources.
 func BenchmarkConflictState(b *testing.B) {
+	const resultLag, blocksPerSnapshot = 3 * 2000 * 30, maxReplayMs / blockIntervalMs // A result follows its claim after 30 s.
 	for stepCount, name := range []string{"unclaimed", "claimed", "applied"} {
 		b.Run(name, func(b *testing.B) {
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
 			for b.Loop() {
 				l := startHarness(b, newFixture(4, addClaimants)).ledger
-				var claimTime time.Duration
-				for range 3600 {
-					firstIndex := l.frontier.End()
-					appendSyntheticCommits(l, 2000)
-					start := time.Now()
-					for number := range uint64(2000 * min(stepCount, 1)) {
-						claim := &pb.Claim{Kind: pb.ClaimKind_CLAIM_KIND_APPLIED, EntryIndexes: []uint64{firstIndex + 3*number}}
-						footprints := l.conflicts.footprints.listFootprints(claim.GetEntryIndexes()...)
-						if denial := l.validateClaim(claim, footprints); denial != nil {
-							b.Fatal(denial)
+				var claimTime, snapshotTime time.Duration
+				var blockTimes []time.Duration
+				for blockNumber := range 3600 * 1000 / blockIntervalMs {
+					firstIndex, start := l.frontier.End(), getThreadTime(b)
+					appendSyntheticCommits(l, attemptsPerBlock)
+					claimStart := getThreadTime(b)
+					for number := range uint64(attemptsPerBlock * min(stepCount, 1)) {
+						claim := &pb.Claim{Kind: pb.ClaimKind_CLAIM_KIND_ACQUIRE, Client: "executor", EntryIndexes: []uint64{firstIndex + 3*number}}
+						if record := l.acquireClaim(claim); record.GetDenial() != accepted {
+							b.Fatal(record)
 						}
-						if l.openFootprints(footprints); stepCount > 1 {
+						if stepCount > 1 && firstIndex >= resultLag {
+							claim.Kind, claim.EntryIndexes[0] = pb.ClaimKind_CLAIM_KIND_APPLIED, claim.EntryIndexes[0]-resultLag
+							if !l.authorizations.recordResult(claim) {
+								b.Fatalf("claim {%v} has no holder", claim)
+							}
 							l.trackResult(&pb.SignedClaim{Claim: claim})
 						}
 					}
-					claimTime += time.Since(start)
+					end := getThreadTime(b)
+					claimTime, blockTimes = claimTime+end-claimStart, append(blockTimes, end-start)
+					if blockNumber%blocksPerSnapshot == 0 {
+						l.buildSnapshot()
+						snapshotTime += getThreadTime(b) - end
+					}
 				}
+				slices.Sort(blockTimes)
+				b.ReportMetric(blockTimes[len(blockTimes)*999/1000].Seconds()*1e3, "p99.9-block-ms")
+				b.ReportMetric(snapshotTime.Seconds()*1e3*blocksPerSnapshot/float64(len(blockTimes)), "snapshot-ms")
 				var memory runtime.MemStats
 				runtime.GC()
 				runtime.ReadMemStats(&memory)
-				parts, start := l.buildSnapshot().Parts, time.Now()
-				_, _, err := Restore(l.log, parts)
+				snapshot, start := l.buildSnapshot(), time.Now()
+				_, err := snapshot.RestoreLedger(l.log)
 				require.NoError(b, err)
 				b.ReportMetric(time.Since(start).Seconds(), "restore-s")
 				b.ReportMetric(float64(claimTime.Microseconds())/7.2e6, "us/claim")
 				b.ReportMetric(float64(memory.HeapAlloc)/1e6, "heap-MB")
-				b.ReportMetric(float64(len(slices.Concat(parts...)))/1e6, "snapshot-MB")
+				b.ReportMetric(float64(len(slices.Concat(snapshot.Parts...)))/1e6, "snapshot-MB")
 			}
 		})
 	}
