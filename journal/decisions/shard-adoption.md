@@ -59,7 +59,7 @@ An archive of release 0.3 has three objects per segment, so S3 needs three pages
 On 16 real processes, with an S3 server at 20 ms and 10 proposals/s on two shared cores, both validators of a lineage were replaced from copies in 14 s, including calibration. Three of one copy's 27 objects were forged with valid checksums.
 All were verified within another 7 s, and exactly those three were reported and rebuilt. Then both predecessors' stores and five others were destroyed, and `audit` verified all 569 entries.
 
-Verification runs at the rate of the scrub, so in 30 days or less by design. Each proof makes `t+1+f` peers read their object: for one successor among 64, each peer reads 0.43 times as much as for its own scrub.
+One core computes fingerprints at 2.3 GB/s. Verification runs at the rate of the scrub, so in 30 days or less by design. Each proof makes `t+1+f` peers read their object: for one successor among 64, each peer reads 0.43 times as much as for its own scrub.
 
 ## What failed
 
