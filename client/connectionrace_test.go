@@ -13,10 +13,14 @@ import (
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
-func TestFirstConnectionCancelsTheRequestsToSilentValidators(t *testing.T) {
-	const silentCount = maxParallelRequests + 1
+func newRacingPool() *pool {
 	p := require.Value(newPool(verify.New(getFixture().Log), getFixture().ClientKey, []string{"a:1", "b:1", "c:1", "d:1", "e:1", "f:1"}))
 	p.racesConnections = true
+	return p
+}
+
+func TestFirstConnectionCancelsTheRequestsToSilentValidators(t *testing.T) {
+	const silentCount = maxParallelRequests + 1
 	var requestCount atomic.Int32
 	var silentRequests sync.WaitGroup
 	silentRequests.Add(silentCount)
@@ -33,8 +37,21 @@ func TestFirstConnectionCancelsTheRequestsToSilentValidators(t *testing.T) {
 		time.Sleep(2 * raceInterval)
 		return struct{}{}, nil
 	}
-	_, err := execute(newContext(t, time.Minute), p, operation[struct{}]{send: send, hedgeDelay: time.Hour})
+	_, err := execute(newContext(t, time.Minute), newRacingPool(), operation[struct{}]{send: send, hedgeDelay: time.Hour})
 	if err != nil || requestCount.Load() != silentCount+1 {
 		t.Errorf("error is %v after %d requests, expected none after %d", err, requestCount.Load(), silentCount+1)
 	}
+}
+
+func TestSubmissionPassesMoreSilentValidatorsThanMaxParallelRequests(t *testing.T) {
+	var requestCount atomic.Int32
+	send := func(ctx context.Context, _ *endpoint, _ []*sentRequest) (struct{}, error) {
+		if requestCount.Add(1) <= maxParallelRequests {
+			<-ctx.Done()
+		}
+		return struct{}{}, ctx.Err()
+	}
+	getDeadline := func(sent *sentRequest) time.Time { return sent.startedAt.Add(time.Second / 2) }
+	_, err := execute(newContext(t, 30*time.Second), newRacingPool(), operation[struct{}]{send: send, hedgeDelay: 8 * time.Second, getDeadline: getDeadline})
+	require.NoError(t, err)
 }

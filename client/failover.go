@@ -251,9 +251,9 @@ func (e *execution[T]) recordProgress(age time.Duration) time.Duration {
 }
 
 // isUnconnectedWitness reports whether a request of collectAnswers has no connection yet. Such a request is no load on a validator,
-// and the call ends only with its slowest operation, so it does not count toward maxParallelRequests.
+// and the call ends only with its slowest operation, so it does not count toward maxParallelRequests. With racesConnections, no unconnected request does.
 func (e *execution[T]) isUnconnectedWitness(pending *sentRequest) bool {
-	return e.siblings != nil && pending.responder.connection.Load() == nil
+	return (e.siblings != nil || e.pool.racesConnections) && pending.responder.connection.Load() == nil
 }
 
 func (e *execution[T]) startRequest(ctx context.Context) {

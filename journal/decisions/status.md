@@ -25,7 +25,7 @@ The race is on only in commands. A thousand long-lived clients would multiply th
 ## Measurements
 
 There were 16 processes on 3 CPUs, of which 5 were paused with SIGSTOP. The table has the median and the maximum in seconds, of 3 runs before and 6 after; the first three of each alternated.
-The least grace period was 800 ms in these runs. That left `audit` at the limit of 2 s, so it is now 600 ms.
+The least grace period was 800 ms in these runs. That left `audit` at the limit of 2 s, so it is now 600 ms, with which `status` took 0.88 and 1.25 s, and `audit` 1.61 and 1.83 s.
 
 | Command | Before | After |
 |---|---|---|
@@ -40,6 +40,9 @@ The least grace period was 800 ms in these runs. That left `audit` at the limit 
 | `governance status` | 1.08, 1.08 | 0.12, 0.38 |
 | `search` | 0.09, 2.11 | 0.15, 0.24 |
 | `submit` | 0.19, 0.22 | 0.19, 0.20 |
+
+A later series of 24 submissions had one of 5.3 s. The probable cause is three silent validators in a row, which fill the limit of parallel requests for 4 s; a unit test shows that effect.
+A command's unconnected requests no longer count toward that limit.
 
 The two changes were not timed separately. `evidence` and `governance status` make no survey, so their rows show the race alone.
 The lower bound of a survey is its grace period, because a silent validator cannot be told from a slow one. The cost is that a validator which answers over 600 ms after two thirds of the others is shown as unreachable.
