@@ -145,7 +145,7 @@ func (l *Ledger) advanceTime(batch *Batch) {
 func (l *Ledger) isVoteClockRunning(d *domain) bool {
 	return len(l.listAwaitedLineages(d)) == 0 && slices.ContainsFunc(d.Rule.ListStages(nil), func(stage *policy.Stage) bool {
 		requiredWeight := max(stage.Threshold, min(stage.Threshold+stage.ByzantineWeight, stage.Weight-stage.ByzantineWeight))
-		return d.Rule.SumWeight(stage.Members.Intersect(l.responsive)) >= requiredWeight
+		return d.Rule.SumWeight(stage.Members.Intersect(l.getWorkingJudges())) >= requiredWeight
 	})
 }
 

@@ -88,7 +88,12 @@ func awaitDecision(ctx context.Context, backend *Backend, submission *ingress.Su
 		err   error
 	}
 	stored, results := make(chan struct{}), make(chan result, 1)
-	waiter := ingress.Waiter{OnStored: func() { close(stored) }, OnDone: func(index uint64, err error) { results <- result{index, err} }}
+	waiter := ingress.Waiter{OnDone: func(index uint64, err error) { results <- result{index, err} }}
+	waiter.OnStored = func() {
+		if !detach || !backend.Replica.MayDropProposal(submission.ProposalID) { // Otherwise the call waits for the decision.
+			close(stored)
+		}
+	}
 	var cancel func() // Used on the loop only.
 	backend.Post(func() {
 		submission.QueueTime = time.Since(queuedAt)
