@@ -26,7 +26,8 @@ type Stage struct {
 	Weight, ByzantineWeight uint64
 	Threshold               uint64
 	// Lineages is in the order of Weights.Lineages.
-	Lineages []PanelLineage
+	Lineages  []PanelLineage
+	omitsZone bool
 }
 
 // PanelLineage holds a lineage's members in a stage, and their proportional part of r_l and of the u_l of version 1.

@@ -94,12 +94,12 @@ func (r *Rule) EvaluateTally(tally Tally) Result {
 }
 
 // awaitsDissent reports whether the stage's outstanding members of a lineage without a minimum could block the commit.
-// A zone stage that lacks such a lineage waits for it as the stage of all validators does.
+// A zone stage may lack such a lineage, so it waits as the stage of all validators does.
 func (r *Rule) awaitsDissent(stage *Stage, tally *Tally) bool {
 	possibleRejecters := tally.Rejecters.Union(tally.Outstanding.Subtract(tally.Endorsers))
 	return r.containsLineage(func(lineage int) bool {
 		counted := stage
-		if stage.Lineages[lineage].Members.IsEmpty() {
+		if stage.omitsZone {
 			counted = r.committee.Stage
 		}
 		return r.GetMinimum(lineage) == 0 && r.Lineages[lineage].Name != tally.WaivedLineage && r.exceedsRejectionBudget(counted, lineage, &possibleRejecters)

@@ -97,7 +97,7 @@ func (r *Rule) SetZoneStages(sources []*pb.ZoneStage) error {
 }
 
 // DecodeZoneStage is NewStage for a stage that omits a zone. No later stage could replace its members, so it needs
-// no spare member, and may lack a lineage whose minimum is 0.
+// no spare member, may lack a lineage whose minimum is 0, and has the whole r_l: a part of it could be below the weight of f liars.
 func (r *Rule) DecodeZoneStage(source *pb.ZoneStage) (*Stage, error) {
 	members, err := validatorset.Decode(source.GetMembers(), len(r.effective))
 	if err != nil {
@@ -106,7 +106,15 @@ func (r *Rule) DecodeZoneStage(source *pb.ZoneStage) (*Stage, error) {
 	if lineages := r.ListMissedMinimums(members, ""); len(lineages) > 0 {
 		return nil, fmt.Errorf("it cannot reach the minimums of the lineages %q", lineages)
 	}
-	return r.buildCheckedStage(members, source.GetSlack())
+	stage, err := r.buildCheckedStage(members, source.GetSlack())
+	if err != nil {
+		return nil, err
+	}
+	stage.omitsZone = true
+	for index, whole := range r.committee.Lineages {
+		stage.Lineages[index].RejectionBudget = whole.RejectionBudget
+	}
+	return stage, nil
 }
 
 // AllowsReachingCases reports whether stages meet the profile's delta if reachingCases of the harmful cases reach one of them.

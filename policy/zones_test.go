@@ -65,6 +65,13 @@ func TestZoneStageCommitsUnderEveryPanel(t *testing.T) {
 	}
 }
 
+func TestZoneStageToleratesTheWholeRejectionBudget(t *testing.T) {
+	rule, liars := requireZonedRule(), validatorset.New(2, 3, 4, 5)
+	if result := rule.EvaluateTally(Tally{Endorsers: selectFromLineages(2, 6).Subtract(liars), Rejecters: liars}); result.Outcome != pb.Outcome_OUTCOME_COMMITTED {
+		t.Errorf("4 liars in one lineage give %+v, expected a commit, because r_l is 5", result)
+	}
+}
+
 func TestReachCoversTheZoneStages(t *testing.T) {
 	rule, wrong := requireZonedRule(), selectFromLineages(2, 4)
 	if reach := rule.MeasureReach(rule.Panels, wrong); reach != rule.TotalWeight {

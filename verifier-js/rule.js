@@ -149,7 +149,7 @@ export function applyCommitRule(validators, profile, {endorsers, rejecters, pane
   const reached = stages.filter(reachesThreshold);
   if (isDissenting.includes(true)) {
     if (isVersion1 ? reached.includes(everyone) : reached.length > 0) return buildResult('ESCALATED', 'LINEAGE_DISSENT', isDissenting);
-  } else if (reached.some((stage) => ![...listLacking(stage), ...listExceeded(stage, rejecters, 'rejection_budget')].includes(true))) {
+  } else if (reached.some((stage) => ![...listLacking(stage), ...listExceeded(zoneStages.includes(stage) ? everyone : stage, rejecters, 'rejection_budget')].includes(true))) {
     return buildResult('COMMITTED');
   } else if (!isVersion1 && reached.length > 0 && isLacking.includes(true)) {
     return buildResult('ESCALATED', 'LINEAGE_MINIMUM', isLacking);

@@ -78,7 +78,7 @@ func CollectCluster(ctx context.Context, source Source, timeout time.Duration) *
 		c.Err = fmt.Errorf("read the configuration in force: %w", err)
 		return c
 	}
-	c.Governance, c.Report = state, Assess(state, c.Reference)
+	c.Governance, c.Report = state, Assess(state, c.Reference, answers...)
 	c.Report.Domains = selectMedianDomains(state, answers)
 	return c
 }
@@ -125,7 +125,7 @@ func selectMedianDomains(state governance.State, statuses []*pb.GetStatusRespons
 	for _, source := range state.Log.ListDomains() {
 		assessments := make([]Domain, len(statuses))
 		for index, status := range statuses {
-			assessments[index] = newAssessor(state, status).assessDomain(source)
+			assessments[index] = newAssessor(state, status, statuses...).assessDomain(source)
 		}
 		slices.SortFunc(assessments, func(a, b Domain) int {
 			return cmp.Or(slices.Index(DomainStates, a.State)-slices.Index(DomainStates, b.State), cmp.Compare(b.Margin, a.Margin))
@@ -158,7 +158,7 @@ func (c *Cluster) ListProblems() []string {
 
 // ListWarnings returns what weakens the guarantees of the commits that do occur.
 func (c *Cluster) ListWarnings() []string {
-	warnings := append([]string{}, slices.Concat(c.listLossWarnings(), c.listZoneWarnings())...)
+	warnings := append([]string{}, slices.Concat(c.listLossWarnings(), c.listZoneWarnings(), c.listJudgeWarnings())...)
 	addWarning := func(format string, arguments ...any) { warnings = append(warnings, fmt.Sprintf(format, arguments...)) }
 	outages := c.Reference.GetOutage()
 	for _, outage := range outages.GetOutages() {

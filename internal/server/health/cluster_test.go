@@ -57,6 +57,7 @@ func TestEachCauseIsAProblemUnlessOnlyAMinorityReportsIt(t *testing.T) {
 		"epoch is ending":    {Ready: true, EpochEnding: true},
 		"(expired)":          {Ready: true, LedgerTimeMs: math.MaxInt64},
 		"judge weigh 0":      {Ready: true, Outage: &pb.OutageStatus{UnusableValidators: names}},
+		"repair the agents":  {Ready: true, JudgeFault: "no answer"},
 		"from lineage-3":     {Ready: true, Outage: &pb.OutageStatus{BlockingLineages: []string{"lineage-3"}}},
 		"deletion cannot":    {Ready: true, Outage: &pb.OutageStatus{WaitingDomains: []string{"deletion"}}},
 		"(failing): results": {Ready: true, FailingDomains: []*pb.FailingDomain{{Domain: "access", Description: "results"}}},

@@ -69,14 +69,21 @@ func removeNames(log *genesis.Log, set validatorset.Set, names []string) validat
 	return set
 }
 
-func newAssessor(state governance.State, status *pb.GetStatusResponse) assessor {
+// newAssessor also believes what each of peers says about its own judge, which precedes the reports of a quorum.
+func newAssessor(state governance.State, status *pb.GetStatusResponse, peers ...*pb.GetStatusResponse) assessor {
 	responsive := removeNames(state.Log, validatorset.NewRange(len(state.Log.Validators)), status.GetUnresponsiveValidators())
-	return assessor{state, status, responsive, removeNames(state.Log, responsive, status.GetOutage().GetUnusableValidators())}
+	unusableNames := slices.Clone(status.GetOutage().GetUnusableValidators())
+	for _, peer := range peers {
+		if peer.GetJudgeFault() != "" {
+			unusableNames = append(unusableNames, peer.GetValidator())
+		}
+	}
+	return assessor{state, status, responsive, removeNames(state.Log, responsive, unusableNames)}
 }
 
-// Assess ignores the names in status that state lacks.
-func Assess(state governance.State, status *pb.GetStatusResponse) *Report {
-	a, lineages := newAssessor(state, status), GroupByLineage(state.Log)
+// Assess ignores the names in status that state lacks. peers are the statuses of any validators, of which it reads only judge_fault.
+func Assess(state governance.State, status *pb.GetStatusResponse, peers ...*pb.GetStatusResponse) *Report {
+	a, lineages := newAssessor(state, status, peers...), GroupByLineage(state.Log)
 	report := &Report{QuorumMargin: a.responsive.Count() - state.Log.Committee.GetQuorumSize()}
 	for _, name := range slices.Sorted(maps.Keys(lineages)) {
 		report.Lineages = append(report.Lineages, a.assessLineage(name, lineages[name]))

@@ -84,3 +84,13 @@ func (c *Cluster) listZoneWarnings() (warnings []string) {
 	}
 	return warnings
 }
+
+// listJudgeWarnings names each validator whose judge works although one of its endpoints has failed.
+func (c *Cluster) listJudgeWarnings() (warnings []string) {
+	for _, status := range c.listReady() {
+		if faults := status.GetDegradedJudgeEndpoints(); len(faults) > 0 {
+			warnings = append(warnings, fmt.Sprintf("%s uses only some endpoints of its judge: %s", status.GetValidator(), strings.Join(faults, "; ")))
+		}
+	}
+	return warnings
+}

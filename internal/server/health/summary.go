@@ -58,6 +58,8 @@ type ValidatorStatus struct {
 	Archive                ArchiveStatus `json:"archive"`
 	// Unusable means that a quorum reports the validator as unreachable, or its judge as failed.
 	Unusable bool `json:"unusable"`
+	// JudgeFault is the validator's own account of why its judge assesses no case.
+	JudgeFault string `json:"judge_fault,omitempty"`
 }
 
 // ArchiveStatus is a validator's account of its history.
@@ -120,7 +122,7 @@ func Summarize(cluster *Cluster) Summary {
 			UnresponsiveValidators: status.GetUnresponsiveValidators(),
 			Epoch:                  status.GetEpoch(), EpochEnding: status.GetEpochEnding(), MissingShards: status.GetMissingShards(),
 			StoredBytes: status.GetUsage().GetStoredBytes(), MaxRSSBytes: status.GetUsage().GetMaxRssBytes(),
-			Archive: convertArchiveStatus(status.GetArchive()), UnreadyCause: status.GetUnreadyCause(),
+			Archive: convertArchiveStatus(status.GetArchive()), UnreadyCause: status.GetUnreadyCause(), JudgeFault: status.GetJudgeFault(),
 			Unusable: slices.Contains(reference.GetOutage().GetUnusableValidators(), status.GetValidator()),
 		}
 		if endpoint.Err != nil {
@@ -168,6 +170,8 @@ func describeValidator(validator ValidatorStatus) string {
 		state = "changing membership"
 	case !validator.Ready:
 		state = "not ready: " + validator.UnreadyCause
+	case validator.JudgeFault != "":
+		state = "ready, but its judge has failed: " + validator.JudgeFault
 	case validator.Unusable:
 		state = "ready, but its judge has failed or its peers cannot reach it"
 	case validator.Archive.ObjectStoreError != "":

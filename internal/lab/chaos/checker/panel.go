@@ -65,7 +65,7 @@ func (r *rule) checkZoneStages() error {
 }
 
 // commitsByPanel reports whether no refusal is due, and a zone stage or a stage of the pinned panel lacks at most its slack while each
-// lineage has its minimum there and stays within its rejection budget, both in proportion to the stage and as a whole.
+// lineage has its minimum there and stays within its rejection budget, as a whole and, in a panel, in proportion to the stage.
 func (r *rule) commitsByPanel(decision *pb.Decision, endorsers, rejecters members) bool {
 	number, stages := int(decision.GetPanel()), slices.Clone(r.profile.GetZoneStages().GetStages())
 	if number > len(r.profile.GetPanels().GetMembers()) || r.isRefused(rejecters) {
@@ -77,10 +77,10 @@ func (r *rule) commitsByPanel(decision *pb.Decision, endorsers, rejecters member
 		}
 	}
 	return slices.ContainsFunc(stages, func(step *pb.ZoneStage) bool {
-		stage := decodeMembers(step.GetMembers())
+		stage, isZoneStage := decodeMembers(step.GetMembers()), slices.Contains(r.profile.GetZoneStages().GetStages(), step)
 		for _, budgets := range r.profile.GetLineages() {
 			lineage := r.lineages[budgets.GetLineage()]
-			if part := stage.intersect(lineage); r.sumWeight(part.intersect(rejecters))*r.sumWeight(lineage) > budgets.GetRejectionBudget()*r.sumWeight(part) {
+			if part := stage.intersect(lineage); !isZoneStage && r.sumWeight(part.intersect(rejecters))*r.sumWeight(lineage) > budgets.GetRejectionBudget()*r.sumWeight(part) {
 				return false
 			}
 		}
