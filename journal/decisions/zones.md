@@ -48,15 +48,24 @@ The floor of the gap is one change of the leader, about 440 ms here. A proposal 
 At 500/s, before the detection, the first row had a gap of 444 ms, 99.96% commits and a p99 of 140 ms from 5 s on. A run at 2,000/s was stopped at 11 GB of memory.
 The liars raise the judge calls from 32 to 40 per decision. Leaders now alternate zones; that was not measured alone.
 
+On 16 real processes that shared 3 CPUs with the generator, at 20/s, one run of each row committed 99% of the valid proposals. With about 100 proposals in a baseline, the ratios are noisy.
+
+| Row | Longest gap | p99 from 5 s on, over the healthy one | After the return |
+|---|---|---|---|
+| `zone-lost` | 565 ms | 1.7 | |
+| `zone-erased` | 382 ms | 0.5 | 1.96; 3.3 and 4.8 before the change of the rejection budget below |
+| `zone-lost-of-three` | 474 ms | Unknown, because a proposal of the baseline did not commit | |
+
 ## Wrong guesses
 
 - **Pulls from lost holders** seemed to delay the pending proposals. The code suggested the widening timer instead. It starts when half of a panel has voted, which a lost zone can prevent, and it scales with latencies that the leader change has just raised.
   Starting it earlier alone left 2.98 s at 500/s. Now a zone without any ballot for 250 ms counts as absent for widening.
 - **The slack.** On 16 real processes, `zone-lost` failed its gate of 99% commits. Lowering the stage from 10 to 9 of 12, so that it covers the liar beside the judges' errors, did not change that.
-- **The proportional rejection budget** was the next suspect. A lineage of two has `r_l` = 1, and a stage with one of them got 0, so one liar blocked the stage. A panel can widen in that case, but a zone stage cannot. It now has the whole `r_l`; safety never rested on rejections.
+- **The proportional rejection budget** was the next suspect. A lineage of two has `r_l` = 1, and a stage with one of them got 0, so one liar blocked the stage. A panel can widen in that case, but a zone stage cannot. It now has the whole `r_l`; safety never rested on rejections. The row then passed.
   The simulations with 64 validators had hidden this, because their liars were in five lineages.
 
 ## Limits
 
 Five liars in one lineage leave one honest member beside a lost zone, which is below the minimum of 2. With three zones, every remaining validator is needed for ordering.
 
+The first version added 998 lines and removed 130, without tests and generated code.

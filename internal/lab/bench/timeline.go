@@ -132,7 +132,7 @@ func (t Timeline) fillReport(report *Report, samples []sample, series latencySer
 		report.QuietSlowdown = fault.selectQuiet().getP99Ms() / beforeMs
 	}
 	measureSlowdown := func(window Window) *float64 {
-		if selected := series.selectWindow(window); report.BaselineP99Ms > 0 && len(selected.samples) > 0 {
+		if selected := series.selectWindow(window); report.BaselineP99Ms > 0 && report.BaselineP99Ms < convertToMs(series.timeout) && len(selected.samples) > 0 {
 			return new(selected.getP99Ms() / report.BaselineP99Ms)
 		}
 		return nil
