@@ -40,4 +40,14 @@ Its time is simulated at 20 ms per request, plus the real CPU time. There are 50
 | Client | 12 / 18 | 41 / 62 ms |
 | Resource and client | 14 / 30 | 81 / 104 ms |
 
+With only `-index.segments 4301`, the index has 100 million entries, of which 45% have a resource of their own. Its build took 16.5 minutes and wrote 3.1 times its size.
+It has 6 runs and 490 tables, and takes **25.0 bytes per entry**. The live heap grew by at most **49 MiB**. An index of a billion entries was not built.
+
+| Lookup | Requests, p50 / maximum | Time, p50 / p99 |
+|---|---|---|
+| Absent ID, ID or idempotency key | 12 / 12 | 41 / 44 ms |
+| Resource or client | 12 / 13 | 42 / 63 ms |
+| Prefix; 80 of 500 had so many matches that they were left to the scan | 12 / 16 | 43 / 129 ms |
+| Resource and client | 24 / 38 | 104 / 226 ms |
+
 `BenchmarkManifestMemory` decodes the manifests of a million tables, which three years of peak load have. They take 66 MiB.
