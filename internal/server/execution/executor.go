@@ -26,6 +26,8 @@ type Executor struct {
 	afterDecoding []func()
 	// contentHeight is the highest block with attempts or statements.
 	contentHeight uint64
+	// verified holds the latest finalized blocks of which this process has found every ballot valid.
+	verified heightRange
 }
 
 // ExecutedBlock is a block that the ledger has executed.
@@ -71,11 +73,15 @@ func (e *Executor) Speculate(id signing.Digest, block *pb.Block) *ExecutedBlock 
 	return executed
 }
 
+// GetSpeculatedResult returns the result of the block between Speculate and Finalize.
+func (e *Executor) GetSpeculatedResult() *ledger.Result { return e.finalized.speculated.Result }
+
 // Finalize appends the entries of the speculated block to the store.
 func (e *Executor) Finalize(id signing.Digest, block *pb.Block) *ExecutedBlock {
 	executed, height := e.finalized.speculated, block.GetHeader().GetHeight()
 	e.finalized.speculated = nil
 	e.dropProposed(height)
+	e.recordVerified(height, executed.Batch)
 
 	entries, hasAction := make([]storage.Entry, len(executed.Result.Entries)), false
 	for offset, entry := range executed.Result.Entries {
