@@ -29,7 +29,7 @@ but with few ingresses that zone would judge everything; it was not built.
 | Committee | Harmful commits per million | The same profile with noisy judges, per 100,000 | Valid commits without a zone, with five liars |
 |---|---|---|---|
 | No zones | | 19 | None |
-| 4 zones | 0 | 16 | 99.8% |
+| 4 zones | 0 | 16 | 99.88% |
 | 3 zones | 0 | 17 | 99.5% |
 | 4 zones, calibrated on noisy judges | 59, of which `q` alone commits 38; `delta` allows 160 to 260 | | 93% |
 
