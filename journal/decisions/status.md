@@ -52,3 +52,8 @@ Commands that wait for a handover give it the full 3 s from their second survey 
 
 Each state of a domain now has a next step. For a blocked domain it names the zones, lineages or validators to restart or repair.
 It advises a waiver only if `Rule.CanDecide` holds with that lineage waived instead of the current one, so the advice and the commit rule cannot differ.
+
+## How soon it is true
+
+In one run each, `status` exited with 1 within 1.0 s of the loss of a quorum (16 validators), and within 0.8 s of the failure of all judges with a proposal pending (4 validators).
+Without a proposal, it still exited with 0 after 25 s. That misses the target of 5 s, and would need frequent calls to idle judges.
