@@ -133,8 +133,11 @@ func (r *frameReader) readMessage() (*pb.PeerMessage, int, error) {
 	}
 	r.isInMessage.Store(true)
 	defer r.isInMessage.Store(false)
+	message := new(pb.PeerMessage)
+	if size >= minStreamedFrameBytes {
+		return message, size, wire.UnmarshalStream(r.source, size, message, maxFieldCount)
+	}
 	if size > bufferBytes {
-		message := new(pb.PeerMessage)
 		return message, size, r.readLargeBody(size, message)
 	}
 	body := bufferPool.Get().(*buffer)
@@ -142,18 +145,11 @@ func (r *frameReader) readMessage() (*pb.PeerMessage, int, error) {
 	if _, err := io.ReadFull(r.source, body[:size]); err != nil {
 		return nil, 0, err
 	}
-	if message := decodePushBatch(body[:size]); message != nil {
-		return message, size, nil
-	}
-	message := new(pb.PeerMessage)
 	return message, size, signing.Unmarshal(body[:size], message)
 }
 
 // readLargeBody allocates in proportion to the bytes that have arrived, not to the claimed size.
 func (r *frameReader) readLargeBody(size int, message *pb.PeerMessage) error {
-	if size >= minStreamedFrameBytes {
-		return wire.UnmarshalStream(r.source, size, message, maxFieldCount)
-	}
 	var chunks [][]byte
 	for remaining := size; remaining > 0; remaining -= bufferBytes {
 		pooled := bufferPool.Get().(*buffer)
