@@ -6,13 +6,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
-
-	"github.com/pilgrim-cloud/declog/internal/batchverify"
 )
 
 // SignatureSize is the length of a signature in bytes.
@@ -132,9 +129,6 @@ func (Ed25519Verifier) Verify(claims ...Claim) []bool {
 		}
 		return results
 	}
-	if batchverify.IsSupported() && confirmClaims(claims) {
-		return slices.Repeat([]bool{true}, len(claims))
-	}
 	batch := voi.NewBatchVerifierWithCapacity(len(claims))
 	for index := range claims {
 		claim := &claims[index]
@@ -143,17 +137,4 @@ func (Ed25519Verifier) Verify(claims ...Claim) []bool {
 	}
 	_, results := batch.Verify(nil)
 	return results
-}
-
-// confirmClaims reports true only if all claims are valid.
-func confirmClaims(claims []Claim) bool {
-	entries := make([]batchverify.Entry, len(claims))
-	for index := range claims {
-		claim := &claims[index]
-		if claim.Key.Validate() != nil || len(claim.Signature) != SignatureSize {
-			return false
-		}
-		entries[index] = batchverify.Entry{PublicKey: (*[32]byte)(claim.Key.Bytes), Message: (*[32]byte)(&claim.Message), Signature: (*[SignatureSize]byte)(claim.Signature)}
-	}
-	return batchverify.ConfirmBatch(entries)
 }

@@ -23,29 +23,18 @@ var ErrRootMismatch = errors.New("data does not encode to the shard root")
 // vectorSize is the granularity of the library's SIMD kernels. It codes any remainder one pair of shards at a time.
 const vectorSize = 64
 
-const (
-	// laneCount shards are hashed together, which pays from minVectorShardCount on.
-	laneCount, minVectorShardCount = 16, 16
-	parityGroupSize                = 8
-	// minPaddingSize is the least that SHA-256 appends to a message.
-	minPaddingSize = 9
-)
-
-func roundUp(value, unit int) int { return (value + unit - 1) / unit * unit }
-
 // Coder encodes and decodes with fixed shard counts. It is safe for concurrent use and starts no goroutine.
 type Coder struct {
 	shardCount     int
 	dataShardCount int
 	encoder        reedsolomon.Encoder
 	codewords      sync.Pool
-	getMatrices    func() []uint64
 }
 
 // codeword holds all shards of one byte string and their Merkle tree.
 type codeword struct {
 	buffer []byte
-	// rows are the shards. Each may be followed by other bytes up to a multiple of vectorSize.
+	// rows are the shards. Each may be followed by zeros up to a multiple of vectorSize.
 	rows      [][]byte
 	shardSize int
 	tree      tree
@@ -62,12 +51,10 @@ func NewCoder(shardCount, dataShardCount int) (*Coder, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create Reed-Solomon encoder: %w", err)
 	}
-	c := &Coder{
+	return &Coder{
 		shardCount: shardCount, dataShardCount: dataShardCount, encoder: encoder,
 		codewords: sync.Pool{New: func() any { return new(codeword) }},
-	}
-	c.getMatrices = sync.OnceValue(c.deriveMatrices)
-	return c, nil
+	}, nil
 }
 
 // GetDataShardCount returns the number of shards that restore the data.
@@ -162,29 +149,18 @@ func (c *Coder) Decode(encoding *pb.Encoding, shards []*pb.Shard, index int) ([]
 // fillCodeword encodes data into word and reuses its memory.
 func (c *Coder) fillCodeword(word *codeword, data []byte) {
 	word.shardSize = int(c.GetShardSize(uint64(len(data))))
-	rowSize, usesVectors := roundUp(word.shardSize, vectorSize), hasVectorKernels && c.shardCount >= minVectorShardCount
-	stride, rowOffset, rowCount := rowSize, 0, c.shardCount
-	if usesVectors { // Each row gets room for its leaf's header and padding, and the kernels process whole groups of rows. An odd stride in vectors avoids cache conflicts.
-		stride, rowOffset, rowCount = roundUp(vectorSize+word.shardSize+minPaddingSize+leafHeaderSize, vectorSize)|vectorSize, vectorSize, max(roundUp(c.shardCount, laneCount), c.shardCount+parityGroupSize-1)
+	rowSize := (word.shardSize + vectorSize - 1) / vectorSize * vectorSize
+	if cap(word.buffer) < rowSize*c.shardCount {
+		word.buffer = make([]byte, rowSize*c.shardCount)
 	}
-	if cap(word.buffer) < stride*rowCount {
-		word.buffer = make([]byte, stride*rowCount)
-	}
-	word.rows, word.tree.nodes = slices.Grow(word.rows[:0], c.shardCount), slices.Grow(word.tree.nodes[:0], 2*c.shardCount)
-	for index := range c.shardCount {
-		word.rows = append(word.rows, word.buffer[index*stride+rowOffset:][:rowSize:rowSize])
-	}
+	word.rows = slices.AppendSeq(word.rows[:0], slices.Chunk(word.buffer[:rowSize*c.shardCount], rowSize))
 	remaining := data
 	for _, row := range word.rows[:c.dataShardCount] {
 		copiedSize := copy(row[:word.shardSize], remaining)
 		clear(row[copiedSize:])
 		remaining = remaining[copiedSize:]
 	}
-	if usesVectors {
-		c.completeWithVectors(word, len(data), stride)
-	} else {
-		c.completeCodeword(word, len(data))
-	}
+	c.completeCodeword(word, len(data))
 }
 
 // splitLargeData is fillCodeword without a copy of the rows that data fills. It does not pad the rows.
@@ -199,16 +175,12 @@ func (c *Coder) splitLargeData(word *codeword, data []byte) {
 
 // completeCodeword computes the parity rows and the tree.
 func (c *Coder) completeCodeword(word *codeword, dataSize int) {
-	c.encodeRows(word.rows)
+	if err := c.encoder.Encode(word.rows); err != nil {
+		panic(fmt.Sprintf("encode %d rows of %d bytes: %v", len(word.rows), word.shardSize, err))
+	}
 	word.tree.nodes = slices.Grow(word.tree.nodes[:0], 2*c.shardCount)
 	for index, row := range word.rows {
 		word.tree.nodes = append(word.tree.nodes, hashLeaf(uint64(dataSize), index, row[:word.shardSize]))
 	}
 	word.tree.hashLevels()
-}
-
-func (c *Coder) encodeRows(rows [][]byte) {
-	if err := c.encoder.Encode(rows); err != nil {
-		panic(fmt.Sprintf("encode %d rows of %d bytes: %v", len(rows), len(rows[0]), err))
-	}
 }

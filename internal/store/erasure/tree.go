@@ -21,8 +21,7 @@ type tree struct {
 func (t *tree) hashLevels() {
 	t.leafCount = len(t.nodes)
 	for start, width := 0, t.leafCount; width > 1; start, width = start+width, (width+1)/2 {
-		t.nodes = appendParents(t.nodes, t.nodes[start:])
-		for offset := 2 * (len(t.nodes) - start - width); offset+1 < width; offset += 2 {
+		for offset := 0; offset+1 < width; offset += 2 {
 			t.nodes = append(t.nodes, hashChildren(t.nodes[start+offset], t.nodes[start+offset+1]))
 		}
 		if width%2 == 1 {
@@ -80,8 +79,6 @@ func hashChildren(left, right signing.Digest) signing.Digest {
 	copy(buffer[1+sha256.Size:], right[:])
 	return sha256.Sum256(buffer[:])
 }
-
-const leafHeaderSize = 12
 
 func appendLeafHeader(header []byte, dataSize uint64, index int) []byte {
 	header = binary.BigEndian.AppendUint64(append(header, rfc6962.RFC6962LeafHashPrefix, signing.FormatVersion), dataSize)
