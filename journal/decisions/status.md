@@ -25,7 +25,7 @@ The race is on only in commands. A thousand long-lived clients would multiply th
 ## Measurements
 
 There were 16 processes on 3 CPUs, of which 5 were paused with SIGSTOP. The table has the median and the maximum in seconds, of 3 runs before and 6 after; the first three of each alternated.
-The least grace period was 800 ms in these runs. That left `audit` at the limit of 2 s, so it is now 600 ms.
+The least grace period was 800 ms in these runs. That left `audit` at the limit of 2 s, so it is now 600 ms, with which `status` took 0.88 and 1.25 s, and `audit` 1.61 and 1.83 s.
 
 | Command | Before | After |
 |---|---|---|
@@ -41,6 +41,9 @@ The least grace period was 800 ms in these runs. That left `audit` at the limit 
 | `search` | 0.09, 2.11 | 0.15, 0.24 |
 | `submit` | 0.19, 0.22 | 0.19, 0.20 |
 
+A later series of 24 submissions had one of 5.3 s. The probable cause is three silent validators in a row, which fill the limit of parallel requests for 4 s; a unit test shows that effect.
+A command's unconnected requests no longer count toward that limit.
+
 The two changes were not timed separately. `evidence` and `governance status` make no survey, so their rows show the race alone.
 The lower bound of a survey is its grace period, because a silent validator cannot be told from a slow one. The cost is that a validator which answers over 600 ms after two thirds of the others is shown as unreachable.
 Commands that wait for a handover give it the full 3 s from their second survey on.
@@ -49,3 +52,8 @@ Commands that wait for a handover give it the full 3 s from their second survey 
 
 Each state of a domain now has a next step. For a blocked domain it names the zones, lineages or validators to restart or repair.
 It advises a waiver only if `Rule.CanDecide` holds with that lineage waived instead of the current one, so the advice and the commit rule cannot differ.
+
+## How soon it is true
+
+In one run each, `status` exited with 1 within 1.0 s of the loss of a quorum (16 validators), and within 0.8 s of the failure of all judges with a proposal pending (4 validators).
+Without a proposal, it still exited with 0 after 25 s. That misses the target of 5 s, and would need frequent calls to idle judges.

@@ -92,6 +92,46 @@ var mutants = []mutant{
 		"./governance", "TestCommitteeCannotShrinkBelowItsEarlierShardCounts", "expected a refusal",
 	},
 	{
+		"an unverified object adds no redundancy",
+		[]patch{{"internal/store/archive/repair/repairer.go", "r.GetDamagedSegments().AddRanges(r.Reconciler.unverified...)", "r.GetDamagedSegments()"}},
+		"./internal/store/archive", "TestAdoptedObjectsCountOnlyOnceVerified", "expected least_redundancy 1",
+	},
+	{
+		"an adopted object needs the fingerprint of its shard",
+		[]patch{{"internal/store/archive/repair/verifier.go", "!bytes.Equal(own, expected)", "len(own) != len(expected)"}},
+		"./internal/store/archive", "TestForgedAndAbsentObjectsOfAPredecessorAreRebuilt", "has the original objects: false",
+	},
+	{
+		"an adopted object needs the proof of each unit",
+		[]patch{{"internal/store/archive/repair/verifier.go", "layout.ShardIndex); err != nil", "layout.ShardIndex); err != nil && false"}},
+		"./internal/store/archive", "TestForgedAndAbsentObjectsOfAPredecessorAreRebuilt", "has the original objects: false",
+	},
+	{
+		"fingerprints determine a codeword without f of them",
+		[]patch{{"internal/store/archive/repair/verifier.go", ", v.env.Log.ByzantineCount", ", 0"}},
+		"./internal/store/archive", "TestCollusionVerifiesNoForgedObject", "counts as verified with a lying peer",
+	},
+	{
+		"only a verified object gives a fingerprint",
+		[]patch{{"internal/store/archive/repair/verifier.go", "getHeld()", "getPresent()"}},
+		"./internal/store/archive", "TestCollusionVerifiesNoForgedObject", "counts as verified with lying predecessors",
+	},
+	{
+		"a fingerprint covers no redacted bundle",
+		[]patch{{"internal/store/archive/repair/verifier.go", "ranges.Intersect(withheld)", "ranges.Intersect(withheld[:0])"}},
+		"./internal/store/archive", "TestFingerprintCoversNoRedactedByte", "has 16 bytes, expected 0",
+	},
+	{
+		"each rebuilt object is read after the next upload",
+		[]patch{{"internal/store/archive/repair/bucketprobe.go", "p.superseded.AddRanges(p.lastRebuilt)", "p.superseded.AddRanges()"}},
+		"./internal/store/archive", "TestRollbackDuringARebuildThatKeepsTheFirstObjectIsRepaired", "IsComplete is true",
+	},
+	{
+		"a membership change relies on no unverified object",
+		[]patch{{"client/membership.go", "incomplete.Union(verifying)", "incomplete"}},
+		"./client", "TestUnverifiedValidatorsCountAsDepartingInAChange", "has error <nil>",
+	},
+	{
 		"a removal needs more than f records of the conversion",
 		[]patch{{"client/membership.go", "recordCount <= s.Epoch.ByzantineCount", "recordCount < s.Epoch.ByzantineCount"}},
 		"./client", "TestRemovalNeedsMoreThanFRecordsOfTheConversion", "the removal has error <nil>",
@@ -162,13 +202,28 @@ var mutants = []mutant{
 		"./internal/operator/domains", "TestAttestationWithoutItsDependencySupportsNothing", "owner_approval",
 	},
 	{
+		"a timeout names the pending payload",
+		[]patch{{"internal/protocol/consensus/pacemaker.go", "c.findPendingPayload()", "nil"}},
+		simPackage, "TestAttemptWithReleasedVerdictsSurvivesItsLeader", "has another parent or payload",
+	},
+	{
+		"a term's first block has the required payload",
+		[]patch{{"internal/protocol/consensus/voter.go", "required != nil &&", "false &&"}},
+		consensusPackage, "TestFirstBlockMustRepeatTheRequiredPayload", "is true, expected false",
+	},
+	{
+		"an irrevocable block has f further votes",
+		[]patch{{"internal/protocol/consensus/irrevocable.go", "+c.config.ByzantineCount", ""}},
+		consensusPackage, "TestOnlyValidDistinctVotesMakeABlockIrrevocable", "the block is irrevocable: true",
+	},
+	{
 		"rollback of an orphaned block",
 		[]patch{{"internal/protocol/consensus/finality.go", "c.emitEffect(RollBack{})", ""}},
 		simPackage, "TestOrphanedDecisionLeavesNoTrace", "has not rejoined",
 	},
 	{
 		"fsync before a vote",
-		[]patch{{"internal/server/replica/safety.go", "r.snapshots.RunWhenDurable(finishWrite)", "r.syncer.RunAfterSync(func() {})\n\tr.config.Scheduler.RunAfter(0, finishWrite)"}},
+		[]patch{{"internal/server/replica/safety.go", "r.snapshots.RunWhenDurable(func() {", "r.config.Scheduler.RunAfter(0, func() {"}},
 		simPackage, "TestEveryVoteAndAcknowledgementIsDurable", "before that was durable",
 	},
 	{

@@ -42,8 +42,6 @@ type Config struct {
 type Demand struct {
 	// HasWork makes a leader propose after Config.BlockInterval instead of the idle interval.
 	HasWork bool
-	// PacedInterval, if longer, replaces Config.BlockInterval.
-	PacedInterval time.Duration
 	// ExpectsBlock reports that the unfinalized blocks give the leader work, so that it may not idle.
 	ExpectsBlock bool
 }
@@ -60,6 +58,8 @@ type Status struct {
 	Term            uint64
 	Leader          int
 	FinalizedHeight uint64
+	// IrrevocableID is the block of the last MarkIrrevocable.
+	IrrevocableID signing.Digest
 	// IsRecovered reports that start-up recovery is complete and the replica has caught up once since.
 	IsRecovered bool
 	// IsCaughtUp reports that the replica is within a few blocks of the highest certificate that it knows.
