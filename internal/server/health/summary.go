@@ -58,6 +58,8 @@ type ValidatorStatus struct {
 	Archive                ArchiveStatus `json:"archive"`
 	// Unusable means that a quorum reports the validator as unreachable, or its judge as failed.
 	Unusable bool `json:"unusable"`
+	// JudgeFault is the validator's own account of why its judge assesses no case.
+	JudgeFault string `json:"judge_fault,omitempty"`
 }
 
 // ArchiveStatus is a validator's account of its history.
@@ -66,6 +68,7 @@ type ArchiveStatus struct {
 	FirstRetainedIndex uint64 `json:"first_retained_index"`
 	FirstHotIndex      uint64 `json:"first_hot_index"`
 	MissingSegments    uint64 `json:"missing_segments"`
+	UnverifiedSegments uint64 `json:"unverified_segments"`
 	UnconvertedEntries uint64 `json:"unconverted_entries"`
 	HotBytes           uint64 `json:"hot_bytes"`
 	HotWindowBytes     uint64 `json:"hot_window_bytes"`
@@ -81,6 +84,8 @@ type ArchiveStatus struct {
 	UnconvertedValidators []string `json:"unconverted_validators,omitempty"`
 	// LostEvidence contains the entries whose evidence the validator has archived as lost.
 	LostEvidence IndexRange `json:"lost_evidence,omitzero"`
+	// LostEntries has exactly those entries.
+	LostEntries []IndexRange `json:"lost_entries,omitempty"`
 }
 
 func convertArchiveStatus(status *pb.ArchiveStatus) ArchiveStatus {
@@ -89,7 +94,7 @@ func convertArchiveStatus(status *pb.ArchiveStatus) ArchiveStatus {
 	}
 	return ArchiveStatus{
 		SealedLogSize: status.SealedLogSize, FirstRetainedIndex: status.FirstRetainedIndex, FirstHotIndex: status.FirstHotIndex,
-		MissingSegments:    status.MissingSegments,
+		MissingSegments: status.MissingSegments, UnverifiedSegments: status.UnverifiedSegments, LostEntries: convertRanges(status.LostEntries),
 		UnconvertedEntries: status.UnconvertedEntries, UnconvertedValidators: status.UnconvertedValidators,
 		LostEvidence: IndexRange{status.LostEvidence.GetFirst(), status.LostEvidence.GetEnd()},
 		HotBytes:     status.HotBytes, HotWindowBytes: status.HotWindowBytes, HotWindowFull: status.HotWindowFull,
@@ -114,13 +119,14 @@ func Summarize(cluster *Cluster) Summary {
 	for _, endpoint := range cluster.Endpoints {
 		status := endpoint.Status
 		validator := ValidatorStatus{
-			Endpoint: endpoint.Address, Version: status.GetVersion(), Name: status.GetValidator(), Ready: status.GetReady(), HistoryComplete: status.GetHistoryComplete(),
-			Term: status.GetTerm(), Leader: status.GetLeader(), Height: status.GetHeight(), LogSize: status.GetLogSize(),
+			Endpoint: endpoint.Address, Version: status.GetVersion(), Name: status.GetValidator(), Ready: status.GetReady(),
+			HistoryComplete: status.GetHistoryComplete() && len(status.GetArchive().GetLostEntries()) == 0,
+			Term:            status.GetTerm(), Leader: status.GetLeader(), Height: status.GetHeight(), LogSize: status.GetLogSize(),
 			LedgerTimeMs: status.GetLedgerTimeMs(), PendingProposals: status.GetPendingProposals(),
 			UnresponsiveValidators: status.GetUnresponsiveValidators(),
 			Epoch:                  status.GetEpoch(), EpochEnding: status.GetEpochEnding(), MissingShards: status.GetMissingShards(),
 			StoredBytes: status.GetUsage().GetStoredBytes(), MaxRSSBytes: status.GetUsage().GetMaxRssBytes(),
-			Archive: convertArchiveStatus(status.GetArchive()), UnreadyCause: status.GetUnreadyCause(),
+			Archive: convertArchiveStatus(status.GetArchive()), UnreadyCause: status.GetUnreadyCause(), JudgeFault: status.GetJudgeFault(),
 			Unusable: slices.Contains(reference.GetOutage().GetUnusableValidators(), status.GetValidator()),
 		}
 		if endpoint.Err != nil {
@@ -168,6 +174,8 @@ func describeValidator(validator ValidatorStatus) string {
 		state = "changing membership"
 	case !validator.Ready:
 		state = "not ready: " + validator.UnreadyCause
+	case validator.JudgeFault != "":
+		state = "ready, but its judge has failed: " + validator.JudgeFault
 	case validator.Unusable:
 		state = "ready, but its judge has failed or its peers cannot reach it"
 	case validator.Archive.ObjectStoreError != "":
@@ -180,8 +188,12 @@ func describeValidator(validator ValidatorStatus) string {
 		state = fmt.Sprintf("ready, restoring history: %d segments left", validator.Archive.MissingSegments)
 	case validator.MissingShards > 0:
 		state = fmt.Sprintf("ready, restoring history: %d shards left", validator.MissingShards)
+	case len(validator.Archive.LostEntries) > 0:
+		state = "ready, some evidence is lost"
 	case !validator.HistoryComplete:
 		state = "ready, restoring history"
+	case validator.Archive.UnverifiedSegments > 0:
+		state = fmt.Sprintf("ready, verifying adopted history: %d segments left", validator.Archive.UnverifiedSegments)
 	}
 	if validator.Archive.HotWindowFull {
 		state = "hot window full, admits nothing; " + state
