@@ -208,6 +208,8 @@ func (w *StorageWindow) updateScale(sample Sample, queueLength float64) {
 	switch {
 	case sample.IsUnavailable: // The clients accumulate a backlog, and the number of active ingresses will be unknown.
 		w.scale = 0
+	case w.isStalled(sample):
+		w.scale /= 2
 	case w.isProbing && w.delay > w.baseDelayAge.Seconds(): // These submissions predate the target of the probe.
 	case len(sample.Stored) > 0:
 		ratio := min(w.getTargetLength()/max(queueLength, 1), maxStorageDelay.Seconds()/w.delay, 4)
@@ -226,6 +228,11 @@ func (w *StorageWindow) updateScale(sample Sample, queueLength float64) {
 	w.scale = min(max(w.scale, minWindowSize/share), upperBound)
 }
 
+// isStalled reports whether further attempts would probably time out. A long queue that drains in order is no stall.
+func (w *StorageWindow) isStalled(sample Sample) bool {
+	return sample.Oldest.Delay > maxStorageDelay && sample.Oldest.Delay.Seconds() > 2*w.delay
+}
+
 // getTargetShare returns this ingress's part of the target. A sudden load reaches at least the ingresses that hints prefer.
 func (w *StorageWindow) getTargetShare(sample Sample) float64 {
 	ingressCount := max(sample.ActiveIngressCount, w.validatorCount/4, minPreferredCount)
@@ -239,7 +246,7 @@ func (w *StorageWindow) getTargetShare(sample Sample) float64 {
 func (w *StorageWindow) computeLimits(sample Sample) Limits {
 	size := max(w.scale*w.getTargetShare(sample), minWindowSize)
 	maxUnstored := 1.25 * size
-	if (w.isDelayed || !w.HasRefusedRecently()) && w.fallbackTime <= overloadTimeout {
+	if (w.isDelayed || !w.HasRefusedRecently()) && w.fallbackTime <= overloadTimeout && !w.isStalled(sample) {
 		maxUnstored = max(2.5*size, float64(min(max(clusterBurstSize/max(sample.ActiveIngressCount, 1), minBurstSize), maxBurstSize)))
 	}
 	return Limits{MaxStarted: int(size), MaxUnstored: int(maxUnstored), MaxPending: math.MaxInt32}
