@@ -122,6 +122,7 @@ func (in *Ingress) admit(entered *admission) {
 	in.admissions[entered.keyID] = entered
 	in.unstored = append(in.unstored, entered)
 	in.unstoredBytes += entered.attempt.GetEncoding().GetPackedSize()
+	in.monitor.sample.PreparationTimes = append(in.monitor.sample.PreparationTimes, entered.QueueTime)
 	in.unsent = append(in.unsent, entered)
 	in.pushEvidence(entered)
 	entered.encoded = nil

@@ -41,7 +41,9 @@ func (b *EvidenceBacklog) CountFreeSlots(missing MissingEvidence, interval time.
 	b.baseDelay = min(b.baseDelay, missing.MaxAge, maxStorageDelay)
 	maxDelay := b.baseDelay + maxEvidenceQueueTime
 	isBehind := missing.MaxAge > maxDelay/4 && missing.Count > minEvidenceSlots/2
-	if b.limitTime -= interval; missing.MaxAge > maxDelay && missing.Count > minEvidenceSlots || b.limitTime > 0 && isBehind {
+	// The age of the oldest bundle lags the wait of the newest.
+	isLate := missing.MaxAge > maxDelay || missing.MaxAge > maxDelay-maxEvidenceQueueTime/2 && float64(missing.Count) > b.rate*maxDelay.Seconds()
+	if b.limitTime -= interval; isLate && missing.Count > minEvidenceSlots || b.limitTime > 0 && isBehind {
 		b.limitTime, b.minSlots = overloadTimeout, minEvidenceSlots
 	}
 	if b.limitTime <= 0 {

@@ -14,6 +14,8 @@ type Sample struct {
 	Oldest        Wait
 	// QueueTime is the median wait of the tickets that have not started.
 	QueueTime time.Duration
+	// PreparationTimes holds the time from the start of each newly pushed ticket to its push.
+	PreparationTimes []time.Duration
 	// These count the submissions of all ingresses.
 	ClusterOrderedCount, ClusterStoredCount int
 	// ClusterPackedBytes is the size of the bundles that were decided.

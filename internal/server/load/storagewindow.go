@@ -2,6 +2,7 @@ package load
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -29,6 +30,8 @@ const (
 	baseDelayLifetime = 4 * time.Second
 	// maxQueueTime is the wait beyond the pipeline delay after which a burst that still waits at the ingress counts as an overload.
 	maxQueueTime = time.Second
+	// The window holds the wait of a started ticket for the ingress's own CPU below maxPreparationTime, or a third of the storage delay.
+	maxPreparationTime = 250 * time.Millisecond
 	// maxScale lets the windows exceed the target outside an overload, because they are rarely all full.
 	maxScale = 1.5
 	// overloadTimeout is the time without a refusal after which an overload has ended.
@@ -213,6 +216,11 @@ func (w *StorageWindow) updateScale(sample Sample, queueLength float64) {
 	case w.isProbing && w.delay > w.baseDelayAge.Seconds(): // These submissions predate the target of the probe.
 	case len(sample.Stored) > 0:
 		ratio := min(w.getTargetLength()/max(queueLength, 1), maxStorageDelay.Seconds()/w.delay, 4)
+		// Storage needs only a quorum, so the cluster's queue hardly shows that this validator falls behind.
+		// If that queue is already short, a smaller window would only spend more of the CPU time on rounds.
+		if preparationTime := getMedian(slices.Sorted(slices.Values(sample.PreparationTimes))); preparationTime > 0 && ratio < 1/shortQueueFraction {
+			ratio = min(ratio, max(max(maxPreparationTime.Seconds(), w.delay/3)/preparationTime.Seconds(), 0.25))
+		}
 		if gain := min(w.delayAge.Seconds()/w.delay, 1) / 2; ratio < 1 {
 			w.scale *= math.Pow(ratio, gain)
 		} else {
