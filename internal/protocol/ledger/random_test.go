@@ -183,3 +183,34 @@ func FuzzDecodeBatch(f *testing.F) {
 		}
 	})
 }
+
+// TestRandomClaimHistories relies on the harness as TestRandomHistories does. Its logged digests let one compare two implementations.
+func TestRandomClaimHistories(t *testing.T) {
+	observed := map[pb.ClaimDenial]bool{}
+	for seed := range uint64(4) {
+		h, random := newClaimHarness(t), rand.New(rand.NewPCG(seed, 0))
+		drawName := func() string {
+			return fmt.Sprint(random.IntN(12), []string{"", "/x", "/*", "#part"}[random.IntN(4)])
+		}
+		var answers []byte
+		commits := []uint64{h.commitDependent("first")}
+		for range 300 {
+			index := commits[len(commits)-1-random.IntN(min(len(commits), 6))]
+			switch step := random.IntN(30); {
+			case step == 0:
+				resource := drawName()
+				h.decideWithEvidence(refused, newItemRejection(1), resource, h.attestItem(resource))
+			case step < 10:
+				commits = append(commits, h.commitDependent(drawName(), drawName(), drawName()))
+			default:
+				h.queueClaims(2, h.signClaim(pb.ClaimKind(1+step%3), proposerName, index))
+				record := h.executeBlock(0).Entries[0].Entry.GetClaim()
+				observed[record.GetDenial()], answers = true, fmt.Appendln(answers, record.GetDenial(), record.GetBlockingIndex(), record.GetWithdrawalIndex())
+			}
+		}
+		t.Logf("seed %d: the digest of the answers is %s", seed, signing.Hash("answers", answers))
+	}
+	if !observed[accepted] || !observed[conflict] || !observed[conflictUnapplied] {
+		t.Errorf("the answers are %v, expected a grant and both kinds of conflict", observed)
+	}
+}
