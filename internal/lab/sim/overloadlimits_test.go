@@ -10,13 +10,6 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
 )
 
-func checkRate(result loadResult, minRate float64) error {
-	if result.rate < minRate {
-		return fmt.Errorf("%.0f decisions per second, expected at least %.0f", result.rate, minRate)
-	}
-	return nil
-}
-
 // These CPUs cannot store a full burst before it times out.
 func TestOnsetOfAFloodKeepsTheGoodputOfVerySlowCPUs(t *testing.T) {
 	const slowdown = 3
