@@ -81,10 +81,11 @@ type cluster struct {
 	lossRate        float64
 	duplicationRate float64
 	// isBlocked, if set, drops messages.
-	isBlocked    func(from, to *simulatedNode, message *pb.ConsensusMessage) bool
-	hasWork      bool
-	payloadBytes int
-	messageCount int
+	isBlocked     func(from, to *simulatedNode, message *pb.ConsensusMessage) bool
+	hasWork       bool
+	lacksDeciders func(validatorset.Set) bool
+	payloadBytes  int
+	messageCount  int
 }
 
 func newCluster(t testing.TB, validatorCount int, seed uint64) *cluster {

@@ -6,6 +6,7 @@ import (
 
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
 // MaxPayloadBytes bounds the payload of a block.
@@ -44,6 +45,8 @@ type Demand struct {
 	HasWork bool
 	// ExpectsBlock reports that the unfinalized blocks give the leader work, so that it may not idle.
 	ExpectsBlock bool
+	// LacksDeciders, if not nil, reports that the next block should have the records of more than these voters of its parent.
+	LacksDeciders func(voters validatorset.Set) bool
 }
 
 // Base is the last block that the host has finalized. If it is below the committee's origin, the Core asks for a snapshot.

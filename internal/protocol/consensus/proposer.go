@@ -15,6 +15,8 @@ const (
 	// ignoredStragglerDivisor gives the fraction of the awaited validators for whose votes the leader does not wait.
 	// It covers the default f, so that liars cannot lengthen the wait.
 	ignoredStragglerDivisor = 12
+	// deciderWaitDivisor gives the fraction by which the wait for deciding votes can lengthen a round beyond that, also if liars delay theirs.
+	deciderWaitDivisor = 4
 )
 
 // proposer holds the leader's latest proposal of the current term.
@@ -34,7 +36,9 @@ type proposer struct {
 	voters validatorset.Set
 	// stragglerDeadline ends the wait for the votes beyond the quorum.
 	stragglerDeadline time.Duration
-	// parentStragglerDeadline is the same for the previous proposal.
+	// deciderDeadline is zero until only the ignored stragglers are missing.
+	deciderDeadline time.Duration
+	// parentStragglerDeadline is stragglerDeadline of the previous proposal.
 	parentStragglerDeadline time.Duration
 }
 
@@ -78,7 +82,16 @@ func (c *Core) isAwaitingStragglers() bool {
 			awaitedCount++
 		}
 	}
-	return c.proposer.voters.Count() < awaitedCount-awaitedCount/ignoredStragglerDivisor && !c.checkDeadline(c.proposer.stragglerDeadline)
+	p := &c.proposer
+	switch voterCount := p.voters.Count(); {
+	case voterCount < awaitedCount-awaitedCount/ignoredStragglerDivisor:
+		return !c.checkDeadline(p.stragglerDeadline)
+	case voterCount >= awaitedCount || c.demand.LacksDeciders == nil || !c.demand.LacksDeciders(p.voters):
+		return false
+	case p.deciderDeadline == 0:
+		p.deciderDeadline = min(c.now+(c.now-p.proposedAt)/deciderWaitDivisor, p.stragglerDeadline)
+	}
+	return !c.checkDeadline(p.deciderDeadline)
 }
 
 // getProposalInterval returns the time between the proposal of parent and that of its child.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
 func TestCertificatePrecedesTheProposalAfterALargeBlock(t *testing.T) {
@@ -44,15 +45,19 @@ func TestLeaderWaitsForStragglersForALimitedTime(t *testing.T) {
 		stragglerCount int
 		extraDelay     time.Duration
 		expectedRound  time.Duration
+		areDeciders    bool
 	}{
-		"a twelfth is ignored":                            {2, quorumDelay / 2, quorumDelay},
-		"a sixth is awaited":                              {4, quorumDelay / 2, quorumDelay * 3 / 2},
-		"the wait doubles a round":                        {4, quorumDelay, quorumDelay * 2},
-		"votes that always miss the deadline are ignored": {4, quorumDelay * 3 / 2, quorumDelay},
+		"a twelfth is ignored":                            {2, quorumDelay / 2, quorumDelay, false},
+		"deciders are awaited":                            {2, quorumDelay / 8, quorumDelay * 9 / 8, true},
+		"deciders add at most a quarter":                  {2, quorumDelay / 2, quorumDelay * 5 / 4, true},
+		"a sixth is awaited":                              {4, quorumDelay / 2, quorumDelay * 3 / 2, false},
+		"the wait doubles a round":                        {4, quorumDelay, quorumDelay * 2, false},
+		"votes that always miss the deadline are ignored": {4, quorumDelay * 3 / 2, quorumDelay, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startStableCluster(t, 24)
 			c.maxNetworkDelay, c.maxSyncDelay, c.minSyncDelay = 0, 0, quorumDelay
+			c.lacksDeciders = func(voters validatorset.Set) bool { return test.areDeciders && !voters.Contains(len(c.nodes)-1) }
 			c.isBlocked = func(from, to *simulatedNode, message *pb.ConsensusMessage) bool {
 				isDelayed := message.GetVote() != nil && from.validator >= len(c.nodes)-test.stragglerCount
 				if isDelayed {

@@ -77,6 +77,7 @@ type Mempool struct {
 	pingCount                  int
 	// hasCommitInTerm reports that a block of the current term has committed a proposal.
 	hasCommitInTerm bool
+	awaitedStages   []awaitedStage
 }
 
 // New returns an empty Mempool.
@@ -167,6 +168,9 @@ func (m *Mempool) HandleFinalized(block *pb.Block, executed *execution.ExecutedB
 		m.hasCommitInTerm = slices.ContainsFunc(executed.Result.Entries, func(entry ledger.Entry) bool {
 			return entry.Entry.GetDecision().GetOutcome() == pb.Outcome_OUTCOME_COMMITTED
 		})
+	}
+	if m.config.isLeader() {
+		m.awaitedStages = listAwaitedStages(m.config.Finalized.GetGovernance().Log, executed.Batch.Attempts)
 	}
 	m.outbox.handleFinalized(executed.Batch)
 }

@@ -25,7 +25,7 @@ func (r *Replica) Tick() {
 	for isDue := true; isDue; isDue = r.applyEffects() {
 		now = r.environment.GetElapsed()
 		r.mempool.Tick(now)
-		next = r.core.Tick(now, consensus.Demand{HasWork: r.hasWork(), ExpectsBlock: r.HasUnfinalizedContent()})
+		next = r.core.Tick(now, consensus.Demand{HasWork: r.hasWork(), ExpectsBlock: r.HasUnfinalizedContent(), LacksDeciders: r.mempool.LacksDeciders})
 	}
 	next = min(next, r.mempool.GetNextTick())
 	r.voter.UpdateParticipation(now)
