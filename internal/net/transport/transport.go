@@ -93,13 +93,12 @@ func (c *Config) shouldDial(from, to int) bool {
 
 // Transport keeps one validator connected to all others.
 type Transport struct {
-	config         Config
-	handshaker     *handshaker
-	maxFrameBytes  [laneCount]int
-	connections    [][laneCount]atomic.Pointer[connection]
-	broadcastOrder []int
-	handler        Handler
-	goroutines     sync.WaitGroup
+	config        Config
+	handshaker    *handshaker
+	maxFrameBytes [laneCount]int
+	connections   [][laneCount]atomic.Pointer[connection]
+	handler       Handler
+	goroutines    sync.WaitGroup
 }
 
 // New returns a Transport that drops all messages until Run connects it.
@@ -111,11 +110,10 @@ func New(config Config) (*Transport, error) {
 	// With three validators or fewer, a shard is as large as the bundle that it accompanies.
 	maxBulkFrameBytes := max(2*config.MaxBundleBytes+bulkHeaderBytes, minBulkFrameLimit)
 	return &Transport{
-		config:         config,
-		handshaker:     handshaker,
-		maxFrameBytes:  [laneCount]int{maxOrderingFrameBytes, maxBulkFrameBytes},
-		connections:    make([][laneCount]atomic.Pointer[connection], len(config.Peers)),
-		broadcastOrder: listBroadcastOrder(len(config.Peers)),
+		config:        config,
+		handshaker:    handshaker,
+		maxFrameBytes: [laneCount]int{maxOrderingFrameBytes, maxBulkFrameBytes},
+		connections:   make([][laneCount]atomic.Pointer[connection], len(config.Peers)),
 	}, nil
 }
 
@@ -161,7 +159,7 @@ func (t *Transport) Broadcast(lane runloop.Lane, message *pb.PeerMessage) {
 		return
 	}
 	now := t.config.Loop.GetElapsed()
-	for _, peer := range t.broadcastOrder {
+	for peer := range t.connections {
 		if c := t.connections[peer][lane].Load(); c != nil && !t.config.Peers[peer].HasDeparted {
 			c.send(f, now)
 		}
