@@ -25,7 +25,11 @@ The scan stays, and serves whatever no successful lookup covers. So no state of 
 ## What failed
 
 - **The checksum of a table's tail did not identify the table.** The guess was that the index block commits to the rows. Pebble shortens separator keys, so two tables with different rows had the same tail, and a swapped table answered "absent".
-  `TestValidTableOfAnotherRunHidesNoEntry` found it. Each object now ends with the digest of its sstable.
+  `TestValidTableOfAnotherRunHidesNoEntry` found it.
+- **Checksums were taken for proofs.** A manifest, a tail and a block each had a CRC, whereas every other byte of the archive is verified against the catalog. So write access to an object store, without any key, could hide an entry.
+  On 12 real validators whose manifests were cut to no tables, with correct CRCs, `get` answered "neither decided nor pending", and a retry of entry 150 was decided again as entry 5,354.
+  A validator now signs each stored manifest, the manifest has the SHA-256 of each tail, and the tail that of each 32 KiB of blocks. The same forgery then changed no result.
+  A MAC was rejected, because each key rotation would have cost a rebuild. A lookup makes the same two requests, with about 36 KB more; a manifest takes 12 bytes more for each table (computed).
 - **The columnar format was expected to be the smallest**, because it stores constant trailers in no space. It was the largest.
 - **A rebuild in the same directory left the earlier tables behind.** The listing of a run now deletes them.
 - **Sorting strings took a quarter of a build**, mostly in the comparison of terms. A posting now carries the first 8 bytes of its term. Together with the new table format, a build fell from 9.3 to 6.1 µs per entry; the two were not timed apart.

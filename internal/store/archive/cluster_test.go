@@ -135,7 +135,8 @@ func (n *testNode) startService(progress *pb.ArchiveProgress) {
 	loop := runloop.Start()
 	service := NewService(environment.Config{
 		Options: environment.Options{ScrubRate: 1, RepairRate: 1 << 40}, Log: n.fixture.Log, Self: n.index, Scheduler: loop, Network: n,
-		Store: n.store, Bucket: n.bucket, Logger: slog.New(slog.NewTextHandler(&n.errorLog, &slog.HandlerOptions{Level: slog.LevelError})),
+		Signer: n.fixture.Validators[n.index],
+		Store:  n.store, Bucket: n.bucket, Logger: slog.New(slog.NewTextHandler(&n.errorLog, &slog.HandlerOptions{Level: slog.LevelError})),
 		RepairShard: func(entry *pb.Entry, done func(error)) {
 			loop.RunAfter(0, func() { done(fmt.Errorf("no peer has the shard of entry %d", entry.GetIndex())) })
 		},

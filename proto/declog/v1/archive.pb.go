@@ -1769,9 +1769,9 @@ type IndexTable struct {
 	// The first 16 bytes of the SHA-256 of the object.
 	Digest []byte `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
 	Size   uint32 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
-	// The tail is what follows the data blocks. Its checksum is CRC-32C.
+	// The tail is what follows the data blocks. It ends with the digest of each of their pages.
 	TailOffset    uint32 `protobuf:"varint,4,opt,name=tail_offset,json=tailOffset,proto3" json:"tail_offset,omitempty"`
-	TailChecksum  uint32 `protobuf:"fixed32,5,opt,name=tail_checksum,json=tailChecksum,proto3" json:"tail_checksum,omitempty"`
+	TailDigest    []byte `protobuf:"bytes,6,opt,name=tail_digest,json=tailDigest,proto3" json:"tail_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1834,11 +1834,11 @@ func (x *IndexTable) GetTailOffset() uint32 {
 	return 0
 }
 
-func (x *IndexTable) GetTailChecksum() uint32 {
+func (x *IndexTable) GetTailDigest() []byte {
 	if x != nil {
-		return x.TailChecksum
+		return x.TailDigest
 	}
-	return 0
+	return nil
 }
 
 // IndexObjectRequest asks for a table of the run of segments or, without table_position, for its manifest.
@@ -2223,15 +2223,16 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\aentries\x18\x03 \x01(\v2\x15.declog.v1.IndexRangeR\aentries\x12\x1f\n" +
 	"\vheader_root\x18\x04 \x01(\fR\n" +
 	"headerRoot\x12-\n" +
-	"\x06tables\x18\x05 \x03(\v2\x15.declog.v1.IndexTableR\x06tables\"\x99\x01\n" +
+	"\x06tables\x18\x05 \x03(\v2\x15.declog.v1.IndexTableR\x06tables\"\x9b\x01\n" +
 	"\n" +
 	"IndexTable\x12\x19\n" +
 	"\blast_key\x18\x01 \x01(\fR\alastKey\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x12\n" +
 	"\x04size\x18\x03 \x01(\rR\x04size\x12\x1f\n" +
 	"\vtail_offset\x18\x04 \x01(\rR\n" +
-	"tailOffset\x12#\n" +
-	"\rtail_checksum\x18\x05 \x01(\aR\ftailChecksum\"\x86\x01\n" +
+	"tailOffset\x12\x1f\n" +
+	"\vtail_digest\x18\x06 \x01(\fR\n" +
+	"tailDigestJ\x04\b\x05\x10\x06\"\x86\x01\n" +
 	"\x12IndexObjectRequest\x121\n" +
 	"\bsegments\x18\x01 \x01(\v2\x15.declog.v1.IndexRangeR\bsegments\x12*\n" +
 	"\x0etable_position\x18\x02 \x01(\rH\x00R\rtablePosition\x88\x01\x01B\x11\n" +

@@ -9,6 +9,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/store/objectstore"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 )
 
 // Options limit the background work. A zero field has its default value.
@@ -36,7 +37,9 @@ type Config struct {
 	Nonce [32]byte
 	// SecretSeed must differ on every start too, and be unpredictable for other validators.
 	SecretSeed [32]byte
-	Logger     *slog.Logger
+	// Signer authenticates the stored manifests of the search index. Without it, the Service keeps no index.
+	Signer signing.Signer
+	Logger *slog.Logger
 	// RepairShard appends this validator's shard of a decision's evidence to Store, and then runs done on the loop.
 	RepairShard func(entry *pb.Entry, done func(error))
 	// RepairRationaleShard is RepairShard for a bundle of rationales.

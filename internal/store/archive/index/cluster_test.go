@@ -24,6 +24,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/store/search"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/signing/signingtest"
 )
 
@@ -103,6 +104,7 @@ func (b *testBucket) Delete(key string) error {
 type cluster struct {
 	t                 testing.TB
 	log               *genesis.Log
+	signers           []signing.Signer
 	entriesPerSegment uint64
 	tableBytes        int
 	retained          format.NumberRange
@@ -132,7 +134,8 @@ type node struct {
 
 // newCluster starts nodeCount of 16 validators, of which one may lie.
 func newCluster(t testing.TB, nodeCount int) *cluster {
-	c := &cluster{t: t, log: genesistest.New(16, signingtest.Verifier{}).Log, entriesPerSegment: 40, tableBytes: 20 << 10}
+	fixture := genesistest.New(16, signingtest.Verifier{})
+	c := &cluster{t: t, log: fixture.Log, signers: fixture.Validators, entriesPerSegment: 40, tableBytes: 20 << 10}
 	c.log.ByzantineCount = 1
 	for range nodeCount {
 		c.addNode(storage.NewObjectDirectory(vfs.NewMem(), "/bucket"))
@@ -152,6 +155,7 @@ func (n *node) startIndexer() {
 		Options: environment.Options{ScrubInterval: time.Hour, RepairRate: 64 << 20},
 		Log:     n.log, Self: slices.Index(n.nodes, n), Scheduler: n.cluster, Bucket: n.bucket, Logger: slog.New(slog.DiscardHandler),
 	}}
+	env.Signer = n.signers[env.Self]
 	n.Indexer = NewIndexer(env, n)
 	n.maxTableBytes, n.readEntryCount = n.tableBytes, 0
 	n.setRetained(n.retained.First, n.retained.End)

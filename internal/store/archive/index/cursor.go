@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"hash/crc32"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/objstorage"
@@ -33,8 +32,8 @@ func (o *tableObject) loadTail() error {
 	if err != nil {
 		return err
 	}
-	if crc32.Checksum(tail, castagnoliTable) != o.tailChecksum {
-		return fmt.Errorf("%w: the checksum of its tail differs from the manifest's", objectstore.ErrCorruptObject)
+	if hashTable(tail) != o.tailDigest {
+		return fmt.Errorf("%w: the digest of its tail differs from the manifest's", objectstore.ErrCorruptObject)
 	}
 	o.tail = tail
 	return nil
@@ -46,18 +45,39 @@ func (o *tableObject) ReadAt(_ context.Context, buffer []byte, signedOffset int6
 		copy(buffer, o.tail[offset-tailOffset:])
 		return nil
 	}
-	if offset < o.windowOffset || offset+length > o.windowOffset+uint64(len(o.window)) {
-		window, err := o.bucket.GetRange(o.key, offset, max(length, min(o.minReadBytes, tailOffset-offset)))
-		if err != nil {
+	end := min(offset+length, tailOffset)
+	if offset < o.windowOffset || end > o.windowOffset+uint64(len(o.window)) {
+		if err := o.loadWindow(offset-offset%pageBytes, min(countPages(max(end, offset+o.minReadBytes))*pageBytes, tailOffset)); err != nil {
 			return err
 		}
-		o.window, o.windowOffset, o.windowCount = window, offset, o.windowCount+1
 	}
-	copy(buffer, o.window[offset-o.windowOffset:])
+	copy(buffer[copy(buffer, o.window[offset-o.windowOffset:]):], o.tail)
 	return nil
 }
 
-func (o *tableObject) Size() int64 { return int64(o.size) - int64(len(tableDigest{})) }
+// loadWindow reads and verifies whole pages.
+func (o *tableObject) loadWindow(offset, end uint64) error {
+	window, err := o.bucket.GetRange(o.key, offset, end-offset)
+	if err != nil {
+		return err
+	}
+	digests := o.tail[uint64(o.Size())-uint64(o.tailOffset)+offset/pageBytes*digestBytes:]
+	for page := range slices.Chunk(window, pageBytes) {
+		if hashTable(page) != tableDigest(digests) {
+			return fmt.Errorf("%w: the digest of a page differs from that in its tail", objectstore.ErrCorruptObject)
+		}
+		digests = digests[digestBytes:]
+	}
+	o.window, o.windowOffset, o.windowCount = window, offset, o.windowCount+1
+	return nil
+}
+
+func countPages(byteCount uint64) uint64 { return (byteCount + pageBytes - 1) / pageBytes }
+
+// Size excludes the digests of the pages.
+func (o *tableObject) Size() int64 {
+	return int64(o.size) - int64(countPages(uint64(o.tailOffset))*digestBytes)
+}
 
 func (o *tableObject) Close() error { return nil }
 

@@ -64,7 +64,7 @@ func (x *Indexer) loadRuns(finish finishFunc) bool {
 	var loaded *run
 	x.runJob(func() error {
 		manifest, err := x.env.Bucket.Get(formatManifestKey(key))
-		if loaded = decodeManifest(key, manifest); isDamage(err) {
+		if loaded = x.manifests.openManifest(key, manifest); isDamage(err) {
 			return nil
 		}
 		return err

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/bits"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -154,11 +155,27 @@ func TestValidTableOfAnotherRunHidesNoEntry(t *testing.T) {
 		require.NoError(t, w.finishRun(n.bucket))
 		writers = append(writers, w)
 	}
-	require.NoError(t, n.bucket.Put(writers[0].run.formatTableKey(0), require.Value(n.bucket.Get(writers[1].run.formatTableKey(0)))))
-	n.installRun(writers[0].run, false)
-	if indexes, endIndex := n.findPage(&pb.SearchQuery{Resource: "a"}, format.NumberRange{End: 1}); endIndex > 0 {
-		t.Errorf("the lookup has succeeded with the candidates %v, expected a failure", indexes)
+	key, tailOffset := writers[0].run.formatTableKey(0), writers[0].run.tables[0].tailOffset
+	original, other := require.Value(n.bucket.Get(key)), require.Value(n.bucket.Get(writers[1].run.formatTableKey(0)))
+	for name, forged := range map[string][]byte{"table": other, "data blocks": slices.Concat(other[:tailOffset], original[tailOffset:])} {
+		require.NoError(t, n.bucket.Put(key, forged))
+		n.installRun(writers[0].run, false)
+		if indexes, endIndex := n.findPage(&pb.SearchQuery{Resource: "a"}, format.NumberRange{End: 1}); endIndex > 0 {
+			t.Errorf("with the other %s, the lookup has succeeded with the candidates %v, expected a failure", name, indexes)
+		}
 	}
+}
+
+// TestForgedManifestHidesNoEntry has a peer with write access to the object store sign a manifest without tables.
+func TestForgedManifestHidesNoEntry(t *testing.T) {
+	t.Parallel()
+	c := newIndexedCluster(t, 2, 8)
+	n, empty := c.nodes[0], *c.nodes[0].runs[0].run
+	empty.tables = nil
+	require.NoError(t, n.bucket.Put(formatManifestKey(empty.directoryKey), c.nodes[1].manifests.signManifest(&empty)))
+	c.restartNodes()
+	c.waitUntilSettled()
+	n.checkIndex()
 }
 
 func TestRunsOfAnotherHistoryAreRebuilt(t *testing.T) {

@@ -59,6 +59,7 @@ type Indexer struct {
 	Index         *Index
 	env           *environment.Environment
 	source        Source
+	manifests     manifestSigner
 	rootKey       string
 	maxTableBytes int
 	tasks         []*task
@@ -87,7 +88,7 @@ type Indexer struct {
 // NewIndexer returns an Indexer whose Index is empty until StartTasks has loaded the stored runs.
 func NewIndexer(env *environment.Environment, source Source) *Indexer {
 	x := &Indexer{
-		env: env, source: source, rootKey: formatRootKey(env, env.Log.ListPeers()[env.Self]), maxTableBytes: maxTableBytes,
+		env: env, source: source, manifests: manifestSigner{env}, rootKey: formatRootKey(env, env.Log.ListPeers()[env.Self]), maxTableBytes: maxTableBytes,
 		scrubPosition: uint64(binary.BigEndian.Uint32(env.Nonce[:])), // Frequent restarts then leave no table out.
 	}
 	x.Index = &Index{env: env, reportFailure: x.addSuspect}
@@ -104,7 +105,7 @@ func formatRootKey(env *environment.Environment, owner *pb.Validator) string {
 
 // StartTasks starts the background work that is due.
 func (x *Indexer) StartTasks() {
-	if x.getRetained().IsEmpty() {
+	if x.getRetained().IsEmpty() || x.env.Signer == nil {
 		return
 	}
 	x.dropExpired()

@@ -64,7 +64,7 @@ func (b *leafBuild) encodePostings() {
 }
 
 func (x *Indexer) newWriter(segments, entries format.NumberRange, headerRoot []byte) runWriter {
-	return runWriter{maxTableBytes: x.maxTableBytes, run: &run{directoryKey: formatRunKey(x.rootKey, segments), segments: segments, entries: entries, headerRoot: headerRoot}}
+	return runWriter{manifests: x.manifests, maxTableBytes: x.maxTableBytes, run: &run{directoryKey: formatRunKey(x.rootKey, segments), segments: segments, entries: entries, headerRoot: headerRoot}}
 }
 
 // planLeaf returns the newest unindexed segments, so that a backfill delays no new segment.

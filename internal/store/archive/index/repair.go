@@ -57,7 +57,7 @@ func (x *Indexer) scrubTable(finish finishFunc) bool {
 
 // restoreManifest blocks.
 func (x *Indexer) restoreManifest(r *run) error {
-	key, manifest := formatManifestKey(r.directoryKey), r.encodeManifest()
+	key, manifest := formatManifestKey(r.directoryKey), x.manifests.signManifest(r)
 	if object, err := x.env.Bucket.Get(key); bytes.Equal(object, manifest) || err != nil && !isDamage(err) {
 		return err
 	}

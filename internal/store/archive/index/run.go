@@ -17,9 +17,10 @@ const (
 	// maxRunSegments segments are 35 days of peak load, or 1/31 of the retention period.
 	maxRunSegments = 1 << 18
 	manifestName   = "manifest"
+	digestBytes    = 16
 )
 
-type tableDigest [16]byte
+type tableDigest [digestBytes]byte
 
 func hashTable(object []byte) tableDigest {
 	digest := sha256.Sum256(object)
@@ -28,9 +29,9 @@ func hashTable(object []byte) tableDigest {
 
 // table is a pb.IndexTable in a third of the memory.
 type table struct {
-	lastKey                        string
-	digest                         tableDigest
-	size, tailOffset, tailChecksum uint32
+	lastKey            string
+	digest, tailDigest tableDigest
+	size, tailOffset   uint32
 }
 
 // run is a decoded manifest. It is immutable.
@@ -65,29 +66,28 @@ func (r *run) findTable(key string) int {
 	return sort.Search(len(r.tables), func(position int) bool { return r.tables[position].lastKey >= key })
 }
 
-// encodeManifest returns an IndexManifest followed by its checksum.
+// encodeManifest returns an IndexManifest, which is equal at all honest validators.
 func (r *run) encodeManifest() []byte {
 	manifest := &pb.IndexManifest{Version: formatVersion, Segments: r.segments.Encode(), Entries: r.entries.Encode(), HeaderRoot: r.headerRoot}
 	for _, t := range r.tables {
 		manifest.Tables = append(manifest.Tables, &pb.IndexTable{
-			LastKey: []byte(t.lastKey), Digest: t.digest[:], Size: t.size, TailOffset: t.tailOffset, TailChecksum: t.tailChecksum,
+			LastKey: []byte(t.lastKey), Digest: t.digest[:], Size: t.size, TailOffset: t.tailOffset, TailDigest: t.tailDigest[:],
 		})
 	}
-	object := append(signing.Marshal(manifest), make([]byte, format.ChecksumBytes)...)
-	format.WriteChecksum(object)
-	return object
+	return signing.Marshal(manifest)
 }
 
-// decodeManifest returns nil unless object is an intact manifest of this version for the segments in directoryKey.
+// decodeManifest returns nil unless object is a manifest of this version for the segments in directoryKey. The caller authenticates it.
 func decodeManifest(directoryKey string, object []byte) *run {
 	manifest, segments := &pb.IndexManifest{}, parseRunKey(directoryKey)
-	if !format.HasValidChecksum(object) || signing.Unmarshal(object[:len(object)-format.ChecksumBytes], manifest) != nil ||
+	if signing.Unmarshal(object, manifest) != nil ||
 		manifest.GetVersion() != formatVersion || format.DecodeRange(manifest.GetSegments()) != segments {
 		return nil
 	}
 	decoded := &run{directoryKey, segments, format.DecodeRange(manifest.GetEntries()), slices.Clone(manifest.GetHeaderRoot()), make([]table, len(manifest.GetTables()))}
 	for position, t := range manifest.GetTables() {
-		decoded.tables[position] = table{lastKey: string(t.GetLastKey()), size: t.GetSize(), tailOffset: t.GetTailOffset(), tailChecksum: t.GetTailChecksum()}
+		decoded.tables[position] = table{lastKey: string(t.GetLastKey()), size: t.GetSize(), tailOffset: t.GetTailOffset()}
+		copy(decoded.tables[position].tailDigest[:], t.GetTailDigest())
 		copy(decoded.tables[position].digest[:], t.GetDigest())
 	}
 	return decoded

@@ -3,9 +3,9 @@
 // A run maps terms to the entries of consecutive segments. It is immutable, and consists of sstables and a manifest.
 // A search is complete whatever happens to those objects, because of three invariants:
 //
-//  1. A manifest is written only for a run that has every term of every one of its entries, and is used only if it
-//     names the sealed header root of its last segment. Sealed entries never change, so a manifest cannot be outdated.
-//  2. A lookup verifies every byte that it reads: the tail of a table against the manifest, and each block by its checksum.
+//  1. A manifest is written only for a run that has every term of every one of its entries, and is used only if it has this validator's
+//     signature and names the sealed header root of its last segment. Sealed entries never change, so a manifest cannot be outdated.
+//  2. A lookup verifies every byte that it reads: the tail of a table against the manifest, and each page against the tail.
 //  3. A lookup that fails or times out covers no entry. The search scans whatever no lookup has covered.
 package index
 

@@ -3,7 +3,6 @@ package index
 import (
 	"cmp"
 	"encoding/binary"
-	"hash/crc32"
 	"math"
 	"slices"
 
@@ -23,15 +22,15 @@ const (
 	// offsetBytes suffices for maxRunSegments segments of 65,536 entries.
 	offsetBytes   = 5
 	maxRowEntries = 512
-	// maxTableBytes of keys and values end a table. A lookup reads its tail, of about 5 KB, and one block.
+	// maxTableBytes of keys and values end a table. A lookup reads its tail, of about 9 KB, and the pages of one block.
 	maxTableBytes   = 8 << 20
 	blockBytes      = 64 << 10
 	restartInterval = 128
+	// An object is an sstable followed by the digest of each pageBytes of its data blocks, whose own checksums can be forged.
+	pageBytes = 32 << 10
 	// Below minCompressedBytes, the setup of a Zstandard encoder costs more than the rest of a table.
 	minCompressedBytes = 16 << 10
 )
-
-var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
 func appendOffset(key []byte, offset uint64) []byte {
 	return binary.BigEndian.AppendUint32(append(key, byte(offset>>32)), uint32(offset))
@@ -51,9 +50,10 @@ func decodeRow(key, value []byte, firstIndex uint64, indexes []uint64) []uint64 
 }
 
 // runWriter encodes and uploads a run. Its output depends only on the terms and entries, not on the calls that added them,
-// so validators with different histories of merges store the same objects.
+// so validators with different histories of merges store the same tables.
 type runWriter struct {
 	run           *run
+	manifests     manifestSigner
 	maxTableBytes int
 	// term and indexes are the open row.
 	term    []byte
@@ -123,10 +123,12 @@ func (w *runWriter) encodeTable() (err error) {
 	if err != nil {
 		return err
 	}
-	// The digest makes the tail depend on the rows. Without it, tables with different rows can have the same tail.
-	digest := hashTable(output.Data())
-	object, tailOffset := append(output.Data(), digest[:]...), metadata.Properties.DataSize
-	w.run.tables = append(w.run.tables, table{string(key), hashTable(object), uint32(len(object)), uint32(tailOffset), crc32.Checksum(object[tailOffset:], castagnoliTable)})
+	object, tailOffset := output.Data(), metadata.Properties.DataSize
+	for page := range slices.Chunk(object[:tailOffset], pageBytes) {
+		digest := hashTable(page)
+		object = append(object, digest[:]...)
+	}
+	w.run.tables = append(w.run.tables, table{string(key), hashTable(object), hashTable(object[tailOffset:]), uint32(len(object)), uint32(tailOffset)})
 	w.unsent = append(w.unsent, object)
 	return nil
 }
@@ -148,5 +150,5 @@ func (w *runWriter) finishRun(bucket objectstore.Bucket) error {
 	if err := w.uploadTables(bucket); err != nil {
 		return err
 	}
-	return bucket.Put(formatManifestKey(w.run.directoryKey), w.run.encodeManifest())
+	return bucket.Put(formatManifestKey(w.run.directoryKey), w.manifests.signManifest(w.run))
 }
