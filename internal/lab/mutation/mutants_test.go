@@ -38,8 +38,18 @@ var mutants = []mutant{
 	},
 	{
 		"the tail of an index table matches its manifest",
-		[]patch{{"internal/store/archive/index/cursor.go", "crc32.Checksum(tail, castagnoliTable) != o.tailChecksum", "crc32.Size == 0"}},
+		[]patch{{"internal/store/archive/index/cursor.go", "hashTable(tail) != o.tailDigest", "tail == nil"}},
 		"./internal/store/archive/index", "TestValidTableOfAnotherRunHidesNoEntry", "expected a failure",
+	},
+	{
+		"a page of an index table matches its tail",
+		[]patch{{"internal/store/archive/index/cursor.go", "hashTable(page) != tableDigest(digests)", "page == nil"}},
+		"./internal/store/archive/index", "TestValidTableOfAnotherRunHidesNoEntry", "expected a failure",
+	},
+	{
+		"a stored manifest of the index has its validator's signature",
+		[]patch{{"internal/store/archive/index/signature.go", "log.Committee.Verifier.Verify(claim)[0]", "claim.Key != nil"}},
+		"./internal/store/archive/index", "TestForgedManifestHidesNoEntry", "found .* expected",
 	},
 	{
 		"a failed lookup covers no entry",

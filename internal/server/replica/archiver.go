@@ -42,7 +42,7 @@ func newArchiveConfig(config Config) archive.Config {
 	return archive.Config{
 		Options: config.ArchiveOptions, Log: config.Log, Self: config.Self, Scheduler: config.Scheduler,
 		Network: config.Network, Store: config.Store, Bucket: config.Bucket, Nonce: config.Nonce, Logger: config.Logger,
-		SecretSeed: seed,
+		SecretSeed: seed, Signer: config.Signer,
 	}
 }
 
