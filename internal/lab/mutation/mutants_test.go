@@ -64,7 +64,7 @@ var mutants = []mutant{
 	{
 		"a bundle of rationales needs more than f checks",
 		[]patch{{"internal/protocol/ledger/rationales.go", "(&holders, &c.checkedBy)", "(&holders, &holders)"}},
-		simPackage, "TestBundleWithoutChecksNeverBecomesDurable", "expected only STORED",
+		"./internal/protocol/ledger", "TestRationaleBundleNeedsAQuorumOfHoldersAndMoreThanFCheckers", "bundles with f checkers",
 	},
 	{
 		"evidence without an attestation gets a salt",
