@@ -1,6 +1,6 @@
 # Rationales as bundles
 
-[rationales.md](../../docs/internals/rationales.md) describes the result.
+[rationales.md](../../docs/internals/rationales.md) describes the result. [evidence-path.md](evidence-path.md) has the later changes to its digests, keys and acknowledgements.
 
 ## The problem
 

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -247,7 +248,8 @@ func TestRationalesOf64ValidatorsAreDurableWithinTheDeadline(t *testing.T) {
 						config.Judge = func(judged *justification.Case, done func(judge.Judgment, error)) {
 							judgeCase(judged, func(judgment judge.Judgment, err error) {
 								queuedCount++
-								p.measureDispersal(sha256.Sum256([]byte(judgment.Rationale)), s.now, &delays)
+								text := []byte(judgment.Rationale)
+								p.measureDispersal(sha256.Sum256(text), verify.HashRationaleLeaf(judged.ProposalID, text), s.now, &delays)
 								done(judgment, err)
 							})
 						}
@@ -271,10 +273,13 @@ func TestRationalesOf64ValidatorsAreDurableWithinTheDeadline(t *testing.T) {
 }
 
 // measureDispersal appends to delays the time from judgedAt until the queue lacks the text, in steps that exceed the delay of its release.
-func (p *process) measureDispersal(digest signing.Digest, judgedAt time.Duration, delays *[]time.Duration) {
+func (p *process) measureDispersal(digest, leaf signing.Digest, judgedAt time.Duration, delays *[]time.Duration) {
 	p.RunAfter(200*time.Millisecond, func() {
-		if p.store.IsRationaleQueued(digest) {
-			p.measureDispersal(digest, judgedAt, delays)
+		queue, _ := p.store.PeekRationales(math.MaxInt)
+		if slices.ContainsFunc(queue, func(queued storage.QueuedRationale) bool {
+			return queued.Digest == digest || bytes.Contains(queued.Ciphertext, leaf[:])
+		}) {
+			p.measureDispersal(digest, leaf, judgedAt, delays)
 		} else {
 			*delays = append(*delays, p.now-judgedAt)
 		}
