@@ -182,7 +182,7 @@ func classifyDiscoveryError(err error) error {
 		return errors.New("it has no proof")
 	case rpc.IsKeyRefused(err) || code == connect.CodePermissionDenied:
 		return errors.New("it refuses the client's key, so it serves another log or the client was revoked")
-	case code == connect.CodeUnavailable || code == connect.CodeDeadlineExceeded:
+	case code == connect.CodeUnavailable || code == connect.CodeDeadlineExceeded || code == connect.CodeCanceled:
 		return fmt.Errorf("%w: %s", errDiscoveryInterrupted, err.Error())
 	default:
 		return errors.New(err.Error())
