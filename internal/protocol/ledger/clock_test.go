@@ -69,7 +69,7 @@ func TestVoteClockNeedsThresholdPlusByzantineWeight(t *testing.T) {
 	h.online = newSpan(0, 53)
 	h.runFor(3_500)
 	id := h.startVoting("key", "network")
-	h.queueVote(h.online, id, newAbstention(judgeTimeout))
+	h.queueCaseFailure(h.online, id, judgeTimeout)
 	h.runFor(31_000)
 	h.requirePending(id)
 	h.online = newSpan(0, 54)
