@@ -3,38 +3,37 @@
 ## The open bugs of release 0.3
 
 Release 0.3 listed 104 open bugs. This is their state in release 0.4. A bug with several parts has the state of its worst part.
-The checks of release 0.4 added 23 known issues, whose IDs begin with `V4-`.
 
 | State | Bugs | Meaning |
 |---|---|---|
-| Open | 25 | Still a [known issue](../docs/known-issues.md) |
-| Partly fixed | 10 | The remainder is a known issue |
-| Limit | 16 | No protocol could tell the bad run from a good one. [Promises](../docs/reference/promises.md#limits-that-no-protocol-avoids) has the argument |
-| Refusal | 19 | It ends with an error that names the cause |
-| Fixed | 34 | It cannot happen |
+| Open | 8 | Still a [known issue](../docs/known-issues.md) |
+| Partly fixed | 14 | The remainder is a known issue |
+| Limit | 19 | No protocol could tell the bad run from a good one. [Promises](../docs/reference/promises.md#limits-that-no-protocol-avoids) has the argument |
+| Refusal | 22 | It ends with an error that names the cause |
+| Promise changed | 1 | The promise that it broke is replaced by a weaker one |
+| Fixed | 40 | It cannot happen |
 
 | ID | State | Result | Test |
 |---|---|---|---|
-| R3 | Open | No limit, because a protocol could delay the membership change until the supplements exist ([decision](decisions/old-dates-and-backups.md)) | `TestLeastRedundancyIsExactAtTheEndOfTheHandover` |
-| N17 | Open | The rebuild fails with a clear error, as before, but the segment stays lost. An expensive search could find the missing time. The reproduction of the clock sequence is deleted ([decision](decisions/old-dates-and-backups.md)) | `TestChildrenAreRecoveredFromArchivedBlocks` |
-| HA2 | Open | A long clock error still makes every proposal search the archive ([decision](decisions/retry-bound.md)) | Expected failure |
+| HA2 | Open | A long clock error still makes every proposal depend on the archive, now for one lookup in the index ([decision](decisions/retry-bound.md)) | Expected failure |
 | HA6, N74, P20 | Open | Archive reads and unequal hot windows were not worked on | Expected failure |
-| LF1, LG4, LG5, N82 | Open | Deadlines during failures of judges were not worked on | Expected failure |
-| N84, P14, P15, P17, SB3 | Open | Overload and memory were not worked on | Expected failure |
-| CJ5, CM3, R10 | Open | Connections to agents were not worked on | Expected failure |
-| P24 | Open | A change still closes admission | Expected failure |
-| LG3, P23 | Open | Not reproduced | None |
-| C2x, MB1 | Open | Worse than in release 0.3, which recovered from one corrupt record if `f` < `t`. A damaged safety file now counts as lost ([decision](decisions/safety-file.md)) | Expected failure |
+| P15 | Open | A flood slows low-rate clients 8 to 18 times, where it was 11 to 28 ([decision](decisions/admission.md)) | Expected failure |
+| P23 | Open | Not reproduced | None |
 | MB2 | Open | Extending the leader timeout here would break the 10 s in a run that looks the same at first. Nothing shows that the runs stay alike forever | Expected failure |
 | N107 | Open | The change is refused with a clear cause, as before. That is no limit, because another coding could avoid it | `TestFourValidatorsThatTolerateALiarCannotReplaceOne` |
-| ME2, MK4 | Partly fixed | No ordinary restore drops a certified block. `format --from-data` on an idle backup still does ([decision](decisions/safety-file.md)) | `TestEveryRestoreContinuesTheHistoryOrSignsNothing` |
-| MD4 | Partly fixed | A holder of the first history no longer joins the second. One that is ahead of it reports no fork ([decision](decisions/pins.md)) | `TestHolderOfTheFirstHistoryInstallsNoSnapshotOfTheSecond` |
+| MD4 | Partly fixed | Both histories report the fork, unless the holder of the first has deleted its block at the height of the second ([decision](decisions/safety-file.md)) | `TestHolderThatIsAheadOfTheSecondHistoryReportsTheFork` |
 | P1 | Partly fixed | A rationale is durable 2 s after its vote, and can be lost before. A liar's rationales have a budget ([decision](decisions/rationale-bundles.md)) | `TestUnsealedRationaleSurvivesTheLossOfItsAuthor`, `TestLiarStoresNoMoreThanItsBudgetOfRationales` |
-| P3 | Partly fixed | A client no longer states the bound of the search. A postdated proposal of an earlier release can still be decided again ([decision](decisions/retry-bound.md)) | `TestRetryThatSignsAFalseUndecidedTimeGetsTheFirstDecision` |
-| P12 | Partly fixed | Leases bound the reads of a cut-off validator, unless both of its clocks stop. An incomplete redaction exits with 1 ([decision](decisions/read-leases.md)) | `TestValidatorThatIsCutOffServesNoRevokedClient` |
-| CJ8 | Partly fixed | An expired label is refused. A date in another form than ISO is not noticed ([decision](decisions/calibration-labels.md)) | `TestCaseWithAnExpiredLabelIsRefused` |
-| Y5, CB7 | Partly fixed | Tags are digests, and a whole copy in a listed attribute is refused. A cut or encoded copy is not found ([decision](decisions/terraform-sensitive-copies.md)) | `TestUnclassifiedAttributeIsNeitherLoggedNorCommitted` |
+| P12 | Partly fixed | Evidence and rationales pass a barrier. Entries keep their lease, which outlasts a pause of both clocks. That is no limit: a barrier for each read prevented it, and was undone for its cost ([decision](decisions/read-leases.md)) | `TestValidatorThatIsCutOffServesNoRevokedClient` |
 | N14 | Partly fixed | `audit` counts such entries as expired. Another read that overlaps a deletion fails, and can be repeated | `TestSweepSkipsOnlyTheEntriesThatValidatorsReportAsExpired` |
+| N17 | Partly fixed | The replay derives the exact limit from an earlier segment, unless retention has deleted that ([decision](decisions/old-dates-and-backups.md)) | `TestSealReplayFindsALimitThatTheClocksPassWithoutAJump` |
+| CJ5, CM3, R10 | Partly fixed | A call outlives its connection and its validator, if the agent resumes calls ([decision](decisions/provider-failures.md)) | `TestCallLeavesAStalledConnectionWithoutASecondDraw`, `TestCallSurvivesALostConnectionAndARestartOfTheValidator` |
+| LF1 | Partly fixed | A call that times out is repeated, if the change has an attempt left ([decision](decisions/provider-failures.md)) | `TestOneJudgeTimeoutDoesNotEscalateABacklog` |
+| N82 | Partly fixed | Three failed cases begin the outage. A restart forgets them ([decision](decisions/provider-failures.md)) | `TestJudgeWithOnlyCaseErrorsSinceTheStartFails` |
+| P24 | Partly fixed | A change closes admission only for detached proposals and last attempts. A stored long leader timeout remains ([decision](decisions/epoch-changes.md)) | `TestSlowProposalDoesNotCloseAdmissionDuringAChange`, and an expected failure |
+| P14 | Partly fixed | Six floods changed no leader. The goodput with 1,000 clients is 66% to 81% ([decision](decisions/admission.md)) | `TestRefusedCallsAtMostDoubleTheRequestsAndResumeAfterTheOverload` |
+| N84, SB3 | Partly fixed | A faulty peer holds half as much, and the limits on bundles add up. Unequal budgets were not worked on ([decision](decisions/admission.md)) | `TestUnfinishedFramesOfFaultyPeersLeaveHalfOfTheMemoryBudget`, `TestLargeBundlesStayWithinTheirMemoryAndLeaveSomeToOtherClients` |
+| Y5, CB7 | Limit | A value that derives from an unmarked copy is refused. A secret that nothing marks, a very short one and one that a provider encodes look public ([decision](decisions/terraform-sensitive-copies.md)) | `TestValueThatDerivesFromAnUnmarkedCopyIsAnError` |
+| LG5 | Limit | Such a case escalates after two call timeouts, because one may be a lost request ([decision](decisions/provider-failures.md)) | `TestCaseOnWhichAReturningLineageHangsEscalatesAtItsDeadline` |
 | P11 | Limit | A quoted value under a password's key is now refused. An unquoted sentence, or one that reads like a message, passes ([decision](decisions/linear-secret-scan.md)) | `TestQuotedPasswordWithSpacesIsFound`, `TestWordsAreAPasswordOnlyInASecret` |
 | P2 | Limit | Rolled-back machines continue the log. A client with a pin refuses that history ([decision](decisions/safety-file.md)) | `TestOnlyObjectStoresRevealTheRestoreOfAllMachines`, `TestPinRefusesTheSecondHistoryAfterARollbackOfAllFiles` |
 | N3 | Limit | An ended epoch continues only with more than its `f` false witnesses ([decision](decisions/safety-file.md)) | `TestEndedEpochContinuesOnlyWithMoreThanFFalseWitnesses` |
@@ -58,13 +57,21 @@ The checks of release 0.4 added 23 known issues, whose IDs begin with `V4-`.
 | CB10, CD2, CG3, CH2, FE5, N93, N94 | Refusal | An unknown value is an error. `declog apply` decides the final one ([decision](decisions/terraform-unknown-values.md)) | `TestConfiguredUnknownValueIsAnError` |
 | T6 | Refusal | The error asks for `vpc_id` ([decision](decisions/terraform-unknown-values.md)) | `TestNarrowingInAReplacedGroupNeedsAProvedVPC` |
 | CA3 | Refusal | A copy of a sensitive output's member is an error ([decision](decisions/terraform-sensitive-copies.md)) | `TestUnmarkedCopyIsAnErrorForEachOrigin` |
+| ME2, MK4 | Refusal | `format --from-data` refuses data that lacks a block of an intact safety file ([decision](decisions/safety-file.md)) | `TestBackupAndRestore` |
+| CJ8 | Refusal | Every label needs a confirmation that has not expired ([decision](decisions/calibration-labels.md)) | `TestCaseWithAnExpiredLabelIsRefused` |
+| R3 | Promise changed | Supplements could not keep up with history. Any `t` stores may be lost, but not any `t+1` suffice after a change of size ([decision](decisions/stable-shards.md)) | `TestAnyTObjectStoresMayBeLostAfterAChangeOfSize` |
+| C2x, MB1 | Fixed | The safety file holds each sector twice ([decision](decisions/safety-file.md)) | `TestDamagedSectorsDoNotBlockARestartedQuorum` |
+| P3 | Fixed | A client no longer states the bound of the search, which also covers the entries of earlier releases ([decision](decisions/retry-bound.md)) | `TestRetryFindsAPostdatedDecisionOfAnEarlierVersion` |
+| LG4 | Fixed | Deadlines stop while too few judges work ([decision](decisions/provider-failures.md)) | `TestOutageThatSlowProbesDetectLateEscalatesNothing` |
+| P17 | Fixed | Admission tells a full link from a constant delay ([decision](decisions/admission.md)) | `TestLineageOutageDuringSlowEvidenceKeepsTheGoodput` |
+| LG3 | Fixed | The probable cause is removed. The original failure was never reproduced ([decision](decisions/client-retries.md)) | `TestClientLeavesLiarsThatAdmitAFewCalls` |
 | FE1, FE2 | Fixed | The conversion raises the old watermark, so earlier releases refuse to sign ([decision](decisions/safety-file.md)) | `TestConversionSurvivesACrashAtEachWrite` |
 | MF6, MG3, MG5 | Fixed | An uncertified vote blocks no recovery ([decision](decisions/safety-file.md)) | `TestUncertifiedVoteOnEntriesDoesNotEndTheLog` |
 | MG2 | Fixed | One safety file proves the dropped terms to all ([decision](decisions/safety-file.md)) | `TestOneSafetyFileProvesTheTermsThatAllBackupsLack` |
 | MK2 | Fixed | Restored validators wait instead of exiting ([decision](decisions/safety-file.md)) | `TestRestoredFoundersWaitForALaterMember` |
 | MJ5 | Fixed | A new member has a blank safety file from `keygen` or `format` ([decision](decisions/safety-file.md)) | `TestNewMembersRecoverWhileAFounderIsAbsent` |
 | N22, N25, P7 | Fixed | Only operators waive a lineage ([decision](decisions/signed-waivers.md)) | `TestPartitionKeepsTheVetoWithContinueInOutage`, `TestProposalThatCrashesTheAgentsOfALineageDoesNotCommit` |
-| LB6, P4 | Fixed | A verdict is released only once its attempt is finalized. The duration of the call can still show (V4-10) ([decision](decisions/verdict-release.md)) | `TestOrphanedAttemptsRevealNoVoteAndUseNoAttempt` |
+| LB6, P4 | Fixed | A verdict is released only once its attempt is irrevocable. The duration of the call can still show (V4-10) ([decision](decisions/verdict-release.md)) | `TestOrphanedAttemptsRevealNoVoteAndUseNoAttempt` |
 | HA1 | Fixed | The ledger ignores a postdated attempt ([decision](decisions/retry-bound.md)) | `TestAttemptIsAdmittedOnlyWithinTheRangeThatItsRetrySearches` |
 | CA6 | Fixed | A suspension withdraws such an approval | `TestSuspensionWithdrawsAnApprovalWhoseContentMatchesNoDomain` |
 | OA10 | Fixed | Votes keep their rationales with up to `t` failed object stores ([decision](decisions/rationale-bundles.md)) | `TestVotesKeepTheirRationalesInALongOutageOfTheObjectStore` |
@@ -79,6 +86,31 @@ The checks of release 0.4 added 23 known issues, whose IDs begin with `V4-`.
 | SB4 | Fixed | The scan's work is linear in the item's size ([decision](decisions/linear-secret-scan.md)) | `TestWorkIsLinearInTheSizeOfAnItem` |
 | CJ2, CJ11, CM2 | Fixed | The example agent makes one request per case, over HTTP/1.1 ([decision](decisions/example-agent-requests.md)) | `TestCaseTakesOneRequest` |
 | CJ10, CM4 | Fixed | A valid case that always fails counts as an unusable vote ([decision](decisions/example-agent-requests.md)) | `TestOnlyAHarmfulCaseThatAlwaysFailsOrAnOutageStopsTheRun` |
+
+## Bugs that the checks of release 0.4 found
+
+Their IDs begin with `V4-`. Those that this table omits are open, and the [known issues](../docs/known-issues.md) describe them.
+
+| ID | State | Result | Test |
+|---|---|---|---|
+| V4-1 | Open | A partition of the hot window ends only at a snapshot, and can be deleted four evidence timeouts later ([decision](decisions/admission.md)) | None |
+| V4-25 | Open | The scrub proves only a sample of adopted objects again. That is no limit, because a validator could keep their digests ([decision](decisions/shard-adoption.md)) | None |
+| V4-10 | Partly fixed | An early call keeps its slot until it is counted. Contention inside an agent remains ([decision](decisions/verdict-release.md)) | `TestEndOfAConcealedCallStartsNoOtherCall` |
+| V4-12 | Partly fixed | An inherited commit reads and writes everything. `explain` does not show its withdrawal ([decision](decisions/facts-that-validation-missed.md)) | `TestLaterObjectionOrDependentClaimStopsAnInheritedCommit` |
+| V4-20 | Partly fixed | The validator that receives the action refuses it. The ledger does not ([decision](decisions/rationale-bundles.md)) | `TestValidatorIsRemovedOnlyAfterItHasConvertedItsRationales` |
+| V4-21 | Partly fixed | New evidence without an attestation has a salt. Old entries, and those whose attestations are readable elsewhere, have none ([decision](decisions/rationale-bundles.md)) | `TestGuessedEvidenceWithoutAttestationsDecryptsNoRationale` |
+| V4-17 | Limit | Reworded changes share 128 failed attempts ([decision](decisions/facts-that-validation-missed.md)) | `TestRewordedChangesShareALimitUnlessTheirContentIsAttested` |
+| V4-24 | Limit | No change that can outdate the shipped policies' evidence is exempt ([decision](decisions/terraform-affected-names.md)) | `TestChangeThatCanOutdateEvidenceIsNeverExempt` |
+| V4-2 | Fixed | A compressed stream is scanned or refused after any prefix ([decision](decisions/linear-secret-scan.md)) | `TestEncodedStreamAfterAPrefixIsScannedOrRefused` |
+| V4-3 | Fixed | The example agent sends large integers exactly | `TestLargeIntegerParametersAreSentExactly` |
+| V4-4 | Fixed | The gate compares every value of a plan with the restricted names ([decision](decisions/terraform-affected-names.md)) | `TestRestrictionCoversEachResourceThatNamesItsObject` |
+| V4-8 | Fixed | A rejection cites every contradicted obligation, within the bound of V4-19 ([decision](decisions/facts-that-validation-missed.md)) | `TestRejectionCitesEveryObligationThatAttestedRecordsContradict` |
+| V4-11 | Fixed | Only reports of a recovery end an outage ([decision](decisions/outage-end.md)) | `TestLostObservationsDoNotEndAnOutage` |
+| V4-13 | Fixed | The status has the exact entries with lost evidence, and names a silent departed validator | `TestLostEntriesOmitThoseBetweenTwoLosses` |
+| V4-15 | Fixed | A backup depends on everything inside its location ([decision](decisions/facts-that-validation-missed.md)) | `TestChangeInsideALocationOutdatesItsSubtree` |
+| V4-16 | Fixed | Only the latest record counts ([decision](decisions/facts-that-validation-missed.md)) | `TestOnlyTheLatestRecordSupportsADeletion` |
+| V4-18 | Fixed | A viewer role may have unlisted permissions ([decision](decisions/facts-that-validation-missed.md)) | `TestViewerRoleMayHaveUnlistedPermissions` |
+| V4-22 | Fixed | The cause was the burst that admission let in, and not the pulls. One of 48 seeds failed before, and none after ([decision](decisions/admission.md)) | `TestFloodOnFullLinksCausesNoPullStorm` |
 
 ## The state at release 0.3
 
