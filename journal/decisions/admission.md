@@ -29,6 +29,14 @@ The estimate of the base delay, which tells a slow network from a queue, is unch
 
 The cluster decides up to about 750/s, so the goodput above has too low a divisor, and 1,000 clients get 66% to 81%. That misses the target of 90%. Low-rate clients are 8 to 18 times slower, and the target is 2.
 
+With 64 validators on 32 cores at 600/s for 10 s, 7cbdc5a7 and 663b02dc alternated. The host was busy, less so in each run, which favors the second of each pair.
+
+| | Before | After |
+|---|---|---|
+| p50, ms | 4,753, 738, 511 | 1,093, 594, 476 |
+| p99, ms | 5,000 (the timeout), 1,802, 1,616 | 2,295, 1,217, 1,254 |
+| Overload errors | 2,351, 0, 0 | 0, 0, 0 |
+
 ## The target queue trades goodput against latency
 
 In the simulator, with 4 slow validators and an early form of the window. A low-rate client needs at most 0.31 s without a flood.
@@ -47,6 +55,7 @@ The next step is priority beyond the ingress, in the readers' and checkers' queu
 Admission waited for evidence that was 3 s late, because a lower threshold took a constant delay for an overload. But a full link delivers continuously, and the onset of a delay delivers nothing.
 So the base delay now grows only while no bundle arrives, and the limit applies 1 s above it. A simulated lineage whose links carry 64/s now yields 60 to 67/s within 3.3 s. Before, it was 44/s within 9.9 s.
 Comparing the predicted wait of the newest bundle as well as the age of the oldest* removed a remaining tail of 9.9 s.
+That is seed 0. With seed 1, one period of 4 s had 53/s within 4.8 s, which misses the test's limits.
 
 ## What failed
 
