@@ -7,11 +7,11 @@ Release 0.3 listed 104 open bugs. This is their state in release 0.4. A bug with
 | State | Bugs | Meaning |
 |---|---|---|
 | Open | 8 | Still a [known issue](../docs/known-issues.md) |
-| Partly fixed | 14 | The remainder is a known issue |
+| Partly fixed | 15 | The remainder is a known issue |
 | Limit | 19 | No protocol could tell the bad run from a good one. [Promises](../docs/reference/promises.md#limits-that-no-protocol-avoids) has the argument |
 | Refusal | 22 | It ends with an error that names the cause |
 | Promise changed | 1 | The promise that it broke is replaced by a weaker one |
-| Fixed | 40 | It cannot happen |
+| Fixed | 39 | It cannot happen |
 
 | ID | State | Result | Test |
 |---|---|---|---|
@@ -31,6 +31,7 @@ Release 0.3 listed 104 open bugs. This is their state in release 0.4. A bug with
 | N82 | Partly fixed | Three failed cases begin the outage. A restart forgets them ([decision](decisions/provider-failures.md)) | `TestJudgeWithOnlyCaseErrorsSinceTheStartFails` |
 | P24 | Partly fixed | A change closes admission only for detached proposals and last attempts. A stored long leader timeout remains ([decision](decisions/epoch-changes.md)) | `TestSlowProposalDoesNotCloseAdmissionDuringAChange`, and an expected failure |
 | P14 | Partly fixed | Six floods changed no leader. The goodput with 1,000 clients is 66% to 81% ([decision](decisions/admission.md)) | `TestRefusedCallsAtMostDoubleTheRequestsAndResumeAfterTheOverload` |
+| P17 | Partly fixed | Admission tells a full link from a constant delay. Links that carry 64/s yield 60 to 67/s instead of 44, but 53/s with `-sim.first 1`, which fails the test ([decision](decisions/admission.md)) | `TestLineageOutageDuringSlowEvidenceKeepsTheGoodput` |
 | N84, SB3 | Partly fixed | A faulty peer holds half as much, and the limits on bundles add up. Unequal budgets were not worked on ([decision](decisions/admission.md)) | `TestUnfinishedFramesOfFaultyPeersLeaveHalfOfTheMemoryBudget`, `TestLargeBundlesStayWithinTheirMemoryAndLeaveSomeToOtherClients` |
 | Y5, CB7 | Limit | A value that derives from an unmarked copy is refused. A secret that nothing marks, a very short one and one that a provider encodes look public ([decision](decisions/terraform-sensitive-copies.md)) | `TestValueThatDerivesFromAnUnmarkedCopyIsAnError` |
 | LG5 | Limit | Such a case escalates after two call timeouts, because one may be a lost request ([decision](decisions/provider-failures.md)) | `TestCaseOnWhichAReturningLineageHangsEscalatesAtItsDeadline` |
@@ -63,7 +64,6 @@ Release 0.3 listed 104 open bugs. This is their state in release 0.4. A bug with
 | C2x, MB1 | Fixed | The safety file holds each sector twice ([decision](decisions/safety-file.md)) | `TestDamagedSectorsDoNotBlockARestartedQuorum` |
 | P3 | Fixed | A client no longer states the bound of the search, which also covers the entries of earlier releases ([decision](decisions/retry-bound.md)) | `TestRetryFindsAPostdatedDecisionOfAnEarlierVersion` |
 | LG4 | Fixed | Deadlines stop while too few judges work ([decision](decisions/provider-failures.md)) | `TestOutageThatSlowProbesDetectLateEscalatesNothing` |
-| P17 | Fixed | Admission tells a full link from a constant delay ([decision](decisions/admission.md)) | `TestLineageOutageDuringSlowEvidenceKeepsTheGoodput` |
 | LG3 | Fixed | The probable cause is removed. The original failure was never reproduced ([decision](decisions/client-retries.md)) | `TestClientLeavesLiarsThatAdmitAFewCalls` |
 | FE1, FE2 | Fixed | The conversion raises the old watermark, so earlier releases refuse to sign ([decision](decisions/safety-file.md)) | `TestConversionSurvivesACrashAtEachWrite` |
 | MF6, MG3, MG5 | Fixed | An uncertified vote blocks no recovery ([decision](decisions/safety-file.md)) | `TestUncertifiedVoteOnEntriesDoesNotEndTheLog` |
@@ -105,6 +105,7 @@ Their IDs begin with `V4-`. Those that this table omits are open, and the [known
 | V4-3 | Fixed | The example agent sends large integers exactly | `TestLargeIntegerParametersAreSentExactly` |
 | V4-4 | Fixed | The gate compares every value of a plan with the restricted names ([decision](decisions/terraform-affected-names.md)) | `TestRestrictionCoversEachResourceThatNamesItsObject` |
 | V4-8 | Fixed | A rejection cites every contradicted obligation, within the bound of V4-19 ([decision](decisions/facts-that-validation-missed.md)) | `TestRejectionCitesEveryObligationThatAttestedRecordsContradict` |
+| V4-9 | Fixed | An error that the judge attributes to its case is stored ([decision](decisions/verdict-release.md)) | `TestRestartRepeatsAFailedCallOnlyAfterAFailedProbe` |
 | V4-11 | Fixed | Only reports of a recovery end an outage ([decision](decisions/outage-end.md)) | `TestLostObservationsDoNotEndAnOutage` |
 | V4-13 | Fixed | The status has the exact entries with lost evidence, and names a silent departed validator | `TestLostEntriesOmitThoseBetweenTwoLosses` |
 | V4-15 | Fixed | A backup depends on everything inside its location ([decision](decisions/facts-that-validation-missed.md)) | `TestChangeInsideALocationOutdatesItsSubtree` |
