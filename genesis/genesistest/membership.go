@@ -59,7 +59,11 @@ func ListMembershipOperations(log *genesis.Log, change *pb.MembershipChange) []*
 // ReplaceValidator returns the fixture of the next epoch, in which "validator-<number>" has the given index.
 // The change is the entry at entryIndex, whose content it also returns.
 func (f *Fixture) ReplaceValidator(index, number int, entryIndex uint64) (*Fixture, *pb.Governance) {
-	key := DeriveKey(newValidator(number).GetName())
+	name := newValidator(number).GetName()
+	key := DeriveKey(name)
+	if f.Log.Validators[index].GetName() == name { // Only its key is replaced.
+		key = DeriveKey(fmt.Sprintf("%s-after-epoch-%d", name, f.Log.GetEpoch()))
+	}
 	change := &pb.MembershipChange{ByzantineCount: uint32(f.Log.ByzantineCount)}
 	for _, validator := range f.Log.Validators {
 		change.Members = append(change.Members, &pb.Member{Validator: validator})
