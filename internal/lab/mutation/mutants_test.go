@@ -117,6 +117,21 @@ var mutants = []mutant{
 		"./internal/store/archive", "TestCollusionVerifiesNoForgedObject", "counts as verified with lying predecessors",
 	},
 	{
+		"a rollback voids the proofs of adopted objects",
+		[]patch{{"internal/store/archive/repair/reconciler.go", "r.AddSkipped(r.getStoredSegments())", "r.markUnchecked(r.getStoredSegments())"}},
+		"./internal/store/archive", "TestRollbackToAForgedObjectVoidsItsVerification", "has the original objects: false",
+	},
+	{
+		"adopted objects stay unverified after a rollback and a restart",
+		[]patch{{"internal/store/archive/repair/reconciler.go", "r.AddSkipped(built)", "r.markUnchecked(built)"}},
+		"./internal/store/archive", "TestRollbackToAForgedObjectVoidsItsVerification", "has the original objects: false",
+	},
+	{
+		"an adopted confirmation of a loss needs more than f members",
+		[]patch{{"internal/store/archive/repair/losses.go", "d.env.Log.ByzantineCount + 1", "1"}},
+		"./internal/store/archive", "TestEarlierConfirmationOfALossNeedsMoreThanFMembers", "reports lost_evidence",
+	},
+	{
 		"a fingerprint covers no redacted bundle",
 		[]patch{{"internal/store/archive/repair/verifier.go", "ranges.Intersect(withheld)", "ranges.Intersect(withheld[:0])"}},
 		"./internal/store/archive", "TestFingerprintCoversNoRedactedByte", "has 16 bytes, expected 0",
