@@ -17,7 +17,7 @@ The documented remedy was a copy by hand, after which a validator checked only t
 
 ## Design
 
-A segment is *inherited* if its epoch precedes the one since which the validator has had its index. That follows from the epoch proofs, so no marker in the bucket is trusted.
+A segment is *inherited* if its epoch precedes the one since which the validator has had its index and its key. That follows from the epoch proofs, so no marker in the bucket is trusted.
 An inherited segment of which the validator has no record is listed, and is then *unverified*. That completes the handover. The reports to peers include it as missing, so it counts neither in `least_redundancy` nor for eviction.
 The check before the next membership change counts such a validator as departing, and allows `t-f` of those.
 
@@ -47,6 +47,7 @@ Each condition has a mutant: the comparison, the proofs of units, the margin of 
 
 - Whoever can write to a bucket after a proof can undo it. The procedure therefore revokes the predecessor's write access first, and finishes a copy before the change.
   As a second defense the scrub proves one in `N` inherited objects per pass again, and one failure makes all unverified. That finds `m` altered objects in one pass with a probability of `1-(1-1/N)^m`.
+- A rollback is such a write. One that loses an object voids all proofs. One that only undoes the replacement of a forged object changes no trailer, and is found only by that sample.
 - Objects that were copied by hand and counted under release 0.3 stay counted, and get only that sample. Treating all as unverified would leave a cluster that has replaced most validators without any verified holder.
 - With more than `f` lying members a wrong object can count. Reads still verify against the sealed roots.
 - Until they are rebuilt, forged objects slow reads like those of liars.
@@ -64,3 +65,20 @@ One core computes fingerprints at 2.3 GB/s. Verification runs at the rate of the
 ## What failed
 
 I first marked a forged object as damaged. The rebuild begins with a read of the checksum, which was valid, so the object went back to unverified without end. The verification now rebuilds it itself.
+
+## Review
+
+A model that had not designed the fingerprints checked the five steps against the code, and found no error in them. It found six defects in the states around the proof, and reproduced each in virtual time. The first and the last also occurred on seven real processes.
+
+| Defect | Correction |
+|---|---|
+| After a rollback of the bucket only trailers were read. Three forged objects returned, and counted in `least_redundancy` | A loss voids all proofs, also across a restart |
+| A damaged object that was copied from the predecessor again counted after a check of its checksum | It becomes unverified |
+| A new machine with a new key under the old name trusted what the old key's holder had written | Inheritance follows the key |
+| Peers give no fingerprint of a segment with lost evidence, but report it as held, so its verification waited forever. Its rebuild needed a denial from the departed validator | Peers name the cause, so the successor rebuilds the object. It takes the loss from `f+1` members that have confirmed it |
+| A listed key with a wrong root counted as a loss of the bucket | It marks only that segment. Otherwise each such key would now restart the verification |
+| A forged unit was read repeatedly, and logged as a failure of the object store | It is reported once, as forged |
+
+The first correction costs another verification of the inherited history, up to 30 days, for one lost object. Voiding only the proofs of replaced objects is cheaper but unsound: the predecessor may have stored other bytes before those that were proven.
+
+Step 3 has one exception. A redaction that omits an entry with the same manifest as a listed one leaves zeros for that entry in later objects. Honest fingerprints then differ, which causes needless rebuilds until the redaction is extended. Only the redacted row can be wrong.

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"log/slog"
 	"maps"
 	"slices"
 	"strconv"
@@ -10,6 +11,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
@@ -23,12 +25,19 @@ func (v *virtualCluster) replaceValidators(indexes ...int) {
 	fixture := v.cluster.fixture
 	for _, index := range indexes {
 		fixture, _ = fixture.ReplaceValidator(index, len(v.services)+index, 1000*fixture.Log.GetEpoch())
+	}
+	v.silentPeers.Add(len(v.services))
+	v.enterEpoch(fixture.Log, indexes...)
+}
+
+// enterEpoch restarts all services with log, and those at indexes without a data directory.
+func (v *virtualCluster) enterEpoch(log *genesis.Log, indexes ...int) {
+	for _, index := range indexes {
 		v.services[index].env.Store = v.cluster.nodes[index].openEmptyStore()
 	}
 	for _, service := range v.services {
-		service.env.Log, service.env.ScrubRate = fixture.Log, 0
+		service.env.Log, service.env.ScrubRate = log, 0
 	}
-	v.silentPeers.Add(len(v.services))
 	v.restartServices(func(stopped *Service) *pb.ArchiveProgress {
 		if slices.Contains(indexes, stopped.env.Self) {
 			return nil
@@ -158,6 +167,122 @@ func TestScrubFindsObjectsThatAreForgedAfterTheirVerification(t *testing.T) {
 	}
 	v.advanceFor(time.Minute)
 	v.checkVerified(3, originals)
+}
+
+// The restart has the progress from before the rollback, because only a snapshot saves it.
+func TestRollbackToAForgedObjectVoidsItsVerification(t *testing.T) {
+	t.Parallel()
+	for _, restarts := range []bool{false, true} {
+		v := newDispersedCluster(t, 4)
+		originals, catalog := v.cluster.nodes[3].readBucket("-shard-"), v.services[3].env.GetCatalog()
+		v.replaceValidators(3)
+		v.advanceFor(30 * time.Second)
+		successor := v.services[3]
+		progress := successor.GetProgress()
+		successor.env.ScrubRate = 512
+		v.forgeObject(3, catalog[0], v.findFirstBundle().Offset, 1)
+		require.NoError(t, successor.env.Bucket.Delete(successor.env.FormatOwnKey(catalog.GetLast())))
+		if v.advanceFor(12 * time.Second); restarts {
+			v.restartServices(func(*Service) *pb.ArchiveProgress { return progress })
+			v.services[3].repairer.Reconciler.Scrub.DueAt = v.now + time.Hour
+		}
+		v.advanceFor(5 * time.Minute)
+		v.checkVerified(3, originals)
+	}
+}
+
+func TestDamagedObjectThatIsCopiedFromThePredecessorAgainIsVerified(t *testing.T) {
+	t.Parallel()
+	v, refusesWrites := newDispersedCluster(t, 4), true
+	originals, bundle, bucket := v.cluster.nodes[3].readBucket("-shard-"), v.findFirstBundle(), v.cluster.nodes[3].bucket
+	v.replaceValidators(3)
+	v.advanceFor(30 * time.Second)
+	env := v.services[3].env
+	key := env.FormatOwnKey(bundle.Segment)
+	corrupt := []byte(originals[key])
+	corrupt[0] ^= 1
+	require.NoError(t, bucket.Put(key, corrupt))
+	env.Bucket, v.services[3].repairer.Reconciler.Scrub.DueAt = writeRefusingBucket{env.Bucket, &refusesWrites}, 0
+	if v.advanceFor(5 * time.Second); v.services[3].IsComplete() {
+		t.Fatal("IsComplete is true, expected the scrub to find the corrupt object")
+	}
+	format.WriteChecksum(corrupt)
+	require.NoError(t, bucket.Put(key, corrupt))
+	refusesWrites = false
+	v.advanceFor(time.Minute)
+	v.checkVerified(3, originals)
+}
+
+func TestObjectsOfAReplacedKeyAreVerified(t *testing.T) {
+	t.Parallel()
+	v := newDispersedCluster(t, 4)
+	originals, bundle := v.cluster.nodes[3].readBucket("-shard-"), v.findFirstBundle()
+	v.forgeObject(3, bundle.Segment, bundle.Offset, 1)
+	fixture, _ := v.cluster.fixture.ReplaceValidator(3, 3, 1000)
+	v.enterEpoch(fixture.Log, 3)
+	v.advanceFor(time.Minute)
+	v.checkVerified(3, originals)
+}
+
+func TestForgedUnitIsNoErrorOfTheObjectStore(t *testing.T) {
+	t.Parallel()
+	v := newDispersedCluster(t, 4)
+	segment := v.services[3].env.GetCatalog()[1]
+	v.forgeObject(3, segment, segment.GetHeader().GetOffset(), 1)
+	v.replaceValidators(3)
+	var output strings.Builder
+	v.services[3].env.Logger = slog.New(slog.NewTextHandler(&output, nil))
+	v.advanceFor(time.Minute)
+	if text := output.String(); !strings.Contains(text, "an adopted object is wrong") || strings.Contains(text, objectstore.ErrUnreadable.Error()) {
+		t.Errorf("the log is %q, expected a wrong object and no read error", text)
+	}
+}
+
+// A listing cannot check the header's root in a key.
+func TestListedKeysWithoutObjectsCauseNoCheckOfAllObjects(t *testing.T) {
+	t.Parallel()
+	v := newVirtualCluster(newSealedCluster(t, 4, 300))
+	v.advanceFor(30 * time.Second)
+	originals, env := v.cluster.nodes[3].readBucket("-shard-"), v.services[3].env
+	for _, segment := range env.GetCatalog()[1:3] {
+		otherKey := format.FormatObjectKey(env.Log.ID, segment.GetNumber(), make([]byte, 32), 3)
+		originals[otherKey] = ""
+		require.NoError(t, env.Bucket.Delete(env.FormatOwnKey(segment)))
+		require.NoError(t, env.Bucket.Put(otherKey, nil))
+	}
+	v.replaceValidators(3)
+	v.advanceFor(time.Minute)
+	if v.checkVerified(3, originals); v.services[3].GetProgress().GetBucketLossCount() > 0 {
+		t.Errorf("bucket_loss_count is %d, expected 0", v.services[3].GetProgress().GetBucketLossCount())
+	}
+}
+
+// Validator 0 has the only shard of entry 0, and the departed validator is shut down, so too few can deny having one.
+func TestHandoverOfASegmentWithLostEvidenceEnds(t *testing.T) {
+	t.Parallel()
+	for _, adopts := range []bool{true, false} {
+		v := newSealedCluster(t, 4, 40).restoreOldCopies(1)
+		v.advanceFor(time.Minute)
+		originals := v.cluster.nodes[3].readBucket("-shard-")
+		if v.replaceValidators(3); !adopts {
+			v.cluster.nodes[3].eraseBucket()
+		}
+		v.services[3].env.Log.ByzantineCount, v.services[3].env.ScrubRate = 0, 512 // The peers' reports arrive before segment 0 is read.
+		v.advanceFor(5 * time.Minute)
+		v.checkVerified(3, originals)
+		checkLostEvidence(t, v.services[3], &pb.IndexRange{End: 1})
+	}
+}
+
+func TestEarlierConfirmationOfALossNeedsMoreThanFMembers(t *testing.T) {
+	t.Parallel()
+	v := newSealedCluster(t, 4, 40).restoreOldCopies(1)
+	v.advanceFor(time.Minute)
+	v.replaceValidators(3)
+	v.services[3].env.Log.ByzantineCount = 1
+	v.silentPeers.Add(2)
+	v.advanceFor(5 * time.Minute)
+	checkLostEvidence(t, v.services[3], nil)
 }
 
 func TestFingerprintCoversNoRedactedByte(t *testing.T) {

@@ -38,6 +38,7 @@ type server struct {
 	// repairQuotas apply to requests with is_repair, so that those delay no read of a client.
 	quotas, repairQuotas []readQuota
 	serveFingerprint     func(request *pb.SegmentReadRequest, done func(fingerprint []byte, readBytes int))
+	hasLostRows          func(segmentNumber uint64) bool
 	indexer              *index.Indexer
 	// readHotUnit answers a request with from_hot_tier. It passes done the content, or nil.
 	readHotUnit   func(request *pb.SegmentReadRequest, done func([]byte))
@@ -85,6 +86,7 @@ func (s *server) ServeRead(peer int, request *pb.SegmentReadRequest, respond fun
 		}
 		return
 	}
+	response.HasLostRows = s.hasLostRows(request.GetNumber())
 	quota.queuedCount++
 	quota.ChargeBytes(now, int(charge))
 	finish := func() {

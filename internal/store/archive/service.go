@@ -71,7 +71,7 @@ func NewService(config environment.Config, progress *pb.ArchiveProgress) *Servic
 	// These reads do not count in the status.
 	unmonitoredReaders := s.readers.CloneWithFetcher(s.fetcher)
 	s.server.oldRationales, s.server.readHotUnit = oldrationales.NewStore(unmonitoredReaders, s.fetcher), s.repairer.ServeHotUnit
-	s.server.serveFingerprint = s.repairer.ServeFingerprint
+	s.server.serveFingerprint, s.server.hasLostRows = s.repairer.ServeFingerprint, s.repairer.HasLostRows
 	s.converter = oldrationales.NewConverter(s.server.oldRationales, s.repairer.Losses, progress)
 	s.sealer = seal.NewSealer(s.repairer.Readers, s.writer, s.repairer.Losses, s.repairer.RequestRestore, progress.GetNextSegment())
 	s.lowWatermark = &lowWatermark{

@@ -1320,6 +1320,8 @@ type SegmentReadResponse struct {
 	IsPartAbsent bool `protobuf:"varint,5,opt,name=is_part_absent,json=isPartAbsent,proto3" json:"is_part_absent,omitempty"`
 	// The answer to requests_rationale_page.
 	RationalePage *RationalePage `protobuf:"bytes,8,opt,name=rationale_page,json=rationalePage,proto3" json:"rationale_page,omitempty"`
+	// The peer holds its object of the segment, and has confirmed the loss of a bundle in it. It then gives no fingerprint.
+	HasLostRows   bool `protobuf:"varint,17,opt,name=has_lost_rows,json=hasLostRows,proto3" json:"has_lost_rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1394,6 +1396,13 @@ func (x *SegmentReadResponse) GetRationalePage() *RationalePage {
 		return x.RationalePage
 	}
 	return nil
+}
+
+func (x *SegmentReadResponse) GetHasLostRows() bool {
+	if x != nil {
+		return x.HasLostRows
+	}
+	return false
 }
 
 // Holdings is periodic gossip about the shards that the sender may lack or has not verified.
@@ -2175,7 +2184,7 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\tis_repair\x18\x14 \x01(\bR\bisRepair\x12)\n" +
 	"\x10fingerprint_seed\x18\x15 \x01(\fR\x0ffingerprintSeed\x12D\n" +
 	"\x12fingerprint_ranges\x18\x16 \x03(\v2\x15.declog.v1.IndexRangeR\x11fingerprintRanges\x12@\n" +
-	"\findex_object\x18( \x01(\v2\x1d.declog.v1.IndexObjectRequestR\vindexObjectJ\x04\b\t\x10\fJ\x04\b\r\x10\x12\"\x8a\x02\n" +
+	"\findex_object\x18( \x01(\v2\x1d.declog.v1.IndexObjectRequestR\vindexObjectJ\x04\b\t\x10\fJ\x04\b\r\x10\x12\"\xae\x02\n" +
 	"\x13SegmentReadResponse\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x12\n" +
@@ -2184,7 +2193,8 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"shardIndex\x12&\n" +
 	"\x0fis_shard_absent\x18\x04 \x01(\bR\risShardAbsent\x12$\n" +
 	"\x0eis_part_absent\x18\x05 \x01(\bR\fisPartAbsent\x12?\n" +
-	"\x0erationale_page\x18\b \x01(\v2\x18.declog.v1.RationalePageR\rrationalePageJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\t\x10\x11\"\xc6\x01\n" +
+	"\x0erationale_page\x18\b \x01(\v2\x18.declog.v1.RationalePageR\rrationalePage\x12\"\n" +
+	"\rhas_lost_rows\x18\x11 \x01(\bR\vhasLostRowsJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\t\x10\x11\"\xc6\x01\n" +
 	"\bHoldings\x12@\n" +
 	"\x10missing_segments\x18\x01 \x03(\v2\x15.declog.v1.IndexRangeR\x0fmissingSegments\x12>\n" +
 	"\x0fmissing_entries\x18\x02 \x01(\v2\x15.declog.v1.IndexRangeR\x0emissingEntries\x128\n" +

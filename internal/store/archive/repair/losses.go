@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/pilgrim-cloud/declog/internal/net/hedge"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/environment"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
@@ -37,33 +39,58 @@ func (d *LossDetector) ConfirmLoss(row format.Run, done func(isLost bool)) {
 		d.env.Scheduler.RunAfter(0, func() { done(false) })
 		return
 	}
-	request, holderCount, subject := d.fetcher.NewRequest(row, layout), d.countHolders(row.Segment.GetEpoch()), row.Bundles[0]
+	request, holderCount := d.fetcher.NewRequest(row, layout), d.countHolders(row.Segment.GetEpoch())
 	request.AbsentShardRoot = row.Encodings[0].GetShardRoot()
 	sources := make([]int, min(holderCount, d.fetcher.PeerCount))
 	for peer := range sources {
 		sources[peer] = peer
 	}
+	finish := func(isLost bool) {
+		if isLost {
+			d.recordLoss(row, layout, done)
+		} else {
+			done(false)
+		}
+	}
 	d.fetcher.StartQuery(request, &hedge.Request[*pb.SegmentReadResponse]{
 		Sources: sources, MissingCount: holderCount - layout.GetDataShardCount() + 1, SpareCount: holderCount,
 		Verify: func(_ int, response *pb.SegmentReadResponse, report func(bool)) { report(response.GetIsShardAbsent()) },
 		Done: func(isLost bool) {
-			if !isLost {
-				done(false)
-				return
-			}
-			marker := lossMarker{row.Segment.GetNumber(), noEntryIndex}
-			if subject.Rationales == nil {
-				marker.entryIndex = format.FindEntryIndex(subject.Entry)
-				d.env.Logger.Error("the evidence of an entry is lost: too few validators have a shard", "entry", marker.entryIndex, "needed_shards", layout.GetDataShardCount())
+			if isLost || holderCount == d.env.Log.Committee.GetSize() || len(request.GetHeaderRoot()) == 0 {
+				finish(isLost)
 			} else {
-				d.env.Logger.Error("rationales are lost: too few validators have a shard", "bundle", subject.String(), "needed_shards", layout.GetDataShardCount())
+				d.findEarlierConfirmation(proto.CloneOf(request), finish)
 			}
-			d.lostBundles[string(request.GetAbsentShardRoot())] = true
-			d.confirmationCount++
-			d.addLoss(marker)
-			d.putMarker(marker, done)
 		},
 	})
+}
+
+// findEarlierConfirmation passes done whether an honest member has confirmed the loss already, because the departed
+// validators that denied having a shard then may be shut down now.
+func (d *LossDetector) findEarlierConfirmation(request *pb.SegmentReadRequest, done func(isLost bool)) {
+	request.RequestId = d.fetcher.AllocateRequestID()
+	d.fetcher.StartQuery(request, &hedge.Request[*pb.SegmentReadResponse]{
+		Sources: d.fetcher.ListOtherMembers(), MissingCount: d.env.Log.ByzantineCount + 1, SpareCount: d.fetcher.PeerCount, Done: done,
+		Verify: func(_ int, response *pb.SegmentReadResponse, report func(bool)) {
+			report(response.GetIsShardAbsent() && response.GetHasLostRows())
+		},
+	})
+}
+
+// recordLoss passes done whether the marker is stored.
+func (d *LossDetector) recordLoss(row format.Run, layout format.Layout, done func(isStored bool)) {
+	subject := row.Bundles[0]
+	marker := lossMarker{row.Segment.GetNumber(), noEntryIndex}
+	if subject.Rationales == nil {
+		marker.entryIndex = format.FindEntryIndex(subject.Entry)
+		d.env.Logger.Error("the evidence of an entry is lost: too few validators have a shard", "entry", marker.entryIndex, "needed_shards", layout.GetDataShardCount())
+	} else {
+		d.env.Logger.Error("rationales are lost: too few validators have a shard", "bundle", subject.String(), "needed_shards", layout.GetDataShardCount())
+	}
+	d.lostBundles[string(row.Encodings[0].GetShardRoot())] = true
+	d.confirmationCount++
+	d.addLoss(marker)
+	d.putMarker(marker, done)
 }
 
 func (d *LossDetector) addLoss(marker lossMarker) {

@@ -39,7 +39,7 @@ type reconciler struct {
 	verifier  *verifier
 	// writer runs the deletions.
 	writer *environment.BucketWriter
-	// BucketLosses counts the calls of reportLoss.
+	// BucketLosses counts the calls of invalidateChecks.
 	BucketLosses *durableCounter
 	// getBuiltCount returns the number of segments that the sealer has finished or skipped.
 	getBuiltCount func() uint64
@@ -67,7 +67,7 @@ func newReconciler(restorer *restorer, verifier *verifier, progress *pb.ArchiveP
 	}
 	r.AddSkipped(format.DecodeSet(progress.GetUnverifiedSegments())...)
 	if r.BucketLosses.Count > progress.GetBucketLossCount() {
-		r.markUnchecked(built)
+		r.AddSkipped(built)
 	}
 	r.Probe = probe{task: task{startOperation: r.probeBucket, slotCount: 1}, unreadable: built, SealedEnd: built.End}
 	r.Scrub = scrub{task: task{startOperation: r.scrubNextSegment, slotCount: 1}, nextNumber: progress.GetNextScrubbedSegment()}
@@ -178,10 +178,15 @@ func (r *reconciler) markDamaged(numbers ...format.NumberRange) {
 func (r *reconciler) reportLoss(number uint64, cause error) {
 	if r.getPresent().Contains(number) {
 		r.env.Logger.Error("the object store has lost data; checking all objects", "segment", number, "error", cause)
-		r.markUnchecked(r.getStoredSegments())
-		r.BucketLosses.raiseCount(r.BucketLosses.Count + 1)
+		r.invalidateChecks()
 	}
 	r.markDamaged(format.MakeRangeOf(number))
+}
+
+// invalidateChecks also voids the proofs of inherited objects, because a rollback can restore what a predecessor wrote.
+func (r *reconciler) invalidateChecks() {
+	r.AddSkipped(r.getStoredSegments())
+	r.BucketLosses.raiseCount(r.BucketLosses.Count + 1)
 }
 
 // reportReadFailure takes the result of a read of a whole object.
@@ -245,6 +250,9 @@ func (r *reconciler) rebuildSegment(number uint64, done func(time.Duration)) {
 		done(getRetryPause(err))
 	}
 	r.inspector.checkObject(number, func(segment *pb.Segment, err error) {
+		if err == nil && r.verifier.isInherited(segment) { // It may have been copied from the predecessor again.
+			r.unverified = r.unverified.AddNumbers(number)
+		}
 		if segment == nil || !needsRebuild(err) {
 			finish(err == nil, err)
 			return
@@ -255,23 +263,34 @@ func (r *reconciler) rebuildSegment(number uint64, done func(time.Duration)) {
 }
 
 func (r *reconciler) restoreObject(segment *pb.Segment, done func(error)) {
+	lossCount := r.BucketLosses.Count
 	r.Restorer.RestoreObject(segment, func(err error) {
 		if err == nil {
-			r.unverified = r.unverified.RemoveNumber(segment.GetNumber())
+			r.markVerified(segment.GetNumber(), lossCount)
 			r.Probe.addRebuilt(segment.GetNumber())
 		}
 		done(err)
 	})
 }
 
+// markVerified takes the value of BucketLosses from before the object was read or written.
+func (r *reconciler) markVerified(number, lossCount uint64) {
+	if lossCount == r.BucketLosses.Count {
+		r.unverified = r.unverified.RemoveNumber(number)
+	}
+}
+
 // verifySegment reads at the rate of the scrub.
 func (r *reconciler) verifySegment(number uint64, done func(time.Duration)) {
+	lossCount := r.BucketLosses.Count
 	r.verifier.proveObject(number, func(segment *pb.Segment, err error) {
 		r.paceTask(r.verification, segment)
 		finish := func(err error) { done(getRetryPause(err)) }
 		switch {
 		case err == nil:
-			r.unverified = r.unverified.RemoveNumber(number)
+			r.markVerified(number, lossCount)
+		case segment != nil && errors.Is(err, fs.ErrNotExist): // A listing proves no object, so this implies no other loss.
+			r.markDamaged(format.MakeRangeOf(number))
 		case errors.Is(err, errForgedObject):
 			r.env.Logger.Error("an adopted object is wrong and will be rebuilt", "segment", number, "error", err)
 			fallthrough

@@ -60,6 +60,11 @@ func (r *Repairer) ServeHotUnit(request *pb.SegmentReadRequest, done func([]byte
 	r.Units.serveUnit(request, done)
 }
 
+// HasLostRows reports whether this validator holds its object of a segment in which it has confirmed the loss of a bundle.
+func (r *Repairer) HasLostRows(number uint64) bool {
+	return r.Losses.zeroFilledSegments.Contains(number) && r.Reconciler.getHeld().Contains(number)
+}
+
 // StartRepairs starts the background work that is due.
 func (r *Repairer) StartRepairs() {
 	r.Losses.loadMarkers()

@@ -55,7 +55,7 @@ func (r *reconciler) scrubSegment(number uint64, done func(time.Duration)) {
 		}
 		if errors.Is(err, errForgedObject) {
 			r.env.Logger.Error("another writer has replaced an object; verifying all adopted objects again", "segment", number)
-			r.AddSkipped(r.getStoredSegments())
+			r.invalidateChecks()
 		}
 		r.paceTask(&s.task, segment)
 		done(getRetryPause(err))

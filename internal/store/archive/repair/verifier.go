@@ -2,6 +2,7 @@ package repair
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"maps"
 	"math/rand/v2"
@@ -40,7 +41,7 @@ type verifier struct {
 	holdings  *holdings
 	// secrets is unpredictable for other validators.
 	secrets *rand.ChaCha8
-	// firstOwnEpoch is the epoch since which this validator has had its index. The segments of earlier epochs are inherited.
+	// firstOwnEpoch is the epoch since which this validator has had its index and its key. The segments of earlier epochs are inherited.
 	firstOwnEpoch uint64
 	// The segments below inheritedEnd are known to be inherited.
 	inheritedEnd uint64
@@ -49,9 +50,9 @@ type verifier struct {
 func newVerifier(inspector *inspector, fetcher *read.Fetcher, holdings *holdings) *verifier {
 	env := inspector.env
 	v := &verifier{env: env, inspector: inspector, fetcher: fetcher, holdings: holdings, secrets: rand.NewChaCha8(env.SecretSeed)}
-	name := env.Log.ListPeers()[env.Self].GetName()
+	key := env.Log.ListPeers()[env.Self].GetPublicKey()
 	for v.firstOwnEpoch = env.Log.GetEpoch(); v.firstOwnEpoch > genesis.Epoch; v.firstOwnEpoch-- {
-		if index, wasMember := env.Log.FindEpoch(v.firstOwnEpoch - 1).FindValidatorByName(name); !wasMember || index != env.Self {
+		if index, wasMember := env.Log.FindEpoch(v.firstOwnEpoch - 1).FindValidatorByKey(key); !wasMember || index != env.Self {
 			break
 		}
 	}
@@ -105,6 +106,7 @@ func (v *verifier) proveRows(segment *pb.Segment, layout format.Layout, header *
 		Offset: layout.GetRowsSize(segment), Length: erasure.FingerprintSize, FingerprintSeed: seed[:], IsRepair: true,
 	}
 	var own []byte
+	var unitErr error // It is no error of the read, which runRead would repeat and report.
 	v.inspector.runRead(segment.GetNumber(), func() error {
 		object, err := v.inspector.loadObject(segment, layout)
 		if err != nil {
@@ -114,7 +116,7 @@ func (v *verifier) proveRows(segment *pb.Segment, layout format.Layout, header *
 		for _, extent := range format.ListUnits(segment, header) {
 			row := layout.LocateUnitRow(extent)
 			if _, err := layout.OpenUnitRow(extent.GetEncoding(), object[row.First:row.End], layout.ShardIndex); err != nil {
-				return errForgedObject
+				unitErr = errForgedObject
 			}
 			unitRows = append(unitRows, row)
 		}
@@ -122,7 +124,7 @@ func (v *verifier) proveRows(segment *pb.Segment, layout format.Layout, header *
 		request.FingerprintRanges, own = bundleRows.EncodeRanges(), computeFingerprint(seed, object, bundleRows)
 		return nil
 	}, func(err error) {
-		if err != nil || len(request.GetFingerprintRanges()) == 0 {
+		if err = cmp.Or(err, unitErr); err != nil || len(request.GetFingerprintRanges()) == 0 {
 			done(err)
 			return
 		}
@@ -149,11 +151,15 @@ func (v *verifier) fetchFingerprint(request *pb.SegmentReadRequest, layout forma
 	shards, liarCount := genesis.NewShardLayout(layout.GetShardCount()), v.env.Log.ByzantineCount
 	answers := map[int][]byte{}
 	var expected []byte
+	// refusingCount peers report the segment as held, but never give its fingerprint.
+	var refusingCount int
 	query := &hedge.Request[*pb.SegmentReadResponse]{Sources: v.fetcher.ListOtherMembers(), MissingCount: shards.DataCount + liarCount}
 	query.Verify = func(peer int, response *pb.SegmentReadResponse, report func(bool)) {
 		isWellFormed := len(response.GetData()) == erasure.FingerprintSize
 		if isWellFormed {
 			answers[peer] = response.GetData()
+		} else if response.GetHasLostRows() {
+			refusingCount++
 		}
 		if !isWellFormed || query.MissingCount > 1 {
 			report(isWellFormed)
@@ -175,7 +181,7 @@ func (v *verifier) fetchFingerprint(request *pb.SegmentReadRequest, layout forma
 		switch {
 		case expected != nil:
 			done(expected, nil)
-		case hasFewAnswers && v.holdings.countSpareHolders(format.MakeRangeOf(request.GetNumber())) >= 2*liarCount: // Enough honest holders remain.
+		case hasFewAnswers && v.holdings.countSpareHolders(format.MakeRangeOf(request.GetNumber())) >= 2*liarCount+refusingCount: // Enough honest holders remain.
 			done(nil, errProofDelayed)
 		default:
 			done(nil, errUnprovable)
