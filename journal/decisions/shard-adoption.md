@@ -79,6 +79,7 @@ A model that had not designed the fingerprints checked the five steps against th
 | A listed key with a wrong root counted as a loss of the bucket | It marks only that segment. Otherwise each such key would now restart the verification |
 | A forged unit was read repeatedly, and logged as a failure of the object store | It is reported once, as forged |
 
-The first correction costs another verification of the inherited history, up to 30 days, for one lost object. Voiding only the proofs of replaced objects is cheaper but unsound: the predecessor may have stored other bytes before those that were proven.
+The first correction costs another verification of the inherited history, up to 30 days, for one lost object. If so many validators lose one at once that fewer than `t+1+f` have verified objects, they rebuild that history instead.
+Voiding only the proofs of replaced objects is cheaper but unsound: the predecessor may have stored other bytes before those that were proven.
 
 Step 3 has one exception. A redaction that omits an entry with the same manifest as a listed one leaves zeros for that entry in later objects. Honest fingerprints then differ, which causes needless rebuilds until the redaction is extended. Only the redacted row can be wrong.
