@@ -1,5 +1,7 @@
 # Rounds under light load, and the idle log
 
+The pacing described here was [later deleted](decisions/round-waits.md).
+
 ## Problem
 
 64 validators on one machine used 2.4 cores while idle and 17 at 100 proposals/s. A round costs them over 200 CPU-ms whatever it holds, and the leader ran 50 a second.

@@ -28,6 +28,28 @@ func TestConfirmationsDoNotWaitForAnIdleBlock(t *testing.T) {
 	})
 }
 
+// Two judges never answer, so the panels that have both must widen. The limit is for the median,
+// because the ledger adds a preceding idle interval to the age of a stage, and so sets a later timer.
+func TestWideningDoesNotWaitForAnIdleBlock(t *testing.T) {
+	const maxMedian = time.Second
+	runScenario(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 16, byzantineCount: 2, hasPanels: true})
+		var latencies []time.Duration
+		for index := range 24 {
+			restoreJudges := applyFault(s.nodes[index%8*2:][:2], func(n *node) { n.judgeLatency = time.Hour }, func(n *node) { n.judgeLatency = 0 })
+			submittedAt := s.now
+			r, _ := s.submitAndCountJudges(requestOptions{})
+			if panel := s.log.FindDomain(r.source.Domain).FindPanel(r.receipt.GetEntry().GetDecision().GetPanel()); !r.endorsedBy.Subtract(panel.Members).IsEmpty() {
+				latencies = append(latencies, r.decidedAt-submittedAt)
+			}
+			restoreJudges()
+		}
+		if slices.Sort(latencies); len(latencies) == 0 || latencies[len(latencies)/2] > maxMedian {
+			s.failf("the widened proposals took %v, expected a median of at most %v", latencies, maxMedian)
+		}
+	})
+}
+
 // In a new epoch, a validator serves its log before it has finalized a block, and so before it knows ledger time.
 func TestValidatorWithoutLedgerTimeGivesRetryableErrors(t *testing.T) {
 	runScenario(t, func(s *simulation) {

@@ -226,7 +226,8 @@ func (r *Replica) runMaintenance() {
 	r.actions.Reconcile()
 	r.claims.Reconcile()
 	r.prober.runTick()
-	if r.speculative.IsConfirmationDueSoon() && !r.HasUnfinalizedContent() { // Otherwise the timer would wait for two idle blocks.
+	isWideningDue := r.speculative.IsWideningDueAfter((r.finalized.GetStallDuration() + environment.MaintenanceInterval).Milliseconds())
+	if (isWideningDue || r.speculative.IsConfirmationDueSoon()) && !r.HasUnfinalizedContent() { // Otherwise the timer would wait for two idle blocks.
 		r.outbox.RequestHeartbeat()
 	}
 	r.mempool.RunMaintenance()
