@@ -292,3 +292,11 @@ func TestWaitingDomainDelaysNoOtherSubmission(t *testing.T) {
 		}
 	})
 }
+
+func TestSubmissionLeavesFourSilentValidators(t *testing.T) {
+	getFixture()
+	synctest.Test(t, func(t *testing.T) {
+		c, _ := newInProcessCluster(newMockLog(), staySilent, staySilent, staySilent, staySilent, answerHonestly)
+		require.NoError(t, getError(c.Submit(newContext(t, 1500*time.Millisecond), newRequest("a"))))
+	})
+}
