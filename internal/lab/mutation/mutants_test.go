@@ -248,7 +248,7 @@ var mutants = []mutant{
 	},
 	{
 		"quorum size",
-		[]patch{{"signing/committee.go", "c.GetFaultTolerance())/2 + 1", "c.GetFaultTolerance())/2"}},
+		[]patch{{"signing/committee.go", "GetFaultTolerance(validatorCount))/2 + 1", "GetFaultTolerance(validatorCount))/2"}},
 		simPackage, "TestTwinLeadersInSeparatePartitions", "fork|has different receipts",
 	},
 	{
