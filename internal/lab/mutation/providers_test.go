@@ -40,6 +40,8 @@ func init() {
 		},
 		buildClaimMutant("a proposal that the end of an epoch drops uses an attempt", "epoch.go", "l.hasUsedInterruptedDraw(p))", "!isDropped[p])",
 			"TestEpochEndsAtOnceAndCountsTheDroppedProposal", "NeedsVotes of a third draw"),
+		buildClaimMutant("the end of an epoch drops no proposal whose retry the next attempt limit would escalate", "epoch.go", "limit = min(limit, nextLimit)", "limit = max(limit, nextLimit)",
+			"TestEpochDecidesAProposalWhoseRetryWouldExceedTheNewAttemptLimit", "entry count before the votes"),
 		buildClaimMutant("a repeated draw uses an attempt", "judgefailures.go", "&& !wasCounted &&", "&& false && !wasCounted &&",
 			"TestRepeatedCallOfAWorkingJudgeUsesAnAttempt", "MayRepeatDraw of another proposal"),
 		buildClaimMutant("a missing report ends no outage", "outagereports.go", "if l.getRules().RequiresRecoveryReports {", "if false {",

@@ -33,7 +33,18 @@ func (l *Ledger) IsDraining() bool {
 
 // allowsResubmission reports whether a change with these counts would take votes again on all its undecided proposals, after each has used an attempt.
 func (l *Ledger) allowsResubmission(cooldownCount, undecidedCount uint32) bool {
-	return l.getRules().DropsProposalsAtEpochEnd && cooldownCount+2*undecidedCount <= l.log.Parameters.GetMaxAttemptsPerChange()
+	return l.getRules().DropsProposalsAtEpochEnd && cooldownCount+2*undecidedCount <= l.getResubmissionLimit()
+}
+
+// getResubmissionLimit returns the lowest max_attempts_per_change of this epoch and of the ordered change.
+func (l *Ledger) getResubmissionLimit() uint32 {
+	limit := l.log.Parameters.GetMaxAttemptsPerChange()
+	for _, operation := range l.drain.GetSignedAction().GetAction().GetChange().GetOperations() {
+		if nextLimit := operation.GetSetParameters().GetMaxAttemptsPerChange(); nextLimit != 0 {
+			limit = min(limit, nextLimit)
+		}
+	}
+	return limit
 }
 
 // isLeftToNextEpoch reports whether the end of the epoch drops the proposal instead of waiting for it. Its client then submits it
@@ -172,11 +183,11 @@ func (l *Ledger) closeProposals() {
 		isDropped[p] = l.isLeftToNextEpoch(p)
 	}
 	for _, p := range l.listProposals() {
+		p.abortReason = pb.EscalationReason_ESCALATION_REASON_EPOCH_ENDED // It also exempts a dropped proposal from its client's variant limit.
 		if p.available == nil || isDropped[p] {
 			l.removeProposal(p, l.hasUsedInterruptedDraw(p))
 			continue
 		}
-		p.abortReason = pb.EscalationReason_ESCALATION_REASON_EPOCH_ENDED
 		l.evaluateProposal(p)
 	}
 }
