@@ -99,6 +99,7 @@ Their IDs begin with `V4-`. Those that this table omits are open, and the [known
 | V4-12 | Partly fixed | An inherited commit reads and writes everything. `explain` does not show its withdrawal ([decision](decisions/facts-that-validation-missed.md)) | `TestLaterObjectionOrDependentClaimStopsAnInheritedCommit` |
 | V4-20 | Partly fixed | The validator that receives the action refuses it. The ledger does not ([decision](decisions/rationale-bundles.md)) | `TestValidatorIsRemovedOnlyAfterItHasConvertedItsRationales` |
 | V4-21 | Partly fixed | New evidence without an attestation has a salt. Old entries, and those whose attestations are readable elsewhere, have none ([decision](decisions/rationale-bundles.md)) | `TestGuessedEvidenceWithoutAttestationsDecryptsNoRationale` |
+| V4-23 | Partly fixed | A due widening requests a block. Three of 32 simulated proposals still took over 2 s ([decision](decisions/round-waits.md)) | `TestWideningDoesNotWaitForAnIdleBlock` |
 | V4-17 | Limit | Reworded changes share 128 failed attempts ([decision](decisions/facts-that-validation-missed.md)) | `TestRewordedChangesShareALimitUnlessTheirContentIsAttested` |
 | V4-24 | Limit | No change that can outdate the shipped policies' evidence is exempt ([decision](decisions/terraform-affected-names.md)) | `TestChangeThatCanOutdateEvidenceIsNeverExempt` |
 | V4-2 | Fixed | A compressed stream is scanned or refused after any prefix ([decision](decisions/linear-secret-scan.md)) | `TestEncodedStreamAfterAPrefixIsScannedOrRefused` |
