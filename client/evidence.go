@@ -32,11 +32,15 @@ func (c *Client) GetBundle(ctx context.Context, decision *verify.Decision) (*bun
 func (c *Client) GetManifest(ctx context.Context, decision *verify.Decision) (*pb.Manifest, error) {
 	request := &pb.GetEvidenceRequest{Index: decision.Index, ManifestOnly: true}
 	return fetchEvidence(ctx, c, decision, request, func() uint64 { return 0 }, func(response *pb.GetEvidenceResponse) (*pb.Manifest, error) {
-		if digest := signing.HashManifest(response.GetManifest()); !bytes.Equal(digest[:], getManifestDigest(decision)) {
-			return nil, fmt.Errorf("manifest has digest %s, expected %x", digest, getManifestDigest(decision))
-		}
-		return response.GetManifest(), nil
+		return response.GetManifest(), verifyManifest(decision, response.GetManifest())
 	})
+}
+
+func verifyManifest(decision *verify.Decision, manifest *pb.Manifest) error {
+	if digest := signing.HashManifest(manifest); !bytes.Equal(digest[:], getManifestDigest(decision)) {
+		return fmt.Errorf("manifest has digest %s, expected %x", digest, getManifestDigest(decision))
+	}
+	return nil
 }
 
 // GetItem returns the verified content of one evidence item of a decision, or ErrNotFound.

@@ -70,6 +70,14 @@ func (s boundStub) GetEvidence(ctx context.Context, request *pb.GetEvidenceReque
 	return s.shared.GetEvidence(s.bindContext(ctx), request)
 }
 
+func (s boundStub) GetEvidenceBatch(ctx context.Context, request *pb.GetEvidenceBatchRequest) (*pb.GetEvidenceBatchResponse, error) {
+	return s.shared.GetEvidenceBatch(s.bindContext(ctx), request)
+}
+
+func (s boundStub) ReadBallots(ctx context.Context, request *pb.ReadBallotsRequest) (*pb.ReadBallotsResponse, error) {
+	return s.shared.ReadBallots(s.bindContext(ctx), request)
+}
+
 func (s boundStub) GetRationale(ctx context.Context, request *pb.GetRationaleRequest) (*pb.GetRationaleResponse, error) {
 	return s.shared.GetRationale(s.bindContext(ctx), request)
 }

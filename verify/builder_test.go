@@ -201,6 +201,7 @@ func (b *builder) requireValid(certificate *pb.Certificate) *Decision {
 	b.t.Helper()
 	decision, err := New(b.Log).VerifyCertificate(certificate)
 	require.NoError(b.t, err)
+	b.requirePagesAgree(certificate, nil)
 	return decision
 }
 
@@ -208,4 +209,5 @@ func (b *builder) requireInvalid(certificate *pb.Certificate, expectedText strin
 	b.t.Helper()
 	_, err := New(b.Log).VerifyCertificate(certificate)
 	require.ErrorContains(b.t, err, expectedText)
+	b.requirePagesAgree(certificate, err)
 }

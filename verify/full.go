@@ -34,14 +34,8 @@ func (v *Verifier) verifyFull(certificate *pb.Certificate, decision *Decision) e
 	if err != nil {
 		return err
 	}
-	if err := decision.Configuration.InspectBundle(opened, decision.Configuration.Committee.Verifier); err != nil {
+	if err := inspectEvidence(decision, opened); err != nil {
 		return err
-	}
-	// A decision before version 4 has no summary, and its evidence no dependencies.
-	if summary := decision.Entry.GetDecision().GetEvidenceSummary(); len(summary) > 0 || opened.HasDependencies() {
-		if err := bundle.CheckSummary(opened.Manifest, decision.change.GetResource(), summary); err != nil {
-			return err
-		}
 	}
 	backing, err := matchBallots(certificate, decision)
 	if err != nil {
@@ -71,6 +65,17 @@ func (v *Verifier) verifyFull(certificate *pb.Certificate, decision *Decision) e
 	}
 	slices.Sort(expiries)
 	return v.verifyCitations(decision, opened, slices.Compact(expiries))
+}
+
+func inspectEvidence(decision *Decision, opened *bundle.Bundle) error {
+	if err := decision.Configuration.InspectBundle(opened, decision.Configuration.Committee.Verifier); err != nil {
+		return err
+	}
+	// A decision before version 4 has no summary, and its evidence no dependencies.
+	if summary := decision.Entry.GetDecision().GetEvidenceSummary(); len(summary) > 0 || opened.HasDependencies() {
+		return bundle.CheckSummary(opened.Manifest, decision.change.GetResource(), summary)
+	}
+	return nil
 }
 
 func verifyBallotSignatures(committee *signing.Committee, ballots []*backingBallot) error {

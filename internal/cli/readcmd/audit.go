@@ -51,7 +51,7 @@ justification verify from genesis. Exit 0 only if all do. With --state, a second
 	flags := command.Flags()
 	flags.Uint64Var(&a.firstIndex, "from", 0, "first `INDEX` (default: the first retained entry)")
 	flags.Uint64Var(&a.lastIndex, "to", 0, "last `INDEX` (default: the end of the log)")
-	flags.IntVar(&a.parallelism, "parallel", 32, "`NUMBER` of certificates in flight")
+	flags.IntVar(&a.parallelism, "parallel", 32, "`NUMBER` of certificates in flight; a batch of entries counts as 4")
 	flags.StringArrayVar(&a.receiptPaths, "receipt", nil, "first check that the log continues the history of the saved certificate in `FILE`")
 	flags.StringVar(&a.statePath, "state", "", "keep the progress in `FILE`, and resume from it")
 	flags.Uint64Var(&a.sampleCount, "sample", 0, "verify only this `NUMBER` of random entries, and bound the fraction of the others that would fail")
@@ -173,6 +173,7 @@ func estimateLogSize(ctx context.Context, cluster *client.Client, minSize uint64
 func (a *auditCommand) newSweep(cluster *client.Client, firstRetainedIndex, endIndex uint64, observe func(*audit.Progress) error) audit.Sweep {
 	return audit.Sweep{
 		Source: auditSource{cluster, a}, EndIndex: endIndex, FirstRetainedIndex: firstRetainedIndex, Parallelism: a.parallelism, Timeout: a.cluster.Timeout, Observe: observe,
+		VerifyBatch:             cluster.NewBatchVerifier(audit.GetBatchTimeout(a.cluster.Timeout)).VerifyDecisions,
 		FetchFirstRetainedIndex: func(ctx context.Context) uint64 { return cluster.SurveyValidators(ctx).GetFirstRetainedIndex() },
 	}
 }

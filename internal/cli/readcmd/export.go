@@ -56,6 +56,6 @@ Query the files with DuckDB or another engine, and pass DIRECTORY to 'redact --e
 	flags := command.Flags()
 	flags.BoolVar(&reader.follow, "follow", false, "wait for new entries until interrupted")
 	flags.DurationVar(&exporter.PartInterval, "interval", 5*time.Minute, "publish new files after this time")
-	flags.IntVar(&exporter.Parallelism, "parallel", 32, "`NUMBER` of manifests in flight")
+	flags.IntVar(&exporter.Parallelism, "parallel", 32, "`NUMBER` of manifests in flight; a batch of entries counts as 4")
 	return command
 }

@@ -43,10 +43,12 @@ var unfinishedResponses = map[string]func() connect.AnyResponse{
 	declogv1connect.DecisionServiceGetDecisionProcedure: func() connect.AnyResponse {
 		return connect.NewResponse(&pb.GetDecisionResponse{State: pb.ProposalState_PROPOSAL_STATE_STORED})
 	},
-	declogv1connect.DecisionServiceSubmitClaimProcedure:  func() connect.AnyResponse { return connect.NewResponse(&pb.SubmitClaimResponse{}) },
-	declogv1connect.DecisionServiceReadLogProcedure:      func() connect.AnyResponse { return connect.NewResponse(&pb.ReadLogResponse{}) },
-	declogv1connect.DecisionServiceGetEvidenceProcedure:  func() connect.AnyResponse { return connect.NewResponse(&pb.GetEvidenceResponse{}) },
-	declogv1connect.DecisionServiceGetRationaleProcedure: func() connect.AnyResponse { return connect.NewResponse(&pb.GetRationaleResponse{}) },
+	declogv1connect.DecisionServiceSubmitClaimProcedure:      func() connect.AnyResponse { return connect.NewResponse(&pb.SubmitClaimResponse{}) },
+	declogv1connect.DecisionServiceReadLogProcedure:          func() connect.AnyResponse { return connect.NewResponse(&pb.ReadLogResponse{}) },
+	declogv1connect.DecisionServiceGetEvidenceProcedure:      func() connect.AnyResponse { return connect.NewResponse(&pb.GetEvidenceResponse{}) },
+	declogv1connect.DecisionServiceGetEvidenceBatchProcedure: func() connect.AnyResponse { return connect.NewResponse(&pb.GetEvidenceBatchResponse{}) },
+	declogv1connect.DecisionServiceReadBallotsProcedure:      func() connect.AnyResponse { return connect.NewResponse(&pb.ReadBallotsResponse{IsLast: true}) },
+	declogv1connect.DecisionServiceGetRationaleProcedure:     func() connect.AnyResponse { return connect.NewResponse(&pb.GetRationaleResponse{}) },
 }
 
 // lyingServer is the state of a lying server.
@@ -139,6 +141,10 @@ func alterAnswer(answer proto.Message) {
 		for index, content := range answer.GetContents() {
 			answer.Contents[index] = flipBit(content)
 		}
+	case *pb.GetEvidenceBatchResponse:
+		slices.Reverse(answer.GetEvidence())
+	case *pb.ReadBallotsResponse:
+		slices.Reverse(answer.GetBlocks())
 	case *pb.GetRationaleResponse:
 		answer.Text = flipBit(answer.GetText())
 	}

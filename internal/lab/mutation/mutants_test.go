@@ -52,6 +52,21 @@ var mutants = []mutant{
 		"./internal/store/archive/index", "TestForgedManifestHidesNoEntry", "found .* expected",
 	},
 	{
+		"a page counts only ballots with valid signatures",
+		[]patch{{"verify/ballotpage.go", "if isValid {", "if isValid || index >= 0 {"}},
+		"./verify", "TestBallotSignatureIsBoundToValidatorAndEpoch", "VerifyWithPages returned",
+	},
+	{
+		"a page counts only groups that match their attempt IDs",
+		[]patch{{"verify/ballotpage.go", "ids == nil || !group.MatchesIDs(ids)", "ids == nil"}},
+		"./verify", "TestPagesCountNoStatementOnAnotherAttemptAtItsPosition", "no ballot of validator 9",
+	},
+	{
+		"a batch withholds redacted items",
+		[]patch{{"internal/server/api/evidencebatch.go", "servedItems...)", "servedItems[:0]...)"}},
+		"./internal/server/api", "TestRedactedItemAndRationalesAreWithheldInBothTiers", "the batch .* serves",
+	},
+	{
 		"a failed lookup covers no entry",
 		[]patch{{"internal/store/archive/index/lookup.go", "return candidates{}, c.position", "return found, c.position"}},
 		"./internal/store/archive", "TestDamagedIndexChangesNoSearchResult", "found .* expected",

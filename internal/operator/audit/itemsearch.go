@@ -29,11 +29,13 @@ func (r LogRange) FindEntriesToRedact(ctx context.Context, cluster *client.Clien
 	var mutex sync.Mutex
 	var entries []*pb.Entry
 	group, groupCtx := errgroup.WithContext(ctx)
-	group.SetLimit(itemSearchParallelism)
+	manifests := r.NewManifestBatcher(groupCtx, cluster, itemSearchParallelism)
+	group.SetLimit(manifests.GetWindowSize())
 	readErr := readEntries(r, groupCtx, cluster, func(decision *verify.Decision) error {
 		reportProgress(decision.Index)
+		getManifest := manifests.AddDecision(decision)
 		group.Go(func() error {
-			isMatch, err := r.hasUnlistedItem(groupCtx, cluster, decision, itemDigests)
+			isMatch, err := hasUnlistedItem(getManifest, decision, itemDigests)
 			if err != nil {
 				return fmt.Errorf("read the manifest of entry %d: %w", decision.Index, err)
 			}
@@ -70,8 +72,23 @@ func isReportedLost(survey client.Survey, index uint64) bool {
 	return reportCount > survey.Epoch.ByzantineCount
 }
 
-// FetchManifest is Client.GetManifest with the range's timeout. It can also return ErrLostEvidence.
-func (r LogRange) FetchManifest(ctx context.Context, cluster manifestSource, decision *verify.Decision) (*pb.Manifest, error) {
+// NewManifestBatcher returns a Batcher whose results are those of fetchManifest.
+func (r LogRange) NewManifestBatcher(ctx context.Context, cluster *client.Client, parallelism int) *Batcher[pb.Manifest] {
+	return newBatcher(ctx, parallelism, func(ctx context.Context, decisions []*verify.Decision) ([]*pb.Manifest, error) {
+		ctx, cancel := context.WithTimeout(ctx, GetBatchTimeout(r.Timeout))
+		defer cancel()
+		return cluster.GetManifests(ctx, decisions)
+	}, func(ctx context.Context, decision *verify.Decision) (*pb.Manifest, error) {
+		return r.fetchManifest(ctx, cluster, decision)
+	})
+}
+
+// fetchManifest is Client.GetManifest with the range's timeout. It can also return ErrLostEvidence.
+// A claim or a governance entry gets an empty manifest.
+func (r LogRange) fetchManifest(ctx context.Context, cluster manifestSource, decision *verify.Decision) (*pb.Manifest, error) {
+	if decision.Entry.GetDecision() == nil {
+		return &pb.Manifest{}, nil
+	}
 	readCtx, cancel := context.WithTimeout(ctx, r.Timeout)
 	defer cancel()
 	manifest, err := cluster.GetManifest(readCtx, decision)
@@ -81,14 +98,11 @@ func (r LogRange) FetchManifest(ctx context.Context, cluster manifestSource, dec
 	return manifest, err
 }
 
-func (r LogRange) hasUnlistedItem(ctx context.Context, cluster manifestSource, decision *verify.Decision, itemDigests [][]byte) (bool, error) {
-	if decision.Entry.GetDecision() == nil {
-		return false, nil
-	}
+func hasUnlistedItem(getManifest func() (*pb.Manifest, error), decision *verify.Decision, itemDigests [][]byte) (bool, error) {
 	isSelected := func(digest []byte) bool {
 		return slices.ContainsFunc(itemDigests, func(selected []byte) bool { return bytes.Equal(selected, digest) })
 	}
-	manifest, err := r.FetchManifest(ctx, cluster, decision)
+	manifest, err := getManifest()
 	if refusal, isRedacted := errors.AsType[*client.RedactionError](err); isRedacted {
 		return !refusal.IsListed() && slices.ContainsFunc(refusal.Redaction.GetAction().GetRedaction().GetItemDigests(), isSelected), nil
 	}

@@ -33,7 +33,9 @@ func TestItemSearchSkipsOnlyEvidenceThatMoreThanFValidatorsReportAsLost(t *testi
 		isSkipped   bool
 	}{{3, 2, true}, {3, 1, false}, {2, 4, false}, {4, 4, false}} {
 		decision := &verify.Decision{Index: test.index, Entry: &pb.Entry{Decision: &pb.Decision{}}}
-		isMatch, err := LogRange{Timeout: time.Minute}.hasUnlistedItem(t.Context(), unreadableManifests{test.reportCount}, decision, nil)
+		isMatch, err := hasUnlistedItem(func() (*pb.Manifest, error) {
+			return LogRange{Timeout: time.Minute}.fetchManifest(t.Context(), unreadableManifests{test.reportCount}, decision)
+		}, decision, nil)
 		if isMatch || (err == nil) != test.isSkipped {
 			t.Errorf("hasUnlistedItem returned %t and error %v for %+v", isMatch, err, test)
 		}

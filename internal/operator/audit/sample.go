@@ -10,8 +10,6 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
-
-	"github.com/pilgrim-cloud/declog/client"
 )
 
 // SampleConfidence is the confidence of Sample.MaxFailingFraction.
@@ -42,9 +40,9 @@ func (s Sweep) RunSample(parent context.Context, logID string, firstIndex, count
 		}
 		group.Go(func() error {
 			own := s // hasExpired changes its receiver.
-			c := own.startCheck(ctx, index, nil)
+			c := own.startIndexCheck(ctx, index)
 			<-c.done
-			hasExpired := c.full == nil && !errors.Is(c.err, client.ErrRedacted) && own.hasExpired(ctx, index)
+			hasExpired := c.isUnread() && own.hasExpired(ctx, index)
 			mutex.Lock()
 			defer mutex.Unlock()
 			if hasExpired {

@@ -20,7 +20,10 @@ import (
 // maxFailures ends a sweep, because that many failures have a common cause.
 const maxFailures = 1000
 
-var errExpired = errors.New("retention has deleted the next entry of the sweep")
+var (
+	errExpired     = errors.New("retention has deleted the next entry of the sweep")
+	errForkedEntry = errors.New("quorums have signed two different entries at this index")
+)
 
 // Source gives verified entries and full certificates. A *client.Client is one.
 type Source interface {
@@ -39,7 +42,7 @@ type Progress struct {
 	LastEntryDigest string `json:"last_entry_digest,omitempty"`
 	// Outcomes counts the verified entries.
 	Outcomes map[string]uint64 `json:"outcomes"`
-	// BallotCount and EvidenceBytes sum what their certificates held.
+	// BallotCount and EvidenceBytes sum what backed each of them.
 	BallotCount   uint64    `json:"ballots"`
 	EvidenceBytes uint64    `json:"evidence_bytes"`
 	Failures      []Failure `json:"failures"`
@@ -60,6 +63,8 @@ type Failure struct {
 // Sweep verifies the full certificate of every entry in a range.
 type Sweep struct {
 	Source Source
+	// VerifyBatch, if not nil, is client.BatchVerifier.VerifyDecisions. Only the entries that it leaves out need their full certificates.
+	VerifyBatch func(context.Context, []*verify.Decision) ([]*client.Verification, error)
 	// EndIndex is exclusive. The sweep also ends with the log.
 	EndIndex uint64
 	// FirstRetainedIndex is the index below which retention has deleted all entries. The sweep requests none of those.
@@ -76,11 +81,13 @@ type Sweep struct {
 
 type check struct {
 	// listed is nil in the retry of a failure.
-	listed *verify.Decision
-	index  uint64
-	done   chan struct{}
-	full   *verify.Decision
-	err    error
+	listed  *verify.Decision
+	index   uint64
+	done    chan struct{}
+	outcome pb.Outcome
+	// verification is set if err is nil.
+	verification *client.Verification
+	err          error
 }
 
 // Run tries the failed entries again, and then continues from progress.NextIndex.
@@ -118,7 +125,7 @@ func (s *Sweep) runUntilExpiry(ctx context.Context, progress *Progress) error {
 			if <-inFlight[0].done; inFlight[0].err != nil && ctx.Err() != nil {
 				return context.Cause(ctx)
 			}
-			if c := inFlight[0]; c.listed != nil && c.full == nil && !errors.Is(c.err, client.ErrRedacted) && s.hasExpired(ctx, c.index) {
+			if c := inFlight[0]; c.listed != nil && c.isUnread() && s.hasExpired(ctx, c.index) {
 				return errExpired
 			}
 			progress.recordCheck(inFlight[0])
@@ -132,7 +139,7 @@ func (s *Sweep) runUntilExpiry(ctx context.Context, progress *Progress) error {
 		if failure.Index < s.FirstRetainedIndex {
 			continue // The failure keeps its original cause.
 		}
-		inFlight = append(inFlight, s.startCheck(ctx, failure.Index, nil))
+		inFlight = append(inFlight, s.startIndexCheck(ctx, failure.Index))
 		if err := finishChecks(s.Parallelism - 1); err != nil {
 			return err
 		}
@@ -142,6 +149,7 @@ func (s *Sweep) runUntilExpiry(ctx context.Context, progress *Progress) error {
 	}
 	watchdog := time.AfterFunc(s.Timeout, func() { cancel(fmt.Errorf("no validator served the log within %s", s.Timeout)) })
 	defer watchdog.Stop()
+	batcher := newBatcher(ctx, s.Parallelism, s.VerifyBatch, s.verifyCertificate)
 	for decision, err := range s.Source.ReadLog(ctx, progress.NextIndex) {
 		if watchdog.Stop(); err != nil {
 			finishErr := finishChecks(0)
@@ -150,8 +158,8 @@ func (s *Sweep) runUntilExpiry(ctx context.Context, progress *Progress) error {
 			}
 			return errors.Join(err, finishErr, context.Cause(ctx))
 		}
-		inFlight = append(inFlight, s.startCheck(ctx, decision.Index, decision))
-		if err := finishChecks(s.Parallelism - 1); err != nil {
+		inFlight = append(inFlight, startListedCheck(batcher, decision))
+		if err := finishChecks(batcher.GetWindowSize() - 1); err != nil {
 			return err
 		}
 		if err := progress.checkFailureCount(); err != nil {
@@ -195,24 +203,51 @@ func (s Sweep) checkContinuation(ctx context.Context, progress *Progress) error 
 	return nil
 }
 
-// startCheck fetches the entry first if listed, the entry as the log has it, is nil.
-func (s Sweep) startCheck(ctx context.Context, index uint64, listed *verify.Decision) *check {
-	c := &check{listed: listed, index: index, done: make(chan struct{})}
+// isUnread reports whether retention can be the cause of the check's error.
+func (c *check) isUnread() bool {
+	return c.err != nil && !errors.Is(c.err, client.ErrRedacted) && !errors.Is(c.err, errForkedEntry)
+}
+
+// startIndexCheck fetches the entry first.
+func (s Sweep) startIndexCheck(ctx context.Context, index uint64) *check {
+	c := &check{index: index, done: make(chan struct{})}
 	go func() {
 		defer close(c.done)
 		ctx, cancel := context.WithTimeout(ctx, s.Timeout)
 		defer cancel()
-		if listed == nil {
-			listed, c.err = s.Source.GetByIndex(ctx, index)
-		}
-		if c.err == nil {
-			c.full, c.err = s.Source.GetFullCertificate(ctx, listed)
-		}
-		if c.err == nil && !proto.Equal(c.full.Entry, listed.Entry) {
-			c.err = errors.New("quorums have signed two different entries at this index")
+		var decision *verify.Decision
+		if decision, c.err = s.Source.GetByIndex(ctx, index); c.err == nil {
+			c.outcome = decision.Outcome
+			c.verification, c.err = s.verifyCertificate(ctx, decision)
 		}
 	}()
 	return c
+}
+
+func startListedCheck(batcher *Batcher[client.Verification], listed *verify.Decision) *check {
+	c := &check{listed: listed, index: listed.Index, outcome: listed.Outcome, done: make(chan struct{})}
+	getResult := batcher.AddDecision(listed)
+	go func() {
+		defer close(c.done)
+		c.verification, c.err = getResult()
+	}()
+	return c
+}
+
+func (s Sweep) verifyCertificate(ctx context.Context, listed *verify.Decision) (*client.Verification, error) {
+	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
+	defer cancel()
+	full, err := s.Source.GetFullCertificate(ctx, listed)
+	if err != nil {
+		return nil, err
+	} else if !proto.Equal(full.Entry, listed.Entry) {
+		return nil, errForkedEntry
+	}
+	verification := &client.Verification{BallotCount: len(full.Certificate.GetBallots())}
+	for _, content := range full.Certificate.GetEvidence().GetContents() {
+		verification.EvidenceBytes += uint64(len(content))
+	}
+	return verification, nil
 }
 
 func (p *Progress) recordCheck(c *check) {
@@ -237,9 +272,7 @@ func (p *Progress) recordCheck(c *check) {
 	if p.Outcomes == nil {
 		p.Outcomes = map[string]uint64{}
 	}
-	p.Outcomes[FormatEnum(c.full.Outcome)]++
-	p.BallotCount += uint64(len(c.full.Certificate.GetBallots()))
-	for _, content := range c.full.Certificate.GetEvidence().GetContents() {
-		p.EvidenceBytes += uint64(len(content))
-	}
+	p.Outcomes[FormatEnum(c.outcome)]++
+	p.BallotCount += uint64(c.verification.BallotCount)
+	p.EvidenceBytes += c.verification.EvidenceBytes
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/internal/durable"
 	"github.com/pilgrim-cloud/declog/internal/operator/audit"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
@@ -69,16 +70,18 @@ type pendingEntry struct {
 
 func (e Exporter) exportRange(parent context.Context, gap audit.LogRange) error {
 	group, ctx := errgroup.WithContext(parent)
-	pending := make(chan *pendingEntry, e.Parallelism-1)
+	manifests := e.Range.NewManifestBatcher(ctx, e.Cluster, e.Parallelism)
+	pending := make(chan *pendingEntry, manifests.GetWindowSize()-1)
 	group.Go(func() error {
 		defer close(pending)
 		return gap.ReadEntries(ctx, e.Cluster, func(decision *verify.Decision) error {
 			entry := &pendingEntry{done: make(chan struct{})}
 			select {
 			case pending <- entry:
+				getManifest := manifests.AddDecision(decision)
 				go func() {
 					defer close(entry.done)
-					entry.rows, entry.err = e.fetchRows(ctx, decision)
+					entry.rows, entry.err = fetchRows(ctx, decision, getManifest)
 				}()
 			case <-ctx.Done():
 			}
@@ -103,11 +106,10 @@ func (e Exporter) exportRange(parent context.Context, gap audit.LogRange) error 
 	return err
 }
 
-func (e Exporter) fetchRows(ctx context.Context, decision *verify.Decision) (entryRows, error) {
-	if decision.Entry.GetDecision() == nil {
+func fetchRows(ctx context.Context, decision *verify.Decision, getManifest func() (*pb.Manifest, error)) (entryRows, error) {
+	switch manifest, err := getManifest(); {
+	case decision.Entry.GetDecision() == nil:
 		return buildRows(decision, nil, ""), nil
-	}
-	switch manifest, err := e.Range.FetchManifest(ctx, e.Cluster, decision); {
 	case err == nil:
 		return buildRows(decision, manifest, evidenceListed), nil
 	case errors.Is(err, client.ErrRedacted):

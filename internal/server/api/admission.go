@@ -34,6 +34,8 @@ var allowedRoles = map[string][]pb.Role{
 	declogv1connect.DecisionServiceSearchProcedure:           {pb.Role_ROLE_PROPOSER, pb.Role_ROLE_READER},
 	declogv1connect.DecisionServiceListEscalationsProcedure:  {pb.Role_ROLE_READER},
 	declogv1connect.DecisionServiceGetEvidenceProcedure:      {pb.Role_ROLE_READER},
+	declogv1connect.DecisionServiceGetEvidenceBatchProcedure: {pb.Role_ROLE_READER},
+	declogv1connect.DecisionServiceReadBallotsProcedure:      {pb.Role_ROLE_READER},
 	declogv1connect.DecisionServiceGetRationaleProcedure:     {pb.Role_ROLE_READER},
 	declogv1connect.DecisionServiceGetStatusProcedure:        {pb.Role_ROLE_PROPOSER, pb.Role_ROLE_READER, pb.Role_ROLE_OPERATOR},
 	declogv1connect.DecisionServiceGetConfigurationProcedure: {pb.Role_ROLE_PROPOSER, pb.Role_ROLE_READER, pb.Role_ROLE_OPERATOR},

@@ -21,7 +21,8 @@ func selectReadLease(request connect.AnyRequest, entryLease time.Duration) (leas
 		return 0, false // These return no entry, and the diagnosis and repair of an outage need the first three.
 	case declogv1connect.DecisionServiceGetConfigurationProcedure: // The diagnosis needs it too.
 		return entryLease, request.Any().(*pb.GetConfigurationRequest).GetRequireCurrent()
-	case declogv1connect.DecisionServiceGetEvidenceProcedure, declogv1connect.DecisionServiceGetRationaleProcedure:
+	case declogv1connect.DecisionServiceGetEvidenceProcedure, declogv1connect.DecisionServiceGetRationaleProcedure,
+		declogv1connect.DecisionServiceGetEvidenceBatchProcedure, declogv1connect.DecisionServiceReadBallotsProcedure:
 		return 0, true
 	case declogv1connect.DecisionServiceGetDecisionProcedure:
 		if request.Any().(*pb.GetDecisionRequest).GetFull() {

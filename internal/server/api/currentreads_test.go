@@ -26,6 +26,12 @@ func TestRedactableContentNeedsAQuorum(t *testing.T) {
 		"evidence": func() error {
 			return getError(service.GetEvidence(c.ctx, &pb.GetEvidenceRequest{Index: decision.Index}))
 		},
+		"evidence batch": func() error {
+			return getError(service.GetEvidenceBatch(c.ctx, &pb.GetEvidenceBatchRequest{Indexes: []uint64{decision.Index}}))
+		},
+		"ballots": func() error {
+			return getError(service.ReadBallots(c.ctx, &pb.ReadBallotsRequest{FirstHeight: 1, MaxCount: 1}))
+		},
 		"full certificate": func() error {
 			return getError(service.GetDecision(c.ctx, &pb.GetDecisionRequest{Selector: selectIndex(decision.Index).GetSelector(), Full: true}))
 		},

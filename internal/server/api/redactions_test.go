@@ -78,6 +78,7 @@ func TestRedactedItemAndRationalesAreWithheldInBothTiers(t *testing.T) {
 		require.ErrorIs(t, getError(c.client.GetItem(c.ctx, leaked, keptName)), client.ErrRedacted)
 		require.NoError(t, getError(c.client.GetItem(c.ctx, renamed, keptName)))
 		require.NoError(t, getError(c.client.GetBundle(c.ctx, unrelated)))
+		c.checkBatchesWithhold(t, leaked, unrelated, repeated, renamed)
 		if found := require.Value(searched.FindEntriesToRedact(c.ctx, c.client, audit.LogRange.ReadEntries, itemDigests, func(uint64) {})); len(found) != 2 {
 			t.Fatalf("the search found %d entries that the redaction does not list, expected 2", len(found))
 		}

@@ -28,6 +28,8 @@ type service struct {
 	barrier *readBarrier
 	scans   *scanScheduler
 	bundles *bundleLimiter
+	// batchQueue limits the unpacking for GetEvidenceBatch to half of the cores.
+	batchQueue *scanQueue
 	// calibrationSlot limits the decoding of calibration cases to one core.
 	calibrationSlot *semaphore.Weighted
 	caseOpener      *judge.CaseOpener
@@ -43,6 +45,7 @@ func newService(config Config, barrier *readBarrier) *service {
 		config: config, barrier: barrier, scans: newScanScheduler(int64(max(runtime.GOMAXPROCS(0), 2))),
 		calibrationSlot: semaphore.NewWeighted(1), caseOpener: judge.NewCaseOpener(config.Log.Parameters.GetMaxBundleBytes()),
 		configurations: newConfigurationCache(), bundles: newBundleLimiter(config.getMemoryBytes()),
+		batchQueue: &scanQueue{slots: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1))), clientSlotCount: 2},
 	}
 }
 

@@ -79,6 +79,8 @@ func TestRoles(t *testing.T) {
 			{"other decision by ID", "reader", getError(service.GetDecision(c.ctx, selectProposal(other.ProposalID[:])))},
 			{"ReadLog", "reader", getError(service.ReadLog(c.ctx, &pb.ReadLogRequest{}))},
 			{"GetEvidence", "reader", getError(service.GetEvidence(c.ctx, &pb.GetEvidenceRequest{}))},
+			{"GetEvidenceBatch", "reader", getError(service.GetEvidenceBatch(c.ctx, &pb.GetEvidenceBatchRequest{Indexes: []uint64{0}}))},
+			{"ReadBallots", "reader", getError(service.ReadBallots(c.ctx, &pb.ReadBallotsRequest{FirstHeight: 1, MaxCount: 1}))},
 			{"GetRationale", "reader", getError(voter.GetRationale(c.ctx, &pb.GetRationaleRequest{Digest: rationale.Digest[:]}))},
 			{"GetStatus", "proposer reader operator", getError(service.GetStatus(c.ctx, &pb.GetStatusRequest{}))},
 			{"SetFaults", "operator", getError(service.SetFaults(c.ctx, &pb.SetFaultsRequest{}))},

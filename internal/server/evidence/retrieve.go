@@ -65,7 +65,10 @@ func (s *Service) RepairRationaleShard(durable *pb.RationaleBundle, done func(er
 
 // RetrieveRationales rebuilds the content of a durable bundle of rationales. It calls done once, in a later turn of the loop.
 func (s *Service) RetrieveRationales(durable *pb.RationaleBundle, done func(packed []byte, err error)) {
-	encoding := s.getRationaleEncoding(durable)
+	s.retrievePacked(s.getRationaleEncoding(durable), done)
+}
+
+func (s *Service) retrievePacked(encoding codedBundle, done func(packed []byte, err error)) {
 	s.startRetrieval(&s.retrievals, encoding, func(err error) { done(nil, err) }, func(ownShard *pb.Shard, finish func()) {
 		s.rebuildPacked(encoding, ownShard, func(packed []byte, _ *pb.Shard, err error) {
 			finish()

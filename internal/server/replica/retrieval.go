@@ -115,3 +115,6 @@ func (r *retriever) retrieveCold(entry *pb.Entry, done func(*bundle.Bundle, erro
 		}
 	})
 }
+
+// GetEvidenceService returns the service that restores and unpacks bundles. Most of its methods are confined to the loop.
+func (r *Replica) GetEvidenceService() *evidence.Service { return r.retriever.evidence }

@@ -2324,7 +2324,7 @@ var File_declog_v1_api_proto protoreflect.FileDescriptor
 
 const file_declog_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x13declog/v1/api.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x15declog/v1/claim.proto\x1a\x1bdeclog/v1/consistency.proto\x1a\x15declog/v1/drift.proto\x1a\x1adeclog/v1/escalation.proto\x1a\x17declog/v1/genesis.proto\x1a\x1adeclog/v1/governance.proto\x1a\x16declog/v1/health.proto\x1a\x14declog/v1/load.proto\x1a\x13declog/v1/log.proto\x1a\x16declog/v1/outage.proto\x1a\x14declog/v1/peer.proto\x1a\x18declog/v1/proposal.proto\x1a\x16declog/v1/repair.proto\x1a\x1bdeclog/v1/restriction.proto\"\xce\x01\n" +
+	"\x13declog/v1/api.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x15declog/v1/batch.proto\x1a\x15declog/v1/claim.proto\x1a\x1bdeclog/v1/consistency.proto\x1a\x15declog/v1/drift.proto\x1a\x1adeclog/v1/escalation.proto\x1a\x17declog/v1/genesis.proto\x1a\x1adeclog/v1/governance.proto\x1a\x16declog/v1/health.proto\x1a\x14declog/v1/load.proto\x1a\x13declog/v1/log.proto\x1a\x16declog/v1/outage.proto\x1a\x14declog/v1/peer.proto\x1a\x18declog/v1/proposal.proto\x1a\x16declog/v1/repair.proto\x1a\x1bdeclog/v1/restriction.proto\"\xce\x01\n" +
 	"\rSubmitRequest\x12B\n" +
 	"\x0fsigned_proposal\x18\x01 \x01(\v2\x19.declog.v1.SignedProposalR\x0esignedProposal\x12/\n" +
 	"\bevidence\x18\x02 \x01(\v2\x13.declog.v1.EvidenceR\bevidence\x12\x16\n" +
@@ -2509,14 +2509,17 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\x1aPROPOSAL_STATE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16PROPOSAL_STATE_ORDERED\x10\x01\x12\x19\n" +
 	"\x15PROPOSAL_STATE_STORED\x10\x02\x12\x1a\n" +
-	"\x16PROPOSAL_STATE_DECIDED\x10\x032\x8a\t\n" +
+	"\x16PROPOSAL_STATE_DECIDED\x10\x032\xb5\n" +
+	"\n" +
 	"\x0fDecisionService\x12=\n" +
 	"\x06Submit\x12\x18.declog.v1.SubmitRequest\x1a\x19.declog.v1.SubmitResponse\x12L\n" +
 	"\vGetDecision\x12\x1d.declog.v1.GetDecisionRequest\x1a\x1e.declog.v1.GetDecisionResponse\x12@\n" +
 	"\aReadLog\x12\x19.declog.v1.ReadLogRequest\x1a\x1a.declog.v1.ReadLogResponse\x12=\n" +
 	"\x06Search\x12\x18.declog.v1.SearchRequest\x1a\x19.declog.v1.SearchResponse\x12X\n" +
 	"\x0fListEscalations\x12!.declog.v1.ListEscalationsRequest\x1a\".declog.v1.ListEscalationsResponse\x12L\n" +
-	"\vGetEvidence\x12\x1d.declog.v1.GetEvidenceRequest\x1a\x1e.declog.v1.GetEvidenceResponse\x12O\n" +
+	"\vGetEvidence\x12\x1d.declog.v1.GetEvidenceRequest\x1a\x1e.declog.v1.GetEvidenceResponse\x12[\n" +
+	"\x10GetEvidenceBatch\x12\".declog.v1.GetEvidenceBatchRequest\x1a#.declog.v1.GetEvidenceBatchResponse\x12L\n" +
+	"\vReadBallots\x12\x1d.declog.v1.ReadBallotsRequest\x1a\x1e.declog.v1.ReadBallotsResponse\x12O\n" +
 	"\fGetRationale\x12\x1e.declog.v1.GetRationaleRequest\x1a\x1f.declog.v1.GetRationaleResponse\x12O\n" +
 	"\fSubmitAction\x12\x1e.declog.v1.SubmitActionRequest\x1a\x1f.declog.v1.SubmitActionResponse\x12L\n" +
 	"\vSubmitClaim\x12\x1d.declog.v1.SubmitClaimRequest\x1a\x1e.declog.v1.SubmitClaimResponse\x12[\n" +
@@ -2599,10 +2602,14 @@ var file_declog_v1_api_proto_goTypes = []any{
 	(*EscalationStatus)(nil),         // 52: declog.v1.EscalationStatus
 	(*IndexRange)(nil),               // 53: declog.v1.IndexRange
 	(*ListEscalationsRequest)(nil),   // 54: declog.v1.ListEscalationsRequest
-	(*ProveConsistencyRequest)(nil),  // 55: declog.v1.ProveConsistencyRequest
-	(*ListEscalationsResponse)(nil),  // 56: declog.v1.ListEscalationsResponse
-	(*ProveConsistencyResponse)(nil), // 57: declog.v1.ProveConsistencyResponse
-	(*EpochChain)(nil),               // 58: declog.v1.EpochChain
+	(*GetEvidenceBatchRequest)(nil),  // 55: declog.v1.GetEvidenceBatchRequest
+	(*ReadBallotsRequest)(nil),       // 56: declog.v1.ReadBallotsRequest
+	(*ProveConsistencyRequest)(nil),  // 57: declog.v1.ProveConsistencyRequest
+	(*ListEscalationsResponse)(nil),  // 58: declog.v1.ListEscalationsResponse
+	(*GetEvidenceBatchResponse)(nil), // 59: declog.v1.GetEvidenceBatchResponse
+	(*ReadBallotsResponse)(nil),      // 60: declog.v1.ReadBallotsResponse
+	(*ProveConsistencyResponse)(nil), // 61: declog.v1.ProveConsistencyResponse
+	(*EpochChain)(nil),               // 62: declog.v1.EpochChain
 }
 var file_declog_v1_api_proto_depIdxs = []int32{
 	31, // 0: declog.v1.SubmitRequest.signed_proposal:type_name -> declog.v1.SignedProposal
@@ -2646,32 +2653,36 @@ var file_declog_v1_api_proto_depIdxs = []int32{
 	13, // 38: declog.v1.DecisionService.Search:input_type -> declog.v1.SearchRequest
 	54, // 39: declog.v1.DecisionService.ListEscalations:input_type -> declog.v1.ListEscalationsRequest
 	15, // 40: declog.v1.DecisionService.GetEvidence:input_type -> declog.v1.GetEvidenceRequest
-	17, // 41: declog.v1.DecisionService.GetRationale:input_type -> declog.v1.GetRationaleRequest
-	3,  // 42: declog.v1.DecisionService.SubmitAction:input_type -> declog.v1.SubmitActionRequest
-	5,  // 43: declog.v1.DecisionService.SubmitClaim:input_type -> declog.v1.SubmitClaimRequest
-	7,  // 44: declog.v1.DecisionService.GetConfiguration:input_type -> declog.v1.GetConfigurationRequest
-	24, // 45: declog.v1.DecisionService.GetStatus:input_type -> declog.v1.GetStatusRequest
-	19, // 46: declog.v1.DecisionService.JudgeCase:input_type -> declog.v1.JudgeCaseRequest
-	55, // 47: declog.v1.DecisionService.ProveConsistency:input_type -> declog.v1.ProveConsistencyRequest
-	23, // 48: declog.v1.DecisionService.GetEpochs:input_type -> declog.v1.GetEpochsRequest
-	21, // 49: declog.v1.DecisionService.SetFaults:input_type -> declog.v1.SetFaultsRequest
-	2,  // 50: declog.v1.DecisionService.Submit:output_type -> declog.v1.SubmitResponse
-	10, // 51: declog.v1.DecisionService.GetDecision:output_type -> declog.v1.GetDecisionResponse
-	12, // 52: declog.v1.DecisionService.ReadLog:output_type -> declog.v1.ReadLogResponse
-	14, // 53: declog.v1.DecisionService.Search:output_type -> declog.v1.SearchResponse
-	56, // 54: declog.v1.DecisionService.ListEscalations:output_type -> declog.v1.ListEscalationsResponse
-	16, // 55: declog.v1.DecisionService.GetEvidence:output_type -> declog.v1.GetEvidenceResponse
-	18, // 56: declog.v1.DecisionService.GetRationale:output_type -> declog.v1.GetRationaleResponse
-	4,  // 57: declog.v1.DecisionService.SubmitAction:output_type -> declog.v1.SubmitActionResponse
-	6,  // 58: declog.v1.DecisionService.SubmitClaim:output_type -> declog.v1.SubmitClaimResponse
-	8,  // 59: declog.v1.DecisionService.GetConfiguration:output_type -> declog.v1.GetConfigurationResponse
-	25, // 60: declog.v1.DecisionService.GetStatus:output_type -> declog.v1.GetStatusResponse
-	20, // 61: declog.v1.DecisionService.JudgeCase:output_type -> declog.v1.JudgeCaseResponse
-	57, // 62: declog.v1.DecisionService.ProveConsistency:output_type -> declog.v1.ProveConsistencyResponse
-	58, // 63: declog.v1.DecisionService.GetEpochs:output_type -> declog.v1.EpochChain
-	22, // 64: declog.v1.DecisionService.SetFaults:output_type -> declog.v1.SetFaultsResponse
-	50, // [50:65] is the sub-list for method output_type
-	35, // [35:50] is the sub-list for method input_type
+	55, // 41: declog.v1.DecisionService.GetEvidenceBatch:input_type -> declog.v1.GetEvidenceBatchRequest
+	56, // 42: declog.v1.DecisionService.ReadBallots:input_type -> declog.v1.ReadBallotsRequest
+	17, // 43: declog.v1.DecisionService.GetRationale:input_type -> declog.v1.GetRationaleRequest
+	3,  // 44: declog.v1.DecisionService.SubmitAction:input_type -> declog.v1.SubmitActionRequest
+	5,  // 45: declog.v1.DecisionService.SubmitClaim:input_type -> declog.v1.SubmitClaimRequest
+	7,  // 46: declog.v1.DecisionService.GetConfiguration:input_type -> declog.v1.GetConfigurationRequest
+	24, // 47: declog.v1.DecisionService.GetStatus:input_type -> declog.v1.GetStatusRequest
+	19, // 48: declog.v1.DecisionService.JudgeCase:input_type -> declog.v1.JudgeCaseRequest
+	57, // 49: declog.v1.DecisionService.ProveConsistency:input_type -> declog.v1.ProveConsistencyRequest
+	23, // 50: declog.v1.DecisionService.GetEpochs:input_type -> declog.v1.GetEpochsRequest
+	21, // 51: declog.v1.DecisionService.SetFaults:input_type -> declog.v1.SetFaultsRequest
+	2,  // 52: declog.v1.DecisionService.Submit:output_type -> declog.v1.SubmitResponse
+	10, // 53: declog.v1.DecisionService.GetDecision:output_type -> declog.v1.GetDecisionResponse
+	12, // 54: declog.v1.DecisionService.ReadLog:output_type -> declog.v1.ReadLogResponse
+	14, // 55: declog.v1.DecisionService.Search:output_type -> declog.v1.SearchResponse
+	58, // 56: declog.v1.DecisionService.ListEscalations:output_type -> declog.v1.ListEscalationsResponse
+	16, // 57: declog.v1.DecisionService.GetEvidence:output_type -> declog.v1.GetEvidenceResponse
+	59, // 58: declog.v1.DecisionService.GetEvidenceBatch:output_type -> declog.v1.GetEvidenceBatchResponse
+	60, // 59: declog.v1.DecisionService.ReadBallots:output_type -> declog.v1.ReadBallotsResponse
+	18, // 60: declog.v1.DecisionService.GetRationale:output_type -> declog.v1.GetRationaleResponse
+	4,  // 61: declog.v1.DecisionService.SubmitAction:output_type -> declog.v1.SubmitActionResponse
+	6,  // 62: declog.v1.DecisionService.SubmitClaim:output_type -> declog.v1.SubmitClaimResponse
+	8,  // 63: declog.v1.DecisionService.GetConfiguration:output_type -> declog.v1.GetConfigurationResponse
+	25, // 64: declog.v1.DecisionService.GetStatus:output_type -> declog.v1.GetStatusResponse
+	20, // 65: declog.v1.DecisionService.JudgeCase:output_type -> declog.v1.JudgeCaseResponse
+	61, // 66: declog.v1.DecisionService.ProveConsistency:output_type -> declog.v1.ProveConsistencyResponse
+	62, // 67: declog.v1.DecisionService.GetEpochs:output_type -> declog.v1.EpochChain
+	22, // 68: declog.v1.DecisionService.SetFaults:output_type -> declog.v1.SetFaultsResponse
+	52, // [52:69] is the sub-list for method output_type
+	35, // [35:52] is the sub-list for method input_type
 	35, // [35:35] is the sub-list for extension type_name
 	35, // [35:35] is the sub-list for extension extendee
 	0,  // [0:35] is the sub-list for field type_name
@@ -2683,6 +2694,7 @@ func file_declog_v1_api_proto_init() {
 		return
 	}
 	file_declog_v1_archive_proto_init()
+	file_declog_v1_batch_proto_init()
 	file_declog_v1_claim_proto_init()
 	file_declog_v1_consistency_proto_init()
 	file_declog_v1_drift_proto_init()

@@ -250,13 +250,17 @@ func (r *Reader) GetPackedBundle(index uint64) ([]byte, error) {
 		return nil, err
 	}
 	if len(evidence.Encodings) == 0 {
-		return nil, fmt.Errorf("%w: entry %d has no evidence", storage.ErrNotFound, index)
+		return nil, newNoEvidenceError(index)
 	}
 	decoded, err := r.LoadRun(evidence)
 	if err != nil {
 		return nil, err
 	}
 	return decoded.Contents[0], nil
+}
+
+func newNoEvidenceError(index uint64) error {
+	return fmt.Errorf("%w: entry %d has no evidence", storage.ErrNotFound, index)
 }
 
 func (r *Reader) FindEvidenceRun(index uint64) (format.Layout, format.Run, error) {

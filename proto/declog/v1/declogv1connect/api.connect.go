@@ -48,6 +48,12 @@ const (
 	// DecisionServiceGetEvidenceProcedure is the fully-qualified name of the DecisionService's
 	// GetEvidence RPC.
 	DecisionServiceGetEvidenceProcedure = "/declog.v1.DecisionService/GetEvidence"
+	// DecisionServiceGetEvidenceBatchProcedure is the fully-qualified name of the DecisionService's
+	// GetEvidenceBatch RPC.
+	DecisionServiceGetEvidenceBatchProcedure = "/declog.v1.DecisionService/GetEvidenceBatch"
+	// DecisionServiceReadBallotsProcedure is the fully-qualified name of the DecisionService's
+	// ReadBallots RPC.
+	DecisionServiceReadBallotsProcedure = "/declog.v1.DecisionService/ReadBallots"
 	// DecisionServiceGetRationaleProcedure is the fully-qualified name of the DecisionService's
 	// GetRationale RPC.
 	DecisionServiceGetRationaleProcedure = "/declog.v1.DecisionService/GetRationale"
@@ -91,6 +97,10 @@ type DecisionServiceClient interface {
 	ListEscalations(context.Context, *v1.ListEscalationsRequest) (*v1.ListEscalationsResponse, error)
 	// GetEvidence restores an entry's evidence from the validators' shards.
 	GetEvidence(context.Context, *v1.GetEvidenceRequest) (*v1.GetEvidenceResponse, error)
+	// GetEvidenceBatch is GetEvidence for many small bundles.
+	GetEvidenceBatch(context.Context, *v1.GetEvidenceBatchRequest) (*v1.GetEvidenceBatchResponse, error)
+	// ReadBallots returns the signed ballots of consecutive blocks, so that an audit of many entries receives each only once.
+	ReadBallots(context.Context, *v1.ReadBallotsRequest) (*v1.ReadBallotsResponse, error)
 	// GetRationale returns the free text behind one of this validator's votes.
 	GetRationale(context.Context, *v1.GetRationaleRequest) (*v1.GetRationaleResponse, error)
 	// SubmitAction orders a governance action and returns its receipt. Repeating it is safe.
@@ -159,6 +169,18 @@ func NewDecisionServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(decisionServiceMethods.ByName("GetEvidence")),
 			connect.WithClientOptions(opts...),
 		),
+		getEvidenceBatch: connect.NewClient[v1.GetEvidenceBatchRequest, v1.GetEvidenceBatchResponse](
+			httpClient,
+			baseURL+DecisionServiceGetEvidenceBatchProcedure,
+			connect.WithSchema(decisionServiceMethods.ByName("GetEvidenceBatch")),
+			connect.WithClientOptions(opts...),
+		),
+		readBallots: connect.NewClient[v1.ReadBallotsRequest, v1.ReadBallotsResponse](
+			httpClient,
+			baseURL+DecisionServiceReadBallotsProcedure,
+			connect.WithSchema(decisionServiceMethods.ByName("ReadBallots")),
+			connect.WithClientOptions(opts...),
+		),
 		getRationale: connect.NewClient[v1.GetRationaleRequest, v1.GetRationaleResponse](
 			httpClient,
 			baseURL+DecisionServiceGetRationaleProcedure,
@@ -224,6 +246,8 @@ type decisionServiceClient struct {
 	search           *connect.Client[v1.SearchRequest, v1.SearchResponse]
 	listEscalations  *connect.Client[v1.ListEscalationsRequest, v1.ListEscalationsResponse]
 	getEvidence      *connect.Client[v1.GetEvidenceRequest, v1.GetEvidenceResponse]
+	getEvidenceBatch *connect.Client[v1.GetEvidenceBatchRequest, v1.GetEvidenceBatchResponse]
+	readBallots      *connect.Client[v1.ReadBallotsRequest, v1.ReadBallotsResponse]
 	getRationale     *connect.Client[v1.GetRationaleRequest, v1.GetRationaleResponse]
 	submitAction     *connect.Client[v1.SubmitActionRequest, v1.SubmitActionResponse]
 	submitClaim      *connect.Client[v1.SubmitClaimRequest, v1.SubmitClaimResponse]
@@ -283,6 +307,24 @@ func (c *decisionServiceClient) ListEscalations(ctx context.Context, req *v1.Lis
 // GetEvidence calls declog.v1.DecisionService.GetEvidence.
 func (c *decisionServiceClient) GetEvidence(ctx context.Context, req *v1.GetEvidenceRequest) (*v1.GetEvidenceResponse, error) {
 	response, err := c.getEvidence.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetEvidenceBatch calls declog.v1.DecisionService.GetEvidenceBatch.
+func (c *decisionServiceClient) GetEvidenceBatch(ctx context.Context, req *v1.GetEvidenceBatchRequest) (*v1.GetEvidenceBatchResponse, error) {
+	response, err := c.getEvidenceBatch.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ReadBallots calls declog.v1.DecisionService.ReadBallots.
+func (c *decisionServiceClient) ReadBallots(ctx context.Context, req *v1.ReadBallotsRequest) (*v1.ReadBallotsResponse, error) {
+	response, err := c.readBallots.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -384,6 +426,10 @@ type DecisionServiceHandler interface {
 	ListEscalations(context.Context, *v1.ListEscalationsRequest) (*v1.ListEscalationsResponse, error)
 	// GetEvidence restores an entry's evidence from the validators' shards.
 	GetEvidence(context.Context, *v1.GetEvidenceRequest) (*v1.GetEvidenceResponse, error)
+	// GetEvidenceBatch is GetEvidence for many small bundles.
+	GetEvidenceBatch(context.Context, *v1.GetEvidenceBatchRequest) (*v1.GetEvidenceBatchResponse, error)
+	// ReadBallots returns the signed ballots of consecutive blocks, so that an audit of many entries receives each only once.
+	ReadBallots(context.Context, *v1.ReadBallotsRequest) (*v1.ReadBallotsResponse, error)
 	// GetRationale returns the free text behind one of this validator's votes.
 	GetRationale(context.Context, *v1.GetRationaleRequest) (*v1.GetRationaleResponse, error)
 	// SubmitAction orders a governance action and returns its receipt. Repeating it is safe.
@@ -446,6 +492,18 @@ func NewDecisionServiceHandler(svc DecisionServiceHandler, opts ...connect.Handl
 		DecisionServiceGetEvidenceProcedure,
 		svc.GetEvidence,
 		connect.WithSchema(decisionServiceMethods.ByName("GetEvidence")),
+		connect.WithHandlerOptions(opts...),
+	)
+	decisionServiceGetEvidenceBatchHandler := connect.NewUnaryHandlerSimple(
+		DecisionServiceGetEvidenceBatchProcedure,
+		svc.GetEvidenceBatch,
+		connect.WithSchema(decisionServiceMethods.ByName("GetEvidenceBatch")),
+		connect.WithHandlerOptions(opts...),
+	)
+	decisionServiceReadBallotsHandler := connect.NewUnaryHandlerSimple(
+		DecisionServiceReadBallotsProcedure,
+		svc.ReadBallots,
+		connect.WithSchema(decisionServiceMethods.ByName("ReadBallots")),
 		connect.WithHandlerOptions(opts...),
 	)
 	decisionServiceGetRationaleHandler := connect.NewUnaryHandlerSimple(
@@ -516,6 +574,10 @@ func NewDecisionServiceHandler(svc DecisionServiceHandler, opts ...connect.Handl
 			decisionServiceListEscalationsHandler.ServeHTTP(w, r)
 		case DecisionServiceGetEvidenceProcedure:
 			decisionServiceGetEvidenceHandler.ServeHTTP(w, r)
+		case DecisionServiceGetEvidenceBatchProcedure:
+			decisionServiceGetEvidenceBatchHandler.ServeHTTP(w, r)
+		case DecisionServiceReadBallotsProcedure:
+			decisionServiceReadBallotsHandler.ServeHTTP(w, r)
 		case DecisionServiceGetRationaleProcedure:
 			decisionServiceGetRationaleHandler.ServeHTTP(w, r)
 		case DecisionServiceSubmitActionProcedure:
@@ -565,6 +627,14 @@ func (UnimplementedDecisionServiceHandler) ListEscalations(context.Context, *v1.
 
 func (UnimplementedDecisionServiceHandler) GetEvidence(context.Context, *v1.GetEvidenceRequest) (*v1.GetEvidenceResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("declog.v1.DecisionService.GetEvidence is not implemented"))
+}
+
+func (UnimplementedDecisionServiceHandler) GetEvidenceBatch(context.Context, *v1.GetEvidenceBatchRequest) (*v1.GetEvidenceBatchResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("declog.v1.DecisionService.GetEvidenceBatch is not implemented"))
+}
+
+func (UnimplementedDecisionServiceHandler) ReadBallots(context.Context, *v1.ReadBallotsRequest) (*v1.ReadBallotsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("declog.v1.DecisionService.ReadBallots is not implemented"))
 }
 
 func (UnimplementedDecisionServiceHandler) GetRationale(context.Context, *v1.GetRationaleRequest) (*v1.GetRationaleResponse, error) {
