@@ -22,6 +22,8 @@ const (
 	// hedge delays: then the slowest, or else the oldest, is replaced.
 	maxParallelRequests = 3
 	abandonFactor       = 4
+	// A submission replaces its oldest lookup after lookupTimeout instead.
+	lookupTimeout = 400 * time.Millisecond
 	// maxProgressDelay bounds the interval between the checks of a call that makes progress.
 	maxProgressDelay = 3 * time.Second
 
@@ -93,6 +95,8 @@ type sentRequest struct {
 	recentBytes int64
 	totalBytes  uint64
 }
+
+func (r *sentRequest) isUpload() bool { return r.responder.phase.Load() != nil }
 
 type answer[T any] struct {
 	request *sentRequest
@@ -240,7 +244,12 @@ func (e *execution[T]) getRemainingTime() (remaining time.Duration) {
 }
 
 // getTimeout returns the time from the start of a request to the next one.
-func (e *execution[T]) getTimeout() time.Duration { return cmp.Or(e.getRemainingTime(), e.hedgeDelay) }
+func (e *execution[T]) getTimeout() time.Duration {
+	if e.getDeadline == nil {
+		return e.hedgeDelay
+	}
+	return cmp.Or(e.getRemainingTime(), lookupTimeout)
+}
 
 // recordProgress returns the delay before the next request, after one has ended with errHedgeUnneeded. It grows with the call's age.
 func (e *execution[T]) recordProgress(age time.Duration) time.Duration {
@@ -258,7 +267,11 @@ func (e *execution[T]) isUnconnectedWitness(pending *sentRequest) bool {
 
 func (e *execution[T]) startRequest(ctx context.Context) {
 	if counted := slices.DeleteFunc(slices.Clone(e.inFlight), e.isUnconnectedWitness); len(counted) >= maxParallelRequests {
-		if time.Since(counted[len(counted)-1].startedAt) < abandonFactor*e.hedgeDelay {
+		silence, timeout := time.Since(counted[len(counted)-1].startedAt), abandonFactor*e.hedgeDelay
+		if lookups := slices.DeleteFunc(slices.Clone(counted), (*sentRequest).isUpload); e.getDeadline != nil && len(lookups) > 0 {
+			counted, timeout = lookups, lookupTimeout
+		}
+		if silence < timeout {
 			return
 		}
 		slowest := slices.MinFunc(counted, func(a, b *sentRequest) int { return cmp.Compare(a.recentBytes, b.recentBytes) })
