@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -92,8 +93,9 @@ func TestLyingServerNeitherMisleadsNorFailsAClient(t *testing.T) {
 		return errors.Join(err, checkEvidence(ctx, c, request, decision))
 	})
 	var nextIndex int
+	var decisions []*verify.Decision
 	for decision, err := range c.FollowLog(ctx, 0) {
-		require.NoError(t, err)
+		decisions = append(decisions, require.Value(decision, err))
 		if !proto.Equal(decision.Entry, entries[nextIndex].Load()) {
 			t.Fatalf("the log has {%v} at index %d, expected {%v}", decision.Entry, nextIndex, entries[nextIndex].Load())
 		}
@@ -109,7 +111,13 @@ func TestLyingServerNeitherMisleadsNorFailsAClient(t *testing.T) {
 	misled, err := client.Open(config)
 	require.NoError(t, err)
 	defer misled.Close()
-	for misled.GetCounters().VerificationFailures == 0 {
+	for err = nil; err == nil || !strings.Contains(err.Error(), "manifest has digest"); { // The server reverses a batch.
+		require.NoError(t, ctx.Err())
+		callCtx, cancel := context.WithTimeout(ctx, time.Second)
+		_, err = misled.GetManifests(callCtx, decisions)
+		cancel()
+	}
+	for earlierCount := misled.GetCounters().VerificationFailures; misled.GetCounters().VerificationFailures == earlierCount; {
 		require.NoError(t, ctx.Err())
 		shortCtx, cancelShort := context.WithTimeout(ctx, 200*time.Millisecond)
 		if decision, err := misled.GetByIndex(shortCtx, 1); err == nil && !proto.Equal(decision.Entry, entries[1].Load()) {
