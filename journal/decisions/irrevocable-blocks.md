@@ -23,7 +23,7 @@ For finality that path needs 63 of 64 votes, which is why earlier entries reject
 ## Details that took thought
 
 - The threshold for a required payload is `t+1`, although a lower one would allow fewer votes. With less, liars could require a payload that nobody has, and stop the log.
-- The pending payload comes from the stored blocks, not from the safety file. A digest in that file could require a payload that every restored disk has lost.
+- A digest in the safety file alone could require a payload that every restored disk has lost. The first version therefore used only the stored blocks; see [lost disks](#lost-disks).
 - The repeating proposal omits the payload, and a fetch outlasts its term. Otherwise a block of 3 MB that ended one term on slow links would end every later one.
 - A term's first block cannot be irrevocable, because its certificate does not finalize its parent. It is also not charged to the quotas, because its leader may not have chosen it.
 - The further votes are a separate field. In the certificate they would add 480 bytes to every receipt. The ballots in the next payload hold the same votes, but they are verified only during the sync, which a rationale must precede.
@@ -41,9 +41,27 @@ The simulator's figures before are those of the earlier entry, for seeds 1 to 3.
 
 ## Cost
 
-- **The bound for draws is now `f`, where finality gave `t`.** A voter that loses its data directory between its vote and the next term counts toward `f`. If more do, a leader that loses its term at that moment can obtain an uncounted draw for that block's attempts.
+- **The bound for draws is now `f`, where finality gave `t`.** Liars plus voters that lose their data directory between their vote and the next term may number `t`. Beyond that, a leader that loses its term at that moment can obtain an uncounted draw for that block's attempts.
   The restore matrix of the consensus package shows such revocations when half of the data directories are rolled back. Ordering keeps its bound of `t`.
 - With more than 16 validators down or slow, verdicts wait for finality as before.
 - A replica that alone had the certificate of a repeated block rolls back, as it did when that block was orphaned.
 - Five simulator tests orphaned a block that all validators had seen, which no leader can do any more. They now remove the pending payloads from the timeouts.
 - About 290 lines are added, without tests and generated code.
+
+## Lost disks
+
+A second model checked the argument against the code. It holds with `f` liars, restarts, rollbacks of the ledger and epoch changes: execution reads neither the term nor the round of a block.
+But the 48 votes have no slack, so a lost data directory counted toward `f`. With `f` = 0, as below 12 validators, nothing was promised after one lost disk.
+`TestIrrevocablePayloadSurvivesLostDisks` revoked a block with 7 honest validators, two lost disks and a crashed leader. Release at finality had tolerated any number of lost disks.
+
+| Option | Why not |
+|---|---|
+| More votes (reasoned) | Each tolerated disk costs one more prompt voter. 4 validators would need all |
+| A replica adopts the payload that more than `f` announcements name (reasoned) | A certificate could consist of adopters alone, from which no leader can fetch the payload |
+| Require the most frequent payload with more than `f` holders (reasoned) | `f+1` liars could stop the log at any time, and one lost disk beside an equivocating leader gives a tie |
+| **The safety file has the digest, and a timeout states a loss** | Chosen. `t+1` names keep the payload unique, and `f+1` holders keep it available |
+
+It adds 34 bytes to the safety state, 1 byte per signer to a timeout certificate, and no message or wait. Each half has a mutant.
+
+The promise stays weaker than at finality in three cases. More than `f` validators lie; liars and lost disks exceed `t`; or the leader equivocates, and liars plus voters without both block and safety file exceed `f`.
+Each needs the faults between a block's votes and the next term, and costs an uncounted draw for that block's attempts, never an entry.

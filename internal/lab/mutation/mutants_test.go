@@ -213,8 +213,18 @@ var mutants = []mutant{
 	},
 	{
 		"a timeout names the pending payload",
-		[]patch{{"internal/protocol/consensus/pacemaker.go", "c.findPendingPayload()", "nil"}},
+		[]patch{{"internal/protocol/consensus/pacemaker.go", "c.findPendingPayload()", "pendingPayload{}"}},
 		simPackage, "TestAttemptWithReleasedVerdictsSurvivesItsLeader", "has another parent or payload",
+	},
+	{
+		"the safety file has the pending payload",
+		[]patch{{"internal/protocol/consensus/core.go", "c.findPendingDigest()", "nil"}},
+		consensusPackage, "TestIrrevocablePayloadSurvivesLostDisks", "revokes the block",
+	},
+	{
+		"a replica without a safety file may have voted for any payload",
+		[]patch{{"internal/protocol/consensus/irrevocable.go", "c.recovery.file == fileAbsent", "false"}},
+		consensusPackage, "TestIrrevocablePayloadSurvivesLostDisks", "revokes the block",
 	},
 	{
 		"a term's first block has the required payload",

@@ -200,6 +200,8 @@ func (c *Core) GetSafetyState() *pb.SafetyState {
 		Certificates: c.getCertificates(),
 		VotedView:    c.voter.votedView.encode(),
 		Epoch:        c.committee.Epoch,
+
+		PendingPayloadDigest: c.findPendingDigest(),
 	}
 }
 

@@ -32,7 +32,7 @@ func SignTimeout(
 
 func addTimeoutSignature(committee *signing.Committee, signer signing.Signer, timeout *pb.Timeout) *pb.ConsensusMessage {
 	term, certified := timeout.GetComplaintCertificate().GetTerm(), getView(timeout.GetHighestCertificate().GetHeader())
-	timeout.Signature = signer.Sign(buildTimeoutMessage(committee, term, certified, timeout.GetPendingPayloadDigest()))
+	timeout.Signature = signer.Sign(buildTimeoutMessage(committee, term, certified, decodePendingPayload(timeout)))
 	return wrapTimeout(timeout)
 }
 
@@ -48,10 +48,12 @@ func buildComplaintMessage(committee *signing.Committee, term uint64) signing.Di
 	return committee.BuildMessage("complaint", encodeUint64(term))
 }
 
-func buildTimeoutMessage(committee *signing.Committee, term uint64, certified view, pendingPayloadDigest []byte) signing.Digest {
+func buildTimeoutMessage(committee *signing.Committee, term uint64, certified view, pending pendingPayload) signing.Digest {
 	fields := [][]byte{encodeUint64(term), encodeUint64(certified.term), encodeUint64(certified.round)}
-	if len(pendingPayloadDigest) > 0 {
-		fields = append(fields, pendingPayloadDigest)
+	if pending.isLost {
+		fields = append(fields, pending.digest, []byte("lost"))
+	} else if len(pending.digest) > 0 {
+		fields = append(fields, pending.digest)
 	}
 	return committee.BuildMessage("timeout", fields...)
 }

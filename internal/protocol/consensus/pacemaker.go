@@ -29,7 +29,7 @@ type pacemaker struct {
 	timeouts     collector
 	// certifiedViews and pendingPayloads hold, by signer, what the signature in timeouts covers.
 	certifiedViews  []view
-	pendingPayloads [][]byte
+	pendingPayloads []pendingPayload
 }
 
 // resetComplaints runs once per term, at the first certificate of a round of at least firstCheckpointRound.
@@ -87,8 +87,10 @@ func (c *Core) advancePacemaker() {
 	}
 	maySignTimeout := c.recovery.isComplete && p.announced.Count() >= c.committee.GetQuorumSize() && !c.isAwaitingPeerTimeouts()
 	if maySignTimeout && !p.timeouts.signers.Contains(c.config.Self) {
+		pending := c.findPendingPayload()
 		p.timeout = addTimeoutSignature(c.committee, c.config.Signer, &pb.Timeout{
-			ComplaintCertificate: c.complaintCertificate, HighestCertificate: c.highest.certificate, PendingPayloadDigest: c.findPendingPayload(),
+			ComplaintCertificate: c.complaintCertificate, HighestCertificate: c.highest.certificate,
+			PendingPayloadDigest: pending.digest, IsPayloadLost: pending.isLost,
 		})
 		p.retransmitAt = c.now + c.timers.retransmit
 		c.emitEffect(Broadcast{p.timeout})
@@ -134,13 +136,13 @@ func (c *Core) handleTimeout(peer int, timeout *pb.Timeout) error {
 func (c *Core) collectTimeout(signer int, timeout *pb.Timeout) {
 	p := &c.pacemaker
 	certified := getView(timeout.GetHighestCertificate().GetHeader())
-	if !c.collectSignature(&p.timeouts, signer, buildTimeoutMessage(c.committee, c.term, certified, timeout.GetPendingPayloadDigest()), timeout.GetSignature()) {
+	if !c.collectSignature(&p.timeouts, signer, buildTimeoutMessage(c.committee, c.term, certified, decodePendingPayload(timeout)), timeout.GetSignature()) {
 		return
 	}
 	if p.certifiedViews == nil {
-		p.certifiedViews, p.pendingPayloads = make([]view, c.committee.GetSize()), make([][]byte, c.committee.GetSize())
+		p.certifiedViews, p.pendingPayloads = make([]view, c.committee.GetSize()), make([]pendingPayload, c.committee.GetSize())
 	}
-	p.certifiedViews[signer], p.pendingPayloads[signer] = certified, timeout.GetPendingPayloadDigest()
+	p.certifiedViews[signer], p.pendingPayloads[signer] = certified, decodePendingPayload(timeout)
 	if !c.verifyThreshold(&p.timeouts, c.committee.GetQuorumSize()) {
 		return
 	}
@@ -148,7 +150,8 @@ func (c *Core) collectTimeout(signer int, timeout *pb.Timeout) {
 	certificate.Signers, certificate.Signatures = p.timeouts.encode()
 	for member := range p.timeouts.signers.All() {
 		certificate.CertifiedViews = append(certificate.CertifiedViews, p.certifiedViews[member].encode())
-		certificate.PendingPayloadDigests = append(certificate.PendingPayloadDigests, p.pendingPayloads[member])
+		certificate.PendingPayloadDigests = append(certificate.PendingPayloadDigests, p.pendingPayloads[member].digest)
+		certificate.IsPayloadLost = append(certificate.IsPayloadLost, p.pendingPayloads[member].isLost)
 	}
 	c.adoptTimeoutCertificate(certificate)
 }

@@ -141,7 +141,7 @@ func TestTimeoutSequence(t *testing.T) {
 func TestInvalidCertificateChangesNothing(t *testing.T) {
 	r, chain := newVotingReplica(t, 3)
 	complaintMessage := buildComplaintMessage(r.committee, 1)
-	timeoutMessage := buildTimeoutMessage(r.committee, 1, view{}, nil)
+	timeoutMessage := buildTimeoutMessage(r.committee, 1, view{}, pendingPayload{})
 	otherLog := &signing.Committee{Scope: signing.Scope{Epoch: r.committee.Epoch}}
 	buildComplaints := func(term uint64, message signing.Digest, validators ...int) *pb.CertificateSet {
 		signers, signatures := r.signAll(message, validators...)

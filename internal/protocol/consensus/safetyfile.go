@@ -25,7 +25,9 @@ func (c *Core) RestoreSafetyFile(state *pb.SafetyState) {
 	default:
 		c.recovery.file = filePresent
 		c.restoreState(state)
-		c.recovery.fileCertificate = c.highest
+		if c.recovery.fileCertificate = c.highest; state.GetEpoch() == c.committee.Epoch {
+			c.recovery.filePayloadDigest = state.GetPendingPayloadDigest()
+		}
 	}
 }
 

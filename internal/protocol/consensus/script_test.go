@@ -151,7 +151,7 @@ func (r *scriptedReplica) buildComplaintCertificate(term uint64) *pb.ComplaintCe
 
 func (r *scriptedReplica) buildTimeoutCertificate(term uint64, locked view) *pb.TimeoutCertificate {
 	certificate := &pb.TimeoutCertificate{Term: term, CertifiedViews: []*pb.ConsensusView{locked.encode(), locked.encode(), locked.encode()}}
-	certificate.Signers, certificate.Signatures = r.signAll(buildTimeoutMessage(r.committee, term, locked, nil), 1, 2, 3)
+	certificate.Signers, certificate.Signatures = r.signAll(buildTimeoutMessage(r.committee, term, locked, pendingPayload{}), 1, 2, 3)
 	return certificate
 }
 

@@ -104,12 +104,12 @@ func verifyTimeoutCertificate(committee *signing.Committee, certificate *pb.Time
 	if signatureBytes := len(certificate.GetSignatures()); signatureBytes != len(views)*signing.SignatureSize {
 		return fmt.Errorf("timeout certificate of term %d has %d views and %d signature bytes", term, len(views), signatureBytes)
 	}
-	digests := make([][]byte, len(views))
-	if copy(digests, certificate.GetPendingPayloadDigests()) < len(certificate.GetPendingPayloadDigests()) || slices.ContainsFunc(digests, exceedsDigestSize) {
-		return fmt.Errorf("timeout certificate of term %d has too many or too long pending_payload_digests", term)
+	digests, payloads := certificate.GetPendingPayloadDigests(), listPendingPayloads(certificate)
+	if max(len(digests), len(certificate.GetIsPayloadLost())) > len(views) || slices.ContainsFunc(digests, exceedsDigestSize) {
+		return fmt.Errorf("timeout certificate of term %d has too many or too long pending payloads", term)
 	}
 	err := verifySignatures(committee, certificate, committee.GetQuorumSize(), func(index int) signing.Digest {
-		return buildTimeoutMessage(committee, term, getView(views[index]), digests[index])
+		return buildTimeoutMessage(committee, term, getView(views[index]), payloads[index])
 	})
 	if err != nil {
 		return fmt.Errorf("timeout certificate of term %d: %w", term, err)

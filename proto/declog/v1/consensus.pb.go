@@ -641,14 +641,16 @@ func (x *ComplaintCertificate) GetSignatures() []byte {
 type Timeout struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
 	ComplaintCertificate *ComplaintCertificate  `protobuf:"bytes,1,opt,name=complaint_certificate,json=complaintCertificate,proto3" json:"complaint_certificate,omitempty"`
-	// Set once a quorum has announced the same. Covers the term, the view of highest_certificate and pending_payload_digest.
+	// Set once a quorum has announced the same. Covers the term, the view of highest_certificate and the fields after it.
 	Signature []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
 	// Absent without a signature, and before the first certified block.
 	HighestCertificate *QuorumCertificate `protobuf:"bytes,3,opt,name=highest_certificate,json=highestCertificate,proto3" json:"highest_certificate,omitempty"`
 	// Empty, or the payload digest of the sender's latest child of that certified block.
 	PendingPayloadDigest []byte `protobuf:"bytes,4,opt,name=pending_payload_digest,json=pendingPayloadDigest,proto3" json:"pending_payload_digest,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The sender has lost that payload. Without a digest, it has no safety file and may have lost any payload.
+	IsPayloadLost bool `protobuf:"varint,5,opt,name=is_payload_lost,json=isPayloadLost,proto3" json:"is_payload_lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Timeout) Reset() {
@@ -709,6 +711,13 @@ func (x *Timeout) GetPendingPayloadDigest() []byte {
 	return nil
 }
 
+func (x *Timeout) GetIsPayloadLost() bool {
+	if x != nil {
+		return x.IsPayloadLost
+	}
+	return false
+}
+
 // TimeoutCertificate holds the signed timeouts of a quorum, and starts the next term.
 type TimeoutCertificate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -720,6 +729,7 @@ type TimeoutCertificate struct {
 	CertifiedViews []*ConsensusView `protobuf:"bytes,4,rep,name=certified_views,json=certifiedViews,proto3" json:"certified_views,omitempty"`
 	// In the same order. Releases before 0.4 stored none.
 	PendingPayloadDigests [][]byte `protobuf:"bytes,5,rep,name=pending_payload_digests,json=pendingPayloadDigests,proto3" json:"pending_payload_digests,omitempty"`
+	IsPayloadLost         []bool   `protobuf:"varint,6,rep,packed,name=is_payload_lost,json=isPayloadLost,proto3" json:"is_payload_lost,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -785,6 +795,13 @@ func (x *TimeoutCertificate) GetCertifiedViews() []*ConsensusView {
 func (x *TimeoutCertificate) GetPendingPayloadDigests() [][]byte {
 	if x != nil {
 		return x.PendingPayloadDigests
+	}
+	return nil
+}
+
+func (x *TimeoutCertificate) GetIsPayloadLost() []bool {
+	if x != nil {
+		return x.IsPayloadLost
 	}
 	return nil
 }
@@ -1231,10 +1248,12 @@ type SafetyState struct {
 	Version      uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Certificates *CertificateSet        `protobuf:"bytes,2,opt,name=certificates,proto3" json:"certificates,omitempty"`
 	// The replica neither votes nor proposes in this view or an earlier one.
-	VotedView     *ConsensusView `protobuf:"bytes,3,opt,name=voted_view,json=votedView,proto3" json:"voted_view,omitempty"`
-	Epoch         uint64         `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	VotedView *ConsensusView `protobuf:"bytes,3,opt,name=voted_view,json=votedView,proto3" json:"voted_view,omitempty"`
+	Epoch     uint64         `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// As in Timeout, for the highest of certificates.
+	PendingPayloadDigest []byte `protobuf:"bytes,6,opt,name=pending_payload_digest,json=pendingPayloadDigest,proto3" json:"pending_payload_digest,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *SafetyState) Reset() {
@@ -1295,6 +1314,13 @@ func (x *SafetyState) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *SafetyState) GetPendingPayloadDigest() []byte {
+	if x != nil {
+		return x.PendingPayloadDigest
+	}
+	return nil
+}
+
 var File_declog_v1_consensus_proto protoreflect.FileDescriptor
 
 const file_declog_v1_consensus_proto_rawDesc = "" +
@@ -1340,12 +1366,13 @@ const file_declog_v1_consensus_proto_rawDesc = "" +
 	"\asigners\x18\x02 \x01(\fR\asigners\x12\x1e\n" +
 	"\n" +
 	"signatures\x18\x03 \x01(\fR\n" +
-	"signatures\"\x82\x02\n" +
+	"signatures\"\xaa\x02\n" +
 	"\aTimeout\x12T\n" +
 	"\x15complaint_certificate\x18\x01 \x01(\v2\x1f.declog.v1.ComplaintCertificateR\x14complaintCertificate\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12M\n" +
 	"\x13highest_certificate\x18\x03 \x01(\v2\x1c.declog.v1.QuorumCertificateR\x12highestCertificate\x124\n" +
-	"\x16pending_payload_digest\x18\x04 \x01(\fR\x14pendingPayloadDigest\"\xdd\x01\n" +
+	"\x16pending_payload_digest\x18\x04 \x01(\fR\x14pendingPayloadDigest\x12&\n" +
+	"\x0fis_payload_lost\x18\x05 \x01(\bR\risPayloadLost\"\x85\x02\n" +
 	"\x12TimeoutCertificate\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\asigners\x18\x02 \x01(\fR\asigners\x12\x1e\n" +
@@ -1353,7 +1380,8 @@ const file_declog_v1_consensus_proto_rawDesc = "" +
 	"signatures\x18\x03 \x01(\fR\n" +
 	"signatures\x12A\n" +
 	"\x0fcertified_views\x18\x04 \x03(\v2\x18.declog.v1.ConsensusViewR\x0ecertifiedViews\x126\n" +
-	"\x17pending_payload_digests\x18\x05 \x03(\fR\x15pendingPayloadDigests\"\x85\x02\n" +
+	"\x17pending_payload_digests\x18\x05 \x03(\fR\x15pendingPayloadDigests\x12&\n" +
+	"\x0fis_payload_lost\x18\x06 \x03(\bR\risPayloadLost\"\x85\x02\n" +
 	"\x0eCertificateSet\x12M\n" +
 	"\x13highest_certificate\x18\x01 \x01(\v2\x1c.declog.v1.QuorumCertificateR\x12highestCertificate\x12N\n" +
 	"\x13timeout_certificate\x18\x02 \x01(\v2\x1d.declog.v1.TimeoutCertificateR\x12timeoutCertificate\x12T\n" +
@@ -1385,13 +1413,14 @@ const file_declog_v1_consensus_proto_rawDesc = "" +
 	"\tvalidator\x18\x03 \x01(\tR\tvalidator\x12\x1d\n" +
 	"\n" +
 	"slot_bytes\x18\x04 \x01(\x04R\tslotBytes\x12,\n" +
-	"\x05state\x18\x05 \x01(\v2\x16.declog.v1.SafetyStateR\x05state\"\xcc\x01\n" +
+	"\x05state\x18\x05 \x01(\v2\x16.declog.v1.SafetyStateR\x05state\"\x82\x02\n" +
 	"\vSafetyState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12=\n" +
 	"\fcertificates\x18\x02 \x01(\v2\x19.declog.v1.CertificateSetR\fcertificates\x127\n" +
 	"\n" +
 	"voted_view\x18\x03 \x01(\v2\x18.declog.v1.ConsensusViewR\tvotedView\x12\x14\n" +
-	"\x05epoch\x18\x04 \x01(\x04R\x05epochJ\x04\b\x05\x10\x06R\x0funcounted_drawsB\x9e\x01\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x124\n" +
+	"\x16pending_payload_digest\x18\x06 \x01(\fR\x14pendingPayloadDigestJ\x04\b\x05\x10\x06R\x0funcounted_drawsB\x9e\x01\n" +
 	"\rcom.declog.v1B\x0eConsensusProtoP\x01Z8github.com/pilgrim-cloud/declog/proto/declog/v1;declogv1\xa2\x02\x03DXX\xaa\x02\tDeclog.V1\xca\x02\tDeclog\\V1\xe2\x02\x15Declog\\V1\\GPBMetadata\xea\x02\n" +
 	"Declog::V1b\x06proto3"
 
