@@ -230,7 +230,7 @@ func (s *submission) sendIfNeeded(ctx context.Context, target *endpoint, inFligh
 	}
 	startedAt := time.Now()
 	response, err := lookUpProposal(ctx, target, s.proposalID, s.deferred.Load())
-	uploads := slices.DeleteFunc(inFlight, func(pending *sentRequest) bool { return pending.responder.phase.Load() == nil })
+	uploads := slices.DeleteFunc(inFlight, func(pending *sentRequest) bool { return !pending.isUpload() })
 	if len(uploads) == 0 { // One slow validator must not extend the timeouts of the others.
 		s.client.pool.recordHint(target, response.GetIngressHint())
 	}
@@ -282,6 +282,9 @@ func (s *submission) approveHedge(lookup *pb.GetDecisionResponse, lookupTime tim
 		minWaitingTime = 4 * storageDelay
 	} else if reported.progress == rpc.ProgressSent {
 		minWaitingTime, tokenCount = storageDelay/4, retryTokens
+	}
+	if pool.hasRefused(latest.target) { // It is alive and has a queue, which the other validator does not see.
+		minWaitingTime = max(minWaitingTime, maxProgressDelay)
 	}
 	if lookup.GetRetryAfterMs() > 0 || waitingTime < minWaitingTime || time.Now().Before(pool.getPhaseDeadline(latest)) || current != nil && !s.reserveProbe(current) {
 		return false
