@@ -68,7 +68,7 @@ I first marked a forged object as damaged. The rebuild begins with a read of the
 
 ## Review
 
-A model that had not designed the fingerprints checked the five steps against the code, and found no error in them. It found six defects in the states around the proof, and reproduced each in virtual time. The first and the last also occurred on seven real processes.
+A model that had not designed the fingerprints checked the five steps against the code, and found them sound, with one exception below. It found six defects in the states around the proof, and reproduced each in virtual time. The first and the last also occurred on seven real processes.
 
 | Defect | Correction |
 |---|---|
@@ -82,4 +82,4 @@ A model that had not designed the fingerprints checked the five steps against th
 The first correction costs another verification of the inherited history, up to 30 days, for one lost object. If so many validators lose one at once that fewer than `t+1+f` have verified objects, they rebuild that history instead.
 Voiding only the proofs of replaced objects is cheaper but unsound: the predecessor may have stored other bytes before those that were proven.
 
-Step 3 has one exception. A redaction that omits an entry with the same manifest as a listed one leaves zeros for that entry in later objects. Honest fingerprints then differ, which causes needless rebuilds until the redaction is extended. Only the redacted row can be wrong.
+Step 3 has one exception, which was read from the code and not run. A redaction that omits an entry with the same manifest as a listed one leaves zeros for that entry in later objects. Honest fingerprints then differ, which causes needless rebuilds until the redaction is extended. Only the redacted row can be wrong.
