@@ -152,7 +152,7 @@ func (c *cluster) addNode(bucket objectstore.Bucket) *node {
 
 func (n *node) startIndexer() {
 	env := &environment.Environment{Config: environment.Config{
-		Options: environment.Options{ScrubInterval: time.Hour, RepairRate: 64 << 20},
+		Options: environment.Options{ScrubInterval: time.Hour, RepairRate: 640 << 20},
 		Log:     n.log, Self: slices.Index(n.nodes, n), Scheduler: n.cluster, Bucket: n.bucket, Logger: slog.New(slog.DiscardHandler),
 	}}
 	env.Signer = n.signers[env.Self]

@@ -19,7 +19,7 @@ const (
 	leafInterval = 5 * time.Second
 	// requestCharge is the part of the repair rate that one read of a shard counts as. The default rate allows 256 reads per second,
 	// which is a third of what a validator serves at a latency of 20 ms.
-	requestCharge = 256 << 10
+	requestCharge = 2560 << 10
 )
 
 type posting struct {
