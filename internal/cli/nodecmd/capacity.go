@@ -13,9 +13,10 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/operator/capacity"
+	"github.com/pilgrim-cloud/declog/internal/server/rationale"
 )
 
-const maxRetentionDays = 36_500
+const maxRetentionDays, maxStoragePrice = 36_500, 1_000_000
 
 func NewCapacityCommand(app *console.Application) *cobra.Command {
 	var options capacity.Options
@@ -48,6 +49,10 @@ func NewCapacityCommand(app *console.Application) *cobra.Command {
 				return console.NewUsageError("--rate is %v, expected %v to %v", options.Rate, capacity.MinRate, capacity.MaxRate)
 			case options.ReaderCount < 1 || options.ReaderCount > options.ValidatorCount:
 				return console.NewUsageError("--readers is %d, expected 1 to %d", options.ReaderCount, options.ValidatorCount)
+			case options.RationaleBytes > rationale.MaxTextBytes:
+				return console.NewUsageError("--rationale-bytes is %d, expected at most %d", options.RationaleBytes, rationale.MaxTextBytes)
+			case !(options.StoragePrice >= 0 && options.StoragePrice <= maxStoragePrice):
+				return console.NewUsageError("--storage-price is %v, expected 0 to %d", options.StoragePrice, maxStoragePrice)
 			case command.Flags().Changed("retention-days") && (retentionDays < 1 || retentionDays > maxRetentionDays):
 				return console.NewUsageError("--retention-days is %d, expected 1 to %d", retentionDays, maxRetentionDays)
 			}
@@ -66,6 +71,8 @@ func NewCapacityCommand(app *console.Application) *cobra.Command {
 	flags.StringVar(&shapeName, "workload", "typical", "how the bundles compress: typical, incompressible or small")
 	flags.StringVar(&bundleSize, "bundle-size", "", "mean `SIZE` of a bundle before compression (default: that of the workload)")
 	flags.IntVar(&retentionDays, "retention-days", 0, "retention period in `DAYS` (default: three years)")
+	flags.Uint64Var(&options.RationaleBytes, "rationale-bytes", 400, "mean `LENGTH` of the text with each vote")
+	flags.Float64Var(&options.StoragePrice, "storage-price", 0.021, "`PRICE` of 1 GB of object storage for a month")
 	return command
 }
 
@@ -85,5 +92,6 @@ func printCapacity(app *console.Application, options capacity.Options, e *capaci
 		formatBytes(e.DiskBytesPerSecond), formatBytes(e.HotWindowBytes), formatBytes(e.ObjectBytesPerSecond), formatBytes(e.ObjectBytes))
 	fmt.Fprintf(table, "\nAfter %.0f days, the retention period and its margin\n  entries\t%s\n  object storage of the cluster\t%s\n",
 		e.RetentionDays, humanize.Comma(int64(math.Round(e.EntryCount))), formatBytes(e.ClusterObjectBytes))
+	fmt.Fprintf(table, "  its monthly cost, at %v per GB\t%s\n", options.StoragePrice, humanize.Commaf(math.Round(e.MonthlyStorageCost)))
 	return table.Flush()
 }

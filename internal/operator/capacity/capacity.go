@@ -19,6 +19,13 @@ const (
 // hotWindowFactor leaves room, beside the idempotency window, for whole partitions and the margin of admission.
 const hotWindowFactor = 2
 
+const (
+	// storedRationaleFraction is the size of a short English text after its compression and encryption.
+	storedRationaleFraction = 0.7
+	// indexBytesPerEntry is from journal/measurements/search-index.md. Each validator has its own index.
+	indexBytesPerEntry = 25
+)
+
 // Options describes a cluster under a steady load.
 type Options struct {
 	ValidatorCount int
@@ -31,6 +38,10 @@ type Options struct {
 	BundleBytes uint64
 	// Retention, unless 0, replaces the default retention period.
 	Retention time.Duration
+	// RationaleBytes is the length of the text with each reader's vote.
+	RationaleBytes uint64
+	// StoragePrice is that of 1 GB of objects for a month.
+	StoragePrice float64
 }
 
 // Estimate is in bytes, without the overhead of TLS, TCP and file systems.
@@ -41,6 +52,9 @@ type Estimate struct {
 	NetworkBytes    float64 `json:"network_bytes_per_decision"`
 	HotBytes        float64 `json:"hot_bytes_per_decision"`
 	SealedBytes     float64 `json:"sealed_bytes_per_decision"`
+	// RationaleBytes and IndexBytes are parts of SealedBytes.
+	RationaleBytes float64 `json:"rationale_bytes_per_decision"`
+	IndexBytes     float64 `json:"index_bytes_per_decision"`
 
 	// The needs of one validator.
 	SentBytesPerSecond       float64 `json:"sent_bytes_per_second"`
@@ -55,6 +69,7 @@ type Estimate struct {
 	RetentionDays      float64 `json:"retention_days"`
 	EntryCount         float64 `json:"entries"`
 	ClusterObjectBytes float64 `json:"cluster_object_storage_bytes"`
+	MonthlyStorageCost float64 `json:"monthly_storage_cost"`
 }
 
 // Measure takes about a second. Its result depends only on the options.
@@ -80,8 +95,9 @@ func (s *sample) buildEstimate() *Estimate {
 	}
 	dataShardCount := float64(genesis.NewShardLayout(s.ValidatorCount).DataCount)
 	packedBytes := s.evidence.manifestBytes + scale*(s.evidence.packedBytes-s.evidence.manifestBytes)
-	shardBytes := packedBytes / dataShardCount
-	pushBytes := s.evidence.pushHeaderBytes + packedBytes/s.evidence.packedBytes*s.evidence.pushDataBytes
+	rationaleBytes := storedRationaleFraction * float64(s.RationaleBytes) * float64(s.ReaderCount)
+	shardBytes := (packedBytes + rationaleBytes) / dataShardCount
+	pushBytes := s.evidence.pushHeaderBytes + packedBytes/s.evidence.packedBytes*s.evidence.pushDataBytes + (validatorCount-1)*rationaleBytes/dataShardCount
 	uploadBytes := scale * s.evidence.contentBytes
 	broadcastBytesPerSecond := (validatorCount - 1) * s.chain.blockBytes
 
@@ -91,7 +107,9 @@ func (s *sample) buildEstimate() *Estimate {
 		SentBytesPerSecond:     (rate*pushBytes + s.chain.ballotBytes) / validatorCount,
 		ReceivedBytesPerSecond: rate*(pushBytes+uploadBytes)/validatorCount + s.chain.blockBytes,
 		DiskBytesPerSecond:     rate*(shardBytes+s.evidence.shardRecordBytes) + s.chain.storedBytes,
-		ObjectBytesPerSecond:   rate*shardBytes + s.chain.sealedBytes/dataShardCount,
+		ObjectBytesPerSecond:   rate*(shardBytes+indexBytesPerEntry) + s.chain.sealedBytes/dataShardCount,
+		RationaleBytes:         validatorCount * rationaleBytes / dataShardCount,
+		IndexBytes:             validatorCount * indexBytesPerEntry,
 	}
 	e.LeaderSentBytesPerSecond = e.SentBytesPerSecond + broadcastBytesPerSecond
 	e.HotBytes, e.SealedBytes = validatorCount*e.DiskBytesPerSecond/rate, validatorCount*e.ObjectBytesPerSecond/rate
@@ -105,5 +123,6 @@ func (s *sample) buildEstimate() *Estimate {
 	e.RetentionDays, e.EntryCount = retentionSeconds/(24*time.Hour).Seconds(), rate*retentionSeconds
 	e.ObjectBytes = e.ObjectBytesPerSecond * retentionSeconds
 	e.ClusterObjectBytes = validatorCount * e.ObjectBytes
+	e.MonthlyStorageCost = s.StoragePrice * e.ClusterObjectBytes / 1e9
 	return e
 }

@@ -40,3 +40,14 @@ func TestIdleClusterStillWritesBlocks(t *testing.T) {
 		t.Errorf("estimate is %+v, expected blocks and heartbeats to outweigh the evidence", e)
 	}
 }
+
+func TestRationalesAreStoredAsShardsAndPriced(t *testing.T) {
+	t.Parallel()
+	options := Options{ValidatorCount: 4, ReaderCount: 3, Rate: 100, Shape: workload.Small, Retention: 32 * 24 * time.Hour, StoragePrice: 2}
+	without := measure(t, options)
+	options.RationaleBytes = 1000
+	const expected = 2 * 3 * 700 * 4 / 2 * 100 * 33 * 24 * 3600 / 1e9
+	if added := measure(t, options).MonthlyStorageCost - without.MonthlyStorageCost; math.Abs(added/expected-1) > 0.001 {
+		t.Errorf("rationales cost %.0f a month, expected %.0f", added, expected)
+	}
+}
