@@ -264,6 +264,37 @@ func TestJavaScriptAgreesOnMinimums(t *testing.T) {
 	s.requireClasses("invalid", "committed", "LINEAGE_MINIMUM")
 }
 
+// TestJavaScriptAgreesOnZoneStages claims a commit and each escalation for random votes without one zone, under uneven weights.
+func TestJavaScriptAgreesOnZoneStages(t *testing.T) {
+	fixture := genesistest.NewWithPanels(64, signing.Ed25519Verifier{}, func(source *pb.Genesis) {
+		source.Configuration.Validators[0].Weight, source.Configuration.ByzantineCount = 2, 3
+		for index, validator := range source.Configuration.Validators {
+			validator.Zone = fmt.Sprint("zone-", index/16)
+		}
+	})
+	s, random := newVectorSet(t, fixture), rand.New(rand.NewPCG(9, 10))
+	for round := range 60 {
+		b, lineage := newBuilder(t, fixture, workload.Valid), random.IntN(8)
+		rule := fixture.Log.FindDomain(b.labelled.Domain).Rule
+		b.attempt.Panel = uint32(random.IntN(len(rule.Panels) + 1))
+		for range random.IntN(24) {
+			b.setVotes(validatorset.New(lineage+8*random.IntN(8)), []*pb.Vote{rejection, abstention}[round%2])
+		}
+		for range 4 + random.IntN(10) {
+			b.setVotes(validatorset.New(random.IntN(64)), nil)
+		}
+		b.setVotes(validatorset.NewRange(64).Subtract(rule.ListZoneStages()[random.IntN(4)].Members), nil)
+		s.addVector(fmt.Sprint("commit in round ", round), b.buildReceipt())
+		for _, reason := range []pb.EscalationReason{
+			pb.EscalationReason_ESCALATION_REASON_LINEAGE_MINIMUM, pb.EscalationReason_ESCALATION_REASON_LINEAGE_DISSENT, pb.EscalationReason_ESCALATION_REASON_DEADLINE,
+		} {
+			b.setEscalation(reason, fmt.Sprint("lineage-", lineage))
+			s.addVector(fmt.Sprint(reason, " in round ", round), b.buildReceipt())
+		}
+	}
+	s.requireClasses("invalid", "committed", "LINEAGE_MINIMUM", "LINEAGE_DISSENT", "DEADLINE")
+}
+
 // TestJavaScriptAgreesOnVersion1 claims a commit for random votes of the panel that the proposal ID selects, or of all validators.
 func TestJavaScriptAgreesOnVersion1(t *testing.T) {
 	fixture := genesistest.NewWithPanels(32, signing.Ed25519Verifier{})
