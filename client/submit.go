@@ -62,7 +62,7 @@ func (r Request) BuildProposal(clientName string) (*pb.Proposal, error) {
 }
 
 // Submit returns the verified decision on request. A refusal or an escalation is a decision, not an error.
-// If ctx ends first, the proposal may still be decided: submit the same request again, or call WaitByID.
+// If ctx ends first, the proposal may still be decided: submit the same request again. WaitByID does not suffice, because an epoch change can drop it.
 // A request that CheckSecrets refuses is not sent.
 func (c *Client) Submit(ctx context.Context, request Request) (*verify.Decision, error) {
 	_, decision, err := c.submitRequest(ctx, request, false)
@@ -239,9 +239,9 @@ func (s *submission) sendIfNeeded(ctx context.Context, target *endpoint, inFligh
 		return nil, err
 	case response.GetCertificate() != nil:
 		return s.client.verifyProposalCertificate(response.GetCertificate(), s.proposalID)
-	case response.GetState() == pb.ProposalState_PROPOSAL_STATE_STORED && s.detach && !response.GetMayBeDropped():
+	case response.GetState() == pb.ProposalState_PROPOSAL_STATE_STORED && s.detach:
 		return nil, newPendingClaim(s.proposalID)
-	case response.GetState() == pb.ProposalState_PROPOSAL_STATE_STORED:
+	case response.GetState() == pb.ProposalState_PROPOSAL_STATE_STORED || response.GetEvidenceStored():
 		if s.recordStorage(); len(uploads) > 0 {
 			return nil, errHedgeUnneeded
 		}

@@ -25,5 +25,12 @@ Nothing escalated as `epoch_ended` or `attempt_limit`. Up to 4 of 1,400 proposal
 
 **What failed.** The first version canceled the calls, because the last block closes their attempts; only the count of calls showed that.
 It also dropped detached proposals, and so lost confirmed work. `TestParameterSeeds` found that.
+An independent test found three more defects:
+
+| Defect | Fix |
+|---|---|
+| On 16 processes, `GetDecision` reported `STORED` for a proposal whose client had timed out, and the next epoch did not know it. Only a lookup with `before_submit` carried the exception, in a field that earlier programs ignore | `STORED` promises a decision, as in release 0.3. A proposal that can be dropped is `ORDERED` with `evidence_stored`, so a program that ignores the field is safe |
+| Dropped proposals counted toward the variant limit, so 128 pending ones throttled their client for the cooldown | They count only toward their own changes |
+| A change that lowered `max_attempts_per_change` dropped proposals whose retries exceeded the new limit | The lower of both limits decides whether the epoch waits |
 
 **Cost.** Each pending change loses one attempt, and its bundle is uploaded again. A proposal whose client has given up without `detach` stays undecided. About 110 lines are added and 35 removed.

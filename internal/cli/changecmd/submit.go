@@ -109,7 +109,7 @@ func (s *submitCommand) run(ctx context.Context, app *console.Application, clust
 }
 
 func (s *submitCommand) explainFailure(proposalID signing.Digest, err error) error {
-	const advice = "proposal %s may still be decided: submit it again or use 'declog get'"
+	const advice = "proposal %s may still be decided: submit it again to get its decision"
 	switch {
 	case errors.Is(err, context.DeadlineExceeded):
 		return &console.ExitError{Code: console.ExitNoDecision, Err: fmt.Errorf("no decision within %s: %w\n"+advice, s.cluster.Timeout, err, proposalID)}

@@ -38,6 +38,11 @@ func init() {
 			[]patch{{"internal/protocol/ledger/epoch.go", "&& !p.isDetached() &&", "&&"}},
 			simPackage, "TestChangeEscalatesProposalsThatCannotBeDecided", "the log has no decision",
 		},
+		mutant{
+			"a lookup promises no decision on a proposal that the end of an epoch can drop",
+			[]patch{{"internal/server/api/decision.go", "case isAvailable && !replica.MayDropProposal(proposalID):", "case isAvailable:"}},
+			"./internal/server/api", "TestStorageIsReportedBeforeTheDecision", "expected the state ORDERED",
+		},
 		buildClaimMutant("a proposal that the end of an epoch drops uses an attempt", "epoch.go", "l.hasUsedInterruptedDraw(p))", "!isDropped[p])",
 			"TestEpochEndsAtOnceAndCountsTheDroppedProposal", "NeedsVotes of a third draw"),
 		buildClaimMutant("the end of an epoch drops no proposal whose retry the next attempt limit would escalate", "epoch.go", "limit = min(limit, nextLimit)", "limit = max(limit, nextLimit)",

@@ -68,14 +68,7 @@ func (s *service) adviseSubmitter(ctx context.Context, request *pb.GetDecisionRe
 			return nil, err
 		}
 	}
-	if response.GetState() == pb.ProposalState_PROPOSAL_STATE_STORED {
-		if response.MayBeDropped, err = callOnLoop(ctx, backend, func(done func(bool, error)) {
-			done(backend.Replica.MayDropProposal(signing.Digest(request.GetProposalId())), nil)
-		}); err != nil {
-			return nil, err
-		}
-	}
-	if response.GetState() < pb.ProposalState_PROPOSAL_STATE_STORED {
+	if response.GetState() < pb.ProposalState_PROPOSAL_STATE_STORED && !response.GetEvidenceStored() {
 		err := backend.Replica.GetIngress().CheckClient(getCaller(ctx).client.Name)
 		if overload, isOverload := errors.AsType[*load.OverloadError](err); isOverload {
 			response.RetryAfterMs = uint32(overload.RetryAfter.Milliseconds())
@@ -109,12 +102,9 @@ func (s *service) findDecision(ctx context.Context, request *pb.GetDecisionReque
 		if err != nil {
 			return nil, newError(connect.CodeInvalidArgument, "proposal_id: %w", err)
 		}
-		var state pb.ProposalState
-		if state, index, err = s.waitForProposal(ctx, proposalID, waitMs); err != nil {
-			return nil, err
-		}
-		if state != pb.ProposalState_PROPOSAL_STATE_DECIDED {
-			return &pb.GetDecisionResponse{State: state}, nil
+		var pending *pb.GetDecisionResponse
+		if pending, index, err = s.waitForProposal(ctx, proposalID, waitMs); err != nil || pending != nil {
+			return pending, err
 		}
 	}
 
@@ -151,8 +141,8 @@ func (s *service) waitForEntry(ctx context.Context, index uint64, waitMs uint32)
 	return backend, view, err
 }
 
-// waitForProposal returns the state of a proposal and, if it is decided, its index.
-func (s *service) waitForProposal(ctx context.Context, proposalID signing.Digest, waitMs uint32) (pb.ProposalState, uint64, error) {
+// waitForProposal returns the response for a pending proposal, or else nil and the index of its decision.
+func (s *service) waitForProposal(ctx context.Context, proposalID signing.Digest, waitMs uint32) (*pb.GetDecisionResponse, uint64, error) {
 	var index uint64
 	var findErr error
 	isCovered := func(backend *Backend, view *execution.View) bool {
@@ -161,43 +151,44 @@ func (s *service) waitForProposal(ctx context.Context, proposalID signing.Digest
 	}
 	backend, view, err := waitForView(ctx, s.config, waitMs, isCovered)
 	if err != nil {
-		return 0, 0, err
+		return nil, 0, err
 	}
 	if errors.Is(findErr, storage.ErrNotFound) {
-		state, err := callOnLoop(ctx, backend, func(done func(pb.ProposalState, error)) {
-			done(getPendingState(backend.Replica, proposalID), nil)
+		pending, err := callOnLoop(ctx, backend, func(done func(*pb.GetDecisionResponse, error)) {
+			done(describePending(backend.Replica, proposalID), nil)
 		})
-		if err != nil || state != pb.ProposalState_PROPOSAL_STATE_UNSPECIFIED {
-			return state, 0, err
+		if err != nil || pending != nil {
+			return pending, 0, err
 		}
 		// The proposal may have been decided between the lookup and the loop's answer.
 		index, findErr = backend.Store.FindProposal(proposalID)
 	}
 	switch {
 	case findErr == nil && index < getLogSize(view):
-		return pb.ProposalState_PROPOSAL_STATE_DECIDED, index, nil
+		return nil, index, nil
 	case findErr == nil: // Decided, but no signed checkpoint covers the entry yet.
-		return pb.ProposalState_PROPOSAL_STATE_STORED, 0, nil
+		return &pb.GetDecisionResponse{State: pb.ProposalState_PROPOSAL_STATE_STORED}, 0, nil
 	case !errors.Is(findErr, storage.ErrNotFound):
-		return 0, 0, fmt.Errorf("find proposal %s: %w", proposalID, findErr)
+		return nil, 0, fmt.Errorf("find proposal %s: %w", proposalID, findErr)
 	case !view.HasAllEntries:
-		return 0, 0, fmt.Errorf("validator is restoring its history and cannot tell whether proposal %s exists", proposalID)
+		return nil, 0, fmt.Errorf("validator is restoring its history and cannot tell whether proposal %s exists", proposalID)
 	case backend.Store.GetLowWatermark().Index > 0:
-		return 0, 0, newError(connect.CodeNotFound, "proposal %s is neither pending nor decided from index %d on; Search covers earlier entries",
+		return nil, 0, newError(connect.CodeNotFound, "proposal %s is neither pending nor decided from index %d on; Search covers earlier entries",
 			proposalID, backend.Store.GetLowWatermark().Index)
 	default:
-		return 0, 0, newError(connect.CodeNotFound, "proposal %s is neither decided nor pending", proposalID)
+		return nil, 0, newError(connect.CodeNotFound, "proposal %s is neither decided nor pending", proposalID)
 	}
 }
 
-func getPendingState(replica *replica.Replica, proposalID signing.Digest) pb.ProposalState {
-	switch {
-	case replica.IsAvailable(proposalID):
-		return pb.ProposalState_PROPOSAL_STATE_STORED
-	case replica.IsPending(proposalID):
-		return pb.ProposalState_PROPOSAL_STATE_ORDERED
+// describePending returns nil unless the proposal is pending. PROPOSAL_STATE_STORED promises a decision, so a proposal that may be dropped never has it.
+func describePending(replica *replica.Replica, proposalID signing.Digest) *pb.GetDecisionResponse {
+	switch isAvailable := replica.IsAvailable(proposalID); {
+	case isAvailable && !replica.MayDropProposal(proposalID):
+		return &pb.GetDecisionResponse{State: pb.ProposalState_PROPOSAL_STATE_STORED}
+	case isAvailable || replica.IsPending(proposalID):
+		return &pb.GetDecisionResponse{State: pb.ProposalState_PROPOSAL_STATE_ORDERED, EvidenceStored: isAvailable}
 	default:
-		return pb.ProposalState_PROPOSAL_STATE_UNSPECIFIED
+		return nil
 	}
 }
 

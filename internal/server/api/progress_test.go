@@ -29,7 +29,12 @@ func TestStorageIsReportedBeforeTheDecision(t *testing.T) {
 	}), message)
 	requireCode(t, "a call that the report of its storage cancels", err, connect.CodeCanceled)
 	proposalID := signing.HashProposal(message.GetSignedProposal().GetProposal())
-	if state := require.Value(service.GetDecision(c.ctx, selectProposal(proposalID[:]))).GetState(); state != pb.ProposalState_PROPOSAL_STATE_STORED {
-		t.Errorf("state is %v, expected STORED", state)
+	// An epoch change would drop the proposal, so no lookup may promise its decision.
+	for _, isBeforeSubmit := range []bool{false, true} {
+		request := selectProposal(proposalID[:])
+		request.BeforeSubmit = isBeforeSubmit
+		if response := require.Value(service.GetDecision(c.ctx, request)); response.GetState() != pb.ProposalState_PROPOSAL_STATE_ORDERED || !response.GetEvidenceStored() {
+			t.Errorf("response with before_submit = %t is %v, expected the state ORDERED and evidence_stored", isBeforeSubmit, response)
+		}
 	}
 }

@@ -112,6 +112,9 @@ func awaitDecision(ctx context.Context, backend *Backend, submission *ingress.Su
 			}
 		}
 		backend.Post(func() { cancel() })
+		if errors.Is(ctx.Err(), context.Canceled) { // A client receives this only if Shutdown is the cause.
+			return nil, fmt.Errorf("validator is stopping or changing its epoch; submit the proposal again: %w", ctx.Err())
+		}
 		return nil, ctx.Err()
 	}
 }

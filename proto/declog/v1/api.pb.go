@@ -26,9 +26,9 @@ type ProposalState int32
 
 const (
 	ProposalState_PROPOSAL_STATE_UNSPECIFIED ProposalState = 0
-	// An attempt is ordered. It is dropped unless its evidence reaches a quorum.
+	// An attempt is ordered. It is dropped unless its evidence reaches a quorum. If it was submitted without detach, an epoch change can drop it too.
 	ProposalState_PROPOSAL_STATE_ORDERED ProposalState = 1
-	// A quorum has stored the evidence. A decision follows without the client or the ingress, unless may_be_dropped is set and the epoch ends first.
+	// A quorum has stored the evidence, and a decision follows without the client or the ingress.
 	ProposalState_PROPOSAL_STATE_STORED  ProposalState = 2
 	ProposalState_PROPOSAL_STATE_DECIDED ProposalState = 3
 )
@@ -656,10 +656,10 @@ type GetDecisionResponse struct {
 	IngressHint *IngressHint `protobuf:"bytes,3,opt,name=ingress_hint,json=ingressHint,proto3" json:"ingress_hint,omitempty"`
 	// With before_submit only. Unless it is 0, Submit would refuse this client for overload, and name this delay.
 	RetryAfterMs uint32 `protobuf:"varint,4,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
-	// With before_submit only. The stored proposal was not submitted with detach, so it must be submitted again if the epoch ends.
-	MayBeDropped  bool `protobuf:"varint,10,opt,name=may_be_dropped,json=mayBeDropped,proto3" json:"may_be_dropped,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// With PROPOSAL_STATE_ORDERED only. A quorum has the evidence, so another upload is needed only if the epoch ends first.
+	EvidenceStored bool `protobuf:"varint,10,opt,name=evidence_stored,json=evidenceStored,proto3" json:"evidence_stored,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetDecisionResponse) Reset() {
@@ -720,9 +720,9 @@ func (x *GetDecisionResponse) GetRetryAfterMs() uint32 {
 	return 0
 }
 
-func (x *GetDecisionResponse) GetMayBeDropped() bool {
+func (x *GetDecisionResponse) GetEvidenceStored() bool {
 	if x != nil {
-		return x.MayBeDropped
+		return x.EvidenceStored
 	}
 	return false
 }
@@ -2363,14 +2363,14 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\rbefore_submit\x18\x15 \x01(\bR\fbeforeSubmit\x12/\n" +
 	"\bproposal\x18\x16 \x01(\v2\x13.declog.v1.ProposalR\bproposalB\n" +
 	"\n" +
-	"\bselector\"\x86\x02\n" +
+	"\bselector\"\x89\x02\n" +
 	"\x13GetDecisionResponse\x12.\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x18.declog.v1.ProposalStateR\x05state\x128\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x16.declog.v1.CertificateR\vcertificate\x129\n" +
 	"\fingress_hint\x18\x03 \x01(\v2\x16.declog.v1.IngressHintR\vingressHint\x12$\n" +
-	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\x12$\n" +
-	"\x0emay_be_dropped\x18\n" +
-	" \x01(\bR\fmayBeDropped\"\xb6\x01\n" +
+	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\x12'\n" +
+	"\x0fevidence_stored\x18\n" +
+	" \x01(\bR\x0eevidenceStored\"\xb6\x01\n" +
 	"\x0eReadLogRequest\x12\x1f\n" +
 	"\vfirst_index\x18\x01 \x01(\x04R\n" +
 	"firstIndex\x12\x1b\n" +
