@@ -283,9 +283,6 @@ func (s *submission) approveHedge(lookup *pb.GetDecisionResponse, lookupTime tim
 	} else if reported.progress == rpc.ProgressSent {
 		minWaitingTime, tokenCount = storageDelay/4, retryTokens
 	}
-	if pool.hasRefused(latest.target) { // It is alive and has a queue, which the other validator does not see.
-		minWaitingTime = max(minWaitingTime, maxProgressDelay)
-	}
 	if lookup.GetRetryAfterMs() > 0 || waitingTime < minWaitingTime || time.Now().Before(pool.getPhaseDeadline(latest)) || current != nil && !s.reserveProbe(current) {
 		return false
 	}

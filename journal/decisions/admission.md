@@ -1,4 +1,12 @@
-# Admission
+# Admission with one ticket (built, and removed)
+
+**This design is not in the product.** Commits a6db836c to 792dbe94 have it. It ended leader changes in floods, but missed the targets for goodput and low-rate clients, and had two faults:
+
+- It throttled a healthy cluster with round trips of 80 ms. With 8 validators at 400/s it refused 4,203 times and decided 248/s at a p99 of 16.5 s. Release 0.3 refused nothing, at a p99 of 1.1 s (one run each).
+  A minimum pipeline delay of 600 ms gave 1.6 s. So one cause is that the window's estimate of the distance never rises. Another is probably that its rate cannot grow once it refuses.
+- Two of the simulator's flood tests failed after unrelated changes of the schedule.
+
+All its trials had used loopback. The next attempt must include a scenario with `network_delay_ms = 40` from the start.
 
 ## Problem
 

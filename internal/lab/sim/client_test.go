@@ -197,43 +197,32 @@ func (r *request) sendAttempt() {
 		r.hasKeyConflict = r.hasKeyConflict || errors.Is(err, ingress.ErrKeyConflict) && !p.isByzantine
 		retryAfter(retryDelay)
 	}
-	p.submitMessage(r.proposal.GetClient(), r.buildMessage, ingress.Waiter{
-		OnStored: func() {
-			r.isStored = r.isStored || !p.isByzantine
-			r.isDecisionPromised = r.isDecisionPromised || !p.isByzantine && !p.replica.MayDropProposal(r.proposalID)
-		},
-		// The API reads the receipt outside the loop.
-		OnDone: func(index uint64, err error) { p.RunAfter(0, func() { handleAnswer(index, err) }) },
-	}, func(err error) { handleAnswer(0, err) })
-}
-
-// submitMessage follows the API. With limited resources it matters that a ticket starts before the request incurs submissionCost.
-func (p *process) submitMessage(client string, buildMessage func() *pb.SubmitRequest, waiter ingress.Waiter, refuse func(error)) {
-	target := p.replica.GetIngress()
-	prepare := func(ticket *load.Ticket) {
-		message, startedAt := buildMessage(), p.now
-		p.chargeWorkers(runloop.LaneBulk, submissionCost)
-		var submission *ingress.Submission
-		var err error
-		p.RunJob(runloop.PoolDisk, func() { submission, err = target.Prepare(message) }, func() {
-			if err == nil {
-				submission.Ticket, submission.QueueTime = cmp.Or(ticket, submission.Ticket), p.now-startedAt
-				target.Submit(submission, waiter)
-				return
-			}
-			if refuse(err); ticket != nil {
-				ticket.Release()
-			}
+	// With limited CPU time it matters that the API refuses a request before it incurs submissionCost.
+	var reservation *load.Reservation
+	var err error
+	if p.resources.cpuFactor > 0 {
+		if reservation, err = p.replica.GetIngress().Reserve(r.proposal.GetClient()); err != nil {
+			handleAnswer(0, err)
+			return
+		}
+	}
+	message, receivedAt := r.buildMessage(), r.now
+	p.chargeWorkers(runloop.LaneBulk, submissionCost)
+	var submission *ingress.Submission
+	p.RunJob(runloop.PoolDisk, func() { submission, err = p.replica.GetIngress().Prepare(message) }, func() {
+		if err != nil {
+			reservation.Release()
+			handleAnswer(0, err)
+			return
+		}
+		submission.Reservation, submission.QueueTime = reservation, r.now-receivedAt
+		p.replica.GetIngress().Submit(submission, ingress.Waiter{
+			OnStored: func() {
+				r.isStored = r.isStored || !p.isByzantine
+				r.isDecisionPromised = r.isDecisionPromised || !p.isByzantine && !p.replica.MayDropProposal(r.proposalID)
+			},
+			// The API reads the receipt outside the loop.
+			OnDone: func(index uint64, err error) { p.RunAfter(0, func() { handleAnswer(index, err) }) },
 		})
-	}
-	if p.resources == (resourceModel{}) {
-		prepare(nil)
-		return
-	}
-	ticket, err := target.AcquireTicket(client, 0)
-	if err != nil {
-		refuse(err)
-		return
-	}
-	ticket.Start(func() { prepare(ticket) })
+	})
 }

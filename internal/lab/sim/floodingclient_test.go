@@ -70,12 +70,8 @@ func (n *node) submitFloodingProposals(count, contentBytes int, lifetimeMs int64
 		proposalID, expiresAtMs := signing.HashProposal(proposal), n.process.replica.GetStatus().GetLedgerTimeMs()+lifetimeMs
 		signed := &pb.SignedProposal{Proposal: proposal, ExpiresAtMs: expiresAtMs, Signature: floodingClientSigner.Sign(signing.BuildProposalMessage(n.log.ID, proposalID, expiresAtMs))}
 		n.requestsByID[proposalID] = &request{simulation: n.simulation, source: source, proposal: proposal, proposalID: proposalID, staleAtMs: n.getIssuedAtMs() + evidenceLifetime.Milliseconds()}
-		message, waiter := &pb.SubmitRequest{SignedProposal: signed, Evidence: source.Bundle.GetEvidence()}, ingress.Waiter{OnDone: ignoreAnswer}
-		if target := n.process.replica.GetIngress(); n.resources == (resourceModel{}) {
-			target.Submit(require.Value(target.Prepare(message)), waiter)
-		} else {
-			n.process.submitMessage(floodingClientName, func() *pb.SubmitRequest { return message }, waiter, func(error) {})
-		}
+		target := n.process.replica.GetIngress()
+		target.Submit(require.Value(target.Prepare(&pb.SubmitRequest{SignedProposal: signed, Evidence: source.Bundle.GetEvidence()})), ingress.Waiter{OnDone: ignoreAnswer})
 	}
 }
 

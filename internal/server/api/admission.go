@@ -15,7 +15,6 @@ import (
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/net/identity"
 	"github.com/pilgrim-cloud/declog/internal/net/rpc"
-	"github.com/pilgrim-cloud/declog/internal/server/load"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -59,8 +58,6 @@ type caller struct {
 	state     governance.State
 	lease     *lease
 	procedure string
-	// ticket is nil unless the procedure is Submit.
-	ticket *submissionTicket
 	// checkAccess repeats the check of the key and the role, which governance may have revoked.
 	checkAccess func(context.Context) error
 	// sendProgress sends an interim response.
@@ -76,18 +73,19 @@ type admission struct {
 	config      Config
 	barrier     *readBarrier
 	limiter     *limiter
+	bundles     *bundleLimiter
 	next        http.Handler
 	errorWriter *connect.ErrorWriter
 }
 
-func newAdmission(config Config, barrier *readBarrier, next http.Handler, errorWriter *connect.ErrorWriter) *admission {
+func newAdmission(config Config, barrier *readBarrier, bundles *bundleLimiter, next http.Handler, errorWriter *connect.ErrorWriter) *admission {
 	requestBytes, transferBytes := getMaxRequestBytes(config.Log), config.getMemoryBytes()/transferDivisor
 	// A client may send two largest requests at once if the memory budget has room for them, and otherwise one beside small ones.
 	perClient := usage{requestCount: 16384, byteCount: max(min(2*requestBytes, transferBytes), requestBytes+4<<20, 32<<20)}
 	limiter := newLimiter(perClient)
 	// One client at its limit must leave room for a largest request of another.
 	limiter.totalLimit.byteCount = min(limiter.totalLimit.byteCount, max(transferBytes, perClient.byteCount+requestBytes))
-	return &admission{config: config, barrier: barrier, limiter: limiter, next: next, errorWriter: errorWriter}
+	return &admission{config: config, barrier: barrier, limiter: limiter, bundles: bundles, next: next, errorWriter: errorWriter}
 }
 
 func (a *admission) ServeHTTP(response http.ResponseWriter, request *http.Request) {
@@ -164,12 +162,10 @@ func (a *admission) serveAdmitted(response http.ResponseWriter, request *http.Re
 	if request.ContentLength > maxBytes {
 		return newBodyTooLargeError(maxBytes)
 	}
-	var ticket *submissionTicket
 	if isSubmit {
-		if ticket, err = a.admitSubmission(client.Name, request.ContentLength); err != nil {
+		if err := a.checkSubmission(client.Name, request.ContentLength/4*3); err != nil { // JSON has the bundle in base64.
 			return err
 		}
-		defer ticket.releaseUnlessTransferred()
 	}
 
 	ctx, cancel := context.WithTimeout(request.Context(), maxRequestTime)
@@ -184,7 +180,7 @@ func (a *admission) serveAdmitted(response http.ResponseWriter, request *http.Re
 	}
 	defer lease.close()
 	request = request.WithContext(context.WithValue(ctx, callerKey{}, caller{
-		client: client, state: authorized.state, lease: lease, ticket: ticket, procedure: procedure, checkAccess: checkAccess,
+		client: client, state: authorized.state, lease: lease, procedure: procedure, checkAccess: checkAccess,
 		sendProgress: func(progress rpc.Progress) { rpc.SendProgress(response, request, progress) },
 	}))
 	if request.ContentLength < 0 { // gRPC declares no length. net/http enforces a declared one.
@@ -194,47 +190,17 @@ func (a *admission) serveAdmitted(response http.ResponseWriter, request *http.Re
 	return nil
 }
 
-// admitSubmission precedes the body, which has bodyBytes bytes, or an unknown size if that is negative.
-func (a *admission) admitSubmission(clientName string, bodyBytes int64) (*submissionTicket, error) {
-	if err := a.config.checkBundleFits(bodyBytes / 4 * 3); err != nil { // JSON has the bundle in base64.
-		return nil, err
+// checkSubmission returns the error that would follow the upload and the scan of a bundle of at least bundleBytes.
+func (a *admission) checkSubmission(clientName string, bundleBytes int64) error {
+	if err := a.config.checkBundleFits(bundleBytes); err != nil {
+		return err
 	}
 	backend, _, err := getView(a.config)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	ticket, err := backend.Replica.GetIngress().AcquireTicket(clientName, int(bodyBytes))
-	if err != nil {
-		return nil, err
-	}
-	ticket.AwaitBody()
-	return &submissionTicket{Ticket: ticket, backend: backend}, nil
-}
-
-// submissionTicket belongs to the request until isTransferred is set, and then to the ingress of backend.
-type submissionTicket struct {
-	*load.Ticket
-	backend       *Backend
-	isTransferred bool
-}
-
-func (t *submissionTicket) waitForStart(ctx context.Context) error {
-	started := make(chan struct{})
-	t.Start(func() { close(started) })
-	select {
-	case <-started:
-		return nil
-	case <-t.backend.Stopped:
-		return errStopped
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
-func (t *submissionTicket) releaseUnlessTransferred() {
-	if !t.isTransferred {
-		t.Release()
-	}
+	ingress := backend.Replica.GetIngress()
+	return cmp.Or(ingress.CheckClient(clientName), a.bundles.checkPending(bundleBytes, ingress.GetPendingBytes(clientName)))
 }
 
 func newBodyTooLargeError(maxBytes int64) error {

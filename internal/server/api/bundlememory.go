@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -13,15 +14,18 @@ import (
 )
 
 const (
-	// These are the ratios of the memory budget to the bodies in transfer, and to the large bundles that this validator sends to its peers.
-	transferDivisor, unstoredDivisor = 8, 32
+	// defaultMemoryBytes applies to a validator that shares its process.
+	defaultMemoryBytes = 2 << 30
+	// These are the ratios of the memory budget to the request bodies, to this validator's large bundles that await storage,
+	// and to the cluster's large bundles that await votes. Until it is stored, a bundle exists in several copies, also at every peer.
+	transferDivisor, unstoredDivisor, pendingDivisor = 8, 32, 3
 	// bundleMemoryFactor is the multiple of its size that one bundle takes at its ingress.
 	bundleMemoryFactor = 8
 	// maxUnstoredLargeBytes leaves half of the ingress's limit to small bundles.
 	maxUnstoredLargeBytes = 32 << 20
 )
 
-func (c Config) getMemoryBytes() int64 { return cmp.Or(c.MemoryBytes, load.DefaultMemoryBytes) }
+func (c Config) getMemoryBytes() int64 { return cmp.Or(c.MemoryBytes, defaultMemoryBytes) }
 
 // checkBundleFits refuses a bundle that alone would exceed the memory budget. A validator with a larger one may admit it.
 func (c Config) checkBundleFits(bundleBytes int64) error {
@@ -32,23 +36,32 @@ func (c Config) checkBundleFits(bundleBytes int64) error {
 	return nil
 }
 
-// bundleLimiter queues the admitted large bundles for encoding and sending, in which every peer holds a copy.
+// bundleLimiter bounds the memory of large bundles. The windows of admission count only proposals.
 type bundleLimiter struct {
-	maxUnstoredBytes int64
-	unstored         *semaphore.Weighted
+	maxUnstoredBytes, maxPendingBytes int64
+	unstored                          *semaphore.Weighted
 	// unstoredByClient maps the name of a registered client to a *semaphore.Weighted for its share of unstored.
 	unstoredByClient sync.Map
 }
 
 func newBundleLimiter(memoryBytes int64) *bundleLimiter {
 	maxUnstoredBytes := min(memoryBytes/unstoredDivisor, maxUnstoredLargeBytes)
-	return &bundleLimiter{maxUnstoredBytes: maxUnstoredBytes, unstored: semaphore.NewWeighted(maxUnstoredBytes)}
+	return &bundleLimiter{maxUnstoredBytes: maxUnstoredBytes, maxPendingBytes: memoryBytes / pendingDivisor, unstored: semaphore.NewWeighted(maxUnstoredBytes)}
+}
+
+// checkPending refuses a large bundle of a client whose large bundles that await votes take more memory than remains for such bundles.
+func (l *bundleLimiter) checkPending(bundleBytes int64, pending load.PendingBytes) error {
+	if bundleBytes < load.MinLargeBundleBytes || pending.ClientBytes < l.maxPendingBytes-pending.TotalBytes {
+		return nil
+	}
+	return &load.OverloadError{RetryAfter: time.Second, Cause: fmt.Sprintf(
+		"memory_bytes leaves %d bytes to large bundles that await votes; they have %d, and %d are the client's", l.maxPendingBytes, pending.TotalBytes, pending.ClientBytes)}
 }
 
 // acquireBytes waits instead of refusing, because a retry would repeat the upload.
 // A client holds or waits for at most 3/4 of the limit, so its backlog does not queue ahead of other clients.
 // A larger bundle counts as that share, so two of them never pass together.
-// Closing stopped also releases the bytes, because a replica that stops abandons its tickets.
+// Closing stopped also releases the bytes, because a replica that stops abandons its reservations.
 func (l *bundleLimiter) acquireBytes(ctx context.Context, clientName string, bundleBytes int64, stopped <-chan struct{}) (release func(), err error) {
 	if bundleBytes < load.MinLargeBundleBytes {
 		return func() {}, nil
@@ -74,4 +87,23 @@ func (l *bundleLimiter) acquireBytes(ctx context.Context, clientName string, bun
 		clientShare.Release(bundleBytes)
 	}()
 	return func() { close(released) }, nil
+}
+
+// reserveSubmission returns a reservation that also holds the bundle's memory.
+func (s *service) reserveSubmission(ctx context.Context, backend *Backend, bundleBytes int64) (*load.Reservation, error) {
+	client, ingress := getCaller(ctx).client.Name, backend.Replica.GetIngress()
+	release, err := s.bundles.acquireBytes(ctx, client, bundleBytes, backend.Stopped)
+	if err != nil {
+		return nil, err
+	}
+	var reservation *load.Reservation
+	if err = s.bundles.checkPending(bundleBytes, ingress.GetPendingBytes(client)); err == nil {
+		reservation, err = ingress.Reserve(client)
+	}
+	if err != nil {
+		release()
+		return nil, err
+	}
+	reservation.OnRelease = release
+	return reservation, nil
 }

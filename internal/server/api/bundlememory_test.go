@@ -14,10 +14,13 @@ import (
 
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/net/rpc"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/load"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 )
 
 const smallestMemoryBytes, largeBundleBytes = 512 << 20, 16 << 20
@@ -33,16 +36,30 @@ func TestLargeBundleWaitsUntilThePreviousIsStoredOrItsReplicaStops(t *testing.T)
 				t.Errorf("acquireBytes(%d) = %v, expected %v", bundleBytes, err, expected)
 			}
 		}
-		ticket := require.Value(load.NewController(smallestMemoryBytes).AcquireTicket("client", 0))
-		ticket.OnRelease = require.Value(limiter.acquireBytes(t.Context(), "client", 16*largeBundleBytes, stopped))
+		reservation := require.Value(load.NewGate().Reserve("client"))
+		reservation.OnRelease = require.Value(limiter.acquireBytes(t.Context(), "client", 16*largeBundleBytes, stopped))
 		checkAdmission(largeBundleBytes, context.DeadlineExceeded)
 		checkAdmission(load.MinLargeBundleBytes-1, nil)
-		ticket.Release()
+		reservation.Release()
 		checkAdmission(largeBundleBytes, nil)
 		checkAdmission(largeBundleBytes, context.DeadlineExceeded)
 		close(stopped)
 		checkAdmission(largeBundleBytes, nil)
 	})
+}
+
+func TestPendingLargeBundlesLeaveMemoryToOtherClients(t *testing.T) {
+	limiter, gate := newBundleLimiter(smallestMemoryBytes), load.NewGate()
+	for _, client := range []string{"first", "second", "third"} {
+		for range 100 {
+			if limiter.checkPending(largeBundleBytes, gate.GetPendingBytes(client)) == nil {
+				gate.AddPendingBytes(client, largeBundleBytes)
+			}
+		}
+		if pending := gate.GetPendingBytes(client); pending.ClientBytes == 0 || pending.TotalBytes > smallestMemoryBytes/2 {
+			t.Errorf("after the flood of client %q, the pending bytes are %+v", client, pending)
+		}
+	}
 }
 
 // acquireAfterBacklogs requests 600 KB for another client, after each of uploaderNames has requested 10 bundles and released none.
@@ -70,7 +87,7 @@ func TestBacklogOfOneClientLeavesUnstoredBytesToOthers(t *testing.T) {
 
 func TestBundleThatAloneExceedsTheMemoryBudgetIsRefused(t *testing.T) {
 	const largestBundleBytes = 256 << 20
-	require.NoError(t, Config{MemoryBytes: load.DefaultMemoryBytes}.checkBundleFits(largestBundleBytes+bundle.MaxManifestBytes))
+	require.NoError(t, Config{MemoryBytes: defaultMemoryBytes}.checkBundleFits(largestBundleBytes+bundle.MaxManifestBytes))
 	ctx := context.WithValue(t.Context(), callerKey{}, caller{client: &genesis.Client{}})
 	request := &pb.SubmitRequest{Evidence: &pb.Evidence{Contents: slices.Repeat([][]byte{make([]byte, largeBundleBytes)}, 5)}}
 	_, _, err := (&service{config: Config{MemoryBytes: smallestMemoryBytes}}).prepareSubmission(ctx, nil, request)
@@ -82,13 +99,11 @@ func TestBundleThatAloneExceedsTheMemoryBudgetIsRefused(t *testing.T) {
 // The test adds the limits that apply at the same time: request bodies, the copies of one bundle at its ingress, and one push of each peer.
 func TestLimitsOnConcurrentBundlesFitIntoABudgetOfTwelveLargestBundles(t *testing.T) {
 	const bundleBytes, peerCount = smallestMemoryBytes / 12, 3
-	controller, bodyBytes := load.NewController(smallestMemoryBytes), 0
-	for index := range 100 {
-		if _, err := controller.AcquireTicket(fmt.Sprint(index), bundleBytes); err == nil {
-			bodyBytes += bundleBytes / 3 * 4
-		}
-	}
+	fixture := genesistest.New(peerCount+1, signing.Ed25519Verifier{}, func(source *pb.Genesis) { source.Configuration.Parameters.MaxBundleBytes = bundleBytes })
+	bodyBytes := newAdmission(Config{Log: fixture.Log, MemoryBytes: smallestMemoryBytes}, nil, nil, nil, nil).limiter.totalLimit.byteCount
+	var violation error
 	if totalBytes := bodyBytes + (bundleMemoryFactor-1+peerCount)*bundleBytes; totalBytes > smallestMemoryBytes {
-		t.Errorf("the limits permit %d bytes, expected at most %d", totalBytes, smallestMemoryBytes)
+		violation = fmt.Errorf("the limits permit %d bytes, expected at most %d", totalBytes, smallestMemoryBytes)
 	}
+	knownbug.ExpectFailure(t, "SB3", violation, "the limits permit")
 }

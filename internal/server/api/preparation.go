@@ -14,15 +14,11 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-// prepareSubmission encodes request and scans it for secrets.
+// prepareSubmission reserves capacity for request, encodes it and scans it for secrets.
 // queuedAt excludes the time of a long scan, which says nothing about the cluster's load.
 func (s *service) prepareSubmission(ctx context.Context, backend *Backend, request *pb.SubmitRequest) (submission *ingress.Submission, queuedAt time.Time, err error) {
 	clientName, bundleBytes := getCaller(ctx).client.Name, int64(proto.Size(request.GetEvidence()))
 	if err := s.config.checkBundleFits(bundleBytes); err != nil {
-		return nil, time.Time{}, err
-	}
-	ticket := getCaller(ctx).ticket
-	if err := ticket.Renew(clientName, int(bundleBytes)); err != nil {
 		return nil, time.Time{}, err
 	}
 	runShortScan := func() error { return s.scans.short.scanProposal(ctx, request) }
@@ -34,15 +30,18 @@ func (s *service) prepareSubmission(ctx context.Context, backend *Backend, reque
 		}
 		runShortScan = func() error { return scanErr }
 	}
-	if ticket.OnRelease, err = s.bundles.acquireBytes(ctx, clientName, bundleBytes, backend.Stopped); err != nil {
-		return nil, time.Time{}, err
-	}
-	if err := ticket.waitForStart(ctx); err != nil {
+	reservation, err := s.reserveSubmission(ctx, backend, bundleBytes)
+	if err != nil {
 		return nil, time.Time{}, err
 	}
 	queuedAt = time.Now()
 	// With a slot for each step, a whole burst would be encoded before its first submission is scanned.
 	err = s.scans.short.runTask(ctx, clientName, func() (err error) {
+		if bundleBytes < load.MinLargeBundleBytes { // A retry would repeat the upload.
+			if err := reservation.Confirm(time.Since(queuedAt)); err != nil {
+				return err
+			}
+		}
 		if submission, err = backend.Replica.GetIngress().Prepare(request); err != nil || !submission.MayBeOrdered() {
 			return err
 		}
@@ -57,7 +56,9 @@ func (s *service) prepareSubmission(ctx context.Context, backend *Backend, reque
 		err = submission.RefuseUnlessDecided(fmt.Errorf("%w: %w", ingress.ErrInvalid, err))
 	}
 	if err != nil {
+		reservation.Release()
 		return nil, time.Time{}, err
 	}
+	submission.Reservation = reservation
 	return submission, queuedAt, nil
 }

@@ -52,7 +52,10 @@ func newService(config Config, barrier *readBarrier) *service {
 func (s *service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.SubmitResponse, error) {
 	s.submissionCount.Add(1)
 	defer s.submissionCount.Add(-1)
-	backend := getCaller(ctx).ticket.backend
+	backend, _, err := getView(s.config)
+	if err != nil {
+		return nil, err
+	}
 	getCaller(ctx).sendProgress(rpc.ProgressReceived)
 	submission, queuedAt, err := s.prepareSubmission(ctx, backend, request)
 	if err != nil {
@@ -94,8 +97,6 @@ func awaitDecision(ctx context.Context, backend *Backend, submission *ingress.Su
 			close(stored)
 		}
 	}
-	ticket := getCaller(ctx).ticket
-	submission.Ticket, ticket.isTransferred = ticket.Ticket, true
 	var cancel func() // Used on the loop only.
 	backend.Post(func() {
 		submission.QueueTime = time.Since(queuedAt)

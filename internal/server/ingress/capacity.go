@@ -24,13 +24,15 @@ func (in *Ingress) CheckCapacity() error {
 	return ErrCatchingUp
 }
 
-// CheckClient returns the error that AcquireTicket would for a small bundle.
+// CheckClient is CheckCapacity for one client, so that the caller can refuse a request before it reads the evidence.
 func (in *Ingress) CheckClient(client string) error {
-	ticket, err := in.AcquireTicket(client, 0)
-	if err == nil {
-		ticket.Release()
+	if err := in.CheckCapacity(); err != nil {
+		return err
 	}
-	return err
+	if err := in.config.Debts.CheckClient(client); err != nil {
+		return err
+	}
+	return in.monitor.gate.CheckClient(client)
 }
 
 // CheckDomain returns an error for which IsDomainWaiting holds, or nil.
@@ -46,21 +48,23 @@ func IsDomainWaiting(err error) bool {
 	return errors.Is(err, ledger.ErrLineageUnavailable) || errors.Is(err, ledger.ErrUnresponsive)
 }
 
-// AcquireTicket admits a submission before its body is read; see Submission.Ticket. It is safe for concurrent use.
-func (in *Ingress) AcquireTicket(client string, bundleBytes int) (*load.Ticket, error) {
-	if err := cmp.Or(in.CheckCapacity(), in.config.Debts.CheckClient(client)); err != nil {
+// Reserve counts a submission from before Prepare; see Submission.Reservation. It is safe for concurrent use.
+func (in *Ingress) Reserve(client string) (*load.Reservation, error) {
+	if err := in.CheckCapacity(); err != nil { // Otherwise Prepare would take CPU time for a submission that Submit refuses.
 		return nil, err
 	}
-	return in.monitor.controller.AcquireTicket(client, bundleBytes)
+	return in.monitor.gate.Reserve(client)
 }
 
 // reserveCapacity charges an admission to the client that signed it.
 func (in *Ingress) reserveCapacity(entered *admission) error {
 	client := getClient(entered.attempt)
-	if err := cmp.Or(in.checkCapacity(), in.config.Debts.CheckClient(client)); err != nil {
-		return err
+	err := cmp.Or(in.checkCapacity(), in.config.Debts.CheckClient(client))
+	if err == nil && (entered.Reservation == nil || entered.Reservation.Client != client) {
+		entered.Reservation.Release()
+		entered.Reservation, err = in.monitor.gate.Reserve(client)
 	}
-	return entered.Ticket.Renew(client, 0)
+	return err
 }
 
 // UpdateCapacity recomputes the result of CheckCapacity.
@@ -95,8 +99,7 @@ func (in *Ingress) checkCapacity() error {
 
 func (in *Ingress) checkWindow() error {
 	if usage := in.config.Store.GetWindowUsage(); usage.IsFull {
-		return fmt.Errorf("%w: its hot window of %d bytes is full of data that is not archived yet, is within the idempotency window, "+
-			"or is too recent: the disk keeps all data until 4 times evidence_timeout_ms after the next snapshot",
+		return fmt.Errorf("%w: its hot window of %d bytes is full of data that is not archived yet, or is within the idempotency window",
 			ErrUnavailable, usage.LimitBytes)
 	}
 	return nil

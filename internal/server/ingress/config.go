@@ -61,8 +61,6 @@ type Config struct {
 	GetUnusablePeers func() validatorset.Set
 	// GetRoundTrip, if not nil, returns the network's round-trip time to a peer, or 0.
 	GetRoundTrip func(peer int) time.Duration
-	// MemoryBytes is the memory budget, or 0.
-	MemoryBytes int64
 	// GetFreeMemoryBytes, if not nil, returns what remains of the memory budget.
 	GetFreeMemoryBytes func() int64
 	// IsRestart means that an earlier run has voted, so clients may have accumulated a backlog since.

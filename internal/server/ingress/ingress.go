@@ -75,7 +75,7 @@ func New(config Config) *Ingress {
 func (in *Ingress) submit(submission *Submission, waiter Waiter) (cancel func()) {
 	entered := in.admissions[submission.keyID]
 	if entered != nil {
-		submission.Ticket.Release()
+		submission.Reservation.Release()
 	}
 	switch {
 	case entered == nil:
@@ -100,7 +100,7 @@ func (in *Ingress) admit(entered *admission) {
 		return
 	}
 	if in.config.Finalized.IsAwaitingFinality(entered.ProposalID) {
-		entered.Ticket.Release()
+		entered.Reservation.Release()
 		in.admissions[entered.keyID], entered.encoded = entered, nil
 		return
 	}
@@ -122,7 +122,7 @@ func (in *Ingress) admit(entered *admission) {
 	in.admissions[entered.keyID] = entered
 	in.unstored = append(in.unstored, entered)
 	in.unstoredBytes += entered.attempt.GetEncoding().GetPackedSize()
-	in.monitor.sample.PreparationTimes = append(in.monitor.sample.PreparationTimes, entered.QueueTime)
+	in.monitor.sample.QueueTimes = append(in.monitor.sample.QueueTimes, entered.QueueTime)
 	in.unsent = append(in.unsent, entered)
 	in.pushEvidence(entered)
 	entered.encoded = nil
@@ -269,7 +269,7 @@ func (in *Ingress) recordStorage(entered *admission) {
 }
 
 func (in *Ingress) markStored(entered *admission) {
-	entered.Ticket.Release()
+	entered.Reservation.Release()
 	entered.isStored = true
 	for _, waiter := range entered.waiters {
 		if waiter.OnStored != nil {
@@ -283,7 +283,7 @@ func (in *Ingress) close(entered *admission) {
 		delete(in.admissions, entered.keyID)
 	}
 	entered.isClosed = true
-	entered.Ticket.Release()
+	entered.Reservation.Release()
 }
 
 func (in *Ingress) fail(entered *admission, err error) {

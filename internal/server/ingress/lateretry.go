@@ -146,7 +146,8 @@ func (in *Ingress) Submit(submission *Submission, waiter Waiter) (cancel func())
 	if submission.isComplete() {
 		return in.submit(submission, waiter)
 	}
-	submission.Ticket.Release()
+	submission.Reservation.Release()
+	submission.Reservation = nil
 	cancelCurrent := func() { submission.isCanceled = true }
 	in.runRetrySearch(&submission.retrySearch, func(err error) {
 		if err == nil && submission.decidedIndex == nil {

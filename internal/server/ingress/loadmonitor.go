@@ -35,14 +35,14 @@ type pendingAttempt struct {
 
 // loadMonitor connects the state machines of package load to the ledger and the peers.
 type loadMonitor struct {
-	config     Config
-	controller *load.Controller
-	window     *load.StorageWindow
-	votes      load.VoteWindow
-	backlog    load.EvidenceBacklog
-	reports    *load.Reports
-	steering   *load.Steering
-	hint       atomic.Pointer[pb.IngressHint]
+	config   Config
+	gate     *load.Gate
+	window   *load.StorageWindow
+	votes    load.VoteWindow
+	backlog  load.EvidenceBacklog
+	reports  *load.Reports
+	steering *load.Steering
+	hint     atomic.Pointer[pb.IngressHint]
 	// pending holds the available attempts. No faulty ingress can add one without a client's signature and evidence.
 	pending      map[signing.Digest]pendingAttempt
 	pendingBytes int64
@@ -57,11 +57,11 @@ type loadMonitor struct {
 
 func newLoadMonitor(config Config) *loadMonitor {
 	m := &loadMonitor{
-		config: config, controller: load.NewController(cmp.Or(config.MemoryBytes, load.DefaultMemoryBytes)), window: load.NewStorageWindow(len(config.Log.Validators)), reports: load.NewReports(config.Self, len(config.Log.Validators)),
+		config: config, gate: load.NewGate(), window: load.NewStorageWindow(len(config.Log.Validators)), reports: load.NewReports(config.Self, len(config.Log.Validators)),
 		steering: load.NewSteering(config.Log.Leaders), pending: map[signing.Digest]pendingAttempt{}, sampledAt: config.GetElapsed(),
 	}
 	if config.IsRestart { // The replica can become ready before the first sample.
-		m.controller.SetLimits(m.window.RecordOutage())
+		m.gate.SetLimits(load.Limits{MaxUnstored: m.window.RecordOutage(), MaxPending: math.MaxInt32})
 	}
 	m.adoptLedger()
 	return m
@@ -73,6 +73,11 @@ func getClient(attempt *pb.Attempt) string {
 
 // GetIngressHint returns an immutable hint, or nil. It is safe for concurrent use.
 func (in *Ingress) GetIngressHint() *pb.IngressHint { return in.monitor.hint.Load() }
+
+// GetPendingBytes is safe for concurrent use.
+func (in *Ingress) GetPendingBytes(client string) load.PendingBytes {
+	return in.monitor.gate.GetPendingBytes(client)
+}
 
 // HandleLoadReport records the report of a member of the committee.
 func (in *Ingress) HandleLoadReport(peer int, report *pb.LoadReport) {
@@ -108,7 +113,7 @@ func (m *loadMonitor) handleFinalized(result *ledger.Result) {
 			m.sample.VoteDelays = append(m.sample.VoteDelays, voteDelays[entry.ProposalID])
 		}
 	}
-	m.controller.RecordDecisions(clients)
+	m.gate.RecordDecisions(clients)
 	for _, id := range result.Available {
 		if attempt := m.config.Speculative.FindAttempt(id); attempt != nil {
 			m.addPending(attempt)
@@ -126,10 +131,10 @@ func (m *loadMonitor) updateBundleSizes(now time.Duration, getContentSize func(s
 		}
 		size, isHeld := getContentSize(id)
 		if int(size) > attempt.bundleBytes {
-			m.countPending(attempt, -1)
+			m.countBundleBytes(attempt, -1)
 			attempt.bundleBytes = int(size)
 			m.pending[id] = attempt
-			m.countPending(attempt, 1)
+			m.countBundleBytes(attempt, 1)
 		}
 		return isHeld || now-attempt.storedAt > contentSizeTimeout
 	})
@@ -151,9 +156,19 @@ func (m *loadMonitor) removePending(id signing.Digest) {
 	delete(m.pending, id)
 }
 
-func (m *loadMonitor) countPending(attempt pendingAttempt, change int) {
+func (m *loadMonitor) countBundleBytes(attempt pendingAttempt, change int) {
 	m.pendingBytes += int64(change * attempt.bundleBytes)
-	m.controller.AddPending(getClient(attempt.Attempt), attempt.bundleBytes, attempt.isOwn, change)
+	if attempt.bundleBytes >= load.MinLargeBundleBytes {
+		m.gate.AddPendingBytes(getClient(attempt.Attempt), change*attempt.bundleBytes)
+	}
+}
+
+func (m *loadMonitor) countPending(attempt pendingAttempt, change int) {
+	m.gate.AddPending(getClient(attempt.Attempt), change)
+	m.countBundleBytes(attempt, change)
+	if attempt.isOwn {
+		m.gate.AddOwnPending(getClient(attempt.Attempt), change)
+	}
 }
 
 // adoptLedger is for a ledger that was restored from a snapshot.
@@ -174,7 +189,7 @@ func (m *loadMonitor) adoptLedger() {
 func (m *loadMonitor) updateLimits(unstored []*admission) {
 	now, sample, log := m.config.GetElapsed(), m.sample, m.config.Log
 	sample.Interval = max(now-m.sampledAt, time.Millisecond)
-	sample.HasRefused, sample.ActiveIngressCount = m.controller.TakeRefusal(), len(m.reports.ListStorageDelays())
+	sample.HasRefused, sample.ActiveIngressCount = m.gate.TakeRefusal(), len(m.reports.ListStorageDelays())
 	sample.IsClusterOverloaded, sample.MedianDelay = m.reports.CountOverloaded() > log.ByzantineCount, m.reports.GetMedianStorageDelay(log.ByzantineCount)
 	sample.IsMedianHonest = sample.ActiveIngressCount > 2*log.ByzantineCount
 	sample.LacksFallbackBudget = m.config.Panels.IsFallbackBudgetExhausted()
@@ -182,7 +197,7 @@ func (m *loadMonitor) updateLimits(unstored []*admission) {
 	sample.IsUnavailable = m.config.CheckReadiness() != nil && m.config.Finalized.GetCheckpoint().GetLogSize() > 0
 	sample.Oldest = m.history.measureWait(m.findLongestWait(unstored, now), now)
 	if now/time.Second != m.sampledAt/time.Second {
-		m.controller.DecayDecisions()
+		m.gate.DecayDecisions()
 		if m.config.GetRoundTrip != nil {
 			m.steering.UpdateDistances(m.config.GetRoundTrip)
 		}
@@ -190,9 +205,7 @@ func (m *loadMonitor) updateLimits(unstored []*admission) {
 	m.sample, m.sampledAt = load.Sample{}, now
 
 	m.updateBundleSizes(now, m.config.Evidence.GetContentSize)
-	sample.QueueTime = m.controller.MeasureQueueTime(now)
-	limits := m.window.Update(sample)
-	delay := limits.StorageDelay
+	maxUnstored, delay := m.window.Update(sample)
 	report := &pb.LoadReport{
 		MaxPending: m.computeMaxPending(sample.Interval), StorageDelayMs: uint32(delay.Milliseconds()), Overloaded: m.window.HasRefusedRecently(),
 		JudgeTimeMs: uint32(m.config.Voter.GetJudgeTime().Milliseconds()),
@@ -200,15 +213,15 @@ func (m *loadMonitor) updateLimits(unstored []*admission) {
 	if m.reports.UpdateOwn(report, delay == 0 && sample.PendingCount+sample.ClusterStoredCount == 0, now) {
 		m.config.Network.Broadcast(runloop.LaneOrdering, &pb.PeerMessage{Body: &pb.PeerMessage_LoadReport{LoadReport: report}})
 	}
-	limits.MaxPending = min(m.findReportedLimit(), m.votes.Update(sample))
-	limits.MaxOwn = int(m.config.Speculative.GetGovernance().Log.Parameters.GetMaxPendingPerIngress())
-	m.controller.SetLimits(limits)
+	m.gate.SetLimits(load.Limits{
+		MaxUnstored: maxUnstored, MaxPending: min(m.findReportedLimit(), m.votes.Update(sample)), StorageDelay: delay,
+		MaxOwn: int(m.config.Speculative.GetGovernance().Log.Parameters.GetMaxPendingPerIngress()),
+	})
 
 	// The leader's blocks would queue behind the evidence.
 	avoided := validatorset.NewRange(len(log.Validators)).Subtract(m.config.Speculative.GetResponsive()).Union(m.config.GetUnusablePeers()).Union(m.config.Panels.GetLagging())
 	avoided.Add(log.Leaders[m.config.Speculative.GetHeader().GetTerm()%uint64(len(log.Leaders))])
-	clientDelay := cmp.Or(delay, sample.MedianDelay) + 2*sample.QueueTime // The median ticket has half of its wait ahead.
-	hint := &pb.IngressHint{Epoch: log.GetEpoch(), StorageDelayMs: uint32(clientDelay.Milliseconds())}
+	hint := &pb.IngressHint{Epoch: log.GetEpoch(), StorageDelayMs: uint32(cmp.Or(delay, sample.MedianDelay).Milliseconds())}
 	// A quarter of the validators absorbs a sudden peak until the hints follow it.
 	minCount := max(len(log.Validators)/4, 3*len(m.pending)/int(log.Parameters.GetMaxPendingPerIngress()))
 	hint.Preferred, hint.Spare = m.steering.SelectIngresses(sample, m.reports, avoided, minCount)

@@ -18,9 +18,9 @@ import (
 // Submission is a validated and encoded proposal.
 type Submission struct {
 	ProposalID signing.Digest
-	// Ticket is closed, unless the caller replaces it with a result of AcquireTicket. Submit renews and releases it.
-	Ticket *load.Ticket
-	// QueueTime is the time from the start of the ticket to Submit.
+	// Reservation, if not nil, is a result of Reserve that Submit takes over.
+	Reservation *load.Reservation
+	// QueueTime is the time from the arrival of the request to Submit.
 	QueueTime time.Duration
 
 	keyID signing.Digest
@@ -48,7 +48,7 @@ func (in *Ingress) Prepare(request *pb.SubmitRequest) (*Submission, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	submission := &Submission{Ticket: in.monitor.controller.NewTicket(), ProposalID: signing.HashProposal(proposal), keyID: signing.HashIdempotencyKey(proposal)}
+	submission := &Submission{ProposalID: signing.HashProposal(proposal), keyID: signing.HashIdempotencyKey(proposal)}
 	message := signing.BuildProposalMessage(log.ID, submission.ProposalID, signed.GetExpiresAtMs())
 	if err := verifyProposer(log, proposal, message, signed.GetSignature()); err != nil {
 		return nil, err

@@ -10,56 +10,76 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/require"
 )
 
-func TestWindowsNeverStartAFullBurst(t *testing.T) {
+func TestWindowAdmitsNoFullBurstSoonAfterACongestion(t *testing.T) {
 	const ingressCount, storedPerSecond, interval = 16, 80, 200 * time.Millisecond
 	window := NewStorageWindow(ingressCount)
-	for _, delay := range []time.Duration{100 * time.Millisecond, 4 * time.Second, 100 * time.Millisecond} {
+	runSamples := func(duration, delay time.Duration) (size int) {
 		wait := Wait{Delay: delay, QueueLength: int(storedPerSecond * delay.Seconds())}
-		for range 5 * time.Second / interval {
-			limits := window.Update(Sample{
+		for range duration / interval {
+			size, _ = window.Update(Sample{
 				Interval: interval, Stored: []Wait{wait}, UnstoredCount: 1, Oldest: wait,
 				ClusterOrderedCount: ingressCount, ClusterStoredCount: ingressCount, ActiveIngressCount: ingressCount,
 			})
-			if limits.MaxStarted*ingressCount > 4*storedPerSecond || limits.MaxUnstored < minBurstSize {
-				t.Fatalf("at a delay of %v the limits are %+v, expected room for a burst, of which less starts than the cluster stores in 4 s", delay, limits)
-			}
+		}
+		return size
+	}
+	normalSize := runSamples(2*time.Second, 100*time.Millisecond)
+	runSamples(4*time.Second, 4*time.Second)
+	if size := runSamples(5*time.Second, 100*time.Millisecond); size*ingressCount > 4*storedPerSecond {
+		t.Errorf("%d windows of size %d hold more than the cluster stores in 4 s", ingressCount, size)
+	}
+	if size := runSamples(20*time.Second, 100*time.Millisecond); size < normalSize {
+		t.Errorf("the size is %d long after the congestion, expected at least %d", size, normalSize)
+	}
+}
+
+func TestLongQueueShrinksTheWindowToItsMinimumUnlessItDrainsInOrder(t *testing.T) {
+	const ingressCount = 4
+	oldest := Wait{Delay: 4 * time.Second, QueueLength: 400}
+	for _, stored := range []Wait{oldest, {Delay: time.Second, QueueLength: 100}} {
+		window, size := NewStorageWindow(ingressCount), 0
+		for range 20 {
+			size, _ = window.Update(Sample{
+				Interval: 200 * time.Millisecond, Stored: []Wait{stored}, UnstoredCount: 100, Oldest: oldest,
+				ClusterStoredCount: 20, ActiveIngressCount: ingressCount, IsClusterOverloaded: true,
+			})
+		}
+		if isInOrder := stored == oldest; (size > minWindowSize) != isInOrder {
+			t.Errorf("the size is %d after stored waits of %v, expected more than %d only after waits of %v", size, stored.Delay, minWindowSize, oldest.Delay)
 		}
 	}
 }
 
-func TestWaitingTicketsStartInTheOrderOfTheirClientsUsage(t *testing.T) {
-	controller := NewController(DefaultMemoryBytes)
-	controller.SetLimits(Limits{MaxUnstored: 100, MaxStarted: 1, MaxPending: math.MaxInt32})
-	var tickets []*Ticket
-	var started []int
-	for index, client := range []string{"busy", "busy", "busy", "busy", "busy", "first", "second"} {
-		tickets = append(tickets, require.Value(controller.AcquireTicket(client, 0)))
-		tickets[index].Start(func() { started = append(started, index) })
+func TestQueuedSubmissionsAreRefusedOnceTheWindowHasShrunk(t *testing.T) {
+	gate := NewGate()
+	var reservations []*Reservation
+	for range maxBurstSize {
+		reservations = append(reservations, require.Value(gate.Reserve("flooding")))
 	}
-	for _, index := range []int{1, 0, 5, 6} {
-		tickets[index].Release()
+	quiet := require.Value(gate.Reserve("quiet"))
+	gate.SetLimits(Limits{MaxUnstored: minWindowSize, MaxPending: math.MaxInt32})
+	require.NoError(t, quiet.Confirm(2*maxQueueTime))
+	quiet.Release()
+	for _, reservation := range reservations {
+		if require.NoError(t, reservation.Confirm(maxQueueTime)); reservation.Confirm(2*maxQueueTime) != nil {
+			reservation.Release()
+		}
 	}
-	if expected := []int{0, 5, 6, 2}; !slices.Equal(started, expected) {
-		t.Errorf("the tickets %d started, expected %d", started, expected)
-	}
-	for _, ticket := range tickets {
-		ticket.Release()
-	}
-	if controller.started.used != 0 || controller.unstored.used != 0 || controller.usage.total != 0 {
-		t.Errorf("after the last release, %d are started and %d open, with the usage %d", controller.started.used, controller.unstored.used, controller.usage.total)
+	if gate.unstored.total != minWindowSize {
+		t.Errorf("%d submissions remain, expected %d", gate.unstored.total, minWindowSize)
 	}
 }
 
 func TestManyQuietClientsKeepToTheWindowWhileStorageIsSlow(t *testing.T) {
-	for storageDelay, expectedCount := range map[time.Duration]int{time.Second: unstoredFactor * minWindowSize, maxStorageDelay: 2 * minWindowSize} {
-		controller := NewController(DefaultMemoryBytes)
-		controller.RecordDecisions(slices.Repeat([]string{"busy"}, 100))
-		controller.SetLimits(Limits{MaxUnstored: minWindowSize, MaxPending: math.MaxInt32, StorageDelay: storageDelay})
+	for storageDelay, expectedCount := range map[time.Duration]int{time.Second: quietWindowFactor * minWindowSize, maxStorageDelay: minWindowSize} {
+		gate := NewGate()
+		gate.RecordDecisions(slices.Repeat([]string{"busy"}, 100))
+		gate.SetLimits(Limits{MaxUnstored: minWindowSize, MaxPending: math.MaxInt32, StorageDelay: storageDelay})
 		for index := range 1000 {
-			_, _ = controller.AcquireTicket(strconv.Itoa(index), 0) // Most are refused.
+			_, _ = gate.Reserve(strconv.Itoa(index)) // Most are refused.
 		}
-		if controller.unstored.used != expectedCount {
-			t.Errorf("%d submissions are admitted at a storage delay of %v, expected %d", controller.unstored.used, storageDelay, expectedCount)
+		if gate.unstored.total != expectedCount {
+			t.Errorf("%d submissions are admitted at a storage delay of %v, expected %d", gate.unstored.total, storageDelay, expectedCount)
 		}
 	}
 }

@@ -2,7 +2,6 @@ package load
 
 import (
 	"errors"
-	"fmt"
 	"math"
 	"slices"
 	"testing"
@@ -15,55 +14,47 @@ import (
 
 const tick = 200 * time.Millisecond
 
-// reserveAll returns the number of submissions, up to maxCount, that the controller admits.
-func reserveAll(controller *Controller, client string, maxCount int) (count int) {
+// reserveAll returns the number of submissions, up to maxCount, that the gate admits.
+func reserveAll(gate *Gate, client string, maxCount int) (count int) {
 	for ; count < maxCount; count++ {
-		if _, err := controller.AcquireTicket(client, 0); err != nil {
+		if _, err := gate.Reserve(client); err != nil {
 			break
 		}
 	}
 	return count
 }
 
-func checkClient(controller *Controller, client string) error {
-	ticket, err := controller.AcquireTicket(client, 0)
-	if err == nil {
-		ticket.Release()
-	}
-	return err
-}
-
-func TestControllerSharesAFullWindow(t *testing.T) {
-	controller := NewController(DefaultMemoryBytes)
-	controller.SetLimits(Limits{MaxUnstored: 100, MaxPending: math.MaxInt32})
-	if flood, second := reserveAll(controller, "flood", 1000), reserveAll(controller, "second", 1000); flood != 100 || second != 50 {
+func TestGateSharesAFullWindow(t *testing.T) {
+	gate := NewGate()
+	gate.SetLimits(Limits{MaxUnstored: 100, MaxPending: math.MaxInt32})
+	if flood, second := reserveAll(gate, "flood", 1000), reserveAll(gate, "second", 1000); flood != 100 || second != 50 {
 		t.Errorf("two clients got %d and %d slots, expected 100 and 50", flood, second)
 	}
-	overload, isOverload := errors.AsType[*OverloadError](checkClient(controller, "flood"))
-	if !isOverload || overload.RetryAfter == 0 || !controller.TakeRefusal() || checkClient(controller, "quiet") != nil {
-		t.Errorf("the flooding client gets %v and a quiet one %v, expected only the first to be refused, with a delay", overload, checkClient(controller, "quiet"))
+	overload, isOverload := errors.AsType[*OverloadError](gate.CheckClient("flood"))
+	if !isOverload || overload.RetryAfter == 0 || !gate.TakeRefusal() || gate.CheckClient("quiet") != nil {
+		t.Errorf("the flooding client gets %v and a quiet one %v, expected only the first to be refused, with a delay", overload, gate.CheckClient("quiet"))
 	}
 }
 
-func TestControllerTellsAQuietClientFromOnesThatFloodAllIngresses(t *testing.T) {
-	controller := NewController(DefaultMemoryBytes)
-	controller.SetLimits(Limits{MaxUnstored: 2, MaxPending: math.MaxInt32})
-	controller.RecordDecisions(append(slices.Repeat([]string{"a", "b", "c"}, 100), "quiet"))
-	if counts := []int{reserveAll(controller, "a", 1), reserveAll(controller, "b", 1), reserveAll(controller, "c", 1), reserveAll(controller, "quiet", 1)}; !slices.Equal(counts, []int{1, 1, 0, 1}) {
+func TestGateTellsAQuietClientFromOnesThatFloodAllIngresses(t *testing.T) {
+	gate := NewGate()
+	gate.SetLimits(Limits{MaxUnstored: 2, MaxPending: math.MaxInt32})
+	gate.RecordDecisions(append(slices.Repeat([]string{"a", "b", "c"}, 100), "quiet"))
+	if counts := []int{reserveAll(gate, "a", 1), reserveAll(gate, "b", 1), reserveAll(gate, "c", 1), reserveAll(gate, "quiet", 1)}; !slices.Equal(counts, []int{1, 1, 0, 1}) {
 		t.Errorf("the admitted counts are %d, expected a refusal of the third flooding client only", counts)
 	}
 }
 
-func TestControllerCountsAClientsProposalsAtAllIngresses(t *testing.T) {
-	controller := NewController(DefaultMemoryBytes)
-	controller.SetLimits(Limits{MaxUnstored: 100, MaxPending: 90})
-	controller.AddPending("flood", 0, false, 500)
-	controller.AddPending("quiet", 0, false, 10)
-	if !errors.Is(checkClient(controller, "flood"), ErrOverloaded) || checkClient(controller, "quiet") != nil {
-		t.Errorf("the flooding client gets %v and the quiet one %v, expected only the first to be refused", checkClient(controller, "flood"), checkClient(controller, "quiet"))
+func TestGateCountsAClientsProposalsAtAllIngresses(t *testing.T) {
+	gate := NewGate()
+	gate.SetLimits(Limits{MaxUnstored: 100, MaxPending: 90})
+	gate.AddPending("flood", 500)
+	gate.AddPending("quiet", 10)
+	if !errors.Is(gate.CheckClient("flood"), ErrOverloaded) || gate.CheckClient("quiet") != nil {
+		t.Errorf("the flooding client gets %v and the quiet one %v, expected only the first to be refused", gate.CheckClient("flood"), gate.CheckClient("quiet"))
 	}
-	if controller.AddPending("flood", 0, false, -430); checkClient(controller, "flood") != nil {
-		t.Errorf("error below the limit is %v", checkClient(controller, "flood"))
+	if gate.AddPending("flood", -430); gate.CheckClient("flood") != nil {
+		t.Errorf("error below the limit is %v", gate.CheckClient("flood"))
 	}
 }
 
@@ -77,7 +68,7 @@ func runPipelineWithWindow(window *StorageWindow, rate, burstSize, capacity int,
 	const warmupTicks, ticksPerSecond = 100, int(time.Second / tick)
 	var storedAt []time.Duration
 	var admittedAt []time.Duration
-	limits, waitingCount := Limits{MaxStarted: maxBurstSize, MaxUnstored: maxBurstSize}, 0
+	size := maxBurstSize
 	for index := range warmupTicks + 150 {
 		now, offeredCount, currentDelay := time.Duration(index)*tick, rate/ticksPerSecond, delay
 		if index < warmupTicks {
@@ -93,14 +84,13 @@ func runPipelineWithWindow(window *StorageWindow, rate, burstSize, capacity int,
 		for ; len(admittedAt) > 0 && now-admittedAt[0] >= currentDelay && len(sample.Stored) < capacity/ticksPerSecond; admittedAt = admittedAt[1:] {
 			sample.Stored, storedAt = append(sample.Stored, measureOldest()), append(storedAt, now)
 		}
-		admittedCount := min(max(limits.MaxUnstored-len(admittedAt)-waitingCount, 0), offeredCount)
-		startedCount := min(max(limits.MaxStarted-len(admittedAt), 0), waitingCount+admittedCount)
-		admittedAt, waitingCount = append(admittedAt, slices.Repeat([]time.Duration{now}, startedCount)...), waitingCount+admittedCount-startedCount
-		sample.ClusterOrderedCount = startedCount
+		admittedCount := min(max(size-len(admittedAt), 0), offeredCount)
+		admittedAt = append(admittedAt, slices.Repeat([]time.Duration{now}, admittedCount)...)
+		sample.ClusterOrderedCount = admittedCount
 		sample.UnstoredCount, sample.IsClusterOverloaded = len(admittedAt), window.HasRefusedRecently()
 		refusedCount += offeredCount - admittedCount
 		sample.ClusterStoredCount, sample.HasRefused, sample.Oldest = len(sample.Stored), admittedCount < offeredCount, measureOldest()
-		if limits = window.Update(sample); index >= warmupTicks+50 {
+		if size, _ = window.Update(sample); index >= warmupTicks+50 {
 			storedRate, maxQueued = storedRate+len(sample.Stored), max(maxQueued, len(admittedAt))
 		}
 	}
@@ -280,27 +270,6 @@ func TestFalseStorageDelaysCannotExcludeTheHonestIngresses(t *testing.T) {
 			if preferred, _ = steering.SelectIngresses(Sample{Interval: tick}, reports, validatorset.Set{}, preferredCount); slices.Max(preferred) > test.maxIndex {
 				t.Errorf("%s: the preferred ingresses are %d, expected none above %d", name, preferred, test.maxIndex)
 				break
-			}
-		}
-	}
-}
-
-func TestLargeBundlesStayWithinTheirMemoryAndLeaveSomeToOtherClients(t *testing.T) {
-	const memoryBytes, bundleBytes = 512 << 20, 16 << 20
-	for isStored, maxBytes := range map[bool]int{false: memoryBytes / 8, true: memoryBytes / 3} {
-		controller, totalBytes := NewController(memoryBytes), 0
-		for index := range 100 {
-			client, earlierBytes := fmt.Sprint(index), totalBytes
-			for range 100 {
-				if ticket, err := controller.AcquireTicket(client, bundleBytes); err == nil {
-					if totalBytes += bundleBytes; isStored {
-						ticket.Release()
-						controller.AddPending(client, bundleBytes, true, 1)
-					}
-				}
-			}
-			if index < 3 && totalBytes == earlierBytes || totalBytes > maxBytes {
-				t.Fatalf("client %d raised the admitted bytes from %d to %d, expected an admission within %d", index, earlierBytes, totalBytes, maxBytes)
 			}
 		}
 	}

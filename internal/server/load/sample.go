@@ -1,6 +1,7 @@
 package load
 
 import (
+	"slices"
 	"time"
 )
 
@@ -12,10 +13,8 @@ type Sample struct {
 	// UnstoredCount of them still wait. Oldest is the longest wait of those that no later one has overtaken.
 	UnstoredCount int
 	Oldest        Wait
-	// QueueTime is the median wait of the tickets that have not started.
-	QueueTime time.Duration
-	// PreparationTimes holds the time from the start of each newly pushed ticket to its push.
-	PreparationTimes []time.Duration
+	// QueueTimes holds the time that each newly admitted submission has spent in this validator before its push.
+	QueueTimes []time.Duration
 	// These count the submissions of all ingresses.
 	ClusterOrderedCount, ClusterStoredCount int
 	// ClusterPackedBytes is the size of the bundles that were decided.
@@ -38,6 +37,11 @@ type Sample struct {
 	IsMedianHonest bool
 	// JudgeTime is the duration of a call of the slowest judges.
 	JudgeTime time.Duration
+}
+
+// getQueueTime returns the median, which a client with a few slow submissions cannot raise.
+func (s Sample) getQueueTime() time.Duration {
+	return getMedian(slices.Sorted(slices.Values(s.QueueTimes)))
 }
 
 // Wait describes how long one submission has awaited storage.

@@ -1,16 +1,14 @@
 package load
 
-import (
-	"math"
-	"slices"
-	"time"
-)
+import "time"
 
 const (
 	// The active ingresses share clusterBurstSize, within these bounds for each.
 	clusterBurstSize           = 512
 	minBurstSize, maxBurstSize = 64, 384
 	minWindowSize              = 4
+	// rateHeadroom lets clients shift load between ingresses.
+	rateHeadroom = 3.5
 
 	// The queue may hold minBurstSize and queueLengthPerValidator submissions per validator, so that blocks are large enough
 	// to amortize their fixed cost, whatever the speed of the CPUs. It also holds what the cluster stores in its pipeline delay,
@@ -28,14 +26,20 @@ const (
 	maxStorageDelay = 2500 * time.Millisecond
 	// During an overload, a base delay that is older than baseDelayLifetime is measured again, by shortening the queue.
 	baseDelayLifetime = 4 * time.Second
-	// maxQueueTime is the wait beyond the pipeline delay after which a burst that still waits at the ingress counts as an overload.
-	maxQueueTime = time.Second
-	// The window holds the wait of a started ticket for the ingress's own CPU below maxPreparationTime, or a third of the storage delay.
-	maxPreparationTime = 250 * time.Millisecond
-	// maxScale lets the windows exceed the target outside an overload, because they are rarely all full.
-	maxScale = 1.5
+	// maxBurstTime is the time for which the queue may exceed its target before the window shrinks.
+	maxBurstTime = 2 * time.Second
+	// A wait of maxQueueTime for the ingress's own CPU ends a burst at once, because no network delay can explain it.
+	// A limited window holds that wait below targetQueueTime.
+	maxQueueTime, targetQueueTime = 500 * time.Millisecond, 250 * time.Millisecond
+	// For congestionTimeout after the queue has outlasted that, the windows together admit at most congestedFactor times its target.
+	// A cluster that is short of CPU time would need longer for the usual burst than a submission may wait.
+	congestionTimeout = 15 * time.Second
+	congestedFactor   = 1.5
 	// overloadTimeout is the time without a refusal after which an overload has ended.
 	overloadTimeout = 2 * time.Second
+
+	// Per storage delay, a limited window corrects queueGain of its part of the queue's error, and moves by shareGain toward an equal share.
+	queueGain, shareGain = 0.5, 0.1
 )
 
 // StorageWindow bounds one ingress's submissions that await storage. Their wait includes every queue of a quorum
@@ -45,8 +49,9 @@ const (
 // that found a short queue can raise. So a slow network enlarges the window, and a queue never does.
 type StorageWindow struct {
 	validatorCount int
-	// scale is the ratio of the window to this ingress's share of the target. It corrects the error of that share.
-	scale float64
+	// size is what a burst needs, unless isLimited is set.
+	size      float64
+	isLimited bool
 	// isDelayed means that storage became slow while the load was normal. Refusals then start no overload.
 	isDelayed bool
 	// isProbing shortens the queue until a submission has passed through a short one.
@@ -57,8 +62,12 @@ type StorageWindow struct {
 	delay, baseDelay, minDelay float64
 	// These are the times since the last sample of the rate, of the delay and of the base delay or the start of a probe, and since the last submission.
 	rateAge, delayAge, baseDelayAge, idleTime time.Duration
-	// fallbackTime is the time without a fallback budget.
-	fallbackTime time.Duration
+	// excessTime is the time for which the queue has exceeded its target, and fallbackTime that without a fallback budget.
+	excessTime, fallbackTime time.Duration
+	// limitAge is the time since the last call of limitSize.
+	limitAge time.Duration
+	// congestionTime is what remains of congestionTimeout.
+	congestionTime time.Duration
 	// overloadTime is what remains of overloadTimeout.
 	overloadTime         time.Duration
 	wasClusterOverloaded bool
@@ -66,22 +75,22 @@ type StorageWindow struct {
 
 // NewStorageWindow returns the window of an idle cluster.
 func NewStorageWindow(validatorCount int) *StorageWindow {
-	return &StorageWindow{validatorCount: validatorCount, scale: maxScale, idleTime: overloadTimeout}
+	return &StorageWindow{validatorCount: validatorCount, size: maxBurstSize, idleTime: overloadTimeout, limitAge: baseDelayLifetime}
 }
 
-// RecordOutage closes the window for an outage that no Sample reports, and returns its limits.
-func (w *StorageWindow) RecordOutage() Limits {
-	return w.Update(Sample{Interval: time.Millisecond, IsUnavailable: true})
+// RecordOutage shrinks the window to its minimum, which it returns, for an outage that no Sample reports.
+func (w *StorageWindow) RecordOutage() (size int) {
+	w.limitSize(minWindowSize)
+	return int(w.size)
 }
 
 // HasRefusedRecently reports whether this ingress is overloaded.
 func (w *StorageWindow) HasRefusedRecently() bool { return w.overloadTime > 0 }
 
-// Update returns the limits on unstored submissions. Their StorageDelay is 0 if the ingress is idle.
-func (w *StorageWindow) Update(sample Sample) Limits {
-	isQueueLong := sample.QueueTime > 0 && sample.QueueTime+sample.Oldest.Delay > maxQueueTime+convertToDuration(w.getPipelineDelay())
-	if w.overloadTime -= sample.Interval; sample.HasRefused || isQueueLong {
-		w.overloadTime = overloadTimeout
+// Update returns the size of the window and the current storage delay, which is 0 if the ingress is idle.
+func (w *StorageWindow) Update(sample Sample) (size int, delay time.Duration) {
+	if w.overloadTime -= sample.Interval; sample.HasRefused {
+		w.overloadTime, w.isLimited = overloadTimeout, true
 	}
 	if w.fallbackTime += sample.Interval; !sample.LacksFallbackBudget {
 		w.fallbackTime = 0
@@ -89,33 +98,33 @@ func (w *StorageWindow) Update(sample Sample) Limits {
 	w.detectDelay(sample)
 	sample.IsClusterOverloaded = sample.IsClusterOverloaded && !w.isDelayed
 	w.updateRate(sample)
-	w.delayAge += sample.Interval
-	w.updateScale(sample, w.updateDelays(sample))
-	w.wasClusterOverloaded = sample.IsClusterOverloaded
+	w.delayAge, w.limitAge = w.delayAge+sample.Interval, w.limitAge+sample.Interval
+	w.resizeWindow(sample, w.updateDelays(sample))
 	if w.idleTime += sample.Interval; len(sample.Stored) > 0 || sample.UnstoredCount > 0 {
 		w.idleTime = 0
 	}
 	if len(sample.Stored) > 0 || sample.UnstoredCount == 0 {
 		w.delayAge = 0
 	}
-	limits := w.computeLimits(sample)
 	if w.idleTime < overloadTimeout {
-		limits.StorageDelay = max(convertToDuration(w.delay), sample.Oldest.Delay)
+		delay = max(convertToDuration(w.delay), sample.Oldest.Delay)
 	}
-	return limits
+	return int(w.size), delay
 }
 
 // detectDelay tells a sudden delay from the onset of a flood, which also stalls storage, by the rate of ordered attempts.
 func (w *StorageWindow) detectDelay(sample Sample) {
 	sample.updateAverage(&w.orderedRate, float64(sample.ClusterOrderedCount)/sample.Interval.Seconds(), 400*time.Millisecond)
 	switch oldest := sample.Oldest; {
-	case w.wasClusterOverloaded || sample.QueueTime > maxQueueTime || w.orderedRate > 2*(w.peakRate+maxBurstSize) || sample.IsUnavailable || oldest.Delay > maxStorageDelay:
+	case w.wasClusterOverloaded || w.orderedRate > 2*(w.peakRate+maxBurstSize) || w.excessTime >= maxBurstTime || sample.IsUnavailable ||
+		oldest.Delay > maxStorageDelay || sample.getQueueTime() > maxQueueTime:
 		w.isDelayed = false
 	case oldest.Delay > minPipelineDelay && float64(oldest.QueueLength) < w.peakRate*oldest.Delay.Seconds()/2:
-		w.isDelayed = w.isDelayed || w.scale == maxScale && !w.HasRefusedRecently()
+		w.isDelayed = w.isDelayed || w.limitAge > baseDelayLifetime
 	case oldest.Delay.Seconds() < 2*w.getPipelineDelay():
 		w.isDelayed = false
 	}
+	w.isLimited = w.isLimited && !w.isDelayed
 }
 
 // updateRate keeps the rates through a stall, which says nothing about the capacity.
@@ -171,7 +180,7 @@ func (w *StorageWindow) updateDelays(sample Sample) (queueLength float64) {
 		if isShort && w.isProbing && delay <= w.baseDelayAge.Seconds() {
 			w.baseDelay, w.isProbing = delay, false
 		}
-		if isShort && !sample.IsClusterOverloaded {
+		if isShort && !w.isProbing {
 			w.baseDelayAge = 0
 		}
 	} else if w.idleTime >= overloadTimeout && !sample.IsClusterOverloaded {
@@ -202,60 +211,80 @@ func (w *StorageWindow) getTargetLength() float64 {
 	if w.isProbing {
 		return shortQueueFraction * w.getShortQueueLength()
 	}
+	return w.getSteadyTargetLength()
+}
+
+func (w *StorageWindow) getSteadyTargetLength() float64 {
 	return max(w.getMinTargetLength(), baseDelayFactor*w.peakRate*w.baseDelay)
 }
 
-// updateScale corrects half of the queue's relative error per storage delay. queueLength is the result of updateDelays.
-// The increase is additive and the decrease multiplicative, so the scales of the ingresses converge.
-func (w *StorageWindow) updateScale(sample Sample, queueLength float64) {
+// getUnlimitedSize returns a burst, plus this ingress's part of what the cluster stores within the base delay.
+func (w *StorageWindow) getUnlimitedSize(sample Sample) float64 {
+	share := max(w.ownRate, w.peakRate/float64(max(sample.ActiveIngressCount, minPreferredCount))) * (w.baseDelay + sample.Interval.Seconds()/2)
+	if w.fallbackTime > overloadTimeout { // Admissions refill that budget, so only bursts and growth are refused.
+		return minBurstSize + share
+	}
+	return float64(min(max(clusterBurstSize/max(sample.ActiveIngressCount, 1), minBurstSize), maxBurstSize)) + rateHeadroom*share
+}
+
+func (w *StorageWindow) resizeWindow(sample Sample, queueLength float64) {
+	targetLength, unlimitedSize, ingressCount := w.getTargetLength(), w.getUnlimitedSize(sample), float64(max(sample.ActiveIngressCount, 1))
+	share := max(w.ownRate/max(w.rate, w.ownRate, 1), 1/ingressCount)
+	if queueLength > targetLength {
+		w.excessTime += w.delayAge
+	} else if len(sample.Stored) > 0 || sample.UnstoredCount == 0 {
+		w.excessTime = 0
+	}
+	if w.updateCongestion(sample); w.congestionTime > 0 {
+		unlimitedSize = min(unlimitedSize, max(congestedFactor*share*w.getSteadyTargetLength(), minWindowSize))
+		w.size = min(w.size, unlimitedSize)
+	}
 	switch {
-	case sample.IsUnavailable: // The clients accumulate a backlog, and the number of active ingresses will be unknown.
-		w.scale = 0
-	case w.isStalled(sample):
-		w.scale /= 2
-	case w.isProbing && w.delay > w.baseDelayAge.Seconds(): // These submissions predate the target of the probe.
+	case w.isLongQueueDraining(sample): // With minWindowSize, the cluster would be idle once the queue has drained.
+		w.size = share * min(w.getSteadyTargetLength(), w.rate*maxStorageDelay.Seconds()/2)
+		w.limitSize(unlimitedSize)
+	case sample.IsUnavailable || sample.Oldest.Delay > maxStorageDelay: // Further attempts would probably time out.
+		w.limitSize(min(w.size, float64(sample.UnstoredCount)) / 2)
+	case sample.IsClusterOverloaded && !w.wasClusterOverloaded: // The waits would show the queue only when it has drained.
+		w.limitSize(share * targetLength)
+	case !w.isLimited && w.excessTime >= maxBurstTime, !w.isLimited && sample.getQueueTime() > maxQueueTime:
+		w.limitSize(share * targetLength)
+	case !w.isLimited || w.size >= unlimitedSize && w.excessTime == 0 && !w.HasRefusedRecently() && !sample.IsClusterOverloaded:
+		w.size, w.isLimited = unlimitedSize, false
+	case queueLength > targetLength && w.delay > w.limitAge.Seconds(): // These submissions predate the limit.
 	case len(sample.Stored) > 0:
-		ratio := min(w.getTargetLength()/max(queueLength, 1), maxStorageDelay.Seconds()/w.delay, 4)
+		change := queueGain*share*(targetLength-queueLength) + shareGain*(targetLength/ingressCount-w.size)
+		if queueLength <= targetLength && !w.HasRefusedRecently() && !sample.IsClusterOverloaded {
+			change = w.size
+		}
 		// Storage needs only a quorum, so the cluster's queue hardly shows that this validator falls behind.
 		// If that queue is already short, a smaller window would only spend more of the CPU time on rounds.
-		if preparationTime := getMedian(slices.Sorted(slices.Values(sample.PreparationTimes))); preparationTime > 0 && ratio < 1/shortQueueFraction {
-			ratio = min(ratio, max(max(maxPreparationTime.Seconds(), w.delay/3)/preparationTime.Seconds(), 0.25))
+		if queueLength > shortQueueFraction*targetLength {
+			change = min(change, w.size*(1-float64(sample.getQueueTime())/float64(targetQueueTime)))
 		}
-		if gain := min(w.delayAge.Seconds()/w.delay, 1) / 2; ratio < 1 {
-			w.scale *= math.Pow(ratio, gain)
-		} else {
-			w.scale += (ratio - 1) * gain
+		if change < 0 || sample.HasRefused || w.size < unlimitedSize {
+			w.size = max(w.size+min(max(change, -w.size/2), w.size)*min(w.delayAge.Seconds()/w.delay, 1), minWindowSize)
 		}
 	case sample.UnstoredCount == 0 && !sample.IsClusterOverloaded:
-		w.scale *= 2
+		w.size = min(2*w.size, unlimitedSize)
 	}
-	share, upperBound := w.getTargetShare(sample), maxScale
-	if w.HasRefusedRecently() && w.wasClusterOverloaded { // The other ingresses may leave their shares unused.
-		upperBound = max(upperBound, w.getTargetLength()/share)
-	}
-	w.scale = min(max(w.scale, minWindowSize/share), upperBound)
+	w.wasClusterOverloaded = sample.IsClusterOverloaded
 }
 
-// isStalled reports whether further attempts would probably time out. A long queue that drains in order is no stall.
-func (w *StorageWindow) isStalled(sample Sample) bool {
-	return sample.Oldest.Delay > maxStorageDelay && sample.Oldest.Delay.Seconds() > 2*w.delay
+// isLongQueueDraining excludes a stall, and old submissions that later ones overtake, as after lost pushes.
+func (w *StorageWindow) isLongQueueDraining(sample Sample) bool {
+	oldest := sample.Oldest
+	return !sample.IsUnavailable && oldest.Delay > maxStorageDelay && float64(oldest.QueueLength) > w.getTargetLength() && w.delay >= oldest.Delay.Seconds()
 }
 
-// getTargetShare returns this ingress's part of the target. A sudden load reaches at least the ingresses that hints prefer.
-func (w *StorageWindow) getTargetShare(sample Sample) float64 {
-	ingressCount := max(sample.ActiveIngressCount, w.validatorCount/4, minPreferredCount)
-	if sample.IsClusterOverloaded { // The rates then follow the windows, and not the demand.
-		return w.getTargetLength() / float64(ingressCount)
+// updateCongestion lets no congestion end during an overload, because the refused clients are about to retry.
+func (w *StorageWindow) updateCongestion(sample Sample) {
+	isQueueTooLong := w.excessTime >= maxBurstTime || sample.Oldest.Delay > maxStorageDelay && sample.IsClusterOverloaded
+	if w.congestionTime -= sample.Interval; isQueueTooLong || w.congestionTime > 0 && sample.IsClusterOverloaded {
+		w.congestionTime = congestionTimeout
 	}
-	return w.getTargetLength() * max(w.ownRate/max(w.rate, w.ownRate, 1), 1/float64(ingressCount))
 }
 
-// computeLimits lets a burst wait at the ingress. In an overload, only enough wait to keep the window full.
-func (w *StorageWindow) computeLimits(sample Sample) Limits {
-	size := max(w.scale*w.getTargetShare(sample), minWindowSize)
-	maxUnstored := 1.25 * size
-	if (w.isDelayed || !w.HasRefusedRecently()) && w.fallbackTime <= overloadTimeout && !w.isStalled(sample) {
-		maxUnstored = max(2.5*size, float64(min(max(clusterBurstSize/max(sample.ActiveIngressCount, 1), minBurstSize), maxBurstSize)))
-	}
-	return Limits{MaxStarted: int(size), MaxUnstored: int(maxUnstored), MaxPending: math.MaxInt32}
+func (w *StorageWindow) limitSize(maxSize float64) {
+	w.size, w.isLimited, w.limitAge = max(min(w.size, maxSize), minWindowSize), true, 0
 }
