@@ -35,6 +35,8 @@ func (c *Case) checkLatest(key citationKey, cited gjson.Result) error {
 			order := itemOrder
 			if recordTime := parseRecordTime(record, obligation.GetLatestBy()); !recordTime.IsZero() && !citedTime.IsZero() {
 				order = cmp.Or(recordTime.Compare(citedTime), itemOrder)
+			} else if recordTime.IsZero() && record.Get(obligation.GetLatestBy()).Exists() || citedTime.IsZero() && cited.Get(obligation.GetLatestBy()).Exists() {
+				order = 0 // A time in another format can contradict the order of the attestations.
 			}
 			if order < 0 {
 				continue
