@@ -187,6 +187,19 @@ func TestViewerRoleMayHaveUnlistedPermissions(t *testing.T) {
 	}
 }
 
+func TestRoleThatReturnsACredentialIsRefused(t *testing.T) {
+	for permission, role := range map[string]string{
+		"apikeys.keys.getKeyString":                     "roles/serviceusage.apiKeysViewer",
+		"dataprocrm.nodes.mintOAuthToken":               "roles/viewer",
+		"edgecontainer.serviceaccounts.generatekey":     "roles/viewer",
+		"gkehub.gateway.generateCredentials":            "roles/viewer",
+		"gkemulticloud.awsClusters.generateAccessToken": "roles/viewer",
+	} {
+		records := map[string]string{domains.KindRole: fmt.Sprintf(`{"role":%q,"permissions":[%q]}`, role, permission)}
+		proposal{action: "access.grant", content: strings.Replace(roleGrantContent, "roles/viewer", role, 1), records: records}.assertUnmet(t, "role_permissions")
+	}
+}
+
 func TestOnlyTheLatestRecordSupportsADeletion(t *testing.T) {
 	verified := formatBackup(`"vault"`)
 	for other, expected := range map[string]string{
