@@ -120,7 +120,8 @@ func (r *resourceReferences) findRestrictedReference(record *pb.RestrictionRecor
 	}
 	service, identifier := splitPattern(pattern)
 	for _, value := range slices.Sorted(maps.Keys(r.attributesByValue)) {
-		if value != "" && (genesis.MatchResource(pattern, value) || r.mayBelongTo(service) && containsIdentifier(identifier, value)) {
+		if value != "" && genesis.MatchResource(pattern, value) ||
+			r.mayBelongTo(service) && (containsIdentifier(identifier, value) || isQualifiedName(pattern, identifier, value)) {
 			return "its attribute " + r.attributesByValue[value] + " can name"
 		}
 	}
@@ -152,9 +153,25 @@ func splitPattern(pattern string) (service, identifier string) {
 
 // containsIdentifier reports whether value is one or more whole segments of identifier, which can end in a wildcard.
 func containsIdentifier(identifier, value string) bool {
-	identifier, value = "/"+strings.ReplaceAll(identifier, ":", "/"), strings.Trim(strings.ReplaceAll(value, ":", "/"), "/")
+	identifier, value = "/"+normalizeSegments(identifier), normalizeSegments(value)
 	lastSegment := identifier[strings.LastIndexByte(identifier, '/')+1:]
 	return value != "" && value != "*" && (strings.Contains(identifier+"/", "/"+value+"/") || lastSegment != "*" && genesis.MatchResource(lastSegment, value))
+}
+
+// isQualifiedName reports whether value is the restricted name with further segments, as in ACCOUNT:function:NAME or ARN:ALIAS.
+func isQualifiedName(pattern, identifier, value string) bool {
+	if strings.HasPrefix(value, "arn:") && strings.HasPrefix(pattern, "arn:") {
+		identifier = pattern
+	} else if strings.HasPrefix(value, "arn:") || strings.ContainsAny(value, `" `) { // The ARN of another kind of object, or a document.
+		return false
+	}
+	segments := strings.TrimSuffix("/"+normalizeSegments(identifier)+"/", "*/")
+	return identifier != "" && strings.Contains("/"+normalizeSegments(value)+"/", segments)
+}
+
+// normalizeSegments also converts to lower case, because services such as IAM and RDS ignore the case of names.
+func normalizeSegments(name string) string {
+	return strings.Trim(strings.ReplaceAll(strings.ToLower(name), ":", "/"), "/")
 }
 
 // mayBelongTo reports whether the resource can be, or can configure, an object of a service that matches servicePattern.
