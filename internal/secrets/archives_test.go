@@ -132,7 +132,8 @@ func TestEncodedStreamAfterAPrefixIsScannedOrRefused(t *testing.T) {
 			for name, test := range map[string]struct{ stream, expected string }{
 				"gzip": {compressText(text), finding}, "zlib": {compressWithZlib(text), finding}, "zip": {createZip("a", text), finding},
 				"7z": {"7z\xbc\xaf\x27\x1c" + strings.Repeat("\x80", 40), refusal}, "lz4": {"\x04\x22\x4d\x18\x64\x40\xa7\x28\x00\x00\x00" + strings.Repeat("\x80", 40), refusal},
-				"xz": {compressWithXZ(text), refusal}, "lzma": {compressWithLZMA(text, 1<<20), refusal}, "zstd": {string(zstd.EncodeTo(nil, []byte(text))), refusal},
+				"legacy lz4": {"\x02\x21\x4c\x18\x28\x00\x00\x00" + strings.Repeat("\x80", 40), refusal},
+				"xz":         {compressWithXZ(text), refusal}, "lzma": {compressWithLZMA(text, 1<<20), refusal}, "zstd": {string(zstd.EncodeTo(nil, []byte(text))), refusal},
 			} {
 				if err := ScanContent([]byte(encode([]byte(prefix + test.stream)))); err == nil || !strings.Contains(err.Error(), test.expected) {
 					t.Errorf("%s after %.20q: result is %v, expected %q", name, prefix, err, test.expected)

@@ -58,7 +58,7 @@ type refusedFormat struct {
 // The last of refusedFormats are 7z, RAR, lzop and Snappy, and the skippable frame that pzstd writes first.
 var refusedFormats = []refusedFormat{
 	{"\xfd7zXZ\x00", isXZHeader}, {"BZh", isBzip2Header}, {"]\x00\x00", isLZMAHeader}, {zstdMagic, isZstdHeader},
-	{"\x04\x22\x4d\x18", isLZ4Header}, {"LZIP\x01", isLzipHeader}, {compressMagic, isCompressHeader},
+	{"\x04\x22\x4d\x18", isLZ4Header}, {"\x02\x21\x4c\x18", isLegacyLZ4Header}, {"LZIP\x01", isLzipHeader}, {compressMagic, isCompressHeader},
 	{"7z\xbc\xaf\x27\x1c", nil}, {"Rar!\x1a\x07", nil}, {"\x89LZO\x00\r\n", nil}, {"\xff\x06\x00\x00sNaPpY", nil}, {"P*M\x18\x04\x00\x00\x00", nil},
 }
 
@@ -74,6 +74,12 @@ func isLZ4Header(stream []byte) bool {
 	}
 	blockOffset := 7 + int(stream[4]&hasContentSize) + 4*int(stream[4]&hasDictionaryID)
 	return len(stream) < blockOffset+4 || binary.LittleEndian.Uint32(stream[blockOffset:])&^isUncompressed <= maxBlockBytes
+}
+
+// isLegacyLZ4Header requires a first block of at most 8 MiB and the overhead of LZ4, which begins with a literal.
+func isLegacyLZ4Header(stream []byte) bool {
+	const maxBlockBytes = 8<<20 + 64<<10
+	return len(stream) > 8 && binary.LittleEndian.Uint32(stream[4:]) <= maxBlockBytes && stream[8]>>4 != 0
 }
 
 // isLzipHeader requires the first byte of a range coder.
