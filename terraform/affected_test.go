@@ -121,6 +121,11 @@ func TestChangeThatCanOutdateEvidenceIsNeverExempt(t *testing.T) {
 	publicRule := formatIngress("198.51.100.0/24", 22, 22)
 	for resource, isExempt := range map[string]bool{
 		formatResource("aws_s3_bucket.a", "delete", `"arn":"arn:aws:s3:::b"`, ""):                                                                    false,
+		formatResource("aws_s3_object.a", "delete", `"bucket":"b"`, ""):                                                                              false,
+		formatResource("aws_backup_vault.a", "delete", `"name":"b"`, ""):                                                                             false,
+		formatResource("aws_iam_role_policy_attachment.a", "create", "", `"role":"b"`):                                                               false,
+		formatResource("aws_vpc_security_group_ingress_rule.a", "create", "", `"prefix_list_id":"pl-1"`):                                             false,
+		formatResource("aws_iam_role.a", "create", "", `"name":"b"`):                                                                                 true,
 		formatResource("aws_s3_bucket.a", "create", "", `"bucket":"b"`):                                                                              true,
 		formatResource(ruleType+".a", "create", "", publicRule):                                                                                      false,
 		formatResource(ruleType+".a", "create", "", `"protocol":"tcp"`, `"after_unknown":{"cidr_blocks":true},"after_sensitive":{"cidr_blocks":[]}`): false,

@@ -215,7 +215,7 @@ func (a *Application) reserveOperation(write *Write) (selected *pendingResource,
 
 func (r *pendingResource) buildFinalChange(write *Write) *resourceChange {
 	final := *r.planned
-	if final.write = write; write.Planned != nil {
+	if final.write, final.plannedUnknowns = write, r.planned.Change.AfterUnknown; write.Planned != nil {
 		after := maps.Clone(write.Planned)
 		for name, value := range write.Config { // A provider can plan a configured value as unknown.
 			if after[name] == unknownValue && !isUnset(value) {

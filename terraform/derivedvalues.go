@@ -112,8 +112,10 @@ func (g referenceGraph) findReference(pending []sourceReference, isFound func(so
 		isVisited[key] = true
 		names := strings.Split(reference.target, ".")
 		isOneOutput := names[len(names)-2] == "module" && reference.attribute != ""
+		// The AWS provider copies no tag or password into a listed attribute.
+		skipsInert := strings.HasPrefix(names[len(names)-2], "aws_") && listedAttributes[reference.attribute]
 		for _, next := range g[reference.target] {
-			if !isOneOutput || next.argument == reference.attribute {
+			if (!isOneOutput || next.argument == reference.attribute) && (!skipsInert || !inertAttributes[next.argument]) {
 				pending = append(pending, next)
 			}
 		}
@@ -149,30 +151,88 @@ func (p *planMapper) listUnmarkedCopies() map[string]string {
 	return origins
 }
 
-// checkDerivedValues returns ErrSensitiveValue if a listed argument or an instance key of the resource can derive from an unmarked copy.
-func (m *resourceMapper) checkDerivedValues() error {
-	copies, graph := m.plan.getUnmarkedCopies(), m.plan.declarations.references
-	isLogged := func(name string) bool {
-		return slices.Contains([]string{"for_each", "dynamic", "_"}, name) || m.resource.isListed(nil, name) && !isUnset(m.after[name])
+func (r sourceReference) getAddress() string {
+	return strings.TrimSuffix(r.target+"."+r.attribute, ".")
+}
+
+// listLoggedReferences returns the references of the selected arguments, and those of the instance keys of the resource and its modules.
+func (m *resourceMapper) listLoggedReferences(isSelected func(argument string) bool) (references []sourceReference) {
+	graph, address := m.plan.declarations.references, instanceKey().ReplaceAllString(m.resource.Address, "")
+	for _, reference := range graph[address] {
+		if slices.Contains([]string{"for_each", "dynamic", "_"}, reference.argument) || isSelected(reference.argument) {
+			references = append(references, reference)
+		}
 	}
-	if len(copies) == 0 || m.after == nil {
+	names := strings.Split(address, ".")
+	for end := 2; end < len(names) && names[end-2] == "module"; end += 2 {
+		references = append(references, graph[strings.Join(names[:end], ".")+".var.for_each"]...)
+	}
+	return references
+}
+
+// checkDerivedValues returns ErrSensitiveValue if a listed argument or an instance key of the resource can derive from an unmarked copy.
+// Of an exempt resource, only the instance keys enter the log.
+func (m *resourceMapper) checkDerivedValues() error {
+	copies := m.plan.getUnmarkedCopies()
+	isLogged := func(name string) bool {
+		return m.state != stateExempt && m.resource.isListed(nil, name) && (!isUnset(m.after[name]) || !isUnset(m.before[name]))
+	}
+	if len(copies) == 0 {
 		return nil
 	}
 	if !m.plan.hasDeclarations() {
+		mayDerive := strings.Contains(m.resource.Address, `["`)
 		for name, value := range m.after {
-			if isLogged(name) && value != unknownValue && m.plan.mayConfigure(m.resource, name) {
-				copyAddress := slices.Max(slices.Collect(maps.Keys(copies)))
-				return fmt.Errorf("an argument can derive from %s, an unmarked copy of %s, which is %w; %s, or list the value or its origins in the root output %s",
-					copyAddress, copies[copyAddress], ErrSensitiveValue, savedPlanAdvice, publicOutput)
-			}
+			mayDerive = mayDerive || isLogged(name) && value != unknownValue && m.plan.mayConfigure(m.resource, name)
 		}
-		return nil
+		if !mayDerive {
+			return nil
+		}
+		copyAddress := slices.Max(slices.Collect(maps.Keys(copies)))
+		return fmt.Errorf("an argument can derive from %s, an unmarked copy of %s, which is %w; %s, or list the value or its origins in the root output %s",
+			copyAddress, copies[copyAddress], ErrSensitiveValue, savedPlanAdvice, publicOutput)
 	}
-	getAddress := func(r sourceReference) string { return strings.TrimSuffix(r.target+"."+r.attribute, ".") }
-	logged := slices.DeleteFunc(slices.Clone(graph[instanceKey().ReplaceAllString(m.resource.Address, "")]), func(r sourceReference) bool { return !isLogged(r.argument) })
-	if found, isFound := graph.findReference(logged, func(r sourceReference) bool { return !r.isMarked && copies[getAddress(r)] != "" }); isFound {
+	isCopy := func(r sourceReference) bool { return !r.isMarked && copies[r.getAddress()] != "" }
+	if found, isFound := m.plan.declarations.references.findReference(m.listLoggedReferences(isLogged), isCopy); isFound {
 		return fmt.Errorf("an argument can derive from %s, an unmarked copy of %s, which is %w; enclose the references to the copy in sensitive(), "+
-			"or list the value or its origins in the root output %s", getAddress(found), copies[getAddress(found)], ErrSensitiveValue, publicOutput)
+			"or list the value or its origins in the root output %s", found.getAddress(), copies[found.getAddress()], ErrSensitiveValue, publicOutput)
 	}
 	return nil
+}
+
+// checkFinalValues returns ErrSensitiveValue if a listed argument of a write was unknown in the plan and can derive from a sensitive value.
+// A write has no marks, and a plan has none on the unknown result of try, lookup, an index, a for expression or terraform_data.
+func (m *resourceMapper) checkFinalValues() error {
+	if m.resource.write == nil {
+		return nil
+	}
+	graph := maps.Clone(m.plan.declarations.references)
+	references := m.listLoggedReferences(func(name string) bool {
+		return m.resource.isListed(nil, name) && hasMark(selectMarks(m.resource.plannedUnknowns, name))
+	})
+	for _, r := range m.plan.listResourceValues() { // listUnmarkedCopies finds what a provider copies from a marked argument.
+		address := instanceKey().ReplaceAllString(r.Address, "")
+		if len(graph[address]) == 0 {
+			continue
+		}
+		graph[address] = slices.DeleteFunc(slices.Clone(graph[address]), func(next sourceReference) bool {
+			if r.Type == "terraform_data" {
+				return next.argument == "triggers_replace"
+			}
+			return r.isManaged() || hasMark(selectMarks(r.SensitiveValues, next.argument))
+		})
+	}
+	areCallsPublic := slices.Contains(m.plan.listPublicTexts(), sensitiveCallOrigin)
+	found, isFound := graph.findReference(references, func(r sourceReference) bool {
+		return r.isMarked && !areCallsPublic || slices.ContainsFunc(m.plan.sensitiveValues, func(v sensitiveValue) bool { return v.origin == r.getAddress() })
+	})
+	if !isFound {
+		return nil
+	}
+	origin := found.getAddress()
+	if found.isMarked {
+		origin = sensitiveCallOrigin
+	}
+	return fmt.Errorf("an argument that was unknown in the plan can derive from %s, which is %w; keep the secret out of the local values and variables "+
+		"that the argument refers to, or, if it is no secret, list its origin in the root output %s", origin, ErrSensitiveValue, publicOutput)
 }

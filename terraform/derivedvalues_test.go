@@ -5,25 +5,30 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/pilgrim-cloud/declog/internal/require"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/terraform"
 )
 
+const stateWithCopy = `"prior_state":{"values":{"root_module":{"resources":[{"address":"data.aws_sqs_queue.b[0]","mode":"data","type":"aws_sqs_queue",
+		"provider_name":"aws","values":{"name":"contract","arn":"arn:aws:sqs:r:1:contract","region":"r","tags":{"a":"other"}},"sensitive_values":{"name":true}}]}}}`
+
 // Y5 and CB7.
 func TestValueThatDerivesFromAnUnmarkedCopyIsAnError(t *testing.T) {
-	const state = `"prior_state":{"values":{"root_module":{"resources":[{"address":"data.aws_sqs_queue.b[0]","mode":"data","type":"aws_sqs_queue",
-		"provider_name":"aws","values":{"name":"contract","arn":"arn:aws:sqs:r:1:contract","region":"r","tags":{"a":"other"}},"sensitive_values":{"name":true}}]}}}`
-	text := formatCopyPlan("aws_sns_topic", "create", "", `"name":"Y29udHJhY3Q"`, state)
+	text := formatCopyPlan("aws_sns_topic", "create", "", `"name":"Y29udHJhY3Q"`, stateWithCopy)
 	const topic, sensitiveTags = "\nresource \"aws_sns_topic\" \"a\" ", "provider \"aws\" {\ndefault_tags { tags = local.tags }\n}\nlocals { tags = sensitive(jsondecode(file(\"a\"))) }"
 	for source, isRefused := range map[string]bool{
-		topic + `{ name = base64encode(data.aws_sqs_queue.b[0].arn) }`:                                                              true,
-		`locals { all = data.aws_sqs_queue.b[*] }` + topic + `{ name = substr(local.all[0].arn, 17, 6) }`:                           true,
-		topic + "{\nfor_each = toset([upper(data.aws_sqs_queue.b[0].arn)])\nname = each.key\n}":                                     true,
-		`resource "terraform_data" "c" { input = md5(data.aws_sqs_queue.b[0].arn) }` + topic + `{ name = terraform_data.c.output }`: true,
-		sensitiveTags + topic + `{ name = data.aws_sqs_queue.b[0].tags.a }`:                                                         true,
-		topic + `{ name = data.aws_sqs_queue.b[0].tags.a }`:                                                                         false,
-		topic + `{ name = data.aws_sqs_queue.b[0].region }`:                                                                         false,
-		topic + "{\nname = var.name\ntags = { a = data.aws_sqs_queue.b[0].arn }\n}":                                                 false,
-		topic + `{ name = length(sensitive(data.aws_sqs_queue.b[0].arn)) }`:                                                         false,
+		topic + `{ name = base64encode(data.aws_sqs_queue.b[0].arn) }`:                                                                true,
+		`locals { all = data.aws_sqs_queue.b[*] }` + topic + `{ name = substr(local.all[0].arn, 17, 6) }`:                             true,
+		topic + "{\nfor_each = toset([upper(data.aws_sqs_queue.b[0].arn)])\nname = each.key\n}":                                       true,
+		`resource "terraform_data" "c" { input = md5(data.aws_sqs_queue.b[0].arn) }` + topic + `{ name = terraform_data.c.output }`:   true,
+		sensitiveTags + topic + `{ name = data.aws_sqs_queue.b[0].tags.a }`:                                                           true,
+		topic + `{ name = data.aws_sqs_queue.b[0].tags.a }`:                                                                           false,
+		`resource "aws_iam_user" "c" { tags = { a = data.aws_sqs_queue.b[0].arn } }` + topic + `{ name = aws_iam_user.c.name }`:       false,
+		`resource "aws_iam_user" "c" { tags = { a = data.aws_sqs_queue.b[0].arn } }` + topic + `{ name = aws_iam_user.c.tags_all.a }`: true,
+		topic + `{ name = data.aws_sqs_queue.b[0].region }`:                                                                           false,
+		topic + "{\nname = var.name\ntags = { a = data.aws_sqs_queue.b[0].arn }\n}":                                                   false,
+		topic + `{ name = length(sensitive(data.aws_sqs_queue.b[0].arn)) }`:                                                           false,
 	} {
 		_, err := readSavedPlan(t, text, source).ListChanges(nil)
 		if errors.Is(err, terraform.ErrSensitiveValue) != isRefused || err != nil && (!isRefused || strings.Contains(err.Error(), "contract")) {
@@ -32,4 +37,41 @@ func TestValueThatDerivesFromAnUnmarkedCopyIsAnError(t *testing.T) {
 	}
 	configured := strings.Replace(text, `{"address":"aws_sns_topic.a"}`, `{"address":"aws_sns_topic.a","expressions":{"name":{"references":["local.name"]}}}`, 1)
 	checkCopyError(t, configured, "saved plan", "contract")
+}
+
+func TestInstanceKeyOrOldValueThatDerivesFromAnUnmarkedCopyIsAnError(t *testing.T) {
+	const forEach = "for_each = toset([md5(data.aws_sqs_queue.b[0].arn)])"
+	formatPlan := func(address string) string {
+		return addMembers(formatResources(strings.Replace(formatResource("aws_sns_topic.a", "create", "", `"name":"t"`), "aws_sns_topic.a", address, 1)), stateWithCopy)
+	}
+	exemptions := &pb.ExemptionList{Exemptions: []*pb.Exemption{{Provider: "hashicorp/aws", ResourceTypes: []string{"*"}, Operations: []string{"create"}, Attributes: []string{"*"}}}}
+	for _, test := range []struct{ text, source, expected string }{
+		{formatPlan(`aws_sns_topic.a[\"contract\"]`), `resource "aws_sns_topic" "a" {}`, "an instance key contains"},
+		{formatPlan(`aws_sns_topic.a[\"k\"]`), `resource "aws_sns_topic" "a" { ` + forEach + " }", "can derive"},
+		{formatPlan(`module.m[\"k\"].aws_sns_topic.a`), `module "m" { ` + forEach + " }", "can derive"},
+		{formatCopyPlan("aws_sns_topic", "delete", `"name":"t"`, "", stateWithCopy), `resource "aws_sns_topic" "a" { name = md5(data.aws_sqs_queue.b[0].arn) }`, "can derive"},
+	} {
+		plan := readSavedPlan(t, test.text, test.source, "m-m/main.tf", `resource "aws_sns_topic" "a" {}`)
+		checkError(t, plan, test.expected)
+		plan.Exemptions = exemptions
+		checkError(t, plan, test.expected)
+	}
+}
+
+func TestFinalValueThatDerivesFromASensitiveValueIsAnError(t *testing.T) {
+	const topic = "\nresource \"aws_sns_topic\" \"a\" "
+	text := addMembers(formatResources(formatResource("aws_sns_topic.a", "create", "", `"region":"r"`, `"after_unknown":{"name":true}`)), stateWithCopy)
+	for source, isRefused := range map[string]bool{
+		`locals { names = { k = md5(data.aws_sqs_queue.b[0].name) } }` + topic + `{ name = lookup(local.names, uuid(), "") }`:          true,
+		`resource "terraform_data" "c" { input = data.aws_sqs_queue.b[0].name }` + topic + `{ name = md5(terraform_data.c.output) }`:   true,
+		topic + `{ name = try("${sensitive(file("a"))}${uuid()}") }`:                                                                   true,
+		topic + "{\nname = uuid()\ntags = { a = data.aws_sqs_queue.b[0].name }\n}":                                                     false,
+		`data "aws_sqs_queue" "b" { name = sensitive(file("a")) }` + topic + `{ name = "${data.aws_sqs_queue.b[0].region}${uuid()}" }`: false,
+	} {
+		application := require.Value(terraform.CreateApplication(t.TempDir(), readSavedPlan(t, text, source)))
+		_, err := application.BeginWrite(newWrite("aws_sns_topic", "", `"region":"r","name":"t"`))
+		if errors.Is(err, terraform.ErrSensitiveValue) != isRefused || err != nil && !isRefused {
+			t.Errorf("error is %v, expected isRefused=%t: %s", err, isRefused, source)
+		}
+	}
 }

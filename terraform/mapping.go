@@ -139,6 +139,9 @@ func (p *Plan) mapResources(digestKey []byte) ([]*resourceMapper, error) {
 	for _, mapper := range mappers {
 		if p.findExemption(mapper.resource) != nil {
 			mapper.state = stateExempt
+			if err := cmp.Or(mapper.checkInstanceKeys(), mapper.checkDerivedValues()); err != nil {
+				return nil, mapper.resource.wrapError(err)
+			}
 			continue
 		}
 		err := mapper.mapResource()
@@ -314,7 +317,7 @@ func (m *resourceMapper) mapResource() error {
 	if len(m.gaps) > 0 {
 		m.addUnmappedChange()
 	}
-	return m.resource.wrapError(cmp.Or(err, m.err, m.checkDerivedValues()))
+	return m.resource.wrapError(cmp.Or(err, m.err, m.checkDerivedValues(), m.checkFinalValues()))
 }
 
 // wrapError adds the resource's address to err, which can be nil. It omits instance keys, which can hold a credential.

@@ -101,6 +101,8 @@ type resourceChange struct {
 	Change          valueChange `json:"change"`
 	// write is nil until the plan's application has given the change its final values.
 	write *Write
+	// plannedUnknowns keeps Change.AfterUnknown of the saved plan once write is set.
+	plannedUnknowns any
 }
 
 type valueChange struct {

@@ -238,11 +238,15 @@ func (p *Plan) hasListedConstant(address string, sensitive sensitiveValue) bool 
 	return false
 }
 
+func (m *resourceMapper) checkInstanceKeys() error {
+	return m.checkCopies("an instance key", strings.Join(instanceKey().FindAllString(fmt.Sprint(m.resource.Address, m.gaps), -1), " "))
+}
+
 // hideCopies replaces each attribute of the projections that contains a sensitive value with its digest.
 // It returns an error if the change writes such an attribute, or if its target or an instance key has such a value.
 func (m *resourceMapper) hideCopies(before, after attributes) error {
 	changed, target := m.resource.listChangedAttributes(), m.description.Target
-	err := m.checkCopies("an instance key", strings.Join(instanceKey().FindAllString(fmt.Sprint(m.resource.Address, m.gaps), -1), " "))
+	err := m.checkInstanceKeys()
 	for _, name := range slices.Sorted(maps.Keys(after)) {
 		if copyErr := m.checkCopies("attribute "+name, after[name]); copyErr != nil {
 			if after[name] = (projection{resourceMapper: m}).digestValue(name, m.after[name]); !m.isUpdate || slices.Contains(changed, name) {

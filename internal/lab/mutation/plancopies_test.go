@@ -8,6 +8,16 @@ func init() {
 			"./terraform", "TestUnmarkedCopyIsAnErrorForEachOrigin", "error is <nil>",
 		},
 		mutant{
+			"no final value derives from a sensitive value",
+			[]patch{{"terraform/mapping.go", ", m.checkFinalValues()", ""}},
+			"./terraform", "TestFinalValueThatDerivesFromASensitiveValueIsAnError", "expected isRefused=true",
+		},
+		mutant{
+			"no instance key of an exempt resource is a copy",
+			[]patch{{"terraform/mapping.go", "mapper.checkInstanceKeys(), ", ""}},
+			"./terraform", "TestInstanceKeyOrOldValueThatDerivesFromAnUnmarkedCopyIsAnError", "an instance key contains",
+		},
+		mutant{
 			"a description has no copy of a sensitive value",
 			[]patch{{"terraform/description.go", "m.hideCopies(before, after)", "m.hideCopies(nil, nil)"}},
 			"./terraform", "TestUnmarkedCopyThatThePlanDoesNotWriteIsADigest", "expected an escalation without the address",
