@@ -52,6 +52,21 @@ var mutants = []mutant{
 		"./internal/store/archive/index", "TestForgedManifestHidesNoEntry", "found .* expected",
 	},
 	{
+		"a page counts only ballots with valid signatures",
+		[]patch{{"verify/ballotpage.go", "if isValid {", "if isValid || index >= 0 {"}},
+		"./verify", "TestBallotSignatureIsBoundToValidatorAndEpoch", "VerifyWithPages returned",
+	},
+	{
+		"a page counts only groups that match their attempt IDs",
+		[]patch{{"verify/ballotpage.go", "ids == nil || !group.MatchesIDs(ids)", "ids == nil"}},
+		"./verify", "TestPagesCountNoStatementOnAnotherAttemptAtItsPosition", "no ballot of validator 9",
+	},
+	{
+		"a batch withholds redacted items",
+		[]patch{{"internal/server/api/evidencebatch.go", "servedItems...)", "servedItems[:0]...)"}},
+		"./internal/server/api", "TestRedactedItemAndRationalesAreWithheldInBothTiers", "the batch .* serves",
+	},
+	{
 		"a failed lookup covers no entry",
 		[]patch{{"internal/store/archive/index/lookup.go", "return candidates{}, c.position", "return found, c.position"}},
 		"./internal/store/archive", "TestDamagedIndexChangesNoSearchResult", "found .* expected",
@@ -125,6 +140,21 @@ var mutants = []mutant{
 		"only a verified object gives a fingerprint",
 		[]patch{{"internal/store/archive/repair/verifier.go", "getHeld()", "getPresent()"}},
 		"./internal/store/archive", "TestCollusionVerifiesNoForgedObject", "counts as verified with lying predecessors",
+	},
+	{
+		"a rollback voids the proofs of adopted objects",
+		[]patch{{"internal/store/archive/repair/reconciler.go", "r.AddSkipped(r.getStoredSegments())", "r.markUnchecked(r.getStoredSegments())"}},
+		"./internal/store/archive", "TestRollbackToAForgedObjectVoidsItsVerification", "has the original objects: false",
+	},
+	{
+		"adopted objects stay unverified after a rollback and a restart",
+		[]patch{{"internal/store/archive/repair/reconciler.go", "r.AddSkipped(built)", "r.markUnchecked(built)"}},
+		"./internal/store/archive", "TestRollbackToAForgedObjectVoidsItsVerification", "has the original objects: false",
+	},
+	{
+		"an adopted confirmation of a loss needs more than f members",
+		[]patch{{"internal/store/archive/repair/losses.go", "d.env.Log.ByzantineCount + 1", "1"}},
+		"./internal/store/archive", "TestEarlierConfirmationOfALossNeedsMoreThanFMembers", "reports lost_evidence",
 	},
 	{
 		"a fingerprint covers no redacted bundle",
@@ -213,8 +243,18 @@ var mutants = []mutant{
 	},
 	{
 		"a timeout names the pending payload",
-		[]patch{{"internal/protocol/consensus/pacemaker.go", "c.findPendingPayload()", "nil"}},
+		[]patch{{"internal/protocol/consensus/pacemaker.go", "c.findPendingPayload()", "pendingPayload{}"}},
 		simPackage, "TestAttemptWithReleasedVerdictsSurvivesItsLeader", "has another parent or payload",
+	},
+	{
+		"the safety file has the pending payload",
+		[]patch{{"internal/protocol/consensus/core.go", "c.findPendingDigest()", "nil"}},
+		consensusPackage, "TestIrrevocablePayloadSurvivesLostDisks", "revokes the block",
+	},
+	{
+		"a replica without a safety file may have voted for any payload",
+		[]patch{{"internal/protocol/consensus/irrevocable.go", "c.recovery.file == fileAbsent", "false"}},
+		consensusPackage, "TestIrrevocablePayloadSurvivesLostDisks", "revokes the block",
 	},
 	{
 		"a term's first block has the required payload",
@@ -248,7 +288,7 @@ var mutants = []mutant{
 	},
 	{
 		"quorum size",
-		[]patch{{"signing/committee.go", "c.GetFaultTolerance())/2 + 1", "c.GetFaultTolerance())/2"}},
+		[]patch{{"signing/committee.go", "GetFaultTolerance(validatorCount))/2 + 1", "GetFaultTolerance(validatorCount))/2"}},
 		simPackage, "TestTwinLeadersInSeparatePartitions", "fork|has different receipts",
 	},
 	{

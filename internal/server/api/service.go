@@ -28,6 +28,8 @@ type service struct {
 	barrier *readBarrier
 	scans   *scanScheduler
 	bundles *bundleLimiter
+	// batchQueue limits the unpacking for GetEvidenceBatch to half of the cores.
+	batchQueue *scanQueue
 	// calibrationSlot limits the decoding of calibration cases to one core.
 	calibrationSlot *semaphore.Weighted
 	caseOpener      *judge.CaseOpener
@@ -43,6 +45,7 @@ func newService(config Config, barrier *readBarrier) *service {
 		config: config, barrier: barrier, scans: newScanScheduler(int64(max(runtime.GOMAXPROCS(0), 2))),
 		calibrationSlot: semaphore.NewWeighted(1), caseOpener: judge.NewCaseOpener(config.Log.Parameters.GetMaxBundleBytes()),
 		configurations: newConfigurationCache(), bundles: newBundleLimiter(config.getMemoryBytes()),
+		batchQueue: &scanQueue{slots: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1))), clientSlotCount: 2},
 	}
 }
 
@@ -112,6 +115,9 @@ func awaitDecision(ctx context.Context, backend *Backend, submission *ingress.Su
 			}
 		}
 		backend.Post(func() { cancel() })
+		if errors.Is(ctx.Err(), context.Canceled) { // A client receives this only if Shutdown is the cause.
+			return nil, fmt.Errorf("validator is stopping or changing its epoch; submit the proposal again: %w", ctx.Err())
+		}
 		return nil, ctx.Err()
 	}
 }
