@@ -3,11 +3,13 @@ package terraform
 import (
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 	"strings"
 
 	"github.com/hashicorp/hcl/v2"
 	"github.com/hashicorp/hcl/v2/hclsyntax"
+	"github.com/tidwall/gjson"
 	"github.com/zclconf/go-cty/cty"
 )
 
@@ -192,12 +194,29 @@ func (m *resourceMapper) checkDerivedValues() error {
 		return fmt.Errorf("an argument can derive from %s, an unmarked copy of %s, which is %w; %s, or list the value or its origins in the root output %s",
 			copyAddress, copies[copyAddress], ErrSensitiveValue, savedPlanAdvice, publicOutput)
 	}
-	isCopy := func(r sourceReference) bool { return !r.isMarked && copies[r.getAddress()] != "" }
-	if found, isFound := m.plan.declarations.references.findReference(m.listLoggedReferences(isLogged), isCopy); isFound {
-		return fmt.Errorf("an argument can derive from %s, an unmarked copy of %s, which is %w; enclose the references to the copy in sensitive(), "+
-			"or list the value or its origins in the root output %s", found.getAddress(), copies[found.getAddress()], ErrSensitiveValue, publicOutput)
+	for _, logged := range m.listLoggedReferences(isLogged) {
+		isCopy := func(r sourceReference) bool {
+			return !r.isMarked && copies[r.getAddress()] != "" && !m.isUnchangedDocument(logged.argument, r)
+		}
+		if found, isFound := m.plan.declarations.references.findReference([]sourceReference{logged}, isCopy); isFound {
+			return fmt.Errorf("an argument can derive from %s, an unmarked copy of %s, which is %w; enclose the references to the copy in sensitive(), "+
+				"or list the value or its origins in the root output %s", found.getAddress(), copies[found.getAddress()], ErrSensitiveValue, publicOutput)
+		}
 	}
 	return nil
+}
+
+// isUnchangedDocument reports whether the argument is the very policy that reference reads from an aws_iam_policy_document.
+// The projection then hides its sensitive values, such as an sts:ExternalId, and findSensitiveDocument refuses listed ones.
+func (m *resourceMapper) isUnchangedDocument(argument string, reference sourceReference) bool {
+	policy, _ := m.after[argument].(string)
+	if !policyAttributes[argument] || !strings.Contains(reference.target, "data.aws_iam_policy_document.") {
+		return false
+	}
+	return m.after == nil || slices.ContainsFunc(m.plan.listResourceValues(), func(r stateResource) bool { // An old policy is a digest.
+		document, _ := r.Values["json"].(string)
+		return document != "" && instanceKey().ReplaceAllString(r.Address, "") == reference.target && reflect.DeepEqual(gjson.Parse(document).Value(), gjson.Parse(policy).Value())
+	})
 }
 
 // checkFinalValues returns ErrSensitiveValue if a listed argument of a write was unknown in the plan and can derive from a sensitive value.

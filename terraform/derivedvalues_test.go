@@ -2,6 +2,7 @@ package terraform_test
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -72,6 +73,19 @@ func TestFinalValueThatDerivesFromASensitiveValueIsAnError(t *testing.T) {
 		_, err := application.BeginWrite(newWrite("aws_sns_topic", "", `"region":"r","name":"t"`))
 		if errors.Is(err, terraform.ErrSensitiveValue) != isRefused || err != nil && !isRefused {
 			t.Errorf("error is %v, expected isRefused=%t: %s", err, isRefused, source)
+		}
+	}
+}
+
+func TestPolicyDocumentWithASensitiveExternalIDIsAnErrorOnlyIfTransformed(t *testing.T) {
+	const document = `{"Statement":[{"Action":"sts:AssumeRole","Condition":{"StringEquals":{"sts:ExternalId":"contract"}}}]}`
+	state := fmt.Sprintf(`"prior_state":{"values":{"root_module":{"resources":[{"address":"data.aws_iam_policy_document.b",
+		"mode":"data","type":"aws_iam_policy_document","values":{"json":%q,"external_id":"contract"},"sensitive_values":{"external_id":true}}]}}}`, document)
+	for policy, isRefused := range map[string]bool{document: false, `{"Statement":[{"Resource":"tcartnoc"}]}`: true} {
+		text := formatCopyPlan("aws_iam_role", "create", "", fmt.Sprintf(`"assume_role_policy":%q`, policy), state)
+		changes, err := readSavedPlan(t, text, `resource "aws_iam_role" "a" { assume_role_policy = data.aws_iam_policy_document.b.json }`).ListChanges(nil)
+		if errors.Is(err, terraform.ErrSensitiveValue) != isRefused || !isRefused && (len(changes) != 1 || strings.Contains(changes[0].GetContent(), "contract")) {
+			t.Errorf("%s: the changes are %v with error %v, expected isRefused=%t", policy, changes, err, isRefused)
 		}
 	}
 }
