@@ -26,3 +26,9 @@ No round is added. A reader evaluates the predicate for the other records of an 
 A claim writes one more key for each `/` in its resource. The shipped policies never reach the limit on rewording.
 Under a policy that attests no content, a busy client with 128 refusals in an hour now waits, where release 0.3 allowed half of its proposals to be refused.
 After an upgrade, claims without a result delay dependent changes by up to one execution window.
+
+## Corrections after a test on real processes
+
+- The published `roles/viewer` committed, but it has `apikeys.keys.getKeyString` and `edgecontainer.serviceaccounts.generatekey`. By their names, both return a key, which outlasts the grant; the policy's description forbids that.
+  The first even counted as a data action in any role. Five patterns in `credential_actions` now refuse them, and operators who accept the risk remove that line.
+- A failed backup with the time `2025-01-01` did not supersede a verified one of 2024 that was attested later. A time that is present but unreadable is now never older.

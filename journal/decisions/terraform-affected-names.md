@@ -54,3 +54,9 @@ The first draft let a restriction of `bucket/logs` block a queue named `logs`. A
 | No deletion of a data store and no new public rule is exempt | Chosen. They are what the evidence of the shipped policies depends on. A list that exempted them now sends them to the judges |
 
 For other policies this stays a limit: validators see the same claim from a pipeline that made the change and from one that lies.
+
+## Other spellings, and other dependencies
+
+Of [42 further plans](terraform-sensitive-copies.md#unknown-values-lose-their-marks), five changed a frozen object through a longer name or another case, such as `/hostedzone/ID`. The comparison now ignores case, and also looks for the name inside the value.
+Under a list that exempts everything, four were exempt although shipped evidence depends on them: a role's permissions, a backup object, a vault and a prefix list. They now need a decision.
+That is a table, so the rest is a bug and no limit: the gate could send an exempt change to the judges whenever pending evidence depends on one of its names.

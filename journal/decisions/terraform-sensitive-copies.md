@@ -55,3 +55,18 @@ A value below 4 bytes, a copy that a provider encodes, and a secret that nothing
 | Providers outlived a killed `declog apply` | Nothing ended them | On Linux, they get a signal when their parent dies |
 | Operators approved an ICMP rule of a restricted group | An unmapped change names `terraform/ADDRESS`, which the restriction does not cover | Open |
 | Of two deferred replacements with equal known values, one deletion was blocked | Probably their creations were assigned to each other, because a write has no address | Open |
+
+## Unknown values lose their marks
+
+A third test ran 42 new plans with OpenTofu 1.11.5 against a mock, most of them aimed at weaknesses that the code suggested (model-labelled). Eight leaked, and five valid ones were refused.
+
+| Plans | Cause | Fix |
+|---|---|---|
+| 5 leaks | The unknown result of `try`, `lookup`, an index, a `for` or `terraform_data` has no mark, and neither has a write | A listed argument that was unknown must not lead to a sensitive value |
+| 3 leaks | The keys of modules and of exempt resources, and the old values of a deletion, were not checked | The same check covers them |
+| 1 refusal | A copy in a tag tainted the resource's name | An inert argument reaches no listed attribute |
+| 4 refusals | A user name in a JSON secret equals part of an ARN; `[count.index]` reads a whole resource; twice, one segment of a restricted name matches | Open |
+
+We first meant to list the constructs that drop marks. Of four further ones, three did, so the rule assumes that all do. It stops at provider resources, or a database's password would block each use of its ARN.
+The cost is that one secret member taints a whole local value, and that the refusal comes at the write. Validators are unaffected.
+Of four new plans after these fixes none leaked. One, a trust policy with a sensitive `sts:ExternalId`, was refused without a safe remedy; a document that arrives unchanged is now no copy.
