@@ -6,9 +6,9 @@ Release 0.3 listed 104 open bugs. This is their state in release 0.4. A bug with
 
 | State | Bugs | Meaning |
 |---|---|---|
-| Open | 8 | Still a [known issue](../docs/known-issues.md) |
-| Partly fixed | 15 | The remainder is a known issue |
-| Limit | 19 | No protocol could tell the bad run from a good one. [Promises](../docs/reference/promises.md#limits-that-no-protocol-avoids) has the argument |
+| Open | 11 | Still a [known issue](../docs/known-issues.md) |
+| Partly fixed | 14 | The remainder is a known issue |
+| Limit | 17 | No protocol could tell the bad run from a good one. [Promises](../docs/reference/promises.md#limits-that-no-protocol-avoids) has the argument |
 | Refusal | 22 | It ends with an error that names the cause |
 | Promise changed | 1 | The promise that it broke is replaced by a weaker one |
 | Fixed | 39 | It cannot happen |
@@ -17,7 +17,7 @@ Release 0.3 listed 104 open bugs. This is their state in release 0.4. A bug with
 |---|---|---|---|
 | HA2 | Open | A long clock error still makes every proposal depend on the archive, now for one lookup in the index ([decision](decisions/retry-bound.md)) | Expected failure |
 | HA6, N74, P20 | Open | Archive reads and unequal hot windows were not worked on | Expected failure |
-| P15 | Open | A flood slows low-rate clients 8 to 18 times, where it was 11 to 28 ([decision](decisions/admission.md)) | Expected failure |
+| N84, P15, P17, SB3 | Open | A new admission controller improved them, but throttled clusters with round trips of 80 ms, and was removed ([decision](decisions/admission.md)) | Expected failure |
 | P23 | Open | Not reproduced | None |
 | MB2 | Open | Extending the leader timeout here would break the 10 s in a run that looks the same at first. Nothing shows that the runs stay alike forever | Expected failure |
 | N107 | Open | The change is refused with a clear cause, as before. That is no limit, because another coding could avoid it | `TestFourValidatorsThatTolerateALiarCannotReplaceOne` |
@@ -30,10 +30,8 @@ Release 0.3 listed 104 open bugs. This is their state in release 0.4. A bug with
 | LF1 | Partly fixed | A call that times out is repeated, if the change has an attempt left ([decision](decisions/provider-failures.md)) | `TestOneJudgeTimeoutDoesNotEscalateABacklog` |
 | N82 | Partly fixed | Three failed cases begin the outage. A restart forgets them ([decision](decisions/provider-failures.md)) | `TestJudgeWithOnlyCaseErrorsSinceTheStartFails` |
 | P24 | Partly fixed | A change closes admission only for detached proposals and last attempts. A stored long leader timeout remains ([decision](decisions/epoch-changes.md)) | `TestSlowProposalDoesNotCloseAdmissionDuringAChange`, and an expected failure |
-| P14 | Partly fixed | Six floods changed no leader. The goodput with 1,000 clients is 66% to 81% ([decision](decisions/admission.md)) | `TestRefusedCallsAtMostDoubleTheRequestsAndResumeAfterTheOverload` |
-| P17 | Partly fixed | Admission tells a full link from a constant delay. Links that carry 64/s yield 60 to 67/s instead of 44, but 53/s with `-sim.first 1`, which fails the test ([decision](decisions/admission.md)) | `TestLineageOutageDuringSlowEvidenceKeepsTheGoodput` |
-| N84, SB3 | Partly fixed | A faulty peer holds half as much, and the limits on bundles add up. Unequal budgets were not worked on ([decision](decisions/admission.md)) | `TestUnfinishedFramesOfFaultyPeersLeaveHalfOfTheMemoryBudget`, `TestLargeBundlesStayWithinTheirMemoryAndLeaveSomeToOtherClients` |
-| Y5, CB7 | Limit | A value that derives from an unmarked copy is refused. A secret that nothing marks, a very short one and one that a provider encodes look public ([decision](decisions/terraform-sensitive-copies.md)) | `TestValueThatDerivesFromAnUnmarkedCopyIsAnError` |
+| P14 | Partly fixed | The client's retries share one budget. The cost of handshakes and refusals at validators remains ([decision](decisions/client-retries.md)) | `TestRefusedCallsAtMostDoubleTheRequestsAndResumeAfterTheOverload` |
+| Y5, CB7 | Partly fixed | A value that derives from an unmarked copy is refused. A very short copy, or one that a provider encodes, is not found. That is no limit, because the saved plan's references would show it ([decision](decisions/terraform-sensitive-copies.md)) | `TestValueThatDerivesFromAnUnmarkedCopyIsAnError` |
 | LG5 | Limit | Such a case escalates after two call timeouts, because one may be a lost request ([decision](decisions/provider-failures.md)) | `TestCaseOnWhichAReturningLineageHangsEscalatesAtItsDeadline` |
 | P11 | Limit | A quoted value under a password's key is now refused. An unquoted sentence, or one that reads like a message, passes ([decision](decisions/linear-secret-scan.md)) | `TestQuotedPasswordWithSpacesIsFound`, `TestWordsAreAPasswordOnlyInASecret` |
 | P2 | Limit | Rolled-back machines continue the log. A client with a pin refuses that history ([decision](decisions/safety-file.md)) | `TestOnlyObjectStoresRevealTheRestoreOfAllMachines`, `TestPinRefusesTheSecondHistoryAfterARollbackOfAllFiles` |
@@ -94,14 +92,18 @@ Their IDs begin with `V4-`. Those that this table omits are open, and the [known
 | ID | State | Result | Test |
 |---|---|---|---|
 | V4-1 | Open | A partition of the hot window ends only at a snapshot, and can be deleted four evidence timeouts later ([decision](decisions/admission.md)) | None |
+| V4-22 | Open | The cause is the burst that admission lets in, and not the pulls. One of 48 seeds fails. None did with the controller that was removed ([decision](decisions/admission.md)) | `TestFloodOnFullLinksCausesNoPullStorm` |
 | V4-25 | Open | The scrub proves only a sample of adopted objects again. That is no limit, because a validator could keep their digests ([decision](decisions/shard-adoption.md)) | None |
+| V4-30 | Open | An epoch change drops proposals without `detach`. That is no limit, because the next epoch could take them over ([decision](decisions/epoch-changes.md)) | `TestEpochEndsAtOnceAndCountsTheDroppedProposal` |
 | V4-10 | Partly fixed | An early call keeps its slot until it is counted. Contention inside an agent remains ([decision](decisions/verdict-release.md)) | `TestEndOfAConcealedCallStartsNoOtherCall` |
-| V4-12 | Partly fixed | An inherited commit reads and writes everything. `explain` does not show its withdrawal ([decision](decisions/facts-that-validation-missed.md)) | `TestLaterObjectionOrDependentClaimStopsAnInheritedCommit` |
+| V4-12 | Partly fixed | An inherited commit reads and writes everything. Two of them do not conflict with each other, and `explain` does not show their withdrawal ([decision](decisions/facts-that-validation-missed.md)) | `TestLaterObjectionOrDependentClaimStopsAnInheritedCommit` |
+| V4-16 | Partly fixed | Only the latest record counts, unless it is inside a wrapper ([decision](decisions/facts-that-validation-missed.md)) | `TestOnlyTheLatestRecordSupportsADeletion` |
 | V4-20 | Partly fixed | The validator that receives the action refuses it. The ledger does not ([decision](decisions/rationale-bundles.md)) | `TestValidatorIsRemovedOnlyAfterItHasConvertedItsRationales` |
 | V4-21 | Partly fixed | New evidence without an attestation has a salt. Old entries, and those whose attestations are readable elsewhere, have none ([decision](decisions/rationale-bundles.md)) | `TestGuessedEvidenceWithoutAttestationsDecryptsNoRationale` |
 | V4-23 | Partly fixed | A due widening requests a block. Three of 32 simulated proposals still took over 2 s ([decision](decisions/round-waits.md)) | `TestWideningDoesNotWaitForAnIdleBlock` |
+| V4-24 | Partly fixed | Known AWS changes that outdate evidence are never exempt. The rest is no limit, because the gate could send it to the judges ([decision](decisions/terraform-affected-names.md)) | `TestChangeThatCanOutdateEvidenceIsNeverExempt` |
 | V4-17 | Limit | Reworded changes share 128 failed attempts ([decision](decisions/facts-that-validation-missed.md)) | `TestRewordedChangesShareALimitUnlessTheirContentIsAttested` |
-| V4-24 | Limit | No change that can outdate the shipped policies' evidence is exempt ([decision](decisions/terraform-affected-names.md)) | `TestChangeThatCanOutdateEvidenceIsNeverExempt` |
+| V4-18 | Refusal | `roles/viewer` has permissions that return credentials, so its refusal is correct | `TestRoleThatReturnsACredentialIsRefused` |
 | V4-2 | Fixed | A compressed stream is scanned or refused after any prefix ([decision](decisions/linear-secret-scan.md)) | `TestEncodedStreamAfterAPrefixIsScannedOrRefused` |
 | V4-3 | Fixed | The example agent sends large integers exactly | `TestLargeIntegerParametersAreSentExactly` |
 | V4-4 | Fixed | The gate compares every value of a plan with the restricted names ([decision](decisions/terraform-affected-names.md)) | `TestRestrictionCoversEachResourceThatNamesItsObject` |
@@ -110,9 +112,6 @@ Their IDs begin with `V4-`. Those that this table omits are open, and the [known
 | V4-11 | Fixed | Only reports of a recovery end an outage ([decision](decisions/outage-end.md)) | `TestLostObservationsDoNotEndAnOutage` |
 | V4-13 | Fixed | The status has the exact entries with lost evidence, and names a silent departed validator | `TestLostEntriesOmitThoseBetweenTwoLosses` |
 | V4-15 | Fixed | A backup depends on everything inside its location ([decision](decisions/facts-that-validation-missed.md)) | `TestChangeInsideALocationOutdatesItsSubtree` |
-| V4-16 | Fixed | Only the latest record counts ([decision](decisions/facts-that-validation-missed.md)) | `TestOnlyTheLatestRecordSupportsADeletion` |
-| V4-18 | Fixed | A viewer role may have unlisted permissions ([decision](decisions/facts-that-validation-missed.md)) | `TestViewerRoleMayHaveUnlistedPermissions` |
-| V4-22 | Fixed | The cause was the burst that admission let in, and not the pulls. One of 48 seeds failed before, and none after ([decision](decisions/admission.md)) | `TestFloodOnFullLinksCausesNoPullStorm` |
 
 ## The state at release 0.3
 
