@@ -102,3 +102,44 @@ With 2 of 6 validators cut off for over 15 s (seed 4115), that build served reda
 Neither run of that build violated the rule on revocations, so only an altered record shows that this rule can fail.
 
 The recorder and its checker are in commit 74b5f5f8, under `journal/measurements/_promise-recorder`.
+
+## Second check
+
+Another model repeated the check after irrevocable blocks, the client's single retry loop, shared rationale digests, read barriers and the new rollback. Two or three jobs usually shared 3 vCPUs.
+No run showed a fork, a lost entry, a wrong commit or a wrong grant. The review of the code found that [lost disks could revoke an irrevocable block](../decisions/irrevocable-blocks.md#lost-disks), which is fixed from 3d7ec714 on.
+The same model wrote that fix, and no other has checked it. Clients cannot observe a revocation, so these runs do not test it.
+
+The extended recorder is in commit fc616c6e. It adds bursts, and "muted leader": all others ignore the leader, which may then have to roll back. Reads must now fail from the receipt of a redaction or revocation on, not 5 s later.
+Runs 22 to 32 had the admission controller that 4d172b32 removed, so only run 33 has the final code.
+
+| Run | Commit | Validators | Seed | Scenario | Entries | Calls | Result |
+|---|---|---|---|---|---|---|---|
+| 19 | 91b28b73 | 7 | 5119 | Long faults | 1,588 | 8,447 | Passed |
+| 20 | 91b28b73 | 4 | 5120 | Upgrade, members | 2,293 | 9,946 | Checker errors e, f |
+| 21 | 91b28b73 | 12 | 5121 | Members | 1,403 | 7,666 | Passed |
+| 22 | 3d7ec714 | 4 | 5122 | Bursts of 1,500 | 5,035 | 13,497 | **A reader lagged by over 8 s** |
+| 23 | 3d7ec714 | 7 | 5123 | Members, bursts of 40 | 2,213 | 9,764 | Passed |
+| 24 | 3d7ec714 | 6 | 5124 | `t+1` validators cut off for over 15 s | 1,353 | 8,327 | Passed |
+| 25 | e1d6d0da | 4 | 5122 | Run 22 without a second cluster, to find the cause | 11,419 | 20,628 | Passed |
+| 26 | e1d6d0da | 7 | 5126 | Paused and killed leaders, empty disks | 3,602 | 11,877 | Passed, but no rollback occurred |
+| 27 | f748d92c | 7 | 5127 | Link delay | | | Did not start: the kernel has no netem |
+| 28 | f748d92c | 4 | 5128 | Bursts of 1,500 | 9,186 | 18,822 | Passed |
+| 29 | f748d92c | 4 | 5129 | Muted leaders: 6 rollbacks | 3,638 | 11,963 | Passed |
+| 30 | f748d92c | 7 | 5130 | Upgrade, members | 2,775 | 11,091 | Passed |
+| 31 | 8fe77d90 | 12 | 5131 | Members, bursts of 20 | 1,285 | 6,350 | Checker error g |
+| 32 | 8fe77d90 | 4 | 5132 | Muted leaders, lost disks, bursts of 400: 1 rollback | 3,545 | 9,156 | Passed |
+| 33 | 1ec8f863 | 4 | 5133 | Muted leaders, lost disks, bursts of 400 | 4,574 | 12,379 | Passed |
+
+In run 22, `FollowLog` had 3,371 of about 4,400 entries at the end of the load, all correct. The likely cause is that the recorder itself lacked CPU time, beside run 23 on the same vCPUs.
+Even without a second cluster, its sleep of 100 ms took up to 4.2 s during a burst. In run 28, `declog log --follow` in its own process kept up. That does not prove the cause.
+
+In runs 22 and 28, three sampled rationales were lost with their author's disk, which was erased within about a second of their entries. Nobody had been told that they were durable.
+
+The checker lacked three documented rules. Each record passed once they were added.
+
+- e. After an upgrade, earlier authorizations and their claims without results cause [denials](../../docs/operations/upgrading.md#earlier-authorizations).
+- f. A redaction is refused until all validators have reported the conversion of their rationales. The checker requires that it was not yet applied, and that the refusal ends.
+- g. One confirmed citation makes a rejection valid.
+
+`declog chaos` held all 17 rules with 12 validators at 20/s: seed 770413 at 3d7ec714 for 60 s, and seed 881207 at 8fe77d90 for 45 s.
+The simulator passed 400 seeds from 731000 at 91b28b73, 500 from 732000 at 3d7ec714 and 500 from 733000 at 8fe77d90, and a quarter as many with panels.
