@@ -141,5 +141,7 @@ The checker lacked three documented rules. Each record passed once they were add
 - f. A redaction is refused until all validators have reported the conversion of their rationales. The checker requires that it was not yet applied, and that the refusal ends.
 - g. One confirmed citation makes a rejection valid.
 
+The changed checker detected the first 18 alterations of the record of run 23. The script then stopped, because that record has no denial of the kind that the next one alters.
+
 `declog chaos` held all 17 rules with 12 validators at 20/s: seed 770413 at 3d7ec714 for 60 s, and seed 881207 at 8fe77d90 for 45 s.
 The simulator passed 400 seeds from 731000 at 91b28b73, 500 from 732000 at 3d7ec714 and 500 from 733000 at 8fe77d90, and a quarter as many with panels.
