@@ -255,11 +255,13 @@ func TestHintedLiarsDelayTheHedgeOnlyOnce(t *testing.T) {
 		lookupCount.Add(1)
 		return &pb.GetDecisionResponse{State: pb.ProposalState_PROPOSAL_STATE_STORED}, nil
 	}
-	c, _ := startCluster(t, newMockLog(), answerHonestly, answerHonestly, answerHonestly, claimStored, claimStored, claimStored)
-	c.pool.current.Load().steering.hint.ingresses = c.pool.listEndpoints()[3:]
-	if requireDecision(t, c, "a"); lookupCount.Load() != 1 {
-		t.Errorf("the liars answered %d lookups, expected 1", lookupCount.Load())
-	}
+	synctest.Test(t, func(t *testing.T) { // In real time, a slow honest answer causes a further hedge.
+		c, _ := newInProcessCluster(newMockLog(), answerHonestly, answerHonestly, answerHonestly, claimStored, claimStored, claimStored)
+		c.pool.current.Load().steering.hint.ingresses = c.pool.listEndpoints()[3:]
+		if requireDecision(t, c, "a"); lookupCount.Load() != 1 {
+			t.Errorf("the liars answered %d lookups, expected 1", lookupCount.Load())
+		}
+	})
 }
 
 func TestWaitingDomainDelaysNoOtherSubmission(t *testing.T) {
