@@ -358,7 +358,7 @@ var mutants = []mutant{
 	},
 	{
 		"each read of evidence passes a read barrier",
-		[]patch{{"internal/server/api/currentreads.go", "lease > 0 && backend.Replica.HasReadLease(lease)", "backend.Replica.HasReadLease(time.Minute)"}},
+		[]patch{{"internal/server/api/currentreads.go", "lease > 0 && backend.Replica.HasReadLease(lease)", "backend.Replica.HasReadLease(max(lease, time.Minute))"}},
 		"./internal/server/api", "TestValidatorThatIsCutOffServesNoRevokedClient", "expected unavailable",
 	},
 	{
