@@ -34,8 +34,6 @@ linters:
             - { pkg: "net/http", desc: protocol does no I/O }
             - { pkg: "syscall", desc: protocol does no I/O }
         net:
-          list-mode: lax
-          allow: [github.com/pilgrim-cloud/declog/internal/server/runloop] # The interfaces of the scheduler and the network.
           files: ["**/internal/net/**", "!$test"]
           deny:
             - { pkg: "github.com/pilgrim-cloud/declog/internal/server", desc: net is below this layer }
@@ -44,8 +42,6 @@ linters:
             - { pkg: "github.com/pilgrim-cloud/declog/internal/lab", desc: net is below this layer }
             - { pkg: "github.com/pilgrim-cloud/declog/internal/cli", desc: net is below this layer }
         store:
-          list-mode: lax
-          allow: [github.com/pilgrim-cloud/declog/internal/server/runloop] # The interfaces of the scheduler and the network.
           files: ["**/internal/store/**", "!$test"]
           deny:
             - { pkg: "github.com/pilgrim-cloud/declog/internal/server", desc: store is below this layer }

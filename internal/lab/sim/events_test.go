@@ -4,7 +4,7 @@ import (
 	"container/heap"
 	"time"
 
-	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	"github.com/pilgrim-cloud/declog/internal/runloop"
 )
 
 type event struct {

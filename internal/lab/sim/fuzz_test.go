@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/lab/adversary"
-	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	"github.com/pilgrim-cloud/declog/internal/runloop"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 

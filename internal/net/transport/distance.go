@@ -3,7 +3,7 @@ package transport
 import (
 	"time"
 
-	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	"github.com/pilgrim-cloud/declog/internal/runloop"
 )
 
 // GetRoundTrip returns the network's round-trip time to peer, or 0 if it is unknown. It is safe for concurrent use.

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/net/identity"
-	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 

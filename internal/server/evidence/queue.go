@@ -3,7 +3,7 @@ package evidence
 import (
 	"slices"
 
-	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	"github.com/pilgrim-cloud/declog/internal/runloop"
 )
 
 // job is work for a pool.

@@ -1,6 +1,6 @@
 package evidence
 
-import "github.com/pilgrim-cloud/declog/internal/server/runloop"
+import "github.com/pilgrim-cloud/declog/internal/runloop"
 
 // signatureBatch gathers the verifications of all senders that lack only their signatures. A message rarely has enough
 // for an efficient batch, and no statement on an attempt can be sent before a block proposes it.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/protocol/consensus"
-	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/internal/server/trace"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"

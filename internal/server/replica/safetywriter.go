@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/internal/server/environment"
-	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	"github.com/pilgrim-cloud/declog/internal/server/trace"
 )
 

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/internal/server/environment"
-	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 )
 
 // jobQueueScheduler collects jobs, and runs none.

@@ -3,7 +3,7 @@ package replica
 import (
 	"time"
 
-	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 

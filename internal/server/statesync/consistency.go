@@ -9,7 +9,7 @@ import (
 	"github.com/transparency-dev/merkle/rfc6962"
 
 	"github.com/pilgrim-cloud/declog/internal/protocol/consensus"
-	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/read"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"

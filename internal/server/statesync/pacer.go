@@ -2,7 +2,7 @@ package statesync
 
 import (
 	"github.com/pilgrim-cloud/declog/internal/net/readquota"
-	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/net/readquota"
-	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	"github.com/pilgrim-cloud/declog/internal/runloop"
 )
 
 func TestReadsArePacedPerPeer(t *testing.T) {
