@@ -7,8 +7,11 @@ import (
 	"fmt"
 	"iter"
 	"regexp"
+	"slices"
+	"strings"
 	"time"
 
+	"github.com/go-json-experiment/json/jsontext"
 	"github.com/tidwall/gjson"
 )
 
@@ -38,13 +41,18 @@ func (c *Case) checkLatest(key citationKey, cited gjson.Result) error {
 			} else if recordTime.IsZero() && record.Get(obligation.GetLatestBy()).Exists() || citedTime.IsZero() && cited.Get(obligation.GetLatestBy()).Exists() {
 				order = 0 // A time in another format can contradict the order of the attestations.
 			}
-			if order < 0 {
+			isWrapper := wrapsMember(record, obligation.GetLatestBy())
+			if order < 0 && !isWrapper {
 				continue
 			}
 			if triedCount++; triedCount > maxTriedRecords {
 				return fmt.Errorf("over %d records of kind %q are not older than it; submit only the relevant ones", maxTriedRecords, item.GetKind())
 			}
-			if c.evaluatePredicate(c.Policy, key, record) != nil && c.mayHaveSubject(key, record) {
+			switch {
+			case c.evaluatePredicate(c.Policy, key, record) == nil:
+			case isWrapper || slices.ContainsFunc(c.Policy.loadSubjectPolicy().subjectMembers[key.obligation-1], func(member string) bool { return wrapsMember(record, member) }):
+				return fmt.Errorf("%w in item %q that wraps other records, which may be newer; attest them as an array or as JSON Lines: %.200s", errSuperseded, item.GetName(), record.Raw)
+			case c.mayHaveSubject(key, record):
 				return fmt.Errorf("%w in item %q that is not older and does not meet the obligation: %.200s", errSuperseded, item.GetName(), cmp.Or(record.Raw, record.Str))
 			}
 		}
@@ -52,9 +60,35 @@ func (c *Case) checkLatest(key citationKey, cited gjson.Result) error {
 	return nil
 }
 
-// mayHaveSubject is false only for an object within the limits that names another subject than the change, or none.
+// mayHaveSubject is false only for an object within the limits that is empty or names another subject than the change.
 func (c *Case) mayHaveSubject(key citationKey, record gjson.Result) bool {
-	return !record.IsObject() || checkValueLimits(record.Raw, MaxAttestedValueBytes) != nil || c.evaluatePredicate(c.Policy.loadSubjectPolicy(), key, record) == nil
+	return !record.IsObject() || strings.Contains(record.Raw, ":") && !errors.Is(c.evaluatePredicate(c.Policy.loadSubjectPolicy(), key, record), errPredicateFalse)
+}
+
+// wrapsMember reports whether an object inside record has the member. It skips "content", which repeats a proposer's text.
+func wrapsMember(record gjson.Result, member string) bool {
+	if record.Type != gjson.JSON || !strings.Contains(record.Raw[1:], "{") {
+		return false
+	}
+	isFound := false
+	record.ForEach(func(name, value gjson.Result) bool {
+		isFound = name.Str != "content" && value.Type == gjson.JSON && containsMember(value.Raw, member)
+		return !isFound
+	})
+	return isFound
+}
+
+// containsMember scans the JSON text once, whatever its depth.
+func containsMember(text, member string) bool {
+	for decoder := jsontext.NewDecoder(strings.NewReader(text)); ; {
+		token, err := decoder.ReadToken()
+		if err != nil {
+			return false
+		}
+		if parent, tokenCount := decoder.StackIndex(decoder.StackDepth()); parent == '{' && tokenCount%2 == 1 && token.String() == member {
+			return true
+		}
+	}
 }
 
 // parseRecordTime returns the zero time unless the member is an RFC 3339 timestamp.

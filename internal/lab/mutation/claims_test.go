@@ -43,8 +43,12 @@ func init() {
 		buildClaimMutant("reworded changes share a limit", "proposal.go", "l.countVariantDraw(p)", "",
 			"TestRewordedChangesShareALimitUnlessTheirContentIsAttested", "OUTCOME_COMMITTED"),
 		mutant{
-			"a newer record supersedes the cited one", []patch{{"justification/latest.go", "if order < 0 {", "if order < 2 {"}},
+			"a newer record supersedes the cited one", []patch{{"justification/latest.go", "if order < 0 &&", "if order < 2 &&"}},
 			"./judge", "TestRejectionCitesEveryObligationThatAttestedRecordsContradict", "older backup is endorsed",
+		},
+		mutant{
+			"a wrapped record supersedes the cited one", []patch{{"justification/latest.go", "record.Type != gjson.JSON ||", "record.Type == gjson.JSON ||"}},
+			"./internal/operator/domains", "TestWrappedRecordSupersedesAVerifiedBackup", `expected "backup_verified"`,
 		},
 		mutant{
 			"a rejection cites every denial", []patch{{"justification/subject.go", "citations = append(citations, objection)", ""}},
