@@ -36,3 +36,10 @@ Of 3,937 random runs from seed 700,000, two failed, both for the checker's error
 
 `TestOnsetOfAFloodKeepsTheGoodputOfVerySlowCPUs` decides 33 to 34 proposals per second in 10 seeds, and needs 32.4.
 In the flood on full links, one seed in 24 reaches 84 of the required 90 per second: pulls compete with new pushes for the rest of the run.
+
+## Two surviving mutants
+
+| Mutant | Why it survived | Now |
+|---|---|---|
+| One vote per view | Irrevocable blocks added a third guard, which stores one block per view. The mutant removed only two | It removes all three, and a scripted replica detects it |
+| Views skipped after a restart | The safety file has each voted view. The rule matters only between a leader's broadcast and its sync, which the test hit by chance | A new test takes both disks at the moment of the broadcast, and withholds complaints until the leader has recovered |

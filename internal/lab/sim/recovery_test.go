@@ -1,8 +1,11 @@
 package sim
 
 import (
+	"sync"
 	"testing"
 	"time"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 // startSteadyLoad submits a valid change per interval until the returned function or heal is called.
@@ -113,6 +116,36 @@ func TestRestoredLeaderDoesNotProposeTwice(t *testing.T) {
 			unblock()
 			s.checkCommitResumes()
 		}
+	})
+}
+
+// A leader broadcasts a proposal before its own sync. After a power loss in between, neither disk has a record of that view.
+func TestLeaderThatLostPowerAtItsProposalDoesNotProposeTwice(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 4})
+		s.startSteadyLoad(50 * time.Millisecond)
+		term := s.getTerm()
+		leader := s.getLeader(term)
+		firstProcess := leader.process
+		restart := sync.OnceFunc(func() {
+			data, safetyFile := leader.disk.cloneDurableState(), leader.safetyDisk.cloneDurableState()
+			s.runAfter(0, func() {
+				leader.replaceDisk(data)
+				leader.replaceSafetyDisk(safetyFile)
+				leader.start()
+			})
+		})
+		s.network.dropsMessage = func(message *pb.PeerMessage) bool {
+			if message.GetConsensus().GetProposal() != nil {
+				restart()
+			}
+			return message.GetConsensus().GetComplaint() != nil // The term outlasts the leader's recovery.
+		}
+		s.runFor(3 * time.Second)
+		if status := leader.process.replica.GetConsensusStatus(); leader.process == firstProcess || !status.IsRecovered || status.Term != term {
+			s.failf("%v has the status %+v, expected a restart and a recovery in term %d", leader, status, term)
+		}
+		s.network.dropsMessage = nil
 	})
 }
 
