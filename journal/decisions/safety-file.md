@@ -87,3 +87,18 @@ Restarts of 0.3 itself, alternating with the last three, took 11.1, 13.4 and 10.
 - A validator with a corrupt file waits while `t` others are stopped, as a reinstalled one always did. Before, it waited only if `f` = `t`.
 - A validator with a lost data directory signs no timeout until it has fetched the blocks of its file's certificate.
 - A start rewrites the file, so it needs free space in the watermark directory.
+
+## A fork without blocks to compare
+
+The fix of MD4 compared block IDs, so a holder that had deleted its old blocks reported nothing. We had assumed that the others then exit at its snapshot.
+That needs a consistency proof from old hashes. A long log has those only in the archive, which the rollback has destroyed.
+
+| Option | Why not |
+|---|---|
+| The holder compares the others' checkpoint with its log (reasoned) | Needs the same hashes |
+| The others tell the holder before they exit (reasoned) | Without the proof they never exit |
+| **Count the recovered validators that deny a vote in the highest certified view** | Chosen. A quorum has voted in it, so `N - quorum + f + 1` denials include an honest signer that has recovered without its vote |
+
+A validator that lacks blocks broadcasts about 10 bytes per leader timeout. The change adds 35 lines and no wait.
+Validators that have not recovered do not count, because they may be restored ones that are about to catch up with the first history.
+If the holder has also changed the epoch, the others restart in that epoch and no longer know their votes. Without the hashes they then sign nothing, and log that a second history is one of two possible causes.

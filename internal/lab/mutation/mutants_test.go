@@ -33,8 +33,9 @@ var mutants = []mutant{
 		"one vote per view", []patch{
 			{"internal/protocol/consensus/voter.go", "case !proposedView.isAfter(c.voter.proposedView):", "case c.voter.proposedView.isAfter(proposedView):"},
 			{"internal/protocol/consensus/voter.go", "isAfter(maxView(c.voter.votedView, c.highest.getView()))", "isAfter(c.highest.getView())"},
+			{"internal/protocol/consensus/voter.go", "&& node.id != proposal.id", "&& false"},
 		},
-		simPackage, "TestTwinLeadersOnOneNetwork", "signed two blocks",
+		"./internal/protocol/consensus", "TestOneVotePerView", "is true, expected false",
 	},
 	{
 		"the tail of an index table matches its manifest",
@@ -299,7 +300,12 @@ var mutants = []mutant{
 	{
 		"views skipped after a restart",
 		[]patch{{"internal/protocol/consensus/recovery.go", "votedView, skipped)", "votedView, view{round: min(skipped.round, 2)})"}},
-		simPackage, "TestRestoredLeaderDoesNotProposeTwice", "signed two blocks",
+		simPackage, "TestLeaderThatLostPowerAtItsProposalDoesNotProposeTwice", "signed two blocks",
+	},
+	{
+		"denied votes reveal a second history",
+		[]patch{{"internal/protocol/consensus/fetcher.go", "c.reportMissedView()", ""}},
+		simPackage, "TestHolderWithoutItsOldBlocksReportsTheFork", "second history",
 	},
 	{
 		"safety file before a vote",

@@ -58,6 +58,7 @@ type Core struct {
 	payloadFetch payloadFetch
 	peers        peerTable
 	latency      latencyMonitor
+	missedViews  missedViewReports
 }
 
 // New returns a replica whose last executed block is base. Call Restore, if there is stored state, and then Tick.
@@ -134,6 +135,8 @@ func (c *Core) HandleMessage(now time.Duration, peer int, message *pb.ConsensusM
 		c.handlePayloadRequest(peer, body.PayloadRequest)
 	case *pb.ConsensusMessage_PayloadResponse:
 		c.handlePayloadResponse(body.PayloadResponse)
+	case *pb.ConsensusMessage_MissedView:
+		c.handleMissedView(peer, getView(body.MissedView))
 	case *pb.ConsensusMessage_LatencyProbe:
 		c.handleLatencyProbe(peer, body.LatencyProbe)
 	case *pb.ConsensusMessage_LatencyAnswer:

@@ -75,6 +75,7 @@ func (c *Core) advanceFetch() {
 		f.queue, f.nextHeight, f.unsuccessfulCount, f.isAwaitingResponse = nil, 0, 0, false
 		return
 	}
+	c.reportMissedView()
 	c.requestSnapshot()
 	if len(c.peers.order) > 0 && !c.executor.isExecuting() && !c.isFetchQueueFull() && c.checkDeadline(f.requestAt) {
 		c.requestBlocks()

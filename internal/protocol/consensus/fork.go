@@ -3,8 +3,10 @@ package consensus
 import (
 	"bytes"
 	"fmt"
+	"time"
 
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
 // This file detects a second history, which takes more faults than the committee tolerates.
@@ -13,6 +15,9 @@ import (
 //	After the root's                      Halts, because a snapshot of that chain would otherwise replace its history
 //	Not after the root's                  Reports it in CheckFork until its own chain advances. A liar that has kept
 //	                                      certificates of a dropped chain could otherwise halt a working log
+//
+// The holder of the later views may have deleted the blocks and hashes with which to compare. A count needs neither: a quorum
+// has voted in each certified view, so at most N - quorum recovered validators and f liars can deny a vote in it.
 
 // finalizesParent reports whether a certificate of header finalizes its parent.
 func finalizesParent(header *pb.BlockHeader) bool { return header.GetRound() > 1 }
@@ -26,7 +31,7 @@ func (c *Core) haltIfForked(header *pb.BlockHeader) bool {
 	}
 	if !getView(header).isAfter(root.getView()) {
 		if parentHeight == root.getHeight() {
-			c.recordFork(parentHeight)
+			c.recordFork(newForkError(parentHeight))
 		}
 		return false
 	}
@@ -41,9 +46,9 @@ func newForkError(height uint64) error {
 	return fmt.Errorf("%w without this validator's finalized block %d", ErrForked, height)
 }
 
-func (c *Core) recordFork(height uint64) {
+func (c *Core) recordFork(cause error) {
 	if c.forkError == nil {
-		c.forkError, c.forkProvedAt = newForkError(height), c.now
+		c.forkError, c.forkProvedAt = cause, c.now
 		c.config.Logger.Error("a peer has another history", "error", c.forkError)
 	}
 }
@@ -76,6 +81,36 @@ func (c *Core) compareRootProof(request *pb.BlockRequest, finalized []*pb.Block)
 	header := request.GetRootProof().GetHeader()
 	isConflicting := finalizesParent(header) && header.GetHeight()-1 == ownHeight && !bytes.Equal(header.GetParentId(), ownID)
 	if isConflicting && c.forkError == nil && c.committee.VerifyCertificate(request.GetRootProof()) == nil {
-		c.recordFork(ownHeight)
+		c.recordFork(newForkError(ownHeight))
+	}
+}
+
+// missedViewReports holds the validators that have voted neither in the certified view nor later.
+type missedViewReports struct {
+	view      view
+	reporters validatorset.Set
+	reportAt  time.Duration
+}
+
+// reportMissedView precedes the download of a snapshot, whose comparison with the replica's log can end the process.
+func (c *Core) reportMissedView() {
+	missed, isStalled := c.highest.getView(), !c.isCaughtUp() || c.fetcher.unsuccessfulCount >= snapshotRequestCount
+	if isStalled && c.recovery.isComplete && missed.isAfter(c.voter.votedView) && c.checkPeriod(&c.missedViews.reportAt, c.timers.leader) {
+		c.emitEffect(Broadcast{&pb.ConsensusMessage{Body: &pb.ConsensusMessage_MissedView{MissedView: missed.encode()}}})
+		c.handleMissedView(c.config.Self, missed)
+	}
+}
+
+// handleMissedView records a fork once so many validators deny a vote in the highest certified view that a signer has recovered without it.
+func (c *Core) handleMissedView(reporter int, missed view) {
+	reports := &c.missedViews
+	if missed != c.highest.getView() {
+		return
+	}
+	if reports.view != missed {
+		reports.view, reports.reporters = missed, validatorset.Set{}
+	}
+	if reports.reporters.Add(reporter); reports.reporters.Count() >= c.getBlockingCount() {
+		c.recordFork(fmt.Errorf("%w: %d validators have continued the log without the certified block %d", ErrForked, reports.reporters.Count(), c.highest.getHeight()))
 	}
 }

@@ -29,3 +29,19 @@ func TestReplicaHaltsOnlyAtACertificateThatConflictsWithAFinalizedBlock(t *testi
 		}
 	}
 }
+
+// Of four validators, one can have missed a certified view. The committee has no liars.
+func TestOnlyDeniedVotesOfASignerProveAFork(t *testing.T) {
+	r, _ := newVotingReplica(t, 6)
+	certified := r.core.highest.getView()
+	for _, step := range []struct {
+		peer     int
+		missed   view
+		isForked bool
+	}{{1, certified, false}, {1, certified, false}, {2, certified.getSuccessor(1), false}, {2, view{term: 1, round: 1}, false}, {2, certified, true}} {
+		r.deliver(step.peer, &pb.ConsensusMessage{Body: &pb.ConsensusMessage_MissedView{MissedView: step.missed.encode()}})
+		if isForked := r.core.forkError != nil; isForked != step.isForked {
+			t.Fatalf("after validator %d missed view %v, forkError is %v", step.peer, step.missed, r.core.forkError)
+		}
+	}
+}

@@ -91,7 +91,7 @@ func (s *Snapshots) requireConsistency(own *pb.Checkpoint, download *snapshotDow
 				return
 			}
 			if download.failureCount++; download.failureCount%proofWarningInterval == 0 {
-				s.config.Logger.Warn("no peer has proved that the snapshot extends this validator's log; their object stores may be unreadable", "log_size", size)
+				s.config.Logger.Warn("no peer has proved that the snapshot extends this validator's log; their object stores are unreadable, or were rolled back and the log has a second history", "log_size", size)
 			}
 			s.installIfConsistent(download)
 		})

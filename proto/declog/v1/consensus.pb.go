@@ -40,6 +40,7 @@ type ConsensusMessage struct {
 	//	*ConsensusMessage_LatencyAnswer
 	//	*ConsensusMessage_PayloadRequest
 	//	*ConsensusMessage_PayloadResponse
+	//	*ConsensusMessage_MissedView
 	Body          isConsensusMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -199,6 +200,15 @@ func (x *ConsensusMessage) GetPayloadResponse() []byte {
 	return nil
 }
 
+func (x *ConsensusMessage) GetMissedView() *ConsensusView {
+	if x != nil {
+		if x, ok := x.Body.(*ConsensusMessage_MissedView); ok {
+			return x.MissedView
+		}
+	}
+	return nil
+}
+
 type isConsensusMessage_Body interface {
 	isConsensusMessage_Body()
 }
@@ -256,6 +266,11 @@ type ConsensusMessage_PayloadResponse struct {
 	PayloadResponse []byte `protobuf:"bytes,13,opt,name=payload_response,json=payloadResponse,proto3,oneof"`
 }
 
+type ConsensusMessage_MissedView struct {
+	// The sender's highest certified view, whose blocks it lacks. It has voted neither in that view nor in a later one.
+	MissedView *ConsensusView `protobuf:"bytes,14,opt,name=missed_view,json=missedView,proto3,oneof"`
+}
+
 func (*ConsensusMessage_Proposal) isConsensusMessage_Body() {}
 
 func (*ConsensusMessage_Vote) isConsensusMessage_Body() {}
@@ -281,6 +296,8 @@ func (*ConsensusMessage_LatencyAnswer) isConsensusMessage_Body() {}
 func (*ConsensusMessage_PayloadRequest) isConsensusMessage_Body() {}
 
 func (*ConsensusMessage_PayloadResponse) isConsensusMessage_Body() {}
+
+func (*ConsensusMessage_MissedView) isConsensusMessage_Body() {}
 
 // LatencyProbe measures a round trip while the leader timeout is extended.
 type LatencyProbe struct {
@@ -1325,7 +1342,7 @@ var File_declog_v1_consensus_proto protoreflect.FileDescriptor
 
 const file_declog_v1_consensus_proto_rawDesc = "" +
 	"\n" +
-	"\x19declog/v1/consensus.proto\x12\tdeclog.v1\x1a\x13declog/v1/log.proto\"\xfb\x05\n" +
+	"\x19declog/v1/consensus.proto\x12\tdeclog.v1\x1a\x13declog/v1/log.proto\"\xb8\x06\n" +
 	"\x10ConsensusMessage\x126\n" +
 	"\bproposal\x18\x01 \x01(\v2\x18.declog.v1.BlockProposalH\x00R\bproposal\x12*\n" +
 	"\x04vote\x18\x02 \x01(\v2\x14.declog.v1.BlockVoteH\x00R\x04vote\x124\n" +
@@ -1340,7 +1357,9 @@ const file_declog_v1_consensus_proto_rawDesc = "" +
 	" \x01(\v2\x17.declog.v1.LatencyProbeH\x00R\flatencyProbe\x12@\n" +
 	"\x0elatency_answer\x18\v \x01(\v2\x17.declog.v1.LatencyProbeH\x00R\rlatencyAnswer\x12)\n" +
 	"\x0fpayload_request\x18\f \x01(\fH\x00R\x0epayloadRequest\x12+\n" +
-	"\x10payload_response\x18\r \x01(\fH\x00R\x0fpayloadResponseB\x06\n" +
+	"\x10payload_response\x18\r \x01(\fH\x00R\x0fpayloadResponse\x12;\n" +
+	"\vmissed_view\x18\x0e \x01(\v2\x18.declog.v1.ConsensusViewH\x00R\n" +
+	"missedViewB\x06\n" +
 	"\x04body\"V\n" +
 	"\fLatencyProbe\x12\x1c\n" +
 	"\n" +
@@ -1470,28 +1489,29 @@ var file_declog_v1_consensus_proto_depIdxs = []int32{
 	14, // 8: declog.v1.ConsensusMessage.block_response:type_name -> declog.v1.BlockResponse
 	1,  // 9: declog.v1.ConsensusMessage.latency_probe:type_name -> declog.v1.LatencyProbe
 	1,  // 10: declog.v1.ConsensusMessage.latency_answer:type_name -> declog.v1.LatencyProbe
-	17, // 11: declog.v1.BlockProposal.block:type_name -> declog.v1.Block
-	8,  // 12: declog.v1.BlockProposal.timeout_certificate:type_name -> declog.v1.TimeoutCertificate
-	18, // 13: declog.v1.BlockProposal.further_parent_votes:type_name -> declog.v1.QuorumCertificate
-	6,  // 14: declog.v1.Timeout.complaint_certificate:type_name -> declog.v1.ComplaintCertificate
-	18, // 15: declog.v1.Timeout.highest_certificate:type_name -> declog.v1.QuorumCertificate
-	2,  // 16: declog.v1.TimeoutCertificate.certified_views:type_name -> declog.v1.ConsensusView
-	18, // 17: declog.v1.CertificateSet.highest_certificate:type_name -> declog.v1.QuorumCertificate
-	8,  // 18: declog.v1.CertificateSet.timeout_certificate:type_name -> declog.v1.TimeoutCertificate
-	6,  // 19: declog.v1.CertificateSet.complaint_certificate:type_name -> declog.v1.ComplaintCertificate
-	2,  // 20: declog.v1.ProgressReport.certified_view:type_name -> declog.v1.ConsensusView
-	9,  // 21: declog.v1.CertificateUpdate.certificates:type_name -> declog.v1.CertificateSet
-	18, // 22: declog.v1.BlockRequest.root_proof:type_name -> declog.v1.QuorumCertificate
-	17, // 23: declog.v1.BlockResponse.blocks:type_name -> declog.v1.Block
-	18, // 24: declog.v1.BlockResponse.certificate:type_name -> declog.v1.QuorumCertificate
-	16, // 25: declog.v1.SafetyRecord.state:type_name -> declog.v1.SafetyState
-	9,  // 26: declog.v1.SafetyState.certificates:type_name -> declog.v1.CertificateSet
-	2,  // 27: declog.v1.SafetyState.voted_view:type_name -> declog.v1.ConsensusView
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	2,  // 11: declog.v1.ConsensusMessage.missed_view:type_name -> declog.v1.ConsensusView
+	17, // 12: declog.v1.BlockProposal.block:type_name -> declog.v1.Block
+	8,  // 13: declog.v1.BlockProposal.timeout_certificate:type_name -> declog.v1.TimeoutCertificate
+	18, // 14: declog.v1.BlockProposal.further_parent_votes:type_name -> declog.v1.QuorumCertificate
+	6,  // 15: declog.v1.Timeout.complaint_certificate:type_name -> declog.v1.ComplaintCertificate
+	18, // 16: declog.v1.Timeout.highest_certificate:type_name -> declog.v1.QuorumCertificate
+	2,  // 17: declog.v1.TimeoutCertificate.certified_views:type_name -> declog.v1.ConsensusView
+	18, // 18: declog.v1.CertificateSet.highest_certificate:type_name -> declog.v1.QuorumCertificate
+	8,  // 19: declog.v1.CertificateSet.timeout_certificate:type_name -> declog.v1.TimeoutCertificate
+	6,  // 20: declog.v1.CertificateSet.complaint_certificate:type_name -> declog.v1.ComplaintCertificate
+	2,  // 21: declog.v1.ProgressReport.certified_view:type_name -> declog.v1.ConsensusView
+	9,  // 22: declog.v1.CertificateUpdate.certificates:type_name -> declog.v1.CertificateSet
+	18, // 23: declog.v1.BlockRequest.root_proof:type_name -> declog.v1.QuorumCertificate
+	17, // 24: declog.v1.BlockResponse.blocks:type_name -> declog.v1.Block
+	18, // 25: declog.v1.BlockResponse.certificate:type_name -> declog.v1.QuorumCertificate
+	16, // 26: declog.v1.SafetyRecord.state:type_name -> declog.v1.SafetyState
+	9,  // 27: declog.v1.SafetyState.certificates:type_name -> declog.v1.CertificateSet
+	2,  // 28: declog.v1.SafetyState.voted_view:type_name -> declog.v1.ConsensusView
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_consensus_proto_init() }
@@ -1514,6 +1534,7 @@ func file_declog_v1_consensus_proto_init() {
 		(*ConsensusMessage_LatencyAnswer)(nil),
 		(*ConsensusMessage_PayloadRequest)(nil),
 		(*ConsensusMessage_PayloadResponse)(nil),
+		(*ConsensusMessage_MissedView)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
