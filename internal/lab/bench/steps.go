@@ -10,7 +10,9 @@ type StepLatency struct {
 	Name   string  `json:"name"`
 	Count  uint64  `json:"count"`
 	MeanMs float64 `json:"mean_ms"`
-	// P99Ms is the bound of a bucket, so it is up to 19% too high.
+	// Each percentile is the bound of a bucket, so it is up to 19% too high.
+	P50Ms float64 `json:"p50_ms"`
+	P90Ms float64 `json:"p90_ms"`
 	P99Ms float64 `json:"p99_ms"`
 }
 
@@ -45,13 +47,19 @@ func summarizeSteps(histograms []*pb.StepHistogram) (steps []StepLatency) {
 		for _, count := range histogram.GetBucketCounts() {
 			step.Count += count
 		}
-		for bucket, coveredCount := 0, uint64(0); coveredCount < step.Count-step.Count/100; bucket++ {
-			coveredCount, step.P99Ms = coveredCount+histogram.GetBucketCounts()[bucket], convertToMs(trace.GetBucketBound(bucket))
-		}
+		step.P50Ms, step.P90Ms, step.P99Ms = findBoundMs(histogram, step.Count-step.Count/2), findBoundMs(histogram, step.Count-step.Count/10), findBoundMs(histogram, step.Count-step.Count/100)
 		if step.Count > 0 {
 			step.MeanMs = 1000 * histogram.GetTotalSeconds() / float64(step.Count)
 			steps = append(steps, step)
 		}
 	}
 	return steps
+}
+
+// findBoundMs returns the bound of the bucket that has the duration with the 1-based rank.
+func findBoundMs(histogram *pb.StepHistogram, rank uint64) (boundMs float64) {
+	for bucket, coveredCount := 0, uint64(0); coveredCount < rank; bucket++ {
+		coveredCount, boundMs = coveredCount+histogram.GetBucketCounts()[bucket], convertToMs(trace.GetBucketBound(bucket))
+	}
+	return boundMs
 }

@@ -72,7 +72,7 @@ func (r *Replica) applyEffects() (hasExecuted bool) {
 		case consensus.Persist:
 			r.persistState(effect)
 		case consensus.BuildPayload:
-			r.rounds.recordProposal(r.core.Propose(r.mempool.BuildPayload(effect.Round)))
+			r.rounds.recordProposal(r.environment.GetElapsed(), r.core.Propose(r.mempool.BuildPayload(effect.Round)))
 		case consensus.Execute:
 			if r.GetView() != nil {
 				r.publishView() // Clients need not wait for the execution of the next block.
@@ -85,7 +85,9 @@ func (r *Replica) applyEffects() (hasExecuted bool) {
 		case consensus.MarkIrrevocable:
 			r.voter.AdoptAdmitted(effect.ID, r.executor.GetSpeculatedResult())
 		case consensus.Finalize:
+			startedAt := r.environment.GetElapsed()
 			r.finalizeBlock(effect.ID, effect.Block)
+			r.environment.RecordStepSince(trace.VoterFinalization, startedAt)
 		case consensus.RollBack:
 			r.executor.RollBack(r.snapshots.GetLatest, r.replaceLedger)
 		case consensus.Certify:

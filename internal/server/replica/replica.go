@@ -18,6 +18,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/server/ingress"
 	"github.com/pilgrim-cloud/declog/internal/server/mempool"
 	"github.com/pilgrim-cloud/declog/internal/server/statesync"
+	"github.com/pilgrim-cloud/declog/internal/server/trace"
 	"github.com/pilgrim-cloud/declog/internal/server/voting"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
@@ -162,8 +163,11 @@ func (r *Replica) HandleMessage(peer int, message *pb.PeerMessage) {
 	r.setConnected(peer, true)
 	switch body := message.GetBody().(type) {
 	case *pb.PeerMessage_Consensus:
-		r.core.HandleMessage(r.environment.GetElapsed(), peer, body.Consensus)
-		r.Tick()
+		startedAt := r.environment.GetElapsed()
+		r.core.HandleMessage(startedAt, peer, body.Consensus)
+		if r.Tick(); body.Consensus.GetProposal() != nil {
+			r.environment.RecordStepSince(trace.VoterProposal, startedAt)
+		}
 	case *pb.PeerMessage_Evidence:
 		r.evidence.HandleMessage(peer, body.Evidence)
 	case *pb.PeerMessage_Archive:
@@ -171,7 +175,7 @@ func (r *Replica) HandleMessage(peer int, message *pb.PeerMessage) {
 	case *pb.PeerMessage_Rationale:
 		r.handleRationaleMessage(peer, body.Rationale)
 	case *pb.PeerMessage_Ballot:
-		r.rounds.recordBallot(body.Ballot)
+		r.rounds.recordBallot(peer, body.Ballot)
 		r.mempool.HandleBallot(peer, body.Ballot)
 		r.Tick()
 	case *pb.PeerMessage_OverdueBallot:

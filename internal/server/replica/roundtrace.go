@@ -20,10 +20,16 @@ type tracedProposal struct {
 	id         signing.Digest
 	proposedAt time.Duration
 	// hasWork is set if the leader had work at the certificate, so that no idle interval followed.
-	hasWork bool
+	hasWork      bool
+	ballotCount  int
+	lastBallotAt time.Duration
 }
 
-func (t *roundTracer) recordProposal(id signing.Digest) {
+func (t *roundTracer) recordProposal(startedAt time.Duration, id signing.Digest) {
+	t.environment.RecordStepSince(trace.LeaderProposal, startedAt)
+	if t.latest.hasWork && t.latest.ballotCount > 0 {
+		t.environment.RecordStepSince(trace.LeaderLastBallot, t.latest.lastBallotAt)
+	}
 	if t.latest.hasWork {
 		t.environment.RecordStepSince(trace.LeaderRound, t.latest.proposedAt)
 	}
@@ -37,9 +43,19 @@ func (t *roundTracer) recordCertificate(id signing.Digest, hasWork bool) {
 	}
 }
 
-func (t *roundTracer) recordBallot(signed *pb.SignedBallot) {
+func (t *roundTracer) recordBallot(peer int, signed *pb.SignedBallot) {
 	if bytes.Equal(signed.GetVotedBlockId(), t.latest.id[:]) {
 		t.environment.RecordStepSince(trace.LeaderTimelyBallot, t.latest.proposedAt)
+		committee := t.environment.Log.Committee
+		if t.latest.ballotCount, t.latest.lastBallotAt = t.latest.ballotCount+1, t.environment.GetElapsed(); t.latest.ballotCount == committee.GetQuorumSize()-1 {
+			t.environment.RecordStepSince(trace.LeaderQuorum, t.latest.proposedAt)
+		}
+		switch 4 * peer / committee.GetSize() {
+		case 0:
+			t.environment.RecordStepSince(trace.LeaderFirstPeers, t.latest.proposedAt)
+		case 3:
+			t.environment.RecordStepSince(trace.LeaderLastPeers, t.latest.proposedAt)
+		}
 	} else if bytes.Equal(signed.GetVotedBlockId(), t.previous.id[:]) {
 		t.environment.RecordStepSince(trace.LeaderLateBallot, t.previous.proposedAt)
 	}

@@ -32,6 +32,13 @@ const (
 	VoterLogSync
 	VoterSafetySync
 	VoterVote
+	LeaderProposal
+	LeaderFirstPeers
+	LeaderLastPeers
+	LeaderQuorum
+	LeaderLastBallot
+	VoterProposal
+	VoterFinalization
 	stepCount
 )
 
@@ -41,6 +48,7 @@ var stepNames = [stepCount]string{
 	"verdict/ready", "verdict/lacks_bundle", "verdict/awaits_check", "verdict/awaits_judge",
 	"leader/certificate", "leader/round", "leader/timely_ballot", "leader/late_ballot",
 	"voter/execution", "voter/log_sync", "voter/safety_sync", "voter/vote",
+	"leader/proposal", "leader/first_peers", "leader/last_peers", "leader/quorum", "leader/last_ballot", "voter/proposal", "voter/finalization",
 }
 
 const (
