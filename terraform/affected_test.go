@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -125,6 +126,14 @@ func TestChangeThatCanOutdateEvidenceIsNeverExempt(t *testing.T) {
 		formatResource("aws_backup_vault.a", "delete", `"name":"b"`, ""):                                                                             false,
 		formatResource("aws_iam_role_policy_attachment.a", "create", "", `"role":"b"`):                                                               false,
 		formatResource("aws_vpc_security_group_ingress_rule.a", "create", "", `"prefix_list_id":"pl-1"`):                                             false,
+		formatResource("aws_s3_bucket_lifecycle_configuration.a", "create", "", `"bucket":"b"`):                                                      false,
+		formatResource("aws_s3_object.a", "create", "", `"bucket":"b"`):                                                                              false,
+		formatResource("aws_s3_object.a", "update", `"bucket":"b"`, `"bucket":"b","tags":{"a":"b"}`):                                                 false,
+		formatResource("aws_db_instance.a", "update", `"backup_retention_period":7`, `"backup_retention_period":1`):                                  false,
+		formatResource("google_storage_bucket.a", "delete", `"name":"b"`, ""):                                                                        false,
+		formatResource("azurerm_role_definition.a", "update", `"permissions":["a"]`, `"permissions":["*"]`):                                          false,
+		formatResource("aws_future_setting.a", "create", "", `"name":"b"`):                                                                           false,
+		formatResource("aws_route53_record.a", "delete", `"name":"b"`, ""):                                                                           true,
 		formatResource("aws_iam_role.a", "create", "", `"name":"b"`):                                                                                 true,
 		formatResource("aws_s3_bucket.a", "create", "", `"bucket":"b"`):                                                                              true,
 		formatResource(ruleType+".a", "create", "", publicRule):                                                                                      false,
@@ -140,5 +149,27 @@ func TestChangeThatCanOutdateEvidenceIsNeverExempt(t *testing.T) {
 		if exempt := plan.ListExemptResources(); (len(exempt) == 1) != isExempt {
 			t.Errorf("exempt resources of %s are %v, expected isExempt=%t", resource, exempt, isExempt)
 		}
+	}
+}
+
+// V4-24.
+func TestExemptChangeOnWhichAnOwnPolicyCanDependIsRefused(t *testing.T) {
+	plan := parsePlan(formatResources(formatResource("aws_s3_bucket.a", "update", `"bucket":"b"`, `"bucket":"b","tags":{"a":"b"}`)))
+	plan.Exemptions = &pb.ExemptionList{Exemptions: []*pb.Exemption{
+		{Provider: "hashicorp/aws", ResourceTypes: []string{"*"}, Operations: []string{"update"}, Attributes: []string{"tags"}},
+	}}
+	exemptWorkspace := require.Value(terraform.CreateWorkspace(t.TempDir(), plan))
+	plan.Exemptions = nil
+	decidedWorkspace := require.Value(terraform.CreateWorkspace(t.TempDir(), plan))
+	for template, isRefused := range map[string]bool{
+		"{resource}": true, "{role}": true, "bucket/{name}#tags": true, "bucket/b": true, "bucket/b/key": true, "bucket/c/..": true, "arn:aws:s3:::{name}": true,
+		"bucket/c": false, "deployment/{name}": false, "": false,
+	} {
+		policy := &pb.Policy{Domain: "own", Obligations: []*pb.Obligation{{DependsOn: strings.Fields(template)}}}
+		state := governance.State{Log: &genesis.Log{Configuration: &pb.Configuration{Policies: []*pb.Policy{policy}}}}
+		if err := exemptWorkspace.CheckRestrictions(state); errors.Is(err, terraform.ErrExemptDependency) != isRefused {
+			t.Errorf("depends_on %q gives error %v, expected isRefused=%t", template, err, isRefused)
+		}
+		require.NoError(t, decidedWorkspace.CheckRestrictions(state))
 	}
 }

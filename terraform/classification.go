@@ -65,5 +65,9 @@ func (r resourceIdentity) isListed(block attributes, name string) bool {
 }
 
 func (r resourceIdentity) isInert(name string) bool {
-	return inertAttributes[name] || stateOnlyProviders[normalizeProvider(r.ProviderName)] || r.Type == "aws_ssm_parameter" && name == "value"
+	return inertAttributes[name] || r.isStateOnly() || r.Type == "aws_ssm_parameter" && name == "value"
+}
+
+func (r resourceIdentity) isStateOnly() bool {
+	return stateOnlyProviders[normalizeProvider(r.ProviderName)]
 }

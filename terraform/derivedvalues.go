@@ -128,20 +128,23 @@ func (g referenceGraph) findReference(pending []sourceReference, isFound func(so
 // listUnmarkedCopies returns the origin of each copy by the address of its resource, and by that address with its attribute.
 func (p *planMapper) listUnmarkedCopies() map[string]string {
 	origins := map[string]string{}
-	_, hasSensitiveProvider := p.declarations.references.findReference(slices.DeleteFunc(slices.Clone(p.declarations.references[providerNode]),
-		func(r sourceReference) bool { return r.argument != "default_tags" && r.argument != "dynamic" }), func(r sourceReference) bool { return r.isMarked })
-	hasSensitiveProvider = hasSensitiveProvider && !slices.Contains(p.listPublicTexts(), sensitiveCallOrigin)
+	defaultTag, hasSensitiveProvider := p.declarations.references.findReference(slices.DeleteFunc(slices.Clone(p.declarations.references[providerNode]),
+		func(r sourceReference) bool { return r.argument != "default_tags" && r.argument != "dynamic" }), p.isSensitiveReference)
 	for _, r := range p.listResourceValues() {
 		address := instanceKey().ReplaceAllString(r.Address, "")
+		computedCopies := p.listComputedCopies(r)
 		for name, value := range r.Values {
 			texts, markedTexts := listMarkedTexts(value, len(p.sensitiveValues) > 0), listMarkedTexts(value, selectMarks(r.SensitiveValues, name))
 			texts = slices.DeleteFunc(texts, func(text string) bool { return slices.Contains(markedTexts, text) })
 			origin := ""
+			if argument := computedCopies[name]; argument != "" {
+				origin = address + "." + argument
+			}
 			if hasSensitiveProvider && (name == "tags_all" || name == "tags" && !r.isManaged()) { // A plan marks no default tag.
-				origin = sensitiveCallOrigin
+				origin = defaultTag.getOrigin()
 			}
 			for _, sensitive := range p.sensitiveValues { // Nothing reads a root output, so its value is the copy.
-				if !strings.HasPrefix(sensitive.origin, "output.") && slices.ContainsFunc(texts, sensitive.isContainedIn) && !p.hasListedConstant(r.Address, sensitive) {
+				if !strings.HasPrefix(sensitive.origin, "output.") && slices.ContainsFunc(texts, sensitive.isCopiedIn) && !p.hasListedConstant(r.Address, sensitive) {
 					origin = sensitive.origin
 				}
 			}
@@ -155,6 +158,19 @@ func (p *planMapper) listUnmarkedCopies() map[string]string {
 
 func (r sourceReference) getAddress() string {
 	return strings.TrimSuffix(r.target+"."+r.attribute, ".")
+}
+
+func (r sourceReference) getOrigin() string {
+	if r.isMarked {
+		return sensitiveCallOrigin
+	}
+	return r.getAddress()
+}
+
+// isSensitiveReference reports whether r reads a sensitive value of any length that is not declared public.
+func (p *planMapper) isSensitiveReference(r sourceReference) bool {
+	return r.isMarked && !slices.Contains(p.listPublicTexts(), sensitiveCallOrigin) ||
+		slices.ContainsFunc(p.sensitiveValues, func(v sensitiveValue) bool { return v.origin == r.getAddress() })
 }
 
 // listLoggedReferences returns the references of the selected arguments, and those of the instance keys of the resource and its modules.
@@ -200,7 +216,7 @@ func (m *resourceMapper) checkDerivedValues() error {
 		}
 		if found, isFound := m.plan.declarations.references.findReference([]sourceReference{logged}, isCopy); isFound {
 			return fmt.Errorf("an argument can derive from %s, an unmarked copy of %s, which is %w; enclose the references to the copy in sensitive(), "+
-				"or list the value or its origins in the root output %s", found.getAddress(), copies[found.getAddress()], ErrSensitiveValue, publicOutput)
+				"or list the copy, the value or its origins in the root output %s", found.getAddress(), copies[found.getAddress()], ErrSensitiveValue, publicOutput)
 		}
 	}
 	return nil
@@ -241,17 +257,10 @@ func (m *resourceMapper) checkFinalValues() error {
 			return r.isManaged() || hasMark(selectMarks(r.SensitiveValues, next.argument))
 		})
 	}
-	areCallsPublic := slices.Contains(m.plan.listPublicTexts(), sensitiveCallOrigin)
-	found, isFound := graph.findReference(references, func(r sourceReference) bool {
-		return r.isMarked && !areCallsPublic || slices.ContainsFunc(m.plan.sensitiveValues, func(v sensitiveValue) bool { return v.origin == r.getAddress() })
-	})
+	found, isFound := graph.findReference(references, m.plan.isSensitiveReference)
 	if !isFound {
 		return nil
 	}
-	origin := found.getAddress()
-	if found.isMarked {
-		origin = sensitiveCallOrigin
-	}
 	return fmt.Errorf("an argument that was unknown in the plan can derive from %s, which is %w; keep the secret out of the local values and variables "+
-		"that the argument refers to, or, if it is no secret, list its origin in the root output %s", origin, ErrSensitiveValue, publicOutput)
+		"that the argument refers to, or, if it is no secret, list its origin in the root output %s", found.getOrigin(), ErrSensitiveValue, publicOutput)
 }

@@ -89,3 +89,53 @@ func TestPolicyDocumentWithASensitiveExternalIDIsAnErrorOnlyIfTransformed(t *tes
 		}
 	}
 }
+
+// Y5 and CB7.
+func TestShortOrEncodedCopyIsAnError(t *testing.T) {
+	const stateFormat = `"output_changes":{"declog_public":{"after":[%q]}},"prior_state":{"values":{"root_module":{"resources":[
+		{"address":"%[2]s.b","mode":"managed","type":%[2]q,"provider_name":%q,"values":{%s},"sensitive_values":{%q:true}}]}}}`
+	for _, test := range []struct {
+		resourceType, argument, values, attribute, public string
+		isRefused                                         bool
+	}{
+		{"aws_sqs_queue", "name", `"name":"x7","arn":"arn:aws:sqs:r:1:x7"`, "arn", "", true},
+		{"aws_sqs_queue", "name_prefix", `"name_prefix":"x7","name":"x72027"`, "name", "", true},
+		{"aws_sqs_queue", "tags", `"tags":{"a":"x7"},"tags_all":{"a":"x7"}`, "tags_all", "", true},
+		{"aws_s3_object", "content", `"content":"contract","etag":"800c327a"`, "etag", "", true},
+		{"aws_lambda_invocation", "input", `"input":"contract","id":"f_800c327a"`, "id", "", true},
+		{"terraform_data", "input", `"input":true,"output":true`, "output", "", true},
+		{"local_file", "content", `"content":"contract","id":"Y29udHJhY3Q"`, "id", "", true},
+		{"local_file", "content", `"content":"contract","id":"Y29udHJhY3Q"`, "id", "local_file.b.id", false},
+		{"local_file", "content", `"content":"contract","id":"Y29udHJhY3Q"`, "id", "contract", false},
+		{"random_id", "keepers", `"keepers":{"a":"contract"},"hex":"800c327a"`, "hex", "", false},
+		{"aws_db_instance", "password", `"password":"contract","address":"db.example.com"`, "address", "", false},
+		{"aws_lambda_function", "environment", `"environment":["contract"],"arn":"arn:aws:lambda:r:1:function:f"`, "arn", "", false},
+	} {
+		provider, _, _ := strings.Cut(test.resourceType, "_")
+		state := fmt.Sprintf(stateFormat, test.public, test.resourceType, provider, test.values, test.argument)
+		source := fmt.Sprintf("resource %[1]q \"b\" { %[2]s = var.a }\nresource \"aws_sns_topic\" \"a\" { name = %[1]s.b.%[3]s }", test.resourceType, test.argument, test.attribute)
+		_, err := readSavedPlan(t, formatCopyPlan("aws_sns_topic", "create", "", `"name":"t"`, state), source).ListChanges(nil)
+		if errors.Is(err, terraform.ErrSensitiveValue) != test.isRefused || err != nil && !test.isRefused {
+			t.Errorf("%+v: error is %v", test, err)
+		}
+	}
+}
+
+func TestShortSensitiveDefaultTagIsAnErrorInAListedArgument(t *testing.T) {
+	text := formatCopyPlan("aws_sns_topic", "create", "", `"name":"x7"`, `"variables":{"a":{"value":"x7"}},`+stateWithCopy)
+	text = strings.Replace(text, `"resources":[{"address":"aws_sns`, `"variables":{"a":{"sensitive":true}},"resources":[{"address":"aws_sns`, 1)
+	checkError(t, readSavedPlan(t, text, "provider \"aws\" {\ndefault_tags { tags = { a = var.a } }\n}\n"+
+		`resource "aws_sns_topic" "a" { name = data.aws_sqs_queue.b[0].tags.a }`), "an unmarked copy of var.a")
+}
+
+func TestComputedAttributeOfAResourceWithASensitiveArgumentIsADigest(t *testing.T) {
+	const values = `"content":"contract","id":"Y29udHJhY3Q","name":"Y29udHJhY3Q"`
+	for actions, after := range map[string]string{"update": values + `,"port":1`, "delete": ""} {
+		resource := formatResource("local_file.a", actions, values, after, `"before_sensitive":{"content":true}`)
+		text := addConfiguration(formatResources(strings.Replace(resource, "hashicorp/aws", "hashicorp/local", 1)), "", `{"address":"local_file.a","expressions":{"content":{}}}`)
+		changes := require.Value(parsePlan(text).ListChanges(nil))
+		if len(changes) != 1 || strings.Contains(fmt.Sprint(changes), "Y29udHJhY3Q") {
+			t.Errorf("changes of %s are %v, expected one without the encoded content", actions, changes)
+		}
+	}
+}

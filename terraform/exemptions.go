@@ -61,35 +61,6 @@ func (p *Plan) findExemption(r *resourceChange) *pb.Exemption {
 	return nil
 }
 
-var (
-	// backupType matches the types that can hold a backup, as dataStoreTypes can, but have no mapping.
-	backupType = compileLazily(`^aws_(s3_(bucket_)?object|.*_(bucket|snapshot|vault))(_copy)?$`)
-	// rolePermissionTypes change the permissions of an existing role.
-	rolePermissionTypes = []string{"aws_iam_role_polic*", "aws_iam_policy_attachment"}
-)
-
-// mayOutdateEvidence reports whether the change deletes what can hold a backup, changes the permissions of a role, or can add a public rule.
-// The evidence of other changes depends on these, and only a claimed decision outdates it.
-func (p *Plan) mayOutdateEvidence(r *resourceChange) bool {
-	changesRules := slices.ContainsFunc(r.listChangedAttributes(), func(name string) bool { return !slices.Contains(metadataAttributes, name) })
-	if matchesAny(rolePermissionTypes, r.Type) || (r.Type == "aws_iam_role" || r.Type == "aws_iam_policy") && r.Change.Before != nil {
-		return changesRules
-	}
-	mapping, isMapped := findResourceType(r)
-	if _, isFirewall := firewallTypes[r.Type]; !isFirewall || !isMapped || r.Change.After == nil {
-		return (isMapped && slices.Contains(dataStoreTypes, r.Type) || backupType().MatchString(r.Type)) && slices.Contains(r.Change.Actions, "delete")
-	}
-	m := &resourceMapper{plan: &planMapper{Plan: p}, resource: r}
-	isPublic := slices.ContainsFunc(mapping.readEffects(m, r.getNewValues()).rules, firewallRule.isPublicIngress)
-	hasUnknownRule := slices.ContainsFunc(slices.Concat(cidrAttributes, []string{"ingress", "type", "protocol", "ip_protocol", "from_port", "to_port"}),
-		func(name string) bool { return hasUnknown(r.getNewValues()[name]) && p.mayConfigure(r, name) })
-	hasPrefixList := slices.ContainsFunc(slices.Concat(listElements(r.getNewValues()["ingress"]), []any{r.getNewValues()}), func(element any) bool {
-		rule, _ := element.(attributes)
-		return !isEmpty(rule["prefix_list_id"]) || !isEmpty(rule["prefix_list_ids"])
-	})
-	return changesRules && (isPublic || hasUnknownRule || hasPrefixList)
-}
-
 func (r *resourceChange) hasRegularActions() bool {
 	return hasRegularValues(strings.Join(r.Change.Actions, ","), r.getOldValues(), r.getNewValues())
 }

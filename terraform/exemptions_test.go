@@ -98,7 +98,7 @@ func TestUnknownBlockIsUnsetOnlyIfTheSavedPlanHasNoDynamicBlock(t *testing.T) {
 func TestExemptionNeedsEveryOperation(t *testing.T) {
 	list := &pb.ExemptionList{Exemptions: []*pb.Exemption{{Provider: "hashicorp/aws", ResourceTypes: []string{"*"}, Operations: []string{"create", "delete"}, Attributes: []string{"*"}}}}
 	for actions, isExpected := range map[string]bool{`"delete","create"`: true, `"update"`: false, `"forget","create"`: false, `"read"`: false} {
-		checkExempt(t, list, formatPlan("aws_example", fmt.Sprintf(`"actions":[%s],"before":{},"after":{"ami":"a"}`, actions)), isExpected)
+		checkExempt(t, list, formatPlan("aws_ecs_service", fmt.Sprintf(`"actions":[%s],"before":{},"after":{"ami":"a"}`, actions)), isExpected)
 	}
 }
 
@@ -112,8 +112,8 @@ func TestRemovalOfAProtectionTagOrOfItsResourceIsNeverExempt(t *testing.T) {
 			key, value, _ := strings.Cut(tag, "=")
 			for _, format := range []string{`"tags":{%q:%q}`, `"labels":{%q:%q}`, `"tag":[{"key":%q,"value":%q}]`, `"key":%q,"value":%q`} {
 				values := fmt.Sprintf(format, key, value)
-				checkExempt(t, list, formatUpdate("aws_example", values, ""), isExempt)
-				checkExempt(t, list, formatResources(formatResource("aws_example.a", "delete,create", values, values)), isExempt)
+				checkExempt(t, list, formatUpdate("aws_ecs_service", values, ""), isExempt)
+				checkExempt(t, list, formatResources(formatResource("aws_ecs_service.a", "delete,create", values, values)), isExempt)
 			}
 		}
 	}

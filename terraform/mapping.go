@@ -249,7 +249,7 @@ func (p *planMapper) readResource(resource *resourceChange) *resourceMapper {
 	}
 	// Terraform can omit the mark of an unchanged value on the old side.
 	m.hasSensitiveOldValue = resource.findSensitivePath(m.before, resource.Change.BeforeSensitive) != "" ||
-		resource.findSensitivePath(m.before, resource.Change.AfterSensitive) != "" || resource.findSensitiveName() != ""
+		resource.findSensitivePath(m.before, resource.Change.AfterSensitive) != "" || resource.findSensitiveName() != "" || p.hasComputedCopy(resource)
 	mapping, isFound := findResourceType(resource)
 	actions := strings.Join(resource.Change.Actions, ",")
 	m.isUpdate = actions == "update"

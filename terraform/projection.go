@@ -29,7 +29,8 @@ type projection struct {
 func (p projection) projectNewValues(values attributes) attributes {
 	projected := p.projectBlock(values)
 	for name, value := range values {
-		isCopy := (name == "id" || name == "arn") && p.hasSensitiveOldValue
+		isComputed := !IsAWSProvider(p.resource.ProviderName) && isKnownText(value) && !p.plan.isConfigured(p.resource.Address, name)
+		isCopy := (name == "id" || name == "arn" || isComputed) && p.hasSensitiveOldValue
 		if isCopy || p.resource.findSensitivePath(attributes{name: value}, p.resource.Change.AfterSensitive) != "" {
 			projected[name] = p.digestValue(name, value)
 		}

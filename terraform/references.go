@@ -51,13 +51,14 @@ type resourceReferences struct {
 	attributesByValue map[string]string
 	// isObject is set if the resource has an ARN of its own, so that it is more than the configuration of another object.
 	isObject bool
+	isExempt bool
 }
 
 func listReferences(mappers ...*resourceMapper) (references []resourceReferences) {
 	for _, m := range mappers {
 		r := resourceReferences{resource: m.resource.resourceIdentity, names: m.listAffectedNames(false), attributesByValue: map[string]string{}}
 		r.isObject = m.before["arn"] != nil || m.after["arn"] != nil
-		if m.state == stateExempt {
+		if r.isExempt = m.state == stateExempt; r.isExempt {
 			r.actions = []string{ActionUnmapped}
 		}
 		for _, change := range m.changes {
@@ -92,6 +93,7 @@ func (r *resourceReferences) addValue(attribute string, value any) {
 
 // CheckRestrictions returns verify.ErrRestricted if a restriction in state covers a resource that the workspace changes, exempt or not.
 // A gate must call it with the current state, because the ledger sees only the names in the member terraform.affects of each change.
+// It returns ErrExemptDependency if a policy in state requires evidence that can depend on an exempt resource.
 func (w *Workspace) CheckRestrictions(state governance.State) error {
 	for _, record := range state.Restrictions {
 		for _, references := range w.references {
@@ -101,7 +103,7 @@ func (w *Workspace) CheckRestrictions(state governance.State) error {
 			}
 		}
 	}
-	return nil
+	return w.checkDependencies(listPolicies(state))
 }
 
 // findRestrictedReference returns why record covers the resource, or "".

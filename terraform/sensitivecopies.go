@@ -22,7 +22,7 @@ const (
 	publicOutput = "declog_public"
 	// sensitiveCallOrigin is the origin of the arguments of the function sensitive.
 	sensitiveCallOrigin = "sensitive()"
-	// A value below minSensitiveBytes is not compared, and one below minSubstringBytes matches only whole words: both occur by chance.
+	// A value below minSensitiveBytes is compared only within its resource, and one below minSubstringBytes matches only whole words: both occur by chance.
 	minSensitiveBytes, minSubstringBytes = 4, 8
 )
 
@@ -30,6 +30,11 @@ const (
 type sensitiveValue struct {
 	// text is in lower case. origin is an address without instance keys, such as var.a, output.a or aws_sqs_queue.a.name.
 	text, origin string
+}
+
+// isCopiedIn is isContainedIn for the text of any resource.
+func (v sensitiveValue) isCopiedIn(text string) bool {
+	return len(v.text) >= minSensitiveBytes && v.isContainedIn(text)
 }
 
 // isContainedIn takes a text in lower case.
@@ -171,7 +176,7 @@ func (p *Plan) listSensitiveValues() []sensitiveValue {
 	}
 	publicTexts := p.listPublicTexts()
 	maps.DeleteFunc(set, func(v sensitiveValue, _ bool) bool {
-		return len(v.text) < minSensitiveBytes || slices.Contains(publicTexts, v.text) || slices.Contains(publicTexts, strings.ToLower(v.origin))
+		return v.text == "" || slices.Contains(publicTexts, v.text) || slices.Contains(publicTexts, strings.ToLower(v.origin))
 	})
 	return slices.SortedFunc(maps.Keys(set), func(a, b sensitiveValue) int { return cmp.Compare(a.origin, b.origin) })
 }
@@ -217,7 +222,7 @@ func (m *resourceMapper) checkCopies(subject string, value any) error {
 	var origins []string
 	texts := slices.DeleteFunc(listMarkedTexts([]any{value, listConditionKeys(value)}, len(m.plan.sensitiveValues) > 0), hiddenText().MatchString)
 	for _, sensitive := range m.plan.sensitiveValues {
-		if slices.ContainsFunc(texts, sensitive.isContainedIn) && !m.plan.hasListedConstant(m.resource.Address, sensitive) {
+		if slices.ContainsFunc(texts, sensitive.isCopiedIn) && !m.plan.hasListedConstant(m.resource.Address, sensitive) {
 			origins = append(origins, sensitive.origin)
 		}
 	}

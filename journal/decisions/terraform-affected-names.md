@@ -59,4 +59,16 @@ For other policies this stays a limit: validators see the same claim from a pipe
 
 Of [42 further plans](terraform-sensitive-copies.md#unknown-values-lose-their-marks), five changed a frozen object through a longer name or another case, such as `/hostedzone/ID`. The comparison now ignores case, and also looks for the name inside the value.
 Under a list that exempts everything, four were exempt although shipped evidence depends on them: a role's permissions, a backup object, a vault and a prefix list. They now need a decision.
-That is a table, so the rest is a bug and no limit: the gate could send an exempt change to the judges whenever pending evidence depends on one of its names.
+That table listed what is never exempt, so each missing row was a wrong answer: lifecycle rules, and the deletions and roles of other clouds.
+
+## The table fails closed
+
+| Option | Result |
+|---|---|
+| The gate sends an exempt change to the judges if pending evidence depends on it | Unsound, by reasoning: evidence can be attested before the change and submitted after it |
+| No change of an existing object is exempt | Sound, but ends the exemption of tags and of public access blocks |
+| List what is independent of backups, roles and public rules, and refuse what any other policy's `depends_on` can name | Chosen. A missing row now costs a decision. The example list is unaffected |
+
+The cost is that a type outside the table, such as any of a third-party provider, is exempt only for its tags. A policy whose dependency begins with a member, such as `{resource}`, excludes all exemptions of cloud resources.
+A dependency that no policy requires stays a limit. Its attestation can be outside the log when the gate runs, so the gate sees the same state as in a run without it.
+Validators cannot take the gate's report as a write, because a client that changed nothing can send the same report.

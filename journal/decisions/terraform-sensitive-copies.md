@@ -43,7 +43,11 @@ The comparison missed `substr` and `base64encode` of a copy, and `sensitive(file
 | Find copies by value, and then follow names from the listed arguments | Chosen, about 170 lines. Release 0.3 had to guess which provider attributes carry a secret. Here the values show that, and the graph may overestimate freely |
 
 An overestimate is a refusal with two remedies, `sensitive()` and `declog_public`. Its rate on public configurations is not measured.
-A value below 4 bytes, a copy that a provider encodes, and a secret that nothing marks give the same plan as a public value.
+A secret that nothing marks gives the same plan as a public value.
+
+We first said the same of a value below 4 bytes and of a copy that a provider encodes. That was wrong, because the plan marks the argument that the provider received.
+Comparing short values everywhere would match by chance. So each computed attribute of a resource with a sensitive argument now counts as a copy, whatever its value (about 100 lines).
+Without exceptions, a database's password would block each use of its ARN. The exceptions are a table of what AWS does not encode, so a missing row is a refusal. Only unit tests cover these cases.
 
 ## Other results of the same test
 

@@ -23,6 +23,16 @@ func init() {
 			"./terraform", "TestUnmarkedCopyThatThePlanDoesNotWriteIsADigest", "expected an escalation without the address",
 		},
 		mutant{
+			"a computed attribute counts as a copy of a sensitive argument",
+			[]patch{{"terraform/derivedvalues.go", `computedCopies[name]; argument != ""`, "computedCopies[name]; false"}},
+			"./terraform", "TestShortOrEncodedCopyIsAnError", "error is <nil>",
+		},
+		mutant{
+			"no policy depends on an exempt resource",
+			[]patch{{"terraform/references.go", "w.checkDependencies(listPolicies(state))", "nil"}},
+			"./terraform", "TestExemptChangeOnWhichAnOwnPolicyCanDependIsRefused", "expected isRefused=true",
+		},
+		mutant{
 			"a template in JSON syntax is no constant",
 			[]patch{{"terraform/arguments.go", ` && !strings.Contains(text, "${")`, ""}},
 			"./terraform", "TestTemplateInJSONSyntaxIsNoConstant", "error is <nil>",
