@@ -24,7 +24,7 @@ import (
 type benchFlags struct {
 	validatorCount, clientCount      int
 	configPath, shapeName, tracePath string
-	recordPath                       string
+	recordPath, profilePrefix        string
 	mergedPaths                      []string
 	window                           bench.Window
 	selection                        scenarioFlags
@@ -69,6 +69,7 @@ func NewBenchCommand(app *console.Application) *cobra.Command {
 	flags.generators.addFlags(set)
 	set.BoolVar(&flags.options.HasController, "controller", false, "generator 0 sends no load, so that it applies each step on time")
 	set.StringVar(&flags.recordPath, "record", "", "write every result to `FILE`, for --merge")
+	set.StringVar(&flags.profilePrefix, "pprof", "", "write the load generator's profiles to `PREFIX`.cpu and PREFIX.allocs")
 	set.StringSliceVar(&flags.mergedPaths, "merge", nil, "send nothing, and report on these `FILES` of --record")
 	set.DurationVar(&flags.window.From, "from", 0, "report only on the proposals from this time of the run")
 	set.DurationVar(&flags.window.To, "to", 0, "report only on the proposals before this time of the run")
@@ -202,7 +203,12 @@ func runBench(ctx context.Context, app *console.Application, flags *benchFlags, 
 	if err != nil {
 		return nil, err
 	}
-	return bench.Run(ctx, options)
+	stopProfiles, err := startProfiles(flags.profilePrefix)
+	if err != nil {
+		return nil, err
+	}
+	record, err := bench.Run(ctx, options)
+	return record, errors.Join(err, stopProfiles())
 }
 
 // fetchBenchConfiguration falls back to the client's configuration, because a cluster that is unavailable at the start can be measured too.
