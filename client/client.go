@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"sync/atomic"
 
+	"github.com/pilgrim-cloud/declog/attestor"
 	"github.com/pilgrim-cloud/declog/genesis"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -28,6 +29,8 @@ type Client struct {
 	knownLogSize *atomic.Uint64
 	// exemptsSubmissions is set if the client has a pin, but does not compare the answers to its submissions with it.
 	exemptsSubmissions bool
+	collector          *attestor.Collector
+	configuration      *configurationCache
 }
 
 // Counters count events since New, for a client and those that WithIdentity derived from it.
@@ -68,6 +71,9 @@ func Open(config Config) (*Client, error) {
 	}
 	client.pool.epochStore, client.pool.pin, client.exemptsSubmissions = store, store.OpenPin(), !config.PinSubmissions
 	client.pool.racesConnections = config.RacesConnections
+	if client.collector, err = attestor.NewCollector(key, config.Attestors); err != nil {
+		return nil, err
+	}
 	return client, nil
 }
 
@@ -79,7 +85,10 @@ func New(log *genesis.Log, name string, key signing.PrivateKey, endpoints []stri
 	if err != nil {
 		return nil, err
 	}
-	return &Client{name: name, key: key, log: log.GetRoot(), verifier: verifier, pool: pool, knownLogSize: new(atomic.Uint64)}, nil
+	return &Client{
+		name: name, key: key, log: log.GetRoot(), verifier: verifier, pool: pool, knownLogSize: new(atomic.Uint64),
+		collector: &attestor.Collector{}, configuration: &configurationCache{},
+	}, nil
 }
 
 // WithIdentity returns a client that signs proposals as another registered client. It shares the connections of c,
@@ -91,7 +100,10 @@ func (c *Client) WithIdentity(name string, key signing.PrivateKey) *Client {
 }
 
 // Close closes the connections that no call uses.
-func (c *Client) Close() { c.pool.current.Load().transport.CloseIdleConnections() }
+func (c *Client) Close() {
+	c.pool.current.Load().transport.CloseIdleConnections()
+	c.collector.Close()
+}
 
 // GetLog returns the pinned genesis.
 func (c *Client) GetLog() *genesis.Log { return c.log }

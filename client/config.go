@@ -17,6 +17,8 @@ type Config struct {
 	KeyFile string `toml:"key_file"`
 	// Endpoints holds the host:port of the validators' APIs. If it is empty, Open uses the addresses in genesis.
 	Endpoints []string `toml:"endpoints"`
+	// Attestors holds the host:port of each attestor that CollectEvidence may call, by its registered name.
+	Attestors map[string]string `toml:"attestors,omitempty"`
 	// PinSubmissions compares the receipts of Submit with the pinned checkpoint too, as the CLI does. It is off by default because it adds a round trip
 	// and a synced write, and ClaimChanges makes that comparison anyway. Set it if the program acts on a receipt without a claim. See journal/decisions/pins.md.
 	PinSubmissions bool `toml:"-"`

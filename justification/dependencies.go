@@ -76,6 +76,9 @@ func (c *Case) checkDependencies(key citationKey, record gjson.Result) error {
 			}
 		}
 	}
+	if c.Policy.Source.GetObligations()[key.obligation-1].GetSingleUse() {
+		return c.checkStandingApproval(c.Bundle.Manifest.GetItems()[key.item-1].GetAttestation(), record)
+	}
 	return nil
 }
 
@@ -106,6 +109,9 @@ func AddRequiredDependencies(attestation *pb.Attestation, policies []*pb.Policy,
 			}
 			return true
 		})
+	}
+	if attestation.GetSingleUse() && !slices.Contains(attestation.GetDependsOn(), StandingDependency) && hasStandingApproval(content) {
+		attestation.DependsOn = append(attestation.DependsOn, StandingDependency)
 	}
 	attestation.DescribesResult = attestation.GetDescribesResult() || describesResult && len(attestation.GetDependsOn()) > 0
 }

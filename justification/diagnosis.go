@@ -110,7 +110,7 @@ func splitObligation(c *Case, obligation *pb.Obligation) (*Case, error) {
 		terms.Policy.Source.Obligations = append(terms.Policy.Source.Obligations, &pb.Obligation{Predicate: strings.ReplaceAll(text, "\n", " "), Attestors: obligation.GetAttestors()})
 		terms.Policy.predicates = append(terms.Policy.predicates, sync.OnceValues(func() (*expression, error) { return compileExpression(loadEnvironment, text) }))
 	}
-	terms.Policy.Source.Obligations = append(terms.Policy.Source.Obligations, &pb.Obligation{Predicate: "depends_on", DependsOn: obligation.GetDependsOn(), Attestors: obligation.GetAttestors()})
+	terms.Policy.Source.Obligations = append(terms.Policy.Source.Obligations, &pb.Obligation{Predicate: "depends_on", DependsOn: obligation.GetDependsOn(), SingleUse: obligation.GetSingleUse(), Attestors: obligation.GetAttestors()})
 	terms.Policy.predicates = append(terms.Policy.predicates, sync.OnceValues(func() (*expression, error) { return compileExpression(loadEnvironment, "true") }))
 	return terms, nil
 }

@@ -27,7 +27,7 @@ func newRootCommand(app *console.Application) *cobra.Command {
 	addHelpGroup(root, "Try it locally:",
 		labcmd.NewDemoCommand(app), labcmd.NewDevCommand(app))
 	addHelpGroup(root, "Submit and apply changes:",
-		changecmd.NewPlanCommand(app), changecmd.NewAttestCommand(app), changecmd.NewSubmitCommand(app), changecmd.NewVerifyCommand(app), changecmd.NewGateCommand(app), changecmd.NewRecordCommand(app),
+		changecmd.NewPlanCommand(app), changecmd.NewAttestCommand(app), changecmd.NewAttestorCommand(app), changecmd.NewSubmitCommand(app), changecmd.NewVerifyCommand(app), changecmd.NewGateCommand(app), changecmd.NewRecordCommand(app),
 		changecmd.NewApplyCommand(app))
 	addHelpGroup(root, "Read the log:",
 		readcmd.NewGetCommand(app), readcmd.NewLogCommand(app), readcmd.NewSearchCommand(app), readcmd.NewExplainCommand(app), readcmd.NewEvidenceCommand(app),

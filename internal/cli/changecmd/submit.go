@@ -19,6 +19,7 @@ type submitCommand struct {
 	idempotencyKey string
 	detach         bool
 	printRequest   bool
+	collects       bool
 }
 
 func NewSubmitCommand(app *console.Application) *cobra.Command {
@@ -28,6 +29,7 @@ func NewSubmitCommand(app *console.Application) *cobra.Command {
 		Short: "Submit a proposal and wait for its verified decision",
 		Long: `Submit the change and the evidence that a proposal file names, wait for the decision and verify its certificate.
 Repeating the command is safe: it returns the first decision.
+With --collect, add evidence from the attestors that the policy names. Each run is then a new proposal.
 With --terraform-plan, submit each change of the plan with the evidence in its workspace, and store the certificates
 there. The exit code is 0 only if all changes commit.
 
@@ -54,11 +56,12 @@ Exit codes: 0 committed, 3 refused, 4 escalated, 5 no decision in time, 1 error,
 	command.Flags().StringVar(&submit.idempotencyKey, "idempotency-key", "", "use `KEY` instead of the file's key or the digest of the proposal")
 	command.Flags().BoolVar(&submit.detach, "detach", false, "print the proposal ID once a quorum has stored the evidence; exit 0 then does not mean committed")
 	command.Flags().BoolVar(&submit.printRequest, "print-request", false, "print the signed JSON body of a Submit call instead of sending it")
+	command.Flags().BoolVar(&submit.collects, "collect", false, "request evidence from the attestors under [attestors] in the client configuration")
 	for _, certificateFlag := range []string{"certificate", "full"} {
 		command.MarkFlagsMutuallyExclusive("detach", certificateFlag)
 		command.MarkFlagsMutuallyExclusive("print-request", certificateFlag)
 	}
-	for _, proposalFlag := range []string{"certificate", "detach", "idempotency-key", "print-request"} {
+	for _, proposalFlag := range []string{"certificate", "collect", "detach", "idempotency-key", "print-request"} {
 		command.MarkFlagsMutuallyExclusive("terraform-plan", proposalFlag)
 	}
 	return command
@@ -74,6 +77,11 @@ func (s *submitCommand) run(ctx context.Context, app *console.Application, clust
 	}
 	if s.idempotencyKey != "" {
 		request.IdempotencyKey = s.idempotencyKey
+	}
+	if s.collects {
+		if request.Bundle, err = cluster.CollectEvidence(ctx, request.Change, "", request.Bundle.ListItems()...); err != nil {
+			return fmt.Errorf("collect evidence: %w", err)
+		}
 	}
 	// After a timeout, Submit repeats the scan and reports that.
 	if err := cluster.CheckSecrets(ctx, request); errors.Is(err, client.ErrSecret) || err != nil && s.printRequest {
@@ -109,7 +117,10 @@ func (s *submitCommand) run(ctx context.Context, app *console.Application, clust
 }
 
 func (s *submitCommand) explainFailure(proposalID signing.Digest, err error) error {
-	const advice = "proposal %s may still be decided: submit it again to get its decision"
+	advice := "proposal %s may still be decided: submit it again to get its decision"
+	if s.collects {
+		advice = "the proposal may still be decided: run declog get %s --wait"
+	}
 	switch {
 	case errors.Is(err, context.DeadlineExceeded):
 		return &console.ExitError{Code: console.ExitNoDecision, Err: fmt.Errorf("no decision within %s: %w\n"+advice, s.cluster.Timeout, err, proposalID)}

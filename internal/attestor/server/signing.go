@@ -1,0 +1,60 @@
+package server
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	"github.com/tidwall/gjson"
+
+	"github.com/pilgrim-cloud/declog/attestor"
+	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/internal/attestor/source"
+	"github.com/pilgrim-cloud/declog/justification"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// signAnswer dates the item before the sources were read, so that every change that they may have missed outdates it.
+func (s *service) signAnswer(logID signing.Digest, obligations []*pb.Obligation, query source.Query, answer source.Answer) (*pb.AttestedItem, error) {
+	content, err := json.Marshal(answer.Records)
+	if err != nil {
+		return nil, err
+	}
+	if len(content) > attestor.MaxItemBytes {
+		return nil, fmt.Errorf("the records of kind %q have %d bytes, the limit is %d", query.Kind, len(content), attestor.MaxItemBytes)
+	}
+	slices.Sort(answer.DependsOn)
+	attestation := &pb.Attestation{Attestor: s.name, Resource: query.Change.GetResource(), IssuedAtMs: query.Time.UnixMilli(), DependsOn: slices.Compact(answer.DependsOn)}
+	justification.AddRequiredDependencies(attestation, []*pb.Policy{{Obligations: obligations}}, query.Kind, content)
+	if attestation.GetSingleUse() {
+		approvedAt, err := findApprovalTime(answer.Records, query.Time)
+		if err != nil {
+			return nil, fmt.Errorf("kind %q is for a single use: %w", query.Kind, err)
+		}
+		attestation.IssuedAtMs = approvedAt.UnixMilli()
+	}
+	return &pb.AttestedItem{Kind: query.Kind, Content: content, Attestation: bundle.SignAttestation(logID, s.keys[s.name], query.Kind, content, attestation)}, nil
+}
+
+// findApprovalTime returns the time of the oldest approval of one exact change, or queryTime if there is none.
+// With the current time, each collection would renew an approval that has been used.
+func findApprovalTime(records []jsontext.Value, queryTime time.Time) (time.Time, error) {
+	oldest := queryTime
+	for _, encoded := range records {
+		record := gjson.ParseBytes(encoded)
+		if decision := record.Get("decision").Str; decision == "denied" || decision == "rejected" || decision == "pending" || record.Get(justification.StandingMember).Exists() {
+			continue
+		}
+		approvedAt, err := time.Parse(time.RFC3339, record.Get("approved_at").Str)
+		if err != nil || approvedAt.After(queryTime) {
+			return time.Time{}, fmt.Errorf("a record has approved_at %.100q, expected an RFC 3339 time before the request", record.Get("approved_at").String())
+		}
+		if approvedAt.Before(oldest) {
+			oldest = approvedAt
+		}
+	}
+	return oldest, nil
+}

@@ -1,0 +1,116 @@
+package source
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/tidwall/gjson"
+)
+
+// boundVolume is a claim and its persistent volume. The one that a change names exists, and the other may not.
+type boundVolume struct {
+	claimName, volumeName objectName
+	claim, volume         gjson.Result
+	// changedUID is that of the object that the change names.
+	changedUID string
+}
+
+func (s *kubernetesSource) readBoundVolume(ctx context.Context, changed objectName) (b boundVolume, err error) {
+	object, err := s.getObject(ctx, changed)
+	if err != nil {
+		return b, err
+	}
+	if b.changedUID = object.Get("metadata.uid").Str; changed.objectType == typeClaim {
+		b.claim, b.claimName, b.volumeName = object, changed, objectName{clusterScope, typeVolume, object.Get("spec.volumeName").Str}
+		if b.volumeName.name != "" {
+			b.volume, err = s.getObject(ctx, b.volumeName)
+		}
+	} else {
+		b.volume, b.volumeName, b.claimName = object, changed, objectName{object.Get("spec.claimRef.namespace").Str, typeClaim, object.Get("spec.claimRef.name").Str}
+		if b.claimName.name != "" {
+			b.claim, err = s.getObject(ctx, b.claimName)
+		}
+	}
+	if isNotFound(err) {
+		return b, nil
+	}
+	return b, err
+}
+
+// readVolumeHolds looks for HoldKeys on the claim, its persistent volume and its namespace.
+func (s *kubernetesSource) readVolumeHolds(ctx context.Context, query Query, changed objectName) (Answer, error) {
+	b, err := s.readBoundVolume(ctx, changed)
+	if err != nil {
+		return Answer{}, err
+	}
+	names := []objectName{b.claimName, b.volumeName, {clusterScope, typeNamespace, b.claimName.namespace}}
+	objects := []gjson.Result{b.claim, b.volume, {}}
+	if b.claimName.namespace != "" {
+		if objects[2], err = s.getObject(ctx, names[2]); err != nil && !isNotFound(err) {
+			return Answer{}, err
+		}
+	}
+	var holds, dependsOn []string
+	for index, name := range names {
+		if name.name != "" {
+			dependsOn = append(dependsOn, kubernetesPrefix+s.formatPath(name))
+		}
+		for _, field := range []string{"label", "annotation"} {
+			for _, key := range s.HoldKeys {
+				if value := objects[index].Get("metadata." + field + "s." + gjson.Escape(key)); value.Exists() && value.Str != "false" {
+					holds = append(holds, fmt.Sprintf("%s %s=%.200s on %s/%s", field, key, value.Str, name.objectType, name.name))
+				}
+			}
+		}
+	}
+	return buildAnswer(record{"resource": query.Change.GetResource(), "uid": b.changedUID, "holds": holds}, dependsOn...)
+}
+
+// readVolumeBackup looks for the newest ready VolumeSnapshot of the claim. Its content must have the volume's handle, because a claim's name can be reused.
+func (s *kubernetesSource) readVolumeBackup(ctx context.Context, query Query, changed objectName) (Answer, error) {
+	b, err := s.readBoundVolume(ctx, changed)
+	if err != nil {
+		return Answer{}, err
+	}
+	backup := record{"resource": query.Change.GetResource(), "uid": b.changedUID, "status": "missing", "path": s.formatPath(changed)}
+	if b.volumeName.name == "" {
+		backup["status"] = "unbound"
+	}
+	handle := b.volume.Get("spec.csi.volumeHandle").Str
+	if handle == "" || isInvalidSegment(b.claimName.namespace) {
+		return buildAnswer(backup)
+	}
+	snapshots, err := s.listObjects(ctx, b.claimName.namespace, typeSnapshot)
+	if err != nil {
+		return Answer{}, err
+	}
+	snapshots = slices.DeleteFunc(snapshots, func(snapshot gjson.Result) bool {
+		return snapshot.Get("spec.source.persistentVolumeClaimName").Str != b.claimName.name || !isReadyToUse(snapshot)
+	})
+	slices.SortStableFunc(snapshots, func(left, right gjson.Result) int {
+		return right.Get("status.creationTime").Time().Compare(left.Get("status.creationTime").Time())
+	})
+	for _, snapshot := range snapshots {
+		contentName := objectName{clusterScope, typeSnapshotContent, snapshot.Get("status.boundVolumeSnapshotContentName").Str}
+		content, err := s.getObject(ctx, contentName)
+		if err != nil && !isNotFound(err) {
+			return Answer{}, err
+		}
+		if !isReadyToUse(content) || content.Get("spec.source.volumeHandle").Str != handle || content.Get("spec.driver").Str != b.volume.Get("spec.csi.driver").Str {
+			continue
+		}
+		createdAt := snapshot.Get("status.creationTime").Time()
+		backup["status"], backup["snapshot_at"] = "verified", createdAt
+		backup["path"] = s.formatPath(objectName{b.claimName.namespace, typeSnapshot, snapshot.Get("metadata.name").Str})
+		if query.Time.Sub(createdAt).Hours() > s.MaxSnapshotAgeHours {
+			backup["status"] = "outdated"
+		}
+		return buildAnswer(backup, kubernetesPrefix+s.formatPath(contentName))
+	}
+	return buildAnswer(backup)
+}
+
+func isReadyToUse(object gjson.Result) bool {
+	return object.Get("status.readyToUse").Type == gjson.True && !object.Get("metadata.deletionTimestamp").Exists()
+}

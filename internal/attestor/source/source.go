@@ -1,0 +1,177 @@
+// Package source reads the facts that an attestor signs from systems of record.
+//
+// A change is its proposer's text. It reaches a command only on standard input, and a URL only as one escaped component.
+package source
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/justification"
+)
+
+// maxConcurrentQueries limits the queries that one source answers at a time. Others wait.
+const maxConcurrentQueries = 32
+
+// Query asks for the records of one kind about a change.
+type Query struct {
+	Kind   string
+	Change *justification.Change
+	// Client is the authenticated proposer. Caller is the party for which it says that it acts, or "".
+	Client, Caller string
+	// Time precedes every read of a source.
+	Time time.Time
+}
+
+// Answer is a source's statement about a change.
+type Answer struct {
+	// Records are JSON objects.
+	Records []jsontext.Value
+	// DependsOn names resources whose change outdates the records, in addition to those that the policy requires.
+	DependsOn []string
+}
+
+type source interface {
+	coversQuery(query Query) bool
+	// answerQuery returns an error unless it has read all facts that its records state.
+	answerQuery(ctx context.Context, query Query) (Answer, error)
+}
+
+// Config lists the sources in an attestor's configuration file.
+type Config struct {
+	S3                []S3Config         `toml:"s3,omitempty"`
+	Kubernetes        []KubernetesConfig `toml:"kubernetes,omitempty"`
+	Commands          []CommandConfig    `toml:"command,omitempty"`
+	HTTP              []HTTPConfig       `toml:"http,omitempty"`
+	StandingApprovals []StandingApproval `toml:"standing_approval,omitempty"`
+	// Directory is the base of relative paths, and the working directory of commands.
+	Directory string `toml:"-"`
+}
+
+// ResolvePath interprets a path of the configuration.
+func (c Config) ResolvePath(path string) string {
+	if path == "" || filepath.IsAbs(path) {
+		return path
+	}
+	return filepath.Join(c.Directory, path)
+}
+
+// Set holds the sources of a Config. It is safe for concurrent use.
+type Set struct {
+	systems, standingApprovals []namedSource
+}
+
+type namedSource struct {
+	source
+	name  string
+	slots *semaphore.Weighted
+}
+
+// Open validates config. It sends no request.
+func Open(config Config) (*Set, error) {
+	set := &Set{}
+	for _, err := range []error{
+		appendSources(&set.systems, "s3", config, config.S3, openS3),
+		appendSources(&set.systems, "kubernetes", config, config.Kubernetes, openKubernetes),
+		appendSources(&set.systems, "command", config, config.Commands, openCommand),
+		appendSources(&set.systems, "http", config, config.HTTP, openHTTP),
+		appendSources(&set.standingApprovals, "standing_approval", config, config.StandingApprovals, openStandingApproval),
+	} {
+		if err != nil {
+			return nil, err
+		}
+	}
+	return set, nil
+}
+
+func appendSources[T any](sources *[]namedSource, tableName string, parent Config, configs []T, open func(Config, T) (source, error)) error {
+	for index, config := range configs {
+		name := fmt.Sprintf("[[%s]] number %d", tableName, index+1)
+		opened, err := open(parent, config)
+		if err != nil {
+			return fmt.Errorf("%s: %w", name, err)
+		}
+		*sources = append(*sources, namedSource{source: opened, name: name, slots: semaphore.NewWeighted(maxConcurrentQueries)})
+	}
+	return nil
+}
+
+// AnswerQuery joins the records of all sources that cover query, so that a proposer cannot omit one. It fails if any of them fails.
+// A standing approval applies only if they have no record, such as a denial.
+func (s *Set) AnswerQuery(ctx context.Context, query Query) (joined Answer, err error) {
+	answers := make([]Answer, len(s.systems))
+	group, groupContext := errgroup.WithContext(ctx)
+	for index, system := range s.systems {
+		if !system.coversQuery(query) {
+			continue
+		}
+		group.Go(func() (err error) {
+			if err = system.slots.Acquire(groupContext, 1); err == nil {
+				defer system.slots.Release(1)
+				answers[index], err = system.answerQuery(groupContext, query)
+			}
+			if err != nil {
+				return fmt.Errorf("source %s, kind %q: %w", system.name, query.Kind, err)
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return Answer{}, err
+	}
+	for _, answer := range answers {
+		joined.Records, joined.DependsOn = append(joined.Records, answer.Records...), append(joined.DependsOn, answer.DependsOn...)
+	}
+	for _, approval := range s.standingApprovals {
+		if len(joined.Records) == 0 && approval.coversQuery(query) {
+			return approval.answerQuery(ctx, query)
+		}
+	}
+	return joined, nil
+}
+
+// record is the content of a record. It must not have the current time, so that equal facts give equal bytes.
+type record = map[string]any
+
+func buildAnswer(members record, dependsOn ...string) (Answer, error) {
+	encoded, err := json.Marshal(members, json.Deterministic(true))
+	return Answer{Records: []jsontext.Value{encoded}, DependsOn: dependsOn}, err
+}
+
+// Scope selects changes. Each element is a name, or a prefix followed by "*". An empty list selects all.
+type Scope struct {
+	Actions   []string `toml:"actions,omitempty"`
+	Resources []string `toml:"resources,omitempty"`
+}
+
+func (s Scope) includesChange(change *justification.Change) bool {
+	return matchPatterns(s.Actions, change.GetAction()) && matchPatterns(s.Resources, change.GetResource())
+}
+
+func matchPatterns(patterns []string, name string) bool {
+	return len(patterns) == 0 || slices.ContainsFunc(patterns, func(pattern string) bool { return genesis.MatchResource(pattern, name) })
+}
+
+var patternSyntax = regexp.MustCompile(`^([^*]+\*?|\*)$`)
+
+func checkPatterns(lists ...[]string) error {
+	for _, pattern := range slices.Concat(lists...) {
+		if !patternSyntax.MatchString(pattern) {
+			return fmt.Errorf("pattern is %q, expected a name or a prefix followed by \"*\"", pattern)
+		}
+	}
+	return nil
+}
+
+// traversalPattern matches a name that another program may resolve to one with another prefix: by a dot segment, also an encoded one, or a control character.
+var traversalPattern = regexp.MustCompile(`(?i)[[:cntrl:]]|(^|[/\\]|%2f|%5c)([.]|%2e){1,2}([/\\;% ]|$)`)
