@@ -138,3 +138,41 @@ func TestRejectionCitesEveryObligationThatAttestedRecordsContradict(t *testing.T
 		}
 	}
 }
+
+func TestDenialIsFoundInAnyEvidenceThatGetsAVerdict(t *testing.T) {
+	policy := require.Value(justification.CompilePolicy(&pb.Policy{Domain: "a", Actions: []string{"a"}, Obligations: []*pb.Obligation{
+		{Name: "approved", ItemKind: "approval", Attestors: []string{"ci"}, Predicate: "value.ok && value.id == change.content.id"},
+		{Name: "verified", ItemKind: "backup", Attestors: []string{"ci"}, Predicate: "value.ok", LatestBy: "time"},
+	}}))
+	rejection := judge.Judgment{Vote: &pb.Vote{Verdict: pb.Verdict_VERDICT_REJECT, Citations: []*pb.Citation{{Item: 1}}}}
+	for _, format := range []struct{ prefix, separator, suffix, lastLocation string }{{"[", ",\n", "]", "/4095"}, {"\ufeff", "\r\n", "\r\n", "L4096"}} {
+		for _, recordCount := range []int{justification.MaxRecords, justification.MaxRecords + 1} {
+			content := []byte(format.prefix + strings.Repeat(`{"ok":true,"id":2,"time":"2024-01-01T00:00:00Z"}`+format.separator, recordCount-1) +
+				`{"ok":false,"id":1,"time":"2025-01-01T00:00:00Z"}` + format.suffix)
+			attestation := &pb.Attestation{Attestor: "ci", IssuedAtMs: 1, Signature: make([]byte, 64)}
+			c := &justification.Case{
+				Change: require.Value(justification.ParseChange(&pb.Change{Action: "a", Content: `{"id":1}`})), Policy: policy,
+				Bundle: require.Value(bundle.New([]bundle.Item{
+					{Name: "1", Kind: "note", Content: make([]byte, 8<<20)},
+					{Name: "2", Kind: "approval", Content: content, Attestation: attestation},
+					{Name: "3", Kind: "backup", Content: content, Attestation: attestation},
+				})),
+			}
+			vote := judge.CheckJudgment(c, rejection).Vote
+			if recordCount > justification.MaxRecords {
+				require.ErrorContains(t, policy.CheckRecordCounts(c.Bundle), `kind "approval" have more than 4096 records`)
+				if vote.GetVerdict() != pb.Verdict_VERDICT_ABSTAIN {
+					t.Errorf("%d records: the vote is {%v}, expected an abstention", recordCount, vote)
+				}
+				continue
+			}
+			require.NoError(t, justification.CheckVote(c, vote))
+			if citations := vote.GetCitations(); len(citations) != 3 || citations[1].GetLocation() != format.lastLocation || citations[2].GetObligation() != 2 {
+				t.Errorf("the vote is {%v}, expected citations of the denial at %s and of the corrupt backup", vote, format.lastLocation)
+			}
+			if vote := judge.CheckJudgment(c, ungroundedEndorsement).Vote; vote.GetVerdict() != pb.Verdict_VERDICT_REJECT {
+				t.Errorf("the vote after an ungrounded endorsement is {%v}, expected a rejection", vote)
+			}
+		}
+	}
+}

@@ -36,6 +36,8 @@ type Case struct {
 	mutex     sync.Mutex
 	items     []*parsedItem // By index in the manifest; nil until parsed.
 	citations []checkedCitation
+	// datedRecords holds the results of listDatedRecords, by the index of the obligation.
+	datedRecords [][]datedRecord
 	// inapplicable holds the names of the obligations whose conditions are false, once evaluateConditions has run.
 	inapplicable       []string
 	evaluateConditions sync.Once

@@ -10,43 +10,86 @@ import (
 	"time"
 
 	"github.com/tidwall/gjson"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 var memberSyntax = regexp.MustCompile(`^\w+$`)
 
 var errSuperseded = errors.New("it is superseded by a record")
 
-// checkLatest applies the obligation's latest_by to the cited record, which meets the predicate. It requires c.mutex.
-func (c *Case) checkLatest(key citationKey, cited gjson.Result) error {
-	obligation, items := c.Policy.Source.GetObligations()[key.obligation-1], c.Bundle.Manifest.GetItems()
-	if obligation.GetLatestBy() == "" {
-		return nil
+// datedRecord is an attested record for an obligation with latest_by.
+type datedRecord struct {
+	value gjson.Result
+	item  *pb.Item
+	// time is zero unless the member is an RFC 3339 timestamp. hasUnreadableTime means that it has another format.
+	time              time.Time
+	hasUnreadableTime bool
+	// isContrary means that the record may be about the change and fails the predicate. It is valid once isEvaluated is set.
+	isEvaluated, isContrary bool
+}
+
+func newDatedRecord(value gjson.Result, item *pb.Item, member string) datedRecord {
+	record, text := datedRecord{value: value, item: item}, value.Get(member)
+	if text.Str != "" {
+		record.time, _ = time.Parse(time.RFC3339, text.Str)
 	}
-	citedTime, triedCount := parseRecordTime(cited, obligation.GetLatestBy()), 0
-	for index, item := range items {
+	record.hasUnreadableTime = record.time.IsZero() && text.Exists()
+	return record
+}
+
+func (r *datedRecord) isOlder(other *datedRecord) bool {
+	if r.hasUnreadableTime || other.hasUnreadableTime { // Such a time can contradict the order of the attestations.
+		return false
+	}
+	if !r.time.IsZero() && !other.time.IsZero() && !r.time.Equal(other.time) {
+		return r.time.Before(other.time)
+	}
+	return r.item.GetAttestation().GetIssuedAtMs() < other.item.GetAttestation().GetIssuedAtMs()
+}
+
+// listDatedRecords requires c.mutex. It parses the records once, however many of them are cited.
+func (c *Case) listDatedRecords(number uint32) []datedRecord {
+	if c.datedRecords == nil {
+		c.datedRecords = make([][]datedRecord, len(c.Policy.predicates))
+	}
+	records, obligation := &c.datedRecords[number-1], c.Policy.Source.GetObligations()[number-1]
+	if *records != nil {
+		return *records
+	}
+	for index, item := range c.Bundle.Manifest.GetItems() {
 		if item.GetKind() != obligation.GetItemKind() || CheckItem(c, obligation, item) != nil {
 			continue
 		}
-		itemOrder := cmp.Compare(item.GetAttestation().GetIssuedAtMs(), items[key.item-1].GetAttestation().GetIssuedAtMs())
-		for record := range c.iterateRecords(uint32(index + 1)) {
-			if record.Raw == cited.Raw && record.Str == cited.Str {
-				continue
+		for value := range c.iterateRecords(uint32(index + 1)) {
+			if *records = append(*records, newDatedRecord(value, item, obligation.GetLatestBy())); len(*records) > MaxRecords {
+				return *records
 			}
-			order := itemOrder
-			if recordTime := parseRecordTime(record, obligation.GetLatestBy()); !recordTime.IsZero() && !citedTime.IsZero() {
-				order = cmp.Or(recordTime.Compare(citedTime), itemOrder)
-			} else if recordTime.IsZero() && record.Get(obligation.GetLatestBy()).Exists() || citedTime.IsZero() && cited.Get(obligation.GetLatestBy()).Exists() {
-				order = 0 // A time in another format can contradict the order of the attestations.
-			}
-			if order < 0 {
-				continue
-			}
-			if triedCount++; triedCount > maxTriedRecords {
-				return fmt.Errorf("over %d records of kind %q are not older than it; submit only the relevant ones", maxTriedRecords, item.GetKind())
-			}
-			if c.evaluatePredicate(c.Policy, key, record) != nil && c.mayHaveSubject(key, record) {
-				return fmt.Errorf("%w in item %q that is not older and does not meet the obligation: %.200s", errSuperseded, item.GetName(), cmp.Or(record.Raw, record.Str))
-			}
+		}
+	}
+	return *records
+}
+
+// checkLatest applies the obligation's latest_by to the cited value, which meets the predicate. It requires c.mutex.
+func (c *Case) checkLatest(key citationKey, value gjson.Result) error {
+	obligation := c.Policy.Source.GetObligations()[key.obligation-1]
+	if obligation.GetLatestBy() == "" {
+		return nil
+	}
+	records, cited := c.listDatedRecords(key.obligation), newDatedRecord(value, c.Bundle.Manifest.GetItems()[key.item-1], obligation.GetLatestBy())
+	if len(records) > MaxRecords {
+		return fmt.Errorf("the evidence has more than %d records of kind %q; attest only the relevant records", MaxRecords, obligation.GetItemKind())
+	}
+	for index := range records {
+		record := &records[index]
+		if record.isEvaluated && !record.isContrary || record.isOlder(&cited) || record.value.Raw == value.Raw && record.value.Str == value.Str {
+			continue
+		}
+		if !record.isEvaluated {
+			record.isEvaluated, record.isContrary = true, c.evaluatePredicate(c.Policy, key, record.value) != nil && c.mayHaveSubject(key, record.value)
+		}
+		if record.isContrary {
+			return fmt.Errorf("%w in item %q that is not older and does not meet the obligation: %.200s", errSuperseded, record.item.GetName(), cmp.Or(record.value.Raw, record.value.Str))
 		}
 	}
 	return nil
@@ -55,14 +98,6 @@ func (c *Case) checkLatest(key citationKey, cited gjson.Result) error {
 // mayHaveSubject is false only for an object within the limits that names another subject than the change, or none.
 func (c *Case) mayHaveSubject(key citationKey, record gjson.Result) bool {
 	return !record.IsObject() || checkValueLimits(record.Raw, MaxAttestedValueBytes) != nil || c.evaluatePredicate(c.Policy.loadSubjectPolicy(), key, record) == nil
-}
-
-// parseRecordTime returns the zero time unless the member is an RFC 3339 timestamp.
-func parseRecordTime(record gjson.Result, member string) (parsed time.Time) {
-	if text := record.Get(member).Str; text != "" {
-		parsed, _ = time.Parse(time.RFC3339, text)
-	}
-	return parsed
 }
 
 // iterateRecords yields a JSON document, the elements of an array, or the lines of any other item, with null for an invalid one. It requires c.mutex.

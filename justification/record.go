@@ -39,8 +39,12 @@ func isRecordLine(content []byte, parsed *parsedItem, location string) bool {
 	if value, _ := parseText(line, MaxAttestedValueBytes); value.Type == gjson.String {
 		return true
 	}
-	for other := range bytes.Lines(content) {
-		if len(bytes.TrimSpace(other)) > 0 && !jsontext.Value(other).IsValid() {
+	return isJSONLines(content)
+}
+
+func isJSONLines(content []byte) bool {
+	for line := range bytes.Lines(content) {
+		if len(bytes.TrimSpace(line)) > 0 && !jsontext.Value(line).IsValid() {
 			return false
 		}
 	}

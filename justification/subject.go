@@ -43,20 +43,15 @@ func (p *Policy) buildSubjectPolicy() *Policy {
 // findContraryRecord returns the newest attested record that is about the change and for which the obligation with the given
 // 1-based number is false, such as a denial. The obligation must have a subject. Its work is bounded like that of FindUnmetObligation.
 func findContraryRecord(c *Case, number uint32) (newest *pb.Citation) {
-	subjects := c.WithBundle(c.Bundle)
-	subjects.Policy = c.Policy.loadSubjectPolicy()
-	items, remainingCount := c.Bundle.Manifest.GetItems(), c.getMaxTriedCount(number)
+	subjects, items := c.Policy.loadSubjectPolicy(), c.Bundle.Manifest.GetItems()
 	for index, item := range items {
 		if CheckItem(c, c.Policy.Source.GetObligations()[number-1], item) != nil ||
 			newest != nil && item.GetAttestation().GetIssuedAtMs() <= items[newest.GetItem()-1].GetAttestation().GetIssuedAtMs() {
 			continue
 		}
-		for location := range c.iterateLocations(uint32(index+1), true) {
-			if remainingCount--; remainingCount < 0 {
-				return newest
-			}
+		for location, record := range c.iterateCitableRecords(uint32(index + 1)) {
 			key := citationKey{isEndorsement: true, obligation: number, item: uint32(index + 1), location: location}
-			if subjects.checkMemoized(key) == nil && errors.Is(c.checkMemoized(key), errPredicateFalse) {
+			if c.evaluatePredicate(subjects, key, record) == nil && errors.Is(c.evaluatePredicate(c.Policy, key, record), errPredicateFalse) {
 				newest = &pb.Citation{Obligation: number, Item: key.item, Location: location}
 				break
 			}
@@ -102,7 +97,7 @@ func (c *Case) findObjection(number uint32) *pb.Citation {
 		}
 		issuedAfterMs = items[objection.GetItem()-1].GetAttestation().GetIssuedAtMs()
 	}
-	if !c.lacksSupport(number, c.getMaxTriedCount(number), issuedAfterMs) {
+	if !c.lacksSupport(number, maxTriedLocations, issuedAfterMs) {
 		return nil
 	}
 	return objection

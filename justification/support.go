@@ -38,12 +38,11 @@ func ListUnmetObligations(c *Case) (unmet []UnmetObligation) {
 	return unmet
 }
 
-// These bound the work of FindUnmetObligation for one obligation. Each try can scan the whole bundle,
-// so it tries more than maxTriedLocations only for attested records, and within maxScannedBytes.
-const maxTriedLocations, maxTriedRecords, maxScannedBytes = 64, 4096, 256 << 20
+// maxTriedLocations bounds the work of FindUnmetObligation for an obligation without attestors, whose items the proposer writes.
+const maxTriedLocations = 64
 
 // FindUnmetObligation returns the 1-based number of an obligation that nothing in the case supports, or 0 if it finds none.
-// It prefers one that fails whatever the evidence. Its work is bounded, so it suits the input of a validator.
+// It prefers one that fails whatever the evidence. Its work is bounded for a bundle that passes Policy.CheckRecordCounts, so it suits the input of a validator.
 func FindUnmetObligation(c *Case) uint32 {
 	obligationCount := uint32(len(c.Policy.predicates))
 	for index := range obligationCount {
@@ -52,21 +51,15 @@ func FindUnmetObligation(c *Case) uint32 {
 		}
 	}
 	for index := range obligationCount {
-		if c.lacksSupport(index+1, c.getMaxTriedCount(index+1), math.MinInt64) {
+		if c.lacksSupport(index+1, maxTriedLocations, math.MinInt64) {
 			return index + 1
 		}
 	}
 	return 0
 }
 
-func (c *Case) getMaxTriedCount(number uint32) int {
-	if !c.requiresAttestation(citationKey{obligation: number}) {
-		return maxTriedLocations
-	}
-	return max(maxTriedLocations, min(maxTriedRecords, maxScannedBytes/max(int(c.Bundle.GetSize()), 1)))
-}
-
-// lacksSupport reports whether the obligation has at most maxCount candidate locations in the items that were attested after issuedAfterMs, and none supports it.
+// lacksSupport reports whether no location in the items that were attested after issuedAfterMs supports the obligation.
+// It tries every attested record, and returns false if there are more than maxCount other locations.
 func (c *Case) lacksSupport(number uint32, maxCount int, issuedAfterMs int64) bool {
 	triedCount := 0
 	for index, item := range c.Bundle.Manifest.GetItems() {
@@ -74,7 +67,13 @@ func (c *Case) lacksSupport(number uint32, maxCount int, issuedAfterMs int64) bo
 		if item.GetAttestation().GetIssuedAtMs() <= issuedAfterMs || CheckItem(c, obligation, item) != nil {
 			continue
 		}
-		for location := range c.iterateLocations(uint32(index+1), len(obligation.GetAttestors()) > 0 && !c.IsDecided) {
+		if len(obligation.GetAttestors()) > 0 && !c.IsDecided && c.IsApplicable(obligation) {
+			if c.hasSupportingRecord(number, uint32(index+1)) {
+				return false
+			}
+			continue
+		}
+		for location := range c.iterateLocations(uint32(index + 1)) {
 			citation := &pb.Citation{Obligation: number, Item: uint32(index + 1), Location: location}
 			if triedCount++; triedCount > maxCount || CheckCitation(c, pb.Verdict_VERDICT_ENDORSE, citation) == nil {
 				return false
@@ -84,17 +83,22 @@ func (c *Case) lacksSupport(number uint32, maxCount int, issuedAfterMs int64) bo
 	return true
 }
 
-// iterateLocations yields the whole item, each JSON Pointer into it and each of its lines.
-// With needsRecord, it yields of a JSON document only the whole and the elements of its array.
-func (c *Case) iterateLocations(item uint32, needsRecord bool) iter.Seq[string] {
-	return func(yield func(string) bool) {
-		document, err := c.ParseItem(item) // An item that is not JSON has only the empty pointer.
-		if needsRecord && err == nil {
-			if yield("") && document.IsArray() {
-				document.ForEach(func(index, _ gjson.Result) bool { return yield("/" + index.String()) })
-			}
-			return
+func (c *Case) hasSupportingRecord(obligation, item uint32) bool {
+	for location, record := range c.iterateCitableRecords(item) {
+		c.mutex.Lock()
+		err := c.checkPredicate(citationKey{isEndorsement: true, obligation: obligation, item: item, location: location}, record)
+		c.mutex.Unlock()
+		if err == nil {
+			return true
 		}
+	}
+	return false
+}
+
+// iterateLocations yields the whole item, each JSON Pointer into it and each of its lines.
+func (c *Case) iterateLocations(item uint32) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		document, _ := c.ParseItem(item) // An item that is not JSON has only the empty pointer.
 		if !yieldPointers(document, "", yield) {
 			return
 		}

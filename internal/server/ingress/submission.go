@@ -66,11 +66,12 @@ func (in *Ingress) Prepare(request *pb.SubmitRequest) (*Submission, error) {
 
 	manifest := request.GetEvidence().GetManifest()
 	attestedAtMs := search.FindAttestedTimeMs(manifest)
+	domain := log.MatchDomain(change)
 	submission.attempt = &pb.Attempt{
-		SignedProposal: signed, ConfigurationSequence: log.Sequence, PolicyDigest: log.MatchDomain(change).GetPolicyDigest(),
+		SignedProposal: signed, ConfigurationSequence: log.Sequence, PolicyDigest: domain.GetPolicyDigest(),
 		UndecidedAtMs: search.ComputeRetryBoundMs(proposal, attestedAtMs), Detached: request.GetDetach(),
 	}
-	if submission.encoded, submission.refusal = in.encodeEvidence(log, request); submission.refusal == nil {
+	if submission.encoded, submission.refusal = in.encodeEvidence(log, domain, request); submission.refusal == nil {
 		submission.attempt.EvidenceSummary = bundle.SummarizeEvidence(manifest, change.GetResource())
 		submission.refusal = checkRetryBound(log, submission.attempt, in.config.Finalized.GetTimeMs())
 	} else if digest := signing.HashManifest(manifest); !bytes.Equal(digest[:], proposal.GetManifestDigest()) {
@@ -90,11 +91,14 @@ func (in *Ingress) Prepare(request *pb.SubmitRequest) (*Submission, error) {
 }
 
 // encodeEvidence applies the configuration in force, which may refuse evidence that an earlier one admitted.
-func (in *Ingress) encodeEvidence(log *genesis.Log, request *pb.SubmitRequest) (encoded *evidence.Encoded, _ error) {
+func (in *Ingress) encodeEvidence(log *genesis.Log, domain *genesis.Domain, request *pb.SubmitRequest) (encoded *evidence.Encoded, _ error) {
 	opened, err := bundle.Open(request.GetEvidence(), request.GetSignedProposal().GetProposal().GetManifestDigest(), log.Parameters.GetMaxBundleBytes())
 	errorKind := ErrInvalid
 	if err == nil {
 		err = in.config.Finalized.GetGovernance().CheckItemsNotRedacted(opened.Manifest)
+	}
+	if err == nil && domain != nil {
+		err = domain.Policy.CheckRecordCounts(opened)
 	}
 	if err == nil {
 		errorKind = ErrInvalidAttestation
