@@ -174,6 +174,10 @@ func TestUpgradeFromVersion3(t *testing.T) {
 			if output := c.runCommand("explain 0" + clientFlags); !strings.Contains(output, "applied") {
 				t.Errorf("explain prints\n%s\nexpected the result of the release's claim", output)
 			}
+			unclaimed := c.parseEntries(c.runCommand("verify observed/certificates/unclaimed-commit.json --json --genesis cluster/genesis.json"))[0]
+			if output := c.runCommand("explain " + strconv.Itoa(unclaimed.Index) + clientFlags); !strings.Contains(output, "precedes the upgrade to protocol version 4") {
+				t.Errorf("explain prints\n%s\nexpected that the gate denies the release's commit", output)
+			}
 
 			// Each redaction must remove the rationales of its entry, and keep those of the others.
 			files := require.Value(os.ReadDir(filepath.Join(c.directory, "observed/rationales")))

@@ -39,13 +39,12 @@ var denials = map[pb.ClaimDenial]struct {
 	pb.ClaimDenial_CLAIM_DENIAL_WITHDRAWN:          {ErrWithdrawn, "is withdrawn by an operator"},
 	pb.ClaimDenial_CLAIM_DENIAL_REFUSED:            {ErrWithdrawn, "is withdrawn by a refusal on newer attested evidence"},
 	pb.ClaimDenial_CLAIM_DENIAL_RESTRICTED:         {ErrRestricted, "is covered by a restriction"},
-	pb.ClaimDenial_CLAIM_DENIAL_MAY_BE_RESTRICTED:  {ErrRestricted, "precedes the upgrade to protocol version 4, so every restriction covers it; submit the change again"},
+	pb.ClaimDenial_CLAIM_DENIAL_PRECEDES_UPGRADE:   {ErrWithdrawn, "precedes the upgrade to protocol version 4, so the gate cannot validate its evidence; unless it is applied, submit the change again with a new idempotency key"},
 	pb.ClaimDenial_CLAIM_DENIAL_CONFLICT:           {ErrConflict, "has evidence that was attested before a conflicting change was applied"},
 	pb.ClaimDenial_CLAIM_DENIAL_CONFLICT_UNAPPLIED: {ErrConflict, "must wait for the result of a conflicting change that is claimed and may still be applied"},
 	pb.ClaimDenial_CLAIM_DENIAL_CONFLICT_IN_CLAIM:  {ErrConflict, "has evidence that another change of the same claim outdates"},
 	pb.ClaimDenial_CLAIM_DENIAL_EVIDENCE_TOO_OLD:   {ErrConflict, "has evidence that is older than the ledger's record of applied changes"},
 
-	pb.ClaimDenial_CLAIM_DENIAL_MAY_BE_OUTDATED: {ErrConflict, "precedes the upgrade to protocol version 4, so any later refusal or change may have outdated its evidence"},
 	pb.ClaimDenial_CLAIM_DENIAL_MAY_CONFLICT_UNAPPLIED: {
 		ErrConflict, "must wait for the results of the claimed changes from before the upgrade to protocol version 4, or for one execution window",
 	},

@@ -36,15 +36,19 @@ func init() {
 		},
 		buildClaimMutant("a change outdates the subtrees that contain it", "footprint.go", "range f.listWrittenSubtrees()", "range f.listWrittenSubtrees()[:0]",
 			"TestChangeInsideALocationOutdatesItsSubtree", granted),
-		buildClaimMutant("later facts stop an inherited commit", "inherited.go", "a.Inherited.IsOutdated = true", "",
-			"TestLaterObjectionOrDependentClaimStopsAnInheritedCommit", granted),
-		buildClaimMutant("an inherited claim outdates evidence", "inherited.go", "a.Inherited.GetUnappliedCount() > 0", "false",
+		buildClaimMutant("an inherited commit is denied", "conflicts.go", "if l.authorizations.isInherited(claim) {", "if false {",
+			"TestInheritedAuthorizationNeverPassesTheGate", granted),
+		buildClaimMutant("an inherited claim outdates evidence", "inherited.go", "case a.Inherited.GetUnappliedCount() > 0", "case false",
 			"TestInheritedClaimOutdatesEveryDependency", granted),
 		buildClaimMutant("reworded changes share a limit", "proposal.go", "l.countVariantDraw(p)", "",
 			"TestRewordedChangesShareALimitUnlessTheirContentIsAttested", "OUTCOME_COMMITTED"),
 		mutant{
-			"a newer record supersedes the cited one", []patch{{"justification/latest.go", "if order < 0 {", "if order < 2 {"}},
+			"a newer record supersedes the cited one", []patch{{"justification/latest.go", "if record.isContrary {", "if false {"}},
 			"./judge", "TestRejectionCitesEveryObligationThatAttestedRecordsContradict", "older backup is endorsed",
+		},
+		mutant{
+			"evidence that is not fully checked gets no verdict", []patch{{"judge/check.go", "c.Policy.CheckRecordCounts(c.Bundle) != nil", "false"}},
+			"./judge", "TestDenialIsFoundInAnyEvidenceThatGetsAVerdict", "expected an abstention",
 		},
 		mutant{
 			"a rejection cites every denial", []patch{{"justification/subject.go", "citations = append(citations, objection)", ""}},

@@ -69,6 +69,9 @@ func FetchReferences(ctx context.Context, cluster *client.Client, decision *veri
 			if withdrawal, err = fetchWithdrawal(ctx, cluster, authorization); withdrawal == nil && err == nil {
 				withdrawal, err = fetchSingleWithdrawal(ctx, cluster, authorization)
 			}
+			if withdrawal == nil && err == nil {
+				withdrawal, err = fetchUpgradeWithdrawal(ctx, cluster, authorization.Entry)
+			}
 			return err
 		})
 		searches.Go(func() (err error) {
@@ -152,7 +155,7 @@ func fetchWithdrawal(ctx context.Context, cluster *client.Client, authorization 
 	if denial := findDenial(true); denial.GetWithdrawalIndex() == findDenial(false).GetWithdrawalIndex() {
 		return denial, nil
 	}
-	isVersion3, err := isFromVersion3(ctx, cluster, authorization.Entry)
+	isVersion3, err := isFromVersion(ctx, cluster, authorization.Entry, (*pb.GetStatusResponse).GetFirstVersion3Height)
 	return findDenial(isVersion3), err
 }
 

@@ -158,7 +158,6 @@ func (l *Ledger) acquireClaim(claim *pb.Claim) *pb.ClaimRecord {
 	}
 	if !isRetry {
 		l.authorizations.grantClaim(claim, l.getMonotonicTimeMs())
-		l.trackInheritedClaim(claim, l.timeMs)
 	}
 	l.openFootprints(footprints)
 	return record

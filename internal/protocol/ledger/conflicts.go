@@ -138,12 +138,11 @@ func (l *Ledger) isFootprintExpired(entryIndex uint64) bool {
 // validateClaim returns the denial that a restriction, a refusal or a conflict causes, without its claim, or nil.
 // It also validates a holder's retry, which passes the gate again.
 func (l *Ledger) validateClaim(claim *pb.Claim, footprints []storedFootprint) *pb.ClaimRecord {
-	if denial := l.findRestrictedClaim(claim, footprints); denial != nil {
-		return denial
+	if l.authorizations.isInherited(claim) {
+		return &pb.ClaimRecord{Denial: pb.ClaimDenial_CLAIM_DENIAL_PRECEDES_UPGRADE, DeniedIndex: claim.GetEntryIndexes()[0]}
 	}
-	hasDependencies := func(f storedFootprint) bool { return len(f.dependencies) > 0 }
-	if l.authorizations.isInherited(claim) && (l.authorizations.Inherited.GetIsOutdated() || slices.ContainsFunc(footprints, hasDependencies)) {
-		return &pb.ClaimRecord{Denial: pb.ClaimDenial_CLAIM_DENIAL_MAY_BE_OUTDATED, DeniedIndex: claim.GetEntryIndexes()[0]}
+	if denial := l.findRestrictedClaim(footprints); denial != nil {
+		return denial
 	}
 	ownWrites := map[conflictKey]keyRecord{}
 	for offset := range footprints {
@@ -209,9 +208,6 @@ func (l *Ledger) findWrite(key conflictKey) keyRecord {
 func (l *Ledger) openFootprints(footprints []storedFootprint) {
 	for offset := range footprints {
 		f, retainedUntilMs := &footprints[offset], int64(0)
-		if len(f.dependencies) > 0 {
-			l.authorizations.outdateInherited()
-		}
 		if !f.state.isOpen() {
 			l.conflicts.countOpenWrites(&f.footprint, 1)
 			retainedUntilMs = l.getMonotonicTimeMs() + l.log.Parameters.GetExecutionWindowMs()
@@ -225,7 +221,7 @@ func (l *Ledger) trackResult(signed *pb.SignedClaim) {
 	// Ledger time lags in an idle log, or under a leader that omits ballots. A client signs with half of the maximum lifetime,
 	// so the expiry shows its own clock.
 	resultTimeMs := max(l.timeMs, signed.GetExpiresAtMs()-l.log.Parameters.GetMaxProposalLifetimeMs()/2)
-	l.trackInheritedClaim(signed.GetClaim(), resultTimeMs)
+	l.authorizations.trackInheritedResult(signed.GetClaim(), resultTimeMs)
 	footprints := l.conflicts.footprints.listFootprints(signed.GetClaim().GetEntryIndexes()...)
 	for offset := range footprints {
 		f := &footprints[offset].footprint

@@ -2,12 +2,12 @@ package ledger
 
 import pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 
-// An inherited authorization precedes version 4, and so has no footprint. The ledger assumes that it reads and writes everything:
+// An inherited authorization precedes version 4, and so has no footprint. Any other change may have outdated its evidence,
+// so every claim of it is denied. One that was claimed before the upgrade may write everything:
 //
-//	event after the upgrade                                     | effect
-//	an objection, or a granted claim that has dependencies      | no inherited authorization can be claimed any more
-//	an inherited authorization is claimed and has no result     | evidence that depends on a resource must wait
-//	its result, or one execution window since the last grant    | such evidence from before that time is outdated
+//	state                                                    | effect on evidence that depends on a resource
+//	such a claim has no result                               | it must wait
+//	its result, or one execution window after the upgrade    | it is outdated if it is from before that time
 
 // startInheritance runs in the first block of version 4.
 func (l *Ledger) startInheritance() {
@@ -16,7 +16,7 @@ func (l *Ledger) startInheritance() {
 	for _, page := range a.pages {
 		holderBytes += len(page.claimed.data) - pageBitmapBytes
 	}
-	if holderBytes > 0 || len(a.pages) > 0 {
+	if holderBytes > 0 {
 		a.Inherited = &pb.InheritedAuthorizations{
 			UnappliedCount: uint64(holderBytes / holderFingerprintBytes), OpenUntilMs: l.getMonotonicTimeMs() + l.log.Parameters.GetExecutionWindowMs(),
 		}
@@ -24,27 +24,19 @@ func (l *Ledger) startInheritance() {
 }
 
 func (a *authorizations) isInherited(claim *pb.Claim) bool {
-	return a.Inherited != nil && claim.GetEntryIndexes()[0] < a.GetFirstFootprintIndex()
+	return claim.GetEntryIndexes()[0] < a.GetFirstFootprintIndex()
 }
 
-func (a *authorizations) outdateInherited() {
-	if a.Inherited != nil {
-		a.Inherited.IsOutdated = true
+// trackInheritedResult follows a result that the holder of a claim records.
+func (a *authorizations) trackInheritedResult(claim *pb.Claim, timeMs int64) {
+	if a.isInherited(claim) && claim.GetKind() == pb.ClaimKind_CLAIM_KIND_APPLIED && a.Inherited.GetUnappliedCount() > 0 {
+		a.Inherited.UnappliedCount--
+		a.Inherited.AppliedAtMs = max(a.Inherited.AppliedAtMs, timeMs)
 	}
 }
 
-// trackInheritedClaim follows a first grant, or a result of kind CLAIM_KIND_APPLIED.
-func (l *Ledger) trackInheritedClaim(claim *pb.Claim, timeMs int64) {
-	switch inherited := l.authorizations.Inherited; {
-	case !l.authorizations.isInherited(claim):
-	case claim.GetKind() == pb.ClaimKind_CLAIM_KIND_ACQUIRE:
-		inherited.UnappliedCount++
-		inherited.OpenUntilMs = l.getMonotonicTimeMs() + l.log.Parameters.GetExecutionWindowMs()
-	case claim.GetKind() == pb.ClaimKind_CLAIM_KIND_APPLIED && inherited.UnappliedCount > 0:
-		inherited.UnappliedCount--
-		inherited.AppliedAtMs = max(inherited.AppliedAtMs, timeMs)
-	}
-}
+// GetFirstVersion4Height returns the height of the first block of version 4, or 0.
+func (l *Ledger) GetFirstVersion4Height() uint64 { return l.authorizations.GetFirstVersion4Height() }
 
 // expireInherited treats the inherited claims without a result as applied.
 func (l *Ledger) expireInherited() {
@@ -53,7 +45,7 @@ func (l *Ledger) expireInherited() {
 		return
 	}
 	if inherited.UnappliedCount > 0 && l.getMonotonicTimeMs() > inherited.OpenUntilMs {
-		inherited.UnappliedCount, inherited.AppliedAtMs, inherited.IsOutdated = 0, max(inherited.AppliedAtMs, l.timeMs), true
+		inherited.UnappliedCount, inherited.AppliedAtMs = 0, max(inherited.AppliedAtMs, l.timeMs)
 	}
 	if inherited.AppliedAtMs > getMaxEvidenceTimeMs(l.log, l.timeMs) { // After a correction of ledger time, new evidence must pass.
 		inherited.AppliedAtMs = l.timeMs

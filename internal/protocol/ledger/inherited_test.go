@@ -7,50 +7,39 @@ import (
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
-func TestLaterObjectionOrDependentClaimStopsAnInheritedCommit(t *testing.T) {
-	const mayBeOutdated = pb.ClaimDenial_CLAIM_DENIAL_MAY_BE_OUTDATED
-	for name, outdateCommit := range map[string]func(*harness){
-		"objection": func(h *harness) { h.decideWithEvidence(refused, newItemRejection(1), "orders", h.attestItem("orders")) },
-		"claim":     func(h *harness) { h.applyChanges(h.commitDependent("replica", "orders")) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			h := newClaimHarnessInVersion(t, version3)
-			first, second := h.commitWithEvidence("users"), h.commitWithEvidence("orders")
-			h.blockVersion = signing.ProtocolVersion
-			h.decideWithEvidence(refused, newItemRejection(1), "users", &pb.Item{})
-			h.applyChanges(first)
-			h.requireClaim(mayBeOutdated, proposerName, second, h.commitDependent("replica", "orders"))
-			outdateCommit(h)
-			h.requireClaim(mayBeOutdated, proposerName, second)
-			h.applyChanges(h.commitDependent("orders"))
-		})
-	}
+const precedesUpgrade = pb.ClaimDenial_CLAIM_DENIAL_PRECEDES_UPGRADE
+
+func TestInheritedAuthorizationNeverPassesTheGate(t *testing.T) {
+	h := newClaimHarnessInVersion(t, version3)
+	primary, replica := h.commitWithEvidence("primary"), h.commitWithEvidence("replica")
+	h.requireClaim(accepted, proposerName, primary)
+	h.blockVersion = signing.ProtocolVersion
+	h.requireClaim(precedesUpgrade, proposerName, replica)
+	h.requireClaim(precedesUpgrade, proposerName, replica, h.commitDependent("independent"))
+	h.recordResult(pb.ClaimKind_CLAIM_KIND_APPLIED, primary)
+	h.requireClaim(precedesUpgrade, proposerName, replica)
+	h.applyChanges(h.commitDependent("replica", "vault"))
 }
 
 func TestInheritedClaimOutdatesEveryDependency(t *testing.T) {
-	for _, isClaimedBeforeUpgrade := range []bool{false, true} {
-		for _, isRecorded := range []bool{false, true} {
-			h := newClaimHarnessInVersion(t, version3)
-			inherited := h.commitWithEvidence("replica")
-			if !isClaimedBeforeUpgrade {
-				h.blockVersion = signing.ProtocolVersion
+	for _, isRecorded := range []bool{false, true} {
+		h := newClaimHarnessInVersion(t, version3)
+		inherited := h.commitWithEvidence("replica")
+		h.requireClaim(accepted, proposerName, inherited)
+		h.blockVersion = signing.ProtocolVersion
+		primary := h.commitDependent("primary", "replica")
+		h.requireClaim(pb.ClaimDenial_CLAIM_DENIAL_MAY_CONFLICT_UNAPPLIED, proposerName, primary)
+		h.applyChanges(h.commitDependent("independent"))
+		if isRecorded {
+			h.recordResult(pb.ClaimKind_CLAIM_KIND_APPLIED, inherited)
+		} else {
+			for _, l := range []*Ledger{h.ledger, h.restored} {
+				l.authorizations.Inherited.OpenUntilMs -= l.log.Parameters.GetExecutionWindowMs()
 			}
-			h.requireClaim(accepted, proposerName, inherited)
-			h.blockVersion = signing.ProtocolVersion
-			primary := h.commitDependent("primary", "replica")
-			h.requireClaim(pb.ClaimDenial_CLAIM_DENIAL_MAY_CONFLICT_UNAPPLIED, proposerName, primary)
-			h.applyChanges(h.commitDependent("independent"))
-			if isRecorded {
-				h.recordResult(pb.ClaimKind_CLAIM_KIND_APPLIED, inherited)
-			} else {
-				for _, l := range []*Ledger{h.ledger, h.restored} {
-					l.authorizations.Inherited.OpenUntilMs -= l.log.Parameters.GetExecutionWindowMs()
-				}
-				h.executeBlock(1)
-			}
-			h.requireClaim(pb.ClaimDenial_CLAIM_DENIAL_EVIDENCE_TOO_OLD, proposerName, primary)
-			h.applyChanges(h.commitDependent("primary", "replica"))
+			h.executeBlock(1)
 		}
+		h.requireClaim(pb.ClaimDenial_CLAIM_DENIAL_EVIDENCE_TOO_OLD, proposerName, primary)
+		h.applyChanges(h.commitDependent("primary", "replica"))
 	}
 }
 

@@ -53,7 +53,6 @@ func (l *Ledger) trackRefusal(p *proposal, encodedEntry []byte) {
 	_, rejecters := p.votes.findValidVoters()
 	for _, o := range listObjections(p.configuration.Log, entry, rejecters, conflictKey(p.changeID[:])) {
 		l.addWrite(o.key, o.timeMs, o.entryIndex)
-		l.authorizations.outdateInherited()
 	}
 }
 

@@ -19,13 +19,9 @@ func (l *Ledger) applyRestrictions(p *proposal, result policy.Result) policy.Res
 }
 
 // findRestrictedClaim returns the denial of a claim that a restriction covers, without the claim, or nil.
-func (l *Ledger) findRestrictedClaim(claim *pb.Claim, footprints []storedFootprint) *pb.ClaimRecord {
+func (l *Ledger) findRestrictedClaim(footprints []storedFootprint) *pb.ClaimRecord {
 	if len(l.restrictions) == 0 {
 		return nil
-	}
-	// Versions before 4 kept no resource of an authorization, so any restriction may cover it.
-	if first := claim.GetEntryIndexes()[0]; first < l.authorizations.GetFirstFootprintIndex() {
-		return &pb.ClaimRecord{Denial: pb.ClaimDenial_CLAIM_DENIAL_MAY_BE_RESTRICTED, DeniedIndex: first}
 	}
 	for offset := range footprints {
 		f := &footprints[offset]

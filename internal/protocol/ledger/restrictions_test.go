@@ -176,9 +176,9 @@ func TestVersion3IgnoresRestrictionsAndEvidenceSummaries(t *testing.T) {
 
 	h.blockVersion = signing.ProtocolVersion
 	restriction := h.placeRestriction("held")
-	h.requireClaim(pb.ClaimDenial_CLAIM_DENIAL_MAY_BE_RESTRICTED, proposerName, unclaimed)
+	h.requireClaim(precedesUpgrade, proposerName, unclaimed)
 	h.applyAction(h.draftRelease(restriction))
-	h.applyChanges(unclaimed)
+	h.applyChanges(h.commitWithEvidence("held"))
 }
 
 func TestWithdrawalRevokesOneAuthorizationAndFeedsNoDriftTest(t *testing.T) {

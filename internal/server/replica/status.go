@@ -50,6 +50,7 @@ func (r *Replica) GetStatus() *pb.GetStatusResponse {
 		}
 	}
 	status.FirstVersion3Height = r.speculative.GetFirstVersion3Height()
+	status.FirstVersion4Height = r.speculative.GetFirstVersion4Height()
 	status.ReadOnly, status.PendingHeights = r.config.IsReadOnly, r.finalized.FindPendingHeights()
 	return status
 }

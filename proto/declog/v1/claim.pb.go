@@ -101,8 +101,8 @@ const (
 	// The same change was refused on newer attested evidence.
 	ClaimDenial_CLAIM_DENIAL_REFUSED    ClaimDenial = 11
 	ClaimDenial_CLAIM_DENIAL_RESTRICTED ClaimDenial = 12
-	// A restriction is in force, and the authorization precedes version 4, so the ledger lacks its resource.
-	ClaimDenial_CLAIM_DENIAL_MAY_BE_RESTRICTED ClaimDenial = 13
+	// The authorization precedes version 4, so the ledger lacks its resource and its dependencies.
+	ClaimDenial_CLAIM_DENIAL_PRECEDES_UPGRADE ClaimDenial = 13
 	// A change to a dependency of the evidence was applied after the attestation.
 	ClaimDenial_CLAIM_DENIAL_CONFLICT ClaimDenial = 14
 	// Such a change is claimed and may still be applied.
@@ -111,8 +111,6 @@ const (
 	ClaimDenial_CLAIM_DENIAL_CONFLICT_IN_CLAIM ClaimDenial = 16
 	// The ledger no longer has all writes since the attestation.
 	ClaimDenial_CLAIM_DENIAL_EVIDENCE_TOO_OLD ClaimDenial = 17
-	// The authorization precedes version 4, and the log has since recorded an objection or a claim with dependencies.
-	ClaimDenial_CLAIM_DENIAL_MAY_BE_OUTDATED ClaimDenial = 18
 	// The evidence depends on a resource, and an authorization from before version 4 is claimed and may still be applied.
 	ClaimDenial_CLAIM_DENIAL_MAY_CONFLICT_UNAPPLIED ClaimDenial = 19
 )
@@ -133,12 +131,11 @@ var (
 		10: "CLAIM_DENIAL_WITHDRAWN",
 		11: "CLAIM_DENIAL_REFUSED",
 		12: "CLAIM_DENIAL_RESTRICTED",
-		13: "CLAIM_DENIAL_MAY_BE_RESTRICTED",
+		13: "CLAIM_DENIAL_PRECEDES_UPGRADE",
 		14: "CLAIM_DENIAL_CONFLICT",
 		15: "CLAIM_DENIAL_CONFLICT_UNAPPLIED",
 		16: "CLAIM_DENIAL_CONFLICT_IN_CLAIM",
 		17: "CLAIM_DENIAL_EVIDENCE_TOO_OLD",
-		18: "CLAIM_DENIAL_MAY_BE_OUTDATED",
 		19: "CLAIM_DENIAL_MAY_CONFLICT_UNAPPLIED",
 	}
 	ClaimDenial_value = map[string]int32{
@@ -155,12 +152,11 @@ var (
 		"CLAIM_DENIAL_WITHDRAWN":              10,
 		"CLAIM_DENIAL_REFUSED":                11,
 		"CLAIM_DENIAL_RESTRICTED":             12,
-		"CLAIM_DENIAL_MAY_BE_RESTRICTED":      13,
+		"CLAIM_DENIAL_PRECEDES_UPGRADE":       13,
 		"CLAIM_DENIAL_CONFLICT":               14,
 		"CLAIM_DENIAL_CONFLICT_UNAPPLIED":     15,
 		"CLAIM_DENIAL_CONFLICT_IN_CLAIM":      16,
 		"CLAIM_DENIAL_EVIDENCE_TOO_OLD":       17,
-		"CLAIM_DENIAL_MAY_BE_OUTDATED":        18,
 		"CLAIM_DENIAL_MAY_CONFLICT_UNAPPLIED": 19,
 	}
 )
@@ -553,8 +549,6 @@ func (x *AuthorizationState) GetFirstVersion4Height() uint64 {
 // InheritedAuthorizations stands for the footprints that the authorizations below first_footprint_index lack.
 type InheritedAuthorizations struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// None of them can be claimed any more.
-	IsOutdated bool `protobuf:"varint,1,opt,name=is_outdated,json=isOutdated,proto3" json:"is_outdated,omitempty"`
 	// The granted claims that are not recorded as applied. They count as applied after open_until_ms, in ledger time without its jumps and corrections.
 	UnappliedCount uint64 `protobuf:"varint,2,opt,name=unapplied_count,json=unappliedCount,proto3" json:"unapplied_count,omitempty"`
 	OpenUntilMs    int64  `protobuf:"varint,3,opt,name=open_until_ms,json=openUntilMs,proto3" json:"open_until_ms,omitempty"`
@@ -592,13 +586,6 @@ func (x *InheritedAuthorizations) ProtoReflect() protoreflect.Message {
 // Deprecated: Use InheritedAuthorizations.ProtoReflect.Descriptor instead.
 func (*InheritedAuthorizations) Descriptor() ([]byte, []int) {
 	return file_declog_v1_claim_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *InheritedAuthorizations) GetIsOutdated() bool {
-	if x != nil {
-		return x.IsOutdated
-	}
-	return false
 }
 
 func (x *InheritedAuthorizations) GetUnappliedCount() uint64 {
@@ -826,13 +813,11 @@ const file_declog_v1_claim_proto_rawDesc = "" +
 	"\tinherited\x18\t \x01(\v2\".declog.v1.InheritedAuthorizationsR\tinherited\x122\n" +
 	"\x15first_version4_height\x18\n" +
 	" \x01(\x04R\x13firstVersion4HeightB\x18\n" +
-	"\x16_first_footprint_index\"\xab\x01\n" +
-	"\x17InheritedAuthorizations\x12\x1f\n" +
-	"\vis_outdated\x18\x01 \x01(\bR\n" +
-	"isOutdated\x12'\n" +
+	"\x16_first_footprint_index\"\x90\x01\n" +
+	"\x17InheritedAuthorizations\x12'\n" +
 	"\x0funapplied_count\x18\x02 \x01(\x04R\x0eunappliedCount\x12\"\n" +
 	"\ropen_until_ms\x18\x03 \x01(\x03R\vopenUntilMs\x12\"\n" +
-	"\rapplied_at_ms\x18\x04 \x01(\x03R\vappliedAtMs\"V\n" +
+	"\rapplied_at_ms\x18\x04 \x01(\x03R\vappliedAtMsJ\x04\b\x01\x10\x02\"V\n" +
 	"\x13AuthorizationCutoff\x12\x1b\n" +
 	"\tend_index\x18\x01 \x01(\x04R\bendIndex\x12\"\n" +
 	"\rexpires_at_ms\x18\x02 \x01(\x03R\vexpiresAtMs\"\xa7\x03\n" +
@@ -856,7 +841,7 @@ const file_declog_v1_claim_proto_rawDesc = "" +
 	"\x12CLAIM_KIND_ACQUIRE\x10\x01\x12\x16\n" +
 	"\x12CLAIM_KIND_APPLIED\x10\x02\x12\x15\n" +
 	"\x11CLAIM_KIND_FAILED\x10\x03\x12\x15\n" +
-	"\x11CLAIM_KIND_EXEMPT\x10\x04*\x8a\x05\n" +
+	"\x11CLAIM_KIND_EXEMPT\x10\x04*\xed\x04\n" +
 	"\vClaimDenial\x12\x1c\n" +
 	"\x18CLAIM_DENIAL_UNSPECIFIED\x10\x00\x12 \n" +
 	"\x1cCLAIM_DENIAL_ALREADY_CLAIMED\x10\x01\x12\x1f\n" +
@@ -871,14 +856,13 @@ const file_declog_v1_claim_proto_rawDesc = "" +
 	"\x16CLAIM_DENIAL_WITHDRAWN\x10\n" +
 	"\x12\x18\n" +
 	"\x14CLAIM_DENIAL_REFUSED\x10\v\x12\x1b\n" +
-	"\x17CLAIM_DENIAL_RESTRICTED\x10\f\x12\"\n" +
-	"\x1eCLAIM_DENIAL_MAY_BE_RESTRICTED\x10\r\x12\x19\n" +
+	"\x17CLAIM_DENIAL_RESTRICTED\x10\f\x12!\n" +
+	"\x1dCLAIM_DENIAL_PRECEDES_UPGRADE\x10\r\x12\x19\n" +
 	"\x15CLAIM_DENIAL_CONFLICT\x10\x0e\x12#\n" +
 	"\x1fCLAIM_DENIAL_CONFLICT_UNAPPLIED\x10\x0f\x12\"\n" +
 	"\x1eCLAIM_DENIAL_CONFLICT_IN_CLAIM\x10\x10\x12!\n" +
-	"\x1dCLAIM_DENIAL_EVIDENCE_TOO_OLD\x10\x11\x12 \n" +
-	"\x1cCLAIM_DENIAL_MAY_BE_OUTDATED\x10\x12\x12'\n" +
-	"#CLAIM_DENIAL_MAY_CONFLICT_UNAPPLIED\x10\x13B\x9a\x01\n" +
+	"\x1dCLAIM_DENIAL_EVIDENCE_TOO_OLD\x10\x11\x12'\n" +
+	"#CLAIM_DENIAL_MAY_CONFLICT_UNAPPLIED\x10\x13\"\x04\b\x12\x10\x12B\x9a\x01\n" +
 	"\rcom.declog.v1B\n" +
 	"ClaimProtoP\x01Z8github.com/pilgrim-cloud/declog/proto/declog/v1;declogv1\xa2\x02\x03DXX\xaa\x02\tDeclog.V1\xca\x02\tDeclog\\V1\xe2\x02\x15Declog\\V1\\GPBMetadata\xea\x02\n" +
 	"Declog::V1b\x06proto3"
