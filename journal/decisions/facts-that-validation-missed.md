@@ -32,3 +32,14 @@ After an upgrade, claims without a result delay dependent changes by up to one e
 - The published `roles/viewer` committed, but it has `apikeys.keys.getKeyString` and `edgecontainer.serviceaccounts.generatekey`. By their names, both return a key, which outlasts the grant; the policy's description forbids that.
   The first even counted as a data action in any role. Five patterns in `credential_actions` now refuse them, and operators who accept the risk remove that line.
 - A failed backup with the time `2025-01-01` did not supersede a verified one of 2024 that was attested later. A time that is present but unreadable is now never older.
+
+## Two gaps that became refusals
+
+**V4-12.** Two conflicting commits from before the upgrade both passed. Letting the first claim outdate all others does not suffice, because the conflicting change may have been applied before the upgrade.
+So we now take the option that the table rejects: the gate denies every earlier authorization. That deletes the flag `is_outdated` and one denial, and `explain` needs only the height of the upgrade.
+The cost is that a change which is committed but not applied at the upgrade must be submitted again.
+
+**V4-19.** The search for a denial resolved each location from the start of its item, so it was quadratic and had a bound on the scanned bytes. It now passes over the records once, and `latest_by` parses them once per case.
+The bound of 4,096 records remains, because each evaluation may cost 100,000 CEL units. The ingress refuses more, and validators abstain if a lying ingress admits them.
+Rejecting such evidence instead would let a proposer withdraw another client's commit by combining many attested items.
+The bound of 64 unattested locations also remains. No denial can be there, so its only effect is an escalation when the judges give no valid verdict.
