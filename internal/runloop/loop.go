@@ -24,10 +24,13 @@ type Loop struct {
 	startTime time.Time
 	timers    timerHeap
 	pools     [PoolWatermark + 1]*workerPool
+	observe   func(Interval, time.Duration)
 
 	mutex  sync.Mutex
 	posted [LaneBulk + 1][]func()
 	wakeup chan struct{}
+	// firstPostedAt is the time of the first callback in posted.
+	firstPostedAt [LaneBulk + 1]time.Duration
 
 	isStopped  atomic.Bool
 	stopped    chan struct{}
@@ -36,7 +39,7 @@ type Loop struct {
 
 // Start starts a loop and its workers.
 func Start() *Loop {
-	l := &Loop{startTime: time.Now(), wakeup: make(chan struct{}, 1), stopped: make(chan struct{})}
+	l := &Loop{startTime: time.Now(), wakeup: make(chan struct{}, 1), stopped: make(chan struct{}), observe: func(Interval, time.Duration) {}}
 	coreCount := runtime.GOMAXPROCS(0)
 	// Go polls the network promptly only on an idle core, so evidence must leave some to ordering.
 	l.pools[PoolEvidence] = startWorkerPool(l, LaneBulk, max(coreCount/2, minEvidenceWorkers))
@@ -70,6 +73,9 @@ func (l *Loop) Post(lane Lane, callback func()) {
 		return
 	}
 	l.mutex.Lock()
+	if len(l.posted[lane]) == 0 {
+		l.firstPostedAt[lane] = l.GetElapsed()
+	}
 	l.posted[lane] = append(l.posted[lane], callback)
 	l.mutex.Unlock()
 	select {
@@ -100,10 +106,14 @@ func (l *Loop) run() {
 	defer alarm.Stop()
 	var alarmTimer *timer
 	var ordering, bulk, remainingBulk []func()
+	var wokenAt time.Duration
 	for !l.isStopped.Load() {
+		now := l.GetElapsed()
 		l.mutex.Lock()
+		l.observeWait(LaneOrdering, now)
 		ordering, l.posted[LaneOrdering] = l.posted[LaneOrdering], ordering[:0]
 		if len(remainingBulk) == 0 {
+			l.observeWait(LaneBulk, now)
 			bulk, l.posted[LaneBulk] = l.posted[LaneBulk], bulk[:0]
 			remainingBulk = bulk
 		}
@@ -119,9 +129,11 @@ func (l *Loop) run() {
 			continue
 		}
 
+		now = l.GetElapsed()
+		l.observe(IntervalBusy, now-wokenAt)
 		if first := l.timers.getFirst(); first != nil && first != alarmTimer {
 			alarmTimer = first
-			alarm.Reset(first.deadline - l.GetElapsed())
+			alarm.Reset(first.deadline - now)
 		}
 		select {
 		case <-l.wakeup:
@@ -129,6 +141,8 @@ func (l *Loop) run() {
 			alarmTimer = nil
 		case <-l.stopped:
 		}
+		wokenAt = l.GetElapsed()
+		l.observe(IntervalIdle, wokenAt-now)
 	}
 }
 

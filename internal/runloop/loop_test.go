@@ -140,3 +140,25 @@ func TestStopDropsCallbacksAndWaitAwaitsRunningJobs(t *testing.T) {
 		}
 	})
 }
+
+func TestObserverGetsUtilizationAndQueueingDelay(t *testing.T) {
+	runWithLoop(t, func(t *testing.T, loop *Loop) {
+		var totals [IntervalBulkWait + 1]time.Duration
+		loop.Post(LaneOrdering, func() {
+			loop.SetObserver(func(interval Interval, duration time.Duration) { totals[interval] += duration })
+		})
+		time.Sleep(7 * time.Second)
+		loop.Post(LaneOrdering, func() {
+			time.Sleep(time.Second)
+			loop.Post(LaneBulk, func() {})
+			time.Sleep(time.Second)
+			loop.Post(LaneOrdering, func() {})
+			time.Sleep(time.Second)
+		})
+		time.Sleep(3 * time.Second)
+		synctest.Wait()
+		if expected := [...]time.Duration{3 * time.Second, 7 * time.Second, time.Second, 2 * time.Second}; totals != expected {
+			t.Errorf("the totals of the intervals are %v, expected %v", totals, expected)
+		}
+	})
+}

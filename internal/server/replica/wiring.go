@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/internal/server/environment"
 	"github.com/pilgrim-cloud/declog/internal/server/execution"
 	"github.com/pilgrim-cloud/declog/internal/server/ingress"
@@ -23,6 +24,9 @@ func (r *Replica) restoreState() (*pb.ArchiveProgress, error) {
 			r.executor.ClearView()
 			config.Fail(err)
 		},
+	}
+	if loop, isLoop := config.Scheduler.(*runloop.Loop); isLoop {
+		loop.SetObserver(r.environment.Trace.RecordInterval)
 	}
 	r.syncer = environment.NewSyncer(r.environment)
 	r.executor = execution.New(r.environment)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/runloop"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -39,6 +40,11 @@ const (
 	LeaderLastBallot
 	VoterProposal
 	VoterFinalization
+	// The steps of the loop are in the order of runloop.Interval.
+	loopBusy
+	loopIdle
+	loopOrderingWait
+	loopBulkWait
 	stepCount
 )
 
@@ -49,6 +55,7 @@ var stepNames = [stepCount]string{
 	"leader/certificate", "leader/round", "leader/timely_ballot", "leader/late_ballot",
 	"voter/execution", "voter/log_sync", "voter/safety_sync", "voter/vote",
 	"leader/proposal", "leader/first_peers", "leader/last_peers", "leader/quorum", "leader/last_ballot", "voter/proposal", "voter/finalization",
+	"loop/busy", "loop/idle", "loop/ordering_wait", "loop/bulk_wait",
 }
 
 const (
@@ -72,10 +79,18 @@ type Trace struct {
 
 // RecordStep counts one occurrence of step.
 func (t *Trace) RecordStep(step Step, duration time.Duration) {
-	index := min(int(math.Ceil(bucketsPerDoubling*math.Log2(max(float64(duration)/float64(firstBucketBound), 1)))), maxBucketIndex)
+	index := 0
+	if duration > firstBucketBound {
+		index = min(int(math.Ceil(bucketsPerDoubling*math.Log2(float64(duration)/float64(firstBucketBound)))), maxBucketIndex)
+	}
 	t.endIndexes[step] = max(t.endIndexes[step], index+1)
 	t.bucketCounts[step][index]++
 	t.totals[step] += duration
+}
+
+// RecordInterval is the observer of a runloop.Loop.
+func (t *Trace) RecordInterval(interval runloop.Interval, duration time.Duration) {
+	t.RecordStep(loopBusy+Step(interval), duration)
 }
 
 // Encode returns the histograms of all steps, in their order.
