@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/net/rpc"
@@ -54,4 +55,27 @@ func TestSubmissionPassesMoreSilentValidatorsThanMaxParallelRequests(t *testing.
 	getDeadline := func(sent *sentRequest) time.Time { return sent.startedAt.Add(time.Second / 2) }
 	_, err := execute(newContext(t, 30*time.Second), newRacingPool(), operation[struct{}]{send: send, hedgeDelay: 8 * time.Second, getDeadline: getDeadline})
 	require.NoError(t, err)
+}
+
+// V4-31.
+func TestEachSilentValidatorCostsOneHedgeDelay(t *testing.T) {
+	getFixture()
+	for _, connection := range []*rpc.CoalescingConnection{nil, {}} {
+		synctest.Test(t, func(t *testing.T) {
+			const silentCount = maxParallelRequests + 2
+			var requestCount atomic.Int32
+			send := func(ctx context.Context, _ *endpoint, _ []*sentRequest) (struct{}, error) {
+				if getResponder(ctx).connection.Store(connection); requestCount.Add(1) <= silentCount {
+					<-ctx.Done()
+				}
+				return struct{}{}, ctx.Err()
+			}
+			p, startedAt := newRacingPool(), time.Now()
+			p.racesConnections = false
+			require.Value(execute(t.Context(), p, operation[struct{}]{send: send, hedgeDelay: time.Second}))
+			if elapsed := time.Since(startedAt); elapsed != silentCount*time.Second {
+				t.Errorf("the call took %v, expected %d s", elapsed, silentCount)
+			}
+		})
+	}
 }

@@ -18,8 +18,8 @@ import (
 const (
 	// baseHedgeDelay is the silence after which another validator is asked as well.
 	baseHedgeDelay = time.Second
-	// maxParallelRequests bounds the requests of one call, unless all of them have been silent for abandonFactor
-	// hedge delays: then the slowest, or else the oldest, is replaced.
+	// maxParallelRequests bounds the requests of one call, unless all of them have been unanswered for abandonFactor
+	// hedge delays: then the slowest, or else the oldest, is replaced. With those to silent validators, the bound is maxRacingRequests.
 	maxParallelRequests = 3
 	abandonFactor       = 4
 	// A submission replaces its oldest lookup after lookupTimeout instead.
@@ -265,8 +265,18 @@ func (e *execution[T]) isUnconnectedWitness(pending *sentRequest) bool {
 	return (e.siblings != nil || e.pool.racesConnections) && pending.responder.connection.Load() == nil
 }
 
+// isSilent reports whether the validator has sent nothing since the request began. A busy one answers other requests, or at least pings.
+func (r *sentRequest) isSilent() bool {
+	connection := r.responder.connection.Load()
+	return connection == nil || connection.GetLastReadTime().Before(r.startedAt)
+}
+
 func (e *execution[T]) startRequest(ctx context.Context) {
-	if counted := slices.DeleteFunc(slices.Clone(e.inFlight), e.isUnconnectedWitness); len(counted) >= maxParallelRequests {
+	counted := slices.DeleteFunc(slices.Clone(e.inFlight), e.isUnconnectedWitness)
+	if len(counted) < maxRacingRequests {
+		counted = slices.DeleteFunc(counted, (*sentRequest).isSilent)
+	}
+	if len(counted) >= maxParallelRequests {
 		silence, timeout := time.Since(counted[len(counted)-1].startedAt), abandonFactor*e.hedgeDelay
 		if lookups := slices.DeleteFunc(slices.Clone(counted), (*sentRequest).isUpload); e.getDeadline != nil && len(lookups) > 0 {
 			counted, timeout = lookups, lookupTimeout
