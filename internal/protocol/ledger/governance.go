@@ -121,6 +121,9 @@ func (l *Ledger) applyActions(batch *Batch) {
 		if signing.Unmarshal(encoded, signed) != nil {
 			continue
 		}
+		if signed.GetAction() != nil && !l.getRules().HasRationaleBundles { // Earlier releases dropped the field as unknown.
+			signed.Action.AbandonsRationales = false
+		}
 		if err := l.applyAction(signed); err != nil {
 			l.result.RejectedActions = append(l.result.RejectedActions, RejectedAction{ActionID: signing.HashAction(signed.GetAction()), Ingress: ingress, Err: err})
 		}
@@ -146,6 +149,9 @@ func (l *Ledger) applyAction(signed *pb.SignedAction) error {
 	next, record, err := applyToState(signed, l.frontier.End(), l.timeMs)
 	if err == nil {
 		err = l.checkAnsweredDate(signed)
+	}
+	if err == nil && l.getRules().HasRationaleBundles {
+		err = CheckConversion(signed.GetAction(), next.Log, l.ListUnconvertedValidators())
 	}
 	if err != nil {
 		return err

@@ -41,6 +41,8 @@ type rationaleState struct {
 	// firstHeight is the first block with HasRationaleBundles, or 0.
 	firstHeight uint64
 	old         OldHistory
+	// convertedNames is sorted.
+	convertedNames []string
 }
 
 type rationaleAuthor struct {
@@ -153,6 +155,9 @@ func (l *Ledger) applyRationaleAcknowledgements(batch *Batch) {
 			continue
 		}
 		validator := int(record.Ballot.GetValidator())
+		if acknowledged.HasConverted != nil {
+			l.setConverted(validator, acknowledged.GetHasConverted())
+		}
 		for _, bundle := range acknowledged.GetChecked() {
 			if IsValidRationaleEncoding(bundle.GetEncoding()) && slices.ContainsFunc(listPeers(), func(peer *pb.Validator) bool { return peer.GetName() == bundle.GetAuthor() }) {
 				l.addRationaleHolder(validator, bundle.GetAuthor(), bundle.GetNumber(), bundle.GetEncoding().GetShardRoot(), bundle)
@@ -254,7 +259,7 @@ func (s *rationaleState) buildState() *pb.RationaleState {
 	if s.firstHeight == 0 {
 		return nil
 	}
-	state := &pb.RationaleState{Unsealed: s.unsealed, FirstHeight: s.firstHeight, OldLogSize: s.old.LogSize, HasOldProposals: !s.old.IsFinal}
+	state := &pb.RationaleState{Unsealed: s.unsealed, FirstHeight: s.firstHeight, OldLogSize: s.old.LogSize, HasOldProposals: !s.old.IsFinal, ConvertedValidators: s.convertedNames}
 	for _, name := range slices.Sorted(maps.Keys(s.authors)) {
 		author := &pb.RationaleAuthor{Name: name, LastDurable: s.authors[name].lastDurable}
 		for _, c := range s.authors[name].candidates {
@@ -267,7 +272,7 @@ func (s *rationaleState) buildState() *pb.RationaleState {
 
 func restoreRationaleState(state *pb.RationaleState, bitmaps *bitmapDecoder) rationaleState {
 	s := rationaleState{
-		unsealed: slices.Clip(state.GetUnsealed()), firstHeight: state.GetFirstHeight(),
+		unsealed: slices.Clip(state.GetUnsealed()), firstHeight: state.GetFirstHeight(), convertedNames: state.GetConvertedValidators(),
 		old: OldHistory{LogSize: state.GetOldLogSize(), IsFinal: state != nil && !state.GetHasOldProposals()},
 	}
 	for _, saved := range state.GetAuthors() {

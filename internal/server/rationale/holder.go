@@ -60,8 +60,9 @@ type Holder struct {
 	config HolderConfig
 	coder  *erasure.Coder
 	// authors is indexed like Log.ListPeers.
-	authors []author
-	repairs shardRepairs
+	authors    []author
+	repairs    shardRepairs
+	conversion conversionReport
 	// handledHeight is the finalized height at the latest HandleFinalized.
 	handledHeight uint64
 	// joinedAt is the last time at which the replica did not participate.
@@ -183,14 +184,17 @@ func (h *Holder) needsAcknowledgement(held *heldShard) bool {
 	return hasCapacity && !hasSameRoot(state.GetLastRationaleBundle(name), held.bundle) && !state.HasRationaleAcknowledgement(h.config.Self, held.bundle, held.isChecked)
 }
 
-// HasUnsent reports whether a shard awaits its acknowledgement.
+// HasUnsent reports whether a shard awaits its acknowledgement, or the conversion its report.
 func (h *Holder) HasUnsent() bool {
-	return slices.ContainsFunc(h.authors, func(sender author) bool { return h.needsAcknowledgement(sender.held) })
+	return h.needsConversionReport() || slices.ContainsFunc(h.authors, func(sender author) bool { return h.needsAcknowledgement(sender.held) })
 }
 
 // TakeUnsent returns the encoded acknowledgements for the ballot with this sequence, or nil.
 func (h *Holder) TakeUnsent(sequence uint64) []byte {
 	acknowledged, size := &pb.RationaleAcknowledgements{}, 0
+	if h.needsConversionReport() && h.config.Syncer.IsSynced(h.conversion.syncNumber) {
+		acknowledged.HasConverted, h.conversion.sentSequence, size = h.conversion.isFinished, sequence, acknowledgementFramingBytes
+	}
 	for offset := range h.authors { // The start rotates, so that a full ballot starves no author.
 		peer := int((sequence + uint64(offset)) % uint64(len(h.authors)))
 		held := h.authors[peer].held

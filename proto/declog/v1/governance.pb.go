@@ -39,9 +39,11 @@ type Action struct {
 	//	*Action_Restriction
 	//	*Action_RestrictionRelease
 	//	*Action_Withdrawal
-	Body          isAction_Body `protobuf_oneof:"body"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Body isAction_Body `protobuf_oneof:"body"`
+	// Permits a redaction or a validator's removal that can lose unconverted rationales. Blocks before version 4 drop it.
+	AbandonsRationales bool `protobuf:"varint,45,opt,name=abandons_rationales,json=abandonsRationales,proto3" json:"abandons_rationales,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Action) Reset() {
@@ -183,6 +185,13 @@ func (x *Action) GetWithdrawal() *Withdrawal {
 		}
 	}
 	return nil
+}
+
+func (x *Action) GetAbandonsRationales() bool {
+	if x != nil {
+		return x.AbandonsRationales
+	}
+	return false
 }
 
 type isAction_Body interface {
@@ -2018,7 +2027,7 @@ var File_declog_v1_governance_proto protoreflect.FileDescriptor
 
 const file_declog_v1_governance_proto_rawDesc = "" +
 	"\n" +
-	"\x1adeclog/v1/governance.proto\x12\tdeclog.v1\x1a\x15declog/v1/drift.proto\x1a\x19declog/v1/exemption.proto\x1a\x17declog/v1/genesis.proto\x1a\x16declog/v1/outage.proto\x1a\x18declog/v1/proposal.proto\x1a\x19declog/v1/redaction.proto\x1a\x1bdeclog/v1/restriction.proto\"\xf4\x04\n" +
+	"\x1adeclog/v1/governance.proto\x12\tdeclog.v1\x1a\x15declog/v1/drift.proto\x1a\x19declog/v1/exemption.proto\x1a\x17declog/v1/genesis.proto\x1a\x16declog/v1/outage.proto\x1a\x18declog/v1/proposal.proto\x1a\x19declog/v1/redaction.proto\x1a\x1bdeclog/v1/restriction.proto\"\xa5\x05\n" +
 	"\x06Action\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x128\n" +
@@ -2037,7 +2046,8 @@ const file_declog_v1_governance_proto_rawDesc = "" +
 	"\x13restriction_release\x18+ \x01(\v2\x1d.declog.v1.RestrictionReleaseH\x00R\x12restrictionRelease\x127\n" +
 	"\n" +
 	"withdrawal\x18, \x01(\v2\x15.declog.v1.WithdrawalH\x00R\n" +
-	"withdrawalB\x06\n" +
+	"withdrawal\x12/\n" +
+	"\x13abandons_rationales\x18- \x01(\bR\x12abandonsRationalesB\x06\n" +
 	"\x04body\"\x9a\x01\n" +
 	"\x13ConfigurationChange\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x124\n" +

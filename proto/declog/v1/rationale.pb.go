@@ -235,7 +235,9 @@ type RationaleAcknowledgements struct {
 	// For each bundle: its author's index among the peers and its number, as varints, and its shard root.
 	Stored []byte `protobuf:"bytes,102,opt,name=stored,proto3" json:"stored,omitempty"`
 	// The validator has also confirmed that the content codes to the shard root.
-	Checked       []*RationaleBundle `protobuf:"bytes,101,rep,name=checked,proto3" json:"checked,omitempty"`
+	Checked []*RationaleBundle `protobuf:"bytes,101,rep,name=checked,proto3" json:"checked,omitempty"`
+	// Whether the validator has converted its rationales from before protocol version 4. Set if the ledger's record differs.
+	HasConverted  *bool `protobuf:"varint,103,opt,name=has_converted,json=hasConverted,proto3,oneof" json:"has_converted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -284,6 +286,13 @@ func (x *RationaleAcknowledgements) GetChecked() []*RationaleBundle {
 	return nil
 }
 
+func (x *RationaleAcknowledgements) GetHasConverted() bool {
+	if x != nil && x.HasConverted != nil {
+		return *x.HasConverted
+	}
+	return false
+}
+
 // RationaleState is the ledger's account of rationale bundles.
 type RationaleState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -296,8 +305,10 @@ type RationaleState struct {
 	// The end of the entries that can have votes in earlier blocks, and whether a pending proposal can have some.
 	OldLogSize      uint64 `protobuf:"varint,4,opt,name=old_log_size,json=oldLogSize,proto3" json:"old_log_size,omitempty"`
 	HasOldProposals bool   `protobuf:"varint,5,opt,name=has_old_proposals,json=hasOldProposals,proto3" json:"has_old_proposals,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The sorted names of the validators whose latest has_converted was true.
+	ConvertedValidators []string `protobuf:"bytes,6,rep,name=converted_validators,json=convertedValidators,proto3" json:"converted_validators,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RationaleState) Reset() {
@@ -363,6 +374,13 @@ func (x *RationaleState) GetHasOldProposals() bool {
 		return x.HasOldProposals
 	}
 	return false
+}
+
+func (x *RationaleState) GetConvertedValidators() []string {
+	if x != nil {
+		return x.ConvertedValidators
+	}
+	return nil
 }
 
 type RationaleAuthor struct {
@@ -700,17 +718,20 @@ const file_declog_v1_rationale_proto_rawDesc = "" +
 	"\x06height\x18\a \x01(\x04R\x06height\"v\n" +
 	"\x10RationaleHeights\x12-\n" +
 	"\x06signed\x18\x01 \x01(\v2\x15.declog.v1.IndexRangeR\x06signed\x123\n" +
-	"\tconverted\x18\x02 \x01(\v2\x15.declog.v1.IndexRangeR\tconverted\"o\n" +
+	"\tconverted\x18\x02 \x01(\v2\x15.declog.v1.IndexRangeR\tconverted\"\xab\x01\n" +
 	"\x19RationaleAcknowledgements\x12\x16\n" +
 	"\x06stored\x18f \x01(\fR\x06stored\x124\n" +
-	"\achecked\x18e \x03(\v2\x1a.declog.v1.RationaleBundleR\acheckedJ\x04\bd\x10e\"\xef\x01\n" +
+	"\achecked\x18e \x03(\v2\x1a.declog.v1.RationaleBundleR\achecked\x12(\n" +
+	"\rhas_converted\x18g \x01(\bH\x00R\fhasConverted\x88\x01\x01B\x10\n" +
+	"\x0e_has_convertedJ\x04\bd\x10e\"\xa2\x02\n" +
 	"\x0eRationaleState\x124\n" +
 	"\aauthors\x18\x01 \x03(\v2\x1a.declog.v1.RationaleAuthorR\aauthors\x126\n" +
 	"\bunsealed\x18\x02 \x03(\v2\x1a.declog.v1.RationaleBundleR\bunsealed\x12!\n" +
 	"\ffirst_height\x18\x03 \x01(\x04R\vfirstHeight\x12 \n" +
 	"\fold_log_size\x18\x04 \x01(\x04R\n" +
 	"oldLogSize\x12*\n" +
-	"\x11has_old_proposals\x18\x05 \x01(\bR\x0fhasOldProposals\"\xa3\x01\n" +
+	"\x11has_old_proposals\x18\x05 \x01(\bR\x0fhasOldProposals\x121\n" +
+	"\x14converted_validators\x18\x06 \x03(\tR\x13convertedValidators\"\xa3\x01\n" +
 	"\x0fRationaleAuthor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12=\n" +
 	"\flast_durable\x18\x02 \x01(\v2\x1a.declog.v1.RationaleBundleR\vlastDurable\x12=\n" +
@@ -803,6 +824,7 @@ func file_declog_v1_rationale_proto_init() {
 	file_declog_v1_evidence_proto_init()
 	file_declog_v1_proposal_proto_init()
 	file_declog_v1_repair_proto_init()
+	file_declog_v1_rationale_proto_msgTypes[2].OneofWrappers = []any{}
 	file_declog_v1_rationale_proto_msgTypes[6].OneofWrappers = []any{
 		(*RationaleMessage_Offer)(nil),
 		(*RationaleMessage_Reply)(nil),
