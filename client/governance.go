@@ -76,17 +76,6 @@ func (c *Client) fetchGovernance(ctx context.Context, request *pb.GetConfigurati
 // SubmitAction returns the verified entry of a governance action. It needs the operator role. Repeating it is safe.
 // The error is ErrKeyConflict if another action came first, and ErrPermission if too few operators signed.
 func (c *Client) SubmitAction(ctx context.Context, signed *pb.SignedAction) (*verify.Decision, error) {
-	return c.SubmitActionWithOptions(ctx, signed, ActionOptions{})
-}
-
-// ActionOptions holds the settings of SubmitActionWithOptions.
-type ActionOptions struct {
-	// AbandonsRationales permits a redaction or a validator's removal that can lose unconverted rationales from before release 0.4.
-	AbandonsRationales bool
-}
-
-// SubmitActionWithOptions is SubmitAction with other settings than the zero ActionOptions.
-func (c *Client) SubmitActionWithOptions(ctx context.Context, signed *pb.SignedAction, options ActionOptions) (*verify.Decision, error) {
 	if scanErr := secrets.ScanAction(signed.GetAction()); scanErr != nil {
 		entry, err := c.findRecentEntry(ctx, signing.HashAction(signed.GetAction()))
 		return selectEntryOrRefusal(entry, err, scanErr)
@@ -98,7 +87,7 @@ func (c *Client) SubmitActionWithOptions(ctx context.Context, signed *pb.SignedA
 			}
 			ctx = addPinExemption(ctx)
 		}
-		response, err := target.getService().SubmitAction(ctx, &pb.SubmitActionRequest{SignedAction: governance.AbridgeReceipt(signed), AbandonsRationales: options.AbandonsRationales})
+		response, err := target.getService().SubmitAction(ctx, &pb.SubmitActionRequest{SignedAction: governance.AbridgeReceipt(signed)})
 		if err != nil {
 			return nil, err
 		}

@@ -14,6 +14,13 @@ import (
 
 // DescribeAction returns what an action does, one line per element. Names and texts in it are not yet safe for a terminal.
 func DescribeAction(action *pb.Action) []string {
+	if action.GetAbandonsRationales() {
+		return append(describeBody(action), "Accept the loss of rationales from before release 0.4 that are not yet converted.")
+	}
+	return describeBody(action)
+}
+
+func describeBody(action *pb.Action) []string {
 	switch body := action.GetBody().(type) {
 	case *pb.Action_Suspension:
 		return []string{fmt.Sprintf("Suspend domain %q: its pending and future proposals escalate.", body.Suspension.GetDomain())}

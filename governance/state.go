@@ -122,6 +122,9 @@ func (s State) checkForm(signed *pb.SignedAction) error {
 	if action.GetVersion() != signing.FormatVersion {
 		return fmt.Errorf("action has version %d, expected %d", action.GetVersion(), signing.FormatVersion)
 	}
+	if action.GetAbandonsRationales() && action.GetChange() == nil && action.GetRedaction() == nil {
+		return errors.New("action has abandons_rationales, expected it only in a configuration change or a redaction")
+	}
 	if length := len(action.GetReason()); length > MaxReasonLength {
 		return fmt.Errorf("reason has %d bytes, limit is %d", length, MaxReasonLength)
 	}

@@ -31,7 +31,8 @@ type actionFlags struct {
 	keyPaths    []string
 	draftPath   string
 	isForced    bool
-	options     client.ActionOptions
+	// abandonsRationales becomes a field of the action, which the operators sign.
+	abandonsRationales bool
 }
 
 func (f *actionFlags) addFlags(command *cobra.Command, canSubmit, canDraft bool) {
@@ -55,8 +56,8 @@ func (f *actionFlags) addFlags(command *cobra.Command, canSubmit, canDraft bool)
 	}
 }
 
-func addAbandonFlag(command *cobra.Command, options *client.ActionOptions) {
-	command.Flags().BoolVar(&options.AbandonsRationales, "abandon-rationales", false, "accept the loss of rationales from before release 0.4 that are not yet converted")
+func (f *actionFlags) addAbandonFlag(command *cobra.Command) {
+	command.Flags().BoolVar(&f.abandonsRationales, "abandon-rationales", false, "accept the loss of rationales from before release 0.4 that are not yet converted")
 }
 
 // runAction drafts an action for the state in force, signs it with the keys, and submits it or writes the draft.
@@ -74,13 +75,14 @@ func (f *actionFlags) runAction(command *cobra.Command, app *console.Application
 		if err != nil {
 			return err
 		}
+		draft.Signed.Action.AbandonsRationales = f.abandonsRationales
 		if err := signDraft(draft, f.keyPaths); err != nil {
 			return err
 		}
 		if f.draftPath != "" {
 			return saveDraft(app, draft, f.draftPath)
 		}
-		return submitDraft(ctx, app, cluster, draft, &f.certificate, f.isForced, f.options)
+		return submitDraft(ctx, app, cluster, draft, &f.certificate, f.isForced)
 	})
 }
 
@@ -114,7 +116,7 @@ func saveDraft(app *console.Application, draft *governance.Draft, path string) e
 	return printDraft(app, draft)
 }
 
-func submitDraft(ctx context.Context, app *console.Application, cluster *client.Client, draft *governance.Draft, certificate *console.CertificateFlags, isForced bool, options client.ActionOptions) error {
+func submitDraft(ctx context.Context, app *console.Application, cluster *client.Client, draft *governance.Draft, certificate *console.CertificateFlags, isForced bool) error {
 	if err := certificate.CheckOutputPath(); err != nil {
 		return err
 	}
@@ -132,7 +134,7 @@ func submitDraft(ctx context.Context, app *console.Application, cluster *client.
 			fmt.Fprintf(app.Stderr, "Legal hold %q keeps only the remaining entries.\n", hold.GetName())
 		}
 	}
-	decision, err := cluster.SubmitActionWithOptions(ctx, draft.Signed, options)
+	decision, err := cluster.SubmitAction(ctx, draft.Signed)
 	if resolution := draft.Signed.GetAction().GetResolution(); resolution != nil && errors.Is(err, client.ErrKeyConflict) {
 		// As in a group, only the opposite answer is a conflict.
 		earlier, lookupErr := cluster.GetResolution(ctx, resolution.GetEscalationIndex())
@@ -221,7 +223,6 @@ func newSubmitDraftCommand(app *console.Application) *cobra.Command {
 	var flags console.ClusterFlags
 	var certificate console.CertificateFlags
 	var isForced bool
-	var options client.ActionOptions
 	command := &cobra.Command{
 		Use:   "submit DRAFT... --config C",
 		Short: "Submit a signed draft",
@@ -241,7 +242,7 @@ func newSubmitDraftCommand(app *console.Application) *cobra.Command {
 						return fmt.Errorf("%s and %s: %w", arguments[0], path, err)
 					}
 				}
-				if err := submitDraft(ctx, app, cluster, merged, &certificate, isForced, options); err != nil {
+				if err := submitDraft(ctx, app, cluster, merged, &certificate, isForced); err != nil {
 					return err
 				}
 				return checkRedactionIsComplete(command.Context(), app, cluster, merged.Signed.GetAction(), flags.Timeout)
@@ -251,6 +252,5 @@ func newSubmitDraftCommand(app *console.Application) *cobra.Command {
 	flags.AddFlags(command, console.DefaultDecisionTimeout)
 	certificate.AddOutputFlag(command)
 	addForceFlag(command, &isForced)
-	addAbandonFlag(command, &options)
 	return command
 }

@@ -50,10 +50,10 @@ A new policy, judge version or quarantine needs new profiles in the same change:
 		command.Example += " --output change.json"
 	} else {
 		addForceFlag(command, &action.isForced)
-		addAbandonFlag(command, &action.options)
 		command.Example += " --key D/operators/operator-0.key --key D/operators/operator-1.key"
 	}
 	action.addFlags(command, name != "draft", name == "draft")
+	action.addAbandonFlag(command)
 	change.addFlags(command.Flags())
 	return command
 }

@@ -43,7 +43,7 @@ If INDEX is a redaction, the command extends it to the entries that it does not 
 		RunE:    r.runRedaction,
 	}
 	r.flags.addFlags(command, true, true)
-	addAbandonFlag(command, &r.flags.options)
+	r.flags.addAbandonFlag(command)
 	flags := command.Flags()
 	flags.StringArrayVar(&r.itemNames, "item", nil, "`NAME` of an evidence item, as 'declog evidence' lists it; repeatable")
 	flags.BoolVar(&r.redactsAll, "all-items", false, "redact every item of the entry, including those that other entries share")

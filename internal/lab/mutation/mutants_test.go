@@ -109,7 +109,12 @@ var mutants = []mutant{
 	{
 		"a validator reports only a finished conversion of its rationales",
 		[]patch{{"internal/store/archive/oldrationales/converter.go", "c.history.LogSize > 0 && c.CountUnconverted() == 0", "c.history.LogSize > 0"}},
-		"./internal/store/archive", "TestReportOfAFinishedConversionOutlastsItsSenderAndARestart", "expected validator 0 among them: true",
+		"./internal/store/archive", "TestOnlyAFinishedConversionIsReported", "HasConvertedRationales is true",
+	},
+	{
+		"the ledger rejects an action that could lose unconverted rationales",
+		[]patch{{"internal/protocol/ledger/governance.go", "next.Log, l.ListUnconvertedValidators())", "next.Log, nil)"}},
+		"./internal/protocol/ledger", "TestLedgerRejectsActionsThatCouldLoseUnconvertedRationales", "could lose rationales",
 	},
 	{
 		"a committee keeps the data of all earlier ones after t losses",

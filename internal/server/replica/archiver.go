@@ -18,7 +18,8 @@ type archiver struct {
 	service *archive.Service
 	// sentSequence is the latest ballot that carried an acknowledgement, or 0.
 	sentSequence uint64
-	// The next three fields are as of the last finalized block.
+	// The next four fields are as of the last finalized block.
+	unconverted   []string
 	oldHistory    ledger.OldHistory
 	sealedSize    uint64
 	steadyClockMs int64
@@ -59,7 +60,7 @@ func (a *archiver) publishCatalog() {
 	unsealed := a.config.Speculative.ListUnsealedRationaleBundles()
 	a.service.SetUnsealedRationales(unsealed, a.config.Speculative.GetCheckpoint().GetHeight()+1)
 	a.config.RationaleHolder.HandleFinalized(unsealed)
-	a.oldHistory = a.config.Speculative.GetOldHistory()
+	a.oldHistory, a.unconverted = a.config.Speculative.GetOldHistory(), a.config.Speculative.ListUnconvertedValidators()
 	a.service.CheckSeal()
 	if a.config.Store.AdoptRedactions(a.config.Finalized.GetGovernance()) || catalog.GetEnd().Index != a.sealedSize {
 		a.service.LocateRedactions()
@@ -93,6 +94,7 @@ func (a *archiver) runMaintenance(missingEntries *pb.IndexRange) {
 		SteadyClockMs: a.steadyClockMs, MissingEntries: missingEntries, Certificate: a.getCertificate(), OldHistory: a.oldHistory,
 	}
 	a.service.Advance(state)
+	a.config.RationaleHolder.ReportConversion(a.service.HasConvertedRationales())
 	a.requestAcknowledgement()
 }
 

@@ -42,6 +42,7 @@ func (r *Replica) GetStatus() *pb.GetStatusResponse {
 		status.FailingDomains = []*pb.FailingDomain{{Description: "ballots without effect have used up the quota of block space, so no proposal is ordered"}}
 	}
 	status.JudgeFault, status.DegradedJudgeEndpoints = r.prober.describeFaults()
+	status.Archive.UnconvertedValidators = r.archiver.unconverted
 	status.CompletedHandovers, status.Archive.UnfinishedDepartures = r.listCompletedHandovers(), r.rationales.holder.ListUnfinishedDepartures()
 	responsive := r.speculative.GetResponsive()
 	for index, validator := range validators {

@@ -162,18 +162,16 @@ func TestPagesWithARedactedVoteAreWithheld(t *testing.T) {
 	}
 }
 
-func TestReportOfAFinishedConversionOutlastsItsSenderAndARestart(t *testing.T) {
+func TestOnlyAFinishedConversionIsReported(t *testing.T) {
 	t.Parallel()
 	c := newConversion(t)
 	for _, node := range c.cluster.nodes {
 		node.state.Load().OldHistory.LogSize = uint64(len(c.entries))
 	}
-	checkUnconverted := func(isExpected bool, services ...*Service) {
+	checkConverted := func(expected bool) {
 		t.Helper()
-		for _, service := range services {
-			if names := service.GetStatus().GetUnconvertedValidators(); slices.Contains(names, service.env.Log.Validators[0].GetName()) != isExpected {
-				t.Errorf("validator %d reports the unconverted validators %q, expected validator 0 among them: %t", service.env.Self, names, isExpected)
-			}
+		if actual := c.services[0].HasConvertedRationales(); actual != expected {
+			t.Errorf("HasConvertedRationales is %t, expected %t", actual, expected)
 		}
 	}
 	env := c.services[0].env
@@ -183,13 +181,9 @@ func TestReportOfAFinishedConversionOutlastsItsSenderAndARestart(t *testing.T) {
 		c.RunAfter(20*time.Second, func() { queueRationales(entry, texts, done) })
 	}
 	c.advanceFor(15 * time.Second)
-	checkUnconverted(true, c.services...)
+	checkConverted(false)
 	c.advanceFor(30 * time.Second)
-	checkUnconverted(false, c.services...)
-	c.silentPeers.Add(0)
-	c.restartServices((*Service).GetProgress)
-	c.services[1].HandleDisconnect(0)
-	checkUnconverted(false, c.services[1:]...)
+	checkConverted(true)
 }
 
 func TestFloodOfPageRequestsCausesTwoReads(t *testing.T) {

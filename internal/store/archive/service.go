@@ -135,7 +135,7 @@ func (s *Service) Advance(state State) {
 	s.repairer.StartRepairs()
 	s.converter.ConvertEntries(state.OldHistory)
 	s.indexer.StartTasks()
-	s.repairer.Holdings.PublishReport(s.repairer.GetUncountedSegments(), s.getUnstoredSegments(), state.MissingEntries, s.converter.IsFinished())
+	s.repairer.Holdings.PublishReport(s.repairer.GetUncountedSegments(), s.getUnstoredSegments(), state.MissingEntries)
 	archived := s.sealer.Archived
 	if !s.repairer.GetUnreadableSegments().IsEmpty() {
 		archived = storage.Position{}
@@ -166,7 +166,6 @@ func (s *Service) HandleMessage(peer int, message *pb.ArchiveMessage) {
 		s.fetcher.HandleResponse(peer, body.ReadResponse)
 	case *pb.ArchiveMessage_Holdings:
 		s.repairer.Holdings.AddReport(peer, body.Holdings)
-		s.converter.AddReport(peer, body.Holdings.GetHasConvertedRationales())
 	}
 }
 
@@ -182,7 +181,7 @@ func (s *Service) GetStatus() *pb.ArchiveStatus {
 	s.repairer.FillStatus(status)
 	s.indexer.FillStatus(status)
 	status.FirstRetainedIndex = s.NewReader().GetFirstRetainedIndex()
-	status.MissingSegments, status.UnconvertedValidators = s.countMissingSegments(), s.converter.ListUnconvertedValidators()
+	status.MissingSegments = s.countMissingSegments()
 	if err := s.getBucketError(); err != nil {
 		status.ObjectStoreError = err.Error()
 	}
@@ -218,3 +217,6 @@ func (s *Service) countMissingSegments() uint64 {
 func (s *Service) getUnstoredSegments() format.NumberRange {
 	return format.NumberRange{First: s.sealer.GetFirstUnstored(), End: max(s.env.GetCatalog().GetSealedCount(), s.sealer.GetFirstUnstored())}
 }
+
+// HasConvertedRationales reports whether the log has rationales from before protocol version 4, and this validator has queued all of its own.
+func (s *Service) HasConvertedRationales() bool { return s.converter.IsFinished() }

@@ -199,12 +199,10 @@ func (x *SubmitResponse) GetIngressHint() *IngressHint {
 }
 
 type SubmitActionRequest struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	SignedAction *SignedAction          `protobuf:"bytes,1,opt,name=signed_action,json=signedAction,proto3" json:"signed_action,omitempty"`
-	// Permits a redaction or a validator's removal that can lose unconverted rationales from before protocol version 4.
-	AbandonsRationales bool `protobuf:"varint,2,opt,name=abandons_rationales,json=abandonsRationales,proto3" json:"abandons_rationales,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SignedAction  *SignedAction          `protobuf:"bytes,1,opt,name=signed_action,json=signedAction,proto3" json:"signed_action,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmitActionRequest) Reset() {
@@ -242,13 +240,6 @@ func (x *SubmitActionRequest) GetSignedAction() *SignedAction {
 		return x.SignedAction
 	}
 	return nil
-}
-
-func (x *SubmitActionRequest) GetAbandonsRationales() bool {
-	if x != nil {
-		return x.AbandonsRationales
-	}
-	return false
 }
 
 type SubmitActionResponse struct {
@@ -2333,10 +2324,9 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\vproposal_id\x18\x01 \x01(\fR\n" +
 	"proposalId\x128\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x16.declog.v1.CertificateR\vcertificate\x129\n" +
-	"\fingress_hint\x18\x03 \x01(\v2\x16.declog.v1.IngressHintR\vingressHint\"\x84\x01\n" +
+	"\fingress_hint\x18\x03 \x01(\v2\x16.declog.v1.IngressHintR\vingressHint\"Y\n" +
 	"\x13SubmitActionRequest\x12<\n" +
-	"\rsigned_action\x18\x01 \x01(\v2\x17.declog.v1.SignedActionR\fsignedAction\x12/\n" +
-	"\x13abandons_rationales\x18\x02 \x01(\bR\x12abandonsRationales\"P\n" +
+	"\rsigned_action\x18\x01 \x01(\v2\x17.declog.v1.SignedActionR\fsignedActionJ\x04\b\x02\x10\x03\"P\n" +
 	"\x14SubmitActionResponse\x128\n" +
 	"\vcertificate\x18\x01 \x01(\v2\x16.declog.v1.CertificateR\vcertificate\"O\n" +
 	"\x12SubmitClaimRequest\x129\n" +

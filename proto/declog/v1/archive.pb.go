@@ -1412,10 +1412,8 @@ type Holdings struct {
 	MissingSegments []*IndexRange `protobuf:"bytes,1,rep,name=missing_segments,json=missingSegments,proto3" json:"missing_segments,omitempty"`
 	// Indexes of entries that are not sealed.
 	MissingEntries *IndexRange `protobuf:"bytes,2,opt,name=missing_entries,json=missingEntries,proto3" json:"missing_entries,omitempty"`
-	// The log has entries from before protocol version 4, and the sender has converted its rationales of all of them.
-	HasConvertedRationales bool `protobuf:"varint,3,opt,name=has_converted_rationales,json=hasConvertedRationales,proto3" json:"has_converted_rationales,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Holdings) Reset() {
@@ -1462,13 +1460,6 @@ func (x *Holdings) GetMissingEntries() *IndexRange {
 	return nil
 }
 
-func (x *Holdings) GetHasConvertedRationales() bool {
-	if x != nil {
-		return x.HasConvertedRationales
-	}
-	return false
-}
-
 // ArchiveStatus is a validator's own account of its two tiers.
 type ArchiveStatus struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1503,7 +1494,7 @@ type ArchiveStatus struct {
 	IndexError string `protobuf:"bytes,52,opt,name=index_error,json=indexError,proto3" json:"index_error,omitempty"`
 	// The entries from before protocol version 4 whose rationales this validator has yet to put into bundles.
 	UnconvertedEntries uint64 `protobuf:"varint,34,opt,name=unconverted_entries,json=unconvertedEntries,proto3" json:"unconverted_entries,omitempty"`
-	// The validators that may still have such entries, as far as this validator knows from their reports.
+	// The validators that may still have such entries, according to their reports in the finalized blocks.
 	UnconvertedValidators []string `protobuf:"bytes,35,rep,name=unconverted_validators,json=unconvertedValidators,proto3" json:"unconverted_validators,omitempty"`
 	// Sealed segments whose object this validator has adopted and not yet verified. They do not count in least_redundancy.
 	UnverifiedSegments uint64 `protobuf:"varint,60,opt,name=unverified_segments,json=unverifiedSegments,proto3" json:"unverified_segments,omitempty"`
@@ -2194,11 +2185,10 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\x0fis_shard_absent\x18\x04 \x01(\bR\risShardAbsent\x12$\n" +
 	"\x0eis_part_absent\x18\x05 \x01(\bR\fisPartAbsent\x12?\n" +
 	"\x0erationale_page\x18\b \x01(\v2\x18.declog.v1.RationalePageR\rrationalePage\x12\"\n" +
-	"\rhas_lost_rows\x18\x11 \x01(\bR\vhasLostRowsJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\t\x10\x11\"\xc6\x01\n" +
+	"\rhas_lost_rows\x18\x11 \x01(\bR\vhasLostRowsJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\t\x10\x11\"\x92\x01\n" +
 	"\bHoldings\x12@\n" +
 	"\x10missing_segments\x18\x01 \x03(\v2\x15.declog.v1.IndexRangeR\x0fmissingSegments\x12>\n" +
-	"\x0fmissing_entries\x18\x02 \x01(\v2\x15.declog.v1.IndexRangeR\x0emissingEntries\x128\n" +
-	"\x18has_converted_rationales\x18\x03 \x01(\bR\x16hasConvertedRationales\"\xc8\a\n" +
+	"\x0fmissing_entries\x18\x02 \x01(\v2\x15.declog.v1.IndexRangeR\x0emissingEntriesJ\x04\b\x03\x10\x04\"\xc8\a\n" +
 	"\rArchiveStatus\x12'\n" +
 	"\x0fsealed_segments\x18\x01 \x01(\x04R\x0esealedSegments\x12&\n" +
 	"\x0fsealed_log_size\x18\x02 \x01(\x04R\rsealedLogSize\x120\n" +

@@ -166,8 +166,6 @@ type ArchiveProgress struct {
 	// The entries from before protocol version 4 whose rationales are converted, for custody_count voters: this validator and its predecessors.
 	ConvertedEntries *IndexRange `protobuf:"bytes,28,opt,name=converted_entries,json=convertedEntries,proto3" json:"converted_entries,omitempty"`
 	CustodyCount     uint32      `protobuf:"varint,20,opt,name=custody_count,json=custodyCount,proto3" json:"custody_count,omitempty"`
-	// The names of the validators whose latest report had has_converted_rationales.
-	ConvertedValidators []string `protobuf:"bytes,29,rep,name=converted_validators,json=convertedValidators,proto3" json:"converted_validators,omitempty"`
 	// The number of losses of the object store that this message reflects.
 	BucketLossCount uint64 `protobuf:"varint,24,opt,name=bucket_loss_count,json=bucketLossCount,proto3" json:"bucket_loss_count,omitempty"`
 	// Segments whose object is absent, or has failed a read of all its bytes.
@@ -285,13 +283,6 @@ func (x *ArchiveProgress) GetCustodyCount() uint32 {
 	return 0
 }
 
-func (x *ArchiveProgress) GetConvertedValidators() []string {
-	if x != nil {
-		return x.ConvertedValidators
-	}
-	return nil
-}
-
 func (x *ArchiveProgress) GetBucketLossCount() uint64 {
 	if x != nil {
 		return x.BucketLossCount
@@ -389,7 +380,7 @@ const file_declog_v1_repair_proto_rawDesc = "" +
 	"\n" +
 	"IndexRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x04R\x03end\"\xc9\x06\n" +
+	"\x03end\x18\x02 \x01(\x04R\x03end\"\x9c\x06\n" +
 	"\x0fArchiveProgress\x12!\n" +
 	"\fnext_segment\x18\x01 \x01(\x04R\vnextSegment\x12F\n" +
 	"\x13unverified_segments\x18\x02 \x03(\v2\x15.declog.v1.IndexRangeR\x12unverifiedSegments\x122\n" +
@@ -401,12 +392,11 @@ const file_declog_v1_repair_proto_rawDesc = "" +
 	"\x0eretention_scan\x18\b \x01(\v2\x18.declog.v1.RetentionScanR\rretentionScan\x120\n" +
 	"\x14zero_filled_segments\x18\t \x03(\x04R\x12zeroFilledSegments\x12B\n" +
 	"\x11converted_entries\x18\x1c \x01(\v2\x15.declog.v1.IndexRangeR\x10convertedEntries\x12#\n" +
-	"\rcustody_count\x18\x14 \x01(\rR\fcustodyCount\x121\n" +
-	"\x14converted_validators\x18\x1d \x03(\tR\x13convertedValidators\x12*\n" +
+	"\rcustody_count\x18\x14 \x01(\rR\fcustodyCount\x12*\n" +
 	"\x11bucket_loss_count\x18\x18 \x01(\x04R\x0fbucketLossCount\x12@\n" +
 	"\x10damaged_segments\x18( \x03(\v2\x15.declog.v1.IndexRangeR\x0fdamagedSegments\x12@\n" +
 	"\x10adopted_segments\x18) \x03(\v2\x15.declog.v1.IndexRangeR\x0fadoptedSegmentsJ\x04\b\n" +
-	"\x10\x14J\x04\b\x15\x10\x18J\x04\b\x19\x10\x1c\"\x92\x01\n" +
+	"\x10\x14J\x04\b\x15\x10\x18J\x04\b\x19\x10\x1cJ\x04\b\x1d\x10\x1e\"\x92\x01\n" +
 	"\rRetentionScan\x120\n" +
 	"\x14catalog_first_number\x18\x01 \x01(\x04R\x12catalogFirstNumber\x120\n" +
 	"\x14first_retained_index\x18\x02 \x01(\x04R\x12firstRetainedIndex\x12\x1d\n" +

@@ -2,7 +2,6 @@ package oldrationales
 
 import (
 	"errors"
-	"slices"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -43,9 +42,6 @@ type Converter struct {
 	hasLeftHotWindow, isBusy bool
 	segments                 *lru.Cache[uint64, *oldSegment]
 	failure                  environment.FailureTracker
-	// hasPeerFinished has the latest report of each other validator. It outlasts a disconnection, a restart and an epoch,
-	// so that a validator which fails after its conversion can be removed.
-	hasPeerFinished []bool
 }
 
 // oldSegment holds the texts of one segment. isRestored is set once they include those of the holders' pages.
@@ -81,9 +77,6 @@ func NewConverter(old *Store, losses *repair.LossDetector, progress *pb.ArchiveP
 	if progress.GetCustodyCount() == c.countCustody() {
 		c.converted = format.DecodeRange(progress.GetConvertedEntries())
 	}
-	for _, validator := range c.env.Log.Validators {
-		c.hasPeerFinished = append(c.hasPeerFinished, slices.Contains(progress.GetConvertedValidators(), validator.GetName()))
-	}
 	return c
 }
 
@@ -92,33 +85,9 @@ func (c *Converter) IsFinished() bool {
 	return c.history.IsFinal && c.history.LogSize > 0 && c.CountUnconverted() == 0
 }
 
-func (c *Converter) AddReport(peer int, hasFinished bool) { c.hasPeerFinished[peer] = hasFinished }
-
 func (c *Converter) FillProgress(progress *pb.ArchiveProgress) {
 	progress.CustodyCount, progress.RationaleHeight = c.countCustody(), c.firstHotHeight
-	progress.ConvertedEntries, progress.ConvertedValidators = c.converted.Encode(), c.listFinishedPeers()
-}
-
-func (c *Converter) listFinishedPeers() (names []string) {
-	for index, validator := range c.env.Log.Validators {
-		if c.hasPeerFinished[index] {
-			names = append(names, validator.GetName())
-		}
-	}
-	return names
-}
-
-// ListUnconvertedValidators returns the validators whose removal may lose rationales, because a departed validator converts none.
-func (c *Converter) ListUnconvertedValidators() (names []string) {
-	if c.history.IsFinal && c.history.LogSize == 0 {
-		return nil
-	}
-	for index, validator := range c.env.Log.Validators {
-		if !c.hasPeerFinished[index] && (index != c.env.Self || !c.IsFinished()) {
-			names = append(names, validator.GetName())
-		}
-	}
-	return names
+	progress.ConvertedEntries = c.converted.Encode()
 }
 
 func (c *Converter) countCustody() (count uint32) {

@@ -35,14 +35,14 @@ type report struct {
 	firstUnstored                   uint64
 }
 
-func (h *holdings) PublishReport(damaged format.NumberSet, unstored format.NumberRange, missingEntries *pb.IndexRange, hasConvertedRationales bool) {
+func (h *holdings) PublishReport(damaged format.NumberSet, unstored format.NumberRange, missingEntries *pb.IndexRange) {
 	now := h.env.Scheduler.GetElapsed()
 	if h.reportAt == 0 {
 		h.startedAt, h.reportAt = now, now+ReportInterval*time.Duration(h.env.Self+1)/time.Duration(len(h.reports))
 	}
 	own := &pb.Holdings{
 		MissingSegments: append(damaged.LimitRanges(maxReportedRanges-1).EncodeRanges(), unstored.Encode()),
-		MissingEntries:  missingEntries, HasConvertedRationales: hasConvertedRationales,
+		MissingEntries:  missingEntries,
 	}
 	h.AddReport(h.env.Self, own)
 	if now >= h.reportAt {
