@@ -117,6 +117,8 @@ type Replica struct {
 	readLease  readLease
 	oldEntries *ledger.OldEntries
 
+	configurationPoll configurationPoll
+
 	safetyWriter *safetyWriter
 	rounds       roundTracer
 
@@ -192,6 +194,10 @@ func (r *Replica) HandleMessage(peer int, message *pb.PeerMessage) {
 		r.prober.handleProbe(peer)
 	case *pb.PeerMessage_ProbeAnswer:
 		r.prober.handleAnswer(peer, body.ProbeAnswer)
+	case *pb.PeerMessage_ConfigurationPoll:
+		r.handleConfigurationPoll(peer, body.ConfigurationPoll)
+	case *pb.PeerMessage_ConfigurationAnswer:
+		r.handleConfigurationAnswer(peer, body.ConfigurationAnswer)
 	case *pb.PeerMessage_HandoverReport:
 		r.handovers.completed.Add(peer)
 	case *pb.PeerMessage_SyncRequest:

@@ -44,6 +44,8 @@ type PeerMessage struct {
 	//	*PeerMessage_ProbeAnswer
 	//	*PeerMessage_LoadReport
 	//	*PeerMessage_HandoverReport
+	//	*PeerMessage_ConfigurationPoll
+	//	*PeerMessage_ConfigurationAnswer
 	Body          isPeerMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -248,6 +250,24 @@ func (x *PeerMessage) GetHandoverReport() *HandoverReport {
 	return nil
 }
 
+func (x *PeerMessage) GetConfigurationPoll() *ConfigurationPoll {
+	if x != nil {
+		if x, ok := x.Body.(*PeerMessage_ConfigurationPoll); ok {
+			return x.ConfigurationPoll
+		}
+	}
+	return nil
+}
+
+func (x *PeerMessage) GetConfigurationAnswer() *ConfigurationPoll {
+	if x != nil {
+		if x, ok := x.Body.(*PeerMessage_ConfigurationAnswer); ok {
+			return x.ConfigurationAnswer
+		}
+	}
+	return nil
+}
+
 type isPeerMessage_Body interface {
 	isPeerMessage_Body()
 }
@@ -326,6 +346,14 @@ type PeerMessage_HandoverReport struct {
 	HandoverReport *HandoverReport `protobuf:"bytes,60,opt,name=handover_report,json=handoverReport,proto3,oneof"`
 }
 
+type PeerMessage_ConfigurationPoll struct {
+	ConfigurationPoll *ConfigurationPoll `protobuf:"bytes,70,opt,name=configuration_poll,json=configurationPoll,proto3,oneof"`
+}
+
+type PeerMessage_ConfigurationAnswer struct {
+	ConfigurationAnswer *ConfigurationPoll `protobuf:"bytes,71,opt,name=configuration_answer,json=configurationAnswer,proto3,oneof"`
+}
+
 func (*PeerMessage_Consensus) isPeerMessage_Body() {}
 
 func (*PeerMessage_Evidence) isPeerMessage_Body() {}
@@ -362,6 +390,65 @@ func (*PeerMessage_LoadReport) isPeerMessage_Body() {}
 
 func (*PeerMessage_HandoverReport) isPeerMessage_Body() {}
 
+func (*PeerMessage_ConfigurationPoll) isPeerMessage_Body() {}
+
+func (*PeerMessage_ConfigurationAnswer) isPeerMessage_Body() {}
+
+// ConfigurationPoll asks for, or reports, the latest configuration that a validator has executed.
+type ConfigurationPoll struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The answer repeats it.
+	PollId uint64 `protobuf:"varint,1,opt,name=poll_id,json=pollId,proto3" json:"poll_id,omitempty"`
+	// Set only in an answer.
+	Sequence      uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfigurationPoll) Reset() {
+	*x = ConfigurationPoll{}
+	mi := &file_declog_v1_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfigurationPoll) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfigurationPoll) ProtoMessage() {}
+
+func (x *ConfigurationPoll) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfigurationPoll.ProtoReflect.Descriptor instead.
+func (*ConfigurationPoll) Descriptor() ([]byte, []int) {
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ConfigurationPoll) GetPollId() uint64 {
+	if x != nil {
+		return x.PollId
+	}
+	return 0
+}
+
+func (x *ConfigurationPoll) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
 // HandoverReport states that the sender, which joined or took over an index in this epoch, has obtained all history.
 type HandoverReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -371,7 +458,7 @@ type HandoverReport struct {
 
 func (x *HandoverReport) Reset() {
 	*x = HandoverReport{}
-	mi := &file_declog_v1_peer_proto_msgTypes[1]
+	mi := &file_declog_v1_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -383,7 +470,7 @@ func (x *HandoverReport) String() string {
 func (*HandoverReport) ProtoMessage() {}
 
 func (x *HandoverReport) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[1]
+	mi := &file_declog_v1_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -396,7 +483,7 @@ func (x *HandoverReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandoverReport.ProtoReflect.Descriptor instead.
 func (*HandoverReport) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{1}
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{2}
 }
 
 // SyncRequest asks for state that the sender lacks or found corrupt.
@@ -416,7 +503,7 @@ type SyncRequest struct {
 
 func (x *SyncRequest) Reset() {
 	*x = SyncRequest{}
-	mi := &file_declog_v1_peer_proto_msgTypes[2]
+	mi := &file_declog_v1_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -428,7 +515,7 @@ func (x *SyncRequest) String() string {
 func (*SyncRequest) ProtoMessage() {}
 
 func (x *SyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[2]
+	mi := &file_declog_v1_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -441,7 +528,7 @@ func (x *SyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncRequest.ProtoReflect.Descriptor instead.
 func (*SyncRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{2}
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SyncRequest) GetRequestId() uint64 {
@@ -532,7 +619,7 @@ type SnapshotPartsRequest struct {
 
 func (x *SnapshotPartsRequest) Reset() {
 	*x = SnapshotPartsRequest{}
-	mi := &file_declog_v1_peer_proto_msgTypes[3]
+	mi := &file_declog_v1_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -544,7 +631,7 @@ func (x *SnapshotPartsRequest) String() string {
 func (*SnapshotPartsRequest) ProtoMessage() {}
 
 func (x *SnapshotPartsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[3]
+	mi := &file_declog_v1_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -557,7 +644,7 @@ func (x *SnapshotPartsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPartsRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotPartsRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{3}
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SnapshotPartsRequest) GetSnapshotHeight() uint64 {
@@ -586,7 +673,7 @@ type EntryRangeRequest struct {
 
 func (x *EntryRangeRequest) Reset() {
 	*x = EntryRangeRequest{}
-	mi := &file_declog_v1_peer_proto_msgTypes[4]
+	mi := &file_declog_v1_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -598,7 +685,7 @@ func (x *EntryRangeRequest) String() string {
 func (*EntryRangeRequest) ProtoMessage() {}
 
 func (x *EntryRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[4]
+	mi := &file_declog_v1_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -611,7 +698,7 @@ func (x *EntryRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryRangeRequest.ProtoReflect.Descriptor instead.
 func (*EntryRangeRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{4}
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *EntryRangeRequest) GetFirstIndex() uint64 {
@@ -646,7 +733,7 @@ type BlockRangeRequest struct {
 
 func (x *BlockRangeRequest) Reset() {
 	*x = BlockRangeRequest{}
-	mi := &file_declog_v1_peer_proto_msgTypes[5]
+	mi := &file_declog_v1_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -658,7 +745,7 @@ func (x *BlockRangeRequest) String() string {
 func (*BlockRangeRequest) ProtoMessage() {}
 
 func (x *BlockRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[5]
+	mi := &file_declog_v1_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -671,7 +758,7 @@ func (x *BlockRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockRangeRequest.ProtoReflect.Descriptor instead.
 func (*BlockRangeRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{5}
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BlockRangeRequest) GetLastHeight() uint64 {
@@ -704,7 +791,7 @@ type SyncResponse struct {
 
 func (x *SyncResponse) Reset() {
 	*x = SyncResponse{}
-	mi := &file_declog_v1_peer_proto_msgTypes[6]
+	mi := &file_declog_v1_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +803,7 @@ func (x *SyncResponse) String() string {
 func (*SyncResponse) ProtoMessage() {}
 
 func (x *SyncResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[6]
+	mi := &file_declog_v1_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +816,7 @@ func (x *SyncResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncResponse.ProtoReflect.Descriptor instead.
 func (*SyncResponse) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{6}
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SyncResponse) GetRequestId() uint64 {
@@ -785,7 +872,7 @@ type SnapshotOffer struct {
 
 func (x *SnapshotOffer) Reset() {
 	*x = SnapshotOffer{}
-	mi := &file_declog_v1_peer_proto_msgTypes[7]
+	mi := &file_declog_v1_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -797,7 +884,7 @@ func (x *SnapshotOffer) String() string {
 func (*SnapshotOffer) ProtoMessage() {}
 
 func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[7]
+	mi := &file_declog_v1_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -810,7 +897,7 @@ func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotOffer.ProtoReflect.Descriptor instead.
 func (*SnapshotOffer) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{7}
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SnapshotOffer) GetHeight() uint64 {
@@ -842,7 +929,7 @@ type EntryRange struct {
 
 func (x *EntryRange) Reset() {
 	*x = EntryRange{}
-	mi := &file_declog_v1_peer_proto_msgTypes[8]
+	mi := &file_declog_v1_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +941,7 @@ func (x *EntryRange) String() string {
 func (*EntryRange) ProtoMessage() {}
 
 func (x *EntryRange) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[8]
+	mi := &file_declog_v1_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +954,7 @@ func (x *EntryRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryRange.ProtoReflect.Descriptor instead.
 func (*EntryRange) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{8}
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *EntryRange) GetFirstIndex() uint64 {
@@ -902,7 +989,7 @@ var File_declog_v1_peer_proto protoreflect.FileDescriptor
 
 const file_declog_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x14declog/v1/peer.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x19declog/v1/consensus.proto\x1a\x1bdeclog/v1/consistency.proto\x1a\x18declog/v1/evidence.proto\x1a\x14declog/v1/load.proto\x1a\x13declog/v1/log.proto\x1a\x17declog/v1/mempool.proto\x1a\x16declog/v1/outage.proto\x1a\x19declog/v1/rationale.proto\"\xc8\b\n" +
+	"\x14declog/v1/peer.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x19declog/v1/consensus.proto\x1a\x1bdeclog/v1/consistency.proto\x1a\x18declog/v1/evidence.proto\x1a\x14declog/v1/load.proto\x1a\x13declog/v1/log.proto\x1a\x17declog/v1/mempool.proto\x1a\x16declog/v1/outage.proto\x1a\x19declog/v1/rationale.proto\"\xea\t\n" +
 	"\vPeerMessage\x12;\n" +
 	"\tconsensus\x18\x01 \x01(\v2\x1b.declog.v1.ConsensusMessageH\x00R\tconsensus\x128\n" +
 	"\bevidence\x18\x02 \x01(\v2\x1a.declog.v1.EvidenceMessageH\x00R\bevidence\x121\n" +
@@ -924,8 +1011,13 @@ const file_declog_v1_peer_proto_rawDesc = "" +
 	"\fprobe_answer\x18\x1f \x01(\v2\x16.declog.v1.ProbeAnswerH\x00R\vprobeAnswer\x128\n" +
 	"\vload_report\x182 \x01(\v2\x15.declog.v1.LoadReportH\x00R\n" +
 	"loadReport\x12D\n" +
-	"\x0fhandover_report\x18< \x01(\v2\x19.declog.v1.HandoverReportH\x00R\x0ehandoverReportB\x06\n" +
-	"\x04body\"\x10\n" +
+	"\x0fhandover_report\x18< \x01(\v2\x19.declog.v1.HandoverReportH\x00R\x0ehandoverReport\x12M\n" +
+	"\x12configuration_poll\x18F \x01(\v2\x1c.declog.v1.ConfigurationPollH\x00R\x11configurationPoll\x12Q\n" +
+	"\x14configuration_answer\x18G \x01(\v2\x1c.declog.v1.ConfigurationPollH\x00R\x13configurationAnswerB\x06\n" +
+	"\x04body\"H\n" +
+	"\x11ConfigurationPoll\x12\x17\n" +
+	"\apoll_id\x18\x01 \x01(\x04R\x06pollId\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x10\n" +
 	"\x0eHandoverReport\"\xb8\x02\n" +
 	"\vSyncRequest\x12\x1d\n" +
 	"\n" +
@@ -982,66 +1074,69 @@ func file_declog_v1_peer_proto_rawDescGZIP() []byte {
 	return file_declog_v1_peer_proto_rawDescData
 }
 
-var file_declog_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_declog_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_declog_v1_peer_proto_goTypes = []any{
 	(*PeerMessage)(nil),              // 0: declog.v1.PeerMessage
-	(*HandoverReport)(nil),           // 1: declog.v1.HandoverReport
-	(*SyncRequest)(nil),              // 2: declog.v1.SyncRequest
-	(*SnapshotPartsRequest)(nil),     // 3: declog.v1.SnapshotPartsRequest
-	(*EntryRangeRequest)(nil),        // 4: declog.v1.EntryRangeRequest
-	(*BlockRangeRequest)(nil),        // 5: declog.v1.BlockRangeRequest
-	(*SyncResponse)(nil),             // 6: declog.v1.SyncResponse
-	(*SnapshotOffer)(nil),            // 7: declog.v1.SnapshotOffer
-	(*EntryRange)(nil),               // 8: declog.v1.EntryRange
-	(*ConsensusMessage)(nil),         // 9: declog.v1.ConsensusMessage
-	(*EvidenceMessage)(nil),          // 10: declog.v1.EvidenceMessage
-	(*SignedBallot)(nil),             // 11: declog.v1.SignedBallot
-	(*BallotOffer)(nil),              // 12: declog.v1.BallotOffer
-	(*BallotReference)(nil),          // 13: declog.v1.BallotReference
-	(*Ping)(nil),                     // 14: declog.v1.Ping
-	(*PayloadPart)(nil),              // 15: declog.v1.PayloadPart
-	(*AbbreviatedProposal)(nil),      // 16: declog.v1.AbbreviatedProposal
-	(*ArchiveMessage)(nil),           // 17: declog.v1.ArchiveMessage
-	(*RationaleMessage)(nil),         // 18: declog.v1.RationaleMessage
-	(*Probe)(nil),                    // 19: declog.v1.Probe
-	(*ProbeAnswer)(nil),              // 20: declog.v1.ProbeAnswer
-	(*LoadReport)(nil),               // 21: declog.v1.LoadReport
-	(*ProveConsistencyRequest)(nil),  // 22: declog.v1.ProveConsistencyRequest
-	(*Block)(nil),                    // 23: declog.v1.Block
-	(*ProveConsistencyResponse)(nil), // 24: declog.v1.ProveConsistencyResponse
+	(*ConfigurationPoll)(nil),        // 1: declog.v1.ConfigurationPoll
+	(*HandoverReport)(nil),           // 2: declog.v1.HandoverReport
+	(*SyncRequest)(nil),              // 3: declog.v1.SyncRequest
+	(*SnapshotPartsRequest)(nil),     // 4: declog.v1.SnapshotPartsRequest
+	(*EntryRangeRequest)(nil),        // 5: declog.v1.EntryRangeRequest
+	(*BlockRangeRequest)(nil),        // 6: declog.v1.BlockRangeRequest
+	(*SyncResponse)(nil),             // 7: declog.v1.SyncResponse
+	(*SnapshotOffer)(nil),            // 8: declog.v1.SnapshotOffer
+	(*EntryRange)(nil),               // 9: declog.v1.EntryRange
+	(*ConsensusMessage)(nil),         // 10: declog.v1.ConsensusMessage
+	(*EvidenceMessage)(nil),          // 11: declog.v1.EvidenceMessage
+	(*SignedBallot)(nil),             // 12: declog.v1.SignedBallot
+	(*BallotOffer)(nil),              // 13: declog.v1.BallotOffer
+	(*BallotReference)(nil),          // 14: declog.v1.BallotReference
+	(*Ping)(nil),                     // 15: declog.v1.Ping
+	(*PayloadPart)(nil),              // 16: declog.v1.PayloadPart
+	(*AbbreviatedProposal)(nil),      // 17: declog.v1.AbbreviatedProposal
+	(*ArchiveMessage)(nil),           // 18: declog.v1.ArchiveMessage
+	(*RationaleMessage)(nil),         // 19: declog.v1.RationaleMessage
+	(*Probe)(nil),                    // 20: declog.v1.Probe
+	(*ProbeAnswer)(nil),              // 21: declog.v1.ProbeAnswer
+	(*LoadReport)(nil),               // 22: declog.v1.LoadReport
+	(*ProveConsistencyRequest)(nil),  // 23: declog.v1.ProveConsistencyRequest
+	(*Block)(nil),                    // 24: declog.v1.Block
+	(*ProveConsistencyResponse)(nil), // 25: declog.v1.ProveConsistencyResponse
 }
 var file_declog_v1_peer_proto_depIdxs = []int32{
-	9,  // 0: declog.v1.PeerMessage.consensus:type_name -> declog.v1.ConsensusMessage
-	10, // 1: declog.v1.PeerMessage.evidence:type_name -> declog.v1.EvidenceMessage
-	11, // 2: declog.v1.PeerMessage.ballot:type_name -> declog.v1.SignedBallot
-	11, // 3: declog.v1.PeerMessage.overdue_ballot:type_name -> declog.v1.SignedBallot
-	12, // 4: declog.v1.PeerMessage.ballot_offer:type_name -> declog.v1.BallotOffer
-	13, // 5: declog.v1.PeerMessage.ballot_request:type_name -> declog.v1.BallotReference
-	14, // 6: declog.v1.PeerMessage.ping:type_name -> declog.v1.Ping
-	14, // 7: declog.v1.PeerMessage.ping_answer:type_name -> declog.v1.Ping
-	15, // 8: declog.v1.PeerMessage.payload_part:type_name -> declog.v1.PayloadPart
-	16, // 9: declog.v1.PeerMessage.abbreviated_proposal:type_name -> declog.v1.AbbreviatedProposal
-	2,  // 10: declog.v1.PeerMessage.sync_request:type_name -> declog.v1.SyncRequest
-	6,  // 11: declog.v1.PeerMessage.sync_response:type_name -> declog.v1.SyncResponse
-	17, // 12: declog.v1.PeerMessage.archive:type_name -> declog.v1.ArchiveMessage
-	18, // 13: declog.v1.PeerMessage.rationale:type_name -> declog.v1.RationaleMessage
-	19, // 14: declog.v1.PeerMessage.probe:type_name -> declog.v1.Probe
-	20, // 15: declog.v1.PeerMessage.probe_answer:type_name -> declog.v1.ProbeAnswer
-	21, // 16: declog.v1.PeerMessage.load_report:type_name -> declog.v1.LoadReport
-	1,  // 17: declog.v1.PeerMessage.handover_report:type_name -> declog.v1.HandoverReport
-	3,  // 18: declog.v1.SyncRequest.snapshot_parts:type_name -> declog.v1.SnapshotPartsRequest
-	4,  // 19: declog.v1.SyncRequest.entries:type_name -> declog.v1.EntryRangeRequest
-	5,  // 20: declog.v1.SyncRequest.blocks:type_name -> declog.v1.BlockRangeRequest
-	22, // 21: declog.v1.SyncRequest.consistency:type_name -> declog.v1.ProveConsistencyRequest
-	8,  // 22: declog.v1.SyncResponse.entries:type_name -> declog.v1.EntryRange
-	23, // 23: declog.v1.SyncResponse.blocks:type_name -> declog.v1.Block
-	7,  // 24: declog.v1.SyncResponse.later_snapshot:type_name -> declog.v1.SnapshotOffer
-	24, // 25: declog.v1.SyncResponse.consistency:type_name -> declog.v1.ProveConsistencyResponse
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	10, // 0: declog.v1.PeerMessage.consensus:type_name -> declog.v1.ConsensusMessage
+	11, // 1: declog.v1.PeerMessage.evidence:type_name -> declog.v1.EvidenceMessage
+	12, // 2: declog.v1.PeerMessage.ballot:type_name -> declog.v1.SignedBallot
+	12, // 3: declog.v1.PeerMessage.overdue_ballot:type_name -> declog.v1.SignedBallot
+	13, // 4: declog.v1.PeerMessage.ballot_offer:type_name -> declog.v1.BallotOffer
+	14, // 5: declog.v1.PeerMessage.ballot_request:type_name -> declog.v1.BallotReference
+	15, // 6: declog.v1.PeerMessage.ping:type_name -> declog.v1.Ping
+	15, // 7: declog.v1.PeerMessage.ping_answer:type_name -> declog.v1.Ping
+	16, // 8: declog.v1.PeerMessage.payload_part:type_name -> declog.v1.PayloadPart
+	17, // 9: declog.v1.PeerMessage.abbreviated_proposal:type_name -> declog.v1.AbbreviatedProposal
+	3,  // 10: declog.v1.PeerMessage.sync_request:type_name -> declog.v1.SyncRequest
+	7,  // 11: declog.v1.PeerMessage.sync_response:type_name -> declog.v1.SyncResponse
+	18, // 12: declog.v1.PeerMessage.archive:type_name -> declog.v1.ArchiveMessage
+	19, // 13: declog.v1.PeerMessage.rationale:type_name -> declog.v1.RationaleMessage
+	20, // 14: declog.v1.PeerMessage.probe:type_name -> declog.v1.Probe
+	21, // 15: declog.v1.PeerMessage.probe_answer:type_name -> declog.v1.ProbeAnswer
+	22, // 16: declog.v1.PeerMessage.load_report:type_name -> declog.v1.LoadReport
+	2,  // 17: declog.v1.PeerMessage.handover_report:type_name -> declog.v1.HandoverReport
+	1,  // 18: declog.v1.PeerMessage.configuration_poll:type_name -> declog.v1.ConfigurationPoll
+	1,  // 19: declog.v1.PeerMessage.configuration_answer:type_name -> declog.v1.ConfigurationPoll
+	4,  // 20: declog.v1.SyncRequest.snapshot_parts:type_name -> declog.v1.SnapshotPartsRequest
+	5,  // 21: declog.v1.SyncRequest.entries:type_name -> declog.v1.EntryRangeRequest
+	6,  // 22: declog.v1.SyncRequest.blocks:type_name -> declog.v1.BlockRangeRequest
+	23, // 23: declog.v1.SyncRequest.consistency:type_name -> declog.v1.ProveConsistencyRequest
+	9,  // 24: declog.v1.SyncResponse.entries:type_name -> declog.v1.EntryRange
+	24, // 25: declog.v1.SyncResponse.blocks:type_name -> declog.v1.Block
+	8,  // 26: declog.v1.SyncResponse.later_snapshot:type_name -> declog.v1.SnapshotOffer
+	25, // 27: declog.v1.SyncResponse.consistency:type_name -> declog.v1.ProveConsistencyResponse
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_peer_proto_init() }
@@ -1077,8 +1172,10 @@ func file_declog_v1_peer_proto_init() {
 		(*PeerMessage_ProbeAnswer)(nil),
 		(*PeerMessage_LoadReport)(nil),
 		(*PeerMessage_HandoverReport)(nil),
+		(*PeerMessage_ConfigurationPoll)(nil),
+		(*PeerMessage_ConfigurationAnswer)(nil),
 	}
-	file_declog_v1_peer_proto_msgTypes[2].OneofWrappers = []any{
+	file_declog_v1_peer_proto_msgTypes[3].OneofWrappers = []any{
 		(*SyncRequest_SnapshotParts)(nil),
 		(*SyncRequest_Entries)(nil),
 		(*SyncRequest_Blocks)(nil),
@@ -1090,7 +1187,7 @@ func file_declog_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_peer_proto_rawDesc), len(file_declog_v1_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
