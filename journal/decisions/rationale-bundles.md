@@ -126,10 +126,26 @@ and only the entry's shards are. All options but the last are argued on paper.
 
 Two cases remain, in which the attacker already knows everything that the judge saw: entries from before the upgrade, and evidence whose every attestation is also in a readable entry.
 
+They depend on who the attacker is.
+
+| Attacker | Argument |
+|---|---|
+| A client | It gets no ciphertext |
+| The holder of `t+1` disks | It restores the evidence, with any salt. `declog recover` must do that from the same bytes, so this is a limit |
+| A validator that was a member before the redaction | It had to be able to serve the text, and nobody can see whether it kept a copy. That is a limit, with or without a guess |
+| A validator that joined later, or a key that was stolen later | It needs all of the evidence, and learns nothing more about that. But it learns what the judges wrote, which a salt would prevent, so this is no limit |
+
+The last row stays open. Salting every bundle with an unattested item would close it for new entries, at the cost of up to two rounds per decision and of the item cache.
+A salt from the client's key would be equal in all attempts and cost no round, but needs a new field in every submission, and the same transform.
+
 ## Redactions and removals before the conversion
 
 The validator that receives the action now refuses it. Serving the withheld pages to their custodian would avoid the refusal, but would give a lying successor redacted texts.
-A dead or lying validator never reports a conversion and must stay removable, so the request can give the texts up explicitly.
+A dead or lying validator never reports a conversion and must stay removable, so operators can give the texts up explicitly.
+
+A lying validator could still order the signed action, or add the unsigned waiver. So the rule moved into the ledger: each validator reports its conversion in a ballot after a sync, and the waiver is a field of the signed action.
+The archive's own exchange and storage of those reports went. A validator that must repeat its conversion withdraws its report. Blocks before version 4 drop the new field, as their releases did, so no replay changes.
+A log that began with version 4 sends no report.
 
 A check of every answer of `GetRationale` found three that omitted `awaits_dispersal` wrongly: an unconverted text that was requested without an index, an old text beside an unreadable bundle,
 and a validator's own durable text that equals another voter's undispersed one on a different entry. A request with an index now always reads the certificate.

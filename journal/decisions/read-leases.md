@@ -59,6 +59,23 @@ If the pause of a virtual machine stops both clocks, the lease outlasts it. No r
 
 Each read of evidence now takes one barrier, so `declog audit` has 32 certificates in flight instead of 8.
 
+## A poll in front of the lease
+
+The lease still let a resumed validator serve a revoked key although its peers could have told it. The barrier was too slow because it proves more than a read of entries needs, which is only that no later *configuration* has a receipt.
+A quorum executed that configuration before it signed the receipt, so 27 of 64 validators include an honest one that knows it.
+
+| Option | Cost of a read | Result |
+|---|---|---|
+| Lease alone | None | Leaks after a pause of both clocks, even with all peers in reach |
+| Barrier, and the lease if it fails | 40 to 60 ms (simulated), and three blocks on an idle log | Not built |
+| **Poll 27 validators; the lease if the validator is also cut off** | One round trip: 1.5 ms with 7 simulated validators. Polls are 19 ms apart with 64 | Chosen. 115 lines |
+
+Without a quorum, reads now continue at once while 27 validators answer. With fewer they wait until the validator notices that it is cut off, and then 400 ms each.
+
+One case remains: a validator whose clocks both stopped, and which after the pause reaches at most `f` validators that know the revocation. Its clocks, disk and messages equal those of the last validator of a log that has just lost all others.
+No rule can serve in that run and refuse in this one. Reads during an outage are a documented function, so it serves for the rest of its lease. `entry_lease_seconds` chooses that time.
+A submission makes no poll, because that would add a round trip to every decision. So within the lease a revoked key can also get the receipt of its own earlier submission again.
+
 ## Redactions that are signed offline
 
 Operators sign a list of entries, and further entries with the item can be decided before they submit it. No client gets the item from those, but peers get their shards.

@@ -112,6 +112,11 @@ var mutants = []mutant{
 		"./internal/store/archive", "TestOnlyAFinishedConversionIsReported", "HasConvertedRationales is true",
 	},
 	{
+		"a configuration poll needs an honest member of every quorum",
+		[]patch{{"internal/server/replica/configurationpoll.go", "p.current.Count() > committee", "p.current.Count() >= committee"}},
+		"./internal/lab/sim", "TestPollDetectsAMissedConfigurationWithoutAClock", "the poll confirmed an outdated configuration",
+	},
+	{
 		"the ledger rejects an action that could lose unconverted rationales",
 		[]patch{{"internal/protocol/ledger/governance.go", "next.Log, l.ListUnconvertedValidators())", "next.Log, nil)"}},
 		"./internal/protocol/ledger", "TestLedgerRejectsActionsThatCouldLoseUnconvertedRationales", "could lose rationales",

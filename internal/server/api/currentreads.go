@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -35,7 +36,7 @@ func selectReadLease(request connect.AnyRequest, entryLease time.Duration) (leas
 // passedBarrierKey marks the context of a request that needs no further barrier.
 type passedBarrierKey struct{}
 
-// enforceFreshness passes a read barrier unless the validator has the lease that a request needs, or is read-only.
+// enforceFreshness delays a request until the validator knows the redactions and revocations that concern it, unless it is read-only.
 // It must precede wrapHandler, which then checks the caller's roles again.
 func (b *readBarrier) enforceFreshness(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
@@ -47,13 +48,31 @@ func (b *readBarrier) enforceFreshness(next connect.UnaryFunc) connect.UnaryFunc
 		if err != nil {
 			return nil, convertError(err)
 		}
-		if backend.Replica.IsReadOnly() || lease > 0 && backend.Replica.HasReadLease(lease) {
+		mayOmitBarrier := func() bool {
+			return lease > 0 && backend.Replica.HasReadLease(lease) && (isSubmission(request.Spec().Procedure) || pollConfiguration(ctx, backend))
+		}
+		if backend.Replica.IsReadOnly() || mayOmitBarrier() {
 			return next(ctx, request)
 		}
-		if err := b.waitUntilCurrent(ctx); err != nil {
-			return nil, newError(connect.CodeUnavailable, "validator's redactions and revocations may be outdated (%s); "+
-				"if the log has lost its quorum for good, restart the validator with --read-only", err.Error())
+		if err = b.waitUntilCurrent(ctx); err == nil {
+			return next(context.WithValue(ctx, passedBarrierKey{}, true), request)
 		}
-		return next(context.WithValue(ctx, passedBarrierKey{}, true), request)
+		if mayOmitBarrier() { // The replica has meanwhile noticed that it is cut off.
+			return next(ctx, request)
+		}
+		return nil, newError(connect.CodeUnavailable, "validator's redactions and revocations may be outdated (%s); "+
+			"if the log has lost its quorum for good, restart the validator with --read-only", err.Error())
 	}
+}
+
+// isSubmission reports whether procedure returns only the receipt of what its request contains.
+func isSubmission(procedure string) bool {
+	return strings.HasPrefix(procedure, declogv1connect.DecisionServiceSubmitProcedure)
+}
+
+func pollConfiguration(ctx context.Context, backend *Backend) bool {
+	isCurrent, err := callOnLoop(ctx, backend, func(done func(bool, error)) {
+		backend.Replica.PollConfiguration(func(isCurrent bool) { done(isCurrent, nil) })
+	})
+	return isCurrent && err == nil
 }

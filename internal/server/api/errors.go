@@ -14,7 +14,6 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/server/ingress"
 	"github.com/pilgrim-cloud/declog/internal/server/load"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
-	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
 )
 
 var errorCodes = []struct {
@@ -69,9 +68,7 @@ func (b *readBarrier) wrapHandler(next connect.UnaryFunc) connect.UnaryFunc {
 		response, err := next(ctx, request)
 		procedure := request.Spec().Procedure
 		// A client that was revoked while it waited gets nothing newer, not even in an error. A submitter still gets its own receipt.
-		switch procedure {
-		case declogv1connect.DecisionServiceSubmitProcedure, declogv1connect.DecisionServiceSubmitActionProcedure, declogv1connect.DecisionServiceSubmitClaimProcedure:
-		default:
+		if !isSubmission(procedure) {
 			if err := getCaller(ctx).checkAccess(ctx); err != nil {
 				return nil, convertError(err)
 			}
