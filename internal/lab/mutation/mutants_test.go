@@ -119,7 +119,7 @@ var mutants = []mutant{
 	{
 		"the ledger rejects an action that could lose unconverted rationales",
 		[]patch{{"internal/protocol/ledger/governance.go", "next.Log, l.ListUnconvertedValidators())", "next.Log, nil)"}},
-		"./internal/protocol/ledger", "TestLedgerRejectsActionsThatCouldLoseUnconvertedRationales", "could lose rationales",
+		"./internal/protocol/ledger", "TestLedgerRejectsActionsThatCouldLoseUnconvertedRationales", "rejected action count",
 	},
 	{
 		"a committee keeps the data of all earlier ones after t losses",

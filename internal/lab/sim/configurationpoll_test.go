@@ -25,6 +25,7 @@ func TestPollDetectsAMissedConfigurationWithoutAClock(t *testing.T) {
 		if t.Logf("a poll takes %v", duration); !isCurrent {
 			s.failf("the poll of a current validator failed")
 		}
+		s.runFor(100 * time.Millisecond) // The remaining answers arrive.
 		// A quorum can omit the target and one more validator. That one and a liar deny the change.
 		denierCount := 0
 		target.filterMessages(func(_ int, message *pb.PeerMessage) *pb.PeerMessage {

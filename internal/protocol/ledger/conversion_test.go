@@ -39,7 +39,10 @@ func TestLedgerRejectsActionsThatCouldLoseUnconvertedRationales(t *testing.T) {
 	h.blockVersion = signing.ProtocolVersion
 	requireRejected := func(signed *pb.SignedAction) {
 		t.Helper()
-		require.ErrorContains(t, h.rejectAction(signed), "could lose rationales")
+		h.queueAction(1, signed)
+		rejected := h.executeBlock(0).RejectedActions
+		requireEqual(t, "rejected action count", len(rejected), 1)
+		require.ErrorContains(t, rejected[0].Err, "could lose rationales")
 	}
 	requireRejected(h.draftReplacement())
 	h.reportConversion(newSpan(1, len(h.Validators)), true)
