@@ -120,7 +120,7 @@ var mutants = []mutant{
 	{
 		"the ledger rejects an action that could lose unconverted rationales",
 		[]patch{{"internal/protocol/ledger/governance.go", "next.Log, l.ListUnconvertedValidators())", "next.Log, nil)"}},
-		"./internal/protocol/ledger", "TestLedgerRejectsActionsThatCouldLoseUnconvertedRationales", "rejected action count",
+		"./internal/protocol/ledger", "TestLedgerRejectsActionsThatCouldLoseUnconvertedRationales", "could lose rationales",
 	},
 	{
 		"a committee keeps the data of all earlier ones after t losses",
