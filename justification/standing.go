@@ -26,7 +26,7 @@ func (c *Case) checkStandingApproval(attestation *pb.Attestation, record gjson.R
 	if !standing.Exists() {
 		return nil
 	}
-	switch approvedAt, expiresAt := parseRecordTime(standing, "approved_at"), parseRecordTime(standing, "expires_at"); {
+	switch approvedAt, expiresAt := standing.Get("approved_at").Time(), standing.Get("expires_at").Time(); {
 	case approvedAt.IsZero() || expiresAt.IsZero() || approvedAt.UnixMilli() > attestation.GetIssuedAtMs() || expiresAt.Sub(approvedAt) > MaxStandingPeriod:
 		return fmt.Errorf("its standing approval needs an approved_at that precedes the attestation, and an expires_at at most %.0f hours later", MaxStandingPeriod.Hours())
 	case expiresAt.UnixMilli() < c.ExpiresAtMs:

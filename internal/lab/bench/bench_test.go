@@ -19,6 +19,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/operator/domains"
 	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
@@ -171,17 +172,15 @@ func TestReadTrace(t *testing.T) {
 	}
 }
 
-// The example holds policy digests, so its valid change is refused once a shipped policy changes.
-func TestExampleTraceNamesTheShippedPolicies(t *testing.T) {
+func TestExampleTraceMeetsTheShippedPolicies(t *testing.T) {
 	log, keys := newLogAndKeys(2)
 	arrivals, err := ReadTrace("../../../examples/trace.jsonl", log, keys)
 	require.NoError(t, err)
 	proposal, err := arrivals[0].Build()
 	require.NoError(t, err)
-	evidence := string(slices.Concat(proposal.Bundle.Contents...))
-	for _, policy := range domains.ListPolicies() {
-		if digest := signing.HashPolicy(policy).String(); !strings.Contains(evidence, digest) {
-			t.Errorf("the first proposal's evidence lacks digest %s of policy %q", digest, policy.GetDomain())
-		}
+	change := require.Value(justification.ParseChange(proposal.Change))
+	judged := &justification.Case{Change: change, Bundle: proposal.Bundle, Policy: log.MatchDomain(change).Policy, ExpiresAtMs: time.Now().UnixMilli()}
+	if unmet := justification.ListUnmetObligations(judged); len(unmet) > 0 {
+		t.Errorf("the first proposal does not meet %v", unmet)
 	}
 }

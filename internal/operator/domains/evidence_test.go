@@ -54,7 +54,6 @@ func (p proposal) listUnmet() string {
 		domains.KindReachability: `{"result":"pass",` + description + "}",
 		domains.KindBackup:       formatBackup(`"vault"`),
 		domains.KindHoldStatus:   `{"resource":"r","holds":[]}`,
-		domains.KindPolicyHash:   fmt.Sprintf(`{%q:"sha256:%s"}`, policy.Source.GetDomain(), policy.Digest),
 	}
 	var items []bundle.Item
 	for _, obligation := range policy.Source.GetObligations() {
