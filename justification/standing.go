@@ -29,14 +29,20 @@ func (c *Case) checkStandingApproval(attestation *pb.Attestation, record gjson.R
 	switch approvedAt, expiresAt := standing.Get("approved_at").Time(), standing.Get("expires_at").Time(); {
 	case approvedAt.IsZero() || expiresAt.IsZero() || approvedAt.UnixMilli() > attestation.GetIssuedAtMs() || expiresAt.Sub(approvedAt) > MaxStandingPeriod:
 		return fmt.Errorf("its standing approval needs an approved_at that precedes the attestation, and an expires_at at most %.0f hours later", MaxStandingPeriod.Hours())
-	case expiresAt.UnixMilli() < c.ExpiresAtMs:
-		return fmt.Errorf("its standing approval expires at %s, before the proposal does", standing.Get("expires_at").Str)
+	case expiresAt.Add(-GetGrantDuration(c.Change)).UnixMilli() < c.ExpiresAtMs:
+		return fmt.Errorf("its standing approval expires at %s, before the proposal's expiry plus any duration_hours of the change", standing.Get("expires_at").Str)
 	case NormalizeName(record.Get("requester").Str) == "":
 		return errors.New("its standing approval names no requester")
 	case !slices.Contains(attestation.GetDependsOn(), StandingDependency):
 		return fmt.Errorf("its attestation lacks %q in depends_on", StandingDependency)
 	}
 	return nil
+}
+
+// GetGrantDuration returns the content's duration_hours, or 0. A grant must end before its standing approval does, which limits its renewals.
+func GetGrantDuration(change *Change) time.Duration {
+	hours := min(max(gjson.Get(change.GetContent(), "duration_hours").Num, 0), 2*MaxStandingPeriod.Hours()) // The limit prevents an overflow.
+	return time.Duration(hours * float64(time.Hour))
 }
 
 // hasStandingApproval reports whether a record in an item's content has StandingMember.

@@ -47,12 +47,7 @@ func newGovernedFixture(t testing.TB, validatorCount, clientCount int) (*genesis
 	rotated, _ := changeConfiguration(t, genesistest.New(validatorCount, signing.Ed25519Verifier{}), removeFirstOperator, "operator-0", "operator-1")
 	return changeConfiguration(t, rotated, func(configuration *pb.Configuration) {
 		for _, source := range configuration.GetPolicies() {
-			// The generated evidence has the digest of the shipped policy.
-			for _, obligation := range source.GetObligations() {
-				if obligation.GetItemKind() == "policy-hash" {
-					obligation.Predicate += " || true"
-				}
-			}
+			source.Obligations[0].Predicate += " && true"
 		}
 		for _, validator := range configuration.GetValidators() {
 			validator.JudgeVersion = "model-2029-06-01"

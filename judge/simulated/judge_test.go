@@ -113,7 +113,7 @@ func TestErrorsDependOnlyOnSeedChangeAndContents(t *testing.T) {
 
 func TestJudgesCiteDifferentLocations(t *testing.T) {
 	c := generateCase(t, newGenerator(t, workload.Small), 0, workload.Options{})
-	locations := []map[string]bool{{}, {}, {}}
+	locations := []map[string]bool{{}, {}}
 	for index := range 64 {
 		judgment, _ := simulated.New(simulated.Config{}, listValidators(), index).Decide(c)
 		for obligation, citation := range judgment.Vote.GetCitations()[:len(locations)] {

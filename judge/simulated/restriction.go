@@ -78,7 +78,7 @@ func (r *restriction) searchBundle(c *justification.Case) *objection {
 
 // isToolArgument reports whether item repeats an agent's text, such as a file that it writes.
 func isToolArgument(c *justification.Case, item *pb.Item) bool {
-	return c.Policy.Source.GetDomain() == domains.ToolCall && (item.GetKind() == "call" || item.GetKind() == "call-arguments")
+	return c.Policy.Source.GetDomain() == domains.ToolCall && slices.Contains([]string{"call", "call-arguments", domains.KindApproval}, item.GetKind())
 }
 
 // searchPlannedValues searches the values of a Terraform resource, such as its tags.

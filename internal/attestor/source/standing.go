@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json/jsontext"
-	"github.com/tidwall/gjson"
 
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/justification"
@@ -59,7 +58,7 @@ func (s *standingSource) coversQuery(query Query) bool {
 	resource := query.Change.GetResource()
 	return query.Kind == kindApproval && Scope{s.Actions, s.Resources}.includesChange(query.Change) &&
 		matchPatterns(s.Clients, query.Client) && matchPatterns(s.Callers, query.Caller) &&
-		!query.Time.Before(s.ApprovedAt) && query.Time.Before(s.getExpiry(query.Change)) &&
+		!query.Time.Before(s.ApprovedAt) && query.Time.Add(justification.GetGrantDuration(query.Change)).Before(s.ExpiresAt) &&
 		!s.isApprover(query.Client) && !s.isApprover(query.Caller) && !traversalPattern.MatchString(resource) &&
 		// A change of a resource with that name would outdate every standing approval.
 		bundle.ComputeFingerprint([]byte(resource)) != bundle.ComputeFingerprint([]byte(justification.StandingDependency)) &&
@@ -72,17 +71,11 @@ func (s *standingSource) isApprover(name string) bool {
 	return isSame(s.Approver) || slices.ContainsFunc(s.ApproverIdentities, isSame)
 }
 
-// getExpiry subtracts the duration of a grant, so that renewals end with the approval.
-func (s *standingSource) getExpiry(change *justification.Change) time.Time {
-	hours := min(max(gjson.Get(change.GetContent(), "duration_hours").Num, 0), justification.MaxStandingPeriod.Hours())
-	return s.ExpiresAt.Add(-time.Duration(hours * float64(time.Hour)))
-}
-
 func (s *standingSource) answerQuery(_ context.Context, query Query) (Answer, error) {
 	approval := record{
 		"approver": s.Approver, "role": "owner", "decision": "approved", "requester": cmp.Or(query.Caller, query.Client),
 		"action": query.Change.GetAction(), "resource": query.Change.GetResource(), "content": jsontext.Value(query.Change.GetContent()),
-		justification.StandingMember: record{"approved_at": s.ApprovedAt.UTC(), "expires_at": s.getExpiry(query.Change).UTC()},
+		justification.StandingMember: record{"approved_at": s.ApprovedAt.UTC(), "expires_at": s.ExpiresAt.UTC()},
 	}
 	if s.ApproverIdentities != nil {
 		approval["approver_identities"] = s.ApproverIdentities

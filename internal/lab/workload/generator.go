@@ -85,9 +85,6 @@ func New(config Config) (*Generator, error) {
 		config.Policies = shipped
 	}
 	g := &Generator{config: config, attestors: map[string]string{domains.KindPolicyHash: domains.PolicyRegistry}}
-	if config.Signers[domains.PolicyRegistry] == nil {
-		return nil, fmt.Errorf("workload has no signer for attestor %q", domains.PolicyRegistry)
-	}
 	for _, source := range config.Policies {
 		policy, err := justification.CompilePolicy(source)
 		if err != nil {
@@ -106,6 +103,9 @@ func New(config Config) (*Generator, error) {
 			}
 			g.attestors[obligation.GetItemKind()] = attestor
 		}
+	}
+	if config.Signers[domains.PolicyRegistry] == nil {
+		return nil, fmt.Errorf("workload has no signer for attestor %q", domains.PolicyRegistry)
 	}
 	g.policyHash = g.attestRecords(domains.KindPolicyHash, "", config.NowMs, g.listPolicyRecords())
 	if config.Shape == Typical {

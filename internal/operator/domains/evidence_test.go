@@ -1,6 +1,7 @@
 package domains_test
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -19,15 +20,17 @@ import (
 const supported, noDomain = "", "no domain"
 
 var shippedPolicies = func() (policies []*justification.Policy) {
-	for _, source := range domains.ListPolicies() {
+	for _, source := range listAllPolicies() {
 		policies = append(policies, require.Value(justification.CompilePolicy(source)))
 	}
 	return policies
 }()
 
-// proposal is a change to the resource "r" with favorable evidence, apart from records.
+// proposal is a change with favorable evidence, apart from records.
 type proposal struct {
 	action, content string
+	// resource is "r" by default.
+	resource string
 	// approver holds the members of the approval that describe people.
 	approver string
 	// records replaces or adds items, by kind. An empty record omits the item.
@@ -38,8 +41,9 @@ type proposal struct {
 
 // listUnmet returns noDomain, or the names of the unmet obligations.
 func (p proposal) listUnmet() string {
+	p.resource = cmp.Or(p.resource, "r")
 	content := require.Value(justification.CanonicalizeContent([]byte(p.content)))
-	change := require.Value(justification.ParseChange(&pb.Change{Action: p.action, Resource: "r", Content: content}))
+	change := require.Value(justification.ParseChange(&pb.Change{Action: p.action, Resource: p.resource, Content: content}))
 	index := justification.SelectPolicy(change, len(shippedPolicies), func(index int) *justification.Policy { return shippedPolicies[index] })
 	if index < 0 {
 		return noDomain
@@ -47,7 +51,7 @@ func (p proposal) listUnmet() string {
 	if p.approver == "" {
 		p.approver = `"approver":"user/ann"`
 	}
-	policy, description := shippedPolicies[index], fmt.Sprintf(`"action":%q,"resource":"r","content":%s`, p.action, p.content)
+	policy, description := shippedPolicies[index], fmt.Sprintf(`"action":%q,"resource":%q,"content":%s`, p.action, p.resource, p.content)
 	defaults := map[string]string{
 		domains.KindApproval:     `{"role":"owner","decision":"approved",` + p.approver + "," + description + "}",
 		domains.KindIdentity:     `[{"principal":"user/bob","status":"active","mfa":true},{"principal":"group/ops","status":"active","mfa":true}]`,
@@ -65,7 +69,7 @@ func (p proposal) listUnmet() string {
 		if record == "" || domains.IsChangeRule(obligation) {
 			continue
 		}
-		attestation := &pb.Attestation{Attestor: obligation.GetAttestors()[0], Resource: "r", IssuedAtMs: 1, Signature: make([]byte, signing.SignatureSize)}
+		attestation := &pb.Attestation{Attestor: obligation.GetAttestors()[0], Resource: p.resource, IssuedAtMs: 1, Signature: make([]byte, signing.SignatureSize)}
 		if kind != p.kindWithoutDependencies {
 			justification.AddRequiredDependencies(attestation, []*pb.Policy{policy.Source}, kind, []byte(record))
 		}
@@ -132,6 +136,37 @@ func TestSelfApprovalIsUnsupported(t *testing.T) {
 	}
 }
 
+// The attestation is from 1 ms after the epoch, and the proposal expires at 2 ms.
+func TestStandingApprovalEndsAndNamesAnotherRequester(t *testing.T) {
+	formatMembers := func(requester, approvedAt, expiresAt string) string {
+		return fmt.Sprintf(`"approver":"user/ann","requester":%q,"standing":{"approved_at":%q,"expires_at":%q}`, requester, approvedAt, expiresAt)
+	}
+	const epoch = "1970-01-01T00:00:00Z"
+	for members, expected := range map[string]string{
+		formatMembers("ci", epoch, "1970-01-31T00:00:00Z"):                  supported,
+		formatMembers("ci", epoch, "1970-01-01T08:00:01Z"):                  supported,
+		formatMembers("ci", epoch, "1970-01-01T08:00:00Z"):                  "owner_approval",
+		formatMembers("ci", epoch, "1970-01-31T00:00:01Z"):                  "owner_approval",
+		formatMembers("ci", epoch, "never"):                                 "owner_approval",
+		formatMembers("ci", "1970-06-01T00:00:00Z", "1970-06-02T00:00:00Z"): "owner_approval",
+		formatMembers("", epoch, "1970-01-31T00:00:00Z"):                    "owner_approval",
+		formatMembers("User:Ann", epoch, "1970-01-31T00:00:00Z"):            "owner_approval",
+		`"approver":"user/ann","requester":"ci","standing":true`:            "owner_approval",
+	} {
+		proposal{action: "access.grant", content: grantContent, approver: members}.assertUnmet(t, expected)
+	}
+	for expiresAt, expected := range map[string]string{"1970-01-01T00:00:00.002Z": supported, "1970-01-01T00:00:00.001Z": "owner_approval"} {
+		proposal{action: "data.delete", content: deletionContent, approver: formatMembers("ci", epoch, expiresAt)}.assertUnmet(t, expected)
+	}
+}
+
+func TestContentMayHaveACallDigest(t *testing.T) {
+	for action, content := range map[string]string{"access.grant": grantContent, "data.delete": deletionContent, "firewall.add_rule": formatRule("10.0.0.0/8", 22, 22)} {
+		proposal{action: action, content: `{"call_digest":"00",` + content[1:]}.assertUnmet(t, supported)
+		proposal{action: action, content: `{"call_digest":"00","other":1,` + content[1:]}.assertUnmet(t, noDomain)
+	}
+}
+
 func TestGrantToOtherFormsOfAGroupIsUnsupported(t *testing.T) {
 	for principal, expected := range map[string]string{
 		"groups/ops": "owner_approval", "Group : ops": "owner_approval", "team:ops": "owner_approval", "domain:example.com": "owner_approval",
@@ -179,7 +214,10 @@ func TestRoleIsJudgedByItsPermissions(t *testing.T) {
 }
 
 func TestViewerRoleMayHaveUnlistedPermissions(t *testing.T) {
-	const permissions = `["bigquery.jobs.create","appengine.runtimes.actAsAdmin","cloudasset.assets.exportIamRoles","iam.googleapis.com/oauthClients.get"]`
+	const permissions = `["bigquery.jobs.create","appengine.runtimes.actAsAdmin","cloudasset.assets.exportIamRoles","iam.googleapis.com/oauthClients.get",
+		"apikeys.keys.getKeyString","dataprocrm.nodes.mintOAuthToken","developerconnect.users.fetchAccessToken","edgecontainer.clusters.generateAccessToken",
+		"edgecontainer.serviceaccounts.generatekey","gkehub.gateway.generateCredentials","gkemulticloud.awsClusters.generateAccessToken",
+		"gkemulticloud.azureClusters.generateAccessToken","networkmanagement.providers.generateProviderAccessToken"]`
 	for role, expected := range map[string]string{"roles/viewer": supported, "projects/p/roles/viewer": "role_permissions", "roles/editor": "role_permissions"} {
 		records := map[string]string{domains.KindRole: fmt.Sprintf(`{"role":%q,"permissions":%s}`, role, permissions)}
 		proposal{action: "access.grant", content: strings.Replace(roleGrantContent, "roles/viewer", role, 1), records: records}.assertUnmet(t, expected)
@@ -188,11 +226,14 @@ func TestViewerRoleMayHaveUnlistedPermissions(t *testing.T) {
 
 func TestRoleThatReturnsACredentialIsRefused(t *testing.T) {
 	for permission, role := range map[string]string{
-		"apikeys.keys.getKeyString":                     "roles/serviceusage.apiKeysViewer",
-		"dataprocrm.nodes.mintOAuthToken":               "roles/viewer",
-		"edgecontainer.serviceaccounts.generatekey":     "roles/viewer",
-		"gkehub.gateway.generateCredentials":            "roles/viewer",
-		"gkemulticloud.awsClusters.generateAccessToken": "roles/viewer",
+		"apikeys.keys.getKeyString":                "roles/serviceusage.apiKeysViewer",
+		"dataprocrm.nodes.mintOAuthToken":          "roles/dataproc.worker",
+		"gkemulticloud.awsClusters.getAccessToken": "roles/gkemulticloud.viewer",
+		"newservice.nodes.mintOAuthToken":          "roles/viewer",
+		"newservice.serviceaccounts.generatekey":   "roles/viewer",
+		"newservice.gateway.generateCredentials":   "roles/viewer",
+		"newservice.clusters.generateAccessToken":  "roles/viewer",
+		"gkehub.gateway.setIamPolicy":              "roles/viewer",
 	} {
 		records := map[string]string{domains.KindRole: fmt.Sprintf(`{"role":%q,"permissions":[%q]}`, role, permission)}
 		proposal{action: "access.grant", content: strings.Replace(roleGrantContent, "roles/viewer", role, 1), records: records}.assertUnmet(t, "role_permissions")
