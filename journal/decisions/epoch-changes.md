@@ -2,12 +2,14 @@
 
 **Problem (P24).** A membership or parameter change closed admission until the pending proposals were decided. The next commit then took another judge time.
 
-**Decision.** The last block drops the pending proposals, and counts one attempt for each. Their clients submit them again, as after any restart, and each validator's process keeps its judge calls across the epoch.
-The epoch still waits for a detached proposal, which nobody would submit again, and for a last attempt, whose retry would escalate. Meanwhile it refuses only further such proposals.
+**Decision.** The epoch waits for the proposals that were admitted before the change was ordered, as in release 0.3, but admission stays open meanwhile. The later proposals are provisional: none is reported as `STORED`.
+The last block drops those that are undecided, and counts one attempt for each. Their clients get a retryable error, and each validator's process keeps its judge calls across the epoch.
+So every proposal that release 0.3 decided is decided, and one that it refused is either decided or refused later. A proposal whose retry would escalate is refused at once.
 
 | Option | Why not |
 |---|---|
 | Carry proposals and votes into the next epoch (reasoned) | Votes, panels and shards belong to one committee. It is the only design without a second upload, and the next step if that upload is too slow at the peak |
+| Drop all proposals without `detach` at once (built first; the table below measures it) | A stored proposal whose client had left was never decided (V4-30). It made the change take effect one judge time sooner |
 | Drop without counting (reasoned) | A validator that has lost its result would draw again for free |
 | Keep admission open and wait | [Tried before](../bug-le3-reopened-admission-escalates-valid-proposals.md): the later proposals escalated |
 
@@ -33,4 +35,4 @@ An independent test found three more defects:
 | Dropped proposals counted toward the variant limit, so 128 pending ones throttled their client for the cooldown | They count only toward their own changes |
 | A change that lowered `max_attempts_per_change` dropped proposals whose retries exceeded the new limit | The lower of both limits decides whether the epoch waits |
 
-**Cost.** Each pending change loses one attempt, and its bundle is uploaded again. A proposal whose client has given up without `detach` stays undecided. About 110 lines are added and 35 removed.
+**Cost.** Each pending change loses one attempt, and its bundle is uploaded again. About 110 lines are added and 35 removed.

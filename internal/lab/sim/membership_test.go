@@ -186,14 +186,14 @@ func TestChangeEscalatesProposalsThatCannotBeDecided(t *testing.T) {
 		for _, n := range s.nodes[:2] {
 			n.judgeLatency = time.Minute
 		}
-		stuck, resubmitted := s.submit(requestOptions{ingress: s.nodes[3], isDetached: true}), s.submit(requestOptions{ingress: s.nodes[3]})
+		stuck, waiting := s.submit(requestOptions{ingress: s.nodes[3], isDetached: true}), s.submit(requestOptions{ingress: s.nodes[3]})
 		s.runFor(500 * time.Millisecond)
 		applyFault(s.nodes[:2], (*node).retire, nil)
 		s.operator.changeMembership(spares, s.nodes[:2])
 		s.runUntilHandedOver()
 		s.runUntilAnswered()
 		stuck.checkOutcome(pb.Outcome_OUTCOME_ESCALATED, pb.EscalationReason_ESCALATION_REASON_EPOCH_ENDED)
-		resubmitted.checkOutcome(pb.Outcome_OUTCOME_COMMITTED, pb.EscalationReason_ESCALATION_REASON_UNSPECIFIED)
+		waiting.checkOutcome(pb.Outcome_OUTCOME_ESCALATED, pb.EscalationReason_ESCALATION_REASON_EPOCH_ENDED)
 	})
 }
 

@@ -36,11 +36,11 @@ func TestSlowProposalDoesNotCloseAdmissionDuringAChange(t *testing.T) {
 		s.runFor(time.Second)
 		restoreJudges()
 		s.changeCooldown()
-		s.runUntilEpochEnds(s.nodes[1])
+		s.runFor(time.Second)
 		if outcome := s.submit(requestOptions{}).waitForOutcome(commitDeadline); outcome != pb.Outcome_OUTCOME_COMMITTED {
 			s.failf("the outcome is %v, expected a commit within %v of the change", outcome, commitDeadline)
 		}
-		slow.waitForOutcome(commitDeadline)
+		slow.waitForOutcome(50 * time.Second)
 		slow.checkOutcome(pb.Outcome_OUTCOME_COMMITTED, pb.EscalationReason_ESCALATION_REASON_UNSPECIFIED)
 	})
 }

@@ -95,7 +95,6 @@ func DecodeAttempt(encoded []byte) (*pb.Attempt, AttemptBytes, error) {
 	attempt.UndecidedAtMs, attempt.UndecidedSignature = int64(attemptReader.ReadUint64(7)), attemptReader.ReadBytes(8)
 	attempt.EvidenceSummary = attemptReader.ReadBytes(9)
 	attempt.ItemFingerprints = attemptReader.ReadBytes(10)
-	attempt.Detached = attemptReader.ReadBool(11)
 
 	encodingReader := wire.NewReader(encodingBytes)
 	encoding.ShardRoot, encoding.PackedSize = encodingReader.ReadBytes(1), encodingReader.ReadUint64(2)

@@ -137,7 +137,7 @@ func (l *Ledger) admitAttempt(ordered *BatchAttempt, candidate *candidate, posit
 	if err := cmp.Or(l.checkExpiry(signed), l.checkRetryBound(ordered.Attempt), l.checkReplay(ordered.ID, signed.GetExpiresAtMs())); err != nil {
 		return err
 	}
-	if err := cmp.Or(l.checkAdmitting(), l.checkDetachable(ordered.Attempt)); err != nil {
+	if err := l.checkAdmitting(); err != nil {
 		return err
 	}
 	if attempt := l.attempts[ordered.ID]; attempt != nil && attempt.ingresses.Contains(ingress) {

@@ -50,23 +50,27 @@ func (l *Ledger) getResubmissionLimit() uint32 {
 // isLeftToNextEpoch reports whether the end of the epoch drops the proposal instead of waiting for it. Its client then submits it
 // again, and the continuing validators resume their judge calls. See journal/decisions/epoch-changes.md.
 func (l *Ledger) isLeftToNextEpoch(p *proposal) bool {
-	return !p.isCanary && !p.isDetached() && l.allowsResubmission(l.cooldown.getCount(p.changeID), l.drawsByChange[p.changeID])
+	return !p.isCanary && l.isProvisional(p) && l.allowsResubmission(l.cooldown.getCount(p.changeID), l.drawsByChange[p.changeID])
 }
 
-// IsDetached reports whether the proposal is available, and its client does not wait for the decision.
-func (l *Ledger) IsDetached(proposalID signing.Digest) bool {
+// isProvisional reports whether the proposal was admitted after the change that ends the epoch. All earlier ones get a decision once they are available.
+func (l *Ledger) isProvisional(p *proposal) bool {
+	height := l.drain.GetOrderedAtHeight()
+	return height != 0 && p.firstPosition.Height >= height
+}
+
+// MayDropProposal reports whether the end of the epoch can drop, or may have dropped, a proposal that was available.
+func (l *Ledger) MayDropProposal(proposalID signing.Digest) bool {
 	p := l.pending[proposalID]
-	return p != nil && p.isDetached()
+	return l.successor != nil || p != nil && l.isProvisional(p)
 }
 
-func (p *proposal) isDetached() bool { return p.available != nil && p.available.Header.GetDetached() }
-
-// checkDetachable refuses a detached attempt while the epoch ends, which would have to wait for it.
-func (l *Ledger) checkDetachable(attempt *pb.Attempt) error {
-	if l.drain != nil && attempt.GetDetached() {
-		return ErrEpochEnding
+// startDrain takes the change that ends the epoch.
+func (l *Ledger) startDrain(signed *pb.SignedAction) {
+	l.drain = &pb.SnapshotDrain{SignedAction: signed, OrderedAtLedgerTimeMs: l.timeMs, OrderedAtSteadyClockMs: l.steadyMs}
+	if l.getRules().DropsProposalsAtEpochEnd {
+		l.drain.OrderedAtHeight = l.header.GetHeight()
 	}
-	return nil
 }
 
 // checkResubmittable refuses a new proposal of the change if the end of the epoch would have to wait for it.
@@ -116,7 +120,9 @@ func (l *Ledger) GetNextMembership() *pb.Membership { return l.successor.GetMemb
 func (l *Ledger) advanceDrain() {
 	drain := l.drain
 	if l.isDrainPostponed() { // The wait starts when admission closes. A snapshot may still refer to the old message.
-		l.drain = &pb.SnapshotDrain{SignedAction: drain.GetSignedAction(), OrderedAtLedgerTimeMs: drain.GetOrderedAtLedgerTimeMs(), OrderedAtSteadyClockMs: l.steadyMs}
+		l.drain = &pb.SnapshotDrain{
+			SignedAction: drain.GetSignedAction(), OrderedAtLedgerTimeMs: drain.GetOrderedAtLedgerTimeMs(), OrderedAtSteadyClockMs: l.steadyMs, OrderedAtHeight: drain.GetOrderedAtHeight(),
+		}
 		return
 	}
 	if drain == nil || l.delaysEpochEnd(l.steadyMs-drain.GetOrderedAtSteadyClockMs()) {

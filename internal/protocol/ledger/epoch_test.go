@@ -82,12 +82,20 @@ func TestDrainDecidesPendingProposalsAndAdmitsOnlySuspensions(t *testing.T) {
 	require.ErrorIs(t, next.CheckAdmission(h.entries[1].Entry.GetDecision().GetSignedProposal(), h.entries[1].ProposalID), ErrDuplicateKey)
 }
 
-func TestEpochEndsAtOnceAndCountsTheDroppedProposal(t *testing.T) {
+func TestEpochDecidesEarlierProposalsAndCountsTheDroppedLaterOnes(t *testing.T) {
 	h := newHarness(t, editParameters(func(parameters *pb.Parameters) { parameters.MaxAttemptsPerChange = 2 }))
-	h.queueVote(newSpan(0, 32), h.startVoting("pending", "a"), newEndorsement(""))
-	h.queueAction(1, h.draftChange(&pb.Operation{Body: &pb.Operation_SetParameters{SetParameters: &pb.Parameters{CooldownMs: dayMs}}}))
+	earlier := h.startVoting("earlier", "b")
+	require.ErrorIs(t, h.rejectAction(h.draftChange(&pb.Operation{Body: &pb.Operation_SetParameters{SetParameters: &pb.Parameters{CooldownMs: dayMs}}})), ErrEpochEnding)
+	later := h.startVoting("pending", "a")
+	laterID := h.requirePending(later).ProposalID
+	requireEqual(t, "MayDropProposal of the earlier proposal", h.ledger.MayDropProposal(h.requirePending(earlier).ProposalID), false)
+	requireEqual(t, "MayDropProposal of the later proposal", h.ledger.MayDropProposal(laterID), true)
+	h.queueVote(newSpan(0, 32), later, newEndorsement(""))
+	h.queueVote(everyone, earlier, newEndorsement(""))
 	result := h.executeBlock(0)
-	requireEqual(t, "entry count", len(result.Entries), 1)
+	requireEqual(t, "entry count", len(result.Entries), 2)
+	requireEqual(t, "outcome", result.Entries[0].Entry.GetDecision().GetOutcome(), committed)
+	requireEqual(t, "MayDropProposal of the dropped proposal", h.ledger.MayDropProposal(laterID), true)
 	h.enterNextEpoch(result)
 
 	retry := h.startVoting("pending", "a")

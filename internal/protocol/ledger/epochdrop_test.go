@@ -1,14 +1,22 @@
 package ledger
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
+	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-func (h *harness) queueParameters(changes *pb.Parameters) {
-	h.queueAction(1, h.draftChange(&pb.Operation{Body: &pb.Operation_SetParameters{SetParameters: changes}}))
+// orderParameters orders a change that waits for an earlier proposal, and returns a function that decides that proposal.
+func (h *harness) orderParameters(changes *pb.Parameters) (decideEarlier func() *Result) {
+	earlier := h.startVoting(fmt.Sprint("earlier", h.height), "earlier")
+	require.ErrorIs(h.t, h.rejectAction(h.draftChange(&pb.Operation{Body: &pb.Operation_SetParameters{SetParameters: changes}})), ErrEpochEnding)
+	return func() *Result {
+		h.queueVote(everyone, earlier, newEndorsement(""))
+		return h.executeBlock(0)
+	}
 }
 
 func TestDroppedProposalsDoNotCountTowardTheVariantLimit(t *testing.T) {
@@ -19,39 +27,35 @@ func TestDroppedProposalsDoNotCountTowardTheVariantLimit(t *testing.T) {
 			}
 		}
 	})
+	decideEarlier := h.orderParameters(&pb.Parameters{CooldownMs: dayMs})
 	for number := range maxVariantDraws {
 		h.startVoting(fmt.Sprint("key", number), fmt.Sprint("resource", number))
 	}
-	h.queueParameters(&pb.Parameters{CooldownMs: dayMs})
-	h.enterNextEpoch(h.executeBlock(0))
+	h.enterNextEpoch(decideEarlier())
 
 	h.queueVote(everyone, h.startVoting("key0", "resource0"), newEndorsement(""))
 	h.requireDecision(h.executeBlock(0), committed, 0)
 }
 
-func TestEpochDecidesAProposalWhoseRetryWouldExceedTheNewAttemptLimit(t *testing.T) {
+func TestEpochRefusesAProposalWhoseRetryWouldExceedTheNewAttemptLimit(t *testing.T) {
 	h := newHarness(t, editParameters(func(parameters *pb.Parameters) { parameters.MaxAttemptsPerChange = 3 }))
-	id := h.startVoting("pending", "a")
-	h.queueParameters(&pb.Parameters{MaxAttemptsPerChange: 1})
-	requireEqual(t, "entry count before the votes", len(h.executeBlock(0).Entries), 0)
-
-	h.queueVote(everyone, id, newEndorsement(""))
-	requireEqual(t, "outcome", h.executeBlock(0).Entries[0].Entry.GetDecision().GetOutcome(), committed)
+	decideEarlier := h.orderParameters(&pb.Parameters{MaxAttemptsPerChange: 1})
+	refusal := h.checkAdmission(h.newAttempt(newProposal("pending", "a"), 60_000))
+	requireEqual(t, "refusal of the later proposal", errors.Is(refusal, ErrEpochEnding), true)
+	requireEqual(t, "outcome", decideEarlier().Entries[0].Entry.GetDecision().GetOutcome(), committed)
 	requireEqual(t, "next epoch", h.ledger.GetNextMembership().GetEpoch(), 2)
 }
 
 func TestRepeatedEpochChangesLeaveAProposalItsLastAttempt(t *testing.T) {
 	h := newHarness(t, editParameters(func(parameters *pb.Parameters) { parameters.MaxAttemptsPerChange = 3 }))
 	for number := range int64(2) {
+		decideEarlier := h.orderParameters(&pb.Parameters{CooldownMs: dayMs - number})
 		h.startVoting("pending", "a")
-		h.queueParameters(&pb.Parameters{CooldownMs: dayMs - number})
-		h.enterNextEpoch(h.executeBlock(0))
+		h.enterNextEpoch(decideEarlier())
 	}
-	id := h.startVoting("pending", "a")
-	h.queueParameters(&pb.Parameters{CooldownMs: dayMs})
-	requireEqual(t, "entry count before the votes", len(h.executeBlock(0).Entries), 0)
-
-	h.queueVote(everyone, id, newEndorsement(""))
+	decideEarlier := h.orderParameters(&pb.Parameters{CooldownMs: dayMs})
+	h.requireIgnored(1, h.newAttempt(newProposal("pending", "a"), 60_000), ErrEpochEnding)
+	h.enterNextEpoch(decideEarlier())
+	h.queueVote(everyone, h.startVoting("pending", "a"), newEndorsement(""))
 	requireEqual(t, "outcome", h.executeBlock(0).Entries[0].Entry.GetDecision().GetOutcome(), committed)
-	requireEqual(t, "next epoch", h.ledger.GetNextMembership().GetEpoch(), 4)
 }

@@ -151,7 +151,7 @@ func (l *Ledger) applyAction(signed *pb.SignedAction) error {
 		return err
 	}
 	if next.Log.GetEpoch() != l.log.GetEpoch() {
-		l.drain = &pb.SnapshotDrain{SignedAction: signed, OrderedAtLedgerTimeMs: l.timeMs, OrderedAtSteadyClockMs: l.steadyMs}
+		l.startDrain(signed)
 		return ErrEpochEnding
 	}
 	entry := &pb.Entry{Governance: record}

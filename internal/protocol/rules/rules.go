@@ -46,7 +46,7 @@ type Rules struct {
 	RequiresRecoveryReports bool
 	// RequiresFailureNotices takes a judge's error or timeout as an answer only after its validator has attributed it to the case.
 	RequiresFailureNotices bool
-	// DropsProposalsAtEpochEnd ends an epoch without a decision on the proposals whose retries the next one would put to a vote.
+	// DropsProposalsAtEpochEnd keeps admission open while an epoch ends, and drops those of the further proposals that are undecided at its end.
 	DropsProposalsAtEpochEnd bool
 
 	// IgnoresOrphanReports admits no orphaned attempt, because no verdict is released before its attempt is finalized.

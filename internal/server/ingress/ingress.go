@@ -20,7 +20,7 @@ import (
 
 // Waiter receives the progress of a submission, on the loop.
 type Waiter struct {
-	// OnStored, if not nil, runs once a quorum holds the evidence. A decision is then certain to follow if that attempt is detached.
+	// OnStored, if not nil, runs once a quorum holds the evidence. A decision is then certain to follow unless the ledger's MayDropProposal is true.
 	OnStored func()
 	// OnDone runs once, with an error or with an index that GetView covers.
 	OnDone func(index uint64, err error)

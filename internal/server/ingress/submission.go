@@ -68,7 +68,7 @@ func (in *Ingress) Prepare(request *pb.SubmitRequest) (*Submission, error) {
 	attestedAtMs := search.FindAttestedTimeMs(manifest)
 	submission.attempt = &pb.Attempt{
 		SignedProposal: signed, ConfigurationSequence: log.Sequence, PolicyDigest: log.MatchDomain(change).GetPolicyDigest(),
-		UndecidedAtMs: search.ComputeRetryBoundMs(proposal, attestedAtMs), Detached: request.GetDetach(),
+		UndecidedAtMs: search.ComputeRetryBoundMs(proposal, attestedAtMs),
 	}
 	if submission.encoded, submission.refusal = in.encodeEvidence(log, request); submission.refusal == nil {
 		submission.attempt.EvidenceSummary = bundle.SummarizeEvidence(manifest, change.GetResource())

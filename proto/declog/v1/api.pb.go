@@ -26,7 +26,7 @@ type ProposalState int32
 
 const (
 	ProposalState_PROPOSAL_STATE_UNSPECIFIED ProposalState = 0
-	// An attempt is ordered. It is dropped unless its evidence reaches a quorum. If it was submitted without detach, an epoch change can drop it too.
+	// An attempt is ordered. It is dropped unless its evidence reaches a quorum. If it was submitted while an epoch change was in progress, that change can drop it too.
 	ProposalState_PROPOSAL_STATE_ORDERED ProposalState = 1
 	// A quorum has stored the evidence, and a decision follows without the client or the ingress.
 	ProposalState_PROPOSAL_STATE_STORED  ProposalState = 2

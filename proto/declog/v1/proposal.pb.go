@@ -693,10 +693,8 @@ type Attempt struct {
 	UndecidedSignature []byte `protobuf:"bytes,8,opt,name=undecided_signature,json=undecidedSignature,proto3" json:"undecided_signature,omitempty"`
 	// An encoded EvidenceSummary. Checkers compare it with the manifest.
 	EvidenceSummary []byte `protobuf:"bytes,9,opt,name=evidence_summary,json=evidenceSummary,proto3" json:"evidence_summary,omitempty"`
-	// The client does not wait for the decision, so the end of the epoch must not drop the proposal.
-	Detached      bool `protobuf:"varint,11,opt,name=detached,proto3" json:"detached,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Attempt) Reset() {
@@ -797,13 +795,6 @@ func (x *Attempt) GetEvidenceSummary() []byte {
 		return x.EvidenceSummary
 	}
 	return nil
-}
-
-func (x *Attempt) GetDetached() bool {
-	if x != nil {
-		return x.Detached
-	}
-	return false
 }
 
 // EvidenceSummary is what the ledger, which sees no evidence, needs in order to validate a claim.
@@ -1145,7 +1136,7 @@ const file_declog_v1_proposal_proto_rawDesc = "" +
 	"\n" +
 	"shard_root\x18\x01 \x01(\fR\tshardRoot\x12\x1f\n" +
 	"\vpacked_size\x18\x02 \x01(\x04R\n" +
-	"packedSize\"\xde\x03\n" +
+	"packedSize\"\xc8\x03\n" +
 	"\aAttempt\x12B\n" +
 	"\x0fsigned_proposal\x18\x01 \x01(\v2\x19.declog.v1.SignedProposalR\x0esignedProposal\x12/\n" +
 	"\bencoding\x18\x02 \x01(\v2\x13.declog.v1.EncodingR\bencoding\x12#\n" +
@@ -1158,8 +1149,7 @@ const file_declog_v1_proposal_proto_rawDesc = "" +
 	" \x01(\fR\x10itemFingerprints\x12&\n" +
 	"\x0fundecided_at_ms\x18\a \x01(\x03R\rundecidedAtMs\x12/\n" +
 	"\x13undecided_signature\x18\b \x01(\fR\x12undecidedSignature\x12)\n" +
-	"\x10evidence_summary\x18\t \x01(\fR\x0fevidenceSummary\x12\x1a\n" +
-	"\bdetached\x18\v \x01(\bR\bdetached\"?\n" +
+	"\x10evidence_summary\x18\t \x01(\fR\x0fevidenceSummaryJ\x04\b\v\x10\f\"?\n" +
 	"\x0fEvidenceSummary\x12,\n" +
 	"\x05items\x18\x01 \x03(\v2\x16.declog.v1.ItemSummaryR\x05items\"\x89\x02\n" +
 	"\vItemSummary\x12\x16\n" +

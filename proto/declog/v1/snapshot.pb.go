@@ -665,8 +665,10 @@ type SnapshotDrain struct {
 	SignedAction           *SignedAction          `protobuf:"bytes,1,opt,name=signed_action,json=signedAction,proto3" json:"signed_action,omitempty"`
 	OrderedAtLedgerTimeMs  int64                  `protobuf:"varint,2,opt,name=ordered_at_ledger_time_ms,json=orderedAtLedgerTimeMs,proto3" json:"ordered_at_ledger_time_ms,omitempty"`
 	OrderedAtSteadyClockMs int64                  `protobuf:"varint,3,opt,name=ordered_at_steady_clock_ms,json=orderedAtSteadyClockMs,proto3" json:"ordered_at_steady_clock_ms,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The end of the epoch can drop the proposals from this height on. It is 0 before version 4.
+	OrderedAtHeight uint64 `protobuf:"varint,4,opt,name=ordered_at_height,json=orderedAtHeight,proto3" json:"ordered_at_height,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SnapshotDrain) Reset() {
@@ -716,6 +718,13 @@ func (x *SnapshotDrain) GetOrderedAtLedgerTimeMs() int64 {
 func (x *SnapshotDrain) GetOrderedAtSteadyClockMs() int64 {
 	if x != nil {
 		return x.OrderedAtSteadyClockMs
+	}
+	return 0
+}
+
+func (x *SnapshotDrain) GetOrderedAtHeight() uint64 {
+	if x != nil {
+		return x.OrderedAtHeight
 	}
 	return 0
 }
@@ -1525,11 +1534,12 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\x13SnapshotExpiryRange\x12\x19\n" +
 	"\bfirst_ms\x18\x01 \x01(\x03R\afirstMs\x12\x17\n" +
 	"\alast_ms\x18\x02 \x01(\x03R\x06lastMs\x12\x18\n" +
-	"\arevoked\x18\x03 \x01(\bR\arevoked\"\xc3\x01\n" +
+	"\arevoked\x18\x03 \x01(\bR\arevoked\"\xef\x01\n" +
 	"\rSnapshotDrain\x12<\n" +
 	"\rsigned_action\x18\x01 \x01(\v2\x17.declog.v1.SignedActionR\fsignedAction\x128\n" +
 	"\x19ordered_at_ledger_time_ms\x18\x02 \x01(\x03R\x15orderedAtLedgerTimeMs\x12:\n" +
-	"\x1aordered_at_steady_clock_ms\x18\x03 \x01(\x03R\x16orderedAtSteadyClockMs\"x\n" +
+	"\x1aordered_at_steady_clock_ms\x18\x03 \x01(\x03R\x16orderedAtSteadyClockMs\x12*\n" +
+	"\x11ordered_at_height\x18\x04 \x01(\x04R\x0forderedAtHeight\"x\n" +
 	"\x15SnapshotConfiguration\x129\n" +
 	"\aversion\x18\x01 \x01(\v2\x1f.declog.v1.ConfigurationVersionR\aversion\x12$\n" +
 	"\x0evote_clocks_ms\x18\x02 \x03(\x03R\fvoteClocksMs\"\xc3\x03\n" +
