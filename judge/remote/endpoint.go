@@ -193,6 +193,7 @@ func (e *endpoint) exchangeCase(ctx context.Context, client *Client, current *ca
 		if e.isResumable = response.GetResumable(); isReservedReason(response.GetVote().GetAbstentionReason(), current.isLive) {
 			response.Vote.AbstentionReason = pb.AbstentionReason_ABSTENTION_REASON_UNCERTAIN
 		}
+		e.observeConcurrency(current.startedAt)
 		return callResult{kind: resultAssessed, judgment: decodeJudgment(response)}
 	case ctx.Err() != nil:
 		return callResult{kind: resultCanceled, err: context.Cause(ctx)}

@@ -234,3 +234,20 @@ func TestCallsThatHangUndetectedGiveUpTheirSlots(t *testing.T) {
 		t.Errorf("GetMaxConcurrency is %d after all calls, expected 2", router.GetMaxConcurrency("v1"))
 	}
 }
+
+func TestSerialEndpointKeepsItsSlowCase(t *testing.T) {
+	t.Parallel()
+	serial, other := startMockEndpoint(t), startMockEndpoint(t)
+	router := newProbedRouter(t, longTimeouts, serial.Config, other.Config)
+	owner := router.agents["v1"]
+	owner.mutex.Lock()
+	owner.endpoints[0].isResumable, owner.endpoints[0].isConcurrent = false, false // Server always states resumable.
+	owner.mutex.Unlock()
+	release := serial.holdLiveCalls()
+	serial.judgeProbe.Store(serial.judgeLive.Load())
+	requireRejection := startCall(t, router, buildCase(t, "v1"))
+	waitForFaults(t, router, 1)
+	release()
+	requireRejection()
+	other.requireLiveCallCount(t, 0)
+}

@@ -33,13 +33,15 @@ const (
 //	State      Fields        New cases  Ends when
 //	working                  yes        a call fails, or is overdue on a silent connection: suspected
 //	suspected  probes        yes        an answer: working. Three probes fail, or one is overdue without any answer: failed
-//	failed     fault         no         an answer: recovered. Meanwhile its calls move to other endpoints, if there are any
+//	failed     fault         no         an answer: recovered. Meanwhile, if isConcurrent, its calls move to other endpoints
 //	recovered  recoveredAt   yes        lossDelay passes: working. If it has lost a probe, its earlier calls are repeated
 type health struct {
 	fault                   error
 	isCheckScheduled        bool
 	answeredAt, recoveredAt time.Time
 	callDuration            peakDuration
+	// isConcurrent is set once the agent has stated resumable, or has answered a request while an earlier call was in progress.
+	isConcurrent bool
 	// rateLimitedAt is the time of the first rate limit since the last assessment, or zero.
 	rateLimitedAt time.Time
 	// nextReconnectAt makes the intervals between the replacements of silent connections double.
@@ -102,6 +104,12 @@ func (e *endpoint) recordAnswer(kind resultKind) {
 	}
 }
 
+// observeConcurrency takes the start of a request that the agent has just answered.
+func (e *endpoint) observeConcurrency(startedAt time.Time) {
+	e.isConcurrent = e.isConcurrent || e.isResumable ||
+		slices.ContainsFunc(e.connections, func(c *connection) bool { return c.hasCallBefore(startedAt.Add(-checkInterval)) })
+}
+
 func (e *endpoint) observeCall(result callResult, duration time.Duration) {
 	switch result.kind {
 	case resultAssessed:
@@ -162,7 +170,7 @@ func (e *endpoint) checkHealth(now time.Time) {
 			sent.interrupt(nil)
 		}
 	}
-	if e.fault != nil {
+	if e.fault != nil && e.isConcurrent { // Otherwise a slow case can cause the fault, and moving it would be a second draw.
 		e.interruptCalls(e.fault, func(c *call) bool { return c.hasAlternative() })
 	}
 	if !e.recoveredAt.IsZero() && now.Sub(e.recoveredAt) >= lossDelay {

@@ -30,7 +30,7 @@ func init() {
 		},
 		mutant{
 			"a timeout of a working judge is repeated once",
-			[]patch{{"internal/server/voting/judgefailures.go", "t.hasRepeatedDraw || !v.config", "!v.config"}},
+			[]patch{{"internal/server/voting/judgefailures.go", "; lacksRetryNotice && v.config", "; lacksRetryNotice || v.config"}},
 			simPackage, "TestCaseOnWhichAReturningLineageHangsEscalatesAtItsDeadline", "expected an escalation after",
 		},
 		mutant{
@@ -47,8 +47,20 @@ func init() {
 			"TestEpochDecidesEarlierProposalsAndCountsTheDroppedLaterOnes", "NeedsVotes of a third draw"),
 		buildClaimMutant("the end of an epoch drops no proposal whose retry the next attempt limit would escalate", "epoch.go", "limit = min(limit, nextLimit)", "limit = max(limit, nextLimit)",
 			"TestEpochRefusesAProposalWhoseRetryWouldExceedTheNewAttemptLimit", "refusal of the later proposal"),
-		buildClaimMutant("a repeated draw uses an attempt", "judgefailures.go", "&& !wasCounted &&", "&& false && !wasCounted &&",
+		buildClaimMutant("a repeated draw uses an attempt", "judgefailures.go", "(retryNotices); l.hasRepeatedDraw(p)", "(retryNotices); false",
 			"TestRepeatedCallOfAWorkingJudgeUsesAnAttempt", "MayRepeatDraw of another proposal"),
+		buildClaimMutant("no repeated draw exceeds the attempt limit", "judgefailures.go", "case l.hasAttemptLeft(p):", "default:",
+			"TestRepeatedCallOfAWorkingJudgeUsesAnAttempt", "IsRepeatedDrawCounted beyond the limit"),
+		mutant{
+			"a call that has timed out is repeated only after the ledger has counted that",
+			[]patch{{"internal/protocol/ledger/judgefailures.go", "Contains(validator) && l.hasRepeatedDraw(attempt.proposal)", "Contains(validator)"}},
+			simPackage, "TestTimeoutsOfAtMostFJudgesAreNotRepeated", "expected one call",
+		},
+		mutant{
+			"a slow case stays at an endpoint that is not known to answer probes meanwhile",
+			[]patch{{"judge/remote/health.go", "e.fault != nil && e.isConcurrent", "e.fault != nil"}},
+			"./judge/remote", "TestSerialEndpointKeepsItsSlowCase", "has judged 1 cases, expected 0",
+		},
 		buildClaimMutant("a missing report ends no outage", "outagereports.go", "if l.getRules().RequiresRecoveryReports {", "if false {",
 			"TestOnlyReportsOfARecoveryEndAnOutage", "list of outage entries"),
 	)

@@ -371,3 +371,20 @@ func TestProviderThatHangsForTenMinutesEscalatesNothing(t *testing.T) {
 		s.checkCommit(pending, time.Duration(s.log.Parameters.GetJudgeTimeoutMs())*time.Millisecond+commitDeadline, "")
 	})
 }
+
+// The ledger counts no repetition that only f validators ask for, because those may be liars.
+func TestTimeoutsOfAtMostFJudgesAreNotRepeated(t *testing.T) {
+	runJudgeFailureScenario(t, func(s *lineageScenario, failure *judgeFailure, submit func() *request) {
+		judgeTimeout := time.Duration(s.log.Parameters.GetJudgeTimeoutMs()) * time.Millisecond
+		s.lineage = s.lineage[:s.log.ByzantineCount]
+		for _, n := range s.nodes {
+			if !slices.Contains(s.lineage, n) {
+				n.judgeLatency = judgeTimeout + 3*time.Second
+			}
+		}
+		*failure = judgeFailure{reason: pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT, sparesProbe: true}
+		if outcome := submit().waitForOutcome(2*judgeTimeout + commitDeadline); outcome != pb.Outcome_OUTCOME_COMMITTED || failure.liveCallCount != 1 {
+			s.failf("the outcome is %v after %d calls that timed out, expected one call and a commit", outcome, failure.liveCallCount)
+		}
+	})
+}

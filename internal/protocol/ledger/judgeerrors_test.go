@@ -39,6 +39,10 @@ func TestRepeatedCallOfAWorkingJudgeUsesAnAttempt(t *testing.T) {
 	h.executeBlock(10)
 	requireEqual(t, "MayRepeatDraw of the counted proposal", h.ledger.MayRepeatDraw(first), true)
 	requireEqual(t, "MayRepeatDraw of another proposal", h.ledger.MayRepeatDraw(second), false)
+	h.queueStatement(firstLineage, second, notice)
+	h.executeBlock(10)
+	requireEqual(t, "IsRepeatedDrawCounted", h.ledger.IsRepeatedDrawCounted(first, 0), true)
+	requireEqual(t, "IsRepeatedDrawCounted beyond the limit", h.ledger.IsRepeatedDrawCounted(second, 0), false)
 	requireEqual(t, "NeedsVotes", h.requirePending(h.admitProposal("third", "network")).NeedsVotes(), false)
 }
 

@@ -35,15 +35,18 @@ func (l *Ledger) hasJudgeDissent(p *proposal) bool {
 	return p.failureNotices.Subtract(p.votes.getAnswered()).Union(p.votes.getDissenters()).Count() > l.log.ByzantineCount
 }
 
-// applyNotices counts another attempt of the change once an honest validator has repeated a call that timed out on a working judge.
+// applyNotices counts another attempt of the change once more than f validators ask to repeat a call that timed out on a working judge.
+// It ignores those requests while the change has no attempt left.
 func (l *Ledger) applyNotices(p *proposal, retryNotices, failureNotices *validatorset.Set) {
 	p.failureNotices.AddAll(failureNotices)
-	if retryNotices.IsEmpty() {
-		return
-	}
-	wasCounted := l.hasRepeatedDraw(p)
-	if p.retryNotices.AddAll(retryNotices); l.getRules().RequiresFailureNotices && !wasCounted && l.hasRepeatedDraw(p) {
-		l.cooldown.exact.addDigest(p.changeID, l.getMonotonicTimeMs())
+	switch {
+	case retryNotices.IsEmpty():
+	case !l.getRules().RequiresFailureNotices || l.hasRepeatedDraw(p):
+		p.retryNotices.AddAll(retryNotices)
+	case l.hasAttemptLeft(p):
+		if p.retryNotices.AddAll(retryNotices); l.hasRepeatedDraw(p) {
+			l.cooldown.exact.addDigest(p.changeID, l.getMonotonicTimeMs())
+		}
 	}
 }
 
@@ -51,15 +54,20 @@ func (l *Ledger) hasRepeatedDraw(p *proposal) bool {
 	return p.retryNotices.Count() > l.log.ByzantineCount
 }
 
-// countDraws returns the number of the change's undecided proposals and of its counts in the cooldown.
-func (l *Ledger) countDraws(changeID signing.Digest) uint32 {
-	return l.cooldown.getCount(changeID) + l.drawsByChange[changeID]
+func (l *Ledger) hasAttemptLeft(p *proposal) bool {
+	return l.cooldown.getCount(p.changeID)+l.drawsByChange[p.changeID] < l.log.Parameters.GetMaxAttemptsPerChange()
+}
+
+// IsRepeatedDrawCounted reports whether the ledger has the validator's retry notice, and has counted the repetition as an attempt of the change.
+func (l *Ledger) IsRepeatedDrawCounted(attemptID signing.Digest, validator int) bool {
+	attempt := l.FindAttempt(attemptID)
+	return attempt != nil && attempt.proposal.retryNotices.Contains(validator) && l.hasRepeatedDraw(attempt.proposal)
 }
 
 // MayRepeatDraw reports whether max_attempts_per_change permits the repetition of a call on the attempt that has timed out.
 func (l *Ledger) MayRepeatDraw(attemptID signing.Digest) bool {
 	attempt := l.FindAttempt(attemptID)
-	return attempt != nil && (l.hasRepeatedDraw(attempt.proposal) || l.countDraws(attempt.proposal.changeID) < l.log.Parameters.GetMaxAttemptsPerChange())
+	return attempt != nil && l.getRules().RequiresFailureNotices && (l.hasRepeatedDraw(attempt.proposal) || l.hasAttemptLeft(attempt.proposal))
 }
 
 // FindMissingNotices reports whether the attempt lacks the validator's retry notice, and whether it is past its deadline

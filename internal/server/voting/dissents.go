@@ -44,11 +44,16 @@ func (v *Voter) HandleProbeFailure() {
 	}
 	v.isRecoveryPending = true
 	for _, dissent := range v.config.Store.ListDissents() {
-		if judge.IsFailureReason(dissent.GetVote().GetAbstentionReason()) { // A deletion is not durable, so a record without a vote replaces it.
-			v.config.Store.AppendDissent(&pb.Dissent{ProposalId: dissent.GetProposalId(), KeyId: dissent.GetKeyId()})
-			v.config.Syncer.RunAfterSharedSync(func() {})
+		if judge.IsFailureReason(dissent.GetVote().GetAbstentionReason()) {
+			v.revokeDissent(dissent)
 		}
 	}
+}
+
+// revokeDissent appends a record without a vote, because a deletion is not durable.
+func (v *Voter) revokeDissent(dissent *pb.Dissent) {
+	v.config.Store.AppendDissent(&pb.Dissent{ProposalId: dissent.GetProposalId(), KeyId: dissent.GetKeyId()})
+	v.config.Syncer.RunAfterSharedSync(func() {})
 }
 
 func (t *task) hasJudgeAndPolicy(judgeVersion string, policyDigest []byte) bool {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
@@ -22,7 +23,7 @@ const minPersistentErrorCount = 3
 //	Cause                           The call is repeated                       Failure notice, from the deadline on
 //	rate limit, failed judge        always                                     after three outages
 //	other retryable error           always                                     after three in a row
-//	timeout of a working judge      once, as another attempt of the change     after that
+//	timeout of a working judge      once, after the ledger has counted that    after that
 //	error attributed to the case    only if a probe has failed too             yes
 func (v *Voter) handleJudgeFailure(t *task, result *callResult) {
 	reason, err := result.judgment.Vote.GetAbstentionReason(), result.err
@@ -30,8 +31,8 @@ func (v *Voter) handleJudgeFailure(t *task, result *callResult) {
 	if reason != pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT {
 		reason = pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE // The ledger takes a version mismatch as final.
 	} else if !t.awaitsRecovery && !v.isRecoveryPending {
-		t.awaitsRecovery = t.hasRepeatedDraw || !v.config.Speculative.MayRepeatDraw(t.id)
-		t.hasRepeatedDraw = t.hasRepeatedDraw || !t.awaitsRecovery
+		t.awaitsRecovery = true
+		v.requestRedraw(t)
 	}
 	if t.awaitsRecovery && !v.isRecoveryPending {
 		v.storeDissent(t, judge.NewAbstention(reason))
@@ -53,6 +54,35 @@ func (v *Voter) handleJudgeFailure(t *task, result *callResult) {
 	// The members of a lineage share a provider, and should not all return to it at once.
 	delay := max(t.retryDelay, judge.GetRetryDelay(err)) + v.config.GetStaggerDelay(t.retryDelay/2)
 	v.config.Scheduler.RunAfter(delay, func() { v.restartJudging(t) })
+}
+
+// requestRedraw makes the task send its only retry notice, unless the change has no attempt left.
+func (v *Voter) requestRedraw(t *task) {
+	if lacksRetryNotice, _ := v.config.Speculative.FindMissingNotices(t.id, v.config.Self); lacksRetryNotice && v.config.Speculative.MayRepeatDraw(t.id) {
+		t.redrawDeadline = v.config.GetElapsed() + time.Duration(v.config.Log.Parameters.GetDecisionDeadlineMs())*time.Millisecond
+		v.redraws = append(v.redraws, t)
+	}
+}
+
+// startCountedRedraws must be called while the speculative ledger is at the finalized block.
+func (v *Voter) startCountedRedraws() {
+	v.redraws = slices.DeleteFunc(v.redraws, func(t *task) bool {
+		switch {
+		case t.isRemoved || t.redrawDeadline == 0:
+		case v.config.Speculative.IsRepeatedDrawCounted(t.id, v.config.Self):
+			if dissent := v.config.Store.FindDissent(t.proposalID); dissent != nil {
+				v.revokeDissent(dissent)
+			}
+			t.hasFailedSinceRecovery = false
+			v.restartJudging(t)
+		case v.config.GetElapsed() < t.redrawDeadline && v.config.Speculative.MayRepeatDraw(t.id):
+			return false
+		default:
+			t.redrawDeadline = 0
+			v.activateTask(t)
+		}
+		return true
+	})
 }
 
 // isCaseError reports whether the judge attributes the failure of the task's call to the case. After an early timeout, the agent has given up on it.
@@ -95,14 +125,15 @@ func (v *Voter) QueueFailureNotices(isJudgeWorking bool) {
 
 func (v *Voter) listDueNotices(t *task, isJudgeWorking bool) (notices []ballot.Confirmation) {
 	failsOnCase := (t.hasFailedSinceRecovery || t.outageCount >= minPersistentErrorCount) && (isJudgeWorking || t.awaitsRecovery)
-	if !failsOnCase && !t.hasRepeatedDraw {
+	awaitsRedraw := t.redrawDeadline != 0
+	if !failsOnCase && !awaitsRedraw {
 		return nil
 	}
 	lacksRetryNotice, lacksFailureNotice := v.config.Speculative.FindMissingNotices(t.id, v.config.Self)
-	if t.hasRepeatedDraw && lacksRetryNotice {
+	if awaitsRedraw && lacksRetryNotice {
 		notices = append(notices, ballot.NewRetryNotice())
 	}
-	if failsOnCase && lacksFailureNotice {
+	if failsOnCase && !awaitsRedraw && lacksFailureNotice {
 		notices = append(notices, ballot.NewFailureNotice())
 	}
 	return notices
@@ -114,7 +145,7 @@ func (t *task) hasFailedCall() bool {
 }
 
 func (v *Voter) restartJudging(t *task) {
-	t.isJudgeStarted, t.awaitsRecovery, t.heldResult = false, false, nil
+	t.isJudgeStarted, t.awaitsRecovery, t.heldResult, t.redrawDeadline = false, false, nil, 0
 	v.activateTask(t)
 	v.startJudging(t)
 }

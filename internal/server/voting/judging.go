@@ -36,8 +36,8 @@ type judgment struct {
 	errorCount int
 	// outageCount is the number of the judge's recoveries that a failed call on this case has preceded.
 	outageCount int
-	// hasRepeatedDraw is set once a call is repeated after a timeout of a working judge.
-	hasRepeatedDraw bool
+	// redrawDeadline is 0 unless the task waits, until then, for the ledger to count the repetition of a call that has timed out.
+	redrawDeadline time.Duration
 	// retryDelay is the backoff after the last failed call, or 0.
 	retryDelay     time.Duration
 	isJudgeStarted bool

@@ -44,6 +44,8 @@ type Voter struct {
 	earlyCalls         earlyCalls
 	firstCalls         firstCalls
 	fallbacks          fallbackBudget
+	// redraws lists the tasks that have a redrawDeadline, and some that had one.
+	redraws []*task
 	// isRecoveryPending is set from HandleProbeFailure until HandleJudgeRecovery. No error of the judge is stored meanwhile.
 	isRecoveryPending bool
 }
@@ -256,6 +258,7 @@ func (v *Voter) HandleFinalized(blockID signing.Digest, result *ledger.Result) {
 	v.AdoptAdmitted(blockID, result)
 	v.finalizeAvailability(result.Available...)
 	v.pruneDissents()
+	v.startCountedRedraws()
 	storedRoots := make(map[signing.Digest]bool, len(result.Closed))
 	for _, id := range result.Closed {
 		if t := v.tasks[id]; t != nil && v.hasDurableShard(t) && t.admitted != nil {

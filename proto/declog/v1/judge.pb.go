@@ -202,7 +202,7 @@ type JudgeResponse struct {
 	// Optional free text of at most 64 KiB.
 	Rationale string `protobuf:"bytes,3,opt,name=rationale,proto3" json:"rationale,omitempty"`
 	// The agent continues a call whose connection is lost, and gives its result to a later request with the same call_id.
-	// The validator then moves calls from a silent connection to a new one.
+	// The validator then moves calls from a silent connection to a new one. Such an agent must also answer the probe case while others run.
 	Resumable     bool `protobuf:"varint,4,opt,name=resumable,proto3" json:"resumable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
