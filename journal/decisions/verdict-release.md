@@ -59,8 +59,8 @@ If the validator crashes between an error and the first failed probe, and its ag
 | Confirmations, fetches | Do not depend on the validator's own verdict |
 | Metrics, status | Count started calls, and the votes of entries |
 | Contention for the judge's slots (V4-10) | An early call keeps its slot until its proposal is counted or its attempt expires, also if it fails. Early calls get at most half of the slots, so orphaned blocks cannot stop the judge, and none is queued |
-| Contention inside an agent | **Remains** if calls within the agent's declared concurrency slow each other down |
-| A case that crashes the agent | **Remains.** Its failed probes are reported |
+| Contention inside an agent | An agent gets no early call, unless its operator states `independent_calls`. By reasoning that costs one round. The delay of a simulated judge is a timer, so it keeps early calls |
+| A case that crashes the agent | The same. With `independent_calls`, its failed probes are reported |
 
 A call that a restart interrupts is repeated; nobody has seen its result. A validator that has lost its disk has lost its dissents, and counts as faulty.
 

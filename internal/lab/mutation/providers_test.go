@@ -61,6 +61,11 @@ func init() {
 			[]patch{{"judge/remote/health.go", "e.fault != nil && e.isConcurrent", "e.fault != nil"}},
 			"./judge/remote", "TestSerialEndpointKeepsItsSlowCase", "has judged 1 cases, expected 0",
 		},
+		mutant{
+			"a judge whose calls delay each other gets no call that the ledger has not counted",
+			[]patch{{"internal/server/voting/judging.go", "&& !v.config.HasDependentJudgeCalls", ""}},
+			simPackage, "TestOrphanedAttemptReachesNoJudgeWithDependentCalls", "expected 0",
+		},
 		buildClaimMutant("a missing report ends no outage", "outagereports.go", "if l.getRules().RequiresRecoveryReports {", "if false {",
 			"TestOnlyReportsOfARecoveryEndAnOutage", "list of outage entries"),
 	)

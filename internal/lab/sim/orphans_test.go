@@ -9,6 +9,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	"github.com/pilgrim-cloud/declog/internal/protocol/consensus"
 	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing/signingtest"
 )
@@ -24,8 +25,12 @@ type orphanScenario struct {
 }
 
 func runOrphanScenario(t *testing.T, script func(*orphanScenario)) {
+	runOrphanScenarioWithConfig(t, addRationales, script)
+}
+
+func runOrphanScenarioWithConfig(t *testing.T, editConfig func(*process, *replica.Config), script func(*orphanScenario)) {
 	runWithoutHeal(t, func(s *simulation) {
-		s.startClusterWithConfig(committee{validatorCount: 16, byzantineCount: 2}, addRationales)
+		s.startClusterWithConfig(committee{validatorCount: 16, byzantineCount: 2}, editConfig)
 		scenario := &orphanScenario{simulation: s, leaders: []*node{s.getLeader(s.getTerm()), s.getLeader(s.getTerm() + 1)}}
 		applyFault(scenario.leaders, func(n *node) { n.isByzantine = true }, nil)
 		scenario.template = scenario.leaders[1].capturePush()
@@ -288,4 +293,14 @@ func (s *orphanScenario) restartWithStateTransfer(absent *node) {
 	s.runFor(5 * time.Second)
 	s.network.dropsMessage = nil
 	s.runFor(10 * time.Second)
+}
+
+func TestOrphanedAttemptReachesNoJudgeWithDependentCalls(t *testing.T) {
+	runOrphanScenarioWithConfig(t, func(_ *process, config *replica.Config) { config.HasDependentJudgeCalls = true }, func(s *orphanScenario) {
+		s.orphanNextAttempt(func() { s.orderCopy(s.leaders[1], 0, time.Minute) })
+		s.checkCallsPerJudge(0)
+		s.orderCopy(s.leaders[0], 1, time.Minute)
+		s.runFor(time.Second)
+		s.checkCallsPerJudge(1)
+	})
 }

@@ -55,7 +55,7 @@ func (h *host) runNode(ctx context.Context, fileSystem vfs.FS, logger *slog.Logg
 		if err != nil {
 			return err
 		}
-		config.Agents = []remote.Config{{JudgeVersion: simulated.Version, Address: server.GetAddress(), MaxConcurrency: int(h.timing.GetMaxConcurrency())}}
+		config.Agents = []remote.Config{{JudgeVersion: simulated.Version, Address: server.GetAddress(), MaxConcurrency: int(h.timing.GetMaxConcurrency()), HasIndependentCalls: true}}
 		agent.Go(func() {
 			if err := server.Serve(agentCtx, h); err != nil {
 				logger.Error("the simulated agent stopped", "error", err)

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/resumable"
@@ -53,6 +54,10 @@ func (n *node) connectAgents() (err error) {
 		CallTimeout:  n.getCallTimeout(),
 	})
 	return err
+}
+
+func (n *node) hasDependentJudgeCalls() bool {
+	return slices.ContainsFunc(n.config.Agents, func(agent remote.Config) bool { return !agent.HasIndependentCalls })
 }
 
 // judgeShadow assesses a calibration case.

@@ -48,6 +48,8 @@ type Config struct {
 	Scheduler      runloop.Scheduler
 	Network        runloop.Network
 	Judge          voting.JudgeFunc
+	// HasDependentJudgeCalls reports that one call of Judge can delay another, so that none may start before the ledger has counted it.
+	HasDependentJudgeCalls bool
 	// CancelJudge, if not nil, is called on the loop when the result of a call of Judge is no longer needed.
 	CancelJudge func(judged *justification.Case)
 	// GetJudgeConcurrency, if not nil, returns the limit on the calls of Judge in progress for a judge version, or 0.

@@ -66,6 +66,7 @@ func (r *Replica) connectParts(progress *pb.ArchiveProgress) {
 			r.ingress.ConfirmUndecided(attempt, proposalID, attestedAtMs, done)
 		},
 		Judge: r.config.Judge, CancelJudge: r.config.CancelJudge, ObserveJudgment: r.prober.observeJudgment, GetJudgeConcurrency: r.getJudgeConcurrency,
+		HasDependentJudgeCalls: r.config.HasDependentJudgeCalls,
 	})
 	r.panels = voting.NewPanelChooser(r.environment, r.speculative, r.evidence)
 

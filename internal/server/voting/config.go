@@ -45,6 +45,8 @@ type Config struct {
 	Judge        JudgeFunc
 	// GetJudgeConcurrency returns the limit on the calls of Judge in progress, or 0.
 	GetJudgeConcurrency func() int
+	// HasDependentJudgeCalls reports that one call of Judge can delay another, so that none may start before the ledger has counted it.
+	HasDependentJudgeCalls bool
 	// CancelJudge, if not nil, is called when the result of a call of Judge is no longer needed.
 	CancelJudge func(judged *justification.Case)
 	// ObserveJudgment receives the result of each call of Judge that was not canceled.

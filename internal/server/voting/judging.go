@@ -71,7 +71,7 @@ func (v *Voter) startJudging(t *task) {
 		return
 	}
 	isProposed := t.admitted == nil && t.predictedDraw != nil && t.proposedAt.Height > v.config.Finalized.GetHeight()
-	mayStartEarly := isProposed && v.judgeQueue.CanConcealCall(v.config.GetElapsed())
+	mayStartEarly := isProposed && !v.config.HasDependentJudgeCalls && v.judgeQueue.CanConcealCall(v.config.GetElapsed())
 	if !v.needsJudgment(t) && (!mayStartEarly || !v.earlyCalls.chargeCall(t.proposalID, t.getClient(), v.config.GetElapsed())) {
 		return
 	}
