@@ -2,29 +2,58 @@ package probe
 
 import "sync"
 
-// Baseline holds the judge versions that have assessed the probe case. It outlasts an epoch, unlike a JudgeDetector.
+// AgentState is what the earlier calls of an agent show about its errors on the probe case.
+type AgentState int
+
+const (
+	// AgentUnknown may be unable to assess the probe case, and yet work.
+	AgentUnknown AgentState = iota
+	// AgentFailsAllCases has failed on the probe case and on its first live ones. A verdict ends that state.
+	AgentFailsAllCases
+	// AgentAssessesProbe is final.
+	AgentAssessesProbe
+)
+
+// Baseline holds the state of each judge version's agent. It outlasts an epoch, unlike a JudgeDetector.
 // The zero value is ready, and safe for concurrent use.
 type Baseline struct {
-	// OnNewVersion, if not nil, is called once for each added version. It must not block.
-	OnNewVersion func(judgeVersion string)
-	versions     sync.Map
+	// OnChange, if not nil, is called after each change of a version's state. It must not block.
+	OnChange func(judgeVersion string)
+	states   sync.Map
 }
 
-// AddVersion records that the judge version has assessed the probe case.
-func (b *Baseline) AddVersion(judgeVersion string) {
-	if _, isRecorded := b.versions.LoadOrStore(judgeVersion, true); !isRecorded && b.OnNewVersion != nil {
-		b.OnNewVersion(judgeVersion)
+// GetState returns the last argument of SetState for the judge version.
+func (b *Baseline) GetState(judgeVersion string) AgentState {
+	value, _ := b.states.Load(judgeVersion)
+	state, _ := value.(AgentState)
+	return state
+}
+
+// SetState records the state of the judge version's agent.
+func (b *Baseline) SetState(judgeVersion string, state AgentState) {
+	if b.GetState(judgeVersion) == state {
+		return
+	}
+	if b.states.Store(judgeVersion, state); b.OnChange != nil {
+		b.OnChange(judgeVersion)
 	}
 }
 
-// SyncBaseline records in baseline, which may be nil, that the judge has assessed the probe case, or takes that from it.
+// SyncBaseline records the agent's state in baseline, which may be nil, or takes it from there.
 func (d *JudgeDetector) SyncBaseline(baseline *Baseline, judgeVersion string) {
 	if baseline == nil {
 		return
 	}
-	if _, isRecorded := baseline.versions.Load(judgeVersion); isRecorded && !d.hasAssessedProbe {
+	switch recorded := baseline.GetState(judgeVersion); {
+	case d.hasAssessedProbe:
+		baseline.SetState(judgeVersion, AgentAssessesProbe)
+	case recorded == AgentAssessesProbe:
 		d.hasAssessedProbe, d.isSuspected = true, true // An outage may have begun in the previous epoch.
-	} else if !isRecorded && d.hasAssessedProbe {
-		baseline.AddVersion(judgeVersion)
+	case d.initialErrorCount < 0:
+		baseline.SetState(judgeVersion, AgentUnknown)
+	case d.initialErrorCount >= maxFailureCount:
+		baseline.SetState(judgeVersion, AgentFailsAllCases)
+	case recorded == AgentFailsAllCases:
+		d.initialErrorCount, d.isSuspected = maxFailureCount, true
 	}
 }

@@ -11,6 +11,9 @@ import (
 	"github.com/pilgrim-cloud/declog/judge/remote"
 )
 
+// agentStatePrefixes precede the result of identifyAgent in the stored record. Release 0.3 wrote only the empty one.
+var agentStatePrefixes = [...]string{probe.AgentUnknown: "unknown\n", probe.AgentFailsAllCases: "fails\n", probe.AgentAssessesProbe: ""}
+
 // identifyAgent includes the address, because another program with the same judge version may not support the probe case.
 func identifyAgent(agent remote.Config) string { return agent.JudgeVersion + "\n" + agent.Address }
 
@@ -23,15 +26,22 @@ func loadProbeBaseline(config Config, fileSystem vfs.FS, logger *slog.Logger) (b
 	baseline = &probe.Baseline{}
 	agentsByVersion := map[string]string{}
 	for _, agent := range config.Agents {
-		if agentsByVersion[agent.JudgeVersion] = identifyAgent(agent); identifyAgent(agent) == stored {
-			baseline.AddVersion(agent.JudgeVersion)
+		agentsByVersion[agent.JudgeVersion] = identifyAgent(agent)
+		for state, prefix := range agentStatePrefixes {
+			if prefix+identifyAgent(agent) == stored {
+				baseline.SetState(agent.JudgeVersion, probe.AgentState(state))
+			}
 		}
 	}
 	var writes sync.WaitGroup
-	baseline.OnNewVersion = func(judgeVersion string) {
+	var writeMutex sync.Mutex
+	baseline.OnChange = func(judgeVersion string) {
 		writes.Go(func() {
-			if err := storage.WriteProbedAgent(fileSystem, config.DataDirectory, agentsByVersion[judgeVersion]); err != nil {
-				logger.Warn("cannot record that the agent has assessed the probe case", "error", err)
+			writeMutex.Lock()
+			defer writeMutex.Unlock()
+			record := agentStatePrefixes[baseline.GetState(judgeVersion)] + agentsByVersion[judgeVersion]
+			if err := storage.WriteProbedAgent(fileSystem, config.DataDirectory, record); err != nil {
+				logger.Warn("cannot record the result of the agent's probes", "error", err)
 			}
 		})
 	}

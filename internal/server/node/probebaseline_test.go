@@ -40,3 +40,29 @@ func TestAgentWithOnlyCaseErrorsSinceARestartFails(t *testing.T) {
 		}
 	}
 }
+
+func TestRestartDoesNotEndTheFailureOfAnAgentWithoutAnyVerdict(t *testing.T) {
+	caseError := judge.Judgment{Vote: judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE)}
+	verdict := judge.Judgment{Vote: &pb.Vote{Verdict: pb.Verdict_VERDICT_REJECT}}
+	config := Config{DataDirectory: t.TempDir(), Agents: []remote.Config{{JudgeVersion: "v1", Address: "unix:a"}}}
+	for index, run := range []struct {
+		liveResults []judge.Judgment
+		hasFailed   bool
+	}{{[]judge.Judgment{caseError, caseError, caseError}, true}, {nil, true}, {[]judge.Judgment{verdict}, false}, {nil, false}} {
+		baseline, waitForWrites := loadProbeBaseline(config, vfs.Default, slog.Default())
+		var detector probe.JudgeDetector
+		detector.SyncBaseline(baseline, "v1")
+		for _, result := range run.liveResults {
+			detector.HandleLiveResult(result, nil)
+		}
+		for range 5 {
+			detector.Tick()
+			if detector.SyncBaseline(baseline, "v1"); detector.StartProbe() {
+				detector.HandleProbeResult(caseError, nil)
+			}
+		}
+		if waitForWrites(); detector.HasFailed() != run.hasFailed || detector.HasResponded() == run.hasFailed {
+			t.Errorf("HasFailed is %t and HasResponded is %t after run %d", detector.HasFailed(), detector.HasResponded(), index)
+		}
+	}
+}

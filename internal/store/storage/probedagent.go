@@ -13,7 +13,7 @@ func ReadProbedAgent(fileSystem vfs.FS, path string) (string, error) {
 	return string(agent), err
 }
 
-// WriteProbedAgent durably records, in a data directory, which agent has last assessed the probe case.
+// WriteProbedAgent durably records, in a data directory, what the probes of the latest agent have shown.
 func WriteProbedAgent(fileSystem vfs.FS, path, agent string) error {
 	root := directory{fileSystem, path}
 	if err := root.writeChecksummed(probedAgentFileName, []byte(agent)); err != nil {
