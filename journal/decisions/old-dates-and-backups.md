@@ -21,7 +21,9 @@ Eight known issues had the verdict "no fix", "tried and failed" or "not reached"
 - **[N17](../bug-n17-objects-not-rebuilt-from-disks.md).** A rebuild that finds no sealing times with the sealed root stores nothing and logs why. It needs data of version 2 with fewer than `t+1` objects, and clocks that were set back by over a day.
   This is no limit: a search over each millisecond between the correction and the seal would find the value, at 3.6 million replays per hour of that period, times thousands of start values. It was not built.
   It was later not needed: the replay had anchored the steady clock only at the parent, after the correction, where every limit fits. The sealed record before the children, or genesis, gives the clock before the correction, and so the exact limit.
-  That costs a second replay, only after the first has failed, and 45 lines. The refusal remains only if retention has already deleted that earlier segment.
+  That costs a second replay, only after the first has failed, and 45 lines.
+  If retention has deleted that segment, the search now runs after all, so no refusal remains. All limits follow from one unknown, the steady clock at the first child, and the parent's record bounds it by the replay's duration.
+  The likeliest start value comes first: the test's sealing times are candidate 3,320 of 9.7 million. The search runs in jobs of 256 candidates, and begins again after a restart.
 - **A redaction after a backup ([OA8](../bug-oa5-oa8-backup-ignores-later-anchor.md)).** `audit` lists the entry as a failure and names the redaction. Without the redaction's entry, a refusal by validators that hide evidence looks the same.
 
 ## Limits

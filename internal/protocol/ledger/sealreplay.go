@@ -95,10 +95,8 @@ func (r *SealReplay) enterEpoch(epoch uint64) {
 // or if first, which may be nil, is the sealed record of segment firstNumber. Otherwise only the likely limits are tried.
 func (r *SealReplay) ListCandidates(first *pb.Segment, children []*pb.Segment, parent *pb.Segment, timeOriginMs int64) iter.Seq[[]*pb.Segment] {
 	var limits []correctionLimit
-	if first != nil || r.firstNumber == 0 { // This is getMinTimeMs of version 2. Later releases store the children.
-		limits = append(limits, func(steadyMs int64) int64 {
-			return timeOriginMs + max(first.GetSealedAtSteadyClockMs()+steadyMs-maxSteadyErrorMs, 0)
-		})
+	if first != nil || r.firstNumber == 0 {
+		limits = append(limits, newExactLimit(timeOriginMs, first.GetSealedAtSteadyClockMs()))
 	}
 	for _, limitMs := range r.listCorrectionLimits(children, parent, timeOriginMs) {
 		limits = append(limits, newConstantLimit(limitMs))
@@ -112,19 +110,47 @@ func (r *SealReplay) ListCandidates(first *pb.Segment, children []*pb.Segment, p
 					continue
 				}
 				previous = times
-				offsetMs := parent.GetSealedAtSteadyClockMs() - times[parent.GetNumber()-r.firstNumber].steadyMs
-				candidate := make([]*pb.Segment, len(children))
-				for index, child := range children {
-					sealedAt := times[child.GetNumber()-r.firstNumber]
-					candidate[index] = proto.CloneOf(child)
-					candidate[index].SealedAtMs, candidate[index].SealedAtSteadyClockMs = sealedAt.timeMs, sealedAt.steadyMs+offsetMs
-				}
-				if !yield(candidate) {
+				if !yield(r.buildCandidate(children, parent, times)) {
 					return
 				}
 			}
 		}
 	}
+}
+
+// EnumerateCandidates is the exhaustive form of ListCandidates for an unknown first record. It numbers all pairs of the steady
+// clock and countedTimestampMs at the start, which determine the sealing times. getCandidate returns nil for a pair that
+// contradicts parent. count is 0 if the blocks have no correction, because ListCandidates is then exhaustive too.
+func (r *SealReplay) EnumerateCandidates(children []*pb.Segment, parent *pb.Segment, timeOriginMs int64) (count int64, getCandidate func(position int64) []*pb.Segment) {
+	if !slices.ContainsFunc(r.steps, func(step clockStep) bool { return step.distanceMs < 0 }) {
+		return 0, nil
+	}
+	progressCount := int64(1)
+	for _, step := range r.steps {
+		progressCount += min(max(step.distanceMs, 0), step.maxGapMs)
+	}
+	return progressCount * (r.maxCountedMs - r.minCountedMs + 1), func(position int64) []*pb.Segment {
+		countedMs, progressMs := r.maxCountedMs+1-position/progressCount, position%progressCount
+		if countedMs > r.maxCountedMs { // The least value comes first. It fits unless the clock skew reaches a new maximum.
+			countedMs = r.minCountedMs
+		}
+		times := r.computeSealingTimes(countedMs, newExactLimit(timeOriginMs, parent.GetSealedAtSteadyClockMs()-progressMs))
+		if times[parent.GetNumber()-r.firstNumber].steadyMs != progressMs {
+			return nil
+		}
+		return r.buildCandidate(children, parent, times)
+	}
+}
+
+func (r *SealReplay) buildCandidate(children []*pb.Segment, parent *pb.Segment, times []sealingTime) []*pb.Segment {
+	offsetMs := parent.GetSealedAtSteadyClockMs() - times[parent.GetNumber()-r.firstNumber].steadyMs
+	candidate := make([]*pb.Segment, len(children))
+	for index, child := range children {
+		sealedAt := times[child.GetNumber()-r.firstNumber]
+		candidate[index] = proto.CloneOf(child)
+		candidate[index].SealedAtMs, candidate[index].SealedAtSteadyClockMs = sealedAt.timeMs, sealedAt.steadyMs+offsetMs
+	}
+	return candidate
 }
 
 // listCorrectionLimits returns the candidates for the ledger time at which a correction stopped. The first stands for no limit.
@@ -162,6 +188,11 @@ func (r *SealReplay) deriveLimits(stepIndex int, maxLimitMs int64, parent *pb.Se
 type correctionLimit func(steadyMs int64) int64
 
 func newConstantLimit(limitMs int64) correctionLimit { return func(int64) int64 { return limitMs } }
+
+// newExactLimit returns getMinTimeMs of version 2. Later releases store the children.
+func newExactLimit(timeOriginMs, startSteadyMs int64) correctionLimit {
+	return func(steadyMs int64) int64 { return timeOriginMs + max(startSteadyMs+steadyMs-maxSteadyErrorMs, 0) }
+}
 
 // sealingTime has a steady clock that is relative to the start.
 type sealingTime struct{ timeMs, steadyMs int64 }

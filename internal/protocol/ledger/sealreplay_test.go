@@ -21,6 +21,25 @@ func findReplayedSealingTimes(t *testing.T, beforeSegment func(h *harness, numbe
 
 // findSealingTimesFrom replays from segment firstNumber on, whose sealed record ListCandidates gets if isFirstKnown.
 func findSealingTimesFrom(t *testing.T, firstNumber int, isFirstKnown bool, beforeSegment func(h *harness, number int)) int {
+	h, replay := replaySegments(t, firstNumber, beforeSegment)
+	catalog := h.ledger.GetCatalog()
+	expected, parent := catalog[firstNumber:len(catalog)-1], catalog[len(catalog)-1]
+	var first *pb.Segment
+	if isFirstKnown {
+		first, expected = expected[0], expected[1:]
+	}
+	var children []*pb.Segment
+	for _, child := range expected {
+		children = append(children, newSegment(child.GetNumber(), validatorCount))
+	}
+	candidates := slices.Collect(replay.ListCandidates(first, children, parent, h.ledger.GetTimeOriginMs()))
+	return slices.IndexFunc(candidates, func(candidate []*pb.Segment) bool {
+		return slices.EqualFunc(candidate, expected, func(a, b *pb.Segment) bool { return proto.Equal(a, b) })
+	})
+}
+
+// replaySegments seals 9 segments, and replays those from firstNumber on.
+func replaySegments(t *testing.T, firstNumber int, beforeSegment func(h *harness, number int)) (*harness, *SealReplay) {
 	const blocksPerSegment = 4
 	h, random := newHarness(t, func(source *pb.Genesis) { source.CreatedAtMs = startTimeMs }), rand.New(rand.NewPCG(1, 2))
 	h.online = validatorset.Set{}
@@ -40,20 +59,7 @@ func findSealingTimesFrom(t *testing.T, firstNumber int, isFirstKnown bool, befo
 			}
 		}
 	}
-	catalog := h.ledger.GetCatalog()
-	expected, parent := catalog[firstNumber:len(catalog)-1], catalog[len(catalog)-1]
-	var first *pb.Segment
-	if isFirstKnown {
-		first, expected = expected[0], expected[1:]
-	}
-	var children []*pb.Segment
-	for _, child := range expected {
-		children = append(children, newSegment(child.GetNumber(), validatorCount))
-	}
-	candidates := slices.Collect(replay.ListCandidates(first, children, parent, h.ledger.GetTimeOriginMs()))
-	return slices.IndexFunc(candidates, func(candidate []*pb.Segment) bool {
-		return slices.EqualFunc(candidate, expected, func(a, b *pb.Segment) bool { return proto.Equal(a, b) })
-	})
+	return h, replay
 }
 
 func TestSealReplayFindsTheSealingTimesAfterUnknownClockSkew(t *testing.T) {
@@ -112,6 +118,22 @@ func TestSealReplayFindsALimitThatTheClocksPassWithoutAJump(t *testing.T) {
 	if findSealingTimesFrom(t, 1, true, setClocksBack) < 0 {
 		t.Error("no candidate has the sealing times")
 	}
+	h, replay := replaySegments(t, 2, setClocksBack) // Retention has deleted segment 1.
+	expected, parent := h.ledger.GetCatalog()[2:8], h.ledger.GetCatalog()[8]
+	var children []*pb.Segment
+	for _, child := range expected {
+		children = append(children, &pb.Segment{Number: child.GetNumber()})
+	}
+	count, getCandidate := replay.EnumerateCandidates(children, parent, h.ledger.GetTimeOriginMs())
+	for position := range count {
+		if slices.EqualFunc(getCandidate(position), expected, func(a, b *pb.Segment) bool {
+			return a.GetSealedAtMs() == b.GetSealedAtMs() && a.GetSealedAtSteadyClockMs() == b.GetSealedAtSteadyClockMs()
+		}) {
+			t.Logf("the sealing times are candidate %d of %d", position, count)
+			return
+		}
+	}
+	t.Errorf("none of %d candidates has the sealing times without the previous segment", count)
 }
 
 func TestSealReplayFromGenesisNeedsOneCandidate(t *testing.T) {

@@ -15,8 +15,11 @@ import (
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
-// maxStepBlocks blocks are decoded in one job.
-const maxStepBlocks = 32
+// One job decodes maxStepBlocks blocks, or tries maxStepCandidates candidates of the exhaustive search.
+const (
+	maxStepBlocks     = 32
+	maxStepCandidates = 256
+)
 
 // childrenRecovery computes the children of a segment whose header is lost and whose children no disk has stored.
 //
@@ -68,9 +71,46 @@ func (c *childrenRecovery) runReplay(isCorrect func([]*pb.Segment) bool, done fu
 				done(children, err)
 				return
 			}
+			if !c.readers.Env.IsRetained(c.children[0].GetNumber() - 1) {
+				count, getCandidate := c.replay.EnumerateCandidates(c.children, c.parent, c.readers.Env.TimeOriginMs.Load())
+				c.readers.Env.Logger.Warn("searching all sealing times of a segment's children, because retention has deleted the segment before them",
+					"segment", c.parent.GetNumber(), "candidates", count)
+				search := candidateSearch{scheduler: c.readers.Env.Scheduler, count: count, getCandidate: getCandidate, isCorrect: isCorrect, done: done}
+				search.tryCandidates()
+				return
+			}
 			c.replay, c.needsPredecessor = nil, true
 			c.runReplay(isCorrect, done)
 		})
+	})
+}
+
+// candidateSearch tries the results of SealReplay.EnumerateCandidates, in one job at a time.
+type candidateSearch struct {
+	scheduler       runloop.Scheduler
+	position, count int64
+	getCandidate    func(position int64) []*pb.Segment
+	isCorrect       func([]*pb.Segment) bool
+	done            func([]*pb.Segment, error)
+}
+
+func (s *candidateSearch) tryCandidates() {
+	var children []*pb.Segment
+	s.scheduler.RunJob(runloop.PoolArchive, func() {
+		for end := min(s.position+maxStepCandidates, s.count); s.position < end && children == nil; s.position++ {
+			if candidate := s.getCandidate(s.position); candidate != nil && s.isCorrect(candidate) {
+				children = candidate
+			}
+		}
+	}, func() {
+		switch {
+		case children != nil:
+			s.done(children, nil)
+		case s.position >= s.count:
+			s.done(nil, fmt.Errorf("none of %d candidates for the sealing times gives the sealed header root", s.count))
+		default:
+			s.scheduler.RunAfter(environment.StepPause, s.tryCandidates)
+		}
 	})
 }
 
