@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
+	"github.com/pilgrim-cloud/declog/internal/store/safety"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 // The successor's store is one of the t+1 that remain, so the recovery needs each of its bytes.
@@ -32,6 +34,39 @@ func TestHistoryIsRecoverableFromTheAdoptedStoreOfALyingPredecessor(t *testing.T
 		s.nodes[0].runUntilRedundancy(2)
 		s.checkRecovery(t, listBuckets([]*node{s.nodes[0], successor}), sealedSize)
 	})
+}
+
+func TestFalseHeightInAnAdoptedStoreDelaysNoSuccessor(t *testing.T) {
+	for name, isWatermark := range map[string]bool{"watermark": true, "shard": false} {
+		t.Run(name, func(t *testing.T) {
+			runWithoutHeal(t, func(s *simulation) {
+				const falseHeight = 1 << 40
+				successor := s.startGrowingCluster(committee{validatorCount: 4, retention: longRetention}, 1)[0]
+				bucket, owner := storage.NewObjectDirectory(successor.bucket.files, bucketDirectory), safety.Owner{LogID: s.log.ID, Name: "validator-4"}
+				if isWatermark {
+					requireNoError(safety.WriteWatermark(bucket, owner, falseHeight))
+				} else {
+					requireNoError(bucket.Put(format.FormatObjectKey(s.log.ID, 1<<20, make([]byte, 32), 3), format.Layout{}.FinishObject(nil, s.log.ID, &pb.Segment{EndHeight: falseHeight})))
+				}
+				s.operator.changeMembership([]*node{successor}, s.nodes[3:4])
+				s.runUntilHandedOver()
+				s.nodes[3].retire()
+				s.runFor(10 * time.Second)
+				if height, err := safety.ReadWatermark(bucket, owner); err != nil || height == 0 || height >= falseHeight {
+					s.failf("the watermark is %d with the error %v, expected a finalized height", height, err)
+				}
+				quorum := []*node{s.nodes[1], s.nodes[2], successor}
+				for _, n := range append(quorum, s.nodes[0]) {
+					n.kill()
+				}
+				for _, n := range quorum {
+					n.start()
+				}
+				s.runFor(10 * time.Second)
+				s.runUntil(commitDeadline, pollInterval, func() error { return successor.process.replica.GetIngress().CheckCapacity() })
+			})
+		})
+	}
 }
 
 func TestStatusNamesADepartedValidatorThatWasSilent(t *testing.T) {

@@ -25,7 +25,9 @@ type recovery struct {
 	// minHeight and minHeightError are the arguments of SetMinHeight.
 	minHeight      uint64
 	minHeightError error
-	retransmitAt   time.Duration
+	// trustedHeight is the argument of DistrustMinHeightAbove, or nil.
+	trustedHeight *uint64
+	retransmitAt  time.Duration
 	// interval doubles up to the retransmission interval, because the first request precedes the connections.
 	interval   time.Duration
 	isComplete bool

@@ -37,13 +37,27 @@ func (c *Core) SetMinHeight(height uint64, readError error) {
 	c.recovery.minHeight, c.recovery.minHeightError = height, readError
 }
 
+// DistrustMinHeightAbove declares that another validator may have written a recorded height above trustedHeight.
+// Like an unread record, that delays recovery only until more than t validators have recovered.
+func (c *Core) DistrustMinHeightAbove(trustedHeight uint64) {
+	c.recovery.trustedHeight = &trustedHeight
+}
+
+func (c *Core) getRequiredHeight() uint64 {
+	r := &c.recovery
+	if r.trustedHeight != nil && r.recovered.Count() > c.committee.GetFaultTolerance() {
+		return min(r.minHeight, *r.trustedHeight)
+	}
+	return r.minHeight
+}
+
 func (c *Core) getRecoveryFacts() recoveryFacts {
 	r := &c.recovery
 	return recoveryFacts{
 		validatorCount: c.committee.GetSize(), quorumSize: c.committee.GetQuorumSize(),
 		faultTolerance: c.committee.GetFaultTolerance(), byzantineCount: c.config.ByzantineCount,
 		isReadOnly: c.config.IsReadOnly, file: r.file, lacksBlocks: c.lacksBlocksOfSafetyFile(),
-		isBelowMinHeight: c.getCertifiedHeight() < r.minHeight, isMinHeightUnread: r.minHeightError != nil,
+		isBelowMinHeight: c.getCertifiedHeight() < c.getRequiredHeight(), isMinHeightUnread: r.minHeightError != nil,
 		hasAwaitedFounders: c.committee.Origin != nil || c.now >= c.timers.stable/2,
 		replyCount:         r.replied.Count(), witnessCount: r.witnesses.Count(), recoveredCount: r.recovered.Count(),
 	}

@@ -27,12 +27,16 @@ func (r *Replica) restoreSafetyFile() {
 	r.watermark = &watermark{
 		environment: r.environment, bucket: r.config.Bucket, memory: cmp.Or(r.config.WatermarkMemory, &WatermarkMemory{}),
 		owner: safety.Owner{LogID: r.config.Log.ID, Name: r.config.Log.Validators[r.config.Self].GetName()}, readError: errReadInProgress,
+		mayBeAdopted: archive.Config{Log: r.config.Log, Self: r.config.Self}.MayHaveAdoptedBucket(),
 	}
 	if r.config.IsReadOnly {
 		return
 	}
 	state, minHeight := r.config.SafetyFile.GetInitialState()
 	r.core.RestoreSafetyFile(state)
+	if r.watermark.mayBeAdopted {
+		r.core.DistrustMinHeightAbove(minHeight)
+	}
 	setMinHeight := func() {
 		height, err := r.watermark.getMinHeight()
 		r.core.SetMinHeight(max(height, minHeight), err)

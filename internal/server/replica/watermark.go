@@ -31,12 +31,14 @@ func (m *WatermarkMemory) raiseHeight(height uint64) {
 	m.height, m.isKnown = max(m.height, height), true
 }
 
-// watermark keeps a finalized height in the object store, in the background. It writes only after it has read, so the height never falls.
+// watermark keeps a finalized height in the object store, in the background. It writes only after it has read, so a true height never falls.
 type watermark struct {
 	environment *environment.Environment
 	bucket      archive.Bucket
 	owner       safety.Owner
 	memory      *WatermarkMemory
+	// mayBeAdopted is set if a predecessor may have stored a false height. The first one after recovery then replaces it.
+	mayBeAdopted bool
 	// onRead is called after each read, also a failed one.
 	onRead func()
 
@@ -57,7 +59,7 @@ func (w *watermark) startRead() {
 	var height, archivedHeight uint64
 	var err error
 	w.environment.Scheduler.RunJob(runloop.PoolWatermark, func() {
-		if height, err = safety.ReadWatermark(w.bucket, w.owner); err == nil {
+		if height, err = safety.ReadWatermark(w.bucket, w.owner); err == nil && (height == 0 || !w.mayBeAdopted) {
 			archivedHeight, err = offline.FindLastArchivedHeight(w.bucket, w.owner.LogID)
 		}
 	}, func() {
@@ -66,7 +68,9 @@ func (w *watermark) startRead() {
 		}
 		if w.readError == nil {
 			w.storedHeight = max(height, archivedHeight)
-			w.memory.raiseHeight(w.storedHeight)
+			if w.memory.raiseHeight(w.storedHeight); w.mayBeAdopted {
+				w.storedHeight = 0
+			}
 			w.startWrite()
 		} else {
 			w.environment.Scheduler.RunAfter(watermarkReadInterval, w.startRead)
@@ -78,7 +82,9 @@ func (w *watermark) startRead() {
 // raiseHeight records that the block at height is finalized. It may be called only after start-up recovery.
 func (w *watermark) raiseHeight(height uint64) {
 	w.memory.raiseHeight(height)
-	w.targetHeight = max(w.targetHeight, height)
+	if w.targetHeight = max(w.targetHeight, height); w.mayBeAdopted {
+		w.memory.height = w.targetHeight
+	}
 	w.startWrite()
 }
 

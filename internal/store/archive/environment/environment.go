@@ -65,6 +65,20 @@ func (e *Environment) FormatOwnKey(segment *pb.Segment) string {
 
 func (c Config) FormatOwnSuffix() string { return format.FormatOwnerSuffix(c.Log.ListPeers()[c.Self]) }
 
+// FindFirstOwnEpoch returns the epoch since which this validator has had its index and its key.
+func (c Config) FindFirstOwnEpoch() uint64 {
+	epoch, key := c.Log.GetEpoch(), c.Log.ListPeers()[c.Self].GetPublicKey()
+	for ; epoch > genesis.Epoch; epoch-- {
+		if index, wasMember := c.Log.FindEpoch(epoch - 1).FindValidatorByKey(key); !wasMember || index != c.Self {
+			break
+		}
+	}
+	return epoch
+}
+
+// MayHaveAdoptedBucket reports whether a predecessor may have written to Bucket, also under this validator's name.
+func (c Config) MayHaveAdoptedBucket() bool { return c.FindFirstOwnEpoch() > genesis.Epoch }
+
 func (e *Environment) SendMessage(peer int, message *pb.ArchiveMessage) {
 	e.Network.Send(peer, runloop.LaneBulk, &pb.PeerMessage{Body: &pb.PeerMessage_Archive{Archive: message}})
 }
