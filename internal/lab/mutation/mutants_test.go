@@ -157,6 +157,11 @@ var mutants = []mutant{
 		"./internal/store/archive", "TestEarlierConfirmationOfALossNeedsMoreThanFMembers", "reports lost_evidence",
 	},
 	{
+		"a successor reports only the loss markers that it has signed",
+		[]patch{{"internal/store/archive/repair/lossmarkers.go", "!e.MayHaveAdoptedBucket()", "err == nil"}},
+		"./internal/store/archive", "TestLossMarkerOfAPredecessorIsNotReported", "reports lost_evidence",
+	},
+	{
 		"a fingerprint covers no redacted bundle",
 		[]patch{{"internal/store/archive/repair/verifier.go", "ranges.Intersect(withheld)", "ranges.Intersect(withheld[:0])"}},
 		"./internal/store/archive", "TestFingerprintCoversNoRedactedByte", "has 16 bytes, expected 0",

@@ -271,6 +271,24 @@ func TestHandoverOfASegmentWithLostEvidenceEnds(t *testing.T) {
 		v.advanceFor(5 * time.Minute)
 		v.checkVerified(3, originals)
 		checkLostEvidence(t, v.services[3], &pb.IndexRange{End: 1})
+		v.restartServices(discardProgress)
+		v.advanceFor(maintenanceInterval)
+		checkLostEvidence(t, v.services[3], &pb.IndexRange{End: 1})
+	}
+}
+
+func TestLossMarkerOfAPredecessorIsNotReported(t *testing.T) {
+	t.Parallel()
+	v := newDispersedCluster(t, 4)
+	v.replaceValidators(3)
+	env := v.services[3].env
+	for _, name := range []string{"/0-1", "/1000-7"} {
+		require.NoError(t, env.Bucket.Put(format.FormatLogKey(env.Log.ID)+"/lost"+env.FormatOwnSuffix()+name, []byte("signature")))
+	}
+	for range time.Minute / maintenanceInterval {
+		if v.advanceFor(maintenanceInterval); !t.Failed() {
+			checkLostEvidence(t, v.services[3], nil)
+		}
 	}
 }
 

@@ -1,6 +1,8 @@
 package repair
 
 import (
+	"bytes"
+	"cmp"
 	"fmt"
 	"math"
 	"path"
@@ -8,10 +10,11 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/environment"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
+	"github.com/pilgrim-cloud/declog/signing"
 )
 
-// lossMarker is an empty object that precedes the upload of a row of zeros. That row is in the object store, so the
-// knowledge that it needs a rebuild must not depend on the data directory.
+// lossMarker is an object that precedes the upload of a row of zeros. That row is in the object store, so the
+// knowledge that it needs a rebuild must not depend on the data directory. Its content is this validator's signature.
 type lossMarker struct{ segmentNumber, entryIndex uint64 }
 
 // noEntryIndex is the entryIndex of a lost bundle of rationales.
@@ -37,6 +40,30 @@ func ListLossMarkers(e *environment.Environment) (markers []lossMarker, err erro
 	return markers, err
 }
 
+// signMarker is deterministic.
+func signMarker(e *environment.Environment, marker lossMarker) []byte {
+	if e.Signer == nil {
+		return nil
+	}
+	return e.Signer.Sign(signing.Scope{LogID: e.Log.ID}.BuildMessage("loss-marker", []byte(formatLossKey(e, marker))))
+}
+
+// readMarkers omits the entry of each marker that a predecessor may have written. Such a marker causes only a rebuild
+// of its segment, which confirms a real loss again.
+func readMarkers(e *environment.Environment) ([]lossMarker, error) {
+	markers, err := ListLossMarkers(e)
+	if !e.MayHaveAdoptedBucket() {
+		return markers, err
+	}
+	for position, marker := range markers {
+		signature, readErr := e.Bucket.Get(formatLossKey(e, marker))
+		if err = cmp.Or(err, readErr); len(signature) == 0 || !bytes.Equal(signature, signMarker(e, marker)) {
+			markers[position].entryIndex = noEntryIndex
+		}
+	}
+	return markers, err
+}
+
 // loadMarkers adds, once per run, the losses that earlier runs have confirmed.
 func (d *LossDetector) loadMarkers() {
 	if d.isLoadStarted || len(d.env.GetCatalog()) == 0 { // The sealer confirms the losses of an unsealed segment again.
@@ -45,7 +72,7 @@ func (d *LossDetector) loadMarkers() {
 	d.isLoadStarted = true
 	var markers []lossMarker
 	var err error
-	d.env.Scheduler.RunJob(runloop.PoolArchive, func() { markers, err = ListLossMarkers(d.env) }, func() {
+	d.env.Scheduler.RunJob(runloop.PoolArchive, func() { markers, err = readMarkers(d.env) }, func() {
 		for _, marker := range markers {
 			d.addLoss(marker)
 		}
@@ -57,7 +84,7 @@ func (d *LossDetector) loadMarkers() {
 
 func (d *LossDetector) putMarker(marker lossMarker, done func(isStored bool)) {
 	var err error
-	d.env.Scheduler.RunJob(runloop.PoolArchive, func() { err = d.env.Bucket.Put(formatLossKey(d.env, marker), nil) }, func() { done(err == nil) })
+	d.env.Scheduler.RunJob(runloop.PoolArchive, func() { err = d.env.Bucket.Put(formatLossKey(d.env, marker), signMarker(d.env, marker)) }, func() { done(err == nil) })
 }
 
 // deleteMarkers ignores errors, because a remaining marker causes only one needless rebuild after the next start.

@@ -49,14 +49,7 @@ type verifier struct {
 
 func newVerifier(inspector *inspector, fetcher *read.Fetcher, holdings *holdings) *verifier {
 	env := inspector.env
-	v := &verifier{env: env, inspector: inspector, fetcher: fetcher, holdings: holdings, secrets: rand.NewChaCha8(env.SecretSeed)}
-	key := env.Log.ListPeers()[env.Self].GetPublicKey()
-	for v.firstOwnEpoch = env.Log.GetEpoch(); v.firstOwnEpoch > genesis.Epoch; v.firstOwnEpoch-- {
-		if index, wasMember := env.Log.FindEpoch(v.firstOwnEpoch - 1).FindValidatorByKey(key); !wasMember || index != env.Self {
-			break
-		}
-	}
-	return v
+	return &verifier{env: env, inspector: inspector, fetcher: fetcher, holdings: holdings, secrets: rand.NewChaCha8(env.SecretSeed), firstOwnEpoch: env.FindFirstOwnEpoch()}
 }
 
 // isInherited also raises inheritedEnd.
