@@ -46,9 +46,12 @@ Each condition has a mutant: the comparison, the proofs of units, the margin of 
 ### What it does not cover
 
 - Whoever can write to a bucket after a proof can undo it. The procedure therefore revokes the predecessor's write access first, and finishes a copy before the change.
-  As a second defense the scrub proves one in `N` inherited objects per pass again, and one failure makes all unverified. That finds `m` altered objects in one pass with a probability of `1-(1-1/N)^m`.
-- A rollback is such a write. One that loses an object voids all proofs. One that only undoes the replacement of a forged object changes no trailer, and is found only by that sample.
-- Objects that were copied by hand and counted under release 0.3 stay counted, and get only that sample. Treating all as unverified would leave a cluster that has replaced most validators without any verified holder.
+  The scrub at first proved one in `N` inherited objects per pass again, so one altered object stayed counted for 64 passes on average. The data directory now keeps the SHA-256 of each built or proven object (260 MB after three years), and every pass compares all of them without a peer.
+  That costs one hash per upload and per read of the scrub. Between two reads no protocol can tell an altered object from an intact one.
+- A rollback is such a write. One that loses an object makes all adopted objects unverified. With the digests, their verification needs only a read.
+- Objects that were copied by hand and counted under release 0.3 become unverified at the upgrade. A cluster that has replaced most validators then lacks verified holders, and rebuilds that history at the rate of the scrub. I first kept them counted for that reason, which overstated the redundancy.
+- A predecessor can plant objects under its successor's name. Markers of lost evidence are therefore signed. Signing the watermark failed on paper: the upgrade must accept unsigned ones, and no epoch proof names the release.
+  So a validator that joined after genesis treats a height that it has not reached like an unread watermark, which `t+1` recovered validators already override, and then replaces it. It is no witness until then.
 - With more than `f` lying members a wrong object can count. Reads still verify against the sealed roots.
 - Until they are rebuilt, forged objects slow reads like those of liars.
 

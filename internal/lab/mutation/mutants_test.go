@@ -162,6 +162,11 @@ var mutants = []mutant{
 		"./internal/store/archive", "TestLossMarkerOfAPredecessorIsNotReported", "reports lost_evidence",
 	},
 	{
+		"an object must keep its recorded digest",
+		[]patch{{"internal/store/archive/repair/inspector.go", "case isEqual:", "case isEqual || isRecorded:"}},
+		"./internal/store/archive", "TestOneScrubPassFindsASingleForgedObject", "has the original objects: false",
+	},
+	{
 		"a fingerprint covers no redacted bundle",
 		[]patch{{"internal/store/archive/repair/verifier.go", "ranges.Intersect(withheld)", "ranges.Intersect(withheld[:0])"}},
 		"./internal/store/archive", "TestFingerprintCoversNoRedactedByte", "has 16 bytes, expected 0",

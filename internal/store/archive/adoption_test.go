@@ -169,6 +169,51 @@ func TestScrubFindsObjectsThatAreForgedAfterTheirVerification(t *testing.T) {
 	v.checkVerified(3, originals)
 }
 
+func TestOneScrubPassFindsASingleForgedObject(t *testing.T) {
+	t.Parallel()
+	v := newDispersedCluster(t, 7)
+	bundle := v.findFirstBundle()
+	v.replaceValidators(3)
+	v.advanceFor(30 * time.Second)
+	for _, validator := range []int{3, 2} {
+		originals := v.cluster.nodes[validator].readBucket("-shard-")
+		v.forgeObject(validator, bundle.Segment, bundle.Offset, 1)
+		v.restartServices((*Service).GetProgress) // A start begins a pass, and the next follows after a day.
+		v.advanceFor(30 * time.Second)
+		v.checkVerified(validator, originals)
+	}
+}
+
+func TestRecordedDigestsVerifyAdoptedObjectsAgainWithoutPeers(t *testing.T) {
+	t.Parallel()
+	v := newDispersedCluster(t, 4)
+	originals := v.cluster.nodes[3].readBucket("-shard-")
+	v.replaceValidators(3)
+	v.advanceFor(30 * time.Second)
+	for peer := range 3 {
+		v.silentPeers.Add(peer)
+	}
+	v.restartServices(discardProgress)
+	v.advanceFor(30 * time.Second)
+	v.checkVerified(3, originals)
+}
+
+func TestObjectsThatWereCopiedUnderAnEarlierReleaseCountOnlyOnceVerified(t *testing.T) {
+	t.Parallel()
+	v := newDispersedCluster(t, 4)
+	originals, bundle := v.cluster.nodes[3].readBucket("-shard-"), v.findFirstBundle()
+	v.forgeObject(3, bundle.Segment, bundle.Offset, 1)
+	v.replaceValidators(3)
+	v.services[3].env.ScrubRate = 512
+	v.restartServices(func(stopped *Service) *pb.ArchiveProgress {
+		return &pb.ArchiveProgress{NextSegment: stopped.env.GetCatalog().GetSealedCount(), NextScrubbedSegment: 1}
+	})
+	v.advanceFor(15 * time.Second)
+	v.checkRedundancy("after the upgrade", 1)
+	v.advanceFor(5 * time.Minute)
+	v.checkVerified(3, originals)
+}
+
 // The restart has the progress from before the rollback, because only a snapshot saves it.
 func TestRollbackToAForgedObjectVoidsItsVerification(t *testing.T) {
 	t.Parallel()

@@ -28,6 +28,8 @@ type Environment struct {
 	FirstCompleteIndex atomic.Uint64
 	coders             sync.Map // from [2]int{shard count, data shard count} to *erasure.Coder
 	Uploads            uploadTracker
+	// digestMutex orders the writes of RecordDigest.
+	digestMutex sync.Mutex
 	// BucketAnswerCount counts the reads of objects that returned data or proved a loss.
 	BucketAnswerCount atomic.Uint64
 }

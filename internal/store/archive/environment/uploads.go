@@ -125,5 +125,8 @@ func (e *Environment) PutObject(segment *pb.Segment, object []byte, rows, lostRo
 		}
 		format.WriteChecksum(object)
 	}
-	return e.uploadIfRetained(segment.GetNumber(), func() error { return putReadable(e.Bucket, e.FormatOwnKey(segment), object) })
+	return e.uploadIfRetained(segment.GetNumber(), func() error {
+		e.RecordDigest(HashObject(segment, object))
+		return putReadable(e.Bucket, e.FormatOwnKey(segment), object)
+	})
 }

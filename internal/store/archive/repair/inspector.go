@@ -22,6 +22,8 @@ const (
 	readRetryTimeout = 700 * time.Millisecond
 )
 
+var errReplacedObject = fmt.Errorf("%w: its checksum is valid, but it lacks the digest that this validator has recorded", objectstore.ErrCorruptObject)
+
 // inspector reads this validator's own objects. Its methods pass done a nil segment if the catalog's record is unavailable.
 type inspector struct {
 	env     *environment.Environment
@@ -72,21 +74,30 @@ func (i *inspector) checkTrailer(number uint64, done func(*pb.Segment, error)) {
 	}, done)
 }
 
-// checkObject verifies the checksum of a whole object.
+// checkObject verifies the checksum of a whole object, and its digest if that is recorded.
 func (i *inspector) checkObject(number uint64, done func(*pb.Segment, error)) {
 	i.inspectObject(number, func(segment *pb.Segment, layout format.Layout) error {
-		_, err := i.loadObject(segment, layout)
+		_, _, err := i.loadObject(segment, layout)
 		return err
 	}, done)
 }
 
-// loadObject runs in a job.
-func (i *inspector) loadObject(segment *pb.Segment, layout format.Layout) ([]byte, error) {
-	object, err := i.env.Bucket.Get(i.env.FormatOwnKey(segment))
-	if err != nil {
-		return nil, err
+// loadObject runs in a job. unrecorded is nil if the object has its recorded digest.
+func (i *inspector) loadObject(segment *pb.Segment, layout format.Layout) (object []byte, unrecorded *environment.ObjectDigest, err error) {
+	if object, err = i.env.Bucket.Get(i.env.FormatOwnKey(segment)); err == nil {
+		err = layout.VerifyObject(object, i.env.Log.ID, segment)
 	}
-	return object, layout.VerifyObject(object, i.env.Log.ID, segment)
+	if err != nil {
+		return nil, nil, err
+	}
+	digest := environment.HashObject(segment, object)
+	switch isRecorded, isEqual := i.env.CompareDigest(digest); {
+	case isEqual:
+		return object, nil, nil
+	case isRecorded:
+		return nil, nil, errReplacedObject
+	}
+	return object, &digest, nil
 }
 
 // listObjects passes done the segments in the directory of number that have a key with this validator's shard index in any

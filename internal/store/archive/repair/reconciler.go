@@ -6,6 +6,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/environment"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
 	"github.com/pilgrim-cloud/declog/internal/store/objectstore"
@@ -66,7 +67,7 @@ func newReconciler(restorer *restorer, verifier *verifier, progress *pb.ArchiveP
 		unverified: format.DecodeSet(progress.GetAdoptedSegments()), firstUnprunedNumber: built.First,
 	}
 	r.AddSkipped(format.DecodeSet(progress.GetUnverifiedSegments())...)
-	if r.BucketLosses.Count > progress.GetBucketLossCount() {
+	if r.BucketLosses.Count > progress.GetBucketLossCount() || !progress.GetListsAdoptedSegments() && hasPredecessor(env) {
 		r.AddSkipped(built)
 	}
 	r.Probe = probe{task: task{startOperation: r.probeBucket, slotCount: 1}, unreadable: built, SealedEnd: built.End}
@@ -84,6 +85,12 @@ func newReconciler(restorer *restorer, verifier *verifier, progress *pb.ArchiveP
 		&r.Scrub.task,
 	}
 	return r
+}
+
+// hasPredecessor reports whether this validator lacked its index at genesis. Release 0.3 counted the objects that were copied to it without a proof.
+func hasPredecessor(env *environment.Environment) bool {
+	index, isFounder := env.Log.FindEpoch(genesis.Epoch).FindValidatorByName(env.Log.ListPeers()[env.Self].GetName())
+	return !isFounder || index != env.Self
 }
 
 // ReconcileObjects starts the operations that are due.
@@ -333,6 +340,9 @@ func (r *reconciler) pruneDirectory(done func(time.Duration)) bool {
 	}
 	r.writer.RunWrite(func() error {
 		keys, err := r.env.Bucket.List(format.FormatDirectoryKey(r.env.Log.ID, firstNumber))
+		if firstNumber/format.SegmentsPerDirectory < endNumber/format.SegmentsPerDirectory {
+			r.env.DeleteDigests(firstNumber)
+		}
 		endKey := format.FormatSegmentPrefix(r.env.Log.ID, endNumber)
 		for _, key := range keys {
 			if err == nil && key < endKey {

@@ -42,18 +42,17 @@ func (r *reconciler) scrubNextSegment(done func(time.Duration)) bool {
 }
 
 func (r *reconciler) scrubSegment(number uint64, done func(time.Duration)) {
-	s, checkObject := &r.Scrub, r.inspector.checkObject
-	if r.verifier.drawSample() {
-		checkObject = r.verifier.proveObject
-	}
-	checkObject(number, func(segment *pb.Segment, err error) {
+	s := &r.Scrub
+	r.verifier.proveObject(number, func(segment *pb.Segment, err error) {
 		if s.attemptCount++; segment != nil || s.attemptCount >= maxScrubAttempts {
 			s.nextNumber, s.attemptCount = number+1, 0
 		}
 		if segment != nil {
 			r.reportReadFailure(number, err)
 		}
-		if errors.Is(err, errForgedObject) {
+		if errors.Is(err, errUnprovable) || errors.Is(err, errProofDelayed) {
+			r.unverified = r.unverified.AddNumbers(number)
+		} else if errors.Is(err, errForgedObject) || errors.Is(err, errReplacedObject) {
 			r.env.Logger.Error("another writer has replaced an object; verifying all adopted objects again", "segment", number)
 			r.invalidateChecks()
 		}

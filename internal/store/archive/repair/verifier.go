@@ -2,7 +2,6 @@ package repair
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"maps"
 	"math/rand/v2"
@@ -60,33 +59,44 @@ func (v *verifier) isInherited(segment *pb.Segment) bool {
 	return segment.GetNumber() < v.inheritedEnd
 }
 
-// drawSample selects so few objects for another proof that a validator reads less for its peers' samples than for its scrub.
-func (v *verifier) drawSample() bool {
-	return rand.New(v.secrets).IntN(v.env.Log.Committee.GetSize()) == 0
-}
-
 // proveObject is inspector.checkObject, and for an inherited segment also passes done an error unless the object is proven.
+// It records the digest of an object that passes, so that later calls need no peer.
 func (v *verifier) proveObject(number uint64, done func(*pb.Segment, error)) {
-	v.inspector.findSegment(number, func(segment *pb.Segment, layout format.Layout, err error) {
-		switch {
-		case err != nil:
-			done(nil, err)
-		case !v.isInherited(segment):
-			v.inspector.checkObject(number, done)
-		default:
-			read.Run(v.inspector.readers, func(r *read.Reader) (*pb.SegmentHeader, error) { return r.LoadHeader(segment) }, func(header *pb.SegmentHeader, err error) {
-				if err != nil {
-					done(nil, err)
-				} else {
-					v.proveRows(segment, layout, header, func(err error) { done(segment, err) })
-				}
-			})
+	var unproven *unprovenObject
+	v.inspector.inspectObject(number, func(segment *pb.Segment, layout format.Layout) error {
+		object, unrecorded, err := v.inspector.loadObject(segment, layout)
+		if unrecorded != nil && segment.GetEpoch() < v.firstOwnEpoch {
+			unproven = &unprovenObject{segment, layout, object, *unrecorded}
+		} else if unrecorded != nil {
+			v.env.RecordDigest(*unrecorded)
 		}
+		return err
+	}, func(segment *pb.Segment, err error) {
+		if unproven == nil {
+			done(segment, err)
+			return
+		}
+		read.Run(v.inspector.readers, func(r *read.Reader) (*pb.SegmentHeader, error) { return r.LoadHeader(segment) }, func(header *pb.SegmentHeader, err error) {
+			if err != nil {
+				done(nil, err)
+			} else {
+				v.proveRows(unproven, header, func(err error) { done(segment, err) })
+			}
+		})
 	})
 }
 
-// proveRows reveals the seed only after it has read the object.
-func (v *verifier) proveRows(segment *pb.Segment, layout format.Layout, header *pb.SegmentHeader, done func(error)) {
+type unprovenObject struct {
+	segment *pb.Segment
+	layout  format.Layout
+	content []byte
+	digest  environment.ObjectDigest
+}
+
+// proveRows reveals the seed only after the object was read.
+func (v *verifier) proveRows(unproven *unprovenObject, header *pb.SegmentHeader, done func(error)) {
+	segment, layout, object := unproven.segment, unproven.layout, unproven.content
+	unproven.content = nil // The timers of the query must not keep it alive.
 	withheld, isLocated := v.env.ListWithheldRows(segment.GetNumber())
 	if !isLocated {
 		done(errProofDelayed)
@@ -99,12 +109,8 @@ func (v *verifier) proveRows(segment *pb.Segment, layout format.Layout, header *
 		Offset: layout.GetRowsSize(segment), Length: erasure.FingerprintSize, FingerprintSeed: seed[:], IsRepair: true,
 	}
 	var own []byte
-	var unitErr error // It is no error of the read, which runRead would repeat and report.
-	v.inspector.runRead(segment.GetNumber(), func() error {
-		object, err := v.inspector.loadObject(segment, layout)
-		if err != nil {
-			return err
-		}
+	var unitErr error
+	v.env.Scheduler.RunJob(runloop.PoolArchive, func() {
 		var unitRows []format.NumberRange
 		for _, extent := range format.ListUnits(segment, header) {
 			row := layout.LocateUnitRow(extent)
@@ -115,17 +121,23 @@ func (v *verifier) proveRows(segment *pb.Segment, layout format.Layout, header *
 		}
 		bundleRows := format.NumberSet{{End: layout.GetRowsSize(segment)}}.Subtract(withheld.AddRanges(unitRows...))
 		request.FingerprintRanges, own = bundleRows.EncodeRanges(), computeFingerprint(seed, object, bundleRows)
-		return nil
-	}, func(err error) {
-		if err = cmp.Or(err, unitErr); err != nil || len(request.GetFingerprintRanges()) == 0 {
-			done(err)
+	}, func() {
+		finish := func(err error) {
+			if err != nil {
+				done(err)
+			} else {
+				v.env.Scheduler.RunJob(runloop.PoolArchive, func() { v.env.RecordDigest(unproven.digest) }, func() { done(nil) })
+			}
+		}
+		if unitErr != nil || len(request.GetFingerprintRanges()) == 0 {
+			finish(unitErr)
 			return
 		}
 		v.fetchFingerprint(request, layout, func(expected []byte, err error) {
 			if err == nil && !bytes.Equal(own, expected) {
 				err = errForgedObject
 			}
-			done(err)
+			finish(err)
 		})
 	})
 }
