@@ -17,6 +17,8 @@ const (
 	minEvidenceWorkers = 2
 	diskWorkers        = 8
 	archiveWorkers     = 16
+	// LookupWorkers is the size of PoolLookup.
+	LookupWorkers = 32
 )
 
 // Loop is the Scheduler of a validator process: one goroutine for callbacks, and workers for jobs.
@@ -43,6 +45,7 @@ func Start() *Loop {
 	l.pools[PoolOrdering] = startWorkerPool(l, LaneOrdering, max(coreCount, minOrderingWorkers))
 	l.pools[PoolDisk] = startWorkerPool(l, LaneBulk, diskWorkers)
 	l.pools[PoolArchive] = startWorkerPool(l, LaneBulk, archiveWorkers)
+	l.pools[PoolLookup] = startWorkerPool(l, LaneBulk, LookupWorkers)
 	l.pools[PoolWatermark] = startWorkerPool(l, LaneBulk, 1)
 	l.goroutines.Go(l.run)
 	return l

@@ -20,6 +20,8 @@ const (
 	PoolDisk
 	// PoolArchive runs requests to the object store, which can be slow or hang until their timeout.
 	PoolArchive
+	// PoolLookup runs the reads of the search index, so that many searches delay no job of PoolArchive.
+	PoolLookup
 	// PoolWatermark runs the requests for the watermark in the object store, which must not queue behind those of PoolArchive.
 	PoolWatermark
 )
