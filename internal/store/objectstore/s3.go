@@ -20,6 +20,10 @@ import (
 
 const (
 	s3ReadTimeout = 10 * time.Second
+	// maxIdleConnections exceeds a validator's concurrent requests, so that no burst of lookups repeats handshakes.
+	maxIdleConnections = 64
+	// maxPreallocatedBytes bounds the buffer that a false Content-Length can cause.
+	maxPreallocatedBytes = 64 << 20
 	// S3TransferTimeout covers a whole object.
 	S3TransferTimeout = 2 * time.Minute
 )
@@ -77,9 +81,14 @@ func openS3Bucket(ctx context.Context, config S3Config) (*s3Bucket, error) {
 	if err != nil {
 		return nil, err
 	}
+	transport, err := minio.DefaultTransport(location.Scheme == "https")
+	if err != nil {
+		return nil, err
+	}
+	transport.MaxIdleConnsPerHost = maxIdleConnections
 	// The callers retry, and a read asks another validator instead.
 	client, err := minio.New(location.Host, &minio.Options{
-		Creds: source, Secure: location.Scheme == "https", Region: config.Region, MaxRetries: 1, BucketLookup: lookupsByAddressing[config.Addressing],
+		Creds: source, Transport: transport, Secure: location.Scheme == "https", Region: config.Region, MaxRetries: 1, BucketLookup: lookupsByAddressing[config.Addressing],
 	})
 	if err != nil {
 		return nil, err
@@ -148,11 +157,13 @@ func (b *s3Bucket) GetRange(key string, offset, length uint64) ([]byte, error) {
 func (b *s3Bucket) download(key string, options minio.GetObjectOptions, timeout time.Duration) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(b.ctx, timeout)
 	defer cancel()
-	body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, path.Join(b.prefix, key), options)
+	body, info, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, path.Join(b.prefix, key), options)
 	var data []byte
 	if err == nil {
 		defer body.Close()
-		data, err = io.ReadAll(body)
+		buffer := bytes.NewBuffer(make([]byte, 0, min(max(info.Size, 0), maxPreallocatedBytes)+bytes.MinRead))
+		_, err = buffer.ReadFrom(body)
+		data = buffer.Bytes()
 	}
 	switch response := minio.ToErrorResponse(err); {
 	case response.Code == minio.NoSuchKey || response.Code == minio.NoSuchBucket:
