@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -24,7 +25,7 @@ import (
 var (
 	segmentCountFlag   = flag.Uint64("index.segments", 43, "number of segments in BenchmarkIndex")
 	segmentEntriesFlag = flag.Uint64("index.segment-entries", 23_256, "entries per segment; the default is that of peak load")
-	workerCountFlag    = flag.Int("index.workers", 0, "if not 0, this many indexers first build the runs of 128 segments")
+	workerCountFlag    = flag.Int("index.workers", 0, "if not 0, this many indexers first build the aligned runs of each of stageSizes")
 	isInMemoryFlag     = flag.Bool("index.in-memory", false, "keep the objects in memory, where they count as heap")
 )
 
@@ -43,14 +44,50 @@ func collectLiveHeapMiB() float64 {
 	return getLiveHeapMiB()
 }
 
-// unlistedBucket hides the runs of other indexers.
-type unlistedBucket struct{ objectstore.Bucket }
+// stageSizes are the lengths of the runs that parallel indexers build. They omit two of mergeSizes, which changes no stored byte.
+var stageSizes = []uint64{4096, maxRunSegments}
 
-func (b unlistedBucket) List(key string) ([]string, error) {
-	if strings.Count(key, "/") == 1 {
-		return nil, nil
+// rangeBucket lists only the runs within segments.
+type rangeBucket struct {
+	objectstore.Bucket
+	segments format.NumberRange
+}
+
+func (b rangeBucket) List(key string) ([]string, error) {
+	keys, err := b.Bucket.List(key)
+	return slices.DeleteFunc(keys, func(listed string) bool {
+		return strings.Count(key, "/") == 1 && !b.segments.Contains(parseRunKey(listed).First)
+	}), err
+}
+
+// buildInParallel runs the first stage in memory, because it writes millions of small objects.
+func buildInParallel(b *testing.B, bucket objectstore.Bucket) {
+	defer func(original []uint64) { mergeSizes = original }(mergeSizes)
+	mergeSizes = stageSizes
+	for stage, size := range stageSizes {
+		workers, startedAt := errgroup.Group{}, time.Now()
+		workers.SetLimit(*workerCountFlag)
+		for _, target := range listTargets(format.NumberRange{End: *segmentCountFlag}) {
+			for first := target.First; first < target.End && countNumbers(target) > stageSizes[0]; first += size {
+				workers.Go(func() error {
+					segments := getAlignedRange(first, size).Intersect(target)
+					if stage > 0 {
+						newBenchmarkNode(b, rangeBucket{bucket, segments}, segments.First, segments.End).waitUntilSettled()
+						return nil
+					}
+					n := newBenchmarkNode(b, storage.NewObjectDirectory(vfs.NewMem(), "/"), segments.First, segments.End)
+					n.waitUntilSettled()
+					var err error
+					for key, object := range n.copyObjects() {
+						err = cmp.Or(err, bucket.Put(key, object))
+					}
+					return err
+				})
+			}
+		}
+		require.NoError(b, workers.Wait())
+		fmt.Printf("runs of %d segments: %v\n", size, time.Since(startedAt).Round(time.Second))
 	}
-	return b.Bucket.List(key)
 }
 
 func newBenchmarkNode(b *testing.B, bucket objectstore.Bucket, first, end uint64) *node {
@@ -66,15 +103,9 @@ func BenchmarkIndex(b *testing.B) {
 		files = vfs.NewMem()
 	}
 	bucket := storage.NewObjectDirectory(files, b.TempDir())
-	var workers errgroup.Group
-	workers.SetLimit(*workerCountFlag)
-	for end := mergeSizes[0]; *workerCountFlag > 0 && end <= *segmentCountFlag; end += mergeSizes[0] {
-		workers.Go(func() error {
-			newBenchmarkNode(b, unlistedBucket{bucket}, end-mergeSizes[0], end).waitUntilSettled()
-			return nil
-		})
+	if *workerCountFlag > 0 {
+		buildInParallel(b, bucket)
 	}
-	require.NoError(b, workers.Wait())
 	n, baseHeap := newBenchmarkNode(b, bucket, 0, *segmentCountFlag), collectLiveHeapMiB()
 	peakHeap := baseHeap
 	n.bucket.isFailing = func(string) bool {
@@ -98,6 +129,7 @@ func BenchmarkIndex(b *testing.B) {
 	fmt.Printf("loaded %v after a restart\n", n.now-restartedAt)
 	n.waitUntilSettled()
 	n.printLookups("absent ID", func(f *pb.SearchQuery) *pb.SearchQuery { return &pb.SearchQuery{ProposalId: append(f.ProposalId, 'x')} })
+	fmt.Printf("%.0f absent IDs per second\n", n.measureLookupRate())
 	n.printLookups("ID", func(f *pb.SearchQuery) *pb.SearchQuery { return &pb.SearchQuery{ProposalId: f.ProposalId} })
 	n.printLookups("key", func(f *pb.SearchQuery) *pb.SearchQuery {
 		return &pb.SearchQuery{IdempotencyKey: f.IdempotencyKey, Client: f.Client}
@@ -110,6 +142,21 @@ func BenchmarkIndex(b *testing.B) {
 	n.printLookups("resource and client", func(f *pb.SearchQuery) *pb.SearchQuery {
 		return &pb.SearchQuery{Resource: f.Resource, Client: f.Client}
 	})
+	fmt.Printf("live heap with the caches: %.0f MiB\n", collectLiveHeapMiB()-baseHeap)
+	runtime.KeepAlive(n)
+}
+
+// measureLookupRate starts many searches for absent IDs at once, and returns how many end per virtual second.
+func (n *node) measureLookupRate() float64 {
+	const searchCount = 500
+	startedAt, finishedCount := n.now, 0
+	for number := range searchCount {
+		n.Index.RunLookups(n.Index.PlanLookups(NewQuery(&pb.SearchQuery{ProposalId: fmt.Append(nil, "absent", number)}), n.getEntries()), func() { finishedCount++ })
+	}
+	for finishedCount < searchCount {
+		n.runTimer()
+	}
+	return searchCount / (n.now - startedAt).Seconds()
 }
 
 // printLookups measures the first page of queries for random entries, and checks that a page which covers the entry has it.
@@ -136,9 +183,35 @@ func (n *node) printLookups(name string, makeQuery func(fields *pb.SearchQuery) 
 		durations[sampleCount/2].Round(time.Millisecond), durations[sampleCount*99/100].Round(time.Millisecond), scanCount, sampleCount)
 }
 
+// BenchmarkLookupRequests builds the runs of growing logs directly. A segment has one entry, and its tables are so small
+// that each run has as many as at peak load.
+func BenchmarkLookupRequests(b *testing.B) {
+	for _, segmentCount := range []uint64{32, 317, 815, 8150, 81_500, 815_000, 8_150_000} {
+		n := newCluster(b, 1).nodes[0]
+		n.entriesPerSegment, n.maxTableBytes, n.requestLatency = 1, 360, 20*time.Millisecond
+		n.setRetained(0, segmentCount)
+		for _, target := range listTargets(n.retained) {
+			entries := format.NumberRange{First: n.getFirstIndex(target.First), End: n.getFirstIndex(target.End)}
+			leaf := &leafBuild{runWriter: n.newWriter(target, entries, nil), unread: entries}
+			for !leaf.unread.IsEmpty() {
+				fields := makeFields(leaf.unread.First)
+				leaf.addEntry(append(search.ListFieldKeys(fields), search.ListUnfilteredKeys(fields)...))
+			}
+			leaf.encodePostings()
+			require.NoError(b, leaf.finishRun(n.bucket))
+			n.installRun(leaf.run, false)
+		}
+		for range 10 {
+			n.measureLookupRate()
+		}
+		fmt.Printf("%d segments, %d runs: %.0f absent IDs per second\n", segmentCount, len(n.runs), n.measureLookupRate())
+		n.printLookups("ID", func(f *pb.SearchQuery) *pb.SearchQuery { return &pb.SearchQuery{ProposalId: f.ProposalId} })
+	}
+}
+
 // BenchmarkManifestMemory decodes the manifests of three years at peak load, with the length of a resource's key for a third of the tables.
 func BenchmarkManifestMemory(b *testing.B) {
-	const runCount = 31
+	const runCount = 8
 	segments := format.NumberRange{End: maxRunSegments}
 	template := &run{directoryKey: formatRunKey("index", segments), segments: segments}
 	for position := range peakTableCount / runCount {

@@ -16,6 +16,7 @@ import (
 type tableObject struct {
 	table
 	bucket objectstore.Bucket
+	cache  tableCache
 	key    string
 	// minReadBytes is the least size of a window that does not end at the tail.
 	minReadBytes uint64
@@ -25,6 +26,9 @@ type tableObject struct {
 }
 
 func (o *tableObject) loadTail() error {
+	if o.tail == nil {
+		o.tail = o.cache.tails.getJoined(o.tailDigest[:])
+	}
 	if o.tail != nil {
 		return nil
 	}
@@ -36,6 +40,7 @@ func (o *tableObject) loadTail() error {
 		return fmt.Errorf("%w: the digest of its tail differs from the manifest's", objectstore.ErrCorruptObject)
 	}
 	o.tail = tail
+	o.cache.tails.addValue(o.tailDigest, tail)
 	return nil
 }
 
@@ -57,18 +62,22 @@ func (o *tableObject) ReadAt(_ context.Context, buffer []byte, signedOffset int6
 
 // loadWindow reads and verifies whole pages.
 func (o *tableObject) loadWindow(offset, end uint64) error {
+	digests := o.tail[uint64(o.Size())-uint64(o.tailOffset)+offset/pageBytes*digestBytes:][:countPages(end-offset)*digestBytes]
+	if o.window, o.windowOffset, o.windowCount = o.cache.pages.getJoined(digests), offset, o.windowCount+1; o.window != nil {
+		return nil
+	}
 	window, err := o.bucket.GetRange(o.key, offset, end-offset)
 	if err != nil {
 		return err
 	}
-	digests := o.tail[uint64(o.Size())-uint64(o.tailOffset)+offset/pageBytes*digestBytes:]
 	for page := range slices.Chunk(window, pageBytes) {
 		if hashTable(page) != tableDigest(digests) {
 			return fmt.Errorf("%w: the digest of a page differs from that in its tail", objectstore.ErrCorruptObject)
 		}
+		o.cache.pages.addValue(tableDigest(digests), page)
 		digests = digests[digestBytes:]
 	}
-	o.window, o.windowOffset, o.windowCount = window, offset, o.windowCount+1
+	o.window = window
 	return nil
 }
 
@@ -94,6 +103,7 @@ func (o *tableObject) NewReadHandle(objstorage.ReadBeforeSize) objstorage.ReadHa
 //	failed     nil      nil       not nil  position is the table that has failed
 type cursor struct {
 	bucket       objectstore.Bucket
+	cache        tableCache
 	run          *run
 	minReadBytes uint64
 
@@ -169,7 +179,7 @@ func (c *cursor) openTable(position int) (err error) {
 	if c.object == nil || position != c.position {
 		c.closeTable()
 		c.position, c.earlierRequestCount = position, c.countRequests()
-		c.object = &tableObject{table: c.run.tables[position], bucket: c.bucket, key: c.run.formatTableKey(position), minReadBytes: c.minReadBytes}
+		c.object = &tableObject{table: c.run.tables[position], bucket: c.bucket, cache: c.cache, key: c.run.formatTableKey(position), minReadBytes: c.minReadBytes}
 	}
 	if c.iterator != nil {
 		return nil

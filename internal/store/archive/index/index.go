@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	// maxActiveLookups leaves most workers of runloop.PoolArchive to uploads and to the peers' reads.
-	maxActiveLookups = 6
+	maxActiveLookups = runloop.LookupWorkers
+	// maxUnselectiveLookups bounds the needless lookups when the first run fills a page.
+	maxUnselectiveLookups = 6
 	// maxSelectiveLookups exceeds the runs of three years at peak load.
 	maxSelectiveLookups = 64
 	// lookupTimeout does not include the wait for a worker, so that a high load never turns lookups into scans.
@@ -21,7 +22,8 @@ const (
 
 // Index runs the lookups in the runs that the Indexer has published. Only PlanLookups is safe for concurrent use.
 type Index struct {
-	env *environment.Environment
+	env   *environment.Environment
+	cache tableCache
 	// runs is in order of preference. Two can have the same entry.
 	runs atomic.Pointer[[]*run]
 	// reportFailure receives each table that a lookup could not read.
@@ -39,7 +41,7 @@ type queuedLookup struct {
 
 // PlanLookups returns the lookups for a prefix of entries. It returns none if query has no term, or no run has the first entry.
 func (x *Index) PlanLookups(query Query, entries format.NumberRange) (lookups []*Lookup) {
-	runs, maxCount := *x.runs.Load(), maxActiveLookups
+	runs, maxCount := *x.runs.Load(), maxUnselectiveLookups
 	if query.IsSelective() {
 		maxCount = maxSelectiveLookups
 	}
@@ -90,7 +92,7 @@ func (x *Index) startLookup(lookup queuedLookup) {
 			x.startWaiting()
 		}
 	})
-	x.env.Scheduler.RunJob(runloop.PoolArchive, func() { found, failedPosition = lookup.findCandidates(x.env.Bucket) }, func() {
+	x.env.Scheduler.RunJob(runloop.PoolLookup, func() { found, failedPosition = lookup.findCandidates(x.env.Bucket, x.cache) }, func() {
 		if x.activeCount--; failedPosition >= 0 {
 			x.reportFailure(lookup.run, failedPosition)
 		}

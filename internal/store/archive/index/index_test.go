@@ -66,6 +66,18 @@ func TestGrowingLogHasOneRunForEachBitOfItsSegmentCount(t *testing.T) {
 	}
 }
 
+func TestCacheSparesTheRequestsOfSmallRuns(t *testing.T) {
+	t.Parallel()
+	n := newIndexedCluster(t, 1, 256+15).nodes[0]
+	for _, expected := range []int{10, 1} { // Only the first of the five runs has more than maxPageCachedTables.
+		before := n.bucket.requestCount
+		if n.checkQuery(n.listQueries(5)[0]); n.bucket.requestCount-before != expected {
+			t.Errorf("the lookup took %d requests, expected %d", n.bucket.requestCount-before, expected)
+		}
+	}
+	n.checkIndex()
+}
+
 func TestBackfillStoresTheSameObjectsAsMerges(t *testing.T) {
 	t.Parallel()
 	grown, backfilled := newCluster(t, 1).nodes[0], newCluster(t, 1).nodes[0]

@@ -91,7 +91,7 @@ func NewIndexer(env *environment.Environment, source Source) *Indexer {
 		env: env, source: source, manifests: manifestSigner{env}, rootKey: formatRootKey(env, env.Log.ListPeers()[env.Self]), maxTableBytes: maxTableBytes,
 		scrubPosition: uint64(binary.BigEndian.Uint32(env.Nonce[:])), // Frequent restarts then leave no table out.
 	}
-	x.Index = &Index{env: env, reportFailure: x.addSuspect}
+	x.Index = &Index{env: env, cache: newTableCache(), reportFailure: x.addSuspect}
 	for _, startStep := range []func(finishFunc) bool{x.loadRuns, x.repairRuns, x.copyRuns, x.buildLeaves, x.mergeRuns, x.deleteGarbage} {
 		x.tasks = append(x.tasks, &task{startStep: startStep})
 	}

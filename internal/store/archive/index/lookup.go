@@ -55,13 +55,13 @@ func JoinResults(lookups []*Lookup, entries format.NumberRange) (indexes []uint6
 }
 
 // findCandidates blocks. failedPosition is the table whose read has failed, or -1.
-func (l *Lookup) findCandidates(bucket objectstore.Bucket) (found candidates, failedPosition int) {
+func (l *Lookup) findCandidates(bucket objectstore.Bucket, cache tableCache) (found candidates, failedPosition int) {
 	for _, term := range l.query.terms {
 		isFirst := found.endIndex == 0
 		if term == "" || !isFirst && len(found.indexes) <= minFilteredCandidates {
 			break
 		}
-		c := &cursor{bucket: bucket, run: l.run}
+		c := &cursor{bucket: bucket, cache: cache.restrictTo(l.run), run: l.run}
 		switch {
 		case isFirst && isPrefix(term):
 			found = c.collectPrefix(term, l.firstIndex)

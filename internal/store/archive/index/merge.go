@@ -15,7 +15,7 @@ import (
 const mergeReadBytes = 512 << 10
 
 // mergeSizes are the segment counts of the intermediate runs of a backfill. They limit a merge to about 64 inputs.
-var mergeSizes = []uint64{128, 4096, maxRunSegments}
+var mergeSizes = []uint64{128, 4096, 65_536, maxRunSegments}
 
 // merge makes one run from adjacent ones, without their expired entries.
 type merge struct {

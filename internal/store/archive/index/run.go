@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// maxRunSegments segments are 35 days of peak load, or 1/31 of the retention period.
-	maxRunSegments = 1 << 18
+	// maxRunSegments segments are 141 days of peak load, or 1/8 of the retention period.
+	maxRunSegments = 1 << 20
 	manifestName   = "manifest"
 	digestBytes    = 16
 )
