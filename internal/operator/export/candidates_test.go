@@ -26,20 +26,23 @@ import (
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
-var benchmarkEntryCount = flag.Uint64("export.entries", 1_000_000, "entries of BenchmarkCandidates")
+var (
+	benchmarkEntryCount = flag.Uint64("export.entries", 1_000_000, "entries of BenchmarkCandidates")
+	itemsPerEntry       = flag.Int("export.items", 22, "items per entry, each of which takes 33 bytes of disk space")
+)
 
 func computeItemDigest(index uint64, item int) [32]byte {
 	return sha256.Sum256(binary.AppendUvarint([]byte{byte(item)}, index))
 }
 
-// writeSyntheticExport writes commits of 64 validators with 22 distinct items each, and no votes table.
+// writeSyntheticExport writes commits of 64 validators with distinct items, and no votes table.
 func writeSyntheticExport(t testing.TB, entryCount, partEntryCount uint64) (directory string, parts []part) {
 	directory = t.TempDir()
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for firstIndex := uint64(0); firstIndex < entryCount; firstIndex += partEntryCount {
 		group.Go(func() error {
-			writer, items := require.Value(createPart(directory, firstIndex)), make([]itemRow, 22)
+			writer, items := require.Value(createPart(directory, firstIndex)), make([]itemRow, *itemsPerEntry)
 			defer writer.discard()
 			for index := firstIndex; index < firstIndex+partEntryCount; index++ {
 				for item := range items {
@@ -102,7 +105,7 @@ func BenchmarkCandidates(b *testing.B) {
 	decision := &verify.Decision{Configuration: log, Rule: domain.Rule, Entry: &pb.Entry{Decision: &pb.Decision{PolicyDigest: domain.Policy.Digest[:]}}}
 	getDecision := func(context.Context, uint64) (*verify.Decision, error) { return decision, nil }
 	for name, selector := range map[string]Selector{
-		"redact":  SelectByItem([][]byte{new(computeItemDigest(1, 1))[:]}),
+		"redact":  SelectByItem([][]byte{new(computeItemDigest(1, 0))[:]}),
 		"recount": SelectForRecount(require.Value(audit.ParseExclusion(log, []string{log.Validators[0].GetLineage()})), getDecision, &atomic.Uint64{}),
 	} {
 		b.Run(name, func(b *testing.B) {
