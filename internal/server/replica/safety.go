@@ -8,6 +8,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/protocol/consensus"
 	"github.com/pilgrim-cloud/declog/internal/server/ingress"
 	"github.com/pilgrim-cloud/declog/internal/server/trace"
+	"github.com/pilgrim-cloud/declog/internal/store/archive"
 	"github.com/pilgrim-cloud/declog/internal/store/safety"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -27,12 +28,16 @@ func (r *Replica) restoreSafetyFile() {
 	r.watermark = &watermark{
 		environment: r.environment, bucket: r.config.Bucket, memory: cmp.Or(r.config.WatermarkMemory, &WatermarkMemory{}),
 		owner: safety.Owner{LogID: r.config.Log.ID, Name: r.config.Log.Validators[r.config.Self].GetName()}, readError: errReadInProgress,
+		mayBeAdopted: archive.Config{Log: r.config.Log, Self: r.config.Self}.MayHaveAdoptedBucket(),
 	}
 	if r.config.IsReadOnly {
 		return
 	}
 	state, minHeight := r.config.SafetyFile.GetInitialState()
 	r.core.RestoreSafetyFile(state)
+	if r.watermark.mayBeAdopted {
+		r.core.DistrustMinHeightAbove(minHeight)
+	}
 	setMinHeight := func() {
 		height, err := r.watermark.getMinHeight()
 		r.core.SetMinHeight(max(height, minHeight), err)
