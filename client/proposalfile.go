@@ -85,7 +85,7 @@ func parseProposalFile(text []byte) (*proposalFile, error) {
 	if err := parseJSON(text, file); err != nil {
 		return nil, err
 	}
-	err := cmp.Or(requireFields(text, "", document, "change", "evidence"), requireFields(text, "/change", document.Get("change"), "action", "resource", "content"))
+	err := cmp.Or(requireFields(text, "", document, "change"), requireFields(text, "/change", document.Get("change"), "action", "resource", "content"))
 	for index, reference := range document.Get("evidence").ForEach {
 		if err == nil {
 			err = requireFields(text, jsontext.Pointer("/evidence").AppendToken(index.String()), reference, "file", "kind")

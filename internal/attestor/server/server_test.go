@@ -187,14 +187,14 @@ func TestRecordsOfAllSourcesAreInOneItem(t *testing.T) {
 }
 
 func TestOnlyAProposerInScopeReachesASource(t *testing.T) {
-	s := startServer(t, identityCommand)
+	s := startServer(t, identityCommand+standingApproval)
 	for expected, edit := range map[string]func(*pb.Client){
 		"not that of a registered client": func(client *pb.Client) { client.PublicKey = genesistest.DeriveKey("replaced").GetPublicKey() },
 		"not a registered proposer":       func(client *pb.Client) { client.Roles = []pb.Role{pb.Role_ROLE_READER, pb.Role_ROLE_OPERATOR} },
 		"outside the scope":               func(client *pb.Client) { client.Resources = []string{"bucket/other/*"} },
 	} {
 		s.log.Store(defaultLog)
-		s.requireUnmet(grant, "", "owner_approval") // The connection precedes the revocation.
+		s.requireUnmet(grant, "") // The connection precedes the revocation.
 		require.NoError(t, os.Remove(filepath.Join(s.directory, "input")))
 		s.log.Store(buildLog(func(configuration *pb.Configuration) { edit(configuration.GetClients()[0]) }))
 		_ = s.requireError(grant, expected)

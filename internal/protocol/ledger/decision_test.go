@@ -131,13 +131,13 @@ func TestMalformedVotesAndUnknownConfirmationsAreIgnored(t *testing.T) {
 	citations := newEndorsement("").GetCitations()
 	for _, vote := range []*pb.Vote{
 		{Verdict: pb.Verdict_VERDICT_ENDORSE, Citations: citations[:2]},
-		{Verdict: pb.Verdict_VERDICT_ENDORSE, Citations: []*pb.Citation{citations[0], citations[1], {Obligation: 3}, citations[3], citations[4]}},
+		{Verdict: pb.Verdict_VERDICT_ENDORSE, Citations: []*pb.Citation{citations[0], citations[1], {Obligation: 3}, citations[3]}},
 		{Verdict: pb.Verdict_VERDICT_REJECT},
 		{Verdict: pb.Verdict_VERDICT_REJECT, Citations: []*pb.Citation{citations[0], citations[1], citations[0]}},
-		{Verdict: pb.Verdict_VERDICT_REJECT, Citations: []*pb.Citation{{Obligation: 6}}},
+		{Verdict: pb.Verdict_VERDICT_REJECT, Citations: []*pb.Citation{{Obligation: 5}}},
 		{Verdict: pb.Verdict_VERDICT_ABSTAIN},
 		{Verdict: pb.Verdict_VERDICT_ABSTAIN, AbstentionReason: 99},
-		{Verdict: pb.Verdict_VERDICT_ABSTAIN, AbstentionReason: uncertain, MissingObligation: 6},
+		{Verdict: pb.Verdict_VERDICT_ABSTAIN, AbstentionReason: uncertain, MissingObligation: 5},
 	} {
 		h.queueStatement(everyone, id, ballot.Statement{Vote: vote, Confirmations: []ballot.Confirmation{{Verdict: pb.Verdict_VERDICT_ENDORSE, Citation: citations[0]}}})
 	}

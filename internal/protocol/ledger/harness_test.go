@@ -146,7 +146,7 @@ func (c *chain) buildBlock(stepMs int64) (*pb.BlockHeader, []byte) {
 }
 
 func newEndorsement(location string) *pb.Vote {
-	citations := []*pb.Citation{{Obligation: 1, Item: 1, Location: location}, {Obligation: 2, Item: 2, Location: "/passed"}, {Obligation: 3, Item: 3}, {Obligation: 4, Item: 1}, {Obligation: 5, Item: 1}}
+	citations := []*pb.Citation{{Obligation: 1, Item: 1, Location: location}, {Obligation: 2, Item: 2, Location: "/passed"}, {Obligation: 3, Item: 3}, {Obligation: 4, Item: 1}}
 	return &pb.Vote{Verdict: pb.Verdict_VERDICT_ENDORSE, Citations: citations}
 }
 
