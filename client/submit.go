@@ -26,11 +26,13 @@ const maxUnaskedUploadBytes = 1 << 20
 
 // Request is a change with its evidence.
 type Request struct {
-	// IdempotencyKey defaults to a digest of the change and the manifest, so that repeating a request returns the
+	// IdempotencyKey defaults to a digest of the change, the manifest and the caller, so that repeating a request returns the
 	// first decision. Use BuildTimedKey if Bundle has no recent attestation: validators then need not search the archive.
 	IdempotencyKey string
-	Change         *pb.Change
-	Bundle         *bundle.Bundle
+	// Caller is the identity for which a client with the gateway role proposes. The entry records it, and it is throttled separately.
+	Caller string
+	Change *pb.Change
+	Bundle *bundle.Bundle
 	// Deprecated: CreatedAt has no effect. Pass the time to BuildTimedKey.
 	CreatedAt time.Time
 	// Deprecated: IsUniqueToCreatedAt has no effect. Use BuildTimedKey.
@@ -47,12 +49,16 @@ func (r Request) BuildProposal(clientName string) (*pb.Proposal, error) {
 		Version:        signing.FormatVersion,
 		Client:         clientName,
 		IdempotencyKey: r.IdempotencyKey,
+		Caller:         r.Caller,
 		Change:         r.Change,
 		ManifestDigest: manifestDigest[:],
 	}
 	if proposal.IdempotencyKey == "" {
 		key := signing.Hash("default-idempotency-key",
 			[]byte(r.Change.GetAction()), []byte(r.Change.GetResource()), []byte(r.Change.GetContent()), manifestDigest[:])
+		if r.Caller != "" {
+			key = signing.Hash("default-idempotency-key", key[:], []byte(r.Caller))
+		}
 		proposal.IdempotencyKey = key.String()[:32]
 	}
 	if _, err := genesis.ValidateProposal(proposal); err != nil {

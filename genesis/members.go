@@ -30,6 +30,9 @@ func (l *Log) FindProposer(proposal *pb.Proposal) (*Client, error) {
 	if !client.HasRole(pb.Role_ROLE_PROPOSER) {
 		return nil, fmt.Errorf("client %q is not a registered proposer", proposal.GetClient())
 	}
+	if proposal.GetCaller() != "" && !client.HasRole(pb.Role_ROLE_GATEWAY) {
+		return nil, fmt.Errorf("client %q names a caller, which requires the gateway role", client.Name)
+	}
 	matchesResource := func(pattern string) bool { return MatchResource(pattern, resource) }
 	if len(client.Resources) > 0 && !slices.ContainsFunc(client.Resources, matchesResource) {
 		return nil, fmt.Errorf("resource %q is outside the scope %q of client %q", resource, client.Resources, client.Name)
@@ -111,7 +114,7 @@ func (l *Log) addMembers(configuration *pb.Configuration) error {
 		}
 		isUnknown := func(role pb.Role) bool { return role == pb.Role_ROLE_UNSPECIFIED || pb.Role_name[int32(role)] == "" }
 		if len(source.GetRoles()) == 0 || slices.ContainsFunc(source.GetRoles(), isUnknown) {
-			return fmt.Errorf("client %q has roles %v, expected one or more of ROLE_PROPOSER, ROLE_READER, ROLE_EXECUTOR, ROLE_OPERATOR and ROLE_CANARY",
+			return fmt.Errorf("client %q has roles %v, expected one or more of ROLE_PROPOSER, ROLE_READER, ROLE_EXECUTOR, ROLE_GATEWAY, ROLE_OPERATOR and ROLE_CANARY",
 				source.GetName(), source.GetRoles())
 		}
 		for _, pattern := range source.GetResources() {

@@ -13,6 +13,9 @@ import (
 // MaxIdempotencyKeyLength is the limit in bytes on a proposal's idempotency key.
 const MaxIdempotencyKeyLength = 256
 
+// MaxCallerLength is the limit in bytes on a proposal's caller.
+const MaxCallerLength = 512
+
 // ValidateProposal checks everything about a proposal that depends on no log, and returns its parsed change.
 func ValidateProposal(proposal *pb.Proposal) (*justification.Change, error) {
 	if proposal.GetVersion() != signing.FormatVersion {
@@ -29,6 +32,11 @@ func ValidateProposal(proposal *pb.Proposal) (*justification.Change, error) {
 	}
 	if err := validateText("idempotency key", proposal.GetIdempotencyKey(), MaxIdempotencyKeyLength); err != nil {
 		return nil, err
+	}
+	if caller := proposal.GetCaller(); caller != "" {
+		if err := validateText("caller", caller, MaxCallerLength); err != nil {
+			return nil, err
+		}
 	}
 	if _, err := signing.DecodeDigest(proposal.GetManifestDigest()); err != nil {
 		return nil, fmt.Errorf("manifest_digest: %w", err)

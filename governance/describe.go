@@ -46,7 +46,7 @@ func describeBody(action *pb.Action) []string {
 		}
 		change := proposal.GetChange()
 		return []string{
-			fmt.Sprintf("%s escalation %d: %q on %q, proposed by %q.", verb, body.Resolution.GetEscalationIndex(), change.GetAction(), change.GetResource(), proposal.GetClient()),
+			fmt.Sprintf("%s escalation %d: %q on %q, proposed by %s.", verb, body.Resolution.GetEscalationIndex(), change.GetAction(), change.GetResource(), describeProposer(proposal)),
 			"  content: " + change.GetContent(),
 		}
 	}
@@ -205,3 +205,10 @@ func describeScope(resources []string) string {
 func formatKey(publicKey []byte) string { return base64.StdEncoding.EncodeToString(publicKey) }
 
 func formatTime(timeMs int64) string { return time.UnixMilli(timeMs).UTC().Format(time.RFC3339) }
+
+func describeProposer(proposal *pb.Proposal) string {
+	if proposal.GetCaller() == "" {
+		return strconv.Quote(proposal.GetClient())
+	}
+	return fmt.Sprintf("%q for caller %q", proposal.GetClient(), proposal.GetCaller())
+}

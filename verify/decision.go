@@ -90,6 +90,9 @@ func (d *Decision) CheckProposal(proposal *pb.Proposal) error {
 	if !bytes.Equal(proposal.GetManifestDigest(), decided.GetManifestDigest()) {
 		return fmt.Errorf("decision is about other evidence: manifest digest %x, expected %.32x", decided.GetManifestDigest(), proposal.GetManifestDigest())
 	}
+	if proposal.GetCaller() != decided.GetCaller() {
+		return fmt.Errorf("decision is for caller %q, expected %q", decided.GetCaller(), proposal.GetCaller())
+	}
 	if !proto.Equal(proposal, decided) {
 		return fmt.Errorf("decision is about another proposal: client %q with idempotency key %q, expected %q with %q",
 			decided.GetClient(), decided.GetIdempotencyKey(), proposal.GetClient(), proposal.GetIdempotencyKey())

@@ -22,6 +22,7 @@ func (s *Scanner) ScanProposal(proposal *pb.Proposal, evidence *pb.Evidence) err
 	}
 	parts := []part{
 		{"the idempotency key", []byte(proposal.GetIdempotencyKey())},
+		{"the caller", []byte(proposal.GetCaller())},
 		{"the change's action", []byte(proposal.GetChange().GetAction())},
 		{"the change's resource", []byte(proposal.GetChange().GetResource())},
 		{"the change's content", []byte(proposal.GetChange().GetContent())},

@@ -63,7 +63,7 @@ func verifyCertificateFile(app *console.Application, verifier *verify.Verifier, 
 	return console.ConvertOutcome(decision.Outcome)
 }
 
-// checkProposalFile takes the client's name from the certificate, and the idempotency key unless the file has one.
+// checkProposalFile takes the client and the caller from the certificate, and the idempotency key unless the file has one.
 func checkProposalFile(decision *verify.Decision, path string) error {
 	request, err := client.ReadProposalFileWithLimit(path, decision.Configuration.Parameters.GetMaxBundleBytes())
 	if err != nil {
@@ -74,6 +74,7 @@ func checkProposalFile(decision *verify.Decision, path string) error {
 		return fmt.Errorf("certificate does not match %s: entry %d is a governance action that concerns no change", path, decision.Index)
 	}
 	request.IdempotencyKey = cmp.Or(request.IdempotencyKey, certified.GetIdempotencyKey())
+	request.Caller = certified.GetCaller()
 	proposal, err := request.BuildProposal(certified.GetClient())
 	if err != nil {
 		return err

@@ -50,6 +50,10 @@ func (app *Application) PrintReport(decision *verify.Decision, report audit.Repo
 	if report.Full {
 		certificateKind = "full certificate"
 	}
+	proposer := report.Client
+	if report.Caller != "" {
+		proposer += ", for caller " + report.Caller
+	}
 	table := tabwriter.NewWriter(app.Stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "%s: entry %d\n", report.Outcome, report.Index)
 	for _, field := range [][2]string{
@@ -57,7 +61,7 @@ func (app *Application) PrintReport(decision *verify.Decision, report audit.Repo
 		{"change", report.Change.Action + " " + report.Change.Resource},
 		{"content", string(report.Change.Content)},
 		{"proposal", report.ProposalID},
-		{"client", report.Client},
+		{"client", proposer},
 		{"time", report.Time},
 		{"verified", fmt.Sprintf("%s, checkpoint at log size %d", certificateKind, report.LogSize)},
 		{"simulation", describeSimulation(report.Simulation)},

@@ -63,7 +63,7 @@ func (f *changeFlags) addFlags(flags *pflag.FlagSet) {
 	for _, flag := range operationFlags {
 		flags.StringArray(flag.name, nil, flag.usage)
 	}
-	flags.StringSliceVar(&f.roles, "roles", nil, "`ROLES` of each --register-client, from proposer, reader, operator and canary (default: as before, else proposer)")
+	flags.StringSliceVar(&f.roles, "roles", nil, "`ROLES` of each --register-client, from proposer, reader, executor, gateway, operator and canary (default: as before, else proposer)")
 	flags.StringArray("scope", nil, "replace a client's resources: `CLIENT=PATTERN`, a name or a prefix followed by *; repeat it for several patterns")
 	flags.StringArray("restriction-scope", nil, "replace the resources that an attestor may restrict: `ATTESTOR=PATTERN`, repeatable, or ATTESTOR= for none")
 	flags.StringArrayVar(&f.votesPaths, "votes", nil, "install or renew the profile of each domain in this votes `FILE`")

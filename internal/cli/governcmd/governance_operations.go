@@ -151,7 +151,7 @@ func (f *changeFlags) parseClient(state governance.State, value string) (*pb.Ope
 	for _, role := range f.roles {
 		number := pb.Role_value["ROLE_"+strings.ToUpper(role)]
 		if number == 0 {
-			return nil, console.NewUsageError("--roles has %q, expected proposer, reader, executor, operator or canary", role)
+			return nil, console.NewUsageError("--roles has %q, expected proposer, reader, executor, gateway, operator or canary", role)
 		}
 		registered.Roles = append(registered.Roles, pb.Role(number))
 	}

@@ -103,7 +103,7 @@ func (f *genesisFlags) assembleGenesis(memberPaths []string) (*genesis.Log, erro
 	if err := console.AssignParameters(configuration.Parameters, f.parameters); err != nil {
 		return nil, err
 	}
-	allRoles := []pb.Role{pb.Role_ROLE_PROPOSER, pb.Role_ROLE_READER, pb.Role_ROLE_OPERATOR, pb.Role_ROLE_EXECUTOR}
+	allRoles := []pb.Role{pb.Role_ROLE_PROPOSER, pb.Role_ROLE_READER, pb.Role_ROLE_OPERATOR, pb.Role_ROLE_EXECUTOR, pb.Role_ROLE_GATEWAY}
 	var errs [3]error
 	configuration.Operators.Members, errs[0] = parseNamedKeys(f.operators, func(name string, key []byte) *pb.Operator {
 		return &pb.Operator{Name: name, PublicKey: key}

@@ -57,6 +57,7 @@ with the range that is searched, so give --since and --until on a long log.`,
 	flags.StringVar(&s.filter.Resource, "resource", "", "the change's resource: a `NAME`, or a prefix followed by *")
 	flags.StringVar(&s.filter.Client, "client", "", "the `NAME` of the client that proposed the change")
 	flags.StringVar(&s.filter.IdempotencyKey, "idempotency-key", "", "the proposal's idempotency `KEY`")
+	flags.StringVar(&s.filter.Caller, "caller", "", "the `CALLER` for which a gateway proposed the change")
 	flags.StringVar(&s.filter.Principal, "principal", "", "the `PRINCIPAL` of a grant or revocation, such as user/bob")
 	flags.StringVar(&s.filter.Domain, "domain", "", "the `DOMAIN` of the decision, or of the escalation that a resolution answers")
 	flags.StringVar(&s.filter.Action, "action", "", "the change's action: a `NAME`, or a prefix followed by *")

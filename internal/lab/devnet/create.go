@@ -149,7 +149,7 @@ func generateGenesis(options Options) (*pb.Genesis, *secrets, error) {
 		keys.clients[name] = signing.GenerateKey()
 		configuration.Clients = append(configuration.Clients, &pb.Client{Name: name, PublicKey: keys.clients[name].GetPublicKey(), Roles: roles})
 	}
-	addClient(AdminName, pb.Role_ROLE_PROPOSER, pb.Role_ROLE_READER, pb.Role_ROLE_OPERATOR, pb.Role_ROLE_EXECUTOR)
+	addClient(AdminName, pb.Role_ROLE_PROPOSER, pb.Role_ROLE_READER, pb.Role_ROLE_OPERATOR, pb.Role_ROLE_EXECUTOR, pb.Role_ROLE_GATEWAY)
 	addClient(CanaryName, pb.Role_ROLE_PROPOSER, pb.Role_ROLE_CANARY)
 	for index := range options.LoadClientCount {
 		addClient(fmt.Sprintf("%s%04d", loadClientPrefix, index), pb.Role_ROLE_PROPOSER, pb.Role_ROLE_READER)

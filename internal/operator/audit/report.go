@@ -24,6 +24,7 @@ type Summary struct {
 	ProposalID       string   `json:"proposal_id"`
 	Time             string   `json:"time"`
 	Client           string   `json:"client"`
+	Caller           string   `json:"caller,omitempty"`
 	IdempotencyKey   string   `json:"idempotency_key"`
 	Domain           string   `json:"domain"`
 	Change           struct {
@@ -111,6 +112,7 @@ func SummarizeDecision(decision *verify.Decision) Summary {
 		ProposalID:       decision.ProposalID.String(),
 		Time:             time.UnixMilli(decision.Entry.GetLedgerTimeMs()).UTC().Format("2006-01-02T15:04:05.000Z"),
 		Client:           proposal.GetClient(),
+		Caller:           proposal.GetCaller(),
 		IdempotencyKey:   proposal.GetIdempotencyKey(),
 		Domain:           record.GetDomain(),
 		ManifestDigest:   fmt.Sprintf("%x", proposal.GetManifestDigest()),

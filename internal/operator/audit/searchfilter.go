@@ -20,7 +20,7 @@ import (
 type SearchFilter struct {
 	Resource, Client, Domain, Action  string
 	ProposalID, Outcome, Since, Until string
-	IdempotencyKey, Principal         string
+	IdempotencyKey, Principal, Caller string
 	IsWaived                          bool
 }
 
@@ -51,7 +51,7 @@ func FindFirstApproval(ctx context.Context, cluster *client.Client, query *pb.Se
 // BuildQuery returns the validated query. Its errors name the flags of declog search.
 func (f SearchFilter) BuildQuery() (query *pb.SearchQuery, err error) {
 	query = &pb.SearchQuery{Resource: f.Resource, Client: f.Client, Domain: f.Domain, IncludesUnmatched: f.Domain != "", Action: f.Action, Waived: f.IsWaived}
-	query.IdempotencyKey, query.Principal = f.IdempotencyKey, f.Principal
+	query.IdempotencyKey, query.Principal, query.Caller = f.IdempotencyKey, f.Principal, f.Caller
 	if f.ProposalID != "" {
 		id, err := signing.ParseDigest(f.ProposalID)
 		if err != nil {
@@ -64,7 +64,7 @@ func (f SearchFilter) BuildQuery() (query *pb.SearchQuery, err error) {
 			return nil, fmt.Errorf("--outcome is %q, expected committed, refused, escalated or the outcome of a governance entry", f.Outcome)
 		}
 	}
-	if f.Resource+f.Action+f.Domain+f.Principal+f.IdempotencyKey != "" && slices.Contains(outcomesWithoutChange, query.GetOutcome()) {
+	if f.Resource+f.Action+f.Domain+f.Principal+f.Caller+f.IdempotencyKey != "" && slices.Contains(outcomesWithoutChange, query.GetOutcome()) {
 		return nil, fmt.Errorf("an entry with the outcome %s has no resource, action or domain to filter by; for the claim and result of a change, find its entry and explain that", f.Outcome)
 	}
 	if query.FirstTimeMs, err = parseTime("since", f.Since); err != nil {

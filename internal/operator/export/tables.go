@@ -26,6 +26,7 @@ type decisionRow struct {
 	Reason           string    `parquet:"reason"`
 	ProposalID       string    `parquet:"proposal_id"`
 	Client           string    `parquet:"client,dict"`
+	Caller           string    `parquet:"caller,dict"`
 	IdempotencyKey   string    `parquet:"idempotency_key"`
 	Action           string    `parquet:"action,dict"`
 	Resource         string    `parquet:"resource"`
@@ -96,7 +97,7 @@ func buildRows(decision *verify.Decision, manifest *pb.Manifest, evidenceState s
 			ruleKey: ruleKey{summary.ConfigurationSequence, summary.Domain, decision.Entry.GetDecision().GetPanel(), summary.WaivedLineage},
 		},
 		Time: time.UnixMilli(decision.Entry.GetLedgerTimeMs()), EscalationReason: summary.EscalationReason, Reason: summary.Reason,
-		ProposalID: hex.EncodeToString(decision.ProposalID[:]), Client: summary.Client, IdempotencyKey: summary.IdempotencyKey,
+		ProposalID: hex.EncodeToString(decision.ProposalID[:]), Client: summary.Client, Caller: summary.Caller, IdempotencyKey: summary.IdempotencyKey,
 		Action: summary.Change.Action, Resource: summary.Change.Resource, Content: string(summary.Change.Content),
 		ManifestDigest: summary.ManifestDigest, Evidence: evidenceState,
 		EndorsingWeight: summary.EndorsingWeight, RejectingWeight: summary.RejectingWeight, Threshold: summary.Threshold,

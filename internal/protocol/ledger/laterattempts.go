@@ -16,7 +16,7 @@ func hasVersion4Field(attempt *pb.Attempt) bool {
 			return true
 		}
 	}
-	return false
+	return attempt.GetSignedProposal().GetProposal().GetCaller() != ""
 }
 
 // skipVersion4Ballots returns the batch that a block of an earlier version decoded to. A faulty validator may have ordered

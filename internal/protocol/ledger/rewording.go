@@ -26,7 +26,7 @@ func (l *Ledger) getVariantKey(d *domain, source *pb.Proposal) (key signing.Dige
 	if d.isContentAttested {
 		content = source.GetChange().GetContent()
 	}
-	return signing.Hash("variants", []byte(source.GetClient()), []byte(d.Name), []byte(resource), []byte(content)), true
+	return signing.Hash("variants", []byte(getProposerName(source)), []byte(d.Name), []byte(resource), []byte(content)), true
 }
 
 // countVariantDraw follows the failed draw of p. A client does not cause the end of a draw by governance.
@@ -49,7 +49,7 @@ func (l *Ledger) checkVariantLimit(source *pb.Proposal) error {
 		}
 		if change, err := genesis.ValidateProposal(source); err == nil && l.log.MatchDomain(change) == d.Domain {
 			return fmt.Errorf("%w: %d proposals of %q failed within cooldown_ms, and this change may be a rewording of them, "+
-				"because policy %q requires no attestation of both the resource and the whole content", ErrThrottled, maxVariantDraws, source.GetClient(), d.Name)
+				"because policy %q requires no attestation of both the resource and the whole content", ErrThrottled, maxVariantDraws, getProposerName(source), d.Name)
 		}
 	}
 	return nil

@@ -20,6 +20,8 @@ const (
 	refusalAllowance = 64
 	// unjudgedAllowance is the number of recent escalations without votes that a client gets. It holds a large plan.
 	unjudgedAllowance = 1024
+	// gatewayAllowance is unjudgedAllowance for all callers of one gateway together. It also bounds the number of their counters.
+	gatewayAllowance = 16 * unjudgedAllowance
 	// activityHalfLifeMs is the time by the steady clock after which all counters are halved.
 	activityHalfLifeMs = 600_000
 )
@@ -42,10 +44,35 @@ func (t *throttle) checkClient(name string) error {
 	return nil
 }
 
+// getProposerName returns the client, followed by a space and the caller if there is one. No client's name has a space.
+func getProposerName(source *pb.Proposal) string {
+	if source.GetCaller() == "" {
+		return source.GetClient()
+	}
+	return getGatewayCounterName(source) + source.GetCaller()
+}
+
+func getGatewayCounterName(source *pb.Proposal) string { return source.GetClient() + " " }
+
+// findExhaustedCounter returns the name of a counter of source that has reached its allowance.
+func (t *throttle) findExhaustedCounter(source *pb.Proposal) (name string, isExhausted bool) {
+	if source.GetCaller() != "" && t.clients[getGatewayCounterName(source)].unjudgedCount >= gatewayAllowance {
+		return getGatewayCounterName(source), true
+	}
+	name = getProposerName(source)
+	return name, t.clients[name].unjudgedCount >= unjudgedAllowance
+}
+
+func (t *throttle) countUnjudged(name string) {
+	activity := t.clients[name]
+	activity.unjudgedCount++
+	t.clients[name] = activity
+}
+
 // checkThrottle refuses only a proposal that may be another such escalation, unless the rules have ThrottlesRefusals.
 func (l *Ledger) checkThrottle(source *pb.Proposal) error {
-	name := source.GetClient()
-	if count := l.throttle.clients[name].unjudgedCount; count >= unjudgedAllowance {
+	if name, isExhausted := l.throttle.findExhaustedCounter(source); isExhausted {
+		count := l.throttle.clients[name].unjudgedCount
 		change, err := genesis.ValidateProposal(source)
 		if err == nil && l.findBypassReason(l.current.findDomain(l.log.MatchDomain(change))) != pb.EscalationReason_ESCALATION_REASON_UNSPECIFIED {
 			return fmt.Errorf("%w: this change has no calibrated, active domain, like %d recent proposals of %q; that count halves every %d s",
@@ -57,7 +84,7 @@ func (l *Ledger) checkThrottle(source *pb.Proposal) error {
 		}
 	}
 	if l.getRules().ThrottlesRefusals {
-		return l.throttle.checkClient(name)
+		return l.throttle.checkClient(source.GetClient())
 	}
 	return l.checkVariantLimit(source)
 }
@@ -72,10 +99,11 @@ func (l *Ledger) countDecision(p *proposal, result policy.Result) {
 		}
 	}
 	if isUnjudged && !p.isCanary {
-		name := p.signed.GetProposal().GetClient()
-		activity := l.throttle.clients[name]
-		activity.unjudgedCount++
-		l.throttle.clients[name] = activity
+		source := p.signed.GetProposal()
+		l.throttle.countUnjudged(getProposerName(source))
+		if source.GetCaller() != "" {
+			l.throttle.countUnjudged(getGatewayCounterName(source))
+		}
 	}
 }
 

@@ -17,6 +17,9 @@ func ListUnfilteredKeys(query *pb.SearchQuery) (keys [][]byte) {
 	if principal := query.GetPrincipal(); principal != "" {
 		keys = append(keys, []byte("g"+justification.NormalizeName(principal)))
 	}
+	if caller := query.GetCaller(); caller != "" {
+		keys = append(keys, []byte("u"+caller))
+	}
 	if query != nil && query.LabelOf != nil {
 		keys = append(keys, binary.BigEndian.AppendUint64([]byte{'l'}, query.GetLabelOf()))
 	}
@@ -27,6 +30,7 @@ func ListUnfilteredKeys(query *pb.SearchQuery) (keys [][]byte) {
 func ListUnfilteredEntryKeys(entry *pb.Entry) [][]byte {
 	fields := &pb.SearchQuery{
 		IdempotencyKey: entry.GetDecision().GetSignedProposal().GetProposal().GetIdempotencyKey(),
+		Caller:         getProposal(entry).GetCaller(),
 		Principal:      FindPrincipal(getProposal(entry).GetChange().GetContent()),
 	}
 	if label := entry.GetGovernance().GetAction().GetLabel(); label != nil {

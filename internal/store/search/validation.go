@@ -41,7 +41,7 @@ func CheckWildcards(query *pb.SearchQuery) error {
 			return fmt.Errorf(`%s %q was compared literally: the only wildcard is one "*" at the end`, field[0], field[1])
 		}
 	}
-	for _, field := range [][2]string{{"client", query.GetClient()}, {"domain", query.GetDomain()}} {
+	for _, field := range [][2]string{{"client", query.GetClient()}, {"caller", query.GetCaller()}, {"domain", query.GetDomain()}} {
 		if strings.ContainsAny(field[1], wildcards) {
 			return fmt.Errorf("%s %q was compared literally: it takes no wildcard", field[0], field[1])
 		}

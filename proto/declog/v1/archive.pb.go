@@ -1923,7 +1923,9 @@ type SearchQuery struct {
 	// The idempotency key of a decided proposal. Keys belong to a client, which can use one again after the idempotency window.
 	IdempotencyKey string `protobuf:"bytes,44,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// The member "principal" of the change's content. ASCII case and white space are ignored, and ":" equals "/".
-	Principal     string `protobuf:"bytes,45,opt,name=principal,proto3" json:"principal,omitempty"`
+	Principal string `protobuf:"bytes,45,opt,name=principal,proto3" json:"principal,omitempty"`
+	// Proposal.caller.
+	Caller        string `protobuf:"bytes,46,opt,name=caller,proto3" json:"caller,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2059,6 +2061,13 @@ func (x *SearchQuery) GetIdempotencyKey() string {
 func (x *SearchQuery) GetPrincipal() string {
 	if x != nil {
 		return x.Principal
+	}
+	return ""
+}
+
+func (x *SearchQuery) GetCaller() string {
+	if x != nil {
+		return x.Caller
 	}
 	return ""
 }
@@ -2236,7 +2245,7 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\x12IndexObjectRequest\x121\n" +
 	"\bsegments\x18\x01 \x01(\v2\x15.declog.v1.IndexRangeR\bsegments\x12*\n" +
 	"\x0etable_position\x18\x02 \x01(\rH\x00R\rtablePosition\x88\x01\x01B\x11\n" +
-	"\x0f_table_position\"\xa8\x04\n" +
+	"\x0f_table_position\"\xc0\x04\n" +
 	"\vSearchQuery\x12\x1f\n" +
 	"\vproposal_id\x18\x01 \x01(\fR\n" +
 	"proposalId\x12\x1a\n" +
@@ -2253,7 +2262,8 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\x06action\x18* \x01(\tR\x06action\x12-\n" +
 	"\x12includes_unmatched\x18+ \x01(\bR\x11includesUnmatched\x12'\n" +
 	"\x0fidempotency_key\x18, \x01(\tR\x0eidempotencyKey\x12\x1c\n" +
-	"\tprincipal\x18- \x01(\tR\tprincipalB\x10\n" +
+	"\tprincipal\x18- \x01(\tR\tprincipal\x12\x16\n" +
+	"\x06caller\x18. \x01(\tR\x06callerB\x10\n" +
 	"\x0e_resolution_ofB\v\n" +
 	"\t_label_ofB\v\n" +
 	"\t_claim_ofB\x9c\x01\n" +

@@ -389,10 +389,11 @@ func (x *ThrottleState) GetClients() []*ClientActivity {
 }
 
 type ClientActivity struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Client        string                 `protobuf:"bytes,1,opt,name=client,proto3" json:"client,omitempty"`
-	AdmittedCount uint64                 `protobuf:"varint,2,opt,name=admitted_count,json=admittedCount,proto3" json:"admitted_count,omitempty"`
-	RefusedCount  uint64                 `protobuf:"varint,3,opt,name=refused_count,json=refusedCount,proto3" json:"refused_count,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A client's name. For a gateway, a space follows, and then one caller or nothing for all of them.
+	Client        string `protobuf:"bytes,1,opt,name=client,proto3" json:"client,omitempty"`
+	AdmittedCount uint64 `protobuf:"varint,2,opt,name=admitted_count,json=admittedCount,proto3" json:"admitted_count,omitempty"`
+	RefusedCount  uint64 `protobuf:"varint,3,opt,name=refused_count,json=refusedCount,proto3" json:"refused_count,omitempty"`
 	// Escalations without votes, because the domain was uncalibrated or suspended.
 	UnjudgedCount uint64 `protobuf:"varint,4,opt,name=unjudged_count,json=unjudgedCount,proto3" json:"unjudged_count,omitempty"`
 	unknownFields protoimpl.UnknownFields

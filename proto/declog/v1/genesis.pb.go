@@ -32,6 +32,8 @@ const (
 	Role_ROLE_CANARY Role = 40
 	// The client may claim the authorizations of all clients. It also needs ROLE_READER.
 	Role_ROLE_EXECUTOR Role = 41
+	// The client may name a caller in its proposals, and each caller is throttled separately.
+	Role_ROLE_GATEWAY Role = 42
 )
 
 // Enum value maps for Role.
@@ -43,6 +45,7 @@ var (
 		3:  "ROLE_OPERATOR",
 		40: "ROLE_CANARY",
 		41: "ROLE_EXECUTOR",
+		42: "ROLE_GATEWAY",
 	}
 	Role_value = map[string]int32{
 		"ROLE_UNSPECIFIED": 0,
@@ -51,6 +54,7 @@ var (
 		"ROLE_OPERATOR":    3,
 		"ROLE_CANARY":      40,
 		"ROLE_EXECUTOR":    41,
+		"ROLE_GATEWAY":     42,
 	}
 )
 
@@ -2279,14 +2283,15 @@ const file_declog_v1_genesis_proto_rawDesc = "" +
 	"\tLegalHold\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
-	"firstIndex*w\n" +
+	"firstIndex*\x89\x01\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rROLE_PROPOSER\x10\x01\x12\x0f\n" +
 	"\vROLE_READER\x10\x02\x12\x11\n" +
 	"\rROLE_OPERATOR\x10\x03\x12\x0f\n" +
 	"\vROLE_CANARY\x10(\x12\x11\n" +
-	"\rROLE_EXECUTOR\x10)B\x9c\x01\n" +
+	"\rROLE_EXECUTOR\x10)\x12\x10\n" +
+	"\fROLE_GATEWAY\x10*B\x9c\x01\n" +
 	"\rcom.declog.v1B\fGenesisProtoP\x01Z8github.com/pilgrim-cloud/declog/proto/declog/v1;declogv1\xa2\x02\x03DXX\xaa\x02\tDeclog.V1\xca\x02\tDeclog\\V1\xe2\x02\x15Declog\\V1\\GPBMetadata\xea\x02\n" +
 	"Declog::V1b\x06proto3"
 

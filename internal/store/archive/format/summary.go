@@ -22,6 +22,7 @@ const (
 	proposalClientField, proposalChangeField                               = 2, 4
 	proposalManifestField                                                  = 5
 	proposalKeyField, changeContentField                                   = 3, 3
+	proposalCallerField                                                    = 6
 	changeResourceField                                                    = 2
 )
 
@@ -67,6 +68,7 @@ func ListIndexKeys(encoded wire.View) ([][]byte, error) {
 	proposal := decision.GetBytes(decisionProposalField).GetBytes(signedProposalField)
 	return append(summary.SearchKeys, search.ListUnfilteredKeys(&pb.SearchQuery{
 		IdempotencyKey: string(proposal.GetBytes(proposalKeyField)),
+		Caller:         string(proposal.GetBytes(proposalCallerField)),
 		Principal:      search.FindPrincipal(string(proposal.GetBytes(proposalChangeField).GetBytes(changeContentField))),
 	})...), err
 }
