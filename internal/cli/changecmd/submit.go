@@ -79,7 +79,7 @@ func (s *submitCommand) run(ctx context.Context, app *console.Application, clust
 		request.IdempotencyKey = s.idempotencyKey
 	}
 	if s.collects {
-		if request.Bundle, err = cluster.CollectEvidence(ctx, request.Change, "", request.Bundle.ListItems()...); err != nil {
+		if request.Bundle, err = cluster.CollectEvidence(ctx, request.Change, request.Caller, request.Bundle.ListItems()...); err != nil {
 			return fmt.Errorf("collect evidence: %w", err)
 		}
 	}

@@ -40,7 +40,7 @@ func init() {
 			"TestInheritedAuthorizationNeverPassesTheGate", granted),
 		buildClaimMutant("an inherited claim outdates evidence", "inherited.go", "case a.Inherited.GetUnappliedCount() > 0", "case false",
 			"TestInheritedClaimOutdatesEveryDependency", granted),
-		buildClaimMutant("reworded changes share a limit", "proposal.go", "l.countVariantDraw(p)", "",
+		buildClaimMutant("reworded changes share a limit", "proposal.go", "l.countVariantDraw(p, hasStandingApproval)", "_ = hasStandingApproval",
 			"TestRewordedChangesShareALimitUnlessTheirContentIsAttested", "OUTCOME_COMMITTED"),
 		mutant{
 			"a newer record supersedes the cited one", []patch{{"justification/latest.go", "if record.isContrary {", "if false {"}},

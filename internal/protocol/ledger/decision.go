@@ -88,7 +88,7 @@ func (l *Ledger) evaluateVotes(p *proposal) {
 		if result.Outcome == pb.Outcome_OUTCOME_COMMITTED && l.omitsCitedItem(p) {
 			result = policy.Result{Outcome: pb.Outcome_OUTCOME_ESCALATED, Reason: pb.EscalationReason_ESCALATION_REASON_EVIDENCE_OMITTED}
 		}
-		if result.Outcome == pb.Outcome_OUTCOME_COMMITTED && l.isAtVariantLimit(p.domain, p.signed.GetProposal(), p.hasStandingApproval()) {
+		if result.Outcome == pb.Outcome_OUTCOME_COMMITTED && l.isAtVariantLimit(p.domain, p.signed.GetProposal(), p.mayHaveStandingApproval()) {
 			result = policy.Result{Outcome: pb.Outcome_OUTCOME_ESCALATED, Reason: pb.EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT}
 		}
 		if result.Outcome == pb.Outcome_OUTCOME_COMMITTED {

@@ -119,7 +119,10 @@ func TestOmissionOfACitedItemEscalates(t *testing.T) {
 		"missing, then supplied":         {items{note}, findsNoSupport, items{older}, false, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			h := newHarness(t, addSecondProposer)
+			h := newHarness(t, addSecondProposer, func(source *pb.Genesis) {
+				// No record for this obligation can be about another change.
+				source.GetConfiguration().GetPolicies()[1].Obligations[obligation-1] = &pb.Obligation{Name: "current", ItemKind: kind, Attestors: []string{"policy-registry"}, Predicate: "value.ok"}
+			})
 			h.refuseWithItems(test.refused, test.vote)
 			h.requireOmission(secondProposer, test.isOmissionOfOthers, test.returned...)
 			h.requireOmission(genesistest.ClientName, test.isOmission, test.returned...)

@@ -168,6 +168,7 @@ func (l *Ledger) removeProposal(p *proposal, isPenalized bool) {
 	for _, attempt := range p.attempts {
 		l.closeAttempt(attempt)
 	}
+	hasStandingApproval := p.mayHaveStandingApproval()
 	p.attempts, p.available = nil, nil
 	p.canaryOrder.remove()
 	p.voteTimer.remove()
@@ -184,7 +185,7 @@ func (l *Ledger) removeProposal(p *proposal, isPenalized bool) {
 	}
 	if isPenalized {
 		l.cooldown.exact.addDigest(p.changeID, l.getMonotonicTimeMs())
-		l.countVariantDraw(p)
+		l.countVariantDraw(p, hasStandingApproval)
 	}
 }
 

@@ -31,8 +31,8 @@ func (l *Ledger) getVariantKey(d *domain, source *pb.Proposal, hasStandingApprov
 }
 
 // countVariantDraw follows the failed draw of p. A client does not cause the end of a draw by governance.
-func (l *Ledger) countVariantDraw(p *proposal) {
-	if key, hasVariants := l.getVariantKey(p.domain, p.signed.GetProposal(), p.hasStandingApproval()); hasVariants && !p.isCanary && !p.isAborted() {
+func (l *Ledger) countVariantDraw(p *proposal, hasStandingApproval bool) {
+	if key, hasVariants := l.getVariantKey(p.domain, p.signed.GetProposal(), hasStandingApproval); hasVariants && !p.isCanary && !p.isAborted() {
 		l.cooldown.exact.addDigest(key, l.getMonotonicTimeMs())
 	}
 }

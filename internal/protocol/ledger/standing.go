@@ -9,8 +9,8 @@ import (
 
 var standingFingerprint = bundle.ComputeFingerprint([]byte(justification.StandingDependency))
 
-// hasStandingApproval reports whether an attestor derived an item of the available attempt from a standing approval.
+// mayHaveStandingApproval is false only if the available attempt has no item that an attestor derived from a standing approval.
 // It does not decode the summary: a false match needs 8 equal bytes, and only subjects the proposal to maxVariantDraws.
-func (p *proposal) hasStandingApproval() bool {
-	return p.available != nil && bytes.Contains(p.available.Header.GetEvidenceSummary(), standingFingerprint[:])
+func (p *proposal) mayHaveStandingApproval() bool {
+	return p.available == nil || bytes.Contains(p.available.Header.GetEvidenceSummary(), standingFingerprint[:])
 }
