@@ -28,7 +28,6 @@ import (
 
 const (
 	maxRequestBytes = 128 << 10
-	maxCallerBytes  = 1024
 	readTimeout     = 10 * time.Second
 	idleTimeout     = 5 * time.Minute
 	shutdownTimeout = 10 * time.Second
@@ -146,12 +145,10 @@ func authorizeRequest(log *genesis.Log, connection *tls.ConnectionState, request
 		return source.Query{}, connect.NewError(connect.CodeUnauthenticated, errors.New("the TLS key is not that of a registered client"))
 	}
 	proposal := &pb.Proposal{
-		Version: signing.FormatVersion, Client: requester.Name, Change: request.GetChange(), IdempotencyKey: "unused", ManifestDigest: make([]byte, len(signing.Digest{})),
+		Version: signing.FormatVersion, Client: requester.Name, Caller: request.GetCaller(), Change: request.GetChange(),
+		IdempotencyKey: "unused", ManifestDigest: make([]byte, len(signing.Digest{})),
 	}
 	change, err := genesis.ValidateProposal(proposal)
-	if err == nil && len(request.GetCaller()) > maxCallerBytes {
-		err = fmt.Errorf("caller has %d bytes, the limit is %d", len(request.GetCaller()), maxCallerBytes)
-	}
 	if err != nil {
 		return source.Query{}, connect.NewError(connect.CodeInvalidArgument, err)
 	}

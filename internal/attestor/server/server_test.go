@@ -44,7 +44,9 @@ func buildLog(edit func(*pb.Configuration)) *genesis.Log {
 	return genesistest.New(4, signing.Ed25519Verifier{}, func(source *pb.Genesis) { edit(source.GetConfiguration()) }).Log
 }
 
-var defaultLog = buildLog(func(*pb.Configuration) {})
+var defaultLog = buildLog(func(configuration *pb.Configuration) {
+	configuration.Clients[0].Roles = []pb.Role{pb.Role_ROLE_PROPOSER, pb.Role_ROLE_OPERATOR, pb.Role_ROLE_GATEWAY}
+})
 
 func (s *testServer) GetRecentConfiguration(context.Context) (*genesis.Log, error) {
 	if log := s.log.Load(); log != nil {
@@ -200,6 +202,11 @@ func TestOnlyAProposerInScopeReachesASource(t *testing.T) {
 		_ = s.requireError(grant, expected)
 		require.ErrorIs(t, os.Remove(filepath.Join(s.directory, "input")), os.ErrNotExist)
 	}
+	s.log.Store(buildLog(func(configuration *pb.Configuration) {
+		configuration.Clients[0].Roles = []pb.Role{pb.Role_ROLE_PROPOSER, pb.Role_ROLE_OPERATOR}
+	}))
+	_, err := s.collectEvidence(grant, "oidc/ci")
+	require.ErrorContains(t, err, "requires the gateway role")
 	s.log.Store(nil)
 	_ = s.requireError(grant, "cannot read the log's configuration")
 }
@@ -310,7 +317,7 @@ func TestInvalidConfigurationNamesItsCause(t *testing.T) {
 		standingApproval + "callers = ['a']":           "callers requires clients",
 		standingApproval + "clients = ['a*b']":         `pattern is "a*b"`,
 		standingApproval + "condition = 'value'":       "undeclared reference",
-		standingApproval[:strings.Index(standingApproval, "expires_at")] + "expires_at = " + formatTime(720*time.Hour): "at most 720",
+		strings.Split(standingApproval, "expires_at")[0] + "expires_at = " + formatTime(720*time.Hour): "at most 720",
 	} {
 		_, _, err := openServer(t, text)
 		require.ErrorContains(t, err, expected)

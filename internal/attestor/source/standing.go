@@ -46,7 +46,7 @@ func openStandingApproval(_ Config, approval StandingApproval) (source, error) {
 	case period <= 0 || period > justification.MaxStandingPeriod:
 		return nil, fmt.Errorf("expires_at is %.1f hours after approved_at, expected more than 0 and at most %.0f", period.Hours(), justification.MaxStandingPeriod.Hours())
 	case len(approval.Callers) > 0 && len(approval.Clients) == 0:
-		return nil, errors.New("callers requires clients, because any client can name a caller")
+		return nil, errors.New("callers requires clients, because any gateway can name any caller")
 	}
 	condition, err := justification.CompilePolicy(&pb.Policy{
 		Domain: "condition", Actions: approval.Actions, Match: approval.Condition, Obligations: []*pb.Obligation{{Name: kindApproval, ItemKind: kindApproval, Predicate: "true"}},
