@@ -109,7 +109,6 @@ func TestStatusReportsAPartitionAndStoppedValidators(t *testing.T) {
 func TestStatusReportsStoppedModels(t *testing.T) {
 	c := startStatusCluster(t, 4, scenario.Archive{})
 	c.setFaults("", &pb.Faults{JudgeDown: true})
-	c.startCommand("submit examples/commit.json")
 	c.waitForStatus(console.ExitFailure, `firewall cannot commit \(blocked\): .*working judge weigh 0`)
 	c.setFaults("", &pb.Faults{})
 	c.waitForStatus(0, "firewall +active")

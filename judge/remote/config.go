@@ -33,6 +33,8 @@ type Config struct {
 	// MaxConcurrency limits the calls in progress, and MaxQueued the cases that wait for one. 0 selects the default.
 	MaxConcurrency int `toml:"max_concurrency,omitempty"`
 	MaxQueued      int `toml:"max_queued,omitempty"`
+	// IdleProbeSeconds is the time without a verdict after which the validator probes its judge. 0 selects the default.
+	IdleProbeSeconds uint16 `toml:"idle_probe_seconds,omitempty"`
 	// HasIndependentCalls states that no call changes the duration of another. A call then starts when its block is proposed, which saves one round.
 	// It is off by default, because the other calls could show a lying leader how long an uncounted one takes. See journal/decisions/verdict-release.md.
 	HasIndependentCalls bool `toml:"independent_calls,omitempty"`

@@ -10,8 +10,10 @@ import (
 const (
 	// maxFailureCount is the number of consecutive failed probes, without any verdict between them, at which a judge has failed.
 	maxFailureCount = 3
-	// idleTicks is the time without a verdict after which a judge is probed. A probe costs one call of its model.
-	idleTicks = int(30 * time.Second / TickInterval)
+	// DefaultIdleInterval is the time without a verdict after which a judge is probed. A probe costs one call of its model.
+	DefaultIdleInterval = 2 * time.Second
+	// baselineIntervalTicks separates the probes of a judge that has never assessed the probe case.
+	baselineIntervalTicks = int(30 * time.Second / TickInterval)
 )
 
 // JudgeDetector decides when a validator probes its own judge, and whether that has failed. A live case can trigger
@@ -64,13 +66,15 @@ func classifyCall(judgment judge.Judgment, err error) callResult {
 func (d *JudgeDetector) Tick() { d.quietTicks, d.baselineTicks = d.quietTicks+1, d.baselineTicks-1 }
 
 // StartProbe reports whether a probe is due. The caller must then pass its result to HandleProbeResult.
-func (d *JudgeDetector) StartProbe() bool {
-	delayTicks := idleTicks
+func (d *JudgeDetector) StartProbe(idleInterval time.Duration) bool {
+	delayTicks := int(idleInterval / TickInterval)
 	switch {
 	case d.HasFailed() || d.wasInconclusive:
 		delayTicks = repeatTicks
 	case d.failureCount > 0 || d.isSuspected:
 		delayTicks = 1
+	case !d.hasAssessedProbe:
+		delayTicks = baselineIntervalTicks
 	}
 	if d.isProbing || d.quietTicks < delayTicks && (d.hasAssessedProbe || d.baselineTicks > 0) {
 		return false
@@ -100,7 +104,7 @@ func (d *JudgeDetector) HandleLiveResult(judgment judge.Judgment, err error) {
 func (d *JudgeDetector) HandleProbeResult(judgment judge.Judgment, err error) {
 	result := classifyCall(judgment, err)
 	next := JudgeDetector{
-		hasAssessedProbe: d.hasAssessedProbe, baselineTicks: idleTicks, hasProbeFailed: d.hasProbeFailed || result == resultFailed || result == resultCaseError,
+		hasAssessedProbe: d.hasAssessedProbe, baselineTicks: baselineIntervalTicks, hasProbeFailed: d.hasProbeFailed || result == resultFailed || result == resultCaseError,
 		initialErrorCount: d.initialErrorCount,
 	}
 	switch {

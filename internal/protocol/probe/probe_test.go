@@ -48,7 +48,7 @@ func TestOnlyConsecutiveProbeFailuresCount(t *testing.T) {
 			for range repeatTicks {
 				detector.Tick()
 			}
-			if !detector.StartProbe() {
+			if !detector.StartProbe(DefaultIdleInterval) {
 				t.Fatalf("%s: no probe is due after a failed live call", name)
 			}
 			detector.HandleProbeResult(result.judgment, result.err)
@@ -60,6 +60,7 @@ func TestOnlyConsecutiveProbeFailuresCount(t *testing.T) {
 }
 
 func TestOnlyAnIdleJudgeIsProbedWithoutAFailure(t *testing.T) {
+	const idleTicks = int(DefaultIdleInterval / TickInterval)
 	var idle, busy JudgeDetector
 	idle.HandleProbeResult(assessed.judgment, nil)
 	busy.HandleProbeResult(assessed.judgment, nil)
@@ -67,7 +68,7 @@ func TestOnlyAnIdleJudgeIsProbedWithoutAFailure(t *testing.T) {
 		idle.Tick()
 		busy.Tick()
 		busy.HandleLiveResult(assessed.judgment, nil)
-		if isIdleDue, isBusyDue := idle.StartProbe(), busy.StartProbe(); isBusyDue || isIdleDue != (tick == idleTicks-1) {
+		if isIdleDue, isBusyDue := idle.StartProbe(DefaultIdleInterval), busy.StartProbe(DefaultIdleInterval); isBusyDue || isIdleDue != (tick == idleTicks-1) {
 			t.Fatalf("at tick %d, StartProbe is %t for the idle judge and %t for the busy one", tick, isIdleDue, isBusyDue)
 		}
 	}
@@ -77,7 +78,7 @@ func TestOnlyAnIdleJudgeIsProbedWithoutAFailure(t *testing.T) {
 func runTicks(detector *JudgeDetector, tickCount int, result call) (probeCount int) {
 	for range tickCount {
 		detector.Tick()
-		if detector.StartProbe() {
+		if detector.StartProbe(DefaultIdleInterval) {
 			probeCount++
 			detector.HandleProbeResult(result.judgment, result.err)
 		}
@@ -88,7 +89,7 @@ func runTicks(detector *JudgeDetector, tickCount int, result call) (probeCount i
 
 func TestJudgeThatWasNeverIdleFailsAndRecovers(t *testing.T) {
 	var detector JudgeDetector
-	if probeCount := runTicks(&detector, 3*idleTicks, assessed); probeCount != 1 {
+	if probeCount := runTicks(&detector, 3*baselineIntervalTicks, assessed); probeCount != 1 {
 		t.Errorf("a busy judge got %d probes, expected 1", probeCount)
 	}
 	if runTicks(&detector, repeatTicks, caseError); !detector.HasFailed() || detector.TakeRecovery() {

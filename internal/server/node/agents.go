@@ -60,6 +60,14 @@ func (n *node) hasDependentJudgeCalls() bool {
 	return slices.ContainsFunc(n.config.Agents, func(agent remote.Config) bool { return !agent.HasIndependentCalls })
 }
 
+// getIdleProbeInterval returns the longest interval that an agent sets, or 0.
+func (n *node) getIdleProbeInterval() (interval time.Duration) {
+	for _, agent := range n.config.Agents {
+		interval = max(interval, time.Duration(agent.IdleProbeSeconds)*time.Second)
+	}
+	return interval
+}
+
 // judgeShadow assesses a calibration case.
 func (n *node) judgeShadow(ctx context.Context, c *justification.Case) (judge.Judgment, error) {
 	if !n.isPeer() || n.peers[n.self].HasDeparted { // It follows no revocation of the caller.

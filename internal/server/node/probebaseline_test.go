@@ -31,7 +31,7 @@ func TestAgentWithOnlyCaseErrorsSinceARestartFails(t *testing.T) {
 		var detector probe.JudgeDetector
 		for range 5 {
 			detector.Tick()
-			if detector.SyncBaseline(baseline, run.judgeVersion); detector.StartProbe() {
+			if detector.SyncBaseline(baseline, run.judgeVersion); detector.StartProbe(probe.DefaultIdleInterval) {
 				detector.HandleProbeResult(judge.Judgment{Vote: judge.NewAbstention(run.reason)}, nil)
 			}
 		}
@@ -57,7 +57,7 @@ func TestRestartDoesNotEndTheFailureOfAnAgentWithoutAnyVerdict(t *testing.T) {
 		}
 		for range 5 {
 			detector.Tick()
-			if detector.SyncBaseline(baseline, "v1"); detector.StartProbe() {
+			if detector.SyncBaseline(baseline, "v1"); detector.StartProbe(probe.DefaultIdleInterval) {
 				detector.HandleProbeResult(caseError, nil)
 			}
 		}

@@ -151,7 +151,7 @@ func (n *node) startReplica(ctx context.Context, loop *runloop.Loop, config repl
 		config.Judge, config.CancelJudge = n.selectJudge(ctx, loop)
 		config.ProbeJudge, config.GetJudgeConcurrency = n.selectProbeJudge(ctx, loop), n.agents.GetMaxConcurrency
 		config.ProbeBaseline, config.ListJudgeFaults = n.probeBaseline, n.agents.ListFaults
-		config.HasDependentJudgeCalls = n.hasDependentJudgeCalls()
+		config.HasDependentJudgeCalls, config.IdleProbeInterval = n.hasDependentJudgeCalls(), n.getIdleProbeInterval()
 	}
 	if n.config.OwnsProcess {
 		n.maxBundleBytes.Store(int64(n.log.Parameters.GetMaxBundleBytes()))

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"strings"
@@ -117,7 +118,7 @@ func (p *prober) probeJudge() {
 		p.host.queueFailureNotices(isWorking)
 	}
 	p.stateJudgeHealth()
-	if p.config.ProbeJudge == nil || !p.judge.StartProbe() {
+	if p.config.ProbeJudge == nil || !p.judge.StartProbe(cmp.Or(p.config.IdleProbeInterval, probe.DefaultIdleInterval)) {
 		return
 	}
 	p.config.ProbeJudge(probe.NewCase(p.host.getJudgeVersion(), p.config.Scheduler.GetWallClockMs()), func(judgment judge.Judgment, err error) {

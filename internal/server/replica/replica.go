@@ -63,6 +63,8 @@ type Config struct {
 	GetFreeMemoryBytes func() int64
 	// ProbeJudge, if not nil, is Judge for the probe case. It must not fail because of the calls of Judge.
 	ProbeJudge voting.JudgeFunc
+	// IdleProbeInterval replaces probe.DefaultIdleInterval, unless it is 0.
+	IdleProbeInterval time.Duration
 	// ListJudgeFaults, if not nil, returns the faults of the endpoints of a judge version.
 	ListJudgeFaults func(judgeVersion string) (faults []error, hasWorkingEndpoint bool)
 	// ProbeBaseline, if not nil, is shared with the replicas of the process's other epochs.
