@@ -41,6 +41,8 @@ type Config struct {
 	RateLimitIntervalMs int64 `toml:"rate_limit_interval_ms,omitempty"`
 	// UsesAgentProtocol makes a validator call its simulated judge as it would call an agent.
 	UsesAgentProtocol bool `toml:"agent_protocol,omitempty"`
+	// HasSecondEndpoint gives that agent two endpoints.
+	HasSecondEndpoint bool `toml:"second_endpoint,omitempty"`
 }
 
 // NewDefaultConfig returns judges without latency that make 3% wrong endorsements and 1% unusable votes.

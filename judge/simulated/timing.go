@@ -26,6 +26,8 @@ func (c Config) validateTiming() error {
 		return fmt.Errorf("latency_sigma is %v, expected 0 to %d", c.LatencySigma, maxLatencySigma)
 	case c.MaxConcurrency < 0 || c.MaxConcurrency == 1:
 		return fmt.Errorf("max_concurrency is %d, expected 0 or at least 2", c.MaxConcurrency)
+	case c.HasSecondEndpoint && !c.UsesAgentProtocol:
+		return errors.New("second_endpoint needs agent_protocol")
 	case c.RateLimitIntervalMs < 0:
 		return fmt.Errorf("rate_limit_interval_ms is %d, expected 0 or more", c.RateLimitIntervalMs)
 	}
@@ -37,7 +39,7 @@ func (c Config) GetTiming() *pb.JudgeTiming {
 	return &pb.JudgeTiming{
 		MinLatencyMs: c.MinLatencyMs, MaxLatencyMs: c.MaxLatencyMs,
 		MinMedianLatencyMs: c.MinMedianLatencyMs, MaxMedianLatencyMs: c.MaxMedianLatencyMs, LatencySigma: c.LatencySigma,
-		MaxConcurrency: c.MaxConcurrency, RateLimitIntervalMs: c.RateLimitIntervalMs, AgentProtocol: c.UsesAgentProtocol,
+		MaxConcurrency: c.MaxConcurrency, RateLimitIntervalMs: c.RateLimitIntervalMs, AgentProtocol: c.UsesAgentProtocol, SecondEndpoint: c.HasSecondEndpoint,
 	}
 }
 
@@ -46,6 +48,7 @@ func (c *Config) SetTiming(timing *pb.JudgeTiming) {
 	c.MinLatencyMs, c.MaxLatencyMs = timing.GetMinLatencyMs(), timing.GetMaxLatencyMs()
 	c.MinMedianLatencyMs, c.MaxMedianLatencyMs, c.LatencySigma = timing.GetMinMedianLatencyMs(), timing.GetMaxMedianLatencyMs(), timing.GetLatencySigma()
 	c.MaxConcurrency, c.RateLimitIntervalMs, c.UsesAgentProtocol = timing.GetMaxConcurrency(), timing.GetRateLimitIntervalMs(), timing.GetAgentProtocol()
+	c.HasSecondEndpoint = timing.GetSecondEndpoint()
 }
 
 // GetLatencyQuantile returns a quantile of the latency in the slowest lineage.

@@ -188,6 +188,7 @@ func runBench(ctx context.Context, app *console.Application, flags *benchFlags, 
 			return nil, err
 		}
 	}
+	options.EndEpoch = func(ctx context.Context) error { return devnet.EndEpoch(ctx, options.Client, configPath) }
 	if options.Keys, err = devnet.ReadLoadKeys(configPath, log); err != nil {
 		return nil, err
 	}

@@ -101,6 +101,9 @@ func runDevCluster(ctx context.Context, app *console.Application, deployment *de
 		}
 	}
 	target := scenario.Target{Log: deployment.Log, Client: cluster.Client, Processes: cluster}
+	target.EndEpoch = func(ctx context.Context) error {
+		return devnet.EndEpoch(ctx, cluster.Client, deployment.GetClientConfigPath())
+	}
 	if err := s.Run(ctx, target, duration, app.NewLogger(slog.LevelInfo)); err != nil {
 		return err
 	}

@@ -30,6 +30,7 @@ type Options struct {
 	Keys   *devnet.LoadKeys
 	// Processes is nil if the cluster runs elsewhere.
 	Processes scenario.Processes
+	EndEpoch  func(context.Context) error
 	Arrivals  iter.Seq[Arrival]
 	// StartTime, if set, is the common start of several generators.
 	StartTime time.Time
@@ -112,7 +113,7 @@ func (r *run) prepareScenario(ctx context.Context) (*scenario.Runner, error) {
 		ctx, cancel = context.WithDeadline(ctx, r.StartTime.Add(-time.Second))
 		defer cancel()
 	}
-	steps, err := r.Scenario.Prepare(ctx, scenario.Target{Log: r.results.log, Client: r.Client, Processes: r.Processes}, r.rowLength > 0)
+	steps, err := r.Scenario.Prepare(ctx, scenario.Target{Log: r.results.log, Client: r.Client, Processes: r.Processes, EndEpoch: r.EndEpoch}, r.rowLength > 0)
 	return steps, r.handleScenarioError(err)
 }
 

@@ -72,8 +72,17 @@ var (
 		newRow("uneven-judges", 600, slowJudgeTargets...),
 		newRow("uneven-agents", 120, slowJudgeTargets...),
 		newRow("judge-overload", 120, overloadTargets...),
-		newRow("provider-hang", 60, setMaximum("resume_ms", 10_000), setMaximum("normal_after_ms", 15_000)),
+		newRow("provider-hang", 60, providerHangTargets...),
+		newRow("endpoint-hang", 30, endpointTarget),
+		newRow("endpoint-error", 30, endpointTarget),
+		newRow("endpoint-rate-limit", 30, endpointTarget),
+		newRow("planned-change", 60, setMaximum("max_commit_gap_ms", 2000)),
 	}
+
+	providerHangTargets = []Target{setMaximum("resume_ms", 10_000), setMaximum("normal_after_ms", 15_000)}
+	endpointTarget      = setMaximum("max_commit_gap_ms", 5000)
+	// AllRows leaves out longRows.
+	longRows = []Row{newRow("provider-long-hang", 640, providerHangTargets...)}
 
 	zoneTargets = []Target{setMaximum("max_commit_gap_ms", 2000), setMaximum("settled_slowdown", 2)}
 	// zoneRows need a cluster with zones, so AllRows leaves them out.
@@ -88,7 +97,7 @@ var (
 // SelectRows returns the named rows in the given order.
 func SelectRows(names []string) (rows []Row, err error) {
 	var knownNames []string
-	knownRows := slices.Concat(tableRows, zoneRows)
+	knownRows := slices.Concat(tableRows, zoneRows, longRows)
 	for _, row := range knownRows {
 		knownNames = append(knownNames, row.Name)
 	}

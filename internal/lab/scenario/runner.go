@@ -46,6 +46,8 @@ type Target struct {
 	Log       *genesis.Log
 	Client    Client
 	Processes Processes
+	// EndEpoch returns once the log has the entry of the next epoch. Only ActionEndEpoch needs it.
+	EndEpoch func(context.Context) error
 }
 
 // CheckTarget returns an error if a step cannot be applied to target.
@@ -127,6 +129,9 @@ func (r *Runner) Run(ctx context.Context, startTime time.Time, duration time.Dur
 
 // applyStep returns the validators that step names or recovers. recoveryTime is the end of an interruption that it begins.
 func (r *Runner) applyStep(ctx context.Context, step Step, recoveryTime time.Time) (targets validatorset.Set, err error) {
+	if step.Action == ActionEndEpoch { // It waits for the judges, which can exceed stepTimeout.
+		return targets, r.target.EndEpoch(ctx)
+	}
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	log, leader := r.target.Log, -1
@@ -195,7 +200,7 @@ func (r *Runner) sendFaults(ctx context.Context, validator int) error {
 	faults := &pb.Faults{
 		EvidenceDelayMs: step.EvidenceDelayMs, JudgeDown: step.JudgeDown, Behaviors: step.Behaviors,
 		MinJudgeLatencyMs: step.MinJudgeLatencyMs, MaxJudgeLatencyMs: step.MaxJudgeLatencyMs, JudgeTiming: r.judgeTiming,
-		NetworkDelayMs: step.NetworkDelayMs, LossRate: step.LossRate, CpuSteal: step.CPUSteal,
+		NetworkDelayMs: step.NetworkDelayMs, LossRate: step.LossRate, CpuSteal: step.CPUSteal, EndpointFault: step.EndpointFault,
 	}
 	for peer := range r.target.Log.Validators {
 		switch {

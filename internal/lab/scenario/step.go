@@ -34,13 +34,15 @@ const (
 	ActionPause Action = "pause"
 	// ActionResume sends SIGCONT to all paused validators.
 	ActionResume Action = "resume"
+	// ActionEndEpoch has the operators change a parameter, which ends the epoch.
+	ActionEndEpoch Action = "end-epoch"
 	// ActionFlood makes a load generator add proposals, until the next such step.
 	ActionFlood Action = "flood"
 )
 
 var (
 	targetedActions   = []Action{ActionSetFaults, ActionPartition, ActionPartitionOutbound, ActionKill, ActionErase, ActionPowerOff, ActionPause}
-	untargetedActions = []Action{ActionReconnect, ActionHeal, ActionRestart, ActionResume, ActionFlood}
+	untargetedActions = []Action{ActionReconnect, ActionHeal, ActionRestart, ActionResume, ActionEndEpoch, ActionFlood}
 )
 
 // Step is one change of the faults.
@@ -62,6 +64,7 @@ type Step struct {
 	MinJudgeLatencyMs int64    `toml:"min_judge_latency_ms"`
 	MaxJudgeLatencyMs int64    `toml:"max_judge_latency_ms"`
 	JudgeDown         bool     `toml:"judge_down"`
+	EndpointFault     string   `toml:"endpoint_fault"`
 	Behaviors         []string `toml:"behaviors"`
 	// BehaviorMix lists further sets of behaviors, which are assigned to the targets in turn, in leader order,
 	// until each target has a set and each set a target.
@@ -97,7 +100,7 @@ func (s *Step) validate(previousAt float64) error {
 		return err
 	}
 	hasFaults := s.EvidenceDelayMs != 0 || s.MinJudgeLatencyMs != 0 || s.MaxJudgeLatencyMs != 0 || s.JudgeDown || len(behaviors) > 0 ||
-		s.NetworkDelayMs != 0 || s.LossRate != 0 || s.CPUSteal != 0
+		s.NetworkDelayMs != 0 || s.LossRate != 0 || s.CPUSteal != 0 || s.EndpointFault != ""
 	switch isTargeted := slices.Contains(targetedActions, s.Action); {
 	case !isBetween(s.At, previousAt, 1):
 		return fmt.Errorf("at is %v, expected %v to 1, in ascending order", s.At, previousAt)

@@ -2,6 +2,7 @@ package simnode
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -27,6 +28,8 @@ type faults struct {
 	evidenceBytesPerSecond      uint64
 	behaviors                   []adversary.Behavior
 	isJudgeDown                 bool
+	// failEndpointCall is an element of endpointFaults, or nil.
+	failEndpointCall func(context.Context) error
 }
 
 func parseFaults(request *pb.Faults, validatorCount int) (*faults, error) {
@@ -36,11 +39,16 @@ func parseFaults(request *pb.Faults, validatorCount int) (*faults, error) {
 	if request.GetLossRate() != 0 && request.GetNetworkDelayMs() == 0 {
 		return nil, fmt.Errorf("loss_rate is %v and needs network_delay_ms, which determines the time of a retransmission", request.GetLossRate())
 	}
+	failEndpointCall := endpointFaults[request.GetEndpointFault()]
+	if failEndpointCall == nil && request.GetEndpointFault() != "" {
+		return nil, fmt.Errorf("endpoint_fault is %q, expected hang, error or rate-limit", request.GetEndpointFault())
+	}
 	parsed := &faults{
 		blockedPeers: blockedPeers, ignoredPeers: ignoredPeers, behaviors: behaviors, isJudgeDown: request.GetJudgeDown(),
 		evidenceDelay: time.Duration(request.GetEvidenceDelayMs()) * time.Millisecond,
 		networkDelay:  time.Duration(request.GetNetworkDelayMs()) * time.Millisecond,
 		lossRate:      request.GetLossRate(), cpuSteal: request.GetCpuSteal(), evidenceBytesPerSecond: request.GetEvidenceBytesPerSecond(),
+		failEndpointCall: failEndpointCall,
 	}
 	return parsed, cmp.Or(
 		behaviorsErr, blockedErr, ignoredErr,

@@ -12,10 +12,8 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/server/node"
-	"github.com/pilgrim-cloud/declog/judge"
 	"github.com/pilgrim-cloud/declog/judge/remote"
 	"github.com/pilgrim-cloud/declog/judge/simulated"
-	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -51,16 +49,20 @@ func (h *host) runNode(ctx context.Context, fileSystem vfs.FS, logger *slog.Logg
 		if log, err := genesis.ReadFile(config.Genesis); err == nil && !log.Genesis.GetSimulation() {
 			return errors.New("simulated_judge.agent_protocol needs a genesis with simulation set")
 		}
-		server, err := remote.Listen("127.0.0.1:0", "", nil)
-		if err != nil {
-			return err
-		}
-		config.Agents = []remote.Config{{JudgeVersion: simulated.Version, Address: server.GetAddress(), MaxConcurrency: int(h.timing.GetMaxConcurrency()), HasIndependentCalls: true}}
-		agent.Go(func() {
-			if err := server.Serve(agentCtx, h); err != nil {
-				logger.Error("the simulated agent stopped", "error", err)
+		for _, endpoint := range h.listEndpoints() {
+			server, err := remote.Listen("127.0.0.1:0", "", nil)
+			if err != nil {
+				return err
 			}
-		})
+			config.Agents = append(config.Agents, remote.Config{
+				JudgeVersion: simulated.Version, Address: server.GetAddress(), MaxConcurrency: int(h.timing.GetMaxConcurrency()), HasIndependentCalls: true,
+			})
+			agent.Go(func() {
+				if err := server.Serve(agentCtx, endpoint); err != nil {
+					logger.Error("the simulated agent stopped", "error", err)
+				}
+			})
+		}
 	}
 	ctx, h.stopNode = context.WithCancel(ctx)
 	defer h.stopNode()
@@ -77,14 +79,6 @@ func (h *host) replaceSimulation(next *simulation) {
 
 // needsRestart reports whether timing changes the node's agents.
 func (h *host) needsRestart(timing *pb.JudgeTiming) bool {
-	return len(h.config.Agents) == 0 && (timing.GetAgentProtocol() != h.timing.GetAgentProtocol() ||
+	return len(h.config.Agents) == 0 && (timing.GetAgentProtocol() != h.timing.GetAgentProtocol() || timing.GetSecondEndpoint() != h.timing.GetSecondEndpoint() ||
 		timing.GetAgentProtocol() && timing.GetMaxConcurrency() != h.timing.GetMaxConcurrency())
-}
-
-// Judge is the agent's side of agent_protocol.
-func (h *host) Judge(ctx context.Context, c *justification.Case) (judge.Judgment, error) {
-	if current := h.current.Load(); current != nil {
-		return current.Judge(ctx, c)
-	}
-	return judge.Judgment{}, remote.ErrUnavailable
 }

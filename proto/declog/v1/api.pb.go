@@ -2022,8 +2022,10 @@ type Faults struct {
 	Interruption *Interruption `protobuf:"bytes,45,opt,name=interruption,proto3" json:"interruption,omitempty"`
 	// Limits the incoming evidence messages, unless it is 0. One that would wait for more than 4 s is dropped.
 	EvidenceBytesPerSecond uint64 `protobuf:"varint,46,opt,name=evidence_bytes_per_second,json=evidenceBytesPerSecond,proto3" json:"evidence_bytes_per_second,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// With agent_protocol, each call of the first endpoint has this fault: "hang", "error" or "rate-limit".
+	EndpointFault string `protobuf:"bytes,60,opt,name=endpoint_fault,json=endpointFault,proto3" json:"endpoint_fault,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Faults) Reset() {
@@ -2147,6 +2149,13 @@ func (x *Faults) GetEvidenceBytesPerSecond() uint64 {
 	return 0
 }
 
+func (x *Faults) GetEndpointFault() string {
+	if x != nil {
+		return x.EndpointFault
+	}
+	return ""
+}
+
 // JudgeTiming holds the keys of simulated_judge that affect no verdict. docs/guide/judges.md describes them.
 type JudgeTiming struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
@@ -2158,6 +2167,7 @@ type JudgeTiming struct {
 	MaxConcurrency      int64                  `protobuf:"varint,6,opt,name=max_concurrency,json=maxConcurrency,proto3" json:"max_concurrency,omitempty"`
 	RateLimitIntervalMs int64                  `protobuf:"varint,7,opt,name=rate_limit_interval_ms,json=rateLimitIntervalMs,proto3" json:"rate_limit_interval_ms,omitempty"`
 	AgentProtocol       bool                   `protobuf:"varint,8,opt,name=agent_protocol,json=agentProtocol,proto3" json:"agent_protocol,omitempty"`
+	SecondEndpoint      bool                   `protobuf:"varint,9,opt,name=second_endpoint,json=secondEndpoint,proto3" json:"second_endpoint,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -2244,6 +2254,13 @@ func (x *JudgeTiming) GetRateLimitIntervalMs() int64 {
 func (x *JudgeTiming) GetAgentProtocol() bool {
 	if x != nil {
 		return x.AgentProtocol
+	}
+	return false
+}
+
+func (x *JudgeTiming) GetSecondEndpoint() bool {
+	if x != nil {
+		return x.SecondEndpoint
 	}
 	return false
 }
@@ -2474,7 +2491,7 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\rStepHistogram\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\rtotal_seconds\x18\x02 \x01(\x01R\ftotalSeconds\x12#\n" +
-	"\rbucket_counts\x18\x03 \x03(\x04R\fbucketCounts\"\xb4\x04\n" +
+	"\rbucket_counts\x18\x03 \x03(\x04R\fbucketCounts\"\xdb\x04\n" +
 	"\x06Faults\x12#\n" +
 	"\rblocked_peers\x18\x01 \x03(\rR\fblockedPeers\x12*\n" +
 	"\x11evidence_delay_ms\x18\x02 \x01(\x03R\x0fevidenceDelayMs\x12/\n" +
@@ -2489,7 +2506,8 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\tcpu_steal\x18+ \x01(\x01R\bcpuSteal\x129\n" +
 	"\fjudge_timing\x18, \x01(\v2\x16.declog.v1.JudgeTimingR\vjudgeTiming\x12;\n" +
 	"\finterruption\x18- \x01(\v2\x17.declog.v1.InterruptionR\finterruption\x129\n" +
-	"\x19evidence_bytes_per_second\x18. \x01(\x04R\x16evidenceBytesPerSecond\"\xe9\x02\n" +
+	"\x19evidence_bytes_per_second\x18. \x01(\x04R\x16evidenceBytesPerSecond\x12%\n" +
+	"\x0eendpoint_fault\x18< \x01(\tR\rendpointFault\"\x92\x03\n" +
 	"\vJudgeTiming\x12$\n" +
 	"\x0emin_latency_ms\x18\x01 \x01(\x03R\fminLatencyMs\x12$\n" +
 	"\x0emax_latency_ms\x18\x02 \x01(\x03R\fmaxLatencyMs\x121\n" +
@@ -2498,7 +2516,8 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\rlatency_sigma\x18\x05 \x01(\x01R\flatencySigma\x12'\n" +
 	"\x0fmax_concurrency\x18\x06 \x01(\x03R\x0emaxConcurrency\x123\n" +
 	"\x16rate_limit_interval_ms\x18\a \x01(\x03R\x13rateLimitIntervalMs\x12%\n" +
-	"\x0eagent_protocol\x18\b \x01(\bR\ragentProtocol\"u\n" +
+	"\x0eagent_protocol\x18\b \x01(\bR\ragentProtocol\x12'\n" +
+	"\x0fsecond_endpoint\x18\t \x01(\bR\x0esecondEndpoint\"u\n" +
 	"\fInterruption\x12\x1f\n" +
 	"\vduration_ms\x18\x01 \x01(\x03R\n" +
 	"durationMs\x12\x14\n" +
