@@ -379,7 +379,7 @@ func TestTimeoutsOfAtMostFJudgesAreNotRepeated(t *testing.T) {
 		s.lineage = s.lineage[:s.log.ByzantineCount]
 		for _, n := range s.nodes {
 			if !slices.Contains(s.lineage, n) {
-				n.judgeLatency = judgeTimeout + 3*time.Second
+				n.judgeLatency = 2 * (judgeTimeout + 2*time.Second) // A call takes at least half of it.
 			}
 		}
 		*failure = judgeFailure{reason: pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT, sparesProbe: true}
