@@ -172,8 +172,10 @@ type ArchiveProgress struct {
 	DamagedSegments []*IndexRange `protobuf:"bytes,40,rep,name=damaged_segments,json=damagedSegments,proto3" json:"damaged_segments,omitempty"`
 	// Segments whose object, if it exists, another validator may have written, and that are not verified.
 	AdoptedSegments []*IndexRange `protobuf:"bytes,41,rep,name=adopted_segments,json=adoptedSegments,proto3" json:"adopted_segments,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Unset by releases before 0.4, which verified no adopted object.
+	ListsAdoptedSegments bool `protobuf:"varint,42,opt,name=lists_adopted_segments,json=listsAdoptedSegments,proto3" json:"lists_adopted_segments,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ArchiveProgress) Reset() {
@@ -304,6 +306,13 @@ func (x *ArchiveProgress) GetAdoptedSegments() []*IndexRange {
 	return nil
 }
 
+func (x *ArchiveProgress) GetListsAdoptedSegments() bool {
+	if x != nil {
+		return x.ListsAdoptedSegments
+	}
+	return false
+}
+
 // RetentionScan is the state of the search for expired entries whose configuration or ballots retention has deleted.
 type RetentionScan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -380,7 +389,7 @@ const file_declog_v1_repair_proto_rawDesc = "" +
 	"\n" +
 	"IndexRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x04R\x03end\"\x9c\x06\n" +
+	"\x03end\x18\x02 \x01(\x04R\x03end\"\xd2\x06\n" +
 	"\x0fArchiveProgress\x12!\n" +
 	"\fnext_segment\x18\x01 \x01(\x04R\vnextSegment\x12F\n" +
 	"\x13unverified_segments\x18\x02 \x03(\v2\x15.declog.v1.IndexRangeR\x12unverifiedSegments\x122\n" +
@@ -395,7 +404,8 @@ const file_declog_v1_repair_proto_rawDesc = "" +
 	"\rcustody_count\x18\x14 \x01(\rR\fcustodyCount\x12*\n" +
 	"\x11bucket_loss_count\x18\x18 \x01(\x04R\x0fbucketLossCount\x12@\n" +
 	"\x10damaged_segments\x18( \x03(\v2\x15.declog.v1.IndexRangeR\x0fdamagedSegments\x12@\n" +
-	"\x10adopted_segments\x18) \x03(\v2\x15.declog.v1.IndexRangeR\x0fadoptedSegmentsJ\x04\b\n" +
+	"\x10adopted_segments\x18) \x03(\v2\x15.declog.v1.IndexRangeR\x0fadoptedSegments\x124\n" +
+	"\x16lists_adopted_segments\x18* \x01(\bR\x14listsAdoptedSegmentsJ\x04\b\n" +
 	"\x10\x14J\x04\b\x15\x10\x18J\x04\b\x19\x10\x1cJ\x04\b\x1d\x10\x1e\"\x92\x01\n" +
 	"\rRetentionScan\x120\n" +
 	"\x14catalog_first_number\x18\x01 \x01(\x04R\x12catalogFirstNumber\x120\n" +
