@@ -262,6 +262,7 @@ func (s *submission) sendIfNeeded(ctx context.Context, target *endpoint, inFligh
 	case response.GetRetryAfterMs() > 0:
 		return nil, rpc.NewRetryableError(connect.CodeResourceExhausted, errOverloaded, time.Duration(response.GetRetryAfterMs())*time.Millisecond)
 	}
+	s.isStored.Store(false) // The end of an epoch may have dropped the proposal. Its next storage refills the budget too.
 	return s.sendBundle(ctx, target, nil)
 }
 
