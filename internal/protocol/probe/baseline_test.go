@@ -16,7 +16,7 @@ func TestJudgeWithCaseErrorsStillFailsInTheNextEpoch(t *testing.T) {
 		var next JudgeDetector
 		for range maxFailureCount {
 			next.Tick()
-			if next.SyncBaseline(&baseline, judgeVersion); next.StartProbe() {
+			if next.SyncBaseline(&baseline, judgeVersion); next.StartProbe(DefaultIdleInterval) {
 				next.HandleProbeResult(judge.Judgment{Vote: judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE)}, nil)
 			}
 		}
