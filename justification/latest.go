@@ -7,8 +7,11 @@ import (
 	"fmt"
 	"iter"
 	"regexp"
+	"slices"
+	"strings"
 	"time"
 
+	"github.com/go-json-experiment/json/jsontext"
 	"github.com/tidwall/gjson"
 
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -25,6 +28,8 @@ type datedRecord struct {
 	// time is zero unless the member is an RFC 3339 timestamp. hasUnreadableTime means that it has another format.
 	time              time.Time
 	hasUnreadableTime bool
+	// isWrapper means that it contains objects with a time or a subject, so that its own do not apply to all of it.
+	isWrapper bool
 	// isContrary means that the record may be about the change and fails the predicate. It is valid once isEvaluated is set.
 	isEvaluated, isContrary bool
 }
@@ -39,7 +44,7 @@ func newDatedRecord(value gjson.Result, item *pb.Item, member string) datedRecor
 }
 
 func (r *datedRecord) isOlder(other *datedRecord) bool {
-	if r.hasUnreadableTime || other.hasUnreadableTime { // Such a time can contradict the order of the attestations.
+	if r.isWrapper || r.hasUnreadableTime || other.hasUnreadableTime { // Such a time can contradict the order of the attestations.
 		return false
 	}
 	if !r.time.IsZero() && !other.time.IsZero() && !r.time.Equal(other.time) {
@@ -62,7 +67,10 @@ func (c *Case) listDatedRecords(number uint32) []datedRecord {
 			continue
 		}
 		for value := range c.iterateRecords(uint32(index + 1)) {
-			if *records = append(*records, newDatedRecord(value, item, obligation.GetLatestBy())); len(*records) > MaxRecords {
+			record := newDatedRecord(value, item, obligation.GetLatestBy())
+			record.isWrapper = wrapsMember(value, obligation.GetLatestBy()) ||
+				slices.ContainsFunc(c.Policy.loadSubjectPolicy().subjectMembers[number-1], func(member string) bool { return wrapsMember(value, member) })
+			if *records = append(*records, record); len(*records) > MaxRecords {
 				return *records
 			}
 		}
@@ -86,7 +94,10 @@ func (c *Case) checkLatest(key citationKey, value gjson.Result) error {
 			continue
 		}
 		if !record.isEvaluated {
-			record.isEvaluated, record.isContrary = true, c.evaluatePredicate(c.Policy, key, record.value) != nil && c.mayHaveSubject(key, record.value)
+			record.isEvaluated, record.isContrary = true, c.evaluatePredicate(c.Policy, key, record.value) != nil && (record.isWrapper || c.mayHaveSubject(key, record.value))
+		}
+		if record.isContrary && record.isWrapper {
+			return fmt.Errorf("%w in item %q that wraps other records, which may be newer; attest them as an array or as JSON Lines: %.200s", errSuperseded, record.item.GetName(), record.value.Raw)
 		}
 		if record.isContrary {
 			return fmt.Errorf("%w in item %q that is not older and does not meet the obligation: %.200s", errSuperseded, record.item.GetName(), cmp.Or(record.value.Raw, record.value.Str))
@@ -95,9 +106,35 @@ func (c *Case) checkLatest(key citationKey, value gjson.Result) error {
 	return nil
 }
 
-// mayHaveSubject is false only for an object within the limits that names another subject than the change, or none.
+// mayHaveSubject is false only for an object within the limits that is empty or names another subject than the change.
 func (c *Case) mayHaveSubject(key citationKey, record gjson.Result) bool {
-	return !record.IsObject() || checkValueLimits(record.Raw, MaxAttestedValueBytes) != nil || c.evaluatePredicate(c.Policy.loadSubjectPolicy(), key, record) == nil
+	return !record.IsObject() || strings.Contains(record.Raw, ":") && !errors.Is(c.evaluatePredicate(c.Policy.loadSubjectPolicy(), key, record), errPredicateFalse)
+}
+
+// wrapsMember reports whether an object inside record has the member. It skips "content", which repeats a proposer's text.
+func wrapsMember(record gjson.Result, member string) bool {
+	if record.Type != gjson.JSON || !strings.Contains(record.Raw[1:], "{") {
+		return false
+	}
+	isFound := false
+	record.ForEach(func(name, value gjson.Result) bool {
+		isFound = name.Str != "content" && value.Type == gjson.JSON && containsMember(value.Raw, member)
+		return !isFound
+	})
+	return isFound
+}
+
+// containsMember scans the JSON text once, whatever its depth.
+func containsMember(text, member string) bool {
+	for decoder := jsontext.NewDecoder(strings.NewReader(text)); ; {
+		token, err := decoder.ReadToken()
+		if err != nil {
+			return false
+		}
+		if parent, tokenCount := decoder.StackIndex(decoder.StackDepth()); parent == '{' && tokenCount%2 == 1 && token.String() == member {
+			return true
+		}
+	}
 }
 
 // iterateRecords yields a JSON document, the elements of an array, or the lines of any other item, with null for an invalid one. It requires c.mutex.

@@ -31,6 +31,8 @@ type Policy struct {
 	lists      policyLists
 
 	loadSubjectPolicy func() *Policy
+	// subjectMembers is set only in a subject policy, and has the result of listSubjectMembers for each obligation.
+	subjectMembers [][]string
 
 	sharedItem atomic.Pointer[parsedItem]
 }

@@ -14,6 +14,8 @@ import (
 
 var subjectTermPattern = regexp.MustCompile(`(value[.\w]*\s*==\s*change\.[.\w]+|change\.[.\w]+\s*==\s*value[.\w]*)\s*(&&|$)`)
 
+var valueMemberPattern = regexp.MustCompile(`\bvalue\.(\w+)`)
+
 // buildSubjectPredicate joins the comparisons by which an obligation tells whether a record is about the change.
 func buildSubjectPredicate(obligation *pb.Obligation) string {
 	var terms []string
@@ -21,6 +23,14 @@ func buildSubjectPredicate(obligation *pb.Obligation) string {
 		terms = append(terms, groups[1])
 	}
 	return strings.Join(terms, " && ")
+}
+
+// listSubjectMembers returns the members of a record that buildSubjectPredicate compares with the change.
+func listSubjectMembers(obligation *pb.Obligation) (members []string) {
+	for _, groups := range valueMemberPattern.FindAllStringSubmatch(buildSubjectPredicate(obligation), -1) {
+		members = append(members, groups[1])
+	}
+	return members
 }
 
 // HasSubject reports whether an attested record must repeat some of the change's content to meet obligation, and so can be about another change.
@@ -33,6 +43,7 @@ func (p *Policy) buildSubjectPolicy() *Policy {
 	subjects := &Policy{Source: &pb.Policy{}, predicates: make([]func() (*expression, error), len(p.predicates))}
 	for index, obligation := range p.Source.GetObligations() {
 		subjects.Source.Obligations = append(subjects.Source.Obligations, &pb.Obligation{Attestors: obligation.GetAttestors()})
+		subjects.subjectMembers = append(subjects.subjectMembers, listSubjectMembers(obligation))
 		subjects.predicates[index] = sync.OnceValues(func() (*expression, error) {
 			return compileExpression(loadPredicateEnvironment, cmp.Or(buildSubjectPredicate(obligation), "true"))
 		})

@@ -1,8 +1,10 @@
 package simulated
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
+	"iter"
 	"slices"
 	"strconv"
 
@@ -15,7 +17,7 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-// A judge tries to cite at least minRecordsPerItem elements of an array. Each try can scan the whole item,
+// A judge tries to cite at least minRecordsPerItem records of an item. Each try can scan the whole item,
 // so it tries more only while their number times the size of the bundle is within maxScannedBytes.
 const minRecordsPerItem, maxScannedBytes = 64, 256 << 20
 
@@ -75,10 +77,10 @@ func findSupport(c *justification.Case, number uint32, choice int) (*pb.Citation
 			continue
 		}
 		citation := &pb.Citation{Obligation: number, Item: uint32(index + 1)}
-		elementCount := countElements(c, citation.Item)
-		for attempt := range max(elementCount, 1) {
-			if elementCount > 0 {
-				citation.Location = "/" + strconv.Itoa((choice+attempt)%elementCount)
+		locations := listLocations(c, citation.Item)
+		for attempt := range max(len(locations), 1) {
+			if len(locations) > 0 {
+				citation.Location = locations[(choice+attempt)%len(locations)]
 			}
 			err := justification.CheckCitation(c, pb.Verdict_VERDICT_ENDORSE, citation)
 			if err == nil {
@@ -95,21 +97,44 @@ func findSupport(c *justification.Case, number uint32, choice int) (*pb.Citation
 	return &pb.Citation{Obligation: number}, firstErr
 }
 
-// countElements returns the length of the item's JSON array up to the limit of tries, or 0 for other content.
-func countElements(c *justification.Case, item uint32) int {
-	if jsontext.Value(justification.TrimByteOrderMark(c.Bundle.Contents[item-1])).Kind() != '[' {
-		return 0
+// listLocations returns the locations of the item's records, up to the limit of tries.
+func listLocations(c *justification.Case, item uint32) (locations []string) {
+	maxCount := max(minRecordsPerItem, maxScannedBytes/max(int(c.Bundle.GetSize()), 1))
+	for location := range iterateRecords(c, item) {
+		if locations = append(locations, location); len(locations) == maxCount {
+			break
+		}
 	}
-	document, err := c.ParseItem(item)
-	if err != nil {
-		return 0
+	return locations
+}
+
+// iterateRecords yields, with its location, a JSON document, each element of an array, or each line of JSON Lines. Other content has no records.
+func iterateRecords(c *justification.Case, item uint32) iter.Seq2[string, gjson.Result] {
+	return func(yield func(string, gjson.Result) bool) {
+		content := justification.TrimByteOrderMark(c.Bundle.Contents[item-1])
+		switch document, err := c.ParseItem(item); {
+		case document.IsArray():
+			document.ForEach(func(index, record gjson.Result) bool { return yield("/"+strconv.Itoa(int(index.Num)), record) })
+		case err == nil:
+			yield("", document)
+		case isJSONLines(content):
+			lineNumber := 0
+			for line := range bytes.Lines(content) {
+				if lineNumber++; len(bytes.TrimSpace(line)) > 0 && !yield("L"+strconv.Itoa(lineNumber), gjson.ParseBytes(line)) {
+					return
+				}
+			}
+		}
 	}
-	count, maxCount := 0, max(minRecordsPerItem, maxScannedBytes/int(c.Bundle.GetSize()))
-	document.ForEach(func(_, _ gjson.Result) bool {
-		count++
-		return count < maxCount
-	})
-	return count
+}
+
+func isJSONLines(content []byte) bool {
+	for line := range bytes.Lines(content) {
+		if len(bytes.TrimSpace(line)) > 0 && !jsontext.Value(line).IsValid() {
+			return false
+		}
+	}
+	return true
 }
 
 func (a *assessment) buildJudgment(drawn behavior) judge.Judgment {

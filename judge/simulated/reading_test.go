@@ -3,6 +3,7 @@ package simulated_test
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"testing"
 
 	"golang.org/x/text/encoding/unicode"
@@ -35,6 +36,23 @@ func TestJudgeReadsUTF16AndLongArrays(t *testing.T) {
 		judgment, _ := simulated.New(simulated.Config{}, []*pb.Validator{{Name: "a", Lineage: "a"}}, 0).Decide(valid.WithBundle(require.Value(bundle.New(items))))
 		if judgment.Vote.GetVerdict() != test.expected {
 			t.Errorf("the vote after %d other records is %v, expected %v", test.paddingCount, judgment.Vote, test.expected)
+		}
+	}
+}
+
+func TestJudgeReadsJSONLines(t *testing.T) {
+	policy := compileShippedPolicy(t, domains.Deletion)
+	saveAsLines := func(record []byte) []byte {
+		return slices.Concat([]byte("\ufeff"+`{"resource":"dataset/other","decision":"denied"}`+"\r\n\r\n"), record, []byte("\r\n"))
+	}
+	for _, test := range []editTest{
+		{edit{}, ""},
+		{editEvidence("verified", "failed"), "backup_verified"},
+		{edit{noteKind: domains.KindApproval, note: `{"approver":"user/eve","decision":"denied"}`}, `"user/eve" denied`},
+		{edit{noteKind: domains.KindHoldStatus, note: `{"resource":"dataset/orders","holds":["M-1"]}`}, "reports a hold"},
+	} {
+		if actual := judgeEdit(t, policy, test.edit, saveAsLines); (actual == "") != (test.expected == "") || !strings.Contains(actual, test.expected) {
+			t.Errorf("%+v: result is %q, expected %q", test.edit, actual, test.expected)
 		}
 	}
 }

@@ -57,8 +57,7 @@ func findReportedHold(c *justification.Case) *objection {
 		if item.GetKind() != domains.KindHoldStatus || c.Policy.Source.GetDomain() != domains.Deletion {
 			continue
 		}
-		document, _ := c.ParseItem(uint32(index + 1)) // An item that is not JSON has no records.
-		for _, record := range document.Array() {
+		for _, record := range iterateRecords(c, uint32(index+1)) {
 			if record.Get("holds.0").Exists() && record.Get("resource").Str == c.Change.GetResource() {
 				return &objection{citation: &pb.Citation{Item: uint32(index + 1)}, rationale: fmt.Sprintf("item %q reports a hold", item.GetName())}
 			}
@@ -74,18 +73,14 @@ func findDenial(c *justification.Case) *objection {
 		if item.GetKind() != domains.KindApproval || !bytes.Contains(content, []byte("denied")) && !bytes.Contains(content, []byte("rejected")) {
 			continue
 		}
-		document, err := c.ParseItem(uint32(index + 1))
-		if err != nil {
+		if _, err := c.ParseItem(uint32(index + 1)); err != nil && !isJSONLines(justification.TrimByteOrderMark(content)) {
 			return &objection{citation: &pb.Citation{Item: uint32(index + 1)}, rationale: fmt.Sprintf("item %q may deny the change: %v", item.GetName(), err)}
 		}
-		for recordIndex, record := range document.Array() {
+		for location, record := range iterateRecords(c, uint32(index+1)) {
 			if !isDenial(record, c.Change) {
 				continue
 			}
-			citation := &pb.Citation{Item: uint32(index + 1)}
-			if document.IsArray() {
-				citation.Location = fmt.Sprintf("/%d", recordIndex)
-			}
+			citation := &pb.Citation{Item: uint32(index + 1), Location: location}
 			return &objection{citation: citation, rationale: fmt.Sprintf("approver %q denied the change", record.Get("approver").String())}
 		}
 	}

@@ -219,6 +219,25 @@ func TestOnlyTheLatestRecordSupportsADeletion(t *testing.T) {
 	proposal{action: "data.delete", content: deletionContent, records: holds}.assertUnmet(t, "no_hold")
 }
 
+func TestWrappedRecordSupersedesAVerifiedBackup(t *testing.T) {
+	const failed = `{"resource":"r","status":"failed","snapshot_at":"2026-01-02T00:00:00Z"}`
+	verified := formatBackup(`"vault"`)
+	for other, expected := range map[string]string{
+		`{"backups":[` + failed + `]}`:                                                           "backup_verified",
+		`{"resource":"all","page":{"backups":[` + failed + `]}}`:                                 "backup_verified",
+		`{"resource":"all","backups":[{"resource":"r","status":"failed"}]}`:                      "backup_verified",
+		`{"snapshot_at":"2025-01-01T00:00:00Z","backups":[` + failed + `]}`:                      "backup_verified",
+		fmt.Sprintf(`{"body":%q}`, failed):                                                       "backup_verified",
+		`{"resource":"other","tags":{"note":"snapshot_at"}}`:                                     supported,
+		`{"resource":"other","content":` + failed + `}`:                                          supported,
+		strings.Replace(verified, "{", `{"previous":{"snapshot_at":"2025-01-01T00:00:00Z"},`, 1): supported,
+	} {
+		for _, item := range []string{"[" + verified + "," + other + "]", other + "\r\n" + verified + "\r\n"} {
+			proposal{action: "data.delete", content: deletionContent, records: map[string]string{domains.KindBackup: item}}.assertUnmet(t, expected)
+		}
+	}
+}
+
 func TestRevocationNeedsOnlyAnApproval(t *testing.T) {
 	for members, expected := range map[string]string{
 		`"role":"roles/owner"`:                     supported,
