@@ -28,6 +28,9 @@ import (
 // connectionTimeout applies to dialing, to the handshake, and to the ping of a silent connection.
 const connectionTimeout = 10 * time.Second
 
+// maxConnections keeps a burst of first calls from making one handshake each. A connection carries 250 calls at a time.
+const maxConnections = 8
+
 // ErrNoAddress means that an obligation needs an attestor whose address is not configured.
 var ErrNoAddress = errors.New("attestor has no address")
 
@@ -158,7 +161,7 @@ func (c *Collector) openService(name string, key *signing.PublicKey) (declogv1co
 	config.ServerName = GetServerName(name)
 	transport := &http.Transport{
 		TLSClientConfig: config, DialContext: (&net.Dialer{Timeout: connectionTimeout}).DialContext, TLSHandshakeTimeout: connectionTimeout,
-		ForceAttemptHTTP2: true, HTTP2: &http.HTTP2Config{SendPingTimeout: connectionTimeout, PingTimeout: connectionTimeout},
+		MaxConnsPerHost: maxConnections, ForceAttemptHTTP2: true, HTTP2: &http.HTTP2Config{SendPingTimeout: connectionTimeout, PingTimeout: connectionTimeout},
 	}
 	service := declogv1connect.NewAttestorServiceClient(
 		&http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}, "https://"+c.addresses[name],

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -290,6 +291,34 @@ func TestChangeSelectsNoOtherURL(t *testing.T) {
 	upstream.Close()
 	if err := s.requireError(grant, "source [[http]] number 1"); strings.Contains(err.Error(), "private") {
 		t.Errorf("the error %q has the URL's query", err)
+	}
+}
+
+func TestSlowQueriesOfOneCallerDelayNoOther(t *testing.T) {
+	const queryCount, slotsPerCaller = 64, 16
+	var slowCount atomic.Int64
+	arrived, released := make(chan struct{}, queryCount), make(chan struct{})
+	upstream := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if gjson.GetBytes(require.Value(io.ReadAll(request.Body)), "caller").Str == "looping" {
+			slowCount.Add(1)
+			arrived <- struct{}{}
+			<-released
+		}
+		fmt.Fprint(response, activeIdentity)
+	}))
+	defer upstream.Close()
+	s := startServer(t, standingApproval+"[[http]]\nkinds = ['identity']\nmethod = 'POST'\nurl = '"+upstream.URL+"'")
+	var queries sync.WaitGroup
+	defer queries.Wait()
+	defer close(released)
+	for range queryCount {
+		queries.Go(func() { require.Value(s.collectEvidence(grant, "looping")) })
+	}
+	for range slotsPerCaller {
+		<-arrived
+	}
+	if s.requireUnmet(grant, "other"); slowCount.Load() != slotsPerCaller {
+		t.Errorf("the source has %d queries of one caller, expected %d", slowCount.Load(), slotsPerCaller)
 	}
 }
 

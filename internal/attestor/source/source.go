@@ -14,14 +14,10 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/justification"
 )
-
-// maxConcurrentQueries limits the queries that one source answers at a time. Others wait.
-const maxConcurrentQueries = 32
 
 // Query asks for the records of one kind about a change.
 type Query struct {
@@ -74,7 +70,7 @@ type Set struct {
 type namedSource struct {
 	source
 	name  string
-	slots *semaphore.Weighted
+	slots *querySlots
 }
 
 // Open validates config. It sends no request.
@@ -101,7 +97,7 @@ func appendSources[T any](sources *[]namedSource, tableName string, parent Confi
 		if err != nil {
 			return fmt.Errorf("%s: %w", name, err)
 		}
-		*sources = append(*sources, namedSource{source: opened, name: name, slots: semaphore.NewWeighted(maxConcurrentQueries)})
+		*sources = append(*sources, namedSource{source: opened, name: name, slots: newQuerySlots()})
 	}
 	return nil
 }
@@ -115,9 +111,10 @@ func (s *Set) AnswerQuery(ctx context.Context, query Query) (joined Answer, err 
 		if !system.coversQuery(query) {
 			continue
 		}
-		group.Go(func() (err error) {
-			if err = system.slots.Acquire(groupContext, 1); err == nil {
-				defer system.slots.Release(1)
+		group.Go(func() error {
+			release, err := system.slots.acquireSlot(groupContext, query)
+			if err == nil {
+				defer release()
 				answers[index], err = system.answerQuery(groupContext, query)
 			}
 			if err != nil {
