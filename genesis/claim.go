@@ -18,7 +18,7 @@ const (
 // ValidateClaim checks everything about a claim that depends on no log.
 func ValidateClaim(claim *pb.Claim) error {
 	if kind := claim.GetKind(); kind == pb.ClaimKind_CLAIM_KIND_UNSPECIFIED || pb.ClaimKind_name[int32(kind)] == "" {
-		return fmt.Errorf("claim has kind %v, expected CLAIM_KIND_ACQUIRE, CLAIM_KIND_APPLIED, CLAIM_KIND_FAILED or CLAIM_KIND_EXEMPT", kind)
+		return fmt.Errorf("claim has kind %v, expected CLAIM_KIND_ACQUIRE, CLAIM_KIND_APPLIED, CLAIM_KIND_FAILED, CLAIM_KIND_ABORTED or CLAIM_KIND_EXEMPT", kind)
 	}
 	if err := cmp.Or(validateName("client", claim.GetClient()), validateText("claim ID", claim.GetClaimId(), MaxClaimIDLength)); err != nil {
 		return err
@@ -39,6 +39,11 @@ func ValidateClaim(claim *pb.Claim) error {
 		return nil
 	}
 	return validateText("note", claim.GetNote(), MaxClaimNoteLength)
+}
+
+// IsFinalResult reports whether result closes its claim, so that nobody passes the gate with it again.
+func IsFinalResult(result *pb.Claim) bool {
+	return result.GetKind() == pb.ClaimKind_CLAIM_KIND_APPLIED || result.GetKind() == pb.ClaimKind_CLAIM_KIND_ABORTED
 }
 
 // FindClaimant returns the claim's client, or an error if that client can claim nothing.

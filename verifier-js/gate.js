@@ -8,7 +8,7 @@ import {buildSignedMessage, hashMessage, requireCondition} from './primitives.js
 /** @type {Record<string, string>} */
 const actionOutcomes = {restriction: 'restricted', restriction_release: 'restriction_released', withdrawal: 'withdrawn'};
 /** @type {Record<string, string>} */
-const acceptedOutcomes = {CLAIM_KIND_ACQUIRE: 'claimed', CLAIM_KIND_EXEMPT: 'claimed', CLAIM_KIND_APPLIED: 'applied', CLAIM_KIND_FAILED: 'failed'};
+const acceptedOutcomes = {CLAIM_KIND_ACQUIRE: 'claimed', CLAIM_KIND_EXEMPT: 'claimed', CLAIM_KIND_APPLIED: 'applied', CLAIM_KIND_FAILED: 'failed', CLAIM_KIND_ABORTED: 'failed'};
 
 /**
  * @param {string} pattern a name, or a prefix followed by "*"

@@ -89,7 +89,7 @@ func getClaimOutcome(record *pb.ClaimRecord) pb.Outcome {
 		return pb.Outcome_OUTCOME_CLAIM_DENIED
 	case kind == pb.ClaimKind_CLAIM_KIND_APPLIED:
 		return pb.Outcome_OUTCOME_APPLIED
-	case kind == pb.ClaimKind_CLAIM_KIND_FAILED:
+	case kind == pb.ClaimKind_CLAIM_KIND_FAILED || kind == pb.ClaimKind_CLAIM_KIND_ABORTED:
 		return pb.Outcome_OUTCOME_FAILED
 	default:
 		return pb.Outcome_OUTCOME_CLAIMED

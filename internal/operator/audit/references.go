@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -226,9 +227,9 @@ func fetchDenials(ctx context.Context, cluster *client.Client, authorization *ve
 
 // isRetryOfHolder reports whether denial repeats the granted claim before that was applied, so that its gate passed.
 func isRetryOfHolder(denial *verify.Decision, execution []*verify.Decision) bool {
-	isEarlierSuccess := func(result *verify.Decision) bool {
-		return result.Outcome == pb.Outcome_OUTCOME_APPLIED && result.Index < denial.Index
+	isEarlierFinalResult := func(result *verify.Decision) bool {
+		return genesis.IsFinalResult(result.GetClaim()) && result.Index < denial.Index
 	}
 	return denial.Outcome == pb.Outcome_OUTCOME_ALREADY_CLAIMED && len(execution) > 0 &&
-		signing.HashAcceptedClaim(denial.GetClaim()) == execution[0].ProposalID && !slices.ContainsFunc(execution, isEarlierSuccess)
+		signing.HashAcceptedClaim(denial.GetClaim()) == execution[0].ProposalID && !slices.ContainsFunc(execution, isEarlierFinalResult)
 }

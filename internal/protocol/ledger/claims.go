@@ -116,6 +116,9 @@ func (l *Ledger) CheckClaim(requestID signing.Digest, expiresAtMs int64) error {
 }
 
 func (l *Ledger) applyClaim(signed *pb.SignedClaim, requestID signing.Digest) error {
+	if signed.GetClaim().GetKind() == pb.ClaimKind_CLAIM_KIND_ABORTED && !l.getRules().HasAbortedClaims {
+		return fmt.Errorf("%w: CLAIM_KIND_ABORTED needs protocol version 4", ErrInvalidClaim)
+	}
 	if err := l.CheckClaim(requestID, signed.GetExpiresAtMs()); err != nil {
 		return err
 	}

@@ -229,7 +229,7 @@ func (l *Ledger) trackResult(signed *pb.SignedClaim) {
 	footprints := l.conflicts.footprints.listFootprints(signed.GetClaim().GetEntryIndexes()...)
 	for offset := range footprints {
 		f := &footprints[offset].footprint
-		if signed.GetClaim().GetKind() == pb.ClaimKind_CLAIM_KIND_APPLIED || l.authorizations.isEntryWithdrawn(f.entryIndex) {
+		if genesis.IsFinalResult(signed.GetClaim()) || l.authorizations.isEntryWithdrawn(f.entryIndex) {
 			l.closeFootprint(f, resultTimeMs)
 		} else {
 			l.conflicts.footprints.setState(f.entryIndex, stateFailed, 0)

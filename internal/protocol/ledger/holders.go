@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/pilgrim-cloud/declog/genesis"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -58,7 +59,7 @@ func (a *authorizations) recordResult(result *pb.Claim) (isHeld bool) {
 		holders, start = &page.claimed.data, pageBitmapBytes
 	}
 	offset := findFingerprint((*holders)[start:], computeFingerprint(result))
-	if offset >= 0 && result.GetKind() == pb.ClaimKind_CLAIM_KIND_APPLIED {
+	if offset >= 0 && genesis.IsFinalResult(result) {
 		if page != nil {
 			prepareOverwrite(&page.claimed)
 		}

@@ -1,6 +1,9 @@
 package ledger
 
-import pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+import (
+	"github.com/pilgrim-cloud/declog/genesis"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
 
 // An inherited authorization precedes version 4, and so has no footprint. The ledger assumes that it reads and writes everything:
 //
@@ -33,14 +36,14 @@ func (a *authorizations) outdateInherited() {
 	}
 }
 
-// trackInheritedClaim follows a first grant, or a result of kind CLAIM_KIND_APPLIED.
+// trackInheritedClaim follows a first grant, or a final result.
 func (l *Ledger) trackInheritedClaim(claim *pb.Claim, timeMs int64) {
 	switch inherited := l.authorizations.Inherited; {
 	case !l.authorizations.isInherited(claim):
 	case claim.GetKind() == pb.ClaimKind_CLAIM_KIND_ACQUIRE:
 		inherited.UnappliedCount++
 		inherited.OpenUntilMs = l.getMonotonicTimeMs() + l.log.Parameters.GetExecutionWindowMs()
-	case claim.GetKind() == pb.ClaimKind_CLAIM_KIND_APPLIED && inherited.UnappliedCount > 0:
+	case genesis.IsFinalResult(claim) && inherited.UnappliedCount > 0:
 		inherited.UnappliedCount--
 		inherited.AppliedAtMs = max(inherited.AppliedAtMs, timeMs)
 	}

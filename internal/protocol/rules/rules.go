@@ -67,6 +67,8 @@ type Rules struct {
 
 	// ValidatesClaims denies a claim whose evidence a conflicting change has outdated, and enables restrictions and single withdrawals.
 	ValidatesClaims bool
+	// HasAbortedClaims accepts the result CLAIM_KIND_ABORTED.
+	HasAbortedClaims bool
 	// HasFurtherObjections counts a rejection that has several citations.
 	HasFurtherObjections bool
 
@@ -113,6 +115,7 @@ func buildRules(version int) Rules {
 		BindsActionsToEntries: version >= 4,
 
 		ValidatesClaims:      version >= 4,
+		HasAbortedClaims:     version >= 4,
 		HasFurtherObjections: version >= 4,
 
 		DetectsOmissions:  version >= 4,

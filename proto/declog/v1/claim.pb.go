@@ -32,6 +32,8 @@ const (
 	ClaimKind_CLAIM_KIND_FAILED  ClaimKind = 3
 	// Relies on exemptions, and names no authorization. The answer's receipt proves which exemptions are in force.
 	ClaimKind_CLAIM_KIND_EXEMPT ClaimKind = 4
+	// Since version 4: a failure that the holder will not retry. It has OUTCOME_FAILED, and closes the claim as CLAIM_KIND_APPLIED does.
+	ClaimKind_CLAIM_KIND_ABORTED ClaimKind = 5
 )
 
 // Enum value maps for ClaimKind.
@@ -42,6 +44,7 @@ var (
 		2: "CLAIM_KIND_APPLIED",
 		3: "CLAIM_KIND_FAILED",
 		4: "CLAIM_KIND_EXEMPT",
+		5: "CLAIM_KIND_ABORTED",
 	}
 	ClaimKind_value = map[string]int32{
 		"CLAIM_KIND_UNSPECIFIED": 0,
@@ -49,6 +52,7 @@ var (
 		"CLAIM_KIND_APPLIED":     2,
 		"CLAIM_KIND_FAILED":      3,
 		"CLAIM_KIND_EXEMPT":      4,
+		"CLAIM_KIND_ABORTED":     5,
 	}
 )
 
@@ -850,13 +854,14 @@ const file_declog_v1_claim_proto_rawDesc = "" +
 	"\x10withdrawal_index\x18\b \x01(\x04H\x01R\x0fwithdrawalIndex\x88\x01\x01\x12+\n" +
 	"\x11candidate_domains\x18\t \x03(\tR\x10candidateDomainsB\x13\n" +
 	"\x11_escalation_indexB\x13\n" +
-	"\x11_withdrawal_index*\x85\x01\n" +
+	"\x11_withdrawal_index*\x9d\x01\n" +
 	"\tClaimKind\x12\x1a\n" +
 	"\x16CLAIM_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12CLAIM_KIND_ACQUIRE\x10\x01\x12\x16\n" +
 	"\x12CLAIM_KIND_APPLIED\x10\x02\x12\x15\n" +
 	"\x11CLAIM_KIND_FAILED\x10\x03\x12\x15\n" +
-	"\x11CLAIM_KIND_EXEMPT\x10\x04*\x8a\x05\n" +
+	"\x11CLAIM_KIND_EXEMPT\x10\x04\x12\x16\n" +
+	"\x12CLAIM_KIND_ABORTED\x10\x05*\x8a\x05\n" +
 	"\vClaimDenial\x12\x1c\n" +
 	"\x18CLAIM_DENIAL_UNSPECIFIED\x10\x00\x12 \n" +
 	"\x1cCLAIM_DENIAL_ALREADY_CLAIMED\x10\x01\x12\x1f\n" +
