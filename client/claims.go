@@ -29,34 +29,42 @@ const (
 // Apply their changes only if the error is nil. A call with the same options.ClaimID and decisions passes again,
 // until one of them is withdrawn or expires, or the claim is recorded as applied. The decisions on a Terraform plan need options.PlanChanges.
 func (c *Client) ClaimChanges(ctx context.Context, options verify.GateOptions, decisions ...*verify.Decision) (*verify.Decision, error) {
+	claim, answer, err := c.requestClaim(ctx, options, decisions)
+	if err != nil {
+		return nil, err
+	}
+	granted := answer
+	if err = answer.CheckAccepted(); errors.Is(err, verify.ErrClaimed) {
+		granted, err = c.findUnappliedClaim(ctx, claim, err)
+	}
+	if err == nil {
+		err = c.checkAfterClaim(ctx, options, decisions, answer)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return granted, nil
+}
+
+// requestClaim checks the decisions, and returns a claim on them with the log's answer, which may be a denial.
+func (c *Client) requestClaim(ctx context.Context, options verify.GateOptions, decisions []*verify.Decision) (*pb.Claim, *verify.Decision, error) {
 	var indexes []uint64
 	for _, decision := range decisions {
 		indexes = append(indexes, decision.Index)
 	}
 	claim, err := c.buildClaim(pb.ClaimKind_CLAIM_KIND_ACQUIRE, cmp.Or(options.ClaimID, rand.Text()), "", indexes)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	checkExecutable := func(decision *verify.Decision) error { return decision.CheckExecutable(options, time.Now()) }
 	if err := cmp.Or(c.checkDecisions(ctx, decisions, checkExecutable), verify.CheckWholePlan(options.PlanChanges, decisions...)); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	granted, err := c.submitClaim(ctx, claim)
+	answer, err := c.submitClaim(ctx, claim)
 	if err != nil {
-		return nil, fmt.Errorf("claim with ID %q: %w", claim.GetClaimId(), err)
+		return nil, nil, fmt.Errorf("claim with ID %q: %w", claim.GetClaimId(), err)
 	}
-	// The answer can reveal a later epoch, or a local clock that is behind.
-	now := time.UnixMilli(max(time.Now().UnixMilli(), granted.Entry.GetLedgerTimeMs()))
-	if err = granted.CheckAccepted(); errors.Is(err, verify.ErrClaimed) {
-		granted, err = c.findUnappliedClaim(ctx, claim, err)
-	}
-	if err == nil {
-		err = c.checkDecisions(ctx, decisions, func(decision *verify.Decision) error { return decision.CheckValidity(options, now) })
-	}
-	if err != nil {
-		return nil, err
-	}
-	return granted, nil
+	return claim, answer, nil
 }
 
 // RecordResult logs whether the client applied the changes that it claimed with claimID, and returns that entry.
@@ -102,8 +110,8 @@ func (c *Client) findResult(ctx context.Context, result *pb.Claim, granted *veri
 		return nil, err
 	}
 	for _, entry := range slices.Backward(entries[1:]) {
-		if entry.Outcome == pb.Outcome_OUTCOME_APPLIED {
-			return nil, fmt.Errorf("%w: entry %d records the claim as applied", verify.ErrNotClaimed, entry.Index)
+		if genesis.IsFinalResult(entry.GetClaim()) {
+			return nil, fmt.Errorf("%w: %s", verify.ErrNotClaimed, describeFinalResult(entry))
 		}
 		if entry.GetClaim().GetNote() == result.GetNote() {
 			return entry, nil
@@ -135,7 +143,7 @@ func (c *Client) listResults(ctx context.Context, claimedIndex uint64, granted *
 		if identifyAccepted(found.GetClaim(), pb.ClaimKind_CLAIM_KIND_ACQUIRE) != granted.ProposalID {
 			continue
 		}
-		if entries = append(entries, found); found.Outcome == pb.Outcome_OUTCOME_APPLIED {
+		if entries = append(entries, found); genesis.IsFinalResult(found.GetClaim()) {
 			break
 		}
 	}
@@ -222,9 +230,9 @@ func (c *Client) findUnappliedClaim(ctx context.Context, claim *pb.Claim, denial
 	} else if err != nil {
 		return nil, err
 	}
-	switch applied, err := c.findAccepted(ctx, claim, pb.ClaimKind_CLAIM_KIND_APPLIED); {
+	switch result, err := c.findFinalResult(ctx, claim); {
 	case err == nil:
-		return nil, fmt.Errorf("%w: entry %d records the claim as applied", verify.ErrClaimed, applied.Index)
+		return nil, fmt.Errorf("%w: %s", verify.ErrClaimed, describeFinalResult(result))
 	case errors.Is(err, ErrNotFound):
 		return c.renewCertificate(ctx, granted)
 	default:

@@ -148,6 +148,9 @@ func (c *Client) requestDecision(ctx context.Context, target *endpoint, request 
 		return nil, newVerificationError("received a receipt instead of a full certificate")
 	}
 	decision, err := c.verifyCertificate(certificate)
+	if key := request.GetIdempotencyKey(); err == nil && key != "" {
+		return decision, c.checkIdempotencyKey(decision, key)
+	}
 	if err == nil && decision.Index != request.GetIndex() {
 		return nil, newVerificationError("certificate is for index %d, expected %d", decision.Index, request.GetIndex())
 	}

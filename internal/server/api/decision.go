@@ -91,10 +91,15 @@ func (s *service) findDecision(ctx context.Context, request *pb.GetDecisionReque
 	index := request.GetIndex()
 	switch selector := request.GetSelector().(type) {
 	case nil:
-		return nil, newError(connect.CodeInvalidArgument, "request has no index, proposal_id or resolution_of")
+		return nil, newError(connect.CodeInvalidArgument, "request has no index, proposal_id, idempotency_key or resolution_of")
 	case *pb.GetDecisionRequest_ResolutionOf:
 		var err error
 		if index, err = s.waitForResolution(ctx, selector.ResolutionOf, waitMs); err != nil {
+			return nil, err
+		}
+	case *pb.GetDecisionRequest_IdempotencyKey:
+		var err error
+		if index, err = s.waitForKey(ctx, client.Name, selector.IdempotencyKey, waitMs); err != nil {
 			return nil, err
 		}
 	case *pb.GetDecisionRequest_ProposalId:

@@ -498,6 +498,7 @@ type GetDecisionRequest struct {
 	//	*GetDecisionRequest_Index
 	//	*GetDecisionRequest_ProposalId
 	//	*GetDecisionRequest_ResolutionOf
+	//	*GetDecisionRequest_IdempotencyKey
 	Selector isGetDecisionRequest_Selector `protobuf_oneof:"selector"`
 	// Add the signed ballots and the evidence to the receipt.
 	Full bool `protobuf:"varint,3,opt,name=full,proto3" json:"full,omitempty"`
@@ -581,6 +582,15 @@ func (x *GetDecisionRequest) GetResolutionOf() uint64 {
 	return 0
 }
 
+func (x *GetDecisionRequest) GetIdempotencyKey() string {
+	if x != nil {
+		if x, ok := x.Selector.(*GetDecisionRequest_IdempotencyKey); ok {
+			return x.IdempotencyKey
+		}
+	}
+	return ""
+}
+
 func (x *GetDecisionRequest) GetFull() bool {
 	if x != nil {
 		return x.Full
@@ -641,11 +651,18 @@ type GetDecisionRequest_ResolutionOf struct {
 	ResolutionOf uint64 `protobuf:"varint,5,opt,name=resolution_of,json=resolutionOf,proto3,oneof"`
 }
 
+type GetDecisionRequest_IdempotencyKey struct {
+	// An idempotency key of the calling client. It selects the decision for which Submit would refuse another proposal with that key.
+	IdempotencyKey string `protobuf:"bytes,30,opt,name=idempotency_key,json=idempotencyKey,proto3,oneof"`
+}
+
 func (*GetDecisionRequest_Index) isGetDecisionRequest_Selector() {}
 
 func (*GetDecisionRequest_ProposalId) isGetDecisionRequest_Selector() {}
 
 func (*GetDecisionRequest_ResolutionOf) isGetDecisionRequest_Selector() {}
+
+func (*GetDecisionRequest_IdempotencyKey) isGetDecisionRequest_Selector() {}
 
 type GetDecisionResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2349,12 +2366,13 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\v2\x1f.declog.v1.ConfigurationVersionR\aversion\x12=\n" +
 	"\vsuspensions\x18\x02 \x03(\v2\x1b.declog.v1.SuspensionRecordR\vsuspensions\x12@\n" +
 	"\frestrictions\x18\n" +
-	" \x03(\v2\x1c.declog.v1.RestrictionRecordR\frestrictions\"\xcc\x02\n" +
+	" \x03(\v2\x1c.declog.v1.RestrictionRecordR\frestrictions\"\xf7\x02\n" +
 	"\x12GetDecisionRequest\x12\x16\n" +
 	"\x05index\x18\x01 \x01(\x04H\x00R\x05index\x12!\n" +
 	"\vproposal_id\x18\x02 \x01(\fH\x00R\n" +
 	"proposalId\x12%\n" +
-	"\rresolution_of\x18\x05 \x01(\x04H\x00R\fresolutionOf\x12\x12\n" +
+	"\rresolution_of\x18\x05 \x01(\x04H\x00R\fresolutionOf\x12)\n" +
+	"\x0fidempotency_key\x18\x1e \x01(\tH\x00R\x0eidempotencyKey\x12\x12\n" +
 	"\x04full\x18\x03 \x01(\bR\x04full\x12\x17\n" +
 	"\await_ms\x18\x04 \x01(\rR\x06waitMs\x12$\n" +
 	"\x0eknown_log_size\x18\x06 \x01(\x04R\fknownLogSize\x12\x1f\n" +
@@ -2713,6 +2731,7 @@ func file_declog_v1_api_proto_init() {
 		(*GetDecisionRequest_Index)(nil),
 		(*GetDecisionRequest_ProposalId)(nil),
 		(*GetDecisionRequest_ResolutionOf)(nil),
+		(*GetDecisionRequest_IdempotencyKey)(nil),
 	}
 	file_declog_v1_api_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
