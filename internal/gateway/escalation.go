@@ -1,0 +1,99 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/justification"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+const (
+	// retryWindow is the age up to which an entry answers a retry of its call.
+	retryWindow           = 7 * 24 * time.Hour
+	cachedEscalationCount = 1 << 20
+	maxIndexInterval      = time.Minute
+)
+
+// answerEscalation handles an escalation that operators have not resolved.
+func (e *exchange) answerEscalation(ctx context.Context, escalation *verify.Decision) error {
+	if hasEnded, err := e.hasCauseEnded(ctx, escalation); err != nil {
+		return fmt.Errorf("check the cause of escalation %d: %w", escalation.Index, err)
+	} else if hasEnded {
+		return errEnded
+	}
+	e.indexEscalation(escalation)
+	return newEntryAnswer(statusPending, escalation,
+		"the call is escalated to operators, and nothing was executed; repeat the same call after they have approved it (%s)", escalation.Describe())
+}
+
+// hasCauseEnded reports whether the validators could now decide the change. An escalation that follows from their votes waits for operators.
+func (e *exchange) hasCauseEnded(ctx context.Context, escalation *verify.Decision) (bool, error) {
+	record := escalation.Entry.GetDecision()
+	switch record.GetEscalationReason() {
+	case pb.EscalationReason_ESCALATION_REASON_EPOCH_ENDED, pb.EscalationReason_ESCALATION_REASON_REVOKED:
+		return true, nil
+	case pb.EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT:
+		return !isInCooldown(escalation), nil
+	case pb.EscalationReason_ESCALATION_REASON_RESTRICTED:
+		state, err := e.cluster.GetGovernance(ctx)
+		return err == nil && state.FindRestriction(e.call.change) == nil, err
+	case pb.EscalationReason_ESCALATION_REASON_SUSPENDED:
+		state, err := e.cluster.GetGovernance(ctx)
+		return err == nil && state.FindSuspension(record.GetDomain()) == nil, err
+	case pb.EscalationReason_ESCALATION_REASON_UNCALIBRATED:
+		state, err := e.cluster.GetGovernance(ctx)
+		return err == nil && state.Log.Sequence > escalation.Configuration.Sequence && isCalibrated(state.Log, e.call.change), err
+	}
+	return false, nil
+}
+
+func isCalibrated(log *genesis.Log, change *pb.Change) bool {
+	parsed, err := justification.ParseChange(change)
+	if err != nil {
+		return false
+	}
+	domain := log.MatchDomain(parsed)
+	return domain != nil && domain.Rule != nil
+}
+
+func (p *pipeline) indexEscalation(escalation *verify.Decision) {
+	if g, isOwn := parseGeneration(escalation); isOwn {
+		if index, isIndexed := p.escalations.Peek(g.callID); !isIndexed || index < escalation.Index {
+			p.escalations.Add(g.callID, escalation.Index)
+		}
+	}
+}
+
+// followEscalations indexes the escalations of all instances before validators evict their keys, because operators may need days.
+// It closes loaded after its first search.
+func (p *pipeline) followEscalations(clientName string, loaded chan<- struct{}) {
+	interval := min(time.Duration(p.cluster.GetLog().GetIdempotencyWindowMs())*time.Millisecond/4, maxIndexInterval)
+	nextIndex := p.searchEscalations(clientName, 0)
+	close(loaded)
+	for waitForDelay(p.lifetime, interval) {
+		nextIndex = p.searchEscalations(clientName, nextIndex)
+	}
+}
+
+// searchEscalations returns the index at which the next search begins.
+func (p *pipeline) searchEscalations(clientName string, nextIndex uint64) uint64 {
+	logSize, _ := p.cluster.GetLogSize(p.lifetime) // Without it, the next search repeats a part of this one.
+	query := &pb.SearchQuery{Client: clientName, Outcome: pb.Outcome_OUTCOME_ESCALATED, FirstTimeMs: time.Now().Add(-retryWindow).UnixMilli()}
+	for escalation, err := range p.cluster.Search(p.lifetime, query, nextIndex) {
+		if errors.Is(err, client.ErrIncompleteSearch) || p.lifetime.Err() != nil {
+			break
+		} else if err != nil {
+			p.logger.Warn("search for escalations failed, so a late retry may escalate again", "error", err)
+			return nextIndex
+		}
+		p.indexEscalation(escalation)
+		nextIndex = escalation.Index + 1
+	}
+	return max(nextIndex, logSize)
+}

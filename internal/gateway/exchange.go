@@ -1,0 +1,121 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+const maxResendDelay = 2 * time.Second
+
+// errNotSent marks the failure of a forwardFunc that the upstream server cannot have acted on.
+var errNotSent = errors.New("the call was not sent to the upstream server")
+
+// forwardFunc sends a call to the upstream server once. After any error but errNotSent, its effect is unknown.
+type forwardFunc func(ctx context.Context) (outcome, error)
+
+// outcome is the result of a forwarded call.
+type outcome struct {
+	isApplied bool
+	// note enters the log, so it quotes nothing that the upstream server has sent.
+	note string
+	// settleTime delays the record of a change that takes effect after the gateway's response.
+	settleTime time.Duration
+}
+
+// exchange is one request on its way through the pipeline. An adapter calls admitCaller, then executeCall, and always finishExchange.
+type exchange struct {
+	origin
+
+	release func()
+	tasks   sync.WaitGroup
+	times   stepTimes
+	call    *call
+	// evidence is the latest that this request has collected, or nil if that is outdated.
+	evidence *bundle.Bundle
+	// authorization is the commit or approval that this request has claimed.
+	authorization *verify.Decision
+}
+
+func (e *exchange) admitCaller() (err error) {
+	e.release, err = e.limiter.admitCall(e.caller.name)
+	return err
+}
+
+// executeCall forwards at most once, and only with a claim on the change of c. A nil c is a read, which needs no decision.
+func (e *exchange) executeCall(c *call, forward forwardFunc) (err error) {
+	waitCtx, cancel := e.startWait()
+	defer cancel()
+	if e.call = c; c == nil {
+		_, err := e.forwardCall(e.connection, waitCtx, forward)
+		return err
+	}
+	if e.authorization, err = e.authorizeCall(waitCtx); err != nil {
+		return err
+	}
+	result, err := e.forwardCall(context.WithoutCancel(e.connection), waitCtx, forward) // Canceling it would leave its effect unknown.
+	switch {
+	case errors.Is(err, errNotSent):
+		e.recordUnforwarded(e.authorization)
+		return newEntryAnswer(statusUnavailable, e.authorization, "%v", err)
+	case err != nil:
+		e.reportUnrecorded(e.authorization, err)
+		return newUnknownAnswer(e.authorization, "the upstream server gave no result: "+err.Error())
+	}
+	e.recordForwarded(e.authorization, result, e.connection.Err() == nil)
+	return nil
+}
+
+// forwardCall tries again while nothing was sent, so that a restart of the upstream server does not waste an approval.
+func (e *exchange) forwardCall(ctx, waitCtx context.Context, forward forwardFunc) (outcome, error) {
+	defer e.times.addTimeSince(stepUpstream, time.Now())
+	for delay := firstPollDelay; ; delay *= 2 {
+		if result, err := forward(ctx); !errors.Is(err, errNotSent) || delay > maxResendDelay || !waitForDelay(waitCtx, delay) {
+			return result, err
+		}
+	}
+}
+
+// finishExchange logs the request, and returns the answer for err, or nil if err is nil.
+func (e *exchange) finishExchange(err error) *answer {
+	if e.release != nil { // The caller's limit covers the work that its requests leave behind.
+		e.background.Go(func() {
+			e.tasks.Wait()
+			e.release()
+		})
+	}
+	a, status := convertError(err), statusForwarded
+	attributes := []slog.Attr{slog.String("server", e.server), slog.String("caller", e.caller.name), slog.Duration("duration", time.Since(e.arrivedAt))}
+	if e.call != nil {
+		attributes = append(attributes, slog.String("action", e.call.change.GetAction()))
+	}
+	if a != nil {
+		status, attributes = a.Status, append(attributes, slog.String("answer", a.Error()))
+	} else if e.authorization != nil {
+		attributes = append(attributes, slog.Uint64("entry", e.authorization.Index))
+	}
+	e.metrics.observeCall(e.server, status, &e.times)
+	e.logger.LogAttrs(context.Background(), slog.LevelInfo, string(status), attributes...)
+	return a
+}
+
+func convertError(err error) *answer {
+	switch a, isAnswer := errors.AsType[*answer](err); {
+	case isAnswer || err == nil:
+		return a
+	case errors.Is(err, client.ErrInvalid) || errors.Is(err, client.ErrSecret):
+		return newAnswer(statusInvalid, "%v", err)
+	case errors.Is(err, client.ErrThrottled):
+		return newAnswer(statusThrottled, "%v", err)
+	case errors.Is(err, client.ErrPermission):
+		return newAnswer(statusDenied, "%v", err)
+	default:
+		return newAnswer(statusUnavailable, "%v", err)
+	}
+}

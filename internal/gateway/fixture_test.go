@@ -1,0 +1,375 @@
+package gateway
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tidwall/gjson"
+
+	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/governance"
+	attestorserver "github.com/pilgrim-cloud/declog/internal/attestor/server"
+	"github.com/pilgrim-cloud/declog/internal/lab/devnet"
+	"github.com/pilgrim-cloud/declog/internal/lab/ports"
+	"github.com/pilgrim-cloud/declog/internal/lab/scenario"
+	"github.com/pilgrim-cloud/declog/internal/operator/domains"
+	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/tomlfile"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+var (
+	sharedDirectory string
+	sharedCluster   *devnet.Cluster
+
+	buildExecutable = sync.OnceValue(func() string {
+		path := filepath.Join(sharedDirectory, "declog")
+		if output, err := exec.Command("go", "build", "-o", path, "../../cmd/declog").CombinedOutput(); err != nil {
+			panic(fmt.Sprintf("go build: %v\n%s", err, output))
+		}
+		return path
+	})
+	getSharedDeployment = sync.OnceValue(func() (deployment *devnet.Deployment) {
+		deployment, sharedCluster = startCluster(filepath.Join(sharedDirectory, "cluster"), "../../cmd/declog/testdata/error-free-judges.toml")
+		return deployment
+	})
+)
+
+func TestMain(m *testing.M) {
+	sharedDirectory = require.Value(os.MkdirTemp("", "gateway"))
+	defer os.RemoveAll(sharedDirectory)
+	m.Run()
+	if sharedCluster != nil {
+		require.Value(0, sharedCluster.Stop())
+	}
+}
+
+func startCluster(directory, scenarioPath string) (*devnet.Deployment, *devnet.Cluster) {
+	options := devnet.Options{Directory: directory, ValidatorCount: 4, Scenario: require.Value(scenario.Load(scenarioPath)), ExtraDomains: []string{domains.ToolCall}}
+	deployment := require.Value(devnet.Create(context.Background(), options))
+	return deployment, require.Value(devnet.Start(context.Background(), deployment, buildExecutable()))
+}
+
+const annToken, bobToken = "token-of-caller-ann", "token-of-caller-bob"
+
+// In fixtureConfig, no policy covers the action of the tool "migrate", so it escalates.
+const fixtureConfig = `
+listen = "127.0.0.1:0"
+allow_simulation = true
+wait_seconds = 120
+limits.calls_per_second = 10000
+tokens.ann = {file = "ann.token", scope = ["*"]}
+tokens.bob = {file = "bob.token", scope = ["PREFIX/approved-bob*"]}
+
+[http.api]
+url = "UPSTREAM/base"
+headers = {X-Upstream-Key = "only-the-gateway-has-this"}
+read_only = ["read"]
+tools.read = {route = "GET /files/{name}", resource = '"PREFIX/" + arguments.path.name'}
+tools.write = {route = "PUT /files/{name...}", resource = '"PREFIX/" + arguments.path.name'}
+tools.migrate = {route = "POST /migrations/{name}", action = "schema.migrate", resource = '"PREFIX/" + arguments.path.name'}
+`
+
+// fixture has an attestor, an upstream HTTP server and a resource prefix of its own, in a cluster that tests share.
+type fixture struct {
+	t                 *testing.T
+	deployment        *devnet.Deployment
+	clientConfig      client.Config
+	admin             *client.Client
+	prefix, directory string
+	attestor          atomic.Pointer[http.Handler]
+	upstream          *httptest.Server
+	// onUpstreamRequest must be set before the first call.
+	onUpstreamRequest http.HandlerFunc
+
+	mutex     sync.Mutex
+	forwarded []string
+}
+
+func newFixture(t *testing.T) *fixture {
+	t.Parallel()
+	return newFixtureInCluster(t, getSharedDeployment())
+}
+
+func newFixtureInCluster(t *testing.T, deployment *devnet.Deployment) *fixture {
+	f := &fixture{t: t, deployment: deployment, prefix: "file/" + strings.ToLower(rand.Text()[:10]), directory: t.TempDir()}
+	writeTokenFiles(t, f.directory)
+	attestor := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		(*f.attestor.Load()).ServeHTTP(response, request)
+	}))
+	f.upstream = httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		f.addForwarded(fmt.Sprintf("%s %s %s", request.Method, request.RequestURI, require.Value(io.ReadAll(request.Body))))
+		if f.onUpstreamRequest != nil {
+			f.onUpstreamRequest(response, request)
+		}
+	}))
+	t.Cleanup(attestor.Close)
+	t.Cleanup(f.upstream.Close)
+	f.clientConfig = require.Value(client.ReadConfig(deployment.GetClientConfigPath()))
+	f.clientConfig.Attestors = map[string]string{"approval-service": attestor.URL}
+	f.admin = require.Value(client.Open(f.clientConfig))
+	t.Cleanup(f.admin.Close)
+	f.setStandingApproval("approved*")
+	return f
+}
+
+func writeTokenFiles(t *testing.T, directory string) {
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "ann.token"), []byte("\ufeff"+annToken+"\r\n"), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "bob.token"), []byte(bobToken), 0o600))
+}
+
+func (f *fixture) setStandingApproval(pattern string) {
+	approval := attestorserver.StandingApproval{
+		Approver: "user/owner", Actions: []string{defaultAction}, Resources: []string{f.prefix + "/" + pattern}, ApprovedAt: time.Now(), ExpiresAt: time.Now().Add(time.Hour),
+	}
+	config := attestorserver.Config{KeyDirectory: filepath.Join(f.deployment.ClientDirectory, "attestors"), StandingApprovals: []attestorserver.StandingApproval{approval}}
+	f.attestor.Store(new(http.Handler(require.Value(attestorserver.New(f.t.Context(), config, f.admin)))))
+}
+
+func (f *fixture) addForwarded(call string) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.forwarded = append(f.forwarded, call)
+}
+
+func (f *fixture) listForwarded() []string {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return slices.Clone(f.forwarded)
+}
+
+// requireCounts returns the decisions on the fixture's resources.
+func (f *fixture) requireCounts(expectedProposalCount, expectedForwardCount int) (decisions []*verify.Decision) {
+	f.t.Helper()
+	for decision, err := range f.admin.Search(f.t.Context(), &pb.SearchQuery{Resource: f.prefix + "/*"}, 0) {
+		if require.NoError(f.t, err); decision.Entry.GetDecision() != nil {
+			decisions = append(decisions, decision)
+		}
+	}
+	if forwarded := f.listForwarded(); len(forwarded) != expectedForwardCount {
+		f.t.Fatalf("%d calls were forwarded, expected %d: %.200q", len(forwarded), expectedForwardCount, forwarded)
+	} else if len(decisions) != expectedProposalCount {
+		f.t.Fatalf("the log has %d proposals, expected %d", len(decisions), expectedProposalCount)
+	}
+	return decisions
+}
+
+func (f *fixture) waitUntil(condition func() bool) {
+	f.t.Helper()
+	for deadline := time.Now().Add(3 * time.Minute); !condition(); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			f.t.Fatal("condition was not met before the deadline")
+		}
+	}
+}
+
+func (f *fixture) waitForResult(authorizationIndex uint64) (result *verify.Decision) {
+	f.t.Helper()
+	claimID := getClaimID(require.Value(f.admin.WaitByIndex(f.t.Context(), authorizationIndex)))
+	f.waitUntil(func() bool {
+		result, _ = f.admin.GetClaimState(f.t.Context(), claimID, authorizationIndex)
+		return result != nil && result.Outcome != pb.Outcome_OUTCOME_CLAIMED
+	})
+	return result
+}
+
+// submitAction returns once every validator serves the entry of the action.
+func (f *fixture) submitAction(draft func(governance.State) (*pb.SignedAction, error)) *verify.Decision {
+	state := require.Value(f.admin.GetGovernance(f.t.Context()))
+	signed := require.Value(draft(state))
+	for _, path := range f.deployment.ListOperatorKeyPaths(state.Log) {
+		require.NoError(f.t, governance.Sign(state.Log, signed, require.Value(signing.ReadKeyFile(path))))
+	}
+	entry := require.Value(f.admin.SubmitAction(f.t.Context(), signed))
+	for _, service := range f.admin.ListServices() {
+		require.Value(service.GetDecision(f.t.Context(), &pb.GetDecisionRequest{Selector: &pb.GetDecisionRequest_Index{Index: entry.Index}, WaitMs: 30_000}))
+	}
+	return entry
+}
+
+func (f *fixture) resolveEscalation(index uint64, isApproved bool) uint64 {
+	return f.submitAction(func(state governance.State) (*pb.SignedAction, error) {
+		return state.DraftResolution("reviewed the migration", require.Value(f.admin.WaitByIndex(f.t.Context(), index)), isApproved)
+	}).Index
+}
+
+// faultyCluster injects faults between an instance and the log.
+type faultyCluster struct {
+	*client.Client
+	// dropsResults has the effect of a crash between the claim and the record.
+	dropsResults bool
+	// keySuffix has the effect of an eviction of the idempotency keys without it.
+	keySuffix    string
+	afterClaim   func()
+	editEvidence func(*bundle.Bundle)
+}
+
+func (c *faultyCluster) CollectEvidence(ctx context.Context, change *pb.Change, caller string) (*bundle.Bundle, error) {
+	evidence, err := c.Client.CollectEvidence(ctx, change, caller)
+	if err == nil && c.editEvidence != nil {
+		c.editEvidence(evidence)
+	}
+	return evidence, err
+}
+
+func (c *faultyCluster) Submit(ctx context.Context, request client.Request) (*verify.Decision, error) {
+	request.IdempotencyKey += c.keySuffix
+	return c.Client.Submit(ctx, request)
+}
+
+func (c *faultyCluster) GetRecentByKey(ctx context.Context, key string) (*verify.Decision, error) {
+	return c.Client.GetRecentByKey(ctx, key+c.keySuffix)
+}
+
+func (c *faultyCluster) WaitByKey(ctx context.Context, key string) (*verify.Decision, error) {
+	return c.Client.WaitByKey(ctx, key+c.keySuffix)
+}
+
+func (c *faultyCluster) ClaimOnce(ctx context.Context, options verify.GateOptions, decision *verify.Decision) (*verify.Decision, error) {
+	if c.afterClaim != nil {
+		defer c.afterClaim()
+	}
+	return c.Client.ClaimOnce(ctx, options, decision)
+}
+
+func (c *faultyCluster) CloseClaim(ctx context.Context, claimID string, index uint64, isApplied bool, note string) (*verify.Decision, error) {
+	if c.dropsResults {
+		return nil, context.DeadlineExceeded
+	}
+	return c.Client.CloseClaim(ctx, claimID, index, isApplied, note)
+}
+
+// instance is a running gateway. Instances of one fixture share only the log.
+type instance struct {
+	t       *testing.T
+	gateway *Gateway
+	baseURL string
+	stop    func()
+}
+
+func (f *fixture) startInstance() *instance { return f.startFaultyInstance(&faultyCluster{}, nil) }
+
+// startFaultyInstance calls editConfig unless it is nil.
+func (f *fixture) startFaultyInstance(cluster *faultyCluster, editConfig func(*Config)) *instance {
+	config := BuildDefaultConfig(f.directory)
+	require.NoError(f.t, tomlfile.Decode("gateway.toml", []byte(strings.NewReplacer("PREFIX", f.prefix, "UPSTREAM", f.upstream.URL).Replace(fixtureConfig)), &config))
+	if editConfig != nil {
+		editConfig(&config)
+	}
+	g := require.Value(New(config, slog.New(slog.NewTextHandler(f.t.Output(), nil))))
+	cluster.Client = require.Value(client.Open(f.clientConfig))
+	require.NoError(f.t, g.Connect(f.t.Context(), cluster, f.clientConfig.Client))
+	ctx, cancel := context.WithCancel(context.Background())
+	ready, served := make(chan string), make(chan error)
+	go func() { served <- g.Serve(ctx, func(urls []string) { ready <- strings.TrimSuffix(urls[0], g.paths[0]) }) }()
+	started := &instance{t: f.t, gateway: g, baseURL: <-ready, stop: sync.OnceFunc(func() {
+		cancel()
+		err := <-served
+		g.Close()
+		cluster.Close()
+		require.NoError(f.t, err)
+	})}
+	f.t.Cleanup(started.stop)
+	return started
+}
+
+type response struct {
+	status status
+	code   int
+	entry  uint64
+	body   string
+	header http.Header
+}
+
+var httpClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+
+// buildRequest takes "METHOD PATH" or "METHOD PATH BODY" for the server "api", and headers of the form "Name: value". The default caller is ann.
+func (i *instance) buildRequest(ctx context.Context, call string, headers ...string) *http.Request {
+	parts := append(strings.SplitN(call, " ", 3), "")
+	request := require.Value(http.NewRequestWithContext(ctx, parts[0], i.baseURL+"/http/api"+parts[1], strings.NewReader(parts[2])))
+	request.Header.Set("Authorization", "Bearer "+annToken)
+	for _, header := range headers {
+		name, value, _ := strings.Cut(header, ": ")
+		request.Header.Set(name, value)
+	}
+	return request
+}
+
+// serveDirectly omits the network, so that the gateway sees the end of connection at once.
+func (i *instance) serveDirectly(connection context.Context, call string) {
+	i.gateway.routes.ServeHTTP(httptest.NewRecorder(), i.buildRequest(connection, call))
+}
+
+func (i *instance) readMetrics() string {
+	recorder := httptest.NewRecorder()
+	i.gateway.routes.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, "/metrics", nil))
+	return recorder.Body.String()
+}
+
+func buildUnusedURL() string { return fmt.Sprintf("http://127.0.0.1:%d", require.Value(ports.Reserve(1))) }
+
+func (i *instance) sendRequest(ctx context.Context, call string, headers ...string) (response, error) {
+	received, err := httpClient.Do(i.buildRequest(ctx, call, headers...))
+	if err != nil {
+		return response{}, err
+	}
+	defer received.Body.Close()
+	body, err := io.ReadAll(received.Body)
+	entry := max(gjson.GetBytes(body, "entry").Uint(), gjson.Parse(received.Header.Get(entryHeader)).Uint())
+	return response{status: status(received.Header.Get(statusHeader)), code: received.StatusCode, entry: entry, body: string(body), header: received.Header}, err
+}
+
+func (i *instance) requireStatus(expected status, call string, headers ...string) response {
+	i.t.Helper()
+	received := require.Value(i.sendRequest(i.t.Context(), call, headers...))
+	if received.status != expected {
+		i.t.Fatalf("%.100s has the status %q, expected %q: %s", call, received.status, expected, received.body)
+	}
+	return received
+}
+
+// requireStatusAfterWait is requireStatus for an answer that takes the whole wait. On a busy machine, a short wait can end in a lookup.
+func (i *instance) requireStatusAfterWait(expected status, expectedText, call string) (received response) {
+	i.t.Helper()
+	for waitSeconds := 1; waitSeconds < 100; waitSeconds *= 2 {
+		received = require.Value(i.sendRequest(i.t.Context(), call, fmt.Sprintf("Prefer: wait=%d", waitSeconds)))
+		if received.status == expected && strings.Contains(received.body, expectedText) {
+			return received
+		} else if received.status != statusUnavailable && received.status != statusPending {
+			break
+		}
+	}
+	i.t.Fatalf("%s has the status %q, expected %q with %q: %s", call, received.status, expected, expectedText, received.body)
+	return received
+}
+
+func requireText(t *testing.T, text, expected string) {
+	t.Helper()
+	if !strings.Contains(text, expected) {
+		t.Fatalf("text lacks %q: %s", expected, text)
+	}
+}
+
+func requireEqual[T comparable](t *testing.T, actual, expected T) {
+	t.Helper()
+	if actual != expected {
+		t.Fatalf("value is %v, expected %v", actual, expected)
+	}
+}

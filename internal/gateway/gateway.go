@@ -1,0 +1,129 @@
+// Package gateway enforces the log's decisions on callers that hold no upstream credentials: MCP clients, HTTP clients and Kubernetes users.
+//
+// Each adapter turns a request into a call, and passes it to one pipeline, which collects evidence, submits, claims, forwards and records.
+// authorization.go has the table of a call's states. The gateway is a client of the log, and its instances share nothing else.
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+const (
+	readTimeout    = 30 * time.Second
+	idleTimeout    = 2 * time.Minute
+	startTimeout   = 30 * time.Second
+	maxHeaderBytes = 64 << 10
+)
+
+// Gateway is one instance. Call Connect, then Serve, and always Close.
+type Gateway struct {
+	config        Config
+	pipeline      *pipeline
+	authenticator *authenticator
+	tlsConfig     *tls.Config
+	routes        *http.ServeMux
+	paths         []string
+	mcpUpstreams  []*mcpUpstream
+	cancel        context.CancelFunc
+}
+
+// New validates config and reads the files that it names. It contacts nothing.
+func New(config Config, logger *slog.Logger) (*Gateway, error) {
+	if err := config.validateSettings(); err != nil {
+		return nil, err
+	}
+	authenticator, err := newAuthenticator(&config)
+	if err != nil {
+		return nil, err
+	}
+	tlsConfig, err := newServerTLSConfig(&config)
+	if err != nil {
+		return nil, err
+	}
+	lifetime, cancel := context.WithCancel(context.Background())
+	g := &Gateway{
+		config: config, pipeline: newPipeline(lifetime, &config, logger), authenticator: authenticator, tlsConfig: tlsConfig, routes: http.NewServeMux(), cancel: cancel,
+	}
+	g.routes.Handle("GET /metrics", promhttp.HandlerFor(g.pipeline.metrics.registry, promhttp.HandlerOpts{}))
+	g.routes.HandleFunc("GET /healthz", func(http.ResponseWriter, *http.Request) {})
+	return g, cmp.Or(visitTables("mcp", config.MCP, g.addMCPServer), visitTables("http", config.HTTP, g.addHTTPServer),
+		visitTables("kubernetes", config.Kubernetes, g.addWebhook))
+}
+
+// Connect checks the log's registration of the client clientName, starts the MCP servers and indexes the recent escalations.
+func (g *Gateway) Connect(ctx context.Context, cluster Cluster, clientName string) error {
+	if cluster.GetLog().Genesis.GetSimulation() && !g.config.AllowSimulation {
+		return errors.New("the log is a simulation, whose decisions authorize nothing; set allow_simulation to try the gateway with it")
+	}
+	startCtx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	state, err := cluster.GetGovernance(startCtx)
+	if err != nil {
+		return fmt.Errorf("read the log's configuration: %w", err)
+	}
+	if own := state.Log.FindClient(clientName); !own.HasRole(pb.Role_ROLE_PROPOSER) || !own.HasRole(pb.Role_ROLE_READER) {
+		return fmt.Errorf("client %q needs the roles proposer and reader", clientName)
+	}
+	g.pipeline.cluster = cluster
+	loaded := make(chan struct{})
+	g.pipeline.background.Go(func() { g.pipeline.followEscalations(clientName, loaded) })
+	select {
+	case <-loaded:
+	case <-startCtx.Done():
+		g.pipeline.logger.Warn("search for escalations is still running, so a late retry may escalate again")
+	}
+	for _, upstream := range g.mcpUpstreams {
+		if err := upstream.checkTools(ctx); err != nil {
+			return fmt.Errorf("[mcp.%s]: %w", upstream.name, err)
+		}
+	}
+	return nil
+}
+
+// Serve calls onReady with the URL of each server. When ctx ends, it waits for the running requests.
+func (g *Gateway) Serve(ctx context.Context, onReady func(urls []string)) error {
+	listener, err := net.Listen("tcp", g.config.Listen)
+	if err != nil {
+		return err
+	}
+	scheme := "http"
+	if g.tlsConfig != nil {
+		scheme, listener = "https", tls.NewListener(listener, g.tlsConfig)
+	}
+	var urls []string
+	for _, path := range g.paths {
+		urls = append(urls, scheme+"://"+listener.Addr().String()+path)
+	}
+	server := &http.Server{
+		Handler: g.routes, ReadTimeout: readTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
+		ErrorLog: slog.NewLogLogger(g.pipeline.logger.Handler(), slog.LevelWarn),
+	}
+	failure := make(chan error, 1)
+	go func() { failure <- server.Serve(listener) }()
+	onReady(urls)
+	select {
+	case err = <-failure:
+	case <-ctx.Done():
+	}
+	shutdownCtx, cancel := context.WithTimeout(context.Background(), readTimeout+convertSeconds(g.config.WaitSeconds+g.config.UpstreamTimeoutSeconds))
+	defer cancel()
+	return errors.Join(err, server.Shutdown(shutdownCtx))
+}
+
+// Close waits until the results of the forwarded calls are recorded, and stops the MCP servers.
+func (g *Gateway) Close() {
+	g.cancel()
+	g.pipeline.background.Wait()
+}

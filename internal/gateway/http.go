@@ -1,0 +1,210 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/pilgrim-cloud/declog/justification"
+)
+
+var (
+	routePattern    = regexp.MustCompile(`^([A-Z]+) (/\S*)$`)
+	wildcardPattern = regexp.MustCompile(`\{(\w+)(?:\.\.\.)?\}`)
+	// net/http repeats a request with any other method if its connection fails.
+	unrepeatedMethods = []string{http.MethodPost, http.MethodPut, http.MethodPatch, http.MethodDelete}
+	// relayedHeaders omits those that could give the caller an upstream session, such as Set-Cookie.
+	relayedHeaders = []string{"Content-Type", "Etag", "Last-Modified", "Link", "Location", "Retry-After"}
+)
+
+// httpArguments are all parts of a request that reach the upstream server, beside its route.
+type httpArguments struct {
+	Path  map[string]string `json:"path"`
+	Query map[string]string `json:"query"`
+	Body  jsontext.Value    `json:"body,omitzero"`
+}
+
+// httpRoute is the adapter for one tool of an HTTP server.
+type httpRoute struct {
+	tool      *tool
+	method    string
+	wildcards []string
+	baseURL   *url.URL
+	client    *http.Client
+}
+
+func (g *Gateway) addHTTPServer(name string, server ServerConfig) error {
+	if len(server.Command)+len(server.Environment) > 0 {
+		return errors.New("command and environment apply only to an MCP server")
+	}
+	baseURL, err := parseServerURL(server.URL)
+	if err != nil {
+		return err
+	}
+	tools, err := compileTools("http", name, server)
+	if err != nil {
+		return err
+	}
+	client, err := newUpstreamClient(&g.config, server)
+	if err != nil {
+		return err
+	}
+	client.Timeout = convertSeconds(g.config.UpstreamTimeoutSeconds)
+	routes := http.NewServeMux()
+	routes.HandleFunc("/", func(response http.ResponseWriter, request *http.Request) {
+		denial := newAnswer(statusDenied, "no tool of server %q has a route for %s %.200q", name, request.Method, request.URL.Path)
+		beginExchange(request.Context()).finishExchange(denial).writeResponse(response)
+	})
+	for _, tool := range tools {
+		if err := (&httpRoute{tool: tool, baseURL: baseURL, client: client}).registerPattern(routes); err != nil {
+			return fmt.Errorf("tool %q: %w", tool.name, err)
+		}
+	}
+	g.addRoute("http/"+name, "/", routes)
+	return nil
+}
+
+func (r *httpRoute) registerPattern(routes *http.ServeMux) (err error) {
+	parts := routePattern.FindStringSubmatch(r.tool.config.Route)
+	if parts == nil {
+		return fmt.Errorf(`route is %q, expected a method and a path such as "DELETE /buckets/{name}"`, r.tool.config.Route)
+	}
+	if r.method = parts[1]; !r.tool.isReadOnly && !slices.Contains(unrepeatedMethods, r.method) {
+		return fmt.Errorf("route has the method %s, expected one of %v for a tool that is not in read_only", r.method, unrepeatedMethods)
+	}
+	for _, wildcard := range wildcardPattern.FindAllStringSubmatch(parts[2], -1) {
+		r.wildcards = append(r.wildcards, wildcard[1])
+	}
+	defer func() { // ServeMux reports an invalid or ambiguous pattern only by a panic.
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("route: %v", cause)
+		}
+	}()
+	routes.Handle(r.method+" /http/"+r.tool.server+parts[2], r)
+	return nil
+}
+
+func (r *httpRoute) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+	e := beginExchange(request.Context())
+	upstream, err := r.executeRequest(e, request)
+	response.Header().Set("Server-Timing", e.times.formatHeader())
+	if answer := e.finishExchange(err); answer != nil {
+		answer.writeResponse(response)
+		return
+	}
+	defer upstream.Body.Close()
+	for _, name := range relayedHeaders {
+		response.Header()[name] = upstream.Header[name]
+	}
+	if response.Header().Set(statusHeader, string(statusForwarded)); e.authorization != nil {
+		response.Header().Set(entryHeader, strconv.FormatUint(e.authorization.Index, 10))
+	}
+	response.WriteHeader(upstream.StatusCode)
+	if _, err := io.Copy(response, upstream.Body); err != nil {
+		panic(http.ErrAbortHandler) // The caller must not take a truncated body for a whole one.
+	}
+}
+
+func (r *httpRoute) executeRequest(e *exchange, request *http.Request) (upstream *http.Response, _ error) {
+	if err := e.admitCaller(); err != nil {
+		return nil, err
+	}
+	input, err := r.readArguments(request)
+	if err != nil {
+		return nil, err
+	}
+	mapped, err := r.tool.mapCall(e.caller, input)
+	if err != nil {
+		return nil, err
+	} else if mapped != nil {
+		mapped.idempotencyKey = request.Header.Get("Idempotency-Key")
+	}
+	err = e.executeCall(mapped, func(ctx context.Context) (outcome, error) {
+		outgoing, err := r.buildRequest(strings.TrimPrefix(request.URL.Path, "/"+e.server), input)
+		if err != nil {
+			return outcome{}, fmt.Errorf("%w: %w", errNotSent, err)
+		}
+		if upstream, err = r.client.Do(outgoing.WithContext(ctx)); err != nil { //nolint:bodyclose // ServeHTTP closes it.
+			return outcome{}, err
+		}
+		if code := upstream.StatusCode; code == http.StatusBadGateway || code == http.StatusGatewayTimeout {
+			upstream.Body.Close()
+			return outcome{}, fmt.Errorf("a proxy in front of the server returned the status %d", code)
+		}
+		return outcome{isApplied: upstream.StatusCode/100 == 2 || upstream.StatusCode == http.StatusSeeOther, note: fmt.Sprintf("HTTP status %d", upstream.StatusCode)}, nil
+	})
+	return upstream, err
+}
+
+func (r *httpRoute) readArguments(request *http.Request) (arguments, error) {
+	// An upstream server could route such a path to another operation.
+	path := strings.TrimSuffix(request.URL.Path[1:], "/")
+	if checkResource(path) != nil || strings.Contains(path, ";") || strings.Contains(strings.ToUpper(request.URL.RawPath), "%2F") {
+		return arguments{}, newAnswer(statusInvalid, `path %.200q is too long, or has an empty, "." or ".." segment, an encoded slash, a backslash, a semicolon or a control character`, request.URL.Path)
+	}
+	parts := httpArguments{Path: map[string]string{}, Query: map[string]string{}}
+	for _, name := range r.wildcards {
+		parts.Path[name] = request.PathValue(name)
+	}
+	query, err := url.ParseQuery(request.URL.RawQuery)
+	if err != nil {
+		return arguments{}, newAnswer(statusInvalid, "query: %v", err)
+	}
+	for name, values := range query {
+		if parts.Query[name] = values[0]; len(values) > 1 {
+			return arguments{}, newAnswer(statusInvalid, "query parameter %.64q has %d values, expected 1", name, len(values))
+		}
+	}
+	body, err := readBody(request, maxRequestBytes)
+	if err != nil {
+		return arguments{}, err
+	} else if body = bytes.TrimSpace(justification.TrimByteOrderMark(body)); len(body) > 0 {
+		if parts.Body = body; !parts.Body.IsValid() {
+			return arguments{}, newAnswer(statusInvalid, "the body is not valid JSON: %v", json.Unmarshal(body, new(any)))
+		}
+	}
+	encoded, err := json.Marshal(parts)
+	if err != nil {
+		return arguments{}, newAnswer(statusInvalid, "path or query: %v", err)
+	}
+	return parseArguments(encoded)
+}
+
+func readBody(request *http.Request, maxBytes int64) ([]byte, error) {
+	body, err := io.ReadAll(io.LimitReader(request.Body, maxBytes+1))
+	if err != nil {
+		return nil, newAnswer(statusInvalid, "read the body: %v", err)
+	} else if int64(len(body)) > maxBytes {
+		return nil, newAnswer(statusInvalid, "the body exceeds the limit of %d bytes", maxBytes)
+	}
+	return body, nil
+}
+
+// buildRequest uses only what the change binds: the route and its wildcards determine path, and no header of the caller is copied.
+func (r *httpRoute) buildRequest(path string, input arguments) (*http.Request, error) {
+	var parts httpArguments
+	if err := json.Unmarshal(input.canonical, &parts); err != nil {
+		return nil, err
+	}
+	query := url.Values{}
+	for name, value := range parts.Query {
+		query.Set(name, value)
+	}
+	target := strings.TrimSuffix(r.baseURL.String(), "/") + (&url.URL{Path: path, RawQuery: query.Encode()}).RequestURI()
+	request, err := http.NewRequest(r.method, target, bytes.NewReader(parts.Body))
+	if err == nil && len(parts.Body) > 0 {
+		request.Header.Set("Content-Type", "application/json")
+	}
+	return request, err
+}

@@ -1,0 +1,122 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"cel.dev/cel-go/cel"
+	"github.com/coreos/go-oidc/v3/oidc"
+	"github.com/go-jose/go-jose/v4"
+	"github.com/go-jose/go-jose/v4/jwt"
+	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
+)
+
+const (
+	issuerTimeout = 5 * time.Second
+	// go-oidc fetches the keys again for each token with a bad signature, so forged tokens could otherwise flood the issuer.
+	issuerRequestsPerSecond, issuerRequestBurst = 1, 8
+)
+
+var signatureAlgorithms = []jose.SignatureAlgorithm{
+	jose.RS256, jose.RS384, jose.RS512, jose.ES256, jose.ES384, jose.ES512, jose.PS256, jose.PS384, jose.PS512, jose.EdDSA,
+}
+
+// issuer verifies the tokens of one OIDC issuer. Discovery waits for the first token, so an issuer that is down blocks only its own callers.
+type issuer struct {
+	name       string
+	config     IssuerConfig
+	subject    *expression[string]
+	scope      *expression[[]string]
+	httpClient *http.Client
+	discovery  singleflight.Group
+	verifier   atomic.Pointer[oidc.IDTokenVerifier]
+}
+
+func newIssuer(config *Config, name string, table IssuerConfig) (*issuer, error) {
+	if table.Audience == "" || table.Scope == "" {
+		return nil, errors.New("url, audience and scope are required")
+	}
+	if parsed, err := parseServerURL(table.URL); err != nil {
+		return nil, err
+	} else if parsed.Scheme != "https" && !isLoopback(parsed.Hostname()) {
+		return nil, fmt.Errorf("url is %q, expected https", table.URL)
+	}
+	claims := cel.Variable("claims", cel.MapType(cel.StringType, cel.DynType))
+	subject, subjectErr := compileExpression[string]("subject", cmp.Or(table.Subject, "claims.sub"), cel.StringType, claims)
+	scope, scopeErr := compileExpression[[]string]("scope", table.Scope, cel.ListType(cel.StringType), claims)
+	transport, err := newTransport(config.ResolvePath(table.CAFile))
+	if err := cmp.Or(subjectErr, scopeErr, err); err != nil {
+		return nil, err
+	}
+	limiter := rate.NewLimiter(issuerRequestsPerSecond, issuerRequestBurst)
+	sendRequest := func(request *http.Request) (*http.Response, error) {
+		if err := limiter.Wait(request.Context()); err != nil {
+			return nil, err
+		}
+		return transport.RoundTrip(request)
+	}
+	httpClient := &http.Client{Transport: roundTripperFunc(sendRequest), Timeout: issuerTimeout}
+	return &issuer{name: name, config: table, subject: subject, scope: scope, httpClient: httpClient}, nil
+}
+
+// parseUnverifiedIssuer only selects the issuer whose keys must verify token.
+func parseUnverifiedIssuer(token string) (string, error) {
+	parsed, err := jwt.ParseSigned(token, signatureAlgorithms)
+	if err != nil {
+		return "", err
+	}
+	var claims struct {
+		Issuer string `json:"iss"`
+	}
+	err = parsed.UnsafeClaimsWithoutVerification(&claims)
+	return claims.Issuer, err
+}
+
+func (i *issuer) loadVerifier(ctx context.Context) (*oidc.IDTokenVerifier, error) {
+	if verifier := i.verifier.Load(); verifier != nil {
+		return verifier, nil
+	}
+	discovered := i.discovery.DoChan("", func() (any, error) {
+		provider, err := oidc.NewProvider(oidc.ClientContext(context.Background(), i.httpClient), i.config.URL)
+		if err == nil {
+			i.verifier.Store(provider.Verifier(&oidc.Config{ClientID: i.config.Audience}))
+		}
+		return nil, err
+	})
+	select {
+	case result := <-discovered:
+		return i.verifier.Load(), result.Err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (i *issuer) verifyToken(ctx context.Context, encoded string) (verifiedToken, error) {
+	verifier, err := i.loadVerifier(ctx)
+	if err != nil {
+		return verifiedToken{}, newAnswer(statusUnavailable, "OIDC discovery of issuer %q failed: %.300v", i.name, err)
+	}
+	var claims map[string]any
+	token, err := verifier.Verify(ctx, encoded)
+	if err == nil {
+		err = token.Claims(&claims)
+	}
+	if err != nil {
+		return verifiedToken{}, newAnswer(statusUnauthenticated, "%.300v", err)
+	}
+	variables := map[string]any{"claims": claims}
+	subject, subjectErr := i.subject.computeValue(variables)
+	scope, scopeErr := i.scope.computeValue(variables)
+	if err := cmp.Or(subjectErr, scopeErr); err != nil {
+		return verifiedToken{}, newAnswer(statusDenied, "the token's claims select no scope: %v", err)
+	} else if subject == "" || len(scope) == 0 {
+		return verifiedToken{}, newAnswer(statusDenied, "the claims of subject %q select no scope", subject)
+	}
+	return verifiedToken{caller: caller{name: i.name + ":" + subject, scope: scope}, expiresAt: token.Expiry}, nil
+}

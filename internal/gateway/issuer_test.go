@@ -1,0 +1,71 @@
+package gateway
+
+import (
+	"crypto/rand"
+	"crypto/rsa"
+	"encoding/base64"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/coreos/go-oidc/v3/oidc"
+	"github.com/coreos/go-oidc/v3/oidc/oidctest"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
+)
+
+func TestTokensOfAnIssuer(t *testing.T) {
+	t.Parallel()
+	key, otherKey := require.Value(rsa.GenerateKey(rand.Reader, 2048)), require.Value(rsa.GenerateKey(rand.Reader, 2048))
+	provider := &oidctest.Server{PublicKeys: []oidctest.PublicKey{{PublicKey: key.Public(), KeyID: "1", Algorithm: oidc.RS256}}}
+	var isUp atomic.Bool
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if isUp.Load() {
+			provider.ServeHTTP(response, request)
+		}
+	}))
+	defer server.Close()
+	provider.SetIssuer(server.URL)
+	a := require.Value(newAuthenticator(&Config{Issuers: map[string]IssuerConfig{
+		"ci": {URL: server.URL, Audience: "declog", Scope: `claims.team == "guests" ? [] : ["bucket/" + claims.team + "/*"]`},
+	}}))
+	signToken := func(key *rsa.PrivateKey, expiresAt time.Time, old, replacement string) string {
+		claims := fmt.Sprintf(`{"iss":%q,"aud":"declog","sub":"job-1","team":"web","exp":%d}`, server.URL, expiresAt.Unix())
+		return oidctest.SignIDToken(key, "1", oidc.RS256, strings.Replace(claims, old, replacement, 1))
+	}
+	authenticateToken := func(token string) (caller, error) {
+		return a.authenticateRequest(t.Context(), &http.Request{Header: http.Header{"Authorization": {"bearer " + token}}})
+	}
+	later := time.Now().Add(time.Hour)
+	valid := signToken(key, later, "", "")
+	_, err := authenticateToken(valid)
+	require.ErrorContains(t, err, "unavailable: OIDC discovery")
+	isUp.Store(true)
+	requireEqual(t, fmt.Sprint(require.Value(authenticateToken(valid))), "{ci:job-1 [bucket/web/*]}")
+
+	unsigned := base64.RawURLEncoding.EncodeToString([]byte(`{"alg":"none"}`)) + "." + strings.Split(valid, ".")[1] + "."
+	for token, expectedText := range map[string]string{
+		unsigned:                           "unauthenticated: the bearer token is neither",
+		signToken(otherKey, later, "", ""): "unauthenticated: failed to verify signature",
+		signToken(key, time.Now().Add(-time.Second), "", ""): "unauthenticated: oidc: token is expired",
+		signToken(key, later, `"exp"`, `"other"`):            "unauthenticated: oidc: token is expired",
+		signToken(key, later, `"declog"`, `"vault"`):         "unauthenticated: oidc: expected audience",
+		signToken(key, later, `","aud`, `/other","aud`):      "is not configured",
+		signToken(key, later, `"web"`, `"guests"`):           "denied: the claims of subject",
+		signToken(key, later, `"team"`, `"other"`):           "no such key: team",
+	} {
+		_, err := authenticateToken(token)
+		require.ErrorContains(t, err, expectedText)
+	}
+
+	expiresAt := time.Now().Add(2 * time.Second)
+	expiring := signToken(key, expiresAt, "", "")
+	_, _ = authenticateToken(expiring) // It fills the cache, unless the machine is too busy.
+	time.Sleep(time.Until(expiresAt))
+	_, err = authenticateToken(expiring)
+	require.ErrorContains(t, err, "token is expired")
+}

@@ -1,0 +1,53 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+)
+
+// origin is what the gateway knows of an HTTP request before it reads the body.
+type origin struct {
+	*pipeline
+	// server is ADAPTER/NAME.
+	server string
+	caller caller
+	// connection ends when the caller disconnects.
+	connection context.Context
+	arrivedAt  time.Time
+	// waitTime after arrivedAt, a call that is not forwarded gets an answer.
+	waitTime time.Duration
+}
+
+type originKey struct{}
+
+// beginExchange takes the context of a handler of addRoute.
+func beginExchange(ctx context.Context) *exchange {
+	return &exchange{origin: ctx.Value(originKey{}).(origin)}
+}
+
+// addRoute passes the authenticated requests for the path /SERVER, followed by suffix, to handler.
+func (g *Gateway) addRoute(server, suffix string, handler http.Handler) {
+	g.paths = append(g.paths, "/"+server)
+	g.routes.HandleFunc("/"+server+suffix, func(response http.ResponseWriter, request *http.Request) {
+		o := origin{pipeline: g.pipeline, server: server, connection: request.Context(), arrivedAt: time.Now(), waitTime: convertSeconds(g.config.WaitSeconds)}
+		var preferredSeconds float64
+		if _, err := fmt.Sscanf(request.Header.Get("Prefer"), "wait=%f", &preferredSeconds); err == nil && preferredSeconds > 0 {
+			o.waitTime = convertSeconds(min(preferredSeconds, g.config.WaitSeconds))
+		}
+		ctx, cancel := o.startWait()
+		defer cancel()
+		var err error
+		if o.caller, err = g.authenticator.authenticateRequest(ctx, request); err != nil {
+			(&exchange{origin: o}).finishExchange(err).writeResponse(response)
+			return
+		}
+		handler.ServeHTTP(response, request.WithContext(context.WithValue(request.Context(), originKey{}, o)))
+	})
+}
+
+// startWait returns the context of the steps before the forwarding.
+func (o *origin) startWait() (context.Context, context.CancelFunc) {
+	return context.WithDeadline(o.connection, o.arrivedAt.Add(o.waitTime))
+}

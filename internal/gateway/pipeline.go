@@ -1,0 +1,85 @@
+package gateway
+
+import (
+	"context"
+	"iter"
+	"log/slog"
+	"sync"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/governance"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/validatorset"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+const cachedCallCount = 1 << 16
+
+// Cluster is the part of *client.Client that the gateway uses.
+type Cluster interface {
+	CollectEvidence(ctx context.Context, change *pb.Change, caller string) (*bundle.Bundle, error)
+	Submit(ctx context.Context, request client.Request) (*verify.Decision, error)
+	ClaimOnce(ctx context.Context, options verify.GateOptions, decision *verify.Decision) (*verify.Decision, error)
+	CloseClaim(ctx context.Context, claimID string, index uint64, isApplied bool, note string) (*verify.Decision, error)
+
+	GetRecentByKey(ctx context.Context, key string) (*verify.Decision, error)
+	WaitByKey(ctx context.Context, key string) (*verify.Decision, error)
+	GetByIndex(ctx context.Context, index uint64) (*verify.Decision, error)
+	FollowEscalation(ctx context.Context, decision *verify.Decision) (*verify.Decision, error)
+	GetClaimState(ctx context.Context, claimID string, index uint64) (*verify.Decision, error)
+	GetManifest(ctx context.Context, decision *verify.Decision) (*pb.Manifest, error)
+	FindRationale(ctx context.Context, decision *verify.Decision, voters validatorset.Set) (string, error)
+	Search(ctx context.Context, query *pb.SearchQuery, firstIndex uint64) iter.Seq2[*verify.Decision, error]
+	GetGovernance(ctx context.Context) (governance.State, error)
+	GetLogSize(ctx context.Context) (uint64, error)
+	GetLog() *genesis.Log
+}
+
+// pipeline is what all requests of an instance share. The log holds the state of each call, so losing any of this loses only time.
+type pipeline struct {
+	cluster          Cluster
+	allowsSimulation bool
+	limiter          *limiter
+	metrics          *metrics
+	logger           *slog.Logger
+
+	// lifetime ends when the gateway closes, which then waits for background.
+	lifetime   context.Context
+	background sync.WaitGroup
+
+	// generations has the latest generation that this instance has seen of a call.
+	generations *lru.Cache[callID, generation]
+	// escalations has the index of a call's latest escalation, which can outlast its idempotency key.
+	escalations *lru.Cache[callID, uint64]
+	// results has the recordings of this instance, by the index of the authorization.
+	results *lru.Cache[uint64, *task[*result]]
+	// refusedFacts has the result of hashFacts by the index of a refusal.
+	refusedFacts *lru.Cache[uint64, signing.Digest]
+
+	mutex       sync.Mutex
+	submissions map[generation]*task[*verify.Decision]
+}
+
+func newPipeline(lifetime context.Context, config *Config, logger *slog.Logger) *pipeline {
+	return &pipeline{
+		allowsSimulation: config.AllowSimulation, limiter: &limiter{limits: config.Limits, usages: map[string]*usage{}},
+		metrics: newMetrics(), logger: logger, lifetime: lifetime,
+		generations: newCache[callID, generation](cachedCallCount), escalations: newCache[callID, uint64](cachedEscalationCount),
+		results: newCache[uint64, *task[*result]](cachedCallCount), refusedFacts: newCache[uint64, signing.Digest](cachedCallCount),
+		submissions: map[generation]*task[*verify.Decision]{},
+	}
+}
+
+func getAge(decision *verify.Decision) time.Duration {
+	return time.Since(time.UnixMilli(decision.Entry.GetLedgerTimeMs()))
+}
+
+func isInCooldown(decision *verify.Decision) bool {
+	return getAge(decision).Milliseconds() < decision.Configuration.Parameters.GetCooldownMs()
+}

@@ -1,0 +1,278 @@
+package gateway
+
+import (
+	"context"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tidwall/gjson"
+
+	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/governance"
+	"github.com/pilgrim-cloud/declog/internal/require"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+const (
+	approvedCall  = `PUT /files/approved {"text":"a"}`
+	refusedCall   = `PUT /files/other {"text":"a"}`
+	escalatedCall = `POST /migrations/orders`
+)
+
+func TestRepetitionOfACompletedCallIsANewChange(t *testing.T) {
+	f := newFixture(t)
+	first, second := f.startInstance(), f.startInstance()
+	targets := []*instance{first, first, first, first, first, first, second, first, second, f.startInstance()}
+	for _, target := range targets {
+		target.requireStatus(statusForwarded, approvedCall)
+	}
+	for _, decision := range f.requireCounts(len(targets), len(targets)) {
+		requireEqual(t, decision.GetProposal().GetCaller(), "ann")
+		requireEqual(t, f.waitForResult(decision.Index).Outcome, pb.Outcome_OUTCOME_APPLIED)
+	}
+}
+
+func TestIdempotencyKeyMakesARepetitionARetry(t *testing.T) {
+	f := newFixture(t)
+	first, second := f.startInstance(), f.startInstance()
+	entry := first.requireStatus(statusForwarded, approvedCall, "Idempotency-Key: run-1").entry
+	requireEqual(t, first.requireStatus(statusCompleted, approvedCall, "Idempotency-Key: run-1").entry, entry)
+	requireText(t, second.requireStatus(statusCompleted, approvedCall, "Idempotency-Key: run-1").body, "records it as applied")
+	second.requireStatus(statusForwarded, approvedCall, "Idempotency-Key: run-2")
+	f.requireCounts(2, 2)
+}
+
+func TestRetryOfASlowCallFindsItsProposalAtAnotherInstance(t *testing.T) {
+	t.Parallel()
+	deployment, cluster := startCluster(t.TempDir(), "testdata/slow-judges.toml")
+	t.Cleanup(func() { require.NoError(t, cluster.Stop()) })
+	f := newFixtureInCluster(t, deployment)
+	first, second := f.startInstance(), f.startInstance()
+	pending := first.requireStatusAfterWait(statusPending, "have not decided yet", approvedCall)
+	first.requireStatusAfterWait(statusPending, "have not decided yet", refusedCall)
+	entry := second.requireStatus(statusForwarded, approvedCall).entry
+	requireEqual(t, require.Value(f.admin.WaitByKey(t.Context(), gjson.Get(pending.body, "proposal_key").Str)).Index, entry)
+	requireText(t, second.requireStatus(statusRefused, refusedCall).body, "owner_approval")
+	f.requireCounts(2, 1)
+}
+
+func TestEscalatedCallPassesOnceAfterItsApproval(t *testing.T) {
+	f := newFixture(t)
+	instances := []*instance{f.startInstance(), f.startInstance(), f.startInstance()}
+	escalation := instances[0].requireStatus(statusPending, escalatedCall).entry
+	requireEqual(t, instances[0].requireStatus(statusPending, escalatedCall).entry, escalation)
+	requireEqual(t, instances[1].requireStatus(statusPending, escalatedCall).entry, escalation)
+	f.requireCounts(1, 0)
+
+	approval := f.resolveEscalation(escalation, true)
+	var retries sync.WaitGroup
+	for index := range 12 {
+		retries.Go(func() {
+			// A request that arrives after the response is a repetition, and escalates again.
+			received := require.Value(instances[index%3].sendRequest(t.Context(), escalatedCall))
+			if isRetry := received.status == statusForwarded || received.status == statusCompleted; isRetry != (received.entry == approval) || !isRetry && received.status != statusPending {
+				t.Errorf("retry has the status %q and the entry %d after the approval %d: %s", received.status, received.entry, approval, received.body)
+			}
+		})
+	}
+	retries.Wait()
+	instances[2].requireStatus(statusPending, escalatedCall)
+	f.requireCounts(2, 1)
+}
+
+func TestApprovalCoversOnlyItsCallerAndArguments(t *testing.T) {
+	f := newFixture(t)
+	gateway := f.startInstance()
+	const call = `POST /migrations/approved-bob {"a":1,"b":2}`
+	f.resolveEscalation(gateway.requireStatus(statusPending, call).entry, true)
+	gateway.requireStatus(statusPending, call, "Authorization: Bearer "+bobToken)
+	gateway.requireStatus(statusPending, `POST /migrations/approved-bob?force=1 {"a":1,"b":2}`)
+	gateway.requireStatus(statusForwarded, `POST /migrations/approved-bob { "b": 2.0, "a": 1 }`)
+	f.requireCounts(3, 1)
+}
+
+func TestDenialByOperatorsRefusesTheRetry(t *testing.T) {
+	f := newFixture(t)
+	denial := f.resolveEscalation(f.startInstance().requireStatus(statusPending, escalatedCall).entry, false)
+	refusal := f.startInstance().requireStatus(statusRefused, escalatedCall)
+	requireEqual(t, refusal.entry, denial)
+	requireText(t, refusal.body, "reviewed the migration")
+	f.requireCounts(1, 0)
+}
+
+func TestEscalationOutlastsItsIdempotencyKey(t *testing.T) {
+	f := newFixture(t)
+	approval := f.resolveEscalation(f.startInstance().requireStatus(statusPending, escalatedCall).entry, true)
+	requireEqual(t, f.startFaultyInstance(&faultyCluster{keySuffix: ":later"}, nil).requireStatus(statusForwarded, escalatedCall).entry, approval)
+	f.requireCounts(1, 1)
+}
+
+func TestRefusalStandsUntilTheFactsChange(t *testing.T) {
+	f := newFixture(t)
+	first, second := f.startInstance(), f.startInstance()
+	refusal := first.requireStatus(statusRefused, refusedCall)
+	requireText(t, refusal.body, "owner_approval")
+	for _, target := range []*instance{first, second, first, second} {
+		requireEqual(t, target.requireStatus(statusRefused, refusedCall).body, refusal.body)
+	}
+	f.requireCounts(1, 0)
+	f.setStandingApproval("other")
+	second.requireStatus(statusForwarded, refusedCall)
+	f.requireCounts(2, 1)
+}
+
+func TestCrashBeforeTheRecordNeverForwardsTwice(t *testing.T) {
+	for name, isApplied := range map[string]bool{"applied": true, "failed": false} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			crashed, survivor := f.startFaultyInstance(&faultyCluster{dropsResults: true}, nil), f.startInstance()
+			entry := crashed.requireStatus(statusForwarded, approvedCall).entry
+			claimID := getClaimID(f.requireCounts(1, 1)[0])
+			for _, target := range []*instance{survivor, crashed} {
+				requireEqual(t, target.requireStatusAfterWait(statusUnknown, claimID, approvedCall).entry, entry)
+			}
+			require.Value(f.admin.RecordResult(t.Context(), claimID, isApplied, "", entry))
+			if f.requireCounts(1, 1); isApplied {
+				survivor.requireStatus(statusCompleted, approvedCall)
+			} else {
+				survivor.requireStatus(statusForwarded, approvedCall)
+			}
+		})
+	}
+}
+
+func TestCrashNeverForwardsTwiceAfterTheKeyIsEvicted(t *testing.T) {
+	f := newFixture(t)
+	f.startFaultyInstance(&faultyCluster{dropsResults: true}, nil).requireStatus(statusForwarded, approvedCall)
+	f.startFaultyInstance(&faultyCluster{keySuffix: ":later"}, nil).requireStatusAfterWait(statusPending, "may still be applied", approvedCall)
+	f.requireCounts(2, 1)
+}
+
+func TestEvidenceWithoutSingleUseIsNotSubmitted(t *testing.T) {
+	f := newFixture(t)
+	gateway := f.startFaultyInstance(&faultyCluster{editEvidence: func(evidence *bundle.Bundle) {
+		for _, item := range evidence.Manifest.GetItems() {
+			item.Attestation.SingleUse = false
+		}
+	}}, nil)
+	requireText(t, gateway.requireStatus(statusUnavailable, approvedCall).body, "single_use")
+	f.requireCounts(0, 0)
+}
+
+func TestLostUpstreamResponseLeavesTheCallUnknown(t *testing.T) {
+	for name, fail := range map[string]http.HandlerFunc{
+		"connection":    func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) },
+		"proxy timeout": func(response http.ResponseWriter, _ *http.Request) { response.WriteHeader(http.StatusGatewayTimeout) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.onUpstreamRequest = func(response http.ResponseWriter, request *http.Request) {
+				if request.Method != http.MethodGet {
+					fail(response, request)
+				}
+			}
+			gateway := f.startInstance()
+			gateway.requireStatus(statusForwarded, "GET /files/a") // net/http repeats requests only on a reused connection.
+			gateway.requireStatus(statusUnknown, approvedCall)
+			gateway.requireStatusAfterWait(statusUnknown, "is not recorded", approvedCall)
+			f.requireCounts(1, 2)
+		})
+	}
+}
+
+func TestUpstreamErrorIsRecordedAsAFinalFailure(t *testing.T) {
+	f := newFixture(t)
+	f.onUpstreamRequest = func(response http.ResponseWriter, _ *http.Request) {
+		http.Error(response, "disk is full", http.StatusInsufficientStorage)
+	}
+	failure := f.startInstance().requireStatus(statusForwarded, approvedCall)
+	requireEqual(t, failure.code, http.StatusInsufficientStorage)
+	requireEqual(t, f.waitForResult(failure.entry).Outcome, pb.Outcome_OUTCOME_FAILED)
+	f.startInstance().requireStatus(statusForwarded, approvedCall)
+	aborted := f.requireCounts(2, 2)[0]
+	_, err := f.admin.ClaimChanges(t.Context(), verify.GateOptions{AllowSimulation: true, ClaimID: getClaimID(aborted)}, aborted)
+	require.ErrorContains(t, err, "records the claim as aborted")
+}
+
+func TestUnreachableUpstreamDoesNotBlockTheRetry(t *testing.T) {
+	f := newFixture(t)
+	disconnected := f.startFaultyInstance(&faultyCluster{}, func(config *Config) {
+		server := config.HTTP["api"]
+		server.URL = buildUnusedURL()
+		config.HTTP["api"] = server
+	})
+	disconnected.requireStatus(statusUnavailable, approvedCall, "Idempotency-Key: run-1")
+	f.startInstance().requireStatus(statusForwarded, approvedCall, "Idempotency-Key: run-1")
+	f.requireCounts(2, 1)
+}
+
+func TestClaimThatIsGrantedAfterItsRequestEndedIsClosed(t *testing.T) {
+	f := newFixture(t)
+	ctx, disconnect := context.WithCancel(t.Context())
+	var gateway *instance
+	gateway = f.startFaultyInstance(&faultyCluster{afterClaim: func() {
+		disconnect()
+		f.waitUntil(func() bool { return strings.Contains(gateway.readMetrics(), `status="pending"`) })
+	}}, nil)
+	_, err := gateway.sendRequest(ctx, approvedCall)
+	require.ErrorIs(t, err, context.Canceled)
+	f.startInstance().requireStatus(statusForwarded, approvedCall)
+	requireEqual(t, f.waitForResult(f.requireCounts(2, 1)[0].Index).GetClaim().GetNote(), unforwardedNote)
+}
+
+func TestRetryAfterALostResponseIsNotForwarded(t *testing.T) {
+	f := newFixture(t)
+	gateway := f.startInstance()
+	connection, disconnect := context.WithCancel(t.Context())
+	f.onUpstreamRequest = func(http.ResponseWriter, *http.Request) { disconnect() }
+	gateway.serveDirectly(connection, approvedCall)
+	f.startInstance().requireStatus(statusCompleted, approvedCall)
+	f.requireCounts(1, 1)
+}
+
+func TestWithdrawalAndRestrictionStopAnApprovedCall(t *testing.T) {
+	f := newFixture(t)
+	gateway := f.startInstance()
+	approval := f.resolveEscalation(gateway.requireStatus(statusPending, escalatedCall).entry, true)
+	restriction := f.submitAction(func(state governance.State) (*pb.SignedAction, error) {
+		return state.DraftRestriction("freeze", "", f.prefix+"/*", nil, time.Now())
+	})
+	requireText(t, gateway.requireStatus(statusRefused, escalatedCall).body, "restriction")
+	requireText(t, gateway.requireStatus(statusPending, approvedCall).body, "restricted")
+	f.submitAction(func(state governance.State) (*pb.SignedAction, error) {
+		return state.DraftWithdrawal("mistake", require.Value(f.admin.GetByIndex(t.Context(), approval)))
+	})
+	f.submitAction(func(state governance.State) (*pb.SignedAction, error) {
+		return state.DraftRestrictionRelease("end of the freeze", "", restriction.Index)
+	})
+	requireText(t, gateway.requireStatus(statusRefused, escalatedCall).body, "withdrawn by an operator")
+	gateway.requireStatus(statusForwarded, approvedCall)
+	f.requireCounts(3, 1)
+}
+
+func TestShutdownRecordsTheResultsOfForwardedCalls(t *testing.T) {
+	f := newFixture(t)
+	gateway := f.startInstance()
+	entry := gateway.requireStatus(statusForwarded, approvedCall).entry
+	gateway.stop()
+	claimID := getClaimID(require.Value(f.admin.WaitByIndex(t.Context(), entry)))
+	requireEqual(t, require.Value(gateway.gateway.pipeline.cluster.GetClaimState(t.Context(), claimID, entry)).Outcome, pb.Outcome_OUTCOME_APPLIED)
+}
+
+func TestNothingIsForwardedWithoutTheAttestorOrTheLog(t *testing.T) {
+	t.Parallel()
+	deployment, cluster := startCluster(t.TempDir(), "../../cmd/declog/testdata/error-free-judges.toml")
+	f := newFixtureInCluster(t, deployment)
+	gateway := f.startInstance()
+	attestor := f.attestor.Swap(new(http.NotFoundHandler()))
+	requireText(t, gateway.requireStatus(statusUnavailable, approvedCall).body, "approval-service")
+	f.attestor.Store(attestor)
+	require.NoError(t, cluster.Stop())
+	gateway.requireStatusAfterWait(statusPending, "nothing was executed", approvedCall)
+	requireEqual(t, len(f.listForwarded()), 0)
+	gateway.requireStatus(statusForwarded, "GET /files/a")
+}

@@ -1,0 +1,87 @@
+package gateway
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+// submissionTimeout exceeds the default decision deadline. A stored proposal is decided even without its submitter.
+const submissionTimeout = 3 * time.Minute
+
+// decideGeneration submits g. If another request has used its key, it returns the latest decision of the series.
+func (e *exchange) decideGeneration(ctx context.Context, g generation) (*verify.Decision, error) {
+	if err := e.collectEvidence(ctx); err != nil {
+		return nil, err
+	}
+	defer e.times.addTimeSince(stepSubmission, time.Now())
+	decision, err := e.startSubmission(g).waitForValue(ctx)
+	if errors.Is(err, client.ErrKeyConflict) {
+		if decision, err = e.cluster.WaitByKey(ctx, g.getKey()); err == nil {
+			decision, err = e.findLatest(ctx, decision)
+		}
+	}
+	if err != nil && (ctx.Err() != nil || errors.Is(err, context.DeadlineExceeded)) {
+		pending := newAnswer(statusPending, "the validators have not decided yet, and nothing was executed; repeat the same call later")
+		pending.ProposalKey = g.getKey()
+		return nil, pending
+	}
+	return decision, err
+}
+
+// startSubmission joins the submission of g that an earlier request has left running, if there is one.
+func (e *exchange) startSubmission(g generation) *task[*verify.Decision] {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.submissions[g] == nil {
+		request := client.Request{IdempotencyKey: g.getKey(), Caller: e.call.caller.name, Change: e.call.change, Bundle: e.evidence}
+		e.submissions[g] = startTask(e.lifetime, &e.tasks, submissionTimeout, func(ctx context.Context) (*verify.Decision, error) {
+			decision, err := e.cluster.Submit(ctx, request)
+			e.mutex.Lock()
+			defer e.mutex.Unlock()
+			delete(e.submissions, g)
+			return decision, err
+		})
+	}
+	return e.submissions[g]
+}
+
+// collectEvidence sets e.evidence to the attestors' items and the gateway's own, unless it is set.
+func (e *exchange) collectEvidence(ctx context.Context) error {
+	if e.evidence != nil {
+		return nil
+	}
+	startedAt := time.Now()
+	attested, err := e.cluster.CollectEvidence(ctx, e.call.change, e.call.caller.name)
+	e.times.addTimeSince(stepEvidence, startedAt)
+	if err != nil {
+		return newAnswer(statusUnavailable, "collect evidence: %v", err)
+	}
+	var items []bundle.Item
+	for index, item := range attested.Manifest.GetItems() {
+		items = append(items, bundle.Item{Name: item.GetName(), Kind: item.GetKind(), Content: attested.Contents[index], Attestation: item.GetAttestation()})
+	}
+	if len(items) > 0 && !slices.ContainsFunc(items, func(item bundle.Item) bool { return item.Attestation.GetSingleUse() }) {
+		return errors.New("no collected attestation has single_use, without which the log could authorize a retry of an executed call")
+	}
+	// The request ID makes each proposal unique, so that Submit never returns the decision of an evicted series.
+	record, err := json.Marshal(map[string]string{"caller": e.call.caller.name, "server": e.server, "request_id": rand.Text()}, json.Deterministic(true))
+	if err != nil {
+		return fmt.Errorf("%w: %w", client.ErrInvalid, err)
+	}
+	items = append(items, bundle.Item{Name: "call.json", Kind: "call", Content: record})
+	if e.call.omittedArguments != nil {
+		items = append(items, bundle.Item{Name: "call-arguments.json", Kind: "call-arguments", Content: e.call.omittedArguments})
+	}
+	e.evidence, err = bundle.New(items)
+	return err
+}

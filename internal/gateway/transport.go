@@ -1,0 +1,102 @@
+package gateway
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"os"
+	"regexp"
+
+	"github.com/pilgrim-cloud/declog/internal/textfile"
+)
+
+const maxIdleConnections = 1024
+
+type roundTripperFunc func(*http.Request) (*http.Response, error)
+
+func (f roundTripperFunc) RoundTrip(request *http.Request) (*http.Response, error) { return f(request) }
+
+// newTransport trusts the certificates in caPath, or those of the system if that is empty.
+func newTransport(caPath string) (*http.Transport, error) {
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = maxIdleConnections, maxIdleConnections
+	if caPath == "" {
+		return transport, nil
+	}
+	certificates, err := textfile.ReadFile(caPath, textfile.MaxSettingsBytes)
+	if err != nil {
+		return nil, err
+	}
+	transport.TLSClientConfig = &tls.Config{RootCAs: x509.NewCertPool()}
+	if !transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(certificates) {
+		return nil, fmt.Errorf("ca_file %s has no PEM certificate", caPath)
+	}
+	return transport, nil
+}
+
+// newUpstreamClient adds the server's credentials to each request. It follows no redirect, because nobody has decided on its target.
+func newUpstreamClient(config *Config, server ServerConfig) (*http.Client, error) {
+	transport, err := newTransport(config.ResolvePath(server.CAFile))
+	if err != nil {
+		return nil, err
+	}
+	headers, err := expandVariables(server.Headers)
+	if err != nil {
+		return nil, fmt.Errorf("headers: %w", err)
+	}
+	tokenPath := config.ResolvePath(server.TokenFile)
+	if tokenPath != "" {
+		if _, err := readToken(tokenPath); err != nil {
+			return nil, fmt.Errorf("token_file: %w", err)
+		}
+	}
+	sendRequest := func(request *http.Request) (*http.Response, error) {
+		request = request.Clone(request.Context())
+		for name, value := range headers {
+			request.Header.Set(name, value)
+		}
+		if tokenPath != "" { // The file is read each time, so that its token can be rotated.
+			token, err := readToken(tokenPath)
+			if err != nil {
+				return nil, fmt.Errorf("%w: %w", errNotSent, err)
+			}
+			request.Header.Set("Authorization", "Bearer "+token)
+		}
+		response, err := transport.RoundTrip(request)
+		operation, isOperation := errors.AsType[*net.OpError](err)
+		if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted || isOperation && operation.Op == "dial" {
+			err = fmt.Errorf("%w: %w", errNotSent, err)
+		}
+		return response, err
+	}
+	return &http.Client{Transport: roundTripperFunc(sendRequest), CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}, nil
+}
+
+func parseServerURL(text string) (*url.URL, error) {
+	parsed, err := url.Parse(text)
+	if err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.User != nil || parsed.RawQuery != "" {
+		return nil, errors.New("url must have the form http[s]://HOST[:PORT][/PATH]") // The text may hold a credential.
+	}
+	return parsed, nil
+}
+
+var variablePattern = regexp.MustCompile(`\$\{\w+\}`)
+
+// expandVariables replaces each ${NAME} in the values with that variable of the gateway's environment.
+func expandVariables(values map[string]string) (expanded map[string]string, err error) {
+	expanded = map[string]string{}
+	for key, value := range values {
+		expanded[key] = variablePattern.ReplaceAllStringFunc(value, func(reference string) string {
+			replacement, isSet := os.LookupEnv(reference[2 : len(reference)-1])
+			if !isSet {
+				err = fmt.Errorf("%s refers to the environment variable %s, which is not set", key, reference)
+			}
+			return replacement
+		})
+	}
+	return expanded, err
+}

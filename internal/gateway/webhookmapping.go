@@ -1,0 +1,91 @@
+package gateway
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"reflect"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+	admissionv1 "k8s.io/api/admission/v1"
+)
+
+// volatileMetadata is set by the API server, and differs between the retries of one request.
+var volatileMetadata = []string{"uid", "resourceVersion", "generation", "creationTimestamp", "managedFields", "selfLink"}
+
+// object is a Kubernetes object without volatileMetadata.
+type object struct {
+	fields   map[string]any
+	metadata map[string]any
+	uid      string
+}
+
+func parseObject(encoded []byte) (o object, _ error) {
+	if len(encoded) == 0 {
+		return o, nil
+	}
+	if err := json.Unmarshal(encoded, &o.fields); err != nil {
+		return o, err
+	}
+	o.metadata, _ = o.fields["metadata"].(map[string]any)
+	o.uid, _ = o.metadata["uid"].(string)
+	for _, name := range volatileMetadata {
+		delete(o.metadata, name)
+	}
+	return o, nil
+}
+
+// mapAdmissionRequest returns no call for a request that changes nothing.
+func mapAdmissionRequest(cluster string, user caller, request *admissionv1.AdmissionRequest) (*call, error) {
+	current, currentErr := parseObject(request.OldObject.Raw)
+	requested, requestedErr := parseObject(request.Object.Raw)
+	options, optionsErr := parseObject(request.Options.Raw)
+	if err := errors.Join(currentErr, requestedErr, optionsErr); err != nil {
+		return nil, newAnswer(statusInvalid, "the review has an invalid object: %v", err)
+	}
+	if err := visitValues(requested.fields, 1, checkNumber); err != nil {
+		return nil, newAnswer(statusInvalid, "object: %v", err)
+	}
+	content := map[string]any{
+		"kind": request.Kind.Kind, "api_version": strings.TrimPrefix(request.Kind.Group+"/"+request.Kind.Version, "/"),
+		"namespace": request.Namespace, "name": request.Name,
+	}
+	if name, isString := current.metadata["name"].(string); isString { // The deletion of a collection has no name in its request.
+		content["name"] = name
+	}
+	if current.fields != nil {
+		content["uid"] = current.uid
+	}
+	switch {
+	case request.Operation == admissionv1.Delete && current.metadata["deletionGracePeriodSeconds"] == 0.0: // Only finalizers delay an earlier deletion.
+		return nil, nil
+	case request.Operation == admissionv1.Update && current.fields != nil && reflect.DeepEqual(current.fields, requested.fields):
+		return nil, nil
+	case request.Operation != admissionv1.Delete && request.Resource.Group == "" && request.Resource.Resource == "secrets":
+		return nil, newAnswer(statusDenied, "the data of a Secret must not enter the log; limit the webhook's rule for secrets to DELETE")
+	case request.Operation == admissionv1.Delete:
+		delete(options.fields, "preconditions") // They only narrow the request.
+		requested = options
+	}
+	input, err := json.Marshal(requested.fields, json.Deterministic(true))
+	if err != nil {
+		return nil, err
+	}
+	members, isComplete, err := abbreviateMembers(input)
+	if err != nil {
+		return nil, err
+	} else if request.Operation != admissionv1.Delete {
+		content["object"] = members
+	}
+	collection := strings.TrimSuffix(request.Resource.Resource+"."+request.Resource.Group, ".")
+	resource := fmt.Sprintf("kubernetes/%s/%s/%s/%s", cluster, cmp.Or(request.Namespace, "_"), collection, content["name"])
+	if request.SubResource != "" {
+		resource += "/" + request.SubResource
+	}
+	mapped, err := buildCall(user, resource, "kubernetes."+strings.ToLower(string(request.Operation)), resource, content, input)
+	if err == nil && (!isComplete || request.Operation == admissionv1.Delete) {
+		mapped.omittedArguments = input
+	}
+	return mapped, err
+}
