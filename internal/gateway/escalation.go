@@ -47,8 +47,8 @@ func (e *exchange) hasCauseEnded(ctx context.Context, escalation *verify.Decisio
 		state, err := e.cluster.GetGovernance(ctx)
 		return err == nil && state.FindSuspension(record.GetDomain()) == nil, err
 	case pb.EscalationReason_ESCALATION_REASON_UNCALIBRATED:
-		state, err := e.cluster.GetGovernance(ctx)
-		return err == nil && state.Log.Sequence > escalation.Configuration.Sequence && isCalibrated(state.Log, e.call.change), err
+		current, err := e.cluster.GetRecentConfiguration(ctx)
+		return err == nil && current.Sequence > escalation.Configuration.Sequence && isCalibrated(current, e.call.change), err
 	}
 	return false, nil
 }

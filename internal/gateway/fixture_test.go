@@ -221,8 +221,8 @@ type faultyCluster struct {
 	editEvidence func(*bundle.Bundle)
 }
 
-func (c *faultyCluster) CollectEvidence(ctx context.Context, change *pb.Change, caller string) (*bundle.Bundle, error) {
-	evidence, err := c.Client.CollectEvidence(ctx, change, caller)
+func (c *faultyCluster) CollectEvidence(ctx context.Context, change *pb.Change, caller string, ownItems ...bundle.Item) (*bundle.Bundle, error) {
+	evidence, err := c.Client.CollectEvidence(ctx, change, caller, ownItems...)
 	if err == nil && c.editEvidence != nil {
 		c.editEvidence(evidence)
 	}

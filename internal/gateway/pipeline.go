@@ -23,7 +23,7 @@ const cachedCallCount = 1 << 16
 
 // Cluster is the part of *client.Client that the gateway uses.
 type Cluster interface {
-	CollectEvidence(ctx context.Context, change *pb.Change, caller string) (*bundle.Bundle, error)
+	CollectEvidence(ctx context.Context, change *pb.Change, caller string, ownItems ...bundle.Item) (*bundle.Bundle, error)
 	Submit(ctx context.Context, request client.Request) (*verify.Decision, error)
 	ClaimOnce(ctx context.Context, options verify.GateOptions, decision *verify.Decision) (*verify.Decision, error)
 	CloseClaim(ctx context.Context, claimID string, index uint64, isApplied bool, note string) (*verify.Decision, error)
@@ -37,6 +37,7 @@ type Cluster interface {
 	FindRationale(ctx context.Context, decision *verify.Decision, voters validatorset.Set) (string, error)
 	Search(ctx context.Context, query *pb.SearchQuery, firstIndex uint64) iter.Seq2[*verify.Decision, error]
 	GetGovernance(ctx context.Context) (governance.State, error)
+	GetRecentConfiguration(ctx context.Context) (*genesis.Log, error)
 	GetLogSize(ctx context.Context) (uint64, error)
 	GetLog() *genesis.Log
 }

@@ -49,8 +49,8 @@ func (e *exchange) isRefusalCurrent(ctx context.Context, refusal *verify.Decisio
 	if err := e.collectEvidence(ctx); err != nil || facts != hashFacts(e.evidence.Manifest) {
 		return false, err
 	}
-	state, err := e.cluster.GetGovernance(ctx)
-	return err == nil && state.Log.FindDomainByPolicy(refusal.Entry.GetDecision().GetPolicyDigest()) != nil, err
+	current, err := e.cluster.GetRecentConfiguration(ctx)
+	return err == nil && current.FindDomainByPolicy(refusal.Entry.GetDecision().GetPolicyDigest()) != nil, err
 }
 
 // hashFacts covers the attested items without their times.

@@ -60,28 +60,23 @@ func (e *exchange) collectEvidence(ctx context.Context) error {
 	if e.evidence != nil {
 		return nil
 	}
-	startedAt := time.Now()
-	attested, err := e.cluster.CollectEvidence(ctx, e.call.change, e.call.caller.name)
-	e.times.addTimeSince(stepEvidence, startedAt)
-	if err != nil {
-		return newAnswer(statusUnavailable, "collect evidence: %v", err)
-	}
-	var items []bundle.Item
-	for index, item := range attested.Manifest.GetItems() {
-		items = append(items, bundle.Item{Name: item.GetName(), Kind: item.GetKind(), Content: attested.Contents[index], Attestation: item.GetAttestation()})
-	}
-	if len(items) > 0 && !slices.ContainsFunc(items, func(item bundle.Item) bool { return item.Attestation.GetSingleUse() }) {
-		return errors.New("no collected attestation has single_use, without which the log could authorize a retry of an executed call")
-	}
 	// The request ID makes each proposal unique, so that Submit never returns the decision of an evicted series.
 	record, err := json.Marshal(map[string]string{"caller": e.call.caller.name, "server": e.server, "request_id": rand.Text()}, json.Deterministic(true))
 	if err != nil {
 		return fmt.Errorf("%w: %w", client.ErrInvalid, err)
 	}
-	items = append(items, bundle.Item{Name: "call.json", Kind: "call", Content: record})
+	ownItems := []bundle.Item{{Name: "call.json", Kind: "call", Content: record}}
 	if e.call.omittedArguments != nil {
-		items = append(items, bundle.Item{Name: "call-arguments.json", Kind: "call-arguments", Content: e.call.omittedArguments})
+		ownItems = append(ownItems, bundle.Item{Name: "call-arguments.json", Kind: "call-arguments", Content: e.call.omittedArguments})
 	}
-	e.evidence, err = bundle.New(items)
-	return err
+	defer e.times.addTimeSince(stepEvidence, time.Now())
+	evidence, err := e.cluster.CollectEvidence(ctx, e.call.change, e.call.caller.name, ownItems...)
+	if err != nil {
+		return newAnswer(statusUnavailable, "collect evidence: %v", err)
+	}
+	if items := evidence.Manifest.GetItems(); len(items) > len(ownItems) && !slices.ContainsFunc(items, func(item *pb.Item) bool { return item.GetAttestation().GetSingleUse() }) {
+		return errors.New("no collected attestation has single_use, without which the log could authorize a retry of an executed call")
+	}
+	e.evidence = evidence
+	return nil
 }

@@ -1,6 +1,9 @@
 package ledger
 
-import pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+import (
+	"github.com/pilgrim-cloud/declog/genesis"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
 
 // An inherited authorization precedes version 4, and so has no footprint. Any other change may have outdated its evidence,
 // so every claim of it is denied. One that was claimed before the upgrade may write everything:
@@ -29,7 +32,7 @@ func (a *authorizations) isInherited(claim *pb.Claim) bool {
 
 // trackInheritedResult follows a result that the holder of a claim records.
 func (a *authorizations) trackInheritedResult(claim *pb.Claim, timeMs int64) {
-	if a.isInherited(claim) && claim.GetKind() == pb.ClaimKind_CLAIM_KIND_APPLIED && a.Inherited.GetUnappliedCount() > 0 {
+	if a.isInherited(claim) && genesis.IsFinalResult(claim) && a.Inherited.GetUnappliedCount() > 0 {
 		a.Inherited.UnappliedCount--
 		a.Inherited.AppliedAtMs = max(a.Inherited.AppliedAtMs, timeMs)
 	}
