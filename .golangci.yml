@@ -65,6 +65,16 @@ linters:
           files: ["**/internal/lab/**", "!$test"]
           deny:
             - { pkg: "github.com/pilgrim-cloud/declog/internal/cli", desc: only cmd/declog imports cli }
+        gateway:
+          list-mode: lax
+          allow: [github.com/pilgrim-cloud/declog/internal/textfile, github.com/pilgrim-cloud/declog/internal/version]
+          files: ["**/internal/gateway/**", "!$test"]
+          deny:
+            - { pkg: "github.com/pilgrim-cloud/declog/internal", desc: the gateway is a client and uses only the public packages }
+        gateway-importers:
+          files: ["$all", "!**/internal/cli/gatewaycmd/**"]
+          deny:
+            - { pkg: "github.com/pilgrim-cloud/declog/internal/gateway", desc: only its command imports the gateway }
         public:
           files: ["**/bundle/*.go", "**/client/*.go", "**/genesis/*.go", "**/governance/*.go", "**/justification/*.go", "**/policy/*.go", "**/signing/*.go", "**/validatorset/*.go", "**/verify/*.go", "!$test"]
           deny:

@@ -7,6 +7,8 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/cli/governcmd"
 
+	"github.com/pilgrim-cloud/declog/internal/cli/gatewaycmd"
+
 	"github.com/pilgrim-cloud/declog/internal/cli/nodecmd"
 
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
@@ -29,6 +31,7 @@ func newRootCommand(app *console.Application) *cobra.Command {
 	addHelpGroup(root, "Submit and apply changes:",
 		changecmd.NewPlanCommand(app), changecmd.NewAttestCommand(app), changecmd.NewSubmitCommand(app), changecmd.NewVerifyCommand(app), changecmd.NewGateCommand(app), changecmd.NewRecordCommand(app),
 		changecmd.NewApplyCommand(app))
+	addHelpGroup(root, "Enforce decisions:", gatewaycmd.NewGatewayCommand(app))
 	addHelpGroup(root, "Read the log:",
 		readcmd.NewGetCommand(app), readcmd.NewLogCommand(app), readcmd.NewSearchCommand(app), readcmd.NewExplainCommand(app), readcmd.NewEvidenceCommand(app),
 		readcmd.NewRationaleCommand(app), readcmd.NewRecountCommand(app), readcmd.NewAuditCommand(app), readcmd.NewExportCommand(app), readcmd.NewUICommand(app))
