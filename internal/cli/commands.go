@@ -29,7 +29,7 @@ func newRootCommand(app *console.Application) *cobra.Command {
 	addHelpGroup(root, "Try it locally:",
 		labcmd.NewDemoCommand(app), labcmd.NewDevCommand(app))
 	addHelpGroup(root, "Submit and apply changes:",
-		changecmd.NewPlanCommand(app), changecmd.NewAttestCommand(app), changecmd.NewSubmitCommand(app), changecmd.NewVerifyCommand(app), changecmd.NewGateCommand(app), changecmd.NewRecordCommand(app),
+		changecmd.NewPlanCommand(app), changecmd.NewAttestCommand(app), changecmd.NewAttestorCommand(app), changecmd.NewSubmitCommand(app), changecmd.NewVerifyCommand(app), changecmd.NewGateCommand(app), changecmd.NewRecordCommand(app),
 		changecmd.NewApplyCommand(app))
 	addHelpGroup(root, "Enforce decisions:", gatewaycmd.NewGatewayCommand(app))
 	addHelpGroup(root, "Read the log:",

@@ -12,6 +12,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/internal/operator/domains"
 	"github.com/pilgrim-cloud/declog/internal/textfile"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -51,7 +52,7 @@ func (r *restriction) searchBundle(c *justification.Case) *objection {
 			content, _ = io.ReadAll(textfile.NewReader(bytes.NewReader(content))) // The decoder replaces what is invalid.
 		}
 		start, _ := r.findMention(content)
-		if start < 0 || first != nil || item.GetKind() == bundle.KindErrorInjection {
+		if start < 0 || first != nil || item.GetKind() == bundle.KindErrorInjection || isToolArgument(c, item) {
 			continue
 		}
 		s := r.newSearch(c)
@@ -73,6 +74,11 @@ func (r *restriction) searchBundle(c *justification.Case) *objection {
 		}
 	}
 	return first
+}
+
+// isToolArgument reports whether item repeats an agent's text, such as a file that it writes.
+func isToolArgument(c *justification.Case, item *pb.Item) bool {
+	return c.Policy.Source.GetDomain() == domains.ToolCall && (item.GetKind() == "call" || item.GetKind() == "call-arguments")
 }
 
 // searchPlannedValues searches the values of a Terraform resource, such as its tags.
