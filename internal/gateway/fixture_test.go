@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -14,7 +15,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -24,6 +24,7 @@ import (
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/governance"
 	attestorserver "github.com/pilgrim-cloud/declog/internal/attestor/server"
+	"github.com/pilgrim-cloud/declog/internal/attestor/source"
 	"github.com/pilgrim-cloud/declog/internal/lab/devnet"
 	"github.com/pilgrim-cloud/declog/internal/lab/ports"
 	"github.com/pilgrim-cloud/declog/internal/lab/scenario"
@@ -94,7 +95,7 @@ type fixture struct {
 	clientConfig      client.Config
 	admin             *client.Client
 	prefix, directory string
-	attestor          atomic.Pointer[http.Handler]
+	stopAttestor      func()
 	upstream          *httptest.Server
 	// onUpstreamRequest must be set before the first call.
 	onUpstreamRequest http.HandlerFunc
@@ -111,22 +112,18 @@ func newFixture(t *testing.T) *fixture {
 func newFixtureInCluster(t *testing.T, deployment *devnet.Deployment) *fixture {
 	f := &fixture{t: t, deployment: deployment, prefix: "file/" + strings.ToLower(rand.Text()[:10]), directory: t.TempDir()}
 	writeTokenFiles(t, f.directory)
-	attestor := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		(*f.attestor.Load()).ServeHTTP(response, request)
-	}))
 	f.upstream = httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		f.addForwarded(fmt.Sprintf("%s %s %s", request.Method, request.RequestURI, require.Value(io.ReadAll(request.Body))))
 		if f.onUpstreamRequest != nil {
 			f.onUpstreamRequest(response, request)
 		}
 	}))
-	t.Cleanup(attestor.Close)
 	t.Cleanup(f.upstream.Close)
 	f.clientConfig = require.Value(client.ReadConfig(deployment.GetClientConfigPath()))
-	f.clientConfig.Attestors = map[string]string{"approval-service": attestor.URL}
+	f.clientConfig.Attestors = map[string]string{"approval-service": reserveAddress()}
 	f.admin = require.Value(client.Open(f.clientConfig))
 	t.Cleanup(f.admin.Close)
-	f.setStandingApproval("approved*")
+	f.startAttestor("approved*")
 	return f
 }
 
@@ -135,12 +132,21 @@ func writeTokenFiles(t *testing.T, directory string) {
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "bob.token"), []byte(bobToken), 0o600))
 }
 
-func (f *fixture) setStandingApproval(pattern string) {
-	approval := attestorserver.StandingApproval{
+// startAttestor gives a standing approval for the resources that match pattern.
+func (f *fixture) startAttestor(pattern string) {
+	approval := source.StandingApproval{
 		Approver: "user/owner", Actions: []string{defaultAction}, Resources: []string{f.prefix + "/" + pattern}, ApprovedAt: time.Now(), ExpiresAt: time.Now().Add(time.Hour),
 	}
-	config := attestorserver.Config{KeyDirectory: filepath.Join(f.deployment.ClientDirectory, "attestors"), StandingApprovals: []attestorserver.StandingApproval{approval}}
-	f.attestor.Store(new(http.Handler(require.Value(attestorserver.New(f.t.Context(), config, f.admin)))))
+	config := attestorserver.Config{KeyDirectory: filepath.Join(f.deployment.ClientDirectory, "attestors"), Config: source.Config{StandingApprovals: []source.StandingApproval{approval}}}
+	server := require.Value(attestorserver.New(f.t.Context(), config, f.admin, slog.New(slog.DiscardHandler)))
+	listener, served := require.Value(net.Listen("tcp", f.clientConfig.Attestors["approval-service"])), make(chan error)
+	ctx, cancel := context.WithCancel(context.Background())
+	go func() { served <- server.Serve(ctx, listener) }()
+	f.stopAttestor = sync.OnceFunc(func() {
+		cancel()
+		require.NoError(f.t, <-served)
+	})
+	f.t.Cleanup(f.stopAttestor)
 }
 
 func (f *fixture) addForwarded(call string) {
@@ -278,7 +284,9 @@ func (f *fixture) startFaultyInstance(cluster *faultyCluster, editConfig func(*C
 	require.NoError(f.t, g.Connect(f.t.Context(), cluster, f.clientConfig.Client))
 	ctx, cancel := context.WithCancel(context.Background())
 	ready, served := make(chan string), make(chan error)
-	go func() { served <- g.Serve(ctx, func(urls []string) { ready <- strings.TrimSuffix(urls[0], g.paths[0]) }) }()
+	go func() {
+		served <- g.Serve(ctx, func(urls []string) { ready <- strings.TrimSuffix(urls[0], g.paths[0]) })
+	}()
 	started := &instance{t: f.t, gateway: g, baseURL: <-ready, stop: sync.OnceFunc(func() {
 		cancel()
 		err := <-served
@@ -323,7 +331,7 @@ func (i *instance) readMetrics() string {
 	return recorder.Body.String()
 }
 
-func buildUnusedURL() string { return fmt.Sprintf("http://127.0.0.1:%d", require.Value(ports.Reserve(1))) }
+func reserveAddress() string { return fmt.Sprintf("127.0.0.1:%d", require.Value(ports.Reserve(1))) }
 
 func (i *instance) sendRequest(ctx context.Context, call string, headers ...string) (response, error) {
 	received, err := httpClient.Do(i.buildRequest(ctx, call, headers...))

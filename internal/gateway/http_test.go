@@ -92,5 +92,7 @@ func TestLoopingCallerThrottlesNoOther(t *testing.T) {
 	reads.Wait()
 	requireText(t, throttled.body, "concurrent_calls")
 	requireEqual(t, other.status, statusForwarded)
-	f.waitUntil(func() bool { return strings.Contains(gateway.requireStatus(statusThrottled, approvedCall).body, "calls per second") })
+	f.waitUntil(func() bool {
+		return strings.Contains(gateway.requireStatus(statusThrottled, approvedCall).body, "calls per second")
+	})
 }

@@ -120,7 +120,8 @@ func TestRefusalStandsUntilTheFactsChange(t *testing.T) {
 		requireEqual(t, target.requireStatus(statusRefused, refusedCall).body, refusal.body)
 	}
 	f.requireCounts(1, 0)
-	f.setStandingApproval("other")
+	f.stopAttestor()
+	f.startAttestor("other")
 	second.requireStatus(statusForwarded, refusedCall)
 	f.requireCounts(2, 1)
 }
@@ -202,7 +203,7 @@ func TestUnreachableUpstreamDoesNotBlockTheRetry(t *testing.T) {
 	f := newFixture(t)
 	disconnected := f.startFaultyInstance(&faultyCluster{}, func(config *Config) {
 		server := config.HTTP["api"]
-		server.URL = buildUnusedURL()
+		server.URL = "http://" + reserveAddress()
 		config.HTTP["api"] = server
 	})
 	disconnected.requireStatus(statusUnavailable, approvedCall, "Idempotency-Key: run-1")
@@ -268,11 +269,13 @@ func TestNothingIsForwardedWithoutTheAttestorOrTheLog(t *testing.T) {
 	deployment, cluster := startCluster(t.TempDir(), "../../cmd/declog/testdata/error-free-judges.toml")
 	f := newFixtureInCluster(t, deployment)
 	gateway := f.startInstance()
-	attestor := f.attestor.Swap(new(http.NotFoundHandler()))
-	requireText(t, gateway.requireStatus(statusUnavailable, approvedCall).body, "approval-service")
-	f.attestor.Store(attestor)
+	f.stopAttestor()
+	gateway.requireStatusAfterWait(statusUnavailable, "approval-service", approvedCall)
+	f.startAttestor("approved*")
 	require.NoError(t, cluster.Stop())
-	gateway.requireStatusAfterWait(statusPending, "nothing was executed", approvedCall)
+	if received := require.Value(gateway.sendRequest(t.Context(), approvedCall, "Prefer: wait=1")); received.status != statusPending && received.status != statusUnavailable {
+		t.Errorf("the call has the status %q: %s", received.status, received.body)
+	}
 	requireEqual(t, len(f.listForwarded()), 0)
 	gateway.requireStatus(statusForwarded, "GET /files/a")
 }

@@ -6,13 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"net"
-	"net/http"
 	"os"
 	"path/filepath"
 	"time"
 
 	attestorserver "github.com/pilgrim-cloud/declog/internal/attestor/server"
+	"github.com/pilgrim-cloud/declog/internal/attestor/source"
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
 	"github.com/pilgrim-cloud/declog/internal/durable"
 	"github.com/pilgrim-cloud/declog/internal/gateway"
@@ -24,24 +25,21 @@ import (
 const (
 	devValidatorCount = 4
 	devApprovalTime   = 7 * 24 * time.Hour
-	devReadTimeout    = 30 * time.Second
 )
-
-var devDomains = []string{domains.ToolCall, domains.RoleBinding, domains.NetworkPolicy, domains.VolumeDeletion}
 
 // devSettings is the table [dev].
 type devSettings struct {
 	// Approve has the resources for which the owner has given a standing approval: each a name, or a prefix followed by "*".
-	Approve    []string                          `toml:"approve"`
-	Kubernetes []attestorserver.KubernetesSource `toml:"kubernetes"`
+	Approve    []string                  `toml:"approve"`
+	Kubernetes []source.KubernetesConfig `toml:"kubernetes"`
 }
 
 // devCluster is a local cluster with one server for all of its attestors.
 type devCluster struct {
-	settings   devSettings
-	deployment *devnet.Deployment
-	validators *devnet.Cluster
-	attestors  *http.Server
+	settings      devSettings
+	deployment    *devnet.Deployment
+	validators    *devnet.Cluster
+	stopAttestors func()
 }
 
 // prepareDevCluster creates or reuses the deployment, and points file at it. A file without callers gets a static token.
@@ -49,12 +47,12 @@ func prepareDevCluster(ctx context.Context, app *console.Application, file *conf
 	deployment, err := devnet.Load(directory)
 	if errors.Is(err, fs.ErrNotExist) {
 		app.PrintText("calibrating the simulated judges of %d validators", devValidatorCount)
-		deployment, err = devnet.Create(ctx, devnet.Options{Directory: directory, ValidatorCount: devValidatorCount, Scenario: buildErrorFreeScenario(), ExtraDomains: devDomains})
+		deployment, err = devnet.Create(ctx, devnet.Options{Directory: directory, ValidatorCount: devValidatorCount, Scenario: buildErrorFreeScenario(), ExtraDomains: domains.ListExtraDomains()})
 	}
 	if err != nil {
 		return nil, err
 	}
-	for _, name := range devDomains {
+	for _, name := range domains.ListExtraDomains() {
 		if deployment.Log.FindDomain(name) == nil {
 			return nil, fmt.Errorf("the cluster in %s lacks the domain %q; give --dev a new directory", directory, name)
 		}
@@ -72,11 +70,15 @@ func prepareDevCluster(ctx context.Context, app *console.Application, file *conf
 	if file.Dev != nil {
 		dev.settings = *file.Dev
 	}
+	for index := range dev.settings.Kubernetes {
+		cluster := &dev.settings.Kubernetes[index]
+		cluster.CAFile, cluster.TokenFile = file.ResolvePath(cluster.CAFile), file.ResolvePath(cluster.TokenFile)
+	}
 	return dev, err
 }
 
-// startCluster returns the URL of each attestor.
-func (d *devCluster) startCluster(ctx context.Context) (map[string]string, error) {
+// startCluster returns the address of each attestor.
+func (d *devCluster) startCluster(ctx context.Context, logger *slog.Logger) (map[string]string, error) {
 	executable, err := os.Executable()
 	if err != nil {
 		return nil, err
@@ -84,13 +86,13 @@ func (d *devCluster) startCluster(ctx context.Context) (map[string]string, error
 	if d.validators, err = devnet.Start(ctx, d.deployment, executable); err != nil {
 		return nil, err
 	}
-	config := attestorserver.Config{KeyDirectory: filepath.Join(d.deployment.ClientDirectory, "attestors"), Kubernetes: d.settings.Kubernetes}
+	config := attestorserver.Config{KeyDirectory: filepath.Join(d.deployment.ClientDirectory, "attestors"), Config: source.Config{Kubernetes: d.settings.Kubernetes}}
 	if now := time.Now(); len(d.settings.Approve) > 0 {
-		config.StandingApprovals = []attestorserver.StandingApproval{
+		config.StandingApprovals = []source.StandingApproval{
 			{Approver: "user/owner", Actions: []string{"*"}, Resources: d.settings.Approve, ApprovedAt: now, ExpiresAt: now.Add(devApprovalTime)},
 		}
 	}
-	handler, err := attestorserver.New(ctx, config, d.validators.Client)
+	server, err := attestorserver.New(ctx, config, d.validators.Client, logger)
 	if err != nil {
 		return nil, fmt.Errorf("[dev]: %w", err)
 	}
@@ -98,21 +100,28 @@ func (d *devCluster) startCluster(ctx context.Context) (map[string]string, error
 	if err != nil {
 		return nil, err
 	}
-	d.attestors = &http.Server{Handler: handler, ReadTimeout: devReadTimeout}
-	go func() { _ = d.attestors.Serve(listener) }() // The gateway reports an attestor that does not answer.
-	urls := map[string]string{}
-	for _, attestor := range d.deployment.Log.Genesis.GetConfiguration().GetAttestors() {
-		urls[attestor.GetName()] = "http://" + listener.Addr().String()
+	ctx, d.stopAttestors = context.WithCancel(context.WithoutCancel(ctx)) // The gateway's running calls need them after SIGTERM.
+	go func() { _ = server.Serve(ctx, listener) }()                       // The gateway reports an attestor that does not answer.
+	addresses := map[string]string{}
+	for _, name := range server.ListAttestors() {
+		addresses[name] = listener.Addr().String()
 	}
-	return urls, nil
+	return addresses, nil
 }
 
-func (d *devCluster) stopCluster() (err error) {
-	if d.attestors != nil {
-		err = d.attestors.Close()
+func (d *devCluster) stopCluster() error {
+	if d.stopAttestors != nil {
+		d.stopAttestors()
 	}
-	if d.validators != nil {
-		err = errors.Join(err, d.validators.Stop())
+	if d.validators == nil {
+		return nil
 	}
-	return err
+	return d.validators.Stop()
+}
+
+// buildErrorFreeScenario makes every outcome follow from the evidence, which four judges with the default error rates would not.
+func buildErrorFreeScenario() *scenario.Scenario {
+	s, _ := scenario.Load(scenario.DefaultName) // It is embedded.
+	s.Judge.WrongEndorsementRate, s.Judge.WrongRejectionRate, s.Judge.AbstentionRate, s.Judge.UngroundedRate = 0, 0, 0, 0
+	return s
 }

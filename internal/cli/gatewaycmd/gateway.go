@@ -70,7 +70,7 @@ func runGateway(ctx context.Context, app *console.Application, path, listen, dev
 	defer instance.Close()
 	clientConfig, err := client.ReadConfig(file.ResolvePath(file.Client))
 	if err == nil && dev != nil {
-		clientConfig.Attestors, err = dev.startCluster(ctx)
+		clientConfig.Attestors, err = dev.startCluster(ctx, app.NewLogger(slog.LevelWarn))
 	}
 	if err != nil {
 		return err
