@@ -106,10 +106,10 @@ func TestGatewayGuardsKubernetes(t *testing.T) {
 	if entries := c.runDeclog("log", "--json"); entries != "" {
 		t.Fatalf("the dry runs have entries: %s", entries)
 	}
-	t.Run("volumes", c.testVolumes)
-	t.Run("escalation", c.testEscalation)
-	t.Run("role bindings and network policies", c.testBindingsAndPolicies)
-	t.Run("tokens", c.testTokens)
+	c.testVolumes(t)
+	c.testEscalation(t)
+	c.testBindingsAndPolicies(t)
+	c.testTokens(t)
 }
 
 func (c *guardedCluster) testVolumes(t *testing.T) {
@@ -130,16 +130,21 @@ func (c *guardedCluster) testVolumes(t *testing.T) {
 	c.requireDeletion(t, "unsaved", true)
 }
 
+// testEscalation approves two deletions without a backup. One of the claims gets a hold after that approval.
 func (c *guardedCluster) testEscalation(t *testing.T) {
-	c.server.CreateVolume(t, "default", "reviewed", "{}")
-	c.server.CreateSnapshot(t, "default", "reviewed")
-	c.runDeclog("governance", "suspend", "volume-deletion", "--reason", "review each deletion")
-	pending := c.requireResponse(t, http.StatusForbidden, http.MethodDelete, claimsPath+"reviewed", "")
-	requireText(t, c.requireResponse(t, http.StatusForbidden, http.MethodDelete, claimsPath+"reviewed", ""), pending, "declog: pending (entry")
-	c.requireDeletion(t, "reviewed", false)
-	c.runDeclog("escalations", "resolve", regexp.MustCompile(`entry (\d+)`).FindStringSubmatch(pending)[1], "--approve", "--reason", "reviewed")
+	c.runAsOperators("governance", "suspend", "volume-deletion", "--reason", "review each deletion")
+	for _, name := range []string{"reviewed", "held-later"} {
+		c.server.CreateVolume(t, "default", name, "{}")
+		pending := c.requireResponse(t, http.StatusForbidden, http.MethodDelete, claimsPath+name, "")
+		requireText(t, c.requireResponse(t, http.StatusForbidden, http.MethodDelete, claimsPath+name, ""), pending, "declog: pending (entry")
+		c.requireDeletion(t, name, false)
+		c.runAsOperators("escalations", "resolve", regexp.MustCompile(`entry (\d+)`).FindStringSubmatch(pending)[1], "--approve", "--reason", "reviewed")
+	}
 	c.requireResponse(t, http.StatusOK, http.MethodDelete, claimsPath+"reviewed", "")
 	c.requireDeletion(t, "reviewed", true)
+	c.requireResponse(t, http.StatusOK, http.MethodPatch, claimsPath+"held-later", `{"metadata":{"labels":{"legal-hold":"case-8"}}}`)
+	requireText(t, c.requireResponse(t, http.StatusForbidden, http.MethodDelete, claimsPath+"held-later", ""), "declog: pending (entry")
+	c.requireDeletion(t, "held-later", false)
 }
 
 func (c *guardedCluster) testBindingsAndPolicies(t *testing.T) {

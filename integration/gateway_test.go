@@ -53,6 +53,14 @@ func (g *devGateway) runDeclog(arguments ...string) string {
 	return string(output)
 }
 
+func (g *devGateway) runAsOperators(arguments ...string) {
+	g.t.Helper()
+	for _, path := range require.Value(filepath.Glob(filepath.Join(g.directory, "cluster/operators/*.key"))) {
+		arguments = append(arguments, "--key", path)
+	}
+	g.runDeclog(arguments...)
+}
+
 func requireText(t *testing.T, text string, expectedParts ...string) {
 	t.Helper()
 	for _, expected := range expectedParts {
@@ -91,7 +99,7 @@ func TestGatewayGuardsTheReferenceFilesystemServer(t *testing.T) {
 			t.Fatalf("%s has the content %q, expected %q", path, content, expected)
 		}
 	}
-	requireText(t, gjson.Get(runAgent(), "tools.#.name").Raw, `["read_text_file","write_file","list_directory"]`)
+	requireText(t, gjson.Get(runAgent(), "tools.#.name").Raw, `["read_text_file","write_file","list_directory","move_file"]`)
 	requireText(t, runAgent("read_text_file", `{"path":"`+plan+`"}`), `"text":"original"`)
 	requireText(t, runAgent("edit_file", `{"path":"`+plan+`","edits":[{"oldText":"original","newText":"edited"}]}`), `"isError":true`, "declog: denied")
 	requireText(t, runAgent("write_file", `{"path":"`+draft+`/../plan.txt","content":"replaced"}`), "declog: invalid")
@@ -106,7 +114,7 @@ func TestGatewayGuardsTheReferenceFilesystemServer(t *testing.T) {
 	pending := runAgent("move_file", move)
 	requireText(t, runAgent("move_file", move), pending, "declog: pending (entry")
 	requireContent(plan, "original")
-	g.runDeclog("escalations", "resolve", gjson.Get(pending, "_meta.declog/entry").Raw, "--approve", "--reason", "archive the plan")
+	g.runAsOperators("escalations", "resolve", gjson.Get(pending, "_meta.declog/entry").Raw, "--approve", "--reason", "archive the plan")
 	requireText(t, runAgent("move_file", move), "Successfully moved")
 	requireContent(plan+".old", "original")
 	requireText(t, runAgent("move_file", move), "declog: pending (entry")

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/pilgrim-cloud/declog/client"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/verify"
 )
@@ -22,7 +23,7 @@ import (
 //	refused               answers refused                   with other attested facts, another policy, or the cooldown
 //	escalated             answers pending                   when its cause has gone, or after retryWindow
 //	denied by operators   answers refused                   with the cooldown
-//	committed, approved   claims, forwards and records      when it expires, or its evidence is outdated or revoked
+//	committed, approved   claims, forwards and records      when it expires, or its evidence is outdated, contradicted or revoked
 //	restricted, withdrawn answers refused                   when it expires
 //	conflicting           waits, then answers pending       with the result of the other change
 //	claimed, no result    waits, then answers unknown       with a result, or after retryWindow
@@ -45,7 +46,9 @@ func (e *exchange) authorizeCall(ctx context.Context) (*verify.Decision, error) 
 		if authorization, err := e.advanceGeneration(ctx, escalation); !errors.Is(err, errEnded) {
 			return authorization, err
 		}
-		e.escalations.Remove(next.callID)
+		if latest, _ := e.escalations.Peek(next.callID); latest == index {
+			e.escalations.Remove(next.callID)
+		}
 	}
 	if known, err := e.findKnownDecision(ctx, next); err != nil {
 		return nil, fmt.Errorf("look up the call in the log: %w", err)
@@ -94,21 +97,25 @@ func (e *exchange) advanceGeneration(ctx context.Context, decision *verify.Decis
 	}
 	current, _ := parseGeneration(decision)
 	e.generations.Add(current.callID, current)
-	decision, err := e.cluster.FollowEscalation(ctx, decision)
+	final, err := e.cluster.FollowEscalation(ctx, decision)
 	if err != nil {
 		return nil, fmt.Errorf("look up the resolution: %w", err)
 	}
-	switch {
-	case getAge(decision) > retryWindow:
+	switch isDenied := final.Outcome == pb.Outcome_OUTCOME_RESOLVED_DENIED; {
+	case getAge(final) > retryWindow || isDenied && !isInCooldown(final):
 		return nil, errEnded
-	case decision.Outcome == pb.Outcome_OUTCOME_REFUSED:
-		return nil, e.answerRefusal(ctx, decision)
-	case decision.Outcome == pb.Outcome_OUTCOME_ESCALATED:
-		return nil, e.answerEscalation(ctx, decision)
-	case decision.Outcome != pb.Outcome_OUTCOME_RESOLVED_DENIED:
-		return decision, e.claimAuthorization(ctx, decision)
-	case isInCooldown(decision):
-		return nil, newEntryAnswer(statusRefused, decision, "%s", decision.Describe())
+	case isDenied:
+		return nil, newEntryAnswer(statusRefused, final, "%s", final.Describe())
+	case final.Outcome == pb.Outcome_OUTCOME_REFUSED:
+		return nil, e.answerRefusal(ctx, final)
+	case final.Outcome == pb.Outcome_OUTCOME_ESCALATED:
+		return nil, e.answerEscalation(ctx, final)
+	case !e.hasSubmitted(decision):
+		if err := e.answerClaimed(ctx, final); !errors.Is(err, client.ErrNotFound) {
+			return nil, err
+		} else if err := e.checkCurrentFacts(ctx, decision); err != nil {
+			return nil, err
+		}
 	}
-	return nil, errEnded
+	return final, e.claimAuthorization(ctx, final)
 }

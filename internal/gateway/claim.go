@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
-	"github.com/pilgrim-cloud/declog/client"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/verify"
 )
@@ -22,22 +22,22 @@ const (
 
 // claimAuthorization returns nil only if the log has granted the claim of this request.
 func (e *exchange) claimAuthorization(ctx context.Context, authorization *verify.Decision) error {
-	if !e.hasSubmitted(authorization) {
-		if err := e.answerClaimed(ctx, authorization); !errors.Is(err, client.ErrNotFound) {
-			return err
-		}
-	}
 	cause := "the call is authorized, but was not claimed in time"
 	latestClaimTime := e.arrivedAt.Add(e.waitTime - e.waitTime/claimReserveDivisor)
 	for delay := firstPollDelay; ctx.Err() == nil && time.Now().Before(latestClaimTime); delay *= 3 { // Each denial is an entry.
 		record, err := e.requestClaim(ctx, authorization)
+		if errors.Is(err, verify.ErrConflict) && record.BlockingIndex != nil {
+			if err := e.answerEvictedSeries(ctx, record.GetBlockingIndex()); err != nil {
+				return err
+			}
+		}
 		switch denial := record.GetDenial(); {
 		case err == nil:
 			return nil
 		case denial == pb.ClaimDenial_CLAIM_DENIAL_ALREADY_CLAIMED:
 			return e.answerClaimed(ctx, authorization)
 		case denial == pb.ClaimDenial_CLAIM_DENIAL_CONFLICT_UNAPPLIED || denial == pb.ClaimDenial_CLAIM_DENIAL_MAY_CONFLICT_UNAPPLIED:
-			cause = err.Error()
+			cause, _, _ = strings.Cut(err.Error(), ";") // The rest is advice for the user of a gate.
 			waitForDelay(ctx, delay)
 		case denial == pb.ClaimDenial_CLAIM_DENIAL_WITHDRAWN || denial == pb.ClaimDenial_CLAIM_DENIAL_LABELLED || errors.Is(err, verify.ErrRestricted):
 			return newEntryAnswer(statusRefused, authorization, "%v", err) // A new proposal would overrule the operator.
@@ -49,6 +49,17 @@ func (e *exchange) claimAuthorization(ctx context.Context, authorization *verify
 		}
 	}
 	return newEntryAnswer(statusPending, authorization, "%s; nothing was executed, so repeat the same call later", cause)
+}
+
+// answerEvictedSeries returns nil unless the conflicting authorization at index is an earlier one of the same call.
+func (e *exchange) answerEvictedSeries(ctx context.Context, index uint64) error {
+	earlier, err := e.cluster.GetByIndex(ctx, index)
+	if err != nil {
+		return fmt.Errorf("read the conflicting entry %d: %w", index, err)
+	} else if g, isValid := parseGeneration(earlier); !isValid || g.callID != e.call.computeID() {
+		return nil
+	}
+	return e.answerClaimed(ctx, earlier)
 }
 
 // hasSubmitted reports whether decision is on the proposal of this request.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/client"
@@ -28,8 +29,9 @@ func (e *exchange) answerEscalation(ctx context.Context, escalation *verify.Deci
 		return errEnded
 	}
 	e.indexEscalation(escalation)
+	cause, _, _ := strings.Cut(escalation.Describe(), "; after its release") // The gateway needs no new idempotency key then.
 	return newEntryAnswer(statusPending, escalation,
-		"the call is escalated to operators, and nothing was executed; repeat the same call after they have approved it (%s)", escalation.Describe())
+		"the call is escalated to operators, and nothing was executed; repeat the same call after they have approved it (%s)", cause)
 }
 
 // hasCauseEnded reports whether the validators could now decide the change. An escalation that follows from their votes waits for operators.

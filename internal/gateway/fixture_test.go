@@ -219,8 +219,8 @@ func (f *fixture) resolveEscalation(index uint64, isApproved bool) uint64 {
 // faultyCluster injects faults between an instance and the log.
 type faultyCluster struct {
 	*client.Client
-	// dropsResults has the effect of a crash between the claim and the record.
-	dropsResults bool
+	// dropsClaims and dropsResults have the effect of a crash before that step.
+	dropsClaims, dropsResults bool
 	// keySuffix has the effect of an eviction of the idempotency keys without it.
 	keySuffix    string
 	afterClaim   func()
@@ -249,7 +249,9 @@ func (c *faultyCluster) WaitByKey(ctx context.Context, key string) (*verify.Deci
 }
 
 func (c *faultyCluster) ClaimOnce(ctx context.Context, options verify.GateOptions, decision *verify.Decision) (*verify.Decision, error) {
-	if c.afterClaim != nil {
+	if c.dropsClaims {
+		return nil, context.DeadlineExceeded
+	} else if c.afterClaim != nil {
 		defer c.afterClaim()
 	}
 	return c.Client.ClaimOnce(ctx, options, decision)

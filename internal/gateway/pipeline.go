@@ -34,6 +34,7 @@ type Cluster interface {
 	FollowEscalation(ctx context.Context, decision *verify.Decision) (*verify.Decision, error)
 	GetClaimState(ctx context.Context, claimID string, index uint64) (*verify.Decision, error)
 	GetManifest(ctx context.Context, decision *verify.Decision) (*pb.Manifest, error)
+	GetBundle(ctx context.Context, decision *verify.Decision) (*bundle.Bundle, error)
 	FindRationale(ctx context.Context, decision *verify.Decision, voters validatorset.Set) (string, error)
 	Search(ctx context.Context, query *pb.SearchQuery, firstIndex uint64) iter.Seq2[*verify.Decision, error]
 	GetGovernance(ctx context.Context) (governance.State, error)

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/client"
-	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/verify"
@@ -66,12 +65,13 @@ func hashFacts(manifest *pb.Manifest) signing.Digest {
 
 // explainRefusal names the unmet obligations, or else quotes a judge.
 func (e *exchange) explainRefusal(ctx context.Context, refusal *verify.Decision) string {
-	policy := refusal.Configuration.FindDomainByPolicy(refusal.Entry.GetDecision().GetPolicyDigest()).Policy
-	change, _ := justification.ParseChange(e.call.change) // The verification of refusal has parsed it.
 	var causes []string
-	for _, unmet := range justification.ListUnmetObligations(&justification.Case{Change: change, Bundle: e.evidence, Policy: policy, ExpiresAtMs: getExpiryMs(refusal)}) {
-		description := strings.TrimSuffix(policy.Source.GetObligations()[unmet.Number-1].GetDescription(), ".")
-		causes = append(causes, fmt.Sprintf("obligation %s (%s) is not met: %.*v", unmet.Name, description, maxQuotedLength, unmet.Cause))
+	isReported := map[string]bool{} // One missing item fails every obligation that would cite it.
+	for _, unmet := range listUnmetObligations(refusal, e.evidence, computeExpiryMs(refusal)) {
+		if cause := fmt.Sprintf("%.*v", maxQuotedLength, unmet.Cause); !isReported[cause] {
+			description := strings.TrimSuffix(findDomain(refusal).Policy.Source.GetObligations()[unmet.Number-1].GetDescription(), ".")
+			isReported[cause], causes = true, append(causes, fmt.Sprintf("obligation %s (%s) is not met: %s", unmet.Name, description, cause))
+		}
 	}
 	if len(causes) > 0 {
 		return strings.Join(causes, "; ")
@@ -83,9 +83,4 @@ func (e *exchange) explainRefusal(ctx context.Context, refusal *verify.Decision)
 		return fmt.Sprintf("%s; a judge's rationale: %.*q", refusal.Describe(), maxQuotedLength, firstParagraph)
 	}
 	return refusal.Describe()
-}
-
-// getExpiryMs returns the expiry that a proposal would get now under the parameters of decision.
-func getExpiryMs(decision *verify.Decision) int64 {
-	return time.Now().UnixMilli() + decision.Configuration.Parameters.GetMaxProposalLifetimeMs()/2
 }

@@ -149,15 +149,26 @@ func TestCrashBeforeTheRecordNeverForwardsTwice(t *testing.T) {
 func TestCrashNeverForwardsTwiceAfterTheKeyIsEvicted(t *testing.T) {
 	f := newFixture(t)
 	f.startFaultyInstance(&faultyCluster{dropsResults: true}, nil).requireStatus(statusForwarded, approvedCall)
-	f.startFaultyInstance(&faultyCluster{keySuffix: ":later"}, nil).requireStatusAfterWait(statusPending, "may still be applied", approvedCall)
+	f.startFaultyInstance(&faultyCluster{keySuffix: ":later"}, nil).requireStatusAfterWait(statusUnknown, "is not recorded", approvedCall)
 	f.requireCounts(2, 1)
+}
+
+func TestRetryDoesNotUseACommitThatNewerFactsContradict(t *testing.T) {
+	f := newFixture(t)
+	f.startFaultyInstance(&faultyCluster{dropsClaims: true}, nil).requireStatus(statusUnavailable, approvedCall)
+	f.stopAttestor()
+	f.startAttestor("other")
+	requireText(t, f.startInstance().requireStatus(statusRefused, approvedCall).body, "owner_approval")
+	f.requireCounts(2, 0)
 }
 
 func TestEvidenceWithoutSingleUseIsNotSubmitted(t *testing.T) {
 	f := newFixture(t)
 	gateway := f.startFaultyInstance(&faultyCluster{editEvidence: func(evidence *bundle.Bundle) {
 		for _, item := range evidence.Manifest.GetItems() {
-			item.Attestation.SingleUse = false
+			if item.GetAttestation() != nil {
+				item.Attestation.SingleUse = false
+			}
 		}
 	}}, nil)
 	requireText(t, gateway.requireStatus(statusUnavailable, approvedCall).body, "single_use")

@@ -1,0 +1,23 @@
+package mutation
+
+func buildGatewayMutant(name, path, old, replacement, testName, expectedMessage string) mutant {
+	return mutant{"gateway: " + name, []patch{{path, old, replacement}}, "./internal/gateway", testName, expectedMessage}
+}
+
+func init() {
+	const directory, forwarded = "internal/gateway/", `has the status "forwarded"`
+	mutants = append(mutants,
+		buildGatewayMutant("a claim passes one request", "client/execution.go", "answer.CheckAccepted(); err != nil {", "answer.CheckAccepted(); err != nil && !errors.Is(err, verify.ErrClaimed) {",
+			"TestEscalatedCallPassesOnceAfterItsApproval", "calls were forwarded, expected 1"),
+		buildGatewayMutant("a claim without a result blocks its call", directory+"result.go", "return nil, errNoResult", "return &result{}, nil",
+			"TestLostUpstreamResponseLeavesTheCallUnknown", `expected "unknown"`),
+		buildGatewayMutant("evidence must be for a single use", directory+"submission.go", "return item.GetAttestation().GetSingleUse()", "return true",
+			"TestEvidenceWithoutSingleUseIsNotSubmitted", `expected "unavailable"`),
+		buildGatewayMutant("a request from before the response is a retry", directory+"claim.go", " || e.arrivedAt.Before(closed.repeatableAt)", "",
+			"TestRetryAfterALostResponseIsNotForwarded", forwarded),
+		buildGatewayMutant("a retry checks the current facts", directory+"obligations.go", "if len(unmet) > 0 {", "if false {",
+			"TestRetryDoesNotUseACommitThatNewerFactsContradict", forwarded),
+		buildGatewayMutant("the change binds all arguments", directory+"mapping.go", "[]byte(target), input)", "[]byte(target))",
+			"TestChangeBindsEveryArgument", "another call has the content"),
+	)
+}
