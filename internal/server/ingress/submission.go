@@ -69,7 +69,7 @@ func (in *Ingress) Prepare(request *pb.SubmitRequest) (*Submission, error) {
 	domain := log.MatchDomain(change)
 	submission.attempt = &pb.Attempt{
 		SignedProposal: signed, ConfigurationSequence: log.Sequence, PolicyDigest: domain.GetPolicyDigest(),
-		UndecidedAtMs: search.ComputeRetryBoundMs(proposal, attestedAtMs), Detached: request.GetDetach(),
+		UndecidedAtMs: search.ComputeRetryBoundMs(proposal, attestedAtMs),
 	}
 	if submission.encoded, submission.refusal = in.encodeEvidence(log, domain, request); submission.refusal == nil {
 		submission.attempt.EvidenceSummary = bundle.SummarizeEvidence(manifest, change.GetResource())
