@@ -100,6 +100,10 @@ func (c *guardedCluster) requireDeletion(t *testing.T, name string, expected boo
 	}
 }
 
+func (c *guardedCluster) approveEscalation(pending string) {
+	c.runAsOperators("escalations", "resolve", regexp.MustCompile(`entry (\d+)`).FindStringSubmatch(pending)[1], "--approve", "--reason", "reviewed")
+}
+
 func TestGatewayGuardsKubernetes(t *testing.T) {
 	t.Parallel()
 	c := startGuardedCluster(t)
@@ -138,7 +142,7 @@ func (c *guardedCluster) testEscalation(t *testing.T) {
 		pending := c.requireResponse(t, http.StatusForbidden, http.MethodDelete, claimsPath+name, "")
 		requireText(t, c.requireResponse(t, http.StatusForbidden, http.MethodDelete, claimsPath+name, ""), pending, "declog: pending (entry")
 		c.requireDeletion(t, name, false)
-		c.runAsOperators("escalations", "resolve", regexp.MustCompile(`entry (\d+)`).FindStringSubmatch(pending)[1], "--approve", "--reason", "reviewed")
+		c.approveEscalation(pending)
 	}
 	c.requireResponse(t, http.StatusOK, http.MethodDelete, claimsPath+"reviewed", "")
 	c.requireDeletion(t, "reviewed", true)
@@ -151,7 +155,8 @@ func (c *guardedCluster) testBindingsAndPolicies(t *testing.T) {
 	c.server.Create(t, "/apis/rbac.authorization.k8s.io/v1/clusterroles", `{"metadata":{"name":"pod-reader"},"rules":[{"apiGroups":[""],"resources":["pods"],"verbs":["get"]}]}`)
 	const binding = `{"metadata":{"name":"%[1]s"},"roleRef":{"kind":"ClusterRole","name":"%[1]s"},"subjects":[{"kind":"User","name":"bob"}]}`
 	c.requireResponse(t, http.StatusCreated, http.MethodPost, bindingsPath, fmt.Sprintf(binding, "pod-reader"))
-	requireText(t, c.requireResponse(t, http.StatusForbidden, http.MethodPost, bindingsPath, fmt.Sprintf(binding, "cluster-admin")), "declog: refused")
+	c.approveEscalation(c.requireResponse(t, http.StatusForbidden, http.MethodPost, bindingsPath, fmt.Sprintf(binding, "cluster-admin")))
+	c.requireResponse(t, http.StatusCreated, http.MethodPost, bindingsPath, fmt.Sprintf(binding, "cluster-admin"))
 	const policy = `{"metadata":{"name":"%s"},"spec":{"podSelector":{"matchLabels":{"app":"db"}},"ingress":[{"from":[%s],"ports":[{"port":5432}]}]}}`
 	c.requireResponse(t, http.StatusCreated, http.MethodPost, policiesPath, fmt.Sprintf(policy, "web", `{"podSelector":{"matchLabels":{"app":"web"}}}`))
 	requireText(t, c.requireResponse(t, http.StatusForbidden, http.MethodPost, policiesPath, fmt.Sprintf(policy, "public", `{"ipBlock":{"cidr":"0.0.0.0/0"}}`)), "declog: refused")

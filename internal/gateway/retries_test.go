@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"strings"
 	"sync"
@@ -132,7 +133,11 @@ func TestCrashBeforeTheRecordNeverForwardsTwice(t *testing.T) {
 			f := newFixture(t)
 			crashed, survivor := f.startFaultyInstance(&faultyCluster{dropsResults: true}, nil), f.startInstance()
 			entry := crashed.requireStatus(statusForwarded, approvedCall).entry
-			claimID := getClaimID(f.requireCounts(1, 1)[0])
+			commit := f.requireCounts(1, 1)[0]
+			claimID := getClaimID(commit)
+			if _, err := f.admin.ClaimOnce(t.Context(), verify.GateOptions{AllowSimulation: true, ClaimID: claimID}, commit); !errors.Is(err, verify.ErrClaimed) {
+				t.Fatalf("the second claim has the error %v", err)
+			}
 			for _, target := range []*instance{survivor, crashed} {
 				requireEqual(t, target.requireStatusAfterWait(statusUnknown, claimID, approvedCall).entry, entry)
 			}

@@ -8,7 +8,7 @@ func init() {
 	const directory, forwarded = "internal/gateway/", `has the status "forwarded"`
 	mutants = append(mutants,
 		buildGatewayMutant("a claim passes one request", "client/execution.go", "answer.CheckAccepted(); err != nil {", "answer.CheckAccepted(); err != nil && !errors.Is(err, verify.ErrClaimed) {",
-			"TestEscalatedCallPassesOnceAfterItsApproval", "calls were forwarded, expected 1"),
+			"TestCrashBeforeTheRecordNeverForwardsTwice", "the second claim has the error <nil>"),
 		buildGatewayMutant("a claim without a result blocks its call", directory+"result.go", "return nil, errNoResult", "return &result{}, nil",
 			"TestLostUpstreamResponseLeavesTheCallUnknown", `expected "unknown"`),
 		buildGatewayMutant("evidence must be for a single use", directory+"submission.go", "return item.GetAttestation().GetSingleUse()", "return true",
