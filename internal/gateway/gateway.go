@@ -73,8 +73,8 @@ func (g *Gateway) Connect(ctx context.Context, cluster Cluster, clientName strin
 	if err != nil {
 		return fmt.Errorf("read the log's configuration: %w", err)
 	}
-	if own := state.Log.FindClient(clientName); !own.HasRole(pb.Role_ROLE_PROPOSER) || !own.HasRole(pb.Role_ROLE_READER) {
-		return fmt.Errorf("client %q needs the roles proposer and reader", clientName)
+	if own := state.Log.FindClient(clientName); !own.HasRole(pb.Role_ROLE_PROPOSER) || !own.HasRole(pb.Role_ROLE_READER) || !own.HasRole(pb.Role_ROLE_GATEWAY) {
+		return fmt.Errorf("client %q needs the roles proposer, reader and gateway", clientName)
 	}
 	g.pipeline.cluster = cluster
 	loaded := make(chan struct{})
