@@ -89,9 +89,9 @@ func (p *pool) confirmResponse(ctx context.Context, source declogv1connect.Decis
 	return nil
 }
 
-// confirmCheckpoint returns nil once the pinned history is proved to contain the checkpoint of a certified header.
+// proveCheckpoint returns nil once the pinned history is proved to contain the checkpoint of a certified header.
 // A larger checkpoint becomes the pin.
-func (p *pool) confirmCheckpoint(ctx context.Context, source declogv1connect.DecisionServiceClient, header *pb.BlockHeader) error {
+func (p *pool) proveCheckpoint(ctx context.Context, source declogv1connect.DecisionServiceClient, header *pb.BlockHeader) error {
 	for checkpoint := header.GetCheckpoint(); ; {
 		pinned, err := p.pin.ReadCheckpoint()
 		switch {

@@ -47,6 +47,7 @@ type pool struct {
 	// epochStore and pin are nil unless the client was opened from a configuration file.
 	epochStore *genesis.EpochStore
 	pin        *genesis.Pin
+	proofs     sharedProofs
 	// racesConnections is Config.RacesConnections.
 	racesConnections bool
 	// configured holds the addresses that the caller gave.
