@@ -49,6 +49,9 @@ func (s *Scanner) scanMembers(content []byte, depth int) error {
 }
 
 func (s *Scanner) scanEmbeddedStreams(content []byte, maxZstdBytes, depth int) error {
+	if !mayHaveMagic(content) {
+		return nil
+	}
 	if hasRefusedStream(content, maxZstdBytes) {
 		return errUnsupportedFormat
 	}

@@ -1,9 +1,6 @@
 package secrets
 
-import (
-	"encoding/ascii85"
-	"iter"
-)
+import "encoding/ascii85"
 
 const (
 	ascii85GroupLength = 5
@@ -16,28 +13,27 @@ const (
 var ascii85Alphabet = newAlphabet("!\"#$%&'()*+,-./" + digits + ":;<=>?@" + upperCaseLetters + "[\\]^_`abcdefghijklmnopqrstu")
 
 // decodeAscii85 yields the archives and texts in Ascii85. Compact JSON consists of its symbols, so a run is only sampled for text.
-func decodeAscii85(text []byte) iter.Seq2[int, []byte] {
-	return func(yield func(int, []byte) bool) {
-		if !containsAnyByte(text, rareAscii85Symbols) {
-			return
+func decodeAscii85(text *indexedText, yield func(int, []byte) bool) {
+	if !containsAnyByte(text.bytes, rareAscii85Symbols) {
+		return
+	}
+	text.visitRuns(ascii85Alphabet, func(offset int, run []byte) bool {
+		if !containsAnyByte(run, rareAscii85Symbols) {
+			return true
 		}
-		for offset, run := range ascii85Alphabet.findRuns(text) {
-			if !containsAnyByte(run, rareAscii85Symbols) {
-				continue
-			}
-			var prefix [8]byte
-			if _, _, _ = ascii85.Decode(prefix[:], run, false); hasArchivePrefix(prefix[:]) && !yield(offset, decodeAscii85Groups(run)) {
-				return
-			}
-			for sample := 0; sample < len(run); sample += minAscii85Length {
-				if start, end := findAscii85Text(run, sample); end > start {
-					if sample = end; !yield(offset, decodeAscii85Groups(run[start:min(end+ascii85GroupLength, len(run))])) {
-						return
-					}
+		var prefix [8]byte
+		if _, _, _ = ascii85.Decode(prefix[:], run, false); hasArchivePrefix(prefix[:]) && !yield(offset, decodeAscii85Groups(run)) {
+			return false
+		}
+		for sample := 0; sample < len(run); sample += minAscii85Length {
+			if start, end := findAscii85Text(run, sample); end > start {
+				if sample = end; !yield(offset, decodeAscii85Groups(run[start:min(end+ascii85GroupLength, len(run))])) {
+					return false
 				}
 			}
 		}
-	}
+		return true
+	})
 }
 
 func decodeAscii85Groups(groups []byte) []byte {

@@ -9,38 +9,46 @@ import (
 )
 
 // decodeHexDumps reads the output of xxd, hexdump and od, with any prefix on each line. It tries both byte orders.
-func decodeHexDumps(text []byte) iter.Seq2[int, []byte] {
-	return decodeDumps(text, findHexGroups)
+func decodeHexDumps(text *indexedText, yield func(int, []byte) bool) {
+	const spaceFirstBytes = " \t\v\f\xc2\xe1\xe2\xe3" // In UTF-8.
+	separators := spaceFirstBytes
+	if !containsAnyByte(text.bytes, separators[1:]) {
+		separators = separators[:1]
+	}
+	decodeDumps(text.bytes, yield, func(line []byte, previousGroupBytes int) ([]byte, int) {
+		if previousGroupBytes == 0 && !mayHaveHexGroups(line, separators) {
+			return nil, 0
+		}
+		return findHexGroups(line, previousGroupBytes)
+	})
 }
 
 // decodeCharacterDumps reads the output of od -c and hexdump -c.
-func decodeCharacterDumps(text []byte) iter.Seq2[int, []byte] {
-	return decodeDumps(text, findCharacterCells)
+func decodeCharacterDumps(text *indexedText, yield func(int, []byte) bool) {
+	decodeDumps(text.bytes, yield, findCharacterCells)
 }
 
 // decodeDumps joins the data of consecutive lines. decodeLine gets the group size of the previous line, or 0.
-func decodeDumps(text []byte, decodeLine func(line []byte, previousGroupBytes int) (data []byte, groupBytes int)) iter.Seq2[int, []byte] {
-	return func(yield func(int, []byte) bool) {
-		var decoded []byte
-		var dumpOffset, lineStart, dumpGroupBytes int
-		finishDump := func() bool {
-			if len(decoded) < minTextLength {
-				return true
-			}
-			return yield(dumpOffset, decoded) && (dumpGroupBytes == 1 || yield(dumpOffset, reverseGroups(decoded, dumpGroupBytes)))
+func decodeDumps(text []byte, yield func(int, []byte) bool, decodeLine func(line []byte, previousGroupBytes int) (data []byte, groupBytes int)) {
+	var decoded []byte
+	var dumpOffset, lineStart, dumpGroupBytes int
+	finishDump := func() bool {
+		if len(decoded) < minTextLength {
+			return true
 		}
-		for line := range splitLines(text) {
-			data, groupBytes := decodeLine(line, dumpGroupBytes)
-			if groupBytes != dumpGroupBytes {
-				if !finishDump() {
-					return
-				}
-				decoded, dumpOffset, dumpGroupBytes = nil, lineStart, groupBytes
-			}
-			decoded, lineStart = append(decoded, data...), lineStart+len(line)
-		}
-		finishDump()
+		return yield(dumpOffset, decoded) && (dumpGroupBytes == 1 || yield(dumpOffset, reverseGroups(decoded, dumpGroupBytes)))
 	}
+	for line := range splitLines(text) {
+		data, groupBytes := decodeLine(line, dumpGroupBytes)
+		if groupBytes != dumpGroupBytes {
+			if !finishDump() {
+				return
+			}
+			decoded, dumpOffset, dumpGroupBytes = nil, lineStart, groupBytes
+		}
+		decoded, lineStart = append(decoded, data...), lineStart+len(line)
+	}
+	finishDump()
 }
 
 // splitLines also ends a line at a carriage return, which is what unescapeInPlace makes of a line feed.
@@ -72,9 +80,6 @@ func reverseGroups(data []byte, groupBytes int) []byte {
 // findHexGroups decodes the sequence that has the most groups of one size. Its last group may be shorter.
 // A single group counts only if it continues a dump, because an address looks the same.
 func findHexGroups(line []byte, previousGroupBytes int) (data []byte, groupBytes int) {
-	if previousGroupBytes == 0 && !mayHaveHexGroups(line) {
-		return nil, 0
-	}
 	var sequence []byte
 	var sequenceGroupBytes, groupCount, maxGroupCount int
 	for field := range bytes.FieldsSeq(line) {
@@ -99,15 +104,20 @@ func findHexGroups(line []byte, previousGroupBytes int) (data []byte, groupBytes
 	return data, groupBytes
 }
 
-// mayHaveHexGroups reports whether white space in line may follow two hexadecimal digits, or those and a comma.
-func mayHaveHexGroups(line []byte) bool {
-	const spaceFirstBytes = " \t\v\f\xc2\xe1\xe2\xe3" // In UTF-8.
-	for index := range len(spaceFirstBytes) {
-		separator := []byte{spaceFirstBytes[index]}
-		for field, rest, isFound := bytes.Cut(line, separator); isFound; field, rest, isFound = bytes.Cut(rest, separator) {
-			if field = bytes.TrimSuffix(field, []byte(",")); len(field)-hexAlphabet.findStart(field, len(field)) >= 2 {
+// mayHaveHexGroups reports whether one of separators in line may follow a field of at least two hexadecimal digits, or that and a comma.
+func mayHaveHexGroups(line []byte, separators string) bool {
+	for index := range len(separators) {
+		for rest := line; ; {
+			end := bytes.IndexByte(rest, separators[index])
+			if end < 0 {
+				break
+			}
+			field := bytes.TrimSuffix(rest[:end], []byte(","))
+			start := hexAlphabet.findStart(field, len(field))
+			if len(field)-start >= 2 && (start == 0 || field[start-1] == 'x' || field[start-1] <= ' ' || field[start-1] > '~') {
 				return true
 			}
+			rest = rest[end+1:]
 		}
 	}
 	return false

@@ -6,10 +6,8 @@ import (
 	"encoding/base64"
 	"encoding/hex"
 	"io"
-	"iter"
 	"mime/quotedprintable"
 	"net/url"
-	"slices"
 	"strconv"
 	"strings"
 )
@@ -58,20 +56,24 @@ var (
 	base64Alphabet, base64URLAlphabet  = newAlphabet(alphanumerics + "+/"), newAlphabet(alphanumerics + "-_")
 	hexAlphabet, paddingAlphabet       = newAlphabet(digits + "abcdefABCDEF"), newAlphabet("=")
 	closingAlphabet, lineBreakAlphabet = newAlphabet(" \t\"'\\,;)]}"), newAlphabet("\r\n")
+	base32Alphabet                     = newAlphabet(upperCaseLetters + "234567")
+	lowerCaseBase32Alphabet            = newAlphabet(lowerCaseBase32)
+	decimalListAlphabet                = newAlphabet(digits + ", \r\n")
+	formValueAlphabet                  = newAlphabet(alphanumerics + "%+*-._~:=&@$")
 )
 
 // decoder yields the offset and the content of each encoded part of text. It may also yield parts that only look encoded.
 // The next part may overwrite the content.
-type decoder func(text []byte) iter.Seq2[int, []byte]
+type decoder func(text *indexedText, yield func(offset int, decoded []byte) bool)
 
 var decoders = []decoder{
 	runEncoding{base64Alphabet, "", 4, base64.RawStdEncoding.AppendDecode}.decodeRuns,
 	runEncoding{base64URLAlphabet, "-_", 4, base64.RawURLEncoding.AppendDecode}.decodeRuns,
-	runEncoding{newAlphabet(upperCaseLetters + "234567"), "", 1, base32.StdEncoding.WithPadding(base32.NoPadding).AppendDecode}.decodeRuns,
-	runEncoding{newAlphabet(lowerCaseBase32), "", 1, base32.NewEncoding(lowerCaseBase32).WithPadding(base32.NoPadding).AppendDecode}.decodeRuns,
+	runEncoding{base32Alphabet, "", 1, base32.StdEncoding.WithPadding(base32.NoPadding).AppendDecode}.decodeRuns,
+	runEncoding{lowerCaseBase32Alphabet, "", 1, base32.NewEncoding(lowerCaseBase32).WithPadding(base32.NoPadding).AppendDecode}.decodeRuns,
 	runEncoding{hexAlphabet, "", 2, hex.AppendDecode}.decodeRuns,
-	runEncoding{newAlphabet(digits + ", \r\n"), digits, 1, appendDecimalBytes}.decodeRuns,
-	runEncoding{newAlphabet(alphanumerics + "%+*-._~:=&@$"), "%", 1, appendFormValue}.decodeRuns,
+	runEncoding{decimalListAlphabet, digits, 1, appendDecimalBytes}.decodeRuns,
+	runEncoding{formValueAlphabet, "%", 1, appendFormValue}.decodeRuns,
 	decodeAscii85,
 	decodeHexDumps,
 	decodeCharacterDumps,
@@ -88,24 +90,22 @@ type runEncoding struct {
 	appendDecoded  func(decoded, run []byte) ([]byte, error)
 }
 
-func (e runEncoding) decodeRuns(text []byte) iter.Seq2[int, []byte] {
-	return func(yield func(int, []byte) bool) {
-		var decoded []byte
-		for offset, run := range e.alphabet.findRuns(text) {
-			if e.requiredSymbols != "" && !containsAnyByte(run, e.requiredSymbols) {
-				continue
-			}
-			// Digests are frequent, and 32 symbols of base64 are all hexadecimal with a probability below 2^-49.
-			if e.alphabet == base64Alphabet && hexAlphabet.findEnd(run, 0) == len(run) {
-				continue
-			}
-			for alignment := range e.alignmentCount {
-				if decoded, _ = e.appendDecoded(decoded[:0], run[alignment:]); !yield(offset, decoded) { // A truncated run gives its prefix.
-					return
-				}
+func (e runEncoding) decodeRuns(text *indexedText, yield func(int, []byte) bool) {
+	text.visitRuns(e.alphabet, func(offset int, run []byte) bool {
+		if e.requiredSymbols != "" && !containsAnyByte(run, e.requiredSymbols) {
+			return true
+		}
+		// Digests are frequent, and 32 symbols of base64 are all hexadecimal with a probability below 2^-49.
+		if e.alphabet == base64Alphabet && hexAlphabet.findEnd(run, text.findEnd(hexAlphabet, offset)-offset) == len(run) {
+			return true
+		}
+		for alignment := range e.alignmentCount {
+			if text.decoded, _ = e.appendDecoded(text.decoded[:0], run[alignment:]); !yield(offset, text.decoded) { // A truncated run gives its prefix.
+				return false
 			}
 		}
-	}
+		return true
+	})
 }
 
 // containsAnyByte is bytes.ContainsAny with vector instructions.
@@ -116,29 +116,6 @@ func containsAnyByte(text []byte, symbols string) bool {
 		}
 	}
 	return false
-}
-
-// findRuns yields the offset and the symbols of each run. One that ends a line continues with the symbols that end the next,
-// after any indentation or prefix, as in YAML and in the log of a CI job.
-func (a *alphabet) findRuns(text []byte) iter.Seq2[int, []byte] {
-	return func(yield func(int, []byte) bool) {
-		for start := 0; start+minRunLength <= len(text); {
-			if skippedCount := a.findStart(text[start:], minRunLength); skippedCount > 0 {
-				start += skippedCount
-				continue
-			}
-			partStart, partEnd := start, a.findEnd(text, start)
-			run, width := slices.Clip(text[start:partEnd]), partEnd-start
-			for partEnd-partStart == width {
-				partStart, partEnd = a.findContinuation(text, partEnd, width)
-				run = append(run, text[partStart:partEnd]...)
-			}
-			if !yield(start, run) {
-				return
-			}
-			start = partStart // A shorter line can also be the first of another run.
-		}
-	}
 }
 
 // findContinuation returns the range of at most width symbols that continues the run before runEnd, or an empty range at runEnd.
@@ -189,20 +166,18 @@ func appendFormValue(decoded, run []byte) ([]byte, error) {
 }
 
 // decodeQuotedPrintable joins the lines of an email that end in a soft line break.
-func decodeQuotedPrintable(text []byte) iter.Seq2[int, []byte] {
-	return func(yield func(int, []byte) bool) {
-		var start, end int
-		for line := range bytes.Lines(text) {
-			if end += len(line); bytes.HasSuffix(bytes.TrimSpace(line), []byte("=")) {
-				continue
-			}
-			if end-start > len(line) || bytes.Contains(line, []byte("=3D")) {
-				if decoded, _ := io.ReadAll(quotedprintable.NewReader(bytes.NewReader(text[start:end]))); !yield(start, decoded) {
-					return
-				}
-			}
-			start = end
+func decodeQuotedPrintable(text *indexedText, yield func(int, []byte) bool) {
+	var start, end int
+	for line := range bytes.Lines(text.bytes) {
+		if end += len(line); bytes.HasSuffix(bytes.TrimSpace(line), []byte("=")) {
+			continue
 		}
+		if end-start > len(line) || bytes.Contains(line, []byte("=3D")) {
+			if decoded, _ := io.ReadAll(quotedprintable.NewReader(bytes.NewReader(text.bytes[start:end]))); !yield(start, decoded) {
+				return
+			}
+		}
+		start = end
 	}
 }
 

@@ -142,8 +142,7 @@ func hasValidZstdBlocks(stream []byte) bool {
 func hasRefusedStream(content []byte, maxZstdBytes int) bool {
 	const maxRandomZstdHeaders = 2
 	for _, format := range refusedFormats {
-		// The search starts at a byte that is rare in text.
-		rareOffset := max(slices.IndexFunc([]byte(format.magic), func(character byte) bool { return textSteps[character].increment == 0 }), 0)
+		rareOffset := findRareOffset(format.magic)
 		for start, headerCount := 0, 0; start+rareOffset < len(content); start++ {
 			offset := bytes.Index(content[start+rareOffset:], []byte(format.magic[rareOffset:]))
 			if offset < 0 {
@@ -164,16 +163,37 @@ func hasUnsupportedPrefix(content []byte) bool {
 	return slices.ContainsFunc(refusedFormats, func(format refusedFormat) bool { return format.isPrefixOf(content) })
 }
 
-var archiveFirstBytes = func() *alphabet {
-	firstBytes := newAlphabet("")
+// findRareOffset returns the offset of the first byte of magic that is rare in text, or 0.
+func findRareOffset(magic string) int {
+	return max(slices.IndexFunc([]byte(magic), func(character byte) bool { return textSteps[character].increment == 0 }), 0)
+}
+
+// magicPairs has two consecutive bytes of each magic number, as a little-endian index.
+var archiveFirstBytes, magicPairs = func() (*alphabet, *[1 << 16]bool) {
+	firstBytes, pairs := newAlphabet(""), new([1 << 16]bool)
+	addMagic := func(magic string) {
+		firstBytes[magic[0]] = true
+		pairs[binary.LittleEndian.Uint16([]byte(magic[min(findRareOffset(magic), len(magic)-2):]))] = true
+	}
 	for _, format := range compressionFormats {
-		firstBytes[format.magic[0]] = true
+		addMagic(format.magic)
 	}
 	for _, format := range refusedFormats {
-		firstBytes[format.magic[0]] = true
+		addMagic(format.magic)
 	}
-	return firstBytes
+	return firstBytes, pairs
 }()
+
+// mayHaveMagic replaces a search for each format in most texts and decoded digests.
+func mayHaveMagic(content []byte) bool {
+	pairs := magicPairs
+	for index := 1; index < len(content); index++ {
+		if pairs[uint16(content[index-1])|uint16(content[index])<<8] {
+			return true
+		}
+	}
+	return false
+}
 
 func hasArchivePrefix(content []byte) bool {
 	return len(content) > 0 && archiveFirstBytes[content[0]] && (hasUnsupportedPrefix(content) ||

@@ -3,6 +3,7 @@ package secrets
 import (
 	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
 )
 
@@ -18,6 +19,8 @@ type keywordIndex struct {
 	// bucketNumbers maps the hash of a prefix to 1 plus an index of buckets, or to 0.
 	bucketNumbers [1 << keywordHashBits]uint16
 	buckets       [][]*keyword
+	// nextByteMasks has, by the hash of a prefix, a bit for the low four bits of each byte that can follow it in a keyword.
+	nextByteMasks [1 << keywordHashBits]uint16
 }
 
 type keyword struct {
@@ -50,13 +53,21 @@ func (k *keywordIndex) addKeyword(text string, keywordNumber int) {
 	}
 	added := &keyword{text, keywordNumber}
 	for nextByte := range 256 {
-		number := &k.bucketNumbers[hashKeywordPrefix(loadPaddedWord(append([]byte(text), byte(nextByte))))]
+		hash, mask := hashKeywordPrefix(loadPaddedWord(append([]byte(text), byte(nextByte)))), uint16(math.MaxUint16)
+		if len(text) > keywordPrefixBytes {
+			mask = 1 << (text[keywordPrefixBytes] & 15)
+		}
+		k.nextByteMasks[hash] |= mask
+		number := &k.bucketNumbers[hash]
 		if *number == 0 {
 			k.buckets = append(k.buckets, nil)
 			*number = uint16(len(k.buckets))
 		}
 		if bucket := &k.buckets[*number-1]; !slices.Contains(*bucket, added) {
 			*bucket = append(*bucket, added)
+		}
+		if len(text) >= keywordPrefixBytes { // The hash does not depend on nextByte.
+			return
 		}
 	}
 }
@@ -78,12 +89,20 @@ func (k *keywordIndex) findKeywords(text []byte) (matches []keywordMatch) {
 	return matches
 }
 
-// skipToCandidate drops the start of text, until that has a bucket or fewer than 4 bytes remain.
+// skipToCandidate drops the start of text, until that can begin a keyword or fewer than 4 bytes remain.
 func (k *keywordIndex) skipToCandidate(text []byte) []byte {
-	for len(text) >= 4 && k.bucketNumbers[hashKeywordPrefix(binary.LittleEndian.Uint32(text))] == 0 {
-		text = text[1:]
+	testWord := func(word uint32) uint32 { return uint32(k.nextByteMasks[hashKeywordPrefix(word)]) >> (word >> 24 & 15) }
+	offset := 0
+	for ; offset+8 <= len(text); offset += 4 {
+		words := binary.LittleEndian.Uint64(text[offset : offset+8])
+		if (testWord(uint32(words))|testWord(uint32(words>>8))|testWord(uint32(words>>16))|testWord(uint32(words>>24)))&1 != 0 {
+			break
+		}
 	}
-	return text
+	for offset+4 <= len(text) && testWord(binary.LittleEndian.Uint32(text[offset:]))&1 == 0 {
+		offset++
+	}
+	return text[offset:]
 }
 
 func hasFoldedPrefix(text []byte, lowerCasePrefix string) bool {

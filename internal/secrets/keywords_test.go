@@ -42,9 +42,10 @@ func TestDigestsAreNotDecodedAsBase64(t *testing.T) {
 	}
 	decodedBytes := 0
 	for _, decode := range decoders {
-		for _, decoded := range decode(text) {
+		decode(newIndexedText(text), func(_ int, decoded []byte) bool {
 			decodedBytes += len(decoded)
-		}
+			return true
+		})
 	}
 	if decodedBytes > len(text) {
 		t.Errorf("the decoders yield %d bytes for %d bytes of digests, expected at most as many", decodedBytes, len(text))

@@ -27,20 +27,26 @@ func (s *Scanner) ScanProposal(proposal *pb.Proposal, evidence *pb.Evidence) err
 		{"the change's resource", []byte(proposal.GetChange().GetResource())},
 		{"the change's content", []byte(proposal.GetChange().GetContent())},
 	}
-	for index, item := range evidence.GetManifest().GetItems() {
-		parts = append(parts,
-			part{fmt.Sprintf("the name of evidence item %d", index+1), []byte(item.GetName())},
-			part{fmt.Sprintf("the kind or attested resource of evidence item %d", index+1), []byte(item.GetKind() + " " + item.GetAttestation().GetResource())})
-		for _, dependency := range item.GetAttestation().GetDependsOn() {
-			parts = append(parts, part{fmt.Sprintf("a dependency of evidence item %d", index+1), []byte(dependency)})
-		}
-		if index < len(evidence.GetContents()) {
-			parts = append(parts, part{fmt.Sprintf("evidence item %q", item.GetName()), evidence.GetContents()[index]})
-		}
-	}
 	for _, part := range parts {
 		if err := s.scanPart(part.name, part.content); err != nil {
 			return err
+		}
+	}
+	for index, item := range evidence.GetManifest().GetItems() {
+		parts = append(parts[:0], part{"the name", []byte(item.GetName())},
+			part{"the kind or attested resource", []byte(item.GetKind() + " " + item.GetAttestation().GetResource())})
+		for _, dependency := range item.GetAttestation().GetDependsOn() {
+			parts = append(parts, part{"a dependency", []byte(dependency)})
+		}
+		for _, part := range parts {
+			if err := s.scanContent(part.content); err != nil {
+				return s.wrapError(fmt.Sprintf("%s of evidence item %d", part.name, index+1), err)
+			}
+		}
+		if index < len(evidence.GetContents()) {
+			if err := s.scanContent(evidence.GetContents()[index]); err != nil {
+				return s.wrapError(fmt.Sprintf("evidence item %q", item.GetName()), err)
+			}
 		}
 	}
 	return nil
@@ -77,7 +83,10 @@ func ScanAction(action *pb.Action) error {
 }
 
 func (s *Scanner) scanPart(name string, content []byte) error {
-	err := s.scanContent(content)
+	return s.wrapError(name, s.scanContent(content))
+}
+
+func (s *Scanner) wrapError(name string, err error) error {
 	if err == nil || errors.Is(err, ErrWorkLimit) {
 		return err
 	}

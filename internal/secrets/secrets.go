@@ -5,10 +5,10 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"math"
 	"runtime"
 	"slices"
@@ -67,10 +67,14 @@ func newUnlimitedScanner() *Scanner {
 }
 
 // cleanDigests holds the digests of recent content without a secret. Retries and the changes of one plan repeat their items.
-var cleanDigests, _ = lru.New[[sha256.Size]byte, struct{}](4096)
+// A digest is two hashes under the random digestSeeds of this process. SHA-256 would take a third of the time of a scan.
+var (
+	cleanDigests, _ = lru.New[[2]uint64, struct{}](4096)
+	digestSeeds     = [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
+)
 
 func (s *Scanner) scanContent(content []byte) error {
-	digest := sha256.Sum256(content)
+	digest := [2]uint64{maphash.Bytes(digestSeeds[0], content), maphash.Bytes(digestSeeds[1], content)}
 	if _, isClean := cleanDigests.Get(digest); isClean {
 		return nil
 	}
@@ -130,11 +134,8 @@ func (s *Scanner) scanText(text []byte, depth int, isCopy bool) error {
 	if err := s.runTasks(tasks, len(text) > chunkBytes); err != nil || depth >= maxEncodingDepth {
 		return err
 	}
-	// The decoders run sequentially, so that each depth holds one decoded copy.
-	for _, decode := range decoders {
-		if err := s.scanEncoded(text, decode, depth); err != nil {
-			return err
-		}
+	if err := s.scanEncoded(text, depth); err != nil {
+		return err
 	}
 	if !mayHaveEscapes(text) {
 		return nil
@@ -153,28 +154,40 @@ func (s *Scanner) scanText(text []byte, depth int, isCopy bool) error {
 var digestLengths = []int{16, 20, 32, 48, 64}
 
 // scanEncoded reports a finding on the line where its encoded part starts.
-func (s *Scanner) scanEncoded(text []byte, decode decoder, depth int) error {
-	for offset, decoded := range decode(text) {
-		if err := s.addWork(len(decoded)); err != nil {
-			return err
-		}
-		var err error
-		if hasText(decoded) || hasArchivePrefix(decoded) || isBinaryPrivateKey(decoded) {
-			err = s.scanFile(decoded, depth+1)
-		} else {
-			err = s.scanEmbeddedStreams(decoded, maxEncodedZstdBytes, depth+1)
-		}
-		if errors.Is(err, errUnscannable) && slices.Contains(digestLengths, len(decoded)) && !hasText(decoded) && !hasRefusedStream(decoded, len(decoded)) {
-			continue
+func (s *Scanner) scanEncoded(text []byte, depth int) (err error) {
+	scanPart := func(offset int, decoded []byte) bool {
+		if err = s.scanDecoded(decoded, depth); err == nil {
+			return true
 		}
 		if finding, isFinding := errors.AsType[*Finding](err); isFinding {
 			finding.Line = 1
 		}
-		if err != nil {
-			return moveFinding(err, text[:offset])
-		}
+		err = moveFinding(err, text[:offset])
+		return false
 	}
-	return nil
+	indexed := newIndexedText(text)
+	for _, decode := range decoders { // They run sequentially, so that each depth holds one decoded copy.
+		if decode(indexed, scanPart); err != nil {
+			break
+		}
+		indexed.decoded = nil
+	}
+	return err
+}
+
+func (s *Scanner) scanDecoded(decoded []byte, depth int) (err error) {
+	if err := s.addWork(len(decoded)); err != nil {
+		return err
+	}
+	if hasText(decoded) || hasArchivePrefix(decoded) || isBinaryPrivateKey(decoded) {
+		err = s.scanFile(decoded, depth+1)
+	} else {
+		err = s.scanEmbeddedStreams(decoded, maxEncodedZstdBytes, depth+1)
+	}
+	if errors.Is(err, errUnscannable) && slices.Contains(digestLengths, len(decoded)) && !hasText(decoded) && !hasRefusedStream(decoded, len(decoded)) {
+		return nil
+	}
+	return err
 }
 
 // moveFinding adds the lines of precedingText to err, if that is a *Finding.
