@@ -65,6 +65,21 @@ linters:
           files: ["**/internal/lab/**", "!$test"]
           deny:
             - { pkg: "github.com/pilgrim-cloud/declog/internal/cli", desc: only cmd/declog imports cli }
+        attestor:
+          list-mode: lax
+          files: ["${config-path}/attestor/*.go", "**/internal/attestor/**", "!$test"]
+          allow:
+            - github.com/pilgrim-cloud/declog/internal/attestor
+            - github.com/pilgrim-cloud/declog/internal/net/identity
+            - github.com/pilgrim-cloud/declog/internal/textfile
+            - github.com/pilgrim-cloud/declog/internal/tomlfile
+          deny:
+            - { pkg: "github.com/pilgrim-cloud/declog/internal", desc: the attestor is a client and uses only public packages and plain utilities }
+        validator:
+          files: ["**/internal/protocol/**", "**/internal/net/**", "**/internal/store/**", "**/internal/server/**", "!$test"]
+          deny:
+            - { pkg: "github.com/pilgrim-cloud/declog/attestor", desc: no validator imports the attestor }
+            - { pkg: "github.com/pilgrim-cloud/declog/internal/attestor", desc: no validator imports the attestor }
         public:
           files: ["**/bundle/*.go", "**/client/*.go", "**/genesis/*.go", "**/governance/*.go", "**/justification/*.go", "**/policy/*.go", "**/signing/*.go", "**/validatorset/*.go", "**/verify/*.go", "!$test"]
           deny:

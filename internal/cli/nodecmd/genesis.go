@@ -26,6 +26,7 @@ type genesisFlags struct {
 	operators, admins, attestors, policyPaths []string
 	operatorThreshold, byzantineCount         uint32
 	parameters                                []string
+	extraDomains                              []string
 }
 
 func NewGenesisCommand(app *console.Application) *cobra.Command {
@@ -81,8 +82,9 @@ KEY is a public key as keygen prints it. No private key leaves its host. The log
 	flags.Uint32Var(&f.operatorThreshold, "operator-threshold", 0, "number `m` of operators that must sign (default a majority)")
 	flags.StringArrayVar(&f.parameters, "parameter", nil, console.ParameterUsage)
 	flags.StringArrayVar(&f.admins, "admin", nil, "`NAME=KEY` of a client with all roles; 'declog governance' registers the others")
-	flags.StringArrayVar(&f.attestors, "attestor", nil, "`NAME=KEY` of an attestor; the shipped policies need "+strings.Join(domains.ListAttestors(), ", "))
+	flags.StringArrayVar(&f.attestors, "attestor", nil, "`NAME=KEY` of an attestor; the shipped policies need "+strings.Join(domains.ListTrustedAttestors(domains.ListPolicies()), ", "))
 	flags.StringArrayVar(&f.policyPaths, "policy", nil, "policy `FILE` of a domain; repeat it for each (default the shipped policies)")
+	flags.StringSliceVar(&f.extraDomains, "extra-domains", nil, "`NAMES` of further shipped policies: "+strings.Join(domains.ListExtraDomains(), ", "))
 	flags.Uint32("byzantine", 0, console.ByzantineUsage)
 	for _, name := range []string{"output", "operator", "admin"} {
 		cobra.CheckErr(command.MarkFlagRequired(name))
@@ -120,6 +122,11 @@ func (f *genesisFlags) assembleGenesis(memberPaths []string) (*genesis.Log, erro
 	if len(f.policyPaths) == 0 {
 		configuration.Policies = domains.ListPolicies()
 	}
+	extraPolicies, err := domains.ListExtraPolicies(f.extraDomains...)
+	if err != nil {
+		return nil, err
+	}
+	configuration.Policies = append(configuration.Policies, extraPolicies...)
 	for _, path := range f.policyPaths {
 		source := &pb.Policy{}
 		if err := textfile.ReadMessage(path, source); err != nil {
