@@ -48,7 +48,7 @@ func startCollectingProposer(t *testing.T, sources string, extraDomains ...strin
 	require.NoError(t, os.Rename(filepath.Join(deployment.Directory, "attestors"), filepath.Join(filepath.Dir(configPath), "keys")))
 	require.NoError(t, os.WriteFile(configPath, fmt.Appendf(nil, `key_directory = "keys"
 		standing_approval = [{approver = "user/ann", actions = ["*"], resources = ["*"], approved_at = %s, expires_at = %s}]
-		%s`, time.Now().Format(time.RFC3339), time.Now().Add(24*time.Hour).Format(time.RFC3339), sources), 0o600))
+		%s`, time.Now().Format(time.RFC3339), time.Now().Add(700*time.Hour).Format(time.RFC3339), sources), 0o600))
 	server := exec.Command("declog", "attestor", "serve", configPath, "--listen=127.0.0.1:0", "--config="+deployment.GetClientConfigPath())
 	output := require.Value(server.StdoutPipe())
 	server.Stderr = t.Output()
@@ -233,5 +233,26 @@ func TestRoleFromAnHTTPSourceAndToolCallsAreDecided(t *testing.T) {
 	}
 	for path, expectedCode := range map[string]int{"/srv/notes": exitCommitted, "/srv/.ssh/authorized_keys": exitRefused, "/srv/../etc": exitRefused} {
 		p.submitChange(expectedCode, "", "tool.call", "file"+path, `{"server": "files", "tool": "write_file", "arguments": {"path": "`+path+`"}}`)
+	}
+}
+
+func TestPlanCollectsEvidenceAgainForEachRun(t *testing.T) {
+	t.Parallel()
+	filterPath := filepath.Join(t.TempDir(), "facts.jq")
+	require.NoError(t, os.WriteFile(filterPath, []byte(`{action, resource, content, result: "pass", principal: .content.principal, mfa: true, holds: [],
+		status: (if .kind == "backup" then "verified" else "active" end), snapshot_at: .content.created_before, location: "vault"}`), 0o600))
+	p := startCollectingProposer(t, fmt.Sprintf("[[command]]\nkinds = ['backup', 'hold-status', 'identity', 'reachability']\ncommand = ['jq', '-f', %q]", filterPath))
+	plan := "--terraform-plan=" + require.Value(filepath.Abs("../../examples/terraform/plan.json"))
+	p.runCommand(exitCommitted, "", "submit", plan, "--workspace=workspace", "--collect")
+	p.runCommand(exitCommitted, "", "gate", plan, "--workspace=workspace", "--allow-simulation")
+	require.NoError(t, os.WriteFile(filterPath, []byte("[]"), 0o600))
+	p.runCommand(exitRefused, "backup_verified", "submit", plan, "--workspace=workspace", "--collect")
+}
+
+// The linter checks only direct imports.
+func TestValidatorDoesNotDependOnTheAttestor(t *testing.T) {
+	dependencies := string(require.Value(exec.Command("go", "list", "-deps", "../../internal/server/node").Output()))
+	if !strings.Contains(dependencies, "internal/protocol/ledger") || strings.Contains(dependencies, "/attestor") {
+		t.Errorf("the node's dependencies lack the ledger or include the attestor:\n%s", dependencies)
 	}
 }

@@ -181,6 +181,8 @@ func (s *service) attestChange(ctx context.Context, log *genesis.Log, query sour
 			answer, err := s.sources.AnswerQuery(ctx, query)
 			if err == nil && len(answer.Records) > 0 {
 				items[index], err = s.signAnswer(log.ID, obligations, query, answer)
+			} else if err == nil {
+				s.logger.Info("no record", "kind", kind, "client", query.Client, "caller", query.Caller, "resource", query.Change.GetResource(), "exclusions", answer.Exclusions)
 			}
 			return err
 		})

@@ -130,6 +130,7 @@ const activeIdentity = `{"principal":"user/bob","status":"active","mfa":true}`
 
 var (
 	grant            = buildGrant("bucket/dev/logs", "user/bob", 1)
+	revocation       = &pb.Change{Action: "access.revoke", Resource: "bucket/dev/a", Content: `{"principal":"user/bob","reason":"","role":"a"}`}
 	standingApproval = fmt.Sprintf("[[standing_approval]]\napprover = 'user/ann'\nactions = ['access.*']\nresources = ['bucket/dev/*']\napproved_at = %s\nexpires_at = %s\n",
 		formatTime(-time.Hour), formatTime(10*time.Hour))
 )
@@ -218,7 +219,7 @@ func TestCollectorNeedsTheAddressAndTheKeyOfEachAttestor(t *testing.T) {
 	rotated := buildLog(func(configuration *pb.Configuration) {
 		configuration.Attestors[0].PublicKey = genesistest.DeriveKey("rotated").GetPublicKey()
 	})
-	_, err := s.collector.CollectEvidence(t.Context(), rotated, grant, "")
+	_, err := s.collector.CollectEvidence(t.Context(), rotated, revocation, "")
 	require.ErrorContains(t, err, "does not have the attestor's registered key")
 
 	delete(s.addresses, "identity-provider")
@@ -356,7 +357,6 @@ func TestInvalidConfigurationNamesItsCause(t *testing.T) {
 // BenchmarkStandingApproval includes the client, TLS and the server.
 func BenchmarkStandingApproval(b *testing.B) {
 	s := startServer(b, standingApproval)
-	revocation := &pb.Change{Action: "access.revoke", Resource: "bucket/dev/a", Content: `{"principal":"user/bob","reason":"","role":"a"}`}
 	s.requireUnmet(revocation, "")
 	b.ResetTimer()
 	b.RunParallel(func(iterations *testing.PB) {

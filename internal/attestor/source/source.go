@@ -35,6 +35,8 @@ type Answer struct {
 	Records []jsontext.Value
 	// DependsOn names resources whose change outdates the records, in addition to those that the policy requires.
 	DependsOn []string
+	// Exclusions tells the attestor's operator why the standing approvals in scope gave no record.
+	Exclusions []string
 }
 
 type source interface {
@@ -130,9 +132,14 @@ func (s *Set) AnswerQuery(ctx context.Context, query Query) (joined Answer, err 
 		joined.Records, joined.DependsOn = append(joined.Records, answer.Records...), append(joined.DependsOn, answer.DependsOn...)
 	}
 	for _, approval := range s.standingApprovals {
-		if len(joined.Records) == 0 && approval.coversQuery(query) {
-			return approval.answerQuery(ctx, query)
+		if len(joined.Records) > 0 || !approval.coversQuery(query) {
+			continue
 		}
+		answer, err := approval.answerQuery(ctx, query)
+		if len(answer.Exclusions) == 0 {
+			return answer, err
+		}
+		joined.Exclusions = append(joined.Exclusions, approval.name+": "+answer.Exclusions[0])
 	}
 	return joined, nil
 }

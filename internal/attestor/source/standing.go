@@ -6,11 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/go-json-experiment/json/jsontext"
 
-	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -55,14 +55,28 @@ func openStandingApproval(_ Config, approval StandingApproval) (source, error) {
 }
 
 func (s *standingSource) coversQuery(query Query) bool {
-	resource := query.Change.GetResource()
-	return query.Kind == kindApproval && Scope{s.Actions, s.Resources}.includesChange(query.Change) &&
-		matchPatterns(s.Clients, query.Client) && matchPatterns(s.Callers, query.Caller) &&
-		!query.Time.Before(s.ApprovedAt) && query.Time.Add(justification.GetGrantDuration(query.Change)).Before(s.ExpiresAt) &&
-		!s.isApprover(query.Client) && !s.isApprover(query.Caller) && !traversalPattern.MatchString(resource) &&
-		// A change of a resource with that name would outdate every standing approval.
-		bundle.ComputeFingerprint([]byte(resource)) != bundle.ComputeFingerprint([]byte(justification.StandingDependency)) &&
-		s.condition.EvaluateMatch(query.Change) == nil
+	return query.Kind == kindApproval && Scope{s.Actions, s.Resources}.includesChange(query.Change)
+}
+
+// findExclusion returns the reason why the approval does not apply to a query that it covers, or "".
+func (s *standingSource) findExclusion(query Query) string {
+	switch resource := query.Change.GetResource(); {
+	case !matchPatterns(s.Clients, query.Client) || !matchPatterns(s.Callers, query.Caller):
+		return "clients or callers excludes the requester"
+	case query.Time.Before(s.ApprovedAt):
+		return "approved_at is in the future"
+	case !query.Time.Add(justification.GetGrantDuration(query.Change)).Before(s.ExpiresAt):
+		return "expires_at has passed, or precedes the end of the grant"
+	case s.isApprover(query.Client) || s.isApprover(query.Caller):
+		return "the requester is the approver"
+	case traversalPattern.MatchString(resource):
+		return "the resource has a dot segment or a control character"
+	case strings.TrimRight(resource, "/") == justification.StandingDependency:
+		return "a change of this resource would outdate every standing approval"
+	case s.condition.EvaluateMatch(query.Change) != nil:
+		return "condition is not true"
+	}
+	return ""
 }
 
 func (s *standingSource) isApprover(name string) bool {
@@ -72,6 +86,9 @@ func (s *standingSource) isApprover(name string) bool {
 }
 
 func (s *standingSource) answerQuery(_ context.Context, query Query) (Answer, error) {
+	if reason := s.findExclusion(query); reason != "" {
+		return Answer{Exclusions: []string{reason}}, nil
+	}
 	approval := record{
 		"approver": s.Approver, "role": "owner", "decision": "approved", "requester": cmp.Or(query.Caller, query.Client),
 		"action": query.Change.GetAction(), "resource": query.Change.GetResource(), "content": jsontext.Value(query.Change.GetContent()),

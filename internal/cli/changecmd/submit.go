@@ -61,7 +61,7 @@ Exit codes: 0 committed, 3 refused, 4 escalated, 5 no decision in time, 1 error,
 		command.MarkFlagsMutuallyExclusive("detach", certificateFlag)
 		command.MarkFlagsMutuallyExclusive("print-request", certificateFlag)
 	}
-	for _, proposalFlag := range []string{"certificate", "collect", "detach", "idempotency-key", "print-request"} {
+	for _, proposalFlag := range []string{"certificate", "detach", "idempotency-key", "print-request"} {
 		command.MarkFlagsMutuallyExclusive("terraform-plan", proposalFlag)
 	}
 	return command

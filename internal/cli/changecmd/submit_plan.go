@@ -23,6 +23,11 @@ func (s *submitCommand) runPlan(ctx context.Context, app *console.Application, c
 	if err != nil {
 		return explainPlanFailure(err, s.cluster.Timeout)
 	}
+	if s.collects {
+		if err := pipeline.CollectEvidence(ctx, cluster, workspace); err != nil {
+			return fmt.Errorf("collect evidence: %w", err)
+		}
+	}
 	results, err := pipeline.SubmitPlan(ctx, cluster, workspace, s.certificate.Full)
 	if err != nil {
 		return explainPlanFailure(err, s.cluster.Timeout)

@@ -14,7 +14,7 @@ func init() {
 		buildClaimMutant("a standing approval attests no content", "standing.go", "== nil ||", "== nil || false &&",
 			"TestRewordedChangesUnderAStandingApprovalShareALimit", "decision is OUTCOME_COMMITTED"),
 		mutant{
-			"a standing approval excludes its approver", []patch{{"internal/attestor/source/standing.go", "!s.isApprover(query.Caller) && ", ""}},
+			"a standing approval excludes its approver", []patch{{"internal/attestor/source/standing.go", " || s.isApprover(query.Caller)", ""}},
 			server, "TestStandingApprovalCoversOnlyItsScope", "is approved",
 		},
 		mutant{
@@ -23,7 +23,7 @@ func init() {
 		},
 		mutant{
 			"the attestor answers only a proposer in scope", []patch{{"internal/attestor/server/server.go", "log.FindProposer(proposal); err != nil", "log.FindProposer(proposal); false"}},
-			server, "TestOnlyAProposerInScopeReachesASource", "nil",
+			server, "TestOnlyAProposerInScopeReachesASource", "expected one that contains",
 		},
 	)
 }

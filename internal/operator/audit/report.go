@@ -4,12 +4,12 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
-	"strings"
 	"time"
 
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/pilgrim-cloud/declog/governance"
+	"github.com/pilgrim-cloud/declog/internal/protoenum"
 	"github.com/pilgrim-cloud/declog/validatorset"
 	"github.com/pilgrim-cloud/declog/verify"
 )
@@ -89,16 +89,8 @@ type Abstention struct {
 	Reason         string `json:"reason"`
 }
 
-// FormatEnum returns the name of value in lower case and without the prefix of its type, or "" if it is unspecified.
-func FormatEnum(value protoreflect.Enum) string {
-	values := value.Descriptor().Values()
-	named := values.ByNumber(value.Number())
-	if named == nil || value.Number() == 0 {
-		return ""
-	}
-	prefix := strings.TrimSuffix(string(values.ByNumber(0).Name()), "UNSPECIFIED")
-	return strings.ToLower(strings.TrimPrefix(string(named.Name()), prefix))
-}
+// FormatEnum is protoenum.FormatName.
+func FormatEnum(value protoreflect.Enum) string { return protoenum.FormatName(value) }
 
 // SummarizeDecision returns the summary of any entry.
 func SummarizeDecision(decision *verify.Decision) Summary {

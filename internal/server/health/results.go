@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/pilgrim-cloud/declog/internal/operator/audit"
+	"github.com/pilgrim-cloud/declog/internal/protoenum"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -72,7 +72,7 @@ func (t *ResultTracker) RecordDecision(now time.Time, decision *pb.Decision) {
 		t.domains = map[string]failureCounter{}
 	}
 	counter := t.domains[domain]
-	counter.recordFailure(now, cmp.Or(audit.FormatEnum(reason), audit.FormatEnum(decision.GetOutcome())))
+	counter.recordFailure(now, cmp.Or(protoenum.FormatName(reason), protoenum.FormatName(decision.GetOutcome())))
 	if reason == pb.EscalationReason_ESCALATION_REASON_DEADLINE || reason == pb.EscalationReason_ESCALATION_REASON_LINEAGE_MINIMUM {
 		counter.undecidedCount++
 	}

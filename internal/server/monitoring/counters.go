@@ -9,8 +9,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/pilgrim-cloud/declog/genesis"
-	"github.com/pilgrim-cloud/declog/internal/operator/audit"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
+	"github.com/pilgrim-cloud/declog/internal/protoenum"
 	"github.com/pilgrim-cloud/declog/internal/server/health"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
@@ -119,7 +119,7 @@ func (c *entryCounter) countEntries(entries []ledger.Entry) {
 func (c *entryCounter) countDecision(kind decisionKind) {
 	counter := c.decisions[kind]
 	if counter == nil {
-		counter = c.counters.decisions.WithLabelValues(kind.domain, audit.FormatEnum(kind.outcome), audit.FormatEnum(kind.reason))
+		counter = c.counters.decisions.WithLabelValues(kind.domain, protoenum.FormatName(kind.outcome), protoenum.FormatName(kind.reason))
 		c.decisions[kind] = counter
 	}
 	counter.Inc()
@@ -133,7 +133,7 @@ func (c *entryCounter) countVotes(kind voteKind, bitmap []byte) {
 	lineages := c.votes[kind]
 	if lineages == nil {
 		for name, members := range c.lineages {
-			counter := c.counters.votes.WithLabelValues(name, audit.FormatEnum(kind.verdict), audit.FormatEnum(kind.reason))
+			counter := c.counters.votes.WithLabelValues(name, protoenum.FormatName(kind.verdict), protoenum.FormatName(kind.reason))
 			lineages = append(lineages, lineageCounter{members, counter})
 		}
 		c.votes[kind] = lineages
