@@ -82,7 +82,9 @@ func Run(ctx context.Context, options Options) (*Record, error) {
 	r.reads.logSize.Store(monitor.firstLogSize)
 	stopReads := r.reads.start(ctx, options)
 	r.results.start = cmp.Or(options.StartTime, time.Now().Add(buildLeadTime))
+	getUsage := measureProcess()
 	err = r.applyLoad(ctx, steps)
+	record.Usage = getUsage()
 	stopReads()
 	stopMonitor()
 	if err != nil {
@@ -169,6 +171,7 @@ func (r *run) submitProposal(ctx context.Context, arrival Arrival, proposal Prop
 		IsQuiet: arrival.isQuiet, IsFlood: arrival.isFlood(),
 		GroupSize: arrival.groupSize, BundleBytes: proposal.Bundle.GetSize(), IsShortLived: arrival.process != nil,
 	}
+	submitContext, getUploadTime := measureUpload(submitContext, r.results.start.Add(arrival.Offset))
 	var once sync.Once
 	var first *verify.Decision
 	var isClaiming atomic.Bool
@@ -178,7 +181,7 @@ func (r *run) submitProposal(ctx context.Context, arrival Arrival, proposal Prop
 		}
 		decision, err := sender.Submit(submitContext, proposal.Request)
 		once.Do(func() {
-			first = decision
+			first, result.Upload = decision, getUploadTime()
 			r.results.addResult(result, decision, err, func() time.Duration { return r.judgeTimer.measure(proposal, decision) })
 		})
 		if err != nil {

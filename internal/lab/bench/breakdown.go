@@ -1,6 +1,9 @@
 package bench
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	minLargeBurstSize   = 100
@@ -17,6 +20,9 @@ type ClassLatency struct {
 	P99Ms float64 `json:"p99_ms"`
 	// LagP99Ms is the delay of the generator itself, which the latencies include.
 	LagP99Ms float64 `json:"lag_p99_ms"`
+	// The upload lasts from the scheduled time until a validator acknowledges the request.
+	UploadP50Ms float64 `json:"upload_p50_ms"`
+	UploadP99Ms float64 `json:"upload_p99_ms"`
 	// SlowCount is the number of its proposals that took at least the p99 of all classes together.
 	SlowCount int `json:"slow_count"`
 }
@@ -55,13 +61,15 @@ func (l latencySeries) buildBreakdown() (breakdown []ClassLatency) {
 			continue
 		}
 		class, latencies := ClassLatency{Class: latencyClasses[index].name, Count: len(samples)}, latencySeries{samples, l.timeout}.listLatencies()
-		var lags []time.Duration
+		var lags, uploads []time.Duration
 		for sampleIndex, s := range samples {
+			uploads = append(uploads, cmp.Or(s.Upload, s.Latency))
 			if lags = append(lags, s.Lag); convertToMs(latencies[sampleIndex]) >= totalP99Ms {
 				class.SlowCount++
 			}
 		}
 		class.P50Ms, class.P99Ms, class.LagP99Ms = getPercentileMs(latencies, 50), getPercentileMs(latencies, 99), getPercentileMs(lags, 99)
+		class.UploadP50Ms, class.UploadP99Ms = getPercentileMs(uploads, 50), getPercentileMs(uploads, 99)
 		breakdown = append(breakdown, class)
 	}
 	return breakdown

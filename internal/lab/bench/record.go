@@ -31,12 +31,13 @@ type Record struct {
 	Timeout        time.Duration
 	Timeline       Timeline
 	HasLyingServer bool
+	Usage          ProcessUsage
 }
 
 // sample is the result of one proposal. Its fields are exported for encoding/gob.
 type sample struct {
 	// Lag is the generator's own delay of the send, which Latency includes.
-	Scheduled, Lag, Latency, JudgeTime time.Duration
+	Scheduled, Lag, Upload, Latency, JudgeTime time.Duration
 	// Outcome is unspecified if the submission failed.
 	Expected, Outcome                          pb.Outcome
 	IsQuiet, IsFlood, HasPanel, HasPlainQuorum bool

@@ -39,6 +39,8 @@ type Report struct {
 	Breakdown []ClassLatency `json:"breakdown"`
 	// GeneratorLagP99Ms is the delay of the generator itself, which the latencies include.
 	GeneratorLagP99Ms float64 `json:"generator_lag_p99_ms"`
+	// Generators covers the whole run, whatever the window.
+	Generators []GeneratorReport `json:"generators"`
 	// OverheadP99Ms subtracts the time at which the commit rule would have held if all judges had started at once and
 	// each vote had counted when its judge returned. Waiting for a judge's queue or rate limit is overhead.
 	OverheadP99Ms  float64 `json:"overhead_p99_ms"`
@@ -129,6 +131,7 @@ func (w Window) contains(offset time.Duration) bool {
 // cover the whole run, and all other figures the proposals in window.
 func BuildReport(records []*Record, window Window) *Report {
 	report := records[0].Totals
+	report.Generators = describeGenerators(records)
 	var samples []sample
 	for index, record := range records {
 		if samples = append(samples, record.Samples...); index > 0 {
