@@ -251,3 +251,18 @@ func (p *pool) releaseIngress(ingress *endpoint) {
 	ingress.unstoredCount--
 	p.unstoredCount--
 }
+
+// findConnectedIngress returns a random healthy endpoint at which a recent submission began, or nil. A call to it needs no handshake.
+func (p *pool) findConnectedIngress() (selected *endpoint) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	now, count := time.Now(), 0
+	for _, target := range p.listEndpoints() {
+		if now.Sub(target.usedAt) < connectionLifetime && target.isClosed() && !target.hasRefused(now) {
+			if count++; rand.N(count) == 0 {
+				selected = target
+			}
+		}
+	}
+	return selected
+}
