@@ -123,6 +123,7 @@ func (s *Scanner) scanStreams(content []byte, format compressionFormat, depth in
 			if err := s.scanMember(output, depth); err != nil {
 				return err
 			}
+			releaseReader(output.source)
 		} else if _, isFinding := errors.AsType[*Finding](output.err); isFinding || len(rest) == len(content) && errors.Is(output.err, errUnscannable) {
 			return output.err
 		}

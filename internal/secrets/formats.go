@@ -14,6 +14,8 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"strings"
+	"sync"
 
 	"github.com/klauspost/compress/zstd"
 )
@@ -200,7 +202,22 @@ func hasArchivePrefix(content []byte) bool {
 		slices.ContainsFunc(compressionFormats, func(format compressionFormat) bool { return bytes.HasPrefix(content, []byte(format.magic)) }))
 }
 
-func openZlib(source io.Reader) (io.Reader, error) { return zlib.NewReader(source) }
+// zlibReaders holds readers of 40 KB. One digest in 500 contains a magic number of zlib.
+var zlibReaders sync.Pool
+
+func openZlib(source io.Reader) (io.Reader, error) {
+	if reader, isPooled := zlibReaders.Get().(io.Reader); isPooled {
+		return reader, reader.(zlib.Resetter).Reset(source, nil)
+	}
+	return zlib.NewReader(source)
+}
+
+// releaseReader takes a result of openReader that is no longer used.
+func releaseReader(reader io.Reader) {
+	if resetter, isZlib := reader.(zlib.Resetter); isZlib && resetter.Reset(strings.NewReader("x\x01"), nil) == nil { // That drops its reference to the item.
+		zlibReaders.Put(reader)
+	}
+}
 
 // openZipMember reads a local file header, because archive/zip needs the directory that a truncated archive lacks.
 func openZipMember(source io.Reader) (io.Reader, error) {

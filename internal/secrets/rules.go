@@ -226,10 +226,10 @@ func (w *window) findSecret(text []byte) int {
 	if prefix := w.rule.AllowedPrefix; prefix != nil && prefix.load().Match(text[max(start-maxPrefixBytes, 0):start]) {
 		return -1
 	}
-	excerpt := string(text[start:end])
-	for _, match := range w.rule.Regex.load().FindAllStringSubmatchIndex(excerpt, -1) {
+	excerpt := text[start:end]
+	for _, match := range w.rule.Regex.load().FindAllSubmatchIndex(excerpt, -1) {
 		secretStart, secretEnd := w.rule.locateSecret(match)
-		if w.rule.isSecret(text[:start+secretStart], excerpt[match[0]:match[1]], excerpt[secretStart:secretEnd]) && !isInsideBase64(text, start+match[0], start+secretEnd) {
+		if w.rule.isSecret(text[:start+secretStart], string(excerpt[match[0]:match[1]]), string(excerpt[secretStart:secretEnd])) && !isInsideBase64(text, start+match[0], start+secretEnd) {
 			return start + match[0]
 		}
 		if w.rule.HasSeveralValues && w.rule.hasSecretMember(text, start+match[0], min(start+match[1]+trailingBytes, end)) {
