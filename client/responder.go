@@ -82,7 +82,7 @@ func (t poolTransport) RoundTrip(request *http.Request) (*http.Response, error) 
 		},
 	}
 	request = request.WithContext(httptrace.WithClientTrace(ctx, trace))
-	if tracked != nil && request.ContentLength > smallUploadBytes {
+	if appendBodySuffix(request); tracked != nil && request.ContentLength > smallUploadBytes {
 		request.Body = countingBody{request.Body, &tracked.sentBytes}
 	}
 	response, err := getPool(ctx).current.Load().transport.RoundTrip(request)

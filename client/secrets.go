@@ -38,6 +38,9 @@ func (r Request) scanWithLimit(ctx context.Context, maxWorkBytes int64, workerCo
 
 // CheckSecrets makes the check with which Submit begins. It is Request.CheckSecrets, but accepts a request that is already decided.
 func (c *Client) CheckSecrets(ctx context.Context, request Request) error {
+	if proposal, err := request.BuildProposal(c.name); err == nil && c.pool.calls.hasCall(signing.HashProposal(proposal)) {
+		return nil
+	}
 	_, err := c.findDecisionIfSecret(ctx, request, nil)
 	return err
 }
@@ -63,10 +66,6 @@ func (p *pool) scanInTurn(ctx context.Context, request Request, ingress *endpoin
 
 // findDecisionIfSecret returns nil, nil if request may be sent. An earlier version of the scan may have admitted one that may not.
 func (c *Client) findDecisionIfSecret(ctx context.Context, request Request, ingress *endpoint) (*verify.Decision, error) {
-	// Callers repeat the requests that are late, so further scans would add load exactly when CPU time is short.
-	if proposal, err := request.BuildProposal(c.name); err == nil && c.pool.calls.hasCall(signing.HashProposal(proposal)) {
-		return nil, nil
-	}
 	scanErr := c.pool.scanInTurn(ctx, request, ingress)
 	if !errors.Is(scanErr, ErrSecret) {
 		return nil, scanErr

@@ -47,7 +47,7 @@ func (s boundStub) bindContext(ctx context.Context) context.Context {
 }
 
 func (s boundStub) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.SubmitResponse, error) {
-	return s.shared.Submit(s.bindContext(ctx), request)
+	return s.shared.Submit(detachContents(s.bindContext(ctx), request))
 }
 
 func (s boundStub) GetDecision(ctx context.Context, request *pb.GetDecisionRequest) (*pb.GetDecisionResponse, error) {

@@ -112,7 +112,11 @@ func (c *Client) submitRequest(ctx context.Context, request Request, detach bool
 			getDeadline: c.pool.getPhaseDeadline, rankEndpoint: c.pool.rankIngress, budget: c.pool.budget,
 		})
 	}
-	decision, err := c.findDecisionIfSecret(ctx, request, ingress)
+	var decision *verify.Decision
+	// Callers repeat the requests that are late, so further scans would add load exactly when CPU time is short.
+	if !c.pool.calls.hasCall(s.proposalID) {
+		decision, err = c.findDecisionIfSecret(ctx, request, ingress)
+	}
 	switch {
 	case decision != nil || err != nil:
 	case detach: // It must not wait for the decision that a concurrent call awaits.
