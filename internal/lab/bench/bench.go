@@ -72,6 +72,7 @@ func Run(ctx context.Context, options Options) (*Record, error) {
 	if err != nil {
 		return nil, err
 	}
+	defer warmHeap(options.StartTime.Add(-statusTimeout))()
 	if !clock.Sleep(ctx, time.Until(options.StartTime.Add(-statusTimeout))) {
 		return nil, ctx.Err()
 	}
