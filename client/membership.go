@@ -206,10 +206,20 @@ func (c *Client) recordHandover(epoch *genesis.Log, incomplete validatorset.Set)
 // WaitUntilSafeToChange returns once the validators' reports show that the membership change from current to next
 // endangers neither stored data nor ordering. It returns nil at once if the epoch of current has ended.
 func (c *Client) WaitUntilSafeToChange(ctx context.Context, current, next *genesis.Log) error {
+	return c.ReportUntilSafeToChange(ctx, current, next, func(error) {})
+}
+
+// ReportUntilSafeToChange is WaitUntilSafeToChange, and calls reportCause after each survey that blocks the change.
+func (c *Client) ReportUntilSafeToChange(ctx context.Context, current, next *genesis.Log, reportCause func(error)) error {
 	if err := current.CheckHandover(next, validatorset.Set{}); err != nil {
 		return err
 	}
-	return c.surveyUntil(ctx, func(survey Survey, incomplete validatorset.Set) error {
+	return c.surveyUntil(ctx, func(survey Survey, incomplete validatorset.Set) (cause error) {
+		defer func() {
+			if cause != nil {
+				reportCause(cause)
+			}
+		}()
 		if survey.Epoch.GetEpoch() > current.GetEpoch() {
 			return nil
 		}

@@ -126,7 +126,7 @@ func submitDraft(ctx context.Context, app *console.Application, cluster *client.
 	if len(draft.Group) > 0 {
 		return submitGroup(ctx, app, cluster, draft, certificate)
 	}
-	if err := checkMembershipChange(ctx, cluster, draft.Before.Log, draft.After.Log, isForced); err != nil {
+	if err := checkMembershipChange(ctx, app, cluster, draft.Before.Log, draft.After.Log, isForced); err != nil {
 		return err
 	}
 	for _, operation := range draft.Signed.GetAction().GetChange().GetOperations() {

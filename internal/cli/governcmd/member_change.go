@@ -65,8 +65,11 @@ func addForceFlag(command *cobra.Command, isForced *bool) {
 	command.Flags().BoolVar(isForced, "force", false, "submit a membership change although the validators' reports do not show that it is safe")
 }
 
+// maxSilentWait is the time after which a blocked membership change prints its cause.
+const maxSilentWait = 5 * time.Second
+
 // checkMembershipChange waits, for half of the remaining time, until the validators can take the change.
-func checkMembershipChange(ctx context.Context, cluster *client.Client, current, next *genesis.Log, isForced bool) error {
+func checkMembershipChange(ctx context.Context, app *console.Application, cluster *client.Client, current, next *genesis.Log, isForced bool) error {
 	if isForced || next.GetEpoch() == current.GetEpoch() {
 		return nil
 	}
@@ -75,7 +78,14 @@ func checkMembershipChange(ctx context.Context, cluster *client.Client, current,
 		ctx, cancel = context.WithTimeout(ctx, time.Until(deadline)/2)
 		defer cancel()
 	}
-	if err := cluster.WaitUntilSafeToChange(ctx, current, next); err != nil {
+	startedAt, printedCause := time.Now(), ""
+	printCause := func(cause error) {
+		if time.Since(startedAt) >= maxSilentWait && cause.Error() != printedCause {
+			printedCause = cause.Error()
+			_ = app.PrintNote("the change waits: " + printedCause) // The change does not depend on this output.
+		}
+	}
+	if err := cluster.ReportUntilSafeToChange(ctx, current, next, printCause); err != nil {
 		return &console.ExitError{Code: console.ExitFailure, Err: fmt.Errorf("nothing was submitted; change fewer validators at a time, wait, or add --force: %w", err)}
 	}
 	return nil
