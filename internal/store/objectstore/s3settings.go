@@ -20,6 +20,11 @@ const maxLockDays = 36_500
 // offlineStorageClasses need a restore request before a read.
 var offlineStorageClasses = []string{"GLACIER", "DEEP_ARCHIVE"}
 
+// knownStorageClasses are those of AWS and Google Cloud that allow immediate reads.
+var knownStorageClasses = []string{
+	"", "STANDARD", "STANDARD_IA", "ONEZONE_IA", "INTELLIGENT_TIERING", "GLACIER_IR", "REDUCED_REDUNDANCY", "EXPRESS_ONEZONE", "NEARLINE", "COLDLINE", "ARCHIVE",
+}
+
 var lookupsByAddressing = map[string]minio.BucketLookupType{"": minio.BucketLookupAuto, "path": minio.BucketLookupPath, "virtual-hosted": minio.BucketLookupDNS}
 
 func (c S3Config) checkOptions() error {
@@ -60,6 +65,15 @@ type SettingsProblem struct {
 
 // ListSettingsProblems reads the lifecycle rules, the versioning and the Object Lock of a bucket.
 func ListSettingsProblems(ctx context.Context, config S3Config) ([]SettingsProblem, error) {
+	problems, err := listBucketProblems(ctx, config)
+	if !slices.Contains(knownStorageClasses, strings.ToUpper(config.StorageClass)) {
+		problems = append(problems, SettingsProblem{fmt.Sprintf("storage_class %q is unknown, so the server may refuse every shard; expected one of %s",
+			config.StorageClass, strings.Join(knownStorageClasses[1:], ", ")), false})
+	}
+	return problems, err
+}
+
+func listBucketProblems(ctx context.Context, config S3Config) ([]SettingsProblem, error) {
 	ctx, cancel := context.WithTimeout(ctx, s3ReadTimeout)
 	defer cancel()
 	b, err := openS3Bucket(ctx, config)

@@ -61,3 +61,14 @@ func TestLifecycleRulesThatLoseOrKeepDataAreReported(t *testing.T) {
 		}
 	}
 }
+
+func TestUnknownStorageClassIsReported(t *testing.T) {
+	setAccessKey(t)
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) { response.WriteHeader(http.StatusForbidden) }))
+	defer server.Close()
+	for class, expectedCount := range map[string]int{"standard_ia": 0, "STANDARD-IA": 1} {
+		if problems, _ := ListSettingsProblems(t.Context(), S3Config{URL: server.URL + "/archive", Region: "r", StorageClass: class}); len(problems) != expectedCount {
+			t.Errorf("problems of %s are %v, expected %d", class, problems, expectedCount)
+		}
+	}
+}
