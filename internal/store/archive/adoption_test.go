@@ -283,6 +283,26 @@ func TestForgedUnitIsNoErrorOfTheObjectStore(t *testing.T) {
 	}
 }
 
+func TestZerosOfAnEntryThatARedactionOmitsAreNoForgery(t *testing.T) {
+	t.Parallel()
+	v := newDispersedCluster(t, 4)
+	listed := require.Value(format.DecodeEntry(v.findFirstBundle().Bundles[0].Entry))
+	listed.Index++ // The redaction lists entry 1 with the manifest of entry 0.
+	v.redactEntries(listed)
+	v.cluster.nodes[3].eraseBucket()
+	v.advanceFor(time.Minute)
+	originals := v.cluster.nodes[3].readBucket("-shard-")
+	v.replaceValidators(3)
+	v.redactEntries(listed)
+	var output strings.Builder
+	v.services[3].env.Logger = slog.New(slog.NewTextHandler(&output, nil))
+	uploads := v.recordUploads(3)
+	v.advanceFor(time.Minute)
+	if v.checkVerified(3, originals); len(*uploads) != 1 || strings.Contains(output.String(), "ERROR") {
+		t.Errorf("the successor has rebuilt %q with the log %q, expected one object and no error", *uploads, output.String())
+	}
+}
+
 // A listing cannot check the header's root in a key.
 func TestListedKeysWithoutObjectsCauseNoCheckOfAllObjects(t *testing.T) {
 	t.Parallel()

@@ -3,6 +3,7 @@ package index
 import (
 	"bytes"
 	"fmt"
+	"log/slog"
 	"maps"
 	"math/bits"
 	"math/rand/v2"
@@ -229,7 +230,11 @@ func TestNewValidatorCopiesOnlyWhatMoreThanTheLiarsHave(t *testing.T) {
 			return empty.encodeManifest()
 		}
 		n := c.addNode(storage.NewObjectDirectory(vfs.NewMem(), "/bucket"))
-		c.waitUntilSettled()
+		var output strings.Builder
+		n.env.Logger = slog.New(slog.NewTextHandler(&output, nil))
+		if c.waitUntilSettled(); output.Len() > 0 {
+			t.Errorf("the log is %q, expected no warning", output.String())
+		}
 		if n.checkIndex(); (n.readEntryCount < n.getEntries().End/10) != (honestCount > c.log.ByzantineCount) {
 			t.Errorf("with %d honest peers the indexer read %d of %d entries", honestCount, n.readEntryCount, n.getEntries().End)
 		}

@@ -34,6 +34,8 @@ type storedRun struct {
 	*run
 	byteCount    uint64
 	needsListing bool
+	// isCopying is set until a run whose manifest came from peers has all its tables, whose absence is no fault until then.
+	isCopying bool
 	// suspects has the positions of the tables that may be missing or corrupt.
 	suspects []int
 }

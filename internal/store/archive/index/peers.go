@@ -46,7 +46,12 @@ func (x *Indexer) copyRuns(finish finishFunc) bool {
 		})
 	}, func(isAccepted bool) {
 		if isAccepted && x.needsCopy(target) {
-			x.installIfSealed(confirmed, func(err error) { finish(0, err) })
+			x.installIfSealed(confirmed, func(err error) {
+				if stored := findRun(x.runs, confirmed.directoryKey); stored != nil {
+					stored.isCopying = stored.needsListing
+				}
+				finish(0, err)
+			})
 		} else {
 			finish(0, nil)
 		}

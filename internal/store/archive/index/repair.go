@@ -109,6 +109,7 @@ func (x *Indexer) verifyTable(stored *storedRun, position int, finish finishFunc
 	finishTable := func(pause time.Duration, err error) {
 		if err == nil {
 			stored.suspects = slices.DeleteFunc(stored.suspects, func(suspect int) bool { return suspect == position })
+			stored.isCopying = stored.isCopying && !stored.isVerified()
 		}
 		x.discardIfDropped(stored)
 		finish(pause, err)
@@ -130,7 +131,7 @@ func (x *Indexer) verifyTable(stored *storedRun, position int, finish finishFunc
 			finishTable(0, err)
 			return
 		}
-		if x.addSuspect(stored.run, position); x.env.Scheduler.GetElapsed() >= x.listAt {
+		if x.addSuspect(stored.run, position); x.env.Scheduler.GetElapsed() >= x.listAt && !stored.isCopying {
 			x.env.Logger.Warn("a table of the search index is missing or corrupt; checking all runs", "key", stored.formatTableKey(position))
 			for _, other := range x.runs {
 				other.needsListing = true
