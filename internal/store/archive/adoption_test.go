@@ -286,14 +286,14 @@ func TestForgedUnitIsNoErrorOfTheObjectStore(t *testing.T) {
 func TestZerosOfAnEntryThatARedactionOmitsAreNoForgery(t *testing.T) {
 	t.Parallel()
 	v := newDispersedCluster(t, 4)
-	listed := require.Value(format.DecodeEntry(v.findFirstBundle().Bundles[0].Entry))
-	listed.Index++ // The redaction lists entry 1 with the manifest of entry 0.
-	v.redactEntries(listed)
+	_, entries := v.cluster.getModel()
+	entries[0].Index = 1 // The redaction lists the manifest of entry 0 only with entry 1.
+	v.redactEntries(entries[:2]...)
 	v.cluster.nodes[3].eraseBucket()
 	v.advanceFor(time.Minute)
 	originals := v.cluster.nodes[3].readBucket("-shard-")
 	v.replaceValidators(3)
-	v.redactEntries(listed)
+	v.redactEntries(entries[:2]...)
 	var output strings.Builder
 	v.services[3].env.Logger = slog.New(slog.NewTextHandler(&output, nil))
 	uploads := v.recordUploads(3)

@@ -84,6 +84,7 @@ type Fetch struct {
 	// AttemptCount subsets of the first decodedRowCount rows have failed.
 	AttemptCount, decodedRowCount int
 	Random                        *rand.Rand
+	subsets                       subsetSearch
 }
 
 type ReceivedRow struct {
@@ -298,7 +299,7 @@ func (f *Fetch) DecodeRows(rows []ReceivedRow) (decoded *format.DecodedRun, wron
 	for range min(MaxDecodeAttempts, 1+maxDecodeBytes/attemptBytes) {
 		isFirstAttempt := f.AttemptCount == 0
 		if f.AttemptCount++; !isFirstAttempt {
-			shuffleRows(f.Random, rows)
+			f.drawRows(rows, attemptBytes)
 		}
 		switch decoded = f.decodeSelected(SelectRows(f.Layout.Coder, rows)); {
 		case decoded == nil:
