@@ -286,14 +286,15 @@ func TestForgedUnitIsNoErrorOfTheObjectStore(t *testing.T) {
 func TestZerosOfAnEntryThatARedactionOmitsAreNoForgery(t *testing.T) {
 	t.Parallel()
 	v := newDispersedCluster(t, 4)
-	_, entries := v.cluster.getModel()
-	entries[0].Index = 1 // The redaction lists the manifest of entry 0 only with entry 1.
-	v.redactEntries(entries[:2]...)
-	v.cluster.nodes[3].eraseBucket()
+	bundle, env := v.findFirstBundle(), v.services[3].env
+	listed := require.Value(format.DecodeEntry(bundle.Bundles[0].Entry))
+	listed.Index = bundle.Segment.GetEndIndex() // The redaction lists the manifest of entry 0 only with this entry.
+	v.redactEntries(listed)
+	require.NoError(t, env.Bucket.Delete(env.FormatOwnKey(bundle.Segment)))
 	v.advanceFor(time.Minute)
 	originals := v.cluster.nodes[3].readBucket("-shard-")
 	v.replaceValidators(3)
-	v.redactEntries(entries[:2]...)
+	v.redactEntries(listed)
 	var output strings.Builder
 	v.services[3].env.Logger = slog.New(slog.NewTextHandler(&output, nil))
 	uploads := v.recordUploads(3)
