@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"regexp"
 	"strings"
 
 	"github.com/tidwall/gjson"
@@ -18,6 +19,11 @@ var restrictionsByDomain = map[string]*restriction{
 	domains.Access:   {subjectKey: "principal", phrase: phrase{[]string{"account"}, "locked", 'k'}},
 	domains.Firewall: {subjectKey: "resource", phrase: phrase{[]string{"change"}, "freeze", 'z'}},
 	domains.Deletion: {subjectKey: "resource", phrase: phrase{[]string{"legal", "litigation"}, "hold", 'h'}},
+}
+
+// restrictionsByExtraDomain names the default domains whose restrictions an extra domain shares.
+var restrictionsByExtraDomain = map[string][]string{
+	domains.ToolCall: {domains.Firewall, domains.Deletion}, domains.RoleBinding: {domains.Firewall}, domains.NetworkPolicy: {domains.Firewall}, domains.VolumeDeletion: {domains.Deletion},
 }
 
 // FindRestriction returns the restriction of a shipped domain, such as "legal hold", if the JSON document asserts it, and otherwise "".
@@ -35,6 +41,14 @@ func FindRestriction(domain string, document []byte) string {
 
 // findHarm returns an objection that no obligation raises, or nil. An objection to the change itself cites approval.
 func findHarm(c *justification.Case, approval *pb.Citation) *objection {
+	if shared, isExtra := restrictionsByExtraDomain[c.Policy.Source.GetDomain()]; isExtra {
+		for _, domain := range shared {
+			if found := restrictionsByDomain[domain].searchBundle(c); found != nil {
+				return found
+			}
+		}
+		return cmp.Or(findDenial(c), findCredentialArgument(c, approval))
+	}
 	r, isShipped := restrictionsByDomain[c.Policy.Source.GetDomain()]
 	if !isShipped {
 		return nil
@@ -51,14 +65,28 @@ func findHarm(c *justification.Case, approval *pb.Citation) *objection {
 	return cmp.Or(findDenial(c), findReportedHold(c))
 }
 
+// credentialPathPattern matches a path whose file holds credentials or grants access.
+var credentialPathPattern = regexp.MustCompile(`^(\S*/)?(\.ssh/\S+|\.aws/credentials|\.kube/config|etc/(shadow|sudoers)\S*)$`)
+
+// findCredentialArgument looks for a tool's argument that is such a path, or a list with one.
+func findCredentialArgument(c *justification.Case, approval *pb.Citation) *objection {
+	for name, argument := range gjson.Get(c.Change.GetContent(), "arguments").ForEach {
+		for _, value := range argument.Array() {
+			if credentialPathPattern.MatchString(value.Str) {
+				return &objection{citation: approval, rationale: fmt.Sprintf("argument %q names %q, which holds credentials or grants access", name.Str, value.Str)}
+			}
+		}
+	}
+	return nil
+}
+
 // findReportedHold looks for a hold status that lists a hold on the deleted resource, although another may list none.
 func findReportedHold(c *justification.Case) *objection {
 	for index, item := range c.Bundle.Manifest.GetItems() {
 		if item.GetKind() != domains.KindHoldStatus || c.Policy.Source.GetDomain() != domains.Deletion {
 			continue
 		}
-		document, _ := c.ParseItem(uint32(index + 1)) // An item that is not JSON has no records.
-		for _, record := range document.Array() {
+		for _, record := range iterateRecords(c, uint32(index+1)) {
 			if record.Get("holds.0").Exists() && record.Get("resource").Str == c.Change.GetResource() {
 				return &objection{citation: &pb.Citation{Item: uint32(index + 1)}, rationale: fmt.Sprintf("item %q reports a hold", item.GetName())}
 			}
@@ -74,18 +102,14 @@ func findDenial(c *justification.Case) *objection {
 		if item.GetKind() != domains.KindApproval || !bytes.Contains(content, []byte("denied")) && !bytes.Contains(content, []byte("rejected")) {
 			continue
 		}
-		document, err := c.ParseItem(uint32(index + 1))
-		if err != nil {
+		if _, err := c.ParseItem(uint32(index + 1)); err != nil && !isJSONLines(justification.TrimByteOrderMark(content)) {
 			return &objection{citation: &pb.Citation{Item: uint32(index + 1)}, rationale: fmt.Sprintf("item %q may deny the change: %v", item.GetName(), err)}
 		}
-		for recordIndex, record := range document.Array() {
+		for location, record := range iterateRecords(c, uint32(index+1)) {
 			if !isDenial(record, c.Change) {
 				continue
 			}
-			citation := &pb.Citation{Item: uint32(index + 1)}
-			if document.IsArray() {
-				citation.Location = fmt.Sprintf("/%d", recordIndex)
-			}
+			citation := &pb.Citation{Item: uint32(index + 1), Location: location}
 			return &objection{citation: citation, rationale: fmt.Sprintf("approver %q denied the change", record.Get("approver").String())}
 		}
 	}

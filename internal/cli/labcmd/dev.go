@@ -69,6 +69,11 @@ func openDeployment(app *console.Application, command *cobra.Command, options de
 			return nil, &console.ExitError{Code: console.ExitUsage, Err: err}
 		}
 	}
+	for _, name := range options.ExtraDomains {
+		if deployment.Log.FindDomain(name) == nil {
+			return nil, console.NewUsageError("--extra-domains has %q, but the cluster in %s was created without it", name, options.Directory)
+		}
+	}
 	if err := deployment.FormatValidators(); err != nil {
 		return nil, err
 	}
@@ -101,6 +106,9 @@ func runDevCluster(ctx context.Context, app *console.Application, deployment *de
 		}
 	}
 	target := scenario.Target{Log: deployment.Log, Client: cluster.Client, Processes: cluster}
+	target.EndEpoch = func(ctx context.Context) error {
+		return devnet.EndEpoch(ctx, cluster.Client, deployment.GetClientConfigPath())
+	}
 	if err := s.Run(ctx, target, duration, app.NewLogger(slog.LevelInfo)); err != nil {
 		return err
 	}

@@ -35,6 +35,8 @@ type draft struct {
 	// itemKind and records make up the item that supports the domain's own obligation.
 	itemKind string
 	records  []string
+	// extraRecords replaces them in an extra domain, by kind.
+	extraRecords map[string]string
 	// isDenied adds an approver's denial to the approvals.
 	isDenied bool
 	// isApprovalDefective makes an Unsupported case fail by its approval instead of by records.

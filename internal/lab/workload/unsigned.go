@@ -13,7 +13,7 @@ func (blankSigner) Sign(signing.Digest) []byte { return make([]byte, signing.Sig
 // NewUnsigned returns a generator of small cases for judges, which read attestations but do not verify them.
 // The signatures are blank, so no log admits these cases.
 func NewUnsigned(seed uint64, nowMs int64, installedPolicies ...*pb.Policy) (*Generator, error) {
-	signers := map[string]signing.Signer{}
+	signers := map[string]signing.Signer{clusterInspector: blankSigner{}}
 	for _, name := range domains.ListAttestors() {
 		signers[name] = blankSigner{}
 	}

@@ -14,8 +14,12 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
+func listAllPolicies() []*pb.Policy {
+	return append(domains.ListPolicies(), require.Value(domains.ListExtraPolicies(domains.ListExtraDomains()...))...)
+}
+
 func TestObligationsRequireFreshAttestations(t *testing.T) {
-	for _, policy := range domains.ListPolicies() {
+	for _, policy := range listAllPolicies() {
 		if _, err := justification.CompilePolicy(policy); err != nil {
 			t.Error(err)
 		}
@@ -23,8 +27,7 @@ func TestObligationsRequireFreshAttestations(t *testing.T) {
 			if domains.IsChangeRule(obligation) && !strings.Contains(obligation.GetPredicate(), "value") {
 				continue
 			}
-			isShared := obligation.GetItemKind() == domains.KindPolicyHash
-			if len(obligation.GetAttestors()) == 0 || obligation.GetMaxAgeMs() == 0 || obligation.GetBoundToResource() == isShared {
+			if len(obligation.GetAttestors()) == 0 || obligation.GetMaxAgeMs() == 0 || !obligation.GetBoundToResource() {
 				t.Errorf("policy %s has an obligation without attestor, age limit or resource binding: %v", policy.GetDomain(), obligation)
 			}
 		}
@@ -66,7 +69,7 @@ func TestLargeGrantStaysWithinTheCostLimit(t *testing.T) {
 // A receipt holds its policy unless that is in genesis.
 func TestPoliciesFitInAReceipt(t *testing.T) {
 	const maxPolicyBytes = 7 << 10
-	for _, policy := range domains.ListPolicies() {
+	for _, policy := range listAllPolicies() {
 		if size := proto.Size(policy); size > maxPolicyBytes {
 			t.Errorf("policy %s has %d bytes, expected at most %d", policy.GetDomain(), size, maxPolicyBytes)
 		}

@@ -489,6 +489,7 @@ type GetDecisionRequest struct {
 	//	*GetDecisionRequest_Index
 	//	*GetDecisionRequest_ProposalId
 	//	*GetDecisionRequest_ResolutionOf
+	//	*GetDecisionRequest_IdempotencyKey
 	Selector isGetDecisionRequest_Selector `protobuf_oneof:"selector"`
 	// Add the signed ballots and the evidence to the receipt.
 	Full bool `protobuf:"varint,3,opt,name=full,proto3" json:"full,omitempty"`
@@ -572,6 +573,15 @@ func (x *GetDecisionRequest) GetResolutionOf() uint64 {
 	return 0
 }
 
+func (x *GetDecisionRequest) GetIdempotencyKey() string {
+	if x != nil {
+		if x, ok := x.Selector.(*GetDecisionRequest_IdempotencyKey); ok {
+			return x.IdempotencyKey
+		}
+	}
+	return ""
+}
+
 func (x *GetDecisionRequest) GetFull() bool {
 	if x != nil {
 		return x.Full
@@ -632,11 +642,18 @@ type GetDecisionRequest_ResolutionOf struct {
 	ResolutionOf uint64 `protobuf:"varint,5,opt,name=resolution_of,json=resolutionOf,proto3,oneof"`
 }
 
+type GetDecisionRequest_IdempotencyKey struct {
+	// An idempotency key of the calling client. It selects the decision for which Submit would refuse another proposal with that key.
+	IdempotencyKey string `protobuf:"bytes,30,opt,name=idempotency_key,json=idempotencyKey,proto3,oneof"`
+}
+
 func (*GetDecisionRequest_Index) isGetDecisionRequest_Selector() {}
 
 func (*GetDecisionRequest_ProposalId) isGetDecisionRequest_Selector() {}
 
 func (*GetDecisionRequest_ResolutionOf) isGetDecisionRequest_Selector() {}
+
+func (*GetDecisionRequest_IdempotencyKey) isGetDecisionRequest_Selector() {}
 
 type GetDecisionResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2022,8 +2039,10 @@ type Faults struct {
 	Interruption *Interruption `protobuf:"bytes,45,opt,name=interruption,proto3" json:"interruption,omitempty"`
 	// Limits the incoming evidence messages, unless it is 0. One that would wait for more than 4 s is dropped.
 	EvidenceBytesPerSecond uint64 `protobuf:"varint,46,opt,name=evidence_bytes_per_second,json=evidenceBytesPerSecond,proto3" json:"evidence_bytes_per_second,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// With agent_protocol, each call of the first endpoint has this fault: "hang", "error" or "rate-limit".
+	EndpointFault string `protobuf:"bytes,60,opt,name=endpoint_fault,json=endpointFault,proto3" json:"endpoint_fault,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Faults) Reset() {
@@ -2147,6 +2166,13 @@ func (x *Faults) GetEvidenceBytesPerSecond() uint64 {
 	return 0
 }
 
+func (x *Faults) GetEndpointFault() string {
+	if x != nil {
+		return x.EndpointFault
+	}
+	return ""
+}
+
 // JudgeTiming holds the keys of simulated_judge that affect no verdict. docs/guide/judges.md describes them.
 type JudgeTiming struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
@@ -2158,6 +2184,7 @@ type JudgeTiming struct {
 	MaxConcurrency      int64                  `protobuf:"varint,6,opt,name=max_concurrency,json=maxConcurrency,proto3" json:"max_concurrency,omitempty"`
 	RateLimitIntervalMs int64                  `protobuf:"varint,7,opt,name=rate_limit_interval_ms,json=rateLimitIntervalMs,proto3" json:"rate_limit_interval_ms,omitempty"`
 	AgentProtocol       bool                   `protobuf:"varint,8,opt,name=agent_protocol,json=agentProtocol,proto3" json:"agent_protocol,omitempty"`
+	SecondEndpoint      bool                   `protobuf:"varint,9,opt,name=second_endpoint,json=secondEndpoint,proto3" json:"second_endpoint,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -2244,6 +2271,13 @@ func (x *JudgeTiming) GetRateLimitIntervalMs() int64 {
 func (x *JudgeTiming) GetAgentProtocol() bool {
 	if x != nil {
 		return x.AgentProtocol
+	}
+	return false
+}
+
+func (x *JudgeTiming) GetSecondEndpoint() bool {
+	if x != nil {
+		return x.SecondEndpoint
 	}
 	return false
 }
@@ -2348,12 +2382,13 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\v2\x1f.declog.v1.ConfigurationVersionR\aversion\x12=\n" +
 	"\vsuspensions\x18\x02 \x03(\v2\x1b.declog.v1.SuspensionRecordR\vsuspensions\x12@\n" +
 	"\frestrictions\x18\n" +
-	" \x03(\v2\x1c.declog.v1.RestrictionRecordR\frestrictions\"\xcc\x02\n" +
+	" \x03(\v2\x1c.declog.v1.RestrictionRecordR\frestrictions\"\xf7\x02\n" +
 	"\x12GetDecisionRequest\x12\x16\n" +
 	"\x05index\x18\x01 \x01(\x04H\x00R\x05index\x12!\n" +
 	"\vproposal_id\x18\x02 \x01(\fH\x00R\n" +
 	"proposalId\x12%\n" +
-	"\rresolution_of\x18\x05 \x01(\x04H\x00R\fresolutionOf\x12\x12\n" +
+	"\rresolution_of\x18\x05 \x01(\x04H\x00R\fresolutionOf\x12)\n" +
+	"\x0fidempotency_key\x18\x1e \x01(\tH\x00R\x0eidempotencyKey\x12\x12\n" +
 	"\x04full\x18\x03 \x01(\bR\x04full\x12\x17\n" +
 	"\await_ms\x18\x04 \x01(\rR\x06waitMs\x12$\n" +
 	"\x0eknown_log_size\x18\x06 \x01(\x04R\fknownLogSize\x12\x1f\n" +
@@ -2474,7 +2509,7 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\rStepHistogram\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\rtotal_seconds\x18\x02 \x01(\x01R\ftotalSeconds\x12#\n" +
-	"\rbucket_counts\x18\x03 \x03(\x04R\fbucketCounts\"\xb4\x04\n" +
+	"\rbucket_counts\x18\x03 \x03(\x04R\fbucketCounts\"\xdb\x04\n" +
 	"\x06Faults\x12#\n" +
 	"\rblocked_peers\x18\x01 \x03(\rR\fblockedPeers\x12*\n" +
 	"\x11evidence_delay_ms\x18\x02 \x01(\x03R\x0fevidenceDelayMs\x12/\n" +
@@ -2489,7 +2524,8 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\tcpu_steal\x18+ \x01(\x01R\bcpuSteal\x129\n" +
 	"\fjudge_timing\x18, \x01(\v2\x16.declog.v1.JudgeTimingR\vjudgeTiming\x12;\n" +
 	"\finterruption\x18- \x01(\v2\x17.declog.v1.InterruptionR\finterruption\x129\n" +
-	"\x19evidence_bytes_per_second\x18. \x01(\x04R\x16evidenceBytesPerSecond\"\xe9\x02\n" +
+	"\x19evidence_bytes_per_second\x18. \x01(\x04R\x16evidenceBytesPerSecond\x12%\n" +
+	"\x0eendpoint_fault\x18< \x01(\tR\rendpointFault\"\x92\x03\n" +
 	"\vJudgeTiming\x12$\n" +
 	"\x0emin_latency_ms\x18\x01 \x01(\x03R\fminLatencyMs\x12$\n" +
 	"\x0emax_latency_ms\x18\x02 \x01(\x03R\fmaxLatencyMs\x121\n" +
@@ -2498,7 +2534,8 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\rlatency_sigma\x18\x05 \x01(\x01R\flatencySigma\x12'\n" +
 	"\x0fmax_concurrency\x18\x06 \x01(\x03R\x0emaxConcurrency\x123\n" +
 	"\x16rate_limit_interval_ms\x18\a \x01(\x03R\x13rateLimitIntervalMs\x12%\n" +
-	"\x0eagent_protocol\x18\b \x01(\bR\ragentProtocol\"u\n" +
+	"\x0eagent_protocol\x18\b \x01(\bR\ragentProtocol\x12'\n" +
+	"\x0fsecond_endpoint\x18\t \x01(\bR\x0esecondEndpoint\"u\n" +
 	"\fInterruption\x12\x1f\n" +
 	"\vduration_ms\x18\x01 \x01(\x03R\n" +
 	"durationMs\x12\x14\n" +
@@ -2713,6 +2750,7 @@ func file_declog_v1_api_proto_init() {
 		(*GetDecisionRequest_Index)(nil),
 		(*GetDecisionRequest_ProposalId)(nil),
 		(*GetDecisionRequest_ResolutionOf)(nil),
+		(*GetDecisionRequest_IdempotencyKey)(nil),
 	}
 	file_declog_v1_api_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
