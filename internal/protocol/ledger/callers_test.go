@@ -71,3 +71,13 @@ func TestVariantLimitOfOneCallerThrottlesNoOther(t *testing.T) {
 	h.requireIgnored(0, newVariant("looping", -1), ErrThrottled)
 	require.NoError(t, h.ledger.CheckAdmission(newVariant("other", -1).GetSignedProposal(), signing.Digest{}))
 }
+
+func TestCallerMakesItsBallotMalformedInVersion3(t *testing.T) {
+	h := newHarness(t, addGatewayRoles)
+	h.blockVersion = 3
+	h.queueAttempt(0, h.newUncalibratedCall("", 0))
+	h.queueAttempt(0, h.newUncalibratedCall("agent", 0))
+	h.queueAttempt(1, h.newUncalibratedCall("", 1))
+	h.executeBlock(0)
+	requireEqual(t, "pending count", len(h.ledger.pending), 1)
+}

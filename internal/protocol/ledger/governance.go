@@ -138,9 +138,12 @@ func (l *Ledger) applyAction(signed *pb.SignedAction) error {
 	if signed.GetAction().GetChange() != nil && l.IsEpochEnding() {
 		return ErrEpochEnding
 	}
-	needsVersion4 := signed.GetAction().GetWithdrawal() != nil || signed.GetAction().GetRestriction() != nil || signed.GetAction().GetRestrictionRelease() != nil
+	needsVersion4 := signed.GetAction().GetWithdrawal() != nil || signed.GetAction().GetRestriction() != nil || signed.GetAction().GetRestrictionRelease() != nil ||
+		slices.ContainsFunc(signed.GetAction().GetChange().GetOperations(), func(operation *pb.Operation) bool {
+			return slices.Contains(operation.GetRegisterClient().GetRoles(), pb.Role_ROLE_GATEWAY)
+		})
 	if needsVersion4 && !l.getRules().ValidatesClaims {
-		return errors.New("restrictions and withdrawals need a block of version 4")
+		return errors.New("restrictions, withdrawals and the gateway role need a block of version 4")
 	}
 	applyToState := l.GetGovernance().ApplyInVersion2
 	if l.getRules().HasStrictActions {
