@@ -3,30 +3,14 @@ import assert from 'node:assert/strict';
 import {spawnSync} from 'node:child_process';
 import {createPrivateKey, generateKeyPairSync} from 'node:crypto';
 import {once} from 'node:events';
-import {existsSync, readFileSync} from 'node:fs';
+import {readFileSync} from 'node:fs';
 import {createServer} from 'node:https';
 import {createServer as createTCPServer} from 'node:net';
 import {gzipSync} from 'node:zlib';
+import {options, readRequest, runDeclog} from './check-cluster.js';
 import {Client} from './client.js';
 import {createCredentials} from './connection.js';
 import {verifyReceipt} from './receipt.js';
-
-process.chdir(process.argv[2]);
-/** @param {string} path */
-const readJSON = (path) => existsSync(path) ? JSON.parse(readFileSync(path, 'utf8')) : undefined;
-/** @param {string} command */
-const runDeclog = (command) => JSON.parse(spawnSync('declog', [...command.split(' '), '--json', '--config=client.toml'], {encoding: 'utf8'}).stdout);
-const config = readFileSync('client.toml', 'utf8');
-const options = {
-  genesis: readJSON('genesis.json'), client: 'admin', key: readFileSync(/key_file = .(.*)./.exec(config)?.[1] ?? ''), endpoints: config.match(/127\.0\.0\.1:\d+/g) ?? [],
-};
-
-/** @param {string} example */
-function readRequest(example) {
-  const {change, evidence, idempotency_key: idempotencyKey} = readJSON(`examples/${example}.json`);
-  return {change, idempotencyKey, evidence: evidence.map((/** @type {Record<string, string>} */ {file, kind, name}) => (
-    {name: name ?? file.split('/').at(-1), kind, content: readFileSync(`examples/${file}`), attestation: readJSON(`examples/${file}.attestation.json`)}))};
-}
 
 const client = new Client(options);
 for (const example of ['commit', 'refuse', 'escalate']) {

@@ -1,20 +1,21 @@
-// Submits proposals and verifies their decisions. It trusts only genesis, and turns to the next validator when one fails or lies.
+// Submits proposals and claims, and verifies the answers. It trusts only genesis, and turns to the next validator when one fails or lies.
 import {isUtf8} from 'node:buffer';
-import {createPrivateKey} from 'node:crypto';
+import {createPrivateKey, randomUUID} from 'node:crypto';
 import {setTimeout as sleep} from 'node:timers/promises';
+import {buildClaim, buildDenialError, checkAuthorization, GateError, signClaim} from './claim.js';
 import {APIError, callMethod, createCredentials, openConnection} from './connection.js';
 import {Endpoints} from './endpoints.js';
 import {followEpochs} from './epochs.js';
 import {hashMessage, requireCondition} from './primitives.js';
 import {buildProposal, signProposal} from './proposal.js';
 import {decodeMessage} from './protobuf.js';
-import {verifyReceipt} from './receipt.js';
+import {verifyClaimAnswer, verifyReceipt} from './receipt.js';
 
 /** @import {Message} from './protobuf.js' */
 /** @import {Request} from './proposal.js' */
 /** @typedef {ReturnType<typeof verifyReceipt> & {receipt: unknown}} Decision */
 
-export {APIError};
+export {APIError, GateError};
 
 /** These end a call once more validators than may lie have returned the same one. */
 const finalCodes = ['invalid_argument', 'permission_denied', 'already_exists', 'aborted', 'not_found', 'memory_budget'];
@@ -71,9 +72,7 @@ export class Client {
   async submit(request, timeoutMs = defaultTimeoutMs) {
     const {proposal, evidence} = buildProposal(this.#options.client, request);
     const proposalId = hashMessage('proposal', 'Proposal', proposal).toString('hex');
-    const buildMessage = () => ({
-      signed_proposal: signProposal(this.#logId, this.#key, proposal, BigInt(Date.now()) + this.#getParameters().max_proposal_lifetime_ms / 2n), evidence,
-    });
+    const buildMessage = () => ({signed_proposal: signProposal(this.#logId, this.#key, proposal, this.#getExpiryMs()), evidence});
     return this.#requestDecision('Submit', buildMessage, proposalId, Date.now() + timeoutMs);
   }
 
@@ -92,14 +91,72 @@ export class Client {
   }
 
   /**
+   * Claims all of the changes or none. Apply them only if it returns, and then pass its result to recordResult.
+   * Each authorization passes once: a second call throws a GateError, even with the same claimId or after a timeout.
+   * @param {{change: Request['change'], receipt: unknown}[]} authorizations each change that will be applied, with the receipt of its decision
+   * @param {import('./claim.js').GateOptions} options
+   */
+  async claimChanges(authorizations, options = {}, timeoutMs = defaultTimeoutMs) {
+    requireCondition(authorizations.length > 0, 'authorizations is empty');
+    const checkAuthorizations = (/** @type {number} */ nowMs) => authorizations.map(({change, receipt}) => {
+      const decision = verifyReceipt(this.#options.genesis, receipt, this.knownEpochs);
+      checkAuthorization(decision, change, options, nowMs);
+      return decision.index;
+    });
+    const holder = {claimId: options.claimId ?? randomUUID(), indexes: checkAuthorizations(Date.now())};
+    const entry = await this.#submitClaim(buildClaim('ACQUIRE', this.#options.client, holder), timeoutMs);
+    checkAuthorizations(Math.max(Date.now(), Number(entry.ledger_time_ms))); // The answer can reveal a later epoch, or a local clock that is behind.
+    return {...holder, index: Number(entry.index)};
+  }
+
+  /**
+   * Logs whether the changes of a claim were applied, and returns the index of that entry. Once they are recorded as applied, it throws "not_claimed".
+   * @param {{claimId: string, indexes: number[]}} claim
+   * @param {{isApplied: boolean, note?: string}} result
+   */
+  async recordResult(claim, {isApplied, note}, timeoutMs = defaultTimeoutMs) {
+    requireCondition(typeof isApplied === 'boolean', `isApplied is ${isApplied}, expected true or false`);
+    return Number((await this.#submitClaim(buildClaim(isApplied ? 'APPLIED' : 'FAILED', this.#options.client, claim, note), timeoutMs)).index);
+  }
+
+  /**
+   * Returns the entry that accepts claim. Every retry has the same nonce, so it gets the same answer.
+   * @param {Message} claim
+   * @param {number} timeoutMs
+   */
+  async #submitClaim(claim, timeoutMs) {
+    const buildMessage = () => ({signed_claim: signClaim(this.#logId, this.#key, claim, this.#getExpiryMs())});
+    const verifyAnswer = (/** @type {unknown} */ receipt) => ({entry: verifyClaimAnswer(this.#options.genesis, receipt, this.knownEpochs, claim)});
+    const {entry} = await this.#requestReceipt('SubmitClaim', buildMessage, verifyAnswer, Date.now() + timeoutMs);
+    if (entry.claim.denial !== 'CLAIM_DENIAL_UNSPECIFIED') throw buildDenialError(entry.claim);
+    return entry;
+  }
+
+  /**
    * @param {string} method
    * @param {() => Message} buildMessage
    * @param {string} proposalId
    * @param {number} deadlineMs
    * @param {number} [escalationIndex] set if the answer must be the resolution of that entry
    */
-  async #requestDecision(method, buildMessage, proposalId, deadlineMs, escalationIndex) {
-    const {endpoints, genesis} = this.#options;
+  #requestDecision(method, buildMessage, proposalId, deadlineMs, escalationIndex) {
+    return this.#requestReceipt(method, buildMessage, (receipt) => {
+      const decision = verifyReceipt(this.#options.genesis, receipt, this.knownEpochs);
+      requireCondition(decision.proposalId === proposalId && decision.escalationIndex === escalationIndex, `entry ${decision.index} does not answer the request`);
+      return decision;
+    }, deadlineMs);
+  }
+
+  /**
+   * @template {object} Answer
+   * @param {string} method
+   * @param {() => Message} buildMessage
+   * @param {(receipt: unknown) => Answer} verifyAnswer
+   * @param {number} deadlineMs
+   * @returns {Promise<Answer & {receipt: unknown}>}
+   */
+  async #requestReceipt(method, buildMessage, verifyAnswer, deadlineMs) {
+    const {endpoints} = this.#options;
     /** @type {Map<string, string>} */
     const codesByServerKey = new Map(); // Several endpoints can lead to one validator.
     const addresses = this.#endpoints.generateAddresses();
@@ -118,12 +175,11 @@ export class Client {
         serverKey = connection.serverKey.toString('hex');
         this.#endpoints.recordHandshake(endpoint);
         const {certificate: receipt} = await this.#callValidator(connection, method, message, requestSignal);
-        const decision = verifyReceipt(genesis, receipt, this.knownEpochs);
-        requireCondition(decision.proposalId === proposalId && decision.escalationIndex === escalationIndex, `entry ${decision.index} does not answer the request`);
+        const answer = verifyAnswer(receipt);
         this.#adoptEpochs(receipt.epochs ?? []);
         // verifyReceipt accepts a receipt without the known proofs, but another verifier may have only genesis.
         if (!receipt.epochs?.length && Number(receipt.checkpoint.header.epoch) > 1) receipt.epochs = this.knownEpochs.slice(0, Number(receipt.checkpoint.header.epoch) - 1);
-        return {...decision, receipt};
+        return {...answer, receipt};
       } catch (error) {
         if (requestSignal?.aborted) maxRequestMs *= 3;
         if (error instanceof APIError && error.epoch > this.knownEpochs.length + 1) { // That epoch may have other parameters.
@@ -172,6 +228,10 @@ export class Client {
     const bundleBytes = (evidence?.manifest.items ?? []).reduce((/** @type {number} */ sum, /** @type {Message} */ item) => sum + Number(item.size), 0);
     const maxBytes = this.#getParameters().max_bundle_bytes;
     return bundleBytes > maxBytes ? new APIError({code: 'invalid_argument', message: `the evidence has ${bundleBytes} bytes, and max_bundle_bytes is ${maxBytes}`}) : null;
+  }
+
+  #getExpiryMs() {
+    return BigInt(Date.now()) + this.#getParameters().max_proposal_lifetime_ms / 2n;
   }
 
   #getParameters() {

@@ -48,7 +48,7 @@ export function verifyGateEntry(logId, configuration, {entry, profile}) {
     return denial === 'CLAIM_DENIAL_ALREADY_CLAIMED' ? 'already_claimed' : 'claim_denied';
   }
   const {action, signatures, installed} = entry.governance;
-  const [kind, ...otherKinds] = Object.keys(action).filter((name) => !['version', 'reason'].includes(name) && action[name] !== null);
+  const [kind, ...otherKinds] = Object.keys(action).filter((name) => !['version', 'reason', 'abandons_rationales'].includes(name) && action[name] !== null);
   requireCondition(actionOutcomes[kind], 'only restrictions, releases, withdrawals and claims are supported');
   requireCondition(action.version === 1n && !installed && otherKinds.length === 0 && action.restriction_release?.restrictions.length !== 0, 'the action is malformed');
   requireCondition(!action.withdrawal || action.withdrawal.entry_index < entry.index, 'the withdrawal names a later entry');

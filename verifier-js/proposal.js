@@ -28,6 +28,9 @@ function canonicalizeJSON(value) {
   return `{${Object.keys(value).sort().map((name) => `${JSON.stringify(name)}:${canonicalizeJSON(value[name])}`)}}`;
 }
 
+/** @param {Request['change']} change */
+export const buildChange = (change) => decodeMessage('Change', {...change, content: canonicalizeJSON(change.content)});
+
 /**
  * Returns the messages Proposal and Evidence.
  * @param {string} client
@@ -44,7 +47,7 @@ export function buildProposal(client, request) {
   }));
   const manifest = {version: 1n, items};
   const manifestDigest = hashMessage('manifest', 'Manifest', manifest);
-  const change = decodeMessage('Change', {...request.change, content: canonicalizeJSON(request.change.content)});
+  const change = buildChange(request.change);
   const defaultKey = hashParts('default-idempotency-key', ...[change.action, change.resource, change.content].map((text) => Buffer.from(text)), manifestDigest);
   return {
     proposal: {version: 1n, client, idempotency_key: request.idempotencyKey || defaultKey.toString('hex', 0, 16), change, manifest_digest: manifestDigest},

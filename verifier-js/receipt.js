@@ -127,6 +127,23 @@ export function verifyGateReceipt(genesisJSON, receiptJSON, knownEpochsJSON = []
 }
 
 /**
+ * Returns the entry in which the current committee answers claim, whose nonce proves that the entry is new.
+ * @param {unknown} genesisJSON
+ * @param {unknown} receiptJSON
+ * @param {unknown[]} knownEpochsJSON
+ * @param {Message} claim
+ * @returns {Message}
+ */
+export function verifyClaimAnswer(genesisJSON, receiptJSON, knownEpochsJSON, claim) {
+  const {certificate, logId, configuration, isRetired} = openReceipt(genesisJSON, receiptJSON, knownEpochsJSON);
+  verifyGateEntry(logId, configuration, certificate);
+  const {entry} = certificate;
+  requireCondition(entry.claim && hashMessage('claim', 'Claim', entry.claim.claim).equals(hashMessage('claim', 'Claim', claim)), `entry ${entry.index} does not answer the claim`);
+  requireCondition(!isRetired, `a retired committee signed entry ${entry.index}`);
+  return entry;
+}
+
+/**
  * Verifies the receipt of a decision or a resolution, and throws if it is invalid. A refusal has a valid receipt too, and so has
  * another change: the caller must check outcome, change, simulation and executeByMs.
  * @param {unknown} genesisJSON the parsed genesis file, which is trusted

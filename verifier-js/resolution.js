@@ -11,7 +11,7 @@ import {buildSignedMessage, hashMessage, hashParts, requireCondition} from './pr
  */
 export function verifyResolution(logId, operators, {entry, profile}) {
   const {action, signatures, installed} = entry.governance;
-  const {version, reason, resolution, ...otherBodies} = action;
+  const {version, reason, abandons_rationales: abandonsRationales, resolution, ...otherBodies} = action;
   requireCondition(version === 1n && [entry.decision, installed, profile, ...Object.values(otherBodies)].every((field) => field === null), 'the resolution is malformed');
   /** @type {Buffer[]} */
   const groupProof = resolution.group_proof;

@@ -11,10 +11,16 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/require"
 )
 
-func TestJavaScriptClient(t *testing.T) {
+func runJavaScriptScript(t *testing.T, path string) {
 	setUpCluster := startErrorFreeCluster(t)
-	testscript.Run(t, testscript.Params{Files: []string{"testdata/javascript.txtar"}, Setup: func(env *testscript.Env) error {
+	testscript.Run(t, testscript.Params{Files: []string{path}, Setup: func(env *testscript.Env) error {
 		env.Setenv("PACKAGE", require.Value(filepath.Abs("../../verifier-js")))
 		return setUpCluster(env)
 	}})
+}
+
+func TestJavaScriptClient(t *testing.T) { runJavaScriptScript(t, "testdata/javascript.txtar") }
+
+func TestJavaScriptPackageInstallsFromItsTarballAndClaims(t *testing.T) {
+	runJavaScriptScript(t, "testdata/javascript-package.txtar")
 }

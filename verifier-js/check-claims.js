@@ -1,0 +1,37 @@
+// Usage: check-claims.js CLUSTER_DIRECTORY, in a project that has installed the package. Claims the examples of `declog dev`, and compares with declog on PATH.
+import assert from 'node:assert/strict';
+import {Client} from 'declog-verifier/client';
+import {options, readRequest, runDeclog} from './check-cluster.js';
+
+const client = new Client(options);
+const gateOptions = {allowSimulation: true, claimId: 'job-1'};
+/** @param {string} example */
+async function submitExample(example) {
+  const request = readRequest(example);
+  return {...await client.submit(request), change: request.change};
+}
+
+const commit = await submitExample('commit');
+await assert.rejects(client.claimChanges([commit]), {code: 'simulation'});
+await assert.rejects(client.claimChanges([{...commit, change: {...commit.change, resource: 'other'}}], gateOptions), {code: 'other_change'});
+await assert.rejects(client.claimChanges([commit, await submitExample('refuse')], gateOptions), {code: 'not_committed'});
+await assert.rejects(client.recordResult({claimId: 'job-1', indexes: [commit.index]}, {isApplied: true}), {code: 'not_claimed'});
+
+// Exactly one of several concurrent claims passes.
+const outcomes = await Promise.allSettled([1, 2, 3].map(() => new Client(options).claimChanges([commit], gateOptions)));
+assert.deepEqual(outcomes.map((outcome) => outcome.status === 'rejected' ? outcome.reason.code : 'granted').sort(), ['already_claimed', 'already_claimed', 'granted']);
+const [claim] = outcomes.flatMap((outcome) => outcome.status === 'fulfilled' ? [outcome.value] : []);
+
+const failureIndex = await client.recordResult(claim, {isApplied: false, note: 'first try'});
+const appliedIndex = await client.recordResult(claim, {isApplied: true});
+assert.deepEqual([claim.index, failureIndex, appliedIndex].map((index) => runDeclog(`get ${index}`).outcome), ['claimed', 'failed', 'applied']);
+await assert.rejects(client.recordResult(claim, {isApplied: false}), {code: 'not_claimed'});
+
+// An approval needs acceptResolution, and a restriction denies its claim.
+const operatorKeys = '--key operators/operator-0.key --key operators/operator-1.key';
+const escalation = await submitExample('escalate');
+runDeclog(`escalations resolve ${escalation.index} --approve ${operatorKeys}`);
+const approval = {change: escalation.change, receipt: (await client.getResolution(escalation))?.receipt};
+await assert.rejects(client.claimChanges([approval], gateOptions), {code: 'resolution'});
+const restriction = runDeclog(`restrictions place ${escalation.change.resource} --reason freeze ${operatorKeys}`);
+await assert.rejects(client.claimChanges([approval], {...gateOptions, acceptResolution: true}), {code: 'restricted', message: new RegExp(`because of entry ${restriction.index}$`)});
