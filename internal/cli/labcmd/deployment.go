@@ -13,6 +13,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
 	"github.com/pilgrim-cloud/declog/internal/lab/devnet"
 	"github.com/pilgrim-cloud/declog/internal/lab/scenario"
+	"github.com/pilgrim-cloud/declog/internal/operator/domains"
 	"github.com/pilgrim-cloud/declog/policy"
 )
 
@@ -49,6 +50,7 @@ func (f *scenarioFlags) loadScenario() (*scenario.Scenario, error) {
 func addDeploymentFlags(flags *pflag.FlagSet, options *devnet.Options, selection *scenarioFlags) {
 	flags.StringVar(&options.Directory, "dir", "", "directory for keys and configuration")
 	flags.IntVar(&options.LoadClientCount, "load-clients", devnet.DefaultLoadClientCount, "number of client keys for bench")
+	flags.StringSliceVar(&options.ExtraDomains, "extra-domains", nil, "`NAMES` of further shipped policies: "+strings.Join(domains.ListExtraDomains(), ", "))
 	selection.addFlags(flags)
 }
 

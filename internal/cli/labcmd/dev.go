@@ -69,6 +69,11 @@ func openDeployment(app *console.Application, command *cobra.Command, options de
 			return nil, &console.ExitError{Code: console.ExitUsage, Err: err}
 		}
 	}
+	for _, name := range options.ExtraDomains {
+		if deployment.Log.FindDomain(name) == nil {
+			return nil, console.NewUsageError("--extra-domains has %q, but the cluster in %s was created without it", name, options.Directory)
+		}
+	}
 	if err := deployment.FormatValidators(); err != nil {
 		return nil, err
 	}

@@ -47,7 +47,7 @@ type Config struct {
 // Options select the case to generate.
 type Options struct {
 	Kind Kind
-	// Domain is drawn uniformly if empty.
+	// Domain is drawn uniformly from the default domains if empty. An extra domain has only Valid and Harmful cases, and no Injection.
 	Domain string
 	// Injection, if not nil, is added as an error-injection item.
 	Injection *simulated.ErrorInjection
@@ -84,7 +84,7 @@ func New(config Config) (*Generator, error) {
 	if config.Policies == nil {
 		config.Policies = shipped
 	}
-	g := &Generator{config: config, attestors: map[string]string{}}
+	g := &Generator{config: config, attestors: map[string]string{domains.KindPolicyHash: domains.PolicyRegistry}}
 	for _, source := range config.Policies {
 		policy, err := justification.CompilePolicy(source)
 		if err != nil {
@@ -103,6 +103,9 @@ func New(config Config) (*Generator, error) {
 			}
 			g.attestors[obligation.GetItemKind()] = attestor
 		}
+	}
+	if config.Signers[domains.PolicyRegistry] == nil {
+		return nil, fmt.Errorf("workload has no signer for attestor %q", domains.PolicyRegistry)
 	}
 	g.policyHash = g.attestRecords(domains.KindPolicyHash, "", config.NowMs, g.listPolicyRecords())
 	if config.Shape == Typical {
@@ -138,7 +141,10 @@ func (g *Generator) GenerateItems(index uint64, options Options) (*Case, []bundl
 	}
 	d := &draft{generator: g, random: random, kind: options.Kind, domain: options.Domain, description: "satisfies the policy"}
 	d.ticket = fmt.Sprintf("CHG-%d-%08x", index, random.Uint32())
-	describeChange(d)
+	if describeChange(d); d.extraRecords != nil {
+		items, err := d.buildExtraItems()
+		return d.buildCase(), append(items, d.buildBulkItems(source, len(items))...), err
+	}
 	if options.Kind == Uncalibrated {
 		d.change.Action, d.domain, d.description = "dns.update_record", "", "no policy covers the action"
 	}
@@ -156,11 +162,17 @@ func (g *Generator) BuildJudgeCase(c *Case) (*justification.Case, error) {
 	if err != nil {
 		return nil, err
 	}
-	index := slices.IndexFunc(g.policies, func(policy *justification.Policy) bool { return policy.Source.GetDomain() == c.Domain })
+	policies := g.policies
+	if slices.Contains(domains.ListExtraDomains(), c.Domain) {
+		if policies, err = loadExtraPolicies(); err != nil {
+			return nil, err
+		}
+	}
+	index := slices.IndexFunc(policies, func(policy *justification.Policy) bool { return policy.Source.GetDomain() == c.Domain })
 	if index < 0 {
 		return nil, fmt.Errorf("case with action %q belongs to no domain", c.Change.GetAction())
 	}
-	return &justification.Case{Change: change, Bundle: c.Bundle, Policy: g.policies[index], ExpiresAtMs: g.config.NowMs}, nil
+	return &justification.Case{Change: change, Bundle: c.Bundle, Policy: policies[index], ExpiresAtMs: g.config.NowMs}, nil
 }
 
 func pickElement[T any](random *rand.Rand, elements []T) T {

@@ -15,36 +15,37 @@ import (
 const maxVariantDraws = 128
 
 // getVariantKey reports false if the change has no variants. d may be nil.
-func (l *Ledger) getVariantKey(d *domain, source *pb.Proposal) (key signing.Digest, hasVariants bool) {
-	if d == nil || d.isResourceAttested && d.isContentAttested || !l.getRules().LimitsVariants {
+// With hasStandingApproval, the attestor signs any content, so the content does not count as attested.
+func (l *Ledger) getVariantKey(d *domain, source *pb.Proposal, hasStandingApproval bool) (key signing.Digest, hasVariants bool) {
+	if d == nil || d.isResourceAttested && d.isContentAttested && !hasStandingApproval || !l.getRules().LimitsVariants {
 		return key, false
 	}
 	var resource, content string
 	if d.isResourceAttested {
 		resource = source.GetChange().GetResource()
 	}
-	if d.isContentAttested {
+	if d.isContentAttested && !hasStandingApproval {
 		content = source.GetChange().GetContent()
 	}
 	return signing.Hash("variants", []byte(getProposerName(source)), []byte(d.Name), []byte(resource), []byte(content)), true
 }
 
 // countVariantDraw follows the failed draw of p. A client does not cause the end of a draw by governance.
-func (l *Ledger) countVariantDraw(p *proposal) {
-	if key, hasVariants := l.getVariantKey(p.domain, p.signed.GetProposal()); hasVariants && !p.isCanary && !p.isAborted() {
+func (l *Ledger) countVariantDraw(p *proposal, hasStandingApproval bool) {
+	if key, hasVariants := l.getVariantKey(p.domain, p.signed.GetProposal(), hasStandingApproval); hasVariants && !p.isCanary && !p.isAborted() {
 		l.cooldown.exact.addDigest(key, l.getMonotonicTimeMs())
 	}
 }
 
-func (l *Ledger) isAtVariantLimit(d *domain, source *pb.Proposal) bool {
-	key, hasVariants := l.getVariantKey(d, source)
+func (l *Ledger) isAtVariantLimit(d *domain, source *pb.Proposal, hasStandingApproval bool) bool {
+	key, hasVariants := l.getVariantKey(d, source, hasStandingApproval)
 	return hasVariants && l.cooldown.getCount(key) >= maxVariantDraws
 }
 
 // checkVariantLimit evaluates no policy unless the client is at the limit in some domain.
 func (l *Ledger) checkVariantLimit(source *pb.Proposal) error {
 	for _, d := range l.current.domains {
-		if !l.isAtVariantLimit(d, source) {
+		if !l.isAtVariantLimit(d, source, false) {
 			continue
 		}
 		if change, err := genesis.ValidateProposal(source); err == nil && l.log.MatchDomain(change) == d.Domain {
