@@ -48,6 +48,12 @@ func (b *readBarrier) enforceFreshness(next connect.UnaryFunc) connect.UnaryFunc
 		if err != nil {
 			return nil, convertError(err)
 		}
+		// Clients send such a lookup for each hint and retry. Unless it finds an entry, it reveals no more than Submit.
+		if lookup, _ := request.Any().(*pb.GetDecisionRequest); lookup.GetBeforeSubmit() && backend.Replica.HasReadLease(lease) {
+			if response, err := next(ctx, request); err != nil || response.Any().(*pb.GetDecisionResponse).GetCertificate() == nil {
+				return response, err
+			}
+		}
 		mayOmitBarrier := func() bool {
 			return lease > 0 && backend.Replica.HasReadLease(lease) && (isSubmission(request.Spec().Procedure) || pollConfiguration(ctx, backend))
 		}
