@@ -41,3 +41,9 @@ func ListUnfilteredEntryKeys(entry *pb.Entry) [][]byte {
 
 // FindPrincipal returns the member "principal" of a change's content, or "" unless that is a string.
 func FindPrincipal(content string) string { return gjson.Get(content, "principal").Str }
+
+// ListDomainAndActionKeys returns the further keys that the search index has for a decision or a resolution.
+// A resolution has the key of the empty domain, so a lookup of any domain must include that key.
+func ListDomainAndActionKeys(domain, action string) [][]byte {
+	return [][]byte{[]byte("d" + domain), []byte("n" + action)}
+}

@@ -23,6 +23,7 @@ const (
 	proposalManifestField                                                  = 5
 	proposalKeyField, changeContentField                                   = 3, 3
 	proposalCallerField                                                    = 6
+	decisionDomainField, changeActionField                                 = 5, 1
 	changeResourceField                                                    = 2
 )
 
@@ -57,15 +58,21 @@ func SummarizeEntry(encoded wire.View) (EntrySummary, error) {
 	return summary, nil
 }
 
-// ListIndexKeys returns the results of search.ListEntryKeys and search.ListUnfilteredEntryKeys, without decoding a decision.
+// ListIndexKeys returns the results of search.ListEntryKeys, search.ListUnfilteredEntryKeys and search.ListDomainAndActionKeys, without decoding a decision.
 func ListIndexKeys(encoded wire.View) ([][]byte, error) {
 	decision := encoded.GetBytes(entryDecisionField)
 	if decision == nil {
 		entry, err := DecodeEntry(encoded)
-		return append(search.ListEntryKeys(entry), search.ListUnfilteredEntryKeys(entry)...), err
+		keys := append(search.ListEntryKeys(entry), search.ListUnfilteredEntryKeys(entry)...)
+		if resolution := entry.GetGovernance().GetAction().GetResolution(); resolution != nil {
+			keys = append(keys, search.ListDomainAndActionKeys("", resolution.GetProposal().GetChange().GetAction())...)
+		}
+		return keys, err
 	}
 	summary, err := SummarizeEntry(encoded)
 	proposal := decision.GetBytes(decisionProposalField).GetBytes(signedProposalField)
+	action := proposal.GetBytes(proposalChangeField).GetBytes(changeActionField)
+	summary.SearchKeys = append(summary.SearchKeys, search.ListDomainAndActionKeys(string(decision.GetBytes(decisionDomainField)), string(action))...)
 	return append(summary.SearchKeys, search.ListUnfilteredKeys(&pb.SearchQuery{
 		IdempotencyKey: string(proposal.GetBytes(proposalKeyField)),
 		Caller:         string(proposal.GetBytes(proposalCallerField)),

@@ -39,3 +39,18 @@ func TestIndexKeysAreThoseOfTheQueriesThatMatch(t *testing.T) {
 		}
 	}
 }
+
+func TestIndexKeysHaveTheDomainAndTheAction(t *testing.T) {
+	proposal := &pb.Proposal{Change: &pb.Change{Action: "access.grant"}}
+	for domain, entry := range map[string]*pb.Entry{
+		"access": {Decision: &pb.Decision{SignedProposal: &pb.SignedProposal{Proposal: proposal}, Domain: "access"}},
+		"":       {Governance: &pb.Governance{Action: &pb.Action{Body: &pb.Action_Resolution{Resolution: &pb.Resolution{Proposal: proposal}}}}},
+	} {
+		keys := require.Value(ListIndexKeys(signing.Marshal(entry)))
+		for _, expected := range search.ListDomainAndActionKeys(domain, "access.grant") {
+			if !slices.ContainsFunc(keys, func(key []byte) bool { return bytes.Equal(key, expected) }) {
+				t.Errorf("the keys are %q, expected also %q", keys, expected)
+			}
+		}
+	}
+}

@@ -18,7 +18,6 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
 	"github.com/pilgrim-cloud/declog/internal/store/objectstore"
-	"github.com/pilgrim-cloud/declog/internal/store/search"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -195,8 +194,7 @@ func BenchmarkLookupRequests(b *testing.B) {
 			entries := format.NumberRange{First: n.getFirstIndex(target.First), End: n.getFirstIndex(target.End)}
 			leaf := &leafBuild{runWriter: n.newWriter(target, entries, nil), unread: entries}
 			for !leaf.unread.IsEmpty() {
-				fields := makeFields(leaf.unread.First)
-				leaf.addEntry(append(search.ListFieldKeys(fields), search.ListUnfilteredKeys(fields)...))
+				leaf.addEntry(listEntryKeys(leaf.unread.First))
 			}
 			leaf.encodePostings()
 			require.NoError(b, leaf.finishRun(n.bucket))

@@ -52,7 +52,16 @@ func makeFields(index uint64) *pb.SearchQuery {
 	if random.IntN(30) == 0 {
 		fields.Outcome = pb.Outcome_OUTCOME_REFUSED
 	}
+	kind := drawSkewed(12)
+	if fields.Action = "kind-" + kind + ".verb-" + drawSkewed(4); random.IntN(500) > 0 {
+		fields.Domain = "domain-" + kind
+	}
 	return fields
+}
+
+func listEntryKeys(index uint64) [][]byte {
+	fields := makeFields(index)
+	return slices.Concat(search.ListFieldKeys(fields), search.ListUnfilteredKeys(fields), search.ListDomainAndActionKeys(fields.Domain, fields.Action))
 }
 
 // matchesFields is independent of the keys that the index uses.
@@ -60,6 +69,7 @@ func matchesFields(query, fields *pb.SearchQuery) bool {
 	isEqual := func(expected, actual string) bool { return expected == "" || expected == actual }
 	return isEqual(string(query.ProposalId), string(fields.ProposalId)) && isEqual(query.IdempotencyKey, fields.IdempotencyKey) &&
 		isEqual(query.Client, fields.Client) && isEqual(query.Principal, fields.Principal) && (query.Outcome == 0 || query.Outcome == fields.Outcome) &&
+		(fields.Domain == "" || isEqual(query.Domain, fields.Domain)) && (query.Action == "" || genesis.MatchResource(query.Action, fields.Action)) &&
 		(query.Resource == "" || genesis.MatchResource(query.Resource, fields.Resource))
 }
 
@@ -199,8 +209,7 @@ func (n *node) FindSegment(number uint64, done func(*pb.Segment, error)) {
 func (n *node) ReadKeys(entries format.NumberRange, addEntry func([][]byte), done func(int, error)) {
 	n.RunAfter(0, func() {
 		for index := entries.First; index < min(entries.End, entries.First+max(n.entriesPerSegment/8, 100)); index++ {
-			fields := makeFields(index + n.historyOffset)
-			addEntry(append(search.ListFieldKeys(fields), search.ListUnfilteredKeys(fields)...))
+			addEntry(listEntryKeys(index + n.historyOffset))
 			n.readEntryCount++
 		}
 		done(0, nil)
@@ -340,6 +349,7 @@ func (c *cluster) listQueries(index uint64) []*pb.SearchQuery {
 		{Resource: fields.Resource}, {Resource: fields.Resource[:len(fields.Resource)-1] + "*"}, {Resource: "dataset/team-7/*"}, {Resource: "absent/*"},
 		{Client: fields.Client}, {Resource: "network/core", Client: "client-0"}, {Resource: "network/core", Client: "absent"},
 		{Principal: fields.Principal, Client: fields.Client}, {Outcome: pb.Outcome_OUTCOME_REFUSED},
+		{Domain: "domain-1"}, {Domain: "absent"}, {Action: fields.Action}, {Action: "kind-2.*"}, {Domain: "domain-0", Action: "kind-0.verb-0", Client: "client-0"},
 	}
 }
 

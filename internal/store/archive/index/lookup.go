@@ -65,9 +65,11 @@ func (l *Lookup) findCandidates(bucket objectstore.Bucket, cache tableCache) (fo
 		switch {
 		case isFirst && isPrefix(term):
 			found = c.collectPrefix(term, l.firstIndex)
+		case isFirst && term[0] == domainTag:
+			found = c.collectDomain(term, l.firstIndex)
 		case isFirst:
 			found = c.collectTerm(term, l.firstIndex)
-		case !isPrefix(term):
+		case !isPrefix(term) && term[0] != domainTag:
 			found = c.filterByTerm(term, found)
 		}
 		if c.closeTable(); c.err != nil {
@@ -83,6 +85,19 @@ func (c *cursor) collectTerm(term string, firstIndex uint64) candidates {
 		found.indexes = append(found.indexes, c.getIndexesFrom(firstIndex)...)
 	}
 	return found.truncateTo(maxCandidates)
+}
+
+// collectDomain adds the entries without a domain, such as resolutions, which can match every domain.
+func (c *cursor) collectDomain(term string, firstIndex uint64) candidates {
+	named := c.collectTerm(term, firstIndex)
+	if c.err != nil {
+		return candidates{}
+	}
+	unnamed := c.collectTerm(makeTerm([]byte{domainTag}), firstIndex)
+	indexes, endIndex := slices.Concat(named.indexes, unnamed.indexes), min(named.endIndex, unnamed.endIndex)
+	slices.Sort(indexes)
+	count, _ := slices.BinarySearch(indexes, endIndex)
+	return candidates{indexes[:count], endIndex}.truncateTo(maxCandidates)
 }
 
 // collectPrefix must read all rows of prefix, because they are not in the order of the log. It covers no entry if they are too many.

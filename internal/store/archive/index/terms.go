@@ -22,23 +22,23 @@ import (
 
 const (
 	// formatVersion must change with the terms of any existing entry and with the encoding of rows. Runs of another version are rebuilt.
-	formatVersion = 1
+	formatVersion = 2
 	// fingerprintBytes gives one absent ID in 1,500 a false candidate among 1.9e11 entries.
 	fingerprintBytes = 6
 
 	// The first byte of a key of package search is its tag. A key with one of selectiveTags belongs to few entries.
-	selectiveTags = "pelak"
-	resourceTag   = 'r'
+	selectiveTags                     = "pelak"
+	resourceTag, actionTag, domainTag = 'r', 'n', 'd'
 	// orderedTags has all tags, the most selective first.
-	orderedTags = selectiveTags + "rgwoc"
+	orderedTags = selectiveTags + "rguwocnd"
 )
 
 // makeTerm returns "" for the key of commits, which would select most entries. No term is a prefix of another.
 // Different keys can have the same term, so a candidate need not match.
 func makeTerm(key []byte) string {
 	switch {
-	case key[0] == resourceTag:
-		return makePrefix(string(key[1:])) + "\x00"
+	case allowsPrefix(key[0]):
+		return makePrefix(key[0], string(key[1:])) + "\x00"
 	case bytes.Equal(key, []byte{'o', byte(pb.Outcome_OUTCOME_COMMITTED)}):
 		return ""
 	}
@@ -47,16 +47,18 @@ func makeTerm(key []byte) string {
 	return string(digest[:1+fingerprintBytes])
 }
 
-// makePrefix returns the start of the terms of all resources that begin with name.
-func makePrefix(name string) string {
-	return string(resourceTag) + strings.ReplaceAll(name, "\x00", "\x01")
+func allowsPrefix(tag byte) bool { return tag == resourceTag || tag == actionTag }
+
+// makePrefix returns the start of the terms of all resources or actions that begin with name.
+func makePrefix(tag byte, name string) string {
+	return string(tag) + strings.ReplaceAll(name, "\x00", "\x01")
 }
 
-func isPrefix(term string) bool { return term[0] == resourceTag && !strings.HasSuffix(term, "\x00") }
+func isPrefix(term string) bool { return allowsPrefix(term[0]) && !strings.HasSuffix(term, "\x00") }
 
 // Query holds the terms that every match of a search has. It is comparable.
 type Query struct {
-	// terms begins with the most selective one, and ends with empty strings. One can be a result of makePrefix.
+	// terms begins with the most selective one, and ends with empty strings. Two can be results of makePrefix.
 	terms [len(orderedTags) + 1]string
 }
 
@@ -69,7 +71,16 @@ func NewQuery(query *pb.SearchQuery) (result Query) {
 		}
 	}
 	if name, hasWildcard := strings.CutSuffix(query.GetResource(), "*"); hasWildcard && name != "" {
-		terms = append(terms, makePrefix(name))
+		terms = append(terms, makePrefix(resourceTag, name))
+	}
+	keys := search.ListDomainAndActionKeys(query.GetDomain(), query.GetAction())
+	if query.GetDomain() != "" {
+		terms = append(terms, makeTerm(keys[0]))
+	}
+	if name, hasWildcard := strings.CutSuffix(query.GetAction(), "*"); hasWildcard && name != "" {
+		terms = append(terms, makePrefix(actionTag, name))
+	} else if name != "" {
+		terms = append(terms, makeTerm(keys[1]))
 	}
 	slices.SortStableFunc(terms, func(a, b string) int {
 		return cmp.Compare(strings.IndexByte(orderedTags, a[0]), strings.IndexByte(orderedTags, b[0]))
