@@ -23,7 +23,7 @@ const (
 	// storedRationaleFraction is the size of a short English text after its compression and encryption.
 	storedRationaleFraction = 0.7
 	// indexBytesPerEntry is from journal/measurements/search-index.md. Each validator has its own index.
-	indexBytesPerEntry = 25
+	indexBytesPerEntry = 28
 )
 
 // Options describes a cluster under a steady load.
