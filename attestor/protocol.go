@@ -5,8 +5,8 @@
 package attestor
 
 import (
+	"cmp"
 	"crypto/tls"
-	"fmt"
 	"slices"
 
 	"github.com/pilgrim-cloud/declog/genesis"
@@ -45,13 +45,11 @@ func NewServerTLSConfig(keys map[string]signing.PrivateKey) (*tls.Config, error)
 			return nil, err
 		}
 		config.NextProtos = []string{"h2", "http/1.1"}
-		configs[GetServerName(name)] = config
+		configs[GetServerName(name)], configs[""] = config, config
 	}
 	return &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		if config := configs[hello.ServerName]; config != nil {
-			return config, nil
-		}
-		return nil, fmt.Errorf("server name %q selects none of this server's attestors", hello.ServerName)
+		// For an unknown name, any key lets the client report the cause, which a TLS alert would not.
+		return cmp.Or(configs[hello.ServerName], configs[""]), nil
 	}}, nil
 }
 

@@ -78,13 +78,19 @@ func (p *collectingProposer) runCommand(expectedCode int, expectedText string, a
 	}
 }
 
-// submitChange returns the name of the proposal file.
+// submitChange returns the name of the proposal file. Both verifiers check the receipt.
 func (p *collectingProposer) submitChange(expectedCode int, expectedText, action, resource, content string) string {
 	p.t.Helper()
 	p.proposalCount++
 	name := fmt.Sprint("proposal-", p.proposalCount)
 	require.NoError(p.t, os.WriteFile(filepath.Join(p.directory, name), fmt.Appendf(nil, `{"change": {"action": %q, "resource": %q, "content": %s}}`, action, resource, content), 0o600))
 	p.runCommand(expectedCode, expectedText, "submit", name, "--collect", "--certificate="+name+".receipt.json")
+	if expectedCode != exitFailed {
+		verifier := exec.Command("node", "../../verifier-js/cli.js", filepath.Join(p.directory, name+".receipt.json"), filepath.Join(p.directory, "genesis.json"))
+		if output, err := verifier.CombinedOutput(); verifier.ProcessState.ExitCode() != expectedCode {
+			p.t.Errorf("the JavaScript verifier's error for %s is %v, expected exit code %d\n%s", resource, err, expectedCode, output)
+		}
+	}
 	return name
 }
 

@@ -90,7 +90,11 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		TLSConfig: tlsConfig, ReadHeaderTimeout: readTimeout, ReadTimeout: readTimeout + s.timeout, IdleTimeout: idleTimeout,
 		ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelWarn),
 		Handler: http.MaxBytesHandler(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-			handlers[request.TLS.ServerName].ServeHTTP(response, request.WithContext(context.WithValue(request.Context(), connectionKey{}, request.TLS)))
+			handler := handlers[request.TLS.ServerName]
+			if handler == nil {
+				handler = http.NotFoundHandler()
+			}
+			handler.ServeHTTP(response, request.WithContext(context.WithValue(request.Context(), connectionKey{}, request.TLS)))
 		}), maxRequestBytes),
 	}
 	failures := make(chan error, 1)

@@ -222,6 +222,11 @@ func TestCollectorNeedsTheAddressAndTheKeyOfEachAttestor(t *testing.T) {
 	_, err := s.collector.CollectEvidence(t.Context(), rotated, revocation, "")
 	require.ErrorContains(t, err, "does not have the attestor's registered key")
 
+	s.addresses["backup-service"] = s.addresses["approval-service"]
+	s.useClient(genesistest.ClientName)
+	deletion := &pb.Change{Action: "data.delete", Resource: "a", Content: `{"created_before":"2020-01-01T00:00:00Z","reason":""}`}
+	_ = s.requireError(deletion, "does not have the attestor's registered key")
+
 	delete(s.addresses, "identity-provider")
 	s.useClient(genesistest.ClientName)
 	require.ErrorIs(t, s.requireError(grant, `obligation "principal_active"`), attestor.ErrNoAddress)

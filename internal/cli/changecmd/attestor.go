@@ -34,9 +34,7 @@ Proposers list the address under [attestors] in their client.toml, and run 'decl
 	}
 	attestor.cluster.AddFlags(serve, console.DefaultReadTimeout)
 	serve.Flags().StringVar(&attestor.listenAddress, "listen", "127.0.0.1:7600", "`HOST:PORT` to listen on")
-	command := &cobra.Command{Use: "attestor", Short: "Serve signed evidence from sources of record"}
-	command.AddCommand(serve)
-	return command
+	return console.NewParentCommand("attestor", "Serve signed evidence from sources of record", "", serve)
 }
 
 func (a *attestorCommand) run(ctx context.Context, app *console.Application, path string) error {

@@ -212,5 +212,8 @@ func (d *Deployment) WriteEndpoints(log *genesis.Log) error {
 	}
 	canary := config
 	canary.Client, canary.KeyFile = CanaryName, getKeyPath("", clientsDirectory, CanaryName)
+	if existing, err := client.ReadConfig(d.GetClientConfigPath()); err == nil {
+		config.Attestors = existing.Attestors
+	}
 	return errors.Join(client.WriteConfig(d.GetClientConfigPath(), config), client.WriteConfig(d.GetCanaryConfigPath(), canary))
 }
