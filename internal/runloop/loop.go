@@ -43,13 +43,14 @@ type Loop struct {
 func Start() *Loop {
 	l := &Loop{startTime: time.Now(), wakeup: make(chan struct{}, 1), stopped: make(chan struct{}), observe: func(Interval, time.Duration) {}}
 	coreCount := runtime.GOMAXPROCS(0)
-	// Go polls the network promptly only on an idle core, so evidence must leave some to ordering.
-	l.pools[PoolEvidence] = startWorkerPool(l, LaneBulk, max(coreCount/2, minEvidenceWorkers))
-	l.pools[PoolOrdering] = startWorkerPool(l, LaneOrdering, max(coreCount, minOrderingWorkers))
-	l.pools[PoolDisk] = startWorkerPool(l, LaneBulk, diskWorkers)
-	l.pools[PoolArchive] = startWorkerPool(l, LaneBulk, archiveWorkers)
-	l.pools[PoolLookup] = startWorkerPool(l, LaneBulk, LookupWorkers)
-	l.pools[PoolWatermark] = startWorkerPool(l, LaneBulk, 1)
+	// Go polls the network promptly only on an idle core, so evidence must leave one to ordering.
+	l.pools[PoolEvidence] = startWorkerPool(l, max(coreCount-1, minEvidenceWorkers))
+	l.pools[PoolVerdict] = l.pools[PoolEvidence]
+	l.pools[PoolOrdering] = startWorkerPool(l, max(coreCount, minOrderingWorkers))
+	l.pools[PoolDisk] = startWorkerPool(l, diskWorkers)
+	l.pools[PoolArchive] = startWorkerPool(l, archiveWorkers)
+	l.pools[PoolLookup] = startWorkerPool(l, LookupWorkers)
+	l.pools[PoolWatermark] = startWorkerPool(l, 1)
 	l.goroutines.Go(l.run)
 	return l
 }
@@ -65,8 +66,10 @@ func (l *Loop) RunAfter(delay time.Duration, callback func()) {
 	l.timers.add(l.GetElapsed()+max(delay, 0), callback)
 }
 
-// RunJob implements Scheduler. Completions of PoolOrdering have the priority of LaneOrdering.
-func (l *Loop) RunJob(pool Pool, work, done func()) { l.pools[pool].add(job{work: work, done: done}) }
+// RunJob implements Scheduler. Completions of PoolOrdering and PoolVerdict have the priority of LaneOrdering.
+func (l *Loop) RunJob(pool Pool, work, done func()) {
+	l.pools[pool].add(job{work: work, done: done, pool: pool})
+}
 
 // Post runs callback on the loop, after the earlier callbacks of the same lane. LaneOrdering has priority.
 // Any goroutine may call it. It never blocks, so the caller bounds its outstanding callbacks.

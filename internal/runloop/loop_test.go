@@ -162,3 +162,22 @@ func TestObserverGetsUtilizationAndQueueingDelay(t *testing.T) {
 		}
 	})
 }
+
+func TestVerdictJobsOvertakeQueuedEvidenceJobs(t *testing.T) {
+	runWithLoop(t, func(t *testing.T, loop *Loop) {
+		release, isCompleted := make(chan struct{}), false
+		defer close(release)
+		loop.Post(LaneBulk, func() {
+			for range runtime.GOMAXPROCS(0) + 10 {
+				loop.RunJob(PoolEvidence, func() { <-release }, func() {})
+			}
+		})
+		synctest.Wait()
+		loop.Post(LaneBulk, func() { loop.RunJob(PoolVerdict, func() {}, func() { isCompleted = true }) })
+		synctest.Wait()
+		release <- struct{}{}
+		if synctest.Wait(); !isCompleted {
+			t.Error("the first free worker took an evidence job, expected the verdict job")
+		}
+	})
+}

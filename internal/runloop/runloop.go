@@ -12,8 +12,11 @@ import (
 type Pool int
 
 const (
-	// PoolEvidence runs computation on bundles, with as many workers as cores.
+	// PoolEvidence runs computation on bundles, on all cores but one.
 	PoolEvidence Pool = iota
+	// PoolVerdict runs the stages between an unpacked bundle and its verdict, which is due within a round.
+	// It has the workers of PoolEvidence, and its jobs start first.
+	PoolVerdict
 	// PoolOrdering runs computation and writes that ordering waits for. It never queues behind another pool.
 	PoolOrdering
 	// PoolDisk runs blocking reads and background writes.

@@ -5,20 +5,30 @@ import (
 	"sync"
 )
 
-type job struct{ work, done func() }
+type job struct {
+	work, done func()
+	pool       Pool
+}
 
-// workerPool starts jobs in order of arrival on a fixed number of goroutines.
+// getLane returns the priority of the job and of its completion.
+func (j job) getLane() Lane {
+	if j.pool == PoolOrdering || j.pool == PoolVerdict {
+		return LaneOrdering
+	}
+	return LaneBulk
+}
+
+// workerPool starts jobs by lane and then in order of arrival, on a fixed number of goroutines.
 type workerPool struct {
-	loop           *Loop
-	completionLane Lane
+	loop *Loop
 
 	mutex   sync.Mutex
 	changed sync.Cond
-	jobs    []job
+	jobs    [LaneBulk + 1][]job
 }
 
-func startWorkerPool(loop *Loop, completionLane Lane, workerCount int) *workerPool {
-	p := &workerPool{loop: loop, completionLane: completionLane}
+func startWorkerPool(loop *Loop, workerCount int) *workerPool {
+	p := &workerPool{loop: loop}
 	p.changed.L = &p.mutex
 	for range workerCount {
 		loop.goroutines.Go(p.runWorker)
@@ -28,7 +38,7 @@ func startWorkerPool(loop *Loop, completionLane Lane, workerCount int) *workerPo
 
 func (p *workerPool) add(j job) {
 	p.mutex.Lock()
-	p.jobs = append(p.jobs, j)
+	p.jobs[j.getLane()] = append(p.jobs[j.getLane()], j)
 	p.mutex.Unlock()
 	p.changed.Signal()
 }
@@ -47,10 +57,10 @@ func (p *workerPool) runWorker() {
 		}
 		j.work()
 		if j.done != nil {
-			p.loop.Post(p.completionLane, j.done)
+			p.loop.Post(j.getLane(), j.done)
 		}
 		// Without a yield, a backlog of bulk jobs holds every core until the runtime preempts after 10 ms.
-		if hasBacklog && p.completionLane == LaneBulk {
+		if hasBacklog && j.pool != PoolOrdering {
 			runtime.Gosched()
 		}
 	}
@@ -61,10 +71,11 @@ func (p *workerPool) takeJob() (j job, hasBacklog bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for !p.loop.isStopped.Load() {
-		if len(p.jobs) > 0 {
-			j, p.jobs[0] = p.jobs[0], job{}
-			p.jobs = p.jobs[1:]
-			return j, len(p.jobs) > 0
+		for lane, jobs := range p.jobs {
+			if len(jobs) > 0 {
+				j, jobs[0], p.jobs[lane] = jobs[0], job{}, jobs[1:]
+				return j, len(p.jobs[LaneOrdering])+len(p.jobs[LaneBulk]) > 0
+			}
 		}
 		p.changed.Wait()
 	}

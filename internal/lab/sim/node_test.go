@@ -258,7 +258,7 @@ func (p *process) RunAfter(delay time.Duration, callback func()) {
 // RunJob makes work and done separate events, so that jobs overtake each other and a crash can come between the two.
 func (p *process) RunJob(pool runloop.Pool, work, done func()) {
 	maxDelay := 300 * time.Microsecond
-	if pool != runloop.PoolEvidence {
+	if pool != runloop.PoolEvidence && pool != runloop.PoolVerdict {
 		maxDelay = 2*time.Millisecond + p.diskLatency
 	}
 	lane := runloop.LaneBulk

@@ -132,12 +132,12 @@ func endCall(scheduler runloop.Scheduler, done func(judge.Judgment, error), err 
 	scheduler.RunAfter(0, func() { done(judge.Judgment{}, err) })
 }
 
-// newJudgeFunc computes judgments on PoolEvidence. The judge's latency is a timer and occupies no worker.
+// newJudgeFunc computes judgments on PoolVerdict. The judge's latency is a timer and occupies no worker.
 func (s *simulation) newJudgeFunc(scheduler runloop.Scheduler) voting.JudgeFunc {
 	for range s.replicaCallCount.Swap(0) { // The previous replica has stopped.
 		s.judge.EndCall()
 	}
-	batcher := runloop.NewBatcher(scheduler, runloop.PoolEvidence)
+	batcher := runloop.NewBatcher(scheduler, runloop.PoolVerdict)
 	return func(c *justification.Case, done func(judge.Judgment, error)) {
 		if err := s.judge.StartCall(); err != nil {
 			endCall(scheduler, done, err)

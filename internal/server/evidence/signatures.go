@@ -37,7 +37,7 @@ func (s *Service) FlushSignatures(done func()) {
 		done()
 		return
 	}
-	s.config.Scheduler.RunJob(runloop.PoolEvidence, func() { s.verifyClaims(verifications) }, func() {
+	s.config.Scheduler.RunJob(runloop.PoolVerdict, func() { s.verifyClaims(verifications) }, func() {
 		for _, v := range verifications {
 			v.reportResult()
 		}

@@ -98,7 +98,7 @@ func New(config Config) (*Voter, *evidence.Service) {
 	v := &Voter{
 		config: config, tasks: map[signing.Digest]*task{}, judgeQueue: load.NewJudgeQueue(config.GetJudgeConcurrency),
 		earlyCalls: newEarlyCalls(),
-		checks:     runloop.NewBatcher(config.Scheduler, runloop.PoolEvidence), keyLookups: runloop.NewBatcher(config.Scheduler, runloop.PoolDisk),
+		checks:     runloop.NewBatcher(config.Scheduler, runloop.PoolVerdict), keyLookups: runloop.NewBatcher(config.Scheduler, runloop.PoolDisk),
 	}
 	v.rationales = rationale.NewWriter(config.Store)
 	config.Syncer.BeforeSync = v.rationales.Flush
