@@ -102,6 +102,8 @@ func newBenchmarkCluster(shape workload.Shape) *benchmarkCluster {
 		proposal.Change = generated.Change
 		s = s.withProposal(fixture.SignProposal(proposal, int64(index)))
 		s.attempt.PolicyDigest = fixture.Log.FindDomain(generated.Domain).GetPolicyDigest()
+		s.attempt.EvidenceSummary = bundle.SummarizeEvidence(generated.Bundle.Manifest, generated.Change.GetResource())
+		s.attempt.ItemFingerprints = bundle.EncodeFingerprints(generated.Bundle.Manifest, generated.Change.GetResource())
 		c.submissions = append(c.submissions, s)
 	}
 	return c
