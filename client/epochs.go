@@ -71,6 +71,7 @@ func (p *pool) updateEndpoints() error {
 	for _, index := range rand.Perm(len(next.endpoints)) {
 		next.rotation = append(next.rotation, next.endpoints[index])
 	}
+	interleaveZones(log, next.rotation)
 	next.byValidator = map[uint32]*endpoint{}
 	for index, validator := range log.Validators {
 		if target := known[validator.GetApiAddress()]; slices.Contains(next.endpoints, target) {
