@@ -24,7 +24,7 @@ const (
 	// lossDelay is the time that a recovered endpoint has to answer its earlier requests, as one does that was only paused.
 	lossDelay = 500 * time.Millisecond
 	// minRateLimitDuration is the time without an assessment after which a rate limit is reported.
-	minRateLimitDuration = 3 * time.Second
+	minRateLimitDuration = 2 * time.Second
 )
 
 // health decides whether an endpoint works. Only the probe case can show a failure, because clients choose the other cases.
