@@ -31,7 +31,7 @@ func TestConfirmationsDoNotWaitForAnIdleBlock(t *testing.T) {
 // Two judges never answer, so the panels that have both must widen. The limit is for the median,
 // because the ledger adds a preceding idle interval to the age of a stage, and so sets a later timer.
 func TestWideningDoesNotWaitForAnIdleBlock(t *testing.T) {
-	const maxMedian = time.Second
+	const maxLatency = time.Second
 	runScenario(t, func(s *simulation) {
 		s.startCluster(committee{validatorCount: 16, byzantineCount: 2, hasPanels: true})
 		var latencies []time.Duration
@@ -44,9 +44,10 @@ func TestWideningDoesNotWaitForAnIdleBlock(t *testing.T) {
 			}
 			restoreJudges()
 		}
-		if slices.Sort(latencies); len(latencies) == 0 || latencies[len(latencies)/2] > maxMedian {
-			s.failf("the widened proposals took %v, expected a median of at most %v", latencies, maxMedian)
+		if slices.Sort(latencies); len(latencies) == 0 || slices.Max(latencies) > maxLatency {
+			s.failf("the widened proposals took %v, expected at most %v", latencies, maxLatency)
 		}
+		t.Logf("the widened proposals took %v", latencies)
 	})
 }
 

@@ -86,6 +86,7 @@ func (l *Ledger) advanceTime(batch *Batch) {
 	if l.getRules().TracksCorrections {
 		l.history.recordVersion2Corrections(l.getMinTimeMs())
 	}
+	afterIdle, idleMs := l.listAttemptsAfterIdle()
 	var heard validatorset.Set
 	for _, record := range batch.Ballots {
 		if validator := int(record.Ballot.GetValidator()); record.IsValid && record.Ballot.GetSequence() > l.validators[validator].sequence {
@@ -122,6 +123,7 @@ func (l *Ledger) advanceTime(batch *Batch) {
 
 	if l.hasResponsiveQuorum() {
 		l.evidenceMs += stepMs
+		l.postponeAdmissions(afterIdle, min(idleMs, stepMs))
 	}
 	for _, d := range l.domains {
 		rule := d.Rule

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/pilgrim-cloud/declog/policy"
@@ -17,6 +18,8 @@ const (
 	overdueFactor = 4
 	// voteLatencyWindow is the reciprocal of a vote's weight in the moving average of its validator's latency.
 	voteLatencyWindow = 16
+	// maxClockLagBlocks bounds the blocks in which a lying ingress's timestamp can keep its attempt from aging.
+	maxClockLagBlocks = 3
 
 	// Widening a late stage adds wideningCost to the usage of the proposal's ingress, up to maxWideningUsage.
 	// Each millisecond subtracts 1, and each of its proposals that becomes available subtracts availabilityCredit.
@@ -75,6 +78,37 @@ func (l *Ledger) getLineageTimeoutMs(members validatorset.Set) int64 {
 	}
 	slices.Sort(timeoutsMs)
 	return timeoutsMs[max(len(timeoutsMs)-1-l.log.ByzantineCount, 0)]
+}
+
+// listAttemptsAfterIdle returns the new attempts since the last step of the evidence clock, if the timestamps of all their ingresses
+// are ahead of ledger time by idleMs or more. After an idle interval, one ballot admits an attempt, but only a quorum's advance the clock.
+func (l *Ledger) listAttemptsAfterIdle() (attempts []*Attempt, idleMs int64) {
+	if !l.getRules().ExcludesIdleTime {
+		return nil, 0
+	}
+	idleMs = math.MaxInt64
+	for attempt := range l.evidenceTimers.listValues() {
+		if attempt.admittedAtMs != l.evidenceMs || attempt.Position.Height+maxClockLagBlocks < l.header.GetHeight() {
+			continue
+		}
+		for ingress := range attempt.ingresses.All() {
+			timestampMs := l.validators[ingress].timestampMs
+			if timestampMs < l.timeMs+panelGraceMs {
+				return nil, 0
+			}
+			idleMs = min(idleMs, timestampMs-l.timeMs)
+		}
+		attempts = append(attempts, attempt)
+	}
+	return attempts, idleMs
+}
+
+// postponeAdmissions keeps evidenceTimers sorted, because no attempt was admitted later than these.
+func (l *Ledger) postponeAdmissions(attempts []*Attempt, delayMs int64) {
+	for _, attempt := range attempts {
+		attempt.admittedAtMs += delayMs
+		attempt.evidenceTimer.moveTo(&l.evidenceTimers, attempt)
+	}
 }
 
 // getStageAgeMs returns the time since the last validators of the stage were asked.

@@ -48,6 +48,8 @@ type Rules struct {
 	RequiresFailureNotices bool
 	// DropsProposalsAtEpochEnd keeps admission open while an epoch ends, and drops those of the further proposals that are undecided at its end.
 	DropsProposalsAtEpochEnd bool
+	// ExcludesIdleTime keeps the idle interval before an attempt out of its age.
+	ExcludesIdleTime bool
 
 	// IgnoresOrphanReports admits no orphaned attempt, because no verdict is released before its attempt is finalized.
 	IgnoresOrphanReports bool
@@ -101,6 +103,7 @@ func buildRules(version int) Rules {
 		RequiresRecoveryReports:  version >= 4,
 		RequiresFailureNotices:   version >= 4,
 		DropsProposalsAtEpochEnd: version >= 4,
+		ExcludesIdleTime:         version >= 4,
 
 		IgnoresOrphanReports:   version >= 4,
 		CountsInterruptedDraws: version >= 4,
