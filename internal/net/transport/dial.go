@@ -23,7 +23,7 @@ const (
 func (t *Transport) maintainConnection(ctx context.Context, peer int, lane runloop.Lane) {
 	isFailureLogged := false
 	addresses := t.config.Peers[peer].ListAddresses()
-	for {
+	for interval := minDialInterval; ; interval = min(interval*3/2, maxDialInterval) {
 		conn := t.dialPeer(ctx, t.config.Peers[peer], addresses)
 		if conn == nil {
 			return
@@ -38,8 +38,8 @@ func (t *Transport) maintainConnection(ctx context.Context, peer int, lane runlo
 		if isFailureLogged = err != nil; err != nil {
 			slices.Reverse(addresses) // Another host may listen at an outdated address.
 		}
-		// A peer that accepts and closes at once must not cause a busy loop.
-		if !clock.Sleep(ctx, maxDialInterval-time.Since(connectedAt)) {
+		// A peer that accepts and closes at once must not cause a busy loop. At the start of an epoch, it is soon ready.
+		if !clock.Sleep(ctx, interval-time.Since(connectedAt)) {
 			return
 		}
 	}
@@ -68,7 +68,7 @@ func (t *Transport) dialPeer(ctx context.Context, peer Peer, addresses []string)
 		}
 	}
 	overdue := time.After(2 * dialTimeout)
-	for attemptCount, interval := 0, minDialInterval; ; attemptCount, interval = attemptCount+1, min(2*interval, maxDialInterval) {
+	for attemptCount, interval := 0, minDialInterval; ; attemptCount, interval = attemptCount+1, min(interval*5/4, maxDialInterval) {
 		address := addresses[attemptCount%len(addresses)]
 		t.goroutines.Go(func() { attempt(address) })
 		select {
