@@ -185,12 +185,14 @@ func (l *Ledger) expectsVotes(p *proposal) bool {
 func (l *Ledger) closeProposals() {
 	l.authenticateOlderThan(0)
 	isDropped := map[*proposal]bool{}
+	l.result.DroppedPanels = map[signing.Digest]uint32{}
 	for _, p := range l.pending { // Each removal changes the counts of its change.
 		isDropped[p] = l.isLeftToNextEpoch(p)
 	}
 	for _, p := range l.listProposals() {
 		p.abortReason = pb.EscalationReason_ESCALATION_REASON_EPOCH_ENDED // It also exempts a dropped proposal from its client's variant limit.
 		if p.available == nil || isDropped[p] {
+			l.result.DroppedPanels[p.keyID] = p.panel.GetNumber()
 			l.removeProposal(p, l.hasUsedInterruptedDraw(p))
 			continue
 		}

@@ -115,6 +115,8 @@ type Result struct {
 	// Widened lists available attempts that further validators must now judge.
 	Widened []signing.Digest
 	Panels  PanelActivity
+	// DroppedPanels holds, by idempotency key, the panel number of each proposal that the end of the epoch has dropped.
+	DroppedPanels map[signing.Digest]uint32
 	// Snapshot is set if the block made one.
 	Snapshot *Snapshot
 }

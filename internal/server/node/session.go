@@ -151,6 +151,7 @@ func (n *node) startReplica(ctx context.Context, loop *runloop.Loop, config repl
 		config.Judge, config.CancelJudge = n.selectJudge(ctx, loop)
 		config.ProbeJudge, config.GetJudgeConcurrency = n.selectProbeJudge(ctx, loop), n.agents.GetMaxConcurrency
 		config.ProbeBaseline, config.ListJudgeFaults = n.probeBaseline, n.agents.ListFaults
+		config.DroppedPanels = &n.agentCalls.droppedPanels
 		config.HasDependentJudgeCalls, config.IdleProbeInterval = n.hasDependentJudgeCalls(), n.getIdleProbeInterval()
 	}
 	if n.config.OwnsProcess {

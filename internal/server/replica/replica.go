@@ -67,8 +67,9 @@ type Config struct {
 	IdleProbeInterval time.Duration
 	// ListJudgeFaults, if not nil, returns the faults of the endpoints of a judge version.
 	ListJudgeFaults func(judgeVersion string) (faults []error, hasWorkingEndpoint bool)
-	// ProbeBaseline, if not nil, is shared with the replicas of the process's other epochs.
+	// ProbeBaseline and DroppedPanels, if not nil, are shared with the replicas of the process's other epochs.
 	ProbeBaseline *probe.Baseline
+	DroppedPanels *voting.DroppedPanels
 	// HasSingleCore reports that jobs and sends cannot run in parallel with the loop.
 	HasSingleCore bool
 	// Nonce must differ on every start. It makes the replies to recovery queries fresh.
@@ -130,6 +131,8 @@ type Replica struct {
 	leader int
 	// tickAt is the time of the earliest scheduled call of Tick, or 0.
 	tickAt time.Duration
+	// leaveEpoch is nil unless this replica leads, and waits for its followers to have the proof of the next epoch.
+	leaveEpoch func()
 	// isDraining is set by Drain.
 	isDraining bool
 }
@@ -217,7 +220,9 @@ func (r *Replica) HandleMessage(peer int, message *pb.PeerMessage) {
 
 // HandleDisconnect reports that the ordering connection to peer was lost.
 func (r *Replica) HandleDisconnect(peer int) {
-	r.setConnected(peer, false)
+	if r.setConnected(peer, false); r.leaveEpoch != nil {
+		r.leaveEpoch()
+	}
 	r.core.HandleDisconnect(r.environment.GetElapsed(), peer)
 	r.Tick()
 }

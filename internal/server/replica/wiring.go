@@ -72,7 +72,7 @@ func (r *Replica) connectParts(progress *pb.ArchiveProgress) {
 		Judge: r.config.Judge, CancelJudge: r.config.CancelJudge, ObserveJudgment: r.prober.observeJudgment, GetJudgeConcurrency: r.getJudgeConcurrency,
 		HasDependentJudgeCalls: r.config.HasDependentJudgeCalls,
 	})
-	r.panels = voting.NewPanelChooser(r.environment, r.speculative, r.evidence)
+	r.panels = voting.NewPanelChooser(r.environment, r.speculative, r.evidence, r.config.DroppedPanels)
 
 	archiveConfig := newArchiveConfig(r.config)
 	archiveConfig.RepairShard, archiveConfig.RepairRationaleShard, archiveConfig.QueueOldRationales = r.repairShard, r.evidence.RepairRationaleShard, r.queueOldRationales

@@ -1,6 +1,7 @@
 package voting
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -25,11 +26,16 @@ const (
 	starvationMemory = time.Second
 )
 
+// DroppedPanels passes ledger.Result.DroppedPanels to the next epoch's replica. A retry gets the same panel, whose judges resume their calls.
+// The zero value is ready.
+type DroppedPanels struct{ numbersByKey map[signing.Digest]uint32 }
+
 // PanelChooser chooses the panels and the checkers of the attempts for which this validator is the ingress.
 type PanelChooser struct {
 	environment *environment.Environment
 	speculative *execution.SpeculativeLedger
 	evidence    *evidence.Service
+	dropped     *DroppedPanels
 	monitor     panelMonitor
 	// random cannot be predicted by a client or a peer.
 	random *rand.Rand
@@ -39,11 +45,11 @@ type PanelChooser struct {
 	starvedUntil           time.Duration
 }
 
-// NewPanelChooser returns a PanelChooser that suspects no validator.
-func NewPanelChooser(environment *environment.Environment, speculative *execution.SpeculativeLedger, service *evidence.Service) *PanelChooser {
+// NewPanelChooser returns a PanelChooser that suspects no validator. dropped may be nil.
+func NewPanelChooser(environment *environment.Environment, speculative *execution.SpeculativeLedger, service *evidence.Service, dropped *DroppedPanels) *PanelChooser {
 	// Peers learn the nonce, but not its signature.
 	seed := signing.Hash("panel-seed", environment.Signer.Sign(signing.Hash("panel-seed", environment.Nonce[:])))
-	return &PanelChooser{environment: environment, speculative: speculative, evidence: service, random: rand.New(rand.NewChaCha8(seed))}
+	return &PanelChooser{environment: environment, speculative: speculative, evidence: service, dropped: cmp.Or(dropped, &DroppedPanels{}), random: rand.New(rand.NewChaCha8(seed))}
 }
 
 // HandleProposed notes whose ballots a block lacks. It needs no signatures, because a leader may omit any ballot anyway.
@@ -59,6 +65,9 @@ func (c *PanelChooser) HandleProposed(batch *ledger.Batch) {
 
 // HandleFinalized updates the validators' health from a finalized block.
 func (c *PanelChooser) HandleFinalized(result *ledger.Result) {
+	if result.DroppedPanels != nil {
+		c.dropped.numbersByKey = result.DroppedPanels
+	}
 	c.monitor.observeActivity(result.Panels)
 	c.monitor.observeAcknowledgers(result.Panels.Acknowledgers, len(c.environment.Log.Validators))
 	if result.Panels.StarvedIngresses.Contains(c.environment.Self) {
@@ -96,7 +105,9 @@ func (c *PanelChooser) AssignPanel(attempt *pb.Attempt, keyID signing.Digest) ev
 		number, isPinned := c.speculative.FindPinnedPanel(keyID)
 		panel := domain.FindPanel(number)
 		if !isPinned {
-			panel = forecast.choosePanel(c.panelDraw)
+			if panel = domain.FindPanel(c.dropped.numbersByKey[keyID]); panel == nil || forecast.predictStage(panel) > 0 {
+				panel = forecast.choosePanel(c.panelDraw)
+			}
 		}
 		if panel != nil {
 			stageIndex := forecast.predictStage(panel)
