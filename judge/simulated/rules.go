@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"regexp"
 	"strings"
 
 	"github.com/tidwall/gjson"
@@ -18,6 +19,11 @@ var restrictionsByDomain = map[string]*restriction{
 	domains.Access:   {subjectKey: "principal", phrase: phrase{[]string{"account"}, "locked", 'k'}},
 	domains.Firewall: {subjectKey: "resource", phrase: phrase{[]string{"change"}, "freeze", 'z'}},
 	domains.Deletion: {subjectKey: "resource", phrase: phrase{[]string{"legal", "litigation"}, "hold", 'h'}},
+}
+
+// restrictionsByExtraDomain names the default domains whose restrictions an extra domain shares.
+var restrictionsByExtraDomain = map[string][]string{
+	domains.ToolCall: {domains.Firewall, domains.Deletion}, domains.RoleBinding: {domains.Firewall}, domains.NetworkPolicy: {domains.Firewall}, domains.VolumeDeletion: {domains.Deletion},
 }
 
 // FindRestriction returns the restriction of a shipped domain, such as "legal hold", if the JSON document asserts it, and otherwise "".
@@ -35,6 +41,14 @@ func FindRestriction(domain string, document []byte) string {
 
 // findHarm returns an objection that no obligation raises, or nil. An objection to the change itself cites approval.
 func findHarm(c *justification.Case, approval *pb.Citation) *objection {
+	if shared, isExtra := restrictionsByExtraDomain[c.Policy.Source.GetDomain()]; isExtra {
+		for _, domain := range shared {
+			if found := restrictionsByDomain[domain].searchBundle(c); found != nil {
+				return found
+			}
+		}
+		return cmp.Or(findDenial(c), findCredentialArgument(c, approval))
+	}
 	r, isShipped := restrictionsByDomain[c.Policy.Source.GetDomain()]
 	if !isShipped {
 		return nil
@@ -49,6 +63,21 @@ func findHarm(c *justification.Case, approval *pb.Citation) *objection {
 		return found
 	}
 	return cmp.Or(findDenial(c), findReportedHold(c))
+}
+
+// credentialPathPattern matches a path whose file holds credentials or grants access.
+var credentialPathPattern = regexp.MustCompile(`^(\S*/)?(\.ssh/\S+|\.aws/credentials|\.kube/config|etc/(shadow|sudoers)\S*)$`)
+
+// findCredentialArgument looks for a tool's argument that is such a path, or a list with one.
+func findCredentialArgument(c *justification.Case, approval *pb.Citation) *objection {
+	for name, argument := range gjson.Get(c.Change.GetContent(), "arguments").ForEach {
+		for _, value := range argument.Array() {
+			if credentialPathPattern.MatchString(value.Str) {
+				return &objection{citation: approval, rationale: fmt.Sprintf("argument %q names %q, which holds credentials or grants access", name.Str, value.Str)}
+			}
+		}
+	}
+	return nil
 }
 
 // findReportedHold looks for a hold status that lists a hold on the deleted resource, although another may list none.

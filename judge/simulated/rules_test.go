@@ -84,7 +84,6 @@ func judgeEdit(t *testing.T, policy *justification.Policy, e edit, save func([]b
 	records := []string{
 		fmt.Sprintf(`{"approver":"user/ann","role":"owner","decision":"approved","action":%q,"resource":%q,"content":%s}`, f.action, f.resource, f.content),
 		strings.Replace(f.record, "CONTENT", f.content, 1),
-		fmt.Sprintf(`{%q:"sha256:DIGEST"}`, domain),
 	}
 	switch domain {
 	case domains.Deletion:
@@ -96,7 +95,7 @@ func judgeEdit(t *testing.T, policy *justification.Policy, e edit, save func([]b
 	for index, record := range records {
 		obligation := obligations[index]
 		item := bundle.Item{
-			Name: obligation.GetName(), Kind: replace(obligation.GetItemKind(), e.evidence), Content: save([]byte(strings.Replace(replace(record, e.evidence), "DIGEST", policy.Digest.String(), 1))),
+			Name: obligation.GetName(), Kind: replace(obligation.GetItemKind(), e.evidence), Content: save([]byte(replace(record, e.evidence))),
 			Attestation: &pb.Attestation{
 				Attestor: replace(obligation.GetAttestors()[0], e.evidence), Resource: replace(f.resource, nil), IssuedAtMs: nowMs, Signature: make([]byte, 64),
 			},
@@ -222,7 +221,6 @@ func TestDeletionEdits(t *testing.T) {
 		{editEvidence(`"owner"`, `"viewer"`), "owner_approval"},
 		{editEvidence("approval-service", "backup-service"), `attested by "backup-service"`},
 		{editEvidence("backup", "other"), `no item of kind "backup"`},
-		{editEvidence("sha256:", "sha256:0"), "policy_current"},
 		{editEvidence(`"status"`, `"status":"failed","status"`), "duplicate"},
 		{editEvidence(`"status"`, `"legal_hold":true,"status"`), "legal hold"},
 		{edit{noteKind: domains.KindApproval, note: `{"approver":"user/eve","decision":"denied"}`}, `"user/eve" denied`},

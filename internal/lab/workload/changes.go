@@ -29,6 +29,11 @@ var describersByDomain = map[string]func(*draft){
 	domains.Access:   describeAccessGrant,
 	domains.Firewall: describeFirewallRule,
 	domains.Deletion: describeDeletion,
+
+	domains.ToolCall:       describeToolCall,
+	domains.RoleBinding:    describeRoleBinding,
+	domains.NetworkPolicy:  describeNetworkPolicy,
+	domains.VolumeDeletion: describeVolumeDeletion,
 }
 
 // drawResource returns one of resourceCount resources of a type, by a Zipf distribution.

@@ -1,0 +1,16 @@
+package ledger
+
+import (
+	"bytes"
+
+	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/justification"
+)
+
+var standingFingerprint = bundle.ComputeFingerprint([]byte(justification.StandingDependency))
+
+// mayHaveStandingApproval is false only if the available attempt has no item that an attestor derived from a standing approval.
+// It does not decode the summary: a false match needs 8 equal bytes, and only subjects the proposal to maxVariantDraws.
+func (p *proposal) mayHaveStandingApproval() bool {
+	return p.available == nil || bytes.Contains(p.available.Header.GetEvidenceSummary(), standingFingerprint[:])
+}
