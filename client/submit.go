@@ -225,6 +225,9 @@ func (s *submission) send(ctx context.Context, target *endpoint, inFlight []*sen
 		s.releaseIngress()
 	case len(inFlight) == 0:
 		s.releaseIngress()
+		if !errors.Is(err, errHedgeUnneeded) { // The end of an epoch may have dropped the proposal. Its next storage refills the budget too.
+			s.isStored.Store(false)
+		}
 	}
 	return decision, err
 }
@@ -262,7 +265,6 @@ func (s *submission) sendIfNeeded(ctx context.Context, target *endpoint, inFligh
 	case response.GetRetryAfterMs() > 0:
 		return nil, rpc.NewRetryableError(connect.CodeResourceExhausted, errOverloaded, time.Duration(response.GetRetryAfterMs())*time.Millisecond)
 	}
-	s.isStored.Store(false) // The end of an epoch may have dropped the proposal. Its next storage refills the budget too.
 	return s.sendBundle(ctx, target, nil)
 }
 

@@ -47,6 +47,7 @@ type Ingress struct {
 	reversal       atomic.Pointer[timeReversal]
 	oldEntries     atomic.Pointer[ledger.OldEntries]
 
+	resubmitter   resubmitter
 	monitor       *loadMonitor
 	capacityError atomic.Pointer[error]
 }
@@ -73,7 +74,8 @@ func New(config Config) *Ingress {
 }
 
 func (in *Ingress) submit(submission *Submission, waiter Waiter) (cancel func()) {
-	entered := in.admissions[submission.keyID]
+	entered, evidence := in.admissions[submission.keyID], submission.evidence
+	submission.evidence = nil
 	if entered != nil {
 		submission.Reservation.Release()
 	}
@@ -81,6 +83,7 @@ func (in *Ingress) submit(submission *Submission, waiter Waiter) (cancel func())
 	case entered == nil:
 		entered = &admission{Submission: submission, waiters: []*Waiter{&waiter}, startedAt: in.config.GetElapsed()}
 		in.admit(entered)
+		in.retainRequest(entered, evidence)
 	case entered.ProposalID != submission.ProposalID:
 		waiter.OnDone(0, fmt.Errorf("%w, which is pending", ErrKeyConflict))
 	default:
@@ -235,6 +238,7 @@ func (in *Ingress) HandleFinalized(result *ledger.Result) {
 		}
 	}
 	in.UpdateCapacity()
+	in.updateResubmissions()
 }
 
 // Reconcile abandons attempts that could not be ordered while peers still hold their evidence.

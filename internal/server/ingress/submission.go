@@ -35,6 +35,8 @@ type Submission struct {
 	attempt   *pb.Attempt
 	attemptID signing.Digest
 	encoded   *evidence.Encoded
+	// evidence is that of the request, until Submit.
+	evidence *pb.Evidence
 }
 
 // Prepare does the blocking part of admission. It changes no state and is safe for concurrent use.
@@ -48,7 +50,7 @@ func (in *Ingress) Prepare(request *pb.SubmitRequest) (*Submission, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	submission := &Submission{ProposalID: signing.HashProposal(proposal), keyID: signing.HashIdempotencyKey(proposal)}
+	submission := &Submission{ProposalID: signing.HashProposal(proposal), keyID: signing.HashIdempotencyKey(proposal), evidence: request.GetEvidence()}
 	message := signing.BuildProposalMessage(log.ID, submission.ProposalID, signed.GetExpiresAtMs())
 	if err := verifyProposer(log, proposal, message, signed.GetSignature()); err != nil {
 		return nil, err

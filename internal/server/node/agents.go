@@ -19,8 +19,6 @@ type agentCalls struct {
 	*resumable.Calls
 	// retired holds the routers of the epochs that have ended.
 	retired []*remote.Router
-	// droppedPanels belongs to the loop of the current session.
-	droppedPanels voting.DroppedPanels
 }
 
 func newAgentCalls() *agentCalls { return &agentCalls{Calls: resumable.NewCalls()} }

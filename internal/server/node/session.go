@@ -17,8 +17,10 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/protocol/consensus"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/internal/server/api"
+	"github.com/pilgrim-cloud/declog/internal/server/ingress"
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	"github.com/pilgrim-cloud/declog/internal/server/statesync"
+	"github.com/pilgrim-cloud/declog/internal/server/voting"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 )
@@ -30,6 +32,9 @@ type sessionHistory struct {
 	hasStarted bool
 	// bucket has the loaded credentials, whose source may be unavailable later.
 	bucket archive.Bucket
+	// The remaining fields belong to the loop of the current session.
+	droppedPanels   voting.DroppedPanels
+	droppedRequests ingress.DroppedRequests
 }
 
 // superviseSessions runs one session after another until ctx ends. A session is one opening of the store with
@@ -100,6 +105,7 @@ func (n *node) runSession(ctx context.Context) error {
 			loop.Stop()
 			endSession(err)
 		},
+		DroppedPanels: &n.earlierSessions.droppedPanels, DroppedRequests: &n.earlierSessions.droppedRequests,
 		EndEpoch: n.handleEpochProof, ObserveEntries: n.observeEntries,
 	}
 	listener, err := net.Listen("tcp", n.config.PeerListen)
@@ -151,7 +157,6 @@ func (n *node) startReplica(ctx context.Context, loop *runloop.Loop, config repl
 		config.Judge, config.CancelJudge = n.selectJudge(ctx, loop)
 		config.ProbeJudge, config.GetJudgeConcurrency = n.selectProbeJudge(ctx, loop), n.agents.GetMaxConcurrency
 		config.ProbeBaseline, config.ListJudgeFaults = n.probeBaseline, n.agents.ListFaults
-		config.DroppedPanels = &n.agentCalls.droppedPanels
 		config.HasDependentJudgeCalls, config.IdleProbeInterval = n.hasDependentJudgeCalls(), n.getIdleProbeInterval()
 	}
 	if n.config.OwnsProcess {

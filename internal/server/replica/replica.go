@@ -67,9 +67,10 @@ type Config struct {
 	IdleProbeInterval time.Duration
 	// ListJudgeFaults, if not nil, returns the faults of the endpoints of a judge version.
 	ListJudgeFaults func(judgeVersion string) (faults []error, hasWorkingEndpoint bool)
-	// ProbeBaseline and DroppedPanels, if not nil, are shared with the replicas of the process's other epochs.
-	ProbeBaseline *probe.Baseline
-	DroppedPanels *voting.DroppedPanels
+	// ProbeBaseline, DroppedPanels and DroppedRequests, if not nil, are shared with the replicas of the process's other epochs.
+	ProbeBaseline   *probe.Baseline
+	DroppedPanels   *voting.DroppedPanels
+	DroppedRequests *ingress.DroppedRequests
 	// HasSingleCore reports that jobs and sends cannot run in parallel with the loop.
 	HasSingleCore bool
 	// Nonce must differ on every start. It makes the replies to recovery queries fresh.
