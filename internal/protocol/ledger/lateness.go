@@ -106,6 +106,7 @@ func (l *Ledger) listAttemptsAfterIdle() (attempts []*Attempt, idleMs int64) {
 // postponeAdmissions keeps evidenceTimers sorted, because no attempt was admitted later than these.
 func (l *Ledger) postponeAdmissions(attempts []*Attempt, delayMs int64) {
 	for _, attempt := range attempts {
+		l.preparedBatch = nil // Its staged votes have the old times.
 		attempt.admittedAtMs += delayMs
 		attempt.evidenceTimer.moveTo(&l.evidenceTimers, attempt)
 	}
