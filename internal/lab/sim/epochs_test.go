@@ -82,6 +82,6 @@ func (p *process) enterEpoch(next *genesis.Log) {
 	if !p.isStopped {
 		p.tracef("%v: enter epoch %d", p, next.GetEpoch())
 		p.kill()
-		p.startSession(p.watermarkMemory)
+		p.startSession(p.memory)
 	}
 }

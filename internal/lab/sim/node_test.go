@@ -16,6 +16,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/net/transport"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
+	"github.com/pilgrim-cloud/declog/internal/server/ingress"
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	"github.com/pilgrim-cloud/declog/internal/server/statesync"
 	"github.com/pilgrim-cloud/declog/internal/server/voting"
@@ -78,7 +79,7 @@ type node struct {
 // process is one run of a replica, from start to crash. It implements runloop.Scheduler, runloop.Network and signing.Signer.
 type process struct {
 	*node
-	watermarkMemory *replica.WatermarkMemory
+	memory *processMemory
 	// epoch is the start of the latest epoch whose proof was on the disk, and self an index in its ListPeers, or -1.
 	epoch *genesis.Log
 	self  int
@@ -114,15 +115,21 @@ func (s *simulation) addNode(validator int) *node {
 func (n *node) String() string { return fmt.Sprintf("node %d", n.index) }
 
 // start starts a process unless one runs.
-func (n *node) start() { n.startSession(&replica.WatermarkMemory{}) }
+func (n *node) start() { n.startSession(&processMemory{}) }
 
-// startSession takes the only state that a validator keeps in memory from one epoch to the next.
-func (n *node) startSession(watermarkMemory *replica.WatermarkMemory) {
+// processMemory is the only state that a validator keeps in memory from one epoch to the next.
+type processMemory struct {
+	watermark       replica.WatermarkMemory
+	droppedPanels   voting.DroppedPanels
+	droppedRequests ingress.DroppedRequests
+}
+
+func (n *node) startSession(memory *processMemory) {
 	if n.getRunning() != nil {
 		return
 	}
 	n.tracef("%v: start", n)
-	p := &process{node: n, watermarkMemory: watermarkMemory, startedAt: n.now, observation: n.checker.observeStart()}
+	p := &process{node: n, memory: memory, startedAt: n.now, observation: n.checker.observeStart()}
 	if p.loadEpoch(); p.self < 0 {
 		return
 	}
@@ -144,7 +151,7 @@ func (n *node) startSession(watermarkMemory *replica.WatermarkMemory) {
 	config := replica.Config{
 		Log: p.epoch, Self: p.self, EndEpoch: p.handleEpochProof, Signer: p, Store: store, Recovered: recovered, Scheduler: p,
 		Bucket: n.openBucket(), ArchiveOptions: n.getArchiveOptions(), Judge: p.newJudgeFunc(), Logger: n.logger, Fail: p.handleFailure,
-		SafetyFile: safetyFile, WatermarkMemory: watermarkMemory,
+		SafetyFile: safetyFile, WatermarkMemory: &memory.watermark, DroppedPanels: &memory.droppedPanels, DroppedRequests: &memory.droppedRequests,
 	}
 	if n.editConfig != nil {
 		n.editConfig(p, &config)
