@@ -47,6 +47,8 @@ type connection struct {
 	client     *Client
 	calls      map[*call]struct{}
 	answeredAt time.Time
+	// recoveredAt is set if the connection was silent at that recovery of its endpoint.
+	recoveredAt time.Time
 	// isRetired keeps new calls off the connection, and closes it after the last one.
 	isRetired bool
 }

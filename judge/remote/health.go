@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -176,6 +177,9 @@ func (e *endpoint) checkHealth(now time.Time) {
 	if !e.recoveredAt.IsZero() && now.Sub(e.recoveredAt) >= lossDelay {
 		e.completeRecovery()
 	}
+	if e.isConcurrent && !e.isResumable {
+		e.abortStalledConnections(now)
+	}
 	e.startDueProbe(now)
 }
 
@@ -190,12 +194,22 @@ func (e *endpoint) completeRecovery() {
 	}
 	for _, old := range e.connections {
 		if old.answeredAt.Before(e.recoveredAt) && old.hasCallBefore(e.recoveredAt) {
-			if old.isRetired = true; !hasLostProbe {
+			if old.isRetired, old.recoveredAt = true, e.recoveredAt; !hasLostProbe {
 				e.retireConnection(old)
 			}
 		}
 	}
 	e.recoveredAt, e.hasLostProbe = time.Time{}, false
+}
+
+// abortStalledConnections repeats the calls of a connection that has been silent for longer than a call since the endpoint's recovery.
+// They cannot be resumed, and TCP's backoff would last as long as the partition has.
+func (e *endpoint) abortStalledConnections(now time.Time) {
+	for _, c := range e.connections {
+		if c.answeredAt.Before(c.recoveredAt) && now.Sub(c.recoveredAt) >= cmp.Or(e.callDuration.Duration, e.agent.options.JudgeTimeout)+minSilence {
+			c.abortCalls(errLost)
+		}
+	}
 }
 
 func (e *endpoint) interruptCalls(cause error, isAffected func(*call) bool) {

@@ -133,3 +133,22 @@ func TestValidatorsThatShareAnAgentGetSeparateCalls(t *testing.T) {
 	}
 	mock.requireLiveCallCount(t, 2)
 }
+
+func TestUnresumableCallIsRepeatedAfterAPartition(t *testing.T) {
+	t.Parallel()
+	proxy := startFaultyProxy(t, startRawAgent(t, encodeRejection("")))
+	router, c := newProbedRouter(t, longTimeouts, proxy.Config), buildCase(t, "v1")
+	startCall(t, router, c)()
+	proxy.stallConnections()
+	requireRejection := startCall(t, router, c)
+	waitUntil(t, "the start of the call", func() bool {
+		partitioned := router.agents["v1"]
+		partitioned.mutex.Lock()
+		defer partitioned.mutex.Unlock()
+		if partitioned.endpoints[0].usedSlotCount > 0 {
+			partitioned.endpoints[0].setFault("is unreachable")
+		}
+		return partitioned.endpoints[0].fault != nil
+	})
+	requireRejection()
+}
