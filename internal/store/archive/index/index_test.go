@@ -3,6 +3,7 @@ package index
 import (
 	"bytes"
 	"fmt"
+	"log/slog"
 	"maps"
 	"math/bits"
 	"math/rand/v2"
@@ -98,7 +99,7 @@ func TestTermsWithManyEntriesArePaged(t *testing.T) {
 	n.entriesPerSegment, n.maxTableBytes = 400, 1<<20
 	n.setRetained(0, 258)
 	n.waitUntilSettled()
-	for _, query := range []*pb.SearchQuery{{Resource: "network/core"}, {Resource: "network/c*"}, {Resource: "dataset/team-1*"}, {Resource: "network/core", Client: "client-0"}, {Resource: "n*", Client: "client-0"}} {
+	for _, query := range []*pb.SearchQuery{{Domain: "domain-0"}, {Resource: "network/core"}, {Resource: "network/c*"}, {Resource: "dataset/team-1*"}, {Resource: "network/core", Client: "client-0"}, {Resource: "n*", Client: "client-0"}} {
 		if _, endIndex := n.findPage(query, n.getEntries()); endIndex >= n.runs[0].entries.End || n.checkQuery(query) > 0 {
 			t.Errorf("the first page of {%v} ends at index %d, expected several pages that cover all entries", query, endIndex)
 		}
@@ -229,7 +230,11 @@ func TestNewValidatorCopiesOnlyWhatMoreThanTheLiarsHave(t *testing.T) {
 			return empty.encodeManifest()
 		}
 		n := c.addNode(storage.NewObjectDirectory(vfs.NewMem(), "/bucket"))
-		c.waitUntilSettled()
+		var output strings.Builder
+		n.env.Logger = slog.New(slog.NewTextHandler(&output, nil))
+		if c.waitUntilSettled(); output.Len() > 0 {
+			t.Errorf("the log is %q, expected no warning", output.String())
+		}
 		if n.checkIndex(); (n.readEntryCount < n.getEntries().End/10) != (honestCount > c.log.ByzantineCount) {
 			t.Errorf("with %d honest peers the indexer read %d of %d entries", honestCount, n.readEntryCount, n.getEntries().End)
 		}
