@@ -94,7 +94,7 @@ func (in *Ingress) resubmit(submission *Submission) {
 		OnDone: func(_ uint64, err error) {
 			switch {
 			case isStored:
-			case errors.Is(err, ErrOverloaded) && submission.Reservation == nil && submission.encoded != nil:
+			case errors.Is(err, ErrOverloaded) && submission.encoded != nil:
 				r.refused = append(r.refused, submission)
 			default:
 				r.startedCount--
