@@ -40,6 +40,7 @@ type sample struct {
 	Scheduled, Lag, Upload, Latency, JudgeTime time.Duration
 	// Outcome is unspecified if the submission failed.
 	Expected, Outcome                          pb.Outcome
+	EscalationReason                           pb.EscalationReason
 	IsQuiet, IsFlood, HasPanel, HasPlainQuorum bool
 	// These select the class in Report.Breakdown.
 	GroupSize    int
@@ -111,6 +112,7 @@ func (r *recorder) addResult(s sample, decision *verify.Decision, err error, get
 	s.Latency = time.Since(r.start) - s.Scheduled
 	if err == nil {
 		s.Outcome, s.HasPanel, s.HasPlainQuorum = decision.Outcome, decision.Panel != nil, hasPlainQuorum(r.log, decision)
+		s.EscalationReason = decision.Certificate.GetEntry().GetDecision().GetEscalationReason()
 	}
 	if s.Outcome == pb.Outcome_OUTCOME_COMMITTED {
 		s.JudgeTime = getJudgeTime()

@@ -18,7 +18,9 @@ type Report struct {
 	Committed int `json:"committed"`
 	Refused   int `json:"refused"`
 	Escalated int `json:"escalated"`
-	Undecided int `json:"undecided"`
+	// Interrupted counts the escalations for the end of an epoch or for the attempt limit, which no verdict explains.
+	Interrupted int `json:"interrupted"`
+	Undecided   int `json:"undecided"`
 	// FloodSubmitted counts the proposals of a flood, which count toward no latency. A generator skips them while 10,000 are pending.
 	FloodSubmitted int    `json:"flood_submitted,omitempty"`
 	FloodSkipped   uint64 `json:"flood_skipped,omitempty"`
@@ -217,6 +219,7 @@ func (r *Report) countOutcome(s sample) {
 	countIf(isCommitted, &r.Committed)
 	countIf(s.Outcome == pb.Outcome_OUTCOME_REFUSED, &r.Refused)
 	countIf(s.Outcome == pb.Outcome_OUTCOME_ESCALATED, &r.Escalated)
+	countIf(s.EscalationReason == pb.EscalationReason_ESCALATION_REASON_EPOCH_ENDED || s.EscalationReason == pb.EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT, &r.Interrupted)
 	countIf(s.Outcome == pb.Outcome_OUTCOME_UNSPECIFIED, &r.Undecided)
 	countIf(s.Outcome != pb.Outcome_OUTCOME_UNSPECIFIED && s.Outcome != s.Expected, &r.UnexpectedOutcomes)
 	countIf(isCommitted && s.HasPanel, &r.PanelCommitted)

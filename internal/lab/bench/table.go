@@ -76,10 +76,10 @@ var (
 		newRow("endpoint-hang", 30, endpointTarget),
 		newRow("endpoint-error", 30, endpointTarget),
 		newRow("endpoint-rate-limit", 30, endpointTarget),
-		newRow("planned-change", 60, setMaximum("max_commit_gap_ms", 2000)),
+		newRow("planned-change", 60, setMaximum("max_commit_gap_ms", 2000), setMaximum("interrupted", 0)),
 	}
 
-	providerHangTargets = []Target{setMaximum("resume_ms", 10_000), setMaximum("normal_after_ms", 15_000)}
+	providerHangTargets = []Target{setMaximum("resume_ms", 10_000), setMaximum("normal_after_ms", 15_000), setMaximum("interrupted", 0)}
 	endpointTarget      = setMaximum("max_commit_gap_ms", 5000)
 	// AllRows leaves out longRows.
 	longRows = []Row{newRow("provider-long-hang", 640, providerHangTargets...)}
