@@ -17,8 +17,9 @@ import (
 // a submission without the contents, and the transport appends them from the bundle's own memory. A decoder merges both parts.
 
 var (
-	evidenceField = (&pb.SubmitRequest{}).ProtoReflect().Descriptor().Fields().ByName("evidence").Number()
-	contentsField = (&pb.Evidence{}).ProtoReflect().Descriptor().Fields().ByName("contents").Number()
+	evidenceField   = (&pb.SubmitRequest{}).ProtoReflect().Descriptor().Fields().ByName("evidence").Number()
+	compressedField = (&pb.SubmitRequest{}).ProtoReflect().Descriptor().Fields().ByName("compressed_contents").Number()
+	contentsField   = (&pb.Evidence{}).ProtoReflect().Descriptor().Fields().ByName("contents").Number()
 )
 
 // bodySuffixKey is the context key of the net.Buffers that appendBodySuffix appends.
@@ -26,8 +27,8 @@ type bodySuffixKey struct{}
 
 // detachContents returns request without the contents of its evidence, and the context with which to send it.
 func detachContents(ctx context.Context, request *pb.SubmitRequest) (context.Context, *pb.SubmitRequest) {
-	contents := request.GetEvidence().GetContents()
-	if len(contents) == 0 {
+	contents, compressed := request.GetEvidence().GetContents(), request.GetCompressedContents()
+	if len(contents) == 0 && len(compressed) == 0 {
 		return ctx, request
 	}
 	var headers []byte
@@ -41,6 +42,9 @@ func detachContents(ctx context.Context, request *pb.SubmitRequest) (context.Con
 		suffix = append(suffix, encodeHeader(contentsField, len(content)), content)
 	}
 	suffix[0] = encodeHeader(evidenceField, countBytes(suffix))
+	if len(compressed) > 0 {
+		suffix = append(suffix, encodeHeader(compressedField, len(compressed)), compressed)
+	}
 	return context.WithValue(ctx, bodySuffixKey{}, suffix),
 		&pb.SubmitRequest{SignedProposal: request.GetSignedProposal(), Evidence: &pb.Evidence{Manifest: request.GetEvidence().GetManifest()}, Detach: request.GetDetach()}
 }

@@ -5,8 +5,10 @@ import (
 	"context"
 	"testing"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -20,7 +22,7 @@ func TestValidatorDecodesTheWholeSubmission(t *testing.T) {
 	})
 	for _, contents := range [][][]byte{nil, {{}}, {{1}, {}, bytes.Repeat([]byte("ab"), 200<<10), {2}}} {
 		request := require.Value(c.SignRequest(newRequest("a"), true))
-		request.Evidence.Contents = contents
+		request.Evidence.Contents, request.CompressedContents = contents, []byte("block")
 		for fields, index := request.ProtoReflect().Descriptor().Fields(), 0; index < fields.Len(); index++ {
 			if !request.ProtoReflect().Has(fields.Get(index)) {
 				t.Fatalf("the request lacks field %s, which detachContents must copy", fields.Get(index).Name())
@@ -30,5 +32,20 @@ func TestValidatorDecodesTheWholeSubmission(t *testing.T) {
 		if !proto.Equal(<-received, request) {
 			t.Errorf("the validator decoded another request than the one with %d contents", len(contents))
 		}
+	}
+}
+
+func TestRefusedCompressionIsNoClaim(t *testing.T) {
+	t.Parallel()
+	c, validators := startCluster(t, newMockLog(), func(_ context.Context, request any, honest func() (any, error)) (any, error) {
+		if submission, _ := request.(*pb.SubmitRequest); submission.GetCompressedContents() != nil {
+			return nil, newMockError(connect.CodeInvalidArgument)
+		}
+		return honest()
+	})
+	request := newRequest("a")
+	request.Bundle = require.Value(bundle.New(append(request.Bundle.ListItems(), bundle.Item{Name: "log", Kind: "note", Content: bytes.Repeat([]byte("a line\n"), 2000)})))
+	if require.Value(c.Submit(newContext(t, testTimeout), request)); countSubmits(validators) != 2 {
+		t.Errorf("the validator received %d uploads, expected a compressed and a plain one", countSubmits(validators))
 	}
 }

@@ -52,6 +52,9 @@ func newService(config Config, barrier *readBarrier) *service {
 func (s *service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.SubmitResponse, error) {
 	s.submissionCount.Add(1)
 	defer s.submissionCount.Add(-1)
+	if err := decompressContents(ctx, request); err != nil {
+		return nil, err
+	}
 	backend, _, err := getView(s.config)
 	if err != nil {
 		return nil, err
