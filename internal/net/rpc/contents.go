@@ -37,7 +37,7 @@ func CompressContents(contents [][]byte) []byte {
 	for _, content := range contents {
 		joined = append(joined, content...)
 	}
-	if block := s2.Encode(buffers.block, joined); len(block) < size-size/4 {
+	if block := s2.EncodeSnappy(buffers.block, joined); len(block) < size-size/4 {
 		return bytes.Clone(block)
 	}
 	return nil

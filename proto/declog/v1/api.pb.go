@@ -82,7 +82,7 @@ type SubmitRequest struct {
 	Evidence       *Evidence              `protobuf:"bytes,2,opt,name=evidence,proto3" json:"evidence,omitempty"`
 	// Return once a quorum has stored the evidence, without waiting for the decision.
 	Detach bool `protobuf:"varint,3,opt,name=detach,proto3" json:"detach,omitempty"`
-	// Replaces evidence.contents: their concatenation, of at most 256 KiB, as one block of Snappy or of its extension S2.
+	// Replaces evidence.contents: their concatenation, of at most 256 KiB, as one Snappy block.
 	CompressedContents []byte `protobuf:"bytes,6,opt,name=compressed_contents,json=compressedContents,proto3" json:"compressed_contents,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
