@@ -59,6 +59,8 @@ type committee struct {
 	maxPendingPerIngress uint32
 	// leaderTimeoutMs, if not 0, replaces the default, and raises the responsive window as far as that requires.
 	leaderTimeoutMs int64
+	// blockIntervalMs, if not 0, replaces the default.
+	blockIntervalMs int64
 	// scenarioName is set by loadShippedCommittee.
 	scenarioName string
 }
@@ -96,6 +98,7 @@ func (c committee) getFixture() *genesistest.Fixture {
 			configuration := source.GetConfiguration()
 			configuration.ByzantineCount = uint32(c.byzantineCount)
 			configuration.Parameters.SnapshotIntervalBlocks = cmp.Or(c.snapshotInterval, snapshotIntervalBlocks)
+			configuration.Parameters.BlockIntervalMs = cmp.Or(c.blockIntervalMs, configuration.Parameters.GetBlockIntervalMs())
 			configuration.Policies = c.listPolicies()
 			if c.hasFloodingClient {
 				configuration.Clients = append(configuration.Clients, &pb.Client{

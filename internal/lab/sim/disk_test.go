@@ -50,6 +50,9 @@ func (n *node) openStore(files vfs.FS) (*storage.Store, *storage.Recovered, erro
 
 // injectDiskFault precedes each file operation of the process.
 func (p *process) injectDiskFault(operation errorfs.Op) error {
+	if operation.Kind == errorfs.OpFileSyncData {
+		p.syncCount++
+	}
 	d := &p.disk
 	isWrite := operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && operation.Kind != errorfs.OpFileClose
 	if isWrite && d.crash != nil && !p.isStopped {

@@ -63,6 +63,9 @@ type node struct {
 	hotBytes      uint64
 	diskLatency   time.Duration
 	evidenceDelay time.Duration
+	// drawSyncTime, if not nil, gives the duration of each job that syncs a file. Other jobs then have no disk latency.
+	drawSyncTime func() time.Duration
+	syncCount    int
 	// inboundDelay holds back every message to the node, like a full queue of its link.
 	inboundDelay time.Duration
 	// dropsPullRequests keeps the node from serving bundles and shards.
@@ -258,7 +261,7 @@ func (p *process) RunAfter(delay time.Duration, callback func()) {
 // RunJob makes work and done separate events, so that jobs overtake each other and a crash can come between the two.
 func (p *process) RunJob(pool runloop.Pool, work, done func()) {
 	maxDelay := 300 * time.Microsecond
-	if pool != runloop.PoolEvidence {
+	if pool != runloop.PoolEvidence && p.drawSyncTime == nil {
 		maxDelay = 2*time.Millisecond + p.diskLatency
 	}
 	lane := runloop.LaneBulk
@@ -266,8 +269,12 @@ func (p *process) RunJob(pool runloop.Pool, work, done func()) {
 		lane = runloop.LaneOrdering
 	}
 	p.RunAfter(p.chargeWorkers(lane, jobCost)+p.drawDuration(0, maxDelay), func() {
-		work()
-		p.RunAfter(p.drawDuration(0, maxDelay/4), done)
+		syncCount := p.syncCount
+		if work(); p.drawSyncTime != nil && p.syncCount > syncCount {
+			p.RunAfter(p.drawSyncTime(), done)
+		} else {
+			p.RunAfter(p.drawDuration(0, maxDelay/4), done)
+		}
 	})
 }
 

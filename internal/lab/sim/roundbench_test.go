@@ -1,0 +1,59 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// BenchmarkRounds reports simulated times and the leader's traffic for 64 validators with the links of separate machines.
+func BenchmarkRounds(b *testing.B) {
+	const roundTrip, ingressCount = 80 * time.Millisecond, 25
+	for _, regionCount := range []int{1, 3} {
+		for _, rate := range []time.Duration{200, 2000} {
+			b.Run(fmt.Sprintf("regions=%d/rate=%d", regionCount, rate), func(b *testing.B) {
+				s := newSimulation(*firstSeed)
+				s.durabilityCheckRate = 0
+				s.startCluster(committee{validatorCount: 64, byzantineCount: 5, hasPanels: true, hasShippedPolicies: true, snapshotInterval: 512, blockIntervalMs: 10})
+				s.limitResources(resourceModel{networkFactor: 1.3})
+				for _, sender := range s.nodes {
+					sender.drawSyncTime = func() time.Duration { return 2*time.Millisecond + time.Duration(s.random.ExpFloat64()*2.5e6) }
+					for _, receiver := range s.nodes {
+						if sender.index%regionCount != receiver.index%regionCount {
+							s.network.links[sender.index][receiver.index].latency = roundTrip / 2
+						}
+					}
+				}
+				leader := s.getLeader(s.getTerm())
+				ingresses := s.listOthers([]*node{leader})[len(s.nodes)-1-ingressCount:]
+				s.measureLatencies(ingresses, 50*time.Millisecond, time.Second)
+				blockCount, payloadBytes, sentBytes := 0, 0, leader.process.usage.sentBytes
+				s.network.dropsMessage = func(message *pb.PeerMessage) bool {
+					if proposal := message.GetConsensus().GetProposal(); proposal != nil {
+						blockCount, payloadBytes = blockCount+1, payloadBytes+proto.Size(proposal)
+					}
+					return false
+				}
+				latencies := s.measureLatencies(ingresses, time.Second/rate, time.Duration(1+regionCount)*400*time.Millisecond)
+				b.ReportMetric(float64(latencies[len(latencies)/2].Milliseconds()), "p50-ms")
+				b.ReportMetric(float64(latencies[len(latencies)*99/100].Milliseconds()), "p99-ms")
+				b.ReportMetric(float64(payloadBytes/blockCount), "B/block")
+				b.ReportMetric(float64((leader.process.usage.sentBytes-sentBytes)/len(latencies)), "leader-B/decision")
+				for _, step := range leader.process.replica.GetStatus().GetUsage().GetSteps() {
+					if slices.Contains([]string{"leader/round", "leader/certificate"}, step.GetName()) {
+						var count uint64
+						for _, bucketCount := range step.GetBucketCounts() {
+							count += bucketCount
+						}
+						b.ReportMetric(1000*step.GetTotalSeconds()/float64(count), step.GetName()+"-ms")
+					}
+				}
+			})
+		}
+	}
+}
