@@ -14,6 +14,13 @@ import (
 
 // DescribeAction returns what an action does, one line per element. Names and texts in it are not yet safe for a terminal.
 func DescribeAction(action *pb.Action) []string {
+	if action.GetAbandonsRationales() {
+		return append(describeBody(action), "Accept the loss of rationales from before release 0.4 that are not yet converted.")
+	}
+	return describeBody(action)
+}
+
+func describeBody(action *pb.Action) []string {
 	switch body := action.GetBody().(type) {
 	case *pb.Action_Suspension:
 		return []string{fmt.Sprintf("Suspend domain %q: its pending and future proposals escalate.", body.Suspension.GetDomain())}
@@ -39,7 +46,7 @@ func DescribeAction(action *pb.Action) []string {
 		}
 		change := proposal.GetChange()
 		return []string{
-			fmt.Sprintf("%s escalation %d: %q on %q, proposed by %q.", verb, body.Resolution.GetEscalationIndex(), change.GetAction(), change.GetResource(), proposal.GetClient()),
+			fmt.Sprintf("%s escalation %d: %q on %q, proposed by %s.", verb, body.Resolution.GetEscalationIndex(), change.GetAction(), change.GetResource(), describeProposer(proposal)),
 			"  content: " + change.GetContent(),
 		}
 	}
@@ -198,3 +205,10 @@ func describeScope(resources []string) string {
 func formatKey(publicKey []byte) string { return base64.StdEncoding.EncodeToString(publicKey) }
 
 func formatTime(timeMs int64) string { return time.UnixMilli(timeMs).UTC().Format(time.RFC3339) }
+
+func describeProposer(proposal *pb.Proposal) string {
+	if proposal.GetCaller() == "" {
+		return strconv.Quote(proposal.GetClient())
+	}
+	return fmt.Sprintf("%q for caller %q", proposal.GetClient(), proposal.GetCaller())
+}

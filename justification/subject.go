@@ -14,6 +14,8 @@ import (
 
 var subjectTermPattern = regexp.MustCompile(`(value[.\w]*\s*==\s*change\.[.\w]+|change\.[.\w]+\s*==\s*value[.\w]*)\s*(&&|$)`)
 
+var valueMemberPattern = regexp.MustCompile(`\bvalue\.(\w+)`)
+
 // buildSubjectPredicate joins the comparisons by which an obligation tells whether a record is about the change.
 func buildSubjectPredicate(obligation *pb.Obligation) string {
 	var terms []string
@@ -21,6 +23,14 @@ func buildSubjectPredicate(obligation *pb.Obligation) string {
 		terms = append(terms, groups[1])
 	}
 	return strings.Join(terms, " && ")
+}
+
+// listSubjectMembers returns the members of a record that buildSubjectPredicate compares with the change.
+func listSubjectMembers(obligation *pb.Obligation) (members []string) {
+	for _, groups := range valueMemberPattern.FindAllStringSubmatch(buildSubjectPredicate(obligation), -1) {
+		members = append(members, groups[1])
+	}
+	return members
 }
 
 // HasSubject reports whether an attested record must repeat some of the change's content to meet obligation, and so can be about another change.
@@ -33,6 +43,7 @@ func (p *Policy) buildSubjectPolicy() *Policy {
 	subjects := &Policy{Source: &pb.Policy{}, predicates: make([]func() (*expression, error), len(p.predicates))}
 	for index, obligation := range p.Source.GetObligations() {
 		subjects.Source.Obligations = append(subjects.Source.Obligations, &pb.Obligation{Attestors: obligation.GetAttestors()})
+		subjects.subjectMembers = append(subjects.subjectMembers, listSubjectMembers(obligation))
 		subjects.predicates[index] = sync.OnceValues(func() (*expression, error) {
 			return compileExpression(loadPredicateEnvironment, cmp.Or(buildSubjectPredicate(obligation), "true"))
 		})
@@ -43,20 +54,15 @@ func (p *Policy) buildSubjectPolicy() *Policy {
 // findContraryRecord returns the newest attested record that is about the change and for which the obligation with the given
 // 1-based number is false, such as a denial. The obligation must have a subject. Its work is bounded like that of FindUnmetObligation.
 func findContraryRecord(c *Case, number uint32) (newest *pb.Citation) {
-	subjects := c.WithBundle(c.Bundle)
-	subjects.Policy = c.Policy.loadSubjectPolicy()
-	items, remainingCount := c.Bundle.Manifest.GetItems(), c.getMaxTriedCount(number)
+	subjects, items := c.Policy.loadSubjectPolicy(), c.Bundle.Manifest.GetItems()
 	for index, item := range items {
 		if CheckItem(c, c.Policy.Source.GetObligations()[number-1], item) != nil ||
 			newest != nil && item.GetAttestation().GetIssuedAtMs() <= items[newest.GetItem()-1].GetAttestation().GetIssuedAtMs() {
 			continue
 		}
-		for location := range c.iterateLocations(uint32(index+1), true) {
-			if remainingCount--; remainingCount < 0 {
-				return newest
-			}
+		for location, record := range c.iterateCitableRecords(uint32(index + 1)) {
 			key := citationKey{isEndorsement: true, obligation: number, item: uint32(index + 1), location: location}
-			if subjects.checkMemoized(key) == nil && errors.Is(c.checkMemoized(key), errPredicateFalse) {
+			if c.evaluatePredicate(subjects, key, record) == nil && errors.Is(c.evaluatePredicate(c.Policy, key, record), errPredicateFalse) {
 				newest = &pb.Citation{Obligation: number, Item: key.item, Location: location}
 				break
 			}
@@ -102,7 +108,7 @@ func (c *Case) findObjection(number uint32) *pb.Citation {
 		}
 		issuedAfterMs = items[objection.GetItem()-1].GetAttestation().GetIssuedAtMs()
 	}
-	if !c.lacksSupport(number, c.getMaxTriedCount(number), issuedAfterMs) {
+	if !c.lacksSupport(number, maxTriedLocations, issuedAfterMs) {
 		return nil
 	}
 	return objection

@@ -50,10 +50,10 @@ A new policy, judge version or quarantine needs new profiles in the same change:
 		command.Example += " --output change.json"
 	} else {
 		addForceFlag(command, &action.isForced)
-		addAbandonFlag(command, &action.options)
 		command.Example += " --key D/operators/operator-0.key --key D/operators/operator-1.key"
 	}
 	action.addFlags(command, name != "draft", name == "draft")
+	action.addAbandonFlag(command)
 	change.addFlags(command.Flags())
 	return command
 }
@@ -63,7 +63,7 @@ func (f *changeFlags) addFlags(flags *pflag.FlagSet) {
 	for _, flag := range operationFlags {
 		flags.StringArray(flag.name, nil, flag.usage)
 	}
-	flags.StringSliceVar(&f.roles, "roles", nil, "`ROLES` of each --register-client, from proposer, reader, operator and canary (default: as before, else proposer)")
+	flags.StringSliceVar(&f.roles, "roles", nil, "`ROLES` of each --register-client, from proposer, reader, executor, gateway, operator and canary (default: as before, else proposer)")
 	flags.StringArray("scope", nil, "replace a client's resources: `CLIENT=PATTERN`, a name or a prefix followed by *; repeat it for several patterns")
 	flags.StringArray("restriction-scope", nil, "replace the resources that an attestor may restrict: `ATTESTOR=PATTERN`, repeatable, or ATTESTOR= for none")
 	flags.StringArrayVar(&f.votesPaths, "votes", nil, "install or renew the profile of each domain in this votes `FILE`")

@@ -95,7 +95,6 @@ func DecodeAttempt(encoded []byte) (*pb.Attempt, AttemptBytes, error) {
 	attempt.UndecidedAtMs, attempt.UndecidedSignature = int64(attemptReader.ReadUint64(7)), attemptReader.ReadBytes(8)
 	attempt.EvidenceSummary = attemptReader.ReadBytes(9)
 	attempt.ItemFingerprints = attemptReader.ReadBytes(10)
-	attempt.Detached = attemptReader.ReadBool(11)
 
 	encodingReader := wire.NewReader(encodingBytes)
 	encoding.ShardRoot, encoding.PackedSize = encodingReader.ReadBytes(1), encodingReader.ReadUint64(2)
@@ -108,6 +107,7 @@ func DecodeAttempt(encoded []byte) (*pb.Attempt, AttemptBytes, error) {
 	proposal.Version, proposal.Client, proposal.IdempotencyKey = proposalReader.ReadUint32(1), proposalReader.ReadString(2), proposalReader.ReadString(3)
 	parts.Change = proposalReader.ReadMessage(4)
 	proposal.Change, proposal.ManifestDigest = selectIfPresent(parts.Change, change), proposalReader.ReadBytes(5)
+	proposal.Caller = proposalReader.ReadString(6)
 
 	changeReader := wire.NewReader(parts.Change)
 	change.Action, change.Resource, change.Content = changeReader.ReadString(1), changeReader.ReadString(2), changeReader.ReadString(3)

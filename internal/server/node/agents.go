@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/resumable"
@@ -53,6 +54,18 @@ func (n *node) connectAgents() (err error) {
 		CallTimeout:  n.getCallTimeout(),
 	})
 	return err
+}
+
+func (n *node) hasDependentJudgeCalls() bool {
+	return slices.ContainsFunc(n.config.Agents, func(agent remote.Config) bool { return !agent.HasIndependentCalls })
+}
+
+// getIdleProbeInterval returns the longest interval that an agent sets, or 0.
+func (n *node) getIdleProbeInterval() (interval time.Duration) {
+	for _, agent := range n.config.Agents {
+		interval = max(interval, time.Duration(agent.IdleProbeSeconds)*time.Second)
+	}
+	return interval
 }
 
 // judgeShadow assesses a calibration case.

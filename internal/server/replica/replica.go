@@ -49,6 +49,8 @@ type Config struct {
 	Scheduler      runloop.Scheduler
 	Network        runloop.Network
 	Judge          voting.JudgeFunc
+	// HasDependentJudgeCalls reports that one call of Judge can delay another, so that none may start before the ledger has counted it.
+	HasDependentJudgeCalls bool
 	// CancelJudge, if not nil, is called on the loop when the result of a call of Judge is no longer needed.
 	CancelJudge func(judged *justification.Case)
 	// GetJudgeConcurrency, if not nil, returns the limit on the calls of Judge in progress for a judge version, or 0.
@@ -61,6 +63,8 @@ type Config struct {
 	GetFreeMemoryBytes func() int64
 	// ProbeJudge, if not nil, is Judge for the probe case. It must not fail because of the calls of Judge.
 	ProbeJudge voting.JudgeFunc
+	// IdleProbeInterval replaces probe.DefaultIdleInterval, unless it is 0.
+	IdleProbeInterval time.Duration
 	// ListJudgeFaults, if not nil, returns the faults of the endpoints of a judge version.
 	ListJudgeFaults func(judgeVersion string) (faults []error, hasWorkingEndpoint bool)
 	// ProbeBaseline, if not nil, is shared with the replicas of the process's other epochs.
@@ -117,6 +121,8 @@ type Replica struct {
 	handovers  handoverRecord
 	readLease  readLease
 	oldEntries *ledger.OldEntries
+
+	configurationPoll configurationPoll
 
 	safetyWriter *safetyWriter
 	rounds       roundTracer
@@ -196,6 +202,10 @@ func (r *Replica) HandleMessage(peer int, message *pb.PeerMessage) {
 		r.prober.handleProbe(peer)
 	case *pb.PeerMessage_ProbeAnswer:
 		r.prober.handleAnswer(peer, body.ProbeAnswer)
+	case *pb.PeerMessage_ConfigurationPoll:
+		r.handleConfigurationPoll(peer, body.ConfigurationPoll)
+	case *pb.PeerMessage_ConfigurationAnswer:
+		r.handleConfigurationAnswer(peer, body.ConfigurationAnswer)
 	case *pb.PeerMessage_HandoverReport:
 		r.handovers.completed.Add(peer)
 	case *pb.PeerMessage_SyncRequest:

@@ -26,7 +26,7 @@ type ProposalState int32
 
 const (
 	ProposalState_PROPOSAL_STATE_UNSPECIFIED ProposalState = 0
-	// An attempt is ordered. It is dropped unless its evidence reaches a quorum. If it was submitted without detach, an epoch change can drop it too.
+	// An attempt is ordered. It is dropped unless its evidence reaches a quorum. If it was submitted while an epoch change was in progress, that change can drop it too.
 	ProposalState_PROPOSAL_STATE_ORDERED ProposalState = 1
 	// A quorum has stored the evidence, and a decision follows without the client or the ingress.
 	ProposalState_PROPOSAL_STATE_STORED  ProposalState = 2
@@ -199,12 +199,10 @@ func (x *SubmitResponse) GetIngressHint() *IngressHint {
 }
 
 type SubmitActionRequest struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	SignedAction *SignedAction          `protobuf:"bytes,1,opt,name=signed_action,json=signedAction,proto3" json:"signed_action,omitempty"`
-	// Permits a redaction or a validator's removal that can lose unconverted rationales from before protocol version 4.
-	AbandonsRationales bool `protobuf:"varint,2,opt,name=abandons_rationales,json=abandonsRationales,proto3" json:"abandons_rationales,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SignedAction  *SignedAction          `protobuf:"bytes,1,opt,name=signed_action,json=signedAction,proto3" json:"signed_action,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmitActionRequest) Reset() {
@@ -242,13 +240,6 @@ func (x *SubmitActionRequest) GetSignedAction() *SignedAction {
 		return x.SignedAction
 	}
 	return nil
-}
-
-func (x *SubmitActionRequest) GetAbandonsRationales() bool {
-	if x != nil {
-		return x.AbandonsRationales
-	}
-	return false
 }
 
 type SubmitActionResponse struct {
@@ -1607,6 +1598,8 @@ type GetStatusResponse struct {
 	Version string `protobuf:"bytes,71,opt,name=version,proto3" json:"version,omitempty"`
 	// The height of the first block of protocol version 3, or 0. It tells which rules produced an entry.
 	FirstVersion3Height uint64 `protobuf:"varint,80,opt,name=first_version3_height,json=firstVersion3Height,proto3" json:"first_version3_height,omitempty"`
+	// The same for version 4.
+	FirstVersion4Height uint64 `protobuf:"varint,81,opt,name=first_version4_height,json=firstVersion4Height,proto3" json:"first_version4_height,omitempty"`
 	// The validator runs with --read-only, so it serves reads without a read barrier.
 	ReadOnly bool `protobuf:"varint,90,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
 	// The smallest range that has the height at which each proposal without a finalized entry was admitted. Absent if none is pending.
@@ -1806,6 +1799,13 @@ func (x *GetStatusResponse) GetVersion() string {
 func (x *GetStatusResponse) GetFirstVersion3Height() uint64 {
 	if x != nil {
 		return x.FirstVersion3Height
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetFirstVersion4Height() uint64 {
+	if x != nil {
+		return x.FirstVersion4Height
 	}
 	return 0
 }
@@ -2022,8 +2022,10 @@ type Faults struct {
 	Interruption *Interruption `protobuf:"bytes,45,opt,name=interruption,proto3" json:"interruption,omitempty"`
 	// Limits the incoming evidence messages, unless it is 0. One that would wait for more than 4 s is dropped.
 	EvidenceBytesPerSecond uint64 `protobuf:"varint,46,opt,name=evidence_bytes_per_second,json=evidenceBytesPerSecond,proto3" json:"evidence_bytes_per_second,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// With agent_protocol, each call of the first endpoint has this fault: "hang", "error" or "rate-limit".
+	EndpointFault string `protobuf:"bytes,60,opt,name=endpoint_fault,json=endpointFault,proto3" json:"endpoint_fault,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Faults) Reset() {
@@ -2147,6 +2149,13 @@ func (x *Faults) GetEvidenceBytesPerSecond() uint64 {
 	return 0
 }
 
+func (x *Faults) GetEndpointFault() string {
+	if x != nil {
+		return x.EndpointFault
+	}
+	return ""
+}
+
 // JudgeTiming holds the keys of simulated_judge that affect no verdict. docs/guide/judges.md describes them.
 type JudgeTiming struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
@@ -2158,6 +2167,7 @@ type JudgeTiming struct {
 	MaxConcurrency      int64                  `protobuf:"varint,6,opt,name=max_concurrency,json=maxConcurrency,proto3" json:"max_concurrency,omitempty"`
 	RateLimitIntervalMs int64                  `protobuf:"varint,7,opt,name=rate_limit_interval_ms,json=rateLimitIntervalMs,proto3" json:"rate_limit_interval_ms,omitempty"`
 	AgentProtocol       bool                   `protobuf:"varint,8,opt,name=agent_protocol,json=agentProtocol,proto3" json:"agent_protocol,omitempty"`
+	SecondEndpoint      bool                   `protobuf:"varint,9,opt,name=second_endpoint,json=secondEndpoint,proto3" json:"second_endpoint,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -2248,6 +2258,13 @@ func (x *JudgeTiming) GetAgentProtocol() bool {
 	return false
 }
 
+func (x *JudgeTiming) GetSecondEndpoint() bool {
+	if x != nil {
+		return x.SecondEndpoint
+	}
+	return false
+}
+
 // Interruption stops a validator's process for a fixed time, because a stopped process accepts no request to continue.
 type Interruption struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -2333,10 +2350,9 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\vproposal_id\x18\x01 \x01(\fR\n" +
 	"proposalId\x128\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x16.declog.v1.CertificateR\vcertificate\x129\n" +
-	"\fingress_hint\x18\x03 \x01(\v2\x16.declog.v1.IngressHintR\vingressHint\"\x84\x01\n" +
+	"\fingress_hint\x18\x03 \x01(\v2\x16.declog.v1.IngressHintR\vingressHint\"Y\n" +
 	"\x13SubmitActionRequest\x12<\n" +
-	"\rsigned_action\x18\x01 \x01(\v2\x17.declog.v1.SignedActionR\fsignedAction\x12/\n" +
-	"\x13abandons_rationales\x18\x02 \x01(\bR\x12abandonsRationales\"P\n" +
+	"\rsigned_action\x18\x01 \x01(\v2\x17.declog.v1.SignedActionR\fsignedActionJ\x04\b\x02\x10\x03\"P\n" +
 	"\x14SubmitActionResponse\x128\n" +
 	"\vcertificate\x18\x01 \x01(\v2\x16.declog.v1.CertificateR\vcertificate\"O\n" +
 	"\x12SubmitClaimRequest\x129\n" +
@@ -2430,7 +2446,7 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\x10GetEpochsRequest\x12\x1f\n" +
 	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
 	"knownEpoch\"\x12\n" +
-	"\x10GetStatusRequest\"\xde\b\n" +
+	"\x10GetStatusRequest\"\x92\t\n" +
 	"\x11GetStatusResponse\x12\x1c\n" +
 	"\tvalidator\x18\x01 \x01(\tR\tvalidator\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12)\n" +
@@ -2455,7 +2471,8 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\x0ffailing_domains\x187 \x03(\v2\x18.declog.v1.FailingDomainR\x0efailingDomains\x12=\n" +
 	"\vescalations\x18F \x01(\v2\x1b.declog.v1.EscalationStatusR\vescalations\x12\x18\n" +
 	"\aversion\x18G \x01(\tR\aversion\x122\n" +
-	"\x15first_version3_height\x18P \x01(\x04R\x13firstVersion3Height\x12\x1b\n" +
+	"\x15first_version3_height\x18P \x01(\x04R\x13firstVersion3Height\x122\n" +
+	"\x15first_version4_height\x18Q \x01(\x04R\x13firstVersion4Height\x12\x1b\n" +
 	"\tread_only\x18Z \x01(\bR\breadOnly\x12>\n" +
 	"\x0fpending_heights\x18[ \x01(\v2\x15.declog.v1.IndexRangeR\x0ependingHeights\x12\x1f\n" +
 	"\vjudge_fault\x18n \x01(\tR\n" +
@@ -2474,7 +2491,7 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\rStepHistogram\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\rtotal_seconds\x18\x02 \x01(\x01R\ftotalSeconds\x12#\n" +
-	"\rbucket_counts\x18\x03 \x03(\x04R\fbucketCounts\"\xb4\x04\n" +
+	"\rbucket_counts\x18\x03 \x03(\x04R\fbucketCounts\"\xdb\x04\n" +
 	"\x06Faults\x12#\n" +
 	"\rblocked_peers\x18\x01 \x03(\rR\fblockedPeers\x12*\n" +
 	"\x11evidence_delay_ms\x18\x02 \x01(\x03R\x0fevidenceDelayMs\x12/\n" +
@@ -2489,7 +2506,8 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\tcpu_steal\x18+ \x01(\x01R\bcpuSteal\x129\n" +
 	"\fjudge_timing\x18, \x01(\v2\x16.declog.v1.JudgeTimingR\vjudgeTiming\x12;\n" +
 	"\finterruption\x18- \x01(\v2\x17.declog.v1.InterruptionR\finterruption\x129\n" +
-	"\x19evidence_bytes_per_second\x18. \x01(\x04R\x16evidenceBytesPerSecond\"\xe9\x02\n" +
+	"\x19evidence_bytes_per_second\x18. \x01(\x04R\x16evidenceBytesPerSecond\x12%\n" +
+	"\x0eendpoint_fault\x18< \x01(\tR\rendpointFault\"\x92\x03\n" +
 	"\vJudgeTiming\x12$\n" +
 	"\x0emin_latency_ms\x18\x01 \x01(\x03R\fminLatencyMs\x12$\n" +
 	"\x0emax_latency_ms\x18\x02 \x01(\x03R\fmaxLatencyMs\x121\n" +
@@ -2498,7 +2516,8 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\rlatency_sigma\x18\x05 \x01(\x01R\flatencySigma\x12'\n" +
 	"\x0fmax_concurrency\x18\x06 \x01(\x03R\x0emaxConcurrency\x123\n" +
 	"\x16rate_limit_interval_ms\x18\a \x01(\x03R\x13rateLimitIntervalMs\x12%\n" +
-	"\x0eagent_protocol\x18\b \x01(\bR\ragentProtocol\"u\n" +
+	"\x0eagent_protocol\x18\b \x01(\bR\ragentProtocol\x12'\n" +
+	"\x0fsecond_endpoint\x18\t \x01(\bR\x0esecondEndpoint\"u\n" +
 	"\fInterruption\x12\x1f\n" +
 	"\vduration_ms\x18\x01 \x01(\x03R\n" +
 	"durationMs\x12\x14\n" +

@@ -209,8 +209,10 @@ type Proposal struct {
 	IdempotencyKey string                 `protobuf:"bytes,3,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	Change         *Change                `protobuf:"bytes,4,opt,name=change,proto3" json:"change,omitempty"`
 	ManifestDigest []byte                 `protobuf:"bytes,5,opt,name=manifest_digest,json=manifestDigest,proto3" json:"manifest_digest,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The identity for which a client with ROLE_GATEWAY proposes. Only that client vouches for it.
+	Caller        string `protobuf:"bytes,6,opt,name=caller,proto3" json:"caller,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Proposal) Reset() {
@@ -276,6 +278,13 @@ func (x *Proposal) GetManifestDigest() []byte {
 		return x.ManifestDigest
 	}
 	return nil
+}
+
+func (x *Proposal) GetCaller() string {
+	if x != nil {
+		return x.Caller
+	}
+	return ""
 }
 
 // SignedProposal keeps the expiry outside the proposal, so that a renewed signature keeps the ID.
@@ -693,10 +702,8 @@ type Attempt struct {
 	UndecidedSignature []byte `protobuf:"bytes,8,opt,name=undecided_signature,json=undecidedSignature,proto3" json:"undecided_signature,omitempty"`
 	// An encoded EvidenceSummary. Checkers compare it with the manifest.
 	EvidenceSummary []byte `protobuf:"bytes,9,opt,name=evidence_summary,json=evidenceSummary,proto3" json:"evidence_summary,omitempty"`
-	// The client does not wait for the decision, so the end of the epoch must not drop the proposal.
-	Detached      bool `protobuf:"varint,11,opt,name=detached,proto3" json:"detached,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Attempt) Reset() {
@@ -797,13 +804,6 @@ func (x *Attempt) GetEvidenceSummary() []byte {
 		return x.EvidenceSummary
 	}
 	return nil
-}
-
-func (x *Attempt) GetDetached() bool {
-	if x != nil {
-		return x.Detached
-	}
-	return false
 }
 
 // EvidenceSummary is what the ledger, which sees no evidence, needs in order to validate a claim.
@@ -1107,13 +1107,14 @@ const file_declog_v1_proposal_proto_rawDesc = "" +
 	"\x06Change\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\tR\x06action\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12\x18\n" +
-	"\acontent\x18\x03 \x01(\tR\acontent\"\xb9\x01\n" +
+	"\acontent\x18\x03 \x01(\tR\acontent\"\xd1\x01\n" +
 	"\bProposal\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06client\x18\x02 \x01(\tR\x06client\x12'\n" +
 	"\x0fidempotency_key\x18\x03 \x01(\tR\x0eidempotencyKey\x12)\n" +
 	"\x06change\x18\x04 \x01(\v2\x11.declog.v1.ChangeR\x06change\x12'\n" +
-	"\x0fmanifest_digest\x18\x05 \x01(\fR\x0emanifestDigest\"\x83\x01\n" +
+	"\x0fmanifest_digest\x18\x05 \x01(\fR\x0emanifestDigest\x12\x16\n" +
+	"\x06caller\x18\x06 \x01(\tR\x06caller\"\x83\x01\n" +
 	"\x0eSignedProposal\x12/\n" +
 	"\bproposal\x18\x01 \x01(\v2\x13.declog.v1.ProposalR\bproposal\x12\"\n" +
 	"\rexpires_at_ms\x18\x02 \x01(\x03R\vexpiresAtMs\x12\x1c\n" +
@@ -1145,7 +1146,7 @@ const file_declog_v1_proposal_proto_rawDesc = "" +
 	"\n" +
 	"shard_root\x18\x01 \x01(\fR\tshardRoot\x12\x1f\n" +
 	"\vpacked_size\x18\x02 \x01(\x04R\n" +
-	"packedSize\"\xde\x03\n" +
+	"packedSize\"\xc8\x03\n" +
 	"\aAttempt\x12B\n" +
 	"\x0fsigned_proposal\x18\x01 \x01(\v2\x19.declog.v1.SignedProposalR\x0esignedProposal\x12/\n" +
 	"\bencoding\x18\x02 \x01(\v2\x13.declog.v1.EncodingR\bencoding\x12#\n" +
@@ -1158,8 +1159,7 @@ const file_declog_v1_proposal_proto_rawDesc = "" +
 	" \x01(\fR\x10itemFingerprints\x12&\n" +
 	"\x0fundecided_at_ms\x18\a \x01(\x03R\rundecidedAtMs\x12/\n" +
 	"\x13undecided_signature\x18\b \x01(\fR\x12undecidedSignature\x12)\n" +
-	"\x10evidence_summary\x18\t \x01(\fR\x0fevidenceSummary\x12\x1a\n" +
-	"\bdetached\x18\v \x01(\bR\bdetached\"?\n" +
+	"\x10evidence_summary\x18\t \x01(\fR\x0fevidenceSummaryJ\x04\b\v\x10\f\"?\n" +
 	"\x0fEvidenceSummary\x12,\n" +
 	"\x05items\x18\x01 \x03(\v2\x16.declog.v1.ItemSummaryR\x05items\"\x89\x02\n" +
 	"\vItemSummary\x12\x16\n" +
