@@ -32,6 +32,7 @@ type Consensus interface {
 // Content supplies the content of this validator's ballots.
 type Content interface {
 	HasUnsent(allowsAttempts bool) bool
+	HasUnsentAttempts() bool
 	// TakeContent returns the ballot with this sequence, without its author, sequence and clock fields.
 	// Only a governance action, claims or a segment can make it exceed maxBytes.
 	TakeContent(sequence uint64, maxBytes int, allowsAttempts bool) (*pb.Ballot, []ballot.Statement)

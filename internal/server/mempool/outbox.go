@@ -100,10 +100,12 @@ func (o *Outbox) RequestBallot() {
 // sendAfterSync sends a ballot without a block vote.
 func (o *Outbox) sendAfterSync() {
 	o.config.Syncer.RunAfterSync(func() {
-		o.SendBallot(func(signing.Digest) *pb.BlockVote { return nil })
+		o.sendWithoutVote()
 		o.config.Consensus.Tick()
 	})
 }
+
+func (o *Outbox) sendWithoutVote() { o.SendBallot(func(signing.Digest) *pb.BlockVote { return nil }) }
 
 // expectsBlock reports whether a block vote will soon carry a ballot. Ballots between votes would add signatures
 // and fsyncs to a slow round, and reach no earlier block.

@@ -21,6 +21,14 @@ func (m *Mempool) RecordProposal() {
 	}
 }
 
+// SendAttempts is called when the leader's certificate arrives ahead of its next proposal. New attempts can then still reach that
+// block, or from another region the next one's first part. They need no sync, so a slow disk does not cost them a round.
+func (m *Mempool) SendAttempts() {
+	if !m.config.HasSingleCore && m.config.Content.HasUnsentAttempts() && m.outbox.AllowsAttempts() {
+		m.outbox.sendWithoutVote()
+	}
+}
+
 // RecordVote schedules the second ballot of a long round.
 func (m *Mempool) RecordVote() {
 	if !m.config.Consensus.HasUnfinalizedContent() {

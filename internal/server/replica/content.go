@@ -29,6 +29,8 @@ func (c *ballotContent) HasUnsent(allowsAttempts bool) bool {
 	return c.voter.HasUnsent() || c.actions.HasUnsent() || c.claims.HasUnsent() || c.holder.HasUnsent() || c.ingress.HasUnsent() && allowsAttempts
 }
 
+func (c *ballotContent) HasUnsentAttempts() bool { return c.ingress.HasUnsent() }
+
 func (c *ballotContent) TakeContent(sequence uint64, maxBytes int, allowsAttempts bool) (*pb.Ballot, []ballot.Statement) {
 	body := &pb.Ballot{SignedAction: c.actions.TakeUnsent(sequence), RequestsSeal: c.archive.NeedsSeal(), UnusableValidators: c.prober.getReport().Encode()}
 	if len(body.SignedAction) > governance.MaxActionBytes { // Any other content could exceed ballot.MaxBytes.

@@ -169,6 +169,9 @@ func (r *Replica) HandleMessage(peer int, message *pb.PeerMessage) {
 	r.setConnected(peer, true)
 	switch body := message.GetBody().(type) {
 	case *pb.PeerMessage_Consensus:
+		if peer == r.leader && body.Consensus.GetUpdate() != nil {
+			r.mempool.SendAttempts()
+		}
 		startedAt := r.environment.GetElapsed()
 		r.core.HandleMessage(startedAt, peer, body.Consensus)
 		if r.Tick(); body.Consensus.GetProposal() != nil {
