@@ -117,6 +117,7 @@ func newStore(options *Options) (*Store, error) {
 		dissents:  dissentSet{},
 	}
 	store.log.preallocationBytes = int64(min(preallocationBytes, store.hotBytes/preallocationsPerWindow))
+	store.log.usesSpare = options.SegmentBytes >= minFillStepBytes*fillStepsPerSegment && store.hotBytes/minSegmentsPerWindow >= uint64(options.SegmentBytes)
 	for id := range tableCount {
 		store.tables[id] = slotTable{id: id, directory: root.getChild(tableNames[id]), files: files, unsyncedFiles: map[uint64]struct{}{}}
 	}

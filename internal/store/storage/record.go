@@ -122,5 +122,5 @@ func (m *recordMarker) scanRecords(data []byte, start address, visit func(record
 		offset += int(decoded.length)
 		validEnd = offset
 	}
-	return damagedCount, len(data) - validEnd
+	return damagedCount, len(bytes.TrimRight(data[validEnd:], "\x00")) // The zeros remain from a spareSegment.
 }

@@ -153,13 +153,16 @@ func (s *Store) syncLog() error {
 }
 
 // Flush writes the slots of all synced records without fsync. Their keys wait for the next snapshot unless they are many.
-// It also deletes archived history if the files approach the size of the hot window.
+// It also deletes archived history if the files approach the size of the hot window, and prepares the next log segment.
 func (s *Store) Flush() error {
 	return s.runWrite(func() error {
 		if err := s.flushDerived(maxBufferedKeys); err != nil {
 			return err
 		}
-		return s.reclaimSpace()
+		if err := s.reclaimSpace(); err != nil {
+			return err
+		}
+		return s.runSticky(s.log.fillSpare)
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -40,11 +41,15 @@ type writeAheadLog struct {
 	segmentBytes       int64
 	preallocationBytes int64
 	observeSync        func(time.Duration)
+	usesSpare          bool
+	spare              spareSegment
+	// filledEnd is the address at which the zeros of the latest file end.
+	filledEnd atomic.Uint64
 
-	mutex   sync.Mutex // guards the next three fields; never held during I/O
-	current chunk
-	sealed  []chunk // queued for sync or being written, in address order
-	spare   []byte
+	mutex       sync.Mutex // guards the next three fields; never held during I/O
+	current     chunk
+	sealed      []chunk // queued for sync or being written, in address order
+	spareBuffer []byte
 
 	// The caller of sync serializes access to these.
 	file           vfs.File
@@ -83,7 +88,8 @@ func (s *Store) GetUnsyncedBytes() (size uint64) {
 func (w *writeAheadLog) appendRecord(kind recordKind, appendPayload func([]byte) []byte) location {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.current.start.getOffset()+int64(len(w.current.data)) >= w.segmentBytes {
+	end, filledEnd := w.current.start+address(len(w.current.data)), address(w.filledEnd.Load())
+	if end.getOffset() >= w.segmentBytes || end.getSegment() == filledEnd.getSegment() && end > filledEnd && w.hasSpare() {
 		w.endSegment()
 	}
 	offset := len(w.current.data)
@@ -111,7 +117,7 @@ func (w *writeAheadLog) sealChunk() {
 		return
 	}
 	w.sealed = append(w.sealed, w.current)
-	w.current, w.spare = chunk{w.current.start + address(len(w.current.data)), w.spare}, nil
+	w.current, w.spareBuffer = chunk{w.current.start + address(len(w.current.data)), w.spareBuffer}, nil
 }
 
 // sync makes all buffered records durable. Calls must not overlap, or follow a failed call.
@@ -134,7 +140,7 @@ func (w *writeAheadLog) sync() error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if cap(chunks[0].data) <= maxSpareBytes {
-		w.spare = chunks[0].data[:0]
+		w.spareBuffer = chunks[0].data[:0]
 	}
 	w.sealed = slices.Delete(w.sealed, 0, len(chunks))
 	return nil
@@ -160,6 +166,7 @@ func (w *writeAheadLog) writeChunk(pending chunk) error {
 	if _, err := w.file.WriteAt(pending.data, pending.start.getOffset()); err != nil {
 		return err
 	}
+	w.spare.owedBytes.Add(2 * int64(len(pending.data))) // The segments thus double up to their full size.
 	err := w.file.SyncData()
 	if err != nil {
 		// Linux marks the pages clean after a failed sync, so the next Open would read records that
@@ -173,11 +180,12 @@ func (w *writeAheadLog) createSegment(segment uint32) error {
 	if err := w.close(); err != nil {
 		return err
 	}
-	file, err := w.directory.fs.Create(w.directory.getPath(formatFileNumber(uint64(segment))), vfs.WriteCategoryUnspecified)
+	file, filledBytes, err := w.createFile(formatFileNumber(uint64(segment)))
 	if err != nil {
 		return err
 	}
-	w.file, w.fileSegment, w.allocatedBytes = file, segment, 0
+	w.file, w.fileSegment, w.allocatedBytes = file, segment, filledBytes
+	w.filledEnd.Store(uint64(makeAddress(segment, int(filledBytes))))
 	return w.directory.sync()
 }
 
