@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -44,16 +43,26 @@ func BenchmarkRounds(b *testing.B) {
 				b.ReportMetric(float64(latencies[len(latencies)*99/100].Milliseconds()), "p99-ms")
 				b.ReportMetric(float64(payloadBytes/blockCount), "B/block")
 				b.ReportMetric(float64((leader.process.usage.sentBytes-sentBytes)/len(latencies)), "leader-B/decision")
-				for _, step := range leader.process.replica.GetStatus().GetUsage().GetSteps() {
-					if slices.Contains([]string{"leader/round", "leader/certificate"}, step.GetName()) {
-						var count uint64
-						for _, bucketCount := range step.GetBucketCounts() {
-							count += bucketCount
-						}
-						b.ReportMetric(1000*step.GetTotalSeconds()/float64(count), step.GetName()+"-ms")
-					}
+				if testing.Verbose() {
+					s.printSteps()
 				}
 			})
+		}
+	}
+}
+
+func (s *simulation) printSteps() {
+	for index, step := range s.nodes[0].process.replica.GetStatus().GetUsage().GetSteps() {
+		count, totalSeconds := uint64(0), 0.0
+		for _, n := range s.nodes {
+			histogram := n.process.replica.GetStatus().GetUsage().GetSteps()[index]
+			totalSeconds += histogram.GetTotalSeconds()
+			for _, bucketCount := range histogram.GetBucketCounts() {
+				count += bucketCount
+			}
+		}
+		if count > 0 {
+			fmt.Printf("%-24s %8d %8.1f ms\n", step.GetName(), count, 1000*totalSeconds/float64(count))
 		}
 	}
 }
