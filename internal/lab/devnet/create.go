@@ -46,6 +46,8 @@ type Options struct {
 	Judges []Judge
 	// ByzantineCount is f. nil means one validator in twelve.
 	ByzantineCount *uint32
+	// ExtraDomains adds some of domains.ListExtraDomains to the default policies.
+	ExtraDomains []string
 }
 
 // secrets holds the private keys of a new log.
@@ -124,10 +126,14 @@ func generateGenesis(options Options) (*pb.Genesis, *secrets, error) {
 	if err != nil {
 		return nil, nil, err
 	}
+	extraPolicies, err := domains.ListExtraPolicies(options.ExtraDomains...)
+	if err != nil {
+		return nil, nil, err
+	}
 	configuration := &pb.Configuration{
 		Validators:      validators,
 		ByzantineCount:  *cmp.Or(options.ByzantineCount, new(uint32(genesis.GetDefaultByzantineCount(len(validators))))),
-		Policies:        domains.ListPolicies(),
+		Policies:        append(domains.ListPolicies(), extraPolicies...),
 		Parameters:      genesis.NewDefaultParameters(),
 		ProtocolVersion: signing.ConfigurationVersion,
 	}
@@ -154,7 +160,7 @@ func generateGenesis(options Options) (*pb.Genesis, *secrets, error) {
 	for index := range options.LoadClientCount {
 		addClient(fmt.Sprintf("%s%04d", loadClientPrefix, index), pb.Role_ROLE_PROPOSER, pb.Role_ROLE_READER)
 	}
-	for _, name := range domains.ListAttestors() {
+	for _, name := range domains.ListAttestors(extraPolicies...) {
 		keys.attestors[name] = signing.GenerateKey()
 		configuration.Attestors = append(configuration.Attestors, &pb.Attestor{Name: name, PublicKey: keys.attestors[name].GetPublicKey()})
 	}
