@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"flag"
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -9,6 +11,8 @@ import (
 
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
+
+var benchmarkSyncTime = flag.Duration("sim.sync-time", 2400*time.Microsecond, "median of the log-normal sync times in BenchmarkRounds")
 
 // BenchmarkRounds reports simulated times and the leader's traffic for 64 validators with the links of separate machines.
 func BenchmarkRounds(b *testing.B) {
@@ -21,7 +25,8 @@ func BenchmarkRounds(b *testing.B) {
 				s.startCluster(committee{validatorCount: 64, byzantineCount: 5, hasPanels: true, hasShippedPolicies: true, snapshotInterval: 512, blockIntervalMs: 10})
 				s.limitResources(resourceModel{networkFactor: 1.3})
 				for _, sender := range s.nodes {
-					sender.drawSyncTime = func() time.Duration { return 2*time.Millisecond + time.Duration(s.random.ExpFloat64()*2.5e6) }
+					medianSyncTime := float64(*benchmarkSyncTime) * math.Exp(0.6*s.random.NormFloat64())
+					sender.drawSyncTime = func() time.Duration { return time.Duration(medianSyncTime * math.Exp(0.8*s.random.NormFloat64())) }
 					for _, receiver := range s.nodes {
 						if sender.index%regionCount != receiver.index%regionCount {
 							s.network.links[sender.index][receiver.index].latency = roundTrip / 2

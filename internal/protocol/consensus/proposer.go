@@ -15,8 +15,12 @@ const (
 	// ignoredStragglerDivisor gives the fraction of the awaited validators for whose votes the leader does not wait.
 	// It covers the default f, so that liars cannot lengthen the wait.
 	ignoredStragglerDivisor = 12
-	// deciderWaitDivisor gives the fraction by which the wait for deciding votes can lengthen a round beyond that, also if liars delay theirs.
-	deciderWaitDivisor = 4
+	// stragglerWaitDivisor gives the fraction by which the wait for votes beyond the quorum can lengthen a round. A successful wait saves a decision
+	// one round of about five, and lengthens each of the others.
+	stragglerWaitDivisor = 4
+	// A wait that times out adds waitFailureCost to proposer.waitDebt, and a successful one subtracts 1. Above half of maxWaitDebt,
+	// the leader waits only in one of waitProbeRounds rounds.
+	waitFailureCost, maxWaitDebt, waitProbeRounds = 2, 6, 16
 )
 
 // proposer holds the leader's latest proposal of the current term.
@@ -34,10 +38,11 @@ type proposer struct {
 	furtherVotes *pb.QuorumCertificate
 	// voters holds the validators whose vote has arrived, valid or not, before or after the quorum.
 	voters validatorset.Set
-	// stragglerDeadline ends the wait for the votes beyond the quorum.
+	// stragglerDeadline is the time until which a vote shows that its signer is worth waiting for.
 	stragglerDeadline time.Duration
-	// deciderDeadline is zero until only the ignored stragglers are missing.
-	deciderDeadline time.Duration
+	// waitDeadline is zero until only votes delay the next proposal.
+	waitDeadline time.Duration
+	waitDebt     int
 	// parentStragglerDeadline is stragglerDeadline of the previous proposal.
 	parentStragglerDeadline time.Duration
 }
@@ -59,10 +64,10 @@ func (c *Core) advanceProposer() {
 	if !nextView.isAfter(c.voter.votedView) || parent.id != c.highest.id {
 		return
 	}
-	if c.proposer.node != nil && (!c.checkDeadline(c.proposer.proposedAt+c.getProposalInterval(parent)) || c.isAwaitingStragglers()) {
+	if c.proposer.node != nil && !c.checkDeadline(c.proposer.proposedAt+c.getProposalInterval(parent)) {
 		return
 	}
-	if c.findCheckpoint(parent, nextView.round) == nil || c.executor.isExecuting() {
+	if c.findCheckpoint(parent, nextView.round) == nil || c.executor.isExecuting() || c.proposer.node != nil && c.isAwaitingStragglers() {
 		return
 	}
 	if digest, holders := c.findRequiredPayload(c.timeoutCertificate, parent.getView()); digest != nil {
@@ -74,7 +79,7 @@ func (c *Core) advanceProposer() {
 
 // isAwaitingStragglers reports whether the next proposal should wait for more votes. A host sends its records ahead
 // of its vote, and a decision needs those of more validators than a quorum: a short wait saves it a whole round.
-// A validator that has missed every recent deadline is not awaited, because the wait would gain nothing.
+// A validator that has missed every recent deadline is not awaited, because the wait would gain nothing. The proposal must follow a false result.
 func (c *Core) isAwaitingStragglers() bool {
 	awaitedCount := 0
 	for index := range c.peers.states {
@@ -83,15 +88,24 @@ func (c *Core) isAwaitingStragglers() bool {
 		}
 	}
 	p := &c.proposer
-	switch voterCount := p.voters.Count(); {
-	case voterCount < awaitedCount-awaitedCount/ignoredStragglerDivisor:
-		return !c.checkDeadline(p.stragglerDeadline)
-	case voterCount >= awaitedCount || c.demand.LacksDeciders == nil || !c.demand.LacksDeciders(p.voters):
-		return false
-	case p.deciderDeadline == 0:
-		p.deciderDeadline = min(c.now+(c.now-p.proposedAt)/deciderWaitDivisor, p.stragglerDeadline)
+	if p.waitDeadline == 0 {
+		p.waitDeadline = min(c.now+(c.now-p.proposedAt)/stragglerWaitDivisor, p.stragglerDeadline)
 	}
-	return !c.checkDeadline(p.deciderDeadline)
+	voterCount := p.voters.Count()
+	lacksVoters := voterCount < awaitedCount-awaitedCount/ignoredStragglerDivisor
+	if lacksVoters && p.waitDebt > maxWaitDebt/2 && p.node.getView().round%waitProbeRounds != 0 {
+		return voterCount < c.getIrrevocableVoteCount() && awaitedCount > c.getIrrevocableVoteCount() && !c.checkDeadline(p.waitDeadline)
+	}
+	lacksDeciders := lacksVoters || voterCount < awaitedCount && c.demand.LacksDeciders != nil && c.demand.LacksDeciders(p.voters)
+	if lacksDeciders && !c.checkDeadline(p.waitDeadline) {
+		return true
+	}
+	if lacksVoters {
+		p.waitDebt = min(p.waitDebt+waitFailureCost, maxWaitDebt)
+	} else {
+		p.waitDebt = max(p.waitDebt-1, 0)
+	}
+	return false
 }
 
 // getProposalInterval returns the time between the proposal of parent and that of its child.
@@ -144,6 +158,7 @@ func (c *Core) proposeBlock(payload, sentPayload []byte) signing.Digest {
 		ballotDigests:           make([]signing.Digest, c.committee.GetSize()),
 		votes:                   collector{claims: c.proposer.votes.claims},
 		proposedAt:              c.now,
+		waitDebt:                c.proposer.waitDebt,
 		parentStragglerDeadline: c.proposer.stragglerDeadline,
 		retransmitAt:            c.now + c.timers.retransmit,
 	}

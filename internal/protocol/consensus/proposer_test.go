@@ -50,8 +50,8 @@ func TestLeaderWaitsForStragglersForALimitedTime(t *testing.T) {
 		"a twelfth is ignored":                            {2, quorumDelay / 2, quorumDelay, false},
 		"deciders are awaited":                            {2, quorumDelay / 8, quorumDelay * 9 / 8, true},
 		"deciders add at most a quarter":                  {2, quorumDelay / 2, quorumDelay * 5 / 4, true},
-		"a sixth is awaited":                              {4, quorumDelay / 2, quorumDelay * 3 / 2, false},
-		"the wait doubles a round":                        {4, quorumDelay, quorumDelay * 2, false},
+		"a sixth is awaited":                              {4, quorumDelay / 5, quorumDelay * 6 / 5, false},
+		"a wait that times out is only probed":            {4, quorumDelay / 2, quorumDelay + quorumDelay/stragglerWaitDivisor/waitProbeRounds, false},
 		"votes that always miss the deadline are ignored": {4, quorumDelay * 3 / 2, quorumDelay, false},
 	} {
 		t.Run(name, func(t *testing.T) {
