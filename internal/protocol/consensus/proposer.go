@@ -12,6 +12,8 @@ import (
 const (
 	// minEarlyCertificatePayloadBytes is the payload size from which executing a block takes longer than a broadcast.
 	minEarlyCertificatePayloadBytes = 8 << 10
+	// The leader verifies the other votes of a quorum while the last lastBatchVotes arrive.
+	lastBatchVotes = 8
 	// ignoredStragglerDivisor gives the fraction of the awaited validators for whose votes the leader does not wait.
 	// It covers the default f, so that liars cannot lengthen the wait.
 	ignoredStragglerDivisor = 12
@@ -187,6 +189,9 @@ func (c *Core) handleVote(signer int, vote *pb.BlockVote) {
 	ballotDigest, _ := signing.DecodeDigest(vote.GetBallotDigest()) // The zero digest names no ballot.
 	if p.votes.signers.Count() >= c.getIrrevocableVoteCount() || !c.collectSignature(&p.votes, signer, c.committee.BuildBallotVoteMessage(p.node.id, ballotDigest), vote.GetSignature()) {
 		return
+	}
+	if quorumSize := c.committee.GetQuorumSize(); p.votes.verified.Count() <= 1 && quorumSize > 2*lastBatchVotes {
+		c.verifyThreshold(&p.votes, quorumSize-lastBatchVotes)
 	}
 	if p.ballotDigests[signer] = ballotDigest; p.isCollecting() && c.verifyThreshold(&p.votes, c.committee.GetQuorumSize()) {
 		p.certifiers = p.votes.signers
