@@ -19,6 +19,8 @@ const (
 	maxOpenFiles    = 32
 	checksumBytes   = 4
 	temporarySuffix = ".tmp"
+	// maxSyncBytes bounds the part of a large file behind which a sync of the log can wait in the disk's queue.
+	maxSyncBytes = 1 << 20
 )
 
 // directory resolves file names in one directory of a file system.
@@ -95,8 +97,10 @@ func (d directory) replaceFile(name string, data []byte) error {
 	if err != nil {
 		return err
 	}
-	if _, err = file.WriteAt(data, 0); err == nil {
-		err = file.SyncData()
+	for offset := 0; err == nil && offset < max(len(data), 1); offset += maxSyncBytes {
+		if _, err = file.WriteAt(data[offset:min(offset+maxSyncBytes, len(data))], int64(offset)); err == nil {
+			err = file.SyncData()
+		}
 	}
 	if err = errors.Join(err, file.Close()); err != nil {
 		return err
