@@ -84,6 +84,7 @@ type cluster struct {
 	isBlocked     func(from, to *simulatedNode, message *pb.ConsensusMessage) bool
 	hasWork       bool
 	lacksDeciders func(validatorset.Set) bool
+	isCongested   bool
 	payloadBytes  int
 	messageCount  int
 }

@@ -47,6 +47,9 @@ type Demand struct {
 	ExpectsBlock bool
 	// LacksDeciders, if not nil, reports that the next block should have the records of more than these voters of its parent.
 	LacksDeciders func(voters validatorset.Set) bool
+	// IsCongested reports that records wait for other work than rounds, from which faster rounds would take CPU time.
+	// The wait for stragglers may then double a round.
+	IsCongested bool
 }
 
 // Base is the last block that the host has finalized. If it is below the committee's origin, the Core asks for a snapshot.

@@ -132,7 +132,7 @@ func (n *simulatedNode) runEvent(handle func()) {
 	}
 	handle()
 	n.applyEffects()
-	next := n.core.Tick(c.now, Demand{HasWork: c.hasWork, ExpectsBlock: c.hasWork, LacksDeciders: c.lacksDeciders})
+	next := n.core.Tick(c.now, Demand{HasWork: c.hasWork, ExpectsBlock: c.hasWork, LacksDeciders: c.lacksDeciders, IsCongested: c.isCongested})
 	n.applyEffects()
 	if next < n.tickAt || n.tickAt <= c.now {
 		n.tickAt = max(next, c.now+time.Microsecond)

@@ -20,9 +20,6 @@ const (
 	// stragglerWaitDivisor gives the fraction by which the wait for votes beyond the quorum can lengthen a round. A successful wait saves a decision
 	// one round of about five, and lengthens each of the others.
 	stragglerWaitDivisor = 4
-	// A quorum that takes longRoundIntervals block intervals on average is distant or short of CPU time. The wait may then double the round:
-	// distant votes arrive close together, and further rounds would take more CPU time.
-	longRoundIntervals = 3
 	// A wait that times out adds waitFailureCost to proposer.waitDebt, and a successful one subtracts 1. Above half of maxWaitDebt,
 	// the leader waits only in one of waitProbeRounds rounds.
 	waitFailureCost, maxWaitDebt, waitProbeRounds = 2, 6, 16
@@ -45,8 +42,6 @@ type proposer struct {
 	voters validatorset.Set
 	// stragglerDeadline is the time until which a vote shows that its signer is worth waiting for.
 	stragglerDeadline time.Duration
-	// meanQuorumTime is the moving average of the time from a proposal to its certificate.
-	meanQuorumTime time.Duration
 	// waitDeadline is zero until only votes delay the next proposal.
 	waitDeadline time.Duration
 	waitDebt     int
@@ -97,7 +92,7 @@ func (c *Core) isAwaitingStragglers() bool {
 	p := &c.proposer
 	voterCount := p.voters.Count()
 	lacksVoters := voterCount < awaitedCount-awaitedCount/ignoredStragglerDivisor
-	if lacksVoters && p.meanQuorumTime >= longRoundIntervals*c.config.BlockInterval {
+	if lacksVoters && c.demand.IsCongested {
 		return !c.checkDeadline(p.stragglerDeadline)
 	}
 	if p.waitDeadline == 0 {
@@ -168,7 +163,6 @@ func (c *Core) proposeBlock(payload, sentPayload []byte) signing.Digest {
 		ballotDigests:           make([]signing.Digest, c.committee.GetSize()),
 		votes:                   collector{claims: c.proposer.votes.claims},
 		proposedAt:              c.now,
-		meanQuorumTime:          c.proposer.meanQuorumTime,
 		waitDebt:                c.proposer.waitDebt,
 		parentStragglerDeadline: c.proposer.stragglerDeadline,
 		retransmitAt:            c.now + c.timers.retransmit,
@@ -207,7 +201,6 @@ func (c *Core) handleVote(signer int, vote *pb.BlockVote) {
 		certificate := p.encodeVotes(p.certifiers)
 		certificate.Header = p.node.block.GetHeader()
 		p.stragglerDeadline = c.now + min(c.now-p.proposedAt, c.timers.grace)
-		p.meanQuorumTime += (c.now - p.proposedAt - p.meanQuorumTime) / 8
 		if c.shouldAnnounceCertificate() {
 			c.emitEffect(Broadcast{wrapCertificates(&pb.CertificateSet{HighestCertificate: certificate}, nil)})
 		}

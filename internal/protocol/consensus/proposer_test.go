@@ -40,7 +40,7 @@ func TestLeaderWithASingleCoreSendsTheCertificateOnlyWithTheProposal(t *testing.
 }
 
 func TestLeaderWaitsForStragglersForALimitedTime(t *testing.T) {
-	const quorumDelay, longDelay = 2 * testBlockInterval, (longRoundIntervals + 1) * testBlockInterval
+	const quorumDelay = 2 * testBlockInterval
 	for name, test := range map[string]struct {
 		stragglerCount int
 		extraDelay     time.Duration
@@ -52,15 +52,13 @@ func TestLeaderWaitsForStragglersForALimitedTime(t *testing.T) {
 		"deciders add at most a quarter":                  {2, quorumDelay / 2, quorumDelay * 5 / 4, true},
 		"a sixth is awaited":                              {4, quorumDelay / 5, quorumDelay * 6 / 5, false},
 		"a wait that times out is only probed":            {4, quorumDelay / 2, quorumDelay + quorumDelay/stragglerWaitDivisor/waitProbeRounds, false},
-		"the wait doubles a long round":                   {4, longDelay, longDelay * 2, false},
+		"the wait doubles a congested round":              {4, quorumDelay, quorumDelay * 2, false},
 		"votes that always miss the deadline are ignored": {4, quorumDelay * 3 / 2, quorumDelay, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startStableCluster(t, 24)
 			c.maxNetworkDelay, c.maxSyncDelay, c.minSyncDelay = 0, 0, quorumDelay
-			if test.extraDelay == longDelay {
-				c.minSyncDelay = longDelay
-			}
+			c.isCongested = test.extraDelay >= quorumDelay
 			c.lacksDeciders = func(voters validatorset.Set) bool { return test.areDeciders && !voters.Contains(len(c.nodes)-1) }
 			c.isBlocked = func(from, to *simulatedNode, message *pb.ConsensusMessage) bool {
 				isDelayed := message.GetVote() != nil && from.validator >= len(c.nodes)-test.stragglerCount

@@ -79,6 +79,7 @@ type Mempool struct {
 	// hasCommitInTerm reports that a block of the current term has committed a proposal.
 	hasCommitInTerm bool
 	awaitedStages   []awaitedStage
+	evidenceLag     evidenceLag
 }
 
 // New returns an empty Mempool.
@@ -175,6 +176,7 @@ func (m *Mempool) HandleFinalized(block *pb.Block, executed *execution.ExecutedB
 	}
 	if m.config.isLeader() {
 		m.awaitedStages = listAwaitedStages(m.config.Finalized.GetGovernance().Log, executed.Batch.Attempts)
+		m.evidenceLag.recordBlock(m.config.Speculative, executed.Result.Admitted)
 	}
 	m.outbox.handleFinalized(executed.Batch)
 }
@@ -187,7 +189,7 @@ func (m *Mempool) EnterTerm(term uint64) {
 		m.pool.dropOverdue()
 	}
 	m.payload.enterTerm()
-	m.secondBallot = secondBallotTimer{}
+	m.secondBallot, m.evidenceLag = secondBallotTimer{}, evidenceLag{}
 	m.quotas.enterTerm(term)
 	m.monitor.EnterTerm(m.config.GetElapsed())
 	m.outbox.enterTerm()

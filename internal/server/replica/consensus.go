@@ -25,7 +25,9 @@ func (r *Replica) Tick() {
 	for isDue := true; isDue; isDue = r.applyEffects() {
 		now = r.environment.GetElapsed()
 		r.mempool.Tick(now)
-		next = r.core.Tick(now, consensus.Demand{HasWork: r.hasWork(), ExpectsBlock: r.HasUnfinalizedContent(), LacksDeciders: r.mempool.LacksDeciders})
+		next = r.core.Tick(now, consensus.Demand{
+			HasWork: r.hasWork(), ExpectsBlock: r.HasUnfinalizedContent(), LacksDeciders: r.mempool.LacksDeciders, IsCongested: r.mempool.IsCongested(),
+		})
 	}
 	next = min(next, r.mempool.GetNextTick())
 	r.voter.UpdateParticipation(now)
