@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -129,6 +130,7 @@ const activeIdentity = `{"principal":"user/bob","status":"active","mfa":true}`
 
 var (
 	grant            = buildGrant("bucket/dev/logs", "user/bob", 1)
+	revocation       = &pb.Change{Action: "access.revoke", Resource: "bucket/dev/a", Content: `{"principal":"user/bob","reason":"","role":"a"}`}
 	standingApproval = fmt.Sprintf("[[standing_approval]]\napprover = 'user/ann'\nactions = ['access.*']\nresources = ['bucket/dev/*']\napproved_at = %s\nexpires_at = %s\n",
 		formatTime(-time.Hour), formatTime(10*time.Hour))
 )
@@ -217,7 +219,7 @@ func TestCollectorNeedsTheAddressAndTheKeyOfEachAttestor(t *testing.T) {
 	rotated := buildLog(func(configuration *pb.Configuration) {
 		configuration.Attestors[0].PublicKey = genesistest.DeriveKey("rotated").GetPublicKey()
 	})
-	_, err := s.collector.CollectEvidence(t.Context(), rotated, grant, "")
+	_, err := s.collector.CollectEvidence(t.Context(), rotated, revocation, "")
 	require.ErrorContains(t, err, "does not have the attestor's registered key")
 
 	delete(s.addresses, "identity-provider")
@@ -293,6 +295,34 @@ func TestChangeSelectsNoOtherURL(t *testing.T) {
 	}
 }
 
+func TestSlowQueriesOfOneCallerDelayNoOther(t *testing.T) {
+	const queryCount, slotsPerCaller = 64, 16
+	var slowCount atomic.Int64
+	arrived, released := make(chan struct{}, queryCount), make(chan struct{})
+	upstream := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if gjson.GetBytes(require.Value(io.ReadAll(request.Body)), "caller").Str == "looping" {
+			slowCount.Add(1)
+			arrived <- struct{}{}
+			<-released
+		}
+		fmt.Fprint(response, activeIdentity)
+	}))
+	defer upstream.Close()
+	s := startServer(t, standingApproval+"[[http]]\nkinds = ['identity']\nmethod = 'POST'\nurl = '"+upstream.URL+"'")
+	var queries sync.WaitGroup
+	defer queries.Wait()
+	defer close(released)
+	for range queryCount {
+		queries.Go(func() { require.Value(s.collectEvidence(grant, "looping")) })
+	}
+	for range slotsPerCaller {
+		<-arrived
+	}
+	if s.requireUnmet(grant, "other"); slowCount.Load() != slotsPerCaller {
+		t.Errorf("the source has %d queries of one caller, expected %d", slowCount.Load(), slotsPerCaller)
+	}
+}
+
 func TestPOSTSendsTheQuery(t *testing.T) {
 	upstream := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		fmt.Fprintf(response, `{"principal":%s,"status":"active","mfa":true}`, gjson.GetBytes(require.Value(io.ReadAll(request.Body)), "content.principal").Raw)
@@ -327,7 +357,6 @@ func TestInvalidConfigurationNamesItsCause(t *testing.T) {
 // BenchmarkStandingApproval includes the client, TLS and the server.
 func BenchmarkStandingApproval(b *testing.B) {
 	s := startServer(b, standingApproval)
-	revocation := &pb.Change{Action: "access.revoke", Resource: "bucket/dev/a", Content: `{"principal":"user/bob","reason":"","role":"a"}`}
 	s.requireUnmet(revocation, "")
 	b.ResetTimer()
 	b.RunParallel(func(iterations *testing.PB) {
