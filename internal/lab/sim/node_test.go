@@ -268,7 +268,7 @@ func (p *process) RunAfter(delay time.Duration, callback func()) {
 // RunJob makes work and done separate events, so that jobs overtake each other and a crash can come between the two.
 func (p *process) RunJob(pool runloop.Pool, work, done func()) {
 	maxDelay := 300 * time.Microsecond
-	if pool != runloop.PoolEvidence && p.drawSyncTime == nil {
+	if pool != runloop.PoolEvidence && pool != runloop.PoolVerdict && p.drawSyncTime == nil {
 		maxDelay = 2*time.Millisecond + p.diskLatency
 	}
 	lane := runloop.LaneBulk
