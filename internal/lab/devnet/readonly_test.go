@@ -16,7 +16,7 @@ import (
 // The restored validators get the proof that a running departed validator would give them, and first start without --read-only.
 func TestBackupIsReadableAfterItHasEnteredALaterEpoch(t *testing.T) {
 	t.Parallel()
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
 	cluster, generator := startTestCluster(ctx, t, 4, require.Value(scenario.Load(errorFreeScenarioPath)))
 	rotateKey := func(name string) {
@@ -36,6 +36,8 @@ func TestBackupIsReadableAfterItHasEnteredALaterEpoch(t *testing.T) {
 	time.Sleep(2 * time.Second)
 	restartCluster(t, cluster, func(string) error { return nil }, "--read-only")
 
+	ctx, cancel = context.WithTimeout(t.Context(), 45*time.Second) // On busy CPUs, the setup alone can take a minute.
+	defer cancel()
 	reader := require.Value(client.Open(require.Value(client.ReadConfig(cluster.deployment.GetClientConfigPath()))))
 	defer reader.Close()
 	removeLaterPin(ctx, t, cluster.deployment, reader)
