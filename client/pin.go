@@ -157,7 +157,7 @@ func (p *pool) requireConsistency(ctx context.Context, source declogv1connect.De
 // confirmCertificate returns nil if the client has no pin, or once the pinned history is proved to contain a verified certificate.
 // A claim names only an index, at which a second history has another entry.
 func (c *Client) confirmCertificate(ctx context.Context, certificate *pb.Certificate) error {
-	if c.pool.pin == nil || certificate == nil {
+	if c.pool.pin == nil || certificate == nil || c.pool.proofs.isConfirmed(certificate.GetCheckpoint().GetHeader()) {
 		return nil
 	}
 	send := func(ctx context.Context, target *endpoint, _ []*sentRequest) (struct{}, error) {

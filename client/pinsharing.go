@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -24,36 +25,52 @@ type checkpointKey struct {
 	logRoot string
 }
 
+func getCheckpointKey(header *pb.BlockHeader) checkpointKey {
+	return checkpointKey{logSize: header.GetCheckpoint().GetLogSize(), logRoot: string(header.GetCheckpoint().GetLogRoot())}
+}
+
 type sharedProof struct {
-	done        chan struct{}
-	isConfirmed bool
+	done         chan struct{}
+	finish       sync.Once
+	attemptCount atomic.Int32
+	isConfirmed  atomic.Bool
+}
+
+func (s *sharedProofs) isConfirmed(header *pb.BlockHeader) bool {
+	proof, isFound := s.byCheckpoint.Load(getCheckpointKey(header))
+	return isFound && proof.(*sharedProof).isConfirmed.Load()
 }
 
 // confirmCheckpoint is proveCheckpoint with one proof for all answers of a block. A failure is not shared, because it is the claim of one source.
 func (p *pool) confirmCheckpoint(ctx context.Context, source declogv1connect.DecisionServiceClient, header *pb.BlockHeader) error {
-	key := checkpointKey{logSize: header.GetCheckpoint().GetLogSize(), logRoot: string(header.GetCheckpoint().GetLogRoot())}
+	key := getCheckpointKey(header)
 	if key.logSize == 0 || header.GetVersion() < firstPinnedVersion { // These can pass without a proof.
 		return p.proveCheckpoint(ctx, source, header)
 	}
-	own := &sharedProof{done: make(chan struct{})}
-	if loaded, isLoaded := p.proofs.byCheckpoint.LoadOrStore(key, own); isLoaded {
+	loaded, isWaiting := p.proofs.byCheckpoint.LoadOrStore(key, &sharedProof{done: make(chan struct{})})
+	proof := loaded.(*sharedProof)
+	for isWaiting { // Each timeout lets only one of the waiting calls ask its own source, so a slow proof causes little more work.
+		attemptCount := proof.attemptCount.Load()
 		select {
-		case <-loaded.(*sharedProof).done:
-			if loaded.(*sharedProof).isConfirmed {
+		case <-proof.done:
+			if proof.isConfirmed.Load() {
 				return nil
 			}
+			return p.proveCheckpoint(ctx, source, header)
 		case <-time.After(sharedProofWait):
+			isWaiting = !proof.attemptCount.CompareAndSwap(attemptCount, attemptCount+1)
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		return p.proveCheckpoint(ctx, source, header)
 	}
-	defer close(own.done)
 	err := p.proveCheckpoint(ctx, source, header)
-	if own.isConfirmed = err == nil; own.isConfirmed {
-		time.AfterFunc(sharedProofLifetime, func() { p.proofs.byCheckpoint.Delete(key) })
-	} else {
-		p.proofs.byCheckpoint.Delete(key)
-	}
+	proof.finish.Do(func() {
+		if proof.isConfirmed.Store(err == nil); err == nil {
+			time.AfterFunc(sharedProofLifetime, func() { p.proofs.byCheckpoint.Delete(key) })
+		} else {
+			p.proofs.byCheckpoint.Delete(key)
+		}
+		close(proof.done)
+	})
 	return err
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"crypto/rand"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
@@ -62,7 +63,9 @@ func (e *exchange) collectEvidence(ctx context.Context) error {
 		return nil
 	}
 	// The request ID makes each proposal unique, so that Submit never returns the decision of an evicted series.
-	record, err := json.Marshal(map[string]string{"caller": e.call.caller.name, "server": e.server, "request_id": rand.Text()}, json.Deterministic(true))
+	var requestID [16]byte
+	rand.Read(requestID[:])
+	record, err := json.Marshal(map[string]string{"caller": e.call.caller.name, "server": e.server, "request_id": hex.EncodeToString(requestID[:])}, json.Deterministic(true))
 	if err != nil {
 		return fmt.Errorf("%w: %w", client.ErrInvalid, err)
 	}
