@@ -112,7 +112,11 @@ func (c *Client) submitRequest(ctx context.Context, request Request, detach bool
 			getDeadline: c.pool.getPhaseDeadline, rankEndpoint: c.pool.rankIngress, budget: c.pool.budget,
 		})
 	}
-	decision, err := c.findDecisionIfSecret(ctx, request, ingress)
+	var decision *verify.Decision
+	// Callers repeat the requests that are late, so further scans would add load exactly when CPU time is short.
+	if !c.pool.calls.hasCall(s.proposalID) {
+		decision, err = c.findDecisionIfSecret(ctx, request, ingress)
+	}
 	switch {
 	case decision != nil || err != nil:
 	case detach: // It must not wait for the decision that a concurrent call awaits.
@@ -162,6 +166,8 @@ type submission struct {
 	isStored atomic.Bool
 	// needsLookup is set once the proposal may have been sent, or an upload may be refused. A lookup then precedes each upload.
 	needsLookup atomic.Bool
+	// isUncompressed is set once a validator has refused the compressed contents, as one of release 0.3 does.
+	isUncompressed atomic.Bool
 	// deferred is set to proposal once a validator has said that its domain waits.
 	deferred atomic.Pointer[pb.Proposal]
 
@@ -209,6 +215,16 @@ func (s *submission) buildMessage() *pb.SubmitRequest {
 	return &pb.SubmitRequest{SignedProposal: s.signed, Evidence: s.bundle.GetEvidence(), Detach: s.detach}
 }
 
+func (s *submission) compressMessage(message *pb.SubmitRequest) *pb.SubmitRequest {
+	if s.isUncompressed.Load() {
+		return message
+	}
+	if message.CompressedContents = rpc.CompressContents(s.bundle.Contents); message.CompressedContents != nil {
+		message.Evidence.Contents = nil
+	}
+	return message
+}
+
 func (s *submission) discardSignature() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -225,6 +241,9 @@ func (s *submission) send(ctx context.Context, target *endpoint, inFlight []*sen
 		s.releaseIngress()
 	case len(inFlight) == 0:
 		s.releaseIngress()
+		if !errors.Is(err, errHedgeUnneeded) { // The end of an epoch may have dropped the proposal. Its next storage refills the budget too.
+			s.isStored.Store(false)
+		}
 	}
 	return decision, err
 }
@@ -262,7 +281,6 @@ func (s *submission) sendIfNeeded(ctx context.Context, target *endpoint, inFligh
 	case response.GetRetryAfterMs() > 0:
 		return nil, rpc.NewRetryableError(connect.CodeResourceExhausted, errOverloaded, time.Duration(response.GetRetryAfterMs())*time.Millisecond)
 	}
-	s.isStored.Store(false) // The end of an epoch may have dropped the proposal. Its next storage refills the budget too.
 	return s.sendBundle(ctx, target, nil)
 }
 
@@ -308,11 +326,13 @@ func (s *submission) sendBundle(ctx context.Context, target *endpoint, current *
 		ctx, stopTracking = s.trackUpload(ctx, current)
 		defer stopTracking()
 	}
+	message := s.compressMessage(s.buildMessage())
+	isCompressed := message.GetCompressedContents() != nil
 	response, err := target.getService().Submit(rpc.RequestProgress(ctx, func(progress rpc.Progress) {
 		if tracked.phase.Store(s.client.pool.recordProgress(target, progress)); progress == rpc.ProgressStored {
 			s.recordStorage()
 		}
-	}), s.buildMessage())
+	}), message)
 	s.client.pool.recordHint(target, response.GetIngressHint())
 	switch {
 	case err != nil && errors.Is(context.Cause(ctx), errHedgeUnneeded):
@@ -320,6 +340,9 @@ func (s *submission) sendBundle(ctx context.Context, target *endpoint, current *
 	case connect.CodeOf(err) == connect.CodeFailedPrecondition:
 		s.discardSignature()
 		return nil, err
+	case connect.CodeOf(err) == connect.CodeInvalidArgument && isCompressed:
+		s.isUncompressed.Store(true)
+		return s.sendBundle(ctx, target, current)
 	case connect.CodeOf(err) == connect.CodeInvalidArgument:
 		// Attestations are verified only now, because a correct client would pay for it in every call.
 		// The result only improves the text: the proposal may have been decided under an attestor's former key.

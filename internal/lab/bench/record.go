@@ -31,14 +31,16 @@ type Record struct {
 	Timeout        time.Duration
 	Timeline       Timeline
 	HasLyingServer bool
+	Usage          ProcessUsage
 }
 
 // sample is the result of one proposal. Its fields are exported for encoding/gob.
 type sample struct {
 	// Lag is the generator's own delay of the send, which Latency includes.
-	Scheduled, Lag, Latency, JudgeTime time.Duration
+	Scheduled, Lag, Upload, Latency, JudgeTime time.Duration
 	// Outcome is unspecified if the submission failed.
 	Expected, Outcome                          pb.Outcome
+	EscalationReason                           pb.EscalationReason
 	IsQuiet, IsFlood, HasPanel, HasPlainQuorum bool
 	// These select the class in Report.Breakdown.
 	GroupSize    int
@@ -110,6 +112,7 @@ func (r *recorder) addResult(s sample, decision *verify.Decision, err error, get
 	s.Latency = time.Since(r.start) - s.Scheduled
 	if err == nil {
 		s.Outcome, s.HasPanel, s.HasPlainQuorum = decision.Outcome, decision.Panel != nil, hasPlainQuorum(r.log, decision)
+		s.EscalationReason = decision.Certificate.GetEntry().GetDecision().GetEscalationReason()
 	}
 	if s.Outcome == pb.Outcome_OUTCOME_COMMITTED {
 		s.JudgeTime = getJudgeTime()

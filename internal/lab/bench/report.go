@@ -18,7 +18,9 @@ type Report struct {
 	Committed int `json:"committed"`
 	Refused   int `json:"refused"`
 	Escalated int `json:"escalated"`
-	Undecided int `json:"undecided"`
+	// Interrupted counts the escalations for the end of an epoch or for the attempt limit, which no verdict explains.
+	Interrupted int `json:"interrupted"`
+	Undecided   int `json:"undecided"`
 	// FloodSubmitted counts the proposals of a flood, which count toward no latency. A generator skips them while 10,000 are pending.
 	FloodSubmitted int    `json:"flood_submitted,omitempty"`
 	FloodSkipped   uint64 `json:"flood_skipped,omitempty"`
@@ -39,6 +41,8 @@ type Report struct {
 	Breakdown []ClassLatency `json:"breakdown"`
 	// GeneratorLagP99Ms is the delay of the generator itself, which the latencies include.
 	GeneratorLagP99Ms float64 `json:"generator_lag_p99_ms"`
+	// Generators covers the whole run, whatever the window.
+	Generators []GeneratorReport `json:"generators"`
 	// OverheadP99Ms subtracts the time at which the commit rule would have held if all judges had started at once and
 	// each vote had counted when its judge returned. Waiting for a judge's queue or rate limit is overhead.
 	OverheadP99Ms  float64 `json:"overhead_p99_ms"`
@@ -129,6 +133,7 @@ func (w Window) contains(offset time.Duration) bool {
 // cover the whole run, and all other figures the proposals in window.
 func BuildReport(records []*Record, window Window) *Report {
 	report := records[0].Totals
+	report.Generators = describeGenerators(records)
 	var samples []sample
 	for index, record := range records {
 		if samples = append(samples, record.Samples...); index > 0 {
@@ -214,6 +219,7 @@ func (r *Report) countOutcome(s sample) {
 	countIf(isCommitted, &r.Committed)
 	countIf(s.Outcome == pb.Outcome_OUTCOME_REFUSED, &r.Refused)
 	countIf(s.Outcome == pb.Outcome_OUTCOME_ESCALATED, &r.Escalated)
+	countIf(s.EscalationReason == pb.EscalationReason_ESCALATION_REASON_EPOCH_ENDED || s.EscalationReason == pb.EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT, &r.Interrupted)
 	countIf(s.Outcome == pb.Outcome_OUTCOME_UNSPECIFIED, &r.Undecided)
 	countIf(s.Outcome != pb.Outcome_OUTCOME_UNSPECIFIED && s.Outcome != s.Expected, &r.UnexpectedOutcomes)
 	countIf(isCommitted && s.HasPanel, &r.PanelCommitted)
