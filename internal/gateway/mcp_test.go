@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -102,4 +103,19 @@ func TestCallsGoOnAfterARestartOfTheMCPServer(t *testing.T) {
 	f.restartServer()
 	f.requireToolStatus(statusForwarded, "write", "approved", nil)
 	f.requireCounts(1, 1)
+}
+
+// The command answers the handshake, and exits once it has read a call.
+func TestOnlyACallThatReachedNoTransportCountsAsNotSent(t *testing.T) {
+	t.Parallel()
+	const script = `read request; echo '{"jsonrpc":"2.0","id":1,"result":{"protocolVersion":"2025-11-25","capabilities":{}}}'; read notification; read call`
+	newTransport := require.Value(prepareCommandTransport(&Config{}, ServerConfig{Command: []string{"sh", "-c", script}}))
+	session := require.Value(mcp.NewClient(getImplementation(), nil).Connect(t.Context(), newTransport(), &mcp.ClientSessionOptions{ProtocolVersion: "2025-11-25"}))
+	input := require.Value(parseArguments(nil))
+	if _, err := callInSession(t.Context(), session, "write", input); err == nil || errors.Is(err, errNotSent) {
+		t.Errorf("the interrupted call has the error %v", err)
+	}
+	session.Close()
+	_, err := callInSession(t.Context(), session, "write", input)
+	require.ErrorIs(t, err, errNotSent)
 }

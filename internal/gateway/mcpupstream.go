@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -78,6 +79,7 @@ func prepareHTTPTransport(config *Config, server ServerConfig) (func() mcp.Trans
 	}
 	transport := client.Transport
 	client.Transport = roundTripperFunc(func(request *http.Request) (*http.Response, error) {
+		markWritten(request.Context())
 		response, err := transport.RoundTrip(request)
 		if err == nil && isRejected(request, response.StatusCode) {
 			response.Body.Close()
@@ -117,7 +119,7 @@ func prepareCommandTransport(config *Config, server ServerConfig) (func() mcp.Tr
 		command := exec.Command(server.Command[0], server.Command[1:]...)
 		command.Dir, command.Env, command.Stderr = config.Directory, environment, os.Stderr
 		command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // An interrupt from the terminal must not end its running calls.
-		return &mcp.CommandTransport{Command: command}
+		return trackedTransport{&mcp.CommandTransport{Command: command}}
 	}, nil
 }
 
@@ -211,8 +213,40 @@ func (u *mcpUpstream) callTool(ctx context.Context, name string, input arguments
 	if err != nil {
 		return toolResponse{}, fmt.Errorf("%w: %w", errNotSent, err)
 	}
-	result, err := session.CallTool(ctx, &mcp.CallToolParams{Name: name, Arguments: stdjson.RawMessage(input.canonical)})
+	return callInSession(ctx, session, name, input)
+}
+
+// writeFlagKey has the flag that shows whether a call has reached its transport. The SDK returns the same error
+// for a call that a closing session refuses and for one that it interrupts.
+type writeFlagKey struct{}
+
+func markWritten(ctx context.Context) {
+	if isWritten, isTracked := ctx.Value(writeFlagKey{}).(*atomic.Bool); isTracked {
+		isWritten.Store(true)
+	}
+}
+
+// trackedTransport calls markWritten before each write.
+type trackedTransport struct{ mcp.Transport }
+
+func (t trackedTransport) Connect(ctx context.Context) (mcp.Connection, error) {
+	connection, err := t.Transport.Connect(ctx)
+	return trackedConnection{connection}, err
+}
+
+type trackedConnection struct{ mcp.Connection }
+
+func (c trackedConnection) Write(ctx context.Context, message jsonrpc.Message) error {
+	markWritten(ctx)
+	return c.Connection.Write(ctx, message)
+}
+
+func callInSession(ctx context.Context, session *mcp.ClientSession, name string, input arguments) (toolResponse, error) {
+	var isWritten atomic.Bool
+	result, err := session.CallTool(context.WithValue(ctx, writeFlagKey{}, &isWritten), &mcp.CallToolParams{Name: name, Arguments: stdjson.RawMessage(input.canonical)})
 	switch rpcErr, isRPCError := errors.AsType[*jsonrpc.Error](err); {
+	case err != nil && !isWritten.Load():
+		err = fmt.Errorf("%w: %w", errNotSent, err)
 	case errors.Is(err, errRejected):
 		go session.Close() // It waits for the other calls of the session.
 	case isRPCError && !slices.Contains(transportErrorCodes, rpcErr.Code):
