@@ -39,6 +39,7 @@ These were argued, not built, except where a number is measured.
 - The first version let a retry claim any unexpired authorization. A volume that got a legal hold between an approval and the retry would have been deleted. A retry now collects evidence, and drops the authorization if an obligation newly fails.
   Comparing the facts for equality, as for refusals, would starve a slow call whose source reports a timestamp.
 - The MCP SDK fails all running calls with the error of one, so its "session not found" does not show that this call was not executed. The gateway reads the status of each call's own request.
+  Its "client is closing" is just as ambiguous, and first made unsent calls `unknown`. The gateway now tracks whether a call has reached the transport.
 - `net/http` repeats a GET, or any request with `Idempotency-Key`, when a reused connection fails. The gateway therefore forwards no header of the caller, and refuses to map a GET to a change.
 
 ## Cost
@@ -47,3 +48,20 @@ A call takes three entries instead of one, and waits for two. While the log, an 
 A crash leaves each call between its claim and its record `unknown` until an operator records a result.
 In one run, 24 callers sent 1,516 calls with idempotency keys to two instances, which were killed 10 times in 25 s. No call reached the upstream server twice. 39 ended as `unknown`, of which 17 had been executed.
 A claim that is granted after its request has ended is closed as not forwarded, which uses up an approval. So no claim starts in the last eighth of the wait.
+
+## Speed
+
+`BenchmarkGateway` sent 1,000 calls/s for 10 s, from 1,000 OIDC callers with a Zipf distribution. The gateway had 4 of 32 vCPUs (AMD EPYC), beside 8 validators with instant judges.
+The added latency is the total minus evidence, submission and claim, so it includes the caller's and the upstream's round trips. Each cell has three alternating runs.
+
+| Version | Adapter | Added p99, ms | Claim p99, ms | CPU-ms per call |
+|---|---|---|---|---|
+| Three consistency proofs for each call | HTTP | 16.8, 11.7, 15.5 | 155, 124, 127 | 2.85, 2.90, 3.02 |
+| | MCP | 27.1, 31.5, 30.6 | 167, 212, 208 | 3.22, 3.57, 3.57 |
+| One proof for each checkpoint (be627137) | HTTP | 10.3, 12.5, 12.9 | 91, 91, 96 | 2.15, 2.38, 2.46 |
+| | MCP | 20.7, 29.1, 25.7 | 98, 113, 126 | 2.69, 3.02, 3.02 |
+
+HTTP meets the target of 20 ms, and MCP misses it. At these costs four CPUs saturate at about 1,700 HTTP or 1,300 MCP calls/s.
+My explanation, which is not verified: each block delivers tens of commits, claims and results at once, so the tail is the time to drain that burst.
+The remaining CPU profile is flat. The MCP SDK's JSON decoder makes 62% of the allocated bytes. A larger heap was not tried.
+A later change lets only one waiting call repeat a slow proof, because a profile under overload showed that all of them did. Its gain is not measured.
