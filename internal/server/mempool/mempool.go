@@ -104,11 +104,8 @@ func (m *Mempool) GetOutbox() *Outbox { return m.outbox }
 // HandleBallot queues a ballot that its author has sent.
 func (m *Mempool) HandleBallot(peer int, signed *pb.SignedBallot) {
 	m.pool.add(peer, signed, m.config.GetElapsed())
-	m.payload.streamLargeBlock()
+	m.payload.broadcastPart()
 }
-
-// BroadcastPart is called when the leader has broadcast a certificate ahead of its next proposal.
-func (m *Mempool) BroadcastPart() { m.payload.broadcastPart(minCertificatePartBytes) }
 
 // HandleOverdueBallot processes a ballot that its author reports as overdue, or that this leader has requested.
 func (m *Mempool) HandleOverdueBallot(peer int, signed *pb.SignedBallot) {

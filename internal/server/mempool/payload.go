@@ -9,9 +9,6 @@ import (
 // Each part costs a message to every peer, which pays only after a block with minStreamedBytes of ballots.
 const minStreamedBytes, minPartBytes, maxPartCount = 56 << 10, 20 << 10, 6
 
-// minCertificatePartBytes applies to the part that follows a certificate, while the leader executes and its link is idle.
-const minCertificatePartBytes = 8 << 10
-
 // payloadBuilder compresses and broadcasts the leader's next payload while ballots still arrive, so that little remains to send
 // after the last one. Each part is a zstd frame, and the payload is their concatenation.
 type payloadBuilder struct {
@@ -23,18 +20,12 @@ type payloadBuilder struct {
 	parts []byte
 }
 
-func (b *payloadBuilder) streamLargeBlock() {
-	if b.pool.blockBytes >= minStreamedBytes {
-		b.broadcastPart(max(minPartBytes, b.pool.blockBytes/maxPartCount))
-	}
-}
-
-func (b *payloadBuilder) broadcastPart(minBytes int) {
-	if b.round == 0 || b.config.HasSingleCore {
+func (b *payloadBuilder) broadcastPart() {
+	if b.round == 0 || b.config.HasSingleCore || b.pool.blockBytes < minStreamedBytes {
 		return
 	}
 	b.pool.dropIneligibleBallots(b.quotas, b.config.Speculative)
-	if ballots := b.pool.takePart(minBytes, getTargetPayloadBytes(b.round)); ballots != nil {
+	if ballots := b.pool.takePart(max(minPartBytes, b.pool.blockBytes/maxPartCount), getTargetPayloadBytes(b.round)); ballots != nil {
 		part := &pb.PayloadPart{Offset: uint32(len(b.parts)), Data: ballot.EncodePayload(ballots)}
 		b.parts = append(b.parts, part.GetData()...)
 		b.config.Network.Broadcast(runloop.LaneOrdering, &pb.PeerMessage{Body: &pb.PeerMessage_PayloadPart{PayloadPart: part}})

@@ -66,9 +66,6 @@ func (r *Replica) applyEffects() (hasExecuted bool) {
 			r.config.Network.Send(effect.Peer, runloop.LaneOrdering, wrapConsensusMessage(effect.Message))
 		case consensus.Broadcast:
 			r.config.Network.Broadcast(runloop.LaneOrdering, wrapConsensusMessage(effect.Message))
-			if effect.Message.GetUpdate() != nil && !r.core.GetStatus().IsTermAbandoned {
-				r.mempool.BroadcastPart()
-			}
 		case consensus.SendBlocks:
 			r.sendBlocks(effect.Peer, effect.Request)
 		case consensus.StoreBlock:
