@@ -24,7 +24,7 @@ The rows were measured with all parts in place, each in a scenario that depends 
 - **Cancel calls when the endpoint hangs** (reasoned). An agent that handles one request at a time looks hung during each slow case, so it would lose just those. Calls are therefore canceled at the hang only if another endpoint can take them; such endpoints must answer probes while they are busy.
 - **A primary and a standby** (reasoned). All calls would wait for the detection, which takes 3 s plus two probe durations.
 - **Require every agent to answer the probe.** That would delete the stored baseline, but would stop a working lineage at the upgrade. An agent now fails if it has assessed neither the probe nor its first three cases.
-- **LF1 against LG5.** One timeout of a working judge may be a lost request or a way to reject. The call is repeated once, and the ledger counts that as an attempt. Such a case escalates after two call timeouts, instead of one normally and ten after an outage.
+- **LF1 against LG5.** One timeout of a working judge may be a lost request or a way to reject. The call is repeated once, after the ledger has counted that as an attempt. Such a case escalates after two call timeouts, instead of one normally and ten after an outage.
 
 ## Measurements
 
@@ -41,10 +41,34 @@ Real processes with mock agents, on 3 CPUs that other tests shared; one run each
 
 The floor for the recovery is the probe interval of 2 s, one probe, and one judge call. If a probe takes as long as a case, that exceeds 10 s plus one judge time from about 7 s on.
 
+## Later corrections
+
+| Defect | Options | Choice and cost |
+|---|---|---|
+| Up to `f` validators repeated a call without a count (V4-38) | Count the first notice, which lets one liar use up attempts. Or repeat only after a finalized block has `f+1` notices | The second. It costs two rounds after a wait of 120 s. Up to `f` lost calls are not repeated, and look like withheld votes |
+| An agent that serves one request at a time looked hung, and lost its slow cases to another endpoint (V4-38) | Never move a call in progress, which would leave it for 120 s. Or require proof of concurrency | The second: `resumable`, or an answer that has overtaken an earlier call |
+| A restart ended the outage of an agent without any verdict (N82) | Treat every refused probe as a failure while the log reports one, which would never readmit a working agent without a probe. Or store that state | The second. Such an agent returns only with a verdict, so a repaired one that cannot answer the probe needs an operator |
+| `status` needed 28 s on an idle log (V4-28) | Probe when `status` asks, which cannot show a hang within the 2 s of one answer. Let a lineage's members take turns, which adds a message and a second timeout. Or probe every 2 s | The last. It costs 43,200 small calls per validator and idle day, and none above about one proposal per second |
+| An unresumable call waited for TCP's backoff (CJ5) | | It is repeated if its connection stays silent for a call's duration after a recovery |
+
+Real processes with agents on 3 shared CPUs, one run each. The last three rows have 9 validators in 3 lineages, so that the faulty one has a minimum.
+
+| Scenario | Result |
+|---|---|
+| Idle log, 7 validators, until `status` fails | Hang 2.3 and 3.5 s; errors 1.4 s; rate limit 4.0 s, of which 1 s was then removed |
+| Idle log, 12 validators, the same | A lineage is killed 0.5 s, paused 4.0 s, cut off 4.0 s; no quorum 2.9 s |
+| `endpoint-hang`, `endpoint-error`, `endpoint-rate-limit` at 50/s | Longest gaps 180, 290 and 278 ms |
+| `provider-hang` at 50/s | First commit 3.3 s after the recovery, normal latency after 8 s, no escalation among 3,000 |
+| `provider-long-hang` at 2/s | First commit after 1.0 s, normal latency after 10 s, no escalation among 1,280 |
+
+**The missed recovery time (V4-29) came from the measurement.** At 10/s the baseline has about 60 proposals and rarely a burst, so any later burst exceeds twice its p99.
+In a repetition the p99 was normal from 8 s after the recovery until the last seconds. The endpoint rows, whose faults delay almost nothing, lack `normal_after_ms` for the same reason.
+At the peak the floor is the backlog: 40,000 proposals need 15 s only if the cluster decides 4,700 per second.
+
 ## Cost and what remains
 
 - One small model call a second while a call is overdue and no other is answered.
-- A hang that is shorter than the usual duration of a call starts no probe. Its calls wait for `decision_deadline_ms`, and their repetition uses an attempt.
+- A hang of less than about 4 s fails no probe. Its calls wait for `decision_deadline_ms`, and their repetition uses an attempt.
 - When the mock's latency rose from 0 to 8 s at once, its endpoints counted as failed for about 2 s.
 - A rate limit is no outage, so one that lasts ten deadlines still escalates proposals, and uses their attempts.
 

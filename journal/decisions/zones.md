@@ -64,7 +64,17 @@ On 16 real processes that shared 3 CPUs with the generator, at 20/s, one run of 
 - **The proportional rejection budget** was the next suspect. A lineage of two has `r_l` = 1, and a stage with one of them got 0, so one liar blocked the stage. A panel can widen in that case, but a zone stage cannot. It now has the whole `r_l`; safety never rested on rejections. The row then passed.
   The simulations with 64 validators had hidden this, because their liars were in five lineages.
 
+## The tail without one of three zones
+
+On 64 machines the p99 was four times the healthy one. In that run a ballot took 14 ms on average and 54 ms at p99, as did the log's fsync at p99. With no spare validator a round takes the slowest of 43, which is near that p99, and a decision needs one more round.
+Beside that, 0.44% of the valid proposals had no decision within the 3 s timeout, above all those of new and quiet clients. With a random order, one client in 27 tries three lost validators in a row. A client's endpoints now cycle through the zones; that was not measured alone.
+
+After an idle interval, one ballot admits an attempt, but only a quorum's advance ledger time. The interval then counted toward the proposal's age, and so toward its widening timeout (V4-23).
+The admission now moves forward by the lead of its ingress's timestamp. The slowest of 12 simulated widenings fell from over 2 s to 0.51 s. The first version forked the simulator's replicas, because a prepared block had staged the old times.
+
 ## Limits
+
+With the noisy judges, calibration can show `delta` only for 38 or 40 of 48. Five liars then leave room for three to five errors, and 7% of the valid cases have more.
 
 Five liars in one lineage leave one honest member beside a lost zone, which is below the minimum of 2. With three zones, every remaining validator is needed for ordering.
 
