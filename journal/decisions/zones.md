@@ -74,7 +74,7 @@ The admission now moves forward by the lead of its ingress's timestamp. The slow
 
 ## Limits
 
-With the noisy judges, calibration can show `delta` only for 38 or 40 of 48. Five liars then leave room for three to five errors, and 7% of the valid cases have more.
+With the noisy judges, one calibration could show `delta` only for 38 or 40 of 48. Five liars then leave room for three to five errors. In two evaluations, 93% and 98% of the valid cases committed.
 
 Five liars in one lineage leave one honest member beside a lost zone, which is below the minimum of 2. With three zones, every remaining validator is needed for ordering.
 
