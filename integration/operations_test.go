@@ -53,10 +53,14 @@ const smallLogSize, planSize = 10, 500
 func BenchmarkOperations(b *testing.B) {
 	o := startOperations(b)
 	o.measureReads(b, smallLogSize)
+	o.measureLogCommands(b, smallLogSize)
 	o.measureChanges(b, "1KB", 1, 0)
+	o.measureEntry(b, "1KB", 0)
 	o.measureChanges(b, "16MiB", 1, 16<<20-8<<10)
+	o.measureEntry(b, "16MiB", 16<<20-8<<10)
 	o.measureChanges(b, "plan", planSize, 0)
 	o.measureReads(b, *largeLogSize)
+	o.measureLogCommands(b, *largeLogSize)
 }
 
 // measureCall reports the median and the longest time of the calls that prepare returns, after one untimed call.
