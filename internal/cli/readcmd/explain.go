@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -38,6 +39,11 @@ func explainEntry(ctx context.Context, app *console.Application, cluster *client
 	if err != nil {
 		return err
 	}
+	// Each of the three parts waits for a read barrier, so they run together.
+	getExecution := sync.OnceValues(func() ([]audit.Summary, error) { return audit.FetchExecution(ctx, cluster, decision) })
+	getReferences := sync.OnceValue(func() audit.References { return audit.FetchReferences(ctx, cluster, decision) })
+	go getExecution() //nolint:errcheck // The call below returns the result.
+	go getReferences()
 	explanation, err := audit.FetchExplanation(ctx, cluster, decision, omitsEvidence)
 	if err != nil {
 		return err
@@ -45,12 +51,12 @@ func explainEntry(ctx context.Context, app *console.Application, cluster *client
 	if !omitsEvidence {
 		explanation.AddRationale(ctx, cluster, decision)
 	}
-	if explanation.Execution, err = audit.FetchExecution(ctx, cluster, decision); errors.Is(err, context.Canceled) || errors.Is(err, client.ErrVerification) {
+	if explanation.Execution, err = getExecution(); errors.Is(err, context.Canceled) || errors.Is(err, client.ErrVerification) {
 		return err
 	} else if err != nil { // Only the execution needs a quorum.
 		explanation.ExecutionError = err.Error()
 	}
-	explanation.References = audit.FetchReferences(ctx, cluster, decision)
+	explanation.References = getReferences()
 	if app.JSONOutput {
 		return app.PrintJSON(explanation)
 	}

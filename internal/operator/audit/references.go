@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -53,6 +54,8 @@ func FetchReferences(ctx context.Context, cluster *client.Client, decision *veri
 		return references
 	}
 	var label *verify.Decision
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	var withdrawal *pb.ClaimRecord
 	var labelRequest, searches errgroup.Group
 	labelRequest.Go(func() (err error) {
@@ -67,12 +70,7 @@ func FetchReferences(ctx context.Context, cluster *client.Client, decision *veri
 	isAuthorized := err == nil && (authorization.Outcome == pb.Outcome_OUTCOME_COMMITTED || authorization.Outcome == pb.Outcome_OUTCOME_RESOLVED_APPROVED)
 	if isAuthorized {
 		searches.Go(func() (err error) {
-			if withdrawal, err = fetchWithdrawal(ctx, cluster, authorization); withdrawal == nil && err == nil {
-				withdrawal, err = fetchSingleWithdrawal(ctx, cluster, authorization)
-			}
-			if withdrawal == nil && err == nil {
-				withdrawal, err = fetchUpgradeWithdrawal(ctx, cluster, authorization.Entry)
-			}
+			withdrawal, err = fetchFirstWithdrawal(ctx, cluster, authorization)
 			return err
 		})
 		searches.Go(func() (err error) {
@@ -124,11 +122,26 @@ func fetchLabel(ctx context.Context, cluster *client.Client, decision *verify.De
 	return label, err
 }
 
+// fetchFirstWithdrawal returns the denial or the error of the first kind of withdrawal that has one.
+func fetchFirstWithdrawal(ctx context.Context, cluster *client.Client, authorization *verify.Decision) (*pb.ClaimRecord, error) {
+	getSingle := sync.OnceValues(func() (*pb.ClaimRecord, error) { return fetchSingleWithdrawal(ctx, cluster, authorization) })
+	go getSingle() //nolint:errcheck // The call below returns the result.
+	withdrawal, err := fetchWithdrawal(ctx, cluster, authorization)
+	if withdrawal == nil && err == nil {
+		withdrawal, err = getSingle()
+	}
+	if withdrawal == nil && err == nil {
+		return fetchUpgradeWithdrawal(ctx, cluster, authorization.Entry)
+	}
+	return withdrawal, err
+}
+
 // fetchWithdrawal returns the denial that a suspension or a revocation before the execute-by time causes, or nil.
 func fetchWithdrawal(ctx context.Context, cluster *client.Client, authorization *verify.Decision) (*pb.ClaimRecord, error) {
 	var entries []*pb.Entry
-	for _, outcome := range []pb.Outcome{pb.Outcome_OUTCOME_SUSPENDED, pb.Outcome_OUTCOME_CONFIGURED} {
-		for found, err := range cluster.Search(ctx, &pb.SearchQuery{Outcome: outcome, EndTimeMs: authorization.GetExecuteBy().UnixMilli() + 1}, authorization.Index) {
+	endTimeMs := authorization.GetExecuteBy().UnixMilli() + 1
+	for _, search := range startOutcomeSearches(ctx, cluster, authorization.Index, endTimeMs, pb.Outcome_OUTCOME_SUSPENDED, pb.Outcome_OUTCOME_CONFIGURED) {
+		for found, err := range search {
 			if err != nil {
 				return nil, err
 			}
@@ -163,6 +176,7 @@ func fetchWithdrawal(ctx context.Context, cluster *client.Client, authorization 
 // fetchSingleWithdrawal returns the denial that an operator's withdrawal or a later refusal before the execute-by time causes, or nil.
 func fetchSingleWithdrawal(ctx context.Context, cluster *client.Client, authorization *verify.Decision) (*pb.ClaimRecord, error) {
 	endTimeMs, change := authorization.GetExecuteBy().UnixMilli()+1, authorization.GetProposal().GetChange()
+	refusals := startSearch(ctx, cluster, &pb.SearchQuery{Outcome: pb.Outcome_OUTCOME_REFUSED, Resource: change.GetResource(), EndTimeMs: endTimeMs}, authorization.Index)
 	for found, err := range cluster.Search(ctx, &pb.SearchQuery{Outcome: pb.Outcome_OUTCOME_WITHDRAWN, EndTimeMs: endTimeMs}, authorization.Index) {
 		if err != nil {
 			return nil, err
@@ -171,7 +185,7 @@ func fetchSingleWithdrawal(ctx context.Context, cluster *client.Client, authoriz
 		}
 	}
 	decided := authorization
-	for refusal, err := range cluster.Search(ctx, &pb.SearchQuery{Outcome: pb.Outcome_OUTCOME_REFUSED, Resource: change.GetResource(), EndTimeMs: endTimeMs}, authorization.Index) {
+	for refusal, err := range refusals {
 		if resolution := decided.GetAction().GetResolution(); err == nil && resolution != nil {
 			decided, err = cluster.GetByIndex(ctx, resolution.GetEscalationIndex())
 		}
@@ -201,11 +215,12 @@ func fetchRestriction(ctx context.Context, cluster *client.Client, change *pb.Ch
 // fetchDenials returns those that it has found even if it fails.
 func fetchDenials(ctx context.Context, cluster *client.Client, authorization *verify.Decision) (denials []Summary, firstErr error) {
 	var candidates []*verify.Decision
-	for _, outcome := range []pb.Outcome{pb.Outcome_OUTCOME_CLAIM_DENIED, pb.Outcome_OUTCOME_ALREADY_CLAIMED} {
+	endTimeMs := authorization.GetExecuteBy().Add(denialSearchTime).UnixMilli()
+	for _, search := range startOutcomeSearches(ctx, cluster, authorization.Index, endTimeMs, pb.Outcome_OUTCOME_CLAIM_DENIED, pb.Outcome_OUTCOME_ALREADY_CLAIMED) {
 		examinedCount := 0
-		for found, err := range cluster.Search(ctx, &pb.SearchQuery{Outcome: outcome, EndTimeMs: authorization.GetExecuteBy().Add(denialSearchTime).UnixMilli()}, authorization.Index) {
+		for found, err := range search {
 			if examinedCount++; err == nil && examinedCount > maxExaminedDenials {
-				err = fmt.Errorf("the search for the outcome %s stopped at entry %d, after %d results", FormatEnum(outcome), found.Index, maxExaminedDenials)
+				err = fmt.Errorf("the search for the outcome %s stopped at entry %d, after %d results", FormatEnum(found.Outcome), found.Index, maxExaminedDenials)
 			}
 			if firstErr = cmp.Or(firstErr, err); err != nil {
 				break
