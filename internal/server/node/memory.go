@@ -21,6 +21,8 @@ const (
 	unmanagedBytes      = 96 << 20
 	gcPercent           = 400
 	memoryLimitInterval = 250 * time.Millisecond
+	// heapSampleBytes is the interval of the heap profile, whose default costs 0.7% of the CPU time.
+	heapSampleBytes = 4 << 20
 )
 
 // selectMemoryBudget returns memory_bytes, or this validator's share of the memory of its cgroup or machine.

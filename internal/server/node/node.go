@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -169,6 +170,7 @@ func (n *node) runEpoch(ctx context.Context) (*genesis.Log, error) {
 		})
 	}
 	if n.config.OwnsProcess {
+		runtime.MemProfileRate = heapSampleBytes
 		go n.tuneGarbageCollector(serveCtx)
 	}
 	if n.config.PprofListen != "" {
