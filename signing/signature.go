@@ -24,8 +24,9 @@ type Scope struct {
 
 // BuildMessage returns the digest that a signature of the given kind covers.
 func (s Scope) BuildMessage(kind string, parts ...[]byte) Digest {
-	prefix := [][]byte{s.LogID[:], binary.BigEndian.AppendUint64(nil, s.Epoch)}
-	return Hash("signature/"+kind, append(prefix, parts...)...)
+	var epoch [8]byte
+	binary.BigEndian.PutUint64(epoch[:], s.Epoch)
+	return Hash("signature/"+kind, append(append(make([][]byte, 0, 6), s.LogID[:], epoch[:]), parts...)...)
 }
 
 // BuildProposalMessage returns what a client signs.
@@ -119,6 +120,8 @@ const minBatchSize = 3
 
 var zip215Options = &voi.Options{Verify: voi.VerifyOptionsZIP_215}
 
+var batchVerifiers = sync.Pool{New: func() any { return voi.NewBatchVerifier() }}
+
 // Verify implements Verifier.
 func (Ed25519Verifier) Verify(claims ...Claim) []bool {
 	if len(claims) < minBatchSize {
@@ -129,7 +132,8 @@ func (Ed25519Verifier) Verify(claims ...Claim) []bool {
 		}
 		return results
 	}
-	batch := voi.NewBatchVerifierWithCapacity(len(claims))
+	batch := batchVerifiers.Get().(*voi.BatchVerifier).Reset()
+	defer batchVerifiers.Put(batch)
 	for index := range claims {
 		claim := &claims[index]
 		key, _ := claim.Key.getExpanded() // A nil key makes the claim invalid.

@@ -57,7 +57,7 @@ func (s *Stream) DecodeMessage(message *pb.PeerMessage) *pb.PeerMessage {
 		return message
 	}
 	received, remainder := *s, abbreviated.GetProposal().GetBlock()
-	*s = Stream{}
+	*s = Stream{payloadPrefix: s.payloadPrefix[:0]} // The proposal gets a copy.
 	block := &pb.Block{Header: remainder.GetHeader(), ParentCertificate: remainder.GetParentCertificate(), Payload: remainder.GetPayload()}
 	if abbreviated.GetOmitsCertificate() {
 		block.ParentCertificate = received.certificate

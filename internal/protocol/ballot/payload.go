@@ -1,6 +1,7 @@
 package ballot
 
 import (
+	"bytes"
 	"fmt"
 	"sync"
 
@@ -30,6 +31,9 @@ var (
 	})
 )
 
+// payloadBuffers take the decoder's output, which it would otherwise reallocate for each frame of a payload.
+var payloadBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
 func requireCodec[T any](codec T, err error) T {
 	if err != nil {
 		panic(fmt.Sprintf("invalid zstd options: %v", err))
@@ -50,9 +54,12 @@ func DecodePayload(payload []byte) ([]*pb.SignedBallot, error) {
 	if len(payload) == 0 {
 		return nil, nil
 	}
-	encoded, err := getDecoder().DecodeAll(payload, nil)
+	buffer := payloadBuffers.Get().(*[]byte)
+	defer payloadBuffers.Put(buffer)
+	encoded, err := getDecoder().DecodeAll(payload, (*buffer)[:0])
 	if err != nil {
 		return nil, fmt.Errorf("decompress payload of %d bytes: %w", len(payload), err)
 	}
-	return decodeBallots(encoded)
+	*buffer = encoded
+	return decodeBallots(bytes.Clone(encoded))
 }
