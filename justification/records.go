@@ -21,6 +21,15 @@ const MaxRecords = 4096
 
 // CheckRecordCounts refuses a bundle that has more than MaxRecords attested records for an obligation.
 func (p *Policy) CheckRecordCounts(b *bundle.Bundle) error {
+	attestedBytes := 0
+	for index, item := range b.Manifest.GetItems() {
+		if item.GetAttestation() != nil {
+			attestedBytes += len(b.Contents[index])
+		}
+	}
+	if attestedBytes <= MaxRecords { // A record has at least one byte.
+		return nil
+	}
 	for _, obligation := range p.Source.GetObligations() {
 		if sumRecordCounts(b, obligation, computeRecordCountBound) > MaxRecords && sumRecordCounts(b, obligation, countRecords) > MaxRecords {
 			return fmt.Errorf("the attested items of kind %q have more than %d records (array elements or lines), which is the limit that a validator checks "+

@@ -27,7 +27,7 @@ const (
 	// maxFieldCount bounds the memory of a decoded frame, in which a two-byte field can become a struct.
 	maxFieldCount = 1 << 18
 	// minStreamedFrameBytes is the size from which a frame is decoded as it arrives. A smaller one exists in up to three copies.
-	minStreamedFrameBytes = 2 << 20
+	minStreamedFrameBytes = 256 << 10
 )
 
 type buffer [bufferBytes]byte
@@ -133,11 +133,8 @@ func (r *frameReader) readMessage() (*pb.PeerMessage, int, error) {
 	}
 	r.isInMessage.Store(true)
 	defer r.isInMessage.Store(false)
-	message := new(pb.PeerMessage)
-	if size >= minStreamedFrameBytes {
-		return message, size, wire.UnmarshalStream(r.source, size, message, maxFieldCount)
-	}
 	if size > bufferBytes {
+		message := new(pb.PeerMessage)
 		return message, size, r.readLargeBody(size, message)
 	}
 	body := bufferPool.Get().(*buffer)
@@ -145,11 +142,18 @@ func (r *frameReader) readMessage() (*pb.PeerMessage, int, error) {
 	if _, err := io.ReadFull(r.source, body[:size]); err != nil {
 		return nil, 0, err
 	}
+	if message := decodePushBatch(body[:size]); message != nil {
+		return message, size, nil
+	}
+	message := new(pb.PeerMessage)
 	return message, size, signing.Unmarshal(body[:size], message)
 }
 
 // readLargeBody allocates in proportion to the bytes that have arrived, not to the claimed size.
 func (r *frameReader) readLargeBody(size int, message *pb.PeerMessage) error {
+	if size >= minStreamedFrameBytes {
+		return wire.UnmarshalStream(r.source, size, message, maxFieldCount)
+	}
 	var chunks [][]byte
 	for remaining := size; remaining > 0; remaining -= bufferBytes {
 		pooled := bufferPool.Get().(*buffer)
