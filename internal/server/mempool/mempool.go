@@ -32,6 +32,7 @@ type Consensus interface {
 // Content supplies the content of this validator's ballots.
 type Content interface {
 	HasUnsent(allowsAttempts bool) bool
+	HasUnsentAttempts() bool
 	// TakeContent returns the ballot with this sequence, without its author, sequence and clock fields.
 	// Only a governance action, claims or a segment can make it exceed maxBytes.
 	TakeContent(sequence uint64, maxBytes int, allowsAttempts bool) (*pb.Ballot, []ballot.Statement)
@@ -78,6 +79,7 @@ type Mempool struct {
 	// hasCommitInTerm reports that a block of the current term has committed a proposal.
 	hasCommitInTerm bool
 	awaitedStages   []awaitedStage
+	evidenceLag     evidenceLag
 }
 
 // New returns an empty Mempool.
@@ -102,8 +104,11 @@ func (m *Mempool) GetOutbox() *Outbox { return m.outbox }
 // HandleBallot queues a ballot that its author has sent.
 func (m *Mempool) HandleBallot(peer int, signed *pb.SignedBallot) {
 	m.pool.add(peer, signed, m.config.GetElapsed())
-	m.payload.broadcastPart()
+	m.payload.streamLargeBlock()
 }
+
+// BroadcastPart is called when the leader has broadcast a certificate ahead of its next proposal.
+func (m *Mempool) BroadcastPart() { m.payload.broadcastPart(minCertificatePartBytes) }
 
 // HandleOverdueBallot processes a ballot that its author reports as overdue, or that this leader has requested.
 func (m *Mempool) HandleOverdueBallot(peer int, signed *pb.SignedBallot) {
@@ -171,6 +176,7 @@ func (m *Mempool) HandleFinalized(block *pb.Block, executed *execution.ExecutedB
 	}
 	if m.config.isLeader() {
 		m.awaitedStages = listAwaitedStages(m.config.Finalized.GetGovernance().Log, executed.Batch.Attempts)
+		m.evidenceLag.recordBlock(m.config.Speculative, executed.Result.Admitted)
 	}
 	m.outbox.handleFinalized(executed.Batch)
 }
@@ -183,7 +189,7 @@ func (m *Mempool) EnterTerm(term uint64) {
 		m.pool.dropOverdue()
 	}
 	m.payload.enterTerm()
-	m.secondBallot = secondBallotTimer{}
+	m.secondBallot, m.evidenceLag = secondBallotTimer{}, evidenceLag{}
 	m.quotas.enterTerm(term)
 	m.monitor.EnterTerm(m.config.GetElapsed())
 	m.outbox.enterTerm()
