@@ -18,6 +18,8 @@ import (
 const (
 	maxRangeCount = 4096
 	maxRangeBytes = 2 << 20
+	// maxRangeStripes archived stripes share one round trip to the object stores.
+	maxRangeStripes = 12
 )
 
 // catchUpWaitMs covers the few blocks by which a healthy validator can trail the one that a reader last used.
@@ -58,10 +60,15 @@ func (s *service) ReadLog(ctx context.Context, request *pb.ReadLogRequest) (*pb.
 		if maxCount := request.GetMaxCount(); maxCount > 0 {
 			count = min(count, uint64(maxCount))
 		}
-		read := func(r *archive.Reader) (*pb.EntryRange, error) {
-			return r.GetEntryRange(firstIndex, count, maxRangeBytes, logSize)
+		for _, stripeCount := range []int{maxRangeStripes, 1} { // An unavailable stripe must not hide those before it.
+			read := func(r *archive.Reader) (*pb.EntryRange, error) {
+				return r.GetEntryStripes(firstIndex, count, maxRangeBytes, logSize, stripeCount)
+			}
+			if response.Range, err = readHistory(ctx, backend, read); err == nil || ctx.Err() != nil {
+				break
+			}
 		}
-		if response.Range, err = readHistory(ctx, backend, read); err != nil {
+		if err != nil {
 			return nil, fmt.Errorf("read entries from index %d: %w", firstIndex, err)
 		}
 	}

@@ -70,6 +70,13 @@ func TestEmptyDiskReadsAllSealedHistory(t *testing.T) {
 		entryRange := require.Value(readOnNode(n, func(r *read.Reader) (*pb.EntryRange, error) { return r.GetEntryRange(index, 1+index%9, 1<<20, logSize) }))
 		require.NoError(t, verify.VerifyEntryRange(entryRange, logSize, checkpoint.GetLogRoot()))
 	}
+	for index := uint64(0); index < logSize; index += 97 {
+		entryRange := require.Value(readOnNode(n, func(r *read.Reader) (*pb.EntryRange, error) { return r.GetEntryStripes(index, 120, 2<<20, logSize, 12) }))
+		require.NoError(t, verify.VerifyEntryRange(entryRange, logSize, checkpoint.GetLogRoot()))
+		if count := uint64(len(entryRange.GetEntries())); count != min(120, logSize-index) {
+			t.Fatalf("the stripes from index %d have %d entries, expected %d", index, count, min(120, logSize-index))
+		}
+	}
 	for height := uint64(1); height < catalog.GetEnd().Height; height++ {
 		block := require.Value(readOnNode(n, func(r *read.Reader) (*pb.Block, error) { return r.GetBlock(height) }))
 		if !proto.Equal(block, require.Value(model.GetBlock(height))) {

@@ -41,7 +41,7 @@ func (s *searcher) examineCandidates(candidates []uint64, endIndex uint64) (firs
 			return firstErr
 		}
 		nearCount, _ := slices.BinarySearch(candidates, first+maxCandidateDistance)
-		entries, readEnd, err := s.readStripe(first, candidates[nearCount-1]+1)
+		entries, readEnd, err := s.readStripe(first, candidates[nearCount-1]+1, format.MaxEntryStripeBytes)
 		for ; len(candidates) > 0 && candidates[0] < readEnd; candidates = candidates[1:] {
 			if s.NextIndex = candidates[0]; err == nil {
 				err = s.scanEntries(entries[candidates[0]-first:][:1])
@@ -57,8 +57,8 @@ func (s *searcher) examineCandidates(candidates []uint64, endIndex uint64) (firs
 
 // readStripe returns the entries from first to readEnd, which is at most end. With ErrNotFetched,
 // readEnd is the end of the entries that are known to await the same unit.
-func (r *Reader) readStripe(first, end uint64) (entries [][]byte, readEnd uint64, err error) {
-	entries, err = r.GetEntries(first, end-first, format.MaxEntryStripeBytes)
+func (r *Reader) readStripe(first, end uint64, maxBytes int) (entries [][]byte, readEnd uint64, err error) {
+	entries, err = r.GetEntries(first, end-first, maxBytes)
 	if readEnd = first + uint64(len(entries)); errors.Is(err, ErrNotFetched) {
 		segment, _ := r.FindSegmentByIndex(first)
 		_, stripe, _ := r.locateEntryStripe(first)

@@ -30,7 +30,7 @@ func (s indexSource) ReadKeys(entries format.NumberRange, addEntry func(keys [][
 	Run(s.readers, func(r *Reader) (requestCount int, firstErr error) {
 		var batch [][]byte
 		for first, stripeCount := entries.First, 0; first < entries.End && stripeCount < maxIndexedStripes; stripeCount++ {
-			stripe, end, err := r.readStripe(first, entries.End)
+			stripe, end, err := r.readStripe(first, entries.End, format.MaxEntryStripeBytes)
 			batch, first, firstErr = append(batch, stripe...), end, cmp.Or(firstErr, err)
 		}
 		if firstErr != nil {

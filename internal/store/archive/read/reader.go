@@ -313,17 +313,31 @@ func (r *Reader) buildProof(nodes proof.Nodes, subjectIndex uint64) ([][]byte, e
 
 // GetEntryRange is storage.Store.GetEntryRange for both tiers.
 func (r *Reader) GetEntryRange(first, maxCount uint64, maxBytes int, logSize uint64) (*pb.EntryRange, error) {
+	return r.GetEntryStripes(first, maxCount, maxBytes, logSize, 1)
+}
+
+// GetEntryStripes is GetEntryRange for up to maxStripeCount archived stripes, which are fetched at once. It fails if any is unavailable.
+func (r *Reader) GetEntryStripes(first, maxCount uint64, maxBytes int, logSize uint64, maxStripeCount int) (*pb.EntryRange, error) {
 	result, err := r.store.GetEntryRange(first, maxCount, maxBytes, logSize)
 	if err == nil || first >= logSize {
 		return result, err
 	}
-	result = &pb.EntryRange{FirstIndex: first}
-	if result.Entries, err = r.GetEntries(first, min(maxCount, logSize-first), maxBytes); err != nil {
+	result, err = &pb.EntryRange{FirstIndex: first}, nil
+	next, end, byteCount := first, first+min(maxCount, logSize-first), 0
+	for count := 0; count == 0 || count < maxStripeCount && next < end && byteCount+format.MaxEntryStripeBytes <= maxBytes; count++ {
+		entries, readEnd, readErr := r.readStripe(next, end, maxBytes-byteCount)
+		for _, entry := range entries {
+			byteCount += len(entry)
+		}
+		result.Entries, next, err = append(result.Entries, entries...), readEnd, cmp.Or(err, readErr)
+	}
+	if err != nil {
 		return nil, err
 	}
 	var leftErr, rightErr error
+	end = first + uint64(len(result.Entries))
 	result.LeftHashes, leftErr = r.getNodes(compact.RangeNodes(0, first, nil), first)
-	result.RightHashes, rightErr = r.getNodes(compact.RangeNodes(first+uint64(len(result.Entries)), logSize, nil), first)
+	result.RightHashes, rightErr = r.getNodes(compact.RangeNodes(end, logSize, nil), max(end, first+1)-1)
 	return result, cmp.Or(leftErr, rightErr)
 }
 
