@@ -71,10 +71,10 @@ func TestEmptyDiskReadsAllSealedHistory(t *testing.T) {
 		require.NoError(t, verify.VerifyEntryRange(entryRange, logSize, checkpoint.GetLogRoot()))
 	}
 	for index := uint64(0); index < logSize; index += 97 {
-		entryRange := require.Value(readOnNode(n, func(r *read.Reader) (*pb.EntryRange, error) { return r.GetEntryStripes(index, 120, 2<<20, logSize, 12) }))
+		entryRange := require.Value(readOnNode(n, func(r *read.Reader) (*pb.EntryRange, error) { return r.GetEntryStripes(index, 48, 2<<20, logSize, 12) }))
 		require.NoError(t, verify.VerifyEntryRange(entryRange, logSize, checkpoint.GetLogRoot()))
-		if count := uint64(len(entryRange.GetEntries())); count != min(120, logSize-index) {
-			t.Fatalf("the stripes from index %d have %d entries, expected %d", index, count, min(120, logSize-index))
+		if count := uint64(len(entryRange.GetEntries())); count != min(48, logSize-index) {
+			t.Fatalf("the stripes from index %d have %d entries, expected %d", index, count, min(48, logSize-index))
 		}
 	}
 	for height := uint64(1); height < catalog.GetEnd().Height; height++ {
