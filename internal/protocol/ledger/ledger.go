@@ -91,9 +91,10 @@ type ledgerState struct {
 	writer  wire.Writer
 
 	// Prepare writes the following fields. preparedBatch is the batch whose statements it has staged on the current state, or nil.
-	preparedBatch *Batch
-	staged        stagedStatements
-	authenticity  authenticityCache
+	preparedBatch   *Batch
+	newestAvailable newestAvailable
+	staged          stagedStatements
+	authenticity    authenticityCache
 	// previousState is the result of prepareSnapshot.
 	previousState  *encodedState
 	spareProposals spareValues[proposal]

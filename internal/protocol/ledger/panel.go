@@ -40,7 +40,8 @@ type PanelActivity struct {
 	// Missing has, for each that was widened, the members of its first stage that did not.
 	Missing []validatorset.Set
 
-	// Acknowledgers stored any of the newest attempts that the block made available.
+	// Acknowledgers have stored any of the newest attempts that the previous block made available.
+	// A leader need not wait for more than a quorum, so a delay of one block is normal.
 	Acknowledgers validatorset.Set
 	// StarvedIngresses have a long overdue proposal that their budget does not let widen.
 	StarvedIngresses validatorset.Set
@@ -141,15 +142,30 @@ func (l *Ledger) widenProposal(p *proposal, stageIndex int) {
 	l.result.Widened = append(l.result.Widened, p.available.ID)
 }
 
+// newestAvailable holds the newest attempts that a block made available, and their acknowledgers in that block.
+// It affects only PanelActivity, so snapshots omit it.
+type newestAvailable struct {
+	attemptIDs    []signing.Digest
+	acknowledgers validatorset.Set
+}
+
 // recordAcknowledgers runs after the block's statements, while the attempts that they made available are pending.
 func (l *Ledger) recordAcknowledgers() {
+	newest := &l.newestAvailable
+	for _, id := range newest.attemptIDs {
+		if attempt := l.attempts[id]; attempt != nil {
+			newest.acknowledgers = newest.acknowledgers.Union(attempt.StoredBy)
+		}
+	}
+	l.result.Panels.Acknowledgers, *newest = newest.acknowledgers, newestAvailable{attemptIDs: newest.attemptIDs[:0]}
 	var newestHeight uint64
-	acknowledgers := &l.result.Panels.Acknowledgers
 	for _, id := range l.result.Available {
-		if attempt := l.attempts[id]; attempt.Position.Height > newestHeight {
-			*acknowledgers, newestHeight = attempt.StoredBy, attempt.Position.Height
-		} else if attempt.Position.Height == newestHeight {
-			*acknowledgers = acknowledgers.Union(attempt.StoredBy)
+		attempt := l.attempts[id]
+		if attempt.Position.Height > newestHeight {
+			*newest, newestHeight = newestAvailable{attemptIDs: newest.attemptIDs[:0]}, attempt.Position.Height
+		}
+		if attempt.Position.Height == newestHeight {
+			newest.attemptIDs, newest.acknowledgers = append(newest.attemptIDs, id), newest.acknowledgers.Union(attempt.StoredBy)
 		}
 	}
 }

@@ -90,7 +90,7 @@ func (c *PanelChooser) AssignPanel(attempt *pb.Attempt, keyID signing.Digest) ev
 	}
 	log := c.speculative.GetGovernance().Log
 	healthy := c.speculative.GetResponsive().Subtract(c.speculative.GetUnusable()).Subtract(c.monitor.suspects)
-	timely, readers := healthy.Subtract(c.monitor.lagging).Subtract(c.monitor.silent), validatorset.NewRange(len(log.Validators))
+	timely, readers := healthy.Subtract(c.monitor.lagging).Subtract(c.monitor.stalled), validatorset.NewRange(len(log.Validators))
 	if domain := log.FindDomainByPolicy(attempt.GetPolicyDigest()); domain != nil && domain.Rule != nil && log.Sequence == attempt.GetConfigurationSequence() {
 		for _, stage := range domain.Rule.ListZoneStages() {
 			// Neither load nor distance silences every validator of a zone.

@@ -30,6 +30,8 @@ type panelMonitor struct {
 	lagging   validatorset.Set
 	// missingAuthors had no ballot in the last block with those of a quorum, and silent had none in the last two.
 	missingAuthors, silent validatorset.Set
+	// stalling had none in the last three, and stalled in the last four. A slow sync can outlast two short rounds.
+	stalling, stalled validatorset.Set
 }
 
 // observeActivity clears a validator at its first valid endorsement.
@@ -55,13 +57,15 @@ func (m *panelMonitor) observeActivity(activity ledger.PanelActivity) {
 	m.suspects = m.suspects.Subtract(cleared)
 }
 
-// observeAuthors takes the authors of a proposed block's ballots. It shows a stopped validator three rounds before it lags.
+// observeAuthors takes the authors of a proposed block's ballots. It shows a stopped validator before it lags.
 func (m *panelMonitor) observeAuthors(authors validatorset.Set, committee *signing.Committee) {
 	missing := validatorset.NewRange(committee.GetSize()).Subtract(authors)
 	if authors.Count() < committee.GetQuorumSize() { // The others may have had nothing to state.
+		m.stalling, m.stalled = m.stalling.Intersect(missing), m.stalled.Intersect(missing)
 		m.missingAuthors, m.silent = m.missingAuthors.Intersect(missing), m.silent.Intersect(missing)
 		return
 	}
+	m.stalling, m.stalled = m.silent.Intersect(missing), m.stalling.Intersect(missing)
 	m.missingAuthors, m.silent = missing, m.missingAuthors.Intersect(missing)
 }
 
