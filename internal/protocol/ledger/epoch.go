@@ -163,8 +163,8 @@ func (l *Ledger) delaysEpochEnd(drainMs int64) bool {
 	return false
 }
 
-// expectsVotes is false if the missing or unconfirmed votes are of at most f validators, all of which are overdue.
-// Those may be Byzantine, and must not keep admission closed until the judge timeout.
+// expectsVotes reports whether a vote is missing or unconfirmed. While admission is closed, it ignores up to f validators
+// if all are overdue. Those may be Byzantine, and must not keep it closed until the judge timeout.
 func (l *Ledger) expectsVotes(p *proposal) bool {
 	outstanding := l.awaited
 	if p.canWiden() && p.widenAtMs == 0 { // No widening is due, so the stage waits for its members or for unresponsive validators.
@@ -174,6 +174,9 @@ func (l *Ledger) expectsVotes(p *proposal) bool {
 	if p.confirmAtMs != 0 {
 		endorsers, rejecters := p.votes.findValidVoters()
 		outstanding = outstanding.Union(p.votes.endorsedBy.Subtract(endorsers)).Union(p.votes.rejectedBy.Subtract(rejecters))
+	}
+	if l.allowsResubmission(0, 1) {
+		return !outstanding.IsEmpty()
 	}
 	return outstanding.Count() > l.log.ByzantineCount || slices.ContainsFunc(p.domain.Rule.Lineages, func(lineage policy.Lineage) bool {
 		return !lineage.Members.Intersect(outstanding).IsEmpty() &&

@@ -59,3 +59,15 @@ func TestRepeatedEpochChangesLeaveAProposalItsLastAttempt(t *testing.T) {
 	h.queueVote(everyone, h.startVoting("pending", "a"), newEndorsement(""))
 	requireEqual(t, "outcome", h.executeBlock(0).Entries[0].Entry.GetDecision().GetOutcome(), committed)
 }
+
+func TestEpochWithOpenAdmissionWaitsForAnOverdueVote(t *testing.T) {
+	h := newHarness(t, useDefaultTimeouts)
+	id := h.startVoting("divided", "a")
+	h.queueVote(newSpan(1, 64).Subtract(firstLineageAbstainers), id, newEndorsement(""))
+	h.queueVote(firstLineageAbstainers, id, newAbstention(pb.AbstentionReason_ABSTENTION_REASON_UNCERTAIN))
+	h.orderReplacement()
+	h.runFor(h.Log.Parameters.GetJudgeTimeoutMs() / 2)
+	h.queueVote(newSpan(0, 1), h.requirePending(id).ID, newEndorsement(""))
+	h.runUntilEpochEnd(maxClockStepMs)
+	requireEqual(t, "outcome", h.entries[0].Entry.GetDecision().GetOutcome(), committed)
+}
