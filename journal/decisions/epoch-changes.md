@@ -58,6 +58,10 @@ All changes after the second row together, with 32 validators and panels at 400/
 In the runs with gaps of 0.3 and 0.4 s, the epoch ended only after the load. Otherwise it ended 12 to 16 s after the change was submitted, when the slowest earlier proposal was decided.
 The replacement of one of 8 validators at 50/s had a gap of 1.1 s, and nothing escalated.
 
+On 64 machines at 2,000/s, one run had a gap of 1.1 s, and the epoch ended 31 s after the change was submitted. It failed the gate: 3.1% of the proposals were undecided after 40 s.
+Nearly all of those were sent 18 to 33 s before the epoch ended, and validators reached their memory budget. There was no run without the change, so its share in that is unknown.
+One proposal escalated as interrupted. The probable cause is that the epoch did not wait for up to `f` overdue votes. It now does while admission is open, so liars can delay a change by `judge_timeout_ms`.
+
 The floor is the restart, about 0.5 s, plus five rounds. The backlog then drains at the spare capacity, because every dropped bundle is dispersed again.
 Only carrying proposals in the ledger would avoid that. It needs entries whose encoding and acknowledgements belong to another epoch than their votes, in the archive, the audit and both verifiers, and was not built.
 

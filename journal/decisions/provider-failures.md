@@ -64,6 +64,7 @@ Real processes with agents on 3 shared CPUs, one run each. The last three rows h
 **The missed recovery time (V4-29) came from the measurement.** At 10/s the baseline has about 60 proposals and rarely a burst, so any later burst exceeds twice its p99.
 In a repetition the p99 was normal from 8 s after the recovery until the last seconds. The endpoint rows, whose faults delay almost nothing, lack `normal_after_ms` for the same reason.
 At the peak the floor is the backlog: 40,000 proposals need 15 s only if the cluster decides 4,700 per second.
+On 64 machines at 2,000/s, commits resumed after 2.3 s and no attempt limit was reached. The cluster then decided roughly 2,700 per second, so 4% of the proposals exceeded the timeout of 40 s, and the row missed its recovery time.
 
 ## Cost and what remains
 
