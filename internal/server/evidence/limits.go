@@ -29,11 +29,7 @@ const (
 
 // Batches of pushes.
 const (
-	// A batch waits for its ballot if recent ballots averaged minBallotPushCount pushes, and otherwise for pushDelay.
-	// With fewer, waiting saves few messages, and rounds are so short that shards would miss the fsync of their block.
-	minBallotPushCount = 3
-	pushDelay          = 2 * time.Millisecond
-	maxBatchPushes     = 64
+	maxBatchPushes = 64
 	// maxBatchPackedBytes is the size from which a batch leaves before its ballot, so that its transfer ends before the next block.
 	maxBatchPackedBytes = 80 << 10
 	// maxMessageDataBytes keeps a message within the transport's pooled buffers.
