@@ -29,7 +29,11 @@ const (
 
 // Batches of pushes.
 const (
-	maxBatchPushes = 64
+	// A batch waits for its ballot if recent ballots averaged minBallotPushCount pushes, and otherwise for pushDelay.
+	// With fewer, waiting saves few messages, and only leaves the readers less time.
+	minBallotPushCount = 0.5
+	pushDelay          = 2 * time.Millisecond
+	maxBatchPushes     = 64
 	// maxBatchPackedBytes is the size from which a batch leaves before its ballot, so that its transfer ends before the next block.
 	maxBatchPackedBytes = 80 << 10
 	// maxMessageDataBytes keeps a message within the transport's pooled buffers.

@@ -54,6 +54,9 @@ type outgoingPush struct {
 type outgoingBatch struct {
 	pushes      []outgoingPush
 	packedBytes int
+	// ballotPushCount counts the pushes since the last ballot, and meanBallotPushCount is its moving average at a ballot.
+	ballotPushCount     int
+	meanBallotPushCount float64
 }
 
 // Push sends each peer its shard and the readers also the bundle, at the latest after HandleBallot.
@@ -86,14 +89,20 @@ func (s *Service) queuePush(push outgoingPush) {
 	batch := &s.outgoing
 	batch.pushes = append(batch.pushes, push)
 	batch.packedBytes += len(push.encoded.pushed)
-	if len(batch.pushes) == maxBatchPushes || batch.packedBytes >= maxBatchPackedBytes {
+	switch batch.ballotPushCount++; {
+	case len(batch.pushes) == maxBatchPushes || batch.packedBytes >= maxBatchPackedBytes:
 		s.FlushPushes()
+	case len(batch.pushes) == 1 && batch.meanBallotPushCount < minBallotPushCount:
+		s.config.Scheduler.RunAfter(pushDelay, s.FlushPushes)
 	}
 }
 
 // HandleBallot is called while each ballot is built. The waiting pushes leave after it, so that it does not queue behind them.
 func (s *Service) HandleBallot() {
-	if s.HasOpenBatch() {
+	batch := &s.outgoing
+	// The limit keeps one burst from counting as a sustained load.
+	batch.meanBallotPushCount += (min(float64(batch.ballotPushCount), 2*minBallotPushCount) - batch.meanBallotPushCount) / 8
+	if batch.ballotPushCount = 0; s.HasOpenBatch() {
 		s.config.Scheduler.RunAfter(0, s.FlushPushes)
 	}
 }

@@ -261,20 +261,29 @@ func (c *cluster) pushRound(pushCount int, interval time.Duration, extraItems ..
 	return batchSizes
 }
 
-func TestPushesWaitForTheirBallotUnlessTheBatchIsFull(t *testing.T) {
+func TestPushesWaitForTheirBallotOnlyUnderASustainedLoad(t *testing.T) {
 	newDump := func(size int) []bundle.Item {
 		return []bundle.Item{{Name: "dump", Kind: "blob", Content: generateRandomBytes(0, size)}}
 	}
+	loadedRounds := slices.Repeat([]int{5}, 8)
 	for name, testCase := range map[string]struct {
-		interval      time.Duration
-		extraItems    []bundle.Item
-		expectedSizes []int
+		earlierPushCounts []int
+		interval          time.Duration
+		extraItems        []bundle.Item
+		expectedSizes     []int
 	}{
-		"small":        {100 * time.Millisecond, nil, []int{3}},
-		"batch size":   {0, newDump(maxBatchPackedBytes / 2), []int{2, 1}},
-		"message size": {0, newDump(maxMessageDataBytes / 2), []int{1, 1, 1}},
+		"isolated":      {nil, pushDelay, nil, []int{1, 1, 1}},
+		"burst":         {nil, pushDelay / 2, nil, []int{2, 1}},
+		"after a burst": {[]int{40}, pushDelay, nil, []int{1, 1, 1}},
+		"loaded":        {loadedRounds, 100 * time.Millisecond, nil, []int{3}},
+		"after a load":  {append(slices.Clone(loadedRounds), 0, 0, 0), pushDelay, nil, []int{1, 1, 1}},
+		"batch size":    {loadedRounds, 0, newDump(maxBatchPackedBytes / 2), []int{2, 1}},
+		"message size":  {loadedRounds, 0, newDump(maxMessageDataBytes / 2), []int{1, 1, 1}},
 	} {
 		c := newCluster(t, 16)
+		for _, pushCount := range testCase.earlierPushCounts {
+			c.pushRound(pushCount, 0)
+		}
 		if sizes := c.pushRound(3, testCase.interval, testCase.extraItems...); !slices.Equal(sizes, testCase.expectedSizes) {
 			t.Errorf("%s: batch sizes are %v, expected %v", name, sizes, testCase.expectedSizes)
 		}
