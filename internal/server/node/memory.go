@@ -18,8 +18,9 @@ import (
 const (
 	minMemoryBudgetBytes, maxDefaultMemoryBudgetBytes = 512 << 20, 2 << 30
 	// unmanagedBytes covers the program text and other memory outside the Go runtime.
-	unmanagedBytes      = 96 << 20
-	gcPercent           = 400
+	unmanagedBytes = 96 << 20
+	// A higher gcPercent saves less in collections than its page faults cost when the load rises. See journal/decisions/validator-capacity.md.
+	gcPercent           = 150
 	memoryLimitInterval = 250 * time.Millisecond
 	// heapSampleBytes is the interval of the heap profile, whose default costs 0.7% of the CPU time.
 	heapSampleBytes = 4 << 20
