@@ -9,3 +9,25 @@ The [first runs of release 0.4](separate-machines-0.4.md) left questions that on
 3. Which parts of a round make up its 24 to 49 ms?
 
 They need profiles of generators and validators at the reference size, with one short run at each rate.
+
+## First set (bfee3b99)
+
+64 VMs of 4 cores and 8 generators of 8 cores. Each row is one run of 12 s, in this order.
+
+| Version | Offered per second | p50, ms | p99, ms | CPU-ms per decision | Round, ms | Run loop busy |
+|---|---|---|---|---|---|---|
+| bfee3b99 | 200 | 100 | 1,736 | 174 | | |
+| bfee3b99 | 2,000 | 194 | 894 | 36 | 31 | 24% |
+| bfee3b99 | 4,000 | 398 | 1,057 | 27 | 53 | 39% |
+| 0.3 | 2,000 | 170 | 366 | 30 | | |
+
+- **Both suspects were wrong.** The run loop is mostly idle, and the client's queue for scans is not the cause.
+- **A generator stalls when its heap grows into memory that the VM has never touched.** One burst grew it by about 50 MB, which took 1.7 s of system and stolen time. So the first run on new VMs is the worst, even at 200/s, and this order favored release 0.3.
+- The log's fsync takes 9 ms under load, and 2 ms on the idle VM. A write into zero-filled space takes half of that.
+- That commit also polled all peers for each client's hint, which added more messages than the evidence has. That was fixed afterwards.
+
+## Questions for the second set
+
+1. Do the shorter rounds, which so far only a fitted simulation shows, hold with real disks and links? What then limits the rate?
+2. Does a smaller heap pay where new pages are expensive? A quarter of the validators run with `GOGC=150`.
+3. Do a planned change and a provider's hang meet their limits at 2,000/s with slow judges? One machine cannot hold that load.
