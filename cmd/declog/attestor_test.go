@@ -189,6 +189,22 @@ func TestKubernetesObjectsDecideChanges(t *testing.T) {
 	deleteVolume(exitRefused, "backup_verified", "data")
 	snapshotName := api.CreateSnapshot(t, "team", "data")
 	deleteVolume(exitCommitted, "", "data")
+	setDeletionPolicy := func(contentName, policy string) {
+		api.RequireSuccess(t, http.MethodPatch, kubetest.SnapshotAPI+"/volumesnapshotcontents/"+contentName, `{"spec": {"deletionPolicy": "`+policy+`"}}`)
+	}
+	ownerUID, ownedName := api.CreateVolume(t, "team", "owner", ""), api.CreateSnapshot(t, "team", "owner")
+	setDeletionPolicy(ownedName, "Delete")
+	deleteVolume(exitCommitted, "", "owner")
+	api.RequireSuccess(t, http.MethodPatch, kubetest.SnapshotAPI+"/namespaces/team/volumesnapshots/"+ownedName,
+		`{"metadata": {"ownerReferences": [{"apiVersion": "v1", "kind": "PersistentVolumeClaim", "name": "owner", "uid": "`+ownerUID+`"}]}}`)
+	deleteVolume(exitRefused, "backup_verified", "owner")
+	api.CreateVolume(t, "terminating", "data", "")
+	contentName := api.CreateSnapshot(t, "terminating", "data")
+	api.RequireSuccess(t, http.MethodDelete, "/api/v1/namespaces/terminating", "")
+	terminatingClaim := api.RequireSuccess(t, http.MethodGet, "/api/v1/namespaces/terminating/persistentvolumeclaims/data", "")
+	submitObject(exitCommitted, "", "delete", "persistentvolumeclaims", terminatingClaim)
+	setDeletionPolicy(contentName, "Delete")
+	submitObject(exitRefused, "backup_verified", "delete", "persistentvolumeclaims", terminatingClaim)
 	api.RequireSuccess(t, http.MethodPatch, kubetest.SnapshotAPI+"/namespaces/team/volumesnapshots/"+snapshotName, `{"status": {"creationTime": "2020-01-01T00:00:00Z"}}`)
 	deleteVolume(exitRefused, "backup_verified", "data")
 	api.CreateVolume(t, "team", "held", `{"legal-hold": "MATTER-1"}`)
@@ -222,7 +238,7 @@ func TestKubernetesObjectsDecideChanges(t *testing.T) {
 
 func TestRoleFromAnHTTPSourceAndToolCallsAreDecided(t *testing.T) {
 	t.Parallel()
-	permissions := map[string]string{"/v1/roles/viewer": `"apikeys.keys.getKeyString", "bigquery.jobs.create"`, "/v1/roles/owner": `"resourcemanager.projects.setIamPolicy"`}
+	permissions := map[string]string{"/v1/roles/browser": `"resourcemanager.folders.get"`, "/v1/roles/owner": `"resourcemanager.projects.setIamPolicy"`}
 	provider := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		fmt.Fprintf(response, `{"name": %q, "includedPermissions": [%s%s]}`, request.URL.Path[len("/v1/"):], strings.Repeat(`"resourcemanager.projects.list", `, 6400), permissions[request.URL.Path])
 	}))
@@ -234,7 +250,7 @@ func TestRoleFromAnHTTPSourceAndToolCallsAreDecided(t *testing.T) {
 		[[command]]
 		kinds = ["identity"]
 		command = ["echo", '{"principal": "user/bob", "status": "active", "mfa": true}']`, domains.ToolCall)
-	for role, expectedCode := range map[string]int{"roles/viewer": exitCommitted, "roles/owner": exitRefused} {
+	for role, expectedCode := range map[string]int{"roles/browser": exitCommitted, "roles/viewer": exitEscalated, "roles/owner": exitRefused} {
 		p.submitChange(expectedCode, "", "access.grant", "project/a", `{"principal": "user/bob", "role": "`+role+`", "duration_hours": 8, "reason": "audit"}`)
 	}
 	for path, expectedCode := range map[string]int{"/srv/notes": exitCommitted, "/srv/.ssh/authorized_keys": exitRefused, "/srv/../etc": exitRefused} {

@@ -49,8 +49,9 @@ An endorsement has one citation fewer. Its predicate's result was already cached
 
 The published role has 6,407 permissions, of which nine match `credential_actions`. By their names, seven return tokens or session credentials, and two return keys that outlast the grant.
 Refusing it blocked the most ordinary grant. Removing the five patterns would have accepted such permissions in all roles.
-So `viewer_credentials` excepts those of the present services, for viewer roles only. One that another service adds refuses the role again. The two keys remain a risk, which the guide states.
-A copy of the published role met all obligations in 39 ms.
+A first design let it commit through two lists of exceptions. That was a wrong commit under default settings, because the policy rejects access that outlasts a grant:
+Google's reference says that `apikeys.keys.getKeyString` returns an API key's string, and Distributed Cloud has a command that creates keys of service accounts, which by its name needs `edgecontainer.serviceaccounts.generatekey`.
+A refusal would leave operators no way to approve the role. So its grant now escalates through the list `escalated_roles`, and both lists of exceptions are gone. Each such grant costs a decision by operators.
 
 ### Wrapped records (V4-16)
 

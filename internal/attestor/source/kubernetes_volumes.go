@@ -91,6 +91,10 @@ func (s *kubernetesSource) readVolumeBackup(ctx context.Context, query Query, ch
 	slices.SortStableFunc(snapshots, func(left, right gjson.Result) int {
 		return right.Get("status.creationTime").Time().Compare(left.Get("status.creationTime").Time())
 	})
+	namespace, err := s.getObject(ctx, objectName{clusterScope, typeNamespace, b.claimName.namespace})
+	if err != nil && !isNotFound(err) {
+		return Answer{}, err
+	}
 	for _, snapshot := range snapshots {
 		contentName := objectName{clusterScope, typeSnapshotContent, snapshot.Get("status.boundVolumeSnapshotContentName").Str}
 		content, err := s.getObject(ctx, contentName)
@@ -98,6 +102,10 @@ func (s *kubernetesSource) readVolumeBackup(ctx context.Context, query Query, ch
 			return Answer{}, err
 		}
 		if !isReadyToUse(content) || content.Get("spec.source.volumeHandle").Str != handle || content.Get("spec.driver").Str != b.volume.Get("spec.csi.driver").Str {
+			continue
+		}
+		if content.Get("spec.deletionPolicy").Str != "Retain" && (namespace.Get("metadata.deletionTimestamp").Exists() || b.sharesLifetime(snapshot)) {
+			backup["status"] = "deleted_with_volume"
 			continue
 		}
 		createdAt := snapshot.Get("status.creationTime").Time()
@@ -109,6 +117,15 @@ func (s *kubernetesSource) readVolumeBackup(ctx context.Context, query Query, ch
 		return buildAnswer(backup, kubernetesPrefix+s.formatPath(contentName))
 	}
 	return buildAnswer(backup)
+}
+
+// sharesLifetime reports whether an owner of snapshot is the claim, the volume or an owner of either, so that the garbage collector deletes it with them.
+func (b boundVolume) sharesLifetime(snapshot gjson.Result) bool {
+	const ownersPath = "metadata.ownerReferences.#.uid"
+	uids := slices.Concat(b.claim.Get(ownersPath).Array(), b.volume.Get(ownersPath).Array(), []gjson.Result{b.claim.Get("metadata.uid"), b.volume.Get("metadata.uid")})
+	return slices.ContainsFunc(snapshot.Get(ownersPath).Array(), func(owner gjson.Result) bool {
+		return slices.ContainsFunc(uids, func(uid gjson.Result) bool { return uid.Str == owner.Str })
+	})
 }
 
 func isReadyToUse(object gjson.Result) bool {

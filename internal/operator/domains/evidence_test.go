@@ -91,7 +91,7 @@ func (p proposal) assertUnmet(t rapid.TB, expected string) {
 
 const (
 	grantContent     = `{"principal":"user/bob","actions":["s3:GetObject"],"resources":["r"],"duration_hours":8,"reason":""}`
-	roleGrantContent = `{"principal":"user/bob","role":"roles/viewer","duration_hours":8,"reason":""}`
+	roleGrantContent = `{"principal":"user/bob","role":"roles/browser","duration_hours":8,"reason":""}`
 	deletionContent  = `{"created_before":"2020-01-01T00:00:00Z","reason":""}`
 )
 
@@ -205,7 +205,7 @@ func TestRoleIsJudgedByItsPermissions(t *testing.T) {
 		`["s3:Get*"]`:                                                                             "role_permissions",
 		`[]`:                                                                                      "role_permissions",
 	} {
-		records := map[string]string{domains.KindRole: `{"role":"roles/viewer","permissions":` + permissions + "}"}
+		records := map[string]string{domains.KindRole: `{"role":"roles/browser","permissions":` + permissions + "}"}
 		proposal{action: "access.grant", content: roleGrantContent, records: records}.assertUnmet(t, expected)
 	}
 	for _, record := range []string{"", `{"role":"roles/other","permissions":["storage.objects.get"]}`} {
@@ -213,30 +213,26 @@ func TestRoleIsJudgedByItsPermissions(t *testing.T) {
 	}
 }
 
-func TestViewerRoleMayHaveUnlistedPermissions(t *testing.T) {
-	const permissions = `["bigquery.jobs.create","appengine.runtimes.actAsAdmin","cloudasset.assets.exportIamRoles","iam.googleapis.com/oauthClients.get",
-		"apikeys.keys.getKeyString","dataprocrm.nodes.mintOAuthToken","developerconnect.users.fetchAccessToken","edgecontainer.clusters.generateAccessToken",
-		"edgecontainer.serviceaccounts.generatekey","gkehub.gateway.generateCredentials","gkemulticloud.awsClusters.generateAccessToken",
-		"gkemulticloud.azureClusters.generateAccessToken","networkmanagement.providers.generateProviderAccessToken"]`
-	for role, expected := range map[string]string{"roles/viewer": supported, "projects/p/roles/viewer": "role_permissions", "roles/editor": "role_permissions"} {
-		records := map[string]string{domains.KindRole: fmt.Sprintf(`{"role":%q,"permissions":%s}`, role, permissions)}
-		proposal{action: "access.grant", content: strings.Replace(roleGrantContent, "roles/viewer", role, 1), records: records}.assertUnmet(t, expected)
+func proposeRole(role, permission string) proposal {
+	records := map[string]string{domains.KindRole: fmt.Sprintf(`{"role":%q,"permissions":[%q]}`, role, permission)}
+	return proposal{action: "access.grant", content: strings.Replace(roleGrantContent, "roles/browser", role, 1), records: records}
+}
+
+func TestGrantOfTheViewerRoleEscalates(t *testing.T) {
+	for _, permission := range []string{"apikeys.keys.getKeyString", "edgecontainer.serviceaccounts.generatekey", "storage.buckets.list"} {
+		proposeRole("roles/viewer", permission).assertUnmet(t, noDomain)
 	}
+	proposal{action: "access.revoke", content: `{"principal":"user/bob","role":"roles/viewer","reason":""}`}.assertUnmet(t, supported)
 }
 
 func TestRoleThatReturnsACredentialIsRefused(t *testing.T) {
-	for permission, role := range map[string]string{
-		"apikeys.keys.getKeyString":                "roles/serviceusage.apiKeysViewer",
-		"dataprocrm.nodes.mintOAuthToken":          "roles/dataproc.worker",
-		"gkemulticloud.awsClusters.getAccessToken": "roles/gkemulticloud.viewer",
-		"newservice.nodes.mintOAuthToken":          "roles/viewer",
-		"newservice.serviceaccounts.generatekey":   "roles/viewer",
-		"newservice.gateway.generateCredentials":   "roles/viewer",
-		"newservice.clusters.generateAccessToken":  "roles/viewer",
-		"gkehub.gateway.setIamPolicy":              "roles/viewer",
+	for _, permission := range []string{
+		"apikeys.keys.getKeyString", "dataprocrm.nodes.mintOAuthToken", "edgecontainer.serviceaccounts.generatekey", "gkehub.gateway.generateCredentials",
+		"gkemulticloud.awsClusters.generateAccessToken", "gkemulticloud.awsClusters.getAccessToken", "gkehub.gateway.setIamPolicy",
 	} {
-		records := map[string]string{domains.KindRole: fmt.Sprintf(`{"role":%q,"permissions":[%q]}`, role, permission)}
-		proposal{action: "access.grant", content: strings.Replace(roleGrantContent, "roles/viewer", role, 1), records: records}.assertUnmet(t, "role_permissions")
+		for _, role := range []string{"roles/browser", "projects/p/roles/viewer"} {
+			proposeRole(role, permission).assertUnmet(t, "role_permissions")
+		}
 	}
 }
 
@@ -310,7 +306,7 @@ func TestDeletionNeedsHoldStatusAndBackupLocation(t *testing.T) {
 
 func TestAttestationWithoutItsDependencySupportsNothing(t *testing.T) {
 	deletion := proposal{action: "data.delete", content: deletionContent}
-	roleGrant := proposal{action: "access.grant", content: roleGrantContent, records: map[string]string{domains.KindRole: `{"role":"roles/viewer","permissions":["a.get"]}`}}
+	roleGrant := proposal{action: "access.grant", content: roleGrantContent, records: map[string]string{domains.KindRole: `{"role":"roles/browser","permissions":["a.get"]}`}}
 	for _, test := range []struct {
 		proposal
 		kind, expected string
