@@ -17,6 +17,11 @@ await assert.rejects(client.claimChanges([{...commit, change: {...commit.change,
 await assert.rejects(client.claimChanges([commit, await submitExample('refuse')], gateOptions), {code: 'not_committed'});
 await assert.rejects(client.recordResult({claimId: 'job-1', indexes: [commit.index]}, {isApplied: true}), {code: 'not_claimed'});
 
+const readClock = Date.now;
+Date.now = () => readClock() + 30 * 24 * 3600_000;
+await assert.rejects(client.claimChanges([commit], gateOptions), {code: 'expired'});
+Date.now = readClock;
+
 // Exactly one of several concurrent claims passes.
 const outcomes = await Promise.allSettled([1, 2, 3].map(() => new Client(options).claimChanges([commit], gateOptions)));
 assert.deepEqual(outcomes.map((outcome) => outcome.status === 'rejected' ? outcome.reason.code : 'granted').sort(), ['already_claimed', 'already_claimed', 'granted']);
