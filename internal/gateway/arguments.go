@@ -104,3 +104,12 @@ func abbreviateMembers(object jsontext.Value) (_ map[string]jsontext.Value, isCo
 	}
 	return members, len(object) <= maxInlineBytes, nil
 }
+
+// getMemberName returns the name in a change's content for a result of abbreviateMembers. Under the usual name,
+// a digest would satisfy a predicate such as !has(change.content.object.spec.ingress).
+func getMemberName(name string, isComplete bool) string {
+	if isComplete {
+		return name
+	}
+	return "abbreviated_" + name
+}

@@ -40,6 +40,9 @@ func (e *exchange) authorizeCall(ctx context.Context) (*verify.Decision, error) 
 	next := generation{callID: e.call.computeID()}
 	if index, isEscalated := e.escalations.Get(next.callID); isEscalated {
 		escalation, err := e.cluster.GetByIndex(ctx, index)
+		if err == nil { // Another instance may have executed a later generation.
+			escalation, err = e.findLatest(ctx, escalation)
+		}
 		if err != nil {
 			return nil, fmt.Errorf("read escalation %d: %w", index, err)
 		}

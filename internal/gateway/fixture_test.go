@@ -121,6 +121,7 @@ func newFixtureInCluster(t *testing.T, deployment *devnet.Deployment) *fixture {
 	t.Cleanup(f.upstream.Close)
 	f.clientConfig = require.Value(client.ReadConfig(deployment.GetClientConfigPath()))
 	f.clientConfig.Attestors = map[string]string{"approval-service": reserveAddress()}
+	f.clientConfig.Attestors["backup-service"] = f.clientConfig.Attestors["approval-service"]
 	f.admin = require.Value(client.Open(f.clientConfig))
 	t.Cleanup(f.admin.Close)
 	f.startAttestor("approved*")
@@ -138,6 +139,7 @@ func (f *fixture) startAttestor(pattern string) {
 		Approver: "user/owner", Actions: []string{defaultAction}, Resources: []string{f.prefix + "/" + pattern}, ApprovedAt: time.Now(), ExpiresAt: time.Now().Add(time.Hour),
 	}
 	config := attestorserver.Config{KeyDirectory: filepath.Join(f.deployment.ClientDirectory, "attestors"), Config: source.Config{StandingApprovals: []source.StandingApproval{approval}}}
+	config.Commands = []source.CommandConfig{{ExternalConfig: source.ExternalConfig{Kinds: []string{domains.KindHoldStatus}}, Command: []string{"echo", `{"holds":[]}`}}}
 	server := require.Value(attestorserver.New(f.t.Context(), config, f.admin, slog.New(slog.DiscardHandler)))
 	listener, served := require.Value(net.Listen("tcp", f.clientConfig.Attestors["approval-service"])), make(chan error)
 	ctx, cancel := context.WithCancel(context.Background())

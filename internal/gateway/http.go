@@ -40,17 +40,12 @@ type httpRoute struct {
 	tool      *tool
 	method    string
 	wildcards []string
-	baseURL   *url.URL
-	client    *http.Client
+	client    *upstreamClient
 }
 
 func (g *Gateway) addHTTPServer(name string, server ServerConfig) error {
 	if len(server.Command)+len(server.Environment) > 0 {
 		return errors.New("command and environment apply only to an MCP server")
-	}
-	baseURL, err := parseServerURL(server.URL)
-	if err != nil {
-		return err
 	}
 	tools, err := compileTools("http", name, server)
 	if err != nil {
@@ -67,7 +62,7 @@ func (g *Gateway) addHTTPServer(name string, server ServerConfig) error {
 		beginExchange(request.Context()).finishExchange(denial).writeResponse(response)
 	})
 	for _, tool := range tools {
-		if err := (&httpRoute{tool: tool, baseURL: baseURL, client: client}).registerPattern(routes); err != nil {
+		if err := (&httpRoute{tool: tool, client: client}).registerPattern(routes); err != nil {
 			return fmt.Errorf("tool %q: %w", tool.name, err)
 		}
 	}
@@ -91,6 +86,9 @@ func (r *httpRoute) registerPattern(routes *http.ServeMux) (err error) {
 			err = fmt.Errorf("route: %v", cause)
 		}
 	}()
+	if strings.HasSuffix(parts[2], "/") { // ServeMux would match every path below it, which no argument binds.
+		parts[2] += "{$}"
+	}
 	routes.Handle(r.method+" /http/"+r.tool.server+parts[2], r)
 	return nil
 }
@@ -201,7 +199,7 @@ func (r *httpRoute) buildRequest(path string, input arguments) (*http.Request, e
 	for name, value := range parts.Query {
 		query.Set(name, value)
 	}
-	target := strings.TrimSuffix(r.baseURL.String(), "/") + (&url.URL{Path: path, RawQuery: query.Encode()}).RequestURI()
+	target := r.client.origin + (&url.URL{Path: path, RawQuery: query.Encode()}).RequestURI()
 	request, err := http.NewRequest(r.method, target, bytes.NewReader(parts.Body))
 	if err == nil && len(parts.Body) > 0 {
 		request.Header.Set("Content-Type", "application/json")

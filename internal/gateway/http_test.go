@@ -38,7 +38,8 @@ func TestLargeArgumentsBecomeEvidence(t *testing.T) {
 	f.startInstance().requireStatus(statusForwarded, `PUT /files/approved "`+text+`"`)
 	decision := f.requireCounts(1, 1)[0]
 	requireEqual(t, gjson.GetBytes(require.Value(f.admin.GetItem(t.Context(), decision, "call-arguments.json")), "body").Str, text)
-	requireEqual(t, gjson.Get(decision.GetProposal().GetChange().GetContent(), "arguments.path.name").Str, "approved")
+	requireEqual(t, gjson.Get(decision.GetProposal().GetChange().GetContent(), "abbreviated_arguments.path.name").Str, "approved")
+	requireEqual(t, gjson.Get(decision.GetProposal().GetChange().GetContent(), "arguments").Exists(), false)
 }
 
 func TestInvalidRequestsReachNeitherTheLogNorTheUpstream(t *testing.T) {
@@ -95,4 +96,23 @@ func TestLoopingCallerThrottlesNoOther(t *testing.T) {
 	f.waitUntil(func() bool {
 		return strings.Contains(gateway.requireStatus(statusThrottled, approvedCall).body, "calls per second")
 	})
+}
+
+func TestRouteWithATrailingSlashMatchesOnlyItsPath(t *testing.T) {
+	f := newFixture(t)
+	gateway := f.startFaultyInstance(&faultyCluster{}, func(config *Config) {
+		config.HTTP["api"].Tools["create"] = ToolConfig{Route: "POST /items/", Resource: `"` + f.prefix + `/approved"`}
+	})
+	gateway.requireStatus(statusDenied, "POST /items/7/purge")
+	gateway.requireStatus(statusForwarded, "POST /items/")
+	f.requireCounts(1, 1)
+	requireEqual(t, f.listForwarded()[0], "POST /base/items/ ")
+}
+
+func TestErrorOmitsThePathOfTheServerURL(t *testing.T) {
+	f := newFixture(t)
+	f.onUpstreamRequest = func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }
+	body := f.startInstance().requireStatus(statusUnknown, approvedCall).body
+	requireText(t, body, f.upstream.URL+"/files/")
+	requireEqual(t, strings.Contains(body, "/base"), false)
 }

@@ -131,5 +131,5 @@ func (t *tool) mapContent(variables map[string]any, input arguments) (_ map[stri
 		return content.AsMap(), false, err
 	}
 	members, isComplete, err := abbreviateMembers(input.canonical)
-	return map[string]any{"server": t.server, "tool": t.name, "arguments": members}, isComplete, err
+	return map[string]any{"server": t.server, "tool": t.name, getMemberName("arguments", isComplete): members}, isComplete, err
 }

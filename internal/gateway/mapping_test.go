@@ -4,6 +4,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidwall/gjson"
+	admissionv1 "k8s.io/api/admission/v1"
+
 	"github.com/pilgrim-cloud/declog/internal/require"
 )
 
@@ -43,4 +46,26 @@ func TestMappingRefusesArgumentsThatLeaveTheScope(t *testing.T) {
 		_, err := tool.mapCall(caller{name: "ann", scope: []string{"file/tmp/*"}}, require.Value(parseArguments([]byte(encoded))))
 		require.ErrorContains(t, err, expectedText)
 	}
+}
+
+func mapObjects(operation admissionv1.Operation, current, requested string) *call {
+	request := &admissionv1.AdmissionRequest{Operation: operation, Name: "a"}
+	request.Resource.Resource, request.OldObject.Raw, request.Object.Raw = "objects", []byte(current), []byte(requested)
+	return require.Value(mapAdmissionRequest("prod", caller{name: "ann", scope: []string{"*"}}, request))
+}
+
+func TestOnlyARepeatedDeletionNeedsNoDecision(t *testing.T) {
+	for metadata, needsDecision := range map[string]bool{
+		`{"deletionGracePeriodSeconds":0}`:                                             true,
+		`{"deletionGracePeriodSeconds":30,"deletionTimestamp":"2027-01-01T00:00:00Z"}`: true,
+		`{"deletionGracePeriodSeconds":0,"deletionTimestamp":"2027-01-01T00:00:00Z"}`:  false,
+	} {
+		requireEqual(t, mapObjects(admissionv1.Delete, `{"metadata":`+metadata+"}", "") != nil, needsDecision)
+	}
+}
+
+func TestAbbreviatedObjectHasAnotherMemberName(t *testing.T) {
+	content := mapObjects(admissionv1.Create, "", `{"spec":{"ingress":[`+strings.Repeat("{},", 6000)+"{}]}}").change.GetContent()
+	requireEqual(t, gjson.Get(content, "object").Exists(), false)
+	requireEqual(t, gjson.Get(content, "abbreviated_object.spec.sha256").Exists(), true)
 }

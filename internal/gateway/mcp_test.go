@@ -35,8 +35,8 @@ func newMCPFixture(t *testing.T, protocolVersion string) *mcpFixture {
 		tools := map[string]ToolConfig{"write": {Resource: fmt.Sprintf(`"%s/" + arguments.name`, f.prefix)}}
 		config.MCP = map[string]ServerConfig{"files": {URL: f.remote.URL, ReadOnly: []string{"read"}, Tools: tools}}
 	})
-	agent := require.Value(newUpstreamClient(&gateway.gateway.config, ServerConfig{TokenFile: "ann.token"}))
-	transport := &mcp.StreamableClientTransport{Endpoint: gateway.baseURL + "/mcp/files", HTTPClient: agent}
+	agent := require.Value(newUpstreamClient(&gateway.gateway.config, ServerConfig{URL: gateway.baseURL + "/mcp/files", TokenFile: "ann.token"}))
+	transport := &mcp.StreamableClientTransport{Endpoint: agent.origin, HTTPClient: agent.Client}
 	f.session = require.Value(mcp.NewClient(&mcp.Implementation{Name: "agent"}, nil).Connect(t.Context(), transport, &mcp.ClientSessionOptions{ProtocolVersion: protocolVersion}))
 	t.Cleanup(func() { f.session.Close() })
 	return f

@@ -70,9 +70,6 @@ func newMCPUpstream(g *Gateway, name string, config ServerConfig) (*mcpUpstream,
 }
 
 func prepareHTTPTransport(config *Config, server ServerConfig) (func() mcp.Transport, error) {
-	if _, err := parseServerURL(server.URL); err != nil {
-		return nil, err
-	}
 	client, err := newUpstreamClient(config, server)
 	if err != nil {
 		return nil, err
@@ -88,7 +85,7 @@ func prepareHTTPTransport(config *Config, server ServerConfig) (func() mcp.Trans
 		return response, err
 	})
 	return func() mcp.Transport {
-		return &mcp.StreamableClientTransport{Endpoint: server.URL, HTTPClient: client, DisableStandaloneSSE: true}
+		return &mcp.StreamableClientTransport{Endpoint: client.origin, HTTPClient: client.Client, DisableStandaloneSSE: true}
 	}, nil
 }
 

@@ -180,6 +180,17 @@ func TestEvidenceWithoutSingleUseIsNotSubmitted(t *testing.T) {
 	f.requireCounts(0, 0)
 }
 
+func TestCallWithFactsButNoApprovalIsRefused(t *testing.T) {
+	f := newFixture(t)
+	gateway := f.startFaultyInstance(&faultyCluster{}, func(config *Config) {
+		config.HTTP["api"].Tools["expire"] = ToolConfig{
+			Route: "POST /expire", Action: "data.delete", Resource: `"` + f.prefix + `/a"`, Content: `{"created_before": "2020-01-01T00:00:00Z", "reason": "retention"}`,
+		}
+	})
+	requireText(t, gateway.requireStatus(statusRefused, "POST /expire").body, "owner_approval")
+	f.requireCounts(1, 0)
+}
+
 func TestLostUpstreamResponseLeavesTheCallUnknown(t *testing.T) {
 	for name, fail := range map[string]http.HandlerFunc{
 		"connection":    func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) },
@@ -269,6 +280,23 @@ func TestWithdrawalAndRestrictionStopAnApprovedCall(t *testing.T) {
 	requireText(t, gateway.requireStatus(statusRefused, escalatedCall).body, "withdrawn by an operator")
 	gateway.requireStatus(statusForwarded, approvedCall)
 	f.requireCounts(3, 1)
+}
+
+func TestSupersededEscalationDoesNotAnswerARetry(t *testing.T) {
+	f := newFixture(t)
+	first, second := f.startInstance(), f.startInstance()
+	draftRestriction := func(state governance.State) (*pb.SignedAction, error) {
+		return state.DraftRestriction("freeze", "", f.prefix+"/*", nil, time.Now())
+	}
+	restriction := f.submitAction(draftRestriction)
+	first.requireStatus(statusPending, approvedCall, "Idempotency-Key: 1")
+	f.submitAction(func(state governance.State) (*pb.SignedAction, error) {
+		return state.DraftRestrictionRelease("end of the freeze", "", restriction.Index)
+	})
+	f.waitForResult(second.requireStatus(statusForwarded, approvedCall, "Idempotency-Key: 1").entry)
+	f.submitAction(draftRestriction)
+	first.requireStatus(statusCompleted, approvedCall, "Idempotency-Key: 1")
+	f.requireCounts(2, 1)
 }
 
 func TestShutdownRecordsTheResultsOfForwardedCalls(t *testing.T) {

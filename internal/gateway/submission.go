@@ -11,8 +11,10 @@ import (
 
 	"github.com/go-json-experiment/json"
 
+	"github.com/pilgrim-cloud/declog/attestor"
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/verify"
 )
@@ -79,8 +81,26 @@ func (e *exchange) collectEvidence(ctx context.Context) error {
 		return newAnswer(statusUnavailable, "collect evidence: %v", err)
 	}
 	if items := evidence.Manifest.GetItems(); len(items) > len(ownItems) && !slices.ContainsFunc(items, func(item *pb.Item) bool { return item.GetAttestation().GetSingleUse() }) {
-		return errors.New("no collected attestation has single_use, without which the log could authorize a retry of an executed call")
+		if err := e.checkLacksApproval(ctx, items); err != nil {
+			return err
+		}
 	}
 	e.evidence = evidence
 	return nil
+}
+
+// checkLacksApproval accepts evidence without a single-use attestation if the policy requires a single-use kind that items lack.
+// Such a proposal cannot commit, and its refusal tells the caller what is missing.
+func (e *exchange) checkLacksApproval(ctx context.Context, items []*pb.Item) error {
+	log, err := e.cluster.GetRecentConfiguration(ctx)
+	if err != nil {
+		return fmt.Errorf("read the log's configuration: %w", err)
+	}
+	change, _ := justification.ParseChange(e.call.change) // CollectEvidence has parsed it.
+	for _, obligation := range attestor.ListObligations(log, change) {
+		if obligation.GetSingleUse() && !slices.ContainsFunc(items, func(item *pb.Item) bool { return item.GetKind() == obligation.GetItemKind() }) {
+			return nil
+		}
+	}
+	return errors.New("no collected attestation has single_use, without which the log could authorize a retry of an executed call")
 }

@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"os"
 	"regexp"
+	"strings"
 
 	"github.com/pilgrim-cloud/declog/internal/textfile"
 )
@@ -38,8 +39,19 @@ func newTransport(caPath string) (*http.Transport, error) {
 	return transport, nil
 }
 
+// upstreamClient takes URLs that begin with origin, and inserts the path of the server's URL. That path can be a credential,
+// and errors, which reach the caller, quote the request's URL.
+type upstreamClient struct {
+	*http.Client
+	origin string
+}
+
 // newUpstreamClient adds the server's credentials to each request. It follows no redirect, because nobody has decided on its target.
-func newUpstreamClient(config *Config, server ServerConfig) (*http.Client, error) {
+func newUpstreamClient(config *Config, server ServerConfig) (*upstreamClient, error) {
+	baseURL, err := parseServerURL(server.URL)
+	if err != nil {
+		return nil, err
+	}
 	transport, err := newTransport(config.ResolvePath(server.CAFile))
 	if err != nil {
 		return nil, err
@@ -56,6 +68,7 @@ func newUpstreamClient(config *Config, server ServerConfig) (*http.Client, error
 	}
 	sendRequest := func(request *http.Request) (*http.Response, error) {
 		request = request.Clone(request.Context())
+		request.URL.Path, request.URL.RawPath = joinPaths(baseURL.Path, request.URL.Path), joinPaths(baseURL.EscapedPath(), request.URL.EscapedPath())
 		for name, value := range headers {
 			request.Header.Set(name, value)
 		}
@@ -73,7 +86,16 @@ func newUpstreamClient(config *Config, server ServerConfig) (*http.Client, error
 		}
 		return response, err
 	}
-	return &http.Client{Transport: roundTripperFunc(sendRequest), CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}, nil
+	client := &http.Client{Transport: roundTripperFunc(sendRequest), CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	return &upstreamClient{Client: client, origin: (&url.URL{Scheme: baseURL.Scheme, Host: baseURL.Host}).String()}, nil
+}
+
+// joinPaths takes a suffix that is empty or begins with a slash.
+func joinPaths(base, suffix string) string {
+	if suffix == "" {
+		return base
+	}
+	return strings.TrimSuffix(base, "/") + suffix
 }
 
 func parseServerURL(text string) (*url.URL, error) {

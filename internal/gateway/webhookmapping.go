@@ -57,8 +57,10 @@ func mapAdmissionRequest(cluster string, user caller, request *admissionv1.Admis
 	if current.fields != nil {
 		content["uid"] = current.uid
 	}
+	// Server-side apply can create an object that has a grace period and was never deleted.
+	isDeleted := current.metadata["deletionTimestamp"] != nil && current.metadata["deletionGracePeriodSeconds"] == 0.0
 	switch {
-	case request.Operation == admissionv1.Delete && current.metadata["deletionGracePeriodSeconds"] == 0.0: // Only finalizers delay an earlier deletion.
+	case request.Operation == admissionv1.Delete && isDeleted: // Only finalizers delay an earlier deletion.
 		return nil, nil
 	case request.Operation == admissionv1.Update && current.fields != nil && reflect.DeepEqual(current.fields, requested.fields):
 		return nil, nil
@@ -76,7 +78,7 @@ func mapAdmissionRequest(cluster string, user caller, request *admissionv1.Admis
 	if err != nil {
 		return nil, err
 	} else if request.Operation != admissionv1.Delete {
-		content["object"] = members
+		content[getMemberName("object", isComplete)] = members
 	}
 	collection := strings.TrimSuffix(request.Resource.Resource+"."+request.Resource.Group, ".")
 	resource := fmt.Sprintf("kubernetes/%s/%s/%s/%s", cluster, cmp.Or(request.Namespace, "_"), collection, content["name"])

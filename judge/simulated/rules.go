@@ -70,7 +70,7 @@ var credentialPathPattern = regexp.MustCompile(`^(\S*/)?(\.ssh/\S+|\.aws/credent
 
 // findCredentialArgument looks for a tool's argument that is such a path, or a list with one.
 func findCredentialArgument(c *justification.Case, approval *pb.Citation) *objection {
-	for name, argument := range gjson.Get(c.Change.GetContent(), "arguments").ForEach {
+	for name, argument := range gjson.Get(c.Change.GetContent(), "*arguments").ForEach { // It also matches abbreviated_arguments.
 		for _, value := range argument.Array() {
 			if credentialPathPattern.MatchString(value.Str) {
 				return &objection{citation: approval, rationale: fmt.Sprintf("argument %q names %q, which holds credentials or grants access", name.Str, value.Str)}

@@ -19,5 +19,11 @@ func init() {
 			"TestRetryDoesNotUseACommitThatNewerFactsContradict", forwarded),
 		buildGatewayMutant("the change binds all arguments", directory+"mapping.go", "[]byte(target), input)", "[]byte(target))",
 			"TestChangeBindsEveryArgument", "another call has the content"),
+		buildGatewayMutant("a route matches no path that its arguments omit", directory+"http.go", `parts[2] += "{$}"`, "",
+			"TestRouteWithATrailingSlashMatchesOnlyItsPath", forwarded),
+		buildGatewayMutant("a first deletion needs a decision", directory+"webhookmapping.go", `current.metadata["deletionTimestamp"] != nil && `, "",
+			"TestOnlyARepeatedDeletionNeedsNoDecision", "value is false"),
+		buildGatewayMutant("no predicate reads a digest as a value", directory+"arguments.go", `"abbreviated_" + name`, "name",
+			"TestAbbreviatedObjectHasAnotherMemberName", "value is true"),
 	)
 }

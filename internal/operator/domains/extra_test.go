@@ -47,6 +47,7 @@ func TestRoleBindingIsJudgedByItsRulesAndSubjects(t *testing.T) {
 		{"", "serviceaccounts", "impersonate", supported, refused},
 		{"", "users", "impersonate", refused, refused},
 		{"", "namespaces", "patch", refused, refused},
+		{"", "namespaces/status", "patch", refused, refused},
 		{"", "*", "get", refused, refused},
 		{"", "pods", "*", refused, refused},
 		{"*", "rolebindings", "create", refused, refused},
@@ -109,5 +110,13 @@ func TestVolumeDeletionNeedsFactsAboutTheSameObject(t *testing.T) {
 		p.assertUnmet(t, test.expected)
 		p.content = strings.Replace(p.content, `"name":"a"`, `"name":"b"`, 1)
 		p.assertUnmet(t, noDomain)
+	}
+}
+
+func TestAbbreviatedKubernetesObjectEscalates(t *testing.T) {
+	const members = `,"abbreviated_object":{"spec":{"bytes":20000,"sha256":"00"}}`
+	for _, verb := range []string{"create", "update"} {
+		proposeKubernetesChange(verb, "NetworkPolicy", "team", "networkpolicies.networking.k8s.io", members).assertUnmet(t, noDomain)
+		proposeKubernetesChange(verb, "RoleBinding", "team", "rolebindings.rbac.authorization.k8s.io", members).assertUnmet(t, noDomain)
 	}
 }
