@@ -37,6 +37,8 @@ Spans by themselves account for the fewer reads, and parallelism for most of the
 With 50 proposals/s for 12 s, the commit p99 was 295, 343 and 273 ms without a rebuild, and 322, 313 and 332 ms with one of the large objects. The median rises by 9% and the worst pair by 22%, which is within the spread of the runs.
 The rebuild filled only a few seconds of each run, so this does not show a sustained one.
 
+[With separate cores](../measurements/history-on-s3.md), the large objects are rebuilt 11 times as fast.
+
 Nothing was measured with 64 validators or a limited link. There the roofline is the link: 22 bytes per rebuilt byte, or 28 days at 10 Gbit/s. The default rate rose from 64 to 640 MiB/s, which gives 52 days, computed.
 
 ## What failed

@@ -45,14 +45,33 @@ The scan stays, and serves whatever no successful lookup covers. So no state of 
 | Copies from peers | In `TestDamagedRunHidesNoEntryAndIsRestored`, the repair reads no entry |
 
 The number of requests follows the set bits of the segment count, so it is not monotonic. Exactly ten times the segments have at most twice the set bits, because 10 has two.
-But 32 segments are one run and 317 are six. Above 2^18 segments, each 35 days of peak load add a run, until retention deletes one.
+But 32 segments are one run and 317 are six. Above 2^20 segments, each 141 days of peak load add a run, until retention deletes one.
 
 ## Cost
 
 - The index added about 2,040 lines and removed 28, without tests and generated code.
-- Its work is off the path of a commit, and each validator starts it at another phase of 5 s. Its effect on the p99 of commits was not measured.
+- Its work is off the path of a commit, and each validator starts it at another phase of 5 s. A backfill on all validators raised the p99 of commits by 7% ([measurements](../measurements/history-on-s3.md)).
 - If a validator's own object store hangs, a search waits 2 s before it scans. Further searches do not wait while that request is outstanding.
-- A validator runs six lookups at once. At full size that is 3.5 absent IDs per second (computed), in one queue for all clients.
+- All clients' lookups share one queue.
+
+## Second pass
+
+At full size a validator served 3.5 absent IDs per second (computed), and a search for a rare domain or action scanned the archive. These changes replace the table's choices of the largest run and of no cache.
+The figures are for 8.15 million segments in virtual time, at 20 ms per request (`BenchmarkLookupRequests`). Only the last row was run; the others follow from the counts of runs and workers.
+
+| Change, cumulative | Requests per ID | Absent IDs per second | Cost |
+|---|---|---|---|
+| None | 80 | 3.5 | |
+| Runs of up to 2^20 segments, so 18 instead of 40 | 36 | 8 | Retention rewrites a run that is four times as large |
+| 32 workers of their own, instead of 6 of the archive's | 36 | 44 | 64 idle connections instead of 16 |
+| A cache of verified tails and pages, by digest | 26 | 61 | 50 MiB |
+
+I had rejected a cache because a million tables defeat it. But more than half of the runs are small, and each lookup reads all of them. So only runs of up to 8 tables cache pages, and only those of up to 2,048 cache tails.
+
+The cache lowers every count, and makes their ratios worse: 815, 8,150, 81,500, 815,000 and 8.15 million segments take 2, 7, 8, 12 and 26 requests, and without it 14, 20, 20, 22 and 36.
+So ten times the history still does not always take at most twice the requests. A fixed number of runs would ensure that, but with three runs each entry would be rewritten about 150 times instead of 10 (computed).
+
+Terms for the domain and the action raise the index from about 25 to 27.3 bytes per entry, measured on a million entries. A resolution matches every domain, so a lookup joins the entries without one.
 
 ## What remains
 

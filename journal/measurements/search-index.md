@@ -41,7 +41,7 @@ Its time is simulated at 20 ms per request, plus the real CPU time. There are 50
 | Resource and client | 14 / 30 | 81 / 104 ms |
 
 With only `-index.segments 4301`, the index has 100 million entries, of which 45% have a resource of their own. Its build took 16.5 minutes and wrote 3.1 times its size.
-It has 6 runs and 490 tables, and takes **25.0 bytes per entry**. The live heap grew by at most **49 MiB**. An index of a billion entries was not built.
+It has 6 runs and 490 tables, and takes **25.0 bytes per entry**. The live heap grew by at most **49 MiB**. A billion entries, and the lookups with a cache, are in [a later measurement](history-on-s3.md).
 
 | Lookup | Requests, p50 / maximum | Time, p50 / p99 |
 |---|---|---|
