@@ -71,3 +71,17 @@ A page of the log now fetches 12 stripes at once. `log` fell from 0.93, 0.95 and
     go test ./internal/operator/export -run '^$' -bench Candidates -benchtime 3x -export.entries 100000000 -export.items 1
 
 On three shared cores, `recount` took 55 s, or 97 CPU-seconds, of which 71% read rows. `redact` took 0.4 s. Typical entries have 22 items, for which 10 million took 0.19 s earlier. The files were in the page cache.
+
+## Soak
+
+Four validators ran for 42 minutes, with a retention of 7 minutes, an execution window of 3 and a hot window of 32 MB. The load was 20 proposals/s, each with a claim. In the last 10 minutes a second generator overloaded the three cores.
+
+**Memory was not flat.** The least heap of each 3 minutes rose from 26 to 49 MiB in 28 minutes, and the resident size from about 185 to 310 MiB.
+
+| Live heap of one validator | About 75,000 entries | 217,000 entries | Bound in the code |
+|---|---|---|---|
+| Total | 53 MB | 92 MB | |
+| The ledger's tables of conflict keys | 17 MB | 34 MB | 34 MB of journals, and pages for the keys in the window |
+| Byte copies, mostly the index's cache | 6 MB | 17 MB | 50 MiB |
+
+These two explain 28 of the 39 MB. They are bounded by counts and not by time, so a soak that only outlasts the windows does not fill them. The run ended before a plateau, and so does not exclude a leak.
