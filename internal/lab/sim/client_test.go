@@ -197,32 +197,38 @@ func (r *request) sendAttempt() {
 		r.hasKeyConflict = r.hasKeyConflict || errors.Is(err, ingress.ErrKeyConflict) && !p.isByzantine
 		retryAfter(retryDelay)
 	}
-	// With limited CPU time it matters that the API refuses a request before it incurs submissionCost.
-	var reservation *load.Reservation
-	var err error
-	if p.resources.cpuFactor > 0 {
-		if reservation, err = p.replica.GetIngress().Reserve(r.proposal.GetClient()); err != nil {
-			handleAnswer(0, err)
-			return
-		}
-	}
-	message, receivedAt := r.buildMessage(), r.now
-	p.chargeWorkers(runloop.LaneBulk, submissionCost)
-	var submission *ingress.Submission
-	p.RunJob(runloop.PoolDisk, func() { submission, err = p.replica.GetIngress().Prepare(message) }, func() {
+	p.serveSubmission(r.buildMessage(), ingress.Waiter{
+		OnStored: func() {
+			r.isStored = r.isStored || !p.isByzantine
+			r.isDecisionPromised = r.isDecisionPromised || !p.isByzantine && !p.replica.MayDropProposal(r.proposalID)
+		},
+		// The API reads the receipt outside the loop.
+		OnDone: func(index uint64, err error) { p.RunAfter(0, func() { handleAnswer(index, err) }) },
+	})
+}
+
+// serveSubmission does what the API does once it has read the body.
+func (p *process) serveSubmission(message *pb.SubmitRequest, waiter ingress.Waiter) {
+	target := p.replica.GetIngress()
+	var ticket *load.Ticket
+	ticket, err := target.AcquireTicket(message.GetSignedProposal().GetProposal().GetClient(), 0, func(err error) {
 		if err != nil {
-			reservation.Release()
-			handleAnswer(0, err)
+			waiter.OnDone(0, err)
 			return
 		}
-		submission.Reservation, submission.QueueTime = reservation, r.now-receivedAt
-		p.replica.GetIngress().Submit(submission, ingress.Waiter{
-			OnStored: func() {
-				r.isStored = r.isStored || !p.isByzantine
-				r.isDecisionPromised = r.isDecisionPromised || !p.isByzantine && !p.replica.MayDropProposal(r.proposalID)
-			},
-			// The API reads the receipt outside the loop.
-			OnDone: func(index uint64, err error) { p.RunAfter(0, func() { handleAnswer(index, err) }) },
+		p.chargeWorkers(runloop.LaneBulk, submissionCost)
+		var submission *ingress.Submission
+		p.RunJob(runloop.PoolEvidence, func() { submission, err = target.Prepare(message) }, func() {
+			if ticket.FinishPreparation(); err != nil {
+				ticket.Release()
+				waiter.OnDone(0, err)
+				return
+			}
+			submission.Ticket = ticket
+			target.Submit(submission, waiter)
 		})
 	})
+	if err != nil {
+		waiter.OnDone(0, err)
+	}
 }

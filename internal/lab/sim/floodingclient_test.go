@@ -70,8 +70,7 @@ func (n *node) submitFloodingProposals(count, contentBytes int, lifetimeMs int64
 		proposalID, expiresAtMs := signing.HashProposal(proposal), n.process.replica.GetStatus().GetLedgerTimeMs()+lifetimeMs
 		signed := &pb.SignedProposal{Proposal: proposal, ExpiresAtMs: expiresAtMs, Signature: floodingClientSigner.Sign(signing.BuildProposalMessage(n.log.ID, proposalID, expiresAtMs))}
 		n.requestsByID[proposalID] = &request{simulation: n.simulation, source: source, proposal: proposal, proposalID: proposalID, staleAtMs: n.getIssuedAtMs() + evidenceLifetime.Milliseconds()}
-		target := n.process.replica.GetIngress()
-		target.Submit(require.Value(target.Prepare(&pb.SubmitRequest{SignedProposal: signed, Evidence: source.Bundle.GetEvidence()})), ingress.Waiter{OnDone: ignoreAnswer})
+		n.process.serveSubmission(&pb.SubmitRequest{SignedProposal: signed, Evidence: source.Bundle.GetEvidence()}, ingress.Waiter{OnDone: ignoreAnswer})
 	}
 }
 
@@ -149,7 +148,7 @@ func TestRequestsWithoutEffectDoNotStopOtherClients(t *testing.T) {
 				s.checkServiceDuringBursts(submitBurst)
 				s.runFor(commitDeadline)
 				for _, n := range s.nodes {
-					if err := n.process.replica.GetIngress().CheckClient(floodingClientName); err != nil {
+					if err := n.process.replica.GetIngress().CheckSubmission(floodingClientName, 0); err != nil {
 						s.failf("%v still refuses the client %v after its flood: %v", n, commitDeadline, err)
 					}
 				}

@@ -43,7 +43,7 @@ func (s *simulation) newLoadDriver(t *testing.T) *loadDriver {
 func (d *loadDriver) offerLoad(perSecond int, duration time.Duration) (result loadResult) {
 	startedAt, firstPullCount := d.now, d.pullCount
 	for ; d.now < startedAt+duration; d.runFor(time.Second / time.Duration(perSecond)) {
-		if n := drawElement(d.simulation, d.nodes); n.process == nil || n.process.replica.GetIngress().CheckClient(genesistest.ClientName) != nil {
+		if n := drawElement(d.simulation, d.nodes); n.process == nil || n.process.replica.GetIngress().CheckSubmission(genesistest.ClientName, 0) != nil {
 			result.refusedCount++
 		} else {
 			d.submittedAt[d.submit(requestOptions{ingress: n, hedgeDelay: time.Minute})] = d.now

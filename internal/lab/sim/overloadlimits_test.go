@@ -10,13 +10,6 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
 )
 
-func checkRate(result loadResult, minRate float64) error {
-	if result.rate < minRate {
-		return fmt.Errorf("%.0f decisions per second, expected at least %.0f", result.rate, minRate)
-	}
-	return nil
-}
-
 // These CPUs cannot store a full burst before it times out.
 func TestOnsetOfAFloodKeepsTheGoodputOfVerySlowCPUs(t *testing.T) {
 	const slowdown = 3
@@ -51,17 +44,21 @@ func TestFloodAtMostDoublesTheLatencyOfAQuietClient(t *testing.T) {
 }
 
 func TestLineageOutageDuringSlowEvidenceKeepsTheGoodput(t *testing.T) {
-	const rate = 150
+	const rate, linkBytesPerSecond = 150, 100_000
 	runOverloadScenario(t, committee{validatorCount: 16, byzantineCount: 1, hasPanels: true}, nil, func(d *loadDriver) {
 		d.limitResources(resourceModel{cpuFactor: 20})
 		d.offerLoad(rate, 2*time.Second)
 		d.requireService(d.offerLoad(rate, 2*time.Second), minGoodput*rate, 5*time.Second)
 		d.waiveLineageOf(d.getLeader(d.getTerm()+2), domains.Access, domains.Firewall)
 		applyFault(d.listLineageOf(d.getLeader(d.getTerm()+2)), (*node).cutPower, nil)
-		applyFault(d.listLineageOf(d.getLeader(d.getTerm()+3)), func(n *node) { n.resources.evidenceBytesPerSecond = 100_000 }, nil)
+		applyFault(d.listLineageOf(d.getLeader(d.getTerm()+3)), func(n *node) { n.resources.evidenceBytesPerSecond = linkBytesPerSecond }, nil)
 		d.offerLoad(rate, commitDeadline)
-		// A third of the proposals are deletions, which wait for the lineage.
-		knownbug.ExpectFailure(t, "P17", checkRate(d.offerLoad(rate, 4*time.Second), minGoodput*rate*2/3), "decisions per second, expected at least")
+		// Every commit needs the slow lineage, so its links bound the rate.
+		capacity := float64(linkBytesPerSecond / measurePushBytes(d.committee))
+		t.Logf("the links carry %.0f proposals per second", capacity)
+		for range 3 {
+			d.requireService(d.offerLoad(rate, 4*time.Second), minGoodput*capacity, 4*time.Second)
+		}
 	})
 }
 

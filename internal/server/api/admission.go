@@ -73,19 +73,18 @@ type admission struct {
 	config      Config
 	barrier     *readBarrier
 	limiter     *limiter
-	bundles     *bundleLimiter
 	next        http.Handler
 	errorWriter *connect.ErrorWriter
 }
 
-func newAdmission(config Config, barrier *readBarrier, bundles *bundleLimiter, next http.Handler, errorWriter *connect.ErrorWriter) *admission {
+func newAdmission(config Config, barrier *readBarrier, next http.Handler, errorWriter *connect.ErrorWriter) *admission {
 	requestBytes, transferBytes := getMaxRequestBytes(config.Log), config.getMemoryBytes()/transferDivisor
 	// A client may send two largest requests at once if the memory budget has room for them, and otherwise one beside small ones.
 	perClient := usage{requestCount: 16384, byteCount: max(min(2*requestBytes, transferBytes), requestBytes+4<<20, 32<<20)}
 	limiter := newLimiter(perClient)
 	// One client at its limit must leave room for a largest request of another.
 	limiter.totalLimit.byteCount = min(limiter.totalLimit.byteCount, max(transferBytes, perClient.byteCount+requestBytes))
-	return &admission{config: config, barrier: barrier, limiter: limiter, bundles: bundles, next: next, errorWriter: errorWriter}
+	return &admission{config: config, barrier: barrier, limiter: limiter, next: next, errorWriter: errorWriter}
 }
 
 func (a *admission) ServeHTTP(response http.ResponseWriter, request *http.Request) {
@@ -199,8 +198,7 @@ func (a *admission) checkSubmission(clientName string, bundleBytes int64) error 
 	if err != nil {
 		return err
 	}
-	ingress := backend.Replica.GetIngress()
-	return cmp.Or(ingress.CheckClient(clientName), a.bundles.checkPending(bundleBytes, ingress.GetPendingBytes(clientName)))
+	return backend.Replica.GetIngress().CheckSubmission(clientName, bundleBytes)
 }
 
 func newBodyTooLargeError(maxBytes int64) error {

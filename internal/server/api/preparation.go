@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -14,51 +13,60 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-// prepareSubmission reserves capacity for request, encodes it and scans it for secrets.
-// queuedAt excludes the time of a long scan, which says nothing about the cluster's load.
-func (s *service) prepareSubmission(ctx context.Context, backend *Backend, request *pb.SubmitRequest) (submission *ingress.Submission, queuedAt time.Time, err error) {
+// prepareSubmission waits until the request's ticket starts, encodes the request and scans it for secrets.
+func (s *service) prepareSubmission(ctx context.Context, backend *Backend, request *pb.SubmitRequest) (*ingress.Submission, error) {
 	clientName, bundleBytes := getCaller(ctx).client.Name, int64(proto.Size(request.GetEvidence()))
 	if err := s.config.checkBundleFits(bundleBytes); err != nil {
-		return nil, time.Time{}, err
+		return nil, err
 	}
 	runShortScan := func() error { return s.scans.short.scanProposal(ctx, request) }
 	// A scan can take seconds, so it precedes the reservation of memory for which other clients' bundles wait.
 	if bundleBytes >= load.MinLargeBundleBytes && backend.Replica.GetIngress().HasUndecidedBundle(request) {
 		scanErr := s.scans.scanRequest(ctx, clientName, request)
 		if scanErr != nil && !errors.Is(scanErr, secrets.ErrSecret) {
-			return nil, time.Time{}, scanErr
+			return nil, scanErr
 		}
 		runShortScan = func() error { return scanErr }
 	}
-	reservation, err := s.reserveSubmission(ctx, backend, bundleBytes)
+	ticket, err := waitForTicket(ctx, backend, bundleBytes)
 	if err != nil {
-		return nil, time.Time{}, err
+		return nil, err
 	}
-	queuedAt = time.Now()
-	// With a slot for each step, a whole burst would be encoded before its first submission is scanned.
-	err = s.scans.short.runTask(ctx, clientName, func() (err error) {
-		if bundleBytes < load.MinLargeBundleBytes { // A retry would repeat the upload.
-			if err := reservation.Confirm(time.Since(queuedAt)); err != nil {
-				return err
-			}
-		}
-		if submission, err = backend.Replica.GetIngress().Prepare(request); err != nil || !submission.MayBeOrdered() {
-			return err
-		}
-		return runShortScan()
-	})
-	if errors.Is(err, secrets.ErrWorkLimit) {
-		startedAt := time.Now()
+	submission, err := backend.Replica.GetIngress().Prepare(request)
+	if err == nil && submission.MayBeOrdered() {
+		err = runShortScan()
+	}
+	if ticket.FinishPreparation(); errors.Is(err, secrets.ErrWorkLimit) {
 		err = s.scans.runLongScan(ctx, clientName, request)
-		queuedAt = queuedAt.Add(time.Since(startedAt))
 	}
 	if errors.Is(err, secrets.ErrSecret) {
 		err = submission.RefuseUnlessDecided(fmt.Errorf("%w: %w", ingress.ErrInvalid, err))
 	}
 	if err != nil {
-		reservation.Release()
-		return nil, time.Time{}, err
+		ticket.Release()
+		return nil, err
 	}
-	submission.Reservation = reservation
-	return submission, queuedAt, nil
+	submission.Ticket = ticket
+	return submission, nil
+}
+
+// waitForTicket returns a ticket that has started.
+func waitForTicket(ctx context.Context, backend *Backend, bundleBytes int64) (*load.Ticket, error) {
+	started := make(chan error, 1)
+	ticket, err := backend.Replica.GetIngress().AcquireTicket(getCaller(ctx).client.Name, bundleBytes, func(err error) { started <- err })
+	if err != nil {
+		return nil, err
+	}
+	select {
+	case err = <-started:
+	case <-backend.Stopped:
+		err = errStopped
+	case <-ctx.Done():
+		err = ctx.Err()
+	}
+	if err != nil {
+		ticket.Release()
+		return nil, err
+	}
+	return ticket, nil
 }

@@ -117,7 +117,7 @@ func NewServer(config Config) *Server {
 	http2Config := rpc.NewHTTP2Config()
 	http2Config.SendPingTimeout = clientSilenceTimeout
 	return &Server{config: config, service: service, barrier: barrier, cancel: cancel, httpServer: &http.Server{
-		Handler:           newAdmission(config, barrier, service.bundles, handler, connect.NewErrorWriter(options)),
+		Handler:           newAdmission(config, barrier, handler, connect.NewErrorWriter(options)),
 		HTTP2:             http2Config,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ConnState:         coalesceHTTP2Writes,

@@ -27,7 +27,6 @@ type service struct {
 	config  Config
 	barrier *readBarrier
 	scans   *scanScheduler
-	bundles *bundleLimiter
 	// batchQueue limits the unpacking for GetEvidenceBatch to half of the cores.
 	batchQueue *scanQueue
 	// calibrationSlot limits the decoding of calibration cases to one core.
@@ -44,8 +43,8 @@ func newService(config Config, barrier *readBarrier) *service {
 	return &service{
 		config: config, barrier: barrier, scans: newScanScheduler(int64(max(runtime.GOMAXPROCS(0), 2))),
 		calibrationSlot: semaphore.NewWeighted(1), caseOpener: judge.NewCaseOpener(config.Log.Parameters.GetMaxBundleBytes()),
-		configurations: newConfigurationCache(), bundles: newBundleLimiter(config.getMemoryBytes()),
-		batchQueue: &scanQueue{slots: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1))), clientSlotCount: 2},
+		configurations: newConfigurationCache(),
+		batchQueue:     &scanQueue{slots: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1))), clientSlotCount: 2},
 	}
 }
 
@@ -57,7 +56,7 @@ func (s *service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 		return nil, err
 	}
 	getCaller(ctx).sendProgress(rpc.ProgressReceived)
-	submission, queuedAt, err := s.prepareSubmission(ctx, backend, request)
+	submission, err := s.prepareSubmission(ctx, backend, request)
 	if err != nil {
 		return nil, err
 	}
@@ -66,7 +65,7 @@ func (s *service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 	request.Evidence = nil
 	getCaller(ctx).lease.releaseBytes()
 
-	index, err := awaitDecision(ctx, backend, submission, queuedAt, detach)
+	index, err := awaitDecision(ctx, backend, submission, detach)
 	if err != nil {
 		return nil, err
 	}
@@ -85,7 +84,7 @@ func (s *service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 
 // awaitDecision submits on the loop, reports the storage to the client, and returns the index of the decision.
 // With detach, it returns nil after the storage instead.
-func awaitDecision(ctx context.Context, backend *Backend, submission *ingress.Submission, queuedAt time.Time, detach bool) (*uint64, error) {
+func awaitDecision(ctx context.Context, backend *Backend, submission *ingress.Submission, detach bool) (*uint64, error) {
 	type result struct {
 		index uint64
 		err   error
@@ -99,7 +98,6 @@ func awaitDecision(ctx context.Context, backend *Backend, submission *ingress.Su
 	}
 	var cancel func() // Used on the loop only.
 	backend.Post(func() {
-		submission.QueueTime = time.Since(queuedAt)
 		cancel = backend.Replica.GetIngress().Submit(submission, waiter)
 	})
 	for awaited := stored; ; awaited = nil {

@@ -24,15 +24,15 @@ func (in *Ingress) CheckCapacity() error {
 	return ErrCatchingUp
 }
 
-// CheckClient is CheckCapacity for one client, so that the caller can refuse a request before it reads the evidence.
-func (in *Ingress) CheckClient(client string) error {
+// CheckSubmission is CheckCapacity for one client, so that the caller can refuse a request before it reads the evidence.
+func (in *Ingress) CheckSubmission(client string, bundleBytes int64) error {
 	if err := in.CheckCapacity(); err != nil {
 		return err
 	}
 	if err := in.config.Debts.CheckClient(client); err != nil {
 		return err
 	}
-	return in.monitor.gate.CheckClient(client)
+	return in.monitor.controller.CheckSubmission(client, bundleBytes)
 }
 
 // CheckDomain returns an error for which IsDomainWaiting holds, or nil.
@@ -48,21 +48,24 @@ func IsDomainWaiting(err error) bool {
 	return errors.Is(err, ledger.ErrLineageUnavailable) || errors.Is(err, ledger.ErrUnresponsive)
 }
 
-// Reserve counts a submission from before Prepare; see Submission.Reservation. It is safe for concurrent use.
-func (in *Ingress) Reserve(client string) (*load.Reservation, error) {
+// AcquireTicket is load.Controller.AcquireTicket, and precedes Prepare. It is safe for concurrent use.
+func (in *Ingress) AcquireTicket(client string, bundleBytes int64, onStart func(error)) (*load.Ticket, error) {
 	if err := in.CheckCapacity(); err != nil { // Otherwise Prepare would take CPU time for a submission that Submit refuses.
 		return nil, err
 	}
-	return in.monitor.gate.Reserve(client)
+	return in.monitor.controller.AcquireTicket(client, bundleBytes, onStart)
 }
 
 // reserveCapacity charges an admission to the client that signed it.
 func (in *Ingress) reserveCapacity(entered *admission) error {
 	client := getClient(entered.attempt)
 	err := cmp.Or(in.checkCapacity(), in.config.Debts.CheckClient(client))
-	if err == nil && (entered.Reservation == nil || entered.Reservation.Client != client) {
-		entered.Reservation.Release()
-		entered.Reservation, err = in.monitor.gate.Reserve(client)
+	switch {
+	case err != nil:
+	case entered.Ticket == nil:
+		entered.Ticket, err = in.monitor.controller.AcquirePreparedTicket(client)
+	case entered.Ticket.Client != client:
+		err = entered.Ticket.ChangeClient(client)
 	}
 	return err
 }

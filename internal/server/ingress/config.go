@@ -34,7 +34,6 @@ type PanelChooser interface {
 	AssignPanel(attempt *pb.Attempt, keyID signing.Digest) evidence.Recipients
 	// GetLagging returns the validators whose acknowledgements keep coming after those of a quorum.
 	GetLagging() validatorset.Set
-	IsFallbackBudgetExhausted() bool
 }
 
 // Voter describes this validator's backlog of judgments.
@@ -63,6 +62,9 @@ type Config struct {
 	GetRoundTrip func(peer int) time.Duration
 	// GetFreeMemoryBytes, if not nil, returns what remains of the memory budget.
 	GetFreeMemoryBytes func() int64
+	// MemoryBytes is the memory budget, or 0. CoreCount is the number of cores, or 0 if it is unknown.
+	MemoryBytes int64
+	CoreCount   int
 	// IsRestart means that an earlier run has voted, so clients may have accumulated a backlog since.
 	IsRestart bool
 	// CheckReadiness returns an ErrUnavailable unless the replica is up to date with a chain that makes progress.

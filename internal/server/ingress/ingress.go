@@ -75,7 +75,7 @@ func New(config Config) *Ingress {
 func (in *Ingress) submit(submission *Submission, waiter Waiter) (cancel func()) {
 	entered := in.admissions[submission.keyID]
 	if entered != nil {
-		submission.Reservation.Release()
+		submission.Ticket.Release()
 	}
 	switch {
 	case entered == nil:
@@ -100,7 +100,7 @@ func (in *Ingress) admit(entered *admission) {
 		return
 	}
 	if in.config.Finalized.IsAwaitingFinality(entered.ProposalID) {
-		entered.Reservation.Release()
+		entered.Ticket.Release()
 		in.admissions[entered.keyID], entered.encoded = entered, nil
 		return
 	}
@@ -122,7 +122,7 @@ func (in *Ingress) admit(entered *admission) {
 	in.admissions[entered.keyID] = entered
 	in.unstored = append(in.unstored, entered)
 	in.unstoredBytes += entered.attempt.GetEncoding().GetPackedSize()
-	in.monitor.sample.QueueTimes = append(in.monitor.sample.QueueTimes, entered.QueueTime)
+	in.monitor.probe.recordActivity()
 	in.unsent = append(in.unsent, entered)
 	in.pushEvidence(entered)
 	entered.encoded = nil
@@ -264,12 +264,12 @@ func (in *Ingress) HasProposal(proposalID signing.Digest) bool {
 // recordStorage measures the delay of an attempt that this validator has pushed.
 func (in *Ingress) recordStorage(entered *admission) {
 	if !entered.isStored && entered.attemptID != (signing.Digest{}) {
-		in.monitor.recordStorage(in.config.GetElapsed() - entered.startedAt + entered.QueueTime)
+		in.monitor.recordStorage(entered.startedAt, entered.Ticket.GetWaitTime())
 	}
 }
 
 func (in *Ingress) markStored(entered *admission) {
-	entered.Reservation.Release()
+	entered.Ticket.Release()
 	entered.isStored = true
 	for _, waiter := range entered.waiters {
 		if waiter.OnStored != nil {
@@ -283,7 +283,7 @@ func (in *Ingress) close(entered *admission) {
 		delete(in.admissions, entered.keyID)
 	}
 	entered.isClosed = true
-	entered.Reservation.Release()
+	entered.Ticket.Release()
 }
 
 func (in *Ingress) fail(entered *admission, err error) {

@@ -146,8 +146,8 @@ func (in *Ingress) Submit(submission *Submission, waiter Waiter) (cancel func())
 	if submission.isComplete() {
 		return in.submit(submission, waiter)
 	}
-	submission.Reservation.Release()
-	submission.Reservation = nil
+	submission.Ticket.Release()
+	submission.Ticket = nil
 	cancelCurrent := func() { submission.isCanceled = true }
 	in.runRetrySearch(&submission.retrySearch, func(err error) {
 		if err == nil && submission.decidedIndex == nil {

@@ -19,6 +19,8 @@ import (
 // minProposalBytes is the memory that a further pending proposal is assumed to take at least.
 const minProposalBytes = 48 << 10
 
+const defaultCoreCount = 4
+
 // contentSizeTimeout is the time after an attempt's storage for which the monitor polls the size of its bundle.
 // A validator that is no reader of the bundle never learns it, and holds only a shard.
 const contentSizeTimeout = 2 * time.Second
@@ -35,20 +37,22 @@ type pendingAttempt struct {
 
 // loadMonitor connects the state machines of package load to the ledger and the peers.
 type loadMonitor struct {
-	config   Config
-	gate     *load.Gate
-	window   *load.StorageWindow
-	votes    load.VoteWindow
-	backlog  load.EvidenceBacklog
-	reports  *load.Reports
-	steering *load.Steering
-	hint     atomic.Pointer[pb.IngressHint]
+	config     Config
+	controller *load.Controller
+	window     *load.Window
+	probe      queueProbe
+	votes      load.VoteWindow
+	backlog    load.EvidenceBacklog
+	reports    *load.Reports
+	steering   *load.Steering
+	hint       atomic.Pointer[pb.IngressHint]
 	// pending holds the available attempts. No faulty ingress can add one without a client's signature and evidence.
 	pending      map[signing.Digest]pendingAttempt
 	pendingBytes int64
 	sample       load.Sample
 	sampledAt    time.Duration
-	history      storageHistory
+	// lastStoredAt is the time at which the cluster last stored an attempt.
+	lastStoredAt time.Duration
 	// unsizedIDs lists the pending attempts whose uncompressed size updateBundleSizes has yet to read.
 	unsizedIDs []signing.Digest
 	// overtakenUntil is the start of the newest submission that was stored.
@@ -57,12 +61,15 @@ type loadMonitor struct {
 
 func newLoadMonitor(config Config) *loadMonitor {
 	m := &loadMonitor{
-		config: config, gate: load.NewGate(), window: load.NewStorageWindow(len(config.Log.Validators)), reports: load.NewReports(config.Self, len(config.Log.Validators)),
+		config: config, window: load.NewWindow(len(config.Log.Validators)), reports: load.NewReports(config.Self, len(config.Log.Validators)),
 		steering: load.NewSteering(config.Log.Leaders), pending: map[signing.Digest]pendingAttempt{}, sampledAt: config.GetElapsed(),
 	}
-	if config.IsRestart { // The replica can become ready before the first sample.
-		m.gate.SetLimits(load.Limits{MaxUnstored: m.window.RecordOutage(), MaxPending: math.MaxInt32})
-	}
+	m.controller = load.NewController(
+		load.ControllerConfig{MemoryBytes: config.MemoryBytes, CoreCount: max(cmp.Or(config.CoreCount, defaultCoreCount), 2), GetElapsed: config.Scheduler.GetElapsed},
+		m.window.Update(load.Sample{Interval: time.Millisecond, IsUnavailable: config.IsRestart}), // The replica can become ready before the first sample.
+	)
+	m.probe = queueProbe{scheduler: config.Scheduler, controller: m.controller}
+	m.probe.scheduleProbe(0)
 	m.adoptLedger()
 	return m
 }
@@ -74,26 +81,25 @@ func getClient(attempt *pb.Attempt) string {
 // GetIngressHint returns an immutable hint, or nil. It is safe for concurrent use.
 func (in *Ingress) GetIngressHint() *pb.IngressHint { return in.monitor.hint.Load() }
 
-// GetPendingBytes is safe for concurrent use.
-func (in *Ingress) GetPendingBytes(client string) load.PendingBytes {
-	return in.monitor.gate.GetPendingBytes(client)
-}
-
 // HandleLoadReport records the report of a member of the committee.
 func (in *Ingress) HandleLoadReport(peer int, report *pb.LoadReport) {
 	in.monitor.reports.RecordReport(peer, report, in.config.GetElapsed())
 }
 
-func (m *loadMonitor) recordStorage(delay time.Duration) {
-	now := m.config.GetElapsed()
-	m.sample.Stored, m.overtakenUntil = append(m.sample.Stored, m.history.measureWait(delay, now)), max(m.overtakenUntil, now-delay)
+func (m *loadMonitor) recordStorage(admittedAt, waitTime time.Duration) {
+	m.sample.StoredCount++
+	m.sample.TotalWaitTime += waitTime
+	m.sample.TotalStorageDelay += m.config.GetElapsed() - admittedAt
+	m.overtakenUntil = max(m.overtakenUntil, admittedAt)
 }
 
 func (m *loadMonitor) handleFinalized(result *ledger.Result) {
 	now := m.config.GetElapsed()
-	m.sample.ClusterOrderedCount += len(result.Admitted)
 	m.sample.ClusterStoredCount += len(result.Available)
-	m.history.recordStorage(len(result.Available), now)
+	if len(result.Available) > 0 {
+		m.lastStoredAt = now
+		m.probe.recordActivity()
+	}
 	voteDelays := map[signing.Digest]time.Duration{}
 	for _, id := range result.Closed {
 		if attempt, isPending := m.pending[id]; isPending {
@@ -113,7 +119,7 @@ func (m *loadMonitor) handleFinalized(result *ledger.Result) {
 			m.sample.VoteDelays = append(m.sample.VoteDelays, voteDelays[entry.ProposalID])
 		}
 	}
-	m.gate.RecordDecisions(clients)
+	m.controller.RecordDecisions(clients)
 	for _, id := range result.Available {
 		if attempt := m.config.Speculative.FindAttempt(id); attempt != nil {
 			m.addPending(attempt)
@@ -131,10 +137,10 @@ func (m *loadMonitor) updateBundleSizes(now time.Duration, getContentSize func(s
 		}
 		size, isHeld := getContentSize(id)
 		if int(size) > attempt.bundleBytes {
-			m.countBundleBytes(attempt, -1)
+			m.countPending(attempt, -1)
 			attempt.bundleBytes = int(size)
 			m.pending[id] = attempt
-			m.countBundleBytes(attempt, 1)
+			m.countPending(attempt, 1)
 		}
 		return isHeld || now-attempt.storedAt > contentSizeTimeout
 	})
@@ -156,19 +162,9 @@ func (m *loadMonitor) removePending(id signing.Digest) {
 	delete(m.pending, id)
 }
 
-func (m *loadMonitor) countBundleBytes(attempt pendingAttempt, change int) {
-	m.pendingBytes += int64(change * attempt.bundleBytes)
-	if attempt.bundleBytes >= load.MinLargeBundleBytes {
-		m.gate.AddPendingBytes(getClient(attempt.Attempt), change*attempt.bundleBytes)
-	}
-}
-
 func (m *loadMonitor) countPending(attempt pendingAttempt, change int) {
-	m.gate.AddPending(getClient(attempt.Attempt), change)
-	m.countBundleBytes(attempt, change)
-	if attempt.isOwn {
-		m.gate.AddOwnPending(getClient(attempt.Attempt), change)
-	}
+	m.pendingBytes += int64(change * attempt.bundleBytes)
+	m.controller.AddPending(getClient(attempt.Attempt), int64(attempt.bundleBytes), attempt.isOwn, change)
 }
 
 // adoptLedger is for a ledger that was restored from a snapshot.
@@ -189,15 +185,16 @@ func (m *loadMonitor) adoptLedger() {
 func (m *loadMonitor) updateLimits(unstored []*admission) {
 	now, sample, log := m.config.GetElapsed(), m.sample, m.config.Log
 	sample.Interval = max(now-m.sampledAt, time.Millisecond)
-	sample.HasRefused, sample.ActiveIngressCount = m.gate.TakeRefusal(), len(m.reports.ListStorageDelays())
-	sample.IsClusterOverloaded, sample.MedianDelay = m.reports.CountOverloaded() > log.ByzantineCount, m.reports.GetMedianStorageDelay(log.ByzantineCount)
-	sample.IsMedianHonest = sample.ActiveIngressCount > 2*log.ByzantineCount
-	sample.LacksFallbackBudget = m.config.Panels.IsFallbackBudgetExhausted()
-	sample.UnstoredCount, sample.PendingCount, sample.JudgeTime = len(unstored), len(m.pending), m.reports.GetJudgeTime(log.ByzantineCount)
+	m.controller.SampleQueue(&sample)
+	sample.ActiveIngressCount, sample.IsClusterOverloaded = len(m.reports.ListStorageDelays()), m.reports.CountOverloaded() > log.ByzantineCount
+	sample.PendingCount, sample.JudgeTime = len(m.pending), m.reports.GetJudgeTime(log.ByzantineCount)
+	reportedLimit, peerQueueTime := m.evaluateReports()
+	sample.QueueTime, sample.PeerQueueTime = m.probe.takeQueueTime(), peerQueueTime
 	sample.IsUnavailable = m.config.CheckReadiness() != nil && m.config.Finalized.GetCheckpoint().GetLogSize() > 0
-	sample.Oldest = m.history.measureWait(m.findLongestWait(unstored, now), now)
+	sample.LongestUnstored = m.findLongestWait(unstored, now)
+	sample.StorageGap = min(sample.LongestUnstored, now-m.lastStoredAt)
 	if now/time.Second != m.sampledAt/time.Second {
-		m.gate.DecayDecisions()
+		m.controller.DecayDecisions()
 		if m.config.GetRoundTrip != nil {
 			m.steering.UpdateDistances(m.config.GetRoundTrip)
 		}
@@ -205,23 +202,24 @@ func (m *loadMonitor) updateLimits(unstored []*admission) {
 	m.sample, m.sampledAt = load.Sample{}, now
 
 	m.updateBundleSizes(now, m.config.Evidence.GetContentSize)
-	maxUnstored, delay := m.window.Update(sample)
+	limits := m.window.Update(sample)
+	delay := limits.Delay
 	report := &pb.LoadReport{
-		MaxPending: m.computeMaxPending(sample.Interval), StorageDelayMs: uint32(delay.Milliseconds()), Overloaded: m.window.HasRefusedRecently(),
-		JudgeTimeMs: uint32(m.config.Voter.GetJudgeTime().Milliseconds()),
+		MaxPending: m.computeMaxPending(sample.Interval), StorageDelayMs: uint32(delay.Milliseconds()), Overloaded: m.window.IsOverloaded(),
+		JudgeTimeMs: uint32(m.config.Voter.GetJudgeTime().Milliseconds()), QueueTimeMs: uint32(sample.QueueTime.Milliseconds()),
 	}
 	if m.reports.UpdateOwn(report, delay == 0 && sample.PendingCount+sample.ClusterStoredCount == 0, now) {
 		m.config.Network.Broadcast(runloop.LaneOrdering, &pb.PeerMessage{Body: &pb.PeerMessage_LoadReport{LoadReport: report}})
 	}
-	m.gate.SetLimits(load.Limits{
-		MaxUnstored: maxUnstored, MaxPending: min(m.findReportedLimit(), m.votes.Update(sample)), StorageDelay: delay,
+	m.controller.SetLimits(load.Limits{
+		WindowLimits: limits, MaxPending: min(reportedLimit, m.votes.Update(sample)),
 		MaxOwn: int(m.config.Speculative.GetGovernance().Log.Parameters.GetMaxPendingPerIngress()),
 	})
 
 	// The leader's blocks would queue behind the evidence.
 	avoided := validatorset.NewRange(len(log.Validators)).Subtract(m.config.Speculative.GetResponsive()).Union(m.config.GetUnusablePeers()).Union(m.config.Panels.GetLagging())
 	avoided.Add(log.Leaders[m.config.Speculative.GetHeader().GetTerm()%uint64(len(log.Leaders))])
-	hint := &pb.IngressHint{Epoch: log.GetEpoch(), StorageDelayMs: uint32(cmp.Or(delay, sample.MedianDelay).Milliseconds())}
+	hint := &pb.IngressHint{Epoch: log.GetEpoch(), StorageDelayMs: uint32(cmp.Or(delay, m.reports.GetMedianStorageDelay(log.ByzantineCount)).Milliseconds())}
 	// A quarter of the validators absorbs a sudden peak until the hints follow it.
 	minCount := max(len(log.Validators)/4, 3*len(m.pending)/int(log.Parameters.GetMaxPendingPerIngress()))
 	hint.Preferred, hint.Spare = m.steering.SelectIngresses(sample, m.reports, avoided, minCount)
@@ -249,8 +247,9 @@ func (m *loadMonitor) computeMaxPending(interval time.Duration) uint32 {
 	return uint32(min(max(pendingCount+freeCount, 0), math.MaxInt32))
 }
 
-// findReportedLimit returns the number of pending proposals up to which validators with capacity can commit in every domain.
-func (m *loadMonitor) findReportedLimit() int {
+// evaluateReports returns the number of pending proposals up to which validators with capacity can commit in every domain,
+// and the longest queue time of the validators that those commits need.
+func (m *loadMonitor) evaluateReports() (limit int, queueTime time.Duration) {
 	limit, log := math.MaxInt32, m.config.Speculative.GetGovernance().Log
 	excluded := validatorset.NewRange(len(log.Validators)).Subtract(m.config.Speculative.GetResponsive()).Union(m.config.Speculative.GetUnusable()).Union(log.Quarantined)
 	for _, domain := range log.ListDomains() {
@@ -258,9 +257,11 @@ func (m *loadMonitor) findReportedLimit() int {
 			continue
 		}
 		waivedLineage := m.config.Speculative.GetWaivedLineage(domain)
-		limit = min(limit, m.reports.GetMaxPending(log.ByzantineCount, excluded, func(voters, others validatorset.Set) bool {
+		canCommit := func(voters, others validatorset.Set) bool {
 			return domain.Rule.EvaluateTally(policy.Tally{Endorsers: voters, Outstanding: others, WaivedLineage: waivedLineage}).Outcome == pb.Outcome_OUTCOME_COMMITTED
-		}))
+		}
+		limit = min(limit, m.reports.GetMaxPending(log.ByzantineCount, excluded, canCommit))
+		queueTime = max(queueTime, m.reports.GetQueueTime(log.ByzantineCount, excluded, canCommit))
 	}
-	return limit
+	return limit, queueTime
 }

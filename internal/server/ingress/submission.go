@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/genesis"
@@ -18,10 +17,8 @@ import (
 // Submission is a validated and encoded proposal.
 type Submission struct {
 	ProposalID signing.Digest
-	// Reservation, if not nil, is a result of Reserve that Submit takes over.
-	Reservation *load.Reservation
-	// QueueTime is the time from the arrival of the request to Submit.
-	QueueTime time.Duration
+	// Ticket, if not nil, is a started result of AcquireTicket that Submit takes over.
+	Ticket *load.Ticket
 
 	keyID signing.Digest
 	// isKeyUnchecked means that the store lacked entries of the idempotency window. The attempt is still safe to order:

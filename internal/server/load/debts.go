@@ -12,6 +12,19 @@ const (
 	repaidBytesPerBlock = 1 << 10
 )
 
+// clientCounts counts bytes by client.
+type clientCounts struct {
+	byClient map[string]int
+	total    int
+}
+
+func (c *clientCounts) addCount(client string, change int) {
+	c.total += change
+	if c.byClient[client] += change; c.byClient[client] == 0 {
+		delete(c.byClient, client)
+	}
+}
+
 // Debts attributes the usage of this validator's quota of block space to its clients. A client's debt is the size of its
 // ordered requests that earned no credit, such as those that expired first. It is safe for concurrent use.
 type Debts struct {

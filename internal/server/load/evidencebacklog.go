@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// maxEvidenceDelay exceeds every constant delay at which the storage window keeps the rate.
-	maxEvidenceDelay = maxStorageDelay + 500*time.Millisecond
+	// maxEvidenceQueueTime is the time for which bundles may queue on a link, beyond its base delay.
+	maxEvidenceQueueTime = time.Second
 	// minEvidenceSlots missing bundles are no backlog.
 	minEvidenceSlots = 16
 )
@@ -16,6 +16,8 @@ const (
 type EvidenceBacklog struct {
 	// rate is the number of missing bundles that arrive per second.
 	rate float64
+	// baseDelay is the part of the delay that no queue explains. It grows only while no bundle arrives, because a full link delivers continuously.
+	baseDelay time.Duration
 	// limitTime is the time for which the limit remains without further late bundles.
 	limitTime time.Duration
 	minSlots  int
@@ -33,8 +35,15 @@ type MissingEvidence struct {
 // CountFreeSlots must be called once per interval. The result is negative if the backlog is too long.
 func (b *EvidenceBacklog) CountFreeSlots(missing MissingEvidence, interval time.Duration) int {
 	Sample{Interval: interval}.updateAverage(&b.rate, float64(missing.ArrivedCount)/interval.Seconds(), time.Second)
-	isBehind := missing.MaxAge > maxEvidenceDelay/4 && missing.Count > minEvidenceSlots/2
-	if b.limitTime -= interval; missing.MaxAge > maxEvidenceDelay && missing.Count > minEvidenceSlots || b.limitTime > 0 && isBehind {
+	if missing.ArrivedCount == 0 {
+		b.baseDelay += interval
+	}
+	b.baseDelay = min(b.baseDelay, missing.MaxAge, maxStorageDelay)
+	maxDelay := b.baseDelay + maxEvidenceQueueTime
+	isBehind := missing.MaxAge > maxDelay/4 && missing.Count > minEvidenceSlots/2
+	// The age of the oldest bundle lags the wait of the newest.
+	isLate := missing.MaxAge > maxDelay || missing.MaxAge > maxDelay-maxEvidenceQueueTime/2 && float64(missing.Count) > b.rate*maxDelay.Seconds()
+	if b.limitTime -= interval; isLate && missing.Count > minEvidenceSlots || b.limitTime > 0 && isBehind {
 		b.limitTime, b.minSlots = overloadTimeout, minEvidenceSlots
 	}
 	if b.limitTime <= 0 {
@@ -43,5 +52,5 @@ func (b *EvidenceBacklog) CountFreeSlots(missing MissingEvidence, interval time.
 	if !isBehind { // Bundles that arrive in time do not count toward rate.
 		b.minSlots += b.minSlots / 2
 	}
-	return max(int(b.rate*maxStorageDelay.Seconds()), b.minSlots) - missing.Count
+	return max(int(b.rate*maxDelay.Seconds()), b.minSlots) - missing.Count
 }

@@ -44,12 +44,16 @@ func (r *Reports) RecordReport(validator int, report *pb.LoadReport, now time.Du
 // UpdateOwn discards expired reports. If the validator must broadcast its own report, it records that and returns true.
 func (r *Reports) UpdateOwn(report *pb.LoadReport, isIdle bool, now time.Duration) bool {
 	for validator, receivedAt := range r.receivedAt {
-		if stale := r.reports[validator]; now-receivedAt > 2*idleReportInterval || now-receivedAt > reportLifetime && (stale.GetStorageDelayMs() > 0 || stale.GetOverloaded()) {
+		if stale := r.reports[validator]; now-receivedAt > 2*idleReportInterval || now-receivedAt > reportLifetime && (stale.GetStorageDelayMs() > 0 || stale.GetOverloaded() || stale.GetQueueTimeMs() > 0) {
 			r.reports[validator] = nil
 		}
 	}
+	if report.GetQueueTimeMs() < uint32(targetPeerQueueTime.Milliseconds()/2) {
+		report.QueueTimeMs = 0
+	}
 	previous, age := r.reports[r.self], now-r.receivedAt[r.self]
 	hasChanged := differsByQuarter(previous.GetMaxPending(), report.GetMaxPending()) || differsByQuarter(previous.GetStorageDelayMs(), report.GetStorageDelayMs()) ||
+		differsByQuarter(previous.GetQueueTimeMs(), report.GetQueueTimeMs()) ||
 		differsByQuarter(max(previous.GetJudgeTimeMs(), minUrgentDelayMs), max(report.GetJudgeTimeMs(), minUrgentDelayMs))
 	// Clients hedge until they learn of a long delay.
 	hasDoubled := report.GetStorageDelayMs() >= max(2*previous.GetStorageDelayMs(), minUrgentDelayMs)
@@ -63,16 +67,32 @@ func (r *Reports) UpdateOwn(report *pb.LoadReport, isIdle bool, now time.Duratio
 
 func differsByQuarter(a, b uint32) bool { return max(a, b)-min(a, b) > min(a, b)/4 }
 
+// CommitRule reports whether the endorsements of voters commit a proposal on which others have yet to vote.
+type CommitRule func(voters, others validatorset.Set) bool
+
 // GetMaxPending returns the highest limit at which the validators with capacity satisfy canCommit, so validators that commits
 // do not need cannot lower it, and neither can faultyCount alone. It ignores the validators in excluded.
 // There is no limit if the others cannot commit at all.
-func (r *Reports) GetMaxPending(faultyCount int, excluded validatorset.Set, canCommit func(voters, others validatorset.Set) bool) int {
+func (r *Reports) GetMaxPending(faultyCount int, excluded validatorset.Set, canCommit CommitRule) int {
+	return r.findNeededLimit(faultyCount, excluded, canCommit, func(report *pb.LoadReport) int { return max(int(report.GetMaxPending()), minPendingLimit) })
+}
+
+// GetQueueTime returns the queue time of the validator that the rule of GetMaxPending selects.
+func (r *Reports) GetQueueTime(faultyCount int, excluded validatorset.Set, canCommit CommitRule) time.Duration {
+	if !slices.ContainsFunc(r.reports, func(report *pb.LoadReport) bool { return report.GetQueueTimeMs() > 0 }) {
+		return 0
+	}
+	negatedMs := r.findNeededLimit(faultyCount, excluded, canCommit, func(report *pb.LoadReport) int { return -int(report.GetQueueTimeMs()) })
+	return time.Duration(max(-negatedMs, 0)) * time.Millisecond
+}
+
+func (r *Reports) findNeededLimit(faultyCount int, excluded validatorset.Set, canCommit CommitRule, readLimit func(*pb.LoadReport) int) int {
 	voters, others := validatorset.Set{}, validatorset.NewRange(len(r.reports)).Subtract(excluded)
 	getLimit := func(validator int) int {
 		if r.reports[validator] == nil {
 			return math.MaxInt32
 		}
-		return max(int(r.reports[validator].GetMaxPending()), minPendingLimit)
+		return readLimit(r.reports[validator])
 	}
 	reporters := slices.SortedFunc(others.All(), func(a, b int) int { return cmp.Compare(getLimit(a), getLimit(b)) })
 	for rank, validator := range slices.Backward(reporters) {

@@ -67,6 +67,8 @@ type Config struct {
 	ProbeBaseline *probe.Baseline
 	// HasSingleCore reports that jobs and sends cannot run in parallel with the loop.
 	HasSingleCore bool
+	// CoreCount is GOMAXPROCS, or 0 in the simulator.
+	CoreCount int
 	// Nonce must differ on every start. It makes the replies to recovery queries fresh.
 	Nonce [32]byte
 	// NewSalt is nil except in the simulator.

@@ -89,6 +89,7 @@ func (r *Replica) connectParts(progress *pb.ArchiveProgress) {
 		Environment: r.environment, Speculative: r.speculative, Finalized: r.finalized, Keys: keys, Evidence: r.evidence,
 		Archive: r.archive, Outbox: r.outbox, Panels: r.panels, Voter: r.voter, IsRestart: r.config.Recovered.Safety != nil, CheckReadiness: r.checkReadiness,
 		GetUnusablePeers: r.prober.getReport, GetRoundTrip: r.config.GetRoundTrip, GetFreeMemoryBytes: r.config.GetFreeMemoryBytes, Debts: load.NewDebts(),
+		MemoryBytes: r.config.MemoryBytes, CoreCount: r.config.CoreCount,
 	}
 	r.ingress, r.actions, r.claims = ingress.New(ingressConfig), ingress.NewActionSubmitter(ingressConfig), ingress.NewClaimSubmitter(ingressConfig)
 	*content = ballotContent{

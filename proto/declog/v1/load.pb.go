@@ -28,10 +28,12 @@ type LoadReport struct {
 	MaxPending uint32 `protobuf:"varint,1,opt,name=max_pending,json=maxPending,proto3" json:"max_pending,omitempty"`
 	// The time that the sender's own submissions need to reach storage. 0 if it has had none lately.
 	StorageDelayMs uint32 `protobuf:"varint,2,opt,name=storage_delay_ms,json=storageDelayMs,proto3" json:"storage_delay_ms,omitempty"`
-	// The sender has just refused a submission because too many awaited storage.
+	// More submissions arrive at the sender than it can start.
 	Overloaded bool `protobuf:"varint,3,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
 	// The mean duration of a call of the sender's judge, without the time in its queue.
-	JudgeTimeMs   uint32 `protobuf:"varint,4,opt,name=judge_time_ms,json=judgeTimeMs,proto3" json:"judge_time_ms,omitempty"`
+	JudgeTimeMs uint32 `protobuf:"varint,4,opt,name=judge_time_ms,json=judgeTimeMs,proto3" json:"judge_time_ms,omitempty"`
+	// The mean time for which work on evidence waits for the sender's CPUs. 0 if that is too short to matter.
+	QueueTimeMs   uint32 `protobuf:"varint,5,opt,name=queue_time_ms,json=queueTimeMs,proto3" json:"queue_time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -90,6 +92,13 @@ func (x *LoadReport) GetOverloaded() bool {
 func (x *LoadReport) GetJudgeTimeMs() uint32 {
 	if x != nil {
 		return x.JudgeTimeMs
+	}
+	return 0
+}
+
+func (x *LoadReport) GetQueueTimeMs() uint32 {
+	if x != nil {
+		return x.QueueTimeMs
 	}
 	return 0
 }
@@ -170,7 +179,7 @@ var File_declog_v1_load_proto protoreflect.FileDescriptor
 
 const file_declog_v1_load_proto_rawDesc = "" +
 	"\n" +
-	"\x14declog/v1/load.proto\x12\tdeclog.v1\"\x9b\x01\n" +
+	"\x14declog/v1/load.proto\x12\tdeclog.v1\"\xbf\x01\n" +
 	"\n" +
 	"LoadReport\x12\x1f\n" +
 	"\vmax_pending\x18\x01 \x01(\rR\n" +
@@ -179,7 +188,8 @@ const file_declog_v1_load_proto_rawDesc = "" +
 	"\n" +
 	"overloaded\x18\x03 \x01(\bR\n" +
 	"overloaded\x12\"\n" +
-	"\rjudge_time_ms\x18\x04 \x01(\rR\vjudgeTimeMs\"\x81\x01\n" +
+	"\rjudge_time_ms\x18\x04 \x01(\rR\vjudgeTimeMs\x12\"\n" +
+	"\rqueue_time_ms\x18\x05 \x01(\rR\vqueueTimeMs\"\x81\x01\n" +
 	"\vIngressHint\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1c\n" +
 	"\tpreferred\x18\x02 \x03(\rR\tpreferred\x12\x14\n" +

@@ -1,0 +1,51 @@
+package ingress
+
+import (
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/runloop"
+	"github.com/pilgrim-cloud/declog/internal/server/environment"
+	"github.com/pilgrim-cloud/declog/internal/server/load"
+)
+
+// queueProbeInterval applies until queueProbeIdleTimeout after the last proposal.
+const queueProbeInterval, queueProbeIdleTimeout = 25 * time.Millisecond, time.Second
+
+// queueProbe measures how long work on evidence waits for this validator's CPUs. A probe is an empty job, and so passes
+// a timer, the workers' queue and the loop's bulk lane. One is due or in flight at any time.
+type queueProbe struct {
+	scheduler  runloop.Scheduler
+	controller *load.Controller
+	// dueAt is the scheduled start of the current probe, and activeUntil the end of queueProbeIdleTimeout.
+	dueAt, activeUntil time.Duration
+	// Each probe is weighted by the time that it covers, because slow ones are fewer.
+	weightedSeconds, totalWeight float64
+}
+
+func (p *queueProbe) scheduleProbe(queueTime time.Duration) {
+	now, interval := p.scheduler.GetElapsed(), environment.MaintenanceInterval
+	if now < p.activeUntil {
+		interval = max(queueProbeInterval-queueTime, 0)
+	}
+	p.dueAt = now + interval
+	p.controller.RecordQueueTime(queueTime, interval)
+	p.scheduler.RunAfter(interval, func() { p.scheduler.RunJob(runloop.PoolEvidence, func() {}, p.finishProbe) })
+}
+
+func (p *queueProbe) finishProbe() {
+	queueTime := p.scheduler.GetElapsed() - p.dueAt
+	weight := max(queueTime, queueProbeInterval).Seconds()
+	p.weightedSeconds, p.totalWeight = p.weightedSeconds+weight*queueTime.Seconds(), p.totalWeight+weight
+	p.scheduleProbe(queueTime)
+}
+
+func (p *queueProbe) recordActivity() {
+	p.activeUntil = p.scheduler.GetElapsed() + queueProbeIdleTimeout
+}
+
+// takeQueueTime returns the mean since the last call, or the age of the current probe if that is longer.
+func (p *queueProbe) takeQueueTime() time.Duration {
+	mean := time.Duration(float64(time.Second) * p.weightedSeconds / max(p.totalWeight, queueProbeInterval.Seconds()))
+	p.weightedSeconds, p.totalWeight = 0, 0
+	return max(mean, p.scheduler.GetElapsed()-p.dueAt)
+}

@@ -1,0 +1,165 @@
+// Package load decides how much work a validator admits, for which client, and where clients should submit.
+// It does no I/O. journal/decisions/admission.md has the measurements behind its constants.
+package load
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"sync"
+	"time"
+)
+
+const (
+	minRetryDelay, maxRetryDelay = 250 * time.Millisecond, time.Second
+	// ownShareFactor is the multiple of the unused part of MaxOwn that one client may hold. A lone client gets four fifths.
+	ownShareFactor = 4
+	// These are the ratios of the memory budget to this validator's large bundles that await storage, and to the cluster's
+	// large bundles that await votes. Until it is stored, a bundle exists in several copies, also at every peer.
+	unstoredMemoryDivisor, pendingMemoryDivisor = 32, 3
+	// maxUnstoredLargeBytes leaves half of the ingress's limit to small bundles.
+	maxUnstoredLargeBytes = 32 << 20
+)
+
+// DefaultMemoryBytes is the budget of a validator that shares its process.
+const DefaultMemoryBytes = 2 << 30
+
+// MinLargeBundleBytes is the size from which bundles are also limited by their bytes.
+const MinLargeBundleBytes = 512 << 10
+
+// ErrOverloaded matches every OverloadError.
+var ErrOverloaded = errors.New("validator is overloaded")
+
+// OverloadError means that nothing was admitted.
+type OverloadError struct {
+	Cause      string
+	RetryAfter time.Duration
+}
+
+func (e *OverloadError) Error() string {
+	return fmt.Sprintf("%v: %s; retry after %v", ErrOverloaded, e.Cause, e.RetryAfter.Round(time.Millisecond))
+}
+
+func (e *OverloadError) Unwrap() error { return ErrOverloaded }
+
+// Limits are the results of the latest measurements.
+type Limits struct {
+	WindowLimits
+	// MaxPending bounds the cluster's proposals that await votes.
+	MaxPending int
+	// MaxOwn, if not 0, is the ledger's limit on this validator's undecided submissions.
+	MaxOwn int
+}
+
+// ControllerConfig describes the validator's resources.
+type ControllerConfig struct {
+	// MemoryBytes is the memory budget, or 0 for DefaultMemoryBytes.
+	MemoryBytes int64
+	// CoreCount is the number of submissions that may be prepared at a time. It is at least 2.
+	CoreCount int
+	// GetElapsed must be safe for concurrent use.
+	GetElapsed func() time.Duration
+}
+
+// Controller admits each submission with one Ticket. Work that the cluster cannot begin yet waits in its queue,
+// where it takes no CPU time, and where the client with the lowest usage goes first. It is safe for concurrent use.
+//
+// Invariants: total is the sum of clients, and no waiting ticket could start.
+type Controller struct {
+	config ControllerConfig
+
+	mutex   sync.Mutex
+	limits  Limits
+	clients map[string]*clientUsage
+	total   clientUsage
+	// waiting is oldest first.
+	waiting []*Ticket
+	// pausesAt is the time from which this validator's CPUs count as saturated.
+	pausesAt time.Duration
+	// hasRefused is set by a refusal for MaxWaiting.
+	hasRefused bool
+}
+
+// NewController returns a Controller without a limit on pending proposals.
+func NewController(config ControllerConfig, limits WindowLimits) *Controller {
+	config.MemoryBytes = cmp.Or(config.MemoryBytes, DefaultMemoryBytes)
+	return &Controller{config: config, limits: Limits{WindowLimits: limits, MaxPending: math.MaxInt32}, clients: map[string]*clientUsage{}, pausesAt: math.MaxInt64}
+}
+
+// SetLimits replaces the limits.
+func (c *Controller) SetLimits(limits Limits) {
+	c.mutex.Lock()
+	defer c.startTicketsAndUnlock()
+	c.limits = limits
+}
+
+// RecordQueueTime takes the time that a probe has waited for this validator's CPUs. The next one must be due after interval.
+// While the latest probe was slow or the next is overdue, MinStarted replaces MaxStarted. That wastes no capacity, because the CPUs have a backlog.
+func (c *Controller) RecordQueueTime(queueTime, interval time.Duration) {
+	c.mutex.Lock()
+	defer c.startTicketsAndUnlock()
+	if c.pausesAt = 0; queueTime < maxQueueTime {
+		c.pausesAt = c.config.GetElapsed() + interval + maxQueueTime
+	}
+}
+
+func getLargeBytes(bundleBytes int64) int64 {
+	if bundleBytes < MinLargeBundleBytes {
+		return 0
+	}
+	return bundleBytes
+}
+
+// CheckSubmission returns an OverloadError if the caller should not read the body of a submission.
+func (c *Controller) CheckSubmission(client string, bundleBytes int64) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return cmp.Or(c.checkPending(client, bundleBytes), c.checkQueue(client, c.limits.MaxWaiting))
+}
+
+// checkPending applies the limits that only decisions lift, for which a ticket would wait too long.
+// It admits a client below its fair share of MaxPending, and halves that share once MaxPending is exceeded by half.
+func (c *Controller) checkPending(client string, bundleBytes int64) error {
+	own, total, maxPending := c.getUsage(client), &c.total, c.limits.MaxPending
+	// Other ingresses admit at the same time, and their submissions are counted only once they are stored.
+	if total.pendingCount+minPreferredCount*total.countTickets() >= maxPending {
+		pendingCount := c.sumCapped(own, func(u *clientUsage) int { return u.pendingCount })
+		if total.pendingCount >= maxPending+maxPending/2 && pendingCount >= maxPending/2 ||
+			pendingCount+minPreferredCount*c.sumCapped(own, (*clientUsage).countTickets) >= maxPending {
+			return &OverloadError{RetryAfter: minRetryDelay, Cause: fmt.Sprintf(
+				"the validators that commits need have capacity for %d undecided proposals; there are %d, and %d are of client %q",
+				maxPending, total.pendingCount+total.countTickets(), own.pendingCount+own.countTickets(), client)}
+		}
+	}
+	// The first submission of a client is left to the ledger, whose limit is higher if some are retries.
+	if clientCount, totalCount := own.ownPendingCount+own.countTickets(), total.ownPendingCount+total.countTickets(); c.limits.MaxOwn > 0 && clientCount > 0 &&
+		clientCount >= ownShareFactor*(c.limits.MaxOwn-totalCount) {
+		return &OverloadError{RetryAfter: minRetryDelay, Cause: fmt.Sprintf(
+			"max_pending_per_ingress is %d; there are %d undecided proposals, and %d are of client %q", c.limits.MaxOwn, totalCount, clientCount, client)}
+	}
+	if maxBytes := c.config.MemoryBytes / pendingMemoryDivisor; bundleBytes >= MinLargeBundleBytes && own.pendingBytes >= maxBytes-total.pendingBytes {
+		return &OverloadError{RetryAfter: maxRetryDelay, Cause: fmt.Sprintf(
+			"memory_bytes leaves %d bytes to large bundles that await votes; they have %d, and %d are the client's", maxBytes, total.pendingBytes, own.pendingBytes)}
+	}
+	return nil
+}
+
+// checkQueue counts only the waiting tickets of clients whose usage is similar or lower, because a ticket passes all others.
+func (c *Controller) checkQueue(client string, maxCount int) error {
+	if len(c.waiting) < maxCount {
+		return nil
+	}
+	aheadCount, maxUsage := 0, similarUsageFactor*(c.getUsage(client).countRequested()+1)
+	for _, ticket := range c.waiting {
+		if ticket.usage.countServed() <= maxUsage {
+			aheadCount++
+		}
+	}
+	if aheadCount < maxCount {
+		return nil
+	}
+	c.hasRefused = true
+	return &OverloadError{RetryAfter: min(max(c.limits.Delay, minRetryDelay), maxRetryDelay), Cause: fmt.Sprintf(
+		"%d submissions may wait for the cluster; %d are ahead of client %q", c.limits.MaxWaiting, aheadCount, client)}
+}

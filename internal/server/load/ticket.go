@@ -1,0 +1,222 @@
+package load
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+)
+
+// ticketTimeout ends the wait of a ticket that others keep passing. It does not apply to a large bundle, whose retry would repeat a long upload.
+const ticketTimeout = 5 * time.Second
+
+type ticketState int
+
+const (
+	ticketWaiting ticketState = iota
+	ticketPreparing
+	ticketUnstored
+	ticketReleased
+)
+
+// Ticket is one submission's claim on the validator and the cluster, from the arrival of its body to its storage.
+//
+//	State      Holds                                          Ends with
+//	waiting    a position in the queue                        its start, or ticketTimeout
+//	preparing  a core, a slot of the window and its memory    FinishPreparation
+//	unstored   a slot of the window and its memory            Release, which is permitted in every state
+//	released   nothing
+type Ticket struct {
+	Client string
+
+	controller           *Controller
+	usage                *clientUsage
+	state                ticketState
+	largeBytes           int64
+	arrivedAt, startedAt time.Duration
+	onStart              func(error)
+}
+
+// AcquireTicket queues a submission, or returns an OverloadError. Unless the ticket is released first, onStart is called once:
+// with nil when the work may begin, or with an OverloadError. It may run before AcquireTicket returns, and must not block or call the Controller.
+func (c *Controller) AcquireTicket(client string, bundleBytes int64, onStart func(error)) (*Ticket, error) {
+	c.mutex.Lock()
+	defer c.startTicketsAndUnlock()
+	// Many uploads can pass CheckSubmission at the same time, and a refusal would now waste them.
+	if err := cmp.Or(c.checkPending(client, bundleBytes), c.checkQueue(client, 2*c.limits.MaxWaiting)); err != nil {
+		return nil, err
+	}
+	ticket := c.newTicket(client, ticketWaiting)
+	ticket.largeBytes, ticket.onStart = min(getLargeBytes(bundleBytes), c.getMaxClientBytes()), onStart
+	c.waiting = append(c.waiting, ticket)
+	return ticket, nil
+}
+
+// AcquirePreparedTicket is for a submission that is already prepared, and so cannot wait. It counts the client's share of the window instead.
+func (c *Controller) AcquirePreparedTicket(client string) (*Ticket, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err := c.checkPending(client, 0); err != nil {
+		return nil, err
+	}
+	if maxCount := c.limits.MaxStarted; c.total.countStarted() >= maxCount && c.sumCapped(c.getUsage(client), (*clientUsage).countStarted) >= maxCount {
+		return nil, &OverloadError{RetryAfter: minRetryDelay, Cause: fmt.Sprintf("%d bundles may await storage, and client %q has its share", maxCount, client)}
+	}
+	return c.newTicket(client, ticketUnstored), nil
+}
+
+func (c *Controller) newTicket(client string, state ticketState) *Ticket {
+	now := c.config.GetElapsed()
+	ticket := &Ticket{Client: client, controller: c, usage: c.getUsage(client), state: ticketReleased, arrivedAt: now, startedAt: now}
+	ticket.setState(state)
+	return ticket
+}
+
+func (t *Ticket) setState(state ticketState) {
+	t.addToUsage(-1)
+	t.state = state
+	t.addToUsage(1)
+}
+
+func (t *Ticket) addToUsage(change int) {
+	if t.state == ticketReleased {
+		return
+	}
+	for _, usage := range [...]*clientUsage{t.usage, &t.controller.total} {
+		if usage.ticketCounts[t.state] += change; t.state != ticketWaiting {
+			usage.startedBytes += int64(change) * t.largeBytes
+		}
+	}
+}
+
+// GetWaitTime returns the time that a started ticket has spent in the queue.
+func (t *Ticket) GetWaitTime() time.Duration { return t.startedAt - t.arrivedAt }
+
+// FinishPreparation frees the ticket's core, if it has one.
+func (t *Ticket) FinishPreparation() {
+	t.controller.mutex.Lock()
+	defer t.controller.startTicketsAndUnlock()
+	if t.state == ticketPreparing {
+		t.setState(ticketUnstored)
+	}
+}
+
+// ChangeClient charges a started ticket to the signer of a relayed proposal, or releases it and returns an OverloadError.
+func (t *Ticket) ChangeClient(client string) error {
+	c := t.controller
+	c.mutex.Lock()
+	defer c.startTicketsAndUnlock()
+	t.usage.recentCount++ // The ledger attributes no decision to the relay, which would otherwise always go first.
+	c.total.recentCount++
+	t.setState(ticketReleased)
+	err := c.checkPending(client, t.largeBytes)
+	if err == nil {
+		t.Client, t.usage = client, c.getUsage(client)
+		t.setState(ticketUnstored)
+	}
+	return err
+}
+
+// Release may be called repeatedly, concurrently and on nil.
+func (t *Ticket) Release() {
+	if t == nil {
+		return
+	}
+	c := t.controller
+	c.mutex.Lock()
+	defer c.startTicketsAndUnlock()
+	if t.state == ticketWaiting {
+		c.removeWaiting(t)
+	}
+	t.setState(ticketReleased)
+}
+
+func (c *Controller) removeWaiting(ticket *Ticket) {
+	index := slices.Index(c.waiting, ticket)
+	c.waiting = slices.Delete(c.waiting, index, index+1)
+}
+
+// SampleQueue applies ticketTimeout, and sets the fields of sample that describe the queue.
+func (c *Controller) SampleQueue(sample *Sample) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := c.config.GetElapsed()
+	c.waiting = slices.DeleteFunc(c.waiting, func(ticket *Ticket) bool {
+		if ticket.largeBytes > 0 {
+			return false
+		}
+		if sample.LongestWait = max(sample.LongestWait, now-ticket.arrivedAt); now-ticket.arrivedAt < ticketTimeout {
+			return false
+		}
+		ticket.setState(ticketReleased)
+		ticket.onStart(&OverloadError{RetryAfter: maxRetryDelay, Cause: fmt.Sprintf("the submission of client %q has waited for %v", ticket.Client, ticketTimeout)})
+		return true
+	})
+	sample.StartedCount, sample.HasRefused, c.hasRefused = c.total.countStarted(), c.hasRefused, false
+}
+
+func (c *Controller) startTicketsAndUnlock() {
+	defer c.mutex.Unlock()
+	for len(c.waiting) > 0 && c.total.ticketCounts[ticketPreparing] < c.config.CoreCount {
+		ticket := c.selectTicket()
+		if ticket == nil {
+			return
+		}
+		c.removeWaiting(ticket)
+		ticket.setState(ticketPreparing)
+		ticket.startedAt = c.config.GetElapsed()
+		ticket.onStart(nil)
+	}
+}
+
+// selectTicket returns, of the tickets that may start, the oldest of the client that was served least, or nil. One client gets at most half of the cores.
+func (c *Controller) selectTicket() *Ticket {
+	var small, large *Ticket
+	maxRequested := c.computeMaxRequested()
+	for _, ticket := range c.waiting {
+		switch {
+		case ticket.usage.countRequested() > maxRequested || ticket.usage.ticketCounts[ticketPreparing] >= c.config.CoreCount/2:
+		case ticket.largeBytes == 0:
+			small = selectLessActive(small, ticket)
+		case ticket.usage.startedBytes+ticket.largeBytes <= c.getMaxClientBytes():
+			large = selectLessActive(large, ticket)
+		}
+	}
+	if large != nil && c.total.startedBytes+large.largeBytes <= c.getMaxStartedBytes() { // No smaller one passes it, which could starve it.
+		return selectLessActive(large, small)
+	}
+	return small
+}
+
+// computeMaxRequested returns the highest countRequested at which a client may start a ticket. A full window still admits
+// the clients that are far less active than those that wait, so that they do not wait at all. Each further MinStarted tickets halve that bound.
+func (c *Controller) computeMaxRequested() int {
+	excessCount := c.total.countStarted() - c.limits.MaxStarted
+	if c.config.GetElapsed() >= c.pausesAt {
+		excessCount = c.total.countStarted() - c.limits.MinStarted
+	}
+	if excessCount < 0 {
+		return math.MaxInt
+	}
+	sum := 0
+	for _, ticket := range c.waiting {
+		sum += ticket.usage.countRequested()
+	}
+	return sum / len(c.waiting) / (2 * similarUsageFactor) >> (max(c.total.countStarted()-c.limits.MaxStarted, 0) / c.limits.MinStarted)
+}
+
+// selectLessActive prefers first if the usages are equal. Either ticket may be nil.
+func selectLessActive(first, second *Ticket) *Ticket {
+	if first == nil || second != nil && second.usage.countServed() < first.usage.countServed() {
+		return second
+	}
+	return first
+}
+
+func (c *Controller) getMaxStartedBytes() int64 {
+	return min(c.config.MemoryBytes/unstoredMemoryDivisor, maxUnstoredLargeBytes)
+}
+
+// getMaxClientBytes returns one client's share of getMaxStartedBytes. A larger bundle counts as that share, so two of them never start together.
+func (c *Controller) getMaxClientBytes() int64 { return c.getMaxStartedBytes() * 3 / 4 }

@@ -1,0 +1,143 @@
+package load
+
+import "time"
+
+var (
+	// targetQueueTime is the mean wait for the CPUs at which an overloaded ingress holds them, and maxQueueTime the wait at which any ingress pauses.
+	targetQueueTime, maxQueueTime = tune("TQ", 25) * time.Millisecond, tune("MQ", 50) * time.Millisecond
+	// A round's fixed CPU time grows with the committee. minStartedPerValidator keeps the blocks large enough to amortize it, whatever the speed of the CPUs.
+	minStartedPerValidator = int(tune("K", 5))
+)
+
+const (
+	// targetPeerQueueTime exceeds targetQueueTime, because reports are up to minReportInterval old.
+	targetPeerQueueTime = 150 * time.Millisecond
+	// maxExcessDelay is the part of the storage delay that queues without a probe, such as those of links and disks, may cause.
+	maxExcessDelay = time.Second
+	// maxStorageDelay is the longest constant delay at which the rate is kept.
+	maxStorageDelay = 2500 * time.Millisecond
+
+	// The active ingresses share clusterBurstSize, but each gets minBurstSize.
+	clusterBurstSize, minBurstSize = 320, 64
+	// rateHeadroom lets clients shift load between ingresses.
+	rateHeadroom  = 3.5
+	minWindowSize = 3
+	// The queue holds maxBurstWaitingCount tickets. In an overload it holds what the ingress stores in maxWaitTime.
+	maxBurstWaitingCount, minWaitingCount = 512, 8
+	maxWaitTime                           = time.Second
+	// overloadTimeout is the time without a queue after which an overload has ended.
+	overloadTimeout = 2 * time.Second
+	// windowGain is the largest growth of an overloaded window per storage delay.
+	windowGain = 0.5
+)
+
+// WindowLimits are the results of a Window.
+type WindowLimits struct {
+	// MaxStarted bounds the tickets that have started. Up to MinStarted start even if the validator's CPUs are saturated.
+	MinStarted, MaxStarted int
+	// MaxWaiting bounds the tickets that wait ahead of a new one.
+	MaxWaiting int
+	// Delay is the time from a submission's arrival to its storage, or 0 if the ingress is idle.
+	Delay time.Duration
+}
+
+// Window bounds one ingress's submissions between their start and their storage.
+//
+//	State       Size                                            Ends
+//	normal      a burst, and several times the usual number     after maxWaitTime with a queue, at a refusal, or in an outage
+//	overloaded  adjusted so that the pressure stays at 1        after overloadTimeout without any of those
+//
+// The pressure is the highest ratio of a queue's delay to its target. Distance adds to none of those delays.
+type Window struct {
+	validatorCount int
+	size           float64
+	// overloadTime is what remains of overloadTimeout, and pressureTime the time for which the pressure has exceeded 1.
+	overloadTime, pressureTime time.Duration
+	// These count stored submissions per second.
+	clusterRate, ownRate float64
+	// These are means in seconds: from a ticket's start to its storage, and from its arrival to its start.
+	storageDelay, waitTime float64
+	// baseDelay is the part of the storage delay that no queue explains. It grows only while nothing is stored, because a bottleneck delivers continuously.
+	baseDelay time.Duration
+	// These are the times since the last sample of the rates, and since the last submission.
+	rateAge, idleTime time.Duration
+}
+
+// NewWindow returns the window of an idle cluster.
+func NewWindow(validatorCount int) *Window {
+	return &Window{validatorCount: validatorCount, idleTime: overloadTimeout}
+}
+
+// IsOverloaded reports the state.
+func (w *Window) IsOverloaded() bool { return w.overloadTime > 0 }
+
+// Update must be called a few times per second.
+func (w *Window) Update(sample Sample) WindowLimits {
+	w.updateAverages(sample)
+	delay := max(convertToDuration(w.storageDelay), sample.LongestUnstored)
+	w.baseDelay = min(max(w.baseDelay, 2*sample.StorageGap), delay, maxStorageDelay)
+	storagePressure := float64(sample.LongestUnstored) / float64(min(w.baseDelay+maxExcessDelay, maxStorageDelay+maxExcessDelay/2))
+	pressure := max(storagePressure, float64(sample.QueueTime)/float64(targetQueueTime), float64(sample.PeerQueueTime)/float64(targetPeerQueueTime))
+	if w.pressureTime += sample.Interval; pressure <= 1 {
+		w.pressureTime = 0
+	}
+
+	ingressCount, wasOverloaded := max(sample.ActiveIngressCount, 1), w.IsOverloaded()
+	hasQueue := sample.LongestWait > sample.Interval/2
+	if w.overloadTime -= sample.Interval; sample.HasRefused || sample.IsUnavailable || storagePressure > 1 || wasOverloaded && hasQueue ||
+		sample.LongestWait >= maxWaitTime || w.pressureTime >= maxWaitTime && sample.StartedCount > w.getMinSize(ingressCount) {
+		w.overloadTime = overloadTimeout
+	}
+	usualRate := max(w.ownRate, w.clusterRate/float64(max(ingressCount, minPreferredCount)))
+	normalSize := float64(max(clusterBurstSize/ingressCount, minBurstSize)) + rateHeadroom*usualRate*(w.baseDelay+sample.Interval/2).Seconds()
+	switch {
+	case !w.IsOverloaded():
+		w.size = normalSize
+	case sample.IsUnavailable: // Clients are accumulating a backlog.
+		w.size = 0
+	case !wasOverloaded:
+		w.size = float64(sample.StartedCount) / max(min(pressure, 2), 0.5)
+	default:
+		w.size += (windowGain*w.size*max(1-pressure, -1) + 1) * float64(sample.Interval) / float64(max(delay, sample.Interval))
+	}
+	limits := WindowLimits{MinStarted: w.getMinSize(ingressCount), MaxWaiting: maxBurstWaitingCount}
+	if sample.IsUnavailable {
+		limits.MinStarted = w.getMinSize(w.validatorCount)
+	}
+	w.size = max(min(w.size, normalSize), float64(limits.MinStarted))
+	if limits.MaxStarted = int(w.size); w.IsOverloaded() {
+		limits.MaxWaiting = max(int(usualRate*maxWaitTime.Seconds()), minWaitingCount)
+	}
+	if w.idleTime < overloadTimeout {
+		limits.Delay = delay + convertToDuration(w.waitTime)
+	}
+	debug(w, sample, pressure, limits)
+	return limits
+}
+
+func (w *Window) getMinSize(ingressCount int) int {
+	return max(minStartedPerValidator*w.validatorCount/max(ingressCount, minPreferredCount), minWindowSize)
+}
+
+func (w *Window) updateAverages(sample Sample) {
+	if w.idleTime += sample.Interval; sample.StoredCount > 0 || sample.StartedCount > 0 {
+		w.idleTime = 0
+	}
+	if count := float64(sample.StoredCount); count > 0 {
+		sample.updateAverage(&w.storageDelay, sample.TotalStorageDelay.Seconds()/count, 200*time.Millisecond)
+		sample.updateAverage(&w.waitTime, sample.TotalWaitTime.Seconds()/count, 200*time.Millisecond)
+	}
+	// A stall says nothing about the rates.
+	if w.rateAge += sample.Interval; sample.ClusterStoredCount == 0 && (sample.StartedCount > 0 || sample.IsUnavailable) {
+		return
+	}
+	// Submissions that were admitted together are stored together, so the average covers several delays.
+	merged, timeConstant := Sample{Interval: w.rateAge}, max(2*convertToDuration(w.storageDelay), time.Second)
+	merged.updateAverage(&w.clusterRate, float64(sample.ClusterStoredCount)/w.rateAge.Seconds(), timeConstant)
+	merged.updateAverage(&w.ownRate, float64(sample.StoredCount)/w.rateAge.Seconds(), timeConstant)
+	w.rateAge = 0
+}
+
+func convertToDuration(seconds float64) time.Duration {
+	return time.Duration(seconds * float64(time.Second))
+}
