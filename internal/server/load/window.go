@@ -21,7 +21,7 @@ const (
 	clusterBurstSize, minBurstSize = 320, 64
 	// rateHeadroom lets clients shift load between ingresses.
 	rateHeadroom  = 3.5
-	minWindowSize = 3
+	minWindowSize = 2
 	// The queue holds maxBurstWaitingCount tickets. In an overload it holds what the ingress stores in maxWaitTime.
 	maxBurstWaitingCount, minWaitingCount = 512, 8
 	maxWaitTime                           = time.Second
