@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"encoding/binary"
-	"fmt"
 	"io"
 	"runtime"
 	"strings"
@@ -14,7 +13,6 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -90,13 +88,12 @@ func TestLargeMessageIsReadWithoutACopy(t *testing.T) {
 func TestUnfinishedFramesOfFaultyPeersLeaveHalfOfTheMemoryBudget(t *testing.T) {
 	const maxBundleBytes, faultyCount = 15 << 20, 5
 	const memoryBytes = 12 * maxBundleBytes
-	encoded := encodeFrame(t, buildMessage(1, 2*maxBundleBytes), bufferBytes)
-	var violation error
+	config := Config{Peers: make([]Peer, 64), MaxBundleBytes: maxBundleBytes}
+	encoded := encodeFrame(t, buildMessage(1, config.getMaxBulkFrameBytes()-1<<10), bufferBytes)
 	// Each connection has its own reader, which holds these bytes for as long as the last one is missing.
 	if heldBytes := faultyCount * measureAllocatedBytes(func() { _, _ = decodeFrame(encoded[:len(encoded)-1]) }); heldBytes > memoryBytes/2 {
-		violation = fmt.Errorf("%d peers hold %d bytes, expected at most %d", faultyCount, heldBytes, memoryBytes/2)
+		t.Errorf("%d peers hold %d bytes, expected at most %d", faultyCount, heldBytes, memoryBytes/2)
 	}
-	knownbug.ExpectFailure(t, "N84", violation, "5 peers hold")
 }
 
 func TestFrameOfEmptySubmessagesIsRefused(t *testing.T) {

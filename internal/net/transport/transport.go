@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -26,7 +27,7 @@ const (
 	// minBulkFrameLimit fits a state transfer response, however small the bundle limit is.
 	minBulkFrameLimit = 16 << 20
 	// bulkHeaderBytes fits the manifest and the attempt that accompany a bundle.
-	bulkHeaderBytes = 2 << 20
+	bulkHeaderBytes = 1 << 20
 )
 
 var (
@@ -91,6 +92,13 @@ func (c *Config) shouldDial(from, to int) bool {
 	return !c.Peers[to].HasDeparted && (from < to || c.Peers[from].HasDeparted)
 }
 
+// getMaxBulkFrameBytes allows a largest bundle with one of its t+1 data shards. Each peer can hold that much memory in an unfinished frame.
+func (c *Config) getMaxBulkFrameBytes() int {
+	validatorCount := len(slices.DeleteFunc(slices.Clone(c.Peers), func(peer Peer) bool { return peer.HasDeparted }))
+	bundleBytes := c.MaxBundleBytes + bulkHeaderBytes
+	return max(bundleBytes+bundleBytes/((validatorCount-1)/3+1), minBulkFrameLimit)
+}
+
 // Transport keeps one validator connected to all others.
 type Transport struct {
 	config        Config
@@ -107,12 +115,10 @@ func New(config Config) (*Transport, error) {
 	if err != nil {
 		return nil, err
 	}
-	// With three validators or fewer, a shard is as large as the bundle that it accompanies.
-	maxBulkFrameBytes := max(2*config.MaxBundleBytes+bulkHeaderBytes, minBulkFrameLimit)
 	return &Transport{
 		config:        config,
 		handshaker:    handshaker,
-		maxFrameBytes: [laneCount]int{maxOrderingFrameBytes, maxBulkFrameBytes},
+		maxFrameBytes: [laneCount]int{maxOrderingFrameBytes, config.getMaxBulkFrameBytes()},
 		connections:   make([][laneCount]atomic.Pointer[connection], len(config.Peers)),
 	}, nil
 }
