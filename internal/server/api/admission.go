@@ -80,10 +80,12 @@ type admission struct {
 func newAdmission(config Config, barrier *readBarrier, next http.Handler, errorWriter *connect.ErrorWriter) *admission {
 	requestBytes, transferBytes := getMaxRequestBytes(config.Log), config.getMemoryBytes()/transferDivisor
 	// A client may send two largest requests at once if the memory budget has room for them, and otherwise one beside small ones.
-	perClient := usage{requestCount: 16384, byteCount: max(min(2*requestBytes, transferBytes), requestBytes+4<<20, 32<<20)}
+	perClient := usage{requestCount: 16384, byteCount: max(min(2*requestBytes, transferBytes), requestBytes+smallRequestsBytes, 32<<20)}
 	limiter := newLimiter(perClient)
-	// One client at its limit must leave room for a largest request of another.
-	limiter.totalLimit.byteCount = min(limiter.totalLimit.byteCount, max(transferBytes, perClient.byteCount+requestBytes))
+	// One client at its limit leaves room for a largest request of another, as far as the largest bundles in progress leave memory for that.
+	spareBytes := config.getMemoryBytes() - (bundleMemoryFactor-1+concurrentPushCount)*int64(config.Log.Parameters.GetMaxBundleBytes())
+	sharedBytes := max(min(perClient.byteCount+requestBytes, spareBytes), perClient.byteCount+smallRequestsBytes)
+	limiter.totalLimit.byteCount = min(limiter.totalLimit.byteCount, max(transferBytes, sharedBytes))
 	return &admission{config: config, barrier: barrier, limiter: limiter, next: next, errorWriter: errorWriter}
 }
 

@@ -13,6 +13,10 @@ const (
 	transferDivisor = 8
 	// bundleMemoryFactor is the multiple of its size that one bundle takes at its ingress.
 	bundleMemoryFactor = 8
+	// concurrentPushCount largest bundles of peers are assumed to arrive meanwhile.
+	concurrentPushCount = 3
+	// smallRequestsBytes remain beside a largest request.
+	smallRequestsBytes = 4 << 20
 )
 
 func (c Config) getMemoryBytes() int64 { return cmp.Or(c.MemoryBytes, load.DefaultMemoryBytes) }

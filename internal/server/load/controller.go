@@ -65,7 +65,7 @@ type ControllerConfig struct {
 // Controller admits each submission with one Ticket. Work that the cluster cannot begin yet waits in its queue,
 // where it takes no CPU time, and where the client with the lowest usage goes first. It is safe for concurrent use.
 //
-// Invariants: total is the sum of clients, and no waiting ticket could start.
+// Invariants: total is the sum of clients, and no waiting ticket could start, except from AddPending to the next call of SetLimits.
 type Controller struct {
 	config ControllerConfig
 
@@ -138,11 +138,17 @@ func (c *Controller) checkPending(client string, bundleBytes int64) error {
 		return &OverloadError{RetryAfter: minRetryDelay, Cause: fmt.Sprintf(
 			"max_pending_per_ingress is %d; there are %d undecided proposals, and %d are of client %q", c.limits.MaxOwn, totalCount, clientCount, client)}
 	}
-	if maxBytes := c.config.MemoryBytes / pendingMemoryDivisor; bundleBytes >= MinLargeBundleBytes && own.pendingBytes >= maxBytes-total.pendingBytes {
+	if bundleBytes >= MinLargeBundleBytes && !c.hasPendingMemory(own) {
 		return &OverloadError{RetryAfter: maxRetryDelay, Cause: fmt.Sprintf(
-			"memory_bytes leaves %d bytes to large bundles that await votes; they have %d, and %d are the client's", maxBytes, total.pendingBytes, own.pendingBytes)}
+			"memory_bytes leaves %d bytes to large bundles that await votes; they have %d, and %d are the client's",
+			c.config.MemoryBytes/pendingMemoryDivisor, total.pendingBytes, own.pendingBytes)}
 	}
 	return nil
+}
+
+// hasPendingMemory reports whether the client's large bundles that await votes take less memory than remains for such bundles.
+func (c *Controller) hasPendingMemory(usage *clientUsage) bool {
+	return usage.pendingBytes < c.config.MemoryBytes/pendingMemoryDivisor-c.total.pendingBytes
 }
 
 // checkQueue counts only the waiting tickets of clients whose usage is similar or lower, because a ticket passes all others.

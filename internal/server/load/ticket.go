@@ -179,7 +179,7 @@ func (c *Controller) selectTicket() *Ticket {
 		case ticket.usage.countRequested() > maxRequested || ticket.usage.ticketCounts[ticketPreparing] >= c.config.CoreCount/2:
 		case ticket.largeBytes == 0:
 			small = selectLessActive(small, ticket)
-		case ticket.usage.startedBytes+ticket.largeBytes <= c.getMaxClientBytes():
+		case ticket.usage.startedBytes+ticket.largeBytes <= c.getMaxClientBytes() && c.hasPendingMemory(ticket.usage):
 			large = selectLessActive(large, ticket)
 		}
 	}
