@@ -18,6 +18,8 @@ const (
 	// These are the ratios of the memory budget to this validator's large bundles that await storage, and to the cluster's
 	// large bundles that await votes. Until it is stored, a bundle exists in several copies, also at every peer.
 	unstoredMemoryDivisor, pendingMemoryDivisor = 32, 3
+	// uploadMemoryFactor is the multiple of its size that a bundle takes at its ingress, with garbage and its peers' concurrent pushes.
+	uploadMemoryFactor = 14
 	// maxUnstoredLargeBytes leaves half of the ingress's limit to small bundles.
 	maxUnstoredLargeBytes = 32 << 20
 )
@@ -115,7 +117,18 @@ func getLargeBytes(bundleBytes int64) int64 {
 func (c *Controller) CheckSubmission(client string, bundleBytes int64) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return cmp.Or(c.checkPending(client, bundleBytes), c.checkQueue(client, c.limits.MaxWaiting))
+	return cmp.Or(c.checkPending(client, bundleBytes), c.checkQueue(client, c.limits.MaxWaiting), c.checkUploadMemory(bundleBytes))
+}
+
+// checkUploadMemory refuses the body of a bundle whose copies would not fit beside those of the large bundles in progress.
+func (c *Controller) checkUploadMemory(bundleBytes int64) error {
+	heldBytes := c.total.ticketBytes + c.total.pendingBytes
+	maxBytes := max((c.config.MemoryBytes-uploadMemoryFactor*bundleBytes)/2, 2*c.config.MemoryBytes/unstoredMemoryDivisor)
+	if bundleBytes < MinLargeBundleBytes || heldBytes <= maxBytes {
+		return nil
+	}
+	return &OverloadError{RetryAfter: maxRetryDelay, Cause: fmt.Sprintf(
+		"large bundles of %d bytes are undecided; memory_bytes permits %d beside one of this size", heldBytes, maxBytes)}
 }
 
 // checkPending applies the limits that only decisions lift, for which a ticket would wait too long.

@@ -30,12 +30,13 @@ const (
 type Ticket struct {
 	Client string
 
-	controller           *Controller
-	usage                *clientUsage
-	state                ticketState
-	largeBytes           int64
-	arrivedAt, startedAt time.Duration
-	onStart              func(error)
+	controller *Controller
+	usage      *clientUsage
+	state      ticketState
+	// largeBytes is the size of a large bundle, and chargedBytes the part of it that counts toward getMaxStartedBytes.
+	largeBytes, chargedBytes int64
+	arrivedAt, startedAt     time.Duration
+	onStart                  func(error)
 }
 
 // AcquireTicket queues a submission, or returns an OverloadError. Unless the ticket is released first, onStart is called once:
@@ -47,8 +48,8 @@ func (c *Controller) AcquireTicket(client string, bundleBytes int64, onStart fun
 	if err := cmp.Or(c.checkPending(client, bundleBytes), c.checkQueue(client, 2*c.limits.MaxWaiting)); err != nil {
 		return nil, err
 	}
-	ticket := c.newTicket(client, ticketWaiting)
-	ticket.largeBytes, ticket.onStart = min(getLargeBytes(bundleBytes), c.getMaxClientBytes()), onStart
+	ticket := c.newTicket(client, getLargeBytes(bundleBytes), ticketWaiting)
+	ticket.onStart = onStart
 	c.waiting = append(c.waiting, ticket)
 	return ticket, nil
 }
@@ -63,12 +64,13 @@ func (c *Controller) AcquirePreparedTicket(client string) (*Ticket, error) {
 	if maxCount := c.limits.MaxStarted; c.total.countStarted() >= maxCount && c.sumCapped(c.getUsage(client), (*clientUsage).countStarted) >= maxCount {
 		return nil, &OverloadError{RetryAfter: minRetryDelay, Cause: fmt.Sprintf("%d bundles may await storage, and client %q has its share", maxCount, client)}
 	}
-	return c.newTicket(client, ticketUnstored), nil
+	return c.newTicket(client, 0, ticketUnstored), nil
 }
 
-func (c *Controller) newTicket(client string, state ticketState) *Ticket {
+func (c *Controller) newTicket(client string, largeBytes int64, state ticketState) *Ticket {
 	now := c.config.GetElapsed()
 	ticket := &Ticket{Client: client, controller: c, usage: c.getUsage(client), state: ticketReleased, arrivedAt: now, startedAt: now}
+	ticket.largeBytes, ticket.chargedBytes = largeBytes, min(largeBytes, c.getMaxClientBytes())
 	ticket.setState(state)
 	return ticket
 }
@@ -84,8 +86,9 @@ func (t *Ticket) addToUsage(change int) {
 		return
 	}
 	for _, usage := range [...]*clientUsage{t.usage, &t.controller.total} {
+		usage.ticketBytes += int64(change) * t.largeBytes
 		if usage.ticketCounts[t.state] += change; t.state != ticketWaiting {
-			usage.startedBytes += int64(change) * t.largeBytes
+			usage.startedBytes += int64(change) * t.chargedBytes
 		}
 	}
 }
@@ -179,11 +182,11 @@ func (c *Controller) selectTicket() *Ticket {
 		case ticket.usage.countRequested() > maxRequested || ticket.usage.ticketCounts[ticketPreparing] >= c.config.CoreCount/2:
 		case ticket.largeBytes == 0:
 			small = selectLessActive(small, ticket)
-		case ticket.usage.startedBytes+ticket.largeBytes <= c.getMaxClientBytes() && c.hasPendingMemory(ticket.usage):
+		case ticket.usage.startedBytes+ticket.chargedBytes <= c.getMaxClientBytes() && c.hasPendingMemory(ticket.usage):
 			large = selectLessActive(large, ticket)
 		}
 	}
-	if large != nil && c.total.startedBytes+large.largeBytes <= c.getMaxStartedBytes() { // No smaller one passes it, which could starve it.
+	if large != nil && c.total.startedBytes+large.chargedBytes <= c.getMaxStartedBytes() { // No smaller one passes it, which could starve it.
 		return selectLessActive(large, small)
 	}
 	return small

@@ -12,8 +12,8 @@ type clientUsage struct {
 	recentCount, pendingCount, ownPendingCount int
 	// ticketCounts is indexed by ticketState.
 	ticketCounts [ticketReleased]int
-	// These are the sizes in memory of the large bundles that await votes, and of those whose tickets have started.
-	pendingBytes, startedBytes int64
+	// These are the sizes in memory of the large bundles that await votes, that have tickets, and whose tickets have started.
+	pendingBytes, ticketBytes, startedBytes int64
 }
 
 func (u *clientUsage) countStarted() int {
