@@ -13,6 +13,8 @@ import (
 
 const (
 	minRetryDelay, maxRetryDelay = 250 * time.Millisecond, time.Second
+	// A slow probe multiplies cpuLimit by cpuLimitDecrease, and one without any wait adds the fraction cpuLimitIncrease.
+	cpuLimitDecrease, cpuLimitIncrease = 0.7, 0.2
 	// ownShareFactor is the multiple of the unused part of MaxOwn that one client may hold. A lone client gets four fifths.
 	ownShareFactor = 4
 	// These are the ratios of the memory budget to this validator's large bundles that await storage, and to the cluster's
@@ -77,8 +79,9 @@ type Controller struct {
 	total   clientUsage
 	// waiting is oldest first.
 	waiting []*Ticket
-	// pausesAt is the time from which this validator's CPUs count as saturated.
-	pausesAt time.Duration
+	// cpuLimit bounds the started tickets from a slow probe until the queue is empty. From probeOverdueAt, the bound is MinStarted.
+	cpuLimit       float64
+	probeOverdueAt time.Duration
 	// hasRefused is set by a refusal for MaxWaiting.
 	hasRefused bool
 }
@@ -86,7 +89,10 @@ type Controller struct {
 // NewController returns a Controller without a limit on pending proposals.
 func NewController(config ControllerConfig, limits WindowLimits) *Controller {
 	config.MemoryBytes = cmp.Or(config.MemoryBytes, DefaultMemoryBytes)
-	return &Controller{config: config, limits: Limits{WindowLimits: limits, MaxPending: math.MaxInt32}, clients: map[string]*clientUsage{}, pausesAt: math.MaxInt64}
+	return &Controller{
+		config: config, limits: Limits{WindowLimits: limits, MaxPending: math.MaxInt32}, clients: map[string]*clientUsage{},
+		cpuLimit: math.MaxInt32, probeOverdueAt: math.MaxInt64,
+	}
 }
 
 // SetLimits replaces the limits.
@@ -97,12 +103,19 @@ func (c *Controller) SetLimits(limits Limits) {
 }
 
 // RecordQueueTime takes the time that a probe has waited for this validator's CPUs. The next one must be due after interval.
-// While the latest probe was slow or the next is overdue, MinStarted replaces MaxStarted. That wastes no capacity, because the CPUs have a backlog.
+// It paces a burst long before a Window could react. That wastes no capacity, because only CPUs with a backlog lower the limit.
 func (c *Controller) RecordQueueTime(queueTime, interval time.Duration) {
 	c.mutex.Lock()
 	defer c.startTicketsAndUnlock()
-	if c.pausesAt = 0; queueTime < maxQueueTime {
-		c.pausesAt = c.config.GetElapsed() + interval + maxQueueTime
+	c.probeOverdueAt = c.config.GetElapsed() + interval + maxQueueTime
+	switch {
+	case queueTime >= maxQueueTime:
+		c.cpuLimit = max(min(c.cpuLimit, float64(c.total.countStarted()))*cpuLimitDecrease, float64(c.limits.MinStarted))
+	case len(c.waiting) == 0:
+		c.cpuLimit = math.MaxInt32
+	default:
+		c.cpuLimit += c.cpuLimit * cpuLimitIncrease * (1 - float64(queueTime)/float64(maxQueueTime))
+		c.cpuLimit = min(c.cpuLimit, math.MaxInt32)
 	}
 }
 

@@ -195,18 +195,16 @@ func (c *Controller) selectTicket() *Ticket {
 // computeMaxRequested returns the highest countRequested at which a client may start a ticket. A full window still admits
 // the clients that are far less active than those that wait, so that they do not wait at all. Each further MinStarted tickets halve that bound.
 func (c *Controller) computeMaxRequested() int {
-	excessCount := c.total.countStarted() - c.limits.MaxStarted
-	if c.config.GetElapsed() >= c.pausesAt {
-		excessCount = c.total.countStarted() - c.limits.MinStarted
-	}
-	if excessCount < 0 {
+	startedCount := c.total.countStarted()
+	excessCount := startedCount - min(c.limits.MaxStarted, int(c.cpuLimit))
+	if excessCount < 0 && (startedCount < c.limits.MinStarted || c.config.GetElapsed() < c.probeOverdueAt) {
 		return math.MaxInt
 	}
 	sum := 0
 	for _, ticket := range c.waiting {
 		sum += ticket.usage.countRequested()
 	}
-	return sum / len(c.waiting) / (2 * similarUsageFactor) >> (max(c.total.countStarted()-c.limits.MaxStarted, 0) / c.limits.MinStarted)
+	return sum / len(c.waiting) / (2 * similarUsageFactor) >> (max(excessCount, 0) / c.limits.MinStarted)
 }
 
 // selectLessActive prefers first if the usages are equal. Either ticket may be nil.
