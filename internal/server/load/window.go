@@ -4,14 +4,13 @@ import "time"
 
 var (
 	// targetQueueTime is the mean wait for the CPUs at which an overloaded ingress holds them, and maxQueueTime the wait at which any ingress pauses.
-	targetQueueTime, maxQueueTime = tune("TQ", 25) * time.Millisecond, tune("MQ", 50) * time.Millisecond
+	targetQueueTime, maxQueueTime = tune("TQ", 50) * time.Millisecond, tune("MQ", 75) * time.Millisecond
+	targetPeerQueueTime           = tune("PQ", 50) * time.Millisecond
 	// A round's fixed CPU time grows with the committee. minStartedPerValidator keeps the blocks large enough to amortize it, whatever the speed of the CPUs.
 	minStartedPerValidator = int(tune("K", 5))
 )
 
 const (
-	// targetPeerQueueTime exceeds targetQueueTime, because reports are up to minReportInterval old.
-	targetPeerQueueTime = 150 * time.Millisecond
 	// maxExcessDelay is the part of the storage delay that queues without a probe, such as those of links and disks, may cause.
 	maxExcessDelay = time.Second
 	// maxStorageDelay is the longest constant delay at which the rate is kept.
