@@ -107,14 +107,14 @@ func (c *Controller) SetLimits(limits Limits) {
 func (c *Controller) RecordQueueTime(queueTime, interval time.Duration) {
 	c.mutex.Lock()
 	defer c.startTicketsAndUnlock()
-	c.probeOverdueAt = c.config.GetElapsed() + interval + maxQueueTime
+	c.probeOverdueAt = c.config.GetElapsed() + interval + c.limits.MaxQueueTime
 	switch {
-	case queueTime >= maxQueueTime:
+	case queueTime >= c.limits.MaxQueueTime:
 		c.cpuLimit = max(min(c.cpuLimit, float64(c.total.countStarted()))*cpuLimitDecrease, float64(c.limits.MinStarted))
 	case len(c.waiting) == 0:
 		c.cpuLimit = math.MaxInt32
 	default:
-		c.cpuLimit += c.cpuLimit * cpuLimitIncrease * (1 - float64(queueTime)/float64(maxQueueTime))
+		c.cpuLimit += c.cpuLimit * cpuLimitIncrease * (1 - float64(queueTime)/float64(c.limits.MaxQueueTime))
 		c.cpuLimit = min(c.cpuLimit, math.MaxInt32)
 	}
 }

@@ -48,7 +48,7 @@ func (r *Reports) UpdateOwn(report *pb.LoadReport, isIdle bool, now time.Duratio
 			r.reports[validator] = nil
 		}
 	}
-	if report.GetQueueTimeMs() < uint32(targetPeerQueueTime.Milliseconds()/2) {
+	if report.GetQueueTimeMs() < uint32(shortQueueTime.Milliseconds()) {
 		report.QueueTimeMs = 0
 	}
 	previous, age := r.reports[r.self], now-r.receivedAt[r.self]

@@ -157,6 +157,7 @@ func (c *Controller) SampleQueue(sample *Sample) {
 		return true
 	})
 	sample.StartedCount, sample.HasRefused, c.hasRefused = c.total.countStarted(), c.hasRefused, false
+	sample.HasLowRateClient = c.hasLowRateClient()
 }
 
 func (c *Controller) startTicketsAndUnlock() {
@@ -204,7 +205,7 @@ func (c *Controller) computeMaxRequested() int {
 	for _, ticket := range c.waiting {
 		sum += ticket.usage.countRequested()
 	}
-	return sum / len(c.waiting) / (2 * similarUsageFactor) >> (max(excessCount, 0) / c.limits.MinStarted)
+	return sum / len(c.waiting) / lowRateFactor >> (max(excessCount, 0) / c.limits.MinStarted)
 }
 
 // selectLessActive prefers first if the usages are equal. Either ticket may be nil.

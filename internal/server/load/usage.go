@@ -1,9 +1,12 @@
 package load
 
-import "maps"
+import (
+	"maps"
+	"math"
+)
 
-// similarUsageFactor is the ratio of two clients' usages beyond which one counts as far less active.
-const similarUsageFactor = 2
+// Two clients' usages are similar up to the ratio similarUsageFactor. From lowRateFactor on, the lower one is that of a low-rate client.
+const similarUsageFactor, lowRateFactor = 2, 4
 
 // clientUsage is what one client, or all of them, hold.
 type clientUsage struct {
@@ -44,6 +47,16 @@ func (c *Controller) sumCapped(own *clientUsage, getCount func(*clientUsage) int
 		sum += min(getCount(usage), maxCount)
 	}
 	return sum
+}
+
+func (c *Controller) hasLowRateClient() bool {
+	minCount, maxCount := math.MaxInt32, 0
+	for _, usage := range c.clients {
+		if count := usage.countRequested(); count > 0 {
+			minCount, maxCount = min(minCount, count), max(maxCount, count)
+		}
+	}
+	return minCount <= maxCount/lowRateFactor
 }
 
 // AddPending counts a proposal that awaits votes if change is 1, and its end if change is -1.

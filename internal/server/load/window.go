@@ -3,9 +3,10 @@ package load
 import "time"
 
 var (
-	// targetQueueTime is the mean wait for the CPUs at which an overloaded ingress holds them, and maxQueueTime the wait at which any ingress pauses.
-	targetQueueTime, maxQueueTime = tune("TQ", 50) * time.Millisecond, tune("MQ", 75) * time.Millisecond
-	targetPeerQueueTime           = tune("PQ", 50) * time.Millisecond
+	// An overloaded ingress holds the wait for the CPUs at longQueueTime, at which they never idle. For lowRateTimeout after the proposal
+	// of a low-rate client, which would wait in the same queues, it gives up some throughput for shortQueueTime.
+	shortQueueTime, longQueueTime = tune("TQ", 25) * time.Millisecond, 200 * time.Millisecond
+	lowRateTimeout                = 10 * time.Second
 	// A round's fixed CPU time grows with the committee. minStartedPerValidator keeps the blocks large enough to amortize it, whatever the speed of the CPUs.
 	minStartedPerValidator = int(tune("K", 5))
 )
@@ -36,6 +37,8 @@ type WindowLimits struct {
 	MinStarted, MaxStarted int
 	// MaxWaiting bounds the tickets that wait ahead of a new one.
 	MaxWaiting int
+	// MaxQueueTime is the wait for the CPUs from which a probe counts as slow.
+	MaxQueueTime time.Duration
 	// Delay is the time from a submission's arrival to its storage, or 0 if the ingress is idle.
 	Delay time.Duration
 }
@@ -52,6 +55,8 @@ type Window struct {
 	size           float64
 	// overloadTime is what remains of overloadTimeout, and pressureTime the time for which the pressure has exceeded 1.
 	overloadTime, pressureTime time.Duration
+	// lowRateTime is what remains of lowRateTimeout.
+	lowRateTime time.Duration
 	// These count stored submissions per second.
 	clusterRate, ownRate float64
 	// These are means in seconds: from a ticket's start to its storage, and from its arrival to its start.
@@ -76,7 +81,7 @@ func (w *Window) Update(sample Sample) WindowLimits {
 	delay := max(convertToDuration(w.storageDelay), sample.LongestUnstored)
 	w.baseDelay = min(max(w.baseDelay, 2*sample.StorageGap), delay, maxStorageDelay)
 	storagePressure := float64(sample.LongestUnstored) / float64(min(w.baseDelay+maxExcessDelay, maxStorageDelay+maxExcessDelay/2))
-	pressure := max(storagePressure, float64(sample.QueueTime)/float64(targetQueueTime), float64(sample.PeerQueueTime)/float64(targetPeerQueueTime))
+	pressure := max(storagePressure, float64(max(sample.QueueTime, sample.PeerQueueTime))/float64(w.getTargetQueueTime()))
 	if w.pressureTime += sample.Interval; pressure <= 1 {
 		w.pressureTime = 0
 	}
@@ -99,7 +104,7 @@ func (w *Window) Update(sample Sample) WindowLimits {
 	default:
 		w.size += (windowGain*w.size*max(1-pressure, -1) + 1) * float64(sample.Interval) / float64(max(delay, sample.Interval))
 	}
-	limits := WindowLimits{MinStarted: w.getMinSize(ingressCount), MaxWaiting: maxBurstWaitingCount}
+	limits := WindowLimits{MinStarted: w.getMinSize(ingressCount), MaxWaiting: maxBurstWaitingCount, MaxQueueTime: 2 * w.getTargetQueueTime()}
 	if sample.IsUnavailable {
 		limits.MinStarted = w.getMinSize(w.validatorCount)
 	}
@@ -114,6 +119,13 @@ func (w *Window) Update(sample Sample) WindowLimits {
 	return limits
 }
 
+func (w *Window) getTargetQueueTime() time.Duration {
+	if w.IsOverloaded() && w.lowRateTime <= 0 {
+		return longQueueTime
+	}
+	return shortQueueTime
+}
+
 func (w *Window) getMinSize(ingressCount int) int {
 	return max(minStartedPerValidator*w.validatorCount/max(ingressCount, minPreferredCount), minWindowSize)
 }
@@ -121,6 +133,9 @@ func (w *Window) getMinSize(ingressCount int) int {
 func (w *Window) updateAverages(sample Sample) {
 	if w.idleTime += sample.Interval; sample.StoredCount > 0 || sample.StartedCount > 0 {
 		w.idleTime = 0
+	}
+	if w.lowRateTime -= sample.Interval; sample.HasLowRateClient {
+		w.lowRateTime = lowRateTimeout
 	}
 	if count := float64(sample.StoredCount); count > 0 {
 		sample.updateAverage(&w.storageDelay, sample.TotalStorageDelay.Seconds()/count, 200*time.Millisecond)
