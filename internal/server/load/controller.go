@@ -179,7 +179,7 @@ func (c *Controller) hasPendingMemory(usage *clientUsage) bool {
 
 // checkQueue counts only the waiting tickets of clients whose usage is similar or lower, because a ticket passes all others.
 func (c *Controller) checkQueue(client string, maxCount int) error {
-	if len(c.waiting) < maxCount {
+	if len(c.waiting) < maxCount || c.total.countTickets() < c.limits.MinStarted {
 		return nil
 	}
 	aheadCount, maxUsage := 0, similarUsageFactor*(c.getUsage(client).countRequested()+1)

@@ -57,7 +57,8 @@ func (r *Reports) UpdateOwn(report *pb.LoadReport, isIdle bool, now time.Duratio
 		differsByQuarter(max(previous.GetJudgeTimeMs(), minUrgentDelayMs), max(report.GetJudgeTimeMs(), minUrgentDelayMs))
 	// Clients hedge until they learn of a long delay.
 	hasDoubled := report.GetStorageDelayMs() >= max(2*previous.GetStorageDelayMs(), minUrgentDelayMs)
-	isDue := previous == nil || hasDoubled || report.GetOverloaded() != previous.GetOverloaded() || age >= idleReportInterval ||
+	hasLimitHalved := report.GetMaxPending() < previous.GetMaxPending()/2
+	isDue := previous == nil || hasDoubled || hasLimitHalved || report.GetOverloaded() != previous.GetOverloaded() || age >= idleReportInterval ||
 		!isIdle && age >= maxReportInterval || hasChanged && age >= minReportInterval
 	if isDue {
 		r.RecordReport(r.self, report, now)

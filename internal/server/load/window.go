@@ -5,7 +5,7 @@ import "time"
 var (
 	// An overloaded ingress holds the wait for the CPUs at longQueueTime, at which they never idle. For lowRateTimeout after the proposal
 	// of a low-rate client, which would wait in the same queues, it gives up some throughput for shortQueueTime.
-	shortQueueTime, longQueueTime = tune("TQ", 25) * time.Millisecond, 200 * time.Millisecond
+	shortQueueTime, longQueueTime = tune("TQ", 25) * time.Millisecond, 400 * time.Millisecond
 	lowRateTimeout                = 10 * time.Second
 	// A round's fixed CPU time grows with the committee. minStartedPerValidator keeps the blocks large enough to amortize it, whatever the speed of the CPUs.
 	minStartedPerValidator = int(tune("K", 5))
@@ -111,6 +111,9 @@ func (w *Window) Update(sample Sample) WindowLimits {
 	w.size = max(min(w.size, normalSize), float64(limits.MinStarted))
 	if limits.MaxStarted = int(w.size); w.IsOverloaded() {
 		limits.MaxWaiting = max(int(usualRate*maxWaitTime.Seconds()), minWaitingCount)
+	}
+	if sample.StorageGap > maxStorageDelay { // Further attempts would probably time out.
+		limits.MaxWaiting = 0
 	}
 	if w.idleTime < overloadTimeout {
 		limits.Delay = delay + convertToDuration(w.waitTime)
