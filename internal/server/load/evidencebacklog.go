@@ -46,6 +46,7 @@ func (b *EvidenceBacklog) CountFreeSlots(missing MissingEvidence, interval time.
 	if b.limitTime -= interval; isLate && missing.Count > minEvidenceSlots || b.limitTime > 0 && isBehind {
 		b.limitTime, b.minSlots = overloadTimeout, minEvidenceSlots
 	}
+	debug2(b, missing)
 	if b.limitTime <= 0 {
 		return math.MaxInt32
 	}

@@ -174,13 +174,13 @@ func (c *Controller) startTicketsAndUnlock() {
 	}
 }
 
-// selectTicket returns, of the tickets that may start, the oldest of the client that was served least, or nil. One client gets at most half of the cores.
+// selectTicket returns, of the tickets that may start, the oldest of the client that was served least, or nil. No client gets the last core.
 func (c *Controller) selectTicket() *Ticket {
 	var small, large *Ticket
 	maxRequested := c.computeMaxRequested()
 	for _, ticket := range c.waiting {
 		switch {
-		case ticket.usage.countRequested() > maxRequested || ticket.usage.ticketCounts[ticketPreparing] >= c.config.CoreCount/2:
+		case ticket.usage.countRequested() > maxRequested || ticket.usage.ticketCounts[ticketPreparing] >= c.config.CoreCount-1:
 		case ticket.largeBytes == 0:
 			small = selectLessActive(small, ticket)
 		case ticket.usage.startedBytes+ticket.chargedBytes <= c.getMaxClientBytes() && c.hasPendingMemory(ticket.usage):

@@ -113,7 +113,7 @@ func (w *Window) Update(sample Sample) WindowLimits {
 		limits.MaxWaiting = max(int(usualRate*maxWaitTime.Seconds()), minWaitingCount)
 	}
 	if sample.StorageGap > maxStorageDelay { // Further attempts would probably time out.
-		limits.MaxWaiting = 0
+		limits.MinStarted, limits.MaxWaiting = minWindowSize, 0
 	}
 	if w.idleTime < overloadTimeout {
 		limits.Delay = delay + convertToDuration(w.waitTime)
