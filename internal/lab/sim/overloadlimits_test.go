@@ -56,9 +56,8 @@ func TestLineageOutageDuringSlowEvidenceKeepsTheGoodput(t *testing.T) {
 		// Every commit needs the slow lineage, so its links bound the rate.
 		capacity := float64(linkBytesPerSecond / measurePushBytes(d.committee))
 		t.Logf("the links carry %.0f proposals per second", capacity)
-		for range 3 {
-			d.requireService(d.offerLoad(rate, 4*time.Second), minGoodput*capacity, 4*time.Second)
-		}
+		// Decisions come in groups of about 30, so a shorter interval would not resolve a tenth of the rate.
+		d.requireService(d.offerLoad(rate, 12*time.Second), minGoodput*capacity, 12*time.Second)
 	})
 }
 

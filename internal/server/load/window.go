@@ -112,7 +112,7 @@ func (w *Window) Update(sample Sample) WindowLimits {
 	if limits.MaxStarted = int(w.size); w.IsOverloaded() {
 		limits.MaxWaiting = max(int(usualRate*maxWaitTime.Seconds()), minWaitingCount)
 	}
-	if sample.StorageGap > maxStorageDelay { // Further attempts would probably time out.
+	if sample.LongestUnstored > maxStorageDelay { // Further attempts would probably time out.
 		limits.MinStarted, limits.MaxWaiting = minWindowSize, 0
 	}
 	if w.idleTime < overloadTimeout {
