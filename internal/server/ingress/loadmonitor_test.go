@@ -9,7 +9,7 @@ import (
 )
 
 func newMonitorWithAttempt(id signing.Digest, packedBytes int) *loadMonitor {
-	m := &loadMonitor{gate: load.NewGate(), pending: map[signing.Digest]pendingAttempt{id: {bundleBytes: packedBytes}}, unsizedIDs: []signing.Digest{id}}
+	m := &loadMonitor{controller: load.NewController(load.ControllerConfig{MemoryBytes: 64 << 20}, load.WindowLimits{MaxWaiting: 1}), pending: map[signing.Digest]pendingAttempt{id: {bundleBytes: packedBytes}}, unsizedIDs: []signing.Digest{id}}
 	m.countPending(m.pending[id], 1)
 	return m
 }
@@ -22,12 +22,12 @@ func TestBundleUnpackedAfterItsStorageIsCountedAndRefundedUncompressed(t *testin
 	m := newMonitorWithAttempt(id, 1000)
 	m.updateBundleSizes(0, getUnknownSize)
 	m.updateBundleSizes(time.Second, func(signing.Digest) (uint64, bool) { return contentBytes, true })
-	if pending := m.gate.GetPendingBytes(""); pending.ClientBytes != contentBytes || m.pendingBytes != contentBytes {
-		t.Errorf("the gate counts %+v and the monitor %d bytes, expected %d", pending, m.pendingBytes, contentBytes)
+	if err := m.controller.CheckSubmission("", load.MinLargeBundleBytes); err == nil || m.pendingBytes != contentBytes {
+		t.Errorf("a further bundle gets %v and the monitor counts %d bytes, expected a refusal and %d", err, m.pendingBytes, contentBytes)
 	}
 	m.removePending(id)
-	if pending := m.gate.GetPendingBytes(""); pending.TotalBytes != 0 || m.pendingBytes != 0 {
-		t.Errorf("after removePending, the gate counts %+v and the monitor %d bytes, expected 0", pending, m.pendingBytes)
+	if err := m.controller.CheckSubmission("", load.MinLargeBundleBytes); err != nil || m.pendingBytes != 0 {
+		t.Errorf("after removePending, a further bundle gets %v and the monitor counts %d bytes, expected nil and 0", err, m.pendingBytes)
 	}
 }
 

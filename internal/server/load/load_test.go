@@ -1,7 +1,6 @@
 package load
 
 import (
-	"errors"
 	"math"
 	"slices"
 	"testing"
@@ -13,124 +12,6 @@ import (
 )
 
 const tick = 200 * time.Millisecond
-
-// reserveAll returns the number of submissions, up to maxCount, that the gate admits.
-func reserveAll(gate *Gate, client string, maxCount int) (count int) {
-	for ; count < maxCount; count++ {
-		if _, err := gate.Reserve(client); err != nil {
-			break
-		}
-	}
-	return count
-}
-
-func TestGateSharesAFullWindow(t *testing.T) {
-	gate := NewGate()
-	gate.SetLimits(Limits{MaxUnstored: 100, MaxPending: math.MaxInt32})
-	if flood, second := reserveAll(gate, "flood", 1000), reserveAll(gate, "second", 1000); flood != 100 || second != 50 {
-		t.Errorf("two clients got %d and %d slots, expected 100 and 50", flood, second)
-	}
-	overload, isOverload := errors.AsType[*OverloadError](gate.CheckClient("flood"))
-	if !isOverload || overload.RetryAfter == 0 || !gate.TakeRefusal() || gate.CheckClient("quiet") != nil {
-		t.Errorf("the flooding client gets %v and a quiet one %v, expected only the first to be refused, with a delay", overload, gate.CheckClient("quiet"))
-	}
-}
-
-func TestGateTellsAQuietClientFromOnesThatFloodAllIngresses(t *testing.T) {
-	gate := NewGate()
-	gate.SetLimits(Limits{MaxUnstored: 2, MaxPending: math.MaxInt32})
-	gate.RecordDecisions(append(slices.Repeat([]string{"a", "b", "c"}, 100), "quiet"))
-	if counts := []int{reserveAll(gate, "a", 1), reserveAll(gate, "b", 1), reserveAll(gate, "c", 1), reserveAll(gate, "quiet", 1)}; !slices.Equal(counts, []int{1, 1, 0, 1}) {
-		t.Errorf("the admitted counts are %d, expected a refusal of the third flooding client only", counts)
-	}
-}
-
-func TestGateCountsAClientsProposalsAtAllIngresses(t *testing.T) {
-	gate := NewGate()
-	gate.SetLimits(Limits{MaxUnstored: 100, MaxPending: 90})
-	gate.AddPending("flood", 500)
-	gate.AddPending("quiet", 10)
-	if !errors.Is(gate.CheckClient("flood"), ErrOverloaded) || gate.CheckClient("quiet") != nil {
-		t.Errorf("the flooding client gets %v and the quiet one %v, expected only the first to be refused", gate.CheckClient("flood"), gate.CheckClient("quiet"))
-	}
-	if gate.AddPending("flood", -430); gate.CheckClient("flood") != nil {
-		t.Errorf("error below the limit is %v", gate.CheckClient("flood"))
-	}
-}
-
-// runPipeline offers one burst and a rate to a cluster that stores up to capacity per second after a constant delay, following 20 s
-// of 500 per second at warmupDelay. It returns the refused count, and the mean rate and longest queue of the last 20 of 30 s.
-func runPipeline(rate, burstSize, capacity int, warmupDelay, delay time.Duration) (refusedCount, storedRate, maxQueued int) {
-	return runPipelineWithWindow(NewStorageWindow(16), rate, burstSize, capacity, warmupDelay, delay)
-}
-
-func runPipelineWithWindow(window *StorageWindow, rate, burstSize, capacity int, warmupDelay, delay time.Duration) (refusedCount, storedRate, maxQueued int) {
-	const warmupTicks, ticksPerSecond = 100, int(time.Second / tick)
-	var storedAt []time.Duration
-	var admittedAt []time.Duration
-	size := maxBurstSize
-	for index := range warmupTicks + 150 {
-		now, offeredCount, currentDelay := time.Duration(index)*tick, rate/ticksPerSecond, delay
-		if index < warmupTicks {
-			offeredCount, currentDelay = 500/ticksPerSecond, warmupDelay
-		} else if index == warmupTicks+1 {
-			offeredCount += burstSize
-		}
-		sample := Sample{Interval: tick, ActiveIngressCount: 5}
-		measureOldest := func() Wait {
-			earlierCount, _ := slices.BinarySearch(storedAt, admittedAt[0]+1)
-			return Wait{Delay: now - admittedAt[0], QueueLength: len(storedAt) - earlierCount}
-		}
-		for ; len(admittedAt) > 0 && now-admittedAt[0] >= currentDelay && len(sample.Stored) < capacity/ticksPerSecond; admittedAt = admittedAt[1:] {
-			sample.Stored, storedAt = append(sample.Stored, measureOldest()), append(storedAt, now)
-		}
-		admittedCount := min(max(size-len(admittedAt), 0), offeredCount)
-		admittedAt = append(admittedAt, slices.Repeat([]time.Duration{now}, admittedCount)...)
-		sample.ClusterOrderedCount = admittedCount
-		sample.UnstoredCount, sample.IsClusterOverloaded = len(admittedAt), window.HasRefusedRecently()
-		refusedCount += offeredCount - admittedCount
-		sample.ClusterStoredCount, sample.HasRefused, sample.Oldest = len(sample.Stored), admittedCount < offeredCount, measureOldest()
-		if size, _ = window.Update(sample); index >= warmupTicks+50 {
-			storedRate, maxQueued = storedRate+len(sample.Stored), max(maxQueued, len(admittedAt))
-		}
-	}
-	return refusedCount, storedRate / 20, maxQueued
-}
-
-func TestConstantDelayIsNotOverload(t *testing.T) {
-	if refusedCount, _, _ := runPipeline(500, 0, 1000, tick, 1600*time.Millisecond); refusedCount != 0 {
-		t.Errorf("%d submissions were refused, expected 0", refusedCount)
-	}
-}
-
-func TestRefusedBurstDoesNotTurnAConstantDelayIntoAnOverload(t *testing.T) {
-	if refusedCount, _, _ := runPipeline(500, 1000, 1000, tick, 1600*time.Millisecond); refusedCount == 0 || refusedCount > 1000 {
-		t.Errorf("%d submissions were refused, expected only a part of the burst", refusedCount)
-	}
-}
-
-func TestOverloadKeepsTheThroughputWithAShortQueue(t *testing.T) {
-	if _, rate, maxQueued := runPipeline(5000, 0, 1000, tick, tick); rate < 950 || maxQueued > 500 {
-		t.Errorf("%d per second were stored with up to %d waiting, expected at least 950 with at most 500", rate, maxQueued)
-	}
-	if _, rate, _ := runPipeline(5000, 0, 1000, tick, time.Second); rate < 400 {
-		t.Errorf("with a longer delay too, %d per second were stored, expected at least 400", rate)
-	}
-}
-
-func TestOverloadOfDistantValidatorsKeepsTheThroughput(t *testing.T) {
-	if _, rate, _ := runPipeline(10_000, 0, 2000, 3*tick, 3*tick); rate < 1900 {
-		t.Errorf("%d per second were stored, expected at least 1900", rate)
-	}
-}
-
-func TestFalseDelayOfAnIdleClusterDoesNotThrottleDistantValidators(t *testing.T) {
-	window := NewStorageWindow(16)
-	window.Update(Sample{Interval: tick, ActiveIngressCount: 1, MedianDelay: time.Millisecond})
-	if _, rate, _ := runPipelineWithWindow(window, 10_000, 0, 2000, 3*tick, 3*tick); rate < 1900 {
-		t.Errorf("%d per second were stored, expected at least 1900", rate)
-	}
-}
 
 func TestFewLateBundlesDoNotProlongTheLimitOfABacklog(t *testing.T) {
 	var backlog EvidenceBacklog
@@ -161,6 +42,16 @@ func TestLiarsCannotLowerTheLimitAndReportsExpire(t *testing.T) {
 	}
 	if reports.UpdateOwn(&pb.LoadReport{}, false, 3*idleReportInterval); reports.GetMaxPending(2, validatorset.Set{}, needsAll) != math.MaxInt32 {
 		t.Error("expired reports still set a limit")
+	}
+}
+
+func TestLiarsCannotRaiseTheQueueTime(t *testing.T) {
+	reports, needsAll := NewReports(0, 6), func(_, others validatorset.Set) bool { return others.IsEmpty() }
+	for validator, queueTimeMs := range []uint32{0, math.MaxUint32, 9000, 70, 30, 0} {
+		reports.RecordReport(validator, &pb.LoadReport{QueueTimeMs: queueTimeMs}, 0)
+	}
+	if actual := reports.GetQueueTime(2, validatorset.Set{}, needsAll); actual != 70*time.Millisecond {
+		t.Errorf("the queue time is %v, expected 70ms", actual)
 	}
 }
 
