@@ -2,7 +2,6 @@ package load
 
 import (
 	"errors"
-	"math"
 	"slices"
 	"strconv"
 	"sync"
