@@ -5,13 +5,13 @@ import "time"
 var (
 	// An overloaded ingress holds the wait for the CPUs at longQueueTime, at which they never idle. For lowRateTimeout after the proposal
 	// of a low-rate client, which would wait in the same queues, it gives up some throughput for shortQueueTime.
-	shortQueueTime, longQueueTime = tune("TQ", 25) * time.Millisecond, 400 * time.Millisecond
+	shortQueueTime, longQueueTime = tune("TQ", 40) * time.Millisecond, 400 * time.Millisecond
 	lowRateTimeout                = 10 * time.Second
-	// A round's fixed CPU time grows with the committee. minStartedPerValidator keeps the blocks large enough to amortize it, whatever the speed of the CPUs.
-	minStartedPerValidator = int(tune("K", 5))
 )
 
 const (
+	// See getMinSize.
+	minStartedPerValidator, maxStartedPerValidator = 4, 12
 	// maxExcessDelay is the part of the storage delay that queues without a probe, such as those of links and disks, may cause.
 	maxExcessDelay = time.Second
 	// maxStorageDelay is the longest constant delay at which the rate is kept.
@@ -27,8 +27,9 @@ const (
 	maxWaitTime                           = time.Second
 	// overloadTimeout is the time without a queue after which an overload has ended.
 	overloadTimeout = 2 * time.Second
-	// windowGain is the largest growth of an overloaded window per storage delay.
-	windowGain = 0.5
+	// Per storage delay, an overloaded window changes by at most the fraction maxSizeChange. sizeIncrement equalizes the ingresses' windows.
+	maxSizeChange, sizeIncrement = 0.5, 0.25
+	accelerationDivisor          = 16
 )
 
 // WindowLimits are the results of a Window.
@@ -47,14 +48,16 @@ type WindowLimits struct {
 //
 //	State       Size                                            Ends
 //	normal      a burst, and several times the usual number     after maxWaitTime with a queue, at a refusal, or in an outage
-//	overloaded  adjusted so that the pressure stays at 1        after overloadTimeout without any of those
+//	overloaded  adjusted so that the slack stays at 0           after overloadTimeout without any of those
 //
-// The pressure is the highest ratio of a queue's delay to its target. Distance adds to none of those delays.
+// The slack is the least time by which a queue's delay is below its target. Distance adds to none of those delays.
 type Window struct {
 	validatorCount int
 	size           float64
-	// overloadTime is what remains of overloadTimeout, and pressureTime the time for which the pressure has exceeded 1.
-	overloadTime, pressureTime time.Duration
+	// overloadTime is what remains of overloadTimeout.
+	overloadTime time.Duration
+	// These are the times for which the slack has been negative, or not.
+	congestedTime, uncongestedTime time.Duration
 	// lowRateTime is what remains of lowRateTimeout.
 	lowRateTime time.Duration
 	// These count stored submissions per second.
@@ -80,16 +83,18 @@ func (w *Window) Update(sample Sample) WindowLimits {
 	w.updateAverages(sample)
 	delay := max(convertToDuration(w.storageDelay), sample.LongestUnstored)
 	w.baseDelay = min(max(w.baseDelay, 2*sample.StorageGap), delay, maxStorageDelay)
-	storagePressure := float64(sample.LongestUnstored) / float64(min(w.baseDelay+maxExcessDelay, maxStorageDelay+maxExcessDelay/2))
-	pressure := max(storagePressure, float64(max(sample.QueueTime, sample.PeerQueueTime))/float64(w.getTargetQueueTime()))
-	if w.pressureTime += sample.Interval; pressure <= 1 {
-		w.pressureTime = 0
+	storageSlack := min(w.baseDelay+maxExcessDelay, maxStorageDelay+maxExcessDelay/2) - sample.LongestUnstored
+	slack := min(storageSlack, w.getTargetQueueTime()-max(sample.QueueTime, sample.PeerQueueTime))
+	if slack < 0 {
+		w.congestedTime, w.uncongestedTime = w.congestedTime+sample.Interval, 0
+	} else {
+		w.congestedTime, w.uncongestedTime = 0, w.uncongestedTime+sample.Interval
 	}
 
 	ingressCount, wasOverloaded := max(sample.ActiveIngressCount, 1), w.IsOverloaded()
 	hasQueue := sample.LongestWait > sample.Interval/2
-	if w.overloadTime -= sample.Interval; sample.HasRefused || sample.IsUnavailable || storagePressure > 1 || wasOverloaded && hasQueue ||
-		sample.LongestWait >= maxWaitTime || w.pressureTime >= maxWaitTime && sample.StartedCount > w.getMinSize(ingressCount) {
+	if w.overloadTime -= sample.Interval; sample.HasRefused || sample.IsUnavailable || storageSlack < 0 || wasOverloaded && hasQueue ||
+		sample.LongestWait >= maxWaitTime || w.congestedTime >= maxWaitTime && sample.StartedCount > w.getMinSize(ingressCount) {
 		w.overloadTime = overloadTimeout
 	}
 	usualRate := max(w.ownRate, w.clusterRate/float64(max(ingressCount, minPreferredCount)))
@@ -100,9 +105,9 @@ func (w *Window) Update(sample Sample) WindowLimits {
 	case sample.IsUnavailable: // Clients are accumulating a backlog.
 		w.size = 0
 	case !wasOverloaded:
-		w.size = float64(sample.StartedCount) / max(min(pressure, 2), 0.5)
+		w.size = float64(sample.StartedCount)
 	default:
-		w.size += (windowGain*w.size*max(1-pressure, -1) + 1) * float64(sample.Interval) / float64(max(delay, sample.Interval))
+		w.adjustSize(slack, max(delay, sample.Interval), sample.Interval)
 	}
 	limits := WindowLimits{MinStarted: w.getMinSize(ingressCount), MaxWaiting: maxBurstWaitingCount, MaxQueueTime: 2 * w.getTargetQueueTime()}
 	if sample.IsUnavailable {
@@ -122,6 +127,12 @@ func (w *Window) Update(sample Sample) WindowLimits {
 	return limits
 }
 
+// adjustSize corrects half of the slack per storage delay. An empty queue does not show how much capacity is unused, so the growth accelerates while it lasts.
+func (w *Window) adjustSize(slack, delay, interval time.Duration) {
+	fraction := min(max(float64(slack/2+w.uncongestedTime/accelerationDivisor)/float64(delay), -maxSizeChange), maxSizeChange)
+	w.size += (w.size*fraction + sizeIncrement) * float64(interval) / float64(delay)
+}
+
 func (w *Window) getTargetQueueTime() time.Duration {
 	if w.IsOverloaded() && w.lowRateTime <= 0 {
 		return longQueueTime
@@ -129,8 +140,11 @@ func (w *Window) getTargetQueueTime() time.Duration {
 	return shortQueueTime
 }
 
+// getMinSize keeps the blocks large enough to amortize a round's fixed CPU time, whatever the speed of the CPUs.
+// That time grows faster with the committee than a proposal's does.
 func (w *Window) getMinSize(ingressCount int) int {
-	return max(minStartedPerValidator*w.validatorCount/max(ingressCount, minPreferredCount), minWindowSize)
+	clusterSize := w.validatorCount * min(minStartedPerValidator+w.validatorCount/8, maxStartedPerValidator)
+	return max(min(clusterSize/max(ingressCount, minPreferredCount), minBurstSize), minWindowSize)
 }
 
 func (w *Window) updateAverages(sample Sample) {
