@@ -16,6 +16,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/net/transport"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
+	"github.com/pilgrim-cloud/declog/internal/server/ingress"
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	"github.com/pilgrim-cloud/declog/internal/server/statesync"
 	"github.com/pilgrim-cloud/declog/internal/server/voting"
@@ -63,6 +64,9 @@ type node struct {
 	hotBytes      uint64
 	diskLatency   time.Duration
 	evidenceDelay time.Duration
+	// drawSyncTime, if not nil, gives the duration of each job that syncs a file. Other jobs then have no disk latency.
+	drawSyncTime func() time.Duration
+	syncCount    int
 	// inboundDelay holds back every message to the node, like a full queue of its link.
 	inboundDelay time.Duration
 	// dropsPullRequests keeps the node from serving bundles and shards.
@@ -78,7 +82,7 @@ type node struct {
 // process is one run of a replica, from start to crash. It implements runloop.Scheduler, runloop.Network and signing.Signer.
 type process struct {
 	*node
-	watermarkMemory *replica.WatermarkMemory
+	memory *processMemory
 	// epoch is the start of the latest epoch whose proof was on the disk, and self an index in its ListPeers, or -1.
 	epoch *genesis.Log
 	self  int
@@ -114,15 +118,21 @@ func (s *simulation) addNode(validator int) *node {
 func (n *node) String() string { return fmt.Sprintf("node %d", n.index) }
 
 // start starts a process unless one runs.
-func (n *node) start() { n.startSession(&replica.WatermarkMemory{}) }
+func (n *node) start() { n.startSession(&processMemory{}) }
 
-// startSession takes the only state that a validator keeps in memory from one epoch to the next.
-func (n *node) startSession(watermarkMemory *replica.WatermarkMemory) {
+// processMemory is the only state that a validator keeps in memory from one epoch to the next.
+type processMemory struct {
+	watermark       replica.WatermarkMemory
+	droppedPanels   voting.DroppedPanels
+	droppedRequests ingress.DroppedRequests
+}
+
+func (n *node) startSession(memory *processMemory) {
 	if n.getRunning() != nil {
 		return
 	}
 	n.tracef("%v: start", n)
-	p := &process{node: n, watermarkMemory: watermarkMemory, startedAt: n.now, observation: n.checker.observeStart()}
+	p := &process{node: n, memory: memory, startedAt: n.now, observation: n.checker.observeStart()}
 	if p.loadEpoch(); p.self < 0 {
 		return
 	}
@@ -144,7 +154,7 @@ func (n *node) startSession(watermarkMemory *replica.WatermarkMemory) {
 	config := replica.Config{
 		Log: p.epoch, Self: p.self, EndEpoch: p.handleEpochProof, Signer: p, Store: store, Recovered: recovered, Scheduler: p,
 		Bucket: n.openBucket(), ArchiveOptions: n.getArchiveOptions(), Judge: p.newJudgeFunc(), Logger: n.logger, Fail: p.handleFailure,
-		SafetyFile: safetyFile, WatermarkMemory: watermarkMemory,
+		SafetyFile: safetyFile, WatermarkMemory: &memory.watermark, DroppedPanels: &memory.droppedPanels, DroppedRequests: &memory.droppedRequests,
 	}
 	if n.editConfig != nil {
 		n.editConfig(p, &config)
@@ -258,7 +268,7 @@ func (p *process) RunAfter(delay time.Duration, callback func()) {
 // RunJob makes work and done separate events, so that jobs overtake each other and a crash can come between the two.
 func (p *process) RunJob(pool runloop.Pool, work, done func()) {
 	maxDelay := 300 * time.Microsecond
-	if pool != runloop.PoolEvidence {
+	if pool != runloop.PoolEvidence && pool != runloop.PoolVerdict && p.drawSyncTime == nil {
 		maxDelay = 2*time.Millisecond + p.diskLatency
 	}
 	lane := runloop.LaneBulk
@@ -266,8 +276,12 @@ func (p *process) RunJob(pool runloop.Pool, work, done func()) {
 		lane = runloop.LaneOrdering
 	}
 	p.RunAfter(p.chargeWorkers(lane, jobCost)+p.drawDuration(0, maxDelay), func() {
-		work()
-		p.RunAfter(p.drawDuration(0, maxDelay/4), done)
+		syncCount := p.syncCount
+		if work(); p.drawSyncTime != nil && p.syncCount > syncCount {
+			p.RunAfter(p.drawSyncTime(), done)
+		} else {
+			p.RunAfter(p.drawDuration(0, maxDelay/4), done)
+		}
 	})
 }
 

@@ -2,14 +2,11 @@ package load
 
 import "time"
 
-var (
+const (
 	// An overloaded ingress holds the wait for the CPUs at longQueueTime, at which they never idle. For lowRateTimeout after the proposal
 	// of a low-rate client, which would wait in the same queues, it gives up some throughput for shortQueueTime.
-	shortQueueTime, longQueueTime = tune("TQ", 40) * time.Millisecond, 400 * time.Millisecond
+	shortQueueTime, longQueueTime = 40 * time.Millisecond, 400 * time.Millisecond
 	lowRateTimeout                = 10 * time.Second
-)
-
-const (
 	// See getMinSize.
 	minStartedPerValidator, maxStartedPerValidator = 4, 12
 	// maxExcessDelay is the part of the storage delay that queues without a probe, such as those of links and disks, may cause.
@@ -123,7 +120,6 @@ func (w *Window) Update(sample Sample) WindowLimits {
 	if w.idleTime < overloadTimeout {
 		limits.Delay = delay + convertToDuration(w.waitTime)
 	}
-	debug(w, sample, pressure, limits)
 	return limits
 }
 

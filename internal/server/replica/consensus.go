@@ -25,7 +25,9 @@ func (r *Replica) Tick() {
 	for isDue := true; isDue; isDue = r.applyEffects() {
 		now = r.environment.GetElapsed()
 		r.mempool.Tick(now)
-		next = r.core.Tick(now, consensus.Demand{HasWork: r.hasWork(), ExpectsBlock: r.HasUnfinalizedContent(), LacksDeciders: r.mempool.LacksDeciders})
+		next = r.core.Tick(now, consensus.Demand{
+			HasWork: r.hasWork(), ExpectsBlock: r.HasUnfinalizedContent(), LacksDeciders: r.mempool.LacksDeciders, IsCongested: r.mempool.IsCongested(),
+		})
 	}
 	next = min(next, r.mempool.GetNextTick())
 	r.voter.UpdateParticipation(now)
@@ -64,6 +66,9 @@ func (r *Replica) applyEffects() (hasExecuted bool) {
 			r.config.Network.Send(effect.Peer, runloop.LaneOrdering, wrapConsensusMessage(effect.Message))
 		case consensus.Broadcast:
 			r.config.Network.Broadcast(runloop.LaneOrdering, wrapConsensusMessage(effect.Message))
+			if effect.Message.GetUpdate() != nil && !r.core.GetStatus().IsTermAbandoned {
+				r.mempool.BroadcastPart()
+			}
 		case consensus.SendBlocks:
 			r.sendBlocks(effect.Peer, effect.Request)
 		case consensus.StoreBlock:

@@ -72,7 +72,7 @@ func (r *Replica) connectParts(progress *pb.ArchiveProgress) {
 		Judge: r.config.Judge, CancelJudge: r.config.CancelJudge, ObserveJudgment: r.prober.observeJudgment, GetJudgeConcurrency: r.getJudgeConcurrency,
 		HasDependentJudgeCalls: r.config.HasDependentJudgeCalls,
 	})
-	r.panels = voting.NewPanelChooser(r.environment, r.speculative, r.evidence)
+	r.panels = voting.NewPanelChooser(r.environment, r.speculative, r.evidence, r.config.DroppedPanels)
 
 	archiveConfig := newArchiveConfig(r.config)
 	archiveConfig.RepairShard, archiveConfig.RepairRationaleShard, archiveConfig.QueueOldRationales = r.repairShard, r.evidence.RepairRationaleShard, r.queueOldRationales
@@ -91,6 +91,7 @@ func (r *Replica) connectParts(progress *pb.ArchiveProgress) {
 		Archive: r.archive, Outbox: r.outbox, Panels: r.panels, Voter: r.voter, IsRestart: r.config.Recovered.Safety != nil, CheckReadiness: r.checkReadiness,
 		GetUnusablePeers: r.prober.getReport, GetRoundTrip: r.config.GetRoundTrip, GetFreeMemoryBytes: r.config.GetFreeMemoryBytes, Debts: load.NewDebts(),
 		MemoryBytes: r.config.MemoryBytes, CoreCount: r.config.CoreCount,
+		DroppedRequests: r.config.DroppedRequests,
 	}
 	r.ingress, r.actions, r.claims = ingress.New(ingressConfig), ingress.NewActionSubmitter(ingressConfig), ingress.NewClaimSubmitter(ingressConfig)
 	*content = ballotContent{
