@@ -102,7 +102,8 @@ func (in *Ingress) checkCapacity() error {
 
 func (in *Ingress) checkWindow() error {
 	if usage := in.config.Store.GetWindowUsage(); usage.IsFull {
-		return fmt.Errorf("%w: its hot window of %d bytes is full of data that is not archived yet, or is within the idempotency window",
+		return fmt.Errorf("%w: its hot window of %d bytes is full of data that is not archived yet, is within the idempotency window, "+
+			"or was written since the last snapshot or within four times evidence_timeout_ms of it",
 			ErrUnavailable, usage.LimitBytes)
 	}
 	return nil
