@@ -26,8 +26,6 @@ const (
 	wideningCost       = 256
 	availabilityCredit = wideningCost / 8
 	maxWideningUsage   = 128 * wideningCost
-	// starvationDelayMs is the time for which even the slowest validator must be overdue before a deferred widening is reported.
-	starvationDelayMs = 2000
 )
 
 // wideningState is the state of lateness by validator.
@@ -149,9 +147,6 @@ func (l *Ledger) admitLateWidening(p *proposal, expected policy.Tally) bool {
 			*usage += wideningCost
 			return true
 		}
-	}
-	if !slices.ContainsFunc(l.validators, func(v validatorClock) bool { return ageMs < v.getVoteTimeoutMs()+starvationDelayMs }) {
-		l.result.Panels.StarvedIngresses = l.result.Panels.StarvedIngresses.Union(ingresses)
 	}
 	l.setWideningTimer(p, l.steadyMs+max(ageMs/4, panelGraceMs))
 	return false

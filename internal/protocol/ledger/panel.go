@@ -42,8 +42,6 @@ type PanelActivity struct {
 
 	// Acknowledgers stored any of the newest attempts that the block made available.
 	Acknowledgers validatorset.Set
-	// StarvedIngresses have a long overdue proposal that their budget does not let widen.
-	StarvedIngresses validatorset.Set
 }
 
 func (s *stage) canWiden() bool { return s.panel != nil && s.stageIndex < len(s.panel.Stages)-1 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
-	"time"
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
@@ -22,8 +21,6 @@ const (
 	spareCheckerCount = 3
 	// If more than one validator in maxLaggingDivisor lags, the cause is load or distance, and wider stages would only add work.
 	maxLaggingDivisor = 5
-	// starvationMemory is the time for which a starved proposal marks the fallback budget as exhausted.
-	starvationMemory = time.Second
 )
 
 // DroppedPanels passes ledger.Result.DroppedPanels to the next epoch's replica. A retry gets the same panel, whose judges resume their calls.
@@ -42,7 +39,6 @@ type PanelChooser struct {
 	// The attempts of one batch of pushes share these draws. The same validators then get all its bundles,
 	// and verify their signatures together.
 	panelDraw, checkerDraw uint32
-	starvedUntil           time.Duration
 }
 
 // NewPanelChooser returns a PanelChooser that suspects no validator. dropped may be nil.
@@ -70,18 +66,10 @@ func (c *PanelChooser) HandleFinalized(result *ledger.Result) {
 	}
 	c.monitor.observeActivity(result.Panels)
 	c.monitor.observeAcknowledgers(result.Panels.Acknowledgers, len(c.environment.Log.Validators))
-	if result.Panels.StarvedIngresses.Contains(c.environment.Self) {
-		c.starvedUntil = c.environment.GetElapsed() + starvationMemory
-	}
 }
 
 // GetLagging returns the validators whose acknowledgements keep arriving after those of a quorum.
 func (c *PanelChooser) GetLagging() validatorset.Set { return c.monitor.lagging }
-
-// IsFallbackBudgetExhausted reports whether overdue proposals of this ingress wait for its widening budget.
-func (c *PanelChooser) IsFallbackBudgetExhausted() bool {
-	return c.environment.GetElapsed() < c.starvedUntil
-}
 
 // AssignPanel sets the panel and the first stage of an attempt with the idempotency key keyID.
 func (c *PanelChooser) AssignPanel(attempt *pb.Attempt, keyID signing.Digest) evidence.Recipients {
