@@ -88,11 +88,15 @@ func TestAttemptWithReleasedVerdictsSurvivesItsLeader(t *testing.T) {
 // orphanNextAttempt makes the leader propose the attempt that order sends, read the ballots, and lose its term.
 func (s *orphanScenario) orphanNextAttempt(order func()) {
 	term, isReceived := s.getTerm(), false
+	// A block that is in flight when the attempt arrives must be certified, or the leader would never propose the attempt.
+	var earlierHeight uint64
+	leaderStore := s.getLeader(term).process.store
 	s.getLeader(term).filterMessages(func(_ int, message *pb.PeerMessage) *pb.PeerMessage {
-		if signed := message.GetBallot(); signed != nil {
-			isReceived = isReceived || len(require.Value(ballot.Decode(signed)).GetAttempts()) > 0
+		if signed := message.GetBallot(); signed != nil && !isReceived {
+			earlierHeight = leaderStore.GetHighestBlockHeight()
+			isReceived = len(require.Value(ballot.Decode(signed)).GetAttempts()) > 0
 		}
-		if isReceived && message.GetConsensus().GetVote() != nil {
+		if isReceived && leaderStore.GetHighestBlockHeight() > earlierHeight && message.GetConsensus().GetVote() != nil {
 			return nil
 		}
 		return message
