@@ -11,6 +11,7 @@ import (
 	"github.com/pilgrim-cloud/declog/judge/simulated"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
 // zoneSettlingTime is the time from the loss of a zone until latency must be normal.
@@ -50,13 +51,18 @@ type zoneResult struct {
 // measureZoneLoss sends runs of proposals to the validators in turn. After a loss, clients need a hedge delay to leave the zone.
 func (s *simulation) measureZoneLoss(c zoneCase, interval, phaseDuration time.Duration) (result zoneResult) {
 	const runLength = 4
+	// dissenters holds the validators whose judges have answered without an endorsement.
+	dissenters := map[*request]validatorset.Set{}
 	s.createCluster(loadShippedCommittee(c.scenarioName))
 	for _, n := range s.nodes {
 		n.editConfig = func(p *process, config *replica.Config) {
 			model := simulated.New(simulated.NewDefaultConfig(), p.epoch.Validators, p.self)
 			config.Judge = func(judged *justification.Case, done func(judge.Judgment, error)) {
 				judgment, latency := model.Decide(judged)
-				p.requestsByID[judged.ProposalID].recordVerdict(p.validator, judge.CheckJudgment(judged, judgment).Vote.GetVerdict())
+				r, verdict := p.requestsByID[judged.ProposalID], judge.CheckJudgment(judged, judgment).Vote.GetVerdict()
+				if r.recordVerdict(p.validator, verdict); verdict != pb.Verdict_VERDICT_ENDORSE {
+					dissenters[r] = dissenters[r].Union(validatorset.New(p.validator))
+				}
 				p.RunAfter(latency, func() { done(judgment, nil) })
 			}
 		}
@@ -108,12 +114,21 @@ func (s *simulation) measureZoneLoss(c zoneCase, interval, phaseDuration time.Du
 		return getLatency(requests[(len(requests)-1)*99/100])
 	}
 	result.healthyP99, result.onsetP99, result.settledP99, result.returnP99 = getP99(healthy[:len(healthy)*3/4]), getP99(onset), getP99(settled), getP99(returned)
+	// Such a proposal must not commit. It counts against commitRate, and has no latency.
+	lacksLineageMinimum := func(r *request) bool {
+		const lineageMinimum = 2
+		return slices.ContainsFunc(survivors, func(member *node) bool {
+			return len(slices.DeleteFunc(s.listLineageOf(member), func(n *node) bool {
+				return !slices.Contains(survivors, n) || dissenters[r].Contains(n.validator)
+			})) < lineageMinimum
+		})
+	}
 	commitTimes := []time.Duration{endedAt}
 	for _, r := range s.requests {
 		if getLatency(r) < time.Minute {
 			commitTimes = append(commitTimes, min(r.decidedAt, endedAt))
 		}
-		if submittedAt[r] < lostAt && r.decidedAt > lostAt {
+		if submittedAt[r] < lostAt && r.decidedAt > lostAt && !lacksLineageMinimum(r) {
 			result.maxPendingLatency = max(result.maxPendingLatency, getLatency(r))
 		}
 	}

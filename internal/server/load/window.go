@@ -9,8 +9,8 @@ const (
 	lowRateTimeout                = 10 * time.Second
 	// See getMinSize.
 	minStartedPerValidator, maxStartedPerValidator = 4, 12
-	// maxExcessDelay is the part of the storage delay that queues without a probe, such as those of links and disks, may cause.
-	maxExcessDelay = time.Second
+	// Queues without a probe, such as those of links and disks, may add maxExcessDelay to the storage delay. An overloaded ingress holds them at targetExcessDelay.
+	maxExcessDelay, targetExcessDelay = time.Second, 400 * time.Millisecond
 	// maxStorageDelay is the longest constant delay at which the rate is kept.
 	maxStorageDelay = 2500 * time.Millisecond
 
@@ -61,8 +61,10 @@ type Window struct {
 	clusterRate, ownRate float64
 	// These are means in seconds: from a ticket's start to its storage, and from its arrival to its start.
 	storageDelay, waitTime float64
-	// baseDelay is the part of the storage delay that no queue explains. It grows only while nothing is stored, because a bottleneck delivers continuously.
+	// baseDelay is the part of the storage delay that no queue explains.
 	baseDelay time.Duration
+	// minSizeTime is the time for which the window has had its smallest size.
+	minSizeTime time.Duration
 	// These are the times since the last sample of the rates, and since the last submission.
 	rateAge, idleTime time.Duration
 }
@@ -79,8 +81,8 @@ func (w *Window) IsOverloaded() bool { return w.overloadTime > 0 }
 func (w *Window) Update(sample Sample) WindowLimits {
 	w.updateAverages(sample)
 	delay := max(convertToDuration(w.storageDelay), sample.LongestUnstored)
-	w.baseDelay = min(max(w.baseDelay, 2*sample.StorageGap), delay, maxStorageDelay)
-	storageSlack := min(w.baseDelay+maxExcessDelay, maxStorageDelay+maxExcessDelay/2) - sample.LongestUnstored
+	w.updateBaseDelay(sample, delay)
+	storageSlack := w.getMaxDelay() - sample.LongestUnstored
 	slack := min(storageSlack, w.getTargetQueueTime()-max(sample.QueueTime, sample.PeerQueueTime))
 	if slack < 0 {
 		w.congestedTime, w.uncongestedTime = w.congestedTime+sample.Interval, 0
@@ -90,7 +92,7 @@ func (w *Window) Update(sample Sample) WindowLimits {
 
 	ingressCount, wasOverloaded := max(sample.ActiveIngressCount, 1), w.IsOverloaded()
 	hasQueue := sample.LongestWait > sample.Interval/2
-	if w.overloadTime -= sample.Interval; sample.HasRefused || sample.IsUnavailable || storageSlack < 0 || wasOverloaded && hasQueue ||
+	if w.overloadTime -= sample.Interval; sample.HasRefused || sample.IsUnavailable || !wasOverloaded && storageSlack < 0 || wasOverloaded && hasQueue ||
 		sample.LongestWait >= maxWaitTime || w.congestedTime >= maxWaitTime && sample.StartedCount > w.getMinSize(ingressCount) {
 		w.overloadTime = overloadTimeout
 	}
@@ -127,6 +129,26 @@ func (w *Window) Update(sample Sample) WindowLimits {
 func (w *Window) adjustSize(slack, delay, interval time.Duration) {
 	fraction := min(max(float64(slack/2+w.uncongestedTime/accelerationDivisor)/float64(delay), -maxSizeChange), maxSizeChange)
 	w.size += (w.size*fraction + sizeIncrement) * float64(interval) / float64(delay)
+}
+
+// updateBaseDelay raises the estimate only for a cause that no queue has: a pause of all storage, whereas a bottleneck delivers continuously,
+// or a delay that the smallest window has not removed. The latter also ends an overload that a wrong estimate has caused.
+func (w *Window) updateBaseDelay(sample Sample, delay time.Duration) {
+	if w.minSizeTime += sample.Interval; int(w.size) > w.getMinSize(sample.ActiveIngressCount) {
+		w.minSizeTime = 0
+	}
+	if w.minSizeTime > 3*delay {
+		w.baseDelay = convertToDuration(w.storageDelay)
+	}
+	w.baseDelay = min(max(w.baseDelay, 2*sample.StorageGap), delay, maxStorageDelay)
+}
+
+func (w *Window) getMaxDelay() time.Duration {
+	excessDelay := maxExcessDelay
+	if w.IsOverloaded() {
+		excessDelay = targetExcessDelay
+	}
+	return min(w.baseDelay+excessDelay, maxStorageDelay+targetExcessDelay)
 }
 
 func (w *Window) getTargetQueueTime() time.Duration {

@@ -68,3 +68,20 @@ func TestOverloadOfDistantValidatorsKeepsTheThroughput(t *testing.T) {
 		t.Errorf("%d per second were stored, expected at least 1900", rate)
 	}
 }
+
+// The delay rises without any pause of storage, so at first it looks like a queue.
+func TestWindowRecoversFromADelayThatItCannotRemove(t *testing.T) {
+	const delay, rate = 1500 * time.Millisecond, 200
+	window, limits := NewWindow(16), WindowLimits{MaxStarted: rate}
+	for range time.Minute / tick {
+		startedCount := min(limits.MaxStarted, int(rate*delay.Seconds()))
+		storedCount := int(time.Duration(startedCount) * tick / delay)
+		limits = window.Update(Sample{
+			Interval: tick, ActiveIngressCount: 5, StartedCount: startedCount, StoredCount: storedCount, ClusterStoredCount: storedCount,
+			TotalStorageDelay: time.Duration(storedCount) * delay, LongestUnstored: delay, HasRefused: startedCount == limits.MaxStarted,
+		})
+	}
+	if window.IsOverloaded() {
+		t.Errorf("the window is overloaded with the size %d, expected more than %.0f", limits.MaxStarted, rate*delay.Seconds())
+	}
+}
