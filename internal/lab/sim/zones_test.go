@@ -119,7 +119,7 @@ func (s *simulation) measureZoneLoss(c zoneCase, interval, phaseDuration time.Du
 		const lineageMinimum = 2
 		return slices.ContainsFunc(survivors, func(member *node) bool {
 			return len(slices.DeleteFunc(s.listLineageOf(member), func(n *node) bool {
-				return !slices.Contains(survivors, n) || dissenters[r].Contains(n.validator)
+				return !slices.Contains(survivors[c.liarCount:], n) || dissenters[r].Contains(n.validator)
 			})) < lineageMinimum
 		})
 	}
