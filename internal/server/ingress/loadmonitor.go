@@ -68,7 +68,7 @@ func newLoadMonitor(config Config) *loadMonitor {
 		load.ControllerConfig{MemoryBytes: config.MemoryBytes, CoreCount: max(cmp.Or(config.CoreCount, defaultCoreCount), 2), GetElapsed: config.Scheduler.GetElapsed},
 		m.window.Update(load.Sample{Interval: time.Millisecond, IsUnavailable: config.IsRestart}), // The replica can become ready before the first sample.
 	)
-	m.probe = queueProbe{scheduler: config.Scheduler, controller: m.controller}
+	m.probe = queueProbe{scheduler: config.Scheduler, controller: m.controller, getEvidenceQueueTime: config.Evidence.GetQueueTime}
 	m.probe.scheduleProbe(0)
 	m.adoptLedger()
 	return m

@@ -16,6 +16,8 @@ const queueProbeInterval, queueProbeIdleTimeout = 25 * time.Millisecond, time.Se
 type queueProbe struct {
 	scheduler  runloop.Scheduler
 	controller *load.Controller
+	// getEvidenceQueueTime returns the wait ahead of the workers' queue.
+	getEvidenceQueueTime func() time.Duration
 	// dueAt is the scheduled start of the current probe, and activeUntil the end of queueProbeIdleTimeout.
 	dueAt, activeUntil time.Duration
 	// Each probe is weighted by the time that it covers, because slow ones are fewer.
@@ -25,7 +27,7 @@ type queueProbe struct {
 func (p *queueProbe) scheduleProbe(queueTime time.Duration) {
 	now, interval := p.scheduler.GetElapsed(), environment.MaintenanceInterval
 	if now < p.activeUntil {
-		interval = max(queueProbeInterval-queueTime, 0)
+		interval = max(p.dueAt+queueProbeInterval-now, 0)
 	}
 	p.dueAt = now + interval
 	p.controller.RecordQueueTime(queueTime, interval)
@@ -33,8 +35,8 @@ func (p *queueProbe) scheduleProbe(queueTime time.Duration) {
 }
 
 func (p *queueProbe) finishProbe() {
-	queueTime := p.scheduler.GetElapsed() - p.dueAt
-	weight := max(queueTime, queueProbeInterval).Seconds()
+	duration := p.scheduler.GetElapsed() - p.dueAt
+	queueTime, weight := duration+p.getEvidenceQueueTime(), max(duration, queueProbeInterval).Seconds()
 	p.weightedSeconds, p.totalWeight = p.weightedSeconds+weight*queueTime.Seconds(), p.totalWeight+weight
 	p.scheduleProbe(queueTime)
 }
