@@ -192,7 +192,9 @@ func TestConcurrentTicketsLeaveNoUsage(t *testing.T) {
 			started := make(chan error, 1)
 			ticket := require.Value(h.AcquireTicket(strconv.Itoa(index%7), int64(index%5)*MinLargeBundleBytes/2, func(err error) { started <- err }))
 			if index%3 > 0 { // The others are canceled, mostly while they wait.
-				<-started
+				if err := <-started; err != nil {
+					t.Error(err)
+				}
 				ticket.FinishPreparation()
 			}
 			h.DecayDecisions()
