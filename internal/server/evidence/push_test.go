@@ -276,7 +276,7 @@ func TestPushesWaitForTheirBallotOnlyUnderASustainedLoad(t *testing.T) {
 		"burst":         {nil, pushDelay / 2, nil, []int{2, 1}},
 		"after a burst": {[]int{40}, pushDelay, nil, []int{1, 1, 1}},
 		"loaded":        {loadedRounds, 100 * time.Millisecond, nil, []int{3}},
-		"after a load":  {append(slices.Clone(loadedRounds), 0, 0), pushDelay, nil, []int{1, 1, 1}},
+		"after a load":  {append(slices.Clone(loadedRounds), 0, 0, 0), pushDelay, nil, []int{1, 1, 1}},
 		"batch size":    {loadedRounds, 0, newDump(maxBatchPackedBytes / 2), []int{2, 1}},
 		"message size":  {loadedRounds, 0, newDump(maxMessageDataBytes / 2), []int{1, 1, 1}},
 	} {
