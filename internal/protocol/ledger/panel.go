@@ -43,8 +43,6 @@ type PanelActivity struct {
 	// Acknowledgers have stored any of the newest attempts that the previous block made available.
 	// A leader need not wait for more than a quorum, so a delay of one block is normal.
 	Acknowledgers validatorset.Set
-	// StarvedIngresses have a long overdue proposal that their budget does not let widen.
-	StarvedIngresses validatorset.Set
 }
 
 func (s *stage) canWiden() bool { return s.panel != nil && s.stageIndex < len(s.panel.Stages)-1 }
