@@ -44,15 +44,16 @@ type WindowLimits struct {
 // Window bounds one ingress's submissions between their start and their storage.
 //
 //	State       Size                                            Ends
-//	normal      a burst, and several times the usual number     after maxWaitTime with a queue, at a refusal, or in an outage
+//	normal      a burst, and several times the usual number     after maxWaitTime with a queue or without slack, at a refusal, or in an outage
 //	overloaded  adjusted so that the slack stays at 0           after overloadTimeout without any of those
 //
 // The slack is the least time by which a queue's delay is below its target. Distance adds to none of those delays.
 type Window struct {
 	validatorCount int
 	size           float64
-	// overloadTime is what remains of overloadTimeout.
-	overloadTime time.Duration
+	// overloadTime is what remains of overloadTimeout, and refusalTime the part of it in which the queue stays short.
+	// A congestion alone does not shorten it, because the next burst would be refused.
+	overloadTime, refusalTime time.Duration
 	// These are the times for which the slack has been negative, or not.
 	congestedTime, uncongestedTime time.Duration
 	// lowRateTime is what remains of lowRateTimeout.
@@ -92,8 +93,12 @@ func (w *Window) Update(sample Sample) WindowLimits {
 
 	ingressCount, wasOverloaded := max(sample.ActiveIngressCount, 1), w.IsOverloaded()
 	hasQueue := sample.LongestWait > sample.Interval/2
-	if w.overloadTime -= sample.Interval; sample.HasRefused || sample.IsUnavailable || !wasOverloaded && storageSlack < 0 || wasOverloaded && hasQueue ||
-		sample.LongestWait >= maxWaitTime || w.congestedTime >= maxWaitTime && sample.StartedCount > w.getMinSize(ingressCount) {
+	isRefusing := sample.HasRefused || sample.IsUnavailable || sample.LongestWait >= maxWaitTime
+	if w.refusalTime -= sample.Interval; isRefusing {
+		w.refusalTime = overloadTimeout
+	}
+	if w.overloadTime -= sample.Interval; isRefusing || !wasOverloaded && storageSlack < 0 || wasOverloaded && hasQueue ||
+		w.congestedTime >= maxWaitTime && sample.StartedCount > w.getMinSize(ingressCount) {
 		w.overloadTime = overloadTimeout
 	}
 	usualRate := max(w.ownRate, w.clusterRate/float64(max(ingressCount, minPreferredCount)))
@@ -113,7 +118,7 @@ func (w *Window) Update(sample Sample) WindowLimits {
 		limits.MinStarted = w.getMinSize(w.validatorCount)
 	}
 	w.size = max(min(w.size, normalSize), float64(limits.MinStarted))
-	if limits.MaxStarted = int(w.size); w.IsOverloaded() {
+	if limits.MaxStarted = int(w.size); w.refusalTime > 0 {
 		limits.MaxWaiting = max(int(usualRate*maxWaitTime.Seconds()), minWaitingCount)
 	}
 	if sample.LongestUnstored > maxStorageDelay { // Further attempts would probably time out.
