@@ -222,6 +222,9 @@ func (m *loadMonitor) updateLimits(unstored []*admission) {
 	hint := &pb.IngressHint{Epoch: log.GetEpoch(), StorageDelayMs: uint32(cmp.Or(delay, m.reports.GetMedianStorageDelay(log.ByzantineCount)).Milliseconds())}
 	// A quarter of the validators absorbs a sudden peak until the hints follow it.
 	minCount := max(len(log.Validators)/4, 3*len(m.pending)/int(log.Parameters.GetMaxPendingPerIngress()))
+	if m.config.CoreCount == 1 { // Few such ingresses would fall behind as readers. See journal/decisions/validator-capacity.md.
+		minCount = max(minCount, 3*len(log.Validators)/4)
+	}
 	hint.Preferred, hint.Spare = m.steering.SelectIngresses(sample, m.reports, avoided, minCount)
 	m.hint.Store(hint)
 }
