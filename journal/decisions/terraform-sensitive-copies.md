@@ -47,7 +47,7 @@ A secret that nothing marks gives the same plan as a public value.
 
 We first said the same of a value below 4 bytes and of a copy that a provider encodes. That was wrong, because the plan marks the argument that the provider received.
 Comparing short values everywhere would match by chance. So each computed attribute of a resource with a sensitive argument now counts as a copy, whatever its value (about 100 lines).
-Without exceptions, a database's password would block each use of its ARN. The exceptions are a table of what AWS does not encode, so a missing row is a refusal. Only unit tests cover these cases.
+Without exceptions, a database's password would block each use of its ARN. The exceptions are a table of what AWS does not encode, so a missing row is a refusal. Three plans ran with real OpenTofu, and only unit tests cover the encoded copies.
 
 ## Other results of the same test
 
