@@ -9,7 +9,7 @@ import (
 // A comparison of values misses a copy that is short, or that a provider has encoded or hashed. This file therefore takes each
 // attribute that a provider computes for a copy of each sensitive argument of its resource, unless the attribute is known not to be one.
 
-// locationAttributes come from the provider's configuration, and not from the arguments of a resource.
+// locationAttributes come from the provider's configuration, unless they are a part of an argument such as an ARN.
 var locationAttributes = newNameSet(`account_id owner_id project region`)
 
 // triggerArguments only decide when a state-only resource is replaced.
@@ -66,15 +66,16 @@ func (p *planMapper) listComputedCopies(r stateResource) map[string]string {
 // An AWS identifier is random or has its arguments in clear text, and no AWS attribute encodes a tag or a password.
 func (r stateResource) mayDerive(attribute, argument string) bool {
 	texts := listMarkedTexts(r.Values[attribute], true)
-	for _, sensitive := range listMarkedTexts(r.Values[argument], selectMarks(r.SensitiveValues, argument)) {
+	sensitiveTexts := listMarkedTexts(r.Values[argument], selectMarks(r.SensitiveValues, argument))
+	for _, sensitive := range sensitiveTexts {
 		if sensitive != "" && slices.ContainsFunc(texts, sensitiveValue{text: sensitive}.isContainedIn) {
 			return r.Type != "aws_ssm_parameter" || r.Values["type"] == "SecureString" || argument != "value"
 		}
 	}
 	switch {
 	case locationAttributes[attribute]:
-		return false
-	case !IsAWSProvider(r.ProviderName):
+		return len(texts) == 1 && texts[0] != "" && slices.ContainsFunc(sensitiveTexts, sensitiveValue{text: texts[0]}.isContainedIn)
+	case !IsAWSProvider(r.ProviderName), attribute == "tags_all" && argument == "tags": // The key of a tag can be sensitive too.
 		return true
 	case r.isInert(argument) || slices.Contains(tagContainers, attribute):
 		return false

@@ -24,7 +24,7 @@ var (
 	// newObjectTypes are independent only in their creation, which neither overwrites nor expires existing data.
 	newObjectTypes = strings.Fields(`aws_backup_vault aws_cloudwatch_log_group aws_cloudwatch_log_stream aws_db_instance aws_dynamodb_table aws_ebs_volume
 		aws_ecr_repository aws_efs_file_system aws_iam_policy aws_iam_role aws_instance aws_kinesis_stream aws_kms_key aws_lambda_function aws_launch_template
-		aws_rds_cluster aws_s3_bucket aws_s3_bucket_versioning aws_secretsmanager_secret aws_sns_topic aws_sqs_queue aws_vpc azurerm_resource_group
+		aws_rds_cluster aws_s3_bucket aws_secretsmanager_secret aws_sns_topic aws_sqs_queue aws_vpc azurerm_resource_group
 		azurerm_storage_account google_kms_key_ring google_pubsub_topic google_storage_bucket`)
 
 	// storedObjectTypes have tags that a lifecycle rule can select, so that a new tag can delete a backup.
@@ -45,6 +45,10 @@ func (p *Plan) mayOutdateEvidence(r *resourceChange) bool {
 	})
 	if changesOnlyMetadata || r.isStateOnly() || matchesAny(independentTypes, r.Type) || actions == "create" && matchesAny(newObjectTypes, r.Type) {
 		return false
+	}
+	if r.Type == "aws_s3_bucket_versioning" && actions == "create" { // It overwrites the setting of an existing bucket.
+		status := findValue(r.getNewValues(), "versioning_configuration.0.status")
+		return status != nil && status != "Enabled"
 	}
 	mapping, isMapped := findResourceType(r)
 	_, isFirewall := firewallTypes[r.Type]

@@ -20,23 +20,40 @@ import (
 // providerNode stands for all provider blocks.
 const providerNode = "provider"
 
-// sourceReference is a reference, or a call of the function sensitive, in one block.
+// indirectArguments can supply the value of any other argument of their block.
+var indirectArguments = []string{"for_each", "dynamic", "_"}
+
+// sourceReference is a reference, a call of the function sensitive, or the declaration that a variable or output is sensitive.
 type sourceReference struct {
 	// argument is the block's top-level argument or nested block that has the reference.
 	argument string
-	// target is the address of a resource, data source, local value, variable or module call. It is empty for a call of sensitive.
+	// innerArgument is the argument whose expression has the reference, also in a nested block.
+	innerArgument string
+	// target is the address of a resource, data source, local value, variable or module call. Only a reference has one.
 	target string
 	// attribute is empty if the reference can read any attribute of target.
 	attribute string
-	// isMarked is set within a call of sensitive.
+	// elementAttribute replaces attribute if target has count or for_each. It is NAME in TARGET[KEY].NAME and in TARGET.KEY.NAME.
+	elementAttribute string
+	// isMarked is set within a call of sensitive, and for a declaration.
 	isMarked bool
+	// declaration is an address such as var.a, module.m.var.a or module.m.OUTPUT.
+	declaration string
 }
 
 // referenceGraph has the references of each block by its address. A module call stands for the module's outputs.
+// A block with count or for_each also has the key ADDRESS + instancesSuffix.
 type referenceGraph map[string][]sourceReference
+
+const instancesSuffix = "[*]"
 
 func (g referenceGraph) addBlock(module string, block *hcl.Block) {
 	address := joinAddress(module, strings.TrimPrefix(strings.Join(append([]string{block.Type}, block.Labels...), "."), "resource."))
+	arguments, _ := block.Body.JustAttributes()
+	if arguments["count"] != nil || arguments["for_each"] != nil {
+		g[address+instancesSuffix] = nil
+	}
+	g.addSensitiveDeclaration(module, block, arguments)
 	for _, reference := range listSourceReferences(module, "", block.Body) {
 		node := address
 		switch block.Type {
@@ -69,15 +86,17 @@ func listSourceReferences(module, enclosing string, body hcl.Body) (references [
 				markedRanges, references = append(markedRanges, call.Range()), append(references, sourceReference{argument: name, isMarked: true})
 			}
 		}
+		elementAttributes := listElementAttributes(argument.Expr)
 		for _, traversal := range argument.Expr.Variables() {
-			reference, nameCount := sourceReference{argument: name, target: traversal.RootName() + "." + getReferenceName(traversal, 1)}, 2
+			reference, nameCount := sourceReference{argument: name, innerArgument: argument.Name, target: traversal.RootName() + "." + getReferenceName(traversal, 1)}, 2
 			if traversal.RootName() == "data" {
 				reference.target, nameCount = reference.target+"."+getReferenceName(traversal, 2), 3
 			}
-			if len(traversal) > nameCount {
-				if index, isIndex := traversal[nameCount].(hcl.TraverseIndex); isIndex && index.Key.Type() == cty.Number {
-					nameCount++
-				}
+			reference.elementAttribute = getReferenceName(traversal, nameCount+1)
+			if len(traversal) <= nameCount {
+				reference.elementAttribute = elementAttributes[traversal.SourceRange()]
+			} else if index, isIndex := traversal[nameCount].(hcl.TraverseIndex); isIndex && index.Key.Type() == cty.Number {
+				nameCount++
 			}
 			reference.target, reference.attribute = joinAddress(module, reference.target), getReferenceName(traversal, nameCount)
 			reference.isMarked = slices.ContainsFunc(markedRanges, traversal.SourceRange().Overlaps)
@@ -99,11 +118,34 @@ func listSourceReferences(module, enclosing string, body hcl.Body) (references [
 	return references
 }
 
+// listElementAttributes returns NAME of each COLLECTION[EXPRESSION].NAME in expression, by the range of COLLECTION.
+func listElementAttributes(expression hcl.Expression) map[hcl.Range]string {
+	root, isNativeSyntax := expression.(hclsyntax.Expression)
+	if !isNativeSyntax {
+		return nil
+	}
+	names := map[hcl.Range]string{}
+	_ = hclsyntax.VisitAll(root, func(node hclsyntax.Node) hcl.Diagnostics {
+		if selection, isSelection := node.(*hclsyntax.RelativeTraversalExpr); isSelection {
+			if index, isIndex := selection.Source.(*hclsyntax.IndexExpr); isIndex {
+				if collection, isReference := index.Collection.(*hclsyntax.ScopeTraversalExpr); isReference {
+					names[collection.Traversal.SourceRange()] = getReferenceName(selection.Traversal, 0)
+				}
+			}
+		}
+		return nil
+	})
+	return names
+}
+
 // findReference returns the first reference that satisfies isFound among pending and those that they lead to without a mark.
 func (g referenceGraph) findReference(pending []sourceReference, isFound func(sourceReference) bool) (sourceReference, bool) {
 	isVisited := map[[2]string]bool{}
 	for pending = slices.Clip(pending); len(pending) > 0; pending = pending[1:] {
 		reference := pending[0]
+		if _, hasInstances := g[reference.target+instancesSuffix]; hasInstances {
+			reference.attribute = reference.elementAttribute
+		}
 		if isFound(reference) {
 			return reference, true
 		}
@@ -128,8 +170,6 @@ func (g referenceGraph) findReference(pending []sourceReference, isFound func(so
 // listUnmarkedCopies returns the origin of each copy by the address of its resource, and by that address with its attribute.
 func (p *planMapper) listUnmarkedCopies() map[string]string {
 	origins := map[string]string{}
-	defaultTag, hasSensitiveProvider := p.declarations.references.findReference(slices.DeleteFunc(slices.Clone(p.declarations.references[providerNode]),
-		func(r sourceReference) bool { return r.argument != "default_tags" && r.argument != "dynamic" }), p.isSensitiveReference)
 	for _, r := range p.listResourceValues() {
 		address := instanceKey().ReplaceAllString(r.Address, "")
 		computedCopies := p.listComputedCopies(r)
@@ -139,9 +179,6 @@ func (p *planMapper) listUnmarkedCopies() map[string]string {
 			origin := ""
 			if argument := computedCopies[name]; argument != "" {
 				origin = address + "." + argument
-			}
-			if hasSensitiveProvider && (name == "tags_all" || name == "tags" && !r.isManaged()) { // A plan marks no default tag.
-				origin = defaultTag.getOrigin()
 			}
 			for _, sensitive := range p.sensitiveValues { // Nothing reads a root output, so its value is the copy.
 				if !strings.HasPrefix(sensitive.origin, "output.") && slices.ContainsFunc(texts, sensitive.isCopiedIn) && !p.hasListedConstant(r.Address, sensitive) {
@@ -153,6 +190,7 @@ func (p *planMapper) listUnmarkedCopies() map[string]string {
 			}
 		}
 	}
+	p.addDefaultTagCopies(origins)
 	return origins
 }
 
@@ -160,24 +198,11 @@ func (r sourceReference) getAddress() string {
 	return strings.TrimSuffix(r.target+"."+r.attribute, ".")
 }
 
-func (r sourceReference) getOrigin() string {
-	if r.isMarked {
-		return sensitiveCallOrigin
-	}
-	return r.getAddress()
-}
-
-// isSensitiveReference reports whether r reads a sensitive value of any length that is not declared public.
-func (p *planMapper) isSensitiveReference(r sourceReference) bool {
-	return r.isMarked && !slices.Contains(p.listPublicTexts(), sensitiveCallOrigin) ||
-		slices.ContainsFunc(p.sensitiveValues, func(v sensitiveValue) bool { return v.origin == r.getAddress() })
-}
-
 // listLoggedReferences returns the references of the selected arguments, and those of the instance keys of the resource and its modules.
 func (m *resourceMapper) listLoggedReferences(isSelected func(argument string) bool) (references []sourceReference) {
 	graph, address := m.plan.declarations.references, instanceKey().ReplaceAllString(m.resource.Address, "")
 	for _, reference := range graph[address] {
-		if slices.Contains([]string{"for_each", "dynamic", "_"}, reference.argument) || isSelected(reference.argument) {
+		if slices.Contains(indirectArguments, reference.argument) || isSelected(reference.argument) {
 			references = append(references, reference)
 		}
 	}
@@ -188,12 +213,16 @@ func (m *resourceMapper) listLoggedReferences(isSelected func(argument string) b
 	return references
 }
 
+func (m *resourceMapper) isListedArgument(name string) bool {
+	return m.resource.isListed(m.after, name) || m.resource.isListed(m.before, name)
+}
+
 // checkDerivedValues returns ErrSensitiveValue if a listed argument or an instance key of the resource can derive from an unmarked copy.
 // Of an exempt resource, only the instance keys enter the log.
 func (m *resourceMapper) checkDerivedValues() error {
 	copies := m.plan.getUnmarkedCopies()
 	isLogged := func(name string) bool {
-		return m.state != stateExempt && m.resource.isListed(nil, name) && (!isUnset(m.after[name]) || !isUnset(m.before[name]))
+		return m.state != stateExempt && m.isListedArgument(name) && (!isUnset(m.after[name]) || !isUnset(m.before[name]))
 	}
 	if len(copies) == 0 {
 		return nil
@@ -226,13 +255,28 @@ func (m *resourceMapper) checkDerivedValues() error {
 // The projection then hides its sensitive values, such as an sts:ExternalId, and findSensitiveDocument refuses listed ones.
 func (m *resourceMapper) isUnchangedDocument(argument string, reference sourceReference) bool {
 	policy, _ := m.after[argument].(string)
-	if !policyAttributes[argument] || !strings.Contains(reference.target, "data.aws_iam_policy_document.") {
+	if !policyAttributes[argument] || !strings.Contains(reference.target, "data.aws_iam_policy_document.") || m.plan.hasSensitiveConditionKey(reference.target) {
 		return false
 	}
 	return m.after == nil || slices.ContainsFunc(m.plan.listResourceValues(), func(r stateResource) bool { // An old policy is a digest.
 		document, _ := r.Values["json"].(string)
 		return document != "" && instanceKey().ReplaceAllString(r.Address, "") == reference.target && reflect.DeepEqual(gjson.Parse(document).Value(), gjson.Parse(policy).Value())
 	})
+}
+
+// hasSensitiveConditionKey reports whether test or variable of a policy document can be sensitive. Both become member names, which are logged.
+// The marks do not show it, because a sensitive value marks the whole set of conditions.
+func (p *planMapper) hasSensitiveConditionKey(address string) bool {
+	graph := p.declarations.references
+	selectReferences := func(names ...string) []sourceReference {
+		return slices.DeleteFunc(slices.Clone(graph[address]), func(r sourceReference) bool { return !slices.Contains(names, r.innerArgument) })
+	}
+	references := selectReferences("test", "variable", "statement", "dynamic") // In JSON syntax, a block is one argument.
+	if len(references) == 0 {
+		return false
+	}
+	_, isFound := graph.findReference(append(references, selectReferences("for_each")...), p.isSensitiveReference)
+	return isFound
 }
 
 // checkFinalValues returns ErrSensitiveValue if a listed argument of a write was unknown in the plan and can derive from a sensitive value.
@@ -243,8 +287,18 @@ func (m *resourceMapper) checkFinalValues() error {
 	}
 	graph := maps.Clone(m.plan.declarations.references)
 	references := m.listLoggedReferences(func(name string) bool {
-		return m.resource.isListed(nil, name) && hasMark(selectMarks(m.resource.plannedUnknowns, name))
+		return m.isListedArgument(name) && hasMark(selectMarks(m.resource.plannedUnknowns, name))
 	})
+	wasUnknown := map[[2]string]bool{} // Such an argument of another resource can lack its mark too.
+	for _, r := range m.plan.plannedChanges {
+		unknowns, _ := r.Change.AfterUnknown.(attributes)
+		address := instanceKey().ReplaceAllString(r.Address, "")
+		for name, flags := range unknowns {
+			if hasMark(flags) {
+				wasUnknown[[2]string{address, name}] = true
+			}
+		}
+	}
 	for _, r := range m.plan.listResourceValues() { // listUnmarkedCopies finds what a provider copies from a marked argument.
 		address := instanceKey().ReplaceAllString(r.Address, "")
 		if len(graph[address]) == 0 {
@@ -254,7 +308,8 @@ func (m *resourceMapper) checkFinalValues() error {
 			if r.Type == "terraform_data" {
 				return next.argument == "triggers_replace"
 			}
-			return r.isManaged() || hasMark(selectMarks(r.SensitiveValues, next.argument))
+			return r.isManaged() && !wasUnknown[[2]string{address, next.argument}] && !slices.Contains(indirectArguments, next.argument) ||
+				r.isStateOnly() && triggerArguments[next.argument] || hasMark(selectMarks(r.SensitiveValues, next.argument))
 		})
 	}
 	found, isFound := graph.findReference(references, m.plan.isSensitiveReference)

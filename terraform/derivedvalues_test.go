@@ -101,6 +101,8 @@ func TestShortOrEncodedCopyIsAnError(t *testing.T) {
 		{"aws_sqs_queue", "name", `"name":"x7","arn":"arn:aws:sqs:r:1:x7"`, "arn", "", true},
 		{"aws_sqs_queue", "name_prefix", `"name_prefix":"x7","name":"x72027"`, "name", "", true},
 		{"aws_sqs_queue", "tags", `"tags":{"a":"x7"},"tags_all":{"a":"x7"}`, "tags_all", "", true},
+		{"aws_sqs_queue", "tags", `"tags":{"contract":""},"tags_all":{"contract":"","a":"b"}`, "tags_all", "other", true},
+		{"aws_arn", "arn", `"arn":"arn:aws:sqs:r1:1:a","region":"r1"`, "region", "", true},
 		{"aws_s3_object", "content", `"content":"contract","etag":"800c327a"`, "etag", "", true},
 		{"aws_lambda_invocation", "input", `"input":"contract","id":"f_800c327a"`, "id", "", true},
 		{"terraform_data", "input", `"input":true,"output":true`, "output", "", true},

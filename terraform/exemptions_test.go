@@ -123,3 +123,23 @@ func TestExampleExemptionsDoNotCoverAnAlarm(t *testing.T) {
 	list := require.Value(pipeline.ReadExemptionsFile("../examples/terraform/exemptions.txtpb"))
 	checkExempt(t, list, formatCreation("aws_cloudwatch_metric_alarm", `"alarm_name":"root-login"`, ""), false)
 }
+
+func TestNewHoldOrSuspendedVersioningIsNeverExempt(t *testing.T) {
+	list := &pb.ExemptionList{Exemptions: []*pb.Exemption{{Provider: "hashicorp/aws", ResourceTypes: []string{"*"}, Operations: []string{"create", "update"}, Attributes: []string{"*"}}}}
+	formatUnknownTags := func(unknown string) string {
+		return formatPlan("aws_s3_bucket", `"actions":["update"],"before":{},"after":{"tags":{}},"after_unknown":{"tags":`+unknown+`}`)
+	}
+	for text, isExempt := range map[string]bool{
+		formatUpdate("aws_s3_bucket", "", `"tags":{"legal-hold":"true"}`):                                     false,
+		formatUpdate("aws_s3_bucket", `"tags":{"legal-hold":"false"}`, `"tags":{"legal-hold":"true"}`):        false,
+		formatUnknownTags(`{"legal-hold":true}`):                                                              false,
+		formatUnknownTags("true"):                                                                             false,
+		formatUnknownTags(`{"updated":true}`):                                                                 true,
+		formatCreation("aws_s3_bucket", `"tags":{"legal-hold":"true"}`, ""):                                   true,
+		formatCreation("aws_s3_bucket_versioning", `"versioning_configuration":[{"status":"Suspended"}]`, ""): false,
+		formatCreation("aws_s3_bucket_versioning", "", `"versioning_configuration":true`):                     false,
+		formatCreation("aws_s3_bucket_versioning", `"versioning_configuration":[{"status":"Enabled"}]`, ""):   true,
+	} {
+		checkExempt(t, list, text, isExempt)
+	}
+}

@@ -28,6 +28,11 @@ func init() {
 			"./terraform", "TestShortOrEncodedCopyIsAnError", "error is <nil>",
 		},
 		mutant{
+			"a declaration makes a value sensitive that the plan lacks",
+			[]patch{{"terraform/derivedvalues.go", "g.addSensitiveDeclaration(module, block, arguments)", ""}},
+			"./terraform", "TestEachSensitiveOriginIsAnErrorInDefaultTagsAndFinalValues", "expected isRefused=true",
+		},
+		mutant{
 			"no policy depends on an exempt resource",
 			[]patch{{"terraform/references.go", "w.checkDependencies(listPolicies(state))", "nil"}},
 			"./terraform", "TestExemptChangeOnWhichAnOwnPolicyCanDependIsRefused", "expected isRefused=true",
