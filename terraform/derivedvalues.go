@@ -55,6 +55,9 @@ func (g referenceGraph) addBlock(module string, block *hcl.Block) {
 	}
 	g.addSensitiveDeclaration(module, block, arguments)
 	for _, reference := range listSourceReferences(module, "", block.Body) {
+		if reference.argument == "depends_on" && block.Type != "locals" { // It passes no value.
+			continue
+		}
 		node := address
 		switch block.Type {
 		case "provider":

@@ -41,7 +41,7 @@ func TestEachSensitiveOriginIsAnErrorInDefaultTagsAndFinalValues(t *testing.T) {
 		output "copy" { value = try(var.input) }
 		output "secret" { sensitive = true }
 		output "declared" { sensitive = true }
-		output "plain" { value = "a" }`
+		output "plain" { depends_on = [var.input] }`
 	for expression, isRefused := range map[string]bool{
 		"var.object.a": true, "var.flag": true, "var.token": true, "ephemeral.random_password.d.result": true,
 		"module.m.copy": true, "module.m.secret": true, `module.m["secret"].plain`: true, "values(module.m)[0]": true,
