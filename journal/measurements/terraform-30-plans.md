@@ -55,3 +55,11 @@ A later deletion on outdated evidence was not run.
 
 The first fix of 08 read the marks of `variable`. An existing test rejected it: a sensitive `sts:ExternalId` marks the whole set of conditions.
 Counting whole resources would have refused `x[count.index].arn` of each resource with a password, so references now resolve the attribute after an instance key, and `depends_on` is ignored. A splat still counts as the whole resource.
+
+## Results after the fixes
+
+The same 30 plans gave no wrong pass, and the validators' files held no secret. The 9 leaks are errors that name their origin, plans 15 and 22 escalate, and the other outcomes are unchanged.
+Plans 31 and 32, which the author of the fixes added, were errors as expected. Each new test fails with the old code.
+
+One leak remains, by reading. With the JSON alone, a default tag from a `dynamic` block or a call of `sensitive()` is not known to be sensitive.
+A refusal would require the saved plan for each configuration whose default tags are not constant.
