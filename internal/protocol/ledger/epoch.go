@@ -60,9 +60,10 @@ func (l *Ledger) isProvisional(p *proposal) bool {
 }
 
 // MayDropProposal reports whether the end of the epoch can drop, or may have dropped, a proposal that was available.
+// During a change that includes one that is no longer pending, because the block with its decision may not be finalized.
 func (l *Ledger) MayDropProposal(proposalID signing.Digest) bool {
 	p := l.pending[proposalID]
-	return l.successor != nil || p != nil && l.isProvisional(p)
+	return l.successor != nil || l.drain != nil && (p == nil || l.isProvisional(p))
 }
 
 // startDrain takes the change that ends the epoch.

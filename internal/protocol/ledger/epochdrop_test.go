@@ -71,3 +71,14 @@ func TestEpochWithOpenAdmissionWaitsForAnOverdueVote(t *testing.T) {
 	h.runUntilEpochEnd(maxClockStepMs)
 	requireEqual(t, "outcome", h.entries[0].Entry.GetDecision().GetOutcome(), committed)
 }
+
+// A leader change can replace the deciding block by one that ends the epoch.
+func TestProvisionalProposalMayBeDroppedUntilItsDecisionIsFinalized(t *testing.T) {
+	h := newHarness(t)
+	h.orderParameters(&pb.Parameters{CooldownMs: dayMs})
+	attemptID := h.startVoting("pending", "a")
+	proposalID := h.requirePending(attemptID).ProposalID
+	h.queueVote(everyone, attemptID, newEndorsement(""))
+	requireEqual(t, "entry count", len(h.executeBlock(0).Entries), 1)
+	requireEqual(t, "MayDropProposal", h.ledger.MayDropProposal(proposalID), true)
+}
