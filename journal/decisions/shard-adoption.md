@@ -50,8 +50,10 @@ Each condition has a mutant: the comparison, the proofs of units, the margin of 
   That costs one hash per upload and per read of the scrub. Between two reads no protocol can tell an altered object from an intact one.
 - A rollback is such a write. One that loses an object makes all adopted objects unverified. With the digests, their verification needs only a read.
 - Objects that were copied by hand and counted under release 0.3 become unverified at the upgrade. A cluster that has replaced most validators then lacks verified holders, and rebuilds that history at the rate of the scrub. I first kept them counted for that reason, which overstated the redundancy.
-- A predecessor can plant objects under its successor's name. Markers of lost evidence are therefore signed. Signing the watermark failed on paper: the upgrade must accept unsigned ones, and no epoch proof names the release.
+- A predecessor can plant objects under its successor's name. Markers of lost evidence are therefore signed. Signing the watermark alone failed on paper: the upgrade must accept unsigned ones, and no epoch proof names the release.
   So a validator that joined after genesis treats a height that it has not reached like an unread watermark, which `t+1` recovered validators already override, and then replaces it. It is no witness until then.
+  That first applied to each of its watermarks, so one key rotation weakened a validator for good: after a rollback of all machines, `t+1` lost object stores instead of a quorum began a second history (reproduced with 4 simulated validators).
+  Watermarks are now signed too, and only one without the validator's signature yields. That costs one signature per 5 s, and 20 lines.
 - With more than `f` lying members a wrong object can count. Reads still verify against the sealed roots.
 - Until they are rebuilt, forged objects slow reads like those of liars.
 

@@ -323,6 +323,11 @@ var mutants = []mutant{
 		simPackage, "TestLeaderThatLostPowerAtItsProposalDoesNotProposeTwice", "signed two blocks",
 	},
 	{
+		"a successor trusts the watermark that it has signed",
+		[]patch{{"internal/server/replica/watermark.go", "|| w.isOwnSignature(", "|| false && w.isOwnSignature("}},
+		simPackage, "TestSuccessorKeepsItsOwnWatermarkAfterARollback", "expected a wait because of its watermark",
+	},
+	{
 		"denied votes reveal a second history",
 		[]patch{{"internal/protocol/consensus/fetcher.go", "c.reportMissedView()", ""}},
 		simPackage, "TestHolderWithoutItsOldBlocksReportsTheFork", "second history",

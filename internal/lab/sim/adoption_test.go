@@ -44,7 +44,7 @@ func TestFalseHeightInAnAdoptedStoreDelaysNoSuccessor(t *testing.T) {
 				successor := s.startGrowingCluster(committee{validatorCount: 4, retention: longRetention}, 1)[0]
 				bucket, owner := storage.NewObjectDirectory(successor.bucket.files, bucketDirectory), safety.Owner{LogID: s.log.ID, Name: "validator-4"}
 				if isWatermark {
-					requireNoError(safety.WriteWatermark(bucket, owner, falseHeight))
+					requireNoError(safety.WriteWatermark(bucket, owner, falseHeight, make([]byte, 64)))
 				} else {
 					requireNoError(bucket.Put(format.FormatObjectKey(s.log.ID, 1<<20, make([]byte, 32), 3), format.Layout{}.FinishObject(nil, s.log.ID, &pb.Segment{EndHeight: falseHeight})))
 				}
@@ -52,7 +52,7 @@ func TestFalseHeightInAnAdoptedStoreDelaysNoSuccessor(t *testing.T) {
 				s.runUntilHandedOver()
 				s.nodes[3].retire()
 				s.runFor(10 * time.Second)
-				if height, err := safety.ReadWatermark(bucket, owner); err != nil || height == 0 || height >= falseHeight {
+				if height, _, err := safety.ReadWatermark(bucket, owner); err != nil || height == 0 || height >= falseHeight {
 					s.failf("the watermark is %d with the error %v, expected a finalized height", height, err)
 				}
 				quorum := []*node{s.nodes[1], s.nodes[2], successor}

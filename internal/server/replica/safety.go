@@ -35,12 +35,10 @@ func (r *Replica) restoreSafetyFile() {
 	}
 	state, minHeight := r.config.SafetyFile.GetInitialState()
 	r.core.RestoreSafetyFile(state)
-	if r.watermark.mayBeAdopted {
-		r.core.DistrustMinHeightAbove(minHeight)
-	}
 	setMinHeight := func() {
 		height, err := r.watermark.getMinHeight()
 		r.core.SetMinHeight(max(height, minHeight), err)
+		r.core.DistrustMinHeightAbove(max(r.watermark.memory.height, minHeight))
 	}
 	r.watermark.onRead = func() {
 		setMinHeight()

@@ -9,6 +9,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/offline"
 	"github.com/pilgrim-cloud/declog/internal/store/safety"
+	"github.com/pilgrim-cloud/declog/signing"
 )
 
 const (
@@ -22,7 +23,8 @@ var errReadInProgress = errors.New("the read is in progress")
 // WatermarkMemory carries the watermark from one replica of a process to the next, so that a new epoch does not wait
 // for the object store. The zero value is that of a new process.
 type WatermarkMemory struct {
-	height uint64
+	// height was recorded by this validator. unsignedHeight may have been stored by a predecessor, and is dropped after recovery.
+	height, unsignedHeight uint64
 	// isKnown is set once the watermark was read, or start-up recovery has completed without it.
 	isKnown bool
 }
@@ -37,7 +39,7 @@ type watermark struct {
 	bucket      archive.Bucket
 	owner       safety.Owner
 	memory      *WatermarkMemory
-	// mayBeAdopted is set if a predecessor may have stored a false height. The first one after recovery then replaces it.
+	// mayBeAdopted is set if a predecessor may have stored a false height. The first one after recovery replaces any without this validator's signature.
 	mayBeAdopted bool
 	// onRead is called after each read, also a failed one.
 	onRead func()
@@ -50,16 +52,17 @@ type watermark struct {
 // getMinHeight returns the greatest recorded height, and an error while a greater one may be unread.
 func (w *watermark) getMinHeight() (uint64, error) {
 	if w.memory.isKnown {
-		return w.memory.height, nil
+		return max(w.memory.height, w.memory.unsignedHeight), nil
 	}
 	return 0, w.readError
 }
 
 func (w *watermark) startRead() {
 	var height, archivedHeight uint64
+	var signature []byte
 	var err error
 	w.environment.Scheduler.RunJob(runloop.PoolWatermark, func() {
-		if height, err = safety.ReadWatermark(w.bucket, w.owner); err == nil && (height == 0 || !w.mayBeAdopted) {
+		if height, signature, err = safety.ReadWatermark(w.bucket, w.owner); err == nil && (height == 0 || !w.mayBeAdopted) {
 			archivedHeight, err = offline.FindLastArchivedHeight(w.bucket, w.owner.LogID)
 		}
 	}, func() {
@@ -67,10 +70,12 @@ func (w *watermark) startRead() {
 			w.readError = nil
 		}
 		if w.readError == nil {
-			w.storedHeight = max(height, archivedHeight)
-			if w.memory.raiseHeight(w.storedHeight); w.mayBeAdopted {
-				w.storedHeight = 0
+			if !w.mayBeAdopted || w.isOwnSignature(height, signature) {
+				w.storedHeight = max(height, archivedHeight)
+			} else if w.targetHeight == 0 {
+				w.memory.unsignedHeight = max(height, archivedHeight)
 			}
+			w.memory.raiseHeight(w.storedHeight)
 			w.startWrite()
 		} else {
 			w.environment.Scheduler.RunAfter(watermarkReadInterval, w.startRead)
@@ -79,12 +84,15 @@ func (w *watermark) startRead() {
 	})
 }
 
+func (w *watermark) isOwnSignature(height uint64, signature []byte) bool {
+	committee := w.environment.Log.Committee
+	return committee.Verifier.Verify(signing.Claim{Key: committee.Keys[w.environment.Self], Message: w.owner.BuildWatermarkMessage(height), Signature: signature})[0]
+}
+
 // raiseHeight records that the block at height is finalized. It may be called only after start-up recovery.
 func (w *watermark) raiseHeight(height uint64) {
 	w.memory.raiseHeight(height)
-	if w.targetHeight = max(w.targetHeight, height); w.mayBeAdopted {
-		w.memory.height = w.targetHeight
-	}
+	w.targetHeight, w.memory.unsignedHeight = max(w.targetHeight, height), 0
 	w.startWrite()
 }
 
@@ -94,8 +102,9 @@ func (w *watermark) startWrite() {
 		return
 	}
 	w.isWriting = true
+	signature := w.environment.Signer.Sign(w.owner.BuildWatermarkMessage(height))
 	var err error
-	w.environment.Scheduler.RunJob(runloop.PoolWatermark, func() { err = safety.WriteWatermark(w.bucket, w.owner, height) }, func() {
+	w.environment.Scheduler.RunJob(runloop.PoolWatermark, func() { err = safety.WriteWatermark(w.bucket, w.owner, height, signature) }, func() {
 		delay := watermarkWriteInterval
 		if err == nil && !w.hasWritten { // The write at the start must not delay that for the first new entry.
 			delay = 0

@@ -266,10 +266,10 @@ func TestValidatorsKeepSeparateWatermarksInASharedBucket(t *testing.T) {
 	bucket := newLocation().openDirectory()
 	current, stale, idle := Owner{testLog.ID, "a"}, Owner{testLog.ID, "b"}, Owner{testLog.ID, "c"}
 	require.NoError(t, bucket.Put(current.formatOwnerlessKey(), encodeWatermark(5)))
-	require.NoError(t, WriteWatermark(bucket, current, 100))
-	require.NoError(t, WriteWatermark(bucket, stale, 10))
+	require.NoError(t, WriteWatermark(bucket, current, 100, nil))
+	require.NoError(t, WriteWatermark(bucket, stale, 10, []byte("signature")))
 	for owner, expected := range map[Owner]uint64{current: 100, stale: 10, idle: 5} {
-		if height, err := ReadWatermark(bucket, owner); err != nil || height != expected {
+		if height, _, err := ReadWatermark(bucket, owner); err != nil || height != expected {
 			t.Errorf("%s has height %d and error %v, expected %d", owner.Name, height, err, expected)
 		}
 	}

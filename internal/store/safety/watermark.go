@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+
+	"github.com/pilgrim-cloud/declog/signing"
 )
 
-// A watermark is a finalized height of 8 bytes and a CRC-32C. The one in the object store is written in the background,
+// A watermark is a finalized height of 8 bytes, an optional signature and a CRC-32C. The one in the object store is written in the background,
 // and is the only record that outlasts the rollback of a whole machine.
 const (
 	watermarkName = "watermark"
@@ -24,29 +26,34 @@ type Bucket interface {
 // formatOwnerlessKey returns the key of the watermark of release 0.2, in the object store and in the watermark directory.
 func (o Owner) formatOwnerlessKey() string { return o.formatLogKey() + "/" + watermarkName }
 
-// ReadWatermark returns the height in the owner's object store, or 0 if it has none.
-func ReadWatermark(bucket Bucket, owner Owner) (uint64, error) {
-	height, _, err := readWatermarkRecord(bucket, owner.formatOwnerlessKey()+owner.formatSuffix())
+// BuildWatermarkMessage returns what the owner signs to tell its watermark from one that a predecessor has stored.
+func (o Owner) BuildWatermarkMessage(height uint64) signing.Digest {
+	return signing.Scope{LogID: o.LogID}.BuildMessage("watermark", binary.BigEndian.AppendUint64(nil, height))
+}
+
+// ReadWatermark returns the height in the owner's object store, or 0 if it has none. It does not verify signature, which earlier releases omitted.
+func ReadWatermark(bucket Bucket, owner Owner) (height uint64, signature []byte, err error) {
+	height, signature, err = readWatermarkRecord(bucket, owner.formatOwnerlessKey()+owner.formatSuffix())
 	if errors.Is(err, fs.ErrNotExist) {
 		height, _, err = readWatermarkRecord(bucket, owner.formatOwnerlessKey())
 	}
 	if errors.Is(err, fs.ErrNotExist) || height == fenceHeight {
-		return 0, nil
+		return 0, nil, nil
 	}
-	return height, err
+	return height, signature, err
 }
 
 // WriteWatermark replaces the height in the owner's object store.
-func WriteWatermark(bucket Bucket, owner Owner, height uint64) error {
-	return bucket.Put(owner.formatOwnerlessKey()+owner.formatSuffix(), encodeWatermark(height))
+func WriteWatermark(bucket Bucket, owner Owner, height uint64, signature []byte) error {
+	return bucket.Put(owner.formatOwnerlessKey()+owner.formatSuffix(), encodeWatermark(height, signature...))
 }
 
-func encodeWatermark(height uint64) []byte {
-	encoded := binary.BigEndian.AppendUint64(nil, height)
+func encodeWatermark(height uint64, signature ...byte) []byte {
+	encoded := append(binary.BigEndian.AppendUint64(nil, height), signature...)
 	return binary.BigEndian.AppendUint32(encoded, crc32.Checksum(encoded, castagnoliTable))
 }
 
-// readWatermarkRecord also returns the bytes that release 0.3 wrote between the height and the checksum.
+// readWatermarkRecord also returns the bytes between the height and the checksum: a signature, or the voting state of release 0.3.
 func readWatermarkRecord(bucket Bucket, key string) (height uint64, extension []byte, err error) {
 	encoded, err := bucket.Get(key)
 	if err != nil {
