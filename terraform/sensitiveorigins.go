@@ -85,17 +85,47 @@ func (p *planMapper) findDefaultTagOrigin(copies map[string]string) string {
 		found, _ := graph.findReference(references, func(r sourceReference) bool { return p.isSensitiveReference(r) || copies[r.getAddress()] != "" })
 		return cmp.Or(copies[found.getAddress()], found.getOrigin())
 	}
-	// The JSON omits local values, so tags that are not constant can have any origin.
+	if !p.mayHaveComputedDefaultTags() {
+		return ""
+	}
+	// The JSON omits local values and function calls, so tags that are not constant can have any origin.
+	origins := listSensitiveDeclarations("", p.document.Configuration.RootModule)
+	for _, value := range p.sensitiveValues {
+		origins = append(origins, value.origin)
+	}
+	origins = append(origins, sensitiveCallOrigin)
+	return cmp.Or(slices.DeleteFunc(origins, func(origin string) bool { return strings.HasPrefix(origin, "output.") || p.isPublicOrigin(origin) })...)
+}
+
+// mayHaveComputedDefaultTags is false only if the plan's JSON shows that the default tags of each provider are constant or absent.
+func (p *Plan) mayHaveComputedDefaultTags() bool {
+	resources := slices.DeleteFunc(p.listResourceValues(), func(r stateResource) bool { return !r.mayShowDefaultTag() })
 	for _, provider := range p.document.Configuration.Providers {
-		if tags := findValue(provider, "expressions.default_tags.0.tags"); tags != nil && !isConstantExpression(tags) {
-			origins := listSensitiveDeclarations("", p.document.Configuration.RootModule)
-			for _, value := range p.sensitiveValues {
-				origins = append(origins, value.origin)
-			}
-			return cmp.Or(slices.DeleteFunc(origins, func(origin string) bool { return strings.HasPrefix(origin, "output.") || p.isPublicOrigin(origin) })...)
+		block, isStatic := findValue(provider, "expressions.default_tags.0").(attributes)
+		if block["tags"] != nil && !isConstantExpression(block["tags"]) {
+			return true
+		}
+		// The JSON omits a dynamic block, so only the values of the provider's resources reveal one. Older formats lack full_name.
+		name, _ := findValue(provider, "full_name").(string)
+		usesProvider := func(r stateResource) bool {
+			return name == "" || normalizeProvider(name) == normalizeProvider(r.ProviderName)
+		}
+		if !isStatic && slices.ContainsFunc(resources, usesProvider) {
+			return true
 		}
 	}
-	return ""
+	return false
+}
+
+// mayShowDefaultTag, unlike hasDefaultTag, counts a tag with an empty value, because its key can be sensitive.
+func (r stateResource) mayShowDefaultTag() bool {
+	ownTags := readTags(r.Values, "tags")
+	for key := range readTags(r.Values, "tags_all") {
+		if ownTags[key] == nil {
+			return true
+		}
+	}
+	return r.Type == "aws_default_tags" && len(ownTags) > 0
 }
 
 // listSensitiveDeclarations returns the addresses of the sensitive or ephemeral variables and module outputs in a plan's JSON.

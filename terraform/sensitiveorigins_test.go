@@ -76,6 +76,43 @@ func TestVariableDefaultTagsBesideASensitiveVariableNeedTheSavedPlan(t *testing.
 	}
 }
 
+// The JSON shows neither a dynamic block nor a call of the function sensitive.
+func TestDefaultTagsOfUnknownOriginNeedTheSavedPlan(t *testing.T) {
+	const (
+		callBlock, constantBlock = `"default_tags":[{"tags":{}}]`, `"default_tags":[{"tags":{"constant_value":{"a":"t"}}}]`
+		resource                 = `"address":"aws_vpc.b","mode":"managed","type":"aws_vpc","values":`
+		defaultTag, ownTag       = resource + `{"tags_all":{"a":"t"}}`, resource + `{"tags":{"a":"t"},"tags_all":{"a":"t"}}`
+		dataSource               = `"address":"data.aws_default_tags.b","mode":"data","type":"aws_default_tags","values":{"tags":{"a":"t"}}`
+		reference, constant      = `{"references":["local.name"]}`, `{"constant_value":"t"}`
+	)
+	for name, test := range map[string]struct {
+		expressions, state, argument, publicOrigin string
+		isRefused                                  bool
+	}{
+		"call":                           {callBlock, defaultTag, reference, "", true},
+		"local value":                    {`"default_tags":[{"tags":{"references":["local.tags"]}}]`, defaultTag, reference, "", true},
+		"call in JSON syntax":            {`"default_tags":[{"tags":{"constant_value":{"a":"${sensitive(1)}"}}}]`, defaultTag, reference, "", true},
+		"dynamic block":                  {"", defaultTag, reference, "", true},
+		"dynamic block with empty value": {"", resource + `{"tags_all":{"t":""}}`, reference, "", true},
+		"dynamic block and data source":  {"", dataSource, reference, "", true},
+		"no default tag":                 {"", ownTag, reference, "", false},
+		"constant block":                 {constantBlock, defaultTag, reference, "", false},
+		"constant argument":              {callBlock, defaultTag, constant, "", false},
+		"public call":                    {callBlock, defaultTag, reference, "sensitive()", false},
+	} {
+		changes := formatResources(formatResource("aws_sns_topic.a", "create", "", `"name":"t"`), formatResource("aws_vpc.b", "no-op", `"id":"b"`, `"id":"b"`))
+		text := addMembers(changes, fmt.Sprintf(
+			`"output_changes":{"declog_public":{"after":[%q]}},"prior_state":{"values":{"root_module":{"resources":[{"provider_name":"aws",%s}]}}},
+			"configuration":{"provider_config":{"random":{"name":"random","full_name":"registry.opentofu.org/hashicorp/random"},
+			"aws":{"name":"aws","full_name":"registry.opentofu.org/hashicorp/aws","expressions":{%s}}},
+			"root_module":{"resources":[{"address":"aws_sns_topic.a","expressions":{"name":%s}}]}}`, test.publicOrigin, test.state, test.expressions, test.argument))
+		_, err := parsePlan(text).ListChanges(nil)
+		if checkSensitiveError(t, err, test.isRefused, name); err != nil && !strings.Contains(err.Error(), "saved plan") {
+			t.Errorf("%s: error is %v, expected it to ask for the saved plan", name, err)
+		}
+	}
+}
+
 func TestFinalValueFromAnUnknownArgumentOfAnotherResourceIsAnError(t *testing.T) {
 	text := addMembers(formatResources(formatResource("aws_sns_topic.a", "create", "", `"region":"r"`, `"after_unknown":{"name":true}`),
 		formatResource("aws_s3_bucket.c", "create", "", `"region":"r"`, `"after_unknown":{"bucket":true,"id":true,"tags":true}`)), stateWithCopy)

@@ -51,3 +51,10 @@ The package lost 3,136 lines and gained 950, without tests: from 6,326 to 4,140.
 ## What remains
 
 This design logged a listed attribute without a mark, even if a provider had copied a secret into it, and called that a limit. It was none: see [the comparison by value](terraform-sensitive-copies.md).
+
+## Default tags of unknown origin
+
+Reading the code showed a leak with a plan's JSON alone, which omits `dynamic` blocks and function calls: a listed argument could read back a default tag from either.
+Such tags now count as copies of `sensitive()`, so the existing check asks for the saved plan if a listed argument is not constant. Six plans that passed in a unit test are now refused.
+A refusal for each provider without a static block would have hit every configuration without default tags. So a `dynamic` block is assumed only if a `tags_all` or an `aws_default_tags` of that provider shows a default tag.
+The cost is that the common `tags = local.tags` needs the saved plan or an entry in `declog_public`. How many real plans that affects was not measured.

@@ -3,6 +3,11 @@ package mutation
 func init() {
 	mutants = append(mutants,
 		mutant{
+			"default tags in a plan's JSON can come from a call of sensitive",
+			[]patch{{"terraform/sensitiveorigins.go", "origins = append(origins, sensitiveCallOrigin)", ""}},
+			"./terraform", "TestDefaultTagsOfUnknownOriginNeedTheSavedPlan", "expected isRefused=true",
+		},
+		mutant{
 			"a change of a plan has no copy of a sensitive value",
 			[]patch{{"terraform/mapping.go", "case copyErr != nil:", "case false:"}},
 			"./terraform", "TestUnmarkedCopyIsAnErrorForEachOrigin", "error is <nil>",
