@@ -52,3 +52,9 @@ A change with an unbound account now escalates, and its reason names the two rem
 
 `TestReceiptOfEachDomainFitsItsLimitWithAMeasuredProfile` gives 9,313 bytes for `access`, 8,751 for `firewall` and 7,522 for `deletion`, without the profile.
 The profiles that `declog init` measures for 64 default judges have 1,668 to 1,677 bytes.
+
+## Holds with a custom key
+
+The gate recognized a hold by its key, but an attestor's `hold_keys` can name any key. A new tag `matter=4711` was exempt, so it did not outdate an attested hold status.
+No change of the tags of a bucket, or of the labels of a Kubernetes object, is exempt now. The cost is a decision for each such change; the share of exempt changes above was not measured again.
+Two options were rejected on paper. Restricting `hold_keys` to the keys that the gate recognizes leaves existing holds unattested. Repeating the keys in the exemption list fails silently when the two lists differ.

@@ -154,9 +154,9 @@ func TestChangeThatCanOutdateEvidenceIsNeverExempt(t *testing.T) {
 
 // V4-24.
 func TestExemptChangeOnWhichAnOwnPolicyCanDependIsRefused(t *testing.T) {
-	plan := parsePlan(formatResources(formatResource("aws_s3_bucket.a", "update", `"bucket":"b"`, `"bucket":"b","tags":{"a":"b"}`)))
+	plan := parsePlan(formatResources(formatResource("aws_s3_bucket_public_access_block.a", "update", `"bucket":"b"`, `"bucket":"b","block_public_acls":true`)))
 	plan.Exemptions = &pb.ExemptionList{Exemptions: []*pb.Exemption{
-		{Provider: "hashicorp/aws", ResourceTypes: []string{"*"}, Operations: []string{"update"}, Attributes: []string{"tags"}},
+		{Provider: "hashicorp/aws", ResourceTypes: []string{"*"}, Operations: []string{"update"}, Attributes: []string{"block_public_acls"}},
 	}}
 	exemptWorkspace := require.Value(terraform.CreateWorkspace(t.TempDir(), plan))
 	plan.Exemptions = nil

@@ -40,7 +40,7 @@ var ErrExemptDependency = errors.New("an exempt change cannot outdate evidence")
 // mayOutdateEvidence reports whether the evidence of a shipped policy can depend on the change.
 func (p *Plan) mayOutdateEvidence(r *resourceChange) bool {
 	actions := strings.Join(r.Change.Actions, ",")
-	changesOnlyMetadata := actions == "update" && !matchesAny(storedObjectTypes, r.Type) && !slices.ContainsFunc(r.listChangedAttributes(), func(name string) bool {
+	changesOnlyMetadata := actions == "update" && !r.mayHaveAttestedTags() && !slices.ContainsFunc(r.listChangedAttributes(), func(name string) bool {
 		return !slices.Contains(metadataAttributes, name) && !strings.HasSuffix(name, "labels")
 	})
 	if changesOnlyMetadata || r.isStateOnly() || matchesAny(independentTypes, r.Type) || actions == "create" && matchesAny(newObjectTypes, r.Type) {
@@ -53,6 +53,12 @@ func (p *Plan) mayOutdateEvidence(r *resourceChange) bool {
 	mapping, isMapped := findResourceType(r)
 	_, isFirewall := firewallTypes[r.Type]
 	return !isFirewall || !isMapped || r.Change.After != nil && p.mayAddPublicRule(r, mapping)
+}
+
+// mayHaveAttestedTags reports whether evidence can depend on a tag of the resource, whatever its key. An attestor's hold_keys,
+// which the gate does not know, can name any tag of a bucket with the S3 API, and any label of a Kubernetes object.
+func (r *resourceChange) mayHaveAttestedTags() bool {
+	return matchesAny(storedObjectTypes, r.Type) || strings.HasSuffix(r.Type, "_bucket") || strings.HasPrefix(r.Type, "kubernetes_")
 }
 
 func (p *Plan) mayAddPublicRule(r *resourceChange, mapping resourceType) bool {

@@ -41,7 +41,7 @@ func TestExampleExemptionsCoverOnlyHarmlessChanges(t *testing.T) {
 	const blocks = `"block_public_acls":true,"block_public_policy":true,"ignore_public_acls":true`
 	for _, text := range []string{
 		formatUpdate("aws_instance", `"ami":"a"`, `"ami":"a","tags":{"team":"data"}`),
-		formatUpdate("aws_s3_bucket", `"tags":{"legal-hold":"yes"}`, `"tags":{"legal-hold":"yes","team":"data"}`),
+		formatUpdate("aws_ebs_volume", `"tags":{"legal-hold":"yes"}`, `"tags":{"legal-hold":"yes","team":"data"}`),
 		formatCreation("aws_s3_bucket", `"bucket":"logs","acl":"private"`, ""),
 		configureBucket(`"bucket":"logs"`, `"acl":true,"policy":true,"id":true`, `"expressions":{"bucket":{}}`),
 		formatCreation("aws_s3_bucket_public_access_block", blocks+`,"restrict_public_buckets":true`, ""),
@@ -57,7 +57,7 @@ func TestExampleExemptionsCoverOnlyHarmlessChanges(t *testing.T) {
 		formatPlan("aws_instance", `"actions":["update"],"before":{},"after":{"tags":{"a":"b"}},"after_unknown":{"iam_instance_profile":true}`),
 		formatPlan("aws_db_instance", `"actions":["update"],"before":{"password":"a"},"after":{"password":"b","tags":{"a":"b"}},"after_sensitive":{"password":true}`),
 		formatUpdate("aws_iam_role", "", `"tags":{"team":"admin"}`),
-		formatUpdate("aws_s3_bucket", `"tags":{"legal-hold":"yes"}`, `"tags":{"legal-hold":"no"}`),
+		formatUpdate("aws_ebs_volume", `"tags":{"legal-hold":"yes"}`, `"tags":{"legal-hold":"no"}`),
 		formatUpdate("aws_cloudwatch_log_group", `"retention_in_days":365`, `"retention_in_days":1`),
 		formatCreation("aws_s3_bucket", `"acl":"public-read"`, ""),
 		configureBucket("", `"policy":true`, `"expressions":{"policy":{}}`),
@@ -127,11 +127,11 @@ func TestExampleExemptionsDoNotCoverAnAlarm(t *testing.T) {
 func TestNewHoldOrSuspendedVersioningIsNeverExempt(t *testing.T) {
 	list := &pb.ExemptionList{Exemptions: []*pb.Exemption{{Provider: "hashicorp/aws", ResourceTypes: []string{"*"}, Operations: []string{"create", "update"}, Attributes: []string{"*"}}}}
 	formatUnknownTags := func(unknown string) string {
-		return formatPlan("aws_s3_bucket", `"actions":["update"],"before":{},"after":{"tags":{}},"after_unknown":{"tags":`+unknown+`}`)
+		return formatPlan("aws_sqs_queue", `"actions":["update"],"before":{},"after":{"tags":{}},"after_unknown":{"tags":`+unknown+`}`)
 	}
 	for text, isExempt := range map[string]bool{
-		formatUpdate("aws_s3_bucket", "", `"tags":{"legal-hold":"true"}`):                                     false,
-		formatUpdate("aws_s3_bucket", `"tags":{"legal-hold":"false"}`, `"tags":{"legal-hold":"true"}`):        false,
+		formatUpdate("aws_sqs_queue", "", `"tags":{"legal-hold":"true"}`):                                     false,
+		formatUpdate("aws_sqs_queue", `"tags":{"legal-hold":"false"}`, `"tags":{"legal-hold":"true"}`):        false,
 		formatUnknownTags(`{"legal-hold":true}`):                                                              false,
 		formatUnknownTags("true"):                                                                             false,
 		formatUnknownTags(`{"updated":true}`):                                                                 true,
@@ -141,5 +141,18 @@ func TestNewHoldOrSuspendedVersioningIsNeverExempt(t *testing.T) {
 		formatCreation("aws_s3_bucket_versioning", `"versioning_configuration":[{"status":"Enabled"}]`, ""):   true,
 	} {
 		checkExempt(t, list, text, isExempt)
+	}
+}
+
+// An attestor's hold_keys can name any tag of a bucket, and any label of a Kubernetes object.
+func TestTagThatCanBeACustomHoldIsNeverExempt(t *testing.T) {
+	list := &pb.ExemptionList{Exemptions: []*pb.Exemption{{Provider: "hashicorp/aws", ResourceTypes: []string{"*"}, Operations: []string{"update"}, Attributes: []string{"*"}}}}
+	for resourceType, isExempt := range map[string]bool{"aws_s3_bucket": false, "minio_s3_bucket": false, "kubernetes_labels": false, "aws_sqs_queue": true} {
+		for _, name := range []string{"tags", "labels"} {
+			hold := fmt.Sprintf(`%q:{"matter":"4711"}`, name)
+			checkExempt(t, list, formatUpdate(resourceType, "", hold), isExempt)
+			checkExempt(t, list, formatUpdate(resourceType, hold, ""), isExempt)
+			checkExempt(t, list, formatPlan(resourceType, fmt.Sprintf(`"actions":["update"],"before":{},"after":{%[1]q:{}},"after_unknown":{%[1]q:{"matter":true}}`, name)), isExempt)
+		}
 	}
 }

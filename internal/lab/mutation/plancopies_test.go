@@ -3,6 +3,11 @@ package mutation
 func init() {
 	mutants = append(mutants,
 		mutant{
+			"no tag that can declare a hold is exempt",
+			[]patch{{"terraform/dependencies.go", "!r.mayHaveAttestedTags()", "!matchesAny(storedObjectTypes, r.Type)"}},
+			"./terraform", "TestTagThatCanBeACustomHoldIsNeverExempt", "expected exempt = false",
+		},
+		mutant{
 			"default tags in a plan's JSON can come from a call of sensitive",
 			[]patch{{"terraform/sensitiveorigins.go", "origins = append(origins, sensitiveCallOrigin)", ""}},
 			"./terraform", "TestDefaultTagsOfUnknownOriginNeedTheSavedPlan", "expected isRefused=true",
