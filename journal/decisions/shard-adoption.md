@@ -88,3 +88,14 @@ The first correction costs another verification of the inherited history, up to 
 Voiding only the proofs of replaced objects is cheaper but unsound: the predecessor may have stored other bytes before those that were proven.
 
 Step 3 has one exception, which was read from the code and not run. A redaction that omits an entry with the same manifest as a listed one leaves zeros for that entry in later objects. Honest fingerprints then differ, which causes needless rebuilds until the redaction is extended. Only the redacted row can be wrong.
+
+## Anchors in an adopted store
+
+`recover` believed a redaction that any anchor in more than `f` stores recorded. `f` bounds the liars of one epoch, but adoption keeps the objects of all epochs.
+In a simulation with 7 validators and `f` = 1, two predecessors from different epochs made `recover` withhold an entry's evidence as redacted, without a failure.
+
+Recovery now ignores a store's anchors from epochs before that of its latest sealed anchor, by the epoch of their verified certificates. A validator rewrites its anchor when it first has a certificate of a new epoch.
+A predecessor loses its write access before the change, so it cannot have stored such a certificate. Until the successor's first write, the store still counts as the predecessor's.
+The cost is one certificate verification per anchor in `recover`, and at most one more write per epoch.
+
+Deleting the other anchors at adoption was rejected on paper: in a shared bucket, a lagging validator would delete true redactions. Selecting anchors by name fails because a predecessor can choose any name.

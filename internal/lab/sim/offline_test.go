@@ -10,9 +10,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/operator/recovery"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/offline"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -113,5 +115,29 @@ func TestCorruptWatermarkIsReplacedOnceThePeersHaveVouched(t *testing.T) {
 			s.runFor(3 * time.Second)
 		}
 		applyFault(s.nodes, (*node).cutPower, (*node).start)()
+	})
+}
+
+// Each epoch has one liar, and the successors adopt the stores of both.
+func TestRecoveryIgnoresTheAnchorsOfPredecessors(t *testing.T) {
+	runWithoutHeal(t, func(s *simulation) {
+		successors := s.startGrowingCluster(committee{validatorCount: 7, byzantineCount: 1, retention: longRetention}, 2)
+		entry := s.decideLeak().receipt.GetEntry()
+		sealedSize := s.sealEntries(1)
+		for index, successor := range successors {
+			set, _ := offline.ReadAnchors(verify.New(s.log), &offline.OfflineStore{Bucket: s.nodes[0].getObjectDirectory()})
+			anchor, bucket := set.Anchors[0], successor.getObjectDirectory()
+			anchor.Redactions = &pb.RedactionList{Bundles: []*pb.WithheldBundle{{Bundle: governance.IdentifyBundle(entry)}}}
+			requireNoError(bucket.Put(format.FormatSealedAnchorPrefix(s.log.ID)+"-redaction", signing.Marshal(anchor)))
+			anchor.Certificate.Header.Epoch = s.log.GetEpoch() + uint64(len(successors))
+			requireNoError(bucket.Put(format.FormatSealedAnchorPrefix(s.log.ID)+"-false-epoch", signing.Marshal(anchor)))
+			s.operator.changeMembership([]*node{successor}, s.nodes[5+index:6+index])
+			s.runUntilHandedOver()
+			s.nodes[5+index].retire()
+			s.runFor(2 * time.Second)
+		}
+		if report := s.checkRecovery(t, listBuckets(slices.Concat(s.nodes[:5], successors)), sealedSize); len(report.Redacted) > 0 {
+			s.failf("the redacted entries are %v, expected none", report.Redacted)
+		}
 	})
 }

@@ -31,14 +31,44 @@ type anchorSet struct {
 	SealedCount uint64
 }
 
-// ReadAnchors returns the readable anchors with normalized catalogs. An absent one is an error only if all are.
+// storedAnchor is an anchor with a normalized catalog.
+type storedAnchor struct {
+	*pb.ArchiveAnchor
+	isSealed bool
+	// epoch is that of the certificate, or 0 if the certificate is invalid.
+	epoch uint64
+}
+
+// ReadAnchors returns the store's anchors, except those of an earlier epoch than a sealed one. In an adopted store, a predecessor
+// may have forged them, and all epochs together can have more than f liars. No predecessor had a certificate of its successor's epoch.
 func ReadAnchors(verifier *verify.Verifier, store *OfflineStore) (set anchorSet, errs []error) {
+	anchors, errs := readStoredAnchors(verifier, store)
+	var minEpoch uint64
+	for _, anchor := range anchors {
+		if anchor.isSealed {
+			minEpoch = max(minEpoch, anchor.epoch)
+		}
+	}
+	for _, anchor := range anchors {
+		if anchor.epoch < minEpoch {
+			continue
+		}
+		if anchor.isSealed {
+			set.SealedCount = max(set.SealedCount, format.Catalog(anchor.GetCatalog()).GetSealedCount())
+		}
+		set.Anchors, set.redactions = append(set.Anchors, anchor.ArchiveAnchor), append(set.redactions, storage.NewRedactions(anchor.GetRedactions()))
+	}
+	return set, errs
+}
+
+// readStoredAnchors returns the readable anchors. An absent one is an error only if all are.
+func readStoredAnchors(verifier *verify.Verifier, store *OfflineStore) (anchors []storedAnchor, errs []error) {
 	logID := verifier.GetLatestEpoch().ID
 	var absentErr error
 	keys, err := store.listDirectory(format.FormatLogKey(logID))
 	if err != nil {
 		if errs = append(errs, fmt.Errorf("list %s: %w", format.FormatLogKey(logID), err)); store.isDown.Load() {
-			return set, errs
+			return anchors, errs
 		}
 	}
 	sealedKeys := slices.DeleteFunc(slices.Clone(keys), func(key string) bool {
@@ -52,22 +82,24 @@ func ReadAnchors(verifier *verify.Verifier, store *OfflineStore) (set anchorSet,
 		}
 		switch {
 		case err == nil:
-			if anchor.Catalog = normalizeCatalog(anchor.GetCatalog()); slices.Contains(sealedKeys, key) {
-				set.SealedCount = max(set.SealedCount, format.Catalog(anchor.GetCatalog()).GetSealedCount())
+			anchor.Catalog = normalizeCatalog(anchor.GetCatalog())
+			stored := storedAnchor{ArchiveAnchor: anchor, isSealed: slices.Contains(sealedKeys, key)}
+			if verifier.VerifyCheckpoint(anchor.GetCertificate()) == nil {
+				stored.epoch = anchor.GetCertificate().GetHeader().GetEpoch()
 			}
-			set.Anchors, set.redactions = append(set.Anchors, anchor), append(set.redactions, storage.NewRedactions(anchor.GetRedactions()))
+			anchors = append(anchors, stored)
 		case errors.Is(err, fs.ErrNotExist):
 			absentErr = fmt.Errorf("read %s: %w", key, err)
 		case store.isDown.Load():
-			return set, append(errs, fmt.Errorf("read %s: %w", key, err))
+			return anchors, append(errs, fmt.Errorf("read %s: %w", key, err))
 		default:
 			errs = append(errs, fmt.Errorf("read %s: %w", key, err))
 		}
 	}
-	if len(set.Anchors)+len(errs) == 0 {
+	if len(anchors)+len(errs) == 0 {
 		errs = append(errs, absentErr)
 	}
-	return set, errs
+	return anchors, errs
 }
 
 // normalizeCatalog makes the catalogs from before and after the seal of their last segment equal, except for retention.

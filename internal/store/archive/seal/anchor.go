@@ -61,8 +61,10 @@ func getAnchorVersion(e *environment.Environment, catalog format.Catalog) anchor
 // AnchorWriter keeps the anchor of the ledger's catalog and redactions in the bucket, whoever has sealed the segments.
 type AnchorWriter struct {
 	env *environment.Environment
-	// version and digest describe the anchor that this run has stored.
+	// version, epoch and digest describe the anchor that this run has stored.
+	// The epoch of its certificate makes recovery ignore the anchors of a predecessor.
 	version anchorVersion
+	epoch   uint64
 	digest  [sha256.Size]byte
 	// hasFailed is set if the latest attempt failed. The next one then waits for checkAt.
 	isBusy, hasFailed bool
@@ -86,7 +88,8 @@ func (w *AnchorWriter) UpdateAnchor(certificate *pb.QuorumCertificate, lacksObje
 	if lacksObjects {
 		w.checkAt = min(w.checkAt, now+environment.RetryDelay)
 	}
-	isCurrent := w.IsCurrent()
+	epoch := certificate.GetHeader().GetEpoch()
+	isCurrent := w.IsCurrent() && w.epoch == epoch
 	if w.isBusy || len(catalog) == 0 || certificate == nil || format.GetCertifiedSize(certificate) < catalog.GetEnd().Index || (isCurrent || w.hasFailed) && now < w.checkAt {
 		return
 	}
@@ -110,6 +113,6 @@ func (w *AnchorWriter) UpdateAnchor(certificate *pb.QuorumCertificate, lacksObje
 				w.env.Logger.Warn("the archive's anchor is not stored yet", "error", err)
 			}
 		}
-		w.version, w.digest, w.isBusy, w.hasFailed, w.checkAt = version, digest, false, err != nil, w.env.Scheduler.GetElapsed()+delay
+		w.version, w.epoch, w.digest, w.isBusy, w.hasFailed, w.checkAt = version, epoch, digest, false, err != nil, w.env.Scheduler.GetElapsed()+delay
 	})
 }
