@@ -205,16 +205,24 @@ func hasArchivePrefix(content []byte) bool {
 // zlibReaders holds readers of 40 KB. One digest in 500 contains a magic number of zlib.
 var zlibReaders sync.Pool
 
+// zlibReader marks a result of openZlib, because a raw DEFLATE reader implements zlib.Resetter too.
+type zlibReader struct{ io.Reader }
+
+func (r *zlibReader) resetSource(source io.Reader) error {
+	return r.Reader.(zlib.Resetter).Reset(source, nil)
+}
+
 func openZlib(source io.Reader) (io.Reader, error) {
-	if reader, isPooled := zlibReaders.Get().(io.Reader); isPooled {
-		return reader, reader.(zlib.Resetter).Reset(source, nil)
+	if reader, isPooled := zlibReaders.Get().(*zlibReader); isPooled {
+		return reader, reader.resetSource(source)
 	}
-	return zlib.NewReader(source)
+	reader, err := zlib.NewReader(source)
+	return &zlibReader{reader}, err
 }
 
 // releaseReader takes a result of openReader that is no longer used.
 func releaseReader(reader io.Reader) {
-	if resetter, isZlib := reader.(zlib.Resetter); isZlib && resetter.Reset(strings.NewReader("x\x01"), nil) == nil { // That drops its reference to the item.
+	if reader, isZlib := reader.(*zlibReader); isZlib && reader.resetSource(strings.NewReader("x\x01")) == nil { // That drops its reference to the item.
 		zlibReaders.Put(reader)
 	}
 }

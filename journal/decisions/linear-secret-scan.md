@@ -47,3 +47,9 @@ A message with none of the listed words is refused. That rate was not measured: 
 By estimate, the weak header of zstd would refuse one in some thousand items of 16 MiB of random base64, so at first only 256 bytes were searched for it.
 Beyond them a header now counts if its first block decodes, if a valid block header follows an uncompressed block, or if it is the third. That bounds the work at two blocks.
 The rare formats, such as LZ4 and 7z, had a list of their own that applied only to the start of an item. One list now applies anywhere, and each entry fixes about 48 bits or more.
+
+## A pool of readers hid secrets
+
+The pool of zlib readers recognized them by `zlib.Resetter`, which the raw DEFLATE reader of a zip member implements too. After one zip archive without a directory, the process decoded zlib streams with that reader, and found no secret in them.
+No test had that order. A comparison with the scan before the speed changes found it: 98 of 102,686 generated inputs differed (the tests' secrets, in up to two encodings, with padding and a changed byte).
+The pool now has its own type, and 0 of 100,324 differ.
