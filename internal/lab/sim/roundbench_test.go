@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -23,10 +24,8 @@ func BenchmarkRounds(b *testing.B) {
 				s := newSimulation(*firstSeed)
 				s.durabilityCheckRate = 0
 				s.startCluster(committee{validatorCount: 64, byzantineCount: 5, hasPanels: true, hasShippedPolicies: true, snapshotInterval: 512, blockIntervalMs: 10})
-				s.limitResources(resourceModel{networkFactor: 1.3})
+				s.modelSeparateMachines()
 				for _, sender := range s.nodes {
-					medianSyncTime := float64(*benchmarkSyncTime) * math.Exp(0.6*s.random.NormFloat64())
-					sender.drawSyncTime = func() time.Duration { return time.Duration(medianSyncTime * math.Exp(0.8*s.random.NormFloat64())) }
 					for _, receiver := range s.nodes {
 						if sender.index%regionCount != receiver.index%regionCount {
 							s.network.links[sender.index][receiver.index].latency = roundTrip / 2
@@ -54,6 +53,32 @@ func BenchmarkRounds(b *testing.B) {
 			})
 		}
 	}
+}
+
+func (s *simulation) modelSeparateMachines() {
+	s.limitResources(resourceModel{networkFactor: 1.3})
+	for _, n := range s.nodes {
+		medianSyncTime := float64(*benchmarkSyncTime) * math.Exp(0.6*s.random.NormFloat64())
+		n.drawSyncTime = func() time.Duration { return time.Duration(medianSyncTime * math.Exp(0.8*s.random.NormFloat64())) }
+	}
+}
+
+// BenchmarkLossOfOneOfThreeZones reports simulated times before and after the loss, after which each round needs the slowest validator.
+func BenchmarkLossOfOneOfThreeZones(b *testing.B) {
+	s := newSimulation(*firstSeed)
+	s.durabilityCheckRate = 0
+	s.startClusterWithConfig(loadShippedCommittee("zone-lost-of-three"), editParameters(func(parameters *pb.Parameters) { parameters.BlockIntervalMs = 10 }))
+	s.modelSeparateMachines()
+	survivors := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool {
+		return s.log.Validators[n.validator].GetZone() == s.log.Validators[1].GetZone()
+	})
+	for _, phase := range []string{"healthy", "lost"} {
+		s.measureLatencies(survivors, 100*time.Millisecond, 5*time.Second)
+		latencies := s.measureLatencies(survivors, 5*time.Millisecond, 2*time.Second)
+		b.ReportMetric(float64(latencies[len(latencies)*99/100].Milliseconds()), phase+"-p99-ms")
+		cutZonePower(s, s.listOthers(survivors))
+	}
+	b.ReportMetric(float64(len(survivors)), "survivors")
 }
 
 func (s *simulation) printSteps() {
