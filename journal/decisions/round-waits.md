@@ -1,5 +1,7 @@
 # The waits in a round
 
+[Later work on separate machines](short-rounds.md) shortened the wait for stragglers, and filled the log with zeros.
+
 ## Problem and method
 
 With 64 validators on 32 cores at 20 proposals/s, a commit took 545 to 571 ms, although a certificate took 14 to 19 ms.

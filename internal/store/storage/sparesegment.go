@@ -16,7 +16,7 @@ const (
 )
 
 // spareSegment is the file of the next log segment, which is filled with zeros beforehand. An fdatasync after an overwrite
-// changes no metadata, whereas one after an append also waits for the file system's journal. See journal/decisions/round-waits.md.
+// changes no metadata, whereas one after an append also waits for the file system's journal. See journal/decisions/short-rounds.md.
 //
 // Invariant: zeros are written only to a file that this process has created and has not yet renamed to a segment.
 type spareSegment struct {
