@@ -22,7 +22,7 @@ With log-normal syncs of 4.8 ms, the old wait gives rounds of 26 ms, a quorum af
 
 | Change | Gain by itself | Cost |
 |---|---|---|
-| The next log segment is filled with zeros | Both syncs of a vote on 72 idle VMs: 1.9 to 1.0 ms at the median, and less on every VM. Under load, on two sets of VMs, the log's median fell from 4.8 to 2.8 ms while the safety file's was 2.4 to 2.8 ms. Simulated with halved syncs, p50 falls from 125 to 73 ms | The log's bytes are written twice. Up to 64 MiB of disk |
+| The next log segment is filled with zeros | Both syncs of a vote on 72 idle VMs: 1.9 to 1.0 ms at the median, and less on every VM. Under load, on two sets of VMs, the log's median fell from 4.8 to 2.8 ms while the safety file's was 2.4 to 2.8 ms. Simulated with halved syncs, p50 falls from 125 to 73 ms | The log's bytes are written twice. Up to 32 MiB of disk for the spare, and for each restart and partition |
 | The wait for stragglers is at most a quarter of the round, and ends if it often times out | Simulated p50; p99, seeds 1 to 3: 72-74; 97-101 to 60-63; 84-87 ms. With syncs of 4.8 ms, 125; 181 to 100; 150 ms | Most decisions take a fifth block. More rounds take more CPU time, and 26% more of the leader's bytes |
 | An ingress sends new attempts when the early certificate arrives | Simulated: 64-65; 91-99 to 60-63; 84-87 ms | Up to one more ballot per ingress and round |
 | A large file is synced in steps of 1 MiB | The log's longest sync beside an archive object, in four alternating runs of `BenchmarkSyncLatency` on a busy machine: 21-51 to 8-16 ms | 16 syncs per object |

@@ -10,7 +10,7 @@ import (
 const (
 	spareFileName = "spare"
 	// A spare is used from an eighth of the segment size on, and only if the hot window holds minSegmentsPerWindow segments.
-	minSpareDivisor, minSegmentsPerWindow = 8, 128
+	minSpareDivisor, minSegmentsPerWindow = 8, 512
 	// A fill of at most a segment's 32nd part delays a concurrent sync of the log only briefly.
 	fillStepsPerSegment, minFillStepBytes = 32, 512
 )
