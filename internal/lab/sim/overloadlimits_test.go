@@ -43,7 +43,7 @@ func TestFloodAtMostDoublesTheLatencyOfAQuietClient(t *testing.T) {
 	})
 }
 
-func TestLineageOutageDuringSlowEvidenceKeepsMostOfTheGoodput(t *testing.T) {
+func TestLineageOutageDuringSlowEvidenceKeepsTheGoodput(t *testing.T) {
 	const rate, linkBytesPerSecond = 150, 100_000
 	runOverloadScenario(t, committee{validatorCount: 16, byzantineCount: 1, hasPanels: true}, nil, func(d *loadDriver) {
 		d.limitResources(resourceModel{cpuFactor: 20})
@@ -53,12 +53,16 @@ func TestLineageOutageDuringSlowEvidenceKeepsMostOfTheGoodput(t *testing.T) {
 		applyFault(d.listLineageOf(d.getLeader(d.getTerm()+2)), (*node).cutPower, nil)
 		applyFault(d.listLineageOf(d.getLeader(d.getTerm()+3)), func(n *node) { n.resources.evidenceBytesPerSecond = linkBytesPerSecond }, nil)
 		d.offerLoad(rate, commitDeadline)
-		// Every commit needs the slow lineage, so its links bound the rate.
+		// A third of the proposals are deletions, which wait for the lineage.
+		var violation error
+		if result, minRate := d.offerLoad(rate, 4*time.Second), minGoodput*rate*2/3; result.rate < minRate {
+			violation = fmt.Errorf("%.0f decisions per second, expected at least %.0f", result.rate, minRate)
+		}
+		// That rate also needs smaller pushes to the slow lineage, whose links carry less. Admission must at least use most of them.
 		capacity := float64(linkBytesPerSecond / measurePushBytes(d.committee))
 		t.Logf("the links carry %.0f proposals per second", capacity)
-		// This misses minGoodput: depending on the schedule, pulls take up to a sixth of the links.
-		// Decisions come in groups of about 30, so a shorter interval would not resolve a tenth of the rate.
 		d.requireService(d.offerLoad(rate, 12*time.Second), 0.8*capacity, 30*time.Second)
+		knownbug.ExpectFailure(t, "P17", violation, "decisions per second, expected at least")
 	})
 }
 
