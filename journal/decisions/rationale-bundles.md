@@ -131,9 +131,9 @@ They depend on who the attacker is.
 | Attacker | Argument |
 |---|---|
 | A client | It gets no ciphertext |
-| The holder of `t+1` disks | It restores the evidence, with any salt. `declog recover` must do that from the same bytes, so this is a limit |
+| The holder of `t+1` disks from before the redaction | It restores the evidence, with any salt. `declog recover` must do that from the same bytes, so this is a limit |
 | A validator that was a member before the redaction | It had to be able to serve the text, and nobody can see whether it kept a copy. That is a limit, with or without a guess |
-| A validator that joined later, or a key that was stolen later | It needs all of the evidence, and learns nothing more about that. But it learns what the judges wrote, which a salt would prevent, so this is no limit |
+| A validator that joined later, or a key or `t+1` disks that were stolen later | It needs all of the evidence, and learns nothing more about that. But it learns what the judges wrote, which a salt would prevent, so this is no limit |
 
 The last row stays open. Salting every bundle with an unattested item would close it for new entries, at the cost of up to two rounds per decision and of the item cache.
 A salt from the client's key would be equal in all attempts and cost no round, but needs a new field in every submission, and the same transform.
