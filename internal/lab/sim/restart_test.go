@@ -110,3 +110,34 @@ func TestRollingRestartDoesNotRepeatJudgeCalls(t *testing.T) {
 		}
 	})
 }
+
+// An agent that cannot resume calls gives the result only to the connection that the restart has closed.
+func TestRestartRepeatsAnUnresumableCallOnce(t *testing.T) {
+	const judgeLatency = 10 * time.Second
+	runWithoutHeal(t, func(s *simulation) {
+		var callCounts map[int]int
+		s.startClusterWithConfig(loadShippedCommitteeOfSize(4, "healthy"), func(p *process, config *replica.Config) {
+			startCall := config.Judge
+			config.Judge = func(c *justification.Case, done func(judge.Judgment, error)) {
+				if callCounts == nil {
+					startCall(c, done)
+					return
+				}
+				callCounts[p.validator]++
+				p.RunAfter(judgeLatency, func() { startCall(c, done) })
+			}
+		})
+		s.runFor(time.Second)
+		callCounts = map[int]int{}
+		pending := s.submit(requestOptions{})
+		s.runFor(judgeLatency / 2)
+		applyFault(s.nodes, (*node).kill, (*node).start)()
+		pending.waitForOutcome(judgeLatency + commitDeadline)
+		pending.checkOutcome(pb.Outcome_OUTCOME_COMMITTED, pb.EscalationReason_ESCALATION_REASON_UNSPECIFIED)
+		for _, n := range s.nodes {
+			if callCounts[n.validator] != 2 {
+				s.failf("%v made %d judge calls, expected 2", n, callCounts[n.validator])
+			}
+		}
+	})
+}
