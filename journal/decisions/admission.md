@@ -51,6 +51,17 @@ Floods by 16 clients. Goodput is relative to an assumed capacity, so only its co
 
 The second row is the cost: near its saturation, the old window reached a higher rate with longer queues.
 
+Another model compared both versions with 8 validators on an idle machine, three runs each:
+
+| | Before | After |
+|---|---|---|
+| Loopback, 400/s: p99, ms | 249, 257, 240 | 301, 258, 235 |
+| 80 ms, 400/s: p99 (refusals) | 7,496 (1,259), 784 (0), timeout (2,432) | 1,151, 754, 763 (0) |
+| A flood at 80 ms: decided per second | 409, 489, 526 | 674, 726, 781 |
+| Its low-rate clients' p99 | 1,265, 887, 851 | **1,700, 1,303, 1,296** |
+
+With 4 validators on busy CPUs, it found that a burst of 226 ends up to 220 ms later.
+
 64 validators and the generator on 32 cores, offered 2,000/s, with a timeout of 5 s:
 
 | Commits | Before | After |
