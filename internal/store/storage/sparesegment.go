@@ -10,13 +10,13 @@ import (
 const (
 	spareFileName = "spare"
 	// A spare is used from an eighth of the segment size on, and only if the hot window holds minSegmentsPerWindow segments.
-	minSpareDivisor, minSegmentsPerWindow = 8, 128
+	minSpareDivisor, minSegmentsPerWindow = 8, 512
 	// A fill of at most a segment's 32nd part delays a concurrent sync of the log only briefly.
 	fillStepsPerSegment, minFillStepBytes = 32, 512
 )
 
 // spareSegment is the file of the next log segment, which is filled with zeros beforehand. An fdatasync after an overwrite
-// changes no metadata, whereas one after an append also waits for the file system's journal. See journal/decisions/round-waits.md.
+// changes no metadata, whereas one after an append also waits for the file system's journal. See journal/decisions/short-rounds.md.
 //
 // Invariant: zeros are written only to a file that this process has created and has not yet renamed to a segment.
 type spareSegment struct {
