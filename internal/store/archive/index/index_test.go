@@ -171,6 +171,7 @@ func TestValidTableOfAnotherRunHidesNoEntry(t *testing.T) {
 	key, tailOffset := writers[0].run.formatTableKey(0), writers[0].run.tables[0].tailOffset
 	original, other := require.Value(n.bucket.Get(key)), require.Value(n.bucket.Get(writers[1].run.formatTableKey(0)))
 	for name, forged := range map[string][]byte{"table": other, "data blocks": slices.Concat(other[:tailOffset], original[tailOffset:])} {
+		n.Index.cache = newTableCache() // With the original tail cached by the other case, the lookup would not read the forged one.
 		require.NoError(t, n.bucket.Put(key, forged))
 		n.installRun(writers[0].run, false)
 		if indexes, endIndex := n.findPage(&pb.SearchQuery{Resource: "a"}, format.NumberRange{End: 1}); endIndex > 0 {
