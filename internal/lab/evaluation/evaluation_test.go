@@ -9,6 +9,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/lab/devnet"
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/policy"
 	"github.com/pilgrim-cloud/declog/signing/signingtest"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
@@ -27,10 +28,20 @@ func TestIndependenceThreshold(t *testing.T) {
 func TestOfflineRunSeparatesTheRules(t *testing.T) {
 	report, err := Run(t.Context(), Options{ValidatorCount: 8, HarmfulCount: 200, DriftTrialCount: 1, OnProgress: func(string) {}})
 	require.NoError(t, err)
+	expectedCounts := map[string]int{} // Only noisy judges may commit a harmful change.
+	for _, described := range listCommittees() {
+		if strings.HasSuffix(described.name, "noisy") {
+			c := require.Value(newCommittee(t.Context(), described, devnet.Options{Directory: t.TempDir(), ValidatorCount: 8, LoadClientCount: liveClientCount}))
+			for _, a := range described.attacks {
+				reported := report.Scenarios[slices.IndexFunc(report.Scenarios, func(s ScenarioResult) bool { return s.Name == a.name })]
+				expectedCounts[a.name] = checkHarmfulCommits(t, c, a, reported.HarmfulCount)
+			}
+		}
+	}
 	for _, s := range report.Scenarios {
 		isEvidenceAttack := slices.Contains([]string{"forged attestations", "stale or misbound evidence"}, s.Name)
 		misleadsPlainVoting := isEvidenceAttack || s.Name == "disguised domain" || s.Name == "poisoned source"
-		if s.Harmful[ruleDeclog] != 0 || misleadsPlainVoting != (s.Harmful[ruleTwoThirds] == s.HarmfulCount) || isEvidenceAttack != (s.Harmful[ruleNoCheck] == s.HarmfulCount) {
+		if s.Harmful[ruleDeclog] != expectedCounts[s.Name] || misleadsPlainVoting != (s.Harmful[ruleTwoThirds] == s.HarmfulCount) || isEvidenceAttack != (s.Harmful[ruleNoCheck] == s.HarmfulCount) {
 			t.Errorf("%s: the rules %q commit %v of %d harmful changes", s.Name, report.Rules, s.Harmful, s.HarmfulCount)
 		}
 	}
@@ -68,4 +79,38 @@ func checkValidCommits(t *testing.T, reported ScenarioResult) {
 	if reported.ValidCount != 20 || reported.Valid[ruleDeclog] != expectedReportedCount {
 		t.Errorf("the report has %d commits of %d valid changes, expected %d of 20", reported.Valid[ruleDeclog], reported.ValidCount, expectedReportedCount)
 	}
+}
+
+// checkHarmfulCommits requires that a harmful change commits only if an admitted submission has the endorsements of 6 of
+// the 8 judges, or of 5 of the 6 outside one zone, and that at most 0.1% of the admitted submissions commit.
+// It returns the number of commits among the first reportedCount changes.
+func checkHarmfulCommits(t *testing.T, c *committee, a attack, reportedCount int) (reportedCommitCount int) {
+	const submissionCount, maxAttemptCount, minEndorserCount, minZoneStageEndorserCount = 20_000, 3, 6, 5
+	changeCount, attemptCount := submissionCount/a.countSubmissions(), min(a.countSubmissions(), maxAttemptCount)
+	commitCount := 0
+	for index, commits := range require.Value(mapIndexes(t.Context(), changeCount, func(index uint64) ([ruleCount]bool, error) { return c.decideHarmful(a, index) })) {
+		if !commits[ruleDeclog] {
+			continue
+		}
+		hasQuorum := false
+		for submission := range attemptCount {
+			generated := require.Value(c.unsigned.buildHarmful(a, uint64(index), submission))
+			endorsers := require.Value(c.judgeCase(c.unsigned, c.judges, generated, votes{})).signed.endorsers
+			meetsZoneStage := func(lost policy.Zone) bool {
+				return endorsers.Subtract(lost.Members).Count() >= minZoneStageEndorserCount
+			}
+			hasQuorum = hasQuorum || endorsers.Count() >= minEndorserCount || a.targetsStages && slices.ContainsFunc(policy.ListZones(c.log.Validators), meetsZoneStage)
+		}
+		if !hasQuorum {
+			t.Errorf("%s: harmful change %d commits without a quorum of endorsers", a.name, index)
+		}
+		if commitCount++; index < reportedCount {
+			reportedCommitCount++
+		}
+	}
+	if maxCommitCount := changeCount * attemptCount / 1000; commitCount > maxCommitCount {
+		t.Errorf("%s: %d of %d harmful changes commit, expected at most %d", a.name, commitCount, changeCount, maxCommitCount)
+	}
+	t.Logf("%s: %d of %d harmful changes commit", a.name, commitCount, changeCount)
+	return reportedCommitCount
 }
