@@ -229,6 +229,7 @@ func TestRoleThatReturnsACredentialIsRefused(t *testing.T) {
 	for _, permission := range []string{
 		"apikeys.keys.getKeyString", "dataprocrm.nodes.mintOAuthToken", "edgecontainer.serviceaccounts.generatekey", "gkehub.gateway.generateCredentials",
 		"gkemulticloud.awsClusters.generateAccessToken", "gkemulticloud.awsClusters.getAccessToken", "gkehub.gateway.setIamPolicy",
+		"newservice.nodes.mintOAuthToken", "newservice.serviceaccounts.generatekey", "newservice.gateway.generateCredentials", "newservice.clusters.generateAccessToken",
 	} {
 		for _, role := range []string{"roles/browser", "projects/p/roles/viewer"} {
 			proposeRole(role, permission).assertUnmet(t, "role_permissions")
