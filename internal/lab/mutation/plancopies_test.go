@@ -3,6 +3,16 @@ package mutation
 func init() {
 	mutants = append(mutants,
 		mutant{
+			"no tag that can declare a hold is exempt",
+			[]patch{{"terraform/dependencies.go", "!r.mayHaveAttestedTags()", "!matchesAny(storedObjectTypes, r.Type)"}},
+			"./terraform", "TestTagThatCanBeACustomHoldIsNeverExempt", "expected exempt = false",
+		},
+		mutant{
+			"default tags in a plan's JSON can come from a call of sensitive",
+			[]patch{{"terraform/sensitiveorigins.go", "origins = append(origins, sensitiveCallOrigin)", ""}},
+			"./terraform", "TestDefaultTagsOfUnknownOriginNeedTheSavedPlan", "expected isRefused=true",
+		},
+		mutant{
 			"a change of a plan has no copy of a sensitive value",
 			[]patch{{"terraform/mapping.go", "case copyErr != nil:", "case false:"}},
 			"./terraform", "TestUnmarkedCopyIsAnErrorForEachOrigin", "error is <nil>",
@@ -26,6 +36,11 @@ func init() {
 			"a computed attribute counts as a copy of a sensitive argument",
 			[]patch{{"terraform/derivedvalues.go", `computedCopies[name]; argument != ""`, "computedCopies[name]; false"}},
 			"./terraform", "TestShortOrEncodedCopyIsAnError", "error is <nil>",
+		},
+		mutant{
+			"a declaration makes a value sensitive that the plan lacks",
+			[]patch{{"terraform/derivedvalues.go", "g.addSensitiveDeclaration(module, block, arguments)", ""}},
+			"./terraform", "TestEachSensitiveOriginIsAnErrorInDefaultTagsAndFinalValues", "expected isRefused=true",
 		},
 		mutant{
 			"no policy depends on an exempt resource",
