@@ -6,32 +6,24 @@ Release 0.3 listed 104 open bugs. This is their state in release 0.4. A bug with
 
 | State | Bugs | Meaning |
 |---|---|---|
-| Open | 11 | Still a [known issue](../docs/known-issues.md) |
-| Partly fixed | 14 | The remainder is a known issue |
-| Limit | 17 | No protocol could tell the bad run from a good one. [Promises](../docs/reference/promises.md#limits-that-no-protocol-avoids) has the argument |
-| Refusal | 22 | It ends with an error that names the cause |
+| Open | 9 | Still a [known issue](../docs/known-issues.md) |
+| Partly fixed | 11 | The remainder is a known issue |
+| Limit | 18 | No protocol could tell the bad run from a good one. [Promises](../docs/reference/promises.md#limits-that-no-protocol-avoids) has the argument |
+| Refusal | 24 | It ends with an error that names the cause |
 | Promise changed | 1 | The promise that it broke is replaced by a weaker one |
-| Fixed | 39 | It cannot happen |
+| Fixed | 41 | It cannot happen |
 
 | ID | State | Result | Test |
 |---|---|---|---|
 | HA2 | Open | A long clock error still makes every proposal depend on the archive, now for one lookup in the index ([decision](decisions/retry-bound.md)) | Expected failure |
 | HA6, N74, P20 | Open | Archive reads and unequal hot windows were not worked on | Expected failure |
-| N84, P15, P17, SB3 | Open | A new admission controller improved them, but throttled clusters with round trips of 80 ms, and was removed ([decision](decisions/admission.md)) | Expected failure |
 | P23 | Open | Not reproduced | None |
 | MB2 | Open | Extending the leader timeout here would break the 10 s in a run that looks the same at first. Nothing shows that the runs stay alike forever | Expected failure |
 | N107 | Open | The change is refused with a clear cause, as before. That is no limit, because another coding could avoid it | `TestFourValidatorsThatTolerateALiarCannotReplaceOne` |
-| MD4 | Partly fixed | Both histories report the fork, unless the holder of the first has deleted its block at the height of the second ([decision](decisions/safety-file.md)) | `TestHolderThatIsAheadOfTheSecondHistoryReportsTheFork` |
 | P1 | Partly fixed | A rationale is durable 2 s after its vote, and can be lost before. A liar's rationales have a budget ([decision](decisions/rationale-bundles.md)) | `TestUnsealedRationaleSurvivesTheLossOfItsAuthor`, `TestLiarStoresNoMoreThanItsBudgetOfRationales` |
-| P12 | Partly fixed | Evidence and rationales pass a barrier. Entries keep their lease, which outlasts a pause of both clocks. That is no limit: a barrier for each read prevented it, and was undone for its cost ([decision](decisions/read-leases.md)) | `TestValidatorThatIsCutOffServesNoRevokedClient` |
 | N14 | Partly fixed | `audit` counts such entries as expired. Another read that overlaps a deletion fails, and can be repeated | `TestSweepSkipsOnlyTheEntriesThatValidatorsReportAsExpired` |
-| N17 | Partly fixed | The replay derives the exact limit from an earlier segment, unless retention has deleted that ([decision](decisions/old-dates-and-backups.md)) | `TestSealReplayFindsALimitThatTheClocksPassWithoutAJump` |
 | CJ5, CM3, R10 | Partly fixed | A call outlives its connection and its validator, if the agent resumes calls ([decision](decisions/provider-failures.md)) | `TestCallLeavesAStalledConnectionWithoutASecondDraw`, `TestCallSurvivesALostConnectionAndARestartOfTheValidator` |
-| LF1 | Partly fixed | A call that times out is repeated, if the change has an attempt left ([decision](decisions/provider-failures.md)) | `TestOneJudgeTimeoutDoesNotEscalateABacklog` |
-| N82 | Partly fixed | Three failed cases begin the outage. A restart forgets them ([decision](decisions/provider-failures.md)) | `TestJudgeWithOnlyCaseErrorsSinceTheStartFails` |
-| P24 | Partly fixed | A change closes admission only for detached proposals and last attempts. A stored long leader timeout remains ([decision](decisions/epoch-changes.md)) | `TestSlowProposalDoesNotCloseAdmissionDuringAChange`, and an expected failure |
 | P14 | Partly fixed | The client's retries share one budget. The cost of handshakes and refusals at validators remains ([decision](decisions/client-retries.md)) | `TestRefusedCallsAtMostDoubleTheRequestsAndResumeAfterTheOverload` |
-| Y5, CB7 | Partly fixed | A value that derives from an unmarked copy is refused. A very short copy, or one that a provider encodes, is not found. That is no limit, because the saved plan's references would show it ([decision](decisions/terraform-sensitive-copies.md)) | `TestValueThatDerivesFromAnUnmarkedCopyIsAnError` |
 | LG5 | Limit | Such a case escalates after two call timeouts, because one may be a lost request ([decision](decisions/provider-failures.md)) | `TestCaseOnWhichAReturningLineageHangsEscalatesAtItsDeadline` |
 | P11 | Limit | A quoted value under a password's key is now refused. An unquoted sentence, or one that reads like a message, passes ([decision](decisions/linear-secret-scan.md)) | `TestQuotedPasswordWithSpacesIsFound`, `TestWordsAreAPasswordOnlyInASecret` |
 | P2 | Limit | Rolled-back machines continue the log. A client with a pin refuses that history ([decision](decisions/safety-file.md)) | `TestOnlyObjectStoresRevealTheRestoreOfAllMachines`, `TestPinRefusesTheSecondHistoryAfterARollbackOfAllFiles` |
@@ -84,6 +76,15 @@ Release 0.3 listed 104 open bugs. This is their state in release 0.4. A bug with
 | SB4 | Fixed | The scan's work is linear in the item's size ([decision](decisions/linear-secret-scan.md)) | `TestWorkIsLinearInTheSizeOfAnItem` |
 | CJ2, CJ11, CM2 | Fixed | The example agent makes one request per case, over HTTP/1.1 ([decision](decisions/example-agent-requests.md)) | `TestCaseTakesOneRequest` |
 | CJ10, CM4 | Fixed | A valid case that always fails counts as an unusable vote ([decision](decisions/example-agent-requests.md)) | `TestOnlyAHarmfulCaseThatAlwaysFailsOrAnOutageStopsTheRun` |
+| P15, P17 | Open | The second admission controller improved them ([decision](decisions/admission.md)) | Expected failure |
+| N84, SB3 | Partly fixed | A faulty peer holds half as much, and large bodies share one limit ([decision](decisions/admission.md)) | `TestUnfinishedFramesOfFaultyPeersLeaveHalfOfTheMemoryBudget` |
+| MD4 | Partly fixed | Both histories report the fork, unless the first has also changed the epoch ([decision](decisions/safety-file.md)) | `TestHolderWithoutItsOldBlocksReportsTheFork` |
+| P12 | Partly fixed | A read polls the peers. A revoked key's own resubmission does not ([decision](decisions/read-leases.md)) | `TestPollDetectsAMissedConfigurationWithoutAClock` |
+| N17 | Fixed | The replay searches for the limit if the earlier segment is deleted ([decision](decisions/old-dates-and-backups.md)) | `TestSealReplayFindsALimitThatTheClocksPassWithoutAJump` |
+| LF1 | Limit | A lost call that no probe explains looks like a case that hangs ([decision](decisions/provider-failures.md)) | `TestTimeoutsOfAtMostFJudgesAreNotRepeated` |
+| N82 | Fixed | The failure is stored ([decision](decisions/provider-failures.md)) | `TestRestartDoesNotEndTheFailureOfAnAgentWithoutAnyVerdict` |
+| P24 | Partly fixed | A change keeps admission open. A stored long leader timeout remains ([decision](decisions/epoch-changes.md)) | Expected failure |
+| Y5, CB7 | Refusal | A computed attribute of a resource with a sensitive argument counts as a copy ([decision](decisions/terraform-sensitive-copies.md)) | `TestShortOrEncodedCopyIsAnError` |
 
 ## Bugs that the checks of release 0.4 found
 
@@ -93,17 +94,8 @@ Their IDs begin with `V4-`. Those that this table omits are open, and the [known
 |---|---|---|---|
 | V4-1 | Open | A partition of the hot window ends only at a snapshot, and can be deleted four evidence timeouts later ([decision](decisions/admission.md)) | None |
 | V4-22 | Open | The cause is the burst that admission lets in, and not the pulls. One of 48 seeds fails. None did with the controller that was removed ([decision](decisions/admission.md)) | `TestFloodOnFullLinksCausesNoPullStorm` |
-| V4-25 | Open | The scrub proves only a sample of adopted objects again. That is no limit, because a validator could keep their digests ([decision](decisions/shard-adoption.md)) | None |
-| V4-30 | Open | An epoch change drops proposals without `detach`. That is no limit, because the next epoch could take them over ([decision](decisions/epoch-changes.md)) | `TestEpochEndsAtOnceAndCountsTheDroppedProposal` |
-| V4-10 | Partly fixed | An early call keeps its slot until it is counted. Contention inside an agent remains ([decision](decisions/verdict-release.md)) | `TestEndOfAConcealedCallStartsNoOtherCall` |
-| V4-12 | Partly fixed | An inherited commit reads and writes everything. Two of them do not conflict with each other, and `explain` does not show their withdrawal ([decision](decisions/facts-that-validation-missed.md)) | `TestLaterObjectionOrDependentClaimStopsAnInheritedCommit` |
-| V4-16 | Partly fixed | Only the latest record counts, unless it is inside a wrapper ([decision](decisions/facts-that-validation-missed.md)) | `TestOnlyTheLatestRecordSupportsADeletion` |
-| V4-20 | Partly fixed | The validator that receives the action refuses it. The ledger does not ([decision](decisions/rationale-bundles.md)) | `TestValidatorIsRemovedOnlyAfterItHasConvertedItsRationales` |
 | V4-21 | Partly fixed | New evidence without an attestation has a salt. Old entries, and those whose attestations are readable elsewhere, have none ([decision](decisions/rationale-bundles.md)) | `TestGuessedEvidenceWithoutAttestationsDecryptsNoRationale` |
-| V4-23 | Partly fixed | A due widening requests a block. Three of 32 simulated proposals still took over 2 s ([decision](decisions/round-waits.md)) | `TestWideningDoesNotWaitForAnIdleBlock` |
-| V4-24 | Partly fixed | Known AWS changes that outdate evidence are never exempt. The rest is no limit, because the gate could send it to the judges ([decision](decisions/terraform-affected-names.md)) | `TestChangeThatCanOutdateEvidenceIsNeverExempt` |
 | V4-17 | Limit | Reworded changes share 128 failed attempts ([decision](decisions/facts-that-validation-missed.md)) | `TestRewordedChangesShareALimitUnlessTheirContentIsAttested` |
-| V4-18 | Refusal | `roles/viewer` has permissions that return credentials, so its refusal is correct | `TestRoleThatReturnsACredentialIsRefused` |
 | V4-2 | Fixed | A compressed stream is scanned or refused after any prefix ([decision](decisions/linear-secret-scan.md)) | `TestEncodedStreamAfterAPrefixIsScannedOrRefused` |
 | V4-3 | Fixed | The example agent sends large integers exactly | `TestLargeIntegerParametersAreSentExactly` |
 | V4-4 | Fixed | The gate compares every value of a plan with the restricted names ([decision](decisions/terraform-affected-names.md)) | `TestRestrictionCoversEachResourceThatNamesItsObject` |
@@ -112,6 +104,24 @@ Their IDs begin with `V4-`. Those that this table omits are open, and the [known
 | V4-11 | Fixed | Only reports of a recovery end an outage ([decision](decisions/outage-end.md)) | `TestLostObservationsDoNotEndAnOutage` |
 | V4-13 | Fixed | The status has the exact entries with lost evidence, and names a silent departed validator | `TestLostEntriesOmitThoseBetweenTwoLosses` |
 | V4-15 | Fixed | A backup depends on everything inside its location ([decision](decisions/facts-that-validation-missed.md)) | `TestChangeInsideALocationOutdatesItsSubtree` |
+| V4-25 | Partly fixed | The scrub compares each object with a local digest ([decision](decisions/shard-adoption.md)) | `TestOneScrubPassFindsASingleForgedObject` |
+| V4-32 | Partly fixed | Watermarks are signed. The first fix let peers overrule a true one, which a second model turned into a fork in the simulator ([decision](decisions/shard-adoption.md)) | `TestSuccessorKeepsItsOwnWatermarkAfterARollback` |
+| V4-19 | Partly fixed | Every attested record is searched, and more than 4,096 are refused ([decision](decisions/facts-that-validation-missed.md)) | `TestDenialIsFoundInAnyEvidenceThatGetsAVerdict` |
+| V4-30 | Fixed | An epoch decides all proposals from before its change ([decision](decisions/epoch-changes.md)) | `TestProposalsAroundAChangeAreDecidedWithoutTheirClients` |
+| V4-10 | Fixed | By default, an agent gets no call before its attempt is irrevocable ([decision](decisions/verdict-release.md)) | `TestOrphanedAttemptReachesNoJudgeWithDependentCalls` |
+| V4-12 | Refusal | The gate denies every authorization from before version 4 ([decision](decisions/facts-that-validation-missed.md)) | `TestInheritedAuthorizationNeverPassesTheGate` |
+| V4-16 | Refusal | An attested wrapper refuses the change ([decision](decisions/facts-that-validation-missed.md)) | `TestWrappedRecordSupersedesAVerifiedBackup` |
+| V4-18 | Refusal | `roles/viewer` escalates, because some of its permissions return keys ([decision](decisions/attestors.md)) | `TestGrantOfTheViewerRoleEscalates` |
+| V4-20 | Fixed | The ledger rejects the action ([decision](decisions/rationale-bundles.md)) | `TestLedgerRejectsActionsThatCouldLoseUnconvertedRationales` |
+| V4-23 | Fixed | Idle time does not count toward a proposal's age ([decision](decisions/round-waits.md)) | `TestWideningDoesNotWaitForAnIdleBlock` |
+| V4-24 | Fixed | The table lists what may be exempt ([decision](decisions/terraform-affected-names.md)) | `TestChangeThatCanOutdateEvidenceIsNeverExempt` |
+| V4-28 | Fixed | An idle judge is probed every 2 s ([decision](decisions/status.md)) | `TestStatusReportsStoppedModels` |
+| V4-31 | Fixed | Each silent validator costs one hedge delay ([decision](decisions/client-retries.md)) | `TestEachSilentValidatorCostsOneHedgeDelay` |
+| V4-33 | Limit | A silent departed validator may have the shard ([decision](decisions/shard-adoption.md)) | `TestEarlierConfirmationOfALossNeedsMoreThanFMembers` |
+| V4-34, V4-35 | Fixed | The false alarms are gone, and the diagnoses exist ([decision](decisions/shard-adoption.md)) | `TestUnknownStorageClassIsReported` |
+| V4-38 | Fixed | A call is repeated only after the ledger has counted it ([decision](decisions/provider-failures.md)) | `TestSerialEndpointKeepsItsSlowCase` |
+| V4-39 | Fixed | The simulated judge reads JSON Lines ([decision](decisions/attestors.md)) | `TestJudgeReadsJSONLines` |
+| V4-41 | Fixed | `recover` ignores the anchors that a predecessor planted ([decision](decisions/shard-adoption.md)) | `TestRecoveryIgnoresTheAnchorsOfPredecessors` |
 
 ## The state at release 0.3
 
