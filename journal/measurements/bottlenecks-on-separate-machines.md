@@ -55,3 +55,32 @@ Other VMs, one run of 10 s each, in this order. The generators of both versions 
 1. How does the result compare with release 0.3 in three alternating runs, after the extra readers are gone?
 2. Does the new admission leave a healthy cluster alone, also across three regions, and keep its goodput when the links are the limit?
 3. Do the loss of one of three zones and a planned change now meet their limits at 2,000/s?
+
+## Third set (19fc96c9)
+
+[Performance](../../docs/reference/performance.md#release-04) has the figures. These VMs were the slowest: release 0.3 took 35 CPU-ms, against 28 in the second set. The run that warmed them had a p50 of 179 ms and a p99 of 624 ms.
+
+1. **The p50 nearly halved in two of three runs, and the p99 did not improve.** Both runs with a worse p99 began under a leader whose VM lost 50 to 70% of its CPU time, and replaced it. The runs of release 0.3 happened to begin under another leader.
+   A decision still has 34 to 36 readers instead of 33, and takes 10% more CPU time and 20% more bytes than in release 0.3.
+2. **Admission helps just above the capacity, and loses far above it.** It refused 0 to 21 submissions at 2,000/s. Of 4,000/s the cluster decided 2,930 to 3,270/s, against 2,940 to 3,040/s. Of 8,000/s it decided 2,230/s, against 2,980/s (one run).
+   Across regions it refused 670 to 3,100 times in each run, and each run had two leader changes, as did that of release 0.3.
+3. **Both fault rows missed.** The planned change paused nothing, but 7% had no decision after 40 s. No run without the change was made, so slow judges alone may cause that.
+
+Without one of three zones, every round needs all 43 survivors, and five of them lost 50 to 65% of their CPU time. The block interval rose to 235 ms, and leaders changed nine times, which cannot help. Three changes removed dead leaders.
+The gap of 8.2 s is not fully explained: blocks advanced, but verdicts without their bundle waited 1.7 s at the median.
+
+To tell that from a regression, 16 validators ran on one machine at 250/s, with five off and five survivors paused for 63% of the time. The commits alternated, with four seeds.
+
+| | e21d01a7 | 19fc96c9 |
+|---|---|---|
+| Leader changes | 5, 5, 5, 5 | 5, 5, 5, 5 |
+| Commits within 3 s, % | 33, 46, 31, 44 | 47, 45, 31, 53 |
+| Longest gap, s | 2.5, 2.3, 5.6, 2.9 | 7.0, 1.6, 5.5, 4.5 |
+
+Both fail alike. Four runs cannot tell whether the longer gaps are noise, and the zero-filled segments and the admission were not tested separately.
+
+## What to try next
+
+- The CPU profile is flat, and these VMs pay for bytes, packets and new pages. So send less per decision before shortening rounds further.
+- Replace no leader while the quorum needs every survivor.
+- Give all runs of a comparison the same first leader.
