@@ -1,6 +1,8 @@
 package governance
 
 import (
+	"strings"
+
 	"github.com/tidwall/gjson"
 
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -28,4 +30,9 @@ func ListAffectedNames(change *pb.Change) (names []string) {
 		names = append(names, name.Str)
 	}
 	return names
+}
+
+// IsUnidentifiedWrite reports whether a result of ListAffectedNames has a wildcard instead of the identifier of a written resource.
+func IsUnidentifiedWrite(name string) bool {
+	return strings.HasSuffix(name, "*") && !strings.HasPrefix(name, GrantPrefix)
 }

@@ -111,6 +111,7 @@ func TestGatewayGuardsKubernetes(t *testing.T) {
 		t.Fatalf("the dry runs have entries: %s", entries)
 	}
 	c.testVolumes(t)
+	c.testTerminatingObjects(t)
 	c.testEscalation(t)
 	c.testBindingsAndPolicies(t)
 	c.testTokens(t)
@@ -132,6 +133,27 @@ func (c *guardedCluster) testVolumes(t *testing.T) {
 	c.server.CreateSnapshot(t, "default", "unsaved")
 	c.requireResponse(t, http.StatusOK, http.MethodDelete, claimsPath+"unsaved", "")
 	c.requireDeletion(t, "unsaved", true)
+}
+
+// testTerminatingObjects checks that only a decided deletion makes an object terminating (V4-43).
+func (c *guardedCluster) testTerminatingObjects(t *testing.T) {
+	const (
+		metadata  = `"metadata":{"name":"applied","labels":{"legal-hold":"case-9"},"finalizers":["example.com/keep"]%s}}`
+		claim     = `{"apiVersion":"v1","kind":"PersistentVolumeClaim","spec":{"accessModes":["ReadWriteOnce"],"resources":{"requests":{"storage":"1Gi"}}},` + metadata
+		timestamp = `,"deletionTimestamp":"2027-01-01T00:00:00Z"`
+		zeroGrace = `,"deletionGracePeriodSeconds":0`
+		applyPath = "applied?fieldManager=test"
+	)
+	for path, object := range map[string]string{claimsPath: claim, "/api/v1/namespaces/default/configmaps/": `{"apiVersion":"v1","kind":"ConfigMap",` + metadata} {
+		for _, fields := range []string{timestamp + zeroGrace, timestamp} {
+			requireText(t, c.requireResponse(t, http.StatusForbidden, http.MethodPatch, path+applyPath, fmt.Sprintf(object, fields)), "deletionTimestamp is set in a new object")
+			c.requireResponse(t, http.StatusNotFound, http.MethodGet, path+"applied", "")
+		}
+		c.requireResponse(t, http.StatusCreated, http.MethodPatch, path+applyPath, fmt.Sprintf(object, zeroGrace))
+	}
+	c.requireResponse(t, http.StatusUnprocessableEntity, http.MethodPatch, claimsPath+applyPath, fmt.Sprintf(claim, timestamp+zeroGrace))
+	requireText(t, c.requireResponse(t, http.StatusForbidden, http.MethodDelete, claimsPath+"applied", ""), "declog: refused", "hold")
+	c.requireDeletion(t, "applied", false)
 }
 
 // testEscalation approves two deletions without a backup. One of the claims gets a hold after that approval.

@@ -19,7 +19,13 @@ type nameSource struct {
 	attributes, prefixes string
 }
 
-const securityGroupPrefixes = "security-group/ arn:{partition}:ec2:{region}:{account}:security-group/"
+const (
+	securityGroupPrefixes = "security-group/ arn:{partition}:ec2:{region}:{account}:security-group/"
+	bucketPrefixes        = "bucket/ arn:{partition}:s3:::"
+)
+
+// otherProviderNameSources replaces nameSources outside the AWS provider. An attestor reads any store with the S3 API, such as MinIO.
+var otherProviderNameSources = []nameSource{{"*", "id", ""}, {"*", "bucket", bucketPrefixes}, {"*_bucket", "name", bucketPrefixes}}
 
 var nameSources = []nameSource{
 	{"aws_*", "arn resource_arn", "arn:"},
@@ -27,7 +33,7 @@ var nameSources = []nameSource{
 	{"aws_default_security_group", "id", securityGroupPrefixes},
 	{"aws_*", "security_group_id", securityGroupPrefixes},
 	{"aws_ec2_tag", "resource_id", securityGroupPrefixes + " arn:{partition}:ec2:{region}:{account}:volume/ arn:{partition}:ec2:{region}::snapshot/"},
-	{"aws_s3_*", "bucket", "bucket/ arn:{partition}:s3:::"},
+	{"aws_s3_*", "bucket", bucketPrefixes},
 	{"aws_iam_*", "role roles", "role/ arn:{partition}:iam::{account}:role/"},
 	{"aws_iam_*", "user users", "user/ arn:{partition}:iam::{account}:user/"},
 	{"aws_iam_*", "group groups", "group/ arn:{partition}:iam::{account}:group/"},
@@ -71,7 +77,7 @@ type identifier struct {
 func (m *resourceMapper) listIdentifiers() (identifiers []identifier) {
 	sources := nameSources
 	if !IsAWSProvider(m.resource.ProviderName) {
-		sources = []nameSource{{"*", "id", ""}}
+		sources = otherProviderNameSources
 	}
 	for _, source := range sources {
 		if !matchesAny([]string{source.typePattern}, m.resource.Type) {
@@ -96,7 +102,7 @@ func (m *resourceMapper) hasUnknownIdentifier() bool {
 // listAffectedNames returns the sorted names under which restrictions and attestations can refer to what the resource changes.
 // A wildcard replaces each part that is unknown or, with hidesSensitiveValues, sensitive, so that restrictions cover every value of it.
 func (m *resourceMapper) listAffectedNames(hidesSensitiveValues bool) []string {
-	names := append(m.listGrantedNames(hidesSensitiveValues), m.formatPlanResource())
+	names := slices.Concat(m.listGrantedNames(hidesSensitiveValues), m.listKubernetesNames(hidesSensitiveValues), []string{m.formatPlanResource()})
 	if previous := m.resource.PreviousAddress; previous != "" {
 		if block, keys, _ := strings.Cut(previous, "["); hidesSensitiveValues && m.checkCopies("", keys) != nil {
 			previous = block + "[*"

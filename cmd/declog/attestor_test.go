@@ -25,9 +25,10 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/lab/scenario"
 	"github.com/pilgrim-cloud/declog/internal/operator/domains"
 	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/terraform"
 )
 
-const exitCommitted, exitFailed, exitRefused, exitEscalated = 0, 1, 3, 4
+const exitCommitted, exitFailed, exitRefused, exitEscalated, exitApproved = 0, 1, 3, 4, 6
 
 // collectingProposer runs commands in the directory of a cluster, from which the attestors' keys have moved to a `declog attestor serve` process.
 type collectingProposer struct {
@@ -234,6 +235,39 @@ func TestKubernetesObjectsDecideChanges(t *testing.T) {
 	deletions := []string{submitObject(exitCommitted, "", "delete", policyType, createPolicy("second")), submitObject(exitCommitted, "", "delete", policyType, first)}
 	p.runGate(exitCommitted, "", deletions[0])
 	p.runGate(exitFailed, "conflicting change", deletions[1])
+
+	// V4-44: an approved Terraform change conflicts with the evidence about its object.
+	for _, resourceType := range []string{"kubernetes_labels", "helm_release"} {
+		name := strings.ReplaceAll(resourceType, "_", "-")
+		commitDeletion := func(name string) string {
+			api.CreateVolume(t, "shop", name, "")
+			api.CreateSnapshot(t, "shop", name)
+			return submitObject(exitCommitted, "", "delete", "persistentvolumeclaims", api.RequireSuccess(t, http.MethodGet, "/api/v1/namespaces/shop/persistentvolumeclaims/"+name, ""))
+		}
+		deletion, otherDeletion := commitDeletion(name), commitDeletion(name+"-other")
+		p.claimTerraformCreation(resourceType, `{"metadata": [{"namespace": "shop", "name": "`+name+`"}], "labels": {"matter": "7"}}`)
+		p.runGate(exitFailed, "conflicting change", deletion)
+		if resourceType == "kubernetes_labels" {
+			p.runGate(exitCommitted, "", otherDeletion)
+		}
+	}
+}
+
+// claimTerraformCreation submits, approves and claims the change of a plan that creates one resource with values.
+func (p *collectingProposer) claimTerraformCreation(resourceType, values string) {
+	p.t.Helper()
+	plan := require.Value(terraform.ParsePlan(strings.NewReader(fmt.Sprintf(`{"format_version": "1.2", "resource_changes": [{"address": "%s.a", "mode": "managed", "type": %[1]q,
+		"provider_name": "registry.opentofu.org/hashicorp/kubernetes", "change": {"actions": ["create"], "after": %s}}]}`, resourceType, values))))
+	change := require.Value(plan.ListChanges(nil))[0]
+	name := p.submitChange(exitEscalated, "", change.GetAction(), change.GetResource(), change.GetContent())
+	receipt := require.Value(os.ReadFile(filepath.Join(p.directory, name+".receipt.json")))
+	arguments := []string{"escalations", "resolve", gjson.GetBytes(receipt, "@dig:index|0").String(), "--approve", "--reason=reviewed"}
+	for _, path := range require.Value(filepath.Glob(filepath.Join(p.directory, "operators/*.key"))) {
+		arguments = append(arguments, "--key="+path)
+	}
+	p.runCommand(exitCommitted, "", arguments...)
+	p.runCommand(exitApproved, "", "submit", name, "--collect", "--certificate="+name+".receipt.json")
+	p.runCommand(exitCommitted, "", "gate", name+".receipt.json", "--proposal="+name, "--allow-simulation", "--accept-resolution")
 }
 
 func TestRoleFromAnHTTPSourceAndToolCallsAreDecided(t *testing.T) {

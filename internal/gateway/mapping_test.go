@@ -64,6 +64,13 @@ func TestOnlyARepeatedDeletionNeedsNoDecision(t *testing.T) {
 	}
 }
 
+func TestCreationOfATerminatingObjectIsDenied(t *testing.T) {
+	request := &admissionv1.AdmissionRequest{Operation: admissionv1.Create, Name: "a"}
+	request.Resource.Resource, request.Object.Raw = "objects", []byte(`{"metadata":{"deletionTimestamp":"2027-01-01T00:00:00Z"}}`)
+	_, err := mapAdmissionRequest("prod", caller{name: "ann", scope: []string{"*"}}, request)
+	require.ErrorContains(t, err, "deletionTimestamp is set in a new object")
+}
+
 func TestAbbreviatedObjectHasAnotherMemberName(t *testing.T) {
 	content := mapObjects(admissionv1.Create, "", `{"spec":{"ingress":[`+strings.Repeat("{},", 6000)+"{}]}}").change.GetContent()
 	requireEqual(t, gjson.Get(content, "object").Exists(), false)

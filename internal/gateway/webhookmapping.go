@@ -60,6 +60,8 @@ func mapAdmissionRequest(cluster string, user caller, request *admissionv1.Admis
 	// Server-side apply can create an object that has a grace period and was never deleted.
 	isDeleted := current.metadata["deletionTimestamp"] != nil && current.metadata["deletionGracePeriodSeconds"] == 0.0
 	switch {
+	case request.Operation == admissionv1.Create && requested.metadata["deletionTimestamp"] != nil: // The removal of its finalizers would delete it.
+		return nil, newAnswer(statusDenied, "metadata.deletionTimestamp is set in a new object, which could then be deleted without a decision; remove that field")
 	case request.Operation == admissionv1.Delete && isDeleted: // Only finalizers delay an earlier deletion.
 		return nil, nil
 	case request.Operation == admissionv1.Update && current.fields != nil && reflect.DeepEqual(current.fields, requested.fields):

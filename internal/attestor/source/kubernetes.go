@@ -12,6 +12,8 @@ import (
 	"strings"
 
 	"github.com/tidwall/gjson"
+
+	"github.com/pilgrim-cloud/declog/bundle"
 )
 
 const (
@@ -110,6 +112,17 @@ func (s *kubernetesSource) answerQuery(ctx context.Context, query Query) (Answer
 // formatPath returns the resource name without kubernetesPrefix.
 func (s *kubernetesSource) formatPath(object objectName) string {
 	return strings.TrimSuffix(strings.Join([]string{s.Cluster, object.namespace, object.objectType, object.name}, "/"), "/")
+}
+
+// listDependencies returns the names under which the webhook and Terraform write objects.
+func (s *kubernetesSource) listDependencies(objects ...objectName) []string {
+	names := []string{bundle.AnyKubernetesObject}
+	for _, object := range objects {
+		if object.name != "" {
+			names = append(names, kubernetesPrefix+s.formatPath(object), bundle.FormatKubernetesAlias(object.namespace, object.name))
+		}
+	}
+	return names
 }
 
 func (s *kubernetesSource) fetchJSON(ctx context.Context, object objectName, suffix string) (gjson.Result, error) {

@@ -24,7 +24,7 @@ func (s *kubernetesSource) readRoleRules(ctx context.Context, query Query, bindi
 	} else if !isNotFound(err) {
 		return Answer{}, err
 	}
-	return buildAnswer(facts)
+	return buildAnswer(facts, s.listDependencies(name)...)
 }
 
 // readPodIsolation reports the directions in which the pods of a network policy have no other that isolates them.
@@ -48,7 +48,7 @@ func (s *kubernetesSource) readPodIsolation(ctx context.Context, query Query, ch
 	return buildAnswer(record{
 		"resource": query.Change.GetResource(), "uid": policies[index].Get("metadata.uid").Str, "pod_selector": selector.Value(), "sole_policy_types": soleTypes,
 		"path": s.formatPath(objectName{namespace: changed.namespace, objectType: typeNetworkPolicy}),
-	})
+	}, s.listDependencies(objectName{changed.namespace, typeNetworkPolicy, "*"})...)
 }
 
 func listPolicyTypes(policy gjson.Result) (policyTypes []string) {

@@ -51,11 +51,8 @@ func (s *kubernetesSource) readVolumeHolds(ctx context.Context, query Query, cha
 			return Answer{}, err
 		}
 	}
-	var holds, dependsOn []string
+	var holds []string
 	for index, name := range names {
-		if name.name != "" {
-			dependsOn = append(dependsOn, kubernetesPrefix+s.formatPath(name))
-		}
 		for _, field := range []string{"label", "annotation"} {
 			for _, key := range s.HoldKeys {
 				if value := objects[index].Get("metadata." + field + "s." + gjson.Escape(key)); value.Exists() && value.Str != "false" {
@@ -64,7 +61,7 @@ func (s *kubernetesSource) readVolumeHolds(ctx context.Context, query Query, cha
 			}
 		}
 	}
-	return buildAnswer(record{"resource": query.Change.GetResource(), "uid": b.changedUID, "holds": holds}, dependsOn...)
+	return buildAnswer(record{"resource": query.Change.GetResource(), "uid": b.changedUID, "holds": holds}, s.listDependencies(names...)...)
 }
 
 // readVolumeBackup looks for the newest ready VolumeSnapshot of the claim. Its content must have the volume's handle, because a claim's name can be reused.
@@ -110,11 +107,12 @@ func (s *kubernetesSource) readVolumeBackup(ctx context.Context, query Query, ch
 		}
 		createdAt := snapshot.Get("status.creationTime").Time()
 		backup["status"], backup["snapshot_at"] = "verified", createdAt
-		backup["path"] = s.formatPath(objectName{b.claimName.namespace, typeSnapshot, snapshot.Get("metadata.name").Str})
+		snapshotName := objectName{b.claimName.namespace, typeSnapshot, snapshot.Get("metadata.name").Str}
+		backup["path"] = s.formatPath(snapshotName)
 		if query.Time.Sub(createdAt).Hours() > s.MaxSnapshotAgeHours {
 			backup["status"] = "outdated"
 		}
-		return buildAnswer(backup, kubernetesPrefix+s.formatPath(contentName))
+		return buildAnswer(backup, s.listDependencies(snapshotName, contentName)...)
 	}
 	return buildAnswer(backup)
 }

@@ -135,6 +135,9 @@ func (s *Server) Send(method, path, body string) (status int, responseBody strin
 	request.Header.Set("Authorization", "Bearer "+s.token)
 	if request.Header.Set("Content-Type", "application/json"); method == http.MethodPatch {
 		request.Header.Set("Content-Type", "application/merge-patch+json")
+		if request.URL.Query().Has("fieldManager") { // Server-side apply.
+			request.Header.Set("Content-Type", "application/apply-patch+yaml")
+		}
 	}
 	response, err := s.Client.Do(request)
 	if err != nil {

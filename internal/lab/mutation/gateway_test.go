@@ -23,6 +23,8 @@ func init() {
 			"TestRouteWithATrailingSlashMatchesOnlyItsPath", forwarded),
 		buildGatewayMutant("a first deletion needs a decision", directory+"webhookmapping.go", `current.metadata["deletionTimestamp"] != nil && `, "",
 			"TestOnlyARepeatedDeletionNeedsNoDecision", "value is false"),
+		buildGatewayMutant("no object is created as terminating", directory+"webhookmapping.go", `requested.metadata["deletionTimestamp"] != nil`, "false",
+			"TestCreationOfATerminatingObjectIsDenied", "deletionTimestamp is set in a new object"),
 		buildGatewayMutant("no predicate reads a digest as a value", directory+"arguments.go", `"abbreviated_" + name`, "name",
 			"TestAbbreviatedObjectHasAnotherMemberName", "value is true"),
 	)

@@ -7,8 +7,12 @@ import (
 
 // decideGroupChange returns the index of the decision on a change that names "group" only in terraform.affects.
 func (h *harness) decideGroupChange(resource string) uint64 {
+	return h.decideAffectingChange(resource, "group")
+}
+
+func (h *harness) decideAffectingChange(resource, affectedName string) uint64 {
 	proposal := newProposal(resource, resource)
-	proposal.Change.Content = strings.Replace(proposal.GetChange().GetContent(), `"to_port"`, `"terraform":{"affects":["group"]},"to_port"`, 1)
+	proposal.Change.Content = strings.Replace(proposal.GetChange().GetContent(), `"to_port"`, `"terraform":{"affects":["`+affectedName+`"]},"to_port"`, 1)
 	id := h.admitAttempt(0, h.newAttempt(proposal, 60_000))
 	h.queueEvidence(id)
 	h.queueVote(h.online, id, newEndorsement(""))
@@ -31,4 +35,20 @@ func TestAffectedNameIsRestrictedAndIsWrittenByAnApproval(t *testing.T) {
 	h.applyChanges(approval)
 	h.requireBlocked(conflict, approval, partReader)
 	h.requireBlocked(conflict, approval, resourceReader)
+}
+
+func TestApprovalOfAnUnidentifiedResourceOutdatesEveryDependency(t *testing.T) {
+	h := newClaimHarness(t)
+	commit, reader := h.decideAffectingChange("first", "bucket/*"), h.commitDependent("bucket/a", "bucket/replica")
+	restriction := h.placeRestriction("bucket/held")
+	grant, write := h.decideAffectingChange("second", "access.grant:bucket/*"), h.decideAffectingChange("third", "bucket/*")
+	h.applyAction(h.draftRelease(restriction))
+	h.applyChanges(commit)
+	h.applyChanges(h.approveEscalation(grant))
+	h.applyChanges(reader)
+
+	approval := h.approveEscalation(write)
+	reader = h.commitDependent("bucket/b", "bucket/replica")
+	h.applyChanges(approval)
+	h.requireBlocked(conflict, approval, reader)
 }

@@ -171,6 +171,11 @@ func (l *Ledger) validateClaim(claim *pb.Claim, footprints []storedFootprint) *p
 				return &pb.ClaimRecord{Denial: denial, DeniedIndex: f.entryIndex, BlockingIndex: blockingIndex}
 			}
 		}
+		if readAtMs, isFound := f.findOldestRead(); isFound {
+			if denial, blockingIndex := l.validateRead(anyResourceKey, readAtMs, ownWrites[anyResourceKey]); denial != pb.ClaimDenial_CLAIM_DENIAL_UNSPECIFIED {
+				return &pb.ClaimRecord{Denial: denial, DeniedIndex: f.entryIndex, BlockingIndex: blockingIndex}
+			}
+		}
 	}
 	if readerIndex, writerIndex, isFound := findCycle(footprints); isFound {
 		return &pb.ClaimRecord{Denial: pb.ClaimDenial_CLAIM_DENIAL_CONFLICT_IN_CLAIM, DeniedIndex: readerIndex, BlockingIndex: new(writerIndex)}

@@ -19,6 +19,9 @@ import (
 // conflictKey identifies what a change reads or writes: a resource, a part of one, or the change itself.
 type conflictKey = bundle.Fingerprint
 
+// anyResourceKey is written by an approval that does not identify all resources of its change, and read with every dependency on a resource.
+var anyResourceKey = bundle.ComputeFingerprint([]byte(bundle.PartSeparator + "any resource"))
+
 // footprint is what the validation of a claim needs to know about one authorization.
 type footprint struct {
 	entryIndex uint64
@@ -157,6 +160,17 @@ func (f *footprint) findDependency(key conflictKey) *dependency {
 	return nil
 }
 
+// findOldestRead returns the time of the oldest attestation that depends on more than the change itself.
+func (f *footprint) findOldestRead() (readAtMs int64, isFound bool) {
+	readAtMs = f.decidedAtMs
+	for _, d := range f.dependencies {
+		if d.key != f.changeKey {
+			readAtMs, isFound = min(readAtMs, d.attestedAtMs), true
+		}
+	}
+	return readAtMs, isFound
+}
+
 // findWithdrawal returns a refusal whose objection to the change or its resource is newer than an attestation from the same source,
 // or whose objection to the change is newer than all attestations. Operators who approve an escalation overrule the refusals before it.
 func (f *footprint) findWithdrawal(findRefusal func(conflictKey) objection) (_ objection, isWithdrawn bool) {
@@ -194,6 +208,9 @@ func (f *footprint) listWrites() iter.Seq[conflictKey] {
 			return
 		}
 		if f.escalationEnd != 0 && !yield(f.computeAllPartsKey()) {
+			return
+		}
+		if f.escalationEnd != 0 && slices.ContainsFunc(f.affectedNames, governance.IsUnidentifiedWrite) && !yield(anyResourceKey) {
 			return
 		}
 		for _, name := range f.affectedNames {
