@@ -64,9 +64,9 @@ func (l *Ledger) getMinCorrectionTargetMs() int64 {
 	return min(l.getMinTimeMs(), max(l.log.Genesis.GetCreatedAtMs()+l.steadyMs-maxSteadyErrorMs, 1))
 }
 
-// rememberKey adds a decided proposal to the duplicate window, until all its signatures have expired.
+// recordDecidedKey adds a decided proposal to the duplicate window, until all its signatures have expired.
 // After a correction, that can take longer than their maximum lifetime.
-func (l *Ledger) rememberKey(p *proposal) {
+func (l *Ledger) recordDecidedKey(p *proposal) {
 	keys, timeMs := &l.decidedKeys, l.timeMs
 	for _, attempt := range p.attempts {
 		timeMs = max(timeMs, attempt.Header.GetSignedProposal().GetExpiresAtMs()-keys.durationMs)

@@ -130,7 +130,7 @@ func (l *Ledger) decideProposal(p *proposal, result policy.Result) (isLogged boo
 	result = l.applyRestrictions(p, result)
 	l.appendDecision(p, result)
 	l.trackDecision(p)
-	l.rememberKey(p)
+	l.recordDecidedKey(p)
 	l.outage.scoreBlocking(l.result.Entries[len(l.result.Entries)-1].Entry.GetDecision())
 	if result.Outcome == pb.Outcome_OUTCOME_REFUSED {
 		l.observeRefusal(p)

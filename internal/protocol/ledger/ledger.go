@@ -17,7 +17,7 @@ import (
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/net/wire"
 	"github.com/pilgrim-cloud/declog/internal/protocol/drift"
-	"github.com/pilgrim-cloud/declog/internal/protocol/version1"
+	"github.com/pilgrim-cloud/declog/internal/protocol/migration"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
@@ -38,8 +38,8 @@ type ledgerState struct {
 	// snapshotLogSize and snapshotSteadyMs are the values at the last snapshot, or at the change of version.
 	snapshotLogSize  uint64
 	snapshotSteadyMs int64
-	// legacy is nil from the first block of version 2 on; see handover.go.
-	legacy *version1.Ledger
+	// legacy is nil from the first block of version 2 on; see migration.go.
+	legacy migration.Executor
 
 	// log is the configuration in force, and current its state. configurations ends with current.
 	log            *genesis.Log
@@ -135,7 +135,7 @@ type Ignored struct {
 // New returns the ledger at genesis.
 func New(log *genesis.Log) *Ledger {
 	l := &Ledger{ledgerState: ledgerState{
-		legacy:            newLegacyLedger(log),
+		legacy:            migration.NewExecutor(log),
 		suspensions:       log.ListInitialSuspensions(),
 		resolutions:       newDigestWindow(governance.ResolutionWindowMs),
 		checkpoint:        &pb.Checkpoint{LogRoot: rfc6962.DefaultHasher.EmptyRoot()},

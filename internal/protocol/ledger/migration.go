@@ -4,8 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/pilgrim-cloud/declog/genesis"
-	"github.com/pilgrim-cloud/declog/internal/protocol/version1"
+	"github.com/pilgrim-cloud/declog/internal/protocol/migration"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -27,17 +26,9 @@ func (l *Ledger) checkAdmitting() error {
 	}
 }
 
-// newLegacyLedger returns nil if the log's epoch cannot have a block of version 1.
-func newLegacyLedger(log *genesis.Log) *version1.Ledger {
-	if log.GetProtocolVersion() != version1.Version {
-		return nil
-	}
-	return version1.New(log)
-}
-
 // restoreAnyVersion is restoreState for a snapshot of either version.
 func (l *Ledger) restoreAnyVersion(state *pb.SnapshotState, buckets []bucket) (err error) {
-	if l.legacy == nil || state.GetHeader().GetVersion() != version1.Version {
+	if l.legacy == nil || state.GetHeader().GetVersion() != migration.Version {
 		l.legacy = nil
 		return l.restoreState(state, buckets)
 	}
@@ -45,7 +36,7 @@ func (l *Ledger) restoreAnyVersion(state *pb.SnapshotState, buckets []bucket) (e
 	for _, b := range buckets {
 		contents = append(contents, b.data)
 	}
-	if l.legacy, err = version1.Restore(l.log, state, contents); err != nil {
+	if l.legacy, err = migration.RestoreExecutor(l.log, state, contents); err != nil {
 		return err
 	}
 	return l.importState(l.legacy.BuildState(), nil)
@@ -70,7 +61,7 @@ func (l *Ledger) executeLegacy(header *pb.BlockHeader, batch *Batch) *Result {
 			panic(fmt.Sprintf("import the version 1 state at height %d: %v", header.GetHeight(), err))
 		}
 	}
-	if header.GetVersion() != version1.Version {
+	if header.GetVersion() != migration.Version {
 		entries, state, contents := l.legacy.Close(header)
 		mustImport(state, contents)
 		l.legacy = nil
@@ -89,7 +80,7 @@ func (l *Ledger) executeLegacy(header *pb.BlockHeader, batch *Batch) *Result {
 	return result
 }
 
-func convertEntries(entries []version1.Entry) (converted []Entry) {
+func convertEntries(entries []migration.Entry) (converted []Entry) {
 	for _, entry := range entries {
 		converted = append(converted, Entry{Entry: entry.Entry, Encoded: entry.Encoded, LeafHash: entry.LeafHash, ProposalID: entry.ProposalID, KeyID: entry.KeyID})
 	}

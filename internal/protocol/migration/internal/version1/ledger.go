@@ -1,8 +1,7 @@
-// Package version1 executes the blocks of protocol version 1 exactly as commit f8f4870 did. An upgraded validator needs it
-// for the blocks after its last snapshot, whose entries may have receipts although no disk holds them.
+// Package version1 executes the blocks of protocol version 1 exactly as release 0.1 did. It implements migration.Executor.
 //
 // The package is frozen: no change may alter an entry or a snapshot that it produces. It repeats logic of package ledger,
-// its only user, so that the latter can change freely. docs/operations/upgrading.md describes the handover.
+// so that the latter can change freely. docs/operations/upgrading.md describes the migration.
 package version1
 
 import (
