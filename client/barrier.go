@@ -15,8 +15,8 @@ import (
 // ErrOldValidator means that more validators than may lie run a release that cannot answer the call reliably.
 var ErrOldValidator = errors.New("validator runs an earlier release")
 
-func newOldValidatorClaim(missingAbility string) error {
-	return &claimError{kind: ErrOldValidator, text: fmt.Sprintf("%v, which cannot %s; upgrade it, or serve its data with the current release", ErrOldValidator, missingAbility)}
+func newOldValidatorError(missingAbility string) error {
+	return &unverifiedError{kind: ErrOldValidator, text: fmt.Sprintf("%v, which cannot %s; upgrade it, or serve its data with the current release", ErrOldValidator, missingAbility)}
 }
 
 // refuseOldValidators is the interceptor that discards the unproven answers of a validator before protocol version 3,
@@ -25,7 +25,7 @@ func refuseOldValidators(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 		response, err := next(ctx, request)
 		if isUnprovenAnswer(request, err) && getAnswerHeader(response, err).Get(rpc.ProtocolVersionHeader) == "" {
-			return nil, newOldValidatorClaim("confirm that it is up to date")
+			return nil, newOldValidatorError("confirm that it is up to date")
 		}
 		return response, err
 	}

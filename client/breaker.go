@@ -75,7 +75,7 @@ func (p *pool) recordRefusal(target *endpoint) (isConfirmed bool) {
 			refusingCount++
 		}
 	}
-	return refusingCount >= p.getClaimQuorum()
+	return refusingCount >= p.getAgreementCount()
 }
 
 func (p *pool) hasRefused(target *endpoint) bool {

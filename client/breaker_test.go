@@ -92,7 +92,7 @@ func TestClientLeavesPreferredIngressesThatAlwaysRefuse(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const liarCount = 4
 		c, _ := newInProcessCluster(newMockLog(), slices.Concat(slices.Repeat([]behavior{refuseSubmissions}, liarCount), slices.Repeat([]behavior{answerHonestly}, 20))...)
-		c.pool.current.Load().claimQuorum = liarCount + 1
+		c.pool.current.Load().agreementCount = liarCount + 1
 		if count := countFailedCalls(t, c, time.Now().Add(15*time.Second)); count > 0 {
 			t.Errorf("%d calls failed that began after 15 s", count)
 		}
@@ -116,7 +116,7 @@ func TestClientLeavesLiarsThatAdmitAFewCalls(t *testing.T) {
 			}
 		}
 		c, _ := newSteeredInProcessCluster(behaviors...)
-		c.pool.current.Load().claimQuorum = liarCount + 1
+		c.pool.current.Load().agreementCount = liarCount + 1
 		var calls sync.WaitGroup
 		for index := range 300 {
 			calls.Go(func() {

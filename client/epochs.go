@@ -33,8 +33,8 @@ type epochEndpoints struct {
 	byValidator map[uint32]*endpoint
 	steering    steering
 	transport   *http.Transport
-	// claimQuorum is the number of distinct validators that must make the same unprovable claim.
-	claimQuorum int
+	// agreementCount is the number of distinct validators that must make the same unprovable claim.
+	agreementCount int
 	// maxBundleBytes determines the size limit of the endpoints' responses.
 	maxBundleBytes uint64
 }
@@ -80,7 +80,7 @@ func (p *pool) updateEndpoints() error {
 	}
 	next.steering = steering{hasSource: make(chan struct{}), hasHint: make(chan struct{})}
 	// At least two, so that a single stale validator does not hide an entry when f is 0.
-	next.claimQuorum = min(max(log.ByzantineCount, 1)+1, len(next.endpoints))
+	next.agreementCount = min(max(log.ByzantineCount, 1)+1, len(next.endpoints))
 	p.current.Store(next)
 	return nil
 }

@@ -66,7 +66,7 @@ func TestUnknownServerKeyIsFinalUnlessTheDiscoveryOfEpochsWasInterrupted(t *test
 			}
 			_, err := followEpochs(address)(presentUnknownKey)(boundStub{pool: c.pool}.bindContext(t.Context()), connect.NewRequest(&pb.SearchRequest{}))
 			require.ErrorContains(t, err, test.expectedText)
-			if errors.Is(err, ErrVerification) != test.isFinal || findClaim(err) != nil {
+			if errors.Is(err, ErrVerification) != test.isFinal || findUnverifiedError(err) != nil {
 				t.Errorf("error is %v, expected no claim, and ErrVerification only if isFinal (%t)", err, test.isFinal)
 			}
 		})

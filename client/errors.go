@@ -45,39 +45,39 @@ var finalErrors = map[connect.Code]error{
 	connect.CodeNotFound:         ErrNotFound,
 }
 
-// maxClaimLength bounds the text that a validator can put into an error.
-const maxClaimLength = 1000
+// maxErrorTextLength bounds the text that a validator can put into an error.
+const maxErrorTextLength = 1000
 
-// claimError is a validator's unproven claim. It matches kind in errors.Is, and its text is the validator's.
-type claimError struct {
+// unverifiedError is a validator's unproven claim. It matches kind in errors.Is, and its text is the validator's.
+type unverifiedError struct {
 	kind error
 	text string
 }
 
-func (e *claimError) Error() string { return e.text }
+func (e *unverifiedError) Error() string { return e.text }
 
-func (e *claimError) Unwrap() error { return e.kind }
+func (e *unverifiedError) Unwrap() error { return e.kind }
 
 // provenError is a final error that the client established itself, so no other validator is asked.
 type provenError struct{ error }
 
 func newPendingClaim(proposalID signing.Digest) error {
-	return &claimError{kind: ErrPending, text: fmt.Sprintf("proposal %s is pending", proposalID)}
+	return &unverifiedError{kind: ErrPending, text: fmt.Sprintf("proposal %s is pending", proposalID)}
 }
 
-// findClaim returns the final error that err claims, or nil.
-func findClaim(err error) *claimError {
-	if claim, isClaim := errors.AsType[*claimError](err); isClaim {
+// findUnverifiedError returns the final error that err claims, or nil.
+func findUnverifiedError(err error) *unverifiedError {
+	if claim, isClaim := errors.AsType[*unverifiedError](err); isClaim {
 		return claim
 	}
 	if failure, hasCode := errors.AsType[*connect.Error](err); hasCode && finalErrors[failure.Code()] != nil && connect.IsWireError(err) {
-		return &claimError{kind: finalErrors[failure.Code()], text: fmt.Sprintf("%.*s", maxClaimLength, failure.Message())}
+		return &unverifiedError{kind: finalErrors[failure.Code()], text: fmt.Sprintf("%.*s", maxErrorTextLength, failure.Message())}
 	}
 	if failure, hasCode := errors.AsType[*connect.Error](err); hasCode && rpc.IsBundleLimitError(err) {
-		return &claimError{kind: ErrMemoryBudget, text: fmt.Sprintf("%.*s", maxClaimLength, failure.Message())}
+		return &unverifiedError{kind: ErrMemoryBudget, text: fmt.Sprintf("%.*s", maxErrorTextLength, failure.Message())}
 	}
 	if rpc.IsKeyRefused(err) {
-		return &claimError{kind: ErrPermission, text: "permission denied: validators refuse the client's key, which is not registered or was revoked"}
+		return &unverifiedError{kind: ErrPermission, text: "permission denied: validators refuse the client's key, which is not registered or was revoked"}
 	}
 	return nil
 }
@@ -96,7 +96,7 @@ func describeFailure(target *endpoint, err error) error {
 	if err == nil {
 		return nil
 	}
-	if claim := findClaim(err); claim != nil {
+	if claim := findUnverifiedError(err); claim != nil {
 		err = claim
 	}
 	return fmt.Errorf("%s: %w", target.address, err)
@@ -112,7 +112,7 @@ type failureRecord struct {
 
 func (r *failureRecord) addFailure(target *endpoint, err error) {
 	_, hasCode := errors.AsType[*connect.Error](err)
-	isAnswer := !hasCode || connect.IsWireError(err) || findClaim(err) != nil || errors.Is(err, ErrVerification)
+	isAnswer := !hasCode || connect.IsWireError(err) || findUnverifiedError(err) != nil || errors.Is(err, ErrVerification)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if isAnswer || !r.isAnswer {
@@ -138,7 +138,7 @@ func (r *failureRecord) wrapError(cause error) error {
 // requireExistence makes a claim of ErrNotFound retryable. It is for an entry whose certificate the client holds,
 // so a validator that does not know it is stale or lying.
 func requireExistence(err error) error {
-	if claim := findClaim(err); claim != nil && errors.Is(claim, ErrNotFound) {
+	if claim := findUnverifiedError(err); claim != nil && errors.Is(claim, ErrNotFound) {
 		return fmt.Errorf("validator lacks a certified entry: %s", claim.text)
 	}
 	return err

@@ -29,11 +29,11 @@ func (c *Client) ListEscalations(ctx context.Context) (*pb.ListEscalationsRespon
 	}
 	answers := &answerSet[*pb.ListEscalationsResponse]{}
 	var merged *pb.ListEscalationsResponse
-	for _, getCount := range []func() int{c.pool.getClaimQuorum, c.pool.getMajorityQuorum} {
+	for _, getCount := range []func() int{c.pool.getAgreementCount, c.pool.getMajorityQuorum} {
 		if err := collectAnswers(ctx, c.pool, answers, getCount, searchHedgeDelay, request); err != nil {
 			return nil, err
 		}
-		if merged = mergeEscalations(answers.listValues(), min(c.pool.getClaimQuorum(), len(answers.byKey))); merged.GetFirstIndex() == 0 {
+		if merged = mergeEscalations(answers.listValues(), min(c.pool.getAgreementCount(), len(answers.byKey))); merged.GetFirstIndex() == 0 {
 			break
 		}
 	}

@@ -74,8 +74,8 @@ type operation[T any] struct {
 	rankEndpoint func(target *endpoint) int
 	// excluded lists endpoints that are not asked. It must not contain all.
 	excluded []*endpoint
-	// claimQuorum, if not 0, replaces the pool's.
-	claimQuorum int
+	// agreementCount, if not 0, replaces the pool's.
+	agreementCount int
 	// confirmsInParallel asks the rest of the claim quorum at once after a first claim, because each claim takes some blocks.
 	confirmsInParallel bool
 	// budget, if not nil, pays for each request that follows a failure.
@@ -112,10 +112,10 @@ type execution[T any] struct {
 	inFlight []*sentRequest
 	useCount map[*endpoint]int
 	race     connectionRace
-	// verdicts holds, by endpoint, its claim of a final error or its verification failure. It is not asked again.
-	verdicts map[*endpoint]error
+	// terminalErrors holds, by endpoint, its claim of a final error or its verification failure. It is not asked again.
+	terminalErrors map[*endpoint]error
 	// claims holds the latest claim of each validator.
-	claims map[serverKey]*claimError
+	claims map[serverKey]*unverifiedError
 	// deferring lists the endpoints that said that the domain waits.
 	deferring []*endpoint
 	backoff   time.Duration
@@ -137,7 +137,7 @@ func execute[T any](ctx context.Context, pool *pool, op operation[T]) (T, error)
 	}
 	e := &execution[T]{
 		operation: op, pool: pool, answers: make(chan answer[T]),
-		useCount: map[*endpoint]int{}, verdicts: map[*endpoint]error{}, claims: map[serverKey]*claimError{},
+		useCount: map[*endpoint]int{}, terminalErrors: map[*endpoint]error{}, claims: map[serverKey]*unverifiedError{},
 	}
 	if pool.racesConnections && op.getDeadline == nil {
 		e.race = newConnectionRace()
@@ -204,9 +204,9 @@ func (e *execution[T]) run(ctx context.Context) (T, error) {
 			if err != nil {
 				return zero, err
 			}
-			if e.confirmsInParallel && findClaim(received.err) != nil {
+			if e.confirmsInParallel && findUnverifiedError(received.err) != nil {
 				e.isInProgress, delay = true, e.hedgeDelay
-				for range max(e.getClaimQuorum()-len(e.verdicts), 1) - len(e.inFlight) {
+				for range max(e.getAgreementCount()-len(e.terminalErrors), 1) - len(e.inFlight) {
 					e.sendRequest(ctx)
 				}
 			}
@@ -360,14 +360,14 @@ func (e *execution[T]) recordFailure(failed *sentRequest, err error) (time.Durat
 	}
 	e.failures.addFailure(target, err)
 	lowerBound, upperBound := minBackoff, maxBackoff
-	switch claim := findClaim(err); {
+	switch claim := findUnverifiedError(err); {
 	case claim != nil:
-		e.verdicts[target], e.claims[failed.responder.getKey()] = claim, claim
+		e.terminalErrors[target], e.claims[failed.responder.getKey()] = claim, claim
 		return 0, e.findFinalError()
 	case errors.Is(err, ErrVerification):
 		e.pool.verificationFailureCount.Add(1)
 		e.pool.openCircuit(target)
-		e.verdicts[target] = describeFailure(target, err)
+		e.terminalErrors[target] = describeFailure(target, err)
 		return 0, e.findFinalError()
 	case isDomainWaiting(err):
 		e.pool.retryCount.Add(1)
@@ -401,11 +401,13 @@ func (e *execution[T]) limitUseCount(target *endpoint) {
 
 func (e *execution[T]) drawBackoff() time.Duration { return e.backoff/2 + rand.N(e.backoff/2) }
 
-// getClaimQuorum follows a membership change that an answer reveals.
-func (e *execution[T]) getClaimQuorum() int { return cmp.Or(e.claimQuorum, e.pool.getClaimQuorum()) }
+// getAgreementCount follows a membership change that an answer reveals.
+func (e *execution[T]) getAgreementCount() int {
+	return cmp.Or(e.agreementCount, e.pool.getAgreementCount())
+}
 
 func (e *execution[T]) mayAsk(target *endpoint) bool {
-	return e.verdicts[target] == nil && !slices.Contains(e.excluded, target)
+	return e.terminalErrors[target] == nil && !slices.Contains(e.excluded, target)
 }
 
 // findFinalError returns a claim that enough distinct validators have made, or an error if no endpoint is left to ask.
@@ -415,18 +417,18 @@ func (e *execution[T]) findFinalError() error {
 	for key, claim := range e.claims {
 		if !e.pool.isCurrentValidator(key) { // The epoch has changed, so each endpoint may have another key now.
 			clear(e.claims)
-			clear(e.verdicts)
+			clear(e.terminalErrors)
 			return nil
 		}
 		// Honest validators can differ in their memory budgets.
-		if counts[claim.kind]++; counts[claim.kind] >= e.getClaimQuorum() && (!errors.Is(claim, ErrMemoryBudget) || 2*counts[claim.kind] > e.pool.countValidators()) {
+		if counts[claim.kind]++; counts[claim.kind] >= e.getAgreementCount() && (!errors.Is(claim, ErrMemoryBudget) || 2*counts[claim.kind] > e.pool.countValidators()) {
 			return claim
 		}
 	}
 	var verificationFailure error
-	for _, verdict := range e.verdicts {
-		if findClaim(verdict) == nil {
-			verificationFailure = verdict
+	for _, terminalErr := range e.terminalErrors {
+		if findUnverifiedError(terminalErr) == nil {
+			verificationFailure = terminalErr
 		}
 	}
 	switch {
@@ -435,6 +437,6 @@ func (e *execution[T]) findFinalError() error {
 	case verificationFailure != nil:
 		return verificationFailure
 	default:
-		return fmt.Errorf("%w: %d must give the same answer; the last was %s", errNoAgreement, e.getClaimQuorum(), e.failures.getLast().Error())
+		return fmt.Errorf("%w: %d must give the same answer; the last was %s", errNoAgreement, e.getAgreementCount(), e.failures.getLast().Error())
 	}
 }

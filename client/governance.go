@@ -56,13 +56,13 @@ func (c *Client) fetchGovernance(ctx context.Context, request *pb.GetConfigurati
 	}
 	for { // Honest validators disagree if an action takes effect between their answers.
 		answers := &answerSet[governanceAnswer]{}
-		for _, getCount := range []func() int{c.pool.getClaimQuorum, c.pool.getMajorityQuorum} {
+		for _, getCount := range []func() int{c.pool.getAgreementCount, c.pool.getMajorityQuorum} {
 			if err := collectAnswers(ctx, c.pool, answers, getCount, baseHedgeDelay, requestAnswer); err != nil {
 				return governance.State{}, err
 			}
 			for _, candidate := range answers.byKey {
 				isDifferent := func(other governanceAnswer) bool { return !proto.Equal(other.response, candidate.response) }
-				if len(slices.DeleteFunc(answers.listValues(), isDifferent)) >= c.pool.getClaimQuorum() {
+				if len(slices.DeleteFunc(answers.listValues(), isDifferent)) >= c.pool.getAgreementCount() {
 					return governance.State{Log: candidate.log, Suspensions: candidate.response.GetSuspensions(), Restrictions: candidate.response.GetRestrictions()}, nil
 				}
 			}

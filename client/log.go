@@ -109,7 +109,7 @@ func (c *Client) GetLogSize(ctx context.Context) (logSize uint64, err error) {
 
 // findLogSize returns the largest log size among more validators than may lie. Each must prove that its log extends the checkpoint of request, unless that is nil.
 func (c *Client) findLogSize(ctx context.Context, request pageRequest) (uint64, error) {
-	return c.collectLogSizes(ctx, request, &answerSet[uint64]{}, c.pool.getClaimQuorum)
+	return c.collectLogSizes(ctx, request, &answerSet[uint64]{}, c.pool.getAgreementCount)
 }
 
 // collectLogSizes returns the largest of sizes, once that holds the answers of getCount validators.

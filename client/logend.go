@@ -42,7 +42,7 @@ func (c *Client) findReachableLogSize(ctx context.Context, maxWait time.Duration
 	quorumCtx, cancel := context.WithTimeout(ctx, limitWait(ctx, maxWait))
 	defer cancel()
 	sizes := &answerSet[uint64]{}
-	if size, err := c.collectLogSizes(quorumCtx, pageRequest{}, sizes, c.pool.getClaimQuorum); err == nil || quorumCtx.Err() == nil {
+	if size, err := c.collectLogSizes(quorumCtx, pageRequest{}, sizes, c.pool.getAgreementCount); err == nil || quorumCtx.Err() == nil {
 		return size, err
 	}
 	return c.collectLogSizes(ctx, pageRequest{}, sizes, func() int { return 1 })

@@ -100,12 +100,12 @@ func TestKeyConflictIsConfirmedDespiteOverloadErrors(t *testing.T) {
 func TestBackoffIsLongOnlyIfManyValidatorsAreOverloaded(t *testing.T) {
 	for _, testCase := range []struct {
 		code                connect.Code
-		claimQuorum         int
+		agreementCount      int
 		expectsLongBackoffs bool
 	}{{connect.CodeResourceExhausted, 1, true}, {connect.CodeResourceExhausted, 5, false}, {connect.CodeUnavailable, 1, false}} {
 		synctest.Test(t, func(t *testing.T) {
 			c, _ := newInProcessCluster(newMockLog(), slices.Repeat([]behavior{answerHonestly}, 4)...)
-			c.pool.current.Load().claimQuorum = testCase.claimQuorum
+			c.pool.current.Load().agreementCount = testCase.agreementCount
 			const duration = 5 * time.Minute
 			ctx, cancel := context.WithTimeout(t.Context(), duration)
 			defer cancel()

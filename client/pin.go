@@ -136,10 +136,10 @@ func (p *pool) requireConsistency(ctx context.Context, source declogv1connect.De
 	case connect.CodeOf(err) == connect.CodeNotFound:
 		cause = fmt.Sprintf("the validators have fewer than %d entries, although they are up to date or serve a backup", second.GetLogSize())
 	case connect.CodeOf(err) == connect.CodeOutOfRange:
-		return &claimError{kind: ErrCheckpointExpired, text: fmt.Sprintf("%v, so the validators cannot prove that the log continues its %d entries; if that is the log_size in %s, delete that file",
+		return &unverifiedError{kind: ErrCheckpointExpired, text: fmt.Sprintf("%v, so the validators cannot prove that the log continues its %d entries; if that is the log_size in %s, delete that file",
 			ErrCheckpointExpired, first.GetLogSize(), p.pin.GetPath())}
 	case connect.CodeOf(err) == connect.CodeUnimplemented:
-		return newOldValidatorClaim("prove consistency with " + p.pin.GetPath())
+		return newOldValidatorError("prove consistency with " + p.pin.GetPath())
 	case err != nil:
 		return fmt.Errorf("compare the log with %s: %w", p.pin.GetPath(), err)
 	default:
@@ -150,7 +150,7 @@ func (p *pool) requireConsistency(ctx context.Context, source declogv1connect.De
 		}
 		cause = fmt.Sprintf("they differ within the first %d entries", second.GetLogSize())
 	}
-	return &claimError{kind: ErrForked, text: fmt.Sprintf("%v, which does not continue the checkpoint in %s: %s; "+
+	return &unverifiedError{kind: ErrForked, text: fmt.Sprintf("%v, which does not continue the checkpoint in %s: %s; "+
 		"apply no change, and tell the operators that the log was rolled back or forked", ErrForked, p.pin.GetPath(), cause)}
 }
 

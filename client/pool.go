@@ -100,7 +100,7 @@ func (p *pool) newEndpoint(address string, parameters *pb.Parameters) *endpoint 
 
 func (p *pool) listEndpoints() []*endpoint { return p.current.Load().endpoints }
 
-func (p *pool) getClaimQuorum() int { return p.current.Load().claimQuorum }
+func (p *pool) getAgreementCount() int { return p.current.Load().agreementCount }
 
 // countValidators returns an upper bound of the distinct validators behind the endpoints.
 func (p *pool) countValidators() int {
@@ -108,7 +108,7 @@ func (p *pool) countValidators() int {
 }
 
 // getMajorityQuorum returns the number of validators among which the honest ones are a claim quorum.
-func (p *pool) getMajorityQuorum() int { return min(2*p.getClaimQuorum()-1, p.countValidators()) }
+func (p *pool) getMajorityQuorum() int { return min(2*p.getAgreementCount()-1, p.countValidators()) }
 
 func (p *pool) getEndpoint(index int) (*endpoint, error) {
 	endpoints := p.listEndpoints()

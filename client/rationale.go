@@ -40,7 +40,7 @@ func (c *Client) ReadRationale(ctx context.Context, reference RationaleReference
 		return Rationale{response.GetText(), response.GetAwaitsDispersal()}, c.confirmRedaction(ctx, err, &pb.GetEvidenceRequest{Index: reference.Index})
 	}
 	first, _ := c.pool.getEndpoint(reference.Validator) // Without such an endpoint, there is no preference.
-	return execute(ctx, c.pool, operation[Rationale]{send: send, hedgeDelay: baseHedgeDelay, first: first, claimQuorum: c.pool.countValidators()})
+	return execute(ctx, c.pool, operation[Rationale]{send: send, hedgeDelay: baseHedgeDelay, first: first, agreementCount: c.pool.countValidators()})
 }
 
 // GetRationale returns the text of ReadRationale.

@@ -48,7 +48,7 @@ func (c *Client) confirmRedaction(ctx context.Context, refusal error, request *p
 	}
 	redaction, err := c.GetByIndex(ctx, redacted.GetRedactionIndex())
 	if errors.Is(err, ErrNotFound) {
-		return &claimError{kind: errUnverifiableRedaction, text: fmt.Sprintf(
+		return &unverifiedError{kind: errUnverifiableRedaction, text: fmt.Sprintf(
 			"validators report that the evidence of entry %d is redacted by entry %d, which they lack, as a read-only backup from before that entry does",
 			request.GetIndex(), redacted.GetRedactionIndex())}
 	}

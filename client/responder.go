@@ -102,7 +102,7 @@ func (t poolTransport) RoundTrip(request *http.Request) (*http.Response, error) 
 
 // attributeAlert lets a TLS alert count as a validator's claim only if it follows the handshake of connection.
 func attributeAlert(err error, connection *tls.Conn, tracked *responder) error {
-	if findClaim(err) == nil {
+	if findUnverifiedError(err) == nil {
 		return err
 	}
 	if connection == nil {

@@ -57,7 +57,7 @@ func (c *Client) searchProposal(ctx context.Context, query *pb.SearchQuery, minL
 			return decision, err
 		}
 	}
-	return nil, &claimError{kind: ErrNotFound, text: fmt.Sprintf("proposal %x is neither decided nor pending", query.GetProposalId())}
+	return nil, &unverifiedError{kind: ErrNotFound, text: fmt.Sprintf("proposal %x is neither decided nor pending", query.GetProposalId())}
 }
 
 // searchLog asks only validators whose ledger time has reached minLedgerTimeMs.
@@ -127,7 +127,7 @@ func (c *Client) fetchSearchPage(ctx context.Context, request *pb.SearchRequest)
 	pages, knownLogSize := &answerSet[searchPage]{}, c.knownLogSize.Load()
 	getCount := func() int {
 		incomplete := slices.DeleteFunc(pages.listValues(), func(page searchPage) bool { return page.firstRetainedIndex == 0 })
-		if quorum := c.pool.getClaimQuorum(); len(incomplete) == 0 || max(len(incomplete), len(pages.byKey)-len(incomplete)) >= quorum {
+		if quorum := c.pool.getAgreementCount(); len(incomplete) == 0 || max(len(incomplete), len(pages.byKey)-len(incomplete)) >= quorum {
 			return quorum
 		}
 		return c.pool.getMajorityQuorum()
@@ -139,14 +139,14 @@ func (c *Client) fetchSearchPage(ctx context.Context, request *pb.SearchRequest)
 	if err := collectAnswers(ctx, c.pool, pages, getCount, searchHedgeDelay, requestPage); err != nil {
 		return searchPage{}, err
 	}
-	selected, quorum := pages.listValues(), c.pool.getClaimQuorum()
+	selected, quorum := pages.listValues(), c.pool.getAgreementCount()
 	if hasLaggingPage(selected, request.GetFirstIndex()) {
 		// If no majority answers, the search goes on with the leading ones of the pages that have arrived.
 		majorityCtx, cancel := context.WithTimeout(ctx, 2*(time.Since(start)+searchHedgeDelay))
 		defer cancel()
 		_ = collectAnswers(majorityCtx, c.pool, pages, c.pool.getMajorityQuorum, searchHedgeDelay, requestPage)
 		pages.removeFormerValidators(c.pool)
-		if currentQuorum := c.pool.getClaimQuorum(); len(pages.byKey) >= currentQuorum {
+		if currentQuorum := c.pool.getAgreementCount(); len(pages.byKey) >= currentQuorum {
 			selected, quorum = selectLeadingPages(pages.listValues(), currentQuorum), currentQuorum
 		}
 	}

@@ -143,7 +143,7 @@ func lookUpProposal(ctx context.Context, target *endpoint, proposalID signing.Di
 // listStandbys returns the endpoints that replace the hinted ones. There are few, because in a stall of the
 // whole cluster every client would otherwise connect to every validator.
 func (e *epochEndpoints) listStandbys() []*endpoint {
-	return e.rotation[:min(max(standbyCount, e.claimQuorum), len(e.rotation))]
+	return e.rotation[:min(max(standbyCount, e.agreementCount), len(e.rotation))]
 }
 
 // listWorkingSet returns the first ingresses without an open circuit, of which one is honest if there are enough.
@@ -151,7 +151,7 @@ func (e *epochEndpoints) listStandbys() []*endpoint {
 func (e *epochEndpoints) listWorkingSet(now time.Time) (workingSet []*endpoint) {
 	for _, candidates := range [...][]*endpoint{e.steering.hint.ingresses, e.listStandbys()} {
 		for _, candidate := range candidates[:min(len(candidates), 2*standbyCount)] {
-			if len(workingSet) < max(minWorkingSetSize, e.claimQuorum) && !candidate.isOpen(now) && !slices.Contains(workingSet, candidate) {
+			if len(workingSet) < max(minWorkingSetSize, e.agreementCount) && !candidate.isOpen(now) && !slices.Contains(workingSet, candidate) {
 				workingSet = append(workingSet, candidate)
 			}
 		}

@@ -260,7 +260,7 @@ func (s *submission) sendIfNeeded(ctx context.Context, target *endpoint, inFligh
 		s.client.pool.recordHint(target, response.GetIngressHint())
 	}
 	switch {
-	case err != nil && findClaim(err) == nil:
+	case err != nil && findUnverifiedError(err) == nil:
 		return nil, err
 	case response.GetCertificate() != nil:
 		return s.client.verifyProposalCertificate(response.GetCertificate(), s.proposalID)
@@ -289,7 +289,7 @@ func (s *submission) pollDecision(ctx context.Context, target *endpoint) (*verif
 	decision, err := s.client.requestDecision(ctx, target, &pb.GetDecisionRequest{
 		Selector: selectProposal(s.proposalID), WaitMs: uint32(pollTime.Milliseconds()), AllowStale: true,
 	})
-	if findClaim(err) != nil {
+	if findUnverifiedError(err) != nil {
 		return nil, errHedgeUnneeded
 	}
 	return decision, err
@@ -347,7 +347,7 @@ func (s *submission) sendBundle(ctx context.Context, target *endpoint, current *
 		// Attestations are verified only now, because a correct client would pay for it in every call.
 		// The result only improves the text: the proposal may have been decided under an attestor's former key.
 		if localErr := s.client.checkAttestations(ctx, s.bundle); errors.Is(localErr, ErrInvalid) {
-			return nil, &claimError{kind: ErrInvalid, text: localErr.Error()}
+			return nil, &unverifiedError{kind: ErrInvalid, text: localErr.Error()}
 		}
 		return nil, err
 	case err != nil:

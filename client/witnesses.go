@@ -110,7 +110,7 @@ func (p *pool) rankWitness(target *endpoint) int {
 			return 0
 		}
 		if other.isClosed() {
-			if precedingCount++; precedingCount == max(current.claimQuorum+2, standbyCount) {
+			if precedingCount++; precedingCount == max(current.agreementCount+2, standbyCount) {
 				break
 			}
 		}

@@ -25,13 +25,13 @@ func (in *Ingress) ChargeBlockSpace(batch *ledger.Batch, result *ledger.Result) 
 	}
 	usedBytes, unusedBytes := in.config.Outbox.GetAttemptQuota()
 	// Only blocks refund the quota, and an idle log has few.
-	if in.config.Debts.RecordBlock(netBytes, usedBytes, unusedBytes) || unusedBytes < 0 {
+	if in.config.BlockSpace.RecordBlock(netBytes, usedBytes, unusedBytes) || unusedBytes < 0 {
 		in.config.Outbox.RequestHeartbeat()
 	}
 }
 
 // measureCosts returns, by client, the size of this validator's claims and attempts. An admitted attempt counts
-// only once it is available or closed, so that the wait for storage causes no debt.
+// only once it is available or closed, so that the wait for storage does not count as usage.
 func (in *Ingress) measureCosts(batch *ledger.Batch, result *ledger.Result) map[string]int {
 	costBytes := map[string]int{}
 	for _, included := range batch.Ballots {

@@ -29,7 +29,7 @@ func (in *Ingress) CheckSubmission(client string, bundleBytes int64) error {
 	if err := in.CheckCapacity(); err != nil {
 		return err
 	}
-	if err := in.config.Debts.CheckClient(client); err != nil {
+	if err := in.config.BlockSpace.CheckClient(client); err != nil {
 		return err
 	}
 	return in.monitor.controller.CheckSubmission(client, bundleBytes)
@@ -57,25 +57,25 @@ func (in *Ingress) AcquireTicket(client string, bundleBytes int64, onStart func(
 }
 
 // reserveCapacity charges an admission to the client that signed it.
-func (in *Ingress) reserveCapacity(entered *admission) error {
-	client := getClient(entered.attempt)
-	err := cmp.Or(in.checkCapacity(), in.config.Debts.CheckClient(client))
+func (in *Ingress) reserveCapacity(admitted *admission) error {
+	client := getClient(admitted.attempt)
+	err := cmp.Or(in.checkCapacity(), in.config.BlockSpace.CheckClient(client))
 	switch {
 	case err != nil:
-	case entered.Ticket == nil:
-		entered.Ticket, err = in.monitor.controller.AcquirePreparedTicket(client)
-	case entered.Ticket.Client != client:
-		err = entered.Ticket.ChangeClient(client)
+	case admitted.Ticket == nil:
+		admitted.Ticket, err = in.monitor.controller.AcquirePreparedTicket(client)
+	case admitted.Ticket.Client != client:
+		err = admitted.Ticket.ChangeClient(client)
 	}
 	return err
 }
 
 // UpdateCapacity recomputes the result of CheckCapacity.
 func (in *Ingress) UpdateCapacity() {
-	in.unstored = slices.DeleteFunc(in.unstored, func(entered *admission) bool { return entered.isClosed || entered.isStored })
+	in.unstored = slices.DeleteFunc(in.unstored, func(admitted *admission) bool { return admitted.isClosed || admitted.isStored })
 	in.unstoredBytes = 0
-	for _, entered := range in.unstored {
-		in.unstoredBytes += entered.attempt.GetEncoding().GetPackedSize()
+	for _, admitted := range in.unstored {
+		in.unstoredBytes += admitted.attempt.GetEncoding().GetPackedSize()
 	}
 	err := in.checkCapacity()
 	in.capacityError.Store(&err)

@@ -120,7 +120,7 @@ func (s *ClaimSubmitter) addClaim(claim *queuedClaim) error {
 	if s.bytesByClient[claim.client]+costBytes > maxQueuedClaimBytes-s.byteCount {
 		return fmt.Errorf("%w: %d claims are queued", ErrOverloaded, len(s.claims))
 	}
-	if err := s.checkDebts(claim); err != nil {
+	if err := s.checkBlockSpace(claim); err != nil {
 		return err
 	}
 	if err := s.reserveDiskSpace(claim.Claim); err != nil {
@@ -212,11 +212,11 @@ func (s *ClaimSubmitter) checkUnsent(claim *queuedClaim) error {
 	if err := s.config.Speculative.CheckClaim(claim.requestID, claim.expiresAtMs); errors.Is(err, ledger.ErrExpired) {
 		return convertClaimError(err)
 	}
-	return s.checkDebts(claim)
+	return s.checkBlockSpace(claim)
 }
 
-func (s *ClaimSubmitter) checkDebts(claim *queuedClaim) error {
-	return cmp.Or(s.config.Debts.CheckClient(claim.client), s.config.Debts.CheckRequestSize(len(claim.encoded)))
+func (s *ClaimSubmitter) checkBlockSpace(claim *queuedClaim) error {
+	return cmp.Or(s.config.BlockSpace.CheckClient(claim.client), s.config.BlockSpace.CheckRequestSize(len(claim.encoded)))
 }
 
 // Reconcile abandons the claims that were not ordered in time, so that their clients turn to another validator.

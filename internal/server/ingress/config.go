@@ -53,7 +53,7 @@ type Config struct {
 	Evidence    *evidence.Service
 	Archive     *archive.Service
 	Outbox      Outbox
-	Debts       *load.Debts
+	BlockSpace  *load.BlockSpaceQuota
 	Panels      PanelChooser
 	Voter       Voter
 	// DroppedRequests, if not nil, is shared with the ingresses of the process's other epochs.

@@ -35,8 +35,8 @@ type Ingress struct {
 	unstored      []*admission
 	unstoredBytes uint64
 	unsent        []*admission
-	// uncovered lists the decided admissions that wait for a signed checkpoint.
-	uncovered []*admission
+	// awaitingCheckpoint lists the decided admissions that wait for a signed checkpoint.
+	awaitingCheckpoint []*admission
 	// uncharged holds this validator's admitted attempts that are not available yet, by attempt ID.
 	uncharged map[signing.Digest]*pb.Attempt
 	// retrySearchCount is the number of searches that wait for the archive.
@@ -74,96 +74,96 @@ func New(config Config) *Ingress {
 }
 
 func (in *Ingress) submit(submission *Submission, waiter Waiter) (cancel func()) {
-	entered, evidence := in.admissions[submission.keyID], submission.evidence
+	admitted, evidence := in.admissions[submission.keyID], submission.evidence
 	submission.evidence = nil
-	if entered != nil {
+	if admitted != nil {
 		submission.Ticket.Release()
 	}
 	switch {
-	case entered == nil:
-		entered = &admission{Submission: submission, waiters: []*Waiter{&waiter}, startedAt: in.config.GetElapsed()}
-		in.admit(entered)
-		in.retainRequest(entered, evidence)
-	case entered.ProposalID != submission.ProposalID:
+	case admitted == nil:
+		admitted = &admission{Submission: submission, waiters: []*Waiter{&waiter}, startedAt: in.config.GetElapsed()}
+		in.admit(admitted)
+		in.retainRequest(admitted, evidence)
+	case admitted.ProposalID != submission.ProposalID:
 		waiter.OnDone(0, fmt.Errorf("%w, which is pending", ErrKeyConflict))
 	default:
-		entered.waiters = append(entered.waiters, &waiter)
-		if entered.isStored && waiter.OnStored != nil {
+		admitted.waiters = append(admitted.waiters, &waiter)
+		if admitted.isStored && waiter.OnStored != nil {
 			waiter.OnStored()
 		}
 	}
 	return func() {
-		entered.waiters = slices.DeleteFunc(slices.Clone(entered.waiters), func(other *Waiter) bool { return other == &waiter })
+		admitted.waiters = slices.DeleteFunc(slices.Clone(admitted.waiters), func(other *Waiter) bool { return other == &waiter })
 	}
 }
 
-func (in *Ingress) admit(entered *admission) {
-	if entered.decidedIndex != nil {
-		in.decide(entered, *entered.decidedIndex)
+func (in *Ingress) admit(admitted *admission) {
+	if admitted.decidedIndex != nil {
+		in.recordDecision(admitted, *admitted.decidedIndex)
 		return
 	}
-	if in.config.Finalized.IsAwaitingFinality(entered.ProposalID) {
-		entered.Ticket.Release()
-		in.admissions[entered.keyID], entered.encoded = entered, nil
+	if in.config.Finalized.IsAwaitingFinality(admitted.ProposalID) {
+		admitted.Ticket.Release()
+		in.admissions[admitted.keyID], admitted.encoded = admitted, nil
 		return
 	}
-	if in.config.Finalized.IsAvailable(entered.ProposalID) && in.config.Speculative.IsKnownAuthentic(entered.ProposalID, entered.attempt) {
+	if in.config.Finalized.IsAvailable(admitted.ProposalID) && in.config.Speculative.IsKnownAuthentic(admitted.ProposalID, admitted.attempt) {
 		// Another ingress has disseminated the evidence, so a retry costs nothing.
 		// A forged attempt would end without an entry, so it is replaced by ordering this one.
-		in.admissions[entered.keyID], entered.encoded = entered, nil
-		in.markStored(entered)
+		in.admissions[admitted.keyID], admitted.encoded = admitted, nil
+		in.markStored(admitted)
 		return
 	}
-	if err := in.reserveCapacity(entered); err != nil {
-		in.fail(entered, err)
+	if err := in.reserveCapacity(admitted); err != nil {
+		in.failAdmission(admitted, err)
 		return
 	}
-	if err := in.config.Speculative.CheckAdmission(entered.attempt.GetSignedProposal(), entered.ProposalID); err != nil {
-		in.handleLedgerError(entered, err)
+	if err := in.config.Speculative.CheckAdmission(admitted.attempt.GetSignedProposal(), admitted.ProposalID); err != nil {
+		in.handleLedgerError(admitted, err)
 		return
 	}
-	in.admissions[entered.keyID] = entered
-	in.unstored = append(in.unstored, entered)
-	in.unstoredBytes += entered.attempt.GetEncoding().GetPackedSize()
+	in.admissions[admitted.keyID] = admitted
+	in.unstored = append(in.unstored, admitted)
+	in.unstoredBytes += admitted.attempt.GetEncoding().GetPackedSize()
 	in.monitor.probe.recordActivity()
-	in.unsent = append(in.unsent, entered)
-	in.pushEvidence(entered)
-	entered.encoded = nil
+	in.unsent = append(in.unsent, admitted)
+	in.pushEvidence(admitted)
+	admitted.encoded = nil
 	in.config.Outbox.RequestBallot()
 }
 
 // pushEvidence completes the attempt with its panel, and sends the bundle to the validators that will probably judge it.
-func (in *Ingress) pushEvidence(entered *admission) {
-	recipients := in.config.Panels.AssignPanel(entered.attempt, entered.keyID)
-	entered.attemptID = signing.HashAttempt(entered.attempt)
-	in.config.Evidence.Push(entered.attempt, entered.encoded, recipients)
+func (in *Ingress) pushEvidence(admitted *admission) {
+	recipients := in.config.Panels.AssignPanel(admitted.attempt, admitted.keyID)
+	admitted.attemptID = signing.HashAttempt(admitted.attempt)
+	in.config.Evidence.Push(admitted.attempt, admitted.encoded, recipients)
 }
 
-func (in *Ingress) handleLedgerError(entered *admission, err error) {
+func (in *Ingress) handleLedgerError(admitted *admission, err error) {
 	switch {
 	case errors.Is(err, ledger.ErrDuplicateKey):
-		in.close(entered)
+		in.closeAdmission(admitted)
 		var index *uint64
-		in.config.Scheduler.RunJob(runloop.PoolDisk, func() { index, err = in.config.Keys.findDecision(entered.attempt.GetSignedProposal().GetProposal()) }, func() {
+		in.config.Scheduler.RunJob(runloop.PoolDisk, func() { index, err = in.config.Keys.findDecision(admitted.attempt.GetSignedProposal().GetProposal()) }, func() {
 			switch {
 			case err != nil:
-				in.fail(entered, err)
+				in.failAdmission(admitted, err)
 			case index == nil:
-				in.fail(entered, fmt.Errorf("%w: the entry with the idempotency key is not readable", ErrUnavailable))
+				in.failAdmission(admitted, fmt.Errorf("%w: the entry with the idempotency key is not readable", ErrUnavailable))
 			default:
-				in.decide(entered, *index)
+				in.recordDecision(admitted, *index)
 			}
 		})
 	case errors.Is(err, ledger.ErrKeyConflict):
-		in.fail(entered, fmt.Errorf("%w, which is pending", ErrKeyConflict))
+		in.failAdmission(admitted, fmt.Errorf("%w, which is pending", ErrKeyConflict))
 	case errors.Is(err, ledger.ErrExpired), errors.Is(err, ledger.ErrExpiryTooLate):
-		in.fail(entered, fmt.Errorf("%w: %w", ErrExpired, err))
+		in.failAdmission(admitted, fmt.Errorf("%w: %w", ErrExpired, err))
 	case errors.Is(err, ErrThrottled):
-		in.fail(entered, err)
+		in.failAdmission(admitted, err)
 	case errors.Is(err, ledger.ErrTooManyPending), errors.Is(err, ledger.ErrStaleConfiguration):
-		in.fail(entered, fmt.Errorf("%w: %w", ErrOverloaded, err))
+		in.failAdmission(admitted, fmt.Errorf("%w: %w", ErrOverloaded, err))
 	default:
-		in.fail(entered, fmt.Errorf("%w: %w", ErrUnavailable, err))
+		in.failAdmission(admitted, fmt.Errorf("%w: %w", ErrUnavailable, err))
 	}
 }
 
@@ -174,16 +174,16 @@ func (in *Ingress) HasUnsent() bool { return len(in.unsent) > 0 }
 func (in *Ingress) TakeUnsent(sequence uint64, maxBytes int) (attempts []*pb.Attempt, size int) {
 	const framingBytes = 4
 	for ; len(in.unsent) > 0; in.unsent = in.unsent[1:] {
-		entered := in.unsent[0]
-		if entered.isClosed || entered.isOrdered || entered.isStored {
+		admitted := in.unsent[0]
+		if admitted.isClosed || admitted.isOrdered || admitted.isStored {
 			continue
 		}
-		attemptBytes := proto.Size(entered.attempt) + framingBytes
+		attemptBytes := proto.Size(admitted.attempt) + framingBytes
 		if size+attemptBytes > maxBytes {
 			break
 		}
-		attempts, size, entered.sentSequence = append(attempts, entered.attempt), size+attemptBytes, sequence
-		in.config.RecordStepSince(trace.AdmissionToBallot, entered.startedAt)
+		attempts, size, admitted.sentSequence = append(attempts, admitted.attempt), size+attemptBytes, sequence
+		in.config.RecordStepSince(trace.AdmissionToBallot, admitted.startedAt)
 	}
 	in.config.Evidence.HandleBallot()
 	return attempts, size
@@ -191,10 +191,10 @@ func (in *Ingress) TakeUnsent(sequence uint64, maxBytes int) (attempts []*pb.Att
 
 // RequeueLost queues the attempts whose ballots were given up.
 func (in *Ingress) RequeueLost() {
-	for _, entered := range in.unstored {
-		if !entered.isOrdered && entered.sentSequence != 0 && in.config.Outbox.IsSettled(entered.sentSequence) {
-			entered.sentSequence = 0
-			in.unsent = append(in.unsent, entered)
+	for _, admitted := range in.unstored {
+		if !admitted.isOrdered && admitted.sentSequence != 0 && in.config.Outbox.IsSettled(admitted.sentSequence) {
+			admitted.sentSequence = 0
+			in.unsent = append(in.unsent, admitted)
 		}
 	}
 }
@@ -203,13 +203,13 @@ func (in *Ingress) RequeueLost() {
 func (in *Ingress) HandleFinalized(result *ledger.Result) {
 	in.monitor.handleFinalized(result)
 	for _, entry := range result.Entries {
-		switch entered := in.admissions[entry.KeyID]; {
-		case entered == nil:
-		case entered.ProposalID == entry.ProposalID:
-			in.recordStorage(entered)
-			in.decide(entered, entry.Entry.GetIndex())
+		switch admitted := in.admissions[entry.KeyID]; {
+		case admitted == nil:
+		case admitted.ProposalID == entry.ProposalID:
+			in.recordStorage(admitted)
+			in.recordDecision(admitted, entry.Entry.GetIndex())
 		default:
-			in.fail(entered, newKeyConflict(entry.Entry.GetIndex()))
+			in.failAdmission(admitted, newKeyConflict(entry.Entry.GetIndex()))
 		}
 	}
 	ignored := map[signing.Digest]error{}
@@ -218,22 +218,22 @@ func (in *Ingress) HandleFinalized(result *ledger.Result) {
 			ignored[attempt.AttemptID] = attempt.Err
 		}
 	}
-	for _, entered := range in.unstored {
-		isInLedger := in.config.Speculative.FindAttempt(entered.attemptID) != nil
+	for _, admitted := range in.unstored {
+		isInLedger := in.config.Speculative.FindAttempt(admitted.attemptID) != nil
 		switch {
-		case entered.isClosed:
-		case in.config.Speculative.IsAvailable(entered.ProposalID) && in.config.Speculative.IsKnownAuthentic(entered.ProposalID, entered.attempt):
-			in.recordStorage(entered)
-			in.markStored(entered)
+		case admitted.isClosed:
+		case in.config.Speculative.IsAvailable(admitted.ProposalID) && in.config.Speculative.IsKnownAuthentic(admitted.ProposalID, admitted.attempt):
+			in.recordStorage(admitted)
+			in.markStored(admitted)
 		case isInLedger:
-			entered.isOrdered = true
-		case entered.isOrdered:
-			in.fail(entered, fmt.Errorf("%w: a quorum did not store the evidence in time", ErrUnavailable))
-		case ignored[entered.attemptID] != nil:
-			in.handleLedgerError(entered, ignored[entered.attemptID])
-		case entered.sentSequence == 0:
-			if err := in.config.Debts.CheckClient(getClient(entered.attempt)); err != nil {
-				in.fail(entered, err)
+			admitted.isOrdered = true
+		case admitted.isOrdered:
+			in.failAdmission(admitted, fmt.Errorf("%w: a quorum did not store the evidence in time", ErrUnavailable))
+		case ignored[admitted.attemptID] != nil:
+			in.handleLedgerError(admitted, ignored[admitted.attemptID])
+		case admitted.sentSequence == 0:
+			if err := in.config.BlockSpace.CheckClient(getClient(admitted.attempt)); err != nil {
+				in.failAdmission(admitted, err)
 			}
 		}
 	}
@@ -244,14 +244,14 @@ func (in *Ingress) HandleFinalized(result *ledger.Result) {
 // Reconcile abandons attempts that could not be ordered while peers still hold their evidence.
 func (in *Ingress) Reconcile() {
 	timeout := time.Duration(in.config.Log.Parameters.GetEvidenceTimeoutMs()) * time.Millisecond / 2
-	for _, entered := range in.unstored {
-		switch age := in.config.GetElapsed() - entered.startedAt; {
-		case entered.isClosed:
-		case !entered.isOrdered && age > timeout:
-			in.fail(entered, fmt.Errorf("%w: the proposal was not ordered within %v", ErrUnavailable, timeout))
-		case entered.isKeyUnchecked && !entered.isStored && age > in.config.GetLeaderTimeout():
+	for _, admitted := range in.unstored {
+		switch age := in.config.GetElapsed() - admitted.startedAt; {
+		case admitted.isClosed:
+		case !admitted.isOrdered && age > timeout:
+			in.failAdmission(admitted, fmt.Errorf("%w: the proposal was not ordered within %v", ErrUnavailable, timeout))
+		case admitted.isKeyUnchecked && !admitted.isStored && age > in.config.GetLeaderTimeout():
 			// The checkers may have found the key, and then another validator has the answer.
-			in.fail(entered, errRestoringEntries)
+			in.failAdmission(admitted, errRestoringEntries)
 		}
 	}
 	in.UpdateCapacity()
@@ -261,46 +261,46 @@ func (in *Ingress) Reconcile() {
 
 // HasProposal reports whether the proposal is admitted here, and awaits storage or a signed checkpoint.
 func (in *Ingress) HasProposal(proposalID signing.Digest) bool {
-	matches := func(entered *admission) bool { return entered.ProposalID == proposalID }
-	return slices.ContainsFunc(in.unstored, matches) || slices.ContainsFunc(in.uncovered, matches)
+	matches := func(admitted *admission) bool { return admitted.ProposalID == proposalID }
+	return slices.ContainsFunc(in.unstored, matches) || slices.ContainsFunc(in.awaitingCheckpoint, matches)
 }
 
 // recordStorage measures the delay of an attempt that this validator has pushed.
-func (in *Ingress) recordStorage(entered *admission) {
-	if !entered.isStored && entered.attemptID != (signing.Digest{}) {
-		in.monitor.recordStorage(entered.startedAt, entered.Ticket.GetWaitTime())
+func (in *Ingress) recordStorage(admitted *admission) {
+	if !admitted.isStored && admitted.attemptID != (signing.Digest{}) {
+		in.monitor.recordStorage(admitted.startedAt, admitted.Ticket.GetWaitTime())
 	}
 }
 
-func (in *Ingress) markStored(entered *admission) {
-	entered.Ticket.Release()
-	entered.isStored = true
-	for _, waiter := range entered.waiters {
+func (in *Ingress) markStored(admitted *admission) {
+	admitted.Ticket.Release()
+	admitted.isStored = true
+	for _, waiter := range admitted.waiters {
 		if waiter.OnStored != nil {
 			waiter.OnStored()
 		}
 	}
 }
 
-func (in *Ingress) close(entered *admission) {
-	if in.admissions[entered.keyID] == entered {
-		delete(in.admissions, entered.keyID)
+func (in *Ingress) closeAdmission(admitted *admission) {
+	if in.admissions[admitted.keyID] == admitted {
+		delete(in.admissions, admitted.keyID)
 	}
-	entered.isClosed = true
-	entered.Ticket.Release()
+	admitted.isClosed = true
+	admitted.Ticket.Release()
 }
 
-func (in *Ingress) fail(entered *admission, err error) {
-	in.close(entered)
-	for _, waiter := range entered.waiters {
+func (in *Ingress) failAdmission(admitted *admission, err error) {
+	in.closeAdmission(admitted)
+	for _, waiter := range admitted.waiters {
 		waiter.OnDone(0, err)
 	}
 }
 
-func (in *Ingress) decide(entered *admission, index uint64) {
-	in.close(entered)
-	entered.index = index
-	in.uncovered = append(in.uncovered, entered)
+func (in *Ingress) recordDecision(admitted *admission, index uint64) {
+	in.closeAdmission(admitted)
+	admitted.index = index
+	in.awaitingCheckpoint = append(in.awaitingCheckpoint, admitted)
 	if logSize := in.config.Finalized.GetView().GetLogSize(); index < logSize {
 		in.ReleaseCovered(logSize)
 	}
@@ -308,13 +308,13 @@ func (in *Ingress) decide(entered *admission, index uint64) {
 
 // ReleaseCovered answers the waiters of all decisions below logSize.
 func (in *Ingress) ReleaseCovered(logSize uint64) {
-	in.uncovered = slices.DeleteFunc(in.uncovered, func(entered *admission) bool {
-		if entered.index >= logSize {
+	in.awaitingCheckpoint = slices.DeleteFunc(in.awaitingCheckpoint, func(admitted *admission) bool {
+		if admitted.index >= logSize {
 			return false
 		}
-		in.config.RecordStepSince(trace.AdmissionToReceipt, entered.startedAt)
-		for _, waiter := range entered.waiters {
-			waiter.OnDone(entered.index, nil)
+		in.config.RecordStepSince(trace.AdmissionToReceipt, admitted.startedAt)
+		for _, waiter := range admitted.waiters {
+			waiter.OnDone(admitted.index, nil)
 		}
 		return true
 	})
@@ -325,6 +325,6 @@ func (in *Ingress) FailAll(err error) {
 	in.monitor.adoptLedger()
 	clear(in.uncharged)
 	for _, keyID := range slices.SortedFunc(maps.Keys(in.admissions), signing.CompareDigests) {
-		in.fail(in.admissions[keyID], err)
+		in.failAdmission(in.admissions[keyID], err)
 	}
 }

@@ -233,8 +233,8 @@ func (m *loadMonitor) updateLimits(unstored []*admission) {
 // far longer than all but outlierCount.
 func (m *loadMonitor) findLongestWait(unstored []*admission, now time.Duration) time.Duration {
 	const outlierCount, outlierFactor = 3, 4
-	for _, entered := range unstored {
-		if age := now - entered.startedAt; entered.startedAt >= m.overtakenUntil || len(unstored) > outlierCount && age <= outlierFactor*(now-unstored[outlierCount].startedAt) {
+	for _, admitted := range unstored {
+		if age := now - admitted.startedAt; admitted.startedAt >= m.overtakenUntil || len(unstored) > outlierCount && age <= outlierFactor*(now-unstored[outlierCount].startedAt) {
 			return age
 		}
 	}

@@ -35,7 +35,7 @@ func TestHangingObjectStoresCountAsNoHolders(t *testing.T) {
 		t.Errorf("object_store_error is empty after %v", environment.MaxProbeInterval)
 	}
 	v.advanceFor(repair.ReportInterval)
-	if redundancy := v.services[0].GetStatus().GetLeastRedundancy(); redundancy != -1 || v.services[0].repairer.Holdings.AreReadable(format.NumberRange{First: 0, End: 1}) {
+	if redundancy := v.services[0].GetStatus().GetLeastRedundancy(); redundancy != -1 || v.services[0].repairer.Availability.AreReadable(format.NumberRange{First: 0, End: 1}) {
 		t.Errorf("least_redundancy is %d, expected -1 and an unreadable segment 0", redundancy)
 	}
 	for _, service := range v.services {

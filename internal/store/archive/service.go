@@ -75,7 +75,7 @@ func NewService(config environment.Config, progress *pb.ArchiveProgress) *Servic
 	s.converter = oldrationales.NewConverter(s.server.oldRationales, s.repairer.Losses, progress)
 	s.sealer = seal.NewSealer(s.repairer.Readers, s.writer, s.repairer.Losses, s.repairer.RequestRestore, progress.GetNextSegment())
 	s.lowWatermark = &lowWatermark{
-		env: env, readers: s.readers, areReadable: s.repairer.Holdings.AreReadable, unmonitoredReaders: unmonitoredReaders,
+		env: env, readers: s.readers, areReadable: s.repairer.Availability.AreReadable, unmonitoredReaders: unmonitoredReaders,
 	}
 	s.indexer = index.NewIndexer(env, read.NewIndexSource(unmonitoredReaders, s.fetcher))
 	s.readers.Index, s.server.indexer = s.indexer.Index, s.indexer
@@ -135,7 +135,7 @@ func (s *Service) Advance(state State) {
 	s.repairer.StartRepairs()
 	s.converter.ConvertEntries(state.OldHistory)
 	s.indexer.StartTasks()
-	s.repairer.Holdings.PublishReport(s.repairer.GetUncountedSegments(), s.getUnstoredSegments(), state.MissingEntries)
+	s.repairer.Availability.PublishReport(s.repairer.GetUncountedSegments(), s.getUnstoredSegments(), state.MissingEntries)
 	archived := s.sealer.Archived
 	if !s.repairer.GetUnreadableSegments().IsEmpty() {
 		archived = storage.Position{}
@@ -153,7 +153,7 @@ func (s *Service) SuspendEviction() {
 func (s *Service) GetAcknowledgement() *pb.Segment { return s.sealer.GetAcknowledgement() }
 
 // HandleDisconnect discards a peer's report, because the peer may return without its data.
-func (s *Service) HandleDisconnect(peer int) { s.repairer.Holdings.DiscardReport(peer) }
+func (s *Service) HandleDisconnect(peer int) { s.repairer.Availability.DiscardReport(peer) }
 
 // HandleMessage processes a message from another validator.
 func (s *Service) HandleMessage(peer int, message *pb.ArchiveMessage) {
@@ -165,7 +165,7 @@ func (s *Service) HandleMessage(peer int, message *pb.ArchiveMessage) {
 	case *pb.ArchiveMessage_ReadResponse:
 		s.fetcher.HandleResponse(peer, body.ReadResponse)
 	case *pb.ArchiveMessage_Holdings:
-		s.repairer.Holdings.AddReport(peer, body.Holdings)
+		s.repairer.Availability.AddReport(peer, body.Holdings)
 	}
 }
 

@@ -20,8 +20,8 @@ const (
 	maxReportedRanges = 32
 )
 
-// holdings exchanges reports of missing shards with the other validators. The status and the low watermark depend on them.
-type holdings struct {
+// shardAvailability exchanges reports of missing shards with the other validators. The status and the low watermark depend on them.
+type shardAvailability struct {
 	env     *environment.Environment
 	reports []report
 	// startedAt is the time of the first call of PublishReport, and reportAt that of the next report. Both are 0 before.
@@ -35,59 +35,59 @@ type report struct {
 	firstUnstored                   uint64
 }
 
-func (h *holdings) PublishReport(damaged format.NumberSet, unstored format.NumberRange, missingEntries *pb.IndexRange) {
-	now := h.env.Scheduler.GetElapsed()
-	if h.reportAt == 0 {
-		h.startedAt, h.reportAt = now, now+ReportInterval*time.Duration(h.env.Self+1)/time.Duration(len(h.reports))
+func (a *shardAvailability) PublishReport(damaged format.NumberSet, unstored format.NumberRange, missingEntries *pb.IndexRange) {
+	now := a.env.Scheduler.GetElapsed()
+	if a.reportAt == 0 {
+		a.startedAt, a.reportAt = now, now+ReportInterval*time.Duration(a.env.Self+1)/time.Duration(len(a.reports))
 	}
 	own := &pb.Holdings{
 		MissingSegments: append(damaged.LimitRanges(maxReportedRanges-1).EncodeRanges(), unstored.Encode()),
 		MissingEntries:  missingEntries,
 	}
-	h.AddReport(h.env.Self, own)
-	if now >= h.reportAt {
-		h.reportAt = now + ReportInterval
+	a.AddReport(a.env.Self, own)
+	if now >= a.reportAt {
+		a.reportAt = now + ReportInterval
 		message := &pb.ArchiveMessage{Body: &pb.ArchiveMessage_Holdings{Holdings: own}}
-		h.env.Network.Broadcast(runloop.LaneBulk, &pb.PeerMessage{Body: &pb.PeerMessage_Archive{Archive: message}})
+		a.env.Network.Broadcast(runloop.LaneBulk, &pb.PeerMessage{Body: &pb.PeerMessage_Archive{Archive: message}})
 	}
 }
 
-func (h *holdings) AddReport(validator int, message *pb.Holdings) {
+func (a *shardAvailability) AddReport(validator int, message *pb.Holdings) {
 	ranges := message.GetMissingSegments()
 	if len(ranges) == 0 || len(ranges) > maxReportedRanges {
-		h.DiscardReport(validator)
+		a.DiscardReport(validator)
 		return
 	}
-	h.reports[validator] = report{
-		expiresAt: h.env.Scheduler.GetElapsed() + reportLifetime, missingSegments: format.DecodeSet(ranges), firstUnstored: ranges[len(ranges)-1].GetFirst(),
+	a.reports[validator] = report{
+		expiresAt: a.env.Scheduler.GetElapsed() + reportLifetime, missingSegments: format.DecodeSet(ranges), firstUnstored: ranges[len(ranges)-1].GetFirst(),
 		missingEntries: format.NumberSet{}.AddRanges(format.DecodeRange(message.GetMissingEntries())),
 	}
 }
 
-func (h *holdings) DiscardReport(validator int) { h.reports[validator] = report{} }
+func (a *shardAvailability) DiscardReport(validator int) { a.reports[validator] = report{} }
 
 // getLeastRedundancy returns nil until every running validator has had time to report.
-func (h *holdings) getLeastRedundancy() *int32 {
-	now := h.env.Scheduler.GetElapsed()
-	if h.reportAt == 0 || now < h.startedAt+2*ReportInterval {
+func (a *shardAvailability) getLeastRedundancy() *int32 {
+	now := a.env.Scheduler.GetElapsed()
+	if a.reportAt == 0 || now < a.startedAt+2*ReportInterval {
 		return nil
 	}
-	catalog := h.env.GetCatalog()
-	redundancy := h.getSegmentRedundancy(format.AllNumbers, func(r report, _ genesis.ShardLayout) format.NumberSet { return r.missingSegments })
-	for _, shards := range h.listLayouts(catalog.GetLast().GetEpoch(), h.env.Log.GetEpoch()) {
-		redundancy = min(redundancy, h.countTolerableLosses(shards, format.AllNumbers, func(r report) format.NumberSet { return r.missingEntries }))
+	catalog := a.env.GetCatalog()
+	redundancy := a.getSegmentRedundancy(format.AllNumbers, func(r report, _ genesis.ShardLayout) format.NumberSet { return r.missingSegments })
+	for _, shards := range a.listLayouts(catalog.GetLast().GetEpoch(), a.env.Log.GetEpoch()) {
+		redundancy = min(redundancy, a.countTolerableLosses(shards, format.AllNumbers, func(r report) format.NumberSet { return r.missingEntries }))
 	}
 	return new(int32(redundancy))
 }
 
 // AreReadable reports whether enough validators hold each of the segments for a read to succeed although f of them lie.
-func (h *holdings) AreReadable(segments format.NumberRange) bool {
-	return h.countSpareHolders(segments) >= h.env.Log.ByzantineCount
+func (a *shardAvailability) AreReadable(segments format.NumberRange) bool {
+	return a.countSpareHolders(segments) >= a.env.Log.ByzantineCount
 }
 
-func (h *holdings) countSpareHolders(segments format.NumberRange) int {
-	return h.getSegmentRedundancy(segments, func(r report, shards genesis.ShardLayout) format.NumberSet {
-		if shards.Count == len(h.reports) {
+func (a *shardAvailability) countSpareHolders(segments format.NumberRange) int {
+	return a.getSegmentRedundancy(segments, func(r report, shards genesis.ShardLayout) format.NumberSet {
+		if shards.Count == len(a.reports) {
 			return r.missingSegments
 		}
 		// The seal does not imply enough holders of a segment with another code, so a report from before the upload does not count.
@@ -96,12 +96,12 @@ func (h *holdings) countSpareHolders(segments format.NumberRange) int {
 }
 
 // getSegmentRedundancy returns how many holders any of the segments can lose, and at most what a new one could.
-func (h *holdings) getSegmentRedundancy(segments format.NumberRange, listMissing func(report, genesis.ShardLayout) format.NumberSet) int {
-	current := genesis.NewShardLayout(len(h.reports))
-	redundancy := h.countTolerableLosses(current, format.AllNumbers, func(report) format.NumberSet { return nil })
-	for shards, numbers := range h.groupByLayout() {
+func (a *shardAvailability) getSegmentRedundancy(segments format.NumberRange, listMissing func(report, genesis.ShardLayout) format.NumberSet) int {
+	current := genesis.NewShardLayout(len(a.reports))
+	redundancy := a.countTolerableLosses(current, format.AllNumbers, func(report) format.NumberSet { return nil })
+	for shards, numbers := range a.groupByLayout() {
 		if numbers = numbers.Intersect(segments); !numbers.IsEmpty() {
-			redundancy = min(redundancy, h.countTolerableLosses(shards, numbers, func(r report) format.NumberSet { return listMissing(r, shards) }))
+			redundancy = min(redundancy, a.countTolerableLosses(shards, numbers, func(r report) format.NumberSet { return listMissing(r, shards) }))
 		}
 	}
 	return redundancy
@@ -109,14 +109,14 @@ func (h *holdings) getSegmentRedundancy(segments format.NumberRange, listMissing
 
 // groupByLayout returns, for each erasure code, a range that contains the sealed segments with that code.
 // Data keeps the code of the committee that stored it first.
-func (h *holdings) groupByLayout() map[genesis.ShardLayout]format.NumberRange {
+func (a *shardAvailability) groupByLayout() map[genesis.ShardLayout]format.NumberRange {
 	groups := map[genesis.ShardLayout]format.NumberRange{}
 	var firstEpoch uint64
-	for _, record := range h.env.GetCatalog() {
+	for _, record := range a.env.GetCatalog() {
 		if record.GetSubtreeFirstNumber() == record.GetNumber() {
 			firstEpoch = record.GetEpoch()
 		}
-		for _, shards := range h.listLayouts(firstEpoch, record.GetEpoch()) {
+		for _, shards := range a.listLayouts(firstEpoch, record.GetEpoch()) {
 			groups[shards] = groups[shards].Join(format.NumberRange{First: record.GetSubtreeFirstNumber(), End: record.GetNumber() + 1})
 		}
 		firstEpoch = record.GetEpoch()
@@ -125,9 +125,9 @@ func (h *holdings) groupByLayout() map[genesis.ShardLayout]format.NumberRange {
 }
 
 // listLayouts returns the distinct erasure codes of the epochs from firstEpoch to lastEpoch.
-func (h *holdings) listLayouts(firstEpoch, lastEpoch uint64) (layouts []genesis.ShardLayout) {
-	for epoch := max(firstEpoch, genesis.Epoch); epoch <= min(lastEpoch, h.env.Log.GetEpoch()); epoch++ {
-		if shards := genesis.NewShardLayout(len(h.env.Log.FindEpoch(epoch).Validators)); !slices.Contains(layouts, shards) {
+func (a *shardAvailability) listLayouts(firstEpoch, lastEpoch uint64) (layouts []genesis.ShardLayout) {
+	for epoch := max(firstEpoch, genesis.Epoch); epoch <= min(lastEpoch, a.env.Log.GetEpoch()); epoch++ {
+		if shards := genesis.NewShardLayout(len(a.env.Log.FindEpoch(epoch).Validators)); !slices.Contains(layouts, shards) {
 			layouts = append(layouts, shards)
 		}
 	}
@@ -135,10 +135,10 @@ func (h *holdings) listLayouts(firstEpoch, lastEpoch uint64) (layouts []genesis.
 }
 
 // countTolerableLosses returns the minimum over numbers, which are segments or entries with the code shards.
-func (h *holdings) countTolerableLosses(shards genesis.ShardLayout, numbers format.NumberRange, listMissing func(report) format.NumberSet) int {
+func (a *shardAvailability) countTolerableLosses(shards genesis.ShardLayout, numbers format.NumberRange, listMissing func(report) format.NumberSet) int {
 	// The set of holders shrinks only where a missing range starts.
-	candidates, missingSets := []uint64{numbers.First}, make([]format.NumberSet, len(h.reports))
-	for validator, current := range h.reports {
+	candidates, missingSets := []uint64{numbers.First}, make([]format.NumberSet, len(a.reports))
+	for validator, current := range a.reports {
 		missingSets[validator] = listMissing(current)
 		for _, missing := range missingSets[validator] {
 			if missing = missing.Intersect(numbers); !missing.IsEmpty() {
@@ -147,10 +147,10 @@ func (h *holdings) countTolerableLosses(shards genesis.ShardLayout, numbers form
 		}
 	}
 	slices.Sort(candidates)
-	lossCount, now := math.MaxInt, h.env.Scheduler.GetElapsed()
+	lossCount, now := math.MaxInt, a.env.Scheduler.GetElapsed()
 	for _, number := range slices.Compact(candidates) {
 		var holders []int
-		for validator, current := range h.reports {
+		for validator, current := range a.reports {
 			if now < current.expiresAt && !missingSets[validator].Contains(number) {
 				holders = append(holders, validator)
 			}

@@ -15,24 +15,24 @@ import (
 type Repairer struct {
 	env *environment.Environment
 	// Readers fall back to the validators' hot tiers.
-	Readers    *read.Factory
-	Holdings   *holdings
-	Losses     *LossDetector
-	Units      *unitBuilder
-	Reconciler *reconciler
-	watchdog   bucketWatchdog
+	Readers      *read.Factory
+	Availability *shardAvailability
+	Losses       *LossDetector
+	Units        *unitBuilder
+	Reconciler   *reconciler
+	watchdog     bucketWatchdog
 }
 
 // NewRepairer resumes from progress. getBuiltCount returns the number of segments that the sealer has finished or skipped.
 func NewRepairer(readers *read.Factory, objects *read.Fetcher, writer *environment.BucketWriter, progress *pb.ArchiveProgress, getBuiltCount func() uint64) *Repairer {
 	env := readers.Env
-	r := &Repairer{env: env, watchdog: bucketWatchdog{env: env}, Holdings: &holdings{env: env, reports: make([]report, env.Log.Committee.GetSize())}}
+	r := &Repairer{env: env, watchdog: bucketWatchdog{env: env}, Availability: &shardAvailability{env: env, reports: make([]report, env.Log.Committee.GetSize())}}
 	r.Losses = &LossDetector{
 		env: env, fetcher: objects, lostEntries: format.DecodeSet(progress.GetLostEvidence()),
 		zeroFilledSegments: format.NumberSet{}.AddNumbers(progress.GetZeroFilledSegments()...), lostBundles: map[string]bool{},
 	}
 	r.Units = &unitBuilder{
-		env: env, areReadable: r.Holdings.AreReadable, built: read.NewCache[[]byte](read.CachedStripeCount), waiting: map[uint64][]func(){},
+		env: env, areReadable: r.Availability.AreReadable, built: read.NewCache[[]byte](read.CachedStripeCount), waiting: map[uint64][]func(){},
 		recoverAt: map[uint64]time.Duration{},
 	}
 	r.Readers = readers.CloneWithFetcher(&repairFetcher{
@@ -40,10 +40,10 @@ func NewRepairer(readers *read.Factory, objects *read.Fetcher, writer *environme
 	})
 	r.Units.Readers = r.Readers
 	restorer := &restorer{
-		env: env, readers: readers, repairReaders: r.Readers, fetcher: objects, areReadable: r.Holdings.AreReadable, writer: writer, losses: r.Losses,
+		env: env, readers: readers, repairReaders: r.Readers, fetcher: objects, areReadable: r.Availability.AreReadable, writer: writer, losses: r.Losses,
 		throttle: newThrottle(env),
 	}
-	r.Reconciler = newReconciler(restorer, newVerifier(&inspector{env: env, readers: r.Readers}, objects, r.Holdings), progress, getBuiltCount)
+	r.Reconciler = newReconciler(restorer, newVerifier(&inspector{env: env, readers: r.Readers}, objects, r.Availability), progress, getBuiltCount)
 	return r
 }
 
@@ -86,7 +86,7 @@ func (r *Repairer) FillProgress(progress *pb.ArchiveProgress) {
 }
 
 func (r *Repairer) FillStatus(status *pb.ArchiveStatus) {
-	status.LeastRedundancy, status.UnverifiedSegments = r.Holdings.getLeastRedundancy(), r.Reconciler.getUnverified().CountNumbers()
+	status.LeastRedundancy, status.UnverifiedSegments = r.Availability.getLeastRedundancy(), r.Reconciler.getUnverified().CountNumbers()
 	if lost := r.Losses.listLostEntries(); !lost.IsEmpty() {
 		status.LostEvidence, status.LostEntries = lost.GetBounds().Encode(), lost.LimitRanges(maxSetRanges).EncodeRanges()
 	}

@@ -34,10 +34,10 @@ var (
 // Units have Merkle proofs. Bundles have none, so the fingerprint of their rows must extend the codeword of the peers'
 // fingerprints. journal/decisions/shard-adoption.md has the soundness argument.
 type verifier struct {
-	env       *environment.Environment
-	inspector *inspector
-	fetcher   *read.Fetcher
-	holdings  *holdings
+	env          *environment.Environment
+	inspector    *inspector
+	fetcher      *read.Fetcher
+	availability *shardAvailability
 	// secrets is unpredictable for other validators.
 	secrets *rand.ChaCha8
 	// firstOwnEpoch is the epoch since which this validator has had its index and its key. The segments of earlier epochs are inherited.
@@ -46,9 +46,9 @@ type verifier struct {
 	inheritedEnd uint64
 }
 
-func newVerifier(inspector *inspector, fetcher *read.Fetcher, holdings *holdings) *verifier {
+func newVerifier(inspector *inspector, fetcher *read.Fetcher, availability *shardAvailability) *verifier {
 	env := inspector.env
-	return &verifier{env: env, inspector: inspector, fetcher: fetcher, holdings: holdings, secrets: rand.NewChaCha8(env.SecretSeed), firstOwnEpoch: env.FindFirstOwnEpoch()}
+	return &verifier{env: env, inspector: inspector, fetcher: fetcher, availability: availability, secrets: rand.NewChaCha8(env.SecretSeed), firstOwnEpoch: env.FindFirstOwnEpoch()}
 }
 
 // isInherited also raises inheritedEnd.
@@ -186,7 +186,7 @@ func (v *verifier) fetchFingerprint(request *pb.SegmentReadRequest, layout forma
 		switch {
 		case expected != nil:
 			done(expected, nil)
-		case hasFewAnswers && v.holdings.countSpareHolders(format.MakeRangeOf(request.GetNumber())) >= 2*liarCount+refusingCount: // Enough honest holders remain.
+		case hasFewAnswers && v.availability.countSpareHolders(format.MakeRangeOf(request.GetNumber())) >= 2*liarCount+refusingCount: // Enough honest holders remain.
 			done(nil, errProofDelayed)
 		default:
 			done(nil, errUnprovable)
