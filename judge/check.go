@@ -16,6 +16,7 @@ func CheckJudgment(c *justification.Case, judgment Judgment) Judgment {
 		return Judgment{Vote: NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUSTIFICATION_FAILED), Version: judgment.Version}
 	}
 	checked := checkVerdict(c, judgment)
+	checked.Usage = judgment.Usage
 	if vote := checked.Vote; vote.GetVerdict() == pb.Verdict_VERDICT_REJECT {
 		if citations := justification.CompleteRejection(c, vote.GetCitations()); !slices.Equal(citations, vote.GetCitations()) {
 			checked.Vote = &pb.Vote{Verdict: vote.GetVerdict(), Citations: citations, RationaleDigest: vote.GetRationaleDigest()}

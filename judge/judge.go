@@ -16,7 +16,12 @@ type Judgment struct {
 	Rationale string
 	// Version names the model and prompt that produced the vote.
 	Version string
+	// Usage is zero if the judge does not count tokens, or if no model was called.
+	Usage Usage
 }
+
+// Usage counts the tokens of all model requests for one case. It never affects a decision.
+type Usage struct{ InputTokens, OutputTokens uint64 }
 
 // Judge assesses a change against its evidence. The validator does not trust the output: it calls
 // CheckJudgment before signing, and abstains if the call fails.

@@ -73,7 +73,10 @@ func (m *modelJudge) Judge(ctx context.Context, c *justification.Case) (judge.Ju
 	if err != nil {
 		return judge.Judgment{}, err
 	}
-	judgment := judge.Judgment{Version: m.formatVersion(completion.Model)}
+	judgment := judge.Judgment{
+		Version: m.formatVersion(completion.Model),
+		Usage:   judge.Usage{InputTokens: uint64(max(completion.Usage.PromptTokens, 0)), OutputTokens: uint64(max(completion.Usage.CompletionTokens, 0))},
+	}
 	judgment.Vote, judgment.Rationale, err = completion.parseVote(systemPrompt + prompt)
 	if errors.Is(err, errNoAnswer) {
 		return judge.Judgment{}, err

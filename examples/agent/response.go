@@ -35,7 +35,8 @@ type chatResponse struct {
 	} `json:"choices"`
 	Usage struct {
 		// PromptTokens is 0 if the server does not count tokens.
-		PromptTokens int `json:"prompt_tokens"`
+		PromptTokens     int `json:"prompt_tokens"`
+		CompletionTokens int `json:"completion_tokens"`
 	} `json:"usage"`
 }
 

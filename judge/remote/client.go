@@ -122,7 +122,10 @@ func (c *Client) Judge(ctx context.Context, judged *justification.Case) (judge.J
 }
 
 func decodeJudgment(response *pb.JudgeResponse) judge.Judgment {
-	return judge.Judgment{Vote: response.GetVote(), Rationale: response.GetRationale(), Version: response.GetJudgeVersion()}
+	return judge.Judgment{
+		Vote: response.GetVote(), Rationale: response.GetRationale(), Version: response.GetJudgeVersion(),
+		Usage: judge.Usage{InputTokens: response.GetUsage().GetInputTokens(), OutputTokens: response.GetUsage().GetOutputTokens()},
+	}
 }
 
 // requestJudgment sends no call_id if callID is zero.

@@ -129,7 +129,10 @@ func (s service) Judge(ctx context.Context, stream *connect.ClientStream[pb.Judg
 	if err != nil {
 		return nil, encodeError(err)
 	}
-	return &pb.JudgeResponse{JudgeVersion: judgment.Version, Vote: judgment.Vote, Rationale: sanitizeRationale(judgment.Rationale), Resumable: true}, nil
+	return &pb.JudgeResponse{
+		JudgeVersion: judgment.Version, Vote: judgment.Vote, Rationale: sanitizeRationale(judgment.Rationale), Resumable: true,
+		Usage: &pb.TokenUsage{InputTokens: judgment.Usage.InputTokens, OutputTokens: judgment.Usage.OutputTokens},
+	}, nil
 }
 
 // judgeCase recovers from a panic, which the HTTP server does only on the goroutine of a request.

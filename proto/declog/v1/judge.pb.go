@@ -203,7 +203,9 @@ type JudgeResponse struct {
 	Rationale string `protobuf:"bytes,3,opt,name=rationale,proto3" json:"rationale,omitempty"`
 	// The agent continues a call whose connection is lost, and gives its result to a later request with the same call_id.
 	// The validator then moves calls from a silent connection to a new one. Such an agent must also answer the probe case while others run.
-	Resumable     bool `protobuf:"varint,4,opt,name=resumable,proto3" json:"resumable,omitempty"`
+	Resumable bool `protobuf:"varint,4,opt,name=resumable,proto3" json:"resumable,omitempty"`
+	// Optional. It feeds the cost report, and never affects a decision.
+	Usage         *TokenUsage `protobuf:"bytes,5,opt,name=usage,proto3" json:"usage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -266,6 +268,66 @@ func (x *JudgeResponse) GetResumable() bool {
 	return false
 }
 
+func (x *JudgeResponse) GetUsage() *TokenUsage {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
+}
+
+// TokenUsage sums all model requests for one case.
+type TokenUsage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	InputTokens   uint64                 `protobuf:"varint,1,opt,name=input_tokens,json=inputTokens,proto3" json:"input_tokens,omitempty"`
+	OutputTokens  uint64                 `protobuf:"varint,2,opt,name=output_tokens,json=outputTokens,proto3" json:"output_tokens,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TokenUsage) Reset() {
+	*x = TokenUsage{}
+	mi := &file_declog_v1_judge_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TokenUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TokenUsage) ProtoMessage() {}
+
+func (x *TokenUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_judge_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TokenUsage.ProtoReflect.Descriptor instead.
+func (*TokenUsage) Descriptor() ([]byte, []int) {
+	return file_declog_v1_judge_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *TokenUsage) GetInputTokens() uint64 {
+	if x != nil {
+		return x.InputTokens
+	}
+	return 0
+}
+
+func (x *TokenUsage) GetOutputTokens() uint64 {
+	if x != nil {
+		return x.OutputTokens
+	}
+	return 0
+}
+
 var File_declog_v1_judge_proto protoreflect.FileDescriptor
 
 const file_declog_v1_judge_proto_rawDesc = "" +
@@ -282,12 +344,17 @@ const file_declog_v1_judge_proto_rawDesc = "" +
 	"\rpolicy_digest\x18\x03 \x01(\tR\fpolicyDigest\x12/\n" +
 	"\bmanifest\x18\x04 \x01(\v2\x13.declog.v1.ManifestR\bmanifest\x12\"\n" +
 	"\rexpires_at_ms\x18\x05 \x01(\x03R\vexpiresAtMs\x12\x17\n" +
-	"\acall_id\x18\x06 \x01(\fR\x06callId\"\x95\x01\n" +
+	"\acall_id\x18\x06 \x01(\fR\x06callId\"\xc2\x01\n" +
 	"\rJudgeResponse\x12#\n" +
 	"\rjudge_version\x18\x01 \x01(\tR\fjudgeVersion\x12#\n" +
 	"\x04vote\x18\x02 \x01(\v2\x0f.declog.v1.VoteR\x04vote\x12\x1c\n" +
 	"\trationale\x18\x03 \x01(\tR\trationale\x12\x1c\n" +
-	"\tresumable\x18\x04 \x01(\bR\tresumable2L\n" +
+	"\tresumable\x18\x04 \x01(\bR\tresumable\x12+\n" +
+	"\x05usage\x18\x05 \x01(\v2\x15.declog.v1.TokenUsageR\x05usage\"T\n" +
+	"\n" +
+	"TokenUsage\x12!\n" +
+	"\finput_tokens\x18\x01 \x01(\x04R\vinputTokens\x12#\n" +
+	"\routput_tokens\x18\x02 \x01(\x04R\foutputTokens2L\n" +
 	"\fJudgeService\x12<\n" +
 	"\x05Judge\x12\x17.declog.v1.JudgeRequest\x1a\x18.declog.v1.JudgeResponse(\x01B\x9a\x01\n" +
 	"\rcom.declog.v1B\n" +
@@ -306,29 +373,31 @@ func file_declog_v1_judge_proto_rawDescGZIP() []byte {
 	return file_declog_v1_judge_proto_rawDescData
 }
 
-var file_declog_v1_judge_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_declog_v1_judge_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_declog_v1_judge_proto_goTypes = []any{
 	(*JudgeRequest)(nil),  // 0: declog.v1.JudgeRequest
 	(*CaseHeader)(nil),    // 1: declog.v1.CaseHeader
 	(*JudgeResponse)(nil), // 2: declog.v1.JudgeResponse
-	(*Change)(nil),        // 3: declog.v1.Change
-	(*Policy)(nil),        // 4: declog.v1.Policy
-	(*Manifest)(nil),      // 5: declog.v1.Manifest
-	(*Vote)(nil),          // 6: declog.v1.Vote
+	(*TokenUsage)(nil),    // 3: declog.v1.TokenUsage
+	(*Change)(nil),        // 4: declog.v1.Change
+	(*Policy)(nil),        // 5: declog.v1.Policy
+	(*Manifest)(nil),      // 6: declog.v1.Manifest
+	(*Vote)(nil),          // 7: declog.v1.Vote
 }
 var file_declog_v1_judge_proto_depIdxs = []int32{
 	1, // 0: declog.v1.JudgeRequest.header:type_name -> declog.v1.CaseHeader
-	3, // 1: declog.v1.CaseHeader.change:type_name -> declog.v1.Change
-	4, // 2: declog.v1.CaseHeader.policy:type_name -> declog.v1.Policy
-	5, // 3: declog.v1.CaseHeader.manifest:type_name -> declog.v1.Manifest
-	6, // 4: declog.v1.JudgeResponse.vote:type_name -> declog.v1.Vote
-	0, // 5: declog.v1.JudgeService.Judge:input_type -> declog.v1.JudgeRequest
-	2, // 6: declog.v1.JudgeService.Judge:output_type -> declog.v1.JudgeResponse
-	6, // [6:7] is the sub-list for method output_type
-	5, // [5:6] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	4, // 1: declog.v1.CaseHeader.change:type_name -> declog.v1.Change
+	5, // 2: declog.v1.CaseHeader.policy:type_name -> declog.v1.Policy
+	6, // 3: declog.v1.CaseHeader.manifest:type_name -> declog.v1.Manifest
+	7, // 4: declog.v1.JudgeResponse.vote:type_name -> declog.v1.Vote
+	3, // 5: declog.v1.JudgeResponse.usage:type_name -> declog.v1.TokenUsage
+	0, // 6: declog.v1.JudgeService.Judge:input_type -> declog.v1.JudgeRequest
+	2, // 7: declog.v1.JudgeService.Judge:output_type -> declog.v1.JudgeResponse
+	7, // [7:8] is the sub-list for method output_type
+	6, // [6:7] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_judge_proto_init() }
@@ -348,7 +417,7 @@ func file_declog_v1_judge_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_judge_proto_rawDesc), len(file_declog_v1_judge_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
