@@ -25,7 +25,6 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/lab/scenario"
 	"github.com/pilgrim-cloud/declog/internal/operator/domains"
 	"github.com/pilgrim-cloud/declog/internal/require"
-	"github.com/pilgrim-cloud/declog/terraform"
 )
 
 const exitCommitted, exitFailed, exitRefused, exitEscalated, exitApproved = 0, 1, 3, 4, 6
@@ -256,18 +255,19 @@ func TestKubernetesObjectsDecideChanges(t *testing.T) {
 // claimTerraformCreation submits, approves and claims the change of a plan that creates one resource with values.
 func (p *collectingProposer) claimTerraformCreation(resourceType, values string) {
 	p.t.Helper()
-	plan := require.Value(terraform.ParsePlan(strings.NewReader(fmt.Sprintf(`{"format_version": "1.2", "resource_changes": [{"address": "%s.a", "mode": "managed", "type": %[1]q,
-		"provider_name": "registry.opentofu.org/hashicorp/kubernetes", "change": {"actions": ["create"], "after": %s}}]}`, resourceType, values))))
-	change := require.Value(plan.ListChanges(nil))[0]
-	name := p.submitChange(exitEscalated, "", change.GetAction(), change.GetResource(), change.GetContent())
-	receipt := require.Value(os.ReadFile(filepath.Join(p.directory, name+".receipt.json")))
+	identity := fmt.Sprintf(`"address": "%s.a", "mode": "managed", "type": %[1]q, "name": "a", "provider_name": "registry.opentofu.org/hashicorp/kubernetes"`, resourceType)
+	planPath := filepath.Join(p.directory, resourceType+".json")
+	require.NoError(p.t, os.WriteFile(planPath, fmt.Appendf(nil, `{"format_version": "1.2", "configuration": {"root_module": {"resources": [{%s}]}},
+		"planned_values": {"root_module": {"resources": [{%[1]s, "values": %s}]}}, "resource_changes": [{%[1]s, "change": {"actions": ["create"], "after": %s}}]}`, identity, values), 0o600))
+	p.runCommand(exitEscalated, "", "submit", "--terraform-plan="+planPath)
+	receipt := require.Value(os.ReadFile(require.Value(filepath.Glob(filepath.Join(p.directory, resourceType+".declog/*/certificate.json")))[0]))
 	arguments := []string{"escalations", "resolve", gjson.GetBytes(receipt, "@dig:index|0").String(), "--approve", "--reason=reviewed"}
 	for _, path := range require.Value(filepath.Glob(filepath.Join(p.directory, "operators/*.key"))) {
 		arguments = append(arguments, "--key="+path)
 	}
 	p.runCommand(exitCommitted, "", arguments...)
-	p.runCommand(exitApproved, "", "submit", name, "--collect", "--certificate="+name+".receipt.json")
-	p.runCommand(exitCommitted, "", "gate", name+".receipt.json", "--proposal="+name, "--allow-simulation", "--accept-resolution")
+	p.runCommand(exitApproved, "", "submit", "--terraform-plan="+planPath)
+	p.runCommand(exitCommitted, "", "gate", "--terraform-plan="+planPath, "--allow-simulation", "--accept-resolution")
 }
 
 func TestRoleFromAnHTTPSourceAndToolCallsAreDecided(t *testing.T) {
