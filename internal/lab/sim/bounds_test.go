@@ -111,6 +111,7 @@ func (sizes stateSizes) addValue(field stateField, value reflect.Value, visited 
 
 // measureExcludedParts returns the size of the segment records and the write history in a snapshot's parts, and of the frontier,
 // which has one hash for each set bit of the log size. addValue also excludes their decoded forms.
+// The result includes the drift scores and the expiry ranges, which thus count once, in the ledger, and not again in each snapshot.
 func measureExcludedParts(parts reflect.Value) int {
 	var index pb.SnapshotIndex
 	requireNoError(proto.Unmarshal(parts.Index(0).Bytes(), &index))
@@ -120,7 +121,9 @@ func measureExcludedParts(parts reflect.Value) int {
 	}
 	var state pb.SnapshotState
 	requireNoError(proto.Unmarshal(encoded, &state))
-	byteCount := proto.Size(&pb.ArchiveState{Catalog: state.GetArchive().GetCatalog()}) + proto.Size(&pb.SnapshotState{Frontier: state.GetFrontier()})
+	byteCount := proto.Size(&pb.ArchiveState{Catalog: state.GetArchive().GetCatalog()}) + proto.Size(&pb.SnapshotState{
+		Frontier: state.GetFrontier(), DriftMonitors: state.GetDriftMonitors(), TimeHistory: &pb.SnapshotTimeHistory{ExpiryRanges: state.GetTimeHistory().GetExpiryRanges()},
+	})
 	for number := range state.GetWriteBuckets() { // They are the last parts.
 		byteCount += parts.Index(parts.Len() - 1 - number).Len()
 	}
@@ -200,7 +203,7 @@ func TestStateDoesNotGrowWithHistory(t *testing.T) {
 			})
 			sizes, rounds = append(sizes, retained.sumBytes()/len(observed)), append(rounds, retained)
 		}
-		s.tracef("state sizes: %v", sizes)
+		t.Logf("state sizes: %v; total growth by field: %q", sizes, rounds[3].describeGrowth(rounds[1]))
 		refusals := slices.DeleteFunc(slices.Clone(s.checker.entries), func(d *verify.Decision) bool { return d.Outcome != pb.Outcome_OUTCOME_REFUSED })
 		if recordCount := rounds[3][writeHistoryKey] / len(observed) / writeRecordBytes; recordCount == 0 || recordCount > recordsPerObjection*len(refusals) {
 			s.failf("the write history has %d records, expected some, and at most %d for each of %d refusals", recordCount, recordsPerObjection, len(refusals))
@@ -213,8 +216,15 @@ func TestStateDoesNotGrowWithHistory(t *testing.T) {
 		if growth := observed[0].measureFields()[writeHistoryKey] - historyBytes; growth != 0 {
 			s.failf("%d unclaimed commits added %d bytes to the write history, expected 0", smallCount, growth)
 		}
-		if growth := sizes[3] - slices.Max(sizes[:2]); growth >= largeCount { // One byte per request is a leak.
-			s.failf("the state of nodes 0 to %d after each round has a mean of %v bytes; total growth by field: %q", len(observed)-1, sizes, rounds[3].describeGrowth(rounds[1]))
+		// A leak of one byte per request is in both later rounds. The sum of the last round alone also has two outages' records in many fields.
+		if growth := slices.Min(sizes[2:]) - slices.Max(sizes[:2]); growth >= largeCount {
+			s.failf("the state of nodes 0 to %d after each round has a mean of %v bytes", len(observed)-1, sizes)
+		}
+		for field, size := range rounds[3] {
+			isExempt := field == writeHistoryKey || field.String() == "drift.DeviationTest.Scores" // A score of 0 is omitted, so their size varies at random.
+			if growth := (size - max(rounds[0][field], rounds[1][field])) / len(observed); growth >= largeCount/2 && !isExempt {
+				s.failf("%v grew by %d bytes per node in the last two rounds, expected less than %d", field, growth, largeCount/2)
+			}
 		}
 	})
 }
