@@ -394,8 +394,13 @@ var mutants = []mutant{
 	},
 	{
 		"a read lease starts when its ballot is signed",
-		[]patch{{"internal/server/replica/readlease.go", "r.outbox.GetExecutedSequence() > pending.sequence", "true"}},
+		[]patch{{"internal/server/replica/readlease.go", "r.outbox.GetExecutedSequence() >= l.pending[0].sequence", "true"}},
 		simPackage, "TestDelayedBlocksRenewNoReadLease", "has a read lease at height",
+	},
+	{
+		"the receipt of a repeated submission needs a poll",
+		[]patch{{"internal/server/api/currentreads.go", "response.Any().(receiptResponse).GetCertificate() == nil", "response != nil"}},
+		"./internal/server/api", "TestLaggingValidatorGivesARevokedKeyNoEarlierReceipt", "returned a receipt",
 	},
 	{
 		"the monotonic clock ends a read lease",

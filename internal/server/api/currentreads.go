@@ -3,12 +3,14 @@ package api
 import (
 	"cmp"
 	"context"
+	"slices"
 	"strings"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/pilgrim-cloud/declog/governance"
+	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
 )
@@ -54,21 +56,60 @@ func (b *readBarrier) enforceFreshness(next connect.UnaryFunc) connect.UnaryFunc
 				return response, err
 			}
 		}
-		mayOmitBarrier := func() bool {
-			return lease > 0 && backend.Replica.HasReadLease(lease) && (isSubmission(request.Spec().Procedure) || pollConfiguration(ctx, backend))
-		}
-		if backend.Replica.IsReadOnly() || mayOmitBarrier() {
+		if backend.Replica.IsReadOnly() {
 			return next(ctx, request)
 		}
-		if err = b.waitUntilCurrent(ctx); err == nil {
-			return next(context.WithValue(ctx, passedBarrierKey{}, true), request)
+		if isSubmission(request.Spec().Procedure) && backend.Replica.HasReadLease(lease) {
+			confirmation := backend.Replica.GetNextConfirmation()
+			response, err := next(ctx, request)
+			if err != nil || response.Any().(receiptResponse).GetCertificate() == nil {
+				return response, err
+			}
+			if err := b.confirmSubmitter(ctx, backend, lease, confirmation); err != nil {
+				return nil, convertError(err)
+			}
+			return response, nil
 		}
-		if mayOmitBarrier() { // The replica has meanwhile noticed that it is cut off.
-			return next(ctx, request)
+		hasPassedBarrier, err := b.confirmConfiguration(ctx, backend, lease)
+		if err != nil {
+			return nil, err
 		}
-		return nil, newError(connect.CodeUnavailable, "validator's redactions and revocations may be outdated (%s); "+
-			"if the log has lost its quorum for good, restart the validator with --read-only", err.Error())
+		if hasPassedBarrier {
+			ctx = context.WithValue(ctx, passedBarrierKey{}, true)
+		}
+		return next(ctx, request)
 	}
+}
+
+// confirmConfiguration waits for a poll under the lease, or else for a barrier.
+func (b *readBarrier) confirmConfiguration(ctx context.Context, backend *Backend, lease time.Duration) (hasPassedBarrier bool, err error) {
+	mayOmitBarrier := func() bool {
+		return lease > 0 && backend.Replica.HasReadLease(lease) && pollConfiguration(ctx, backend)
+	}
+	if mayOmitBarrier() {
+		return false, nil
+	}
+	if err = b.waitUntilCurrent(ctx); err == nil || mayOmitBarrier() { // The replica may meanwhile have noticed that it is cut off.
+		return err == nil, nil
+	}
+	return false, newError(connect.CodeUnavailable, "validator's redactions and revocations may be outdated (%s); "+
+		"if the log has lost its quorum for good, restart the validator with --read-only", err.Error())
+}
+
+// receiptResponse is the response to a submission.
+type receiptResponse interface{ GetCertificate() *pb.Certificate }
+
+// confirmSubmitter returns an error if the caller's access may have been revoked before its request arrived.
+// The ballot that orders a new submission completes confirmation, so only a repeated submission waits for a poll.
+func (b *readBarrier) confirmSubmitter(ctx context.Context, backend *Backend, lease time.Duration, confirmation *replica.Confirmation) error {
+	caller := getCaller(ctx)
+	if state := confirmation.GetGovernance(); state != nil && slices.ContainsFunc(allowedRoles[caller.procedure], state.Log.FindClientByKey(caller.client.Key.Bytes[:]).HasRole) {
+		return nil
+	}
+	if _, err := b.confirmConfiguration(ctx, backend, lease); err != nil {
+		return err
+	}
+	return caller.checkAccess(ctx)
 }
 
 // isSubmission reports whether procedure returns only the receipt of what its request contains.

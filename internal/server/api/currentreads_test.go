@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/node"
@@ -111,4 +113,28 @@ func TestValidatorThatIsCutOffServesNoRevokedClient(t *testing.T) {
 	}
 	group.Wait()
 	require.Value(service.GetStatus(c.ctx, &pb.GetStatusRequest{}))
+}
+
+// The validator has its lease and has missed the revocation, as after a pause that stopped its clocks.
+func TestLaggingValidatorGivesARevokedKeyNoEarlierReceipt(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	proposer, request := c.newClient(t, "proposer", c.endpoints...), c.newRequest(0, workload.Valid)
+	c.waitForEntryEverywhere(t, require.Value(proposer.Submit(c.ctx, request)).Index)
+	submitter, retry := connectAs(t, "proposer", c.endpoints[staleIndex]), require.Value(proposer.SignRequest(request, false))
+	if require.Value(submitter.Submit(c.ctx, retry)).GetCertificate() == nil {
+		t.Fatal("the retry of a registered key has no certificate")
+	}
+	leaderName := require.Value(submitter.GetStatus(c.ctx, &pb.GetStatusRequest{})).GetLeader()
+	leader := uint32(slices.IndexFunc(c.Log.Validators, func(v *pb.Validator) bool { return v.GetName() == leaderName }))
+	require.NoError(t, c.client.SetFaults(c.ctx, staleIndex, &pb.Faults{BlockedPeers: []uint32{leader}}))
+	c.client = c.newClient(t, genesistest.ClientName, c.endpoints[:staleIndex]...)
+	c.applyOperations(newRegistration("proposer", "other-key", pb.Role_ROLE_PROPOSER))
+	_, err := submitter.Submit(c.ctx, retry)
+	if err == nil {
+		t.Fatal("the retry of a revoked key returned a receipt")
+	}
+	if code := connect.CodeOf(err); code != connect.CodeUnavailable && code != connect.CodePermissionDenied {
+		t.Errorf("error is %v, expected unavailable or permission_denied", err)
+	}
 }

@@ -23,6 +23,8 @@ type ballotContent struct {
 	archiver *archiver
 	prober   *prober
 	holder   *rationale.Holder
+	// startConfirmation must precede the signature of each ballot.
+	startConfirmation func(sequence uint64)
 }
 
 func (c *ballotContent) HasUnsent(allowsAttempts bool) bool {
@@ -32,6 +34,7 @@ func (c *ballotContent) HasUnsent(allowsAttempts bool) bool {
 func (c *ballotContent) HasUnsentAttempts() bool { return c.ingress.HasUnsent() }
 
 func (c *ballotContent) TakeContent(sequence uint64, maxBytes int, allowsAttempts bool) (*pb.Ballot, []ballot.Statement) {
+	c.startConfirmation(sequence)
 	body := &pb.Ballot{SignedAction: c.actions.TakeUnsent(sequence), RequestsSeal: c.archive.NeedsSeal(), UnusableValidators: c.prober.getReport().Encode()}
 	if len(body.SignedAction) > governance.MaxActionBytes { // Any other content could exceed ballot.MaxBytes.
 		return body, nil

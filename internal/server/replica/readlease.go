@@ -3,34 +3,54 @@ package replica
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/pilgrim-cloud/declog/governance"
 )
+
+// maxPendingConfirmations bounds the memory of a replica whose ballots are not ordered.
+const maxPendingConfirmations = 64
 
 // readLease is a read barrier that runs continually on the ballots that the replica sends anyway, such as the heartbeats of an idle log.
 //
 // Invariant: the replica has finalized every block that any validator had finalized at the time of confirmed.
 // A ballot that is signed after that time follows those blocks, however long the network delays it.
-//
-//	pending  confirmed  State
-//	nil      nil        This run of this epoch has executed no block
-//	set      nil        It has executed no own ballot that was signed after pending, so it has no lease
-//	set      set        The lease runs from confirmed, and the next such ballot moves it to pending
 type readLease struct {
-	pending   *leaseStart
-	confirmed atomic.Pointer[leaseStart]
+	// next belongs to a ballot that is not yet signed, pending to unexecuted ones, and confirmed to the last executed one.
+	next      atomic.Pointer[Confirmation]
+	pending   []*Confirmation
+	confirmed atomic.Pointer[Confirmation]
 }
 
-// leaseStart is a time at which the replica had signed no ballot above sequence.
-type leaseStart struct {
+// Confirmation is a time before the replica signed its ballot with sequence, and the result of that ballot's execution.
+type Confirmation struct {
 	sequence    uint64
 	elapsed     time.Duration
 	wallClockMs int64
+	state       atomic.Pointer[governance.State]
+}
+
+// GetNextConfirmation returns the confirmation of the next own ballot, without requesting one. It is safe for concurrent use.
+func (r *Replica) GetNextConfirmation() *Confirmation { return r.readLease.next.Load() }
+
+// GetGovernance returns a state that reflects every block that any validator had finalized before the call of GetNextConfirmation,
+// or nil until the ballot is executed. It depends on no clock, and is safe for concurrent use.
+func (c *Confirmation) GetGovernance() *governance.State { return c.state.Load() }
+
+// startConfirmation precedes the signature of the ballot with sequence.
+func (r *Replica) startConfirmation(sequence uint64) {
+	l := &r.readLease
+	c := l.next.Swap(&Confirmation{})
+	c.sequence, c.elapsed, c.wallClockMs = sequence, r.environment.GetElapsed(), r.config.Scheduler.GetWallClockMs()
+	if len(l.pending) < maxPendingConfirmations {
+		l.pending = append(l.pending, c)
+	}
 }
 
 // renewReadLease follows the execution of a block.
 func (r *Replica) renewReadLease() {
-	if pending := r.readLease.pending; pending == nil || r.outbox.GetExecutedSequence() > pending.sequence {
-		r.readLease.confirmed.Store(pending)
-		r.readLease.pending = &leaseStart{sequence: r.outbox.GetSequence(), elapsed: r.environment.GetElapsed(), wallClockMs: r.config.Scheduler.GetWallClockMs()}
+	for l := &r.readLease; len(l.pending) > 0 && r.outbox.GetExecutedSequence() >= l.pending[0].sequence; l.pending = l.pending[1:] {
+		l.pending[0].state.Store(new(r.GetGovernance()))
+		l.confirmed.Store(l.pending[0])
 	}
 }
 

@@ -146,6 +146,7 @@ func Start(config Config) (*Replica, error) {
 		return nil, statesync.ErrLaterEpoch
 	}
 	r := &Replica{config: config, leader: config.Log.Leaders[0]}
+	r.readLease.next.Store(&Confirmation{})
 	progress, err := r.restoreState()
 	if err != nil {
 		return nil, fmt.Errorf("restore the ledger snapshot: %w", err)

@@ -96,6 +96,7 @@ func (r *Replica) connectParts(progress *pb.ArchiveProgress) {
 	r.ingress, r.actions, r.claims = ingress.New(ingressConfig), ingress.NewActionSubmitter(ingressConfig), ingress.NewClaimSubmitter(ingressConfig)
 	*content = ballotContent{
 		actions: r.actions, claims: r.claims, ingress: r.ingress, voter: r.voter, archive: r.archive, archiver: r.archiver, prober: r.prober, holder: r.rationales.holder,
+		startConfirmation: r.startConfirmation,
 	}
 }
 
