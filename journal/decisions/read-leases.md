@@ -74,7 +74,9 @@ Without a quorum, reads now continue at once while 27 validators answer. With fe
 
 One case remains: a validator whose clocks both stopped, and which after the pause reaches at most `f` validators that know the revocation. Its clocks, disk and messages equal those of the last validator of a log that has just lost all others.
 No rule can serve in that run and refuse in this one. Reads during an outage are a documented function, so it serves for the rest of its lease. `entry_lease_seconds` chooses that time.
-A submission makes no poll, because that would add a round trip to every decision. So within the lease a revoked key can also get the receipt of its own earlier submission again.
+A poll before each submission would add a round trip to every decision, so at first a revoked key could get the receipt of its own earlier submission again. Now the receipt waits for a poll, unless a ballot
+that was signed after the request arrived has been executed while the key was valid. The ballot that orders a new submission is such a ballot, so only repeated ones pay.
+It would not do to poll only for proposals that are decided at their arrival: a resumed validator may finalize an old decision just afterwards, from the blocks in its socket.
 I first overlooked that clients fetch their hints with `GetDecision`. With 64 validators and 1,200 proposals that caused 93,000 messages of polls, beside 65,000 pushes. Such a lookup now polls only if it finds an entry.
 
 ## Redactions that are signed offline

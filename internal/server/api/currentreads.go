@@ -103,7 +103,7 @@ type receiptResponse interface{ GetCertificate() *pb.Certificate }
 // The ballot that orders a new submission completes confirmation, so only a repeated submission waits for a poll.
 func (b *readBarrier) confirmSubmitter(ctx context.Context, backend *Backend, lease time.Duration, confirmation *replica.Confirmation) error {
 	caller := getCaller(ctx)
-	if state := confirmation.GetGovernance(); state != nil && slices.ContainsFunc(allowedRoles[caller.procedure], state.Log.FindClientByKey(caller.client.Key.Bytes[:]).HasRole) {
+	if state := confirmation.GetGovernance(); state != nil && slices.ContainsFunc(allowedRoles[caller.procedure], state.Log.FindClientByKey(caller.client.Key.Bytes).HasRole) {
 		return nil
 	}
 	if _, err := b.confirmConfiguration(ctx, backend, lease); err != nil {
