@@ -22,6 +22,7 @@ type commitment struct {
 	header  *pb.ConfigurationHeader
 	clients *recordTree[*pb.Client]
 	routes  *recordTree[*pb.Route]
+	teams   *recordTree[*pb.ReviewerTeam]
 }
 
 func hashHeader(header *pb.ConfigurationHeader) signing.Digest {
@@ -46,6 +47,7 @@ func commitToConfiguration(sequence uint64, membership *pb.Membership, configura
 	c := &commitment{
 		clients: newRecordTree(configuration.GetClients(), (*pb.Client).GetName),
 		routes:  newRecordTree(listRoutes(configuration), (*pb.Route).GetAction),
+		teams:   newRecordTree(configuration.GetReviewerTeams(), (*pb.ReviewerTeam).GetName),
 	}
 	attestorsDigest := hashAttestors(configuration.GetAttestors())
 	domainsDigest := signing.Hash("domains", signing.Marshal(&pb.Configuration{Policies: configuration.GetPolicies(), Profiles: configuration.GetProfiles()}))
@@ -54,6 +56,7 @@ func commitToConfiguration(sequence uint64, membership *pb.Membership, configura
 		AttestorsDigest: attestorsDigest[:], DomainsDigest: domainsDigest[:],
 		ClientCount: uint64(len(c.clients.records)), ClientRoot: c.clients.root,
 		RouteCount: uint64(len(c.routes.records)), RouteRoot: c.routes.root,
+		TeamCount: uint64(len(c.teams.records)), TeamRoot: c.teams.root,
 		MembershipDigest: IdentifyMembership(membership), ExemptionsDigest: IdentifyExemptions(configuration.GetExemptions()),
 	}
 	if holds := configuration.GetLegalHolds(); len(holds) > 0 {

@@ -27,6 +27,7 @@ func (l *Log) AttachExcerpt(certificate *pb.Certificate) {
 		excerpt.Attestors = l.Configuration.GetAttestors()
 	}
 	if decision == nil {
+		excerpt.Team, excerpt.TeamProof = committed.teams.proveRecord(getSigningTeam(certificate))
 		return
 	}
 	proposal := decision.GetSignedProposal().GetProposal()
@@ -82,10 +83,10 @@ func (l *Log) openExcerpt(certificate *pb.Certificate) (*Log, error) {
 	}
 	if certificate.GetEntry().GetDecision() != nil {
 		err = errors.Join(addExcerptClient(configuration, certificate), l.root.addExcerptDomains(configuration, certificate))
-	} else if !proto.Equal(excerpt, &pb.ConfigurationExcerpt{Header: header, Approvals: excerpt.GetApprovals(), Attestors: excerpt.GetAttestors()}) {
+	} else if !proto.Equal(excerpt, &pb.ConfigurationExcerpt{Header: header, Approvals: excerpt.GetApprovals(), Attestors: excerpt.GetAttestors(), Team: excerpt.GetTeam(), TeamProof: excerpt.GetTeamProof()}) {
 		err = errors.New("has records, but the entry is not a decision")
 	}
-	if err = errors.Join(err, addExcerptAttestors(configuration, certificate)); err != nil {
+	if err = errors.Join(err, addExcerptAttestors(configuration, certificate), addExcerptTeam(configuration, certificate)); err != nil {
 		return nil, err
 	}
 	return l.compileExcerpt(header.GetSequence(), l.Membership, configuration)
@@ -110,6 +111,25 @@ func addExcerptAttestors(configuration *pb.Configuration, certificate *pb.Certif
 		return fmt.Errorf("attestors have digest %s, expected %x", digest, header.GetAttestorsDigest())
 	}
 	configuration.Attestors = excerpt.GetAttestors()
+	return nil
+}
+
+func getSigningTeam(certificate *pb.Certificate) string {
+	return certificate.GetEntry().GetGovernance().GetAction().GetResolution().GetTeam()
+}
+
+func addExcerptTeam(configuration *pb.Configuration, certificate *pb.Certificate) error {
+	excerpt, header := certificate.GetConfiguration(), certificate.GetConfiguration().GetHeader()
+	if getSigningTeam(certificate) == "" {
+		if excerpt.GetTeam() != nil || excerpt.GetTeamProof() != nil {
+			return errors.New("has a team, but the entry names none")
+		}
+		return nil
+	}
+	if err := verifyRecord(excerpt.GetTeam(), excerpt.GetTeamProof(), header.GetTeamCount(), header.GetTeamRoot()); err != nil {
+		return fmt.Errorf("team: %w", err)
+	}
+	configuration.ReviewerTeams = []*pb.ReviewerTeam{excerpt.GetTeam()}
 	return nil
 }
 

@@ -49,6 +49,7 @@ type Log struct {
 	cache           *compileCache
 	mode            validationMode // Set only in the root.
 	getCommitment   func() *commitment
+	reviewersByKey  map[string]*Client
 	operatorKeys    map[string]*signing.PublicKey
 	clientsByName   map[string]*Client
 	clientsByKey    map[string]*Client
@@ -72,6 +73,8 @@ type Client struct {
 	Roles []pb.Role
 	// Resources is empty if the client may propose changes to any resource.
 	Resources []string
+	// Teams is set only in a result of FindReviewerByKey, which has no role.
+	Teams []*pb.ReviewerTeam
 }
 
 // HasRole reports whether the client has the role. A nil client has none.

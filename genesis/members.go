@@ -140,8 +140,10 @@ func (l *Log) addMembers(configuration *pb.Configuration) error {
 		l.attestorKeys[attestor.GetName()] = key
 	}
 	var err error
-	l.operatorKeys, err = registry.registerOperators(configuration.GetOperators())
-	return err
+	if l.operatorKeys, err = registry.registerOperators(configuration.GetOperators()); err != nil {
+		return err
+	}
+	return l.addTeams(registry, configuration.GetReviewerTeams())
 }
 
 func (l *Log) addValidators(registry keyRegistry) error {

@@ -69,51 +69,61 @@ func (l *Log) FindOperatorByKey(publicKey []byte) (string, bool) {
 	return "", false
 }
 
-// CountRequiredSignatures returns how many must sign the action: one for a suspension, a label, a restriction, a withdrawal or an attestor's release, otherwise m.
+// CountRequiredSignatures returns how many must sign the action: one for a suspension, a label, a restriction, a withdrawal or an attestor's release,
+// the threshold of the team that a resolution names, otherwise m.
 func (l *Log) CountRequiredSignatures(action *pb.Action) int {
 	if action.GetSuspension() != nil || action.GetLabel() != nil || action.GetRestriction() != nil || action.GetWithdrawal() != nil || GetSigningAttestor(action) != "" {
 		return 1
+	}
+	if team := l.FindTeam(action.GetResolution().GetTeam()); team != nil {
+		return int(team.GetThreshold())
 	}
 	return int(l.Configuration.GetOperators().GetThreshold())
 }
 
 // VerifyActionSignatures checks that exactly the required number of operators signed, in ascending order of name.
-// An action that names an attestor needs that attestor's signature instead.
+// An action that names an attestor needs that attestor's signature instead, and one that names a team those of its reviewers.
 func (l *Log) VerifyActionSignatures(action *pb.Action, signatures []*pb.OperatorSignature) error {
-	if GetSigningAttestor(action) != "" {
-		return l.verifyAttestorAction(action, signatures)
-	}
-	return l.verifyOperatorSignatures(l.operatorKeys, l.CountRequiredSignatures(action), signing.BuildActionMessage(l.ID, action), signatures)
+	return l.verifySigners(action, l.CountRequiredSignatures(action), signatures)
 }
 
 // VerifyOperatorSignature checks one signature on an action that is still collecting them.
 func (l *Log) VerifyOperatorSignature(action *pb.Action, signature *pb.OperatorSignature) error {
-	if GetSigningAttestor(action) != "" {
-		return l.verifyAttestorAction(action, []*pb.OperatorSignature{signature})
-	}
-	return l.verifyOperatorSignatures(l.operatorKeys, 1, signing.BuildActionMessage(l.ID, action), []*pb.OperatorSignature{signature})
+	return l.verifySigners(action, 1, []*pb.OperatorSignature{signature})
 }
 
-func (l *Log) verifyOperatorSignatures(keys map[string]*signing.PublicKey, requiredCount int, message signing.Digest, signatures []*pb.OperatorSignature) error {
+func (l *Log) verifySigners(action *pb.Action, requiredCount int, signatures []*pb.OperatorSignature) error {
+	switch {
+	case GetSigningAttestor(action) != "":
+		return l.verifyAttestorAction(action, signatures)
+	case action.GetResolution().GetTeam() != "":
+		return l.verifyTeamResolution(action, requiredCount, signatures)
+	default:
+		return l.verifySignatures("operator", l.operatorKeys, requiredCount, signing.BuildActionMessage(l.ID, action), signatures)
+	}
+}
+
+// verifySignatures uses kind, "operator" or "authorized reviewer", in its errors.
+func (l *Log) verifySignatures(kind string, keys map[string]*signing.PublicKey, requiredCount int, message signing.Digest, signatures []*pb.OperatorSignature) error {
 	if len(keys) == 0 {
 		return errors.New("the log has no operators")
 	}
 	if len(signatures) != requiredCount {
-		return fmt.Errorf("%d operators signed, expected %d", len(signatures), requiredCount)
+		return fmt.Errorf("%d %ss signed, expected %d", len(signatures), kind, requiredCount)
 	}
 	claims := make([]signing.Claim, len(signatures))
 	for index, signature := range signatures {
 		name := signature.GetOperator()
 		if keys[name] == nil {
-			return fmt.Errorf("signer %.*q is not an operator", MaxNameLength, name)
+			return fmt.Errorf("signer %.*q is not an %s", MaxNameLength, name, kind)
 		}
 		if index > 0 && name <= signatures[index-1].GetOperator() {
-			return fmt.Errorf("signature of operator %q is repeated or out of order", name)
+			return fmt.Errorf("signature of %s %q is repeated or out of order", kind, name)
 		}
 		claims[index] = signing.Claim{Key: keys[name], Message: message, Signature: signature.GetSignature()}
 	}
 	if index := slices.Index(l.Committee.Verifier.Verify(claims...), false); index >= 0 {
-		return fmt.Errorf("signature of operator %q is invalid", signatures[index].GetOperator())
+		return fmt.Errorf("signature of %s %q is invalid", kind, signatures[index].GetOperator())
 	}
 	return nil
 }
@@ -135,7 +145,7 @@ func (l *Log) verifyApprovals(approvals []*pb.Approval, header *pb.Configuration
 		}
 		digest := hashConfiguration(approval.GetHeaderDigest(), next)
 		message := signing.BuildApprovalMessage(l.ID, approval.GetActionId(), digest[:])
-		err := l.verifyOperatorSignatures(keys, int(operators.GetThreshold()), message, approval.GetSignatures())
+		err := l.verifySignatures("operator", keys, int(operators.GetThreshold()), message, approval.GetSignatures())
 		if err == nil {
 			keys, err = l.newKeyRegistry().registerOperators(next)
 		}

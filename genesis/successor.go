@@ -66,7 +66,7 @@ func (l *Log) validatePredecessor() error {
 		signatures = append(signatures, &pb.OperatorSignature{Operator: signature.GetOperator(), Signature: signature.GetSignature()})
 	}
 	threshold := int(l.Configuration.GetOperators().GetThreshold())
-	if err := l.verifyOperatorSignatures(l.operatorKeys, min(len(signatures), threshold), buildSuccessorMessage(l.Genesis), signatures); err != nil {
+	if err := l.verifySignatures("operator", l.operatorKeys, min(len(signatures), threshold), buildSuccessorMessage(l.Genesis), signatures); err != nil {
 		return fmt.Errorf("predecessor: %w", err)
 	}
 	if len(signatures) < threshold {

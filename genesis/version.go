@@ -119,6 +119,7 @@ func (l *Log) openVersion(version *pb.ConfigurationVersion) (*Log, error) {
 	if err != nil {
 		return nil, err
 	}
+	approved.ReviewerTeams = configuration.GetReviewerTeams()
 	approved.Clients, approved.Attestors = configuration.GetClients(), configuration.GetAttestors()
 	approved.Policies, approved.Profiles = configuration.GetPolicies(), configuration.GetProfiles()
 	approved.LegalHolds, approved.Exemptions = configuration.GetLegalHolds(), configuration.GetExemptions()

@@ -34,7 +34,11 @@ func (s State) DraftSuspension(reason, domain string) (*pb.SignedAction, error) 
 
 // DraftResolution returns the unsigned action that resolves an escalation, which must come with its receipt.
 func (s State) DraftResolution(reason string, escalation *verify.Decision, isApproved bool) (*pb.SignedAction, error) {
-	action := buildResolution(reason, escalation, isApproved)
+	return s.draftResolution("", reason, escalation, isApproved)
+}
+
+func (s State) draftResolution(team, reason string, escalation *verify.Decision, isApproved bool) (*pb.SignedAction, error) {
+	action := buildResolution(team, reason, escalation, isApproved)
 	if _, err := VerifyEscalation(s.Log, action.GetResolution(), escalation.Certificate); err != nil {
 		return nil, err
 	}
@@ -65,6 +69,15 @@ func addSignature(log *genesis.Log, signed *pb.SignedAction, key signing.Private
 		if name, _ = log.FindAttestorByKey(key.GetPublicKey()); name != attestor {
 			return fmt.Errorf("key %x is not the key of attestor %q in configuration %d", key.GetPublicKey(), attestor, log.Sequence)
 		}
+	} else if resolution := signed.GetAction().GetResolution(); resolution.GetTeam() != "" {
+		reviewer := log.FindReviewerByKey(key.GetPublicKey())
+		if reviewer == nil {
+			return fmt.Errorf("key %x is not a reviewer's key in configuration %d", key.GetPublicKey(), log.Sequence)
+		}
+		if err := log.CheckReviewers(resolution, reviewer.Name); err != nil {
+			return err
+		}
+		name = reviewer.Name
 	} else if !isOperator {
 		return fmt.Errorf("key %x is not an operator's key in configuration %d", key.GetPublicKey(), log.Sequence)
 	}

@@ -44,6 +44,9 @@ func describeBody(action *pb.Action) []string {
 		if body.Resolution.GetApproved() {
 			verb = "Approve"
 		}
+		if team := body.Resolution.GetTeam(); team != "" {
+			verb = fmt.Sprintf("As team %q, %s", team, strings.ToLower(verb))
+		}
 		change := proposal.GetChange()
 		return []string{
 			fmt.Sprintf("%s escalation %d: %q on %q, proposed by %s.", verb, body.Resolution.GetEscalationIndex(), change.GetAction(), change.GetResource(), describeProposer(proposal)),
@@ -89,6 +92,10 @@ func describeOperation(operation *pb.Operation) string {
 		return text
 	case *pb.Operation_RevokeAttestor:
 		return fmt.Sprintf("Revoke attestor %q: its attestations are refused, and pending proposals whose policy accepts them escalate.", body.RevokeAttestor)
+	case *pb.Operation_RegisterTeam:
+		return "Register team " + DescribeTeam(body.RegisterTeam) + "."
+	case *pb.Operation_RevokeTeam:
+		return fmt.Sprintf("Revoke team %q: its reviewers lose its scope, and its unclaimed approvals are withdrawn.", body.RevokeTeam)
 	case *pb.Operation_PlaceHold:
 		return fmt.Sprintf("Place legal hold %q: entry %d and all later ones are not deleted.", body.PlaceHold.GetName(), body.PlaceHold.GetFirstIndex())
 	case *pb.Operation_ReleaseHold:

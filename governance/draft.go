@@ -60,7 +60,7 @@ func newDraft(state State, signed *pb.SignedAction, groupReceipts []*pb.Certific
 		return nil, err
 	}
 	for _, member := range draft.ListActions() {
-		if err := state.CheckNewAction(member.GetAction()); err != nil {
+		if err := cmp.Or(state.Log.CheckReviewers(member.GetAction().GetResolution(), draft.ListSigners()...), state.CheckNewAction(member.GetAction())); err != nil {
 			return nil, err
 		}
 	}
@@ -103,8 +103,17 @@ func (d *Draft) WriteFile(path string) error {
 	}, 0o600)
 }
 
-// Sign adds the signature of the operator who has key, or replaces that operator's earlier one.
-func (d *Draft) Sign(key signing.PrivateKey) error { return addSignature(d.Before.Log, d.Signed, key) }
+// Sign adds the signature of the operator or reviewer who has key, or replaces that signer's earlier one.
+func (d *Draft) Sign(key signing.PrivateKey) error {
+	if reviewer := d.Before.Log.FindReviewerByKey(key.GetPublicKey()); reviewer != nil {
+		for _, member := range d.ListActions() {
+			if err := d.Before.Log.CheckReviewers(member.GetAction().GetResolution(), reviewer.Name); err != nil {
+				return err
+			}
+		}
+	}
+	return addSignature(d.Before.Log, d.Signed, key)
+}
 
 // MergeSignatures adds the signatures of another copy of the draft.
 func (d *Draft) MergeSignatures(other *Draft) error {

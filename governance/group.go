@@ -21,12 +21,17 @@ var errIncompleteGroup = errors.New("a signature on the resolution would not cov
 // DraftResolutions returns the unsigned draft that resolves all escalations, which must come with their receipts.
 // Each operator signs it once, and each escalation gets an entry of its own.
 func (s State) DraftResolutions(reason string, escalations []*verify.Decision, isApproved bool) (*Draft, error) {
+	return s.DraftTeamResolutions("", reason, escalations, isApproved)
+}
+
+// DraftTeamResolutions is DraftResolutions for the reviewers of team, or for the operators if team is empty.
+func (s State) DraftTeamResolutions(team, reason string, escalations []*verify.Decision, isApproved bool) (*Draft, error) {
 	escalations = slices.SortedFunc(slices.Values(escalations), func(a, b *verify.Decision) int { return cmp.Compare(a.Index, b.Index) })
 	escalations = slices.CompactFunc(escalations, func(a, b *verify.Decision) bool { return a.Index == b.Index })
 	if err := CheckGroupSize(len(escalations)); err != nil {
 		return nil, err
 	}
-	first, err := s.DraftResolution(reason, escalations[0], isApproved)
+	first, err := s.draftResolution(team, reason, escalations[0], isApproved)
 	if err != nil {
 		return nil, err
 	}
@@ -44,16 +49,17 @@ func CheckGroupSize(escalationCount int) error {
 // buildGroup returns a resolution of each escalation, with the reason, the answer and the signatures of template.
 func buildGroup(template *pb.SignedAction, escalations []*verify.Decision) []*pb.SignedAction {
 	members, actions := make([]*pb.SignedAction, len(escalations)), make([]*pb.Action, len(escalations))
+	answer := template.GetAction().GetResolution()
 	for index, escalation := range escalations {
-		actions[index] = buildResolution(template.GetAction().GetReason(), escalation, template.GetAction().GetResolution().GetApproved())
+		actions[index] = buildResolution(answer.GetTeam(), template.GetAction().GetReason(), escalation, answer.GetApproved())
 		members[index] = &pb.SignedAction{Action: actions[index], Signatures: template.GetSignatures(), Receipt: escalation.Certificate}
 	}
 	signing.LinkGroup(actions)
 	return members
 }
 
-func buildResolution(reason string, escalation *verify.Decision, isApproved bool) *pb.Action {
-	resolution := &pb.Resolution{EscalationIndex: escalation.Index, Proposal: escalation.GetProposal(), Approved: isApproved}
+func buildResolution(team, reason string, escalation *verify.Decision, isApproved bool) *pb.Action {
+	resolution := &pb.Resolution{EscalationIndex: escalation.Index, Proposal: escalation.GetProposal(), Approved: isApproved, Team: team}
 	return &pb.Action{Version: signing.FormatVersion, Reason: reason, Body: &pb.Action_Resolution{Resolution: resolution}}
 }
 

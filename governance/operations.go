@@ -142,6 +142,10 @@ func (e *editor) applyOperation(operation *pb.Operation) (err error) {
 		e.Attestors = setNamed(e.Attestors, body.RegisterAttestor, (*pb.Attestor).GetName)
 	case *pb.Operation_RevokeAttestor:
 		e.Attestors, err = removeNamed(e.Attestors, "attestor", body.RevokeAttestor, (*pb.Attestor).GetName)
+	case *pb.Operation_RegisterTeam:
+		e.ReviewerTeams = setNamed(e.ReviewerTeams, body.RegisterTeam, (*pb.ReviewerTeam).GetName)
+	case *pb.Operation_RevokeTeam:
+		e.ReviewerTeams, err = removeNamed(e.ReviewerTeams, "team", body.RevokeTeam, (*pb.ReviewerTeam).GetName)
 	case *pb.Operation_PlaceHold:
 		e.LegalHolds = setNamed(e.LegalHolds, body.PlaceHold, (*pb.LegalHold).GetName)
 	case *pb.Operation_ReleaseHold:

@@ -54,7 +54,7 @@ func searchRestriction(records []*pb.RestrictionRecord, entryIndex uint64) (offs
 
 // FindRestriction returns the oldest restriction in force that covers the change, or nil.
 func (s State) FindRestriction(change *pb.Change) *pb.RestrictionRecord {
-	return s.FindRestrictionFunc(append(ListAffectedNames(change), change.GetResource()), func(action string) bool { return action == change.GetAction() })
+	return s.FindRestrictionFunc(append(genesis.ListAffectedNames(change), change.GetResource()), func(action string) bool { return action == change.GetAction() })
 }
 
 // FindRestrictionFunc is FindRestriction for a change of resources whose action satisfies isAction.

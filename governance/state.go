@@ -198,7 +198,7 @@ func (s State) checkResolution(resolution *pb.Resolution, receipt *pb.Certificat
 	if err != nil {
 		return err
 	}
-	return checkAge(decision, ledgerTimeMs)
+	return cmp.Or(checkAge(decision, ledgerTimeMs), s.checkTeamApproval(resolution))
 }
 
 func checkAge(decision *verify.Decision, ledgerTimeMs int64) error {

@@ -20,7 +20,7 @@ type resourceDescription struct {
 	Operations []string `json:"operations"`
 	Deposed    string   `json:"deposed,omitempty"`
 	Target     target   `json:"target"`
-	// Affects is the result of listAffectedNames, which the ledger reads with governance.ListAffectedNames.
+	// Affects is the result of listAffectedNames, which the ledger reads with genesis.ListAffectedNames.
 	Affects []string `json:"affects"`
 	// Old has only the attributes that differ from New.
 	Old attributes `json:"old,omitempty"`

@@ -92,6 +92,13 @@ export function openConfiguration(logId, initial, membership, certificate) {
   } else {
     requireCondition(attestors.length === 0, 'a receipt must not list attestors');
   }
+  const {team, team_proof: teamProof} = excerpt;
+  if (action?.resolution?.team) {
+    requireCondition(team && teamProof, 'the excerpt lacks the team');
+    verifyInclusion('ReviewerTeam', team, {index: teamProof.index, size: header.team_count, path: teamProof.hashes, root: header.team_root});
+  } else {
+    requireCondition(!team && !teamProof, 'the excerpt has a team, but the entry names none');
+  }
   requireCondition(identifyMembership(membership).equals(header.membership_digest), 'configuration is of another epoch');
   const headerDigest = hashMessage('configuration-header', 'ConfigurationHeader', header);
   requireCondition(approvals.at(-1)?.header_digest.equals(headerDigest), 'the last approval is not for the header');
@@ -117,6 +124,7 @@ export function openConfiguration(logId, initial, membership, certificate) {
       {...validator, quarantined: quarantined.includes(index), judge_version: judgeVersions.get(validator.lineage) ?? validator.judge_version})),
     attestors,
     clients: [client],
+    reviewer_teams: team ? [team] : [],
     policies: openRoute(initial.policies, certificate),
     profiles: certificate.profile ? [certificate.profile] : [],
   };

@@ -159,7 +159,7 @@ export function verifyReceipt(genesisJSON, receiptJSON, knownEpochsJSON = []) {
   const proposal = (resolution ?? entry.decision?.signed_proposal)?.proposal;
   requireCondition(proposal?.change && proposal.version === 1n, 'receipt lacks a proposal of version 1 with a change');
   if (resolution) {
-    verifyResolution(logId, configuration.operators, certificate);
+    verifyResolution(logId, configuration, certificate);
   } else {
     verifyProposal(logId, configuration.clients, entry.decision.signed_proposal);
     verifyOutcome(configuration, certificate);

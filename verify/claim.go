@@ -33,6 +33,7 @@ var denials = map[pb.ClaimDenial]struct {
 	pb.ClaimDenial_CLAIM_DENIAL_NOT_CLAIMED:      {ErrNotClaimed, "is in no unapplied claim with this client, claim ID and set of entries"},
 	pb.ClaimDenial_CLAIM_DENIAL_SUSPENDED:        {ErrWithdrawn, "is withdrawn by the suspension of its domain"},
 	pb.ClaimDenial_CLAIM_DENIAL_CLIENT_REVOKED:   {ErrWithdrawn, "is withdrawn by the revocation of its client's key or permission"},
+	pb.ClaimDenial_CLAIM_DENIAL_REVIEWER_REVOKED: {ErrWithdrawn, "is withdrawn by a change of the team that approved it"},
 	pb.ClaimDenial_CLAIM_DENIAL_ATTESTOR_REVOKED: {ErrWithdrawn, "is withdrawn by the revocation of an attestor that its policy accepts"},
 	pb.ClaimDenial_CLAIM_DENIAL_LABELLED:         {ErrWithdrawn, "is withdrawn by an audit label"},
 

@@ -124,7 +124,7 @@ func (v *Verifier) verifyChange(decision *Decision) error {
 // GetAction returns the action of a governance entry, or nil.
 func (d *Decision) GetAction() *pb.Action { return d.Entry.GetGovernance().GetAction() }
 
-// ListOperators returns the names of the operators who signed a governance entry.
+// ListOperators returns the names of the operators, the reviewers or the attestor who signed a governance entry.
 func (d *Decision) ListOperators() []string {
 	var names []string
 	for _, signature := range d.Entry.GetGovernance().GetSignatures() {
@@ -135,6 +135,9 @@ func (d *Decision) ListOperators() []string {
 
 func (d *Decision) describeAction() string {
 	action, signers := d.GetAction(), strings.Join(d.ListOperators(), ", ")
+	if team := action.GetResolution().GetTeam(); team != "" {
+		signers += fmt.Sprintf(" of team %q", team)
+	}
 	var text string
 	switch d.Outcome {
 	case pb.Outcome_OUTCOME_CONFIGURED:

@@ -21,7 +21,7 @@ func init() {
 		},
 		mutant{
 			"a claim is validated with the names that its change affects",
-			[]patch{{"internal/protocol/ledger/footprint.go", "governance.ListAffectedNames(change)", "governance.ListAffectedNames(nil)"}},
+			[]patch{{"internal/protocol/ledger/footprint.go", "genesis.ListAffectedNames(change)", "genesis.ListAffectedNames(nil)"}},
 			"./internal/protocol/ledger", "TestAffectedNameIsRestrictedAndIsWrittenByAnApproval", "CLAIM_DENIAL_RESTRICTED",
 		},
 		mutant{

@@ -98,7 +98,8 @@ func (e Export) findTruths(ctx context.Context, searchLog searchFunc, fetchFirst
 				}
 			} else if resolution := found.GetAction().GetResolution(); resolution != nil {
 				truths[resolution.GetEscalationIndex()] = truthByValidity[resolution.GetApproved()]
-				if len(resolution.GetGroupProof()) > 0 { // One signature for many escalations shows no review of this one.
+				// One signature for many escalations shows no review of this one, and a team must not calibrate a domain that others share.
+				if len(resolution.GetGroupProof()) > 0 || resolution.GetTeam() != "" {
 					truths[resolution.GetEscalationIndex()] = directoryUnlabelled
 				}
 			} else {

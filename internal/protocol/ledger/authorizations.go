@@ -74,7 +74,7 @@ func (l *Ledger) trackAuthorizations() {
 			l.trackCommit(entry)
 		case action.GetResolution().GetApproved():
 			l.recordCutoff(entry)
-			l.trackApproval(action.GetResolution(), entry.GetIndex())
+			l.trackApproval(entry.GetGovernance(), entry.GetIndex())
 		case action.GetSuspension() != nil:
 			l.authorizations.withdrawDomain(action.GetSuspension().GetDomain(), entry.GetIndex())
 		case action.GetChange() != nil:
@@ -108,8 +108,10 @@ func (l *Ledger) trackCommit(entry *pb.Entry) {
 	a.pages.setGroup(entry.GetIndex(), number, l.getMonotonicTimeMs())
 }
 
-func (l *Ledger) trackApproval(resolution *pb.Resolution, index uint64) {
+func (l *Ledger) trackApproval(record *pb.Governance, index uint64) {
+	resolution := record.GetAction().GetResolution()
 	group := &pb.AuthorizationGroup{Client: resolution.GetProposal().GetClient(), LastIndex: index, EscalationIndex: new(resolution.GetEscalationIndex())}
+	assignReviewers(group, record)
 	assignApprovedDomains(group, l.log, resolution.GetProposal(), l.getRules().TracksApprovedDomains)
 	l.authorizations.pages.setGroup(index, l.authorizations.addGroup(group), l.getMonotonicTimeMs())
 	if l.mayBeHarmful(resolution.GetEscalationIndex()) {

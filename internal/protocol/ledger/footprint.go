@@ -11,7 +11,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/pilgrim-cloud/declog/bundle"
-	"github.com/pilgrim-cloud/declog/governance"
+	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/net/wire"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -29,7 +29,7 @@ type footprint struct {
 	// actionChecksum represents the action. A collision can only make a restriction cover a further action.
 	actionChecksum uint32
 	resource       string
-	// affectedNames is the result of governance.ListAffectedNames.
+	// affectedNames is the result of genesis.ListAffectedNames.
 	affectedNames []string
 	// attestedAtMs is the time of the newest attestation for the resource, or 0 if there is none.
 	attestedAtMs int64
@@ -97,7 +97,7 @@ const typicalAttestationCount = 4
 func (f *footprint) addEvidence(entry *pb.Entry, maxTimeMs int64, writesParts func(itemSummary) bool) {
 	change := entry.GetDecision().GetSignedProposal().GetProposal().GetChange()
 	f.decidedAtMs, f.actionChecksum, f.resource = entry.GetLedgerTimeMs(), computeActionChecksum(change.GetAction()), change.GetResource()
-	f.affectedNames = governance.ListAffectedNames(change)
+	f.affectedNames = genesis.ListAffectedNames(change)
 	items := make([]itemSummary, 0, typicalAttestationCount)
 	for item := range listItemSummaries(entry.GetDecision().GetEvidenceSummary(), maxTimeMs) {
 		items = append(items, item)

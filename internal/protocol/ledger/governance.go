@@ -124,6 +124,9 @@ func (l *Ledger) applyActions(batch *Batch) {
 		if signed.GetAction() != nil && !l.getRules().HasRationaleBundles { // Earlier releases dropped the field as unknown.
 			signed.Action.AbandonsRationales = false
 		}
+		if resolution := signed.GetAction().GetResolution(); resolution != nil && !l.getRules().HasReviewers {
+			resolution.Team = ""
+		}
 		if err := l.applyAction(signed); err != nil {
 			l.result.RejectedActions = append(l.result.RejectedActions, RejectedAction{ActionID: signing.HashAction(signed.GetAction()), Ingress: ingress, Err: err})
 		}
@@ -138,12 +141,14 @@ func (l *Ledger) applyAction(signed *pb.SignedAction) error {
 	if signed.GetAction().GetChange() != nil && l.IsEpochEnding() {
 		return ErrEpochEnding
 	}
-	needsVersion4 := signed.GetAction().GetWithdrawal() != nil || signed.GetAction().GetRestriction() != nil || signed.GetAction().GetRestrictionRelease() != nil ||
-		slices.ContainsFunc(signed.GetAction().GetChange().GetOperations(), func(operation *pb.Operation) bool {
-			return slices.Contains(operation.GetRegisterClient().GetRoles(), pb.Role_ROLE_GATEWAY)
-		})
+	needsVersion4 := signed.GetAction().GetWithdrawal() != nil || signed.GetAction().GetRestriction() != nil || signed.GetAction().GetRestrictionRelease() != nil
 	if needsVersion4 && !l.getRules().ValidatesClaims {
-		return errors.New("restrictions, withdrawals and the gateway role need a block of version 4")
+		return errors.New("restrictions and withdrawals need a block of version 4")
+	}
+	for _, operation := range signed.GetAction().GetChange().GetOperations() {
+		if err := l.checkOperationVersion(operation); err != nil {
+			return err
+		}
 	}
 	applyToState := l.GetGovernance().ApplyInVersion2
 	if l.getRules().HasStrictActions {
@@ -190,6 +195,18 @@ func (l *Ledger) applyAction(signed *pb.SignedAction) error {
 		l.observeHarmful(signed.GetReceipt().GetEntry())
 	}
 	return nil
+}
+
+// checkOperationVersion refuses an operation that the rules of the block lack.
+func (l *Ledger) checkOperationVersion(operation *pb.Operation) error {
+	switch {
+	case slices.Contains(operation.GetRegisterClient().GetRoles(), pb.Role_ROLE_GATEWAY) && !l.getRules().ValidatesClaims:
+		return errors.New("the gateway role needs a block of version 4")
+	case (operation.GetRegisterTeam() != nil || operation.GetRevokeTeam() != "") && !l.getRules().HasReviewers:
+		return errors.New("reviewer teams need a block of version 4")
+	default:
+		return nil
+	}
 }
 
 // enterState applies to the undecided proposals what does not wait for their decision: suspension, revocation and quarantine.

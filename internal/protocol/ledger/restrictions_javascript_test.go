@@ -28,7 +28,7 @@ const printAnyOutcomeScript = `
 	const [genesis, ...receipts] = (await text(process.stdin)).trim().split('\n').map((line) => JSON.parse(line));
 	for (const receipt of receipts) {
 		try {
-			console.log('OUTCOME_' + (receipt.entry.decision ? verifyReceipt : verifyGateReceipt)(genesis, receipt).outcome.toUpperCase());
+			console.log('OUTCOME_' + (receipt.entry.decision || receipt.entry.governance?.action.resolution ? verifyReceipt : verifyGateReceipt)(genesis, receipt).outcome.toUpperCase());
 		} catch {
 			console.log('invalid');
 		}
@@ -91,6 +91,12 @@ func TestJavaScriptAndGoVerifyRestrictionsWithdrawalsAndClaims(t *testing.T) {
 		h.forgeReceipt(withdrawal, func(c *pb.Certificate) { c.Entry.Governance.Signatures = nil }),
 		h.forgeReceipt(withdrawal, replaceAction(h.draftWithdrawal(primary))),
 	}
+	h.checkBothVerifiers(valid, invalid)
+}
+
+func (h *harness) checkBothVerifiers(valid, invalid []*pb.Certificate) {
+	t := h.t
+	t.Helper()
 	lines := [][]byte{require.Value(protojson.Marshal(h.Log.Genesis))}
 	var expected strings.Builder
 	for number, receipt := range slices.Concat(valid, invalid) {

@@ -38,7 +38,7 @@ func (a *authorizations) withdrawDomain(domain string, withdrawalIndex uint64) {
 	})
 }
 
-// withdrawRevoked withdraws what rests on a client or an attestor that the next configuration revokes.
+// withdrawRevoked withdraws what rests on a client, an attestor or a reviewer that the next configuration revokes.
 func (a *authorizations) withdrawRevoked(next *pb.Configuration, withdrawalIndex uint64) {
 	if revoked := findRevoked(a.configuration.GetClients(), next.GetClients(), losesPermission); len(revoked) > 0 {
 		a.withdrawGroups(pb.ClaimDenial_CLAIM_DENIAL_CLIENT_REVOKED, withdrawalIndex, func(group *pb.AuthorizationGroup) bool { return revoked[group.GetClient()] })
@@ -51,6 +51,7 @@ func (a *authorizations) withdrawRevoked(next *pb.Configuration, withdrawalIndex
 			return slices.ContainsFunc(group.GetAttestors(), func(name string) bool { return revoked[name] })
 		})
 	}
+	a.withdrawReviewed(next, withdrawalIndex)
 	a.configuration = next
 }
 

@@ -66,6 +66,8 @@ type Rules struct {
 
 	// BindsActionsToEntries lets resolutions and labels refer to an entry that is dated in the future.
 	BindsActionsToEntries bool
+	// HasReviewers lets operators register teams, which resolve the escalations of their resources.
+	HasReviewers bool
 
 	// ValidatesClaims denies a claim whose evidence a conflicting change has outdated, and enables restrictions and single withdrawals.
 	ValidatesClaims bool
@@ -116,6 +118,7 @@ func buildRules(version int) Rules {
 		HasRationaleBundles: version >= 4,
 
 		BindsActionsToEntries: version >= 4,
+		HasReviewers:          version >= 4,
 
 		ValidatesClaims:      version >= 4,
 		HasAbortedClaims:     version >= 4,

@@ -126,7 +126,7 @@ func (a *admission) checkRoles(publicKey []byte, procedure string) (caller, erro
 		return caller{client: cmp.Or(client, &genesis.Client{}), state: state}, nil
 	case !isKnown && !isEpochRequest:
 		return caller{}, newError(connect.CodeUnimplemented, "unknown procedure %q", procedure)
-	case slices.ContainsFunc(roles, client.HasRole):
+	case slices.ContainsFunc(roles, client.HasRole), client.IsReviewer() && slices.Contains(reviewerProcedures, procedure):
 		return caller{client: client, state: state}, nil
 	case !hasView:
 		return caller{}, errRecovering
@@ -149,6 +149,9 @@ func (a *admission) serveAdmitted(response http.ResponseWriter, request *http.Re
 		if err == nil && client.HasRole(pb.Role_ROLE_READER) && !current.client.HasRole(pb.Role_ROLE_READER) {
 			// The handler has skipped the check of ownership, which a retry makes.
 			return newError(connect.CodeUnavailable, "client %q lost the reader role during the request", client.Name)
+		}
+		if err == nil && !hasSameTeams(client, current.client) {
+			return newError(connect.CodeUnavailable, "the teams of %q changed during the request", client.Name)
 		}
 		return err
 	}

@@ -21,7 +21,7 @@ import (
 const maxLagWaitMs = 500
 
 func (s *service) GetDecision(ctx context.Context, request *pb.GetDecisionRequest) (*pb.GetDecisionResponse, error) {
-	if request.GetBeforeSubmit() && request.GetProposalId() != nil {
+	if request.GetBeforeSubmit() && request.GetProposalId() != nil && !getCaller(ctx).client.IsReviewer() {
 		return s.adviseSubmitter(ctx, request)
 	}
 	knownLogSize := request.GetKnownLogSize()
@@ -123,7 +123,10 @@ func (s *service) findDecision(ctx context.Context, request *pb.GetDecisionReque
 	}
 	entry := certificate.GetEntry()
 	proposal := cmp.Or(entry.GetDecision().GetSignedProposal().GetProposal(), entry.GetGovernance().GetAction().GetResolution().GetProposal())
-	if !isReader && cmp.Or(proposal.GetClient(), entry.GetClaim().GetClaim().GetClient()) != client.Name {
+	if err := checkReviewerAccess(client, entry); err != nil {
+		return nil, err
+	}
+	if !isReader && !client.IsReviewer() && cmp.Or(proposal.GetClient(), entry.GetClaim().GetClaim().GetClient()) != client.Name {
 		return nil, newError(connect.CodePermissionDenied, "client %q needs the reader role for another client's decision", client.Name)
 	}
 	if request.GetFull() && entry.GetDecision() != nil {

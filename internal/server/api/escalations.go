@@ -25,6 +25,9 @@ func (s *service) ListEscalations(ctx context.Context, _ *pb.ListEscalationsRequ
 		return nil, err
 	}
 	defer release()
+	if client := getCaller(ctx).client; client.IsReviewer() {
+		return s.config.Escalations.ListInScope(bounds, client.ReviewsResource), nil
+	}
 	return s.config.Escalations.ListEscalations(bounds), nil
 }
 

@@ -35,7 +35,7 @@ func newConfigurationCache() *lru.Cache[uint64, *genesis.Log] {
 func findCaller(config Config, publicKey []byte) (client *genesis.Client, state governance.State, hasView bool) {
 	backend := config.GetBackend()
 	if backend == nil {
-		return config.Log.GetRoot().FindClientByKey(publicKey), state, false
+		return findKeyOwner(config.Log.GetRoot(), publicKey), state, false
 	}
 	hasView = backend.Replica.GetView() != nil
 	state = backend.Replica.GetGovernance()
@@ -43,7 +43,7 @@ func findCaller(config Config, publicKey []byte) (client *genesis.Client, state 
 	if log.Version == nil { // After the first epoch, the replica awaits a snapshot.
 		log = log.GetRoot()
 	}
-	return log.FindClientByKey(publicKey), state, hasView
+	return findKeyOwner(log, publicKey), state, hasView
 }
 
 // isKeyRefused reports whether a validator that has caught up knows the key as neither a client's nor a validator's.
@@ -75,6 +75,9 @@ func (s *service) loadConfiguration(ctx context.Context, backend *Backend, refer
 }
 
 func (s *service) SubmitAction(ctx context.Context, request *pb.SubmitActionRequest) (*pb.SubmitActionResponse, error) {
+	if err := checkReviewerAction(getCaller(ctx).client, request.GetSignedAction().GetAction()); err != nil {
+		return nil, err
+	}
 	backend, _, err := getView(s.config)
 	if err != nil {
 		return nil, err

@@ -98,6 +98,9 @@ func (s *service) GetEvidence(ctx context.Context, request *pb.GetEvidenceReques
 	if err != nil {
 		return nil, err
 	}
+	if err := checkReviewerAccess(getCaller(ctx).client, entry); err != nil {
+		return nil, err
+	}
 	evidence, err := retrieveEvidence(ctx, backend, entry)
 	if err != nil {
 		return nil, err

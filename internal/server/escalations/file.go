@@ -49,7 +49,10 @@ func (x *Index) loadFile() error {
 	} else if err := signing.Unmarshal(encoded, saved); err != nil {
 		return err
 	}
-	x.open, x.endIndex, x.ledgerTimeMs = search.UngroupEscalations(saved.GetGroups()), saved.GetEndIndex(), saved.GetLedgerTimeMs()
+	for _, escalation := range search.UngroupEscalations(saved.GetGroups()) {
+		x.open = append(x.open, openEscalation{escalation, saved.GetResources()[escalation.Index]})
+	}
+	x.endIndex, x.ledgerTimeMs = saved.GetEndIndex(), saved.GetLedgerTimeMs()
 	maps.Copy(x.resolutionTimesMs, saved.GetResolutionTimesMs())
 	for _, gap := range saved.GetGaps() {
 		x.gaps = append(x.gaps, indexRange{gap.GetFirstIndex(), gap.GetEndIndex()})
@@ -58,7 +61,7 @@ func (x *Index) loadFile() error {
 }
 
 // copyState leaves the grouping to the caller, because the replica's loop also takes the mutex.
-func (x *Index) copyState() (*pb.EscalationIndex, []search.Escalation) {
+func (x *Index) copyState() (*pb.EscalationIndex, []openEscalation) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	state := &pb.EscalationIndex{ResolutionTimesMs: maps.Clone(x.resolutionTimesMs), EndIndex: x.endIndex, LedgerTimeMs: x.ledgerTimeMs}
@@ -74,7 +77,10 @@ func (x *Index) saveFile() {
 	if x.config.IsReadOnly || state.GetEndIndex() == 0 {
 		return
 	}
-	state.Groups = search.GroupEscalations(open)
+	state.Groups, state.Resources = search.GroupEscalations(omitResources(open)), map[uint64]string{}
+	for _, escalation := range open {
+		state.Resources[escalation.Index] = escalation.resource
+	}
 	encoded := signing.Marshal(state)
 	digest := x.hashContent(encoded)
 	if err := x.config.Directory.Put(fileKey, append(digest[:], encoded...)); err != nil {

@@ -3,7 +3,9 @@
 package escalations
 
 import (
+	"cmp"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/pilgrim-cloud/declog/governance"
@@ -24,6 +26,12 @@ const (
 // indexRange is half-open.
 type indexRange struct{ first, end uint64 }
 
+type openEscalation struct {
+	search.Escalation
+	// resource is empty if a release before 0.4 indexed the entry.
+	resource string
+}
+
 // Index is safe for concurrent use.
 type Index struct {
 	config Config
@@ -32,7 +40,7 @@ type Index struct {
 
 	mutex sync.Mutex
 	// open is in ascending order of index.
-	open []search.Escalation
+	open []openEscalation
 	// resolutionTimesMs is keyed by the index of the escalation. It lets the scanner read entries in any order.
 	resolutionTimesMs map[uint64]int64
 	// The entries below endIndex are indexed, except those in gaps, which are disjoint and in ascending order.
@@ -83,7 +91,7 @@ func (x *Index) getLastGap() indexRange {
 }
 
 func (x *Index) findOpen(index uint64) (position int, isFound bool) {
-	return slices.BinarySearchFunc(x.open, search.Escalation{Index: index}, search.CompareEscalations)
+	return slices.BinarySearchFunc(x.open, index, func(escalation openEscalation, index uint64) int { return cmp.Compare(escalation.Index, index) })
 }
 
 func (x *Index) addEntry(entry *pb.Entry) {
@@ -95,7 +103,8 @@ func (x *Index) addEntry(entry *pb.Entry) {
 	} else if entry.GetDecision().GetOutcome() == pb.Outcome_OUTCOME_ESCALATED {
 		_, isResolved := x.resolutionTimesMs[entry.GetIndex()]
 		if position, isFound := x.findOpen(entry.GetIndex()); !isFound && !isResolved {
-			x.open = slices.Insert(x.open, position, search.DescribeEscalation(entry))
+			resource := strings.Clone(entry.GetDecision().GetSignedProposal().GetProposal().GetChange().GetResource()) // The original shares the memory of its attempt.
+			x.open = slices.Insert(x.open, position, openEscalation{search.DescribeEscalation(entry), resource})
 		}
 	}
 }
@@ -119,7 +128,7 @@ func isExpired(timeMs, ledgerTimeMs int64) bool {
 
 // listOpen returns the end of the last gap, and the later escalations that can still be resolved.
 // An earlier one may have a resolution in the gap.
-func (x *Index) listOpen(bounds LogBounds) (open []search.Escalation, firstIndex uint64) {
+func (x *Index) listOpen(bounds LogBounds) (open []openEscalation, firstIndex uint64) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.applyBounds(bounds)
@@ -128,14 +137,36 @@ func (x *Index) listOpen(bounds LogBounds) (open []search.Escalation, firstIndex
 	return removeExpired(slices.Clone(x.open[position:]), bounds.LedgerTimeMs), firstIndex
 }
 
-func removeExpired(escalations []search.Escalation, ledgerTimeMs int64) []search.Escalation {
-	return slices.DeleteFunc(escalations, func(escalation search.Escalation) bool { return isExpired(escalation.TimeMs, ledgerTimeMs) })
+func removeExpired(escalations []openEscalation, ledgerTimeMs int64) []openEscalation {
+	return slices.DeleteFunc(escalations, func(escalation openEscalation) bool { return isExpired(escalation.TimeMs, ledgerTimeMs) })
 }
 
 // ListEscalations returns the open escalations of the log.
 func (x *Index) ListEscalations(bounds LogBounds) *pb.ListEscalationsResponse {
+	return buildResponse(x.listOpen(bounds))
+}
+
+// ListInScope is ListEscalations for the resources that isInScope accepts.
+func (x *Index) ListInScope(bounds LogBounds, isInScope func(resource string) bool) *pb.ListEscalationsResponse {
 	open, firstIndex := x.listOpen(bounds)
-	listed := search.LimitGroups(open, maxListedGroups)
+	for _, escalation := range open {
+		if escalation.resource == "" {
+			firstIndex = escalation.Index + 1
+		}
+	}
+	return buildResponse(slices.DeleteFunc(open, func(escalation openEscalation) bool { return !isInScope(escalation.resource) }), firstIndex)
+}
+
+func omitResources(open []openEscalation) []search.Escalation {
+	escalations := make([]search.Escalation, len(open))
+	for position, escalation := range open {
+		escalations[position] = escalation.Escalation
+	}
+	return escalations
+}
+
+func buildResponse(open []openEscalation, firstIndex uint64) *pb.ListEscalationsResponse {
+	listed := search.LimitGroups(omitResources(open), maxListedGroups)
 	if len(listed) < len(open) {
 		firstIndex = max(firstIndex, listed[0].Index)
 	}

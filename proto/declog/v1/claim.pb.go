@@ -105,6 +105,8 @@ const (
 	// The same change was refused on newer attested evidence.
 	ClaimDenial_CLAIM_DENIAL_REFUSED    ClaimDenial = 11
 	ClaimDenial_CLAIM_DENIAL_RESTRICTED ClaimDenial = 12
+	// The reviewers who approved the change have lost the authority for it.
+	ClaimDenial_CLAIM_DENIAL_REVIEWER_REVOKED ClaimDenial = 30
 	// The authorization precedes version 4, so the ledger lacks its resource and its dependencies.
 	ClaimDenial_CLAIM_DENIAL_PRECEDES_UPGRADE ClaimDenial = 13
 	// A change to a dependency of the evidence was applied after the attestation.
@@ -135,6 +137,7 @@ var (
 		10: "CLAIM_DENIAL_WITHDRAWN",
 		11: "CLAIM_DENIAL_REFUSED",
 		12: "CLAIM_DENIAL_RESTRICTED",
+		30: "CLAIM_DENIAL_REVIEWER_REVOKED",
 		13: "CLAIM_DENIAL_PRECEDES_UPGRADE",
 		14: "CLAIM_DENIAL_CONFLICT",
 		15: "CLAIM_DENIAL_CONFLICT_UNAPPLIED",
@@ -156,6 +159,7 @@ var (
 		"CLAIM_DENIAL_WITHDRAWN":              10,
 		"CLAIM_DENIAL_REFUSED":                11,
 		"CLAIM_DENIAL_RESTRICTED":             12,
+		"CLAIM_DENIAL_REVIEWER_REVOKED":       30,
 		"CLAIM_DENIAL_PRECEDES_UPGRADE":       13,
 		"CLAIM_DENIAL_CONFLICT":               14,
 		"CLAIM_DENIAL_CONFLICT_UNAPPLIED":     15,
@@ -683,8 +687,11 @@ type AuthorizationGroup struct {
 	WithdrawalIndex *uint64     `protobuf:"varint,8,opt,name=withdrawal_index,json=withdrawalIndex,proto3,oneof" json:"withdrawal_index,omitempty"`
 	// Since version 3, and only for an approved change that matches no single domain: those whose policies cover its action and resource.
 	CandidateDomains []string `protobuf:"bytes,9,rep,name=candidate_domains,json=candidateDomains,proto3" json:"candidate_domains,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Since version 4, for a change that reviewers approved: their team and their names.
+	Team          string   `protobuf:"bytes,20,opt,name=team,proto3" json:"team,omitempty"`
+	Reviewers     []string `protobuf:"bytes,21,rep,name=reviewers,proto3" json:"reviewers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AuthorizationGroup) Reset() {
@@ -780,6 +787,20 @@ func (x *AuthorizationGroup) GetCandidateDomains() []string {
 	return nil
 }
 
+func (x *AuthorizationGroup) GetTeam() string {
+	if x != nil {
+		return x.Team
+	}
+	return ""
+}
+
+func (x *AuthorizationGroup) GetReviewers() []string {
+	if x != nil {
+		return x.Reviewers
+	}
+	return nil
+}
+
 var File_declog_v1_claim_proto protoreflect.FileDescriptor
 
 const file_declog_v1_claim_proto_rawDesc = "" +
@@ -824,7 +845,7 @@ const file_declog_v1_claim_proto_rawDesc = "" +
 	"\rapplied_at_ms\x18\x04 \x01(\x03R\vappliedAtMsJ\x04\b\x01\x10\x02\"V\n" +
 	"\x13AuthorizationCutoff\x12\x1b\n" +
 	"\tend_index\x18\x01 \x01(\x04R\bendIndex\x12\"\n" +
-	"\rexpires_at_ms\x18\x02 \x01(\x03R\vexpiresAtMs\"\xa7\x03\n" +
+	"\rexpires_at_ms\x18\x02 \x01(\x03R\vexpiresAtMs\"\xd9\x03\n" +
 	"\x12AuthorizationGroup\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x16\n" +
 	"\x06domain\x18\x02 \x01(\tR\x06domain\x12\x1c\n" +
@@ -837,7 +858,9 @@ const file_declog_v1_claim_proto_rawDesc = "" +
 	"withdrawal\x18\a \x01(\x0e2\x16.declog.v1.ClaimDenialR\n" +
 	"withdrawal\x12.\n" +
 	"\x10withdrawal_index\x18\b \x01(\x04H\x01R\x0fwithdrawalIndex\x88\x01\x01\x12+\n" +
-	"\x11candidate_domains\x18\t \x03(\tR\x10candidateDomainsB\x13\n" +
+	"\x11candidate_domains\x18\t \x03(\tR\x10candidateDomains\x12\x12\n" +
+	"\x04team\x18\x14 \x01(\tR\x04team\x12\x1c\n" +
+	"\treviewers\x18\x15 \x03(\tR\treviewersB\x13\n" +
 	"\x11_escalation_indexB\x13\n" +
 	"\x11_withdrawal_index*\x9d\x01\n" +
 	"\tClaimKind\x12\x1a\n" +
@@ -846,7 +869,7 @@ const file_declog_v1_claim_proto_rawDesc = "" +
 	"\x12CLAIM_KIND_APPLIED\x10\x02\x12\x15\n" +
 	"\x11CLAIM_KIND_FAILED\x10\x03\x12\x15\n" +
 	"\x11CLAIM_KIND_EXEMPT\x10\x04\x12\x16\n" +
-	"\x12CLAIM_KIND_ABORTED\x10\x05*\xed\x04\n" +
+	"\x12CLAIM_KIND_ABORTED\x10\x05*\x90\x05\n" +
 	"\vClaimDenial\x12\x1c\n" +
 	"\x18CLAIM_DENIAL_UNSPECIFIED\x10\x00\x12 \n" +
 	"\x1cCLAIM_DENIAL_ALREADY_CLAIMED\x10\x01\x12\x1f\n" +
@@ -862,6 +885,7 @@ const file_declog_v1_claim_proto_rawDesc = "" +
 	"\x12\x18\n" +
 	"\x14CLAIM_DENIAL_REFUSED\x10\v\x12\x1b\n" +
 	"\x17CLAIM_DENIAL_RESTRICTED\x10\f\x12!\n" +
+	"\x1dCLAIM_DENIAL_REVIEWER_REVOKED\x10\x1e\x12!\n" +
 	"\x1dCLAIM_DENIAL_PRECEDES_UPGRADE\x10\r\x12\x19\n" +
 	"\x15CLAIM_DENIAL_CONFLICT\x10\x0e\x12#\n" +
 	"\x1fCLAIM_DENIAL_CONFLICT_UNAPPLIED\x10\x0f\x12\"\n" +

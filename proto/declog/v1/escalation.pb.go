@@ -278,7 +278,9 @@ type EscalationIndex struct {
 	EndIndex uint64            `protobuf:"varint,3,opt,name=end_index,json=endIndex,proto3" json:"end_index,omitempty"`
 	Gaps     []*UnindexedRange `protobuf:"bytes,4,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	// The latest time by which entries may have been dropped as expired.
-	LedgerTimeMs  int64 `protobuf:"varint,5,opt,name=ledger_time_ms,json=ledgerTimeMs,proto3" json:"ledger_time_ms,omitempty"`
+	LedgerTimeMs int64 `protobuf:"varint,5,opt,name=ledger_time_ms,json=ledgerTimeMs,proto3" json:"ledger_time_ms,omitempty"`
+	// The resource of each open escalation, by its index. Releases before 0.4 saved none.
+	Resources     map[uint64]string `protobuf:"bytes,6,rep,name=resources,proto3" json:"resources,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -346,6 +348,13 @@ func (x *EscalationIndex) GetLedgerTimeMs() int64 {
 		return x.LedgerTimeMs
 	}
 	return 0
+}
+
+func (x *EscalationIndex) GetResources() map[uint64]string {
+	if x != nil {
+		return x.Resources
+	}
+	return nil
 }
 
 type UnindexedRange struct {
@@ -423,16 +432,20 @@ const file_declog_v1_escalation_proto_rawDesc = "" +
 	"open_count\x18\x01 \x01(\x04R\topenCount\x12$\n" +
 	"\x0eoldest_time_ms\x18\x02 \x01(\x03R\foldestTimeMs\x12\x1f\n" +
 	"\vfirst_index\x18\x03 \x01(\x04R\n" +
-	"firstIndex\"\xe0\x02\n" +
+	"firstIndex\"\xe7\x03\n" +
 	"\x0fEscalationIndex\x122\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1a.declog.v1.EscalationGroupR\x06groups\x12a\n" +
 	"\x13resolution_times_ms\x18\x02 \x03(\v21.declog.v1.EscalationIndex.ResolutionTimesMsEntryR\x11resolutionTimesMs\x12\x1b\n" +
 	"\tend_index\x18\x03 \x01(\x04R\bendIndex\x12-\n" +
 	"\x04gaps\x18\x04 \x03(\v2\x19.declog.v1.UnindexedRangeR\x04gaps\x12$\n" +
-	"\x0eledger_time_ms\x18\x05 \x01(\x03R\fledgerTimeMs\x1aD\n" +
+	"\x0eledger_time_ms\x18\x05 \x01(\x03R\fledgerTimeMs\x12G\n" +
+	"\tresources\x18\x06 \x03(\v2).declog.v1.EscalationIndex.ResourcesEntryR\tresources\x1aD\n" +
 	"\x16ResolutionTimesMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"N\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a<\n" +
+	"\x0eResourcesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"N\n" +
 	"\x0eUnindexedRange\x12\x1f\n" +
 	"\vfirst_index\x18\x01 \x01(\x04R\n" +
 	"firstIndex\x12\x1b\n" +
@@ -452,7 +465,7 @@ func file_declog_v1_escalation_proto_rawDescGZIP() []byte {
 	return file_declog_v1_escalation_proto_rawDescData
 }
 
-var file_declog_v1_escalation_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_declog_v1_escalation_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_declog_v1_escalation_proto_goTypes = []any{
 	(*ListEscalationsRequest)(nil),  // 0: declog.v1.ListEscalationsRequest
 	(*ListEscalationsResponse)(nil), // 1: declog.v1.ListEscalationsResponse
@@ -461,19 +474,21 @@ var file_declog_v1_escalation_proto_goTypes = []any{
 	(*EscalationIndex)(nil),         // 4: declog.v1.EscalationIndex
 	(*UnindexedRange)(nil),          // 5: declog.v1.UnindexedRange
 	nil,                             // 6: declog.v1.EscalationIndex.ResolutionTimesMsEntry
-	(EscalationReason)(0),           // 7: declog.v1.EscalationReason
+	nil,                             // 7: declog.v1.EscalationIndex.ResourcesEntry
+	(EscalationReason)(0),           // 8: declog.v1.EscalationReason
 }
 var file_declog_v1_escalation_proto_depIdxs = []int32{
 	2, // 0: declog.v1.ListEscalationsResponse.groups:type_name -> declog.v1.EscalationGroup
-	7, // 1: declog.v1.EscalationGroup.reason:type_name -> declog.v1.EscalationReason
+	8, // 1: declog.v1.EscalationGroup.reason:type_name -> declog.v1.EscalationReason
 	2, // 2: declog.v1.EscalationIndex.groups:type_name -> declog.v1.EscalationGroup
 	6, // 3: declog.v1.EscalationIndex.resolution_times_ms:type_name -> declog.v1.EscalationIndex.ResolutionTimesMsEntry
 	5, // 4: declog.v1.EscalationIndex.gaps:type_name -> declog.v1.UnindexedRange
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	7, // 5: declog.v1.EscalationIndex.resources:type_name -> declog.v1.EscalationIndex.ResourcesEntry
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_escalation_proto_init() }
@@ -488,7 +503,7 @@ func file_declog_v1_escalation_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_escalation_proto_rawDesc), len(file_declog_v1_escalation_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -308,8 +308,9 @@ type Configuration struct {
 	Profiles       []*Profile  `protobuf:"bytes,6,rep,name=profiles,proto3" json:"profiles,omitempty"`
 	Parameters     *Parameters `protobuf:"bytes,7,opt,name=parameters,proto3" json:"parameters,omitempty"`
 	// Without operators, the configuration never changes.
-	Operators  *OperatorSet `protobuf:"bytes,8,opt,name=operators,proto3" json:"operators,omitempty"`
-	LegalHolds []*LegalHold `protobuf:"bytes,20,rep,name=legal_holds,json=legalHolds,proto3" json:"legal_holds,omitempty"`
+	Operators     *OperatorSet    `protobuf:"bytes,8,opt,name=operators,proto3" json:"operators,omitempty"`
+	ReviewerTeams []*ReviewerTeam `protobuf:"bytes,60,rep,name=reviewer_teams,json=reviewerTeams,proto3" json:"reviewer_teams,omitempty"`
+	LegalHolds    []*LegalHold    `protobuf:"bytes,20,rep,name=legal_holds,json=legalHolds,proto3" json:"legal_holds,omitempty"`
 	// Absent if every change needs a decision.
 	Exemptions *ExemptionList `protobuf:"bytes,21,opt,name=exemptions,proto3" json:"exemptions,omitempty"`
 	// The rules under which proposals are decided. Absent in version 1.
@@ -400,6 +401,13 @@ func (x *Configuration) GetParameters() *Parameters {
 func (x *Configuration) GetOperators() *OperatorSet {
 	if x != nil {
 		return x.Operators
+	}
+	return nil
+}
+
+func (x *Configuration) GetReviewerTeams() []*ReviewerTeam {
+	if x != nil {
+		return x.ReviewerTeams
 	}
 	return nil
 }
@@ -2087,7 +2095,7 @@ var File_declog_v1_genesis_proto protoreflect.FileDescriptor
 
 const file_declog_v1_genesis_proto_rawDesc = "" +
 	"\n" +
-	"\x17declog/v1/genesis.proto\x12\tdeclog.v1\x1a\x19declog/v1/exemption.proto\"\xf5\x01\n" +
+	"\x17declog/v1/genesis.proto\x12\tdeclog.v1\x1a\x19declog/v1/exemption.proto\x1a\x18declog/v1/reviewer.proto\"\xf5\x01\n" +
 	"\aGenesis\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\"\n" +
@@ -2106,7 +2114,7 @@ const file_declog_v1_genesis_proto_rawDesc = "" +
 	"signatures\"N\n" +
 	"\x12SuccessorSignature\x12\x1a\n" +
 	"\boperator\x18\x01 \x01(\tR\boperator\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xb6\x04\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xf6\x04\n" +
 	"\rConfiguration\x124\n" +
 	"\n" +
 	"validators\x18\x01 \x03(\v2\x14.declog.v1.ValidatorR\n" +
@@ -2119,7 +2127,8 @@ const file_declog_v1_genesis_proto_rawDesc = "" +
 	"\n" +
 	"parameters\x18\a \x01(\v2\x15.declog.v1.ParametersR\n" +
 	"parameters\x124\n" +
-	"\toperators\x18\b \x01(\v2\x16.declog.v1.OperatorSetR\toperators\x125\n" +
+	"\toperators\x18\b \x01(\v2\x16.declog.v1.OperatorSetR\toperators\x12>\n" +
+	"\x0ereviewer_teams\x18< \x03(\v2\x17.declog.v1.ReviewerTeamR\rreviewerTeams\x125\n" +
 	"\vlegal_holds\x18\x14 \x03(\v2\x14.declog.v1.LegalHoldR\n" +
 	"legalHolds\x128\n" +
 	"\n" +
@@ -2334,7 +2343,8 @@ var file_declog_v1_genesis_proto_goTypes = []any{
 	(*LineageProfile)(nil),     // 21: declog.v1.LineageProfile
 	(*ArchiveParameters)(nil),  // 22: declog.v1.ArchiveParameters
 	(*LegalHold)(nil),          // 23: declog.v1.LegalHold
-	(*ExemptionList)(nil),      // 24: declog.v1.ExemptionList
+	(*ReviewerTeam)(nil),       // 24: declog.v1.ReviewerTeam
+	(*ExemptionList)(nil),      // 25: declog.v1.ExemptionList
 }
 var file_declog_v1_genesis_proto_depIdxs = []int32{
 	4,  // 0: declog.v1.Genesis.configuration:type_name -> declog.v1.Configuration
@@ -2347,32 +2357,33 @@ var file_declog_v1_genesis_proto_depIdxs = []int32{
 	16, // 7: declog.v1.Configuration.profiles:type_name -> declog.v1.Profile
 	11, // 8: declog.v1.Configuration.parameters:type_name -> declog.v1.Parameters
 	5,  // 9: declog.v1.Configuration.operators:type_name -> declog.v1.OperatorSet
-	23, // 10: declog.v1.Configuration.legal_holds:type_name -> declog.v1.LegalHold
-	24, // 11: declog.v1.Configuration.exemptions:type_name -> declog.v1.ExemptionList
-	6,  // 12: declog.v1.OperatorSet.members:type_name -> declog.v1.Operator
-	7,  // 13: declog.v1.Membership.validators:type_name -> declog.v1.Validator
-	11, // 14: declog.v1.Membership.parameters:type_name -> declog.v1.Parameters
-	0,  // 15: declog.v1.Client.roles:type_name -> declog.v1.Role
-	22, // 16: declog.v1.Parameters.archive:type_name -> declog.v1.ArchiveParameters
-	14, // 17: declog.v1.Policy.obligations:type_name -> declog.v1.Obligation
-	13, // 18: declog.v1.Policy.lists:type_name -> declog.v1.PolicyList
-	15, // 19: declog.v1.Profile.wrong_endorsements:type_name -> declog.v1.Histogram
-	15, // 20: declog.v1.Profile.unusable_votes:type_name -> declog.v1.Histogram
-	21, // 21: declog.v1.Profile.lineages:type_name -> declog.v1.LineageProfile
-	19, // 22: declog.v1.Profile.panels:type_name -> declog.v1.PanelSet
-	17, // 23: declog.v1.Profile.zone_stages:type_name -> declog.v1.ZoneStageSet
-	18, // 24: declog.v1.ZoneStageSet.stages:type_name -> declog.v1.ZoneStage
-	15, // 25: declog.v1.PanelSet.reach:type_name -> declog.v1.Histogram
-	20, // 26: declog.v1.PanelSet.steps:type_name -> declog.v1.WideningStep
-	15, // 27: declog.v1.LineageProfile.wrong_endorsements:type_name -> declog.v1.Histogram
-	15, // 28: declog.v1.LineageProfile.wrong_rejections:type_name -> declog.v1.Histogram
-	15, // 29: declog.v1.LineageProfile.abstentions:type_name -> declog.v1.Histogram
-	15, // 30: declog.v1.LineageProfile.unusable_remainder:type_name -> declog.v1.Histogram
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	24, // 10: declog.v1.Configuration.reviewer_teams:type_name -> declog.v1.ReviewerTeam
+	23, // 11: declog.v1.Configuration.legal_holds:type_name -> declog.v1.LegalHold
+	25, // 12: declog.v1.Configuration.exemptions:type_name -> declog.v1.ExemptionList
+	6,  // 13: declog.v1.OperatorSet.members:type_name -> declog.v1.Operator
+	7,  // 14: declog.v1.Membership.validators:type_name -> declog.v1.Validator
+	11, // 15: declog.v1.Membership.parameters:type_name -> declog.v1.Parameters
+	0,  // 16: declog.v1.Client.roles:type_name -> declog.v1.Role
+	22, // 17: declog.v1.Parameters.archive:type_name -> declog.v1.ArchiveParameters
+	14, // 18: declog.v1.Policy.obligations:type_name -> declog.v1.Obligation
+	13, // 19: declog.v1.Policy.lists:type_name -> declog.v1.PolicyList
+	15, // 20: declog.v1.Profile.wrong_endorsements:type_name -> declog.v1.Histogram
+	15, // 21: declog.v1.Profile.unusable_votes:type_name -> declog.v1.Histogram
+	21, // 22: declog.v1.Profile.lineages:type_name -> declog.v1.LineageProfile
+	19, // 23: declog.v1.Profile.panels:type_name -> declog.v1.PanelSet
+	17, // 24: declog.v1.Profile.zone_stages:type_name -> declog.v1.ZoneStageSet
+	18, // 25: declog.v1.ZoneStageSet.stages:type_name -> declog.v1.ZoneStage
+	15, // 26: declog.v1.PanelSet.reach:type_name -> declog.v1.Histogram
+	20, // 27: declog.v1.PanelSet.steps:type_name -> declog.v1.WideningStep
+	15, // 28: declog.v1.LineageProfile.wrong_endorsements:type_name -> declog.v1.Histogram
+	15, // 29: declog.v1.LineageProfile.wrong_rejections:type_name -> declog.v1.Histogram
+	15, // 30: declog.v1.LineageProfile.abstentions:type_name -> declog.v1.Histogram
+	15, // 31: declog.v1.LineageProfile.unusable_remainder:type_name -> declog.v1.Histogram
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_genesis_proto_init() }
@@ -2381,6 +2392,7 @@ func file_declog_v1_genesis_proto_init() {
 		return
 	}
 	file_declog_v1_exemption_proto_init()
+	file_declog_v1_reviewer_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

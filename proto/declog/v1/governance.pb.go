@@ -340,6 +340,8 @@ type Operation struct {
 	//	*Operation_SetJudgeVersion
 	//	*Operation_Resume
 	//	*Operation_SetOperators
+	//	*Operation_RegisterTeam
+	//	*Operation_RevokeTeam
 	//	*Operation_SetMembership
 	//	*Operation_PlaceHold
 	//	*Operation_ReleaseHold
@@ -496,6 +498,24 @@ func (x *Operation) GetSetOperators() *OperatorChange {
 	return nil
 }
 
+func (x *Operation) GetRegisterTeam() *ReviewerTeam {
+	if x != nil {
+		if x, ok := x.Body.(*Operation_RegisterTeam); ok {
+			return x.RegisterTeam
+		}
+	}
+	return nil
+}
+
+func (x *Operation) GetRevokeTeam() string {
+	if x != nil {
+		if x, ok := x.Body.(*Operation_RevokeTeam); ok {
+			return x.RevokeTeam
+		}
+	}
+	return ""
+}
+
 func (x *Operation) GetSetMembership() *MembershipChange {
 	if x != nil {
 		if x, ok := x.Body.(*Operation_SetMembership); ok {
@@ -608,6 +628,15 @@ type Operation_SetOperators struct {
 	SetOperators *OperatorChange `protobuf:"bytes,12,opt,name=set_operators,json=setOperators,proto3,oneof"`
 }
 
+type Operation_RegisterTeam struct {
+	// Adds a team, or replaces the one with its name.
+	RegisterTeam *ReviewerTeam `protobuf:"bytes,60,opt,name=register_team,json=registerTeam,proto3,oneof"`
+}
+
+type Operation_RevokeTeam struct {
+	RevokeTeam string `protobuf:"bytes,61,opt,name=revoke_team,json=revokeTeam,proto3,oneof"`
+}
+
 type Operation_SetMembership struct {
 	// Ends the epoch. The whole change then takes effect after the pending proposals are decided.
 	SetMembership *MembershipChange `protobuf:"bytes,20,opt,name=set_membership,json=setMembership,proto3,oneof"`
@@ -660,6 +689,10 @@ func (*Operation_SetJudgeVersion) isOperation_Body() {}
 func (*Operation_Resume) isOperation_Body() {}
 
 func (*Operation_SetOperators) isOperation_Body() {}
+
+func (*Operation_RegisterTeam) isOperation_Body() {}
+
+func (*Operation_RevokeTeam) isOperation_Body() {}
 
 func (*Operation_SetMembership) isOperation_Body() {}
 
@@ -1221,7 +1254,7 @@ func (x *SuspensionRecord) GetEntryIndex() uint64 {
 	return 0
 }
 
-// Resolution is the operators' answer to an escalation. It needs the operators' threshold.
+// Resolution is the answer to an escalation. It needs the threshold of the operators, or of the team that it names.
 type Resolution struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	EscalationIndex uint64                 `protobuf:"varint,1,opt,name=escalation_index,json=escalationIndex,proto3" json:"escalation_index,omitempty"`
@@ -1229,7 +1262,9 @@ type Resolution struct {
 	Proposal *Proposal `protobuf:"bytes,2,opt,name=proposal,proto3" json:"proposal,omitempty"`
 	Approved bool      `protobuf:"varint,3,opt,name=approved,proto3" json:"approved,omitempty"`
 	// Set in a member of a group: the sibling hashes from its leaf to the root, which the operators sign instead of the action.
-	GroupProof    [][]byte `protobuf:"bytes,4,rep,name=group_proof,json=groupProof,proto3" json:"group_proof,omitempty"`
+	GroupProof [][]byte `protobuf:"bytes,4,rep,name=group_proof,json=groupProof,proto3" json:"group_proof,omitempty"`
+	// The ReviewerTeam that signs, or empty for the operators. Blocks before version 4 drop it.
+	Team          string `protobuf:"bytes,5,opt,name=team,proto3" json:"team,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1292,9 +1327,16 @@ func (x *Resolution) GetGroupProof() [][]byte {
 	return nil
 }
 
+func (x *Resolution) GetTeam() string {
+	if x != nil {
+		return x.Team
+	}
+	return ""
+}
+
 type OperatorSignature struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The attestor, in an action that names one.
+	// The attestor, in an action that names one, or the reviewer, in a resolution that names a team.
 	Operator      string `protobuf:"bytes,1,opt,name=operator,proto3" json:"operator,omitempty"`
 	Signature     []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1636,6 +1678,9 @@ type ConfigurationHeader struct {
 	RouteRoot   []byte `protobuf:"bytes,8,opt,name=route_root,json=routeRoot,proto3" json:"route_root,omitempty"`
 	// Digest of all policies and profiles, in order.
 	DomainsDigest []byte `protobuf:"bytes,9,opt,name=domains_digest,json=domainsDigest,proto3" json:"domains_digest,omitempty"`
+	// An RFC 6962 tree with one leaf per ReviewerTeam. The root is empty without teams.
+	TeamCount uint64 `protobuf:"varint,60,opt,name=team_count,json=teamCount,proto3" json:"team_count,omitempty"`
+	TeamRoot  []byte `protobuf:"bytes,61,opt,name=team_root,json=teamRoot,proto3" json:"team_root,omitempty"`
 	// Empty in the first epoch.
 	MembershipDigest []byte `protobuf:"bytes,20,opt,name=membership_digest,json=membershipDigest,proto3" json:"membership_digest,omitempty"`
 	// Empty without legal holds.
@@ -1735,6 +1780,20 @@ func (x *ConfigurationHeader) GetRouteRoot() []byte {
 func (x *ConfigurationHeader) GetDomainsDigest() []byte {
 	if x != nil {
 		return x.DomainsDigest
+	}
+	return nil
+}
+
+func (x *ConfigurationHeader) GetTeamCount() uint64 {
+	if x != nil {
+		return x.TeamCount
+	}
+	return 0
+}
+
+func (x *ConfigurationHeader) GetTeamRoot() []byte {
+	if x != nil {
+		return x.TeamRoot
 	}
 	return nil
 }
@@ -1880,7 +1939,10 @@ type ConfigurationExcerpt struct {
 	// The route's policies that are not in genesis, in the order of its targets.
 	Policies []*Policy `protobuf:"bytes,7,rep,name=policies,proto3" json:"policies,omitempty"`
 	// All attestors, in a full certificate, and for an action that an attestor signed.
-	Attestors     []*Attestor `protobuf:"bytes,8,rep,name=attestors,proto3" json:"attestors,omitempty"`
+	Attestors []*Attestor `protobuf:"bytes,8,rep,name=attestors,proto3" json:"attestors,omitempty"`
+	// Set for a resolution that names a team.
+	Team          *ReviewerTeam `protobuf:"bytes,60,opt,name=team,proto3" json:"team,omitempty"`
+	TeamProof     *LeafProof    `protobuf:"bytes,61,opt,name=team_proof,json=teamProof,proto3" json:"team_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1971,6 +2033,20 @@ func (x *ConfigurationExcerpt) GetAttestors() []*Attestor {
 	return nil
 }
 
+func (x *ConfigurationExcerpt) GetTeam() *ReviewerTeam {
+	if x != nil {
+		return x.Team
+	}
+	return nil
+}
+
+func (x *ConfigurationExcerpt) GetTeamProof() *LeafProof {
+	if x != nil {
+		return x.TeamProof
+	}
+	return nil
+}
+
 type LeafProof struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -2027,7 +2103,7 @@ var File_declog_v1_governance_proto protoreflect.FileDescriptor
 
 const file_declog_v1_governance_proto_rawDesc = "" +
 	"\n" +
-	"\x1adeclog/v1/governance.proto\x12\tdeclog.v1\x1a\x15declog/v1/drift.proto\x1a\x19declog/v1/exemption.proto\x1a\x17declog/v1/genesis.proto\x1a\x16declog/v1/outage.proto\x1a\x18declog/v1/proposal.proto\x1a\x19declog/v1/redaction.proto\x1a\x1bdeclog/v1/restriction.proto\"\xa5\x05\n" +
+	"\x1adeclog/v1/governance.proto\x12\tdeclog.v1\x1a\x15declog/v1/drift.proto\x1a\x19declog/v1/exemption.proto\x1a\x17declog/v1/genesis.proto\x1a\x16declog/v1/outage.proto\x1a\x18declog/v1/proposal.proto\x1a\x19declog/v1/redaction.proto\x1a\x1bdeclog/v1/restriction.proto\x1a\x18declog/v1/reviewer.proto\"\xa5\x05\n" +
 	"\x06Action\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x128\n" +
@@ -2054,7 +2130,7 @@ const file_declog_v1_governance_proto_rawDesc = "" +
 	"\n" +
 	"operations\x18\x02 \x03(\v2\x14.declog.v1.OperationR\n" +
 	"operations\x121\n" +
-	"\x14configuration_digest\x18\x03 \x01(\fR\x13configurationDigest\"\xee\a\n" +
+	"\x14configuration_digest\x18\x03 \x01(\fR\x13configurationDigest\"\xd1\b\n" +
 	"\tOperation\x122\n" +
 	"\n" +
 	"set_policy\x18\x01 \x01(\v2\x11.declog.v1.PolicyH\x00R\tsetPolicy\x12=\n" +
@@ -2071,7 +2147,10 @@ const file_declog_v1_governance_proto_rawDesc = "" +
 	"\x11set_judge_version\x18\n" +
 	" \x01(\v2\x17.declog.v1.JudgeVersionH\x00R\x0fsetJudgeVersion\x125\n" +
 	"\x06resume\x18\v \x01(\v2\x1b.declog.v1.SuspensionRecordH\x00R\x06resume\x12@\n" +
-	"\rset_operators\x18\f \x01(\v2\x19.declog.v1.OperatorChangeH\x00R\fsetOperators\x12D\n" +
+	"\rset_operators\x18\f \x01(\v2\x19.declog.v1.OperatorChangeH\x00R\fsetOperators\x12>\n" +
+	"\rregister_team\x18< \x01(\v2\x17.declog.v1.ReviewerTeamH\x00R\fregisterTeam\x12!\n" +
+	"\vrevoke_team\x18= \x01(\tH\x00R\n" +
+	"revokeTeam\x12D\n" +
 	"\x0eset_membership\x18\x14 \x01(\v2\x1b.declog.v1.MembershipChangeH\x00R\rsetMembership\x125\n" +
 	"\n" +
 	"place_hold\x18\x15 \x01(\v2\x14.declog.v1.LegalHoldH\x00R\tplaceHold\x12#\n" +
@@ -2118,14 +2197,15 @@ const file_declog_v1_governance_proto_rawDesc = "" +
 	"\x10SuspensionRecord\x12\x16\n" +
 	"\x06domain\x18\x01 \x01(\tR\x06domain\x12\x1f\n" +
 	"\ventry_index\x18\x02 \x01(\x04R\n" +
-	"entryIndex\"\xa5\x01\n" +
+	"entryIndex\"\xb9\x01\n" +
 	"\n" +
 	"Resolution\x12)\n" +
 	"\x10escalation_index\x18\x01 \x01(\x04R\x0fescalationIndex\x12/\n" +
 	"\bproposal\x18\x02 \x01(\v2\x13.declog.v1.ProposalR\bproposal\x12\x1a\n" +
 	"\bapproved\x18\x03 \x01(\bR\bapproved\x12\x1f\n" +
 	"\vgroup_proof\x18\x04 \x03(\fR\n" +
-	"groupProof\"M\n" +
+	"groupProof\x12\x12\n" +
+	"\x04team\x18\x05 \x01(\tR\x04team\"M\n" +
 	"\x11OperatorSignature\x12\x1a\n" +
 	"\boperator\x18\x01 \x01(\tR\boperator\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xb4\x01\n" +
@@ -2156,7 +2236,7 @@ const file_declog_v1_governance_proto_rawDesc = "" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1f\n" +
 	"\ventry_index\x18\x02 \x01(\x04R\n" +
 	"entryIndex\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\fR\x06digest\"\xf1\x03\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest\"\xad\x04\n" +
 	"\x13ConfigurationHeader\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12>\n" +
 	"\x0ejudge_versions\x18\x02 \x03(\v2\x17.declog.v1.JudgeVersionR\rjudgeVersions\x12 \n" +
@@ -2169,7 +2249,10 @@ const file_declog_v1_governance_proto_rawDesc = "" +
 	"routeCount\x12\x1d\n" +
 	"\n" +
 	"route_root\x18\b \x01(\fR\trouteRoot\x12%\n" +
-	"\x0edomains_digest\x18\t \x01(\fR\rdomainsDigest\x12+\n" +
+	"\x0edomains_digest\x18\t \x01(\fR\rdomainsDigest\x12\x1d\n" +
+	"\n" +
+	"team_count\x18< \x01(\x04R\tteamCount\x12\x1b\n" +
+	"\tteam_root\x18= \x01(\fR\bteamRoot\x12+\n" +
 	"\x11membership_digest\x18\x14 \x01(\fR\x10membershipDigest\x12,\n" +
 	"\x12legal_holds_digest\x18\x15 \x01(\fR\x10legalHoldsDigest\x12+\n" +
 	"\x11exemptions_digest\x18\x16 \x01(\fR\x10exemptionsDigest\"Q\n" +
@@ -2178,7 +2261,7 @@ const file_declog_v1_governance_proto_rawDesc = "" +
 	"\atargets\x18\x02 \x03(\v2\x16.declog.v1.RouteTargetR\atargets\"Y\n" +
 	"\vRouteTarget\x12#\n" +
 	"\rpolicy_digest\x18\x01 \x01(\fR\fpolicyDigest\x12%\n" +
-	"\x0eprofile_digest\x18\x02 \x01(\fR\rprofileDigest\"\xa6\x03\n" +
+	"\x0eprofile_digest\x18\x02 \x01(\fR\rprofileDigest\"\x88\x04\n" +
 	"\x14ConfigurationExcerpt\x126\n" +
 	"\x06header\x18\x01 \x01(\v2\x1e.declog.v1.ConfigurationHeaderR\x06header\x121\n" +
 	"\tapprovals\x18\x02 \x03(\v2\x13.declog.v1.ApprovalR\tapprovals\x12)\n" +
@@ -2188,7 +2271,10 @@ const file_declog_v1_governance_proto_rawDesc = "" +
 	"\vroute_proof\x18\x06 \x01(\v2\x14.declog.v1.LeafProofR\n" +
 	"routeProof\x12-\n" +
 	"\bpolicies\x18\a \x03(\v2\x11.declog.v1.PolicyR\bpolicies\x121\n" +
-	"\tattestors\x18\b \x03(\v2\x13.declog.v1.AttestorR\tattestors\"9\n" +
+	"\tattestors\x18\b \x03(\v2\x13.declog.v1.AttestorR\tattestors\x12+\n" +
+	"\x04team\x18< \x01(\v2\x17.declog.v1.ReviewerTeamR\x04team\x123\n" +
+	"\n" +
+	"team_proof\x18= \x01(\v2\x14.declog.v1.LeafProofR\tteamProof\"9\n" +
 	"\tLeafProof\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06hashes\x18\x02 \x03(\fR\x06hashesB\x9f\x01\n" +
@@ -2242,16 +2328,17 @@ var file_declog_v1_governance_proto_goTypes = []any{
 	(*Profile)(nil),                // 30: declog.v1.Profile
 	(*Client)(nil),                 // 31: declog.v1.Client
 	(*Attestor)(nil),               // 32: declog.v1.Attestor
-	(*LegalHold)(nil),              // 33: declog.v1.LegalHold
-	(*ExemptionList)(nil),          // 34: declog.v1.ExemptionList
-	(*Parameters)(nil),             // 35: declog.v1.Parameters
-	(*Operator)(nil),               // 36: declog.v1.Operator
-	(*Validator)(nil),              // 37: declog.v1.Validator
-	(*DriftEvidence)(nil),          // 38: declog.v1.DriftEvidence
-	(*Proposal)(nil),               // 39: declog.v1.Proposal
-	(*Configuration)(nil),          // 40: declog.v1.Configuration
-	(*Membership)(nil),             // 41: declog.v1.Membership
-	(*OperatorSet)(nil),            // 42: declog.v1.OperatorSet
+	(*ReviewerTeam)(nil),           // 33: declog.v1.ReviewerTeam
+	(*LegalHold)(nil),              // 34: declog.v1.LegalHold
+	(*ExemptionList)(nil),          // 35: declog.v1.ExemptionList
+	(*Parameters)(nil),             // 36: declog.v1.Parameters
+	(*Operator)(nil),               // 37: declog.v1.Operator
+	(*Validator)(nil),              // 38: declog.v1.Validator
+	(*DriftEvidence)(nil),          // 39: declog.v1.DriftEvidence
+	(*Proposal)(nil),               // 40: declog.v1.Proposal
+	(*Configuration)(nil),          // 41: declog.v1.Configuration
+	(*Membership)(nil),             // 42: declog.v1.Membership
+	(*OperatorSet)(nil),            // 43: declog.v1.OperatorSet
 }
 var file_declog_v1_governance_proto_depIdxs = []int32{
 	1,  // 0: declog.v1.Action.change:type_name -> declog.v1.ConfigurationChange
@@ -2273,39 +2360,42 @@ var file_declog_v1_governance_proto_depIdxs = []int32{
 	8,  // 16: declog.v1.Operation.set_judge_version:type_name -> declog.v1.JudgeVersion
 	12, // 17: declog.v1.Operation.resume:type_name -> declog.v1.SuspensionRecord
 	3,  // 18: declog.v1.Operation.set_operators:type_name -> declog.v1.OperatorChange
-	5,  // 19: declog.v1.Operation.set_membership:type_name -> declog.v1.MembershipChange
-	33, // 20: declog.v1.Operation.place_hold:type_name -> declog.v1.LegalHold
-	34, // 21: declog.v1.Operation.set_exemptions:type_name -> declog.v1.ExemptionList
-	35, // 22: declog.v1.Operation.set_parameters:type_name -> declog.v1.Parameters
-	4,  // 23: declog.v1.OperatorChange.members:type_name -> declog.v1.ProvenOperator
-	36, // 24: declog.v1.ProvenOperator.operator:type_name -> declog.v1.Operator
-	6,  // 25: declog.v1.MembershipChange.members:type_name -> declog.v1.Member
-	37, // 26: declog.v1.Member.validator:type_name -> declog.v1.Validator
-	38, // 27: declog.v1.Suspension.drift:type_name -> declog.v1.DriftEvidence
-	39, // 28: declog.v1.Resolution.proposal:type_name -> declog.v1.Proposal
-	0,  // 29: declog.v1.Governance.action:type_name -> declog.v1.Action
-	14, // 30: declog.v1.Governance.signatures:type_name -> declog.v1.OperatorSignature
-	16, // 31: declog.v1.Governance.installed:type_name -> declog.v1.ConfigurationVersion
-	40, // 32: declog.v1.ConfigurationVersion.configuration:type_name -> declog.v1.Configuration
-	17, // 33: declog.v1.ConfigurationVersion.approvals:type_name -> declog.v1.Approval
-	41, // 34: declog.v1.ConfigurationVersion.membership:type_name -> declog.v1.Membership
-	42, // 35: declog.v1.Approval.operators:type_name -> declog.v1.OperatorSet
-	14, // 36: declog.v1.Approval.signatures:type_name -> declog.v1.OperatorSignature
-	8,  // 37: declog.v1.ConfigurationHeader.judge_versions:type_name -> declog.v1.JudgeVersion
-	21, // 38: declog.v1.Route.targets:type_name -> declog.v1.RouteTarget
-	19, // 39: declog.v1.ConfigurationExcerpt.header:type_name -> declog.v1.ConfigurationHeader
-	17, // 40: declog.v1.ConfigurationExcerpt.approvals:type_name -> declog.v1.Approval
-	31, // 41: declog.v1.ConfigurationExcerpt.client:type_name -> declog.v1.Client
-	23, // 42: declog.v1.ConfigurationExcerpt.client_proof:type_name -> declog.v1.LeafProof
-	20, // 43: declog.v1.ConfigurationExcerpt.route:type_name -> declog.v1.Route
-	23, // 44: declog.v1.ConfigurationExcerpt.route_proof:type_name -> declog.v1.LeafProof
-	29, // 45: declog.v1.ConfigurationExcerpt.policies:type_name -> declog.v1.Policy
-	32, // 46: declog.v1.ConfigurationExcerpt.attestors:type_name -> declog.v1.Attestor
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	33, // 19: declog.v1.Operation.register_team:type_name -> declog.v1.ReviewerTeam
+	5,  // 20: declog.v1.Operation.set_membership:type_name -> declog.v1.MembershipChange
+	34, // 21: declog.v1.Operation.place_hold:type_name -> declog.v1.LegalHold
+	35, // 22: declog.v1.Operation.set_exemptions:type_name -> declog.v1.ExemptionList
+	36, // 23: declog.v1.Operation.set_parameters:type_name -> declog.v1.Parameters
+	4,  // 24: declog.v1.OperatorChange.members:type_name -> declog.v1.ProvenOperator
+	37, // 25: declog.v1.ProvenOperator.operator:type_name -> declog.v1.Operator
+	6,  // 26: declog.v1.MembershipChange.members:type_name -> declog.v1.Member
+	38, // 27: declog.v1.Member.validator:type_name -> declog.v1.Validator
+	39, // 28: declog.v1.Suspension.drift:type_name -> declog.v1.DriftEvidence
+	40, // 29: declog.v1.Resolution.proposal:type_name -> declog.v1.Proposal
+	0,  // 30: declog.v1.Governance.action:type_name -> declog.v1.Action
+	14, // 31: declog.v1.Governance.signatures:type_name -> declog.v1.OperatorSignature
+	16, // 32: declog.v1.Governance.installed:type_name -> declog.v1.ConfigurationVersion
+	41, // 33: declog.v1.ConfigurationVersion.configuration:type_name -> declog.v1.Configuration
+	17, // 34: declog.v1.ConfigurationVersion.approvals:type_name -> declog.v1.Approval
+	42, // 35: declog.v1.ConfigurationVersion.membership:type_name -> declog.v1.Membership
+	43, // 36: declog.v1.Approval.operators:type_name -> declog.v1.OperatorSet
+	14, // 37: declog.v1.Approval.signatures:type_name -> declog.v1.OperatorSignature
+	8,  // 38: declog.v1.ConfigurationHeader.judge_versions:type_name -> declog.v1.JudgeVersion
+	21, // 39: declog.v1.Route.targets:type_name -> declog.v1.RouteTarget
+	19, // 40: declog.v1.ConfigurationExcerpt.header:type_name -> declog.v1.ConfigurationHeader
+	17, // 41: declog.v1.ConfigurationExcerpt.approvals:type_name -> declog.v1.Approval
+	31, // 42: declog.v1.ConfigurationExcerpt.client:type_name -> declog.v1.Client
+	23, // 43: declog.v1.ConfigurationExcerpt.client_proof:type_name -> declog.v1.LeafProof
+	20, // 44: declog.v1.ConfigurationExcerpt.route:type_name -> declog.v1.Route
+	23, // 45: declog.v1.ConfigurationExcerpt.route_proof:type_name -> declog.v1.LeafProof
+	29, // 46: declog.v1.ConfigurationExcerpt.policies:type_name -> declog.v1.Policy
+	32, // 47: declog.v1.ConfigurationExcerpt.attestors:type_name -> declog.v1.Attestor
+	33, // 48: declog.v1.ConfigurationExcerpt.team:type_name -> declog.v1.ReviewerTeam
+	23, // 49: declog.v1.ConfigurationExcerpt.team_proof:type_name -> declog.v1.LeafProof
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_governance_proto_init() }
@@ -2320,6 +2410,7 @@ func file_declog_v1_governance_proto_init() {
 	file_declog_v1_proposal_proto_init()
 	file_declog_v1_redaction_proto_init()
 	file_declog_v1_restriction_proto_init()
+	file_declog_v1_reviewer_proto_init()
 	file_declog_v1_governance_proto_msgTypes[0].OneofWrappers = []any{
 		(*Action_Change)(nil),
 		(*Action_Suspension)(nil),
@@ -2345,6 +2436,8 @@ func file_declog_v1_governance_proto_init() {
 		(*Operation_SetJudgeVersion)(nil),
 		(*Operation_Resume)(nil),
 		(*Operation_SetOperators)(nil),
+		(*Operation_RegisterTeam)(nil),
+		(*Operation_RevokeTeam)(nil),
 		(*Operation_SetMembership)(nil),
 		(*Operation_PlaceHold)(nil),
 		(*Operation_ReleaseHold)(nil),

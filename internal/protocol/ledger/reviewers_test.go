@@ -1,0 +1,229 @@
+package ledger
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/governance"
+	"github.com/pilgrim-cloud/declog/internal/require"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// newTeam returns a team of two reviewers, NAME-0 and NAME-1, of whom one resolves the escalations of NAME/*.
+func newTeam(name string, edits ...func(*pb.ReviewerTeam)) *pb.Operation {
+	team := &pb.ReviewerTeam{Name: name, Threshold: 1, Resources: []string{name + "/*"}}
+	for _, reviewer := range []string{name + "-0", name + "-1"} {
+		team.Reviewers = append(team.Reviewers, &pb.Reviewer{Name: reviewer, PublicKey: genesistest.DeriveKey(reviewer).GetPublicKey()})
+	}
+	for _, edit := range edits {
+		edit(team)
+	}
+	return &pb.Operation{Body: &pb.Operation_RegisterTeam{RegisterTeam: team}}
+}
+
+func requireTwoReviewers(team *pb.ReviewerTeam) { team.Threshold = 2 }
+
+func setIdentities(team *pb.ReviewerTeam) { team.Reviewers[0].Identities = []string{proposerName} }
+
+func setAffectedNames(list string) func(*pb.Proposal) {
+	return func(proposal *pb.Proposal) { proposal.Change.Content = `{"terraform":{"affects":` + list + `}}` }
+}
+
+// escalateChange returns the index of a new escalation without a domain.
+func (h *harness) escalateChange(resource string, edits ...func(*pb.Proposal)) uint64 {
+	h.t.Helper()
+	proposal := newProposal(fmt.Sprint("key-", len(h.entries)), resource)
+	proposal.Change.Action = "dns.update"
+	for _, edit := range edits {
+		edit(proposal)
+	}
+	h.queueEvidence(h.admitAttempt(0, h.newAttempt(proposal, 60_000)))
+	requireEqual(h.t, "outcome", h.executeBlock(0).Entries[0].Entry.GetDecision().GetOutcome(), escalated)
+	return uint64(len(h.entries) - 1)
+}
+
+func (h *harness) signAsReviewers(signed *pb.SignedAction, reviewers ...string) *pb.SignedAction {
+	signed.Signatures = nil
+	for _, name := range reviewers {
+		signature := genesistest.DeriveKey(name).Sign(signing.BuildActionMessage(h.Log.ID, signed.GetAction()))
+		signed.Signatures = append(signed.Signatures, &pb.OperatorSignature{Operator: name, Signature: signature})
+	}
+	return signed
+}
+
+func (h *harness) draftReview(index uint64, isApproved bool, team string, reviewers ...string) *pb.SignedAction {
+	signed := h.draftResolution(index, isApproved)
+	signed.Action.GetResolution().Team = team
+	return h.signAsReviewers(signed, reviewers...)
+}
+
+func TestTeamResolvesOnlyWithinItsScope(t *testing.T) {
+	h := newClaimHarness(t)
+	h.applyAction(h.draftChange(newTeam("pay"), newTeam("payroll", requireTwoReviewers)))
+	own, foreign := h.escalateChange("pay/a", setAffectedNames(`["access.grant:pay/b","pay/c*"]`)), h.escalateChange("payroll/a")
+	for _, index := range []uint64{
+		foreign, h.escalateChange("pay"), h.escalateChange("pay*"), h.escalateChange("pay/../payroll/a"),
+		h.escalateChange("pay/d", setAffectedNames(`["pay/d","payroll/a"]`)),
+		h.escalateChange("pay/e", setAffectedNames(`["access.grant:*"]`)),
+		h.escalateChange("pay/f", setAffectedNames(`["pay/`+strings.Repeat("f", 9000)+`"]`)),
+	} {
+		for _, isApproved := range []bool{true, false} {
+			h.requireRejected(h.draftReview(index, isApproved, "pay", "pay-0"), `outside the scope of team "pay"`)
+		}
+	}
+	h.requireRejected(h.draftReview(foreign, true, "payroll", "pay-0", "payroll-0"), `"pay-0" is not a reviewer of team "payroll"`)
+	h.requireRejected(h.draftReview(foreign, true, "payroll", "payroll-0"), "expected 2")
+	h.requireRejected(h.draftReview(foreign, true, "payroll", "payroll-0", "payroll-0"), "repeated")
+	h.requireRejected(h.draftReview(foreign, true, "", "pay-0", "pay-1"), "is not an operator")
+	h.requireRejected(h.draftReview(foreign, true, "unknown", "pay-0", "pay-1"), "is not registered")
+	renamed := h.draftReview(foreign, true, "pay")
+	renamed.Action.GetResolution().Proposal = h.draftResolution(own, true).GetAction().GetResolution().GetProposal()
+	h.requireRejected(h.signAsReviewers(renamed, "pay-0"), "proposal")
+
+	// One signature covers both members of the group, and resolves only the one in the scope.
+	ownMember, foreignMember := h.draftReview(own, true, "pay"), h.draftReview(foreign, true, "pay")
+	signing.LinkGroup([]*pb.Action{ownMember.GetAction(), foreignMember.GetAction()})
+	foreignMember.Signatures = h.signAsReviewers(ownMember, "pay-1").GetSignatures()
+	h.requireRejected(foreignMember, "outside the scope")
+	h.applyAction(ownMember)
+	h.requireClaim(accepted, proposerName, uint64(len(h.entries)-1))
+	require.ErrorIs(t, h.rejectAction(h.draftResolution(own, false)), governance.ErrSuperseded)
+	h.applyAction(h.draftReview(foreign, true, "payroll", "payroll-1", "payroll-0"))
+}
+
+func TestReviewerSignsNoOtherAction(t *testing.T) {
+	h := newClaimHarness(t)
+	h.applyAction(h.draftChange(newTeam("pay", func(team *pb.ReviewerTeam) { team.Resources = []string{"*"} })))
+	commit := h.commitProposal()
+	for _, signed := range []*pb.SignedAction{
+		h.draftChange(newTeam("other")), h.draftSuspension("firewall"), h.draftLabel(commit), h.draftWithdrawal(commit),
+		{Action: h.buildRestriction("", "pay/a")}, h.draftRelease(h.placeRestriction("pay/b")),
+	} {
+		h.requireRejected(h.signAsReviewers(signed, "pay-0", "pay-1"), "is not an operator")
+	}
+}
+
+func TestReviewerCannotApproveOwnProposal(t *testing.T) {
+	h := newClaimHarness(t)
+	h.applyAction(h.draftChange(newGateway(), newTeam("client", setIdentities), newTeam("caller")))
+	for team, index := range map[string]uint64{
+		"client": h.escalateChange("client/a"),
+		"caller": h.escalateChange("caller/a", func(proposal *pb.Proposal) { proposal.Caller = "caller-0" }),
+	} {
+		h.requireRejected(h.draftReview(index, true, team, team+"-0"), "cannot approve it")
+		h.applyAction(h.draftReview(index, true, team, team+"-1"))
+	}
+	h.applyAction(h.draftReview(h.escalateChange("client/b"), false, "client", "client-0"))
+}
+
+func TestTeamOverridesNoRestrictionRuleOrRevocation(t *testing.T) {
+	h := newClaimHarness(t)
+	h.applyAction(h.draftChange(newTeam("pay")))
+	h.applyAction(h.draftSuspension("firewall"))
+	held, orphaned := h.escalateChange("pay/held"), h.escalateChange("pay/a")
+	exposed := h.escalateChange("pay/firewall", func(proposal *pb.Proposal) {
+		proposal.Change.Action, proposal.Change.Content = "firewall.add_rule", `{"direction":"ingress","port":22,"protocol":"tcp","source":"0.0.0.0/0"}`
+	})
+	h.placeRestriction("pay/held")
+	h.requireRejected(h.draftReview(held, true, "pay", "pay-0"), "restricts")
+	h.requireRejected(h.draftReview(exposed, true, "pay", "pay-0"), "no approval overrides")
+	h.applyAction(h.draftChange(&pb.Operation{Body: &pb.Operation_RevokeClient{RevokeClient: proposerName}}))
+	h.requireRejected(h.draftReview(orphaned, true, "pay", "pay-0"), "not a registered proposer")
+	for _, index := range []uint64{held, exposed, orphaned} {
+		h.applyAction(h.draftReview(index, false, "pay", "pay-0"))
+	}
+}
+
+func TestDenialByATeamFeedsNoDriftTest(t *testing.T) {
+	h := newClaimHarness(t)
+	h.applyAction(h.draftChange(newTeam("pay")))
+	id := h.startVoting("key", "pay/a")
+	h.queueVote(newSpan(0, 3), id, newEndorsement(""))
+	h.queueVote(newSpan(3, 4), id, newAbstention(pb.AbstentionReason_ABSTENTION_REASON_UNCERTAIN))
+	h.runFor(h.Log.Parameters.GetDecisionDeadlineMs() + 1000)
+	monitorStates := fmt.Sprint(h.ledger.buildMonitorStates())
+	h.applyAction(h.draftReview(1, false, "pay", "pay-0"))
+	requireEqual(t, "drift monitors", fmt.Sprint(h.ledger.buildMonitorStates()), monitorStates)
+	h.applyAction(h.draftLabel(1))
+	requireEqual(t, "an operator's label changes the drift monitors", fmt.Sprint(h.ledger.buildMonitorStates()) != monitorStates, true)
+}
+
+func TestChangeOfATeamWithdrawsItsApprovals(t *testing.T) {
+	const withdrawn = pb.ClaimDenial_CLAIM_DENIAL_REVIEWER_REVOKED
+	for name, test := range map[string]struct {
+		expected  pb.ClaimDenial
+		operation *pb.Operation
+	}{
+		"revoked":          {withdrawn, &pb.Operation{Body: &pb.Operation_RevokeTeam{RevokeTeam: "pay"}}},
+		"signer removed":   {withdrawn, newTeam("pay", func(team *pb.ReviewerTeam) { team.Reviewers = team.Reviewers[1:] })},
+		"key replaced":     {withdrawn, newTeam("pay", func(team *pb.ReviewerTeam) { team.Reviewers[0].PublicKey = genesistest.DeriveKey("new").GetPublicKey() })},
+		"narrower scope":   {withdrawn, newTeam("pay", func(team *pb.ReviewerTeam) { team.Resources = []string{"pay/b"} })},
+		"higher threshold": {withdrawn, newTeam("pay", requireTwoReviewers)},
+		"other removed":    {accepted, newTeam("pay", func(team *pb.ReviewerTeam) { team.Reviewers = team.Reviewers[:1] })},
+		"wider scope":      {accepted, newTeam("pay", func(team *pb.ReviewerTeam) { team.Resources = []string{"*"} })},
+		"other team":       {accepted, newTeam("payroll", requireTwoReviewers)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newClaimHarness(t)
+			h.applyAction(h.draftChange(newTeam("pay")))
+			h.applyAction(h.draftReview(h.escalateChange("pay/a"), true, "pay", "pay-0"))
+			h.applyAction(h.draftResolution(h.escalateChange("pay/c"), true))
+			h.applyAction(h.draftChange(test.operation))
+			h.requireClaim(test.expected, proposerName, 2)
+			h.requireClaim(accepted, proposerName, 4)
+		})
+	}
+}
+
+func TestInvalidTeamIsRefused(t *testing.T) {
+	h := newClaimHarness(t)
+	for expected, edit := range map[string]func(*pb.ReviewerTeam){
+		`"pay*" ends inside a name`: func(team *pb.ReviewerTeam) {
+			team.Resources = []string{"terraform/module.pay.*", "arn:aws:sqs:*", "pay*"}
+		},
+		`"bucket/pay.*" ends inside a name`: func(team *pb.ReviewerTeam) { team.Resources = []string{"bucket/pay.*"} },
+		"resources has 0 patterns":          func(team *pb.ReviewerTeam) { team.Resources = nil },
+		"threshold is 0 of 2":               func(team *pb.ReviewerTeam) { team.Threshold = 0 },
+		"threshold is 3 of 2":               func(team *pb.ReviewerTeam) { team.Threshold = 3 },
+		"is listed twice":                   func(team *pb.ReviewerTeam) { team.Reviewers[1] = team.Reviewers[0] },
+		"same public key as reviewer":       func(team *pb.ReviewerTeam) { team.Reviewers[1].PublicKey = team.Reviewers[0].PublicKey },
+		"same public key as client":         func(team *pb.ReviewerTeam) { team.Reviewers[1].PublicKey = h.ClientKey.GetPublicKey() },
+		"expected the exact name":           func(team *pb.ReviewerTeam) { team.Reviewers[1].Identities = []string{"github:*"} },
+	} {
+		if _, err := h.ledger.GetGovernance().DraftChange("", newTeam("pay", edit)); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error is %v, expected %q", err, expected)
+		}
+	}
+}
+
+// newGateway adds the gateway role to the proposer.
+func newGateway() *pb.Operation {
+	roles := []pb.Role{pb.Role_ROLE_PROPOSER, pb.Role_ROLE_GATEWAY}
+	client := &pb.Client{Name: proposerName, PublicKey: genesistest.DeriveKey(proposerName).GetPublicKey(), Roles: roles}
+	return &pb.Operation{Body: &pb.Operation_RegisterClient{RegisterClient: client}}
+}
+
+func TestVersion3RefusesTheGatewayRole(t *testing.T) {
+	h := newClaimHarnessInVersion(t, version3)
+	h.requireRejected(h.draftChange(newGateway()), "the gateway role needs a block of version 4")
+	h.blockVersion = signing.ProtocolVersion
+	h.applyAction(h.draftChange(newGateway()))
+	requireEqual(t, "sequence of the configuration in force", h.ledger.GetGovernance().Log.Sequence, 1)
+	h.admitAttempt(0, h.newUncalibratedCall("agent", 0))
+}
+
+func TestVersion3RefusesTeamsAndDropsTheTeamOfAResolution(t *testing.T) {
+	h := newClaimHarnessInVersion(t, version3)
+	h.requireRejected(h.draftChange(newTeam("pay")), "reviewer teams need a block of version 4")
+	first, second := h.escalateChange("pay/a"), h.escalateChange("pay/b")
+	extended := h.draftResolution(first, true)
+	extended.Action.GetResolution().Team = "pay"
+	h.queueAction(1, extended)
+	requireEqual(t, "team of the operators' resolution", h.executeBlock(0).Entries[0].Entry.GetGovernance().GetAction().GetResolution().GetTeam(), "")
+	h.blockVersion = signing.ProtocolVersion
+	h.applyAction(h.draftChange(newTeam("pay")))
+	h.applyAction(h.draftReview(second, true, "pay", "pay-0"))
+}
