@@ -81,7 +81,7 @@ func TestTeamResolvesOnlyWithinItsScope(t *testing.T) {
 	h.requireRejected(h.draftReview(foreign, true, "unknown", "pay-0", "pay-1"), "is not registered")
 	renamed := h.draftReview(foreign, true, "pay")
 	renamed.Action.GetResolution().Proposal = h.draftResolution(own, true).GetAction().GetResolution().GetProposal()
-	h.requireRejected(h.signAsReviewers(renamed, "pay-0"), "proposal")
+	h.requireRejected(h.signAsReviewers(renamed, "pay-0"), "about another change")
 
 	// One signature covers both members of the group, and resolves only the one in the scope.
 	ownMember, foreignMember := h.draftReview(own, true, "pay"), h.draftReview(foreign, true, "pay")
@@ -125,7 +125,8 @@ func TestTeamOverridesNoRestrictionRuleOrRevocation(t *testing.T) {
 	h.applyAction(h.draftSuspension("firewall"))
 	held, orphaned := h.escalateChange("pay/held"), h.escalateChange("pay/a")
 	exposed := h.escalateChange("pay/firewall", func(proposal *pb.Proposal) {
-		proposal.Change.Action, proposal.Change.Content = "firewall.add_rule", `{"direction":"ingress","port":22,"protocol":"tcp","source":"0.0.0.0/0"}`
+		proposal.Change.Action = "firewall.add_rule"
+		proposal.Change.Content = strings.NewReplacer("10.0.0.0/24", "0.0.0.0/0", "443", "22").Replace(proposal.Change.Content)
 	})
 	h.placeRestriction("pay/held")
 	h.requireRejected(h.draftReview(held, true, "pay", "pay-0"), "restricts")
@@ -141,8 +142,8 @@ func TestDenialByATeamFeedsNoDriftTest(t *testing.T) {
 	h := newClaimHarness(t)
 	h.applyAction(h.draftChange(newTeam("pay")))
 	id := h.startVoting("key", "pay/a")
-	h.queueVote(newSpan(0, 3), id, newEndorsement(""))
-	h.queueVote(newSpan(3, 4), id, newAbstention(pb.AbstentionReason_ABSTENTION_REASON_UNCERTAIN))
+	h.queueVote(newSpan(0, 2), id, newEndorsement(""))
+	h.queueVote(newSpan(2, 4), id, newAbstention(pb.AbstentionReason_ABSTENTION_REASON_UNCERTAIN))
 	h.runFor(h.Log.Parameters.GetDecisionDeadlineMs() + 1000)
 	monitorStates := fmt.Sprint(h.ledger.buildMonitorStates())
 	h.applyAction(h.draftReview(1, false, "pay", "pay-0"))
