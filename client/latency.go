@@ -16,7 +16,7 @@ const (
 )
 
 // latencyExcess estimates the fraction by which the submissions to one ingress take longer than concurrent ones to
-// the others. One of 64 ingresses on a starved machine would otherwise set the 99th percentile. See journal/tail-latency.md.
+// the others. One of 64 ingresses on a starved machine would otherwise set the 99th percentile. See journal/measurements/tail-latency.md.
 type latencyExcess struct {
 	fraction  float64
 	updatedAt time.Time

@@ -13,7 +13,7 @@ import (
 
 // sharedStubs maps a stubKey to the generated client that all Clients of the process use. Each of its procedures has a sync.Pool,
 // whose first use after a collection takes a lock of the whole process. With stubs of their own, a thousand Clients queued
-// on that lock for seconds. See journal/one-machine-overload.md.
+// on that lock for seconds. See journal/measurements/one-machine-overload.md.
 var sharedStubs sync.Map
 
 type stubKey struct {

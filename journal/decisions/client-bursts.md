@@ -32,7 +32,7 @@ These figures are computed for 200 bundles of 50 KB, 8 cores and a link of 400 M
 | A claim goes to a connected ingress | It saves a quiet client a handshake. Not timed |
 | A generator touches its heap before a run with `--start-at` | 33,000 to 3,000 page faults in 10 s. **This changes the benchmark and not the product**, so both sides of a comparison need it |
 
-Compression stays because an [earlier prototype](../client-latency.md#bursts) gained 3 to 12 ms on VMs, and because pipelines often have slower links. On loopback it may cost a few milliseconds.
+Compression stays because an [earlier prototype](client-latency.md#bursts) gained 3 to 12 ms on VMs, and because pipelines often have slower links. On loopback it may cost a few milliseconds.
 
 `BenchmarkBurst` ran on an idle machine, with the client on 8 cores and 12 validators on 24. Each cell has the medians of seven bursts of 200 in three runs, with open connections. Only the client varied.
 

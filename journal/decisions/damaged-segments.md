@@ -20,9 +20,9 @@ Stored progress had one range in a singular field. That decodes as a list of one
 
 ## Two related bugs
 
-- [AK3](../bug-ak3-read-outage-with-cold-objects-stops-admission.md). Its entry blamed one call that did not start the descending sweep. By the code, starting it there would not help, because the outage ends it at once.
+- [AK3](../bugs/archive.md#ak3-read-outage-with-cold-objects-stops-admission). Its entry blamed one call that did not start the descending sweep. By the code, starting it there would not help, because the outage ends it at once.
   Each probe now starts it, at the cost of one read per probe while a sweep is unfinished. In the test, the count is right within 12 s of virtual time after the outage; the original run took 92 s.
-- [OE4](../bug-oe4-hanging-writes-are-reported-late.md). A write timeout of 10 s would stop the uploads to a slow store that works. A watchdog instead writes an empty object once a write has taken 4 s,
+- [OE4](../bugs/archive.md#oe4-hanging-writes-are-reported-late). A write timeout of 10 s would stop the uploads to a slow store that works. A watchdog instead writes an empty object once a write has taken 4 s,
   and reports an error if neither ends within 5 s more. It cancels nothing, and a healthy store gets no further request.
 
 Neither change is on the path of a commit.

@@ -11,7 +11,7 @@ So every proposal that release 0.3 decided is decided, and one that it refused i
 | Carry proposals and votes into the next epoch (reasoned) | Votes, panels and shards belong to one committee. It is the only design without a second upload, and the next step if that upload is too slow at the peak |
 | Drop all proposals without `detach` at once (built first; the table below measures it) | A stored proposal whose client had left was never decided (V4-30). It made the change take effect one judge time sooner |
 | Drop without counting (reasoned) | A validator that has lost its result would draw again for free |
-| Keep admission open and wait | [Tried before](../bug-le3-reopened-admission-escalates-valid-proposals.md): the later proposals escalated |
+| Keep admission open and wait | [Tried before](../bugs/outages.md#le3-reopened-admission-escalates-valid-proposals): the later proposals escalated |
 
 **Measurements.** Real processes with mock agents of 4 to 12 s, 30 proposals/s, on 3 shared CPUs. Without a change, the longest gap is 0.3 s. Nothing was measured at 2,000/s.
 

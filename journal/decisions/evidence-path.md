@@ -67,7 +67,7 @@ One of our two kinds of host lacked the instructions anyway. A library with such
 
 **Fewer frames.** Holding all pushes for 80 ms, in a second cluster of 24 beside an unchanged one, gave 21.1, 24.4 and 25.4 CPU-ms per decision against 24.1, 27.6 and 28.1.
 But it had 20 to 36% fewer blocks, and a median latency 1.4 to 3.2 times as long, so that is a trade and no measure of the frames. Pushes already wait for their ballot once it averages three of them.
-At 2,000/s an ingress has fewer than two per round, and [waiting for the ballot](../batching.md#pushes-that-wait-for-their-ballot) made shards miss their fsync.
+At 2,000/s an ingress has fewer than two per round, and [waiting for the ballot](batching.md#pushes-that-wait-for-their-ballot) made shards miss their fsync.
 
 **Arrays per block** were not built. Records, tasks and their maps are about 3% of the profile in all, so arrays could save only a part of that.
 **Pooled buffers for pushes** were not built either. Their allocation and page faults are 1.3%, and manifests and uncompressed items share their memory, so no one place knows when they are free.

@@ -2,9 +2,9 @@
 
 ## Problem
 
-A validator authorized reads from the end of its own log, however old that was ([P12](../bug-p12-stale-validator-serves-redacted-bytes.md)).
+A validator authorized reads from the end of its own log, however old that was ([P12](../bugs/reads.md#p12-stale-validator-serves-redacted-bytes)).
 An expected failure showed a revoked key reading entry 0 at a validator that was cut off. Evidence had an isolation check, which had been patched twice:
-for links that queue blocks for 20 s, and for a [paused process](../bug-af5-resumed-validator-serves-redacted-text.md).
+for links that queue blocks for 20 s, and for a [paused process](../bugs/reads.md#af5-resumed-validator-serves-redacted-text).
 It asked `t` peers, so `t` peers that were cut off too, or lied, defeated it without a time limit.
 
 ## Decision

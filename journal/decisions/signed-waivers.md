@@ -3,7 +3,7 @@
 ## Problem
 
 With `continue_in_outage`, the ledger waived a lineage that a quorum reported as unusable. Three expected failures showed a commit without a lineage that had no provider outage:
-[its agents crashed on the proposal](../bug-p7-crashing-evidence-removes-veto.md), [it was cut off](../bug-n22-partition-removes-lineage-veto.md), or [its link queued](../bug-n25-flood-waives-slow-link.md).
+[its agents crashed on the proposal](../bugs/outages.md#p7-crashing-evidence-removes-veto), [it was cut off](../bugs/outages.md#n22-partition-removes-lineage-veto), or [its link queued](../bugs/outages.md#n25-flood-waives-slow-link).
 Each run looks to the others like an outage, so no detector can fix it. But a partition must never change an answer.
 
 ## Decision
@@ -38,8 +38,8 @@ Without tests and generated code, about 210 lines are removed and 200 added, of 
 
 | Bug | Finding | Why no protocol does better |
 |---|---|---|
-| [P6](../bug-p6-withheld-vote-delays-suspension.md) | Not gone. Its test waited 10 s, but the fixture's judge timeout is 10 s, so the delay of half of that was over | A withheld vote equals a slow one until it arrives. An entry is immutable, and needs the late endorsement that excludes a slow validator |
-| [W1](../bug-w1-straggler-test-omits-deadlines.md) | Not gone. Its test tried seeds 0 to 3; of seeds 4 to 21, four show it | The absent validators could commit the proposal. A short outage equals a long one until they return |
-| [P22](../bug-p17-p22-lineage-faults-lower-throughput.md) | With 16 validators at 10/s, a hanging lineage leaves 2 decisions a second, each after the judge timeout. A waiver restores 10/s at 245 ms | A model that hangs equals a slow one that is about to reject |
+| [P6](../bugs/calibration.md#p6-withheld-vote-delays-suspension) | Not gone. Its test waited 10 s, but the fixture's judge timeout is 10 s, so the delay of half of that was over | A withheld vote equals a slow one until it arrives. An entry is immutable, and needs the late endorsement that excludes a slow validator |
+| [W1](../bugs/tests.md#w1-straggler-test-omits-deadlines) | Not gone. Its test tried seeds 0 to 3; of seeds 4 to 21, four show it | The absent validators could commit the proposal. A short outage equals a long one until they return |
+| [P22](../bugs/overload.md#p17-p22-lineage-faults-lower-throughput) | With 16 validators at 10/s, a hanging lineage leaves 2 decisions a second, each after the judge timeout. A waiver restores 10/s at 245 ms | A model that hangs equals a slow one that is about to reject |
 
 Each now has a directed test of what the system does. That of W1 runs both continuations of the same prefix.

@@ -3,7 +3,7 @@
 ## Problem
 
 Release 0.3 promised that any `t+1` object stores restore all history. After a change of the committee's size that was false until every validator had built its
-[supplements](../bug-r3-repeated-shards-after-growth.md). Each had to read all earlier history for that. A model that reviewed the archive measured 31 s for 62 MB per store,
+[supplements](../bugs/archive.md#r3-repeated-shards-after-growth). Each had to read all earlier history for that. A model that reviewed the archive measured 31 s for 62 MB per store,
 and computed 91 years for three years of peak load. So at scale the promise never held, and an operator who relied on it could lose data.
 
 ## Options

@@ -39,7 +39,7 @@ The loop would be full at roughly 12,000/s, so we did not move the ledger off it
 | Pooled signature batches and payload buffers, pushes decoded without reflection, streamed large frames, fewer heap samples | 3.5 and 3.2% of the CPU time, in groups of a cluster of 32. They were measured only together, and each is about 1% or less of the profile | 75 lines |
 | Pushes wait for their ballot once most ballots have one, instead of at three per ballot | Simulated at 2,000/s in three regions, with all pushes waiting: 17 messages per proposal instead of 42. In one region about 25% fewer (computed) | Simulated p50 and p99 changed from 63 and 86 to 64 and 85 ms in one region, and from 525 and 689 to 520 and 648 in three |
 
-Waiting had been [rejected](../batching.md#pushes-that-wait-for-their-ballot) because shards missed their block's sync. Verdicts now follow one round later, so an acknowledgement has that round too.
+Waiting had been [rejected](batching.md#pushes-that-wait-for-their-ballot) because shards missed their block's sync. Verdicts now follow one round later, so an acknowledgement has that round too.
 
 ### One machine of 32 cores
 

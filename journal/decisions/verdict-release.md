@@ -5,7 +5,7 @@
 Judges are not deterministic, so the attempt limit protects only if the ledger counts every draw whose result anyone can see.
 Validators sent their verdicts with the vote on the block that proposed the attempt. A leader could read them and orphan the block.
 
-Three patches had followed: [reports of orphans](../judging-after-admission.md), [a stored count in each validator](../bug-p4-restart-forgets-a-draw.md), and [a repair of that count](../bug-lb6-restored-draw-is-counted-twice.md).
+Three patches had followed: [reports of orphans](judging-after-admission.md), [a stored count in each validator](../bugs/ledger.md#p4-restart-forgets-a-draw), and [a repair of that count](../bugs/ledger.md#lb6-restored-draw-is-counted-twice).
 Two expected failures showed that the count was still too low (P4) or too high (LB6). Both have one cause: the validator and the ledger each kept a count, and could not reconcile them.
 
 ## Decision

@@ -34,7 +34,7 @@ so it probably saw a negative value just before the rebuild, after which evictio
 
 ## restart-drops-committed-blocks
 
-It orders 21,000 changes of 16 KiB without a snapshot, kills all validators, and reads the last committed entry after the restart ([N5](../bug-n5-restart-drops-committed-blocks.md)).
+It orders 21,000 changes of 16 KiB without a snapshot, kills all validators, and reads the last committed entry after the restart ([N5](../bugs/consensus.md#n5-restart-drops-committed-blocks)).
 
 | Binary | Verified commits before the kill | Read of the last one |
 |---|---|---|

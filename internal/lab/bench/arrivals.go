@@ -60,7 +60,7 @@ type Load struct {
 	// The first applies the scenario's steps and sums the validators' counters.
 	GeneratorIndex, GeneratorCount int
 	// HasController gives the first generator no clients, so that their retries cannot delay a step. It is off
-	// because it needs a further process. Turn it on for faults at a high rate; see journal/fault-table.md.
+	// because it needs a further process. Turn it on for faults at a high rate; see journal/measurements/fault-table.md.
 	HasController bool
 
 	// goodputCapacity, if not 0, replaces Capacity as the divisor of goodput. It is lower if only some domains have panels.

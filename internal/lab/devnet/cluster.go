@@ -75,7 +75,7 @@ func Start(ctx context.Context, d *Deployment, executable string) (*Cluster, err
 }
 
 // getCoresPerNode returns a validator's share of the cores. More threads only add scheduler and garbage collector
-// overhead. If validators outnumber cores, one core each gives the shortest rounds; see journal/rounds.md.
+// overhead. If validators outnumber cores, one core each gives the shortest rounds; see journal/decisions/rounds.md.
 func getCoresPerNode(coreCount, nodeCount int) int {
 	if nodeCount > coreCount {
 		return 1

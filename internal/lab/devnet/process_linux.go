@@ -11,7 +11,7 @@ import (
 )
 
 // cpusPerGroup is the number of CPUs to which a validator is confined if validators outnumber CPUs. Under that load
-// Linux otherwise leaves a tenth of a large machine idle while threads wait. See journal/rounds.md.
+// Linux otherwise leaves a tenth of a large machine idle while threads wait. See journal/decisions/rounds.md.
 const cpusPerGroup = 4
 
 // newProcessAttributes makes the kernel kill a child when this process dies, even by SIGKILL.

@@ -10,7 +10,7 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-// These CPU times are rounded from profiles of 64 validators; see journal/simulated-resources.md.
+// These CPU times are rounded from profiles of 64 validators; see journal/decisions/simulated-resources.md.
 const (
 	callbackCost     = 2 * time.Microsecond
 	messageCost      = 5 * time.Microsecond

@@ -1,5 +1,5 @@
 // Package blockstream omits from a broadcast proposal what its leader has already broadcast: the first parts of the payload
-// and the parent's certificate. The layers above it see whole proposals. See journal/block-dissemination.md.
+// and the parent's certificate. The layers above it see whole proposals. See journal/decisions/block-dissemination.md.
 package blockstream
 
 import (

@@ -15,7 +15,7 @@ var writeBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // CoalescingConnection merges the writes that arrive during one system call into the next. net/http and crypto/tls
 // write each HTTP/2 frame and each 16 KiB record separately, so a submission would take about ten packets.
-// See journal/client-latency.md.
+// See journal/decisions/client-latency.md.
 type CoalescingConnection struct {
 	net.Conn
 	lastReadAtNs atomic.Int64

@@ -25,7 +25,7 @@ const (
 )
 
 // NewHandlerOptions returns codecs that bound the memory of a decoded request and discard unknown fields, which
-// no digest may cover. It unregisters gzip; see journal/client-api.md.
+// no digest may cover. It unregisters gzip; see journal/decisions/client-api.md.
 func NewHandlerOptions() connect.HandlerOption {
 	return connect.WithHandlerOptions(
 		connect.WithCodec(binaryCodec{maxRequestFields}),

@@ -14,7 +14,7 @@ const minCommitRate = 0.99
 
 // calibrateWithHighestThreshold raises options.EpsilonPPB to give the highest threshold that keeps minCommitRate.
 // It is for judges that miss or barely meet the default risks although they have enough cases. Their e rests on the one or two
-// worst cases, which cannot tell adjacent thresholds apart, whereas the true risk falls with each. See journal/lineage-minimums.md.
+// worst cases, which cannot tell adjacent thresholds apart, whereas the true risk falls with each. See journal/decisions/lineage-minimums.md.
 func (a *Accumulator) calibrateWithHighestThreshold(options Options) (*Report, error) {
 	report, err := a.Calibrate(options)
 	if err != nil || !report.IsFeasible || !a.supportsDefaultDelta() {

@@ -28,7 +28,7 @@ type Config struct {
 	// SnapshotInterval is the number of blocks between two snapshots.
 	SnapshotInterval uint64
 	// HasSingleCore makes a leader omit the early broadcast of a large block's certificate,
-	// because it cannot execute the block while it sends. See journal/rounds.md.
+	// because it cannot execute the block while it sends. See journal/decisions/rounds.md.
 	HasSingleCore bool
 	// IsReadOnly keeps start-up recovery from completing, so the replica signs nothing.
 	IsReadOnly bool

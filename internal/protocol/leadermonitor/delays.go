@@ -11,7 +11,7 @@ const referenceLifetime = 10 * time.Minute
 // delayTracker detects a leader that finalizes this validator's ballots persistently late.
 //
 // A slow network looks the same, and no other leader helps there. So a ballot is late only at twice the
-// mean age under the best of the last f+1 leaders, of which one was honest. See journal/slow-leaders.md.
+// mean age under the best of the last f+1 leaders, of which one was honest. See journal/decisions/slow-leaders.md.
 type delayTracker struct {
 	maxLateness time.Duration
 	// references holds the last f+1 measured terms, oldest first. They start at 0.

@@ -10,7 +10,7 @@ import (
 )
 
 // A stage is late once it cannot commit without members that are far slower than their lineage usually is.
-// Lateness only decides when further validators are asked; see journal/stragglers.md.
+// Lateness only decides when further validators are asked; see journal/decisions/stragglers.md.
 const (
 	// panelGraceMs is the least time that the second half of a stage gets to vote, or to have its votes confirmed.
 	panelGraceMs = 50

@@ -17,7 +17,7 @@ import (
 // ErrLineageUnavailable is retryable. Only CheckAdmission returns it.
 var ErrLineageUnavailable = errors.New("a lineage is in an outage")
 
-// outageState holds the lineage outages and the waivers. journal/lineage-outages.md#detection-in-detail has the rules.
+// outageState holds the lineage outages and the waivers. journal/decisions/lineage-outages.md#detection-in-detail has the rules.
 type outageState struct {
 	// reports holds, by validator, the unusable_validators of its ordered ballot with the highest sequence.
 	reports []validatorset.Set

@@ -1,5 +1,5 @@
 // Package probe decides which validators one validator reports as unusable. It does no I/O and reads no clock: time is the
-// number of ticks, so a stall of the observer incriminates nobody. journal/lineage-outages.md#detection-in-detail has the rules.
+// number of ticks, so a stall of the observer incriminates nobody. journal/decisions/lineage-outages.md#detection-in-detail has the rules.
 package probe
 
 import (

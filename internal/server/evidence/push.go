@@ -50,7 +50,7 @@ type outgoingPush struct {
 	Recipients
 }
 
-// outgoingBatch gathers the pushes whose attempts wait for the same ballot. See journal/batching.md.
+// outgoingBatch gathers the pushes whose attempts wait for the same ballot. See journal/decisions/batching.md.
 type outgoingBatch struct {
 	pushes      []outgoingPush
 	packedBytes int

@@ -25,7 +25,7 @@ const (
 )
 
 // Steering selects the ingresses that a validator recommends. All validators start from the same order,
-// and see about the same load and faults, so their hints mostly agree. See journal/steering.md.
+// and see about the same load and faults, so their hints mostly agree. See journal/decisions/steering.md.
 type Steering struct {
 	order          []int
 	preferredCount int

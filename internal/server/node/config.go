@@ -27,7 +27,7 @@ type Config struct {
 	DataDirectory string `toml:"data_directory"`
 	// WatermarkDirectory holds the safety file. It must outlive DataDirectory; see GetWatermarkDirectory.
 	WatermarkDirectory string `toml:"watermark_directory,omitempty"`
-	// IsReadOnly serves a restored backup without signing anything. It is off because it decides nothing; see journal/lost-disks.md.
+	// IsReadOnly serves a restored backup without signing anything. It is off because it decides nothing; see journal/decisions/lost-disks.md.
 	IsReadOnly bool `toml:"-"`
 	// MemoryBytes is the memory budget. 0 selects a share of the machine or cgroup, of at most 2 GiB.
 	MemoryBytes int64 `toml:"memory_bytes,omitempty"`

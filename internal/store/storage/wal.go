@@ -16,7 +16,7 @@ const (
 	// maxSpareBytes bounds the capacity of the append buffer that is kept for reuse.
 	maxSpareBytes = 8 << 20
 	// preallocationBytes is the step in which blocks are reserved ahead of the appends, which shortens
-	// fdatasync (journal/storage.md). Each restart and each partition leaves up to one step unused,
+	// fdatasync (journal/decisions/storage.md). Each restart and each partition leaves up to one step unused,
 	// so a hot window holds at least preallocationsPerWindow steps.
 	preallocationBytes      = 4 << 20
 	preallocationsPerWindow = 512

@@ -15,7 +15,7 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-// Promise names a property that a history can violate. journal/fault-runs.md#the-checkers-requirements defines each.
+// Promise names a property that a history can violate. journal/measurements/fault-runs.md#the-checkers-requirements defines each.
 type Promise string
 
 // The promises, in the order of a report.

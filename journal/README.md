@@ -1,0 +1,206 @@
+# Journal
+
+The journal says why declog is built as it is: the options, their numbers, and what failed. Each file describes the code of its date.
+The [manual](../README.md#documentation) describes the present, and the [changelog](../CHANGELOG.md) maps commits to releases.
+
+## Reading order
+
+1. [Ballots as the only ordered record](decisions/architecture.md) and the [commit rule](decisions/commit-rule.md) are the two ideas on which the rest depends.
+2. [Verdict release](decisions/verdict-release.md) and [claim validation](decisions/claim-validation.md) show how validators that follow the rules could still certify harm.
+3. The [bugs in start-up recovery](bugs/recovery.md) show a design that patches could not repair, and the [safety file](decisions/safety-file.md) is its replacement.
+4. The [roofline](measurements/roofline.md) and the [bottlenecks on separate machines](measurements/bottlenecks-on-separate-machines.md) explain the distance to the speed goals.
+
+## Decisions
+
+### Overview
+
+- [Ballots as the only ordered record](decisions/architecture.md)
+- [Commit rule, calibration and verification](decisions/commit-rule.md)
+- [One table of rules by version](decisions/rules-by-version.md)
+- [Protocol version 3](decisions/protocol-version-3.md)
+- [Upgrading a version 1 log](decisions/upgrade.md)
+
+### Consensus and recovery
+
+- [Consensus: a stable leader, untrusted disks and capped timers](decisions/consensus.md)
+- [The cost and the number of rounds](decisions/rounds.md)
+- [Rounds under light load, and the idle log](decisions/round-pacing.md) (largely [replaced](decisions/round-waits.md))
+- [The waits in a round](decisions/round-waits.md)
+- [Short rounds on separate machines](decisions/short-rounds.md)
+- [Verdicts leave one round before finality](decisions/irrevocable-blocks.md)
+- [One signature for a ballot and a block vote](decisions/shared-signatures.md)
+- [Sending blocks](decisions/block-dissemination.md)
+- [Leaders that are slow but reach no timeout](decisions/slow-leaders.md)
+- [Changes of the term that cost the same with any backlog](decisions/term-changes.md)
+- [Lost disks, unreadable archives and full windows](decisions/lost-disks.md)
+- [The safety file replaces the local watermark](decisions/safety-file.md)
+- [Pinned checkpoints](decisions/pins.md)
+- [The successor log](decisions/successor-log.md)
+
+### Ledger
+
+- [Ledger: ballots, timeouts and snapshots](decisions/ledger.md)
+- [Ledger time after wrong clocks](decisions/ledger-time.md)
+- [CPU time in the ledger](decisions/cpu-ledger.md)
+- [Execution outside the loop](decisions/execution.md)
+- [Tallies, the backlog and snapshots](decisions/tallies-and-snapshots.md)
+- [Statement groups and full certificates](decisions/statement-groups.md)
+- [The ledger's state in a long run, and its cost per decision](decisions/ledger-state-and-rollback.md)
+- [Late retries and answers of absence](decisions/late-retries.md) (largely [replaced](decisions/retry-bound.md))
+- [The bound of a retry's search](decisions/retry-bound.md)
+- [Wrong dates, old data and backups](decisions/old-dates-and-backups.md)
+- [When a validator may call its judge](decisions/judging-after-admission.md)
+- [When a verdict may leave its validator](decisions/verdict-release.md)
+
+### Thresholds and calibration
+
+- [Panels: who judges a proposal](decisions/panels.md)
+- [Slow judges, stragglers and the size of a panel](decisions/stragglers.md)
+- [Lineage minimums, panel stages, and what calibration counts](decisions/lineage-minimums.md)
+- [A lineage's veto in the running system](decisions/lineage-veto.md)
+- [Drift detection](decisions/drift.md)
+- [Calibration that a small team can repeat](decisions/sustainable-calibration.md)
+- [What calibration accepts as ground truth](decisions/calibration-labels.md)
+
+### Judges, outages and zones
+
+- [Checking justifications and judging within the CPU budget](decisions/justifications.md)
+- [Remote judges and the collection of calibration votes](decisions/remote-judges.md)
+- [The example agent makes one request per case](decisions/example-agent-requests.md)
+- [A provider's failure says nothing about a case](decisions/provider-failures.md)
+- [Lineage outages](decisions/lineage-outages.md) (largely [replaced](decisions/signed-waivers.md))
+- [Only operators waive a lineage](decisions/signed-waivers.md)
+- [An outage ends only on evidence of a recovery](decisions/outage-end.md)
+- [Committing without a zone](decisions/zones.md)
+
+### Policies and claims
+
+- [Claims](decisions/claims.md)
+- [A claim validates its evidence](decisions/claim-validation.md)
+- [Facts that the validation of claims missed](decisions/facts-that-validation-missed.md)
+- [Omitted evidence, and outcomes that tell the truth](decisions/omitted-evidence.md)
+- [Variants of the changes that the log knows to be harmful](decisions/variants-of-known-harm.md)
+- [Revision 4 of the shipped policies](decisions/policies-revision-4.md)
+- [A fast path for policies](decisions/policy-fast-path.md)
+- [The secret scan's work is linear](decisions/linear-secret-scan.md)
+
+### Evidence and transport
+
+- [Evidence dissemination](decisions/evidence.md)
+- [Bundles of many items, and the unit of coding](decisions/bundle-format.md)
+- [The batch or the proposal as the unit of coding](decisions/coding-unit.md)
+- [CPU time on the evidence path](decisions/cpu-evidence.md)
+- [The evidence path with a rationale on every vote](decisions/evidence-path.md)
+- [Rationales as bundles](decisions/rationale-bundles.md)
+- [Peer transport](decisions/transport.md)
+- [Batching small messages](decisions/batching.md)
+
+### Admission and clients
+
+- [Overload](decisions/overload.md) (largely [replaced](decisions/admission.md))
+- [Admission windows that a queue cannot enlarge](decisions/admission-windows.md) (largely [replaced](decisions/admission.md))
+- [Admission with one ticket](decisions/admission.md)
+- [The capacity of a validator](decisions/validator-capacity.md)
+- [Client API: hedging and the cost of one call](decisions/client-api.md)
+- [The path from a caller to its ingress](decisions/client-latency.md)
+- [A burst's path to its ingress](decisions/client-bursts.md)
+- [The client's retries](decisions/client-retries.md)
+- [Steering clients to few ingresses](decisions/steering.md)
+- [Refusals by a validator that is behind](decisions/refusals.md)
+- [Read leases](decisions/read-leases.md)
+
+### Storage and history
+
+- [Storage](decisions/storage.md)
+- [Key filters, and other costs of the store](decisions/key-filters.md)
+- [Archive](decisions/archive.md)
+- [The archive is split into packages by job](decisions/archive-packages.md)
+- [One reconciliation loop, with parallel rebuilds](decisions/reconciliation-loop.md)
+- [Damaged segments are a set](decisions/damaged-segments.md)
+- [A shard is the stable unit](decisions/stable-shards.md)
+- [A successor adopts its predecessor's objects](decisions/shard-adoption.md)
+- [A tiered search index in each validator's object store](decisions/search-index.md)
+- [An audit reads evidence in batches, and each ballot once](decisions/batched-audit.md)
+- [Analytics and candidates come from a Parquet export](decisions/parquet-export.md)
+- [Locks and storage classes apply only to shards](decisions/bucket-settings.md)
+- [Redaction](decisions/redaction.md)
+
+### Governance and operations
+
+- [Governance](decisions/governance.md)
+- [Membership changes](decisions/membership.md)
+- [Admission stays open while an epoch ends](decisions/epoch-changes.md)
+- [The escalation queue](decisions/escalation-queue.md)
+- [Deployment, shutdown, monitoring and the web page](decisions/operations.md)
+- [Status and other commands with silent validators](decisions/status.md)
+- [Health, search results and model responses that can be trusted](decisions/truthful-answers.md)
+
+### Terraform, gateway and attestors
+
+- [Gating Terraform plans](decisions/terraform.md)
+- [Binding a certificate to a plan, and keeping secrets out](decisions/plan-binding.md)
+- [Exemptions for ordinary plans](decisions/exemptions.md)
+- [A plan's unknown values are errors, and only listed attributes are logged](decisions/terraform-unknown-values.md)
+- [Unmarked copies of sensitive values are found by value](decisions/terraform-sensitive-copies.md)
+- [Restrictions on unmapped and exempt Terraform changes](decisions/terraform-affected-names.md)
+- [Decisions during the application of a plan](decisions/terraform-apply.md)
+- [The gateway](decisions/gateway.md)
+- [Faults that a test of the gateway found](decisions/gateway-review.md)
+- [Evidence from sources of record](decisions/attestors.md)
+
+### Tests and structure
+
+- [Deterministic simulation](decisions/simulation.md)
+- [CPU time and bandwidth in the simulator](decisions/simulated-resources.md)
+- [Byzantine behaviors and what they broke](decisions/adversaries.md)
+- [Simulator tests that depended on the schedule](decisions/schedule-independent-tests.md)
+
+## Measurements
+
+- [Runs of the archive](measurements/archive-runs.md)
+- [Baseline](measurements/baseline.md)
+- [Bottlenecks on separate machines](measurements/bottlenecks-on-separate-machines.md)
+- [The time of commands and calls in release 0.4](measurements/commands-0.4.md)
+- [Fault runs and an independent checker](measurements/fault-runs.md)
+- [Fault runs on new seeds](measurements/fault-seeds.md)
+- [The fault table](measurements/fault-table.md)
+- [Checks after the last fix](measurements/final-checks.md)
+- [History on an S3 server, and an index of a billion entries](measurements/history-on-s3.md)
+- [Latency on separate machines](measurements/latency.md)
+- [Three reproductions of loss that did not pass at 658a0ecf](measurements/loss-reproductions.md)
+- [Measurements of format version 1](measurements/measurements-of-version-1.md)
+- [Mutated messages and random parameters](measurements/mutated-messages.md)
+- [Harmful commits with 8 noisy judges](measurements/noisy-judges-of-eight.md)
+- [Overload on one machine](measurements/one-machine-overload.md)
+- [Operating the archive and membership on real processes](measurements/operating-the-archive.md)
+- [Independent check of the promises of release 0.4](measurements/promise-check-0.4.md)
+- [Review of the promises](measurements/promise-review.md)
+- [Fault runs with 64 validators](measurements/promise-runs.md)
+- [Checks of release 0.4](measurements/release-0.4-checks.md)
+- [The throughput roofline](measurements/roofline.md)
+- [Measurements of the search index](measurements/search-index.md)
+- [Release 0.4 on separate machines](measurements/separate-machines-0.4.md)
+- [What grows in TestStateDoesNotGrowWithHistory](measurements/state-growth.md)
+- [The tail of the latency, faults and memory on separate machines](measurements/tail-latency.md)
+- [Thirty new Terraform plans](measurements/terraform-30-plans.md)
+
+## Bugs
+
+The [index of all bugs](bugs/README.md) gives the state of each ID. The records are grouped by component and cause:
+
+- [Bugs in agents](bugs/agents.md)
+- [Bugs in the archive](bugs/archive.md)
+- [Bugs in calibration and drift detection](bugs/calibration.md)
+- [Bugs in consensus and membership](bugs/consensus.md)
+- [Bugs in the ledger](bugs/ledger.md)
+- [Bugs in the operator's tools](bugs/operations.md)
+- [Bugs in the handling of outages](bugs/outages.md)
+- [Bugs in admission and retries](bugs/overload.md)
+- [Bugs in the shipped policies](bugs/policies.md)
+- [Bugs in rationales](bugs/rationales.md)
+- [Bugs in reads and redactions](bugs/reads.md)
+- [Bugs in start-up recovery](bugs/recovery.md)
+- [Bugs in the secret scan](bugs/secret-scan.md)
+- [Bugs in the Terraform connector](bugs/terraform.md)
+- [Bugs in the tests and the lab](bugs/tests.md)
+- [Bugs in the verifiers and the JavaScript client](bugs/verifiers.md)

@@ -1,0 +1,686 @@
+# All bugs since release 0.2
+
+## The open bugs of release 0.3
+
+Release 0.3 listed 104 open bugs. This is their state in release 0.4. A bug with several parts has the state of its worst part.
+
+| State | Bugs | Meaning |
+|---|---|---|
+| Open | 9 | Still a [known issue](../../docs/known-issues.md) |
+| Partly fixed | 11 | The remainder is a known issue |
+| Limit | 18 | No protocol could tell the bad run from a good one. [Promises](../../docs/reference/promises.md#limits-that-no-protocol-avoids) has the argument |
+| Refusal | 24 | It ends with an error that names the cause |
+| Promise changed | 1 | The promise that it broke is replaced by a weaker one |
+| Fixed | 41 | It cannot happen |
+
+| ID | State | Result | Test |
+|---|---|---|---|
+| HA2 | Open | A long clock error still makes every proposal depend on the archive, now for one lookup in the index ([decision](../decisions/retry-bound.md)) | Expected failure |
+| HA6, N74, P20 | Open | Archive reads and unequal hot windows were not worked on | Expected failure |
+| P23 | Open | Not reproduced | None |
+| MB2 | Open | Extending the leader timeout here would break the 10 s in a run that looks the same at first. Nothing shows that the runs stay alike forever | Expected failure |
+| N107 | Open | The change is refused with a clear cause, as before. That is no limit, because another coding could avoid it | `TestFourValidatorsThatTolerateALiarCannotReplaceOne` |
+| P1 | Partly fixed | A rationale is durable 2 s after its vote, and can be lost before. A liar's rationales have a budget ([decision](../decisions/rationale-bundles.md)) | `TestUnsealedRationaleSurvivesTheLossOfItsAuthor`, `TestLiarStoresNoMoreThanItsBudgetOfRationales` |
+| N14 | Partly fixed | `audit` counts such entries as expired. Another read that overlaps a deletion fails, and can be repeated | `TestSweepSkipsOnlyTheEntriesThatValidatorsReportAsExpired` |
+| CJ5, CM3, R10 | Partly fixed | A call outlives its connection and its validator, if the agent resumes calls ([decision](../decisions/provider-failures.md)) | `TestCallLeavesAStalledConnectionWithoutASecondDraw`, `TestCallSurvivesALostConnectionAndARestartOfTheValidator` |
+| P14 | Partly fixed | The client's retries share one budget. The cost of handshakes and refusals at validators remains ([decision](../decisions/client-retries.md)) | `TestRefusedCallsAtMostDoubleTheRequestsAndResumeAfterTheOverload` |
+| LG5 | Limit | Such a case escalates after two call timeouts, because one may be a lost request ([decision](../decisions/provider-failures.md)) | `TestCaseOnWhichAReturningLineageHangsEscalatesAtItsDeadline` |
+| P11 | Limit | A quoted value under a password's key is now refused. An unquoted sentence, or one that reads like a message, passes ([decision](../decisions/linear-secret-scan.md)) | `TestQuotedPasswordWithSpacesIsFound`, `TestWordsAreAPasswordOnlyInASecret` |
+| P2 | Limit | Rolled-back machines continue the log. A client with a pin refuses that history ([decision](../decisions/safety-file.md)) | `TestOnlyObjectStoresRevealTheRestoreOfAllMachines`, `TestPinRefusesTheSecondHistoryAfterARollbackOfAllFiles` |
+| N3 | Limit | An ended epoch continues only with more than its `f` false witnesses ([decision](../decisions/safety-file.md)) | `TestEndedEpochContinuesOnlyWithMoreThanFFalseWitnesses` |
+| C1x | Limit | A validator that has lost its safety file waits while `t` others are silent ([decision](../decisions/safety-file.md)) | `TestValidatorWithoutSafetyFileWaitsOnlyWhileTOthersAreStopped` |
+| MJ2 | Limit | Before its first vote, such a validator waits for a failed witness ([decision](../decisions/safety-file.md)) | `TestTimeoutBeforeTheFirstVoteWaitsForALostWitness` |
+| P13 | Limit | An offline gate cannot know of a later epoch | `TestRetiredKeysPassAnOfflineGateOnlyUntilItLearnsTheLaterEpoch` |
+| CA9 | Limit | The search times out, and never counts as complete | `TestSearchWithOnlyFHonestValidatorsEndsWithATimeoutAndNotAsComplete` |
+| P6 | Limit | A withheld vote looks like a slow one | `TestWithheldVotesDelayTheEntryOfACanaryByHalfTheJudgeTimeout` |
+| P22 | Limit | A hanging model looks like a slow one ([decision](../decisions/signed-waivers.md)) | `TestLineageWithAHangingModelThrottlesTheClusterUntilOperatorsWaiveIt` |
+| W1 | Limit | The absent validators could still commit the proposal | `TestProposalThatOnlyAbsentValidatorsCanCommitWaitsUntilItsDeadline` |
+| P9 | Limit | Operators can now resolve and label such entries. The offline gate still accepts them at their dates ([decision](../decisions/old-dates-and-backups.md)) | `TestOfflineGateAcceptsACommitFromDuringAJumpOnlyAtItsDate` |
+| OA8 | Limit | A backup cannot tell a later redaction from an invented one ([decision](../decisions/old-dates-and-backups.md)) | `TestBackupWithoutItsAnchorAppliesOnlyRedactionsThatMoreThanFPeersRecord` |
+| OE2 | Limit | The stores look the same as after a loss ([decision](../decisions/old-dates-and-backups.md)) | `TestRecoveryOfVersion2ReportsOnlyTheSegmentsThatTheLastSealDeleted` |
+| CA4 | Limit | The JSON does not show the tags. The saved plan commits ([decision](../decisions/terraform-unknown-values.md)) | `TestEmptyDefaultTagsFromAVariableCommitOnlyWithTheSavedPlan` |
+| Z3 | Limit | The refused word has the bytes of a weak password ([decision](../decisions/linear-secret-scan.md)) | `TestWordUnderAnUncommonKeyOfAKubernetesSecretIsRefused` |
+| P10 | Limit | JSON that can omit code is refused, and unproved policies and roles escalate. Only `declog apply` sees other changes outside the state ([decision](../decisions/terraform-apply.md)) | `TestJSONThatCanOmitCodeRequiresTheSavedPlan`, `TestApplyScripts` |
+| FE3, FE4, ME4, MF3, MJ3, MK3 | Refusal | Nothing is inferred from a watermark of release 0.2. Operators run `format --from-data` ([decision](../decisions/safety-file.md)) | `TestOnlyDataThatCoversItsOwnWatermarkIsConverted`, `TestValidatorsConvertInASharedDirectory` |
+| C6x | Refusal | The validator no longer exits. `status` and `preflight` name `declog format` ([decision](../decisions/safety-file.md)) | `TestUndeletableBlankFileIsIgnored` |
+| OD6, RA3 | Refusal | An unproven answer of release 0.2 or earlier gives `ErrOldValidator` ([decision](../decisions/pins.md)) | `TestValidatorsBeforeVersion3GiveOnlyProvenAnswers` |
+| K5x | Refusal | A timed key needs no archive. Without one, the error names that remedy ([decision](../decisions/retry-bound.md)) | `TestOldEvidenceNeedsTheArchiveOnlyWithoutATimedKey` |
+| CB10, CD2, CG3, CH2, FE5, N93, N94 | Refusal | An unknown value is an error. `declog apply` decides the final one ([decision](../decisions/terraform-unknown-values.md)) | `TestConfiguredUnknownValueIsAnError` |
+| T6 | Refusal | The error asks for `vpc_id` ([decision](../decisions/terraform-unknown-values.md)) | `TestNarrowingInAReplacedGroupNeedsAProvedVPC` |
+| CA3 | Refusal | A copy of a sensitive output's member is an error ([decision](../decisions/terraform-sensitive-copies.md)) | `TestUnmarkedCopyIsAnErrorForEachOrigin` |
+| ME2, MK4 | Refusal | `format --from-data` refuses data that lacks a block of an intact safety file ([decision](../decisions/safety-file.md)) | `TestBackupAndRestore` |
+| CJ8 | Refusal | Every label needs a confirmation that has not expired ([decision](../decisions/calibration-labels.md)) | `TestCaseWithAnExpiredLabelIsRefused` |
+| R3 | Promise changed | Supplements could not keep up with history. Any `t` stores may be lost, but not any `t+1` suffice after a change of size ([decision](../decisions/stable-shards.md)) | `TestAnyTObjectStoresMayBeLostAfterAChangeOfSize` |
+| C2x, MB1 | Fixed | The safety file holds each sector twice ([decision](../decisions/safety-file.md)) | `TestDamagedSectorsDoNotBlockARestartedQuorum` |
+| P3 | Fixed | A client no longer states the bound of the search, which also covers the entries of earlier releases ([decision](../decisions/retry-bound.md)) | `TestRetryFindsAPostdatedDecisionOfAnEarlierVersion` |
+| LG4 | Fixed | Deadlines stop while too few judges work ([decision](../decisions/provider-failures.md)) | `TestOutageThatSlowProbesDetectLateEscalatesNothing` |
+| LG3 | Fixed | The probable cause is removed. The original failure was never reproduced ([decision](../decisions/client-retries.md)) | `TestClientLeavesLiarsThatAdmitAFewCalls` |
+| FE1, FE2 | Fixed | The conversion raises the old watermark, so earlier releases refuse to sign ([decision](../decisions/safety-file.md)) | `TestConversionSurvivesACrashAtEachWrite` |
+| MF6, MG3, MG5 | Fixed | An uncertified vote blocks no recovery ([decision](../decisions/safety-file.md)) | `TestUncertifiedVoteOnEntriesDoesNotEndTheLog` |
+| MG2 | Fixed | One safety file proves the dropped terms to all ([decision](../decisions/safety-file.md)) | `TestOneSafetyFileProvesTheTermsThatAllBackupsLack` |
+| MK2 | Fixed | Restored validators wait instead of exiting ([decision](../decisions/safety-file.md)) | `TestRestoredFoundersWaitForALaterMember` |
+| MJ5 | Fixed | A new member has a blank safety file from `keygen` or `format` ([decision](../decisions/safety-file.md)) | `TestNewMembersRecoverWhileAFounderIsAbsent` |
+| N22, N25, P7 | Fixed | Only operators waive a lineage ([decision](../decisions/signed-waivers.md)) | `TestPartitionKeepsTheVetoWithContinueInOutage`, `TestProposalThatCrashesTheAgentsOfALineageDoesNotCommit` |
+| LB6, P4 | Fixed | A verdict is released only once its attempt is irrevocable. The duration of the call can still show (V4-10) ([decision](../decisions/verdict-release.md)) | `TestOrphanedAttemptsRevealNoVoteAndUseNoAttempt` |
+| HA1 | Fixed | The ledger ignores a postdated attempt ([decision](../decisions/retry-bound.md)) | `TestAttemptIsAdmittedOnlyWithinTheRangeThatItsRetrySearches` |
+| CA6 | Fixed | A suspension withdraws such an approval | `TestSuspensionWithdrawsAnApprovalWhoseContentMatchesNoDomain` |
+| OA10 | Fixed | Votes keep their rationales with up to `t` failed object stores ([decision](../decisions/rationale-bundles.md)) | `TestVotesKeepTheirRationalesInALongOutageOfTheObjectStore` |
+| AE6, AG2 | Fixed | The copy of rationales to a successor is deleted, with its warning ([decision](../decisions/rationale-bundles.md)) | `TestRationalesThatAreQueuedAtTheEndOfAnEpochAreDispersedBeforeTheHandoverEnds` |
+| LC2 | Fixed | Such a search counts as incomplete ([decision](../decisions/old-dates-and-backups.md)) | `TestEntriesBeforeAnUnrecordedCorrectionMayHaveAnyDate` |
+| AJ2, AK1 | Fixed | `--read-only` serves such a backup ([decision](../decisions/old-dates-and-backups.md)) | `TestBackupIsReadableAfterItHasEnteredALaterEpoch` |
+| AK3 | Fixed | Readable objects are verified soon after the outage | `TestReadableObjectsAfterAnUnreadablePrefixAreVerifiedSoonAfterAReadOutage` |
+| OE4 | Fixed | Hanging writes are reported within 10 s | `TestHangingWritesAreReportedAsSoonAsHangingReads` |
+| CE10 | Fixed | Old policies are digests ([decision](../decisions/terraform-unknown-values.md)) | `TestOldValuesThatCanBeSensitiveStayOutOfChanges` |
+| CL5, FE6 | Fixed | A public value commits, however it is computed ([decision](../decisions/terraform-unknown-values.md)) | `TestValuesFromPublicParametersAndModulesCommit` |
+| CB4, Y1 | Fixed | A default tag that can be unknown escalates ([decision](../decisions/terraform-unknown-values.md)) | `TestGroupWithUnchangedTagsEscalatesIfADefaultTagCanBeUnknown` |
+| SB4 | Fixed | The scan's work is linear in the item's size ([decision](../decisions/linear-secret-scan.md)) | `TestWorkIsLinearInTheSizeOfAnItem` |
+| CJ2, CJ11, CM2 | Fixed | The example agent makes one request per case, over HTTP/1.1 ([decision](../decisions/example-agent-requests.md)) | `TestCaseTakesOneRequest` |
+| CJ10, CM4 | Fixed | A valid case that always fails counts as an unusable vote ([decision](../decisions/example-agent-requests.md)) | `TestOnlyAHarmfulCaseThatAlwaysFailsOrAnOutageStopsTheRun` |
+| P15, P17 | Open | The second admission controller improved them ([decision](../decisions/admission.md)) | Expected failure |
+| N84, SB3 | Partly fixed | A faulty peer holds half as much, and large bodies share one limit ([decision](../decisions/admission.md)) | `TestUnfinishedFramesOfFaultyPeersLeaveHalfOfTheMemoryBudget` |
+| MD4 | Partly fixed | Both histories report the fork, unless the first has also changed the epoch ([decision](../decisions/safety-file.md)) | `TestHolderWithoutItsOldBlocksReportsTheFork` |
+| P12 | Partly fixed | A read polls the peers. A revoked key's own resubmission does not ([decision](../decisions/read-leases.md)) | `TestPollDetectsAMissedConfigurationWithoutAClock` |
+| N17 | Fixed | The replay searches for the limit if the earlier segment is deleted ([decision](../decisions/old-dates-and-backups.md)) | `TestSealReplayFindsALimitThatTheClocksPassWithoutAJump` |
+| LF1 | Limit | A lost call that no probe explains looks like a case that hangs ([decision](../decisions/provider-failures.md)) | `TestTimeoutsOfAtMostFJudgesAreNotRepeated` |
+| N82 | Fixed | The failure is stored ([decision](../decisions/provider-failures.md)) | `TestRestartDoesNotEndTheFailureOfAnAgentWithoutAnyVerdict` |
+| P24 | Partly fixed | A change keeps admission open. A stored long leader timeout remains ([decision](../decisions/epoch-changes.md)) | Expected failure |
+| Y5, CB7 | Refusal | A computed attribute of a resource with a sensitive argument counts as a copy ([decision](../decisions/terraform-sensitive-copies.md)) | `TestShortOrEncodedCopyIsAnError` |
+
+## Bugs that the checks of release 0.4 found
+
+Their IDs begin with `V4-`. Those that this table omits are open, and the [known issues](../../docs/known-issues.md) describe them.
+
+| ID | State | Result | Test |
+|---|---|---|---|
+| V4-1 | Open | A partition of the hot window ends only at a snapshot, and can be deleted four evidence timeouts later ([decision](../decisions/admission.md)) | None |
+| V4-22 | Open | The cause is the burst that admission lets in, and not the pulls. One of 48 seeds fails. None did with the controller that was removed ([decision](../decisions/admission.md)) | `TestFloodOnFullLinksCausesNoPullStorm` |
+| V4-21 | Partly fixed | New evidence without an attestation has a salt. Old entries, and those whose attestations are readable elsewhere, have none ([decision](../decisions/rationale-bundles.md)) | `TestGuessedEvidenceWithoutAttestationsDecryptsNoRationale` |
+| V4-17 | Limit | Reworded changes share 128 failed attempts ([decision](../decisions/facts-that-validation-missed.md)) | `TestRewordedChangesShareALimitUnlessTheirContentIsAttested` |
+| V4-2 | Fixed | A compressed stream is scanned or refused after any prefix ([decision](../decisions/linear-secret-scan.md)) | `TestEncodedStreamAfterAPrefixIsScannedOrRefused` |
+| V4-3 | Fixed | The example agent sends large integers exactly | `TestLargeIntegerParametersAreSentExactly` |
+| V4-4 | Fixed | The gate compares every value of a plan with the restricted names ([decision](../decisions/terraform-affected-names.md)) | `TestRestrictionCoversEachResourceThatNamesItsObject` |
+| V4-8 | Fixed | A rejection cites every contradicted obligation, within the bound of V4-19 ([decision](../decisions/facts-that-validation-missed.md)) | `TestRejectionCitesEveryObligationThatAttestedRecordsContradict` |
+| V4-9 | Fixed | An error that the judge attributes to its case is stored ([decision](../decisions/verdict-release.md)) | `TestRestartRepeatsAFailedCallOnlyAfterAFailedProbe` |
+| V4-11 | Fixed | Only reports of a recovery end an outage ([decision](../decisions/outage-end.md)) | `TestLostObservationsDoNotEndAnOutage` |
+| V4-13 | Fixed | The status has the exact entries with lost evidence, and names a silent departed validator | `TestLostEntriesOmitThoseBetweenTwoLosses` |
+| V4-15 | Fixed | A backup depends on everything inside its location ([decision](../decisions/facts-that-validation-missed.md)) | `TestChangeInsideALocationOutdatesItsSubtree` |
+| V4-25 | Partly fixed | The scrub compares each object with a local digest ([decision](../decisions/shard-adoption.md)) | `TestOneScrubPassFindsASingleForgedObject` |
+| V4-32 | Partly fixed | Watermarks are signed. The first fix let peers overrule a true one, which a second model turned into a fork in the simulator ([decision](../decisions/shard-adoption.md)) | `TestSuccessorKeepsItsOwnWatermarkAfterARollback` |
+| V4-19 | Partly fixed | Every attested record is searched, and more than 4,096 are refused ([decision](../decisions/facts-that-validation-missed.md)) | `TestDenialIsFoundInAnyEvidenceThatGetsAVerdict` |
+| V4-30 | Fixed | An epoch decides all proposals from before its change ([decision](../decisions/epoch-changes.md)) | `TestProposalsAroundAChangeAreDecidedWithoutTheirClients` |
+| V4-10 | Fixed | By default, an agent gets no call before its attempt is irrevocable ([decision](../decisions/verdict-release.md)) | `TestOrphanedAttemptReachesNoJudgeWithDependentCalls` |
+| V4-12 | Refusal | The gate denies every authorization from before version 4 ([decision](../decisions/facts-that-validation-missed.md)) | `TestInheritedAuthorizationNeverPassesTheGate` |
+| V4-16 | Refusal | An attested wrapper refuses the change ([decision](../decisions/facts-that-validation-missed.md)) | `TestWrappedRecordSupersedesAVerifiedBackup` |
+| V4-18 | Refusal | `roles/viewer` escalates, because some of its permissions return keys ([decision](../decisions/attestors.md)) | `TestGrantOfTheViewerRoleEscalates` |
+| V4-20 | Fixed | The ledger rejects the action ([decision](../decisions/rationale-bundles.md)) | `TestLedgerRejectsActionsThatCouldLoseUnconvertedRationales` |
+| V4-23 | Fixed | Idle time does not count toward a proposal's age ([decision](../decisions/round-waits.md)) | `TestWideningDoesNotWaitForAnIdleBlock` |
+| V4-24 | Fixed | The table lists what may be exempt ([decision](../decisions/terraform-affected-names.md)) | `TestChangeThatCanOutdateEvidenceIsNeverExempt` |
+| V4-28 | Fixed | An idle judge is probed every 2 s ([decision](../decisions/status.md)) | `TestStatusReportsStoppedModels` |
+| V4-31 | Fixed | Each silent validator costs one hedge delay ([decision](../decisions/client-retries.md)) | `TestEachSilentValidatorCostsOneHedgeDelay` |
+| V4-33 | Limit | A silent departed validator may have the shard ([decision](../decisions/shard-adoption.md)) | `TestEarlierConfirmationOfALossNeedsMoreThanFMembers` |
+| V4-34, V4-35 | Fixed | The false alarms are gone, and the diagnoses exist ([decision](../decisions/shard-adoption.md)) | `TestUnknownStorageClassIsReported` |
+| V4-38 | Fixed | A call is repeated only after the ledger has counted it ([decision](../decisions/provider-failures.md)) | `TestSerialEndpointKeepsItsSlowCase` |
+| V4-39 | Fixed | The simulated judge reads JSON Lines ([decision](../decisions/attestors.md)) | `TestJudgeReadsJSONLines` |
+| V4-41 | Fixed | `recover` ignores the anchors that a predecessor planted ([decision](../decisions/shard-adoption.md)) | `TestRecoveryIgnoresTheAnchorsOfPredecessors` |
+
+## The state at release 0.3
+
+The first four states were open. Many of those bugs were partly fixed; the state is that of the remainder.
+
+| State | Bugs | Meaning |
+|---|---|---|
+| Tried and failed | 36 | An attempt failed, or was undone because it caused a worse bug |
+| No fix | 26 | Its record argues that no fix exists |
+| Not reached | 40 | No fix of the remainder was attempted |
+| Not reproduced | 2 | A part was seen once, and has no test |
+| Kept as a cost | 2 | A cost of another fix, on the performance page |
+| Manual corrected | 2 | The refusal is correct, and the manual was wrong |
+| Fixed | 467 | Its record may name a cost or a limit of the fix |
+
+| ID | State | Bug |
+|---|---|---|
+| AE6 | Tried and failed | [A finished handover is reported as unfinished in the next epoch](rationales.md#ae6-finished-handover-reported-again) |
+| CA3 | Tried and failed | [The value of a sensitive output entered the log](terraform.md#ca3-sensitive-output-enters-log) |
+| CA6 | Tried and failed | [An approved grant survived the suspension of `access`](ledger.md#ca6-approved-grant-survives-suspension) |
+| CB7 | Tried and failed | [A copy of `tags_all` put a sensitive default tag into the log](terraform.md#cb7-copied-tags-all-leaks-default-tag) |
+| CE10 | Tried and failed | [A merged sensitive policy entered the log at its removal](terraform.md#ce10-old-merged-policy-enters-log) |
+| CG3 | Tried and failed | [A policy that moved to a new role counted as already granted](terraform.md#cg3-moved-admin-policy-can-be-approved) |
+| CH2 | Tried and failed | [An unchanged policy with a computed role was refused](terraform.md#ch2-unchanged-policy-with-computed-role-refused) |
+| CJ2 | Tried and failed | [The truncation check multiplies a slow provider's latency](agents.md#cj2-slow-provider-escalates-valid-proposals) |
+| CJ5 | Tried and failed | [After a partition, commits waited for the connections to the agents](agents.md#cj5-agent-connection-delays-commits-after-heal) |
+| CJ11 | Tried and failed | [After a partition, commits waited for the example agent's connection to its provider](agents.md#cj11-provider-connection-delays-commits-after-heal) |
+| CM2 | Tried and failed | [A concurrent case could not use another's early padded request](agents.md#cm2-concurrent-case-loses-early-padded-request) |
+| FE1 | Tried and failed | [D22e779 forks the log from a backup that precedes the upgrade](recovery.md#fe1-rollback-to-d22e779-forks) |
+| FE2 | Tried and failed | [The data of an abandoned upgrade passes a later watermark of d22e779](recovery.md#fe2-abandoned-upgrade-passes-watermark) |
+| HA1 | Tried and failed | [A proposal that was pending at a correction of ledger time committed twice](ledger.md#ha1-pending-proposal-commits-twice-after-a-correction) |
+| ME2 | Tried and failed | [A restore dropped certified empty blocks](recovery.md#me1-me2-restore-drops-empty-blocks) |
+| MF3 | Tried and failed | [Regressions of the first fixes of ME1, ME2 and ME4](recovery.md#mf1-to-mf5-watermark-regressions) |
+| MF6 | Tried and failed | [An uncertified vote on entries ended the log after two lost disks](recovery.md#mf6-uncertified-vote-ends-the-log) |
+| MG3, MG5 | Tried and failed | [An uncertified vote still blocked recovery](recovery.md#mg3-mg5-uncertified-vote-blocks-recovery) |
+| MJ2 | Tried and failed | [Recovered validators waited for each other's timeouts](recovery.md#mj2-recovered-validators-end-no-term) |
+| MJ5 | Tried and failed | [One crash stopped the log after a growth without first-start markers](recovery.md#mj5-new-members-without-markers-wait) |
+| N17 | Tried and failed | [Lost objects were never rebuilt from the disks](archive.md#n17-objects-not-rebuilt-from-disks) |
+| N25 | Tried and failed | [Large proposals got a lineage behind a slow link waived](outages.md#n25-flood-waives-slow-link) |
+| OE2 | Tried and failed | [`recover` reported expired entries of a version 2 archive as lost](archive.md#oe2-recover-of-version-2-reports-expired-entries) |
+| P3 | Tried and failed | [Late retries that missed their first decision](ledger.md#n30-late-retry-decided-twice) |
+| P4 | Tried and failed | [A restart forgot an orphaned draw](ledger.md#p4-restart-forgets-a-draw) |
+| P10 | Tried and failed | [A plan does not show all that its application does](terraform.md#p10-plan-omits-effects) |
+| P11 | Tried and failed | [Go's Submit, the JavaScript client and the plain API store secrets](secret-scan.md#p11-clients-and-api-store-secrets) |
+| P12 | Tried and failed | [A validator that is cut off serves revoked clients and redacted bytes](reads.md#p12-stale-validator-serves-redacted-bytes) |
+| P14 | Tried and failed | [Overload collapses goodput when CPU time is short](overload.md#p14-overload-collapses-goodput) |
+| P15 | Tried and failed | [`judge-overload` fails its gate, and a flood slows quiet clients](overload.md#p15-judge-overload-fails-its-gate) |
+| P17, P22 | Tried and failed | [Faults of one lineage lower the cluster's throughput](overload.md#p17-p22-lineage-faults-lower-throughput) |
+| P24 | Tried and failed | [A permitted leader timeout broke the 10 s, and a change closes admission](consensus.md#p24-long-leader-timeout) |
+| R10 | Tried and failed | [A rolling restart delays a pending request by one judge time](agents.md#r10-restart-repeats-judge-calls) |
+| Y5 | Tried and failed | [A sensitive default tag entered the log through its copies](terraform.md#y5-default-tag-leaks-through-copies) |
+| C1x | No fix | [One silent validator kept reinstalled validators from signing](recovery.md#c1x-silent-validator-vetoes-reinstalled-hosts) |
+| C2x | No fix | [A corrupt watermark needed a quorum of other witnesses](recovery.md#c2x-corrupt-watermark-needs-quorum) |
+| C6x | No fix | [The first start failed with a read-only key directory](archive.md#c6x-read-only-key-directory) |
+| CA4 | No fix | [Ordinary default tags made a valid rule escalate](terraform.md#ca4-default-tags-escalate-valid-rule) |
+| CA9 | No fix | [Two liars made a search endless](reads.md#ca9-liars-make-searches-endless) |
+| CB4 | No fix | [An update of a security group passed a new change freeze](policies.md#cb4-group-update-passes-change-freeze) |
+| CJ8 | No fix | [Moving a calibration case to the present can invert its right answer](calibration.md#cj8-shifted-case-time-inverts-past-cases) |
+| K5x | No fix | [A new proposal with old attestations waits for the object stores](ledger.md#k5x-new-proposal-waits-for-object-stores) |
+| LB6 | No fix | [After a crash and a state transfer, a draw counted twice](ledger.md#lb6-restored-draw-is-counted-twice) |
+| MB1 | No fix | [One corrupt watermark blocked a restarted quorum](recovery.md#mb1-corrupt-watermark-blocks-restarted-quorum) |
+| ME4 | No fix | [A relocated validator adopted another's watermark of d22e779](recovery.md#me4-relocated-validator-adopts-obsolete-watermark) |
+| MJ3 | No fix | [A late upgrade in a shared watermark directory did not replace a crashed validator](recovery.md#mj3-late-upgrade-in-shared-directory-waits) |
+| N3 | No fix | [Reinstalled founders began a second history](recovery.md#n3-reinstalled-founders-fork) |
+| N22 | No fix | [A partition removed the veto of the one lineage that was right](outages.md#n22-partition-removes-lineage-veto) |
+| N82 | No fix | [On a busy cluster, agents that failed every call caused no outage](outages.md#n82-busy-cluster-failing-agents) |
+| N93 | No fix | [Narrowings were refused](terraform.md#n93-narrowings-refused) |
+| N107 | No fix | [Four validators with `f` = 1 cannot replace one](consensus.md#n107-four-validators-cannot-replace) |
+| OA8 | No fix | [A read-only backup ignored later deletions and redactions](archive.md#oa5-oa8-backup-ignores-later-anchor) |
+| OA10 | No fix | [The spool of rationales had no limit](rationales.md#oa10-rationale-spool-has-no-limit) |
+| P2 | No fix | [A cluster restored from very recent copies began a second history](recovery.md#p2-restore-younger-than-watermark) |
+| P6 | No fix | [One withheld vote delayed a suspension by 45 s](calibration.md#p6-withheld-vote-delays-suspension) |
+| P7 | No fix | [Evidence that crashed a lineage's agents removed its veto](outages.md#p7-crashing-evidence-removes-veto) |
+| P9 | No fix | [Dates and waivers after a correction of ledger time](ledger.md#p9-future-dates-after-a-correction) |
+| P13 | No fix | [Retired keys pass an offline gate that has not seen the later epoch](verifiers.md#p13-retired-keys-pass-offline-gate) |
+| T6 | No fix | [Narrowings in a replaced group were still refused](terraform.md#t6-narrowing-in-replaced-group-still-refused) |
+| Y1 | No fix | [A hidden tag let a change pass a change freeze](policies.md#y1-hidden-tag-passes-change-freeze) |
+| AG2 | Not reached | [A restarted successor reports a finished handover as unfinished](rationales.md#ag2-restarted-successor-reports-unfinished-handover) |
+| AJ2 | Not reached | [A normal start beside a departed validator makes a backup unreadable](archive.md#aj2-normal-start-makes-backup-unreadable) |
+| AK1 | Not reached | [A running replaced host makes a read-only backup unreadable](archive.md#ak1-replaced-host-makes-backup-unreadable) |
+| AK3 | Not reached | [With unreadable old objects, a short read outage stops admission](archive.md#ak3-read-outage-with-cold-objects-stops-admission) |
+| CB10 | Not reached | [One unknown CIDR hid a public one](terraform.md#cb10-unknown-list-hides-public-cidr) |
+| CD2 | Not reached | [A postponed policy document hid a permanent grant](terraform.md#cd2-postponed-document-hides-grant) |
+| CJ10 | Not reached | [One valid case that an agent always fails stops a collection](calibration.md#cj10-refused-valid-case-stops-collection) |
+| CL5 | Not reached | [A plain SSM data source under a computed index makes a valid rule escalate](terraform.md#cl5-indexed-ssm-parameter-escalates-valid-rule) |
+| CM3 | Not reached | [A missing route discards the judge calls in progress](agents.md#cm3-missing-route-discards-judge-calls) |
+| CM4 | Not reached | [A malformed answer without a finish reason stops `judge collect`](calibration.md#cm4-malformed-answer-stops-calibration) |
+| FE3 | Not reached | [A restart revokes a first start that was declared after the upgrade](recovery.md#fe3-restart-revokes-declared-first-start) |
+| FE4 | Not reached | [A validator that was upgraded early in a shared watermark directory is no witness](recovery.md#fe4-early-upgrade-in-shared-directory-stalls) |
+| FE5 | Not reached | [A string function or an override file hides `iam:*`](terraform.md#fe5-listed-functions-hide-admin-grant) |
+| FE6 | Not reached | [A formatted constant beside a resource makes a valid rule escalate](terraform.md#fe6-formatted-sibling-escalates-valid-rule) |
+| HA2 | Not reached | [After a correction of ledger time, every proposal searched the archive](ledger.md#ha2-correction-makes-every-proposal-search) |
+| HA6 | Not reached | [The full certificate of a long-pending archived decision timed out](archive.md#ha6-long-pending-decision-has-no-full-certificate) |
+| LC2 | Not reached | [A search did not report deleted entries with future dates](ledger.md#lc2-search-misses-deleted-future-dated-entries) |
+| LF1 | Not reached | [Judge timeouts escalated a backlog at a heal](outages.md#lf1-judge-timeouts-escalate-backlog) |
+| LG4 | Not reached | [Proposals escalate before slow probes have shown an outage](outages.md#lg4-slow-probes-escalate-before-outage) |
+| LG5 | Not reached | [After an outage, cases on which a lineage hangs wait for ten deadlines](outages.md#lg5-hanging-case-waits-ten-deadlines) |
+| MB2 | Not reached | [A validator that could not vote canceled the extended timeout](consensus.md#mb2-stalled-disk-cancels-extended-timeout) |
+| MD4 | Not reached | [A holder of the first history kept running after a certified fork](recovery.md#md4-holder-of-first-history-keeps-running) |
+| MG2 | Not reached | [A validator that skips terms alone stays unready](recovery.md#mg2-validator-skips-terms-alone) |
+| MK2 | Not reached | [Restored founders without epoch proofs exit instead of waiting for a later member](recovery.md#mk2-founders-without-epoch-copy-exit) |
+| MK3 | Not reached | [One corrected `watermark_directory` stalls an upgrade while a validator is down](recovery.md#mk3-corrected-watermark-directory-stalls-upgrade) |
+| MK4 | Not reached | [A validator that catches up from a holder of a dropped chain exits](recovery.md#mk4-absent-validator-spreads-dropped-chain) |
+| N14 | Not reached | [Retention left entries without their configuration or ballots](archive.md#n14-retention-leaves-incomplete-entries) |
+| N74 | Not reached | [An outage of one object store overflowed its hot window](archive.md#n74-hot-window-overflows) |
+| N84 | Not reached | [Large bundles took twice `memory_bytes`](overload.md#n84-large-bundles-exceed-the-memory-budget) |
+| N94 | Not reached | [Rules that never act together were refused as one range](policies.md#n94-unrelated-rules-combined) |
+| OD6 | Not reached | [Validators that missed the upgrade gave stale answers (fixed for version 2)](reads.md#od6-unupgraded-validators-prove-absence) |
+| OE4 | Not reached | [An S3 store whose writes alone hang is reported after 60 s](archive.md#oe4-hanging-writes-are-reported-late) |
+| P1 | Not reached | [Rationales had one copy (fixed for sealed ones)](rationales.md#p1-rationales-have-one-copy) |
+| P20 | Not reached | [A read of archived evidence among liars can time out](archive.md#p20-subset-search-among-liars) |
+| R3 | Not reached | [Repeated shards counted twice after growth](archive.md#r3-repeated-shards-after-growth) |
+| RA3 | Not reached | [`search` fails on a backup that version 2 serves read-only](archive.md#ra3-search-fails-on-read-only-version-2) |
+| SB3, SB4 | Not reached | [Limits that do not fit a small `memory_bytes`](overload.md#sb1-sb3-sb4-small-memory-budgets) |
+| W1 | Not reached | [The straggler test left out proposals that reach their deadline](tests.md#w1-straggler-test-omits-deadlines) |
+| Z3 | Not reached | [Wider rules refused evidence without a credential](secret-scan.md#z3-wider-rules-refuse-clean-evidence) |
+| LG3 | Not reproduced | [Liars that admit a few calls may make a client's short calls time out](overload.md#lg3-intermittent-liars-fail-client-calls) |
+| P23 | Not reproduced | [The load generator ran out of file descriptors](tests.md#p23-generator-exhausts-descriptors) |
+| E5 | Kept as a cost | [The scan multiplied the CPU time of a decision](secret-scan.md#e5-scan-multiplies-cpu-per-decision) |
+|  | Kept as a cost | [The secret scans lowered the capacity of one machine](secret-scan.md#scans-lower-one-machine-capacity) |
+| OD2 | Manual corrected | [The manual omitted that an idle seal outdates a backup](archive.md#od2-idle-seal-invalidates-backup) |
+| OE5 | Manual corrected | [The policy upgrade of a `dev` directory refused its own `votes.csv`](calibration.md#oe5-policy-upgrade-refuses-simulated-votes) |
+| A1 | Fixed | [A handover archived zeros for evidence that still existed](archive.md#a1-zeros-for-recoverable-evidence) |
+| A2 | Fixed | [Recover wrote nothing if one of t+1 stores lagged](archive.md#a2-recover-with-a-lagging-store) |
+| A3 | Fixed | [Validators in a shared bucket overwrote each other's rationales](rationales.md#a3-shared-bucket-overwrites-rationales) |
+| A4 | Fixed | [One unresponsive store delayed recover by 125 s](archive.md#a4-recover-waits-for-anchors) |
+| A5 | Fixed | [A stale validator reverted the anchor of a shared bucket](archive.md#a5-stale-validator-reverts-shared-anchor) |
+| A6 | Fixed | [A lost data directory hid rows of zeros](archive.md#a6-zero-filled-segments-forgotten) |
+| A7 | Fixed | [A stale validator replaced the anchor of a later upload](archive.md#a7-stale-validator-reverts-upload-anchor) |
+| A8 | Fixed | [Unreadable history and a stalled seal raised no alert](archive.md#a8-archive-errors-without-alert) |
+| AB1 | Fixed | [After a change of size, `t+1` object stores lacked the rationales](rationales.md#ab1-rationales-lost-despite-supplements) |
+| AB2 | Fixed | [A validator that was restored from a backup lacked its later rationales](rationales.md#ab2-backup-never-restores-rationales) |
+| AB3 | Fixed | [A crash ended the repair of a lost object store](rationales.md#ab3-crash-ends-repair-of-rationales) |
+| AB4 | Fixed | [The shards of an absent author's rationales were never repaired](rationales.md#ab4-shards-of-absent-author) |
+| AB5 | Fixed | [A restoration abandoned a part whose other holder was down](rationales.md#ab5-restoration-skips-silent-holder) |
+| AB6 | Fixed | [The next epoch cancelled the handover of rationales](rationales.md#ab6-next-epoch-cancels-handover) |
+| AB7 | Fixed | [Rationales of late votes on a redacted entry reached peers](rationales.md#ab7-late-votes-escape-redaction) |
+| AC1 | Fixed | [Reads from supplements stalled or failed](archive.md#ac1-reads-from-supplements-stall) |
+| AC2 | Fixed | [Late uploads outlived retention](archive.md#ac2-late-uploads-outlive-retention) |
+| AC3 | Fixed | [Peers kept the shards of a wholly redacted rationale part](rationales.md#ac3-shards-of-wholly-redacted-part-remain) |
+| AC4 | Fixed | [A rationale part over 8 MiB had no shards and stopped the handover](rationales.md#ac4-oversized-rationale-part) |
+| AC5 | Fixed | [A read-only backup's refusal of redacted evidence ended in a timeout](archive.md#ac5-backup-refusal-times-out) |
+| AD1 | Fixed | [The handover omitted the rationales of a validator's last ballots](rationales.md#ad1-handover-omits-last-ballots) |
+| AD2 | Fixed | [A vote could be sent before its rationale was durable](rationales.md#ad2-vote-precedes-sync-of-rationale) |
+| AD3 | Fixed | [A rollback of an object store under load evaded the probe](archive.md#ad3-rollback-evades-probe) |
+| AD4 | Fixed | [Errors and epoch changes delayed the supplements](archive.md#ad4-supplement-sweep-stalls) |
+| AE1, AE2 | Fixed | [A slow committee counted as the silence of a departed validator](rationales.md#ae1-ae2-committee-delay-ends-handover) |
+| AE3 | Fixed | [A successor that lost its object store did not repeat the handover](rationales.md#ae3-successor-loses-store-in-handover) |
+| AE4, AE5 | Fixed | [Under load, holders collected no shards of earlier segments](archive.md#ae4-ae5-new-segments-starve-earlier-ones) |
+| AF1 | Fixed | [One unreadable object made a whole store count as missing](archive.md#af1-unreadable-object-stops-probe) |
+| AF2, AF4 | Fixed | [A loss of the successor's store after the copy did not repeat the handover](rationales.md#af2-af4-loss-at-end-of-handover) |
+| AF3 | Fixed | [A finished handover is reported as unfinished in the next epoch](rationales.md#ae6-finished-handover-reported-again) |
+| AF5 | Fixed | [A validator that resumes after a pause serves a redacted rationale](reads.md#af5-resumed-validator-serves-redacted-text) |
+| AF6 | Fixed | [A rollback that lost only copied rationales did not repeat the handover](rationales.md#af6-rollback-loses-copied-rationales) |
+| AF7 | Fixed | [One liar made holders withhold the rationale shards that they derived](rationales.md#af7-liar-makes-derived-shards-withheld) |
+| AG1 | Fixed | [An object store that was lost during its rebuild counted as healthy](archive.md#ag1-loss-during-rebuild-counts-as-healthy) |
+| AG3 | Fixed | [An unreadable first object made a whole store count as missing](archive.md#ag3-unreadable-first-object-counts-whole-store) |
+| AH1 | Fixed | [A loss of the objects since the last snapshot left an absent author's shards unrepaired](archive.md#ah1-loss-after-snapshot-leaves-shards-unrepaired) |
+| AI1 | Fixed | [Retention could delete held entries with future dates](ledger.md#ai1-retention-deletes-held-entries-with-future-dates) |
+| AI2 | Fixed | [A repeated redaction got `not_found` after retention had deleted its entry](reads.md#ai2-repeated-redaction-fails-after-retention) |
+| AJ1 | Fixed | [Read-only validators stayed in different epochs](archive.md#aj1-read-only-backup-ignores-epoch) |
+| AJ3, AJ6 | Fixed | [`status` misjudged the recovery of a lineage](archive.md#aj3-aj6-recovery-of-a-lineage) |
+| AJ4 | Fixed | [One failed read during a redaction made an intact object store count as lost](archive.md#aj4-rewritten-page-counts-as-lost) |
+| AJ5 | Fixed | [Unreadable old objects stopped admission](archive.md#aj5-unreadable-old-objects-stop-admission) |
+| AJ7 | Fixed | [A joining validator exited while `credential_process` failed](archive.md#aj7-joiner-exits-during-credential-outage) |
+| AK2 | Fixed | [Fast clocks hid a loss from `recover`](archive.md#ak2-fast-clocks-hide-loss-from-recover) |
+| AK4 | Fixed | [After a restart, a commit in another domain counted as a lineage's recovery](archive.md#ak4-other-domain-counts-as-recovery) |
+| C3x | Fixed | [The configured leader timeout was ignored on slow links](consensus.md#c3x-configured-leader-timeout-ignored) |
+| C4x | Fixed | [A mistyped name in `[peers]` passed a rolling restart](operations.md#c4x-unknown-peer-name) |
+| C5x | Fixed | [A successor that stopped after its handover blocked every change](consensus.md#c5x-stopped-successor-blocks-changes) |
+| C7x | Fixed | [A backup that follows the earlier manual did not continue on new hosts](recovery.md#c7x-backup-without-watermarks) |
+| C8x | Fixed | [A change was accepted although an added validator had never started](rationales.md#c8x-change-during-handover-after-growth) |
+| C9x | Fixed | [`preflight` ignored the peers of a moved cluster](operations.md#c9x-preflight-of-moved-cluster) |
+| C10x | Fixed | [A client with only genesis could not read a backup from before a key rotation](archive.md#c10x-new-client-and-rotated-backup) |
+| CA1 | Fixed | [JavaScript rejected every committed grant](verifiers.md#ca1-javascript-rejects-committed-grants) |
+| CA2 | Fixed | [A plan with a denied change exited as approved](terraform.md#ca2-denied-plan-exits-as-approved) |
+| CA5 | Fixed | [A plain SSM parameter made unrelated changes escalate](terraform.md#ca5-plain-parameter-escalates-plan) |
+| CA7 | Fixed | [The example agent endorsed after most of a JSON prompt was dropped](agents.md#ca7-agent-endorses-truncated-json) |
+| CA8 | Fixed | [The JavaScript client retried with an unregistered key until its timeout](verifiers.md#ca8-javascript-client-retries-refused-key) |
+| CA10 | Fixed | [A withheld "false" asserted a change freeze](policies.md#ca10-withheld-negation-asserts-freeze) |
+| CA11 | Fixed | [The JavaScript client returned a receipt without its epoch proofs](verifiers.md#ca11-javascript-returns-receipt-without-epochs) |
+| CA12 | Fixed | [`record` timed out with `t` API ports unreachable](reads.md#ca12-unreachable-endpoints-stall-quorum-reads) |
+| CA13 | Fixed | [`explain` did not show that operators had denied an escalation](operations.md#ca13-explain-omits-resolution) |
+| CA14 | Fixed | [On a slow link, `audit` reported that no quorum confirmed the end of the log](reads.md#ca14-slow-link-reports-stale-end) |
+| CA15 | Fixed | [The JavaScript client retried an oversized bundle](verifiers.md#ca15-javascript-client-retries-oversized-bundle) |
+| CB1 | Fixed | [A null tag let a rule pass a change freeze](policies.md#cb1-null-tag-passes-change-freeze) |
+| CB2 | Fixed | [A rate limit caused a livelock in the example agent](agents.md#cb2-rate-limit-livelocks-example-agent) |
+| CB3 | Fixed | [A deletion under a hidden legal hold could be approved](policies.md#cb3-derived-name-lets-legal-hold-be-approved) |
+| CB5 | Fixed | [The allowlist of settings admitted passwords in a Kubernetes Secret](secret-scan.md#cb5-setting-prefix-hides-password) |
+| CB6 | Fixed | [The ARN of a target group was refused as a secret key](secret-scan.md#cb6-target-group-arn-refused) |
+| CB8 | Fixed | [A sensitive output with the members `id` and `arn` hid nothing](terraform.md#cb8-output-with-id-and-arn-leaks-member) |
+| CB9 | Fixed | [An apostrophe in a CEL comment made JavaScript reject valid receipts](verifiers.md#cb9-comment-in-match-fails-javascript) |
+| CD1 | Fixed | [A rule resource passed the change freeze of its group](policies.md#cd1-separate-rule-passes-frozen-group) |
+| CD3 | Fixed | [Values beyond 4 KiB hid a legal hold](policies.md#cd3-large-tags-hide-legal-hold) |
+| CD4 | Fixed | [A sensitive policy entered the log through `source_policy_documents`](terraform.md#cd4-merged-document-leaks-sensitive-policy) |
+| CD5 | Fixed | [`get ID --wait` timed out for an archived decision](reads.md#cd5-get-wait-misses-archived-decision) |
+| CD6 | Fixed | [Terraform source with a comment was refused as a plan](terraform.md#cd6-terraform-comment-refused-as-plan) |
+| CD7 | Fixed | [`LegalHold = "disabled"` blocked a deletion](policies.md#cd7-disabled-hold-blocks-deletion) |
+| CD8 | Fixed | [JavaScript refused a `match` that converts Unix seconds](verifiers.md#cd8-javascript-refuses-timestamp-conversion) |
+| CD9 | Fixed | [The example agent abstained on Hindi evidence](agents.md#cd9-agent-abstains-on-hindi-evidence) |
+| CD10 | Fixed | [A narrowing that merged two statements was refused](terraform.md#cd10-narrowing-across-statements-refused) |
+| CD11 | Fixed | [A sensitive account and the keys of sensitive tags entered the log](terraform.md#cd11-sensitive-account-and-tag-keys-enter-log) |
+| CD12 | Fixed | [A tag named `resource` hid a change freeze](policies.md#cd12-resource-tag-hides-change-freeze) |
+| CE1 | Fixed | [An unchanged inline policy was refused](terraform.md#ce1-postponed-read-refuses-unchanged-policy) |
+| CE2 | Fixed | [The plan that ends a change freeze was refused](policies.md#ce2-freeze-tag-cannot-be-removed) |
+| CE3 | Fixed | [A tag that mentioned a freeze blocked a group's rules](policies.md#ce3-tag-that-mentions-freeze-blocks-rules) |
+| CE4 | Fixed | [`lookup` hid a public CIDR](terraform.md#ce4-lookup-hides-public-cidr) |
+| CE5 | Fixed | [Common expressions hid a permanent grant](terraform.md#ce5-common-expressions-hide-admin-grant) |
+| CE6 | Fixed | [A name beside an encoded password made a grant escalate](terraform.md#ce6-output-sibling-escalates-grant) |
+| CE7 | Fixed | [A shared base document escalated](terraform.md#ce7-shared-base-document-escalates) |
+| CE8 | Fixed | [A Secret template with a note was refused](secret-scan.md#ce8-secret-template-with-note-refused) |
+| CE9 | Fixed | [JavaScript refused `string` of a timestamp](verifiers.md#ce9-javascript-refuses-string-of-timestamp) |
+| CF1 | Fixed | [A second `record --failed` was dropped](ledger.md#cf1-second-failure-is-not-recorded) |
+| CF2 | Fixed | [The UI did not mark the approval of a harmful escalation](operations.md#cf2-ui-omits-label-of-approval) |
+| CF3 | Fixed | [The scan missed three forms of credentials, and refused grant types](secret-scan.md#cf3-scan-misses-stack-parameters) |
+| CF4 | Fixed | [`search --domain` omitted entries until the validators were upgraded](reads.md#cf4-domain-search-before-upgrade) |
+| CF5 | Fixed | [The manual gave wrong advice on submitting again](operations.md#cf5-wrong-advice-on-submitting-again) |
+| CG1 | Fixed | [A freeze tag that named a contact let a rule pass](policies.md#cg1-freeze-with-contact-passes-gate) |
+| CG2 | Fixed | [Evidence that only referred to a stack password was refused](secret-scan.md#cg2-stack-parameter-reference-refused) |
+| CG4 | Fixed | [A freeze could not end while another tag mentioned it](policies.md#cg4-freeze-with-contact-tag-cannot-end) |
+| CG5 | Fixed | [An empty override document hid each statement with a Sid](terraform.md#cg5-empty-override-hides-admin-grant) |
+| CG6 | Fixed | [A lifted freeze blocked the rules of its group](policies.md#cg6-lifted-freeze-blocks-rules) |
+| CG7 | Fixed | [JavaScript took a missing CEL conversion for a mismatch](verifiers.md#cg7-javascript-missing-conversion-counts-as-mismatch) |
+| CG8 | Fixed | [`judge cases` failed when retention deleted a segment](calibration.md#cg8-cases-since-fails-during-retention) |
+| CH1 | Fixed | [A comparison with an unknown ID selected the wrong statement](terraform.md#ch1-id-comparison-shows-wrong-grant) |
+| CH3 | Fixed | [A tag that refers to a freeze calendar blocked rules](policies.md#ch3-referral-clause-blocks-unfrozen-group) |
+| CH4 | Fixed | [Placeholders for stack passwords were refused](secret-scan.md#ch4-stack-password-placeholders-refused) |
+| CH5 | Fixed | [A quoted stack password counted as an expression](secret-scan.md#ch5-quoted-stack-password-enters-log) |
+| CH6 | Fixed | [A link to a freeze calendar made rules escalate](policies.md#ch6-link-to-freeze-calendar-escalates) |
+| CH7 | Fixed | [A second status tag lifted an active freeze](policies.md#ch7-status-tag-overrides-active-freeze) |
+| CI1 | Fixed | [The monitor sampled a node that was not fully initialized](tests.md#ci1-monitor-sampled-a-partly-initialized-node) |
+| CJ1 | Fixed | [A provider's outage was recorded as calibration votes](calibration.md#cj1-provider-failure-recorded-as-calibration-vote) |
+| CJ3 | Fixed | [A CIDR from a plain SSM data source made a valid rule escalate](terraform.md#cj3-ssm-data-source-escalates-valid-rule) |
+| CJ4 | Fixed | [The JavaScript client kept trying every unreachable validator](verifiers.md#cj4-javascript-failover-repeats-unreachable-zone) |
+| CJ6 | Fixed | [An error advised operators to record an outage as abstentions](calibration.md#cj6-error-advises-to-record-outage-as-abstention) |
+| CJ7 | Fixed | [`log`, `audit` and `escalations list --from` failed if only one validator answered](operations.md#cj7-log-fails-with-one-validator) |
+| CJ9 | Fixed | [`explain` listed a gate that had passed under "denied claims"](operations.md#cj9-explain-lists-passed-gate-as-denied) |
+| CK1 | Fixed | [A parameter change made judges assess proposals twice](agents.md#ck1-epoch-change-judges-proposals-twice) |
+| CL1 | Fixed | [Early counting requests filled the provider's queue](outages.md#cl1-early-counts-escalate-burst) |
+| CL2 | Fixed | [A constant beside a resource in an object made a valid rule escalate](terraform.md#cl2-sibling-of-resource-escalates-valid-rule) |
+| CL3 | Fixed | [A heredoc in the other branch of a known condition hid `iam:*`](terraform.md#cl3-heredoc-sibling-hides-admin-grant) |
+| CL4 | Fixed | [A role's partly unknown `inline_policy` hid `iam:*` in a `.tf.json` file](terraform.md#cl4-json-inline-policy-hides-admin-grant) |
+| CL6 | Fixed | [An interrupted generation without a finish reason became a calibration vote](calibration.md#cl6-partial-answer-recorded-as-calibration-vote) |
+| CL7 | Fixed | [The example agent aborted a request that its provider left unread for 5 s](agents.md#cl7-queued-request-aborted-after-five-seconds) |
+| CM1 | Fixed | [An early padded request without a timeout made every proposal escalate](agents.md#cm1-slow-padded-request-escalates-every-proposal) |
+| CM5 | Fixed | [Three tests of `judge/remote` failed for a user without root](tests.md#cm5-partition-tests-fail-without-root) |
+| CM6 | Fixed | [The slowest agent sent a padded request for every case](agents.md#cm6-slowest-agent-pads-every-case) |
+| D1 | Fixed | [A profile of few cases had no drift test of the committee](calibration.md#small-profile-has-no-drift-test) |
+| E1 | Fixed | [An AWS key pair entered the log](secret-scan.md#e1-aws-key-pair-enters-log) |
+| E2 | Fixed | [Kubernetes Secrets and delimited gzip records entered the log](secret-scan.md#e2-kubernetes-secrets-and-gzip-records-enter-log) |
+| E3 | Fixed | [Hedges canceled every long scan](secret-scan.md#e3-hedges-cancel-long-scan) |
+| E4 | Fixed | [One client's short scans delayed all others](secret-scan.md#e4-short-scans-block-other-clients) |
+| E6 | Fixed | [Scans at the ingress exceeded the memory budget and delayed other clients](secret-scan.md#e6-scans-exceed-memory-and-delay-proposals) |
+| E7 | Fixed | [New rules refused evidence without a credential](secret-scan.md#e7-new-false-refusals) |
+| FA1 | Fixed | [`first-start` had no effect beside a corrupt watermark](recovery.md#fa1-first-start-beside-corrupt-watermark) |
+| FA2 | Fixed | [A validator that restarted across its removal omitted its recent rationales](rationales.md#fa2-restarted-departed-validator-omits-rationales) |
+| FA3 | Fixed | [Peers held no shards of rationales from a handover](rationales.md#fa3-late-handover-has-one-copy) |
+| FB2 | Fixed | [A Secret template with a placeholder in its host was refused](secret-scan.md#fb2-host-setting-refused) |
+| FB3 | Fixed | [A padded request blocked the example agent for a minute](agents.md#fb3-padded-request-blocks-agent) |
+| FC1 | Fixed | [A comparison in a `.tf.json` file hid a grant](terraform.md#fc1-json-comparison-hides-admin-grant) |
+| FC2 | Fixed | [A freeze tag that began with a URL let a rule pass](policies.md#fc2-leading-url-hides-active-freeze) |
+| FD1 | Fixed | [Validators evicted the last readable copies of unreadable objects](archive.md#fd1-unreadable-prefix-lets-validators-evict) |
+| FD2 | Fixed | [A function call in a `.tf.json` file hid a grant or a CIDR](terraform.md#fd2-json-function-hides-admin-grant) |
+| FD3 | Fixed | [The loop read a restoration's parts while a job wrote them](rationales.md#fd3-data-race-in-rationale-restoration) |
+| FD4 | Fixed | [After a restart, object stores with unreadable older objects counted as healthy](archive.md#fd4-failed-record-lookup-passes-probe) |
+| G1 | Fixed | [An access key took the account of another provider block](terraform.md#g1-access-key-in-other-account) |
+| G2 | Fixed | [A module's local name for the provider hid the root's role](terraform.md#g2-provider-local-name) |
+| G3 | Fixed | [A new grant counted as a narrowing of one in another account](terraform.md#g3-grant-of-other-account-narrows) |
+| G4 | Fixed | [Policies of one name in two accounts collided](terraform.md#g4-policy-names-collide-across-accounts) |
+| G5 | Fixed | [A template's variables, a number and a URL's token entered the log](terraform.md#g5-unmarked-plan-secrets) |
+| G6 | Fixed | [Timeouts of the example agent's API got its lineage waived](outages.md#g6-agent-timeouts-waive-lineage) |
+| G8 | Fixed | [The JavaScript client never finished a slow upload](verifiers.md#g8-javascript-client-never-uploads-large-bundle) |
+| G9 | Fixed | [A narrowing was refused if its role was replaced](terraform.md#g9-narrowing-with-replaced-role) |
+| G9 | Fixed | [An attribute named sensitive, or a long evidence file name, blocks a plan](terraform.md#g9-sensitive-attribute-and-long-file-name) |
+| G10 | Fixed | [Simulated judges missed a hold in UTF-16, and records after the 64th](tests.md#g10-simulated-judges-misread) |
+| G11 | Fixed | [A refused change could be approved after its fourth submission](terraform.md#g11-refused-plan-becomes-approvable) |
+| G12 | Fixed | [An upgraded development cluster refused its own votes file](tests.md#g12-dev-votes-file) |
+| H2 | Fixed | [Clocks that were ahead at the first block were never corrected](ledger.md#h2-wrong-clock-at-first-start) |
+| H3 | Fixed | [The log refused everything when real time reached a corrected period](ledger.md#h3-correction-revokes-current-expiries) |
+| H6 | Fixed | [A moved validator never learned a missed epoch](consensus.md#h6-moved-validator-misses-epoch) |
+| H7 | Fixed | [A validator never rejoined over a slow link](consensus.md#h7-transfer-timeout-on-slow-link) |
+| H8 | Fixed | [A short clock jump after a claim blocked all proposals](ledger.md#h8-clock-jump-after-claim) |
+| H9 | Fixed | [A shorter cooldown ended earlier counts](ledger.md#h9-shorter-cooldown-ends-counts) |
+| H10 | Fixed | [An agent's `JUDGE_TIMEOUT` or `JUDGE_UNAVAILABLE` evaded the attempt limit](agents.md#h10-agent-failure-reasons) |
+| HA3 | Fixed | [An extended leader timeout delayed commits after a heal](consensus.md#ha3-extended-timeout-after-heal) |
+| HA4, MB5 | Fixed | [Restored validators never caught up from one survivor](consensus.md#ha4-survivor-lacks-snapshot-certificate) |
+| HA5 | Fixed | [One brief clock error lowered throughput for good](ledger.md#ha5-correction-disables-undecided-time) |
+| HB1 | Fixed | [A retry drew every judge again within one counted attempt](agents.md#hb1-retry-calls-the-judge-again) |
+| HB2 | Fixed | [An undecodable rationale discarded a rejection](ledger.md#hb2-undecodable-rationale-discards-rejection) |
+| HB3 | Fixed | [A crash lost the rationale of a committed vote](rationales.md#hb3-crash-loses-signed-rationale) |
+| HB4 | Fixed | [One transient agent error escalated a backlog at its first deadline](outages.md#hb4-transient-error-escalates-a-backlog) |
+| HB5 | Fixed | [Briefly cutting off a backlogged lineage escalated its backlog](outages.md#hb5-partition-escalates-a-backlog) |
+| HB6 | Fixed | [A few slow clocks hid a lineage outage](outages.md#hb6-slow-clocks-hide-an-outage) |
+| HB7 | Fixed | [A redaction delayed the shards of new rationales](reads.md#hb7-redaction-delays-new-shards) |
+| HC1, HC2 | Fixed | [A late retry searched from a time that nothing enforced](reads.md#hc1-hc2-unenforced-search-bounds) |
+| HC3 | Fixed | [An epoch change ended a validator that awaited a writable watermark directory](consensus.md#hc3-epoch-change-ends-waiting-validator) |
+| HC4 | Fixed | [An epoch change stopped the log while `credential_process` failed](consensus.md#hc4-epoch-change-during-credential-outage) |
+| K1x | Fixed | [An endless response canceled every honest hedge](overload.md#k1x-endless-response-cancels-honest-hedges) |
+| K2x | Fixed | [One slow route held a large submission for 60 s](overload.md#k2x-slow-ingress-blocks-large-submit) |
+| K3x | Fixed | [One liar made the retry of a commit invalid](overload.md#k3x-one-validator-makes-retry-invalid) |
+| K4x | Fixed | [Reading commands failed without a quorum](reads.md#k4x-reads-fail-without-quorum) |
+| K6x | Fixed | [`get` denied another client's archived commit](reads.md#k6x-get-denies-archived-commit) |
+| L1 | Fixed | [A rule for other resources blocked an approval](ledger.md#l1-unmatched-domain-blocks-approval) |
+| L2 | Fixed | [A postdated commit passed the online gate after its window](ledger.md#l2-postdated-commit-passes-online-gate) |
+| L3 | Fixed | [800 other actions hid a forbidden one from the check of approvals](policies.md#l3-padded-grant-evades-approval-check) |
+| LB1 | Fixed | [One lineage's outage postponed the escalations that another caused](outages.md#lb1-outage-postpones-unrelated-escalation) |
+| LB2 | Fixed | [A mistyped `direction` evaded the check of approvals](policies.md#lb2-mistyped-direction-evades-rule) |
+| LB3 | Fixed | [The age of an attestation identified a calibration case](calibration.md#lb3-attestation-age-identifies-calibration-case) |
+| LB4 | Fixed | [`explain` reported a withdrawal that the gate ignored](operations.md#lb4-explain-reports-withdrawal-that-gate-ignores) |
+| LB5 | Fixed | [After a second short clock error, every proposal searched the archive](ledger.md#lb5-second-clock-error-makes-every-proposal-search) |
+| LB7 | Fixed | [One withheld vote delayed the suspension of a profile of few cases](calibration.md#lb7-withheld-vote-delays-suspension-of-small-profile) |
+| LC1 | Fixed | [A correction postponed a membership change during an outage](ledger.md#lc1-correction-postpones-membership-change) |
+| LC3 | Fixed | [An epoch change hid an outage for good](outages.md#lc3-epoch-change-hides-an-outage) |
+| LC4 | Fixed | [Quarantined validators could refute a rejection](calibration.md#lc4-quarantined-validators-refute-rejections) |
+| LD1 | Fixed | [Values that an executor may read differently evaded a rule](policies.md#ld1-all-ports-range-evades-rule) |
+| LD2 | Fixed | [Verifier-js rejected the escalation of a large grant](verifiers.md#ld2-javascript-rejects-escalation-of-large-grant) |
+| LD3 | Fixed | [A recovered lineage's final error postponed an escalation](outages.md#ld3-recovered-lineage-postpones-escalation) |
+| LE1 | Fixed | [Removing a stopped validator during a clock error stopped the log](consensus.md#le1-removal-of-stale-validator-stops-log) |
+| LE2 | Fixed | [A proposal that crashes a lineage's agents was never decided](outages.md#le2-crashing-case-is-never-decided) |
+| LE3 | Fixed | [An epoch change admitted proposals and then escalated them](outages.md#le3-reopened-admission-escalates-valid-proposals) |
+| LE4 | Fixed | [Cutting off a zone escalated the backlog](outages.md#le4-zone-partition-escalates-backlog) |
+| LE5 | Fixed | [The start of an agent outage escalated part of a backlog](outages.md#le5-start-of-agent-outage-escalates-backlog) |
+| LE6 | Fixed | [A final error waited for ten deadlines if the agents refuse the probe case](outages.md#le6-agent-without-probe-postpones-escalation) |
+| LE7 | Fixed | [An escalation after a redaction was explained as a revocation](reads.md#le7-redaction-reported-as-revocation) |
+| LF2 | Fixed | [An agent outage just before the deadline escalated valid proposals](outages.md#lf2-agent-outage-just-before-deadline) |
+| LF3 | Fixed | [A refused probe counted as a working model](outages.md#lf3-refused-probe-counts-as-working-model) |
+| LF4 | Fixed | [The waiver of a removed lineage prevented automatic waivers](outages.md#lf4-waiver-of-removed-lineage) |
+| LF5 | Fixed | [A backlog escalated while the returning lineage judged it](outages.md#lf5-returning-lineage-escalates-backlog) |
+| LG1 | Fixed | [A backlog escalated if the returning lineage needed over 10 s for a call](outages.md#lg1-slow-returning-lineage-escalates-backlog) |
+| LG2 | Fixed | [An upgrade during an outage could give different snapshots](outages.md#lg2-upgrade-during-outage-diverges) |
+| MB3 | Fixed | [A validator whose watermark write hung counted as healthy](recovery.md#mb3-stalled-watermark-counts-as-healthy) |
+| MB4 | Fixed | [Censoring leaders stopped commits for 12 to 17 s after a heal](consensus.md#mb4-censoring-leaders-exceed-ten-seconds) |
+| MC1 | Fixed | [Restored validators with corrupt watermarks forked the log](recovery.md#mc1-corrupt-watermarks-fork) |
+| MC2 | Fixed | [A small `segment_bytes` caused endless seals, or none](archive.md#mc2-small-segment-bytes) |
+| MC4 | Fixed | [A stalled watermark closed the API at an epoch change](recovery.md#mc4-stalled-watermark-reported-as-data-directory) |
+| MD1 | Fixed | [A lost watermark was replaced with one that was too low](recovery.md#md1-rewritten-watermark-too-low) |
+| MD2 | Fixed | [Validators whose keys share a directory overwrote one watermark](recovery.md#md2-shared-watermark-directory) |
+| MD3 | Fixed | [`status` omitted a failing `watermark.epoch`](recovery.md#md3-epoch-record-error-unreported) |
+| MD5 | Fixed | [A validator with a frozen watermark disk ignored SIGTERM](recovery.md#md5-stalled-watermark-blocks-shutdown) |
+| MD6 | Fixed | [A start did not wait for the watermark in the object store](recovery.md#md6-start-ignores-unread-object-store) |
+| MD7 | Fixed | [The watermark of a failed term counted for the next term's entry](recovery.md#md7-watermark-of-an-orphaned-entry) |
+| ME1 | Fixed | [A restore dropped certified empty blocks](recovery.md#me1-me2-restore-drops-empty-blocks) |
+| ME3 | Fixed | [A stalled archive directory ended the validators at an epoch change](recovery.md#me3-stalled-archive-directory-blocks-epoch-change) |
+| ME5 | Fixed | [A key rotation left a first-start marker](recovery.md#me5-key-rotation-leaves-first-start-marker) |
+| ME6 | Fixed | [An unread watermark beside a backup of version 1 counted as a first start](recovery.md#me6-unread-watermark-counts-as-first-start) |
+| MF1, MF2, MF4, MF5 | Fixed | [Regressions of the first fixes of ME1, ME2 and ME4](recovery.md#mf1-to-mf5-watermark-regressions) |
+| MG1 | Fixed | [The record of a term delayed its first vote on entries](recovery.md#mg1-term-record-delays-vote-on-entries) |
+| MG4 | Fixed | [A relocated validator adopted another's watermark of d22e779](recovery.md#me4-relocated-validator-adopts-obsolete-watermark) |
+| MH1 | Fixed | [One restored watermark overrode intact ones](recovery.md#mh1-restored-watermark-overrides-intact-ones) |
+| MH2 | Fixed | [An absent leader certified a vote that its signers had dropped](recovery.md#mh2-absent-leader-certifies-dropped-vote) |
+| MH3 | Fixed | [Reinstalled validators forgot votes that a leader still held](recovery.md#mh3-reinstalled-voters-forget-held-votes) |
+| MJ1 | Fixed | [Relocated validators with data of version 3 adopted another's watermark of d22e779](recovery.md#mj1-upgraded-data-adopts-ownerless-watermark) |
+| MJ4 | Fixed | [A validator that had the entry vouched for a dropped chain](recovery.md#mj4-witness-vouches-for-dropped-chain) |
+| MK1 | Fixed | [A retried upgrade ignored the watermarks that d22e779 had written since the first attempt](recovery.md#mk1-retried-upgrade-ignores-later-watermark) |
+| N1, R8, H1 | Fixed | [The ledger wrote entries that no verifier accepted](outages.md#n1-waiver-of-quarantined-lineage) |
+| N2 | Fixed | [A redaction made unrelated history unreadable](reads.md#n2-redaction-withholds-unrelated-history) |
+| N4 | Fixed | [A hanging object store stopped the local watermark](recovery.md#n4-hanging-object-store-stops-watermark) |
+| N5 | Fixed | [A restart dropped committed blocks](consensus.md#n5-restart-drops-committed-blocks) |
+| N6 | Fixed | [A repaired block made the next start drop every later block](consensus.md#n6-repaired-block-drops-later-blocks) |
+| N7 | Fixed | [A restart at the end of an epoch stopped the log](consensus.md#n7-restart-at-epoch-end-stops-log) |
+| N8 | Fixed | [`history_complete` was reported before repaired shards were synced](archive.md#n8-complete-before-sync) |
+| N9 | Fixed | [`history_complete` ignored stored proposals](archive.md#n9-complete-omits-pending-shards) |
+| N10 | Fixed | [`least_redundancy` was too high after a shrink](archive.md#n10-redundancy-ignores-earlier-codes) |
+| N11 | Fixed | [One liar completed `member handover` for others](rationales.md#n11-liar-completes-handover) |
+| N12 | Fixed | [A restart deleted the last copy of history](archive.md#n12-restart-evicts-unarchived-history) |
+| N13 | Fixed | [Corruption that the scrub had found was forgotten](archive.md#n13-scrubbed-corruption-is-forgotten) |
+| N15, N62, N100 | Fixed | [`recover` relied on an outdated anchor](archive.md#n15-n62-n100-stale-anchor) |
+| N16, N88, N99 | Fixed | [`recover` failed on throttled, unresponsive and shared stores](archive.md#n16-n88-n99-recover-faulty-stores) |
+| N18 | Fixed | [A corrupt snapshot part voided all later snapshots](archive.md#n18-snapshot-parts-not-scrubbed) |
+| N19 | Fixed | [A corrupt tree node stopped sealing](archive.md#n19-corrupt-tree-node-stops-sealing) |
+| N20 | Fixed | [Two restarts lost rationales](rationales.md#n20-rationales-lost-after-restart) |
+| N21 | Fixed | [A late upload lost rationales after a parameter change](archive.md#n21-late-build-uses-current-parameters) |
+| N23 | Fixed | [One pushback got a working lineage waived](outages.md#n23-pushback-waives-lineage) |
+| N24 | Fixed | [A burst that filled `max_concurrency` got a busy lineage waived](agents.md#n24-probe-beyond-max-concurrency) |
+| N26 | Fixed | [A commit despite a lineage's recorded dissent](ledger.md#n26-commit-despite-unconfirmed-dissent) |
+| N27 | Fixed | [`judge collect` recorded an outage as abstentions](calibration.md#n27-collect-records-outage) |
+| N28 | Fixed | [`judge collect` recorded votes under other validators](calibration.md#n28-collect-attributes-votes) |
+| N29, N30, H4, H5, N54 | Fixed | [Late retries that missed their first decision](ledger.md#n30-late-retry-decided-twice) |
+| N31, N57, N50, P5 | Fixed | [Quorums that were not `f+1` validators](verifiers.md#n31-one-validator-counts-twice) |
+| N32, N56 | Fixed | [Retired committees at the online gate](verifiers.md#n32-executor-accepts-retired-checkpoint) |
+| N33 | Fixed | [A citation inside a record met an obligation](policies.md#n33-citation-inside-a-record) |
+| N34 | Fixed | [A deletion passed for another account](terraform.md#n34-deletion-in-other-account) |
+| N35 | Fixed | [A grant was certified for one account and applied to another](terraform.md#n35-grant-in-other-account) |
+| N36 | Fixed | [A sensitive rule hid port 22 from `0.0.0.0/0`](terraform.md#n36-sensitive-rule-hides-violation) |
+| N37 | Fixed | [A grant on an incomplete ARN committed](terraform.md#n37-incomplete-arn) |
+| N38 | Fixed | [Grants of permission-changing actions committed](policies.md#n38-permission-changing-grant) |
+| N39 | Fixed | [Three rules that overlap in part exceeded a /24](policies.md#n39-overlapping-port-ranges) |
+| N40 | Fixed | [Removing a protection tag was exempt](policies.md#n40-protection-tag-removal-exempt) |
+| N41 | Fixed | [`resolve --plan` approved a foreign change that passed the gate alone](terraform.md#n41-foreign-change-in-plan) |
+| N42 | Fixed | [A decision with a large receipt could not be labelled or resolved](calibration.md#n42-large-receipt-cannot-be-labelled) |
+| N43 | Fixed | [`governance show` and `sign` hid fields of a policy](operations.md#n43-draft-review-omits-fields) |
+| N44 | Fixed | [An agent's abstention reason switched off the attempt limit](ledger.md#n44-agent-reason-evades-attempt-limit) |
+| N45 | Fixed | [No canary was decided while commits continued](calibration.md#n45-canaries-undecided-while-commits-continue) |
+| N46 | Fixed | [A validator that endorsed every canary was not excluded](calibration.md#n46-canary-endorser-not-excluded) |
+| N47 | Fixed | [Canaries reported the wrong hypothetical outcome](calibration.md#n47-canary-outcome-without-confirmations) |
+| N48, N102 | Fixed | [`recount` excluded the wrong validators, or aborted](calibration.md#n48-n102-recount) |
+| N49, N51, N52, N112, G7 | Fixed | [Searches that did not prove what they said](reads.md#n49-stale-search-proves-absence) |
+| N53 | Fixed | [A repeated action that had left the hot window](ledger.md#n53-repeated-action-after-window) |
+| N55 | Fixed | [A shorter execution window expired earlier commits](ledger.md#n55-shorter-execution-window) |
+| N58 | Fixed | [A damaged cursor restarted the executor at index 0](verifiers.md#n58-executor-accepts-damaged-cursor) |
+| N59 | Fixed | [The example agent endorsed after its model read 4,096 tokens of 117 KB](agents.md#n59-agent-endorses-truncated-prompt) |
+| N60 | Fixed | [A revoked client read later evidence](reads.md#n60-revoked-client-reads-later-evidence) |
+| N61 | Fixed | [A redacted item was uploaded after its redaction](reads.md#n61-redacted-item-uploaded) |
+| N63 | Fixed | [Addresses, notes and reasons enter entries without a scan](secret-scan.md#n63-notes-and-reasons-are-not-scanned) |
+| N64 | Fixed | [Sensitive values entered the log](terraform.md#n64-sensitive-values-enter-log) |
+| N65 | Fixed | [The scan misses Kubernetes Secrets, ordinary passwords, dumps and undecodable streams](secret-scan.md#n65-scan-misses-ordinary-secrets) |
+| N66 | Fixed | [A certificate written through a link was readable by all](verifiers.md#n66-certificate-through-link) |
+| N67 | Fixed | [One client's expiring requests stopped the log](overload.md#n67-expiring-requests-stop-the-log) |
+| N68 | Fixed | [Canceled evidence reads stopped commits](overload.md#n68-canceled-reads-stall-commits) |
+| N69 | Fixed | [A predicate in `JudgeCase` evaded the cost limit and stopped the log](policies.md#n69-predicate-evades-cost-limit) |
+| N70 | Fixed | [An epoch change stopped the log while the object stores were down](consensus.md#n70-epoch-change-waits-for-object-stores) |
+| N71 | Fixed | [Adding a validator stopped all with a small hot window](archive.md#n71-growth-stops-small-hot-window) |
+| N72 | Fixed | [Validators that missed an epoch delayed commits after a heal](consensus.md#n72-epoch-poll-delays-commits) |
+| N73 | Fixed | [Large scopes stopped commits at each configuration change](overload.md#n73-large-scopes-stall-commits) |
+| N74b | Fixed | [An overfull window trimmed unsealed entries](archive.md#n74b-full-window-trims-unsealed-entries) |
+| N75 | Fixed | [Claims entered a full hot window without limit](archive.md#n75-claims-exceed-the-hot-window) |
+| N76 | Fixed | [Sealing stopped after a shrink with `t` object stores down](archive.md#n76-sealing-stops-after-shrink) |
+| N77 | Fixed | [Some founders did not rejoin after a lost disk](recovery.md#n77-founder-cannot-rejoin) |
+| N78 | Fixed | [New votes with the same verdicts did not renew a profile](calibration.md#n78-recollected-votes) |
+| N79 | Fixed | [A returning lineage never judged the proposals that waited for it](outages.md#n79-returning-lineage) |
+| N80 | Fixed | [A rate limit escalated valid proposals at their first deadline](outages.md#n80-rate-limit-escalates) |
+| N81 | Fixed | [A backlogged proposal escalated when its last endorsements arrived](outages.md#n81-backlog-escalates-before-confirmations) |
+| N83 | Fixed | [A stalled disk buffered writes without limit](consensus.md#n83-stalled-disk) |
+| N85 | Fixed | [One client filled `max_pending_per_ingress`](overload.md#n85-one-client-fills-the-pending-limit) |
+| N86, N87 | Fixed | [Clients on a slow link or a slow validator](overload.md#n86-hedges-starve-slow-link) |
+| N87 | Fixed | [Slow object stores made `search` time out](reads.md#n87-slow-object-stores-fail-search) |
+| N89, N113 | Fixed | [The JavaScript client hung, or timed out](verifiers.md#n89-javascript-client-hangs-or-times-out) |
+| N90 | Fixed | [The secret scan panics on a truncated escape](secret-scan.md#n90-secret-scan-panics) |
+| N91 | Fixed | [One saved plan had a different digest in each command](terraform.md#n91-unstable-plan-digest) |
+| N92 | Fixed | [Identifiers and password metadata are refused as credentials](secret-scan.md#n92-identifiers-refused-as-credentials) |
+| N95 | Fixed | [Targeted plans were rejected as edited](terraform.md#n95-targeted-plan-rejected) |
+| N96 | Fixed | [A policy's update collided with itself](terraform.md#n96-policy-collides-with-itself) |
+| N97 | Fixed | [`allowed_account_ids = [var.x]` bound no account](terraform.md#n97-allowed-account-variable) |
+| N98 | Fixed | [The gate's timeout ended `show -json`](operations.md#n98-timeout-ends-show) |
+| N101 | Fixed | [`get ID` failed for archived entries under `--read-only`](archive.md#n101-read-only-get-by-id) |
+| N103 | Fixed | [A removed operator's signature displaced a valid one](consensus.md#n103-removed-operator-displaces-signature) |
+| N104 | Fixed | [A change was accepted during an incomplete handover](rationales.md#n104-change-during-handover) |
+| N105 | Fixed | [After a replacement, the votes file in force was refused](calibration.md#n105-votes-file-after-replacement) |
+| N106 | Fixed | [`--byzantine` could not change `f` of a calibrated log](consensus.md#n106-byzantine-count) |
+| N108 | Fixed | [Parameter limits were skipped until the upgrade was signed](consensus.md#n108-parameter-limits-before-upgrade) |
+| N109 | Fixed | [A draft of 5,000 resolutions outgrew the file limit](consensus.md#n109-resolution-draft-size) |
+| N110 | Fixed | [An action of 85 KB was refused](consensus.md#n110-action-field-limit) |
+| N111 | Fixed | [Clients refused a bundle within a raised limit](consensus.md#n111-bundle-within-raised-limit) |
+| N114 | Fixed | [The JavaScript and Go verifiers disagreed](verifiers.md#n114-javascript-and-go-verifiers-disagree) |
+| N115 | Fixed | [`resolution_of` ignored `wait_ms`](operations.md#n115-resolution-lookup-ignores-wait) |
+| N116 | Fixed | [A usage error ignores --json](operations.md#n116-usage-error-ignores-json) |
+| N117 | Fixed | [A lineage that erred as calibrated was reported as deviating](calibration.md#n117-sound-lineage-reported-as-deviating) |
+| N118 | Fixed | [An agent could recognize every calibration case](calibration.md#n118-agent-recognizes-calibration) |
+| OA1 | Fixed | [`status` counted excluded validators as usable](calibration.md#oa1-status-ignores-exclusions) |
+| OA2 | Fixed | [`judge collect --generate` failed on an upgraded log](calibration.md#oa2-generated-cases-after-upgrade) |
+| OA3 | Fixed | [A validator that could not write its watermark counted as healthy](recovery.md#oa3-unwritable-watermark-counts-as-healthy) |
+| OA4 | Fixed | [`log` failed at random after retention](archive.md#oa4-log-starts-at-deleted-entry) |
+| OA5 | Fixed | [A read-only backup ignored later deletions and redactions](archive.md#oa5-oa8-backup-ignores-later-anchor) |
+| OA6 | Fixed | [A change of weight or lineage refused every collected votes file](calibration.md#oa6-weight-change-refuses-votes) |
+| OA7 | Fixed | [`--retained-votes` installed profiles from failed judge calls](calibration.md#oa7-retained-votes-accept-failed-calls) |
+| OA9 | Fixed | [Uploads of rationales cleared the object store's error](rationales.md#oa9-rationale-uploads-clear-the-store-error) |
+| OA11 | Fixed | [Sporadic S3 errors repeated the check of all objects](archive.md#oa11-sporadic-errors-repeat-the-sweep) |
+| OB1 | Fixed | [The handover omitted spooled rationales](rationales.md#ob1-handover-omits-spool) |
+| OB2 | Fixed | [The successor's own slow upload ended the wait for a handover](rationales.md#ob2-slow-upload-ends-handover) |
+| OB3 | Fixed | [A redaction removed equal rationales of other entries from the shards](rationales.md#ob3-redaction-removes-equal-texts) |
+| OB4 | Fixed | [A hanging object store counted as a holder](rationales.md#ob4-hanging-store-counts-as-holder) |
+| OB5 | Fixed | [A removal soon after a redaction lost rationales of other entries](rationales.md#ob5-removal-after-redaction) |
+| OB6 | Fixed | [One failed read left the archive alert firing](archive.md#ob6-failed-read-back-leaves-alert-firing) |
+| OB7 | Fixed | [`preflight` passed another validator's data](operations.md#ob7-preflight-passes-foreign-data-directory) |
+| OC1 | Fixed | [`judge cases --since` exported a harmful case as valid](calibration.md#oc1-since-lets-approval-override-label) |
+| OC2 | Fixed | [`canary --generate` named the policies of genesis](calibration.md#oc2-generated-canaries-name-genesis-policies) |
+| OD1 | Fixed | [`status --json` omitted `missing_supplements`](archive.md#od1-status-omits-missing-supplements) |
+| OD3 | Fixed | [`status` reported a recovered lineage as blocking](outages.md#od3-recovered-lineage-stays-blocking) |
+| OD4 | Fixed | [A running departed validator made a read-only backup unreadable](archive.md#od4-departed-validator-makes-backup-unreadable) |
+| OD5 | Fixed | [The history was unreadable if a new epoch never certified a block](archive.md#od5-epoch-without-block-is-unreadable) |
+| OD7 | Fixed | [Restored founders exited instead of waiting for a later member](recovery.md#od7-restored-founders-exit-before-later-member) |
+| OE1 | Fixed | [`audit --state` failed once retention had deleted its last entry](archive.md#oe1-audit-state-fails-after-retention) |
+| OE3 | Fixed | [`preflight` passed moved data without a watermark](recovery.md#oe3-preflight-passes-data-without-watermark) |
+| P8 | Fixed | [Fingerprints gave false attempts to new changes](ledger.md#p8-false-cooldown-counts) |
+| P16 | Fixed | [Memory grew by 6 MiB a minute, and once exceeded the budget](overload.md#p16-memory-grows) |
+| P18 | Fixed | [No term started if three rounds took more than 2.1 s](consensus.md#p18-slow-rounds-start-no-term) |
+| P19 | Fixed | [One lost bundle stopped the log](archive.md#p19-lost-bundle-stops-sealing) |
+| P21 | Fixed | [A liar could end a term with the complaints of restarted validators](consensus.md#p21-restarted-validators-complain) |
+| P25 | Fixed | [The example agent voted on a prompt that may have been truncated](agents.md#p25-agent-without-usage) |
+| R1 | Fixed | [`governance suspend` reported an earlier entry](consensus.md#r1-suspend-reports-earlier-entry) |
+| R2 | Fixed | [A key rotation stopped a moved cluster](consensus.md#r2-key-rotation-stops-moved-cluster) |
+| R4 | Fixed | [`status` passed after the revocation of an obligation's only attestor](operations.md#r4-status-after-attestor-revocation) |
+| R5 | Fixed | [`--place-hold` released an earlier hold of the same name](consensus.md#r5-place-hold-releases-hold) |
+| R6 | Fixed | [A resumed audit passed a log that was rolled back](operations.md#r6-audit-resumes-on-rolled-back-log) |
+| R7 | Fixed | [`preflight` passed another log's genesis against a running cluster](operations.md#r7-preflight-passes-foreign-genesis) |
+| R9 | Fixed | [Restored founders never found the validator that had the log](recovery.md#r9-restore-misses-joined-validator) |
+| R11 | Fixed | [`recount` and `redact` read a stale log](reads.md#r11-redact-and-recount-read-stale-log) |
+| R12 | Fixed | [A backup from before a key rotation could not be read](archive.md#r12-backup-unreadable-after-key-rotation) |
+| RA1 | Fixed | [A postponed parameter change made judges assess proposals twice](agents.md#ra1-postponed-change-judges-proposals-twice) |
+| RA2 | Fixed | [A partition of 7 s discarded the judge calls in progress](agents.md#ra2-short-partition-discards-judge-calls) |
+| SB1 | Fixed | [Limits that do not fit a small `memory_bytes`](overload.md#sb1-sb3-sb4-small-memory-budgets) |
+| SB2 | Fixed | [One client's compressible bundles closed admission for the others](overload.md#sb2-compressible-bundles-close-admission) |
+| SB5 | Fixed | [A Go client with one endpoint stalls after an overload](overload.md#sb5-client-with-one-endpoint-stalls) |
+| SB6 | Fixed | [Clients retried a bundle that no validator had the memory for](overload.md#sb6-client-retries-a-bundle-above-the-memory-budget) |
+| SC1 | Fixed | [After an overload, one liar kept a Go client paced](overload.md#sc1-liars-control-a-clients-rate) |
+| SC2 | Fixed | [The queue of TLS handshakes locked out new clients](overload.md#sc2-handshake-queue-locks-out-clients) |
+| SC3 | Fixed | [With slow evidence and a light load, a quarter of the calls timed out](overload.md#sc3-shared-backoff-fails-calls-during-slow-evidence) |
+| T1 | Fixed | [A member `terraform.plan` bypassed the list of known actions](policies.md#t1-plan-member-bypasses-action-list) |
+| T2 | Fixed | [A valid predicate no longer compiled](policies.md#t2-computed-index-does-not-compile) |
+| T3 | Fixed | [`judge collect` hid errors that are final for live proposals](calibration.md#t3-collect-hides-case-errors) |
+| T4 | Fixed | [New access counted as a narrowing](terraform.md#t4-new-access-counts-as-narrowing) |
+| T5 | Fixed | [A sensitive value entered the log through default tags](terraform.md#t5-sensitive-default-tags-enter-log) |
+| T7 | Fixed | [Calibration requests always expired in 60 s](calibration.md#t7-calibration-expiry) |
+| T8 | Fixed | [An agent's error evaded the attempt limit](ledger.md#t8-agent-error-evades-attempt-limit) |
+| T9 | Fixed | [A combined rule revealed a sensitive port](terraform.md#t9-sensitive-port-leaks-through-split) |
+| T10 | Fixed | [An unconverted index bound the wrong account](terraform.md#t10-unconverted-index-binds-wrong-account) |
+| U1 | Fixed | [A view of the page is outdated without a mark](operations.md#u1-view-is-silently-outdated) |
+| U2 | Fixed | [Repeating a search or an index sends no request](operations.md#u2-repeated-search-sends-no-request) |
+| U3 | Fixed | [A search seems to show that an approved, applied change never happened](reads.md#u3-search-misses-approved-and-applied-changes) |
+| U4 | Fixed | [Lists omit a harmful label that is on another page](calibration.md#u4-lists-omit-harmful-labels) |
+| U5 | Fixed | [A group of escalations vanishes with its latest member](operations.md#u5-group-vanishes-with-its-latest-member) |
+| U6 | Fixed | [The page and explain omit withdrawals, denied claims and labels](operations.md#u6-explain-omits-withdrawals) |
+| U7 | Fixed | [An edited address, or a search on a stopped cluster, shows a false state](operations.md#u7-edited-address-shows-false-state) |
+| W2 | Fixed | [Some simulator tests depend on their seed](tests.md#w2-simulator-tests-depend-on-their-seed) |
+| W2 | Fixed | [The race run skipped the slow peer](tests.md#w2-race-run-skips-slow-peer) |
+| W3 | Fixed | [The chaos checker excused too much](tests.md#w3-checker-excuses-too-much) |
+| W4 | Fixed | [The leak test and the archive test were loose](tests.md#w4-leak-and-archive-tests-are-loose) |
+| W5 | Fixed | [Fault runs omitted retention and most operators' actions](tests.md#w5-fault-runs-omit-governance) |
+| X1 | Fixed | [After a removal, rationales kept only one copy](rationales.md#x1-removal-leaves-rationales-with-one-copy) |
+| X2 | Fixed | [A missing or mistyped member evaded the check of approvals](policies.md#x2-type-error-evades-approval-check) |
+| X3 | Fixed | [The example of `declog dev` was refused after the upgrade of the policies](tests.md#x3-dev-example-refused-after-policy-upgrade) |
+| X4 | Fixed | [Recover ignored all current stores, and wrote redacted evidence](archive.md#x4-recover-prefers-departed-stores) |
+| Y2 | Fixed | [Restored founders with corrupt watermarks began a second history](recovery.md#y2-corrupt-watermark-fork) |
+| Y3 | Fixed | [A read-only first-start marker let reinstalled founders fork](recovery.md#y3-read-only-marker-fork) |
+| Y4 | Fixed | [After a removal, a change was accepted during an incomplete handover](rationales.md#y4-removal-skips-handover-check) |
+| Y6 | Fixed | [`--upgrade` skipped the limit on `leader_timeout_ms`](consensus.md#y6-upgrade-skips-leader-timeout-limit) |
+| Y7 | Fixed | [An account ID with a leading zero bound nothing](terraform.md#y7-account-with-leading-zero-escalates) |
+| Y8 | Fixed | [`preflight` failed a reinstalled founder of a moved cluster](operations.md#y8-preflight-of-reinstalled-moved-host) |
+| Z1 | Fixed | [One client's queued scans delayed other clients' large bundles](secret-scan.md#z1-queued-scans-delay-other-clients) |
+| Z2 | Fixed | [Other spellings of a Kubernetes Secret entered the log](secret-scan.md#z2-kubernetes-secret-variants-enter-log) |
+| Z4 | Fixed | [The page refused searches on read-only validators](archive.md#z4-page-refuses-search-on-read-only-validators) |
+| Z5 | Fixed | [A view whose request hung was not marked as outdated](operations.md#z5-hanging-request-leaves-view-unmarked) |
+|  | Fixed | [A clock error logged a false `outage_ended`](outages.md#clock-error-ends-an-outage) |
+|  | Fixed | [A credential in a policy, exemption or name entered the log](secret-scan.md#governance-texts-are-not-scanned) |
+|  | Fixed | [A cut-off read-only validator passed the read barrier](archive.md#read-only-validator-passes-read-barrier) |
+|  | Fixed | [A date without hyphens made a grant last one hour](policies.md#date-without-hyphens-shortens-grant) |
+|  | Fixed | [A diverged validator kept voting and serving](recovery.md#diverged-validator-keeps-voting) |
+|  | Fixed | [A read-only `audit` failed on backups of different times](archive.md#ab-backups-of-different-times) |
+|  | Fixed | [A redaction could keep a proposal pending forever](reads.md#redaction-during-the-wait-for-confirmations) |
+|  | Fixed | [A replaced leader kept overdue ballots](consensus.md#replaced-leader-keeps-overdue-ballots) |
+|  | Fixed | [A restarted ingress admitted a full burst](overload.md#restart-admits-a-full-burst) |
+|  | Fixed | [A single resolution failed although the earlier answer was the same](ledger.md#repeated-answer-fails-single-resolution) |
+|  | Fixed | [An ephemeral resource with `count = 0` escalated its plan](terraform.md#ephemeral-resource-without-instances) |
+|  | Fixed | [An exempt alarm could overwrite an existing one](terraform.md#exempt-alarm-overwrites-alarm) |
+|  | Fixed | [An idle replica kept a second copy of the catalog](overload.md#idle-replica-keeps-buffers) |
+|  | Fixed | [Each start left 4 MiB outside the hot window's count](archive.md#restarts-leave-preallocated-space) |
+|  | Fixed | [Lost evidence made `redact` fail for every other entry](reads.md#ab-lost-evidence-blocks-redaction) |
+|  | Fixed | [Oversized Bloom filters made a segment unsearchable](reads.md#oversized-filters-fail-search) |
+|  | Fixed | [Seals kept an idle log busy](archive.md#seals-keep-an-idle-log-busy) |
+|  | Fixed | [Simulated evidence was refused by a cluster with the earlier policies](tests.md#simulated-evidence-of-earlier-policies) |
+|  | Fixed | [Some spellings in a `match` made JavaScript reject valid receipts](verifiers.md#cel-literals-fail-javascript) |
+|  | Fixed | [The backlog of a returning lineage escalated at its deadline](outages.md#backlog-after-an-outage-escalates) |
+|  | Fixed | [The fix of P1 kept a validator with an intact object store incomplete](rationales.md#ab-intact-store-awaits-rationales) |
+|  | Fixed | [The storage tests could deadlock](tests.md#flaky-crash-recorder-deadlock) |
+|  | Fixed | [Timeouts of a lineage's judges evaded the attempt limit](ledger.md#judge-timeouts-evade-the-attempt-limit) |
+|  | Fixed | [`TestEvaluateOnClusters` failed at random](tests.md#flaky-live-evaluation-test) |
+|  | Fixed | [`TestQuietClientUsesOneIngress` failed on busy CPUs](tests.md#flaky-quiet-client-test) |
+|  | Fixed | [`dev` did not start after an edit of its genesis](tests.md#dev-with-edited-genesis) |
+|  | Fixed | [`member prepare` marked a first start for a key that had signed](recovery.md#member-prepare-repeats-first-start) |
+|  | Fixed | [`preflight` failed on busy peers](tests.md#flaky-preflight-of-busy-peers) |
+|  | Fixed | [`record` refused a deletion plan older than 24 hours](terraform.md#record-refuses-old-deletion-plan) |
+|  | Fixed | [`status` exited with 0 on a cluster that could not commit or serve its history](operations.md#status-exits-with-0) |
