@@ -12,7 +12,7 @@ import (
 // The reasons why a valid certificate authorizes nothing.
 var (
 	ErrNotCommitted = errors.New("change is not committed")
-	ErrResolution   = errors.New("operators approved the change, not the validators")
+	ErrResolution   = errors.New("reviewers or operators approved the change, not the validators")
 	ErrSimulation   = errors.New("log is a simulation")
 	ErrExpired      = errors.New("execute-by time has passed")
 	ErrRetiredEpoch = errors.New("checkpoint is signed by a retired committee")
@@ -20,7 +20,7 @@ var (
 
 // GateOptions widen what authorizes a change. The zero value accepts only a commit in a log with real judges.
 type GateOptions struct {
-	// AcceptResolution also accepts the operators' approval of an escalation.
+	// AcceptResolution also accepts the approval of an escalation by the operators or by a team of reviewers.
 	AcceptResolution bool
 	// AllowSimulation accepts a log that admits simulated judges and injected errors.
 	AllowSimulation bool

@@ -17,7 +17,9 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/require"
 )
 
-func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"declog": main}) }
+func TestMain(m *testing.M) {
+	testscript.Main(m, map[string]func(){"declog": main, "webhook-sink": runWebhookSink})
+}
 
 // scriptCommands are the commands that scripts can use beside those of testscript.
 var scriptCommands = map[string]func(script *testscript.TestScript, isNegated bool, arguments []string){

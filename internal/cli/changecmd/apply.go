@@ -46,7 +46,7 @@ Exit codes: 0 applied, 3 refused, 4 escalated, 5 no decision in time, 1 error, 2
 	flags.StringVar(&a.evidenceCommand, "evidence-command", "", "`COMMAND` that gets the directories of changes as arguments, and fills evidence/ in each")
 	flags.StringVar(&a.devDirectory, "simulate-evidence", "", "fabricate favorable evidence and attest it with the keys in the `DIRECTORY` of 'declog dev'")
 	flags.StringVar(&a.applier.Options.ClaimID, "claim-id", "", "`ID` of this pipeline run, with which its retry passes again (default: a random one)")
-	flags.BoolVar(&a.applier.Options.AcceptResolution, "accept-resolution", false, "also apply an escalation that the operators approved")
+	flags.BoolVar(&a.applier.Options.AcceptResolution, "accept-resolution", false, "also apply an escalation that operators or reviewers approved")
 	flags.BoolVar(&a.applier.Options.AllowSimulation, "allow-simulation", false, "accept a log with simulated judges, such as that of 'declog dev'")
 	flags.DurationVar(&a.applier.ResolutionTimeout, "resolution-timeout", 0, "how long a write whose final values escalate waits for operators, while Terraform holds the state lock")
 	flags.StringArrayVar(&a.applier.TrustedProviders, "trust-provider", nil, "also run the provider with this `ADDRESS`, such as hashicorp/google; repeatable")

@@ -59,7 +59,7 @@ Exit codes: 0 passed, 3 refused, 4 escalated, 2 usage, 1 blocked for another rea
 	flags.BoolVar(&g.isOffline, "offline", false, "contact no validator: a certificate then passes any number of times, also after its withdrawal")
 	flags.StringVar(&g.genesisPath, "genesis", "", "genesis `FILE` of the log, for --offline")
 	flags.StringVar(&g.proposalPath, "proposal", "", "proposal `FILE` with the change to be applied; its evidence is not read")
-	flags.BoolVar(&g.options.AcceptResolution, "accept-resolution", false, "also pass an escalation that the operators approved")
+	flags.BoolVar(&g.options.AcceptResolution, "accept-resolution", false, "also pass an escalation that operators or reviewers approved")
 	flags.BoolVar(&g.options.AllowSimulation, "allow-simulation", false, "accept a log with simulated judges, such as that of 'declog dev'")
 	command.MarkFlagsOneRequired("proposal", "terraform-plan")
 	command.MarkFlagsMutuallyExclusive("proposal", "terraform-plan")

@@ -19,8 +19,8 @@ import (
 
 func NewEscalationsCommand(app *console.Application) *cobra.Command {
 	return console.NewParentCommand("escalations", "List, inspect and resolve escalated proposals",
-		"A resolution is an entry of its own that m of the n operators sign. The escalated entry stays escalated.",
-		newListEscalationsCommand(app), newShowEscalationCommand(app), newResolveCommand(app))
+		"A resolution is an entry of its own that m of the n operators sign, or a team of reviewers. The escalated entry stays escalated.",
+		newListEscalationsCommand(app), newShowEscalationCommand(app), newResolveCommand(app), newReviewCommand(app), newNotifyCommand(app))
 }
 
 func fetchEscalation(ctx context.Context, cluster *client.Client, selector console.EntrySelector) (*verify.Decision, error) {
@@ -39,7 +39,11 @@ func newShowEscalationCommand(app *console.Application) *cobra.Command {
 		Short: "Show who dissented, what they cited, and the resolution",
 		Args:  cobra.ExactArgs(1),
 		RunE: flags.NewEntryRunner(func(ctx context.Context, cluster *client.Client, selector console.EntrySelector) error {
-			return showEscalation(ctx, app, cluster, selector, omitsEvidence)
+			decision, err := fetchEscalation(ctx, cluster, selector)
+			if err == nil {
+				_, err = showEscalation(ctx, app, cluster, decision, omitsEvidence)
+			}
+			return err
 		}),
 	}
 	flags.AddFlags(command, console.DefaultReadTimeout)
@@ -55,14 +59,11 @@ type escalationReport struct {
 	Resolution *audit.Summary `json:"resolution"`
 }
 
-func showEscalation(ctx context.Context, app *console.Application, cluster *client.Client, selector console.EntrySelector, omitsEvidence bool) error {
-	decision, err := fetchEscalation(ctx, cluster, selector)
-	if err != nil {
-		return err
-	}
+// showEscalation returns the escalation's resolution, or nil.
+func showEscalation(ctx context.Context, app *console.Application, cluster *client.Client, decision *verify.Decision, omitsEvidence bool) (*audit.Summary, error) {
 	explanation, err := audit.FetchExplanation(ctx, cluster, decision, omitsEvidence)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	isEndorsement := func(citation audit.Citation) bool {
 		return citation.Verdict == audit.FormatEnum(pb.Verdict_VERDICT_ENDORSE)
@@ -71,13 +72,13 @@ func showEscalation(ctx context.Context, app *console.Application, cluster *clie
 	if resolution, err := cluster.GetResolution(ctx, decision.Index); err == nil {
 		report.Resolution = new(audit.SummarizeDecision(resolution))
 	} else if !errors.Is(err, client.ErrNotFound) {
-		return err
+		return nil, err
 	}
 	if app.JSONOutput {
-		return app.PrintJSON(report)
+		return report.Resolution, app.PrintJSON(report)
 	}
 	if err := app.PrintDecision(decision); err != nil {
-		return err
+		return nil, err
 	}
 	for _, citation := range report.Dissent {
 		readcmd.PrintCitation(app, citation)
@@ -88,5 +89,5 @@ func showEscalation(ctx context.Context, app *console.Application, cluster *clie
 	} else {
 		app.PrintText("\n%s: entry %d, %s", report.Resolution.Outcome, report.Resolution.Index, console.EscapeText(report.Resolution.Reason))
 	}
-	return nil
+	return report.Resolution, nil
 }

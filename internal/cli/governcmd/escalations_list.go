@@ -16,60 +16,6 @@ import (
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
-// selectionFlags select escalations.
-type selectionFlags struct {
-	filter     audit.EscalationFilter
-	groupIndex uint64
-	limit      uint16
-}
-
-func (s *selectionFlags) addFlags(command *cobra.Command, reasonFlagName string) {
-	s.filter.State = audit.StateOpen
-	flags := command.Flags()
-	flags.Uint16Var(&s.limit, "limit", 0, "only the latest `N`; 0 means no limit")
-	flags.Uint64Var(&s.groupIndex, "group", 0, "only the escalation at `INDEX` and the earlier ones of its group")
-	flags.StringVar(&s.filter.Reason, reasonFlagName, "", "only this `REASON`, such as lineage_dissent or uncalibrated")
-	flags.StringVar(&s.filter.Domain, "domain", "", "only this `DOMAIN`")
-	flags.StringVar(&s.filter.Client, "client", "", "only proposals of this `CLIENT`")
-	flags.StringVar(&s.filter.Plan, "plan", "", "only changes of the Terraform plan with this `ID`")
-	flags.StringVar(&s.filter.Lineage, "lineage", "", "only escalations that name this `LINEAGE`")
-	flags.StringVar(&s.filter.ResourcePrefix, "resource", "", "only resources with this `PREFIX`")
-}
-
-func (s *selectionFlags) completeFilter(command *cobra.Command) error {
-	if command.Flags().Changed("group") {
-		s.filter.GroupIndex = &s.groupIndex
-	}
-	if err := s.filter.Validate(); err != nil {
-		return console.NewUsageError("%w", err)
-	}
-	return nil
-}
-
-func (s *selectionFlags) fetchQueue(ctx context.Context, app *console.Application, cluster *client.Client) (*audit.Queue, error) {
-	queue, err := audit.FetchQueue(ctx, cluster, s.filter)
-	if err == nil && queue.Gap != "" {
-		err = app.PrintNote(queue.Gap)
-	}
-	return queue, err
-}
-
-func (s *selectionFlags) fetchOpenEntries(ctx context.Context, app *console.Application, cluster *client.Client) ([]*verify.Decision, error) {
-	queue, err := s.fetchQueue(ctx, app, cluster)
-	if err != nil {
-		return nil, err
-	}
-	entries, omittedCount, err := queue.FetchEntries(ctx, cluster, int(s.limit))
-	printOmittedCount(app, omittedCount)
-	return entries, err
-}
-
-func printOmittedCount(app *console.Application, omittedCount int) {
-	if omittedCount > 0 {
-		fmt.Fprintf(app.Stderr, "%d earlier escalations exceed --limit and are omitted.\n", omittedCount)
-	}
-}
-
 type listCommand struct {
 	*console.Application
 	selectionFlags

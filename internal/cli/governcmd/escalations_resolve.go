@@ -11,14 +11,13 @@ import (
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
 	"github.com/pilgrim-cloud/declog/internal/operator/audit"
-	"github.com/pilgrim-cloud/declog/verify"
 )
 
 type resolveCommand struct {
 	*console.Application
 	action               actionFlags
 	selection            selectionFlags
-	selectors            []console.EntrySelector
+	team                 string
 	isApproved, isDenied bool
 }
 
@@ -40,29 +39,17 @@ Approving by filters needs --output or --group, because new escalations can matc
 	}
 	r.action.addFlags(command, true, true)
 	r.selection.addFlags(command, "cause")
+	command.Flags().StringVar(&r.team, "team", "", "let the reviewers of this `TEAM` sign instead of the operators")
 	command.Flags().BoolVar(&r.isApproved, "approve", false, "approve the changes")
 	command.Flags().BoolVar(&r.isDenied, "deny", false, "deny the changes")
 	return command
 }
 
 func (r *resolveCommand) parseSelection(command *cobra.Command, arguments []string) error {
-	for _, argument := range arguments {
-		selector, err := console.ParseEntrySelector(argument)
-		if err != nil {
-			return err
-		}
-		r.selectors = append(r.selectors, selector)
-	}
-	// An unset shell variable must not widen the selection.
-	for _, name := range []string{"cause", "domain", "client", "plan", "lineage", "resource"} {
-		if flag := command.Flag(name); flag.Changed && flag.Value.String() == "" {
-			return console.NewUsageError("--%s is empty", name)
-		}
-	}
-	if err := r.selection.completeFilter(command); err != nil {
+	if err := r.selection.parseSelection(command, arguments); err != nil {
 		return err
 	}
-	switch hasFilter := r.selection.filter != (audit.EscalationFilter{State: audit.StateOpen}) || r.selection.limit > 0; {
+	switch hasFilter := r.selection.hasFilter(); {
 	case r.isApproved == r.isDenied:
 		return console.NewUsageError("expected exactly one of --approve and --deny")
 	case hasFilter == (len(arguments) > 0):
@@ -74,25 +61,11 @@ func (r *resolveCommand) parseSelection(command *cobra.Command, arguments []stri
 }
 
 func (r *resolveCommand) buildDraft(ctx context.Context, cluster *client.Client, state governance.State) (*governance.Draft, error) {
-	escalations, err := r.fetchEscalations(ctx, cluster)
+	escalations, err := r.selection.fetchEscalations(ctx, r.Application, cluster)
 	if err != nil {
 		return nil, err
 	}
-	return state.DraftResolutions(r.action.reason, escalations, r.isApproved)
-}
-
-func (r *resolveCommand) fetchEscalations(ctx context.Context, cluster *client.Client) (escalations []*verify.Decision, err error) {
-	if len(r.selectors) == 0 {
-		return r.selection.fetchOpenEntries(ctx, r.Application, cluster)
-	}
-	for _, selector := range r.selectors {
-		escalation, err := fetchEscalation(ctx, cluster, selector)
-		if err != nil {
-			return nil, err
-		}
-		escalations = append(escalations, escalation)
-	}
-	return escalations, nil
+	return state.DraftTeamResolutions(r.team, r.action.reason, escalations, r.isApproved)
 }
 
 // submitGroup fails if an escalation already had the opposite answer.

@@ -33,6 +33,13 @@ var operationFlags = []operationFlag{
 		return &pb.Operation{Body: &pb.Operation_RevokeClient{RevokeClient: name}}, nil
 	}},
 	{"register-client", "add a client or replace its key: `NAME=KEY`", (*changeFlags).parseClient},
+	{"revoke-team", "revoke the team of reviewers `NAME`", func(_ *changeFlags, _ governance.State, name string) (*pb.Operation, error) {
+		return &pb.Operation{Body: &pb.Operation_RevokeTeam{RevokeTeam: name}}, nil
+	}},
+	{"register-team", "add or replace a team of reviewers, from a `FILE` in the formats of --policy", func(_ *changeFlags, _ governance.State, path string) (*pb.Operation, error) {
+		team := &pb.ReviewerTeam{}
+		return &pb.Operation{Body: &pb.Operation_RegisterTeam{RegisterTeam: team}}, textfile.ReadMessage(path, team)
+	}},
 	{"policy", "add or replace a domain's policy, from a `FILE` in JSON or, named *.txtpb, in protobuf text format", func(_ *changeFlags, _ governance.State, path string) (*pb.Operation, error) {
 		source := &pb.Policy{}
 		return &pb.Operation{Body: &pb.Operation_SetPolicy{SetPolicy: source}}, textfile.ReadMessage(path, source)

@@ -133,6 +133,9 @@ func printGovernanceStatus(app *console.Application, state governance.State) err
 	for _, exemption := range configuration.GetExemptions().GetExemptions() {
 		fmt.Fprintf(table, "  exemption:\t%s\n", governance.DescribeExemption(exemption))
 	}
+	for _, team := range configuration.GetReviewerTeams() {
+		fmt.Fprintf(table, "  team:\t%s\n", governance.DescribeTeam(team))
+	}
 	for _, hold := range configuration.GetLegalHolds() {
 		fmt.Fprintf(table, "  legal hold:\t%q from entry %d\n", hold.GetName(), hold.GetFirstIndex())
 	}

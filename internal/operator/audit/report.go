@@ -51,7 +51,9 @@ type Summary struct {
 
 // Governance describes the action of an entry that operators signed.
 type Governance struct {
+	// Operators holds the signers, who are reviewers if Team is set.
 	Operators []string `json:"operators"`
+	Team      string   `json:"team,omitempty"`
 	Effects   []string `json:"effects"`
 	// EscalationIndex is set in a resolution.
 	EscalationIndex *uint64 `json:"escalation_index,omitempty"`
@@ -123,7 +125,7 @@ func SummarizeDecision(decision *verify.Decision) Summary {
 		summary.Change.Content = json.RawMessage(change.GetContent())
 	}
 	if action := decision.GetAction(); action != nil {
-		summary.Governance = &Governance{Operators: decision.ListOperators(), Effects: governance.DescribeAction(action)}
+		summary.Governance = &Governance{Operators: decision.ListOperators(), Team: action.GetResolution().GetTeam(), Effects: governance.DescribeAction(action)}
 		if resolution := action.GetResolution(); resolution != nil {
 			summary.Governance.EscalationIndex = new(resolution.GetEscalationIndex())
 		}

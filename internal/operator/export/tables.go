@@ -37,6 +37,8 @@ type decisionRow struct {
 	RejectingWeight  uint64    `parquet:"rejecting_weight,dict"`
 	Threshold        uint64    `parquet:"threshold,dict"`
 	Operators        []string  `parquet:"operators,list"`
+	// Team is set if Operators holds the reviewers of that team.
+	Team string `parquet:"team,dict"`
 	// ReferencedIndexes are the entries of a claim or result, or the escalation of a resolution.
 	ReferencedIndexes []uint64 `parquet:"referenced_indexes,list"`
 }
@@ -104,7 +106,7 @@ func buildRows(decision *verify.Decision, manifest *pb.Manifest, evidenceState s
 		ReferencedIndexes: decision.GetClaim().GetEntryIndexes(),
 	}}
 	if action := summary.Governance; action != nil {
-		if rows.decision.Operators = action.Operators; action.EscalationIndex != nil {
+		if rows.decision.Operators, rows.decision.Team = action.Operators, action.Team; action.EscalationIndex != nil {
 			rows.decision.ReferencedIndexes = []uint64{*action.EscalationIndex}
 		}
 	}
