@@ -61,6 +61,9 @@ type Rules struct {
 	// IgnoresPostdatedAttempts admits no attempt whose undecided_at_ms is over half of the idempotency window after ledger time.
 	IgnoresPostdatedAttempts bool
 
+	// HasObservedDomains takes votes in an observed domain, and accepts the operations on observations.
+	HasObservedDomains bool
+
 	// HasRationaleBundles tracks the storage of the bundles in which validators disperse their rationales.
 	HasRationaleBundles bool
 
@@ -114,6 +117,8 @@ func buildRules(version int) Rules {
 		CountsIncompleteDraws:  version >= 4,
 
 		IgnoresPostdatedAttempts: version >= 4,
+
+		HasObservedDomains: version >= 4,
 
 		HasRationaleBundles: version >= 4,
 

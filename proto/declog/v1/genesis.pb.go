@@ -313,6 +313,8 @@ type Configuration struct {
 	LegalHolds    []*LegalHold    `protobuf:"bytes,20,rep,name=legal_holds,json=legalHolds,proto3" json:"legal_holds,omitempty"`
 	// Absent if every change needs a decision.
 	Exemptions *ExemptionList `protobuf:"bytes,21,opt,name=exemptions,proto3" json:"exemptions,omitempty"`
+	// The domains whose proposals are judged but not decided, and whose calls a gateway passes. None of them has a profile.
+	ObservedDomains []string `protobuf:"bytes,30,rep,name=observed_domains,json=observedDomains,proto3" json:"observed_domains,omitempty"`
 	// The rules under which proposals are decided. Absent in version 1.
 	ProtocolVersion uint32 `protobuf:"varint,50,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -422,6 +424,13 @@ func (x *Configuration) GetLegalHolds() []*LegalHold {
 func (x *Configuration) GetExemptions() *ExemptionList {
 	if x != nil {
 		return x.Exemptions
+	}
+	return nil
+}
+
+func (x *Configuration) GetObservedDomains() []string {
+	if x != nil {
+		return x.ObservedDomains
 	}
 	return nil
 }
@@ -2114,7 +2123,7 @@ const file_declog_v1_genesis_proto_rawDesc = "" +
 	"signatures\"N\n" +
 	"\x12SuccessorSignature\x12\x1a\n" +
 	"\boperator\x18\x01 \x01(\tR\boperator\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xf6\x04\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xa1\x05\n" +
 	"\rConfiguration\x124\n" +
 	"\n" +
 	"validators\x18\x01 \x03(\v2\x14.declog.v1.ValidatorR\n" +
@@ -2134,6 +2143,7 @@ const file_declog_v1_genesis_proto_rawDesc = "" +
 	"\n" +
 	"exemptions\x18\x15 \x01(\v2\x18.declog.v1.ExemptionListR\n" +
 	"exemptions\x12)\n" +
+	"\x10observed_domains\x18\x1e \x03(\tR\x0fobservedDomains\x12)\n" +
 	"\x10protocol_version\x182 \x01(\rR\x0fprotocolVersion\"Z\n" +
 	"\vOperatorSet\x12-\n" +
 	"\amembers\x18\x01 \x03(\v2\x13.declog.v1.OperatorR\amembers\x12\x1c\n" +

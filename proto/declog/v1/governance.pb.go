@@ -346,6 +346,9 @@ type Operation struct {
 	//	*Operation_PlaceHold
 	//	*Operation_ReleaseHold
 	//	*Operation_SetExemptions
+	//	*Operation_StartObservation
+	//	*Operation_EndObservation
+	//	*Operation_DrawSample
 	//	*Operation_SetProtocolVersion
 	//	*Operation_SetParameters
 	Body          isOperation_Body `protobuf_oneof:"body"`
@@ -552,6 +555,33 @@ func (x *Operation) GetSetExemptions() *ExemptionList {
 	return nil
 }
 
+func (x *Operation) GetStartObservation() string {
+	if x != nil {
+		if x, ok := x.Body.(*Operation_StartObservation); ok {
+			return x.StartObservation
+		}
+	}
+	return ""
+}
+
+func (x *Operation) GetEndObservation() string {
+	if x != nil {
+		if x, ok := x.Body.(*Operation_EndObservation); ok {
+			return x.EndObservation
+		}
+	}
+	return ""
+}
+
+func (x *Operation) GetDrawSample() *SampleDraw {
+	if x != nil {
+		if x, ok := x.Body.(*Operation_DrawSample); ok {
+			return x.DrawSample
+		}
+	}
+	return nil
+}
+
 func (x *Operation) GetSetProtocolVersion() uint32 {
 	if x != nil {
 		if x, ok := x.Body.(*Operation_SetProtocolVersion); ok {
@@ -656,6 +686,19 @@ type Operation_SetExemptions struct {
 	SetExemptions *ExemptionList `protobuf:"bytes,23,opt,name=set_exemptions,json=setExemptions,proto3,oneof"`
 }
 
+type Operation_StartObservation struct {
+	// Adds the domain to observed_domains, and removes its profile. install_profile also ends the observation.
+	StartObservation string `protobuf:"bytes,30,opt,name=start_observation,json=startObservation,proto3,oneof"`
+}
+
+type Operation_EndObservation struct {
+	EndObservation string `protobuf:"bytes,31,opt,name=end_observation,json=endObservation,proto3,oneof"`
+}
+
+type Operation_DrawSample struct {
+	DrawSample *SampleDraw `protobuf:"bytes,32,opt,name=draw_sample,json=drawSample,proto3,oneof"`
+}
+
 type Operation_SetProtocolVersion struct {
 	// Ends the epoch, and converts the profiles in use to the new version. It must be the first operation.
 	SetProtocolVersion uint32 `protobuf:"varint,50,opt,name=set_protocol_version,json=setProtocolVersion,proto3,oneof"`
@@ -702,9 +745,68 @@ func (*Operation_ReleaseHold) isOperation_Body() {}
 
 func (*Operation_SetExemptions) isOperation_Body() {}
 
+func (*Operation_StartObservation) isOperation_Body() {}
+
+func (*Operation_EndObservation) isOperation_Body() {}
+
+func (*Operation_DrawSample) isOperation_Body() {}
+
 func (*Operation_SetProtocolVersion) isOperation_Body() {}
 
 func (*Operation_SetParameters) isOperation_Body() {}
+
+// SampleDraw adds random earlier observations to those that a calibration must use. Its entry is the seed.
+type SampleDraw struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Domain        string                 `protobuf:"bytes,1,opt,name=domain,proto3" json:"domain,omitempty"`
+	Size          uint32                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SampleDraw) Reset() {
+	*x = SampleDraw{}
+	mi := &file_declog_v1_governance_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SampleDraw) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SampleDraw) ProtoMessage() {}
+
+func (x *SampleDraw) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_governance_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SampleDraw.ProtoReflect.Descriptor instead.
+func (*SampleDraw) Descriptor() ([]byte, []int) {
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SampleDraw) GetDomain() string {
+	if x != nil {
+		return x.Domain
+	}
+	return ""
+}
+
+func (x *SampleDraw) GetSize() uint32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
 
 // OperatorChange is the complete next OperatorSet.
 type OperatorChange struct {
@@ -717,7 +819,7 @@ type OperatorChange struct {
 
 func (x *OperatorChange) Reset() {
 	*x = OperatorChange{}
-	mi := &file_declog_v1_governance_proto_msgTypes[3]
+	mi := &file_declog_v1_governance_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -729,7 +831,7 @@ func (x *OperatorChange) String() string {
 func (*OperatorChange) ProtoMessage() {}
 
 func (x *OperatorChange) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[3]
+	mi := &file_declog_v1_governance_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -742,7 +844,7 @@ func (x *OperatorChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperatorChange.ProtoReflect.Descriptor instead.
 func (*OperatorChange) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{3}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *OperatorChange) GetMembers() []*ProvenOperator {
@@ -770,7 +872,7 @@ type ProvenOperator struct {
 
 func (x *ProvenOperator) Reset() {
 	*x = ProvenOperator{}
-	mi := &file_declog_v1_governance_proto_msgTypes[4]
+	mi := &file_declog_v1_governance_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +884,7 @@ func (x *ProvenOperator) String() string {
 func (*ProvenOperator) ProtoMessage() {}
 
 func (x *ProvenOperator) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[4]
+	mi := &file_declog_v1_governance_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +897,7 @@ func (x *ProvenOperator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProvenOperator.ProtoReflect.Descriptor instead.
 func (*ProvenOperator) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{4}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ProvenOperator) GetOperator() *Operator {
@@ -823,7 +925,7 @@ type MembershipChange struct {
 
 func (x *MembershipChange) Reset() {
 	*x = MembershipChange{}
-	mi := &file_declog_v1_governance_proto_msgTypes[5]
+	mi := &file_declog_v1_governance_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -835,7 +937,7 @@ func (x *MembershipChange) String() string {
 func (*MembershipChange) ProtoMessage() {}
 
 func (x *MembershipChange) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[5]
+	mi := &file_declog_v1_governance_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -848,7 +950,7 @@ func (x *MembershipChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipChange.ProtoReflect.Descriptor instead.
 func (*MembershipChange) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{5}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MembershipChange) GetMembers() []*Member {
@@ -876,7 +978,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_declog_v1_governance_proto_msgTypes[6]
+	mi := &file_declog_v1_governance_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -888,7 +990,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[6]
+	mi := &file_declog_v1_governance_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -901,7 +1003,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{6}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Member) GetValidator() *Validator {
@@ -929,7 +1031,7 @@ type ClientScope struct {
 
 func (x *ClientScope) Reset() {
 	*x = ClientScope{}
-	mi := &file_declog_v1_governance_proto_msgTypes[7]
+	mi := &file_declog_v1_governance_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -941,7 +1043,7 @@ func (x *ClientScope) String() string {
 func (*ClientScope) ProtoMessage() {}
 
 func (x *ClientScope) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[7]
+	mi := &file_declog_v1_governance_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -954,7 +1056,7 @@ func (x *ClientScope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientScope.ProtoReflect.Descriptor instead.
 func (*ClientScope) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{7}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ClientScope) GetClient() string {
@@ -981,7 +1083,7 @@ type JudgeVersion struct {
 
 func (x *JudgeVersion) Reset() {
 	*x = JudgeVersion{}
-	mi := &file_declog_v1_governance_proto_msgTypes[8]
+	mi := &file_declog_v1_governance_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -993,7 +1095,7 @@ func (x *JudgeVersion) String() string {
 func (*JudgeVersion) ProtoMessage() {}
 
 func (x *JudgeVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[8]
+	mi := &file_declog_v1_governance_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1006,7 +1108,7 @@ func (x *JudgeVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JudgeVersion.ProtoReflect.Descriptor instead.
 func (*JudgeVersion) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{8}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *JudgeVersion) GetLineage() string {
@@ -1037,7 +1139,7 @@ type Suspension struct {
 
 func (x *Suspension) Reset() {
 	*x = Suspension{}
-	mi := &file_declog_v1_governance_proto_msgTypes[9]
+	mi := &file_declog_v1_governance_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1049,7 +1151,7 @@ func (x *Suspension) String() string {
 func (*Suspension) ProtoMessage() {}
 
 func (x *Suspension) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[9]
+	mi := &file_declog_v1_governance_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1062,7 +1164,7 @@ func (x *Suspension) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspension.ProtoReflect.Descriptor instead.
 func (*Suspension) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{9}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Suspension) GetSequence() uint64 {
@@ -1098,7 +1200,7 @@ type AuditLabel struct {
 
 func (x *AuditLabel) Reset() {
 	*x = AuditLabel{}
-	mi := &file_declog_v1_governance_proto_msgTypes[10]
+	mi := &file_declog_v1_governance_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1110,7 +1212,7 @@ func (x *AuditLabel) String() string {
 func (*AuditLabel) ProtoMessage() {}
 
 func (x *AuditLabel) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[10]
+	mi := &file_declog_v1_governance_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1123,7 +1225,7 @@ func (x *AuditLabel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditLabel.ProtoReflect.Descriptor instead.
 func (*AuditLabel) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{10}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AuditLabel) GetEntryIndex() uint64 {
@@ -1159,7 +1261,7 @@ type Withdrawal struct {
 
 func (x *Withdrawal) Reset() {
 	*x = Withdrawal{}
-	mi := &file_declog_v1_governance_proto_msgTypes[11]
+	mi := &file_declog_v1_governance_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +1273,7 @@ func (x *Withdrawal) String() string {
 func (*Withdrawal) ProtoMessage() {}
 
 func (x *Withdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[11]
+	mi := &file_declog_v1_governance_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1184,7 +1286,7 @@ func (x *Withdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
 func (*Withdrawal) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{11}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Withdrawal) GetEntryIndex() uint64 {
@@ -1212,7 +1314,7 @@ type SuspensionRecord struct {
 
 func (x *SuspensionRecord) Reset() {
 	*x = SuspensionRecord{}
-	mi := &file_declog_v1_governance_proto_msgTypes[12]
+	mi := &file_declog_v1_governance_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1326,7 @@ func (x *SuspensionRecord) String() string {
 func (*SuspensionRecord) ProtoMessage() {}
 
 func (x *SuspensionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[12]
+	mi := &file_declog_v1_governance_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1339,7 @@ func (x *SuspensionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuspensionRecord.ProtoReflect.Descriptor instead.
 func (*SuspensionRecord) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{12}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SuspensionRecord) GetDomain() string {
@@ -1271,7 +1373,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_declog_v1_governance_proto_msgTypes[13]
+	mi := &file_declog_v1_governance_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1283,7 +1385,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[13]
+	mi := &file_declog_v1_governance_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1296,7 +1398,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{13}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Resolution) GetEscalationIndex() uint64 {
@@ -1345,7 +1447,7 @@ type OperatorSignature struct {
 
 func (x *OperatorSignature) Reset() {
 	*x = OperatorSignature{}
-	mi := &file_declog_v1_governance_proto_msgTypes[14]
+	mi := &file_declog_v1_governance_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1459,7 @@ func (x *OperatorSignature) String() string {
 func (*OperatorSignature) ProtoMessage() {}
 
 func (x *OperatorSignature) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[14]
+	mi := &file_declog_v1_governance_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1472,7 @@ func (x *OperatorSignature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperatorSignature.ProtoReflect.Descriptor instead.
 func (*OperatorSignature) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{14}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *OperatorSignature) GetOperator() string {
@@ -1401,7 +1503,7 @@ type Governance struct {
 
 func (x *Governance) Reset() {
 	*x = Governance{}
-	mi := &file_declog_v1_governance_proto_msgTypes[15]
+	mi := &file_declog_v1_governance_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1515,7 @@ func (x *Governance) String() string {
 func (*Governance) ProtoMessage() {}
 
 func (x *Governance) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[15]
+	mi := &file_declog_v1_governance_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1528,7 @@ func (x *Governance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Governance.ProtoReflect.Descriptor instead.
 func (*Governance) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{15}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Governance) GetAction() *Action {
@@ -1467,7 +1569,7 @@ type ConfigurationVersion struct {
 
 func (x *ConfigurationVersion) Reset() {
 	*x = ConfigurationVersion{}
-	mi := &file_declog_v1_governance_proto_msgTypes[16]
+	mi := &file_declog_v1_governance_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1479,7 +1581,7 @@ func (x *ConfigurationVersion) String() string {
 func (*ConfigurationVersion) ProtoMessage() {}
 
 func (x *ConfigurationVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[16]
+	mi := &file_declog_v1_governance_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1492,7 +1594,7 @@ func (x *ConfigurationVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigurationVersion.ProtoReflect.Descriptor instead.
 func (*ConfigurationVersion) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{16}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ConfigurationVersion) GetSequence() uint64 {
@@ -1545,7 +1647,7 @@ type Approval struct {
 
 func (x *Approval) Reset() {
 	*x = Approval{}
-	mi := &file_declog_v1_governance_proto_msgTypes[17]
+	mi := &file_declog_v1_governance_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1557,7 +1659,7 @@ func (x *Approval) String() string {
 func (*Approval) ProtoMessage() {}
 
 func (x *Approval) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[17]
+	mi := &file_declog_v1_governance_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1570,7 +1672,7 @@ func (x *Approval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Approval.ProtoReflect.Descriptor instead.
 func (*Approval) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{17}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Approval) GetActionId() []byte {
@@ -1613,7 +1715,7 @@ type ConfigurationReference struct {
 
 func (x *ConfigurationReference) Reset() {
 	*x = ConfigurationReference{}
-	mi := &file_declog_v1_governance_proto_msgTypes[18]
+	mi := &file_declog_v1_governance_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1625,7 +1727,7 @@ func (x *ConfigurationReference) String() string {
 func (*ConfigurationReference) ProtoMessage() {}
 
 func (x *ConfigurationReference) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[18]
+	mi := &file_declog_v1_governance_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1638,7 +1740,7 @@ func (x *ConfigurationReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigurationReference.ProtoReflect.Descriptor instead.
 func (*ConfigurationReference) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{18}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ConfigurationReference) GetSequence() uint64 {
@@ -1693,7 +1795,7 @@ type ConfigurationHeader struct {
 
 func (x *ConfigurationHeader) Reset() {
 	*x = ConfigurationHeader{}
-	mi := &file_declog_v1_governance_proto_msgTypes[19]
+	mi := &file_declog_v1_governance_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1705,7 +1807,7 @@ func (x *ConfigurationHeader) String() string {
 func (*ConfigurationHeader) ProtoMessage() {}
 
 func (x *ConfigurationHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[19]
+	mi := &file_declog_v1_governance_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1718,7 +1820,7 @@ func (x *ConfigurationHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigurationHeader.ProtoReflect.Descriptor instead.
 func (*ConfigurationHeader) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{19}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ConfigurationHeader) GetSequence() uint64 {
@@ -1830,7 +1932,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_declog_v1_governance_proto_msgTypes[20]
+	mi := &file_declog_v1_governance_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1842,7 +1944,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[20]
+	mi := &file_declog_v1_governance_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1855,7 +1957,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{20}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Route) GetAction() string {
@@ -1877,13 +1979,15 @@ type RouteTarget struct {
 	PolicyDigest []byte                 `protobuf:"bytes,1,opt,name=policy_digest,json=policyDigest,proto3" json:"policy_digest,omitempty"`
 	// Empty if the domain has no profile.
 	ProfileDigest []byte `protobuf:"bytes,2,opt,name=profile_digest,json=profileDigest,proto3" json:"profile_digest,omitempty"`
+	// The domain is in Configuration.observed_domains.
+	Observed      bool `protobuf:"varint,3,opt,name=observed,proto3" json:"observed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RouteTarget) Reset() {
 	*x = RouteTarget{}
-	mi := &file_declog_v1_governance_proto_msgTypes[21]
+	mi := &file_declog_v1_governance_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1895,7 +1999,7 @@ func (x *RouteTarget) String() string {
 func (*RouteTarget) ProtoMessage() {}
 
 func (x *RouteTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[21]
+	mi := &file_declog_v1_governance_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1908,7 +2012,7 @@ func (x *RouteTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteTarget.ProtoReflect.Descriptor instead.
 func (*RouteTarget) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{21}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RouteTarget) GetPolicyDigest() []byte {
@@ -1923,6 +2027,13 @@ func (x *RouteTarget) GetProfileDigest() []byte {
 		return x.ProfileDigest
 	}
 	return nil
+}
+
+func (x *RouteTarget) GetObserved() bool {
+	if x != nil {
+		return x.Observed
+	}
+	return false
 }
 
 // ConfigurationExcerpt proves the parts of a configuration that one entry depends on.
@@ -1949,7 +2060,7 @@ type ConfigurationExcerpt struct {
 
 func (x *ConfigurationExcerpt) Reset() {
 	*x = ConfigurationExcerpt{}
-	mi := &file_declog_v1_governance_proto_msgTypes[22]
+	mi := &file_declog_v1_governance_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1961,7 +2072,7 @@ func (x *ConfigurationExcerpt) String() string {
 func (*ConfigurationExcerpt) ProtoMessage() {}
 
 func (x *ConfigurationExcerpt) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[22]
+	mi := &file_declog_v1_governance_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1974,7 +2085,7 @@ func (x *ConfigurationExcerpt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigurationExcerpt.ProtoReflect.Descriptor instead.
 func (*ConfigurationExcerpt) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{22}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ConfigurationExcerpt) GetHeader() *ConfigurationHeader {
@@ -2057,7 +2168,7 @@ type LeafProof struct {
 
 func (x *LeafProof) Reset() {
 	*x = LeafProof{}
-	mi := &file_declog_v1_governance_proto_msgTypes[23]
+	mi := &file_declog_v1_governance_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2069,7 +2180,7 @@ func (x *LeafProof) String() string {
 func (*LeafProof) ProtoMessage() {}
 
 func (x *LeafProof) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[23]
+	mi := &file_declog_v1_governance_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2082,7 +2193,7 @@ func (x *LeafProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeafProof.ProtoReflect.Descriptor instead.
 func (*LeafProof) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{23}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LeafProof) GetIndex() uint64 {
@@ -2130,7 +2241,7 @@ const file_declog_v1_governance_proto_rawDesc = "" +
 	"\n" +
 	"operations\x18\x02 \x03(\v2\x14.declog.v1.OperationR\n" +
 	"operations\x121\n" +
-	"\x14configuration_digest\x18\x03 \x01(\fR\x13configurationDigest\"\xd1\b\n" +
+	"\x14configuration_digest\x18\x03 \x01(\fR\x13configurationDigest\"\xe5\t\n" +
 	"\tOperation\x122\n" +
 	"\n" +
 	"set_policy\x18\x01 \x01(\v2\x11.declog.v1.PolicyH\x00R\tsetPolicy\x12=\n" +
@@ -2155,10 +2266,18 @@ const file_declog_v1_governance_proto_rawDesc = "" +
 	"\n" +
 	"place_hold\x18\x15 \x01(\v2\x14.declog.v1.LegalHoldH\x00R\tplaceHold\x12#\n" +
 	"\frelease_hold\x18\x16 \x01(\tH\x00R\vreleaseHold\x12A\n" +
-	"\x0eset_exemptions\x18\x17 \x01(\v2\x18.declog.v1.ExemptionListH\x00R\rsetExemptions\x122\n" +
+	"\x0eset_exemptions\x18\x17 \x01(\v2\x18.declog.v1.ExemptionListH\x00R\rsetExemptions\x12-\n" +
+	"\x11start_observation\x18\x1e \x01(\tH\x00R\x10startObservation\x12)\n" +
+	"\x0fend_observation\x18\x1f \x01(\tH\x00R\x0eendObservation\x128\n" +
+	"\vdraw_sample\x18  \x01(\v2\x15.declog.v1.SampleDrawH\x00R\n" +
+	"drawSample\x122\n" +
 	"\x14set_protocol_version\x182 \x01(\rH\x00R\x12setProtocolVersion\x12>\n" +
 	"\x0eset_parameters\x183 \x01(\v2\x15.declog.v1.ParametersH\x00R\rsetParametersB\x06\n" +
-	"\x04body\"c\n" +
+	"\x04body\"8\n" +
+	"\n" +
+	"SampleDraw\x12\x16\n" +
+	"\x06domain\x18\x01 \x01(\tR\x06domain\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\rR\x04size\"c\n" +
 	"\x0eOperatorChange\x123\n" +
 	"\amembers\x18\x01 \x03(\v2\x19.declog.v1.ProvenOperatorR\amembers\x12\x1c\n" +
 	"\tthreshold\x18\x02 \x01(\rR\tthreshold\"^\n" +
@@ -2258,10 +2377,11 @@ const file_declog_v1_governance_proto_rawDesc = "" +
 	"\x11exemptions_digest\x18\x16 \x01(\fR\x10exemptionsDigest\"Q\n" +
 	"\x05Route\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\tR\x06action\x120\n" +
-	"\atargets\x18\x02 \x03(\v2\x16.declog.v1.RouteTargetR\atargets\"Y\n" +
+	"\atargets\x18\x02 \x03(\v2\x16.declog.v1.RouteTargetR\atargets\"u\n" +
 	"\vRouteTarget\x12#\n" +
 	"\rpolicy_digest\x18\x01 \x01(\fR\fpolicyDigest\x12%\n" +
-	"\x0eprofile_digest\x18\x02 \x01(\fR\rprofileDigest\"\x88\x04\n" +
+	"\x0eprofile_digest\x18\x02 \x01(\fR\rprofileDigest\x12\x1a\n" +
+	"\bobserved\x18\x03 \x01(\bR\bobserved\"\x88\x04\n" +
 	"\x14ConfigurationExcerpt\x126\n" +
 	"\x06header\x18\x01 \x01(\v2\x1e.declog.v1.ConfigurationHeaderR\x06header\x121\n" +
 	"\tapprovals\x18\x02 \x03(\v2\x13.declog.v1.ApprovalR\tapprovals\x12)\n" +
@@ -2293,109 +2413,111 @@ func file_declog_v1_governance_proto_rawDescGZIP() []byte {
 	return file_declog_v1_governance_proto_rawDescData
 }
 
-var file_declog_v1_governance_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_declog_v1_governance_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_declog_v1_governance_proto_goTypes = []any{
 	(*Action)(nil),                 // 0: declog.v1.Action
 	(*ConfigurationChange)(nil),    // 1: declog.v1.ConfigurationChange
 	(*Operation)(nil),              // 2: declog.v1.Operation
-	(*OperatorChange)(nil),         // 3: declog.v1.OperatorChange
-	(*ProvenOperator)(nil),         // 4: declog.v1.ProvenOperator
-	(*MembershipChange)(nil),       // 5: declog.v1.MembershipChange
-	(*Member)(nil),                 // 6: declog.v1.Member
-	(*ClientScope)(nil),            // 7: declog.v1.ClientScope
-	(*JudgeVersion)(nil),           // 8: declog.v1.JudgeVersion
-	(*Suspension)(nil),             // 9: declog.v1.Suspension
-	(*AuditLabel)(nil),             // 10: declog.v1.AuditLabel
-	(*Withdrawal)(nil),             // 11: declog.v1.Withdrawal
-	(*SuspensionRecord)(nil),       // 12: declog.v1.SuspensionRecord
-	(*Resolution)(nil),             // 13: declog.v1.Resolution
-	(*OperatorSignature)(nil),      // 14: declog.v1.OperatorSignature
-	(*Governance)(nil),             // 15: declog.v1.Governance
-	(*ConfigurationVersion)(nil),   // 16: declog.v1.ConfigurationVersion
-	(*Approval)(nil),               // 17: declog.v1.Approval
-	(*ConfigurationReference)(nil), // 18: declog.v1.ConfigurationReference
-	(*ConfigurationHeader)(nil),    // 19: declog.v1.ConfigurationHeader
-	(*Route)(nil),                  // 20: declog.v1.Route
-	(*RouteTarget)(nil),            // 21: declog.v1.RouteTarget
-	(*ConfigurationExcerpt)(nil),   // 22: declog.v1.ConfigurationExcerpt
-	(*LeafProof)(nil),              // 23: declog.v1.LeafProof
-	(*Outage)(nil),                 // 24: declog.v1.Outage
-	(*Waiver)(nil),                 // 25: declog.v1.Waiver
-	(*Redaction)(nil),              // 26: declog.v1.Redaction
-	(*Restriction)(nil),            // 27: declog.v1.Restriction
-	(*RestrictionRelease)(nil),     // 28: declog.v1.RestrictionRelease
-	(*Policy)(nil),                 // 29: declog.v1.Policy
-	(*Profile)(nil),                // 30: declog.v1.Profile
-	(*Client)(nil),                 // 31: declog.v1.Client
-	(*Attestor)(nil),               // 32: declog.v1.Attestor
-	(*ReviewerTeam)(nil),           // 33: declog.v1.ReviewerTeam
-	(*LegalHold)(nil),              // 34: declog.v1.LegalHold
-	(*ExemptionList)(nil),          // 35: declog.v1.ExemptionList
-	(*Parameters)(nil),             // 36: declog.v1.Parameters
-	(*Operator)(nil),               // 37: declog.v1.Operator
-	(*Validator)(nil),              // 38: declog.v1.Validator
-	(*DriftEvidence)(nil),          // 39: declog.v1.DriftEvidence
-	(*Proposal)(nil),               // 40: declog.v1.Proposal
-	(*Configuration)(nil),          // 41: declog.v1.Configuration
-	(*Membership)(nil),             // 42: declog.v1.Membership
-	(*OperatorSet)(nil),            // 43: declog.v1.OperatorSet
+	(*SampleDraw)(nil),             // 3: declog.v1.SampleDraw
+	(*OperatorChange)(nil),         // 4: declog.v1.OperatorChange
+	(*ProvenOperator)(nil),         // 5: declog.v1.ProvenOperator
+	(*MembershipChange)(nil),       // 6: declog.v1.MembershipChange
+	(*Member)(nil),                 // 7: declog.v1.Member
+	(*ClientScope)(nil),            // 8: declog.v1.ClientScope
+	(*JudgeVersion)(nil),           // 9: declog.v1.JudgeVersion
+	(*Suspension)(nil),             // 10: declog.v1.Suspension
+	(*AuditLabel)(nil),             // 11: declog.v1.AuditLabel
+	(*Withdrawal)(nil),             // 12: declog.v1.Withdrawal
+	(*SuspensionRecord)(nil),       // 13: declog.v1.SuspensionRecord
+	(*Resolution)(nil),             // 14: declog.v1.Resolution
+	(*OperatorSignature)(nil),      // 15: declog.v1.OperatorSignature
+	(*Governance)(nil),             // 16: declog.v1.Governance
+	(*ConfigurationVersion)(nil),   // 17: declog.v1.ConfigurationVersion
+	(*Approval)(nil),               // 18: declog.v1.Approval
+	(*ConfigurationReference)(nil), // 19: declog.v1.ConfigurationReference
+	(*ConfigurationHeader)(nil),    // 20: declog.v1.ConfigurationHeader
+	(*Route)(nil),                  // 21: declog.v1.Route
+	(*RouteTarget)(nil),            // 22: declog.v1.RouteTarget
+	(*ConfigurationExcerpt)(nil),   // 23: declog.v1.ConfigurationExcerpt
+	(*LeafProof)(nil),              // 24: declog.v1.LeafProof
+	(*Outage)(nil),                 // 25: declog.v1.Outage
+	(*Waiver)(nil),                 // 26: declog.v1.Waiver
+	(*Redaction)(nil),              // 27: declog.v1.Redaction
+	(*Restriction)(nil),            // 28: declog.v1.Restriction
+	(*RestrictionRelease)(nil),     // 29: declog.v1.RestrictionRelease
+	(*Policy)(nil),                 // 30: declog.v1.Policy
+	(*Profile)(nil),                // 31: declog.v1.Profile
+	(*Client)(nil),                 // 32: declog.v1.Client
+	(*Attestor)(nil),               // 33: declog.v1.Attestor
+	(*ReviewerTeam)(nil),           // 34: declog.v1.ReviewerTeam
+	(*LegalHold)(nil),              // 35: declog.v1.LegalHold
+	(*ExemptionList)(nil),          // 36: declog.v1.ExemptionList
+	(*Parameters)(nil),             // 37: declog.v1.Parameters
+	(*Operator)(nil),               // 38: declog.v1.Operator
+	(*Validator)(nil),              // 39: declog.v1.Validator
+	(*DriftEvidence)(nil),          // 40: declog.v1.DriftEvidence
+	(*Proposal)(nil),               // 41: declog.v1.Proposal
+	(*Configuration)(nil),          // 42: declog.v1.Configuration
+	(*Membership)(nil),             // 43: declog.v1.Membership
+	(*OperatorSet)(nil),            // 44: declog.v1.OperatorSet
 }
 var file_declog_v1_governance_proto_depIdxs = []int32{
 	1,  // 0: declog.v1.Action.change:type_name -> declog.v1.ConfigurationChange
-	9,  // 1: declog.v1.Action.suspension:type_name -> declog.v1.Suspension
-	13, // 2: declog.v1.Action.resolution:type_name -> declog.v1.Resolution
-	24, // 3: declog.v1.Action.outage:type_name -> declog.v1.Outage
-	25, // 4: declog.v1.Action.waiver:type_name -> declog.v1.Waiver
-	10, // 5: declog.v1.Action.label:type_name -> declog.v1.AuditLabel
-	26, // 6: declog.v1.Action.redaction:type_name -> declog.v1.Redaction
-	27, // 7: declog.v1.Action.restriction:type_name -> declog.v1.Restriction
-	28, // 8: declog.v1.Action.restriction_release:type_name -> declog.v1.RestrictionRelease
-	11, // 9: declog.v1.Action.withdrawal:type_name -> declog.v1.Withdrawal
+	10, // 1: declog.v1.Action.suspension:type_name -> declog.v1.Suspension
+	14, // 2: declog.v1.Action.resolution:type_name -> declog.v1.Resolution
+	25, // 3: declog.v1.Action.outage:type_name -> declog.v1.Outage
+	26, // 4: declog.v1.Action.waiver:type_name -> declog.v1.Waiver
+	11, // 5: declog.v1.Action.label:type_name -> declog.v1.AuditLabel
+	27, // 6: declog.v1.Action.redaction:type_name -> declog.v1.Redaction
+	28, // 7: declog.v1.Action.restriction:type_name -> declog.v1.Restriction
+	29, // 8: declog.v1.Action.restriction_release:type_name -> declog.v1.RestrictionRelease
+	12, // 9: declog.v1.Action.withdrawal:type_name -> declog.v1.Withdrawal
 	2,  // 10: declog.v1.ConfigurationChange.operations:type_name -> declog.v1.Operation
-	29, // 11: declog.v1.Operation.set_policy:type_name -> declog.v1.Policy
-	30, // 12: declog.v1.Operation.install_profile:type_name -> declog.v1.Profile
-	31, // 13: declog.v1.Operation.register_client:type_name -> declog.v1.Client
-	7,  // 14: declog.v1.Operation.scope_client:type_name -> declog.v1.ClientScope
-	32, // 15: declog.v1.Operation.register_attestor:type_name -> declog.v1.Attestor
-	8,  // 16: declog.v1.Operation.set_judge_version:type_name -> declog.v1.JudgeVersion
-	12, // 17: declog.v1.Operation.resume:type_name -> declog.v1.SuspensionRecord
-	3,  // 18: declog.v1.Operation.set_operators:type_name -> declog.v1.OperatorChange
-	33, // 19: declog.v1.Operation.register_team:type_name -> declog.v1.ReviewerTeam
-	5,  // 20: declog.v1.Operation.set_membership:type_name -> declog.v1.MembershipChange
-	34, // 21: declog.v1.Operation.place_hold:type_name -> declog.v1.LegalHold
-	35, // 22: declog.v1.Operation.set_exemptions:type_name -> declog.v1.ExemptionList
-	36, // 23: declog.v1.Operation.set_parameters:type_name -> declog.v1.Parameters
-	4,  // 24: declog.v1.OperatorChange.members:type_name -> declog.v1.ProvenOperator
-	37, // 25: declog.v1.ProvenOperator.operator:type_name -> declog.v1.Operator
-	6,  // 26: declog.v1.MembershipChange.members:type_name -> declog.v1.Member
-	38, // 27: declog.v1.Member.validator:type_name -> declog.v1.Validator
-	39, // 28: declog.v1.Suspension.drift:type_name -> declog.v1.DriftEvidence
-	40, // 29: declog.v1.Resolution.proposal:type_name -> declog.v1.Proposal
-	0,  // 30: declog.v1.Governance.action:type_name -> declog.v1.Action
-	14, // 31: declog.v1.Governance.signatures:type_name -> declog.v1.OperatorSignature
-	16, // 32: declog.v1.Governance.installed:type_name -> declog.v1.ConfigurationVersion
-	41, // 33: declog.v1.ConfigurationVersion.configuration:type_name -> declog.v1.Configuration
-	17, // 34: declog.v1.ConfigurationVersion.approvals:type_name -> declog.v1.Approval
-	42, // 35: declog.v1.ConfigurationVersion.membership:type_name -> declog.v1.Membership
-	43, // 36: declog.v1.Approval.operators:type_name -> declog.v1.OperatorSet
-	14, // 37: declog.v1.Approval.signatures:type_name -> declog.v1.OperatorSignature
-	8,  // 38: declog.v1.ConfigurationHeader.judge_versions:type_name -> declog.v1.JudgeVersion
-	21, // 39: declog.v1.Route.targets:type_name -> declog.v1.RouteTarget
-	19, // 40: declog.v1.ConfigurationExcerpt.header:type_name -> declog.v1.ConfigurationHeader
-	17, // 41: declog.v1.ConfigurationExcerpt.approvals:type_name -> declog.v1.Approval
-	31, // 42: declog.v1.ConfigurationExcerpt.client:type_name -> declog.v1.Client
-	23, // 43: declog.v1.ConfigurationExcerpt.client_proof:type_name -> declog.v1.LeafProof
-	20, // 44: declog.v1.ConfigurationExcerpt.route:type_name -> declog.v1.Route
-	23, // 45: declog.v1.ConfigurationExcerpt.route_proof:type_name -> declog.v1.LeafProof
-	29, // 46: declog.v1.ConfigurationExcerpt.policies:type_name -> declog.v1.Policy
-	32, // 47: declog.v1.ConfigurationExcerpt.attestors:type_name -> declog.v1.Attestor
-	33, // 48: declog.v1.ConfigurationExcerpt.team:type_name -> declog.v1.ReviewerTeam
-	23, // 49: declog.v1.ConfigurationExcerpt.team_proof:type_name -> declog.v1.LeafProof
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	30, // 11: declog.v1.Operation.set_policy:type_name -> declog.v1.Policy
+	31, // 12: declog.v1.Operation.install_profile:type_name -> declog.v1.Profile
+	32, // 13: declog.v1.Operation.register_client:type_name -> declog.v1.Client
+	8,  // 14: declog.v1.Operation.scope_client:type_name -> declog.v1.ClientScope
+	33, // 15: declog.v1.Operation.register_attestor:type_name -> declog.v1.Attestor
+	9,  // 16: declog.v1.Operation.set_judge_version:type_name -> declog.v1.JudgeVersion
+	13, // 17: declog.v1.Operation.resume:type_name -> declog.v1.SuspensionRecord
+	4,  // 18: declog.v1.Operation.set_operators:type_name -> declog.v1.OperatorChange
+	34, // 19: declog.v1.Operation.register_team:type_name -> declog.v1.ReviewerTeam
+	6,  // 20: declog.v1.Operation.set_membership:type_name -> declog.v1.MembershipChange
+	35, // 21: declog.v1.Operation.place_hold:type_name -> declog.v1.LegalHold
+	36, // 22: declog.v1.Operation.set_exemptions:type_name -> declog.v1.ExemptionList
+	3,  // 23: declog.v1.Operation.draw_sample:type_name -> declog.v1.SampleDraw
+	37, // 24: declog.v1.Operation.set_parameters:type_name -> declog.v1.Parameters
+	5,  // 25: declog.v1.OperatorChange.members:type_name -> declog.v1.ProvenOperator
+	38, // 26: declog.v1.ProvenOperator.operator:type_name -> declog.v1.Operator
+	7,  // 27: declog.v1.MembershipChange.members:type_name -> declog.v1.Member
+	39, // 28: declog.v1.Member.validator:type_name -> declog.v1.Validator
+	40, // 29: declog.v1.Suspension.drift:type_name -> declog.v1.DriftEvidence
+	41, // 30: declog.v1.Resolution.proposal:type_name -> declog.v1.Proposal
+	0,  // 31: declog.v1.Governance.action:type_name -> declog.v1.Action
+	15, // 32: declog.v1.Governance.signatures:type_name -> declog.v1.OperatorSignature
+	17, // 33: declog.v1.Governance.installed:type_name -> declog.v1.ConfigurationVersion
+	42, // 34: declog.v1.ConfigurationVersion.configuration:type_name -> declog.v1.Configuration
+	18, // 35: declog.v1.ConfigurationVersion.approvals:type_name -> declog.v1.Approval
+	43, // 36: declog.v1.ConfigurationVersion.membership:type_name -> declog.v1.Membership
+	44, // 37: declog.v1.Approval.operators:type_name -> declog.v1.OperatorSet
+	15, // 38: declog.v1.Approval.signatures:type_name -> declog.v1.OperatorSignature
+	9,  // 39: declog.v1.ConfigurationHeader.judge_versions:type_name -> declog.v1.JudgeVersion
+	22, // 40: declog.v1.Route.targets:type_name -> declog.v1.RouteTarget
+	20, // 41: declog.v1.ConfigurationExcerpt.header:type_name -> declog.v1.ConfigurationHeader
+	18, // 42: declog.v1.ConfigurationExcerpt.approvals:type_name -> declog.v1.Approval
+	32, // 43: declog.v1.ConfigurationExcerpt.client:type_name -> declog.v1.Client
+	24, // 44: declog.v1.ConfigurationExcerpt.client_proof:type_name -> declog.v1.LeafProof
+	21, // 45: declog.v1.ConfigurationExcerpt.route:type_name -> declog.v1.Route
+	24, // 46: declog.v1.ConfigurationExcerpt.route_proof:type_name -> declog.v1.LeafProof
+	30, // 47: declog.v1.ConfigurationExcerpt.policies:type_name -> declog.v1.Policy
+	33, // 48: declog.v1.ConfigurationExcerpt.attestors:type_name -> declog.v1.Attestor
+	34, // 49: declog.v1.ConfigurationExcerpt.team:type_name -> declog.v1.ReviewerTeam
+	24, // 50: declog.v1.ConfigurationExcerpt.team_proof:type_name -> declog.v1.LeafProof
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_governance_proto_init() }
@@ -2442,6 +2564,9 @@ func file_declog_v1_governance_proto_init() {
 		(*Operation_PlaceHold)(nil),
 		(*Operation_ReleaseHold)(nil),
 		(*Operation_SetExemptions)(nil),
+		(*Operation_StartObservation)(nil),
+		(*Operation_EndObservation)(nil),
+		(*Operation_DrawSample)(nil),
 		(*Operation_SetProtocolVersion)(nil),
 		(*Operation_SetParameters)(nil),
 	}
@@ -2451,7 +2576,7 @@ func file_declog_v1_governance_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_governance_proto_rawDesc), len(file_declog_v1_governance_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -36,6 +36,8 @@ const (
 	Outcome_OUTCOME_LABELLED          Outcome = 40
 	// The outcome of every Decision on a proposal of a client with ROLE_CANARY.
 	Outcome_OUTCOME_CANARY Outcome = 41
+	// The outcome of a Decision in an observed domain. It has votes but no profile, and authorizes nothing.
+	Outcome_OUTCOME_OBSERVED Outcome = 42
 	// The outcomes of governance entries that begin or change a lineage's outage, end it, and set or end the operators' waiver.
 	Outcome_OUTCOME_OUTAGE       Outcome = 50
 	Outcome_OUTCOME_OUTAGE_ENDED Outcome = 51
@@ -67,6 +69,7 @@ var (
 		7:  "OUTCOME_RESOLVED_DENIED",
 		40: "OUTCOME_LABELLED",
 		41: "OUTCOME_CANARY",
+		42: "OUTCOME_OBSERVED",
 		50: "OUTCOME_OUTAGE",
 		51: "OUTCOME_OUTAGE_ENDED",
 		52: "OUTCOME_WAIVER",
@@ -91,6 +94,7 @@ var (
 		"OUTCOME_RESOLVED_DENIED":      7,
 		"OUTCOME_LABELLED":             40,
 		"OUTCOME_CANARY":               41,
+		"OUTCOME_OBSERVED":             42,
 		"OUTCOME_OUTAGE":               50,
 		"OUTCOME_OUTAGE_ENDED":         51,
 		"OUTCOME_WAIVER":               52,
@@ -1926,7 +1930,7 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	"\vBallotProof\x12/\n" +
 	"\x06ballot\x18\x01 \x01(\v2\x17.declog.v1.SignedBallotR\x06ballot\x12\x1f\n" +
 	"\vattempt_ids\x18\x02 \x03(\fR\n" +
-	"attemptIds*\x98\x04\n" +
+	"attemptIds*\xae\x04\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_COMMITTED\x10\x01\x12\x13\n" +
@@ -1937,7 +1941,8 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	"\x19OUTCOME_RESOLVED_APPROVED\x10\x06\x12\x1b\n" +
 	"\x17OUTCOME_RESOLVED_DENIED\x10\a\x12\x14\n" +
 	"\x10OUTCOME_LABELLED\x10(\x12\x12\n" +
-	"\x0eOUTCOME_CANARY\x10)\x12\x12\n" +
+	"\x0eOUTCOME_CANARY\x10)\x12\x14\n" +
+	"\x10OUTCOME_OBSERVED\x10*\x12\x12\n" +
 	"\x0eOUTCOME_OUTAGE\x102\x12\x18\n" +
 	"\x14OUTCOME_OUTAGE_ENDED\x103\x12\x12\n" +
 	"\x0eOUTCOME_WAIVER\x104\x12\x13\n" +
