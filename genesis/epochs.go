@@ -57,6 +57,9 @@ func (l *Log) OpenEpochs(proofs ...*pb.EpochProof) (*Log, error) {
 	return latest, nil
 }
 
+// ErrConflictingEpochEnds matches the error of OpenEpochs for a valid proof that contradicts a known one.
+var ErrConflictingEpochEnds = errors.New("two different ends of that epoch")
+
 // openEpoch is called on the start of the latest epoch.
 func (l *Log) openEpoch(proof *pb.EpochProof) (*Log, error) {
 	membership, origin := proof.GetMembership(), proof.GetCertificate().GetHeader().GetCheckpoint()
@@ -82,7 +85,7 @@ func (l *Log) openEpoch(proof *pb.EpochProof) (*Log, error) {
 	}
 	if known != nil {
 		if !proto.Equal(origin, known.Committee.Origin) {
-			return nil, fmt.Errorf("the committee of epoch %d has signed two different ends of that epoch", previous.GetEpoch())
+			return nil, fmt.Errorf("the committee of epoch %d has signed %w", previous.GetEpoch(), ErrConflictingEpochEnds)
 		}
 		return l, nil
 	}

@@ -45,6 +45,11 @@ func (s *simulation) runSecondHistory(runFirstHistory func()) (holder *node, res
 	s.submit(requestOptions{})
 	s.runFor(5 * time.Second)
 	holder.start()
+	for _, n := range restored { // pollEpochs asks no node with isByzantine.
+		if epoch := holder.process.epoch; epoch.GetEpoch() > n.process.epoch.GetEpoch() {
+			n.process.enterEpoch(epoch)
+		}
+	}
 	s.runFor(commitDeadline)
 	return holder, restored
 }
@@ -85,6 +90,46 @@ func TestHolderWithoutItsOldBlocksReportsTheFork(t *testing.T) {
 						s.failf("%v has exited: %t, expected %t", n, hasExited, hasProof)
 					} else if !hasExited {
 						require.ErrorIs(t, n.process.replica.GetIngress().CheckCapacity(), consensus.ErrForked)
+					}
+				}
+			})
+		})
+	}
+}
+
+// The restored validators follow the holder into its epoch, in which they have no votes to compare.
+func TestForkIsReportedIfTheFirstHistoryHasChangedTheEpoch(t *testing.T) {
+	for name, test := range map[string]struct {
+		retention     time.Duration
+		dropsProofs   bool
+		expectedCause string
+	}{
+		"with a proof":        {retention: longRetention, expectedCause: consensus.ErrForked.Error()},
+		"without a proof":     {retention: longRetention, dropsProofs: true, expectedCause: "the log has a second history, or"},
+		"with deleted hashes": {retention: offlineRetention, expectedCause: "the log has a second history, or"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithoutHeal(t, func(s *simulation) {
+				s.createGrowingCluster(committee{validatorCount: 4, retention: test.retention}, 0)
+				holder, restored := s.runSecondHistory(func() {
+					s.network.dropsMessage = func(message *pb.PeerMessage) bool {
+						return test.dropsProofs && message.GetSyncRequest().GetConsistency() != nil
+					}
+					s.operator.changeMembership(s.nodes[3:], nil)
+					s.runUntilHandedOver()
+					stopLoad := s.startSteadyLoad(archiveLoadInterval)
+					if s.runFor(5 * time.Second); test.retention == offlineRetention {
+						s.runFor(2 * offlineRetention)
+					}
+					stopLoad()
+					s.runUntilAnswered()
+				})
+				require.ErrorContains(t, holder.process.replica.GetIngress().CheckCapacity(), test.expectedCause)
+				for _, n := range restored {
+					if hasExited := n.process == nil; hasExited != (test.expectedCause == consensus.ErrForked.Error()) {
+						s.failf("%v has exited: %t, expected an exit only after a proof", n, hasExited)
+					} else if !hasExited {
+						require.ErrorContains(t, n.process.replica.GetIngress().CheckCapacity(), test.expectedCause)
 					}
 				}
 			})

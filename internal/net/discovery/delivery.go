@@ -4,6 +4,8 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"net"
 
@@ -17,14 +19,16 @@ import (
 )
 
 // A node that is behind may know no address of the current committee, so validators also deliver epochs to its
-// peer port. The receiver sends a GetEpochsRequest, and the sender answers with an EpochChain.
+// peer port. The receiver sends an EpochDeliveryRequest, and the sender answers with an EpochChain from the first proof that it lacks.
+// After a fork, that is a second proof of an epoch that the receiver knows.
 // Either side may have any key, because proofs need no trust.
 
 const (
 	// deliveryBatchBytes is the size at which a delivery ends; its last proof may exceed it.
 	deliveryBatchBytes = 256 << 10
 	maxDeliveryBytes   = deliveryBatchBytes + genesis.MaxConfigurationBytes + 64<<10
-	maxRequestBytes    = 64
+	maxComparedEpochs  = 4096
+	maxRequestBytes    = 64 + 8*maxComparedEpochs
 	// maxConcurrentDeliveries bounds the memory and CPU time that unknown keys can use.
 	maxConcurrentDeliveries = 16
 )
@@ -45,6 +49,23 @@ func DialReceiver(ctx context.Context, key signing.PrivateKey, address string, l
 	return (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", address)
 }
 
+// getOriginPrefix abbreviates the ID of the block that precedes epoch, which log knows.
+func getOriginPrefix(log *genesis.Log, epoch uint64) uint64 {
+	originID := log.FindEpoch(epoch).Committee.GetOriginID()
+	return binary.BigEndian.Uint64(originID[:])
+}
+
+// findLastCommonEpoch returns the epoch up to which the sender of request has the history of known.
+func findLastCommonEpoch(request *pb.EpochDeliveryRequest, known *genesis.Log) uint64 {
+	commonEpoch := max(request.GetKnownEpoch(), genesis.Epoch)
+	for index, prefix := range request.GetEpochEndIds() {
+		if epoch := request.GetKnownEpoch() - uint64(index); epoch > genesis.Epoch && epoch <= known.GetEpoch() && prefix != getOriginPrefix(known, epoch) {
+			commonEpoch = epoch - 1
+		}
+	}
+	return commonEpoch
+}
+
 // DeliverEpochs gives the peer port at address the next proofs of known that it lacks. isCurrent reports that it lacked none.
 func DeliverEpochs(ctx context.Context, key signing.PrivateKey, address string, known *genesis.Log) (isCurrent bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
@@ -54,11 +75,11 @@ func DeliverEpochs(ctx context.Context, key signing.PrivateKey, address string, 
 		return false, err
 	}
 	context.AfterFunc(ctx, func() { conn.Close() })
-	request := &pb.GetEpochsRequest{}
+	request := &pb.EpochDeliveryRequest{}
 	if err := readMessage(conn, request, maxRequestBytes); err != nil {
 		return false, err
 	}
-	receiverEpoch := max(request.GetKnownEpoch(), genesis.Epoch)
+	receiverEpoch := findLastCommonEpoch(request, known)
 	if receiverEpoch >= known.GetEpoch() {
 		return true, nil
 	}
@@ -77,18 +98,20 @@ func DeliverEpochs(ctx context.Context, key signing.PrivateKey, address string, 
 type Receiver struct {
 	known     *genesis.Log
 	onReceive func(*genesis.Log, bool)
+	onFork    func(error)
 	tlsConfig *tls.Config
 	slots     chan struct{}
 }
 
-// NewReceiver returns a Receiver that passes the start of the latest verified epoch of each delivery to onReceive.
-func NewReceiver(key signing.PrivateKey, known *genesis.Log, onReceive func(latest *genesis.Log, hasSenderDeparted bool)) (*Receiver, error) {
+// NewReceiver returns a Receiver that passes the start of the latest verified epoch of each delivery to onReceive,
+// and genesis.ErrConflictingEpochEnds to onFork.
+func NewReceiver(key signing.PrivateKey, known *genesis.Log, onReceive func(latest *genesis.Log, hasSenderDeparted bool), onFork func(error)) (*Receiver, error) {
 	config, err := identity.NewServerConfig(key, acceptAnyKey)
 	if err != nil {
 		return nil, err
 	}
 	config.NextProtos = []string{formatDeliveryProtocol(known.ID)}
-	return &Receiver{known: known, onReceive: onReceive, tlsConfig: config, slots: make(chan struct{}, maxConcurrentDeliveries)}, nil
+	return &Receiver{known: known, onReceive: onReceive, onFork: onFork, tlsConfig: config, slots: make(chan struct{}, maxConcurrentDeliveries)}, nil
 }
 
 // GetTLSConfig returns the server configuration, which has one ALPN protocol.
@@ -99,7 +122,11 @@ func (r *Receiver) ServeConnection(ctx context.Context, conn net.Conn) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	context.AfterFunc(ctx, func() { conn.Close() })
-	if _, err := protodelim.MarshalTo(conn, &pb.GetEpochsRequest{KnownEpoch: r.known.GetEpoch()}); err != nil {
+	request := &pb.EpochDeliveryRequest{KnownEpoch: r.known.GetEpoch()}
+	for epoch := r.known.GetEpoch(); epoch > genesis.Epoch && len(request.EpochEndIds) < maxComparedEpochs; epoch-- {
+		request.EpochEndIds = append(request.EpochEndIds, getOriginPrefix(r.known, epoch))
+	}
+	if _, err := protodelim.MarshalTo(conn, request); err != nil {
 		return err
 	}
 	select {
@@ -112,11 +139,10 @@ func (r *Receiver) ServeConnection(ctx context.Context, conn net.Conn) error {
 	if err := readMessage(conn, chain, maxDeliveryBytes); err != nil {
 		return err
 	}
-	if proofs := chain.GetProofs(); len(proofs) == 0 || proofs[0].GetMembership().GetEpoch() != r.known.GetEpoch()+1 {
-		return fmt.Errorf("delivery does not begin with the proof of epoch %d", r.known.GetEpoch()+1)
-	}
 	latest, err := r.known.OpenEpochs(chain.GetProofs()...)
-	if err == nil {
+	if errors.Is(err, genesis.ErrConflictingEpochEnds) {
+		r.onFork(err)
+	} else if err == nil && latest.GetEpoch() > r.known.GetEpoch() {
 		tlsConn, isTLS := conn.(*tls.Conn)
 		r.onReceive(latest, isTLS && hasDeparted(latest, identity.GetPeerKey(new(tlsConn.ConnectionState()))))
 	}

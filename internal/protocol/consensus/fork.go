@@ -31,7 +31,7 @@ func (c *Core) haltIfForked(header *pb.BlockHeader) bool {
 	}
 	if !getView(header).isAfter(root.getView()) {
 		if parentHeight == root.getHeight() {
-			c.recordFork(newForkError(parentHeight))
+			c.RecordFork(newForkError(parentHeight))
 		}
 		return false
 	}
@@ -46,7 +46,8 @@ func newForkError(height uint64) error {
 	return fmt.Errorf("%w without this validator's finalized block %d", ErrForked, height)
 }
 
-func (c *Core) recordFork(cause error) {
+// RecordFork makes CheckFork return cause, which wraps ErrForked, until the chain advances.
+func (c *Core) RecordFork(cause error) {
 	if c.forkError == nil {
 		c.forkError, c.forkProvedAt = cause, c.now
 		c.config.Logger.Error("a peer has another history", "error", c.forkError)
@@ -81,7 +82,7 @@ func (c *Core) compareRootProof(request *pb.BlockRequest, finalized []*pb.Block)
 	header := request.GetRootProof().GetHeader()
 	isConflicting := finalizesParent(header) && header.GetHeight()-1 == ownHeight && !bytes.Equal(header.GetParentId(), ownID)
 	if isConflicting && c.forkError == nil && c.committee.VerifyCertificate(request.GetRootProof()) == nil {
-		c.recordFork(newForkError(ownHeight))
+		c.RecordFork(newForkError(ownHeight))
 	}
 }
 
@@ -111,6 +112,6 @@ func (c *Core) handleMissedView(reporter int, missed view) {
 		reports.view, reports.reporters = missed, validatorset.Set{}
 	}
 	if reports.reporters.Add(reporter); reports.reporters.Count() >= c.getBlockingCount() {
-		c.recordFork(fmt.Errorf("%w: %d validators have continued the log without the certified block %d", ErrForked, reports.reporters.Count(), c.highest.getHeight()))
+		c.RecordFork(fmt.Errorf("%w: %d validators have continued the log without the certified block %d", ErrForked, reports.reporters.Count(), c.highest.getHeight()))
 	}
 }

@@ -17,8 +17,9 @@ var ErrEpochEnding = errors.New("a change of the membership, the parameters or t
 
 // EpochError means that a snapshot is not a state of the epoch for which it was restored.
 type EpochError struct {
-	// Epoch and LogSize are those of the snapshot.
+	// The fields are those of the snapshot.
 	Epoch, LogSize uint64
+	TimeMs         int64
 }
 
 func (e *EpochError) Error() string { return fmt.Sprintf("snapshot belongs to epoch %d", e.Epoch) }
@@ -232,7 +233,7 @@ func adaptToEpoch(log *genesis.Log, state *pb.SnapshotState) error {
 	}
 	successor := state.GetSuccessor()
 	if successor.GetMembership().GetEpoch() != log.GetEpoch() {
-		return &EpochError{Epoch: state.GetHeader().GetEpoch(), LogSize: state.GetLogSize()}
+		return &EpochError{Epoch: state.GetHeader().GetEpoch(), LogSize: state.GetLogSize(), TimeMs: state.GetLedgerTimeMs()}
 	}
 	state.Successor = nil
 	if state.Outage != nil {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"net"
 	"sync"
@@ -11,6 +12,7 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/clock"
 	"github.com/pilgrim-cloud/declog/internal/net/discovery"
+	"github.com/pilgrim-cloud/declog/internal/protocol/consensus"
 )
 
 const (
@@ -21,7 +23,7 @@ const (
 )
 
 // deliverEpochs offers the epoch proofs to one disconnected validator after another, until ctx ends.
-// A validator in an earlier epoch cannot connect as a peer.
+// A validator in an earlier epoch cannot connect as a peer. One with another history of this epoch can, so a connected peer gets one delivery too.
 func (n *node) deliverEpochs(ctx context.Context, isConnected func(peer int) bool) {
 	if n.log.GetEpoch() == genesis.Epoch {
 		return
@@ -35,15 +37,16 @@ func (n *node) deliverEpochs(ctx context.Context, isConnected func(peer int) boo
 			queue <- peer
 		}
 	}
+	wasCurrent := make([]bool, len(n.log.Validators))
 	for clock.Sleep(ctx, epochDeliveryInterval) {
 		for range len(queue) {
 			peer := <-queue
-			if isConnected(peer) {
+			if wasCurrent[peer] && isConnected(peer) {
 				queue <- peer
 				continue
 			}
 			deliveries.Go(func() {
-				if n.deliverEpochsTo(ctx, peer) {
+				if wasCurrent[peer] = n.deliverEpochsTo(ctx, peer); wasCurrent[peer] {
 					clock.Sleep(ctx, currentPeerInterval)
 				}
 				queue <- peer
@@ -68,6 +71,15 @@ func (n *node) deliverEpochsTo(ctx context.Context, peer int) bool {
 	}
 	deliveries.Wait()
 	return isAnyCurrent.Load()
+}
+
+// handleEpochFork reports a second proof of a known epoch. It stops nothing, because the keys of an earlier committee suffice to sign one.
+func (n *node) handleEpochFork(cause error) {
+	if backend := n.backend.Load(); backend != nil {
+		backend.Post(func() { backend.Replica.RecordFork(fmt.Errorf("%w: %w", consensus.ErrForked, cause)) })
+	} else {
+		n.logger.Error("a peer has another history", "error", cause)
+	}
 }
 
 // receiveEpochs serves the peer port of a node outside the committee, until ctx ends.

@@ -140,7 +140,7 @@ func (n *node) openStore() (*storage.Store, *storage.Recovered, error) {
 
 // createTransport takes a nil loop for a node outside the committee.
 func (n *node) createTransport(loop *runloop.Loop) (*transport.Transport, error) {
-	receiver, err := discovery.NewReceiver(n.key, n.log, n.handleEpochDelivery)
+	receiver, err := discovery.NewReceiver(n.key, n.log, n.handleEpochDelivery, n.handleEpochFork)
 	if err != nil {
 		return nil, err
 	}

@@ -22,6 +22,16 @@ func (r *Replica) checkReadiness() error {
 	if r.isDraining {
 		return errDraining
 	}
+	err := r.checkProgress()
+	if err != nil { // A refusal only explains a stall, so validators with another history cannot stop a working log.
+		if refusal := r.snapshots.CheckRefusals(); refusal != nil {
+			return fmt.Errorf("%w; %w", err, refusal)
+		}
+	}
+	return err
+}
+
+func (r *Replica) checkProgress() error {
 	if err := r.checkRecovery(); err != nil {
 		return err
 	}

@@ -19,7 +19,7 @@ func (r *Replica) replayBlocks(recovered *storage.Recovered) {
 		for _, id := range blockIDs {
 			if block, err := r.config.Store.GetRecoveredBlock(id); err == nil {
 				blocks = append(blocks, block)
-				r.snapshots.RecordStoredCertificate(block.GetParentCertificate())
+				r.snapshots.RecordStoredBlock(block)
 			} else {
 				r.config.Logger.Error("a stored block is unreadable and must be fetched from peers", "error", err)
 			}

@@ -8,7 +8,6 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/protocol/consensus"
 	"github.com/pilgrim-cloud/declog/internal/server/ingress"
 	"github.com/pilgrim-cloud/declog/internal/server/trace"
-	"github.com/pilgrim-cloud/declog/internal/store/archive"
 	"github.com/pilgrim-cloud/declog/internal/store/safety"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -28,7 +27,7 @@ func (r *Replica) restoreSafetyFile() {
 	r.watermark = &watermark{
 		environment: r.environment, bucket: r.config.Bucket, memory: cmp.Or(r.config.WatermarkMemory, &WatermarkMemory{}),
 		owner: safety.Owner{LogID: r.config.Log.ID, Name: r.config.Log.Validators[r.config.Self].GetName()}, readError: errReadInProgress,
-		mayBeAdopted: archive.Config{Log: r.config.Log, Self: r.config.Self}.MayHaveAdoptedBucket(),
+		requiresSignature: isUnsignedHeightInherited(r.config.Log, r.config.Self),
 	}
 	if r.config.IsReadOnly {
 		return
@@ -70,6 +69,9 @@ func (r *Replica) runWhenPersisted(effect consensus.Persist, callback func()) {
 		finishWrite()
 	})
 }
+
+// RecordFork is consensus.Core.RecordFork.
+func (r *Replica) RecordFork(cause error) { r.core.RecordFork(cause) }
 
 // checkRecovery returns the reason for which the replica signs nothing, or nil.
 func (r *Replica) checkRecovery() error {

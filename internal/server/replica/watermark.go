@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/internal/server/environment"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
@@ -16,6 +17,8 @@ const (
 	// watermarkWriteInterval bounds the rate of writes, because an object store charges for each request.
 	watermarkWriteInterval = 5 * time.Second
 	watermarkReadInterval  = time.Second
+	// firstSigningVersion is the block version of the first release that signs its watermarks.
+	firstSigningVersion = 4
 )
 
 var errReadInProgress = errors.New("the read is in progress")
@@ -39,14 +42,21 @@ type watermark struct {
 	bucket      archive.Bucket
 	owner       safety.Owner
 	memory      *WatermarkMemory
-	// mayBeAdopted is set if a predecessor may have stored a false height. The first one after recovery replaces any without this validator's signature.
-	mayBeAdopted bool
+	// requiresSignature is the result of isUnsignedHeightInherited. The first height after recovery then replaces any without this validator's signature.
+	requiresSignature bool
 	// onRead is called after each read, also a failed one.
 	onRead func()
 
 	readError, writeError      error
 	storedHeight, targetHeight uint64
 	isWriting, hasWritten      bool
+}
+
+// isUnsignedHeightInherited reports that the validator joined under a release that signs watermarks, so that a predecessor has stored
+// any other, perhaps with a false height. A validator that joined earlier may have written an unsigned one, which therefore binds it.
+func isUnsignedHeightInherited(log *genesis.Log, self int) bool {
+	firstEpoch := archive.Config{Log: log, Self: self}.FindFirstOwnEpoch()
+	return firstEpoch > genesis.Epoch && log.ListEpochProofs()[firstEpoch-genesis.Epoch-1].GetCertificate().GetHeader().GetVersion() >= firstSigningVersion
 }
 
 // getMinHeight returns the greatest recorded height, and an error while a greater one may be unread.
@@ -62,7 +72,7 @@ func (w *watermark) startRead() {
 	var signature []byte
 	var err error
 	w.environment.Scheduler.RunJob(runloop.PoolWatermark, func() {
-		if height, signature, err = safety.ReadWatermark(w.bucket, w.owner); err == nil && (height == 0 || !w.mayBeAdopted) {
+		if height, signature, err = safety.ReadWatermark(w.bucket, w.owner); err == nil && (height == 0 || !w.requiresSignature) {
 			archivedHeight, err = offline.FindLastArchivedHeight(w.bucket, w.owner.LogID)
 		}
 	}, func() {
@@ -70,7 +80,7 @@ func (w *watermark) startRead() {
 			w.readError = nil
 		}
 		if w.readError == nil {
-			if !w.mayBeAdopted || w.isOwnSignature(height, signature) {
+			if !w.requiresSignature || w.isOwnSignature(height, signature) {
 				w.storedHeight = max(height, archivedHeight)
 			} else if w.targetHeight == 0 {
 				w.memory.unsignedHeight = max(height, archivedHeight)

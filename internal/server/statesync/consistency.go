@@ -4,11 +4,15 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
+	"time"
 
 	"github.com/transparency-dev/merkle/compact"
 	"github.com/transparency-dev/merkle/rfc6962"
 
 	"github.com/pilgrim-cloud/declog/internal/protocol/consensus"
+	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/read"
@@ -16,8 +20,8 @@ import (
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
-// proofWarningInterval is the number of failed requests for a consistency proof between two warnings.
-const proofWarningInterval = 200
+// proofRefusalInterval is the time without a consistency proof after which a replica announces its refusal, and between announcements.
+const proofRefusalInterval = 5 * time.Second
 
 // RecordStoredCertificate takes a certificate from the store, or nil. A replica executes no block of an earlier epoch,
 // so only their certificates show the entries that follow the stored snapshot.
@@ -26,6 +30,30 @@ func (s *Snapshots) RecordStoredCertificate(certificate *pb.QuorumCertificate) {
 	if header.GetEpoch() < s.config.Log.GetEpoch() && header.GetCheckpoint().GetLogSize() > s.earlierCheckpoint.GetLogSize() {
 		s.earlierCheckpoint = header.GetCheckpoint()
 	}
+}
+
+// RecordStoredBlock takes a block from the store. Those of earlier epochs show the ledger time that the validator had reached.
+func (s *Snapshots) RecordStoredBlock(block *pb.Block) {
+	s.RecordStoredCertificate(block.GetParentCertificate())
+	log := s.config.Log.FindEpoch(block.GetHeader().GetEpoch())
+	if log == nil || log.GetEpoch() == s.config.Log.GetEpoch() {
+		return
+	}
+	for _, record := range ledger.DecodeBatch(block.GetPayload()).Ballots {
+		validator := record.Ballot.GetValidator()
+		s.earlierTimestamps[validator] = max(s.earlierTimestamps[validator], record.Ballot.GetTimestampMs())
+	}
+	timestamps := slices.Sorted(maps.Values(s.earlierTimestamps))
+	if index := len(timestamps) - 1 - log.Committee.GetFaultTolerance(); index >= 0 {
+		s.earlierTimeMs = max(s.earlierTimeMs, timestamps[index])
+	}
+}
+
+// hasOwnLogExpired reports that retention has deleted the first logSize entries of offered with their hashes, and that this validator's
+// entries are as old. Younger entries with those indexes can be of a second history, which began after a rollback.
+func (s *Snapshots) hasOwnLogExpired(logSize uint64, offered *ledger.Ledger) bool {
+	catalog, ageMs := offered.GetCatalog(), offered.GetTimeMs()-max(s.config.Finalized.GetTimeMs(), s.earlierTimeMs)
+	return len(catalog) > 0 && logSize <= catalog[0].GetSubtreeFirstIndex() && ageMs >= s.config.Log.GetArchiveParameters().GetRetentionMs()
 }
 
 // installIfConsistent installs a complete download once its log is proved to extend this validator's own.
@@ -63,19 +91,19 @@ func (s *Snapshots) readStoredRoot(logSize uint64) ([]byte, error) {
 // requireConsistency asks peers until one proves that the download extends own, or that it does not. In the second case
 // the replica stops with its data unchanged, because that may be the only copy of confirmed entries.
 func (s *Snapshots) requireConsistency(own *pb.Checkpoint, download *snapshotDownload) {
-	offered, catalog := download.ledger.GetCheckpoint(), download.ledger.GetCatalog()
+	offered := download.ledger.GetCheckpoint()
 	conclude := func(isConsistent bool) {
 		if isConsistent {
 			s.install(download.ledger, download.snapshot)
 			return
 		}
-		s.config.Fail(fmt.Errorf("%w: the snapshot at height %d has %d entries, which do not begin with this validator's %d entries; keep its data directory",
+		s.refuseSnapshot(fmt.Errorf("%w: the snapshot at height %d has %d entries, which do not begin with this validator's %d entries; keep its data directory",
 			consensus.ErrForked, offered.GetHeight(), offered.GetLogSize(), own.GetLogSize()))
 	}
 	switch size := own.GetLogSize(); {
 	case download.snapshot.Height <= s.config.Finalized.GetHeight():
 		s.target = nil
-	case size == 0, len(catalog) > 0 && size <= catalog[0].GetSubtreeFirstIndex(): // Retention has deleted all entries of own, and their hashes.
+	case size == 0, s.hasOwnLogExpired(size, download.ledger):
 		conclude(true)
 	case size >= offered.GetLogSize():
 		conclude(bytes.Equal(own.GetLogRoot(), offered.GetLogRoot()))
@@ -90,8 +118,13 @@ func (s *Snapshots) requireConsistency(own *pb.Checkpoint, download *snapshotDow
 				conclude(err == nil)
 				return
 			}
-			if download.failureCount++; download.failureCount%proofWarningInterval == 0 {
-				s.config.Logger.Warn("no peer has proved that the snapshot extends this validator's log; their object stores are unreadable, or were rolled back and the log has a second history", "log_size", size)
+			if now := s.config.GetElapsed(); now >= download.refuseAt {
+				download.refuseAt = now + proofRefusalInterval
+				s.refuseSnapshot(fmt.Errorf("no peer has proved that the snapshot at height %d extends this validator's %d entries: %w", offered.GetHeight(), size, errUnproven))
+				if s.target.GetSnapshotHeight() > download.snapshot.Height { // Retention may have advanced.
+					s.fetchParts(&snapshotDownload{checkpoint: s.target})
+					return
+				}
 			}
 			s.installIfConsistent(download)
 		})

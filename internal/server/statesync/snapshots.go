@@ -42,6 +42,13 @@ type Snapshots struct {
 	durableHeight, durableLogSize uint64
 	// earlierCheckpoint is the largest one among the store's certificates of earlier epochs, or nil.
 	earlierCheckpoint *pb.Checkpoint
+	// earlierTimeMs is the ledger time of the stored data of earlier epochs, and earlierTimestamps has
+	// each validator's greatest timestamp in their blocks.
+	earlierTimeMs     int64
+	earlierTimestamps map[uint32]int64
+	// refusal is the cause for which the replica does not install target, or nil.
+	refusal      error
+	peerRefusals map[int]peerRefusal
 	// blocked holds the callbacks of RunWhenDurable that wait for the last snapshot of the epoch.
 	blocked []func()
 	// target names the latest certified or confirmed snapshot to download; nil without a download.
@@ -50,7 +57,7 @@ type Snapshots struct {
 
 // NewSnapshots returns a Snapshots that downloads through transfer, and saves the queue of shardRepair.
 func NewSnapshots(config Config, transfer *Transfer, shardRepair *ShardRepair) *Snapshots {
-	return &Snapshots{config: config, transfer: transfer, shardRepair: shardRepair}
+	return &Snapshots{config: config, transfer: transfer, shardRepair: shardRepair, earlierTimestamps: map[uint32]int64{}, peerRefusals: map[int]peerRefusal{}}
 }
 
 // Restore returns the ledger and the archive's progress from the stored snapshot, which may have no parts.
@@ -78,7 +85,7 @@ func (s *Snapshots) Restore(storedParts [][]byte) (*ledger.Ledger, *pb.ArchivePr
 	case other.Epoch > s.config.Log.GetEpoch():
 		return nil, nil, ErrLaterEpoch
 	default:
-		restored, s.durableLogSize = ledger.New(s.config.Log), other.LogSize
+		restored, s.durableLogSize, s.earlierTimeMs = ledger.New(s.config.Log), other.LogSize, other.TimeMs
 	}
 	progress, err := s.shardRepair.decodeQueue(storedParts[lastIndex], s.durableLogSize)
 	return restored, progress, err
@@ -159,6 +166,7 @@ func (s *Snapshots) DownloadSnapshot(checkpoint *pb.Checkpoint) {
 	isDownloading := s.target != nil
 	s.target = checkpoint
 	if !isDownloading {
+		s.refusal = nil
 		s.fetchParts(&snapshotDownload{checkpoint: checkpoint})
 	}
 }
@@ -171,6 +179,8 @@ type snapshotDownload struct {
 	ledger       *ledger.Ledger
 	snapshot     *ledger.Snapshot
 	failureCount int
+	// refuseAt is the time of the next announcement that the consistency proof is missing.
+	refuseAt time.Duration
 }
 
 func (s *Snapshots) fetchParts(download *snapshotDownload) {
@@ -200,6 +210,7 @@ func (s *Snapshots) fetchParts(download *snapshotDownload) {
 		case restoreErr != nil:
 			s.config.Fail(fmt.Errorf("restore the certified snapshot at height %d: %w", height, restoreErr))
 		case download.ledger != nil:
+			download.refuseAt = s.config.GetElapsed() + proofRefusalInterval
 			s.installIfConsistent(download)
 		case !isAccepted && s.target.GetSnapshotHeight() > height && (len(download.parts) == 0 || download.failureCount >= maxDownloadFailures):
 			s.fetchParts(&snapshotDownload{checkpoint: s.target})

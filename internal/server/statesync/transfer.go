@@ -126,6 +126,10 @@ func (t *Transfer) HandleResponse(peer int, response *pb.SyncResponse) {
 
 // HandleRequest answers a peer from the store and from snapshots.
 func (t *Transfer) HandleRequest(peer int, request *pb.SyncRequest, snapshots *Snapshots) {
+	if refusal := request.GetSnapshotRefusal(); refusal != nil {
+		snapshots.recordPeerRefusal(peer, refusal)
+		return
+	}
 	response := &pb.SyncResponse{RequestId: request.GetRequestId()}
 	respond := func() {
 		t.config.Network.Send(peer, runloop.LaneBulk, &pb.PeerMessage{Body: &pb.PeerMessage_SyncResponse{SyncResponse: response}})

@@ -496,6 +496,7 @@ type SyncRequest struct {
 	//	*SyncRequest_Entries
 	//	*SyncRequest_Blocks
 	//	*SyncRequest_Consistency
+	//	*SyncRequest_SnapshotRefusal
 	Body          isSyncRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -581,6 +582,15 @@ func (x *SyncRequest) GetConsistency() *ProveConsistencyRequest {
 	return nil
 }
 
+func (x *SyncRequest) GetSnapshotRefusal() *SnapshotRefusal {
+	if x != nil {
+		if x, ok := x.Body.(*SyncRequest_SnapshotRefusal); ok {
+			return x.SnapshotRefusal
+		}
+	}
+	return nil
+}
+
 type isSyncRequest_Body interface {
 	isSyncRequest_Body()
 }
@@ -601,6 +611,11 @@ type SyncRequest_Consistency struct {
 	Consistency *ProveConsistencyRequest `protobuf:"bytes,5,opt,name=consistency,proto3,oneof"`
 }
 
+type SyncRequest_SnapshotRefusal struct {
+	// It has no response.
+	SnapshotRefusal *SnapshotRefusal `protobuf:"bytes,6,opt,name=snapshot_refusal,json=snapshotRefusal,proto3,oneof"`
+}
+
 func (*SyncRequest_SnapshotParts) isSyncRequest_Body() {}
 
 func (*SyncRequest_Entries) isSyncRequest_Body() {}
@@ -608,6 +623,108 @@ func (*SyncRequest_Entries) isSyncRequest_Body() {}
 func (*SyncRequest_Blocks) isSyncRequest_Body() {}
 
 func (*SyncRequest_Consistency) isSyncRequest_Body() {}
+
+func (*SyncRequest_SnapshotRefusal) isSyncRequest_Body() {}
+
+// SnapshotRefusal reports that the sender keeps its log instead of a certified snapshot that may not extend it.
+type SnapshotRefusal struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Set if the logs are proved to differ, and not set if no peer has supplied a proof.
+	IsForked      bool `protobuf:"varint,1,opt,name=is_forked,json=isForked,proto3" json:"is_forked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotRefusal) Reset() {
+	*x = SnapshotRefusal{}
+	mi := &file_declog_v1_peer_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotRefusal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotRefusal) ProtoMessage() {}
+
+func (x *SnapshotRefusal) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_peer_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotRefusal.ProtoReflect.Descriptor instead.
+func (*SnapshotRefusal) Descriptor() ([]byte, []int) {
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SnapshotRefusal) GetIsForked() bool {
+	if x != nil {
+		return x.IsForked
+	}
+	return false
+}
+
+// EpochDeliveryRequest opens a delivery of epoch proofs to a peer port.
+type EpochDeliveryRequest struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	KnownEpoch uint64                 `protobuf:"varint,1,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
+	// The first 8 bytes of the ID of each epoch's last block, from the epoch before known_epoch downwards. The list may end early.
+	EpochEndIds   []uint64 `protobuf:"fixed64,2,rep,packed,name=epoch_end_ids,json=epochEndIds,proto3" json:"epoch_end_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EpochDeliveryRequest) Reset() {
+	*x = EpochDeliveryRequest{}
+	mi := &file_declog_v1_peer_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EpochDeliveryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EpochDeliveryRequest) ProtoMessage() {}
+
+func (x *EpochDeliveryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_peer_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EpochDeliveryRequest.ProtoReflect.Descriptor instead.
+func (*EpochDeliveryRequest) Descriptor() ([]byte, []int) {
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *EpochDeliveryRequest) GetKnownEpoch() uint64 {
+	if x != nil {
+		return x.KnownEpoch
+	}
+	return 0
+}
+
+func (x *EpochDeliveryRequest) GetEpochEndIds() []uint64 {
+	if x != nil {
+		return x.EpochEndIds
+	}
+	return nil
+}
 
 type SnapshotPartsRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -619,7 +736,7 @@ type SnapshotPartsRequest struct {
 
 func (x *SnapshotPartsRequest) Reset() {
 	*x = SnapshotPartsRequest{}
-	mi := &file_declog_v1_peer_proto_msgTypes[4]
+	mi := &file_declog_v1_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -631,7 +748,7 @@ func (x *SnapshotPartsRequest) String() string {
 func (*SnapshotPartsRequest) ProtoMessage() {}
 
 func (x *SnapshotPartsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[4]
+	mi := &file_declog_v1_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -644,7 +761,7 @@ func (x *SnapshotPartsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPartsRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotPartsRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{4}
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SnapshotPartsRequest) GetSnapshotHeight() uint64 {
@@ -673,7 +790,7 @@ type EntryRangeRequest struct {
 
 func (x *EntryRangeRequest) Reset() {
 	*x = EntryRangeRequest{}
-	mi := &file_declog_v1_peer_proto_msgTypes[5]
+	mi := &file_declog_v1_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -685,7 +802,7 @@ func (x *EntryRangeRequest) String() string {
 func (*EntryRangeRequest) ProtoMessage() {}
 
 func (x *EntryRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[5]
+	mi := &file_declog_v1_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -698,7 +815,7 @@ func (x *EntryRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryRangeRequest.ProtoReflect.Descriptor instead.
 func (*EntryRangeRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{5}
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *EntryRangeRequest) GetFirstIndex() uint64 {
@@ -733,7 +850,7 @@ type BlockRangeRequest struct {
 
 func (x *BlockRangeRequest) Reset() {
 	*x = BlockRangeRequest{}
-	mi := &file_declog_v1_peer_proto_msgTypes[6]
+	mi := &file_declog_v1_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +862,7 @@ func (x *BlockRangeRequest) String() string {
 func (*BlockRangeRequest) ProtoMessage() {}
 
 func (x *BlockRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[6]
+	mi := &file_declog_v1_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +875,7 @@ func (x *BlockRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockRangeRequest.ProtoReflect.Descriptor instead.
 func (*BlockRangeRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{6}
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BlockRangeRequest) GetLastHeight() uint64 {
@@ -791,7 +908,7 @@ type SyncResponse struct {
 
 func (x *SyncResponse) Reset() {
 	*x = SyncResponse{}
-	mi := &file_declog_v1_peer_proto_msgTypes[7]
+	mi := &file_declog_v1_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -803,7 +920,7 @@ func (x *SyncResponse) String() string {
 func (*SyncResponse) ProtoMessage() {}
 
 func (x *SyncResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[7]
+	mi := &file_declog_v1_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -816,7 +933,7 @@ func (x *SyncResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncResponse.ProtoReflect.Descriptor instead.
 func (*SyncResponse) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{7}
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SyncResponse) GetRequestId() uint64 {
@@ -872,7 +989,7 @@ type SnapshotOffer struct {
 
 func (x *SnapshotOffer) Reset() {
 	*x = SnapshotOffer{}
-	mi := &file_declog_v1_peer_proto_msgTypes[8]
+	mi := &file_declog_v1_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -884,7 +1001,7 @@ func (x *SnapshotOffer) String() string {
 func (*SnapshotOffer) ProtoMessage() {}
 
 func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[8]
+	mi := &file_declog_v1_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -897,7 +1014,7 @@ func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotOffer.ProtoReflect.Descriptor instead.
 func (*SnapshotOffer) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{8}
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SnapshotOffer) GetHeight() uint64 {
@@ -929,7 +1046,7 @@ type EntryRange struct {
 
 func (x *EntryRange) Reset() {
 	*x = EntryRange{}
-	mi := &file_declog_v1_peer_proto_msgTypes[9]
+	mi := &file_declog_v1_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -941,7 +1058,7 @@ func (x *EntryRange) String() string {
 func (*EntryRange) ProtoMessage() {}
 
 func (x *EntryRange) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[9]
+	mi := &file_declog_v1_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -954,7 +1071,7 @@ func (x *EntryRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryRange.ProtoReflect.Descriptor instead.
 func (*EntryRange) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{9}
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *EntryRange) GetFirstIndex() uint64 {
@@ -1018,15 +1135,22 @@ const file_declog_v1_peer_proto_rawDesc = "" +
 	"\x11ConfigurationPoll\x12\x17\n" +
 	"\apoll_id\x18\x01 \x01(\x04R\x06pollId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x10\n" +
-	"\x0eHandoverReport\"\xb8\x02\n" +
+	"\x0eHandoverReport\"\x81\x03\n" +
 	"\vSyncRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12H\n" +
 	"\x0esnapshot_parts\x18\x02 \x01(\v2\x1f.declog.v1.SnapshotPartsRequestH\x00R\rsnapshotParts\x128\n" +
 	"\aentries\x18\x03 \x01(\v2\x1c.declog.v1.EntryRangeRequestH\x00R\aentries\x126\n" +
 	"\x06blocks\x18\x04 \x01(\v2\x1c.declog.v1.BlockRangeRequestH\x00R\x06blocks\x12F\n" +
-	"\vconsistency\x18\x05 \x01(\v2\".declog.v1.ProveConsistencyRequestH\x00R\vconsistencyB\x06\n" +
-	"\x04body\"^\n" +
+	"\vconsistency\x18\x05 \x01(\v2\".declog.v1.ProveConsistencyRequestH\x00R\vconsistency\x12G\n" +
+	"\x10snapshot_refusal\x18\x06 \x01(\v2\x1a.declog.v1.SnapshotRefusalH\x00R\x0fsnapshotRefusalB\x06\n" +
+	"\x04body\".\n" +
+	"\x0fSnapshotRefusal\x12\x1b\n" +
+	"\tis_forked\x18\x01 \x01(\bR\bisForked\"[\n" +
+	"\x14EpochDeliveryRequest\x12\x1f\n" +
+	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
+	"knownEpoch\x12\"\n" +
+	"\repoch_end_ids\x18\x02 \x03(\x06R\vepochEndIds\"^\n" +
 	"\x14SnapshotPartsRequest\x12'\n" +
 	"\x0fsnapshot_height\x18\x01 \x01(\x04R\x0esnapshotHeight\x12\x1d\n" +
 	"\n" +
@@ -1074,69 +1198,72 @@ func file_declog_v1_peer_proto_rawDescGZIP() []byte {
 	return file_declog_v1_peer_proto_rawDescData
 }
 
-var file_declog_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_declog_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_declog_v1_peer_proto_goTypes = []any{
 	(*PeerMessage)(nil),              // 0: declog.v1.PeerMessage
 	(*ConfigurationPoll)(nil),        // 1: declog.v1.ConfigurationPoll
 	(*HandoverReport)(nil),           // 2: declog.v1.HandoverReport
 	(*SyncRequest)(nil),              // 3: declog.v1.SyncRequest
-	(*SnapshotPartsRequest)(nil),     // 4: declog.v1.SnapshotPartsRequest
-	(*EntryRangeRequest)(nil),        // 5: declog.v1.EntryRangeRequest
-	(*BlockRangeRequest)(nil),        // 6: declog.v1.BlockRangeRequest
-	(*SyncResponse)(nil),             // 7: declog.v1.SyncResponse
-	(*SnapshotOffer)(nil),            // 8: declog.v1.SnapshotOffer
-	(*EntryRange)(nil),               // 9: declog.v1.EntryRange
-	(*ConsensusMessage)(nil),         // 10: declog.v1.ConsensusMessage
-	(*EvidenceMessage)(nil),          // 11: declog.v1.EvidenceMessage
-	(*SignedBallot)(nil),             // 12: declog.v1.SignedBallot
-	(*BallotOffer)(nil),              // 13: declog.v1.BallotOffer
-	(*BallotReference)(nil),          // 14: declog.v1.BallotReference
-	(*Ping)(nil),                     // 15: declog.v1.Ping
-	(*PayloadPart)(nil),              // 16: declog.v1.PayloadPart
-	(*AbbreviatedProposal)(nil),      // 17: declog.v1.AbbreviatedProposal
-	(*ArchiveMessage)(nil),           // 18: declog.v1.ArchiveMessage
-	(*RationaleMessage)(nil),         // 19: declog.v1.RationaleMessage
-	(*Probe)(nil),                    // 20: declog.v1.Probe
-	(*ProbeAnswer)(nil),              // 21: declog.v1.ProbeAnswer
-	(*LoadReport)(nil),               // 22: declog.v1.LoadReport
-	(*ProveConsistencyRequest)(nil),  // 23: declog.v1.ProveConsistencyRequest
-	(*Block)(nil),                    // 24: declog.v1.Block
-	(*ProveConsistencyResponse)(nil), // 25: declog.v1.ProveConsistencyResponse
+	(*SnapshotRefusal)(nil),          // 4: declog.v1.SnapshotRefusal
+	(*EpochDeliveryRequest)(nil),     // 5: declog.v1.EpochDeliveryRequest
+	(*SnapshotPartsRequest)(nil),     // 6: declog.v1.SnapshotPartsRequest
+	(*EntryRangeRequest)(nil),        // 7: declog.v1.EntryRangeRequest
+	(*BlockRangeRequest)(nil),        // 8: declog.v1.BlockRangeRequest
+	(*SyncResponse)(nil),             // 9: declog.v1.SyncResponse
+	(*SnapshotOffer)(nil),            // 10: declog.v1.SnapshotOffer
+	(*EntryRange)(nil),               // 11: declog.v1.EntryRange
+	(*ConsensusMessage)(nil),         // 12: declog.v1.ConsensusMessage
+	(*EvidenceMessage)(nil),          // 13: declog.v1.EvidenceMessage
+	(*SignedBallot)(nil),             // 14: declog.v1.SignedBallot
+	(*BallotOffer)(nil),              // 15: declog.v1.BallotOffer
+	(*BallotReference)(nil),          // 16: declog.v1.BallotReference
+	(*Ping)(nil),                     // 17: declog.v1.Ping
+	(*PayloadPart)(nil),              // 18: declog.v1.PayloadPart
+	(*AbbreviatedProposal)(nil),      // 19: declog.v1.AbbreviatedProposal
+	(*ArchiveMessage)(nil),           // 20: declog.v1.ArchiveMessage
+	(*RationaleMessage)(nil),         // 21: declog.v1.RationaleMessage
+	(*Probe)(nil),                    // 22: declog.v1.Probe
+	(*ProbeAnswer)(nil),              // 23: declog.v1.ProbeAnswer
+	(*LoadReport)(nil),               // 24: declog.v1.LoadReport
+	(*ProveConsistencyRequest)(nil),  // 25: declog.v1.ProveConsistencyRequest
+	(*Block)(nil),                    // 26: declog.v1.Block
+	(*ProveConsistencyResponse)(nil), // 27: declog.v1.ProveConsistencyResponse
 }
 var file_declog_v1_peer_proto_depIdxs = []int32{
-	10, // 0: declog.v1.PeerMessage.consensus:type_name -> declog.v1.ConsensusMessage
-	11, // 1: declog.v1.PeerMessage.evidence:type_name -> declog.v1.EvidenceMessage
-	12, // 2: declog.v1.PeerMessage.ballot:type_name -> declog.v1.SignedBallot
-	12, // 3: declog.v1.PeerMessage.overdue_ballot:type_name -> declog.v1.SignedBallot
-	13, // 4: declog.v1.PeerMessage.ballot_offer:type_name -> declog.v1.BallotOffer
-	14, // 5: declog.v1.PeerMessage.ballot_request:type_name -> declog.v1.BallotReference
-	15, // 6: declog.v1.PeerMessage.ping:type_name -> declog.v1.Ping
-	15, // 7: declog.v1.PeerMessage.ping_answer:type_name -> declog.v1.Ping
-	16, // 8: declog.v1.PeerMessage.payload_part:type_name -> declog.v1.PayloadPart
-	17, // 9: declog.v1.PeerMessage.abbreviated_proposal:type_name -> declog.v1.AbbreviatedProposal
+	12, // 0: declog.v1.PeerMessage.consensus:type_name -> declog.v1.ConsensusMessage
+	13, // 1: declog.v1.PeerMessage.evidence:type_name -> declog.v1.EvidenceMessage
+	14, // 2: declog.v1.PeerMessage.ballot:type_name -> declog.v1.SignedBallot
+	14, // 3: declog.v1.PeerMessage.overdue_ballot:type_name -> declog.v1.SignedBallot
+	15, // 4: declog.v1.PeerMessage.ballot_offer:type_name -> declog.v1.BallotOffer
+	16, // 5: declog.v1.PeerMessage.ballot_request:type_name -> declog.v1.BallotReference
+	17, // 6: declog.v1.PeerMessage.ping:type_name -> declog.v1.Ping
+	17, // 7: declog.v1.PeerMessage.ping_answer:type_name -> declog.v1.Ping
+	18, // 8: declog.v1.PeerMessage.payload_part:type_name -> declog.v1.PayloadPart
+	19, // 9: declog.v1.PeerMessage.abbreviated_proposal:type_name -> declog.v1.AbbreviatedProposal
 	3,  // 10: declog.v1.PeerMessage.sync_request:type_name -> declog.v1.SyncRequest
-	7,  // 11: declog.v1.PeerMessage.sync_response:type_name -> declog.v1.SyncResponse
-	18, // 12: declog.v1.PeerMessage.archive:type_name -> declog.v1.ArchiveMessage
-	19, // 13: declog.v1.PeerMessage.rationale:type_name -> declog.v1.RationaleMessage
-	20, // 14: declog.v1.PeerMessage.probe:type_name -> declog.v1.Probe
-	21, // 15: declog.v1.PeerMessage.probe_answer:type_name -> declog.v1.ProbeAnswer
-	22, // 16: declog.v1.PeerMessage.load_report:type_name -> declog.v1.LoadReport
+	9,  // 11: declog.v1.PeerMessage.sync_response:type_name -> declog.v1.SyncResponse
+	20, // 12: declog.v1.PeerMessage.archive:type_name -> declog.v1.ArchiveMessage
+	21, // 13: declog.v1.PeerMessage.rationale:type_name -> declog.v1.RationaleMessage
+	22, // 14: declog.v1.PeerMessage.probe:type_name -> declog.v1.Probe
+	23, // 15: declog.v1.PeerMessage.probe_answer:type_name -> declog.v1.ProbeAnswer
+	24, // 16: declog.v1.PeerMessage.load_report:type_name -> declog.v1.LoadReport
 	2,  // 17: declog.v1.PeerMessage.handover_report:type_name -> declog.v1.HandoverReport
 	1,  // 18: declog.v1.PeerMessage.configuration_poll:type_name -> declog.v1.ConfigurationPoll
 	1,  // 19: declog.v1.PeerMessage.configuration_answer:type_name -> declog.v1.ConfigurationPoll
-	4,  // 20: declog.v1.SyncRequest.snapshot_parts:type_name -> declog.v1.SnapshotPartsRequest
-	5,  // 21: declog.v1.SyncRequest.entries:type_name -> declog.v1.EntryRangeRequest
-	6,  // 22: declog.v1.SyncRequest.blocks:type_name -> declog.v1.BlockRangeRequest
-	23, // 23: declog.v1.SyncRequest.consistency:type_name -> declog.v1.ProveConsistencyRequest
-	9,  // 24: declog.v1.SyncResponse.entries:type_name -> declog.v1.EntryRange
-	24, // 25: declog.v1.SyncResponse.blocks:type_name -> declog.v1.Block
-	8,  // 26: declog.v1.SyncResponse.later_snapshot:type_name -> declog.v1.SnapshotOffer
-	25, // 27: declog.v1.SyncResponse.consistency:type_name -> declog.v1.ProveConsistencyResponse
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	6,  // 20: declog.v1.SyncRequest.snapshot_parts:type_name -> declog.v1.SnapshotPartsRequest
+	7,  // 21: declog.v1.SyncRequest.entries:type_name -> declog.v1.EntryRangeRequest
+	8,  // 22: declog.v1.SyncRequest.blocks:type_name -> declog.v1.BlockRangeRequest
+	25, // 23: declog.v1.SyncRequest.consistency:type_name -> declog.v1.ProveConsistencyRequest
+	4,  // 24: declog.v1.SyncRequest.snapshot_refusal:type_name -> declog.v1.SnapshotRefusal
+	11, // 25: declog.v1.SyncResponse.entries:type_name -> declog.v1.EntryRange
+	26, // 26: declog.v1.SyncResponse.blocks:type_name -> declog.v1.Block
+	10, // 27: declog.v1.SyncResponse.later_snapshot:type_name -> declog.v1.SnapshotOffer
+	27, // 28: declog.v1.SyncResponse.consistency:type_name -> declog.v1.ProveConsistencyResponse
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_peer_proto_init() }
@@ -1180,6 +1307,7 @@ func file_declog_v1_peer_proto_init() {
 		(*SyncRequest_Entries)(nil),
 		(*SyncRequest_Blocks)(nil),
 		(*SyncRequest_Consistency)(nil),
+		(*SyncRequest_SnapshotRefusal)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1187,7 +1315,7 @@ func file_declog_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_peer_proto_rawDesc), len(file_declog_v1_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
