@@ -102,3 +102,15 @@ That needs a consistency proof from old hashes. A long log has those only in the
 A validator that lacks blocks broadcasts about 10 bytes per leader timeout. The change adds 35 lines and no wait.
 Validators that have not recovered do not count, because they may be restored ones that are about to catch up with the first history.
 If the holder has also changed the epoch, the others restart in that epoch and no longer know their votes. Without the hashes they then sign nothing, and log that a second history is one of two possible causes.
+
+## Forks across epochs
+
+Three cases remained, and each is now reported on both sides.
+
+| Case | Change | Rejected |
+|---|---|---|
+| Only the first history has changed the epoch | A validator that refuses a snapshot, for a proven fork or after 5 s without a proof, tells its peers. More than `f` such refusals appear in the log, and in the cause of a stall | Stopping at refusals, with which validators of a dropped history could end a working log |
+| Both have changed the epoch | The delivery of epochs compares the IDs of the epochs' last blocks, and sends the first proof that differs. Each connected peer gets one delivery too | Sending only the last proof, which the other side cannot verify if the committees diverged earlier |
+| Retention has deleted the indexes of all own entries | The snapshot replaces them without a proof only if the own ledger time is older than the retention period. A second history begins after the rollback, so it is younger | Counting the peers that offer the snapshot: one holder and one validator that joined later are `t+1` of 4. Always refusing, which makes an operator empty the disk of each validator that was absent for that long |
+
+What remains is a second history whose every block is older than the retention period. Its entries were due for deletion, and the first history has no hash left to compare them with.

@@ -54,6 +54,7 @@ Each condition has a mutant: the comparison, the proofs of units, the margin of 
   So a validator that joined after genesis treats a height that it has not reached like an unread watermark, which `t+1` recovered validators already override, and then replaces it. It is no witness until then.
   That first applied to each of its watermarks, so one key rotation weakened a validator for good: after a rollback of all machines, `t+1` lost object stores instead of a quorum began a second history (reproduced with 4 simulated validators).
   Watermarks are now signed too, and only one without the validator's signature yields. That costs one signature per 5 s, and 20 lines.
+  That still let a true watermark of release 0.3 yield (V4-32). It was wrong that no proof names the release: its block header has the version. An unsigned watermark now binds a validator that joined before version 4, as it did in release 0.3.
 - With more than `f` lying members a wrong object can count. Reads still verify against the sealed roots.
 - Until they are rebuilt, forged objects slow reads like those of liars.
 

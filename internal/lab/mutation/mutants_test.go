@@ -368,6 +368,11 @@ var mutants = []mutant{
 		simPackage, "TestHolderOfTheFirstHistoryInstallsNoSnapshotOfTheSecond", "expected the refusal of the snapshot",
 	},
 	{
+		"only expired entries are replaced without a proof",
+		[]patch{{"internal/server/statesync/consistency.go", "ageMs >= s.config.Log.GetArchiveParameters().GetRetentionMs()", "ageMs != 0"}},
+		simPackage, "TestForkIsReportedIfTheFirstHistoryHasChangedTheEpoch/with_deleted_hashes", "the log has a second history, or",
+	},
+	{
 		"witnesses",
 		[]patch{{"internal/protocol/consensus/recoveryrule.go", "f.countWitnesses() < f.countRequiredWitnesses()", "f.countWitnesses() < f.countRequiredWitnesses()-1"}},
 		consensusPackage, "TestNoSignerRecoversWithoutItsCheckpoint", "recovered without a checkpoint",

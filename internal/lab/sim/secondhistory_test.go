@@ -106,7 +106,7 @@ func TestForkIsReportedIfTheFirstHistoryHasChangedTheEpoch(t *testing.T) {
 	}{
 		"with a proof":        {retention: longRetention, expectedCause: consensus.ErrForked.Error()},
 		"without a proof":     {retention: longRetention, dropsProofs: true, expectedCause: "the log has a second history, or"},
-		"with deleted hashes": {retention: offlineRetention, expectedCause: "the log has a second history, or"},
+		"with deleted hashes": {retention: offlineRetention, dropsProofs: true, expectedCause: "the log has a second history, or"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithoutHeal(t, func(s *simulation) {
