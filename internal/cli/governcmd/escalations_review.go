@@ -147,7 +147,7 @@ func (r *reviewCommand) showEscalations(ctx context.Context, escalations []*veri
 
 // selectTeam returns the team with the lowest threshold for which the reviewer may give this answer to all escalations.
 func (r *reviewCommand) selectTeam(escalations []*verify.Decision, isApproved bool) (*pb.ReviewerTeam, error) {
-	var causes []error
+	var refusal error
 	for _, team := range slices.SortedStableFunc(slices.Values(r.reviewer.Teams), func(a, b *pb.ReviewerTeam) int { return cmp.Compare(a.GetThreshold(), b.GetThreshold()) }) {
 		if r.team != "" && r.team != team.GetName() {
 			continue
@@ -160,9 +160,12 @@ func (r *reviewCommand) selectTeam(escalations []*verify.Decision, isApproved bo
 		if cause == nil {
 			return team, nil
 		}
-		causes = append(causes, cause)
+		// A team that has the resource explains the refusal better than one that lacks it.
+		if refusal == nil || genesis.IsInTeamScope(team, escalations[0].GetProposal().GetChange().GetResource()) {
+			refusal = cause
+		}
 	}
-	return nil, errors.Join(causes...)
+	return nil, refusal
 }
 
 // reviewEscalations asks for one answer to all escalations. It offers only those that the log would accept.

@@ -35,3 +35,20 @@ func TestExportOmitsEntriesThatRetentionDeletesDuringItsSearches(t *testing.T) {
 		t.Errorf("error is %v, expected %v", err, client.ErrPermission)
 	}
 }
+
+func TestExportTakesNoLabelFromATeam(t *testing.T) {
+	searchDenials := func(_ context.Context, query *pb.SearchQuery, _ uint64) iter.Seq2[*verify.Decision, error] {
+		return func(yield func(*verify.Decision, error) bool) {
+			for index, team := range []string{"", "pay"} {
+				action := &pb.Action{Body: &pb.Action_Resolution{Resolution: &pb.Resolution{EscalationIndex: uint64(index), Team: team}}}
+				if query.GetOutcome() != pb.Outcome_OUTCOME_RESOLVED_DENIED || !yield(&verify.Decision{Entry: &pb.Entry{Governance: &pb.Governance{Action: action}}}, nil) {
+					return
+				}
+			}
+		}
+	}
+	truths, err := Export{}.findTruths(t.Context(), searchDenials, nil)
+	if expected := map[uint64]string{0: truthInvalid, 1: directoryUnlabelled}; err != nil || !maps.Equal(truths, expected) {
+		t.Errorf("truths are %v with error %v, expected %v", truths, err, expected)
+	}
+}

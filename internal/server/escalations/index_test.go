@@ -162,3 +162,17 @@ func TestListIsBoundedByGroupCount(t *testing.T) {
 		t.Errorf("first_index is %d and the status %v, expected 5 and all escalations since time 1", firstIndex, status)
 	}
 }
+
+func TestScopedListSurvivesARestartAndReportsEntriesWithoutAResource(t *testing.T) {
+	index, log := newTestIndex()
+	for _, resource := range []string{"", "own", "foreign"} {
+		entry := log.appendDecision(pb.Outcome_OUTCOME_ESCALATED, "client")
+		entry.Decision.SignedProposal.Proposal.Change = &pb.Change{Resource: resource}
+		index.AppendEntry(entry)
+	}
+	index.saveFile()
+	response := Open(index.config).ListInScope(log.getBounds(), func(resource string) bool { return resource == "own" })
+	if listed := search.UngroupEscalations(response.GetGroups()); len(listed) != 1 || listed[0].Index != 1 || response.GetFirstIndex() != 1 {
+		t.Errorf("the response is %v, expected only entry 1 and first_index 1", response)
+	}
+}
