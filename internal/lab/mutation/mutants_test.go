@@ -370,7 +370,7 @@ var mutants = []mutant{
 	{
 		"only expired entries are replaced without a proof",
 		[]patch{{"internal/server/statesync/consistency.go", "ageMs >= s.config.Log.GetArchiveParameters().GetRetentionMs()", "ageMs != 0"}},
-		simPackage, "TestForkIsReportedIfTheFirstHistoryHasChangedTheEpoch/with_deleted_hashes", "the log has a second history, or",
+		simPackage, "TestForkIsReportedIfTheFirstHistoryHasChangedTheEpoch", "the log has a second history, or",
 	},
 	{
 		"witnesses",
