@@ -37,6 +37,7 @@ func TestOnlyTheCurrentCommitteeVouchesForAClaimedEntry(t *testing.T) {
 }
 
 func TestReadLogRefusesAPageOfARetiredCommittee(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	next, _ := getFixture().ReplaceValidator(23, 24, 0)
 	c, _ := startCluster(t, newMockLog("forged"), answerHonestly)

@@ -21,6 +21,7 @@ func newRacingPool() *pool {
 }
 
 func TestFirstConnectionCancelsTheRequestsToSilentValidators(t *testing.T) {
+	require.SkipIfShort(t)
 	const silentCount = maxParallelRequests + 1
 	var requestCount atomic.Int32
 	var silentRequests sync.WaitGroup
@@ -45,6 +46,7 @@ func TestFirstConnectionCancelsTheRequestsToSilentValidators(t *testing.T) {
 }
 
 func TestSubmissionPassesMoreSilentValidatorsThanMaxParallelRequests(t *testing.T) {
+	require.SkipIfShort(t)
 	var requestCount atomic.Int32
 	send := func(ctx context.Context, _ *endpoint, _ []*sentRequest) (struct{}, error) {
 		if requestCount.Add(1) <= maxParallelRequests {

@@ -65,6 +65,7 @@ func TestEndlessResponseDoesNotCancelHonestHedges(t *testing.T) {
 }
 
 func TestEndlessResponseFailsAtTheSizeLimit(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
 		response.Header().Set("Content-Type", "application/proto")

@@ -119,6 +119,7 @@ func TestReadLogReachesTheEndDespiteStaleValidators(t *testing.T) {
 }
 
 func TestReadLogYieldsConcurrentChunksInOrder(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	resources := make([]string, entriesPerChunk+21)
 	for index := range resources {

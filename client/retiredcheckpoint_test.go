@@ -7,6 +7,7 @@ import (
 )
 
 func TestRetiredCheckpointNeedsMoreThanFCurrentValidators(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	next, _ := getFixture().ReplaceValidator(23, 24, 0)
 	for thirdResource, expected := range map[string]string{"a": "a", "other": ""} {

@@ -76,6 +76,7 @@ func TestSearchDoesNotCountOneValidatorTwice(t *testing.T) {
 }
 
 func TestValidatorsCannotHideAnArchivedDecision(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	shared := newMockLog("a", "b", "c")
 	forgetKeys := func(_ context.Context, request any, honest func() (any, error)) (any, error) {
@@ -168,6 +169,7 @@ func TestLyingValidatorsCannotProlongASearch(t *testing.T) {
 
 // Four of the 2f+1 = 5 validators answer. One of the three honest ones answers only after the liar, so each first quorum includes that.
 func TestLyingValidatorCannotProlongASearchWithoutAMajority(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	var lyingPageCount atomic.Uint64
 	answerAfterLiar := func(_ context.Context, request any, honest func() (any, error)) (any, error) {
@@ -184,6 +186,7 @@ func TestLyingValidatorCannotProlongASearchWithoutAMajority(t *testing.T) {
 
 // The f validators that report the end of the log could be the liars, and the one that advances slowly could be honest.
 func TestSearchWithOnlyFHonestValidatorsEndsWithATimeoutAndNotAsComplete(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	c, _ := startCluster(t, newMockLog("a"), advanceByOne(&atomic.Uint64{}), answerHonestly, answerHonestly)
 	_, err := collectResources(c.Search(newContext(t, unansweredTimeout), nil, 0))

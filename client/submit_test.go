@@ -175,6 +175,7 @@ func TestFalseStoredClaimOnlyDelaysTheHedge(t *testing.T) {
 }
 
 func TestHedgesAreLimitedByTheBudget(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	c, validators := startCluster(t, newMockLog(), staySilent, answerHonestly)
 	c.pool.budget = &retryBudget{tokenCount: -initialTokens, refilledAt: time.Now()}

@@ -64,6 +64,7 @@ func startAlertServer(t *testing.T) string {
 }
 
 func TestAlertOfAnUnauthenticatedServerIsNoRefusal(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	endpoints := []string{startAlertServer(t), startAlertServer(t), startAlertServer(t)}
 	c := require.Value(New(getFixture().Log, genesistest.ClientName, getFixture().ClientKey, endpoints))
@@ -74,6 +75,7 @@ func TestAlertOfAnUnauthenticatedServerIsNoRefusal(t *testing.T) {
 }
 
 func TestReadLogFailsUnlessItsEndIsConfirmed(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	stale, current, unavailable := newMockLog("a", "b", "c"), newMockLog("a", "b", "c", "d"), failWith(connect.CodeUnavailable)
 	withOneValidator, _ := startCluster(t, stale, answerHonestly, unavailable, unavailable)

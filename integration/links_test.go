@@ -66,6 +66,9 @@ func readWithoutCodeBlocks(path string) string {
 }
 
 func hasAnchor(path, anchor string) bool {
+	if strings.Contains(string(require.Value(os.ReadFile(path))), `<a id="`+anchor+`">`) {
+		return true
+	}
 	return slices.ContainsFunc(headingPattern.FindAllStringSubmatch(readWithoutCodeBlocks(path), -1), func(match []string) bool {
 		return strings.ReplaceAll(nonAnchorPattern.ReplaceAllString(strings.ToLower(match[1]), ""), " ", "-") == anchor
 	})

@@ -55,6 +55,7 @@ func (c *savedCluster) listReadableRefusals() (indexes []int) {
 
 // In the end, the voters of some texts are stopped, and no validator has an object that the release wrote for rationales.
 func TestRationalesOfEachReleaseAreConvertedAndStayRedactable(t *testing.T) {
+	require.SkipIfShort(t)
 	executable := buildExecutable(t)
 	lockClusterAddresses(t)
 	for _, path := range require.Value(filepath.Glob("testdata/version*")) {
@@ -101,6 +102,7 @@ func TestRationalesOfEachReleaseAreConvertedAndStayRedactable(t *testing.T) {
 }
 
 func TestValidatorIsRemovedOnlyAfterItHasConvertedItsRationales(t *testing.T) {
+	require.SkipIfShort(t)
 	executable := buildExecutable(t)
 	lockClusterAddresses(t)
 	c := unpackCluster(t, executable, "version3", "sigkill")

@@ -40,6 +40,7 @@ const (
 
 // TestUpgrade continues the cluster of testdata/version1/save-cluster.sh with the current source.
 func TestUpgrade(t *testing.T) {
+	require.SkipIfShort(t)
 	executable := buildExecutable(t)
 	lockClusterAddresses(t)
 
@@ -116,6 +117,7 @@ func TestUpgrade(t *testing.T) {
 
 // TestUpgradeFromVersion2 continues the saved cluster of release 0.2 with the current source, without a signed step.
 func TestUpgradeFromVersion2(t *testing.T) {
+	require.SkipIfShort(t)
 	executable := buildExecutable(t)
 	lockClusterAddresses(t)
 	// The fourth proposal of the refused change exceeds the attempt limit.
@@ -151,6 +153,7 @@ func TestUpgradeFromVersion2(t *testing.T) {
 
 // TestUpgradeFromVersion3 continues the cluster of testdata/version3/save-cluster.sh with the current source.
 func TestUpgradeFromVersion3(t *testing.T) {
+	require.SkipIfShort(t)
 	executable := buildExecutable(t)
 	lockClusterAddresses(t)
 	for _, stop := range []string{"sigterm", "sigkill"} {

@@ -47,6 +47,7 @@ var typedExpressions = grammar{
 }
 
 func FuzzClosureAgreesWithTheInterpreter(f *testing.F) {
+	require.SkipIfShort(f)
 	policy := require.Value(CompilePolicy(&pb.Policy{
 		Domain: "a", Actions: []string{"a"}, Lists: []*pb.PolicyList{{Name: "names", Values: []string{"a?", "ab"}}}, Obligations: []*pb.Obligation{{Name: "a", ItemKind: "a", Predicate: "true"}},
 	}))

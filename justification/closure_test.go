@@ -64,6 +64,7 @@ func TestAutomatonAgreesWithRegexp(t *testing.T) {
 }
 
 func TestClosureAgreesWithTheInterpreterAndBoundsItsCost(t *testing.T) {
+	require.SkipIfShort(t)
 	expressions := grammar{
 		'α': {
 			"β == β", "(α && α)", "(α || α)", "(α || β)", "!(α)", "(α ? α : α)", "γ == γ", "γ != γ", "γ < γ", "γ >= γ", "γ in δ", "has(γ.a)", "γ.matches('^a.*b|x{3}')",

@@ -118,6 +118,7 @@ func TestVersion1CitationsKeepPassing(t *testing.T) {
 }
 
 func TestEveryFormOfOperandKeepsItsValueBesideABuiltList(t *testing.T) {
+	require.SkipIfShort(t)
 	operands := []string{
 		"value.a[size(value.a) - 1]", "value.a[int(value.index)]", "value.b['c' + '']", "value.b[value.key]", "value.b.c", "(value.index > 0 ? value.b : value).c",
 		"(value.index > 0 ? value.a[1] : 0)", "value.a.map(x, x)[size(value.a) - 1]", "[value.b][0].c", "dyn(value.b.c)", "value.a[value.a == value.a ? 1 : 0]", "2.0",

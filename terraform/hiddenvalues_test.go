@@ -6,11 +6,13 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/terraform"
 )
 
 // CB10, CD2, FE5, CG3, CH2, N93 and N94: the result does not depend on the expression.
 func TestConfiguredUnknownValueIsAnError(t *testing.T) {
+	require.SkipIfShort(t)
 	rule := formatIngress("10.0.0.0/8", 22, 22)
 	for _, c := range []struct{ resourceType, values, name string }{
 		{"aws_security_group_rule", rule, "cidr_blocks"},

@@ -23,6 +23,7 @@ func writeTopic(t *testing.T, plan *terraform.Plan) error {
 }
 
 func TestEachSensitiveOriginIsAnErrorInDefaultTagsAndFinalValues(t *testing.T) {
+	require.SkipIfShort(t)
 	const members = `"variables":{"object":{"value":{"a":"x7"}},"public":{"value":"office"},"flag":{"value":true},"unset":{"value":null}},
 		"output_changes":{"declog_public":{"after":["office","module.m.declared"]}},"prior_state":{"values":{"root_module":{"resources":[
 		{"address":"data.aws_default_tags.b","mode":"data","type":"aws_default_tags","provider_name":"aws","values":{"tags":{"a":"t"}}},

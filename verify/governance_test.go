@@ -82,6 +82,7 @@ func (b *builder) newSuspension() *pb.Action {
 }
 
 func TestChangingAnyFieldFailsAfterGovernance(t *testing.T) {
+	require.SkipIfShort(t)
 	fixture, _ := newGovernedFixture(t, 13, 4)
 	b := newBuilder(t, fixture, workload.Valid)
 	requireMutationsFail(t, fixture, map[string]*pb.Certificate{
@@ -95,6 +96,7 @@ func TestChangingAnyFieldFailsAfterGovernance(t *testing.T) {
 
 // TestValidatorsCannotAlterGovernance certifies each mutation, as a quorum of faulty validators could.
 func TestValidatorsCannotAlterGovernance(t *testing.T) {
+	require.SkipIfShort(t)
 	fixture, change := newGovernedFixture(t, 8, 1)
 	b := newBuilder(t, fixture, workload.Valid)
 	groupMember := b.newResolution()

@@ -41,6 +41,7 @@ func buildEntryRange(leaves [][]byte, first, end uint64) *pb.EntryRange {
 }
 
 func TestAlteredEntryRangeFails(t *testing.T) {
+	require.SkipIfShort(t)
 	for size := uint64(1); size <= 20; size++ {
 		leaves := buildLeaves(size)
 		root := hashLeaves(leaves)
@@ -60,6 +61,7 @@ func TestAlteredEntryRangeFails(t *testing.T) {
 }
 
 func TestAlteredInclusionProofFails(t *testing.T) {
+	require.SkipIfShort(t)
 	tree := testonly.New(rfc6962.DefaultHasher)
 	for _, leaf := range buildLeaves(300) {
 		tree.AppendData(leaf)

@@ -19,6 +19,7 @@ import (
 )
 
 func TestOneOfTwentyGatesPassesAcrossALeaderCrash(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()

@@ -21,6 +21,7 @@ import (
 // TestHostByHostDeployment follows docs/operations/deployment.md. Each host is a directory with the shipped node.toml,
 // on loopback ports, and all share one agent.
 func TestHostByHostDeployment(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	const hostCount = 4
 	agent, err := remote.Listen("127.0.0.1:0", "", nil)

@@ -64,6 +64,7 @@ func TestOfflineScripts(t *testing.T) {
 // startErrorFreeCluster runs four validator processes whose judges make no errors. It returns the setup of a script,
 // which gets a copy of the examples in the directory examples.
 func startErrorFreeCluster(t *testing.T) func(*testscript.Env) error {
+	require.SkipIfShort(t)
 	judges, err := scenario.Load("testdata/error-free-judges.toml")
 	require.NoError(t, err)
 	deployment, err := devnet.Create(t.Context(), devnet.Options{Directory: t.TempDir(), ValidatorCount: 4, LoadClientCount: 1, Scenario: judges})

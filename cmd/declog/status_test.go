@@ -32,6 +32,7 @@ type statusCluster struct {
 }
 
 func startStatusCluster(t *testing.T, validatorCount int, archive scenario.Archive) *statusCluster {
+	require.SkipIfShort(t)
 	t.Helper()
 	t.Parallel()
 	judges := require.Value(scenario.Load("testdata/error-free-judges.toml"))

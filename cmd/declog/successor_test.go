@@ -17,6 +17,7 @@ import (
 
 // TestSuccessorLog follows docs/operations/successor.md. It runs the JavaScript verifier if that has its dependencies.
 func TestSuccessorLog(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	judges := require.Value(scenario.Load("testdata/error-free-judges.toml"))
 	deployment := require.Value(devnet.Create(t.Context(), devnet.Options{Directory: t.TempDir(), ValidatorCount: 4, LoadClientCount: 1, Scenario: judges}))

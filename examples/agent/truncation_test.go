@@ -27,6 +27,7 @@ func newLimitedJudge(t *testing.T, configuredTokens, actualTokens int, truncate 
 }
 
 func TestNoPromptExceedsTheContext(t *testing.T) {
+	require.SkipIfShort(t)
 	for _, contextTokens := range []int{16_384, 128_000} {
 		agent := newLimitedJudge(t, contextTokens, contextTokens-4096, func(tokenCount int) int {
 			t.Errorf("a prompt of %d tokens leaves no room for the answer in a context of %d", tokenCount, contextTokens)

@@ -40,6 +40,7 @@ func startCluster(t *testing.T) (*devnet.Deployment, *client.Client) {
 }
 
 func TestExecutorAppliesEachCommitOnceAcrossRestarts(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	deployment, cluster := startCluster(t)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
@@ -88,6 +89,7 @@ func TestExecutorAppliesEachCommitOnceAcrossRestarts(t *testing.T) {
 }
 
 func TestResolutionAuthorizesOnlyByChoice(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	deployment, cluster := startCluster(t)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
@@ -134,6 +136,7 @@ func TestDamagedOrForeignCursorIsAnError(t *testing.T) {
 }
 
 func TestNoFlippedBitChangesTheCursor(t *testing.T) {
+	require.SkipIfShort(t)
 	path, expected := filepath.Join(t.TempDir(), "cursor.json"), cursor{LogID: "a", NextIndex: 7, ClaimID: "b"}
 	require.NoError(t, writeCursor(path, expected))
 	text := require.Value(os.ReadFile(path))

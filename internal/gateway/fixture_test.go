@@ -105,6 +105,7 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T) *fixture {
+	require.SkipIfShort(t)
 	t.Parallel()
 	return newFixtureInCluster(t, getSharedDeployment())
 }

@@ -19,6 +19,7 @@ import (
 )
 
 func TestTokensOfAnIssuer(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	key, otherKey := require.Value(rsa.GenerateKey(rand.Reader, 2048)), require.Value(rsa.GenerateKey(rand.Reader, 2048))
 	provider := &oidctest.Server{PublicKeys: []oidctest.PublicKey{{PublicKey: key.Public(), KeyID: "1", Algorithm: oidc.RS256}}}

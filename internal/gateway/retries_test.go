@@ -48,6 +48,7 @@ func TestIdempotencyKeyMakesARepetitionARetry(t *testing.T) {
 }
 
 func TestRetryOfASlowCallFindsItsProposalAtAnotherInstance(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	deployment, cluster := startCluster(t.TempDir(), "testdata/slow-judges.toml")
 	t.Cleanup(func() { require.NoError(t, cluster.Stop()) })
@@ -309,6 +310,7 @@ func TestShutdownRecordsTheResultsOfForwardedCalls(t *testing.T) {
 }
 
 func TestNothingIsForwardedWithoutTheAttestorOrTheLog(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	deployment, cluster := startCluster(t.TempDir(), "../../cmd/declog/testdata/error-free-judges.toml")
 	f := newFixtureInCluster(t, deployment)

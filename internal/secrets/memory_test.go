@@ -32,6 +32,7 @@ func TestScanOfAStreamMakesFewCopies(t *testing.T) {
 }
 
 func TestScanOfABinaryItemMakesOneCopyAndKeepsTheItem(t *testing.T) {
+	require.SkipIfShort(t)
 	text := "\x00\x1b[0m" + `\\\\t` + strings.Repeat("!", maxDecompressedBytes)
 	content := []byte(text)
 	loadRuleSet()

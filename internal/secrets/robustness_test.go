@@ -23,6 +23,7 @@ func TestTruncatedEscapeIsKeptAsText(t *testing.T) {
 }
 
 func TestInterruptedScanHasNoResult(t *testing.T) {
+	require.SkipIfShort(t)
 	evidence := &pb.Evidence{
 		Manifest: &pb.Manifest{Items: []*pb.Item{{Name: "log.gz"}}},
 		Contents: [][]byte{[]byte(compressText(wrapLines(generateToken("", "abcdefgh ", 63000), 20, "\n") + generateToken("ghp_", alphanumerics, 36)))},
@@ -56,6 +57,7 @@ func TestWorkIsLinearInTheSizeOfAnItem(t *testing.T) {
 }
 
 func TestTruncatedEncodingCausesNoPanic(t *testing.T) {
+	require.SkipIfShort(t)
 	for name, encoding := range encodings {
 		content := []byte(encoding.encode("  kind: Secret\n{\"kind\":\"Secret\"} 100% <a>"))
 		for length := range content {

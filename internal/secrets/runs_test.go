@@ -3,9 +3,12 @@ package secrets
 import (
 	"strings"
 	"testing"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
 )
 
 func TestFindRunMatchesNaiveSearch(t *testing.T) {
+	require.SkipIfShort(t)
 	for prefixLength := range 10 * blockBytes {
 		for runLength := minRunLength - blockBytes; runLength <= minRunLength+blockBytes; runLength++ {
 			run := strings.Repeat("2", runLength)

@@ -206,6 +206,7 @@ func TestPlansStatesAndExcerptsAreFound(t *testing.T) {
 }
 
 func TestOrdinaryEvidenceHasNoFinding(t *testing.T) {
+	require.SkipIfShort(t)
 	digest, signature := fmt.Sprintf("%x", generateBytes(32)), base64.StdEncoding.EncodeToString(generateBytes(64))
 	for _, text := range []string{
 		"", string(generateBytes(1 << 16)),

@@ -37,6 +37,7 @@ func newEmptyCase() *justification.Case {
 
 // The validator would not repeat a call that ends with an early judge timeout.
 func TestDialTimeoutIsAnOutage(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	listener := require.Value(net.Listen("tcp", "127.0.0.1:0"))
 	defer listener.Close()

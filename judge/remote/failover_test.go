@@ -172,6 +172,7 @@ func TestWorkingEndpointKeepsACaseOnWhichItFails(t *testing.T) {
 }
 
 func TestHungCallsInAllSlotsAreRepeatedAtTheRecovery(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	mock := startMockEndpoint(t)
 	router, c := newProbedRouter(t, longTimeouts, mock.Config), buildCase(t, "v1")
@@ -189,6 +190,7 @@ func TestHungCallsInAllSlotsAreRepeatedAtTheRecovery(t *testing.T) {
 }
 
 func TestTimeoutOfAHungEndpointIsNotAttributedToTheCase(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	mock := startMockEndpoint(t)
 	router := newProbedRouter(t, Options{JudgeTimeout: time.Hour, CallTimeout: 7 * time.Second}, mock.Config)
@@ -198,6 +200,7 @@ func TestTimeoutOfAHungEndpointIsNotAttributedToTheCase(t *testing.T) {
 }
 
 func TestPausedEndpointKeepsItsCall(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	mock := startMockEndpoint(t)
 	router, releaseProbes := newProbedRouter(t, longTimeouts, mock.Config), mock.holdLiveCalls()
@@ -218,6 +221,7 @@ func TestPausedEndpointKeepsItsCall(t *testing.T) {
 }
 
 func TestCallsThatHangUndetectedGiveUpTheirSlots(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	mock := startMockEndpoint(t)
 	router, c := newProbedRouter(t, longTimeouts, mock.Config), buildCase(t, "v1")
@@ -236,6 +240,7 @@ func TestCallsThatHangUndetectedGiveUpTheirSlots(t *testing.T) {
 }
 
 func TestSerialEndpointKeepsItsSlowCase(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	serial, other := startMockEndpoint(t), startMockEndpoint(t)
 	router := newProbedRouter(t, longTimeouts, serial.Config, other.Config)

@@ -67,6 +67,7 @@ func (p *faultyProxy) closeConnections() {
 
 // The raw agent cannot resume calls.
 func TestNewCallAvoidsAStalledConnection(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	proxy := startFaultyProxy(t, startRawAgent(t, encodeRejection("")))
 	router, c := newProbedRouter(t, longTimeouts, proxy.Config), buildCase(t, "v1")
@@ -83,6 +84,7 @@ func TestNewCallAvoidsAStalledConnection(t *testing.T) {
 }
 
 func TestCallLeavesAStalledConnectionWithoutASecondDraw(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	mock := startMockEndpoint(t)
 	proxy, release := startFaultyProxy(t, mock.Address), mock.holdLiveCalls()
@@ -135,6 +137,7 @@ func TestValidatorsThatShareAnAgentGetSeparateCalls(t *testing.T) {
 }
 
 func TestUnresumableCallIsRepeatedAfterAPartition(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	proxy := startFaultyProxy(t, startRawAgent(t, encodeRejection("")))
 	router, c := newProbedRouter(t, longTimeouts, proxy.Config), buildCase(t, "v1")

@@ -142,6 +142,7 @@ func formatCommand(kind, script string) string {
 var identityCommand = formatCommand("identity", "cat > input; echo '"+activeIdentity+"'")
 
 func TestStandingApprovalCoversOnlyItsScope(t *testing.T) {
+	require.SkipIfShort(t)
 	s := startServer(t, identityCommand+standingApproval+
 		"approver_identities = ['oidc/ann']\nclients = ['client']\ncallers = ['oidc/*', 'User:*']\ncondition = \"change.content.duration_hours != 2\"\n")
 	approval := s.requireUnmet(grant, "oidc/ci").ListItems()[0]
@@ -240,6 +241,7 @@ func TestCollectorNeedsTheAddressAndTheKeyOfEachAttestor(t *testing.T) {
 }
 
 func TestFailedCommandGivesNoAttestation(t *testing.T) {
+	require.SkipIfShort(t)
 	s := startServer(t, formatCommand("identity", ". ./script")+standingApproval)
 	for script, expected := range map[string]string{
 		"echo '" + activeIdentity + "'; exit 3": "exit status 3",

@@ -17,6 +17,7 @@ import (
 
 // The test lowers RLIMIT_NOFILE of the process, so it must not be parallel.
 func TestClientsMayOutnumberTheFileDescriptors(t *testing.T) {
+	require.SkipIfShort(t)
 	const descriptorLimit = 256
 	log, keys := newLogAndKeys(descriptorLimit)
 	server := httptest.NewUnstartedServer(http.NotFoundHandler())

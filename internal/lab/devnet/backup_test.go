@@ -21,6 +21,7 @@ import (
 
 // TestBackupAndRestore follows the manual with the default layout, in which the archive is in the data directory.
 func TestBackupAndRestore(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	const validatorCount = 4
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
@@ -107,6 +108,7 @@ func TestBackupAndRestore(t *testing.T) {
 }
 
 func TestBackupIsReadableAfterAKeyRotation(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	const validatorCount = 4
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)

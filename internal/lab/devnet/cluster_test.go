@@ -66,6 +66,7 @@ func checkExamples(ctx context.Context, t *testing.T, d *Deployment, c *client.C
 }
 
 func TestClusterKeepsItsLogThroughFaultsAndReuse(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()

@@ -24,6 +24,7 @@ func loadScenario(t *testing.T, name string) *scenario.Scenario {
 
 // The hosts are only written to files; nothing connects to them.
 func TestCreateForSeparateMachines(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	options := Options{Directory: t.TempDir(), Hosts: []string{"a.invalid", "2001:db8::1", "a.invalid", "b.invalid"}, BasePort: 7400, LoadClientCount: 3}
 	d, err := Create(t.Context(), options)
@@ -67,6 +68,7 @@ func TestCreateForSeparateMachines(t *testing.T) {
 }
 
 func TestPoisonedSourceReachesAPlainQuorumButNoThreshold(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	s := loadScenario(t, "poisoned-source")
 	d, err := Create(t.Context(), Options{Directory: t.TempDir(), ValidatorCount: 16, Scenario: s})
@@ -91,6 +93,7 @@ func TestPoisonedSourceReachesAPlainQuorumButNoThreshold(t *testing.T) {
 }
 
 func TestPanelsAreOnUnlessTheScenarioTurnsThemOff(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	s, withoutPanels := loadScenario(t, scenario.DefaultName), loadScenario(t, scenario.DefaultName)
 	withoutPanels.Cluster.HasPanels = false

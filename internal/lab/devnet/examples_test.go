@@ -10,6 +10,7 @@ import (
 )
 
 func TestRecentExampleIsRewrittenOnlyForOtherPolicies(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	d := require.Value(Create(t.Context(), Options{Directory: t.TempDir(), ValidatorCount: 16, Scenario: loadScenario(t, "poisoned-source")}))
 	path := d.GetExamplePath("commit")

@@ -13,6 +13,7 @@ import (
 )
 
 func TestOnlyAClusterWithoutAnyStateOfItsLogIsFormatted(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	d := require.Value(Create(t.Context(), Options{Directory: t.TempDir(), ValidatorCount: 4}))
 	for fileLogID, expectedCount := range map[signing.Digest]int{d.Log.ID: 0, {1}: 1} {

@@ -21,6 +21,7 @@ import (
 // TestHistorySurvivesTheLossOfDisksAndObjectStores destroys t validators and lets them rebuild. It then keeps only
 // those and one other, so that each bundle needs every rebuilt shard.
 func TestHistorySurvivesTheLossOfDisksAndObjectStores(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	const validatorCount, lostCount, entryCount = 7, 2, 60
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)

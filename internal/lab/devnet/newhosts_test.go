@@ -18,6 +18,7 @@ import (
 )
 
 func TestBackupWithoutSafetyFilesContinuesAfterTheStepThatStatusNames(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	const validatorCount = 4
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)

@@ -60,6 +60,7 @@ func TestPreflightAcceptsARotatedKeyAfterTheLossOfTheHost(t *testing.T) {
 }
 
 func TestPreflightReportsAMissingSafetyFile(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	d := require.Value(Create(t.Context(), Options{Directory: t.TempDir(), ValidatorCount: 4}))
 	config := require.Value(node.ReadConfig(d.GetNodeConfigPath(0)))

@@ -15,6 +15,7 @@ import (
 
 // The restored validators get the proof that a running departed validator would give them, and first start without --read-only.
 func TestBackupIsReadableAfterItHasEnteredALaterEpoch(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()

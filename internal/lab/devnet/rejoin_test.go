@@ -19,6 +19,7 @@ import (
 )
 
 func startRejoinTest(t *testing.T) (context.Context, *Cluster) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 	t.Cleanup(cancel)

@@ -15,6 +15,7 @@ import (
 )
 
 func TestValidatorsInterruptThemselvesAndChangeTheirAgentsOnRequest(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()

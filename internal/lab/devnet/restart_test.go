@@ -21,6 +21,7 @@ import (
 // TestRollingRestartFailsNoRequest sends SIGTERM to each validator in turn. One of them leads at that moment,
 // because the term's leader changes only when it stops.
 func TestRollingRestartFailsNoRequest(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	const validatorCount, submitterCount, commitsPerStep = 4, 8, 40
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)

@@ -12,6 +12,7 @@ import (
 
 // The default committee has 64 validators, f = 5 and lineages of 8.
 func TestFlipOfMoreThanFMembersRefutesTheDefaultProfile(t *testing.T) {
+	require.SkipIfShort(t)
 	const maxCaseCount = 50
 	c, err := newCommittee(t.Context(), listCommittees()[0], devnet.Options{Directory: t.TempDir(), ValidatorCount: 64, LoadClientCount: 1})
 	require.NoError(t, err)

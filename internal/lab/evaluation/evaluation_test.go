@@ -26,6 +26,7 @@ func TestIndependenceThreshold(t *testing.T) {
 }
 
 func TestOfflineRunSeparatesTheRules(t *testing.T) {
+	require.SkipIfShort(t)
 	report, err := Run(t.Context(), Options{ValidatorCount: 8, HarmfulCount: 200, DriftTrialCount: 1, OnProgress: func(string) {}})
 	require.NoError(t, err)
 	expectedCounts := map[string]int{} // Only noisy judges may commit a harmful change.

@@ -5,11 +5,13 @@ import (
 	"testing"
 
 	"github.com/pilgrim-cloud/declog/internal/protocol/drift"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
 // A lineage of the shipped committee endorses every canary, except for its Byzantine members.
 func TestLyingMembersHideNoDrift(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	rule := loadShippedCommittee("healthy").getFixture().Log.FindDomain("firewall").Rule
 	for byzantineCount := range 6 {

@@ -66,6 +66,7 @@ func loadCommittee(members committee) committee {
 
 // runWithoutHeal runs script with the continuous checks, but without the final heal.
 func runWithoutHeal(t *testing.T, script func(*simulation)) {
+	require.SkipIfShort(t)
 	t.Helper()
 	runSeedWithoutHeal(t, *firstSeed, script)
 }

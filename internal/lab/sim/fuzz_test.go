@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/lab/adversary"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -22,6 +23,7 @@ const (
 // FuzzReplica has one validator send mutations of the cluster's real messages, with valid signatures and digests.
 // No replica may panic or use unbounded memory, also after a restart, and all other checks of a simulation apply.
 func FuzzReplica(f *testing.F) {
+	require.SkipIfShort(f)
 	for seed := range uint64(6) {
 		f.Add(seed, []byte(strings.Repeat("\xff\x01/a", int(seed))))
 	}

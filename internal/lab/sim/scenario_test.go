@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/ingress"
 	"github.com/pilgrim-cloud/declog/judge/simulated"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -15,6 +16,7 @@ import (
 
 // runScenario runs a directed script with all checks of a random run, and the seed of the flag -sim.first.
 func runScenario(t *testing.T, script func(*simulation)) {
+	require.SkipIfShort(t)
 	t.Helper()
 	t.Parallel()
 	s := newTracedSimulation(*firstSeed)

@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
 )
 
 var (
@@ -34,6 +36,7 @@ func TestSeeds(t *testing.T) { runSeeds(t, runRandomFaults, *seedCount) }
 
 // runSeeds runs a range of seeds on all cores.
 func runSeeds(t *testing.T, script func(*simulation), count uint64) {
+	require.SkipIfShort(t)
 	var startedCount atomic.Uint64
 	var workers sync.WaitGroup
 	var mutex sync.Mutex
@@ -68,6 +71,7 @@ func runSeeds(t *testing.T, script func(*simulation), count uint64) {
 }
 
 func TestSameSeedGivesSameTrace(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	recordTrace := func(seed uint64) []string {
 		var trace bytes.Buffer

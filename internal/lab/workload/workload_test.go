@@ -96,6 +96,7 @@ func checkLabel(t *testing.T, generator *workload.Generator, policies []*justifi
 }
 
 func TestLabelsAgreeWithJudges(t *testing.T) {
+	require.SkipIfShort(t)
 	policies := compilePolicies(t)
 	for _, shape := range []workload.Shape{workload.Small, workload.Typical, workload.Incompressible} {
 		generator := newGenerator(t, newConfig(shape))
@@ -153,6 +154,7 @@ func TestCasesAreReproducibleFreshAndSkewed(t *testing.T) {
 }
 
 func TestShapesKeepTheirBounds(t *testing.T) {
+	require.SkipIfShort(t)
 	type bounds struct{ minimum, maximum float64 }
 	for name, expected := range map[string]map[string]bounds{
 		"small":          {"mean size": {1000, 2500}},

@@ -26,6 +26,7 @@ func dropIncomingPackets(t *testing.T, s *socket) {
 }
 
 func TestDeadPathIsRedialedBeforeTheSilenceTimeout(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	nodes := startTestNodes(t, 2)
 	dialed, accepted := nodes[0].getConnection(1, runloop.LaneOrdering), nodes[1].getConnection(0, runloop.LaneOrdering)
@@ -51,6 +52,7 @@ func TestDeadPathIsRedialedBeforeTheSilenceTimeout(t *testing.T) {
 }
 
 func TestPausedPeerGetsTheWholeSilenceTimeout(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	nodes := newTestNodes(t, 2)
 	nodes[1].startRunning(t)
@@ -66,6 +68,7 @@ func TestPausedPeerGetsTheWholeSilenceTimeout(t *testing.T) {
 }
 
 func TestUnusedConnectionSendsNothingAndNoticesADeadPath(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	nodes := startTestNodes(t, 2)
 	time.Sleep(keepaliveTicks * tickInterval)

@@ -103,6 +103,7 @@ func TestPeerThatNeverReadsDelaysNoOtherPeerOrLane(t *testing.T) {
 }
 
 func TestBlockedLoopSuspendsReadingAndKeepsTheConnections(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	nodes := startTestNodes(t, 2)
 	const messageCount, messageBytes = 400, 50 << 10

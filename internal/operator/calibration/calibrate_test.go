@@ -211,6 +211,7 @@ func TestMergeEqualsOneAccumulator(t *testing.T) {
 }
 
 func TestCompactProfileKeepsItsBudgets(t *testing.T) {
+	require.SkipIfShort(t)
 	// Unequal weights give almost every case its own bin.
 	validators, random := buildValidators(64, 8), rand.New(rand.NewPCG(4, 4))
 	for _, validator := range validators {

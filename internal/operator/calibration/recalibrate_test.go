@@ -53,6 +53,7 @@ func TestNewProfileKeepsTheStricterChoicesOfTheOperators(t *testing.T) {
 }
 
 func TestLooseDeltaIsInheritedOnlyWithAWarningAndIfTheVotesRequireIt(t *testing.T) {
+	require.SkipIfShort(t)
 	log := genesistest.New(4, signing.Ed25519Verifier{}).Log
 	for caseCount, expectedPPB := range map[int]uint64{2_000: log.FindDomain("access").Rule.Profile.GetDeltaPpb(), 60_000: 100_000} {
 		recalibration := calibration.Recalibration{Before: log, After: log}

@@ -18,6 +18,7 @@ func measure(t *testing.T, options Options) *Estimate {
 
 // Incompressible bundles make the evidence dominate, so that the erasure code alone predicts the result.
 func TestEvidenceIsSentToReadersAndStoredAsShards(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	e := measure(t, Options{ValidatorCount: 7, ReaderCount: 4, Rate: 500, Shape: workload.Incompressible, BundleBytes: 1_000_000, Retention: 32 * 24 * time.Hour})
 	const shardBytes = 1_000_000 / 3.0
@@ -34,6 +35,7 @@ func TestEvidenceIsSentToReadersAndStoredAsShards(t *testing.T) {
 }
 
 func TestIdleClusterStillWritesBlocks(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	e := measure(t, Options{ValidatorCount: 4, ReaderCount: 4, Rate: MinRate, Shape: workload.Small})
 	if evidenceBytesPerSecond := MinRate * e.BundleBytes; e.ObjectBytesPerSecond < 5*evidenceBytesPerSecond || e.DiskBytesPerSecond < e.ObjectBytesPerSecond {
@@ -42,6 +44,7 @@ func TestIdleClusterStillWritesBlocks(t *testing.T) {
 }
 
 func TestRationalesAreStoredAsShardsAndPriced(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	options := Options{ValidatorCount: 4, ReaderCount: 3, Rate: 100, Shape: workload.Small, Retention: 32 * 24 * time.Hour, StoragePrice: 2}
 	without := measure(t, options)

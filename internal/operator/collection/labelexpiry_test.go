@@ -11,6 +11,7 @@ import (
 )
 
 func TestCaseWithAnExpiredLabelIsRefused(t *testing.T) {
+	require.SkipIfShort(t)
 	var never time.Time
 	now := time.Now()
 	lastYear, lastMonth, nextMonth := now.AddDate(-1, 0, 0), now.AddDate(0, -1, 0), now.AddDate(0, 1, 0)

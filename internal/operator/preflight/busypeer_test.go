@@ -15,6 +15,7 @@ import (
 )
 
 func TestPeerPassesAfterAProbeThatTimedOut(t *testing.T) {
+	require.SkipIfShort(t)
 	fixture := genesistest.New(4, signingtest.Verifier{})
 	var requestCount atomic.Int32
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {

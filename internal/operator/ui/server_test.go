@@ -108,6 +108,7 @@ func startServer(t *testing.T, runningCount int) *fixture {
 }
 
 func startFixture(t *testing.T) *fixture {
+	require.SkipIfShort(t)
 	f := startServer(t, 4)
 	f.submitExample(t, "commit", func(*client.Request) {})
 	f.submitExample(t, "refuse", func(request *client.Request) {
@@ -192,6 +193,7 @@ func TestServer(t *testing.T) {
 }
 
 func TestStoppedClusterIsNotAnEmptyLog(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	f := startServer(t, 0)
 	for path, expected := range map[string]string{"/api/log": `"gap":"Unreachable`, "/api/escalations": `"gap":"Unreachable`, "/api/health": "unreachable", "/api/calibration": "unreachable"} {
@@ -279,6 +281,7 @@ func TestSearchSucceedsOnReadOnlyValidators(t *testing.T) {
 }
 
 func TestSearchMarksTheApprovalOfAHarmfulEscalation(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	f := startServer(t, 4)
 	cluster := f.server.cluster

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
@@ -40,6 +41,7 @@ func TestLeaderWithASingleCoreSendsTheCertificateOnlyWithTheProposal(t *testing.
 }
 
 func TestLeaderWaitsForStragglersForALimitedTime(t *testing.T) {
+	require.SkipIfShort(t)
 	const quorumDelay = 2 * testBlockInterval
 	for name, test := range map[string]struct {
 		stragglerCount int

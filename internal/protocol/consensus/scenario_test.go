@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
@@ -13,6 +14,7 @@ import (
 // All durations in this file are simulated time.
 
 func TestEveryCommitteeSizeMakesProgress(t *testing.T) {
+	require.SkipIfShort(t)
 	for _, validatorCount := range []int{1, 2, 3, 4, 5, 16, 64, validatorset.MaxValidators} {
 		c := newCluster(t, validatorCount, 1)
 		c.startAll()
@@ -42,6 +44,7 @@ func TestBlockRateAndMessageCount(t *testing.T) {
 }
 
 func TestLeaderFailure(t *testing.T) {
+	require.SkipIfShort(t)
 	for name, test := range map[string]struct {
 		fail    func(*simulatedNode)
 		timeout time.Duration
@@ -172,6 +175,7 @@ func TestEveryDiskIsReplacedInTurn(t *testing.T) {
 }
 
 func TestHealAfterPartition(t *testing.T) {
+	require.SkipIfShort(t)
 	for _, test := range []struct {
 		validatorCount int
 		duration       time.Duration
@@ -202,6 +206,7 @@ func TestHealAfterPartition(t *testing.T) {
 }
 
 func TestSilentLeadersAreSkippedEarly(t *testing.T) {
+	require.SkipIfShort(t)
 	c := startStableCluster(t, 64)
 	term := c.getTerm()
 	for offset := range maxByzantineCount {
@@ -254,6 +259,7 @@ func TestTimeoutsAreBounded(t *testing.T) {
 }
 
 func TestInvalidVotesDoNotCorruptCertificates(t *testing.T) {
+	require.SkipIfShort(t)
 	c := startStableCluster(t, 64)
 	term, height := c.getTerm(), len(c.checker.finalized)
 	c.duplicationRate = 0.5
@@ -268,6 +274,7 @@ func TestInvalidVotesDoNotCorruptCertificates(t *testing.T) {
 }
 
 func TestStarvedReplicasFollow(t *testing.T) {
+	require.SkipIfShort(t)
 	c := startStableCluster(t, 64)
 	term := c.getTerm()
 	c.getFutureLeader(0).adversary = starvingAdversary

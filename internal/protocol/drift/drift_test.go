@@ -73,6 +73,7 @@ func observeUntilRefuted(test *Test, maxCount int, draw func() validatorset.Set)
 }
 
 func TestCalibratedErrorsAndByzantineValidatorsRefuteNothing(t *testing.T) {
+	require.SkipIfShort(t)
 	for _, byzantine := range []validatorset.Set{{}, validatorset.New(0, 1, 2, 3, 4), validatorset.New(3, 11, 19, 27, 35)} {
 		test, random := NewTest(calibrateRule(t, byzantine.Count())), rand.New(rand.NewPCG(2, 0))
 		if number := observeUntilRefuted(test, 30_000, func() validatorset.Set { return drawEndorsers(random, calibratedRate).Union(byzantine) }); number != 0 {

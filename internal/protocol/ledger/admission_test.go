@@ -237,6 +237,7 @@ func TestAttemptsPerChangeAreLimited(t *testing.T) {
 }
 
 func TestFaultyRejectionsDoNotStartCooldown(t *testing.T) {
+	require.SkipIfShort(t)
 	h := newHarness(t, editParameters(func(p *pb.Parameters) { p.MaxAttemptsPerChange = 1 }))
 	id := h.startVoting("first", "network")
 	h.queueVote(newSpan(0, 5), id, newRejection("/invented"))

@@ -89,6 +89,7 @@ func TestClockErrorEndsTheAutomaticWaiverButNotTheOutage(t *testing.T) {
 }
 
 func TestAutomaticWaiversLastOneHourPerDay(t *testing.T) {
+	require.SkipIfShort(t)
 	h := newAutomaticWaiverHarness(t, editParameters(func(p *pb.Parameters) { p.SnapshotIntervalBlocks = 100 }))
 	h.online = newSpan(0, 43)
 	h.reportUnusable(firstLineage)

@@ -40,6 +40,7 @@ func TestCallerRequiresTheGatewayRole(t *testing.T) {
 }
 
 func TestCallersAreThrottledSeparatelyUpToTheGatewayAllowance(t *testing.T) {
+	require.SkipIfShort(t)
 	h := newHarness(t, addGatewayRoles)
 	for number := range gatewayAllowance / unjudgedAllowance {
 		caller := fmt.Sprint("agent-", number)

@@ -127,6 +127,7 @@ func TestForgedOrReplayedClaimMakesNoEntry(t *testing.T) {
 }
 
 func TestWithdrawalBlocksClaimsAndRetries(t *testing.T) {
+	require.SkipIfShort(t)
 	replaceAttestorKey := func(h *harness, domain string) *pb.SignedAction {
 		acceptedByFirewall := listAcceptedAttestors(h.Log, h.Log.FindDomain("firewall"))
 		names := slices.DeleteFunc(listAcceptedAttestors(h.Log, h.Log.FindDomain(domain)), func(name string) bool {
@@ -319,6 +320,7 @@ func appendSyntheticCommits(l *Ledger, count int) {
 }
 
 func TestAuthorizationStateIsBoundedByTheExecutionWindow(t *testing.T) {
+	require.SkipIfShort(t)
 	const windowMs = 10_000
 	l := startHarness(t, newFixture(4, addClaimants, editParameters(func(p *pb.Parameters) { p.ExecutionWindowMs = windowMs }))).ledger
 	executor := l.log.FindClient("executor")

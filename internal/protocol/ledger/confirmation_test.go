@@ -55,6 +55,7 @@ func (h *harness) orderUnconfirmedDissent() signing.Digest {
 }
 
 func TestCommitWaitsForSlowConfirmationsOfOrderedDissent(t *testing.T) {
+	require.SkipIfShort(t)
 	h := newHarness(t)
 	id := h.orderUnconfirmedDissent()
 	for range 2 { // Repeated refutations of f liars prove nothing.

@@ -493,6 +493,7 @@ func TestFootprintTableAgreesWithAMap(t *testing.T) {
 }
 
 func TestAppliedChangesLeaveNoFootprint(t *testing.T) {
+	require.SkipIfShort(t)
 	l := startHarness(t, newFixture(4, addClaimants)).ledger
 	for range 10 {
 		firstIndex := l.frontier.End()
@@ -522,6 +523,7 @@ func TestAppliedChangesLeaveNoFootprint(t *testing.T) {
 }
 
 func TestRestoredLedgerAgreesAcrossRewritesAndExpiries(t *testing.T) {
+	require.SkipIfShort(t)
 	l := startHarness(t, newFixture(4, addClaimants, editParameters(func(p *pb.Parameters) { p.ExecutionWindowMs = 3000 }))).ledger
 	for round := range 16 {
 		restored, _, err := Restore(l.log, l.buildSnapshot().Parts)

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"testing"
 
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
@@ -19,6 +20,7 @@ func (h *harness) addFloodOfDissents() *Result {
 }
 
 func TestFloodOfDissentsGivesNoCountToAnotherChange(t *testing.T) {
+	require.SkipIfShort(t)
 	h := newHarness(t)
 	h.addFloodOfDissents()
 	requireEqual(t, "count of a summarized change", h.restored.cooldown.getCount(signing.Digest{0: 1}), 1)
@@ -26,6 +28,7 @@ func TestFloodOfDissentsGivesNoCountToAnotherChange(t *testing.T) {
 }
 
 func TestFloodOfDissentsInVersion2KeepsItsSummary(t *testing.T) {
+	require.SkipIfShort(t)
 	// Commit d22e779 computed this digest. A history with such a flood is too large to record.
 	const expectedDigest = "ee3370e31f3518286f029fa7561fd4797c21c32e806415c992e67016a4853ea4"
 	h := newHarness(t)
@@ -38,6 +41,7 @@ func TestFloodOfDissentsInVersion2KeepsItsSummary(t *testing.T) {
 }
 
 func TestFloodOfDissentsEndsNoCooldown(t *testing.T) {
+	require.SkipIfShort(t)
 	h := newHarness(t)
 	for _, key := range []string{"first", "second", "third"} {
 		h.queueVote(everyone, h.startVoting(key, "network"), newRejection("/hold"))

@@ -163,6 +163,7 @@ func TestWithheldVotesDelayNoSuspensionOfAProfileOfFewCases(t *testing.T) {
 }
 
 func TestProfileOfFewCasesIsRefutedFromVersion3(t *testing.T) {
+	require.SkipIfShort(t)
 	h := newHarness(t, addCanaryRole)
 	h.blockVersion = version2
 	h.installProfilesOfFewCases()
@@ -200,6 +201,7 @@ func TestLabelsSuspendAndCountOnce(t *testing.T) {
 }
 
 func TestProfileOfTwelveHarmfulCasesIsRefuted(t *testing.T) {
+	require.SkipIfShort(t)
 	const canaryCount = 200
 	h := newHarness(t, addCanaryRole)
 	configuration := proto.CloneOf(h.Log.Configuration)

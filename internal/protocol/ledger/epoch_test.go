@@ -261,6 +261,7 @@ func TestCorrectionDoesNotPostponeAMembershipChangeInAnOutage(t *testing.T) {
 }
 
 func TestDomainInAnOutageDoesNotCloseAdmissionForTheOthers(t *testing.T) {
+	require.SkipIfShort(t)
 	h := newHarnessWithAWaitingDeletion(t)
 	h.orderReplacement()
 	h.runFor(h.Log.Parameters.GetDecisionDeadlineMs() - 1000)

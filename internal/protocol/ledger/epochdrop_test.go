@@ -20,6 +20,7 @@ func (h *harness) orderParameters(changes *pb.Parameters) (decideEarlier func() 
 }
 
 func TestDroppedProposalsDoNotCountTowardTheVariantLimit(t *testing.T) {
+	require.SkipIfShort(t)
 	h := newHarness(t, func(source *pb.Genesis) {
 		for _, edited := range source.GetConfiguration().GetPolicies() {
 			for _, obligation := range edited.GetObligations() {

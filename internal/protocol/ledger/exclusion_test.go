@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
@@ -45,6 +46,7 @@ func TestCasesThatAClientChoosesExcludeNoValidator(t *testing.T) {
 }
 
 func TestExcludedValidatorsRecoverByRejectingCanaries(t *testing.T) {
+	require.SkipIfShort(t)
 	h := newHarness(t, addCanaryRole)
 	h.judgeNewChanges(40, hiddenEndorsers)
 	requireEqual(t, "excluded count", len(h.getFirewallDrift().GetExcludedValidators()), 5)
@@ -53,6 +55,7 @@ func TestExcludedValidatorsRecoverByRejectingCanaries(t *testing.T) {
 }
 
 func TestLineageThatAbstainsOnMostCanariesIsNeitherExcludedNorDeviating(t *testing.T) {
+	require.SkipIfShort(t)
 	h := newHarness(t, addCanaryRole)
 	for caseIndex := range 160 {
 		id, vote := h.startVoting(fmt.Sprint(caseIndex), fmt.Sprint(caseIndex)), newAbstention(pb.AbstentionReason_ABSTENTION_REASON_UNCERTAIN)
@@ -69,6 +72,7 @@ func TestLineageThatAbstainsOnMostCanariesIsNeitherExcludedNorDeviating(t *testi
 }
 
 func TestEndorserIsExcludedAlthoughItsLineageErredOftenInCalibration(t *testing.T) {
+	require.SkipIfShort(t)
 	h := newHarness(t, addCanaryRole)
 	profile := proto.CloneOf(h.Log.FindDomain("firewall").Rule.Profile)
 	profile.Lineages[0].WrongEndorsements = &pb.Histogram{Weights: []uint64{0, 1}, Counts: []uint64{160, 160}}

@@ -291,6 +291,7 @@ func (r *randomLoad) drawAction(calibrated map[string]*pb.SignedAction) *pb.Sign
 // TestRandomHistoriesWithGovernance orders actions late, repeatedly and in conflicting pairs. The harness compares each block
 // with a restored ledger and verifies each entry.
 func TestRandomHistoriesWithGovernance(t *testing.T) {
+	require.SkipIfShort(t)
 	fixture := newFixture(16, editParameters(setShortTimeouts))
 	observed, calibrated := map[string]bool{}, map[string]*pb.SignedAction{}
 	for seed := range uint64(6) {

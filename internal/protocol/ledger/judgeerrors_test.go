@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
@@ -15,6 +16,7 @@ func (h *harness) queueCaseFailure(validators validatorset.Set, id signing.Diges
 }
 
 func TestProviderFailureNeitherEscalatesNorUsesAnAttempt(t *testing.T) {
+	require.SkipIfShort(t)
 	h, failed := newHarness(t, allowOneAttempt), newSpan(0, 24) // No lineage is in an outage, but the threshold is out of reach.
 	id := h.startVoting("first", "network")
 	h.queueVote(everyone.Subtract(failed), id, newEndorsement(""))
@@ -142,6 +144,7 @@ func TestGradualFailureOfRetryingJudgesEscalatesNothing(t *testing.T) {
 }
 
 func TestRecurringOutagesDoNotPostponeADecisionForGood(t *testing.T) {
+	require.SkipIfShort(t)
 	failure := newAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE)
 	for maxDeadlineCount, notice := range map[int64]ballot.Confirmation{1: ballot.NewFailureNotice(), MaxDeadlineFactor: ballot.NewRetryNotice()} {
 		h := newHarness(t)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -73,6 +74,7 @@ func TestCommitThatExceedsABallotIsLabelled(t *testing.T) {
 }
 
 func TestActionPartsAreBoundedByVersionSizeAndTime(t *testing.T) {
+	require.SkipIfShort(t)
 	h, oversized := newHarness(t), make([]byte, 2*governance.MaxActionWithReceiptBytes)
 	countStoredBytes := func() int { return len(h.ledger.validators[1].actionPrefix.GetData()) }
 	h.blockVersion = version2

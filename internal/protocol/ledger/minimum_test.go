@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
@@ -22,6 +23,7 @@ func (h *harness) startWithoutFirstLineage(key string) signing.Digest {
 }
 
 func TestMissedMinimumWaitsWhileVotesCanCome(t *testing.T) {
+	require.SkipIfShort(t)
 	// The judges of validators that are silent or lack the evidence have not seen the proposal, which extends the deadline.
 	for reason, deadlineMs := range map[pb.AbstentionReason]int64{
 		judgeTimeout: 30_000, pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE: 30_000,

@@ -10,6 +10,7 @@ import (
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/signing/signingtest"
@@ -86,6 +87,7 @@ func (h *harness) requireOmission(client string, isExpected bool, items ...*pb.I
 }
 
 func TestOmissionOfACitedItemEscalates(t *testing.T) {
+	require.SkipIfShort(t)
 	const kind, obligation = "policy-hash", 3
 	note, failed := newNote("note", "hold"), newFact(kind, "fail", "edge", 2000)
 	older, newer := newFact(kind, "old pass", "edge", 3000), newFact(kind, "new pass", "edge", 1000)
@@ -131,6 +133,7 @@ func TestOmissionOfACitedItemEscalates(t *testing.T) {
 }
 
 func TestOmissionEscalatesUntilTheCooldownEnds(t *testing.T) {
+	require.SkipIfShort(t)
 	const cooldownMs = 600_000
 	h := newHarness(t, editParameters(func(p *pb.Parameters) { p.CooldownMs = cooldownMs }))
 	h.refuseWithItems([]*pb.Item{newNote("note", "hold")}, newCitingRejection(0, 1))
@@ -173,6 +176,7 @@ func TestVersion3RecordsNoCitedItem(t *testing.T) {
 }
 
 func TestFloodOfRefusalsHidesNoOmission(t *testing.T) {
+	require.SkipIfShort(t)
 	h := newHarness(t, addSecondProposer)
 	h.refuseWithItems([]*pb.Item{newNote("note", "hold")}, newCitingRejection(0, 1))
 	for _, l := range []*Ledger{h.ledger, h.restored} {

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -154,6 +155,7 @@ func TestPanelRequestsConfirmationsAtOnce(t *testing.T) {
 
 // TestRandomHistoriesWithPanels relies on the harness, as TestRandomHistories does.
 func TestRandomHistoriesWithPanels(t *testing.T) {
+	require.SkipIfShort(t)
 	fixture := newPanelFixture(16, editParameters(setShortTimeouts))
 	var widenedCount, panelCommitCount int
 	for seed := range uint64(8) {

@@ -88,6 +88,7 @@ func (r *randomLoad) executeRandomBlock() *Result {
 
 // TestRandomHistories relies on the harness, which compares each block with a restored ledger and verifies each entry.
 func TestRandomHistories(t *testing.T) {
+	require.SkipIfShort(t)
 	fixture := newFixture(16, editParameters(setShortTimeouts))
 	observed := map[string]bool{}
 	for seed := range uint64(20) {
@@ -186,6 +187,7 @@ func FuzzDecodeBatch(f *testing.F) {
 
 // TestRandomClaimHistories relies on the harness as TestRandomHistories does. Its logged digests let one compare two implementations.
 func TestRandomClaimHistories(t *testing.T) {
+	require.SkipIfShort(t)
 	observed := map[pb.ClaimDenial]bool{}
 	for seed := range uint64(4) {
 		h, random := newClaimHarness(t), rand.New(rand.NewPCG(seed, 0))

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
@@ -78,6 +79,7 @@ func TestWithheldRationaleAcknowledgementsExpire(t *testing.T) {
 }
 
 func TestRationaleStateIsBounded(t *testing.T) {
+	require.SkipIfShort(t)
 	h := newHarness(t)
 	for number := range 10 {
 		invented := h.newRationaleBundle(1, 0, fmt.Sprint(number))

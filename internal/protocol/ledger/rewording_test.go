@@ -11,6 +11,7 @@ import (
 )
 
 func TestRewordedChangesShareALimitUnlessTheirContentIsAttested(t *testing.T) {
+	require.SkipIfShort(t)
 	for name, test := range map[string]struct {
 		predicate                                    string
 		isBound, isLimited, isOtherResourceThrottled bool

@@ -53,6 +53,7 @@ func TestEscalationsAtTheAttemptLimitThrottleOnlyDisputedChanges(t *testing.T) {
 }
 
 func TestProbingClientIsThrottledInVersion3UntilItsCountsDecay(t *testing.T) {
+	require.SkipIfShort(t)
 	h := newHarness(t)
 	h.blockVersion = 3
 	h.refuseBurst(2*refusalAllowance-2, 2*refusalAllowance-2)
@@ -73,6 +74,7 @@ func TestBusyClientAndCanaryAreNotThrottled(t *testing.T) {
 }
 
 func TestEscalationsWithoutVotesAreThrottled(t *testing.T) {
+	require.SkipIfShort(t)
 	h := newHarness(t)
 	newUncalibrated := func(index int) *pb.Attempt {
 		proposal := newProposal(fmt.Sprint(index), fmt.Sprint(index))

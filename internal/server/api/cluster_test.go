@@ -78,6 +78,7 @@ func startCluster(t *testing.T, runningCount int) *testCluster {
 }
 
 func startClusterWith(t *testing.T, fixture *genesistest.Fixture, runningCount int, hotBytes uint64, edits ...func(*node.Config)) *testCluster {
+	require.SkipIfShort(t)
 	directory, addresses := t.TempDir(), reserveAddresses(8)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	var nodes sync.WaitGroup

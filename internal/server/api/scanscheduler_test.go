@@ -50,6 +50,7 @@ func TestRetryOfACleanRequestNeedsNoLongScan(t *testing.T) {
 }
 
 func TestScanOfTheLargestBundleDoesNotWaitForAnotherClient(t *testing.T) {
+	require.SkipIfShort(t)
 	synctest.Test(t, func(t *testing.T) {
 		scheduler := newScanScheduler(2)
 		occupyQueue(t, scheduler.long, "busy")

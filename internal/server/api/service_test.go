@@ -277,6 +277,7 @@ func TestRecoveringValidatorAnswersNothing(t *testing.T) {
 }
 
 func TestProductionValidatorWithoutStorage(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	fixture, listener := newFixture(false), require.Value(net.Listen("tcp", "127.0.0.1:0"))
 	server := api.NewServer(api.Config{

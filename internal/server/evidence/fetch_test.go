@@ -332,6 +332,7 @@ func runLossyNetwork(t *testing.T, seed uint64) int {
 }
 
 func TestLossyNetworkConvergesDeterministically(t *testing.T) {
+	require.SkipIfShort(t)
 	for seed := range uint64(20) {
 		if first, second := runLossyNetwork(t, seed), runLossyNetwork(t, seed); first != second {
 			t.Fatalf("seed %d sent %d bytes, and %d in a second run", seed, first, second)

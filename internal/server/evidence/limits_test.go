@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
@@ -40,6 +41,7 @@ func TestPushFloodNeitherEvictsNorDelaysAnotherPeer(t *testing.T) {
 }
 
 func TestOneIngressCanCarryThePeakWithSlowJudges(t *testing.T) {
+	require.SkipIfShort(t)
 	c := newCluster(t, 64)
 	n := c.nodes[1]
 	n.codec.cache = newItemCache(0) // Each copy of the bundle then stands for a unique one.

@@ -6,6 +6,7 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/execution"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -43,6 +44,7 @@ func newQuotaChain() *quotaChain {
 }
 
 func TestOnlyALeaderThatIgnoresAQuotaIsReported(t *testing.T) {
+	require.SkipIfShort(t)
 	for name, buildBallot := range map[string]func(*quotaChain) *pb.SignedBallot{
 		"large ballots": func(c *quotaChain) *pb.SignedBallot { return c.signBallot(c.height+1, 100<<10) },
 		"replays":       func(c *quotaChain) *pb.SignedBallot { return c.signBallot(1, 100<<10) },

@@ -72,6 +72,7 @@ func checkEvidence(ctx context.Context, c *client.Client, request client.Request
 }
 
 func TestLyingServerNeitherMisleadsNorFailsAClient(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	const proposalCount = 48
 	deployment := createDeployment(t)
@@ -168,6 +169,7 @@ var slowPeerTimeout = flag.Duration("slow-peer-timeout", testTimeout, "timeout o
 
 // TestSlowPeerDoesNotStopDecisions sends each connection to the slow peer more evidence than its buffers hold.
 func TestSlowPeerDoesNotStopDecisions(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	const proposalCount, bundleBytes = 96, 512 << 10
 	deployment, handler := createDeployment(t), slowHandler{new(atomic.Int64)}

@@ -70,6 +70,7 @@ func TestEpochChangesWhileTheCredentialProcessIsFaulty(t *testing.T) {
 }
 
 func TestValidatorJoinsWhileItsCredentialProcessFails(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	deployment := createDeployment(t)
 	grown := *deployment

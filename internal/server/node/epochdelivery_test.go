@@ -15,6 +15,7 @@ import (
 
 // No listener answers. If each delivery waited for the timeout of the previous one, the last would start after 33 s.
 func TestUnresponsivePeersDoNotDelayEpochDelivery(t *testing.T) {
+	require.SkipIfShort(t)
 	const validatorCount = 13
 	fixture, _ := genesistest.New(validatorCount, signing.Ed25519Verifier{}).ReplaceValidator(0, validatorCount, 10)
 	n := &node{log: fixture.Log, peers: make([]transport.Peer, 1), key: signing.GenerateKey(), logger: slog.New(slog.DiscardHandler)}

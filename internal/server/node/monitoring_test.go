@@ -84,6 +84,7 @@ func scrapeAfterExamples(t *testing.T) (requests []client.Request, metrics strin
 }
 
 func TestMetricsCountDecisionsAndNameNoResource(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	requests, metrics := scrapeAfterExamples(t)
 	for _, request := range requests {
@@ -97,6 +98,7 @@ func TestMetricsCountDecisionsAndNameNoResource(t *testing.T) {
 }
 
 func TestValidatorWithoutQuorumIsLiveButNotReady(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	deployment := createDeployment(t)
 	url := enableMonitoring(t, deployment.GetNodeConfigPath(0))

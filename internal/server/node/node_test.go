@@ -69,6 +69,7 @@ func waitForStatus(ctx context.Context, t *testing.T, c *client.Client, validato
 }
 
 func TestFullDisksAcknowledgeNothingAndServiceResumesWithSpace(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	fullDisk := &errorfs.Toggle{Injector: errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
@@ -114,6 +115,7 @@ func TestFullDisksAcknowledgeNothingAndServiceResumesWithSpace(t *testing.T) {
 }
 
 func TestInvalidConfigurationEndsWithItsCause(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	deployment := createDeployment(t)
 	production := proto.CloneOf(deployment.Log.Genesis)

@@ -25,6 +25,7 @@ import (
 )
 
 func TestStalledWatermarkDiskBlocksNeitherTheNextEpochNorTheShutdown(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	checkEpochChangeDuringStall(t, (*node.Config).GetWatermarkDirectory, func(status *pb.GetStatusResponse) bool {
 		return strings.Contains(status.GetUnreadyCause(), "watermark_directory")
@@ -32,11 +33,13 @@ func TestStalledWatermarkDiskBlocksNeitherTheNextEpochNorTheShutdown(t *testing.
 }
 
 func TestStalledArchiveDirectoryBlocksNeitherTheNextEpochNorTheShutdown(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	checkEpochChangeDuringStall(t, func(config *node.Config) string { return filepath.Join(config.DataDirectory, "archive") + "/" }, (*pb.GetStatusResponse).GetReady)
 }
 
 func TestValidatorAwaitsAWritableWatermarkDirectoryAcrossEpochs(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	var isWritable atomic.Bool
 	scheduleRemount := sync.OnceFunc(func() { time.AfterFunc(3*time.Second, func() { isWritable.Store(true) }) })

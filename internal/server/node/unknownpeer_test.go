@@ -15,6 +15,7 @@ import (
 
 // A rolling restart continues with the next host as soon as a validator is ready.
 func TestValidatorWithUnknownPeerNameExitsWithoutBecomingReady(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	deployment := createDeployment(t)
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)

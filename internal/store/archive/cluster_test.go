@@ -93,6 +93,7 @@ func (b *faultyBucket) GetRange(key string, offset, length uint64) ([]byte, erro
 }
 
 func newCluster(t testing.TB, options clusterOptions) *cluster {
+	require.SkipIfShort(t)
 	fixture := genesistest.New(options.validatorCount, signingtest.Verifier{}, func(source *pb.Genesis) {
 		parameters := source.GetConfiguration().GetParameters()
 		parameters.SnapshotIntervalBlocks = options.snapshotInterval

@@ -17,6 +17,7 @@ import (
 
 // newIndexedCluster returns a cluster whose validator 0 has no entry on its disk, and the sealed entries.
 func newIndexedCluster(t *testing.T) (*virtualCluster, []*pb.Entry) {
+	require.SkipIfShort(t)
 	c := newCluster(t, clusterOptions{
 		workloadShape: workloadShape{validatorCount: 4, attemptsPerBlock: 5, evidenceBytes: 300, jumpHeight: 60, correctionHeight: 90},
 		runningCount:  4, segmentBytes: 8 << 10, snapshotInterval: 16,

@@ -33,6 +33,7 @@ type conversion struct {
 }
 
 func newConversion(t *testing.T) *conversion {
+	require.SkipIfShort(t)
 	sealed := newCluster(t, clusterOptions{
 		workloadShape: workloadShape{validatorCount: 4, attemptsPerBlock: 5, evidenceBytes: 300, hasRationales: true, forgedVoteHeight: 9},
 		runningCount:  4, segmentBytes: 24 << 10, snapshotInterval: 1,

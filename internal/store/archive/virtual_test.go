@@ -198,6 +198,7 @@ func (v *virtualCluster) eraseHistory(validators ...int) {
 
 // newDispersedCluster returns a cluster in which each validator has its shard of every segment, and has verified that.
 func newDispersedCluster(t *testing.T, validatorCount int) *virtualCluster {
+	require.SkipIfShort(t)
 	v := newVirtualCluster(newSealedCluster(t, validatorCount, 40))
 	v.advanceFor(30 * time.Second)
 	return v

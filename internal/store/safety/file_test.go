@@ -98,6 +98,7 @@ func TestEveryInterruptedWriteLeavesThePreviousState(t *testing.T) {
 }
 
 func TestNoDamageSelectsTheOlderSlot(t *testing.T) {
+	require.SkipIfShort(t)
 	location, large := newLocation(), buildState(1)
 	large.Certificates.HighestCertificate.Signatures = make([]byte, slotAlignmentBytes)
 	file := require.Value(Create(location, testLog, large))

@@ -159,6 +159,7 @@ func TestCorruptTreeNodeBecomesEntryGap(t *testing.T) {
 }
 
 func TestScrubAloneRestoresLostDerivedData(t *testing.T) {
+	require.SkipIfShort(t)
 	for name, openIndex := range indexImplementations {
 		for _, lostNames := range [][]string{{"index"}, {"snapshots"}, {"index", "snapshots"}} {
 			t.Run(name+"/"+strings.Join(lostNames, "+"), func(t *testing.T) {

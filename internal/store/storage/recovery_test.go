@@ -19,6 +19,7 @@ func listRecoveredHeights(store *Store, recovered *Recovered) (heights []uint64)
 }
 
 func TestRecoveryKeepsEveryBlockOfALongTail(t *testing.T) {
+	require.SkipIfShort(t)
 	const blockCount, payloadBytes = 66, 4 << 20
 	options := makeOptions(vfs.Default, OpenMemoryIndex)
 	options.Directory, options.SegmentBytes = t.TempDir(), 0

@@ -19,6 +19,7 @@ import (
 )
 
 func TestRestartOnRealFileSystem(t *testing.T) {
+	require.SkipIfShort(t)
 	model := newHistory(60)
 	options := Options{Directory: t.TempDir() + "/a/b", SegmentBytes: 500}
 	model.writeDirectory(t, options)
@@ -228,6 +229,7 @@ func TestSlotsCrossFileBoundary(t *testing.T) {
 }
 
 func TestConcurrentUse(t *testing.T) {
+	require.SkipIfShort(t)
 	model := newHistory(200)
 	store, _ := openStore(t, makeOptions(vfs.NewMem(), OpenPebbleIndex))
 	var group sync.WaitGroup

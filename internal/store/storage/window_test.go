@@ -152,6 +152,7 @@ func TestLogIsFoundWithoutManifestsAfterEviction(t *testing.T) {
 }
 
 func TestFullWindowKeepsTheUnsealedEntriesOfASealedBlock(t *testing.T) {
+	require.SkipIfShort(t)
 	h := newHistory(windowTestHeight)
 	for height := uint64(20); height < 40; height++ {
 		store, _ := openWindowStore(t, vfs.NewMem(), OpenMemoryIndex)

@@ -128,6 +128,7 @@ func TestGovernedLogPasses(t *testing.T) {
 }
 
 func TestWrongGovernanceIsAViolation(t *testing.T) {
+	require.SkipIfShort(t)
 	type entries = []*pb.Entry
 	commit := func(entry *pb.Entry) {
 		entry.Decision.Outcome, entry.Decision.EscalationReason = pb.Outcome_OUTCOME_COMMITTED, 0

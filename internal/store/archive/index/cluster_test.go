@@ -144,6 +144,7 @@ type node struct {
 
 // newCluster starts nodeCount of 16 validators, of which one may lie.
 func newCluster(t testing.TB, nodeCount int) *cluster {
+	require.SkipIfShort(t)
 	fixture := genesistest.New(16, signingtest.Verifier{})
 	c := &cluster{t: t, log: fixture.Log, signers: fixture.Validators, entriesPerSegment: 40, tableBytes: 20 << 10}
 	c.log.ByzantineCount = 1
@@ -400,6 +401,7 @@ func (n *node) replaceObjects(objects map[string][]byte) {
 }
 
 func newIndexedCluster(t testing.TB, nodeCount int, segmentCount uint64) *cluster {
+	require.SkipIfShort(t)
 	c := newCluster(t, nodeCount)
 	c.setRetained(0, segmentCount)
 	c.waitUntilSettled()

@@ -14,6 +14,7 @@ import (
 
 // One subset in 5,655 is correct, so random draws would need that many decodings on average.
 func TestFingerprintsFindTheCorrectRowsOfALargeBundle(t *testing.T) {
+	require.SkipIfShort(t)
 	const rowCount, liarCount, maxAttempts = 29, 5, 300
 	content := make([]byte, 4<<20)
 	require.Value(rand.NewChaCha8([32]byte{}).Read(content))
