@@ -126,6 +126,8 @@ func (in *Ingress) admit(admitted *admission) {
 	in.unstored = append(in.unstored, admitted)
 	in.unstoredBytes += admitted.attempt.GetEncoding().GetPackedSize()
 	in.monitor.probe.recordActivity()
+	in.config.Trace.RecordStep(trace.TicketWait, admitted.Ticket.GetWaitTime())
+	in.config.RecordStepSince(trace.TicketPreparation, admitted.Ticket.GetStartTime())
 	in.unsent = append(in.unsent, admitted)
 	in.pushEvidence(admitted)
 	admitted.encoded = nil
@@ -268,6 +270,7 @@ func (in *Ingress) HasProposal(proposalID signing.Digest) bool {
 // recordStorage measures the delay of an attempt that this validator has pushed.
 func (in *Ingress) recordStorage(admitted *admission) {
 	if !admitted.isStored && admitted.attemptID != (signing.Digest{}) {
+		in.config.RecordStepSince(trace.AdmissionToStorage, admitted.startedAt)
 		in.monitor.recordStorage(admitted.startedAt, admitted.Ticket.GetWaitTime())
 	}
 }

@@ -96,6 +96,9 @@ func (t *Ticket) addToUsage(change int) {
 // GetWaitTime returns the time that a started ticket has spent in the queue.
 func (t *Ticket) GetWaitTime() time.Duration { return t.startedAt - t.arrivedAt }
 
+// GetStartTime returns the result of GetElapsed at the ticket's start.
+func (t *Ticket) GetStartTime() time.Duration { return t.startedAt }
+
 // FinishPreparation frees the ticket's core, if it has one.
 func (t *Ticket) FinishPreparation() {
 	t.controller.mutex.Lock()

@@ -40,6 +40,9 @@ const (
 	LeaderLastBallot
 	VoterProposal
 	VoterFinalization
+	TicketWait
+	TicketPreparation
+	AdmissionToStorage
 	// The steps of the loop are in the order of runloop.Interval.
 	loopBusy
 	loopIdle
@@ -55,6 +58,7 @@ var stepNames = [stepCount]string{
 	"leader/certificate", "leader/round", "leader/timely_ballot", "leader/late_ballot",
 	"voter/execution", "voter/log_sync", "voter/safety_sync", "voter/vote",
 	"leader/proposal", "leader/first_peers", "leader/last_peers", "leader/quorum", "leader/last_ballot", "voter/proposal", "voter/finalization",
+	"ingress/ticket_wait", "ingress/preparation", "ingress/to_storage",
 	"loop/busy", "loop/idle", "loop/ordering_wait", "loop/bulk_wait",
 }
 
