@@ -70,9 +70,7 @@ func startProcess(t *testing.T, name string, arguments ...string) (killProcess f
 }
 
 func TestWebhookAnnouncesEveryEscalationAcrossKillsOfSenderAndSink(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it starts processes")
-	}
+	require.SkipIfShort(t)
 	const escalationCount, backlogCount, killInterval = 500, 200, 25
 	deployment := require.Value(devnet.Create(t.Context(), devnet.Options{Directory: t.TempDir(), ValidatorCount: 4, LoadClientCount: 1}))
 	cluster := require.Value(devnet.Start(t.Context(), deployment, require.Value(exec.LookPath("declog"))))

@@ -206,6 +206,10 @@ func (f *fixture) submitAction(draft func(governance.State) (*pb.SignedAction, e
 	for _, path := range f.deployment.ListOperatorKeyPaths(state.Log) {
 		require.NoError(f.t, governance.Sign(state.Log, signed, require.Value(signing.ReadKeyFile(path))))
 	}
+	return f.submitSignedAction(signed)
+}
+
+func (f *fixture) submitSignedAction(signed *pb.SignedAction) *verify.Decision {
 	entry := require.Value(f.admin.SubmitAction(f.t.Context(), signed))
 	for _, service := range f.admin.ListServices() {
 		require.Value(service.GetDecision(f.t.Context(), &pb.GetDecisionRequest{Selector: &pb.GetDecisionRequest_Index{Index: entry.Index}, WaitMs: 30_000}))

@@ -11,9 +11,6 @@ import (
 )
 
 func TestApprovalByATeamForwardsTheRetry(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it needs a cluster")
-	}
 	f, key := newFixture(t), genesistest.DeriveKey("reviewer")
 	gateway := f.startInstance()
 	escalation := require.Value(f.admin.WaitByIndex(t.Context(), gateway.requireStatus(statusPending, escalatedCall).entry))

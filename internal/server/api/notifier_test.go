@@ -67,9 +67,7 @@ func (r *mockReceiver) receiveEvent(ctx context.Context, t *testing.T, notifier 
 }
 
 func TestNotifierKeepsItsCursorAtAnUnacknowledgedEscalation(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it waits for retries")
-	}
+	require.SkipIfShort(t)
 	t.Parallel()
 	c := startClusterWith(t, newFixture(true, addPayTeam), 4, 0)
 	c.escalateResource("payroll/a")
@@ -108,9 +106,7 @@ func TestNotifierKeepsItsCursorAtAnUnacknowledgedEscalation(t *testing.T) {
 }
 
 func TestNotifierRefusesACursorBehindRetention(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it waits for retention")
-	}
+	require.SkipIfShort(t)
 	t.Parallel()
 	shortenRetention := func(source *pb.Genesis) { source.Configuration.Parameters.Archive.RetentionMs = 10_000 }
 	c := startClusterWith(t, newFixture(true, shrinkArchive, shortenRetention), 4, tinyHotBytes)
