@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/pilgrim-cloud/declog/bundle"
-	"github.com/pilgrim-cloud/declog/governance"
+	"github.com/pilgrim-cloud/declog/genesis"
 )
 
 // V4-44. The ledger outdates the attestations that depend on an affected name.
@@ -30,7 +30,7 @@ func TestChangeOfAnotherProviderAffectsTheAttestedName(t *testing.T) {
 		{formatResource("minio_s3_bucket.a", "delete", `"bucket":"replica"`, ""), "bucket/replica", "arn:aws:s3:::replica"},
 	} {
 		change := mapLastChange(formatResources(strings.ReplaceAll(test.resource, "hashicorp/aws", "example/other")))
-		names := governance.ListAffectedNames(change.Change)
+		names := genesis.ListAffectedNames(change.Change)
 		if !slices.Contains(names, test.dependency) || !isRestricted(change, test.restricted) {
 			t.Errorf("%s affects %q, expected %s and a match of %s", test.resource, names, test.dependency, test.restricted)
 		}

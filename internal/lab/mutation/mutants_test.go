@@ -368,6 +368,11 @@ var mutants = []mutant{
 		simPackage, "TestHolderOfTheFirstHistoryInstallsNoSnapshotOfTheSecond", "expected the refusal of the snapshot",
 	},
 	{
+		"only expired entries are replaced without a proof",
+		[]patch{{"internal/server/statesync/consistency.go", "ageMs >= s.config.Log.GetArchiveParameters().GetRetentionMs()", "ageMs != 0"}},
+		simPackage, "TestForkIsReportedIfTheFirstHistoryHasChangedTheEpoch", "the log has a second history, or",
+	},
+	{
 		"witnesses",
 		[]patch{{"internal/protocol/consensus/recoveryrule.go", "f.countWitnesses() < f.countRequiredWitnesses()", "f.countWitnesses() < f.countRequiredWitnesses()-1"}},
 		consensusPackage, "TestNoSignerRecoversWithoutItsCheckpoint", "recovered without a checkpoint",
@@ -394,8 +399,13 @@ var mutants = []mutant{
 	},
 	{
 		"a read lease starts when its ballot is signed",
-		[]patch{{"internal/server/replica/readlease.go", "r.outbox.GetExecutedSequence() > pending.sequence", "true"}},
+		[]patch{{"internal/server/replica/readlease.go", "r.outbox.GetExecutedSequence() >= l.pending[0].sequence", "true"}},
 		simPackage, "TestDelayedBlocksRenewNoReadLease", "has a read lease at height",
+	},
+	{
+		"the receipt of a repeated submission needs a poll",
+		[]patch{{"internal/server/api/currentreads.go", "response.Any().(receiptResponse).GetCertificate() == nil", "response != nil"}},
+		"./internal/server/api", "TestLaggingValidatorGivesARevokedKeyNoEarlierReceipt", "returned a receipt",
 	},
 	{
 		"the monotonic clock ends a read lease",
