@@ -35,6 +35,7 @@ Query the files with DuckDB or another engine, and pass DIRECTORY to 'redact --e
 			exporter.Cluster, exporter.Directory, exporter.Range = cluster, arguments[0], reader.getRange()
 			var entryCount, total uint64
 			if !reader.follow {
+				exporter.RequiresFirstEntry = command.Flags().Changed("from") && reader.FirstIndex > 0
 				total = min(estimateLogSize(command.Context(), cluster, reader.FirstIndex), exporter.Range.GetEndIndex()) - reader.FirstIndex
 			}
 			bar := app.NewProgressBar("entries")

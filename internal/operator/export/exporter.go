@@ -1,6 +1,7 @@
 package export
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,6 +22,8 @@ type Exporter struct {
 	Cluster   *client.Client
 	Directory string
 	Range     audit.LogRange
+	// RequiresFirstEntry makes Run fail if the log ends before Range.
+	RequiresFirstEntry bool
 	// Parallelism bounds the manifests in flight.
 	Parallelism int
 	// PartInterval is the time from a part's first entry to its publication, and thus the work that a crash can discard.
@@ -38,10 +41,26 @@ func (e Exporter) Run(ctx context.Context) error {
 	if len(parts) > 0 {
 		err = parts[len(parts)-1].checkHistory(ctx, e.Cluster, e.Directory, e.Range.Timeout)
 	}
+	for _, p := range parts {
+		if err == nil && p.overlapsRange(e.Range.FirstIndex, e.Range.GetEndIndex()) {
+			err = cmp.Or(ctx.Err(), p.checkTables(e.Directory, e.Cluster.GetLog().ID.String()))
+		}
+	}
 	for _, gap := range listGaps(e.Range, parts) {
 		if err == nil {
 			err = e.exportRange(ctx, gap)
 		}
+	}
+	if err == nil && e.RequiresFirstEntry {
+		return e.checkFirstEntry()
+	}
+	return err
+}
+
+func (e Exporter) checkFirstEntry() error {
+	parts, err := listParts(e.Directory, e.Range.FirstIndex, e.Range.FirstIndex+1)
+	if err == nil && len(parts) == 0 {
+		return fmt.Errorf("the log has no entry with index %d", e.Range.FirstIndex)
 	}
 	return err
 }

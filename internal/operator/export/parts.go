@@ -1,6 +1,7 @@
 package export
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,6 +28,10 @@ type part struct{ firstIndex, endIndex uint64 }
 
 func (p part) formatName() string { return fmt.Sprintf(partNameFormat, p.firstIndex, p.endIndex-1) }
 
+func (p part) overlapsRange(firstIndex, endIndex uint64) bool {
+	return p.firstIndex < endIndex && firstIndex < p.endIndex
+}
+
 // listParts returns, in order, the parts that have an entry from firstIndex to below endIndex.
 func listParts(directory string, firstIndex, endIndex uint64) (parts []part, err error) {
 	entries, err := os.ReadDir(directory)
@@ -40,7 +45,7 @@ func listParts(directory string, firstIndex, endIndex uint64) (parts []part, err
 		if p.firstIndex < previous.endIndex {
 			return nil, fmt.Errorf("parts %s and %s in %s overlap; delete one, and export again", previous.formatName(), p.formatName(), directory)
 		}
-		if previous = p; p.firstIndex < endIndex && firstIndex < p.endIndex {
+		if previous = p; p.overlapsRange(firstIndex, endIndex) {
 			parts = append(parts, p)
 		}
 	}
@@ -110,6 +115,19 @@ func (p part) checkDecisions(file *parquet.File, logID string) error {
 		return fmt.Errorf("it is an export of log %q, expected %s", exportedID, logID)
 	} else if uint64(file.NumRows()) != p.endIndex-p.firstIndex {
 		return fmt.Errorf("it has %d entries, expected %d", file.NumRows(), p.endIndex-p.firstIndex)
+	}
+	return nil
+}
+
+// checkTables returns an error if a table of the part is absent or truncated. It reads only their footers.
+func (p part) checkTables(directory, logID string) error {
+	acceptFile := func(*parquet.File) error { return nil }
+	if err := cmp.Or(
+		p.openTable(directory, decisionsFile, func(file *parquet.File) error { return p.checkDecisions(file, logID) }),
+		p.openTable(directory, votesFile, acceptFile),
+		p.openTable(directory, itemsFile, acceptFile),
+	); err != nil {
+		return fmt.Errorf("%w; delete its directory, and export again", err)
 	}
 	return nil
 }
