@@ -269,6 +269,39 @@ func TestObjectsOfAReplacedKeyAreVerified(t *testing.T) {
 	v.checkVerified(3, originals)
 }
 
+func TestObjectsOfAKeyThatAnEarlierReleaseReplacedCountOnlyOnceVerified(t *testing.T) {
+	t.Parallel()
+	v := newDispersedCluster(t, 4)
+	originals, bundle := v.cluster.nodes[3].readBucket("-shard-"), v.findFirstBundle()
+	v.forgeObject(3, bundle.Segment, bundle.Offset, 1)
+	fixture, _ := v.cluster.fixture.ReplaceValidator(3, 3, 1000)
+	v.enterEpoch(fixture.Log, 3)
+	v.services[3].env.ScrubRate = 512
+	v.restartServices(func(stopped *Service) *pb.ArchiveProgress {
+		return &pb.ArchiveProgress{NextSegment: stopped.env.GetCatalog().GetSealedCount(), NextScrubbedSegment: 1}
+	})
+	v.advanceFor(15 * time.Second)
+	v.checkRedundancy("after the upgrade", 1)
+	v.advanceFor(5 * time.Minute)
+	v.checkVerified(3, originals)
+}
+
+func TestScrubFindsAForgedObjectAfterTheLossOfDataDirectories(t *testing.T) {
+	t.Parallel()
+	for _, erased := range [][]int{{3}, {0, 1, 2, 3, 4, 5, 6}} {
+		v := newDispersedCluster(t, 7)
+		originals, bundle := v.cluster.nodes[3].readBucket("-shard-"), v.findFirstBundle()
+		v.forgeObject(3, bundle.Segment, bundle.Offset, 1)
+		v.cluster.fixture.Log.ByzantineCount = 1
+		v.enterEpoch(v.cluster.fixture.Log, erased...)
+		uploads := v.recordUploads(3)
+		v.advanceFor(2 * time.Minute)
+		if v.checkVerified(3, originals); len(*uploads) != 1 {
+			t.Errorf("after the loss of directories %v, validator 3 has rebuilt %q, expected only the forged object", erased, *uploads)
+		}
+	}
+}
+
 func TestForgedUnitIsNoErrorOfTheObjectStore(t *testing.T) {
 	t.Parallel()
 	v := newDispersedCluster(t, 4)

@@ -22,7 +22,7 @@ const (
 	readRetryTimeout = 700 * time.Millisecond
 )
 
-var errReplacedObject = fmt.Errorf("%w: its checksum is valid, but it lacks the digest that this validator has recorded", objectstore.ErrCorruptObject)
+var errReplacedObject = fmt.Errorf("%w: its checksum is valid, but it is not this validator's shard", objectstore.ErrCorruptObject)
 
 // inspector reads this validator's own objects. Its methods pass done a nil segment if the catalog's record is unavailable.
 type inspector struct {

@@ -6,7 +6,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/environment"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
 	"github.com/pilgrim-cloud/declog/internal/store/objectstore"
@@ -67,7 +66,8 @@ func newReconciler(restorer *restorer, verifier *verifier, progress *pb.ArchiveP
 		unverified: format.DecodeSet(progress.GetAdoptedSegments()), firstUnprunedNumber: built.First,
 	}
 	r.AddSkipped(format.DecodeSet(progress.GetUnverifiedSegments())...)
-	if r.BucketLosses.Count > progress.GetBucketLossCount() || !progress.GetListsAdoptedSegments() && hasPredecessor(env) {
+	// Release 0.3 counted the objects of a predecessor or an earlier key without a proof.
+	if r.BucketLosses.Count > progress.GetBucketLossCount() || !progress.GetListsAdoptedSegments() && env.MayHaveAdoptedBucket() {
 		r.AddSkipped(built)
 	}
 	r.Probe = probe{task: task{startOperation: r.probeBucket, slotCount: 1}, unreadable: built, SealedEnd: built.End}
@@ -85,12 +85,6 @@ func newReconciler(restorer *restorer, verifier *verifier, progress *pb.ArchiveP
 		&r.Scrub.task,
 	}
 	return r
-}
-
-// hasPredecessor reports whether this validator lacked its index at genesis. Release 0.3 counted the objects that were copied to it without a proof.
-func hasPredecessor(env *environment.Environment) bool {
-	index, isFounder := env.Log.FindEpoch(genesis.Epoch).FindValidatorByName(env.Log.ListPeers()[env.Self].GetName())
-	return !isFounder || index != env.Self
 }
 
 // ReconcileObjects starts the operations that are due.
@@ -291,7 +285,7 @@ func (r *reconciler) markVerified(number, lossCount uint64) {
 func (r *reconciler) verifySegment(number uint64, done func(time.Duration)) {
 	lossCount := r.BucketLosses.Count
 	r.verifier.proveObject(number, func(segment *pb.Segment, err error) {
-		r.paceTask(r.verification, segment)
+		r.paceTask(r.verification, segment, 1)
 		finish := func(err error) { done(getRetryPause(err)) }
 		switch {
 		case err == nil:

@@ -29,7 +29,7 @@ type scrub struct {
 
 func (r *reconciler) scrubNextSegment(done func(time.Duration)) bool {
 	s, stored := &r.Scrub, r.getStoredSegments()
-	remaining := format.NumberSet{}.AddRanges(stored).RemoveRange(format.NumberRange{End: s.nextNumber}).Subtract(r.damaged).Subtract(r.unverified)
+	remaining := format.NumberSet{}.AddRanges(stored).RemoveRange(format.NumberRange{End: s.nextNumber}).Subtract(r.damaged).Subtract(r.getUnverified())
 	if remaining.IsEmpty() && !stored.IsEmpty() {
 		s.nextNumber, s.DueAt = 0, max(s.NextPassAt, r.env.Scheduler.GetElapsed()+environment.RetryDelay)
 		s.NextPassAt = s.DueAt + r.env.ScrubInterval
@@ -42,7 +42,7 @@ func (r *reconciler) scrubNextSegment(done func(time.Duration)) bool {
 }
 
 func (r *reconciler) scrubSegment(number uint64, done func(time.Duration)) {
-	s := &r.Scrub
+	s, proofCount := &r.Scrub, r.verifier.ownProofCount
 	r.verifier.proveObject(number, func(segment *pb.Segment, err error) {
 		if s.attemptCount++; segment != nil || s.attemptCount >= maxScrubAttempts {
 			s.nextNumber, s.attemptCount = number+1, 0
@@ -56,16 +56,20 @@ func (r *reconciler) scrubSegment(number uint64, done func(time.Duration)) {
 			r.env.Logger.Error("another writer has replaced an object; verifying all adopted objects again", "segment", number)
 			r.invalidateChecks()
 		}
-		r.paceTask(&s.task, segment)
+		readCount := 1
+		if r.verifier.ownProofCount > proofCount { // After an upgrade, all validators need proofs at once.
+			readCount += r.env.Log.Committee.GetFaultTolerance() + 1 + r.env.Log.ByzantineCount
+		}
+		r.paceTask(&s.task, segment, readCount)
 		done(getRetryPause(err))
 	})
 }
 
-// paceTask limits t to the rate of the scrub. segment is the one that it has read, or nil.
-func (r *reconciler) paceTask(t *task, segment *pb.Segment) {
+// paceTask limits t to the rate of the scrub. segment is nil, or the one that readCount validators have read for it.
+func (r *reconciler) paceTask(t *task, segment *pb.Segment, readCount int) {
 	if layout, err := r.env.GetLayout(segment); err == nil {
 		stored := r.getStoredSegments()
-		period := GetScrubPeriod(r.env.Options, layout.GetRowsSize(segment), max(stored.End, stored.First+1)-stored.First)
+		period := GetScrubPeriod(r.env.Options, uint64(readCount)*layout.GetRowsSize(segment), max(stored.End, stored.First+1)-stored.First)
 		t.DueAt = max(t.DueAt, r.env.Scheduler.GetElapsed()-maxScrubLag) + period
 	}
 }

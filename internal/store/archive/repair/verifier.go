@@ -44,6 +44,8 @@ type verifier struct {
 	firstOwnEpoch uint64
 	// The segments below inheritedEnd are known to be inherited.
 	inheritedEnd uint64
+	// ownProofCount counts the proofs of segments that are not inherited.
+	ownProofCount uint64
 }
 
 func newVerifier(inspector *inspector, fetcher *read.Fetcher, availability *shardAvailability) *verifier {
@@ -59,22 +61,23 @@ func (v *verifier) isInherited(segment *pb.Segment) bool {
 	return segment.GetNumber() < v.inheritedEnd
 }
 
-// proveObject is inspector.checkObject, and for an inherited segment also passes done an error unless the object is proven.
+// proveObject is inspector.checkObject, and for an object without a recorded digest also passes done an error unless it is proven.
 // It records the digest of an object that passes, so that later calls need no peer.
 func (v *verifier) proveObject(number uint64, done func(*pb.Segment, error)) {
 	var unproven *unprovenObject
 	v.inspector.inspectObject(number, func(segment *pb.Segment, layout format.Layout) error {
 		object, unrecorded, err := v.inspector.loadObject(segment, layout)
-		if unrecorded != nil && segment.GetEpoch() < v.firstOwnEpoch {
+		if unrecorded != nil {
 			unproven = &unprovenObject{segment, layout, object, *unrecorded}
-		} else if unrecorded != nil {
-			v.env.RecordDigest(*unrecorded)
 		}
 		return err
 	}, func(segment *pb.Segment, err error) {
 		if unproven == nil {
 			done(segment, err)
 			return
+		}
+		if !v.isInherited(segment) {
+			v.ownProofCount++
 		}
 		read.Run(v.inspector.readers, func(r *read.Reader) (*pb.SegmentHeader, error) { return r.LoadHeader(segment) }, func(header *pb.SegmentHeader, err error) {
 			if err != nil {
@@ -123,11 +126,15 @@ func (v *verifier) proveRows(unproven *unprovenObject, header *pb.SegmentHeader,
 		request.FingerprintRanges, own = bundleRows.EncodeRanges(), computeFingerprint(seed, object, bundleRows)
 	}, func() {
 		finish := func(err error) {
-			if err != nil {
+			digest := unproven.digest
+			if errors.Is(err, errForgedObject) && !v.isInherited(segment) {
+				// No object is empty, so each further read fails until a rebuild replaces this digest.
+				digest, err = environment.HashObject(segment, nil), errReplacedObject
+			} else if err != nil {
 				done(err)
-			} else {
-				v.env.Scheduler.RunJob(runloop.PoolArchive, func() { v.env.RecordDigest(unproven.digest) }, func() { done(nil) })
+				return
 			}
+			v.env.Scheduler.RunJob(runloop.PoolArchive, func() { v.env.RecordDigest(digest) }, func() { done(err) })
 		}
 		if unitErr != nil || len(request.GetFingerprintRanges()) == 0 {
 			finish(unitErr)
