@@ -12,8 +12,8 @@ const (
 	// minRetentionMs is three years, one of which may be a leap year.
 	minRetentionMs = int64((3*365 + 1) * 24 * time.Hour / time.Millisecond)
 	maxRetentionMs = 100 * minRetentionMs
-	// retentionPerMargin is the ratio of the retention period to its margin.
-	retentionPerMargin = 32
+	// RetentionPerMargin is the ratio of the retention period to its margin.
+	RetentionPerMargin = 32
 
 	maxSegmentBytes = 64 << 20
 )
@@ -37,7 +37,7 @@ func (l *Log) GetIdempotencyWindowMs() int64 {
 
 // GetRetentionMarginMs returns how much older than the retention period data must be before it is deleted.
 func (l *Log) GetRetentionMarginMs() int64 {
-	return l.GetArchiveParameters().GetRetentionMs() / retentionPerMargin
+	return l.GetArchiveParameters().GetRetentionMs() / RetentionPerMargin
 }
 
 func (l *Log) validateArchive() error {

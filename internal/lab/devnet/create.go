@@ -184,6 +184,9 @@ func applyArchiveParameters(parameters *pb.Parameters, archive scenario.Archive)
 	parameters.Archive = genesis.NewDefaultArchiveParameters()
 	proto.Merge(parameters.Archive, overrides)
 	parameters.MaxProposalLifetimeMs = min(parameters.MaxProposalLifetimeMs, parameters.Archive.IdempotencyWindowMs)
+	// A certificate needs the blocks of its own proposal, and of the earlier ones that were still pending then.
+	parameters.DecisionDeadlineMs = min(parameters.DecisionDeadlineMs, parameters.Archive.RetentionMs/genesis.RetentionPerMargin/2)
+	parameters.JudgeTimeoutMs = min(parameters.JudgeTimeoutMs, parameters.DecisionDeadlineMs)
 }
 
 // writeNodeFiles gives each validator a self-contained directory with no secret but its own.

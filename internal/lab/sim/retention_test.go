@@ -97,6 +97,24 @@ func TestRetainedEntriesHaveTheBlocksOfTheirBallotGroups(t *testing.T) {
 	})
 }
 
+func TestFirstRetainedIndexPassesARefusedEntryAtOnceUnlessItIsUnexpired(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		const retention = 20 * time.Second
+		s.startCluster(committee{validatorCount: 4, retention: retention})
+		defer s.startSteadyLoad(archiveLoadInterval)()
+		s.runFor(retention * 3 / 2)
+		reader := s.nodes[0].process.replica.GetArchive().NewReader()
+		firstIndex := reader.GetFirstRetainedIndex()
+		entry := &pb.Entry{Index: firstIndex + 5, LedgerTimeMs: reader.Catalog.GetLast().GetSealedAtMs() - retention.Milliseconds()}
+		for _, expected := range []uint64{firstIndex, firstIndex + 6} {
+			if reader.SkipIncompleteEntry(entry); reader.GetFirstRetainedIndex() != expected {
+				s.failf("first_retained_index is %d after the refusal of {%v}, expected %d", reader.GetFirstRetainedIndex(), entry, expected)
+			}
+			entry.LedgerTimeMs--
+		}
+	})
+}
+
 // An audit that fails at such an entry asks for first_retained_index again.
 func TestFirstRetainedIndexSoonPassesAnEntryWithoutItsBallots(t *testing.T) {
 	runScenario(t, func(s *simulation) {

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 
 	"google.golang.org/protobuf/proto"
 
@@ -20,7 +21,7 @@ func (s *service) completeCertificate(ctx context.Context, backend *Backend, cer
 	}
 	log, err := s.loadConfiguration(ctx, backend, certificate.GetEntry().GetConfiguration())
 	if err != nil {
-		return err
+		return backend.reportIncompleteEntry(certificate.GetEntry(), err)
 	}
 	certificate.Evidence = evidence
 	log.AttachExcerpt(certificate)
@@ -29,7 +30,16 @@ func (s *service) completeCertificate(ctx context.Context, backend *Backend, cer
 	if err := lease.addBytes(int64(proto.Size(evidence)) + ballot.MaxPayloadBytes); err != nil {
 		return err
 	}
-	return s.slowCollections.attachBallots(ctx, certificate, backend.attachBallots)
+	return backend.reportIncompleteEntry(certificate.GetEntry(), s.slowCollections.attachBallots(ctx, certificate, backend.attachBallots))
+}
+
+// reportIncompleteEntry returns err, the result of reading a dependency of entry. If retention has deleted that,
+// first_retained_index passes the entry before the caller is refused.
+func (b *Backend) reportIncompleteEntry(entry *pb.Entry, err error) error {
+	if errors.Is(err, archive.ErrPruned) {
+		b.Replica.GetArchive().NewReader().SkipIncompleteEntry(entry)
+	}
+	return err
 }
 
 func (b *Backend) attachBallots(ctx context.Context, certificate *pb.Certificate) error {

@@ -208,7 +208,7 @@ func (s *service) buildReceipt(ctx context.Context, backend *Backend, view *exec
 	}
 	log, err := s.loadConfiguration(ctx, backend, certificate.GetEntry().GetConfiguration())
 	if err != nil {
-		return nil, err
+		return nil, backend.reportIncompleteEntry(certificate.GetEntry(), err)
 	}
 	log.AttachExcerpt(certificate)
 	return certificate, nil

@@ -89,6 +89,13 @@ func (e *Environment) GetCatalog() format.Catalog {
 	return e.LaterAnchor.omitDeleted(*e.Catalog.Load())
 }
 
+// RaiseFirstCompleteIndex is safe for concurrent use.
+func (e *Environment) RaiseFirstCompleteIndex(index uint64) {
+	for current := e.FirstCompleteIndex.Load(); current < index; current = e.FirstCompleteIndex.Load() {
+		e.FirstCompleteIndex.CompareAndSwap(current, index)
+	}
+}
+
 func (e *Environment) IsDeparted() bool { return e.Self >= e.Log.Committee.GetSize() }
 
 func (e *Environment) IsRetained(number uint64) bool {

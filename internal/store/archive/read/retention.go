@@ -9,6 +9,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/store/archive/environment"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 )
 
 // maxOvertakingEntries can be decided while one proposal is pending. They take 35 minutes at peak load.
@@ -39,7 +40,15 @@ func NewRetentionScanner(readers *Factory, scan *pb.RetentionScan) *RetentionSca
 
 func (s *RetentionScanner) publishScan(scan *pb.RetentionScan) {
 	s.Scan = scan
-	s.env.FirstCompleteIndex.Store(scan.GetFirstRetainedIndex())
+	s.env.RaiseFirstCompleteIndex(scan.GetFirstRetainedIndex())
+}
+
+// SkipIncompleteEntry takes an entry whose configuration or ballots retention has deleted. If the entry has expired,
+// GetFirstRetainedIndex exceeds its index from now on, so a reader that is refused need not wait for the scan.
+func (r *Reader) SkipIncompleteEntry(entry *pb.Entry) {
+	if r.isExpired(signing.Marshal(entry)) {
+		r.Env.RaiseFirstCompleteIndex(entry.GetIndex() + 1)
+	}
 }
 
 func (s *RetentionScanner) ContinueScan() {
