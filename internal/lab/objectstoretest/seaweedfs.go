@@ -30,7 +30,7 @@ func StartSeaweedFS(t *testing.T) func(prefix string) objectstore.Bucket {
 }
 
 // StartSeaweedFSServer returns the configuration of a new bucket, and a client that may create others.
-func StartSeaweedFSServer(t *testing.T) (objectstore.S3Config, *minio.Client) {
+func StartSeaweedFSServer(t testing.TB) (objectstore.S3Config, *minio.Client) {
 	directory, s3Port := t.TempDir(), require.Value(ports.Reserve(1))
 	identitiesPath, credentialsPath := filepath.Join(directory, "identities.json"), filepath.Join(directory, "credentials")
 	identities := `{"identities": [{"name": "test", "credentials": [{"accessKey": "key", "secretKey": "secret"}], "actions": ["Admin", "Read", "Write", "List"]}]}`
