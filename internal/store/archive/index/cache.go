@@ -64,3 +64,15 @@ func (c tableCache) restrictTo(r *run) tableCache {
 	}
 	return c
 }
+
+// removeRun frees the values of a replaced run. Each merge replaces some, so they would fill the cache of any index.
+func (c tableCache) removeRun(r *run) {
+	for _, t := range r.tables {
+		if tail, isCached := c.tails.values.Peek(t.tailDigest); isCached {
+			for digest := range slices.Chunk(t.getPageDigests(tail), digestBytes) {
+				c.pages.values.Remove(tableDigest(digest))
+			}
+			c.tails.values.Remove(t.tailDigest)
+		}
+	}
+}

@@ -62,7 +62,7 @@ func (o *tableObject) ReadAt(_ context.Context, buffer []byte, signedOffset int6
 
 // loadWindow reads and verifies whole pages.
 func (o *tableObject) loadWindow(offset, end uint64) error {
-	digests := o.tail[uint64(o.Size())-uint64(o.tailOffset)+offset/pageBytes*digestBytes:][:countPages(end-offset)*digestBytes]
+	digests := o.getPageDigests(o.tail)[offset/pageBytes*digestBytes:][:countPages(end-offset)*digestBytes]
 	if o.window, o.windowOffset, o.windowCount = o.cache.pages.getJoined(digests), offset, o.windowCount+1; o.window != nil {
 		return nil
 	}

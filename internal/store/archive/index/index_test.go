@@ -79,6 +79,20 @@ func TestCacheSparesTheRequestsOfSmallRuns(t *testing.T) {
 	n.checkIndex()
 }
 
+func TestCacheHoldsNothingOfReplacedRuns(t *testing.T) {
+	t.Parallel()
+	n := newIndexedCluster(t, 1, 15).nodes[0]
+	n.checkQuery(n.listQueries(5)[0])
+	tails, pages := n.Index.cache.tails.values, n.Index.cache.pages.values
+	if tails.Len() != 4 || pages.Len() != 4 {
+		t.Fatalf("the cache has %d tails and %d pages, expected one of each for 4 runs", tails.Len(), pages.Len())
+	}
+	n.setRetained(0, 16)
+	if n.waitUntilSettled(); tails.Len()+pages.Len() > 0 {
+		t.Errorf("the cache has %d tails and %d pages after the merge of all runs, expected none", tails.Len(), pages.Len())
+	}
+}
+
 func TestBackfillStoresTheSameObjectsAsMerges(t *testing.T) {
 	t.Parallel()
 	grown, backfilled := newCluster(t, 1).nodes[0], newCluster(t, 1).nodes[0]

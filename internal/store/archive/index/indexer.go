@@ -199,7 +199,13 @@ func (x *Indexer) dropExpired() {
 }
 
 func (x *Indexer) dropRuns(runs []*storedRun, isDropped func(*run) bool) []*storedRun {
-	return slices.DeleteFunc(runs, func(stored *storedRun) bool { return x.discardIf(stored.run, isDropped) })
+	return slices.DeleteFunc(runs, func(stored *storedRun) bool {
+		isDiscarded := x.discardIf(stored.run, isDropped)
+		if isDiscarded {
+			x.Index.cache.removeRun(stored.run)
+		}
+		return isDiscarded
+	})
 }
 
 func (x *Indexer) dropBuilds(isDropped func(*run) bool) {

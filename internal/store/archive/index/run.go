@@ -34,6 +34,11 @@ type table struct {
 	size, tailOffset   uint32
 }
 
+// getPageDigests takes the table's verified tail.
+func (t table) getPageDigests(tail []byte) []byte {
+	return tail[uint64(len(tail))-countPages(uint64(t.tailOffset))*digestBytes:]
+}
+
 // run is a decoded manifest. It is immutable.
 type run struct {
 	directoryKey      string
