@@ -23,6 +23,8 @@ import (
 
 const answerApprove, answerDeny, answerSkip = "approve", "deny", "skip"
 
+var errNeedsDraft = errors.New("pass --output FILE, and give that file to the next reviewer")
+
 // reviewCommand applies --timeout to each call of the cluster, and not to the time that the reviewer takes.
 type reviewCommand struct {
 	*console.Application
@@ -94,12 +96,15 @@ func (r *reviewCommand) runReview(command *cobra.Command, arguments []string) (e
 	if r.outputPath != "" || r.selection.filter.GroupIndex != nil {
 		return r.reviewEscalations(ctx, escalations)
 	}
+	var thresholdErr error // One team's threshold must not block the escalations of the reviewer's other teams.
 	for single := range slices.Chunk(escalations, 1) {
-		if err := r.reviewEscalations(ctx, single); err != nil {
+		if err := r.reviewEscalations(ctx, single); errors.Is(err, errNeedsDraft) {
+			thresholdErr = err
+		} else if err != nil {
 			return err
 		}
 	}
-	return nil
+	return thresholdErr
 }
 
 func (r *reviewCommand) callWithTimeout(ctx context.Context, call func(context.Context) error) error {
@@ -209,7 +214,7 @@ func (r *reviewCommand) reviewEscalations(ctx context.Context, escalations []*ve
 
 func (r *reviewCommand) checkThreshold(team *pb.ReviewerTeam) error {
 	if team.GetThreshold() > 1 && r.outputPath == "" {
-		return console.NewUsageError("team %q needs %d signatures; pass --output FILE, and give that file to the next reviewer", team.GetName(), team.GetThreshold())
+		return console.NewUsageError("team %q needs %d signatures; %w", team.GetName(), team.GetThreshold(), errNeedsDraft)
 	}
 	return nil
 }
