@@ -24,7 +24,7 @@ type verifiedBundle struct {
 	manifest *pb.Manifest
 	// packed has all items. Only re-encoding shows that it is what a shard root commits to.
 	packed packedBundle
-	// complete is packed.marshal() or its salted form, or nil if some items were omitted in transit.
+	// complete is packed.marshal() or its salted form, or nil if the push was abbreviated.
 	complete []byte
 	// heldBytes is the memory that the value keeps alive, cached items included.
 	heldBytes uint64
@@ -46,7 +46,7 @@ func (v *verifiedBundle) getPackedBytes() []byte {
 	return v.packed.marshal()
 }
 
-// packBundle returns b in packed form, and the bytes to push, which omit the items that peers should have cached.
+// packBundle returns b in packed form, and the bytes to push, which are usually abbreviated.
 func (c *codec) packBundle(b *bundle.Bundle) (verified *verifiedBundle, pushed []byte) {
 	packed := packedBundle{version: packedVersion, contentSize: b.GetSize(), manifest: signing.Marshal(b.Manifest)}
 	joinedItems := make([][]byte, 0, len(b.Contents))
@@ -63,8 +63,7 @@ func (c *codec) packBundle(b *bundle.Bundle) (verified *verifiedBundle, pushed [
 	}
 	verified = &verifiedBundle{manifest: b.Manifest, complete: marshalWithJoined(packed, joinedItems)}
 	verified.packed, verified.heldBytes = mustCreate(parsePacked(verified.complete)), uint64(len(verified.complete))
-	packed.joined = verified.packed.joined
-	clear(packed.items)
+	packed = abbreviateBundle(verified.packed)
 	// A small saving is not worth a second copy at each checker and the risk of a cache miss.
 	if savedSize := len(verified.complete) - packed.getSize(); savedSize < len(verified.complete)/16 {
 		return verified, verified.complete
@@ -114,6 +113,9 @@ func (c *codec) unpackBundle(data, manifestDigest []byte) (*verifiedBundle, cont
 	if isSalted(data) {
 		return c.unpackSaltedBundle(data, manifestDigest)
 	}
+	if isAbbreviated(data) {
+		return c.unpackAbbreviatedBundle(data, manifestDigest)
+	}
 	packed, err := parsePacked(data)
 	if err != nil {
 		return nil, contents{}, err
@@ -123,14 +125,23 @@ func (c *codec) unpackBundle(data, manifestDigest []byte) (*verifiedBundle, cont
 		return nil, contents{}, err
 	}
 	verified := &verifiedBundle{manifest: manifest, packed: packed, complete: data, heldBytes: uint64(len(data))}
-	unpacked := verified.newContents()
-	if err := c.resolveCachedItems(verified, &unpacked); err != nil {
-		return nil, contents{}, err
-	}
-	if err := verified.decodeRemainingItems(&unpacked, c.cache); err != nil {
+	unpacked, err := c.unpackItems(verified, bundle.OpenContent)
+	if err != nil {
 		return nil, contents{}, err
 	}
 	return verified, unpacked, nil
+}
+
+// openFunc binds content to item, and returns the secret of bundle.HashContent.
+type openFunc func(item *pb.Item, content []byte) (signing.Digest, error)
+
+func (c *codec) unpackItems(verified *verifiedBundle, open openFunc) (contents, error) {
+	unpacked := verified.newContents()
+	err := c.resolveCachedItems(verified, &unpacked)
+	if err == nil {
+		err = verified.decodeRemainingItems(&unpacked, c.cache, open)
+	}
+	return unpacked, err
 }
 
 // unpackStoredBundle is unpackBundle for bytes that a shard root commits to, which must not depend on any cache.
@@ -142,11 +153,22 @@ func (c *codec) unpackStoredBundle(data, manifestDigest []byte) (*verifiedBundle
 	return verified, unpacked, err
 }
 
-func (c *codec) verifyManifest(packed packedBundle, manifestDigest []byte) (*pb.Manifest, error) {
-	// Hashing the bytes first keeps a peer's arbitrary input away from the decoder.
-	if digest := signing.Hash("manifest", packed.manifest); !bytes.Equal(digest[:], manifestDigest) {
-		return nil, fmt.Errorf("%w: manifest has digest %s, expected %x", bundle.ErrWrongDigest, digest, manifestDigest)
+func checkManifestDigest(manifest, expected []byte) error {
+	if digest := signing.Hash("manifest", manifest); !bytes.Equal(digest[:], expected) {
+		return fmt.Errorf("%w: manifest has digest %s, expected %x", bundle.ErrWrongDigest, digest, expected)
 	}
+	return nil
+}
+
+func (c *codec) verifyManifest(packed packedBundle, manifestDigest []byte) (*pb.Manifest, error) {
+	if err := checkManifestDigest(packed.manifest, manifestDigest); err != nil {
+		return nil, err
+	}
+	return c.parseManifest(packed)
+}
+
+// parseManifest checks the form of the manifest, and that the other sections of packed fit it.
+func (c *codec) parseManifest(packed packedBundle) (*pb.Manifest, error) {
 	manifest, err := decodeManifest(packed.manifest)
 	if err != nil {
 		return nil, fmt.Errorf("decode manifest: %w", err)
@@ -200,8 +222,8 @@ func (v *verifiedBundle) newContents() contents {
 	return contents{bundle: &bundle.Bundle{Manifest: v.manifest, Contents: make([][]byte, itemCount), Secrets: make([]signing.Digest, itemCount)}}
 }
 
-// decodeRemainingItems fills in the items that unpacked lacks, verifies each and passes it to cache.
-func (v *verifiedBundle) decodeRemainingItems(unpacked *contents, cache *itemCache) error {
+// decodeRemainingItems fills in the items that unpacked lacks, and passes each to open and to cache.
+func (v *verifiedBundle) decodeRemainingItems(unpacked *contents, cache *itemCache, open openFunc) error {
 	items, itemContents := v.manifest.GetItems(), unpacked.bundle.Contents
 	joinedSize, bufferSize := int(v.packed.contentSize), 0
 	for position, index := range v.packed.separateIndexes {
@@ -232,7 +254,7 @@ func (v *verifiedBundle) decodeRemainingItems(unpacked *contents, cache *itemCac
 		} else if itemContents[index], err = unpackContent(v.packed.items[position], size, &buffer); err != nil {
 			return fmt.Errorf("item %q: %w", item.GetName(), err)
 		}
-		if unpacked.bundle.Secrets[index], err = bundle.OpenContent(item, itemContents[index]); err != nil {
+		if unpacked.bundle.Secrets[index], err = open(item, itemContents[index]); err != nil {
 			return err
 		}
 		cache.observeItem(signing.Digest(item.GetDigest()), itemContents[index])

@@ -46,10 +46,18 @@ func readContentSize(data []byte) uint64 {
 
 // parsePacked checks the framing only. The result shares the memory of data.
 func parsePacked(data []byte) (packedBundle, error) {
-	if len(data) < packedHeaderSize || data[0] == 0 || data[0] > packedVersion {
+	if len(data) == 0 || data[0] == 0 || data[0] > packedVersion {
 		return packedBundle{}, fmt.Errorf("packed bundle of %d bytes has no header of version 1 to %d", len(data), packedVersion)
 	}
-	packed := packedBundle{version: data[0], contentSize: readContentSize(data)}
+	return parseSections(data, data[0])
+}
+
+// parseSections is parsePacked for data that has the sections of version.
+func parseSections(data []byte, version byte) (packedBundle, error) {
+	if len(data) < packedHeaderSize {
+		return packedBundle{}, fmt.Errorf("packed bundle of %d bytes has no header", len(data))
+	}
+	packed := packedBundle{version: version, contentSize: readContentSize(data)}
 	leadingCount := packed.countLeadingSections()
 	sections := make([][]byte, 0, 8)
 	for remaining := data[packedHeaderSize:]; len(remaining) > 0; {

@@ -31,6 +31,6 @@ func (s *Service) RecycleBundle(attemptID signing.Digest) (unpack func() (*bundl
 	r.contents = contents{}
 	return func() (*bundle.Bundle, error) {
 		unpacked := verified.newContents()
-		return unpacked.bundle, verified.decodeRemainingItems(&unpacked, &itemCache{})
+		return unpacked.bundle, verified.decodeRemainingItems(&unpacked, &itemCache{}, bundle.OpenContent)
 	}
 }
