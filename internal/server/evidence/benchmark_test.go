@@ -143,6 +143,7 @@ func (c *benchmarkCluster) runBlock(submissions []submission, batchSize int, ran
 			}
 		}
 		ingress := c.services[self]
+		recipients.Timely = recipients.Readers
 		for _, s := range batch {
 			encoded := mustCreate(ingress.Encode(ingress.config.Log, s.bundle))
 			s.attempt.Encoding = encoded.Encoding

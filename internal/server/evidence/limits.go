@@ -36,6 +36,8 @@ const (
 	maxBatchPushes     = 64
 	// maxBatchPackedBytes is the size from which a batch leaves before its ballot, so that its transfer ends before the next block.
 	maxBatchPackedBytes = 80 << 10
+	// maxShardSourceBytes is the packed size up to which a reader computes its shard, for which it copies the bundle.
+	maxShardSourceBytes = 1 << 20
 	// maxMessageDataBytes keeps a message within the transport's pooled buffers.
 	maxMessageDataBytes = 120 << 10
 )

@@ -3,7 +3,6 @@ package evidence
 import (
 	"encoding/binary"
 	"fmt"
-	"slices"
 
 	"github.com/pilgrim-cloud/declog/bundle"
 )
@@ -96,13 +95,12 @@ func (p packedBundle) countLeadingSections() int {
 	return 3
 }
 
-func (p packedBundle) listSections() [][]byte {
-	return slices.Concat([][]byte{p.manifest, p.separateIndexes, p.joined}[:p.countLeadingSections()], p.items)
+func (p packedBundle) getSize() int {
+	return packedHeaderSize + getSectionsSize([][]byte{p.manifest, p.separateIndexes, p.joined}[:p.countLeadingSections()]) + getSectionsSize(p.items)
 }
 
-func (p packedBundle) getSize() int {
-	size := packedHeaderSize
-	for _, section := range p.listSections() {
+func getSectionsSize(sections [][]byte) (size int) {
+	for _, section := range sections {
 		size += lengthPrefixSize + len(section)
 	}
 	return size
@@ -111,7 +109,8 @@ func (p packedBundle) getSize() int {
 func (p packedBundle) marshal() []byte { return p.appendEncoding(make([]byte, 0, p.getSize())) }
 
 func (p packedBundle) appendEncoding(data []byte) []byte {
-	return appendSections(binary.BigEndian.AppendUint64(append(data, p.version), p.contentSize), p.listSections())
+	data = binary.BigEndian.AppendUint64(append(data, p.version), p.contentSize)
+	return appendSections(appendSections(data, [][]byte{p.manifest, p.separateIndexes, p.joined}[:p.countLeadingSections()]), p.items)
 }
 
 func appendSections(data []byte, sections [][]byte) []byte {

@@ -41,6 +41,8 @@ func (s *Service) Encode(log *genesis.Log, b *bundle.Bundle) (*Encoded, error) {
 type Recipients struct {
 	// Readers get the bundle. Those among them that are Checkers also check the attempt.
 	Readers, Checkers validatorset.Set
+	// Timely readers compute their shard from the bundle. Others are sent it, so that they can skip a bundle that is already decided.
+	Timely validatorset.Set
 }
 
 // outgoingPush is an attempt that waits for others to share its messages.
@@ -134,6 +136,11 @@ func (s *Service) sendPushes(peer int, outgoing []outgoingPush) {
 		push.Attempt, push.ShardData, push.ShardProof = source.attempt, shard.GetData(), shard.GetProof()
 		if source.Readers.Contains(peer) {
 			push.Packed, push.Checker = source.encoded.pushed, source.Checkers.Contains(peer)
+		}
+		if len(push.Packed) > 0 && source.Timely.Contains(peer) && source.encoded.Encoding.GetPackedSize() <= maxShardSourceBytes {
+			if push.ShardData = nil; push.Checker { // A checker computes the whole tree.
+				push.ShardProof = nil
+			}
 		}
 		pushBytes := len(push.Attempt) + len(push.ShardData) + len(push.ShardProof) + len(push.Packed)
 		if messageBytes += pushBytes; messageBytes > maxMessageDataBytes && len(pushes) > 0 {

@@ -76,7 +76,7 @@ func (s *Service) admitPush(peer int, push *pb.Push) (*verification, error) {
 	input := input{shard: &pb.Shard{ShardRoot: encoding.GetShardRoot(), Index: uint32(s.config.Self), Data: push.GetShardData(), Proof: push.GetShardProof(), ManifestPrefix: manifestPrefix}}
 	var attempt *pb.Attempt
 	var parts ballot.AttemptBytes
-	if !isLate && !s.ignoresPushedBundles && len(push.GetPacked()) > 0 {
+	if len(push.GetPacked()) > 0 && (!isLate && !s.ignoresPushedBundles || len(push.GetShardData()) == 0) {
 		var err error
 		if attempt, parts, err = ballot.DecodeAttempt(push.GetAttempt()); err != nil {
 			return nil, fmt.Errorf("decode attempt: %w", err)

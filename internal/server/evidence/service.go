@@ -87,6 +87,7 @@ type Service struct {
 	// fetchAccount is charged for what Require obtains, so that no holder pays for an ingress that withheld its push.
 	fetchAccount int
 	coder        *erasure.Coder
+	ownRowCoder  *erasure.RowCoder
 	// layouts holds the code of each committee size in the log's history. coder is that of the current one.
 	layouts  map[int]layout
 	codec    codec
@@ -142,6 +143,7 @@ func NewService(config Config) *Service {
 		evidenceTimeout: time.Duration(parameters.GetEvidenceTimeoutMs()) * time.Millisecond,
 		fetchAccount:    accountCount - 1,
 		coder:           layouts[peerCount].Coder,
+		ownRowCoder:     mustCreate(layouts[peerCount].NewRowCoder(layouts[peerCount].ownIndex)),
 		layouts:         layouts,
 		codec:           codec{maxBundleBytes: parameters.GetMaxBundleBytes(), cache: newItemCache(itemCacheCapacity)},
 		verifier:        newCachingVerifier(committee.Verifier),

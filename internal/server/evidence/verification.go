@@ -13,6 +13,7 @@ import (
 
 // input is unverified data for an attempt. Any field may be empty.
 type input struct {
+	// shard may lack its data, which is then computed from packed.
 	shard  *pb.Shard
 	packed []byte
 	// held is a bundle that the record already has. It replaces packed.
@@ -70,7 +71,8 @@ func (s *Service) estimateMemory(input input) uint64 {
 	if isSalted(input.packed) {
 		receivedSize += len(input.packed)
 	}
-	return recordOverhead + uint64(receivedSize) + min(readContentSize(input.packed), s.codec.maxBundleBytes)
+	manifestSize := min(readExpandedManifestSize(input.packed), bundle.MaxManifestBytes)
+	return recordOverhead + uint64(receivedSize) + manifestSize + min(readContentSize(input.packed), s.codec.maxBundleBytes)
 }
 
 // verifyInput is newVerification and submitVerifications for one input.
@@ -143,13 +145,13 @@ func (v *verification) reportResult() {
 
 func (v *verification) readNeeds() {
 	r := v.record
-	v.needsShard, v.needsBundle = r.needsShard(), r.verified == nil
-	if r.isSettled() {
+	v.needsShard, v.needsBundle = r.needsShard(), r.verified == nil && !r.isRemoved
+	if r.isSettled() && !(r.isRemoved && v.needsShard && v.input.shard != nil) { // A late push may still supply the shard.
 		v.input.packed, v.input.held = nil, nil
 	}
 	if v.attempt != nil {
 		v.log = v.service.config.FindConfiguration(v.attempt.GetConfigurationSequence())
-		v.needsCheck = v.log != nil && r.needsCheck && !r.isChecked
+		v.needsCheck = v.log != nil && r.needsCheck && !r.isChecked && !r.isRemoved
 	}
 }
 
@@ -157,7 +159,7 @@ func (v *verification) readNeeds() {
 func (v *verification) computeResult() {
 	s, encoding, outcome := v.service, v.encoding, &v.result
 	outcome.isRootConfirmed = v.input.isRootConfirmed
-	if v.needsShard && v.input.shard != nil {
+	if v.needsShard && len(v.input.shard.GetData()) > 0 {
 		if outcome.err = s.coder.VerifyShard(encoding, v.input.shard, s.config.Self); outcome.err == nil {
 			outcome.shard = v.input.shard
 		}
@@ -168,6 +170,10 @@ func (v *verification) computeResult() {
 	}
 	// Only the shard root covers a salt. With another one, a reader would encrypt its rationale under a key that nobody can derive.
 	needsSalt := bundle.NeedsSalt(outcome.verified.manifest)
+	if needsRoot && !v.needsCheck && !needsSalt {
+		outcome.shard = v.completeShard()
+		needsRoot = outcome.shard == nil
+	}
 	if (needsRoot || needsSalt) && !outcome.isRootConfirmed {
 		shard, err := s.deriveShard(encoding, outcome.verified)
 		if err != nil {
@@ -179,6 +185,21 @@ func (v *verification) computeResult() {
 		}
 		outcome.shard, outcome.isRootConfirmed = shard, true
 	}
+}
+
+// completeShard computes the shard of the unpacked bundle. It returns nil unless the pushed proof is valid for it.
+func (v *verification) completeShard() *pb.Shard {
+	s, shard, packed := v.service, v.input.shard, v.result.verified.packed
+	size := packed.getSize()
+	if len(shard.GetProof()) == 0 || size > maxShardSourceBytes {
+		return nil
+	}
+	buffer := acquireBuffer(size + s.ownRowCoder.GetPaddingSize())
+	defer recycleBuffer(buffer)
+	if shard.Data = s.ownRowCoder.ComputeRow(packed.appendEncoding((*buffer)[:0])); s.coder.VerifyShard(v.encoding, shard, s.config.Self) != nil {
+		return nil
+	}
+	return shard
 }
 
 // deriveShard re-encodes verified and returns this validator's shard, if the root is that of encoding.

@@ -103,7 +103,7 @@ func (c *PanelChooser) AssignPanel(attempt *pb.Attempt, keyID signing.Digest) ev
 		}
 	}
 	candidates := readers.Subtract(validatorset.New(c.environment.Self))
-	return evidence.Recipients{Readers: readers, Checkers: ChooseCheckers(log, c.checkerDraw, candidates.Intersect(timely), candidates.Intersect(healthy), candidates)}
+	return evidence.Recipients{Readers: readers, Timely: timely, Checkers: ChooseCheckers(log, c.checkerDraw, candidates.Intersect(timely), candidates.Intersect(healthy), candidates)}
 }
 
 // ChooseCheckers takes the checkers from each of the candidate sets in turn. They are consecutive in the leader order,
