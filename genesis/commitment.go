@@ -50,7 +50,9 @@ func commitToConfiguration(sequence uint64, membership *pb.Membership, configura
 		teams:   newRecordTree(configuration.GetReviewerTeams(), (*pb.ReviewerTeam).GetName),
 	}
 	attestorsDigest := hashAttestors(configuration.GetAttestors())
-	domainsDigest := signing.Hash("domains", signing.Marshal(&pb.Configuration{Policies: configuration.GetPolicies(), Profiles: configuration.GetProfiles()}))
+	domainsDigest := signing.Hash("domains", signing.Marshal(&pb.Configuration{
+		Policies: configuration.GetPolicies(), Profiles: configuration.GetProfiles(), ObservedDomains: configuration.GetObservedDomains(),
+	}))
 	c.header = &pb.ConfigurationHeader{
 		Sequence: sequence, Quarantined: policy.FindQuarantined(configuration.GetValidators()).Encode(),
 		AttestorsDigest: attestorsDigest[:], DomainsDigest: domainsDigest[:],
@@ -113,7 +115,9 @@ func listRoutes(configuration *pb.Configuration) []*pb.Route {
 	for _, source := range configuration.GetPolicies() {
 		digest := signing.HashPolicy(source)
 		for _, action := range slices.Compact(slices.Sorted(slices.Values(source.GetActions()))) {
-			targets[action] = append(targets[action], &pb.RouteTarget{PolicyDigest: digest[:], ProfileDigest: profileDigests[source.GetDomain()]})
+			targets[action] = append(targets[action], &pb.RouteTarget{
+				PolicyDigest: digest[:], ProfileDigest: profileDigests[source.GetDomain()], Observed: slices.Contains(configuration.GetObservedDomains(), source.GetDomain()),
+			})
 		}
 	}
 	var routes []*pb.Route

@@ -162,6 +162,11 @@ func (l *Log) addExcerptDomains(configuration *pb.Configuration, certificate *pb
 	if len(policies) > 0 {
 		return fmt.Errorf("%d policies are not in the route", len(policies))
 	}
+	for index, target := range route.GetTargets() {
+		if target.GetObserved() {
+			configuration.ObservedDomains = append(configuration.ObservedDomains, configuration.GetPolicies()[index].GetDomain())
+		}
+	}
 	if profile := certificate.GetProfile(); profile != nil {
 		digest := signing.HashProfile(profile)
 		if !slices.ContainsFunc(route.GetTargets(), func(target *pb.RouteTarget) bool { return bytes.Equal(target.GetProfileDigest(), digest[:]) }) {

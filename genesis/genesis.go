@@ -64,6 +64,8 @@ type Domain struct {
 	Policy *justification.Policy
 	// Rule is nil if no profile matches the current policy and committee. It may have expired.
 	Rule *policy.Rule
+	// IsObserved is set if validators judge the domain's proposals without deciding them. Rule is then nil.
+	IsObserved bool
 }
 
 // Client is a registered client.
@@ -149,6 +151,11 @@ func (l *Log) compileConfiguration(verifier signing.Verifier) error {
 	for _, profile := range configuration.GetProfiles() {
 		if err := l.addProfile(profile); err != nil {
 			return fmt.Errorf("profile of domain %q: %w", profile.GetDomain(), err)
+		}
+	}
+	for _, name := range configuration.GetObservedDomains() {
+		if err := l.markObserved(name); err != nil {
+			return err
 		}
 	}
 	l.Leaders, l.Quarantined = orderLeaders(l.Validators), policy.FindQuarantined(l.Validators)

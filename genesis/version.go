@@ -121,7 +121,7 @@ func (l *Log) openVersion(version *pb.ConfigurationVersion) (*Log, error) {
 	}
 	approved.ReviewerTeams = configuration.GetReviewerTeams()
 	approved.Clients, approved.Attestors = configuration.GetClients(), configuration.GetAttestors()
-	approved.Policies, approved.Profiles = configuration.GetPolicies(), configuration.GetProfiles()
+	approved.Policies, approved.Profiles, approved.ObservedDomains = configuration.GetPolicies(), configuration.GetProfiles(), configuration.GetObservedDomains()
 	approved.LegalHolds, approved.Exemptions = configuration.GetLegalHolds(), configuration.GetExemptions()
 	if !bytes.Equal(signing.Marshal(approved), signing.Marshal(configuration)) {
 		return nil, errors.New("validators, parameters or operators differ from those that operators approved")

@@ -77,6 +77,12 @@ func describeOperation(operation *pb.Operation) string {
 		return fmt.Sprintf("Install a profile for domain %q: threshold %d, delta %s, epsilon %s, lineage share up to %s, until %s, from %q with votes digest %x.",
 			profile.GetDomain(), profile.GetThreshold(), policy.FormatPPB(profile.GetDeltaPpb()), policy.FormatPPB(profile.GetEpsilonPpb()),
 			policy.FormatPPB(profile.GetMaxLineageSharePpb()), formatTime(profile.GetExpiresAtMs()), profile.GetProvenance(), profile.GetVotesDigest())
+	case *pb.Operation_StartObservation:
+		return fmt.Sprintf("Observe domain %q: it loses its profile and commits nothing, and gateways pass its calls whatever the votes.", body.StartObservation)
+	case *pb.Operation_EndObservation:
+		return fmt.Sprintf("End the observation of domain %q: gateways no longer pass its calls.", body.EndObservation)
+	case *pb.Operation_DrawSample:
+		return fmt.Sprintf("Draw %d further observations of domain %q at random, all of which need a label.", body.DrawSample.GetSize(), body.DrawSample.GetDomain())
 	case *pb.Operation_RegisterClient:
 		client := body.RegisterClient
 		return fmt.Sprintf("Register client %q with key %s and roles %v, for %s.", client.GetName(), formatKey(client.GetPublicKey()), client.GetRoles(), describeScope(client.GetResources()))
@@ -193,6 +199,8 @@ func (s State) DescribeDomain(name string, timeMs int64) string {
 		return "suspended by " + s.Log.DescribeSuspensionOrigin(suspension)
 	case s.Log.NeedsUpgrade():
 		return fmt.Sprintf("closed until the upgrade from protocol version %d", s.Log.GetProtocolVersion())
+	case domain.IsObserved:
+		return "observed: nothing commits, and gateways pass its calls"
 	case domain.Rule == nil:
 		return "uncalibrated: no profile for its policy and the validators"
 	case !domain.Rule.IsInForce(timeMs):

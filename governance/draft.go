@@ -141,11 +141,11 @@ func (d *Draft) CountMissingSignatures() int {
 	return max(d.Before.Log.CountRequiredSignatures(d.Signed.GetAction())-len(d.Signed.GetSignatures()), 0)
 }
 
-// ListUncalibrated returns the domains that have a commit rule before the action, and none after it.
+// ListUncalibrated returns the domains that have a commit rule before the action, and escalate every proposal after it.
 func (d *Draft) ListUncalibrated() []string {
 	var names []string
 	for _, domain := range d.Before.Log.ListDomains() {
-		if domain.Rule != nil && d.After.Log.FindDomain(domain.Name).Rule == nil {
+		if next := d.After.Log.FindDomain(domain.Name); domain.Rule != nil && next.Rule == nil && !next.IsObserved {
 			names = append(names, domain.Name)
 		}
 	}

@@ -32,7 +32,7 @@ func verifyLabelled(verifyReceipt receiptVerifier, label *pb.AuditLabel, receipt
 	case err != nil:
 		return nil, fmt.Errorf("receipt of the labelled entry: %w", err)
 	case decision.GetAction() != nil || decision.Outcome == pb.Outcome_OUTCOME_CANARY:
-		return nil, fmt.Errorf("entry %d has outcome %v, expected a commit, a refusal or an escalation", decision.Index, decision.Outcome)
+		return nil, fmt.Errorf("entry %d has outcome %v, expected a commit, a refusal or an escalation, or an observation", decision.Index, decision.Outcome)
 	case decision.Index != label.GetEntryIndex() || !bytes.Equal(decision.ProposalID[:], label.GetProposalId()):
 		return nil, fmt.Errorf("receipt is for entry %d with proposal %s, expected entry %d with proposal %.32x",
 			decision.Index, decision.ProposalID, label.GetEntryIndex(), label.GetProposalId())

@@ -128,6 +128,14 @@ func (e *editor) applyOperation(operation *pb.Operation) (err error) {
 		e.Policies = setNamed(e.Policies, body.SetPolicy, (*pb.Policy).GetDomain)
 	case *pb.Operation_InstallProfile:
 		e.Profiles = setNamed(e.Profiles, body.InstallProfile, (*pb.Profile).GetDomain)
+		e.endObservation(body.InstallProfile.GetDomain())
+	case *pb.Operation_StartObservation:
+		e.startObservation(body.StartObservation)
+	case *pb.Operation_EndObservation:
+		err = e.checkObserved(body.EndObservation)
+		e.endObservation(body.EndObservation)
+	case *pb.Operation_DrawSample:
+		err = e.checkSampleDraw(body.DrawSample)
 	case *pb.Operation_RegisterClient:
 		e.Clients = setNamed(e.Clients, proto.CloneOf(body.RegisterClient), (*pb.Client).GetName)
 	case *pb.Operation_RevokeClient:

@@ -115,6 +115,7 @@ export function openConfiguration(logId, initial, membership, certificate) {
   const quarantined = decodeBitmap(header.quarantined, membership.validators.length);
   /** @type {Map<string, string>} */
   const judgeVersions = new Map(header.judge_versions.map((/** @type {Message} */ {lineage, version}) => [lineage, version]));
+  const policies = openRoute(initial.policies, certificate);
   return {
     ...initial,
     operators,
@@ -125,7 +126,8 @@ export function openConfiguration(logId, initial, membership, certificate) {
     attestors,
     clients: [client],
     reviewer_teams: team ? [team] : [],
-    policies: openRoute(initial.policies, certificate),
+    policies,
+    observed_domains: policies.filter((_, index) => excerpt.route.targets[index].observed).map(({domain}) => domain),
     profiles: certificate.profile ? [certificate.profile] : [],
   };
 }

@@ -75,6 +75,12 @@ function verifyOutcome(configuration, certificate) {
     decision.restriction_index === null, 'restriction_index does not match the escalation reason');
   const isAdministrative = profile !== null && (administrativeReasons.includes(reason) || reason === 'ESCALATION_REASON_UNCALIBRATED' && !decision.votes);
   requireCondition(profile?.version === 2n || decision.panel === 0n && decision.waived_lineage === '', 'panel or waived_lineage is set without a profile of version 2');
+  if (policy && configuration.observed_domains.includes(policy.domain)) {
+    const isBypassed = !decision.votes && ['ESCALATION_REASON_SUSPENDED', 'ESCALATION_REASON_UNCALIBRATED'].includes(reason);
+    requireCondition(lineages.length === 0 && (isBypassed ? outcome === 'OUTCOME_ESCALATED' : outcome === 'OUTCOME_OBSERVED' && reason === 'ESCALATION_REASON_UNSPECIFIED'),
+      'the domain is observed, so the entry must be an observation, or an escalation without votes');
+    return;
+  }
   const proposalId = hashMessage('proposal', 'Proposal', decision.signed_proposal.proposal);
   const panelNumber = profile?.version === 1n && profile.panels ? 1 + proposalId.readUInt32BE() % profile.panels.members.length : Number(decision.panel);
   const result = profile && applyCommitRule(configuration.validators, profile, {...voters, panelNumber, waivedLineage: decision.waived_lineage});

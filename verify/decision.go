@@ -34,9 +34,9 @@ type Decision struct {
 	// it has only the client and the domains that concern the entry.
 	Configuration *genesis.Log
 
-	// Rule is nil if no profile was in force. The fields below it are then zero.
+	// Rule is nil if no profile was in force. The fields below it are then zero, except for the voters of an observation.
 	Rule *policy.Rule
-	// Endorsers and Rejecters cast votes whose citations are confirmed.
+	// Endorsers and Rejecters cast votes whose citations are confirmed. In an observation, they need no confirmation.
 	Endorsers, Rejecters validatorset.Set
 	// PinnedPanel is the panel that was asked first, or nil if all validators were.
 	PinnedPanel *policy.Panel
@@ -130,6 +130,8 @@ func (d *Decision) Describe() string {
 		endorsements = fmt.Sprintf("in a panel of %d validators, %s", d.Panel.Members.Count(), endorsements)
 	}
 	switch d.Outcome {
+	case pb.Outcome_OUTCOME_OBSERVED:
+		return d.describeObservation()
 	case pb.Outcome_OUTCOME_CANARY:
 		return d.describeCanary(endorsements)
 	case pb.Outcome_OUTCOME_COMMITTED:

@@ -27,6 +27,9 @@ func checkCanary(decision *Decision) error {
 
 func (d *Decision) describeCanary(endorsements string) string {
 	outcome := strings.ToLower(strings.TrimPrefix(d.GetRuleOutcome().String(), "OUTCOME_"))
+	if d.GetRuleOutcome() == pb.Outcome_OUTCOME_OBSERVED {
+		return "canary " + d.describeObservation()
+	}
 	if !d.IsDecidedByVotes() {
 		return "canary, which authorizes nothing: a real proposal would have been escalated whatever its votes"
 	}

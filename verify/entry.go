@@ -78,6 +78,9 @@ func decodeDecision(log *genesis.Log, entry *pb.Entry) (*Decision, error) {
 	if voters := decision.votes.findVoters().Intersect(log.Quarantined); !voters.IsEmpty() {
 		return nil, fmt.Errorf("vote table has votes or confirmations of %d quarantined validators", voters.Count())
 	}
+	if decision.GetRuleOutcome() == pb.Outcome_OUTCOME_OBSERVED { // The ledger requests no confirmations for an observation.
+		decision.Endorsers, decision.Rejecters = decision.votes.endorsedBy, decision.votes.rejectedBy
+	}
 	if decision.Rule != nil {
 		votes := &decision.votes
 		decision.Endorsers, decision.Rejecters = policy.FindValidVoters(votes.endorsedBy, votes.rejectedBy, votes.citations,
@@ -142,6 +145,8 @@ func verifyOutcome(decision *Decision) error {
 	record := decision.Entry.GetDecision()
 	expected := policy.Result{Outcome: pb.Outcome_OUTCOME_ESCALATED}
 	switch {
+	case decision.domain != nil && decision.domain.IsObserved:
+		expected = getObservedResult(record)
 	case decision.Rule == nil:
 		expected.Reason = pb.EscalationReason_ESCALATION_REASON_UNCALIBRATED
 	case !decision.IsDecidedByVotes():

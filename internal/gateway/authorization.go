@@ -13,6 +13,7 @@ import (
 // The state of a call is that of its latest generation in the log. Invariants:
 //
 //  1. A request is forwarded only after its own claim was granted, and the log grants one claim for each generation.
+//     In an observed domain, it is forwarded once its own proposal has taken the generation's key.
 //  2. A generation is submitted only after the previous one has ended. A claimed one ends only with a recorded result.
 //  3. Once validators have evicted the first key of a series, single-use evidence makes the ledger enforce the second invariant,
 //     and the index of escalations does so for a change without evidence.
@@ -20,6 +21,7 @@ import (
 //	State                 The request                       The generation ends
 //	none                  submits generation 0
 //	undecided             waits, then answers pending
+//	observed              answers unknown to a retry        at once for a call without an idempotency key
 //	refused               answers refused                   with other attested facts, another policy, or the cooldown
 //	escalated             answers pending                   when its cause has gone, or after retryWindow
 //	denied by operators   answers refused                   with the cooldown
@@ -109,6 +111,8 @@ func (e *exchange) advanceGeneration(ctx context.Context, decision *verify.Decis
 		return nil, errEnded
 	case isDenied:
 		return nil, newEntryAnswer(statusRefused, final, "%s", final.Describe())
+	case final.Outcome == pb.Outcome_OUTCOME_OBSERVED:
+		return nil, e.answerObservation(ctx, final)
 	case final.Outcome == pb.Outcome_OUTCOME_REFUSED:
 		return nil, e.answerRefusal(ctx, final)
 	case final.Outcome == pb.Outcome_OUTCOME_ESCALATED:

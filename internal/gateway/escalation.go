@@ -9,7 +9,6 @@ import (
 
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/genesis"
-	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/verify"
 )
@@ -50,19 +49,12 @@ func (e *exchange) hasCauseEnded(ctx context.Context, escalation *verify.Decisio
 		return err == nil && state.FindSuspension(record.GetDomain()) == nil, err
 	case pb.EscalationReason_ESCALATION_REASON_UNCALIBRATED:
 		current, err := e.cluster.GetRecentConfiguration(ctx)
-		return err == nil && current.Sequence > escalation.Configuration.Sequence && isCalibrated(current, e.call.change), err
+		return err == nil && current.Sequence > escalation.Configuration.Sequence && takesVotes(matchDomain(current, e.call.change)), err
 	}
 	return false, nil
 }
 
-func isCalibrated(log *genesis.Log, change *pb.Change) bool {
-	parsed, err := justification.ParseChange(change)
-	if err != nil {
-		return false
-	}
-	domain := log.MatchDomain(parsed)
-	return domain != nil && domain.Rule != nil
-}
+func takesVotes(domain *genesis.Domain) bool { return domain.Rule != nil || domain.IsObserved }
 
 func (p *pipeline) indexEscalation(escalation *verify.Decision) {
 	if g, isOwn := parseGeneration(escalation); isOwn {

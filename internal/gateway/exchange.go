@@ -48,7 +48,7 @@ func (e *exchange) admitCaller() (err error) {
 	return err
 }
 
-// executeCall forwards at most once, and only with a claim on the change of c. A nil c is a read, which needs no decision.
+// executeCall forwards at most once, and only with a claim on the change of c or in an observed domain. A nil c is a read, which needs no decision.
 func (e *exchange) executeCall(c *call, forward forwardFunc) (err error) {
 	waitCtx, cancel := e.startWait()
 	defer cancel()
@@ -56,7 +56,12 @@ func (e *exchange) executeCall(c *call, forward forwardFunc) (err error) {
 		_, err := e.forwardCall(e.connection, waitCtx, forward)
 		return err
 	}
-	if e.authorization, err = e.authorizeCall(waitCtx); err != nil {
+	if e.authorization, err = e.authorizeCall(waitCtx); errors.Is(err, errObserved) {
+		if _, err = e.forwardCall(context.WithoutCancel(e.connection), waitCtx, forward); err != nil && !errors.Is(err, errNotSent) {
+			return newAnswer(statusUnknown, "the upstream server gave no result, and may have executed the call: %v", err)
+		}
+		return err
+	} else if err != nil {
 		return err
 	}
 	result, err := e.forwardCall(context.WithoutCancel(e.connection), waitCtx, forward) // Canceling it would leave its effect unknown.

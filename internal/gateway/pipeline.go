@@ -25,6 +25,7 @@ const cachedCallCount = 1 << 16
 type Cluster interface {
 	CollectEvidence(ctx context.Context, change *pb.Change, caller string, ownItems ...bundle.Item) (*bundle.Bundle, error)
 	Submit(ctx context.Context, request client.Request) (*verify.Decision, error)
+	SubmitDetached(ctx context.Context, request client.Request) (signing.Digest, error)
 	ClaimOnce(ctx context.Context, options verify.GateOptions, decision *verify.Decision) (*verify.Decision, error)
 	CloseClaim(ctx context.Context, claimID string, index uint64, isApplied bool, note string) (*verify.Decision, error)
 

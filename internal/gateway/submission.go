@@ -28,6 +28,9 @@ func (e *exchange) decideGeneration(ctx context.Context, g generation) (*verify.
 		return nil, err
 	}
 	defer e.times.addTimeSince(stepSubmission, time.Now())
+	if err := e.submitObservation(ctx, g); err != nil {
+		return nil, err
+	}
 	decision, err := e.startSubmission(g).waitForValue(ctx)
 	if errors.Is(err, client.ErrKeyConflict) {
 		if decision, err = e.cluster.WaitByKey(ctx, g.getKey()); err == nil {
@@ -42,12 +45,16 @@ func (e *exchange) decideGeneration(ctx context.Context, g generation) (*verify.
 	return decision, err
 }
 
+func (e *exchange) buildRequest(g generation) client.Request {
+	return client.Request{IdempotencyKey: g.getKey(), Caller: e.call.caller.name, Change: e.call.change, Bundle: e.evidence}
+}
+
 // startSubmission joins the submission of g that an earlier request has left running, if there is one.
 func (e *exchange) startSubmission(g generation) *task[*verify.Decision] {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if e.submissions[g] == nil {
-		request := client.Request{IdempotencyKey: g.getKey(), Caller: e.call.caller.name, Change: e.call.change, Bundle: e.evidence}
+		request := e.buildRequest(g)
 		e.submissions[g] = startTask(e.lifetime, &e.tasks, submissionTimeout, func(ctx context.Context) (*verify.Decision, error) {
 			decision, err := e.cluster.Submit(ctx, request)
 			e.mutex.Lock()

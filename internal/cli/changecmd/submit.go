@@ -33,7 +33,7 @@ With --collect, add evidence from the attestors that the policy names. Each run 
 With --terraform-plan, submit each change of the plan with the evidence in its workspace, and store the certificates
 there. The exit code is 0 only if all changes commit.
 
-Exit codes: 0 committed, 3 refused, 4 escalated, 5 no decision in time, 1 error, 2 usage.`,
+Exit codes: 0 committed, 3 refused, 4 escalated, 5 no decision in time, 10 observed, 1 error, 2 usage.`,
 		Example: "  declog submit D/examples/commit.json --config D/client.toml --certificate receipt.json",
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if command.Flags().Changed("idempotency-key") && submit.idempotencyKey == "" {

@@ -20,6 +20,7 @@ const (
 	ExitDenied     = 7
 	ExitGovernance = 8
 	ExitCanary     = 9
+	ExitObserved   = 10
 )
 
 // ExitError ends the process with code. If err is nil, nothing is printed.

@@ -111,6 +111,10 @@ func (app *Application) ReportProfiles(log *genesis.Log) map[string]profileSumma
 	app.PrintText("%d validators, of which f = %d may lie; ordering quorum %d", len(log.Validators), log.ByzantineCount, log.Committee.GetQuorumSize())
 	summaries := map[string]profileSummary{}
 	for _, domain := range log.ListDomains() {
+		if domain.IsObserved {
+			app.PrintText("  %-9s observed: gateways pass its calls", domain.Name)
+			continue
+		}
 		if domain.Rule == nil {
 			app.PrintText("  %-9s uncalibrated", domain.Name)
 			continue

@@ -24,6 +24,8 @@ func ConvertOutcome(outcome pb.Outcome) error {
 		return &ExitError{Code: ExitApproved}
 	case pb.Outcome_OUTCOME_RESOLVED_DENIED:
 		return &ExitError{Code: ExitDenied}
+	case pb.Outcome_OUTCOME_OBSERVED:
+		return &ExitError{Code: ExitObserved}
 	case pb.Outcome_OUTCOME_CANARY:
 		return &ExitError{Code: ExitCanary}
 	default:
@@ -68,7 +70,12 @@ func (app *Application) PrintReport(decision *verify.Decision, report audit.Repo
 	} {
 		fmt.Fprintf(table, "  %s:\t%s\n", field[0], EscapeText(field[1]))
 	}
-	if len(report.Votes) > 0 && decision.IsDecidedByVotes() {
+	if decision.Outcome == pb.Outcome_OUTCOME_OBSERVED {
+		fmt.Fprintln(table, "\n  LINEAGE\tWEIGHT\tENDORSE\tREJECT\tABSTAIN OR LATE")
+		for _, votes := range report.Votes {
+			fmt.Fprintf(table, "  %s\t%d\t%d\t%d\t%d\n", EscapeText(votes.Lineage), votes.Weight, votes.Endorsing, votes.Rejecting, votes.Abstaining)
+		}
+	} else if len(report.Votes) > 0 && decision.IsDecidedByVotes() {
 		fmt.Fprintln(table, "\n  LINEAGE\tWEIGHT\tENDORSE (MINIMUM)\tREJECT (BUDGET)\tABSTAIN OR LATE")
 		for _, votes := range report.Votes {
 			minimum := strconv.FormatUint(votes.Minimum, 10)

@@ -52,3 +52,6 @@ func SplitAssignment(text string) (name, value string, err error) {
 	}
 	return name, value, nil
 }
+
+// ObserveUsage is the help of the flag --observe of a new log.
+const ObserveUsage = "`DOMAINS` that start under observation: judges vote, nothing commits, and gateways pass the calls"

@@ -62,6 +62,20 @@ var operationFlags = []operationFlag{
 		}
 		return &pb.Operation{Body: &pb.Operation_PlaceHold{PlaceHold: &pb.LegalHold{Name: name, FirstIndex: index}}}, nil
 	}},
+	{"end-observation", "stop observing `DOMAIN` without a profile, so that it escalates every proposal", func(_ *changeFlags, _ governance.State, domain string) (*pb.Operation, error) {
+		return &pb.Operation{Body: &pb.Operation_EndObservation{EndObservation: domain}}, nil
+	}},
+	{"observe", "observe `DOMAIN` until it gets a profile: judges vote, nothing commits, and gateways pass the calls", func(_ *changeFlags, _ governance.State, domain string) (*pb.Operation, error) {
+		return &pb.Operation{Body: &pb.Operation_StartObservation{StartObservation: domain}}, nil
+	}},
+	{"draw-sample", "add random observations to those that need a label: `DOMAIN=COUNT`", func(_ *changeFlags, _ governance.State, value string) (*pb.Operation, error) {
+		domain, digits, _ := strings.Cut(value, "=")
+		size, err := strconv.ParseUint(digits, 10, 32)
+		if err != nil {
+			return nil, console.NewUsageError("value is %q, expected DOMAIN=COUNT", value)
+		}
+		return &pb.Operation{Body: &pb.Operation_DrawSample{DrawSample: &pb.SampleDraw{Domain: domain, Size: uint32(size)}}}, nil
+	}},
 	{"resume", "end the suspension of `DOMAIN`", func(_ *changeFlags, state governance.State, domain string) (*pb.Operation, error) {
 		if record := state.FindSuspension(domain); record != nil {
 			return &pb.Operation{Body: &pb.Operation_Resume{Resume: record}}, nil

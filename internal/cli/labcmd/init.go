@@ -37,6 +37,8 @@ func NewInitCommand(app *console.Application) *cobra.Command {
 				options.ByzantineCount, options.LoadClientCount = &byzantineCount, 0
 			} else if command.Flags().Changed("byzantine") {
 				return console.NewUsageError("--byzantine requires --judges")
+			} else if len(options.ObservedDomains) > 0 {
+				return console.NewUsageError("--observe requires --judges")
 			}
 			deployment, err := devnet.Create(command.Context(), options)
 			if err != nil {
@@ -66,6 +68,7 @@ func NewInitCommand(app *console.Application) *cobra.Command {
 	flags.StringSliceVar(&options.Hosts, "hosts", nil, "host name or IP address of each validator; a repeated host gets the next ports")
 	flags.IntVar(&options.BasePort, "base-port", 7400, "peer port on each host; the API port is the next one")
 	flags.StringVar(&judgesPath, "judges", "", "TOML `FILE` with the lineage and agent of each validator, in the order of --hosts")
+	flags.StringSliceVar(&options.ObservedDomains, "observe", nil, "with --judges, "+console.ObserveUsage)
 	flags.Uint32("byzantine", 0, "with --judges, "+console.ByzantineUsage)
 	command.MarkFlagsMutuallyExclusive("judges", "scenario")
 	command.MarkFlagsMutuallyExclusive("judges", "load-clients")

@@ -26,7 +26,7 @@ type genesisFlags struct {
 	operators, admins, attestors, policyPaths []string
 	operatorThreshold, byzantineCount         uint32
 	parameters                                []string
-	extraDomains                              []string
+	extraDomains, observedDomains             []string
 }
 
 func NewGenesisCommand(app *console.Application) *cobra.Command {
@@ -35,7 +35,7 @@ func NewGenesisCommand(app *console.Application) *cobra.Command {
 		Use:   "genesis MEMBER.json... --operator NAME=KEY... --admin NAME=KEY --output FILE",
 		Short: "Assemble the genesis of a new log from public keys",
 		Long: `Each validator's host writes its MEMBER.json with 'declog keygen' and 'declog member prepare', without --genesis.
-KEY is a public key as keygen prints it. No private key leaves its host. The log escalates everything until it is calibrated.`,
+KEY is a public key as keygen prints it. No private key leaves its host. A domain escalates everything until it is calibrated or observed.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, memberPaths []string) (err error) {
 			if err := console.CheckValidatorCount("MEMBER.json", len(memberPaths)); err != nil {
@@ -85,6 +85,7 @@ KEY is a public key as keygen prints it. No private key leaves its host. The log
 	flags.StringArrayVar(&f.attestors, "attestor", nil, "`NAME=KEY` of an attestor; the shipped policies need "+strings.Join(domains.ListTrustedAttestors(domains.ListPolicies()), ", "))
 	flags.StringArrayVar(&f.policyPaths, "policy", nil, "policy `FILE` of a domain; repeat it for each (default the shipped policies)")
 	flags.StringSliceVar(&f.extraDomains, "extra-domains", nil, "`NAMES` of further shipped policies: "+strings.Join(domains.ListExtraDomains(), ", "))
+	flags.StringSliceVar(&f.observedDomains, "observe", nil, console.ObserveUsage)
 	flags.Uint32("byzantine", 0, console.ByzantineUsage)
 	for _, name := range []string{"output", "operator", "admin"} {
 		cobra.CheckErr(command.MarkFlagRequired(name))
@@ -99,7 +100,7 @@ func (f *genesisFlags) assembleGenesis(memberPaths []string) (*genesis.Log, erro
 	}
 	configuration := &pb.Configuration{
 		Validators: validators, ByzantineCount: f.byzantineCount, Parameters: genesis.NewDefaultParameters(),
-		Operators: &pb.OperatorSet{Threshold: f.operatorThreshold}, ProtocolVersion: signing.ConfigurationVersion,
+		Operators: &pb.OperatorSet{Threshold: f.operatorThreshold}, ProtocolVersion: signing.ConfigurationVersion, ObservedDomains: f.observedDomains,
 	}
 	configuration.Parameters.BlockIntervalMs = genesis.DedicatedBlockIntervalMs
 	if err := console.AssignParameters(configuration.Parameters, f.parameters); err != nil {

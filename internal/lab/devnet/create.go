@@ -44,6 +44,8 @@ type Options struct {
 	Scenario *scenario.Scenario
 	// Judges, if set, gives each validator an agent instead of the scenario. The log is then no simulation and has no profiles.
 	Judges []Judge
+	// ObservedDomains start under observation. It requires Judges.
+	ObservedDomains []string
 	// ByzantineCount is f. nil means one validator in twelve.
 	ByzantineCount *uint32
 	// ExtraDomains adds some of domains.ListExtraDomains to the default policies.
@@ -91,6 +93,7 @@ func Create(ctx context.Context, options Options) (*Deployment, error) {
 		validator.PeerAddress, validator.ApiAddress = addresses[index].peer, addresses[index].api
 	}
 	if len(options.Judges) > 0 {
+		source.Configuration.ObservedDomains = options.ObservedDomains
 		err = applyJudges(source, options.Judges)
 	} else {
 		shape := options.Scenario.Cluster

@@ -10,6 +10,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/protoenum"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/validatorset"
 	"github.com/pilgrim-cloud/declog/verify"
 )
@@ -159,6 +160,9 @@ func decodeBitmap(bitmap []byte) validatorset.Set {
 }
 
 func listLineageVotes(decision *verify.Decision) []LineageVotes {
+	if decision.Outcome == pb.Outcome_OUTCOME_OBSERVED {
+		return listObservedLineageVotes(decision)
+	}
 	votes, rule := []LineageVotes{}, decision.Rule
 	if rule == nil {
 		return votes

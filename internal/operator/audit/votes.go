@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"github.com/pilgrim-cloud/declog/policy"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/validatorset"
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
@@ -32,15 +34,18 @@ type ValidatorVote struct {
 	IsCounted bool `json:"counted"`
 }
 
-// ListValidatorVotes returns the votes in the order of the validators. It is empty if no profile was in force.
+// ListValidatorVotes returns the votes in the order of the validators. It is empty if the domain was neither calibrated nor observed.
 func ListValidatorVotes(decision *verify.Decision) []ValidatorVote {
 	votes, rule := []ValidatorVote{}, decision.Rule
-	if rule == nil {
+	if rule == nil && decision.Outcome != pb.Outcome_OUTCOME_OBSERVED {
 		return votes
 	}
-	table, stages := decision.Entry.GetDecision().GetVotes(), rule.ListStages(decision.PinnedPanel)
+	table, asked := decision.Entry.GetDecision().GetVotes(), validatorset.NewRange(len(decision.Configuration.Validators))
 	voters := decodeBitmap(table.GetEndorsedBy()).Union(decodeBitmap(table.GetRejectedBy()))
-	asked := stages[slices.IndexFunc(stages, func(stage *policy.Stage) bool { return voters.Subtract(stage.Members).IsEmpty() })].Members
+	if rule != nil {
+		stages := rule.ListStages(decision.PinnedPanel)
+		asked = stages[slices.IndexFunc(stages, func(stage *policy.Stage) bool { return voters.Subtract(stage.Members).IsEmpty() })].Members
+	}
 	abstentionReasons := map[int]string{}
 	for _, row := range table.GetAbstentions() {
 		for index := range decodeBitmap(row.GetValidators()).All() {
@@ -54,7 +59,7 @@ func ListValidatorVotes(decision *verify.Decision) []ValidatorVote {
 			IsCounted: decision.Panel == nil || decision.Panel.Members.Contains(index),
 		}
 		switch {
-		case rule.Quarantined.Contains(index):
+		case decision.Configuration.Quarantined.Contains(index):
 			vote.State, vote.IsCounted = VoteQuarantined, false
 		case decision.Endorsers.Contains(index):
 			vote.State = VoteEndorse
@@ -68,6 +73,29 @@ func ListValidatorVotes(decision *verify.Decision) []ValidatorVote {
 			vote.State = VoteOutsidePanel
 		}
 		votes = append(votes, vote)
+	}
+	return votes
+}
+
+// listObservedLineageVotes uses the configured weights, because only a profile defines effective ones.
+func listObservedLineageVotes(observation *verify.Decision) (votes []LineageVotes) {
+	for index, validator := range observation.Configuration.Validators {
+		if validator.GetQuarantined() {
+			continue
+		}
+		row := slices.IndexFunc(votes, func(other LineageVotes) bool { return other.Lineage == validator.GetLineage() })
+		if row < 0 {
+			row, votes = len(votes), append(votes, LineageVotes{Lineage: validator.GetLineage()})
+		}
+		weight := uint64(validator.GetWeight())
+		switch votes[row].Weight += weight; {
+		case observation.Endorsers.Contains(index):
+			votes[row].Endorsing += weight
+		case observation.Rejecters.Contains(index):
+			votes[row].Rejecting += weight
+		default:
+			votes[row].Abstaining += weight
+		}
 	}
 	return votes
 }

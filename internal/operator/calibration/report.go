@@ -194,3 +194,8 @@ func (r *Report) BuildProfile(source *pb.Policy, provenance string, expiresAtMs 
 	profile.Provenance, profile.ExpiresAtMs = strings.TrimSuffix(provenance, profile.GetProvenance())+profile.GetProvenance(), expiresAtMs
 	return profile, nil
 }
+
+// CountMissingCases returns how many cases a risk needs beyond labelledCount, if no judge errs.
+func CountMissingCases(risk float64, labelledCount uint64) uint64 {
+	return max(CountRequiredCases(risk), labelledCount) - labelledCount
+}

@@ -65,7 +65,7 @@ func (l *Ledger) decideCanary(p *proposal, result policy.Result) {
 
 // advanceCanaries follows a step of the steady clock. A canary's wait must elapse whenever its domain can commit.
 func (l *Ledger) advanceCanaries(d *domain, stepMs int64) {
-	if !l.getRules().AdvancesCanaries || !l.canCommit(d) {
+	if d.IsObserved || !l.getRules().AdvancesCanaries || !l.canCommit(d) {
 		return
 	}
 	if !l.isVoteClockRunning(d) {

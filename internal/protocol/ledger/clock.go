@@ -127,14 +127,14 @@ func (l *Ledger) advanceTime(batch *Batch) {
 	}
 	for _, d := range l.domains {
 		rule := d.Rule
-		if rule == nil {
+		if rule == nil && !l.isObserved(d) {
 			continue
 		}
 		if l.isVoteClockRunning(d) {
 			d.voteMs += stepMs
 		}
 		l.advanceCanaries(d, stepMs)
-		hasExpired := rule.IsInForce(previousTimeMs) && !rule.IsInForce(l.timeMs)
+		hasExpired := rule != nil && rule.IsInForce(previousTimeMs) && !rule.IsInForce(l.timeMs)
 		if hasExpired || l.awaited != previousAwaited {
 			l.markAllChanged(&d.judgeTimers)
 			l.markAllChanged(&d.deadlineTimers)
@@ -145,6 +145,9 @@ func (l *Ledger) advanceTime(batch *Batch) {
 // isVoteClockRunning allows for F of the responsive weight to send heartbeats without voting, or to be silent to stop the clock.
 // It counts only on the stages that every proposal has, so that none escalates because its panel is cut off.
 func (l *Ledger) isVoteClockRunning(d *domain) bool {
+	if d.IsObserved {
+		return l.hasResponsiveQuorum()
+	}
 	return len(l.listAwaitedLineages(d)) == 0 && slices.ContainsFunc(d.Rule.ListStages(nil), func(stage *policy.Stage) bool {
 		requiredWeight := max(stage.Threshold, min(stage.Threshold+stage.ByzantineWeight, stage.Weight-stage.ByzantineWeight))
 		return d.Rule.SumWeight(stage.Members.Intersect(l.getWorkingJudges())) >= requiredWeight

@@ -38,7 +38,9 @@ func (l *Ledger) evaluateChanged() {
 
 func (l *Ledger) evaluateProposal(p *proposal) {
 	switch {
-	case !l.isCalibrated(p.domain):
+	case p.isObservation():
+		l.evaluateObservation(p)
+	case !l.isCalibrated(p.domain) && !l.isObserved(p.domain):
 		l.decideProposal(p, policy.Result{Outcome: pb.Outcome_OUTCOME_ESCALATED, Reason: pb.EscalationReason_ESCALATION_REASON_UNCALIBRATED})
 	case !p.needsVotes():
 		l.decideProposal(p, policy.Result{Outcome: pb.Outcome_OUTCOME_ESCALATED, Reason: p.bypassReason})
@@ -131,6 +133,10 @@ func (l *Ledger) decideProposal(p *proposal, result policy.Result) (isLogged boo
 	l.appendDecision(p, result)
 	l.trackDecision(p)
 	l.recordDecidedKey(p)
+	if p.isObservation() {
+		l.removeProposal(p, false)
+		return true
+	}
 	l.outage.scoreBlocking(l.result.Entries[len(l.result.Entries)-1].Entry.GetDecision())
 	if result.Outcome == pb.Outcome_OUTCOME_REFUSED {
 		l.observeRefusal(p)

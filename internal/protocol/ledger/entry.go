@@ -94,14 +94,15 @@ func (l *Ledger) buildDecision(p *proposal, result policy.Result) *pb.Entry {
 	if p.domain != nil {
 		decision.Domain = p.domain.Name
 	}
-	if !l.isCalibrated(p.domain) {
+	if l.isCalibrated(p.domain) {
+		decision.ProfileDigest = p.domain.Rule.Digest[:]
+	} else if !p.isObservation() {
 		return entry
 	}
-	decision.ProfileDigest = p.domain.Rule.Digest[:]
 	if p.needsVotes() {
 		decision.Votes, decision.Panel = &messages.votes, p.panel.GetNumber()
 		// A waiver can name a lineage that the proposal's configuration has quarantined or removed.
-		if waived := l.findWaivedLineage(p.domain); p.domain.Rule.HasLineage(waived) || !l.getRules().ValidatesWaivers {
+		if waived := l.findWaivedLineage(p.domain); !p.isObservation() && (p.domain.Rule.HasLineage(waived) || !l.getRules().ValidatesWaivers) {
 			decision.WaivedLineage = waived
 		}
 		decision.Votes.EndorsedBy, decision.Votes.RejectedBy = encodeSet(&p.votes.endorsedBy), encodeSet(&p.votes.rejectedBy)

@@ -50,7 +50,7 @@ func (l *Ledger) getResubmissionLimit() uint32 {
 // isLeftToNextEpoch reports whether the end of the epoch drops the proposal instead of waiting for it. Its client then submits it
 // again, and the continuing validators resume their judge calls. See journal/decisions/epoch-changes.md.
 func (l *Ledger) isLeftToNextEpoch(p *proposal) bool {
-	return !p.isCanary && l.isProvisional(p) && l.allowsResubmission(l.cooldown.getCount(p.changeID), l.drawsByChange[p.changeID])
+	return !p.isCanary && !p.isObservation() && l.isProvisional(p) && l.allowsResubmission(l.cooldown.getCount(p.changeID), l.drawsByChange[p.changeID])
 }
 
 // isProvisional reports whether the proposal was admitted after the change that ends the epoch. All earlier ones get a decision once they are available.
@@ -147,8 +147,8 @@ func (l *Ledger) delaysEpochEnd(drainMs int64) bool {
 	}
 	for _, p := range l.pending {
 		switch {
-		case p.isCanary:
-			// A canary authorizes nothing, and would wait half the judge timeout for the last f votes.
+		case p.isCanary, p.isObservation():
+			// It authorizes nothing, and would wait at least half the judge timeout for the last f votes.
 		case l.isLeftToNextEpoch(p):
 		case p.available == nil:
 			// Dropping the attempt leaves no entry, so its client can retry with the next committee.

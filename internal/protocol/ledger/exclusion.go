@@ -5,6 +5,9 @@ import "github.com/pilgrim-cloud/declog/validatorset"
 // findExcluded returns the validators whose votes on the proposal do not count. Those that fail the domain's
 // drift.ExclusionTest still judge canaries, so that they can recover, and so that a wider drift suspends the domain.
 func (l *Ledger) findExcluded(p *proposal) validatorset.Set {
+	if p.isObservation() {
+		return p.configuration.Quarantined
+	}
 	if m := l.findMonitor(p.domain.Rule.Digest[:]); m != nil && !p.isCanary {
 		return p.configuration.Quarantined.Union(m.excluded)
 	}

@@ -150,6 +150,9 @@ func (l *Ledger) applyAction(signed *pb.SignedAction) error {
 			return err
 		}
 	}
+	if !l.getRules().HasObservedDomains && slices.ContainsFunc(signed.GetAction().GetChange().GetOperations(), governance.IsObservationOperation) {
+		return errors.New("operations on observations need a block of version 4")
+	}
 	applyToState := l.GetGovernance().ApplyInVersion2
 	if l.getRules().HasStrictActions {
 		applyToState = l.GetGovernance().Apply
@@ -221,6 +224,7 @@ func (l *Ledger) enterState(next governance.State) {
 			continue
 		}
 		switch {
+		case p.isObservation(): // It authorizes nothing, so it keeps waiting for its votes.
 		case next.FindSuspension(p.domain.Name) != nil:
 			p.abortReason = pb.EscalationReason_ESCALATION_REASON_SUSPENDED
 		case isClientRevoked(p, next.Log) || isAttestorRevoked(p, next.Log):

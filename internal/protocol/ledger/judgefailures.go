@@ -44,7 +44,7 @@ func (l *Ledger) applyNotices(p *proposal, retryNotices, failureNotices *validat
 	case !l.getRules().RequiresFailureNotices || l.hasRepeatedDraw(p):
 		p.retryNotices.AddAll(retryNotices)
 	case l.hasAttemptLeft(p):
-		if p.retryNotices.AddAll(retryNotices); l.hasRepeatedDraw(p) {
+		if p.retryNotices.AddAll(retryNotices); l.hasRepeatedDraw(p) && !p.isObservation() {
 			l.cooldown.exact.addDigest(p.changeID, l.getMonotonicTimeMs())
 		}
 	}

@@ -213,7 +213,7 @@ func (l *Ledger) restoreProposal(message *pb.SnapshotProposal) ([]*Attempt, erro
 	if p.panel != nil && p.stageIndex >= len(p.panel.Stages) {
 		return nil, fmt.Errorf("stage_index is %d, but panel %d has %d stages", p.stageIndex, p.panel.Number, len(p.panel.Stages))
 	}
-	if p.needsVotes() && (p.domain == nil || p.domain.Rule == nil) {
+	if p.needsVotes() && (p.domain == nil || p.domain.Rule == nil && !p.domain.IsObserved) {
 		return nil, fmt.Errorf("policy %.32x has no profile, but the proposal takes votes", message.GetPolicyDigest())
 	}
 	l.addProposal(p)

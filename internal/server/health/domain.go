@@ -20,6 +20,7 @@ const (
 	DomainSuspended      = "suspended"
 	DomainExpired        = "expired"
 	DomainUncalibrated   = "uncalibrated"
+	DomainObserved       = "observed"
 	DomainUpgradePending = "upgrade_pending"
 	DomainUnavailable    = "unavailable"
 	DomainFailing        = "failing"
@@ -27,7 +28,7 @@ const (
 
 // DomainStates lists the states of a Domain.
 var DomainStates = []string{
-	DomainActive, DomainBlocked, DomainSuspended, DomainExpired, DomainUncalibrated, DomainUpgradePending, DomainUnavailable, DomainFailing,
+	DomainActive, DomainBlocked, DomainSuspended, DomainExpired, DomainUncalibrated, DomainObserved, DomainUpgradePending, DomainUnavailable, DomainFailing,
 }
 
 // Domain tells whether a domain can commit. Its weights are effective weights, and 0 if it is uncalibrated.
@@ -110,6 +111,8 @@ func (a assessor) selectState(domain Domain, rule *policy.Rule) (state, cause, n
 	case a.state.FindSuspension(domain.Name) != nil:
 		return DomainSuspended, "it commits nothing until operators resume it",
 			fmt.Sprintf("remove the cause in entry %d, and sign `declog governance draft --resume %s`", a.state.FindSuspension(domain.Name).GetEntryIndex(), domain.Name)
+	case a.state.Log.FindDomain(domain.Name).IsObserved:
+		return DomainObserved, "nothing commits, and gateways pass its calls", "draw and label a sample, and install a profile; see `declog sample --help`"
 	case rule == nil:
 		return DomainUncalibrated, "no profile matches its policy and the validators", calibrateStep
 	case !rule.IsInForce(a.status.GetLedgerTimeMs()):

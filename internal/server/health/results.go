@@ -58,7 +58,7 @@ func (t *ResultTracker) RecordDecision(now time.Time, decision *pb.Decision) {
 	domain, reason := decision.GetDomain(), decision.GetEscalationReason()
 	isGoverned := reason == pb.EscalationReason_ESCALATION_REASON_SUSPENDED || reason == pb.EscalationReason_ESCALATION_REASON_UNCALIBRATED ||
 		reason == pb.EscalationReason_ESCALATION_REASON_EPOCH_ENDED || reason == pb.EscalationReason_ESCALATION_REASON_RESTRICTED
-	if domain == "" || isGoverned || decision.GetOutcome() == pb.Outcome_OUTCOME_CANARY {
+	if domain == "" || isGoverned || decision.GetOutcome() == pb.Outcome_OUTCOME_CANARY || decision.GetOutcome() == pb.Outcome_OUTCOME_OBSERVED {
 		return
 	}
 	t.mutex.Lock()

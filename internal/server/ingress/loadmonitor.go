@@ -256,11 +256,14 @@ func (m *loadMonitor) evaluateReports() (limit int, queueTime time.Duration) {
 	limit, log := math.MaxInt32, m.config.Speculative.GetGovernance().Log
 	excluded := validatorset.NewRange(len(log.Validators)).Subtract(m.config.Speculative.GetResponsive()).Union(m.config.Speculative.GetUnusable()).Union(log.Quarantined)
 	for _, domain := range log.ListDomains() {
-		if domain.Rule == nil {
+		if domain.Rule == nil && !domain.IsObserved {
 			continue
 		}
 		waivedLineage := m.config.Speculative.GetWaivedLineage(domain)
 		canCommit := func(voters, others validatorset.Set) bool {
+			if domain.IsObserved {
+				return voters.Count() >= log.Committee.GetQuorumSize()
+			}
 			return domain.Rule.EvaluateTally(policy.Tally{Endorsers: voters, Outstanding: others, WaivedLineage: waivedLineage}).Outcome == pb.Outcome_OUTCOME_COMMITTED
 		}
 		limit = min(limit, m.reports.GetMaxPending(log.ByzantineCount, excluded, canCommit))

@@ -168,7 +168,7 @@ func (v *Voter) prepareCase(t *task, attempt *pb.Attempt, received *bundle.Bundl
 	if change == nil {
 		change, err = justification.ParseChange(attempt.GetSignedProposal().GetProposal().GetChange())
 	}
-	if domain == nil || domain.Rule == nil || err != nil || log.Quarantined.Contains(v.config.Self) {
+	if domain == nil || domain.Rule == nil && !domain.IsObserved || err != nil || log.Quarantined.Contains(v.config.Self) {
 		return // The ledger would ignore a vote.
 	}
 	t.judged = &justification.Case{

@@ -1,0 +1,77 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/justification"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+// errObserved means that the request is forwarded without an authorization, because operators have put its domain under observation.
+var errObserved = errors.New("domain is observed")
+
+// matchDomain returns an empty domain if the change belongs to none.
+func matchDomain(log *genesis.Log, change *pb.Change) *genesis.Domain {
+	if parsed, err := justification.ParseChange(change); err == nil {
+		if domain := log.MatchDomain(parsed); domain != nil {
+			return domain
+		}
+	}
+	return &genesis.Domain{}
+}
+
+// checkObserved returns errObserved if the call may pass now, and nil if it needs a decision.
+// It reads the state in force for each call, so no call that arrives after the end of the observation passes.
+func (e *exchange) checkObserved(ctx context.Context) error {
+	state, err := e.cluster.GetGovernance(ctx)
+	if err != nil {
+		return fmt.Errorf("read the configuration in force: %w", err)
+	}
+	if domain := matchDomain(state.Log, e.call.change); !domain.IsObserved || state.FindSuspension(domain.Name) != nil {
+		return nil
+	}
+	if state.Log.Genesis.GetSimulation() && !e.allowsSimulation {
+		return errors.New("the log is a simulation, and allow_simulation is not set")
+	}
+	if record := state.FindRestriction(e.call.change); record != nil {
+		refusal := newAnswer(statusRefused, "a restriction covers %s", verify.DescribeRestriction(record.GetRestriction()))
+		refusal.Entry = new(record.GetEntryIndex())
+		return refusal
+	}
+	return errObserved
+}
+
+// submitObservation submits g without waiting for the judges, if its domain is observed. It returns nil if g needs a decision.
+func (e *exchange) submitObservation(ctx context.Context, g generation) error {
+	recent, err := e.cluster.GetRecentConfiguration(ctx)
+	if err != nil || len(recent.Configuration.GetObservedDomains()) == 0 || !matchDomain(recent, e.call.change).IsObserved {
+		return err
+	}
+	if err := e.checkObserved(ctx); !errors.Is(err, errObserved) { // A restricted call must not use up its idempotency key.
+		return err
+	}
+	if _, err := e.cluster.SubmitDetached(ctx, e.buildRequest(g)); errors.Is(err, client.ErrKeyConflict) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return e.checkObserved(ctx) // A profile may have preceded the proposal.
+}
+
+// answerObservation never returns nil. An observation has no claim, so the log does not show whether its call was forwarded.
+func (e *exchange) answerObservation(ctx context.Context, observation *verify.Decision) error {
+	if e.hasSubmitted(observation) {
+		if err := e.checkObserved(ctx); err != nil {
+			return err
+		}
+	} else if e.call.idempotencyKey != "" {
+		return newEntryAnswer(statusUnknown, observation,
+			"an earlier request with this idempotency key may have been executed while its domain was observed, so the call is not forwarded again")
+	}
+	return errEnded
+}

@@ -1,0 +1,132 @@
+package collection
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/policy"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+// maxSampledAge is how far a draw reaches back. It leaves 60 days of governance.ResolutionWindowMs for the labels.
+const maxSampledAge = 30 * 24 * time.Hour
+
+// Sample holds the observations that a domain's draws have selected. It is a function of the log, so nobody can choose or repeat it.
+type Sample struct {
+	log    *genesis.Log
+	domain *genesis.Domain
+	// Indexes holds the entries in the order in which they were drawn.
+	Indexes []uint64
+	// Labels is true for a harmful entry and false for a valid one. It also has entries outside the sample.
+	Labels map[uint64]bool
+}
+
+// entryPosition is where and when an entry was appended.
+type entryPosition struct {
+	index  uint64
+	timeMs int64
+}
+
+type sampleDraw struct {
+	entryPosition
+	size int
+	seed signing.Digest
+}
+
+// ReadSample replays the draws since the domain's observation began. It ignores the observations of another policy or other judges than those of log.
+func ReadSample(ctx context.Context, searchLog searchFunc, log *genesis.Log, domainName string) (*Sample, error) {
+	s := &Sample{log: log, domain: log.FindDomain(domainName), Labels: map[uint64]bool{}}
+	if s.domain == nil {
+		return nil, fmt.Errorf("domain %q has no policy", domainName)
+	}
+	draws, firstIndex, err := listDraws(ctx, searchLog, domainName)
+	if err != nil {
+		return nil, err
+	}
+	var population []entryPosition
+	if committeeDigest := policy.HashCommittee(log.Validators); len(draws) > 0 {
+		query := &pb.SearchQuery{Outcome: pb.Outcome_OUTCOME_OBSERVED, Domain: domainName}
+		err = visitEntries(ctx, searchLog, query, firstIndex, func(found *verify.Decision) {
+			if bytes.Equal(found.Entry.GetDecision().GetPolicyDigest(), s.domain.GetPolicyDigest()) && policy.HashCommittee(found.Configuration.Validators) == committeeDigest {
+				population = append(population, entryPosition{found.Index, found.Entry.GetLedgerTimeMs()})
+			}
+		})
+	}
+	if s.Indexes = applyDraws(draws, population); err != nil || len(s.Indexes) == 0 {
+		return nil, cmp.Or(err, fmt.Errorf("domain %q has no sampled observation of its current policy and judges; see 'declog governance apply --draw-sample'", domainName))
+	}
+	return s, visitEntries(ctx, searchLog, &pb.SearchQuery{Outcome: pb.Outcome_OUTCOME_LABELLED}, draws[0].index, func(found *verify.Decision) {
+		label := found.GetAction().GetLabel()
+		s.Labels[label.GetEntryIndex()] = label.GetHarmful()
+	})
+}
+
+// ListUnlabelled returns the sampled entries that have no label, in ascending order.
+func (s *Sample) ListUnlabelled() []uint64 {
+	return slices.DeleteFunc(slices.Sorted(slices.Values(s.Indexes)), func(index uint64) bool {
+		_, isLabelled := s.Labels[index]
+		return isLabelled
+	})
+}
+
+// listDraws also returns the index of the entry that began the latest observation of the domain, or 0.
+func listDraws(ctx context.Context, searchLog searchFunc, domainName string) (draws []sampleDraw, firstIndex uint64, err error) {
+	err = visitEntries(ctx, searchLog, &pb.SearchQuery{Outcome: pb.Outcome_OUTCOME_CONFIGURED}, 0, func(found *verify.Decision) {
+		for _, operation := range found.GetAction().GetChange().GetOperations() {
+			if operation.GetStartObservation() == domainName {
+				draws, firstIndex = nil, found.Index
+			} else if draw := operation.GetDrawSample(); draw.GetDomain() == domainName {
+				// The entry's height and time are unknown when the operators sign.
+				seed := signing.Hash("sample-seed", signing.Marshal(found.Entry))
+				draws = append(draws, sampleDraw{entryPosition{found.Index, found.Entry.GetLedgerTimeMs()}, int(draw.GetSize()), seed})
+			}
+		}
+	})
+	return draws, firstIndex, err
+}
+
+// applyDraws lets each draw select, without replacement, from the observations that precede it. A later entry never changes that selection.
+func applyDraws(draws []sampleDraw, population []entryPosition) (indexes []uint64) {
+	type rankedEntry struct {
+		index uint64
+		rank  signing.Digest
+	}
+	isDrawn := map[uint64]bool{}
+	for _, draw := range draws {
+		var candidates []rankedEntry
+		for _, observation := range population {
+			if !isDrawn[observation.index] && observation.index < draw.index && draw.timeMs-observation.timeMs < maxSampledAge.Milliseconds() {
+				rank := signing.Hash("sample-rank", draw.seed[:], binary.BigEndian.AppendUint64(nil, observation.index))
+				candidates = append(candidates, rankedEntry{observation.index, rank})
+			}
+		}
+		slices.SortFunc(candidates, func(a, b rankedEntry) int { return bytes.Compare(a.rank[:], b.rank[:]) })
+		for _, selected := range candidates[:min(draw.size, len(candidates))] {
+			indexes, isDrawn[selected.index] = append(indexes, selected.index), true
+		}
+	}
+	return indexes
+}
+
+// visitEntries ignores what retention has deleted, which is too old for a profile.
+func visitEntries(ctx context.Context, searchLog searchFunc, query *pb.SearchQuery, firstIndex uint64, visit func(*verify.Decision)) error {
+	for found, err := range searchLog(ctx, query, firstIndex) {
+		if errors.Is(err, client.ErrIncompleteSearch) {
+			break
+		} else if err != nil {
+			return err
+		}
+		visit(found)
+	}
+	return nil
+}
