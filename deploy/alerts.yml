@@ -19,8 +19,9 @@ groups:
           runbook: "docs/operations/monitoring.md#declogquorumatrisk"
       - alert: DeclogDomainNotCommitting
         expr: |
-          topk by (job, domain) (1, sum by (job, domain, state) (avg_over_time(declog_domain_state{state!="active"}[10m])))
+          topk by (job, domain) (1, sum by (job, domain, state) (avg_over_time(declog_domain_state{state!~"active|observed"}[10m])))
             and on (job, domain) quantile by (job, domain) (0.5, declog_domain_state{state="active"}) < 1
+            unless on (job, domain) quantile by (job, domain) (0.5, declog_domain_state{state="observed"}) == 1
         for: 1m
         labels: {severity: page}
         annotations:

@@ -1,5 +1,5 @@
 #!/usr/bin/env node
-// Prints the decision of a receipt as JSON. Exit codes: 0 committed, 3 refused, 4 escalated, 6 approved, 7 denied, 8 another entry, 1 invalid, 2 usage.
+// Prints the decision of a receipt as JSON. Exit codes: 0 committed, 3 refused, 4 escalated, 6 approved, 7 denied, 8 another entry, 10 observed, 1 invalid, 2 usage.
 import {randomUUID} from 'node:crypto';
 import {existsSync, mkdirSync, readFileSync, renameSync, writeFileSync} from 'node:fs';
 import {dirname, join} from 'node:path';
@@ -7,7 +7,7 @@ import {parseJSON} from './protobuf.js';
 import {getLogId, verifyGateReceipt, verifyReceipt} from './receipt.js';
 
 /** @type {Record<string, number>} */
-const exitCodes = {committed: 0, refused: 3, escalated: 4, resolved_approved: 6, resolved_denied: 7};
+const exitCodes = {committed: 0, refused: 3, escalated: 4, resolved_approved: 6, resolved_denied: 7, observed: 10};
 
 /** @param {string} path */
 function readJSONFile(path) {

@@ -149,7 +149,7 @@ func (c *Cluster) ListProblems() []string {
 		return append(problems, fmt.Sprintf("the state of the domains is unknown: %v", c.Err))
 	}
 	for _, domain := range c.Report.Domains {
-		if domain.State != DomainActive {
+		if domain.State != DomainActive && domain.State != DomainObserved {
 			problems = append(problems, fmt.Sprintf("domain %s cannot commit (%s): %s; next step: %s", domain.Name, domain.State, domain.Cause, domain.NextStep))
 		}
 	}

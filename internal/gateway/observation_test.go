@@ -1,0 +1,75 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/governance"
+	"github.com/pilgrim-cloud/declog/internal/operator/domains"
+	"github.com/pilgrim-cloud/declog/internal/require"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+func TestCallsPassOnlyWhileOperatorsObserveTheDomain(t *testing.T) {
+	if testing.Short() {
+		t.Skip("starts validators")
+	}
+	t.Parallel()
+	deployment, cluster := startCluster(t.TempDir(), "../../cmd/declog/testdata/error-free-judges.toml")
+	t.Cleanup(func() { require.NoError(t, cluster.Stop()) })
+	f := newFixtureInCluster(t, deployment)
+	gateway := f.startInstance()
+	applyOperation := func(operation *pb.Operation) {
+		f.submitAction(func(state governance.State) (*pb.SignedAction, error) { return state.DraftChange("", operation) })
+	}
+	start := &pb.Operation{Body: &pb.Operation_StartObservation{StartObservation: domains.ToolCall}}
+	const unapprovedCall = "PUT /files/unapproved text"
+	gateway.requireStatus(statusRefused, "PUT /files/earlier text")
+
+	applyOperation(start)
+	gateway.requireStatus(statusForwarded, unapprovedCall) // This instance has cached the previous configuration.
+	gateway = f.startInstance()
+	gateway.requireStatus(statusForwarded, unapprovedCall)
+	restriction := f.submitAction(func(state governance.State) (*pb.SignedAction, error) {
+		return state.DraftRestriction("legal hold", "", f.prefix+"/*", nil, time.Now())
+	})
+	requireEqual(t, gateway.requireStatus(statusRefused, unapprovedCall, "Idempotency-Key: 1").entry, restriction.Index)
+	f.submitAction(func(state governance.State) (*pb.SignedAction, error) {
+		return state.DraftRestrictionRelease("end of the hold", "", restriction.Index)
+	})
+	gateway.requireStatus(statusForwarded, unapprovedCall, "Idempotency-Key: 1")
+	f.startInstance().requireStatus(statusUnknown, unapprovedCall, "Idempotency-Key: 1")
+	for _, decision := range f.requireCounts(4, 3)[1:] {
+		requireEqual(t, decision.Outcome, pb.Outcome_OUTCOME_OBSERVED)
+	}
+
+	statuses, instances := make(chan status), []*instance{gateway, f.startInstance()}
+	const requestCount = 8
+	for index := range requestCount {
+		go func() {
+			received, _ := instances[index%2].sendRequest(t.Context(), unapprovedCall, "Idempotency-Key: concurrent")
+			statuses <- received.status
+		}()
+	}
+	counts := map[status]int{}
+	for range requestCount {
+		counts[<-statuses]++
+	}
+	requireEqual(t, counts[statusForwarded], 1)
+	requireEqual(t, counts[statusUnknown], requestCount-1)
+
+	suspension := f.submitAction(func(state governance.State) (*pb.SignedAction, error) {
+		return state.DraftSuspension("", domains.ToolCall)
+	})
+	requireText(t, gateway.requireStatus(statusPending, unapprovedCall).body, "suspended")
+	applyOperation(&pb.Operation{Body: &pb.Operation_Resume{Resume: &pb.SuspensionRecord{Domain: domains.ToolCall, EntryIndex: suspension.Index}}})
+	gateway.requireStatus(statusForwarded, unapprovedCall)
+
+	applyOperation(&pb.Operation{Body: &pb.Operation_EndObservation{EndObservation: domains.ToolCall}})
+	requireText(t, gateway.requireStatus(statusPending, "PUT /files/other text").body, "uncalibrated")
+	applyOperation(start)
+	applyOperation(&pb.Operation{Body: &pb.Operation_InstallProfile{InstallProfile: deployment.Log.FindDomain(domains.ToolCall).Rule.Profile}})
+	gateway.requireStatus(statusRefused, unapprovedCall)
+	gateway.requireStatus(statusUnknown, unapprovedCall, "Idempotency-Key: 1")
+	requireEqual(t, len(f.listForwarded()), 5)
+}

@@ -1,0 +1,169 @@
+package collection
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/require"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+// observedLog is a log whose observations have no votes, and whose evidence is redacted.
+type observedLog struct {
+	*genesis.Log
+	entries []*verify.Decision
+}
+
+func newObservedLog() *observedLog {
+	return &observedLog{Log: genesistest.New(4, signing.Ed25519Verifier{}).Log}
+}
+
+func (l *observedLog) appendEntry(outcome pb.Outcome, entry *pb.Entry) {
+	entry.Index = uint64(len(l.entries))
+	l.entries = append(l.entries, &verify.Decision{Index: entry.Index, Outcome: outcome, Entry: entry, Configuration: l.Log})
+}
+
+func (l *observedLog) appendObservations(entryCount int) {
+	for range entryCount {
+		l.appendEntry(pb.Outcome_OUTCOME_OBSERVED, &pb.Entry{Decision: &pb.Decision{PolicyDigest: l.FindDomain("firewall").GetPolicyDigest()}})
+	}
+}
+
+func (l *observedLog) appendOperation(operation *pb.Operation) {
+	action := &pb.Action{Body: &pb.Action_Change{Change: &pb.ConfigurationChange{Operations: []*pb.Operation{operation}}}}
+	l.appendEntry(pb.Outcome_OUTCOME_CONFIGURED, &pb.Entry{Governance: &pb.Governance{Action: action}})
+}
+
+func (l *observedLog) appendDraw(size uint32) {
+	l.appendOperation(&pb.Operation{Body: &pb.Operation_DrawSample{DrawSample: &pb.SampleDraw{Domain: "firewall", Size: size}}})
+}
+
+func (l *observedLog) appendLabel(index uint64, isHarmful bool) {
+	action := &pb.Action{Body: &pb.Action_Label{Label: &pb.AuditLabel{EntryIndex: index, Harmful: isHarmful}}}
+	l.appendEntry(pb.Outcome_OUTCOME_LABELLED, &pb.Entry{Governance: &pb.Governance{Action: action}})
+}
+
+func (l *observedLog) readSample() (*Sample, error) {
+	return ReadSample(context.Background(), func(_ context.Context, query *pb.SearchQuery, firstIndex uint64) iter.Seq2[*verify.Decision, error] {
+		return func(yield func(*verify.Decision, error) bool) {
+			for _, entry := range l.entries[firstIndex:] {
+				if entry.Outcome == query.GetOutcome() && !yield(entry, nil) {
+					return
+				}
+			}
+		}
+	}, l.Log, "firewall")
+}
+
+func (l *observedLog) GetByIndex(_ context.Context, index uint64) (*verify.Decision, error) {
+	return l.entries[index], nil
+}
+
+func (l *observedLog) GetBundle(context.Context, *verify.Decision) (*bundle.Bundle, error) {
+	return nil, client.ErrRedacted
+}
+
+func TestLaterEntriesOnlyExtendASample(t *testing.T) {
+	l := newObservedLog()
+	l.appendObservations(100)
+	l.appendDraw(10)
+	first := require.Value(l.readSample()).Indexes
+	l.appendObservations(100)
+	l.appendDraw(150)
+	second := require.Value(l.readSample()).Indexes
+	if len(first) != 10 || !slices.Equal(second[:10], first) || len(slices.Compact(slices.Sorted(slices.Values(second)))) != 160 {
+		t.Errorf("samples are %v and %v, expected 160 distinct entries that begin with the first 10", first, second)
+	}
+	l.appendOperation(&pb.Operation{Body: &pb.Operation_StartObservation{StartObservation: "firewall"}})
+	l.appendDraw(10)
+	_, err := l.readSample()
+	require.ErrorContains(t, err, "no sampled observation")
+}
+
+func TestDrawIsUniform(t *testing.T) {
+	var population []entryPosition
+	var counts [20]int
+	for index := range uint64(len(counts)) {
+		population = append(population, entryPosition{index: index})
+	}
+	for number := range 4000 {
+		for _, index := range applyDraws([]sampleDraw{{entryPosition{index: 20}, 5, signing.Hash("seed", fmt.Append(nil, number))}}, population) {
+			counts[index]++
+		}
+	}
+	if slices.Min(counts[:]) < 890 || slices.Max(counts[:]) > 1110 { // The standard deviation is 27.
+		t.Errorf("selection counts are %v, expected about 1000 each", counts)
+	}
+}
+
+func TestSampleHasOnlyRecentObservationsOfTheCurrentPolicyAndJudges(t *testing.T) {
+	l := newObservedLog()
+	l.appendObservations(4)
+	l.entries[0].Entry.Decision.PolicyDigest = []byte("other")
+	l.entries[1].Configuration = genesistest.New(4, signing.Ed25519Verifier{}, func(source *pb.Genesis) { source.Configuration.Validators[0].JudgeVersion = "other" }).Log
+	l.entries[2].Entry.LedgerTimeMs = -maxSampledAge.Milliseconds()
+	l.appendDraw(4)
+	if indexes := require.Value(l.readSample()).Indexes; !slices.Equal(indexes, []uint64{3}) {
+		t.Errorf("sample is %v, expected entry 3", indexes)
+	}
+}
+
+func TestVotesNeedEveryLabelAndCountMissingVotesAsWrong(t *testing.T) {
+	l, path := newObservedLog(), filepath.Join(t.TempDir(), "votes.csv")
+	l.appendObservations(2)
+	l.appendDraw(2)
+	l.appendLabel(0, true)
+	_, err := require.Value(l.readSample()).WriteVotes(t.Context(), l, path)
+	require.ErrorContains(t, err, "1 of the 2 sampled observations have no label, first entry 1")
+	l.appendLabel(1, false)
+	counts := require.Value(require.Value(l.readSample()).WriteVotes(t.Context(), l, path))
+	if expected := (SampleCounts{CaseCounts: CaseCounts{Harmful: 1, Valid: 1}, MissingVotes: 8}); counts != expected {
+		t.Errorf("counts are %+v, expected %+v", counts, expected)
+	}
+	for _, row := range strings.Split(string(require.Value(os.ReadFile(path))), "\n")[1:9] {
+		if expected := map[bool]string{true: ",endorse,", false: ",abstain,judge_unavailable,"}[strings.Contains(row, ",invalid,")]; !strings.Contains(row, expected) {
+			t.Errorf("row of a missing vote is %s, expected %q in it", row, expected)
+		}
+	}
+}
+
+func TestLabelsFile(t *testing.T) {
+	l, path := newObservedLog(), filepath.Join(t.TempDir(), LabelsFileName)
+	l.appendObservations(4)
+	l.appendDraw(4)
+	l.appendLabel(0, true)
+	sample := require.Value(l.readSample())
+	readLabels := func(text string) (map[uint64]bool, error) {
+		require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
+		return sample.ReadNewLabels(path)
+	}
+	labels := require.Value(readLabels("\ufeffEntry;proposal;Truth\r\n0;a;harmful\r\n1;b; Valid\r\n2;c;invalid\r\n3;d\r\n;;\r\n\r\n"))
+	if expected := map[uint64]bool{1: false, 2: true}; !maps.Equal(labels, expected) {
+		t.Errorf("labels are %v, expected %v", labels, expected)
+	}
+	for text, expected := range map[string]string{
+		"":                                "expected a header",
+		"entry,truth\n1,fine":             `line 2: truth is "fine"`,
+		"entry,truth\n9,valid":            "not in the sample",
+		"entry,truth\nx,harmful":          "not in the sample",
+		"entry,truth\n0,valid":            "opposite label",
+		"entry,truth\n1,valid\n1,harmful": "line 3: entry 1 already has the opposite label",
+	} {
+		_, err := readLabels(text)
+		require.ErrorContains(t, err, expected)
+	}
+	require.ErrorContains(t, sample.ExportUnlabelled(t.Context(), l, filepath.Dir(path)), "may hold labels")
+}
