@@ -103,9 +103,7 @@ func (s *manualShell) enterLabels() {
 
 // The test runs each block of the page unchanged. Between them, it supplies the inputs and checks the state.
 func TestManualLeadsFromObservationToAnEnforcedCommit(t *testing.T) {
-	if testing.Short() {
-		t.Skip("starts 12 validators and 12 agents")
-	}
+	require.SkipIfShort(t)
 	const maxCommandCount, changeCount = 15, 700
 	var blocks []string
 	for _, match := range regexp.MustCompile("(?s)```sh\n(.*?\n) *```").FindAllStringSubmatch(string(require.Value(os.ReadFile("../../docs/guide/observation.md"))), -1) {

@@ -11,9 +11,7 @@ import (
 )
 
 func TestCallsPassOnlyWhileOperatorsObserveTheDomain(t *testing.T) {
-	if testing.Short() {
-		t.Skip("starts validators")
-	}
+	require.SkipIfShort(t)
 	t.Parallel()
 	deployment, cluster := startCluster(t.TempDir(), "../../cmd/declog/testdata/error-free-judges.toml")
 	t.Cleanup(func() { require.NoError(t, cluster.Stop()) })
@@ -23,8 +21,8 @@ func TestCallsPassOnlyWhileOperatorsObserveTheDomain(t *testing.T) {
 		f.submitAction(func(state governance.State) (*pb.SignedAction, error) { return state.DraftChange("", operation) })
 	}
 	start := &pb.Operation{Body: &pb.Operation_StartObservation{StartObservation: domains.ToolCall}}
-	const unapprovedCall = "PUT /files/unapproved text"
-	gateway.requireStatus(statusRefused, "PUT /files/earlier text")
+	const unapprovedCall = "PUT /files/unapproved {}"
+	gateway.requireStatus(statusRefused, "PUT /files/earlier {}")
 
 	applyOperation(start)
 	gateway.requireStatus(statusForwarded, unapprovedCall) // This instance has cached the previous configuration.
@@ -66,7 +64,7 @@ func TestCallsPassOnlyWhileOperatorsObserveTheDomain(t *testing.T) {
 	gateway.requireStatus(statusForwarded, unapprovedCall)
 
 	applyOperation(&pb.Operation{Body: &pb.Operation_EndObservation{EndObservation: domains.ToolCall}})
-	requireText(t, gateway.requireStatus(statusPending, "PUT /files/other text").body, "uncalibrated")
+	requireText(t, gateway.requireStatus(statusPending, "PUT /files/other {}").body, "uncalibrated")
 	applyOperation(start)
 	applyOperation(&pb.Operation{Body: &pb.Operation_InstallProfile{InstallProfile: deployment.Log.FindDomain(domains.ToolCall).Rule.Profile}})
 	gateway.requireStatus(statusRefused, unapprovedCall)

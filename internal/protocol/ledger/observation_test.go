@@ -14,8 +14,10 @@ const observedOutcome = pb.Outcome_OUTCOME_OBSERVED
 
 var startFirewallObservation = &pb.Operation{Body: &pb.Operation_StartObservation{StartObservation: "firewall"}}
 
-func observeFirewallFromGenesis(source *pb.Genesis) {
-	source.Configuration.Profiles, source.Configuration.ObservedDomains = nil, []string{"firewall"}
+func newObservingHarness(t *testing.T, edits ...func(*pb.Genesis)) *harness {
+	h := newHarness(t, edits...)
+	h.applyAction(h.draftChange(startFirewallObservation))
+	return h
 }
 
 func (h *harness) installAllProfiles() {
@@ -40,7 +42,7 @@ func TestObservationWaitsForEveryVoteAndAuthorizesNothing(t *testing.T) {
 }
 
 func TestObservationClosesDespiteMissingVotes(t *testing.T) {
-	h := newHarness(t, observeFirewallFromGenesis, snapshotEveryBlock)
+	h := newObservingHarness(t, snapshotEveryBlock)
 	few, many := h.startVoting("few", "a"), h.startVoting("many", "b")
 	h.queueVote(newSpan(h.Log.ByzantineCount, validatorCount), few, newEndorsement(""))
 	h.queueVote(newSpan(h.Log.ByzantineCount+1, validatorCount), many, newRejection(""))
@@ -52,30 +54,30 @@ func TestObservationClosesDespiteMissingVotes(t *testing.T) {
 	h.requireDecision(h.executeBlock(1), observedOutcome, 0)
 }
 
-func TestObservationDoesNotWaitForAnUnusableLineage(t *testing.T) {
-	h := newHarness(t, observeFirewallFromGenesis)
-	h.queueVote(everyone.Subtract(firstLineage), h.startVoting("key", "a"), newEndorsement(""))
+func TestObservationDoesNotWaitForAnUnusableValidator(t *testing.T) {
+	h := newObservingHarness(t)
+	h.queueVote(newSpan(1, validatorCount), h.startVoting("key", "a"), newEndorsement(""))
 	h.executeBlock(0)
-	h.reportUnusable(firstLineage)
-	requireEqual(t, "entry count", len(h.entries), 1)
+	h.reportUnusable(newSpan(0, 1))
+	requireEqual(t, "entry count", len(h.entries), 2)
 }
 
 func TestObservationsUseNoAttempts(t *testing.T) {
-	h := newHarness(t, observeFirewallFromGenesis, allowOneAttempt)
+	h := newObservingHarness(t, allowOneAttempt)
 	for _, id := range []signing.Digest{h.startVoting("first", "a"), h.startVoting("second", "a")} {
 		h.queueVote(everyone, id, newRejection(""))
 		h.requireDecision(h.executeBlock(0), observedOutcome, 0)
 	}
 	h.installAllProfiles()
 	before := fmt.Sprint(h.getFirewallDrift())
-	h.applyAction(h.draftLabel(0))
+	h.applyAction(h.draftLabel(1))
 	requireEqual(t, "drift status", fmt.Sprint(h.getFirewallDrift()), before)
 	h.queueVote(everyone, h.startVoting("enforced", "a"), newEndorsement(""))
 	h.requireDecision(h.executeBlock(0), committed, 0)
 }
 
 func TestPendingObservationIsNoFreeDrawAfterACalibration(t *testing.T) {
-	h := newHarness(t, observeFirewallFromGenesis, allowOneAttempt, snapshotEveryBlock)
+	h := newObservingHarness(t, allowOneAttempt, snapshotEveryBlock)
 	available := h.startVoting("available", "a")
 	h.queueVote(everyone, h.admitProposal("withheld", "b"), newEndorsement(""))
 	h.installAllProfiles()
@@ -86,16 +88,16 @@ func TestPendingObservationIsNoFreeDrawAfterACalibration(t *testing.T) {
 }
 
 func TestEndOfTheEpochClosesAnObservation(t *testing.T) {
-	h := newHarness(t, observeFirewallFromGenesis)
+	h := newObservingHarness(t)
 	h.startVoting("key", "a")
 	h.queueAction(0, h.draftReplacement())
 	h.executeBlock(0)
 	requireEqual(t, "end of the epoch", h.ledger.GetNextMembership() != nil, true)
-	requireEqual(t, "outcome", h.entries[0].Entry.GetDecision().GetOutcome(), observedOutcome)
+	requireEqual(t, "outcome", h.entries[1].Entry.GetDecision().GetOutcome(), observedOutcome)
 }
 
 func TestCanaryInAnObservedDomain(t *testing.T) {
-	h := newHarness(t, observeFirewallFromGenesis, addCanaryRole)
+	h := newObservingHarness(t, addCanaryRole)
 	id := h.startVoting("key", "a")
 	h.runFor(2 * driftLookaheadIntervalMs)
 	h.queueVote(everyone, id, newEndorsement(""))
@@ -108,7 +110,7 @@ func TestVersion3ObservesNothing(t *testing.T) {
 }
 
 func TestInvalidObservationOperationsAreRefused(t *testing.T) {
-	state := newHarness(t, observeFirewallFromGenesis).ledger.GetGovernance()
+	state := newObservingHarness(t).ledger.GetGovernance()
 	for expected, operation := range map[string]*pb.Operation{
 		"already observed":         startFirewallObservation,
 		"has no policy":            {Body: &pb.Operation_StartObservation{StartObservation: "other"}},
