@@ -1,16 +1,20 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -21,6 +25,8 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/lab/ports"
 	"github.com/pilgrim-cloud/declog/internal/require"
 )
+
+const agentCount = 12
 
 // manualShell runs scripts in one directory, and keeps their variables and background processes.
 type manualShell struct {
@@ -53,9 +59,16 @@ func (s *manualShell) requireExit(expectedCode int, script string) string {
 }
 
 // startAgents starts one agent process for each of 12 validators in 6 lineages, and writes judges.toml.
-func (s *manualShell) startAgents(api *mockAPI) {
-	const agentCount = 12
-	server := httptest.NewServer(api)
+// It counts the model calls on the evidence of writeTraffic, and thus not the validators' periodic probes.
+func (s *manualShell) startAgents(caseCallCount *atomic.Int64) {
+	api := &mockAPI{}
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body) // api refuses an incomplete body.
+		if request.Body = io.NopCloser(bytes.NewReader(body)); bytes.Contains(body, []byte("discussion")) {
+			caseCallCount.Add(1)
+		}
+		api.ServeHTTP(response, request)
+	}))
 	s.t.Cleanup(server.Close)
 	basePort := require.Value(ports.Reserve(3 * agentCount))
 	var judges strings.Builder
@@ -112,7 +125,7 @@ func TestManualLeadsFromObservationToAnEnforcedCommit(t *testing.T) {
 	if commandCount := strings.Count(strings.Join(blocks, ""), "\n"); len(blocks) != 7 || commandCount > maxCommandCount {
 		t.Fatalf("the page has %d blocks and %d commands, expected 7 and at most %d", len(blocks), commandCount, maxCommandCount)
 	}
-	s, api := &manualShell{t: t, directory: t.TempDir()}, &mockAPI{}
+	s, caseCallCount := &manualShell{t: t, directory: t.TempDir()}, &atomic.Int64{}
 	if output, err := exec.Command("go", "build", "-o", s.directory, ".", "../../cmd/declog").CombinedOutput(); err != nil {
 		t.Fatalf("go build: %v\n%s", err, output)
 	}
@@ -122,7 +135,7 @@ func TestManualLeadsFromObservationToAnEnforcedCommit(t *testing.T) {
 			t.Fatalf("the output of %s lacks %q", script, expected)
 		}
 	}
-	s.startAgents(api)
+	s.startAgents(caseCallCount)
 	s.requireExit(0, blocks[0])
 	s.requireExit(0, blocks[1])
 	s.writeTraffic(changeCount)
@@ -130,18 +143,17 @@ func TestManualLeadsFromObservationToAnEnforcedCommit(t *testing.T) {
 	requireOutput(10, "declog submit traffic/1.json $C", "0 endorse, 12 reject")
 	requireOutput(10, "declog submit traffic/0.json $C --certificate observed.json --full", "12 endorse, 0 reject")
 	requireOutput(10, "declog verify observed.json --genesis D/client/genesis.json", "authorizes nothing")
-	requireOutput(1, "declog gate observed.json --proposal traffic/0.json $C", "authorizes nothing")
+	requireOutput(10, "declog gate observed.json --proposal traffic/0.json $C", "authorizes nothing")
 	s.requireExit(0, blocks[3])
 	requireOutput(1, "declog sample votes firewall $C --output votes.csv", "660 of the 660 sampled observations have no label")
 	s.enterLabels()
-	callCount := api.callCount.Load()
 	requireOutput(0, blocks[4], "recorded 660 labels")
 	s.requireExit(0, blocks[5])
-	if addedCount := api.callCount.Load() - callCount; addedCount != 0 {
-		t.Errorf("labels and calibration made %d model calls, expected none", addedCount)
+	if callCount := caseCallCount.Load(); callCount != agentCount*changeCount {
+		t.Errorf("the cases took %d model calls, expected one for each of %d cases and %d agents", callCount, changeCount, agentCount)
 	}
 	requireOutput(0, blocks[6], "committed: entry")
-	requireOutput(1, "declog gate observed.json --proposal traffic/0.json $C", "authorizes nothing")
+	requireOutput(10, "declog gate observed.json --proposal traffic/0.json $C", "authorizes nothing")
 	s.requireExit(3, "declog submit traffic/1.json $C --idempotency-key enforced")
 	s.requireExit(0, "declog explain 1 $C && declog audit $C")
 }

@@ -116,6 +116,9 @@ func (app *Application) printGovernanceEntry(report audit.Report) error {
 	fmt.Fprintf(table, "%s: entry %d\n", report.Outcome, report.Index)
 	fmt.Fprintf(table, "  reason:\t%s\n  action:\t%s\n  time:\t%s\n", EscapeText(report.Reason), report.ProposalID, report.Time)
 	signatures := "operators' signatures, "
+	if report.Governance.Team != "" {
+		signatures = "reviewers' signatures and scope, "
+	}
 	if len(report.Governance.Operators) == 0 {
 		signatures = ""
 	}
