@@ -26,6 +26,9 @@ func NewInitCommand(app *console.Application) *cobra.Command {
 			if options.Scenario, err = selection.loadScenario(); err != nil {
 				return &console.ExitError{Code: console.ExitUsage, Err: err}
 			}
+			if judgesPath == "" && len(options.ObservedDomains) > 0 {
+				return console.NewUsageError("--observe requires --judges")
+			}
 			if judgesPath != "" {
 				if options.Judges, err = devnet.ReadJudges(judgesPath); err != nil {
 					return err
@@ -37,8 +40,6 @@ func NewInitCommand(app *console.Application) *cobra.Command {
 				options.ByzantineCount, options.LoadClientCount = &byzantineCount, 0
 			} else if command.Flags().Changed("byzantine") {
 				return console.NewUsageError("--byzantine requires --judges")
-			} else if len(options.ObservedDomains) > 0 {
-				return console.NewUsageError("--observe requires --judges")
 			}
 			deployment, err := devnet.Create(command.Context(), options)
 			if err != nil {

@@ -42,7 +42,9 @@ func ListValidatorVotes(decision *verify.Decision) []ValidatorVote {
 	}
 	table, asked := decision.Entry.GetDecision().GetVotes(), validatorset.NewRange(len(decision.Configuration.Validators))
 	voters := decodeBitmap(table.GetEndorsedBy()).Union(decodeBitmap(table.GetRejectedBy()))
+	quarantined := decision.Configuration.Quarantined
 	if rule != nil {
+		quarantined = rule.Quarantined
 		stages := rule.ListStages(decision.PinnedPanel)
 		asked = stages[slices.IndexFunc(stages, func(stage *policy.Stage) bool { return voters.Subtract(stage.Members).IsEmpty() })].Members
 	}
@@ -59,7 +61,7 @@ func ListValidatorVotes(decision *verify.Decision) []ValidatorVote {
 			IsCounted: decision.Panel == nil || decision.Panel.Members.Contains(index),
 		}
 		switch {
-		case decision.Configuration.Quarantined.Contains(index):
+		case quarantined.Contains(index):
 			vote.State, vote.IsCounted = VoteQuarantined, false
 		case decision.Endorsers.Contains(index):
 			vote.State = VoteEndorse
