@@ -1,6 +1,10 @@
 package governance
 
-import "github.com/pilgrim-cloud/declog/genesis"
+import (
+	"strings"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+)
 
 const (
 	// ActionUnmapped stands for whatever a Terraform resource does outside the shipped domains.
@@ -10,3 +14,8 @@ const (
 	GrantPrefix = genesis.GrantPrefix
 	actionGrant = "access.grant"
 )
+
+// IsUnidentifiedWrite reports whether a result of genesis.ListAffectedNames has a wildcard instead of the identifier of a written resource.
+func IsUnidentifiedWrite(name string) bool {
+	return strings.HasSuffix(name, "*") && !strings.HasPrefix(name, GrantPrefix)
+}
