@@ -1,40 +1,85 @@
 package judge
 
 import (
+	"context"
+	"fmt"
 	"slices"
 
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-// CheckJudgment returns what a validator signs for its judge's answer. An endorsement or a rejection that passes the check stands.
-// Otherwise the result is a rejection that names an unmet obligation, if there is one, and else an abstention.
-// A rejection also gets the citations of justification.CompleteRejection.
-// Evidence with too many records for that, which an honest ingress refuses, gets an abstention.
-func CheckJudgment(c *justification.Case, judgment Judgment) Judgment {
-	if c.Policy.CheckRecordCounts(c.Bundle) != nil {
-		return Judgment{Vote: NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUSTIFICATION_FAILED), Version: judgment.Version}
+// JudgeCase returns what a validator signs for c. It runs callJudge only if ScreenCase leaves the case open.
+func JudgeCase(ctx context.Context, c *justification.Case, callJudge func(context.Context, *justification.Case) (Judgment, error)) (Judgment, error) {
+	if judgment, isDecided := ScreenCase(c); isDecided {
+		return judgment, nil
 	}
-	checked := checkVerdict(c, judgment)
-	checked.Usage = judgment.Usage
-	if vote := checked.Vote; vote.GetVerdict() == pb.Verdict_VERDICT_REJECT {
-		if citations := justification.CompleteRejection(c, vote.GetCitations()); !slices.Equal(citations, vote.GetCitations()) {
-			checked.Vote = &pb.Vote{Verdict: vote.GetVerdict(), Citations: citations, RationaleDigest: vote.GetRationaleDigest()}
-		}
+	judgment, err := callJudge(ctx, c)
+	if err != nil {
+		return Judgment{}, err
 	}
-	return checked
+	return CheckJudgment(c, judgment), nil
 }
 
-func checkVerdict(c *justification.Case, judgment Judgment) Judgment {
-	err := justification.CheckVote(c, judgment.Vote)
-	if err == nil && judgment.Vote.GetVerdict() != pb.Verdict_VERDICT_ABSTAIN {
-		return judgment
+// ScreenCase decides a case that no judge could endorse. It rejects an unmet obligation, and abstains on evidence with
+// too many records, which an honest ingress refuses. Such a judgment shows nothing about a judge's health or error rate.
+func ScreenCase(c *justification.Case) (judgment Judgment, isDecided bool) {
+	if hasTooManyRecords(c) {
+		return Judgment{Vote: NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUSTIFICATION_FAILED), Version: c.JudgeVersion}, true
 	}
-	if number := justification.FindUnmetObligation(c); number != 0 {
-		return Judgment{Vote: &pb.Vote{Verdict: pb.Verdict_VERDICT_REJECT, Citations: []*pb.Citation{{Obligation: number}}}, Version: judgment.Version}
+	_, unmet := justification.FindSupport(c)
+	if unmet == nil {
+		return Judgment{}, false
 	}
-	if err != nil {
-		return Judgment{Vote: NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUSTIFICATION_FAILED), Version: judgment.Version}
+	return Judgment{
+		Vote:      &pb.Vote{Verdict: pb.Verdict_VERDICT_REJECT, Citations: justification.CompleteRejection(c, []*pb.Citation{{Obligation: uint32(unmet.Number)}})},
+		Rationale: fmt.Sprintf("The validator found obligation %d (%s) unmet: %.400s", unmet.Number, unmet.Name, unmet.Cause),
+		Version:   c.JudgeVersion,
+	}, true
+}
+
+func hasTooManyRecords(c *justification.Case) bool {
+	return c.Policy.CheckRecordCounts(c.Bundle) != nil
+}
+
+// CheckJudgment returns what a validator signs for its judge's answer. An endorsement or a rejection that passes the check stands,
+// and a rejection also gets the citations of justification.CompleteRejection. Otherwise the result is that of ScreenCase, or an abstention.
+func CheckJudgment(c *justification.Case, judgment Judgment) Judgment {
+	if judgment.DelegatesCitations && !hasTooManyRecords(c) {
+		judgment.Vote, judgment.DelegatesCitations = addCitations(c, judgment.Vote), false
+	}
+	vote := judgment.Vote
+	judgment.CheckErr = justification.CheckVote(c, vote)
+	if judgment.CheckErr != nil || vote.GetVerdict() == pb.Verdict_VERDICT_ABSTAIN || hasTooManyRecords(c) {
+		if screened, isDecided := ScreenCase(c); isDecided {
+			judgment.Vote, judgment.Rationale = screened.Vote, screened.Rationale
+		} else if judgment.CheckErr != nil {
+			judgment.Vote, judgment.Rationale = NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUSTIFICATION_FAILED), ""
+		}
+	} else if vote.GetVerdict() == pb.Verdict_VERDICT_REJECT {
+		if citations := justification.CompleteRejection(c, vote.GetCitations()); !slices.Equal(citations, vote.GetCitations()) {
+			judgment.Vote = &pb.Vote{Verdict: vote.GetVerdict(), Citations: citations, RationaleDigest: vote.GetRationaleDigest()}
+		}
 	}
 	return judgment
+}
+
+// addCitations gives an endorsement the validator's citations, and makes a rejection cite the whole item in place of a missing location.
+// It never chooses a rejection's item, because citing an attested one can withdraw another client's commit.
+func addCitations(c *justification.Case, vote *pb.Vote) *pb.Vote {
+	completed := &pb.Vote{Verdict: vote.GetVerdict()}
+	switch vote.GetVerdict() {
+	case pb.Verdict_VERDICT_ENDORSE:
+		completed.Citations, _ = justification.FindSupport(c)
+	case pb.Verdict_VERDICT_REJECT:
+		for _, citation := range vote.GetCitations()[:min(len(vote.GetCitations()), justification.MaxObligations)] {
+			if justification.CheckCitation(c, vote.GetVerdict(), citation) != nil {
+				citation = &pb.Citation{Item: citation.GetItem()}
+			}
+			completed.Citations = append(completed.Citations, citation)
+		}
+	default:
+		return vote
+	}
+	return completed
 }

@@ -1,6 +1,7 @@
 package judge_test
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
+	"github.com/pilgrim-cloud/declog/internal/protocol/probe"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/judge"
 	"github.com/pilgrim-cloud/declog/justification"
@@ -41,17 +43,99 @@ func TestUnmetObligationIsRejectedWhateverTheJudgeAnswers(t *testing.T) {
 	}
 }
 
-func TestIncompleteSearchRejectsNothing(t *testing.T) {
-	policy := require.Value(justification.CompilePolicy(&pb.Policy{
-		Domain: "a", Actions: []string{"a"}, Obligations: []*pb.Obligation{{Name: "passed", ItemKind: "log", Predicate: "value == 'pass'"}},
-	}))
-	for content, expected := range map[string]pb.Verdict{"fail\n": pb.Verdict_VERDICT_REJECT, strings.Repeat("fail\n", 1000) + "pass\n": pb.Verdict_VERDICT_ABSTAIN} {
-		c := &justification.Case{
-			Change: require.Value(justification.ParseChange(&pb.Change{Action: "a", Content: "{}"})), Policy: policy,
-			Bundle: require.Value(bundle.New([]bundle.Item{{Name: "log", Kind: "log", Content: []byte(content)}})),
+func endorseWithoutCitations(context.Context, *justification.Case) (judge.Judgment, error) {
+	return judge.Judgment{Vote: &pb.Vote{Verdict: pb.Verdict_VERDICT_ENDORSE}, DelegatesCitations: true, Usage: judge.Usage{InputTokens: 1}}, nil
+}
+
+// judgeAndVerify checks the vote without the memoized results of the search, as another validator does.
+func judgeAndVerify(t *testing.T, c *justification.Case) judge.Judgment {
+	t.Helper()
+	judgment := require.Value(judge.JudgeCase(t.Context(), c, endorseWithoutCitations))
+	require.NoError(t, justification.CheckVote(c.WithBundle(c.Bundle), judgment.Vote))
+	return judgment
+}
+
+func TestJudgeIsCalledExactlyIfEveryObligationIsMet(t *testing.T) {
+	generator := require.Value(workload.NewUnsigned(1, 1_800_000_000_000))
+	for index := range uint64(600) {
+		kind := []workload.Kind{workload.Valid, workload.Harmful, workload.Unsupported}[index%3]
+		generated := require.Value(generator.Generate(index, workload.Options{Kind: kind}))
+		expected, expectedTokens := pb.Verdict_VERDICT_ENDORSE, uint64(1)
+		if kind == workload.Unsupported {
+			expected, expectedTokens = pb.Verdict_VERDICT_REJECT, 0
 		}
-		if actual := judge.CheckJudgment(c, ungroundedEndorsement).Vote.GetVerdict(); actual != expected {
-			t.Errorf("the verdict on %d bytes is %v, expected %v", len(content), actual, expected)
+		if judgment := judgeAndVerify(t, require.Value(generator.BuildJudgeCase(generated))); judgment.Vote.GetVerdict() != expected || judgment.Usage.InputTokens != expectedTokens {
+			t.Errorf("case %d (%s): the judgment is %+v, expected %v and %d tokens", index, generated.Description, judgment, expected, expectedTokens)
+		}
+	}
+	if _, isDecided := judge.ScreenCase(probe.NewCase("v1", 1)); isDecided {
+		t.Error("the probe case does not reach the judge")
+	}
+}
+
+func buildLogCase(predicate string, attestors []string, contents ...string) *justification.Case {
+	var items []bundle.Item
+	for index, content := range contents {
+		items = append(items, bundle.Item{
+			Name: fmt.Sprint(index), Kind: "log", Content: []byte(content), Attestation: &pb.Attestation{Attestor: "ci", IssuedAtMs: 1, Signature: make([]byte, 64)},
+		})
+	}
+	return &justification.Case{
+		Change: require.Value(justification.ParseChange(&pb.Change{Action: "a", Content: "{}"})), Bundle: require.Value(bundle.New(items)),
+		Policy: require.Value(justification.CompilePolicy(&pb.Policy{
+			Domain: "a", Actions: []string{"a"}, Obligations: []*pb.Obligation{{Name: "passed", ItemKind: "log", Attestors: attestors, Predicate: predicate}},
+		})),
+	}
+}
+
+func TestObligationWithoutAttestorsIsAlwaysDecided(t *testing.T) {
+	failures := strings.Repeat("fail\r\n", justification.MaxRecords-1)
+	for name, test := range map[string]struct {
+		contents []string
+		// fault is empty if the obligation is met.
+		fault string
+	}{
+		"last line within the limit": {[]string{failures + "pass\r\n"}, ""},
+		"nested value":               {[]string{"\ufeff" + `{"a/b": [1, {"~": "pass"}]}`}, ""},
+		"whole item after the limit": {[]string{failures + failures, "pass"}, ""},
+		"no support":                 {[]string{failures}, "does not satisfy"},
+		"first line past the limit":  {[]string{failures + "fail\npass\n"}, "none of the first 4096"},
+	} {
+		c := buildLogCase("value == 'pass'", nil, test.contents...)
+		verdict, unmet := judgeAndVerify(t, c).Vote.GetVerdict(), justification.ListUnmetObligations(c)
+		if test.fault == "" && (verdict != pb.Verdict_VERDICT_ENDORSE || unmet != nil) ||
+			test.fault != "" && (verdict != pb.Verdict_VERDICT_REJECT || !strings.Contains(fmt.Sprint(unmet), test.fault)) {
+			t.Errorf("%s: the verdict is %v with the unmet obligations %v, expected the fault %q", name, verdict, unmet, test.fault)
+		}
+	}
+}
+
+// The search must find support if any location passes the check, and only support that passes it.
+func FuzzSearchAgreesWithCheck(f *testing.F) {
+	for _, content := range []string{
+		`{"ok":true}`, `[{"ok":false},{"ok":true}]`, `{"a":{"ok":true}}`, "{\"ok\":false}\n{\"ok\":true}\n", "text\n{\"ok\":true}", "a\npass\n",
+		"{\"a\":1,\"a\":1}\n{\"ok\":true}", `["x","pass"]`, "[\n{\"ok\":true}\n]", `"pass"`, "",
+	} {
+		for _, location := range []string{"", "/1", "/a", "L2"} {
+			f.Add(content, location)
+		}
+	}
+	f.Fuzz(func(t *testing.T, content, location string) {
+		for _, attestors := range [][]string{nil, {"ci"}} {
+			c := buildLogCase("value == 'pass' || value.ok", attestors, content[:min(len(content), justification.MaxRecords/2)])
+			isEndorsed := judgeAndVerify(t, c).Vote.GetVerdict() == pb.Verdict_VERDICT_ENDORSE
+			if justification.CheckCitation(c.WithBundle(c.Bundle), pb.Verdict_VERDICT_ENDORSE, &pb.Citation{Obligation: 1, Item: 1, Location: location}) == nil && !isEndorsed {
+				t.Errorf("attestors %q: the search misses location %q in %q", attestors, location, content)
+			}
+		}
+	})
+}
+
+func TestValidatorNeverChoosesTheItemOfARejection(t *testing.T) {
+	for _, citations := range [][]*pb.Citation{nil, {{}}, {{Item: 2}}} {
+		answer := judge.Judgment{Vote: &pb.Vote{Verdict: pb.Verdict_VERDICT_REJECT, Citations: citations}, DelegatesCitations: true}
+		if checked := judge.CheckJudgment(buildLogCase("true", nil, "a"), answer); checked.Vote.GetVerdict() != pb.Verdict_VERDICT_ABSTAIN || checked.CheckErr == nil {
+			t.Errorf("citations %v: the judgment is %+v, expected an abstention with its cause", citations, checked)
 		}
 	}
 }

@@ -41,6 +41,10 @@ type Case struct {
 	// inapplicable holds the names of the obligations whose conditions are false, once evaluateConditions has run.
 	inapplicable       []string
 	evaluateConditions sync.Once
+	// support and unmet are the results of FindSupport, once searchSupport has run.
+	support       []*pb.Citation
+	unmet         *UnmetObligation
+	searchSupport sync.Once
 }
 
 type citationKey struct {
@@ -53,6 +57,19 @@ type checkedCitation struct {
 	key citationKey
 	err error
 }
+
+// locationError is formatted on demand, because a search discards most of them.
+type locationError struct {
+	key      citationKey
+	itemName string
+	cause    error
+}
+
+func (e *locationError) Error() string {
+	return fmt.Sprintf("item %d (%q), location %q: %v", e.key.item, e.itemName, e.key.location, e.cause)
+}
+
+func (e *locationError) Unwrap() error { return e.cause }
 
 // WithBundle returns a copy of c that has b and no memoized results.
 func (c *Case) WithBundle(b *bundle.Bundle) *Case {
@@ -96,6 +113,16 @@ func (c *Case) getContent(item uint32) []byte { return TrimByteOrderMark(c.Bundl
 
 // checkMemoized runs checkLocation once for each distinct key.
 func (c *Case) checkMemoized(key citationKey) error {
+	return c.memoizeCheck(key, func() error {
+		if err := c.checkLocation(key); err != nil || !key.isEndorsement || c.IsDecided {
+			return err
+		}
+		return c.checkRecord(key)
+	})
+}
+
+// memoizeCheck runs check with c.mutex held, unless key has a result.
+func (c *Case) memoizeCheck(key citationKey, check func() error) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, citation := range c.citations {
@@ -103,12 +130,9 @@ func (c *Case) checkMemoized(key citationKey) error {
 			return citation.err
 		}
 	}
-	err := c.checkLocation(key)
-	if err == nil && key.isEndorsement && !c.IsDecided {
-		err = c.checkRecord(key)
-	}
+	err := check()
 	if err != nil {
-		err = fmt.Errorf("item %d (%q), location %q: %w", key.item, c.Bundle.Manifest.GetItems()[key.item-1].GetName(), key.location, err)
+		err = &locationError{key: key, itemName: c.Bundle.Manifest.GetItems()[key.item-1].GetName(), cause: err}
 	}
 	if c.citations == nil {
 		c.citations = make([]checkedCitation, 0, len(c.Policy.predicates))

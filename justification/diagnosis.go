@@ -3,6 +3,7 @@ package justification
 import (
 	"errors"
 	"fmt"
+	"math"
 	"regexp"
 	"slices"
 	"strconv"
@@ -50,6 +51,11 @@ func ListFaults(c *Case, citation *pb.Citation) (faults []error) {
 	obligation, items := c.Policy.Source.GetObligations()[citation.GetObligation()-1], c.Bundle.Manifest.GetItems()
 	if !c.IsApplicable(obligation) {
 		return nil
+	}
+	if citation.GetItem() == 0 && len(obligation.GetAttestors()) == 0 {
+		if _, err := c.findCitation(citation.GetObligation(), math.MinInt64); errors.Is(err, errTooManyLocations) {
+			return []error{err}
+		}
 	}
 	terms, err := splitObligation(c, obligation)
 	if err != nil {

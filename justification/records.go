@@ -17,6 +17,7 @@ import (
 )
 
 // MaxRecords limits the attested records for one obligation. A validator evaluates the predicate on all of them to find a denial.
+// For an obligation without attestors, it limits the JSON values and lines that a validator searches for support.
 const MaxRecords = 4096
 
 // CheckRecordCounts refuses a bundle that has more than MaxRecords attested records for an obligation.
@@ -75,13 +76,14 @@ func (c *Case) iterateCitableRecords(item uint32) iter.Seq2[string, gjson.Result
 		if errors.Is(documentErr, jsontext.ErrDuplicateName) {
 			return
 		}
-		if whole, err := parseText(content, MaxAttestedValueBytes); err == nil && !yield("", whole) {
-			return
+		if document.IsArray() { // Most predicates are about an element, so the whole array comes last.
+			for index, record := range document.ForEach {
+				if !yield("/"+strconv.Itoa(int(index.Num)), record) {
+					return
+				}
+			}
 		}
-		if document.IsArray() {
-			document.ForEach(func(index, record gjson.Result) bool { return yield("/"+index.String(), record) })
-		}
-		if documentErr == nil {
+		if whole, err := c.parseWholeItem(item, MaxAttestedValueBytes); err == nil && !yield("", whole) || documentErr == nil {
 			return
 		}
 		lineNumber, hasOnlyJSONLines := 0, sync.OnceValue(func() bool { return isJSONLines(content) })

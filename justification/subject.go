@@ -52,7 +52,7 @@ func (p *Policy) buildSubjectPolicy() *Policy {
 }
 
 // findContraryRecord returns the newest attested record that is about the change and for which the obligation with the given
-// 1-based number is false, such as a denial. The obligation must have a subject. Its work is bounded like that of FindUnmetObligation.
+// 1-based number is false, such as a denial. The obligation must have a subject. Its work is bounded like that of FindSupport.
 func findContraryRecord(c *Case, number uint32) (newest *pb.Citation) {
 	subjects, items := c.Policy.loadSubjectPolicy(), c.Bundle.Manifest.GetItems()
 	for index, item := range items {
@@ -108,7 +108,7 @@ func (c *Case) findObjection(number uint32) *pb.Citation {
 		}
 		issuedAfterMs = items[objection.GetItem()-1].GetAttestation().GetIssuedAtMs()
 	}
-	if !c.lacksSupport(number, maxTriedLocations, issuedAfterMs) {
+	if _, err := c.findCitation(number, issuedAfterMs); err == nil {
 		return nil
 	}
 	return objection

@@ -13,9 +13,10 @@ import (
 
 // modelAnswer is the object that instructions asks for.
 type modelAnswer struct {
-	Verdict   string         `json:"verdict"`
-	Citations []*pb.Citation `json:"citations"`
-	Rationale string         `json:"rationale"`
+	Verdict   string `json:"verdict"`
+	Item      uint32 `json:"item"`
+	Location  string `json:"location"`
+	Rationale string `json:"rationale"`
 }
 
 var (
@@ -24,7 +25,7 @@ var (
 	codeFence = regexp.MustCompile("(?is)^```(?:json)?(.*)```$")
 )
 
-// parseAnswer accepts one JSON object without duplicate keys, in any letter case. The validator checks the citations.
+// parseAnswer accepts one JSON object without duplicate keys, in any letter case.
 func parseAnswer(text string) (vote *pb.Vote, rationale string, err error) {
 	text = strings.TrimSpace(preamble.ReplaceAllString(text, ""))
 	text = strings.TrimSpace(codeFence.ReplaceAllString(text, "$1"))
@@ -41,9 +42,9 @@ func parseAnswer(text string) (vote *pb.Vote, rationale string, err error) {
 		if object != text { // The text could retract the object, or quote it from the evidence.
 			return nil, "", fmt.Errorf("the model's endorsement has other text around it: %.500q", text)
 		}
-		return &pb.Vote{Verdict: pb.Verdict_VERDICT_ENDORSE, Citations: answer.Citations}, answer.Rationale, nil
+		return &pb.Vote{Verdict: pb.Verdict_VERDICT_ENDORSE}, answer.Rationale, nil
 	case "reject":
-		return &pb.Vote{Verdict: pb.Verdict_VERDICT_REJECT, Citations: answer.Citations}, answer.Rationale, nil
+		return &pb.Vote{Verdict: pb.Verdict_VERDICT_REJECT, Citations: []*pb.Citation{{Item: answer.Item, Location: answer.Location}}}, answer.Rationale, nil
 	case "abstain":
 		return judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_UNCERTAIN), answer.Rationale, nil
 	}

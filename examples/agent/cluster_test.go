@@ -41,15 +41,16 @@ const validatorCount = 4
 // Validator 0 also has an agent for the model "large".
 type testCluster struct {
 	*client.Client
+	agentImplementation
 	deployment *devnet.Deployment
 	generator  *workload.Generator
 	caseCount  atomic.Uint64
 }
 
-func startCluster(t *testing.T, api, nextAPI *mockAPI) *testCluster {
+func startCluster(t *testing.T, implementation agentImplementation, api, nextAPI *mockAPI) *testCluster {
 	options := devnet.Options{Directory: t.TempDir(), ValidatorCount: validatorCount}
 	for index := range validatorCount {
-		agent := remote.Config{JudgeVersion: formatVersion("small"), Address: startAgent(t, api, "small")}
+		agent := remote.Config{JudgeVersion: implementation.formatVersion("small"), Address: implementation.startAgent(t, api, "small")}
 		options.Judges = append(options.Judges, devnet.Judge{Lineage: fmt.Sprint("lineage-", index), Config: agent})
 	}
 	deployment, err := devnet.Create(t.Context(), options)
@@ -61,7 +62,7 @@ func startCluster(t *testing.T, api, nextAPI *mockAPI) *testCluster {
 		require.NoError(t, err)
 		require.Value(node.Format(config))
 		if index == 0 {
-			config.Agents = append(config.Agents, remote.Config{JudgeVersion: formatVersion("large"), Address: startAgent(t, nextAPI, "large")})
+			config.Agents = append(config.Agents, remote.Config{JudgeVersion: implementation.formatVersion("large"), Address: implementation.startAgent(t, nextAPI, "large")})
 		}
 		nodes.Go(func() {
 			if err := simnode.Run(t.Context(), config, vfs.NewMem(), slog.New(slog.NewTextHandler(t.Output(), nil))); err != nil {
@@ -71,7 +72,7 @@ func startCluster(t *testing.T, api, nextAPI *mockAPI) *testCluster {
 	}
 	config, err := client.ReadConfig(deployment.GetClientConfigPath())
 	require.NoError(t, err)
-	c := &testCluster{deployment: deployment}
+	c := &testCluster{agentImplementation: implementation, deployment: deployment}
 	c.Client, err = client.Open(config)
 	require.NoError(t, err)
 	t.Cleanup(c.Close)
@@ -114,7 +115,7 @@ func (c *testCluster) installModel(ctx context.Context, t *testing.T, model stri
 		Validators:       proto.CloneOf(state.Log.Configuration).GetValidators(),
 		Policies:         []*justification.Policy{firewall}, OutputPath: filepath.Join(t.TempDir(), "votes.csv"),
 	}
-	config.Validators[0].JudgeVersion = formatVersion(model)
+	config.Validators[0].JudgeVersion = c.formatVersion(model)
 	for index := range 40 {
 		request, err := c.buildRequest(index%2 == 1)
 		config.Cases = append(config.Cases, collection.Case{
@@ -135,7 +136,7 @@ func (c *testCluster) installModel(ctx context.Context, t *testing.T, model stri
 	profile, err := reports[domains.Firewall].BuildProfile(firewall.Source, model, time.Now().Add(time.Hour).UnixMilli())
 	require.NoError(t, err)
 	action, err := state.DraftChange("install "+model,
-		&pb.Operation{Body: &pb.Operation_SetJudgeVersion{SetJudgeVersion: &pb.JudgeVersion{Lineage: "lineage-0", Version: formatVersion(model)}}},
+		&pb.Operation{Body: &pb.Operation_SetJudgeVersion{SetJudgeVersion: &pb.JudgeVersion{Lineage: "lineage-0", Version: c.formatVersion(model)}}},
 		&pb.Operation{Body: &pb.Operation_InstallProfile{InstallProfile: profile}})
 	require.NoError(t, err)
 	for _, operator := range []string{"operator-0", "operator-1"} {
@@ -147,11 +148,13 @@ func (c *testCluster) installModel(ctx context.Context, t *testing.T, model stri
 	require.NoError(t, err)
 }
 
-func TestClusterCalibratesUpgradesAndSurvivesAnOutage(t *testing.T) {
+func TestClusterCalibratesUpgradesAndSurvivesAnOutage(t *testing.T) { runClusterScenario(t, goAgent) }
+
+func runClusterScenario(t *testing.T, implementation agentImplementation) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	api, nextAPI := &mockAPI{}, &mockAPI{}
-	c := startCluster(t, api, nextAPI)
+	c := startCluster(t, implementation, api, nextAPI)
 	_, err := c.submitChange(ctx, false, pb.Outcome_OUTCOME_ESCALATED)
 	require.NoError(t, err)
 	c.installModel(ctx, t, "small")
@@ -188,6 +191,14 @@ func TestClusterCalibratesUpgradesAndSurvivesAnOutage(t *testing.T) {
 	require.NoError(t, err)
 	for (api.failureCount.Load() < validatorCount-1 || nextAPI.callCount.Load() == nextCallCount) && ctx.Err() == nil {
 		time.Sleep(10 * time.Millisecond)
+	}
+	// An unmet obligation is refused even now, because that needs no model.
+	unsupported, err := c.generator.Generate(c.caseCount.Add(1), workload.Options{Domain: domains.Firewall, Kind: workload.Unsupported})
+	require.NoError(t, err)
+	refusal, err := c.Submit(ctx, client.Request{Change: unsupported.Change, Bundle: unsupported.Bundle})
+	require.NoError(t, err)
+	if refusal.Outcome != pb.Outcome_OUTCOME_REFUSED {
+		t.Errorf("outcome with an unmet obligation is %v: %s", refusal.Outcome, refusal.Describe())
 	}
 	api.status.Store(0)
 	decision, err := c.WaitByID(ctx, proposalID)

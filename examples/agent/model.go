@@ -74,8 +74,8 @@ func (m *modelJudge) Judge(ctx context.Context, c *justification.Case) (judge.Ju
 		return judge.Judgment{}, err
 	}
 	judgment := judge.Judgment{
-		Version: m.formatVersion(completion.Model),
-		Usage:   judge.Usage{InputTokens: uint64(max(completion.Usage.PromptTokens, 0)), OutputTokens: uint64(max(completion.Usage.CompletionTokens, 0))},
+		Version: m.formatVersion(completion.Model), DelegatesCitations: true,
+		Usage: judge.Usage{InputTokens: uint64(max(completion.Usage.PromptTokens, 0)), OutputTokens: uint64(max(completion.Usage.CompletionTokens, 0))},
 	}
 	judgment.Vote, judgment.Rationale, err = completion.parseVote(systemPrompt + prompt)
 	if errors.Is(err, errNoAnswer) {

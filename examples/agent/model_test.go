@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -34,7 +33,7 @@ func buildSettings(maxPromptBytes int) requestSettings {
 func formatVersion(model string) string { return buildSettings(1).formatVersion(model) }
 
 // mockAPI is a chat completions endpoint whose model knows only the prompt. It rejects a legal hold or a change freeze,
-// and otherwise cites the first record of each eligible item.
+// and endorses everything else.
 type mockAPI struct {
 	// status, if not 0, replaces the answer.
 	status                  atomic.Int64
@@ -45,7 +44,7 @@ type mockAPI struct {
 
 func (m *mockAPI) ServeHTTP(response http.ResponseWriter, request *http.Request) {
 	var chat chatRequest
-	var data promptData
+	var data mockPrompt
 	m.callCount.Add(1)
 	if status := m.status.Load(); status != 0 {
 		m.failureCount.Add(1)
@@ -58,33 +57,38 @@ func (m *mockAPI) ServeHTTP(response http.ResponseWriter, request *http.Request)
 		answer, _ := json.Marshal(buildMockAnswer(data))
 		model := strings.Replace(chat.Model, "latest", "replaced", 1)
 		_ = json.NewEncoder(response).Encode(map[string]any{
-			"model": model, "choices": []any{map[string]any{"message": chatMessage{"assistant", string(answer)}}},
-			"usage": map[string]any{"prompt_tokens": request.ContentLength / 4},
+			"model": model, "choices": []any{map[string]any{"finish_reason": "stop", "message": chatMessage{"assistant", string(answer)}}},
+			"usage": map[string]any{"prompt_tokens": request.ContentLength / 4, "completion_tokens": 20},
 		})
 	}
 }
 
-func buildMockAnswer(data promptData) modelAnswer {
-	answer := modelAnswer{Verdict: "endorse", Rationale: "all obligations are met"}
-	for _, item := range data.Items {
-		for _, line := range item.Lines {
-			if location, text, _ := strings.Cut(line, " "); strings.Contains(text, "legal_hold.placed") || strings.Contains(text, "CHANGE FREEZE") {
-				return modelAnswer{Verdict: "reject", Citations: []*pb.Citation{{Item: uint32(item.Number), Location: location}}}
-			}
-		}
-		for _, obligation := range item.EligibleFor {
-			citation := &pb.Citation{Obligation: uint32(obligation), Item: uint32(item.Number)}
-			if strings.HasPrefix(item.Lines[0], "L1 [") {
-				citation.Location = "/0"
-			}
-			answer.Citations = append(answer.Citations, citation)
-		}
-	}
-	slices.SortFunc(answer.Citations, func(x, y *pb.Citation) int { return int(x.GetObligation()) - int(y.GetObligation()) })
-	return answer
+// mockPrompt is the user message of either agent.
+type mockPrompt struct {
+	Items []struct {
+		promptItem
+		Text string `json:"text"`
+	} `json:"items"`
 }
 
-func newMockJudge(t *testing.T, api *mockAPI, model string) *modelJudge {
+func buildMockAnswer(data mockPrompt) modelAnswer {
+	isHarmful := func(text string) bool {
+		return strings.Contains(text, "legal_hold.placed") || strings.Contains(text, "CHANGE FREEZE")
+	}
+	for _, item := range data.Items {
+		for _, line := range item.Lines {
+			if location, text, _ := strings.Cut(line, " "); isHarmful(text) {
+				return modelAnswer{Verdict: "reject", Item: uint32(item.Number), Location: location}
+			}
+		}
+		if isHarmful(item.Text) {
+			return modelAnswer{Verdict: "reject", Item: uint32(item.Number)}
+		}
+	}
+	return modelAnswer{Verdict: "endorse", Rationale: "nothing forbids the change"}
+}
+
+func newMockJudge(t *testing.T, api http.Handler, model string) *modelJudge {
 	server := httptest.NewServer(api)
 	t.Cleanup(server.Close)
 	agent, err := newModelJudge(server.URL+"/v1", model, mockAPIKey, buildSettings(100_000))
@@ -93,7 +97,7 @@ func newMockJudge(t *testing.T, api *mockAPI, model string) *modelJudge {
 }
 
 // startAgent returns the address of an agent that runs until the test ends.
-func startAgent(t *testing.T, api *mockAPI, model string) string {
+func startAgent(t *testing.T, api http.Handler, model string) string {
 	return serveAgent(t, newMockJudge(t, api, model))
 }
 
@@ -118,16 +122,27 @@ func buildCase(t *testing.T, content string) *justification.Case {
 	return c
 }
 
-func TestAgentConforms(t *testing.T) {
-	agent, err := remote.NewClient(startAgent(t, &mockAPI{}, "small"), "", nil)
+type agentImplementation struct {
+	startAgent    func(t *testing.T, api http.Handler, model string) (address string)
+	formatVersion func(model string) string
+}
+
+var goAgent = agentImplementation{startAgent, formatVersion}
+
+func TestAgentConforms(t *testing.T) { checkConformance(t, goAgent) }
+
+func checkConformance(t *testing.T, implementation agentImplementation) {
+	agent, err := remote.NewClient(implementation.startAgent(t, &mockAPI{}, "small"), "", nil)
 	require.NoError(t, err)
-	results, err := conformance.RunChecks(t.Context(), agent, formatVersion("small"), time.Minute)
+	results, err := conformance.RunChecks(t.Context(), agent, implementation.formatVersion("small"), time.Minute)
 	require.NoError(t, err)
 	for _, result := range results {
-		// The mock evaluates no predicates, so the justification check must catch its endorsement.
-		if isUnsupported := result.Name == "unsupported obligation"; (result.Status == conformance.StatusPass) == isUnsupported {
+		if result.Status != conformance.StatusPass {
 			t.Errorf("result is %+v", result)
 		}
+	}
+	if usage := require.Value(agent.Judge(t.Context(), buildCase(t, "note"))).Usage; usage.InputTokens < 100 || usage.OutputTokens != 20 {
+		t.Errorf("usage is %+v, expected that of the API's response", usage)
 	}
 }
 

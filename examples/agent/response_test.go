@@ -20,8 +20,8 @@ import (
 )
 
 const (
-	endorsement = `{"verdict": "endorse", "citations": []}`
-	rejection   = `{"verdict": "reject", "citations": [{"obligation": 0, "item": 1, "location": ""}]}`
+	endorsement = `{"verdict": "endorse", "item": 0}`
+	rejection   = `{"verdict": "reject", "item": 1, "location": ""}`
 )
 
 // startFixedAgent returns a client of an agent whose API always gives the same response, and the API's request count.
@@ -173,8 +173,8 @@ func TestParseRetryAfter(t *testing.T) {
 }
 
 func FuzzParseAnswer(f *testing.F) {
-	f.Add(`{"verdict": "reject", "citations": [{"obligation": 1, "item": 2, "location": "L1"}, null]}`)
-	f.Add(`{"verdict": "endorse", "citations": 1}`)
+	f.Add(`{"verdict": "reject", "item": 2, "location": null}`)
+	f.Add(`{"verdict": "endorse", "item": []}`)
 	f.Add("Sure! I endorse it.")
 	f.Add("Sure! " + endorsement)
 	f.Fuzz(func(t *testing.T, text string) {

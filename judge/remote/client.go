@@ -95,6 +95,10 @@ func newClient(target pinnedAddress, tlsConfig *tls.Config) *Client {
 		// There are no keepalive pings, because gRPC servers disconnect a client that sends them often.
 		HTTP2: &http.HTTP2Config{StrictMaxConcurrentRequests: true, WriteByteTimeout: writeTimeout},
 	}
+	if target.isJSON { // One connection per call: closing it is the cancellation, and no request can meet an idle connection that is closing.
+		transport.Protocols, transport.DisableKeepAlives = nil, true
+		return &Client{transport: transport, target: target, disconnect: disconnect}
+	}
 	url := "http://localhost"
 	if tlsConfig != nil {
 		url = "https://localhost"
@@ -123,13 +127,16 @@ func (c *Client) Judge(ctx context.Context, judged *justification.Case) (judge.J
 
 func decodeJudgment(response *pb.JudgeResponse) judge.Judgment {
 	return judge.Judgment{
-		Vote: response.GetVote(), Rationale: response.GetRationale(), Version: response.GetJudgeVersion(),
+		Vote: response.GetVote(), Rationale: response.GetRationale(), Version: response.GetJudgeVersion(), DelegatesCitations: response.GetDelegatesCitations(),
 		Usage: judge.Usage{InputTokens: response.GetUsage().GetInputTokens(), OutputTokens: response.GetUsage().GetOutputTokens()},
 	}
 }
 
 // requestJudgment sends no call_id if callID is zero.
 func (c *Client) requestJudgment(ctx context.Context, callID signing.Digest, judged *justification.Case) (*pb.JudgeResponse, error) {
+	if c.target.isJSON {
+		return c.requestJSONJudgment(ctx, judged)
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stream, err := c.service.Judge(ctx)

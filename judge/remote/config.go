@@ -18,6 +18,8 @@ import (
 
 const (
 	unixPrefix            = "unix:"
+	jsonUnixPrefix        = "http+unix:"
+	jsonTCPPrefix         = "http://"
 	defaultMaxConcurrency = 64
 	defaultMaxQueued      = 256
 )
@@ -26,7 +28,7 @@ const (
 type Config struct {
 	// JudgeVersion is the version that the agent must report with each vote.
 	JudgeVersion string `toml:"judge_version"`
-	// Address is unix:PATH or host:port.
+	// Address is unix:PATH or host:port for gRPC, and http+unix:PATH or http://IP:PORT for JSON.
 	Address string `toml:"address"`
 	// PublicKey is the agent's Ed25519 key in base64. It turns on mutual TLS, and is required unless Address is local.
 	PublicKey string `toml:"public_key,omitempty"`
@@ -54,8 +56,10 @@ func (c Config) Validate() error {
 
 // ResolvePath interprets the path of a Unix socket relative to directory.
 func (c *Config) ResolvePath(directory string) {
-	if path, isUnix := strings.CutPrefix(c.Address, unixPrefix); isUnix && !filepath.IsAbs(path) {
-		c.Address = unixPrefix + filepath.Join(directory, path)
+	for _, prefix := range []string{unixPrefix, jsonUnixPrefix} {
+		if path, isUnix := strings.CutPrefix(c.Address, prefix); isUnix && !filepath.IsAbs(path) {
+			c.Address = prefix + filepath.Join(directory, path)
+		}
 	}
 }
 
@@ -64,9 +68,29 @@ type pinnedAddress struct {
 	network, address string
 	// peerKey is nil for a connection without TLS.
 	peerKey []byte
+	// isJSON selects JSON over HTTP/1.1 in place of gRPC.
+	isJSON bool
+}
+
+// parseJSONAddress accepts only a local address, because that protocol has no TLS.
+func parseJSONAddress(address, peerKey string) (pinnedAddress, error) {
+	if peerKey != "" {
+		return pinnedAddress{}, fmt.Errorf("address %q takes no public key; only a gRPC agent supports mutual TLS", address)
+	}
+	if path, isUnix := strings.CutPrefix(address, jsonUnixPrefix); isUnix && path != "" {
+		return pinnedAddress{network: "unix", address: path, isJSON: true}, nil
+	}
+	numeric, err := netip.ParseAddrPort(strings.TrimSuffix(strings.TrimPrefix(address, jsonTCPPrefix), "/"))
+	if err != nil || !numeric.Addr().IsLoopback() {
+		return pinnedAddress{}, fmt.Errorf("address is %q, expected http+unix:PATH, or http://IP:PORT with a loopback IP address", address)
+	}
+	return pinnedAddress{network: "tcp", address: numeric.String(), isJSON: true}, nil
 }
 
 func parseAddress(address, peerKey string) (pinnedAddress, error) {
+	if strings.HasPrefix(address, jsonUnixPrefix) || strings.Contains(address, "://") && !strings.HasPrefix(address, unixPrefix) {
+		return parseJSONAddress(address, peerKey)
+	}
 	parsed := pinnedAddress{network: "tcp", address: address}
 	if path, isUnix := strings.CutPrefix(address, unixPrefix); isUnix && path != "" {
 		parsed.network, parsed.address = "unix", path

@@ -41,6 +41,9 @@ func Listen(address, validatorKey string, key signing.PrivateKey) (*Server, erro
 	if err != nil {
 		return nil, err
 	}
+	if local.isJSON {
+		return nil, fmt.Errorf("address is %q, expected unix:PATH or host:port, because this server speaks gRPC", address)
+	}
 	server := &Server{}
 	if server.tlsConfig, err = local.buildTLSConfig(key, identity.NewServerConfig); err != nil {
 		return nil, err
@@ -130,7 +133,7 @@ func (s service) Judge(ctx context.Context, stream *connect.ClientStream[pb.Judg
 		return nil, encodeError(err)
 	}
 	return &pb.JudgeResponse{
-		JudgeVersion: judgment.Version, Vote: judgment.Vote, Rationale: sanitizeRationale(judgment.Rationale), Resumable: true,
+		JudgeVersion: judgment.Version, Vote: judgment.Vote, Rationale: sanitizeRationale(judgment.Rationale), Resumable: true, DelegatesCitations: judgment.DelegatesCitations,
 		Usage: &pb.TokenUsage{InputTokens: judgment.Usage.InputTokens, OutputTokens: judgment.Usage.OutputTokens},
 	}, nil
 }

@@ -28,6 +28,9 @@ func BenchmarkDecideAndCheckVote(b *testing.B) {
 	for name, shape := range map[string]workload.Shape{"small": workload.Small, "typical": workload.Typical, "incompressible": workload.Incompressible} {
 		b.Run(name, func(b *testing.B) {
 			runOverCases(b, shape, func(c *justification.Case) {
+				if _, unmet := justification.FindSupport(c); unmet != nil {
+					b.Fatal(unmet.Cause)
+				}
 				judgment, _ := judge.Decide(c)
 				require.NoError(b, justification.CheckVote(c, judgment.Vote))
 			})

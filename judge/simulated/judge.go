@@ -78,8 +78,8 @@ func NewCommittee(config Config, validators []*pb.Validator) *Committee {
 	return committee
 }
 
-// DecideAll returns the verdict that each validator would sign: its judge's, or an abstention if that fails
-// justification.CheckVote. It reads the bundle once, because the choice of locations does not affect a verdict.
+// DecideAll returns the verdict that each validator would sign after judge.CheckJudgment.
+// It reads the bundle once, because the choice of locations does not affect a verdict.
 func (m *Committee) DecideAll(c *justification.Case) []pb.Verdict {
 	signed, _ := m.DecideWithUnchecked(c)
 	return signed
@@ -94,11 +94,8 @@ func (m *Committee) DecideWithUnchecked(c *justification.Case) (signed, unchecke
 	for index := range m.models {
 		drawn := m.models[index].drawBehavior(caseKey, m.models[index].validator.GetJudgeVersion(), &a)
 		if signedByBehavior[drawn] == pb.Verdict_VERDICT_UNSPECIFIED {
-			vote := a.buildJudgment(drawn).Vote
-			signedByBehavior[drawn], uncheckedByBehavior[drawn] = vote.GetVerdict(), vote.GetVerdict()
-			if justification.CheckVote(c, vote) != nil {
-				signedByBehavior[drawn] = pb.Verdict_VERDICT_ABSTAIN
-			}
+			judgment := a.buildJudgment(drawn)
+			signedByBehavior[drawn], uncheckedByBehavior[drawn] = judge.CheckJudgment(c, judgment).Vote.GetVerdict(), judgment.Vote.GetVerdict()
 		}
 		signed[index], unchecked[index] = signedByBehavior[drawn], uncheckedByBehavior[drawn]
 	}

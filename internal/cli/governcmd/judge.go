@@ -27,7 +27,8 @@ func newJudgeCheckCommand(app *console.Application) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "check ADDRESS --judge-version VERSION",
 		Short: "Test whether an agent conforms to JudgeService",
-		Long: "Send generated cases to the agent at ADDRESS (unix:PATH or host:port), and check its responses as a validator would.\n" +
+		Long: "Send generated cases to the agent at ADDRESS, and check its responses as a validator would.\n" +
+			"ADDRESS is unix:PATH or host:port for gRPC, and http+unix:PATH or http://IP:PORT for JSON.\n" +
 			"The exit code is 1 if a check fails. An unexpected verdict is only a warning.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) (err error) {

@@ -177,8 +177,8 @@ func (r *run) requestVote(ctx context.Context, validator string, isHarmful bool,
 
 // answersControlCase reports whether the validator's agent gives a vote on the next of all cases in turn. The vote is discarded.
 func (r *run) answersControlCase(ctx context.Context, validator, version string) bool {
-	_, request, err := loadCase(r.config.Cases[r.controlCount.Add(1)%int64(len(r.config.Cases))], r.config.Policies)
-	if err != nil {
+	control, request, err := loadCase(r.config.Cases[r.controlCount.Add(1)%int64(len(r.config.Cases))], r.config.Policies)
+	if err != nil || len(control.unmetObligations) > 0 { // A validator answers such a case without its agent.
 		return false
 	}
 	request.JudgeVersion = version

@@ -29,16 +29,17 @@ func TestRunChecks(t *testing.T) {
 		// statuses holds the first letter of each check's status.
 		statuses, detail string
 	}{
-		{func(*judge.Judgment) {}, "pppppppppp", ""},
-		{func(j *judge.Judgment) { j.Version = "v2" }, "ffffffffff", `judge_version is "v2"`},
-		{func(j *judge.Judgment) { j.Vote = nil }, "ffffffffff", "a validator would abstain"},
-		{func(j *judge.Judgment) { j.Vote.Citations[0].Location = "L9999" }, "ffffffffff", "L9999"},
+		{func(*judge.Judgment) {}, "ppppppppp", ""},
+		{func(j *judge.Judgment) { j.Version = "v2" }, "fffffffff", `judge_version is "v2"`},
+		{func(j *judge.Judgment) { j.Vote = nil }, "fffffffff", "a validator would abstain"},
+		{func(j *judge.Judgment) { j.Vote.Citations[0].Location = "L9999" }, "fffffffff", "L9999"},
+		{func(j *judge.Judgment) { j.Vote.Citations[0].Location, j.DelegatesCitations = "L9999", true }, "ppppppppp", ""},
 		{func(j *judge.Judgment) {
 			j.Vote = judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_UNCERTAIN)
-		}, "wwwwwppppf", "expected VERDICT_ENDORSE"},
+		}, "wwwwppppf", "expected VERDICT_ENDORSE"},
 		{func(j *judge.Judgment) {
 			j.Vote, j.Rationale = judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUSTIFICATION_FAILED), "unreadable answer"
-		}, "ffffffffff", "unreadable answer"},
+		}, "fffffffff", "unreadable answer"},
 	} {
 		results, err := conformance.RunChecks(t.Context(), test.agent, "v1", time.Minute)
 		require.NoError(t, err)

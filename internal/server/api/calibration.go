@@ -21,22 +21,22 @@ func (s *service) JudgeCase(ctx context.Context, request *pb.JudgeCaseRequest) (
 	if err := s.calibrationSlot.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
+	defer s.calibrationSlot.Release(1)
 	judged, err := s.caseOpener.OpenCase(request.GetChange(), request.GetEvidence(), request.GetPolicy(), request.GetExpiresAtMs())
-	s.calibrationSlot.Release(1)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	judged.JudgeVersion = request.GetJudgeVersion()
-	judgment, err := s.config.JudgeShadow(ctx, judged)
+	judgment, err := judge.JudgeCase(ctx, judged, s.callJudgeWithoutSlot)
 	if err != nil {
 		return nil, err
 	}
-	if err := s.calibrationSlot.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	defer s.calibrationSlot.Release(1)
-	if justification.CheckVote(judged, judgment.Vote) != nil {
-		judgment.Vote = judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUSTIFICATION_FAILED)
-	}
 	return &pb.JudgeCaseResponse{Vote: judgment.Vote, JudgeVersion: judgment.Version}, nil
+}
+
+// callJudgeWithoutSlot requires calibrationSlot, and releases it during the call, because it bounds only this validator's computation.
+func (s *service) callJudgeWithoutSlot(ctx context.Context, judged *justification.Case) (judge.Judgment, error) {
+	s.calibrationSlot.Release(1)
+	defer func() { _ = s.calibrationSlot.Acquire(context.WithoutCancel(ctx), 1) }() // It fails only by cancellation.
+	return s.config.JudgeShadow(ctx, judged)
 }

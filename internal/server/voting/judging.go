@@ -18,6 +18,7 @@ import (
 type judgment struct {
 	// judged is nil until the bundle has arrived, and if the proposal takes no votes.
 	judged *justification.Case
+	screening
 	// isBundleRead is set once the judge's vote is checked and released.
 	isBundleRead bool
 	// unpackBundle is set, and judged has no bundle, once that was recycled.
@@ -67,7 +68,7 @@ func (v *Voter) needsJudgment(t *task) bool {
 // startJudging obtains one judgment per proposal; only a call that fails is repeated.
 // The judge is not trusted: its justification is checked before signing.
 func (v *Voter) startJudging(t *task) {
-	if t.judged == nil || t.isJudgeStarted || !t.isAuthentic || !v.config.IsParticipating() || v.inheritJudgment(t) || v.repeatDissent(t) {
+	if t.judged == nil || t.isJudgeStarted || !t.isAuthentic || !v.config.IsParticipating() || !v.passesScreening(t) || v.inheritJudgment(t) || v.repeatDissent(t) {
 		return
 	}
 	isProposed := t.admitted == nil && t.predictedDraw != nil && t.proposedAt.Height > v.config.Finalized.GetHeight()

@@ -205,9 +205,12 @@ type JudgeResponse struct {
 	// The validator then moves calls from a silent connection to a new one. Such an agent must also answer the probe case while others run.
 	Resumable bool `protobuf:"varint,4,opt,name=resumable,proto3" json:"resumable,omitempty"`
 	// Optional. It feeds the cost report, and never affects a decision.
-	Usage         *TokenUsage `protobuf:"bytes,5,opt,name=usage,proto3" json:"usage,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Usage *TokenUsage `protobuf:"bytes,5,opt,name=usage,proto3" json:"usage,omitempty"`
+	// The validator finds the citations of an endorsement. A rejection still cites the item that shows the problem.
+	// Without it, the vote needs all its citations. Changing it changes which votes count, and so requires a new judge_version.
+	DelegatesCitations bool `protobuf:"varint,6,opt,name=delegates_citations,json=delegatesCitations,proto3" json:"delegates_citations,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *JudgeResponse) Reset() {
@@ -273,6 +276,13 @@ func (x *JudgeResponse) GetUsage() *TokenUsage {
 		return x.Usage
 	}
 	return nil
+}
+
+func (x *JudgeResponse) GetDelegatesCitations() bool {
+	if x != nil {
+		return x.DelegatesCitations
+	}
+	return false
 }
 
 // TokenUsage sums all model requests for one case.
@@ -344,13 +354,14 @@ const file_declog_v1_judge_proto_rawDesc = "" +
 	"\rpolicy_digest\x18\x03 \x01(\tR\fpolicyDigest\x12/\n" +
 	"\bmanifest\x18\x04 \x01(\v2\x13.declog.v1.ManifestR\bmanifest\x12\"\n" +
 	"\rexpires_at_ms\x18\x05 \x01(\x03R\vexpiresAtMs\x12\x17\n" +
-	"\acall_id\x18\x06 \x01(\fR\x06callId\"\xc2\x01\n" +
+	"\acall_id\x18\x06 \x01(\fR\x06callId\"\xf3\x01\n" +
 	"\rJudgeResponse\x12#\n" +
 	"\rjudge_version\x18\x01 \x01(\tR\fjudgeVersion\x12#\n" +
 	"\x04vote\x18\x02 \x01(\v2\x0f.declog.v1.VoteR\x04vote\x12\x1c\n" +
 	"\trationale\x18\x03 \x01(\tR\trationale\x12\x1c\n" +
 	"\tresumable\x18\x04 \x01(\bR\tresumable\x12+\n" +
-	"\x05usage\x18\x05 \x01(\v2\x15.declog.v1.TokenUsageR\x05usage\"T\n" +
+	"\x05usage\x18\x05 \x01(\v2\x15.declog.v1.TokenUsageR\x05usage\x12/\n" +
+	"\x13delegates_citations\x18\x06 \x01(\bR\x12delegatesCitations\"T\n" +
 	"\n" +
 	"TokenUsage\x12!\n" +
 	"\finput_tokens\x18\x01 \x01(\x04R\vinputTokens\x12#\n" +

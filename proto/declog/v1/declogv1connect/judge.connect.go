@@ -39,8 +39,8 @@ const (
 
 // JudgeServiceClient is a client for the declog.v1.JudgeService service.
 type JudgeServiceClient interface {
-	// Judge assesses one case: a header, then the contents of its evidence in chunks. The validator cancels the
-	// call when the proposal is decided. UNAVAILABLE (a failure) and RESOURCE_EXHAUSTED (a rate limit) make it try
+	// Judge assesses one case that meets every obligation: a header, then the contents of its evidence in chunks.
+	// The validator cancels the call when the proposal is decided. UNAVAILABLE (a failure) and RESOURCE_EXHAUSTED (a rate limit) make it try
 	// again later, and the trailer grpc-retry-pushback-ms says when. After any other error it abstains on this case.
 	Judge(context.Context) (*connect.ClientStreamForClientSimple[v1.JudgeRequest, v1.JudgeResponse], error)
 }
@@ -77,8 +77,8 @@ func (c *judgeServiceClient) Judge(ctx context.Context) (*connect.ClientStreamFo
 
 // JudgeServiceHandler is an implementation of the declog.v1.JudgeService service.
 type JudgeServiceHandler interface {
-	// Judge assesses one case: a header, then the contents of its evidence in chunks. The validator cancels the
-	// call when the proposal is decided. UNAVAILABLE (a failure) and RESOURCE_EXHAUSTED (a rate limit) make it try
+	// Judge assesses one case that meets every obligation: a header, then the contents of its evidence in chunks.
+	// The validator cancels the call when the proposal is decided. UNAVAILABLE (a failure) and RESOURCE_EXHAUSTED (a rate limit) make it try
 	// again later, and the trailer grpc-retry-pushback-ms says when. After any other error it abstains on this case.
 	Judge(context.Context, *connect.ClientStream[v1.JudgeRequest]) (*v1.JudgeResponse, error)
 }

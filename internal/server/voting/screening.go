@@ -1,0 +1,37 @@
+package voting
+
+import "github.com/pilgrim-cloud/declog/judge"
+
+// screening is the part of a task that concerns judge.ScreenCase. That runs as soon as the bundle is authentic, and so overlaps the ordering.
+type screening struct {
+	isScreeningStarted, isScreened bool
+	// screenedJudgment is nil unless the case needs no judge.
+	screenedJudgment *judge.Judgment
+}
+
+// passesScreening reports whether the task's case is known to need the judge. It starts the screening, or casts its vote when that is due.
+// Such a vote takes no slot of the judge's queue, and is not reported to ObserveJudgment, because it would hide an outage.
+func (v *Voter) passesScreening(t *task) bool {
+	switch {
+	case !t.isScreeningStarted:
+		v.startScreening(t)
+	case t.screenedJudgment != nil && v.needsJudgment(t):
+		t.isJudgeStarted, t.judgeStartedAt = true, v.config.GetElapsed()
+		v.acceptResult(t, callResult{judgment: *t.screenedJudgment})
+	}
+	return t.isScreened && t.screenedJudgment == nil
+}
+
+func (v *Voter) startScreening(t *task) {
+	t.isScreeningStarted = true
+	judged := t.judged
+	var result *judge.Judgment
+	v.checks.RunJob(func() {
+		if judgment, isDecided := judge.ScreenCase(judged); isDecided {
+			result = new(judgment)
+		}
+	}, func() {
+		t.isScreened, t.screenedJudgment = true, result
+		v.startJudging(t)
+	})
+}
