@@ -33,9 +33,10 @@ type Case struct {
 	// did not make, because an entry does not show the version of its votes.
 	IsDecided bool
 
-	mutex     sync.Mutex
-	items     []*parsedItem // By index in the manifest; nil until parsed.
-	citations []checkedCitation
+	mutex        sync.Mutex
+	items        []*parsedItem // By index in the manifest; nil until parsed.
+	citations    []checkedCitation
+	passedInputs []predicateInput
 	// datedRecords holds the results of listDatedRecords, by the index of the obligation.
 	datedRecords [][]datedRecord
 	// inapplicable holds the names of the obligations whose conditions are false, once evaluateConditions has run.
@@ -51,6 +52,12 @@ type citationKey struct {
 	isEndorsement    bool
 	obligation, item uint32
 	location         string
+}
+
+type predicateInput struct {
+	obligation uint32
+	kind       gjson.Type
+	raw, text  string
 }
 
 type checkedCitation struct {
@@ -135,7 +142,7 @@ func (c *Case) memoizeCheck(key citationKey, check func() error) error {
 		err = &locationError{key: key, itemName: c.Bundle.Manifest.GetItems()[key.item-1].GetName(), cause: err}
 	}
 	if c.citations == nil {
-		c.citations = make([]checkedCitation, 0, len(c.Policy.predicates))
+		c.citations = make([]checkedCitation, 0, 2*len(c.Policy.predicates))
 	}
 	if len(c.citations) < maxMemoizedCitations {
 		c.citations = append(c.citations, checkedCitation{key: key, err: err})
@@ -194,10 +201,33 @@ func (c *Case) getMaxValueBytes(key citationKey) int {
 }
 
 func (c *Case) checkPredicate(key citationKey, value gjson.Result) error {
-	if err := c.evaluatePredicate(c.Policy, key, value); err != nil {
+	if err := c.evaluateMemoized(key, value); err != nil {
 		return err
 	}
 	return cmp.Or(c.checkDependencies(key, value), c.checkLatest(key, value))
+}
+
+// evaluateMemoized is evaluatePredicate for c.Policy, and skips an evaluation whose input has passed before. It requires c.mutex.
+func (c *Case) evaluateMemoized(key citationKey, value gjson.Result) error {
+	// The size of an attested value selects the cost limit, so it is an input even if the predicate does not read it.
+	if predicate, err := c.Policy.predicates[key.obligation-1](); err == nil && !predicate.readsValue && !c.requiresAttestation(key) {
+		if err := checkValueLimits(value.Raw, MaxValueBytes); err != nil {
+			return err
+		}
+		value = gjson.Result{}
+	}
+	input := predicateInput{obligation: key.obligation, kind: value.Type, raw: value.Raw, text: value.Str}
+	if slices.Contains(c.passedInputs, input) {
+		return nil
+	}
+	err := c.evaluatePredicate(c.Policy, key, value)
+	if err == nil && len(c.passedInputs) < maxMemoizedCitations {
+		if c.passedInputs == nil {
+			c.passedInputs = make([]predicateInput, 0, 2*len(c.Policy.predicates))
+		}
+		c.passedInputs = append(c.passedInputs, input)
+	}
+	return err
 }
 
 // evaluatePredicate takes c.Policy or its subject policy.

@@ -94,7 +94,7 @@ func (c *Case) checkLatest(key citationKey, value gjson.Result) error {
 			continue
 		}
 		if !record.isEvaluated {
-			record.isEvaluated, record.isContrary = true, c.evaluatePredicate(c.Policy, key, record.value) != nil && (record.isWrapper || c.mayHaveSubject(key, record.value))
+			record.isEvaluated, record.isContrary = true, c.evaluateMemoized(key, record.value) != nil && (record.isWrapper || c.mayHaveSubject(key, record.value))
 		}
 		if record.isContrary && record.isWrapper {
 			return fmt.Errorf("%w in item %q that wraps other records, which may be newer; attest them as an array or as JSON Lines: %.200s", errSuperseded, record.item.GetName(), record.value.Raw)

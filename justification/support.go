@@ -55,14 +55,6 @@ func (c *Case) selectUnmetObligation(firstIndex int, cause error) *UnmetObligati
 	return &UnmetObligation{Number: firstIndex + 1, Name: obligations[firstIndex].GetName(), Cause: cause}
 }
 
-// FindUnmetObligation returns the 1-based number of the obligation that FindSupport returns, or 0.
-func FindUnmetObligation(c *Case) uint32 {
-	if _, unmet := FindSupport(c); unmet != nil {
-		return uint32(unmet.Number)
-	}
-	return 0
-}
-
 // ListUnmetObligations is empty exactly if FindSupport finds citations. It compiles each term of a failed predicate,
 // so it is for an operator's own cases, not for the input of a validator.
 func ListUnmetObligations(c *Case) (unmet []UnmetObligation) {

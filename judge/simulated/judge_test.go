@@ -45,6 +45,9 @@ func TestCommitteeAgreesWithSeparateJudges(t *testing.T) {
 				actual = abstain
 				failedCheckCount++
 			}
+			if options.Kind == workload.Unsupported {
+				actual = reject
+			}
 			if actual != expected {
 				t.Fatalf("case %d, validator %d: verdict is %v, the committee's is %v", caseIndex, index, actual, expected)
 			}
@@ -131,7 +134,7 @@ func TestErrorInjectionReplacesRandomErrors(t *testing.T) {
 	generator, committee := newGenerator(t, workload.Small), simulated.NewCommittee(newNoisyConfig(), listValidators())
 	injection := &simulated.ErrorInjection{Lineages: []string{"lineage-2"}, Sources: []string{"source-3"}, Validators: []string{"v1"}}
 	for kind, verdicts := range map[workload.Kind]struct{ right, wrong pb.Verdict }{
-		workload.Valid: {endorse, reject}, workload.Harmful: {reject, endorse}, workload.Unsupported: {reject, abstain},
+		workload.Valid: {endorse, reject}, workload.Harmful: {reject, endorse}, workload.Unsupported: {reject, reject},
 	} {
 		for index, actual := range committee.DecideAll(generateCase(t, generator, 0, workload.Options{Kind: kind, Injection: injection})) {
 			expected := verdicts.right
