@@ -25,9 +25,7 @@ var pythonAgent = agentImplementation{startPythonAgent, func(model string) strin
 
 // startPythonAgent skips the test on a machine without Python 3.9 or later.
 func startPythonAgent(t *testing.T, api http.Handler, model string) string {
-	if testing.Short() {
-		t.Skip("starts a process")
-	}
+	require.SkipIfShort(t)
 	if err := exec.CommandContext(t.Context(), "python3", "-c", "import sys; sys.exit(sys.version_info < (3, 9))").Run(); err != nil {
 		t.Skipf("needs Python 3.9 or later: %v", err)
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/operator/audit"
 	"github.com/pilgrim-cloud/declog/internal/operator/collection"
+	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/verify"
 )
@@ -33,7 +34,31 @@ func ReadCases(log *genesis.Log, path string) (Cases, error) {
 		err = fmt.Errorf("%s has no invalid case", path)
 	}
 	order := rand.Perm(len(cases))
-	return Cases{len(cases), func(index int) (client.Request, error) { return cases[order[index]].Load() }}, err
+	return Cases{len(cases), func(index int) (client.Request, error) {
+		labelled := cases[order[index]]
+		request, err := labelled.Load()
+		if err == nil {
+			err = checkObligations(log, labelled.Name, request)
+		}
+		return request, err
+	}}, err
+}
+
+// checkObligations refuses a case that validators would reject without their judges, because the drift test would count it as a correct verdict.
+func checkObligations(log *genesis.Log, name string, request client.Request) error {
+	change, err := justification.ParseChange(request.Change)
+	if err != nil {
+		return fmt.Errorf("case %s: %w", name, err)
+	}
+	domain := log.MatchDomain(change)
+	if domain == nil {
+		return nil
+	}
+	expiresAtMs := time.Now().UnixMilli() + log.Parameters.GetMaxProposalLifetimeMs()/2 // As a client signs it.
+	if _, unmet := justification.FindSupport(&justification.Case{Change: change, Bundle: request.Bundle, Policy: domain.Policy, ExpiresAtMs: expiresAtMs}); unmet != nil {
+		return fmt.Errorf("case %s tests no judge, because it fails obligation %d (%s): %w", name, unmet.Number, unmet.Name, unmet.Cause)
+	}
+	return nil
 }
 
 // GenerateCases returns new cases, attested with the keys in the client directory of a simulation.
