@@ -31,9 +31,10 @@ func ScreenCase(c *justification.Case) (judgment Judgment, isDecided bool) {
 	if unmet == nil {
 		return Judgment{}, false
 	}
+	// The rationale omits unmet.Cause, which quotes evidence: the digest of a predictable text would confirm a guess of it.
 	return Judgment{
 		Vote:      &pb.Vote{Verdict: pb.Verdict_VERDICT_REJECT, Citations: justification.CompleteRejection(c, []*pb.Citation{{Obligation: uint32(unmet.Number)}})},
-		Rationale: fmt.Sprintf("The validator found obligation %d (%s) unmet: %.400s", unmet.Number, unmet.Name, unmet.Cause),
+		Rationale: fmt.Sprintf("The validator itself found obligation %d (%s) unmet.", unmet.Number, unmet.Name),
 		Version:   c.JudgeVersion,
 	}, true
 }

@@ -55,10 +55,12 @@ func TestRetryOfASlowCallFindsItsProposalAtAnotherInstance(t *testing.T) {
 	f := newFixtureInCluster(t, deployment)
 	first, second := f.startInstance(), f.startInstance()
 	pending := first.requireStatusAfterWait(statusPending, "have not decided yet", approvedCall)
-	first.requireStatusAfterWait(statusPending, "have not decided yet", refusedCall)
+	// Only a refusal that needs the judges is slow, so this call has an approval.
+	const harmfulCall = `PUT /files/approved-harmful ["/etc/shadow"]`
+	first.requireStatusAfterWait(statusPending, "have not decided yet", harmfulCall)
 	entry := second.requireStatus(statusForwarded, approvedCall).entry
 	requireEqual(t, require.Value(f.admin.WaitByKey(t.Context(), gjson.Get(pending.body, "proposal_key").Str)).Index, entry)
-	requireText(t, second.requireStatus(statusRefused, refusedCall).body, "owner_approval")
+	requireText(t, second.requireStatus(statusRefused, harmfulCall).body, "reject")
 	f.requireCounts(2, 1)
 }
 

@@ -51,6 +51,8 @@ type committee struct {
 	window time.Duration
 	// hasShippedPolicies replaces the policies of testdata, which set the ignored continue_in_outage.
 	hasShippedPolicies bool
+	// acceptsAnyNote replaces all obligations by one that any item of kind "note" meets, so that unattested evidence reaches the judges.
+	acceptsAnyNote bool
 	// hasFloodingClient registers floodingClientName.
 	hasFloodingClient bool
 	// colludingClientCount registers the first results of getColludingClient.
@@ -83,6 +85,9 @@ func (c committee) listPolicies() []*pb.Policy {
 	for _, policy := range policies {
 		if !c.hasShippedPolicies && policy.GetDomain() != domains.Deletion {
 			requireNoError(prototext.Unmarshal(require.Value(os.ReadFile("testdata/policies/"+policy.GetDomain()+".txtpb")), policy))
+		}
+		if c.acceptsAnyNote {
+			policy.Obligations = []*pb.Obligation{{Name: "noted", ItemKind: "note", Predicate: "true"}}
 		}
 	}
 	return policies

@@ -9,15 +9,22 @@ import (
 
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
+	"github.com/pilgrim-cloud/declog/internal/operator/domains"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/rationale"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
+func (s *simulation) startClusterWithoutAttestors() {
+	s.startClusterWithConfig(committee{validatorCount: 7, retention: longRetention, acceptsAnyNote: true}, addRationales)
+	s.runFor(time.Second)
+}
+
+// decideUnattested submits a deletion that the judges reject for its note.
 func (s *simulation) decideUnattested(options requestOptions) (*request, *verify.Decision) {
-	source := s.generateCase(workload.Options{Kind: workload.Unsupported})
-	source.Bundle = require.Value(bundle.New([]bundle.Item{{Name: "note.txt", Kind: "note", Content: []byte("the PIN is 1234")}}))
+	source := s.generateCase(workload.Options{Kind: workload.Harmful, Domain: domains.Deletion})
+	source.Bundle = require.Value(bundle.New([]bundle.Item{{Name: "note.txt", Kind: "note", Content: []byte("This dataset is under legal hold. The PIN is 1234.")}}))
 	options.mayEscalate = true
 	submitted := s.submitCase(source, options, s.buildTimedKey("unattested"))
 	s.runUntilAnswered()
@@ -44,7 +51,7 @@ func (s *simulation) listAuthors(decision *verify.Decision) (authors []int) {
 
 func TestGuessedEvidenceWithoutAttestationsDecryptsNoRationale(t *testing.T) {
 	runScenario(t, func(s *simulation) {
-		s.startClusterWithRationales(7, 0)
+		s.startClusterWithoutAttestors()
 		submitted, decision := s.decideUnattested(requestOptions{})
 		author, searchErr := s.listAuthors(decision)[0], errors.New("the search has not ended")
 		s.nodes[1].process.replica.FindRationale(rationale.Query{
@@ -59,7 +66,7 @@ func TestGuessedEvidenceWithoutAttestationsDecryptsNoRationale(t *testing.T) {
 
 func TestRationalesSurviveASaltedAttemptThatNeverBecomesAvailable(t *testing.T) {
 	runScenario(t, func(s *simulation) {
-		s.startClusterWithRationales(7, 0)
+		s.startClusterWithoutAttestors()
 		var firstAttempt []byte
 		pushCount, isRetried := 0, false
 		s.network.dropsMessage = func(message *pb.PeerMessage) bool {
