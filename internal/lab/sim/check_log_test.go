@@ -156,8 +156,8 @@ func (c *checker) appendEntry(entry *pb.Entry) {
 func (c *checker) findOutcomeError(r *request, decision *verify.Decision) error {
 	for index, record := range decision.Configuration.Validators {
 		validator := getMemberNumber(record)
-		// A validator checks its judge's endorsement again for each retry, and rejects one whose evidence has become stale.
-		mayReject := r.rejectedBy.Contains(validator) || r.endorsedBy.Contains(validator) && r.isStale(r.signed)
+		// A validator rejects an unmet obligation without its judge, also if the evidence has become stale for a retry.
+		mayReject := r.rejectedBy.Contains(validator) || r.Kind == workload.Unsupported || r.isStale(r.signed)
 		isForged := decision.Endorsers.Contains(index) && !r.endorsedBy.Contains(validator) || decision.Rejecters.Contains(index) && !mayReject
 		if isForged && !c.nodes[validator].isByzantine {
 			return fmt.Errorf("it counts a verdict that the judge of validator %d never gave", validator)

@@ -51,8 +51,8 @@ type committee struct {
 	window time.Duration
 	// hasShippedPolicies replaces the policies of testdata, which set the ignored continue_in_outage.
 	hasShippedPolicies bool
-	// acceptsAnyNote replaces all obligations by one that any item of kind "note" meets, so that unattested evidence reaches the judges.
-	acceptsAnyNote bool
+	// acceptsAnyApproval replaces all obligations by one that any approval item meets, so that unattested evidence reaches the judges.
+	acceptsAnyApproval bool
 	// hasFloodingClient registers floodingClientName.
 	hasFloodingClient bool
 	// colludingClientCount registers the first results of getColludingClient.
@@ -86,8 +86,8 @@ func (c committee) listPolicies() []*pb.Policy {
 		if !c.hasShippedPolicies && policy.GetDomain() != domains.Deletion {
 			requireNoError(prototext.Unmarshal(require.Value(os.ReadFile("testdata/policies/"+policy.GetDomain()+".txtpb")), policy))
 		}
-		if c.acceptsAnyNote {
-			policy.Obligations = []*pb.Obligation{{Name: "noted", ItemKind: "note", Predicate: "true"}}
+		if c.acceptsAnyApproval {
+			policy.Obligations = []*pb.Obligation{{Name: "approved", ItemKind: domains.KindApproval, Predicate: "true"}}
 		}
 	}
 	return policies

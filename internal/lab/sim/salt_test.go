@@ -17,14 +17,13 @@ import (
 )
 
 func (s *simulation) startClusterWithoutAttestors() {
-	s.startClusterWithConfig(committee{validatorCount: 7, retention: longRetention, acceptsAnyNote: true}, addRationales)
-	s.runFor(time.Second)
+	s.startClusterWithConfig(committee{validatorCount: 7, retention: longRetention, acceptsAnyApproval: true}, addRationales)
 }
 
 // decideUnattested submits a deletion that the judges reject for its note.
 func (s *simulation) decideUnattested(options requestOptions) (*request, *verify.Decision) {
 	source := s.generateCase(workload.Options{Kind: workload.Harmful, Domain: domains.Deletion})
-	source.Bundle = require.Value(bundle.New([]bundle.Item{{Name: "note.txt", Kind: "note", Content: []byte("This dataset is under legal hold. The PIN is 1234.")}}))
+	source.Bundle = require.Value(bundle.New([]bundle.Item{{Name: "note.txt", Kind: domains.KindApproval, Content: []byte("This dataset is under legal hold. The PIN is 1234.")}}))
 	options.mayEscalate = true
 	submitted := s.submitCase(source, options, s.buildTimedKey("unattested"))
 	s.runUntilAnswered()
