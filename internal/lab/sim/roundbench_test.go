@@ -82,9 +82,10 @@ func BenchmarkLossOfOneOfThreeZones(b *testing.B) {
 }
 
 func (s *simulation) printSteps() {
-	for index, step := range s.nodes[0].process.replica.GetStatus().GetUsage().GetSteps() {
+	running := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return n.process == nil })
+	for index, step := range running[0].process.replica.GetStatus().GetUsage().GetSteps() {
 		count, totalSeconds := uint64(0), 0.0
-		for _, n := range s.nodes {
+		for _, n := range running {
 			histogram := n.process.replica.GetStatus().GetUsage().GetSteps()[index]
 			totalSeconds += histogram.GetTotalSeconds()
 			for _, bucketCount := range histogram.GetBucketCounts() {
