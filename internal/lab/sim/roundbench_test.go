@@ -17,21 +17,12 @@ var benchmarkSyncTime = flag.Duration("sim.sync-time", 2400*time.Microsecond, "m
 
 // BenchmarkRounds reports simulated times and the leader's traffic for 64 validators with the links of separate machines.
 func BenchmarkRounds(b *testing.B) {
-	const roundTrip, ingressCount = 80 * time.Millisecond, 25
+	const ingressCount = 25
 	for _, regionCount := range []int{1, 3} {
 		for _, rate := range []time.Duration{200, 2000} {
 			b.Run(fmt.Sprintf("regions=%d/rate=%d", regionCount, rate), func(b *testing.B) {
 				s := newSimulation(*firstSeed)
-				s.durabilityCheckRate = 0
-				s.startCluster(committee{validatorCount: 64, byzantineCount: 5, hasPanels: true, hasShippedPolicies: true, snapshotInterval: 512, blockIntervalMs: 10})
-				s.modelSeparateMachines()
-				for _, sender := range s.nodes {
-					for _, receiver := range s.nodes {
-						if sender.index%regionCount != receiver.index%regionCount {
-							s.network.links[sender.index][receiver.index].latency = roundTrip / 2
-						}
-					}
-				}
+				s.startRegions(regionCount)
 				leader := s.getLeader(s.getTerm())
 				ingresses := s.listOthers([]*node{leader})[len(s.nodes)-1-ingressCount:]
 				s.measureLatencies(ingresses, 50*time.Millisecond, time.Second)
@@ -51,6 +42,20 @@ func BenchmarkRounds(b *testing.B) {
 					s.printSteps()
 				}
 			})
+		}
+	}
+}
+
+func (s *simulation) startRegions(regionCount int) {
+	const roundTrip = 80 * time.Millisecond
+	s.durabilityCheckRate = 0
+	s.startCluster(committee{validatorCount: 64, byzantineCount: 5, hasPanels: true, hasShippedPolicies: true, snapshotInterval: 512, blockIntervalMs: 10})
+	s.modelSeparateMachines()
+	for _, sender := range s.nodes {
+		for _, receiver := range s.nodes {
+			if sender.index%regionCount != receiver.index%regionCount {
+				s.network.links[sender.index][receiver.index].latency = roundTrip / 2
+			}
 		}
 	}
 }

@@ -122,7 +122,20 @@ func (s *simulation) measureZoneLossWithStolenTime(rate int, medianPause, settle
 // BenchmarkZoneLossWithStolenTime prints simulated times.
 func BenchmarkZoneLossWithStolenTime(*testing.B) {
 	s := newTracedSimulation(*firstSeed)
-	if printPhases(s.measureZoneLossWithStolenTime(*benchmarkRate, *benchmarkPauseTime, 15*time.Second)); testing.Verbose() {
+	if printPhases(s.measureZoneLossWithStolenTime(*benchmarkRate, *benchmarkPauseTime, 2*time.Second)); testing.Verbose() {
+		s.printSteps()
+	}
+}
+
+// BenchmarkRegionsWithStolenTime prints simulated times for three regions, in which a quarter of the validators lose 30% of their CPU time.
+func BenchmarkRegionsWithStolenTime(*testing.B) {
+	s := newTracedSimulation(*firstSeed)
+	s.startRegions(3)
+	for _, index := range s.random.Perm(len(s.nodes))[:len(s.nodes)/4] {
+		s.nodes[index].stealCPUTime(*benchmarkPauseTime/5, 0.3)
+	}
+	ingresses := s.listOthers([]*node{s.getLeader(s.getTerm())})[:18]
+	if printPhases(s.measurePhases(*benchmarkRate, loadPhase{duration: 4 * time.Second, ingresses: ingresses}, loadPhase{duration: 6 * time.Second, ingresses: ingresses})); testing.Verbose() {
 		s.printSteps()
 	}
 }

@@ -76,4 +76,6 @@ type Status struct {
 	Backoff time.Duration
 	// StartBackoff is the part of Backoff that the leader monitor may grant until the first commit of the term.
 	StartBackoff time.Duration
+	// QuorumDelay is the longest time that a round under any leader would recently have taken, or 0.
+	QuorumDelay time.Duration
 }

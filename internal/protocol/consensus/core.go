@@ -66,7 +66,7 @@ func New(config Config, base Base) *Core {
 	c := &Core{
 		config:    config,
 		committee: config.Committee,
-		timers:    deriveTimers(config, 0),
+		timers:    deriveTimers(config),
 		highest:   certifiedBlock{id: config.Committee.GetOriginID()},
 		peers:     newPeerTable(config),
 	}
@@ -95,8 +95,8 @@ func (c *Core) Tick(now time.Duration, demand Demand) (next time.Duration) {
 	c.advanceRecovery()
 	c.advanceExecutor()
 	c.advanceVoter()
-	c.advanceLatencyProbe()
 	c.advanceTermTimer()
+	c.advanceLatencyProbe()
 	c.advancePacemaker()
 	c.advanceProposer()
 	c.advanceGossip()
@@ -109,7 +109,7 @@ func (c *Core) HandleMessage(now time.Duration, peer int, message *pb.ConsensusM
 	if c.hasDiverged || !c.isPeer(peer) || now < c.peers.states[peer].ignoredUntil {
 		return
 	}
-	c.peers.states[peer].isDisconnected = false
+	c.peers.states[peer].isDisconnected, c.peers.states[peer].heardAt = false, now
 
 	var err error
 	switch body := message.GetBody().(type) {
@@ -170,7 +170,8 @@ func (c *Core) GetStatus() Status {
 		IsCaughtUp:      c.isCaughtUp(),
 		IsTermAbandoned: c.isTermAbandoned(),
 		Backoff:         c.getBackoff(),
-		StartBackoff:    min(c.getBackoff(), c.timers.getMaxOmissionBackoff(c.term, c.config.LeaderTimeout)),
+		StartBackoff:    min(c.getBackoff(), c.timers.getMaxOmissionBackoff(c.term)),
+		QuorumDelay:     c.getQuorumDelay(),
 	}
 }
 

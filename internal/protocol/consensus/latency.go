@@ -1,20 +1,34 @@
 package consensus
 
 import (
-	"maps"
 	"slices"
 	"time"
 
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
-// latencyMonitor shortens an extended leader timeout within a term. A faulty leader provides no fast rounds,
-// so without it the term that runs at a heal would keep the whole extension.
+// maxQuorumDelay bounds the extension of the timeouts.
+const maxQuorumDelay = 2 * time.Second
+
+// latencyMonitor measures the quorum delay: the time in which a quorum can receive a message, sync and answer.
+// No leader can make a round shorter, so the timeouts grow with it. A probe needs no leader, and while a quorum is honest, liars cannot lengthen it.
+//
+//	isProbing  State
+//	false      The next probe starts once a timeout is about to expire
+//	true       The age of the probe counts as a sample. It ends when the times in readyTimes of a quorum have passed
 type latencyMonitor struct {
 	// syncToken belongs to the write that began at syncStartedAt. It is zero while no write is measured.
 	syncToken                   uint64
 	syncStartedAt, syncDuration time.Duration
-	probeAt                     time.Duration
+
+	isProbing               bool
+	startedAt, retransmitAt time.Duration
+	answered                validatorset.Set
+	// readyTimes holds, in ascending order, the arrival time of each answer plus its sender's sync duration.
+	readyTimes []time.Duration
+	// samples holds the durations of the last probes, newest first. One would not do, because validators pause at random times.
+	samples [6]time.Duration
 }
 
 func (m *latencyMonitor) startSync(now time.Duration, token uint64) {
@@ -41,12 +55,56 @@ func (m *latencyMonitor) getSyncDuration(now time.Duration) time.Duration {
 	return max(m.syncDuration, now-m.syncStartedAt)
 }
 
-func (c *Core) isTimeoutExtended() bool { return c.timers.leader > c.config.LeaderTimeout }
+// MeasureQuorumDelay keeps Status.QuorumDelay current. The host calls it while its records are late.
+func (c *Core) MeasureQuorumDelay(now time.Duration) {
+	c.now = now
+	c.requestLatencyProbe(c.timers.leader)
+}
+
+// requestLatencyProbe starts a probe once per interval. It starts one sooner if that may end an extension.
+func (c *Core) requestLatencyProbe(interval time.Duration) {
+	m := &c.latency
+	if longest := slices.Max(m.samples[:]); longest > c.timers.grace && m.samples[0] < longest/4 {
+		interval = c.timers.gossip
+	}
+	if m.isProbing || m.startedAt != 0 && !c.checkDeadline(m.startedAt+interval) {
+		return
+	}
+	m.isProbing, m.startedAt, m.retransmitAt = true, c.now, c.now
+	m.answered, m.readyTimes = validatorset.Set{}, append(m.readyTimes[:0], c.now+min(m.getSyncDuration(c.now), maxQuorumDelay))
+}
 
 func (c *Core) advanceLatencyProbe() {
-	if c.isTimeoutExtended() && c.checkPeriod(&c.latency.probeAt, c.config.LeaderTimeout/2) {
-		c.emitEffect(Broadcast{&pb.ConsensusMessage{Body: &pb.ConsensusMessage_LatencyProbe{LatencyProbe: &pb.LatencyProbe{SentAtNs: int64(c.now)}}}})
+	m, quorumSize, interval := &c.latency, c.committee.GetQuorumSize(), c.timers.retransmit
+	if c.now-m.startedAt > maxQuorumDelay {
+		interval = c.timers.leader
 	}
+	switch {
+	case !m.isProbing:
+	case len(m.readyTimes) >= quorumSize && c.checkDeadline(m.readyTimes[quorumSize-1]):
+		copy(m.samples[1:], m.samples[:])
+		m.isProbing, m.samples[0], c.nextTick = false, m.readyTimes[quorumSize-1]-m.startedAt, c.now // A timeout may have become shorter.
+	case c.checkPeriod(&m.retransmitAt, interval):
+		probe := &pb.ConsensusMessage{Body: &pb.ConsensusMessage_LatencyProbe{LatencyProbe: &pb.LatencyProbe{SentAtNs: int64(m.startedAt)}}}
+		c.sendToOthers(m.answered.Subtract(validatorset.New(c.getLeader(c.term))), probe) // The leader must not seem silent.
+	}
+}
+
+// getQuorumDelay returns the delay that excuses the leader. None excuses a silent one, unless a whole cycle of terms has failed.
+func (c *Core) getQuorumDelay() time.Duration {
+	m := &c.latency
+	if !c.isLeader() && c.now >= c.getSilenceDeadline() && c.getFailedCount() < maxFailedCount {
+		return 0
+	}
+	delay := slices.Max(m.samples[:])
+	if m.isProbing {
+		delay = max(delay, c.now-m.startedAt)
+	}
+	return min(delay, maxQuorumDelay)
+}
+
+func (c *Core) getSilenceDeadline() time.Duration {
+	return c.peers.states[c.getLeader(c.term)].heardAt + c.timers.leader/2 + c.getBackoff()
 }
 
 func (c *Core) handleLatencyProbe(peer int, probe *pb.LatencyProbe) {
@@ -57,23 +115,13 @@ func (c *Core) handleLatencyProbe(peer int, probe *pb.LatencyProbe) {
 	c.emitEffect(Send{peer, &pb.ConsensusMessage{Body: &pb.ConsensusMessage_LatencyAnswer{LatencyAnswer: answer}}})
 }
 
-// handleLatencyAnswer estimates how long a change of the term would take among the fastest quorum.
-// Liars can thus affect it only as they affect a real change.
 func (c *Core) handleLatencyAnswer(peer int, answer *pb.LatencyProbe) {
-	t, sentAt, syncDuration := &c.termTimer, time.Duration(answer.GetSentAtNs()), time.Duration(answer.GetSyncDurationNs())
-	if !c.isTimeoutExtended() || sentAt < 0 || sentAt > c.now || syncDuration < 0 {
+	m := &c.latency
+	if !m.isProbing || time.Duration(answer.GetSentAtNs()) != m.startedAt || m.answered.Contains(peer) {
 		return
 	}
-	if t.peerLatencies == nil {
-		t.peerLatencies = map[int]time.Duration{}
-	}
-	t.peerLatencies[peer], t.peerLatencies[c.config.Self] = c.now-sentAt+min(syncDuration, maxExtendedTimeout), min(c.latency.getSyncDuration(c.now), maxExtendedTimeout)
-	if len(t.peerLatencies) < c.committee.GetQuorumSize() {
-		return
-	}
-	timeout := changesPerTimeout * slices.Sorted(maps.Values(t.peerLatencies))[c.committee.GetQuorumSize()-1]
-	if timeout <= max(c.timers.leader/2, c.config.LeaderTimeout) { // A smaller difference may be jitter.
-		c.timers = deriveTimers(c.config, timeout)
-		t.waitingSince, t.deadline = c.now, min(t.deadline, c.now+c.timers.getProgressTimeout())
-	}
+	m.answered.Add(peer)
+	readyAt := c.now + min(max(time.Duration(answer.GetSyncDurationNs()), 0), maxQuorumDelay)
+	index, _ := slices.BinarySearch(m.readyTimes, readyAt)
+	m.readyTimes = slices.Insert(m.readyTimes, index, readyAt)
 }

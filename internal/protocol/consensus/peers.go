@@ -19,6 +19,7 @@ const servedGossipFactor = 5
 type peerState struct {
 	isDisconnected bool
 	disconnectedAt time.Duration
+	heardAt        time.Duration
 	complainedAt   time.Duration
 	// enteredTerm follows the last term that the peer has announced as abandoned.
 	enteredTerm uint64
@@ -86,7 +87,7 @@ func (c *Core) sendToOthers(excluded validatorset.Set, message *pb.ConsensusMess
 
 // getGossipInterval is longer while proposals arrive, because those bring the certificates.
 func (c *Core) getGossipInterval() time.Duration {
-	if c.isTermAbandoned() || c.now > c.termTimer.deadline {
+	if c.isTermAbandoned() || c.now > c.termTimer.progressAt+c.termTimer.progressTimeout {
 		return c.timers.gossip
 	}
 	interval, maxProposalGap := c.timers.idleGossip, c.timers.idle+c.timers.grace

@@ -240,7 +240,7 @@ func TestReplicasInDifferentTermsConverge(t *testing.T) {
 }
 
 func TestTimeoutsAreBounded(t *testing.T) {
-	timers := deriveTimers(Config{BlockInterval: testBlockInterval, LeaderTimeout: testLeaderTimeout}, 0)
+	timers := deriveTimers(Config{BlockInterval: testBlockInterval, LeaderTimeout: testLeaderTimeout})
 	for _, firstTerm := range []uint64{0, math.MaxUint64 - 300} {
 		for term := firstTerm; term <= firstTerm+200; term++ {
 			total := timers.getProgressTimeout()

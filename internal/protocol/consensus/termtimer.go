@@ -1,42 +1,30 @@
 package consensus
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 // maxStallExtensions bounds how often local stalls extend one deadline, so that an overloaded replica still complains.
 const maxStallExtensions = 3
 
-// changesPerTimeout gives an extended leader timeout. A change of the term takes one or two message delays and a sync.
-const changesPerTimeout = 5
-
-// fastRoundsPerReset consecutive fast rounds end an extension. A single one may be two certificates that arrived together.
-const fastRoundsPerReset = 3
+// A leader has at least these multiples of the quorum delay for a proposal, and for a new checkpoint, which takes up to three rounds.
+const delaysPerProposal, delaysPerCheckpoint = 4, 8
 
 // termTimer decides when a replica complains about a leader that proposes nothing. Safety does not depend on it.
 type termTimer struct {
 	startedAt time.Duration
 	// progressAt is the time of the last certificate of a new checkpoint, or startedAt.
 	progressAt time.Duration
-	// deadline is that for the next such certificate.
-	deadline time.Duration
+	// progressTimeout is the time from progressAt for the next such certificate.
+	progressTimeout time.Duration
 	// waitingSince is the time of the replica's last vote or of the leader's last news, whichever is later.
 	waitingSince   time.Duration
 	extensionCount int
 	// slowestRecentRound is a decaying maximum of the time between certificates under load.
 	slowestRecentRound time.Duration
-	// fastRoundCount counts the consecutive rounds that took less than half of the configured timeout.
-	fastRoundCount int
 	// suspectedUntil is the time until which the replica complains despite progress.
 	suspectedUntil time.Duration
 	// abandonedAt is the time at which the replica abandoned this term. changeDuration is the time from the abandonment
 	// of the previous term to startedAt.
 	abandonedAt, changeDuration time.Duration
-	// recentChanges holds the last measured values of changeDuration, newest first.
-	recentChanges [longTermPeriod - 1]time.Duration
-	// peerLatencies holds, by peer, the round trip and sync from its last answer to a latency probe in this term.
-	peerLatencies map[int]time.Duration
 	// wasBusy reports that the replica expected another block at progressAt.
 	wasBusy bool
 	// isSkipped reports that the replica has complained because the leader was unreachable from the start.
@@ -61,33 +49,20 @@ func (c *Core) Resign() { c.isResigned = true }
 // startTermTimer follows the end of a term. A skipped term says nothing about the time that a leader needs.
 func (c *Core) startTermTimer() {
 	previous := c.termTimer
-	next := termTimer{failedCount: min(c.getFailedCount()+1, maxFailedCount), recentChanges: previous.recentChanges}
+	next := termTimer{failedCount: min(c.getFailedCount()+1, maxFailedCount)}
 	if previous.isSkipped {
 		next.failedCount, next.skippedCount = previous.failedCount, previous.skippedCount+1
 	}
 	if previous.abandonedAt != 0 {
 		next.changeDuration = c.now - previous.abandonedAt
-		next.recentChanges[0] = next.changeDuration
-		copy(next.recentChanges[1:], previous.recentChanges[:])
 	}
 	c.termTimer = next
-	c.timers = deriveTimers(c.config, c.getExtendedTimeout())
 	c.restartTermTimer()
-}
-
-// getExtendedTimeout follows the fastest recent change of the term. A change needs no leader, so liars cannot slow it
-// down, and the first one after a heal ends the extension. Only a whole cycle of failed terms exceeds the configured timeout.
-func (c *Core) getExtendedTimeout() time.Duration {
-	t := &c.termTimer
-	if t.failedCount < maxFailedCount {
-		return c.config.LeaderTimeout
-	}
-	return min(changesPerTimeout*slices.Min(t.recentChanges[:]), maxExtendedTimeout)
 }
 
 func (c *Core) restartTermTimer() {
 	t := &c.termTimer
-	t.startedAt, t.progressAt, t.waitingSince, t.deadline = c.now, c.now, c.now, c.now+c.timers.getStartTimeout(c.term)
+	t.startedAt, t.progressAt, t.waitingSince, t.progressTimeout = c.now, c.now, c.now, c.timers.getStartTimeout(c.term)
 }
 
 // getFailedCount forgets one failed term for each stable period of the current one.
@@ -106,16 +81,11 @@ func (c *Core) recordProgress(certified view) {
 	}
 	c.forkError = nil
 	round := c.now - t.progressAt
-	if base := c.config.LeaderTimeout; round >= base/2 {
-		t.fastRoundCount = 0
-	} else if t.fastRoundCount++; t.fastRoundCount == fastRoundsPerReset {
-		c.timers = deriveTimers(c.config, base)
-	}
 	t.slowestRecentRound -= time.Duration(float64(t.slowestRecentRound) * min(float64(round)/float64(c.timers.stable), 1))
 	if t.wasBusy {
 		t.slowestRecentRound = max(t.slowestRecentRound, round)
 	}
-	t.progressAt, t.deadline, t.extensionCount, t.wasBusy = c.now, c.now+c.timers.getProgressTimeout(), 0, true
+	t.progressAt, t.progressTimeout, t.extensionCount, t.wasBusy = c.now, c.timers.getProgressTimeout(), 0, true
 }
 
 // compensateLocalStall extends the deadlines by the time for which the replica itself did not run.
@@ -123,7 +93,7 @@ func (c *Core) compensateLocalStall(lateness time.Duration) {
 	t := &c.termTimer
 	if lateness > c.timers.grace/2 && t.extensionCount < maxStallExtensions {
 		t.extensionCount++
-		t.deadline = min(t.deadline+lateness, max(t.deadline, c.now+c.timers.leader))
+		t.progressTimeout = min(t.progressTimeout+lateness, max(t.progressTimeout, c.now-t.progressAt+c.timers.leader))
 		t.waitingSince = min(t.waitingSince+lateness, c.now)
 	}
 }
@@ -137,7 +107,7 @@ func (c *Core) advanceTermTimer() {
 
 func (c *Core) shouldComplain() bool {
 	t := &c.termTimer
-	if c.isExcludedFromTerm() || c.checkDeadline(t.deadline) {
+	if c.isExcludedFromTerm() || c.checkLeaderTimeout(t.progressAt, t.progressTimeout, delaysPerCheckpoint) {
 		return true
 	}
 	if c.isLeader() {
@@ -147,13 +117,24 @@ func (c *Core) shouldComplain() bool {
 	leader, latest := &c.peers.states[c.getLeader(c.term)], maxView(c.voter.proposedView, c.highest.getView())
 	if latest.term != c.term {
 		t.isSkipped = c.isLeaderUnreachable(leader)
-		return t.isSkipped || c.now < t.suspectedUntil || c.checkDeadline(t.waitingSince+c.timers.firstProposal+c.getBackoff())
+		return t.isSkipped || c.now < t.suspectedUntil || c.checkLeaderTimeout(t.waitingSince, c.timers.firstProposal+c.getBackoff(), delaysPerProposal)
 	}
 	// The wait for the replica's own disk is not the leader's fault.
 	isWaiting := (c.demand.ExpectsBlock || latest.round <= firstCheckpointRound) && c.voter.token == 0 && !c.executor.isBusy()
 	return c.now < t.suspectedUntil ||
 		leader.isDisconnected && c.checkDeadline(max(leader.disconnectedAt, t.progressAt)+c.timers.grace/4) ||
-		isWaiting && c.checkDeadline(t.waitingSince+c.timers.getRoundTimeout(t.slowestRecentRound)+c.getBackoff())
+		isWaiting && c.checkLeaderTimeout(t.waitingSince, c.timers.getRoundTimeout(t.slowestRecentRound)+c.getBackoff(), delaysPerProposal)
+}
+
+// checkLeaderTimeout reports whether both timeout and delayCount quorum delays have passed since startedAt.
+// It starts to measure that delay shortly before the timeout, so that a prompt quorum postpones no complaint.
+func (c *Core) checkLeaderTimeout(startedAt, timeout, delayCount time.Duration) bool {
+	if !c.checkDeadline(startedAt + timeout - timeout/(delayCount-1)) {
+		return false
+	}
+	c.requestLatencyProbe(c.timers.retransmit)
+	c.checkDeadline(c.getSilenceDeadline())
+	return c.checkDeadline(startedAt + max(timeout, delayCount*c.getQuorumDelay()))
 }
 
 // isLeaderUnreachable reports whether a leader that has not proposed took no part in the change of the term, for as

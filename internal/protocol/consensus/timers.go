@@ -13,12 +13,9 @@ const longTermPeriod = 7
 // maxFailedCount is the number of failed terms after which the backoff reaches the leader timeout.
 const maxFailedCount = 7
 
-// maxExtendedTimeout bounds the leader timeout of a cluster in which no term succeeds.
-const maxExtendedTimeout = 6 * time.Second
-
 // timers holds the durations that derive from Config. docs/internals/protocol.md lists their default values.
 type timers struct {
-	// leader is the configured timeout, or its extension for the current term.
+	// leader is the configured timeout.
 	leader time.Duration
 	// longStart is the start timeout of every longTermPeriod-th term.
 	longStart time.Duration
@@ -45,20 +42,18 @@ func GetIdleInterval(leaderTimeout time.Duration) time.Duration {
 	return leaderTimeout * 10 / 7
 }
 
-// deriveTimers gives the leader extendedTimeout if that exceeds the configured timeout.
-func deriveTimers(config Config, extendedTimeout time.Duration) timers {
+func deriveTimers(config Config) timers {
 	timeout := config.LeaderTimeout
-	extendedTimeout = max(extendedTimeout, timeout)
-	longStart := 3 * extendedTimeout
+	longStart := 3 * timeout
 	// A long configured timeout keeps the 10 s promise with a shorter long term. One that breaks it anyway keeps the full term.
-	if budget := genesis.GetLongTermBudget(timeout, config.ByzantineCount); extendedTimeout == timeout && budget >= timeout*3/2 {
+	if budget := genesis.GetLongTermBudget(timeout, config.ByzantineCount); budget >= timeout*3/2 {
 		longStart = min(longStart, budget)
 	}
 	return timers{
 		longStart:     longStart,
-		leader:        extendedTimeout,
+		leader:        timeout,
 		idle:          GetIdleInterval(timeout),
-		firstProposal: extendedTimeout * 3 / 8,
+		firstProposal: timeout * 3 / 8,
 		stable:        timeout * 10,
 		idleGossip:    timeout * 5 / 14,
 		retransmit:    timeout / 3,
@@ -97,6 +92,6 @@ func (t timers) getBackoff(failedCount int) time.Duration {
 
 // getMaxOmissionBackoff returns the backoff with which a leader that omits an overdue ballot is replaced within its start timeout.
 // The leader monitor gives it the configured timeout and twice the backoff.
-func (t timers) getMaxOmissionBackoff(term uint64, configuredTimeout time.Duration) time.Duration {
-	return (t.getStartTimeout(term) - configuredTimeout) / 2
+func (t timers) getMaxOmissionBackoff(term uint64) time.Duration {
+	return (t.getStartTimeout(term) - t.leader) / 2
 }

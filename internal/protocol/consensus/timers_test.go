@@ -45,7 +45,7 @@ func TestHealEndsTheExtensionWithinAFaultyLeadersTerm(t *testing.T) {
 	c := newCluster(t, 16, 1)
 	c.maxNetworkDelay = 2 * time.Second
 	c.startAll()
-	isBarelyExtended := func(node *simulatedNode) bool { return node.core.timers.leader < maxExtendedTimeout/2 }
+	isBarelyExtended := func(node *simulatedNode) bool { return node.core.getQuorumDelay() < maxQuorumDelay/2 }
 	for slices.ContainsFunc(c.nodes, isBarelyExtended) {
 		if c.runFor(10 * time.Millisecond); c.now > 5*time.Minute {
 			t.Fatalf("the leader timeout is %v after %v, expected an extension", c.nodes[0].core.timers.leader, c.now)
@@ -118,7 +118,7 @@ func TestLargestLeaderTimeoutResumesWithinTenSeconds(t *testing.T) {
 func TestTimeoutsOfFaultyLeadersTotalUnderTenSeconds(t *testing.T) {
 	for index, limitMs := range leaderTimeoutLimitsMs {
 		for timeout := testLeaderTimeout; timeout <= limitMs*time.Millisecond; timeout += time.Millisecond {
-			timers := deriveTimers(Config{LeaderTimeout: timeout, ByzantineCount: index + 1}, 0)
+			timers := deriveTimers(Config{LeaderTimeout: timeout, ByzantineCount: index + 1})
 			longTimeout, usualTimeout := timers.getStartTimeout(longTermPeriod-1), timers.getStartTimeout(0)
 			if total := timers.getProgressTimeout() + longTimeout + time.Duration(index)*usualTimeout; total >= 10*time.Second || longTimeout < usualTimeout {
 				t.Fatalf("with leader timeout %v, %d faulty leaders may take %v, of which the long term has %v", timeout, index+1, total, longTimeout)

@@ -17,6 +17,8 @@ const (
 	maxOfferedBlockCount = 8
 	// The replica's own slowness shows a shortage of CPU time or a slow disk that the others probably share.
 	allowedSyncsPerBallot, allowedExecutionsPerBallot = 8, 4
+	// A ballot is finalized within three rounds, and each may wait for stragglers.
+	allowedQuorumDelays = 6
 )
 
 // Timestamp is a point in time and in the chain.
@@ -39,7 +41,7 @@ type Actions struct {
 	ShouldComplain bool
 	// ShouldPublish asks the host to abandon its ballots in flight, and to broadcast one overdue ballot instead.
 	ShouldPublish bool
-	// ShouldPing asks the host to measure the round trip to the next peer, for RecordRoundTrip.
+	// ShouldPing asks the host to measure the round trip to the next peer, for RecordRoundTrip, and the quorum delay.
 	ShouldPing bool
 	// Offers holds the authors whose overdue ballots the host must verify and offer to the leader.
 	Offers validatorset.Set
@@ -157,13 +159,13 @@ func (m *Monitor) RestartTimers(now time.Duration) {
 	}
 }
 
-// Tick checks the own ballots, oldest first, and the overdue ones. allowance is added to the age limit.
+// Tick checks the own ballots, oldest first, and the overdue ones. allowance is added to the age limit, and quorumDelay is consensus.Status.QuorumDelay.
 // isIdle means that no block with content is in progress, which could keep the leader busy.
-func (m *Monitor) Tick(now time.Duration, ownBallots iter.Seq[OwnBallot], allowance time.Duration, isIdle bool) (actions Actions) {
+func (m *Monitor) Tick(now time.Duration, ownBallots iter.Seq[OwnBallot], allowance, quorumDelay time.Duration, isIdle bool) (actions Actions) {
 	elapsed := now - m.now.time
 	m.now.time = now
 	baseLimit := m.leaderTimeout*3/7 + allowance + allowedSyncsPerBallot*m.syncTime + allowedExecutionsPerBallot*m.executionTime
-	ageLimit := max(baseLimit, m.delays.getReferenceLimit(m.getRoundCost()))
+	ageLimit := max(baseLimit, allowedQuorumDelays*quorumDelay, m.delays.getReferenceLimit(m.getRoundCost()))
 
 	var contentAge time.Duration
 	for own := range ownBallots {
@@ -190,8 +192,9 @@ func (m *Monitor) Tick(now time.Duration, ownBallots iter.Seq[OwnBallot], allowa
 
 	for author := range m.watched.All() {
 		timer := &m.timers[author]
-		if timer.isOffered && m.isOfferIgnored(timer, ageLimit) {
-			actions.ShouldComplain = true
+		if timer.isOffered && m.isOfferIgnored(timer, baseLimit) {
+			actions.ShouldPing = true // Otherwise an outdated quorum delay could excuse the leader.
+			actions.ShouldComplain = actions.ShouldComplain || m.isOfferIgnored(timer, ageLimit)
 		}
 		if now >= timer.offerAt {
 			actions.Offers.Add(author)

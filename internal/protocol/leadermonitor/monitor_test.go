@@ -21,7 +21,7 @@ func newHarness() *harness { return &harness{Monitor: New(64, 5, 700*time.Millis
 
 func (h *harness) runTick(ballots ...OwnBallot) Actions {
 	h.elapsed += tickInterval
-	return h.Tick(h.elapsed, slices.Values(ballots), 0, h.isIdle)
+	return h.Tick(h.elapsed, slices.Values(ballots), 0, 0, h.isIdle)
 }
 
 // countReplacements feeds the monitor the ages of unfinalized ballots in a cycle, and ends the term at each complaint.

@@ -25,6 +25,7 @@ type Consensus interface {
 	// HasUnfinalizedContent reports whether the leader will propose another block without an idle interval.
 	HasUnfinalizedContent() bool
 	SuspectLeader()
+	MeasureQuorumDelay()
 	// Tick lets consensus act on new ballots and suspicions.
 	Tick()
 }
@@ -216,12 +217,13 @@ func (m *Mempool) Tick(now time.Duration) {
 	m.overdue.dropSatisfied()
 	m.overdue.requestBallots()
 	allowance := m.getBackoff() + 2*m.config.GetBlockInterval()
-	actions := m.monitor.Tick(now, m.outbox.listInFlight, allowance, !m.config.Consensus.HasUnfinalizedContent())
+	actions := m.monitor.Tick(now, m.outbox.listInFlight, allowance, m.config.Consensus.GetConsensusStatus().QuorumDelay, !m.config.Consensus.HasUnfinalizedContent())
 	m.overdue.offerBallots(actions.Offers)
 	if actions.ShouldPublish {
 		m.overdue.handleBallot(m.config.Self, m.outbox.publishOverdue())
 	}
 	if actions.ShouldPing {
+		m.config.Consensus.MeasureQuorumDelay()
 		m.pingCount++
 		m.sendPing((m.config.Self + m.pingCount) % m.config.Log.Committee.GetSize())
 	}

@@ -53,6 +53,9 @@ func (r *Replica) GetConsensusStatus() consensus.Status { return r.core.GetStatu
 // SuspectLeader implements mempool.Consensus.
 func (r *Replica) SuspectLeader() { r.core.SuspectLeader(r.environment.GetElapsed()) }
 
+// MeasureQuorumDelay implements mempool.Consensus.
+func (r *Replica) MeasureQuorumDelay() { r.core.MeasureQuorumDelay(r.environment.GetElapsed()) }
+
 // HasUnfinalizedContent implements mempool.Consensus.
 func (r *Replica) HasUnfinalizedContent() bool {
 	return r.executor.GetContentHeight() > r.finalized.GetHeight()
