@@ -122,7 +122,7 @@ func (s *simulation) measureZoneLossWithStolenTime(rate int, medianPause, settle
 // BenchmarkZoneLossWithStolenTime prints simulated times.
 func BenchmarkZoneLossWithStolenTime(*testing.B) {
 	s := newTracedSimulation(*firstSeed)
-	if printPhases(s.measureZoneLossWithStolenTime(*benchmarkRate, *benchmarkPauseTime, 2*time.Second)); testing.Verbose() {
+	if printPhases(s.measureZoneLossWithStolenTime(*benchmarkRate, *benchmarkPauseTime, 5*time.Second)); testing.Verbose() {
 		s.printSteps()
 	}
 }

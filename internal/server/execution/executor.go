@@ -94,6 +94,7 @@ func (e *Executor) Finalize(id signing.Digest, block *pb.Block) *ExecutedBlock {
 		e.finalized.publishGovernance()
 	}
 	e.finalized.timeMs.Store(e.speculative.GetTimeMs())
-	e.finalized.finalizedAt = e.environment.GetElapsed()
+	copy(e.finalized.finalizationTimes[1:], e.finalized.finalizationTimes[:])
+	e.finalized.finalizationTimes[0] = e.environment.GetElapsed()
 	return executed
 }
