@@ -21,6 +21,8 @@ const (
 	spareCheckerCount = 3
 	// If more than one validator in maxLaggingDivisor lags, the cause is load or distance, and wider stages would only add work.
 	maxLaggingDivisor = 5
+	// bestPanelWeight is the factor by which a panel with the fewest readers is drawn more often than one with a further stage.
+	bestPanelWeight = 4
 )
 
 // DroppedPanels passes ledger.Result.DroppedPanels to the next epoch's replica. A retry gets the same panel, whose judges resume their calls.
@@ -148,13 +150,17 @@ func (f panelForecast) choosePanel(draw uint32) *policy.Panel {
 	if len(f.rule.Panels) == 0 {
 		return nil
 	}
-	stageIndexes, candidates := make([]int, 0, policy.MaxPanels), make([]*policy.Panel, 0, policy.MaxPanels)
+	stageIndexes, candidates := make([]int, 0, policy.MaxPanels), make([]*policy.Panel, 0, bestPanelWeight*policy.MaxPanels)
 	for _, panel := range f.rule.Panels {
 		stageIndexes = append(stageIndexes, f.predictStage(panel))
 	}
 	lowest := slices.Min(stageIndexes)
 	for index, panel := range f.rule.Panels {
-		if stageIndexes[index] <= max(lowest, min(lowest+1, len(panel.Stages)-2)) {
+		if stageIndexes[index] == lowest {
+			for range bestPanelWeight {
+				candidates = append(candidates, panel)
+			}
+		} else if stageIndexes[index] <= min(lowest+1, len(panel.Stages)-2) {
 			candidates = append(candidates, panel)
 		}
 	}
