@@ -154,6 +154,7 @@ func (t *Transport) Send(peer int, lane runloop.Lane, message *pb.PeerMessage) {
 	}
 	if f := (frame{message: message, size: proto.Size(message)}); t.checkFrameSize(lane, f) {
 		c.send(f, t.config.Loop.GetElapsed())
+		trafficCounters[classifyMessage(message)].addMessages(1, f.size)
 	}
 }
 
@@ -164,12 +165,14 @@ func (t *Transport) Broadcast(lane runloop.Lane, message *pb.PeerMessage) {
 	if !t.checkFrameSize(lane, f) {
 		return
 	}
-	now := t.config.Loop.GetElapsed()
+	now, receiverCount := t.config.Loop.GetElapsed(), 0
 	for peer := range t.connections {
 		if c := t.connections[peer][lane].Load(); c != nil && !t.config.Peers[peer].HasDeparted {
 			c.send(f, now)
+			receiverCount++
 		}
 	}
+	trafficCounters[classifyMessage(message)].addMessages(receiverCount, f.size)
 }
 
 // checkFrameSize logs and refuses a frame for which the receiver would close the connection.
