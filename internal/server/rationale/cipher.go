@@ -12,9 +12,6 @@ import (
 	"crypto/cipher"
 	"crypto/sha256"
 	"encoding/binary"
-	"sync"
-
-	"github.com/klauspost/compress/zstd"
 
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
@@ -25,18 +22,8 @@ import (
 const (
 	// MaxTextBytes is the length beyond which a judge's rationale is not stored.
 	MaxTextBytes = 64 << 10
-	// A ciphertext is tag (8) | length (4) | nonce (8) | the text's zstd frame, encrypted with AES-256 in counter mode.
+	// A ciphertext is tag (8) | length (4) | nonce (8) | the text's frame, encrypted with AES-256 in counter mode.
 	tagBytes, nonceOffset, ciphertextHeaderBytes = 8, 12, 20
-)
-
-// Both constructors fail only on invalid options.
-var (
-	compressors = sync.Pool{New: func() any {
-		compressor, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false),
-			zstd.WithAllLitEntropyCompression(true), zstd.WithWindowSize(MaxTextBytes), zstd.WithLowerEncoderMem(true))
-		return compressor
-	}}
-	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(2*MaxTextBytes))
 )
 
 // Key protects the rationales of the votes on one bundle of evidence.
@@ -75,7 +62,7 @@ func (k Key) newStream(digest signing.Digest, ciphertext []byte) cipher.Stream {
 	return cipher.NewCTR(block, counter)
 }
 
-// encryptFrame takes ciphertextHeaderBytes of space followed by the zstd frame of the text with digest, and encrypts in place.
+// encryptFrame takes ciphertextHeaderBytes of space followed by the frame of the text with digest, and encrypts in place.
 func (k Key) encryptFrame(digest signing.Digest, ciphertext []byte) {
 	frame := ciphertext[ciphertextHeaderBytes:]
 	binary.BigEndian.PutUint32(ciphertext[copy(ciphertext, k.deriveTag(digest)):], uint32(len(frame)))
@@ -92,9 +79,7 @@ func (k Key) EncryptText(text []byte, height uint64) storage.QueuedRationale {
 
 // encryptText takes the text's SHA-256 or its leaf as digest.
 func (k Key) encryptText(text []byte, digest signing.Digest) []byte {
-	compressor := compressors.Get().(*zstd.Encoder)
-	defer compressors.Put(compressor)
-	ciphertext := compressor.EncodeAll(text, make([]byte, ciphertextHeaderBytes, ciphertextHeaderBytes+len(text)))
+	ciphertext := appendFrame(make([]byte, ciphertextHeaderBytes, ciphertextHeaderBytes+len(text)), text)
 	k.encryptFrame(digest, ciphertext)
 	return ciphertext
 }
@@ -122,7 +107,7 @@ func (k Key) decryptText(sections []byte, digest signing.Digest) []byte {
 	}
 	frame := make([]byte, len(ciphertext)-ciphertextHeaderBytes)
 	k.newStream(digest, ciphertext).XORKeyStream(frame, ciphertext[ciphertextHeaderBytes:])
-	text, _ := decompressor.DecodeAll(frame, nil) // The caller verifies the text.
+	text, _ := decodeFrame(frame) // The caller verifies the text.
 	return text
 }
 
