@@ -22,6 +22,8 @@ const (
 	// A bundle is normally durable within dispersalBlockCount blocks. The first poll waits for those, for at most maxFirstPollDelay,
 	// because slow rounds would otherwise cause two more messages per holder.
 	dispersalBlockCount, maxFirstPollDelay = 6, 1500 * time.Millisecond
+	// spareBundleCount is the number of bundles that get a spare checker after a poll. A checker gets the whole bundle.
+	spareBundleCount = 32
 )
 
 // SendFunc delivers a message to a peer, which may be the sender itself, in a later turn of the loop.
@@ -55,6 +57,8 @@ type Disperser struct {
 	// unresponsive holds the validators that the ledger does not hear, or else that have not replied since the previous bundle began. They are the last choice for checkers.
 	unresponsive validatorset.Set
 	bundleCount  int
+	// lastSpareBundle is the bundleCount up to which bundles get a spare checker.
+	lastSpareBundle int
 }
 
 type dispersal struct {
@@ -140,9 +144,12 @@ func (d *Disperser) startBundle(now time.Duration) {
 	})
 }
 
-// chooseCheckers returns one more than the f+1 checkers that the ledger needs. They rotate, and include this validator if it is a member.
+// chooseCheckers returns the f+1 checkers that the ledger needs, and one more after a recent poll. They rotate, and include this validator if it is a member.
 func (d *Disperser) chooseCheckers() (checkers validatorset.Set) {
-	validatorCount, checkerCount := d.config.Log.Committee.GetSize(), d.config.Log.ByzantineCount+2
+	validatorCount, checkerCount := d.config.Log.Committee.GetSize(), d.config.Log.ByzantineCount+1
+	if d.bundleCount < d.lastSpareBundle {
+		checkerCount++
+	}
 	if d.bundleCount++; d.config.Self < validatorCount {
 		checkers.Add(d.config.Self)
 	}
@@ -165,6 +172,7 @@ func (d *Disperser) sendData(holder int, isChecker bool) {
 // pollHolders aims at 2f+1 checkers, because f of those that claim a check may never acknowledge it.
 func (d *Disperser) pollHolders(now time.Duration) {
 	current := d.current
+	d.lastSpareBundle = d.bundleCount + spareBundleCount
 	current.pollInterval = min(2*current.pollInterval, maxPollInterval)
 	current.pollAt, current.polled = now+current.pollInterval, d.listHolders().Subtract(current.confirmers)
 	if liarCount := d.config.Log.ByzantineCount; current.checkers.Count() <= 2*liarCount {
