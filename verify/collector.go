@@ -15,6 +15,8 @@ const (
 	// while an assertion has no ballot, so a faulty validator cannot cause reads far beyond what the ledger resolved.
 	firstLookbackBlocks = 2048
 	lookbackFactor      = 4
+	// chunkBlocks consecutive blocks are read from one end of a proposal's blocks, and then from the other.
+	chunkBlocks = 512
 )
 
 // AttachBallots sets the ballots and attempts of a full certificate from the finalized blocks that getBlock returns.
@@ -27,10 +29,8 @@ func (v *Verifier) AttachBallots(certificate *pb.Certificate, getBlock func(heig
 	firstHeight := decision.Entry.GetDecision().GetFirstHeight()
 	for lookback := uint64(firstLookbackBlocks); ; lookback *= lookbackFactor {
 		c.minHeight = max(firstHeight, lookback+1) - lookback
-		for height := firstHeight; height <= decision.Entry.GetHeight(); height++ {
-			if err := c.collectBlock(height); err != nil {
-				return err
-			}
+		if err := c.collectRange(firstHeight, decision.Entry.GetHeight()+1); err != nil {
+			return err
 		}
 		err := c.checkComplete()
 		if err == nil {
@@ -44,7 +44,7 @@ func (v *Verifier) AttachBallots(certificate *pb.Certificate, getBlock func(heig
 	}
 }
 
-// ballotCollector finds, for each assertion of an entry, the first ballot that backs it.
+// ballotCollector finds, for each assertion of an entry, a ballot that backs it.
 type ballotCollector struct {
 	*backing
 	decision *Decision
@@ -75,11 +75,34 @@ func (c *ballotCollector) readBallots(height uint64) ([]*ballot.Proof, error) {
 			continue
 		}
 		proofs = append(proofs, &ballot.Proof{Signed: signed, Body: body})
+		if height >= c.entry.GetDecision().GetFirstHeight() {
+			c.addAttempts(body.GetAttempts())
+		}
 		for _, encoded := range attempts {
 			c.attemptIDs[height] = append(c.attemptIDs[height], signing.HashEncodedAttempt(encoded.Attempt))
 		}
 	}
 	return proofs, nil
+}
+
+// collectRange reads from both ends until every assertion has a ballot. A proposal that was pending
+// for long has its votes before and after the outage or backlog that delayed it.
+func (c *ballotCollector) collectRange(firstHeight, endHeight uint64) error {
+	for isFront := true; firstHeight < endHeight && c.checkComplete() != nil; isFront = !isFront {
+		chunkHeight, blockCount := firstHeight, min(endHeight-firstHeight, chunkBlocks)
+		if isFront {
+			firstHeight += blockCount
+		} else {
+			endHeight -= blockCount
+			chunkHeight = endHeight
+		}
+		for offset := range blockCount {
+			if err := c.collectBlock(chunkHeight + offset); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func (c *ballotCollector) collectBlock(height uint64) error {
@@ -88,15 +111,18 @@ func (c *ballotCollector) collectBlock(height uint64) error {
 		if c.missingCounts[int(proof.Body.GetValidator())] > 0 {
 			c.collectBallot(proof, height)
 		}
-		for _, attempt := range proof.Body.GetAttempts() {
-			// The ledger counts no statement on a forged attempt, and its expiry could not justify a citation.
-			signed := attempt.GetSignedProposal()
-			if signed.GetProposal().GetIdempotencyKey() == c.decision.GetProposal().GetIdempotencyKey() && c.decision.verifyClientSignature(signed) == nil {
-				c.attempts[signing.HashAttempt(attempt)] = attempt
-			}
-		}
 	}
 	return err
+}
+
+// addAttempts omits forged attempts. The ledger counts no statement on those, and their expiry could not justify a citation.
+func (c *ballotCollector) addAttempts(attempts []*pb.Attempt) {
+	for _, attempt := range attempts {
+		signed := attempt.GetSignedProposal()
+		if signed.GetProposal().GetIdempotencyKey() == c.decision.GetProposal().GetIdempotencyKey() && c.decision.verifyClientSignature(signed) == nil {
+			c.attempts[signing.HashAttempt(attempt)] = attempt
+		}
+	}
 }
 
 // collectBallot adds the valid groups of a ballot that back a missing assertion.

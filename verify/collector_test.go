@@ -88,6 +88,44 @@ func TestAttachBallotsFindsWhatTheLedgerCounted(t *testing.T) {
 	}
 }
 
+func TestAttachBallotsSkipsTheBlocksOfAnOutage(t *testing.T) {
+	const first, last = 10, 60_010
+	for name, test := range map[string]struct {
+		copyHeight, lateVoteHeight uint64
+		maxReadCount               int
+	}{
+		"a late vote":                 {first, last - 100, 2 * chunkBlocks},
+		"a late vote on a later copy": {30_000, last - 600, 4*chunkBlocks + 1},
+		"a vote in the middle":        {first, 30_010, last - first + 1},
+		"a vote in the last block":    {first, last, 2 * chunkBlocks},
+	} {
+		b, blocks := newBuilder(t, standard, workload.Valid), map[uint64][]*pb.SignedBallot{}
+		for _, height := range []uint64{first, test.copyHeight} {
+			blocks[height] = []*pb.SignedBallot{ballot.Sign(b.Log.Committee.Scope, b.Validators[0], &pb.Ballot{Attempts: []*pb.Attempt{b.attempt}}, nil)}
+		}
+		for validator, signer := range b.Validators {
+			statement, height := b.statements[validator], uint64(first+2)
+			statement.Position, statement.AttemptID = ballot.Position{Height: first}, signing.HashAttempt(b.attempt)
+			if validator == 0 {
+				statement.Position.Height, height = test.copyHeight, test.lateVoteHeight
+			}
+			blocks[height] = append(blocks[height], ballot.Sign(b.Log.Committee.Scope, signer, &pb.Ballot{Validator: uint32(validator)}, []ballot.Statement{statement}))
+		}
+		entry := b.buildEntry()
+		entry.Decision.FirstHeight, entry.Height = first, last
+		certificate, readCount := b.certifyEntry(entry), 0
+		certificate.Evidence = b.labelled.Bundle.GetEvidence()
+		b.Log.AttachExcerpt(certificate)
+		require.NoError(t, New(b.Log).AttachBallots(certificate, func(height uint64) (*pb.Block, error) {
+			readCount++
+			return &pb.Block{Payload: ballot.EncodePayload(blocks[height])}, nil
+		}))
+		if b.requireValid(certificate); readCount > test.maxReadCount {
+			t.Errorf("%s took %d reads of blocks, expected at most %d", name, readCount, test.maxReadCount)
+		}
+	}
+}
+
 // Commit f8f4870 wrote these blocks and served this certificate, under the behavior forged-attempts.
 func TestVersion1EntryWithAForgedAttemptVerifies(t *testing.T) {
 	const directory = "testdata/forged-attempt/"
