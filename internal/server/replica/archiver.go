@@ -43,7 +43,7 @@ func newArchiveConfig(config Config) archive.Config {
 	return archive.Config{
 		Options: config.ArchiveOptions, Log: config.Log, Self: config.Self, Scheduler: config.Scheduler,
 		Network: config.Network, Store: config.Store, Bucket: config.Bucket, Nonce: config.Nonce, Logger: config.Logger,
-		SecretSeed: seed, Signer: config.Signer,
+		SecretSeed: seed, Signer: config.Signer, IsReadOnly: config.IsReadOnly,
 	}
 }
 
@@ -86,6 +86,7 @@ func (a *archiver) runMaintenance(missingEntries *pb.IndexRange) {
 	a.service.ScanRetention(a.getCertificate())
 	if !a.config.IsParticipating() {
 		a.service.SuspendEviction()
+		a.service.LoadIndex()
 		return
 	}
 	checkpoint := a.config.Finalized.GetCheckpoint()

@@ -107,6 +107,31 @@ func TestIndexIsBuiltFromTheArchive(t *testing.T) {
 	}
 }
 
+func TestReadOnlyValidatorSearchesItsIndexAndLeavesItUnchanged(t *testing.T) {
+	t.Parallel()
+	v, entries := newIndexedCluster(t)
+	env := v.services[0].env
+	obsoleteKey := format.FormatLogKey(env.Log.ID) + "/index" + env.FormatOwnSuffix() + "/000000000000-000000000001/manifest"
+	require.NoError(t, env.Bucket.Put(obsoleteKey, nil))
+	expected := v.listIndexObjects(0)
+	env.IsReadOnly, env.Signer = true, nil
+	v.restartServices((*Service).GetProgress)
+	for range 60 {
+		v.services[0].LoadIndex()
+		v.runFor(time.Second)
+	}
+	readCount := 0
+	for _, peer := range v.services[1:] {
+		peer.env.Bucket = countingBucket{peer.env.Bucket, &readCount}
+	}
+	if v.searchAll(&pb.SearchQuery{ProposalId: make([]byte, 32)}, 0, uint64(len(entries)), 1); readCount > 0 {
+		t.Errorf("an absent ID took %d reads of the peers' shards, expected none", readCount)
+	}
+	if v.compareSearches(entries); !slices.Equal(v.listIndexObjects(0), expected) {
+		t.Errorf("the index has the objects %v, expected %v", v.listIndexObjects(0), expected)
+	}
+}
+
 func TestDamagedIndexChangesNoSearchResult(t *testing.T) {
 	t.Parallel()
 	v, entries := newIndexedCluster(t)

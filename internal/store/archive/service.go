@@ -121,6 +121,13 @@ func (s *Service) ScanRetention(certificate *pb.QuorumCertificate) {
 	s.retention.ContinueScan()
 }
 
+// LoadIndex lets a read-only replica, which never calls Advance, search its stored index. The replica calls it several times a second.
+func (s *Service) LoadIndex() {
+	if s.env.IsReadOnly {
+		s.indexer.StartTasks()
+	}
+}
+
 // SetUploadHandler makes the service call onUpload whenever GetAcknowledgement may have a new result.
 func (s *Service) SetUploadHandler(onUpload func()) { s.sealer.OnUpload = onUpload }
 

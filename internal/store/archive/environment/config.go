@@ -27,12 +27,14 @@ type Options struct {
 // Config holds the dependencies of a Service.
 type Config struct {
 	Options
-	Log       *genesis.Log
-	Self      int
-	Scheduler runloop.Scheduler
-	Network   runloop.Network
-	Store     *storage.Store
-	Bucket    objectstore.Bucket
+	// IsReadOnly is set if the validator serves a backup.
+	IsReadOnly bool
+	Log        *genesis.Log
+	Self       int
+	Scheduler  runloop.Scheduler
+	Network    runloop.Network
+	Store      *storage.Store
+	Bucket     objectstore.Bucket
 	// Nonce must differ on every start.
 	Nonce [32]byte
 	// SecretSeed must differ on every start too, and be unpredictable for other validators.

@@ -82,7 +82,7 @@ func (x *Indexer) loadRuns(finish finishFunc) bool {
 func (x *Indexer) installIfSealed(loaded *run, done func(error)) {
 	x.source.FindSegment(loaded.segments.End-1, func(last *pb.Segment, err error) {
 		if err == nil && bytes.Equal(format.GetHeaderRoot(last), loaded.headerRoot) {
-			x.installRun(loaded, true)
+			x.installRun(loaded, !x.env.IsReadOnly)
 		}
 		done(err)
 	})

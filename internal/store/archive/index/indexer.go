@@ -97,6 +97,9 @@ func NewIndexer(env *environment.Environment, source Source) *Indexer {
 	for _, startStep := range []func(finishFunc) bool{x.loadRuns, x.repairRuns, x.copyRuns, x.buildLeaves, x.mergeRuns, x.deleteGarbage} {
 		x.tasks = append(x.tasks, &task{startStep: startStep})
 	}
+	if env.IsReadOnly {
+		x.tasks = x.tasks[:1]
+	}
 	x.publishRuns()
 	return x
 }
@@ -105,9 +108,9 @@ func formatRootKey(env *environment.Environment, owner *pb.Validator) string {
 	return format.FormatLogKey(env.Log.ID) + "/index" + format.FormatOwnerSuffix(owner)
 }
 
-// StartTasks starts the background work that is due.
+// StartTasks starts the background work that is due. On a read-only validator, that is only the loading of stored runs.
 func (x *Indexer) StartTasks() {
-	if x.getRetained().IsEmpty() || x.env.Signer == nil {
+	if x.getRetained().IsEmpty() || x.env.Signer == nil && !x.env.IsReadOnly {
 		return
 	}
 	x.dropExpired()
@@ -174,7 +177,7 @@ func (x *Indexer) countUnindexed(segments format.NumberRange) uint64 {
 	return count
 }
 
-// installRun replaces the runs and builds that overlap added. needsListing is set unless this process has just uploaded it.
+// installRun replaces the runs and builds that overlap added. needsListing is set unless this process has just uploaded it, or could not repair it.
 func (x *Indexer) installRun(added *run, needsListing bool) {
 	isOverlapping := func(other *run) bool { return !other.segments.Intersect(added.segments).IsEmpty() }
 	x.dropBuilds(isOverlapping)
