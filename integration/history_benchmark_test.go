@@ -52,6 +52,8 @@ type historyCluster struct {
 	deployment       *devnet.Deployment
 	store            *minio.Client
 	shardUploadBytes atomic.Int64
+	// requestMutex is locked for reading by each request of a validator.
+	requestMutex sync.RWMutex
 }
 
 // newCommand runs declog on one group of cores, if the machine has enough.
@@ -83,6 +85,8 @@ func (c *historyCluster) startProxy(target *url.URL) (proxyURL string) {
 			c.shardUploadBytes.Add(r.ContentLength)
 		}
 		time.Sleep(objectStoreLatency)
+		c.requestMutex.RLock()
+		defer c.requestMutex.RUnlock()
 		proxy.ServeHTTP(w, r)
 	}))
 	c.b.Cleanup(server.Close)
@@ -202,7 +206,9 @@ func BenchmarkHistory(b *testing.B) {
 	c.runClient(&audited, "audit")
 	b.ReportMetric(audited.EntryCount/time.Since(startedAt).Seconds(), "audited-entries/s")
 
+	c.requestMutex.Lock() // Otherwise the validator can find a part of the loss, and the rest only at its next probe.
 	byteCount := c.deleteShards()
+	c.requestMutex.Unlock()
 	c.waitForUploads(1)
 	b.ReportMetric(c.measureUploadRate(func() { c.waitForUploads(byteCount * 3 / 4) }), "idle-rebuild-MB/s")
 	c.waitUntilIdle()
