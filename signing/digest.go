@@ -56,13 +56,18 @@ func Unmarshal(encoded []byte, message proto.Message) error {
 }
 
 // Hash returns SHA-256 of "declog/v1/", kind, a zero byte and each part behind its 64-bit big-endian length.
-func Hash(kind string, parts ...[]byte) Digest {
+func Hash(kind string, parts ...[]byte) Digest { return hashPartLists(kind, parts) }
+
+// hashPartLists is Hash of the concatenated lists. Concatenating them would move their parts to the heap.
+func hashPartLists(kind string, lists ...[][]byte) Digest {
 	hasher := sha256.New()
 	var buffer [64]byte
 	hasher.Write(append(append(append(buffer[:0], "declog/v1/"...), kind...), 0))
-	for _, part := range parts {
-		hasher.Write(binary.BigEndian.AppendUint64(buffer[:0], uint64(len(part))))
-		hasher.Write(part)
+	for _, parts := range lists {
+		for _, part := range parts {
+			hasher.Write(binary.BigEndian.AppendUint64(buffer[:0], uint64(len(part))))
+			hasher.Write(part)
+		}
 	}
 	return Digest(hasher.Sum(buffer[:0]))
 }

@@ -26,7 +26,7 @@ type Scope struct {
 func (s Scope) BuildMessage(kind string, parts ...[]byte) Digest {
 	var epoch [8]byte
 	binary.BigEndian.PutUint64(epoch[:], s.Epoch)
-	return Hash("signature/"+kind, append(append(make([][]byte, 0, 6), s.LogID[:], epoch[:]), parts...)...)
+	return hashPartLists("signature/"+kind, [][]byte{s.LogID[:], epoch[:]}, parts)
 }
 
 // BuildProposalMessage returns what a client signs.

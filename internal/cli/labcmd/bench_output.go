@@ -107,6 +107,9 @@ func printBenchReport(app *console.Application, report *bench.Report) error {
 	for _, step := range report.Steps {
 		fmt.Fprintf(table, "%s\t%d times, mean %.1f ms, p99 %.1f ms\n", console.EscapeText(step.Name), step.Count, step.MeanMs, step.P99Ms)
 	}
+	for _, kind := range report.Traffic {
+		fmt.Fprintf(table, "traffic/%s\t%.1f messages and %.1f KB per decision\n", console.EscapeText(kind.Name), kind.MessagesPerDecision, kind.BytesPerDecision/1000)
+	}
 	fmt.Fprintf(table, "cost per decision\t%.1f CPU-ms, %.0f KB sent, %.0f KB stored, %.1f judge calls\n",
 		report.CPUMsPerDecision, report.NetworkBytesPerDecision/1000, report.StoredBytesPerDecision/1000, report.JudgeCallsPerDecision)
 	fmt.Fprintf(table, "largest validator\t%d MiB resident\n", report.MaxRSSBytes>>20)

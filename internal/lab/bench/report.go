@@ -98,6 +98,8 @@ type Report struct {
 	NetworkBytesPerDecision float64 `json:"network_bytes_per_decision"`
 	StoredBytesPerDecision  float64 `json:"stored_bytes_per_decision"`
 	JudgeCallsPerDecision   float64 `json:"judge_calls_per_decision"`
+	// Traffic divides the messages between validators by kind.
+	Traffic []TrafficSummary `json:"traffic,omitempty"`
 	// MaxRSSBytes is the peak resident memory of the largest validator since its start.
 	MaxRSSBytes uint64 `json:"max_rss_bytes"`
 	// Steps sums the traces of all validators.

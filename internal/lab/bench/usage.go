@@ -79,6 +79,7 @@ func (m *usageMonitor) add(endpoint int, status *pb.GetStatusResponse) {
 		m.total.StoredBytes += getIncrease(previous.GetStoredBytes(), current.GetStoredBytes())
 		m.total.JudgeCalls += getIncrease(previous.GetJudgeCalls(), current.GetJudgeCalls())
 		addStepIncreases(&m.total, previous, current)
+		addTrafficIncreases(&m.total, previous, current)
 	}
 	m.previous[endpoint] = status
 	m.total.MaxRssBytes = max(m.total.MaxRssBytes, current.GetMaxRssBytes())
@@ -107,6 +108,7 @@ func (m *usageMonitor) fillReport(report *Report) {
 	if decisionCount := float64(m.lastLogSize - m.firstLogSize); decisionCount > 0 {
 		report.CPUMsPerDecision = 1000 * m.total.GetCpuSeconds() / decisionCount
 		report.NetworkBytesPerDecision = float64(m.total.GetNetworkSentBytes()) / decisionCount
+		report.Traffic = summarizeTraffic(m.total.GetPeerTraffic(), decisionCount)
 		report.StoredBytesPerDecision = float64(m.total.GetStoredBytes()) / decisionCount
 		report.JudgeCallsPerDecision = float64(m.total.GetJudgeCalls()) / decisionCount
 	}

@@ -1,20 +1,16 @@
 package transport
 
 import (
-	"iter"
 	"sync/atomic"
 
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-// TrafficCounter counts the messages of one kind that the process has queued for its peers, and their encoded bytes.
-type TrafficCounter struct {
-	MessageCount, Bytes atomic.Uint64
-}
+type trafficCounter struct{ messageCount, bytes atomic.Uint64 }
 
-func (c *TrafficCounter) addMessages(count, size int) {
-	c.MessageCount.Add(uint64(count))
-	c.Bytes.Add(uint64(count * size))
+func (c *trafficCounter) addMessages(count, size int) {
+	c.messageCount.Add(uint64(count))
+	c.bytes.Add(uint64(count * size))
 }
 
 type trafficKind int
@@ -42,18 +38,15 @@ var (
 		"block", "certificate", "ballot", "other_consensus", "load_report", "repair", "other",
 	}
 	// trafficCounters outlive the Transport of each epoch.
-	trafficCounters [trafficKindCount]TrafficCounter
+	trafficCounters [trafficKindCount]trafficCounter
 )
 
-// ListTraffic yields the counter of each kind of message with its name.
-func ListTraffic() iter.Seq2[string, *TrafficCounter] {
-	return func(yield func(string, *TrafficCounter) bool) {
-		for kind, name := range trafficNames {
-			if !yield(name, &trafficCounters[kind]) {
-				return
-			}
-		}
+// ListTraffic returns the process's counter of each kind of message.
+func ListTraffic() (counters []*pb.TrafficCounter) {
+	for kind, name := range trafficNames {
+		counters = append(counters, &pb.TrafficCounter{Name: name, MessageCount: trafficCounters[kind].messageCount.Load(), Bytes: trafficCounters[kind].bytes.Load()})
 	}
+	return counters
 }
 
 func classifyMessage(message *pb.PeerMessage) trafficKind {

@@ -5,6 +5,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/net/transport"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -18,6 +19,7 @@ func (n *node) getUsage() *pb.ResourceUsage {
 		GcCpuSeconds:     collectorTime[0].Value.Float64(),
 		CpuSeconds:       time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds(),
 		NetworkSentBytes: n.peerSentBytes.Load() + n.server.GetSentBytes(),
+		PeerTraffic:      transport.ListTraffic(),
 		MaxRssBytes:      getMaxRSSBytes(),
 	}
 }

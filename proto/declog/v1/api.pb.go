@@ -1873,8 +1873,9 @@ type ResourceUsage struct {
 	MaxRssBytes      uint64                 `protobuf:"varint,4,opt,name=max_rss_bytes,json=maxRssBytes,proto3" json:"max_rss_bytes,omitempty"`
 	JudgeCalls       uint64                 `protobuf:"varint,5,opt,name=judge_calls,json=judgeCalls,proto3" json:"judge_calls,omitempty"`
 	// The Go runtime's estimate of the garbage collector's part of cpu_seconds.
-	GcCpuSeconds  float64          `protobuf:"fixed64,40,opt,name=gc_cpu_seconds,json=gcCpuSeconds,proto3" json:"gc_cpu_seconds,omitempty"`
-	Steps         []*StepHistogram `protobuf:"bytes,41,rep,name=steps,proto3" json:"steps,omitempty"`
+	GcCpuSeconds  float64           `protobuf:"fixed64,40,opt,name=gc_cpu_seconds,json=gcCpuSeconds,proto3" json:"gc_cpu_seconds,omitempty"`
+	Steps         []*StepHistogram  `protobuf:"bytes,41,rep,name=steps,proto3" json:"steps,omitempty"`
+	PeerTraffic   []*TrafficCounter `protobuf:"bytes,42,rep,name=peer_traffic,json=peerTraffic,proto3" json:"peer_traffic,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1958,6 +1959,74 @@ func (x *ResourceUsage) GetSteps() []*StepHistogram {
 	return nil
 }
 
+func (x *ResourceUsage) GetPeerTraffic() []*TrafficCounter {
+	if x != nil {
+		return x.PeerTraffic
+	}
+	return nil
+}
+
+// TrafficCounter counts the messages of one kind that a validator has queued for its peers, and their encoded bytes.
+type TrafficCounter struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	MessageCount  uint64                 `protobuf:"varint,2,opt,name=message_count,json=messageCount,proto3" json:"message_count,omitempty"`
+	Bytes         uint64                 `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrafficCounter) Reset() {
+	*x = TrafficCounter{}
+	mi := &file_declog_v1_api_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrafficCounter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrafficCounter) ProtoMessage() {}
+
+func (x *TrafficCounter) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_api_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrafficCounter.ProtoReflect.Descriptor instead.
+func (*TrafficCounter) Descriptor() ([]byte, []int) {
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *TrafficCounter) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *TrafficCounter) GetMessageCount() uint64 {
+	if x != nil {
+		return x.MessageCount
+	}
+	return 0
+}
+
+func (x *TrafficCounter) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
 // StepHistogram counts the durations of one step of proposals or rounds, since the start of the epoch's replica.
 type StepHistogram struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1971,7 +2040,7 @@ type StepHistogram struct {
 
 func (x *StepHistogram) Reset() {
 	*x = StepHistogram{}
-	mi := &file_declog_v1_api_proto_msgTypes[26]
+	mi := &file_declog_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1983,7 +2052,7 @@ func (x *StepHistogram) String() string {
 func (*StepHistogram) ProtoMessage() {}
 
 func (x *StepHistogram) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[26]
+	mi := &file_declog_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1996,7 +2065,7 @@ func (x *StepHistogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepHistogram.ProtoReflect.Descriptor instead.
 func (*StepHistogram) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StepHistogram) GetName() string {
@@ -2056,7 +2125,7 @@ type Faults struct {
 
 func (x *Faults) Reset() {
 	*x = Faults{}
-	mi := &file_declog_v1_api_proto_msgTypes[27]
+	mi := &file_declog_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2068,7 +2137,7 @@ func (x *Faults) String() string {
 func (*Faults) ProtoMessage() {}
 
 func (x *Faults) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[27]
+	mi := &file_declog_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2081,7 +2150,7 @@ func (x *Faults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Faults.ProtoReflect.Descriptor instead.
 func (*Faults) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Faults) GetBlockedPeers() []uint32 {
@@ -2200,7 +2269,7 @@ type JudgeTiming struct {
 
 func (x *JudgeTiming) Reset() {
 	*x = JudgeTiming{}
-	mi := &file_declog_v1_api_proto_msgTypes[28]
+	mi := &file_declog_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2212,7 +2281,7 @@ func (x *JudgeTiming) String() string {
 func (*JudgeTiming) ProtoMessage() {}
 
 func (x *JudgeTiming) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[28]
+	mi := &file_declog_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2225,7 +2294,7 @@ func (x *JudgeTiming) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JudgeTiming.ProtoReflect.Descriptor instead.
 func (*JudgeTiming) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *JudgeTiming) GetMinLatencyMs() int64 {
@@ -2307,7 +2376,7 @@ type Interruption struct {
 
 func (x *Interruption) Reset() {
 	*x = Interruption{}
-	mi := &file_declog_v1_api_proto_msgTypes[29]
+	mi := &file_declog_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2319,7 +2388,7 @@ func (x *Interruption) String() string {
 func (*Interruption) ProtoMessage() {}
 
 func (x *Interruption) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[29]
+	mi := &file_declog_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2332,7 +2401,7 @@ func (x *Interruption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interruption.ProtoReflect.Descriptor instead.
 func (*Interruption) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Interruption) GetDurationMs() int64 {
@@ -2505,7 +2574,7 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\x0fpending_heights\x18[ \x01(\v2\x15.declog.v1.IndexRangeR\x0ependingHeights\x12\x1f\n" +
 	"\vjudge_fault\x18n \x01(\tR\n" +
 	"judgeFault\x128\n" +
-	"\x18degraded_judge_endpoints\x18o \x03(\tR\x16degradedJudgeEndpoints\"\x9c\x02\n" +
+	"\x18degraded_judge_endpoints\x18o \x03(\tR\x16degradedJudgeEndpoints\"\xda\x02\n" +
 	"\rResourceUsage\x12\x1f\n" +
 	"\vcpu_seconds\x18\x01 \x01(\x01R\n" +
 	"cpuSeconds\x12,\n" +
@@ -2515,7 +2584,12 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\vjudge_calls\x18\x05 \x01(\x04R\n" +
 	"judgeCalls\x12$\n" +
 	"\x0egc_cpu_seconds\x18( \x01(\x01R\fgcCpuSeconds\x12.\n" +
-	"\x05steps\x18) \x03(\v2\x18.declog.v1.StepHistogramR\x05steps\"m\n" +
+	"\x05steps\x18) \x03(\v2\x18.declog.v1.StepHistogramR\x05steps\x12<\n" +
+	"\fpeer_traffic\x18* \x03(\v2\x19.declog.v1.TrafficCounterR\vpeerTraffic\"_\n" +
+	"\x0eTrafficCounter\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
+	"\rmessage_count\x18\x02 \x01(\x04R\fmessageCount\x12\x14\n" +
+	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\"m\n" +
 	"\rStepHistogram\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\rtotal_seconds\x18\x02 \x01(\x01R\ftotalSeconds\x12#\n" +
@@ -2592,7 +2666,7 @@ func file_declog_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_declog_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_declog_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_declog_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_declog_v1_api_proto_goTypes = []any{
 	(ProposalState)(0),               // 0: declog.v1.ProposalState
 	(*SubmitRequest)(nil),            // 1: declog.v1.SubmitRequest
@@ -2621,118 +2695,120 @@ var file_declog_v1_api_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),         // 24: declog.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),        // 25: declog.v1.GetStatusResponse
 	(*ResourceUsage)(nil),            // 26: declog.v1.ResourceUsage
-	(*StepHistogram)(nil),            // 27: declog.v1.StepHistogram
-	(*Faults)(nil),                   // 28: declog.v1.Faults
-	(*JudgeTiming)(nil),              // 29: declog.v1.JudgeTiming
-	(*Interruption)(nil),             // 30: declog.v1.Interruption
-	(*SignedProposal)(nil),           // 31: declog.v1.SignedProposal
-	(*Evidence)(nil),                 // 32: declog.v1.Evidence
-	(*Certificate)(nil),              // 33: declog.v1.Certificate
-	(*IngressHint)(nil),              // 34: declog.v1.IngressHint
-	(*SignedAction)(nil),             // 35: declog.v1.SignedAction
-	(*SignedClaim)(nil),              // 36: declog.v1.SignedClaim
-	(*ConfigurationVersion)(nil),     // 37: declog.v1.ConfigurationVersion
-	(*SuspensionRecord)(nil),         // 38: declog.v1.SuspensionRecord
-	(*RestrictionRecord)(nil),        // 39: declog.v1.RestrictionRecord
-	(*Proposal)(nil),                 // 40: declog.v1.Proposal
-	(*QuorumCertificate)(nil),        // 41: declog.v1.QuorumCertificate
-	(*EntryRange)(nil),               // 42: declog.v1.EntryRange
-	(*SearchQuery)(nil),              // 43: declog.v1.SearchQuery
-	(*Manifest)(nil),                 // 44: declog.v1.Manifest
-	(*Change)(nil),                   // 45: declog.v1.Change
-	(*Policy)(nil),                   // 46: declog.v1.Policy
-	(*Vote)(nil),                     // 47: declog.v1.Vote
-	(*OutageStatus)(nil),             // 48: declog.v1.OutageStatus
-	(*DriftStatus)(nil),              // 49: declog.v1.DriftStatus
-	(*ArchiveStatus)(nil),            // 50: declog.v1.ArchiveStatus
-	(*FailingDomain)(nil),            // 51: declog.v1.FailingDomain
-	(*EscalationStatus)(nil),         // 52: declog.v1.EscalationStatus
-	(*IndexRange)(nil),               // 53: declog.v1.IndexRange
-	(*ListEscalationsRequest)(nil),   // 54: declog.v1.ListEscalationsRequest
-	(*GetEvidenceBatchRequest)(nil),  // 55: declog.v1.GetEvidenceBatchRequest
-	(*ReadBallotsRequest)(nil),       // 56: declog.v1.ReadBallotsRequest
-	(*ProveConsistencyRequest)(nil),  // 57: declog.v1.ProveConsistencyRequest
-	(*ListEscalationsResponse)(nil),  // 58: declog.v1.ListEscalationsResponse
-	(*GetEvidenceBatchResponse)(nil), // 59: declog.v1.GetEvidenceBatchResponse
-	(*ReadBallotsResponse)(nil),      // 60: declog.v1.ReadBallotsResponse
-	(*ProveConsistencyResponse)(nil), // 61: declog.v1.ProveConsistencyResponse
-	(*EpochChain)(nil),               // 62: declog.v1.EpochChain
+	(*TrafficCounter)(nil),           // 27: declog.v1.TrafficCounter
+	(*StepHistogram)(nil),            // 28: declog.v1.StepHistogram
+	(*Faults)(nil),                   // 29: declog.v1.Faults
+	(*JudgeTiming)(nil),              // 30: declog.v1.JudgeTiming
+	(*Interruption)(nil),             // 31: declog.v1.Interruption
+	(*SignedProposal)(nil),           // 32: declog.v1.SignedProposal
+	(*Evidence)(nil),                 // 33: declog.v1.Evidence
+	(*Certificate)(nil),              // 34: declog.v1.Certificate
+	(*IngressHint)(nil),              // 35: declog.v1.IngressHint
+	(*SignedAction)(nil),             // 36: declog.v1.SignedAction
+	(*SignedClaim)(nil),              // 37: declog.v1.SignedClaim
+	(*ConfigurationVersion)(nil),     // 38: declog.v1.ConfigurationVersion
+	(*SuspensionRecord)(nil),         // 39: declog.v1.SuspensionRecord
+	(*RestrictionRecord)(nil),        // 40: declog.v1.RestrictionRecord
+	(*Proposal)(nil),                 // 41: declog.v1.Proposal
+	(*QuorumCertificate)(nil),        // 42: declog.v1.QuorumCertificate
+	(*EntryRange)(nil),               // 43: declog.v1.EntryRange
+	(*SearchQuery)(nil),              // 44: declog.v1.SearchQuery
+	(*Manifest)(nil),                 // 45: declog.v1.Manifest
+	(*Change)(nil),                   // 46: declog.v1.Change
+	(*Policy)(nil),                   // 47: declog.v1.Policy
+	(*Vote)(nil),                     // 48: declog.v1.Vote
+	(*OutageStatus)(nil),             // 49: declog.v1.OutageStatus
+	(*DriftStatus)(nil),              // 50: declog.v1.DriftStatus
+	(*ArchiveStatus)(nil),            // 51: declog.v1.ArchiveStatus
+	(*FailingDomain)(nil),            // 52: declog.v1.FailingDomain
+	(*EscalationStatus)(nil),         // 53: declog.v1.EscalationStatus
+	(*IndexRange)(nil),               // 54: declog.v1.IndexRange
+	(*ListEscalationsRequest)(nil),   // 55: declog.v1.ListEscalationsRequest
+	(*GetEvidenceBatchRequest)(nil),  // 56: declog.v1.GetEvidenceBatchRequest
+	(*ReadBallotsRequest)(nil),       // 57: declog.v1.ReadBallotsRequest
+	(*ProveConsistencyRequest)(nil),  // 58: declog.v1.ProveConsistencyRequest
+	(*ListEscalationsResponse)(nil),  // 59: declog.v1.ListEscalationsResponse
+	(*GetEvidenceBatchResponse)(nil), // 60: declog.v1.GetEvidenceBatchResponse
+	(*ReadBallotsResponse)(nil),      // 61: declog.v1.ReadBallotsResponse
+	(*ProveConsistencyResponse)(nil), // 62: declog.v1.ProveConsistencyResponse
+	(*EpochChain)(nil),               // 63: declog.v1.EpochChain
 }
 var file_declog_v1_api_proto_depIdxs = []int32{
-	31, // 0: declog.v1.SubmitRequest.signed_proposal:type_name -> declog.v1.SignedProposal
-	32, // 1: declog.v1.SubmitRequest.evidence:type_name -> declog.v1.Evidence
-	33, // 2: declog.v1.SubmitResponse.certificate:type_name -> declog.v1.Certificate
-	34, // 3: declog.v1.SubmitResponse.ingress_hint:type_name -> declog.v1.IngressHint
-	35, // 4: declog.v1.SubmitActionRequest.signed_action:type_name -> declog.v1.SignedAction
-	33, // 5: declog.v1.SubmitActionResponse.certificate:type_name -> declog.v1.Certificate
-	36, // 6: declog.v1.SubmitClaimRequest.signed_claim:type_name -> declog.v1.SignedClaim
-	33, // 7: declog.v1.SubmitClaimResponse.certificate:type_name -> declog.v1.Certificate
-	37, // 8: declog.v1.GetConfigurationResponse.version:type_name -> declog.v1.ConfigurationVersion
-	38, // 9: declog.v1.GetConfigurationResponse.suspensions:type_name -> declog.v1.SuspensionRecord
-	39, // 10: declog.v1.GetConfigurationResponse.restrictions:type_name -> declog.v1.RestrictionRecord
-	40, // 11: declog.v1.GetDecisionRequest.proposal:type_name -> declog.v1.Proposal
+	32, // 0: declog.v1.SubmitRequest.signed_proposal:type_name -> declog.v1.SignedProposal
+	33, // 1: declog.v1.SubmitRequest.evidence:type_name -> declog.v1.Evidence
+	34, // 2: declog.v1.SubmitResponse.certificate:type_name -> declog.v1.Certificate
+	35, // 3: declog.v1.SubmitResponse.ingress_hint:type_name -> declog.v1.IngressHint
+	36, // 4: declog.v1.SubmitActionRequest.signed_action:type_name -> declog.v1.SignedAction
+	34, // 5: declog.v1.SubmitActionResponse.certificate:type_name -> declog.v1.Certificate
+	37, // 6: declog.v1.SubmitClaimRequest.signed_claim:type_name -> declog.v1.SignedClaim
+	34, // 7: declog.v1.SubmitClaimResponse.certificate:type_name -> declog.v1.Certificate
+	38, // 8: declog.v1.GetConfigurationResponse.version:type_name -> declog.v1.ConfigurationVersion
+	39, // 9: declog.v1.GetConfigurationResponse.suspensions:type_name -> declog.v1.SuspensionRecord
+	40, // 10: declog.v1.GetConfigurationResponse.restrictions:type_name -> declog.v1.RestrictionRecord
+	41, // 11: declog.v1.GetDecisionRequest.proposal:type_name -> declog.v1.Proposal
 	0,  // 12: declog.v1.GetDecisionResponse.state:type_name -> declog.v1.ProposalState
-	33, // 13: declog.v1.GetDecisionResponse.certificate:type_name -> declog.v1.Certificate
-	34, // 14: declog.v1.GetDecisionResponse.ingress_hint:type_name -> declog.v1.IngressHint
-	41, // 15: declog.v1.ReadLogResponse.checkpoint:type_name -> declog.v1.QuorumCertificate
-	42, // 16: declog.v1.ReadLogResponse.range:type_name -> declog.v1.EntryRange
-	43, // 17: declog.v1.SearchRequest.query:type_name -> declog.v1.SearchQuery
-	33, // 18: declog.v1.SearchResponse.certificates:type_name -> declog.v1.Certificate
-	44, // 19: declog.v1.GetEvidenceResponse.manifest:type_name -> declog.v1.Manifest
-	45, // 20: declog.v1.JudgeCaseRequest.change:type_name -> declog.v1.Change
-	32, // 21: declog.v1.JudgeCaseRequest.evidence:type_name -> declog.v1.Evidence
-	46, // 22: declog.v1.JudgeCaseRequest.policy:type_name -> declog.v1.Policy
-	47, // 23: declog.v1.JudgeCaseResponse.vote:type_name -> declog.v1.Vote
-	28, // 24: declog.v1.SetFaultsRequest.faults:type_name -> declog.v1.Faults
+	34, // 13: declog.v1.GetDecisionResponse.certificate:type_name -> declog.v1.Certificate
+	35, // 14: declog.v1.GetDecisionResponse.ingress_hint:type_name -> declog.v1.IngressHint
+	42, // 15: declog.v1.ReadLogResponse.checkpoint:type_name -> declog.v1.QuorumCertificate
+	43, // 16: declog.v1.ReadLogResponse.range:type_name -> declog.v1.EntryRange
+	44, // 17: declog.v1.SearchRequest.query:type_name -> declog.v1.SearchQuery
+	34, // 18: declog.v1.SearchResponse.certificates:type_name -> declog.v1.Certificate
+	45, // 19: declog.v1.GetEvidenceResponse.manifest:type_name -> declog.v1.Manifest
+	46, // 20: declog.v1.JudgeCaseRequest.change:type_name -> declog.v1.Change
+	33, // 21: declog.v1.JudgeCaseRequest.evidence:type_name -> declog.v1.Evidence
+	47, // 22: declog.v1.JudgeCaseRequest.policy:type_name -> declog.v1.Policy
+	48, // 23: declog.v1.JudgeCaseResponse.vote:type_name -> declog.v1.Vote
+	29, // 24: declog.v1.SetFaultsRequest.faults:type_name -> declog.v1.Faults
 	26, // 25: declog.v1.GetStatusResponse.usage:type_name -> declog.v1.ResourceUsage
-	48, // 26: declog.v1.GetStatusResponse.outage:type_name -> declog.v1.OutageStatus
-	49, // 27: declog.v1.GetStatusResponse.drift:type_name -> declog.v1.DriftStatus
-	50, // 28: declog.v1.GetStatusResponse.archive:type_name -> declog.v1.ArchiveStatus
-	51, // 29: declog.v1.GetStatusResponse.failing_domains:type_name -> declog.v1.FailingDomain
-	52, // 30: declog.v1.GetStatusResponse.escalations:type_name -> declog.v1.EscalationStatus
-	53, // 31: declog.v1.GetStatusResponse.pending_heights:type_name -> declog.v1.IndexRange
-	27, // 32: declog.v1.ResourceUsage.steps:type_name -> declog.v1.StepHistogram
-	29, // 33: declog.v1.Faults.judge_timing:type_name -> declog.v1.JudgeTiming
-	30, // 34: declog.v1.Faults.interruption:type_name -> declog.v1.Interruption
-	1,  // 35: declog.v1.DecisionService.Submit:input_type -> declog.v1.SubmitRequest
-	9,  // 36: declog.v1.DecisionService.GetDecision:input_type -> declog.v1.GetDecisionRequest
-	11, // 37: declog.v1.DecisionService.ReadLog:input_type -> declog.v1.ReadLogRequest
-	13, // 38: declog.v1.DecisionService.Search:input_type -> declog.v1.SearchRequest
-	54, // 39: declog.v1.DecisionService.ListEscalations:input_type -> declog.v1.ListEscalationsRequest
-	15, // 40: declog.v1.DecisionService.GetEvidence:input_type -> declog.v1.GetEvidenceRequest
-	55, // 41: declog.v1.DecisionService.GetEvidenceBatch:input_type -> declog.v1.GetEvidenceBatchRequest
-	56, // 42: declog.v1.DecisionService.ReadBallots:input_type -> declog.v1.ReadBallotsRequest
-	17, // 43: declog.v1.DecisionService.GetRationale:input_type -> declog.v1.GetRationaleRequest
-	3,  // 44: declog.v1.DecisionService.SubmitAction:input_type -> declog.v1.SubmitActionRequest
-	5,  // 45: declog.v1.DecisionService.SubmitClaim:input_type -> declog.v1.SubmitClaimRequest
-	7,  // 46: declog.v1.DecisionService.GetConfiguration:input_type -> declog.v1.GetConfigurationRequest
-	24, // 47: declog.v1.DecisionService.GetStatus:input_type -> declog.v1.GetStatusRequest
-	19, // 48: declog.v1.DecisionService.JudgeCase:input_type -> declog.v1.JudgeCaseRequest
-	57, // 49: declog.v1.DecisionService.ProveConsistency:input_type -> declog.v1.ProveConsistencyRequest
-	23, // 50: declog.v1.DecisionService.GetEpochs:input_type -> declog.v1.GetEpochsRequest
-	21, // 51: declog.v1.DecisionService.SetFaults:input_type -> declog.v1.SetFaultsRequest
-	2,  // 52: declog.v1.DecisionService.Submit:output_type -> declog.v1.SubmitResponse
-	10, // 53: declog.v1.DecisionService.GetDecision:output_type -> declog.v1.GetDecisionResponse
-	12, // 54: declog.v1.DecisionService.ReadLog:output_type -> declog.v1.ReadLogResponse
-	14, // 55: declog.v1.DecisionService.Search:output_type -> declog.v1.SearchResponse
-	58, // 56: declog.v1.DecisionService.ListEscalations:output_type -> declog.v1.ListEscalationsResponse
-	16, // 57: declog.v1.DecisionService.GetEvidence:output_type -> declog.v1.GetEvidenceResponse
-	59, // 58: declog.v1.DecisionService.GetEvidenceBatch:output_type -> declog.v1.GetEvidenceBatchResponse
-	60, // 59: declog.v1.DecisionService.ReadBallots:output_type -> declog.v1.ReadBallotsResponse
-	18, // 60: declog.v1.DecisionService.GetRationale:output_type -> declog.v1.GetRationaleResponse
-	4,  // 61: declog.v1.DecisionService.SubmitAction:output_type -> declog.v1.SubmitActionResponse
-	6,  // 62: declog.v1.DecisionService.SubmitClaim:output_type -> declog.v1.SubmitClaimResponse
-	8,  // 63: declog.v1.DecisionService.GetConfiguration:output_type -> declog.v1.GetConfigurationResponse
-	25, // 64: declog.v1.DecisionService.GetStatus:output_type -> declog.v1.GetStatusResponse
-	20, // 65: declog.v1.DecisionService.JudgeCase:output_type -> declog.v1.JudgeCaseResponse
-	61, // 66: declog.v1.DecisionService.ProveConsistency:output_type -> declog.v1.ProveConsistencyResponse
-	62, // 67: declog.v1.DecisionService.GetEpochs:output_type -> declog.v1.EpochChain
-	22, // 68: declog.v1.DecisionService.SetFaults:output_type -> declog.v1.SetFaultsResponse
-	52, // [52:69] is the sub-list for method output_type
-	35, // [35:52] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	49, // 26: declog.v1.GetStatusResponse.outage:type_name -> declog.v1.OutageStatus
+	50, // 27: declog.v1.GetStatusResponse.drift:type_name -> declog.v1.DriftStatus
+	51, // 28: declog.v1.GetStatusResponse.archive:type_name -> declog.v1.ArchiveStatus
+	52, // 29: declog.v1.GetStatusResponse.failing_domains:type_name -> declog.v1.FailingDomain
+	53, // 30: declog.v1.GetStatusResponse.escalations:type_name -> declog.v1.EscalationStatus
+	54, // 31: declog.v1.GetStatusResponse.pending_heights:type_name -> declog.v1.IndexRange
+	28, // 32: declog.v1.ResourceUsage.steps:type_name -> declog.v1.StepHistogram
+	27, // 33: declog.v1.ResourceUsage.peer_traffic:type_name -> declog.v1.TrafficCounter
+	30, // 34: declog.v1.Faults.judge_timing:type_name -> declog.v1.JudgeTiming
+	31, // 35: declog.v1.Faults.interruption:type_name -> declog.v1.Interruption
+	1,  // 36: declog.v1.DecisionService.Submit:input_type -> declog.v1.SubmitRequest
+	9,  // 37: declog.v1.DecisionService.GetDecision:input_type -> declog.v1.GetDecisionRequest
+	11, // 38: declog.v1.DecisionService.ReadLog:input_type -> declog.v1.ReadLogRequest
+	13, // 39: declog.v1.DecisionService.Search:input_type -> declog.v1.SearchRequest
+	55, // 40: declog.v1.DecisionService.ListEscalations:input_type -> declog.v1.ListEscalationsRequest
+	15, // 41: declog.v1.DecisionService.GetEvidence:input_type -> declog.v1.GetEvidenceRequest
+	56, // 42: declog.v1.DecisionService.GetEvidenceBatch:input_type -> declog.v1.GetEvidenceBatchRequest
+	57, // 43: declog.v1.DecisionService.ReadBallots:input_type -> declog.v1.ReadBallotsRequest
+	17, // 44: declog.v1.DecisionService.GetRationale:input_type -> declog.v1.GetRationaleRequest
+	3,  // 45: declog.v1.DecisionService.SubmitAction:input_type -> declog.v1.SubmitActionRequest
+	5,  // 46: declog.v1.DecisionService.SubmitClaim:input_type -> declog.v1.SubmitClaimRequest
+	7,  // 47: declog.v1.DecisionService.GetConfiguration:input_type -> declog.v1.GetConfigurationRequest
+	24, // 48: declog.v1.DecisionService.GetStatus:input_type -> declog.v1.GetStatusRequest
+	19, // 49: declog.v1.DecisionService.JudgeCase:input_type -> declog.v1.JudgeCaseRequest
+	58, // 50: declog.v1.DecisionService.ProveConsistency:input_type -> declog.v1.ProveConsistencyRequest
+	23, // 51: declog.v1.DecisionService.GetEpochs:input_type -> declog.v1.GetEpochsRequest
+	21, // 52: declog.v1.DecisionService.SetFaults:input_type -> declog.v1.SetFaultsRequest
+	2,  // 53: declog.v1.DecisionService.Submit:output_type -> declog.v1.SubmitResponse
+	10, // 54: declog.v1.DecisionService.GetDecision:output_type -> declog.v1.GetDecisionResponse
+	12, // 55: declog.v1.DecisionService.ReadLog:output_type -> declog.v1.ReadLogResponse
+	14, // 56: declog.v1.DecisionService.Search:output_type -> declog.v1.SearchResponse
+	59, // 57: declog.v1.DecisionService.ListEscalations:output_type -> declog.v1.ListEscalationsResponse
+	16, // 58: declog.v1.DecisionService.GetEvidence:output_type -> declog.v1.GetEvidenceResponse
+	60, // 59: declog.v1.DecisionService.GetEvidenceBatch:output_type -> declog.v1.GetEvidenceBatchResponse
+	61, // 60: declog.v1.DecisionService.ReadBallots:output_type -> declog.v1.ReadBallotsResponse
+	18, // 61: declog.v1.DecisionService.GetRationale:output_type -> declog.v1.GetRationaleResponse
+	4,  // 62: declog.v1.DecisionService.SubmitAction:output_type -> declog.v1.SubmitActionResponse
+	6,  // 63: declog.v1.DecisionService.SubmitClaim:output_type -> declog.v1.SubmitClaimResponse
+	8,  // 64: declog.v1.DecisionService.GetConfiguration:output_type -> declog.v1.GetConfigurationResponse
+	25, // 65: declog.v1.DecisionService.GetStatus:output_type -> declog.v1.GetStatusResponse
+	20, // 66: declog.v1.DecisionService.JudgeCase:output_type -> declog.v1.JudgeCaseResponse
+	62, // 67: declog.v1.DecisionService.ProveConsistency:output_type -> declog.v1.ProveConsistencyResponse
+	63, // 68: declog.v1.DecisionService.GetEpochs:output_type -> declog.v1.EpochChain
+	22, // 69: declog.v1.DecisionService.SetFaults:output_type -> declog.v1.SetFaultsResponse
+	53, // [53:70] is the sub-list for method output_type
+	36, // [36:53] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_api_proto_init() }
@@ -2769,7 +2845,7 @@ func file_declog_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_api_proto_rawDesc), len(file_declog_v1_api_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -248,10 +248,10 @@ type Push struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The canonical encoding of the Attempt, of which the attempt ID is the digest.
 	Attempt []byte `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	// The data and the proof of the receiver's Shard.
+	// The data and the proof of the receiver's Shard. A reader computes those that are absent.
 	ShardData  []byte `protobuf:"bytes,2,opt,name=shard_data,json=shardData,proto3" json:"shard_data,omitempty"`
 	ShardProof []byte `protobuf:"bytes,4,opt,name=shard_proof,json=shardProof,proto3" json:"shard_proof,omitempty"`
-	// The packed bundle, without the items that the receiver is expected to have cached.
+	// The packed bundle, which may omit digests, and the items that the receiver is expected to have cached.
 	// It is the same for all receivers. A push without it delivers only the shard.
 	Packed []byte `protobuf:"bytes,3,opt,name=packed,proto3" json:"packed,omitempty"`
 	// Set if the ingress chose the receiver as a checker of the attempt.
