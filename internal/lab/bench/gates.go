@@ -135,5 +135,6 @@ func (r *Report) addClaims(records []*Record, window Window) {
 		for _, cost := range []*float64{&r.CPUMsPerDecision, &r.NetworkBytesPerDecision, &r.StoredBytesPerDecision, &r.JudgeCallsPerDecision} {
 			*cost *= entryCount / decisionCount
 		}
+		r.Traffic = scaleTraffic(r.Traffic, entryCount/decisionCount)
 	}
 }

@@ -38,3 +38,10 @@ func summarizeTraffic(counters []*pb.TrafficCounter, decisionCount float64) (sum
 	}
 	return summaries
 }
+
+func scaleTraffic(summaries []TrafficSummary, factor float64) (scaled []TrafficSummary) {
+	for _, summary := range summaries {
+		scaled = append(scaled, TrafficSummary{summary.Name, summary.MessagesPerDecision * factor, summary.BytesPerDecision * factor})
+	}
+	return scaled
+}
