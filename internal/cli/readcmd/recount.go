@@ -70,7 +70,10 @@ func recountEntries(ctx context.Context, app *console.Application, cluster *clie
 			return cluster.GetByIndex(ctx, index)
 		}, &exportedPassCount))
 	}
+	bar, resumeIndex := app.NewProgressBar("entries"), reader.FirstIndex
 	err := readEntries(reader.getRange(), ctx, cluster, func(decision *verify.Decision) error {
+		resumeIndex = decision.Index
+		bar.ShowCount(decision.Index-reader.FirstIndex, min(decision.Certificate.GetCheckpoint().GetHeader().GetCheckpoint().GetLogSize(), reader.getRange().GetEndIndex())-reader.FirstIndex)
 		if decision.Outcome != pb.Outcome_OUTCOME_COMMITTED {
 			return nil
 		}
@@ -85,9 +88,12 @@ func recountEntries(ctx context.Context, app *console.Application, cluster *clie
 		if counts[recount.Result]++; recount.Result == audit.ResultPasses {
 			return nil
 		}
+		bar.Clear()
 		return printRecount(app, audit.SummarizeDecision(decision), recount)
 	})
-	if err != nil {
+	if bar.Clear(); err != nil && resumeIndex > reader.FirstIndex {
+		return fmt.Errorf("%w; continue with --from %d", err, resumeIndex)
+	} else if err != nil {
 		return err
 	}
 	fails, undetermined, passes := counts[audit.ResultFails], counts[audit.ResultUndetermined], counts[audit.ResultPasses]+int(exportedPassCount.Load())

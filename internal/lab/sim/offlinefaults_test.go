@@ -51,6 +51,24 @@ func (s *simulation) checkRecovery(t *testing.T, buckets []archive.Bucket, seale
 	return report
 }
 
+func TestInterruptedRecoveryNamesTheIndexThatContinuesIt(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 4, retention: longRetention})
+		sealedSize, directory := s.sealEntries(20), t.TempDir()
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		_, err := s.openArchive(listBuckets(s.nodes)).WriteCertificates(ctx, directory, 0, sealedSize, func(index uint64) {
+			if index == 4 {
+				cancel()
+			}
+		})
+		require.ErrorContains(t, err, "continue with --from 5")
+		for index := range uint64(5) {
+			require.Value(verify.ReadCertificateFile(recovery.GetCertificatePath(directory, index)))
+		}
+	})
+}
+
 // sealEntries runs a load until the first node has sealed entryCount further entries, and returns the sealed size.
 func (s *simulation) sealEntries(entryCount int) uint64 {
 	stopLoad := s.startSteadyLoad(archiveLoadInterval)

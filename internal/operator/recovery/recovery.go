@@ -2,10 +2,10 @@
 package recovery
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -149,7 +149,9 @@ func (s *Source) WriteCertificates(ctx context.Context, outputDirectory string, 
 	finder := s.newRationaleFinder()
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(4 * runtime.GOMAXPROCS(0))
-	for index := firstIndex; index < endIndex && groupCtx.Err() == nil; index++ {
+	nextIndex := firstIndex
+	for ; nextIndex < endIndex && groupCtx.Err() == nil; nextIndex++ {
+		index := nextIndex
 		reportProgress(index)
 		group.Go(func() error {
 			certificate, err := s.RecoverEntry(index)
@@ -192,5 +194,10 @@ func (s *Source) WriteCertificates(ctx context.Context, outputDirectory string, 
 	slices.Sort(report.Redacted)
 	slices.Sort(report.Expired)
 	slices.Sort(report.MissingRationales)
-	return report, cmp.Or(err, ctx.Err())
+	if err == nil && nextIndex < endIndex {
+		// The caller prints no report after an error, so the next run must meet each failure again.
+		resumeIndex := slices.Min(slices.Concat([]uint64{nextIndex}, slices.Collect(maps.Keys(report.Failures)), report.MissingRationales))
+		err = fmt.Errorf("%w; continue with --from %d", ctx.Err(), resumeIndex)
+	}
+	return report, err
 }
