@@ -5,7 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"github.com/klauspost/compress/s2"
+	"github.com/klauspost/compress/snappy"
 
 	"github.com/pilgrim-cloud/declog/bundle"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -13,7 +13,7 @@ import (
 )
 
 // abbreviatedVersion marks a push that omits what its reader computes or has cached. It is never stored.
-// It has the sections of packedVersion, but the separate items are empty, and the manifest is an S2 block
+// It has the sections of packedVersion, but the separate items are empty, and the manifest is a Snappy block
 // in which the digests of the joined items are zero.
 const abbreviatedVersion = 0x40 | packedVersion
 
@@ -27,7 +27,7 @@ func abbreviateBundle(packed packedBundle) packedBundle {
 			clear(item.GetDigest()) // It shares the memory of encoded.
 		}
 	}
-	packed.version, packed.manifest, packed.items = abbreviatedVersion, s2.EncodeBetter(nil, encoded), make([][]byte, len(packed.items))
+	packed.version, packed.manifest, packed.items = abbreviatedVersion, snappy.Encode(nil, encoded), make([][]byte, len(packed.items))
 	return packed
 }
 
@@ -49,7 +49,7 @@ func parseAbbreviated(data []byte) (packedBundle, error) {
 	if err != nil {
 		return packedBundle{}, err
 	}
-	if packed.manifest, err = s2.Decode(nil, packed.manifest); err != nil {
+	if packed.manifest, err = snappy.Decode(nil, packed.manifest); err != nil {
 		return packedBundle{}, fmt.Errorf("decompress manifest: %w", err)
 	}
 	return packed, nil

@@ -146,7 +146,7 @@ func (v *verification) reportResult() {
 func (v *verification) readNeeds() {
 	r := v.record
 	v.needsShard, v.needsBundle = r.needsShard(), r.verified == nil && !r.isRemoved
-	if r.isSettled() && !(r.isRemoved && v.needsShard && v.input.shard != nil) { // A late push may still supply the shard.
+	if suppliesLateShard := r.isRemoved && v.needsShard && v.input.shard != nil; r.isSettled() && !suppliesLateShard {
 		v.input.packed, v.input.held = nil, nil
 	}
 	if v.attempt != nil {

@@ -39,14 +39,14 @@ func (r *RowCoder) GetPaddingSize() int { return r.coder.dataShardCount + vector
 // ComputeRow returns the shard's data in new memory. It overwrites the spare capacity of data.
 func (r *RowCoder) ComputeRow(data []byte) []byte {
 	shardSize := int(r.coder.GetShardSize(uint64(len(data))))
-	padded := append(data, make([]byte, r.GetPaddingSize())...)
+	data = append(data, make([]byte, r.GetPaddingSize())...)
 	if r.encoder == nil {
-		return bytes.Clone(padded[r.index*shardSize:][:shardSize])
+		return bytes.Clone(data[r.index*shardSize:][:shardSize])
 	}
 	// The rows overlap up to a multiple of vectorSize. The result drops those columns.
 	rowSize, rows := (shardSize+vectorSize-1)/vectorSize*vectorSize, make([][]byte, 0, r.coder.dataShardCount+1)
 	for index := range r.coder.dataShardCount {
-		rows = append(rows, padded[index*shardSize:][:rowSize])
+		rows = append(rows, data[index*shardSize:][:rowSize])
 	}
 	row := make([]byte, rowSize)
 	if err := r.encoder.Encode(append(rows, row)); err != nil {
