@@ -2,6 +2,7 @@ package rationale
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/genesis"
@@ -19,9 +20,9 @@ const (
 	tickInterval   = 100 * time.Millisecond
 	// The time between two polls of the holders doubles from minPollInterval to maxPollInterval.
 	minPollInterval, maxPollInterval = 500 * time.Millisecond, 2 * time.Second
-	// A bundle is normally durable within dispersalBlockCount blocks. The first poll waits for those, for at most maxFirstPollDelay,
-	// because slow rounds would otherwise cause two more messages per holder.
-	dispersalBlockCount, maxFirstPollDelay = 6, 1500 * time.Millisecond
+	// Slow rounds must cause no polls and further copies. So the first poll waits up to firstAcknowledgementTimeout for any acknowledgement
+	// in the ledger, and in all for slowRoundFactor times as long as that took.
+	firstAcknowledgementTimeout, slowRoundFactor = 4 * time.Second, 4
 	// spareBundleCount is the number of bundles that get a spare checker after a poll. A checker gets the whole bundle.
 	spareBundleCount = 32
 )
@@ -38,8 +39,8 @@ type DisperserConfig struct {
 	Send      SendFunc
 	// RunAfterSync runs a callback once the store's earlier appends are durable. A text reveals its verdict, whose dissent record must survive a restart.
 	RunAfterSync func(callback func())
-	// GetProgress returns the finalized height and the responsive validators. It is nil for a departed validator, which has no ledger.
-	GetProgress func() (height uint64, responsive validatorset.Set)
+	// GetProgress is nil for a departed validator, which has no ledger.
+	GetProgress func(*pb.Encoding) Progress
 }
 
 // Disperser empties the store's queue of rationales, one bundle at a time. It needs no ledger and signs nothing,
@@ -72,9 +73,9 @@ type dispersal struct {
 	polled               validatorset.Set
 	spareCheckerCount    int
 	pollAt, pollInterval time.Duration
-	// sentAt and sentHeight are those of the first offers.
-	sentAt     time.Duration
-	sentHeight uint64
+	// sentAt is the time of the first offers. isAcknowledged is set once the ledger has shown an acknowledgement.
+	sentAt         time.Duration
+	isAcknowledged bool
 }
 
 // StartDisperser is called on the loop.
@@ -94,7 +95,7 @@ func (d *Disperser) sendOffer(holder int, offer *pb.RationaleOffer) {
 
 func (d *Disperser) runTick() {
 	switch now := d.config.Scheduler.GetElapsed(); {
-	case d.current != nil && now >= d.current.pollAt && !d.awaitsBlocks(now):
+	case d.current != nil && !d.awaitsAcknowledgement(now) && now >= d.current.pollAt:
 		d.pollHolders(now)
 	case d.current == nil && !d.isEncoding && now >= d.nextAt:
 		d.startBundle(now)
@@ -102,12 +103,16 @@ func (d *Disperser) runTick() {
 	d.config.Scheduler.RunAfter(tickInterval, d.runTick)
 }
 
-func (d *Disperser) awaitsBlocks(now time.Duration) bool {
-	if d.config.GetProgress == nil || now >= d.current.sentAt+maxFirstPollDelay {
+// awaitsAcknowledgement also postpones the first poll when the first acknowledgement appears.
+func (d *Disperser) awaitsAcknowledgement(now time.Duration) bool {
+	current := d.current
+	if d.config.GetProgress == nil || current.isAcknowledged || now >= current.sentAt+firstAcknowledgementTimeout {
 		return false
 	}
-	height, _ := d.config.GetProgress()
-	return height < d.current.sentHeight+dispersalBlockCount
+	if progress := d.config.GetProgress(current.bundle.GetEncoding()); progress.IsDurable || !progress.StoredBy.IsEmpty() {
+		current.isAcknowledged, current.pollAt = true, max(current.pollAt, current.sentAt+slowRoundFactor*(now-current.sentAt))
+	}
+	return !current.isAcknowledged
 }
 
 func (d *Disperser) startBundle(now time.Duration) {
@@ -132,8 +137,7 @@ func (d *Disperser) startBundle(now time.Duration) {
 		}, func() {
 			d.current, d.isEncoding, next.pollAt = next, false, d.config.Scheduler.GetElapsed()+minPollInterval
 			if next.sentAt = d.config.Scheduler.GetElapsed(); d.config.GetProgress != nil {
-				height, responsive := d.config.GetProgress()
-				next.sentHeight, d.unresponsive = height, d.listHolders().Subtract(responsive)
+				d.unresponsive = d.listHolders().Subtract(d.config.GetProgress(next.bundle.GetEncoding()).Responsive)
 			}
 			checkers := d.chooseCheckers()
 			d.unresponsive = d.listHolders()
@@ -170,16 +174,34 @@ func (d *Disperser) sendData(holder int, isChecker bool) {
 }
 
 // pollHolders aims at 2f+1 checkers, because f of those that claim a check may never acknowledge it.
+// With a ledger, the first poll asks only for what that lacks, and for one spare check.
 func (d *Disperser) pollHolders(now time.Duration) {
 	current := d.current
 	d.lastSpareBundle = d.bundleCount + spareBundleCount
+	isFirst := current.pollInterval == minPollInterval
 	current.pollInterval = min(2*current.pollInterval, maxPollInterval)
 	current.pollAt, current.polled = now+current.pollInterval, d.listHolders().Subtract(current.confirmers)
 	if liarCount := d.config.Log.ByzantineCount; current.checkers.Count() <= 2*liarCount {
 		current.spareCheckerCount = liarCount + 1
 	}
+	if isFirst && d.config.GetProgress != nil {
+		if progress := d.config.GetProgress(current.bundle.GetEncoding()); progress.IsDurable {
+			return
+		} else if progress.StoredBy.Count() >= d.config.Log.Committee.GetQuorumSize() {
+			d.sendMissingChecks(progress)
+			return
+		}
+	}
 	for holder := range current.polled.All() {
 		d.sendOffer(holder, &pb.RationaleOffer{Bundle: current.bundle})
+	}
+}
+
+// sendMissingChecks sends the bundle to holders that have acknowledged only their shard.
+func (d *Disperser) sendMissingChecks(progress Progress) {
+	candidates := slices.Collect(progress.StoredBy.Subtract(progress.CheckedBy).All())
+	for offset := range min(d.config.Log.ByzantineCount+2-progress.CheckedBy.Count(), len(candidates)) {
+		d.sendData(candidates[(d.config.Self+d.bundleCount+offset)%len(candidates)], true)
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/server/rationale"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
-	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
 type rationaleParts struct {
@@ -20,7 +19,7 @@ func sendRationaleMessage(network runloop.Network, peer int, message *pb.Rationa
 	network.Send(peer, runloop.LaneBulk, &pb.PeerMessage{Body: &pb.PeerMessage_Rationale{Rationale: message}})
 }
 
-func newDisperser(config Config, runAfterSync func(func()), send rationale.SendFunc, getProgress func() (uint64, validatorset.Set)) *rationale.Disperser {
+func newDisperser(config Config, runAfterSync func(func()), send rationale.SendFunc, getProgress func(*pb.Encoding) rationale.Progress) *rationale.Disperser {
 	return rationale.StartDisperser(rationale.DisperserConfig{
 		Log: config.Log, Self: config.Self, Store: config.Store, Scheduler: config.Scheduler, Send: send, RunAfterSync: runAfterSync, GetProgress: getProgress,
 	})
@@ -43,9 +42,7 @@ func (r *Replica) connectRationales() {
 		r.retriever.retrieveRationales(durable, done)
 	}, r.RetrieveBundle)
 	if !r.config.IsReadOnly {
-		r.rationales.disperser = newDisperser(r.config, r.syncer.RunAfterSharedSync, send, func() (uint64, validatorset.Set) {
-			return r.finalized.GetHeight(), r.speculative.GetResponsive()
-		})
+		r.rationales.disperser = newDisperser(r.config, r.syncer.RunAfterSharedSync, send, r.rationales.holder.GetOwnProgress)
 	}
 }
 
