@@ -114,6 +114,7 @@ func writeField(writer *bufio.Writer, field protoreflect.FieldDescriptor, value 
 type frameReader struct {
 	source        io.Reader
 	maxFrameBytes int
+	spool         *frameSpool
 	header        [headerBytes]byte
 	// isInMessage is true from a message's header to its end.
 	isInMessage atomic.Bool
@@ -152,7 +153,7 @@ func (r *frameReader) readMessage() (*pb.PeerMessage, int, error) {
 // readLargeBody allocates in proportion to the bytes that have arrived, not to the claimed size.
 func (r *frameReader) readLargeBody(size int, message *pb.PeerMessage) error {
 	if size >= minStreamedFrameBytes {
-		return wire.UnmarshalStream(r.source, size, message, maxFieldCount)
+		return r.spool.readBody(r.source, size, message)
 	}
 	var chunks [][]byte
 	for remaining := size; remaining > 0; remaining -= bufferBytes {

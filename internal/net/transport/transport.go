@@ -80,7 +80,10 @@ type Config struct {
 	EpochServer ProtocolServer
 	// MaxBundleBytes determines the frame limit of the bulk lane.
 	MaxBundleBytes int
-	Loop           *runloop.Loop
+	// MaxUnfinishedBytes, if not 0, bounds the memory of all large frames that are still arriving. Further ones wait in SpoolDirectory.
+	MaxUnfinishedBytes int64
+	SpoolDirectory     string
+	Loop               *runloop.Loop
 	// SentBytes is incremented by the bytes written, including TLS overhead.
 	SentBytes *atomic.Uint64
 	Logger    *slog.Logger
@@ -92,7 +95,7 @@ func (c *Config) shouldDial(from, to int) bool {
 	return !c.Peers[to].HasDeparted && (from < to || c.Peers[from].HasDeparted)
 }
 
-// getMaxBulkFrameBytes allows a largest bundle with one of its t+1 data shards. Each peer can hold that much memory in an unfinished frame.
+// getMaxBulkFrameBytes allows a largest bundle with one of its t+1 data shards.
 func (c *Config) getMaxBulkFrameBytes() int {
 	validatorCount := len(slices.DeleteFunc(slices.Clone(c.Peers), func(peer Peer) bool { return peer.HasDeparted }))
 	bundleBytes := c.MaxBundleBytes + bulkHeaderBytes
@@ -104,6 +107,7 @@ type Transport struct {
 	config        Config
 	handshaker    *handshaker
 	maxFrameBytes [laneCount]int
+	spool         *frameSpool
 	connections   [][laneCount]atomic.Pointer[connection]
 	handler       Handler
 	goroutines    sync.WaitGroup
@@ -119,6 +123,7 @@ func New(config Config) (*Transport, error) {
 		config:        config,
 		handshaker:    handshaker,
 		maxFrameBytes: [laneCount]int{maxOrderingFrameBytes, config.getMaxBulkFrameBytes()},
+		spool:         newFrameSpool(config.MaxUnfinishedBytes, config.SpoolDirectory),
 		connections:   make([][laneCount]atomic.Pointer[connection], len(config.Peers)),
 	}, nil
 }
@@ -198,7 +203,7 @@ func (t *Transport) checkConnections(ctx context.Context) {
 
 // serveConnection makes c the connection of its peer and lane, and returns when it has ended.
 func (t *Transport) serveConnection(ctx context.Context, c *connection) {
-	c.loop = t.config.Loop
+	c.loop, c.reader.spool = t.config.Loop, t.spool
 	c.queue.maxBytes = maxQueueBytes[c.lane]
 	c.queued, c.handled = make(chan struct{}, 1), make(chan struct{}, 1)
 	c.ctx, c.close = context.WithCancelCause(ctx)

@@ -147,6 +147,7 @@ func (n *node) createTransport(loop *runloop.Loop) (*transport.Transport, error)
 	return transport.New(transport.Config{
 		Scope: n.log.Committee.Scope, Peers: n.peers, Self: n.self, Key: n.key, EpochServer: receiver,
 		MaxBundleBytes: int(n.log.Parameters.GetMaxBundleBytes()), Loop: loop, SentBytes: &n.peerSentBytes, Logger: n.logger,
+		MaxUnfinishedBytes: n.memoryBudgetBytes / 8, SpoolDirectory: n.config.DataDirectory,
 	})
 }
 
