@@ -32,6 +32,8 @@ type Case struct {
 	// IsDecided is for the verification of a certificate. It leaves out the checks that validators of protocol versions 1 and 2
 	// did not make, because an entry does not show the version of its votes.
 	IsDecided bool
+	// LoadBundle is set instead of Bundle while a validator keeps the evidence compressed. A judge never gets such a case.
+	LoadBundle func() (*bundle.Bundle, error)
 
 	mutex        sync.Mutex
 	items        []*parsedItem // By index in the manifest; nil until parsed.
@@ -83,6 +85,18 @@ func (c *Case) WithBundle(b *bundle.Bundle) *Case {
 	return &Case{
 		ProposalID: c.ProposalID, Change: c.Change, Bundle: b, Policy: c.Policy, ExpiresAtMs: c.ExpiresAtMs, JudgeVersion: c.JudgeVersion, IsDecided: c.IsDecided,
 	}
+}
+
+// LoadCase returns c, or a copy with the result of LoadBundle if that is set.
+func (c *Case) LoadCase() (*Case, error) {
+	if c.LoadBundle == nil {
+		return c, nil
+	}
+	loaded, err := c.LoadBundle()
+	if err != nil {
+		return nil, fmt.Errorf("load the bundle: %w", err)
+	}
+	return c.WithBundle(loaded), nil
 }
 
 // IsApplicable is Policy.IsApplicable for the case's change.

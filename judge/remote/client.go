@@ -134,6 +134,10 @@ func decodeJudgment(response *pb.JudgeResponse) judge.Judgment {
 
 // requestJudgment sends no call_id if callID is zero.
 func (c *Client) requestJudgment(ctx context.Context, callID signing.Digest, judged *justification.Case) (*pb.JudgeResponse, error) {
+	judged, err := judged.LoadCase()
+	if err != nil {
+		return nil, err
+	}
 	if c.target.isJSON {
 		return c.requestJSONJudgment(ctx, judged)
 	}

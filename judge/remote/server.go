@@ -122,7 +122,11 @@ func (s service) Judge(ctx context.Context, stream *connect.ClientStream[pb.Judg
 	} else if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	judgeCase := func(ctx context.Context) (judge.Judgment, error) { return s.judgeCase(ctx, judged) }
+	judgeCase := func(ctx context.Context) (judge.Judgment, error) {
+		taken := judged
+		judged = nil // The evidence is garbage once the agent has built its prompt.
+		return s.judgeCase(ctx, taken)
+	}
 	var judgment judge.Judgment
 	if id, idErr := signing.DecodeDigest(callID); idErr == nil {
 		judgment, err = s.calls.RunCall(ctx, id, func() bool { return isConnectionLost(ctx) }, judgeCase)

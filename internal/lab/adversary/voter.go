@@ -31,6 +31,10 @@ func newEndorseAll(a *Adversary) strategy {
 	return strategy{judge: func(judged *justification.Case, done func(judge.Judgment, error)) {
 		vote := &pb.Vote{Verdict: pb.Verdict_VERDICT_ENDORSE}
 		a.config.Scheduler.RunJob(runloop.PoolEvidence, func() {
+			judged, err := judged.LoadCase()
+			if err != nil {
+				return
+			}
 			for index := range judged.Policy.Source.GetObligations() {
 				vote.Citations = append(vote.Citations, findSupport(judged, index))
 			}

@@ -145,15 +145,19 @@ func (s *simulation) newJudgeFunc(scheduler runloop.Scheduler) voting.JudgeFunc 
 		}
 		var judgment judge.Judgment
 		var latency time.Duration
+		var err error
 		s.replicaCallCount.Add(1)
 		finishCall := func() {
 			s.replicaCallCount.Add(-1)
 			s.judge.EndCall()
-			done(judgment, nil)
+			done(judgment, err)
 		}
 		batcher.RunJob(func() {
-			judgment, latency = s.judge.Decide(c)
-			s.judge.ExtendRationale(c, &judgment)
+			var loaded *justification.Case
+			if loaded, err = c.LoadCase(); err == nil {
+				judgment, latency = s.judge.Decide(loaded)
+				s.judge.ExtendRationale(loaded, &judgment)
+			}
 		}, func() {
 			if latency == 0 {
 				finishCall()

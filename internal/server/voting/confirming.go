@@ -3,7 +3,6 @@ package voting
 import (
 	"slices"
 
-	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -41,11 +40,12 @@ func (v *Voter) startConfirming(t *task) {
 	}
 	candidates = candidates[:min(len(candidates), maxConfirmationsPerStatement)]
 	t.isConfirming = true
-	judged, unpackBundle := t.judged, t.unpackBundle
+	judged := t.judged
 	var errs []error
-	v.checks.RunJob(func() { errs = checkCitations(judged, unpackBundle, candidates) }, func() {
-		t.isConfirming = false
-		v.recycleBundle(t)
+	v.checks.RunJob(func() { errs = checkCitations(judged, candidates) }, func() {
+		if t.isConfirming = false; t.isBundleRead {
+			v.recycleBundle(t)
+		}
 		if t.failedCitations == nil {
 			t.failedCitations = map[citationKey]bool{}
 		}
@@ -71,14 +71,10 @@ func (v *Voter) queueRefutations(t *task) {
 }
 
 // checkCitations returns the result of each check, or nil if the bundle cannot be unpacked, which refutes nothing.
-// unpackBundle is nil if judged has its bundle.
-func checkCitations(judged *justification.Case, unpackBundle func() (*bundle.Bundle, error), candidates []ballot.Confirmation) []error {
-	if unpackBundle != nil {
-		unpacked, err := unpackBundle()
-		if err != nil {
-			return nil
-		}
-		judged = judged.WithBundle(unpacked)
+func checkCitations(judged *justification.Case, candidates []ballot.Confirmation) []error {
+	judged, err := judged.LoadCase()
+	if err != nil {
+		return nil
 	}
 	errs := make([]error, len(candidates))
 	for index, candidate := range candidates {

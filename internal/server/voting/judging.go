@@ -3,7 +3,6 @@ package voting
 import (
 	"time"
 
-	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
 	"github.com/pilgrim-cloud/declog/internal/server/load"
@@ -16,13 +15,11 @@ import (
 
 // judgment is the part of a task that concerns verdicts.
 type judgment struct {
-	// judged is nil until the bundle has arrived, and if the proposal takes no votes.
+	// judged is nil until the bundle has arrived, and if the proposal takes no votes. It has LoadBundle once the bundle was recycled.
 	judged *justification.Case
 	screening
 	// isBundleRead is set once the judge's vote is checked and released.
 	isBundleRead bool
-	// unpackBundle is set, and judged has no bundle, once that was recycled.
-	unpackBundle func() (*bundle.Bundle, error)
 	// isAuthentic is set once this validator has verified the attempt and the client's signature.
 	isAuthentic bool
 	// predictedDraw is set if the ledger is expected to count the attempt when its block is finalized.
@@ -76,6 +73,9 @@ func (v *Voter) startJudging(t *task) {
 	if !v.needsJudgment(t) && (!mayStartEarly || !v.earlyCalls.chargeCall(t.proposalID, t.getClient(), v.config.GetElapsed())) {
 		return
 	}
+	if v.isMemoryScarce && t.judgeStartedAt == 0 { // The request and the check then decompress the bundle again.
+		v.recycleBundle(t)
+	}
 	t.isJudgeStarted, t.judgeStartedAt = true, v.config.GetElapsed()
 	v.recordFirstCall(t)
 	t.call.Client, t.call.IsConcealed, t.call.Start = t.getClient(), isProposed, func() { v.callJudge(t) }
@@ -101,10 +101,11 @@ func (v *Voter) callJudge(t *task) {
 	})
 }
 
-// recycleBundle frees the decompressed evidence unless it is being read. A later confirmation unpacks it again.
+// recycleBundle frees the decompressed evidence unless a confirmation is reading it. No judge may be reading it.
 func (v *Voter) recycleBundle(t *task) {
-	if t.isBundleRead && !t.isConfirming && !t.isRemoved && t.unpackBundle == nil {
-		t.judged, t.unpackBundle = t.judged.WithBundle(nil), v.evidence.RecycleBundle(t.id)
+	if !t.isConfirming && !t.isRemoved && t.judged.LoadBundle == nil {
+		t.judged = t.judged.WithBundle(nil)
+		t.judged.LoadBundle = v.evidence.RecycleBundle(t.id)
 	}
 }
 

@@ -44,6 +44,11 @@ func (v *Voter) acceptResult(t *task, result callResult) {
 	judged := t.judged
 	var checked judge.Judgment
 	v.checks.RunJob(func() {
+		judged, err := judged.LoadCase()
+		if err != nil {
+			checked.Vote = judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_EVIDENCE_MISSING)
+			return
+		}
 		// A repeated rationale is dispersed again, because readers search only the heights at which the latest admission was pending.
 		if digest, digestErr := signing.DecodeDigest(result.judgment.Vote.GetRationaleDigest()); result.isRepeated && digestErr == nil {
 			text, _ := v.config.Store.GetRationale(digest) // Without the text, the vote has no rationale.

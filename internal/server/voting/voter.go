@@ -48,6 +48,8 @@ type Voter struct {
 	redraws []*task
 	// isRecoveryPending is set from HandleProbeFailure until HandleJudgeRecovery. No error of the judge is stored meanwhile.
 	isRecoveryPending bool
+	// isMemoryScarce reports that the live heap has reached half of the size at which admission stops.
+	isMemoryScarce bool
 }
 
 // task is this validator's work on one attempt.
@@ -133,7 +135,7 @@ func (v *Voter) removeTask(id signing.Digest) {
 	if t := v.tasks[id]; t != nil {
 		v.withdrawQueuedCall(t)
 		v.detachCall(t)
-		t.isRemoved, t.judged, t.earlyBundle, t.unpackBundle = true, nil, nil, nil
+		t.isRemoved, t.judged, t.earlyBundle = true, nil, nil
 		delete(v.tasks, id)
 	}
 }
@@ -340,6 +342,7 @@ func (v *Voter) Reconcile() {
 	isParticipating := v.config.IsParticipating()
 	v.orderedTasks = slices.DeleteFunc(v.orderedTasks, func(t *task) bool { return t.isRemoved })
 	v.unsent = slices.DeleteFunc(v.unsent, func(t *task) bool { return t.isRemoved })
+	v.isMemoryScarce = v.config.GetFreeMemoryBytes != nil && v.config.GetFreeMemoryBytes() < v.config.MemoryBytes/4
 	v.judgeQueue.Tick(now)
 	v.activateParked(now)
 	for _, t := range v.orderedTasks {
