@@ -3,7 +3,6 @@ package evidence
 import (
 	"encoding/binary"
 	"fmt"
-	"slices"
 
 	"github.com/pilgrim-cloud/declog/bundle"
 )
@@ -46,10 +45,18 @@ func readContentSize(data []byte) uint64 {
 
 // parsePacked checks the framing only. The result shares the memory of data.
 func parsePacked(data []byte) (packedBundle, error) {
-	if len(data) < packedHeaderSize || data[0] == 0 || data[0] > packedVersion {
+	if len(data) == 0 || data[0] == 0 || data[0] > packedVersion {
 		return packedBundle{}, fmt.Errorf("packed bundle of %d bytes has no header of version 1 to %d", len(data), packedVersion)
 	}
-	packed := packedBundle{version: data[0], contentSize: readContentSize(data)}
+	return parseSections(data, data[0])
+}
+
+// parseSections is parsePacked for data that has the sections of version.
+func parseSections(data []byte, version byte) (packedBundle, error) {
+	if len(data) < packedHeaderSize {
+		return packedBundle{}, fmt.Errorf("packed bundle of %d bytes has no header", len(data))
+	}
+	packed := packedBundle{version: version, contentSize: readContentSize(data)}
 	leadingCount := packed.countLeadingSections()
 	sections := make([][]byte, 0, 8)
 	for remaining := data[packedHeaderSize:]; len(remaining) > 0; {
@@ -88,13 +95,12 @@ func (p packedBundle) countLeadingSections() int {
 	return 3
 }
 
-func (p packedBundle) listSections() [][]byte {
-	return slices.Concat([][]byte{p.manifest, p.separateIndexes, p.joined}[:p.countLeadingSections()], p.items)
+func (p packedBundle) getSize() int {
+	return packedHeaderSize + getSectionsSize([][]byte{p.manifest, p.separateIndexes, p.joined}[:p.countLeadingSections()]) + getSectionsSize(p.items)
 }
 
-func (p packedBundle) getSize() int {
-	size := packedHeaderSize
-	for _, section := range p.listSections() {
+func getSectionsSize(sections [][]byte) (size int) {
+	for _, section := range sections {
 		size += lengthPrefixSize + len(section)
 	}
 	return size
@@ -103,7 +109,8 @@ func (p packedBundle) getSize() int {
 func (p packedBundle) marshal() []byte { return p.appendEncoding(make([]byte, 0, p.getSize())) }
 
 func (p packedBundle) appendEncoding(data []byte) []byte {
-	return appendSections(binary.BigEndian.AppendUint64(append(data, p.version), p.contentSize), p.listSections())
+	data = binary.BigEndian.AppendUint64(append(data, p.version), p.contentSize)
+	return appendSections(appendSections(data, [][]byte{p.manifest, p.separateIndexes, p.joined}[:p.countLeadingSections()]), p.items)
 }
 
 func appendSections(data []byte, sections [][]byte) []byte {
