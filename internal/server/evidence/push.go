@@ -6,7 +6,6 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
-	"time"
 )
 
 // Encoded is a bundle that passed Inspect and is ready to push. It is immutable.
@@ -55,11 +54,8 @@ type outgoingPush struct {
 
 // outgoingBatch gathers the pushes whose attempts wait for the same ballot. See journal/decisions/batching.md.
 type outgoingBatch struct {
-	pushes        []outgoingPush
-	packedBytes   int
-	deferred      []outgoingPush
-	deferredPeers validatorset.Set
-	flushCount    int
+	pushes      []outgoingPush
+	packedBytes int
 	// ballotPushCount counts the pushes since the last ballot, and meanBallotPushCount is its moving average at a ballot.
 	ballotPushCount     int
 	meanBallotPushCount float64
@@ -119,31 +115,10 @@ func (s *Service) FlushPushes() {
 	if len(batch.pushes) == 0 {
 		return
 	}
-	var readers validatorset.Set
-	for _, push := range batch.pushes {
-		readers = readers.Union(push.Readers)
-	}
-	merged, next := append(batch.deferred, batch.pushes...), batch.pushes[0].Timely.Subtract(readers).Subtract(batch.deferredPeers)
-	next.Remove(s.config.Self)
+	// Starting after self spreads the first and the last position in the send order over all validators.
 	for offset := 1; offset < len(s.peers); offset++ {
-		if peer := (s.config.Self + offset) % len(s.peers); batch.deferredPeers.Contains(peer) {
-			s.sendPushes(peer, merged)
-		} else if !next.Contains(peer) {
-			s.sendPushes(peer, batch.pushes)
-		}
+		s.sendPushes((s.config.Self+offset)%len(s.peers), batch.pushes)
 	}
-	batch.deferred, batch.deferredPeers = append([]outgoingPush(nil), batch.pushes...), next
-	batch.flushCount++
-	count := batch.flushCount
-	const maxDelay = 25 * time.Millisecond
-	s.config.Scheduler.RunAfter(maxDelay, func() {
-		if count == batch.flushCount {
-			for peer := range batch.deferredPeers.All() {
-				s.sendPushes(peer, batch.deferred)
-			}
-			batch.deferred, batch.deferredPeers = nil, validatorset.Set{}
-		}
-	})
 	clear(batch.pushes)
 	batch.pushes, batch.packedBytes = batch.pushes[:0], 0
 }
