@@ -104,7 +104,7 @@ type dependency struct {
 // listDependencies returns each dependency after those of its base.
 func listDependencies(p *pb.Parameters) []dependency {
 	return []dependency{
-		{"leader_timeout_ms", &p.LeaderTimeoutMs, 4, "block_interval_ms", &p.BlockIntervalMs, "a new leader could time out before it finalizes a block"},
+		{"leader_timeout_ms", &p.LeaderTimeoutMs, minBlocksPerLeaderTimeout, "block_interval_ms", &p.BlockIntervalMs, "a new leader could time out before it finalizes a block"},
 		{"responsive_window_ms", &p.ResponsiveWindowMs, 4, "leader_timeout_ms", &p.LeaderTimeoutMs, "a leader could make a lineage count as unresponsive before it is replaced"},
 		{"max_proposal_lifetime_ms", &p.MaxProposalLifetimeMs, 2, "responsive_window_ms", &p.ResponsiveWindowMs, "ledger time could lag too far to admit any signature"},
 		{"evidence_timeout_ms", &p.EvidenceTimeoutMs, 1, "leader_timeout_ms", &p.LeaderTimeoutMs, "one slow round would drop every attempt"},
@@ -152,6 +152,7 @@ const (
 	maxFaultyLeaderCount = 5
 	// An established term and a new one last this many fourteenths of the leader timeout without progress.
 	establishedTermFourteenths, newTermFourteenths = 34, 21
+	minBlocksPerLeaderTimeout                      = 4
 )
 
 // GetLongTermBudget returns the time that one faulty leader may take, so that commits resume within 10 s
@@ -167,11 +168,23 @@ func countStallFourteenths(byzantineCount int) int64 {
 	return establishedTermFourteenths + newTermFourteenths*int64(min(byzantineCount, maxFaultyLeaderCount))
 }
 
+func (l *Log) getMaxLeaderTimeoutMs() int64 {
+	if l.ByzantineCount == 0 {
+		return math.MaxInt64
+	}
+	return leaderDelayBudget.Milliseconds() * 14 / countStallFourteenths(l.ByzantineCount)
+}
+
+// GetLeaderTimeout returns leader_timeout_ms, lowered toward the limit of CheckLeaderTimeout as far as block_interval_ms permits.
+func (l *Log) GetLeaderTimeout() time.Duration {
+	limitMs := max(l.getMaxLeaderTimeoutMs(), minBlocksPerLeaderTimeout*l.Parameters.GetBlockIntervalMs())
+	return time.Duration(min(l.Parameters.GetLeaderTimeoutMs(), limitMs)) * time.Millisecond
+}
+
 // CheckLeaderTimeout returns an error if f faulty leaders in a row could stop commits for more than 10 s.
 // It applies to new configurations only, because earlier releases stored such timeouts.
 func (l *Log) CheckLeaderTimeout() error {
-	limitMs := leaderDelayBudget.Milliseconds() * 14 / countStallFourteenths(l.ByzantineCount)
-	if timeoutMs := l.Parameters.GetLeaderTimeoutMs(); l.ByzantineCount > 0 && timeoutMs > limitMs {
+	if timeoutMs, limitMs := l.Parameters.GetLeaderTimeoutMs(), l.getMaxLeaderTimeoutMs(); timeoutMs > limitMs {
 		return fmt.Errorf("parameter leader_timeout_ms is %d, expected at most %d with byzantine_count %d: faulty leaders could stop commits for more than 10 s",
 			timeoutMs, limitMs, l.ByzantineCount)
 	}

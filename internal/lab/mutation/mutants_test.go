@@ -113,6 +113,16 @@ var mutants = []mutant{
 		"./internal/store/archive", "TestOnlyAFinishedConversionIsReported", "HasConvertedRationales is true",
 	},
 	{
+		"the quorum delay is that of the fastest quorum",
+		[]patch{{"internal/protocol/consensus/latency.go", "&c.latency, c.committee.GetQuorumSize()", "&c.latency, c.committee.GetQuorumSize()+1"}},
+		"./internal/protocol/consensus", "TestLiarsCannotLengthenTheQuorumDelay", "a liar still leads",
+	},
+	{
+		"the quorum delay extends the leader's timeouts",
+		[]patch{{"internal/protocol/consensus/termtimer.go", "max(timeout, delayCount*c.getQuorumDelay())", "timeout"}},
+		"./internal/protocol/consensus", "TestSlowMemberOfEveryQuorumEndsNoTerm", "terms ended",
+	},
+	{
 		"a configuration poll needs an honest member of every quorum",
 		[]patch{{"internal/server/replica/configurationpoll.go", "p.current.Count() > committee", "p.current.Count() >= committee"}},
 		"./internal/lab/sim", "TestPollDetectsAMissedConfigurationWithoutAClock", "the poll confirmed an outdated configuration",

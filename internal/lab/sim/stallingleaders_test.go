@@ -8,6 +8,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/lab/adversary"
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/operator/domains"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 // Each Byzantine leader follows the protocol for tenure, and then proposes nothing.
@@ -79,4 +80,42 @@ func TestCommitsResumeDespiteCensoringLeadersAndTheLargestBackoff(t *testing.T) 
 			})
 		})
 	}
+}
+
+func TestStoredLongLeaderTimeoutStillCoversSlowRounds(t *testing.T) {
+	for name, slowDown := range map[string]func(*node){
+		"disks": func(n *node) { n.drawSyncTime = func() time.Duration { return 1500 * time.Millisecond } },
+		"links": func(n *node) { n.resources.networkFactor = linkBytesPerSecond / 10_000 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithoutHeal(t, func(s *simulation) {
+				s.startCluster(committee{validatorCount: 7, byzantineCount: 1, leaderTimeoutMs: 4000})
+				applyFault(s.nodes, slowDown, nil)
+				s.getLeader(s.getTerm()).kill()
+				ingress := s.getLeader(s.getTerm() + 2)
+				for range 3 {
+					s.submit(requestOptions{ingress: ingress, hedgeDelay: time.Minute})
+					s.runFor(30 * time.Second)
+				}
+				if commitCount := countCommits(s.requests); commitCount != len(s.requests) {
+					s.failf("%d of %d proposals committed, expected all", commitCount, len(s.requests))
+				}
+			})
+		})
+	}
+}
+
+func TestStoredLongLeaderTimeoutResumesWithinTenSeconds(t *testing.T) {
+	runWithoutHeal(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 64, byzantineCount: 5, leaderTimeoutMs: 4000})
+		leaders, lastFaultyTerm := s.listLeaders(7), s.getTerm()+4
+		s.network.dropsMessage = func(message *pb.PeerMessage) bool {
+			header := message.GetConsensus().GetProposal().GetBlock().GetHeader()
+			return header.GetTerm() <= lastFaultyTerm && header.GetRound() >= 3
+		}
+		r := s.submit(requestOptions{ingress: leaders[6]})
+		if s.runFor(commitDeadline); countCommits([]*request{r}) != 1 {
+			s.failf("no commit within %v; the term is %d, expected more than %d", commitDeadline, s.getTerm(), lastFaultyTerm)
+		}
+	})
 }

@@ -119,6 +119,16 @@ func (s *simulation) measureZoneLossWithStolenTime(rate int, medianPause, settle
 		loadPhase{duration: settledTime, ingresses: ingresses})
 }
 
+func TestPausingSurvivorsOfAZoneLossEndNoTerm(t *testing.T) {
+	runWithoutHeal(t, func(s *simulation) {
+		settled := s.measureZoneLossWithStolenTime(20, 100*time.Millisecond, 20*time.Second)[2]
+		// One of the pausing validators may lead, and is then rightly replaced.
+		if t.Logf("%+v", settled); settled.termCount > 1 || settled.maxCommitGap > 2*time.Second || settled.timelyShare < 0.99 {
+			s.failf("result is %+v, expected at most 1 term, no gap above 2 s and 99%% of the commits within 3 s", settled)
+		}
+	})
+}
+
 // BenchmarkZoneLossWithStolenTime prints simulated times.
 func BenchmarkZoneLossWithStolenTime(*testing.B) {
 	s := newTracedSimulation(*firstSeed)
@@ -131,6 +141,7 @@ func BenchmarkZoneLossWithStolenTime(*testing.B) {
 func BenchmarkRegionsWithStolenTime(*testing.B) {
 	s := newTracedSimulation(*firstSeed)
 	s.startRegions(3)
+	applyFault(s.nodes, func(n *node) { n.proposalDelay = 35 * time.Millisecond }, nil) // Rounds then take as long as on VMs at 2,000/s.
 	for _, index := range s.random.Perm(len(s.nodes))[:len(s.nodes)/4] {
 		s.nodes[index].stealCPUTime(*benchmarkPauseTime/5, 0.3)
 	}

@@ -48,7 +48,7 @@ func TestHealEndsTheExtensionWithinAFaultyLeadersTerm(t *testing.T) {
 	isBarelyExtended := func(node *simulatedNode) bool { return node.core.getQuorumDelay() < maxQuorumDelay/2 }
 	for slices.ContainsFunc(c.nodes, isBarelyExtended) {
 		if c.runFor(10 * time.Millisecond); c.now > 5*time.Minute {
-			t.Fatalf("the leader timeout is %v after %v, expected an extension", c.nodes[0].core.timers.leader, c.now)
+			t.Fatalf("the quorum delay is %v after %v, expected an extension", c.nodes[0].core.getQuorumDelay(), c.now)
 		}
 	}
 	c.stallLeaders(maxByzantineCount)
@@ -127,17 +127,6 @@ func TestTimeoutsOfFaultyLeadersTotalUnderTenSeconds(t *testing.T) {
 	}
 }
 
-func TestStoredLongLeaderTimeoutResumesWithinTenSeconds(t *testing.T) {
-	c := startWithLeaderTimeout(t, 4*time.Second, maxByzantineCount)
-	honestTerm := c.getTerm() + 5
-	c.stallLeaders(5)
-	var violation error
-	if c.runFor(10 * time.Second); c.getTerm() < honestTerm {
-		violation = fmt.Errorf("the term is %d after 10 s, expected at least %d", c.getTerm(), honestTerm)
-	}
-	knownbug.ExpectFailure(t, "P24", violation, "after 10 s, expected at least")
-}
-
 func TestSlowRoundsWithinTheConfiguredTimeoutKeepTheLeader(t *testing.T) {
 	c := startWithLeaderTimeout(t, 4*time.Second, maxByzantineCount)
 	term := c.getTerm()
@@ -166,5 +155,44 @@ func TestFollowerThatSkipsTheFirstRoundDoesNotComplain(t *testing.T) {
 	}
 	if !hasComplained() {
 		t.Error("the replica did not complain about a term without progress")
+	}
+}
+
+// startWithoutSpareValidators stops t followers, and returns one of the others.
+func startWithoutSpareValidators(t *testing.T) (*cluster, *simulatedNode) {
+	c := startStableCluster(t, 16)
+	for offset := range 5 {
+		c.getFutureLeader(8 + offset).kill()
+	}
+	return c, c.getFutureLeader(7)
+}
+
+func TestSlowMemberOfEveryQuorumEndsNoTerm(t *testing.T) {
+	c, slow := startWithoutSpareValidators(t)
+	term := c.getTerm()
+	for range 5 {
+		slow.receiveDelay = 900 * time.Millisecond
+		c.runFor(3 * time.Second)
+		slow.receiveDelay = 0
+		c.runFor(20 * time.Second)
+	}
+	if c.getTerm() != term {
+		t.Errorf("%d terms ended, expected 0", c.getTerm()-term)
+	}
+}
+
+func TestLiarsCannotLengthenTheQuorumDelay(t *testing.T) {
+	c := startStableCluster(t, 16)
+	for offset := range maxByzantineCount {
+		c.getFutureLeader(offset).adversary = &adversary{rewrite: func(node *simulatedNode, peer int, message *pb.ConsensusMessage) *pb.ConsensusMessage {
+			if answer := message.GetLatencyAnswer(); answer != nil {
+				answer.SyncDurationNs = math.MaxInt64
+			}
+			return stallingAdversary.rewrite(node, peer, message)
+		}}
+	}
+	honestTerm := c.getTerm() + maxByzantineCount
+	if c.runFor(8 * time.Second); c.getTerm() < honestTerm {
+		t.Errorf("a liar still leads after 8 s, in term %d", c.getTerm())
 	}
 }

@@ -49,10 +49,8 @@ func (e *Environment) GetBlockInterval() time.Duration {
 	return time.Duration(e.Log.Parameters.GetBlockIntervalMs()) * time.Millisecond
 }
 
-// GetLeaderTimeout returns leader_timeout_ms.
-func (e *Environment) GetLeaderTimeout() time.Duration {
-	return time.Duration(e.Log.Parameters.GetLeaderTimeoutMs()) * time.Millisecond
-}
+// GetLeaderTimeout is genesis.Log.GetLeaderTimeout.
+func (e *Environment) GetLeaderTimeout() time.Duration { return e.Log.GetLeaderTimeout() }
 
 // GetResponsiveWindow returns responsive_window_ms.
 func (e *Environment) GetResponsiveWindow() time.Duration {
