@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// maxRunSegments segments are 141 days of peak load, or 1/8 of the retention period.
-	maxRunSegments = 1 << 20
+	// maxRunSegments segments are 282 days of peak load, or 1/4 of the retention period.
+	maxRunSegments = 1 << 21
 	manifestName   = "manifest"
 	digestBytes    = 16
 )
