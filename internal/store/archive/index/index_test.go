@@ -113,7 +113,7 @@ func TestTermsWithManyEntriesArePaged(t *testing.T) {
 	n.entriesPerSegment, n.maxTableBytes = 400, 1<<20
 	n.setRetained(0, 258)
 	n.waitUntilSettled()
-	for _, query := range []*pb.SearchQuery{{Domain: "domain-0"}, {Resource: "network/core"}, {Resource: "network/c*"}, {Resource: "dataset/team-1*"}, {Resource: "network/core", Client: "client-0"}, {Resource: "n*", Client: "client-0"}} {
+	for _, query := range []*pb.SearchQuery{{Domain: "domain-0"}, {Resource: "network/core"}, {Resource: "network/c*"}, {Resource: "network/*"}, {Resource: "dataset/*", Client: "client-0"}, {Resource: "dataset/team-1*"}, {Resource: "network/core", Client: "client-0"}, {Resource: "n*", Client: "client-0"}} {
 		if _, endIndex := n.findPage(query, n.getEntries()); endIndex >= n.runs[0].entries.End || n.checkQuery(query) > 0 {
 			t.Errorf("the first page of {%v} ends at index %d, expected several pages that cover all entries", query, endIndex)
 		}

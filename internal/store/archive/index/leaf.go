@@ -45,14 +45,21 @@ type leafBuild struct {
 }
 
 func (b *leafBuild) addEntry(keys [][]byte) {
+	b.addPostings(keys)
+	b.unread.First++
+}
+
+func (b *leafBuild) addPostings(keys [][]byte) {
 	for _, key := range keys {
 		if term := makeTerm(key); term != "" {
 			var head [8]byte
 			copy(head[:], term)
 			b.postings = append(b.postings, posting{binary.BigEndian.Uint64(head[:]), term, b.unread.First})
 		}
+		if key[0] == resourceTag {
+			b.addPostings(listParentKeys(key[1:]))
+		}
 	}
-	b.unread.First++
 }
 
 func (b *leafBuild) encodePostings() {

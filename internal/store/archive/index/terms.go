@@ -22,7 +22,7 @@ import (
 
 const (
 	// formatVersion must change with the terms of any existing entry and with the encoding of rows. Runs of another version are rebuilt.
-	formatVersion = 2
+	formatVersion = 3
 	// fingerprintBytes gives one absent ID in 1,500 a false candidate among 1.9e11 entries.
 	fingerprintBytes = 6
 
@@ -30,7 +30,11 @@ const (
 	selectiveTags                     = "pelak"
 	resourceTag, actionTag, domainTag = 'r', 'n', 'd'
 	// orderedTags has all tags, the most selective first.
-	orderedTags = selectiveTags + "rguwocnd"
+	orderedTags = selectiveTags + "rguwsocnd"
+	// Keys with parentTag have a resource up to one of its first maxParentDepth slashes. Such a prefix can
+	// select more resources than collectPrefix reads, and this term lists their entries in the order of the log.
+	parentTag      = 's'
+	maxParentDepth = 2
 )
 
 // makeTerm returns "" for the key of commits, which would select most entries. No term is a prefix of another.
@@ -45,6 +49,26 @@ func makeTerm(key []byte) string {
 	digest := sha256.Sum256(key)
 	digest[0] = key[0]
 	return string(digest[:1+fingerprintBytes])
+}
+
+// listParentKeys returns them in ascending order of length.
+func listParentKeys(resource []byte) (keys [][]byte) {
+	for offset, character := range resource {
+		if character == '/' && len(keys) < maxParentDepth {
+			keys = append(keys, append([]byte{parentTag}, resource[:offset+1]...))
+		}
+	}
+	return keys
+}
+
+// makeResourcePrefixTerm returns a term or a result of makePrefix.
+func makeResourcePrefixTerm(prefix string) string {
+	for _, key := range listParentKeys([]byte(prefix)) {
+		if string(key[1:]) == prefix {
+			return makeTerm(key)
+		}
+	}
+	return makePrefix(resourceTag, prefix)
 }
 
 func allowsPrefix(tag byte) bool { return tag == resourceTag || tag == actionTag }
@@ -71,7 +95,7 @@ func NewQuery(query *pb.SearchQuery) (result Query) {
 		}
 	}
 	if name, hasWildcard := strings.CutSuffix(query.GetResource(), "*"); hasWildcard && name != "" {
-		terms = append(terms, makePrefix(resourceTag, name))
+		terms = append(terms, makeResourcePrefixTerm(name))
 	}
 	keys := search.ListDomainAndActionKeys(query.GetDomain(), query.GetAction())
 	if query.GetDomain() != "" {
