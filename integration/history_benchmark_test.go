@@ -52,8 +52,6 @@ type historyCluster struct {
 	deployment       *devnet.Deployment
 	store            *minio.Client
 	shardUploadBytes atomic.Int64
-	// requestMutex is locked for reading by each request of a validator.
-	requestMutex sync.RWMutex
 }
 
 // newCommand runs declog on one group of cores, if the machine has enough.
@@ -85,8 +83,6 @@ func (c *historyCluster) startProxy(target *url.URL) (proxyURL string) {
 			c.shardUploadBytes.Add(r.ContentLength)
 		}
 		time.Sleep(objectStoreLatency)
-		c.requestMutex.RLock()
-		defer c.requestMutex.RUnlock()
 		proxy.ServeHTTP(w, r)
 	}))
 	c.b.Cleanup(server.Close)
@@ -135,30 +131,19 @@ func (c *historyCluster) runLoad(rate int, duration time.Duration, seed uint64) 
 	return result
 }
 
-// listShards returns the keys of the rebuilding validator's shards, and their total size.
-func (c *historyCluster) listShards() (keys []string, byteCount int64) {
+func (c *historyCluster) deleteShards() {
 	for object := range c.store.ListObjectsIter(c.b.Context(), "declog", minio.ListObjectsOptions{Prefix: "store-0/", Recursive: true}) {
 		if isShardOfRebuilder(require.Value(object.Key, object.Err)) {
-			keys, byteCount = append(keys, object.Key), byteCount+object.Size
+			require.Value(object.Key, c.store.RemoveObject(c.b.Context(), "declog", object.Key, minio.RemoveObjectOptions{}))
 		}
 	}
-	return keys, byteCount
 }
 
-func (c *historyCluster) deleteShards() (byteCount int64) {
-	keys, byteCount := c.listShards()
-	for _, key := range keys {
-		require.Value(key, c.store.RemoveObject(c.b.Context(), "declog", key, minio.RemoveObjectOptions{}))
-	}
-	return byteCount
-}
-
-// waitForUploads returns once the rebuilding validator has begun to upload byteCount more bytes.
-func (c *historyCluster) waitForUploads(byteCount int64) {
-	expected := c.shardUploadBytes.Load() + byteCount
-	for deadline := time.Now().Add(time.Minute); c.shardUploadBytes.Load() < expected; time.Sleep(time.Millisecond) {
+func (c *historyCluster) waitForUpload() {
+	startBytes := c.shardUploadBytes.Load()
+	for deadline := time.Now().Add(time.Minute); c.shardUploadBytes.Load() == startBytes; time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {
-			c.b.Fatalf("the validator did not upload %d bytes within a minute", byteCount)
+			c.b.Fatal("the validator uploaded no shard within a minute")
 		}
 	}
 }
@@ -188,7 +173,7 @@ func (c *historyCluster) runDuringRebuild(run func()) (uploadRate float64) {
 			c.deleteShards()
 		}
 	})
-	c.waitForUploads(1)
+	c.waitForUpload()
 	return c.measureUploadRate(run)
 }
 
@@ -206,12 +191,7 @@ func BenchmarkHistory(b *testing.B) {
 	c.runClient(&audited, "audit")
 	b.ReportMetric(audited.EntryCount/time.Since(startedAt).Seconds(), "audited-entries/s")
 
-	c.requestMutex.Lock() // Otherwise the validator can find a part of the loss, and the rest only at its next probe.
-	byteCount := c.deleteShards()
-	c.requestMutex.Unlock()
-	c.waitForUploads(1)
-	b.ReportMetric(c.measureUploadRate(func() { c.waitForUploads(byteCount * 3 / 4) }), "idle-rebuild-MB/s")
-	c.waitUntilIdle()
+	b.ReportMetric(c.runDuringRebuild(func() { time.Sleep(4 * time.Second) }), "idle-rebuild-MB/s")
 
 	metrics, firstOrder := map[string]float64{}, rand.IntN(2)
 	for pair := range *historyPairCount {
