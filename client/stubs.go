@@ -113,3 +113,7 @@ func (s boundStub) SetFaults(ctx context.Context, request *pb.SetFaultsRequest) 
 func (s boundStub) ProveConsistency(ctx context.Context, request *pb.ProveConsistencyRequest) (*pb.ProveConsistencyResponse, error) {
 	return s.shared.ProveConsistency(s.bindContext(ctx), request)
 }
+
+func (s boundStub) GetJudgeReport(ctx context.Context, request *pb.GetJudgeReportRequest) (*pb.GetJudgeReportResponse, error) {
+	return s.shared.GetJudgeReport(s.bindContext(ctx), request)
+}

@@ -2367,7 +2367,7 @@ var File_declog_v1_api_proto protoreflect.FileDescriptor
 
 const file_declog_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x13declog/v1/api.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x15declog/v1/batch.proto\x1a\x15declog/v1/claim.proto\x1a\x1bdeclog/v1/consistency.proto\x1a\x15declog/v1/drift.proto\x1a\x1adeclog/v1/escalation.proto\x1a\x17declog/v1/genesis.proto\x1a\x1adeclog/v1/governance.proto\x1a\x16declog/v1/health.proto\x1a\x14declog/v1/load.proto\x1a\x13declog/v1/log.proto\x1a\x16declog/v1/outage.proto\x1a\x14declog/v1/peer.proto\x1a\x18declog/v1/proposal.proto\x1a\x16declog/v1/repair.proto\x1a\x1bdeclog/v1/restriction.proto\"\xff\x01\n" +
+	"\x13declog/v1/api.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x15declog/v1/batch.proto\x1a\x15declog/v1/claim.proto\x1a\x1bdeclog/v1/consistency.proto\x1a\x15declog/v1/drift.proto\x1a\x1adeclog/v1/escalation.proto\x1a\x17declog/v1/genesis.proto\x1a\x1adeclog/v1/governance.proto\x1a\x16declog/v1/health.proto\x1a\x1bdeclog/v1/judgereport.proto\x1a\x14declog/v1/load.proto\x1a\x13declog/v1/log.proto\x1a\x16declog/v1/outage.proto\x1a\x14declog/v1/peer.proto\x1a\x18declog/v1/proposal.proto\x1a\x16declog/v1/repair.proto\x1a\x1bdeclog/v1/restriction.proto\"\xff\x01\n" +
 	"\rSubmitRequest\x12B\n" +
 	"\x0fsigned_proposal\x18\x01 \x01(\v2\x19.declog.v1.SignedProposalR\x0esignedProposal\x12/\n" +
 	"\bevidence\x18\x02 \x01(\v2\x13.declog.v1.EvidenceR\bevidence\x12\x16\n" +
@@ -2556,8 +2556,7 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\x1aPROPOSAL_STATE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16PROPOSAL_STATE_ORDERED\x10\x01\x12\x19\n" +
 	"\x15PROPOSAL_STATE_STORED\x10\x02\x12\x1a\n" +
-	"\x16PROPOSAL_STATE_DECIDED\x10\x032\xb5\n" +
-	"\n" +
+	"\x16PROPOSAL_STATE_DECIDED\x10\x032\x8c\v\n" +
 	"\x0fDecisionService\x12=\n" +
 	"\x06Submit\x12\x18.declog.v1.SubmitRequest\x1a\x19.declog.v1.SubmitResponse\x12L\n" +
 	"\vGetDecision\x12\x1d.declog.v1.GetDecisionRequest\x1a\x1e.declog.v1.GetDecisionResponse\x12@\n" +
@@ -2572,7 +2571,8 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\vSubmitClaim\x12\x1d.declog.v1.SubmitClaimRequest\x1a\x1e.declog.v1.SubmitClaimResponse\x12[\n" +
 	"\x10GetConfiguration\x12\".declog.v1.GetConfigurationRequest\x1a#.declog.v1.GetConfigurationResponse\x12F\n" +
 	"\tGetStatus\x12\x1b.declog.v1.GetStatusRequest\x1a\x1c.declog.v1.GetStatusResponse\x12F\n" +
-	"\tJudgeCase\x12\x1b.declog.v1.JudgeCaseRequest\x1a\x1c.declog.v1.JudgeCaseResponse\x12[\n" +
+	"\tJudgeCase\x12\x1b.declog.v1.JudgeCaseRequest\x1a\x1c.declog.v1.JudgeCaseResponse\x12U\n" +
+	"\x0eGetJudgeReport\x12 .declog.v1.GetJudgeReportRequest\x1a!.declog.v1.GetJudgeReportResponse\x12[\n" +
 	"\x10ProveConsistency\x12\".declog.v1.ProveConsistencyRequest\x1a#.declog.v1.ProveConsistencyResponse\x12?\n" +
 	"\tGetEpochs\x12\x1b.declog.v1.GetEpochsRequest\x1a\x15.declog.v1.EpochChain\x12F\n" +
 	"\tSetFaults\x12\x1b.declog.v1.SetFaultsRequest\x1a\x1c.declog.v1.SetFaultsResponseB\x98\x01\n" +
@@ -2651,12 +2651,14 @@ var file_declog_v1_api_proto_goTypes = []any{
 	(*ListEscalationsRequest)(nil),   // 54: declog.v1.ListEscalationsRequest
 	(*GetEvidenceBatchRequest)(nil),  // 55: declog.v1.GetEvidenceBatchRequest
 	(*ReadBallotsRequest)(nil),       // 56: declog.v1.ReadBallotsRequest
-	(*ProveConsistencyRequest)(nil),  // 57: declog.v1.ProveConsistencyRequest
-	(*ListEscalationsResponse)(nil),  // 58: declog.v1.ListEscalationsResponse
-	(*GetEvidenceBatchResponse)(nil), // 59: declog.v1.GetEvidenceBatchResponse
-	(*ReadBallotsResponse)(nil),      // 60: declog.v1.ReadBallotsResponse
-	(*ProveConsistencyResponse)(nil), // 61: declog.v1.ProveConsistencyResponse
-	(*EpochChain)(nil),               // 62: declog.v1.EpochChain
+	(*GetJudgeReportRequest)(nil),    // 57: declog.v1.GetJudgeReportRequest
+	(*ProveConsistencyRequest)(nil),  // 58: declog.v1.ProveConsistencyRequest
+	(*ListEscalationsResponse)(nil),  // 59: declog.v1.ListEscalationsResponse
+	(*GetEvidenceBatchResponse)(nil), // 60: declog.v1.GetEvidenceBatchResponse
+	(*ReadBallotsResponse)(nil),      // 61: declog.v1.ReadBallotsResponse
+	(*GetJudgeReportResponse)(nil),   // 62: declog.v1.GetJudgeReportResponse
+	(*ProveConsistencyResponse)(nil), // 63: declog.v1.ProveConsistencyResponse
+	(*EpochChain)(nil),               // 64: declog.v1.EpochChain
 }
 var file_declog_v1_api_proto_depIdxs = []int32{
 	31, // 0: declog.v1.SubmitRequest.signed_proposal:type_name -> declog.v1.SignedProposal
@@ -2708,28 +2710,30 @@ var file_declog_v1_api_proto_depIdxs = []int32{
 	7,  // 46: declog.v1.DecisionService.GetConfiguration:input_type -> declog.v1.GetConfigurationRequest
 	24, // 47: declog.v1.DecisionService.GetStatus:input_type -> declog.v1.GetStatusRequest
 	19, // 48: declog.v1.DecisionService.JudgeCase:input_type -> declog.v1.JudgeCaseRequest
-	57, // 49: declog.v1.DecisionService.ProveConsistency:input_type -> declog.v1.ProveConsistencyRequest
-	23, // 50: declog.v1.DecisionService.GetEpochs:input_type -> declog.v1.GetEpochsRequest
-	21, // 51: declog.v1.DecisionService.SetFaults:input_type -> declog.v1.SetFaultsRequest
-	2,  // 52: declog.v1.DecisionService.Submit:output_type -> declog.v1.SubmitResponse
-	10, // 53: declog.v1.DecisionService.GetDecision:output_type -> declog.v1.GetDecisionResponse
-	12, // 54: declog.v1.DecisionService.ReadLog:output_type -> declog.v1.ReadLogResponse
-	14, // 55: declog.v1.DecisionService.Search:output_type -> declog.v1.SearchResponse
-	58, // 56: declog.v1.DecisionService.ListEscalations:output_type -> declog.v1.ListEscalationsResponse
-	16, // 57: declog.v1.DecisionService.GetEvidence:output_type -> declog.v1.GetEvidenceResponse
-	59, // 58: declog.v1.DecisionService.GetEvidenceBatch:output_type -> declog.v1.GetEvidenceBatchResponse
-	60, // 59: declog.v1.DecisionService.ReadBallots:output_type -> declog.v1.ReadBallotsResponse
-	18, // 60: declog.v1.DecisionService.GetRationale:output_type -> declog.v1.GetRationaleResponse
-	4,  // 61: declog.v1.DecisionService.SubmitAction:output_type -> declog.v1.SubmitActionResponse
-	6,  // 62: declog.v1.DecisionService.SubmitClaim:output_type -> declog.v1.SubmitClaimResponse
-	8,  // 63: declog.v1.DecisionService.GetConfiguration:output_type -> declog.v1.GetConfigurationResponse
-	25, // 64: declog.v1.DecisionService.GetStatus:output_type -> declog.v1.GetStatusResponse
-	20, // 65: declog.v1.DecisionService.JudgeCase:output_type -> declog.v1.JudgeCaseResponse
-	61, // 66: declog.v1.DecisionService.ProveConsistency:output_type -> declog.v1.ProveConsistencyResponse
-	62, // 67: declog.v1.DecisionService.GetEpochs:output_type -> declog.v1.EpochChain
-	22, // 68: declog.v1.DecisionService.SetFaults:output_type -> declog.v1.SetFaultsResponse
-	52, // [52:69] is the sub-list for method output_type
-	35, // [35:52] is the sub-list for method input_type
+	57, // 49: declog.v1.DecisionService.GetJudgeReport:input_type -> declog.v1.GetJudgeReportRequest
+	58, // 50: declog.v1.DecisionService.ProveConsistency:input_type -> declog.v1.ProveConsistencyRequest
+	23, // 51: declog.v1.DecisionService.GetEpochs:input_type -> declog.v1.GetEpochsRequest
+	21, // 52: declog.v1.DecisionService.SetFaults:input_type -> declog.v1.SetFaultsRequest
+	2,  // 53: declog.v1.DecisionService.Submit:output_type -> declog.v1.SubmitResponse
+	10, // 54: declog.v1.DecisionService.GetDecision:output_type -> declog.v1.GetDecisionResponse
+	12, // 55: declog.v1.DecisionService.ReadLog:output_type -> declog.v1.ReadLogResponse
+	14, // 56: declog.v1.DecisionService.Search:output_type -> declog.v1.SearchResponse
+	59, // 57: declog.v1.DecisionService.ListEscalations:output_type -> declog.v1.ListEscalationsResponse
+	16, // 58: declog.v1.DecisionService.GetEvidence:output_type -> declog.v1.GetEvidenceResponse
+	60, // 59: declog.v1.DecisionService.GetEvidenceBatch:output_type -> declog.v1.GetEvidenceBatchResponse
+	61, // 60: declog.v1.DecisionService.ReadBallots:output_type -> declog.v1.ReadBallotsResponse
+	18, // 61: declog.v1.DecisionService.GetRationale:output_type -> declog.v1.GetRationaleResponse
+	4,  // 62: declog.v1.DecisionService.SubmitAction:output_type -> declog.v1.SubmitActionResponse
+	6,  // 63: declog.v1.DecisionService.SubmitClaim:output_type -> declog.v1.SubmitClaimResponse
+	8,  // 64: declog.v1.DecisionService.GetConfiguration:output_type -> declog.v1.GetConfigurationResponse
+	25, // 65: declog.v1.DecisionService.GetStatus:output_type -> declog.v1.GetStatusResponse
+	20, // 66: declog.v1.DecisionService.JudgeCase:output_type -> declog.v1.JudgeCaseResponse
+	62, // 67: declog.v1.DecisionService.GetJudgeReport:output_type -> declog.v1.GetJudgeReportResponse
+	63, // 68: declog.v1.DecisionService.ProveConsistency:output_type -> declog.v1.ProveConsistencyResponse
+	64, // 69: declog.v1.DecisionService.GetEpochs:output_type -> declog.v1.EpochChain
+	22, // 70: declog.v1.DecisionService.SetFaults:output_type -> declog.v1.SetFaultsResponse
+	53, // [53:71] is the sub-list for method output_type
+	35, // [35:53] is the sub-list for method input_type
 	35, // [35:35] is the sub-list for extension type_name
 	35, // [35:35] is the sub-list for extension extendee
 	0,  // [0:35] is the sub-list for field type_name
@@ -2749,6 +2753,7 @@ func file_declog_v1_api_proto_init() {
 	file_declog_v1_genesis_proto_init()
 	file_declog_v1_governance_proto_init()
 	file_declog_v1_health_proto_init()
+	file_declog_v1_judgereport_proto_init()
 	file_declog_v1_load_proto_init()
 	file_declog_v1_log_proto_init()
 	file_declog_v1_outage_proto_init()

@@ -72,6 +72,9 @@ const (
 	// DecisionServiceJudgeCaseProcedure is the fully-qualified name of the DecisionService's JudgeCase
 	// RPC.
 	DecisionServiceJudgeCaseProcedure = "/declog.v1.DecisionService/JudgeCase"
+	// DecisionServiceGetJudgeReportProcedure is the fully-qualified name of the DecisionService's
+	// GetJudgeReport RPC.
+	DecisionServiceGetJudgeReportProcedure = "/declog.v1.DecisionService/GetJudgeReport"
 	// DecisionServiceProveConsistencyProcedure is the fully-qualified name of the DecisionService's
 	// ProveConsistency RPC.
 	DecisionServiceProveConsistencyProcedure = "/declog.v1.DecisionService/ProveConsistency"
@@ -114,6 +117,8 @@ type DecisionServiceClient interface {
 	// JudgeCase runs a calibration case through this validator's judge and its justification check.
 	// It signs, orders and stores nothing.
 	JudgeCase(context.Context, *v1.JudgeCaseRequest) (*v1.JudgeCaseResponse, error)
+	// GetJudgeReport returns the usage of the validator's judge, and the verdicts of its shadow judge.
+	GetJudgeReport(context.Context, *v1.GetJudgeReportRequest) (*v1.GetJudgeReportResponse, error)
 	// ProveConsistency links two checkpoints. It answers NOT_FOUND only if the validator is up to date with fewer than second_size entries.
 	ProveConsistency(context.Context, *v1.ProveConsistencyRequest) (*v1.ProveConsistencyResponse, error)
 	// GetEpochs returns the proofs of the membership changes that the validator knows.
@@ -217,6 +222,12 @@ func NewDecisionServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(decisionServiceMethods.ByName("JudgeCase")),
 			connect.WithClientOptions(opts...),
 		),
+		getJudgeReport: connect.NewClient[v1.GetJudgeReportRequest, v1.GetJudgeReportResponse](
+			httpClient,
+			baseURL+DecisionServiceGetJudgeReportProcedure,
+			connect.WithSchema(decisionServiceMethods.ByName("GetJudgeReport")),
+			connect.WithClientOptions(opts...),
+		),
 		proveConsistency: connect.NewClient[v1.ProveConsistencyRequest, v1.ProveConsistencyResponse](
 			httpClient,
 			baseURL+DecisionServiceProveConsistencyProcedure,
@@ -254,6 +265,7 @@ type decisionServiceClient struct {
 	getConfiguration *connect.Client[v1.GetConfigurationRequest, v1.GetConfigurationResponse]
 	getStatus        *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
 	judgeCase        *connect.Client[v1.JudgeCaseRequest, v1.JudgeCaseResponse]
+	getJudgeReport   *connect.Client[v1.GetJudgeReportRequest, v1.GetJudgeReportResponse]
 	proveConsistency *connect.Client[v1.ProveConsistencyRequest, v1.ProveConsistencyResponse]
 	getEpochs        *connect.Client[v1.GetEpochsRequest, v1.EpochChain]
 	setFaults        *connect.Client[v1.SetFaultsRequest, v1.SetFaultsResponse]
@@ -385,6 +397,15 @@ func (c *decisionServiceClient) JudgeCase(ctx context.Context, req *v1.JudgeCase
 	return nil, err
 }
 
+// GetJudgeReport calls declog.v1.DecisionService.GetJudgeReport.
+func (c *decisionServiceClient) GetJudgeReport(ctx context.Context, req *v1.GetJudgeReportRequest) (*v1.GetJudgeReportResponse, error) {
+	response, err := c.getJudgeReport.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ProveConsistency calls declog.v1.DecisionService.ProveConsistency.
 func (c *decisionServiceClient) ProveConsistency(ctx context.Context, req *v1.ProveConsistencyRequest) (*v1.ProveConsistencyResponse, error) {
 	response, err := c.proveConsistency.CallUnary(ctx, connect.NewRequest(req))
@@ -443,6 +464,8 @@ type DecisionServiceHandler interface {
 	// JudgeCase runs a calibration case through this validator's judge and its justification check.
 	// It signs, orders and stores nothing.
 	JudgeCase(context.Context, *v1.JudgeCaseRequest) (*v1.JudgeCaseResponse, error)
+	// GetJudgeReport returns the usage of the validator's judge, and the verdicts of its shadow judge.
+	GetJudgeReport(context.Context, *v1.GetJudgeReportRequest) (*v1.GetJudgeReportResponse, error)
 	// ProveConsistency links two checkpoints. It answers NOT_FOUND only if the validator is up to date with fewer than second_size entries.
 	ProveConsistency(context.Context, *v1.ProveConsistencyRequest) (*v1.ProveConsistencyResponse, error)
 	// GetEpochs returns the proofs of the membership changes that the validator knows.
@@ -542,6 +565,12 @@ func NewDecisionServiceHandler(svc DecisionServiceHandler, opts ...connect.Handl
 		connect.WithSchema(decisionServiceMethods.ByName("JudgeCase")),
 		connect.WithHandlerOptions(opts...),
 	)
+	decisionServiceGetJudgeReportHandler := connect.NewUnaryHandlerSimple(
+		DecisionServiceGetJudgeReportProcedure,
+		svc.GetJudgeReport,
+		connect.WithSchema(decisionServiceMethods.ByName("GetJudgeReport")),
+		connect.WithHandlerOptions(opts...),
+	)
 	decisionServiceProveConsistencyHandler := connect.NewUnaryHandlerSimple(
 		DecisionServiceProveConsistencyProcedure,
 		svc.ProveConsistency,
@@ -590,6 +619,8 @@ func NewDecisionServiceHandler(svc DecisionServiceHandler, opts ...connect.Handl
 			decisionServiceGetStatusHandler.ServeHTTP(w, r)
 		case DecisionServiceJudgeCaseProcedure:
 			decisionServiceJudgeCaseHandler.ServeHTTP(w, r)
+		case DecisionServiceGetJudgeReportProcedure:
+			decisionServiceGetJudgeReportHandler.ServeHTTP(w, r)
 		case DecisionServiceProveConsistencyProcedure:
 			decisionServiceProveConsistencyHandler.ServeHTTP(w, r)
 		case DecisionServiceGetEpochsProcedure:
@@ -659,6 +690,10 @@ func (UnimplementedDecisionServiceHandler) GetStatus(context.Context, *v1.GetSta
 
 func (UnimplementedDecisionServiceHandler) JudgeCase(context.Context, *v1.JudgeCaseRequest) (*v1.JudgeCaseResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("declog.v1.DecisionService.JudgeCase is not implemented"))
+}
+
+func (UnimplementedDecisionServiceHandler) GetJudgeReport(context.Context, *v1.GetJudgeReportRequest) (*v1.GetJudgeReportResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("declog.v1.DecisionService.GetJudgeReport is not implemented"))
 }
 
 func (UnimplementedDecisionServiceHandler) ProveConsistency(context.Context, *v1.ProveConsistencyRequest) (*v1.ProveConsistencyResponse, error) {
