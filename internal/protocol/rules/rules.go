@@ -61,11 +61,16 @@ type Rules struct {
 	// IgnoresPostdatedAttempts admits no attempt whose undecided_at_ms is over half of the idempotency window after ledger time.
 	IgnoresPostdatedAttempts bool
 
+	// HasObservedDomains takes votes in an observed domain, and accepts the operations on observations.
+	HasObservedDomains bool
+
 	// HasRationaleBundles tracks the storage of the bundles in which validators disperse their rationales.
 	HasRationaleBundles bool
 
 	// BindsActionsToEntries lets resolutions and labels refer to an entry that is dated in the future.
 	BindsActionsToEntries bool
+	// HasReviewers lets operators register teams, which resolve the escalations of their resources.
+	HasReviewers bool
 
 	// ValidatesClaims denies a claim whose evidence a conflicting change has outdated, and enables restrictions and single withdrawals.
 	ValidatesClaims bool
@@ -113,9 +118,12 @@ func buildRules(version int) Rules {
 
 		IgnoresPostdatedAttempts: version >= 4,
 
+		HasObservedDomains: version >= 4,
+
 		HasRationaleBundles: version >= 4,
 
 		BindsActionsToEntries: version >= 4,
+		HasReviewers:          version >= 4,
 
 		ValidatesClaims:      version >= 4,
 		HasAbortedClaims:     version >= 4,
