@@ -24,7 +24,9 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/net/identity"
 	"github.com/pilgrim-cloud/declog/internal/net/rpc"
 	"github.com/pilgrim-cloud/declog/internal/server/escalations"
+	"github.com/pilgrim-cloud/declog/internal/server/judgeusage"
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
+	"github.com/pilgrim-cloud/declog/internal/server/shadow"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	"github.com/pilgrim-cloud/declog/judge"
 	"github.com/pilgrim-cloud/declog/justification"
@@ -84,6 +86,9 @@ type Config struct {
 	SetFaults func(*pb.Faults) error
 	// JudgeShadow assesses a calibration case, at lower priority than live proposals.
 	JudgeShadow func(context.Context, *justification.Case) (judge.Judgment, error)
+	// JudgeUsage and Shadow may be nil.
+	JudgeUsage *judgeusage.Tracker
+	Shadow     *shadow.Runner
 	// Interceptors run around each handler, after admission.
 	Interceptors []connect.Interceptor
 	// ObserveRequest, if not nil, receives the result of each request. code is 0 for success.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/resumable"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
+	"github.com/pilgrim-cloud/declog/internal/server/judgeusage"
 	"github.com/pilgrim-cloud/declog/internal/server/voting"
 	"github.com/pilgrim-cloud/declog/judge"
 	"github.com/pilgrim-cloud/declog/judge/remote"
@@ -48,12 +49,19 @@ func (n *node) connectAgents() (err error) {
 		}
 		return nil
 	}
-	n.agents, err = remote.NewRouter(n.config.Agents, remote.Options{
+	if n.agents, err = n.newRouter(n.config.Agents); err != nil {
+		return err
+	}
+	n.judgeUsage = judgeusage.NewTracker()
+	return n.connectShadowJudge()
+}
+
+func (n *node) newRouter(agents []remote.Config) (*remote.Router, error) {
+	return remote.NewRouter(agents, remote.Options{
 		Key: n.key, Logger: n.logger, SignatureLifetime: time.Duration(n.log.Parameters.GetMaxProposalLifetimeMs()/2) * time.Millisecond,
 		JudgeTimeout: time.Duration(n.log.Parameters.GetJudgeTimeoutMs()) * time.Millisecond,
 		CallTimeout:  n.getCallTimeout(),
 	})
-	return err
 }
 
 func (n *node) hasDependentJudgeCalls() bool {
@@ -93,7 +101,9 @@ func (n *node) selectJudge(ctx context.Context, loop *runloop.Loop) (voting.Judg
 		cancelFuncs[c] = cancel
 		go func() {
 			judgment, err := n.agentCalls.RunCall(callCtx, resumable.IdentifyCase(c), func() bool { return ctx.Err() != nil },
-				func(ctx context.Context) (judge.Judgment, error) { return n.agents.Judge(ctx, c) })
+				func(ctx context.Context) (judge.Judgment, error) {
+					return n.judgeUsage.MeasureCall(c, func() (judge.Judgment, error) { return n.agents.Judge(ctx, c) })
+				})
 			loop.Post(runloop.LaneBulk, func() {
 				cancelCall(c)
 				done(judgment, err)

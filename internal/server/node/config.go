@@ -13,6 +13,7 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/net/transport"
+	"github.com/pilgrim-cloud/declog/internal/server/shadow"
 	"github.com/pilgrim-cloud/declog/internal/tomlfile"
 	"github.com/pilgrim-cloud/declog/judge/remote"
 	"github.com/pilgrim-cloud/declog/judge/simulated"
@@ -46,6 +47,8 @@ type Config struct {
 	MonitoringListen string `toml:"monitoring_listen,omitempty"`
 	// Agents lists the endpoints of each judge version: the one in force and, during an upgrade, the next.
 	Agents []remote.Config `toml:"agents,omitempty"`
+	// Shadow, if not nil, sends a sample of the decided proposals to one of the versions in Agents.
+	Shadow *shadow.Config `toml:"shadow,omitempty"`
 	// SimulatedJudge is used if Agents is empty. It needs a genesis with simulation set.
 	SimulatedJudge simulated.Config `toml:"simulated_judge,omitempty"`
 	Archive        ArchiveConfig    `toml:"archive,omitempty"`
@@ -107,7 +110,7 @@ func (c *Config) validate() error {
 			return fmt.Errorf("pprof_listen is %q, expected a loopback address such as 127.0.0.1:6060", c.PprofListen)
 		}
 	}
-	return c.SimulatedJudge.Validate()
+	return cmp.Or(c.validateShadow(), c.SimulatedJudge.Validate())
 }
 
 // listPeers joins the configured addresses with the validators of log and the departed ones.

@@ -59,6 +59,12 @@ func (n *node) observeEntries(entries []ledger.Entry) {
 		n.results.RecordDecision(now, entry.Entry.GetDecision())
 		n.recoveries.RecordDecision(now, entry.Entry.GetDecision())
 		n.escalations.AppendEntry(entry.Entry)
+		if n.judgeUsage != nil {
+			n.judgeUsage.RecordEntry(entry.ProposalID, entry.Entry)
+		}
+		if n.shadow != nil {
+			n.shadow.SampleEntry(entry.ProposalID, entry.Entry)
+		}
 	}
 	if n.observers.ObserveEntries != nil {
 		n.observers.ObserveEntries(entries)

@@ -25,8 +25,10 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/server/api"
 	"github.com/pilgrim-cloud/declog/internal/server/escalations"
 	"github.com/pilgrim-cloud/declog/internal/server/health"
+	"github.com/pilgrim-cloud/declog/internal/server/judgeusage"
 	"github.com/pilgrim-cloud/declog/internal/server/monitoring"
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
+	"github.com/pilgrim-cloud/declog/internal/server/shadow"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	"github.com/pilgrim-cloud/declog/internal/version"
 	"github.com/pilgrim-cloud/declog/judge/remote"
@@ -58,8 +60,12 @@ type node struct {
 	peers []transport.Peer
 	// simulation is nil outside a simulation log.
 	simulation Simulation
-	// agents is nil if the validator uses the simulated judge.
-	agents *remote.Router
+	// agents and judgeUsage are nil if the validator uses the simulated judge.
+	agents     *remote.Router
+	judgeUsage *judgeusage.Tracker
+	// shadow and candidateAgents are nil without a shadow judge.
+	shadow          *shadow.Runner
+	candidateAgents *remote.Router
 	// agentCalls outlives the epoch.
 	agentCalls *agentCalls
 	server     *api.Server
@@ -146,6 +152,7 @@ func (n *node) runEpoch(ctx context.Context) (*genesis.Log, error) {
 	defer stopServing()
 	group, serveCtx := errgroup.WithContext(serveCtx)
 	group.Go(func() error { return serveHTTP(serveCtx, n.server, apiListener) })
+	group.Go(func() error { return n.runShadowJudge(serveCtx) })
 	if !n.config.IsReadOnly {
 		group.Go(func() error {
 			if err := n.watermarkQueue.runOperation(serveCtx, n.saveEpochCopy); err != nil {
@@ -236,6 +243,7 @@ func newNode(config Config, log *genesis.Log, fileSystem vfs.FS, monitor *monito
 		Log:        log, LatestLog: latestLog, Name: record.GetName(), Key: n.key, Logger: n.logger, MemoryBytes: n.memoryBudgetBytes,
 		GetBackend: n.backend.Load, CheckStorage: n.checkWatermarkDisk, GetUsage: n.getUsage, JudgeShadow: n.judgeShadow,
 		ObserveRequest: n.observeRequest, ListFailingDomains: n.results.ListFailingDomains, Escalations: n.escalations,
+		JudgeUsage: n.judgeUsage, Shadow: n.shadow,
 		HasRecovered: func(now time.Time, lineage string) bool {
 			return n.recoveries.HasRecovered(now, lineage, n.listDomains())
 		},
