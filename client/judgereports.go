@@ -16,7 +16,7 @@ func (c *Client) CollectJudgeReports(ctx context.Context, request *pb.GetJudgeRe
 	defer cancel()
 	endpoints := c.pool.listEndpoints()
 	type answer struct {
-		serverKey string
+		key serverKey
 		response  *pb.GetJudgeReportResponse
 	}
 	results := survey.CollectResults(ctx, len(endpoints), survey.MinGracePeriod, func(ctx context.Context, index int) (answer, error) {
@@ -29,7 +29,7 @@ func (c *Client) CollectJudgeReports(ctx context.Context, request *pb.GetJudgeRe
 	for _, result := range results {
 		if result.Err != nil {
 			errs = append(errs, result.Err)
-		} else if index, isFound := epoch.FindValidatorByKey([]byte(result.Value.serverKey)); isFound {
+		} else if index, isFound := epoch.FindValidatorByKey([]byte(result.Value.key)); isFound {
 			reports[epoch.Validators[index].GetName()] = result.Value.response
 		}
 	}

@@ -153,3 +153,9 @@ interface Distribution {
   counts: number[];
   budget: number;
 }
+
+interface ReportCell { text: string; indexes?: number[] }
+
+interface ReportSection { title: string; verified: boolean; headings: string[]; rows: ReportCell[][]; notes: string[] | null; state?: string; summary?: string }
+
+interface ReportPage { period: string; sections: ReportSection[] }

@@ -1,0 +1,80 @@
+package judgereport
+
+import (
+	"slices"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/policy"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+// Domain holds the outcomes of one domain in the report's period.
+type Domain struct {
+	Name           string `json:"name"`
+	CommittedCount int    `json:"committed_count"`
+	RefusedCount   int    `json:"refused_count"`
+	ObservedCount  int    `json:"observed_count"`
+	// Escalations is a share of the entries that are not observations.
+	Escalations Rate `json:"escalations"`
+	// The predictions concern the observations, and are zero without any.
+	AtLowestThreshold  Prediction `json:"at_lowest_threshold,omitzero"`
+	AtHighestThreshold Prediction `json:"at_highest_threshold,omitzero"`
+	// Labels is nil unless the domain is observed now.
+	Labels *Labels `json:"labels,omitempty"`
+}
+
+// Prediction holds the observations that would have escalated under a provisional rule.
+type Prediction struct {
+	// Threshold is that of the latest observation's committee, or 0 if that admits none.
+	Threshold   uint64 `json:"threshold"`
+	Escalations Rate   `json:"predicted_escalations"`
+}
+
+func (p *Prediction) addObservation(decision *verify.Decision, rule *policy.Rule) {
+	if p.Threshold = 0; rule != nil {
+		p.Threshold = rule.Threshold
+	}
+	p.Escalations.addEntry(decision.Index, predictOutcome(decision, rule, completeVotes(decision)) == pb.Outcome_OUTCOME_ESCALATED)
+}
+
+func (in *inputs) listDomains() []*genesis.Domain {
+	if in.Domain != "" {
+		return []*genesis.Domain{in.log.FindDomain(in.Domain)}
+	}
+	return in.log.ListDomains()
+}
+
+func (in *inputs) summarizeDomains(predictor predictor) []*Domain {
+	domains := []*Domain{}
+	for _, source := range in.listDomains() {
+		domain := &Domain{Name: source.Policy.Source.GetDomain()}
+		if domains = append(domains, domain); source.IsObserved {
+			domain.Labels = in.summarizeLabels(source)
+		}
+	}
+	for _, decision := range in.window {
+		position := slices.IndexFunc(domains, func(domain *Domain) bool { return domain.Name == decision.Entry.GetDecision().GetDomain() })
+		if position >= 0 && in.isSelected(decision) {
+			domains[position].addDecision(decision, predictor)
+		}
+	}
+	return domains
+}
+
+func (d *Domain) addDecision(decision *verify.Decision, predictor predictor) {
+	switch decision.Outcome {
+	case pb.Outcome_OUTCOME_OBSERVED:
+		d.ObservedCount++
+		rules := predictor.getProvisionalRules(decision)
+		d.AtLowestThreshold.addObservation(decision, rules.lowest)
+		d.AtHighestThreshold.addObservation(decision, rules.highest)
+		return
+	case pb.Outcome_OUTCOME_COMMITTED:
+		d.CommittedCount++
+	case pb.Outcome_OUTCOME_REFUSED:
+		d.RefusedCount++
+	default:
+	}
+	d.Escalations.addEntry(decision.Index, decision.Outcome == pb.Outcome_OUTCOME_ESCALATED)
+}

@@ -1,0 +1,108 @@
+package judgereport
+
+import (
+	"slices"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// Consumption is per decision. A nil field is unknown.
+type Consumption struct {
+	Calls        *float64 `json:"calls_per_decision"`
+	InputTokens  *float64 `json:"input_tokens_per_decision"`
+	OutputTokens *float64 `json:"output_tokens_per_decision"`
+	Cost         *float64 `json:"cost_per_decision"`
+}
+
+// LineageUsage describes one judge version in all validators of a lineage. Each figure stems from the median of their statements.
+type LineageUsage struct {
+	Lineage       string `json:"lineage"`
+	JudgeVersion  string `json:"judge_version"`
+	MemberCount   int    `json:"member_count"`
+	ReporterCount int    `json:"reporter_count"`
+	// ToleratesLiars is set if more than 2f validators state each figure, so that its median lies between two honest values.
+	ToleratesLiars bool `json:"tolerates_liars"`
+	// DecisionCount is the number of decisions that a statement covers.
+	DecisionCount *float64 `json:"decision_count"`
+	// The latencies leave out the calls without an answer, such as those that a decision has canceled.
+	MedianLatencyMs *float64 `json:"median_latency_ms"`
+	P99LatencyMs    *float64 `json:"p99_latency_ms"`
+	UnansweredShare *float64 `json:"unanswered_share"`
+	Consumption
+}
+
+// findMedian returns nil without statements.
+func findMedian(statements []*pb.JudgeUsage, getValue func(*pb.JudgeUsage) float64) *float64 {
+	if len(statements) == 0 {
+		return nil
+	}
+	values := make([]float64, len(statements))
+	for index, statement := range statements {
+		values[index] = getValue(statement)
+	}
+	slices.Sort(values)
+	return &values[(len(values)-1)/2]
+}
+
+func divideCounts(numerator, denominator uint64) float64 {
+	return float64(numerator) / float64(max(denominator, 1))
+}
+
+// combineStatements sets the figures. It keeps u.Calls if that is known. An unanswered call counts with the tokens of an average one.
+func (u *LineageUsage) combineStatements(statements []*pb.JudgeUsage, byzantineCount int, price *Price) {
+	statements = slices.DeleteFunc(statements, func(s *pb.JudgeUsage) bool { return s.GetDecisionCount() == 0 })
+	u.ReporterCount = len(statements)
+	u.DecisionCount = findMedian(statements, func(s *pb.JudgeUsage) float64 { return float64(s.GetDecisionCount()) })
+	if u.Calls == nil {
+		u.Calls = findMedian(statements, func(s *pb.JudgeUsage) float64 {
+			return divideCounts(s.GetCallCount(), s.GetDecisionCount()) * float64(u.MemberCount)
+		})
+	}
+	u.UnansweredShare = findMedian(statements, func(s *pb.JudgeUsage) float64 {
+		return divideCounts(s.GetCallCount()-min(s.GetAnsweredCount(), s.GetCallCount()), s.GetCallCount())
+	})
+	statements = slices.DeleteFunc(statements, func(s *pb.JudgeUsage) bool { return s.GetAnsweredCount() == 0 })
+	u.ToleratesLiars = len(statements) > 2*byzantineCount
+	u.MedianLatencyMs = findMedian(statements, func(s *pb.JudgeUsage) float64 { return divideCounts(s.GetMedianLatencyUs(), 1000) })
+	u.P99LatencyMs = findMedian(statements, func(s *pb.JudgeUsage) float64 { return divideCounts(s.GetP99LatencyUs(), 1000) })
+	input := findMedian(statements, func(s *pb.JudgeUsage) float64 { return divideCounts(s.GetInputTokens(), s.GetMeteredCount()) })
+	output := findMedian(statements, func(s *pb.JudgeUsage) float64 { return divideCounts(s.GetOutputTokens(), s.GetMeteredCount()) })
+	if input == nil || *input+*output == 0 { // The agents report no tokens.
+		return
+	}
+	if u.InputTokens, u.OutputTokens = new(*input**u.Calls), new(*output**u.Calls); price != nil {
+		u.Cost = new((*u.InputTokens*price.Input + *u.OutputTokens*price.Output) / 1e6)
+	}
+}
+
+// addKnown returns nil if either value is unknown.
+func addKnown(a, b *float64) *float64 {
+	if a == nil || b == nil {
+		return nil
+	}
+	return new(*a + *b)
+}
+
+func (in *inputs) summarizeJudge(lineage string, members []*pb.Validator) *LineageUsage {
+	usage := &LineageUsage{Lineage: lineage, JudgeVersion: members[0].GetJudgeVersion(), MemberCount: len(members)}
+	var statements []*pb.JudgeUsage
+	for _, member := range members {
+		statements = append(statements, in.statements[member.GetName()].GetUsage())
+	}
+	usage.combineStatements(statements, in.log.ByzantineCount, in.Prices.findPrice(usage.JudgeVersion, lineage))
+	return usage
+}
+
+func (in *inputs) summarizeJudges() (judges []*LineageUsage, total Consumption) {
+	total = Consumption{new(0.0), new(0.0), new(0.0), new(0.0)}
+	lineages := groupByLineage(in.log)
+	for _, lineage := range listSortedKeys(lineages) {
+		usage := in.summarizeJudge(lineage, lineages[lineage])
+		judges = append(judges, usage)
+		total = Consumption{
+			Calls: addKnown(total.Calls, usage.Calls), Cost: addKnown(total.Cost, usage.Cost),
+			InputTokens: addKnown(total.InputTokens, usage.InputTokens), OutputTokens: addKnown(total.OutputTokens, usage.OutputTokens),
+		}
+	}
+	return judges, total
+}

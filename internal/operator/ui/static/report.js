@@ -1,0 +1,20 @@
+import { createBadge, createCard, createElement, createEntryLink, createNote, createTable } from "./dom.js";
+
+/** @param {ReportCell} cell */
+function renderCell({ text, indexes = [] }) {
+  return createElement("span", {}, text, ...indexes.flatMap((index) => [" ", createEntryLink(index)]));
+}
+
+/** @param {ReportSection} section */
+function renderSection(section) {
+  return createCard(section.title,
+    section.state && createElement("p", { class: "reason" }, createBadge(section.state), " ", section.summary),
+    createElement("div", { class: "report" }, createTable("lineages", section.headings, section.rows.map((row) => row.map(renderCell)))),
+    ...(section.notes ?? []).map((note) => createNote(note)),
+    createNote(section.verified ? "Computed from verified entries." : "Computed from the validators' own statements, which cannot be verified."));
+}
+
+/** @param {ReportPage} report */
+export function renderReport(report) {
+  return [createElement("h1", {}, "Report"), createNote(`The report covers ${report.period}.`), ...report.sections.map(renderSection)];
+}
