@@ -16,8 +16,8 @@ func (c *Client) CollectJudgeReports(ctx context.Context, request *pb.GetJudgeRe
 	defer cancel()
 	endpoints := c.pool.listEndpoints()
 	type answer struct {
-		key serverKey
-		response  *pb.GetJudgeReportResponse
+		key      serverKey
+		response *pb.GetJudgeReportResponse
 	}
 	results := survey.CollectResults(ctx, len(endpoints), survey.MinGracePeriod, func(ctx context.Context, index int) (answer, error) {
 		ctx, tracked := trackResponder(ctx)

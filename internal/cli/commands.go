@@ -34,7 +34,7 @@ func newRootCommand(app *console.Application) *cobra.Command {
 	addHelpGroup(root, "Enforce decisions:", gatewaycmd.NewGatewayCommand(app))
 	addHelpGroup(root, "Read the log:",
 		readcmd.NewGetCommand(app), readcmd.NewLogCommand(app), readcmd.NewSearchCommand(app), readcmd.NewExplainCommand(app), readcmd.NewEvidenceCommand(app),
-		readcmd.NewRationaleCommand(app), readcmd.NewRecountCommand(app), readcmd.NewAuditCommand(app), readcmd.NewExportCommand(app), readcmd.NewUICommand(app))
+		readcmd.NewRationaleCommand(app), readcmd.NewRecountCommand(app), readcmd.NewAuditCommand(app), readcmd.NewExportCommand(app), readcmd.NewReportCommand(app), readcmd.NewUICommand(app))
 	addHelpGroup(root, "Govern a log:",
 		governcmd.NewGovernanceCommand(app), governcmd.NewEscalationsCommand(app), governcmd.NewMemberCommand(app), governcmd.NewPolicyCommand(app), governcmd.NewJudgeCommand(app), governcmd.NewCalibrateCommand(app),
 		governcmd.NewCanaryCommand(app), governcmd.NewLabelCommand(app), governcmd.NewRestrictionsCommand(app), governcmd.NewWithdrawCommand(app), governcmd.NewRedactCommand(app))

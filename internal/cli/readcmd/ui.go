@@ -6,20 +6,24 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
+	"github.com/pilgrim-cloud/declog/internal/operator/judgereport"
 	"github.com/pilgrim-cloud/declog/internal/operator/ui"
 )
 
 func NewUICommand(app *console.Application) *cobra.Command {
 	var flags console.ClusterFlags
-	var options ui.Options
+	options := ui.Options{Report: new(judgereport.NewDefaultOptions())}
 	var firstIndex uint64
 	command := &cobra.Command{
 		Use:   "ui --config C",
-		Short: "Serve a local web page with the log, search, escalations, health and calibration",
+		Short: "Serve a local web page with the log, search, escalations, health, calibration and the report",
 		Long: `Serve a read-only page on 127.0.0.1 until interrupted, and print its address. The address contains a token, with which
 any program on this machine can read the log and its evidence as the configured client.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if err := options.Report.Validate(); err != nil {
+				return console.NewUsageError("%v", err)
+			}
 			cluster, err := flags.OpenClient()
 			if err != nil {
 				return err
@@ -47,5 +51,6 @@ any program on this machine can read the log and its evidence as the configured 
 	flags.AddFlags(command, console.DefaultReadTimeout)
 	command.Flags().Uint16Var(&options.Port, "port", 0, "`PORT` on 127.0.0.1 (default a free one)")
 	command.Flags().Uint64Var(&firstIndex, "from", 0, "follow the log from index `N` (default 100 entries before its end)")
+	addReportFlags(command.Flags(), options.Report)
 	return command
 }

@@ -34,6 +34,8 @@ type Candidate struct {
 	LineageUsage
 	State  State  `json:"state"`
 	Reason string `json:"reason"`
+	// IsConfirmed is false if so few validators report the candidate that they may all have invented it.
+	IsConfirmed bool `json:"confirmed"`
 	// Sample holds the entries on which enough validators state a verdict. The rates leave out the DisputedCount of them
 	// whose outcome depends on members that state none.
 	Sample               Period `json:"sample"`
@@ -145,6 +147,7 @@ func (in *inputs) assessCandidate(verdicts *candidateVerdicts, predictor predict
 	candidate.combineStatements(verdicts.summarizeUsage(indexes), in.log.ByzantineCount, in.Prices.findPrice(verdicts.version))
 	median := verdicts.findMedianSkipper()
 	candidate.SkippedCount, candidate.LastSkipCause = median.GetSkippedCount(), fmt.Sprintf("%.300s", median.GetLastSkipCause())
+	candidate.IsConfirmed = len(verdicts.statements) >= verdicts.quorumSize
 	candidate.State, candidate.Reason = candidate.selectState(verdicts, in.MaxRegressionRate)
 	return candidate
 }
@@ -171,7 +174,7 @@ func (c *Candidate) selectState(verdicts *candidateVerdicts, maxRate float64) (S
 	sampleCount := c.Sample.EntryCount
 	summary := fmt.Sprintf("%d of %d sampled entries would have lost their commit or refusal", c.Regressions.Count, sampleCount)
 	switch {
-	case len(verdicts.statements) < verdicts.quorumSize:
+	case !c.IsConfirmed:
 		return StateInconclusive, fmt.Sprintf("%d of the lineage's %d validators report this candidate, expected at least %d", len(verdicts.statements), c.MemberCount, verdicts.quorumSize)
 	case float64(c.Regressions.Count) > maxRate*float64(sampleCount):
 		return StateFlagged, fmt.Sprintf("%s, which exceeds %s", summary, formatPercent(&maxRate))

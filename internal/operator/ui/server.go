@@ -23,6 +23,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/internal/operator/judgereport"
 	"github.com/pilgrim-cloud/declog/internal/server/health"
 )
 
@@ -43,6 +44,8 @@ type Options struct {
 	ConfigPath string
 	// Timeout bounds the calls to the cluster for one request.
 	Timeout time.Duration
+	// Report is nil for the default options.
+	Report *judgereport.Options
 }
 
 // Server is the page with its API.
@@ -87,6 +90,7 @@ func (s *Server) Serve(ctx context.Context) error {
 	mux.Handle("GET /api/entries/{selector}/rationales", s.newAPIHandler(s.getRationales))
 	mux.Handle("GET /api/search", s.newAPIHandler(s.searchLog))
 	mux.Handle("GET /api/calibration", s.newAPIHandler(s.getCalibration))
+	mux.Handle("GET /api/report", s.newAPIHandler(s.getReport))
 	server := &http.Server{Handler: s.restrictOrigin(mux), ReadTimeout: 10 * time.Second, IdleTimeout: time.Minute}
 
 	group, groupCtx := errgroup.WithContext(ctx)

@@ -4,6 +4,7 @@ import { createBadge, createElement, createNote, createNotice, openView } from "
 import { renderEntry } from "./entry.js";
 import { renderHealth } from "./health.js";
 import { renderEscalations, renderLog } from "./lists.js";
+import { renderReport } from "./report.js";
 import { renderSearchForm, renderSearchResults } from "./search.js";
 
 const POLL_INTERVAL_MS = 1000;
@@ -153,6 +154,8 @@ async function navigate() {
       await followView("Health", "health", renderHealth, signal);
     } else if (section === "calibration") {
       showView(...renderCalibration(await fetchJSON("calibration", signal), argument || "0"));
+    } else if (section === "report") {
+      showView(...renderReport(await fetchJSON("report", signal)));
     } else if (section === "escalations") {
       await followView("Escalations", `escalations${search}`, (page) => renderEscalations(page, searchParams), signal, ESCALATIONS_POLL_INTERVAL_MS);
     } else if (section === "log" || section === "") {

@@ -9,7 +9,7 @@ function renderCell({ text, indexes = [] }) {
 function renderSection(section) {
   return createCard(section.title,
     section.state && createElement("p", { class: "reason" }, createBadge(section.state), " ", section.summary),
-    createElement("div", { class: "report" }, createTable("lineages", section.headings, section.rows.map((row) => row.map(renderCell)))),
+    createTable("lineages", section.headings, section.rows.map((row) => row.map(renderCell))),
     ...(section.notes ?? []).map((note) => createNote(note)),
     createNote(section.verified ? "Computed from verified entries." : "Computed from the validators' own statements, which cannot be verified."));
 }
