@@ -24,18 +24,21 @@ type Domain struct {
 	Labels *Labels `json:"labels,omitempty"`
 }
 
-// Prediction holds the observations that would have escalated under a provisional rule.
+// Prediction holds the observations that would not have committed under a provisional rule.
 type Prediction struct {
 	// Threshold is that of the latest observation's committee, or 0 if that admits none.
 	Threshold   uint64 `json:"threshold"`
 	Escalations Rate   `json:"predicted_escalations"`
+	Refusals    Rate   `json:"predicted_refusals"`
 }
 
 func (p *Prediction) addObservation(decision *verify.Decision, rule *policy.Rule) {
 	if p.Threshold = 0; rule != nil {
 		p.Threshold = rule.Threshold
 	}
-	p.Escalations.addEntry(decision.Index, predictOutcome(decision, rule, completeVotes(decision)) == pb.Outcome_OUTCOME_ESCALATED)
+	outcome := predictOutcome(decision, rule, completeVotes(decision))
+	p.Escalations.addEntry(decision.Index, outcome == pb.Outcome_OUTCOME_ESCALATED)
+	p.Refusals.addEntry(decision.Index, outcome == pb.Outcome_OUTCOME_REFUSED)
 }
 
 func (in *inputs) listDomains() []*genesis.Domain {

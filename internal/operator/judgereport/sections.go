@@ -115,15 +115,15 @@ func formatCandidate(c *Candidate) *Section {
 }
 
 func (r *Report) formatPredictions() *Section {
-	section := &Section{Title: "Predicted escalations of observed domains", IsVerified: true, Headings: []string{"Domain", "Threshold", "Would escalate"}}
+	section := &Section{Title: "Predicted escalations of observed domains", IsVerified: true, Headings: []string{"Domain", "Threshold", "Would escalate", "Would be refused"}}
 	for _, domain := range r.Verified.Domains {
 		switch lowest, highest := domain.AtLowestThreshold, domain.AtHighestThreshold; {
 		case domain.ObservedCount == 0:
 		case lowest.Threshold == 0:
-			section.addRow(domain.Name, "none is admissible", lowest.Escalations)
+			section.addRow(domain.Name, "none is admissible", lowest.Escalations, lowest.Refusals)
 		default:
-			section.addRow(domain.Name, fmt.Sprint(lowest.Threshold, " (lowest)"), lowest.Escalations)
-			section.addRow(domain.Name, fmt.Sprint(highest.Threshold, " (highest)"), highest.Escalations)
+			section.addRow(domain.Name, fmt.Sprint(lowest.Threshold, " (lowest)"), lowest.Escalations, lowest.Refusals)
+			section.addRow(domain.Name, fmt.Sprint(highest.Threshold, " (highest)"), highest.Escalations, highest.Refusals)
 		}
 	}
 	section.addNote("A calibration chooses a threshold in this range. It can also allow a lineage more rejections than this prediction does.")

@@ -76,15 +76,15 @@ func (r *Runner) GetResults() *pb.ShadowResults {
 	return r.results.copyResults()
 }
 
-// IsEligible reports whether judges have voted on the entry, and it is no canary.
-func IsEligible(entry *pb.Entry) bool {
+// isEligible reports whether judges have voted on the entry, and it is no canary.
+func isEligible(entry *pb.Entry) bool {
 	votes := entry.GetDecision().GetVotes()
-	return len(votes.GetCitations())+len(votes.GetAbstentions()) > 0 && entry.GetDecision().GetOutcome() != pb.Outcome_OUTCOME_CANARY
+	return len(votes.GetEndorsedBy())+len(votes.GetRejectedBy())+len(votes.GetAbstentions()) > 0 && entry.GetDecision().GetOutcome() != pb.Outcome_OUTCOME_CANARY
 }
 
 // SampleEntry takes the finalized entries in order. It does not block.
 func (r *Runner) SampleEntry(proposalID signing.Digest, entry *pb.Entry) {
-	if !IsEligible(entry) {
+	if !isEligible(entry) {
 		return
 	}
 	added := newSample(proposalID, entry)
