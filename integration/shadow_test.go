@@ -270,8 +270,8 @@ func TestShadowJudgeGetsNoRedactedEvidence(t *testing.T) {
 	}
 
 	config := require.Value(client.ReadConfig(c.deployment.GetClientConfigPath()))
-	publicKey := strings.Fields(c.runCommand("keygen reader.key"))
-	c.runCommand("governance apply --add-client reader=" + publicKey[len(publicKey)-1] + " --roles reader" + operatorFlags)
+	publicKey := regexp.MustCompile(`\S{43}=`).FindString(c.runCommand("keygen reader.key"))
+	c.runCommand("governance apply --register-client reader=" + publicKey + " --roles reader" + operatorFlags)
 	config.Name, config.KeyFile = "reader", filepath.Join(c.directory, "reader.key")
 	reader := require.Value(client.Open(config))
 	defer reader.Close()
