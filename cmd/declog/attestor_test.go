@@ -27,7 +27,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/require"
 )
 
-const exitCommitted, exitFailed, exitRefused, exitEscalated = 0, 1, 3, 4
+const exitCommitted, exitFailed, exitRefused, exitEscalated, exitApproved = 0, 1, 3, 4, 6
 
 // collectingProposer runs commands in the directory of a cluster, from which the attestors' keys have moved to a `declog attestor serve` process.
 type collectingProposer struct {
@@ -234,6 +234,40 @@ func TestKubernetesObjectsDecideChanges(t *testing.T) {
 	deletions := []string{submitObject(exitCommitted, "", "delete", policyType, createPolicy("second")), submitObject(exitCommitted, "", "delete", policyType, first)}
 	p.runGate(exitCommitted, "", deletions[0])
 	p.runGate(exitFailed, "conflicting change", deletions[1])
+
+	// V4-44: an approved Terraform change conflicts with the evidence about its object.
+	for _, resourceType := range []string{"kubernetes_labels", "helm_release"} {
+		name := strings.ReplaceAll(resourceType, "_", "-")
+		commitDeletion := func(name string) string {
+			api.CreateVolume(t, "shop", name, "")
+			api.CreateSnapshot(t, "shop", name)
+			return submitObject(exitCommitted, "", "delete", "persistentvolumeclaims", api.RequireSuccess(t, http.MethodGet, "/api/v1/namespaces/shop/persistentvolumeclaims/"+name, ""))
+		}
+		deletion, otherDeletion := commitDeletion(name), commitDeletion(name+"-other")
+		p.claimTerraformCreation(resourceType, `{"metadata": [{"namespace": "shop", "name": "`+name+`"}], "labels": {"matter": "7"}}`)
+		p.runGate(exitFailed, "conflicting change", deletion)
+		if resourceType == "kubernetes_labels" {
+			p.runGate(exitCommitted, "", otherDeletion)
+		}
+	}
+}
+
+// claimTerraformCreation submits, approves and claims the change of a plan that creates one resource with values.
+func (p *collectingProposer) claimTerraformCreation(resourceType, values string) {
+	p.t.Helper()
+	identity := fmt.Sprintf(`"address": "%s.a", "mode": "managed", "type": %[1]q, "name": "a", "provider_name": "registry.opentofu.org/hashicorp/kubernetes"`, resourceType)
+	planPath := filepath.Join(p.directory, resourceType+".json")
+	require.NoError(p.t, os.WriteFile(planPath, fmt.Appendf(nil, `{"format_version": "1.2", "configuration": {"root_module": {"resources": [{%s}]}},
+		"planned_values": {"root_module": {"resources": [{%[1]s, "values": %s}]}}, "resource_changes": [{%[1]s, "change": {"actions": ["create"], "after": %s}}]}`, identity, values), 0o600))
+	p.runCommand(exitEscalated, "", "submit", "--terraform-plan="+planPath)
+	receipt := require.Value(os.ReadFile(require.Value(filepath.Glob(filepath.Join(p.directory, resourceType+".declog/*/certificate.json")))[0]))
+	arguments := []string{"escalations", "resolve", gjson.GetBytes(receipt, "@dig:index|0").String(), "--approve", "--reason=reviewed"}
+	for _, path := range require.Value(filepath.Glob(filepath.Join(p.directory, "operators/*.key"))) {
+		arguments = append(arguments, "--key="+path)
+	}
+	p.runCommand(exitCommitted, "", arguments...)
+	p.runCommand(exitApproved, "", "submit", "--terraform-plan="+planPath)
+	p.runCommand(exitCommitted, "", "gate", "--terraform-plan="+planPath, "--allow-simulation", "--accept-resolution")
 }
 
 func TestRoleFromAnHTTPSourceAndToolCallsAreDecided(t *testing.T) {
