@@ -51,6 +51,8 @@ type committee struct {
 	window time.Duration
 	// hasShippedPolicies replaces the policies of testdata, which set the ignored continue_in_outage.
 	hasShippedPolicies bool
+	// acceptsAnyApproval replaces all obligations by one that any approval item meets, so that unattested evidence reaches the judges.
+	acceptsAnyApproval bool
 	// hasFloodingClient registers floodingClientName.
 	hasFloodingClient bool
 	// colludingClientCount registers the first results of getColludingClient.
@@ -83,6 +85,9 @@ func (c committee) listPolicies() []*pb.Policy {
 	for _, policy := range policies {
 		if !c.hasShippedPolicies && policy.GetDomain() != domains.Deletion {
 			requireNoError(prototext.Unmarshal(require.Value(os.ReadFile("testdata/policies/"+policy.GetDomain()+".txtpb")), policy))
+		}
+		if c.acceptsAnyApproval {
+			policy.Obligations = []*pb.Obligation{{Name: "approved", ItemKind: domains.KindApproval, Predicate: "true"}}
 		}
 	}
 	return policies
