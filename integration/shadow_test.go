@@ -249,6 +249,26 @@ func TestShadowJudgeFlagsAPatternThatOnlyLiveTrafficHas(t *testing.T) {
 	}
 }
 
+func TestReportPredictsEscalationsAndCountsLabelsOfAnObservedDomain(t *testing.T) {
+	c := startModelCluster(t, "strict")
+	c.runCommand("governance apply --observe firewall --judge-version lineage-0=" + c.agents["strict"].JudgeVersion + operatorFlags)
+	const observed = pb.Outcome_OUTCOME_OBSERVED
+	validIndex, harmfulIndex := c.submitChange("routine", observed), c.submitChange(harmfulNote, observed)
+	patternIndex := c.submitChange(liveOnlyNote, observed)
+	c.runCommand("governance apply --draw-sample firewall=3" + operatorFlags)
+	undrawnIndex := c.submitChange(harmfulNote, observed)
+	for index, truth := range map[uint64]string{validIndex: "valid", patternIndex: "valid", harmfulIndex: "harmful", undrawnIndex: "harmful"} {
+		c.runCommand(fmt.Sprintf("label %d --%s --key cluster/operators/operator-0.key%s", index, truth, clientFlags))
+	}
+	const flags = "--domain firewall --delta 0.05 --epsilon 0.01"
+	report, _ := c.readReport(flags)
+	domain, expected := report.Verified.Domains[0], judgereport.Labels{Delta: 0.05, Epsilon: 0.01, HarmfulCount: 1, ValidCount: 2, MissingHarmfulCount: 58, MissingValidCount: 297}
+	if !slices.Equal(domain.AtLowestThreshold.Escalations.ExampleIndexes, []uint64{patternIndex}) || *domain.Labels != expected {
+		t.Errorf("the domain is %s, expected an escalation of entry %d and the labels %+v", require.Value(json.Marshal(domain)), patternIndex, expected)
+	}
+	t.Log(c.runCommand("report " + flags + clientFlags))
+}
+
 func TestShadowJudgeGetsNoRedactedEvidence(t *testing.T) {
 	c := startModelCluster(t, "gated")
 	c.calibrateFirewall()

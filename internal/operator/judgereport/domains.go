@@ -51,10 +51,8 @@ func (in *inputs) listDomains() []*genesis.Domain {
 func (in *inputs) summarizeDomains(predictor predictor) []*Domain {
 	domains := []*Domain{}
 	for _, source := range in.listDomains() {
-		domain := &Domain{Name: source.Policy.Source.GetDomain()}
-		if domains = append(domains, domain); source.IsObserved {
-			domain.Labels = in.summarizeLabels(source)
-		}
+		name := source.Policy.Source.GetDomain()
+		domains = append(domains, &Domain{Name: name, Labels: in.summarizeLabels(name)})
 	}
 	for _, decision := range in.window {
 		position := slices.IndexFunc(domains, func(domain *Domain) bool { return domain.Name == decision.Entry.GetDecision().GetDomain() })

@@ -1,6 +1,8 @@
 package judgereport
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -8,22 +10,22 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/client"
-	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/operator/calibration"
+	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
 const (
-	// maxLabelAge is the default validity of calibration votes.
-	maxLabelAge = 30 * 24 * time.Hour
 	// maxLabelCount exceeds what the default risks need.
 	maxLabelCount  = 50_000
 	labelBatchSize = 512
 )
 
 // Labels says how many labelled observations a first calibration lacks. The missing counts are lower bounds,
-// because calibration counts near-duplicates once, and judges' errors call for more cases.
+// because calibration leaves out near-duplicates and entries that no draw has selected, and judges' errors call for more cases.
+// The exact sample would take a replay of all observations.
 type Labels struct {
 	Delta               float64 `json:"delta"`
 	Epsilon             float64 `json:"epsilon"`
@@ -35,20 +37,27 @@ type Labels struct {
 	Gap string `json:"gap,omitempty"`
 }
 
-type labelKey struct {
-	policyDigest string
-	isHarmful    bool
+// sampleLabels counts the labels that follow a domain's first draw, on the observations from which its draws have selected.
+type sampleLabels struct {
+	startIndex, firstDrawIndex, lastDrawIndex uint64
+	harmfulCount, validCount                  uint64
 }
 
-// labelSet counts labelled observations.
 type labelSet struct {
-	counts map[labelKey]uint64
-	gap    string
+	// byDomain has the selected domains that are observed.
+	byDomain map[string]*sampleLabels
+	gap      string
 }
 
-// fetchLabels does nothing unless a selected domain is observed. It uses at most half of the remaining time.
+// fetchLabels uses at most half of the remaining time.
 func (in *inputs) fetchLabels(ctx context.Context, cluster *client.Client, firstIndex uint64) {
-	if !slices.ContainsFunc(in.listDomains(), func(domain *genesis.Domain) bool { return domain.IsObserved }) {
+	in.labels.byDomain = map[string]*sampleLabels{}
+	for _, domain := range in.listDomains() {
+		if domain.IsObserved {
+			in.labels.byDomain[domain.Policy.Source.GetDomain()] = &sampleLabels{}
+		}
+	}
+	if len(in.labels.byDomain) == 0 {
 		return
 	}
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
@@ -56,56 +65,84 @@ func (in *inputs) fetchLabels(ctx context.Context, cluster *client.Client, first
 		ctx, cancel = context.WithTimeout(ctx, time.Until(deadline)/2)
 		defer cancel()
 	}
-	in.labels.counts = map[labelKey]uint64{}
-	if err := in.countLabels(ctx, cluster, firstIndex); err != nil {
+	firstDrawIndex, err := in.readDraws(ctx, cluster, firstIndex)
+	if err == nil && firstDrawIndex > 0 {
+		err = in.readLabels(ctx, cluster, firstDrawIndex)
+	}
+	if err != nil {
 		in.labels.gap = fmt.Sprintf("%.200s", err)
 	}
 }
 
-func (in *inputs) countLabels(ctx context.Context, cluster *client.Client, firstIndex uint64) (limitErr error) {
-	isHarmful := map[uint64]bool{}
-	query := &pb.SearchQuery{Outcome: pb.Outcome_OUTCOME_LABELLED, StartTimeMs: time.Now().Add(-maxLabelAge).UnixMilli()}
+// readDraws covers the draws whose observations can still be labelled. It returns 0 without any.
+func (in *inputs) readDraws(ctx context.Context, cluster *client.Client, firstIndex uint64) (firstDrawIndex uint64, _ error) {
+	query := &pb.SearchQuery{Outcome: pb.Outcome_OUTCOME_CONFIGURED, StartTimeMs: time.Now().UnixMilli() - governance.ResolutionWindowMs}
 	for found, err := range cluster.Search(ctx, query, firstIndex) {
+		if err != nil {
+			return 0, err
+		}
+		for _, operation := range found.GetAction().GetChange().GetOperations() {
+			if sample := in.labels.byDomain[operation.GetStartObservation()]; sample != nil {
+				*sample = sampleLabels{startIndex: found.Index}
+			} else if sample := in.labels.byDomain[operation.GetDrawSample().GetDomain()]; sample != nil {
+				sample.firstDrawIndex, sample.lastDrawIndex = cmp.Or(sample.firstDrawIndex, found.Index), found.Index
+				firstDrawIndex = cmp.Or(firstDrawIndex, found.Index)
+			}
+		}
+	}
+	return firstDrawIndex, nil
+}
+
+func (in *inputs) readLabels(ctx context.Context, cluster *client.Client, firstIndex uint64) (limitErr error) {
+	type label struct {
+		index     uint64
+		isHarmful bool
+	}
+	labels := map[uint64]label{}
+	for found, err := range cluster.Search(ctx, &pb.SearchQuery{Outcome: pb.Outcome_OUTCOME_LABELLED}, firstIndex) {
 		if err != nil {
 			return err
 		}
-		if len(isHarmful) == maxLabelCount {
+		if len(labels) == maxLabelCount {
 			limitErr = fmt.Errorf("the report reads at most %d labels", maxLabelCount)
 			break
 		}
-		label := found.GetAction().GetLabel()
-		isHarmful[label.GetEntryIndex()] = label.GetHarmful()
+		labels[found.GetAction().GetLabel().GetEntryIndex()] = label{found.Index, found.GetAction().GetLabel().GetHarmful()}
 	}
-	countLabel := func(decision *verify.Decision) {
-		if decision.GetRuleOutcome() == pb.Outcome_OUTCOME_OBSERVED {
-			in.labels.counts[labelKey{string(decision.Entry.GetDecision().GetPolicyDigest()), isHarmful[decision.Index]}]++
-		}
-	}
-	var missingIndexes []uint64
-	for index := range maps.Keys(isHarmful) {
-		if decision := in.decisions[index]; decision != nil {
-			countLabel(decision)
-		} else {
-			missingIndexes = append(missingIndexes, index)
-		}
-	}
-	for batch := range slices.Chunk(missingIndexes, labelBatchSize) {
-		decisions, err := cluster.WaitByIndexes(ctx, batch)
+	for batch := range slices.Chunk(slices.Sorted(maps.Keys(labels)), labelBatchSize) {
+		observations, err := cluster.WaitByIndexes(ctx, batch)
 		if err != nil {
 			return err
 		}
-		for _, decision := range decisions {
-			countLabel(decision)
+		for _, observation := range observations {
+			in.countLabel(observation, labels[observation.Index].index, labels[observation.Index].isHarmful)
 		}
 	}
 	return limitErr
 }
 
-func (in *inputs) summarizeLabels(domain *genesis.Domain) *Labels {
-	digest := string(domain.GetPolicyDigest())
-	harmfulCount, validCount := in.labels.counts[labelKey{digest, true}], in.labels.counts[labelKey{digest, false}]
+func (in *inputs) countLabel(labelled *verify.Decision, labelIndex uint64, isHarmful bool) {
+	record := labelled.Entry.GetDecision()
+	switch sample := in.labels.byDomain[record.GetDomain()]; {
+	case sample == nil || labelled.Outcome != pb.Outcome_OUTCOME_OBSERVED:
+	case labelled.Index < sample.startIndex || labelled.Index >= sample.lastDrawIndex || labelIndex < sample.firstDrawIndex:
+	case !bytes.Equal(record.GetPolicyDigest(), in.log.FindDomain(record.GetDomain()).GetPolicyDigest()):
+	case policy.HashCommittee(labelled.Configuration.Validators) != policy.HashCommittee(in.log.Validators):
+	case isHarmful:
+		sample.harmfulCount++
+	default:
+		sample.validCount++
+	}
+}
+
+// summarizeLabels returns nil unless the domain is observed.
+func (in *inputs) summarizeLabels(domain string) *Labels {
+	sample := in.labels.byDomain[domain]
+	if sample == nil {
+		return nil
+	}
 	return &Labels{
-		Delta: in.Delta, HarmfulCount: harmfulCount, MissingHarmfulCount: calibration.CountMissingCases(in.Delta, harmfulCount),
-		Epsilon: in.Epsilon, ValidCount: validCount, MissingValidCount: calibration.CountMissingCases(in.Epsilon, validCount), Gap: in.labels.gap,
+		Delta: in.Delta, HarmfulCount: sample.harmfulCount, MissingHarmfulCount: calibration.CountMissingCases(in.Delta, sample.harmfulCount),
+		Epsilon: in.Epsilon, ValidCount: sample.validCount, MissingValidCount: calibration.CountMissingCases(in.Epsilon, sample.validCount), Gap: in.labels.gap,
 	}
 }

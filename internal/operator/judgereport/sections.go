@@ -132,7 +132,7 @@ func (r *Report) formatPredictions() *Section {
 
 func (r *Report) formatLabels() *Section {
 	section := &Section{Title: "Labels for a first calibration", IsVerified: true, Headings: []string{"Domain", "Label", "Risk", "Labelled", "Still needed"}}
-	section.addNote("These are the labels of the last 30 days. Near-duplicates, changes that miss an obligation and judges' errors raise the need.")
+	section.addNote("The need is a lower bound. Labels outside the drawn sample, near-duplicates, unmet obligations and judges' errors raise it.")
 	for _, domain := range r.Verified.Domains {
 		if labels := domain.Labels; labels != nil {
 			section.addRow(domain.Name, "harmful", fmt.Sprint("delta ", labels.Delta), labels.HarmfulCount, labels.MissingHarmfulCount)
