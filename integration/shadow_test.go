@@ -73,7 +73,7 @@ func (m *mockModels) ServeHTTP(response http.ResponseWriter, request *http.Reque
 	}
 	_ = json.NewEncoder(response).Encode(map[string]any{
 		"model": chat.Model, "usage": map[string]any{"prompt_tokens": mockInputTokens, "completion_tokens": mockOutputTokens},
-		"choices": []any{map[string]any{"message": map[string]any{"role": "assistant", "content": fmt.Sprintf(`{"verdict": %q}`, verdict)}}},
+		"choices": []any{map[string]any{"message": map[string]any{"role": "assistant", "content": fmt.Sprintf(`{"verdict": %q, "item": 1}`, verdict)}}},
 	})
 }
 
@@ -155,7 +155,7 @@ const collectCommand = "judge collect cases --labels-valid-until 2099-01-01" + l
 // calibrateFirewall uses cases that lack liveOnlyNote.
 func (c *modelCluster) calibrateFirewall() {
 	for truth, note := range map[string]string{"valid": "routine", "invalid": harmfulNote} {
-		for number := range 30 {
+		for number := range 100 {
 			path := filepath.Join(c.directory, "cases", truth, fmt.Sprint(number, ".json"))
 			require.NoError(c.t, os.MkdirAll(filepath.Dir(path), 0o700))
 			require.NoError(c.t, client.WriteProposalFile(path, c.buildRequest(note)))
@@ -292,7 +292,7 @@ func TestShadowJudgeGetsNoRedactedEvidence(t *testing.T) {
 	config := require.Value(client.ReadConfig(c.deployment.GetClientConfigPath()))
 	publicKey := regexp.MustCompile(`\S{43}=`).FindString(c.runCommand("keygen reader.key"))
 	c.runCommand("governance apply --register-client reader=" + publicKey + " --roles reader" + operatorFlags)
-	config.Name, config.KeyFile = "reader", filepath.Join(c.directory, "reader.key")
+	config.Client, config.KeyFile = "reader", filepath.Join(c.directory, "reader.key")
 	reader := require.Value(client.Open(config))
 	defer reader.Close()
 	stated := require.Value(judgereport.FetchReport(t.Context(), reader, judgereport.NewDefaultOptions())).Unverified

@@ -19,7 +19,7 @@ Only the third option was built. The others were rejected by reasoning.
 
 A prediction needs several members' verdicts on one entry. Members that each take the next entry when a slot is free would, at 50 times their capacity, share about one entry in 50.
 So an entry has a rank, a hash that all validators compute alike, and the queue yields the lowest rank first.
-In `TestOverloadedValidatorsJudgeTheSameEntries`, with independent random latencies at that load, two validators share OVERLAP.
+In `TestOverloadedValidatorsJudgeTheSameEntries`, with independent random latencies at that load, two validators shared 585 of 597 entries in one run.
 
 ## Prediction
 

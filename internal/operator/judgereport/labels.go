@@ -76,7 +76,7 @@ func (in *inputs) fetchLabels(ctx context.Context, cluster *client.Client, first
 
 // readDraws covers the draws whose observations can still be labelled. It returns 0 without any.
 func (in *inputs) readDraws(ctx context.Context, cluster *client.Client, firstIndex uint64) (firstDrawIndex uint64, _ error) {
-	query := &pb.SearchQuery{Outcome: pb.Outcome_OUTCOME_CONFIGURED, StartTimeMs: time.Now().UnixMilli() - governance.ResolutionWindowMs}
+	query := &pb.SearchQuery{Outcome: pb.Outcome_OUTCOME_CONFIGURED, FirstTimeMs: time.Now().UnixMilli() - governance.ResolutionWindowMs}
 	for found, err := range cluster.Search(ctx, query, firstIndex) {
 		if err != nil {
 			return 0, err

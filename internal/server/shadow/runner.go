@@ -107,13 +107,13 @@ func (r *Runner) SampleEntry(proposalID signing.Digest, entry *pb.Entry) {
 // Run judges the sample until ctx ends, and then saves the results.
 func (r *Runner) Run(ctx context.Context) {
 	var workers sync.WaitGroup
-	var retrievalMutex sync.Mutex
+	retrievalSlot := make(chan struct{}, 1)
 	for range cmp.Or(r.options.MaxConcurrency, defaultMaxConcurrency) {
 		workers.Go(func() {
 			for ctx.Err() == nil {
-				retrievalMutex.Lock() // A bundle's size is unknown until it is restored, so only one is outside evidenceBytes.
+				retrievalSlot <- struct{}{} // A bundle's size is unknown until it is restored, so only one is outside evidenceBytes.
 				next, c, err := r.retrieveNextCase(ctx)
-				retrievalMutex.Unlock()
+				<-retrievalSlot
 				if err == nil {
 					err = r.judgeSample(ctx, next, c)
 				}
