@@ -72,3 +72,16 @@ That table listed what is never exempt, so each missing row was a wrong answer: 
 The cost is that a type outside the table, such as any of a third-party provider, is exempt only for its tags. A policy whose dependency begins with a member, such as `{resource}`, excludes all exemptions of cloud resources.
 A dependency that no policy requires stays a limit. Its attestation can be outside the log when the gate runs, so the gate sees the same state as in a run without it.
 Validators cannot take the gate's report as a write, because a client that changed nothing can send the same report.
+
+## Kubernetes objects, and hidden identifiers (V4-44)
+
+The attestor calls an object `kubernetes/CLUSTER/NAMESPACE/TYPE/NAME`, but a plan does not show the cluster. So a decided change of a label outdated nothing.
+
+| Option | Result |
+|---|---|
+| An option that names the cluster | Rejected on paper: a missing or wrong value would be a silent pass |
+| The same name with wildcards | Built first. A restriction compares only the text before a wildcard, so one legal hold blocked every Kubernetes change |
+| A second name without the cluster and the type, on which the attestor also depends | Chosen. Equal names in two clusters conflict needlessly, which costs new evidence |
+
+Two more changes outdated nothing for the same reason: that of a bucket of another provider, and one whose identifier is sensitive, and so a wildcard.
+The ledger keeps only hashes of dependencies, and cannot match a wildcard against them. Such a change is rare, so its approval now writes one key that every dependency reads.
