@@ -13,7 +13,7 @@ Only the third option was built. The others were rejected by reasoning.
 |---|---|
 | In the voter, beside the live call | This was the first plan. It needs no second read of the evidence. But the voter recycles a bundle's memory and cancels calls at the decision, so a slow candidate needs a copy made on the commit path. It sees only its panel's proposals. Its verdict would be one more result to hold until the ledger has counted the attempt |
 | In `declog report`, through `JudgeCase` | No new state in validators. But each report pays for all calls again and takes as long as they do, and the evidence passes through the operator's machine. `JudgeCase` also shifts the attestations' times |
-| From finalized entries, through the readers' retrieval | The voter is unchanged. A decided proposal can be neither delayed nor drawn again, and the readers' redaction checks apply. It costs one retrieval per sampled entry and member, limited to 50 per second |
+| From finalized entries, through the readers' retrieval | The voter is unchanged. A decided proposal can be neither delayed nor drawn again, and the readers' redaction checks apply. It costs one retrieval and one read barrier per sampled entry and member, limited to 50 per second |
 
 ## Which entries a slow candidate drops
 

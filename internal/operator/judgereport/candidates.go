@@ -193,7 +193,7 @@ func (c *candidateVerdicts) summarizeUsage(indexes []uint64) (statements []*pb.J
 		for _, index := range indexes {
 			if result := results[index]; result != nil {
 				calls = append(calls, judgeusage.Calls{
-					Count: min(result.GetLatencyUs(), 1), Latency: time.Duration(result.GetLatencyUs()) * time.Microsecond,
+					Count: 1, Latency: time.Duration(result.GetLatencyUs()) * time.Microsecond,
 					Usage: judge.Usage{InputTokens: result.GetInputTokens(), OutputTokens: result.GetOutputTokens()},
 				})
 			}

@@ -82,7 +82,9 @@ func (s *Server) ReadShadowCase(ctx context.Context, index uint64, judgeVersion 
 	if err != nil {
 		return nil, fmt.Errorf("restore the evidence of entry %d: %w", index, err)
 	}
-	// A redaction may have been executed during the retrieval.
+	if err := s.barrier.waitUntilCurrent(ctx); err != nil {
+		return nil, fmt.Errorf("the validator's redactions may be outdated: %w", err)
+	}
 	if err := cmp.Or(backend.checkBundleNotRedacted(entry), backend.checkNotRedacted(index, restored.Manifest.GetItems()...)); err != nil {
 		return nil, err
 	}

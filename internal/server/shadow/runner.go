@@ -176,7 +176,7 @@ func (r *Runner) judgeSample(ctx context.Context, next sample, c *justification.
 		defer func() { result.LatencyUs = uint64(max(time.Since(startedAt).Microseconds(), 1)) }()
 		return r.options.Candidate.Judge(ctx, c)
 	})
-	if err = cmp.Or(err, ctx.Err()); err != nil {
+	if err = cmp.Or(err, ctx.Err()); err != nil || result.GetLatencyUs() == 0 { // A case that needs no call shows nothing about the candidate.
 		return err
 	}
 	if judgment.Vote.GetAbstentionReason() == pb.AbstentionReason_ABSTENTION_REASON_JUDGE_VERSION_MISMATCH {

@@ -137,6 +137,24 @@ func TestOverloadedValidatorsJudgeTheSameEntries(t *testing.T) {
 	})
 }
 
+func TestCaseWithAnUnmetObligationIsNotInTheSample(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		options, base := buildOptions(&mockCandidate{latency: time.Millisecond}), probe.NewCase("next", 1)
+		policy := require.Value(justification.CompilePolicy(&pb.Policy{
+			Domain: "a", Actions: []string{"a"}, Obligations: []*pb.Obligation{{Name: "approved", ItemKind: "absent", Predicate: "true"}},
+		}))
+		options.ReadCase = func(context.Context, uint64, string) (*justification.Case, error) {
+			return &justification.Case{Change: base.Change, Bundle: base.Bundle, Policy: policy}, nil
+		}
+		runner, _ := startRunner(t, options)
+		sampleEntries(runner, 0, 10)
+		time.Sleep(time.Second)
+		if results := runner.GetResults(); len(results.GetResults()) > 0 || results.GetSkippedCount() > 0 {
+			t.Errorf("the results are %v, expected none", results)
+		}
+	})
+}
+
 func TestInvalidConfigNamesItsKey(t *testing.T) {
 	for config, key := range map[*Config]string{
 		{SampleRate: 1}: "judge_version", {JudgeVersion: "a"}: "sample_rate", {JudgeVersion: "a", SampleRate: 10}: "sample_rate",

@@ -325,11 +325,10 @@ type ShadowResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	// After the validator's check. A failure on the case, or a timeout, is an abstention.
-	Verdict Verdict `protobuf:"varint,2,opt,name=verdict,proto3,enum=declog.v1.Verdict" json:"verdict,omitempty"`
-	// 0 if the validator refused the case without a call.
-	LatencyUs     uint64 `protobuf:"varint,3,opt,name=latency_us,json=latencyUs,proto3" json:"latency_us,omitempty"`
-	InputTokens   uint64 `protobuf:"varint,4,opt,name=input_tokens,json=inputTokens,proto3" json:"input_tokens,omitempty"`
-	OutputTokens  uint64 `protobuf:"varint,5,opt,name=output_tokens,json=outputTokens,proto3" json:"output_tokens,omitempty"`
+	Verdict       Verdict `protobuf:"varint,2,opt,name=verdict,proto3,enum=declog.v1.Verdict" json:"verdict,omitempty"`
+	LatencyUs     uint64  `protobuf:"varint,3,opt,name=latency_us,json=latencyUs,proto3" json:"latency_us,omitempty"`
+	InputTokens   uint64  `protobuf:"varint,4,opt,name=input_tokens,json=inputTokens,proto3" json:"input_tokens,omitempty"`
+	OutputTokens  uint64  `protobuf:"varint,5,opt,name=output_tokens,json=outputTokens,proto3" json:"output_tokens,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
