@@ -211,7 +211,7 @@ func (r *request) sendAttempt() {
 func (p *process) serveSubmission(message *pb.SubmitRequest, waiter ingress.Waiter) {
 	target := p.replica.GetIngress()
 	var ticket *load.Ticket
-	ticket, err := target.AcquireTicket(message.GetSignedProposal().GetProposal().GetClient(), 0, func(err error) {
+	ticket, err := target.AcquireTicket(message.GetSignedProposal().GetProposal().GetClient(), 0, load.NoTimeout, func(err error) {
 		if err != nil {
 			waiter.OnDone(0, err)
 			return

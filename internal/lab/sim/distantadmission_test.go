@@ -14,7 +14,7 @@ func TestDistantClusterWithFalseLoadReportsRefusesNothingBeforeOrAfterABurst(t *
 	runOverloadScenario(t, committee{validatorCount: 7, byzantineCount: 1}, nil, func(d *loadDriver) {
 		d.network.baseLatency = 40 * time.Millisecond
 		liar := d.getLeader(d.getTerm() + 3)
-		report := &pb.LoadReport{StorageDelayMs: 1, QueueTimeMs: math.MaxUint32, JudgeTimeMs: math.MaxUint32, Overloaded: true}
+		report := &pb.LoadReport{StorageDelayMs: 1, PinnedKib: math.MaxUint32, JudgeTimeMs: math.MaxUint32, Overloaded: true}
 		for _, n := range d.nodes {
 			n.filterMessages(func(sender int, message *pb.PeerMessage) *pb.PeerMessage {
 				if sender == liar.validator && message.GetLoadReport() != nil {

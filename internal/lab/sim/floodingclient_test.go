@@ -13,6 +13,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/ingress"
+	"github.com/pilgrim-cloud/declog/internal/server/load"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/signing/signingtest"
@@ -148,7 +149,7 @@ func TestRequestsWithoutEffectDoNotStopOtherClients(t *testing.T) {
 				s.checkServiceDuringBursts(submitBurst)
 				s.runFor(commitDeadline)
 				for _, n := range s.nodes {
-					if err := n.process.replica.GetIngress().CheckSubmission(floodingClientName, 0); err != nil {
+					if err := n.process.replica.GetIngress().CheckSubmission(floodingClientName, 0, load.NoTimeout); err != nil {
 						s.failf("%v still refuses the client %v after its flood: %v", n, commitDeadline, err)
 					}
 				}

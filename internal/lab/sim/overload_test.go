@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/server/load"
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	"github.com/pilgrim-cloud/declog/judge"
 	"github.com/pilgrim-cloud/declog/justification"
@@ -43,7 +44,7 @@ func (s *simulation) newLoadDriver(t *testing.T) *loadDriver {
 func (d *loadDriver) offerLoad(perSecond int, duration time.Duration) (result loadResult) {
 	startedAt, firstPullCount := d.now, d.pullCount
 	for ; d.now < startedAt+duration; d.runFor(time.Second / time.Duration(perSecond)) {
-		if n := drawElement(d.simulation, d.nodes); n.process == nil || n.process.replica.GetIngress().CheckSubmission(genesistest.ClientName, 0) != nil {
+		if n := drawElement(d.simulation, d.nodes); n.process == nil || n.process.replica.GetIngress().CheckSubmission(genesistest.ClientName, 0, load.NoTimeout) != nil {
 			result.refusedCount++
 		} else {
 			d.submittedAt[d.submit(requestOptions{ingress: n, hedgeDelay: time.Minute})] = d.now

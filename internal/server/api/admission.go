@@ -15,6 +15,7 @@ import (
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/net/identity"
 	"github.com/pilgrim-cloud/declog/internal/net/rpc"
+	"github.com/pilgrim-cloud/declog/internal/server/load"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -204,7 +205,7 @@ func (a *admission) checkSubmission(clientName string, bundleBytes int64) error 
 	if err != nil {
 		return err
 	}
-	return backend.Replica.GetIngress().CheckSubmission(clientName, bundleBytes)
+	return backend.Replica.GetIngress().CheckSubmission(clientName, bundleBytes, load.NoTimeout) // Only the handler knows the timeout.
 }
 
 func newBodyTooLargeError(maxBytes int64) error {

@@ -69,7 +69,7 @@ func (s *service) adviseSubmitter(ctx context.Context, request *pb.GetDecisionRe
 		}
 	}
 	if response.GetState() < pb.ProposalState_PROPOSAL_STATE_STORED && !response.GetEvidenceStored() {
-		err := backend.Replica.GetIngress().CheckSubmission(getCaller(ctx).client.Name, 0)
+		err := backend.Replica.GetIngress().CheckSubmission(getCaller(ctx).client.Name, 0, getRemainingTime(ctx))
 		if overload, isOverload := errors.AsType[*load.OverloadError](err); isOverload {
 			response.RetryAfterMs = uint32(overload.RetryAfter.Milliseconds())
 		} else if err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -53,7 +54,7 @@ func (s *service) prepareSubmission(ctx context.Context, backend *Backend, reque
 // waitForTicket returns a ticket that has started.
 func waitForTicket(ctx context.Context, backend *Backend, bundleBytes int64) (*load.Ticket, error) {
 	started := make(chan error, 1)
-	ticket, err := backend.Replica.GetIngress().AcquireTicket(getCaller(ctx).client.Name, bundleBytes, func(err error) { started <- err })
+	ticket, err := backend.Replica.GetIngress().AcquireTicket(getCaller(ctx).client.Name, bundleBytes, getRemainingTime(ctx), func(err error) { started <- err })
 	if err != nil {
 		return nil, err
 	}
@@ -69,4 +70,12 @@ func waitForTicket(ctx context.Context, backend *Backend, bundleBytes int64) (*l
 		return nil, err
 	}
 	return ticket, nil
+}
+
+// getRemainingTime returns the time until the timeout that the client has sent with its request, or until maxRequestTime.
+func getRemainingTime(ctx context.Context) time.Duration {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		return max(time.Until(deadline), 0)
+	}
+	return load.NoTimeout
 }

@@ -25,14 +25,14 @@ func (in *Ingress) CheckCapacity() error {
 }
 
 // CheckSubmission is CheckCapacity for one client, so that the caller can refuse a request before it reads the evidence.
-func (in *Ingress) CheckSubmission(client string, bundleBytes int64) error {
+func (in *Ingress) CheckSubmission(client string, bundleBytes int64, timeout time.Duration) error {
 	if err := in.CheckCapacity(); err != nil {
 		return err
 	}
 	if err := in.config.BlockSpace.CheckClient(client); err != nil {
 		return err
 	}
-	return in.monitor.controller.CheckSubmission(client, bundleBytes)
+	return in.monitor.controller.CheckSubmission(client, bundleBytes, timeout)
 }
 
 // CheckDomain returns an error for which IsDomainWaiting holds, or nil.
@@ -49,11 +49,11 @@ func IsDomainWaiting(err error) bool {
 }
 
 // AcquireTicket is load.Controller.AcquireTicket, and precedes Prepare. It is safe for concurrent use.
-func (in *Ingress) AcquireTicket(client string, bundleBytes int64, onStart func(error)) (*load.Ticket, error) {
+func (in *Ingress) AcquireTicket(client string, bundleBytes int64, timeout time.Duration, onStart func(error)) (*load.Ticket, error) {
 	if err := in.CheckCapacity(); err != nil { // Otherwise Prepare would take CPU time for a submission that Submit refuses.
 		return nil, err
 	}
-	return in.monitor.controller.AcquireTicket(client, bundleBytes, onStart)
+	return in.monitor.controller.AcquireTicket(client, bundleBytes, timeout, onStart)
 }
 
 // reserveCapacity charges an admission to the client that signed it.

@@ -50,6 +50,7 @@ type Ingress struct {
 	resubmitter   resubmitter
 	monitor       *loadMonitor
 	capacityError atomic.Pointer[error]
+	overflowError error
 }
 
 type admission struct {
@@ -256,6 +257,7 @@ func (in *Ingress) Reconcile() {
 			in.failAdmission(admitted, errRestoringEntries)
 		}
 	}
+	in.updateOverflow()
 	in.UpdateCapacity()
 	in.monitor.updateLimits(in.unstored)
 	in.RequeueLost()

@@ -188,8 +188,6 @@ func (m *loadMonitor) updateLimits(unstored []*admission) {
 	m.controller.SampleQueue(&sample)
 	sample.ActiveIngressCount, sample.IsClusterOverloaded = len(m.reports.ListStorageDelays()), m.reports.CountOverloaded() > log.ByzantineCount
 	sample.PendingCount, sample.JudgeTime = len(m.pending), m.reports.GetJudgeTime(log.ByzantineCount)
-	reportedLimit, peerQueueTime := m.evaluateReports()
-	sample.QueueTime, sample.PeerQueueTime = m.probe.takeQueueTime(), peerQueueTime
 	sample.IsUnavailable = m.config.CheckReadiness() != nil && m.config.Finalized.GetCheckpoint().GetLogSize() > 0
 	sample.LongestUnstored = m.findLongestWait(unstored, now)
 	sample.StorageGap = min(sample.LongestUnstored, now-m.lastStoredAt)
@@ -206,13 +204,13 @@ func (m *loadMonitor) updateLimits(unstored []*admission) {
 	delay := limits.Delay
 	report := &pb.LoadReport{
 		MaxPending: m.computeMaxPending(sample.Interval), StorageDelayMs: uint32(delay.Milliseconds()), Overloaded: m.window.IsOverloaded(),
-		JudgeTimeMs: uint32(m.config.Voter.GetJudgeTime().Milliseconds()), QueueTimeMs: uint32(sample.QueueTime.Milliseconds()),
+		JudgeTimeMs: uint32(m.config.Voter.GetJudgeTime().Milliseconds()), PinnedKib: m.getPinnedKib(),
 	}
 	if m.reports.UpdateOwn(report, delay == 0 && sample.PendingCount+sample.ClusterStoredCount == 0, now) {
 		m.config.Network.Broadcast(runloop.LaneOrdering, &pb.PeerMessage{Body: &pb.PeerMessage_LoadReport{LoadReport: report}})
 	}
 	m.controller.SetLimits(load.Limits{
-		WindowLimits: limits, MaxPending: min(reportedLimit, m.votes.Update(sample)),
+		WindowLimits: limits, MaxPending: min(m.evaluateReports(), m.votes.Update(sample)),
 		MaxOwn: int(m.config.Speculative.GetGovernance().Log.Parameters.GetMaxPendingPerIngress()),
 	})
 
@@ -250,9 +248,8 @@ func (m *loadMonitor) computeMaxPending(interval time.Duration) uint32 {
 	return uint32(min(max(pendingCount+freeCount, 0), math.MaxInt32))
 }
 
-// evaluateReports returns the number of pending proposals up to which validators with capacity can commit in every domain,
-// and the longest queue time of the validators that those commits need.
-func (m *loadMonitor) evaluateReports() (limit int, queueTime time.Duration) {
+// evaluateReports returns the number of pending proposals up to which validators with capacity can commit in every domain.
+func (m *loadMonitor) evaluateReports() int {
 	limit, log := math.MaxInt32, m.config.Speculative.GetGovernance().Log
 	excluded := validatorset.NewRange(len(log.Validators)).Subtract(m.config.Speculative.GetResponsive()).Union(m.config.Speculative.GetUnusable()).Union(log.Quarantined)
 	for _, domain := range log.ListDomains() {
@@ -267,7 +264,6 @@ func (m *loadMonitor) evaluateReports() (limit int, queueTime time.Duration) {
 			return domain.Rule.EvaluateTally(policy.Tally{Endorsers: voters, Outstanding: others, WaivedLineage: waivedLineage}).Outcome == pb.Outcome_OUTCOME_COMMITTED
 		}
 		limit = min(limit, m.reports.GetMaxPending(log.ByzantineCount, excluded, canCommit))
-		queueTime = max(queueTime, m.reports.GetQueueTime(log.ByzantineCount, excluded, canCommit))
 	}
-	return limit, queueTime
+	return limit
 }

@@ -22,11 +22,11 @@ func TestBundleUnpackedAfterItsStorageIsCountedAndRefundedUncompressed(t *testin
 	m := newMonitorWithAttempt(id, 1000)
 	m.updateBundleSizes(0, getUnknownSize)
 	m.updateBundleSizes(time.Second, func(signing.Digest) (uint64, bool) { return contentBytes, true })
-	if err := m.controller.CheckSubmission("", load.MinLargeBundleBytes); err == nil || m.pendingBytes != contentBytes {
+	if err := m.controller.CheckSubmission("", load.MinLargeBundleBytes, load.NoTimeout); err == nil || m.pendingBytes != contentBytes {
 		t.Errorf("a further bundle gets %v and the monitor counts %d bytes, expected a refusal and %d", err, m.pendingBytes, contentBytes)
 	}
 	m.removePending(id)
-	if err := m.controller.CheckSubmission("", load.MinLargeBundleBytes); err != nil || m.pendingBytes != 0 {
+	if err := m.controller.CheckSubmission("", load.MinLargeBundleBytes, load.NoTimeout); err != nil || m.pendingBytes != 0 {
 		t.Errorf("after removePending, a further bundle gets %v and the monitor counts %d bytes, expected nil and 0", err, m.pendingBytes)
 	}
 }

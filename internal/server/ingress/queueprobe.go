@@ -20,8 +20,6 @@ type queueProbe struct {
 	getEvidenceQueueTime func() time.Duration
 	// dueAt is the scheduled start of the current probe, and activeUntil the end of queueProbeIdleTimeout.
 	dueAt, activeUntil time.Duration
-	// Each probe is weighted by the time that it covers, because slow ones are fewer.
-	weightedSeconds, totalWeight float64
 }
 
 func (p *queueProbe) scheduleProbe(queueTime time.Duration) {
@@ -35,19 +33,9 @@ func (p *queueProbe) scheduleProbe(queueTime time.Duration) {
 }
 
 func (p *queueProbe) finishProbe() {
-	duration := p.scheduler.GetElapsed() - p.dueAt
-	queueTime, weight := duration+p.getEvidenceQueueTime(), max(duration, queueProbeInterval).Seconds()
-	p.weightedSeconds, p.totalWeight = p.weightedSeconds+weight*queueTime.Seconds(), p.totalWeight+weight
-	p.scheduleProbe(queueTime)
+	p.scheduleProbe(p.scheduler.GetElapsed() - p.dueAt + p.getEvidenceQueueTime())
 }
 
 func (p *queueProbe) recordActivity() {
 	p.activeUntil = p.scheduler.GetElapsed() + queueProbeIdleTimeout
-}
-
-// takeQueueTime returns the mean since the last call, or the age of the current probe if that is longer.
-func (p *queueProbe) takeQueueTime() time.Duration {
-	mean := time.Duration(float64(time.Second) * p.weightedSeconds / max(p.totalWeight, queueProbeInterval.Seconds()))
-	p.weightedSeconds, p.totalWeight = 0, 0
-	return max(mean, p.scheduler.GetElapsed()-p.dueAt)
 }

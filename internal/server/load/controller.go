@@ -127,10 +127,19 @@ func getLargeBytes(bundleBytes int64) int64 {
 }
 
 // CheckSubmission returns an OverloadError if the caller should not read the body of a submission.
-func (c *Controller) CheckSubmission(client string, bundleBytes int64) error {
+func (c *Controller) CheckSubmission(client string, bundleBytes int64, timeout time.Duration) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return cmp.Or(c.checkPending(client, bundleBytes), c.checkQueue(client, c.limits.MaxWaiting), c.checkUploadMemory(bundleBytes))
+	return cmp.Or(c.checkPending(client, bundleBytes), c.checkQueue(client, c.limits.MaxWaiting), c.checkUploadMemory(bundleBytes), c.checkTimeout(timeout))
+}
+
+// checkTimeout refuses a submission whose caller would probably be gone before the decision, unless the window is nearly empty.
+func (c *Controller) checkTimeout(timeout time.Duration) error {
+	if timeout >= c.limits.MinTimeout || c.total.countStarted() < c.limits.MinStarted {
+		return nil
+	}
+	return &OverloadError{RetryAfter: maxRetryDelay, Cause: fmt.Sprintf(
+		"the call times out in %v, and a decision needs up to %v", timeout.Round(time.Millisecond), c.limits.MinTimeout.Round(time.Millisecond))}
 }
 
 // checkUploadMemory refuses the body of a bundle whose copies would not fit beside those of the large bundles in progress.

@@ -32,8 +32,8 @@ func newControllerHarness(t *testing.T, minStarted, maxStarted, maxWaiting int) 
 
 // offerTickets returns the number of submissions, up to count, that are admitted.
 func (h *controllerHarness) offerTickets(client string, count int, bundleBytes int64) (admittedCount int) {
-	for ; admittedCount < count && h.CheckSubmission(client, bundleBytes) == nil; admittedCount++ {
-		h.tickets = append(h.tickets, require.Value(h.AcquireTicket(client, bundleBytes, func(err error) {
+	for ; admittedCount < count && h.CheckSubmission(client, bundleBytes, NoTimeout) == nil; admittedCount++ {
+		h.tickets = append(h.tickets, require.Value(h.AcquireTicket(client, bundleBytes, NoTimeout, func(err error) {
 			if err == nil {
 				h.startedClients = append(h.startedClients, client)
 			} else {
@@ -64,7 +64,7 @@ func TestLowRateClientPassesAFullQueueAndWindow(t *testing.T) {
 	if count := h.offerTickets("flood", 1000, 0); count != 20 {
 		t.Errorf("%d tickets wait, expected 20", count)
 	}
-	if overload, isOverload := errors.AsType[*OverloadError](h.CheckSubmission("flood", 0)); !isOverload || overload.RetryAfter == 0 {
+	if overload, isOverload := errors.AsType[*OverloadError](h.CheckSubmission("flood", 0, NoTimeout)); !isOverload || overload.RetryAfter == 0 {
 		t.Errorf("the flooding client gets %v, expected a refusal with a delay", overload)
 	}
 	h.offerTickets("quiet", 1, 0)
@@ -122,6 +122,25 @@ func TestProbesPaceABurstUntilTheQueueIsEmpty(t *testing.T) {
 	h.requireStarted("burst", 100)
 }
 
+func TestTicketThatCannotFinishInTimeStartsOnlyInANearlyEmptyWindow(t *testing.T) {
+	h := newControllerHarness(t, 2, 4, 8)
+	h.limits.MinTimeout = time.Second
+	require.NoError(t, h.CheckSubmission("late", 0, tick))
+	h.offerTickets("flood", 5, 0)
+	h.requireStarted("flood", 4)
+	require.ErrorContains(t, h.CheckSubmission("late", 0, tick), "the call times out in 200ms")
+	var startErr error
+	require.Value(h.AcquireTicket("flood", 0, time.Second+tick, func(err error) { startErr = err }))
+	h.now += tick
+	h.SampleQueue(&Sample{})
+	require.NoError(t, startErr)
+	h.now += tick
+	h.SampleQueue(&Sample{})
+	if require.ErrorIs(t, startErr, ErrOverloaded); len(h.waiting) != 1 {
+		t.Errorf("%d tickets wait, expected the one without a timeout", len(h.waiting))
+	}
+}
+
 func TestOnlySmallBundlesTimeOutInTheQueue(t *testing.T) {
 	h := newControllerHarness(t, 1, 1, 10)
 	h.offerTickets("client", 3, 0)
@@ -137,12 +156,12 @@ func TestPendingLimitCountsAClientsProposalsAtAllIngresses(t *testing.T) {
 	h.SetLimits(Limits{WindowLimits: h.limits.WindowLimits, MaxPending: 90})
 	h.AddPending("flood", 0, false, 500)
 	h.AddPending("quiet", 0, false, 10)
-	require.ErrorIs(t, h.CheckSubmission("flood", 0), ErrOverloaded)
-	require.NoError(t, h.CheckSubmission("quiet", 0))
+	require.ErrorIs(t, h.CheckSubmission("flood", 0, NoTimeout), ErrOverloaded)
+	require.NoError(t, h.CheckSubmission("quiet", 0, NoTimeout))
 	h.offerTickets("relay", 1, 0)
 	require.ErrorIs(t, h.tickets[0].ChangeClient("flood"), ErrOverloaded)
 	h.AddPending("flood", 0, false, -430)
-	require.NoError(t, h.CheckSubmission("flood", 0))
+	require.NoError(t, h.CheckSubmission("flood", 0, NoTimeout))
 }
 
 func TestLargeBundleWaitsUntilThePreviousIsStored(t *testing.T) {
@@ -166,7 +185,7 @@ func TestBacklogOfOneClientLeavesUnstoredBytesToOthers(t *testing.T) {
 func TestPendingLargeBundlesLeaveMemoryToOtherClients(t *testing.T) {
 	h := newControllerHarness(t, 100, 100, 100)
 	for _, client := range []string{"first", "second", "third"} {
-		for h.CheckSubmission(client, largeBundleBytes) == nil {
+		for h.CheckSubmission(client, largeBundleBytes, NoTimeout) == nil {
 			h.AddPending(client, largeBundleBytes, false, 1)
 		}
 		if clientBytes := h.getUsage(client).pendingBytes; clientBytes == 0 || h.total.pendingBytes > smallestMemoryBytes/2 {
@@ -178,10 +197,10 @@ func TestPendingLargeBundlesLeaveMemoryToOtherClients(t *testing.T) {
 func TestSecondBodyOfATwelfthOfTheMemoryIsRefused(t *testing.T) {
 	h := newControllerHarness(t, 100, 100, 100)
 	h.offerTickets("first", 1, smallestMemoryBytes/12)
-	require.ErrorContains(t, h.CheckSubmission("second", smallestMemoryBytes/12), "memory_bytes")
-	require.NoError(t, h.CheckSubmission("second", largeBundleBytes))
+	require.ErrorContains(t, h.CheckSubmission("second", smallestMemoryBytes/12, NoTimeout), "memory_bytes")
+	require.NoError(t, h.CheckSubmission("second", largeBundleBytes, NoTimeout))
 	h.tickets[0].Release()
-	require.NoError(t, h.CheckSubmission("second", smallestMemoryBytes/12))
+	require.NoError(t, h.CheckSubmission("second", smallestMemoryBytes/12, NoTimeout))
 }
 
 func TestConcurrentTicketsLeaveNoUsage(t *testing.T) {
@@ -190,7 +209,7 @@ func TestConcurrentTicketsLeaveNoUsage(t *testing.T) {
 	for index := range 300 {
 		group.Go(func() {
 			started := make(chan error, 1)
-			ticket := require.Value(h.AcquireTicket(strconv.Itoa(index%7), int64(index%5)*MinLargeBundleBytes/2, func(err error) { started <- err }))
+			ticket := require.Value(h.AcquireTicket(strconv.Itoa(index%7), int64(index%5)*MinLargeBundleBytes/2, NoTimeout, func(err error) { started <- err }))
 			if index%3 > 0 { // The others are canceled, mostly while they wait.
 				if err := <-started; err != nil {
 					t.Error(err)

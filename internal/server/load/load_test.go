@@ -45,16 +45,6 @@ func TestLiarsCannotLowerTheLimitAndReportsExpire(t *testing.T) {
 	}
 }
 
-func TestLiarsCannotRaiseTheQueueTime(t *testing.T) {
-	reports, needsAll := NewReports(0, 6), func(_, others validatorset.Set) bool { return others.IsEmpty() }
-	for validator, queueTimeMs := range []uint32{0, math.MaxUint32, 9000, 70, 30, 0} {
-		reports.RecordReport(validator, &pb.LoadReport{QueueTimeMs: queueTimeMs}, 0)
-	}
-	if actual := reports.GetQueueTime(2, validatorset.Set{}, needsAll); actual != 70*time.Millisecond {
-		t.Errorf("the queue time is %v, expected 70ms", actual)
-	}
-}
-
 func TestSteeringFollowsLoadAndHealth(t *testing.T) {
 	steering, reports := NewSteering([]int{7, 6, 5, 4, 3, 2, 1, 0}), NewReports(0, 8)
 	requirePreferred := func(rate int, avoided validatorset.Set, expected ...uint32) {

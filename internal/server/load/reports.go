@@ -44,16 +44,13 @@ func (r *Reports) RecordReport(validator int, report *pb.LoadReport, now time.Du
 // UpdateOwn discards expired reports. If the validator must broadcast its own report, it records that and returns true.
 func (r *Reports) UpdateOwn(report *pb.LoadReport, isIdle bool, now time.Duration) bool {
 	for validator, receivedAt := range r.receivedAt {
-		if stale := r.reports[validator]; now-receivedAt > 2*idleReportInterval || now-receivedAt > reportLifetime && (stale.GetStorageDelayMs() > 0 || stale.GetOverloaded() || stale.GetQueueTimeMs() > 0) {
+		if stale := r.reports[validator]; now-receivedAt > 2*idleReportInterval || now-receivedAt > reportLifetime && (stale.GetStorageDelayMs() > 0 || stale.GetOverloaded()) {
 			r.reports[validator] = nil
 		}
 	}
-	if report.GetQueueTimeMs() < uint32(shortQueueTime.Milliseconds()) {
-		report.QueueTimeMs = 0
-	}
 	previous, age := r.reports[r.self], now-r.receivedAt[r.self]
 	hasChanged := differsByQuarter(previous.GetMaxPending(), report.GetMaxPending()) || differsByQuarter(previous.GetStorageDelayMs(), report.GetStorageDelayMs()) ||
-		differsByQuarter(previous.GetQueueTimeMs(), report.GetQueueTimeMs()) ||
+		differsByQuarter(previous.GetPinnedKib(), report.GetPinnedKib()) ||
 		differsByQuarter(max(previous.GetJudgeTimeMs(), minUrgentDelayMs), max(report.GetJudgeTimeMs(), minUrgentDelayMs))
 	// Clients hedge until they learn of a long delay.
 	hasDoubled := report.GetStorageDelayMs() >= max(2*previous.GetStorageDelayMs(), minUrgentDelayMs)
@@ -75,25 +72,12 @@ type CommitRule func(voters, others validatorset.Set) bool
 // do not need cannot lower it, and neither can faultyCount alone. It ignores the validators in excluded.
 // There is no limit if the others cannot commit at all.
 func (r *Reports) GetMaxPending(faultyCount int, excluded validatorset.Set, canCommit CommitRule) int {
-	return r.findNeededLimit(faultyCount, excluded, canCommit, func(report *pb.LoadReport) int { return max(int(report.GetMaxPending()), minPendingLimit) })
-}
-
-// GetQueueTime returns the queue time of the validator that the rule of GetMaxPending selects.
-func (r *Reports) GetQueueTime(faultyCount int, excluded validatorset.Set, canCommit CommitRule) time.Duration {
-	if !slices.ContainsFunc(r.reports, func(report *pb.LoadReport) bool { return report.GetQueueTimeMs() > 0 }) {
-		return 0
-	}
-	negatedMs := r.findNeededLimit(faultyCount, excluded, canCommit, func(report *pb.LoadReport) int { return -int(report.GetQueueTimeMs()) })
-	return time.Duration(max(-negatedMs, 0)) * time.Millisecond
-}
-
-func (r *Reports) findNeededLimit(faultyCount int, excluded validatorset.Set, canCommit CommitRule, readLimit func(*pb.LoadReport) int) int {
 	voters, others := validatorset.Set{}, validatorset.NewRange(len(r.reports)).Subtract(excluded)
 	getLimit := func(validator int) int {
 		if r.reports[validator] == nil {
 			return math.MaxInt32
 		}
-		return readLimit(r.reports[validator])
+		return max(int(r.reports[validator].GetMaxPending()), minPendingLimit)
 	}
 	reporters := slices.SortedFunc(others.All(), func(a, b int) int { return cmp.Compare(getLimit(a), getLimit(b)) })
 	for rank, validator := range slices.Backward(reporters) {
@@ -119,6 +103,16 @@ func (r *Reports) GetJudgeTime(faultyCount int) time.Duration {
 func (r *Reports) CountOverloaded() (count int) {
 	for _, report := range r.reports {
 		if report.GetOverloaded() {
+			count++
+		}
+	}
+	return count
+}
+
+// CountPinnedAbove returns the number of working validators that keep more than byteCount in a hot window with room to spare.
+func (r *Reports) CountPinnedAbove(byteCount uint64) (count int) {
+	for _, report := range r.reports {
+		if uint64(report.GetPinnedKib())<<10 > byteCount {
 			count++
 		}
 	}

@@ -15,8 +15,6 @@ type Sample struct {
 	LongestWait time.Duration
 	// StorageGap is the longest time in which the cluster stored nothing although a submission of this validator awaited that.
 	StorageGap time.Duration
-	// QueueTime is the wait of work on evidence for this validator's CPUs, and PeerQueueTime that of the slowest validator that commits need.
-	QueueTime, PeerQueueTime time.Duration
 	// ClusterStoredCount counts the submissions of all ingresses.
 	ClusterStoredCount int
 	// ClusterPackedBytes is the size of the bundles that were decided.

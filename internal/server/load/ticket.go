@@ -11,6 +11,9 @@ import (
 // ticketTimeout ends the wait of a ticket that others keep passing. It does not apply to a large bundle, whose retry would repeat a long upload.
 const ticketTimeout = 5 * time.Second
 
+// NoTimeout is the timeout of a caller that has none.
+const NoTimeout = 24 * time.Hour
+
 type ticketState int
 
 const (
@@ -23,7 +26,7 @@ const (
 // Ticket is one submission's claim on the validator and the cluster, from the arrival of its body to its storage.
 //
 //	State      Holds                                          Ends with
-//	waiting    a position in the queue                        its start, or ticketTimeout
+//	waiting    a position in the queue                        its start, ticketTimeout or checkTimeout
 //	preparing  a core, a slot of the window and its memory    FinishPreparation
 //	unstored   a slot of the window and its memory            Release, which is permitted in every state
 //	released   nothing
@@ -36,20 +39,23 @@ type Ticket struct {
 	// largeBytes is the size of a large bundle, and chargedBytes the part of it that counts toward getMaxStartedBytes.
 	largeBytes, chargedBytes int64
 	arrivedAt, startedAt     time.Duration
-	onStart                  func(error)
+	// deadline is the time at which the caller stops waiting.
+	deadline time.Duration
+	onStart  func(error)
 }
 
 // AcquireTicket queues a submission, or returns an OverloadError. Unless the ticket is released first, onStart is called once:
 // with nil when the work may begin, or with an OverloadError. It may run before AcquireTicket returns, and must not block or call the Controller.
-func (c *Controller) AcquireTicket(client string, bundleBytes int64, onStart func(error)) (*Ticket, error) {
+// timeout is the time that the caller has left, or NoTimeout.
+func (c *Controller) AcquireTicket(client string, bundleBytes int64, timeout time.Duration, onStart func(error)) (*Ticket, error) {
 	c.mutex.Lock()
 	defer c.startTicketsAndUnlock()
 	// Many uploads can pass CheckSubmission at the same time, and a refusal would now waste them.
-	if err := cmp.Or(c.checkPending(client, bundleBytes), c.checkQueue(client, 2*c.limits.MaxWaiting)); err != nil {
+	if err := cmp.Or(c.checkPending(client, bundleBytes), c.checkQueue(client, 2*c.limits.MaxWaiting), c.checkTimeout(timeout)); err != nil {
 		return nil, err
 	}
 	ticket := c.newTicket(client, getLargeBytes(bundleBytes), ticketWaiting)
-	ticket.onStart = onStart
+	ticket.onStart, ticket.deadline = onStart, ticket.arrivedAt+timeout
 	c.waiting = append(c.waiting, ticket)
 	return ticket, nil
 }
@@ -143,7 +149,7 @@ func (c *Controller) removeWaiting(ticket *Ticket) {
 	c.waiting = slices.Delete(c.waiting, index, index+1)
 }
 
-// SampleQueue applies ticketTimeout, and sets the fields of sample that describe the queue.
+// SampleQueue applies ticketTimeout and checkTimeout, and sets the fields of sample that describe the queue.
 func (c *Controller) SampleQueue(sample *Sample) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -152,12 +158,16 @@ func (c *Controller) SampleQueue(sample *Sample) {
 		if ticket.largeBytes > 0 {
 			return false
 		}
-		if sample.LongestWait = max(sample.LongestWait, now-ticket.arrivedAt); now-ticket.arrivedAt < ticketTimeout {
-			return false
+		sample.LongestWait = max(sample.LongestWait, now-ticket.arrivedAt)
+		err := c.checkTimeout(ticket.deadline - now)
+		if now-ticket.arrivedAt >= ticketTimeout {
+			err = &OverloadError{RetryAfter: maxRetryDelay, Cause: fmt.Sprintf("the submission of client %q has waited for %v", ticket.Client, ticketTimeout)}
 		}
-		ticket.setState(ticketReleased)
-		ticket.onStart(&OverloadError{RetryAfter: maxRetryDelay, Cause: fmt.Sprintf("the submission of client %q has waited for %v", ticket.Client, ticketTimeout)})
-		return true
+		if err != nil {
+			ticket.setState(ticketReleased)
+			ticket.onStart(err)
+		}
+		return err != nil
 	})
 	sample.StartedCount, sample.HasRefused, c.hasRefused = c.total.countStarted(), c.hasRefused, false
 	sample.HasLowRateClient = c.hasLowRateClient()

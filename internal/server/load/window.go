@@ -3,14 +3,10 @@ package load
 import "time"
 
 const (
-	// An overloaded ingress holds the wait for the CPUs at longQueueTime, at which they never idle. For lowRateTimeout after the proposal
-	// of a low-rate client, which would wait in the same queues, it gives up some throughput for shortQueueTime.
-	shortQueueTime, longQueueTime = 40 * time.Millisecond, 400 * time.Millisecond
-	lowRateTimeout                = 10 * time.Second
+	// For lowRateTimeout after the proposal of a low-rate client, an overloaded ingress gives up some throughput for shorter queues.
+	lowRateTimeout = 10 * time.Second
 	// See getMinSize.
 	minStartedPerValidator, maxStartedPerValidator = 4, 12
-	// Queues without a probe, such as those of links and disks, may add maxExcessDelay to the storage delay. An overloaded ingress holds them at targetExcessDelay.
-	maxExcessDelay, targetExcessDelay = time.Second, 400 * time.Millisecond
 	// maxStorageDelay is the longest constant delay at which the rate is kept.
 	maxStorageDelay = 2500 * time.Millisecond
 
@@ -37,6 +33,8 @@ type WindowLimits struct {
 	MaxWaiting int
 	// MaxQueueTime is the wait for the CPUs from which a probe counts as slow.
 	MaxQueueTime time.Duration
+	// MinTimeout is the time that a caller must have left for its ticket to start. It is 0 without an overload.
+	MinTimeout time.Duration
 	// Delay is the time from a submission's arrival to its storage, or 0 if the ingress is idle.
 	Delay time.Duration
 }
@@ -47,7 +45,7 @@ type WindowLimits struct {
 //	normal      a burst, and several times the usual number     after maxWaitTime with a queue or without slack, at a refusal, or in an outage
 //	overloaded  adjusted so that the slack stays at 0           after overloadTimeout without any of those
 //
-// The slack is the least time by which a queue's delay is below its target. Distance adds to none of those delays.
+// The slack is the time by which the storage delay may still grow. It excludes the base delay, such as that of distance or of stolen CPU time.
 type Window struct {
 	validatorCount int
 	size           float64
@@ -83,8 +81,7 @@ func (w *Window) Update(sample Sample) WindowLimits {
 	w.updateAverages(sample)
 	delay := max(convertToDuration(w.storageDelay), sample.LongestUnstored)
 	w.updateBaseDelay(sample, delay)
-	storageSlack := w.getMaxDelay() - sample.LongestUnstored
-	slack := min(storageSlack, w.getTargetQueueTime()-max(sample.QueueTime, sample.PeerQueueTime))
+	slack := w.baseDelay + w.getTargets().excessDelay - sample.LongestUnstored
 	if slack < 0 {
 		w.congestedTime, w.uncongestedTime = w.congestedTime+sample.Interval, 0
 	} else {
@@ -97,7 +94,7 @@ func (w *Window) Update(sample Sample) WindowLimits {
 	if w.refusalTime -= sample.Interval; isRefusing {
 		w.refusalTime = overloadTimeout
 	}
-	if w.overloadTime -= sample.Interval; isRefusing || !wasOverloaded && storageSlack < 0 || wasOverloaded && hasQueue ||
+	if w.overloadTime -= sample.Interval; isRefusing || wasOverloaded && hasQueue ||
 		w.congestedTime >= maxWaitTime && sample.StartedCount > w.getMinSize(ingressCount) {
 		w.overloadTime = overloadTimeout
 	}
@@ -113,7 +110,7 @@ func (w *Window) Update(sample Sample) WindowLimits {
 	default:
 		w.adjustSize(slack, max(delay, sample.Interval), sample.Interval)
 	}
-	limits := WindowLimits{MinStarted: w.getMinSize(ingressCount), MaxWaiting: maxBurstWaitingCount, MaxQueueTime: 2 * w.getTargetQueueTime()}
+	limits := WindowLimits{MinStarted: w.getMinSize(ingressCount), MaxWaiting: maxBurstWaitingCount, MaxQueueTime: w.getTargets().queueTime}
 	if sample.IsUnavailable {
 		limits.MinStarted = w.getMinSize(w.validatorCount)
 	}
@@ -123,6 +120,9 @@ func (w *Window) Update(sample Sample) WindowLimits {
 	}
 	if sample.LongestUnstored > maxStorageDelay { // Further attempts would probably time out.
 		limits.MinStarted, limits.MaxWaiting = minWindowSize, 0
+	}
+	if w.IsOverloaded() { // The votes follow the storage, and the delay varies.
+		limits.MinTimeout = 2 * convertToDuration(w.storageDelay)
 	}
 	if w.idleTime < overloadTimeout {
 		limits.Delay = delay + convertToDuration(w.waitTime)
@@ -148,19 +148,18 @@ func (w *Window) updateBaseDelay(sample Sample, delay time.Duration) {
 	w.baseDelay = min(max(w.baseDelay, 2*sample.StorageGap), delay, maxStorageDelay)
 }
 
-func (w *Window) getMaxDelay() time.Duration {
-	excessDelay := maxExcessDelay
-	if w.IsOverloaded() {
-		excessDelay = targetExcessDelay
-	}
-	return min(w.baseDelay+excessDelay, maxStorageDelay+targetExcessDelay)
-}
+// delayTargets bound the storage delay above the base delay, and the wait for this validator's own CPUs.
+type delayTargets struct{ excessDelay, queueTime time.Duration }
 
-func (w *Window) getTargetQueueTime() time.Duration {
-	if w.IsOverloaded() && w.lowRateTime <= 0 {
-		return longQueueTime
+func (w *Window) getTargets() delayTargets {
+	switch {
+	case !w.IsOverloaded(): // The usual pauses of a virtual machine must not delay a burst.
+		return delayTargets{400 * time.Millisecond, 200 * time.Millisecond}
+	case w.lowRateTime > 0: // That client waits in the same queues.
+		return delayTargets{200 * time.Millisecond, 80 * time.Millisecond}
+	default: // The CPUs never idle.
+		return delayTargets{400 * time.Millisecond, 800 * time.Millisecond}
 	}
-	return shortQueueTime
 }
 
 // getMinSize keeps the blocks large enough to amortize a round's fixed CPU time, whatever the speed of the CPUs.

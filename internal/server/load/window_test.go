@@ -8,7 +8,7 @@ import (
 
 // runPipeline offers one burst and a rate to a cluster that stores up to capacity per second after a constant delay, following 20 s
 // of 500 per second at warmupDelay. It returns the refused count, and the mean rate and largest started count of the last 20 of 30 s.
-// The bottleneck is the CPUs, and there is a low-rate client.
+// There is a low-rate client.
 func runPipeline(rate, burstSize, capacity int, warmupDelay, delay time.Duration) (refusedCount, storedRate, maxStarted int) {
 	const warmupTicks, ticksPerSecond = 100, int(time.Second / tick)
 	var startedAt []time.Duration
@@ -26,14 +26,13 @@ func runPipeline(rate, burstSize, capacity int, warmupDelay, delay time.Duration
 		for ; len(startedAt) > 0 && now-startedAt[0] >= currentDelay && sample.StoredCount < capacity/ticksPerSecond; startedAt = startedAt[1:] {
 			sample.StoredCount, sample.TotalStorageDelay, lastStoredAt = sample.StoredCount+1, sample.TotalStorageDelay+now-startedAt[0], now
 		}
-		backlogCount, _ := slices.BinarySearch(startedAt, now-currentDelay+1)
 		startedCount := min(max(limits.MaxStarted-len(startedAt), 0), waitingCount+offeredCount)
 		startedAt = append(startedAt, slices.Repeat([]time.Duration{now}, startedCount)...)
 		excessCount := min(max(waitingCount+offeredCount-startedCount-limits.MaxWaiting, 0), offeredCount)
 		waitingCount, refusedCount = waitingCount+offeredCount-startedCount-excessCount, refusedCount+excessCount
 
 		sample.StartedCount, sample.ClusterStoredCount, sample.HasRefused = len(startedAt), sample.StoredCount, excessCount > 0
-		sample.QueueTime, sample.LongestWait = time.Duration(backlogCount)*time.Second/time.Duration(capacity), time.Duration(waitingCount)*time.Second/time.Duration(rate)
+		sample.LongestWait = time.Duration(waitingCount) * time.Second / time.Duration(rate)
 		sample.LongestUnstored, sample.StorageGap = now-startedAt[0], now-max(startedAt[0], lastStoredAt)
 		if limits = window.Update(sample); index >= warmupTicks+50 {
 			storedRate, maxStarted = storedRate+sample.StoredCount, max(maxStarted, len(startedAt))

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/pilgrim-cloud/declog/internal/server/ingress"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 var errDraining = fmt.Errorf("%w: it is shutting down", ingress.ErrUnavailable)
@@ -21,6 +22,9 @@ func (r *Replica) Drain() {
 func (r *Replica) checkReadiness() error {
 	if r.isDraining {
 		return errDraining
+	}
+	if err := r.ingress.CheckOverflow(); err != nil {
+		return err
 	}
 	err := r.checkProgress()
 	if err != nil { // A refusal only explains a stall, so validators with another history cannot stop a working log.
@@ -62,4 +66,10 @@ func (r *Replica) IsParticipating() bool {
 	}
 	status := r.core.GetStatus()
 	return status.IsRecovered && status.IsCaughtUp && r.safetyWriter.checkProgress() == nil
+}
+
+// isDroppedForOverflow reports whether message would add to a hot window that has overflowed. The replica still serves its data.
+func (r *Replica) isDroppedForOverflow(message *pb.PeerMessage) bool {
+	return r.ingress.CheckOverflow() != nil && (message.GetEvidence().GetPushBatch() != nil || message.GetRationale() != nil ||
+		message.GetConsensus() != nil && message.GetConsensus().GetRecoveryRequest() == nil)
 }

@@ -170,7 +170,7 @@ func Start(config Config) (*Replica, error) {
 
 // HandleMessage processes a message from an authenticated peer.
 func (r *Replica) HandleMessage(peer int, message *pb.PeerMessage) {
-	if peer >= r.config.Log.Committee.GetSize() && !isAllowedFromDeparted(message) {
+	if peer >= r.config.Log.Committee.GetSize() && !isAllowedFromDeparted(message) || r.isDroppedForOverflow(message) {
 		return
 	}
 	r.setConnected(peer, true)

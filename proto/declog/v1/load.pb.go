@@ -32,8 +32,8 @@ type LoadReport struct {
 	Overloaded bool `protobuf:"varint,3,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
 	// The mean duration of a call of the sender's judge, without the time in its queue.
 	JudgeTimeMs uint32 `protobuf:"varint,4,opt,name=judge_time_ms,json=judgeTimeMs,proto3" json:"judge_time_ms,omitempty"`
-	// The mean time for which work on evidence waits for the sender's CPUs. 0 if that is too short to matter.
-	QueueTimeMs   uint32 `protobuf:"varint,5,opt,name=queue_time_ms,json=queueTimeMs,proto3" json:"queue_time_ms,omitempty"`
+	// The data in the sender's hot window that it cannot delete yet, in KiB. 0 if the sender is not ready, or its window is full.
+	PinnedKib     uint32 `protobuf:"varint,6,opt,name=pinned_kib,json=pinnedKib,proto3" json:"pinned_kib,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -96,9 +96,9 @@ func (x *LoadReport) GetJudgeTimeMs() uint32 {
 	return 0
 }
 
-func (x *LoadReport) GetQueueTimeMs() uint32 {
+func (x *LoadReport) GetPinnedKib() uint32 {
 	if x != nil {
-		return x.QueueTimeMs
+		return x.PinnedKib
 	}
 	return 0
 }
@@ -179,7 +179,7 @@ var File_declog_v1_load_proto protoreflect.FileDescriptor
 
 const file_declog_v1_load_proto_rawDesc = "" +
 	"\n" +
-	"\x14declog/v1/load.proto\x12\tdeclog.v1\"\xbf\x01\n" +
+	"\x14declog/v1/load.proto\x12\tdeclog.v1\"\xcf\x01\n" +
 	"\n" +
 	"LoadReport\x12\x1f\n" +
 	"\vmax_pending\x18\x01 \x01(\rR\n" +
@@ -188,8 +188,9 @@ const file_declog_v1_load_proto_rawDesc = "" +
 	"\n" +
 	"overloaded\x18\x03 \x01(\bR\n" +
 	"overloaded\x12\"\n" +
-	"\rjudge_time_ms\x18\x04 \x01(\rR\vjudgeTimeMs\x12\"\n" +
-	"\rqueue_time_ms\x18\x05 \x01(\rR\vqueueTimeMs\"\x81\x01\n" +
+	"\rjudge_time_ms\x18\x04 \x01(\rR\vjudgeTimeMs\x12\x1d\n" +
+	"\n" +
+	"pinned_kib\x18\x06 \x01(\rR\tpinnedKibJ\x04\b\x05\x10\x06R\rqueue_time_ms\"\x81\x01\n" +
 	"\vIngressHint\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1c\n" +
 	"\tpreferred\x18\x02 \x03(\rR\tpreferred\x12\x14\n" +
