@@ -18,6 +18,8 @@ const DefaultHotBytes = 64 << 30
 // The hot window is managed in eighths.
 const (
 	partitionsPerWindow = 8
+	// sealThreshold is the usage, without what the store may delete, above which it requests the seal that deletion awaits.
+	sealThreshold = 5
 	// evictionThreshold is the usage above which the store deletes what this validator has archived.
 	evictionThreshold = 6
 	// admissionThreshold is the usage, without what the store may delete, above which the window is full.
@@ -178,14 +180,22 @@ func (s *Store) SettlePartitions(number uint32) {
 // WindowUsage is the state of the hot window.
 type WindowUsage struct {
 	UsedBytes, LimitBytes uint64
+	// PinnedBytes is the part of UsedBytes that cannot be deleted yet.
+	PinnedBytes uint64
 	// IsFull means that the data which cannot be deleted yet leaves no room for new proposals.
 	IsFull bool
 	// ReserveBytes is what claims may still add. It leaves room for the blocks of an idle log.
 	ReserveBytes uint64
 	// NeedsSeal means that the window is full or nearly so, and that the oldest data which cannot be deleted awaits a snapshot or a seal.
+	// It also means that the open partition awaits a snapshot.
 	NeedsSeal bool
 	// FirstIndex is the end of the deleted entries.
 	FirstIndex uint64
+}
+
+// GetFullBytes returns the PinnedBytes above which the window is full.
+func (u WindowUsage) GetFullBytes() uint64 {
+	return u.LimitBytes / partitionsPerWindow * admissionThreshold
 }
 
 // GetWindowUsage does not block.
@@ -195,15 +205,17 @@ func (s *Store) GetWindowUsage() WindowUsage {
 	partitions, trimmedCount := s.window.Partitions, s.window.countTrimmed()
 	pinned := trimmedCount + slices.IndexFunc(partitions[trimmedCount:], func(p partition) bool { return !s.isArchived(p) })
 	usage := WindowUsage{
-		UsedBytes: s.getUsedBytes(trimmedCount), LimitBytes: s.hotBytes, FirstIndex: s.window.getStartIndex(trimmedCount),
+		UsedBytes: s.getUsedBytes(trimmedCount), PinnedBytes: s.getUsedBytes(pinned), LimitBytes: s.hotBytes, FirstIndex: s.window.getStartIndex(trimmedCount),
 		IsFull: s.exceedsWindow(pinned, admissionThreshold) || s.isEvictionSuspended && s.exceedsWindow(trimmedCount, partitionsPerWindow),
 	}
-	usage.ReserveBytes = s.hotBytes - min(s.getUsedBytes(pinned), s.hotBytes)
+	usage.ReserveBytes = s.hotBytes - min(usage.PinnedBytes, s.hotBytes)
 	if maxBytes := s.hotBytes + s.hotBytes/(2*partitionsPerWindow); s.isEvictionSuspended {
 		usage.ReserveBytes = min(usage.ReserveBytes, maxBytes-min(usage.UsedBytes, maxBytes))
 	}
 	end := partitions[pinned].End
-	usage.NeedsSeal = usage.IsFull && (pinned == len(partitions)-1 || end != nil && !s.isSealed(*end))
+	usage.NeedsSeal = usage.IsFull && pinned == len(partitions)-1 || (usage.IsFull || s.exceedsWindow(pinned, sealThreshold)) && end != nil && !s.isSealed(*end)
+	// A partition ends only at a snapshot, and would otherwise grow until it pins the whole window.
+	usage.NeedsSeal = usage.NeedsSeal || s.storedBytes-partitions[len(partitions)-1].FirstByte > s.hotBytes/partitionsPerWindow*3/2
 	// Archived data also stays until a snapshot covers it, and the interval of snapshots is not bounded in bytes.
 	if uncovered := slices.IndexFunc(partitions[trimmedCount:pinned], func(p partition) bool { return !s.snapshotEnd.contains(*p.End) }); uncovered >= 0 {
 		usage.IsFull = usage.IsFull || s.exceedsWindow(trimmedCount+uncovered, partitionsPerWindow)

@@ -225,8 +225,8 @@ func TestArchivedDataThatNoSnapshotCoversFillsTheWindow(t *testing.T) {
 			store.AppendShard(makeShard(position.Height))
 		}
 		store.SetLowWatermark(position, position)
-		if usage, expected := store.GetWindowUsage(), position.Height > 3; usage.IsFull != expected || usage.NeedsSeal != expected {
-			t.Errorf("the usage below height %d is %+v, expected IsFull and NeedsSeal to be %t", position.Height, usage, expected)
+		if usage, expected := store.GetWindowUsage(), position.Height > 3; usage.IsFull != expected || usage.NeedsSeal != (position.Height > 1) {
+			t.Errorf("the usage below height %d is %+v, expected IsFull to be %t, and NeedsSeal for the long open partition", position.Height, usage, expected)
 		}
 	})
 	if usage := store.GetWindowUsage(); usage.IsFull {
