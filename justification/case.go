@@ -33,14 +33,19 @@ type Case struct {
 	// did not make, because an entry does not show the version of its votes.
 	IsDecided bool
 
-	mutex     sync.Mutex
-	items     []*parsedItem // By index in the manifest; nil until parsed.
-	citations []checkedCitation
+	mutex        sync.Mutex
+	items        []*parsedItem // By index in the manifest; nil until parsed.
+	citations    []checkedCitation
+	passedInputs []predicateInput
 	// datedRecords holds the results of listDatedRecords, by the index of the obligation.
 	datedRecords [][]datedRecord
 	// inapplicable holds the names of the obligations whose conditions are false, once evaluateConditions has run.
 	inapplicable       []string
 	evaluateConditions sync.Once
+	// support and unmet are the results of FindSupport, once searchSupport has run.
+	support       []*pb.Citation
+	unmet         *UnmetObligation
+	searchSupport sync.Once
 }
 
 type citationKey struct {
@@ -49,10 +54,29 @@ type citationKey struct {
 	location         string
 }
 
+type predicateInput struct {
+	obligation uint32
+	kind       gjson.Type
+	raw, text  string
+}
+
 type checkedCitation struct {
 	key citationKey
 	err error
 }
+
+// locationError is formatted on demand, because a search discards most of them.
+type locationError struct {
+	key      citationKey
+	itemName string
+	cause    error
+}
+
+func (e *locationError) Error() string {
+	return fmt.Sprintf("item %d (%q), location %q: %v", e.key.item, e.itemName, e.key.location, e.cause)
+}
+
+func (e *locationError) Unwrap() error { return e.cause }
 
 // WithBundle returns a copy of c that has b and no memoized results.
 func (c *Case) WithBundle(b *bundle.Bundle) *Case {
@@ -96,6 +120,16 @@ func (c *Case) getContent(item uint32) []byte { return TrimByteOrderMark(c.Bundl
 
 // checkMemoized runs checkLocation once for each distinct key.
 func (c *Case) checkMemoized(key citationKey) error {
+	return c.memoizeCheck(key, func() error {
+		if err := c.checkLocation(key); err != nil || !key.isEndorsement || c.IsDecided {
+			return err
+		}
+		return c.checkRecord(key)
+	})
+}
+
+// memoizeCheck runs check with c.mutex held, unless key has a result.
+func (c *Case) memoizeCheck(key citationKey, check func() error) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, citation := range c.citations {
@@ -103,15 +137,12 @@ func (c *Case) checkMemoized(key citationKey) error {
 			return citation.err
 		}
 	}
-	err := c.checkLocation(key)
-	if err == nil && key.isEndorsement && !c.IsDecided {
-		err = c.checkRecord(key)
-	}
+	err := check()
 	if err != nil {
-		err = fmt.Errorf("item %d (%q), location %q: %w", key.item, c.Bundle.Manifest.GetItems()[key.item-1].GetName(), key.location, err)
+		err = &locationError{key: key, itemName: c.Bundle.Manifest.GetItems()[key.item-1].GetName(), cause: err}
 	}
 	if c.citations == nil {
-		c.citations = make([]checkedCitation, 0, len(c.Policy.predicates))
+		c.citations = make([]checkedCitation, 0, 2*len(c.Policy.predicates))
 	}
 	if len(c.citations) < maxMemoizedCitations {
 		c.citations = append(c.citations, checkedCitation{key: key, err: err})
@@ -170,10 +201,33 @@ func (c *Case) getMaxValueBytes(key citationKey) int {
 }
 
 func (c *Case) checkPredicate(key citationKey, value gjson.Result) error {
-	if err := c.evaluatePredicate(c.Policy, key, value); err != nil {
+	if err := c.evaluateMemoized(key, value); err != nil {
 		return err
 	}
 	return cmp.Or(c.checkDependencies(key, value), c.checkLatest(key, value))
+}
+
+// evaluateMemoized is evaluatePredicate for c.Policy, and skips an evaluation whose input has passed before. It requires c.mutex.
+func (c *Case) evaluateMemoized(key citationKey, value gjson.Result) error {
+	// The size of an attested value selects the cost limit, so it is an input even if the predicate does not read it.
+	if predicate, err := c.Policy.predicates[key.obligation-1](); err == nil && !predicate.readsValue && !c.requiresAttestation(key) {
+		if err := checkValueLimits(value.Raw, MaxValueBytes); err != nil {
+			return err
+		}
+		value = gjson.Result{}
+	}
+	input := predicateInput{obligation: key.obligation, kind: value.Type, raw: value.Raw, text: value.Str}
+	if slices.Contains(c.passedInputs, input) {
+		return nil
+	}
+	err := c.evaluatePredicate(c.Policy, key, value)
+	if err == nil && len(c.passedInputs) < maxMemoizedCitations {
+		if c.passedInputs == nil {
+			c.passedInputs = make([]predicateInput, 0, 2*len(c.Policy.predicates))
+		}
+		c.passedInputs = append(c.passedInputs, input)
+	}
+	return err
 }
 
 // evaluatePredicate takes c.Policy or its subject policy.
