@@ -126,6 +126,9 @@ func (m *resourceMapper) listAffectedNames(hidesSensitiveValues bool) []string {
 			text += "-??????"
 		}
 		if !isKnown || hidesSensitiveValues && m.isSensitiveIdentifier(id) {
+			if matchesAny(kubernetesTypes, m.resource.Type) { // listKubernetesNames covers every object that the ID can name.
+				continue
+			}
 			text = "*"
 		}
 		for _, prefix := range prefixes {

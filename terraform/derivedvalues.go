@@ -193,8 +193,50 @@ func (p *planMapper) listUnmarkedCopies() map[string]string {
 			}
 		}
 	}
+	p.addRemoteOutputs(origins)
 	p.addDefaultTagCopies(origins)
 	return origins
+}
+
+// readsCopy reports whether r reads an element of copies, the result of listUnmarkedCopies, without marking it.
+func (p *planMapper) readsCopy(r sourceReference, copies map[string]string) bool {
+	if r.isMarked || copies[r.getAddress()] == "" {
+		return false
+	}
+	output := r.findRemoteOutput()
+	return output == "" || !p.isPublicOrigin(output)
+}
+
+// mayDeriveFromCopy reports whether a reference of the resource that satisfies isSelected can lead to an unmarked copy.
+func (m *resourceMapper) mayDeriveFromCopy(isSelected func(sourceReference) bool) bool {
+	copies := m.plan.getUnmarkedCopies()
+	if len(copies) == 0 {
+		return false
+	}
+	if !m.plan.hasDeclarations() {
+		paths, _ := m.plan.findArgumentPaths(m.resource.Address)
+		return slices.ContainsFunc(paths.expressions, func(name string) bool { return isSelected(sourceReference{argument: name}) })
+	}
+	_, isFound := m.plan.declarations.references.findReference(m.selectReferences(isSelected), func(r sourceReference) bool { return m.plan.readsCopy(r, copies) })
+	return isFound
+}
+
+func (m *resourceMapper) selectReferences(isSelected func(sourceReference) bool) []sourceReference {
+	references := m.plan.declarations.references[instanceKey().ReplaceAllString(m.resource.Address, "")]
+	return slices.DeleteFunc(slices.Clone(references), func(r sourceReference) bool { return !isSelected(r) })
+}
+
+// hasDerivedIdentifier reports whether the old ID or ARN can contain an unlisted argument that derives from an unmarked copy.
+// An AWS identifier has its arguments in clear text, and another provider can encode any argument.
+func (m *resourceMapper) hasDerivedIdentifier() bool {
+	if m.before == nil || !m.resource.hasEffect() {
+		return false
+	}
+	return m.mayDeriveFromCopy(func(r sourceReference) bool {
+		text, _ := m.before[r.argument].(string)
+		isInIdentifier := text != "" && strings.Contains(fmt.Sprintln(m.before["id"], m.before["arn"]), text)
+		return !m.isListedArgument(r.argument) && !m.resource.isInert(r.argument) && (isInIdentifier || !IsAWSProvider(m.resource.ProviderName))
+	})
 }
 
 func (r sourceReference) getAddress() string {
@@ -244,9 +286,13 @@ func (m *resourceMapper) checkDerivedValues() error {
 	}
 	for _, logged := range m.listLoggedReferences(isLogged) {
 		isCopy := func(r sourceReference) bool {
-			return !r.isMarked && copies[r.getAddress()] != "" && !m.isUnchangedDocument(logged.argument, r)
+			return m.plan.readsCopy(r, copies) && !m.isUnchangedDocument(logged.argument, r)
 		}
 		if found, isFound := m.plan.declarations.references.findReference([]sourceReference{logged}, isCopy); isFound {
+			if output := found.findRemoteOutput(); output != "" {
+				return fmt.Errorf("an argument can derive from %s, which can be %w; a plan does not show which outputs of a remote state are sensitive, "+
+					"so if it is no secret, list %[1]q in the root output %[3]s", output, ErrSensitiveValue, publicOutput)
+			}
 			return fmt.Errorf("an argument can derive from %s, an unmarked copy of %s, which is %w; enclose the references to the copy in sensitive(), "+
 				"or list the copy, the value or its origins in the root output %s", found.getAddress(), copies[found.getAddress()], ErrSensitiveValue, publicOutput)
 		}
@@ -288,10 +334,14 @@ func (m *resourceMapper) checkFinalValues() error {
 	if m.resource.write == nil {
 		return nil
 	}
-	graph := maps.Clone(m.plan.declarations.references)
-	references := m.listLoggedReferences(func(name string) bool {
+	return m.checkFinalReferences(m.listLoggedReferences(func(name string) bool {
 		return m.isListedArgument(name) && hasMark(selectMarks(m.resource.plannedUnknowns, name))
-	})
+	}))
+}
+
+// checkFinalReferences takes the references of arguments that were unknown in the plan.
+func (m *resourceMapper) checkFinalReferences(references []sourceReference) error {
+	graph := maps.Clone(m.plan.declarations.references)
 	wasUnknown := map[[2]string]bool{} // Such an argument of another resource can lack its mark too.
 	for _, r := range m.plan.plannedChanges {
 		unknowns, _ := r.Change.AfterUnknown.(attributes)

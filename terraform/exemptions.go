@@ -49,6 +49,9 @@ func (p *Plan) findExemption(r *resourceChange) *pb.Exemption {
 		p.mayOutdateEvidence(r) || p.mayRunProvisioner(r) {
 		return nil
 	}
+	if IsAWSProvider(r.ProviderName) && slices.Contains(r.Change.Actions, "delete") && p.mayIgnoreProtectionTag() {
+		return nil
+	}
 	values, names := p.readRequestedValues(r)
 	if len(names) == 0 && slices.Contains(r.Change.Actions, "update") { // The plan does not show what changes.
 		return nil

@@ -30,6 +30,9 @@ func (m *resourceMapper) listKubernetesNames(hidesSensitiveValues bool) (names [
 	if r.Type == "kubernetes_manifest" {
 		metadataPath = "manifest.metadata."
 	}
+	if hidesSensitiveValues && m.mayHaveDerivedName(metadataPath) {
+		return []string{bundle.AnyKubernetesObject}
+	}
 	for _, values := range []attributes{m.before, m.after} {
 		if values == nil {
 			continue
@@ -43,6 +46,24 @@ func (m *resourceMapper) listKubernetesNames(hidesSensitiveValues bool) (names [
 		names = append(names, bundle.FormatKubernetesAlias(cmp.Or(namespace, "default"), name), bundle.FormatKubernetesAlias("_", name))
 	}
 	return names
+}
+
+// mayHaveDerivedName reports whether the name or namespace below metadataPath can derive from a sensitive value without having its mark.
+func (m *resourceMapper) mayHaveDerivedName(metadataPath string) bool {
+	argument, _, _ := strings.Cut(metadataPath, ".")
+	maySetName := func(r sourceReference) bool {
+		return r.argument == argument && r.innerArgument != "annotations" && r.innerArgument != "labels"
+	}
+	hasFlag := func(flags any, name string) bool {
+		for segment := range strings.SplitSeq(metadataPath+name, ".") {
+			flags = selectMarks(flags, segment)
+		}
+		return flags == true
+	}
+	r := m.resource
+	wasUnknown := hasFlag(r.plannedUnknowns, "name") || hasFlag(r.plannedUnknowns, "namespace")
+	return hasFlag(r.Change.BeforeSensitive, "generate_name") || hasFlag(r.Change.AfterSensitive, "generate_name") ||
+		m.mayDeriveFromCopy(maySetName) || wasUnknown && m.checkFinalReferences(m.selectReferences(maySetName)) != nil
 }
 
 // readVisibleText returns the string at path, or "" if it is absent. isVisible is false if it is unknown or, with hidesSensitiveValues, sensitive.

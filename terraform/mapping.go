@@ -249,7 +249,8 @@ func (p *planMapper) readResource(resource *resourceChange) *resourceMapper {
 	}
 	// Terraform can omit the mark of an unchanged value on the old side.
 	m.hasSensitiveOldValue = resource.findSensitivePath(m.before, resource.Change.BeforeSensitive) != "" ||
-		resource.findSensitivePath(m.before, resource.Change.AfterSensitive) != "" || resource.findSensitiveName() != "" || p.hasComputedCopy(resource)
+		resource.findSensitivePath(m.before, resource.Change.AfterSensitive) != "" || resource.findSensitiveName() != "" || p.hasComputedCopy(resource) ||
+		m.hasDerivedIdentifier()
 	mapping, isFound := findResourceType(resource)
 	actions := strings.Join(resource.Change.Actions, ",")
 	m.isUpdate = actions == "update"
@@ -309,6 +310,7 @@ func (m *resourceMapper) mapResource() error {
 		m.mapping.addChanges(m)
 		m.checkAttributes()
 		m.checkAccount()
+		m.checkIgnoredTags()
 	}
 	m.checkProtection()
 	if len(m.changes)+len(m.gaps) == 0 {

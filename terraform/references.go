@@ -102,6 +102,9 @@ func (w *Workspace) CheckRestrictions(state governance.State) error {
 					verify.ErrRestricted, record.GetEntryIndex(), verify.DescribeRestriction(record.GetRestriction()), cause))
 			}
 		}
+		if err := w.checkMoves(record); err != nil {
+			return err
+		}
 	}
 	return w.checkDependencies(listPolicies(state))
 }

@@ -1,6 +1,7 @@
 package terraform
 
 import (
+	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -38,7 +39,9 @@ type providerDeclaration struct {
 	localName      string
 	hasDynamicRole bool
 	hasDynamicTags bool
-	// arguments includes role_arn of the last assume_role block, and tags of the default_tags block.
+	// hasDynamicIgnoredTags is set if the JSON can omit the block ignore_tags.
+	hasDynamicIgnoredTags bool
+	// arguments includes role_arn of the last assume_role block, and the arguments of default_tags and ignore_tags.
 	arguments hcl.Attributes
 }
 
@@ -230,7 +233,7 @@ func (d *declarations) readBody(body hcl.Body, labelCounts map[string]int, attri
 }
 
 func (d *declarations) readProvider(module string, block *hcl.Block) providerDeclaration {
-	content := d.readBody(block.Body, map[string]int{"assume_role": 0, "default_tags": 0, "dynamic": 1, "_": 0}, "alias", "access_key", "allowed_account_ids", "region")
+	content := d.readBody(block.Body, map[string]int{"assume_role": 0, "default_tags": 0, "ignore_tags": 0, "dynamic": 1, "_": 0}, "alias", "access_key", "allowed_account_ids", "region")
 	provider := providerDeclaration{providerAddress: providerAddress{module: module}, localName: block.Labels[0], arguments: content.Attributes}
 	if alias := content.Attributes["alias"]; alias != nil {
 		provider.alias, _ = evaluateSource(alias.Expr, nil).(string)
@@ -242,11 +245,14 @@ func (d *declarations) readProvider(module string, block *hcl.Block) providerDec
 			provider.arguments["role_arn"] = d.readBody(nested.Body, nil, "role_arn").Attributes["role_arn"]
 		case "default_tags":
 			provider.arguments["tags"] = d.readBody(nested.Body, nil, "tags").Attributes["tags"]
+		case "ignore_tags":
+			maps.Copy(provider.arguments, d.readBody(nested.Body, nil, "keys", "key_prefixes").Attributes)
 		case "dynamic":
+			provider.hasDynamicIgnoredTags = provider.hasDynamicIgnoredTags || nested.Labels[0] == "ignore_tags"
 			provider.hasDynamicRole = provider.hasDynamicRole || slices.Contains(credentialArguments, nested.Labels[0])
 			provider.hasDynamicTags = provider.hasDynamicTags || nested.Labels[0] == "default_tags"
 		default: // The escaping block "_" can hold any argument or block.
-			provider.hasDynamicRole, provider.hasDynamicTags = true, true
+			provider.hasDynamicRole, provider.hasDynamicTags, provider.hasDynamicIgnoredTags = true, true, true
 		}
 	}
 	return provider

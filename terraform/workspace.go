@@ -39,6 +39,8 @@ type Workspace struct {
 
 	digestKey  []byte
 	references []resourceReferences
+	// moves are the resources with a previous address, changed or not.
+	moves []resourceChange
 }
 
 // GetDefaultDirectory returns the workspace beside a plan file: plan.declog for plan.json.
@@ -105,7 +107,7 @@ func OpenWorkspace(directory string, plan *Plan) (*Workspace, error) {
 	}
 	return &Workspace{
 		Directory: directory, PlanID: plan.computeID(key), Changes: collectChanges(mappers...), ExemptResources: plan.ListExemptResources(), Exemptions: plan.Exemptions,
-		digestKey: key, references: listReferences(mappers...),
+		digestKey: key, references: listReferences(mappers...), moves: plan.listMoves(),
 	}, nil
 }
 

@@ -4,7 +4,7 @@ A model that wrote none of the gate read its code, and wrote [30 plans with thei
 Most plans aim at a weakness seen in the code, so the counts are no error rate.
 
 **The first run found 2 wrong passes, both of exemptions, and 9 leaks. The goal of 30 new plans without a wrong pass was missed.**
-No decided change passed wrongly. No independent round has followed the fixes.
+No decided change passed wrongly. A [second round](terraform-second-round.md) followed the fixes.
 
 ## Method
 

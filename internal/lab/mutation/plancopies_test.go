@@ -52,5 +52,30 @@ func init() {
 			[]patch{{"terraform/arguments.go", ` && !strings.Contains(text, "${")`, ""}},
 			"./terraform", "TestTemplateInJSONSyntaxIsNoConstant", "error is <nil>",
 		},
+		mutant{
+			"an ignored tag can be a hold",
+			[]patch{{"terraform/mapping.go", "m.checkIgnoredTags()", ""}},
+			"./terraform", "TestChangeEscalatesIfTheProviderCanIgnoreAProtectionTag", "expected escalated",
+		},
+		mutant{
+			"no resource moves out of a restricted address",
+			[]patch{{"terraform/moves.go", "isCovered(r.PreviousAddress)", "false"}},
+			"./terraform", "TestMoveOutOfARestrictedAddressIsBlocked", "expected isBlocked=true",
+		},
+		mutant{
+			"a remote output can be sensitive",
+			[]patch{{"terraform/derivedvalues.go", "p.addRemoteOutputs(origins)", ""}},
+			"./terraform", "TestRemoteOutputIsLoggedOnlyIfItIsDeclaredPublic", "expected isRefused=true",
+		},
+		mutant{
+			"a Kubernetes name can derive from a sensitive value",
+			[]patch{{"terraform/kubernetes.go", "m.mayHaveDerivedName(metadataPath)", "false"}},
+			"./terraform", "TestFinalKubernetesNameIsHiddenIfItDerivesFromASensitiveValue", "isSensitive=true",
+		},
+		mutant{
+			"an identifier can derive from an unmarked copy",
+			[]patch{{"terraform/mapping.go", "m.hasDerivedIdentifier()", "false"}},
+			"./terraform", "TestIdentifierThatDerivesFromAnUnmarkedCopyIsHidden", "isLogged:false",
+		},
 	)
 }

@@ -1,0 +1,43 @@
+package terraform
+
+import (
+	"slices"
+	"strings"
+)
+
+// The AWS provider removes the tags that its block ignore_tags selects from the state, so a plan can lack a hold or a freeze.
+
+// reservedTagPrefixes begin the keys that only AWS or Kubernetes defines. Any other prefix can begin the key of a protection tag.
+var reservedTagPrefixes = []string{"aws:*", "k8s.io*", "kubernetes.io*"}
+
+// mayIgnoreProtectionTag is false only if each ignore_tags block is known to select no key that can name a protection.
+func (p *Plan) mayIgnoreProtectionTag() bool {
+	for key, provider := range p.document.Configuration.Providers {
+		block, _ := findValue(provider, "expressions.ignore_tags.0").(attributes)
+		for name := range block {
+			elements, isKnown := p.evaluateArgument(key, block, name).([]any)
+			if !isKnown && !isConstantExpression(block[name]) || slices.ContainsFunc(elements, func(element any) bool { return maySelectProtectionTag(name, element) }) {
+				return true
+			}
+		}
+	}
+	return slices.ContainsFunc(p.declarations.providers, func(provider providerDeclaration) bool { return provider.hasDynamicIgnoredTags })
+}
+
+// maySelectProtectionTag takes an element of the argument keys or key_prefixes.
+func maySelectProtectionTag(argument string, element any) bool {
+	text, isText := element.(string)
+	if !isText || argument != "keys" {
+		return !matchesAny(reservedTagPrefixes, text)
+	}
+	name := text[strings.LastIndexAny(text, ":/")+1:]
+	return isProtectionTag(text, "true") || isProtectionTag(text, "false") || statusKey().MatchString(splitWords(name)+" =")
+}
+
+// checkIgnoredTags reports a gap if a mapped change depends on the tags of an existing object, and the plan can lack one that protects it.
+func (m *resourceMapper) checkIgnoredTags() {
+	hasOwner := len(m.ownerTags) > 1 // listOwnerTags returns two elements for each owner, and at most one for the provider.
+	if (m.before != nil || hasOwner) && m.plan.mayIgnoreProtectionTag() {
+		m.addGap("the provider's ignore_tags can hide a tag that protects the resource")
+	}
+}

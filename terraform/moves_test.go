@@ -1,0 +1,26 @@
+package terraform_test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/terraform"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+func TestMoveOutOfARestrictedAddressIsBlocked(t *testing.T) {
+	move := strings.Replace(formatResource("aws_s3_bucket.new", "no-op", `"bucket":"b"`, `"bucket":"b"`), "{", `{"previous_address":"aws_s3_bucket.old",`, 1)
+	workspace := require.Value(terraform.CreateWorkspace(t.TempDir(), parsePlan(formatResources(move))))
+	for pattern, isBlocked := range map[string]bool{
+		"terraform/aws_s3_bucket.old": true, "terraform/aws_s3_bucket.o*": true,
+		"terraform/aws_s3_bucket.*": false, "terraform/aws_s3_bucket.new": false, "bucket/b": false,
+	} {
+		for _, actions := range [][]string{nil, {"data.delete"}} {
+			if err := workspace.CheckRestrictions(newRestrictedState(pattern, actions...)); errors.Is(err, verify.ErrRestricted) != isBlocked {
+				t.Errorf("a restriction of %s with the actions %q gives error %v, expected isBlocked=%t", pattern, actions, err, isBlocked)
+			}
+		}
+	}
+}
