@@ -103,6 +103,10 @@ func TestPageInChromium(t *testing.T) {
 	requireText("h1", markup)
 	requireText(".command", `declog escalations resolve 2 --approve --config '/etc/declog/operator'\''s client.toml' --output approve.json`)
 
+	runSteps(chromedp.Click(chromedp.CSS(`nav a[href="#/report"]`)))
+	checkView("report", "#report .lineages")
+	requireText("main", "Rejects while others endorse")
+
 	// Without the wait, the reload can overtake the click and load the previous view.
 	runSteps(chromedp.Click(chromedp.CSS(`nav a[href="#/calibration"]`)), chromedp.WaitVisible(chromedp.CSS(".histogram .bar")), chromedp.Reload())
 	checkView("calibration", ".histogram .bar")
