@@ -2,6 +2,7 @@ package governcmd
 
 import (
 	"context"
+	"fmt"
 	"path/filepath"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
+	"github.com/pilgrim-cloud/declog/internal/operator/audit"
 	"github.com/pilgrim-cloud/declog/internal/operator/collection"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -33,6 +35,12 @@ func bindSampleRunner(command *cobra.Command, run func(ctx context.Context, clus
 			log, err := firstRequest.FetchConfiguration(ctx, cluster)
 			if err != nil {
 				return &console.ExitError{Code: console.ExitFailure, Err: err}
+			}
+			err = audit.WaitForPendingProposals(ctx, cluster, flags.Timeout, func() {
+				fmt.Fprintln(command.ErrOrStderr(), "waiting for the pending proposals, which may be in the sample")
+			})
+			if err != nil {
+				return err
 			}
 			sample, err := collection.ReadSample(ctx, cluster.Search, log, arguments[0])
 			if err != nil {

@@ -35,6 +35,8 @@ type Sample struct {
 type entryPosition struct {
 	index  uint64
 	timeMs int64
+	// firstHeight is the block that admitted the entry's proposal or action.
+	firstHeight uint64
 }
 
 type sampleDraw struct {
@@ -44,6 +46,7 @@ type sampleDraw struct {
 }
 
 // ReadSample replays the draws since the domain's observation began. It ignores the observations of another policy or other judges than those of log.
+// The sample is final once no proposal from before the latest draw is pending.
 func ReadSample(ctx context.Context, searchLog searchFunc, log *genesis.Log, domainName string) (*Sample, error) {
 	s := &Sample{log: log, domain: log.FindDomain(domainName), Labels: map[uint64]bool{}}
 	if s.domain == nil {
@@ -58,7 +61,7 @@ func ReadSample(ctx context.Context, searchLog searchFunc, log *genesis.Log, dom
 		query := &pb.SearchQuery{Outcome: pb.Outcome_OUTCOME_OBSERVED, Domain: domainName}
 		err = visitEntries(ctx, searchLog, query, firstIndex, func(found *verify.Decision) {
 			if bytes.Equal(found.Entry.GetDecision().GetPolicyDigest(), s.domain.GetPolicyDigest()) && policy.HashCommittee(found.Configuration.Validators) == committeeDigest {
-				population = append(population, entryPosition{found.Index, found.Entry.GetLedgerTimeMs()})
+				population = append(population, entryPosition{found.Index, found.Entry.GetLedgerTimeMs(), found.Entry.GetDecision().GetFirstHeight()})
 			}
 		})
 	}
@@ -88,14 +91,15 @@ func listDraws(ctx context.Context, searchLog searchFunc, domainName string) (dr
 			} else if draw := operation.GetDrawSample(); draw.GetDomain() == domainName {
 				// The entry's height and time are unknown when the operators sign.
 				seed := signing.Hash("sample-seed", signing.Marshal(found.Entry))
-				draws = append(draws, sampleDraw{entryPosition{found.Index, found.Entry.GetLedgerTimeMs()}, int(draw.GetSize()), seed})
+				draws = append(draws, sampleDraw{entryPosition{found.Index, found.Entry.GetLedgerTimeMs(), found.Entry.GetHeight()}, int(draw.GetSize()), seed})
 			}
 		}
 	})
 	return draws, firstIndex, err
 }
 
-// applyDraws lets each draw select, without replacement, from the observations that precede it. A later entry never changes that selection.
+// applyDraws lets each draw select, without replacement, from the observations that were admitted before it.
+// The order of the entries would bias the sample, because an observation gets its entry last if a judge fails on it.
 func applyDraws(draws []sampleDraw, population []entryPosition) (indexes []uint64) {
 	type rankedEntry struct {
 		index uint64
@@ -105,7 +109,7 @@ func applyDraws(draws []sampleDraw, population []entryPosition) (indexes []uint6
 	for _, draw := range draws {
 		var candidates []rankedEntry
 		for _, observation := range population {
-			if !isDrawn[observation.index] && observation.index < draw.index && draw.timeMs-observation.timeMs < maxSampledAge.Milliseconds() {
+			if !isDrawn[observation.index] && observation.firstHeight < draw.firstHeight && draw.timeMs-observation.timeMs < maxSampledAge.Milliseconds() {
 				rank := signing.Hash("sample-rank", draw.seed[:], binary.BigEndian.AppendUint64(nil, observation.index))
 				candidates = append(candidates, rankedEntry{observation.index, rank})
 			}

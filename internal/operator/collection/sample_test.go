@@ -32,7 +32,10 @@ func newObservedLog() *observedLog {
 }
 
 func (l *observedLog) appendEntry(outcome pb.Outcome, entry *pb.Entry) {
-	entry.Index = uint64(len(l.entries))
+	entry.Index, entry.Height = uint64(len(l.entries)), uint64(len(l.entries))
+	if entry.Decision != nil {
+		entry.Decision.FirstHeight = entry.Height
+	}
 	l.entries = append(l.entries, &verify.Decision{Index: entry.Index, Outcome: outcome, Entry: entry, Configuration: l.Log})
 }
 
@@ -93,6 +96,17 @@ func TestLaterEntriesOnlyExtendASample(t *testing.T) {
 	require.ErrorContains(t, err, "no sampled observation")
 }
 
+func TestDrawCoversTheObservationsThatWerePending(t *testing.T) {
+	l := newObservedLog()
+	l.appendObservations(1)
+	l.appendDraw(3)
+	l.appendObservations(2)
+	l.entries[3].Entry.Decision.FirstHeight = 0
+	if indexes := require.Value(l.readSample()).ListUnlabelled(); !slices.Equal(indexes, []uint64{0, 3}) {
+		t.Errorf("sample is %v, expected entries 0 and 3, which were admitted before the draw", indexes)
+	}
+}
+
 func TestDrawIsUniform(t *testing.T) {
 	var population []entryPosition
 	var counts [20]int
@@ -100,7 +114,7 @@ func TestDrawIsUniform(t *testing.T) {
 		population = append(population, entryPosition{index: index})
 	}
 	for number := range 4000 {
-		for _, index := range applyDraws([]sampleDraw{{entryPosition{index: 20}, 5, signing.Hash("seed", fmt.Append(nil, number))}}, population) {
+		for _, index := range applyDraws([]sampleDraw{{entryPosition{index: 20, firstHeight: 1}, 5, signing.Hash("seed", fmt.Append(nil, number))}}, population) {
 			counts[index]++
 		}
 	}
