@@ -15,6 +15,8 @@ import (
 // errObserved means that the request is forwarded without an authorization, because operators have put its domain under observation.
 var errObserved = errors.New("domain is observed")
 
+const observedRetryMessage = "an earlier request with this idempotency key may have been executed while its domain was observed, so the call is not forwarded again"
+
 // matchDomain returns an empty domain if the change belongs to none.
 func matchDomain(log *genesis.Log, change *pb.Change) *genesis.Domain {
 	if parsed, err := justification.ParseChange(change); err == nil {
@@ -46,12 +48,14 @@ func (e *exchange) checkObserved(ctx context.Context) error {
 	return errObserved
 }
 
+// isRecentlyObserved uses the cached configuration, so that a call in an enforced domain costs no read.
+func (e *exchange) isRecentlyObserved(ctx context.Context) (bool, error) {
+	recent, err := e.cluster.GetRecentConfiguration(ctx)
+	return err == nil && len(recent.Configuration.GetObservedDomains()) > 0 && matchDomain(recent, e.call.change).IsObserved, err
+}
+
 // submitObservation submits g without waiting for the judges, if its domain is observed. It returns nil if g needs a decision.
 func (e *exchange) submitObservation(ctx context.Context, g generation) error {
-	recent, err := e.cluster.GetRecentConfiguration(ctx)
-	if err != nil || len(recent.Configuration.GetObservedDomains()) == 0 || !matchDomain(recent, e.call.change).IsObserved {
-		return err
-	}
 	if err := e.checkObserved(ctx); !errors.Is(err, errObserved) { // A restricted call must not use up its idempotency key.
 		return err
 	}
@@ -70,8 +74,7 @@ func (e *exchange) answerObservation(ctx context.Context, observation *verify.De
 			return err
 		}
 	} else if e.call.idempotencyKey != "" {
-		return newEntryAnswer(statusUnknown, observation,
-			"an earlier request with this idempotency key may have been executed while its domain was observed, so the call is not forwarded again")
+		return newEntryAnswer(statusUnknown, observation, observedRetryMessage)
 	}
 	return errEnded
 }

@@ -71,3 +71,20 @@ func TestCallsPassOnlyWhileOperatorsObserveTheDomain(t *testing.T) {
 	gateway.requireStatus(statusUnknown, unapprovedCall, "Idempotency-Key: 1")
 	requireEqual(t, len(f.listForwarded()), 5)
 }
+
+func TestRetryOfAForwardedCallIsNotPendingWhileItsObservationIs(t *testing.T) {
+	require.SkipIfShort(t)
+	t.Parallel()
+	deployment, cluster := startCluster(t.TempDir(), "testdata/slow-judges.toml")
+	t.Cleanup(func() { require.NoError(t, cluster.Stop()) })
+	f := newFixtureInCluster(t, deployment)
+	f.submitAction(func(state governance.State) (*pb.SignedAction, error) {
+		return state.DraftChange("", &pb.Operation{Body: &pb.Operation_StartObservation{StartObservation: domains.ToolCall}})
+	})
+	first, second := f.startInstance(), f.startInstance()
+	first.requireStatus(statusForwarded, approvedCall, "Idempotency-Key: 1")
+	for _, gateway := range []*instance{first, second} {
+		gateway.requireStatus(statusUnknown, approvedCall, "Idempotency-Key: 1", "Prefer: wait=2")
+	}
+	requireEqual(t, len(f.listForwarded()), 1)
+}

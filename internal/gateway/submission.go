@@ -28,19 +28,27 @@ func (e *exchange) decideGeneration(ctx context.Context, g generation) (*verify.
 		return nil, err
 	}
 	defer e.times.addTimeSince(stepSubmission, time.Now())
-	if err := e.submitObservation(ctx, g); err != nil {
+	isObserved, err := e.isRecentlyObserved(ctx)
+	if isObserved {
+		err = e.submitObservation(ctx, g)
+	}
+	if err != nil {
 		return nil, err
 	}
 	decision, err := e.startSubmission(g).waitForValue(ctx)
-	if errors.Is(err, client.ErrKeyConflict) {
+	isKeyUsed := errors.Is(err, client.ErrKeyConflict)
+	if isKeyUsed {
 		if decision, err = e.cluster.WaitByKey(ctx, g.getKey()); err == nil {
 			decision, err = e.findLatest(ctx, decision)
 		}
 	}
 	if err != nil && (ctx.Err() != nil || errors.Is(err, context.DeadlineExceeded)) {
-		pending := newAnswer(statusPending, "the validators have not decided yet, and nothing was executed; repeat the same call later")
-		pending.ProposalKey = g.getKey()
-		return nil, pending
+		undecided := newAnswer(statusPending, "the validators have not decided yet, and this request executed nothing; repeat the same call later")
+		if isKeyUsed && isObserved && e.call.idempotencyKey != "" {
+			undecided = newAnswer(statusUnknown, observedRetryMessage)
+		}
+		undecided.ProposalKey = g.getKey()
+		return nil, undecided
 	}
 	return decision, err
 }
