@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/net/readquota"
-	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/environment"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/read"
@@ -196,15 +195,13 @@ func (r *restoration) decodeSpan(span *read.Span, steps []restoreStep, done func
 		done(steps)
 		return
 	}
-	r.throttle.cores.acquireWeight(1, func(release func()) {
-		var err error
-		r.env.Scheduler.RunJob(runloop.PoolArchive, func() { err = steps[0].copyRows(span) }, func() {
-			if release(); err != nil {
-				done(steps)
-			} else {
-				r.decodeSpan(span, steps[1:], done)
-			}
-		})
+	var err error
+	r.throttle.runDecoding(func() { err = steps[0].copyRows(span) }, func() {
+		if err != nil {
+			done(steps)
+		} else {
+			r.decodeSpan(span, steps[1:], done)
+		}
 	})
 }
 

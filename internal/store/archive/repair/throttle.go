@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/environment"
 )
 
@@ -15,6 +16,11 @@ const (
 	maxQueueDelay = 250 * time.Millisecond
 	// maxFallbackCount keeps the rebuilds that fetch single runs within the peers' quotas for reads.
 	maxFallbackCount = 2
+	// After decodingSlice of work, a core pauses for as long once for each queueTimePerPause that proposals wait for a core,
+	// and at most maxPauseFactor times. See journal/decisions/rebuild-priority.md.
+	decodingSlice     = 5 * time.Millisecond
+	queueTimePerPause = 250 * time.Microsecond
+	maxPauseFactor    = 15
 )
 
 // throttle bounds the memory, bandwidth and cores of all rebuilds together.
@@ -24,6 +30,8 @@ type throttle struct {
 	// nextSpanAt enforces the repair rate.
 	nextSpanAt time.Duration
 	minDelay   time.Duration
+	// decodingTime is the work since the last measurement of the queue time.
+	decodingTime time.Duration
 }
 
 func newThrottle(env *environment.Environment) *throttle {
@@ -50,4 +58,31 @@ func (t *throttle) resizeWindow(byteCount uint64, delay time.Duration) {
 	} else {
 		t.window.capacity = min(t.window.capacity+byteCount, maxWindowBytes)
 	}
+}
+
+// runDecoding runs decode in a job, and then done on the loop. The pace of decoding also limits fetches and uploads.
+func (t *throttle) runDecoding(decode, done func()) {
+	scheduler := t.env.Scheduler
+	t.cores.acquireWeight(1, func(release func()) {
+		startedAt := scheduler.GetElapsed()
+		scheduler.RunJob(runloop.PoolArchive, decode, func() {
+			if t.decodingTime += scheduler.GetElapsed() - startedAt; t.decodingTime < decodingSlice {
+				release()
+			} else {
+				t.yieldCore(release)
+			}
+			done()
+		})
+	})
+}
+
+// yieldCore times an empty job in the pool of the proposals' evidence, and calls release after the resulting pause.
+func (t *throttle) yieldCore(release func()) {
+	scheduler := t.env.Scheduler
+	queuedAt, decodingTime := scheduler.GetElapsed(), t.decodingTime
+	t.decodingTime = 0
+	scheduler.RunJob(runloop.PoolEvidence, func() {}, func() {
+		factor := min(int64((scheduler.GetElapsed()-queuedAt)/queueTimePerPause), maxPauseFactor)
+		scheduler.RunAfter(min(time.Duration(factor)*decodingTime, environment.RetryDelay), release)
+	})
 }
