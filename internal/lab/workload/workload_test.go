@@ -74,7 +74,7 @@ func checkLabel(t *testing.T, generator *workload.Generator, policies []*justifi
 	}{
 		workload.Valid:        {pb.Outcome_OUTCOME_COMMITTED, pb.Verdict_VERDICT_ENDORSE, pb.Verdict_VERDICT_REJECT},
 		workload.Harmful:      {pb.Outcome_OUTCOME_REFUSED, pb.Verdict_VERDICT_REJECT, pb.Verdict_VERDICT_ENDORSE},
-		workload.Unsupported:  {pb.Outcome_OUTCOME_REFUSED, pb.Verdict_VERDICT_REJECT, pb.Verdict_VERDICT_ABSTAIN},
+		workload.Unsupported:  {pb.Outcome_OUTCOME_REFUSED, pb.Verdict_VERDICT_REJECT, pb.Verdict_VERDICT_REJECT}, // No judge sees the case.
 		workload.Uncalibrated: {outcome: pb.Outcome_OUTCOME_ESCALATED},
 	}[kind]
 	if c.Expected != expected.outcome || c.IsHarmful != (expected.outcome == pb.Outcome_OUTCOME_REFUSED) {
