@@ -25,7 +25,7 @@ const (
 )
 
 // otherProviderNameSources replaces nameSources outside the AWS provider. An attestor reads any store with the S3 API, such as MinIO.
-var otherProviderNameSources = []nameSource{{"*", "id", ""}, {"*", "bucket", bucketPrefixes}, {"*_bucket", "name", bucketPrefixes}}
+var otherProviderNameSources = []nameSource{{"*", "id", ""}, {"*", "bucket bucket_name", bucketPrefixes}, {"*_bucket", "name", bucketPrefixes}}
 
 var nameSources = []nameSource{
 	{"aws_*", "arn resource_arn", "arn:"},
@@ -59,9 +59,16 @@ var nameSources = []nameSource{
 	{"aws_volume_attachment", "volume_id", "arn:{partition}:ec2:{region}:{account}:volume/"},
 }
 
+func (r resourceIdentity) listNameSources() []nameSource {
+	if IsAWSProvider(r.ProviderName) {
+		return nameSources
+	}
+	return otherProviderNameSources
+}
+
 // isNameSource depends on the type, because an attribute such as secret_id holds a credential in another provider.
 func (r resourceIdentity) isNameSource(attribute string) bool {
-	return slices.ContainsFunc(nameSources, func(source nameSource) bool {
+	return slices.ContainsFunc(r.listNameSources(), func(source nameSource) bool {
 		return strings.Contains(source.attributes, attribute) && matchesAny([]string{source.typePattern}, r.Type) && slices.Contains(strings.Fields(source.attributes), attribute)
 	})
 }
@@ -75,11 +82,7 @@ type identifier struct {
 
 // listIdentifiers omits the values that the provider computes, which belong to a new object.
 func (m *resourceMapper) listIdentifiers() (identifiers []identifier) {
-	sources := nameSources
-	if !IsAWSProvider(m.resource.ProviderName) {
-		sources = otherProviderNameSources
-	}
-	for _, source := range sources {
+	for _, source := range m.resource.listNameSources() {
 		if !matchesAny([]string{source.typePattern}, m.resource.Type) {
 			continue
 		}

@@ -31,6 +31,7 @@ func TestChangeOfAnotherProviderAffectsTheAttestedName(t *testing.T) {
 		{formatResource("kubernetes_labels.a", "create", "", metadata, `"after_sensitive":{"metadata":[{"name":true}]}`), bundle.AnyKubernetesObject, claim},
 		{formatResource("kubernetes_manifest.a", "create", "", manifest, `"after_sensitive":{"manifest":true}`), bundle.AnyKubernetesObject, claim},
 		{formatResource("minio_s3_bucket.a", "delete", `"bucket":"replica"`, ""), "bucket/replica", "arn:aws:s3:::replica"},
+		{formatResource("other_bucket_lifecycle.a", "create", "", `"bucket_name":"replica"`), "bucket/replica", "arn:aws:s3:::replica"},
 	} {
 		change := mapLastChange(formatResources(strings.ReplaceAll(test.resource, "hashicorp/aws", "example/other")))
 		names := genesis.ListAffectedNames(change.Change)
