@@ -73,9 +73,21 @@ So ten times the history still does not always take at most twice the requests. 
 
 Terms for the domain and the action raise the index from about 25 to 27.3 bytes per entry, measured on a million entries. A resolution matches every domain, so a lookup joins the entries without one.
 
+## Third pass
+
+| Change | Gain by itself | Cost |
+|---|---|---|
+| Runs of up to 2^21 segments | At full size 15 runs instead of 18, 20 requests instead of 26, and 80 absent IDs per second instead of 61 | The largest merge, and retention's rewrite of the oldest run, double to 1.4 TB (computed) |
+| A term for each resource up to its first and its second slash | `network/*` is a lookup, however many resources it selects | 28.2 bytes per entry instead of 27.3, on a million entries |
+| A replaced run leaves the cache | The cache no longer fills with the inputs of merges. Byte copies took 1 MB after 322,000 entries of a soak, and 17 MB after 217,000 of an earlier one with another load | None |
+| A read-only validator loads its stored runs | An absent ID reads no shard of a backup | None. A run that ends after the backup's log is not used |
+
+The five sizes above now take 2, 7, 8, 12 and 20 requests. The first step still exceeds a factor of two. That holds for any cache: an index that fits in it takes no request, and ten times as much takes some.
+Only more requests for small logs would meet that target, so it stays missed.
+
 ## What remains
 
 - After an upgrade all validators read the same entries. `2f+1` of them would suffice for each run.
-- A prefix with very many matches in a run is scanned. That is slow if all matches lie at the end of the run. Terms for the prefixes that end at a slash would help.
+- A prefix with very many matches in a run is scanned, unless it ends at the first or second slash. That is slow if the matches are sparse, or lie at the end of the run.
 - A merge starts again after a restart.
 - A lookup needs an object store, so HA2 has become cheap, but a proposal after a long clock error still waits while all object stores are down.

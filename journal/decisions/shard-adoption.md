@@ -100,3 +100,20 @@ A predecessor loses its write access before the change, so it cannot have stored
 The cost is one certificate verification per anchor in `recover`, and at most one more write per epoch.
 
 Deleting the other anchors at adoption was rejected on paper: in a shared bucket, a lagging validator would delete true redactions. Selecting anchors by name fails because a predecessor can choose any name.
+
+## Objects without a digest
+
+After the loss of its data directory or an upgrade, a validator recorded the digest of whatever its store held under its own name. A forged object then counted for good.
+The scrub now proves every object that has no digest, and records a digest that nothing matches for one that fails, so that it is rebuilt even after a restart.
+
+| Option | Verdict |
+|---|---|
+| Count such objects as unverified | An upgrade or a restore would leave no verified holder, so all validators would rebuild all history |
+| Sign each object | A new format, and nothing for existing archives |
+| **Prove them in the next pass of the scrub** | Until that read they count, like any object that is altered between two passes |
+
+Each proof makes `t+1+f` peers read, and after an upgrade all validators need proofs, so that pass is slower by the same factor. An archive whose pass already takes 30 days gets that many more reads once.
+The peers' objects may be unproven too, so the proof counts each forged store as one of the `f` liars.
+
+The first test failed for another reason: after such a loss all segments were unchecked for a moment, so the scrub found nothing to read and waited a day.
+Objects from before a key change under release 0.3 are now unverified after the upgrade, like those of a predecessor.
