@@ -22,7 +22,7 @@ func BenchmarkRounds(b *testing.B) {
 		for _, rate := range []time.Duration{200, 2000} {
 			b.Run(fmt.Sprintf("regions=%d/rate=%d", regionCount, rate), func(b *testing.B) {
 				s := newSimulation(*firstSeed)
-				s.startRegions(regionCount)
+				s.startRegions(regionCount, 80*time.Millisecond)
 				leader := s.getLeader(s.getTerm())
 				ingresses := s.listOthers([]*node{leader})[len(s.nodes)-1-ingressCount:]
 				s.measureLatencies(ingresses, 50*time.Millisecond, time.Second)
@@ -46,8 +46,7 @@ func BenchmarkRounds(b *testing.B) {
 	}
 }
 
-func (s *simulation) startRegions(regionCount int) {
-	const roundTrip = 80 * time.Millisecond
+func (s *simulation) startRegions(regionCount int, roundTrip time.Duration) {
 	s.durabilityCheckRate = 0
 	s.startCluster(committee{validatorCount: 64, byzantineCount: 5, hasPanels: true, hasShippedPolicies: true, snapshotInterval: 512, blockIntervalMs: 10})
 	s.modelSeparateMachines()

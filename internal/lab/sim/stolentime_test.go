@@ -13,6 +13,7 @@ import (
 
 var (
 	benchmarkRate      = flag.Int("sim.rate", 200, "proposals per second in the benchmarks with stolen CPU time")
+	benchmarkRoundTrip = flag.Duration("sim.round-trip", 80*time.Millisecond, "round trip between the regions of those benchmarks")
 	benchmarkPauseTime = flag.Duration("sim.pause-time", 100*time.Millisecond, "median of the log-normal pauses in those benchmarks")
 )
 
@@ -140,13 +141,12 @@ func BenchmarkZoneLossWithStolenTime(*testing.B) {
 // BenchmarkRegionsWithStolenTime prints simulated times for three regions, in which a quarter of the validators lose 30% of their CPU time.
 func BenchmarkRegionsWithStolenTime(*testing.B) {
 	s := newTracedSimulation(*firstSeed)
-	s.startRegions(3)
-	applyFault(s.nodes, func(n *node) { n.proposalDelay = 35 * time.Millisecond }, nil) // Rounds then take as long as on VMs at 2,000/s.
+	s.startRegions(3, *benchmarkRoundTrip)
 	for _, index := range s.random.Perm(len(s.nodes))[:len(s.nodes)/4] {
 		s.nodes[index].stealCPUTime(*benchmarkPauseTime/5, 0.3)
 	}
 	ingresses := s.listOthers([]*node{s.getLeader(s.getTerm())})[:18]
-	if printPhases(s.measurePhases(*benchmarkRate, loadPhase{duration: 4 * time.Second, ingresses: ingresses}, loadPhase{duration: 6 * time.Second, ingresses: ingresses})); testing.Verbose() {
+	if printPhases(s.measurePhases(*benchmarkRate, loadPhase{duration: 3 * time.Second, ingresses: ingresses}, loadPhase{duration: 4 * time.Second, ingresses: ingresses})); testing.Verbose() {
 		s.printSteps()
 	}
 }
