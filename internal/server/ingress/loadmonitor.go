@@ -189,7 +189,7 @@ func (m *loadMonitor) updateLimits(unstored []*admission) {
 	sample.ActiveIngressCount, sample.IsClusterOverloaded = len(m.reports.ListStorageDelays()), m.reports.CountOverloaded() > log.ByzantineCount
 	sample.PendingCount, sample.JudgeTime = len(m.pending), m.reports.GetJudgeTime(log.ByzantineCount)
 	sample.IsUnavailable = m.config.CheckReadiness() != nil && m.config.Finalized.GetCheckpoint().GetLogSize() > 0
-	sample.LongestUnstored = m.findLongestWait(unstored, now)
+	sample.LongestUnstored, sample.OrderingTime = m.findLongestWait(unstored, now), m.config.Finalized.GetOrderingTime()
 	sample.StorageGap = min(sample.LongestUnstored, now-m.lastStoredAt)
 	if now/time.Second != m.sampledAt/time.Second {
 		m.controller.DecayDecisions()

@@ -15,6 +15,8 @@ type Sample struct {
 	LongestWait time.Duration
 	// StorageGap is the longest time in which the cluster stored nothing although a submission of this validator awaited that.
 	StorageGap time.Duration
+	// OrderingTime is the time for which rounds alone can have kept a submission from its storage.
+	OrderingTime time.Duration
 	// ClusterStoredCount counts the submissions of all ingresses.
 	ClusterStoredCount int
 	// ClusterPackedBytes is the size of the bundles that were decided.

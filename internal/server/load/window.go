@@ -82,7 +82,8 @@ func (w *Window) Update(sample Sample) WindowLimits {
 	delay := max(convertToDuration(w.storageDelay), sample.LongestUnstored)
 	w.updateBaseDelay(sample, delay)
 	slack := w.baseDelay + w.getTargets().excessDelay - sample.LongestUnstored
-	if slack < 0 {
+	// Slow rounds begin no overload. They do count during one, because a larger window lengthens them.
+	if slack < 0 && (w.IsOverloaded() || sample.LongestUnstored > sample.OrderingTime) {
 		w.congestedTime, w.uncongestedTime = w.congestedTime+sample.Interval, 0
 	} else {
 		w.congestedTime, w.uncongestedTime = 0, w.uncongestedTime+sample.Interval
@@ -118,7 +119,7 @@ func (w *Window) Update(sample Sample) WindowLimits {
 	if limits.MaxStarted = int(w.size); w.refusalTime > 0 {
 		limits.MaxWaiting = max(int(usualRate*maxWaitTime.Seconds()), minWaitingCount)
 	}
-	if sample.LongestUnstored > maxStorageDelay { // Further attempts would probably time out.
+	if sample.LongestUnstored > w.baseDelay+maxStorageDelay { // Further attempts would probably time out.
 		limits.MinStarted, limits.MaxWaiting = minWindowSize, 0
 	}
 	if w.IsOverloaded() { // The votes follow the storage, and the delay varies.
