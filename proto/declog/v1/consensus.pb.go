@@ -299,7 +299,7 @@ func (*ConsensusMessage_PayloadResponse) isConsensusMessage_Body() {}
 
 func (*ConsensusMessage_MissedView) isConsensusMessage_Body() {}
 
-// LatencyProbe measures a round trip while the leader timeout is extended.
+// LatencyProbe measures a round trip for the quorum delay, which extends the leader timeouts.
 type LatencyProbe struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The time on the requester's monotonic clock. An answer repeats it.
