@@ -15,7 +15,8 @@ A gateway proposes for many callers with one key. One looping agent exhausted th
 ## Limits
 
 Each caller gets 1,024 recent escalations that no vote caused. A gateway as a whole gets 16 times that, which also bounds the number of these counters.
-The limit on variants has no such total: it relies on the gateway to name its callers truthfully.
+The limit on variants has the same factor: 128 failed draws per caller and 2,048 per gateway. At first it had no total, so a gateway's key could evade it by inventing callers.
+A caller adds only its first 128 failures to the total. Its later draws cannot commit, and counting them would let one burst of 2,048 pending proposals throttle every other caller.
 
 ## What failed
 

@@ -50,27 +50,61 @@ func TestCallersAreThrottledSeparatelyUpToTheGatewayAllowance(t *testing.T) {
 	h.requireIgnored(0, h.newUncalibratedCall("new-agent", 0), ErrThrottled)
 }
 
-func TestVariantLimitOfOneCallerThrottlesNoOther(t *testing.T) {
-	h := startHarness(t, newFixture(4, addGatewayRoles, func(source *pb.Genesis) {
+func startUnattestedGatewayHarness(t *testing.T) *harness {
+	return startHarness(t, newFixture(4, addGatewayRoles, editParameters(func(p *pb.Parameters) { p.CooldownMs = 60_000 }), func(source *pb.Genesis) {
 		for _, edited := range source.GetConfiguration().GetPolicies() {
 			for _, obligation := range edited.GetObligations() {
 				obligation.Predicate = "value.ok"
 			}
 		}
 	}))
-	newVariant := func(caller string, number int) *pb.Attempt {
-		proposal := newProposal(fmt.Sprint(caller, number), "edge")
-		proposal.Caller, proposal.Change.Content = caller, strings.Replace(proposal.GetChange().GetContent(), "release", fmt.Sprint(number), 1)
-		return h.newAttempt(proposal, 60_000)
+}
+
+func (h *harness) newVariantCall(caller string, number int) *pb.Attempt {
+	name := fmt.Sprint(caller, "/", number)
+	proposal := newProposal(name, "edge")
+	proposal.Caller, proposal.Change.Content = caller, strings.Replace(proposal.GetChange().GetContent(), "release", name, 1)
+	return h.newAttempt(proposal, 60_000)
+}
+
+// refuseVariants admits all variants before it refuses the first.
+func (h *harness) refuseVariants(caller string, variantCount int) {
+	var ids []signing.Digest
+	for number := range variantCount {
+		ids = append(ids, h.queueAttempt(number%4, h.newVariantCall(caller, number)))
 	}
-	for number := range maxVariantDraws {
-		id := h.admitAttempt(0, newVariant("looping", number))
+	h.executeBlock(0)
+	for _, id := range ids {
 		h.queueEvidence(id)
 		h.queueVote(h.online, id, newRejection("/0"))
-		h.requireDecision(h.executeBlock(0), refused, 0)
 	}
-	h.requireIgnored(0, newVariant("looping", -1), ErrThrottled)
-	require.NoError(t, h.ledger.CheckAdmission(newVariant("other", -1).GetSignedProposal(), signing.Digest{}))
+	requireEqual(h.t, "refused count of "+caller, len(h.executeBlock(0).Entries), variantCount)
+}
+
+func TestVariantLimitOfOneCallerThrottlesNoOther(t *testing.T) {
+	for _, variantCount := range []int{maxVariantDraws, maxGatewayVariantDraws} {
+		h := startUnattestedGatewayHarness(t)
+		h.refuseVariants("looping", variantCount)
+		h.requireIgnored(0, h.newVariantCall("looping", -1), ErrThrottled)
+		require.NoError(t, h.ledger.CheckAdmission(h.newVariantCall("other", -1).GetSignedProposal(), signing.Digest{}))
+	}
+}
+
+func TestCallersShareTheVariantLimitOfTheirGateway(t *testing.T) {
+	h := startUnattestedGatewayHarness(t)
+	for number := range 32 {
+		h.refuseVariants(fmt.Sprint("agent-", number), maxGatewayVariantDraws/32-1)
+	}
+	h.refuseVariants("agent-32", 31)
+	endorsed := h.admitAttempt(0, h.newVariantCall("endorsed", 0))
+	h.queueEvidence(endorsed)
+	h.refuseVariants("last", 1)
+
+	h.queueVote(h.online, endorsed, newEndorsement(""))
+	h.requireDecision(h.executeBlock(0), escalated, pb.EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT)
+	h.requireIgnored(0, h.newVariantCall("new-agent", 0), ErrThrottled)
+	h.runFor(62_000)
+	h.admitAttempt(0, h.newVariantCall("new-agent", 0))
 }
 
 func TestCallerMakesItsBallotMalformedInVersion3(t *testing.T) {

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -14,12 +15,30 @@ import (
 // maxVariantDraws is the number of failed draws in the cooldown from which no variant of that client is admitted or committed.
 const maxVariantDraws = 128
 
-// getVariantKey reports false if the change has no variants. d may be nil.
-// With hasStandingApproval, the attestor signs any content, so the content does not count as attested.
-func (l *Ledger) getVariantKey(d *domain, source *pb.Proposal, hasStandingApproval bool) (key signing.Digest, hasVariants bool) {
-	if d == nil || d.isResourceAttested && d.isContentAttested && !hasStandingApproval || !l.getRules().LimitsVariants {
-		return key, false
+// maxGatewayVariantDraws is maxVariantDraws for all callers of one gateway together, whose key can name any caller.
+const maxGatewayVariantDraws = 16 * maxVariantDraws
+
+// variantLimit is the bound on the failed draws of a client, of a caller, or of all callers of a gateway.
+type variantLimit struct {
+	counterName string
+	maxDraws    int
+}
+
+// listVariantLimits returns the caller's limit before that of its gateway.
+func listVariantLimits(source *pb.Proposal) []variantLimit {
+	limits := []variantLimit{{getProposerName(source), maxVariantDraws}}
+	if source.GetCaller() != "" {
+		limits = append(limits, variantLimit{getGatewayCounterName(source), maxGatewayVariantDraws})
 	}
+	return limits
+}
+
+// hasVariants accepts a nil d. With hasStandingApproval, the attestor signs any content, so the content does not count as attested.
+func (l *Ledger) hasVariants(d *domain, hasStandingApproval bool) bool {
+	return l.getRules().LimitsVariants && d != nil && (!d.isResourceAttested || !d.isContentAttested || hasStandingApproval)
+}
+
+func (v variantLimit) getKey(d *domain, source *pb.Proposal, hasStandingApproval bool) signing.Digest {
 	var resource, content string
 	if d.isResourceAttested {
 		resource = source.GetChange().GetResource()
@@ -27,30 +46,49 @@ func (l *Ledger) getVariantKey(d *domain, source *pb.Proposal, hasStandingApprov
 	if d.isContentAttested && !hasStandingApproval {
 		content = source.GetChange().GetContent()
 	}
-	return signing.Hash("variants", []byte(getProposerName(source)), []byte(d.Name), []byte(resource), []byte(content)), true
+	return signing.Hash("variants", []byte(v.counterName), []byte(d.Name), []byte(resource), []byte(content))
 }
 
 // countVariantDraw follows the failed draw of p. A client does not cause the end of a draw by governance.
 func (l *Ledger) countVariantDraw(p *proposal, hasStandingApproval bool) {
-	if key, hasVariants := l.getVariantKey(p.domain, p.signed.GetProposal(), hasStandingApproval); hasVariants && !p.isCanary && !p.isAborted() {
+	if !l.hasVariants(p.domain, hasStandingApproval) || p.isCanary || p.isAborted() {
+		return
+	}
+	for _, limit := range listVariantLimits(p.signed.GetProposal()) {
+		key := limit.getKey(p.domain, p.signed.GetProposal(), hasStandingApproval)
 		l.cooldown.exact.addDigest(key, l.getMonotonicTimeMs())
+		if int(l.cooldown.getCount(key)) > limit.maxDraws {
+			return // This draw could not have committed. In the gateway's count, it would let one caller's burst throttle the others.
+		}
 	}
 }
 
+func (l *Ledger) findReachedVariantLimit(d *domain, source *pb.Proposal, hasStandingApproval bool) (_ variantLimit, isReached bool) {
+	if l.hasVariants(d, hasStandingApproval) {
+		for _, limit := range listVariantLimits(source) {
+			if int(l.cooldown.getCount(limit.getKey(d, source, hasStandingApproval))) >= limit.maxDraws {
+				return limit, true
+			}
+		}
+	}
+	return variantLimit{}, false
+}
+
 func (l *Ledger) isAtVariantLimit(d *domain, source *pb.Proposal, hasStandingApproval bool) bool {
-	key, hasVariants := l.getVariantKey(d, source, hasStandingApproval)
-	return hasVariants && l.cooldown.getCount(key) >= maxVariantDraws
+	_, isReached := l.findReachedVariantLimit(d, source, hasStandingApproval)
+	return isReached
 }
 
 // checkVariantLimit evaluates no policy unless the client is at the limit in some domain.
 func (l *Ledger) checkVariantLimit(source *pb.Proposal) error {
 	for _, d := range l.current.domains {
-		if !l.isAtVariantLimit(d, source, false) {
+		limit, isReached := l.findReachedVariantLimit(d, source, false)
+		if !isReached {
 			continue
 		}
 		if change, err := genesis.ValidateProposal(source); err == nil && l.log.MatchDomain(change) == d.Domain {
 			return fmt.Errorf("%w: %d proposals of %q failed within cooldown_ms, and this change may be a rewording of them, "+
-				"because policy %q requires no attestation of both the resource and the whole content", ErrThrottled, maxVariantDraws, getProposerName(source), d.Name)
+				"because policy %q requires no attestation of both the resource and the whole content", ErrThrottled, limit.maxDraws, strings.TrimSpace(limit.counterName), d.Name)
 		}
 	}
 	return nil
