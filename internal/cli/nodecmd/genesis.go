@@ -13,6 +13,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
+	"github.com/pilgrim-cloud/declog/internal/operator/calibration"
 	"github.com/pilgrim-cloud/declog/internal/operator/domains"
 	"github.com/pilgrim-cloud/declog/internal/textfile"
 	"github.com/pilgrim-cloud/declog/policy"
@@ -51,7 +52,7 @@ KEY is a public key as keygen prints it. No private key leaves its host. A domai
 			if err != nil {
 				return err
 			}
-			if err := errors.Join(log.CheckLeaderTimeout(), policy.CheckCalibratable(log.Validators, log.ByzantineCount)); err != nil {
+			if err := errors.Join(log.CheckLeaderTimeout(), calibration.CheckCommittee(log.Configuration)); err != nil {
 				return err
 			}
 			if _, err := os.Lstat(f.outputPath); !errors.Is(err, fs.ErrNotExist) {

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"fmt"
 
+	"github.com/pilgrim-cloud/declog/internal/operator/calibration"
 	"github.com/pilgrim-cloud/declog/internal/tomlfile"
 	"github.com/pilgrim-cloud/declog/judge/remote"
-	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -50,5 +50,5 @@ func applyJudges(source *pb.Genesis, judges []Judge) error {
 		validator.Lineage, validator.Sources, validator.JudgeVersion = described.Lineage, described.Sources, described.JudgeVersion
 		validator.Weight, validator.Zone = cmp.Or(described.Weight, 1), cmp.Or(described.Zone, validator.GetZone())
 	}
-	return policy.CheckCalibratable(validators, int(source.GetConfiguration().GetByzantineCount()))
+	return calibration.CheckCommittee(source.GetConfiguration())
 }
