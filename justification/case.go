@@ -234,7 +234,7 @@ func (c *Case) evaluateMemoized(key citationKey, value gjson.Result) error {
 	if slices.Contains(c.passedInputs, input) {
 		return nil
 	}
-	err := c.evaluatePredicate(c.Policy, key, value)
+	err := c.evaluatePredicate(c.Policy, key, value, nil)
 	if err == nil && len(c.passedInputs) < maxMemoizedCitations {
 		if c.passedInputs == nil {
 			c.passedInputs = make([]predicateInput, 0, 2*len(c.Policy.predicates))
@@ -244,8 +244,8 @@ func (c *Case) evaluateMemoized(key citationKey, value gjson.Result) error {
 	return err
 }
 
-// evaluatePredicate takes c.Policy or its subject policy.
-func (c *Case) evaluatePredicate(policy *Policy, key citationKey, value gjson.Result) error {
+// evaluatePredicate takes c.Policy or its subject policy. totalCost may be nil.
+func (c *Case) evaluatePredicate(policy *Policy, key citationKey, value gjson.Result, totalCost *uint64) error {
 	if err := checkValueLimits(value.Raw, c.getMaxValueBytes(key)); err != nil {
 		return err
 	}
@@ -255,6 +255,6 @@ func (c *Case) evaluatePredicate(policy *Policy, key citationKey, value gjson.Re
 	}
 	return predicate.evaluate(&activation{
 		policy: policy, change: c.Change, value: convertValue(value, c.Change.isVersion1), valueSize: max(len(value.Raw), len(value.Str)),
-		limitsOperands: !c.IsDecided, isValueAttested: c.requiresAttestation(key),
+		limitsOperands: !c.IsDecided, isValueAttested: c.requiresAttestation(key), totalCost: totalCost,
 	})
 }

@@ -53,7 +53,7 @@ func ListFaults(c *Case, citation *pb.Citation) (faults []error) {
 		return nil
 	}
 	if citation.GetItem() == 0 && len(obligation.GetAttestors()) == 0 {
-		if _, err := c.findCitation(citation.GetObligation(), math.MinInt64); errors.Is(err, errTooManyLocations) {
+		if _, err := c.findCitation(citation.GetObligation(), math.MinInt64); errors.Is(err, errSearchLimit) {
 			return []error{err}
 		}
 	}

@@ -147,6 +147,8 @@ type activation struct {
 	// limitsOperands is set if the evaluation is subject to operands.
 	limitsOperands bool
 	operands       operandBudget
+	// totalCost, unless nil, is increased by the cost of the evaluation, whose limit is then maxLargeRecordCost.
+	totalCost *uint64
 }
 
 func (a *activation) ResolveName(name string) (any, bool) {
@@ -174,7 +176,7 @@ var errPredicateFalse = errors.New("the predicate is false")
 
 // evaluate returns nil only if the expression yields true.
 func (e *expression) evaluate(variables *activation) error {
-	if !variables.change.isVersion1 {
+	if !variables.change.isVersion1 && variables.totalCost == nil {
 		frame := framePool.Get().(*closureFrame)
 		frame.activation = *variables
 		result := e.loadClosure()(frame)
@@ -209,12 +211,15 @@ func (e *expression) interpret(variables *activation) error {
 	if limit.counted != nil && inputSize > limit.maxUncountedSize {
 		program = limit.counted
 	}
-	if variables.isValueAttested && variables.valueSize >= minLargeRecordBytes && (!variables.change.isVersion1 || variables.valueSize > MaxValueBytes) {
+	if variables.totalCost != nil || variables.isValueAttested && variables.valueSize >= minLargeRecordBytes && (!variables.change.isVersion1 || variables.valueSize > MaxValueBytes) {
 		if program, err = e.loadLargeRecordProgram(); err != nil {
 			return err
 		}
 	}
-	result, _, err := program.Eval(variables)
+	result, details, err := program.Eval(variables)
+	if variables.totalCost != nil {
+		*variables.totalCost += *cmp.Or(details.ActualCost(), new(uint64(maxLargeRecordCost))) + variables.operands.usedCost
+	}
 	if _, isCanceled := errors.AsType[interpreter.EvalCancelledError](err); isCanceled || variables.operands.isExceeded() {
 		err = ErrCostLimit
 	}

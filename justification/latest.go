@@ -108,7 +108,7 @@ func (c *Case) checkLatest(key citationKey, value gjson.Result) error {
 
 // mayHaveSubject is false only for an object within the limits that is empty or names another subject than the change.
 func (c *Case) mayHaveSubject(key citationKey, record gjson.Result) bool {
-	return !record.IsObject() || strings.Contains(record.Raw, ":") && !errors.Is(c.evaluatePredicate(c.Policy.loadSubjectPolicy(), key, record), errPredicateFalse)
+	return !record.IsObject() || strings.Contains(record.Raw, ":") && !errors.Is(c.evaluatePredicate(c.Policy.loadSubjectPolicy(), key, record, nil), errPredicateFalse)
 }
 
 // wrapsMember reports whether an object inside record has the member. It skips "content", which repeats a proposer's text.

@@ -62,7 +62,7 @@ func findContraryRecord(c *Case, number uint32) (newest *pb.Citation) {
 		}
 		for location, record := range c.iterateCitableRecords(uint32(index + 1)) {
 			key := citationKey{isEndorsement: true, obligation: number, item: uint32(index + 1), location: location}
-			if c.evaluatePredicate(subjects, key, record) == nil && errors.Is(c.evaluatePredicate(c.Policy, key, record), errPredicateFalse) {
+			if c.evaluatePredicate(subjects, key, record, nil) == nil && errors.Is(c.evaluatePredicate(c.Policy, key, record, nil), errPredicateFalse) {
 				newest = &pb.Citation{Obligation: number, Item: key.item, Location: location}
 				break
 			}

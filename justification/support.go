@@ -15,9 +15,6 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-var errTooManyLocations = fmt.Errorf("no whole item and none of the first %d JSON values and lines satisfies the predicate, "+
-	"and a validator searches no further; submit only the relevant part", MaxRecords)
-
 // UnmetObligation is an obligation for which a validator finds no support in a case's evidence.
 type UnmetObligation struct {
 	// Number counts from 1.
@@ -93,6 +90,7 @@ func (c *Case) findCitation(number uint32, issuedAfterMs int64) (*pb.Citation, e
 	}
 	var firstErr error
 	var innerValueCount, failureCount int
+	var totalCost uint64
 	for passIndex, iterateValues := range passes {
 		for index, item := range items {
 			if item.GetKind() != obligation.GetItemKind() || item.GetAttestation().GetIssuedAtMs() <= issuedAfterMs {
@@ -107,6 +105,14 @@ func (c *Case) findCitation(number uint32, issuedAfterMs int64) (*pb.Citation, e
 					return nil, errTooManyLocations
 				}
 				key := citationKey{isEndorsement: true, obligation: number, item: uint32(index + 1), location: location}
+				// The first value is usually the only one, so it takes the fast path, which counts no cost.
+				if failureCount > 0 && !c.requiresAttestation(key) {
+					if totalCost > maxSearchCost {
+						return nil, errSearchCost
+					} else if c.evaluateWithCost(key, value, &totalCost) != nil {
+						continue
+					}
+				}
 				err := c.memoizeCheck(key, func() error { return c.checkPredicate(key, value) })
 				if err == nil {
 					return &pb.Citation{Obligation: number, Item: key.item, Location: location}, nil
