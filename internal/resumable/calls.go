@@ -31,7 +31,7 @@ func IdentifyCase(c *justification.Case) signing.Digest {
 //	State     Ends when
 //	awaited   the call returns, or its last caller leaves: that cancels it, unless the caller may return
 //	detached  the call returns, a caller arrives, or Retention has passed, which cancels it
-//	finished  Retention has passed, or newer judgments evict it. An error is not kept
+//	finished  Retention has passed, newer judgments evict it, or DeleteJudgment is called. An error is not kept
 type Calls struct {
 	mutex    sync.Mutex
 	running  map[signing.Digest]*call
@@ -83,6 +83,9 @@ func (c *Calls) RunCall(ctx context.Context, id signing.Digest, mayReturn func()
 	}
 	return judge.Judgment{}, ctx.Err()
 }
+
+// DeleteJudgment makes the next RunCall with id start a new call, if the last one has finished.
+func (c *Calls) DeleteJudgment(id signing.Digest) { c.finished.Remove(id) }
 
 // startCall requires the mutex.
 func (c *Calls) startCall(ctx context.Context, id signing.Digest, judgeCase func(context.Context) (judge.Judgment, error)) *call {

@@ -24,6 +24,17 @@ type agentCalls struct {
 
 func newAgentCalls() *agentCalls { return &agentCalls{Calls: resumable.NewCalls()} }
 
+// judgeCase is RunCall for the case c. It returns a failure only once: the router reports that as an abstention,
+// and a voter that asks again has established that the call may be repeated.
+func (a *agentCalls) judgeCase(ctx context.Context, c *justification.Case, mayReturn func() bool, callAgent func(context.Context) (judge.Judgment, error)) (judge.Judgment, error) {
+	id := resumable.IdentifyCase(c)
+	judgment, err := a.RunCall(ctx, id, mayReturn, callAgent)
+	if judge.IsFailureReason(judgment.Vote.GetAbstentionReason()) {
+		a.DeleteJudgment(id)
+	}
+	return judgment, err
+}
+
 // retireRouter closes the router once its calls have ended.
 func (a *agentCalls) retireRouter(router *remote.Router, callTimeout time.Duration) {
 	a.retired = append(a.retired, router)
@@ -100,7 +111,7 @@ func (n *node) selectJudge(ctx context.Context, loop *runloop.Loop) (voting.Judg
 		callCtx, cancel := context.WithCancel(ctx)
 		cancelFuncs[c] = cancel
 		go func() {
-			judgment, err := n.agentCalls.RunCall(callCtx, resumable.IdentifyCase(c), func() bool { return ctx.Err() != nil },
+			judgment, err := n.agentCalls.judgeCase(callCtx, c, func() bool { return ctx.Err() != nil },
 				func(ctx context.Context) (judge.Judgment, error) {
 					return n.judgeUsage.MeasureCall(c, func() (judge.Judgment, error) { return n.agents.Judge(ctx, c) })
 				})
