@@ -25,6 +25,7 @@ Four validators and the client had four cores each of an otherwise idle AMD EPYC
 | Proposals/s | Version | Change of the p99 | Mean p99 without and with a rebuild | Rebuild, MB/s |
 |---|---|---|---|---|
 | 500, three runs of two pairs | Before | -4, +11, +14% | 175, 187 ms | 110 to 122 |
+| | After, on another machine | +3, -4, +8% | 180, 184 ms | 87 to 106 |
 | 1,400, one run of five pairs | Before | +31, +63, +49, +181, +23% | 308, 499 ms (+62%) | 106 |
 | | After | +56, +22, +87, -25, -24% | 322, 383 ms (+19%) | 62 |
 | 2,000, three alternating runs of one pair | Before | +574, +9, +32% | 932, 2,372 ms | 98 to 113 |
@@ -34,9 +35,10 @@ Four validators and the client had four cores each of an otherwise idle AMD EPYC
 At 1,400/s the rebuild added 9.2 ms to the median before, and 1.8 ms after. The p99 varies so much between pairs that its 19% does not show the target to be met.
 At 2,000/s these machines are near their capacity, and **the target is missed**. The rebuild still ran at half its speed there, so the queue of evidence was often empty. The shared disk or the load generator may have been the bottleneck, which was not examined.
 
-On the idle cluster, the rebuild did 131, 84, 75 and 125 MB/s before, and 80, 83, 87 and 90 after. The archive is so small that the search for deleted objects takes a varying part of that time.
+On the idle cluster, the rebuild did 131, 84, 75 and 125 MB/s before, and 80 to 90 in seven runs after. Most of those are below the rates at 500/s, probably because the archive is then so small that the search for deleted objects takes much of the time.
 Timing three quarters of a single rebuild instead gave 43 to 125 MB/s before the change.
 
 ## Cost
 
 Redundancy returns later on a busy cluster: in a lasting overload, up to 16 times later.
+At 500/s a rebuild is about 18% slower than before. The [elevenfold gain](../measurements/history-on-s3.md) over release 0.3 was not measured again, and a like loss on an idle cluster would make it ninefold.

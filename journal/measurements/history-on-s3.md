@@ -66,7 +66,7 @@ The load has bursts, so a period's p99 also depends on the bursts in it. A [late
 On four validators and three shared cores, with 7,083 small archived entries, `audit` did 1,480 to 1,990 entries/s and `export` 2,260 to 2,590.
 A page of the log now fetches 12 stripes at once. `log` fell from 0.93, 0.95 and 0.96 s to 0.75, 0.84 and 0.78 s. `audit` and `export` were bound by the CPUs, and did not change.
 
-With four cores for each of four validators and for the client, `audit` verified about 24,000 typical entries at **2,367 to 4,296 entries/s** in 14 runs of `BenchmarkHistory`, including its start.
+With four cores for each of four validators and for the client, `audit` verified about 24,000 typical entries at **2,367 to 4,296 entries/s** in 17 runs of `BenchmarkHistory`, including its start.
 The three runs below 3,900 were each the first on a new machine. The log was idle, and the hot windows still had its entries and blocks.
 
 ## Candidates in an export of 100 million entries

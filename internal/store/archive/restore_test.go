@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/environment"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/repair"
 	"github.com/pilgrim-cloud/declog/internal/store/objectstore"
@@ -55,5 +56,25 @@ func TestScrubPassOverThreeYearsTakesThirtyDays(t *testing.T) {
 	}
 	if period := repair.GetScrubPeriod((environment.Options{}), objectBytes, 1000); period != 2*time.Second {
 		t.Errorf("an object of a small archive takes %v, expected 2s", period)
+	}
+}
+
+func TestRebuildSlowsDownButContinuesWhileEvidenceWaitsForACore(t *testing.T) {
+	t.Parallel()
+	v := newVirtualCluster(newSealedCluster(t, 4, 20))
+	env := v.services[0].env
+	env.Scheduler = latencyScheduler{v, 10 * time.Millisecond}
+	measureRebuild := func(queueTime time.Duration) (duration time.Duration) {
+		startedAt := v.now
+		v.decodeTime = queueTime
+		v.services[0].repairer.Reconciler.Restorer.RestoreObject(env.GetCatalog()[0], nil, func(err error) {
+			duration = require.Value(v.now-startedAt, err)
+		})
+		v.runFor(time.Minute)
+		return duration
+	}
+	idle, busy := measureRebuild(0), measureRebuild(10*time.Millisecond)
+	if busy <= 4*idle || busy > 17*idle {
+		t.Errorf("the rebuild took %v with a queue and %v without, expected 4 to 17 times as long", busy, idle)
 	}
 }
