@@ -105,6 +105,23 @@ type answer[T any] struct {
 }
 
 // execution is the state of one operation. Only the goroutine in run uses it.
+//
+// Invariants:
+//
+//  1. inFlight is oldest first, and has at most one request per endpoint. The answer to a request that has left it is ignored.
+//  2. A value is returned only if send has verified it. An error without a proof needs the claims of getAgreementCount validators,
+//     which are counted by key, so several endpoints of one validator count once.
+//  3. An endpoint in terminalErrors is asked again only after findFinalError has noticed a change of the epoch.
+//  4. When execute returns, all requests are canceled.
+//
+// States:
+//
+//	State        Condition              The timer starts                           Next state
+//	requesting   inFlight is not empty  a hedge at another endpoint                backing off, if all fail; polling, at errHedgeUnneeded
+//	backing off  inFlight is empty      a retry, for which budget pays if isRetry  requesting
+//	polling      isInProgress           the next query                             none; a failure backs off as above
+//
+// The execution ends in any state with a verified answer, a provenError, an error of findFinalError or the end of its context.
 type execution[T any] struct {
 	operation[T]
 	pool     *pool

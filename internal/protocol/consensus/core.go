@@ -16,6 +16,24 @@ import (
 const caughtUpBlocks = 4
 
 // Core is one replica's state in the ordering protocol. It is not safe for concurrent use.
+//
+// Invariants:
+//
+//  1. term and the view of highest never decrease, and only a certificate raises them.
+//  2. voter.votedView never decreases, and each vote is for a later view, so the replica votes at most once per view.
+//  3. A vote is signed, and an abandoned term announced, only after HandlePersisted has confirmed the Persist that records it.
+//  4. The replica neither votes nor proposes in a term that it has abandoned.
+//  5. enterTerm discards all state of voter, proposer and pacemaker except voter.votedView.
+//
+// States:
+//
+//	State       First matching condition     Signs                                       Next state
+//	halted      hasDiverged                  nothing                                     none
+//	recovering  !recovery.isComplete         no vote, proposal or timeout                abandoned or active, by decideRecovery
+//	abandoned   complaintCertificate != nil  a timeout, after a quorum's announcements   active, when a certificate starts a later term
+//	active      otherwise                    votes, complaints and a leader's proposals  abandoned, at a complaint certificate
+//
+// A certified checkpoint that differs from the local one halts the Core in any state. So can a second history; see fork.go.
 type Core struct {
 	config    Config
 	committee *signing.Committee

@@ -31,6 +31,23 @@ type Ledger struct {
 }
 
 // ledgerState is the part of a Ledger that a block of version 1 replaces, while Execute holds writerMutex.
+//
+// Invariants between blocks, if legacy is nil:
+//
+//  1. Every Result is a function of genesis and the executed blocks. Neither Prepare nor a restoration from a snapshot changes it.
+//  2. checkpoint has the height of header, and the size and root of frontier.
+//  3. pending holds, by proposal ID, exactly those of proposals that have an attempt. dormant holds the others.
+//  4. attempts and attemptOrder hold exactly the attempts of pending. attemptsByIngress counts each once for each of its ingresses.
+//  5. drawsByChange counts the elements of proposals that take votes, and has no zero value.
+//  6. configurations holds current, and each earlier configuration that admitted an element of proposals.
+//
+// States:
+//
+//	State     Condition                    New proposals                            Next state
+//	legacy    legacy != nil                are left to legacy                       any other, at the first block of a later version
+//	open      drain and successor are nil  are admitted                             draining, at a change of the membership or the parameters
+//	draining  drain != nil                 need checkResubmittable and !IsDraining  ended, once advanceDrain has closed all proposals
+//	ended     successor != nil             none, because no block may follow        open, when the next epoch restores the last snapshot
 type ledgerState struct {
 	header     *pb.BlockHeader
 	checkpoint *pb.Checkpoint

@@ -62,8 +62,26 @@ func identifyProposal(source *pb.Proposal, encodedProposal, encodedChange []byte
 	return identity{id: signing.HashEncodedProposal(encodedProposal), keyID: signing.HashIdempotencyKey(source), changeID: signing.HashEncodedChange(encodedChange)}
 }
 
-// proposal is an undecided proposal. It is pending while it has attempts. If they are all dropped and it takes votes,
-// it is dormant until its expiry: it keeps its panel and its votes, so that a retry is not a second draw.
+// proposal is an undecided proposal. It is pending while it has attempts.
+//
+// Invariants:
+//
+//  1. An idempotency key has at most one proposal.
+//  2. All attempts share votes, panel and configuration, so a retry is not a second draw, and votes under two configurations never mix.
+//  3. available is nil or an element of attempts. Once set, it changes only in removeProposal.
+//  4. Only an available proposal gets an entry, and only after confirmSignature.
+//  5. An attempt that is not known to be authentic is the only one; see authentication.go.
+//
+// States:
+//
+//	State        Condition                   Next state
+//	unavailable  attempts, available == nil  available, by markAvailable. Without attempts: dormant if needsVotes, else removed
+//	dormant      no attempts                 unavailable, at a retry; removed, at the expiry of signed
+//	available    available != nil            removed, by decideProposal
+//	removed      not in Ledger.proposals     none
+//
+// A forged attempt or the end of the epoch can remove a proposal without an entry. A retry replaces one that is not available
+// if it has expired or its configuration is no longer in force.
 type proposal struct {
 	isChanged, isCanary bool
 	// bypassReason is set if the proposal escalates, once it is available, without votes.

@@ -10,6 +10,22 @@ import (
 )
 
 // record is this validator's state for one attempt.
+//
+// Invariants:
+//
+//  1. Until isRemoved is set, the record is in Service.records, and reservation charges its memory to exactly one account.
+//  2. Service.unretained is in ascending order of expiresAt. A retained record never expires.
+//  3. hasShard means that the shard was appended to the store, not that it is synced.
+//  4. Only an unretained record has a deferredShard, so a peer's disk allowance never blocks an attempt that is in the ledger.
+//
+// States:
+//
+//	State       Condition                 Next state
+//	unretained  unretainedElement != nil  retained, by Retain; removed, at expiresAt or by Release
+//	retained    unretainedElement == nil  removed, by Release, which leaves a tombstone
+//	removed     isRemoved                 none. Timers and jobs may still refer to the record, so it drops its buffers
+//
+// In the first two states, the record can acquire its shard, its bundle and its check, until isSettled.
 type record struct {
 	id signing.Digest
 	// attempt is nil until a push with a bundle or Require supplies it. Any push supplies encoding.

@@ -53,6 +53,26 @@ type Ingress struct {
 	overflowError error
 }
 
+// admission is the ingress's state for one submitted proposal.
+//
+// Invariants:
+//
+//  1. Ingress.admissions has at most one admission per idempotency key, and no closed one. Further submissions of the proposal join waiters.
+//  2. Ticket is released once isStored or isClosed is set.
+//  3. Each waiter gets OnDone at most once, and an index only if a certified checkpoint covers it.
+//  4. Ingress.unsent and Ingress.unstored may still list an admission that has advanced, so their readers check its flags.
+//
+// States:
+//
+//	State     Condition                        Next state
+//	queued    sentSequence == 0                sent, by TakeUnsent
+//	sent      sentSequence != 0                ordered, when a finalized block admits the attempt; queued, by RequeueLost
+//	ordered   isOrdered                        stored, when the proposal is available
+//	stored    isStored                         decided, when a finalized block has its entry
+//	decided   isClosed, in awaitingCheckpoint  answered, by ReleaseCovered
+//	answered  isClosed, OnDone was called      none
+//
+// An admission skips states if another attempt has made its proposal available or decided it. Before decided, failAdmission can answer it with an error.
 type admission struct {
 	*Submission
 	waiters   []*Waiter

@@ -69,7 +69,20 @@ type ControllerConfig struct {
 // Controller admits each submission with one Ticket. Work that the cluster cannot begin yet waits in its queue,
 // where it takes no CPU time, and where the client with the lowest usage goes first. It is safe for concurrent use.
 //
-// Invariants: total is the sum of clients, and no waiting ticket could start, except from AddPending to the next call of SetLimits.
+// Invariants:
+//
+//  1. total is the sum of clients, and waiting holds exactly the tickets in the state ticketWaiting.
+//  2. At most CoreCount tickets are preparing, and at most CoreCount-1 of one client.
+//  3. After startTicketsAndUnlock, no waiting ticket could start. One that AddPending or another change of usage enables starts by the next SetLimits.
+//
+// States:
+//
+//	State          Condition                                         Tickets that may start
+//	open           started tickets < min(MaxStarted, cpuLimit)       those of any client
+//	full           started tickets >= min(MaxStarted, cpuLimit)      those of clients far less active than the waiting ones
+//	probe overdue  probeOverdueAt has passed, started >= MinStarted  as in full
+//
+// computeMaxRequested derives this state anew for each start. Ticket lists the states of one submission.
 type Controller struct {
 	config ControllerConfig
 

@@ -89,6 +89,25 @@ type Config struct {
 }
 
 // Replica is one validator. Methods must be called on the loop unless their comment says otherwise.
+//
+// Invariants:
+//
+//  1. A Replica runs in one epoch on one open store. After Config.Fail or Config.EndEpoch, its owner replaces it.
+//  2. speculative is at most one certified block ahead of finalized. Whatever is irreversible or promised to a client relies on finalized.
+//  3. A block vote leaves only after runWhenPersisted has synced both the data directory and the safety file.
+//  4. Unless the replica is read-only, GetView is nil until IsParticipating has been true, so a restart serves no outdated log.
+//
+// States:
+//
+//	State     Condition                                  IsParticipating     Admits proposals
+//	starting  GetView() == nil, !IsParticipating         no                  no
+//	ready     checkReadiness() == nil                    yes                 yes
+//	behind    has a view, !IsParticipating               no                  no
+//	stalled   IsParticipating, but checkReadiness fails  yes                 no
+//	draining  isDraining                                 possibly            no
+//	ended     finalized.HasEpochEnded()                  no                  no
+//
+// A replica moves freely among ready, behind and stalled. It never returns to them from draining or ended.
 type Replica struct {
 	config      Config
 	environment *environment.Environment

@@ -14,6 +14,24 @@ import (
 )
 
 // judgment is the part of a task that concerns verdicts.
+//
+// Invariants:
+//
+//  1. The judge is called only if isAuthentic is set, and isJudgeStarted excludes a second call.
+//  2. The task never repeats a call that has returned a verdict, which would be a second draw. handleJudgeFailure lists the failed calls that it repeats.
+//  3. The judge's verdict becomes vote only after judge.CheckJudgment, and only once isCounted; see callResult.
+//  4. In each state before voted, vote is nil or a provisional abstention, which the verdict replaces.
+//
+// States:
+//
+//	State     Condition                         Next state
+//	idle      !isJudgeStarted                   queued, by startJudging. A screened, inherited or repeated vote needs no call
+//	queued    call is in judgeQueue             running, by callJudge; idle, by withdrawQueuedCall
+//	running   judging != nil                    checking, when the judge returns; held, if the call has failed
+//	checking  acceptResult has a job            held
+//	held      heldResult != nil                 voted or failed, by releaseResult; idle, if a retry inherits the result
+//	failed    awaitsRecovery, or a retry timer  idle, by restartJudging
+//	voted     isBundleRead                      none
 type judgment struct {
 	// judged is nil until the bundle has arrived, and if the proposal takes no votes. It has LoadBundle once the bundle was recycled.
 	judged *justification.Case

@@ -53,6 +53,22 @@ type Voter struct {
 }
 
 // task is this validator's work on one attempt.
+//
+// Invariants:
+//
+//  1. Until isRemoved is set, the task is in Voter.tasks, and either in Voter.orderedTasks or parked.
+//  2. It makes statements only while findPosition finds a position.
+//  3. It acknowledges its shard only after the sync shardSyncNumber, and sends its vote only after the sync voteSyncNumber.
+//  4. sent is not proof of delivery. RequeueLost repeats what the ledger lacks once the ballot sentSequence is settled.
+//
+// States:
+//
+//	State      Condition                  May state          Next state
+//	unordered  no position                nothing            proposed or admitted; removed, at the evidence timeout
+//	proposed   proposedAt is unfinalized  storage and check  admitted; unordered, if its block may be orphaned
+//	admitted   admitted != nil            everything         parked, if isIdleUntil; removed, when a finalized block closes the attempt
+//	parked     parkedUntil != 0           nothing            admitted, by activateTask or at parkedUntil; removed
+//	removed    isRemoved                  nothing            none. A retry can inherit its judge call; see firstcalls.go
 type task struct {
 	id        signing.Digest
 	createdAt time.Duration

@@ -106,6 +106,15 @@ func decodeFile(content []byte, owner Owner) (*pb.SafetyState, error) {
 //
 //  1. An intact file covers every vote and timeout of its owner.
 //  2. Once the owner has signed, earlier releases refuse to sign with this directory.
+//
+// States:
+//
+//	State      Condition                   The file on disk                    Next state
+//	absent     sequence == 0               is missing or corrupt               discarded, by Discard; intact, by Save
+//	discarded  sequence == 0, isDiscarded  is empty, and so counts as corrupt  intact, by Save
+//	intact     sequence > 0                has the state of the last Save      none; each Save overwrites the older slot
+//
+// Create returns an intact File, and so does Open if it finds a state.
 type File struct {
 	location     Location
 	initialState *pb.SafetyState

@@ -37,6 +37,19 @@ type storedBlock struct {
 
 // Store is one validator's data directory. All methods are safe for concurrent use. The Append
 // methods, Finalize, SkipTo and the gap getters never wait for the disk; all others may.
+//
+// Invariants:
+//
+//  1. An append is durable once a Sync that began after it has succeeded. Close discards the appends since the last Sync.
+//  2. tables and index are derived from log. A buffered slot or key is written only after the sync of its record, so it names no record that a crash can lose.
+//  3. failure keeps the first write error. A failed sync is never repeated, because it could then succeed without the data being on disk.
+//
+// States:
+//
+//	State   Condition       Blocking reads    Sync and Flush    Next state
+//	open    failure == nil  run               run               failed, at a write error; closed
+//	failed  failure != nil  run               return failure    closed
+//	closed  isClosed        return ErrClosed  return ErrClosed  none; Open returns a new Store
 type Store struct {
 	logger    *slog.Logger
 	lock      io.Closer

@@ -32,8 +32,21 @@ type chunk struct {
 	data  []byte
 }
 
-// writeAheadLog appends records to numbered segment files. It never modifies a durable byte, and
-// never continues a segment of an earlier process, whose tail may be torn.
+// writeAheadLog appends records to numbered segment files.
+//
+// Invariants:
+//
+//  1. Addresses ascend, and no record or chunk spans two segments.
+//  2. Every record below getDurableEnd is synced. Every other is in sealed or current, so each can be read from its append on.
+//  3. No durable record is modified, and no segment of an earlier process is continued, because its tail may be torn.
+//  4. A chunk is synced before the next is written, and a segment's directory entry before its first chunk. A crash thus damages only the last chunk.
+//
+// States:
+//
+//	State of a record  Read from         Next state
+//	buffered           current           sealed, at the next sync or the end of its segment
+//	sealed             sealed            durable, when a sync returns nil. After an error, the log must be closed
+//	durable            its segment file  deleted with its segment, once the hot window has evicted it
 type writeAheadLog struct {
 	directory          directory
 	files              *fileCache

@@ -55,8 +55,21 @@ type task struct {
 
 // Indexer makes this validator's runs converge to listTargets. All its durable state is in the object store. It is confined to the loop.
 //
-// The segments of runs, and those of leaf and merges, are disjoint, and each lies within one target.
-// Every other directory below rootKey is in damaged, unloaded or garbage.
+// Invariants:
+//
+//  1. The segments of runs, and those of leaf and merges, are disjoint, and each lies within one target.
+//  2. Every other directory below rootKey is in damaged, unloaded or garbage.
+//  3. Index sees runs and damaged as of the last publishRuns, and never a run that is being built.
+//  4. Each task has at most one step in progress.
+//
+// States:
+//
+//	State of a directory  Listed in       Next state
+//	unloaded              unloaded        installed, by loadRuns; otherwise garbage
+//	building              leaf or merges  installed; garbage, if an installed run or retention overlaps it
+//	installed             runs            damaged, see storedRun; garbage, once it is replaced or has expired
+//	damaged               damaged         garbage, once other runs have its retained segments
+//	garbage               garbage         deleted after deletionDelay, unless it is in use again
 type Indexer struct {
 	Index         *Index
 	env           *environment.Environment

@@ -32,6 +32,12 @@ const (
 //	held        is intact as far as known    redundancy   probe and scrub                  damaged or unchecked
 //
 // A failed operation leaves the state as it is, and the next pass repeats it.
+//
+// Invariants:
+//
+//  1. damaged and unchecked are disjoint, and GetMissing is their union.
+//  2. To bound its memory, damaged or unchecked may absorb the intact segments between two of its ranges. That only understates the redundancy.
+//  3. Objects are deleted for retention only if mayPrune allows it.
 type reconciler struct {
 	env       *environment.Environment
 	inspector *inspector

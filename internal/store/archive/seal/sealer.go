@@ -37,6 +37,24 @@ type LossDetector interface {
 
 // Sealer builds one segment after another from local data, uploads this validator's object and offers the
 // acknowledgement. A segment that a quorum has sealed first is built all the same, or left to the reconciler.
+//
+// Invariants:
+//
+//  1. isBusy is set from the start of a step to its end, so steps never overlap, and a job has builder to itself.
+//  2. A step starts only if all segments before NextNumber are sealed.
+//  3. Each segment that the Sealer has passed was uploaded with the sealed header root, was given to requestRestore, or has expired.
+//  4. GetAcknowledgement offers a segment only after the upload of its object and of an anchor whose certificate covers it.
+//
+// States:
+//
+//	State     First matching condition  Step                                   Next state
+//	idle      builder == nil            startSegment                           building
+//	uploaded  IsUploaded                awaitSeal                              idle, at the next segment
+//	finished  object != nil             uploadObject                           uploaded
+//	complete  builder.IsComplete        finishSegment                          finished
+//	building  otherwise                 loadSealedRationales or extendSegment  complete
+//
+// A failed step is repeated. If local data does not suffice for a sealed segment, leaveSegments instead returns to idle at a later one.
 type Sealer struct {
 	env     *environment.Environment
 	readers *read.Factory
