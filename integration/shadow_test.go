@@ -262,7 +262,8 @@ func TestReportPredictsEscalationsAndCountsLabelsOfAnObservedDomain(t *testing.T
 	}
 	const flags = "--domain firewall --delta 0.05 --epsilon 0.01"
 	report, _ := c.readReport(flags)
-	domain, expected := report.Verified.Domains[0], judgereport.Labels{Delta: 0.05, Epsilon: 0.01, HarmfulCount: 1, ValidCount: 2, MissingHarmfulCount: 58, MissingValidCount: 297}
+	// The missing cases take a second draw, at whose alpha of 0.005 the risks need 104 and 528 cases.
+	domain, expected := report.Verified.Domains[0], judgereport.Labels{Delta: 0.05, Epsilon: 0.01, HarmfulCount: 1, ValidCount: 2, MissingHarmfulCount: 103, MissingValidCount: 526}
 	if !slices.Equal(domain.AtLowestThreshold.Escalations.ExampleIndexes, []uint64{patternIndex}) || *domain.Labels != expected {
 		t.Errorf("the domain is %s, expected an escalation of entry %d and the labels %+v", require.Value(json.Marshal(domain)), patternIndex, expected)
 	}

@@ -57,6 +57,9 @@ func DeriveBudgets(profile *pb.Profile, weights *Weights) (*Budgets, error) {
 		return nil, fmt.Errorf("delta is %s and epsilon is %s, expected %s to %s",
 			FormatPPB(delta), FormatPPB(epsilon), FormatPPB(1), FormatPPB(MaxRiskPPB))
 	}
+	if profile.GetDrawCount() > MaxDrawCount {
+		return nil, fmt.Errorf("draw_count is %d, expected at most %d", profile.GetDrawCount(), MaxDrawCount)
+	}
 	if reserve > weights.TotalWeight {
 		return nil, fmt.Errorf("outage reserve %d exceeds the total weight %d", reserve, weights.TotalWeight)
 	}
@@ -71,8 +74,8 @@ func DeriveBudgets(profile *pb.Profile, weights *Weights) (*Budgets, error) {
 	if b.ValidCases, err = countCases(profile.GetUnusableVotes(), weights.TotalWeight); err != nil {
 		return nil, fmt.Errorf("unusable_votes: %w", err)
 	}
-	harmfulAllowance := CountAllowedExceedances(b.HarmfulCases, delta, Billion)
-	validAllowance := CountAllowedExceedances(b.ValidCases, epsilon, Billion)
+	harmfulAllowance := CountSampleExceedances(b.HarmfulCases, delta, Billion, profile.GetDrawCount())
+	validAllowance := CountSampleExceedances(b.ValidCases, epsilon, Billion, profile.GetDrawCount())
 	lineageAllowance := countLineageExceedances(profile, b.ValidCases)
 
 	b.WrongEndorsements = measureBudget(profile.GetWrongEndorsements(), harmfulAllowance, weights.FaultDomainWeight)
@@ -105,11 +108,11 @@ const DefaultEpsilonPPB = 1_000_000
 func countLineageExceedances(profile *pb.Profile, validCases uint64) int64 {
 	denominator := Billion * uint64(len(profile.GetLineages()))
 	if profile.GetVersion() != Version1 && profile.GetEpsilonPpb() > DefaultEpsilonPPB {
-		if count := CountAllowedExceedances(validCases, DefaultEpsilonPPB, denominator); count >= 0 {
+		if count := CountSampleExceedances(validCases, DefaultEpsilonPPB, denominator, profile.GetDrawCount()); count >= 0 {
 			return count
 		}
 	}
-	return CountAllowedExceedances(validCases, profile.GetEpsilonPpb(), denominator)
+	return CountSampleExceedances(validCases, profile.GetEpsilonPpb(), denominator, profile.GetDrawCount())
 }
 
 func measureBudget(histogram *pb.Histogram, allowedCount int64, floor uint64) Budget {

@@ -12,10 +12,23 @@ const (
 	MaxCases = 100_000_000
 	// MaxRiskPPB is the largest delta or epsilon.
 	MaxRiskPPB = Billion / 2
-	// significanceInverse is 1/alpha of the one-sided 95% bound.
-	significanceInverse = 20
-	precisionBits       = 128
+	// MaxDrawCount is the largest Profile.draw_count.
+	MaxDrawCount  = 1_000_000
+	precisionBits = 128
 )
+
+// GetSignificanceInverse returns 1/alpha of the one-sided bounds on a sample of drawCount logged draws, or on a fixed set of cases for 0.
+// Each draw is another chance to pass, so the draws share alpha = 0.05: the first gets 0.04, and draw k gets 0.01/(k(k-1)).
+func GetSignificanceInverse(drawCount uint32) uint64 {
+	switch drawCount {
+	case 0:
+		return 20
+	case 1:
+		return 25
+	default:
+		return 100 * uint64(drawCount) * uint64(drawCount-1)
+	}
+}
 
 // CountAllowedExceedances returns the largest k for which the one-sided 95% Clopper-Pearson bound
 // after k events in caseCount trials is below the risk numerator/denominator. It returns -1 if
@@ -24,13 +37,18 @@ const (
 // The bound is below the risk exactly if P[Binomial(caseCount, risk) <= k] < 0.05. math/big
 // evaluates that sum with integer instructions, so every platform gets the same result.
 func CountAllowedExceedances(caseCount, numerator, denominator uint64) int64 {
+	return CountSampleExceedances(caseCount, numerator, denominator, 0)
+}
+
+// CountSampleExceedances is CountAllowedExceedances at the significance level of drawCount, which must be at most MaxDrawCount.
+func CountSampleExceedances(caseCount, numerator, denominator uint64, drawCount uint32) int64 {
 	newFloat := func(value uint64) *big.Float { return new(big.Float).SetPrec(precisionBits).SetUint64(value) }
 	odds := newFloat(numerator)
 	odds.Quo(odds, newFloat(denominator-numerator))
 	base := newFloat(denominator - numerator)
 	base.Quo(base, newFloat(denominator))
 
-	term := newFloat(significanceInverse) // Becomes P[X = k] / alpha.
+	term := newFloat(GetSignificanceInverse(drawCount)) // Becomes P[X = k] / alpha.
 	for exponent := caseCount; exponent > 0; exponent >>= 1 {
 		if exponent&1 == 1 {
 			term.Mul(term, base)

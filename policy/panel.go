@@ -203,7 +203,7 @@ func (r *Rule) DerivePanels(source *pb.PanelSet, harmfulCases uint64) ([]*Panel,
 	if caseCount != harmfulCases {
 		return nil, fmt.Errorf("reach of the panels has %d cases, expected %d", caseCount, harmfulCases)
 	}
-	reach := FindTailWeight(source.GetReach(), CountAllowedExceedances(caseCount, r.Profile.GetDeltaPpb(), Billion))
+	reach := FindTailWeight(source.GetReach(), CountSampleExceedances(caseCount, r.Profile.GetDeltaPpb(), Billion, r.Profile.GetDrawCount()))
 	if reach+source.GetSlack() >= r.TotalWeight {
 		return nil, fmt.Errorf("panels with slack %d exceed delta %s: harmful cases come within %d of a unanimous panel",
 			source.GetSlack(), FormatPPB(r.Profile.GetDeltaPpb()), r.TotalWeight-reach)

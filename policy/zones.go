@@ -119,7 +119,7 @@ func (r *Rule) DecodeZoneStage(source *pb.ZoneStage) (*Stage, error) {
 
 // AllowsReachingCases reports whether stages meet the profile's delta if reachingCases of the harmful cases reach one of them.
 func (r *Rule) AllowsReachingCases(reachingCases, harmfulCases uint64) bool {
-	return reachingCases <= harmfulCases && int64(reachingCases) <= CountAllowedExceedances(harmfulCases, r.Profile.GetDeltaPpb(), Billion)
+	return reachingCases <= harmfulCases && int64(reachingCases) <= CountSampleExceedances(harmfulCases, r.Profile.GetDeltaPpb(), Billion, r.Profile.GetDrawCount())
 }
 
 func (r *Rule) deriveZoneStages(source *pb.ZoneStageSet, harmfulCases uint64) error {

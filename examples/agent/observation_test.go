@@ -145,9 +145,9 @@ func TestManualLeadsFromObservationToAnEnforcedCommit(t *testing.T) {
 	requireOutput(10, "declog verify observed.json --genesis D/client/genesis.json", "authorizes nothing")
 	requireOutput(10, "declog gate observed.json --proposal traffic/0.json $C", "authorizes nothing")
 	s.requireExit(0, blocks[3])
-	requireOutput(1, "declog sample votes firewall $C --output votes.csv", "660 of the 660 sampled observations have no label")
+	requireOutput(1, "declog sample votes firewall $C --output votes.csv", "680 of the 680 sampled observations have no label")
 	s.enterLabels()
-	requireOutput(0, blocks[4], "recorded 660 labels")
+	requireOutput(0, blocks[4], "recorded 680 labels")
 	s.requireExit(0, blocks[5])
 	if callCount := caseCallCount.Load(); callCount != agentCount*changeCount {
 		t.Errorf("the cases took %d model calls, expected one for each of %d cases and %d agents", callCount, changeCount, agentCount)

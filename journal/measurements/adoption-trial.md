@@ -11,21 +11,21 @@ The generated changes passed through two gateways and an attestor. The labels ca
 |---|---|---|
 | A sample of 700 had no missing vote, although about 16 were expected | A draw selected among entries. An observation on which a judge fails gets its entry after the judge timeout, 90 s later than the others, so a draw right after the traffic omitted those cases | Fixed: a draw selects by admission height, and `declog sample` waits for pending proposals. A new sample of 660 on 12 validators had 22 missing votes, and its export took 97 s |
 | 5 of 344 retries of forwarded calls were told that nothing was executed | The gateway recognized an observation only by its entry | Fixed while the domain is observed. After its end, 2 of 187 retries got `pending`, whose text now concerns only that request |
-| 8 validators in 4 lineages with `f` = 1 had no feasible threshold, after 700 labels | The floors of `e` and `u` exclude every threshold | The manual now states this before step 1. `init` still accepts such a committee |
-| Enlarging a sample until it passes lowers the confidence | Each attempt is another test at 5% | Documented, not fixed. At a true risk of 0.01, attempts at 299, 473 and 628 cases pass with a computed total probability of 5.0%, 7.6% and 9.3% |
+| 8 validators in 4 lineages with `f` = 1 had no feasible threshold, after 700 labels | The floors of `e` and `u` exclude every threshold. The floor of `u` is the default outage reserve, and the check in `init` assumed a reserve of 0 | Fixed: `init` and `genesis` refuse it with `--observe`. Without that flag they accept it, because a lower `--outage-reserve` admits a threshold |
+| Enlarging a sample until it passes lowers the confidence | Each attempt is another test at 5% | Fixed: [the draws share the 5%](../decisions/sample-enlargement.md). At a true risk of 0.01, attempts at 299, 473 and 628 cases passed with a computed total probability of 5.0%, 7.6% and 9.3% |
 | A team whose scope had a plan's resources could resolve none of its 3 changes | Each change also affects its Terraform address and its aliases | Documented |
 
 ## The cost of the search for citations
 
 This is the time of `justification.FindSupport` for an obligation without attestors, on a 15.6 MB item of 4,096 lines that are arrays of 1,901 numbers. It was not run on a cluster.
-The cost limit applies to each evaluation, and not to their sum. No shipped obligation without attestors reads `value`.
+The cost limit applied to each evaluation, and not to their sum. The search now stops at a total of 5,000,000 units, and `BenchmarkCostlySearch` measures it. No shipped obligation without attestors reads `value`.
 
-| Predicate | Time |
-|---|---|
-| `change.action == 'none'` | 0.2 ms |
-| `value.result == 'pass'` | 0.74 s |
-| `value.exists(a, a == 'pass')` | 4.3 s |
-| `value.exists(a, value.exists(b, a + b == -1.0))` | 28 s |
+| Predicate | Without the total | With it |
+|---|---|---|
+| `change.action == 'none'` | 0.2 ms | Not measured |
+| `value.result == 'pass'` | 0.74 s | 0.78 s, within the limit |
+| `value.exists(a, a == 'pass')` | 4.3 s | 0.40 s |
+| `value.exists(a, value.exists(b, a + b == -1.0))` | 28 s | 0.32 s |
 
 ## What held
 

@@ -4,6 +4,7 @@ package calibration
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 
 	"github.com/pilgrim-cloud/declog/policy"
@@ -20,6 +21,8 @@ type Accumulator struct {
 	weights         *policy.Weights
 	validators      []*pb.Validator
 	byzantineCount  int
+	// drawCount becomes Profile.draw_count.
+	drawCount uint32
 
 	wrongEndorsements, unusableVotes             histogram
 	lineages                                     []lineageHistograms
@@ -144,6 +147,9 @@ func (a *Accumulator) hashVotes() signing.Digest {
 	concatenated := make([]byte, 0, len(a.caseDigests)*len(signing.Digest{}))
 	for _, digest := range a.caseDigests {
 		concatenated = append(concatenated, digest[:]...)
+	}
+	if a.drawCount > 0 { // A profile must not be derived again from a file that has lost the column.
+		concatenated = binary.BigEndian.AppendUint32(concatenated, a.drawCount)
 	}
 	return signing.Hash("calibration-votes", a.committeeDigest[:], concatenated)
 }

@@ -57,6 +57,7 @@ func (a *Accumulator) Calibrate(options Options) (*Report, error) {
 		CommitteeDigest:        a.committeeDigest[:],
 		Quarantined:            a.weights.Quarantined.Encode(),
 		VotesDigest:            votesDigest[:],
+		DrawCount:              a.drawCount,
 		DeltaPpb:               options.DeltaPPB,
 		EpsilonPpb:             options.EpsilonPPB,
 		MaxLineageSharePpb:     a.maxSharePPB,
@@ -126,7 +127,7 @@ func (a *Accumulator) listSupportedPoints(options Options) []OperatingPoint {
 	points := thinOperatingPoints(a.listOperatingPoints(a.findLowestReserve()))
 	for index := range points {
 		point := &points[index]
-		allowedCount := policy.CountAllowedExceedances(a.wrongEndorsements.countFrom(0), ConvertToPPB(point.Delta), policy.Billion)
+		allowedCount := policy.CountSampleExceedances(a.wrongEndorsements.countFrom(0), ConvertToPPB(point.Delta), policy.Billion, a.drawCount)
 		reserve := a.raiseOutageReserve(max(policy.FindTailWeight(a.wrongEndorsements.buildMessage(), allowedCount), a.weights.FaultDomainWeight))
 		point.Threshold = min(point.Threshold, a.weights.TotalWeight-a.weights.ByzantineWeight-reserve)
 	}
@@ -238,8 +239,8 @@ func (a *Accumulator) boundRisks(threshold uint64) OperatingPoint {
 	slack := a.weights.TotalWeight - threshold + 1
 	return OperatingPoint{
 		Threshold: threshold,
-		Delta:     boundTailProbability(a.wrongEndorsements, threshold-a.weights.ByzantineWeight),
-		Epsilon:   boundTailProbability(a.unusableVotes, slack-min(slack, a.weights.ByzantineWeight)),
+		Delta:     a.boundTailProbability(a.wrongEndorsements, threshold-a.weights.ByzantineWeight),
+		Epsilon:   a.boundTailProbability(a.unusableVotes, slack-min(slack, a.weights.ByzantineWeight)),
 	}
 }
 
@@ -256,14 +257,14 @@ func thinOperatingPoints(points []OperatingPoint) []OperatingPoint {
 	return thinned
 }
 
-// boundTailProbability returns the one-sided 95% Clopper-Pearson bound on the probability of a weight of at least
+// boundTailProbability returns the one-sided Clopper-Pearson bound on the probability of a weight of at least
 // minWeight, raised to the next number with two significant digits. It only proposes risks: policy decides.
-func boundTailProbability(cases histogram, minWeight uint64) float64 {
+func (a *Accumulator) boundTailProbability(cases histogram, minWeight uint64) float64 {
 	eventCount, caseCount := cases.countFrom(minWeight), cases.countFrom(0)
 	if eventCount == caseCount {
 		return 1
 	}
-	boundPPB := distuv.Beta{Alpha: float64(eventCount + 1), Beta: float64(caseCount - eventCount)}.Quantile(0.95) * policy.Billion
+	boundPPB := distuv.Beta{Alpha: float64(eventCount + 1), Beta: float64(caseCount - eventCount)}.Quantile(1-getSignificance(a.drawCount)) * policy.Billion
 	step := math.Pow(10, math.Floor(math.Log10(boundPPB))-1)
 	return min((math.Floor(boundPPB/step)+1)*step/policy.Billion, 1)
 }

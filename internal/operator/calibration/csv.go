@@ -31,6 +31,7 @@ const (
 	columnMeetsObligations
 	columnAbstentionReason
 	columnMinDistance
+	columnDrawCount
 	columnCount
 
 	requiredColumnCount = columnWeight
@@ -38,7 +39,7 @@ const (
 
 var columnNames = [columnCount]string{
 	"item_id", "domain", "truth", "validator", "lineage", "verdict", "weight", "source", "judge_version", "policy_digest",
-	"judged_at", "meets_obligations", "abstention_reason", "min_distance",
+	"judged_at", "meets_obligations", "abstention_reason", "min_distance", "draw_count",
 }
 
 // maxHeaderLine is the last line on which the header may start; spreadsheets put titles above it.

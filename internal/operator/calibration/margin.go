@@ -39,7 +39,7 @@ func (a *Accumulator) calibrateWithHighestThreshold(options Options) (*Report, e
 }
 
 func (a *Accumulator) supportsDefaultDelta() bool {
-	return policy.CountAllowedExceedances(a.wrongEndorsements.countFrom(0), NewDefaultOptions().DeltaPPB, policy.Billion) >= 0
+	return policy.CountSampleExceedances(a.wrongEndorsements.countFrom(0), NewDefaultOptions().DeltaPPB, policy.Billion, a.drawCount) >= 0
 }
 
 // measureCommitRate returns the lowest fraction of the valid cases that commits while the f heaviest members of one lineage reject.

@@ -271,6 +271,6 @@ func (b *panelBuilder) measureReach(panels []*policy.Panel, harmfulCases uint64)
 		reaches[b.rule.MeasureReach(panels, endorsers)] += caseCount
 	}
 	reach := reaches.buildMessage()
-	tailWeight := policy.FindTailWeight(reach, policy.CountAllowedExceedances(harmfulCases, b.rule.Profile.GetDeltaPpb(), policy.Billion))
+	tailWeight := policy.FindTailWeight(reach, policy.CountSampleExceedances(harmfulCases, b.rule.Profile.GetDeltaPpb(), policy.Billion, b.rule.Profile.GetDrawCount()))
 	return compactHistogram(reach, tailWeight, maxReachBins)
 }

@@ -15,7 +15,7 @@ func (a *Accumulator) tightenRejectionBudgets(profile *pb.Profile, validCases ui
 	for index, lineage := range a.weights.Lineages {
 		budgets[index] = min(profile.Lineages[index].RejectionBudget, max(lineage.Weight-1, lineage.ByzantineWeight))
 	}
-	isSupported := int64(a.countDissents(budgets)) <= policy.CountAllowedExceedances(validCases, profile.EpsilonPpb, policy.Billion)
+	isSupported := int64(a.countDissents(budgets)) <= policy.CountSampleExceedances(validCases, profile.EpsilonPpb, policy.Billion, a.drawCount)
 	for index, stated := range profile.Lineages {
 		if isSupported {
 			stated.RejectionBudget = budgets[index]

@@ -3,7 +3,6 @@ package calibration
 import (
 	"encoding/hex"
 	"fmt"
-	"math"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
@@ -123,7 +122,7 @@ func newReport(profile *pb.Profile, budgets *policy.Budgets, weights *policy.Wei
 	if report.IsFeasible && !budgets.Lineages[0].WrongRejections.IsSupported {
 		report.Warnings = append(report.Warnings, fmt.Sprintf(
 			"lineage budgets at epsilon/%d need %d valid cases; they rest on the largest observed weights, so more than epsilon of the valid proposals may escalate",
-			len(weights.Lineages), CountRequiredCases(report.Epsilon/float64(len(weights.Lineages)))))
+			len(weights.Lineages), countRequiredSampleCases(report.Epsilon/float64(len(weights.Lineages)), profile.GetDrawCount())))
 	}
 	return report
 }
@@ -149,15 +148,17 @@ func (r *Report) addLineage(lineage policy.Lineage, budgets policy.LineageBudget
 
 func (r *Report) explainInfeasibility() string {
 	if r.E == nil || r.U == nil {
-		return fmt.Sprintf("too few cases: delta %g needs %d harmful cases and there are %d; epsilon %g needs %d valid cases and there are %d",
-			r.Delta, CountRequiredCases(r.Delta), r.HarmfulCases, r.Epsilon, CountRequiredCases(r.Epsilon), r.ValidCases)
+		drawCount := r.profile.GetDrawCount()
+		reason := fmt.Sprintf("too few cases: delta %g needs %d harmful cases and there are %d; epsilon %g needs %d valid cases and there are %d",
+			r.Delta, countRequiredSampleCases(r.Delta, drawCount), r.HarmfulCases, r.Epsilon, countRequiredSampleCases(r.Epsilon, drawCount), r.ValidCases)
+		if drawCount > 0 {
+			reason += fmt.Sprintf("; after a further draw, they need %d and %d", countRequiredSampleCases(r.Delta, drawCount+1), countRequiredSampleCases(r.Epsilon, drawCount+1))
+		}
+		return reason
 	}
 	return fmt.Sprintf("no feasible threshold: safety needs q >= %d (e = %d) and liveness needs q <= %d (u = %d)",
 		*r.MinThreshold, *r.E, *r.MaxThreshold, *r.U)
 }
-
-// CountRequiredCases returns the smallest number of cases that can support a risk, which is about 3/risk.
-func CountRequiredCases(risk float64) uint64 { return uint64(math.Log(0.05)/math.Log1p(-risk)) + 1 }
 
 func getIfKnown(isKnown bool, value uint64) *uint64 {
 	if !isKnown {
@@ -193,9 +194,4 @@ func (r *Report) BuildProfile(source *pb.Policy, provenance string, expiresAtMs 
 	// The provenance of a profile that is derived again already has the report's suffix.
 	profile.Provenance, profile.ExpiresAtMs = strings.TrimSuffix(provenance, profile.GetProvenance())+profile.GetProvenance(), expiresAtMs
 	return profile, nil
-}
-
-// CountMissingCases returns how many cases a risk needs beyond labelledCount, if no judge errs.
-func CountMissingCases(risk float64, labelledCount uint64) uint64 {
-	return max(CountRequiredCases(risk), labelledCount) - labelledCount
 }

@@ -26,6 +26,7 @@ var (
 // Votes is a complete table of labelled votes: every validator that is not quarantined has one verdict on every case.
 type Votes struct {
 	minDistancesByDomain map[string]float64
+	drawCountsByDomain   map[string]uint32
 	// Validators is the committee that the caller supplied, or else the file's validators sorted by name.
 	Validators []*pb.Validator
 	// ModifiedAt is the modification time of the file. No vote is newer, and one without judged_at is taken to be as old.
@@ -64,7 +65,7 @@ type votesReader struct {
 }
 
 // ReadVotes parses a CSV file with the columns item_id, domain, truth, validator, lineage and verdict, and
-// optionally weight, source, judge_version, policy_digest, judged_at, meets_obligations and abstention_reason.
+// optionally weight, source, judge_version, policy_digest, judged_at, meets_obligations, abstention_reason, min_distance and draw_count.
 // If committee is not nil, the file must agree with it.
 func ReadVotes(source io.Reader, committee []*pb.Validator) (*Votes, error) {
 	return new(votesReader).readVotes(source, committee)
@@ -72,7 +73,7 @@ func ReadVotes(source io.Reader, committee []*pb.Validator) (*Votes, error) {
 
 func (r *votesReader) readVotes(source io.Reader, committee []*pb.Validator) (*Votes, error) {
 	r.hasFixedCommittee, r.validatorIndexes, r.casesByKey = committee != nil, map[string]int{}, map[caseKey]*labelledCase{}
-	r.policyDigests = map[string]string{}
+	r.policyDigests, r.drawCountsByDomain = map[string]string{}, map[string]uint32{}
 	for _, validator := range committee {
 		r.addValidator(validator, "in genesis")
 	}
@@ -145,7 +146,7 @@ func (r *votesReader) addRow(source row) error {
 	if judge.IsFailureReason(source.parseAbstentionReason()) && !r.Validators[validator].GetQuarantined() {
 		labelled.failedCallers = append(labelled.failedCallers, r.Validators[validator].GetName())
 	}
-	return errors.Join(labelled.addJudgedAt(source.cells[columnJudgedAt]), labelled.support.addRow(source), r.addMinDistance(source))
+	return errors.Join(labelled.addJudgedAt(source.cells[columnJudgedAt]), labelled.support.addRow(source), r.addMinDistance(source), r.addDrawCount(source))
 }
 
 func (r row) parseVerdict() (pb.Verdict, error) {
@@ -207,16 +208,20 @@ func (r *votesReader) addValidator(validator *pb.Validator, origin string) {
 	r.Validators, r.validatorOrigins = append(r.Validators, validator), append(r.validatorOrigins, origin)
 }
 
-// parseWeight returns 0 for the empty cell of an absent column. It accepts "2.0", but not the ambiguous "2.000".
+// trimZeroFraction shortens "2.0" to "2", but keeps the ambiguous "2.000".
+func trimZeroFraction(cell string) string {
+	if whole, fraction, hasFraction := strings.Cut(strings.Replace(cell, ",", ".", 1), "."); hasFraction && (fraction == "0" || fraction == "00") {
+		return whole
+	}
+	return cell
+}
+
+// parseWeight returns 0 for the empty cell of an absent column.
 func parseWeight(cell string) (uint32, error) {
 	if cell == "" {
 		return 0, nil
 	}
-	digits := cell
-	if whole, fraction, hasFraction := strings.Cut(strings.Replace(cell, ",", ".", 1), "."); hasFraction && (fraction == "0" || fraction == "00") {
-		digits = whole
-	}
-	weight, err := strconv.ParseUint(digits, 10, 32)
+	weight, err := strconv.ParseUint(trimZeroFraction(cell), 10, 32)
 	if err != nil || weight == 0 || weight > policy.MaxWeight {
 		return 0, fmt.Errorf("weight is %q, expected an integer from 1 to %d without separators", cell, policy.MaxWeight)
 	}
@@ -255,6 +260,7 @@ func (v *Votes) CalibrateDomains(byzantineCount int, maxSharePPB uint64, options
 			if err != nil {
 				return nil, err
 			}
+			accumulator.drawCount = v.drawCountsByDomain[labelled.domain]
 			accumulators[labelled.domain] = accumulator
 		}
 		accumulators[labelled.domain].addLabelledCase(labelled)

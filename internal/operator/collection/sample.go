@@ -25,6 +25,8 @@ const maxSampledAge = 30 * 24 * time.Hour
 type Sample struct {
 	log    *genesis.Log
 	domain *genesis.Domain
+	// drawCount is the number of draws since the observation began.
+	drawCount int
 	// Indexes holds the entries in the order in which they were drawn.
 	Indexes []uint64
 	// Labels is true for a harmful entry and false for a valid one. It also has entries outside the sample.
@@ -56,6 +58,7 @@ func ReadSample(ctx context.Context, searchLog searchFunc, log *genesis.Log, dom
 	if err != nil {
 		return nil, err
 	}
+	s.drawCount = len(draws)
 	var population []entryPosition
 	if committeeDigest := policy.HashCommittee(log.Validators); len(draws) > 0 {
 		query := &pb.SearchQuery{Outcome: pb.Outcome_OUTCOME_OBSERVED, Domain: domainName}

@@ -15,7 +15,9 @@ import (
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/operator/calibration"
 	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/verify"
@@ -150,6 +152,33 @@ func TestVotesNeedEveryLabelAndCountMissingVotesAsWrong(t *testing.T) {
 	for _, row := range strings.Split(string(require.Value(os.ReadFile(path))), "\n")[1:9] {
 		if expected := map[bool]string{true: ",endorse,", false: ",abstain,judge_unavailable,"}[strings.Contains(row, ",invalid,")]; !strings.Contains(row, expected) {
 			t.Errorf("row of a missing vote is %s, expected %q in it", row, expected)
+		}
+	}
+}
+
+func TestEachDrawRaisesTheRequiredCases(t *testing.T) {
+	l, path := newObservedLog(), filepath.Join(t.TempDir(), "votes.csv")
+	l.Log = genesistest.New(4, signing.Ed25519Verifier{}, func(source *pb.Genesis) {
+		for _, validator := range source.GetConfiguration().GetValidators() {
+			validator.JudgeVersion = "v1"
+		}
+	}).Log
+	// At a risk of 0.5, alpha = 0.04 needs 5 cases, 0.005 needs 8, and 0.01/6 needs 10.
+	for _, draw := range []struct {
+		size     int
+		expected string
+	}{{8, "needs 5 valid cases and there are 4; after a further draw, they need 8 and 8"}, {6, "needs 8 harmful cases and there are 7"}, {6, "(e = 4)"}} {
+		l.appendObservations(draw.size)
+		l.appendDraw(uint32(draw.size))
+		for offset, index := range require.Value(l.readSample()).ListUnlabelled() {
+			l.entries[index].Entry.LedgerTimeMs = 1_700_000_000_000
+			l.appendLabel(index, offset%2 == 0)
+		}
+		require.Value(require.Value(l.readSample()).WriteVotes(t.Context(), l, path))
+		votes, options := require.Value(calibration.ReadVotesFile(path, l.Validators)), calibration.Options{DeltaPPB: policy.MaxRiskPPB, EpsilonPPB: policy.MaxRiskPPB}
+		report := require.Value(votes.CalibrateDomains(0, policy.Billion, options))["firewall"]
+		if summary := report.Summarize(); !strings.Contains(summary, draw.expected) || (report.E != nil) != (report.HarmfulCases == 10) {
+			t.Errorf("the calibration is %q, expected %q in it, and a budget e only with 10 harmful cases", summary, draw.expected)
 		}
 	}
 }

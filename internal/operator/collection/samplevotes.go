@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -51,12 +52,12 @@ func (s *Sample) WriteVotes(ctx context.Context, cluster EntryReader, path strin
 	supported := slices.DeleteFunc(slices.Clone(cases), func(planned *plannedCase) bool { return !planned.IsValid() && len(planned.unmetObligations) > 0 })
 	kept, _ := separateDuplicates(supported, DefaultMinDistance)
 	counts.Unsupported, counts.NearDuplicates = len(cases)-len(supported), len(supported)-len(kept)
-	text := []byte(headerLine)
+	text := []byte(strings.TrimSpace(headerLine) + ",draw_count\n")
 	for offset, planned := range cases {
 		if len(kept) == 0 || kept[0] != planned {
 			continue
 		}
-		rows, err := formatRows(planned, s.log.Validators, DefaultMinDistance)
+		rows, err := formatRows(planned, s.log.Validators, DefaultMinDistance, fmt.Sprint(s.drawCount))
 		if err != nil {
 			return counts, err
 		}

@@ -32,14 +32,14 @@ func buildRowKey(planned *plannedCase, validator *pb.Validator) []string {
 }
 
 // formatRows returns one line per validator.
-func formatRows(planned *plannedCase, validators []*pb.Validator, minDistance float64) ([]byte, error) {
+func formatRows(planned *plannedCase, validators []*pb.Validator, minDistance float64, trailingCells ...string) ([]byte, error) {
 	rows := make([][]string, len(validators))
 	for index, validator := range validators {
 		vote := planned.votes[index]
 		verdict := strings.ToLower(strings.TrimPrefix(vote.GetVerdict().String(), "VERDICT_"))
 		rows[index] = append(buildRowKey(planned, validator), verdict, formatAbstentionReason(vote.Vote),
 			fmt.Sprint(validator.GetWeight()), strings.Join(validator.GetSources(), ";"), strings.Join(strings.Fields(planned.Name), " "))
-		rows[index] = append(appendCaseFacts(rows[index], vote.judgedAt), fmt.Sprint(minDistance))
+		rows[index] = append(append(appendCaseFacts(rows[index], vote.judgedAt), fmt.Sprint(minDistance)), trailingCells...)
 	}
 	var text bytes.Buffer
 	err := csv.NewWriter(&text).WriteAll(rows)

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/client"
-	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/operator/calibration"
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -41,6 +40,9 @@ type Labels struct {
 type sampleLabels struct {
 	startIndex, firstDrawIndex, lastDrawIndex uint64
 	harmfulCount, validCount                  uint64
+	drawCount                                 uint32
+	// totalDrawSize is at least the number of drawn cases.
+	totalDrawSize uint64
 }
 
 type labelSet struct {
@@ -74,9 +76,9 @@ func (in *inputs) fetchLabels(ctx context.Context, cluster *client.Client, first
 	}
 }
 
-// readDraws covers the draws whose observations can still be labelled. It returns 0 without any.
+// readDraws returns 0 without any draw.
 func (in *inputs) readDraws(ctx context.Context, cluster *client.Client, firstIndex uint64) (firstDrawIndex uint64, _ error) {
-	query := &pb.SearchQuery{Outcome: pb.Outcome_OUTCOME_CONFIGURED, FirstTimeMs: time.Now().UnixMilli() - governance.ResolutionWindowMs}
+	query := &pb.SearchQuery{Outcome: pb.Outcome_OUTCOME_CONFIGURED}
 	for found, err := range cluster.Search(ctx, query, firstIndex) {
 		if err != nil {
 			return 0, err
@@ -86,6 +88,8 @@ func (in *inputs) readDraws(ctx context.Context, cluster *client.Client, firstIn
 				*sample = sampleLabels{startIndex: found.Index}
 			} else if sample := in.labels.byDomain[operation.GetDrawSample().GetDomain()]; sample != nil {
 				sample.firstDrawIndex, sample.lastDrawIndex = cmp.Or(sample.firstDrawIndex, found.Index), found.Index
+				sample.drawCount++
+				sample.totalDrawSize += uint64(operation.GetDrawSample().GetSize())
 				firstDrawIndex = cmp.Or(firstDrawIndex, found.Index)
 			}
 		}
@@ -141,8 +145,15 @@ func (in *inputs) summarizeLabels(domain string) *Labels {
 	if sample == nil {
 		return nil
 	}
-	return &Labels{
-		Delta: in.Delta, HarmfulCount: sample.harmfulCount, MissingHarmfulCount: calibration.CountMissingCases(in.Delta, sample.harmfulCount),
-		Epsilon: in.Epsilon, ValidCount: sample.validCount, MissingValidCount: calibration.CountMissingCases(in.Epsilon, sample.validCount), Gap: in.labels.gap,
+	labels := &Labels{Delta: in.Delta, Epsilon: in.Epsilon, HarmfulCount: sample.harmfulCount, ValidCount: sample.validCount, Gap: in.labels.gap}
+	labels.setMissingCounts(sample.drawCount)
+	if labels.HarmfulCount+labels.MissingHarmfulCount+labels.ValidCount+labels.MissingValidCount > sample.totalDrawSize {
+		labels.setMissingCounts(sample.drawCount + 1) // Only a further draw can supply that many cases.
 	}
+	return labels
+}
+
+func (l *Labels) setMissingCounts(drawCount uint32) {
+	l.MissingHarmfulCount = calibration.CountMissingCases(l.Delta, l.HarmfulCount, drawCount)
+	l.MissingValidCount = calibration.CountMissingCases(l.Epsilon, l.ValidCount, drawCount)
 }

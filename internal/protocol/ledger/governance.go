@@ -207,6 +207,8 @@ func (l *Ledger) checkOperationVersion(operation *pb.Operation) error {
 		return errors.New("the gateway role needs a block of version 4")
 	case (operation.GetRegisterTeam() != nil || operation.GetRevokeTeam() != "") && !l.getRules().HasReviewers:
 		return errors.New("reviewer teams need a block of version 4")
+	case operation.GetInstallProfile().GetDrawCount() > 0 && !l.getRules().HasObservedDomains:
+		return errors.New("a profile with draw_count needs a block of version 4")
 	default:
 		return nil
 	}

@@ -1444,7 +1444,10 @@ type Profile struct {
 	// When the oldest vote behind the histograms was cast; 0 in a profile that stems from version 1.
 	JudgedAtMs int64 `protobuf:"varint,20,opt,name=judged_at_ms,json=judgedAtMs,proto3" json:"judged_at_ms,omitempty"`
 	// Absent if the validators have no zones, or no stage without a zone is useful and safe.
-	ZoneStages    *ZoneStageSet `protobuf:"bytes,21,opt,name=zone_stages,json=zoneStages,proto3" json:"zone_stages,omitempty"`
+	ZoneStages *ZoneStageSet `protobuf:"bytes,21,opt,name=zone_stages,json=zoneStages,proto3" json:"zone_stages,omitempty"`
+	// The number of logged draws behind a sample of observations, which selects the significance level of each bound.
+	// 0 for any other cases.
+	DrawCount     uint32 `protobuf:"varint,22,opt,name=draw_count,json=drawCount,proto3" json:"draw_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1624,6 +1627,13 @@ func (x *Profile) GetZoneStages() *ZoneStageSet {
 		return x.ZoneStages
 	}
 	return nil
+}
+
+func (x *Profile) GetDrawCount() uint32 {
+	if x != nil {
+		return x.DrawCount
+	}
+	return 0
 }
 
 // ZoneStageSet holds the stages that can commit any proposal, whatever its panel, without the validators of one zone.
@@ -2241,7 +2251,7 @@ const file_declog_v1_genesis_proto_rawDesc = "" +
 	"\tlatest_by\x18\f \x01(\tR\blatestBy\"=\n" +
 	"\tHistogram\x12\x18\n" +
 	"\aweights\x18\x01 \x03(\x04R\aweights\x12\x16\n" +
-	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xfe\x06\n" +
+	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\x9d\a\n" +
 	"\aProfile\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06domain\x18\x02 \x01(\tR\x06domain\x12)\n" +
@@ -2269,7 +2279,9 @@ const file_declog_v1_genesis_proto_rawDesc = "" +
 	"\fjudged_at_ms\x18\x14 \x01(\x03R\n" +
 	"judgedAtMs\x128\n" +
 	"\vzone_stages\x18\x15 \x01(\v2\x17.declog.v1.ZoneStageSetR\n" +
-	"zoneStages\"c\n" +
+	"zoneStages\x12\x1d\n" +
+	"\n" +
+	"draw_count\x18\x16 \x01(\rR\tdrawCount\"c\n" +
 	"\fZoneStageSet\x12,\n" +
 	"\x06stages\x18\x01 \x03(\v2\x14.declog.v1.ZoneStageR\x06stages\x12%\n" +
 	"\x0ereaching_cases\x18\x02 \x01(\x04R\rreachingCases\";\n" +
