@@ -2,6 +2,8 @@
 
 [architecture.md](../../docs/internals/architecture.md#overload) describes the result. An [earlier attempt](#the-first-controller-built-and-removed) states the problem, and failed because it inferred queues from end-to-end delay.
 
+A [later revision](#the-window-follows-only-the-storage-delay) removed the second point from the window.
+
 ## Decision
 
 1. **One ticket and one queue at the ingress**, as in that attempt. They replace the gate, the semaphores for large bundles and the scan slots of preparation.
@@ -88,6 +90,57 @@ The second series is worse, and unexplained. Its CPUs waited 29 to 685 s per run
 - The ingress's own queue time alone. On a shared machine the kernel favors the less busy validators, whose windows then grow.
 - A lineage with full links yields 84 to 100% of their rate, depending on the schedule. One member falls behind while the limit follows another, and pulls compete with its pushes. Fewer pulls and later hedges changed nothing.
 - Clients hedge 2 to 9 times as often in most floods, because tickets wait. Refusing a ticket whose caller's deadline is too near was not built.
+
+## The window follows only the storage delay
+
+**Problem.** A trace of a flood showed each window at its minimum throughout. The slowest validator that commits need reported 40 to 1,200 ms of queue time, up to 1 s late, while the ingress's own CPUs were mostly free.
+With 22 validators on one core each near their capacity, the wait for a ticket had a p99 of 609 to 2,896 ms, and all later steps together 431 to 861 ms.
+
+**Decision.** Validators no longer report queue times, and the window ignores them. The probe only paces its own ingress, from 200 instead of 80 ms while there is no overload.
+An overloaded ingress refuses a call that would time out within twice the storage delay. Slow rounds alone begin no overload.
+
+Eight validators shared two CPUs of a busy host, and the generator had two others. The versions alternated with equal seeds. The host was slower during the second run after the change.
+
+| | Before | After |
+|---|---|---|
+| 150/s for 6 s: p99, ms | 1,157, 935, 1,121 | 656, **1,421**, 732 |
+| 1,000 clients offer 500/s for 8 s: commits within 3 s | 1,976, 1,977, 1,535 | 2,330, **1,739**, 1,788 |
+| 16 clients raise 60/s to 600/s: commits | 2,294, 2,391, 1,739 | 2,534, **1,923**, 2,086 |
+| Its low-rate clients' p99, ms | 709, 768, 858 | **1,018, 1,305, 1,254** |
+| Their slowdown | 6.4, 6.6, 3.8 | **8.6, 10.9, 8.1** |
+
+No leader changed. Latency was normal within the 3.5 s after the flood in one run of each version. So the change buys about 15% of goodput with half as much latency again for low-rate clients, and P15 is worse.
+In the simulator, their longest latency rose from 664 to 1,129 ms. A series at 800/s is omitted from the table because its generator lagged by up to 4 s. There, the low-rate clients timed out in all three runs after the change and in none before, and one run had 361 instead of about 1,400 commits.
+
+These are single runs of variants, with 22 validators on one core each, in this order. The host became faster, as the two runs of the old controller show.
+
+| Variant | 1,400/s: p99, ms | Commits of 28,000 offered in 10 s |
+|---|---|---|
+| The old controller | Timeout | 14,094 |
+| With the refusal of late calls | 1,910 | 13,527 |
+| Also without the peers' queue times | 1,381 | 16,148 |
+| Also with pacing from 800 ms | 829 | 16,385 |
+| Instead with pacing from 200 ms and an excess delay of 250 ms | 862 | 18,533 |
+| The old controller | 877 | 16,656 |
+
+The refusal of late calls alone lowered the admissions without a timely decision from about 4% to 1%, which is less than the runs differ.
+Ignoring slow rounds lowered the median after a simulated loss of a zone from 1.75 to 1.25 s with one seed. Another simulation, which added the rounds to the base delay, showed no gain.
+
+**A wrong guess.** We expected that stolen CPU time made bursts wait for tickets at 2,000/s. On 64 VMs with the old controller, that wait had a p99 of 2 ms, the upload of a large burst 166 ms, and admission to receipt 256 ms.
+Seven generators saw a p99 of 231 to 302 ms, and the busiest 522 ms. At 4,000/s six saw about 390 ms and two 1.4 and 2.9 s, with four to five times as much system time per proposal. So that tail arises on the clients' machines.
+
+**What failed.** Without any pacing in an overload, very slow simulated CPUs fell just below 90% of their capacity, and they are now only just above it.
+Starting an overload at the smallest window, and raising the base delay by less during one, did not shorten the low-rate clients' p99 (1,189 against 1,130 ms, one run each).
+The base delay probably absorbs a part of the queue, because a larger window lengthens the pauses of storage.
+
+## Small hot windows
+
+| Problem | Change | Rejected |
+|---|---|---|
+| One snapshot interval pinned the whole window (V4-1) | A long open partition, or 5/8 of the window that await a seal, request an early seal and so a snapshot. A simulated window was full for 27% of the time, and now never | A shorter settlement, whose four evidence timeouts protect the shards of attempts that are not ordered yet |
+| Larger windows made a small one overflow (N74) | The validator stops following the log while a quorum of working validators report that they keep more than it can | Pausing all ingresses, with which one validator could stop the log. Exiting, which loses a validator that the quorum may need |
+
+The validator resumes, and exceeds its window, if the others stall without it. A window that holds less than the settlement and three early seals still limits the rate.
 
 ## The first controller (built, and removed)
 
