@@ -130,6 +130,11 @@ func (p *pool) confirmSource(ctx context.Context, source declogv1connect.Decisio
 }
 
 func (p *pool) requireConsistency(ctx context.Context, source declogv1connect.DecisionServiceClient, first, second *pb.Checkpoint) error {
+	return checkConsistency(ctx, source, first, second, p.pin.GetPath())
+}
+
+// checkConsistency returns nil if source proves that second extends first. Its errors name origin as the file of the trusted checkpoint.
+func checkConsistency(ctx context.Context, source declogv1connect.DecisionServiceClient, first, second *pb.Checkpoint, origin string) error {
 	response, err := source.ProveConsistency(ctx, &pb.ProveConsistencyRequest{FirstSize: first.GetLogSize(), SecondSize: second.GetLogSize()})
 	var cause string
 	switch {
@@ -137,11 +142,11 @@ func (p *pool) requireConsistency(ctx context.Context, source declogv1connect.De
 		cause = fmt.Sprintf("the validators have fewer than %d entries, although they are up to date or serve a backup", second.GetLogSize())
 	case connect.CodeOf(err) == connect.CodeOutOfRange:
 		return &unverifiedError{kind: ErrCheckpointExpired, text: fmt.Sprintf("%v, so the validators cannot prove that the log continues its %d entries; if that is the log_size in %s, delete that file",
-			ErrCheckpointExpired, first.GetLogSize(), p.pin.GetPath())}
+			ErrCheckpointExpired, first.GetLogSize(), origin)}
 	case connect.CodeOf(err) == connect.CodeUnimplemented:
-		return newOldValidatorError("prove consistency with " + p.pin.GetPath())
+		return newOldValidatorError("prove consistency with " + origin)
 	case err != nil:
-		return fmt.Errorf("compare the log with %s: %w", p.pin.GetPath(), err)
+		return fmt.Errorf("compare the log with %s: %w", origin, err)
 	default:
 		if err = verify.VerifyConsistency(first, second, response); err == nil {
 			return nil
@@ -151,7 +156,7 @@ func (p *pool) requireConsistency(ctx context.Context, source declogv1connect.De
 		cause = fmt.Sprintf("they differ within the first %d entries", second.GetLogSize())
 	}
 	return &unverifiedError{kind: ErrForked, text: fmt.Sprintf("%v, which does not continue the checkpoint in %s: %s; "+
-		"apply no change, and tell the operators that the log was rolled back or forked", ErrForked, p.pin.GetPath(), cause)}
+		"apply no change, and tell the operators that the log was rolled back or forked", ErrForked, origin, cause)}
 }
 
 // confirmCertificate returns nil if the client has no pin, or once the pinned history is proved to contain a verified certificate.

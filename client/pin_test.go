@@ -152,3 +152,16 @@ func TestPinOlderThanRetentionIsRefusedWithItsRemedy(t *testing.T) {
 	require.ErrorContains(t, err, c.pool.pin.GetPath())
 	requirePinnedSize(t, store, 1)
 }
+
+func TestCheckHistoryReportsASecondHistoryWithoutAPin(t *testing.T) {
+	t.Parallel()
+	ctx, saved := newContext(t, testTimeout), newMockLog("a", "b", "c").buildReceipt(0)
+	for _, resources := range [][]string{{"a"}, {"a", "x", "y"}, {"a", "b", "x", "y", "z"}} {
+		c, _ := startCluster(t, newMockLog(resources...), answerHonestly, answerHonestly, answerHonestly)
+		require.ErrorIs(t, c.CheckHistory(ctx, saved), ErrForked)
+		require.NoError(t, ctx.Err())
+	}
+	lie := failWith(connect.CodeNotFound)
+	c, _ := startCluster(t, newMockLog("a", "b", "c", "d"), lie, lie, answerHonestly, answerHonestly, answerHonestly)
+	require.NoError(t, c.CheckHistory(ctx, saved))
+}
