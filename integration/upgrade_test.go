@@ -53,7 +53,7 @@ func TestUpgrade(t *testing.T) {
 		if output := c.runCommand("verify observed/certificates/genesis-commit-receipt.json --genesis cluster/genesis.json"); strings.Contains(output, "retired") {
 			t.Errorf("the upgrade changed no key, but verify prints:\n%s", output)
 		}
-		c.runCommand("audit" + clientFlags)
+		c.runCommand("audit --receipt observed/certificates/genesis-commit-receipt.json" + clientFlags)
 		c.runCommand("governance draft --retained-votes cluster/votes.csv --output draft.json" + clientFlags)
 
 		logSize := len(c.readLog())
@@ -111,7 +111,7 @@ func TestUpgrade(t *testing.T) {
 		c.runCommand("member handover" + clientFlags)
 		stopNodes()
 		c.requireCommit("after-return")
-		c.runCommand("audit" + clientFlags)
+		c.runCommand("audit --receipt observed/certificates/genesis-commit-receipt.json" + clientFlags)
 	})
 }
 

@@ -19,3 +19,7 @@ A third exemption, for cases under 24 hours old, was wrong too: a hold "until no
 A new field of the profile would have changed both verifiers for a text that only people read.
 
 **Group resolutions.** One signature could turn 500 escalations into valid cases. A resolution with a group proof now exports its case as unlabelled, also if it is a denial.
+
+## Cost
+
+No validator runs this code, so latency and availability are unchanged. Without tests, its first version added 155 lines and removed 26.

@@ -26,3 +26,7 @@ Stored progress had one range in a singular field. That decodes as a list of one
   and reports an error if neither ends within 5 s more. It cancels nothing, and a healthy store gets no further request.
 
 Neither change is on the path of a commit.
+
+## Cost
+
+Without tests and generated code, the sets and those two fixes added 234 lines to the archive and removed 76.

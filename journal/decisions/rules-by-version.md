@@ -16,3 +16,7 @@ For the ledger, we recorded that release's own tests instead of writing scenario
 The 143 of at most 48 KiB are kept, and replay in 1.3 s.
 
 **Wrong guess.** We expected the script that saved release 0.2 to run unchanged. It asserted that a shorter execution window expires earlier commits, which was bug N55.
+
+## Cost
+
+The table adds no message and no wait. Without tests, it and the strict `knownbug.ExpectFailure` added 166 lines of Go and removed 62.
