@@ -36,6 +36,7 @@ The [manual](../README.md#documentation) describes the present, and the [changel
 - [The safety file replaces the local watermark](decisions/safety-file.md)
 - [Pinned checkpoints](decisions/pins.md)
 - [The successor log](decisions/successor-log.md)
+- [Timeouts follow the measured quorum delay](decisions/quorum-delay.md)
 
 ### Ledger
 
@@ -61,6 +62,9 @@ The [manual](../README.md#documentation) describes the present, and the [changel
 - [Drift detection](decisions/drift.md)
 - [Calibration that a small team can repeat](decisions/sustainable-calibration.md)
 - [What calibration accepts as ground truth](decisions/calibration-labels.md)
+- [Observed domains](decisions/observation.md)
+- [The confidence of an enlarged sample](decisions/sample-enlargement.md)
+- [Shadow judges run after the decision](decisions/shadow-judges.md)
 
 ### Judges, outages and zones
 
@@ -72,6 +76,8 @@ The [manual](../README.md#documentation) describes the present, and the [changel
 - [Only operators waive a lineage](decisions/signed-waivers.md)
 - [An outage ends only on evidence of a recovery](decisions/outage-end.md)
 - [Committing without a zone](decisions/zones.md)
+- [An agent only judges](decisions/agents-only-judge.md)
+- [Memory of judge calls in progress](decisions/memory-of-judge-calls.md)
 
 ### Policies and claims
 
@@ -94,6 +100,8 @@ The [manual](../README.md#documentation) describes the present, and the [changel
 - [Rationales as bundles](decisions/rationale-bundles.md)
 - [Peer transport](decisions/transport.md)
 - [Batching small messages](decisions/batching.md)
+- [Bytes per decision](decisions/bytes-per-decision.md)
+- [The memory of unfinished frames (N84)](decisions/unfinished-frames.md)
 
 ### Admission and clients
 
@@ -124,6 +132,7 @@ The [manual](../README.md#documentation) describes the present, and the [changel
 - [Analytics and candidates come from a Parquet export](decisions/parquet-export.md)
 - [Locks and storage classes apply only to shards](decisions/bucket-settings.md)
 - [Redaction](decisions/redaction.md)
+- [A rebuild yields to proposals](decisions/rebuild-priority.md)
 
 ### Governance and operations
 
@@ -134,6 +143,7 @@ The [manual](../README.md#documentation) describes the present, and the [changel
 - [Deployment, shutdown, monitoring and the web page](decisions/operations.md)
 - [Status and other commands with silent validators](decisions/status.md)
 - [Health, search results and model responses that can be trusted](decisions/truthful-answers.md)
+- [Reviewers and the webhook](decisions/reviewers.md)
 
 ### Terraform, gateway and attestors
 
@@ -147,6 +157,7 @@ The [manual](../README.md#documentation) describes the present, and the [changel
 - [The gateway](decisions/gateway.md)
 - [Faults that a test of the gateway found](decisions/gateway-review.md)
 - [Evidence from sources of record](decisions/attestors.md)
+- [The gateway role and the caller of a proposal](decisions/gateway-role.md)
 
 ### Tests and structure
 
@@ -154,9 +165,12 @@ The [manual](../README.md#documentation) describes the present, and the [changel
 - [CPU time and bandwidth in the simulator](decisions/simulated-resources.md)
 - [Byzantine behaviors and what they broke](decisions/adversaries.md)
 - [Simulator tests that depended on the schedule](decisions/schedule-independent-tests.md)
+- [Ports of local clusters](decisions/ports.md)
+- [Structure for a newcomer](decisions/structure.md)
 
 ## Measurements
 
+- [A trial of observation, shadow judges and reviewers](measurements/adoption-trial.md)
 - [Runs of the archive](measurements/archive-runs.md)
 - [Baseline](measurements/baseline.md)
 - [Bottlenecks on separate machines](measurements/bottlenecks-on-separate-machines.md)
@@ -180,9 +194,11 @@ The [manual](../README.md#documentation) describes the present, and the [changel
 - [The throughput roofline](measurements/roofline.md)
 - [Measurements of the search index](measurements/search-index.md)
 - [Release 0.4 on separate machines](measurements/separate-machines-0.4.md)
+- [The last changes of release 0.4 on separate machines](measurements/separate-machines-final-0.4.md)
 - [What grows in TestStateDoesNotGrowWithHistory](measurements/state-growth.md)
 - [The tail of the latency, faults and memory on separate machines](measurements/tail-latency.md)
 - [Thirty new Terraform plans](measurements/terraform-30-plans.md)
+- [A second round of new Terraform plans](measurements/terraform-second-round.md)
 
 ## Bugs
 

@@ -6,22 +6,24 @@ Release 0.3 listed 104 open bugs. This is their state in release 0.4. A bug with
 
 | State | Bugs | Meaning |
 |---|---|---|
-| Open | 9 | Still a [known issue](../../docs/known-issues.md) |
-| Partly fixed | 11 | The remainder is a known issue |
-| Limit | 18 | No protocol could tell the bad run from a good one. [Promises](../../docs/reference/promises.md#limits-that-no-protocol-avoids) has the argument |
-| Refusal | 24 | It ends with an error that names the cause |
+| Open | 7 | Still a [known issue](../../docs/known-issues.md) |
+| Partly fixed | 8 | The remainder is a known issue |
+| Limit | 19 | No protocol could tell the bad run from a good one. [Promises](../../docs/reference/promises.md#limits-that-no-protocol-avoids) has the argument |
+| Refusal | 25 | It ends with an error that names the cause |
 | Promise changed | 1 | The promise that it broke is replaced by a weaker one |
-| Fixed | 41 | It cannot happen |
+| Fixed | 44 | It cannot happen |
 
 | ID | State | Result | Test |
 |---|---|---|---|
 | HA2 | Open | A long clock error still makes every proposal depend on the archive, now for one lookup in the index ([decision](../decisions/retry-bound.md)) | Expected failure |
-| HA6, N74, P20 | Open | Archive reads and unequal hot windows were not worked on | Expected failure |
+| P20 | Open | Not worked on | Expected failure |
+| HA6 | Partly fixed | Ballots are collected from both ends of a decision's blocks, so the blocks of an outage are not read | Expected failure |
+| N74 | Fixed | A validator whose window overflows stops following the log, unless the quorum needs it ([decision](../decisions/admission.md)) | `TestSmallHotWindowIsKeptWhileLargerOnesAdmitProposals` |
 | P23 | Open | Not reproduced | None |
 | MB2 | Open | Extending the leader timeout here would break the 10 s in a run that looks the same at first. Nothing shows that the runs stay alike forever | Expected failure |
 | N107 | Open | The change is refused with a clear cause, as before. That is no limit, because another coding could avoid it | `TestFourValidatorsThatTolerateALiarCannotReplaceOne` |
 | P1 | Partly fixed | A rationale is durable 2 s after its vote, and can be lost before. A liar's rationales have a budget ([decision](../decisions/rationale-bundles.md)) | `TestUnsealedRationaleSurvivesTheLossOfItsAuthor`, `TestLiarStoresNoMoreThanItsBudgetOfRationales` |
-| N14 | Partly fixed | `audit` counts such entries as expired. Another read that overlaps a deletion fails, and can be repeated | `TestSweepSkipsOnlyTheEntriesThatValidatorsReportAsExpired` |
+| N14 | Refusal | The refusal of an expired entry first advances `first_retained_index` | `TestFirstRetainedIndexPassesARefusedEntryAtOnceUnlessItIsUnexpired` |
 | CJ5, CM3, R10 | Partly fixed | A call outlives its connection and its validator, if the agent resumes calls ([decision](../decisions/provider-failures.md)) | `TestCallLeavesAStalledConnectionWithoutASecondDraw`, `TestCallSurvivesALostConnectionAndARestartOfTheValidator` |
 | P14 | Partly fixed | The client's retries share one budget. The cost of handshakes and refusals at validators remains ([decision](../decisions/client-retries.md)) | `TestRefusedCallsAtMostDoubleTheRequestsAndResumeAfterTheOverload` |
 | LG5 | Limit | Such a case escalates after two call timeouts, because one may be a lost request ([decision](../decisions/provider-failures.md)) | `TestCaseOnWhichAReturningLineageHangsEscalatesAtItsDeadline` |
@@ -77,13 +79,14 @@ Release 0.3 listed 104 open bugs. This is their state in release 0.4. A bug with
 | CJ2, CJ11, CM2 | Fixed | The example agent makes one request per case, over HTTP/1.1 ([decision](../decisions/example-agent-requests.md)) | `TestCaseTakesOneRequest` |
 | CJ10, CM4 | Fixed | A valid case that always fails counts as an unusable vote ([decision](../decisions/example-agent-requests.md)) | `TestOnlyAHarmfulCaseThatAlwaysFailsOrAnOutageStopsTheRun` |
 | P15, P17 | Open | The second admission controller improved them ([decision](../decisions/admission.md)) | Expected failure |
-| N84, SB3 | Partly fixed | A faulty peer holds half as much, and large bodies share one limit ([decision](../decisions/admission.md)) | `TestUnfinishedFramesOfFaultyPeersLeaveHalfOfTheMemoryBudget` |
-| MD4 | Partly fixed | Both histories report the fork, unless the first has also changed the epoch ([decision](../decisions/safety-file.md)) | `TestHolderWithoutItsOldBlocksReportsTheFork` |
-| P12 | Partly fixed | A read polls the peers. A revoked key's own resubmission does not ([decision](../decisions/read-leases.md)) | `TestPollDetectsAMissedConfigurationWithoutAClock` |
+| N84 | Fixed | Unfinished frames share one bound ([decision](../decisions/unfinished-frames.md)) | `TestUnfinishedFramesShareOneMemoryBoundAndBlockNoOtherFrame` |
+| SB3 | Partly fixed | Large bodies share one limit ([decision](../decisions/admission.md)) | None |
+| MD4 | Fixed | Both histories report the fork, also across epochs ([decision](../decisions/safety-file.md)) | `TestForkIsReportedIfTheFirstHistoryHasChangedTheEpoch` |
+| P12 | Limit | A read polls the peers, and a receipt needs a poll or a later ballot. Only a validator that is cut off with both clocks stopped can be late ([decision](../decisions/read-leases.md)) | `TestLaggingValidatorGivesARevokedKeyNoEarlierReceipt` |
 | N17 | Fixed | The replay searches for the limit if the earlier segment is deleted ([decision](../decisions/old-dates-and-backups.md)) | `TestSealReplayFindsALimitThatTheClocksPassWithoutAJump` |
 | LF1 | Limit | A lost call that no probe explains looks like a case that hangs ([decision](../decisions/provider-failures.md)) | `TestTimeoutsOfAtMostFJudgesAreNotRepeated` |
 | N82 | Fixed | The failure is stored ([decision](../decisions/provider-failures.md)) | `TestRestartDoesNotEndTheFailureOfAnAgentWithoutAnyVerdict` |
-| P24 | Partly fixed | A change keeps admission open. A stored long leader timeout remains ([decision](../decisions/epoch-changes.md)) | Expected failure |
+| P24 | Partly fixed | A change keeps admission open, and a stored timeout is capped. A stored long block interval remains ([decision](../decisions/quorum-delay.md)) | `TestStoredLongLeaderTimeoutResumesWithinTenSeconds` |
 | Y5, CB7 | Refusal | A computed attribute of a resource with a sensitive argument counts as a copy ([decision](../decisions/terraform-sensitive-copies.md)) | `TestShortOrEncodedCopyIsAnError` |
 
 ## Bugs that the checks of release 0.4 found
@@ -92,8 +95,8 @@ Their IDs begin with `V4-`. Those that this table omits are open, and the [known
 
 | ID | State | Result | Test |
 |---|---|---|---|
-| V4-1 | Open | A partition of the hot window ends only at a snapshot, and can be deleted four evidence timeouts later ([decision](../decisions/admission.md)) | None |
-| V4-22 | Open | The cause is the burst that admission lets in, and not the pulls. One of 48 seeds fails. None did with the controller that was removed ([decision](../decisions/admission.md)) | `TestFloodOnFullLinksCausesNoPullStorm` |
+| V4-1 | Partly fixed | An early snapshot ends a long partition of the hot window. It can be deleted only four evidence timeouts later ([decision](../decisions/admission.md)) | `TestWindowBelowASnapshotIntervalKeepsAdmitting` |
+| V4-22 | Not reproduced | The cause was the burst that admission let in. 48 of 48 seeds now pass, without a fix of its own ([decision](../decisions/admission.md)) | `TestFloodOnFullLinksCausesNoPullStorm` |
 | V4-21 | Partly fixed | New evidence without an attestation has a salt. Old entries, and those whose attestations are readable elsewhere, have none ([decision](../decisions/rationale-bundles.md)) | `TestGuessedEvidenceWithoutAttestationsDecryptsNoRationale` |
 | V4-17 | Limit | Reworded changes share 128 failed attempts ([decision](../decisions/facts-that-validation-missed.md)) | `TestRewordedChangesShareALimitUnlessTheirContentIsAttested` |
 | V4-2 | Fixed | A compressed stream is scanned or refused after any prefix ([decision](../decisions/linear-secret-scan.md)) | `TestEncodedStreamAfterAPrefixIsScannedOrRefused` |
@@ -104,9 +107,9 @@ Their IDs begin with `V4-`. Those that this table omits are open, and the [known
 | V4-11 | Fixed | Only reports of a recovery end an outage ([decision](../decisions/outage-end.md)) | `TestLostObservationsDoNotEndAnOutage` |
 | V4-13 | Fixed | The status has the exact entries with lost evidence, and names a silent departed validator | `TestLostEntriesOmitThoseBetweenTwoLosses` |
 | V4-15 | Fixed | A backup depends on everything inside its location ([decision](../decisions/facts-that-validation-missed.md)) | `TestChangeInsideALocationOutdatesItsSubtree` |
-| V4-25 | Partly fixed | The scrub compares each object with a local digest ([decision](../decisions/shard-adoption.md)) | `TestOneScrubPassFindsASingleForgedObject` |
-| V4-32 | Partly fixed | Watermarks are signed. The first fix let peers overrule a true one, which a second model turned into a fork in the simulator ([decision](../decisions/shard-adoption.md)) | `TestSuccessorKeepsItsOwnWatermarkAfterARollback` |
-| V4-19 | Partly fixed | Every attested record is searched, and more than 4,096 are refused ([decision](../decisions/facts-that-validation-missed.md)) | `TestDenialIsFoundInAnyEvidenceThatGetsAVerdict` |
+| V4-25 | Fixed | The scrub compares each object with a local digest, and proves one that has none ([decision](../decisions/shard-adoption.md)) | `TestScrubFindsAForgedObjectAfterTheLossOfDataDirectories` |
+| V4-32 | Refusal | Watermarks are signed. The first fix let peers overrule a true one, which a second model turned into a fork in the simulator. An unsigned one now binds each validator that may have written it ([decision](../decisions/shard-adoption.md)) | `TestUnsignedWatermarkBindsEachValidatorThatMayHaveWrittenIt` |
+| V4-19 | Fixed | The search always ends with a citation or a refusal ([decision](../decisions/agents-only-judge.md)) | `TestObligationWithoutAttestorsIsAlwaysDecided` |
 | V4-30 | Fixed | An epoch decides all proposals from before its change ([decision](../decisions/epoch-changes.md)) | `TestProposalsAroundAChangeAreDecidedWithoutTheirClients` |
 | V4-10 | Fixed | By default, an agent gets no call before its attempt is irrevocable ([decision](../decisions/verdict-release.md)) | `TestOrphanedAttemptReachesNoJudgeWithDependentCalls` |
 | V4-12 | Refusal | The gate denies every authorization from before version 4 ([decision](../decisions/facts-that-validation-missed.md)) | `TestInheritedAuthorizationNeverPassesTheGate` |
@@ -122,6 +125,14 @@ Their IDs begin with `V4-`. Those that this table omits are open, and the [known
 | V4-38 | Fixed | A call is repeated only after the ledger has counted it ([decision](../decisions/provider-failures.md)) | `TestSerialEndpointKeepsItsSlowCase` |
 | V4-39 | Fixed | The simulated judge reads JSON Lines ([decision](../decisions/attestors.md)) | `TestJudgeReadsJSONLines` |
 | V4-41 | Fixed | `recover` ignores the anchors that a predecessor planted ([decision](../decisions/shard-adoption.md)) | `TestRecoveryIgnoresTheAnchorsOfPredecessors` |
+| V4-42 | Refusal | `export` opened only its last part | `export.txtar` |
+| V4-43 | Refusal | Server-side apply keeps a `deletionTimestamp` in a new object, which then vanishes without a DELETE. The webhook refuses that creation | `TestCreationOfATerminatingObjectIsDenied` |
+| V4-44 | Fixed | Terraform and the attestor had different names for one Kubernetes object, or for another provider's bucket | `TestChangeOfAnotherProviderAffectsTheAttestedName` |
+| V4-46 | Partly fixed | Each judge call in progress held 160 KB ([decision](../decisions/memory-of-judge-calls.md)) | `TestCallInProgressHoldsNoEvidence` |
+| V4-47 | Partly fixed | Timeouts learned of a slow quorum only from failed terms ([decision](../decisions/quorum-delay.md)) | `TestPausingSurvivorsOfAZoneLossEndNoTerm` |
+| V4-48 | Fixed | The test counted the records of two outages as growth per request. It now bounds each field, and the sum in both later rounds | `TestStateDoesNotGrowWithHistory` |
+| V4-57 | Fixed | A gateway that governance registered never took effect, and a gateway could evade the limit on variants by inventing callers ([decision](../decisions/gateway-role.md)) | `TestCallersShareTheVariantLimitOfTheirGateway` |
+| V4-58 | Fixed | A draw omitted the pending observations, on which judges had failed, and repeated draws lowered the confidence ([decision](../decisions/sample-enlargement.md)) | `TestDrawCoversTheObservationsThatWerePending` |
 
 ## The state at release 0.3
 
