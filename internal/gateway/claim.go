@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/client"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/verify"
 )
@@ -35,7 +36,7 @@ func (e *exchange) claimAuthorization(ctx context.Context, authorization *verify
 		case err == nil:
 			return nil
 		case denial == pb.ClaimDenial_CLAIM_DENIAL_ALREADY_CLAIMED:
-			return e.answerClaimed(ctx, authorization)
+			return e.answerDeniedClaim(ctx, authorization)
 		case denial == pb.ClaimDenial_CLAIM_DENIAL_CONFLICT_UNAPPLIED || denial == pb.ClaimDenial_CLAIM_DENIAL_MAY_CONFLICT_UNAPPLIED:
 			cause, _, _ = strings.Cut(err.Error(), ";") // The rest is advice for the user of a gate.
 			waitForDelay(ctx, delay)
@@ -59,7 +60,7 @@ func (e *exchange) answerEvictedSeries(ctx context.Context, index uint64) error 
 	} else if g, isValid := parseGeneration(earlier); !isValid || g.callID != e.call.computeID() {
 		return nil
 	}
-	return e.answerClaimed(ctx, earlier)
+	return e.answerDeniedClaim(ctx, earlier)
 }
 
 // hasSubmitted reports whether decision is on the proposal of this request.
@@ -91,6 +92,16 @@ func (e *exchange) requestClaim(ctx context.Context, authorization *verify.Decis
 
 func getClaimID(authorization *verify.Decision) string {
 	return authorization.GetProposal().GetIdempotencyKey()
+}
+
+// answerDeniedClaim is answerClaimed for an authorization that the log has reported as claimed.
+func (e *exchange) answerDeniedClaim(ctx context.Context, authorization *verify.Decision) error {
+	err := e.answerClaimed(ctx, authorization)
+	if errors.Is(err, client.ErrNotFound) {
+		return newEntryAnswer(statusUnknown, authorization,
+			"entry %d is claimed, and no claim of this gateway was found; another executor may have executed the call, so it was not forwarded", authorization.Index)
+	}
+	return err
 }
 
 // answerClaimed handles an authorization that another request may have claimed. It returns client.ErrNotFound if none has, and never nil.

@@ -327,3 +327,14 @@ func TestNothingIsForwardedWithoutTheAttestorOrTheLog(t *testing.T) {
 	requireEqual(t, len(f.listForwarded()), 0)
 	gateway.requireStatus(statusForwarded, "GET /files/a")
 }
+
+func TestRetryNamesTheClaimOfAnotherExecutor(t *testing.T) {
+	f := newFixture(t)
+	f.startFaultyInstance(&faultyCluster{dropsClaims: true}, nil).requireStatus(statusUnavailable, approvedCall)
+	commit := f.requireCounts(1, 0)[0]
+	require.Value(f.admin.ClaimOnce(t.Context(), verify.GateOptions{AllowSimulation: true, ClaimID: "pipeline"}, commit))
+	retry := f.startInstance().requireStatus(statusUnknown, approvedCall)
+	requireText(t, retry.body, "another executor")
+	requireEqual(t, retry.entry, commit.Index)
+	f.requireCounts(1, 0)
+}
