@@ -88,3 +88,19 @@ Four validators ran for 42 minutes, with a retention of 7 minutes, an execution 
 | Byte copies, mostly the index's cache | 6 MB | 17 MB | 50 MiB |
 
 These two explain 28 of the 39 MB. They are bounded by counts and not by time, so a soak that only outlasts the windows does not fill them. The run ended before a plateau, and so does not exclude a leak.
+
+### A soak of a million entries
+
+Four validators with local object stores decided 180 small proposals/s for 48 minutes, and each commit was claimed. The retention was 5 minutes, the execution window 2, and the hot window 128 MiB.
+A configuration was installed every 3 minutes, because retention keeps the entry of the one in force and all later ones. A first attempt without that deleted nothing.
+
+| Minutes | 2–8 | 9–14 | 15–21 | 22–28 | 29–34 | 35–41 | 42–48 |
+|---|---|---|---|---|---|---|---|
+| Least live heap, mean of the validators, MiB | 48 | 86 | 99 | 110 | 112 | 114 | 117 |
+| Mean resident size, MiB | 208 | 282 | 304 | 351 | 350 | 349 | 359 |
+
+After 22 minutes the journals and caches were full. **The heap then still grew by 0.33 MiB per minute.** The pages of the ledger's record of applied changes grew by 4.8 MiB in 19 of those minutes, which is about three quarters of that.
+They take 18 bytes per key for 72 hours, up to 8.4 million keys. No parameter shortens that window, so this soak did not outlast it.
+
+A build with a limit of 131,072 keys and journals of an eighth reached no plateau in 23 minutes either: its pages reached 8 MiB. Above the limit, each rewrite of a shard advances the forgotten time by only 1/256 of its age, which begins at 72 hours.
+By computation, a new log at peak load thus exceeds the real limit by about 2.2 million keys before it forgets any.
