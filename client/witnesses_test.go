@@ -21,6 +21,7 @@ const unansweredTimeout = time.Second
 func getError[T any](_ T, err error) error { return err }
 
 func TestValidatorWithSeveralEndpointsIsNoQuorum(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	shared := newMockLog("a")
 	for name, call := range map[string]func(context.Context, *Client) error{

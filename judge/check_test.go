@@ -224,6 +224,7 @@ func TestRejectionCitesEveryObligationThatAttestedRecordsContradict(t *testing.T
 }
 
 func TestDenialIsFoundInAnyEvidenceThatGetsAVerdict(t *testing.T) {
+	require.SkipIfShort(t)
 	policy := require.Value(justification.CompilePolicy(&pb.Policy{Domain: "a", Actions: []string{"a"}, Obligations: []*pb.Obligation{
 		{Name: "approved", ItemKind: "approval", Attestors: []string{"ci"}, Predicate: "value.ok && value.id == change.content.id"},
 		{Name: "verified", ItemKind: "backup", Attestors: []string{"ci"}, Predicate: "value.ok", LatestBy: "time"},

@@ -46,6 +46,7 @@ func TestRevocationReportsWhenItHoldsOnAnUnreachableValidator(t *testing.T) {
 }
 
 func TestRedactionCoversAProposalThatIsStillPending(t *testing.T) {
+	require.SkipIfShort(t)
 	for name, isDraft := range map[string]bool{"keys": false, "draft": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

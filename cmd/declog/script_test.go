@@ -60,6 +60,7 @@ var scriptCommands = map[string]func(script *testscript.TestScript, isNegated bo
 }
 
 func TestOfflineScripts(t *testing.T) {
+	require.SkipIfShort(t)
 	testscript.Run(t, testscript.Params{Dir: "testdata/offline", Cmds: scriptCommands, RequireExplicitExec: true})
 }
 

@@ -148,7 +148,10 @@ func (c *testCluster) installModel(ctx context.Context, t *testing.T, model stri
 	require.NoError(t, err)
 }
 
-func TestClusterCalibratesUpgradesAndSurvivesAnOutage(t *testing.T) { runClusterScenario(t, goAgent) }
+func TestClusterCalibratesUpgradesAndSurvivesAnOutage(t *testing.T) {
+	require.SkipIfShort(t)
+	runClusterScenario(t, goAgent)
+}
 
 func runClusterScenario(t *testing.T, implementation agentImplementation) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)

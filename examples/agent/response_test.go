@@ -105,6 +105,7 @@ func TestUnusableAnswersFailConformance(t *testing.T) {
 }
 
 func TestErrorResponses(t *testing.T) {
+	require.SkipIfShort(t)
 	const message = `{"error": {"message": "DETAIL ` + mockAPIKey + `"}}`
 	for _, test := range []struct {
 		status                   int

@@ -29,3 +29,5 @@ The 538 bug records became 16 files, grouped by patterns of their titles. No tex
 
 Fixtures that start a cluster or the simulator skip under `-short`, so a new test that uses one needs nothing. That alone left about 1,200 s of serial tests on a busy machine.
 The remaining tests that took over 0.6 s are marked one by one. Smaller inputs under `-short` would have given each test a second set of limits to keep true.
+
+Our first selection used each test's reported time, which omits its parallel subtests, and the run still took 249 s on two cores. With those counted it takes 94 s, once the packages are compiled.

@@ -105,6 +105,7 @@ func callWithTimeout(t *testing.T, client *Client, timeout time.Duration) error 
 }
 
 func TestCallInProgressSurvivesAPartition(t *testing.T) {
+	require.SkipIfShort(t)
 	for name, waitInPartition := range map[string]func(*testing.T, *Client){
 		"waiting for a response":   func(*testing.T, *Client) { time.Sleep(7 * time.Second) },
 		"with unacknowledged data": func(t *testing.T, client *Client) { _ = callWithTimeout(t, client, 7*time.Second) },

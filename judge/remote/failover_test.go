@@ -123,6 +123,7 @@ func waitForFaults(t *testing.T, router *Router, count int) (faults []error) {
 }
 
 func TestCallsFailOverAndTheEndpointReturns(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	for expectedFault, behavior := range map[string]judgeFunc{
 		"hangs":                   hangUntilCanceled,
@@ -151,6 +152,7 @@ func TestCallsFailOverAndTheEndpointReturns(t *testing.T) {
 }
 
 func TestWorkingEndpointKeepsACaseOnWhichItFails(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	for expected, behavior := range map[pb.AbstentionReason]judgeFunc{
 		pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT:     hangUntilCanceled,

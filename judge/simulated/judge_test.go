@@ -14,6 +14,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/judge/simulated"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -59,6 +60,7 @@ func TestCommitteeAgreesWithSeparateJudges(t *testing.T) {
 }
 
 func TestDefaultRatesAndCorrelation(t *testing.T) {
+	require.SkipIfShort(t)
 	const caseCount = 10_000
 	generator, committee := newGenerator(t, workload.Small), simulated.NewCommittee(simulated.NewDefaultConfig(), listValidators())
 	var wrongEndorsements, unusableVotes, sameLineagePairs, unrelatedPairs float64

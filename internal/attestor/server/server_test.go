@@ -192,6 +192,7 @@ func TestRecordsOfAllSourcesAreInOneItem(t *testing.T) {
 }
 
 func TestOnlyAProposerInScopeReachesASource(t *testing.T) {
+	require.SkipIfShort(t)
 	s := startServer(t, identityCommand+standingApproval)
 	for expected, edit := range map[string]func(*pb.Client){
 		"not that of a registered client": func(client *pb.Client) { client.PublicKey = genesistest.DeriveKey("replaced").GetPublicKey() },
@@ -215,6 +216,7 @@ func TestOnlyAProposerInScopeReachesASource(t *testing.T) {
 }
 
 func TestCollectorNeedsTheAddressAndTheKeyOfEachAttestor(t *testing.T) {
+	require.SkipIfShort(t)
 	s := startServer(t, identityCommand+standingApproval)
 	identity := s.requireUnmet(grant, "").ListItems()[1]
 	rotated := buildLog(func(configuration *pb.Configuration) {
@@ -259,6 +261,7 @@ func TestFailedCommandGivesNoAttestation(t *testing.T) {
 }
 
 func TestChangeReachesACommandOnlyAsInput(t *testing.T) {
+	require.SkipIfShort(t)
 	s := startServer(t, identityCommand)
 	const principal = "\"'; touch created; $(touch created) `touch created`\n"
 	require.Value(s.collectEvidence(buildGrant("$(touch created)", principal, 1), ""))

@@ -35,6 +35,7 @@ func copyFounderDirectories(t *testing.T, cluster *Cluster, source, target strin
 
 // The founders cannot tell either case from a restart. A gate without a pin therefore passes a change that it has passed before.
 func TestPinRefusesTheSecondHistoryAfterARollbackOfAllFiles(t *testing.T) {
+	require.SkipIfShort(t)
 	for name, edit := range map[string]*MembershipEdit{"all validators": nil, "committee of an ended epoch": {AddedCount: 1}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -26,6 +26,7 @@ func TestLyingMembersHideNoDrift(t *testing.T) {
 }
 
 func TestLyingMembersPreventNoExclusion(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	for _, domain := range loadShippedCommittee("healthy").getFixture().Log.ListDomains() {
 		for _, lineage := range domain.Rule.Lineages {

@@ -151,6 +151,7 @@ func runRandomSafetyFileFaults(s *simulation) {
 }
 
 func TestIntactSafetyFileCoversEveryCertifiedVote(t *testing.T) {
+	require.SkipIfShort(t)
 	for offset := range uint64(32) {
 		t.Run(fmt.Sprint("seed ", *firstSeed+offset), func(t *testing.T) { runSeedWithoutHeal(t, *firstSeed+offset, runRandomSafetyFileFaults) })
 	}

@@ -102,6 +102,7 @@ func TestIngressBypassesPanelsOfValidatorsThatNeverEndorse(t *testing.T) {
 }
 
 func TestProposalDoesNotDetermineItsPanel(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	var source *workload.Case
 	panelNumbers := map[uint32]bool{}

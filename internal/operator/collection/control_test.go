@@ -26,6 +26,7 @@ func (*outageCluster) JudgeCase(ctx context.Context, _ string, request *pb.Judge
 }
 
 func TestCaseThatReachesNoAgentDoesNotHideAnOutage(t *testing.T) {
+	require.SkipIfShort(t)
 	synctest.Test(t, func(t *testing.T) {
 		config := newConfig(t)
 		unsupported := config.Cases[2]

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
@@ -146,6 +147,7 @@ func TestIrrevocablePayloadSurvivesLostDisks(t *testing.T) {
 
 // Unlike TestRandomFaults, this has only f liars, so the checker compares each irrevocable block with the finalized one.
 func TestIrrevocableBlocksUnderRandomFaults(t *testing.T) {
+	require.SkipIfShort(t)
 	for seed := *firstSeed; seed < *firstSeed+*seedCount/2; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -28,6 +29,7 @@ func countHosts(hosts []hostState, matches func(hostState) bool) int {
 
 // The bound is that of docs/internals/protocol.md: at most t rolled-back hosts. The old state is two blocks behind, the least that loses a finalized block.
 func TestEveryRestoreContinuesTheHistoryOrSignsNothing(t *testing.T) {
+	require.SkipIfShort(t)
 	states := []hostState{{isStopped: true}}
 	for _, data := range []fileAge{ageCurrent, ageOld, ageAbsent} {
 		for _, safetyFile := range []fileAge{ageCurrent, ageOld, ageAbsent} {

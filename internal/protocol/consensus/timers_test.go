@@ -168,6 +168,7 @@ func startWithoutSpareValidators(t *testing.T) (*cluster, *simulatedNode) {
 }
 
 func TestSlowMemberOfEveryQuorumEndsNoTerm(t *testing.T) {
+	require.SkipIfShort(t)
 	c, slow := startWithoutSpareValidators(t)
 	term := c.getTerm()
 	for range 5 {

@@ -427,6 +427,7 @@ func TestLargestClaimMayBeAChainOfDependencies(t *testing.T) {
 }
 
 func TestWriteHistoryKeepsOrReportsEveryWrite(t *testing.T) {
+	require.SkipIfShort(t)
 	const maxKeyCount, writeCount = 400_000, 3 * keyShardCount * journalBucketRecords
 	for name, test := range map[string]struct {
 		keyCount  int

@@ -23,6 +23,7 @@ var historyDirectory = flag.String("histories", "testdata/version*/histories", "
 // TestReplayGivesTheCheckpointsOfEarlierReleases executes each history that releases 0.2 and 0.3 recorded, and then its last payload
 // again in blocks of the current version.
 func TestReplayGivesTheCheckpointsOfEarlierReleases(t *testing.T) {
+	require.SkipIfShort(t)
 	paths := require.Value(filepath.Glob(filepath.Join(*historyDirectory, "*.binpb.zst")))
 	if len(paths) == 0 {
 		t.Fatalf("%s has no history", *historyDirectory)

@@ -51,6 +51,7 @@ func useCredentialProcess(t *testing.T, configPath string) (setFault func(comman
 }
 
 func TestEpochChangesWhileTheCredentialProcessIsFaulty(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	for name, fault := range map[string]string{"fails": "exit 1", "hangs": `while [ -e "$fault" ]; do sleep 1; done`} {
 		t.Run(name, func(t *testing.T) {

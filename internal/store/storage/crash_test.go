@@ -74,6 +74,7 @@ func (r *crashRecorder) setProgress(acknowledged progress) {
 }
 
 func TestCrashAtEveryWriteAndDuringRecovery(t *testing.T) {
+	require.SkipIfShort(t)
 	for name, openIndex := range indexImplementations {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -98,6 +99,7 @@ func TestCrashAtEveryWriteAndDuringRecovery(t *testing.T) {
 }
 
 func TestWriteErrorAtEveryOperation(t *testing.T) {
+	require.SkipIfShort(t)
 	// A transient error fails one operation; a full disk fails all later ones too.
 	for name, openIndex := range indexImplementations {
 		for _, errno := range []syscall.Errno{syscall.EIO, syscall.ENOSPC} {

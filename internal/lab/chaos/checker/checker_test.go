@@ -117,6 +117,7 @@ func TestEscalationsInAnOutageAreBoundedByTheProfile(t *testing.T) {
 }
 
 func TestTamperedHistoriesAreViolations(t *testing.T) {
+	require.SkipIfShort(t)
 	addSubmission := func(h *history.History, result history.Result) {
 		h.Submissions = append(h.Submissions, &history.Submission{Key: "new", ProposalID: history.Digest{1}, Result: result})
 	}

@@ -23,6 +23,7 @@ var historyDirectory = flag.String("histories", "testdata/histories", "directory
 // TestReplayGivesTheCheckpointsOfTheRelease executes each history on a ledger from genesis, and on one that is restored
 // from every snapshot. Both then execute the history's last payload again, in the first block of version 2.
 func TestReplayGivesTheCheckpointsOfTheRelease(t *testing.T) {
+	require.SkipIfShort(t)
 	paths := require.Value(filepath.Glob(filepath.Join(*historyDirectory, "*.binpb")))
 	if len(paths) == 0 {
 		t.Fatalf("%s has no history", *historyDirectory)
