@@ -63,5 +63,26 @@ The added latency is the total minus evidence, submission and claim, so it inclu
 
 HTTP meets the target of 20 ms, and MCP misses it. At these costs four CPUs saturate at about 1,700 HTTP or 1,300 MCP calls/s.
 My explanation, which is not verified: each block delivers tens of commits, claims and results at once, so the tail is the time to drain that burst.
-The remaining CPU profile is flat. The MCP SDK's JSON decoder makes 62% of the allocated bytes. A larger heap was not tried.
+The remaining CPU profile is flat. The MCP SDK's JSON decoder makes 62% of the allocated bytes.
 A later change lets only one waiting call repeat a slow proof, because a profile under overload showed that all of them did. Its gain is not measured.
+
+### The webhook, and a larger heap
+
+A later measurement added the webhook, and tried 64 MiB of unwritten heap ballast, which allows 256 MiB more garbage between collections.
+The method and the machine type are the same, and the runs alternated. Neither change is in the repository.
+
+| Version | Adapter | Added p99, ms | CPU-ms per call | Wait of the vCPUs for the host in each run, s |
+|---|---|---|---|---|
+| As shipped | HTTP | 14.7, 11.9, 10.8 | 2.32, 2.26, 2.17 | 4.2, 0.6, 4.4 |
+| | MCP | 29.0, 18.2, 25.1 | 2.76, 2.68, 2.71 | |
+| | Webhook | 8.4, 9.2, 13.9 | 2.35, 2.29, 2.48 | |
+| With the ballast | HTTP | 13.2, 8.5, 9.8 | 2.26, 2.08, 2.20 | 0.6, 0.3, 0.3 |
+| | MCP | 15.3, 12.9, 13.7 | 2.64, 2.36, 2.53 | |
+| | Webhook | 7.3, 7.9, 6.0 | 2.36, 2.32, 2.27 | |
+
+As shipped, MCP missed 20 ms in two of three runs. With the ballast, it met the target in all three.
+The host was busier in exactly the two runs that missed, so the gain may be as small as from 18 ms to between 13 and 15 ms. Resident memory was not measured.
+The ballast is the next change to make: keep `make([]byte, 64<<20)` alive in `runGateway`, unless `GOGC` or `GOMEMLIMIT` is set.
+
+For the webhook, the benchmark sent reviews that create network policies for 1,000 users, with one static token, without TLS and without an API server.
+The measured build added the header `Server-Timing` to the webhook's response, because the benchmark reads each call's steps from it.

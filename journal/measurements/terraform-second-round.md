@@ -4,7 +4,7 @@ A model that wrote none of the gate read its guide and code, and wrote [44 plans
 Several plans aim at a weakness seen in the code, so the counts are no error rate. [The first round](terraform-30-plans.md) had other plans.
 
 **Before any fix, there were 4 wrong passes, 5 leaks and 1 wrong refusal. The goal of 30 new plans without a wrong pass was missed again.**
-Two wrong passes deleted a bucket with a legal hold. The other two changed only the state. No independent round has followed the fixes.
+Two wrong passes deleted a bucket with a legal hold. The other two changed only the state. A [third round](terraform-third-round.md) followed the fixes.
 
 ## Method
 
