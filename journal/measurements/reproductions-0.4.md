@@ -8,7 +8,7 @@ Each expects four cores. Up to twelve ran at once on six cores, which other test
 | Unchanged scripts at 68e1c537 | 115 | 9 | 35 | 0 |
 | Adapted scripts at 5999283a, with the fix below | 156 | 2 | 1 | 0 |
 
-Of the 44 scripts that did not pass unchanged, one showed a new bug, one shows an open bug, two are replaced by tests, two lacked CPU time, and 38 needed only an adaptation.
+Of the 44 scripts that did not pass unchanged, one showed a new bug, one shows an open bug, two are replaced by tests, two lacked CPU time, and 38 needed only an [adaptation](reproductions-0.4.patch).
 
 ## The bug: a validator answered repeated judge calls with the cached failure
 
