@@ -111,7 +111,7 @@ func (s State) releaseRestrictions(release *pb.RestrictionRelease) (State, error
 	for _, record := range release.GetRestrictions() {
 		offset, isFound := searchRestriction(remaining, record.GetEntryIndex())
 		if !isFound || !proto.Equal(remaining[offset], record) {
-			return s, fmt.Errorf("%w: entry %d is not a restriction in force on %s", ErrSuperseded, record.GetEntryIndex(), verify.DescribeRestriction(record.GetRestriction()))
+			return s, fmt.Errorf("%w: entry %d is not a restriction in force on %s", ErrRestrictionAbsent, record.GetEntryIndex(), verify.DescribeRestriction(record.GetRestriction()))
 		}
 		remaining = slices.Delete(remaining, offset, offset+1)
 	}

@@ -34,6 +34,8 @@ const (
 var (
 	// ErrSuperseded means that another action came first.
 	ErrSuperseded = errors.New("action is superseded")
+	// ErrRestrictionAbsent is the ErrSuperseded of a release. A state that precedes the restriction gives it too.
+	ErrRestrictionAbsent = fmt.Errorf("%w", ErrSuperseded)
 	// ErrFutureSequence means that the action was drafted for a later configuration.
 	ErrFutureSequence = errors.New("action is for a configuration that is not installed")
 	// ErrFutureEntry means that a block before version 4 has an action on an entry that is dated after ledger time.

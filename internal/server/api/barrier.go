@@ -100,7 +100,7 @@ func (b *readBarrier) confirmAbsence(ctx context.Context, notFound error) error 
 
 // dependsOnGovernance reports whether a later governance action could turn a handler's error into a success.
 func dependsOnGovernance(procedure string, err error) bool {
-	return errors.Is(err, ingress.ErrInvalidAttestation) || errors.Is(err, ingress.ErrInvalidAction) ||
+	return errors.Is(err, ingress.ErrInvalidAttestation) || errors.Is(err, ingress.ErrInvalidAction) || errors.Is(err, governance.ErrRestrictionAbsent) ||
 		connect.CodeOf(err) == connect.CodePermissionDenied && procedure != declogv1connect.DecisionServiceSetFaultsProcedure
 }
 

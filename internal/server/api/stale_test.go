@@ -148,3 +148,20 @@ func TestStaleValidatorDoesNotRefuseAResumption(t *testing.T) {
 	request := &pb.SubmitActionRequest{SignedAction: c.SignAction(draft.GetAction(), "operator-0", "operator-1")}
 	requireCode(t, "resumption", getError(connectAs(t, "operator", c.endpoints[staleIndex]).SubmitAction(c.ctx, request)), connect.CodeUnavailable)
 }
+
+func TestStaleValidatorDoesNotRefuseTheReleaseOfALaterRestriction(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	c.cutOffValidator(t)
+	draft := require.Value(require.Value(c.client.GetGovernance(c.ctx)).DraftRestriction("freeze", "", "bucket/*", nil, time.Now()))
+	placement := require.Value(c.client.SubmitAction(c.ctx, c.SignAction(draft.GetAction(), "operator-0")))
+	submitRelease := func(validatorIndex int, entryIndex uint64) error {
+		state := governance.State{Log: c.Log, Restrictions: []*pb.RestrictionRecord{{EntryIndex: entryIndex, Restriction: draft.GetAction().GetRestriction()}}}
+		release := require.Value(state.DraftRestrictionRelease("test", "", entryIndex))
+		request := &pb.SubmitActionRequest{SignedAction: c.SignAction(release.GetAction(), "operator-0", "operator-1")}
+		return getError(connectAs(t, "operator", c.endpoints[validatorIndex]).SubmitAction(c.ctx, request))
+	}
+	requireCode(t, "release at the stale validator", submitRelease(staleIndex, placement.Index), connect.CodeUnavailable)
+	requireCode(t, "release of an absent restriction", submitRelease(0, placement.Index+1), connect.CodeAlreadyExists)
+	require.NoError(t, submitRelease(0, placement.Index))
+}
