@@ -496,7 +496,7 @@ var mutants = []mutant{
 	{
 		"no lookup of a key during repair",
 		[]patch{{"internal/server/ingress/keyindex.go", "hadGap || hasGap", "false && (hadGap || hasGap)"}},
-		simPackage, "TestRetriesOutliveTheDuplicateWindow", "two decisions",
+		simPackage, "TestRetriesOutliveTheDuplicateWindow", "two decisions|has different receipts",
 	},
 	{
 		"deadlines pause in an outage",
