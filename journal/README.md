@@ -175,6 +175,7 @@ The [manual](../README.md#documentation) describes the present, and the [changel
 - [Baseline](measurements/baseline.md)
 - [Bottlenecks on separate machines](measurements/bottlenecks-on-separate-machines.md)
 - [The time of commands and calls in release 0.4](measurements/commands-0.4.md)
+- [Earlier performance figures](measurements/earlier-performance.md)
 - [Fault runs and an independent checker](measurements/fault-runs.md)
 - [Fault runs on new seeds](measurements/fault-seeds.md)
 - [The fault table](measurements/fault-table.md)
@@ -188,9 +189,12 @@ The [manual](../README.md#documentation) describes the present, and the [changel
 - [Overload on one machine](measurements/one-machine-overload.md)
 - [Operating the archive and membership on real processes](measurements/operating-the-archive.md)
 - [Independent check of the promises of release 0.4](measurements/promise-check-0.4.md)
+- [Independent check with gateways, zones, observation and reviewers](measurements/promise-check-new-features.md)
 - [Review of the promises](measurements/promise-review.md)
 - [Fault runs with 64 validators](measurements/promise-runs.md)
+- [Forks, restores, upgrades and small budgets on real processes](measurements/recovery-on-processes-0.4.md)
 - [Checks of release 0.4](measurements/release-0.4-checks.md)
+- [The reproduction scripts and the installation of release 0.4](measurements/reproductions-0.4.md)
 - [The throughput roofline](measurements/roofline.md)
 - [Measurements of the search index](measurements/search-index.md)
 - [Release 0.4 on separate machines](measurements/separate-machines-0.4.md)
@@ -199,6 +203,7 @@ The [manual](../README.md#documentation) describes the present, and the [changel
 - [The tail of the latency, faults and memory on separate machines](measurements/tail-latency.md)
 - [Thirty new Terraform plans](measurements/terraform-30-plans.md)
 - [A second round of new Terraform plans](measurements/terraform-second-round.md)
+- [A third round of new Terraform plans](measurements/terraform-third-round.md)
 
 ## Bugs
 

@@ -133,6 +133,8 @@ Their IDs begin with `V4-`. Those that this table omits are open, and the [known
 | V4-48 | Fixed | The test counted the records of two outages as growth per request. It now bounds each field, and the sum in both later rounds | `TestStateDoesNotGrowWithHistory` |
 | V4-57 | Fixed | A gateway that governance registered never took effect, and a gateway could evade the limit on variants by inventing callers ([decision](../decisions/gateway-role.md)) | `TestCallersShareTheVariantLimitOfTheirGateway` |
 | V4-58 | Fixed | A draw omitted the pending observations, on which judges had failed, and repeated draws lowered the confidence ([decision](../decisions/sample-enlargement.md)) | `TestDrawCoversTheObservationsThatWerePending` |
+| V4-59 | Fixed | A validator answered repeated judge calls with the cached failure ([measurement](../measurements/reproductions-0.4.md)) | `TestRepeatedCallReachesTheAgentOnlyAfterAFailure` |
+| V4-61 | Fixed | A validator that had not seen a restriction refused its release as superseded ([check](../measurements/promise-check-new-features.md)) | `TestStaleValidatorDoesNotRefuseTheReleaseOfALaterRestriction` |
 
 ## The state at release 0.3
 

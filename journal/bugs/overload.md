@@ -216,7 +216,7 @@ In the latter, such a burst takes 17.4 s without any flood, which is two judge c
 
 ### Memory grew by 6 MiB a minute, and once exceeded the budget
 
-Found in the [run of one hour](../../docs/reference/performance.md#one-hour) and in a [fault run](../measurements/promise-runs.md).
+Found in the [run of one hour](../measurements/earlier-performance.md#one-hour) and in a [fault run](../measurements/promise-runs.md).
 
 #### The growth
 

@@ -93,6 +93,8 @@ The second series is worse, and unexplained. Its CPUs waited 29 to 685 s per run
 
 ## The window follows only the storage delay
 
+A [later measurement on 64 VMs](../measurements/separate-machines-final-0.4.md) did not confirm the gain in goodput below, and suggests a loss.
+
 **Problem.** A trace of a flood showed each window at its minimum throughout. The slowest validator that commits need reported 40 to 1,200 ms of queue time, up to 1 s late, while the ingress's own CPUs were mostly free.
 With 22 validators on one core each near their capacity, the wait for a ticket had a p99 of 609 to 2,896 ms, and all later steps together 431 to 861 ms.
 
@@ -140,7 +142,7 @@ The base delay probably absorbs a part of the queue, because a larger window len
 | One snapshot interval pinned the whole window (V4-1) | A long open partition, or 5/8 of the window that await a seal, request an early seal and so a snapshot. A simulated window was full for 27% of the time, and now never | A shorter settlement, whose four evidence timeouts protect the shards of attempts that are not ordered yet |
 | Larger windows made a small one overflow (N74) | The validator stops following the log while a quorum of working validators report that they keep more than it can | Pausing all ingresses, with which one validator could stop the log. Exiting, which loses a validator that the quorum may need |
 
-The validator resumes, and exceeds its window, if the others stall without it. A window that holds less than the settlement and three early seals still limits the rate.
+The validator resumes, and exceeds its window, if the others stall without it. That rule counts the ordering quorum of 43, although a commit can need 46 validators, which is untested. A window that holds less than the settlement and three early seals still limits the rate.
 
 ## The first controller (built, and removed)
 

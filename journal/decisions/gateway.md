@@ -68,7 +68,7 @@ A later change lets only one waiting call repeat a slow proof, because a profile
 
 ### The webhook, and a larger heap
 
-A later measurement added the webhook, and tried 64 MiB of unwritten heap ballast, which allows 256 MiB more garbage between collections.
+A later measurement [added the webhook](../measurements/gateway-webhook.patch), and tried 64 MiB of unwritten [heap ballast](../measurements/gateway-heap.patch), which allows 256 MiB more garbage between collections.
 The method and the machine type are the same, and the runs alternated. Neither change is in the repository.
 
 | Version | Adapter | Added p99, ms | CPU-ms per call | Wait of the vCPUs for the host in each run, s |

@@ -58,7 +58,7 @@ Other VMs, one run of 10 s each, in this order. The generators of both versions 
 
 ## Third set (19fc96c9)
 
-[Performance](../../docs/reference/performance.md#release-04) has the figures. These VMs were the slowest: release 0.3 took 35 CPU-ms, against 28 in the second set. The run that warmed them had a p50 of 179 ms and a p99 of 624 ms.
+[Performance](../measurements/earlier-performance.md#release-04) has the figures. These VMs were the slowest: release 0.3 took 35 CPU-ms, against 28 in the second set. The run that warmed them had a p50 of 179 ms and a p99 of 624 ms.
 
 1. **The p50 nearly halved in two of three runs, and the p99 did not improve.** Both runs with a worse p99 began under a leader whose VM lost 50 to 70% of its CPU time, and replaced it. The runs of release 0.3 happened to begin under another leader.
    A decision still has 34 to 36 readers instead of 33, and takes 10% more CPU time and 20% more bytes than in release 0.3.

@@ -15,7 +15,7 @@ On only 4 cores and after SIGKILL, an earlier commit took 8.6 to 16.5 s, as long
 
 ## Cost
 
-[One machine with claims](../../docs/reference/performance.md#one-machine-with-claims) has the runs. The median CPU time per decision rose from 50.6 to 55.4 ms, or 9%, for all of the release's changes together.
+[One machine with claims](../measurements/earlier-performance.md#one-machine-with-claims) has the runs. The median CPU time per decision rose from 50.6 to 55.4 ms, or 9%, for all of the release's changes together.
 The target for the validation of claims alone was 3%, and its share was not measured separately. In the warm-ups, 0.3 took 66.6 ms and 0.4 took 58.2 ms.
 
 ## A mutant that depended on the schedule

@@ -14,7 +14,7 @@ There were three sets of 64 VMs with 4 cores and 8 generators with 8 cores. Thei
 
 1. Commit 353def99. The generators' records were not copied before the machines were released. One generator's summary remains: p50 435 ms at 2,000/s, and a p99 of 2.7 s across regions. At an offered 8,000/s, eight sampled validators used 1.4 of 4 cores.
 2. The same commit, one run each. At 2,000/s, p50 and p99 were 163 and 759 ms, against 231 and 643 ms for release 0.3. At 200/s they were 110 and 291 ms.
-3. Commit e15fb87d, with the results in [Performance](../../docs/reference/performance.md#release-04). At 5,500/s, 23% had no commit within 3 s, against 30% for release 0.3 (one run each).
+3. Commit e15fb87d, with the results in [Performance](../measurements/earlier-performance.md#release-04). At 5,500/s, 23% had no commit within 3 s, against 30% for release 0.3 (one run each).
 
 ## Answers
 
