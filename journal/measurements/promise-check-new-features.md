@@ -3,7 +3,7 @@
 A model that wrote none of the product's code extended the recorder and checker of the [previous check](promise-check-0.4.md). The recorder stores what real clients send and receive while validator processes fail.
 The Python checker uses no declog code. The local runs shared 3 to 11 vCPUs of a busy machine, up to three at a time, so they measure no speed. Every run is listed.
 
-No run showed a fork, a lost entry, a wrong commit, a wrong grant or a repeated execution. The check found [three problems](#findings), of which one is a wrong answer.
+No run showed a fork, a lost entry, a wrong commit, a wrong grant or a repeated execution. The check found [four problems](#findings). One was a wrong refusal, which is fixed. One is a denial with a wrong cause, which remains in the [final record](#the-final-record).
 
 ## Promises and rules
 
@@ -61,8 +61,11 @@ Two further starts gave no record. The recorder crashed in a first try of run 2,
 
 1. A validator that was cut off refused a valid release of a restriction, with the final error `action is superseded: entry 847 is not a restriction in force`. It had only 825 entries, and checked the action against its own state.
    The restriction stayed in force, but the answer said otherwise. Runs 15 and 16 sent too few releases to repeat it, so from run 17 on the load places a restriction each second and sends its release to one validator.
+   Commit e46205cf fixed it: such a validator now gives a retryable error.
 2. If another executor has claimed a gateway's authorization, each retry of the call gets `unavailable: look up the claim on entry N: not found`, which names no cause. Nothing is forwarded. This was seen in a gateway's log, and no rule covers it.
 3. After an upgrade from release 0.3, all 135 deletions through the gateway in run 10 escalated as uncalibrated. The earlier policy does not match a content with `call_digest`, so a gateway needs the current shipped policies.
+4. If operators approved a change without a domain before the upgrade, a later suspension of any domain is given as the cause of its denial. In run 18, two claims of a DNS change were denied for a suspension of `firewall`.
+   The denial is right, because the approval precedes the upgrade. `withdrawDomain` does this deliberately, but the manual does not say so, and the checker still reports it.
 
 ## Errors of the checker
 
@@ -85,3 +88,21 @@ A gateway was also built to ignore restrictions and idempotency keys in an obser
 ## The final record
 
 These seeds were drawn at random before the final commit existed: 362773972 for 4 validators, 139811530 for 16 and 268859355 for 64.
+All these runs have the code of ddb7e91a. The last column is the longest time from a heal to the next commit, over the one or two fault-free intervals of 10 s that a local run has.
+
+| Run | Validators | Scenario | Entries | Calls | Checks | Violations | Commits resumed |
+|---|---|---|---|---|---|---|---|
+| 18 | 4 | Upgrade, members | 4,218 | 20,052 | 165,331 | **2, finding 4** | 2.3 s |
+| 19 | 16 | Zones, members | 2,302 | 11,136 | 116,302 | 0 | 0.4 s |
+| 20 | 64 | Zones, at 2 new proposals/s | 600 | 4,372 | 58,456 | 0 | 6.5 s |
+| 21 | 4 | Run 17 after the fix | 1,505 | 7,256 | 56,625 | 0 | 1.5 s |
+| 22 | 16 | Separate machines, seed 9417 | 7,996 | 28,340 | 364,758 | 0 | 1.2 s |
+
+Run 22 had 16 virtual machines of one core, no liars and 170 s of load. One validator, two zones and three times all validators lost power, and with it their unsynced writes.
+
+The checker was corrected twice after runs 18 to 21, and the table has the results for the same records.
+
+- g. It took the new retryable error of finding 1 for the final one, whose text it quotes. That gave alarms in runs 20 and 21. It still reports the final errors of runs 8, 13 and 17.
+- h. It dated the upgrade by the start of the shutdown, which took 2 s. In run 18, it therefore reported a claim that release 0.3 granted in block 733, although version 4 began at block 738.
+
+The corrected checker again detected all 103 alterations. It is in commit 767c512d with the recorder, under `journal/measurements/_promise-recorder`.
