@@ -61,6 +61,13 @@ type Rules struct {
 	// IgnoresPostdatedAttempts admits no attempt whose undecided_at_ms is over half of the idempotency window after ledger time.
 	IgnoresPostdatedAttempts bool
 
+	// EnforcesLineageBudgets selects policy.Rule.EnforceBudgets, under which a commit leaves no room to exceed a rejection budget.
+	EnforcesLineageBudgets bool
+	// RequiresCurrentProfile commits a proposal only while the configuration in force also has a profile for it.
+	RequiresCurrentProfile bool
+	// RequiresEligibleApprovals lets a team approve only an escalation whose entry proves its obligations met and its signer current.
+	RequiresEligibleApprovals bool
+
 	// HasObservedDomains takes votes in an observed domain, and accepts the operations on observations.
 	HasObservedDomains bool
 
@@ -117,6 +124,10 @@ func buildRules(version int) Rules {
 		CountsIncompleteDraws:  version >= 4,
 
 		IgnoresPostdatedAttempts: version >= 4,
+
+		EnforcesLineageBudgets:    version >= 5,
+		RequiresCurrentProfile:    version >= 5,
+		RequiresEligibleApprovals: version >= 5,
 
 		HasObservedDomains: version >= 4,
 
