@@ -31,6 +31,13 @@ func dropInboundPackets(t *testing.T, socket syscall.Conn) {
 	require.NoError(t, filterErr)
 }
 
+// listenWithoutMPTCP returns a plain TCP listener. By default, Go listens on an MPTCP socket, which accepts no packet filter.
+func listenWithoutMPTCP(t *testing.T) net.Listener {
+	var config net.ListenConfig
+	config.SetMultipathTCP(false)
+	return require.Value(config.Listen(t.Context(), "tcp", loopbackAddress))
+}
+
 func newEmptyCase() *justification.Case {
 	return &justification.Case{Change: &justification.Change{}, Policy: &justification.Policy{}, Bundle: &bundle.Bundle{}, JudgeVersion: "v1"}
 }
@@ -39,7 +46,7 @@ func newEmptyCase() *justification.Case {
 func TestDialTimeoutIsAnOutage(t *testing.T) {
 	require.SkipIfShort(t)
 	t.Parallel()
-	listener := require.Value(net.Listen("tcp", "127.0.0.1:0"))
+	listener := listenWithoutMPTCP(t)
 	defer listener.Close()
 	dropInboundPackets(t, listener.(*net.TCPListener))
 	router := newTestRouter(t, longTimeouts, Config{JudgeVersion: "v1", Address: listener.Addr().String()})
