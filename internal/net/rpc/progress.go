@@ -41,6 +41,10 @@ func RequestProgress(ctx context.Context, onProgress func(Progress)) context.Con
 // SendProgress does nothing unless the client has asked for that step. Only the handler's goroutine may call it.
 func SendProgress(response http.ResponseWriter, request *http.Request, progress Progress) {
 	if value := request.Header.Get(acknowledgeHeader); value == storageValue || value != "" && progress == ProgressReceived {
+		// The HTTP/2 server encodes an interim response on another goroutine, which outlives WriteHeader if the call is canceled.
+		// It copies the header map only if that has a Content-Length, which it does not send.
+		response.Header().Set("Content-Length", "0")
 		response.WriteHeader(http.StatusProcessing)
+		response.Header().Del("Content-Length")
 	}
 }
