@@ -21,7 +21,7 @@ import (
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
-const version3 = 3
+const version3, version4 = 3, 4
 
 // The scenarios use 64 validators in 8 lineages: f = 5, t = 21, the quorum is 43, q = 49, each minimum is 2 and each rejection budget is 5.
 const (

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"fmt"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 
@@ -25,10 +26,11 @@ const printOutcomesScript = `
 	for (const receipt of receipts) console.log('OUTCOME_' + verifyReceipt(genesis, receipt).outcome.toUpperCase());`
 
 func TestJavaScriptVerifiesEveryDecisionOfRandomOperations(t *testing.T) {
-	for seed := range uint64(12) {
+	versions := append(slices.Repeat([]uint32{version2, version3, signing.ProtocolVersion}, 4), version4, version4, version4, version4)
+	for seed, version := range versions {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			h := runRandomOperations(t, seed, []uint32{version2, version3, signing.ProtocolVersion}[seed%3])
+			h := runRandomOperations(t, uint64(seed), version)
 			h.checkDecisionsInJavaScript()
 		})
 	}

@@ -94,7 +94,7 @@ func (r *randomOperations) queueChange(operations []*pb.Operation) {
 
 func TestEveryEntryOfRandomOperationsVerifies(t *testing.T) {
 	require.SkipIfShort(t)
-	for _, version := range []uint32{version2, version3, signing.ProtocolVersion} {
+	for _, version := range []uint32{version2, version3, version4, signing.ProtocolVersion} {
 		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
 			t.Parallel()
 			observed := map[string]bool{}

@@ -92,6 +92,10 @@ type Rules struct {
 	ThrottlesRefusals bool
 	// LimitsVariants bounds a client's failed draws on the changes that it can reword without an attestor.
 	LimitsVariants bool
+
+	// The rules of version 5 on commits and reviewers follow.
+
+	// The rules of version 5 on claims and names follow.
 }
 
 func buildRules(version int) Rules {
@@ -143,6 +147,10 @@ func buildRules(version int) Rules {
 		DetectsOmissions:  version >= 4,
 		ThrottlesRefusals: version < 4,
 		LimitsVariants:    version >= 4,
+
+		// Commits and reviewers.
+
+		// Claims and names.
 	}
 }
 

@@ -73,5 +73,5 @@ func TestIdentityNamesTheLatestVersionThatOpenedIt(t *testing.T) {
 		writeFile(t, root.fs, root.getPath(name), binary.BigEndian.AppendUint32(content, computeChecksum(0, content)))
 	}
 	_, _, err = Open(makeOptions(root.fs, OpenPebbleIndex))
-	require.ErrorContains(t, err, "has version 5")
+	require.ErrorContains(t, err, "has version 6")
 }
