@@ -159,40 +159,48 @@ func TestUpgradeFromVersion3(t *testing.T) {
 	for _, stop := range []string{"sigterm", "sigkill"} {
 		t.Run(stop, func(t *testing.T) {
 			c := unpackCluster(t, executable, "version3", stop)
-			for index := range 8 {
-				c.startNodes("validator-0" + strconv.Itoa(index))
-			}
-			var actual []string
-			for _, entry := range c.waitForStoredProposals() {
-				actual = append(actual, cmp.Or(entry.EscalationReason, entry.Outcome))
-			}
-			if expected := []string{"committed", "refused", "committed", "refused", "committed", "attempt_limit"}[:max(len(actual), 2)]; !slices.Equal(actual, expected) {
-				t.Errorf("stored proposals have the results %q, expected %q", actual, expected)
-			}
-			c.checkHistory()
-			c.attestEvidence()
-			c.requireCommit("after-upgrade")
-			c.runCommand("audit --receipt observed/last-receipt.json" + clientFlags)
-			c.requireFailure("evidence "+c.readFile("observed/redacted.txt")+" --output redacted"+clientFlags, "redacted")
-			if output := c.runCommand("explain 0" + clientFlags); !strings.Contains(output, "applied") {
-				t.Errorf("explain prints\n%s\nexpected the result of the release's claim", output)
-			}
+			c.continueSavedLog()
 			unclaimed := c.parseEntries(c.runCommand("verify observed/certificates/unclaimed-commit.json --json --genesis cluster/genesis.json"))[0]
 			if output := c.runCommand("explain " + strconv.Itoa(unclaimed.Index) + clientFlags); !strings.Contains(output, "precedes the upgrade to protocol version 4") {
 				t.Errorf("explain prints\n%s\nexpected that the gate denies the release's commit", output)
 			}
-
-			// Each redaction must remove the rationales of its entry, and keep those of the others.
-			files := require.Value(os.ReadDir(filepath.Join(c.directory, "observed/rationales")))
-			for _, file := range files {
-				actual, expected := c.runCommand("rationale --json "+file.Name()+clientFlags), c.readFile("observed/rationales/"+file.Name())
-				if path := "rationales.#.text"; gjson.Get(actual, path).Raw != gjson.Get(expected, path).Raw {
-					t.Errorf("rationales are\n%s\nexpected\n%s", actual, expected)
-				}
-				c.runCommand("redact " + file.Name() + " --item note.txt" + operatorFlags)
-				c.requireFailure("rationale "+file.Name()+clientFlags, "redacted")
-			}
+			c.checkRedactionsOfRationales()
 		})
+	}
+}
+
+// continueSavedLog starts a cluster of release 0.3 or later, compares it with what the release had answered, and commits.
+func (c *savedCluster) continueSavedLog() {
+	for index := range 8 {
+		c.startNodes("validator-0" + strconv.Itoa(index))
+	}
+	var actual []string
+	for _, entry := range c.waitForStoredProposals() {
+		actual = append(actual, cmp.Or(entry.EscalationReason, entry.Outcome))
+	}
+	if expected := []string{"committed", "refused", "committed", "refused", "committed", "attempt_limit"}[:max(len(actual), 2)]; !slices.Equal(actual, expected) {
+		c.t.Errorf("stored proposals have the results %q, expected %q", actual, expected)
+	}
+	c.checkHistory()
+	c.attestEvidence()
+	c.requireCommit("after-upgrade")
+	c.runCommand("audit --receipt observed/last-receipt.json" + clientFlags)
+	c.requireFailure("evidence "+c.readFile("observed/redacted.txt")+" --output redacted"+clientFlags, "redacted")
+	if output := c.runCommand("explain 0" + clientFlags); !strings.Contains(output, "applied") {
+		c.t.Errorf("explain prints\n%s\nexpected the result of the release's claim", output)
+	}
+}
+
+// checkRedactionsOfRationales requires that each redaction removes the rationales of its entry, and keeps those of the others.
+func (c *savedCluster) checkRedactionsOfRationales() {
+	files := require.Value(os.ReadDir(filepath.Join(c.directory, "observed/rationales")))
+	for _, file := range files {
+		actual, expected := c.runCommand("rationale --json "+file.Name()+clientFlags), c.readFile("observed/rationales/"+file.Name())
+		if path := "rationales.#.text"; gjson.Get(actual, path).Raw != gjson.Get(expected, path).Raw {
+			c.t.Errorf("rationales are\n%s\nexpected\n%s", actual, expected)
+		}
+		c.runCommand("redact " + file.Name() + " --item note.txt" + operatorFlags)
+		c.requireFailure("rationale "+file.Name()+clientFlags, "redacted")
 	}
 }
 
