@@ -39,7 +39,7 @@ func startFixedAgent(t *testing.T, status int, body string) (*remote.Client, *at
 }
 
 func formatCompletion(content any, finishReason string, promptTokens int) string {
-	return fmt.Sprintf(`{"model": "m", "choices": [{"message": {"content": %s}, "finish_reason": %q}], "usage": {"prompt_tokens": %d}}`,
+	return fmt.Sprintf(`{"model": "m", "choices": [{"message": {"content": %s}, "finish_reason": %q}], "usage": {"prompt_tokens": %d, "completion_tokens": 7}}`,
 		require.Value(json.Marshal(content)), finishReason, promptTokens)
 }
 

@@ -2,6 +2,8 @@
 
 import json
 import os
+import re
+import socket
 import sys
 from http.server import BaseHTTPRequestHandler
 from pathlib import Path
@@ -18,6 +20,21 @@ Answer with one JSON object: {"verdict": "endorse" | "reject" | "abstain", "item
 To reject, name the item that shows the problem, or else the one that approves the change. If unsure, abstain. Policy: """
 
 
+def build_object(members: list[tuple[str, Any]]) -> dict[str, Any]:
+    """Refuse a duplicate key in any letter case, because json.loads would keep only its last value."""
+    if len(result := {name.lower(): value for name, value in members}) < len(members):
+        raise ValueError("the model's answer has a duplicate key")
+    return result
+
+
+def parse_answer(content: str) -> dict[str, Any]:
+    """Keep a rejection whatever the types of its other members, which JSON mode does not constrain."""
+    if str((answer := json.loads(content, object_pairs_hook=build_object))["verdict"]).strip().lower() != "reject":
+        return json.loads(content)
+    item = re.match(r"(?ai)[\[\s']*(?:item)?[\s#]*(\d{1,9})(?:\.0)?(?:$|[\s,'\]])", str(answer.get("item")))
+    return {"verdict": "reject", "item": int(item[1]) if item else 0, **{name: str(answer.get(name) or "") for name in ("location", "rationale")}}
+
+
 def judge_case(policy: dict[str, Any], case: dict[str, Any]) -> dict[str, Any]:
     """Return the response for the validator. Abstain unless the model can read all of case: a token has at least one byte."""
     messages = [{"role": "system", "content": PROMPT + json.dumps(policy)}, {"role": "user", "content": json.dumps(case, ensure_ascii=False)}]
@@ -31,7 +48,7 @@ def judge_case(policy: dict[str, Any], case: dict[str, Any]) -> dict[str, Any]:
     choice, usage = completion["choices"][0], completion["usage"]
     if choice.get("finish_reason") != "stop":
         raise ValueError(f"finish_reason is {choice.get('finish_reason')!r}, expected 'stop'")
-    return {**json.loads(choice["message"]["content"]), "judge_version": f"{completion['model']}/{PROMPT_VERSION}",
+    return {**parse_answer(choice["message"]["content"]), "judge_version": f"{completion['model']}/{PROMPT_VERSION}",
             "input_tokens": usage["prompt_tokens"], "output_tokens": usage["completion_tokens"]}
 
 
@@ -44,7 +61,8 @@ class JudgeHandler(BaseHTTPRequestHandler):
             status, body = {429: 429, 400: 500, 413: 500, 422: 500}.get(error.code, 503), str(error)
             retry_after = error.headers.get("Retry-After", "0")
         except (OSError, ValueError, LookupError, TypeError) as error:  # Never an abstention, which calibration would count as a vote.
-            status, body = 503 if isinstance(error, OSError) else 500, repr(error)
+            # A timeout is no 503, because a slow case can cause it.
+            status, body = 503 if isinstance(error, OSError) and not isinstance(error, socket.timeout) else 500, repr(error)
         self.wfile.write(f"HTTP/1.0 {status} \r\nRetry-After: {retry_after}\r\n\r\n{body}".encode())
 
 

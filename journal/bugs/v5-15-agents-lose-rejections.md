@@ -1,0 +1,19 @@
+# V5-15: The shipped agents turned a rejection into an abstention or an endorsement
+
+**Found by** models that tested the manual and the connectors' failure reports.
+
+**Symptom.** Three of five models wrote `"item": "1"`. The Go agent abstained, and the change committed without their veto. The Python agent endorsed `{"verdict": "reject", ..., "verdict": "endorse"}`.
+
+**Cause.** The Go agent decoded every answer into one typed struct, although JSON mode constrains no type. The Python agent passed on the result of `json.loads`, which keeps a key's last value.
+
+**Fix.** Both agents read the verdict first. A rejection stands whatever the types of its other members; its item may be `2`, `2.0`, `"2"`, `"item #2"` or the first of a list.
+The Python agent refuses a duplicate key in any letter case. It also reported its own timeout as status 503, after which a validator repeats the call; it is now an error that the probe attributes.
+
+**Tests.** `TestGoAgentKeepsRejections` and `TestPythonAgentKeepsRejections`. Both fail without the fix. The timeout of 120 s has no test.
+
+**Cost.** None. Endorsements are parsed as strictly as before, so no more of them count, and the judge versions stay.
+
+**Wrong guesses, and what remains.**
+- Lenient parsing of all verdicts would make more endorsements count, and so need new calibrations.
+- The first pattern took the first integer anywhere, which turns the name `1.json` into item 1. A guessed item can withdraw another client's commit.
+- For that reason a rejection that names no existing item stays an abstention, as do an incomplete answer and one with a duplicate key, which the Go agent documents. None of them counts toward a lineage's minimum.
