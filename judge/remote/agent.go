@@ -32,6 +32,9 @@ type agent struct {
 	maxQueued, queuedCount, shadowCount int
 	// hasAssessedProbe makes every error on the probe case a failure.
 	hasAssessedProbe bool
+	// hasAssessedCase is set by the first answer to any other case.
+	hasAssessedCase bool
+	clock           healthClock
 }
 
 // waitUntil requires the mutex, and releases it while it waits.
@@ -131,11 +134,8 @@ func (a *agent) judgeWithFailover(ctx context.Context, c *justification.Case, is
 		}
 		tried = append(tried, target)
 		result := target.runCall(ctx, &call{id: id, isLive: isLive, hasAlternative: hasAlternative}, c)
-		if result.kind == resultAssessed || ctx.Err() != nil || !hasAlternative() {
-			return result.judgment, result.err
-		}
-		mayDependOnCase := result.kind == resultCaseError || result.kind == resultTimeout
-		if mayDependOnCase && a.awaitProbe(ctx, target).kind != resultFailed {
+		isDueToCase := result.kind == resultCaseError || result.kind == resultTimeout
+		if isDueToCase || result.kind == resultAssessed || ctx.Err() != nil || !hasAlternative() {
 			return result.judgment, result.err
 		}
 	}
@@ -189,7 +189,7 @@ func (a *agent) judgeProbe(ctx context.Context, _ *justification.Case) (judge.Ju
 
 // awaitProbe probes the targets, and returns the first assessment or else the best result. It requires the mutex, and releases it while it waits.
 func (a *agent) awaitProbe(ctx context.Context, targets ...*endpoint) (best callResult) {
-	requestedAt := time.Now()
+	requestedAt := a.getHealthTime()
 	for _, e := range targets {
 		e.requestProbe()
 	}

@@ -118,8 +118,8 @@ func selectProtocols(hasTLS bool) *http.Protocols {
 // Close closes the connections that no call uses.
 func (c *Client) Close() { c.transport.CloseIdleConnections() }
 
-// Judge returns the agent's unchecked judgment, whatever its version. An error that does not depend on the case is a
-// judge.TransientError that wraps ErrUnavailable.
+// Judge returns the agent's unchecked judgment, whatever its version. A failure of the connection, or one that the agent
+// reports as transient, is a judge.TransientError that wraps ErrUnavailable.
 func (c *Client) Judge(ctx context.Context, judged *justification.Case) (judge.Judgment, error) {
 	response, err := c.requestJudgment(ctx, signing.Digest{}, judged)
 	return decodeJudgment(response), err
@@ -138,6 +138,7 @@ func (c *Client) requestJudgment(ctx context.Context, callID signing.Digest, jud
 	if err != nil {
 		return nil, err
 	}
+	ctx = traceRequest(ctx)
 	if c.target.isJSON {
 		return c.requestJSONJudgment(ctx, judged)
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/pilgrim-cloud/declog/judge"
 	"github.com/pilgrim-cloud/declog/justification"
@@ -40,6 +41,8 @@ type endpoint struct {
 	// isResumable is the agent's latest JudgeResponse.resumable.
 	isResumable, isClosed bool
 	nextWarningAt         time.Time
+	// failedCases has the call IDs as keys.
+	failedCases *simplelru.LRU[signing.Digest, caseFailures]
 	health
 }
 
@@ -92,24 +95,11 @@ func (e *endpoint) checkUsable(now time.Time) error {
 
 // runCall takes a slot, and releases the mutex while it waits.
 func (e *endpoint) runCall(ctx context.Context, current *call, c *justification.Case) callResult {
-	current.startedAt, current.hasSlot = time.Now(), true
+	current.hasSlot = true
 	e.usedSlotCount++
 	defer e.releaseSlot(current)
 	e.scheduleCheck()
-	for isRepeated := false; ; {
-		result := e.sendRequest(ctx, current, c)
-		switch {
-		case errors.Is(result.err, errResume):
-		case errors.Is(result.err, errLost) && !isRepeated:
-			// With the same ID, the agent could attach the request to the call that hangs.
-			isRepeated, current.id, current.startedAt = true, signing.Hash("judge-call", current.id[:]), time.Now()
-		case result.kind == resultTimeout && e.fault != nil:
-			return callResult{kind: resultFailed, err: e.fault}
-		default:
-			e.observeCall(result, time.Since(current.startedAt))
-			return result
-		}
-	}
+	return e.deliverCase(ctx, current, c)
 }
 
 func (e *endpoint) releaseSlot(ended *call) {
@@ -135,7 +125,7 @@ func (e *endpoint) sendRequest(ctx context.Context, current *call, c *justificat
 	selected.calls[current] = struct{}{}
 	result := e.exchangeCase(ctx, selected.client, current, c, e.agent.options.CallTimeout)
 	if result.kind <= resultCaseError {
-		selected.answeredAt = time.Now()
+		selected.answeredAt = e.agent.getHealthTime()
 	}
 	if delete(selected.calls, current); selected.isRetired {
 		e.closeRetiredConnections()
@@ -173,13 +163,13 @@ func (e *endpoint) closeConnections() {
 	for _, closed := range e.connections {
 		closed.abortCalls(errClosed)
 	}
-	e.cancelProbes(time.Now())
+	e.cancelProbes(e.agent.getHealthTime())
 	e.agent.notifyWaiters()
 }
 
 // exchangeCase sends one request, which ends timeout after the start of the call. It releases the mutex while it waits.
 func (e *endpoint) exchangeCase(ctx context.Context, client *Client, current *call, c *justification.Case, timeout time.Duration) callResult {
-	id, deadline, version := current.id, current.startedAt.Add(timeout), e.config.JudgeVersion
+	id, deadline, version := current.id, time.Now().Add(timeout-e.agent.getHealthTime().Sub(current.startedAt)), e.config.JudgeVersion
 	requestCtx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	e.agent.mutex.Unlock()
@@ -208,7 +198,7 @@ func (e *endpoint) exchangeCase(ctx context.Context, client *Client, current *ca
 		return callResult{kind: resultFailed, err: err}
 	default:
 		e.logWarning("the agent failed on a case", "error", err)
-		return callResult{kind: resultCaseError, judgment: newFailureJudgment(version, pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE)}
+		return e.newCaseError()
 	}
 }
 

@@ -10,7 +10,6 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/protocol/probe"
 	"github.com/pilgrim-cloud/declog/judge"
-	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 const (
@@ -56,6 +55,9 @@ type health struct {
 	probeResult                                           callResult
 	probeStartedAt, probeEndedAt                          time.Time
 	isProbeRequested, hasLostProbe, hasUnreportedRecovery bool
+	// probePassedAt is the start of the probe that was assessed last, and probeFailedAt the time of the latest failure of one.
+	probePassedAt, probeFailedAt time.Time
+	endedProbeCount              int
 }
 
 // peakDuration is a decaying maximum, or 0 without a sample. One outlier can about double it.
@@ -88,12 +90,13 @@ func (e *endpoint) setFault(cause string) {
 		e.logger.Warn("the agent's endpoint has failed", "cause", cause)
 	}
 	e.fault, e.recoveredAt, e.hasUnreportedRecovery = fmt.Errorf("%w: %s %s", ErrUnavailable, e.config.Address, cause), time.Time{}, false
+	e.probeFailedAt = e.agent.getHealthTime()
 	e.agent.notifyWaiters()
 }
 
 // recordAnswer takes a response that shows the endpoint to work.
 func (e *endpoint) recordAnswer(kind resultKind) {
-	e.answeredAt, e.probeFailureCount = time.Now(), 0
+	e.answeredAt, e.probeFailureCount = e.agent.getHealthTime(), 0
 	if kind != resultRateLimited {
 		e.rateLimitedAt = time.Time{}
 	} else if e.rateLimitedAt.IsZero() {
@@ -116,6 +119,7 @@ func (e *endpoint) observeCall(result callResult, duration time.Duration) {
 	case resultAssessed:
 		e.callDuration.addSample(duration)
 		e.nextReconnectAt = time.Time{}
+		e.agent.hasAssessedCase = true
 		e.recordAnswer(result.kind)
 	case resultRateLimited:
 		e.recordAnswer(result.kind)
@@ -127,7 +131,7 @@ func (e *endpoint) observeCall(result callResult, duration time.Duration) {
 
 func (e *endpoint) requestProbe() {
 	e.isProbeRequested = true
-	e.startDueProbe(time.Now())
+	e.startDueProbe(e.agent.getHealthTime())
 	e.scheduleCheck()
 }
 
@@ -148,12 +152,14 @@ func (e *endpoint) scheduleCheck() {
 	if e.isCheckScheduled || e.isClosed || isIdle && e.fault == nil && e.recoveredAt.IsZero() && e.rateLimitedAt.IsZero() {
 		return
 	}
+	e.agent.getHealthTime() // The idle time until now is no pause.
 	e.isCheckScheduled = true
 	time.AfterFunc(checkInterval, func() {
 		e.agent.mutex.Lock()
 		defer e.agent.mutex.Unlock()
+		now := e.agent.getHealthTime()
 		if e.isCheckScheduled = false; !e.isClosed {
-			e.checkHealth(time.Now())
+			e.checkHealth(now)
 			e.scheduleCheck()
 		}
 	})
@@ -177,7 +183,7 @@ func (e *endpoint) checkHealth(now time.Time) {
 	if !e.recoveredAt.IsZero() && now.Sub(e.recoveredAt) >= lossDelay {
 		e.completeRecovery()
 	}
-	if e.isConcurrent && !e.isResumable {
+	if e.isConcurrent && !e.isResumable && !e.template.target.isJSON { // A JSON agent is local, so no partition stalls its connections.
 		e.abortStalledConnections(now)
 	}
 	e.startDueProbe(now)
@@ -263,36 +269,43 @@ func (e *endpoint) isProbeDue(now time.Time) bool {
 }
 
 func (e *endpoint) startDueProbe(now time.Time) {
-	if e.isClosed || !e.isProbeDue(now) || e.pushback.reserveNextCall(now) != nil {
+	if e.isClosed || !e.isProbeDue(now) || e.pushback.reserveNextCall(time.Now()) != nil {
 		return
 	}
 	ctx, cancel := context.WithCancelCause(context.Background())
 	sent, client := &call{startedAt: now, interrupt: cancel}, e.template.clone()
 	e.probes, e.isProbeRequested = append(e.probes, sent), false
+	pausedDuration := e.agent.clock.pausedDuration
 	go func() {
 		defer cancel(nil)
 		defer client.disconnect()
-		c := probe.NewCase(e.config.JudgeVersion, now.UnixMilli())
+		c := probe.NewCase(e.config.JudgeVersion, time.Now().UnixMilli())
 		e.agent.mutex.Lock()
 		defer e.agent.mutex.Unlock()
 		result := e.exchangeCase(ctx, client, sent, c, e.agent.options.CallTimeout)
 		e.probes = slices.DeleteFunc(e.probes, func(other *call) bool { return other == sent })
-		if result.kind != resultCanceled && !e.isClosed {
-			e.observeProbe(sent.startedAt, result)
-			e.agent.notifyWaiters()
-			e.scheduleCheck()
+		e.endedProbeCount++
+		now := e.agent.getHealthTime()
+		switch {
+		case result.kind == resultCanceled || e.isClosed:
+		case result.kind >= resultTimeout && e.agent.clock.pausedDuration-pausedDuration >= minSilence:
+			e.isProbeRequested = true // The timeouts of a request, a dial and a write include the pause.
+		default:
+			e.observeProbe(sent.startedAt, now, result)
 		}
+		e.agent.notifyWaiters()
+		e.scheduleCheck()
 	}()
 }
 
-func (e *endpoint) observeProbe(startedAt time.Time, result callResult) {
+func (e *endpoint) observeProbe(startedAt, now time.Time, result callResult) {
 	if result.kind == resultAssessed && judge.IsFailureReason(result.judgment.Vote.GetAbstentionReason()) {
 		result.kind = resultCaseError
 	}
 	if result.kind == resultCaseError && e.agent.hasAssessedProbe {
 		result.kind = resultFailed
 	}
-	now, hadFailed := time.Now(), e.fault != nil
+	hadFailed := e.fault != nil
 	e.probeResult, e.probeStartedAt, e.probeEndedAt = result, startedAt, now
 	switch result.kind {
 	case resultTimeout:
@@ -304,11 +317,13 @@ func (e *endpoint) observeProbe(startedAt time.Time, result callResult) {
 		if e.probeFailureCount++; e.probeFailureCount >= maxProbeFailures {
 			e.setFault(describeProbeFailure(result))
 		}
-		e.isProbeRequested = true
+		e.isProbeRequested, e.probeFailedAt = true, now
 	case resultRateLimited:
 		e.recordAnswer(result.kind)
 	default: // An agent that has never assessed the probe case may be unable to, and yet work.
-		e.agent.hasAssessedProbe = e.agent.hasAssessedProbe || result.kind == resultAssessed
+		if result.kind == resultAssessed {
+			e.agent.hasAssessedProbe, e.probePassedAt = true, startedAt
+		}
 		e.probeDuration.addSample(now.Sub(startedAt))
 		if e.recordAnswer(result.kind); hadFailed {
 			e.hasUnreportedRecovery, e.isProbeRequested = true, false
@@ -322,7 +337,7 @@ func describeProbeFailure(result callResult) string {
 	switch {
 	case result.err != nil:
 		return "fails: " + strings.TrimPrefix(result.err.Error(), ErrUnavailable.Error()+": ")
-	case result.judgment.Vote.GetAbstentionReason() == pb.AbstentionReason_ABSTENTION_REASON_JUDGE_VERSION_MISMATCH:
+	case result.isVersionMismatch():
 		return fmt.Sprintf("reports the version %q", result.judgment.Version)
 	default:
 		return "fails on the probe case"
@@ -332,7 +347,7 @@ func describeProbeFailure(result callResult) string {
 // bypassSilentConnections follows an answer to a probe that started at probedAt. The overdue calls are then slow, lost or on a broken connection.
 // Repeating a slow one would be a second draw, so they continue. If they occupy all slots, they give those up.
 func (e *endpoint) bypassSilentConnections(probedAt time.Time) {
-	now, oldestStart, silentCallCount := time.Now(), probedAt, 0
+	now, oldestStart, silentCallCount := e.agent.getHealthTime(), probedAt, 0
 	if now.Before(e.nextReconnectAt) {
 		return
 	}

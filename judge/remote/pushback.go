@@ -5,7 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http/httptrace"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -35,6 +38,20 @@ func encodeError(err error) error {
 	return rpc.NewRetryableError(code, err, judge.GetRetryDelay(err))
 }
 
+// The failures of a request that the agent may have received. errConnectionLost wraps errNoResponse.
+var (
+	errNoResponse     = errors.New("the request got no response")
+	errConnectionLost = fmt.Errorf("%w on its connection", errNoResponse)
+)
+
+type requestStartKey struct{}
+
+// traceRequest returns the context for one request and for its decodeError.
+func traceRequest(ctx context.Context) context.Context {
+	isStarted := &atomic.Bool{}
+	return httptrace.WithClientTrace(context.WithValue(ctx, requestStartKey{}, isStarted), &httptrace.ClientTrace{WroteHeaders: func() { isStarted.Store(true) }})
+}
+
 // decodeError is the inverse of encodeError. It also makes a failure of the connection a judge.TransientError,
 // including the timeout of a dial or a write, which has the same code as the deadline of ctx.
 func decodeError(ctx context.Context, err error) error {
@@ -44,14 +61,28 @@ func decodeError(ctx context.Context, err error) error {
 	if isCallTimeout || isRefusedResponse(err) || connect.IsWireError(err) && code != connect.CodeUnavailable && code != connect.CodeResourceExhausted {
 		return err
 	}
-	transient := &judge.TransientError{Cause: fmt.Errorf("%w: %w", ErrUnavailable, err)}
-	if connect.IsWireError(err) {
-		transient.RetryAfter = rpc.GetRetryDelay(err, maxRetryDelay)
-		if transient.IsRateLimit = code == connect.CodeResourceExhausted; transient.IsRateLimit {
-			transient.RetryAfter = cmp.Or(transient.RetryAfter, defaultRateLimitDelay)
-		}
+	if !connect.IsWireError(err) {
+		return &judge.TransientError{Cause: fmt.Errorf("%w: %w: %w", ErrUnavailable, classifyTransportError(ctx, err), err)}
+	}
+	transient := &judge.TransientError{Cause: fmt.Errorf("%w: %w", ErrUnavailable, err), RetryAfter: rpc.GetRetryDelay(err, maxRetryDelay)}
+	if transient.IsRateLimit = code == connect.CodeResourceExhausted; transient.IsRateLimit {
+		transient.RetryAfter = cmp.Or(transient.RetryAfter, defaultRateLimitDelay)
 	}
 	return transient
+}
+
+// classifyTransportError reads messages, because net/http does not export its HTTP/2 errors.
+func classifyTransportError(ctx context.Context, err error) error {
+	switch message := err.Error(); {
+	case !ctx.Value(requestStartKey{}).(*atomic.Bool).Load():
+		return judge.ErrNotSent
+	case !strings.Contains(message, "stream error: "):
+		return errConnectionLost
+	case strings.Contains(message, "; REFUSED_STREAM"): // RFC 9113, section 8.7: the request was not processed.
+		return judge.ErrNotSent
+	default:
+		return errNoResponse
+	}
 }
 
 func newOverloadError(cause string) error {

@@ -3,7 +3,6 @@ package remote
 import (
 	"context"
 	"encoding/binary"
-	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -18,16 +17,27 @@ import (
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
-// startRawAgent answers each call with the encoded messages, as an agent without a protobuf library can.
+// startRawAgent answers each case with the encoded messages, as an agent without a protobuf library can. It rejects the probe case.
 func startRawAgent(t *testing.T, messages ...[]byte) string {
-	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		_, _ = io.Copy(io.Discard, request.Body)
-		writer.Header().Set("Content-Type", "application/grpc")
-		for _, message := range messages {
-			_, _ = writer.Write(append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(message))), message...))
+	return startRawHandler(t, func(writer http.ResponseWriter, request *http.Request) {
+		if isProbeRequest(request) {
+			writeRawMessages(writer, encodeRejection(""))
+		} else {
+			writeRawMessages(writer, messages...)
 		}
-		writer.Header().Set(http.TrailerPrefix+"Grpc-Status", "0")
-	}))
+	})
+}
+
+func writeRawMessages(writer http.ResponseWriter, messages ...[]byte) {
+	writer.Header().Set("Content-Type", "application/grpc")
+	for _, message := range messages {
+		_, _ = writer.Write(append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(message))), message...))
+	}
+	writer.Header().Set(http.TrailerPrefix+"Grpc-Status", "0")
+}
+
+func startRawHandler(t *testing.T, handler http.HandlerFunc) string {
+	server := httptest.NewUnstartedServer(handler)
 	server.Config.Protocols = selectProtocols(false)
 	server.Start()
 	t.Cleanup(server.Close)

@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"fmt"
 	"io"
 	"net"
 	"sync"
@@ -8,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/pilgrim-cloud/declog/internal/require"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
@@ -113,15 +115,23 @@ func TestCallSurvivesALostConnectionAndARestartOfTheValidator(t *testing.T) {
 			}
 			router, errs := newTestRouter(t, options, config), make(chan error)
 			go func() {
-				_, err := router.Judge(t.Context(), c)
+				judgment, err := router.Judge(t.Context(), c)
+				if err == nil && judgment.Vote.GetVerdict() != pb.Verdict_VERDICT_REJECT {
+					err = fmt.Errorf("the vote is {%v}, expected a rejection", judgment.Vote)
+				}
 				errs <- err
 			}()
 			mock.waitForLiveCalls(t, 1)
 			interruptCall(proxy, router)
-			require.ErrorIs(t, <-errs, ErrUnavailable)
+			if name == "restart" {
+				require.ErrorIs(t, <-errs, ErrUnavailable)
+			}
 			requireRejection := startCall(t, newProbedRouter(t, options, config), c)
 			release()
 			requireRejection()
+			if name == "lost connection" { // The router resumes the call itself.
+				require.NoError(t, <-errs)
+			}
 			mock.requireLiveCallCount(t, 1)
 		})
 	}

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
 	"github.com/pilgrim-cloud/declog/judge"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -57,9 +59,10 @@ func (r *Router) addEndpoint(config Config, options Options) error {
 		return fmt.Errorf("address %q is listed twice for judge_version %q", config.Address, config.JudgeVersion)
 	}
 	owner.maxQueued += cmp.Or(config.MaxQueued, defaultMaxQueued)
+	failedCases, _ := simplelru.NewLRU[signing.Digest, caseFailures](maxFailedCases, nil) // It fails only for a size below 1.
 	owner.endpoints = append(owner.endpoints, &endpoint{
 		agent: owner, config: config, template: template, maxConcurrency: cmp.Or(config.MaxConcurrency, defaultMaxConcurrency),
-		logger: options.Logger.With("agent", config.Address, "judge_version", config.JudgeVersion),
+		logger: options.Logger.With("agent", config.Address, "judge_version", config.JudgeVersion), failedCases: failedCases,
 	})
 	r.agents[config.JudgeVersion] = owner
 	return nil
@@ -96,7 +99,7 @@ func (r *Router) ListFaults(judgeVersion string) (faults []error, hasWorkingEndp
 	target.mutex.Lock()
 	defer target.mutex.Unlock()
 	for _, e := range target.endpoints {
-		if fault := e.getFault(time.Now()); fault != nil {
+		if fault := e.getFault(target.getHealthTime()); fault != nil {
 			faults = append(faults, fault)
 		}
 	}
@@ -104,7 +107,8 @@ func (r *Router) ListFaults(judgeVersion string) (faults []error, hasWorkingEndp
 }
 
 // Judge assesses a live proposal. The vote is an abstention if no agent has the version or the agent reports
-// another, after CallTimeout, and if the agent fails on this case. An error wraps ErrUnavailable unless ctx ended.
+// another for the probe too, after CallTimeout, and if the agent fails on this case. The latter two follow a probe that has not failed,
+// so repeating such a call is a second draw. An error permits a repetition, and wraps ErrUnavailable unless ctx ended.
 func (r *Router) Judge(ctx context.Context, c *justification.Case) (judge.Judgment, error) {
 	return r.routeCase(ctx, c, (*agent).judgeLive)
 }

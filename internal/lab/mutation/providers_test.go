@@ -15,7 +15,7 @@ func init() {
 		},
 		mutant{
 			"a case fails over only if the probe fails too",
-			[]patch{{"judge/remote/agent.go", "if mayDependOnCase &&", "if false && mayDependOnCase &&"}},
+			[]patch{{"judge/remote/agent.go", "if isDueToCase ||", "if false && isDueToCase ||"}},
 			"./judge/remote", "TestWorkingEndpointKeepsACaseOnWhichItFails", "has judged 1 cases, expected 0",
 		},
 		mutant{

@@ -42,6 +42,9 @@ func runJudgeFailureScenario(t *testing.T, script func(s *lineageScenario, failu
 					failure.liveCallCount++
 				}
 				judgment, err := judge.Judgment{Vote: judge.NewAbstention(failure.reason)}, failure.err
+				if !isProbe && !failure.sparesProbe && err == nil && failure.reason != pb.AbstentionReason_ABSTENTION_REASON_JUDGE_VERSION_MISMATCH {
+					judgment, err = judge.Judgment{}, errModelDown // judge/remote reports a failure that the probe shows too as an error.
+				}
 				delay := time.Millisecond
 				if failure.reason == pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT && !failure.timesOutEarly {
 					delay = time.Duration(s.log.Parameters.GetJudgeTimeoutMs()) * time.Millisecond
@@ -122,9 +125,9 @@ func TestRestartRepeatsAFailedCallOnlyAfterAFailedProbe(t *testing.T) {
 				runJudgeFailureScenario(t, func(s *lineageScenario, failure *judgeFailure, submit func() *request) {
 					failure.reason, failure.sparesProbe, failure.timesOutEarly = reason, true, true
 					var requests []*request
-					for range 15 { // With isProbeFailing, these calls precede, cause and follow the first failed probe.
+					for range 15 { // With isProbeFailing, the first five calls precede the provider's failure.
 						pending := submit()
-						pending.mayEscalate, requests = !isProbeFailing, append(requests, pending)
+						pending.mayEscalate, requests = !isProbeFailing || len(requests) < 5, append(requests, pending)
 						if s.runFor(100 * time.Millisecond); isProbeFailing && len(requests) == 5 {
 							*failure = judgeFailure{reason: pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE}
 						}
@@ -134,9 +137,9 @@ func TestRestartRepeatsAFailedCallOnlyAfterAFailedProbe(t *testing.T) {
 					*failure = judgeFailure{}
 					applyFault(s.lineage, (*node).start, nil)
 					for _, pending := range requests {
-						if isProbeFailing {
+						if !pending.mayEscalate {
 							s.checkCommit(pending, 10*time.Second, "")
-						} else if outcome := pending.waitForOutcome(40 * time.Second); outcome != pb.Outcome_OUTCOME_ESCALATED || countJudgeCalls(s.lineage) != 0 {
+						} else if outcome := pending.waitForOutcome(40 * time.Second); outcome != pb.Outcome_OUTCOME_ESCALATED || !isProbeFailing && countJudgeCalls(s.lineage) != 0 {
 							s.failf("the outcome is %v after %d repeated calls, expected an escalation without any", outcome, countJudgeCalls(s.lineage))
 						}
 					}
@@ -144,6 +147,22 @@ func TestRestartRepeatsAFailedCallOnlyAfterAFailedProbe(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The judges would endorse the proposal after the outage.
+func TestLaterOutageRepeatsNoErrorOnACase(t *testing.T) {
+	runJudgeFailureScenario(t, func(s *lineageScenario, failure *judgeFailure, submit func() *request) {
+		*failure = judgeFailure{reason: pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE, sparesProbe: true}
+		pending := submit()
+		pending.mayEscalate = true
+		s.runFor(2 * time.Second)
+		*failure = judgeFailure{err: errModelDown}
+		s.runFor(6 * time.Second)
+		*failure = judgeFailure{}
+		if outcome := pending.waitForOutcome(40 * time.Second); outcome != pb.Outcome_OUTCOME_ESCALATED {
+			s.failf("the outcome is %v, expected an escalation", outcome)
+		}
+	})
 }
 
 func TestRateLimitExtendsTheDeadline(t *testing.T) {

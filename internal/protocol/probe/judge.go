@@ -91,12 +91,12 @@ func (d *JudgeDetector) HandleLiveResult(judgment judge.Judgment, err error) {
 			isProbing: d.isProbing, hasAssessedProbe: d.hasAssessedProbe, baselineTicks: d.baselineTicks, hasProbeFailed: d.hasProbeFailed,
 			isWorking: true, hasResponded: true, initialErrorCount: -1,
 		}
-	case resultCaseError:
-		if d.isSuspected = true; d.initialErrorCount >= 0 {
+	case resultCaseError, resultFailed:
+		// The abstention accompanies an error if the agent has failed on the probe case too.
+		isAgentError := judgment.Vote.GetAbstentionReason() == pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE
+		if d.isSuspected = true; isAgentError && d.initialErrorCount >= 0 {
 			d.initialErrorCount++
 		}
-	case resultFailed:
-		d.isSuspected = true
 	}
 }
 

@@ -36,7 +36,6 @@ type proberHost interface {
 	// syncProbeWrite writes a record, and runs done once that is durable.
 	syncProbeWrite(done func())
 	requestHeartbeat()
-	handleProbeFailure()
 	handleJudgeRecovery()
 	queueFailureNotices(isJudgeWorking bool)
 }
@@ -107,9 +106,6 @@ func (p *prober) probeJudge() {
 	p.judge.SyncBaseline(p.config.ProbeBaseline, p.host.getJudgeVersion())
 	if faults, isWorking := p.listFaults(); !isWorking { // A call that hangs has no result that would start a probe.
 		p.judge.HandleLiveResult(judge.Judgment{}, faults[0])
-	}
-	if p.judge.IsRecoveryPending() {
-		p.host.handleProbeFailure()
 	}
 	if p.judge.TakeRecovery() {
 		p.host.handleJudgeRecovery()
@@ -232,8 +228,6 @@ func (r *Replica) syncProbeWrite(done func()) {
 	r.config.Store.AppendRationale(sha256.Sum256(probeRecord), probeRecord)
 	r.syncer.RunAfterSync(done)
 }
-
-func (r *Replica) handleProbeFailure() { r.voter.HandleProbeFailure() }
 
 func (r *Replica) handleJudgeRecovery() { r.voter.HandleJudgeRecovery() }
 

@@ -13,7 +13,7 @@ import (
 // JudgeFunc starts judging a case. It is called on the loop, must not block, and runs done once, on the loop.
 // The Voter applies the judge timeout and checks the justification.
 // After done without an error, the judge must not read the case, because its memory is reused.
-// It must read the evidence through judged.LoadCase.
+// It must read the evidence through judged.LoadCase. The Voter repeats a call after an error or a version mismatch, and takes other failures as due to the case.
 type JudgeFunc func(judged *justification.Case, done func(judge.Judgment, error))
 
 // Outbox sends this validator's ballots.

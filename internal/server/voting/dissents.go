@@ -3,7 +3,6 @@ package voting
 import (
 	"bytes"
 
-	"github.com/pilgrim-cloud/declog/judge"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -11,7 +10,7 @@ import (
 // A leader can read a ballot and withhold it. If the validator then restarted and called its judge again, a rejection or
 // an abstention could become an endorsement within one counted attempt. So each such vote is durable before it is sent,
 // and stays so until a finalized block has it. A lost endorsement needs no record: a second call cannot improve on it.
-// An error that the judge attributes to the case is stored too. The ledger takes it as no answer, so it stays until the proposal ends or a probe fails.
+// An error that the judge attributes to the case is stored too. The ledger takes it as no answer, so it stays until the proposal ends or the ledger counts a repetition.
 
 // storeDissent shares the fsync that precedes every ballot. It needs its own only while no ballot can be sent, as without a quorum.
 func (v *Voter) storeDissent(t *task, vote *pb.Vote) {
@@ -35,19 +34,6 @@ func (v *Voter) repeatDissent(t *task) bool {
 	}
 	v.repeatVote(t, dissent.GetVote(), "")
 	return true
-}
-
-// HandleProbeFailure revokes the stored errors, so that their calls are repeated even if a restart precedes HandleJudgeRecovery.
-func (v *Voter) HandleProbeFailure() {
-	if v.isRecoveryPending {
-		return
-	}
-	v.isRecoveryPending = true
-	for _, dissent := range v.config.Store.ListDissents() {
-		if judge.IsFailureReason(dissent.GetVote().GetAbstentionReason()) {
-			v.revokeDissent(dissent)
-		}
-	}
 }
 
 // revokeDissent appends a record without a vote, because a deletion is not durable.

@@ -62,9 +62,9 @@ func (v *Voter) inheritJudgment(t *task) bool {
 		v.recordFirstCall(t)
 		t.isJudgeStarted, t.judgeStartedAt = true, v.config.GetElapsed()
 		v.acceptResult(t, result)
-	case first.awaitsRecovery: // From now on, this task repeats the call after a recovery.
+	case first.hasFinalError:
 		v.recordFirstCall(t)
-		t.isJudgeStarted, t.awaitsRecovery, t.hasFailedSinceRecovery = true, true, true
+		t.isJudgeStarted, t.hasFinalError, t.hasFailedSinceRecovery = true, true, true
 		v.setVote(t, judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE))
 	case first.isJudgeStarted:
 		call.successor = t

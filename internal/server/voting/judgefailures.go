@@ -24,21 +24,21 @@ const minPersistentErrorCount = 3
 //	rate limit, failed judge        always                                     after three outages
 //	other retryable error           always                                     after three in a row
 //	timeout of a working judge      once, after the ledger has counted that    after that
-//	error attributed to the case    only if a probe has failed too             yes
+//	error attributed to the case    never                                      yes
 func (v *Voter) handleJudgeFailure(t *task, result *callResult) {
 	reason, err := result.judgment.Vote.GetAbstentionReason(), result.err
-	t.awaitsRecovery = result.isCaseError
+	t.hasFinalError = result.isCaseError
 	if reason != pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT {
 		reason = pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE // The ledger takes a version mismatch as final.
-	} else if !t.awaitsRecovery && !v.isRecoveryPending {
-		t.awaitsRecovery = true
+	} else if !t.hasFinalError {
+		t.hasFinalError = true
 		v.requestRedraw(t)
 	}
-	if t.awaitsRecovery && !v.isRecoveryPending {
+	if t.hasFinalError {
 		v.storeDissent(t, judge.NewAbstention(reason))
 	}
 	if err == nil || judge.IsRateLimit(err) {
-		t.errorCount, t.hasFailedSinceRecovery = 0, t.awaitsRecovery || err == nil && reason != pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT
+		t.errorCount, t.hasFailedSinceRecovery = 0, t.hasFinalError || err == nil && reason != pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT
 	} else if !errors.Is(err, judge.ErrNotSent) {
 		t.errorCount++
 		t.hasFailedSinceRecovery = t.errorCount >= minPersistentErrorCount
@@ -47,7 +47,7 @@ func (v *Voter) handleJudgeFailure(t *task, result *callResult) {
 	if t.vote == nil && (err == nil || t.retryDelay > 0 && !judge.IsRateLimit(err)) {
 		v.setVote(t, judge.NewAbstention(reason))
 	}
-	if t.awaitsRecovery {
+	if t.hasFinalError {
 		return
 	}
 	t.retryDelay = min(cmp.Or(2*t.retryDelay, minJudgeRetryDelay), maxJudgeRetryDelay)
@@ -91,10 +91,9 @@ func (v *Voter) isCaseError(t *task, reason pb.AbstentionReason, err error) bool
 	return err == nil && (reason == pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE || reason == pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT && isEarly)
 }
 
-// HandleJudgeRecovery offers the cases on which the judge has failed again, now that a failed probe has shown that they were not the cause.
-// Repeating them without that proof would let a judge that fails instead of rejecting draw until it endorses.
+// HandleJudgeRecovery resets the backoff of the calls that a provider's failure has ended. A final error stays:
+// the judge has attributed it to its case, and a repetition would let a judge that fails instead of rejecting draw until it endorses.
 func (v *Voter) HandleJudgeRecovery() {
-	v.isRecoveryPending = false
 	for _, call := range v.firstCalls.detached {
 		if call.task.hasFailedCall() {
 			v.restartJudging(call.task)
@@ -102,10 +101,10 @@ func (v *Voter) HandleJudgeRecovery() {
 	}
 	v.activateParked(math.MaxInt64)
 	for _, t := range v.orderedTasks {
-		if t.errorCount > 0 || t.awaitsRecovery {
+		if t.errorCount > 0 {
 			t.outageCount++
 		}
-		t.hasFailedSinceRecovery, t.retryDelay, t.errorCount = false, 0, 0
+		t.hasFailedSinceRecovery, t.retryDelay, t.errorCount = t.hasFinalError, 0, 0
 		if t.hasFailedCall() {
 			v.restartJudging(t)
 		}
@@ -124,7 +123,7 @@ func (v *Voter) QueueFailureNotices(isJudgeWorking bool) {
 }
 
 func (v *Voter) listDueNotices(t *task, isJudgeWorking bool) (notices []ballot.Confirmation) {
-	failsOnCase := (t.hasFailedSinceRecovery || t.outageCount >= minPersistentErrorCount) && (isJudgeWorking || t.awaitsRecovery)
+	failsOnCase := (t.hasFailedSinceRecovery || t.outageCount >= minPersistentErrorCount) && (isJudgeWorking || t.hasFinalError)
 	awaitsRedraw := t.redrawDeadline != 0
 	if !failsOnCase && !awaitsRedraw {
 		return nil
@@ -139,13 +138,14 @@ func (v *Voter) listDueNotices(t *task, isJudgeWorking bool) (notices []ballot.C
 	return notices
 }
 
-// hasFailedCall reports whether the task's call has failed, and no repetition is scheduled.
+// hasFailedCall reports whether the task's call has failed for its provider, and no repetition is scheduled.
 func (t *task) hasFailedCall() bool {
-	return t.awaitsRecovery || t.heldResult != nil && t.heldResult.isFailure()
+	result := t.heldResult
+	return result != nil && (result.err != nil || result.judgment.Vote.GetAbstentionReason() == pb.AbstentionReason_ABSTENTION_REASON_JUDGE_VERSION_MISMATCH)
 }
 
 func (v *Voter) restartJudging(t *task) {
-	t.isJudgeStarted, t.awaitsRecovery, t.heldResult, t.redrawDeadline = false, false, nil, 0
+	t.isJudgeStarted, t.hasFinalError, t.heldResult, t.redrawDeadline = false, false, nil, 0
 	v.activateTask(t)
 	v.startJudging(t)
 }

@@ -30,7 +30,7 @@ import (
 //	running   judging != nil                    checking, when the judge returns; held, if the call has failed
 //	checking  acceptResult has a job            held
 //	held      heldResult != nil                 voted or failed, by releaseResult; idle, if a retry inherits the result
-//	failed    awaitsRecovery, or a retry timer  idle, by restartJudging
+//	failed    hasFinalError, or a retry timer   idle, by restartJudging
 //	voted     isBundleRead                      none
 type judgment struct {
 	// judged is nil until the bundle has arrived, and if the proposal takes no votes. It has LoadBundle once the bundle was recycled.
@@ -44,8 +44,8 @@ type judgment struct {
 	predictedDraw *ledger.Draw
 	// heldResult waits for releaseResult, or is nil.
 	heldResult *callResult
-	// awaitsRecovery is set if the judge has failed on this case.
-	awaitsRecovery bool
+	// hasFinalError is set if the judge has failed on this case. Only a repetition that the ledger has counted clears it.
+	hasFinalError bool
 	// hasFailedSinceRecovery is set if the latest call ended after the judge's last recovery, with a failure that is likely to be due to the case.
 	hasFailedSinceRecovery bool
 	// errorCount is the number of consecutive calls that reached the judge and got a retryable error other than a rate limit.

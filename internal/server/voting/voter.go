@@ -46,8 +46,6 @@ type Voter struct {
 	fallbacks          fallbackBudget
 	// redraws lists the tasks that have a redrawDeadline, and some that had one.
 	redraws []*task
-	// isRecoveryPending is set from HandleProbeFailure until HandleJudgeRecovery. No error of the judge is stored meanwhile.
-	isRecoveryPending bool
 	// isMemoryScarce reports that the live heap has reached half of the size at which admission stops.
 	isMemoryScarce bool
 }
