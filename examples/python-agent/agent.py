@@ -30,7 +30,7 @@ def build_object(members: list[tuple[str, Any]]) -> dict[str, Any]:
 def parse_answer(content: str) -> dict[str, Any]:
     """Keep a rejection whatever the types of its other members, which JSON mode does not constrain."""
     if str((answer := json.loads(content, object_pairs_hook=build_object))["verdict"]).strip().lower() != "reject":
-        return json.loads(content)
+        return dict(json.loads(content))
     item = re.match(r"(?ai)[\[\s']*(?:item)?[\s#]*(\d{1,9})(?:\.0)?(?:$|[\s,'\]])", str(answer.get("item")))
     return {"verdict": "reject", "item": int(item[1]) if item else 0, **{name: str(answer.get(name) or "") for name in ("location", "rationale")}}
 
