@@ -68,7 +68,7 @@ func (c *Client) requestClaim(ctx context.Context, options verify.GateOptions, d
 }
 
 // RecordResult logs whether the client applied the changes that it claimed with claimID, and returns that entry.
-// entryIndexes are those of all decisions of the claim. Repeating it is safe: only a failure with a new note gets another entry.
+// entryIndexes are those of all decisions of the claim. Repeating it is safe: each failure gets an entry, and a success only one.
 // A failure after the claim was recorded as applied gives verify.ErrNotClaimed.
 func (c *Client) RecordResult(ctx context.Context, claimID string, isApplied bool, note string, entryIndexes ...uint64) (*verify.Decision, error) {
 	kind := pb.ClaimKind_CLAIM_KIND_FAILED
@@ -79,13 +79,12 @@ func (c *Client) RecordResult(ctx context.Context, claimID string, isApplied boo
 	if err != nil {
 		return nil, err
 	}
-	granted, err := c.findAccepted(ctx, result, pb.ClaimKind_CLAIM_KIND_ACQUIRE)
-	if errors.Is(err, ErrNotFound) {
+	if _, err := c.findAccepted(ctx, result, pb.ClaimKind_CLAIM_KIND_ACQUIRE); errors.Is(err, ErrNotFound) {
 		return nil, fmt.Errorf("%w: %q has not claimed exactly these %d entries with claim ID %q", verify.ErrNotClaimed, c.name, len(result.GetEntryIndexes()), claimID)
 	} else if err != nil {
 		return nil, err
 	}
-	if earlier, err := c.findResult(ctx, result, granted); !errors.Is(err, ErrNotFound) {
+	if earlier, err := c.findRepeatedResult(ctx, result); !errors.Is(err, ErrNotFound) {
 		return earlier, err
 	}
 	recorded, err := c.submitClaim(ctx, result)
@@ -93,31 +92,21 @@ func (c *Client) RecordResult(ctx context.Context, claimID string, isApplied boo
 		return nil, err
 	}
 	if errors.Is(recorded.CheckAccepted(), verify.ErrNotClaimed) { // A concurrent try may have closed the claim.
-		if earlier, err := c.findResult(ctx, result, granted); !errors.Is(err, ErrNotFound) {
+		if earlier, err := c.findRepeatedResult(ctx, result); !errors.Is(err, ErrNotFound) {
 			return earlier, err
 		}
 	}
 	return recorded, recorded.CheckAccepted()
 }
 
-// findResult returns the entry that result repeats, or ErrNotFound.
-func (c *Client) findResult(ctx context.Context, result *pb.Claim, granted *verify.Decision) (*verify.Decision, error) {
-	if result.GetKind() == pb.ClaimKind_CLAIM_KIND_APPLIED {
-		return c.findAccepted(ctx, result, result.GetKind())
+// findRepeatedResult returns the final result that result repeats, verify.ErrNotClaimed if it contradicts that, or else ErrNotFound.
+// A failure repeats no earlier one, because the holder may have passed the gate between them.
+func (c *Client) findRepeatedResult(ctx context.Context, result *pb.Claim) (*verify.Decision, error) {
+	final, err := c.findFinalResult(ctx, result)
+	if err == nil && final.GetClaim().GetKind() != result.GetKind() {
+		return nil, fmt.Errorf("%w: %s", verify.ErrNotClaimed, describeFinalResult(final))
 	}
-	entries, err := c.listResults(ctx, result.GetEntryIndexes()[0], granted)
-	if err != nil {
-		return nil, err
-	}
-	for _, entry := range slices.Backward(entries[1:]) {
-		if genesis.IsFinalResult(entry.GetClaim()) {
-			return nil, fmt.Errorf("%w: %s", verify.ErrNotClaimed, describeFinalResult(entry))
-		}
-		if entry.GetClaim().GetNote() == result.GetNote() {
-			return entry, nil
-		}
-	}
-	return nil, ErrNotFound
+	return final, err
 }
 
 // ListExecution returns the entry that granted the claim on decision, followed by the results that its holder recorded.

@@ -64,7 +64,7 @@ func init() {
 			"TestOnlyASharedResultLetsOneClaimWriteWhatItReads", granted),
 		buildClaimMutant("a read is no later than its decision", "conflicts.go", "min(d.attestedAtMs, f.decidedAtMs)", "d.attestedAtMs",
 			"TestWrongClocksHideNoConflict", granted),
-		buildClaimMutant("a write is no earlier than its holder's clock", "conflicts.go", "resultTimeMs := max(", "resultTimeMs := min(",
+		buildClaimMutant("a write is no earlier than its holder's clock", "writedates.go", "return max(l.timeMs, signed", "return min(l.timeMs, signed",
 			"TestWrongClocksHideNoConflict", granted),
 		buildClaimMutant("a forgotten write outdates older evidence", "conflicts.go", "readAtMs <= l.authorizations.GetForgottenWritesMs() ||", "",
 			"TestEvidenceFromBeforeAForgottenWriteIsTooOld", granted),

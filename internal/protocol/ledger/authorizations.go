@@ -61,6 +61,9 @@ func (l *Ledger) trackAuthorizations() {
 	if l.getRules().TracksApprovedDomains && l.authorizations.FirstVersion3Height == 0 {
 		l.authorizations.FirstVersion3Height = l.header.GetHeight()
 	}
+	if l.getRules().TracksEveryPass && l.authorizations.FirstVersion5Index == nil {
+		l.upgradeConflicts()
+	}
 	if l.getRules().ValidatesClaims && l.authorizations.FirstFootprintIndex == nil {
 		l.authorizations.FirstFootprintIndex = new(l.frontier.End() - uint64(len(l.result.Entries)))
 		l.authorizations.FirstVersion4Height = l.header.GetHeight()

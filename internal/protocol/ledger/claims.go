@@ -133,7 +133,7 @@ func (l *Ledger) applyClaim(signed *pb.SignedClaim, requestID signing.Digest) er
 	case pb.ClaimKind_CLAIM_KIND_EXEMPT:
 		entry.Configuration = l.log.Reference
 	case pb.ClaimKind_CLAIM_KIND_ACQUIRE:
-		entry.Claim = l.acquireClaim(claim)
+		entry.Claim = l.acquireClaim(signed)
 	default:
 		if l.authorizations.recordResult(claim) {
 			l.trackResult(signed)
@@ -147,7 +147,8 @@ func (l *Ledger) applyClaim(signed *pb.SignedClaim, requestID signing.Digest) er
 }
 
 // acquireClaim returns the answer to a claim of kind CLAIM_KIND_ACQUIRE, and applies its effects.
-func (l *Ledger) acquireClaim(claim *pb.Claim) *pb.ClaimRecord {
+func (l *Ledger) acquireClaim(signed *pb.SignedClaim) *pb.ClaimRecord {
+	claim := signed.GetClaim()
 	record := l.decideClaim(claim)
 	isClaimed := record.GetDenial() == pb.ClaimDenial_CLAIM_DENIAL_ALREADY_CLAIMED
 	isRetry := isClaimed && l.authorizations.recordResult(claim) // It changes nothing for this kind of claim.
@@ -162,7 +163,7 @@ func (l *Ledger) acquireClaim(claim *pb.Claim) *pb.ClaimRecord {
 	if !isRetry {
 		l.authorizations.grantClaim(claim, l.getMonotonicTimeMs())
 	}
-	l.openFootprints(footprints)
+	l.openFootprints(footprints, l.getHolderTimeMs(signed))
 	return record
 }
 
@@ -194,10 +195,19 @@ func (l *Ledger) findDenial(claimant *genesis.Client, index uint64) (denial pb.C
 		return group.GetWithdrawal(), group.WithdrawalIndex
 	case group.GetClient() != claimant.Name && !claimant.HasRole(pb.Role_ROLE_EXECUTOR):
 		denial = pb.ClaimDenial_CLAIM_DENIAL_NOT_PERMITTED
+	case isClaimed && l.isRetryExpired(index):
+		denial = pb.ClaimDenial_CLAIM_DENIAL_EXPIRED
 	case isClaimed:
 		denial = pb.ClaimDenial_CLAIM_DENIAL_ALREADY_CLAIMED
 	case l.isFootprintExpired(index):
 		denial = pb.ClaimDenial_CLAIM_DENIAL_EXPIRED
 	}
 	return denial, nil
+}
+
+// isRetryExpired reports whether the execution window of a claimed authorization has ended. A client takes
+// CLAIM_DENIAL_ALREADY_CLAIMED as a pass of the holder, so this does not depend on whether the ledger still knows the holder.
+// A final result also removes the footprint, so only the cutoff tells that apart from an expiry.
+func (l *Ledger) isRetryExpired(index uint64) bool {
+	return l.getRules().TracksEveryPass && l.isFootprintExpired(index) && l.isPastCutoff(index)
 }

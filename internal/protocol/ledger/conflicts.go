@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/protocol/rules"
 	"github.com/pilgrim-cloud/declog/justification"
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -25,7 +26,10 @@ const maxHistoryKeys = 1 << 23
 type conflictState struct {
 	footprints footprintTable
 	// openWrites has for each key the number of open footprints that write it, and the XOR of their index bits, which identifies a single one.
+	// It also holds the date of each open footprint, under getActivityKey.
 	openWrites keyTable
+	// unreported has the writes of the footprints that closed without a final result, which their holders can still record.
+	unreported unreportedWrites
 	// history has the time and the entry of each key's last write. It also holds the refusals, under getRefusalKey.
 	history keyTable
 
@@ -40,8 +44,8 @@ func (r keyRecord) addWriter(entryIndex uint64, delta int64) keyRecord {
 	return keyRecord{key: r.key, value: r.value + delta, indexBits: r.indexBits ^ uint32(entryIndex)}
 }
 
-func (c *conflictState) countOpenWrites(f *footprint, delta int64) {
-	for key := range f.listWrites() {
+func (c *conflictState) countOpenWrites(f *footprint, delta int64, r *rules.Rules) {
+	for key := range f.listWrites(r) {
 		c.openWrites.setRecord(c.openWrites.findRecord(key).addWriter(f.entryIndex, delta), 0)
 	}
 }
@@ -56,7 +60,13 @@ func (c *conflictState) setWrite(write keyRecord, forgottenMs, nowMs int64, maxK
 }
 
 func (l *Ledger) setWrite(write keyRecord) {
-	l.authorizations.ForgottenWritesMs = l.conflicts.setWrite(write, l.authorizations.GetForgottenWritesMs(), l.timeMs, maxHistoryKeys)
+	a := &l.authorizations
+	forgottenMs := l.conflicts.setWrite(write, a.GetForgottenWritesMs(), l.timeMs, maxHistoryKeys)
+	if l.getRules().KeepsLatestDates && forgottenMs != a.GetForgottenWritesMs() {
+		forgottenMs = max(forgottenMs, a.GetForgottenWritesMs())
+		a.EvictedWritesMs = forgottenMs
+	}
+	a.ForgottenWritesMs = forgottenMs
 }
 
 // addWrite is setWrite, except that the key's time does not decrease.
@@ -119,6 +129,11 @@ func (l *Ledger) addFootprint(f footprint, decided *pb.Entry, parameters *pb.Par
 	c := &l.conflicts
 	f.sources, f.dependencies = c.sources[:0], c.dependencies[:0]
 	f.addEvidence(decided, getMaxEvidenceTimeMs(l.log, decided.GetLedgerTimeMs()), writesParts)
+	if !l.getRules().KeepsLatestDates {
+		for offset := range f.dependencies {
+			f.dependencies[offset].newestAtMs = 0
+		}
+	}
 	if f.attestedAtMs == 0 && decided.GetDecision().GetFirstHeight() < cmp.Or(l.authorizations.GetFirstVersion4Height(), l.header.GetHeight()) {
 		f.assumeOldestEvidence()
 	}
@@ -141,13 +156,16 @@ func (l *Ledger) validateClaim(claim *pb.Claim, footprints []storedFootprint) *p
 	if l.authorizations.isInherited(claim) {
 		return &pb.ClaimRecord{Denial: pb.ClaimDenial_CLAIM_DENIAL_PRECEDES_UPGRADE, DeniedIndex: claim.GetEntryIndexes()[0]}
 	}
+	if l.getRules().TracksEveryPass && len(footprints) < len(claim.GetEntryIndexes()) {
+		return &pb.ClaimRecord{Denial: pb.ClaimDenial_CLAIM_DENIAL_EXPIRED, DeniedIndex: claim.GetEntryIndexes()[0]}
+	}
 	if denial := l.findRestrictedClaim(footprints); denial != nil {
 		return denial
 	}
 	ownWrites := map[conflictKey]keyRecord{}
 	for offset := range footprints {
 		if f := &footprints[offset]; f.state.isOpen() {
-			for key := range f.listWrites() {
+			for key := range f.listWrites(l.getRules()) {
 				ownWrites[key] = ownWrites[key].addWriter(f.entryIndex, 1)
 			}
 		}
@@ -170,6 +188,9 @@ func (l *Ledger) validateClaim(claim *pb.Claim, footprints []storedFootprint) *p
 			if denial, blockingIndex := l.validateRead(d.key, readAtMs, ownWrites[d.key]); denial != pb.ClaimDenial_CLAIM_DENIAL_UNSPECIFIED {
 				return &pb.ClaimRecord{Denial: denial, DeniedIndex: f.entryIndex, BlockingIndex: blockingIndex}
 			}
+			if d.key == f.changeKey && l.mayHideEarlierUse(f, d) {
+				return &pb.ClaimRecord{Denial: pb.ClaimDenial_CLAIM_DENIAL_EVIDENCE_TOO_OLD, DeniedIndex: f.entryIndex}
+			}
 		}
 		if readAtMs, isFound := f.findOldestRead(); isFound {
 			if denial, blockingIndex := l.validateRead(anyResourceKey, readAtMs, ownWrites[anyResourceKey]); denial != pb.ClaimDenial_CLAIM_DENIAL_UNSPECIFIED {
@@ -177,7 +198,7 @@ func (l *Ledger) validateClaim(claim *pb.Claim, footprints []storedFootprint) *p
 			}
 		}
 	}
-	if readerIndex, writerIndex, isFound := findCycle(footprints); isFound {
+	if readerIndex, writerIndex, isFound := findCycle(footprints, l.getRules()); isFound {
 		return &pb.ClaimRecord{Denial: pb.ClaimDenial_CLAIM_DENIAL_CONFLICT_IN_CLAIM, DeniedIndex: readerIndex, BlockingIndex: new(writerIndex)}
 	}
 	return nil
@@ -200,98 +221,14 @@ func (l *Ledger) validateRead(key conflictKey, readAtMs int64, own keyRecord) (_
 	return pb.ClaimDenial_CLAIM_DENIAL_UNSPECIFIED, nil
 }
 
-// findWrite dates a write to the present if a correction of ledger time has left it in the future, so that new evidence passes.
-func (l *Ledger) findWrite(key conflictKey) keyRecord {
-	write := l.conflicts.history.findRecord(key)
-	if write.value > getMaxEvidenceTimeMs(l.log, l.timeMs) {
-		l.setWrite(keyRecord{key: key, value: l.timeMs, indexBits: write.indexBits})
+// mayHideEarlierUse reports whether the dates cannot prove that the single-use items of f, which d stands for, are used once.
+// Version 4 may have dated an execution before its items, and a footprint lacks the time of an item that is dated after its limit.
+func (l *Ledger) mayHideEarlierUse(f *footprint, d dependency) bool {
+	if !l.getRules().KeepsLatestDates {
+		return false
 	}
-	return write
-}
-
-// openFootprints follows a grant, or a holder's retry.
-func (l *Ledger) openFootprints(footprints []storedFootprint) {
-	for offset := range footprints {
-		f, retainedUntilMs := &footprints[offset], int64(0)
-		if !f.state.isOpen() {
-			l.conflicts.countOpenWrites(&f.footprint, 1)
-			retainedUntilMs = l.getMonotonicTimeMs() + l.log.Parameters.GetExecutionWindowMs()
-		}
-		l.conflicts.footprints.setState(f.entryIndex, stateClaimed, retainedUntilMs)
-	}
-}
-
-// trackResult follows a result that the holder of a claim records.
-func (l *Ledger) trackResult(signed *pb.SignedClaim) {
-	// Ledger time lags in an idle log, or under a leader that omits ballots. A client signs with half of the maximum lifetime,
-	// so the expiry shows its own clock.
-	resultTimeMs := max(l.timeMs, signed.GetExpiresAtMs()-l.log.Parameters.GetMaxProposalLifetimeMs()/2)
-	l.authorizations.trackInheritedResult(signed.GetClaim(), resultTimeMs)
-	footprints := l.conflicts.footprints.listFootprints(signed.GetClaim().GetEntryIndexes()...)
-	for offset := range footprints {
-		f := &footprints[offset].footprint
-		if genesis.IsFinalResult(signed.GetClaim()) || l.authorizations.isEntryWithdrawn(f.entryIndex) {
-			l.closeFootprint(f, resultTimeMs)
-		} else {
-			l.conflicts.footprints.setState(f.entryIndex, stateFailed, 0)
-		}
-	}
-}
-
-// closeIfFailed follows the withdrawal of one authorization. After a recorded failure, nobody can apply its change any more.
-func (l *Ledger) closeIfFailed(entryIndex uint64) {
-	if footprints := l.conflicts.footprints.listFootprints(entryIndex); len(footprints) > 0 && footprints[0].state == stateFailed {
-		l.closeFootprint(&footprints[0].footprint, l.timeMs)
-	}
-}
-
-func (l *Ledger) closeFootprint(f *footprint, timeMs int64) {
-	l.closeWrites(f, timeMs)
-	l.conflicts.footprints.setState(f.entryIndex, stateClosed, 0)
-}
-
-// closeWrites moves the writes of an open footprint to the history.
-func (l *Ledger) closeWrites(f *footprint, timeMs int64) {
-	l.conflicts.countOpenWrites(f, -1)
-	for key := range f.listWrites() {
-		writtenAtMs := timeMs
-		if d := f.findDependency(key); d != nil { // A change outdates its own evidence, even if the attestor's clock is ahead.
-			writtenAtMs = max(timeMs, d.attestedAtMs)
-		}
-		l.addWrite(key, writtenAtMs, f.entryIndex)
-	}
-}
-
-// maxExpiriesPerBlock bounds the open footprints that one block closes, because a chunk has tens of thousands.
-const maxExpiriesPerBlock = 1024
-
-// pruneConflicts treats a claim without a result as applied once its chunk has expired.
-func (l *Ledger) pruneConflicts() {
-	c, a, nowMs := &l.conflicts, &l.authorizations, l.getMonotonicTimeMs()
-	var expired []storedFootprint
-	c.footprints = slices.DeleteFunc(c.footprints, func(chunk *footprintChunk) bool {
-		if nowMs <= max(chunk.records.retainedUntilMs, chunk.states.retainedUntilMs) {
-			return false
-		}
-		hasOpenFootprint := false
-		for offset, state := range chunk.states.data {
-			if footprintState(state).isOpen() {
-				if hasOpenFootprint = true; len(expired) == maxExpiriesPerBlock {
-					break
-				}
-				expired = append(expired, chunk.getFootprint(offset))
-			}
-		}
-		return !hasOpenFootprint
-	})
-	for offset := range expired {
-		l.closeFootprint(&expired[offset].footprint, l.timeMs)
-	}
-	l.expireInherited()
-	if l.getRules().ValidatesClaims { // A jump of ledger time makes the history forget nothing.
-		a.ForgottenWritesMs = max(a.ForgottenWritesMs, min(nowMs, l.timeMs)-l.getWriteRetentionMs())
-	}
-	a.ForgottenWritesMs = min(a.ForgottenWritesMs, l.timeMs) // After a correction of ledger time, new evidence must pass.
+	return d.attestedAtMs <= l.authorizations.Inherited.GetAppliedAtMs() && l.conflicts.history.findRecord(d.key).value != 0 ||
+		max(d.attestedAtMs, d.newestAtMs) >= getMaxEvidenceTimeMs(l.log, f.decidedAtMs)
 }
 
 // getWriteRetentionMs returns the greatest age that the policies in force allow evidence to have at its claim.

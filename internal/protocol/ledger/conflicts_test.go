@@ -194,7 +194,16 @@ func TestNewEvidencePassesAfterACorrectionOfLedgerTime(t *testing.T) {
 	h.runFor(1000)
 	requireEqual(t, "ledger time", h.ledger.GetTimeMs(), h.nowMs)
 	h.requireClaim(pb.ClaimDenial_CLAIM_DENIAL_EVIDENCE_TOO_OLD, proposerName, misdated)
+	h.applyChanges(h.commitDependent("unrelated", "vault"))
+	for range 2 { // The clocks may be wrong now, and have been right before.
+		h.requireBlocked(conflict, replica, h.commitDependent("primary", "replica"))
+		h.shiftClocks(2 * h.Log.Parameters.GetMaxProposalLifetimeMs())
+	}
+	for _, l := range []*Ledger{h.ledger, h.restored} { // Steady progress of that length would have the same effect.
+		l.authorizations.DatesHeldUntilMs -= l.getWriteRetentionMs()
+	}
 	h.requireBlocked(conflict, replica, h.commitDependent("primary", "replica"))
+	h.shiftClocks(h.Log.Parameters.GetMaxProposalLifetimeMs())
 	h.applyChanges(h.commitDependent("primary", "replica"))
 }
 
@@ -378,7 +387,7 @@ func hasValidOrder(footprints []storedFootprint) bool {
 	for offset, first := range footprints {
 		rest := slices.Delete(slices.Clone(footprints), offset, offset+1)
 		isOutdated := func(reader storedFootprint) bool {
-			return slices.ContainsFunc(slices.Collect(first.listWrites()), func(key conflictKey) bool {
+			return slices.ContainsFunc(slices.Collect(first.listWrites(currentRules)), func(key conflictKey) bool {
 				return reader.findDependency(key) != nil && reader.getReaderGroup(key) != first.getReaderGroup(key)
 			})
 		}
@@ -401,7 +410,7 @@ func TestFindCycleAgreesWithExhaustiveSearch(t *testing.T) {
 				f.addDependencies(key[:], dependency{resultDigest: []byte("ab")[:random.IntN(3)]})
 			}
 		}
-		_, _, isFound := findCycle(footprints)
+		_, _, isFound := findCycle(footprints, currentRules)
 		if isFound == hasValidOrder(footprints) {
 			t.Fatalf("findCycle reports %t for %+v", isFound, footprints)
 		} else if isFound {
@@ -419,10 +428,10 @@ func TestLargestClaimMayBeAChainOfDependencies(t *testing.T) {
 		previous := dependency{key: bundle.ComputeFingerprint(fmt.Append(nil, offset-1))}
 		footprints[offset].footprint = footprint{entryIndex: uint64(offset), resource: fmt.Sprint(offset), attestedAtMs: 1, dependencies: []dependency{previous}}
 	}
-	_, _, isFound := findCycle(footprints)
+	_, _, isFound := findCycle(footprints, currentRules)
 	requireEqual(t, "cycle in a chain", isFound, false)
 	footprints[len(footprints)-1].resource = "-1"
-	_, _, isFound = findCycle(footprints)
+	_, _, isFound = findCycle(footprints, currentRules)
 	requireEqual(t, "cycle in a ring", isFound, true)
 }
 
@@ -502,7 +511,7 @@ func TestAppliedChangesLeaveNoFootprint(t *testing.T) {
 		shared := l.buildSnapshot()
 		for number := range uint64(1980) {
 			claim := &pb.Claim{Kind: pb.ClaimKind_CLAIM_KIND_ACQUIRE, Client: "executor", EntryIndexes: []uint64{firstIndex + 3*number}}
-			requireEqual(t, "denial", l.acquireClaim(claim).GetDenial(), accepted)
+			requireEqual(t, "denial", l.acquireClaim(&pb.SignedClaim{Claim: claim}).GetDenial(), accepted)
 			claim.Kind = pb.ClaimKind_CLAIM_KIND_APPLIED
 			l.trackResult(&pb.SignedClaim{Claim: claim})
 		}
@@ -534,7 +543,7 @@ func TestRestoredLedgerAgreesAcrossRewritesAndExpiries(t *testing.T) {
 			appendSyntheticCommits(l, 3000)
 			for number := uint64(0); round < 4 && number < 3000; number++ {
 				claim := &pb.Claim{Kind: pb.ClaimKind_CLAIM_KIND_ACQUIRE, Client: "executor", EntryIndexes: []uint64{firstIndex + 3*number}}
-				requireEqual(t, "denial", l.acquireClaim(claim).GetDenial(), accepted)
+				requireEqual(t, "denial", l.acquireClaim(&pb.SignedClaim{Claim: claim}).GetDenial(), accepted)
 				if claim.Kind = pb.ClaimKind_CLAIM_KIND_APPLIED; number%5 < 3 {
 					l.trackResult(&pb.SignedClaim{Claim: claim})
 				}
@@ -573,7 +582,7 @@ func BenchmarkConflictState(b *testing.B) {
 					claimStart := getThreadTime(b)
 					for number := range uint64(attemptsPerBlock * min(stepCount, 1)) {
 						claim := &pb.Claim{Kind: pb.ClaimKind_CLAIM_KIND_ACQUIRE, Client: "executor", EntryIndexes: []uint64{firstIndex + 3*number}}
-						if record := l.acquireClaim(claim); record.GetDenial() != accepted {
+						if record := l.acquireClaim(&pb.SignedClaim{Claim: claim}); record.GetDenial() != accepted {
 							b.Fatal(record)
 						}
 						if stepCount > 1 && firstIndex >= resultLag {

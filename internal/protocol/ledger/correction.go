@@ -142,6 +142,7 @@ func (l *Ledger) correctTime(targetMs int64) {
 		h.startErrorMs += max(l.getMinTimeMs()-targetMs, 0)
 	}
 	h.jumpedMs, l.timeMs = h.jumpedMs-distanceMs, targetMs
+	l.holdDates()
 	l.countedTimestampMs = min(l.countedTimestampMs, targetMs-maxClockStepMs)
 	for index := range l.validators {
 		l.validators[index].orderedAtMs -= distanceMs

@@ -54,9 +54,11 @@ func (l *Ledger) isAuthorizationExpired(index uint64) bool {
 	if index < a.FloorIndex {
 		return true
 	}
-	if len(corrections) == 0 || index >= corrections[len(corrections)-1] {
-		return false
-	}
+	return len(corrections) > 0 && index < corrections[len(corrections)-1] && l.isPastCutoff(index)
+}
+
+func (l *Ledger) isPastCutoff(index uint64) bool {
+	a := &l.authorizations
 	position := sort.Search(len(a.Cutoffs), func(position int) bool { return index < a.Cutoffs[position].GetEndIndex() })
 	return position < len(a.Cutoffs) && l.getMonotonicTimeMs() > a.Cutoffs[position].GetExpiresAtMs()
 }

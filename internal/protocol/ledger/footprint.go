@@ -14,6 +14,7 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/net/wire"
+	"github.com/pilgrim-cloud/declog/internal/protocol/rules"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -50,6 +51,8 @@ type dependency struct {
 	key conflictKey
 	// attestedAtMs is the time of the oldest of those attestations.
 	attestedAtMs int64
+	// newestAtMs is the time of the newest, or 0 if they have one time, the key is not written, or the footprint precedes version 5.
+	newestAtMs int64
 	// isWritten is set for the change itself, and for a part of its resource that it writes.
 	isWritten bool
 	// resultDigest is set if all of those attestations are of one item, which describes a result.
@@ -118,6 +121,11 @@ func (f *footprint) addEvidence(entry *pb.Entry, maxTimeMs int64, writesParts fu
 			f.addDependencies(key[:], dependency{attestedAtMs: item.issuedAtMs, resultDigest: item.resultDigest})
 		}
 	}
+	for offset := range f.dependencies {
+		if d := &f.dependencies[offset]; !d.isWritten {
+			d.newestAtMs = 0
+		}
+	}
 	for _, item := range items {
 		if item.isBound {
 			f.sources = binary.AppendUvarint(binary.BigEndian.AppendUint32(f.sources, item.sourceChecksum), uint64(f.attestedAtMs-item.issuedAtMs))
@@ -145,6 +153,9 @@ func (f *footprint) addDependencies(keys []byte, added dependency) {
 		if existing == nil {
 			f.dependencies = append(f.dependencies, added)
 			continue
+		}
+		if existing.attestedAtMs != added.attestedAtMs {
+			existing.newestAtMs = max(existing.newestAtMs, existing.attestedAtMs, added.attestedAtMs)
 		}
 		existing.attestedAtMs, existing.isWritten = min(existing.attestedAtMs, added.attestedAtMs), existing.isWritten || added.isWritten
 		// Otherwise each of two changes could add the other's item to its evidence, although neither item describes both.
@@ -203,7 +214,7 @@ func (f *footprint) hasAttestationUpTo(timeMs int64) bool {
 
 // listWrites yields the keys that the change writes. Its resource is among them only if an attestor or the operators
 // have named it, because a proposer's own text must not block the change of another. For that reason, affectedNames need an approval.
-func (f *footprint) listWrites() iter.Seq[conflictKey] {
+func (f *footprint) listWrites(_ *rules.Rules) iter.Seq[conflictKey] {
 	return func(yield func(conflictKey) bool) {
 		if (f.attestedAtMs != 0 || f.escalationEnd != 0) && !yield(bundle.ComputeFingerprint([]byte(f.resource))) {
 			return
@@ -258,6 +269,7 @@ const (
 	// affectedNameFlag precedes an element of affectedNames instead of a dependency, and sourceFlag one of sources.
 	affectedNameFlag
 	sourceFlag
+	dependencyHasNewestTime
 )
 
 // maxSharedTimes is the number of a footprint's distinct times that its shape can refer to. Further ones are repeated.
@@ -314,6 +326,10 @@ func (c *evidenceCodec) encodeEvidence(f *footprint) {
 		if c.appendTime(d.attestedAtMs); d.isWritten {
 			c.shape[flagsOffset] |= dependencyIsWritten
 		}
+		if d.newestAtMs != 0 {
+			c.appendTime(d.newestAtMs)
+			c.shape[flagsOffset] |= dependencyHasNewestTime
+		}
 		if d.key != f.changeKey {
 			c.shape = append(c.shape, d.key[:]...)
 			c.shape[flagsOffset] |= dependencyHasKey
@@ -339,6 +355,9 @@ func (f *footprint) decodeEvidence(shape, values recordReader) {
 			f.affectedNames = append(f.affectedNames, string(c.shape.readDelimited()))
 		default:
 			d := dependency{key: f.changeKey, attestedAtMs: c.readTime(), isWritten: flags&dependencyIsWritten != 0}
+			if flags&dependencyHasNewestTime != 0 {
+				d.newestAtMs = c.readTime()
+			}
 			if flags&dependencyHasKey != 0 {
 				d.key = conflictKey(c.shape.readBytes(len(d.key)))
 			}

@@ -43,7 +43,7 @@ type footprintChunk struct {
 	records bucket
 	// targets has the entry index and time of the first record, and then each distinct shape and resource behind its length.
 	targets bucket
-	// states has one footprintState per record. Its retainedUntilMs is one execution window after the last grant.
+	// states has one footprintState per record. Its retainedUntilMs is one execution window after the last pass.
 	states bucket
 
 	// The remaining fields follow from the buckets. byteOffsets and targetOffsets are built on their first use.

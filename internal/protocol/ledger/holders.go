@@ -49,6 +49,11 @@ func (a *authorizations) grantClaim(claim *pb.Claim, nowMs int64) {
 // recordResult reports whether result is from the holder of an unapplied claim. A withdrawal and the end of the
 // execution window do not matter, because the change may be applied by then.
 func (a *authorizations) recordResult(result *pb.Claim) (isHeld bool) {
+	return a.findHolder(result, genesis.IsFinalResult(result))
+}
+
+// findHolder reports whether the ledger has the holder of result, and then removes it if removesHolder is set.
+func (a *authorizations) findHolder(result *pb.Claim, removesHolder bool) (isHeld bool) {
 	holders, start, page := &a.ExpiredHolders, 0, (*authorizationPage)(nil)
 	if lastIndex := slices.Max(result.GetEntryIndexes()); lastIndex >= a.FloorIndex {
 		position, isFound := a.pages.searchPage(lastIndex)
@@ -59,7 +64,7 @@ func (a *authorizations) recordResult(result *pb.Claim) (isHeld bool) {
 		holders, start = &page.claimed.data, pageBitmapBytes
 	}
 	offset := findFingerprint((*holders)[start:], computeFingerprint(result))
-	if offset >= 0 && genesis.IsFinalResult(result) {
+	if offset >= 0 && removesHolder {
 		if page != nil {
 			prepareOverwrite(&page.claimed)
 		}

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"cmp"
+
 	"github.com/pilgrim-cloud/declog/genesis"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -30,11 +32,41 @@ func (a *authorizations) isInherited(claim *pb.Claim) bool {
 	return claim.GetEntryIndexes()[0] < a.GetFirstFootprintIndex()
 }
 
-// trackInheritedResult follows a result that the holder of a claim records.
-func (a *authorizations) trackInheritedResult(claim *pb.Claim, timeMs int64) {
-	if a.isInherited(claim) && genesis.IsFinalResult(claim) && a.Inherited.GetUnappliedCount() > 0 {
-		a.Inherited.UnappliedCount--
-		a.Inherited.AppliedAtMs = max(a.Inherited.AppliedAtMs, timeMs)
+// trackInheritedResult follows a result of an inherited claim that is not yet counted as applied.
+func (l *Ledger) trackInheritedResult(result *pb.Claim, timeMs int64) {
+	inherited := l.authorizations.Inherited
+	if genesis.IsFinalResult(result) {
+		inherited.UnappliedCount--
+	}
+	if genesis.IsFinalResult(result) || l.getRules().TracksEveryPass {
+		inherited.AppliedAtMs = max(inherited.AppliedAtMs, timeMs)
+	}
+}
+
+// upgradeConflicts runs in the first block of version 5, before any footprint opens or closes in it. The history of version 4 lacks
+// keys and late results, and may be dated back, so the upgrade outdates every dependency on a resource.
+// A holder may just have passed again, so each open footprint counts as passed now.
+func (l *Ledger) upgradeConflicts() {
+	a, c, windowMs := &l.authorizations, &l.conflicts, l.log.Parameters.GetExecutionWindowMs()
+	a.FirstVersion5Index = new(l.frontier.End() - uint64(len(l.result.Entries)))
+	if a.FirstFootprintIndex == nil || a.GetFirstFootprintIndex() == a.GetFirstVersion5Index() {
+		return
+	}
+	a.Inherited = cmp.Or(a.Inherited, &pb.InheritedAuthorizations{})
+	a.Inherited.AppliedAtMs = max(a.Inherited.AppliedAtMs, l.timeMs)
+	if len(l.history.correctionIndexes) > 0 {
+		l.holdDates()
+	}
+	c.openWrites = keyTable{} // Its counts are for the keys that listWrites yields in version 4.
+	for _, chunk := range c.footprints {
+		for offset, state := range chunk.states.data {
+			if footprintState(state).isOpen() {
+				f := chunk.getFootprint(offset)
+				c.countOpenWrites(&f.footprint, 1, l.getRules())
+				l.recordActivity(f.entryIndex, max(l.timeMs, f.decidedAtMs), windowMs)
+				chunk.states.retainedUntilMs = max(chunk.states.retainedUntilMs, l.getMonotonicTimeMs()+windowMs)
+			}
+		}
 	}
 }
 
@@ -50,9 +82,7 @@ func (l *Ledger) expireInherited() {
 	if inherited.UnappliedCount > 0 && l.getMonotonicTimeMs() > inherited.OpenUntilMs {
 		inherited.UnappliedCount, inherited.AppliedAtMs = 0, max(inherited.AppliedAtMs, l.timeMs)
 	}
-	if inherited.AppliedAtMs > getMaxEvidenceTimeMs(l.log, l.timeMs) { // After a correction of ledger time, new evidence must pass.
-		inherited.AppliedAtMs = l.timeMs
-	}
+	inherited.AppliedAtMs = l.lowerFutureDate(inherited.AppliedAtMs)
 }
 
 // validateInheritedRead returns the denial that inherited claims cause for a read of any resource.

@@ -12,6 +12,7 @@ import (
 const (
 	// keyRecordBytes holds a conflictKey, a 48-bit value and 32 index bits, all big-endian.
 	keyRecordBytes = 18
+	maxKeyValue    = 1<<48 - 1
 	// keyShardCount is the number of values of a key's first byte.
 	keyShardCount        = 256
 	journalBucketRecords = 1 << 11
@@ -27,7 +28,7 @@ type keyRecord struct {
 }
 
 func decodeKeyRecord(encoded []byte) keyRecord {
-	return keyRecord{key: conflictKey(encoded), value: int64(binary.BigEndian.Uint64(encoded[6:]) & (1<<48 - 1)), indexBits: binary.BigEndian.Uint32(encoded[14:])}
+	return keyRecord{key: conflictKey(encoded), value: int64(binary.BigEndian.Uint64(encoded[6:]) & maxKeyValue), indexBits: binary.BigEndian.Uint32(encoded[14:])}
 }
 
 func (r keyRecord) appendEncoded(encoded []byte) []byte {

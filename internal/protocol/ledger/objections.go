@@ -11,6 +11,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/protocol/rules"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -51,7 +52,7 @@ func (l *Ledger) trackRefusal(p *proposal, encodedEntry []byte) {
 		panic(fmt.Sprintf("decode the entry of proposal %s: %v", p.id, err))
 	}
 	_, rejecters := p.votes.findValidVoters()
-	for _, o := range listObjections(p.configuration.Log, entry, rejecters, conflictKey(p.changeID[:])) {
+	for _, o := range listObjections(p.configuration.Log, entry, rejecters, conflictKey(p.changeID[:]), l.getRules()) {
 		l.addWrite(o.key, o.timeMs, o.entryIndex)
 	}
 }
@@ -59,8 +60,12 @@ func (l *Ledger) trackRefusal(p *proposal, encodedEntry []byte) {
 // listObjections returns a record for the items of all sources together, and one for each source whose items suffice.
 // An objection that holds for any change, such as a hold, gets these records for the resource too.
 // refusal must have its citation rows, and log is its configuration.
-func listObjections(log *genesis.Log, refusal *pb.Entry, rejecters validatorset.Set, changeKey conflictKey) (objections []objection) {
-	items := slices.SortedStableFunc(listItemSummaries(refusal.GetDecision().GetEvidenceSummary(), getMaxEvidenceTimeMs(log, refusal.GetLedgerTimeMs())),
+func listObjections(log *genesis.Log, refusal *pb.Entry, rejecters validatorset.Set, changeKey conflictKey, r *rules.Rules) (objections []objection) {
+	maxTimeMs := getMaxEvidenceTimeMs(log, refusal.GetLedgerTimeMs())
+	if r.KeepsLatestDates {
+		maxTimeMs = maxKeyValue
+	}
+	items := slices.SortedStableFunc(listItemSummaries(refusal.GetDecision().GetEvidenceSummary(), maxTimeMs),
 		func(a, b itemSummary) int { return cmp.Compare(b.issuedAtMs, a.issuedAtMs) })
 	decision, itemsBySource := refusal.GetDecision(), map[uint32][]itemSummary{}
 	for _, item := range items {

@@ -95,7 +95,9 @@ func (l *Ledger) recordCitedItems(p *proposal) {
 	for _, index := range indexes {
 		item := buildCitedItem(fingerprints, index)
 		item.allowsOlderItems = item.allowsOlderItems && objections[index].unsupportedBy.Count() <= l.log.ByzantineCount
-		item.supersededAfterMs = min(item.supersededAfterMs, l.timeMs) // The correction of a postdated attestation is newer.
+		if !l.getRules().KeepsLatestDates {
+			item.supersededAfterMs = min(item.supersededAfterMs, l.timeMs)
+		}
 		l.cooldown.addCitedItem(p.getOmissionKey(isAgreed && item.isBound), item, l.getMonotonicTimeMs())
 	}
 }

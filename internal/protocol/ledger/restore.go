@@ -154,7 +154,8 @@ func (l *Ledger) restoreClocks(state *pb.SnapshotState) error {
 func (l *Ledger) restoreBuckets(state *pb.SnapshotState, buckets []bucket) error {
 	expected := len(state.GetKeyBuckets()) + len(state.GetCooldownBuckets()) + len(state.GetPositionBuckets()) +
 		len(state.GetResolutionBuckets()) + len(state.GetCooldownSummaries()) + len(state.GetAuthorizationBuckets()) +
-		len(state.GetFootprintBuckets()) + len(state.GetOpenWriteBuckets()) + len(state.GetWriteBuckets()) + len(state.GetCitedItemBuckets())
+		len(state.GetFootprintBuckets()) + len(state.GetOpenWriteBuckets()) + len(state.GetWriteBuckets()) + len(state.GetCitedItemBuckets()) +
+		len(state.GetUnreportedWriteBuckets())
 	if len(buckets) != expected {
 		return fmt.Errorf("index lists %d bucket parts, expected %d", len(buckets), expected)
 	}
@@ -170,6 +171,7 @@ func (l *Ledger) restoreBuckets(state *pb.SnapshotState, buckets []bucket) error
 		{state.GetCooldownSummaries(), l.cooldown.restoreSummary},
 		{state.GetAuthorizationBuckets(), l.authorizations.pages.restoreBucket},
 		{state.GetFootprintBuckets(), l.conflicts.footprints.restoreBucket},
+		{state.GetUnreportedWriteBuckets(), l.conflicts.unreported.restoreBucket},
 		{state.GetOpenWriteBuckets(), l.conflicts.openWrites.restoreBucket},
 		{state.GetWriteBuckets(), l.conflicts.history.restoreBucket},
 	} {

@@ -157,6 +157,9 @@ func (l *Ledger) encodeParts() *encodedState {
 	for _, b := range l.conflicts.footprints.listBuckets() {
 		addBucket(&state.FootprintBuckets, b)
 	}
+	for _, b := range l.conflicts.unreported.buckets {
+		addBucket(&state.UnreportedWriteBuckets, b)
+	}
 	for _, b := range l.conflicts.openWrites.listBuckets() {
 		addBucket(&state.OpenWriteBuckets, b)
 	}

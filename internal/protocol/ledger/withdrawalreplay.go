@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/protocol/rules"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/verify"
@@ -35,7 +36,7 @@ func IsWithdrawnByRefusal(decided, refusal *verify.Decision) bool {
 	f := footprint{changeKey: conflictKey(decidedID[:])}
 	f.addEvidence(decided.Entry, getMaxEvidenceTimeMs(decided.Configuration, decided.Entry.GetLedgerTimeMs()), nil)
 	objections := map[conflictKey]objection{}
-	for _, o := range listObjections(refusal.Configuration, refusal.Entry, refusal.Rejecters, conflictKey(refusedID[:])) {
+	for _, o := range listObjections(refusal.Configuration, refusal.Entry, refusal.Rejecters, conflictKey(refusedID[:]), rules.GetRules(signing.ProtocolVersion)) {
 		objections[o.key] = o
 	}
 	_, isWithdrawn := f.findWithdrawal(func(key conflictKey) objection { return objections[key] })

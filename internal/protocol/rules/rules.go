@@ -95,7 +95,12 @@ type Rules struct {
 
 	// The rules of version 5 on commits and reviewers follow.
 
-	// The rules of version 5 on claims and names follow.
+	// TracksEveryPass keeps a claim's writes open for an execution window after each pass, and dates them by every accepted result.
+	TracksEveryPass bool
+	// KeepsLatestDates does not take ledger time as an upper bound of the date of a write, an objection or a cited item.
+	KeepsLatestDates bool
+	// NormalizesNames lets restrictions and conflicts cover every spelling of a resource, and lets no resource write a reserved key.
+	NormalizesNames bool
 }
 
 func buildRules(version int) Rules {
@@ -150,7 +155,9 @@ func buildRules(version int) Rules {
 
 		// Commits and reviewers.
 
-		// Claims and names.
+		TracksEveryPass:  version >= 5,
+		KeepsLatestDates: version >= 5,
+		NormalizesNames:  version >= 5,
 	}
 }
 

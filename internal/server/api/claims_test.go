@@ -116,7 +116,7 @@ func TestLargestClaimIsAnsweredInJSON(t *testing.T) {
 	requireCode(t, "too many indexes", getError(submitClaim("proposer", genesistest.ClientName)), connect.CodeInvalidArgument)
 }
 
-func TestEachFailureWithANewNoteIsRecordedUntilTheClaimIsApplied(t *testing.T) {
+func TestEachFailureIsRecordedUntilTheClaimIsApplied(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 4)
 	decision := require.Value(c.client.Submit(c.ctx, c.newRequest(0, workload.Valid)))
@@ -132,7 +132,7 @@ func TestEachFailureWithANewNoteIsRecordedUntilTheClaimIsApplied(t *testing.T) {
 	for _, entry := range require.Value(c.client.ListExecution(c.ctx, decision)) {
 		notes = append(notes, entry.GetClaim().GetNote())
 	}
-	if expected := []string{"", "quota", "timeout", "done"}; !slices.Equal(notes, expected) {
+	if expected := []string{"", "quota", "quota", "timeout", "timeout", "done"}; !slices.Equal(notes, expected) {
 		t.Errorf("notes are %q, expected %q", notes, expected)
 	}
 }

@@ -446,12 +446,19 @@ type AuthorizationState struct {
 	FirstFootprintIndex *uint64 `protobuf:"varint,7,opt,name=first_footprint_index,json=firstFootprintIndex,proto3,oneof" json:"first_footprint_index,omitempty"`
 	// The ledger may have forgotten the writes up to this time.
 	ForgottenWritesMs int64 `protobuf:"varint,8,opt,name=forgotten_writes_ms,json=forgottenWritesMs,proto3" json:"forgotten_writes_ms,omitempty"`
-	// Set if the first block of version 4 found authorizations or unapplied claims.
+	// Set if the first block of version 4 found authorizations or unapplied claims, or if entries of version 4 precede version 5.
 	Inherited *InheritedAuthorizations `protobuf:"bytes,9,opt,name=inherited,proto3" json:"inherited,omitempty"`
 	// The height of the first block of version 4, or 0.
 	FirstVersion4Height uint64 `protobuf:"varint,10,opt,name=first_version4_height,json=firstVersion4Height,proto3" json:"first_version4_height,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The log size before the first block of version 5.
+	FirstVersion5Index *uint64 `protobuf:"varint,11,opt,name=first_version5_index,json=firstVersion5Index,proto3,oneof" json:"first_version5_index,omitempty"`
+	// Since version 5. After a correction of ledger time, no date of a write or an objection is lowered until this time,
+	// which is in ledger time without its jumps and corrections.
+	DatesHeldUntilMs int64 `protobuf:"varint,12,opt,name=dates_held_until_ms,json=datesHeldUntilMs,proto3" json:"dates_held_until_ms,omitempty"`
+	// Since version 5: the value of forgotten_writes_ms when the history last evicted writes because it was full.
+	EvictedWritesMs int64 `protobuf:"varint,13,opt,name=evicted_writes_ms,json=evictedWritesMs,proto3" json:"evicted_writes_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *AuthorizationState) Reset() {
@@ -554,13 +561,34 @@ func (x *AuthorizationState) GetFirstVersion4Height() uint64 {
 	return 0
 }
 
+func (x *AuthorizationState) GetFirstVersion5Index() uint64 {
+	if x != nil && x.FirstVersion5Index != nil {
+		return *x.FirstVersion5Index
+	}
+	return 0
+}
+
+func (x *AuthorizationState) GetDatesHeldUntilMs() int64 {
+	if x != nil {
+		return x.DatesHeldUntilMs
+	}
+	return 0
+}
+
+func (x *AuthorizationState) GetEvictedWritesMs() int64 {
+	if x != nil {
+		return x.EvictedWritesMs
+	}
+	return 0
+}
+
 // InheritedAuthorizations stands for the footprints that the authorizations below first_footprint_index lack.
 type InheritedAuthorizations struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The granted claims that are not recorded as applied. They count as applied after open_until_ms, in ledger time without its jumps and corrections.
 	UnappliedCount uint64 `protobuf:"varint,2,opt,name=unapplied_count,json=unappliedCount,proto3" json:"unapplied_count,omitempty"`
 	OpenUntilMs    int64  `protobuf:"varint,3,opt,name=open_until_ms,json=openUntilMs,proto3" json:"open_until_ms,omitempty"`
-	// The ledger time at which the last one was applied.
+	// The ledger time at which the last one was applied, and at least that of an upgrade from version 4.
 	AppliedAtMs   int64 `protobuf:"varint,4,opt,name=applied_at_ms,json=appliedAtMs,proto3" json:"applied_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -824,7 +852,7 @@ const file_declog_v1_claim_proto_rawDesc = "" +
 	"\x10withdrawal_index\x18\x04 \x01(\x04H\x00R\x0fwithdrawalIndex\x88\x01\x01\x12*\n" +
 	"\x0eblocking_index\x18\x05 \x01(\x04H\x01R\rblockingIndex\x88\x01\x01B\x13\n" +
 	"\x11_withdrawal_indexB\x11\n" +
-	"\x0f_blocking_index\"\xac\x04\n" +
+	"\x0f_blocking_index\"\xd7\x05\n" +
 	"\x12AuthorizationState\x12\x1f\n" +
 	"\vfloor_index\x18\x01 \x01(\x04R\n" +
 	"floorIndex\x12.\n" +
@@ -837,8 +865,12 @@ const file_declog_v1_claim_proto_rawDesc = "" +
 	"\x13forgotten_writes_ms\x18\b \x01(\x03R\x11forgottenWritesMs\x12@\n" +
 	"\tinherited\x18\t \x01(\v2\".declog.v1.InheritedAuthorizationsR\tinherited\x122\n" +
 	"\x15first_version4_height\x18\n" +
-	" \x01(\x04R\x13firstVersion4HeightB\x18\n" +
-	"\x16_first_footprint_index\"\x90\x01\n" +
+	" \x01(\x04R\x13firstVersion4Height\x125\n" +
+	"\x14first_version5_index\x18\v \x01(\x04H\x01R\x12firstVersion5Index\x88\x01\x01\x12-\n" +
+	"\x13dates_held_until_ms\x18\f \x01(\x03R\x10datesHeldUntilMs\x12*\n" +
+	"\x11evicted_writes_ms\x18\r \x01(\x03R\x0fevictedWritesMsB\x18\n" +
+	"\x16_first_footprint_indexB\x17\n" +
+	"\x15_first_version5_index\"\x90\x01\n" +
 	"\x17InheritedAuthorizations\x12'\n" +
 	"\x0funapplied_count\x18\x02 \x01(\x04R\x0eunappliedCount\x12\"\n" +
 	"\ropen_until_ms\x18\x03 \x01(\x03R\vopenUntilMs\x12\"\n" +
