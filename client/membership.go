@@ -89,8 +89,7 @@ func (s Survey) checkConversion(next *genesis.Log) error {
 		if entryCount := s.Statuses[index].GetArchive().GetUnconvertedEntries(); entryCount > 0 {
 			return fmt.Errorf("the removal of %s could lose rationales: it has yet to convert those of %d entries from before the upgrade", name, entryCount)
 		}
-		recordCount := s.countOmissions(name, (*pb.ArchiveStatus).GetUnconvertedValidators)
-		if recordCount <= s.Epoch.ByzantineCount {
+		if s.countConversionRecords(name) <= s.Epoch.ByzantineCount {
 			return fmt.Errorf("the removal of %s could lose rationales: it has not reported that it converted those from before the upgrade, so start it if its data exists", name)
 		}
 	}
@@ -111,15 +110,10 @@ func (s Survey) checkVerification(current, next *genesis.Log, incomplete validat
 	return nil
 }
 
-// HasFinishedDeparture reports whether more than f validators know that a departed one has dispersed all its rationales.
-func (s Survey) HasFinishedDeparture(name string) bool {
-	return s.countOmissions(name, (*pb.ArchiveStatus).GetUnfinishedDepartures) > s.Epoch.ByzantineCount
-}
-
-// countOmissions counts the statuses in which listNames lacks name.
-func (s Survey) countOmissions(name string, listNames func(*pb.ArchiveStatus) []string) (count int) {
+// countConversionRecords counts the validators whose ledger tracks conversions, and has that of the named validator.
+func (s Survey) countConversionRecords(name string) (count int) {
 	for _, status := range s.Statuses {
-		if status != nil && !slices.Contains(listNames(status.GetArchive()), name) {
+		if status.GetFirstVersion4Height() > 0 && !slices.Contains(status.GetArchive().GetUnconvertedValidators(), name) {
 			count++
 		}
 	}
@@ -170,21 +164,6 @@ func (s Survey) checkEpoch(epoch uint64) error {
 		return fmt.Errorf("epoch %d has not begun", epoch)
 	}
 	return nil
-}
-
-// WaitForHandover returns once every validator of the given or a later epoch has reported a complete history.
-// Departed validators are then no longer needed. It calls observe with each survey and the validators still awaited.
-func (c *Client) WaitForHandover(ctx context.Context, epoch uint64, observe func(survey Survey, incomplete validatorset.Set)) error {
-	return c.surveyUntil(ctx, func(survey Survey, incomplete validatorset.Set) error {
-		if err := survey.checkEpoch(epoch); err != nil {
-			return err
-		}
-		c.recordHandover(survey.Epoch, incomplete)
-		if observe(survey, incomplete); !incomplete.IsEmpty() {
-			return fmt.Errorf("the validators %q are unreachable or lack history", survey.ListNames(incomplete))
-		}
-		return nil
-	})
 }
 
 // recordHandover reports whether the validators that joined in epoch are complete, or were so in an earlier survey.

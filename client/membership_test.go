@@ -49,7 +49,7 @@ func TestRemovalNeedsMoreThanFRecordsOfTheConversion(t *testing.T) {
 			if index >= test.recordCount {
 				status.UnconvertedValidators = []string{current.Validators[removed].GetName()}
 			}
-			survey.Statuses = append(survey.Statuses, &pb.GetStatusResponse{Archive: status})
+			survey.Statuses = append(survey.Statuses, &pb.GetStatusResponse{Archive: status, FirstVersion4Height: 1})
 		}
 		if err := survey.checkConversion(next); (err == nil) != test.isAllowed || survey.checkConversion(current) != nil {
 			t.Errorf("%+v: the removal has error %v, and a change without one has error %v", test, err, survey.checkConversion(current))

@@ -126,3 +126,31 @@ func TestValidatorIsRemovedOnlyAfterItHasConvertedItsRationales(t *testing.T) {
 	stopRemoved()
 	c.runCommand(removal)
 }
+
+func TestHandoverWaitsForTheEarlierRationalesOfADepartedValidator(t *testing.T) {
+	require.SkipIfShort(t)
+	executable := buildExecutable(t)
+	lockClusterAddresses(t)
+	c := unpackCluster(t, executable, "version3", "sigkill")
+	const removedName = "validator-01"
+	for _, entry := range require.Value(os.ReadDir(filepath.Join(c.directory, "cluster/nodes"))) {
+		if entry.Name() != removedName {
+			c.startNodes(entry.Name())
+		}
+	}
+	c.waitForStoredProposals()
+	c.runCommand("governance apply --allow-uncalibrated --force --abandon-rationales --remove-member " + removedName + operatorFlags)
+	if output := c.runCommand("member handover --abandon-rationales" + clientFlags); strings.Contains(output, "can be shut down") {
+		t.Errorf("handover prints\n%s\nexpected that the rationales are abandoned", output)
+	}
+	c.requireFailure("member handover"+clientFlags+" --timeout 10s", "has not handed over its rationales")
+
+	stopRemoved := c.startNodes(removedName)
+	if output := c.runCommand("member handover" + clientFlags); !strings.Contains(output, removedName+" can be shut down") {
+		t.Errorf("handover prints\n%s\nexpected that %s can be shut down", output, removedName)
+	}
+	stopRemoved()
+	for _, index := range c.listReadableRefusals() {
+		c.readDurableRationales(index)
+	}
+}

@@ -2,8 +2,6 @@ package governcmd
 
 import (
 	"context"
-	"fmt"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -15,7 +13,6 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/textfile"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
-	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
 const (
@@ -79,78 +76,10 @@ An existing one keeps the fields that are not given.`,
 	return command
 }
 
-func newHandoverCommand(app *console.Application) *cobra.Command {
-	var flags console.ClusterFlags
-	command := &cobra.Command{
-		Use:   "handover --config C",
-		Short: "Wait until every validator holds all history, so that departed ones can be shut down",
-		Args:  cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			return flags.CallCluster(command, func(ctx context.Context, cluster *client.Client) error {
-				state, err := cluster.GetGovernance(ctx)
-				if err != nil {
-					return err
-				}
-				return waitForHandover(ctx, app, cluster, state.Log.GetEpoch())
-			})
-		},
-	}
-	flags.AddFlags(command, defaultHandoverTimeout)
-	return command
-}
-
-func waitForHandover(ctx context.Context, app *console.Application, cluster *client.Client, epoch uint64) error {
-	bar := app.NewProgressBar("shards")
-	var totalCount uint64
-	var lastSurvey client.Survey
-	err := cluster.WaitForHandover(ctx, epoch, func(survey client.Survey, incomplete validatorset.Set) {
-		var missingCount uint64
-		for index := range incomplete.All() {
-			missingCount += survey.Statuses[index].GetMissingShards() + survey.Statuses[index].GetArchive().GetMissingSegments()
-		}
-		totalCount, lastSurvey = max(totalCount, missingCount), survey
-		bar.ShowCount(totalCount-missingCount, totalCount)
-	})
-	if bar.Clear(); err != nil {
-		return &console.ExitError{Code: console.ExitFailure, Err: fmt.Errorf("the handover is not complete: %w", err)}
-	}
-	return printHandover(app, lastSurvey)
-}
-
-func printHandover(app *console.Application, survey client.Survey) error {
-	latest, departed, unfinished, verifying := survey.Epoch, []string{}, []string{}, []string{}
-	for _, validator := range latest.ListPeers()[len(latest.Validators):] {
-		if departed = append(departed, validator.GetName()); !survey.HasFinishedDeparture(validator.GetName()) {
-			unfinished = append(unfinished, validator.GetName())
-		}
-	}
-	for _, status := range survey.Statuses {
-		if status.GetArchive().GetUnverifiedSegments() > 0 {
-			verifying = append(verifying, status.GetValidator())
-		}
-	}
-	if app.JSONOutput {
-		return app.PrintJSON(map[string]any{
-			"epoch": latest.GetEpoch(), "validators": len(latest.Validators), "departed": departed, "unfinished_departures": unfinished, "verifying": verifying,
-		})
-	}
-	app.PrintText("all %d validators of epoch %d report a complete history", len(latest.Validators), latest.GetEpoch())
-	for _, name := range verifying {
-		app.PrintText("%s is verifying the objects that it adopted, which add no redundancy until then", console.EscapeText(name))
-	}
-	for _, name := range departed {
-		if slices.Contains(unfinished, name) {
-			app.PrintText("warning: %s has not handed over its last rationales; start it once if its disk is intact", console.EscapeText(name))
-		} else {
-			app.PrintText("%s can be shut down", console.EscapeText(name))
-		}
-	}
-	return nil
-}
-
 func newSimulateMemberCommand(app *console.Application) *cobra.Command {
 	var directory string
 	var isForced bool
+	var accepted client.AcceptedLosses
 	var memberPaths []string
 	var edit devnet.MembershipEdit
 	command := &cobra.Command{
@@ -174,7 +103,7 @@ the nodes yourself and use --member instead of --add and --rotate.`,
 			}
 			flags := console.ClusterFlags{ConfigPath: deployment.GetClientConfigPath(), Timeout: defaultHandoverTimeout}
 			return flags.CallCluster(command, func(ctx context.Context, cluster *client.Client) error {
-				return simulateChange(ctx, app, cluster, deployment, edit, isForced)
+				return simulateChange(ctx, app, cluster, deployment, edit, isForced, accepted)
 			})
 		},
 	}
@@ -185,12 +114,13 @@ the nodes yourself and use --member instead of --add and --rotate.`,
 	flags.StringArrayVar(&edit.Removed, "remove", nil, "remove the validator `NAME`")
 	flags.StringArrayVar(&edit.Rotated, "rotate", nil, "give the validator `NAME` a new key")
 	addForceFlag(command, &isForced)
+	addAcceptedLossFlags(command, &accepted)
 	cobra.CheckErr(command.MarkFlagRequired("dir"))
 	command.MarkFlagsOneRequired("add", "member", "remove", "rotate")
 	return command
 }
 
-func simulateChange(ctx context.Context, app *console.Application, cluster *client.Client, deployment *devnet.Deployment, edit devnet.MembershipEdit, isForced bool) error {
+func simulateChange(ctx context.Context, app *console.Application, cluster *client.Client, deployment *devnet.Deployment, edit devnet.MembershipEdit, isForced bool, accepted client.AcceptedLosses) error {
 	state, err := cluster.GetGovernance(ctx)
 	if err != nil {
 		return err
@@ -216,5 +146,5 @@ func simulateChange(ctx context.Context, app *console.Application, cluster *clie
 	if err := deployment.WriteEndpoints(decision.Configuration); err != nil {
 		return err
 	}
-	return waitForHandover(ctx, app, cluster, decision.Configuration.GetEpoch())
+	return waitForHandover(ctx, app, cluster, decision.Configuration.GetEpoch(), accepted)
 }

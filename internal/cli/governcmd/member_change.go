@@ -65,8 +65,19 @@ func addForceFlag(command *cobra.Command, isForced *bool) {
 	command.Flags().BoolVar(isForced, "force", false, "submit a membership change although the validators' reports do not show that it is safe")
 }
 
-// maxSilentWait is the time after which a blocked membership change prints its cause.
+// maxSilentWait is the time after which a blocked membership change or handover prints its cause.
 const maxSilentWait = 5 * time.Second
+
+// newCausePrinter returns a function that prints each new cause after maxSilentWait.
+func newCausePrinter(app *console.Application, prefix string) func(error) {
+	startedAt, printedCause := time.Now(), ""
+	return func(cause error) {
+		if time.Since(startedAt) >= maxSilentWait && cause.Error() != printedCause {
+			printedCause = cause.Error()
+			_ = app.PrintNote(prefix + printedCause) // The result does not depend on this output.
+		}
+	}
+}
 
 // checkMembershipChange waits, for half of the remaining time, until the validators can take the change.
 func checkMembershipChange(ctx context.Context, app *console.Application, cluster *client.Client, current, next *genesis.Log, isForced bool) error {
@@ -78,14 +89,7 @@ func checkMembershipChange(ctx context.Context, app *console.Application, cluste
 		ctx, cancel = context.WithTimeout(ctx, time.Until(deadline)/2)
 		defer cancel()
 	}
-	startedAt, printedCause := time.Now(), ""
-	printCause := func(cause error) {
-		if time.Since(startedAt) >= maxSilentWait && cause.Error() != printedCause {
-			printedCause = cause.Error()
-			_ = app.PrintNote("the change waits: " + printedCause) // The change does not depend on this output.
-		}
-	}
-	if err := cluster.ReportUntilSafeToChange(ctx, current, next, printCause); err != nil {
+	if err := cluster.ReportUntilSafeToChange(ctx, current, next, newCausePrinter(app, "the change waits: ")); err != nil {
 		return &console.ExitError{Code: console.ExitFailure, Err: fmt.Errorf("nothing was submitted; change fewer validators at a time, wait, or add --force: %w", err)}
 	}
 	return nil

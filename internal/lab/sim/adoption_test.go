@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -79,10 +80,34 @@ func TestStatusNamesADepartedValidatorThatWasSilent(t *testing.T) {
 				}
 				s.operator.changeMembership(spares, s.nodes[3:4])
 				s.runUntilHandedOver()
-				if names := spares[0].getArchiveStatus().GetUnfinishedDepartures(); slices.Contains(names, s.log.Validators[3].GetName()) != isSilent {
-					s.failf("unfinished_departures is [%s] with isSilent = %t", strings.Join(names, " "), isSilent)
+				if names := spares[0].getArchiveStatus().GetFinishedDepartures(); slices.Contains(names, s.log.Validators[3].GetName()) == isSilent {
+					s.failf("finished_departures is [%s] with isSilent = %t", strings.Join(names, " "), isSilent)
 				}
 			})
 		})
 	}
+}
+
+func TestStatusNamesTheEpochOfAnOrderedChange(t *testing.T) {
+	runWithoutHeal(t, func(s *simulation) {
+		spares := s.startGrowingCluster(committee{validatorCount: 4}, 1)
+		getStatus := func() *pb.GetStatusResponse { return s.nodes[0].process.replica.GetStatus() }
+		if epoch := getStatus().GetOrderedEpoch(); epoch != 1 {
+			s.failf("ordered_epoch is %d before the change, expected 1", epoch)
+		}
+		for _, n := range s.nodes {
+			n.judgeLatency += time.Second
+		}
+		s.submitPending(1, requestOptions{ingress: s.nodes[0]})
+		s.operator.changeMembership(spares, s.nodes[3:4])
+		s.runUntil(commitDeadline, time.Millisecond, func() error {
+			if status := getStatus(); status.GetOrderedEpoch() != 2 || s.nodes[0].process.epoch.GetEpoch() != 1 {
+				return fmt.Errorf("ordered_epoch is %d, expected 2 during epoch 1", status.GetOrderedEpoch())
+			}
+			return nil
+		})
+		if s.runUntilHandedOver(); getStatus().GetOrderedEpoch() != 2 {
+			s.failf("ordered_epoch is %d after the change, expected 2", getStatus().GetOrderedEpoch())
+		}
+	})
 }

@@ -143,7 +143,7 @@ func (n *node) startSession(memory *processMemory) {
 	}
 	p.store = store
 	if n.standby == p {
-		p.handler = replica.StartDeparted(replica.Config{Log: p.epoch, Self: p.self, Store: store, Bucket: n.openBucket(), Scheduler: p, Network: p, Logger: n.logger})
+		p.handler = replica.StartDeparted(replica.Config{Log: p.epoch, Self: p.self, Store: store, Recovered: recovered, Bucket: n.openBucket(), Scheduler: p, Network: p, Logger: n.logger})
 		return
 	}
 	safetyFile, err := p.openSafetyFile(recovered.Safety)

@@ -261,10 +261,10 @@ func (h *Holder) IsComplete() bool {
 	return len(h.repairs.queue) == 0 && !awaitsDeparted
 }
 
-// ListUnfinishedDepartures returns the departed authors that have not reported that they have nothing left to disperse.
-func (h *Holder) ListUnfinishedDepartures() (names []string) {
+// ListFinishedDepartures returns the departed authors that have reported that they have nothing left to disperse.
+func (h *Holder) ListFinishedDepartures() (names []string) {
 	for _, sender := range h.authors[h.config.Log.Committee.GetSize():] {
-		if !sender.hasFinished {
+		if sender.hasFinished {
 			names = append(names, sender.name)
 		}
 	}

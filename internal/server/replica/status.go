@@ -43,7 +43,10 @@ func (r *Replica) GetStatus() *pb.GetStatusResponse {
 	}
 	status.JudgeFault, status.DegradedJudgeEndpoints = r.prober.describeFaults()
 	status.Archive.UnconvertedValidators = r.archiver.unconverted
-	status.CompletedHandovers, status.Archive.UnfinishedDepartures = r.listCompletedHandovers(), r.rationales.holder.ListUnfinishedDepartures()
+	status.CompletedHandovers, status.Archive.FinishedDepartures = r.listCompletedHandovers(), r.rationales.holder.ListFinishedDepartures()
+	if status.OrderedEpoch = r.config.Log.GetEpoch(); r.speculative.IsEpochEnding() {
+		status.OrderedEpoch++
+	}
 	responsive := r.speculative.GetResponsive()
 	for index, validator := range validators {
 		if !responsive.Contains(index) {

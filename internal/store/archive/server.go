@@ -43,6 +43,7 @@ type server struct {
 	// readHotUnit answers a request with from_hot_tier. It passes done the content, or nil.
 	readHotUnit   func(request *pb.SegmentReadRequest, done func([]byte))
 	oldRationales *oldrationales.Store
+	oldTexts      *oldrationales.TextServer
 	// ownIndexes holds the indexes that this validator has had in any epoch, the latest first.
 	ownIndexes []int
 }
@@ -101,6 +102,11 @@ func (s *server) ServeRead(peer int, request *pb.SegmentReadRequest, respond fun
 			quota.ChargeBytes(scheduler.GetElapsed(), readBytes)
 			finish()
 		})
+	case len(request.GetOldRationaleDigest()) > 0:
+		s.oldTexts.ServeText(request, response, func() {
+			quota.ChargeBytes(scheduler.GetElapsed(), len(response.GetData()))
+			finish()
+		})
 	case request.GetIndexObject() != nil:
 		quota.ChargeBytes(now, s.indexer.ServeObject(request.GetIndexObject(), func(object []byte) {
 			response.Data = object
@@ -138,6 +144,8 @@ func (s *server) mayServe(peer int, request *pb.SegmentReadRequest) bool {
 	switch {
 	case request.GetRequestsRationalePage():
 		return request.GetLength() == 0 && request.GetNumber() < s.env.GetCatalog().GetSealedCount()
+	case len(request.GetOldRationaleDigest()) > 0:
+		return request.GetLength() == 0 && s.oldTexts.MayServe(peer)
 	case request.GetRequestsAnchor() || request.GetIndexObject() != nil:
 		return request.GetLength() == 0
 	case request.GetLength() == 0 || request.GetLength() > s.env.GetMaxReadLength() || request.GetOffset() > math.MaxInt32 || request.GetShardCount() == 0:

@@ -43,6 +43,7 @@ type Service struct {
 	readers      *read.Factory
 	writer       *environment.BucketWriter
 	converter    *oldrationales.Converter
+	departures   *oldrationales.Departures
 	fetcher      *read.Fetcher
 	server       *server
 	sealer       *seal.Sealer
@@ -73,6 +74,8 @@ func NewService(config environment.Config, progress *pb.ArchiveProgress) *Servic
 	s.server.oldRationales, s.server.readHotUnit = oldrationales.NewStore(unmonitoredReaders, s.fetcher), s.repairer.ServeHotUnit
 	s.server.serveFingerprint, s.server.hasLostRows = s.repairer.ServeFingerprint, s.repairer.HasLostRows
 	s.converter = oldrationales.NewConverter(s.server.oldRationales, s.repairer.Losses, progress)
+	s.departures = oldrationales.NewDepartures(s.server.oldRationales, s.repairer.Losses, progress)
+	s.server.oldTexts = oldrationales.NewTextServer(s.server.oldRationales, progress)
 	s.sealer = seal.NewSealer(s.repairer.Readers, s.writer, s.repairer.Losses, s.repairer.RequestRestore, progress.GetNextSegment())
 	s.lowWatermark = &lowWatermark{
 		env: env, readers: s.readers, areReadable: s.repairer.Availability.AreReadable, unmonitoredReaders: unmonitoredReaders,
@@ -89,7 +92,7 @@ func NewService(config environment.Config, progress *pb.ArchiveProgress) *Servic
 
 // GetProgress returns the argument for the next NewService.
 func (s *Service) GetProgress() *pb.ArchiveProgress {
-	progress := &pb.ArchiveProgress{NextSegment: s.sealer.NextNumber, RetentionScan: s.retention.Scan}
+	progress := &pb.ArchiveProgress{NextSegment: s.sealer.NextNumber, RetentionScan: s.retention.Scan, ConvertedDepartures: s.departures.ListNames(true)}
 	s.repairer.FillProgress(progress)
 	s.converter.FillProgress(progress)
 	return progress
@@ -141,6 +144,7 @@ func (s *Service) Advance(state State) {
 	s.env.WriteWatchdog.CheckWrites(s.env)
 	s.repairer.StartRepairs()
 	s.converter.ConvertEntries(state.OldHistory)
+	s.departures.ConvertEntries(state.OldHistory)
 	s.indexer.StartTasks()
 	s.repairer.Availability.PublishReport(s.repairer.GetUncountedSegments(), s.getUnstoredSegments(), state.MissingEntries)
 	archived := s.sealer.Archived
@@ -185,6 +189,7 @@ func (s *Service) GetStatus() *pb.ArchiveStatus {
 		FirstHotIndex: usage.FirstIndex,
 		ReadError:     s.monitor.Failure.DescribeLasting(), BuildError: s.sealer.Failure.DescribeLasting(), UnconvertedEntries: s.converter.CountUnconverted(),
 	}
+	status.UnconvertedDepartures = s.departures.ListNames(false)
 	s.repairer.FillStatus(status)
 	s.indexer.FillStatus(status)
 	status.FirstRetainedIndex = s.NewReader().GetFirstRetainedIndex()

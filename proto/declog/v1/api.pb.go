@@ -1609,6 +1609,8 @@ type GetStatusResponse struct {
 	Epoch uint64 `protobuf:"varint,30,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// A membership change is ordered, so no proposal is admitted until the next epoch.
 	EpochEnding bool `protobuf:"varint,31,opt,name=epoch_ending,json=epochEnding,proto3" json:"epoch_ending,omitempty"`
+	// The epoch that an ordered change will begin, or else the current one. Releases before 0.5 leave it 0.
+	OrderedEpoch uint64 `protobuf:"varint,34,opt,name=ordered_epoch,json=orderedEpoch,proto3" json:"ordered_epoch,omitempty"`
 	// Entries whose shard the validator has yet to obtain or verify, as after a membership change.
 	MissingShards uint64 `protobuf:"varint,32,opt,name=missing_shards,json=missingShards,proto3" json:"missing_shards,omitempty"`
 	// The validators that joined or took over an index in this epoch, and have reported a complete history to this one.
@@ -1757,6 +1759,13 @@ func (x *GetStatusResponse) GetEpochEnding() bool {
 		return x.EpochEnding
 	}
 	return false
+}
+
+func (x *GetStatusResponse) GetOrderedEpoch() uint64 {
+	if x != nil {
+		return x.OrderedEpoch
+	}
+	return 0
 }
 
 func (x *GetStatusResponse) GetMissingShards() uint64 {
@@ -2543,7 +2552,7 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\x10GetEpochsRequest\x12\x1f\n" +
 	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
 	"knownEpoch\"\x12\n" +
-	"\x10GetStatusRequest\"\x92\t\n" +
+	"\x10GetStatusRequest\"\xb7\t\n" +
 	"\x11GetStatusResponse\x12\x1c\n" +
 	"\tvalidator\x18\x01 \x01(\tR\tvalidator\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12)\n" +
@@ -2558,7 +2567,8 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	" \x03(\tR\x16unresponsiveValidators\x12.\n" +
 	"\x05usage\x18\v \x01(\v2\x18.declog.v1.ResourceUsageR\x05usage\x12\x14\n" +
 	"\x05epoch\x18\x1e \x01(\x04R\x05epoch\x12!\n" +
-	"\fepoch_ending\x18\x1f \x01(\bR\vepochEnding\x12%\n" +
+	"\fepoch_ending\x18\x1f \x01(\bR\vepochEnding\x12#\n" +
+	"\rordered_epoch\x18\" \x01(\x04R\forderedEpoch\x12%\n" +
 	"\x0emissing_shards\x18  \x01(\x04R\rmissingShards\x12/\n" +
 	"\x13completed_handovers\x18! \x03(\tR\x12completedHandovers\x12/\n" +
 	"\x06outage\x18# \x01(\v2\x17.declog.v1.OutageStatusR\x06outage\x12,\n" +

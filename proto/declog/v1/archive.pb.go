@@ -1166,6 +1166,8 @@ type SegmentReadRequest struct {
 	// Asks instead for the linear fingerprint of fingerprint_ranges of a verified object, under this seed of 32 bytes.
 	FingerprintSeed   []byte        `protobuf:"bytes,21,opt,name=fingerprint_seed,json=fingerprintSeed,proto3" json:"fingerprint_seed,omitempty"`
 	FingerprintRanges []*IndexRange `protobuf:"bytes,22,rep,name=fingerprint_ranges,json=fingerprintRanges,proto3" json:"fingerprint_ranges,omitempty"`
+	// Asks a departed validator instead for a rationale from before protocol version 4 with this SHA-256, whose vote is in the segment.
+	OldRationaleDigest []byte `protobuf:"bytes,23,opt,name=old_rationale_digest,json=oldRationaleDigest,proto3" json:"old_rationale_digest,omitempty"`
 	// Asks instead for an object of the receiver's search index.
 	IndexObject   *IndexObjectRequest `protobuf:"bytes,40,opt,name=index_object,json=indexObject,proto3" json:"index_object,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1300,6 +1302,13 @@ func (x *SegmentReadRequest) GetFingerprintRanges() []*IndexRange {
 	return nil
 }
 
+func (x *SegmentReadRequest) GetOldRationaleDigest() []byte {
+	if x != nil {
+		return x.OldRationaleDigest
+	}
+	return nil
+}
+
 func (x *SegmentReadRequest) GetIndexObject() *IndexObjectRequest {
 	if x != nil {
 		return x.IndexObject
@@ -1316,14 +1325,16 @@ type SegmentReadResponse struct {
 	ShardIndex uint32 `protobuf:"varint,3,opt,name=shard_index,json=shardIndex,proto3" json:"shard_index,omitempty"`
 	// The answer to absent_shard_root. It is false if the peer cannot tell.
 	IsShardAbsent bool `protobuf:"varint,4,opt,name=is_shard_absent,json=isShardAbsent,proto3" json:"is_shard_absent,omitempty"`
-	// The answer to requests_anchor and requests_rationale_page if there is no such object.
+	// The answer to requests_anchor, requests_rationale_page and old_rationale_digest if there is no such object.
 	IsPartAbsent bool `protobuf:"varint,5,opt,name=is_part_absent,json=isPartAbsent,proto3" json:"is_part_absent,omitempty"`
 	// The answer to requests_rationale_page.
 	RationalePage *RationalePage `protobuf:"bytes,8,opt,name=rationale_page,json=rationalePage,proto3" json:"rationale_page,omitempty"`
 	// The peer holds its object of the segment, and has confirmed the loss of a bundle in it. It then gives no fingerprint.
-	HasLostRows   bool `protobuf:"varint,17,opt,name=has_lost_rows,json=hasLostRows,proto3" json:"has_lost_rows,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasLostRows bool `protobuf:"varint,17,opt,name=has_lost_rows,json=hasLostRows,proto3" json:"has_lost_rows,omitempty"`
+	// Part of the answer to old_rationale_digest: the entries whose rationales the peer converted before it departed.
+	ConvertedEntries *IndexRange `protobuf:"bytes,18,opt,name=converted_entries,json=convertedEntries,proto3" json:"converted_entries,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SegmentReadResponse) Reset() {
@@ -1403,6 +1414,13 @@ func (x *SegmentReadResponse) GetHasLostRows() bool {
 		return x.HasLostRows
 	}
 	return false
+}
+
+func (x *SegmentReadResponse) GetConvertedEntries() *IndexRange {
+	if x != nil {
+		return x.ConvertedEntries
+	}
+	return nil
 }
 
 // Holdings is periodic gossip about the shards that the sender may lack or has not verified.
@@ -1500,10 +1518,12 @@ type ArchiveStatus struct {
 	UnverifiedSegments uint64 `protobuf:"varint,60,opt,name=unverified_segments,json=unverifiedSegments,proto3" json:"unverified_segments,omitempty"`
 	// The entries of lost_evidence. Beyond 4,096 ranges, the closest are joined.
 	LostEntries []*IndexRange `protobuf:"bytes,61,rep,name=lost_entries,json=lostEntries,proto3" json:"lost_entries,omitempty"`
-	// The departed validators that have not told this run of the validator that they have dispersed all their rationales.
-	UnfinishedDepartures []string `protobuf:"bytes,62,rep,name=unfinished_departures,json=unfinishedDepartures,proto3" json:"unfinished_departures,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The departed validators that have told this run of the validator that they have dispersed all their queued rationales.
+	FinishedDepartures []string `protobuf:"bytes,63,rep,name=finished_departures,json=finishedDepartures,proto3" json:"finished_departures,omitempty"`
+	// The departed validators whose rationales from before protocol version 4 this validator, their successor, has yet to make durable.
+	UnconvertedDepartures []string `protobuf:"bytes,64,rep,name=unconverted_departures,json=unconvertedDepartures,proto3" json:"unconverted_departures,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ArchiveStatus) Reset() {
@@ -1676,9 +1696,16 @@ func (x *ArchiveStatus) GetLostEntries() []*IndexRange {
 	return nil
 }
 
-func (x *ArchiveStatus) GetUnfinishedDepartures() []string {
+func (x *ArchiveStatus) GetFinishedDepartures() []string {
 	if x != nil {
-		return x.UnfinishedDepartures
+		return x.FinishedDepartures
+	}
+	return nil
+}
+
+func (x *ArchiveStatus) GetUnconvertedDepartures() []string {
+	if x != nil {
+		return x.UnconvertedDepartures
 	}
 	return nil
 }
@@ -2165,7 +2192,7 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\fread_request\x18\x01 \x01(\v2\x1d.declog.v1.SegmentReadRequestH\x00R\vreadRequest\x12E\n" +
 	"\rread_response\x18\x02 \x01(\v2\x1e.declog.v1.SegmentReadResponseH\x00R\freadResponse\x121\n" +
 	"\bholdings\x18\x03 \x01(\v2\x13.declog.v1.HoldingsH\x00R\bholdingsB\x06\n" +
-	"\x04body\"\xf3\x04\n" +
+	"\x04body\"\xa5\x05\n" +
 	"\x12SegmentReadRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1f\n" +
@@ -2183,8 +2210,9 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\x17requests_rationale_page\x18\x13 \x01(\bR\x15requestsRationalePage\x12\x1b\n" +
 	"\tis_repair\x18\x14 \x01(\bR\bisRepair\x12)\n" +
 	"\x10fingerprint_seed\x18\x15 \x01(\fR\x0ffingerprintSeed\x12D\n" +
-	"\x12fingerprint_ranges\x18\x16 \x03(\v2\x15.declog.v1.IndexRangeR\x11fingerprintRanges\x12@\n" +
-	"\findex_object\x18( \x01(\v2\x1d.declog.v1.IndexObjectRequestR\vindexObjectJ\x04\b\t\x10\fJ\x04\b\r\x10\x12\"\xae\x02\n" +
+	"\x12fingerprint_ranges\x18\x16 \x03(\v2\x15.declog.v1.IndexRangeR\x11fingerprintRanges\x120\n" +
+	"\x14old_rationale_digest\x18\x17 \x01(\fR\x12oldRationaleDigest\x12@\n" +
+	"\findex_object\x18( \x01(\v2\x1d.declog.v1.IndexObjectRequestR\vindexObjectJ\x04\b\t\x10\fJ\x04\b\r\x10\x12\"\xf2\x02\n" +
 	"\x13SegmentReadResponse\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x12\n" +
@@ -2194,10 +2222,11 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\x0fis_shard_absent\x18\x04 \x01(\bR\risShardAbsent\x12$\n" +
 	"\x0eis_part_absent\x18\x05 \x01(\bR\fisPartAbsent\x12?\n" +
 	"\x0erationale_page\x18\b \x01(\v2\x18.declog.v1.RationalePageR\rrationalePage\x12\"\n" +
-	"\rhas_lost_rows\x18\x11 \x01(\bR\vhasLostRowsJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\t\x10\x11\"\x92\x01\n" +
+	"\rhas_lost_rows\x18\x11 \x01(\bR\vhasLostRows\x12B\n" +
+	"\x11converted_entries\x18\x12 \x01(\v2\x15.declog.v1.IndexRangeR\x10convertedEntriesJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\t\x10\x11\"\x92\x01\n" +
 	"\bHoldings\x12@\n" +
 	"\x10missing_segments\x18\x01 \x03(\v2\x15.declog.v1.IndexRangeR\x0fmissingSegments\x12>\n" +
-	"\x0fmissing_entries\x18\x02 \x01(\v2\x15.declog.v1.IndexRangeR\x0emissingEntriesJ\x04\b\x03\x10\x04\"\xc8\a\n" +
+	"\x0fmissing_entries\x18\x02 \x01(\v2\x15.declog.v1.IndexRangeR\x0emissingEntriesJ\x04\b\x03\x10\x04\"\x81\b\n" +
 	"\rArchiveStatus\x12'\n" +
 	"\x0fsealed_segments\x18\x01 \x01(\x04R\x0esealedSegments\x12&\n" +
 	"\x0fsealed_log_size\x18\x02 \x01(\x04R\rsealedLogSize\x120\n" +
@@ -2223,9 +2252,10 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\x13unconverted_entries\x18\" \x01(\x04R\x12unconvertedEntries\x125\n" +
 	"\x16unconverted_validators\x18# \x03(\tR\x15unconvertedValidators\x12/\n" +
 	"\x13unverified_segments\x18< \x01(\x04R\x12unverifiedSegments\x128\n" +
-	"\flost_entries\x18= \x03(\v2\x15.declog.v1.IndexRangeR\vlostEntries\x123\n" +
-	"\x15unfinished_departures\x18> \x03(\tR\x14unfinishedDeparturesB\x13\n" +
-	"\x11_least_redundancyJ\x04\b \x10!J\x04\b!\x10\"\"\xdd\x01\n" +
+	"\flost_entries\x18= \x03(\v2\x15.declog.v1.IndexRangeR\vlostEntries\x12/\n" +
+	"\x13finished_departures\x18? \x03(\tR\x12finishedDepartures\x125\n" +
+	"\x16unconverted_departures\x18@ \x03(\tR\x15unconvertedDeparturesB\x13\n" +
+	"\x11_least_redundancyJ\x04\b \x10!J\x04\b!\x10\"J\x04\b>\x10?\"\xdd\x01\n" +
 	"\rIndexManifest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x121\n" +
 	"\bsegments\x18\x02 \x01(\v2\x15.declog.v1.IndexRangeR\bsegments\x12/\n" +
@@ -2343,20 +2373,21 @@ var file_declog_v1_archive_proto_depIdxs = []int32{
 	29, // 23: declog.v1.SegmentReadRequest.fingerprint_ranges:type_name -> declog.v1.IndexRange
 	21, // 24: declog.v1.SegmentReadRequest.index_object:type_name -> declog.v1.IndexObjectRequest
 	11, // 25: declog.v1.SegmentReadResponse.rationale_page:type_name -> declog.v1.RationalePage
-	29, // 26: declog.v1.Holdings.missing_segments:type_name -> declog.v1.IndexRange
-	29, // 27: declog.v1.Holdings.missing_entries:type_name -> declog.v1.IndexRange
-	29, // 28: declog.v1.ArchiveStatus.lost_evidence:type_name -> declog.v1.IndexRange
-	29, // 29: declog.v1.ArchiveStatus.lost_entries:type_name -> declog.v1.IndexRange
-	29, // 30: declog.v1.IndexManifest.segments:type_name -> declog.v1.IndexRange
-	29, // 31: declog.v1.IndexManifest.entries:type_name -> declog.v1.IndexRange
-	20, // 32: declog.v1.IndexManifest.tables:type_name -> declog.v1.IndexTable
-	29, // 33: declog.v1.IndexObjectRequest.segments:type_name -> declog.v1.IndexRange
-	30, // 34: declog.v1.SearchQuery.outcome:type_name -> declog.v1.Outcome
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	29, // 26: declog.v1.SegmentReadResponse.converted_entries:type_name -> declog.v1.IndexRange
+	29, // 27: declog.v1.Holdings.missing_segments:type_name -> declog.v1.IndexRange
+	29, // 28: declog.v1.Holdings.missing_entries:type_name -> declog.v1.IndexRange
+	29, // 29: declog.v1.ArchiveStatus.lost_evidence:type_name -> declog.v1.IndexRange
+	29, // 30: declog.v1.ArchiveStatus.lost_entries:type_name -> declog.v1.IndexRange
+	29, // 31: declog.v1.IndexManifest.segments:type_name -> declog.v1.IndexRange
+	29, // 32: declog.v1.IndexManifest.entries:type_name -> declog.v1.IndexRange
+	20, // 33: declog.v1.IndexManifest.tables:type_name -> declog.v1.IndexTable
+	29, // 34: declog.v1.IndexObjectRequest.segments:type_name -> declog.v1.IndexRange
+	30, // 35: declog.v1.SearchQuery.outcome:type_name -> declog.v1.Outcome
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_archive_proto_init() }

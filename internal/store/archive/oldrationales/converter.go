@@ -42,6 +42,8 @@ type Converter struct {
 	hasLeftHotWindow, isBusy bool
 	segments                 *lru.Cache[uint64, *oldSegment]
 	failure                  environment.FailureTracker
+	// departedPeer, if not nil, is the only source of texts.
+	departedPeer *int
 }
 
 // oldSegment holds the texts of one segment. isRestored is set once they include those of the holders' pages.
@@ -54,7 +56,7 @@ type oldSegment struct {
 type oldDecision struct {
 	entry *pb.Entry
 	texts [][]byte
-	// archived lists the other texts whose votes are sealed.
+	// archived lists the other texts whose votes are sealed, or that a departed validator may have.
 	archived []archivedText
 }
 
@@ -132,20 +134,25 @@ func (c *Converter) ConvertEntries(history ledger.OldHistory) {
 			finishStep(err)
 			return
 		}
-		c.findArchivedTexts(step.decisions, func(err error) {
+		queueTexts := func(err error) {
 			if err != nil {
 				finishStep(err)
 			} else {
 				c.queueDecisions(step.decisions, func() { finishStep(nil) })
 			}
-		})
+		}
+		if c.departedPeer != nil {
+			c.fetchDepartedTexts(step, queueTexts)
+		} else {
+			c.findArchivedTexts(step.decisions, queueTexts)
+		}
 	})
 }
 
 func (c *Converter) finishStep(step *conversionStep, err error) {
 	wasReported, delay := c.failure.DescribeLasting() != "", environment.RetryDelay
 	if c.failure.RecordResult(c.env.Scheduler.GetElapsed(), err); !wasReported && c.failure.DescribeLasting() != "" {
-		c.env.Logger.Warn("the rationales of an earlier release cannot be converted yet", "error", err)
+		c.env.Logger.Warn("the rationales of an earlier release cannot be converted yet", "error", err, "from_departed_validator", c.departedPeer != nil)
 	}
 	if err == nil {
 		c.converted, c.hasLeftHotWindow, delay = step.converted, step.hasLeftHotWindow, environment.StepPause
@@ -192,9 +199,14 @@ func (c *Converter) scanDecision(r *read.Reader, step *conversionStep, entry *pb
 	if err != nil || len(votes) == 0 || c.env.IsRedacted(signing.Marshal(entry)) {
 		return err
 	}
-	decision, isReindexing := &oldDecision{entry: entry}, c.env.Store.IsReindexing()
+	decision, isReindexing := &oldDecision{entry: entry}, c.departedPeer == nil && c.env.Store.IsReindexing()
 	for _, vote := range votes {
-		switch text, err := c.env.Store.GetRationale(vote.digest); {
+		var text []byte
+		err := storage.ErrNotFound
+		if c.departedPeer == nil {
+			text, err = c.env.Store.GetRationale(vote.digest)
+		}
+		switch {
 		case err == nil:
 			decision.texts = append(decision.texts, text)
 		case isReindexing || !environment.IsAbsentFromStore(err):
@@ -206,6 +218,8 @@ func (c *Converter) scanDecision(r *read.Reader, step *conversionStep, entry *pb
 			} else if !errors.Is(err, format.ErrPruned) {
 				return err
 			}
+		case c.departedPeer != nil:
+			decision.archived = append(decision.archived, archivedText{r.Catalog.GetSealedCount(), vote.digest})
 		}
 	}
 	step.decisions = append(step.decisions, decision)

@@ -55,18 +55,24 @@ type Store struct {
 	fetcher *read.Fetcher
 	// custodians has the index of the current custodian for the name of each validator of any epoch.
 	custodians map[string]int
+	// ownedNames holds this validator and its predecessors, also if it has departed.
+	ownedNames map[string]bool
 }
 
 func NewStore(readers *read.Factory, fetcher *read.Fetcher) *Store {
-	o, log := &Store{env: readers.Env, readers: readers, fetcher: fetcher, custodians: map[string]int{}}, readers.Env.Log
+	o, log := &Store{env: readers.Env, readers: readers, fetcher: fetcher, custodians: map[string]int{}, ownedNames: map[string]bool{}}, readers.Env.Log
+	ownName := o.getOwnName()
 	for epoch := uint64(genesis.Epoch); epoch <= log.GetEpoch(); epoch++ {
 		for index := range log.FindEpoch(epoch).Validators {
 			names := ListCustodians(log, epoch, index)
 			o.custodians[names[0]], _ = log.FindValidatorByName(names[len(names)-1])
+			o.ownedNames[names[0]] = slices.Contains(names, ownName)
 		}
 	}
 	return o
 }
+
+func (o *Store) getOwnName() string { return o.env.Log.ListPeers()[o.env.Self].GetName() }
 
 // ListCustodians returns the name of the validator that had index in epoch, and then those of its successors up to the epoch of log.
 func ListCustodians(log *genesis.Log, epoch uint64, index int) []string {
@@ -87,7 +93,7 @@ func ListCustodians(log *genesis.Log, epoch uint64, index int) []string {
 func (o *Store) listKeySuffixes() []string {
 	suffixes := []string{""}
 	for _, name := range slices.Sorted(maps.Keys(o.custodians)) {
-		if suffix := format.FormatOwnerSuffix(&pb.Validator{Name: name}); o.custodians[name] == o.env.Self {
+		if suffix := format.FormatOwnerSuffix(&pb.Validator{Name: name}); o.ownedNames[name] {
 			suffixes = append(suffixes, suffix, suffix+"-restored")
 		}
 	}

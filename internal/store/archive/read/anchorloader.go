@@ -78,7 +78,7 @@ func (l *anchorLoader) pollPeers() {
 	validatorCount := l.env.Log.Committee.GetSize()
 	for peer := range validatorCount {
 		if peer != l.env.Self && !l.answered.Contains(peer) {
-			l.fetcher.queryPeer(peer, &pb.SegmentReadRequest{RequestsAnchor: true}, func(response *pb.SegmentReadResponse) { l.handleAnswer(peer, response) })
+			l.fetcher.QueryPeer(peer, &pb.SegmentReadRequest{RequestsAnchor: true}, func(response *pb.SegmentReadResponse) { l.handleAnswer(peer, response) })
 		}
 	}
 	if l.answered.Count() < validatorCount-1 {

@@ -17,8 +17,8 @@ func (f *Fetcher) StartQuery(request *pb.SegmentReadRequest, query *hedge.Reques
 	f.Queries.StartRequest(request.GetRequestId(), query)
 }
 
-// queryPeer is StartQuery for one source. It passes done the response, or nil after the timeout.
-func (f *Fetcher) queryPeer(peer int, request *pb.SegmentReadRequest, done func(*pb.SegmentReadResponse)) {
+// QueryPeer is StartQuery for one source. It passes done the response, or nil after the timeout.
+func (f *Fetcher) QueryPeer(peer int, request *pb.SegmentReadRequest, done func(*pb.SegmentReadResponse)) {
 	request.RequestId = f.AllocateRequestID()
 	var answer *pb.SegmentReadResponse
 	f.StartQuery(request, &hedge.Request[*pb.SegmentReadResponse]{

@@ -1,0 +1,109 @@
+package archive
+
+import (
+	"crypto/sha256"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/runloop"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
+	"github.com/pilgrim-cloud/declog/internal/store/storage"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+const departedPeer = 4
+
+// departedNetwork connects a member to the departed validator, which has no index in virtualCluster.services.
+type departedNetwork struct {
+	virtualNetwork
+	departed *Service
+}
+
+func (n departedNetwork) Send(peer int, lane runloop.Lane, message *pb.PeerMessage) {
+	if peer == departedPeer {
+		n.RunAfter(0, func() { n.departed.HandleMessage(n.self, message.GetArchive()) })
+	} else {
+		n.virtualNetwork.Send(peer, lane, message)
+	}
+}
+
+// replaceVoter gives index 0 to a validator without data. It returns the departed validator, which the successor cannot reach yet.
+func (c *conversion) replaceVoter(progress *pb.ArchiveProgress) *Service {
+	config, node := c.services[0].env.Config, c.cluster.nodes[0]
+	c.services[0].env.Bucket = storage.NewObjectDirectory(node.files, node.getPath("successor-bucket"))
+	c.replaceValidators(0)
+	node.state.Load().OldHistory.LogSize = c.cluster.getSealedSize()
+	config.Log, config.Self, config.Signer, config.Network = c.services[0].env.Log, departedPeer, nil, virtualNetwork{c.virtualCluster, departedPeer}
+	return NewService(config, progress)
+}
+
+func (c *conversion) connectDeparted(departed *Service) {
+	c.services[0].env.Network = departedNetwork{virtualNetwork{c.virtualCluster, 0}, departed}
+}
+
+func (c *conversion) checkDeparture(isFinished bool) {
+	c.t.Helper()
+	c.advanceFor(30 * time.Second)
+	for index, service := range c.services {
+		if names := service.GetStatus().GetUnconvertedDepartures(); (len(names) == 0) != (isFinished || index > 0) {
+			c.t.Fatalf("unconverted_departures of validator %d is %q with isFinished = %t", index, names, isFinished)
+		}
+	}
+}
+
+func TestSuccessorConvertsTheRationalesThatOnlyADepartedValidatorHas(t *testing.T) {
+	t.Parallel()
+	for _, location := range []string{"hot window", "object store"} {
+		t.Run(location, func(t *testing.T) {
+			t.Parallel()
+			c := newConversion(t)
+			if env := c.services[0].env; location == "object store" {
+				for number, packed := range c.parts {
+					require.NoError(t, env.Bucket.Put(format.FormatRationaleKey(env.Log.ID, number, 0, env.FormatOwnSuffix()), packed))
+				}
+				c.eraseHotWindow()
+			}
+			departed := c.replaceVoter(nil)
+			c.redactEntries(c.entries[0])
+			c.checkDeparture(false)
+
+			store := c.services[0].env.Store
+			store.QueueRationale(storage.QueuedRationale{IsConverted: true, Ciphertext: []byte("text")})
+			c.connectDeparted(departed)
+			c.checkQueuedOnce(slices.DeleteFunc(c.sealedIndexes, func(index uint64) bool { return index == 0 || index >= c.cluster.getSealedSize() }))
+			c.checkDeparture(false)
+			store.DequeueRationales(1)
+			c.checkDeparture(true)
+			c.restartServices((*Service).GetProgress)
+			c.checkDeparture(true)
+		})
+	}
+}
+
+func TestRationalesThatWereConvertedBeforeTheDepartureAreNotFetched(t *testing.T) {
+	t.Parallel()
+	c := newConversion(t)
+	c.connectDeparted(c.replaceVoter(&pb.ArchiveProgress{ConvertedEntries: &pb.IndexRange{End: uint64(len(c.entries))}}))
+	if c.checkDeparture(true); len(c.queuedCounts) > 0 {
+		t.Errorf("the queued texts by entry are %v, expected none", c.queuedCounts)
+	}
+}
+
+func TestOnlyTheSuccessorReadsTheRationalesOfADepartedValidator(t *testing.T) {
+	t.Parallel()
+	c := newConversion(t)
+	departed, digest := c.replaceVoter(nil), sha256.Sum256(makeRationale(3))
+	for _, test := range []struct {
+		server   *Service
+		peer     int
+		isServed bool
+	}{{departed, 0, true}, {departed, 1, false}, {c.services[1], 0, false}} {
+		var text []byte
+		test.server.server.ServeRead(test.peer, &pb.SegmentReadRequest{OldRationaleDigest: digest[:]}, func(response *pb.SegmentReadResponse) { text = response.GetData() })
+		if c.runFor(time.Second); (text != nil) != test.isServed {
+			t.Errorf("peer %d serves peer %d the text %q, expected one: %t", test.server.env.Self, test.peer, text, test.isServed)
+		}
+	}
+}
