@@ -17,6 +17,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/internal/durable"
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -205,6 +206,9 @@ func WriteProposalFile(path string, request Request) error {
 	if err != nil {
 		return err
 	}
+	if err := durable.CheckReplaceable(path); err != nil {
+		return err
+	}
 	return os.WriteFile(path, text, 0o600)
 }
 
@@ -242,6 +246,9 @@ func WriteEvidenceFiles(directory string, evidence *bundle.Bundle) ([]string, er
 }
 
 func writeItem(root *os.Root, fileName string, item bundle.Item) error {
+	if err := durable.CheckReplaceable(filepath.Join(root.Name(), fileName)); err != nil {
+		return err
+	}
 	if err := root.WriteFile(fileName, item.Content, 0o600); err != nil {
 		return err
 	}

@@ -10,7 +10,11 @@ import (
 )
 
 // WriteFile replaces the file at path atomically. A link, device or pipe, such as /dev/stdout, is written in place.
+// It never replaces a private key.
 func WriteFile(path string, content []byte, permissions fs.FileMode) error {
+	if err := CheckReplaceable(path); err != nil {
+		return err
+	}
 	if info, err := os.Lstat(path); err == nil {
 		if !info.Mode().IsRegular() {
 			return os.WriteFile(path, content, permissions)

@@ -4,12 +4,12 @@ import (
 	"encoding/base64"
 	"encoding/pem"
 	"fmt"
-	"os"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
+	"github.com/pilgrim-cloud/declog/internal/durable"
 	"github.com/pilgrim-cloud/declog/internal/net/identity"
 	"github.com/pilgrim-cloud/declog/internal/server/node"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -26,6 +26,9 @@ Also write a blank safety file to watermarks/ beside it, which a validator needs
 		RunE: func(_ *cobra.Command, arguments []string) error {
 			if certificatePath != "" && filepath.Clean(certificatePath) == filepath.Clean(arguments[0]) {
 				return console.NewUsageError("--tls-certificate names the key file %s", arguments[0])
+			}
+			if err := durable.CheckReplaceable(certificatePath); err != nil {
+				return fmt.Errorf("--tls-certificate: %w", err)
 			}
 			key := signing.GenerateKey()
 			if err := signing.WriteKeyFile(arguments[0], key); err != nil {
@@ -56,5 +59,5 @@ func writeTLSCertificate(path string, key signing.PrivateKey) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}), 0o644)
+	return durable.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}), 0o644)
 }
