@@ -131,7 +131,7 @@ func TestHandoverWaitsForTheEarlierRationalesOfADepartedValidator(t *testing.T) 
 	require.SkipIfShort(t)
 	executable := buildExecutable(t)
 	lockClusterAddresses(t)
-	c := unpackCluster(t, executable, "version3", "sigkill")
+	c := unpackCluster(t, executable, "version3", "sigterm")
 	const removedName = "validator-01"
 	for _, entry := range require.Value(os.ReadDir(filepath.Join(c.directory, "cluster/nodes"))) {
 		if entry.Name() != removedName {

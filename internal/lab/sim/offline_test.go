@@ -18,7 +18,6 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/store/archive/offline"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
-	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
@@ -58,11 +57,11 @@ func TestObjectStoresAloneGiveEveryFullCertificate(t *testing.T) {
 			buckets = append(buckets, n.getObjectDirectory())
 		}
 		s.nodes[0].editObjects("anchor", func(content []byte) []byte {
-			anchor := &pb.ArchiveAnchor{}
-			requireNoError(signing.Unmarshal(content, anchor))
+			anchor, _, err := format.DecodeAnchor(content)
+			requireNoError(err)
 			last := anchor.GetCatalog()[len(anchor.GetCatalog())-1]
 			last.Number, last.EndIndex = last.GetNumber()+2, 0
-			return signing.Marshal(anchor)
+			return format.EncodeAnchor(anchor)
 		})
 		s.nodes[0].editObjects("shard", reverseBytes)
 		s.nodes[1].editObjects("", reverseBytes)
@@ -126,11 +125,11 @@ func TestRecoveryIgnoresTheAnchorsOfPredecessors(t *testing.T) {
 		sealedSize := s.sealEntries(1)
 		for index, successor := range successors {
 			set, _ := offline.ReadAnchors(verify.New(s.log), &offline.OfflineStore{Bucket: s.nodes[0].getObjectDirectory()})
-			anchor, bucket := set.Anchors[0], successor.getObjectDirectory()
+			anchor, bucket := set.Anchors[0].ArchiveAnchor, successor.getObjectDirectory()
 			anchor.Redactions = &pb.RedactionList{Bundles: []*pb.WithheldBundle{{Bundle: governance.IdentifyBundle(entry)}}}
-			requireNoError(bucket.Put(format.FormatSealedAnchorPrefix(s.log.ID)+"-redaction", signing.Marshal(anchor)))
+			requireNoError(bucket.Put(format.FormatSealedAnchorPrefix(s.log.ID)+"-redaction", format.EncodeAnchor(anchor)))
 			anchor.Certificate.Header.Epoch = s.log.GetEpoch() + uint64(len(successors))
-			requireNoError(bucket.Put(format.FormatSealedAnchorPrefix(s.log.ID)+"-false-epoch", signing.Marshal(anchor)))
+			requireNoError(bucket.Put(format.FormatSealedAnchorPrefix(s.log.ID)+"-false-epoch", format.EncodeAnchor(anchor)))
 			s.operator.changeMembership([]*node{successor}, s.nodes[5+index:6+index])
 			s.runUntilHandedOver()
 			s.nodes[5+index].retire()

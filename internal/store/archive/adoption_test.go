@@ -480,3 +480,30 @@ func TestAdoptionOfThreeYearsTakesOneListingPerDirectory(t *testing.T) {
 		t.Errorf("the status is {%v}, expected all segments but the forged last one after at most %d requests", status, segmentCount/800)
 	}
 }
+
+func TestObjectsWithoutADigestCountOnlyOnceVerified(t *testing.T) {
+	t.Parallel()
+	for _, isErased := range []bool{true, false} {
+		v := newDispersedCluster(t, 4)
+		originals := v.cluster.nodes[3].readBucket("-shard-")
+		if isErased {
+			v.services[3].env.Store = v.cluster.nodes[3].openEmptyStore()
+		}
+		v.services[3].env.ScrubRate = 512
+		v.restartServices(func(stopped *Service) *pb.ArchiveProgress {
+			progress := stopped.GetProgress()
+			if stopped.env.Self == 3 {
+				progress.UnverifiedSegments = []*pb.IndexRange{{End: progress.GetNextSegment()}}
+			}
+			return progress
+		})
+		uploads := v.recordUploads(3)
+		v.advanceFor(15 * time.Second)
+		v.checkRedundancy("after the start", map[bool]int32{true: 1, false: 2}[isErased])
+		v.advanceFor(5 * time.Minute)
+		v.checkRedundancy("after the verification", 2)
+		if v.checkVerified(3, originals); len(*uploads) > 0 {
+			t.Errorf("validator 3 has rebuilt %q, expected no object", *uploads)
+		}
+	}
+}

@@ -1,7 +1,9 @@
 package archive
 
 import (
+	"bytes"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -17,7 +19,7 @@ func TestBackupAppliesTheRedactionsAndDeletionsOfALaterAnchor(t *testing.T) {
 	service, item := v.services[0], &pb.Item{Digest: []byte("redacted")}
 	catalog := service.env.GetCatalog()
 	anchor := &pb.ArchiveAnchor{Catalog: catalog[1:], Redactions: &pb.RedactionList{ItemDigests: [][]byte{item.GetDigest()}}}
-	require.NoError(t, service.env.Bucket.Put(service.env.FormatSealedAnchorKey(), signing.Marshal(anchor)))
+	require.NoError(t, service.env.Bucket.Put(service.env.FormatSealedAnchorKey(), format.EncodeAnchor(anchor)))
 	loadCount := 0
 	if service.SetCatalog(catalog[:3]); service.LoadLaterAnchor(catalog[2].GetEndIndex(), func() { loadCount++ }) {
 		t.Fatal("LoadLaterAnchor returned true before the read")
@@ -37,7 +39,7 @@ func TestBackupWhoseSegmentsAreAllDeletedReportsThemAsExpired(t *testing.T) {
 	t.Parallel()
 	v := newVirtualCluster(newSealedCluster(t, 4, 40))
 	service, catalog := v.services[0], v.services[0].env.GetCatalog()
-	require.NoError(t, service.env.Bucket.Put(service.env.FormatSealedAnchorKey(), signing.Marshal(&pb.ArchiveAnchor{Catalog: catalog[2:]})))
+	require.NoError(t, service.env.Bucket.Put(service.env.FormatSealedAnchorKey(), format.EncodeAnchor(&pb.ArchiveAnchor{Catalog: catalog[2:]})))
 	logSize := catalog[0].GetEndIndex() + 1
 	service.SetCatalog(catalog[:1])
 	service.LoadLaterAnchor(logSize, func() {})
@@ -55,7 +57,7 @@ func TestBackupReadsEvidenceThatWasSealedAfterIt(t *testing.T) {
 	v := newVirtualCluster(newSealedCluster(t, 4, 40))
 	catalog := v.services[0].env.GetCatalog()
 	for _, service := range v.services {
-		require.NoError(t, service.env.Bucket.Put(service.env.FormatSealedAnchorKey(), signing.Marshal(&pb.ArchiveAnchor{Catalog: catalog})))
+		require.NoError(t, service.env.Bucket.Put(service.env.FormatSealedAnchorKey(), format.EncodeAnchor(&pb.ArchiveAnchor{Catalog: catalog})))
 		service.SetCatalog(nil)
 		service.LoadLaterAnchor(1, func() {})
 	}
@@ -69,7 +71,7 @@ func TestBackupWithoutAnAnchorAppliesThoseOfItsPeers(t *testing.T) {
 	catalog, item := v.services[0].env.GetCatalog(), &pb.Item{Digest: []byte("redacted")}
 	anchor := &pb.ArchiveAnchor{Catalog: catalog[1:], Redactions: &pb.RedactionList{ItemDigests: [][]byte{item.GetDigest()}}}
 	for index, service := range v.services {
-		encoded := signing.Marshal(anchor)
+		encoded := format.EncodeAnchor(anchor)
 		if index == 0 {
 			encoded = []byte("corrupt")
 		}
@@ -94,7 +96,7 @@ func TestBackupAppliesOnlyWhatMoreThanFPeersRecord(t *testing.T) {
 	honest := &pb.ArchiveAnchor{Catalog: catalog[1:], Redactions: &pb.RedactionList{ItemDigests: [][]byte{redacted}}}
 	lie := &pb.ArchiveAnchor{Catalog: catalog[2:], Redactions: &pb.RedactionList{ItemDigests: [][]byte{forged, forged}}}
 	for index, anchor := range []*pb.ArchiveAnchor{{Catalog: catalog[:3]}, lie, honest, honest} {
-		require.NoError(t, v.services[index].env.Bucket.Put(v.services[index].env.FormatSealedAnchorKey(), signing.Marshal(anchor)))
+		require.NoError(t, v.services[index].env.Bucket.Put(v.services[index].env.FormatSealedAnchorKey(), format.EncodeAnchor(anchor)))
 	}
 	v.silentPeers.Add(3) // It starts later.
 	service.SetCatalog(catalog[:3])
@@ -121,12 +123,44 @@ func TestBackupWithoutItsAnchorAppliesOnlyRedactionsThatMoreThanFPeersRecord(t *
 		}
 		anchor := &pb.ArchiveAnchor{Redactions: &pb.RedactionList{ItemDigests: [][]byte{item.GetDigest()}}}
 		for _, peer := range v.services[1 : 1+anchorCount] {
-			require.NoError(t, peer.env.Bucket.Put(peer.env.FormatSealedAnchorKey(), signing.Marshal(anchor)))
+			require.NoError(t, peer.env.Bucket.Put(peer.env.FormatSealedAnchorKey(), format.EncodeAnchor(anchor)))
 		}
 		v.services[0].LoadLaterAnchor(1, func() {})
 		v.runFor(time.Minute)
 		if isApplied := v.services[0].env.Store.GetRedactions().ContainsItem(item); isApplied != isExpected || !v.services[0].LoadLaterAnchor(1, nil) {
 			t.Errorf("with %d anchors, the redaction is applied: %t, expected %t and a validator that serves", anchorCount, isApplied, isExpected)
+		}
+	}
+}
+
+func TestDamagedAnchorDeletesNothingFromABackup(t *testing.T) {
+	t.Parallel()
+	for name, encodeAnchor := range map[string]func(*pb.ArchiveAnchor) []byte{
+		"checksum": format.EncodeAnchor, "earlier release": func(anchor *pb.ArchiveAnchor) []byte { return signing.Marshal(anchor) },
+	} {
+		v := newVirtualCluster(newSealedCluster(t, 4, 40))
+		catalog := v.services[0].env.GetCatalog()
+		encoded := encodeAnchor(&pb.ArchiveAnchor{Version: signing.FormatVersion, Catalog: catalog[1:]})
+		firstRecord := signing.Marshal(catalog[1])
+		for bit := -1; bit < 8*(bytes.Index(encoded, firstRecord)+len(firstRecord)); bit += 1 + bit/64*6 {
+			v.restartServices(discardProgress)
+			for index, service := range v.services {
+				stored := slices.Clone(encoded)
+				if index == 0 && bit >= 0 {
+					stored[bit/8] ^= 1 << (bit % 8)
+				}
+				require.NoError(t, service.env.Bucket.Put(service.env.FormatSealedAnchorKey(), stored))
+			}
+			for _, service := range v.services {
+				service.SetCatalog(catalog[:3])
+				service.LoadLaterAnchor(catalog[2].GetEndIndex(), func() {})
+			}
+			v.runFor(5 * time.Second)
+			for index, service := range v.services {
+				if actual, expected := service.GetStatus().GetFirstRetainedIndex(), catalog[1].GetFirstIndex(); actual != expected {
+					t.Fatalf("%s: after a flip of bit %d, first_retained_index of validator %d is %d, expected %d", name, bit, index, actual, expected)
+				}
+			}
 		}
 	}
 }

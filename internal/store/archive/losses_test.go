@@ -100,6 +100,9 @@ func TestZeroFilledRowIsRebuiltWhenItsShardsReturn(t *testing.T) {
 	v.advanceFor(3 * time.Minute)
 	checkLostEvidence(t, v.services[1], &pb.IndexRange{End: 1})
 	remountObjectStores()
+	for _, service := range v.services { // The old data directories lack the digests, and a proof runs at the rate of the scrub.
+		service.env.ScrubRate = 0
+	}
 	v.restartServices((*Service).GetProgress)
 	v.advanceFor(2 * time.Minute)
 	v.checkRebuilt(originals)

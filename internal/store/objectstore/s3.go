@@ -88,7 +88,7 @@ func openS3Bucket(ctx context.Context, config S3Config) (*s3Bucket, error) {
 	transport.MaxIdleConnsPerHost = maxIdleConnections
 	// The callers retry, and a read asks another validator instead.
 	client, err := minio.New(location.Host, &minio.Options{
-		Creds: source, Transport: transport, Secure: location.Scheme == "https", Region: config.Region, MaxRetries: 1, BucketLookup: lookupsByAddressing[config.Addressing],
+		Creds: source, Transport: checkingTransport{transport}, Secure: location.Scheme == "https", Region: config.Region, MaxRetries: 1, BucketLookup: lookupsByAddressing[config.Addressing],
 	})
 	if err != nil {
 		return nil, err
@@ -166,6 +166,8 @@ func (b *s3Bucket) download(key string, options minio.GetObjectOptions, timeout 
 		data = buffer.Bytes()
 	}
 	switch response := minio.ToErrorResponse(err); {
+	case err == nil && isErrorDocument(data):
+		return nil, fmt.Errorf("object %s: the response has a successful status, but the body %.200q", key, data)
 	case response.Code == minio.NoSuchKey || response.Code == minio.NoSuchBucket:
 		return nil, fmt.Errorf("object %s: %w (%s)", key, fs.ErrNotExist, response.Code)
 	case response.StatusCode == http.StatusRequestedRangeNotSatisfiable:

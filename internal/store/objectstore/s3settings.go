@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/lifecycle"
 )
 
 // ShardInfix is in the key of each shard of a segment. Those objects hold nearly all bytes, and are replaced only by a repair.
@@ -85,10 +84,8 @@ func listBucketProblems(ctx context.Context, config S3Config) ([]SettingsProblem
 	} else if !exists {
 		return []SettingsProblem{{"the bucket does not exist", true}}, nil
 	}
-	rules, err := b.client.GetBucketLifecycle(ctx, b.name)
-	if isUnset(err) {
-		rules = lifecycle.NewConfiguration()
-	} else if err != nil {
+	rules, err := b.readLifecycle(ctx)
+	if err != nil && !isUnset(err) {
 		return nil, fmt.Errorf("read the lifecycle rules: %w", err)
 	}
 	problems, expiresOldVersions := checkLifecycle(rules, strings.TrimPrefix(b.prefix+"/", "/"))
@@ -112,20 +109,4 @@ func listBucketProblems(ctx context.Context, config S3Config) ([]SettingsProblem
 func isUnset(err error) bool {
 	status := minio.ToErrorResponse(err).StatusCode
 	return status == http.StatusNotFound || status == http.StatusNotImplemented
-}
-
-func checkLifecycle(rules *lifecycle.Configuration, prefix string) (problems []SettingsProblem, expiresOldVersions bool) {
-	for _, rule := range rules.Rules {
-		filter := rule.RuleFilter
-		rulePrefix := rule.Prefix + filter.Prefix + filter.And.Prefix // At most one is set.
-		coversAll, needsTag := strings.HasPrefix(prefix, rulePrefix), !filter.Tag.IsEmpty() || len(filter.And.Tags) > 0
-		if rule.Status != "Enabled" || needsTag || !coversAll && !strings.HasPrefix(rulePrefix, prefix) {
-			continue
-		}
-		if !rule.Expiration.IsDaysNull() || !rule.Expiration.IsDateNull() || slices.Contains(offlineStorageClasses, rule.Transition.StorageClass) {
-			problems = append(problems, SettingsProblem{fmt.Sprintf("lifecycle rule %q deletes current objects or takes them offline", rule.ID), true})
-		}
-		expiresOldVersions = expiresOldVersions || coversAll && !rule.NoncurrentVersionExpiration.IsDaysNull()
-	}
-	return problems, expiresOldVersions
 }

@@ -38,10 +38,16 @@ func TestLifecycleRulesThatLoseOrKeepDataAreReported(t *testing.T) {
 	setAccessKey(t)
 	const oldVersions, expiration = "<NoncurrentVersionExpiration><NoncurrentDays>7</NoncurrentDays></NoncurrentVersionExpiration>", "<Expiration><Days>9</Days></Expiration>"
 	const offline = "<Transition><Days>90</Days><StorageClass>GLACIER</StorageClass></Transition>"
+	const online = "<Transition><Days>30</Days><StorageClass>STANDARD_IA</StorageClass></Transition>"
 	for rule, expected := range map[string]string{
-		oldVersions:              "",
-		oldVersions + expiration: "deletes current objects",
-		oldVersions + offline:    "takes them offline",
+		oldVersions + online:                                            "",
+		oldVersions + offline + online:                                  "takes them offline",
+		oldVersions + online + offline:                                  "takes them offline",
+		oldVersions + strings.ReplaceAll(online, "STANDARD_IA", "TAPE"): `unknown storage class "TAPE"`,
+		oldVersions + "<Purge/>":                                        `unknown element "Purge"`,
+		oldVersions:                                                     "",
+		oldVersions + expiration:                                        "deletes current objects",
+		oldVersions + offline:                                           "takes them offline",
 		oldVersions + expiration + "<Filter><Prefix>other/</Prefix></Filter>":                                "keeps replaced and deleted objects",
 		oldVersions + "<Expiration><ExpiredObjectDeleteMarker>true</ExpiredObjectDeleteMarker></Expiration>": "",
 	} {

@@ -53,6 +53,12 @@ func (e *Environment) CompareDigest(digest ObjectDigest) (isRecorded, isEqual bo
 	return bytes.HasPrefix(record, digest.record[:rootPrefixBytes]), bytes.Equal(record, digest.record[:])
 }
 
+// HasDigest reports whether a digest of this validator's object of segment is recorded.
+func (e *Environment) HasDigest(segment *pb.Segment) bool {
+	isRecorded, _ := e.CompareDigest(HashObject(segment, nil))
+	return isRecorded
+}
+
 func (e *Environment) RecordDigest(digest ObjectDigest) {
 	e.digestMutex.Lock()
 	defer e.digestMutex.Unlock()

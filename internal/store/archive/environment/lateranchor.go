@@ -41,19 +41,22 @@ func (a *laterAnchor) IsDeleted(segment *pb.Segment) bool {
 }
 
 // ReadSealedAnchor omits all but the catalog and the redactions.
-func (e *Environment) ReadSealedAnchor() (*pb.ArchiveAnchor, error) {
-	anchor := &pb.ArchiveAnchor{}
+func (e *Environment) ReadSealedAnchor() (anchor *pb.ArchiveAnchor, hasChecksum bool, err error) {
 	encoded, err := e.Bucket.Get(e.FormatSealedAnchorKey())
 	if err == nil {
-		err = signing.Unmarshal(encoded, anchor)
+		anchor, hasChecksum, err = format.DecodeAnchor(encoded)
 	}
-	return &pb.ArchiveAnchor{Catalog: anchor.GetCatalog(), Redactions: anchor.GetRedactions()}, err
+	return &pb.ArchiveAnchor{Version: signing.FormatVersion, Catalog: anchor.GetCatalog(), Redactions: anchor.GetRedactions()}, hasChecksum, err
 }
 
-// FillAnchor answers a request with requests_anchor.
+// FillAnchor answers a request with requests_anchor. The answer has a checksum only if the stored anchor has one.
 func (e *Environment) FillAnchor(response *pb.SegmentReadResponse) {
-	anchor, err := e.ReadSealedAnchor()
-	if response.IsPartAbsent = errors.Is(err, fs.ErrNotExist); err == nil {
+	switch anchor, hasChecksum, err := e.ReadSealedAnchor(); {
+	case err != nil:
+		response.IsPartAbsent = errors.Is(err, fs.ErrNotExist)
+	case hasChecksum:
+		response.Data = format.EncodeAnchor(anchor)
+	default:
 		response.Data = signing.Marshal(anchor)
 	}
 }

@@ -25,7 +25,7 @@ const listingTimeout = 5 * time.Second
 
 // anchorSet holds the anchors of one object store, which may lie.
 type anchorSet struct {
-	Anchors    []*pb.ArchiveAnchor
+	Anchors    []storedAnchor
 	redactions []*storage.Redactions
 	// SealedCount is the number of segments that the store knows to be sealed.
 	SealedCount uint64
@@ -34,7 +34,9 @@ type anchorSet struct {
 // storedAnchor is an anchor with a normalized catalog.
 type storedAnchor struct {
 	*pb.ArchiveAnchor
-	isSealed bool
+	isSealed, hasChecksum bool
+	// objectID is equal for one object that is read through several stores.
+	objectID signing.Digest
 	// epoch is that of the certificate, or 0 if the certificate is invalid.
 	epoch uint64
 }
@@ -56,7 +58,7 @@ func ReadAnchors(verifier *verify.Verifier, store *OfflineStore) (set anchorSet,
 		if anchor.isSealed {
 			set.SealedCount = max(set.SealedCount, format.Catalog(anchor.GetCatalog()).GetSealedCount())
 		}
-		set.Anchors, set.redactions = append(set.Anchors, anchor.ArchiveAnchor), append(set.redactions, storage.NewRedactions(anchor.GetRedactions()))
+		set.Anchors, set.redactions = append(set.Anchors, anchor), append(set.redactions, storage.NewRedactions(anchor.GetRedactions()))
 	}
 	return set, errs
 }
@@ -75,15 +77,19 @@ func readStoredAnchors(verifier *verify.Verifier, store *OfflineStore) (anchors 
 		return !strings.HasPrefix(key, format.FormatSealedAnchorPrefix(logID)) || path.Ext(key) != ""
 	})
 	for _, key := range slices.Concat(sealedKeys, []string{format.FormatAnchorKey(logID, 1), format.FormatAnchorKey(logID, 0)}) {
-		anchor := &pb.ArchiveAnchor{}
+		var anchor *pb.ArchiveAnchor
+		var hasChecksum bool
 		encoded, err := retryRequest(store, func() ([]byte, error) { return store.Bucket.Get(key) })
 		if err == nil {
-			err = cmp.Or(signing.Unmarshal(encoded, anchor), verifier.AddEpochs(anchor.GetEpochs()...))
+			anchor, hasChecksum, err = format.DecodeAnchor(encoded)
+		}
+		if err == nil {
+			err = verifier.AddEpochs(anchor.GetEpochs()...)
 		}
 		switch {
 		case err == nil:
 			anchor.Catalog = normalizeCatalog(anchor.GetCatalog())
-			stored := storedAnchor{ArchiveAnchor: anchor, isSealed: slices.Contains(sealedKeys, key)}
+			stored := storedAnchor{ArchiveAnchor: anchor, isSealed: slices.Contains(sealedKeys, key), hasChecksum: hasChecksum, objectID: signing.Hash("anchor", []byte(key), encoded)}
 			if verifier.VerifyCheckpoint(anchor.GetCertificate()) == nil {
 				stored.epoch = anchor.GetCertificate().GetHeader().GetEpoch()
 			}
@@ -113,12 +119,10 @@ func normalizeCatalog(catalog format.Catalog) format.Catalog {
 	})
 }
 
-// hasCatalog reports whether the catalog of an anchor ends with catalog.
-func (s anchorSet) hasCatalog(catalog format.Catalog) bool {
-	return slices.ContainsFunc(s.Anchors, func(anchor *pb.ArchiveAnchor) bool {
-		suffix := anchor.GetCatalog()[max(len(anchor.GetCatalog())-len(catalog), 0):]
-		return slices.EqualFunc(suffix, catalog, func(a, b *pb.Segment) bool { return proto.Equal(a, b) })
-	})
+// hasCatalog reports whether the anchor's catalog ends with catalog.
+func (a storedAnchor) hasCatalog(catalog format.Catalog) bool {
+	suffix := a.GetCatalog()[max(len(a.GetCatalog())-len(catalog), 0):]
+	return slices.EqualFunc(suffix, catalog, func(a, b *pb.Segment) bool { return proto.Equal(a, b) })
 }
 
 // anchorVotes holds the anchors of all object stores. What more than byzantineCount of them state is true.
@@ -131,16 +135,38 @@ func (v anchorVotes) isConfirmed(isStated func(anchorSet) bool) bool {
 	return len(v.sets)-len(slices.DeleteFunc(slices.Clone(v.sets), isStated)) > v.byzantineCount
 }
 
-// findConfirmedMax returns the highest value that the catalogs of more than f object stores reach.
-func (v anchorVotes) findConfirmedMax(getValue func(format.Catalog) uint64) uint64 {
-	values := make([]uint64, max(len(v.sets), v.byzantineCount+1))
-	for index, set := range v.sets {
+// hasIntactStatement reports whether isStated holds for an anchor with a checksum, or for two objects without one.
+// A damaged disk is not one of the f liars, so one object without a checksum proves nothing even if f is 0.
+func (v anchorVotes) hasIntactStatement(isStated func(storedAnchor) bool) bool {
+	objectIDs := map[signing.Digest]bool{}
+	for _, set := range v.sets {
 		for _, anchor := range set.Anchors {
-			values[index] = max(values[index], getValue(anchor.GetCatalog()))
+			if !isStated(anchor) {
+				continue
+			}
+			if objectIDs[anchor.objectID] = true; anchor.hasChecksum || len(objectIDs) > 1 {
+				return true
+			}
 		}
 	}
-	slices.Sort(values)
-	return values[len(values)-1-v.byzantineCount]
+	return false
+}
+
+func (v anchorVotes) isConfirmedAndIntact(isStated func(storedAnchor) bool) bool {
+	return v.isConfirmed(func(set anchorSet) bool { return slices.ContainsFunc(set.Anchors, isStated) }) && v.hasIntactStatement(isStated)
+}
+
+// findConfirmedMax returns the highest value that the intact catalogs of more than f object stores reach.
+func (v anchorVotes) findConfirmedMax(getValue func(format.Catalog) uint64) (highest uint64) {
+	for _, set := range v.sets {
+		for _, anchor := range set.Anchors {
+			value := getValue(anchor.GetCatalog())
+			if value > highest && v.isConfirmedAndIntact(func(other storedAnchor) bool { return getValue(other.GetCatalog()) >= value }) {
+				highest = value
+			}
+		}
+	}
+	return highest
 }
 
 // listCandidates returns the anchors whose catalog is confirmed, or else the others. They are sorted latest first,
@@ -149,10 +175,10 @@ func (v anchorVotes) listCandidates(isConfirmed bool) (candidates []*pb.ArchiveA
 	getFirstNumber := func(catalog format.Catalog) uint64 { number, _ := catalog.GetFirstRetained(); return number }
 	firstNumber := v.findConfirmedMax(getFirstNumber)
 	for _, set := range v.sets {
-		for _, anchor := range set.Anchors {
-			anchor = proto.CloneOf(anchor)
+		for _, stored := range set.Anchors {
+			anchor := proto.CloneOf(stored.ArchiveAnchor)
 			catalog := slices.DeleteFunc(anchor.GetCatalog(), func(segment *pb.Segment) bool { return segment.GetNumber() < firstNumber })
-			if len(catalog) > 0 && getFirstNumber(catalog) <= firstNumber && v.isConfirmed(func(other anchorSet) bool { return other.hasCatalog(catalog) }) == isConfirmed {
+			if len(catalog) > 0 && getFirstNumber(catalog) <= firstNumber && v.isConfirmedAndIntact(func(other storedAnchor) bool { return other.hasCatalog(catalog) }) == isConfirmed {
 				anchor.Catalog, candidates = catalog, append(candidates, anchor)
 			}
 		}

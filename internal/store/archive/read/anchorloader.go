@@ -26,10 +26,12 @@ type anchorLoader struct {
 	retention *RetentionScanner
 	logSize   uint64
 	onLoad    func()
-	// answered holds the peers that have sent one of peerAnchors, or have none.
-	answered         validatorset.Set
-	peerAnchors      []*pb.ArchiveAnchor
-	hasOwnReadFailed bool
+	// answered holds the peers that have sent an anchor, or have none.
+	answered validatorset.Set
+	// anchors holds those of the peers, and an own one without a checksum. checkedAnchors holds those with a checksum.
+	anchors, checkedAnchors []*pb.ArchiveAnchor
+	// needsPeers is set if the own anchor is absent, unreadable or without a checksum.
+	needsPeers bool
 }
 
 func StartAnchorLoad(fetcher *Fetcher, retention *RetentionScanner, logSize uint64, onLoad func()) {
@@ -47,27 +49,30 @@ func (l *anchorLoader) finishLoad() {
 }
 
 func (l *anchorLoader) finishIfAllAnswered() {
-	if l.hasOwnReadFailed && l.answered.Count() == l.env.Log.Committee.GetSize()-1 {
+	if l.needsPeers && l.answered.Count() == l.env.Log.Committee.GetSize()-1 {
 		l.finishLoad()
 	}
 }
 
 func (l *anchorLoader) readOwnAnchor() {
 	var anchor *pb.ArchiveAnchor
+	var hasChecksum bool
 	var err error
-	l.env.Scheduler.RunJob(runloop.PoolArchive, func() { anchor, err = l.env.ReadSealedAnchor() }, func() {
+	l.env.Scheduler.RunJob(runloop.PoolArchive, func() { anchor, hasChecksum, err = l.env.ReadSealedAnchor() }, func() {
 		if err == nil {
-			l.env.Store.AdoptRedactionList(anchor.GetRedactions())
-			l.adoptCatalog(anchor.GetCatalog())
-			l.finishLoad()
-			return
-		}
-		if !errors.Is(err, fs.ErrNotExist) {
-			if l.env.Scheduler.RunAfter(environment.MaxProbeInterval, l.readOwnAnchor); !l.hasOwnReadFailed {
+			if l.env.Store.AdoptRedactionList(anchor.GetRedactions()); hasChecksum {
+				l.adoptCatalog(anchor.GetCatalog())
+				l.finishLoad()
+				return
+			}
+			l.anchors = append(l.anchors, anchor)
+			l.adoptConfirmed()
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			if l.env.Scheduler.RunAfter(environment.MaxProbeInterval, l.readOwnAnchor); !l.needsPeers {
 				l.env.Logger.Warn("only peers can report redactions and deletions after the backup, because the anchor is unreadable", "error", err)
 			}
 		}
-		l.hasOwnReadFailed = true
+		l.needsPeers = true
 		l.env.Scheduler.RunAfter(peerAnchorTimeout, l.finishLoad)
 		l.finishIfAllAnswered()
 	})
@@ -91,16 +96,18 @@ func (l *anchorLoader) handleAnswer(peer int, response *pb.SegmentReadResponse) 
 		return
 	}
 	l.answered.Add(peer)
-	if anchor := new(pb.ArchiveAnchor); signing.Unmarshal(response.GetData(), anchor) == nil {
-		l.peerAnchors = append(l.peerAnchors, anchor)
+	if anchor, hasChecksum, err := format.DecodeAnchor(response.GetData()); err == nil {
+		if l.anchors = append(l.anchors, anchor); hasChecksum {
+			l.checkedAnchors = append(l.checkedAnchors, anchor)
+		}
 		l.adoptConfirmed()
 	}
 	l.finishIfAllAnswered()
 }
 
-// adoptConfirmed applies what more than f of peerAnchors contain. The locator finds the rows of the bundles again.
+// adoptConfirmed applies what more than f anchors contain, and a catalog without a checksum only if two do. The locator finds the rows of the bundles again.
 func (l *anchorLoader) adoptConfirmed() {
-	anchors, liarCount := slices.Clone(l.peerAnchors), l.env.Log.ByzantineCount
+	anchors, liarCount := slices.Clone(l.anchors), l.env.Log.ByzantineCount
 	for range liarCount + 1 { // The known redactions need no confirmation.
 		anchors = append(anchors, &pb.ArchiveAnchor{Redactions: l.env.Store.GetRedactions().GetList()})
 	}
@@ -115,11 +122,15 @@ func (l *anchorLoader) adoptConfirmed() {
 		return cmp.Compare(a.GetBundle().GetEntryIndex(), b.GetBundle().GetEntryIndex())
 	})
 	l.env.Store.AdoptRedactionList(list)
-	for _, catalog := range listConfirmedValues(anchors, liarCount,
-		func(anchor *pb.ArchiveAnchor) []format.Catalog { return []format.Catalog{anchor.GetCatalog()} },
-		func(catalog format.Catalog) []byte { return signing.Marshal(&pb.ArchiveAnchor{Catalog: catalog}) }) {
+	for _, catalog := range slices.Concat(listConfirmedCatalogs(l.checkedAnchors, liarCount), listConfirmedCatalogs(l.anchors, max(liarCount, 1))) {
 		l.adoptCatalog(catalog)
 	}
+}
+
+func listConfirmedCatalogs(anchors []*pb.ArchiveAnchor, faultCount int) []format.Catalog {
+	return listConfirmedValues(anchors, faultCount,
+		func(anchor *pb.ArchiveAnchor) []format.Catalog { return []format.Catalog{anchor.GetCatalog()} },
+		func(catalog format.Catalog) []byte { return signing.Marshal(&pb.ArchiveAnchor{Catalog: catalog}) })
 }
 
 // adoptCatalog ignores a catalog that is no later than the backup's or the adopted one.

@@ -28,7 +28,7 @@ const (
 //	State       Its object                   Counts as    Operation                        Next state
 //	damaged     is absent, or failed a read  missing      read it, and else rebuild it     unverified or held
 //	unchecked   may be absent                missing      read its trailer, or list it     any other
-//	unverified  may be another validator's   unverified   prove it, and else rebuild it    held or damaged
+//	unverified  is inherited or unrecorded   unverified   prove it, and else rebuild it    held or damaged
 //	held        is intact as far as known    redundancy   probe and scrub                  damaged or unchecked
 //
 // A failed operation leaves the state as it is, and the next pass repeats it.
@@ -215,9 +215,13 @@ func (r *reconciler) checkSegment(number uint64, done func(time.Duration)) {
 		return
 	}
 	lossCount := r.BucketLosses.Count
-	r.inspector.checkTrailer(number, func(segment *pb.Segment, err error) {
-		if segment != nil && !r.verifier.isInherited(segment) {
-			r.unverified = r.unverified.RemoveRange(format.NumberRange{First: number, End: math.MaxUint64})
+	var hasDigest bool
+	r.inspector.inspectObject(number, func(segment *pb.Segment, layout format.Layout) error {
+		hasDigest = r.env.HasDigest(segment)
+		return r.inspector.compareTrailer(segment, layout)
+	}, func(segment *pb.Segment, err error) {
+		if segment != nil && !r.verifier.isInherited(segment) && hasDigest {
+			r.unverified = r.unverified.RemoveNumber(number)
 		}
 		if objectstore.IsLoss(err) {
 			r.markDamaged(format.MakeRangeOf(number))

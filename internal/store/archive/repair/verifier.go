@@ -229,12 +229,25 @@ func deriveFingerprint(layout format.Layout, answers map[int][]byte, liarCount i
 // ServeFingerprint answers a request with fingerprint_seed. It passes done the fingerprint, or nil, and the bytes that it has read.
 // A fingerprint of a few bytes reveals them, so it must cover no redacted bundle.
 func (r *Repairer) ServeFingerprint(request *pb.SegmentReadRequest, done func(fingerprint []byte, readBytes int)) {
+	c, number := r.Reconciler, request.GetNumber()
+	if !c.getUnverified().Contains(number) {
+		r.readFingerprint(request, c.getHeld().Contains(number), done)
+		return
+	}
+	// Only this validator can have forged an object that is not inherited, so its fingerprint is one of at most f wrong ones.
+	// Without it, validators that have lost their digests together would each wait for the others.
+	c.inspector.findSegment(number, func(segment *pb.Segment, _ format.Layout, err error) {
+		r.readFingerprint(request, err == nil && !c.verifier.isInherited(segment), done)
+	})
+}
+
+func (r *Repairer) readFingerprint(request *pb.SegmentReadRequest, isTrusted bool, done func(fingerprint []byte, readBytes int)) {
 	env, number := r.env, request.GetNumber()
-	isVerified := r.Reconciler.getHeld().Contains(number) && r.Losses.hasAllRows(number)
+	isComplete := isTrusted && r.Losses.hasAllRows(number)
 	var fingerprint, object []byte
 	env.Scheduler.RunJob(runloop.PoolArchive, func() {
 		ranges := format.DecodeSet(request.GetFingerprintRanges())
-		if withheld, _ := env.ListWithheldRows(number); !isVerified || len(request.GetFingerprintSeed()) != 32 || !ranges.Intersect(withheld).IsEmpty() {
+		if withheld, _ := env.ListWithheldRows(number); !isComplete || len(request.GetFingerprintSeed()) != 32 || !ranges.Intersect(withheld).IsEmpty() {
 			return
 		}
 		object, _ = env.Bucket.Get(format.FormatObjectKey(env.Log.ID, number, request.GetHeaderRoot(), environment.GetShardIndex(env.Self, request.GetShardCount())))

@@ -20,7 +20,7 @@ func encodeAnchor(e *environment.Environment, catalog format.Catalog, certificat
 	if err != nil {
 		return nil, fmt.Errorf("read the tree nodes of the anchor: %w", err)
 	}
-	return signing.Marshal(&pb.ArchiveAnchor{
+	return format.EncodeAnchor(&pb.ArchiveAnchor{
 		Version: signing.FormatVersion, Catalog: catalog, Certificate: certificate, RightHashes: hashes,
 		Epochs: e.Log.ListEpochProofs(), Redactions: e.Store.GetRedactions().GetList(),
 	}), nil
@@ -33,10 +33,11 @@ func PutAnchor(e *environment.Environment, catalog format.Catalog, certificate *
 	if err != nil {
 		return err
 	}
-	key, stored := format.FormatAnchorKey(e.Log.ID, catalog.GetLast().GetNumber()), &pb.ArchiveAnchor{}
-	if content, err := e.Bucket.Get(key); err == nil && signing.Unmarshal(content, stored) == nil {
-		// An anchor has no checksum, so one corrupt field must not make it permanent.
-		if other := format.Catalog(stored.GetCatalog()); other.GetSealedCount() > catalog.GetSealedCount() && other.GetEnd().Height > catalog.GetEnd().Height {
+	key := format.FormatAnchorKey(e.Log.ID, catalog.GetLast().GetNumber())
+	if content, err := e.Bucket.Get(key); err == nil {
+		// An anchor without a checksum is replaced, so that a corrupt field cannot make it permanent.
+		stored, hasChecksum, err := format.DecodeAnchor(content)
+		if other := format.Catalog(stored.GetCatalog()); err == nil && hasChecksum && other.GetSealedCount() > catalog.GetSealedCount() && other.GetEnd().Height > catalog.GetEnd().Height {
 			return nil
 		}
 	}
