@@ -35,12 +35,7 @@ func EditMembership(log *genesis.Log, members []*pb.Member, departing []string) 
 		isNamed[name] = true
 		switch index, isCurrent := log.FindValidatorByName(name); {
 		case isCurrent:
-			updated := proto.CloneOf(change.Members[index])
-			if len(member.GetValidator().GetSources()) > 0 {
-				updated.Validator.Sources = nil
-			}
-			proto.Merge(updated, member)
-			change.Members[index] = updated
+			change.Members[index] = &pb.Member{Validator: UpdateValidator(log.Validators[index], member.GetValidator()), KeyProof: member.GetKeyProof()}
 		case len(vacancies) > 0:
 			change.Members[vacancies[0]], vacancies = member, vacancies[1:]
 		default:
@@ -53,6 +48,16 @@ func EditMembership(log *genesis.Log, members []*pb.Member, departing []string) 
 		change.Members = change.Members[:lastIndex]
 	}
 	return change, nil
+}
+
+// UpdateValidator returns a copy of current with the fields that are set in update. A quarantine therefore stays.
+func UpdateValidator(current, update *pb.Validator) *pb.Validator {
+	updated := proto.CloneOf(current)
+	if len(update.GetSources()) > 0 {
+		updated.Sources = nil
+	}
+	proto.Merge(updated, update)
+	return updated
 }
 
 // OmitEpochs returns the action without the epoch proofs in its receipt. Validators have them, and they grow with the log.

@@ -3,12 +3,15 @@ package main
 import (
 	"os"
 	"path/filepath"
+	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/lab/devnet"
 	"github.com/pilgrim-cloud/declog/internal/lab/scenario"
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
@@ -43,4 +46,19 @@ func TestSuccessorLog(t *testing.T) {
 			return nil
 		},
 	})
+}
+
+// TestSuccessorKeepsOrNamesWhatForbids covers the operators, quarantines, restrictions and holds of the old log.
+func TestSuccessorKeepsOrNamesWhatForbids(t *testing.T) {
+	testscript.Run(t, testscript.Params{Files: []string{"testdata/successor_state.txtar"}, Cmds: scriptCommands, RequireExplicitExec: true, Setup: startErrorFreeCluster(t)})
+}
+
+func TestSuccessorAccountsForEachFieldOfTheGovernanceState(t *testing.T) {
+	var actual []string
+	for field := range reflect.TypeFor[governance.State]().Fields() {
+		actual = append(actual, field.Name)
+	}
+	if expected := []string{"Log", "Suspensions", "Restrictions", "RedactedItems", "RedactedBundles"}; !slices.Equal(actual, expected) {
+		t.Errorf("governance.State has the fields %q, expected %q; 'declog successor' must inherit or list a new one", actual, expected)
+	}
 }
