@@ -89,7 +89,8 @@ func (s Survey) checkConversion(next *genesis.Log) error {
 		if entryCount := s.Statuses[index].GetArchive().GetUnconvertedEntries(); entryCount > 0 {
 			return fmt.Errorf("the removal of %s could lose rationales: it has yet to convert those of %d entries from before the upgrade", name, entryCount)
 		}
-		if s.countConversionRecords(name) <= s.Epoch.ByzantineCount {
+		recordCount := s.countConversionRecords(name)
+		if recordCount <= s.Epoch.ByzantineCount {
 			return fmt.Errorf("the removal of %s could lose rationales: it has not reported that it converted those from before the upgrade, so start it if its data exists", name)
 		}
 	}
