@@ -12,5 +12,11 @@ func CheckNewPolicy(source *pb.Policy) error {
 		return fmt.Errorf("policy of domain %q sets continue_in_outage, but only operators can waive a lineage: remove the field, and sign `declog governance waive` during an outage",
 			source.GetDomain())
 	}
+	for _, obligation := range source.GetObligations() {
+		if obligation.GetItemKind() == "approval" && len(obligation.GetAttestors()) > 0 && !obligation.GetSingleUse() {
+			return fmt.Errorf("obligation %q of domain %q needs single_use: true, without which an attested approval authorizes any number of executions, and a standing approval never expires",
+				obligation.GetName(), source.GetDomain())
+		}
+	}
 	return nil
 }

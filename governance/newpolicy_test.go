@@ -5,6 +5,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/operator/domains"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -21,4 +23,12 @@ func TestOnlyAStoredPolicyMaySetContinueInOutage(t *testing.T) {
 	require.NoError(t, stored.CheckNewState(require.Value(stored.ApplyOperations(revocation))))
 	source.Revision++
 	require.ErrorContains(t, stored.CheckNewState(require.Value(stored.ApplyOperations(operation))), "sets continue_in_outage")
+}
+
+func TestNewPolicyNeedsSingleUseForAnAttestedApproval(t *testing.T) {
+	source := &pb.Policy{Domain: "dns", Obligations: []*pb.Obligation{{Name: "approved", ItemKind: "approval", Attestors: []string{"approval-service"}}}}
+	require.ErrorContains(t, genesis.CheckNewPolicy(source), `obligation "approved" of domain "dns" needs single_use`)
+	for _, shipped := range domains.ListPolicies() {
+		require.NoError(t, genesis.CheckNewPolicy(shipped))
+	}
 }

@@ -120,7 +120,7 @@ func (l *gatewayLoad) startServers(b *testing.B, executable string) (*client.Cli
 	cluster := require.Value(devnet.Start(b.Context(), deployment, executable))
 	b.Cleanup(func() { require.NoError(b, cluster.Stop()) })
 
-	approval := source.StandingApproval{Approver: "user/owner", Actions: []string{"tool.call"}, Resources: []string{"file/*"}, ApprovedAt: time.Now(), ExpiresAt: time.Now().Add(time.Hour)}
+	approval := source.StandingApproval{Approver: "user/owner", ApproverIdentities: []string{"group/owners"}, Actions: []string{"tool.call"}, Resources: []string{"file/*"}, ApprovedAt: time.Now(), ExpiresAt: time.Now().Add(time.Hour)}
 	attestorConfig := attestorserver.Config{KeyDirectory: filepath.Join(deployment.ClientDirectory, "attestors"), Config: source.Config{StandingApprovals: []source.StandingApproval{approval}}}
 	attestor := require.Value(attestorserver.New(b.Context(), attestorConfig, cluster.Client, slog.New(slog.DiscardHandler)))
 	listener := require.Value(net.Listen("tcp", "127.0.0.1:0"))

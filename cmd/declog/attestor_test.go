@@ -47,7 +47,7 @@ func startCollectingProposer(t *testing.T, sources string, extraDomains ...strin
 	configPath := filepath.Join(t.TempDir(), "attestor.toml")
 	require.NoError(t, os.Rename(filepath.Join(deployment.Directory, "attestors"), filepath.Join(filepath.Dir(configPath), "keys")))
 	require.NoError(t, os.WriteFile(configPath, fmt.Appendf(nil, `key_directory = "keys"
-		standing_approval = [{approver = "user/ann", actions = ["*"], resources = ["*"], approved_at = %s, expires_at = %s}]
+		standing_approval = [{approver = "user/ann", approver_identities = ["group/owners"], actions = ["*"], resources = ["*"], approved_at = %s, expires_at = %s}]
 		%s`, time.Now().Format(time.RFC3339), time.Now().Add(700*time.Hour).Format(time.RFC3339), sources), 0o600))
 	server := exec.Command("declog", "attestor", "serve", configPath, "--listen=127.0.0.1:0", "--config="+deployment.GetClientConfigPath())
 	output := require.Value(server.StdoutPipe())

@@ -137,7 +137,7 @@ func writeTokenFiles(t *testing.T, directory string) {
 // startAttestor gives a standing approval for the resources that match pattern.
 func (f *fixture) startAttestor(pattern string) {
 	approval := source.StandingApproval{
-		Approver: "user/owner", Actions: []string{defaultAction}, Resources: []string{f.prefix + "/" + pattern}, ApprovedAt: time.Now(), ExpiresAt: time.Now().Add(time.Hour),
+		Approver: "user/owner", ApproverIdentities: []string{"group/owners"}, Actions: []string{defaultAction}, Resources: []string{f.prefix + "/" + pattern}, ApprovedAt: time.Now(), ExpiresAt: time.Now().Add(time.Hour),
 	}
 	config := attestorserver.Config{KeyDirectory: filepath.Join(f.deployment.ClientDirectory, "attestors"), Config: source.Config{StandingApprovals: []source.StandingApproval{approval}}}
 	config.Commands = []source.CommandConfig{{ExternalConfig: source.ExternalConfig{Kinds: []string{domains.KindHoldStatus}}, Command: []string{"echo", `{"holds":[]}`}}}

@@ -126,13 +126,16 @@ func buildGrant(resource, principal string, hours int) *pb.Change {
 
 func formatTime(offset time.Duration) string { return time.Now().Add(offset).Format(time.RFC3339) }
 
+const defaultIdentities = "approver_identities = ['group/owners']\n"
+
 const activeIdentity = `{"principal":"user/bob","status":"active","mfa":true}`
 
 var (
 	grant            = buildGrant("bucket/dev/logs", "user/bob", 1)
 	revocation       = &pb.Change{Action: "access.revoke", Resource: "bucket/dev/a", Content: `{"principal":"user/bob","reason":"","role":"a"}`}
-	standingApproval = fmt.Sprintf("[[standing_approval]]\napprover = 'user/ann'\nactions = ['access.*']\nresources = ['bucket/dev/*']\napproved_at = %s\nexpires_at = %s\n",
+	standingApproval = fmt.Sprintf("[[standing_approval]]\n"+defaultIdentities+"approver = 'user/ann'\nactions = ['access.*']\nresources = ['bucket/dev/*']\napproved_at = %s\nexpires_at = %s\n",
 		formatTime(-time.Hour), formatTime(10*time.Hour))
+	withoutIdentities = strings.Replace(standingApproval, defaultIdentities, "", 1)
 )
 
 func formatCommand(kind, script string) string {
@@ -143,7 +146,7 @@ var identityCommand = formatCommand("identity", "cat > input; echo '"+activeIden
 
 func TestStandingApprovalCoversOnlyItsScope(t *testing.T) {
 	require.SkipIfShort(t)
-	s := startServer(t, identityCommand+standingApproval+
+	s := startServer(t, identityCommand+withoutIdentities+
 		"approver_identities = ['oidc/ann']\nclients = ['client']\ncallers = ['oidc/*', 'User:*']\ncondition = \"change.content.duration_hours != 2\"\n")
 	approval := s.requireUnmet(grant, "oidc/ci").ListItems()[0]
 	if !approval.Attestation.GetSingleUse() || gjson.GetBytes(approval.Content, "0.requester").Str != "oidc/ci" {
@@ -161,7 +164,7 @@ func TestStandingApprovalCoversOnlyItsScope(t *testing.T) {
 		assertNoApproval(s, buildGrant(resource, "user/bob", hours), "oidc/ci")
 	}
 	assertNoApproval(startServer(t, identityCommand+standingApproval+"clients = ['other']"), grant, "")
-	assertNoApproval(startServer(t, identityCommand+standingApproval+"approver_identities = ['client']"), grant, "oidc/ci")
+	assertNoApproval(startServer(t, identityCommand+withoutIdentities+"approver_identities = ['client']"), grant, "oidc/ci")
 }
 
 func TestCollectionDoesNotRenewAnExactApproval(t *testing.T) {

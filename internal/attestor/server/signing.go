@@ -26,8 +26,16 @@ func (s *service) signAnswer(logID signing.Digest, obligations []*pb.Obligation,
 	if len(content) > attestor.MaxItemBytes {
 		return nil, fmt.Errorf("the records of kind %q have %d bytes, the limit is %d", query.Kind, len(content), attestor.MaxItemBytes)
 	}
+	isApproval := query.Kind == source.KindApproval || hasMember(answer.Records, "approved_at") || hasMember(answer.Records, justification.StandingMember)
+	if isApproval {
+		if err := s.checkApprovals(obligations, query, answer.Records); err != nil {
+			return nil, fmt.Errorf("kind %q: %w", query.Kind, err)
+		}
+	}
 	slices.Sort(answer.DependsOn)
-	attestation := &pb.Attestation{Attestor: s.name, Resource: query.Change.GetResource(), IssuedAtMs: query.Time.UnixMilli(), DependsOn: slices.Compact(answer.DependsOn)}
+	attestation := &pb.Attestation{
+		Attestor: s.name, Resource: query.Change.GetResource(), IssuedAtMs: query.Time.UnixMilli(), DependsOn: slices.Compact(answer.DependsOn), SingleUse: isApproval,
+	}
 	justification.AddRequiredDependencies(attestation, []*pb.Policy{{Obligations: obligations}}, query.Kind, content)
 	if attestation.GetSingleUse() {
 		approvedAt, err := findApprovalTime(answer.Records, query.Time)
@@ -39,13 +47,41 @@ func (s *service) signAnswer(logID signing.Digest, obligations []*pb.Obligation,
 	return &pb.AttestedItem{Kind: query.Kind, Content: content, Attestation: bundle.SignAttestation(logID, s.keys[s.name], query.Kind, content, attestation)}, nil
 }
 
+func hasMember(records []jsontext.Value, name string) bool {
+	return slices.ContainsFunc(records, func(record jsontext.Value) bool { return gjson.GetBytes(record, name).Exists() })
+}
+
+func mayApprove(record gjson.Result) bool {
+	return !slices.Contains([]string{"denied", "rejected", "pending"}, record.Get("decision").Str)
+}
+
+// checkApprovals refuses what validators would accept only because they cannot check it. It drops no record, because a standing approval could then apply.
+func (s *service) checkApprovals(obligations []*pb.Obligation, query source.Query, records []jsontext.Value) error {
+	for _, encoded := range records {
+		record := gjson.ParseBytes(encoded)
+		for _, name := range append(record.Get("approver_identities").Array(), record.Get("approver").Array()...) {
+			if mayApprove(record) && query.IsRequester(name.String()) {
+				return fmt.Errorf("%w: the approver's name %.200q matches the client %q or the caller %q; replace that approval by another owner's",
+					source.ErrInvalidChange, name.String(), query.Client, query.Caller)
+			}
+		}
+	}
+	for _, obligation := range obligations {
+		isReusable := obligation.GetItemKind() == query.Kind && slices.Contains(obligation.GetAttestors(), s.name) && !obligation.GetSingleUse()
+		if isReusable && hasMember(records, justification.StandingMember) {
+			return fmt.Errorf("obligation %q lacks single_use, without which validators enforce no rule of a standing approval; install a revision of the policy that has it", obligation.GetName())
+		}
+	}
+	return nil
+}
+
 // findApprovalTime returns the time of the oldest approval of one exact change, or queryTime if there is none.
 // With the current time, each collection would renew an approval that has been used.
 func findApprovalTime(records []jsontext.Value, queryTime time.Time) (time.Time, error) {
 	oldest := queryTime
 	for _, encoded := range records {
 		record := gjson.ParseBytes(encoded)
-		if decision := record.Get("decision").Str; decision == "denied" || decision == "rejected" || decision == "pending" || record.Get(justification.StandingMember).Exists() {
+		if !mayApprove(record) || record.Get(justification.StandingMember).Exists() {
 			continue
 		}
 		approvedAt, err := time.Parse(time.RFC3339, record.Get("approved_at").Str)

@@ -4,11 +4,15 @@
 package source
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"path"
 	"path/filepath"
+	"reflect"
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -27,6 +31,17 @@ type Query struct {
 	Client, Caller string
 	// Time precedes every read of a source.
 	Time time.Time
+}
+
+// IsRequester reports whether name may be that of the query's client or caller.
+func (q Query) IsRequester(name string) bool {
+	return mayBeSameParty(name, q.Client) || mayBeSameParty(name, q.Caller)
+}
+
+// mayBeSameParty compares only the last segments, because each system has its own prefix for a party, as in user/ann, oidc:ann and ann.
+func mayBeSameParty(left, right string) bool {
+	left, right = justification.NormalizeName(left), justification.NormalizeName(right)
+	return left != "" && path.Base(left) == path.Base(right)
 }
 
 // Answer is a source's statement about a change.
@@ -96,10 +111,21 @@ func appendSources[T any](sources *[]namedSource, tableName string, parent Confi
 	for index, config := range configs {
 		name := fmt.Sprintf("[[%s]] number %d", tableName, index+1)
 		opened, err := open(parent, config)
-		if err != nil {
+		if err := cmp.Or(checkLists(reflect.ValueOf(config)), err); err != nil {
 			return fmt.Errorf("%s: %w", name, err)
 		}
 		*sources = append(*sources, namedSource{source: opened, name: name, slots: newQuerySlots()})
+	}
+	return nil
+}
+
+// checkLists refuses a list of table that is present and empty. Whoever removes its last element expects it to select nothing, and an absent list selects all.
+func checkLists(table reflect.Value) error {
+	for _, field := range reflect.VisibleFields(table.Type()) {
+		if value := table.FieldByIndex(field.Index); value.Kind() == reflect.Slice && !value.IsNil() && value.Len() == 0 {
+			key, _, _ := strings.Cut(field.Tag.Get("toml"), ",")
+			return fmt.Errorf("%s is an empty list, expected at least one element; remove the table, or omit the key to get its default", key)
+		}
 	}
 	return nil
 }
@@ -152,7 +178,7 @@ func buildAnswer(members record, dependsOn ...string) (Answer, error) {
 	return Answer{Records: []jsontext.Value{encoded}, DependsOn: dependsOn}, err
 }
 
-// Scope selects changes. Each element is a name, or a prefix followed by "*". An empty list selects all.
+// Scope selects changes. Each element is a name, or a prefix followed by "*". An absent list selects all.
 type Scope struct {
 	Actions   []string `toml:"actions,omitempty"`
 	Resources []string `toml:"resources,omitempty"`

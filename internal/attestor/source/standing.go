@@ -15,12 +15,13 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-const kindApproval = "approval"
+// KindApproval is the kind of evidence that a standing approval answers.
+const KindApproval = "approval"
 
 // StandingApproval is an owner's approval of all changes within a scope, until an expiry.
 type StandingApproval struct {
 	Approver string `toml:"approver"`
-	// ApproverIdentities lists the approver's groups and other names, including those as a client or caller.
+	// ApproverIdentities lists the approver's groups and other names, including those as a client or caller. It or Callers is required.
 	ApproverIdentities []string `toml:"approver_identities,omitempty"`
 	// Actions, Resources, Clients and Callers are lists as in Scope. The first two must not be empty.
 	Actions   []string `toml:"actions"`
@@ -47,15 +48,17 @@ func openStandingApproval(_ Config, approval StandingApproval) (source, error) {
 		return nil, fmt.Errorf("expires_at is %.1f hours after approved_at, expected more than 0 and at most %.0f", period.Hours(), justification.MaxStandingPeriod.Hours())
 	case len(approval.Callers) > 0 && len(approval.Clients) == 0:
 		return nil, errors.New("callers requires clients, because any gateway can name any caller")
+	case len(approval.ApproverIdentities) == 0 && len(approval.Callers) == 0:
+		return nil, errors.New("approver_identities or callers is required to recognize a self-approval; list the client and caller names under which the approver proposes changes")
 	}
 	condition, err := justification.CompilePolicy(&pb.Policy{
-		Domain: "condition", Actions: approval.Actions, Match: approval.Condition, Obligations: []*pb.Obligation{{Name: kindApproval, ItemKind: kindApproval, Predicate: "true"}},
+		Domain: "condition", Actions: approval.Actions, Match: approval.Condition, Obligations: []*pb.Obligation{{Name: KindApproval, ItemKind: KindApproval, Predicate: "true"}},
 	})
 	return &standingSource{approval, condition}, cmp.Or(checkPatterns(approval.Actions, approval.Resources, approval.Clients, approval.Callers), err)
 }
 
 func (s *standingSource) coversQuery(query Query) bool {
-	return query.Kind == kindApproval && Scope{s.Actions, s.Resources}.includesChange(query.Change)
+	return query.Kind == KindApproval && Scope{s.Actions, s.Resources}.includesChange(query.Change)
 }
 
 // findExclusion returns the reason why the approval does not apply to a query that it covers, or "".
@@ -80,8 +83,7 @@ func (s *standingSource) findExclusion(query Query) string {
 }
 
 func (s *standingSource) isApprover(name string) bool {
-	normalized := justification.NormalizeName(name)
-	isSame := func(identity string) bool { return justification.NormalizeName(identity) == normalized }
+	isSame := func(identity string) bool { return mayBeSameParty(identity, name) }
 	return isSame(s.Approver) || slices.ContainsFunc(s.ApproverIdentities, isSame)
 }
 

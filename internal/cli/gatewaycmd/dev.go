@@ -89,7 +89,7 @@ func (d *devCluster) startCluster(ctx context.Context, logger *slog.Logger) (map
 	config := attestorserver.Config{KeyDirectory: filepath.Join(d.deployment.ClientDirectory, "attestors"), Config: source.Config{Kubernetes: d.settings.Kubernetes}}
 	if now := time.Now(); len(d.settings.Approve) > 0 {
 		config.StandingApprovals = []source.StandingApproval{
-			{Approver: "user/owner", Actions: []string{"*"}, Resources: d.settings.Approve, ApprovedAt: now, ExpiresAt: now.Add(devApprovalTime)},
+			{Approver: "user/owner", ApproverIdentities: []string{"group/owners"}, Actions: []string{"*"}, Resources: d.settings.Approve, ApprovedAt: now, ExpiresAt: now.Add(devApprovalTime)},
 		}
 	}
 	server, err := attestorserver.New(ctx, config, d.validators.Client, logger)

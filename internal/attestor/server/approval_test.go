@@ -1,0 +1,76 @@
+package server_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// useReusableApprovals installs policies that an earlier release has accepted.
+func (s *testServer) useReusableApprovals() {
+	s.log.Store(buildLog(func(configuration *pb.Configuration) {
+		for _, policy := range configuration.GetPolicies() {
+			for _, obligation := range policy.GetObligations() {
+				obligation.SingleUse = false
+			}
+		}
+	}))
+}
+
+func TestApprovalRulesDoNotDependOnThePolicy(t *testing.T) {
+	approvedAt := time.Now().Add(-365 * 24 * time.Hour).Truncate(time.Second)
+	record := fmt.Sprintf(`echo '{"approver":"user/eve","approved_at":%q}'`, approvedAt.Format(time.RFC3339))
+	s := startServer(t, formatCommand("approval", record)+formatCommand("identity", record))
+	s.useReusableApprovals()
+	items := require.Value(s.collector.CollectEvidence(t.Context(), s.log.Load(), grant, "")).ListItems()
+	if len(items) != 2 {
+		t.Fatalf("the evidence has %d items, expected 2", len(items))
+	}
+	for _, item := range items {
+		if !item.Attestation.GetSingleUse() || item.Attestation.GetIssuedAtMs() != approvedAt.UnixMilli() {
+			t.Errorf("kind %s has the attestation {%v}, expected single_use and the time %d", item.Kind, item.Attestation, approvedAt.UnixMilli())
+		}
+	}
+	s = startServer(t, identityCommand+standingApproval)
+	s.requireUnmet(grant, "")
+	s.useReusableApprovals()
+	_ = s.requireError(grant, `obligation "owner_approval" lacks single_use`)
+}
+
+func TestNobodyApprovesTheirOwnChange(t *testing.T) {
+	s := startServer(t, identityCommand+formatCommand("approval", "cat approval.json")+standingApproval)
+	writeApproval := func(decision, members string) {
+		s.writeFile("approval.json", fmt.Sprintf(`{"decision":%q,"approved_at":%q,"role":"owner","action":"access.grant","resource":%q,"content":%s,%s}`,
+			decision, formatTime(-time.Hour), grant.GetResource(), grant.GetContent(), members))
+	}
+	for _, members := range []string{`"approver":"oidc:eve"`, `"approver":"User/Eve"`, `"approver":"eve"`, `"approver":"client"`, `"approver":"u17","approver_identities":["oidc:eve"]`} {
+		writeApproval("approved", members)
+		_, err := s.collectEvidence(grant, "oidc:eve")
+		require.ErrorContains(t, err, "matches the client")
+	}
+	writeApproval("approved", `"approver":"user/evelyn"`)
+	s.requireUnmet(grant, "oidc:eve")
+	writeApproval("denied", `"approver":"oidc:eve"`)
+	s.requireUnmet(grant, "oidc:eve", "owner_approval")
+
+	s.writeFile("approval.json", "[]")
+	s.requireUnmet(grant, "anna")
+	if item := require.Value(s.collectEvidence(grant, "ann")).ListItems()[0]; item.Kind == "approval" {
+		t.Errorf("the standing approval of user/ann covers the caller ann: %s", item.Content)
+	}
+	_, _, err := openServer(t, withoutIdentities)
+	require.ErrorContains(t, err, "approver_identities or callers is required")
+}
+
+func TestEmptyListIsRefused(t *testing.T) {
+	for key, table := range map[string]string{
+		"clients": standingApproval, "callers": standingApproval, "approver_identities": withoutIdentities, "actions": identityCommand, "resources": identityCommand,
+		"hold_keys": "[[kubernetes]]\ncluster = 'a'\nurl = 'http://127.0.0.1'\n",
+	} {
+		_, _, err := openServer(t, table+key+" = []")
+		require.ErrorContains(t, err, key+" is an empty list")
+	}
+}

@@ -1,0 +1,16 @@
+# L12: A caller approved its own change
+
+**Found by** models that tested the gateway.
+
+**Symptom.** The caller `ann` was forwarded under an approval by `ann` that had no `requester`, and under the standing approval of `user/ann`.
+
+**Cause.** Validators see the requester only in an optional member of the record. The attestor knows it, but compared it only for standing approvals, and only with the exact names that the owner had chosen to list.
+
+**Fix.** The attestor fails a query if an approving record's `approver` or `approver_identities` names the client or the caller. It compares the last segments of the names, so `user/ann` matches `oidc:ann`.
+A standing approval needs `approver_identities` or `callers`, because no rule can relate `user/ann` to `github:1017`.
+
+**Test.** `TestNobodyApprovesTheirOwnChange`, which fails without the fix.
+
+**Cost.** Existing standing approvals need one more key. Two parties whose names end in the same segment cannot approve for each other.
+
+**Not chosen.** Dropping the self-approval from the answer would let a standing approval apply in its place. Requiring `approver_identities` alone would not suffice: a list with only a group lets `ann` pass under `user/ann`.
