@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"regexp"
 	"strings"
+	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/textfile"
 )
@@ -25,14 +26,20 @@ type Endpoint struct {
 	TokenFile string `toml:"token_file,omitempty"`
 }
 
+// pingTimeout detects a dropped HTTP/2 connection, which all later requests would otherwise use.
+const pingTimeout = 10 * time.Second
+
 // originPattern matches a URL whose scheme and host have no placeholder.
 var originPattern = regexp.MustCompile(`^https?://[^/?#{}]+([/?]|$)`)
 
-// statusError is the status code of a response other than 200.
-type statusError int
+// statusError is a response whose status is not 200.
+type statusError struct {
+	code int
+	body []byte
+}
 
-func (e statusError) Error() string {
-	return fmt.Sprintf("the response has status %d (%s), expected 200", int(e), http.StatusText(int(e)))
+func (e *statusError) Error() string {
+	return fmt.Sprintf("the response has status %d (%s), expected 200", e.code, http.StatusText(e.code))
 }
 
 type endpointClient struct {
@@ -55,6 +62,7 @@ func openEndpoint(parent Config, endpoint Endpoint) (*endpointClient, error) {
 func newTransport(caPath string) (*http.Transport, error) {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.MaxIdleConnsPerHost = transport.MaxIdleConns
+	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout}
 	if caPath == "" {
 		return transport, nil
 	}
@@ -107,10 +115,14 @@ func (c *endpointClient) sendRequest(ctx context.Context, method, target string,
 		return nil, err
 	}
 	defer response.Body.Close()
+	return readResponse(response)
+}
+
+func readResponse(response *http.Response) ([]byte, error) {
 	content, err := io.ReadAll(io.LimitReader(response.Body, maxResponseBytes+1))
 	switch {
 	case response.StatusCode != http.StatusOK:
-		return nil, statusError(response.StatusCode)
+		return nil, &statusError{response.StatusCode, content}
 	case len(content) > maxResponseBytes:
 		return nil, errResponseTooLarge
 	}

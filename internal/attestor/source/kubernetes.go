@@ -148,7 +148,13 @@ func (s *kubernetesSource) getObject(ctx context.Context, object objectName) (gj
 	if isInvalidSegment(object.namespace) || isInvalidSegment(object.name) {
 		return gjson.Result{}, fmt.Errorf("%w: %.200q is not the name of one of the %s", ErrInvalidChange, object.name, object.objectType)
 	}
-	return s.fetchJSON(ctx, object, "/"+url.PathEscape(object.name))
+	found, err := s.fetchJSON(ctx, object, "/"+url.PathEscape(object.name))
+	if failure, hasStatus := errors.AsType[*statusError](err); hasStatus && failure.reportsAbsence(object) {
+		return found, fmt.Errorf("%w: %w", errAbsent, err)
+	} else if err == nil && found.Get("metadata.name").Str != object.name {
+		return gjson.Result{}, fmt.Errorf("read %q: the response is another object", s.formatPath(object))
+	}
+	return found, err
 }
 
 func (s *kubernetesSource) listObjects(ctx context.Context, namespace, objectType string) (objects []gjson.Result, err error) {
@@ -156,6 +162,8 @@ func (s *kubernetesSource) listObjects(ctx context.Context, namespace, objectTyp
 		page, err := s.fetchJSON(ctx, objectName{namespace: namespace, objectType: objectType}, "?limit=500&continue="+url.QueryEscape(token))
 		if err != nil {
 			return nil, err
+		} else if !page.Get("items").IsArray() {
+			return nil, fmt.Errorf("list the %s: the response has no array items", objectType)
 		}
 		objects = append(objects, page.Get("items").Array()...)
 		if token = page.Get("metadata.continue").Str; token == "" {
@@ -164,4 +172,14 @@ func (s *kubernetesSource) listObjects(ctx context.Context, namespace, objectTyp
 	}
 }
 
-func isNotFound(err error) bool { return errors.Is(err, statusError(http.StatusNotFound)) }
+var errAbsent = errors.New("the object does not exist")
+
+// reportsAbsence requires the API server's Status for this object, because a proxy without a route also answers with 404.
+func (e *statusError) reportsAbsence(object objectName) bool {
+	status := gjson.ParseBytes(e.body)
+	plural, _, _ := strings.Cut(object.objectType, ".")
+	return e.code == http.StatusNotFound && status.Get("kind").Str == "Status" && status.Get("reason").Str == "NotFound" &&
+		status.Get("details.kind").Str == plural && status.Get("details.name").Str == object.name
+}
+
+func isNotFound(err error) bool { return errors.Is(err, errAbsent) }

@@ -25,6 +25,9 @@ func (s *kubernetesSource) readBoundVolume(ctx context.Context, changed objectNa
 		b.claim, b.claimName, b.volumeName = object, changed, objectName{clusterScope, typeVolume, object.Get("spec.volumeName").Str}
 		if b.volumeName.name != "" {
 			b.volume, err = s.getObject(ctx, b.volumeName)
+		} else {
+			b.volume, err = s.findReservedVolume(ctx, changed, b.changedUID)
+			b.volumeName.name = b.volume.Get("metadata.name").Str
 		}
 	} else {
 		b.volume, b.volumeName, b.claimName = object, changed, objectName{object.Get("spec.claimRef.namespace").Str, typeClaim, object.Get("spec.claimRef.name").Str}
@@ -36,6 +39,24 @@ func (s *kubernetesSource) readBoundVolume(ctx context.Context, changed objectNa
 		return b, nil
 	}
 	return b, err
+}
+
+// findReservedVolume returns the volume whose claimRef names a claim without volumeName, if any. The controller binds the volume first,
+// and from then on the claim's deletion releases it.
+func (s *kubernetesSource) findReservedVolume(ctx context.Context, claim objectName, uid string) (gjson.Result, error) {
+	volumes, err := s.listObjects(ctx, clusterScope, typeVolume)
+	volumes = slices.DeleteFunc(volumes, func(volume gjson.Result) bool {
+		reference := volume.Get("spec.claimRef")
+		return reference.Get("namespace").Str != claim.namespace || reference.Get("name").Str != claim.name || !slices.Contains([]string{"", uid}, reference.Get("uid").Str)
+	})
+	switch len(volumes) {
+	case 0:
+		return gjson.Result{}, err
+	case 1:
+		return volumes[0], nil
+	default:
+		return gjson.Result{}, fmt.Errorf("the claimRef of %d volumes names %q, expected at most one", len(volumes), s.formatPath(claim))
+	}
 }
 
 // readVolumeHolds looks for HoldKeys on the claim, its persistent volume and its namespace.
@@ -101,7 +122,9 @@ func (s *kubernetesSource) readVolumeBackup(ctx context.Context, query Query, ch
 		if !isReadyToUse(content) || content.Get("spec.source.volumeHandle").Str != handle || content.Get("spec.driver").Str != b.volume.Get("spec.csi.driver").Str {
 			continue
 		}
-		if content.Get("spec.deletionPolicy").Str != "Retain" && (namespace.Get("metadata.deletionTimestamp").Exists() || b.sharesLifetime(snapshot)) {
+		// The garbage collector follows owners of any type, which this source may not read.
+		mayBeCollected := !namespace.Exists() || namespace.Get("metadata.deletionTimestamp").Exists() || hasOwner(snapshot) || hasOwner(content)
+		if content.Get("spec.deletionPolicy").Str != "Retain" && mayBeCollected {
 			backup["status"] = "deleted_with_volume"
 			continue
 		}
@@ -117,13 +140,8 @@ func (s *kubernetesSource) readVolumeBackup(ctx context.Context, query Query, ch
 	return buildAnswer(backup)
 }
 
-// sharesLifetime reports whether an owner of snapshot is the claim, the volume or an owner of either, so that the garbage collector deletes it with them.
-func (b boundVolume) sharesLifetime(snapshot gjson.Result) bool {
-	const ownersPath = "metadata.ownerReferences.#.uid"
-	uids := slices.Concat(b.claim.Get(ownersPath).Array(), b.volume.Get(ownersPath).Array(), []gjson.Result{b.claim.Get("metadata.uid"), b.volume.Get("metadata.uid")})
-	return slices.ContainsFunc(snapshot.Get(ownersPath).Array(), func(owner gjson.Result) bool {
-		return slices.ContainsFunc(uids, func(uid gjson.Result) bool { return uid.Str == owner.Str })
-	})
+func hasOwner(object gjson.Result) bool {
+	return len(object.Get("metadata.ownerReferences").Array()) > 0
 }
 
 func isReadyToUse(object gjson.Result) bool {

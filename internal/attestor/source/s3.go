@@ -91,7 +91,7 @@ func openS3(parent Config, config S3Config) (source, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.client, err = minio.New(endpoint.Host, &minio.Options{Creds: keys, Secure: endpoint.Scheme == "https", Region: config.Region, Transport: transport, MaxRetries: 3})
+	s.client, err = minio.New(endpoint.Host, &minio.Options{Creds: keys, Secure: endpoint.Scheme == "https", Region: config.Region, Transport: s3Transport{transport}, MaxRetries: 3})
 	return s, err
 }
 

@@ -50,6 +50,9 @@ func (s *s3Source) verifyBackup(ctx context.Context, query Query, location s3Loc
 			if exists = true; isDirectoryMarker || !object.LastModified.Before(snapshotAt) {
 				return nil
 			}
+			if object.ETag == "" && !s.IgnoreETags {
+				return fmt.Errorf("the listing of bucket %q has no ETag for object %q; set ignore_etags to compare sizes and times", location.bucket, object.Key)
+			}
 			original := deletedObject{key: object.Key, modifiedAtMs: object.LastModified.UnixMilli()}
 			if !includesVersions || object.IsLatest || !s.IgnoreETags { // The size alone does not tell two versions apart.
 				original.digest = s.hashObject(object.Key, object)

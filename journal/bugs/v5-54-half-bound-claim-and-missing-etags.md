@@ -1,0 +1,15 @@
+# V5-54: A half-bound claim was attested as without a volume, and an outdated copy as a backup
+
+**Found by** a model that compared the connectors with public failure reports.
+
+**Symptom.** The controller had bound a held volume to a claim, but not yet the claim to the volume. The claim's deletion committed and destroyed the data. Separately, a store listed no ETags, so an overwritten object matched its year-old copy.
+
+**Cause.** A missing field got the favorable meaning: no `volumeName` was "no volume", and two missing ETags were equal.
+
+**Fix.** For a claim without `volumeName`, the source lists the volumes and takes the one whose `claimRef` names the claim. A missing ETag is an error unless `ignore_etags` is set.
+
+**Tests.** `TestHalfBoundClaimHasAVolume`, and the ETag row of `TestS3SourceAcceptsOnlyTheCompleteDocumentOfEachRequest`. Both fail without the fix.
+
+**Cost.** The attestor needs `list` on `persistentvolumes`, and lists them for each query on a pending claim.
+
+**What remains.** The controller can bind a volume between the attestation and the deletion. The log does not see that write, just as it does not see a label that is added then.
