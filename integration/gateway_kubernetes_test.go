@@ -111,6 +111,7 @@ func TestGatewayGuardsKubernetes(t *testing.T) {
 		t.Fatalf("the dry runs have entries: %s", entries)
 	}
 	c.testVolumes(t)
+	c.testReclamation(t)
 	c.testTerminatingObjects(t)
 	c.testEscalation(t)
 	c.testBindingsAndPolicies(t)
@@ -133,6 +134,26 @@ func (c *guardedCluster) testVolumes(t *testing.T) {
 	c.server.CreateSnapshot(t, "default", "unsaved")
 	c.requireResponse(t, http.StatusOK, http.MethodDelete, claimsPath+"unsaved", "")
 	c.requireDeletion(t, "unsaved", true)
+}
+
+// testReclamation checks that each update after which a controller could destroy a volume's data needs a decision.
+func (c *guardedCluster) testReclamation(t *testing.T) {
+	const deletePolicy, retainPolicy = `{"spec":{"persistentVolumeReclaimPolicy":"Delete"}}`, `{"spec":{"persistentVolumeReclaimPolicy":"Retain"}}`
+	c.server.CreateVolume(t, "default", "reclaimed", "{}")
+	path := "/api/v1/persistentvolumes/" + gjson.Get(c.requireResponse(t, http.StatusOK, http.MethodGet, claimsPath+"reclaimed", ""), "spec.volumeName").Str
+	c.requireResponse(t, http.StatusOK, http.MethodPatch, path, `{"spec":{"claimRef":{"uid":"first"}}}`)
+	requireText(t, c.requireResponse(t, http.StatusForbidden, http.MethodPatch, path, `{"spec":{"persistentVolumeReclaimPolicy":"Recycle"}}`), "declog: pending")
+	c.approveEscalation(c.requireResponse(t, http.StatusForbidden, http.MethodPatch, path, deletePolicy))
+	c.requireResponse(t, http.StatusOK, http.MethodPatch, path, deletePolicy)
+	for patch, suffix := range map[string]string{
+		`{"spec":{"claimRef":{"uid":"second"}}}`: "", `{"spec":{"claimRef":{"name":"absent"}}}`: "", `{"status":{"phase":"Released"}}`: "/status",
+		`{"metadata":{"annotations":{"pv.kubernetes.io/provisioned-by":"csi.example.com"}}}`: "",
+	} {
+		requireText(t, c.requireResponse(t, http.StatusForbidden, http.MethodPatch, path+suffix, patch), "declog: pending")
+	}
+	for _, patch := range []string{`{"metadata":{"labels":{"team":"a"},"annotations":{"note":"a"}}}`, `{"spec":{"claimRef":null}}`, retainPolicy} {
+		c.requireResponse(t, http.StatusOK, http.MethodPatch, path, patch)
+	}
 }
 
 // testTerminatingObjects checks that only a decided deletion makes an object terminating (V4-43).
