@@ -120,7 +120,7 @@ func (a *agent) acquireEndpoint(ctx context.Context, excluded []*endpoint, isLiv
 }
 
 // judgeWithFailover tries each endpoint at most once. It requires the mutex, and releases it while it waits.
-func (a *agent) judgeWithFailover(ctx context.Context, c *justification.Case, isLive bool) (judge.Judgment, error) {
+func (a *agent) judgeWithFailover(ctx context.Context, c *justification.Case, isLive bool, checkDelivery func(context.Context) error) (judge.Judgment, error) {
 	id := a.identifyCall(c, isLive)
 	var tried []*endpoint
 	hasAlternative := func() bool {
@@ -133,7 +133,7 @@ func (a *agent) judgeWithFailover(ctx context.Context, c *justification.Case, is
 			return judge.Judgment{}, err
 		}
 		tried = append(tried, target)
-		result := target.runCall(ctx, &call{id: id, isLive: isLive, hasAlternative: hasAlternative}, c)
+		result := target.runCall(ctx, &call{id: id, isLive: isLive, hasAlternative: hasAlternative, checkDelivery: checkDelivery}, c)
 		isDueToCase := result.kind == resultCaseError || result.kind == resultTimeout
 		if isDueToCase || result.kind == resultAssessed || ctx.Err() != nil || !hasAlternative() {
 			return result.judgment, result.err
@@ -151,10 +151,10 @@ func (a *agent) identifyCall(c *justification.Case, isLive bool) (id signing.Dig
 	return signing.Hash("judge-call", a.options.Key.GetPublicKey(), caseID[:])
 }
 
-func (a *agent) judgeLive(ctx context.Context, c *justification.Case) (judge.Judgment, error) {
+func (a *agent) judgeLive(ctx context.Context, c *justification.Case, checkDelivery func(context.Context) error) (judge.Judgment, error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return a.judgeWithFailover(ctx, c, true)
+	return a.judgeWithFailover(ctx, c, true, checkDelivery)
 }
 
 // judgeShadow uses at most half of the slots, and takes none while a live case waits.
@@ -170,7 +170,7 @@ func (a *agent) judgeShadow(ctx context.Context, c *justification.Case) (judge.J
 	a.mutex.Unlock()
 	c = shiftToPresent(c, time.Now(), a.options.SignatureLifetime)
 	a.mutex.Lock()
-	return a.judgeWithFailover(ctx, c, false)
+	return a.judgeWithFailover(ctx, c, false, nil)
 }
 
 func (a *agent) judgeProbe(ctx context.Context, _ *justification.Case) (judge.Judgment, error) {

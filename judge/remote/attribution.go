@@ -39,6 +39,9 @@ func (e *endpoint) deliverCase(ctx context.Context, current *call, c *justificat
 		return result
 	}
 	for current.startedAt = e.agent.getHealthTime(); ; {
+		if err := e.permitDelivery(ctx, current); err != nil {
+			return callResult{kind: resultCanceled, err: err}
+		}
 		result := e.sendRequest(ctx, current, c)
 		if errors.Is(result.err, errResume) {
 			continue
@@ -71,6 +74,16 @@ func (e *endpoint) deliverCase(ctx context.Context, current *call, c *justificat
 			return attributeToProvider(result, probeResult)
 		}
 	}
+}
+
+// permitDelivery releases the mutex during the call's check.
+func (e *endpoint) permitDelivery(ctx context.Context, current *call) error {
+	if current.checkDelivery == nil {
+		return nil
+	}
+	e.agent.mutex.Unlock()
+	defer e.agent.mutex.Lock()
+	return current.checkDelivery(ctx)
 }
 
 // isUnexplained reports whether the agent may have received the case, and has neither assessed it nor reported a transient failure.

@@ -62,7 +62,9 @@ type call struct {
 	isLive, hasSlot bool
 	// hasAlternative reports whether another endpoint could take the case.
 	hasAlternative func() bool
-	startedAt      time.Time
+	// checkDelivery, unless it is nil, must pass before each request.
+	checkDelivery func(context.Context) error
+	startedAt     time.Time
 	// interrupt ends the current request.
 	interrupt context.CancelCauseFunc
 }

@@ -110,7 +110,14 @@ func (r *Router) ListFaults(judgeVersion string) (faults []error, hasWorkingEndp
 // another for the probe too, after CallTimeout, and if the agent fails on this case. The latter two follow a probe that has not failed,
 // so repeating such a call is a second draw. An error permits a repetition, and wraps ErrUnavailable unless ctx ended.
 func (r *Router) Judge(ctx context.Context, c *justification.Case) (judge.Judgment, error) {
-	return r.routeCase(ctx, c, (*agent).judgeLive)
+	return r.JudgeIfPermitted(ctx, c, nil)
+}
+
+// JudgeIfPermitted is Judge, but runs checkDelivery immediately before each request, after any wait for a slot. Its error prevents that request.
+func (r *Router) JudgeIfPermitted(ctx context.Context, c *justification.Case, checkDelivery func(context.Context) error) (judge.Judgment, error) {
+	return r.routeCase(ctx, c, func(target *agent, ctx context.Context, c *justification.Case) (judge.Judgment, error) {
+		return target.judgeLive(ctx, c, checkDelivery)
+	})
 }
 
 // JudgeShadow is Judge for a calibration case, at lower priority.

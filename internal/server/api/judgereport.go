@@ -82,11 +82,21 @@ func (s *Server) ReadShadowCase(ctx context.Context, index uint64, judgeVersion 
 	if err != nil {
 		return nil, fmt.Errorf("restore the evidence of entry %d: %w", index, err)
 	}
-	if err := s.barrier.waitUntilCurrent(ctx); err != nil {
-		return nil, fmt.Errorf("the validator's redactions may be outdated: %w", err)
-	}
-	if err := cmp.Or(backend.checkBundleNotRedacted(entry), backend.checkNotRedacted(index, restored.Manifest.GetItems()...)); err != nil {
-		return nil, err
-	}
 	return &justification.Case{Change: change, Bundle: restored, Policy: domain.Policy, ExpiresAtMs: signed.GetExpiresAtMs(), JudgeVersion: judgeVersion}, nil
+}
+
+// CheckShadowRedactions is shadow.Options.CheckRedactions.
+func (s *Server) CheckShadowRedactions(ctx context.Context, index uint64, manifest *pb.Manifest) error {
+	if err := s.barrier.waitUntilCurrent(ctx); err != nil {
+		return fmt.Errorf("the validator's redactions may be outdated: %w", err)
+	}
+	backend, _, err := s.service.waitForEntry(ctx, index, shadowEntryWaitMs)
+	if err != nil {
+		return err
+	}
+	entry, err := backend.readEntry(ctx, index)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(backend.checkBundleNotRedacted(entry), backend.checkNotRedacted(index, manifest.GetItems()...))
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	"github.com/pilgrim-cloud/declog/judge/remote"
 	"github.com/pilgrim-cloud/declog/justification"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 // shadowMemoryDivisor gives the evidence of a shadow judge's calls its share of the memory budget.
@@ -46,6 +47,9 @@ func (n *node) connectShadowJudge() (err error) {
 		Directory:        storage.NewObjectDirectory(n.fileSystem, n.config.DataDirectory),
 		ReadCase: func(ctx context.Context, index uint64, judgeVersion string) (*justification.Case, error) {
 			return n.server.ReadShadowCase(ctx, index, judgeVersion)
+		},
+		CheckRedactions: func(ctx context.Context, index uint64, manifest *pb.Manifest) error {
+			return n.server.CheckShadowRedactions(ctx, index, manifest)
 		},
 	})
 	return nil

@@ -35,10 +35,11 @@ var errBacklog = errors.New("the sample arrives faster than the candidate judges
 // Options holds the dependencies of a Runner.
 type Options struct {
 	Config
-	// ReadCase restores the case of a finalized entry. It fails if the evidence is redacted or the validator has no spare capacity.
+	// ReadCase restores the case of a finalized entry. It fails if the validator has no spare capacity.
 	ReadCase func(ctx context.Context, index uint64, judgeVersion string) (*justification.Case, error)
-	// Candidate shares no slot or connection with the judge in force, and ends each call after a timeout.
-	Candidate judge.Judge
+	// CheckRedactions fails unless the validator knows all redactions that have a receipt, and none covers an item of the entry.
+	CheckRedactions func(ctx context.Context, index uint64, manifest *pb.Manifest) error
+	Candidate       Candidate
 	// MaxEvidenceBytes bounds the evidence of the calls in progress.
 	MaxEvidenceBytes int64
 	Directory        Directory
@@ -172,9 +173,9 @@ func (r *Runner) judgeSample(ctx context.Context, next sample, c *justification.
 	defer r.evidenceBytes.Release(int64(c.Bundle.GetSize()))
 	result := &pb.ShadowResult{Index: next.index}
 	judgment, err := judge.JudgeCase(ctx, c, func(ctx context.Context, c *justification.Case) (judge.Judgment, error) {
-		startedAt := time.Now()
-		defer func() { result.LatencyUs = uint64(max(time.Since(startedAt).Microseconds(), 1)) }()
-		return r.options.Candidate.Judge(ctx, c)
+		delivery := &delivery{options: &r.options, sample: next}
+		defer func() { result.LatencyUs = uint64(max(delivery.latency.Microseconds(), 1)) }()
+		return delivery.callUntilAnswered(ctx, c)
 	})
 	if err = cmp.Or(err, ctx.Err()); err != nil || result.GetLatencyUs() == 0 { // A case that needs no call shows nothing about the candidate.
 		return err

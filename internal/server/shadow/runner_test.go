@@ -29,7 +29,10 @@ type mockCandidate struct {
 	callCount atomic.Int64
 }
 
-func (m *mockCandidate) Judge(ctx context.Context, _ *justification.Case) (judge.Judgment, error) {
+func (m *mockCandidate) JudgeIfPermitted(ctx context.Context, _ *justification.Case, checkDelivery func(context.Context) error) (judge.Judgment, error) {
+	if err := checkDelivery(ctx); err != nil {
+		return judge.Judgment{}, err
+	}
 	m.callCount.Add(1)
 	select {
 	case <-time.After(m.latency/2 + rand.N(m.latency)):
@@ -39,10 +42,11 @@ func (m *mockCandidate) Judge(ctx context.Context, _ *justification.Case) (judge
 	}
 }
 
-func buildOptions(candidate *mockCandidate) Options {
+func buildOptions(candidate Candidate) Options {
 	return Options{
 		Config: Config{JudgeVersion: "next", SampleRate: 1}, Candidate: candidate, MaxEvidenceBytes: 1 << 20,
 		Directory: storage.NewObjectDirectory(vfs.NewMem(), "data"), Logger: slog.New(slog.DiscardHandler),
+		CheckRedactions: func(context.Context, uint64, *pb.Manifest) error { return nil },
 		ReadCase: func(_ context.Context, _ uint64, version string) (*justification.Case, error) {
 			return probe.NewCase(version, 1), nil
 		},
