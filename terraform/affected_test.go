@@ -65,12 +65,10 @@ func TestSensitiveIdentifierIsAWildcard(t *testing.T) {
 }
 
 func TestExemptWriteWithAnUnknownIdentifierIsCheckedOnItsFinalValue(t *testing.T) {
-	const resourceType = "aws_s3_bucket_versioning"
+	const resourceType = "aws_s3_bucket"
 	plan := readSavedPlan(t, formatResources(formatResource(resourceType+".a", "create", "", `"region":"r"`, `"after_unknown":{"bucket":true}`)),
-		`resource "aws_s3_bucket_versioning" "a" { bucket = local.name }`)
-	plan.Exemptions = &pb.ExemptionList{Exemptions: []*pb.Exemption{
-		{Provider: "hashicorp/aws", ResourceTypes: []string{resourceType}, Operations: []string{"create"}, Attributes: []string{"*"}},
-	}}
+		`resource "aws_s3_bucket" "a" { bucket = local.name }`)
+	plan.Exemptions = exemptEverything
 	require.ErrorIs(t, require.Value(terraform.CreateWorkspace(t.TempDir(), plan)).CheckRestrictions(newRestrictedState("arn:aws:s3:::c")), verify.ErrRestricted)
 	application := require.Value(terraform.CreateApplication(t.TempDir(), plan))
 	step := require.Value(application.BeginWrite(newWrite(resourceType, "", `"region":"r","bucket":"b"`)))
@@ -133,14 +131,14 @@ func TestChangeThatCanOutdateEvidenceIsNeverExempt(t *testing.T) {
 		formatResource("google_storage_bucket.a", "delete", `"name":"b"`, ""):                                                                        false,
 		formatResource("azurerm_role_definition.a", "update", `"permissions":["a"]`, `"permissions":["*"]`):                                          false,
 		formatResource("aws_future_setting.a", "create", "", `"name":"b"`):                                                                           false,
-		formatResource("aws_route53_record.a", "delete", `"name":"b"`, ""):                                                                           true,
+		formatResource("aws_route53_record.a", "delete", `"name":"b"`, ""):                                                                           false,
 		formatResource("aws_iam_role.a", "create", "", `"name":"b"`):                                                                                 true,
 		formatResource("aws_s3_bucket.a", "create", "", `"bucket":"b"`):                                                                              true,
 		formatResource(ruleType+".a", "create", "", publicRule):                                                                                      false,
 		formatResource(ruleType+".a", "create", "", `"protocol":"tcp"`, `"after_unknown":{"cidr_blocks":true},"after_sensitive":{"cidr_blocks":[]}`): false,
-		formatResource(ruleType+".a", "create", "", formatIngress("10.0.0.0/8", 22, 22)):                                                             true,
-		formatResource(ruleType+".a", "delete", publicRule, ""):                                                                                      true,
-		formatResource(ruleType+".a", "update", publicRule, publicRule+`,"tags":{"a":"b"}`):                                                          true,
+		formatResource(ruleType+".a", "create", "", formatIngress("10.0.0.0/8", 22, 22)):                                                             false,
+		formatResource(ruleType+".a", "delete", publicRule, ""):                                                                                      false,
+		formatResource(ruleType+".a", "update", publicRule, publicRule+`,"tags":{"a":"b"}`):                                                          false,
 	} {
 		plan := parsePlan(formatResources(resource))
 		plan.Exemptions = &pb.ExemptionList{Exemptions: []*pb.Exemption{
@@ -154,10 +152,8 @@ func TestChangeThatCanOutdateEvidenceIsNeverExempt(t *testing.T) {
 
 // V4-24.
 func TestExemptChangeOnWhichAnOwnPolicyCanDependIsRefused(t *testing.T) {
-	plan := parsePlan(formatResources(formatResource("aws_s3_bucket_public_access_block.a", "update", `"bucket":"b"`, `"bucket":"b","block_public_acls":true`)))
-	plan.Exemptions = &pb.ExemptionList{Exemptions: []*pb.Exemption{
-		{Provider: "hashicorp/aws", ResourceTypes: []string{"*"}, Operations: []string{"update"}, Attributes: []string{"block_public_acls"}},
-	}}
+	plan := parsePlan(formatResources(formatResource("aws_s3_bucket.a", "create", "", `"bucket":"b"`)))
+	plan.Exemptions = exemptEverything
 	exemptWorkspace := require.Value(terraform.CreateWorkspace(t.TempDir(), plan))
 	plan.Exemptions = nil
 	decidedWorkspace := require.Value(terraform.CreateWorkspace(t.TempDir(), plan))

@@ -273,7 +273,7 @@ func (s *Step) Finish(newState map[string]any, isApplied bool) {
 	if newState != nil { // A failed write can also have changed the object.
 		r.current.write, r.current.Change.After, r.current.Change.AfterUnknown = s.write, newState, nil
 	}
-	if isApplied {
+	if r.current.isApplied = isApplied; isApplied {
 		if r.unfinishedCount--; r.state == stateDeferred {
 			r.state = stateDecided
 		}

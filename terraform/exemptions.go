@@ -45,15 +45,14 @@ func (m *resourceMapper) appendExemptResource(exempt []ExemptResource) []ExemptR
 
 // findExemption returns nil unless one exemption covers all that the plan does with the resource.
 func (p *Plan) findExemption(r *resourceChange) *pb.Exemption {
-	if len(p.Exemptions.GetExemptions()) == 0 || !r.isManaged() || !r.hasRegularActions() || r.changesProtectionTag() ||
-		p.mayOutdateEvidence(r) || p.mayRunProvisioner(r) {
-		return nil
-	}
-	if IsAWSProvider(r.ProviderName) && slices.Contains(r.Change.Actions, "delete") && p.mayIgnoreProtectionTag() {
+	if len(p.Exemptions.GetExemptions()) == 0 || !r.isManaged() || !r.hasRegularActions() || p.mayRunProvisioner(r) {
 		return nil
 	}
 	values, names := p.readRequestedValues(r)
 	if len(names) == 0 && slices.Contains(r.Change.Actions, "update") { // The plan does not show what changes.
+		return nil
+	}
+	if !p.changesNoExistingObject(r, names) {
 		return nil
 	}
 	for _, exemption := range p.Exemptions.GetExemptions() {

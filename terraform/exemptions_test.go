@@ -40,17 +40,17 @@ func TestExampleExemptionsCoverOnlyHarmlessChanges(t *testing.T) {
 	}
 	const blocks = `"block_public_acls":true,"block_public_policy":true,"ignore_public_acls":true`
 	for _, text := range []string{
-		formatUpdate("aws_instance", `"ami":"a"`, `"ami":"a","tags":{"team":"data"}`),
-		formatUpdate("aws_ebs_volume", `"tags":{"legal-hold":"yes"}`, `"tags":{"legal-hold":"yes","team":"data"}`),
 		formatCreation("aws_s3_bucket", `"bucket":"logs","acl":"private"`, ""),
 		configureBucket(`"bucket":"logs"`, `"acl":true,"policy":true,"id":true`, `"expressions":{"bucket":{}}`),
-		formatCreation("aws_s3_bucket_public_access_block", blocks+`,"restrict_public_buckets":true`, ""),
 		strings.Replace(formatCreation("aws_sqs_queue", `"name":"jobs"`, ""), "registry.opentofu.org/hashicorp/aws", "aws.west", 1),
 	} {
 		checkExempt(t, list, text, true)
 		checkExempt(t, nil, text, false)
 	}
 	for _, text := range []string{
+		formatUpdate("aws_instance", `"ami":"a"`, `"ami":"a","tags":{"team":"data"}`),
+		formatUpdate("aws_ebs_volume", `"tags":{"legal-hold":"yes"}`, `"tags":{"legal-hold":"yes","team":"data"}`),
+		formatCreation("aws_s3_bucket_public_access_block", blocks+`,"restrict_public_buckets":true`, ""),
 		formatUpdate("aws_instance", `"ami":"a"`, `"ami":"b","tags":{"team":"data"}`),
 		formatUpdate("aws_instance", `"source_dest_check":null`, `"source_dest_check":false,"tags":{"team":"data"}`),
 		formatUpdate("aws_instance", `"ami":"a"`, `"ami":"a"`),
@@ -96,26 +96,10 @@ func TestUnknownBlockIsUnsetOnlyIfTheSavedPlanHasNoDynamicBlock(t *testing.T) {
 }
 
 func TestExemptionNeedsEveryOperation(t *testing.T) {
-	list := &pb.ExemptionList{Exemptions: []*pb.Exemption{{Provider: "hashicorp/aws", ResourceTypes: []string{"*"}, Operations: []string{"create", "delete"}, Attributes: []string{"*"}}}}
+	list := &pb.ExemptionList{Exemptions: []*pb.Exemption{{Provider: "hashicorp/null", ResourceTypes: []string{"*"}, Operations: []string{"create", "delete"}, Attributes: []string{"*"}}}}
 	for actions, isExpected := range map[string]bool{`"delete","create"`: true, `"update"`: false, `"forget","create"`: false, `"read"`: false} {
-		checkExempt(t, list, formatPlan("aws_ecs_service", fmt.Sprintf(`"actions":[%s],"before":{},"after":{"ami":"a"}`, actions)), isExpected)
-	}
-}
-
-func TestRemovalOfAProtectionTagOrOfItsResourceIsNeverExempt(t *testing.T) {
-	list := &pb.ExemptionList{Exemptions: []*pb.Exemption{{Provider: "hashicorp/aws", ResourceTypes: []string{"*"}, Operations: []string{"create", "update", "delete"}, Attributes: []string{"*"}}}}
-	for tags, isExempt := range map[string]bool{
-		"change-freeze=true state=Frozen keep_forever=true KeepForever=true auto-delete=no delete=never ComplianceHold=true undeletable=true DONOTDELETE= GDPRHold=1 retention-allow-delete=no expires=never": false,
-		"deletion-protection=off team=data threshold=5 auto-delete=yes do-not-delete=false legal-hold=released stakeholder=ann service=zookeeper type=block":                                                  true,
-	} {
-		for tag := range strings.FieldsSeq(tags) {
-			key, value, _ := strings.Cut(tag, "=")
-			for _, format := range []string{`"tags":{%q:%q}`, `"labels":{%q:%q}`, `"tag":[{"key":%q,"value":%q}]`, `"key":%q,"value":%q`} {
-				values := fmt.Sprintf(format, key, value)
-				checkExempt(t, list, formatUpdate("aws_ecs_service", values, ""), isExempt)
-				checkExempt(t, list, formatResources(formatResource("aws_ecs_service.a", "delete,create", values, values)), isExempt)
-			}
-		}
+		text := formatPlan("null_resource", fmt.Sprintf(`"actions":[%s],"before":{},"after":{"triggers":"a"}`, actions))
+		checkExempt(t, list, strings.Replace(text, "hashicorp/aws", "hashicorp/null", 1), isExpected)
 	}
 }
 
@@ -124,35 +108,85 @@ func TestExampleExemptionsDoNotCoverAnAlarm(t *testing.T) {
 	checkExempt(t, list, formatCreation("aws_cloudwatch_metric_alarm", `"alarm_name":"root-login"`, ""), false)
 }
 
-func TestNewHoldOrSuspendedVersioningIsNeverExempt(t *testing.T) {
-	list := &pb.ExemptionList{Exemptions: []*pb.Exemption{{Provider: "hashicorp/aws", ResourceTypes: []string{"*"}, Operations: []string{"create", "update"}, Attributes: []string{"*"}}}}
-	formatUnknownTags := func(unknown string) string {
-		return formatPlan("aws_sqs_queue", `"actions":["update"],"before":{},"after":{"tags":{}},"after_unknown":{"tags":`+unknown+`}`)
+// exemptEverything is the widest list that operators can install for the AWS provider.
+var exemptEverything = &pb.ExemptionList{Exemptions: []*pb.Exemption{
+	{Provider: "hashicorp/aws", ResourceTypes: []string{"*"}, Operations: []string{"create", "update", "delete"}, Attributes: []string{"*"}},
+}}
+
+// L11, L14, V5-79.
+func TestNoChangeOfAnExistingObjectIsExempt(t *testing.T) {
+	isNewObject := map[string]bool{
+		"aws_s3_bucket": true, "aws_sqs_queue": true, "aws_cloudwatch_log_group": true, "aws_subnet": true, "aws_iam_role": true, "aws_dynamodb_table": true,
+		"aws_security_group": false, ruleType: false, "aws_vpc_security_group_egress_rule": false, "aws_vpc_security_group_ingress_rule": false, "aws_ec2_tag": false,
+		"aws_iam_role_policy": false, "aws_s3_bucket_versioning": false, "aws_s3_bucket_public_access_block": false, "aws_route53_record": false, "aws_ecs_service": false,
+		"aws_cloudwatch_dashboard": false, "aws_sns_topic": false, "aws_lb_listener_rule": false, "minio_s3_bucket": false, "kubernetes_labels": false, "aws_future_setting": false,
 	}
-	for text, isExempt := range map[string]bool{
-		formatUpdate("aws_sqs_queue", "", `"tags":{"legal-hold":"true"}`):                                     false,
-		formatUpdate("aws_sqs_queue", `"tags":{"legal-hold":"false"}`, `"tags":{"legal-hold":"true"}`):        false,
-		formatUnknownTags(`{"legal-hold":true}`):                                                              false,
-		formatUnknownTags("true"):                                                                             false,
-		formatUnknownTags(`{"updated":true}`):                                                                 true,
-		formatCreation("aws_s3_bucket", `"tags":{"legal-hold":"true"}`, ""):                                   true,
-		formatCreation("aws_s3_bucket_versioning", `"versioning_configuration":[{"status":"Suspended"}]`, ""): false,
-		formatCreation("aws_s3_bucket_versioning", "", `"versioning_configuration":true`):                     false,
-		formatCreation("aws_s3_bucket_versioning", `"versioning_configuration":[{"status":"Enabled"}]`, ""):   true,
-	} {
-		checkExempt(t, list, text, isExempt)
+	values := []string{
+		`"name":"a"`, `"name":"a","tags":{"team":"data"}`, `"name":"a","tags":{"Status":"lifted"}`, `"name":"a","labels":{"legal-hold":"true"}`, `"name":"a","description":"change freeze"`,
+		`"bucket":"b"`, formatIngress("10.0.0.0/8", 22, 22), formatIngress("0.0.0.0/0", 443, 443),
+	}
+	for resourceType, isNew := range isNewObject {
+		checkResource := func(actions, before, after string, isExpected bool) {
+			plan := parsePlan(formatResources(formatResource(resourceType+".a", actions, before, after)))
+			plan.Exemptions = exemptEverything
+			if exempt := plan.ListExemptResources(); (len(exempt) == 1) != isExpected {
+				t.Fatalf("%s of %s from {%s} to {%s} has the exempt resources %v, expected exempt = %t", actions, resourceType, before, after, exempt, isExpected)
+			}
+		}
+		for index, before := range values {
+			checkResource("create", "", before, isNew)
+			checkResource("delete", before, "", false)
+			for _, actions := range []string{"update", "delete,create", "create,delete"} {
+				checkResource(actions, before, values[(index+1)%len(values)], false)
+				checkResource(actions, before, values[0], false)
+			}
+		}
 	}
 }
 
-// An attestor's hold_keys can name any tag of a bucket, and any label of a Kubernetes object.
-func TestTagThatCanBeACustomHoldIsNeverExempt(t *testing.T) {
-	list := &pb.ExemptionList{Exemptions: []*pb.Exemption{{Provider: "hashicorp/aws", ResourceTypes: []string{"*"}, Operations: []string{"update"}, Attributes: []string{"*"}}}}
-	for resourceType, isExempt := range map[string]bool{"aws_s3_bucket": false, "minio_s3_bucket": false, "kubernetes_labels": false, "aws_sqs_queue": true} {
-		for _, name := range []string{"tags", "labels"} {
-			hold := fmt.Sprintf(`%q:{"matter":"4711"}`, name)
-			checkExempt(t, list, formatUpdate(resourceType, "", hold), isExempt)
-			checkExempt(t, list, formatUpdate(resourceType, hold, ""), isExempt)
-			checkExempt(t, list, formatPlan(resourceType, fmt.Sprintf(`"actions":["update"],"before":{},"after":{%[1]q:{}},"after_unknown":{%[1]q:{"matter":true}}`, name)), isExempt)
+func TestCreationThatWritesToAnotherObjectIsNotExempt(t *testing.T) {
+	checkExempt(t, exemptEverything, formatCreation("aws_eip", `"domain":"vpc"`, ""), true)
+	checkExempt(t, exemptEverything, formatCreation("aws_eip", `"instance":"i-1"`, ""), false)
+	checkExempt(t, exemptEverything, formatCreation("aws_secretsmanager_secret", `"force_overwrite_replica_secret":true`, ""), false)
+}
+
+func TestBucketSettingIsExemptOnlyAfterTheCreationOfItsBucket(t *testing.T) {
+	const unknownBucket = `"after_unknown":{"bucket":true}`
+	nameResource := func(resource string) string { return addMembers(resource, `"name":"a"`) }
+	created, kept := formatResource("aws_s3_bucket.a[0]", "create", "", `"bucket":"b"`), formatResource("aws_s3_bucket.a[1]", "no-op", `"bucket":"c"`, `"bucket":"c"`)
+	for _, test := range []struct {
+		expression, name string
+		buckets          []string
+		isExempt         bool
+	}{
+		{"aws_s3_bucket.a[0].bucket", "b", []string{created, kept}, true},
+		{"aws_s3_bucket.a[1].bucket", "c", []string{created, kept}, false},
+		{`"b"`, "b", []string{created}, false},
+		{"aws_s3_bucket.a[0].id", "", []string{created}, true},
+		{"aws_s3_bucket.a[count.index].id", "", []string{created}, true},
+		{"aws_s3_bucket.a[count.index].id", "", []string{created, kept}, false},
+		{"aws_s3_bucket.a[0].id", "", []string{strings.Replace(created, `"aws_s3_bucket.a`, `"module.m.aws_s3_bucket.a`, 1)}, false},
+		{"aws_s3_bucket.a[0].tags.id", "", []string{created}, false},
+		{`trimsuffix(aws_s3_bucket.a[0].id, "-new")`, "", []string{created}, false},
+	} {
+		resources := []string{formatResource("aws_s3_bucket_versioning.a", "create", "", `"bucket":"`+test.name+`"`)}
+		if test.name == "" {
+			resources[0] = formatResource("aws_s3_bucket_versioning.a", "create", "", `"region":"r"`, unknownBucket)
+		}
+		resources = append(resources, test.buckets...)
+		for index := range resources {
+			resources[index] = nameResource(resources[index])
+		}
+		references := `["aws_s3_bucket.a"]`
+		if !strings.Contains(test.expression, "aws_s3_bucket") {
+			references = "[]"
+		}
+		text := addMembers(formatResources(resources...),
+			`"configuration":{"root_module":{"resources":[{"address":"aws_s3_bucket_versioning.a","expressions":{"bucket":{"references":`+references+`}}}]}}`)
+		plan := readSavedPlan(t, text, `resource "aws_s3_bucket_versioning" "a" { bucket = `+test.expression+" }")
+		plan.Exemptions = exemptEverything
+		if exempt := plan.ListExemptResources(); (exempt[0].Address == "aws_s3_bucket_versioning.a") != test.isExempt {
+			t.Errorf("%+v: the exempt resources are %v", test, exempt)
 		}
 	}
 }

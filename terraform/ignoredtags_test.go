@@ -31,7 +31,7 @@ func TestChangeEscalatesIfTheProviderCanIgnoreAProtectionTag(t *testing.T) {
 
 		plan := readSavedPlan(t, formatPlan(formatResource("aws_subnet.a", "delete", `"id":"subnet-1"`, "")), source)
 		plan.Exemptions = &pb.ExemptionList{Exemptions: []*pb.Exemption{{Provider: "hashicorp/aws", ResourceTypes: []string{"*"}, Operations: []string{"delete"}}}}
-		if exempt := plan.ListExemptResources(); (len(exempt) == 1) != (test.expected == "committed") {
+		if exempt := plan.ListExemptResources(); len(exempt) > 0 {
 			t.Errorf("%+v: the exempt resources are %v", test, exempt)
 		}
 	}

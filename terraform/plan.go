@@ -103,6 +103,8 @@ type resourceChange struct {
 	write *Write
 	// plannedUnknowns keeps Change.AfterUnknown of the saved plan once write is set.
 	plannedUnknowns any
+	// isApplied is set if the provider has reported the success of write.
+	isApplied bool
 }
 
 type valueChange struct {

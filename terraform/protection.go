@@ -2,8 +2,6 @@ package terraform
 
 import (
 	"maps"
-	"reflect"
-	"slices"
 	"strings"
 )
 
@@ -44,27 +42,6 @@ func isProtectionTag(key string, value any) bool {
 
 // tagContainers are the values of name for which readTags can find tags.
 var tagContainers = []string{"tags", "tags_all", "tag", "labels", "effective_labels", ""}
-
-// changesProtectionTag reports whether the change alters a protection tag, adds one to an existing resource, or deletes a resource that has one.
-func (r *resourceChange) changesProtectionTag() bool {
-	if r.Change.Before != nil && slices.Contains(dataStoreTypes, r.Type) && r.getNewValues()["tags"] == unknownValue {
-		return true
-	}
-	for _, name := range tagContainers {
-		oldTags, newTags := readTags(r.Change.Before, name), readTags(r.Change.After, name)
-		for key, value := range readTags(r.getNewValues(), name) { // A new hold outdates an attested hold status.
-			if text, _ := value.(string); r.Change.Before != nil && isProtectionTag(key, text) && !reflect.DeepEqual(value, oldTags[key]) {
-				return true
-			}
-		}
-		for key, value := range oldTags {
-			if isProtectionTag(key, value) && (slices.Contains(r.Change.Actions, "delete") || !reflect.DeepEqual(value, newTags[key])) {
-				return true
-			}
-		}
-	}
-	return false
-}
 
 // readTags returns the tags in the attribute name: a map, or blocks with key and value. If name is empty,
 // values is such a block, as a resource like aws_ec2_tag is.

@@ -21,7 +21,7 @@ type declarations struct {
 	providers          []providerDeclaration
 	ephemeralVariables []string
 	ephemeralResources []resourceIdentity
-	// arguments has an element for each declaration of a module call, variable, output or local value.
+	// arguments has an element for each declaration of a resource, data source, module call, variable, output or local value.
 	arguments map[blockKey][]hcl.Attributes
 	// resources is indexed by the address without instance keys. It includes data sources and ephemeral resources.
 	resources map[string]*argumentPaths
@@ -78,6 +78,7 @@ func (d *declarations) parseFile(name string, text []byte) {
 			d.providers = append(d.providers, d.readProvider(module, block))
 		case "resource", "data":
 			d.addResource(key, block.Body)
+			fallthrough
 		case "module", "output":
 			arguments, _ := block.Body.JustAttributes() // Nested blocks give an error, and all attributes.
 			d.addArguments(key, arguments)

@@ -3,9 +3,9 @@ package mutation
 func init() {
 	mutants = append(mutants,
 		mutant{
-			"no tag that can declare a hold is exempt",
-			[]patch{{"terraform/dependencies.go", "!r.mayHaveAttestedTags()", "!matchesAny(storedObjectTypes, r.Type)"}},
-			"./terraform", "TestTagThatCanBeACustomHoldIsNeverExempt", "expected exempt = false",
+			"no change of an existing object is exempt",
+			[]patch{{"terraform/newobjects.go", "case !r.isCreation():", "case false:"}},
+			"./terraform", "TestNoChangeOfAnExistingObjectIsExempt", "expected exempt = false",
 		},
 		mutant{
 			"default tags in a plan's JSON can come from a call of sensitive",
