@@ -188,7 +188,8 @@ func (p *process) handleFailure(err error) {
 	if p.isStopped {
 		return
 	}
-	if p.disk.readError == nil && !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EIO) {
+	hasFoundDamage := p.disk.hasDamage && errors.Is(err, storage.ErrCorrupt)
+	if p.disk.readError == nil && !hasFoundDamage && !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EIO) {
 		p.failf("%v failed on a working disk: %v", p, err)
 	}
 	p.tracef("%v: storage failure: %v", p, err)

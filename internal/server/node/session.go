@@ -60,7 +60,7 @@ func (n *node) superviseSessions(ctx context.Context) error {
 }
 
 func isDiskFailure(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EIO)
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || storage.IsReadFault(err)
 }
 
 // runSession returns the reason for the session's end, after it has released all its resources.

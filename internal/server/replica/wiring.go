@@ -40,7 +40,7 @@ func (r *Replica) restoreState() (*pb.ArchiveProgress, error) {
 		VerifyStoredShard: func(entry *pb.Entry, done func(bool)) { r.evidence.VerifyStoredShard(entry, done) },
 	}
 	r.transfer, r.shardRepair = statesync.NewTransfer(syncConfig), statesync.NewShardRepair(syncConfig)
-	r.history = statesync.NewHistoryRepair(syncConfig, r.transfer)
+	r.history = statesync.NewHistoryRepair(syncConfig, r.transfer, r.shardRepair)
 	r.snapshots = statesync.NewSnapshots(syncConfig, r.transfer, r.shardRepair)
 	restored, progress, err := r.snapshots.Restore(config.Recovered.SnapshotParts)
 	if err != nil {

@@ -19,21 +19,29 @@ const scrubInterval = time.Second
 // HistoryRepair fills the store's gaps from peers: entries and blocks that a snapshot skipped or that are corrupt.
 // It also scrubs the store, which turns latent corruption into gaps.
 type HistoryRepair struct {
-	config   Config
-	transfer *Transfer
+	config      Config
+	transfer    *Transfer
+	shardRepair *ShardRepair
 
 	isFetchingEntries, isFetchingBlocks, isScrubbing bool
 	scrubCursor                                      storage.ScrubCursor
 	scrubAt                                          time.Duration
+	// scrubError is the result of the last scrub.
+	scrubError error
+	// lostSegmentCount is the number of lost log segments for which shardRepair has been told to verify all shards.
+	lostSegmentCount int
 }
 
-// NewHistoryRepair returns a HistoryRepair that fetches through transfer.
-func NewHistoryRepair(config Config, transfer *Transfer) *HistoryRepair {
-	return &HistoryRepair{config: config, transfer: transfer}
+// NewHistoryRepair returns a HistoryRepair that fetches through transfer, and leaves shards to shardRepair.
+func NewHistoryRepair(config Config, transfer *Transfer, shardRepair *ShardRepair) *HistoryRepair {
+	return &HistoryRepair{config: config, transfer: transfer, shardRepair: shardRepair}
 }
 
-// IsComplete reports whether the store has no gap.
+// IsComplete reports whether the store has no gap, and no data that the scrub cannot read.
 func (h *HistoryRepair) IsComplete() bool {
+	if h.scrubError != nil || !h.config.Store.HasCheckedSegments() || h.config.Store.CountLostSegments() > h.lostSegmentCount {
+		return false
+	}
 	_, hasEntryGap := h.config.Store.GetEntryGap()
 	_, hasBlockGap := h.config.Store.GetBlockGap()
 	return !hasEntryGap && !hasBlockGap
@@ -134,10 +142,18 @@ func (h *HistoryRepair) scrub() {
 	}
 	h.isScrubbing, h.scrubAt = true, h.config.GetElapsed()+scrubInterval
 	cursor := h.scrubCursor
-	h.config.RunWrite(runloop.PoolDisk, "scrub the log", func() (err error) {
-		cursor, err = h.config.Store.Scrub(cursor)
-		return err
-	}, func() { h.isScrubbing, h.scrubCursor = false, cursor })
+	var err error
+	// A read error must not end the replica, because the next one would repeat it. A failed store ends it at the next flush.
+	h.config.Scheduler.RunJob(runloop.PoolDisk, func() { cursor, err = h.config.Store.Scrub(cursor) }, func() {
+		if err != nil && h.scrubError == nil {
+			h.config.Logger.Error("the scrub cannot verify all data", "error", err)
+		}
+		h.isScrubbing, h.scrubCursor, h.scrubError = false, cursor, err
+		if count := h.config.Store.CountLostSegments(); count > h.lostSegmentCount {
+			h.lostSegmentCount = count
+			h.shardRepair.queueRange(0, h.config.Store.GetLogSize(), true)
+		}
+	})
 }
 
 // verifyBlock checks a block of any epoch under the committee of that epoch.

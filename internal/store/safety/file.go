@@ -69,9 +69,14 @@ func (l Location) lacksKey(key string) bool {
 // IsAbsent reports whether an error of Read or ReadWatermark means that the file is missing or corrupt.
 func IsAbsent(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrCorrupt) }
 
+// readContent returns zeros, whose checksum is wrong, for a sector that is unreadable.
+func (l Location) readContent() ([]byte, error) {
+	return l.openDirectory().GetIntactPages(l.formatLocalKey(fileName))
+}
+
 // Read returns the state in a safety file, and writes nothing.
 func Read(location Location) (*pb.SafetyState, error) {
-	content, err := location.openDirectory().Get(location.formatLocalKey(fileName))
+	content, err := location.readContent()
 	if err != nil {
 		return nil, err
 	}
@@ -171,6 +176,7 @@ func (f *File) GetInitialState() (state *pb.SafetyState, minHeight uint64) {
 }
 
 // Save makes state durable. All calls but the first take one write for each copy, and one fdatasync.
+// It then reads the file by its path, and replaces one that has been deleted, truncated, replaced or damaged.
 func (f *File) Save(state *pb.SafetyState) error {
 	record := signing.Marshal(&pb.SafetyRecord{
 		Version: fileVersion, LogId: f.location.LogID[:], Validator: f.location.Name, SlotBytes: uint64(f.slotBytes), State: state,
@@ -182,6 +188,26 @@ func (f *File) Save(state *pb.SafetyState) error {
 	if f.sequence++; f.sequence == 1 {
 		return f.replaceFile(record)
 	}
+	if err := f.writeSlot(record); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if f.hasRecord(record) {
+		return nil
+	}
+	return f.replaceFile(record)
+}
+
+// hasRecord reports whether the next Open would find record.
+func (f *File) hasRecord(record []byte) bool {
+	content, err := f.location.readContent()
+	if err != nil || len(content) != copyCount*slotCount*f.slotBytes {
+		return false
+	}
+	stored, err := decodeSlots(content)
+	return err == nil && bytes.Equal(stored, record)
+}
+
+func (f *File) writeSlot(record []byte) error {
 	file, err := f.location.FS.OpenReadWrite(f.location.GetPath(), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err

@@ -32,10 +32,6 @@ func buildState(height uint64) *pb.SafetyState {
 	return &pb.SafetyState{Epoch: 1, VotedView: &pb.ConsensusView{Term: 2, Round: height + 1}, Certificates: &pb.CertificateSet{HighestCertificate: certificate}}
 }
 
-func (l Location) readContent() []byte {
-	return require.Value(l.openDirectory().Get(l.formatLocalKey(fileName)))
-}
-
 func (l Location) cutPower() Location {
 	l.FS = l.FS.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
 	return l
@@ -67,9 +63,9 @@ func TestEveryInterruptedWriteLeavesThePreviousState(t *testing.T) {
 	location := newLocation()
 	file := require.Value(Create(location, testLog, buildState(1)))
 	for height := uint64(2); height < 5; height++ {
-		before := location.readContent()
+		before := require.Value(location.readContent())
 		require.NoError(t, file.Save(buildState(height)))
-		after := location.readContent()
+		after := require.Value(location.readContent())
 		var offsets []int
 		for offset := 0; offset < len(after); offset += sectorBytes {
 			if !bytes.Equal(before[offset:][:sectorBytes], after[offset:][:sectorBytes]) {
@@ -104,7 +100,7 @@ func TestNoDamageSelectsTheOlderSlot(t *testing.T) {
 	file := require.Value(Create(location, testLog, large))
 	for height := uint64(2); height < 4; height++ {
 		require.NoError(t, file.Save(buildState(height)))
-		content, expected := location.readContent(), buildState(height)
+		content, expected := require.Value(location.readContent()), buildState(height)
 		for offset := range content {
 			_, err := decodeFile(content[:offset], location.Owner)
 			require.ErrorIs(t, err, ErrCorrupt)
@@ -128,7 +124,7 @@ func TestFileOfAnotherOwnerIsRefused(t *testing.T) {
 	for _, owner := range []Owner{{testLog.ID, "validator-1"}, {Name: source.Name}} {
 		target := Location{source.FS, source.Directory, owner}
 		requireOpenedState(t, target, nil, nil, 0)
-		require.NoError(t, target.openDirectory().Put(target.formatLocalKey(fileName), source.readContent()))
+		require.NoError(t, target.openDirectory().Put(target.formatLocalKey(fileName), require.Value(source.readContent())))
 		_, err := Open(target, testLog, nil)
 		require.ErrorContains(t, err, `it belongs to "validator-0"`)
 	}

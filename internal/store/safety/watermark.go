@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io/fs"
 
+	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
@@ -56,7 +57,9 @@ func encodeWatermark(height uint64, signature ...byte) []byte {
 // readWatermarkRecord also returns the bytes between the height and the checksum: a signature, or the voting state of release 0.3.
 func readWatermarkRecord(bucket Bucket, key string) (height uint64, extension []byte, err error) {
 	encoded, err := bucket.Get(key)
-	if err != nil {
+	if storage.IsReadFault(err) {
+		return 0, nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	} else if err != nil {
 		return 0, nil, err
 	}
 	if len(encoded) < heightBytes+checksumBytes || !hasValidChecksum(encoded) {

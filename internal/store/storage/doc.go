@@ -10,7 +10,7 @@
 //  2. A manifest is written only after all derived data up to its height is durable or listed in
 //     one of its gaps. Open resets the store to a manifest, and the caller replays later blocks.
 //  3. Every read is verified by a checksum that covers the position of the data.
-//  4. The first write error fails every later Sync, Flush, SaveSnapshot and repair.
+//  4. The first write error, or the loss of a log segment that was in use, fails every later Sync, Flush, SaveSnapshot and repair.
 //
 // docs/internals/storage.md describes the formats and the recovery rules.
 package storage

@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"slices"
 	"sync"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -21,6 +20,8 @@ const (
 	temporarySuffix = ".tmp"
 	// maxSyncBytes bounds the part of a large file behind which a sync of the log can wait in the disk's queue.
 	maxSyncBytes = 1 << 20
+	// pageBytes is the unit in which the operating system reports a bad sector.
+	pageBytes = 4096
 )
 
 // directory resolves file names in one directory of a file system.
@@ -64,6 +65,14 @@ func (d directory) updateFile(name string, update func(vfs.File) error) error {
 	return errors.Join(update(file), file.Close())
 }
 
+// removeFile deletes a file that is no longer needed. One with a corrupt inode cannot be deleted, and stays.
+func (d directory) removeFile(name string) error {
+	if err := d.fs.Remove(d.getPath(name)); !isDataLoss(err) {
+		return err
+	}
+	return nil
+}
+
 // readSuffix returns the named file's content from offset on.
 func (d directory) readSuffix(name string, offset int64) ([]byte, error) {
 	file, err := d.fs.Open(d.getPath(name))
@@ -81,6 +90,39 @@ func (d directory) readSuffix(name string, offset int64) ([]byte, error) {
 		err = nil
 	}
 	return data[:count], err
+}
+
+// readIntactPages is readSuffix, but returns zeros for each page that has a read fault, and no data if the inode has one.
+func (d directory) readIntactPages(name string, offset int64) (data []byte, hasReadFault bool, err error) {
+	if data, err = d.readSuffix(name, offset); !IsReadFault(err) {
+		return data, false, err
+	}
+	if data, err = d.readByPage(name, offset); IsReadFault(err) {
+		return nil, true, nil
+	}
+	return data, true, err
+}
+
+func (d directory) readByPage(name string, offset int64) ([]byte, error) {
+	file, err := d.fs.Open(d.getPath(name))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, max(info.Size(), offset))
+	for start := offset; start < info.Size(); start += pageBytes - start%pageBytes {
+		page := data[start:min(start+pageBytes-start%pageBytes, info.Size())]
+		if _, err := file.ReadAt(page, start); isDataLoss(err) {
+			clear(page)
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return data[offset:], nil
 }
 
 // writeChecksummed replaces the named file atomically with a version byte, payload and a checksum.
@@ -133,8 +175,12 @@ func (d directory) readVersioned(name string) (payload []byte, version uint32, e
 // isDataLoss reports whether a read failed because the data is missing or damaged, as opposed to a
 // transient cause such as the limit on open files.
 func isDataLoss(err error) bool {
-	return errors.Is(err, ErrCorrupt) || errors.Is(err, fs.ErrNotExist) ||
-		errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO)
+	return errors.Is(err, ErrCorrupt) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || IsReadFault(err)
+}
+
+// IsReadFault reports whether err means that the disk or the file system has damaged a file.
+func IsReadFault(err error) bool {
+	return slices.ContainsFunc(readFaults, func(fault error) bool { return errors.Is(err, fault) })
 }
 
 // fileCache reads files through at most maxOpenFiles descriptors, evicted in opening order.

@@ -34,7 +34,7 @@ func copyGoldenFiles(t *testing.T, prefix string) vfs.FS {
 }
 
 // TestGoldenDirectory opens a data directory of format version 1, and writes it again from the same secrets.
-// Only Pebble's files may differ, and the version byte of each checksummed file.
+// Only Pebble's files may differ, the version byte of each checksummed file, and the segment tails that a manifest has gained.
 func TestGoldenDirectory(t *testing.T) {
 	h := newHistory(testHeight)
 	if *updatesGoldenFiles {
@@ -45,6 +45,12 @@ func TestGoldenDirectory(t *testing.T) {
 	}
 	golden, rewritten := copyGoldenFiles(t, ""), copyGoldenFiles(t, "identity")
 	h.writeDirectory(t, makeOptions(rewritten, OpenPebbleIndex))
+	snapshots := snapshotDirectory{directory: directory{rewritten, testDirectory}.getChild(snapshotDirectoryName)}
+	for _, generation := range require.Value(snapshots.listGenerations()) {
+		written := require.Value(snapshots.readManifest(generation))
+		written.SegmentTails = nil
+		require.NoError(t, snapshots.writeManifest(written))
+	}
 	expected := copyGoldenFiles(t, "")
 	for _, path := range listFiles(t, golden, testDirectory) {
 		parent := directory{expected, filepath.Dir(path)}

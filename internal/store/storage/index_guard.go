@@ -19,14 +19,16 @@ const flushRetryDelay = 10 * time.Millisecond
 // then on refuses to create, write or delete files, so that the last durable state stays intact.
 type pebbleGuard struct {
 	vfs.FS
-	logger  *slog.Logger
-	once    sync.Once
-	failure error
-	failed  chan struct{} // closed after failure is set
+	logger *slog.Logger
+	// recordReadFault is called when the disk has damaged a file that Pebble reads.
+	recordReadFault func(error)
+	once            sync.Once
+	failure         error
+	failed          chan struct{} // closed after failure is set
 }
 
-func newPebbleGuard(fs vfs.FS, logger *slog.Logger) *pebbleGuard {
-	return &pebbleGuard{FS: fs, logger: logger, failed: make(chan struct{})}
+func newPebbleGuard(fs vfs.FS, logger *slog.Logger, recordReadFault func(error)) *pebbleGuard {
+	return &pebbleGuard{FS: fs, logger: logger, recordReadFault: recordReadFault, failed: make(chan struct{})}
 }
 
 func (g *pebbleGuard) recordFailure(err error) {
@@ -82,6 +84,22 @@ func (g *pebbleGuard) Create(name string, category vfs.DiskWriteCategory) (vfs.F
 	return guardedFile{file, g}, nil
 }
 
+func (g *pebbleGuard) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := g.FS.Open(name, options...)
+	if err != nil {
+		return nil, g.observeRead(err)
+	}
+	return guardedFile{file, g}, nil
+}
+
+// observeRead returns err.
+func (g *pebbleGuard) observeRead(err error) error {
+	if IsReadFault(err) {
+		g.recordReadFault(err)
+	}
+	return err
+}
+
 func (g *pebbleGuard) Remove(name string) error {
 	if err := g.getFailure(); err != nil {
 		return err
@@ -108,6 +126,16 @@ func (f guardedFile) Write(data []byte) (int, error) {
 		return 0, err
 	}
 	return f.File.Write(data)
+}
+
+func (f guardedFile) Read(buffer []byte) (int, error) {
+	count, err := f.File.Read(buffer)
+	return count, f.guard.observeRead(err)
+}
+
+func (f guardedFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	count, err := f.File.ReadAt(buffer, offset)
+	return count, f.guard.observeRead(err)
 }
 
 type guardedDirectory struct {

@@ -40,7 +40,7 @@ type pebbleIndex struct {
 func OpenPebbleIndex(fs vfs.FS, path string, hotBytes uint64, logger *slog.Logger) (Index, error) {
 	index := &pebbleIndex{directory: directory{fs, path}}
 	err := index.openDatabase(hotBytes, logger)
-	if errno, isErrno := errors.AsType[syscall.Errno](err); err != nil && (!isErrno || errno == syscall.ENOENT) {
+	if errno, isErrno := errors.AsType[syscall.Errno](err); err != nil && (!isErrno || errno == syscall.ENOENT || index.isCorrupt.Load()) {
 		logger.Error("deleting the unreadable index", "path", path, "error", err)
 		if err = fs.RemoveAll(path); err == nil {
 			err = index.openDatabase(hotBytes, logger)
@@ -53,7 +53,7 @@ func OpenPebbleIndex(fs vfs.FS, path string, hotBytes uint64, logger *slog.Logge
 }
 
 func (p *pebbleIndex) openDatabase(hotBytes uint64, logger *slog.Logger) (err error) {
-	guard := newPebbleGuard(p.directory.fs, logger)
+	guard := newPebbleGuard(p.directory.fs, logger, func(err error) { _ = p.recordCorruption(err) })
 	p.guard = guard
 	p.isCorrupt.Store(false)
 	options := &pebble.Options{

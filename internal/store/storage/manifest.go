@@ -38,6 +38,8 @@ type manifest struct {
 	Window            window `json:"window"`
 	// Dissents holds the encoded pb.Dissent records before LogEnd that are still needed.
 	Dissents [][]byte `json:"dissents,omitempty"`
+	// SegmentTails lists the log segments of Window up to LogEnd. Releases before protocol version 5 omitted it.
+	SegmentTails segmentTails `json:"segment_tails,omitempty"`
 }
 
 func (m *manifest) encode() []byte {
@@ -202,7 +204,7 @@ func (d *snapshotDirectory) removeUnused(isUsed map[string]bool) error {
 	slices.Sort(names)
 	for _, name := range names {
 		if !isUsed[name] {
-			if err := d.directory.fs.Remove(d.directory.getPath(name)); err != nil {
+			if err := d.directory.removeFile(name); err != nil {
 				return err
 			}
 		}

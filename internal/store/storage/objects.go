@@ -33,6 +33,13 @@ func (o *ObjectDirectory) Put(key string, data []byte) error {
 // Get returns a whole object.
 func (o *ObjectDirectory) Get(key string) ([]byte, error) { return o.root.readSuffix(key, 0) }
 
+// GetIntactPages is Get for an object with its own checksums. It returns zeros for each page that has a read fault,
+// and no data if the inode has one.
+func (o *ObjectDirectory) GetIntactPages(key string) ([]byte, error) {
+	data, _, err := o.root.readIntactPages(key, 0)
+	return data, err
+}
+
 // GetRange returns length bytes of an object from offset.
 func (o *ObjectDirectory) GetRange(key string, offset, length uint64) ([]byte, error) {
 	file, err := o.root.fs.Open(o.root.getPath(key))

@@ -29,6 +29,9 @@ type logRecovery struct {
 
 // recoverLog scans the log from base.ScanStart and starts a new segment.
 func (s *Store) recoverLog(base *manifest) (*Recovered, error) {
+	if err := s.log.loadTails(base); err != nil {
+		return nil, err
+	}
 	recovery := &logRecovery{store: s, base: base}
 	nextSegment, err := recovery.scanSegments()
 	if err != nil {
@@ -88,12 +91,18 @@ func (r *logRecovery) scanSegments() (nextSegment uint32, err error) {
 
 func (r *logRecovery) scanSegment(start address) (hasData bool, err error) {
 	s := r.store
-	damagedCount, tornBytes, err := s.log.scanSegment(start, func(scanned record) {
-		hasData = hasData || scanned.kind != kindStart
+	damagedCount, tornBytes, hasReadFault, err := s.log.scanSegment(start, func(scanned record) {
+		if hasData = hasData || scanned.kind != kindStart; hasData {
+			s.log.tails.addRecord(scanned.location)
+		}
 		r.applyRecord(scanned)
 	})
 	if err != nil {
 		return false, err
+	}
+	if hasReadFault {
+		s.logger.Error("skipped the unreadable parts of a log segment", "segment", start.getSegment())
+		r.damagedCount++
 	}
 	if r.damagedCount += damagedCount; damagedCount > 0 {
 		s.logger.Error("skipped damaged log records", "segment", start.getSegment(), "count", damagedCount)
@@ -102,7 +111,7 @@ func (r *logRecovery) scanSegment(start address) (hasData bool, err error) {
 		s.logger.Warn("log segment has a torn or damaged tail", "segment", start.getSegment(), "bytes", tornBytes)
 	}
 	if !hasData {
-		return false, nil
+		return hasReadFault, nil // The fault may be transient, so the segment must not be overwritten.
 	}
 	// After a process crash, the records may exist only in the page cache.
 	if err := s.log.directory.updateFile(formatFileNumber(uint64(start.getSegment())), vfs.File.SyncData); err != nil {

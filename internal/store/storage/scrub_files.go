@@ -40,13 +40,32 @@ func (s *Store) scrubStartupFiles() error {
 		_, err := file.directory.readChecksummed(file.name)
 		if isDataLoss(err) {
 			s.logger.Error("rewriting a damaged file", "path", file.directory.getPath(file.name), "error", err)
-			if err = file.directory.writeChecksummed(file.name, file.payload); err == nil {
-				err = file.directory.sync()
-			}
+			err = s.runSticky(func() error {
+				if err := file.directory.writeChecksummed(file.name, file.payload); err != nil {
+					return err
+				}
+				return file.directory.sync()
+			})
 		}
 		if err != nil {
 			return fmt.Errorf("scrub %s: %w", file.name, err)
 		}
 	}
+	return nil
+}
+
+// scrubRedactions makes the next Flush rewrite a damaged file.
+func (s *Store) scrubRedactions() error {
+	s.flushMutex.Lock()
+	defer s.flushMutex.Unlock()
+	if s.savedRedactions == nil || countRedactions(s.savedRedactions.list) == 0 {
+		return nil
+	}
+	_, err := s.root.readChecksummed(redactionsFileName)
+	if !isDataLoss(err) {
+		return err
+	}
+	s.logger.Error("rewriting a damaged file", "path", s.root.getPath(redactionsFileName), "error", err)
+	s.savedRedactions = nil
 	return nil
 }

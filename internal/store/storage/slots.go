@@ -3,9 +3,11 @@ package storage
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -35,6 +37,8 @@ type slotTable struct {
 	// unsyncedFiles is guarded by Store.flushMutex, and buffer by Store.mutex.
 	unsyncedFiles map[uint64]struct{}
 	buffer        slotBuffer
+	// unreadableFile is the number of a file with a read fault, which the scrub has yet to replace, or nil.
+	unreadableFile atomic.Pointer[uint64]
 }
 
 func (t *slotTable) getSlotBytes() uint64 { return uint64(tableValueBytes[t.id] + checksumBytes) }
@@ -82,7 +86,9 @@ func (s *Store) readSlots(id tableID, first, end uint64) (slots slotRange, err e
 	data := make([]byte, endOffset-offset)
 	if !slices.ContainsFunc(runs, func(run slotRun) bool { return run.offset <= offset && endOffset <= run.getEnd() }) {
 		fileNumber, fileOffset := table.locateOffset(offset)
-		err = table.files.readAt(fileID{table.directory.path, fileNumber}, data, fileOffset)
+		if err = table.files.readAt(fileID{table.directory.path, fileNumber}, data, fileOffset); IsReadFault(err) {
+			table.unreadableFile.Store(new(fileNumber))
+		}
 	}
 	for _, run := range runs {
 		start := max(offset, run.offset)
@@ -131,6 +137,9 @@ func (s *Store) flushSlots(table *slotTable) error {
 			_, err := file.WriteAt(run.data, fileOffset)
 			return err
 		})
+		if IsReadFault(err) { // A write into an unreadable page would fail after each start.
+			err = errors.Join(err, table.replaceUnreadableFile(fileNumber))
+		}
 		if err != nil {
 			return fmt.Errorf("write table %s: %w", tableNames[table.id], err)
 		}
@@ -139,6 +148,20 @@ func (s *Store) flushSlots(table *slotTable) error {
 	defer s.mutex.Unlock()
 	table.buffer.markWritten(runs)
 	return nil
+}
+
+// replaceUnreadableFile replaces a file that has a read fault with a copy of its intact pages. The caller holds Store.flushMutex.
+func (t *slotTable) replaceUnreadableFile(number uint64) error {
+	name := formatFileNumber(number)
+	data, hasReadFault, err := t.directory.readIntactPages(name, 0)
+	if err != nil || !hasReadFault {
+		return err
+	}
+	defer t.files.closeFile(fileID{t.directory.path, number})
+	if err := t.directory.replaceFile(name, data); err != nil {
+		return err
+	}
+	return t.directory.sync()
 }
 
 func (t *slotTable) sync() error {

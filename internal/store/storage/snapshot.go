@@ -111,6 +111,7 @@ func (s *Store) captureManifest(height, logSize uint64) (*manifest, error) {
 		s.rotatePartition()
 	}
 	s.advanceWindow(captured)
+	captured.SegmentTails = s.log.listTails(s.window.getFirstSegment())
 	s.putKey(keyGeneration, makeGenerationDigest(s.indexIncarnation), encodeNumber(^captured.Generation))
 	return captured, nil
 }

@@ -42,7 +42,7 @@ type storedBlock struct {
 //
 //  1. An append is durable once a Sync that began after it has succeeded. Close discards the appends since the last Sync.
 //  2. tables and index are derived from log. A buffered slot or key is written only after the sync of its record, so it names no record that a crash can lose.
-//  3. failure keeps the first write error. A failed sync is never repeated, because it could then succeed without the data being on disk.
+//  3. failure keeps the first write error, or the loss of a log segment. A failed sync is never repeated, because it could then succeed without the data being on disk.
 //
 // States:
 //
@@ -64,10 +64,12 @@ type Store struct {
 
 	redactions      atomic.Pointer[Redactions]
 	savedRedactions *Redactions // guarded by flushMutex
+	losses          lossDetector
 
 	// The mutexes are listed in locking order.
 	closeMutex    sync.RWMutex // read-locked by every blocking method
 	isClosed      bool
+	scrubMutex    sync.Mutex // guards losses
 	snapshotMutex sync.Mutex // guards snapshots and the next five fields
 	flushMutex    sync.Mutex // serializes writes of derived data
 	syncMutex     sync.Mutex // serializes writes of the log
@@ -92,6 +94,7 @@ type Store struct {
 	entryGaps           gapSet
 	blockGaps           gapSet
 	unindexedSegments   uint32 // the index may lack the shards and rationales of segments below this
+	lostSegmentCount    int
 	storedBytes         uint64
 	window              window
 	archived            Position

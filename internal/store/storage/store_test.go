@@ -40,12 +40,15 @@ func TestAppendsAreReadableWithoutDiskAccess(t *testing.T) {
 	}
 }
 
-type operationCounter struct{ count atomic.Int64 }
+type operationCounter struct{ count, writeCount atomic.Int64 }
 
 func (c *operationCounter) String() string { return "operationCounter" }
 
-func (c *operationCounter) MaybeError(errorfs.Op) error {
+func (c *operationCounter) MaybeError(operation errorfs.Op) error {
 	c.count.Add(1)
+	if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+		c.writeCount.Add(1)
+	}
 	return nil
 }
 
@@ -53,12 +56,14 @@ func TestSyncIsOneWriteAndOneSync(t *testing.T) {
 	counter, model := &operationCounter{}, newHistory(1)
 	store, _ := openStore(t, makeOptions(errorfs.Wrap(vfs.NewMem(), counter), OpenMemoryIndex))
 	counter.count.Store(0)
+	counter.writeCount.Store(0)
 	model.appendRound(store, 1)
 	model.finalizeBlock(store, 1)
 	require.NoError(t, store.Sync())
 	require.NoError(t, store.Sync())
-	if count := counter.count.Load(); count != 2 {
-		t.Fatalf("%d file system operations, expected 2", count)
+	// Each of the two calls of checkTail opens the segment, takes its size and reads a header.
+	if count, writeCount := counter.count.Load(), counter.writeCount.Load(); count != 2+2*3 || writeCount != 2 {
+		t.Fatalf("%d file system operations with %d writes and syncs, expected 8 with 2", count, writeCount)
 	}
 }
 

@@ -30,6 +30,8 @@ const (
 type chunk struct {
 	start address
 	data  []byte
+	// tail is the last record in data.
+	tail location
 }
 
 // writeAheadLog appends records to numbered segment files.
@@ -40,6 +42,7 @@ type chunk struct {
 //  2. Every record below getDurableEnd is synced. Every other is in sealed or current, so each can be read from its append on.
 //  3. No durable record is modified, and no segment of an earlier process is continued, because its tail may be torn.
 //  4. A chunk is synced before the next is written, and a segment's directory entry before its first chunk. A crash thus damages only the last chunk.
+//  5. A sync succeeds only if the file at the segment's path has the chunk and its predecessor.
 //
 // States:
 //
@@ -59,15 +62,18 @@ type writeAheadLog struct {
 	// filledEnd is the address at which the zeros of the latest file end.
 	filledEnd atomic.Uint64
 
-	mutex       sync.Mutex // guards the next three fields; never held during I/O
+	mutex       sync.Mutex // guards the next four fields; never held during I/O
 	current     chunk
 	sealed      []chunk // queued for sync or being written, in address order
 	spareBuffer []byte
+	tails       segmentTails
 
 	// The caller of sync serializes access to these.
 	file           vfs.File
 	fileSegment    uint32
 	allocatedBytes int64
+	// fileTail is the last durable record in file, if its length is not 0.
+	fileTail location
 }
 
 // getEnd returns the address of the next record.
@@ -109,7 +115,9 @@ func (w *writeAheadLog) appendRecord(kind recordKind, appendPayload func([]byte)
 	w.current.data = appendPayload(append(w.current.data, make([]byte, recordHeaderBytes)...))
 	start, encoded := w.current.start+address(offset), w.current.data[offset:]
 	w.marker.sealRecord(encoded, start, kind)
-	return location{start, uint32(len(encoded))}
+	w.current.tail = location{start, uint32(len(encoded))}
+	w.tails.addRecord(w.current.tail)
+	return w.current.tail
 }
 
 // startSegment directs later appends to a new segment, and returns its number.
@@ -130,7 +138,7 @@ func (w *writeAheadLog) sealChunk() {
 		return
 	}
 	w.sealed = append(w.sealed, w.current)
-	w.current, w.spareBuffer = chunk{w.current.start + address(len(w.current.data)), w.spareBuffer}, nil
+	w.current, w.spareBuffer = chunk{start: w.current.start + address(len(w.current.data)), data: w.spareBuffer}, nil
 }
 
 // sync makes all buffered records durable. Calls must not overlap, or follow a failed call.
@@ -165,6 +173,12 @@ func (w *writeAheadLog) writeChunk(pending chunk) error {
 			return err
 		}
 	}
+	// The write would extend a truncated file again.
+	if w.fileTail.length > 0 {
+		if err := w.checkTail(w.fileTail); err != nil {
+			return err
+		}
+	}
 	if end := pending.start.getOffset() + int64(len(pending.data)); end > w.allocatedBytes {
 		// Each start ends a segment early, so the step grows with the segment.
 		stepBytes := min(max(end, minPreallocationBytes), w.preallocationBytes)
@@ -185,8 +199,10 @@ func (w *writeAheadLog) writeChunk(pending chunk) error {
 		// Linux marks the pages clean after a failed sync, so the next Open would read records that
 		// are not on disk and its own sync would succeed. Erase them from the page cache.
 		_, _ = w.file.WriteAt(make([]byte, len(pending.data)), pending.start.getOffset())
+		return err
 	}
-	return err
+	w.fileTail = pending.tail
+	return w.checkTail(pending.tail)
 }
 
 func (w *writeAheadLog) createSegment(segment uint32) error {
@@ -197,7 +213,7 @@ func (w *writeAheadLog) createSegment(segment uint32) error {
 	if err != nil {
 		return err
 	}
-	w.file, w.fileSegment, w.allocatedBytes = file, segment, filledBytes
+	w.file, w.fileSegment, w.allocatedBytes, w.fileTail = file, segment, filledBytes, location{}
 	w.filledEnd.Store(uint64(makeAddress(segment, int(filledBytes))))
 	return w.directory.sync()
 }
@@ -272,11 +288,11 @@ func (w *writeAheadLog) copyBuffered(data []byte, start address) bool {
 	return copyFromChunk(w.current) || slices.ContainsFunc(w.sealed, copyFromChunk)
 }
 
-// scanSegment visits the valid records from start to the end of its segment; see scanRecords.
-func (w *writeAheadLog) scanSegment(start address, visit func(record)) (damagedCount, tornBytes int, err error) {
-	data, err := w.directory.readSuffix(formatFileNumber(uint64(start.getSegment())), start.getOffset())
+// scanSegment visits the valid and readable records from start to the end of its segment; see scanRecords.
+func (w *writeAheadLog) scanSegment(start address, visit func(record)) (damagedCount, tornBytes int, hasReadFault bool, err error) {
+	data, hasReadFault, err := w.directory.readIntactPages(formatFileNumber(uint64(start.getSegment())), start.getOffset())
 	damagedCount, tornBytes = w.marker.scanRecords(data, start, visit)
-	return damagedCount, tornBytes, err
+	return damagedCount, tornBytes, hasReadFault, err
 }
 
 func (w *writeAheadLog) close() error {

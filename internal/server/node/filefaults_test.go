@@ -1,0 +1,161 @@
+package node_test
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/lab/devnet"
+	"github.com/pilgrim-cloud/declog/internal/lab/filefault"
+	"github.com/pilgrim-cloud/declog/internal/lab/simnode"
+	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/server/node"
+	"github.com/pilgrim-cloud/declog/internal/store/safety"
+	"github.com/pilgrim-cloud/declog/internal/store/storage"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+const damagedValidator = 3
+
+// scrubCounter counts the reads of a file with which each call of the scrub ends.
+type scrubCounter struct{ count atomic.Int64 }
+
+func (c *scrubCounter) countOperation(operation errorfs.Op) error {
+	if operation.Kind == errorfs.OpOpen && filepath.Base(operation.Path) == "identity.0" {
+		c.count.Add(1)
+	}
+	return nil
+}
+
+// waitForScrub returns after a scrub that began after the call, or after a restart of the replica.
+func (c *scrubCounter) waitForScrub(t *testing.T) {
+	for expected, deadline := c.count.Load()+2, time.Now().Add(testTimeout); c.count.Load() < expected; time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("no scrub ended within %v", testTimeout)
+		}
+	}
+}
+
+// fileNumberPattern matches what distinguishes the files of one kind. The two copies of the identity are two kinds.
+var fileNumberPattern = regexp.MustCompile(`[0-9a-f]{6,}`)
+
+// listFilesByKind returns the files of a validator's data directory and watermark directory.
+func listFilesByKind(t *testing.T, config node.Config) map[string][]string {
+	pathsByKind := map[string][]string{}
+	for _, directory := range []string{config.DataDirectory, config.GetWatermarkDirectory()} {
+		require.NoError(t, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+			if err == nil && !entry.IsDir() && !strings.HasSuffix(path, ".tmp") {
+				kind := fileNumberPattern.ReplaceAllString(strings.TrimPrefix(path, filepath.Dir(directory)+"/"), "N")
+				pathsByKind[kind] = append(pathsByKind[kind], path)
+			}
+			return err
+		}))
+	}
+	return pathsByKind
+}
+
+// startStoppableNode returns a function that stops the validator and waits for it.
+func startStoppableNode(t *testing.T, config node.Config, files vfs.FS) (stopNode func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	running.Go(func() {
+		if err := simnode.Run(ctx, config, files, slog.New(slog.NewTextHandler(t.Output(), nil))); err != nil {
+			t.Errorf("the validator exited: %v", err)
+		}
+	})
+	t.Cleanup(running.Wait)
+	return func() {
+		cancel()
+		running.Wait()
+	}
+}
+
+// requireConfirmedData requires that a stopped validator has its safety file, the history up to its snapshot, and its shard of each entry.
+func requireConfirmedData(t *testing.T, log *genesis.Log, config node.Config, files vfs.FS, entries []*pb.Entry) {
+	t.Helper()
+	name := log.Validators[damagedValidator].GetName()
+	_, err := safety.Read(config.LocateSafetyFile(files, log.ID, name))
+	require.NoError(t, err)
+	store, recovered, err := storage.Open(storage.Options{FS: files, Directory: config.DataDirectory, LogID: log.ID, Validator: log.GetMemberNumber(name)})
+	require.NoError(t, err)
+	defer store.Close()
+	for store.IsReindexing() {
+		require.NoError(t, store.ReindexSegment())
+	}
+	for _, entry := range entries {
+		_, err := store.GetShard(signing.Digest(entry.GetDecision().GetEncoding().GetShardRoot()))
+		if err == nil && entry.GetIndex() < store.GetLogSize() {
+			_, err = store.GetEntries(entry.GetIndex(), 1, 0)
+		}
+		if err != nil {
+			t.Fatalf("entry %d or its shard is lost: %v", entry.GetIndex(), err)
+		}
+	}
+	if recovered.Safety == nil {
+		t.Fatal("the data directory has no voting state")
+	}
+}
+
+// TestEachKindOfFileSurvivesEachFault damages all files of one kind under a running validator. The validator must repair them
+// before it reports a complete history again, and then survive a restart.
+func TestEachKindOfFileSurvivesEachFault(t *testing.T) {
+	require.SkipIfShort(t)
+	for faultName, applyFault := range filefault.Faults {
+		t.Run(faultName, func(t *testing.T) {
+			t.Parallel()
+			deployment := createDeployment(t)
+			config, files := require.Value(node.ReadConfig(deployment.GetNodeConfigPath(damagedValidator))), filefault.New()
+			c := startNodes(t, deployment, vfs.Default, vfs.Default, vfs.Default)
+			var entries []*pb.Entry
+			commitAndRepair := func() {
+				ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+				defer cancel()
+				request := require.Value(client.ReadProposalFile(deployment.GetExamplePath("commit")))
+				request.IdempotencyKey = fmt.Sprint("key-", len(entries))
+				decision, err := c.Submit(ctx, request)
+				require.NoError(t, err)
+				entries = append(entries, decision.Entry)
+				waitForStatus(ctx, t, c, damagedValidator, func(status *pb.GetStatusResponse) bool {
+					return status.GetReady() && status.GetHistoryComplete() && status.GetLogSize() > decision.Index
+				})
+			}
+			scrubs := &scrubCounter{}
+			countedFiles := errorfs.Wrap(files, errorfs.InjectorFunc(scrubs.countOperation))
+			stopNode := startStoppableNode(t, config, countedFiles)
+			commitAndRepair()
+			require.NoError(t, devnet.EndEpoch(t.Context(), c, deployment.GetClientConfigPath())) // It causes a snapshot and the epochs file.
+			waitForStatus(t.Context(), t, c, damagedValidator, func(status *pb.GetStatusResponse) bool { return status.GetEpoch() > genesis.Epoch })
+			commitAndRepair()
+			for _, kind := range slices.Sorted(maps.Keys(listFilesByKind(t, config))) {
+				t.Logf("damaging %s", kind)
+				for _, path := range listFilesByKind(t, config)[kind] {
+					if err := applyFault(files, path); err != nil { // The validator may have deleted the file.
+						require.ErrorIs(t, err, fs.ErrNotExist)
+					}
+				}
+				scrubs.waitForScrub(t)
+				commitAndRepair()
+				stopNode()
+				requireConfirmedData(t, deployment.Log, config, files, entries)
+				stopNode = startStoppableNode(t, config, countedFiles)
+				commitAndRepair()
+			}
+		})
+	}
+}

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package storage
+
+import "syscall"
+
+// readFaults are the errors for a bad sector and for a wrong checksum of the file system.
+var readFaults = []error{syscall.EIO, syscall.EBADMSG}

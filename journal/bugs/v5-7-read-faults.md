@@ -1,0 +1,31 @@
+# V5-7: a corrupt inode or a bad sector stopped a validator for good
+
+Found by a model that tested the core on real processes, with a damaged ext4 image and with injected `EIO`.
+
+## How it showed
+
+With a corrupt inode of one old segment, the replica stopped every second with `structure needs cleaning`. With a read error in the safety file, it never started.
+
+## Cause
+
+Only `EIO` counted as damage, and only in some reads. The scrub treated any other error as a failed write. A start read the safety file and each segment in one call, so one bad sector failed all of it.
+
+## Fix
+
+- `EIO`, `EUCLEAN` and `EBADMSG` are read faults everywhere. Other errors of the scrub, such as `EMFILE`, end nothing and only clear `history_complete`.
+- A start reads a faulty safety file or segment page by page, and takes an unreadable page as zeros, which no checksum accepts. The number of such a segment is not reused, because the fault may be transient.
+- The same mistake was in four more places. An unreadable index is now deleted and rebuilt. A slot file is replaced by a copy of its readable pages, because repairs write into it in place. An unreadable watermark counts as corrupt. A file that cannot be unlinked no longer fails each eviction.
+
+## A failed attempt
+
+The first version replaced a slot file only when the scrub's probe hit the fault. After a read had registered a gap there, the probe skipped those slots, so they were fetched again and again into the same unreadable file. Now any read of a slot marks its file.
+
+## Tests
+
+`TestUnreadableFileDoesNotPreventAStart` (each file with each of the three errors), `TestStartSkipsOnlyTheUnreadablePageOfASegment` and `TestEachKindOfFileSurvivesEachFault` fail without the fix.
+`TestUnreadableSectorCountsAsDamaged` covers the safety file, and `TestExhaustedDescriptorsAreNoLoss` is the twin.
+`core/corrupt-inode-restarts-validator-forever` and `core/unreadable-safety-file-stops-validator` pass, with and without their triggers.
+
+## Cost and limit
+
+A transient `EIO` during a start now costs a repair from the peers instead of a retry. A slot file or a directory whose own inode is corrupt cannot be replaced, and still needs `fsck` or an empty data directory.
