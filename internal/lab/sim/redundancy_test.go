@@ -35,6 +35,31 @@ func TestSealingContinuesAfterAShrinkWithObjectStoresDown(t *testing.T) {
 	})
 }
 
+// The last segment of the committee of 10 needs 4 shards. It survives t = 2 losses with 6 uploads, but not with 5.
+func TestValidatorKeepsAnUnarchivedShardThatAShrinkMakesIrreplaceable(t *testing.T) {
+	for name, stoppedCount := range map[string]int{"6 uploads": 1, "5 uploads": 2} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *simulation) {
+				s.startGrowingCluster(committee{validatorCount: 10, retention: longRetention}, 0)
+				startBuckets := s.stopBuckets(s.nodes[:stoppedCount])
+				s.checkCommitResumes()
+				last := s.checker.entries[len(s.checker.entries)-1].Entry
+				s.operator.changeMembership(nil, s.nodes[7:])
+				s.runUntilChanged()
+				defer s.startSteadyLoad(archiveLoadInterval)()
+				s.runUntilEvicted(s.nodes[stoppedCount:7])
+				s.runFor(30 * time.Second)
+				n := s.nodes[0]
+				if hasShard := n.process.hasShard(n.process.store, last.GetEpoch(), last.GetDecision().GetEncoding()); hasShard != (stoppedCount == 2) {
+					s.failf("%v has its shard of entry %d: %t; its status is {%v}", n, last.GetIndex(), hasShard, n.getArchiveStatus())
+				}
+				startBuckets()
+				s.runUntilEvicted(s.nodes[:7])
+			})
+		})
+	}
+}
+
 // Validators 0 and 4 hold the same shard of the data of the committee of 4.
 func TestRedundancyCountsARepeatedShardOnce(t *testing.T) {
 	runScenario(t, func(s *simulation) {

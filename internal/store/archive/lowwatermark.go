@@ -3,6 +3,7 @@ package archive
 import (
 	"slices"
 
+	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/environment"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/read"
@@ -23,6 +24,8 @@ type lowWatermark struct {
 	readers *read.Factory
 	// areReadable reports whether enough validators hold each of the segments.
 	areReadable func(segments format.NumberRange) bool
+	// toleratesLosses reports whether each of the segments survives the loss of t holders.
+	toleratesLosses func(segments format.NumberRange) bool
 
 	// index is the end of the sealed entries that are older than the idempotency window.
 	index     uint64
@@ -68,6 +71,20 @@ func (w *lowWatermark) areReadableFrom(firstIndex uint64) bool {
 	return false
 }
 
+// findIrreplaceableHeight returns the height below which the store must keep what this validator has not archived, or 0.
+// The quorum that seals a segment tolerates t losses only if the segment is coded for a committee of the current size.
+func (w *lowWatermark) findIrreplaceableHeight(archived storage.Position) uint64 {
+	start := w.env.Log
+	for start.GetEpoch() > genesis.Epoch && len(start.FindEpoch(start.GetEpoch()-1).Validators) == len(start.Validators) {
+		start = start.FindEpoch(start.GetEpoch() - 1)
+	}
+	unarchived := w.env.GetCatalog().GetSegmentsFrom(max(archived.Index, w.env.Store.GetWindowUsage().FirstIndex))
+	if start.GetEpoch() == genesis.Epoch || w.toleratesLosses(unarchived) {
+		return 0
+	}
+	return start.Committee.Origin.GetHeight() + 1
+}
+
 // releaseHistory releases the sealed blocks, and the sealed entries whose idempotency keys are no longer needed.
 func (w *lowWatermark) releaseHistory(state State, archived storage.Position, keepsAll bool) {
 	sealed, windowMs := w.env.GetCatalog().GetEnd(), w.env.Log.GetIdempotencyWindowMs()
@@ -81,6 +98,7 @@ func (w *lowWatermark) releaseHistory(state State, archived storage.Position, ke
 	if oldest := w.samples[0]; oldest.steadyClockMs < windowStartMs {
 		w.index = max(w.index, min(oldest.logSize, sealed.Index))
 	}
+	w.env.Store.SetIrreplaceableHeight(w.findIrreplaceableHeight(archived))
 	w.env.Store.SetLowWatermark(storage.Position{Index: w.index, Height: sealed.Height}, archived)
 	w.isColdTierReadable = w.areReadableFrom(w.env.Store.GetWindowUsage().FirstIndex)
 	w.env.Store.SuspendEviction(keepsAll || !w.isColdTierReadable)

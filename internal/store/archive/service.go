@@ -79,6 +79,7 @@ func NewService(config environment.Config, progress *pb.ArchiveProgress) *Servic
 	s.sealer = seal.NewSealer(s.repairer.Readers, s.writer, s.repairer.Losses, s.repairer.RequestRestore, progress.GetNextSegment())
 	s.lowWatermark = &lowWatermark{
 		env: env, readers: s.readers, areReadable: s.repairer.Availability.AreReadable, unmonitoredReaders: unmonitoredReaders,
+		toleratesLosses: s.repairer.Availability.ToleratesLosses,
 	}
 	s.indexer = index.NewIndexer(env, read.NewIndexSource(unmonitoredReaders, s.fetcher))
 	s.readers.Index, s.server.indexer = s.indexer.Index, s.indexer

@@ -98,6 +98,7 @@ type Store struct {
 	storedBytes         uint64
 	window              window
 	archived            Position
+	irreplaceableHeight uint64
 	isEvictionSuspended bool
 	rationaleQueue      rationaleQueue
 }

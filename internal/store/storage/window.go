@@ -83,12 +83,14 @@ func (w *window) precedesScan(m *manifest) bool {
 }
 
 // getStartIndex returns the end of the entries that depend on the settled partitions before position.
-func (w *window) getStartIndex(position int) uint64 {
+func (w *window) getStartIndex(position int) uint64 { return w.getStart(position).Index }
+
+func (w *window) getStart(position int) Position {
 	end := w.Evicted.End
 	if position > 0 {
 		end = w.Partitions[position-1].End
 	}
-	return cmp.Or(end, &Position{}).Index
+	return *cmp.Or(end, &Position{})
 }
 
 // SetLowWatermark declares that the cluster has archived the history in low watermark, and that this validator's own part of it
@@ -98,6 +100,14 @@ func (s *Store) SetLowWatermark(lowWatermark, archived Position) {
 	defer s.mutex.Unlock()
 	s.window.LowWatermark = Position{max(s.window.LowWatermark.Index, lowWatermark.Index), max(s.window.LowWatermark.Height, lowWatermark.Height)}
 	s.archived = archived
+}
+
+// SetIrreplaceableHeight declares that the other validators' objects do not suffice for the history of the blocks below height.
+// The store then deletes that history only once this validator has archived it.
+func (s *Store) SetIrreplaceableHeight(height uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.irreplaceableHeight = height
 }
 
 // SuspendEviction keeps all local data, also below the low watermark, while isSuspended holds.
@@ -257,14 +267,15 @@ func (s *Store) rotatePartition() {
 }
 
 // isTrimDue reports whether the first partition with log segments must lose them. Above admissionThreshold that includes
-// history which only other validators have archived.
+// history which only other validators have archived, unless it is irreplaceable.
 func (s *Store) isTrimDue() bool {
 	position := s.window.countTrimmed()
 	oldest := s.window.Partitions[position]
 	if s.isEvictionSuspended || oldest.End == nil || !s.snapshotEnd.contains(*oldest.End) {
 		return false
 	}
-	return s.isArchived(oldest) && s.exceedsWindow(position, evictionThreshold) || s.isSealed(*oldest.End) && s.exceedsWindow(position, admissionThreshold)
+	isReplaceable := s.isSealed(*oldest.End) && max(s.window.getStart(position).Height, s.archived.Height) >= s.irreplaceableHeight
+	return s.isArchived(oldest) && s.exceedsWindow(position, evictionThreshold) || isReplaceable && s.exceedsWindow(position, admissionThreshold)
 }
 
 // exceedsReclaimThreshold reports whether the files, including those of trimmed partitions, exceed 15/16 of the hot window.
@@ -360,7 +371,7 @@ func (d directory) listFilesBelow(end uint64) ([]uint64, error) {
 
 func (d directory) removeFiles(numbers []uint64) error {
 	for _, number := range numbers {
-		if err := d.fs.Remove(d.getPath(formatFileNumber(number))); err != nil {
+		if err := d.removeFile(formatFileNumber(number)); err != nil {
 			return err
 		}
 	}

@@ -85,6 +85,11 @@ func (a *shardAvailability) AreReadable(segments format.NumberRange) bool {
 	return a.countSpareHolders(segments) >= a.env.Log.ByzantineCount
 }
 
+// ToleratesLosses reports whether each of the segments survives the loss of any t of its holders.
+func (a *shardAvailability) ToleratesLosses(segments format.NumberRange) bool {
+	return a.countSpareHolders(segments) >= a.env.Log.Committee.GetFaultTolerance()
+}
+
 func (a *shardAvailability) countSpareHolders(segments format.NumberRange) int {
 	return a.getSegmentRedundancy(segments, func(r report, shards genesis.ShardLayout) format.NumberSet {
 		if shards.Count == len(a.reports) {
