@@ -56,6 +56,11 @@ func (e *exchange) executeCall(c *call, forward forwardFunc) (err error) {
 		_, err := e.forwardCall(e.connection, waitCtx, forward)
 		return err
 	}
+	if keys := e.idempotencyKeys; len(keys) > 1 || len(keys) == 1 && keys[0] == "" {
+		return newAnswer(statusInvalid, "the header Idempotency-Key must have one value that is not empty")
+	} else if len(keys) == 1 && c.idempotencyKey == "" {
+		c.idempotencyKey = keys[0]
+	}
 	if e.authorization, err = e.authorizeCall(waitCtx); errors.Is(err, errObserved) {
 		if _, err = e.forwardCall(context.WithoutCancel(e.connection), waitCtx, forward); err != nil && !errors.Is(err, errNotSent) {
 			return newAnswer(statusUnknown, "the upstream server gave no result, and may have executed the call: %v", err)

@@ -20,12 +20,11 @@ import (
 )
 
 var (
-	routePattern    = regexp.MustCompile(`^([A-Z]+) (/\S*)$`)
-	wildcardPattern = regexp.MustCompile(`\{(\w+)(?:\.\.\.)?\}`)
-	// net/http repeats a request with any other method if its connection fails.
+	routePattern = regexp.MustCompile(`^([A-Z]+) (/\S*)$`)
+	// wildcardPattern must match every name that ServeMux accepts, because only its matches become arguments.
+	wildcardPattern = regexp.MustCompile(`\{([^{}.$]+)(?:\.\.\.)?\}`)
+	// Proxies repeat a request with any other method if its connection fails.
 	unrepeatedMethods = []string{http.MethodPost, http.MethodPut, http.MethodPatch, http.MethodDelete}
-	// relayedHeaders omits those that could give the caller an upstream session, such as Set-Cookie.
-	relayedHeaders = []string{"Content-Type", "Etag", "Last-Modified", "Link", "Location", "Retry-After"}
 )
 
 // httpArguments are all parts of a request that reach the upstream server, beside its route.
@@ -41,6 +40,7 @@ type httpRoute struct {
 	method    string
 	wildcards []string
 	client    *upstreamClient
+	paths     *pathTranslator
 }
 
 func (g *Gateway) addHTTPServer(name string, server ServerConfig) error {
@@ -62,7 +62,7 @@ func (g *Gateway) addHTTPServer(name string, server ServerConfig) error {
 		beginExchange(request.Context()).finishExchange(denial).writeResponse(response)
 	})
 	for _, tool := range tools {
-		if err := (&httpRoute{tool: tool, client: client}).registerPattern(routes); err != nil {
+		if err := (&httpRoute{tool: tool, client: client, paths: newPathTranslator(client.baseURL, "/http/"+name)}).registerPattern(routes); err != nil {
 			return fmt.Errorf("tool %q: %w", tool.name, err)
 		}
 	}
@@ -102,14 +102,12 @@ func (r *httpRoute) ServeHTTP(response http.ResponseWriter, request *http.Reques
 		return
 	}
 	defer upstream.Body.Close()
-	for _, name := range relayedHeaders {
-		response.Header()[name] = upstream.Header[name]
-	}
+	r.paths.copyHeaders(response.Header(), upstream.Header)
 	if response.Header().Set(statusHeader, string(statusForwarded)); e.authorization != nil {
 		response.Header().Set(entryHeader, strconv.FormatUint(e.authorization.Index, 10))
 	}
 	response.WriteHeader(upstream.StatusCode)
-	if _, err := io.Copy(response, upstream.Body); err != nil {
+	if err := r.paths.copyBody(response, upstream); err != nil {
 		panic(http.ErrAbortHandler) // The caller must not take a truncated body for a whole one.
 	}
 }
@@ -125,8 +123,6 @@ func (r *httpRoute) executeRequest(e *exchange, request *http.Request) (upstream
 	mapped, err := r.tool.mapCall(e.caller, input)
 	if err != nil {
 		return nil, err
-	} else if mapped != nil {
-		mapped.idempotencyKey = request.Header.Get("Idempotency-Key")
 	}
 	err = e.executeCall(mapped, func(ctx context.Context) (outcome, error) {
 		outgoing, err := r.buildRequest(strings.TrimPrefix(request.URL.Path, "/"+e.server), input)

@@ -6,11 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"cel.dev/cel-go/cel"
-	"github.com/coreos/go-oidc/v3/oidc"
 	"github.com/go-jose/go-jose/v4"
 	"github.com/go-jose/go-jose/v4/jwt"
 	"golang.org/x/sync/singleflight"
@@ -19,7 +19,7 @@ import (
 
 const (
 	issuerTimeout = 5 * time.Second
-	// go-oidc fetches the keys again for each token with a bad signature, so forged tokens could otherwise flood the issuer.
+	// The keys are fetched again for each token with a bad signature, so forged tokens could otherwise flood the issuer.
 	issuerRequestsPerSecond, issuerRequestBurst = 1, 8
 )
 
@@ -35,7 +35,7 @@ type issuer struct {
 	scope      *expression[[]string]
 	httpClient *http.Client
 	discovery  singleflight.Group
-	verifier   atomic.Pointer[oidc.IDTokenVerifier]
+	keys       atomic.Pointer[issuerKeys]
 }
 
 func newIssuer(config *Config, name string, table IssuerConfig) (*issuer, error) {
@@ -78,32 +78,18 @@ func parseUnverifiedIssuer(token string) (string, error) {
 	return claims.Issuer, err
 }
 
-func (i *issuer) loadVerifier(ctx context.Context) (*oidc.IDTokenVerifier, error) {
-	if verifier := i.verifier.Load(); verifier != nil {
-		return verifier, nil
-	}
-	discovered := i.discovery.DoChan("", func() (any, error) {
-		provider, err := oidc.NewProvider(oidc.ClientContext(context.Background(), i.httpClient), i.config.URL)
-		if err == nil {
-			i.verifier.Store(provider.Verifier(&oidc.Config{ClientID: i.config.Audience}))
-		}
-		return nil, err
-	})
-	select {
-	case result := <-discovered:
-		return i.verifier.Load(), result.Err
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-}
-
 func (i *issuer) verifyToken(ctx context.Context, encoded string) (verifiedToken, error) {
-	verifier, err := i.loadVerifier(ctx)
+	keys, err := i.loadKeys(ctx, nil)
+	if err == nil {
+		if _, signatureErr := keys.keySet.VerifySignature(ctx, encoded); signatureErr != nil { // The issuer may have a new key.
+			keys, err = i.loadKeys(ctx, keys)
+		}
+	}
 	if err != nil {
 		return verifiedToken{}, newAnswer(statusUnavailable, "OIDC discovery of issuer %q failed: %.300v", i.name, err)
 	}
 	var claims map[string]any
-	token, err := verifier.Verify(ctx, encoded)
+	token, err := keys.verifier.Verify(ctx, encoded)
 	if err == nil {
 		err = token.Claims(&claims)
 	}
@@ -118,5 +104,5 @@ func (i *issuer) verifyToken(ctx context.Context, encoded string) (verifiedToken
 	} else if subject == "" || len(scope) == 0 {
 		return verifiedToken{}, newAnswer(statusDenied, "the claims of subject %q select no scope", subject)
 	}
-	return verifiedToken{caller: caller{name: i.name + ":" + subject, scope: scope}, expiresAt: token.Expiry}, nil
+	return verifiedToken{caller: caller{name: i.name + ":" + subject, scope: scope}, expiresAt: slices.MinFunc([]time.Time{token.Expiry, keys.expiresAt}, time.Time.Compare)}, nil
 }

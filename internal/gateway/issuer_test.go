@@ -70,3 +70,44 @@ func TestTokensOfAnIssuer(t *testing.T) {
 	_, err = authenticateToken(expiring)
 	require.ErrorContains(t, err, "token is expired")
 }
+
+func TestWithdrawnKeyExpiresWithItsKeySet(t *testing.T) {
+	require.SkipIfShort(t)
+	t.Parallel()
+	keys := []*rsa.PrivateKey{require.Value(rsa.GenerateKey(rand.Reader, 2048)), require.Value(rsa.GenerateKey(rand.Reader, 2048))}
+	var provider atomic.Pointer[oidctest.Server]
+	var isKeySetDown atomic.Bool
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if response.Header().Set("Cache-Control", "public, max-age=1"); isKeySetDown.Load() && request.URL.Path == "/keys" {
+			response.WriteHeader(http.StatusServiceUnavailable)
+		} else {
+			provider.Load().ServeHTTP(response, request)
+		}
+	}))
+	defer server.Close()
+	publishKeys := func(published ...*rsa.PrivateKey) {
+		next := &oidctest.Server{}
+		for _, key := range published {
+			next.PublicKeys = append(next.PublicKeys, oidctest.PublicKey{PublicKey: key.Public(), Algorithm: oidc.RS256})
+		}
+		next.SetIssuer(server.URL)
+		provider.Store(next)
+	}
+	a := require.Value(newAuthenticator(&Config{Issuers: map[string]IssuerConfig{"ci": {URL: server.URL, Audience: "declog", Scope: `["*"]`}}}))
+	claims := fmt.Sprintf(`{"iss":%q,"aud":"declog","sub":"job-1","exp":%d}`, server.URL, time.Now().Add(time.Hour).Unix())
+	authenticateKey := func(key *rsa.PrivateKey) error {
+		_, err := a.authenticateRequest(t.Context(), &http.Request{Header: http.Header{"Authorization": {"Bearer " + oidctest.SignIDToken(key, "", oidc.RS256, claims)}}})
+		return err
+	}
+	publishKeys(keys[0])
+	require.NoError(t, authenticateKey(keys[0]))
+	publishKeys(keys...)
+	isKeySetDown.Store(true)
+	require.ErrorContains(t, authenticateKey(keys[1]), "unavailable")
+	isKeySetDown.Store(false)
+	require.NoError(t, authenticateKey(keys[1]))
+	publishKeys(keys[1])
+	time.Sleep(5 * time.Second)
+	require.ErrorContains(t, authenticateKey(keys[0]), "unauthenticated: failed to verify signature")
+	require.NoError(t, authenticateKey(keys[1]))
+}

@@ -76,3 +76,16 @@ func TestAbbreviatedObjectHasAnotherMemberName(t *testing.T) {
 	requireEqual(t, gjson.Get(content, "object").Exists(), false)
 	requireEqual(t, gjson.Get(content, "abbreviated_object.spec.sha256").Exists(), true)
 }
+
+func TestMappingIteratesInKeyOrder(t *testing.T) {
+	input := require.Value(parseArguments([]byte(`{"set":{"d":1,"b":2,"e":3,"a":4,"c":5},"list":["d","b"],"none":{}}`)))
+	for source, expected := range map[string]string{
+		`arguments.set.map(name, name)`: "abcde", `arguments.set.filter(name, name != "a")`: "bcde", `arguments.set.map(name, name != "e", name)`: "abcd",
+		`{"c": 1, "a": 2, "b": 3}.map(name, name)`: "abc", `arguments.map(name, name)`: "listnoneset", `arguments.list.map(name, name)`: "db", `arguments.none.map(name, name) + ["a"]`: "a",
+	} {
+		tool := require.Value(compileTools("http", "api", ServerConfig{Tools: map[string]ToolConfig{"run": {Resource: "(" + source + ").join()"}}}))["run"]
+		for range 32 {
+			requireEqual(t, require.Value(tool.mapCall(caller{scope: []string{"*"}}, input)).change.GetResource(), expected)
+		}
+	}
+}

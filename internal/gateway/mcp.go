@@ -130,8 +130,10 @@ func executeToolCall(e *exchange, upstream *mcpUpstream, parameters *mcp.CallToo
 	}
 	waitCtx, cancel := e.startWait()
 	defer cancel()
-	if _, err := upstream.getSession(waitCtx); err != nil { // A server that is down must not use up an approval.
-		return response, err
+	if mapped != nil { // A server that is down must not use up an approval.
+		if err := upstream.useSession(waitCtx, func(*mcp.ClientSession) error { return nil }); err != nil {
+			return response, err
+		}
 	}
 	err = e.executeCall(mapped, func(ctx context.Context) (_ outcome, err error) {
 		switch response, err = upstream.callTool(ctx, tool.name, input); {

@@ -22,6 +22,8 @@ type mcpFixture struct {
 	session *mcp.ClientSession
 	handler atomic.Pointer[mcp.StreamableHTTPHandler]
 	remote  *httptest.Server
+	// idempotencyKey, if set, is a header of each request of session.
+	idempotencyKey atomic.Pointer[string]
 }
 
 func newMCPFixture(t *testing.T, protocolVersion string) *mcpFixture {
@@ -36,6 +38,13 @@ func newMCPFixture(t *testing.T, protocolVersion string) *mcpFixture {
 		config.MCP = map[string]ServerConfig{"files": {URL: f.remote.URL, ReadOnly: []string{"read"}, Tools: tools}}
 	})
 	agent := require.Value(newUpstreamClient(&gateway.gateway.config, ServerConfig{URL: gateway.baseURL + "/mcp/files", TokenFile: "ann.token"}))
+	sendRequest := agent.Transport.RoundTrip
+	agent.Transport = roundTripperFunc(func(request *http.Request) (*http.Response, error) {
+		if key := f.idempotencyKey.Load(); key != nil {
+			request.Header.Set("Idempotency-Key", *key)
+		}
+		return sendRequest(request)
+	})
 	transport := &mcp.StreamableClientTransport{Endpoint: agent.origin, HTTPClient: agent.Client}
 	f.session = require.Value(mcp.NewClient(&mcp.Implementation{Name: "agent"}, nil).Connect(t.Context(), transport, &mcp.ClientSessionOptions{ProtocolVersion: protocolVersion}))
 	t.Cleanup(func() { f.session.Close() })
@@ -109,7 +118,7 @@ func TestCallsGoOnAfterARestartOfTheMCPServer(t *testing.T) {
 func TestOnlyACallThatReachedNoTransportCountsAsNotSent(t *testing.T) {
 	t.Parallel()
 	const script = `read request; echo '{"jsonrpc":"2.0","id":1,"result":{"protocolVersion":"2025-11-25","capabilities":{}}}'; read notification; read call`
-	newTransport := require.Value(prepareCommandTransport(&Config{}, ServerConfig{Command: []string{"sh", "-c", script}}))
+	newTransport := require.Value(prepareCommandTransport(&Config{UpstreamTimeoutSeconds: 60}, ServerConfig{Command: []string{"sh", "-c", script}}))
 	session := require.Value(mcp.NewClient(getImplementation(), nil).Connect(t.Context(), newTransport(), &mcp.ClientSessionOptions{ProtocolVersion: "2025-11-25"}))
 	input := require.Value(parseArguments(nil))
 	if _, err := callInSession(t.Context(), session, "write", input); err == nil || errors.Is(err, errNotSent) {

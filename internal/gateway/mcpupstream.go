@@ -5,13 +5,11 @@ import (
 	stdjson "encoding/json"
 	"errors"
 	"fmt"
-	"net/http"
 	"os"
 	"os/exec"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/modelcontextprotocol/go-sdk/jsonrpc"
@@ -23,6 +21,8 @@ const (
 	mcpStartTimeout = 2 * time.Minute
 	// minConnectInterval paces the restarts of a server that fails at once.
 	minConnectInterval = time.Second
+	// From parameterHeadersVersion on, a call needs HTTP headers that the SDK derives from the tools that its session has listed.
+	parameterHeadersVersion = "2026-07-28"
 )
 
 var (
@@ -32,7 +32,7 @@ var (
 	transportErrorCodes = []int64{-32001, -32003, -32004, -32005}
 )
 
-// mcpUpstream keeps one session with an MCP server, which all callers share. It connects again after that has ended.
+// mcpUpstream is an MCP server. All callers share the session of a child, which is started again after that has ended.
 type mcpUpstream struct {
 	name         string
 	tools        map[string]*tool
@@ -42,7 +42,7 @@ type mcpUpstream struct {
 	newTransport func() mcp.Transport
 
 	mutex sync.Mutex
-	// connection is nil, running, or has an open session.
+	// connection is that of a child. It is nil, running, or has an open session.
 	connection  *task[*mcp.ClientSession]
 	connectedAt time.Time
 }
@@ -71,31 +71,10 @@ func newMCPUpstream(g *Gateway, name string, config ServerConfig) (*mcpUpstream,
 
 func prepareHTTPTransport(config *Config, server ServerConfig) (func() mcp.Transport, error) {
 	client, err := newUpstreamClient(config, server)
-	if err != nil {
-		return nil, err
-	}
-	transport := client.Transport
-	client.Transport = roundTripperFunc(func(request *http.Request) (*http.Response, error) {
-		markWritten(request.Context())
-		response, err := transport.RoundTrip(request)
-		if err == nil && isRejected(request, response.StatusCode) {
-			response.Body.Close()
-			return nil, fmt.Errorf("%w: %w with the status %d", errNotSent, errRejected, response.StatusCode)
-		}
-		return response, err
-	})
 	return func() mcp.Transport {
-		return &mcp.StreamableClientTransport{Endpoint: client.origin, HTTPClient: client.Client, DisableStandaloneSSE: true}
-	}, nil
-}
-
-var errRejected = errors.New("its transport rejected the credentials or the session")
-
-// isRejected reports whether the server has refused a message before it could reach a tool. The SDK's errors do not show
-// that, because it fails all running calls with the error of one.
-func isRejected(request *http.Request, code int) bool {
-	isSessionLost := request.Header.Get("Mcp-Session-Id") != "" && (code == http.StatusNotFound || code == http.StatusBadRequest)
-	return request.Method == http.MethodPost && (isSessionLost || code == http.StatusUnauthorized || code == http.StatusForbidden)
+		// The SDK would report the failure to resume a stream as the server's answer to its call.
+		return &mcp.StreamableClientTransport{Endpoint: client.origin, HTTPClient: client.Client, DisableStandaloneSSE: true, MaxRetries: -1}
+	}, err
 }
 
 func prepareCommandTransport(config *Config, server ServerConfig) (func() mcp.Transport, error) {
@@ -115,32 +94,46 @@ func prepareCommandTransport(config *Config, server ServerConfig) (func() mcp.Tr
 	return func() mcp.Transport {
 		command := exec.Command(server.Command[0], server.Command[1:]...)
 		command.Dir, command.Env, command.Stderr = config.Directory, environment, os.Stderr
-		command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // An interrupt from the terminal must not end its running calls.
-		return trackedTransport{&mcp.CommandTransport{Command: command}}
+		return &childTransport{command: command, writeTimeout: convertSeconds(config.UpstreamTimeoutSeconds)}
 	}, nil
 }
 
-func (u *mcpUpstream) getSession(ctx context.Context) (*mcp.ClientSession, error) {
+func (u *mcpUpstream) connectClient(ctx context.Context) (*mcp.ClientSession, error) {
+	// The SDK would repeat a call whose result asks for more input.
+	options := &mcp.ClientOptions{Capabilities: &mcp.ClientCapabilities{}, MultiRoundTrip: &mcp.MultiRoundTripOptions{Disabled: true}}
+	return mcp.NewClient(getImplementation(), options).Connect(ctx, u.newTransport(), nil)
+}
+
+// useSession calls use with the child's session, or with a new one of a remote server, because the SDK fails all calls of a session with the error of one.
+func (u *mcpUpstream) useSession(ctx context.Context, use func(*mcp.ClientSession) error) error {
+	getSession := u.getChildSession
+	if u.isRemote {
+		getSession = u.connectClient
+	}
+	session, err := getSession(ctx)
+	if err != nil {
+		return fmt.Errorf("%w: connect to MCP server %q: %w", errNotSent, u.name, err)
+	} else if u.isRemote {
+		defer u.pipeline.background.Go(func() { _ = session.Close() }) // The server expires a session whose end it has missed.
+	}
+	return use(session)
+}
+
+func (u *mcpUpstream) getChildSession(ctx context.Context) (*mcp.ClientSession, error) {
 	u.mutex.Lock()
 	if u.connection == nil {
 		u.connection = startTask(u.pipeline.lifetime, &u.pipeline.background, mcpStartTimeout, u.openSession)
 	}
 	connection := u.connection
 	u.mutex.Unlock()
-	session, err := connection.waitForValue(ctx)
-	if err != nil {
-		return nil, fmt.Errorf("connect to MCP server %q: %w", u.name, err)
-	}
-	return session, nil
+	return connection.waitForValue(ctx)
 }
 
 // openSession resets u.connection when it fails, and when its session ends.
 func (u *mcpUpstream) openSession(ctx context.Context) (*mcp.ClientSession, error) {
 	waitForDelay(ctx, minConnectInterval-time.Since(u.connectedAt))
 	u.connectedAt = time.Now()
-	// The SDK would repeat a call whose result asks for more input.
-	options := &mcp.ClientOptions{Capabilities: &mcp.ClientCapabilities{}, MultiRoundTrip: &mcp.MultiRoundTripOptions{Disabled: true}}
-	session, err := mcp.NewClient(getImplementation(), options).Connect(ctx, u.newTransport(), nil)
+	session, err := u.connectClient(ctx)
 	resetConnection := func() {
 		u.mutex.Lock()
 		defer u.mutex.Unlock()
@@ -161,11 +154,15 @@ func (u *mcpUpstream) openSession(ctx context.Context) (*mcp.ClientSession, erro
 	return session, nil
 }
 
-func (u *mcpUpstream) listConfiguredTools(ctx context.Context) ([]*mcp.Tool, error) {
-	session, err := u.getSession(ctx)
-	if err != nil {
-		return nil, err
-	}
+func (u *mcpUpstream) listConfiguredTools(ctx context.Context) (tools []*mcp.Tool, err error) {
+	err = u.useSession(ctx, func(session *mcp.ClientSession) error {
+		tools, err = u.listSessionTools(ctx, session)
+		return err
+	})
+	return tools, err
+}
+
+func (u *mcpUpstream) listSessionTools(ctx context.Context, session *mcp.ClientSession) ([]*mcp.Tool, error) {
 	tools := []*mcp.Tool{}
 	for tool, err := range session.Tools(ctx, nil) {
 		if err != nil {
@@ -203,14 +200,19 @@ type toolResponse struct {
 }
 
 // callTool returns an error only if the server has not answered.
-func (u *mcpUpstream) callTool(ctx context.Context, name string, input arguments) (toolResponse, error) {
+func (u *mcpUpstream) callTool(ctx context.Context, name string, input arguments) (response toolResponse, err error) {
 	ctx, cancel := context.WithTimeout(ctx, u.timeout)
 	defer cancel()
-	session, err := u.getSession(ctx)
-	if err != nil {
-		return toolResponse{}, fmt.Errorf("%w: %w", errNotSent, err)
-	}
-	return callInSession(ctx, session, name, input)
+	err = u.useSession(ctx, func(session *mcp.ClientSession) error {
+		if u.isRemote && session.InitializeResult().ProtocolVersion >= parameterHeadersVersion {
+			if _, err := u.listSessionTools(ctx, session); err != nil {
+				return fmt.Errorf("%w: %w", errNotSent, err)
+			}
+		}
+		response, err = callInSession(ctx, session, name, input)
+		return err
+	})
+	return response, err
 }
 
 // writeFlagKey has the flag that shows whether a call has reached its transport. The SDK returns the same error
@@ -223,29 +225,14 @@ func markWritten(ctx context.Context) {
 	}
 }
 
-// trackedTransport calls markWritten before each write.
-type trackedTransport struct{ mcp.Transport }
-
-func (t trackedTransport) Connect(ctx context.Context) (mcp.Connection, error) {
-	connection, err := t.Transport.Connect(ctx)
-	return trackedConnection{connection}, err
-}
-
-type trackedConnection struct{ mcp.Connection }
-
-func (c trackedConnection) Write(ctx context.Context, message jsonrpc.Message) error {
-	markWritten(ctx)
-	return c.Connection.Write(ctx, message)
-}
-
 func callInSession(ctx context.Context, session *mcp.ClientSession, name string, input arguments) (toolResponse, error) {
 	var isWritten atomic.Bool
 	result, err := session.CallTool(context.WithValue(ctx, writeFlagKey{}, &isWritten), &mcp.CallToolParams{Name: name, Arguments: stdjson.RawMessage(input.canonical)})
 	switch rpcErr, isRPCError := errors.AsType[*jsonrpc.Error](err); {
 	case err != nil && !isWritten.Load():
 		err = fmt.Errorf("%w: %w", errNotSent, err)
-	case errors.Is(err, errRejected):
-		go session.Close() // It waits for the other calls of the session.
+	case errors.Is(err, errNotSent): // That concerns another message of the session.
+		err = errors.New("the session has failed")
 	case isRPCError && !slices.Contains(transportErrorCodes, rpcErr.Code):
 		return toolResponse{protocolError: rpcErr}, nil
 	case err == nil && result.NeedsInput():

@@ -13,6 +13,8 @@ type origin struct {
 	// server is ADAPTER/NAME.
 	server string
 	caller caller
+	// idempotencyKeys holds the values of the header Idempotency-Key.
+	idempotencyKeys []string
 	// connection ends when the caller disconnects.
 	connection context.Context
 	arrivedAt  time.Time
@@ -32,6 +34,7 @@ func (g *Gateway) addRoute(server, suffix string, handler http.Handler) {
 	g.paths = append(g.paths, "/"+server)
 	g.routes.HandleFunc("/"+server+suffix, func(response http.ResponseWriter, request *http.Request) {
 		o := origin{pipeline: g.pipeline, server: server, connection: request.Context(), arrivedAt: time.Now(), waitTime: convertSeconds(g.config.WaitSeconds)}
+		o.idempotencyKeys = request.Header.Values("Idempotency-Key")
 		var preferredSeconds float64
 		if _, err := fmt.Sscanf(request.Header.Get("Prefer"), "wait=%f", &preferredSeconds); err == nil && preferredSeconds > 0 {
 			o.waitTime = convertSeconds(min(preferredSeconds, g.config.WaitSeconds))

@@ -1,10 +1,12 @@
 package gateway
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/url"
@@ -15,8 +17,6 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/textfile"
 )
 
-const maxIdleConnections = 1024
-
 type roundTripperFunc func(*http.Request) (*http.Response, error)
 
 func (f roundTripperFunc) RoundTrip(request *http.Request) (*http.Response, error) { return f(request) }
@@ -24,7 +24,7 @@ func (f roundTripperFunc) RoundTrip(request *http.Request) (*http.Response, erro
 // newTransport trusts the certificates in caPath, or those of the system if that is empty.
 func newTransport(caPath string) (*http.Transport, error) {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
-	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = maxIdleConnections, maxIdleConnections
+	transport.DisableKeepAlives = true // A connection that is dropped silently then fails only one request.
 	if caPath == "" {
 		return transport, nil
 	}
@@ -43,7 +43,8 @@ func newTransport(caPath string) (*http.Transport, error) {
 // and errors, which reach the caller, quote the request's URL.
 type upstreamClient struct {
 	*http.Client
-	origin string
+	origin  string
+	baseURL *url.URL
 }
 
 // newUpstreamClient adds the server's credentials to each request. It follows no redirect, because nobody has decided on its target.
@@ -79,15 +80,40 @@ func newUpstreamClient(config *Config, server ServerConfig) (*upstreamClient, er
 			}
 			request.Header.Set("Authorization", "Bearer "+token)
 		}
-		response, err := transport.RoundTrip(request)
-		operation, isOperation := errors.AsType[*net.OpError](err)
-		if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted || isOperation && operation.Op == "dial" {
-			err = fmt.Errorf("%w: %w", errNotSent, err)
-		}
-		return response, err
+		return sendOnce(transport, request)
 	}
 	client := &http.Client{Transport: roundTripperFunc(sendRequest), CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
-	return &upstreamClient{Client: client, origin: (&url.URL{Scheme: baseURL.Scheme, Host: baseURL.Host}).String()}, nil
+	return &upstreamClient{Client: client, origin: (&url.URL{Scheme: baseURL.Scheme, Host: baseURL.Host}).String(), baseURL: baseURL}, nil
+}
+
+// sendOnce writes request to a connection of its own. Transport.RoundTrip would write it again after some failures, also after its execution.
+func sendOnce(transport *http.Transport, request *http.Request) (*http.Response, error) {
+	target := request.URL
+	connection, err := transport.NewClientConn(request.Context(), target.Scheme, net.JoinHostPort(target.Hostname(), cmp.Or(target.Port(), defaultPorts[target.Scheme])))
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errNotSent, err)
+	}
+	markWritten(request.Context())
+	response, err := connection.RoundTrip(request)
+	if err != nil {
+		_ = connection.Close()
+		return nil, err
+	}
+	response.Body = connectionBody{response.Body, connection}
+	return response, nil
+}
+
+var defaultPorts = map[string]string{"http": "80", "https": "443"}
+
+// connectionBody closes the connection of its response.
+type connectionBody struct {
+	io.ReadCloser
+	connection io.Closer
+}
+
+func (b connectionBody) Close() error {
+	defer b.connection.Close()
+	return b.ReadCloser.Close()
 }
 
 // joinPaths takes a suffix that is empty or begins with a slash.

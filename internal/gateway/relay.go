@@ -1,0 +1,87 @@
+package gateway
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"net/url"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// The path of an upstream server's URL can be a credential, and responses quote it.
+
+// maxMaskedBodyBytes limits the body of a response in which pathTranslator masks tokens.
+const maxMaskedBodyBytes = 16 << 20
+
+var (
+	// relayedHeaders omits those that could give the caller an upstream session, such as Set-Cookie.
+	relayedHeaders    = []string{"Content-Type", "Etag", "Last-Modified", "Link", "Location", "Retry-After"}
+	linkTargetPattern = regexp.MustCompile(`<[^<>]*>`)
+	tokenPattern      = regexp.MustCompile(`[\w-]{8,}`)
+)
+
+// pathTranslator keeps the path of an upstream server's URL out of the responses that callers get.
+type pathTranslator struct {
+	baseURL *url.URL
+	// gatewayPath is /http/NAME.
+	gatewayPath string
+	tokens      []string
+}
+
+// newPathTranslator takes text of 8 characters with a digit, or of 20 without one, as a token.
+func newPathTranslator(baseURL *url.URL, gatewayPath string) *pathTranslator {
+	tokens := slices.DeleteFunc(tokenPattern.FindAllString(baseURL.Path, -1), func(text string) bool { return len(text) < 20 && !strings.ContainsAny(text, "0123456789") })
+	return &pathTranslator{baseURL: baseURL, gatewayPath: gatewayPath, tokens: tokens}
+}
+
+// translateReference returns the gateway's path for a URL below the server's. A relative reference needs no translation.
+func (t *pathTranslator) translateReference(reference string) string {
+	basePath := strings.TrimSuffix(t.baseURL.EscapedPath(), "/")
+	target, err := url.Parse(reference)
+	if err != nil || basePath == "" || target.Host != "" && target.Hostname() != t.baseURL.Hostname() {
+		return reference
+	}
+	suffix, isBelow := strings.CutPrefix(target.EscapedPath(), basePath)
+	if !isBelow || suffix != "" && suffix[0] != '/' {
+		return reference
+	}
+	return t.gatewayPath + suffix + (&url.URL{RawQuery: target.RawQuery, Fragment: target.Fragment}).String()
+}
+
+func (t *pathTranslator) maskTokens(text string) string {
+	for _, token := range t.tokens {
+		text = strings.ReplaceAll(text, token, "REDACTED")
+	}
+	return text
+}
+
+func (t *pathTranslator) copyHeaders(destination, upstream http.Header) {
+	for _, name := range relayedHeaders {
+		destination[name] = nil // The server then adds no Content-Type.
+		for _, value := range upstream[name] {
+			switch name {
+			case "Location":
+				value = t.translateReference(value)
+			case "Link":
+				value = linkTargetPattern.ReplaceAllStringFunc(value, func(target string) string { return "<" + t.translateReference(target[1:len(target)-1]) + ">" })
+			}
+			destination.Add(name, t.maskTokens(value))
+		}
+	}
+}
+
+// copyBody does not alter a result. Error pages and redirects often quote the request's path.
+func (t *pathTranslator) copyBody(destination io.Writer, upstream *http.Response) error {
+	var body io.Reader = upstream.Body
+	if upstream.StatusCode >= http.StatusMultipleChoices && len(t.tokens) > 0 {
+		content, err := io.ReadAll(http.MaxBytesReader(nil, upstream.Body, maxMaskedBodyBytes))
+		if err != nil {
+			return err
+		}
+		body = bytes.NewBufferString(t.maskTokens(string(content)))
+	}
+	_, err := io.Copy(destination, body)
+	return err
+}

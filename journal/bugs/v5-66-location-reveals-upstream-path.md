@@ -1,0 +1,15 @@
+# V5-66: `Location` revealed the credential in an upstream URL
+
+**Found by** a model that compared the connectors with public failure reports.
+
+**Symptom.** A server at `/hooks/TOKEN` answered with the new object's `Location`, and the caller learned the token.
+
+**Cause.** The gateway hid the URL's path in its own errors, but relayed headers and bodies unchanged.
+
+**Fix.** In `Location` and `Link`, a URL below the server's becomes the gateway's path. Each token of the server's path is masked in all relayed headers, and in the body of a redirect or an error, which often quotes the request.
+
+**Test.** `TestResponseOmitsThePathOfTheServerURL`, which fails without the fix.
+
+**Cost.** An identifier in the path that looks like a token is masked too. An error body above 16 MiB is not relayed if the path has a token.
+
+**What remains.** A successful body that quotes the server's URL is relayed as it is. The gateway cannot tell a credential from a project's ID, and masking that would alter results. MCP results are not masked either.
