@@ -8,6 +8,7 @@ Found by a model that tested the attestors' and the archive's use of S3.
 
 **Fix.** The archive's HTTP transport accepts status 200 only with the expected root element for a query of the bucket, and only with an empty body for a write. A download whose body is an S3 error is an error that is no loss. The callers' retries then apply.
 The first attempt checked every request, and broke role credentials, which the library fetches through the same transport with a `PUT` that returns a token. Only signed requests are checked now.
+The second refused SeaweedFS, which answers the query for the location with another root element than AWS. Only the tests with mocks had run.
 
 **Tests.** `TestUnexpectedBodyUnderStatus200IsAnError` and `TestErrorUnderStatus200IsNoTruncatedObject`.
 

@@ -7,16 +7,18 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 )
 
 // maxDocumentBytes bounds a listing's page or a bucket's setting. A page of 1,000 keys has less than 2 MiB.
 const maxDocumentBytes = 16 << 20
 
-// rootElementsByQuery has the root element of the document that each query of a bucket returns.
-var rootElementsByQuery = map[string]string{
-	"list-type": "ListBucketResult", "lifecycle": "LifecycleConfiguration", "versioning": "VersioningConfiguration",
-	"object-lock": "ObjectLockConfiguration", "location": "LocationConstraint",
+// rootElementsByQuery has the root elements of the documents that each query of a bucket can return.
+var rootElementsByQuery = map[string][]string{
+	"list-type": {"ListBucketResult"}, "lifecycle": {"LifecycleConfiguration"}, "versioning": {"VersioningConfiguration"},
+	"object-lock": {"ObjectLockConfiguration"},
+	"location":    {"LocationConstraint", "CreateBucketConfiguration"}, // SeaweedFS returns the second.
 }
 
 type documentKey struct{}
@@ -36,13 +38,13 @@ func (t checkingTransport) RoundTrip(request *http.Request) (*http.Response, err
 	if err != nil || !isForStore || response.StatusCode != http.StatusOK || request.Method == http.MethodHead {
 		return response, err
 	}
-	var expectedRoot string
-	for query, root := range rootElementsByQuery {
+	var expectedRoots []string
+	for query, roots := range rootElementsByQuery {
 		if request.URL.Query().Has(query) {
-			expectedRoot = root
+			expectedRoots = roots
 		}
 	}
-	if request.Method == http.MethodGet && expectedRoot == "" { // The callers verify the content of an object.
+	if request.Method == http.MethodGet && expectedRoots == nil { // The callers verify the content of an object.
 		return response, nil
 	}
 	defer response.Body.Close()
@@ -51,7 +53,7 @@ func (t checkingTransport) RoundTrip(request *http.Request) (*http.Response, err
 		return nil, err
 	}
 	var document struct{ XMLName xml.Name }
-	if expectedRoot == "" && len(bytes.TrimSpace(body)) > 0 || expectedRoot != "" && (xml.Unmarshal(body, &document) != nil || document.XMLName.Local != expectedRoot) {
+	if expectedRoots == nil && len(bytes.TrimSpace(body)) > 0 || expectedRoots != nil && (xml.Unmarshal(body, &document) != nil || !slices.Contains(expectedRoots, document.XMLName.Local)) {
 		return nil, fmt.Errorf("the response has status 200, but the unexpected body %.200q", body)
 	}
 	if copied, isRequested := request.Context().Value(documentKey{}).(*[]byte); isRequested {
