@@ -88,7 +88,8 @@ func TestProgressLeavesTheFinalResponseUnchanged(t *testing.T) {
 		interimCount++
 		return nil
 	}})
-	response := require.Value(server.Client().Do(newProgressRequest(ctx, server.URL)))
+	response, err := server.Client().Do(newProgressRequest(ctx, server.URL))
+	require.NoError(t, err)
 	defer response.Body.Close()
 	if interimCount != 1 || response.ContentLength != 4 {
 		t.Errorf("%d interim responses and Content-Length %d, expected 1 and 4", interimCount, response.ContentLength)
