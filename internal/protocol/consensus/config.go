@@ -48,7 +48,7 @@ type Demand struct {
 	// LacksDeciders, if not nil, reports that the next block should have the records of more than these voters of its parent.
 	LacksDeciders func(voters validatorset.Set) bool
 	// IsCongested reports that records wait for other work than rounds, from which faster rounds would take CPU time.
-	// The wait for stragglers may then double a round.
+	// The leader then waits until the deadline for stragglers even if it has all votes, which may double a round.
 	IsCongested bool
 }
 

@@ -92,7 +92,7 @@ func (c *Core) isAwaitingStragglers() bool {
 	p := &c.proposer
 	voterCount := p.voters.Count()
 	lacksVoters := voterCount < awaitedCount-awaitedCount/ignoredStragglerDivisor
-	if lacksVoters && (c.demand.IsCongested || c.config.HasSingleCore) {
+	if c.demand.IsCongested || lacksVoters && c.config.HasSingleCore {
 		return !c.checkDeadline(p.stragglerDeadline)
 	}
 	if p.waitDeadline == 0 {

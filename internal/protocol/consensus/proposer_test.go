@@ -48,19 +48,23 @@ func TestLeaderWaitsForStragglersForALimitedTime(t *testing.T) {
 		extraDelay     time.Duration
 		expectedRound  time.Duration
 		areDeciders    bool
+		isCongested    bool
 	}{
-		"a twelfth is ignored":                            {2, quorumDelay / 2, quorumDelay, false},
-		"deciders are awaited":                            {2, quorumDelay / 8, quorumDelay * 9 / 8, true},
-		"deciders add at most a quarter":                  {2, quorumDelay / 2, quorumDelay * 5 / 4, true},
-		"a sixth is awaited":                              {4, quorumDelay / 5, quorumDelay * 6 / 5, false},
-		"a wait that times out is only probed":            {4, quorumDelay / 2, quorumDelay + quorumDelay/stragglerWaitDivisor/waitProbeRounds, false},
-		"the wait doubles a congested round":              {4, quorumDelay, quorumDelay * 2, false},
-		"votes that always miss the deadline are ignored": {4, quorumDelay * 3 / 2, quorumDelay, false},
+		"a twelfth is ignored":                            {2, quorumDelay / 2, quorumDelay, false, false},
+		"deciders are awaited":                            {2, quorumDelay / 8, quorumDelay * 9 / 8, true, false},
+		"deciders add at most a quarter":                  {2, quorumDelay / 2, quorumDelay * 5 / 4, true, false},
+		"a sixth is awaited":                              {4, quorumDelay / 5, quorumDelay * 6 / 5, false, false},
+		"a wait that times out is only probed":            {4, quorumDelay / 2, quorumDelay + quorumDelay/stragglerWaitDivisor/waitProbeRounds, false, false},
+		"the wait doubles a congested round":              {4, quorumDelay, quorumDelay * 2, false, true},
+		"a congested round doubles without stragglers":    {0, 0, quorumDelay * 2, false, true},
+		"the wait doubles the round of a single core":     {4, quorumDelay, quorumDelay * 2, false, false},
+		"votes that always miss the deadline are ignored": {4, quorumDelay * 3 / 2, quorumDelay, false, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startStableCluster(t, 24)
 			c.maxNetworkDelay, c.maxSyncDelay, c.minSyncDelay = 0, 0, quorumDelay
-			c.isCongested = test.extraDelay >= quorumDelay
+			c.isCongested = test.isCongested
+			c.getFutureLeader(0).core.config.HasSingleCore = !test.isCongested && test.extraDelay >= quorumDelay
 			c.lacksDeciders = func(voters validatorset.Set) bool { return test.areDeciders && !voters.Contains(len(c.nodes)-1) }
 			c.isBlocked = func(from, to *simulatedNode, message *pb.ConsensusMessage) bool {
 				isDelayed := message.GetVote() != nil && from.validator >= len(c.nodes)-test.stragglerCount
