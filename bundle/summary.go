@@ -35,16 +35,6 @@ func ComputeFingerprint(name []byte) Fingerprint {
 	return Fingerprint(digest[:])
 }
 
-// AppendAncestors appends the names of the resources that contain the named one, innermost first.
-func AppendAncestors(names []string, name string) []string {
-	for offset := len(strings.TrimRight(name, "/")) - 1; offset > 0; offset-- {
-		if name[offset] == '/' && name[offset-1] != '/' {
-			names = append(names, name[:offset])
-		}
-	}
-	return names
-}
-
 // ComputeSourceChecksum returns the value of ItemSummary.source_checksum.
 func ComputeSourceChecksum(attestor, kind string) uint32 {
 	return crc32.ChecksumIEEE([]byte(attestor + "\x00" + kind))
@@ -52,6 +42,11 @@ func ComputeSourceChecksum(attestor, kind string) uint32 {
 
 // SummarizeEvidence returns the encoded pb.EvidenceSummary of a valid manifest, for a change of resource.
 func SummarizeEvidence(manifest *pb.Manifest, resource string) []byte {
+	return summarizeEvidence(manifest, resource, true)
+}
+
+// summarizeEvidence gives the summary of protocol version 4 unless addsImpliedKeys is set.
+func summarizeEvidence(manifest *pb.Manifest, resource string, addsImpliedKeys bool) []byte {
 	summary := &pb.EvidenceSummary{}
 	for index, item := range manifest.GetItems() {
 		attestation := item.GetAttestation()
@@ -67,6 +62,11 @@ func SummarizeEvidence(manifest *pb.Manifest, resource string) []byte {
 				summarized.Dependencies = append(summarized.Dependencies, fingerprint[:]...)
 			}
 		}
+		if addsImpliedKeys {
+			for _, name := range attestation.GetDependsOn() {
+				addImpliedKeys(summarized, name, resource)
+			}
+		}
 		if attestation.GetDescribesResult() {
 			summarized.ResultDigest = item.GetDigest()[:ResultDigestBytes]
 		}
@@ -74,6 +74,45 @@ func SummarizeEvidence(manifest *pb.Manifest, resource string) []byte {
 		summary.Items = append(summary.Items, summarized)
 	}
 	return signing.Marshal(summary)
+}
+
+// addImpliedKeys adds the keys that a change can write instead of that of the dependency name: at most two, which MaxSummaryBytes has room for.
+func addImpliedKeys(item *pb.ItemSummary, name, resource string) {
+	addKey := func(keys *[]byte, name string) {
+		key := ComputeFingerprint([]byte(name))
+		if !slices.ContainsFunc(slices.Collect(slices.Chunk(*keys, len(key))), func(other []byte) bool { return Fingerprint(other) == key }) {
+			*keys = append(*keys, key[:]...)
+		}
+	}
+	owner, part, isPart := strings.Cut(name, PartSeparator)
+	if ownPart, isOwn := strings.CutPrefix(name, resource+PartSeparator); isOwn {
+		owner, part = resource, ownPart
+	}
+	if !isPart {
+		spellings := ListSpellings(name)
+		addKey(&item.Dependencies, spellings.Normalized)
+		addKey(&item.Dependencies, strings.TrimSuffix(spellings.Alias, SubtreeSuffix)) // A change of a resource also changes what it contains.
+		return
+	}
+	if owner == "" { // The name is reserved.
+		return
+	}
+	owner, keys := ListSpellings(owner).Normalized, &item.Dependencies
+	if owner == ListSpellings(resource).Normalized {
+		keys = &item.Parts
+	}
+	addKey(keys, owner+PartSeparator+part)
+	if owner != resource { // An approval writes this key. The ledger itself reads it for the change's resource.
+		addKey(&item.Dependencies, owner+PartSeparator)
+	}
+}
+
+// CheckDecidedSummary is CheckSummary for an entry, which may have a summary of protocol version 4.
+func CheckDecidedSummary(manifest *pb.Manifest, resource string, summary []byte) error {
+	if bytes.Equal(summary, summarizeEvidence(manifest, resource, false)) {
+		return nil
+	}
+	return CheckSummary(manifest, resource, summary)
 }
 
 // CheckSummary returns ErrWrongSummary unless summary is the result of SummarizeEvidence.

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/genesis"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/verify"
@@ -60,24 +61,58 @@ func (s State) FindRestriction(change *pb.Change) *pb.RestrictionRecord {
 // FindRestrictionFunc is FindRestriction for a change of resources whose action satisfies isAction.
 // A resource with a wildcard counts as every name that begins with the text before the wildcard.
 func (s State) FindRestrictionFunc(resources []string, isAction func(string) bool) *pb.RestrictionRecord {
-	var oldest *pb.RestrictionRecord
-	for _, name := range resources {
+	if len(s.Restrictions) == 0 {
+		return nil
+	}
+	type target struct {
+		bundle.Spellings
+		isGrant bool
+	}
+	targets := make([]target, len(resources))
+	for offset, name := range resources {
 		resource, isGrant := strings.CutPrefix(name, GrantPrefix)
-		wildcardOffset, childPrefix := strings.IndexAny(resource, "*?"), strings.TrimRight(resource, "/")+"/"
-		for offset, record := range s.Restrictions {
-			pattern, actions := record.GetRestriction().GetResource(), record.GetRestriction().GetActions()
-			coversResource := genesis.MatchResource(pattern, resource) || wildcardOffset >= 0 && strings.HasPrefix(pattern, resource[:wildcardOffset])
-			coversChild := strings.HasPrefix(pattern, childPrefix) // A change of a resource also changes what it contains.
+		targets[offset] = target{s.listSpellings(resource), isGrant}
+	}
+	for _, record := range s.Restrictions {
+		pattern, actions := s.listSpellings(record.GetRestriction().GetResource()), record.GetRestriction().GetActions()
+		for _, target := range targets {
 			coversAction := func(action string) bool {
-				return isAction(action) || isAction(ActionUnmapped) && (!isGrant || action == actionGrant)
+				return isAction(action) || isAction(ActionUnmapped) && (!target.isGrant || action == actionGrant)
 			}
-			if (coversResource || coversChild) && (len(actions) == 0 || slices.ContainsFunc(actions, coversAction)) {
-				oldest, s.Restrictions = record, s.Restrictions[:offset]
-				break
+			if coversAnySpelling(pattern, target.Spellings) && (len(actions) == 0 || slices.ContainsFunc(actions, coversAction)) {
+				return record
 			}
 		}
 	}
-	return oldest
+	return nil
+}
+
+func (s State) listSpellings(name string) bundle.Spellings {
+	if s.ComparesLiteralNames {
+		return bundle.Spellings{Literal: name, Normalized: name, Alias: name}
+	}
+	return bundle.ListSpellings(name)
+}
+
+// coversAnySpelling does not compare two aliases, which are equal for some distinct secrets.
+func coversAnySpelling(pattern, resource bundle.Spellings) bool {
+	if pattern.IsPlain() && resource.IsPlain() {
+		return coversResource(pattern.Literal, resource.Literal)
+	}
+	for _, name := range []string{resource.Literal, resource.Normalized} {
+		if slices.ContainsFunc(pattern.ListNames(), func(spelling string) bool { return coversResource(spelling, name) }) {
+			return true
+		}
+	}
+	return coversResource(pattern.Normalized, resource.Alias)
+}
+
+func coversResource(pattern, resource string) bool {
+	if offset := strings.IndexAny(resource, bundle.Wildcards); offset >= 0 && strings.HasPrefix(pattern, resource[:offset]) {
+		return true
+	}
+	child, isInside := strings.CutPrefix(pattern, strings.TrimRight(resource, "/")) // A change of a resource also changes what it contains.
+	return genesis.MatchResource(pattern, resource) || isInside && strings.HasPrefix(child, "/")
 }
 
 // checkUnrestricted returns an error if resolution approves a change that a restriction covers.

@@ -54,6 +54,8 @@ type State struct {
 	// RedactedItems is in ascending order of digest, and RedactedBundles of entry index. Only validators know them.
 	RedactedItems   []*pb.RedactedItem
 	RedactedBundles []*pb.RedactedBundle
+	// ComparesLiteralNames is set for a block before protocol version 5, in which a restriction covers no other spelling of a name.
+	ComparesLiteralNames bool
 }
 
 // FindSuspension returns the domain's suspension, or nil.

@@ -195,11 +195,11 @@ func TestRejectionCitesEveryObligationThatAttestedRecordsContradict(t *testing.T
 		answer   *pb.Vote
 		expected string
 	}{
-		"denial and corrupt backup": {[4]int64{1, 2, 1, 2}, &pb.Vote{Verdict: pb.Verdict_VERDICT_REJECT, Citations: []*pb.Citation{{Obligation: 1, Item: 1}}}, "1:1 1:3 2:0 "},
+		"denial and corrupt backup": {[4]int64{1, 2, 1, 2}, &pb.Vote{Verdict: pb.Verdict_VERDICT_REJECT, Citations: []*pb.Citation{{Obligation: 1, Item: 1}}}, "1:1 1:3 2:5 "},
 		"both are superseded":       {[4]int64{2, 1, 2, 1}, &pb.Vote{Verdict: pb.Verdict_VERDICT_REJECT, Citations: []*pb.Citation{{Item: 1}}}, "0:1 "},
 		"denial without a backup":   {[4]int64{0, 1, 0, 0}, &pb.Vote{Verdict: pb.Verdict_VERDICT_REJECT, Citations: []*pb.Citation{{Obligation: 2}}}, "2:0 1:2 "},
 		"older backup is endorsed": {
-			[4]int64{2, 1, 1, 2}, &pb.Vote{Verdict: pb.Verdict_VERDICT_ENDORSE, Citations: []*pb.Citation{{Obligation: 1, Item: 2}, {Obligation: 2, Item: 4}}}, "2:0 ",
+			[4]int64{2, 1, 1, 2}, &pb.Vote{Verdict: pb.Verdict_VERDICT_ENDORSE, Citations: []*pb.Citation{{Obligation: 1, Item: 2}, {Obligation: 2, Item: 4}}}, "2:5 ",
 		},
 	} {
 		items := []bundle.Item{{Name: "0", Kind: "note", Content: []byte("hold")}}

@@ -97,28 +97,45 @@ func findSupersession(c *Case, obligation, item uint32, locations []string) erro
 // splitObligation returns a copy of c whose policy has one obligation for each operand of the predicate's outermost "&&",
 // and a last one for the dependencies.
 func splitObligation(c *Case, obligation *pb.Obligation) (*Case, error) {
-	environment, err := cel.NewEnv(cel.EnableMacroCallTracking())
+	conjuncts, err := listConjuncts(obligation.GetPredicate())
 	if err != nil {
 		return nil, err
-	}
-	parsed, issues := environment.Parse(obligation.GetPredicate())
-	if issues.Err() != nil {
-		return nil, issues.Err()
 	}
 	terms := c.WithBundle(c.Bundle)
 	terms.Policy = &Policy{Source: &pb.Policy{}, digestValue: c.Policy.digestValue, lists: c.Policy.lists}
 	loadEnvironment := c.Policy.lists.extendEnvironment(loadPredicateEnvironment)
+	for _, conjunct := range conjuncts {
+		terms.Policy.Source.Obligations = append(terms.Policy.Source.Obligations, &pb.Obligation{Predicate: conjunct.text, Attestors: obligation.GetAttestors()})
+		terms.Policy.predicates = append(terms.Policy.predicates, sync.OnceValues(func() (*expression, error) { return compileExpression(loadEnvironment, conjunct.text) }))
+	}
+	terms.Policy.Source.Obligations = append(terms.Policy.Source.Obligations, &pb.Obligation{Predicate: "depends_on", DependsOn: obligation.GetDependsOn(), SingleUse: obligation.GetSingleUse(), Attestors: obligation.GetAttestors()})
+	terms.Policy.predicates = append(terms.Policy.predicates, sync.OnceValues(func() (*expression, error) { return compileExpression(loadEnvironment, "true") }))
+	return terms, nil
+}
+
+// conjunct is an operand of a predicate's outermost "&&". Its node is parsed, but not checked.
+type conjunct struct {
+	node ast.Expr
+	text string
+}
+
+func listConjuncts(predicate string) (conjuncts []conjunct, err error) {
+	environment, err := cel.NewEnv(cel.EnableMacroCallTracking())
+	if err != nil {
+		return nil, err
+	}
+	parsed, issues := environment.Parse(predicate)
+	if issues.Err() != nil {
+		return nil, issues.Err()
+	}
 	for _, operand := range listOperands(parsed.NativeRep().Expr(), operators.LogicalAnd) {
 		text, err := cel.ExprToString(operand, parsed.NativeRep().SourceInfo())
 		if err != nil {
 			return nil, err
 		}
-		terms.Policy.Source.Obligations = append(terms.Policy.Source.Obligations, &pb.Obligation{Predicate: strings.ReplaceAll(text, "\n", " "), Attestors: obligation.GetAttestors()})
-		terms.Policy.predicates = append(terms.Policy.predicates, sync.OnceValues(func() (*expression, error) { return compileExpression(loadEnvironment, text) }))
+		conjuncts = append(conjuncts, conjunct{node: operand, text: strings.ReplaceAll(text, "\n", " ")})
 	}
-	terms.Policy.Source.Obligations = append(terms.Policy.Source.Obligations, &pb.Obligation{Predicate: "depends_on", DependsOn: obligation.GetDependsOn(), SingleUse: obligation.GetSingleUse(), Attestors: obligation.GetAttestors()})
-	terms.Policy.predicates = append(terms.Policy.predicates, sync.OnceValues(func() (*expression, error) { return compileExpression(loadEnvironment, "true") }))
-	return terms, nil
+	return conjuncts, nil
 }
 
 // listOperands flattens a chain of one binary operator.

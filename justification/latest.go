@@ -8,6 +8,7 @@ import (
 	"iter"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -21,21 +22,27 @@ var memberSyntax = regexp.MustCompile(`^\w+$`)
 
 var errSuperseded = errors.New("it is superseded by a record")
 
-// datedRecord is an attested record for an obligation with latest_by.
+// datedRecord is an attested record for an obligation.
 type datedRecord struct {
 	value gjson.Result
 	item  *pb.Item
+	// itemNumber and location cite the record.
+	itemNumber uint32
+	location   string
 	// time is zero unless the member is an RFC 3339 timestamp. hasUnreadableTime means that it has another format.
 	time              time.Time
 	hasUnreadableTime bool
 	// isWrapper means that it contains objects with a time or a subject, so that its own do not apply to all of it.
 	isWrapper bool
-	// isContrary means that the record may be about the change and fails the predicate. It is valid once isEvaluated is set.
-	isEvaluated, isContrary bool
+	class     recordClass
 }
 
 func newDatedRecord(value gjson.Result, item *pb.Item, member string) datedRecord {
-	record, text := datedRecord{value: value, item: item}, value.Get(member)
+	record := datedRecord{value: value, item: item}
+	if member == "" {
+		return record
+	}
+	text := value.Get(member)
 	if text.Str != "" {
 		record.time, _ = time.Parse(time.RFC3339, text.Str)
 	}
@@ -66,16 +73,29 @@ func (c *Case) listDatedRecords(number uint32) []datedRecord {
 		if item.GetKind() != obligation.GetItemKind() || CheckItem(c, obligation, item) != nil {
 			continue
 		}
-		for value := range c.iterateRecords(uint32(index + 1)) {
-			record := newDatedRecord(value, item, obligation.GetLatestBy())
-			record.isWrapper = wrapsMember(value, obligation.GetLatestBy()) ||
-				slices.ContainsFunc(c.Policy.loadSubjectPolicy().subjectMembers[number-1], func(member string) bool { return wrapsMember(value, member) })
+		for record := range c.iterateDatedRecords(number, uint32(index+1)) {
 			if *records = append(*records, record); len(*records) > MaxRecords {
 				return *records
 			}
 		}
 	}
 	return *records
+}
+
+// iterateDatedRecords requires c.mutex.
+func (c *Case) iterateDatedRecords(number, item uint32) iter.Seq[datedRecord] {
+	latestBy := c.Policy.Source.GetObligations()[number-1].GetLatestBy()
+	return func(yield func(datedRecord) bool) {
+		for location, value := range c.iterateRecords(item) {
+			record := newDatedRecord(value, c.Bundle.Manifest.GetItems()[item-1], latestBy)
+			record.itemNumber, record.location = item, location
+			record.isWrapper = latestBy != "" && (wrapsMember(value, latestBy) ||
+				slices.ContainsFunc(c.Policy.loadSubjectPolicy().subjects[number-1].comparedMembers, func(member string) bool { return wrapsMember(value, member) }))
+			if !yield(record) {
+				return
+			}
+		}
+	}
 }
 
 // checkLatest applies the obligation's latest_by to the cited value, which meets the predicate. It requires c.mutex.
@@ -90,25 +110,19 @@ func (c *Case) checkLatest(key citationKey, value gjson.Result) error {
 	}
 	for index := range records {
 		record := &records[index]
-		if record.isEvaluated && !record.isContrary || record.isOlder(&cited) || record.value.Raw == value.Raw && record.value.Str == value.Str {
+		if record.class == classSupporting || record.class == classOtherChange || record.isOlder(&cited) || record.value.Raw == value.Raw && record.value.Str == value.Str {
 			continue
 		}
-		if !record.isEvaluated {
-			record.isEvaluated, record.isContrary = true, c.evaluateMemoized(key, record.value) != nil && (record.isWrapper || c.mayHaveSubject(key, record.value))
-		}
-		if record.isContrary && record.isWrapper {
+		class := c.classifyRecord(key.obligation, record)
+		supersedes := class == classContrary || class == classUndetermined
+		if supersedes && record.isWrapper {
 			return fmt.Errorf("%w in item %q that wraps other records, which may be newer; attest them as an array or as JSON Lines: %.200s", errSuperseded, record.item.GetName(), record.value.Raw)
 		}
-		if record.isContrary {
+		if supersedes {
 			return fmt.Errorf("%w in item %q that is not older and does not meet the obligation: %.200s", errSuperseded, record.item.GetName(), cmp.Or(record.value.Raw, record.value.Str))
 		}
 	}
 	return nil
-}
-
-// mayHaveSubject is false only for an object within the limits that is empty or names another subject than the change.
-func (c *Case) mayHaveSubject(key citationKey, record gjson.Result) bool {
-	return !record.IsObject() || strings.Contains(record.Raw, ":") && !errors.Is(c.evaluatePredicate(c.Policy.loadSubjectPolicy(), key, record, nil), errPredicateFalse)
 }
 
 // wrapsMember reports whether an object inside record has the member. It skips "content", which repeats a proposer's text.
@@ -137,20 +151,23 @@ func containsMember(text, member string) bool {
 	}
 }
 
-// iterateRecords yields a JSON document, the elements of an array, or the lines of any other item, with null for an invalid one. It requires c.mutex.
-func (c *Case) iterateRecords(item uint32) iter.Seq[gjson.Result] {
-	return func(yield func(gjson.Result) bool) {
+// iterateRecords yields with their locations a JSON document, the elements of an array, or the lines of any other item,
+// with null for an invalid one. It requires c.mutex.
+func (c *Case) iterateRecords(item uint32) iter.Seq2[string, gjson.Result] {
+	return func(yield func(string, gjson.Result) bool) {
 		switch parsed := c.parseItemLocked(item); {
 		case parsed.err != nil:
+			lineNumber := 0
 			for line := range bytes.Lines(c.getContent(item)) {
-				if record, _ := parseText(bytes.TrimRight(line, "\r\n"), MaxAttestedValueBytes); len(bytes.TrimSpace(line)) > 0 && !yield(record) {
+				lineNumber++
+				if record, _ := parseText(bytes.TrimRight(line, "\r\n"), MaxAttestedValueBytes); len(bytes.TrimSpace(line)) > 0 && !yield("L"+strconv.Itoa(lineNumber), record) {
 					return
 				}
 			}
 		case parsed.root.IsArray():
-			parsed.root.ForEach(func(_, record gjson.Result) bool { return yield(record) })
+			parsed.root.ForEach(func(index, record gjson.Result) bool { return yield("/"+strconv.Itoa(int(index.Num)), record) })
 		default:
-			yield(parsed.root)
+			yield("", parsed.root)
 		}
 	}
 }

@@ -31,8 +31,8 @@ type Policy struct {
 	lists      policyLists
 
 	loadSubjectPolicy func() *Policy
-	// subjectMembers is set only in a subject policy, and has the result of listSubjectMembers for each obligation.
-	subjectMembers [][]string
+	// subjects is set only in a subject policy, and has an element for each obligation.
+	subjects []subject
 
 	sharedItem atomic.Pointer[parsedItem]
 }

@@ -3,113 +3,161 @@ package justification
 import (
 	"cmp"
 	"errors"
-	"math"
 	"regexp"
 	"slices"
 	"strings"
 	"sync"
 
+	"cel.dev/cel-go/common/ast"
+	"cel.dev/cel-go/common/operators"
+
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-var subjectTermPattern = regexp.MustCompile(`(value[.\w]*\s*==\s*change\.[.\w]+|change\.[.\w]+\s*==\s*value[.\w]*)\s*(&&|$)`)
+// The subject of an obligation consists of the terms by which its predicate tells whether a record is about the change.
 
-var valueMemberPattern = regexp.MustCompile(`\bvalue\.(\w+)`)
+var (
+	subjectTermPattern = regexp.MustCompile(`(value[.\w]*\s*==\s*change\.[.\w]+|change\.[.\w]+\s*==\s*value[.\w]*)\s*(&&|$)`)
+	valueMemberPattern = regexp.MustCompile(`\bvalue\.(\w+)`)
+	// wholeContentPattern finds a predicate that reads the change's content as a whole, as that of an approval does.
+	wholeContentPattern = regexp.MustCompile(`change\.content($|[^.\[])`)
+)
 
-// buildSubjectPredicate joins the comparisons by which an obligation tells whether a record is about the change.
-func buildSubjectPredicate(obligation *pb.Obligation) string {
-	var terms []string
+// subject describes the subject of one obligation.
+type subject struct {
+	// members holds the members of a record that the subject reads, and comparedMembers those that listPlainComparisons reads.
+	members, comparedMembers []string
+	readsContent             bool
+}
+
+// listPlainComparisons returns the terms of the form value.NAME == change.NAME. They were the whole subject before protocol version 5,
+// and must stay in it so that earlier endorsements remain valid.
+func listPlainComparisons(obligation *pb.Obligation) (terms []string) {
 	for _, groups := range subjectTermPattern.FindAllStringSubmatch(obligation.GetPredicate(), -1) {
 		terms = append(terms, groups[1])
 	}
-	return strings.Join(terms, " && ")
+	return terms
 }
 
-// listSubjectMembers returns the members of a record that buildSubjectPredicate compares with the change.
-func listSubjectMembers(obligation *pb.Obligation) (members []string) {
-	for _, groups := range valueMemberPattern.FindAllStringSubmatch(buildSubjectPredicate(obligation), -1) {
+// HasSubject reports whether a plain comparison makes an attested record repeat some of the change's content. Blocks of version 4 depend on it.
+func HasSubject(obligation *pb.Obligation) bool {
+	return len(obligation.GetAttestors()) > 0 && strings.Contains(strings.Join(listPlainComparisons(obligation), " "), "change.content")
+}
+
+// ReadsWholeContent reports whether the predicate reads more than single members of the change's content. Blocks of version 4 depend on it.
+func ReadsWholeContent(obligation *pb.Obligation) bool {
+	return wholeContentPattern.MatchString(obligation.GetPredicate())
+}
+
+// listSubjectTerms adds to listPlainComparisons each operand of the predicate's outermost "&&" that satisfies isSubjectTerm.
+func listSubjectTerms(obligation *pb.Obligation) []string {
+	terms := listPlainComparisons(obligation)
+	conjuncts, _ := listConjuncts(obligation.GetPredicate()) // CompilePredicates reports the error.
+	for _, conjunct := range conjuncts {
+		if isSubjectTerm(conjunct, obligation.GetDescribesResult()) && !slices.Contains(terms, conjunct.text) {
+			terms = append(terms, "("+conjunct.text+")")
+		}
+	}
+	return terms
+}
+
+// isSubjectTerm accepts a comparison of a member with the change, and a disjunction of one with the member's absence.
+// In a record that describes a result, it also accepts the search for the change in a list.
+func isSubjectTerm(term conjunct, describesResult bool) bool {
+	if term.node.Kind() == ast.ComprehensionKind {
+		loop := term.node.AsComprehension()
+		isSearch := loop.LoopStep().AsCall().FunctionName() == operators.LogicalOr
+		return describesResult && isSearch && findRootName(loop.IterRange()) == "value" && strings.Contains(term.text, "change.content")
+	}
+	alternatives := listOperands(term.node, operators.LogicalOr)
+	isAbsence := func(node ast.Expr) bool {
+		call := node.AsCall()
+		return call.FunctionName() == operators.LogicalNot && call.Args()[0].AsSelect().IsTestOnly() && findRootName(call.Args()[0]) == "value"
+	}
+	return slices.ContainsFunc(alternatives, isComparisonWithChange) && (len(alternatives) == 1 || slices.ContainsFunc(alternatives, isAbsence))
+}
+
+func isComparisonWithChange(node ast.Expr) bool {
+	if node.AsCall().FunctionName() != operators.Equals {
+		return false
+	}
+	left, right := findRootName(node.AsCall().Args()[0]), findRootName(node.AsCall().Args()[1])
+	return left == "value" && right == "change" || left == "change" && right == "value"
+}
+
+// findRootName returns the identifier of which a parsed expression selects a member, or "".
+func findRootName(node ast.Expr) string {
+	switch {
+	case node.Kind() == ast.SelectKind:
+		return findRootName(node.AsSelect().Operand())
+	case node.AsCall().FunctionName() == operators.Index:
+		return findRootName(node.AsCall().Args()[0])
+	}
+	return node.AsIdent()
+}
+
+func listValueMembers(terms []string) (members []string) {
+	for _, groups := range valueMemberPattern.FindAllStringSubmatch(strings.Join(terms, " "), -1) {
 		members = append(members, groups[1])
 	}
 	return members
 }
 
-// HasSubject reports whether an attested record must repeat some of the change's content to meet obligation, and so can be about another change.
-func HasSubject(obligation *pb.Obligation) bool {
-	return len(obligation.GetAttestors()) > 0 && strings.Contains(buildSubjectPredicate(obligation), "change.content")
-}
-
 // buildSubjectPolicy returns a policy whose predicates are the subjects of those of p, or true for an obligation without one.
 func (p *Policy) buildSubjectPolicy() *Policy {
-	subjects := &Policy{Source: &pb.Policy{}, predicates: make([]func() (*expression, error), len(p.predicates))}
-	for index, obligation := range p.Source.GetObligations() {
-		subjects.Source.Obligations = append(subjects.Source.Obligations, &pb.Obligation{Attestors: obligation.GetAttestors()})
-		subjects.subjectMembers = append(subjects.subjectMembers, listSubjectMembers(obligation))
-		subjects.predicates[index] = sync.OnceValues(func() (*expression, error) {
-			return compileExpression(loadPredicateEnvironment, cmp.Or(buildSubjectPredicate(obligation), "true"))
+	policy, loadEnvironment := &Policy{digestValue: p.digestValue, lists: p.lists}, p.lists.extendEnvironment(loadPredicateEnvironment)
+	for _, obligation := range p.Source.GetObligations() {
+		var terms []string
+		if len(obligation.GetAttestors()) > 0 {
+			terms = listSubjectTerms(obligation)
+		}
+		source := strings.Join(terms, " && ")
+		policy.subjects = append(policy.subjects, subject{
+			members: listValueMembers(terms), comparedMembers: listValueMembers(listPlainComparisons(obligation)), readsContent: strings.Contains(source, "change.content"),
 		})
+		policy.predicates = append(policy.predicates, sync.OnceValues(func() (*expression, error) { return compileExpression(loadEnvironment, cmp.Or(source, "true")) }))
 	}
-	return subjects
+	return policy
 }
 
-// findContraryRecord returns the newest attested record that is about the change and for which the obligation with the given
-// 1-based number is false, such as a denial. The obligation must have a subject. Its work is bounded like that of FindSupport.
-func findContraryRecord(c *Case, number uint32) (newest *pb.Citation) {
-	subjects, items := c.Policy.loadSubjectPolicy(), c.Bundle.Manifest.GetItems()
-	for index, item := range items {
-		if CheckItem(c, c.Policy.Source.GetObligations()[number-1], item) != nil ||
-			newest != nil && item.GetAttestation().GetIssuedAtMs() <= items[newest.GetItem()-1].GetAttestation().GetIssuedAtMs() {
-			continue
-		}
-		for location, record := range c.iterateCitableRecords(uint32(index + 1)) {
-			key := citationKey{isEndorsement: true, obligation: number, item: uint32(index + 1), location: location}
-			if c.evaluatePredicate(subjects, key, record, nil) == nil && errors.Is(c.evaluatePredicate(c.Policy, key, record, nil), errPredicateFalse) {
-				newest = &pb.Citation{Obligation: number, Item: key.item, Location: location}
-				break
-			}
-		}
+// recordClass is the relation of an attested record to the change, under one obligation.
+type recordClass int
+
+const (
+	classUnevaluated recordClass = iota
+	classSupporting
+	// classOtherChange is for an object that is empty or has another subject.
+	classOtherChange
+	// classContrary is for a record about the change that makes the predicate false or lacks a member.
+	classContrary
+	// classUndetermined is for any other failure, such as a limit. It supersedes an older record, but is no objection, because a proposer can cause it.
+	classUndetermined
+)
+
+// classifyRecord requires c.mutex, and memoizes its result in record.
+func (c *Case) classifyRecord(number uint32, record *datedRecord) recordClass {
+	if record.class == classUnevaluated {
+		record.class = c.evaluateClass(citationKey{isEndorsement: true, obligation: number}, record)
 	}
-	return newest
+	return record.class
 }
 
-// CompleteRejection returns the citations of a rejection that passes CheckVote, with one for each further obligation that attested records
-// contradict. The ledger so learns of every denial, hold or failed test, whichever of them the judge has named. It does not modify citations.
-func CompleteRejection(c *Case, citations []*pb.Citation) []*pb.Citation {
-	citations = slices.Clone(citations)
-	for index := range c.Policy.predicates {
-		objection := c.findObjection(uint32(index + 1))
-		position := slices.IndexFunc(citations, func(citation *pb.Citation) bool { return citation.GetObligation() == uint32(index+1) })
-		switch {
-		case objection == nil:
-		case position >= 0 && citations[position].GetItem() == 0 && objection.GetItem() != 0:
-			citations[position] = objection
-		case len(citations) < MaxObligations && !slices.ContainsFunc(citations, func(citation *pb.Citation) bool {
-			return citation.GetItem() == objection.GetItem() && (citation.GetItem() != 0 || citation.GetObligation() == objection.GetObligation())
-		}):
-			citations = append(citations, objection)
-		}
+func (c *Case) evaluateClass(key citationKey, record *datedRecord) recordClass {
+	err := c.evaluateMemoized(key, record.value)
+	if err == nil {
+		return classSupporting
 	}
-	return citations
-}
-
-// findObjection returns nil unless attested records contradict the obligation. If those can be about other changes,
-// it cites the newest one about this change that no newer item answers.
-func (c *Case) findObjection(number uint32) *pb.Citation {
-	obligation, items := c.Policy.Source.GetObligations()[number-1], c.Bundle.Manifest.GetItems()
-	isCandidate := func(item *pb.Item) bool {
-		return item.GetKind() == obligation.GetItemKind() && CheckItem(c, obligation, item) == nil
+	subjects := c.Policy.loadSubjectPolicy()
+	subjectErr := c.evaluatePredicate(subjects, key, record.value, nil)
+	isObject := record.value.IsObject()
+	lacksMember := func(member string) bool { return isObject && !record.value.Get(member).Exists() }
+	switch hasOtherSubject := isObject && (!strings.Contains(record.value.Raw, ":") || errors.Is(subjectErr, errPredicateFalse)); {
+	case hasOtherSubject && !record.isWrapper:
+		return classOtherChange
+	case hasOtherSubject || errors.Is(err, ErrCostLimit) || checkValueLimits(record.value.Raw, MaxAttestedValueBytes) != nil:
+		return classUndetermined
+	case subjectErr != nil && !slices.ContainsFunc(subjects.subjects[key.obligation-1].members, lacksMember):
+		return classUndetermined
 	}
-	if len(obligation.GetAttestors()) == 0 || !c.IsApplicable(obligation) || !slices.ContainsFunc(items, isCandidate) {
-		return nil
-	}
-	objection, issuedAfterMs := &pb.Citation{Obligation: number}, int64(math.MinInt64)
-	if HasSubject(obligation) {
-		if objection = findContraryRecord(c, number); objection == nil {
-			return nil
-		}
-		issuedAfterMs = items[objection.GetItem()-1].GetAttestation().GetIssuedAtMs()
-	}
-	if _, err := c.findCitation(number, issuedAfterMs); err == nil {
-		return nil
-	}
-	return objection
+	return classContrary
 }

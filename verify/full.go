@@ -73,7 +73,7 @@ func inspectEvidence(decision *Decision, opened *bundle.Bundle) error {
 	}
 	// A decision before version 4 has no summary, and its evidence no dependencies.
 	if summary := decision.Entry.GetDecision().GetEvidenceSummary(); len(summary) > 0 || opened.HasDependencies() {
-		return bundle.CheckSummary(opened.Manifest, decision.change.GetResource(), summary)
+		return bundle.CheckDecidedSummary(opened.Manifest, decision.change.GetResource(), summary)
 	}
 	return nil
 }

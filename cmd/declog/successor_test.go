@@ -58,7 +58,7 @@ func TestSuccessorAccountsForEachFieldOfTheGovernanceState(t *testing.T) {
 	for field := range reflect.TypeFor[governance.State]().Fields() {
 		actual = append(actual, field.Name)
 	}
-	if expected := []string{"Log", "Suspensions", "Restrictions", "RedactedItems", "RedactedBundles"}; !slices.Equal(actual, expected) {
+	if expected := []string{"Log", "Suspensions", "Restrictions", "RedactedItems", "RedactedBundles", "ComparesLiteralNames"}; !slices.Equal(actual, expected) {
 		t.Errorf("governance.State has the fields %q, expected %q; 'declog successor' must inherit or list a new one", actual, expected)
 	}
 }

@@ -77,7 +77,7 @@ func (l *Ledger) trackAuthorizations() {
 			l.trackCommit(entry)
 		case action.GetResolution().GetApproved():
 			l.recordCutoff(entry)
-			l.trackApproval(entry.GetGovernance(), entry.GetIndex())
+			l.trackApproval(entry)
 		case action.GetSuspension() != nil:
 			l.authorizations.withdrawDomain(action.GetSuspension().GetDomain(), entry.GetIndex())
 		case action.GetChange() != nil:
@@ -111,11 +111,15 @@ func (l *Ledger) trackCommit(entry *pb.Entry) {
 	a.pages.setGroup(entry.GetIndex(), number, l.getMonotonicTimeMs())
 }
 
-func (l *Ledger) trackApproval(record *pb.Governance, index uint64) {
+func (l *Ledger) trackApproval(entry *pb.Entry) {
+	record, index, pinned := entry.GetGovernance(), entry.GetIndex(), l.log
+	if l.getRules().PinsApprovals {
+		pinned = l.FindConfiguration(entry.GetConfiguration().GetSequence())
+	}
 	resolution := record.GetAction().GetResolution()
 	group := &pb.AuthorizationGroup{Client: resolution.GetProposal().GetClient(), LastIndex: index, EscalationIndex: new(resolution.GetEscalationIndex())}
 	assignReviewers(group, record)
-	assignApprovedDomains(group, l.log, resolution.GetProposal(), l.getRules().TracksApprovedDomains)
+	assignApprovedDomains(group, pinned, resolution.GetProposal(), l.getRules().TracksApprovedDomains)
 	l.authorizations.pages.setGroup(index, l.authorizations.addGroup(group), l.getMonotonicTimeMs())
 	if l.mayBeHarmful(resolution.GetEscalationIndex()) {
 		group.Withdrawal = pb.ClaimDenial_CLAIM_DENIAL_LABELLED

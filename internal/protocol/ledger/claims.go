@@ -28,6 +28,8 @@ type InspectedClaim struct {
 	Err error
 
 	signed *pb.SignedClaim
+	// ballotTimeMs is the timestamp of the ballot that has the claim.
+	ballotTimeMs int64
 }
 
 // InspectClaims decodes claims, and verifies their signatures in one batch. It leaves Ingress unset.
@@ -70,19 +72,19 @@ func (c *InspectedClaim) decodeClaim(log *genesis.Log, encoded []byte) (signing.
 // inspectClaims takes the first ballot.MaxClaims claims of each validator in the block, which bounds the work that one can cause.
 func (b *Batch) inspectClaims(log *genesis.Log) []InspectedClaim {
 	var encodedClaims [][]byte
-	var ingresses []int
+	var sources []*pb.Ballot
 	claimCounts := map[int]int{}
 	for _, record := range b.Ballots {
 		for _, encoded := range record.Ballot.GetClaims() {
 			if ingress := int(record.Ballot.GetValidator()); record.IsValid && claimCounts[ingress] < ballot.MaxClaims {
-				encodedClaims, ingresses = append(encodedClaims, encoded), append(ingresses, ingress)
+				encodedClaims, sources = append(encodedClaims, encoded), append(sources, record.Ballot)
 				claimCounts[ingress]++
 			}
 		}
 	}
 	inspected := InspectClaims(log, encodedClaims...)
-	for index, ingress := range ingresses {
-		inspected[index].Ingress = ingress
+	for index, source := range sources {
+		inspected[index].Ingress, inspected[index].ballotTimeMs = int(source.GetValidator()), source.GetTimestampMs()
 	}
 	return inspected
 }
@@ -99,7 +101,7 @@ func (l *Ledger) applyClaims(batch *Batch) {
 	}
 	for _, claim := range claims {
 		if claim.Err == nil {
-			claim.Err = l.applyClaim(claim.signed, claim.RequestID)
+			claim.Err = l.applyClaim(claim.signed, claim.RequestID, l.getClaimTimeMs(&claim))
 		}
 		if claim.Err != nil {
 			l.result.RejectedClaims = append(l.result.RejectedClaims, claim)
@@ -115,7 +117,7 @@ func (l *Ledger) CheckClaim(requestID signing.Digest, expiresAtMs int64) error {
 	return l.checkExpiry(&pb.SignedProposal{ExpiresAtMs: expiresAtMs})
 }
 
-func (l *Ledger) applyClaim(signed *pb.SignedClaim, requestID signing.Digest) error {
+func (l *Ledger) applyClaim(signed *pb.SignedClaim, requestID signing.Digest, timeMs int64) error {
 	if signed.GetClaim().GetKind() == pb.ClaimKind_CLAIM_KIND_ABORTED && !l.getRules().HasAbortedClaims {
 		return fmt.Errorf("%w: CLAIM_KIND_ABORTED needs protocol version 4", ErrInvalidClaim)
 	}
@@ -133,10 +135,10 @@ func (l *Ledger) applyClaim(signed *pb.SignedClaim, requestID signing.Digest) er
 	case pb.ClaimKind_CLAIM_KIND_EXEMPT:
 		entry.Configuration = l.log.Reference
 	case pb.ClaimKind_CLAIM_KIND_ACQUIRE:
-		entry.Claim = l.acquireClaim(signed)
+		entry.Claim = l.acquireClaim(claim, timeMs)
 	default:
 		if l.authorizations.recordResult(claim) {
-			l.trackResult(signed)
+			l.trackResult(claim, timeMs)
 		} else {
 			entry.Claim.Denial, entry.Claim.DeniedIndex = pb.ClaimDenial_CLAIM_DENIAL_NOT_CLAIMED, claim.GetEntryIndexes()[0]
 		}
@@ -147,8 +149,7 @@ func (l *Ledger) applyClaim(signed *pb.SignedClaim, requestID signing.Digest) er
 }
 
 // acquireClaim returns the answer to a claim of kind CLAIM_KIND_ACQUIRE, and applies its effects.
-func (l *Ledger) acquireClaim(signed *pb.SignedClaim) *pb.ClaimRecord {
-	claim := signed.GetClaim()
+func (l *Ledger) acquireClaim(claim *pb.Claim, timeMs int64) *pb.ClaimRecord {
 	record := l.decideClaim(claim)
 	isClaimed := record.GetDenial() == pb.ClaimDenial_CLAIM_DENIAL_ALREADY_CLAIMED
 	isRetry := isClaimed && l.authorizations.recordResult(claim) // It changes nothing for this kind of claim.
@@ -163,7 +164,7 @@ func (l *Ledger) acquireClaim(signed *pb.SignedClaim) *pb.ClaimRecord {
 	if !isRetry {
 		l.authorizations.grantClaim(claim, l.getMonotonicTimeMs())
 	}
-	l.openFootprints(footprints, l.getHolderTimeMs(signed))
+	l.openFootprints(footprints, timeMs)
 	return record
 }
 

@@ -511,9 +511,9 @@ func TestAppliedChangesLeaveNoFootprint(t *testing.T) {
 		shared := l.buildSnapshot()
 		for number := range uint64(1980) {
 			claim := &pb.Claim{Kind: pb.ClaimKind_CLAIM_KIND_ACQUIRE, Client: "executor", EntryIndexes: []uint64{firstIndex + 3*number}}
-			requireEqual(t, "denial", l.acquireClaim(&pb.SignedClaim{Claim: claim}).GetDenial(), accepted)
+			requireEqual(t, "denial", l.acquireClaim(claim, l.timeMs).GetDenial(), accepted)
 			claim.Kind = pb.ClaimKind_CLAIM_KIND_APPLIED
-			l.trackResult(&pb.SignedClaim{Claim: claim})
+			l.trackResult(claim, l.timeMs)
 		}
 		_, _, err := Restore(l.log, shared.Parts) // It fails if a part has been modified.
 		require.NoError(t, err)
@@ -543,9 +543,9 @@ func TestRestoredLedgerAgreesAcrossRewritesAndExpiries(t *testing.T) {
 			appendSyntheticCommits(l, 3000)
 			for number := uint64(0); round < 4 && number < 3000; number++ {
 				claim := &pb.Claim{Kind: pb.ClaimKind_CLAIM_KIND_ACQUIRE, Client: "executor", EntryIndexes: []uint64{firstIndex + 3*number}}
-				requireEqual(t, "denial", l.acquireClaim(&pb.SignedClaim{Claim: claim}).GetDenial(), accepted)
+				requireEqual(t, "denial", l.acquireClaim(claim, l.timeMs).GetDenial(), accepted)
 				if claim.Kind = pb.ClaimKind_CLAIM_KIND_APPLIED; number%5 < 3 {
-					l.trackResult(&pb.SignedClaim{Claim: claim})
+					l.trackResult(claim, l.timeMs)
 				}
 			}
 		}
@@ -582,7 +582,7 @@ func BenchmarkConflictState(b *testing.B) {
 					claimStart := getThreadTime(b)
 					for number := range uint64(attemptsPerBlock * min(stepCount, 1)) {
 						claim := &pb.Claim{Kind: pb.ClaimKind_CLAIM_KIND_ACQUIRE, Client: "executor", EntryIndexes: []uint64{firstIndex + 3*number}}
-						if record := l.acquireClaim(&pb.SignedClaim{Claim: claim}); record.GetDenial() != accepted {
+						if record := l.acquireClaim(claim, l.timeMs); record.GetDenial() != accepted {
 							b.Fatal(record)
 						}
 						if stepCount > 1 && firstIndex >= resultLag {
@@ -590,7 +590,7 @@ func BenchmarkConflictState(b *testing.B) {
 							if !l.authorizations.recordResult(claim) {
 								b.Fatalf("claim {%v} has no holder", claim)
 							}
-							l.trackResult(&pb.SignedClaim{Claim: claim})
+							l.trackResult(claim, l.timeMs)
 						}
 					}
 					end := getThreadTime(b)

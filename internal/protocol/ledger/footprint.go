@@ -6,15 +6,12 @@ import (
 	"hash/crc32"
 	"iter"
 	"slices"
-	"strings"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/genesis"
-	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/net/wire"
-	"github.com/pilgrim-cloud/declog/internal/protocol/rules"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -185,14 +182,17 @@ func (f *footprint) findOldestRead() (readAtMs int64, isFound bool) {
 
 // findWithdrawal returns a refusal whose objection to the change or its resource is newer than an attestation from the same source,
 // or whose objection to the change is newer than all attestations. Operators who approve an escalation overrule the refusals before it.
-func (f *footprint) findWithdrawal(findRefusal func(conflictKey) objection) (_ objection, isWithdrawn bool) {
+func (f *footprint) findWithdrawal(findRefusal func(key conflictKey, firstIndex uint64) objection) (_ objection, isWithdrawn bool) {
 	for _, subject := range [...]conflictKey{f.changeKey, bundle.ComputeFingerprint([]byte(f.resource))} {
-		refusal := findRefusal(getRefusalKey(subject, anySource))
+		refusal := findRefusal(getRefusalKey(subject, anySource), 0)
 		isRefused := refusal.timeMs != 0
-		isNewerThan := func(timeMs int64) bool { return refusal.timeMs > timeMs && refusal.entryIndex >= f.escalationEnd }
+		if refusal.entryIndex < f.escalationEnd {
+			refusal = findRefusal(refusal.key, f.escalationEnd)
+		}
+		isNewerThan := func(timeMs int64) bool { return refusal.timeMs > timeMs }
 		isWithdrawn = subject == f.changeKey && isNewerThan(f.attestedAtMs)
 		for sources := recordReader(f.sources); isRefused && !isWithdrawn && len(sources) > 0; {
-			refusal = findRefusal(getRefusalKey(subject, binary.BigEndian.Uint32(sources.readBytes(crc32.Size))))
+			refusal = findRefusal(getRefusalKey(subject, binary.BigEndian.Uint32(sources.readBytes(crc32.Size))), f.escalationEnd)
 			isWithdrawn = isNewerThan(f.attestedAtMs - int64(sources.readUnsigned()))
 		}
 		if isWithdrawn {
@@ -210,55 +210,6 @@ func (f *footprint) hasAttestationUpTo(timeMs int64) bool {
 		}
 	}
 	return false
-}
-
-// listWrites yields the keys that the change writes. Its resource is among them only if an attestor or the operators
-// have named it, because a proposer's own text must not block the change of another. For that reason, affectedNames need an approval.
-func (f *footprint) listWrites(_ *rules.Rules) iter.Seq[conflictKey] {
-	return func(yield func(conflictKey) bool) {
-		if (f.attestedAtMs != 0 || f.escalationEnd != 0) && !yield(bundle.ComputeFingerprint([]byte(f.resource))) {
-			return
-		}
-		if f.escalationEnd != 0 && !yield(f.computeAllPartsKey()) {
-			return
-		}
-		if f.escalationEnd != 0 && slices.ContainsFunc(f.affectedNames, governance.IsUnidentifiedWrite) && !yield(anyResourceKey) {
-			return
-		}
-		for _, name := range f.affectedNames {
-			affected := footprint{resource: name}
-			if f.escalationEnd != 0 && name != f.resource && (!yield(bundle.ComputeFingerprint([]byte(name))) || !yield(affected.computeAllPartsKey())) {
-				return
-			}
-		}
-		for _, d := range f.dependencies {
-			if d.isWritten && !yield(d.key) {
-				return
-			}
-		}
-		for _, name := range f.listWrittenSubtrees() {
-			if !yield(bundle.ComputeFingerprint([]byte(name + bundle.SubtreeSuffix))) {
-				return
-			}
-		}
-	}
-}
-
-// listWrittenSubtrees returns the distinct names of the resources that contain a written one.
-func (f *footprint) listWrittenSubtrees() (ancestors []string) {
-	if f.attestedAtMs == 0 && f.escalationEnd == 0 {
-		return nil
-	}
-	ancestors = bundle.AppendAncestors(nil, f.resource)
-	if f.escalationEnd != 0 {
-		for _, name := range f.affectedNames {
-			ancestors = bundle.AppendAncestors(ancestors, name)
-		}
-		slices.Sort(ancestors)
-	}
-	// A resource whose own name has the suffix already writes that key.
-	parent, isSubtree := strings.CutSuffix(f.resource, bundle.SubtreeSuffix)
-	return slices.DeleteFunc(slices.Compact(ancestors), func(name string) bool { return isSubtree && name == parent })
 }
 
 // The flags of an encoded dependency.

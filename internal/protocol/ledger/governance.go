@@ -40,7 +40,10 @@ type RejectedAction struct {
 
 // GetGovernance returns the configuration and the suspensions in force.
 func (l *Ledger) GetGovernance() governance.State {
-	return governance.State{Log: l.log, Suspensions: l.suspensions, Restrictions: l.restrictions, RedactedItems: l.redactedItems, RedactedBundles: l.redactedBundles}
+	return governance.State{
+		Log: l.log, Suspensions: l.suspensions, Restrictions: l.restrictions, RedactedItems: l.redactedItems, RedactedBundles: l.redactedBundles,
+		ComparesLiteralNames: !l.getRules().NormalizesNames,
+	}
 }
 
 // FindConfiguration returns the configuration with the given sequence if it is in force or pinned, or nil.

@@ -48,7 +48,7 @@ func (l *Ledger) trackInheritedResult(result *pb.Claim, timeMs int64) {
 // A holder may just have passed again, so each open footprint counts as passed now.
 func (l *Ledger) upgradeConflicts() {
 	a, c, windowMs := &l.authorizations, &l.conflicts, l.log.Parameters.GetExecutionWindowMs()
-	a.FirstVersion5Index = new(l.frontier.End() - uint64(len(l.result.Entries)))
+	a.FirstVersion5Index, a.FirstVersion5Height = new(l.frontier.End()-uint64(len(l.result.Entries))), l.header.GetHeight()
 	if a.FirstFootprintIndex == nil || a.GetFirstFootprintIndex() == a.GetFirstVersion5Index() {
 		return
 	}
@@ -72,6 +72,9 @@ func (l *Ledger) upgradeConflicts() {
 
 // GetFirstVersion4Height returns the height of the first block of version 4, or 0.
 func (l *Ledger) GetFirstVersion4Height() uint64 { return l.authorizations.GetFirstVersion4Height() }
+
+// GetFirstVersion5Height returns the height of the first block of version 5, or 0.
+func (l *Ledger) GetFirstVersion5Height() uint64 { return l.authorizations.GetFirstVersion5Height() }
 
 // expireInherited treats the inherited claims without a result as applied.
 func (l *Ledger) expireInherited() {

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -21,9 +20,6 @@ import (
 // An objection is an attested item on which a refusal rests. It withdraws the authorizations of the same change that have older evidence.
 // Any client can have a change refused, by omitting evidence or adding a text of its own, so a refusal alone must withdraw nothing.
 
-// wholeContentPattern finds a predicate that reads the change's content as a whole, as that of an approval does.
-var wholeContentPattern = regexp.MustCompile(`change\.content($|[^.\[])`)
-
 // objection has the time of the attestation, which is 0 if there is none, and the entry of the refusal.
 type objection struct {
 	key        conflictKey
@@ -31,9 +27,47 @@ type objection struct {
 	entryIndex uint64
 }
 
-func (l *Ledger) findObjection(key conflictKey) objection {
-	record := l.findWrite(key)
-	return objection{key: key, timeMs: record.value, entryIndex: l.expandIndex(record.indexBits)}
+// An approval overrules the refusals before its escalation, so the newest objection alone does not decide. For each key, the history
+// has a list of objections in ascending order of entry and descending order of time. A record without a time ends it.
+
+// maxObjectionCount limits that list. Its last element then has the latest time and the latest entry of the remaining objections.
+const maxObjectionCount = 16
+
+func getObjectionKey(key conflictKey, position int) conflictKey {
+	key[1] ^= byte(position)
+	return key
+}
+
+// findObjection returns the newest objection under key among the refusals from firstIndex on.
+func (l *Ledger) findObjection(key conflictKey, firstIndex uint64) objection {
+	for position := range maxObjectionCount {
+		record := l.findWrite(getObjectionKey(key, position))
+		if found := (objection{key: key, timeMs: record.value, entryIndex: l.expandIndex(record.indexBits)}); found.timeMs == 0 || found.entryIndex >= firstIndex {
+			return found
+		}
+	}
+	return objection{key: key}
+}
+
+// addObjection replaces the objections under its key that are not newer.
+func (l *Ledger) addObjection(o objection) {
+	if !l.getRules().KeepsObjectionOrder {
+		l.addWrite(o.key, o.timeMs, o.entryIndex)
+		return
+	}
+	position := 0
+	for position < maxObjectionCount-1 && l.conflicts.history.findRecord(getObjectionKey(o.key, position)).value > o.timeMs {
+		position++
+	}
+	l.addWrite(getObjectionKey(o.key, position), o.timeMs, o.entryIndex)
+	for position++; position < maxObjectionCount && l.conflicts.history.findRecord(getObjectionKey(o.key, position)).value != 0; position++ {
+		l.setWrite(keyRecord{key: getObjectionKey(o.key, position)})
+	}
+}
+
+// hasCitedObjections reports whether all rejections of p are from validators that cite each contrary item under its obligation.
+func (l *Ledger) hasCitedObjections(p *proposal) bool {
+	return l.getRules().RequiresCitedObjections && p.firstPosition.Height >= cmp.Or(l.authorizations.GetFirstVersion5Height(), l.header.GetHeight())
 }
 
 // anySource stands for all source checksums.
@@ -52,8 +86,10 @@ func (l *Ledger) trackRefusal(p *proposal, encodedEntry []byte) {
 		panic(fmt.Sprintf("decode the entry of proposal %s: %v", p.id, err))
 	}
 	_, rejecters := p.votes.findValidVoters()
-	for _, o := range listObjections(p.configuration.Log, entry, rejecters, conflictKey(p.changeID[:]), l.getRules()) {
-		l.addWrite(o.key, o.timeMs, o.entryIndex)
+	r := *l.getRules()
+	r.RequiresCitedObjections = l.hasCitedObjections(p)
+	for _, o := range listObjections(p.configuration.Log, entry, rejecters, conflictKey(p.changeID[:]), &r) {
+		l.addObjection(o)
 	}
 }
 
@@ -72,31 +108,41 @@ func listObjections(log *genesis.Log, refusal *pb.Entry, rejecters validatorset.
 		itemsBySource[item.sourceChecksum] = append(itemsBySource[item.sourceChecksum], item)
 	}
 	itemsBySource[anySource] = items
+	obligations := log.FindDomain(decision.GetDomain()).Policy.Source.GetObligations()
+	objectsToChange := func(item *itemSummary, rejection *pb.Citation) bool {
+		if r.RequiresCitedObjections {
+			return item.isCitedObjection(rejection, obligations)
+		}
+		return item.isObjectionOf(rejection, obligations)
+	}
+	resourceKey := bundle.ComputeFingerprint([]byte(decision.GetSignedProposal().GetProposal().GetChange().GetResource()))
 	for _, source := range slices.Sorted(maps.Keys(itemsBySource)) {
-		timeMs := findObjectionTimeMs(log, decision, rejecters, itemsBySource[source])
-		if timeMs == 0 {
+		addObjections := func(isObjection func(*itemSummary, *pb.Citation) bool, keys ...conflictKey) {
+			if timeMs := findObjectionTimeMs(log, decision, rejecters, itemsBySource[source], isObjection); timeMs != 0 {
+				for _, key := range keys {
+					objections = append(objections, objection{key: key, timeMs: timeMs, entryIndex: refusal.GetIndex()})
+				}
+			}
+		}
+		addObjections(objectsToChange, getRefusalKey(changeKey, source))
+		if source == anySource || !slices.ContainsFunc(obligations, itemsBySource[source][0].describesOnlyResource) {
 			continue
 		}
-		keys := []conflictKey{getRefusalKey(changeKey, source)}
-		if source != anySource && slices.ContainsFunc(log.FindDomain(decision.GetDomain()).Policy.Source.GetObligations(), itemsBySource[source][0].describesOnlyResource) {
-			resourceKey := bundle.ComputeFingerprint([]byte(decision.GetSignedProposal().GetProposal().GetChange().GetResource()))
-			keys = append(keys, getRefusalKey(resourceKey, source), getRefusalKey(resourceKey, anySource))
+		objectsToResource := func(item *itemSummary, rejection *pb.Citation) bool {
+			return objectsToChange(item, rejection) && (!r.RequiresCitedObjections || item.describesOnlyResource(findCitedObligation(rejection, obligations)))
 		}
-		for _, key := range keys {
-			objections = append(objections, objection{key: key, timeMs: timeMs, entryIndex: refusal.GetIndex()})
-		}
+		addObjections(objectsToResource, getRefusalKey(resourceKey, source), getRefusalKey(resourceKey, anySource))
 	}
 	return objections
 }
 
 // findObjectionTimeMs returns the latest time since which the items that most valid rejecters object to were attested
 // for the change's resource, or 0. items are in descending order of time.
-func findObjectionTimeMs(log *genesis.Log, decision *pb.Decision, rejecters validatorset.Set, items []itemSummary) int64 {
-	obligations := log.FindDomain(decision.GetDomain()).Policy.Source.GetObligations()
+func findObjectionTimeMs(log *genesis.Log, decision *pb.Decision, rejecters validatorset.Set, items []itemSummary, isObjection func(*itemSummary, *pb.Citation) bool) int64 {
 	bitmaps, objectors := bitmapDecoder{validatorCount: len(log.Validators)}, validatorset.Set{}
 	for _, item := range items {
 		for _, row := range decision.GetVotes().GetCitations() {
-			if row.GetVerdict() == pb.Verdict_VERDICT_REJECT && item.isObjectionOf(row.GetCitation(), obligations) {
+			if row.GetVerdict() == pb.Verdict_VERDICT_REJECT && isObjection(&item, row.GetCitation()) {
 				objectors = objectors.Union(bitmaps.decodeSet(row.GetCitedBy()).Intersect(rejecters))
 			}
 		}
@@ -107,13 +153,27 @@ func findObjectionTimeMs(log *genesis.Log, decision *pb.Decision, rejecters vali
 	return 0
 }
 
-// isObjectionOf reports whether a rejection cites the item, or finds no support for an obligation that the item was attested to meet.
+// isCitedObjection reports whether a rejection cites the item under an obligation that it is attested for, which validators do only
+// for an item about this change. Any citation counts for an item that is attested for no obligation.
+func (item *itemSummary) isCitedObjection(rejection *pb.Citation, obligations []*pb.Obligation) bool {
+	return item.isBound && rejection.GetItem() == item.number &&
+		(item.isAttestedFor(findCitedObligation(rejection, obligations)) || !slices.ContainsFunc(obligations, item.isAttestedFor))
+}
+
+// findCitedObligation returns nil for a citation without one.
+func findCitedObligation(citation *pb.Citation, obligations []*pb.Obligation) *pb.Obligation {
+	if number := int(citation.GetObligation()); 1 <= number && number <= len(obligations) {
+		return obligations[number-1]
+	}
+	return nil
+}
+
+// isObjectionOf is for the votes of version 4. It reports whether a rejection cites the item, or finds no support for an obligation that the item was attested to meet.
 // The latter proves nothing if the item can be about another change of the resource.
 func (item *itemSummary) isObjectionOf(rejection *pb.Citation, obligations []*pb.Obligation) bool {
-	if number := int(rejection.GetObligation()); rejection.GetItem() == 0 && 1 <= number && number <= len(obligations) {
-		obligation := obligations[number-1]
+	if obligation := findCitedObligation(rejection, obligations); rejection.GetItem() == 0 && obligation != nil {
 		return item.isBound && !item.isSingleUse && item.resultDigest == nil && item.isAttestedFor(obligation) &&
-			!justification.HasSubject(obligation) && !wholeContentPattern.MatchString(obligation.GetPredicate())
+			!justification.HasSubject(obligation) && !justification.ReadsWholeContent(obligation)
 	}
 	return item.isBound && rejection.GetItem() == item.number
 }

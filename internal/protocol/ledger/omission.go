@@ -78,7 +78,7 @@ func (l *Ledger) recordCitedItems(p *proposal) {
 		return
 	}
 	fingerprints := slices.Collect(bundle.DecodeFingerprints(p.available.Header.GetItemFingerprints()))
-	objections := p.groupObjections(fingerprints)
+	objections := p.groupObjections(fingerprints, l.hasCitedObjections(p))
 	var allCiters validatorset.Set
 	var agreedIndexes []int
 	indexes := slices.Sorted(maps.Keys(objections))
@@ -102,11 +102,12 @@ func (l *Ledger) recordCitedItems(p *proposal) {
 	}
 }
 
-// itemObjections holds the rejecters that cite an item, and those that find no support for an obligation of which it is the newest bound item.
+// itemObjections holds the rejecters that cite an item, and those that cite it under an obligation.
+// In the votes of version 4, the latter are those that find no support for an obligation of which it is the newest bound item.
 type itemObjections struct{ citedBy, unsupportedBy validatorset.Set }
 
 // groupObjections returns the rejections of p by the index of their item.
-func (p *proposal) groupObjections(fingerprints []bundle.ItemFingerprint) map[int]itemObjections {
+func (p *proposal) groupObjections(fingerprints []bundle.ItemFingerprint, hasCitedObjections bool) map[int]itemObjections {
 	objections := map[int]itemObjections{}
 	for _, row := range p.votes.listRows() {
 		key := row.getKey()
@@ -116,8 +117,10 @@ func (p *proposal) groupObjections(fingerprints []bundle.ItemFingerprint) map[in
 		var added itemObjections
 		index := int(key.getItem()) - 1
 		if index >= 0 {
-			row.getCitedBy().decodeSet(&added.citedBy)
-		} else if key.getObligation() > 0 && !justification.HasSubject(p.domain.Policy.Source.GetObligations()[key.getObligation()-1]) {
+			if row.getCitedBy().decodeSet(&added.citedBy); hasCitedObjections && key.getObligation() > 0 {
+				added.unsupportedBy = added.citedBy
+			}
+		} else if !hasCitedObjections && key.getObligation() > 0 && !justification.HasSubject(p.domain.Policy.Source.GetObligations()[key.getObligation()-1]) {
 			row.getCitedBy().decodeSet(&added.unsupportedBy)
 			index = findNewestBoundItem(fingerprints, bundle.HashKind(p.domain.Policy.Source.GetObligations()[key.getObligation()-1].GetItemKind()))
 		}

@@ -91,7 +91,7 @@ func TestOmissionOfACitedItemEscalates(t *testing.T) {
 	const kind, obligation = "policy-hash", 3
 	note, failed := newNote("note", "hold"), newFact(kind, "fail", "edge", 2000)
 	older, newer := newFact(kind, "old pass", "edge", 3000), newFact(kind, "new pass", "edge", 1000)
-	citesItem, findsNoSupport := newCitingRejection(0, 1), newCitingRejection(obligation, 0)
+	citesItem, findsNoSupport, contradicts := newCitingRejection(0, 1), newCitingRejection(obligation, 0), newCitingRejection(obligation, 2)
 	type items = []*pb.Item
 	for name, test := range map[string]struct {
 		refused                        items
@@ -119,6 +119,10 @@ func TestOmissionOfACitedItemEscalates(t *testing.T) {
 		"unsupported, then corrected":    {items{note, failed}, findsNoSupport, items{newer}, false, false},
 		"unsupported, then older":        {items{note, failed}, findsNoSupport, items{older}, true, true},
 		"unsupported, then both":         {items{note, failed}, findsNoSupport, items{failed, older}, true, true},
+		"contrary, then corrected":       {items{note, failed}, contradicts, items{newer}, false, false},
+		"contrary, then older":           {items{note, failed}, contradicts, items{older}, true, true},
+		"contrary, then both":            {items{note, failed, newer}, contradicts, items{failed, older}, true, true},
+		"contrary, then the newest":      {items{newer, failed}, contradicts, items{newer}, true, true},
 		"approval of another change":     {items{newFact("approval", "other", "edge", 0)}, newCitingRejection(1, 0), items{newFact("approval", "own", "edge", 1000)}, false, false},
 		"missing, then supplied":         {items{note}, findsNoSupport, items{older}, false, false},
 	} {
@@ -127,6 +131,11 @@ func TestOmissionOfACitedItemEscalates(t *testing.T) {
 				// No record for this obligation can be about another change.
 				source.GetConfiguration().GetPolicies()[1].Obligations[obligation-1] = &pb.Obligation{Name: "current", ItemKind: kind, Attestors: []string{"policy-registry"}, Predicate: "value.ok"}
 			})
+			if test.vote == findsNoSupport { // Validators of later versions cite the contrary item.
+				h.blockVersion = version4
+				h.ledger, h.restored, h.height = New(h.Log), New(h.Log), 0
+				h.executeBlock(0)
+			}
 			h.refuseWithItems(test.refused, test.vote)
 			h.requireOmission(secondProposer, test.isOmissionOfOthers, test.returned...)
 			h.requireOmission(genesistest.ClientName, test.isOmission, test.returned...)

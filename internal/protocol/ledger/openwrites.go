@@ -26,8 +26,7 @@ func (l *Ledger) openFootprints(footprints []storedFootprint, passedAtMs int64) 
 }
 
 // trackResult follows a result that the holder of a claim records.
-func (l *Ledger) trackResult(signed *pb.SignedClaim) {
-	claim, resultTimeMs := signed.GetClaim(), l.getHolderTimeMs(signed)
+func (l *Ledger) trackResult(claim *pb.Claim, resultTimeMs int64) {
 	if a := &l.authorizations; a.isInherited(claim) && a.Inherited.GetUnappliedCount() > 0 {
 		l.trackInheritedResult(claim, resultTimeMs)
 		return

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"math"
 
-	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
@@ -12,10 +11,16 @@ import (
 // clocks that were ahead and are right again from clocks that were right and are now behind, so a correction lowers no date.
 // The dates are sound if, at each pass and result, the validators' clocks or the holder's clock is right.
 
-// getHolderTimeMs returns the date of a pass or a result. Ledger time lags in an idle log, under a leader that omits ballots,
+// getClaimTimeMs returns the date of a pass or a result. Ledger time lags in an idle log, under a leader that omits ballots,
 // and with slow clocks. A client signs with half of the maximum lifetime, so the expiry shows its own clock.
-func (l *Ledger) getHolderTimeMs(signed *pb.SignedClaim) int64 {
-	return max(l.timeMs, signed.GetExpiresAtMs()-l.log.Parameters.GetMaxProposalLifetimeMs()/2)
+// The ingress signs its ballot after it has received the claim. Its clock counts only as far as ledger time can lag,
+// so that a faulty ingress cannot outdate much later evidence.
+func (l *Ledger) getClaimTimeMs(claim *InspectedClaim) int64 {
+	timeMs := max(l.timeMs, claim.signed.GetExpiresAtMs()-l.log.Parameters.GetMaxProposalLifetimeMs()/2)
+	if l.getRules().KeepsLatestDates {
+		timeMs = max(timeMs, min(claim.ballotTimeMs, l.timeMs+l.log.Parameters.GetResponsiveWindowMs()))
+	}
+	return timeMs
 }
 
 // getActivityKey returns the key under which openWrites has the latest pass or failure of an open footprint.

@@ -3,6 +3,7 @@ package ledger
 import (
 	"testing"
 
+	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -136,4 +137,36 @@ func TestApprovalFromTheFuturePassesOnlyOnceItsDateIsNear(t *testing.T) {
 	h.applyChanges(h.commitWithEvidence("role", approval))
 	h.shiftClocks(aheadMs)
 	h.requireClaim(conflict, proposerName, h.commitWithEvidence("role", approval))
+}
+
+// recordThroughIngress records a result of a holder whose clock is behind, in a ballot of validator 2 that is aheadMs after ledger time.
+func (h *harness) recordThroughIngress(index uint64, aheadMs int64) {
+	h.t.Helper()
+	signed := signing.SignClaim(h.Log.ID, h.ClientKey, h.signClaim(resultApplied, proposerName, index).GetClaim(), h.nowMs+30_000)
+	body := &pb.Ballot{Validator: 2, TimestampMs: h.nowMs + aheadMs, Claims: [][]byte{signing.Marshal(signed)}}
+	h.extraBallots = append(h.extraBallots, ballot.Sign(h.Log.Committee.Scope, h.Validators[2], body, nil))
+	requireEqual(h.t, "denial", h.executeBlock(0).Entries[0].Entry.GetClaim().GetDenial(), accepted)
+}
+
+func TestResultOfASlowHolderInAnIdleLogIsDatedByItsIngress(t *testing.T) {
+	const lagMs = 900
+	testBothVersions(t, conflict, func(h *harness, expected pb.ClaimDenial) {
+		replica := h.commitDependent("replica")
+		h.requireClaim(accepted, proposerName, replica)
+		backup := h.attestItem("primary", "replica")
+		backup.Attestation.IssuedAtMs += lagMs / 2
+		h.recordThroughIngress(replica, lagMs)
+		h.runFor(lagMs)
+		h.requireClaim(expected, proposerName, h.commitWithEvidence("primary", backup))
+		h.applyChanges(h.commitDependent("second", "replica"))
+	})
+}
+
+func TestFaultyIngressPostdatesAResultByAtMostTheResponsiveWindow(t *testing.T) {
+	h := newWindowHarness(t, signing.ProtocolVersion, 1)
+	replica := h.commitDependent("replica")
+	h.requireClaim(accepted, proposerName, replica)
+	h.recordThroughIngress(replica, dayMs)
+	h.runFor(h.Log.Parameters.GetResponsiveWindowMs())
+	h.applyChanges(h.commitDependent("primary", "replica"))
 }

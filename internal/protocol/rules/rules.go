@@ -101,6 +101,12 @@ type Rules struct {
 	KeepsLatestDates bool
 	// NormalizesNames lets restrictions and conflicts cover every spelling of a resource, and lets no resource write a reserved key.
 	NormalizesNames bool
+	// RequiresCitedObjections infers no objection from an unsupported obligation, and takes none from an item about another change.
+	RequiresCitedObjections bool
+	// KeepsObjectionOrder keeps the time of each objection with the index of its own refusal.
+	KeepsObjectionOrder bool
+	// PinsApprovals takes the domain and the attestors of an approval from the configuration of its entry, not from that at the end of its block.
+	PinsApprovals bool
 }
 
 func buildRules(version int) Rules {
@@ -158,6 +164,10 @@ func buildRules(version int) Rules {
 		TracksEveryPass:  version >= 5,
 		KeepsLatestDates: version >= 5,
 		NormalizesNames:  version >= 5,
+
+		RequiresCitedObjections: version >= 5,
+		KeepsObjectionOrder:     version >= 5,
+		PinsApprovals:           version >= 5,
 	}
 }
 

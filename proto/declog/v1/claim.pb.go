@@ -457,8 +457,10 @@ type AuthorizationState struct {
 	DatesHeldUntilMs int64 `protobuf:"varint,12,opt,name=dates_held_until_ms,json=datesHeldUntilMs,proto3" json:"dates_held_until_ms,omitempty"`
 	// Since version 5: the value of forgotten_writes_ms when the history last evicted writes because it was full.
 	EvictedWritesMs int64 `protobuf:"varint,13,opt,name=evicted_writes_ms,json=evictedWritesMs,proto3" json:"evicted_writes_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The height of the first block of version 5, or 0.
+	FirstVersion5Height uint64 `protobuf:"varint,14,opt,name=first_version5_height,json=firstVersion5Height,proto3" json:"first_version5_height,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *AuthorizationState) Reset() {
@@ -578,6 +580,13 @@ func (x *AuthorizationState) GetDatesHeldUntilMs() int64 {
 func (x *AuthorizationState) GetEvictedWritesMs() int64 {
 	if x != nil {
 		return x.EvictedWritesMs
+	}
+	return 0
+}
+
+func (x *AuthorizationState) GetFirstVersion5Height() uint64 {
+	if x != nil {
+		return x.FirstVersion5Height
 	}
 	return 0
 }
@@ -852,7 +861,7 @@ const file_declog_v1_claim_proto_rawDesc = "" +
 	"\x10withdrawal_index\x18\x04 \x01(\x04H\x00R\x0fwithdrawalIndex\x88\x01\x01\x12*\n" +
 	"\x0eblocking_index\x18\x05 \x01(\x04H\x01R\rblockingIndex\x88\x01\x01B\x13\n" +
 	"\x11_withdrawal_indexB\x11\n" +
-	"\x0f_blocking_index\"\xd7\x05\n" +
+	"\x0f_blocking_index\"\x8b\x06\n" +
 	"\x12AuthorizationState\x12\x1f\n" +
 	"\vfloor_index\x18\x01 \x01(\x04R\n" +
 	"floorIndex\x12.\n" +
@@ -868,7 +877,8 @@ const file_declog_v1_claim_proto_rawDesc = "" +
 	" \x01(\x04R\x13firstVersion4Height\x125\n" +
 	"\x14first_version5_index\x18\v \x01(\x04H\x01R\x12firstVersion5Index\x88\x01\x01\x12-\n" +
 	"\x13dates_held_until_ms\x18\f \x01(\x03R\x10datesHeldUntilMs\x12*\n" +
-	"\x11evicted_writes_ms\x18\r \x01(\x03R\x0fevictedWritesMsB\x18\n" +
+	"\x11evicted_writes_ms\x18\r \x01(\x03R\x0fevictedWritesMs\x122\n" +
+	"\x15first_version5_height\x18\x0e \x01(\x04R\x13firstVersion5HeightB\x18\n" +
 	"\x16_first_footprint_indexB\x17\n" +
 	"\x15_first_version5_index\"\x90\x01\n" +
 	"\x17InheritedAuthorizations\x12'\n" +

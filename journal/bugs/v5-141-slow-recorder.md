@@ -1,0 +1,29 @@
+# V5-141: a recorder's clock that was 1 s behind let both copies of some data be deleted
+
+## Found
+
+Found by a model that tested the connectors.
+
+## How it showed
+
+In an idle log, a gateway whose clock was 1 s behind recorded a result. Evidence from just before the write counted as later, and the dependent deletion passed.
+
+## Cause
+
+A result was dated by ledger time and the holder's clock. In an idle log, ledger time lags by up to a heartbeat, so both were behind.
+
+## Fix
+
+From version 5, the timestamp of the ballot that has the result counts too. Its validator signs it after receiving the result. It counts up to `responsive_window_ms` after ledger time.
+
+## Test
+
+`TestResultOfASlowHolderInAnIdleLogIsDatedByItsIngress` requires the wrong pass in version 4. `TestFaultyIngressPostdatesAResultByAtMostTheResponsiveWindow` covers the limit.
+
+## Cost
+
+A faulty ingress can outdate evidence from the next 3 s. The bug still shows if the holder's clock is behind and the ingress lies or is behind too.
+
+## Rejected designs and wrong guesses
+
+Keeping the write open until later ballots are ordered would need no trust in the ingress. But a ballot does not show whether it was signed after the result, and in an idle log the date would follow evidence that was collected right after the result.
