@@ -190,18 +190,18 @@ func TestVerifyEntryLearnsConfigurationsFromTheLog(t *testing.T) {
 // ballotDigestBytes is the size of the field ballot_digests with 43 signers.
 const ballotDigestBytes = 3 + 43*32
 
-// revision4Bytes is what revision 4 of each policy adds to a receipt that holds it: its growth, and 24 bytes for one more citation row.
-var revision4Bytes = map[string]int{"access": 1212 + 24, "firewall": 2068 + 24, "deletion": 537 + 24}
+// revisionBytes is what revisions 4 and 5 of each policy add to a receipt that holds it: their growth, and 24 bytes for one more citation row.
+var revisionBytes = map[string]int{"access": 1212 + 1095 + 24, "firewall": 2068 + 421 + 24, "deletion": 537 + 391 + 24}
 
 // measureReceipt returns the size after three years at the peak rate, which need an inclusion proof of 38 hashes.
-// It leaves out revision4Bytes.
+// It leaves out revisionBytes.
 func measureReceipt(receipt *pb.Certificate) int {
 	receipt = proto.CloneOf(receipt)
 	receipt.Entry.Decision.EvidenceSummary = nil // It has its own limit.
 	receipt.InclusionProof = slices.Repeat(receipt.InclusionProof[:1], 38)
 	size := proto.Size(receipt)
 	for _, source := range receipt.GetConfiguration().GetPolicies() {
-		size -= revision4Bytes[source.GetDomain()]
+		size -= revisionBytes[source.GetDomain()]
 	}
 	return size
 }

@@ -30,9 +30,10 @@ func (s *s3Source) hashObject(key string, object minio.ObjectInfo) objectDigest 
 }
 
 // verifyBackup compares each object from before the change's created_before with its copy. That time is the record's snapshot_at,
-// so the record supports no deletion of newer objects.
+// so the record supports no deletion of newer objects. The record repeats created_before, because the requester has chosen it.
 func (s *s3Source) verifyBackup(ctx context.Context, query Query, location s3Location) (Answer, error) {
-	snapshotAt, err := time.Parse(time.RFC3339, gjson.Get(query.Change.GetContent(), "created_before").Str)
+	createdBefore := gjson.Get(query.Change.GetContent(), "created_before").Str
+	snapshotAt, err := time.Parse(time.RFC3339, createdBefore)
 	if err != nil || snapshotAt.After(query.Time) {
 		snapshotAt = query.Time
 	}
@@ -79,7 +80,7 @@ func (s *s3Source) verifyBackup(ctx context.Context, query Query, location s3Loc
 		}
 	}
 	backup := record{
-		"resource": query.Change.GetResource(), "status": "verified", "snapshot_at": snapshotAt.UTC(),
+		"resource": query.Change.GetResource(), "status": "verified", "snapshot_at": snapshotAt.UTC(), "created_before": createdBefore,
 		"location": s.ResourcePrefix + s.backup.bucket + "/" + root, "object_count": len(deleted),
 	}
 	if !exists {

@@ -94,7 +94,7 @@ func (d *Deployment) listUpgradeOperations(ctx context.Context, state governance
 	if err != nil {
 		return nil, err
 	}
-	shipped := slices.DeleteFunc(domains.ListPolicies(), func(source *pb.Policy) bool {
+	shipped := slices.DeleteFunc(domains.ListShippedPolicies(), func(source *pb.Policy) bool {
 		digest := signing.HashPolicy(source)
 		return next.Log.FindDomainByPolicy(digest[:]) == nil
 	})

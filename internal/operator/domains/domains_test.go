@@ -68,7 +68,7 @@ func TestLargeGrantStaysWithinTheCostLimit(t *testing.T) {
 
 // A receipt holds its policy unless that is in genesis.
 func TestPoliciesFitInAReceipt(t *testing.T) {
-	const maxPolicyBytes = 7 << 10
+	const maxPolicyBytes = 8 << 10
 	for _, policy := range listAllPolicies() {
 		if size := proto.Size(policy); size > maxPolicyBytes {
 			t.Errorf("policy %s has %d bytes, expected at most %d", policy.GetDomain(), size, maxPolicyBytes)

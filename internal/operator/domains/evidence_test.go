@@ -39,19 +39,19 @@ type proposal struct {
 	kindWithoutDependencies string
 }
 
-// listUnmet returns noDomain, or the names of the unmet obligations.
-func (p proposal) listUnmet() string {
+// buildCase returns nil if no policy covers the change. editItems may be nil.
+func (p proposal) buildCase(editItems func([]bundle.Item) []bundle.Item) *justification.Case {
 	p.resource = cmp.Or(p.resource, "r")
 	content := require.Value(justification.CanonicalizeContent([]byte(p.content)))
 	change := require.Value(justification.ParseChange(&pb.Change{Action: p.action, Resource: p.resource, Content: content}))
 	index := justification.SelectPolicy(change, len(shippedPolicies), func(index int) *justification.Policy { return shippedPolicies[index] })
 	if index < 0 {
-		return noDomain
+		return nil
 	}
 	if p.approver == "" {
 		p.approver = `"approver":"user/ann"`
 	}
-	policy, description := shippedPolicies[index], fmt.Sprintf(`"action":%q,"resource":%q,"content":%s`, p.action, p.resource, p.content)
+	policy, description := shippedPolicies[index], fmt.Sprintf(`"action":%q,"resource":%s,"content":%s`, p.action, formatJSON(p.resource), p.content)
 	defaults := map[string]string{
 		domains.KindApproval:     `{"role":"owner","decision":"approved",` + p.approver + "," + description + "}",
 		domains.KindIdentity:     `[{"principal":"user/bob","status":"active","mfa":true},{"principal":"group/ops","status":"active","mfa":true}]`,
@@ -66,7 +66,7 @@ func (p proposal) listUnmet() string {
 		if !isReplaced {
 			record = defaults[kind]
 		}
-		if record == "" || domains.IsChangeRule(obligation) {
+		if record == "" || slices.ContainsFunc(items, func(item bundle.Item) bool { return item.Kind == kind }) {
 			continue
 		}
 		attestation := &pb.Attestation{Attestor: obligation.GetAttestors()[0], Resource: p.resource, IssuedAtMs: 1, Signature: make([]byte, signing.SignatureSize)}
@@ -75,8 +75,20 @@ func (p proposal) listUnmet() string {
 		}
 		items = append(items, bundle.Item{Name: kind, Kind: kind, Content: []byte(record), Attestation: attestation})
 	}
+	if editItems != nil {
+		items = editItems(items)
+	}
+	return &justification.Case{Change: change, Bundle: require.Value(bundle.New(items)), Policy: policy, ExpiresAtMs: 2}
+}
+
+// listUnmet returns noDomain, or the names of the unmet obligations.
+func (p proposal) listUnmet() string {
+	c := p.buildCase(nil)
+	if c == nil {
+		return noDomain
+	}
 	var names []string
-	for _, unmet := range justification.ListUnmetObligations(&justification.Case{Change: change, Bundle: require.Value(bundle.New(items)), Policy: policy, ExpiresAtMs: 2}) {
+	for _, unmet := range justification.ListUnmetObligations(c) {
 		names = append(names, unmet.Name)
 	}
 	return strings.Join(names, " ")
@@ -307,7 +319,7 @@ func TestDeletionNeedsHoldStatusAndBackupLocation(t *testing.T) {
 
 func TestAttestationWithoutItsDependencySupportsNothing(t *testing.T) {
 	deletion := proposal{action: "data.delete", content: deletionContent}
-	roleGrant := proposal{action: "access.grant", content: roleGrantContent, records: map[string]string{domains.KindRole: `{"role":"roles/browser","permissions":["a.get"]}`}}
+	roleGrant := proposal{action: "access.grant", content: roleGrantContent, records: map[string]string{domains.KindRole: `{"role":"roles/browser","permissions":["storage.objects.get"]}`}}
 	for _, test := range []struct {
 		proposal
 		kind, expected string

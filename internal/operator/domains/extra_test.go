@@ -102,7 +102,7 @@ func TestNetworkPolicyKeepsPodsIsolatedAndPrivate(t *testing.T) {
 func TestVolumeDeletionNeedsFactsAboutTheSameObject(t *testing.T) {
 	for _, test := range []struct{ uid, status, holds, expected string }{
 		{"1", "verified", "", supported}, {"1", "unbound", "", supported}, {"1", "outdated", "", "backup_verified"},
-		{"1", "verified", `"label"`, "no_hold"}, {"2", "verified", "", "backup_verified no_hold"},
+		{"1", "verified", `"label"`, "no_hold holds_checked"}, {"2", "verified", "", "backup_verified holds_checked"},
 	} {
 		p := proposeKubernetesChange("delete", "PersistentVolumeClaim", "team", "persistentvolumeclaims", "")
 		record := fmt.Sprintf(`{"resource":%q,"uid":%q,"path":"p","status":%q,"holds":[%s]}`, p.resource, test.uid, test.status, test.holds)

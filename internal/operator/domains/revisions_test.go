@@ -22,10 +22,10 @@ func readReleasedPolicy(t *testing.T, domain string) *pb.Policy {
 	return source
 }
 
-func TestPoliciesOfRelease03HaveRevision4(t *testing.T) {
+func TestPoliciesOfRelease03HaveRevision5(t *testing.T) {
 	for _, domain := range []string{domains.Access, domains.Firewall, domains.Deletion} {
-		if revised := domains.ListRevisedPolicies([]*pb.Policy{readReleasedPolicy(t, domain)}); len(revised) != 1 || revised[0].GetRevision() != 4 {
-			t.Errorf("domain %s has %d revised policies, expected revision 4", domain, len(revised))
+		if revised := domains.ListRevisedPolicies([]*pb.Policy{readReleasedPolicy(t, domain)}); len(revised) != 1 || revised[0].GetRevision() != 5 {
+			t.Errorf("domain %s has %d revised policies, expected revision 5", domain, len(revised))
 		}
 	}
 }
@@ -62,11 +62,14 @@ func TestListsPermitNoActionThatRevision3Stops(t *testing.T) {
 		for range 300 {
 			service := rapid.SampledFrom([]string{"", "", "s3", "iam", "storage.buckets"}).Draw(t, "service")
 			action := service + strings.Join(rapid.SliceOfN(rapid.OneOf(fragments...), 1, 3).Draw(t, "fragments"), "")
-			content := fmt.Sprintf(`{"actions":[%q],"duration_hours":8,"principal":"a","reason":"","resources":["b"]}`, action)
-			change := require.Value(justification.ParseChange(&pb.Change{Action: "access.grant", Resource: "b", Content: content}))
-			actual, minimum := classifyChange(current, change), classifyChange(released, change)
-			if resultCounts[actual]++; actual < minimum {
-				t.Fatalf("action %q has strictness %d, expected at least %d", action, actual, minimum)
+			operation := action[strings.LastIndexAny(action, ":.")+1:]
+			for _, action := range []string{action, "s3:" + operation, "dynamodb:" + operation} { // Only named services have reads that can commit.
+				content := fmt.Sprintf(`{"actions":[%q],"duration_hours":8,"principal":"a","reason":"","resources":["b"]}`, action)
+				change := require.Value(justification.ParseChange(&pb.Change{Action: "access.grant", Resource: "b", Content: content}))
+				actual, minimum := classifyChange(current, change), classifyChange(released, change)
+				if resultCounts[actual]++; actual < minimum {
+					t.Fatalf("action %q has strictness %d, expected at least %d", action, actual, minimum)
+				}
 			}
 		}
 	})
